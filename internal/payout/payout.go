@@ -1,0 +1,36 @@
+package payout
+
+import (
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// Payout is one transfer that custody owes.
+type Payout struct {
+	ID   protocol.PayoutID
+	Kind protocol.PayoutKind
+	// Owner is the trader whose coins are paid, and To the ledger address that receives them.
+	Owner  ledger.Address
+	To     ledger.Address
+	Asset  protocol.AssetID
+	Amount uint64
+	// Memo is the optional text of a withdrawal.
+	Memo string
+	// CauseHeight is the block that queued the payout.
+	CauseHeight uint64
+}
+
+// Batch is one sealed custody transaction: either payouts or a rotation. It is immutable.
+type Batch struct {
+	// ID is the transaction id, which the signers sign.
+	ID ledger.Hash
+	// Transaction names the sequence number, the authority version and the sealing block (Anchor).
+	Transaction ledger.Transaction
+	// Authority is the authority of that version: the keys whose signatures the ledger requires.
+	Authority *ledger.Authority
+	// Payouts has one entry for each transfer of Transaction, in order. A rotation has none.
+	Payouts []Payout
+}
+
+// IsRotation reports whether b changes the custody authority.
+func (b *Batch) IsRotation() bool { return len(b.Payouts) == 0 }

@@ -1,0 +1,2 @@
+// Package keyfile stores a private key in a JSON file that only its owner can read.
+package keyfile

@@ -1,0 +1,95 @@
+package keyfile
+
+import (
+	"crypto/rand"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+const (
+	formatVersion = 1
+	fileBytesMax  = 4096
+)
+
+// keyFile is the JSON form. Address detects a corrupted Seed.
+type keyFile struct {
+	Version int            `json:"version"`
+	Address ledger.Address `json:"address"`
+	Seed    string         `json:"seed"`
+}
+
+// Generate returns a new random key.
+func Generate() *ledger.PrivateKey {
+	var seed ledger.Seed
+	rand.Read(seed[:])
+	return ledger.NewPrivateKey(seed)
+}
+
+// Save writes key to a new file with mode 0600 and syncs it. It never overwrites a file.
+func Save(path string, key *ledger.PrivateKey) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return fmt.Errorf("save key: %w", err)
+	}
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return fmt.Errorf("save key: %w", err)
+	}
+	defer directory.Close()
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return fmt.Errorf("save key: %w", err)
+	}
+	seed := key.Seed()
+	err = json.NewEncoder(file).Encode(keyFile{Version: formatVersion, Address: key.Address(), Seed: hex.EncodeToString(seed[:])})
+	if err = errors.Join(err, file.Sync(), file.Close(), directory.Sync()); err != nil {
+		return fmt.Errorf("save key: %w", errors.Join(err, os.Remove(path)))
+	}
+	return nil
+}
+
+// Load reads a key file. It refuses a file that other users can access.
+func Load(path string) (*ledger.PrivateKey, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, fmt.Errorf("load key: %w", err)
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, fmt.Errorf("load key: %w", err)
+	}
+	if mode := info.Mode(); mode.IsRegular() && mode.Perm()&0o077 != 0 {
+		return nil, fmt.Errorf("key file %s has mode %04o, which other users can access; run chmod 600 on it", path, mode.Perm())
+	}
+	key, err := decodeKey(io.LimitReader(file, fileBytesMax))
+	if err != nil {
+		return nil, fmt.Errorf("key file %s: %w", path, err)
+	}
+	return key, nil
+}
+
+func decodeKey(input io.Reader) (*ledger.PrivateKey, error) {
+	var contents keyFile
+	if err := json.NewDecoder(input).Decode(&contents); err != nil {
+		return nil, err
+	}
+	if contents.Version != formatVersion {
+		return nil, fmt.Errorf("version %d is not supported, expected %d", contents.Version, formatVersion)
+	}
+	var seed ledger.Seed
+	if err := ledger.DecodeHex("seed", seed[:], []byte(contents.Seed)); err != nil {
+		return nil, err
+	}
+	key := ledger.NewPrivateKey(seed)
+	if key.Address() != contents.Address {
+		return nil, fmt.Errorf("seed does not derive address %s; the file is corrupted", contents.Address)
+	}
+	return key, nil
+}

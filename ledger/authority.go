@@ -1,0 +1,109 @@
+package ledger
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/bits"
+	"slices"
+
+	"github.com/kaldera-market/kaldera/codec"
+)
+
+// WeightedKey is one key of an Authority.
+type WeightedKey struct {
+	Key    PublicKey `json:"key"`
+	Weight uint64    `json:"weight"`
+}
+
+// Authority says who may sign for an account: any keys whose weights sum to at least Threshold.
+// Keys are in ascending order, so a set of keys has one representation and a key counts once.
+type Authority struct {
+	Threshold uint64        `json:"threshold"`
+	Keys      []WeightedKey `json:"keys"`
+}
+
+// Validate returns an error unless the ledger accepts a.
+func (a *Authority) Validate() error {
+	if len(a.Keys) == 0 || len(a.Keys) > AuthorityKeysMax {
+		return fmt.Errorf("authority has %d keys, expected 1 to %d", len(a.Keys), AuthorityKeysMax)
+	}
+	var totalWeight, carry uint64
+	for index, key := range a.Keys {
+		if index > 0 && a.Keys[index-1].Key.Compare(key.Key) >= 0 {
+			return fmt.Errorf("authority key %s is duplicated or not in ascending order", key.Key)
+		}
+		if key.Weight == 0 {
+			return fmt.Errorf("authority key %s has weight 0", key.Key)
+		}
+		if totalWeight, carry = bits.Add64(totalWeight, key.Weight, 0); carry != 0 {
+			return errors.New("authority weights overflow 64 bits")
+		}
+	}
+	if a.Threshold == 0 || a.Threshold > totalWeight {
+		return fmt.Errorf("authority threshold is %d, expected 1 to the total weight %d", a.Threshold, totalWeight)
+	}
+	return nil
+}
+
+// Equal reports whether both authorities have the same keys, weights and threshold.
+func (a *Authority) Equal(other *Authority) bool {
+	return a.Threshold == other.Threshold && slices.Equal(a.Keys, other.Keys)
+}
+
+// FindKey returns the index of key in a.Keys.
+func (a *Authority) FindKey(key PublicKey) (index int, found bool) {
+	return slices.BinarySearchFunc(a.Keys, key, func(entry WeightedKey, target PublicKey) int {
+		return entry.Key.Compare(target)
+	})
+}
+
+// SumWeight returns the total weight of the keys in signers.
+func (a *Authority) SumWeight(signers SignerBitmap) uint64 {
+	var weight uint64
+	for index, key := range a.Keys {
+		if signers.Has(index) {
+			weight += key.Weight
+		}
+	}
+	return weight
+}
+
+func (a *Authority) appendTo(buffer []byte) []byte {
+	buffer = codec.AppendUint(buffer, a.Threshold)
+	buffer = codec.AppendCount(buffer, len(a.Keys))
+	for _, key := range a.Keys {
+		buffer = codec.AppendUint(append(buffer, key.Key[:]...), key.Weight)
+	}
+	return buffer
+}
+
+func readAuthority(reader *codec.Reader) *Authority {
+	authority := &Authority{Threshold: reader.ReadUint()}
+	authority.Keys = make([]WeightedKey, reader.ReadCount("authority keys", AuthorityKeysMax))
+	for index := range authority.Keys {
+		reader.ReadFixed(authority.Keys[index].Key[:])
+		authority.Keys[index].Weight = reader.ReadUint()
+	}
+	return authority
+}
+
+// SignerBitmap is a set of indexes into Authority.Keys.
+type SignerBitmap [AuthorityKeysMax / 8]byte
+
+// Add inserts index.
+func (b *SignerBitmap) Add(index int) { b[index/8] |= 1 << (index % 8) }
+
+// Has reports whether index is in the set.
+func (b SignerBitmap) Has(index int) bool { return b[index/8]&(1<<(index%8)) != 0 }
+
+func (b *SignerBitmap) appendTo(buffer []byte) []byte {
+	return codec.AppendBytes(buffer, bytes.TrimRight(b[:], "\x00"))
+}
+
+func (b *SignerBitmap) readFrom(reader *codec.Reader) {
+	size := copy(b[:], reader.ReadBytes("signer bitmap", len(b)))
+	if size > 0 && b[size-1] == 0 {
+		reader.Failf("signer bitmap ends with a zero byte")
+	}
+}

@@ -1,0 +1,93 @@
+package ledger
+
+import "context"
+
+// Client is everything that nodes and traders need from a base ledger.
+type Client interface {
+	// GetInfo returns the ledger's identity and head.
+	GetInfo(ctx context.Context) (Info, error)
+	// GetAccount returns an account at the head. An unused address has Exists false.
+	GetAccount(ctx context.Context, address Address) (Account, error)
+	// GetAccountAt returns an account with an explicit authority as it was after block height.
+	GetAccountAt(ctx context.Context, address Address, height uint64) (Account, error)
+	// FollowBlocks calls handle with every block from fromHeight on, in order, and waits for new
+	// ones. After a fork it continues from the first replaced height. It returns the error of
+	// handle, ctx or the connection; the caller then resumes after its last final block.
+	FollowBlocks(ctx context.Context, fromHeight uint64, handle func(BlockUpdate) error) error
+	// SubmitTransactions offers transactions to the mempool in order and returns one result for
+	// each. Submitting a transaction again is harmless.
+	SubmitTransactions(ctx context.Context, transactions ...*SignedTransaction) ([]SubmitResult, error)
+}
+
+// Coin is a currency of the ledger. Amounts count units of 10^-Decimals.
+type Coin struct {
+	Symbol   string `json:"symbol"`
+	Decimals uint8  `json:"decimals"`
+}
+
+// Info describes a ledger. Block 0 is its genesis block and holds no transactions.
+type Info struct {
+	ChainID         ChainID   `json:"chain_id"`
+	ProducerKey     PublicKey `json:"producer_key"`
+	Coins           []Coin    `json:"coins"`
+	BlockIntervalMs uint64    `json:"block_interval_ms"`
+	Head            BlockRef  `json:"head"`
+}
+
+// Account is the state of one address after block Height.
+type Account struct {
+	Address Address `json:"address"`
+	Height  uint64  `json:"height"`
+	// Exists is true once genesis or a transfer has created the account. Only then can it send.
+	Exists bool `json:"exists"`
+	// Balances holds base units by coin symbol.
+	Balances map[string]uint64 `json:"balances"`
+	// Sequences holds the next sequence number of each lane.
+	Sequences [LaneCount]uint64 `json:"sequences"`
+	// PendingSequences is Sequences advanced past consecutive transactions in the mempool.
+	PendingSequences [LaneCount]uint64 `json:"pending_sequences"`
+	AuthorityVersion uint64            `json:"authority_version"`
+	// Authority is nil while the key that the address derives from controls the account.
+	Authority *Authority `json:"authority,omitempty"`
+}
+
+// BlockUpdate is one block from FollowBlocks.
+type BlockUpdate struct {
+	// HeadHeight is the height of the ledger's head when the block was sent.
+	HeadHeight uint64
+	// Encoded is the input of DecodeBlock. The handler may keep it but must not modify it.
+	Encoded []byte
+}
+
+// SubmitCode is the ledger's answer to a submission.
+type SubmitCode string
+
+// The answers to a submission. All but the first two are refusals.
+const (
+	SubmitAccepted          SubmitCode = "accepted"
+	SubmitAlreadyPending    SubmitCode = "already_pending"
+	SubmitMalformed         SubmitCode = "malformed"
+	SubmitWrongChain        SubmitCode = "wrong_chain"
+	SubmitUnknownAccount    SubmitCode = "unknown_account"
+	SubmitSequenceConsumed  SubmitCode = "sequence_consumed"
+	SubmitSequenceConflict  SubmitCode = "sequence_conflict"
+	SubmitSequenceTooHigh   SubmitCode = "sequence_too_high"
+	SubmitWrongAuthority    SubmitCode = "wrong_authority_version"
+	SubmitUnauthorized      SubmitCode = "unauthorized"
+	SubmitUnknownAnchor     SubmitCode = "unknown_anchor"
+	SubmitExpired           SubmitCode = "expired"
+	SubmitInsufficientFunds SubmitCode = "insufficient_funds"
+	SubmitMempoolFull       SubmitCode = "mempool_full"
+)
+
+// SubmitResult is the outcome of submitting one transaction.
+type SubmitResult struct {
+	ID      Hash       `json:"id"`
+	Code    SubmitCode `json:"code"`
+	Message string     `json:"message,omitempty"`
+}
+
+// IsPending reports whether the transaction is now in the mempool.
+func (r SubmitResult) IsPending() bool {
+	return r.Code == SubmitAccepted || r.Code == SubmitAlreadyPending
+}

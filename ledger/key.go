@@ -1,0 +1,67 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/hex"
+
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+)
+
+// PublicKey is an Ed25519 public key. Its text form is lowercase hexadecimal.
+type PublicKey [ed25519.PublicKeySize]byte
+
+// Signature is an Ed25519 signature of a digest. Its text form is lowercase hexadecimal.
+type Signature [ed25519.SignatureSize]byte
+
+// Seed is the secret from which a PrivateKey derives (RFC 8032).
+type Seed [ed25519.SeedSize]byte
+
+// PrivateKey signs digests. Formatting it prints its address, never the secret.
+type PrivateKey struct {
+	key ed25519.PrivateKey
+}
+
+// NewPrivateKey derives the key of seed.
+func NewPrivateKey(seed Seed) *PrivateKey {
+	return &PrivateKey{key: ed25519.NewKeyFromSeed(seed[:])}
+}
+
+// Seed returns the secret.
+func (k *PrivateKey) Seed() Seed { return Seed(k.key[:ed25519.SeedSize]) }
+
+// PublicKey returns the key that verifies k's signatures.
+func (k *PrivateKey) PublicKey() PublicKey { return PublicKey(k.key[ed25519.SeedSize:]) }
+
+// Address returns the address of k's public key.
+func (k *PrivateKey) Address() Address { return k.PublicKey().Address() }
+
+// Sign signs a digest made by ComputeDigest.
+func (k *PrivateKey) Sign(digest Hash) Signature { return Signature(ed25519.Sign(k.key, digest[:])) }
+
+func (k *PrivateKey) String() string { return "private key of " + k.Address().String() }
+
+// Verify reports whether signature is k's signature of digest. It uses the cofactored equation,
+// so it accepts exactly the signatures that batch verification accepts.
+func (k PublicKey) Verify(digest Hash, signature Signature) bool {
+	return ed25519.Verify(k[:], digest[:], signature[:])
+}
+
+// Compare orders keys by their bytes.
+func (k PublicKey) Compare(other PublicKey) int { return bytes.Compare(k[:], other[:]) }
+
+// IsZero reports whether k is the zero value, which stands for no key.
+func (k PublicKey) IsZero() bool { return k == PublicKey{} }
+
+func (k PublicKey) String() string { return hex.EncodeToString(k[:]) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (k PublicKey) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, k[:]), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (k *PublicKey) UnmarshalText(text []byte) error { return DecodeHex("public key", k[:], text) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (s Signature) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, s[:]), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (s *Signature) UnmarshalText(text []byte) error { return DecodeHex("signature", s[:], text) }

@@ -1,0 +1,143 @@
+package ledger
+
+import (
+	"fmt"
+
+	"github.com/kaldera-market/kaldera/codec"
+)
+
+// BlockRef names one block.
+type BlockRef struct {
+	Height uint64 `json:"height"`
+	Hash   Hash   `json:"hash"`
+}
+
+// Transaction is an atomic list of operations by one account.
+type Transaction struct {
+	Sender Address
+	// Lane selects one of the sender's LaneCount sequence numbers.
+	Lane uint8
+	// Sequence must equal the number of transactions that the lane has executed.
+	Sequence uint64
+	// AuthorityVersion must equal the number of set_authority operations the sender has executed.
+	AuthorityVersion uint64
+	// ExpiryHeight is the last height that may include the transaction; 0 never expires.
+	ExpiryHeight uint64
+	// Anchor, unless its hash is zero, restricts the transaction to descendants of that block.
+	Anchor     BlockRef
+	Operations []Operation
+}
+
+// ComputeID returns the digest that identifies t on chainID and that its signers sign.
+func (t *Transaction) ComputeID(chainID ChainID) Hash {
+	return ComputeDigest("ledger/transaction", chainID, t.AppendTo(make([]byte, 0, 192)))
+}
+
+// CountTransfers returns how much of a block's transfer cap t uses.
+func (t *Transaction) CountTransfers() int {
+	count := 0
+	for index := range t.Operations {
+		if t.Operations[index].Transfer != nil {
+			count++
+		}
+	}
+	return count
+}
+
+// AppendTo appends the encoding of t to buffer.
+func (t *Transaction) AppendTo(buffer []byte) []byte {
+	buffer = append(append(buffer, t.Sender[:]...), t.Lane)
+	buffer = codec.AppendUint(buffer, t.Sequence)
+	buffer = codec.AppendUint(buffer, t.AuthorityVersion)
+	buffer = codec.AppendUint(buffer, t.ExpiryHeight)
+	buffer = codec.AppendBool(buffer, !t.Anchor.Hash.IsZero())
+	if !t.Anchor.Hash.IsZero() {
+		buffer = append(codec.AppendUint(buffer, t.Anchor.Height), t.Anchor.Hash[:]...)
+	}
+	buffer = codec.AppendCount(buffer, len(t.Operations))
+	for index := range t.Operations {
+		buffer = t.Operations[index].appendTo(buffer)
+	}
+	return buffer
+}
+
+func (t *Transaction) readFrom(reader *codec.Reader, arena *operationArena) {
+	lengthBefore := reader.Len()
+	reader.ReadFixed(t.Sender[:])
+	if t.Lane = reader.ReadUint8(); t.Lane >= LaneCount {
+		reader.Failf("lane is %d, expected less than %d", t.Lane, LaneCount)
+	}
+	t.Sequence = reader.ReadUint()
+	t.AuthorityVersion = reader.ReadUint()
+	t.ExpiryHeight = reader.ReadUint()
+	if reader.ReadBool() {
+		t.Anchor.Height = reader.ReadUint()
+		if reader.ReadFixed(t.Anchor.Hash[:]); t.Anchor.Hash.IsZero() {
+			reader.Failf("anchor hash is zero")
+		}
+	}
+	t.Operations = arena.allocate(reader.ReadCount("operations", OperationsMax))
+	if len(t.Operations) == 0 {
+		reader.Failf("transaction has no operations")
+	}
+	for index := range t.Operations {
+		t.Operations[index].readFrom(reader)
+	}
+	if size := lengthBefore - reader.Len(); size > TransactionBytesMax {
+		reader.Failf("transaction has %d bytes, the maximum is %d", size, TransactionBytesMax)
+	}
+}
+
+// KeySignature is a signature together with the key that made it.
+type KeySignature struct {
+	Key       PublicKey `json:"key"`
+	Signature Signature `json:"signature"`
+}
+
+// SignedTransaction is what a sender submits. The signatures are outside the transaction id.
+type SignedTransaction struct {
+	ChainID     ChainID
+	Transaction Transaction
+	Signatures  []KeySignature
+}
+
+// SignTransaction signs transaction for chainID with each of keys.
+func SignTransaction(chainID ChainID, transaction Transaction, keys ...*PrivateKey) *SignedTransaction {
+	signed := &SignedTransaction{ChainID: chainID, Transaction: transaction}
+	id := signed.ComputeID()
+	for _, key := range keys {
+		signed.Signatures = append(signed.Signatures, KeySignature{Key: key.PublicKey(), Signature: key.Sign(id)})
+	}
+	return signed
+}
+
+// ComputeID returns the id of the transaction.
+func (s *SignedTransaction) ComputeID() Hash { return s.Transaction.ComputeID(s.ChainID) }
+
+// Encode returns the wire form of s.
+func (s *SignedTransaction) Encode() []byte {
+	buffer := codec.AppendBytes(append(make([]byte, 0, 256), FormatVersion), s.ChainID)
+	buffer = codec.AppendCount(s.Transaction.AppendTo(buffer), len(s.Signatures))
+	for _, signature := range s.Signatures {
+		buffer = append(append(buffer, signature.Key[:]...), signature.Signature[:]...)
+	}
+	return buffer
+}
+
+// DecodeSignedTransaction decodes the result of Encode. It checks sizes, not signatures.
+// Data payloads alias encoded.
+func DecodeSignedTransaction(encoded []byte) (*SignedTransaction, error) {
+	reader := codec.NewReader(encoded)
+	reader.ReadVersion("transaction", FormatVersion)
+	signed := &SignedTransaction{ChainID: ChainID(reader.ReadString("chain id", ChainIDBytesMax))}
+	signed.Transaction.readFrom(reader, &operationArena{})
+	signed.Signatures = make([]KeySignature, reader.ReadCount("signatures", AuthorityKeysMax))
+	for index := range signed.Signatures {
+		reader.ReadFixed(signed.Signatures[index].Key[:])
+		reader.ReadFixed(signed.Signatures[index].Signature[:])
+	}
+	if err := reader.Finish(); err != nil {
+		return nil, fmt.Errorf("decode transaction: %w", err)
+	}
+	return signed, nil
+}

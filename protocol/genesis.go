@@ -1,0 +1,89 @@
+package protocol
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/kaldera-market/kaldera/codec"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+// GenesisFormatVersion is the value of Genesis.Version.
+const GenesisFormatVersion = 1
+
+// Genesis is the state of the exchange after the ledger block Start. Amounts are in base units.
+type Genesis struct {
+	Version     uint64           `json:"version"`
+	ChainID     ledger.ChainID   `json:"chain_id"`
+	ProducerKey ledger.PublicKey `json:"producer_key"`
+	// Start is a final block. Replay begins with its child.
+	Start   ledger.BlockRef `json:"start"`
+	Custody Custody         `json:"custody"`
+	Catalog
+	Parameters Parameters        `json:"parameters"`
+	Operators  []GenesisOperator `json:"operators"`
+	// Allocations are the initial exchange balances. Bonds are in addition to them. The
+	// allocations of a coin must sum to custody's ledger balance at Start.
+	Allocations []Allocation `json:"allocations"`
+}
+
+// Custody describes the custody account at the start block.
+type Custody struct {
+	Address ledger.Address `json:"address"`
+	// Sequence is the next sequence number of LaneTransfer.
+	Sequence         uint64 `json:"sequence"`
+	AuthorityVersion uint64 `json:"authority_version"`
+}
+
+// GenesisOperator is a member of the first signer set.
+type GenesisOperator struct {
+	Owner      ledger.Address   `json:"owner"`
+	SigningKey ledger.PublicKey `json:"signing_key"`
+	Bond       uint64           `json:"bond,string"`
+	// Endpoint is the host:port that peers dial. It may be empty until the node publishes one.
+	Endpoint string `json:"endpoint"`
+}
+
+// Allocation is the initial exchange balances of one trader.
+type Allocation struct {
+	Owner ledger.Address `json:"owner"`
+	// Balances has one amount for each asset, indexed by AssetID.
+	Balances []uint64 `json:"balances"`
+}
+
+// DecodeGenesis parses and validates the JSON form of a genesis.
+func DecodeGenesis(encoded []byte) (*Genesis, error) {
+	decoder := json.NewDecoder(bytes.NewReader(encoded))
+	decoder.DisallowUnknownFields()
+	genesis := new(Genesis)
+	if err := decoder.Decode(genesis); err != nil {
+		return nil, fmt.Errorf("decode genesis: %w", err)
+	}
+	if len(bytes.TrimSpace(encoded[decoder.InputOffset():])) > 0 {
+		return nil, errors.New("decode genesis: data follows the JSON object")
+	}
+	if err := genesis.Validate(); err != nil {
+		return nil, fmt.Errorf("invalid genesis: %w", err)
+	}
+	return genesis, nil
+}
+
+// ComputeHash returns the hash that operators publish. It does not depend on JSON formatting.
+func (g *Genesis) ComputeHash() ledger.Hash {
+	buffer := append(codec.AppendUint(nil, g.Version), g.ProducerKey[:]...)
+	buffer = append(codec.AppendUint(buffer, g.Start.Height), g.Start.Hash[:]...)
+	buffer = codec.AppendUint(append(buffer, g.Custody.Address[:]...), g.Custody.Sequence)
+	buffer = g.appendTo(codec.AppendUint(buffer, g.Custody.AuthorityVersion))
+	buffer = codec.AppendCount(codec.AppendUints(buffer, g.Parameters[:]), len(g.Operators))
+	for _, operator := range g.Operators {
+		buffer = append(append(buffer, operator.Owner[:]...), operator.SigningKey[:]...)
+		buffer = codec.AppendBytes(codec.AppendUint(buffer, operator.Bond), operator.Endpoint)
+	}
+	buffer = codec.AppendCount(buffer, len(g.Allocations))
+	for _, allocation := range g.Allocations {
+		buffer = codec.AppendUints(append(buffer, allocation.Owner[:]...), allocation.Balances)
+	}
+	return ledger.ComputeDigest("kaldera/genesis", g.ChainID, buffer)
+}

@@ -1,0 +1,111 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"strconv"
+
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+var endpointPattern = regexp.MustCompile(`^(?:[A-Za-z0-9._-]+|\[[0-9A-Fa-f:.]+\]):([1-9][0-9]{0,4})$`)
+
+// ValidateEndpoint returns an error unless endpoint has the form host:port.
+func ValidateEndpoint(endpoint string) error {
+	match := endpointPattern.FindStringSubmatch(endpoint)
+	if match == nil || len(endpoint) > EndpointBytesMax {
+		return fmt.Errorf("endpoint %.80q is not a host:port of at most %d bytes", endpoint, EndpointBytesMax)
+	}
+	if _, err := strconv.ParseUint(match[1], 10, 16); err != nil {
+		return fmt.Errorf("endpoint %q has a port above 65535", endpoint)
+	}
+	return nil
+}
+
+// Validate returns an error that names the first invalid field of g.
+func (g *Genesis) Validate() error {
+	switch {
+	case g.Version != GenesisFormatVersion:
+		return fmt.Errorf("version %d is not supported, expected %d", g.Version, GenesisFormatVersion)
+	case g.ChainID == "" || len(g.ChainID) > ledger.ChainIDBytesMax:
+		return fmt.Errorf("chain_id has %d bytes, expected 1 to %d", len(g.ChainID), ledger.ChainIDBytesMax)
+	case g.ProducerKey.IsZero():
+		return errors.New("producer_key is missing")
+	case g.Start.Hash.IsZero():
+		return errors.New("start.hash is missing")
+	case g.Custody.Address.IsZero():
+		return errors.New("custody.address is missing")
+	}
+	if err := g.Catalog.Validate(); err != nil {
+		return err
+	}
+	for parameter := range ParameterCount {
+		if err := parameter.ValidateValue(g.Parameters[parameter]); err != nil {
+			return err
+		}
+	}
+	if err := g.validateOperators(); err != nil {
+		return err
+	}
+	return g.validateAllocations()
+}
+
+func (g *Genesis) validateOperators() error {
+	if count := uint64(len(g.Operators)); count < g.Parameters[SignersMin] || count > SignersMax {
+		return fmt.Errorf("operators has %d entries, expected %d (%s) to %d", count, g.Parameters[SignersMin], SignersMin, SignersMax)
+	}
+	used := map[ledger.Address]bool{{}: true, g.Custody.Address: true, ledger.PublicKey{}.Address(): true}
+	for _, operator := range g.Operators {
+		for _, address := range []ledger.Address{operator.Owner, operator.SigningKey.Address()} {
+			if used[address] {
+				return fmt.Errorf("operator %s: owner or signing_key (address %s) is missing or already in use", operator.Owner, address)
+			}
+			used[address] = true
+		}
+		if operator.Bond < g.Parameters[BondMin] {
+			return fmt.Errorf("operator %s: bond %d is below %s %d", operator.Owner, operator.Bond, BondMin, g.Parameters[BondMin])
+		}
+		if err := ValidateEndpoint(operator.Endpoint); err != nil && operator.Endpoint != "" {
+			return fmt.Errorf("operator %s: %w", operator.Owner, err)
+		}
+	}
+	return nil
+}
+
+func (g *Genesis) validateAllocations() error {
+	used := make(map[ledger.Address]bool, len(g.Allocations))
+	for _, allocation := range g.Allocations {
+		if used[allocation.Owner] || allocation.Owner.IsZero() || allocation.Owner == g.Custody.Address {
+			return fmt.Errorf("allocation owner %s is duplicated, missing or the custody address", allocation.Owner)
+		}
+		used[allocation.Owner] = true
+		if len(allocation.Balances) != len(g.Assets) {
+			return fmt.Errorf("allocation of %s has %d balances, expected %d", allocation.Owner, len(allocation.Balances), len(g.Assets))
+		}
+	}
+	for asset, supply := range g.ComputeSupplies() {
+		if supply > AmountMax {
+			return fmt.Errorf("supply of %s exceeds %d base units", g.Assets[asset].Symbol, AmountMax)
+		}
+	}
+	return nil
+}
+
+// ComputeSupplies returns the sum of allocations and bonds for each asset, indexed by AssetID.
+// A sum above AmountMax saturates at AmountMax+1.
+func (g *Genesis) ComputeSupplies() []uint64 {
+	supplies := make([]uint64, len(g.Assets))
+	addSupply := func(asset int, amount uint64) {
+		supplies[asset] += min(amount, AmountMax+1-supplies[asset])
+	}
+	for _, operator := range g.Operators {
+		addSupply(int(g.BondAsset), operator.Bond)
+	}
+	for _, allocation := range g.Allocations {
+		for asset, amount := range allocation.Balances {
+			addSupply(asset, amount)
+		}
+	}
+	return supplies
+}

@@ -1,0 +1,111 @@
+package protocol
+
+import (
+	"fmt"
+
+	"github.com/kaldera-market/kaldera/codec"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+// OperationFormatVersion is the first byte of an encoded Operation.
+const OperationFormatVersion = 1
+
+// The lanes that Kaldera's software uses. The exchange accepts an operation from any lane.
+const (
+	// LaneTransfer carries transfers, which may wait for the transfer cap, and custody's batches.
+	LaneTransfer uint8 = iota
+	// LaneData carries the operations of traders and of operators' owner keys.
+	LaneData
+	// LaneNode carries the operations that a node sends with its signing key.
+	LaneNode
+)
+
+// Operation is an instruction to the exchange, carried by one ledger data operation. Its sender is
+// the sender of the ledger transaction. The implementations are value types of this package.
+type Operation interface {
+	// appendTo appends the kind byte and the fields.
+	appendTo(buffer []byte) []byte
+}
+
+// The kind bytes are part of the wire format.
+const (
+	kindPlaceOrder    = 1
+	kindCancelOrder   = 2
+	kindCancelAll     = 3
+	kindReplaceOrder  = 4
+	kindWithdraw      = 5
+	kindTransferToken = 6
+	kindBond          = 16
+	kindUnbond        = 17
+	kindSetSigningKey = 18
+	kindApprove       = 19
+	kindVote          = 20
+	kindClaimFees     = 21
+	kindHeartbeat     = 32
+	kindSetEndpoint   = 33
+	kindPriceFeed     = 34
+)
+
+// EncodeOperation returns the payload of the ledger data operation that carries operation.
+func EncodeOperation(operation Operation) []byte {
+	return operation.appendTo(append(make([]byte, 0, 48), OperationFormatVersion))
+}
+
+// WrapOperations returns one ledger data operation for each of operations.
+func WrapOperations(operations ...Operation) []ledger.Operation {
+	wrapped := make([]ledger.Operation, len(operations))
+	for index, operation := range operations {
+		wrapped[index].Data = EncodeOperation(operation)
+	}
+	return wrapped
+}
+
+// DecodeOperation decodes the result of EncodeOperation. It checks the syntax; the state machine
+// checks the values.
+func DecodeOperation(payload []byte) (Operation, error) {
+	reader := codec.NewReader(payload)
+	reader.ReadVersion("operation", OperationFormatVersion)
+	operation := readOperation(reader)
+	if err := reader.Finish(); err != nil {
+		return nil, fmt.Errorf("decode operation: %w", err)
+	}
+	return operation, nil
+}
+
+func readOperation(reader *codec.Reader) Operation {
+	switch kind := reader.ReadUint8(); kind {
+	case kindPlaceOrder:
+		return readPlaceOrder(reader)
+	case kindCancelOrder:
+		return CancelOrder{ID: reader.ReadUint()}
+	case kindCancelAll:
+		return CancelAll{Market: MarketID(reader.ReadUint8())}
+	case kindReplaceOrder:
+		return ReplaceOrder{ID: reader.ReadUint(), Order: readPlaceOrder(reader)}
+	case kindWithdraw:
+		return readWithdraw(reader)
+	case kindTransferToken:
+		return readTransferToken(reader)
+	case kindBond:
+		return Bond{Amount: reader.ReadUint()}
+	case kindUnbond:
+		return Unbond{}
+	case kindSetSigningKey:
+		return readSetSigningKey(reader)
+	case kindApprove:
+		return readApprove(reader)
+	case kindVote:
+		return Vote{Parameter: Parameter(reader.ReadUint8()), Value: reader.ReadUint(), ActivationHeight: reader.ReadUint()}
+	case kindClaimFees:
+		return ClaimFees{}
+	case kindHeartbeat:
+		return readHeartbeat(reader)
+	case kindSetEndpoint:
+		return SetEndpoint{Endpoint: reader.ReadString("endpoint", EndpointBytesMax)}
+	case kindPriceFeed:
+		return PriceFeed{Prices: reader.ReadUints("prices", MarketsMax)}
+	default:
+		reader.Failf("operation kind %d is unknown", kind)
+		return nil
+	}
+}

@@ -1,0 +1,153 @@
+package protocol
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+)
+
+const (
+	// SupportedRulesVersion is the newest rules version that this software implements.
+	SupportedRulesVersion = 1
+	// SignersMax is the largest signer set.
+	SignersMax = 100
+	// LagBlocksLimit is the largest value of the LagBlocksMax parameter.
+	LagBlocksLimit = 12
+
+	blocksMax = 1 << 24
+)
+
+// Parameter identifies a value that genesis sets and that a vote can change.
+type Parameter uint8
+
+// The parameters. Their numbers are part of the wire format of Vote.
+const (
+	// RulesVersion selects the rules of the state machine.
+	RulesVersion Parameter = iota
+	// MakerFeeBasisPoints is the fee on what the resting order of a trade receives.
+	MakerFeeBasisPoints
+	// TakerFeeBasisPoints is the fee on what the incoming order of a trade receives.
+	TakerFeeBasisPoints
+	// AccountShareBasisPoints is the share of the limit that one account's bids may hold.
+	AccountShareBasisPoints
+	// PriceBandBasisPoints is how far through the market a market order or a memo order may go.
+	PriceBandBasisPoints
+	// CustodyCap is the value of all coins in custody, in base units of the bond asset, above which
+	// deposits are refunded; 0 sets no cap.
+	CustodyCap
+	// PayoutQueueMax is the queue length from which only accounts with no queued payout may add one.
+	PayoutQueueMax
+	// ThresholdBasisPoints is the share of the weight that a custody transaction must exceed.
+	ThresholdBasisPoints
+	// MarginBasisPoints is the healthy weight above the threshold that removals restore.
+	MarginBasisPoints
+	// BondMin is the smallest bond of a candidate, in base units of the bond asset.
+	BondMin
+	// SignersMin is the size below which the signer set never shrinks.
+	SignersMin
+	// HeartbeatIntervalBlocks is the number of blocks between a node's heartbeats.
+	HeartbeatIntervalBlocks
+	// LagBlocksMax is the largest lag at which a heartbeat is healthy.
+	LagBlocksMax
+	// SilenceBlocks is how long a signer may send no heartbeat before it can be removed.
+	SilenceBlocks
+	// CooldownBlocks is how long a removed signer stays out of the set.
+	CooldownBlocks
+	// ReweightIntervalBlocks is the age that a set must reach before changed bonds alone rotate it.
+	ReweightIntervalBlocks
+	// UnbondingBlocks is how long a bond stays locked after its operator's exit is final.
+	UnbondingBlocks
+	// FeedFreshBlocks is how long a price feed counts toward the median.
+	FeedFreshBlocks
+	// ParameterCount is the number of parameters.
+	ParameterCount
+)
+
+var parameterSpecs = [ParameterCount]struct {
+	name                             string
+	defaultValue, valueMin, valueMax uint64
+}{
+	RulesVersion:            {"rules_version", SupportedRulesVersion, 1, 1 << 16},
+	MakerFeeBasisPoints:     {"maker_fee_basis_points", 10, 0, 1_000},
+	TakerFeeBasisPoints:     {"taker_fee_basis_points", 20, 0, 1_000},
+	AccountShareBasisPoints: {"account_share_basis_points", 2_500, 1, BasisPointsPerUnit},
+	PriceBandBasisPoints:    {"price_band_basis_points", 1_000, 1, BasisPointsPerUnit},
+	CustodyCap:              {"custody_cap", 0, 0, AmountMax},
+	PayoutQueueMax:          {"payout_queue_max", 200_000, 1, 10_000_000},
+	ThresholdBasisPoints:    {"threshold_basis_points", 7_000, 5_000, 9_000},
+	MarginBasisPoints:       {"margin_basis_points", 500, 0, 900},
+	BondMin:                 {"bond_min", 1_000_000, 1, AmountMax},
+	SignersMin:              {"signers_min", 25, 1, SignersMax},
+	HeartbeatIntervalBlocks: {"heartbeat_interval_blocks", 10, 2, 100},
+	LagBlocksMax:            {"lag_blocks_max", 3, 2, LagBlocksLimit},
+	SilenceBlocks:           {"silence_blocks", 60, 10, blocksMax},
+	CooldownBlocks:          {"cooldown_blocks", 200, 1, blocksMax},
+	ReweightIntervalBlocks:  {"reweight_interval_blocks", 1_200, 1, blocksMax},
+	UnbondingBlocks:         {"unbonding_blocks", 201_600, 1, blocksMax},
+	FeedFreshBlocks:         {"feed_fresh_blocks", 40, 2, blocksMax},
+}
+
+var parameterNames = func() (names enumNames[Parameter]) {
+	for _, spec := range parameterSpecs {
+		names = append(names, spec.name)
+	}
+	return names
+}()
+
+// ParseParameter returns the parameter with the given name, such as "taker_fee_basis_points".
+func ParseParameter(name string) (Parameter, error) { return parameterNames.parse("parameter", name) }
+
+func (p Parameter) String() string { return parameterNames.format(p) }
+
+// ValidateValue returns an error unless p exists and value is in its range.
+func (p Parameter) ValidateValue(value uint64) error {
+	if p >= ParameterCount {
+		return fmt.Errorf("parameter number %d is unknown", uint8(p))
+	}
+	if spec := parameterSpecs[p]; value < spec.valueMin || value > spec.valueMax {
+		return fmt.Errorf("parameter %s is %d, expected %d to %d", p, value, spec.valueMin, spec.valueMax)
+	}
+	return nil
+}
+
+// Parameters holds the value of each Parameter. Its JSON form is an object keyed by name.
+type Parameters [ParameterCount]uint64
+
+// NewDefaultParameters returns the default value of every parameter.
+func NewDefaultParameters() (parameters Parameters) {
+	for index, spec := range parameterSpecs {
+		parameters[index] = spec.defaultValue
+	}
+	return parameters
+}
+
+// MarshalJSON implements json.Marshaler.
+func (p Parameters) MarshalJSON() ([]byte, error) {
+	values := make(map[string]uint64, len(p))
+	for index, name := range parameterNames {
+		values[name] = p[index]
+	}
+	return json.Marshal(values)
+}
+
+// UnmarshalJSON implements json.Unmarshaler. Every parameter must be present, so that the meaning
+// of a genesis file never depends on the defaults of the software that reads it.
+func (p *Parameters) UnmarshalJSON(encoded []byte) error {
+	var values map[string]uint64
+	if err := json.Unmarshal(encoded, &values); err != nil {
+		return fmt.Errorf("parameters: %w", err)
+	}
+	for index, name := range parameterNames {
+		value, found := values[name]
+		if !found {
+			return fmt.Errorf("parameter %s is missing", name)
+		}
+		p[index] = value
+		delete(values, name)
+	}
+	if len(values) > 0 {
+		return fmt.Errorf("parameter %.40q is unknown", slices.Sorted(maps.Keys(values))[0])
+	}
+	return nil
+}

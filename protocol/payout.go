@@ -1,0 +1,89 @@
+package protocol
+
+import (
+	"encoding/hex"
+	"fmt"
+	"strings"
+
+	"github.com/kaldera-market/kaldera/codec"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+const (
+	payoutIDSize     = 16
+	payoutMemoPrefix = "kaldera"
+)
+
+// PayoutID identifies a payout. It derives from the cause, so anyone can match causes to payments
+// from the ledger alone. Its text form is lowercase hexadecimal.
+type PayoutID [payoutIDSize]byte
+
+// ComputePayoutID returns the id of the withdrawal or deposit refund that one ledger operation caused.
+func ComputePayoutID(chainID ledger.ChainID, transactionID ledger.Hash, operationIndex int) PayoutID {
+	digest := ledger.ComputeDigest("kaldera/payout", chainID, transactionID[:], codec.AppendCount(nil, operationIndex))
+	return PayoutID(digest[:payoutIDSize])
+}
+
+// ComputeLimitRefundID returns the id of the refund of owner's bids in asset evicted at height.
+func ComputeLimitRefundID(chainID ledger.ChainID, height uint64, owner ledger.Address, asset AssetID) PayoutID {
+	digest := ledger.ComputeDigest("kaldera/limit-refund", chainID, codec.AppendUint(nil, height), owner[:], []byte{byte(asset)})
+	return PayoutID(digest[:payoutIDSize])
+}
+
+func (id PayoutID) String() string { return hex.EncodeToString(id[:]) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (id PayoutID) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, id[:]), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (id *PayoutID) UnmarshalText(text []byte) error {
+	return ledger.DecodeHex("payout id", id[:], text)
+}
+
+// PayoutKind says why custody pays.
+type PayoutKind uint8
+
+// The kinds of payout.
+const (
+	Withdrawal PayoutKind = iota
+	DepositRefund
+	LimitRefund
+)
+
+var payoutKindNames = enumNames[PayoutKind]{"withdrawal", "deposit_refund", "limit_refund"}
+
+func (k PayoutKind) String() string { return payoutKindNames.format(k) }
+
+// PayoutMemo is the memo of a transfer out of custody: "kaldera:KIND:ID", then a space and Text
+// if the withdrawal had a memo.
+type PayoutMemo struct {
+	Kind PayoutKind
+	ID   PayoutID
+	Text string
+}
+
+func (m PayoutMemo) String() string {
+	memo := payoutMemoPrefix + ":" + m.Kind.String() + ":" + m.ID.String()
+	if m.Text != "" {
+		memo += " " + m.Text
+	}
+	return memo
+}
+
+// ParsePayoutMemo parses the result of PayoutMemo.String.
+func ParsePayoutMemo(memo string) (PayoutMemo, error) {
+	tag, text, _ := strings.Cut(memo, " ")
+	fields := strings.SplitN(tag, ":", 3)
+	if len(fields) != 3 || fields[0] != payoutMemoPrefix {
+		return PayoutMemo{}, fmt.Errorf("memo %.80q does not have the form %s:KIND:ID", memo, payoutMemoPrefix)
+	}
+	kind, err := payoutKindNames.parse("payout kind", fields[1])
+	if err != nil {
+		return PayoutMemo{}, err
+	}
+	parsed := PayoutMemo{Kind: kind, Text: text}
+	if err := parsed.ID.UnmarshalText([]byte(fields[2])); err != nil {
+		return PayoutMemo{}, err
+	}
+	return parsed, nil
+}

@@ -1,0 +1,119 @@
+package protocol
+
+import (
+	"github.com/kaldera-market/kaldera/codec"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+const (
+	// AllMarkets as CancelAll.Market selects every market.
+	AllMarkets MarketID = 0xff
+	// WithdrawalMemoBytesMax caps Withdraw.Memo.
+	WithdrawalMemoBytesMax = 128
+)
+
+// PlaceOrder buys or sells Quantity base units of a market's token.
+type PlaceOrder struct {
+	// ID is chosen by the trader and must differ from the ids of that trader's open orders. An
+	// order is identified by its owner and this id, which no fork can change.
+	ID          uint64
+	Market      MarketID
+	Side        Side
+	Type        OrderType
+	TimeInForce TimeInForce
+	// Price is the limit price. A market order has price 0.
+	Price    uint64
+	Quantity uint64
+	// ExpiryHeight is the last block in which the order can trade; 0 never expires.
+	ExpiryHeight uint64
+}
+
+// CancelOrder cancels the sender's open order ID.
+type CancelOrder struct{ ID uint64 }
+
+// CancelAll cancels the sender's open orders in Market, or in AllMarkets.
+type CancelAll struct{ Market MarketID }
+
+// ReplaceOrder cancels the sender's open order ID and places Order. Either both happen or neither.
+type ReplaceOrder struct {
+	ID    uint64
+	Order PlaceOrder
+}
+
+// Withdraw pays coins from the sender's exchange balance to To on the base ledger.
+type Withdraw struct {
+	Asset  AssetID
+	Amount uint64
+	To     ledger.Address
+	// Memo is optional text that follows the payout id in the transfer's memo.
+	Memo string
+}
+
+// TransferToken moves tokens from the sender's exchange balance to another trader's.
+type TransferToken struct {
+	Asset  AssetID
+	Amount uint64
+	To     ledger.Address
+}
+
+func (o PlaceOrder) appendTo(buffer []byte) []byte {
+	return o.appendFields(append(buffer, kindPlaceOrder))
+}
+
+func (o PlaceOrder) appendFields(buffer []byte) []byte {
+	buffer = append(codec.AppendUint(buffer, o.ID), byte(o.Market), byte(o.Side), byte(o.Type), byte(o.TimeInForce))
+	buffer = codec.AppendUint(codec.AppendUint(buffer, o.Price), o.Quantity)
+	return codec.AppendUint(buffer, o.ExpiryHeight)
+}
+
+func readPlaceOrder(reader *codec.Reader) PlaceOrder {
+	order := PlaceOrder{
+		ID:           reader.ReadUint(),
+		Market:       MarketID(reader.ReadUint8()),
+		Side:         Side(reader.ReadUint8()),
+		Type:         OrderType(reader.ReadUint8()),
+		TimeInForce:  TimeInForce(reader.ReadUint8()),
+		Price:        reader.ReadUint(),
+		Quantity:     reader.ReadUint(),
+		ExpiryHeight: reader.ReadUint(),
+	}
+	if order.Side > Sell || order.Type > MarketOrder || order.TimeInForce > PostOnly {
+		reader.Failf("order has side %s, type %s and time in force %s", order.Side, order.Type, order.TimeInForce)
+	}
+	return order
+}
+
+func (o CancelOrder) appendTo(buffer []byte) []byte {
+	return codec.AppendUint(append(buffer, kindCancelOrder), o.ID)
+}
+
+func (o CancelAll) appendTo(buffer []byte) []byte {
+	return append(buffer, kindCancelAll, byte(o.Market))
+}
+
+func (o ReplaceOrder) appendTo(buffer []byte) []byte {
+	return o.Order.appendFields(codec.AppendUint(append(buffer, kindReplaceOrder), o.ID))
+}
+
+func (o Withdraw) appendTo(buffer []byte) []byte {
+	buffer = codec.AppendUint(append(buffer, kindWithdraw, byte(o.Asset)), o.Amount)
+	return codec.AppendBytes(append(buffer, o.To[:]...), o.Memo)
+}
+
+func readWithdraw(reader *codec.Reader) Withdraw {
+	withdraw := Withdraw{Asset: AssetID(reader.ReadUint8()), Amount: reader.ReadUint()}
+	reader.ReadFixed(withdraw.To[:])
+	// The state machine enforces WithdrawalMemoBytesMax, so that the rejection names the cause.
+	withdraw.Memo = reader.ReadString("withdrawal memo", ledger.DataBytesMax)
+	return withdraw
+}
+
+func (o TransferToken) appendTo(buffer []byte) []byte {
+	return append(codec.AppendUint(append(buffer, kindTransferToken, byte(o.Asset)), o.Amount), o.To[:]...)
+}
+
+func readTransferToken(reader *codec.Reader) TransferToken {
+	transfer := TransferToken{Asset: AssetID(reader.ReadUint8()), Amount: reader.ReadUint()}
+	reader.ReadFixed(transfer.To[:])
+	return transfer
+}
