@@ -1,0 +1,34 @@
+# The page needs Node.js 20.19 or later. Without it, "go build ./cmd/kaldera" builds everything else.
+
+NPM := npm --prefix web
+WEB_DEPENDENCIES := web/node_modules/.package-lock.json
+
+.PHONY: build page devnet lint-web test test-go test-web test-browser
+
+build: page
+	go build -o bin/kaldera ./cmd/kaldera
+
+page: $(WEB_DEPENDENCIES)
+	$(NPM) run build
+
+# Example: make devnet DEVNET_FLAGS="--nodes 5 --block-interval 1s"
+devnet: build
+	bin/kaldera devnet $(DEVNET_FLAGS)
+
+lint-web: $(WEB_DEPENDENCIES)
+	$(NPM) run lint
+
+test: test-go test-web
+
+test-go:
+	go test -race ./...
+
+test-web: $(WEB_DEPENDENCIES)
+	$(NPM) test
+
+# Needs Chromium on PATH, or its path in CHROMIUM_PATH.
+test-browser: build
+	$(NPM) run test:browser
+
+$(WEB_DEPENDENCIES): web/package-lock.json
+	$(NPM) ci --no-audit --no-fund
