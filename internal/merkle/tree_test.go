@@ -1,0 +1,68 @@
+package merkle
+
+import (
+	"fmt"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+type sparseArray map[int]string
+
+func (a sparseArray) appendLeaf(buffer []byte, index int) []byte { return append(buffer, a[index]...) }
+
+func (a sparseArray) computeRootFromScratch() ledger.Hash {
+	var tree Tree
+	leafCount := 0
+	for index := range a {
+		tree.MarkDirty(index)
+		leafCount = max(leafCount, index+1)
+	}
+	return tree.ComputeRoot(leafCount, a.appendLeaf)
+}
+
+func TestRootIsAnInjectiveFunctionOfTheNonEmptySlots(t *testing.T) {
+	const leafCount = 2_000
+	contentByRoot := map[ledger.Hash]string{}
+	rapid.Check(t, func(t *rapid.T) {
+		var tree Tree
+		array := sparseArray{}
+		for range 30 {
+			for _, index := range rapid.SliceOfN(rapid.SampledFrom([]int{0, 1, 3, 4, 16, 17, 64, 255, 256, 1_999}), 0, 4).Draw(t, "indexes") {
+				if array[index] = rapid.SampledFrom([]string{"", "", "a", "aa", "\x00", "\x01a"}).Draw(t, "leaf"); array[index] == "" {
+					delete(array, index)
+				}
+				tree.MarkDirty(index)
+			}
+			root, content := tree.ComputeRoot(leafCount, array.appendLeaf), fmt.Sprintf("%#v", array)
+			if expected := array.computeRootFromScratch(); root != expected {
+				t.Fatalf("incremental root of %s is %s, expected %s", content, root, expected)
+			}
+			if other, found := contentByRoot[root]; found && other != content {
+				t.Fatalf("%s and %s have the same root", content, other)
+			}
+			contentByRoot[root] = content
+		}
+	})
+}
+
+func TestComputeRootEncodesOnlyDirtyBuckets(t *testing.T) {
+	const leafCount = 10_000
+	var tree Tree
+	for index := range leafCount {
+		tree.MarkDirty(index)
+	}
+	tree.ComputeRoot(leafCount, func(buffer []byte, _ int) []byte { return append(buffer, 1) })
+
+	encodedCount := 0
+	tree.MarkDirty(5_000)
+	tree.ComputeRoot(leafCount, func(buffer []byte, _ int) []byte {
+		encodedCount++
+		return append(buffer, 1)
+	})
+	if encodedCount != leavesPerBucket {
+		t.Errorf("encoded %d leaves after one change, expected %d", encodedCount, leavesPerBucket)
+	}
+}
