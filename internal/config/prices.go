@@ -1,0 +1,54 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/pelletier/go-toml/v2"
+)
+
+const pricesHeader = "# Prices that this node reports, in coins per token. A change needs no restart.\n"
+
+// priceText is a TOML string or number as it was written, so that no price passes through a float.
+type priceText struct{ text string }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (p *priceText) UnmarshalText(text []byte) error {
+	p.text = string(text)
+	return nil
+}
+
+// LoadPrices reads a price file: decimal text by market symbol. A missing file sets no price.
+func LoadPrices(path string) (map[string]string, error) {
+	text, err := loadText(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("load prices: %w", err)
+	}
+	prices, err := decodePrices(text)
+	if err != nil {
+		return nil, fmt.Errorf(`%s: %w; expected lines such as "KAL/COIN" = "4.25"`, path, err)
+	}
+	return prices, nil
+}
+
+func decodePrices(text []byte) (map[string]string, error) {
+	var decoded map[string]priceText
+	if err := decodeTOML(text, &decoded); err != nil {
+		return nil, err
+	}
+	prices := make(map[string]string, len(decoded))
+	for market, price := range decoded {
+		prices[market] = price.text
+	}
+	return prices, nil
+}
+
+// SavePrices atomically replaces a price file.
+func SavePrices(path string, prices map[string]string) error {
+	text, err := toml.Marshal(prices)
+	if err != nil {
+		return err
+	}
+	return saveText(path, append([]byte(pricesHeader), text...))
+}

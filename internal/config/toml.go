@@ -1,0 +1,81 @@
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/google/renameio/v2"
+	"github.com/pelletier/go-toml/v2"
+	"github.com/pelletier/go-toml/v2/unstable"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+const fileBytesMax = 64 << 10
+
+// loadText reads a text file as UTF-8, or in the encoding that its byte order mark names.
+func loadText(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	decoded := transform.NewReader(file, unicode.BOMOverride(transform.Nop))
+	text, err := io.ReadAll(io.LimitReader(decoded, fileBytesMax+1))
+	if len(text) > fileBytesMax {
+		return nil, fmt.Errorf("%s has more than %d bytes", path, fileBytesMax)
+	}
+	return text, err
+}
+
+// saveText replaces a file atomically. Only its owner can read it, since a URL may hold credentials.
+func saveText(path string, text []byte) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	return renameio.WriteFile(path, text, 0o600, renameio.WithTempDir(filepath.Dir(path)))
+}
+
+// decodeTOML decodes text into destination. Its error quotes the offending line.
+func decodeTOML(text []byte, destination any) error {
+	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(destination)
+	decodeError, found := errors.AsType[*toml.DecodeError](err)
+	if !found {
+		return err
+	}
+	problem := strings.TrimPrefix(decodeError.Error(), "toml: ")
+	if _, isUnknownKey := errors.AsType[*toml.StrictMissingError](err); isUnknownKey {
+		problem = fmt.Sprintf("key %.80q is unknown", strings.Join(decodeError.Key(), "."))
+	}
+	lines := bytes.Split(text, []byte("\n"))
+	lineNumber, _ := decodeError.Position()
+	return fmt.Errorf("line %d: %#.120q: %s", lineNumber, bytes.TrimSpace(lines[lineNumber-1]), problem)
+}
+
+// findKeyLines returns the line number of each dotted, lowercase key of a valid TOML document.
+func findKeyLines(text []byte) map[string]int {
+	var parser unstable.Parser
+	parser.Reset(text)
+	lineNumbers := map[string]int{}
+	tablePrefix := ""
+	for parser.NextExpression() {
+		expression := parser.Expression()
+		var parts []string
+		var lineNumber int
+		for iterator := expression.Key(); iterator.Next(); {
+			parts = append(parts, strings.ToLower(string(iterator.Node().Data)))
+			lineNumber = parser.Shape(iterator.Node().Raw).Start.Line
+		}
+		if expression.Kind == unstable.KeyValue {
+			lineNumbers[tablePrefix+strings.Join(parts, ".")] = lineNumber
+		} else {
+			tablePrefix = strings.Join(parts, ".") + "."
+		}
+	}
+	return lineNumbers
+}

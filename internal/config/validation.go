@@ -1,0 +1,107 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"slices"
+
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+const (
+	ledgerURLsMax = 8
+	seedsMax      = 32
+
+	expectedHostPort = "host:port with a port from 1 to 65535"
+	expectedURL      = "a URL that starts with http:// or https://"
+)
+
+// validator collects every invalid setting, so that one start reports them all.
+type validator struct {
+	lineNumbers map[string]int
+	problems    []error
+}
+
+func (v *validator) checkSetting(key string, value any, isValid bool, expected string) {
+	if isValid {
+		return
+	}
+	problem := fmt.Errorf("%s is %v, expected %s", key, value, expected)
+	if lineNumber, found := v.lineNumbers[key]; found {
+		problem = fmt.Errorf("line %d: %w", lineNumber, problem)
+	}
+	v.problems = append(v.problems, problem)
+}
+
+func (v *validator) checkText(key, value string, isValid func(string) bool, expected string) {
+	v.checkSetting(key, fmt.Sprintf("%.120q", value), isValid(value), expected)
+}
+
+func (v *validator) checkOptionalText(key, value string, isValid func(string) bool, expected string) {
+	if value != "" {
+		v.checkText(key, value, isValid, expected)
+	}
+}
+
+func (c *Config) validate(lineNumbers map[string]int) error {
+	v := &validator{lineNumbers: lineNumbers}
+	v.checkSetting("version", c.Version, c.Version == formatVersion, fmt.Sprint(formatVersion))
+	v.checkText("genesis_file", c.GenesisFile, isNotEmpty, "a path")
+	v.checkOptionalText("genesis_hash", c.GenesisHash, isHash, "64 hexadecimal digits")
+	v.checkText("key_file", c.KeyFile, isNotEmpty, "a path")
+	v.checkText("data_directory", c.DataDirectory, isNotEmpty, "a path")
+
+	urlCount := len(c.Ledger.URLs)
+	v.checkSetting("ledger.urls", fmt.Sprintf("a list of %d", urlCount), urlCount > 0 && urlCount <= ledgerURLsMax,
+		fmt.Sprintf("1 to %d URLs", ledgerURLsMax))
+	for _, ledgerURL := range c.Ledger.URLs {
+		v.checkText("ledger.urls", ledgerURL, isHTTPURL, expectedURL)
+	}
+
+	v.checkText("api.listen", c.API.Listen, isHostPort, expectedHostPort)
+	v.checkSetting("api.requests_per_second_max", c.API.RequestsPerSecondMax, c.API.RequestsPerSecondMax > 0, "at least 1")
+	v.checkPeer(&c.Peer)
+	v.checkOptionalText("price.url", c.Price.URL, isHTTPURL, expectedURL)
+	v.checkSetting("snapshot.interval_blocks", c.Snapshot.IntervalBlocks, c.Snapshot.IntervalBlocks > 0, "at least 1")
+	v.checkSetting("snapshot.interval_operations", c.Snapshot.IntervalOperations, c.Snapshot.IntervalOperations > 0,
+		"at least 1")
+	v.checkText("log.level", c.Log.Level, isOneOf("debug", "info", "warn", "error"), "debug, info, warn or error")
+	v.checkText("log.format", c.Log.Format, isOneOf("text", "json"), "text or json")
+	return errors.Join(v.problems...)
+}
+
+func (v *validator) checkPeer(peer *Peer) {
+	v.checkText("peer.listen", peer.Listen, isHostPort, expectedHostPort)
+	if peer.Endpoint == "" && isHostPort(peer.Listen) {
+		v.checkText("peer.listen", peer.Listen, isDialable, "an address that peers can dial unless peer.endpoint is set")
+	}
+	v.checkOptionalText("peer.endpoint", peer.Endpoint, isDialable, "a host:port that peers can dial")
+	v.checkSetting("peer.seeds", fmt.Sprintf("a list of %d", len(peer.Seeds)), len(peer.Seeds) <= seedsMax,
+		fmt.Sprintf("at most %d", seedsMax))
+	for _, seed := range peer.Seeds {
+		v.checkText("peer.seeds", seed, isDialable, expectedHostPort)
+	}
+}
+
+func isNotEmpty(text string) bool { return text != "" }
+
+func isHash(text string) bool { return new(ledger.Hash).UnmarshalText([]byte(text)) == nil }
+
+func isHostPort(text string) bool { return protocol.ValidateEndpoint(text) == nil }
+
+func isDialable(text string) bool {
+	host, _, err := net.SplitHostPort(text)
+	return err == nil && isHostPort(text) && !net.ParseIP(host).IsUnspecified()
+}
+
+func isHTTPURL(text string) bool {
+	parsed, err := url.Parse(text)
+	return err == nil && (parsed.Scheme == "http" || parsed.Scheme == "https") && parsed.Hostname() != ""
+}
+
+func isOneOf(values ...string) func(string) bool {
+	return func(text string) bool { return slices.Contains(values, text) }
+}
