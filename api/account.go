@@ -1,0 +1,112 @@
+package api
+
+import (
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// Balance is a trader's holding of one asset on the exchange.
+type Balance struct {
+	Asset     string `json:"asset"`
+	Available string `json:"available"`
+	Held      string `json:"held" doc:"In open orders."`
+	Total     string `json:"total"`
+}
+
+// Balances has one entry for each asset. An unused address has zero balances.
+type Balances struct {
+	AsOf
+	Address  ledger.Address `json:"address"`
+	Balances []Balance      `json:"balances"`
+}
+
+// The values of Order.Status.
+const (
+	OrderOpen      = "open"
+	OrderFilled    = "filled"
+	OrderCancelled = "cancelled"
+	OrderRejected  = "rejected"
+)
+
+// Order is an order of the account that the request or topic names.
+type Order struct {
+	ID           uint64     `json:"id,string" doc:"The id that the trader chose."`
+	Market       string     `json:"market"`
+	Side         string     `json:"side" enum:"buy,sell"`
+	Type         string     `json:"type" enum:"limit,market"`
+	TimeInForce  string     `json:"time_in_force" enum:"GTC,IOC,FOK,POST_ONLY"`
+	Price        string     `json:"price"`
+	Quantity     string     `json:"quantity"`
+	Filled       string     `json:"filled"`
+	Remaining    string     `json:"remaining"`
+	ExpiryHeight uint64     `json:"expiry_height,omitempty"`
+	Status       string     `json:"status" enum:"open,filled,cancelled,rejected"`
+	Reason       *Reason    `json:"reason,omitempty"`
+	Closed       *Inclusion `json:"closed,omitempty" doc:"Where the order was filled, cancelled or rejected."`
+	// RefundID names the payout that returns the coins of an evicted bid.
+	RefundID protocol.PayoutID `json:"refund_id,omitzero"`
+}
+
+// Fill is one account's side of a trade.
+type Fill struct {
+	Trade
+	OrderID  uint64 `json:"order_id,string"`
+	Side     string `json:"side" enum:"buy,sell"`
+	Role     string `json:"role" enum:"maker,taker"`
+	Fee      string `json:"fee"`
+	FeeAsset string `json:"fee_asset"`
+}
+
+// The values of Deposit.Status.
+const (
+	DepositCredited = "credited"
+	DepositRefunded = "refunded"
+)
+
+// Deposit is a ledger transfer into custody.
+type Deposit struct {
+	Inclusion
+	OperationIndex int               `json:"operation_index"`
+	From           ledger.Address    `json:"from"`
+	Beneficiary    ledger.Address    `json:"beneficiary"`
+	Asset          string            `json:"asset"`
+	Amount         string            `json:"amount"`
+	Status         string            `json:"status" enum:"credited,refunded"`
+	Reason         *Reason           `json:"reason,omitempty"`
+	RefundID       protocol.PayoutID `json:"refund_id,omitzero" doc:"The payout that returns a refunded deposit."`
+}
+
+// TokenTransfer is a movement of tokens between traders.
+type TokenTransfer struct {
+	Inclusion
+	OperationIndex int            `json:"operation_index"`
+	From           ledger.Address `json:"from"`
+	To             ledger.Address `json:"to"`
+	Asset          string         `json:"asset"`
+	Amount         string         `json:"amount"`
+}
+
+// The values of Payout.Status.
+const (
+	// PayoutQueued waits for a batch.
+	PayoutQueued = "queued"
+	// PayoutSealed is in a batch that waits for signatures or for a block.
+	PayoutSealed = "sealed"
+	PayoutPaid   = "paid"
+)
+
+// Payout is a ledger transfer that custody owes or has made.
+type Payout struct {
+	ID            protocol.PayoutID `json:"id"`
+	Kind          string            `json:"kind" enum:"withdrawal,deposit_refund,limit_refund"`
+	Owner         ledger.Address    `json:"owner"`
+	To            ledger.Address    `json:"to"`
+	Asset         string            `json:"asset"`
+	Amount        string            `json:"amount"`
+	Memo          string            `json:"memo,omitempty"`
+	Status        string            `json:"status" enum:"queued,sealed,paid"`
+	Cause         Inclusion         `json:"cause" doc:"Where the payout was queued."`
+	QueuePosition int               `json:"queue_position,omitempty" doc:"Position among the unpaid payouts, from 1."`
+	BatchID       ledger.Hash       `json:"batch_id,omitzero" doc:"The ledger transaction that pays or will pay."`
+	Payment       *Inclusion        `json:"payment,omitempty" doc:"Where the payout was paid."`
+}

@@ -1,0 +1,52 @@
+package api
+
+import "github.com/kaldera-market/kaldera/ledger"
+
+// Limit compares the collateral with the funds that it secures.
+type Limit struct {
+	AsOf
+	BondAsset    string            `json:"bond_asset" doc:"The unit of limit, held_value and account_limit."`
+	Limit        string            `json:"limit" doc:"The sum of the smallest half of the signers' bonds."`
+	HeldValue    string            `json:"held_value" doc:"The value of the coins in open bids. Never above limit."`
+	AccountLimit string            `json:"account_limit" doc:"The value that one account's bids may hold."`
+	Prices       map[string]string `json:"prices" doc:"Reference prices by market symbol."`
+	Assets       []AssetExposure   `json:"assets"`
+}
+
+// AssetExposure says where the units of one asset are. The limit covers only Held, and only of coins.
+type AssetExposure struct {
+	Asset  string `json:"asset"`
+	IsCoin bool   `json:"is_coin"`
+	Held   string `json:"held" doc:"In open orders."`
+	Idle   string `json:"idle" doc:"In available balances."`
+	Unpaid string `json:"unpaid" doc:"In queued and sealed payouts."`
+	Fees   string `json:"fees" doc:"Accrued to operators and unclaimed."`
+}
+
+// LimitSample is the limit and the funds held after one block, in the bond asset.
+type LimitSample struct {
+	Inclusion
+	Limit     string `json:"limit"`
+	HeldValue string `json:"held_value"`
+}
+
+// Queue describes the payouts that custody owes.
+type Queue struct {
+	AsOf
+	LimitRefundCount int      `json:"limit_refund_count" doc:"Queued limit refunds, which go first."`
+	WithdrawalCount  int      `json:"withdrawal_count" doc:"Queued withdrawals and deposit refunds."`
+	SealedCount      int      `json:"sealed_count" doc:"Payouts in outstanding batches."`
+	DrainBlocks      int      `json:"drain_blocks" doc:"The blocks that all of them need at the ledger's transfer cap."`
+	Batches          []Batch  `json:"batches" doc:"Outstanding batches, in sequence."`
+	Next             []Payout `json:"next" doc:"The first unpaid payouts."`
+}
+
+// Batch is a sealed custody transaction that no block includes yet.
+type Batch struct {
+	ID               ledger.Hash `json:"id"`
+	Sequence         uint64      `json:"sequence"`
+	AuthorityVersion uint64      `json:"authority_version"`
+	SealedHeight     uint64      `json:"sealed_height"`
+	PayoutCount      int         `json:"payout_count"`
+	IsRotation       bool        `json:"is_rotation"`
+}

@@ -1,0 +1,64 @@
+package api
+
+import "github.com/kaldera-market/kaldera/ledger"
+
+// Lookup holds the fields that every answer to "where is my money?" has.
+type Lookup struct {
+	AsOf
+	Summary string   `json:"summary" doc:"The answer in one or two sentences."`
+	History Coverage `json:"history"`
+}
+
+// OrderLookup is the current state of an account's newest order with a given id.
+type OrderLookup struct {
+	Lookup
+	Order  Order   `json:"order"`
+	Refund *Payout `json:"refund,omitempty" doc:"Set for an evicted bid."`
+}
+
+// PayoutLookup is the current state of a payout.
+type PayoutLookup struct {
+	Lookup
+	Payout Payout `json:"payout"`
+}
+
+// TransactionLookup says what a ledger transaction did on the exchange.
+type TransactionLookup struct {
+	Lookup
+	ID ledger.Hash `json:"id"`
+	// Status is TransactionPending until this node has applied the including block.
+	Status     string             `json:"status" enum:"pending,included"`
+	Inclusion  *Inclusion         `json:"inclusion,omitempty"`
+	Sender     ledger.Address     `json:"sender,omitzero"`
+	Operations []OperationOutcome `json:"operations"`
+}
+
+// The values of OperationOutcome.Status.
+const (
+	OperationApplied  = "applied"
+	OperationRejected = "rejected"
+)
+
+// OperationOutcome is the result of one operation, with the current state of what it created.
+// Operations that do not concern the exchange, such as transfers between wallets, have none.
+type OperationOutcome struct {
+	Index int `json:"index"`
+	// Kind is deposit, payout, rotation, malformed, or the operation's name in snake case: place_order,
+	// cancel_order, cancel_all, replace_order, withdraw, transfer_token, bond, vote and so on.
+	Kind          string         `json:"kind" example:"place_order"`
+	Status        string         `json:"status" enum:"applied,rejected"`
+	Reason        *Reason        `json:"reason,omitempty"`
+	Summary       string         `json:"summary"`
+	Deposit       *Deposit       `json:"deposit,omitempty"`
+	Order         *Order         `json:"order,omitempty"`
+	TokenTransfer *TokenTransfer `json:"token_transfer,omitempty"`
+	Payout        *Payout        `json:"payout,omitempty"`
+}
+
+// Rejection is an operation that had no effect.
+type Rejection struct {
+	Inclusion
+	OperationIndex int    `json:"operation_index"`
+	Kind           string `json:"kind"`
+	Reason         Reason `json:"reason"`
+}

@@ -1,0 +1,121 @@
+package api
+
+import (
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// NodeState says whether a node serves state and signs.
+type NodeState string
+
+// The states of a node.
+const (
+	StateSyncing NodeState = "syncing"
+	StateLive    NodeState = "live"
+	StateHalted  NodeState = "halted"
+)
+
+// Status describes one node. It is available in every state.
+type Status struct {
+	State NodeState `json:"state" enum:"syncing,live,halted"`
+	AsOf
+	StateHash     ledger.Hash      `json:"state_hash"`
+	LedgerHeight  uint64           `json:"ledger_height" doc:"The ledger's head, as last reported to this node."`
+	SigningKey    ledger.PublicKey `json:"signing_key,omitzero"`
+	Signing       bool             `json:"signing" doc:"Whether the node signs batches now."`
+	Detail        string           `json:"detail,omitempty" doc:"Why the node is not live or not signing."`
+	PeerCount     int              `json:"peer_count"`
+	HistoryHeight uint64           `json:"history_height"`
+	History       Coverage         `json:"history"`
+	Halt          *Halt            `json:"halt,omitempty"`
+	Version       string           `json:"version"`
+}
+
+// Halt is the evidence for which a node stopped.
+type Halt struct {
+	Cause         string           `json:"cause" example:"theft"`
+	Detail        string           `json:"detail"`
+	Height        uint64           `json:"height"`
+	TransactionID ledger.Hash      `json:"transaction_id,omitzero" doc:"The custody transaction that matches no sealed batch."`
+	Signers       []ledger.Address `json:"signers,omitempty" doc:"Owners of the keys that signed the transaction or the attestations."`
+	// Attestations are the signed statements of a state hash that differs from this node's.
+	Attestations []protocol.Attestation `json:"attestations,omitempty"`
+}
+
+// Network holds what a client needs to build transactions. It is available in every state.
+type Network struct {
+	AsOf
+	ChainID         ledger.ChainID `json:"chain_id"`
+	GenesisHash     ledger.Hash    `json:"genesis_hash"`
+	StartHeight     uint64         `json:"start_height"`
+	CustodyAddress  ledger.Address `json:"custody_address"`
+	BlockIntervalMs uint64         `json:"block_interval_ms" doc:"0 if unknown, or if the ledger is stepped manually."`
+	HasFaucet       bool           `json:"has_faucet"`
+	// Catalog is as in genesis: amounts are in base units, and an index is the id in an operation.
+	Catalog    protocol.Catalog  `json:"catalog"`
+	Parameters map[string]string `json:"parameters" doc:"The current integer value of each parameter, by name."`
+}
+
+// Block is a ledger block and the state hash after it.
+type Block struct {
+	protocol.Checkpoint
+	Final          bool   `json:"final"`
+	TimestampMs    uint64 `json:"timestamp_ms"`
+	OperationCount int    `json:"operation_count"`
+	TradeCount     int    `json:"trade_count"`
+	PaidCount      int    `json:"paid_count" doc:"The number of payouts that this block paid."`
+}
+
+// Health is the body of the health and readiness probes.
+type Health struct {
+	State  NodeState `json:"state"`
+	Height uint64    `json:"height"`
+}
+
+// LedgerAccount is an account on the base ledger, at the ledger's head.
+type LedgerAccount struct {
+	Address          ledger.Address           `json:"address"`
+	Height           uint64                   `json:"height"`
+	Final            bool                     `json:"final"`
+	Exists           bool                     `json:"exists" doc:"An account can send only after it has received a transfer."`
+	Balances         map[string]string        `json:"balances" doc:"By coin symbol."`
+	Sequences        [ledger.LaneCount]uint64 `json:"sequences" doc:"The next sequence number of each lane."`
+	PendingSequences [ledger.LaneCount]uint64 `json:"pending_sequences" doc:"The same, after the transactions in the mempool."`
+	AuthorityVersion uint64                   `json:"authority_version"`
+}
+
+// The values of LedgerTransaction.Status.
+const (
+	// TransactionUnknown means never submitted, expired or dropped by a fork. Submitting again is safe.
+	TransactionUnknown  = "unknown"
+	TransactionPending  = "pending"
+	TransactionIncluded = "included"
+)
+
+// LedgerTransaction is the base ledger's view of a transaction.
+type LedgerTransaction struct {
+	ID             ledger.Hash `json:"id"`
+	Status         string      `json:"status" enum:"unknown,pending,included"`
+	IncludedHeight uint64      `json:"included_height,omitempty"`
+	Final          bool        `json:"final" doc:"Whether the block at included_height is final."`
+	Height         uint64      `json:"height" doc:"The ledger's head."`
+}
+
+// SubmitTransactionsMax caps SubmitRequest.Transactions.
+const SubmitTransactionsMax = 100
+
+// SubmitRequest offers signed transactions to the ledger, in order.
+type SubmitRequest struct {
+	// Transactions holds results of ledger.SignedTransaction.Encode, which JSON carries as base64.
+	Transactions [][]byte `json:"transactions" minItems:"1" maxItems:"100"`
+}
+
+// SubmitResponse has one result for each submitted transaction. A refusal is a result, not an Error.
+type SubmitResponse struct {
+	Results []ledger.SubmitResult `json:"results"`
+}
+
+// FaucetRequest asks a development ledger for coins.
+type FaucetRequest struct {
+	Address ledger.Address `json:"address"`
+}

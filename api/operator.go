@@ -1,0 +1,68 @@
+package api
+
+import "github.com/kaldera-market/kaldera/ledger"
+
+// Signers describes the custody authority and every bonded operator. Bonds and weights are amounts
+// of the bond asset.
+type Signers struct {
+	AsOf
+	Active           SignerSet         `json:"active"`
+	Pending          *SignerSet        `json:"pending,omitempty" doc:"The set that an outstanding rotation installs."`
+	HealthyWeight    string            `json:"healthy_weight" doc:"The weight of the active signers with a healthy heartbeat."`
+	FreshFeedCount   int               `json:"fresh_feed_count"`
+	Operators        []Operator        `json:"operators"`
+	ScheduledChanges []ParameterChange `json:"scheduled_changes" doc:"Votes that have passed and are not yet active."`
+}
+
+// SignerSet is one version of the custody authority.
+type SignerSet struct {
+	AuthorityVersion uint64 `json:"authority_version"`
+	ElectedHeight    uint64 `json:"elected_height"`
+	SignerCount      int    `json:"signer_count"`
+	TotalWeight      string `json:"total_weight"`
+	Threshold        string `json:"threshold"`
+	Collateral       string `json:"collateral"`
+}
+
+// The values of Operator.HashAgreement.
+const (
+	HashAgrees  = "agrees"
+	HashDiffers = "differs"
+	HashUnknown = "unknown"
+)
+
+// Operator is a signer or a candidate.
+type Operator struct {
+	Owner             ledger.Address    `json:"owner"`
+	SigningKey        ledger.PublicKey  `json:"signing_key,omitzero"`
+	Endpoint          string            `json:"endpoint"`
+	Bond              string            `json:"bond"`
+	IsSigner          bool              `json:"is_signer" doc:"Whether the operator is in the active set."`
+	Weight            string            `json:"weight" doc:"The weight in the active set."`
+	Standing          Reason            `json:"standing" doc:"Why the operator is or is not elected."`
+	Health            string            `json:"health" example:"healthy"`
+	HeartbeatHeight   uint64            `json:"heartbeat_height" doc:"The block that holds the last heartbeat."`
+	LagBlocks         uint64            `json:"lag_blocks" doc:"The lag that the last heartbeat showed."`
+	Connected         bool              `json:"connected" doc:"Whether the operator's node is the answering node or its peer."`
+	HashAgreement     string            `json:"hash_agreement" enum:"agrees,differs,unknown"`
+	AttestedHeight    uint64            `json:"attested_height" doc:"The height of the attestation behind hash_agreement."`
+	ApprovalWeight    string            `json:"approval_weight,omitempty" doc:"For a candidate: the weight that approves it."`
+	BondReleaseHeight uint64            `json:"bond_release_height,omitempty"`
+	Votes             []ParameterChange `json:"votes"`
+	Fees              map[string]string `json:"fees" doc:"Unclaimed fees by asset symbol."`
+	FeedPrices        map[string]string `json:"feed_prices" doc:"The last price feed, by market symbol."`
+	FeedHeight        uint64            `json:"feed_height"`
+}
+
+// OperatorLookup is one operator.
+type OperatorLookup struct {
+	AsOf
+	Operator Operator `json:"operator"`
+}
+
+// ParameterChange is a vote, or a change that has passed.
+type ParameterChange struct {
+	Parameter        string `json:"parameter"`
+	Value            uint64 `json:"value,string"`
+	ActivationHeight uint64 `json:"activation_height"`
+}

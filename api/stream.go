@@ -1,0 +1,100 @@
+package api
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+const (
+	// StreamPath is the route of the WebSocket endpoint. Each text frame holds one JSON object.
+	StreamPath = "/v1/stream"
+	// StreamBookDepth is the number of levels on each side that a book topic maintains.
+	StreamBookDepth = 50
+)
+
+// The topics. A market symbol or an address follows a prefix, as in "book:KAL/COIN".
+const (
+	TopicBlocks        = "blocks"
+	TopicBookPrefix    = "book:"
+	TopicTradesPrefix  = "trades:"
+	TopicAccountPrefix = "account:"
+)
+
+// The values of StreamRequest.Type.
+const (
+	RequestSubscribe   = "subscribe"
+	RequestUnsubscribe = "unsubscribe"
+)
+
+// StreamRequest is a message from the client.
+type StreamRequest struct {
+	Type  string `json:"type" enum:"subscribe,unsubscribe"`
+	Topic string `json:"topic"`
+	// Cursor resumes after the topic's last message, which any node may have sent.
+	Cursor string `json:"cursor,omitempty"`
+}
+
+// The values of StreamMessage.Type.
+const (
+	// MessageSubscribed confirms a subscription. Updates of the blocks above Height follow.
+	MessageSubscribed   = "subscribed"
+	MessageUnsubscribed = "unsubscribed"
+	// MessageSnapshot replaces the client's book. One precedes the first update of a book topic,
+	// also after a rollback.
+	MessageSnapshot = "snapshot"
+	// MessageUpdate holds all that block Height changed in the topic.
+	MessageUpdate = "update"
+	// MessageRollback revokes the topic's updates above Height, which a fork replaced.
+	MessageRollback = "rollback"
+	// MessageProgress advances the cursor of a topic that has no updates.
+	MessageProgress = "progress"
+	// MessageError refuses a request or ends a subscription.
+	MessageError = "error"
+)
+
+// StreamMessage is a message from the node.
+type StreamMessage struct {
+	Type        string `json:"type" enum:"subscribed,unsubscribed,snapshot,update,rollback,progress,error"`
+	Topic       string `json:"topic"`
+	Cursor      string `json:"cursor,omitempty"`
+	Height      uint64 `json:"height"`
+	FinalHeight uint64 `json:"final_height"`
+
+	Block *Block `json:"block,omitempty"`
+	// Book holds, in an update, only the changed levels. A quantity of zero removes a level.
+	Book    *Levels        `json:"book,omitempty"`
+	Trades  []Trade        `json:"trades,omitempty"`
+	Account *AccountEvents `json:"account,omitempty"`
+	Error   *Error         `json:"error,omitempty"`
+}
+
+// AccountEvents is what one block did to one account. Each list is in execution order.
+type AccountEvents struct {
+	Orders         []Order         `json:"orders,omitempty"`
+	Fills          []Fill          `json:"fills,omitempty"`
+	Deposits       []Deposit       `json:"deposits,omitempty"`
+	TokenTransfers []TokenTransfer `json:"token_transfers,omitempty"`
+	// Payouts has an entry when a payout is queued and another when it is paid.
+	Payouts    []Payout    `json:"payouts,omitempty"`
+	Rejections []Rejection `json:"rejections,omitempty"`
+}
+
+// FormatStreamCursor returns the cursor that resumes after block: "HEIGHT:HASH". The height and
+// block hash of any response make a cursor, so a client can read a list and then stream its changes.
+func FormatStreamCursor(block ledger.BlockRef) string {
+	return strconv.FormatUint(block.Height, 10) + ":" + block.Hash.String()
+}
+
+// ParseStreamCursor parses the result of FormatStreamCursor.
+func ParseStreamCursor(cursor string) (ledger.BlockRef, error) {
+	heightText, hashText, _ := strings.Cut(cursor, ":")
+	height, err := strconv.ParseUint(heightText, 10, 64)
+	block := ledger.BlockRef{Height: height}
+	if err != nil || block.Hash.UnmarshalText([]byte(hashText)) != nil {
+		return ledger.BlockRef{}, fmt.Errorf("cursor %.100q does not have the form HEIGHT:BLOCK_HASH", cursor)
+	}
+	return block, nil
+}
