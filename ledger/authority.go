@@ -69,7 +69,8 @@ func (a *Authority) SumWeight(signers SignerBitmap) uint64 {
 	return weight
 }
 
-func (a *Authority) appendTo(buffer []byte) []byte {
+// AppendTo appends the encoding of a to buffer.
+func (a *Authority) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendUint(buffer, a.Threshold)
 	buffer = codec.AppendCount(buffer, len(a.Keys))
 	for _, key := range a.Keys {
@@ -78,7 +79,8 @@ func (a *Authority) appendTo(buffer []byte) []byte {
 	return buffer
 }
 
-func readAuthority(reader *codec.Reader) *Authority {
+// ReadAuthority reads the result of AppendTo. The caller validates it.
+func ReadAuthority(reader *codec.Reader) *Authority {
 	authority := &Authority{Threshold: reader.ReadUint()}
 	authority.Keys = make([]WeightedKey, reader.ReadCount("authority keys", AuthorityKeysMax))
 	for index := range authority.Keys {

@@ -49,7 +49,7 @@ func (o *Operation) appendTo(buffer []byte) []byte {
 		buffer = codec.AppendUint(buffer, o.Transfer.Amount)
 		return codec.AppendBytes(buffer, o.Transfer.Memo)
 	case KindSetAuthority:
-		return o.Authority.appendTo(buffer)
+		return o.Authority.AppendTo(buffer)
 	default:
 		return codec.AppendBytes(buffer, o.Data)
 	}
@@ -64,7 +64,7 @@ func (o *Operation) readFrom(reader *codec.Reader) {
 		o.Transfer.Amount = reader.ReadUint()
 		o.Transfer.Memo = reader.ReadString("memo", MemoBytesMax)
 	case KindSetAuthority:
-		o.Authority = readAuthority(reader)
+		o.Authority = ReadAuthority(reader)
 	case KindData:
 		o.Data = reader.ReadBytes("data", DataBytesMax)
 	default:

@@ -47,6 +47,7 @@ const (
 	ReasonInvalidVote
 	ReasonAlreadyLeaving
 	ReasonNoFees
+	ReasonRateLimited
 )
 
 var reasonNames = enumNames[Reason]{
@@ -91,6 +92,7 @@ var reasonNames = enumNames[Reason]{
 	ReasonInvalidVote:         "invalid_vote",
 	ReasonAlreadyLeaving:      "already_leaving",
 	ReasonNoFees:              "no_fees",
+	ReasonRateLimited:         "rate_limited",
 }
 
 func (r Reason) String() string { return reasonNames.format(r) }

@@ -30,6 +30,9 @@ type Batch struct {
 	Authority *ledger.Authority
 	// Payouts has one entry for each transfer of Transaction, in order. A rotation has none.
 	Payouts []Payout
+
+	// digest is the hash of the encoded batch, for the state hash.
+	digest ledger.Hash
 }
 
 // IsRotation reports whether b changes the custody authority.

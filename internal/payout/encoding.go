@@ -1,0 +1,112 @@
+package payout
+
+import (
+	"math"
+
+	"github.com/kaldera-market/kaldera/codec"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// ComputeHash commits to everything that AppendTo encodes. It rehashes only the changed leaves.
+func (o *Outbox) ComputeHash() ledger.Hash {
+	buffer := o.appendCounters(nil)
+	for _, batch := range o.outstanding {
+		buffer = append(buffer, batch.digest[:]...)
+	}
+	queueRoot := o.queue.computeRoot()
+	return ledger.ComputeDigest("kaldera/outbox", o.chainID, buffer, queueRoot[:])
+}
+
+// AppendTo appends the encoding of the outbox to buffer, for a snapshot.
+func (o *Outbox) AppendTo(buffer []byte) []byte {
+	buffer = o.appendCounters(buffer)
+	for _, batch := range o.outstanding {
+		buffer = batch.appendTo(buffer)
+	}
+	buffer = codec.AppendCount(buffer, len(o.queue.byID))
+	for e := range o.queue.scanEntries {
+		buffer = e.appendTo(buffer)
+	}
+	return buffer
+}
+
+func (o *Outbox) appendCounters(buffer []byte) []byte {
+	buffer = codec.AppendUint(buffer, o.nextSequence-uint64(len(o.outstanding)))
+	buffer = codec.AppendUint(codec.AppendUint(buffer, o.nextEntrySequence), o.round)
+	return codec.AppendCount(buffer, len(o.outstanding))
+}
+
+// ReadOutbox reads the result of AppendTo and reports errors through reader. It accepts any input
+// without panicking; the result is valid only if its hash is that of a replayed state.
+func ReadOutbox(reader *codec.Reader, genesis *protocol.Genesis) *Outbox {
+	o := NewOutbox(genesis)
+	o.nextSequence, o.nextEntrySequence, o.round = reader.ReadUint(), reader.ReadUint(), reader.ReadUint()
+	for count := reader.ReadCount("batches", math.MaxInt32); count > 0 && reader.Err() == nil; count-- {
+		o.readBatch(reader)
+	}
+	sequences := make(map[uint64]bool)
+	for count := reader.ReadCount("queued payouts", math.MaxInt32); count > 0 && reader.Err() == nil; count-- {
+		e := &entry{sequence: reader.ReadUint(), round: reader.ReadUint(), Payout: o.readPayout(reader)}
+		if sequences[e.sequence] || o.queue.byID[e.ID] != nil {
+			reader.Failf("payout %s with sequence %d is duplicated", e.ID, e.sequence)
+		}
+		sequences[e.sequence] = true
+		o.queue.insert(e)
+	}
+	for payout := range o.All() {
+		o.unpaid[payout.Asset] += payout.Amount
+	}
+	return o
+}
+
+func (b *Batch) appendTo(buffer []byte) []byte {
+	buffer = codec.AppendUint(buffer, b.Transaction.AuthorityVersion)
+	buffer = codec.AppendUint(b.Authority.AppendTo(buffer), b.Transaction.Anchor.Height)
+	buffer = codec.AppendCount(append(buffer, b.Transaction.Anchor.Hash[:]...), len(b.Payouts))
+	if b.IsRotation() {
+		return b.Transaction.Operations[0].Authority.AppendTo(buffer)
+	}
+	for index := range b.Payouts {
+		buffer = b.Payouts[index].appendTo(buffer)
+	}
+	return buffer
+}
+
+func (o *Outbox) readBatch(reader *codec.Reader) {
+	request := SealRequest{AuthorityVersion: reader.ReadUint(), Authority: ledger.ReadAuthority(reader)}
+	request.Anchor.Height = reader.ReadUint()
+	reader.ReadFixed(request.Anchor.Hash[:])
+	payouts := make([]Payout, reader.ReadCount("batch payouts", ledger.TransfersPerBlockMax))
+	if len(payouts) == 0 {
+		request.NextAuthority = ledger.ReadAuthority(reader)
+	}
+	for index := range payouts {
+		payouts[index] = o.readPayout(reader)
+	}
+	o.appendBatch(request, payouts)
+}
+
+func (e *entry) appendTo(buffer []byte) []byte {
+	return e.Payout.appendTo(codec.AppendUint(codec.AppendUint(buffer, e.sequence), e.round))
+}
+
+func (p *Payout) appendTo(buffer []byte) []byte {
+	buffer = append(append(append(buffer, p.ID[:]...), p.Owner[:]...), p.To[:]...)
+	buffer = codec.AppendUint(append(buffer, byte(p.Kind), byte(p.Asset)), p.Amount)
+	return codec.AppendBytes(codec.AppendUint(buffer, p.CauseHeight), p.Memo)
+}
+
+func (o *Outbox) readPayout(reader *codec.Reader) (p Payout) {
+	reader.ReadFixed(p.ID[:])
+	reader.ReadFixed(p.Owner[:])
+	reader.ReadFixed(p.To[:])
+	p.Kind, p.Asset = protocol.PayoutKind(reader.ReadUint8()), protocol.AssetID(reader.ReadUint8())
+	p.Amount, p.CauseHeight = reader.ReadUint(), reader.ReadUint()
+	p.Memo = reader.ReadString("payout memo", protocol.WithdrawalMemoBytesMax)
+	if !o.catalog.IsCoin(p.Asset) {
+		reader.Failf("payout %s has asset %d, which is not a coin", p.ID, p.Asset)
+		return Payout{}
+	}
+	return p
+}

@@ -1,0 +1,118 @@
+package payout
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// Outbox holds every payout that the ledger has not executed. Its read methods are safe for
+// concurrent use between blocks.
+type Outbox struct {
+	chainID ledger.ChainID
+	custody ledger.Address
+	catalog protocol.Catalog
+
+	summary
+	queue *queue
+	undo  *Undo
+}
+
+// summary is the state outside the queue. An Undo keeps a copy of it.
+type summary struct {
+	// nextSequence is the custody sequence number of the next batch.
+	nextSequence      uint64
+	nextEntrySequence uint64
+	// round is the round of the entry that the round robin served last.
+	round uint64
+	// outstanding is in sequence order. Its elements are never overwritten, so copies stay valid.
+	outstanding []*Batch
+	// unpaid sums the queued and the outstanding payouts by asset.
+	unpaid [protocol.AssetsMax]uint64
+}
+
+// Undo reverses the changes of one block.
+type Undo struct {
+	summary  summary
+	inserted []*entry
+	removed  []*entry
+}
+
+// NewOutbox returns the empty outbox of genesis.
+func NewOutbox(genesis *protocol.Genesis) *Outbox {
+	return &Outbox{
+		chainID: genesis.ChainID,
+		custody: genesis.Custody.Address,
+		catalog: genesis.Catalog,
+		summary: summary{nextSequence: genesis.Custody.Sequence},
+		queue:   newQueue(),
+	}
+}
+
+// BeginBlock must precede a block's changes. It returns the record that collects their inverse.
+func (o *Outbox) BeginBlock() *Undo {
+	o.undo = &Undo{summary: o.summary}
+	return o.undo
+}
+
+// Rollback reverses the newest block, whose record is undo.
+func (o *Outbox) Rollback(undo *Undo) {
+	// An entry can be both inserted and removed in one block, so the removals are reversed first.
+	for _, e := range undo.removed {
+		o.queue.insert(e)
+	}
+	for _, e := range undo.inserted {
+		o.queue.remove(e)
+	}
+	o.summary, o.undo = undo.summary, nil
+}
+
+// HasCapacity reports whether owner may queue a withdrawal or a deposit refund. An owner with none
+// queued always may, so that filling the queue cannot lock anyone out.
+func (o *Outbox) HasCapacity(owner ledger.Address, queueMax uint64) bool {
+	return uint64(o.queue.byRound.Len()) < queueMax || o.queue.findLastRound(owner) == 0
+}
+
+// Enqueue queues a withdrawal or a deposit refund. Each owner has one payout in a round, and a new
+// payout never joins the round in progress, so every round ends and no payout starves.
+func (o *Outbox) Enqueue(payout Payout) {
+	o.insertEntry(payout, max(o.round, o.queue.findLastRound(payout.Owner))+1)
+}
+
+// EnqueueLimitRefunds queues the refunds of one eviction behind those of earlier evictions,
+// largest first. It sorts refunds in place.
+func (o *Outbox) EnqueueLimitRefunds(refunds []Payout) {
+	slices.SortFunc(refunds, func(a, b Payout) int {
+		if a.Amount != b.Amount {
+			return cmp.Compare(b.Amount, a.Amount)
+		}
+		return slices.Compare(a.ID[:], b.ID[:])
+	})
+	for _, refund := range refunds {
+		o.insertEntry(refund, 0)
+	}
+}
+
+func (o *Outbox) insertEntry(payout Payout, round uint64) {
+	e := &entry{Payout: payout, sequence: o.nextEntrySequence, round: round}
+	o.nextEntrySequence++
+	o.unpaid[payout.Asset] += payout.Amount
+	o.queue.insert(e)
+	o.undo.inserted = append(o.undo.inserted, e)
+}
+
+// MatchExecuted removes and returns the batch that the ledger executed as transactionID. The ledger
+// executes sequence numbers in order, so anything but the oldest outstanding batch is a theft.
+func (o *Outbox) MatchExecuted(transactionID ledger.Hash) (*Batch, bool) {
+	if len(o.outstanding) == 0 || o.outstanding[0].ID != transactionID {
+		return nil, false
+	}
+	batch := o.outstanding[0]
+	o.outstanding = slices.Clone(o.outstanding[1:])
+	for _, payout := range batch.Payouts {
+		o.unpaid[payout.Asset] -= payout.Amount
+	}
+	return batch, true
+}

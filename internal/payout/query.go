@@ -1,0 +1,98 @@
+package payout
+
+import (
+	"iter"
+
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// Stats summarises an Outbox.
+type Stats struct {
+	// QueuedLimitRefunds and QueuedOthers count the payouts that are not sealed yet.
+	QueuedLimitRefunds   int
+	QueuedOthers         int
+	OutstandingBatches   int
+	OutstandingTransfers int
+	// UnpaidLimitRefunds counts queued and sealed limit refunds. OldestLimitRefundHeight is the
+	// earliest CauseHeight among them, or 0.
+	UnpaidLimitRefunds      int
+	OldestLimitRefundHeight uint64
+}
+
+// Location is where an unpaid payout waits.
+type Location struct {
+	Payout Payout
+	// Batch is nil until the payout is sealed.
+	Batch *Batch
+	// TransfersAhead is exact for a sealed payout. For a queued one it is its position in the round
+	// robin: a large amount can be paid sooner, and a later limit refund goes ahead of it.
+	TransfersAhead int
+}
+
+// Outstanding returns the sealed batches that the ledger has not executed, in sequence order.
+// The slice is immutable.
+func (o *Outbox) Outstanding() []*Batch { return o.outstanding }
+
+// NextSequence returns the custody sequence number that the next batch takes.
+func (o *Outbox) NextSequence() uint64 { return o.nextSequence }
+
+// Unpaid returns the sum of all payouts in the outbox, indexed by AssetID.
+func (o *Outbox) Unpaid() [protocol.AssetsMax]uint64 { return o.unpaid }
+
+// GetStats returns the outbox's counts, in time proportional to the outstanding transfers.
+func (o *Outbox) GetStats() Stats {
+	stats := Stats{
+		QueuedLimitRefunds:   o.queue.limitRefunds.Len(),
+		QueuedOthers:         o.queue.byRound.Len(),
+		OutstandingBatches:   len(o.outstanding),
+		OutstandingTransfers: o.countOutstandingTransfers(),
+	}
+	addRefunds := func(count int, causeHeight uint64) {
+		if stats.UnpaidLimitRefunds == 0 {
+			stats.OldestLimitRefundHeight = causeHeight
+		}
+		stats.UnpaidLimitRefunds += count
+	}
+	for _, batch := range o.outstanding {
+		for index := range batch.Payouts {
+			if payout := &batch.Payouts[index]; payout.Kind == protocol.LimitRefund {
+				addRefunds(1, payout.CauseHeight)
+			}
+		}
+	}
+	if oldest, found := o.queue.limitRefunds.Min(); found {
+		addRefunds(stats.QueuedLimitRefunds, oldest.CauseHeight)
+	}
+	return stats
+}
+
+// Find locates an unpaid payout, in time proportional to the outstanding transfers.
+func (o *Outbox) Find(id protocol.PayoutID) (Location, bool) {
+	if e, found := o.queue.byID[id]; found {
+		return Location{Payout: e.Payout, TransfersAhead: o.countOutstandingTransfers() + o.queue.countAhead(e)}, true
+	}
+	transfersAhead := 0
+	for _, batch := range o.outstanding {
+		for index := range batch.Payouts {
+			if batch.Payouts[index].ID == id {
+				return Location{Payout: batch.Payouts[index], Batch: batch, TransfersAhead: transfersAhead + index}, true
+			}
+		}
+		transfersAhead += len(batch.Payouts)
+	}
+	return Location{}, false
+}
+
+// All iterates over every unpaid payout in the order of Location.TransfersAhead.
+func (o *Outbox) All() iter.Seq[Payout] {
+	return func(yield func(Payout) bool) {
+		for _, batch := range o.outstanding {
+			for _, payout := range batch.Payouts {
+				if !yield(payout) {
+					return
+				}
+			}
+		}
+		o.queue.scanEntries(func(e *entry) bool { return yield(e.Payout) })
+	}
+}

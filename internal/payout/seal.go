@@ -1,0 +1,127 @@
+package payout
+
+import (
+	"crypto/sha256"
+	"slices"
+
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// A sealed transfer cannot be overtaken, so each one delays a later limit refund. These bounds keep
+// that delay, and the signing work after an outage, small.
+const (
+	outstandingTransfersMax = 2000
+	outstandingBatchesMax   = 32
+)
+
+// SealRequest is the input of Seal.
+type SealRequest struct {
+	// Anchor is the block being applied.
+	Anchor ledger.BlockRef
+	// AuthorityVersion and Authority are in force once every outstanding batch has executed.
+	AuthorityVersion uint64
+	Authority        *ledger.Authority
+	// NextAuthority is nil unless a rotation is due.
+	NextAuthority *ledger.Authority
+}
+
+// Seal seals one block's batches and returns them: a rotation if one is due; every full batch of
+// limit refunds; then at most one block's worth of transfers from both queues.
+//
+// A batch is full when it fills a ledger block together with the outstanding batches before it.
+// Cutting batches there lets a backlog drain with no unused transfer slot (journal/batch-packing.md).
+func (o *Outbox) Seal(request SealRequest) []*Batch {
+	firstIndex := len(o.outstanding)
+	o.outstanding = slices.Clip(o.outstanding)
+	if request.NextAuthority != nil {
+		o.appendBatch(request, nil)
+		request.AuthorityVersion++
+		request.Authority, request.NextAuthority = request.NextAuthority, nil
+	}
+	for o.queue.limitRefunds.Len() >= o.countFreeSlots() {
+		o.appendBatch(request, o.dequeuePayouts(o.countFreeSlots()))
+	}
+	for budget := ledger.TransfersPerBlockMax; o.countOutstandingTransfers() < outstandingTransfersMax; {
+		freeSlots := o.countFreeSlots()
+		count := min(budget, freeSlots, len(o.queue.byID))
+		if count == 0 || (count < freeSlots && len(o.outstanding) >= outstandingBatchesMax) {
+			break
+		}
+		o.appendBatch(request, o.dequeuePayouts(count))
+		budget -= count
+	}
+	return slices.Clip(o.outstanding[firstIndex:])
+}
+
+// countFreeSlots returns the size of the batch that ends at a block boundary, 1 to
+// TransfersPerBlockMax, if the ledger fills blocks with the outstanding batches in order.
+func (o *Outbox) countFreeSlots() int {
+	usedSlots := 0
+	for _, batch := range o.outstanding {
+		if usedSlots += len(batch.Payouts); usedSlots > ledger.TransfersPerBlockMax {
+			usedSlots = len(batch.Payouts)
+		}
+	}
+	return ledger.TransfersPerBlockMax - usedSlots%ledger.TransfersPerBlockMax
+}
+
+func (o *Outbox) countOutstandingTransfers() int {
+	count := 0
+	for _, batch := range o.outstanding {
+		count += len(batch.Payouts)
+	}
+	return count
+}
+
+// dequeuePayouts removes count payouts, limit refunds first. The other slots alternate between the
+// round robin, so that nothing starves, and the largest amount, so that dust from any number of
+// accounts cannot delay a real withdrawal.
+func (o *Outbox) dequeuePayouts(count int) []Payout {
+	payouts := make([]Payout, count)
+	refundCount := o.queue.limitRefunds.Len()
+	for index := range payouts {
+		var next *entry
+		switch {
+		case index < refundCount:
+			next, _ = o.queue.limitRefunds.Min()
+		case (index-refundCount)%2 == 0:
+			next, _ = o.queue.byRound.Min()
+			o.round = next.round
+		default:
+			next, _ = o.queue.byAmount.Min()
+		}
+		o.queue.remove(next)
+		o.undo.removed = append(o.undo.removed, next)
+		payouts[index] = next.Payout
+	}
+	return payouts
+}
+
+// appendBatch seals the rotation of request if it has one, and otherwise payouts.
+func (o *Outbox) appendBatch(request SealRequest, payouts []Payout) {
+	operations := make([]ledger.Operation, 0, max(1, len(payouts)))
+	if request.NextAuthority != nil {
+		operations = append(operations, ledger.Operation{Authority: request.NextAuthority})
+	}
+	for _, payout := range payouts {
+		operations = append(operations, ledger.Operation{Transfer: &ledger.Transfer{
+			To:     payout.To,
+			Coin:   o.catalog.Assets[payout.Asset].Symbol,
+			Amount: payout.Amount,
+			Memo:   protocol.PayoutMemo{Kind: payout.Kind, ID: payout.ID, Text: payout.Memo}.String(),
+		}})
+	}
+	batch := &Batch{Authority: request.Authority, Payouts: payouts, Transaction: ledger.Transaction{
+		Sender:           o.custody,
+		Lane:             protocol.LaneTransfer,
+		Sequence:         o.nextSequence,
+		AuthorityVersion: request.AuthorityVersion,
+		Anchor:           request.Anchor,
+		Operations:       operations,
+	}}
+	batch.ID = batch.Transaction.ComputeID(o.chainID)
+	batch.digest = sha256.Sum256(batch.appendTo(nil))
+	o.nextSequence++
+	o.outstanding = append(o.outstanding, batch)
+}
