@@ -1,0 +1,36 @@
+package httpserve
+
+import (
+	"net/http"
+	"net/netip"
+	"slices"
+	"strings"
+)
+
+// ipv6ClientPrefixBits is the size of the network that one IPv6 subscriber usually controls.
+const ipv6ClientPrefixBits = 64
+
+// GetClientKey returns the IPv4 address or IPv6 network of request's client. A client can forge
+// X-Forwarded-For, so an entry counts only if one of trustedProxies appended it.
+func GetClientKey(request *http.Request, trustedProxies []netip.Prefix) string {
+	peer, err := netip.ParseAddrPort(request.RemoteAddr)
+	if err != nil {
+		return request.RemoteAddr
+	}
+	address := peer.Addr().Unmap()
+	hops := strings.Split(strings.Join(request.Header.Values("X-Forwarded-For"), ","), ",")
+	for _, hop := range slices.Backward(hops) {
+		if !slices.ContainsFunc(trustedProxies, func(proxy netip.Prefix) bool { return proxy.Contains(address) }) {
+			break
+		}
+		forwarded, err := netip.ParseAddr(strings.TrimSpace(hop))
+		if err != nil {
+			break
+		}
+		address = forwarded.Unmap()
+	}
+	if address.Is6() {
+		return netip.PrefixFrom(address, ipv6ClientPrefixBits).Masked().String()
+	}
+	return address.String()
+}

@@ -1,0 +1,68 @@
+package httpserve
+
+import (
+	"fmt"
+	"math"
+	"net/http"
+	"net/netip"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/time/rate"
+)
+
+// trackedKeysMax bounds a RateLimiter's memory. The least recently seen key is forgotten first.
+const trackedKeysMax = 65_536
+
+// RateLimiter keeps one token bucket for each key. It is safe for concurrent use.
+type RateLimiter struct {
+	ratePerSecond  float64
+	burst          int
+	trustedProxies []netip.Prefix
+
+	mutex   sync.Mutex
+	buckets *simplelru.LRU[string, *rate.Limiter]
+}
+
+// NewRateLimiter returns a limiter whose buckets hold burst tokens and refill at ratePerSecond.
+// ChargeRequest passes trustedProxies to GetClientKey.
+func NewRateLimiter(ratePerSecond float64, burst int, trustedProxies ...netip.Prefix) *RateLimiter {
+	buckets, _ := simplelru.NewLRU[string, *rate.Limiter](trackedKeysMax, nil) // It fails only for a size below 1.
+	return &RateLimiter{ratePerSecond: ratePerSecond, burst: burst, trustedProxies: trustedProxies, buckets: buckets}
+}
+
+// Allow takes cost tokens from key's bucket and reports whether it had them.
+func (l *RateLimiter) Allow(key string, cost int) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	bucket, found := l.buckets.Get(key)
+	if !found {
+		bucket = rate.NewLimiter(rate.Limit(l.ratePerSecond), l.burst)
+		l.buckets.Add(key, bucket)
+	}
+	return bucket.AllowN(time.Now(), cost)
+}
+
+// ChargeRequest takes cost tokens from the bucket of request's client. If they are not there, it
+// answers 429 and returns false.
+func (l *RateLimiter) ChargeRequest(writer http.ResponseWriter, request *http.Request, cost int) bool {
+	if l.Allow(GetClientKey(request, l.trustedProxies), cost) {
+		return true
+	}
+	retrySeconds := int(math.Ceil(float64(cost) / l.ratePerSecond))
+	writer.Header().Set("Retry-After", strconv.Itoa(retrySeconds))
+	WriteError(writer, http.StatusTooManyRequests,
+		fmt.Sprintf("rate limit of %g a second exceeded; retry after %d s", l.ratePerSecond, retrySeconds))
+	return false
+}
+
+// Wrap charges each request one token before it reaches next.
+func (l *RateLimiter) Wrap(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if l.ChargeRequest(writer, request, 1) {
+			next.ServeHTTP(writer, request)
+		}
+	})
+}
