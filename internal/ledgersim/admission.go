@@ -1,0 +1,179 @@
+package ledgersim
+
+import "github.com/kaldera-market/kaldera/ledger"
+
+const (
+	// SequenceWindow is the number of sequence numbers of a lane that can be pending at once.
+	SequenceWindow = 1 << 16
+	// gapBlocksMax is how long a transaction waits in the mempool for a missing predecessor.
+	gapBlocksMax = 1200
+	// guaranteedMemoryBytes is the mempool memory that every account may use even when the shared
+	// memory is exhausted: about five small transactions. Nobody can lock out a heartbeat or a
+	// cancel, and no admitted transaction is ever evicted.
+	guaranteedMemoryBytes = 4 << 10
+	// accountMemoryDivisor limits one account to this fraction of Options.MempoolBytesMax.
+	accountMemoryDivisor = 4
+)
+
+var alreadyPending = &refusal{code: ledger.SubmitAlreadyPending}
+
+// ScreenCandidates refuses the candidates that no signature could make acceptable, duplicates above
+// all, so that they cost no verification.
+func (l *Ledger) ScreenCandidates(candidates []Candidate) {
+	for index := range candidates {
+		if candidate := &candidates[index]; candidate.refusal == nil {
+			candidate.refusal = l.screenEntry(candidate.entry)
+			candidate.isPriority = candidate.refusal == nil && l.state.accounts[candidate.entry.senderIndex].isPriority
+		}
+	}
+}
+
+// AdmitCandidates adds verified candidates to the mempool in order and returns one result for each.
+// It repeats the screening, so the ledger may change between the stages.
+func (l *Ledger) AdmitCandidates(candidates []Candidate) []ledger.SubmitResult {
+	results := make([]ledger.SubmitResult, len(candidates))
+	for index := range candidates {
+		candidate := &candidates[index]
+		if candidate.refusal == nil {
+			candidate.refusal = l.admitCandidate(candidate)
+		}
+		results[index] = candidate.getResult()
+	}
+	return results
+}
+
+func (l *Ledger) admitCandidate(candidate *Candidate) (refused *refusal) {
+	if !candidate.isVerified {
+		panic("ledgersim: AdmitCandidates was called before VerifyCandidates")
+	}
+	offered := candidate.entry
+	if refused = l.screenEntry(offered); refused != nil {
+		return refused
+	}
+	sender := l.getPendingSender(offered.senderIndex)
+	if offered.authority, refused = l.resolveAuthority(offered, sender); refused != nil {
+		return refused
+	}
+	if offered.Signers, refused = matchSigners(offered.Sender, offered.authority, candidate.signatures); refused != nil {
+		return refused
+	}
+	if refused = l.checkCapacity(offered, sender); refused != nil {
+		return refused
+	}
+	offered.admittedHeight = l.getHeadBlock().Height
+	return l.insertEntry(offered, sender)
+}
+
+// readmitEntry returns an entry to the mempool after a rollback, if it is still valid.
+func (l *Ledger) readmitEntry(offered *entry) bool {
+	if l.screenEntry(offered) != nil {
+		return false
+	}
+	sender := l.getPendingSender(offered.senderIndex)
+	return l.hasValidAuthority(offered, sender) && l.insertEntry(offered, sender) == nil
+}
+
+// getPendingSender returns an account's sums. Those of an account with nothing pending are new and
+// enter the mempool with its first entry.
+func (l *Ledger) getPendingSender(accountIndex int) *pendingSender {
+	if sender := l.mempool.senders[accountIndex]; sender != nil {
+		return sender
+	}
+	return &pendingSender{isPriority: l.state.accounts[accountIndex].isPriority}
+}
+
+// screenEntry checks the rules that earlier submissions cannot turn in offered's favour, and sets
+// offered.senderIndex.
+func (l *Ledger) screenEntry(offered *entry) *refusal {
+	if l.IsPending(offered.id) {
+		return alreadyPending
+	}
+	var exists bool
+	if offered.senderIndex, exists = l.state.indexes[offered.Sender]; !exists {
+		return newRefusal(ledger.SubmitUnknownAccount, "account %s does not exist; send it a transfer first", offered.Sender)
+	}
+	next, headHeight := l.state.accounts[offered.senderIndex].sequences[offered.Lane], l.getHeadBlock().Height
+	switch {
+	case offered.Sequence < next:
+		return newRefusal(ledger.SubmitSequenceConsumed, "sequence is %d, but lane %d is at %d", offered.Sequence, offered.Lane, next)
+	case offered.Sequence-next >= SequenceWindow:
+		return newRefusal(ledger.SubmitSequenceTooHigh, "sequence is %d, expected less than %d", offered.Sequence, next+SequenceWindow)
+	case offered.isExpiredAfter(headHeight):
+		return newRefusal(ledger.SubmitExpired, "expiry height is %d, but the next block is %d", offered.ExpiryHeight, headHeight+1)
+	case !offered.Anchor.Hash.IsZero() && !l.hasBlock(offered.Anchor):
+		return newRefusal(ledger.SubmitUnknownAnchor, "block %d with hash %s is not on the chain", offered.Anchor.Height, offered.Anchor.Hash)
+	}
+	return nil
+}
+
+// resolveAuthority returns the authority that will control the account when offered executes: the
+// current one, or one that a pending set_authority installs.
+func (l *Ledger) resolveAuthority(offered *entry, sender *pendingSender) (*ledger.Authority, *refusal) {
+	version, stored := offered.AuthorityVersion, &l.state.accounts[offered.senderIndex]
+	if change := sender.authorityChanges[version]; change != nil && change.Lane == offered.Lane && change.Sequence < offered.Sequence {
+		return nil, newRefusal(ledger.SubmitWrongAuthority, "authority version %d ends with sequence %d", version, change.Sequence)
+	}
+	if version == stored.authorityVersion {
+		return stored.authority, nil
+	}
+	change := sender.authorityChanges[version-1]
+	if version < stored.authorityVersion || change == nil || (change.Lane == offered.Lane && change.Sequence >= offered.Sequence) {
+		return nil, newRefusal(ledger.SubmitWrongAuthority,
+			"authority version is %d, expected %d or one that a pending predecessor sets", version, stored.authorityVersion)
+	}
+	return change.nextAuthority, nil
+}
+
+func (l *Ledger) hasValidAuthority(pending *entry, sender *pendingSender) bool {
+	authority, refused := l.resolveAuthority(pending, sender)
+	return refused == nil && pending.isSignedUnder(authority)
+}
+
+// checkCapacity bounds the mempool. A priority account does not depend on the shared memory.
+func (l *Ledger) checkCapacity(offered *entry, sender *pendingSender) *refusal {
+	senderBytes, senderBytesMax := sender.memoryBytes+offered.memoryBytes, l.options.MempoolBytesMax/accountMemoryDivisor
+	switch {
+	case senderBytes <= guaranteedMemoryBytes:
+	case senderBytes > senderBytesMax:
+		return newRefusal(ledger.SubmitMempoolFull, "the account's pending transactions exceed %d bytes; retry after a block", senderBytesMax)
+	case !sender.isPriority && l.mempool.memoryBytes+offered.memoryBytes > l.options.MempoolBytesMax:
+		return newRefusal(ledger.SubmitMempoolFull, "the mempool exceeds %d bytes; retry after a block", l.options.MempoolBytesMax)
+	}
+	return nil
+}
+
+// insertEntry adds an authorized entry if its slot is free and its transfers are funded.
+func (l *Ledger) insertEntry(offered *entry, sender *pendingSender) *refusal {
+	if occupant := l.mempool.bySlot[offered.getSlot()]; occupant != nil {
+		if l.hasValidAuthority(occupant, sender) {
+			return newRefusal(ledger.SubmitSequenceConflict, "pending transaction %s has sequence %d", occupant.id, occupant.Sequence)
+		}
+		// A set_authority that arrived after the occupant precedes it, so the occupant can never execute.
+		l.mempool.removeEntry(occupant)
+	}
+	if change := sender.authorityChanges[offered.AuthorityVersion]; change != nil && offered.nextAuthority != nil {
+		return newRefusal(ledger.SubmitSequenceConflict, "pending transaction %s already replaces the authority", change.id)
+	}
+	if offered.spends != nil {
+		for coinIndex, coin := range l.state.coins {
+			available := l.state.accounts[offered.senderIndex].balances[coinIndex] - sender.spends[coinIndex]
+			if offered.spends[coinIndex] > available {
+				return newRefusal(ledger.SubmitInsufficientFunds,
+					"transfers need %d base units of %s, but %d are available", offered.spends[coinIndex], coin.Symbol, available)
+			}
+		}
+	}
+	l.mempool.addEntry(offered, sender)
+	return nil
+}
+
+// isObsolete reports whether a pending entry can no longer execute, or has waited too long for its predecessor.
+func (l *Ledger) isObsolete(pending *entry) bool {
+	headHeight := l.getHeadBlock().Height
+	if pending.isExpiredAfter(headHeight) || !l.hasValidAuthority(pending, pending.sender) {
+		return true
+	}
+	return headHeight >= pending.admittedHeight+gapBlocksMax &&
+		pending.Sequence != l.state.accounts[pending.senderIndex].sequences[pending.Lane] &&
+		l.mempool.bySlot[slot{pending.senderIndex, pending.Lane, pending.Sequence - 1}] == nil
+}

@@ -1,0 +1,35 @@
+package ledgersim
+
+import "github.com/kaldera-market/kaldera/ledger"
+
+// Block is a sealed block. It is immutable.
+type Block struct {
+	ledger.Header
+	Hash ledger.Hash
+	// Encoded is the input of ledger.DecodeBlock.
+	Encoded []byte
+	// AuthorityAccounts holds each account with an explicit authority that the block changed, as it
+	// was after the block. It is set only in blocks that a Ledger returns.
+	AuthorityAccounts []ledger.Account
+}
+
+// WrapBlock returns the Block of an encoded block. It decodes only the header and verifies nothing.
+func WrapBlock(chainID ledger.ChainID, encoded []byte) (*Block, error) {
+	header, err := ledger.DecodeHeader(encoded)
+	if err != nil {
+		return nil, err
+	}
+	return &Block{Header: header, Hash: header.ComputeHash(chainID), Encoded: encoded}, nil
+}
+
+// Ref returns the height and hash of b.
+func (b *Block) Ref() ledger.BlockRef { return ledger.BlockRef{Height: b.Height, Hash: b.Hash} }
+
+func sealBlock(chainID ledger.ChainID, producer *ledger.PrivateKey, header ledger.Header, entries []*entry) *Block {
+	block := ledger.Block{Header: header, Transactions: make([]ledger.IncludedTransaction, len(entries))}
+	for index, included := range entries {
+		block.Transactions[index] = included.IncludedTransaction
+	}
+	encoded := block.Seal(chainID, producer)
+	return &Block{Header: block.Header, Hash: block.ComputeHash(chainID), Encoded: encoded}
+}

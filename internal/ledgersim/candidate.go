@@ -1,0 +1,100 @@
+package ledgersim
+
+import (
+	"fmt"
+
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+// refusal is the reason why the mempool does not take a transaction.
+type refusal struct {
+	code    ledger.SubmitCode
+	message string
+}
+
+func newRefusal(code ledger.SubmitCode, format string, arguments ...any) *refusal {
+	return &refusal{code: code, message: fmt.Sprintf(format, arguments...)}
+}
+
+// Candidate is a submitted transaction on its way through the four stages of admission:
+//
+//	DecodeCandidate, Ledger.ScreenCandidates, VerifyCandidates, Ledger.AdmitCandidates
+//
+// The first and third need no Ledger and take nearly all the time, so a server runs them in parallel
+// outside its lock. Each stage skips the candidates that an earlier one refused.
+type Candidate struct {
+	entry      *entry
+	signatures []ledger.KeySignature
+	isVerified bool
+	isPriority bool
+	refusal    *refusal
+}
+
+// DecodeCandidate decodes a signed transaction for the ledger with the given chain id and coins.
+// The candidate keeps encoded.
+func DecodeCandidate(chainID ledger.ChainID, coins []ledger.Coin, encoded []byte) Candidate {
+	signed, err := ledger.DecodeSignedTransaction(encoded)
+	if err != nil {
+		return Candidate{entry: new(entry), refusal: newRefusal(ledger.SubmitMalformed, "%v", err)}
+	}
+	decoded, err := newEntry(signed.ChainID, coins, &signed.Transaction)
+	// Data payloads alias encoded, which keeps its signatures in memory.
+	decoded.memoryBytes += len(signed.Signatures) * (len(ledger.PublicKey{}) + len(ledger.Signature{}))
+	candidate := Candidate{entry: decoded, signatures: signed.Signatures}
+	switch {
+	case signed.ChainID != chainID:
+		candidate.refusal = newRefusal(ledger.SubmitWrongChain, "chain id is %q, expected %q", signed.ChainID, chainID)
+	case err != nil:
+		candidate.refusal = newRefusal(ledger.SubmitMalformed, "%v", err)
+	}
+	return candidate
+}
+
+// CountUnverifiedSignatures returns the number of signatures that VerifyCandidates would check.
+func (c *Candidate) CountUnverifiedSignatures() int {
+	if c.refusal != nil || c.isVerified {
+		return 0
+	}
+	return len(c.signatures)
+}
+
+// IsPriority reports whether screening found that the named sender is a priority account.
+func (c *Candidate) IsPriority() bool { return c.isPriority }
+
+// Anchor returns the transaction's anchor.
+func (c *Candidate) Anchor() ledger.BlockRef { return c.entry.Anchor }
+
+func (c *Candidate) getResult() ledger.SubmitResult {
+	if c.refusal != nil {
+		return ledger.SubmitResult{ID: c.entry.id, Code: c.refusal.code, Message: c.refusal.message}
+	}
+	return ledger.SubmitResult{ID: c.entry.id, Code: ledger.SubmitAccepted}
+}
+
+// Submit offers transactions to the mempool in order and returns one result for each.
+func (l *Ledger) Submit(transactions ...*ledger.SignedTransaction) []ledger.SubmitResult {
+	candidates := l.copyCandidates(transactions)
+	l.ScreenCandidates(candidates)
+	VerifyCandidates(candidates)
+	return l.AdmitCandidates(candidates)
+}
+
+// SubmitTrusted is Submit without the Ed25519 check; the signatures' keys must still carry the
+// threshold weight. It is for building a chain from transactions that the caller has just made.
+func (l *Ledger) SubmitTrusted(transactions ...*ledger.SignedTransaction) []ledger.SubmitResult {
+	candidates := l.copyCandidates(transactions)
+	for index := range candidates {
+		candidates[index].isVerified = true
+	}
+	return l.AdmitCandidates(candidates)
+}
+
+// copyCandidates goes through the wire form, so that the decoder's limits apply and the mempool
+// shares no memory with the caller.
+func (l *Ledger) copyCandidates(transactions []*ledger.SignedTransaction) []Candidate {
+	candidates := make([]Candidate, len(transactions))
+	for index, signed := range transactions {
+		candidates[index] = DecodeCandidate(l.state.chainID, l.state.coins, signed.Encode())
+	}
+	return candidates
+}

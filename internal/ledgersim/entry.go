@@ -1,0 +1,104 @@
+package ledgersim
+
+import (
+	"errors"
+	"fmt"
+	"math/bits"
+
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+// The memory of a pending transaction beyond its encoding: the entry with its index slots, and
+// each decoded operation.
+const (
+	entryOverheadBytes     = 512
+	operationOverheadBytes = 64
+)
+
+// entry is a transaction in the mempool or in a block that is not final.
+type entry struct {
+	ledger.IncludedTransaction
+	id ledger.Hash
+	// blockBytes is at least the size of the transaction in a block body.
+	blockBytes    int
+	memoryBytes   int
+	transferCount int
+	// spends is the sum of the transfers, or nil without any.
+	spends *amounts
+	// nextAuthority is the operand of the set_authority operation, if there is one.
+	nextAuthority *ledger.Authority
+	// authority is the one that Signers indexes. It is nil for the key that the sender's address derives from.
+	authority   *ledger.Authority
+	senderIndex int
+
+	// sender is nil once the entry has left the mempool.
+	sender         *pendingSender
+	admittedHeight uint64
+	// visitedPass is the last selection pass that reached the entry's position in arrival order.
+	visitedPass uint64
+}
+
+// newEntry checks the rules that depend on neither signatures nor accounts. The entry has its id
+// even if the error is not nil.
+func newEntry(chainID ledger.ChainID, coins []ledger.Coin, transaction *ledger.Transaction) (*entry, error) {
+	size := len(transaction.AppendTo(make([]byte, 0, 256)))
+	created := &entry{
+		IncludedTransaction: ledger.IncludedTransaction{Transaction: *transaction},
+		id:                  transaction.ComputeID(chainID),
+		blockBytes:          size + 1 + len(ledger.SignerBitmap{}),
+		memoryBytes:         size + entryOverheadBytes + operationOverheadBytes*len(transaction.Operations),
+	}
+	for index, operation := range transaction.Operations {
+		var err error
+		switch operation.Kind() {
+		case ledger.KindTransfer:
+			err = created.addTransfer(coins, operation.Transfer)
+		case ledger.KindSetAuthority:
+			err = created.setNextAuthority(operation.Authority)
+		}
+		if err != nil {
+			return created, fmt.Errorf("operation %d: %w", index, err)
+		}
+	}
+	return created, nil
+}
+
+func (e *entry) addTransfer(coins []ledger.Coin, transfer *ledger.Transfer) error {
+	coinIndex := FindCoin(coins, transfer.Coin)
+	if coinIndex < 0 {
+		return fmt.Errorf("coin %q does not exist", transfer.Coin)
+	}
+	if transfer.Amount == 0 {
+		return errors.New("transfer amount is 0")
+	}
+	if e.spends == nil {
+		e.spends = new(amounts)
+	}
+	var carry uint64
+	if e.spends[coinIndex], carry = bits.Add64(e.spends[coinIndex], transfer.Amount, 0); carry != 0 {
+		return fmt.Errorf("transfers of %s overflow 64 bits", transfer.Coin)
+	}
+	e.transferCount++
+	e.memoryBytes += operationOverheadBytes + len(transfer.Memo)
+	return nil
+}
+
+func (e *entry) setNextAuthority(authority *ledger.Authority) error {
+	if e.nextAuthority != nil {
+		return errors.New("a transaction may hold only one set_authority")
+	}
+	e.nextAuthority = authority
+	return validateAuthority(authority)
+}
+
+func (e *entry) getSlot() slot { return slot{e.senderIndex, e.Lane, e.Sequence} }
+
+// isExpiredAfter reports whether no descendant of the block at height may include e.
+func (e *entry) isExpiredAfter(height uint64) bool {
+	return e.ExpiryHeight != 0 && e.ExpiryHeight <= height
+}
+
+// isSignedUnder reports whether e's signatures were checked against authority.
+func (e *entry) isSignedUnder(authority *ledger.Authority) bool {
+	return e.authority == authority || (e.authority != nil && authority != nil && e.authority.Equal(authority))
+}

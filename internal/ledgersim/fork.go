@@ -1,0 +1,67 @@
+package ledgersim
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+)
+
+// dropDivisor makes ledgerapi.ForkDrop drop one orphaned transaction in this many.
+const dropDivisor = 4
+
+// Fork replaces the top depth blocks by a branch of depth+1 blocks, which it returns. It takes the
+// place of ProduceBlock: the pending transactions that are still valid go into the branch's tip,
+// which has the given timestamp. The other blocks keep the timestamps of those that they replace.
+func (l *Ledger) Fork(depth int, mode ledgerapi.ForkMode, timestampMs uint64) (ledgerapi.Fork, []*Block, error) {
+	if err := mode.Validate(); err != nil {
+		return ledgerapi.Fork{}, nil, err
+	}
+	if depth < 1 || depth > len(l.undoRecords) {
+		return ledgerapi.Fork{}, nil, fmt.Errorf(
+			"fork depth is %d, expected at least 1 and at most the %d blocks that are not final", depth, len(l.undoRecords))
+	}
+	oldHead, pendingEntries := l.getHeadBlock(), l.mempool.listEntries()
+	replacedBlocks, replacedRecords := l.revertBlocks(depth)
+	// Every entry passes admission again, which purges dead anchors and unfunded transfers.
+	l.mempool = newMempool()
+
+	fork := ledgerapi.Fork{FirstHeight: replacedBlocks[0].Height, TipHeight: oldHead.Height + 1, Depth: depth, Mode: mode}
+	random := rand.New(rand.NewPCG(l.options.Seed, fork.TipHeight))
+	var branch []*Block
+	for index, record := range replacedRecords {
+		fork.OrphanedCount += len(record.entries)
+		shuffleSenders(record.entries, random)
+		for _, orphan := range record.entries {
+			if (mode == ledgerapi.ForkDrop && random.IntN(dropDivisor) == 0) || !l.readmitEntry(orphan) {
+				fork.DroppedCount++
+			}
+		}
+		branch = append(branch, l.produceBlock(replacedBlocks[index].TimestampMs, oldHead.Branch+1))
+	}
+	for _, pending := range pendingEntries {
+		l.readmitEntry(pending)
+	}
+	return fork, append(branch, l.produceBlock(timestampMs, oldHead.Branch+1)), nil
+}
+
+// revertBlocks rolls back the top count blocks and returns them with their undo records, oldest first.
+func (l *Ledger) revertBlocks(count int) ([]*Block, []*undoRecord) {
+	blocks, records := slices.Clone(l.blocks[len(l.blocks)-count:]), slices.Clone(l.undoRecords[len(l.undoRecords)-count:])
+	l.blocks, l.undoRecords = l.blocks[:len(l.blocks)-count], l.undoRecords[:len(l.undoRecords)-count]
+	for _, record := range slices.Backward(records) {
+		l.state.revertBlock(record)
+	}
+	return blocks, records
+}
+
+// shuffleSenders puts the senders of entries in a random order and keeps the order of each one's entries.
+func shuffleSenders(entries []*entry, random *rand.Rand) {
+	ranks := make(map[int]uint64)
+	for _, shuffled := range entries {
+		ranks[shuffled.senderIndex] = random.Uint64()
+	}
+	slices.SortStableFunc(entries, func(a, b *entry) int { return cmp.Compare(ranks[a.senderIndex], ranks[b.senderIndex]) })
+}

@@ -1,0 +1,126 @@
+package ledgersim
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+)
+
+const defaultMempoolBytesMax = 512 << 20
+
+// Options holds the settings that are not part of the genesis. The zero value selects the defaults.
+type Options struct {
+	// Seed determines how forks reorder and drop transactions.
+	Seed uint64
+	// BlockBytesMax lowers the byte capacity of a block from ledger.BlockBytesMax.
+	BlockBytesMax int
+	// MempoolBytesMax is the memory that ordinary accounts' pending transactions share; default 512 MiB.
+	MempoolBytesMax int
+	// FindFinalHash, if set, returns the hash of a final block that the caller has stored. The
+	// Ledger then discards old blocks, so its memory does not grow with the chain.
+	FindFinalHash func(height uint64) (hash ledger.Hash, found bool)
+}
+
+// undoRecord is what a rollback of one block needs.
+type undoRecord struct {
+	entries            []*entry
+	accountCountBefore int
+}
+
+// Ledger is a chain, its accounts and its mempool. It is not safe for concurrent use.
+type Ledger struct {
+	options  Options
+	producer *ledger.PrivateKey
+	state    *state
+	mempool  *mempool
+	// blocks ends with the head and reaches back at least to the last final block.
+	blocks []*Block
+	// undoRecords has one record for each block that is not final, oldest first.
+	undoRecords []*undoRecord
+	holds       []ledgerapi.Hold
+	// passCount numbers the selection passes over the mempool, so that marks on entries need no clearing.
+	passCount uint64
+}
+
+// New returns a ledger whose head is block 0 of genesis.
+func New(genesis *Genesis, producer *ledger.PrivateKey, options Options) (*Ledger, error) {
+	if err := genesis.Validate(); err != nil {
+		return nil, fmt.Errorf("invalid ledger genesis: %w", err)
+	}
+	if producer.PublicKey() != genesis.ProducerKey {
+		return nil, fmt.Errorf("producer key is %s, but the genesis names %s", producer.PublicKey(), genesis.ProducerKey)
+	}
+	initial := genesis.buildState()
+	block := genesis.sealBlock(initial, producer)
+	for _, listed := range genesis.Accounts {
+		if listed.Authority != nil {
+			block.AuthorityAccounts = append(block.AuthorityAccounts, initial.describeAccount(listed.Address, 0))
+		}
+	}
+	return newLedger(initial, block, producer, options), nil
+}
+
+func newLedger(initial *state, final *Block, producer *ledger.PrivateKey, options Options) *Ledger {
+	options.BlockBytesMax = min(cmp.Or(options.BlockBytesMax, ledger.BlockBytesMax), ledger.BlockBytesMax)
+	options.MempoolBytesMax = cmp.Or(options.MempoolBytesMax, defaultMempoolBytesMax)
+	return &Ledger{options: options, producer: producer, state: initial, mempool: newMempool(), blocks: []*Block{final}}
+}
+
+// Head returns the newest block's height and hash.
+func (l *Ledger) Head() ledger.BlockRef { return l.getHeadBlock().Ref() }
+
+func (l *Ledger) getHeadBlock() *Block { return l.blocks[len(l.blocks)-1] }
+
+// GetBlock returns the block at height on the current chain, unless the ledger has discarded it.
+func (l *Ledger) GetBlock(height uint64) (*Block, bool) {
+	if height < l.blocks[0].Height || height > l.getHeadBlock().Height {
+		return nil, false
+	}
+	return l.blocks[height-l.blocks[0].Height], true
+}
+
+func (l *Ledger) hasBlock(ref ledger.BlockRef) bool {
+	if ref.Height < l.blocks[0].Height && l.options.FindFinalHash != nil {
+		hash, found := l.options.FindFinalHash(ref.Height)
+		return found && hash == ref.Hash
+	}
+	block, found := l.GetBlock(ref.Height)
+	return found && block.Hash == ref.Hash
+}
+
+// GetAccount returns an account at the head. The caller must not modify its Authority.
+func (l *Ledger) GetAccount(address ledger.Address) ledger.Account {
+	described := l.state.describeAccount(address, l.getHeadBlock().Height)
+	if described.Exists {
+		for lane, sequence := range described.Sequences {
+			described.PendingSequences[lane] = l.mempool.findFreeSequence(slot{l.state.indexes[address], uint8(lane), sequence})
+		}
+	}
+	return described
+}
+
+// IsPending reports whether the transaction with the given id is in the mempool.
+func (l *Ledger) IsPending(id ledger.Hash) bool { return l.mempool.byID[id] != nil }
+
+// CountPending returns the number of transactions in the mempool.
+func (l *Ledger) CountPending() int { return len(l.mempool.byID) }
+
+// CountPendingBytes returns the estimated memory of the transactions in the mempool.
+func (l *Ledger) CountPendingBytes() int { return l.mempool.memoryBytes }
+
+// appendBlock makes block, whose entries have been executed, the head.
+func (l *Ledger) appendBlock(block *Block, record *undoRecord) {
+	block.AuthorityAccounts = l.state.describeAuthorityAccounts(record.entries, block.Height)
+	l.undoRecords = keepLast(append(l.undoRecords, record), ledger.FinalityDepth)
+	l.blocks = append(l.blocks, block)
+	if l.options.FindFinalHash != nil {
+		l.blocks = keepLast(l.blocks, ledger.FinalityDepth+1)
+	}
+}
+
+func keepLast[T any](values []T, count int) []T {
+	return slices.Delete(values, 0, max(0, len(values)-count))
+}

@@ -1,0 +1,84 @@
+package ledgersim
+
+import (
+	"fmt"
+
+	"github.com/oasisprotocol/curve25519-voi/curve"
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+// VerifyCandidates checks all signatures of the candidates in one batch and refuses each candidate
+// that has an invalid one. A key of small order, for which anyone can sign, never verifies.
+func VerifyCandidates(candidates []Candidate) {
+	verifier := ed25519.NewBatchVerifier()
+	for index := range candidates {
+		candidate := &candidates[index]
+		for signatureIndex := range candidate.CountUnverifiedSignatures() {
+			signature := &candidate.signatures[signatureIndex]
+			verifier.Add(signature.Key[:], candidate.entry.id[:], signature.Signature[:])
+		}
+	}
+	// The random coefficients of the batch equation do not affect the outcome.
+	_, isValid := verifier.Verify(nil)
+	for index := range candidates {
+		candidate := &candidates[index]
+		count := candidate.CountUnverifiedSignatures()
+		for signatureIndex, signature := range candidate.signatures[:count] {
+			if !isValid[signatureIndex] {
+				candidate.refusal = newRefusal(ledger.SubmitUnauthorized, "signature of key %s is invalid", signature.Key)
+				break
+			}
+		}
+		candidate.isVerified, isValid = true, isValid[count:]
+	}
+}
+
+// validateAuthority also rejects a threshold that only keys which can never sign would reach.
+func validateAuthority(authority *ledger.Authority) error {
+	if err := authority.Validate(); err != nil {
+		return err
+	}
+	var usableWeight uint64
+	for _, key := range authority.Keys {
+		var point curve.EdwardsPoint
+		compressed := curve.CompressedEdwardsY(key.Key)
+		if _, err := point.SetCompressedY(&compressed); err == nil && compressed.IsCanonicalVartime() && !point.IsSmallOrder() {
+			usableWeight += key.Weight
+		}
+	}
+	if usableWeight < authority.Threshold {
+		return fmt.Errorf("authority threshold is %d, but its valid Ed25519 keys weigh %d", authority.Threshold, usableWeight)
+	}
+	return nil
+}
+
+// matchSigners returns the keys of authority that made signatures, if they reach its threshold.
+// A nil authority stands for the one key that sender derives from.
+func matchSigners(
+	sender ledger.Address, authority *ledger.Authority, signatures []ledger.KeySignature,
+) (ledger.SignerBitmap, *refusal) {
+	var signers ledger.SignerBitmap
+	if len(signatures) == 0 {
+		return signers, newRefusal(ledger.SubmitUnauthorized, "transaction has no signatures")
+	}
+	for _, signature := range signatures {
+		var keyIndex int
+		var found bool
+		if authority == nil {
+			found = signature.Key.Address() == sender
+		} else {
+			keyIndex, found = authority.FindKey(signature.Key)
+		}
+		if !found {
+			return signers, newRefusal(ledger.SubmitUnauthorized, "key %s is not in the authority of %s", signature.Key, sender)
+		}
+		signers.Add(keyIndex)
+	}
+	if authority != nil && authority.SumWeight(signers) < authority.Threshold {
+		return signers, newRefusal(ledger.SubmitUnauthorized,
+			"signatures have weight %d, the threshold is %d", authority.SumWeight(signers), authority.Threshold)
+	}
+	return signers, nil
+}

@@ -1,0 +1,82 @@
+package ledgerapi
+
+import "github.com/kaldera-market/kaldera/ledger"
+
+// TransferPageLengthMax caps the length of a TransferPage.
+const TransferPageLengthMax = 1000
+
+// Details is ledger.Info and what the simulated ledger adds to it.
+type Details struct {
+	ledger.Info
+	PriorityAccounts []ledger.Address `json:"priority_accounts"`
+	// GenesisAuthorities holds authority version 0 of each account for which genesis names one.
+	GenesisAuthorities map[ledger.Address]*ledger.Authority `json:"genesis_authorities"`
+	HasFaucet          bool                                 `json:"has_faucet"`
+	HasAdmin           bool                                 `json:"has_admin"`
+	HasAttachment      bool                                 `json:"has_attachment"`
+}
+
+// TransactionState says how far a transaction has come.
+type TransactionState string
+
+// The states of a transaction. A fork can move one from StateIncluded to any earlier state.
+const (
+	StateUnknown  TransactionState = "unknown"
+	StatePending  TransactionState = "pending"
+	StateIncluded TransactionState = "included"
+	StateFinal    TransactionState = "final"
+)
+
+// TransactionStatus locates a transaction.
+type TransactionStatus struct {
+	ID    ledger.Hash      `json:"id"`
+	State TransactionState `json:"state"`
+	// Height is the including block, in StateIncluded and StateFinal.
+	Height uint64 `json:"height,omitempty"`
+}
+
+// Transfer is an executed transfer operation. Amount is in base units.
+type Transfer struct {
+	Height         uint64         `json:"height"`
+	TransactionID  ledger.Hash    `json:"transaction_id"`
+	OperationIndex int            `json:"operation_index"`
+	From           ledger.Address `json:"from"`
+	To             ledger.Address `json:"to"`
+	Coin           string         `json:"coin"`
+	Amount         uint64         `json:"amount"`
+	Memo           string         `json:"memo"`
+	IsFinal        bool           `json:"is_final"`
+}
+
+// TransferPage is a part of an account's transfers, newest first.
+type TransferPage struct {
+	Transfers []Transfer `json:"transfers"`
+	// NextCursor requests the older transfers. It is empty on the last page.
+	NextCursor string `json:"next_cursor,omitempty"`
+}
+
+// FaucetRequest is the body of POST /v1/faucet.
+type FaucetRequest struct {
+	Address ledger.Address `json:"address"`
+}
+
+// Percentiles summarizes the most recent Count samples.
+type Percentiles struct {
+	Count int     `json:"count"`
+	P50   float64 `json:"p50"`
+	P99   float64 `json:"p99"`
+	Max   float64 `json:"max"`
+}
+
+// Stats describes the load on a ledger since its process started.
+type Stats struct {
+	Height       uint64                       `json:"height"`
+	PendingCount int                          `json:"pending_count"`
+	PendingBytes int                          `json:"pending_bytes"`
+	SubmitCounts map[ledger.SubmitCode]uint64 `json:"submit_counts"`
+	// AnchorToAdmissionMs has one sample for each anchored transaction of a priority account: the
+	// time from the publication of the anchor block to the transaction's admission.
+	AnchorToAdmissionMs Percentiles `json:"anchor_to_admission_ms"`
+	// ProductionMs is the time to build, sign and sync a block.
+	ProductionMs Percentiles `json:"production_ms"`
+}
