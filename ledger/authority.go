@@ -58,6 +58,15 @@ func (a *Authority) FindKey(key PublicKey) (index int, found bool) {
 	})
 }
 
+// ComputeTotalWeight returns the weight of all keys.
+func (a *Authority) ComputeTotalWeight() uint64 {
+	var weight uint64
+	for _, key := range a.Keys {
+		weight += key.Weight
+	}
+	return weight
+}
+
 // SumWeight returns the total weight of the keys in signers.
 func (a *Authority) SumWeight(signers SignerBitmap) uint64 {
 	var weight uint64

@@ -1,0 +1,14 @@
+// Package cosign turns sealed batches into custody transactions that the ledger accepts. It signs
+// them, routes the signatures to collectors, verifies a threshold of them and schedules submission.
+// It has no I/O and no clock: the caller feeds a Pool and takes its outputs.
+//
+// Each batch has CollectorCount collectors, drawn by weight from the hash of the block that sealed
+// it. Every signer sends its signature to all of them at once and each of them submits, so no
+// timeout lies between a block and its payout, and one working collector is enough.
+//
+// A block that could have included the oldest batch but did not opens a recovery round: its hash
+// draws further collectors, every signer sends them all its outstanding signatures, and they submit
+// whatever the mempool lacks. That one rule repairs lost messages, failed collectors, an emptied
+// mempool and batches dropped by a fork. It depends only on the chain, so no peer can trigger or
+// suppress it.
+package cosign

@@ -1,0 +1,105 @@
+package cosign
+
+import "github.com/kaldera-market/kaldera/ledger"
+
+const (
+	// transfersInFlightMax paces a backlog by the ledger's replies, so that the oldest batch never
+	// waits for the verification and upload of the batches behind it.
+	transfersInFlightMax = 2 * ledger.TransfersPerBlockMax
+
+	// The first retry is quick because the common refusals last about one network delay: a mirror has
+	// not seen the anchor, or another collector has not yet submitted the preceding rotation.
+	retryDelayMsMin = 10
+	retryDelayMsMax = 1_000
+)
+
+type submissionState uint8
+
+const (
+	unsubmitted submissionState = iota
+	inFlight
+	// inMempool also covers a batch that the ledger executed in a block that is not yet applied.
+	inMempool
+)
+
+type submission struct {
+	state        submissionState
+	retryDelayMs uint64
+	retryAtMs    uint64
+}
+
+// TakeTransactions returns the complete batches that this node must submit now, oldest first, and
+// their ids. The caller reports each outcome to HandleSubmitResult.
+func (p *Pool) TakeTransactions(nowMs uint64) (transactions []*ledger.SignedTransaction, batchIDs []ledger.Hash) {
+	transferCount := 0
+	for _, entry := range p.entries {
+		if transferCount >= transfersInFlightMax {
+			break
+		}
+		isDue := entry.state == unsubmitted && entry.retryAtMs <= nowMs && entry.isCollectedHere()
+		if isDue && entry.verifyThreshold(&p.counters) {
+			p.counters.BatchesSubmitted++
+			entry.state = inFlight
+			transactions = append(transactions, &ledger.SignedTransaction{
+				ChainID: p.chainID, Transaction: entry.batch.Transaction, Signatures: entry.signatures,
+			})
+			batchIDs = append(batchIDs, entry.batch.ID)
+		}
+		if entry.state == inFlight {
+			transferCount += len(entry.batch.Payouts)
+		}
+	}
+	return transactions, batchIDs
+}
+
+// HandleSubmitResult records the ledger's answer to a batch. An empty code means no answer.
+func (p *Pool) HandleSubmitResult(sequence uint64, batchID ledger.Hash, code ledger.SubmitCode, nowMs uint64) {
+	entry := p.findEntry(sequence, batchID)
+	if entry == nil || entry.state != inFlight {
+		return
+	}
+	switch code {
+	case ledger.SubmitAccepted, ledger.SubmitAlreadyPending, ledger.SubmitSequenceConsumed:
+		entry.submission = submission{state: inMempool}
+	default:
+		p.counters.BatchesRefused++
+		delayMs := min(max(2*entry.retryDelayMs, retryDelayMsMin), retryDelayMsMax)
+		entry.submission = submission{state: unsubmitted, retryDelayMs: delayMs, retryAtMs: nowMs + delayMs}
+	}
+}
+
+// GetRetryTimeMs returns the first time after nowMs at which a submission is retried, or 0.
+func (p *Pool) GetRetryTimeMs(nowMs uint64) uint64 {
+	var earliestMs uint64
+	for _, entry := range p.entries {
+		if entry.state == unsubmitted && entry.retryAtMs > nowMs && (earliestMs == 0 || entry.retryAtMs < earliestMs) {
+			earliestMs = entry.retryAtMs
+		}
+	}
+	return earliestMs
+}
+
+// HandleLedgerConnect makes a collector check the mempool, which a ledger restart empties.
+func (p *Pool) HandleLedgerConnect() {
+	for _, entry := range p.entries {
+		p.isMempoolQueryDue = p.isMempoolQueryDue || entry.isCollectedHere()
+	}
+}
+
+// TakeMempoolQuery reports whether the caller must ask the ledger for custody's pending sequence
+// number and pass it to HandlePendingSequence.
+func (p *Pool) TakeMempoolQuery() bool {
+	isDue := p.isMempoolQueryDue
+	p.isMempoolQueryDue = false
+	return isDue
+}
+
+// HandlePendingSequence records the first custody sequence number that is neither executed nor in
+// the mempool, or 0 if the query failed. The batches from it on are submitted again without delay.
+func (p *Pool) HandlePendingSequence(pendingSequence uint64) {
+	for _, entry := range p.entries {
+		if entry.batch.Transaction.Sequence >= pendingSequence && entry.state != inFlight {
+			entry.submission = submission{state: unsubmitted}
+		}
+	}
+}
