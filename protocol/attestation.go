@@ -33,3 +33,18 @@ func SignCheckpoint(chainID ledger.ChainID, checkpoint Checkpoint, key *ledger.P
 func (a Attestation) Verify(chainID ledger.ChainID) bool {
 	return a.Key.Verify(a.ComputeDigest(chainID), a.Signature)
 }
+
+// AppendTo appends the encoding of a to buffer.
+func (a Attestation) AppendTo(buffer []byte) []byte {
+	buffer = append(append(codec.AppendUint(buffer, a.Height), a.BlockHash[:]...), a.StateHash[:]...)
+	return append(append(buffer, a.Key[:]...), a.Signature[:]...)
+}
+
+// ReadAttestation reads the result of Attestation.AppendTo. It does not verify the signature.
+func ReadAttestation(reader *codec.Reader) (a Attestation) {
+	a.Height = reader.ReadUint()
+	for _, field := range [][]byte{a.BlockHash[:], a.StateHash[:], a.Key[:], a.Signature[:]} {
+		reader.ReadFixed(field)
+	}
+	return a
+}
