@@ -1,0 +1,141 @@
+package workload
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// smallSignersMin is the minimum signer count of a network with fewer nodes than the default minimum.
+const smallSignersMin = 3
+
+// Genesis is the first line of a trace.
+type Genesis struct {
+	Traders int `json:"traders"`
+	// Balances is what each trader starts with: coins on the ledger, tokens on the exchange.
+	Balances map[string]Amount `json:"balances"`
+	// Bonds has one entry for each node.
+	Bonds []Amount `json:"bonds"`
+	// Prices holds reference prices by market symbol. Other markets keep the default catalog's price.
+	Prices map[string]Amount `json:"prices"`
+
+	// Parameters overrides exchange parameters by name.
+	Parameters map[string]uint64 `json:"parameters,omitempty"`
+	// TradeFeed makes nodes derive their price feeds from trades instead of from price lines.
+	TradeFeed bool `json:"trade_feed,omitempty"`
+	// NoCustodyPriority makes custody's transfers wait in arrival order like any others.
+	NoCustodyPriority bool `json:"no_custody_priority,omitempty"`
+}
+
+// NewGenesis returns a genesis with the default prices, nodeCount equal bonds, and the same balance of every asset.
+func NewGenesis(traderCount int, balance Amount, nodeCount int, bond Amount) Genesis {
+	genesis := Genesis{
+		Traders:  traderCount,
+		Balances: make(map[string]Amount),
+		Bonds:    slices.Repeat([]Amount{bond}, nodeCount),
+		Prices:   make(map[string]Amount),
+	}
+	for _, asset := range catalog.Assets {
+		genesis.Balances[asset.Symbol] = balance
+	}
+	for index, market := range catalog.Markets {
+		genesis.Prices[marketSymbols[index]] = Amount(market.InitialPrice)
+	}
+	return genesis
+}
+
+// rules is a Genesis with its symbols and names resolved.
+type rules struct {
+	catalog    protocol.Catalog
+	parameters protocol.Parameters
+	// balances is indexed by AssetID.
+	balances []uint64
+}
+
+// resolveRules validates g. Tick sizes, lot sizes and minimums are all one base unit.
+func (g *Genesis) resolveRules() (resolved rules, err error) {
+	if g.Traders < 0 || g.Traders > TradersMax {
+		return rules{}, fmt.Errorf("traders is %d, expected 0 to %d", g.Traders, TradersMax)
+	}
+	if len(g.Bonds) == 0 || len(g.Bonds) > NodesMax {
+		return rules{}, fmt.Errorf("bonds has %d entries, expected 1 to %d", len(g.Bonds), NodesMax)
+	}
+	for node, bond := range g.Bonds {
+		if err := validateAmount(fmt.Sprintf("bond of node %d", node), bond, 1); err != nil {
+			return rules{}, err
+		}
+	}
+	if resolved.balances, err = g.resolveBalances(); err != nil {
+		return rules{}, err
+	}
+	if resolved.catalog, err = g.resolveCatalog(); err != nil {
+		return rules{}, err
+	}
+	resolved.parameters, err = g.resolveParameters()
+	return resolved, err
+}
+
+func (g *Genesis) resolveBalances() ([]uint64, error) {
+	balances := make([]uint64, len(catalog.Assets))
+	for _, symbol := range slices.Sorted(maps.Keys(g.Balances)) {
+		asset, err := catalog.FindAsset(symbol)
+		if err != nil {
+			return nil, fmt.Errorf("balances: %w", err)
+		}
+		if err := validateAmount("balance of "+symbol, g.Balances[symbol], 0); err != nil {
+			return nil, err
+		}
+		balances[asset] = uint64(g.Balances[symbol])
+	}
+	return balances, nil
+}
+
+func (g *Genesis) resolveCatalog() (protocol.Catalog, error) {
+	resolved := protocol.NewDefaultCatalog()
+	for index := range resolved.Assets {
+		resolved.Assets[index].WithdrawalMin = min(resolved.Assets[index].WithdrawalMin, 1)
+	}
+	for index := range resolved.Markets {
+		market := &resolved.Markets[index]
+		market.TickSize, market.LotSize, market.OrderValueMin = 1, 1, 1
+	}
+	for _, symbol := range slices.Sorted(maps.Keys(g.Prices)) {
+		market, err := resolved.FindMarket(symbol)
+		if err != nil {
+			return resolved, fmt.Errorf("prices: %w", err)
+		}
+		if err := validateAmount("price of "+symbol, g.Prices[symbol], 1); err != nil {
+			return resolved, err
+		}
+		resolved.Markets[market].InitialPrice = uint64(g.Prices[symbol])
+	}
+	return resolved, nil
+}
+
+func (g *Genesis) resolveParameters() (protocol.Parameters, error) {
+	parameters := protocol.NewDefaultParameters()
+	parameters[protocol.BondMin] = 1
+	if nodeCount := uint64(len(g.Bonds)); nodeCount < parameters[protocol.SignersMin] {
+		parameters[protocol.SignersMin] = min(nodeCount, smallSignersMin)
+	}
+	for _, name := range slices.Sorted(maps.Keys(g.Parameters)) {
+		parameter, err := protocol.ParseParameter(name)
+		if err == nil {
+			err = parameter.ValidateValue(g.Parameters[name])
+		}
+		if err != nil {
+			return parameters, err
+		}
+		parameters[parameter] = g.Parameters[name]
+	}
+	return parameters, nil
+}
+
+func validateAmount(name string, amount, amountMin Amount) error {
+	if amount < amountMin || uint64(amount) > protocol.AmountMax {
+		return fmt.Errorf("%s must be %s to %s with at most %d decimals", name, amountMin, Amount(protocol.AmountMax), Decimals)
+	}
+	return nil
+}

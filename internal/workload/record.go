@@ -1,0 +1,227 @@
+package workload
+
+import (
+	"errors"
+	"fmt"
+	"math/bits"
+	"slices"
+	"strconv"
+
+	"github.com/segmentio/encoding/json"
+
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+const (
+	// unknownID stands for an asset, a market, a side or a time in force that does not exist.
+	unknownID     = 0xfe
+	unknownSymbol = "UNKNOWN"
+)
+
+// marketSymbols is indexed by MarketID. It saves formatting the symbols for each line.
+var marketSymbols = func() (symbols []string) {
+	for market := range catalog.Markets {
+		symbols = append(symbols, catalog.FormatMarket(protocol.MarketID(market)))
+	}
+	return symbols
+}()
+
+// record is the JSON form of a Line. A nil pointer is an absent field.
+type record struct {
+	Block       uint64      `json:"block"`
+	Op          string      `json:"op"`
+	Trader      *int        `json:"trader,omitempty"`
+	Node        *int        `json:"node,omitempty"`
+	ID          json.Number `json:"id,omitempty"`
+	Asset       *string     `json:"asset,omitempty"`
+	Market      *string     `json:"market,omitempty"`
+	Side        *string     `json:"side,omitempty"`
+	Amount      *Amount     `json:"amount,omitempty"`
+	Price       *Amount     `json:"price,omitempty"`
+	Quantity    *Amount     `json:"quantity,omitempty"`
+	TimeInForce *string     `json:"time_in_force,omitempty"`
+	Memo        *string     `json:"memo,omitempty"`
+	DelayMs     *uint64     `json:"delay_ms,omitempty"`
+	Nodes       *[]int      `json:"nodes,omitempty"`
+	Sides       *[][]int    `json:"sides,omitempty"`
+	Depth       *int        `json:"depth,omitempty"`
+	Metric      *string     `json:"metric,omitempty"`
+	Mode        string      `json:"mode,omitempty"`
+	FromBlock   uint64      `json:"from_block,omitempty"`
+	Min         *uint64     `json:"min,omitempty"`
+	Max         *uint64     `json:"max,omitempty"`
+}
+
+// fieldReader reads the fields that op requires and collects those that are absent.
+type fieldReader struct {
+	op      Op
+	missing field
+}
+
+func readField[T any](reader *fieldReader, name field, value *T) (result T) {
+	switch {
+	case !reader.op.has(name):
+	case value == nil:
+		reader.missing |= name
+	default:
+		result = *value
+	}
+	return result
+}
+
+func readSymbol[T ~uint8](reader *fieldReader, name field, symbol *string, parse func(string) (T, error)) T {
+	if !reader.op.has(name) {
+		return 0
+	}
+	id, err := parse(readField(reader, name, symbol))
+	if err != nil {
+		return unknownID
+	}
+	return id
+}
+
+func findMarket(symbol string) (protocol.MarketID, error) {
+	if index := slices.Index(marketSymbols, symbol); index >= 0 {
+		return protocol.MarketID(index), nil
+	}
+	return catalog.FindMarket(symbol)
+}
+
+func decodeLine(encoded []byte) (Line, error) {
+	var r record
+	if err := json.Unmarshal(encoded, &r); err != nil {
+		return Line{}, err
+	}
+	op, err := parseOp(r.Op)
+	if err != nil {
+		return Line{}, err
+	}
+	reader := &fieldReader{op: op}
+	line := Line{
+		Block:       r.Block,
+		Op:          op,
+		Trader:      readField(reader, fieldTrader, r.Trader),
+		Node:        readField(reader, fieldNode, r.Node),
+		Asset:       readSymbol(reader, fieldAsset, r.Asset, catalog.FindAsset),
+		Market:      readSymbol(reader, fieldMarket, r.Market, findMarket),
+		Side:        readSymbol(reader, fieldSide, r.Side, protocol.ParseSide),
+		TimeInForce: readSymbol(reader, fieldTimeInForce, r.TimeInForce, protocol.ParseTimeInForce),
+		Amount:      uint64(readField(reader, fieldAmount, r.Amount)),
+		Price:       uint64(readField(reader, fieldPrice, r.Price)),
+		Quantity:    uint64(readField(reader, fieldQuantity, r.Quantity)),
+		Memo:        readField(reader, fieldMemo, r.Memo),
+	}
+	if op.IsControl() {
+		line.Control = &Control{
+			Nodes:   readField(reader, fieldNodes, r.Nodes),
+			Sides:   readField(reader, fieldSides, r.Sides),
+			Depth:   readField(reader, fieldDepth, r.Depth),
+			DelayMs: readField(reader, fieldDelayMs, r.DelayMs),
+			Metric:  readField(reader, fieldMetric, r.Metric),
+			Mode:    r.Mode, FromBlock: r.FromBlock, Min: r.Min, Max: r.Max,
+		}
+	}
+	if reader.missing != 0 {
+		return Line{}, fmt.Errorf("op %s requires the field %q", op, fieldNames[bits.TrailingZeros16(uint16(reader.missing))])
+	}
+	if op.has(fieldID) {
+		if line.ID, err = parseID(string(r.ID)); err != nil {
+			return Line{}, err
+		}
+	}
+	return line, line.validate()
+}
+
+// parseID accepts any signed or unsigned 64-bit integer. A negative id is its two's complement.
+func parseID(text string) (uint64, error) {
+	if id, err := strconv.ParseUint(text, 10, 64); err == nil {
+		return id, nil
+	}
+	id, err := strconv.ParseInt(text, 10, 64)
+	if err != nil {
+		return 0, fmt.Errorf(`field "id" is %.40q, expected a 64-bit integer`, text)
+	}
+	return uint64(id), nil
+}
+
+func (l *Line) validate() error {
+	if l.Block < 1 || l.Block > HeightMax {
+		return fmt.Errorf(`field "block" is missing or %d, expected 1 to %d`, l.Block, HeightMax)
+	}
+	if l.Control == nil {
+		return validateNodes(l.Node)
+	}
+	switch {
+	case l.Op == OpFork && (l.Depth < 1 || l.Depth > ledger.FinalityDepth):
+		return fmt.Errorf("depth is %d, expected 1 to %d", l.Depth, ledger.FinalityDepth)
+	case l.DelayMs > DelayMsMax:
+		return fmt.Errorf("delay_ms is %d, the maximum is %d", l.DelayMs, DelayMsMax)
+	case l.Op == OpExpect && l.Min == nil && l.Max == nil:
+		return errors.New(`op expect requires the field "min" or "max"`)
+	case l.FromBlock > l.Block:
+		return fmt.Errorf("from_block %d is above block %d", l.FromBlock, l.Block)
+	}
+	return validateNodes(append(slices.Concat(l.Sides...), l.Nodes...)...)
+}
+
+func validateNodes(nodes ...int) error {
+	for _, node := range nodes {
+		if node < 0 || node >= NodesMax {
+			return fmt.Errorf("node index is %d, expected 0 to %d", node, NodesMax-1)
+		}
+	}
+	return nil
+}
+
+func writeField[T any](op Op, name field, value T) *T {
+	if !op.has(name) {
+		return nil
+	}
+	return new(value)
+}
+
+func newRecord(line *Line) record {
+	op := line.Op
+	r := record{
+		Block:       line.Block,
+		Op:          op.String(),
+		Trader:      writeField(op, fieldTrader, line.Trader),
+		Node:        writeField(op, fieldNode, line.Node),
+		Asset:       writeField(op, fieldAsset, formatAsset(line.Asset)),
+		Market:      writeField(op, fieldMarket, formatMarket(line.Market)),
+		Side:        writeField(op, fieldSide, line.Side.String()),
+		Amount:      writeField(op, fieldAmount, Amount(line.Amount)),
+		Price:       writeField(op, fieldPrice, Amount(line.Price)),
+		Quantity:    writeField(op, fieldQuantity, Amount(line.Quantity)),
+		TimeInForce: writeField(op, fieldTimeInForce, line.TimeInForce.String()),
+		Memo:        writeField(op, fieldMemo, line.Memo),
+	}
+	if op.has(fieldID) {
+		r.ID = json.Number(strconv.FormatUint(line.ID, 10))
+	}
+	if line.Control != nil {
+		// An empty list must not be nil, whose encoding, null, reads as an absent field.
+		r.Nodes = writeField(op, fieldNodes, append([]int{}, line.Nodes...))
+		r.Sides = writeField(op, fieldSides, append([][]int{}, line.Sides...))
+		r.Depth = writeField(op, fieldDepth, line.Depth)
+		r.DelayMs = writeField(op, fieldDelayMs, line.DelayMs)
+		r.Metric = writeField(op, fieldMetric, line.Metric)
+		r.Mode, r.FromBlock, r.Min, r.Max = line.Mode, line.FromBlock, line.Min, line.Max
+	}
+	return r
+}
+
+func formatAsset(asset protocol.AssetID) string {
+	if int(asset) >= len(catalog.Assets) {
+		return unknownSymbol
+	}
+	return catalog.Assets[asset].Symbol
+}
+
+func formatMarket(market protocol.MarketID) string {
+	if int(market) >= len(marketSymbols) {
+		return unknownSymbol
+	}
+	return marketSymbols[market]
+}

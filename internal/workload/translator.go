@@ -1,0 +1,159 @@
+package workload
+
+import (
+	"slices"
+
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// Lane carries every transaction of a trace. With one lane, the ledger's sequence numbers keep a
+// trader's lines in order even when a deposit waits for the transfer cap or a fork drops it.
+const Lane = protocol.LaneTransfer
+
+// Request is the content of one ledger transaction.
+type Request struct {
+	Key        *ledger.PrivateKey
+	Sender     ledger.Address
+	Operations []ledger.Operation
+}
+
+// Translator converts the lines of one trace, in order, to ledger transactions.
+type Translator struct {
+	network *Network
+	// prices is what the feeds report, indexed by MarketID.
+	prices []uint64
+	// operators has an entry for every node that has ever bonded.
+	operators []*operator
+}
+
+type operator struct {
+	owner, signingKey *ledger.PrivateKey
+	// joinHeight is the block of the bond that made it a candidate, or 0 for a genesis signer.
+	joinHeight uint64
+	hasLeft    bool
+}
+
+// NewTranslator returns a translator for a trace on network.
+func NewTranslator(network *Network) *Translator {
+	t := &Translator{network: network}
+	for _, market := range network.Exchange.Markets {
+		t.prices = append(t.prices, market.InitialPrice)
+	}
+	for node := range NodesMax {
+		key := network.SigningKey(node)
+		if slices.ContainsFunc(network.Exchange.Operators, func(o protocol.GenesisOperator) bool { return o.SigningKey == key.PublicKey() }) {
+			t.operators = append(t.operators, &operator{owner: network.OwnerKey(node), signingKey: key})
+		}
+	}
+	return t
+}
+
+// IsValidPrice reports whether l is a price line that a feed can report.
+func (l *Line) IsValidPrice() bool {
+	return l.Op == OpPrice && int(l.Market) < len(catalog.Markets) && l.Price > 0 && l.Price <= protocol.AmountMax
+}
+
+// AppendRequests appends the transactions of line: exactly one for a trader's operation.
+func (t *Translator) AppendRequests(requests []Request, line *Line) []Request {
+	switch {
+	case line.Op.IsTrading():
+		return append(requests, newRequest(t.network.TraderKey(line.Trader), t.buildTraderOperations(line)))
+	case line.IsValidPrice():
+		return t.appendPriceFeeds(requests, line)
+	case line.Op == OpBond:
+		return t.appendBond(requests, line)
+	case line.Op == OpUnbond:
+		if leaver := t.findOperator(line.Node); leaver != nil {
+			leaver.hasLeft = true
+		}
+		return append(requests, newRequest(t.network.OwnerKey(line.Node), protocol.WrapOperations(protocol.Unbond{})))
+	case line.Op == OpReplaceKey:
+		return append(requests, t.buildKeyReplacement(line))
+	case line.Op == OpFork:
+		// The fork may move approvals ahead of the bond that they refer to, so they are sent again.
+		for _, candidate := range t.operators {
+			if candidate.joinHeight > 0 && candidate.joinHeight+uint64(line.Depth) >= line.Block {
+				requests = t.appendApprovals(requests, candidate)
+			}
+		}
+	}
+	return requests
+}
+
+func (t *Translator) buildTraderOperations(line *Line) []ledger.Operation {
+	switch line.Op {
+	case OpOrder:
+		return protocol.WrapOperations(protocol.PlaceOrder{
+			ID: line.ID, Market: line.Market, Side: line.Side, TimeInForce: line.TimeInForce, Price: line.Price, Quantity: line.Quantity,
+		})
+	case OpCancel:
+		return protocol.WrapOperations(protocol.CancelOrder{ID: line.ID})
+	case OpWithdraw:
+		return protocol.WrapOperations(protocol.Withdraw{Asset: line.Asset, Amount: line.Amount, To: t.network.TraderKey(line.Trader).Address()})
+	default:
+		return []ledger.Operation{{Transfer: &ledger.Transfer{
+			To: t.network.Custody, Coin: formatAsset(line.Asset), Amount: line.Amount, Memo: line.Memo,
+		}}}
+	}
+}
+
+// appendPriceFeeds includes the operators that asked to leave, because they may still be signers.
+func (t *Translator) appendPriceFeeds(requests []Request, line *Line) []Request {
+	t.prices[line.Market] = line.Price
+	feed := protocol.WrapOperations(protocol.PriceFeed{Prices: t.prices})
+	for _, sender := range t.operators {
+		requests = append(requests, newRequest(sender.owner, feed))
+	}
+	return requests
+}
+
+// appendBond also registers and approves a node that is new or that has left.
+func (t *Translator) appendBond(requests []Request, line *Line) []Request {
+	owner, bond := t.network.OwnerKey(line.Node), protocol.Bond{Amount: line.Amount}
+	candidate := t.findOperator(line.Node)
+	if isValid := line.Amount > 0 && line.Amount <= ownerBondFunds; !isValid || candidate != nil && !candidate.hasLeft {
+		return append(requests, newRequest(owner, protocol.WrapOperations(bond)))
+	}
+	if candidate == nil {
+		candidate = &operator{owner: owner, signingKey: t.network.SigningKey(line.Node)}
+		t.operators = append(t.operators, candidate)
+	}
+	candidate.joinHeight, candidate.hasLeft = line.Block, false
+	setKey := protocol.NewSetSigningKey(t.network.ChainID, owner.Address(), candidate.signingKey)
+	return t.appendApprovals(append(requests, newRequest(owner, protocol.WrapOperations(bond, setKey))), candidate)
+}
+
+func (t *Translator) appendApprovals(requests []Request, candidate *operator) []Request {
+	approval := protocol.WrapOperations(protocol.Approve{Candidate: candidate.owner.Address()})
+	for _, sender := range t.operators {
+		if sender != candidate {
+			requests = append(requests, newRequest(sender.owner, approval))
+		}
+	}
+	return requests
+}
+
+// buildKeyReplacement also sends the new key one base unit, which creates its ledger account.
+func (t *Translator) buildKeyReplacement(line *Line) Request {
+	owner, key := t.network.OwnerKey(line.Node), t.network.DeriveReplacementKey(line)
+	if existing := t.findOperator(line.Node); existing != nil {
+		existing.signingKey = key
+	}
+	operations := protocol.WrapOperations(protocol.NewSetSigningKey(t.network.ChainID, owner.Address(), key))
+	funding := ledger.Transfer{To: key.Address(), Coin: catalog.Assets[0].Symbol, Amount: 1}
+	return newRequest(owner, append(operations, ledger.Operation{Transfer: &funding}))
+}
+
+func (t *Translator) findOperator(node int) *operator {
+	for _, entry := range t.operators {
+		if entry.owner == t.network.OwnerKey(node) {
+			return entry
+		}
+	}
+	return nil
+}
+
+func newRequest(key *ledger.PrivateKey, operations []ledger.Operation) Request {
+	return Request{Key: key, Sender: key.Address(), Operations: operations}
+}
