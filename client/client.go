@@ -1,0 +1,180 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/kaldera-market/kaldera/api"
+)
+
+const (
+	// DefaultNodeURL is the API of the first node of a default devnet.
+	DefaultNodeURL = "http://127.0.0.1:8700"
+
+	// nodeRequestTimeout exceeds the 5 seconds for which a node waits to reach min_height.
+	nodeRequestTimeout = 8 * time.Second
+	responseBytesMax   = 32 << 20
+)
+
+// ErrUnavailable means that no node could answer. The same call may succeed later.
+var ErrUnavailable = errors.New("no node is available")
+
+// IsNotFound reports whether err is a node's answer that it has no such record.
+func IsNotFound(err error) bool {
+	answer, isAnswer := errors.AsType[*api.Error](err)
+	return isAnswer && answer.Code == api.CodeNotFound
+}
+
+// nodePool holds the URLs of equivalent nodes. Requests stay with one node until it fails.
+type nodePool struct {
+	urls         []string
+	currentIndex atomic.Int64
+}
+
+// skipNode moves on from the node at index, unless a concurrent request already has.
+func (p *nodePool) skipNode(index int64) {
+	p.currentIndex.CompareAndSwap(index, (index+1)%int64(len(p.urls)))
+}
+
+// Client calls the HTTP API of one or more nodes of an exchange. It is safe for concurrent use.
+//
+// When a node is unreachable, syncing, behind or overloaded, a call tries the others, and returns
+// ErrUnavailable if all of them fail. Any other refusal is an *api.Error.
+type Client struct {
+	nodes      *nodePool
+	httpClient *http.Client
+	heightMin  uint64
+}
+
+// New returns a client of the nodes at nodeURLs, in order of preference. It performs no I/O.
+func New(nodeURLs ...string) (*Client, error) {
+	if len(nodeURLs) == 0 {
+		return nil, errors.New("nodeURLs is empty, expected at least one URL")
+	}
+	nodes := new(nodePool)
+	for _, nodeURL := range nodeURLs {
+		parsed, err := url.Parse(nodeURL)
+		if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" || strings.ContainsAny(nodeURL, "?#") {
+			return nil, fmt.Errorf("node URL %q is invalid, expected a URL such as %s", nodeURL, DefaultNodeURL)
+		}
+		nodes.urls = append(nodes.urls, strings.TrimRight(nodeURL, "/"))
+	}
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.MaxIdleConnsPerHost = concurrentRequestsMax
+	return &Client{nodes: nodes, httpClient: &http.Client{Transport: transport}}, nil
+}
+
+// WithMinHeight returns a view of c whose reads of the exchange reflect at least block height. Use
+// it to read the effect of a transaction, because a failover may reach a node that lags.
+func (c *Client) WithMinHeight(height uint64) *Client {
+	view := *c
+	view.heightMin = height
+	return &view
+}
+
+// call is one HTTP request. Its target is a path with an optional query.
+type call struct {
+	method, target string
+	body, response any
+}
+
+// readState reads a route that accepts min_height.
+func readState[T any](ctx context.Context, c *Client, path string, query url.Values) (*T, error) {
+	if c.heightMin != 0 {
+		query.Set("min_height", strconv.FormatUint(c.heightMin, 10))
+	}
+	if len(query) > 0 {
+		path += "?" + query.Encode()
+	}
+	return readTarget[T](ctx, c, path)
+}
+
+func readTarget[T any](ctx context.Context, c *Client, target string) (*T, error) {
+	var failures []string
+	firstIndex, nodeCount := c.nodes.currentIndex.Load(), int64(len(c.nodes.urls))
+	for attempt := range nodeCount {
+		index, response := (firstIndex+attempt)%nodeCount, new(T)
+		switch err := c.callNode(ctx, index, call{method: http.MethodGet, target: target, response: response}); {
+		case err == nil:
+			return response, nil
+		case ctx.Err() != nil:
+			return nil, context.Cause(ctx)
+		case !isNodeFailure(err):
+			return nil, err
+		default:
+			failures = append(failures, fmt.Sprintf("%s: %v", c.nodes.urls[index], err))
+		}
+	}
+	return nil, fmt.Errorf("%w: %s", ErrUnavailable, strings.Join(failures, "; "))
+}
+
+// post makes one attempt, so that its caller knows whether an earlier one may have had an effect.
+// After a failure, the next call goes to another node.
+func (c *Client) post(ctx context.Context, path string, body, response any) error {
+	return c.callNode(ctx, c.nodes.currentIndex.Load(), call{http.MethodPost, path, body, response})
+}
+
+func (c *Client) callNode(ctx context.Context, index int64, request call) error {
+	requestCtx, cancel := context.WithTimeout(ctx, nodeRequestTimeout)
+	defer cancel()
+	err := c.roundTrip(requestCtx, c.nodes.urls[index], request)
+	if err != nil && ctx.Err() == nil && isNodeFailure(err) {
+		c.nodes.skipNode(index)
+	}
+	return err
+}
+
+func (c *Client) roundTrip(ctx context.Context, nodeURL string, request call) error {
+	var body bytes.Buffer
+	if request.body != nil {
+		if err := json.NewEncoder(&body).Encode(request.body); err != nil {
+			return err
+		}
+	}
+	httpRequest, err := http.NewRequestWithContext(ctx, request.method, nodeURL+request.target, &body)
+	if err != nil {
+		return err
+	}
+	httpRequest.Header.Set("Content-Type", "application/json")
+	response, err := c.httpClient.Do(httpRequest)
+	if err != nil {
+		return errors.Unwrap(err) // Do returns a *url.Error, which would repeat the URL.
+	}
+	defer response.Body.Close()
+	encoded, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, responseBytesMax))
+	if err != nil {
+		return fmt.Errorf("read response: %w", err)
+	}
+	return decodeResponse(response.StatusCode, encoded, request.response)
+}
+
+func decodeResponse(statusCode int, encoded []byte, response any) error {
+	if statusCode < http.StatusMultipleChoices {
+		if err := json.Unmarshal(encoded, response); err != nil {
+			return fmt.Errorf("decode response: %w", err)
+		}
+		return nil
+	}
+	answer := new(api.Error)
+	if json.Unmarshal(encoded, answer) != nil || answer.Code == "" {
+		return fmt.Errorf("HTTP status %d from a server that is not a Kaldera node", statusCode)
+	}
+	answer.Status = statusCode
+	return answer
+}
+
+// isNodeFailure reports whether another node may succeed where one returned err.
+func isNodeFailure(err error) bool {
+	answer, isAnswer := errors.AsType[*api.Error](err)
+	return !isAnswer || answer.Status == http.StatusTooManyRequests || answer.Status >= http.StatusInternalServerError
+}

@@ -1,0 +1,46 @@
+package client
+
+import (
+	"fmt"
+	"net/url"
+
+	"github.com/kaldera-market/kaldera/api"
+)
+
+const pageSizeMax = 1000
+
+// PageRequest selects one page of a list. The zero value selects the first page at the default size.
+type PageRequest struct {
+	Limit int
+	// Cursor is the NextCursor of the previous page.
+	Cursor string
+}
+
+func (p PageRequest) encodeQuery() url.Values {
+	return setQuery(setQuery(url.Values{}, "limit", p.Limit), "cursor", p.Cursor)
+}
+
+// setQuery sets a parameter unless value is the zero value, and returns query.
+func setQuery[T comparable](query url.Values, name string, value T) url.Values {
+	if value != *new(T) {
+		query.Set(name, fmt.Sprint(value))
+	}
+	return query
+}
+
+// CollectPages joins the pages of a list into one of at most itemCountMax items. Its NextCursor is
+// empty if the list ended. The other fields are those of the last page.
+func CollectPages[T any](itemCountMax int, list func(PageRequest) (*api.Page[T], error)) (*api.Page[T], error) {
+	collected := &api.Page[T]{Items: []T{}}
+	for len(collected.Items) < itemCountMax {
+		page, err := list(PageRequest{Limit: min(itemCountMax-len(collected.Items), pageSizeMax), Cursor: collected.NextCursor})
+		if err != nil {
+			return nil, err
+		}
+		page.Items = append(collected.Items, page.Items...)
+		if collected = page; page.NextCursor == "" {
+			break
+		}
+	}
+	return collected, nil
+}

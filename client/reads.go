@@ -1,0 +1,158 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net/url"
+	"strings"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// GetStatus returns the status of the node that currently serves c.
+func (c *Client) GetStatus(ctx context.Context) (*api.Status, error) {
+	return readTarget[api.Status](ctx, c, "/v1/status")
+}
+
+// GetNetwork returns the chain id, custody address, assets, markets and parameters.
+func (c *Client) GetNetwork(ctx context.Context) (*api.Network, error) {
+	network, err := readTarget[api.Network](ctx, c, "/v1/network")
+	if err != nil {
+		return nil, err
+	}
+	if err := network.Catalog.Validate(); err != nil {
+		return nil, fmt.Errorf("node returned an invalid catalog: %w", err)
+	}
+	return network, nil
+}
+
+// GetBlock returns the block at height and the state hash after it.
+func (c *Client) GetBlock(ctx context.Context, height uint64) (*api.Block, error) {
+	return readState[api.Block](ctx, c, fmt.Sprint("/v1/blocks/", height), url.Values{})
+}
+
+// ListMarkets returns every market.
+func (c *Client) ListMarkets(ctx context.Context) (*api.Page[api.Market], error) {
+	return readState[api.Page[api.Market]](ctx, c, "/v1/markets", url.Values{})
+}
+
+// ListTickers returns the last 24 hours of every market.
+func (c *Client) ListTickers(ctx context.Context) (*api.Page[api.Ticker], error) {
+	return readState[api.Page[api.Ticker]](ctx, c, "/v1/tickers", url.Values{})
+}
+
+// GetBook returns the best depth levels of each side of a market such as "KAL/COIN".
+func (c *Client) GetBook(ctx context.Context, market string, depth int) (*api.Book, error) {
+	return readState[api.Book](ctx, c, formatMarketPath(market, "book"), setQuery(url.Values{}, "depth", depth))
+}
+
+// ListTrades returns a market's trades, newest first.
+func (c *Client) ListTrades(ctx context.Context, market string, page PageRequest) (*api.Page[api.Trade], error) {
+	return readState[api.Page[api.Trade]](ctx, c, formatMarketPath(market, "trades"), page.encodeQuery())
+}
+
+// ListCandles returns a market's candles of an interval such as "5m", newest first.
+func (c *Client) ListCandles(ctx context.Context, market, interval string, page PageRequest) (*api.Page[api.Candle], error) {
+	query := setQuery(page.encodeQuery(), "interval", interval)
+	return readState[api.Page[api.Candle]](ctx, c, formatMarketPath(market, "candles"), query)
+}
+
+// GetBalances returns owner's balances on the exchange.
+func (c *Client) GetBalances(ctx context.Context, owner ledger.Address) (*api.Balances, error) {
+	return readState[api.Balances](ctx, c, formatAccountPath(owner, "balances"), url.Values{})
+}
+
+// GetLedgerAccount returns an account on the base ledger.
+func (c *Client) GetLedgerAccount(ctx context.Context, address ledger.Address) (*api.LedgerAccount, error) {
+	return readTarget[api.LedgerAccount](ctx, c, "/v1/ledger/accounts/"+address.String())
+}
+
+// OrderFilter selects orders. The zero value selects the open orders of all markets.
+type OrderFilter struct {
+	Market string
+	// IsClosed selects filled, cancelled and rejected orders.
+	IsClosed bool
+}
+
+// ListOrders returns owner's orders.
+func (c *Client) ListOrders(
+	ctx context.Context, owner ledger.Address, filter OrderFilter, page PageRequest,
+) (*api.Page[api.Order], error) {
+	query := setQuery(page.encodeQuery(), "market", filter.Market)
+	if filter.IsClosed {
+		query.Set("status", "closed")
+	}
+	return readState[api.Page[api.Order]](ctx, c, formatAccountPath(owner, "orders"), query)
+}
+
+// ListFills returns owner's side of its trades, newest first.
+func (c *Client) ListFills(ctx context.Context, owner ledger.Address, page PageRequest) (*api.Page[api.Fill], error) {
+	return readState[api.Page[api.Fill]](ctx, c, formatAccountPath(owner, "fills"), page.encodeQuery())
+}
+
+// ListDeposits returns owner's deposits, newest first.
+func (c *Client) ListDeposits(ctx context.Context, owner ledger.Address, page PageRequest) (*api.Page[api.Deposit], error) {
+	return readState[api.Page[api.Deposit]](ctx, c, formatAccountPath(owner, "deposits"), page.encodeQuery())
+}
+
+// ListPayouts returns owner's withdrawals and refunds, newest first.
+func (c *Client) ListPayouts(ctx context.Context, owner ledger.Address, page PageRequest) (*api.Page[api.Payout], error) {
+	return readState[api.Page[api.Payout]](ctx, c, formatAccountPath(owner, "payouts"), page.encodeQuery())
+}
+
+// ListTokenTransfers returns the token transfers from and to owner, newest first.
+func (c *Client) ListTokenTransfers(
+	ctx context.Context, owner ledger.Address, page PageRequest,
+) (*api.Page[api.TokenTransfer], error) {
+	return readState[api.Page[api.TokenTransfer]](ctx, c, formatAccountPath(owner, "transfers"), page.encodeQuery())
+}
+
+// ListRejections returns owner's rejected operations, newest first.
+func (c *Client) ListRejections(ctx context.Context, owner ledger.Address, page PageRequest) (*api.Page[api.Rejection], error) {
+	return readState[api.Page[api.Rejection]](ctx, c, formatAccountPath(owner, "rejections"), page.encodeQuery())
+}
+
+// LookupOrder returns owner's newest order with the given id, open or closed.
+func (c *Client) LookupOrder(ctx context.Context, owner ledger.Address, id uint64) (*api.OrderLookup, error) {
+	return readState[api.OrderLookup](ctx, c, formatAccountPath(owner, fmt.Sprint("orders/", id)), url.Values{})
+}
+
+// LookupTransaction returns what a ledger transaction did on the exchange.
+func (c *Client) LookupTransaction(ctx context.Context, id ledger.Hash) (*api.TransactionLookup, error) {
+	return readState[api.TransactionLookup](ctx, c, "/v1/transactions/"+id.String(), url.Values{})
+}
+
+// LookupPayout returns the state of a withdrawal or a refund.
+func (c *Client) LookupPayout(ctx context.Context, id protocol.PayoutID) (*api.PayoutLookup, error) {
+	return readState[api.PayoutLookup](ctx, c, "/v1/payouts/"+id.String(), url.Values{})
+}
+
+// GetLimit returns the collateral limit and the funds that it secures.
+func (c *Client) GetLimit(ctx context.Context) (*api.Limit, error) {
+	return readState[api.Limit](ctx, c, "/v1/limit", url.Values{})
+}
+
+// GetQueue returns the payouts that custody owes.
+func (c *Client) GetQueue(ctx context.Context) (*api.Queue, error) {
+	return readState[api.Queue](ctx, c, "/v1/queue", url.Values{})
+}
+
+// GetSigners returns the custody authority and every bonded operator.
+func (c *Client) GetSigners(ctx context.Context) (*api.Signers, error) {
+	return readState[api.Signers](ctx, c, "/v1/signers", url.Values{})
+}
+
+// LookupOperator returns the operator whose owner key or signing key has the given address.
+func (c *Client) LookupOperator(ctx context.Context, address ledger.Address) (*api.OperatorLookup, error) {
+	return readState[api.OperatorLookup](ctx, c, "/v1/operators/"+address.String(), url.Values{})
+}
+
+func formatMarketPath(market, resource string) string {
+	return "/v1/markets/" + url.PathEscape(strings.ReplaceAll(market, "/", "-")) + "/" + resource
+}
+
+func formatAccountPath(owner ledger.Address, resource string) string {
+	return "/v1/accounts/" + owner.String() + "/" + resource
+}

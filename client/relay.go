@@ -1,0 +1,81 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+)
+
+// relay reaches the base ledger through the nodes of a Client. It fills the fields that a Sender reads.
+type relay struct {
+	client  *Client
+	network *api.Network
+}
+
+// NewRelay returns the base ledger of network, the result of GetNetwork, as c's nodes relay it.
+func (c *Client) NewRelay(network *api.Network) Ledger { return relay{client: c, network: network} }
+
+func (r relay) GetInfo(ctx context.Context) (ledger.Info, error) {
+	status, err := r.client.GetStatus(ctx)
+	if err != nil {
+		return ledger.Info{}, err
+	}
+	head := ledger.BlockRef{Height: status.LedgerHeight}
+	return ledger.Info{ChainID: r.network.ChainID, BlockIntervalMs: r.network.BlockIntervalMs, Head: head}, nil
+}
+
+func (r relay) GetAccount(ctx context.Context, address ledger.Address) (ledger.Account, error) {
+	account, err := r.client.GetLedgerAccount(ctx, address)
+	if err != nil {
+		return ledger.Account{}, err
+	}
+	return ledger.Account{
+		Address: address, Height: account.Height, Exists: account.Exists, AuthorityVersion: account.AuthorityVersion,
+		Sequences: account.Sequences, PendingSequences: account.PendingSequences,
+	}, nil
+}
+
+func (r relay) GetTransactionStatus(ctx context.Context, id ledger.Hash) (ledgerapi.TransactionStatus, error) {
+	transaction, err := r.client.GetLedgerTransaction(ctx, id)
+	if err != nil {
+		return ledgerapi.TransactionStatus{}, err
+	}
+	status := ledgerapi.TransactionStatus{ID: id, State: ledgerapi.StatePending, Height: transaction.IncludedHeight}
+	switch {
+	case transaction.Status == api.TransactionUnknown:
+		status.State = ledgerapi.StateUnknown
+	case transaction.Status == api.TransactionIncluded && transaction.Final:
+		status.State = ledgerapi.StateFinal
+	case transaction.Status == api.TransactionIncluded:
+		status.State = ledgerapi.StateIncluded
+	}
+	return status, nil
+}
+
+func (r relay) SubmitTransactions(ctx context.Context, transactions ...*ledger.SignedTransaction) ([]ledger.SubmitResult, error) {
+	var results []ledger.SubmitResult
+	for batch := range slices.Chunk(transactions, api.SubmitTransactionsMax) {
+		var request api.SubmitRequest
+		for _, transaction := range batch {
+			request.Transactions = append(request.Transactions, transaction.Encode())
+		}
+		var response api.SubmitResponse
+		if err := r.client.post(ctx, "/v1/transactions", request, &response); err != nil {
+			return results, err
+		}
+		if len(response.Results) != len(batch) {
+			return results, fmt.Errorf("node returned %d results for %d transactions", len(response.Results), len(batch))
+		}
+		results = append(results, response.Results...)
+	}
+	return results, nil
+}
+
+// GetLedgerTransaction returns the base ledger's view of a transaction.
+func (c *Client) GetLedgerTransaction(ctx context.Context, id ledger.Hash) (*api.LedgerTransaction, error) {
+	return readTarget[api.LedgerTransaction](ctx, c, "/v1/ledger/transactions/"+id.String())
+}

@@ -1,0 +1,138 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+)
+
+const submitBatchSizeMax = 4096
+
+// refusal is a refusal that fails its entry once the ledger confirms that it lacks the transaction.
+type refusal struct {
+	entry       *entry
+	result      ledger.SubmitResult
+	isConfirmed bool
+}
+
+func (s *Sender) resubmitUntilStopped(ctx context.Context) {
+	ticker := time.NewTicker(s.options.PollInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		case <-s.wake:
+		}
+		var due []*entry
+		s.updateTracker(func(t *tracker) { due = t.takeDue() })
+		s.submitEntries(ctx, due)
+	}
+}
+
+func (s *Sender) wakeResubmitter() {
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
+
+// submitEntries completes the attempt that the tracker began for each of entries.
+func (s *Sender) submitEntries(ctx context.Context, entries []*entry) {
+	transactions := make([]*ledger.SignedTransaction, len(entries))
+	for index, e := range entries {
+		transactions[index] = e.signed
+	}
+	results := s.submitTransactions(ctx, transactions)
+	var refusals []*refusal
+	var stalled []*entry
+	s.updateTracker(func(t *tracker) {
+		for index, result := range results {
+			if e := entries[index]; t.recordResult(e, result) {
+				refusals = append(refusals, &refusal{entry: e, result: result})
+			} else if t.mayFollowGap(e) {
+				stalled = append(stalled, e)
+			}
+		}
+		for _, unanswered := range entries[len(results):] {
+			unanswered.retryHeight = 0
+		}
+	})
+	s.fillGaps(ctx, append(stalled, s.failRefused(ctx, refusals)...))
+	s.updateTracker(func(*tracker) {
+		for _, e := range entries {
+			e.isSubmitting = false
+		}
+	})
+}
+
+// submitTransactions returns the results of the transactions before the first request that failed.
+// The ledger may or may not have received the others.
+func (s *Sender) submitTransactions(ctx context.Context, transactions []*ledger.SignedTransaction) []ledger.SubmitResult {
+	results := make([]ledger.SubmitResult, 0, len(transactions))
+	for batch := range slices.Chunk(transactions, submitBatchSizeMax) {
+		requestCtx, cancel := context.WithTimeout(ctx, ledgerRequestTimeout)
+		batchResults, err := s.ledger.SubmitTransactions(requestCtx, batch...)
+		cancel()
+		results = append(results, batchResults[:min(len(batchResults), len(batch))]...)
+		s.updateTracker(func(t *tracker) { t.stats.SubmitError = err })
+		if err != nil || len(batchResults) < len(batch) {
+			break
+		}
+	}
+	return results
+}
+
+// failRefused fails the refused entries that the ledger does not have, and returns one failed entry
+// of each lane in which later entries wait. The ledger also refuses a transaction that it has
+// already included, so only the status tells a failure from a success.
+func (s *Sender) failRefused(ctx context.Context, refusals []*refusal) (blocking []*entry) {
+	// After an error the unconfirmed entries stay due, and are refused and checked again.
+	_ = requestEach(ctx, refusals, func(ctx context.Context, r *refusal) error {
+		status, err := s.ledger.GetTransactionStatus(ctx, r.entry.submission.id)
+		r.isConfirmed = err == nil && status.State == ledgerapi.StateUnknown
+		return err
+	})
+	s.updateTracker(func(t *tracker) {
+		isBlocked := map[*lane]bool{}
+		// Newest first, so that a run of refusals at the end of a lane frees all its sequence numbers.
+		for _, r := range slices.Backward(refusals) {
+			if !r.isConfirmed {
+				continue
+			}
+			t.fail(r.entry, r.result)
+			if lane := r.entry.lane; lane.nextSequence > r.entry.transaction.Sequence && !isBlocked[lane] {
+				isBlocked[lane] = true
+				blocking = append(blocking, r.entry)
+			}
+		}
+	})
+	return blocking
+}
+
+// fillGaps unblocks the lane of each of entries. A sequence number that a refused transaction left
+// unused, or that a fork took from a process that has exited, blocks every later one. Signing those
+// again under lower numbers could execute them twice, so the gap gets a transaction with no effect.
+func (s *Sender) fillGaps(ctx context.Context, entries []*entry) {
+	// Fillers are not tracked: if one is lost, the next entry stalls and its lane is checked again.
+	_ = requestEach(ctx, entries, func(ctx context.Context, e *entry) error {
+		state, err := s.ledger.GetAccount(ctx, e.transaction.Sender)
+		if err != nil {
+			return err
+		}
+		var gaps []uint64
+		s.updateTracker(func(*tracker) { gaps = e.lane.listGaps(state.PendingSequences[e.transaction.Lane]) })
+		fillers := make([]*ledger.SignedTransaction, len(gaps))
+		for index, sequence := range gaps {
+			filler := e.transaction
+			filler.Sequence, filler.Operations = sequence, []ledger.Operation{{Data: []byte{}}}
+			fillers[index] = ledger.SignTransaction(s.chainID, filler, e.key)
+		}
+		s.submitTransactions(ctx, fillers)
+		return nil
+	})
+}

@@ -1,0 +1,134 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"strings"
+	"time"
+
+	"github.com/coder/websocket"
+	"github.com/coder/websocket/wsjson"
+
+	"github.com/kaldera-market/kaldera/api"
+)
+
+const (
+	pingInterval      = 5 * time.Second
+	reconnectDelayMin = 50 * time.Millisecond
+	reconnectDelayMax = 3 * time.Second
+)
+
+var errConsumerStopped = errors.New("consumer stopped the iteration")
+
+// Subscription names a topic, such as api.TopicBookPrefix + "KAL/COIN". With a Cursor it resumes
+// after the message or block that the cursor names; without one it starts at the node's head.
+type Subscription struct {
+	Topic  string
+	Cursor string
+}
+
+// Subscribe streams the messages of subscriptions. When a connection fails it resumes each topic
+// after its last message, on the next node, so no update is lost or repeated.
+//
+// The iteration ends with an error: the cause of ctx's end, or an *api.Error for a topic that a
+// node refuses. After api.CodeCursorExpired, read the state again and subscribe without a cursor.
+func (c *Client) Subscribe(ctx context.Context, subscriptions ...Subscription) iter.Seq2[*api.StreamMessage, error] {
+	return func(yield func(*api.StreamMessage, error) bool) {
+		cursors := make(map[string]string, len(subscriptions))
+		for _, subscription := range subscriptions {
+			cursors[normalizeTopic(subscription.Topic)] = subscription.Cursor
+		}
+		for delay := reconnectDelayMin; ; delay = min(2*delay, reconnectDelayMax) {
+			index := c.nodes.currentIndex.Load()
+			err := c.streamFromNode(ctx, c.nodes.urls[index], cursors, func(message *api.StreamMessage) bool {
+				delay = reconnectDelayMin
+				return yield(message, nil)
+			})
+			if errors.Is(err, errConsumerStopped) {
+				return
+			}
+			if isNodeFailure(err) {
+				err = sleep(ctx, delay)
+			}
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			c.nodes.skipNode(index)
+		}
+	}
+}
+
+// streamFromNode passes one connection's messages to handle and advances cursors.
+func (c *Client) streamFromNode(
+	ctx context.Context, nodeURL string, cursors map[string]string, handle func(*api.StreamMessage) bool,
+) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	connection, err := c.dialStream(ctx, nodeURL)
+	if err != nil {
+		return err
+	}
+	defer connection.CloseNow()
+	go func() {
+		defer cancel()
+		pingUntilFailure(ctx, connection)
+	}()
+	for topic, cursor := range cursors {
+		request := api.StreamRequest{Type: api.RequestSubscribe, Topic: topic, Cursor: cursor}
+		if err := wsjson.Write(ctx, connection, request); err != nil {
+			return err
+		}
+	}
+	for {
+		message := new(api.StreamMessage)
+		if err := wsjson.Read(ctx, connection, message); err != nil {
+			return err
+		}
+		if message.Error != nil {
+			return fmt.Errorf("topic %s: %w", message.Topic, message.Error)
+		}
+		if _, isSubscribed := cursors[message.Topic]; isSubscribed && message.Cursor != "" {
+			cursors[message.Topic] = message.Cursor
+		}
+		if !handle(message) {
+			return errConsumerStopped
+		}
+	}
+}
+
+func (c *Client) dialStream(ctx context.Context, nodeURL string) (*websocket.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, nodeRequestTimeout)
+	defer cancel()
+	options := &websocket.DialOptions{HTTPClient: c.httpClient}
+	connection, _, err := websocket.Dial(ctx, nodeURL+api.StreamPath, options) //nolint:bodyclose // Dial closes it.
+	if err != nil {
+		return nil, err
+	}
+	connection.SetReadLimit(responseBytesMax)
+	return connection, nil
+}
+
+// pingUntilFailure detects a node that is paused or cut off, which never closes its connection.
+func pingUntilFailure(ctx context.Context, connection *websocket.Conn) {
+	for sleep(ctx, pingInterval) == nil {
+		pingCtx, cancel := context.WithTimeout(ctx, nodeRequestTimeout)
+		err := connection.Ping(pingCtx)
+		cancel()
+		if err != nil {
+			return
+		}
+	}
+}
+
+// normalizeTopic returns topic as a node names it in messages, which is the key of its cursor.
+func normalizeTopic(topic string) string {
+	for _, prefix := range []string{api.TopicBookPrefix, api.TopicTradesPrefix} {
+		if market, found := strings.CutPrefix(topic, prefix); found {
+			return prefix + normalizeMarket(market)
+		}
+	}
+	return strings.ToLower(topic)
+}

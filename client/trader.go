@@ -1,0 +1,99 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// TraderOptions tunes a Trader. The zero value waits for finality.
+type TraderOptions struct {
+	SenderOptions
+	Confirmation Confirmation
+	// OnProgress, if set, is called on the waiting goroutine after each poll.
+	OnProgress func(Progress)
+}
+
+// Trader acts for one key through the nodes of a Client. It is safe for concurrent use.
+//
+// Each method that sends a transaction waits for its outcome, including the payment of a
+// withdrawal or a refund. The type of an error says what happened:
+//
+//   - *RejectedError: the exchange rejected an operation. The outcome is returned too.
+//   - *UnconfirmedError: the transaction may still execute.
+//   - any other error, such as *RefusedError: nothing was executed.
+type Trader struct {
+	client  *Client
+	sender  *Sender
+	key     *ledger.PrivateKey
+	network *api.Network
+	options TraderOptions
+
+	mutex sync.Mutex
+	// observedHeight is the newest block that an outcome has reflected.
+	observedHeight uint64
+}
+
+// NewTrader connects key to the exchange. ctx bounds only the connection; call Close to stop.
+func (c *Client) NewTrader(ctx context.Context, key *ledger.PrivateKey, options TraderOptions) (*Trader, error) {
+	network, err := c.GetNetwork(ctx)
+	if err != nil {
+		return nil, err
+	}
+	sender, err := NewSender(ctx, c.NewRelay(network), options.SenderOptions)
+	if err != nil {
+		return nil, err
+	}
+	return &Trader{client: c, sender: sender, key: key, network: network, options: options}, nil
+}
+
+// Close stops resubmitting. Call WaitAllFinal first unless the Trader waits for finality anyway.
+func (t *Trader) Close() { t.sender.Close() }
+
+// WaitAllFinal waits until every transaction sent so far is final or has failed.
+func (t *Trader) WaitAllFinal(ctx context.Context) error { return t.sender.WaitAllFinal(ctx) }
+
+// Address returns the address of the Trader's key.
+func (t *Trader) Address() ledger.Address { return t.key.Address() }
+
+// Network returns the network as it was when the Trader connected. The caller must not modify it.
+func (t *Trader) Network() *api.Network { return t.network }
+
+// Client returns a client whose reads reflect every outcome that the Trader has returned so far.
+func (t *Trader) Client() *Client {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.client.WithMinHeight(t.observedHeight)
+}
+
+func (t *Trader) observeHeight(height uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.observedHeight = max(t.observedHeight, height)
+}
+
+// Execute sends operations in one transaction, without checking them first, and waits for the outcome.
+func (t *Trader) Execute(ctx context.Context, operations ...protocol.Operation) (*api.TransactionLookup, error) {
+	return t.ExecuteRequest(ctx, protocol.LaneData, protocol.WrapOperations(operations...)...)
+}
+
+// ExecuteRequest is Execute for any ledger operations on any lane.
+func (t *Trader) ExecuteRequest(ctx context.Context, lane uint8, operations ...ledger.Operation) (*api.TransactionLookup, error) {
+	// A halted exchange executes nothing, and a deposit would go to a compromised custody account.
+	status, err := t.client.GetStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if status.State == api.StateHalted {
+		return nil, fmt.Errorf("the node is halted at block %d, so nothing was sent: %s", status.Height, status.Detail)
+	}
+	submissions, err := t.sender.Send(ctx, Request{Key: t.key, Lane: lane, Operations: operations})
+	if err != nil {
+		return nil, err
+	}
+	return t.waitOutcome(ctx, submissions[0])
+}

@@ -1,0 +1,160 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// Funds is an amount of an asset as decimal text and a symbol, such as {"12.5", "COIN"}.
+type Funds struct {
+	Amount string
+	Asset  string
+}
+
+// InsufficientFundsError means that a balance does not cover a request, which was not sent.
+type InsufficientFundsError struct {
+	Asset               protocol.Asset
+	Required, Available uint64
+	// IsOnLedger tells the balance on the base ledger from the available balance on the exchange.
+	IsOnLedger bool
+}
+
+func (e *InsufficientFundsError) Error() string {
+	location := "available on the exchange"
+	if e.IsOnLedger {
+		location = "on the ledger"
+	}
+	return fmt.Sprintf("the request needs %s %s, but the account has %s %[2]s %[4]s",
+		protocol.FormatAmount(e.Required, e.Asset.Decimals), e.Asset.Symbol, protocol.FormatAmount(e.Available, e.Asset.Decimals), location)
+}
+
+// Deposit moves coins from the ledger to the exchange. memo is empty or a deposit memo, such as
+// "buy 100 KAL @ 0.25".
+func (t *Trader) Deposit(ctx context.Context, funds Funds, memo string) (*api.TransactionLookup, error) {
+	coin, amount, err := t.parseCoins(funds)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := protocol.ParseDepositMemo(&t.network.Catalog, coin, memo); err != nil {
+		return nil, err
+	}
+	return t.transferCoins(ctx, coin, ledger.Transfer{To: t.network.CustodyAddress, Amount: amount, Memo: memo})
+}
+
+// Withdraw pays coins from the exchange to recipient on the ledger, and waits for the payment. The
+// zero address stands for the Trader's own. memo is optional text for the recipient.
+func (t *Trader) Withdraw(ctx context.Context, funds Funds, recipient ledger.Address, memo string) (*api.TransactionLookup, error) {
+	coin, amount, err := t.parseCoins(funds)
+	if err != nil {
+		return nil, err
+	}
+	switch amountMin := t.network.Catalog.Assets[coin].WithdrawalMin; {
+	case amount < amountMin:
+		return nil, fmt.Errorf("%s is below the minimum withdrawal of %s", t.formatFunds(coin, amount), t.formatFunds(coin, amountMin))
+	case recipient == t.network.CustodyAddress:
+		return nil, errors.New("the recipient is the custody address, which cannot receive a withdrawal")
+	case len(memo) > protocol.WithdrawalMemoBytesMax:
+		return nil, fmt.Errorf("memo has %d bytes, the maximum is %d", len(memo), protocol.WithdrawalMemoBytesMax)
+	}
+	if err := t.checkAvailable(ctx, coin, amount); err != nil {
+		return nil, err
+	}
+	return t.Execute(ctx, protocol.Withdraw{Asset: coin, Amount: amount, To: cmp.Or(recipient, t.Address()), Memo: memo})
+}
+
+// Transfer pays another account: tokens from the balance on the exchange, and coins from the
+// balance on the ledger.
+func (t *Trader) Transfer(ctx context.Context, funds Funds, recipient ledger.Address) (*api.TransactionLookup, error) {
+	asset, amount, err := t.parseFunds(funds)
+	switch {
+	case err != nil:
+		return nil, err
+	case recipient.IsZero() || recipient == t.Address():
+		return nil, fmt.Errorf("recipient %s is the zero address or the sender", recipient)
+	case recipient == t.network.CustodyAddress:
+		return nil, errors.New("the recipient is the custody address, which accepts only deposits")
+	case t.network.Catalog.IsCoin(asset):
+		return t.transferCoins(ctx, asset, ledger.Transfer{To: recipient, Amount: amount})
+	}
+	if err := t.checkAvailable(ctx, asset, amount); err != nil {
+		return nil, err
+	}
+	return t.Execute(ctx, protocol.TransferToken{Asset: asset, Amount: amount, To: recipient})
+}
+
+func (t *Trader) transferCoins(ctx context.Context, coin protocol.AssetID, transfer ledger.Transfer) (*api.TransactionLookup, error) {
+	balances, err := t.getLedgerBalances(ctx)
+	if err != nil {
+		return nil, err
+	}
+	asset := t.network.Catalog.Assets[coin]
+	if balances[coin] < transfer.Amount {
+		return nil, &InsufficientFundsError{Asset: asset, Required: transfer.Amount, Available: balances[coin], IsOnLedger: true}
+	}
+	transfer.Coin = asset.Symbol
+	return t.ExecuteRequest(ctx, protocol.LaneTransfer, ledger.Operation{Transfer: &transfer})
+}
+
+// getLedgerBalances returns the Trader's balances on the ledger, indexed by AssetID.
+func (t *Trader) getLedgerBalances(ctx context.Context) ([]uint64, error) {
+	account, err := t.client.GetLedgerAccount(ctx, t.Address())
+	if err != nil {
+		return nil, err
+	}
+	balances := make([]uint64, len(t.network.Catalog.Assets))
+	for index, asset := range t.network.Catalog.Assets {
+		if balances[index], err = protocol.ParseAmount(cmp.Or(account.Balances[asset.Symbol], "0"), asset.Decimals); err != nil {
+			return nil, fmt.Errorf("ledger balance of %s: %w", asset.Symbol, err)
+		}
+	}
+	return balances, nil
+}
+
+func (t *Trader) checkAvailable(ctx context.Context, assetID protocol.AssetID, required uint64) error {
+	balances, err := t.Client().GetBalances(ctx, t.Address())
+	if err != nil {
+		return err
+	}
+	asset := t.network.Catalog.Assets[assetID]
+	index := slices.IndexFunc(balances.Balances, func(balance api.Balance) bool { return balance.Asset == asset.Symbol })
+	if index < 0 {
+		return fmt.Errorf("node returned no balance of %s", asset.Symbol)
+	}
+	available, err := protocol.ParseAmount(balances.Balances[index].Available, asset.Decimals)
+	if err == nil && available < required {
+		return &InsufficientFundsError{Asset: asset, Required: required, Available: available}
+	}
+	return err
+}
+
+func (t *Trader) parseFunds(funds Funds) (protocol.AssetID, uint64, error) {
+	asset, err := t.network.Catalog.FindAsset(funds.Asset)
+	if err != nil {
+		return 0, 0, err
+	}
+	amount, err := t.network.Catalog.ParseAmount(asset, funds.Amount)
+	if err == nil && amount == 0 {
+		err = errors.New("amount is 0, expected a positive number")
+	}
+	return asset, amount, err
+}
+
+func (t *Trader) parseCoins(funds Funds) (protocol.AssetID, uint64, error) {
+	asset, amount, err := t.parseFunds(funds)
+	if err == nil && !t.network.Catalog.IsCoin(asset) {
+		err = fmt.Errorf("%s is a token, which exists only on the exchange; only coins can be deposited or withdrawn",
+			t.network.Catalog.Assets[asset].Symbol)
+	}
+	return asset, amount, err
+}
+
+func (t *Trader) formatFunds(asset protocol.AssetID, amount uint64) string {
+	return t.network.Catalog.FormatAmount(asset, amount) + " " + t.network.Catalog.Assets[asset].Symbol
+}
