@@ -46,8 +46,11 @@ func (a *Authority) Validate() error {
 	return nil
 }
 
-// Equal reports whether both authorities have the same keys, weights and threshold.
+// Equal reports whether both authorities are nil or have the same keys, weights and threshold.
 func (a *Authority) Equal(other *Authority) bool {
+	if a == nil || other == nil {
+		return a == other
+	}
 	return a.Threshold == other.Threshold && slices.Equal(a.Keys, other.Keys)
 }
 

@@ -12,25 +12,25 @@ const EndpointBytesMax = 260
 // bond must reach the minimum and registers the owner as a candidate. A bond revokes an Unbond.
 type Bond struct{ Amount uint64 }
 
-// Unbond, sent by an owner, asks to leave. The bond and unclaimed fees return to the owner's
+// Unbond (sent by an owner) asks to leave. The bond and unclaimed fees return to the owner's
 // balance once the operator is out of the custody authority and the unbonding period has passed.
 type Unbond struct{}
 
-// SetSigningKey, sent by an owner, names or replaces its node's signing key.
+// SetSigningKey (sent by an owner) names or replaces its node's signing key.
 type SetSigningKey struct {
 	Key ledger.PublicKey
 	// Proof shows that the holder of Key agrees, so that nobody can register another's key.
 	Proof ledger.Signature
 }
 
-// Approve, sent by a signer's owner, gives or revokes its approval of the candidate with that owner
+// Approve (sent by a signer's owner) gives or revokes its approval of the candidate with that owner
 // address. Admission by a majority of the weight is permanent.
 type Approve struct {
 	Candidate ledger.Address
 	Revoke    bool
 }
 
-// Vote, sent by a signer's owner, supports setting Parameter to Value from block ActivationHeight
+// Vote (sent by a signer's owner) supports setting Parameter to Value from block ActivationHeight
 // on. It passes when the threshold weight has cast identical votes before that block. It replaces
 // the owner's earlier vote on Parameter.
 type Vote struct {
@@ -39,19 +39,19 @@ type Vote struct {
 	ActivationHeight uint64
 }
 
-// ClaimFees, sent by an owner, moves its accrued fees to its exchange balance.
+// ClaimFees (sent by an owner) moves its accrued fees to its exchange balance.
 type ClaimFees struct{}
 
-// Heartbeat, sent by a signing key, reports the node's last final height and its state hash.
+// Heartbeat (sent by a signing key) reports the node's last final height and its state hash.
 type Heartbeat struct {
 	FinalHeight uint64
 	StateHash   ledger.Hash
 }
 
-// SetEndpoint, sent by a signing key or an owner, publishes the host:port that peers dial.
+// SetEndpoint (sent by a signing key or an owner) publishes the host:port that peers dial.
 type SetEndpoint struct{ Endpoint string }
 
-// PriceFeed, sent by a signing key or an owner, reports one price for each market, indexed by
+// PriceFeed (sent by a signing key or an owner) reports one price for each market, indexed by
 // MarketID. A price of 0 abstains for that market.
 type PriceFeed struct{ Prices []uint64 }
 

@@ -1,0 +1,66 @@
+package protocol_test
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+func listSampleOperations() []protocol.Operation {
+	order := protocol.PlaceOrder{ID: 1 << 40, Market: 2, Side: protocol.Sell, TimeInForce: protocol.PostOnly, Price: 250, Quantity: 7, ExpiryHeight: 9}
+	return []protocol.Operation{
+		order, protocol.CancelOrder{ID: 3}, protocol.CancelAll{Market: protocol.AllMarkets}, protocol.ReplaceOrder{ID: 4, Order: order},
+		protocol.Withdraw{Asset: 1, Amount: 5, To: ledger.Address{6}, Memo: "invoice 7"},
+		protocol.TransferToken{Asset: 2, Amount: 8, To: ledger.Address{9}},
+		protocol.Bond{Amount: 10}, protocol.Unbond{}, protocol.ClaimFees{},
+		protocol.SetSigningKey{Key: ledger.PublicKey{11}, Proof: ledger.Signature{12}},
+		protocol.Approve{Candidate: ledger.Address{13}, Revoke: true},
+		protocol.Vote{Parameter: protocol.BondMin, Value: 14, ActivationHeight: 15},
+		protocol.Heartbeat{FinalHeight: 16, StateHash: ledger.Hash{17}},
+		protocol.SetEndpoint{Endpoint: "localhost:18"}, protocol.PriceFeed{Prices: []uint64{19, 0}},
+	}
+}
+
+func TestOperationRoundTripAndTruncation(t *testing.T) {
+	for _, operation := range listSampleOperations() {
+		payload := protocol.EncodeOperation(operation)
+		if decoded, err := protocol.DecodeOperation(payload); err != nil || !cmp.Equal(operation, decoded) {
+			t.Errorf("%#v decodes as %#v, %v", operation, decoded, err)
+		}
+		for length := range payload {
+			if _, err := protocol.DecodeOperation(payload[:length]); err == nil {
+				t.Errorf("the first %d bytes of %#v are accepted", length, operation)
+			}
+		}
+	}
+}
+
+func FuzzDecodeOperation(f *testing.F) {
+	for _, operation := range listSampleOperations() {
+		f.Add(protocol.EncodeOperation(operation))
+	}
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		if operation, err := protocol.DecodeOperation(payload); err == nil && !bytes.Equal(protocol.EncodeOperation(operation), payload) {
+			t.Fatalf("%x encodes again as %x", payload, protocol.EncodeOperation(operation))
+		}
+	})
+}
+
+func FuzzParsePayoutMemo(f *testing.F) {
+	f.Add(protocol.PayoutMemo{Kind: protocol.LimitRefund, ID: protocol.PayoutID{1}}.String())
+	f.Fuzz(func(t *testing.T, text string) {
+		memos := []protocol.PayoutMemo{{ID: protocol.PayoutID{2}, Text: text}}
+		if memo, err := protocol.ParsePayoutMemo(text); err == nil {
+			memos = append(memos, memo)
+		}
+		for _, memo := range memos {
+			if parsed, err := protocol.ParsePayoutMemo(memo.String()); err != nil || parsed != memo {
+				t.Fatalf("%q parses as %q, %v", memo, parsed, err)
+			}
+		}
+	})
+}
