@@ -43,7 +43,7 @@ linters:
             - "**/codec/*.go"
             - "**/ledger/*.go"
             - "**/protocol/*.go"
-            - "**/internal/{book,event,exchange,merkle,payout,replay,signers,cosign,replica}/*.go"
+            - "**/internal/{book,dense,event,exchange,merkle,payout,replay,signers,cosign,replica}/*.go"
             - "!$test"
           deny:
             - { pkg: time, desc: the deterministic core has no clock }
@@ -62,7 +62,7 @@ linters:
             - { pkg: github.com/kaldera-market/kaldera/internal, desc: a public package uses no internal package }
         core-layer:
           files:
-            - "**/internal/{book,event,exchange,merkle,payout,replay,signers}/*.go"
+            - "**/internal/{book,dense,event,exchange,merkle,payout,replay,signers}/*.go"
             - "!$test"
           list-mode: strict
           allow:
@@ -72,6 +72,7 @@ linters:
             - github.com/kaldera-market/kaldera/ledger$
             - github.com/kaldera-market/kaldera/protocol
             - github.com/kaldera-market/kaldera/internal/book
+            - github.com/kaldera-market/kaldera/internal/dense
             - github.com/kaldera-market/kaldera/internal/event
             - github.com/kaldera-market/kaldera/internal/exchange
             - github.com/kaldera-market/kaldera/internal/merkle
@@ -113,7 +114,7 @@ linters:
       - node_modules
     rules:
       - linters: [forbidigo]
-        path-except: ^(codec|ledger|protocol|internal/(book|event|exchange|merkle|payout|replay|signers|cosign|replica))/[^/]+\.go$
+        path-except: ^(codec|ledger|protocol|internal/(book|dense|event|exchange|merkle|payout|replay|signers|cosign|replica))/[^/]+\.go$
       - linters: [forbidigo, funlen]
         path: _test\.go$
       # A deferred Close releases a reader. Writers check Close or Sync explicitly.

@@ -1,0 +1,46 @@
+package book
+
+import "math/bits"
+
+// allocatorDepth levels of 64-bit words cover every 32-bit Slot.
+const allocatorDepth = 6
+
+// slotAllocator finds the lowest empty slot in constant time. A bit of level 0 is set if its slot
+// is occupied, and a bit of a higher level is set if the word below it has every bit set.
+type slotAllocator struct {
+	levels [allocatorDepth][]uint64
+}
+
+func (a *slotAllocator) findLowestEmpty() Slot {
+	index := 0
+	for depth := allocatorDepth - 1; depth >= 0; depth-- {
+		offset := 0
+		if words := a.levels[depth]; index < len(words) {
+			offset = bits.TrailingZeros64(^words[index])
+		}
+		index = index*64 + offset
+	}
+	return Slot(index)
+}
+
+func (a *slotAllocator) markOccupied(slot Slot) {
+	for depth, index := 0, uint(slot); depth < allocatorDepth; depth, index = depth+1, index/64 {
+		for uint(len(a.levels[depth])) <= index/64 {
+			a.levels[depth] = append(a.levels[depth], 0)
+		}
+		word := &a.levels[depth][index/64]
+		if *word |= 1 << (index % 64); ^*word != 0 {
+			return
+		}
+	}
+}
+
+func (a *slotAllocator) markEmpty(slot Slot) {
+	for depth, index := 0, uint(slot); depth < allocatorDepth; depth, index = depth+1, index/64 {
+		word := &a.levels[depth][index/64]
+		wasFull := ^*word == 0
+		if *word &^= 1 << (index % 64); !wasFull {
+			return
+		}
+	}
+}

@@ -1,0 +1,44 @@
+package dense
+
+const chunkLength = 1 << 10
+
+// Array is a growable array that never moves its elements: growth copies nothing, and a pointer to
+// an element stays valid. The zero value is empty.
+type Array[T any] struct {
+	// Elements at or above length are zero.
+	chunks []*[chunkLength]T
+	length int
+}
+
+// Len returns the number of elements.
+func (a *Array[T]) Len() int { return a.length }
+
+// At returns the element at index, which must be less than Len.
+func (a *Array[T]) At(index int) *T {
+	return &a.chunks[uint(index)/chunkLength][uint(index)%chunkLength]
+}
+
+// Extend appends zero elements until Len is at least length.
+func (a *Array[T]) Extend(length int) {
+	for len(a.chunks)*chunkLength < length {
+		a.chunks = append(a.chunks, new([chunkLength]T))
+	}
+	a.length = max(a.length, length)
+}
+
+// Truncate removes the elements at or above length.
+func (a *Array[T]) Truncate(length int) {
+	var zero T
+	for ; a.length > length; a.length-- {
+		*a.At(a.length - 1) = zero
+	}
+}
+
+// CopyToSlice returns a copy of the elements.
+func (a *Array[T]) CopyToSlice() []T {
+	elements := make([]T, 0, a.length)
+	for _, chunk := range a.chunks {
+		elements = append(elements, chunk[:min(chunkLength, a.length-len(elements))]...)
+	}
+	return elements
+}
