@@ -1,0 +1,153 @@
+package exchange
+
+import (
+	"github.com/kaldera-market/kaldera/internal/event"
+	"github.com/kaldera-market/kaldera/internal/payout"
+	"github.com/kaldera-market/kaldera/internal/signers"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// executor applies one block to a State.
+type executor struct {
+	*State
+	events *event.Block
+	undo   *undoRecord
+	// cause is the ledger operation being applied.
+	cause      event.Cause
+	parameters protocol.Parameters
+	limit      limit
+	// fees sums this block's trading fees by asset, until the registry takes them.
+	fees [protocol.AssetsMax]uint64
+	// identified is the latest transaction whose id was needed, and transactionID is that id.
+	identified    *ledger.IncludedTransaction
+	transactionID ledger.Hash
+}
+
+// Apply executes block, which must be the verified child of the current block and have the hash
+// blockHash. Its only error is signers.ErrUpgradeRequired, after which nothing has changed.
+func (s *State) Apply(block *ledger.Block, blockHash ledger.Hash) (*event.Block, error) {
+	var nextRegistry *signers.Registry
+	if s.theft == nil {
+		var err error
+		if nextRegistry, err = s.registry.BeginBlock(s.checkpoint.StateHash); err != nil {
+			return nil, err
+		}
+	}
+	x := &executor{State: s, events: &event.Block{Source: block}, undo: s.startUndoRecord()}
+	s.checkpoint = protocol.Checkpoint{Height: block.Height, BlockHash: blockHash}
+
+	x.matchCustodyTransactions()
+	// After a theft the balances are no longer backed, so they stay as the previous block left them.
+	if s.theft == nil {
+		s.registry = nextRegistry
+		x.executeBlock()
+	}
+	s.checkpoint.StateHash = s.computeHash()
+
+	x.events.Checkpoint, x.events.Theft = s.checkpoint, s.theft
+	x.events.Levels, x.events.Exposure = s.book.DrainLevelChanges(), s.GetExposure()
+	return x.events, nil
+}
+
+func (x *executor) executeBlock() {
+	for _, batch := range x.events.Executed {
+		if batch.IsRotation() {
+			x.registry.CompleteRotation()
+		}
+	}
+	x.parameters, x.limit = x.registry.Parameters(), x.computeLimit()
+	x.applyTransactions()
+	x.cause = event.NoCause
+	x.expireOrders()
+
+	isRotationDue := x.registry.EndBlock(x.fees, x.accounts)
+	x.limit = x.computeLimit()
+	x.evictBids()
+	x.sealBatches(isRotationDue)
+}
+
+func (x *executor) applyTransactions() {
+	transactions := x.events.Source.Transactions
+	for transactionIndex := range transactions {
+		transaction := &transactions[transactionIndex]
+		for operationIndex := range transaction.Operations {
+			x.cause = event.Cause{TransactionIndex: int32(transactionIndex), OperationIndex: int32(operationIndex)}
+			x.applyLedgerOperation(transaction.Sender, &transaction.Operations[operationIndex])
+		}
+	}
+	x.operationCount += uint64(x.events.OperationCount)
+}
+
+func (x *executor) applyLedgerOperation(sender ledger.Address, operation *ledger.Operation) {
+	var reason protocol.Reason
+	switch kind := operation.Kind(); {
+	case kind == ledger.KindData:
+		if decoded, err := protocol.DecodeOperation(operation.Data); err != nil {
+			reason = protocol.ReasonMalformedOperation
+		} else {
+			reason = x.applyOperation(sender, decoded)
+		}
+	case kind == ledger.KindTransfer && operation.Transfer.To == x.custody:
+		reason = x.applyDeposit(sender, operation.Transfer)
+	default:
+		return
+	}
+	x.events.OperationCount++
+	if reason != protocol.ReasonNone {
+		x.events.Rejections = append(x.events.Rejections, event.Rejection{Cause: x.cause, Reason: reason})
+	}
+}
+
+// applyOperation executes operation. Unless it returns ReasonNone, nothing has changed.
+func (x *executor) applyOperation(sender ledger.Address, operation protocol.Operation) protocol.Reason {
+	switch operation := operation.(type) {
+	case protocol.PlaceOrder:
+		return x.placeOrder(sender, &operation)
+	case protocol.CancelOrder:
+		return x.cancelOrder(sender, operation.ID, protocol.ReasonCancelled)
+	case protocol.CancelAll:
+		return x.cancelAllOrders(sender, operation.Market)
+	case protocol.ReplaceOrder:
+		return x.replaceOrder(sender, &operation)
+	case protocol.Withdraw:
+		return x.withdrawCoins(sender, &operation)
+	case protocol.TransferToken:
+		return x.transferTokens(sender, &operation)
+	default:
+		return x.registry.Apply(sender, operation, x.accounts)
+	}
+}
+
+// runAtomically calls apply and reverts its changes if it returns a reason. apply may fail only
+// before it has accepted an order or queued a payout.
+func (x *executor) runAtomically(apply func() protocol.Reason) protocol.Reason {
+	accountCount, balanceLogLength := x.accounts.count(), len(x.undo.balances)
+	orderLogLength, orderEventCount := x.undo.orders.Len(), len(x.events.Orders)
+	reason := apply()
+	if reason != protocol.ReasonNone {
+		x.book.Revert(&x.undo.orders, orderLogLength)
+		x.accounts.revert(&x.undo.balances, balanceLogLength, accountCount)
+		x.events.Orders = x.events.Orders[:orderEventCount]
+	}
+	return reason
+}
+
+// computeTransactionID returns the id of the transaction being applied. It hashes the transaction
+// once, however many of its operations ask.
+func (x *executor) computeTransactionID() ledger.Hash {
+	if transaction := &x.events.Source.Transactions[x.cause.TransactionIndex]; transaction != x.identified {
+		x.identified, x.transactionID = transaction, transaction.ComputeID(x.chainID)
+	}
+	return x.transactionID
+}
+
+func (x *executor) sealBatches(isRotationDue bool) {
+	request := payout.SealRequest{Anchor: ledger.BlockRef{Height: x.checkpoint.Height, Hash: x.checkpoint.BlockHash}}
+	set := x.registry.Sealing()
+	if isRotationDue {
+		set, request.NextAuthority = x.registry.Active(), &x.registry.Pending().Authority
+	}
+	request.AuthorityVersion, request.Authority = set.Version, &set.Authority
+	x.events.Sealed = x.outbox.Seal(request)
+}
