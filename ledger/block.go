@@ -95,6 +95,20 @@ func DecodeHeader(encoded []byte) (Header, error) {
 	return header, nil
 }
 
+// VerifyHeader is DecodeHeader, and also checks that producer signed the header.
+func VerifyHeader(encoded []byte, chainID ChainID, producer PublicKey) (Header, error) {
+	var block Block
+	reader := codec.NewReader(encoded)
+	block.readFrom(reader)
+	if reader.ReadFixed(block.Signature[:]); reader.Err() != nil {
+		return Header{}, fmt.Errorf("decode block header: %w", reader.Err())
+	}
+	if !producer.Verify(block.ComputeHash(chainID), block.Signature) {
+		return Header{}, fmt.Errorf("block %d is not signed by producer %s", block.Height, producer)
+	}
+	return block.Header, nil
+}
+
 // DecodeBlock decodes a block and checks its body against BodyHash. The caller checks Parent and
 // Signature. Data payloads alias encoded.
 func DecodeBlock(encoded []byte) (*Block, error) {

@@ -70,11 +70,14 @@ func TestEveryByteOfBlockIsAuthenticated(t *testing.T) {
 	if decoded, err := ledger.DecodeBlock(encoded); err != nil || !cmp.Equal(block, decoded) {
 		t.Fatalf("round trip: error %v, difference %s", err, cmp.Diff(block, decoded))
 	}
+	if header, err := ledger.VerifyHeader(encoded, chainID, testKey.PublicKey()); err != nil || header != block.Header {
+		t.Fatalf("VerifyHeader returned %+v, %v", header, err)
+	}
 	for index := range encoded {
 		corrupted := bytes.Clone(encoded)
 		corrupted[index] ^= 1
-		decoded, err := ledger.DecodeBlock(corrupted)
-		if err == nil && testKey.PublicKey().Verify(decoded.ComputeHash(chainID), decoded.Signature) {
+		_, headerErr := ledger.VerifyHeader(corrupted, chainID, testKey.PublicKey())
+		if _, err := ledger.DecodeBlock(corrupted); err == nil && headerErr == nil {
 			t.Errorf("a block with byte %d changed is accepted", index)
 		}
 	}
