@@ -1,0 +1,48 @@
+# Health, removal and election of signers
+
+These rules were derived by working through failure timelines, and each timeline is now a test in
+`internal/signers/election_test.go`. The rejected rules were not built; the block counts are arithmetic on the default
+parameters (a heartbeat every 10 blocks, staggered).
+
+## An outage must not shrink the set
+
+The obvious rule is "remove silent signers while the weight that heartbeats reaches the threshold". It fails at both
+ends of an outage, because heartbeats are staggered:
+
+| Moment | What the ledger shows | Result under the obvious rule |
+|---|---|---|
+| 30 nodes die together | They become silent three a block. After nine blocks 27 are silent and 73 look live. | Removals are sealed, though no threshold exists to sign them. |
+| They return | They heartbeat over several blocks. At first 71 are live and 29 silent. | Removals of nodes that are already running. |
+
+So silence has two periods. A node stops counting as live after 25 blocks, and becomes removable only after 60,
+counted from the later of its last heartbeat and the last block without a live threshold.
+
+## Lag needs two heartbeats
+
+A node that resumes after a pause sends one heartbeat with an old height and catches up at once. Removing on that
+heartbeat would punish the recovery. A second unhealthy heartbeat costs 10 blocks. A node at 1.5 intervals a block
+passes the lag limit of 3 after about 12 blocks, so it is removable by block 32, and the lagging nodes themselves reach
+and sign that rotation by block 48: half of the 100 blocks allowed.
+
+A removed node needs three healthy intervals to return, because a slow node that has just loaded a snapshot looks
+healthy for about 12 blocks.
+
+Consecutive heartbeats are measured in heights, not counted. A counter can be advanced by sending two heartbeats in one
+block, and a counter that ignores early heartbeats can be stalled by sending one every block.
+
+## Leavers can destroy the threshold
+
+With 30 signers of which 8 are dead, five healthy leavers would leave 17 live of 25, below the threshold of 18. Refusing
+the whole rotation is safe, but it also blocks key replacements and joins, which are the way out. The election instead
+retains leavers one at a time, latest request first, until the new set has a live threshold: here three leave.
+
+## Undo by copy
+
+The registry holds at most 400 operators, and about ten change in a block. Each block copies the slice of pointers and
+only the operators that it changes, and caches each operator's digest. The previous registry is the undo record, so
+rollback has no code of its own to get wrong, and readers need no lock.
+
+## Key proofs are the one expensive operation
+
+`SetSigningKey` verifies an Ed25519 signature, roughly a hundred times the cost of an order. Anyone with the minimum
+bond could fill blocks with invalid proofs, so each owner gets one verification a block.
