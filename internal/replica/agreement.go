@@ -1,0 +1,101 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// attestationsPerPeerMax bounds each of a peer's two lists. Peers send up to
+// attestationsPerMessageMax blocks apart, so lists of twice that length have heights in common.
+const attestationsPerPeerMax = 2 * attestationsPerMessageMax
+
+// receiveAttestations verifies no signature: the connection already authenticates the sender, and
+// signatures matter only as the evidence of a divergence.
+func (r *Replica) receiveAttestations(from *peer, attestations []protocol.Attestation) {
+	for _, attestation := range attestations {
+		from.Latest = attestation
+		// A lagging replica keeps the oldest, which it can compare soonest.
+		if len(from.uncompared) < attestationsPerPeerMax {
+			from.uncompared = append(from.uncompared, attestation)
+		}
+	}
+	r.compareAttestations(from)
+}
+
+// compareAttestations compares those of a peer's attestations whose blocks are final here.
+func (r *Replica) compareAttestations(from *peer) {
+	from.uncompared = slices.DeleteFunc(from.uncompared, func(attestation protocol.Attestation) bool {
+		if attestation.Height > r.chain.Final().Height {
+			return false
+		}
+		switch own, found := r.GetCheckpoint(attestation.Height); {
+		case !found:
+		case own == attestation.Checkpoint:
+			from.ComparedHeight, from.Agreement, from.conflicts = own.Height, Agrees, nil
+		default:
+			from.ComparedHeight, from.Agreement = own.Height, Disagrees
+			from.conflicts = append(from.conflicts[max(0, len(from.conflicts)+1-attestationsPerPeerMax):], attestation)
+			r.checkDivergence(own, attestation.Checkpoint)
+		}
+		return true
+	})
+}
+
+// checkDivergence requests a replay if more than half of the active weight attests other. A replica
+// that is still syncing does not check, because its active set may have left long ago.
+func (r *Replica) checkDivergence(own, other protocol.Checkpoint) {
+	if r.state != Live {
+		return
+	}
+	active := r.getRegistry().Active()
+	var attestations []protocol.Attestation
+	var senders []ledger.Address
+	var senderWeight uint64
+	for _, known := range r.peers.ordered {
+		index := slices.IndexFunc(known.conflicts, func(conflict protocol.Attestation) bool { return conflict.Checkpoint == other })
+		if index >= 0 && !slices.Contains(senders, known.Owner) {
+			attestations, senders = append(attestations, known.conflicts[index]), append(senders, known.Owner)
+			senderWeight += active.GetWeight(known.Owner)
+		}
+	}
+	// The senders' weight comes first, so that a lying minority causes no verification at all.
+	if senderWeight <= active.TotalWeight/2 {
+		return
+	}
+	if verified, weight := verifyAttestations(r.config.Genesis.ChainID, other, &active.Authority, attestations); weight > active.TotalWeight/2 {
+		r.requestReplay(newDivergenceHalt(own, verified))
+	}
+}
+
+// VerifyMajority returns an error unless more than half of authority's weight attests checkpoint.
+// That is the rule for accepting a snapshot: any such coalition has more at stake than the limit.
+// The caller takes authority from the ledger, never from the snapshot or from a peer.
+func VerifyMajority(
+	chainID ledger.ChainID, checkpoint protocol.Checkpoint, authority *ledger.Authority, attestations []protocol.Attestation,
+) error {
+	totalWeight := authority.ComputeTotalWeight()
+	if _, weight := verifyAttestations(chainID, checkpoint, authority, attestations); weight <= totalWeight/2 {
+		return fmt.Errorf("state hash %s at height %d is attested by weight %d of %d, expected more than half",
+			checkpoint.StateHash, checkpoint.Height, weight, totalWeight)
+	}
+	return nil
+}
+
+// verifyAttestations returns one valid attestation of checkpoint for each key of authority that has
+// one, and the weight of those keys.
+func verifyAttestations(
+	chainID ledger.ChainID, checkpoint protocol.Checkpoint, authority *ledger.Authority, attestations []protocol.Attestation,
+) (verified []protocol.Attestation, weight uint64) {
+	var signers ledger.SignerBitmap
+	for _, attestation := range attestations {
+		index, found := authority.FindKey(attestation.Key)
+		if found && !signers.Has(index) && attestation.Checkpoint == checkpoint && attestation.Verify(chainID) {
+			signers.Add(index)
+			verified = append(verified, attestation)
+		}
+	}
+	return verified, authority.SumWeight(signers)
+}

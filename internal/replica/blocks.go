@@ -1,0 +1,129 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/kaldera-market/kaldera/internal/event"
+	"github.com/kaldera-market/kaldera/internal/payout"
+	"github.com/kaldera-market/kaldera/internal/replay"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// checkpointsMax is the number of recent blocks that a replica can attest and compare.
+const checkpointsMax = 4096
+
+// ApplyBlock verifies and applies the next block of the ledger's stream, after a rollback if it
+// replaces applied blocks. It returns no event and no error for a block that changes nothing.
+func (r *Replica) ApplyBlock(update ledger.BlockUpdate) (*event.Block, error) {
+	switch {
+	case r.state == Halted:
+		return nil, ErrHalted
+	case r.isChainObsolete:
+		return nil, ErrReplayRequired
+	}
+	r.ObserveLedgerHeight(update.HeadHeight)
+	block, err := r.chain.Apply(update.Encoded)
+	if err != nil {
+		return nil, r.handleApplyError(err)
+	}
+	r.upgradeError = nil
+	r.ObserveLedgerHeight(block.Height)
+	r.checkpoints[block.Height] = block.Checkpoint
+	delete(r.checkpoints, block.Height-checkpointsMax)
+	r.updatePeerOwners()
+	r.updatePool()
+	// A replica that is catching up passes many old stalled blocks at once. One round for each new
+	// ledger block is enough, and keeps its traffic at the usual rate.
+	if r.isStalled(block) && (r.isCaughtUp() || r.ledgerHeight > r.recoveryLedgerHeight) {
+		r.recoveryLedgerHeight = r.ledgerHeight
+		r.pool.OpenRecoveryRound(block.BlockHash)
+	}
+	r.finalizeBlocks(block)
+	return block, nil
+}
+
+func (r *Replica) handleApplyError(err error) error {
+	switch {
+	case errors.Is(err, replay.ErrKnownBlock):
+		return nil
+	case errors.Is(err, replay.ErrFinalFork):
+		r.setHalt(&Halt{Reason: HaltFinalFork, Height: r.chain.Final().Height, Message: err.Error()})
+		return ErrHalted
+	case errors.Is(err, replay.ErrUpgradeRequired):
+		// A fork can still remove the vote. The child of the refused block makes the head final.
+		r.upgradeError = err
+		return nil
+	case errors.Is(err, replay.ErrGap) && r.upgradeError != nil:
+		r.setHalt(&Halt{Reason: HaltUpgradeRequired, Height: r.chain.Head().Height + 1, Message: r.upgradeError.Error()})
+		return ErrHalted
+	default:
+		return err
+	}
+}
+
+// listSignableBatches returns the outstanding batches that this node may sign, oldest first.
+func (r *Replica) listSignableBatches() []*payout.Batch {
+	if r.chain.State().Theft() != nil {
+		return nil
+	}
+	batches := r.chain.State().Payouts().Outstanding()
+	for len(batches) > 0 && r.computeSigningHeight(batches[len(batches)-1]) > r.chain.Head().Height {
+		batches = batches[:len(batches)-1]
+	}
+	return batches
+}
+
+// computeSigningHeight returns the head height from which batch is signed.
+func (r *Replica) computeSigningHeight(batch *payout.Batch) uint64 {
+	if r.config.WaitForFinality {
+		return batch.Transaction.Anchor.Height + ledger.FinalityDepth
+	}
+	return batch.Transaction.Anchor.Height
+}
+
+func (r *Replica) updatePool() {
+	outbox := r.chain.State().Payouts()
+	r.pool.SetBatches(r.listSignableBatches(), outbox.NextSequence()-uint64(len(outbox.Outstanding())))
+}
+
+// isStalled reports whether the head block could have included the oldest outstanding batch.
+func (r *Replica) isStalled(head *event.Block) bool {
+	batches := r.listSignableBatches()
+	if len(batches) == 0 || r.computeSigningHeight(batches[0]) >= head.Height {
+		return false
+	}
+	transferCount := len(batches[0].Payouts)
+	for _, executed := range head.Executed {
+		transferCount += len(executed.Payouts)
+	}
+	return transferCount <= ledger.TransfersPerBlockMax
+}
+
+// finalizeBlocks records the new head and processes the blocks that it makes final.
+func (r *Replica) finalizeBlocks(head *event.Block) {
+	isReplaced := func(block *event.Block) bool { return block.Height >= head.Height }
+	r.nonFinalBlocks = append(slices.DeleteFunc(r.nonFinalBlocks, isReplaced), head)
+	for len(r.nonFinalBlocks) > 0 && r.nonFinalBlocks[0].Height <= r.chain.Final().Height {
+		block := r.nonFinalBlocks[0]
+		r.nonFinalBlocks = slices.Delete(r.nonFinalBlocks, 0, 1)
+		r.output.Finalized = append(r.output.Finalized, block.Checkpoint)
+		r.attestation.hasNewBlock = true
+		r.feed.AddBlock(block)
+		r.checkFinalBlock(block)
+	}
+	for _, peer := range r.peers.ordered {
+		r.compareAttestations(peer)
+	}
+}
+
+// GetCheckpoint returns the checkpoint of one of the last 4,096 blocks that this replica applied.
+// The block may not be final.
+func (r *Replica) GetCheckpoint(height uint64) (protocol.Checkpoint, bool) {
+	if height > r.chain.Head().Height {
+		return protocol.Checkpoint{}, false
+	}
+	checkpoint, found := r.checkpoints[height]
+	return checkpoint, found
+}

@@ -1,0 +1,122 @@
+package replica
+
+import (
+	"encoding/binary"
+	"maps"
+
+	"github.com/kaldera-market/kaldera/internal/signers"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// heartbeatExpiryBlocks keeps a delayed heartbeat from reporting an old height and old prices.
+const heartbeatExpiryBlocks = 10
+
+// heartbeatSender sends one transaction with the heartbeat, the price feed and a changed endpoint.
+//
+// It asks the ledger for the sequence number each time. The own replay cannot supply it while the
+// node lags, and a remembered one is wrong after a fork or a ledger restart has dropped a heartbeat.
+type heartbeatSender struct {
+	priceOverrides map[protocol.MarketID]uint64
+	// key and attemptHeight are the sender and the ledger height of the last attempt.
+	key           *ledger.PrivateKey
+	attemptHeight uint64
+	// isInProgress is set from the account query to the submission's result.
+	isInProgress bool
+	// isUnconfirmed is set until the own replay has passed the block that should hold the last attempt.
+	isUnconfirmed bool
+	// isUrgent asks for an attempt ahead of the schedule.
+	isUrgent bool
+}
+
+// SetPrices overrides the default feed in the given markets; a price of 0 abstains. A change is
+// reported at the next opportunity.
+func (r *Replica) SetPrices(overrides map[protocol.MarketID]uint64) {
+	if !maps.Equal(overrides, r.heartbeat.priceOverrides) {
+		r.heartbeat.priceOverrides, r.heartbeat.isUrgent = maps.Clone(overrides), true
+	}
+}
+
+// findOwnOperator returns the operator whose current signing key this node holds, and that key.
+func (r *Replica) findOwnOperator() (*signers.Operator, *ledger.PrivateKey) {
+	for _, key := range r.config.Keys {
+		if operator, found := r.getRegistry().FindOperatorByKey(key.PublicKey()); found && operator.SigningKey == key.PublicKey() {
+			return operator, key
+		}
+	}
+	return nil, nil
+}
+
+// startHeartbeat queries the sender's account if a heartbeat is due, at most once for each ledger height.
+func (r *Replica) startHeartbeat() {
+	sender := &r.heartbeat
+	if sender.isInProgress || (sender.key != nil && sender.attemptHeight == r.ledgerHeight) {
+		return
+	}
+	operator, key := r.findOwnOperator()
+	if operator == nil {
+		return
+	}
+	if sender.isUnconfirmed && r.chain.Final().Height > sender.attemptHeight {
+		sender.isUnconfirmed = false
+		sender.isUrgent = sender.isUrgent || operator.HeartbeatHeight <= sender.attemptHeight
+	}
+	if sender.isUrgent || key != sender.key || r.computeHeartbeatPeriod(r.ledgerHeight) > r.computeHeartbeatPeriod(sender.attemptHeight) {
+		*sender = heartbeatSender{priceOverrides: sender.priceOverrides, key: key, attemptHeight: r.ledgerHeight, isInProgress: true}
+		r.output.AccountQueries = append(r.output.AccountQueries, key.Address())
+	}
+}
+
+// computeHeartbeatPeriod numbers the heartbeat intervals. The key shifts them, which staggers the nodes.
+func (r *Replica) computeHeartbeatPeriod(height uint64) uint64 {
+	key := r.heartbeat.key.PublicKey()
+	return (height + uint64(binary.BigEndian.Uint32(key[:]))) / r.getRegistry().Parameters()[protocol.HeartbeatIntervalBlocks]
+}
+
+// submitHeartbeat builds the transaction once the ledger has answered the account query.
+func (r *Replica) submitHeartbeat(account *ledger.Account) {
+	operator, key := r.findOwnOperator()
+	if account == nil || key != r.heartbeat.key || r.state != Live {
+		r.finishHeartbeat(false)
+		return
+	}
+	final := r.chain.Final()
+	operations := []protocol.Operation{
+		protocol.Heartbeat{FinalHeight: final.Height, StateHash: final.StateHash},
+		protocol.PriceFeed{Prices: r.computePrices()},
+	}
+	if r.config.Endpoint != "" && r.config.Endpoint != operator.Endpoint {
+		operations = append(operations, protocol.SetEndpoint{Endpoint: r.config.Endpoint})
+	}
+	signed := ledger.SignTransaction(r.config.Genesis.ChainID, ledger.Transaction{
+		Sender:           key.Address(),
+		Lane:             protocol.LaneNode,
+		Sequence:         account.PendingSequences[protocol.LaneNode],
+		AuthorityVersion: account.AuthorityVersion,
+		ExpiryHeight:     r.ledgerHeight + heartbeatExpiryBlocks,
+		Operations:       protocol.WrapOperations(operations...),
+	}, key)
+	r.output.Submissions = append(r.output.Submissions, Submission{Transactions: []*ledger.SignedTransaction{signed}})
+}
+
+func (r *Replica) finishHeartbeat(isAccepted bool) {
+	sender := &r.heartbeat
+	sender.isInProgress, sender.isUnconfirmed = false, isAccepted
+	if isAccepted {
+		r.counters.HeartbeatsSent++
+	} else {
+		r.counters.HeartbeatsRefused++
+		sender.isUrgent = true
+	}
+}
+
+func (r *Replica) computePrices() []uint64 {
+	exposure := r.chain.State().GetExposure()
+	prices := r.feed.ComputePrices(&exposure)
+	for market := range prices {
+		if price, found := r.heartbeat.priceOverrides[protocol.MarketID(market)]; found {
+			prices[market] = price
+		}
+	}
+	return prices
+}

@@ -1,0 +1,55 @@
+package replica
+
+import (
+	"fmt"
+
+	"github.com/kaldera-market/kaldera/codec"
+	"github.com/kaldera-market/kaldera/internal/cosign"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+const (
+	// MessageBytesMax bounds an encoded Content.
+	MessageBytesMax = 32 << 10
+
+	messageFormatVersion      = 1
+	attestationsPerMessageMax = 32
+)
+
+// Content is what one message between replicas holds.
+type Content struct {
+	Shares []cosign.Share
+	// Attestations is in ascending order of height.
+	Attestations []protocol.Attestation
+}
+
+// Encode returns the payload of a Message.
+func (c *Content) Encode() []byte {
+	buffer := codec.AppendCount(append(make([]byte, 0, 320), messageFormatVersion), len(c.Shares))
+	for index := range c.Shares {
+		buffer = c.Shares[index].AppendTo(buffer)
+	}
+	buffer = codec.AppendCount(buffer, len(c.Attestations))
+	for _, attestation := range c.Attestations {
+		buffer = attestation.AppendTo(buffer)
+	}
+	return buffer
+}
+
+// DecodeContent decodes the result of Encode. It checks sizes, not signatures.
+func DecodeContent(payload []byte) (*Content, error) {
+	reader := codec.NewReader(payload)
+	reader.ReadVersion("peer message", messageFormatVersion)
+	content := &Content{Shares: make([]cosign.Share, reader.ReadCount("shares", cosign.BatchesMax))}
+	for index := range content.Shares {
+		content.Shares[index] = cosign.ReadShare(reader)
+	}
+	content.Attestations = make([]protocol.Attestation, reader.ReadCount("attestations", attestationsPerMessageMax))
+	for index := range content.Attestations {
+		content.Attestations[index] = protocol.ReadAttestation(reader)
+	}
+	if err := reader.Finish(); err != nil {
+		return nil, fmt.Errorf("decode peer message: %w", err)
+	}
+	return content, nil
+}

@@ -1,0 +1,138 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// Agreement is the result of the last comparison of a peer's attestation with the own checkpoint.
+type Agreement string
+
+// The results of a comparison.
+const (
+	AgreementUnknown Agreement = "unknown"
+	Agrees           Agreement = "agrees"
+	Disagrees        Agreement = "disagrees"
+)
+
+// PeerStatus is what a replica knows about one peer.
+type PeerStatus struct {
+	// Key is the key that the peer authenticated with. Owner is zero until the chain knows that key.
+	Key         ledger.PublicKey
+	Owner       ledger.Address
+	IsConnected bool
+	// Latest is the last attestation that the peer sent. Its signature is not verified.
+	Latest         protocol.Attestation
+	ComparedHeight uint64
+	Agreement      Agreement
+}
+
+type peer struct {
+	PeerStatus
+	// attestedHeight is the height of the last own attestation that was sent on this connection.
+	attestedHeight uint64
+	// uncompared holds the peer's attestations above the own final height, and conflicts its latest
+	// consecutive ones that differ from the own checkpoints. Both are oldest first.
+	uncompared []protocol.Attestation
+	conflicts  []protocol.Attestation
+}
+
+// peerSet keeps the order of first contact, so that outputs never depend on map order.
+type peerSet struct {
+	ordered []*peer
+	byKey   map[ledger.PublicKey]*peer
+}
+
+// HandlePeerConnect reports a new authenticated connection, which replaces any earlier one. The peer
+// may have restarted or missed messages, so it is sent its shares and the recent attestations again.
+func (r *Replica) HandlePeerConnect(key ledger.PublicKey) {
+	connected := r.getOrAddPeer(key)
+	connected.IsConnected, connected.attestedHeight, connected.uncompared = true, 0, nil
+	registry := r.getRegistry()
+	for _, member := range slices.Concat(registry.Active().Members, registry.Sealing().Members) {
+		if member.Owner == connected.Owner {
+			r.pool.ResendShares(member.SigningKey)
+		}
+	}
+}
+
+// HandlePeerDisconnect reports that no connection to the peer remains.
+func (r *Replica) HandlePeerDisconnect(key ledger.PublicKey) {
+	if known := r.peers.byKey[key]; known != nil {
+		known.IsConnected = false
+	}
+}
+
+// HandleMessage processes the payload of a Message from an authenticated peer. It returns an error
+// only if the payload is malformed.
+func (r *Replica) HandleMessage(from ledger.PublicKey, payload []byte) error {
+	content, err := DecodeContent(payload)
+	if err != nil {
+		return err
+	}
+	r.counters.MessagesReceived++
+	for _, share := range content.Shares {
+		r.pool.AddShare(from, share)
+	}
+	r.receiveAttestations(r.getOrAddPeer(from), content.Attestations)
+	return nil
+}
+
+// ListPeers returns the connected peers and the operators that were connected earlier.
+func (r *Replica) ListPeers() []PeerStatus {
+	statuses := make([]PeerStatus, len(r.peers.ordered))
+	for index, known := range r.peers.ordered {
+		statuses[index] = known.PeerStatus
+	}
+	return statuses
+}
+
+func (r *Replica) getOrAddPeer(key ledger.PublicKey) *peer {
+	known := r.peers.byKey[key]
+	if known == nil {
+		known = &peer{PeerStatus: PeerStatus{Key: key, Owner: r.findOwner(key), Agreement: AgreementUnknown}}
+		r.peers.byKey[key], r.peers.ordered = known, append(r.peers.ordered, known)
+	}
+	return known
+}
+
+// findOwner returns the owner of the operator that signs with key, or zero.
+func (r *Replica) findOwner(key ledger.PublicKey) ledger.Address {
+	if operator, found := r.getRegistry().FindOperatorByKey(key); found {
+		return operator.Owner
+	}
+	return ledger.Address{}
+}
+
+// updatePeerOwners follows the registry. A connection outlives the replacement of its key and keeps
+// its owner; a disconnected peer whose key is no operator's is forgotten.
+func (r *Replica) updatePeerOwners() {
+	r.peers.ordered = slices.DeleteFunc(r.peers.ordered, func(known *peer) bool {
+		if !known.IsConnected || known.Owner.IsZero() {
+			known.Owner = r.findOwner(known.Key)
+		}
+		if known.IsConnected || !known.Owner.IsZero() {
+			return false
+		}
+		delete(r.peers.byKey, known.Key)
+		r.pool.RemovePeer(known.Key)
+		return true
+	})
+}
+
+// findConnectedPeer returns the peer that holds an authority key, or nil. During a key replacement
+// the peer may have authenticated with its operator's other key.
+func (r *Replica) findConnectedPeer(authorityKey ledger.PublicKey) *peer {
+	if known := r.peers.byKey[authorityKey]; known != nil && known.IsConnected {
+		return known
+	}
+	owner := r.findOwner(authorityKey)
+	for _, known := range r.peers.ordered {
+		if known.IsConnected && known.Owner == owner {
+			return known
+		}
+	}
+	return nil
+}

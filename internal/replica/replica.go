@@ -1,0 +1,117 @@
+package replica
+
+import (
+	"github.com/kaldera-market/kaldera/internal/cosign"
+	"github.com/kaldera-market/kaldera/internal/event"
+	"github.com/kaldera-market/kaldera/internal/pricefeed"
+	"github.com/kaldera-market/kaldera/internal/replay"
+	"github.com/kaldera-market/kaldera/internal/signers"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// Config is the fixed input of a Replica.
+type Config struct {
+	Genesis *protocol.Genesis
+	// Keys are the node's signing keys, newest first. During a key replacement the previous key signs
+	// the batches of the old authority. A replica without keys only observes.
+	Keys []*ledger.PrivateKey
+	// Endpoint, unless empty, is published whenever the chain has another one for this operator.
+	Endpoint string
+	// WaitForFinality delays each signature until the sealing block is final. Turn it on for a ledger
+	// that does not enforce anchors, where it is the only protection against paying for an orphaned
+	// cause. It is off because it adds 2 blocks to every payout, which breaks the 40-block refund
+	// deadline. See journal/simulation.md.
+	WaitForFinality bool
+}
+
+// Replica is the state of one node. Methods named Get, List, Sign or Chain change nothing and may
+// run concurrently with each other; every other method needs exclusive access.
+type Replica struct {
+	config Config
+	chain  *replay.Chain
+	state  State
+	nowMs  uint64
+	// ledgerHeight is the highest head that the ledger has reported, once isLedgerHeightKnown.
+	ledgerHeight        uint64
+	isLedgerHeightKnown bool
+
+	// nonFinalBlocks holds the events of the applied blocks above the final height, ascending.
+	nonFinalBlocks []*event.Block
+	checkpoints    map[uint64]protocol.Checkpoint
+	// recoveryLedgerHeight is the value of ledgerHeight at the last recovery round.
+	recoveryLedgerHeight uint64
+
+	// suspectedHalt is the mismatch that a local replay is checking, and halt the confirmed one.
+	suspectedHalt *Halt
+	halt          *Halt
+	// isChainObsolete is set from the request for that replay until ReplaceChain.
+	isChainObsolete bool
+	// upgradeError is set while the child of the head needs rules that this software lacks.
+	upgradeError error
+
+	pool        *cosign.Pool
+	feed        *pricefeed.Feed
+	peers       peerSet
+	attestation attestationSender
+	heartbeat   heartbeatSender
+	output      Output
+	counters    Counters
+}
+
+// New returns a Syncing replica that owns chain.
+func New(config Config, chain *replay.Chain) *Replica {
+	r := &Replica{
+		config: config,
+		state:  Syncing,
+		pool:   cosign.NewPool(config.Genesis.ChainID, config.Keys),
+		peers:  peerSet{byKey: map[ledger.PublicKey]*peer{}},
+	}
+	r.ReplaceChain(chain)
+	return r
+}
+
+// ReplaceChain continues from another chain: a loaded snapshot, or the genesis after
+// Output.ReplayRequired. A Live replica stays Live.
+func (r *Replica) ReplaceChain(chain *replay.Chain) {
+	r.chain, r.isChainObsolete, r.nonFinalBlocks = chain, false, nil
+	r.checkpoints = map[uint64]protocol.Checkpoint{chain.Head().Height: chain.Head()}
+	r.feed = pricefeed.New(&r.config.Genesis.Catalog)
+	r.updatePeerOwners()
+	r.updatePool()
+}
+
+// Chain returns the chain, which the caller must only read.
+func (r *Replica) Chain() *replay.Chain { return r.chain }
+
+// AdvanceTime sets the time, in milliseconds of any monotonic clock. Time only paces retries and
+// attestations; nothing that is signed depends on it.
+func (r *Replica) AdvanceTime(nowMs uint64) { r.nowMs = max(r.nowMs, nowMs) }
+
+// ObserveLedgerHeight reports the height of the ledger's head, which may be above the applied blocks.
+func (r *Replica) ObserveLedgerHeight(height uint64) {
+	r.ledgerHeight, r.isLedgerHeightKnown = max(r.ledgerHeight, height), true
+}
+
+// HandleLedgerConnect reports a new connection to the ledger, which may have lost its mempool.
+func (r *Replica) HandleLedgerConnect() { r.pool.HandleLedgerConnect() }
+
+// GetIdentityKey returns the key to authenticate with: the newest that the chain knows, or else the
+// newest. It returns nil for an observer.
+func (r *Replica) GetIdentityKey() *ledger.PrivateKey {
+	for _, key := range r.config.Keys {
+		if _, found := r.getRegistry().FindOperatorByKey(key.PublicKey()); found {
+			return key
+		}
+	}
+	if len(r.config.Keys) == 0 {
+		return nil
+	}
+	return r.config.Keys[0]
+}
+
+func (r *Replica) getRegistry() *signers.Registry { return r.chain.State().Signers() }
+
+func (r *Replica) isCaughtUp() bool {
+	return r.isLedgerHeightKnown && r.chain.Head().Height >= r.ledgerHeight
+}
