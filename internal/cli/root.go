@@ -35,5 +35,6 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.PersistentFlags().Bool(jsonFlag, false, "print one JSON object on standard output")
+	root.AddCommand(newBenchCommand())
 	return root
 }

@@ -31,8 +31,9 @@ const (
 const (
 	// ChainID is the chain of NewGenesis.
 	ChainID ledger.ChainID = "kaldera-test"
-	// Bond is each operator's bond, and TokenBalance each trader's balance of each token, in base units.
-	Bond         = 5_000_000
+	// Bond is each operator's bond, in base units.
+	Bond = 5_000_000
+	// TokenBalance is each trader's balance of each token, in base units.
 	TokenBalance = 1_000_000_000
 )
 

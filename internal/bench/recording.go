@@ -1,0 +1,21 @@
+package bench
+
+import (
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+const recordingFormatVersion = 1
+
+// recordingHeader starts a recording, which is a gob stream. One recordedBlock follows for each height.
+type recordingHeader struct {
+	Version int
+	Genesis *protocol.Genesis
+	// SigningSeed is the test key of one genesis signer.
+	SigningSeed ledger.Seed
+}
+
+type recordedBlock struct {
+	Encoded   []byte
+	StateHash ledger.Hash
+}
