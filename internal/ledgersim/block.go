@@ -1,6 +1,10 @@
 package ledgersim
 
-import "github.com/kaldera-market/kaldera/ledger"
+import (
+	"fmt"
+
+	"github.com/kaldera-market/kaldera/ledger"
+)
 
 // Block is a sealed block. It is immutable.
 type Block struct {
@@ -20,6 +24,19 @@ func WrapBlock(chainID ledger.ChainID, encoded []byte) (*Block, error) {
 		return nil, err
 	}
 	return &Block{Header: header, Hash: header.ComputeHash(chainID), Encoded: encoded}, nil
+}
+
+// VerifyBlock decodes a block and checks its body hash and the producer's signature.
+func VerifyBlock(chainID ledger.ChainID, producer ledger.PublicKey, encoded []byte) (*Block, []ledger.IncludedTransaction, error) {
+	decoded, err := ledger.DecodeBlock(encoded)
+	if err != nil {
+		return nil, nil, err
+	}
+	block := &Block{Header: decoded.Header, Hash: decoded.ComputeHash(chainID), Encoded: encoded}
+	if !producer.Verify(block.Hash, decoded.Signature) {
+		return nil, nil, fmt.Errorf("block %d is not signed by producer key %s", block.Height, producer)
+	}
+	return block, decoded.Transactions, nil
 }
 
 // Ref returns the height and hash of b.

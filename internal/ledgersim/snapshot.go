@@ -44,16 +44,15 @@ func DecodeSnapshot(snapshot []byte, producer *ledger.PrivateKey, options Option
 // ReplayBlock executes a child of the head that this ledger's producer sealed before a restart.
 // The mempool must be empty. After an error the Ledger is unusable.
 func (l *Ledger) ReplayBlock(encoded []byte) error {
-	decoded, err := ledger.DecodeBlock(encoded)
+	block, transactions, err := VerifyBlock(l.state.chainID, l.producer.PublicKey(), encoded)
 	if err != nil {
 		return err
 	}
-	block := &Block{Header: decoded.Header, Hash: decoded.ComputeHash(l.state.chainID), Encoded: encoded}
-	if head := l.Head(); block.Parent != head.Hash || !l.producer.PublicKey().Verify(block.Hash, decoded.Signature) {
-		return fmt.Errorf("block %d is not the producer's child of block %d with hash %s", block.Height, head.Height, head.Hash)
+	if head := l.Head(); block.Parent != head.Hash {
+		return fmt.Errorf("block %d is not a child of block %d with hash %s", block.Height, head.Height, head.Hash)
 	}
 	record := &undoRecord{accountCountBefore: len(l.state.accounts)}
-	for index, included := range decoded.Transactions {
+	for index, included := range transactions {
 		replayed, err := newEntry(l.state.chainID, l.state.coins, &included.Transaction)
 		if err != nil {
 			return fmt.Errorf("block %d, transaction %d: %w", block.Height, index, err)

@@ -1,3 +1,3 @@
-// Package ledgerapi defines what the simulated ledger reports beyond ledger.Client: its forks, holds,
-// transfer history and statistics. It holds types only.
+// Package ledgerapi defines the wire formats of the simulated ledger's HTTP API, and what that ledger
+// reports beyond ledger.Client: forks, holds, transfer history and statistics.
 package ledgerapi

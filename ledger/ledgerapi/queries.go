@@ -2,8 +2,12 @@ package ledgerapi
 
 import "github.com/kaldera-market/kaldera/ledger"
 
-// TransferPageLengthMax caps the length of a TransferPage.
-const TransferPageLengthMax = 1000
+const (
+	// PageLengthMax caps the transfers or forks in one response.
+	PageLengthMax = 1000
+	// AttachmentBytesMax caps the document that is stored with a ledger's genesis.
+	AttachmentBytesMax = 512 << 20
+)
 
 // Details is ledger.Info and what the simulated ledger adds to it.
 type Details struct {

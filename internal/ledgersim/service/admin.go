@@ -1,0 +1,46 @@
+package service
+
+import (
+	"net/http"
+	"net/netip"
+
+	"github.com/kaldera-market/kaldera/internal/httpserve"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+)
+
+// newAdminHandler serves the calls that control block production. They carry no credentials, so only
+// a direct connection from this machine may make them.
+func (p *Producer) newAdminHandler() http.Handler {
+	if !p.config.EnableAdmin {
+		return newRefusalHandler(http.StatusNotFound, "the admin API is disabled; run the ledger with --admin or --manual")
+	}
+	routes := http.NewServeMux()
+	routes.Handle("POST /v1/admin/step", handleJSON(func(*http.Request) (ledger.BlockRef, error) { return p.Step() }))
+	routes.Handle("POST /v1/admin/fork", handleJSON(p.postFork))
+	routes.Handle("POST /v1/admin/hold", handleJSON(p.postHold))
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		peer, err := netip.ParseAddrPort(request.RemoteAddr)
+		if err != nil || !peer.Addr().IsLoopback() || request.Header.Get("X-Forwarded-For") != "" {
+			httpserve.WriteError(writer, http.StatusForbidden, "the admin API accepts only direct connections over loopback")
+			return
+		}
+		routes.ServeHTTP(writer, request)
+	})
+}
+
+func (p *Producer) postFork(request *http.Request) (ledgerapi.Fork, error) {
+	body, err := decodeJSONRequest[ledgerapi.ForkRequest](request)
+	if err != nil {
+		return ledgerapi.Fork{}, err
+	}
+	return p.Fork(body.Depth, body.Mode)
+}
+
+func (p *Producer) postHold(request *http.Request) (struct{}, error) {
+	body, err := decodeJSONRequest[ledgerapi.HoldRequest](request)
+	if err != nil {
+		return struct{}{}, err
+	}
+	return struct{}{}, p.SetHold(body.Address, body.IsHeld)
+}

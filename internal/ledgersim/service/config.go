@@ -1,0 +1,90 @@
+package service
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"time"
+
+	"github.com/kaldera-market/kaldera/internal/httpserve"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+)
+
+// The values that a zero field of Config or Limits stands for.
+const (
+	DefaultBlockInterval = 3 * time.Second
+	DefaultFaucetAmount  = 1_000
+	// DefaultRequestsPerSecond admits 100 nodes and a load generator that share one address.
+	DefaultRequestsPerSecond = 20_000
+)
+
+const (
+	faucetAmountMax = 1_000_000_000
+	burstSeconds    = 5
+	// submissionBytesPerRequest sets a client's rate of submitted bytes from its rate of requests.
+	submissionBytesPerRequest = 4 << 10
+)
+
+// Config holds the settings of a Producer, which may differ from one run to the next.
+type Config struct {
+	BlockInterval time.Duration
+	// IsManual leaves block production to Step and Fork.
+	IsManual bool
+	// ForkProbability is the chance that a timed block is a fork of depth 1 or 2.
+	ForkProbability float64
+	// ForkMode is the mode of those forks; default ledgerapi.ForkReorder.
+	ForkMode ledgerapi.ForkMode
+	// Seed determines the heights, depths and transaction order of forks.
+	Seed uint64
+	// EnableAdmin serves step, fork and hold to clients on the loopback interface.
+	EnableAdmin bool
+	// FaucetAmount is the number of whole units of each coin in one faucet transfer.
+	FaucetAmount uint64
+	Limits       Limits
+	// Logger is optional.
+	Logger *slog.Logger
+}
+
+// Limits bounds what one client may ask of a server.
+type Limits struct {
+	RequestsPerSecond int
+	// TrustedProxies lists the mirrors and reverse proxies whose X-Forwarded-For names the client.
+	TrustedProxies []netip.Prefix
+}
+
+// applyDefaults fills the zero fields of c and validates it.
+func (c *Config) applyDefaults() error {
+	c.BlockInterval = cmp.Or(c.BlockInterval, DefaultBlockInterval)
+	c.ForkMode = cmp.Or(c.ForkMode, ledgerapi.ForkReorder)
+	c.FaucetAmount = cmp.Or(c.FaucetAmount, DefaultFaucetAmount)
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	switch {
+	case c.BlockInterval < time.Millisecond:
+		return fmt.Errorf("block interval is %s, expected at least 1ms", c.BlockInterval)
+	case !(c.ForkProbability >= 0 && c.ForkProbability <= 1):
+		return fmt.Errorf("fork probability is %g, expected 0 to 1", c.ForkProbability)
+	case c.FaucetAmount > faucetAmountMax:
+		return fmt.Errorf("faucet amount is %d, the maximum is %d", c.FaucetAmount, faucetAmountMax)
+	}
+	return cmp.Or(c.ForkMode.Validate(), c.Limits.applyDefaults())
+}
+
+func (l *Limits) applyDefaults() error {
+	const requestsPerSecondMax = 1_000_000_000
+	if l.RequestsPerSecond = cmp.Or(l.RequestsPerSecond, DefaultRequestsPerSecond); l.RequestsPerSecond < 0 || l.RequestsPerSecond > requestsPerSecondMax {
+		return fmt.Errorf("rate limit is %d requests a second, expected 1 to %d", l.RequestsPerSecond, requestsPerSecondMax)
+	}
+	return nil
+}
+
+func (l *Limits) newRequestLimiter() *httpserve.RateLimiter {
+	return httpserve.NewRateLimiter(float64(l.RequestsPerSecond), burstSeconds*l.RequestsPerSecond, l.TrustedProxies...)
+}
+
+// newSubmissionLimiter counts bytes, which bound the signatures to verify as well as the memory.
+func (l *Limits) newSubmissionLimiter() *httpserve.RateLimiter {
+	bytesPerSecond := submissionBytesPerRequest * l.RequestsPerSecond
+	burstBytes := max(burstSeconds*bytesPerSecond, ledgerapi.SubmissionBytesMax)
+	return httpserve.NewRateLimiter(float64(bytesPerSecond), burstBytes, l.TrustedProxies...)
+}

@@ -1,0 +1,116 @@
+package service
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/gofrs/flock"
+	"github.com/google/renameio/v2"
+
+	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+)
+
+const manifestFormatVersion = 1
+
+// The contents of a ledger directory.
+const (
+	manifestFileName    = "ledger.json"
+	lockFileName        = "ledger.lock"
+	producerKeyFileName = "producer.key"
+	faucetKeyFileName   = "faucet.key"
+	attachmentFileName  = "attachment"
+	chainDirectoryName  = "chain"
+	indexDirectoryName  = "index"
+)
+
+// manifest is the constant description of a ledger directory. It is written last, so its presence
+// means that the directory is complete. Version also covers the layout of both databases.
+type manifest struct {
+	Version  int  `json:"version"`
+	IsMirror bool `json:"is_mirror"`
+	// Genesis describes the ledger at block 0.
+	Genesis ledgerapi.Details `json:"genesis"`
+}
+
+// dataDirectory is a ledger directory that this process has locked, with its open chain.
+type dataDirectory struct {
+	path  string
+	lock  *flock.Flock
+	chain *store.Chain
+}
+
+// IsInitialized reports whether directory holds a ledger or a mirror.
+func IsInitialized(directory string) bool {
+	_, err := os.Stat(filepath.Join(directory, manifestFileName))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+func openDataDirectory(path string) (*dataDirectory, error) {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, fmt.Errorf("create the ledger directory: %w", err)
+	}
+	directory := &dataDirectory{path: path, lock: flock.New(filepath.Join(path, lockFileName))}
+	isLocked, err := directory.lock.TryLock()
+	if err != nil {
+		return nil, fmt.Errorf("lock ledger directory %s: %w", path, err)
+	}
+	if !isLocked {
+		return nil, fmt.Errorf("ledger directory %s is in use; stop the other process or choose another directory", path)
+	}
+	if directory.chain, err = store.OpenChain(vfs.Default, directory.joinPath(chainDirectoryName)); err != nil {
+		return nil, errors.Join(err, directory.lock.Close())
+	}
+	return directory, nil
+}
+
+func (d *dataDirectory) Close() error { return errors.Join(d.chain.Close(), d.lock.Close()) }
+
+func (d *dataDirectory) joinPath(name string) string { return filepath.Join(d.path, name) }
+
+// saveFile replaces a file atomically and syncs it and its directory entry.
+func (d *dataDirectory) saveFile(name string, content []byte) error {
+	if err := renameio.WriteFile(d.joinPath(name), content, 0o644, renameio.WithTempDir(d.path)); err != nil {
+		return err
+	}
+	parent, err := os.Open(d.path)
+	if err != nil {
+		return err
+	}
+	defer parent.Close()
+	return parent.Sync()
+}
+
+func (d *dataDirectory) saveManifest(genesis ledgerapi.Details, isMirror bool) error {
+	encoded, err := json.MarshalIndent(manifest{Version: manifestFormatVersion, IsMirror: isMirror, Genesis: genesis}, "", "  ")
+	if err != nil {
+		return err
+	}
+	return d.saveFile(manifestFileName, append(encoded, '\n'))
+}
+
+// loadManifest returns the description of block 0 in a producer's or a mirror's directory.
+func loadManifest(directory string, isMirror bool) (ledgerapi.Details, error) {
+	var loaded manifest
+	path := filepath.Join(directory, manifestFileName)
+	encoded, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(encoded, &loaded)
+	}
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		err = fmt.Errorf("directory %s holds no ledger; create one with kaldera ledger init", directory)
+	case err != nil:
+		err = fmt.Errorf("load %s: %w", path, err)
+	case loaded.Version != manifestFormatVersion:
+		err = fmt.Errorf("%s has version %d, expected %d", path, loaded.Version, manifestFormatVersion)
+	case loaded.IsMirror != isMirror:
+		err = fmt.Errorf("%s has is_mirror %t; a producer and a mirror each need their own directory", path, loaded.IsMirror)
+	}
+	return loaded.Genesis, err
+}

@@ -1,0 +1,158 @@
+package service
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kaldera-market/kaldera/internal/ledgersim"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+)
+
+// chainTip is the last final block and its descendants, oldest first. It is immutable. Every block
+// below it is final, so a tip and the stored blocks below it always form one chain.
+type chainTip []*ledgersim.Block
+
+func (t chainTip) getHead() *ledgersim.Block { return t[len(t)-1] }
+
+// findBlock returns the block at height, or nil if it is outside the tip.
+func (t chainTip) findBlock(height uint64) *ledgersim.Block {
+	if height < t[0].Height || height > t.getHead().Height {
+		return nil
+	}
+	return t[height-t[0].Height]
+}
+
+// feed publishes a stored chain. A subscriber is a cursor and not a queue: it costs the writer
+// nothing and holds no more memory when it falls behind.
+type feed struct {
+	chainID ledger.ChainID
+	chain   *store.Chain
+	tip     watchedValue[chainTip]
+	// commitMutex is read-locked by a reader of stored data that is not final, because Pebble shows
+	// a write to readers before its sync completes.
+	commitMutex sync.RWMutex
+	// upstreamHeight is the head of the ledger that a mirror follows, which may be above the tip.
+	upstreamHeight atomic.Uint64
+}
+
+func loadFeed(chain *store.Chain, chainID ledger.ChainID) (*feed, error) {
+	headHeight, err := chain.LoadHeadHeight()
+	if err != nil {
+		return nil, err
+	}
+	var tip chainTip
+	for height := ledger.ComputeFinalHeight(headHeight); height <= headHeight; height++ {
+		encoded, err := chain.LoadBlock(height)
+		if err != nil {
+			return nil, err
+		}
+		block, err := ledgersim.WrapBlock(chainID, encoded)
+		if err != nil {
+			return nil, err
+		}
+		tip = append(tip, block)
+	}
+	loaded := &feed{chainID: chainID, chain: chain}
+	loaded.tip.Store(tip)
+	return loaded, nil
+}
+
+func (f *feed) getTip() chainTip {
+	tip, _ := f.tip.Load()
+	return tip
+}
+
+// commitBranch syncs a branch and then shows all of it at once. The branch starts at a child of a
+// block of the tip and ends above the head.
+func (f *feed) commitBranch(branch []*ledgersim.Block, fork *ledgerapi.Fork) error {
+	f.commitMutex.Lock()
+	defer f.commitMutex.Unlock()
+	if err := f.chain.SaveBranch(branch, fork); err != nil {
+		return err
+	}
+	previous := f.getTip()
+	kept := previous[:branch[0].Height-previous[0].Height]
+	f.tip.Store(slices.Concat(kept[max(0, len(kept)+len(branch)-ledger.FinalityDepth-1):], branch))
+	return nil
+}
+
+// loadBlock returns the encoded block at height on the chain that ends with tip.
+func (f *feed) loadBlock(tip chainTip, height uint64) ([]byte, error) {
+	if height > tip.getHead().Height {
+		return nil, fmt.Errorf("block %d is above the head at %d: %w", height, tip.getHead().Height, store.ErrNotFound)
+	}
+	if block := tip.findBlock(height); block != nil {
+		return block.Encoded, nil
+	}
+	return f.chain.LoadBlock(height)
+}
+
+func (f *feed) loadHeader(tip chainTip, height uint64) (ledger.Header, error) {
+	if block := tip.findBlock(height); block != nil {
+		return block.Header, nil
+	}
+	return f.chain.LoadHeader(height)
+}
+
+// findCommonHeight returns the height of the newest block of older that is an ancestor of newer's head.
+func (f *feed) findCommonHeight(older, newer chainTip) (uint64, error) {
+	if older.getHead().Branch == newer.getHead().Branch {
+		return older.getHead().Height, nil
+	}
+	for _, block := range older[1:] {
+		if current, err := f.loadHeader(newer, block.Height); err != nil || current != block.Header {
+			return block.Height - 1, err
+		}
+	}
+	return older.getHead().Height, nil
+}
+
+// followBlocks is ledger.Client's FollowBlocks on the stored chain. While no block arrives it also
+// calls handle once every ledgerapi.KeepaliveInterval with an update that has no block.
+func (f *feed) followBlocks(ctx context.Context, nextHeight uint64, handle func(ledger.BlockUpdate) error) error {
+	keepaliveTimer := time.NewTimer(0)
+	defer keepaliveTimer.Stop()
+	for previous := f.getTip(); ctx.Err() == nil; {
+		tip, replaced := f.tip.Load()
+		commonHeight, err := f.findCommonHeight(previous, tip)
+		if err != nil {
+			return err
+		}
+		// A subscriber that waits for a future height has seen nothing that a fork could replace.
+		if nextHeight <= previous.getHead().Height+1 {
+			nextHeight = min(nextHeight, commonHeight+1)
+		}
+		previous = tip
+		update := ledger.BlockUpdate{HeadHeight: max(tip.getHead().Height, f.upstreamHeight.Load())}
+		if nextHeight <= tip.getHead().Height {
+			if update.Encoded, err = f.loadBlock(tip, nextHeight); err != nil {
+				return err
+			}
+			nextHeight++
+		} else if !waitForKeepalive(ctx, keepaliveTimer, replaced) {
+			continue
+		}
+		if err := handle(update); err != nil {
+			return err
+		}
+		keepaliveTimer.Reset(ledgerapi.KeepaliveInterval)
+	}
+	return ctx.Err()
+}
+
+// waitForKeepalive reports whether the timer fired before the tip was replaced and before ctx ended.
+func waitForKeepalive(ctx context.Context, keepaliveTimer *time.Timer, replaced <-chan struct{}) bool {
+	select {
+	case <-keepaliveTimer.C:
+		return true
+	case <-replaced:
+	case <-ctx.Done():
+	}
+	return false
+}

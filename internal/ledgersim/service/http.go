@@ -1,0 +1,87 @@
+package service
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+
+	"github.com/kaldera-market/kaldera/internal/httpserve"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+)
+
+const jsonRequestBytesMax = 4 << 10
+
+// statusError is an error with the HTTP status that reports it.
+type statusError struct {
+	error
+	statusCode int
+}
+
+func newStatusError(statusCode int, format string, arguments ...any) error {
+	return &statusError{fmt.Errorf(format, arguments...), statusCode}
+}
+
+// newBadRequest blames err on the client.
+func newBadRequest(err error) error {
+	if tooLarge, found := errors.AsType[*http.MaxBytesError](err); found {
+		return newStatusError(http.StatusRequestEntityTooLarge, "request body exceeds %d bytes", tooLarge.Limit)
+	}
+	return &statusError{err, http.StatusBadRequest}
+}
+
+func writeError(writer http.ResponseWriter, err error) {
+	statusCode := http.StatusInternalServerError
+	if withStatus, found := errors.AsType[*statusError](err); found {
+		statusCode = withStatus.statusCode
+	} else if errors.Is(err, store.ErrNotFound) {
+		statusCode = http.StatusNotFound
+	}
+	httpserve.WriteError(writer, statusCode, err.Error())
+}
+
+func writeResult(writer http.ResponseWriter, result any, err error) {
+	if err != nil {
+		writeError(writer, err)
+		return
+	}
+	httpserve.WriteJSON(writer, http.StatusOK, result)
+}
+
+// handleJSON answers each request with the result of compute.
+func handleJSON[Result any](compute func(*http.Request) (Result, error)) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		result, err := compute(request)
+		writeResult(writer, result, err)
+	}
+}
+
+func decodeJSONRequest[Body any](request *http.Request) (body Body, err error) {
+	decoder := json.NewDecoder(http.MaxBytesReader(nil, request.Body, jsonRequestBytesMax))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&body); err != nil {
+		return body, newBadRequest(fmt.Errorf("decode the request body: %w", err))
+	}
+	return body, nil
+}
+
+// parseUintParameter parses a path or query parameter. Empty text yields defaultValue.
+func parseUintParameter(name, text string, defaultValue uint64) (uint64, error) {
+	if text == "" {
+		return defaultValue, nil
+	}
+	value, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		return 0, newStatusError(http.StatusBadRequest, "%s is %.40q, expected an unsigned 64-bit integer", name, text)
+	}
+	return value, nil
+}
+
+// guardRoutes applies the limits that hold for every route. It refuses a browser's cross-origin
+// POST, so that a web page cannot use the faucet or the admin API of a ledger on loopback.
+func guardRoutes(routes http.Handler, limits Limits, requests *requestTracker) http.Handler {
+	routes = http.MaxBytesHandler(requests.trackRequests(routes), ledgerapi.SubmissionBytesMax)
+	return limits.newRequestLimiter().Wrap(http.NewCrossOriginProtection().Handler(routes))
+}

@@ -1,0 +1,152 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"sync/atomic"
+
+	"github.com/kaldera-market/kaldera/internal/ledgersim"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
+)
+
+var errUpstreamUnreachable = errors.New("this mirror cannot reach the ledger that it follows; use another endpoint")
+
+// MirrorConfig holds the settings of a Mirror.
+type MirrorConfig struct {
+	// UpstreamURL is the producer or another mirror.
+	UpstreamURL string
+	// ProducerKey, if set, must be the key that signs the blocks. Otherwise the mirror keeps the
+	// key that the upstream names on the first run.
+	ProducerKey ledger.PublicKey
+	Limits      Limits
+	// Logger is optional.
+	Logger *slog.Logger
+}
+
+// Mirror keeps a verified copy of a ledger's blocks, serves them, and relays all other requests.
+type Mirror struct {
+	config      MirrorConfig
+	upstream    *ledgerhttp.Client
+	upstreamURL *url.URL
+	genesis     ledgerapi.Details
+	directory   *dataDirectory
+	feed        *feed
+	requests    *requestTracker
+	// connection ends when the mirror stops receiving the upstream's blocks.
+	connection atomic.Pointer[context.Context]
+}
+
+// OpenMirror locks directory and loads its blocks. A new directory needs a reachable upstream.
+func OpenMirror(ctx context.Context, directory string, config MirrorConfig) (mirror *Mirror, err error) {
+	if err := config.Limits.applyDefaults(); err != nil {
+		return nil, err
+	}
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	mirror = &Mirror{config: config, requests: newRequestTracker()}
+	if mirror.upstream, err = ledgerhttp.NewClient(config.UpstreamURL); err != nil {
+		return nil, err
+	}
+	if mirror.upstreamURL, err = url.Parse(config.UpstreamURL); err != nil {
+		return nil, err
+	}
+	if mirror.directory, err = openDataDirectory(directory); err != nil {
+		return nil, err
+	}
+	if err := mirror.loadContents(ctx); err != nil {
+		return nil, errors.Join(fmt.Errorf("open the mirror in %s: %w", directory, err), mirror.directory.Close())
+	}
+	return mirror, nil
+}
+
+func (m *Mirror) loadContents(ctx context.Context) (err error) {
+	isNew := !IsInitialized(m.directory.path)
+	if isNew {
+		m.genesis, err = m.upstream.GetDetails(ctx)
+	} else {
+		m.genesis, err = loadManifest(m.directory.path, true)
+	}
+	if err != nil {
+		return err
+	}
+	if expected := m.config.ProducerKey; !expected.IsZero() && m.genesis.ProducerKey != expected {
+		return fmt.Errorf("the ledger's producer key is %s, expected %s", m.genesis.ProducerKey, expected)
+	}
+	if isNew {
+		if err := m.saveGenesis(ctx); err != nil {
+			return err
+		}
+	}
+	m.feed, err = loadFeed(m.directory.chain, m.genesis.ChainID)
+	return err
+}
+
+func (m *Mirror) saveGenesis(ctx context.Context) error {
+	if err := m.directory.checkUnused(); err != nil {
+		return err
+	}
+	encoded, err := m.upstream.GetBlock(ctx, 0)
+	if err != nil {
+		return err
+	}
+	block, err := m.verifyBlock(encoded)
+	if err != nil {
+		return err
+	}
+	if block.Height != 0 {
+		return fmt.Errorf("the upstream returned block %d, expected block 0", block.Height)
+	}
+	if err := m.directory.chain.SaveBranch([]*ledgersim.Block{block}, nil); err != nil {
+		return err
+	}
+	m.genesis.Head = block.Ref()
+	return m.directory.saveManifest(m.genesis, true)
+}
+
+// Close ends the requests in progress and releases the directory. Run must have returned.
+func (m *Mirror) Close() error {
+	m.requests.Close()
+	return m.directory.Close()
+}
+
+// Handler returns the same HTTP API as a Producer's, without the admin calls.
+func (m *Mirror) Handler() http.Handler {
+	routes := http.NewServeMux()
+	routes.HandleFunc("GET /v1/blocks", m.serveStream)
+	routes.HandleFunc("GET /v1/blocks/{height}", m.feed.serveBlock)
+	routes.Handle("/v1/admin/", newRefusalHandler(http.StatusNotFound, "a mirror has no admin API; use the producer's URL"))
+	routes.Handle("/v1/", &httputil.ReverseProxy{
+		Transport: m.upstream.Transport(),
+		Rewrite: func(relayed *httputil.ProxyRequest) {
+			relayed.SetURL(m.upstreamURL)
+			relayed.Out.Header["X-Forwarded-For"] = append([]string{}, relayed.In.Header["X-Forwarded-For"]...)
+			relayed.SetXForwarded()
+		},
+		ErrorHandler: func(writer http.ResponseWriter, _ *http.Request, err error) {
+			if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+				writeError(writer, newBadRequest(err))
+				return
+			}
+			writeError(writer, &statusError{errUpstreamUnreachable, http.StatusBadGateway})
+		},
+	})
+	return guardRoutes(routes, m.config.Limits, m.requests)
+}
+
+// serveStream serves subscribers only while the upstream's blocks arrive. Keepalives from a mirror
+// that is cut off would keep them from moving to an endpoint that works.
+func (m *Mirror) serveStream(writer http.ResponseWriter, request *http.Request) {
+	connection := m.connection.Load()
+	if connection == nil {
+		writeError(writer, &statusError{errUpstreamUnreachable, http.StatusServiceUnavailable})
+		return
+	}
+	serveDuring(*connection, http.HandlerFunc(m.feed.serveStream), writer, request)
+}

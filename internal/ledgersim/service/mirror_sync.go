@@ -1,0 +1,79 @@
+package service
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/kaldera-market/kaldera/internal/ledgersim"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+const (
+	reconnectDelay       = 200 * time.Millisecond
+	reconnectLogInterval = 10 * time.Second
+)
+
+// Run copies the upstream's blocks until ctx ends, and then returns nil. It reconnects after any error.
+func (m *Mirror) Run(ctx context.Context) error {
+	logSampler := rate.Sometimes{Interval: reconnectLogInterval}
+	for {
+		err := m.followUpstream(ctx)
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(reconnectDelay):
+			logSampler.Do(func() { m.config.Logger.Warn("reconnecting to the upstream ledger", "error", err) })
+		}
+	}
+}
+
+// followUpstream starts at the last final block, so the first update proves that the upstream has this chain.
+func (m *Mirror) followUpstream(ctx context.Context) error {
+	connection, disconnect := context.WithCancelCause(ctx)
+	defer disconnect(errUpstreamUnreachable)
+	var branch []*ledgersim.Block
+	return m.upstream.FollowBlocks(ctx, m.feed.getTip()[0].Height, func(update ledger.BlockUpdate) error {
+		block, err := m.verifyBlock(update.Encoded)
+		if err != nil {
+			return err
+		}
+		m.feed.upstreamHeight.Store(update.HeadHeight)
+		if branch, err = m.extendBranch(branch, block); err != nil {
+			return err
+		}
+		m.connection.Store(&connection)
+		return nil
+	})
+}
+
+// verifyBlock checks a block's encoding, body hash and signature.
+func (m *Mirror) verifyBlock(encoded []byte) (*ledgersim.Block, error) {
+	block, _, err := ledgersim.VerifyBlock(m.genesis.ChainID, m.genesis.ProducerKey, encoded)
+	return block, err
+}
+
+// extendBranch adds block to the replacement blocks received so far and returns those that still
+// wait. They are committed together once they end above the head, so a fork stays atomic.
+func (m *Mirror) extendBranch(branch []*ledgersim.Block, block *ledgersim.Block) ([]*ledgersim.Block, error) {
+	tip := m.feed.getTip()
+	if known := tip.findBlock(block.Height); known != nil && known.Hash == block.Hash {
+		return nil, nil
+	}
+	for len(branch) > 0 && chainTip(branch).getHead().Height >= block.Height {
+		branch = branch[:len(branch)-1]
+	}
+	parent := tip.findBlock(block.Height - 1)
+	if len(branch) > 0 {
+		parent = chainTip(branch).getHead()
+	}
+	if parent == nil || parent.Hash != block.Parent || parent.Height+1 != block.Height {
+		return nil, fmt.Errorf("block %d with hash %s does not descend from final block %d", block.Height, block.Hash, tip[0].Height)
+	}
+	if branch = append(branch, block); block.Height <= tip.getHead().Height {
+		return branch, nil
+	}
+	return nil, m.feed.commitBranch(branch, nil)
+}

@@ -1,0 +1,88 @@
+package service
+
+import (
+	"maps"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/kaldera-market/kaldera/internal/ledgersim"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+)
+
+// sampleWindowLength is the number of recent samples behind a percentile, and of recent blocks whose
+// publication time is known.
+const sampleWindowLength = 8192
+
+// sampleWindow keeps the most recent durations.
+type sampleWindow struct {
+	samples [sampleWindowLength]time.Duration
+	count   int
+}
+
+func (w *sampleWindow) addSample(sample time.Duration) {
+	w.samples[w.count%sampleWindowLength] = sample
+	w.count++
+}
+
+// computePercentiles uses the nearest-rank method.
+func (w *sampleWindow) computePercentiles() ledgerapi.Percentiles {
+	sorted := slices.Sorted(slices.Values(w.samples[:min(w.count, sampleWindowLength)]))
+	if len(sorted) == 0 {
+		return ledgerapi.Percentiles{}
+	}
+	findPercentileMs := func(percent int) float64 { return sorted[(len(sorted)*percent-1)/100].Seconds() * 1000 }
+	return ledgerapi.Percentiles{Count: len(sorted), P50: findPercentileMs(50), P99: findPercentileMs(99), Max: findPercentileMs(100)}
+}
+
+type publication struct {
+	height uint64
+	time   time.Time
+}
+
+// statsRecorder collects ledgerapi.Stats. Its caller serializes the calls.
+type statsRecorder struct {
+	publications      [sampleWindowLength]publication
+	production        sampleWindow
+	anchorToAdmission sampleWindow
+	submitCounts      map[ledger.SubmitCode]uint64
+}
+
+func (s *statsRecorder) recordBranch(branch []*ledgersim.Block, startTime time.Time) {
+	now := time.Now()
+	s.production.addSample(now.Sub(startTime))
+	for _, block := range branch {
+		s.publications[block.Height%sampleWindowLength] = publication{block.Height, now}
+	}
+}
+
+func (s *statsRecorder) recordResults(candidates []ledgersim.Candidate, results []ledger.SubmitResult) {
+	if s.submitCounts == nil {
+		s.submitCounts = map[ledger.SubmitCode]uint64{}
+	}
+	for index, result := range results {
+		s.submitCounts[result.Code]++
+		if !candidates[index].IsPriority() || result.Code != ledger.SubmitAccepted {
+			continue
+		}
+		anchorHeight := candidates[index].Anchor().Height
+		if published := s.publications[anchorHeight%sampleWindowLength]; anchorHeight > 0 && published.height == anchorHeight {
+			s.anchorToAdmission.addSample(time.Since(published.time))
+		}
+	}
+}
+
+// getStats sorts copies of the samples outside the mutex, so that polling does not delay admission.
+func (p *Producer) getStats(*http.Request) (ledgerapi.Stats, error) {
+	var production, anchorToAdmission sampleWindow
+	stats := ledgerapi.Stats{SubmitCounts: map[ledger.SubmitCode]uint64{}}
+	err := p.useLedger(func() error {
+		stats.Height, stats.PendingCount, stats.PendingBytes = p.ledger.Head().Height, p.ledger.CountPending(), p.ledger.CountPendingBytes()
+		production, anchorToAdmission = p.stats.production, p.stats.anchorToAdmission
+		maps.Copy(stats.SubmitCounts, p.stats.submitCounts)
+		return nil
+	})
+	stats.ProductionMs, stats.AnchorToAdmissionMs = production.computePercentiles(), anchorToAdmission.computePercentiles()
+	return stats, err
+}

@@ -1,0 +1,79 @@
+package store
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/kaldera-market/kaldera/internal/ledgersim"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+// accountRecord is an account after a block that changed it. An authority of 100 keys outweighs
+// the rest and rarely changes, so it is stored once, under its hash.
+type accountRecord struct {
+	Account       ledger.Account `json:"account"`
+	AuthorityHash ledger.Hash    `json:"authority_hash"`
+	Branch        uint64         `json:"branch"`
+}
+
+func buildAuthorityKey(hash ledger.Hash) []byte { return append([]byte{prefixAuthority}, hash[:]...) }
+
+func putAccounts(batch *pebble.Batch, block *ledgersim.Block) error {
+	for _, account := range block.AuthorityAccounts {
+		hash := ledger.Hash(sha256.Sum256(account.Authority.AppendTo(nil)))
+		_, err := loadBytes(batch, buildAuthorityKey(hash))
+		if errors.Is(err, ErrNotFound) {
+			err = putJSON(batch, buildAuthorityKey(hash), account.Authority)
+		}
+		if err != nil {
+			return err
+		}
+		account.Authority = nil
+		record := accountRecord{Account: account, AuthorityHash: hash, Branch: block.Branch}
+		if err := putJSON(batch, buildKey(prefixAccount, account.Address[:], block.Height), record); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// LoadAccountAt returns an account as it was after the block at height, if it had an explicit authority then.
+func (c *Chain) LoadAccountAt(address ledger.Address, height uint64) (ledger.Account, error) {
+	if _, err := c.LoadHeader(height); err != nil {
+		return ledger.Account{}, err
+	}
+	record, err := c.findAccountRecord(address, height)
+	if err != nil {
+		return ledger.Account{}, fmt.Errorf("account %s with an explicit authority at height %d: %w", address, height, err)
+	}
+	account := record.Account
+	account.Height = height
+	err = loadJSON(c.database, buildAuthorityKey(record.AuthorityHash), &account.Authority)
+	return account, err
+}
+
+func (c *Chain) findAccountRecord(address ledger.Address, height uint64) (*accountRecord, error) {
+	iterator, err := c.database.NewIter(&pebble.IterOptions{
+		LowerBound: buildKey(prefixAccount, address[:], 0),
+		UpperBound: buildKey(prefixAccount, address[:], height+1),
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer iterator.Close()
+	for iterator.Last(); iterator.Valid(); iterator.Prev() {
+		record := new(accountRecord)
+		if err := json.Unmarshal(iterator.Value(), record); err != nil {
+			return nil, err
+		}
+		if isCurrent, err := c.isCurrent(record.Account.Height, record.Branch); isCurrent || err != nil {
+			return record, err
+		}
+	}
+	return nil, cmp.Or(iterator.Error(), ErrNotFound)
+}

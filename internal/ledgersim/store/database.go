@@ -1,0 +1,73 @@
+package store
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const memTableBytes = 32 << 20
+
+// ErrNotFound is wrapped by the error of a lookup that finds nothing.
+var ErrNotFound = errors.New("not found")
+
+// quietLogger drops Pebble's informational messages.
+type quietLogger struct{ pebble.Logger }
+
+func (quietLogger) Infof(string, ...any) {}
+
+func openDatabase(fileSystem vfs.FS, directory string) (*pebble.DB, error) {
+	database, err := pebble.Open(directory, &pebble.Options{
+		FS: fileSystem,
+		// From this format on, recovery tells a torn tail of the log from corruption of synced data.
+		FormatMajorVersion: pebble.FormatWALSyncChunks,
+		MemTableSize:       memTableBytes,
+		CacheSize:          3 * memTableBytes, // Pebble charges its two memtables to the cache.
+		Logger:             quietLogger{pebble.DefaultLogger},
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open database %s: %w", directory, err)
+	}
+	return database, nil
+}
+
+// buildKey returns prefix, subject and number, so that the keys of one subject sort by number.
+func buildKey(prefix byte, subject []byte, number uint64) []byte {
+	return binary.BigEndian.AppendUint64(append([]byte{prefix}, subject...), number)
+}
+
+func loadBytes(database pebble.Reader, key []byte) ([]byte, error) {
+	value, closer, err := database.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, ErrNotFound
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer closer.Close()
+	return slices.Clone(value), nil
+}
+
+func loadJSON(database pebble.Reader, key []byte, value any) error {
+	encoded, err := loadBytes(database, key)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(encoded, value)
+}
+
+func putJSON(writer pebble.Writer, key []byte, value any) error {
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return writer.Set(key, encoded, pebble.Sync) // A batch ignores the option until its commit.
+}
+
+// parseKeyNumber returns the number in a result of buildKey.
+func parseKeyNumber(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-8:]) }

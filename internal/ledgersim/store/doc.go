@@ -1,0 +1,4 @@
+// Package store keeps the simulated ledger on disk, in two Pebble databases. Chain holds what cannot
+// be recomputed and syncs every write. Index is derived from the blocks, is never synced, and can be
+// deleted; its random keys are kept apart so that their compactions neither rewrite nor stall blocks.
+package store

@@ -1,0 +1,91 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kaldera-market/kaldera/codec"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+// The key prefixes of an Index.
+const (
+	prefixTransaction byte = iota + 1
+	prefixTransfer
+	prefixIndexedHeight
+)
+
+// transactionKeyBytes is how much of a transaction id is indexed. Matching another's id in 16 bytes
+// takes 2^128 hashes.
+const transactionKeyBytes = 16
+
+// Index finds the transactions and transfers of a Chain. It is safe for concurrent use with one writer.
+type Index struct {
+	database *pebble.DB
+	chain    *Chain
+	chainID  ledger.ChainID
+}
+
+// OpenIndex opens or creates the index of chain in directory.
+func OpenIndex(fileSystem vfs.FS, directory string, chain *Chain, chainID ledger.ChainID) (*Index, error) {
+	database, err := openDatabase(fileSystem, directory)
+	if err != nil {
+		return nil, fmt.Errorf("%w; delete that directory to rebuild the index from the blocks", err)
+	}
+	return &Index{database: database, chain: chain, chainID: chainID}, nil
+}
+
+// Close releases the database.
+func (i *Index) Close() error { return i.database.Close() }
+
+// LoadHeight returns the height of the last block that SaveBlock stored, or 0.
+func (i *Index) LoadHeight() (height uint64, err error) {
+	if err = loadJSON(i.database, []byte{prefixIndexedHeight}, &height); errors.Is(err, ErrNotFound) {
+		return 0, nil
+	}
+	return height, err
+}
+
+// SaveBlock indexes a block of the Chain. Indexing a block again is harmless.
+func (i *Index) SaveBlock(block *ledger.Block) error {
+	batch := i.database.NewBatch()
+	defer batch.Close()
+	location := codec.AppendUint(codec.AppendUint(nil, block.Height), block.Branch)
+	transfers := transferWriter{batch: batch, header: block.Header}
+	for index := range block.Transactions {
+		transaction := &block.Transactions[index].Transaction
+		id := transaction.ComputeID(i.chainID)
+		if err := errors.Join(batch.Set(buildTransactionKey(id), location, nil), transfers.putTransaction(id, transaction)); err != nil {
+			return err
+		}
+	}
+	if err := putJSON(batch, []byte{prefixIndexedHeight}, block.Height); err != nil {
+		return err
+	}
+	return batch.Commit(pebble.NoSync)
+}
+
+func buildTransactionKey(id ledger.Hash) []byte {
+	return append(append(make([]byte, 0, 1+transactionKeyBytes), prefixTransaction), id[:transactionKeyBytes]...)
+}
+
+// FindTransaction returns the height of the block that includes the transaction, if one does.
+func (i *Index) FindTransaction(id ledger.Hash) (height uint64, found bool, err error) {
+	location, err := loadBytes(i.database, buildTransactionKey(id))
+	if errors.Is(err, ErrNotFound) {
+		return 0, false, nil
+	}
+	if err != nil {
+		return 0, false, err
+	}
+	reader := codec.NewReader(location)
+	height, branch := reader.ReadUint(), reader.ReadUint()
+	if err := reader.Finish(); err != nil {
+		return 0, false, fmt.Errorf("decode the location of transaction %s: %w", id, err)
+	}
+	found, err = i.chain.isCurrent(height, branch)
+	return height, found, err
+}

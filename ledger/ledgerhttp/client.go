@@ -1,0 +1,128 @@
+package ledgerhttp
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+const (
+	// DefaultAddress is where a ledger listens by default.
+	DefaultAddress = "127.0.0.1:8600"
+	// DefaultURL is the URL of a ledger at DefaultAddress.
+	DefaultURL = "http://" + DefaultAddress
+
+	requestTimeout     = 60 * time.Second
+	idleConnectionsMax = 256
+	jsonBytesMax       = 32 << 20
+	errorBytesMax      = 4 << 10
+)
+
+// ErrNotFound matches the StatusError for something that the ledger does not have.
+var ErrNotFound = errors.New("not found")
+
+// StatusError is an error response of the ledger.
+type StatusError struct {
+	StatusCode int    `json:"-"`
+	Message    string `json:"detail"`
+}
+
+// Error quotes Message, because a remote server chose it.
+func (e *StatusError) Error() string {
+	return fmt.Sprintf("ledger answered %d %s: %q", e.StatusCode, http.StatusText(e.StatusCode), e.Message)
+}
+
+// Is reports whether target is ErrNotFound and the status is 404.
+func (e *StatusError) Is(target error) bool {
+	return target == ErrNotFound && e.StatusCode == http.StatusNotFound
+}
+
+// Client reaches one ledger endpoint. It is safe for concurrent use and never retries.
+type Client struct {
+	baseURL    string
+	httpClient *http.Client
+}
+
+var _ ledger.Client = (*Client)(nil)
+
+// NewClient returns a client of the ledger at baseURL. It does not connect.
+func NewClient(baseURL string) (*Client, error) {
+	parsed, err := url.Parse(baseURL)
+	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" || strings.ContainsAny(baseURL, "?#") {
+		return nil, fmt.Errorf("ledger URL %.200q is not an http or https URL such as %s", baseURL, DefaultURL)
+	}
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = idleConnectionsMax, idleConnectionsMax
+	refuseRedirect := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	return &Client{strings.TrimRight(baseURL, "/"), &http.Client{Transport: transport, CheckRedirect: refuseRedirect}}, nil
+}
+
+// Transport returns the client's connection pool.
+func (c *Client) Transport() http.RoundTripper { return c.httpClient.Transport }
+
+// openResponse sends a request and returns the body of a successful response.
+func (c *Client) openResponse(ctx context.Context, method, path string, body []byte) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, method, c.baseURL+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	response, err := c.httpClient.Do(request)
+	if err != nil {
+		return nil, fmt.Errorf("reach the ledger: %w", err)
+	}
+	if response.StatusCode == http.StatusOK {
+		return response.Body, nil
+	}
+	defer response.Body.Close()
+	// A body that is not the ledger's JSON, such as a proxy's page, leaves this message in place.
+	statusError := &StatusError{StatusCode: response.StatusCode, Message: method + " " + request.URL.Redacted()}
+	_ = json.NewDecoder(io.LimitReader(response.Body, errorBytesMax)).Decode(statusError)
+	return nil, statusError
+}
+
+func (c *Client) fetchBytes(ctx context.Context, method, path string, body []byte, responseBytesMax int64) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	response, err := c.openResponse(ctx, method, path, body)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Close()
+	content, err := io.ReadAll(http.MaxBytesReader(nil, response, responseBytesMax))
+	if err != nil {
+		return nil, fmt.Errorf("read the ledger's response to %s (at most %d bytes): %w", path, responseBytesMax, err)
+	}
+	return content, nil
+}
+
+func fetchJSON[Result any](ctx context.Context, client *Client, method, path string, body []byte) (result Result, err error) {
+	content, err := client.fetchBytes(ctx, method, path, body, jsonBytesMax)
+	if err != nil {
+		return result, err
+	}
+	if err := json.Unmarshal(content, &result); err != nil {
+		return result, fmt.Errorf("decode the ledger's response to %s: %w", path, err)
+	}
+	return result, nil
+}
+
+func getJSON[Result any](ctx context.Context, client *Client, path string) (Result, error) {
+	return fetchJSON[Result](ctx, client, http.MethodGet, path, nil)
+}
+
+func postJSON[Result any](ctx context.Context, client *Client, path string, request any) (result Result, err error) {
+	body, err := json.Marshal(request)
+	if err != nil {
+		return result, err
+	}
+	return fetchJSON[Result](ctx, client, http.MethodPost, path, body)
+}

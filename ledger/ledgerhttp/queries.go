@@ -1,0 +1,83 @@
+package ledgerhttp
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+)
+
+// GetInfo implements ledger.Client.
+func (c *Client) GetInfo(ctx context.Context) (ledger.Info, error) {
+	return getJSON[ledger.Info](ctx, c, "/v1/info")
+}
+
+// GetDetails returns the ledger's identity, head, special accounts and optional features.
+func (c *Client) GetDetails(ctx context.Context) (ledgerapi.Details, error) {
+	return getJSON[ledgerapi.Details](ctx, c, "/v1/details")
+}
+
+// GetAttachment returns the opaque document that was stored with the ledger's genesis, or ErrNotFound.
+func (c *Client) GetAttachment(ctx context.Context) ([]byte, error) {
+	return c.fetchBytes(ctx, http.MethodGet, "/v1/attachment", nil, ledgerapi.AttachmentBytesMax)
+}
+
+// GetAccount implements ledger.Client.
+func (c *Client) GetAccount(ctx context.Context, address ledger.Address) (ledger.Account, error) {
+	return getJSON[ledger.Account](ctx, c, "/v1/accounts/"+address.String())
+}
+
+// GetAccountAt implements ledger.Client. It returns ErrNotFound if height is above the head or the
+// account had no explicit authority then.
+func (c *Client) GetAccountAt(ctx context.Context, address ledger.Address, height uint64) (ledger.Account, error) {
+	return getJSON[ledger.Account](ctx, c, fmt.Sprintf("/v1/accounts/%s/at/%d", address, height))
+}
+
+// ListTransfers returns up to limit transfers from or to address, newest first. cursor is empty or
+// the NextCursor of the previous page. A limit of 0 selects the server's default.
+func (c *Client) ListTransfers(ctx context.Context, address ledger.Address, cursor string, limit int) (ledgerapi.TransferPage, error) {
+	path := fmt.Sprintf("/v1/accounts/%s/transfers?limit=%d&cursor=%s", address, limit, url.QueryEscape(cursor))
+	return getJSON[ledgerapi.TransferPage](ctx, c, path)
+}
+
+// GetBlock returns the encoded block at height, or ErrNotFound.
+func (c *Client) GetBlock(ctx context.Context, height uint64) ([]byte, error) {
+	return c.fetchBytes(ctx, http.MethodGet, fmt.Sprintf("/v1/blocks/%d", height), nil, ledgerapi.EncodedBlockBytesMax)
+}
+
+// GetTransactionStatus locates a transaction. One that the ledger does not have is in StateUnknown.
+func (c *Client) GetTransactionStatus(ctx context.Context, id ledger.Hash) (ledgerapi.TransactionStatus, error) {
+	return getJSON[ledgerapi.TransactionStatus](ctx, c, "/v1/transactions/"+id.String())
+}
+
+// ListForks returns every fork of the chain, oldest first.
+func (c *Client) ListForks(ctx context.Context) ([]ledgerapi.Fork, error) {
+	var forks []ledgerapi.Fork
+	for fromHeight := uint64(0); ; {
+		page, err := getJSON[[]ledgerapi.Fork](ctx, c, fmt.Sprintf("/v1/forks?from=%d", fromHeight))
+		if err != nil {
+			return nil, err
+		}
+		if forks = append(forks, page...); len(page) < ledgerapi.PageLengthMax {
+			return forks, nil
+		}
+		lastHeight := page[len(page)-1].TipHeight
+		if lastHeight < fromHeight {
+			return nil, fmt.Errorf("the ledger's forks from height %d end at height %d", fromHeight, lastHeight)
+		}
+		fromHeight = lastHeight + 1
+	}
+}
+
+// ListHolds returns every past and active hold, oldest first.
+func (c *Client) ListHolds(ctx context.Context) ([]ledgerapi.Hold, error) {
+	return getJSON[[]ledgerapi.Hold](ctx, c, "/v1/holds")
+}
+
+// GetStats returns the load on the ledger.
+func (c *Client) GetStats(ctx context.Context) (ledgerapi.Stats, error) {
+	return getJSON[ledgerapi.Stats](ctx, c, "/v1/stats")
+}

@@ -1,0 +1,59 @@
+package ledgerhttp
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+)
+
+const streamIdleTimeout = 5 * ledgerapi.KeepaliveInterval
+
+// ErrStreamIdle is wrapped by the error of FollowBlocks when even the keepalives stop.
+var ErrStreamIdle = fmt.Errorf("no data for %s", streamIdleTimeout)
+
+// FollowBlocks implements ledger.Client. The time that handle takes does not count as idle time.
+func (c *Client) FollowBlocks(ctx context.Context, fromHeight uint64, handle func(ledger.BlockUpdate) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	idleTimer := time.AfterFunc(streamIdleTimeout, func() {
+		// The pooled connections probably died with the stream's, and each would cost a request its timeout.
+		c.httpClient.CloseIdleConnections()
+		cancel(ErrStreamIdle)
+	})
+	defer idleTimer.Stop()
+	stream, err := c.openResponse(ctx, http.MethodGet, fmt.Sprintf("/v1/blocks?from=%d", fromHeight), nil)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	for {
+		update, err := ledgerapi.ReadFrame(timedReader{stream, idleTimer})
+		if err = cmp.Or(context.Cause(ctx), err); err != nil {
+			return fmt.Errorf("read the ledger's block stream: %w", err)
+		}
+		if len(update.Encoded) == 0 {
+			continue
+		}
+		if err := handle(update); err != nil {
+			return err
+		}
+	}
+}
+
+// timedReader runs idleTimer during each read only.
+type timedReader struct {
+	input     io.Reader
+	idleTimer *time.Timer
+}
+
+func (r timedReader) Read(buffer []byte) (int, error) {
+	r.idleTimer.Reset(streamIdleTimeout)
+	defer r.idleTimer.Stop()
+	return r.input.Read(buffer)
+}
