@@ -42,8 +42,20 @@ func (t *Trader) waitLedgerTransaction(ctx context.Context, id ledger.Hash) (*ap
 			t.options.Confirmation.isReached(transaction.Status == api.TransactionIncluded, transaction.Final):
 			return transaction, nil
 		}
+		t.reportProgress(Progress{TransactionID: id, Outcome: describeLedgerTransaction(transaction), Err: err})
 		if err := sleep(ctx, t.sender.options.PollInterval); err != nil {
 			return nil, err
 		}
 	}
+}
+
+func describeLedgerTransaction(transaction *api.LedgerTransaction) *api.TransactionLookup {
+	if transaction == nil {
+		return nil
+	}
+	outcome := &api.TransactionLookup{ID: transaction.ID, Status: transaction.Status}
+	if transaction.Status == api.TransactionIncluded {
+		outcome.Inclusion = &api.Inclusion{Height: transaction.IncludedHeight, Final: transaction.Final, TransactionID: transaction.ID}
+	}
+	return outcome
 }

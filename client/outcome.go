@@ -98,10 +98,14 @@ func (t *Trader) pollOutcome(ctx context.Context, submission *Submission) (*api.
 	if err != nil && !IsNotFound(err) && !errors.Is(err, ErrUnavailable) {
 		return nil, err
 	}
-	if t.options.OnProgress != nil {
-		t.options.OnProgress(Progress{TransactionID: submission.ID(), Outcome: outcome, Err: err})
-	}
+	t.reportProgress(Progress{TransactionID: submission.ID(), Outcome: outcome, Err: err})
 	return nil, nil
+}
+
+func (t *Trader) reportProgress(progress Progress) {
+	if t.options.OnProgress != nil {
+		t.options.OnProgress(progress)
+	}
 }
 
 // Progress is the result of one poll for an outcome that is not yet settled.

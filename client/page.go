@@ -31,6 +31,9 @@ func setQuery[T comparable](query url.Values, name string, value T) url.Values {
 // CollectPages joins the pages of a list into one of at most itemCountMax items. Its NextCursor is
 // empty if the list ended. The other fields are those of the last page.
 func CollectPages[T any](itemCountMax int, list func(PageRequest) (*api.Page[T], error)) (*api.Page[T], error) {
+	if itemCountMax < 1 {
+		return nil, fmt.Errorf("the item limit is %d, expected at least 1", itemCountMax)
+	}
 	collected := &api.Page[T]{Items: []T{}}
 	for len(collected.Items) < itemCountMax {
 		page, err := list(PageRequest{Limit: min(itemCountMax-len(collected.Items), pageSizeMax), Cursor: collected.NextCursor})

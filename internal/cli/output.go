@@ -2,24 +2,71 @@ package cli
 
 import (
 	"encoding/json"
+	"fmt"
 	"io"
+	"strings"
+	"text/tabwriter"
+	"time"
+	"unicode"
 
 	"github.com/spf13/cobra"
 )
 
-const jsonFlag = "json"
+const (
+	jsonFlag = "json"
+	// resultPrintedAnnotation marks the root command once standard output holds a JSON object.
+	resultPrintedAnnotation = "result-printed"
+)
 
 // printResult writes result as one JSON object if --json is set, and otherwise calls printText.
 func printResult(command *cobra.Command, result any, printText func(output io.Writer)) error {
-	useJSON, err := command.Flags().GetBool(jsonFlag)
+	useJSON, err := command.Root().PersistentFlags().GetBool(jsonFlag)
 	if err != nil {
 		return err
 	}
 	if !useJSON {
-		printText(command.OutOrStdout())
-		return nil
+		var text strings.Builder
+		printText(&text)
+		_, err := io.WriteString(command.OutOrStdout(), sanitizeText(text.String()))
+		return err
 	}
+	command.Root().Annotations[resultPrintedAnnotation] = "true"
 	encoder := json.NewEncoder(command.OutOrStdout())
 	encoder.SetIndent("", "  ")
 	return encoder.Encode(result)
+}
+
+// printNotice writes one line of progress or advice on standard error.
+func printNotice(command *cobra.Command, format string, arguments ...any) {
+	fmt.Fprintln(command.ErrOrStderr(), sanitizeText(fmt.Sprintf(format, arguments...)))
+}
+
+// sanitizeText replaces the characters by which a memo or a node's answer could control the terminal.
+func sanitizeText(text string) string {
+	return strings.Map(func(character rune) rune {
+		if character != '\n' && character != '\t' && unicode.In(character, unicode.Cc, unicode.Bidi_Control) {
+			return unicode.ReplacementChar
+		}
+		return character
+	}, text)
+}
+
+// newTable returns a writer that aligns tab-separated columns when it is flushed.
+func newTable(output io.Writer) *tabwriter.Writer {
+	return tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+}
+
+// printTable writes a tab-separated header and one aligned row for each item.
+func printTable[T any](output io.Writer, header string, items []T, listCells func(T) []any) {
+	table := newTable(output)
+	fmt.Fprintln(table, header)
+	for _, item := range items {
+		cells := listCells(item)
+		fmt.Fprintf(table, strings.Repeat("%v\t", len(cells)-1)+"%v\n", cells...)
+	}
+	_ = table.Flush() // printResult passes a buffer, which cannot fail.
+}
+
+func formatTimestamp(timestampMs uint64) string {
+	return time.UnixMilli(int64(timestampMs)).UTC().Format(time.RFC3339)
 }

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"os"
 	"os/signal"
@@ -16,12 +15,16 @@ import (
 func Run(arguments []string, stdout, stderr io.Writer) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
+	return runCommand(ctx, arguments, stdout, stderr)
+}
+
+func runCommand(ctx context.Context, arguments []string, stdout, stderr io.Writer) int {
 	root := newRootCommand()
 	root.SetArgs(arguments)
 	root.SetOut(stdout)
 	root.SetErr(stderr)
-	if err := root.ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(stderr, "error:", err)
+	if command, err := root.ExecuteContextC(ctx); err != nil {
+		printError(command, err)
 		return 1
 	}
 	return 0
@@ -29,12 +32,26 @@ func Run(arguments []string, stdout, stderr io.Writer) int {
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
-		Use:           "kaldera",
-		Short:         "A token exchange whose coins are held by a bonded multisig",
+		Use:   "kaldera",
+		Short: "A token exchange whose coins are held by a bonded multisig",
+		Example: `  kaldera devnet                            # a local network; leave it running
+  kaldera key new
+  kaldera faucet
+  kaldera deposit 100 COIN
+  kaldera order buy 10 KAL/COIN --market
+  kaldera withdraw 20 COIN`,
+		Version:       getVersion(),
+		Annotations:   map[string]string{},
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
 	root.PersistentFlags().Bool(jsonFlag, false, "print one JSON object on standard output")
 	root.AddCommand(newBenchCommand())
+	root.AddCommand(newKeyCommand(), newFaucetCommand(), newDepositCommand(), newWithdrawCommand(), newTransferCommand())
+	root.AddCommand(newOrderCommand(), newCancelCommand(), newOrdersCommand(), newBalanceCommand(), newLookupCommand())
+	root.AddCommand(newMarketsCommand(), newBookCommand(), newTradesCommand(), newLimitCommand(), newVersionCommand())
+
+	groupCommands(root)
+	explainUsageErrors(root)
 	return root
 }

@@ -1,0 +1,100 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/client"
+)
+
+func newBalanceCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "balance [ADDRESS]",
+		Short:   "Show balances on the exchange and on the ledger",
+		Example: "  kaldera balance\n  kaldera balance ADDRESS --json",
+		Args:    cobra.MaximumNArgs(1),
+	}
+	var key keyFlag
+	key.register(command)
+	return runWithClient(command, func(nodes *client.Client, arguments []string) error {
+		address, err := key.resolveAddress(arguments)
+		if err != nil {
+			return err
+		}
+		holdings, err := nodes.GetHoldings(command.Context(), address)
+		if err != nil {
+			return err
+		}
+		return printResult(command, holdings, func(output io.Writer) { printHoldings(output, holdings) })
+	})
+}
+
+func printHoldings(output io.Writer, holdings *client.Holdings) {
+	fmt.Fprintf(output, "%s at block %d\n", holdings.Address, holdings.Height)
+	printTable(output, "ASSET\tAVAILABLE\tIN ORDERS\tON LEDGER", holdings.Balances.Balances, func(balance api.Balance) []any {
+		return []any{balance.Asset, balance.Available, balance.Held, cmp.Or(holdings.LedgerBalances[balance.Asset], "-")}
+	})
+}
+
+func newOrdersCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "orders [ADDRESS]",
+		Short:   "List open or closed orders",
+		Example: "  kaldera orders\n  kaldera orders --closed --market KAL/COIN --limit 20",
+		Args:    cobra.MaximumNArgs(1),
+	}
+	var key keyFlag
+	var filter client.OrderFilter
+	key.register(command)
+	command.Flags().StringVar(&filter.Market, "market", "", "list only this `market`")
+	command.Flags().BoolVar(&filter.IsClosed, "closed", false, "list filled, cancelled and rejected orders, newest first")
+	orderCountMax := command.Flags().Int("limit", 100, "list at most this `number` of orders")
+	cobra.CheckErr(command.RegisterFlagCompletionFunc("market", completeFromCatalog(listMarketSymbols)))
+	return runWithClient(command, func(nodes *client.Client, arguments []string) error {
+		address, err := key.resolveAddress(arguments)
+		if err != nil {
+			return err
+		}
+		orders, err := client.CollectPages(*orderCountMax, func(page client.PageRequest) (*api.Page[api.Order], error) {
+			return nodes.ListOrders(command.Context(), address, filter, page)
+		})
+		if err != nil {
+			return err
+		}
+		return printResult(command, orders, func(output io.Writer) {
+			printOrders(output, orders.Items)
+			if orders.NextCursor != "" {
+				fmt.Fprintln(output, "More orders follow; raise --limit to list them.")
+			}
+			printCoverage(output, orders.History)
+		})
+	})
+}
+
+func printOrders(output io.Writer, orders []api.Order) {
+	printTable(output, "ID\tMARKET\tSIDE\tPRICE\tQUANTITY\tFILLED\tPOLICY\tSTATUS", orders, func(order api.Order) []any {
+		price := order.Price
+		if order.Type == "market" {
+			price = order.Type
+		}
+		status := formatStatus(order.Status, order.Reason)
+		return []any{order.ID, order.Market, order.Side, price, order.Quantity, order.Filled, order.TimeInForce, status}
+	})
+}
+
+func formatStatus(status string, reason *api.Reason) string {
+	if reason == nil || reason.Code == status {
+		return status
+	}
+	return status + " (" + reason.Code + ")"
+}
+
+func printCoverage(output io.Writer, coverage *api.Coverage) {
+	if coverage != nil && !coverage.Complete {
+		fmt.Fprintln(output, "This node is still backfilling its history, so older records may be missing.")
+	}
+}

@@ -1,0 +1,84 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kaldera-market/kaldera/client"
+	"github.com/kaldera-market/kaldera/keyfile"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+const (
+	nodeURLVariable = "KALDERA_NODE"
+	keyFileVariable = "KALDERA_KEY"
+)
+
+// keyFlag is the --key flag.
+type keyFlag struct{ path string }
+
+func (f *keyFlag) register(command *cobra.Command) {
+	defaultPath := os.Getenv(keyFileVariable)
+	if directory, err := os.UserConfigDir(); err == nil {
+		defaultPath = cmp.Or(defaultPath, filepath.Join(directory, "kaldera", "key.json"))
+	}
+	command.Flags().StringVar(&f.path, "key", defaultPath, "key `file` (env "+keyFileVariable+")")
+}
+
+func (f *keyFlag) loadKey() (*ledger.PrivateKey, error) {
+	key, err := keyfile.Load(f.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, addHint(err, "create a key with `kaldera key new`, or name an existing one with --key or "+keyFileVariable)
+	}
+	return key, err
+}
+
+// resolveAddress returns the address that the optional argument names, or else the key's.
+func (f *keyFlag) resolveAddress(arguments []string) (ledger.Address, error) {
+	if len(arguments) > 0 {
+		return ledger.ParseAddress(arguments[0])
+	}
+	key, err := f.loadKey()
+	if err != nil {
+		return ledger.Address{}, err
+	}
+	return key.Address(), nil
+}
+
+// runWithClient adds the --node flag to command and makes run its action.
+func runWithClient(command *cobra.Command, run func(nodes *client.Client, arguments []string) error) *cobra.Command {
+	defaultURLs := strings.Split(cmp.Or(os.Getenv(nodeURLVariable), client.DefaultNodeURL), ",")
+	command.Flags().StringSlice("node", defaultURLs, "API `URL` of a node; repeat it for failover (env "+nodeURLVariable+")")
+	if command.ValidArgsFunction == nil {
+		command.ValidArgsFunction = cobra.NoFileCompletions
+	}
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		nodes, err := newNodeClient(command)
+		if err != nil {
+			return err
+		}
+		return run(nodes, arguments)
+	}
+	return command
+}
+
+func newNodeClient(command *cobra.Command) (*client.Client, error) {
+	nodeURLs, err := command.Flags().GetStringSlice("node")
+	if err != nil {
+		return nil, err
+	}
+	return client.New(nodeURLs...)
+}
+
+// requireFlags marks flags of command as required.
+func requireFlags(command *cobra.Command, names ...string) {
+	for _, name := range names {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+	}
+}

@@ -1,0 +1,129 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/client"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// hintedError is an error together with what the user should do next.
+type hintedError struct {
+	error
+	hint string
+}
+
+func (e *hintedError) Unwrap() error { return e.error }
+
+// addHint returns nil if err is nil.
+func addHint(err error, hint string) error {
+	if err == nil {
+		return nil
+	}
+	return &hintedError{err, hint}
+}
+
+// errorReport is the JSON form of a failed command.
+type errorReport struct {
+	Message       string      `json:"message"`
+	Code          string      `json:"code,omitempty"`
+	Hint          string      `json:"hint,omitempty"`
+	TransactionID ledger.Hash `json:"transaction_id,omitzero"`
+}
+
+// printError writes err on standard error and, with --json, on standard output unless the command
+// has already printed its one object.
+func printError(command *cobra.Command, err error) {
+	report := classifyError(err)
+	report.Message = err.Error()
+	if hinted, hasHint := errors.AsType[*hintedError](err); hasHint {
+		report.Hint = hinted.hint
+	}
+	printNotice(command, "error: %s", report.Message)
+	if report.Hint != "" {
+		printNotice(command, "hint: %s", report.Hint)
+	}
+	if command.Root().Annotations[resultPrintedAnnotation] == "" {
+		// The exit code already reports a failure.
+		_ = printResult(command, map[string]errorReport{"error": report}, func(io.Writer) {})
+	}
+}
+
+func classifyError(err error) errorReport {
+	if cause, found := errors.AsType[*client.UnconfirmedError](err); found {
+		return errorReport{Code: "unconfirmed", TransactionID: cause.TransactionID, Hint: fmt.Sprintf(
+			"the transaction may still execute; run `kaldera lookup %s` before you repeat the command", cause.TransactionID)}
+	}
+	if cause, found := errors.AsType[*client.RejectedError](err); found {
+		return errorReport{Code: cause.Reason.Code, TransactionID: cause.TransactionID, Hint: rejectionHints[cause.Reason.Code]}
+	}
+	if cause, found := errors.AsType[*client.RefusedError](err); found {
+		return errorReport{Code: string(cause.Code), Hint: cmp.Or(refusalHints[cause.Code], "nothing was executed")}
+	}
+	if cause, found := errors.AsType[*client.InsufficientFundsError](err); found {
+		return errorReport{Code: protocol.ReasonInsufficientBalance.String(), Hint: suggestFunding(cause)}
+	}
+	if cause, found := errors.AsType[*api.Error](err); found {
+		return errorReport{Code: cause.Code}
+	}
+	if errors.Is(err, client.ErrFarPrice) {
+		return errorReport{Code: protocol.ReasonPriceOutOfBand.String(), Hint: "correct --price, or add --allow-far-price if it is intended"}
+	}
+	if errors.Is(err, client.ErrUnavailable) {
+		return errorReport{Code: "unavailable", Hint: "name a live node with --node or KALDERA_NODE, or start one with `kaldera devnet`"}
+	}
+	return errorReport{}
+}
+
+func suggestFunding(shortage *client.InsufficientFundsError) string {
+	missing := protocol.FormatAmount(shortage.Required-shortage.Available, shortage.Asset.Decimals) + " " + shortage.Asset.Symbol
+	switch {
+	case shortage.IsOnLedger:
+		return "`kaldera balance` shows where your coins are; on a devnet, `kaldera faucet` gives more"
+	case shortage.Asset.IsCoin:
+		return "run `kaldera deposit " + missing + "`, or cancel orders that hold coins (`kaldera orders`)"
+	default:
+		return "buy " + missing + " with `kaldera order buy`, or cancel orders that hold tokens (`kaldera orders`)"
+	}
+}
+
+const sharedKeyHint = "another program used this key at the same time; nothing was executed, so run the command again"
+
+var refusalHints = map[ledger.SubmitCode]string{
+	ledger.SubmitUnknownAccount:    "an address can send only after it has received coins on the ledger; on a devnet, run `kaldera faucet`",
+	ledger.SubmitInsufficientFunds: "nothing was executed; transfers that wait for a block count against the balance too",
+	ledger.SubmitSequenceConflict:  sharedKeyHint,
+	ledger.SubmitSequenceConsumed:  sharedKeyHint,
+}
+
+// rejectionHints names the next command for each reason code. The node's answer explains the reason.
+var rejectionHints = func() map[string]string {
+	hints := map[string]string{}
+	add := func(hint string, reasons ...protocol.Reason) {
+		for _, reason := range reasons {
+			hints[reason.String()] = hint
+		}
+	}
+	add("`kaldera balance` shows what is available", protocol.ReasonInsufficientBalance)
+	add("`kaldera orders` lists your open orders, and `kaldera lookup ID` says what became of one",
+		protocol.ReasonUnknownOrder, protocol.ReasonDuplicateOrderID)
+	add("`kaldera book MARKET` shows the prices and quantities on offer",
+		protocol.ReasonWouldTrade, protocol.ReasonNotFilled, protocol.ReasonNoLiquidity, protocol.ReasonPriceOutOfBand)
+	add("cancel your order on the other side first; `kaldera orders` lists it", protocol.ReasonSelfTrade)
+	add("`kaldera markets` lists tick sizes, lot sizes and minimums", protocol.ReasonInvalidPrice, protocol.ReasonInvalidQuantity)
+	add("`kaldera limit` shows the remaining capacity", protocol.ReasonCustodyLimit, protocol.ReasonAccountLimit, protocol.ReasonCustodyCap)
+	add("try again once your queued payout is paid; `kaldera lookup` shows it", protocol.ReasonPayoutQueueFull)
+	add("use a larger --expires-in", protocol.ReasonExpired)
+	add("check that --key names the owner key; `kaldera operator list` shows every operator",
+		protocol.ReasonNotOperator, protocol.ReasonNotSigner)
+	add("`kaldera operator list` shows the candidates' owner addresses", protocol.ReasonUnknownCandidate)
+	add("create a new signing key and run `kaldera operator key-proof` for it", protocol.ReasonKeyInUse, protocol.ReasonInvalidKeyProof)
+	return hints
+}()

@@ -1,0 +1,91 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/client"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+func newFaucetCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "faucet",
+		Short:   "Get coins on a devnet's ledger",
+		Example: "  kaldera faucet",
+		Args:    cobra.NoArgs,
+	}
+	return runWithTrader(command, func(ctx context.Context, trader *client.Trader, _ []string) error {
+		if _, err := trader.RequestFunds(ctx); err != nil {
+			return err
+		}
+		account, err := trader.Client().GetLedgerAccount(ctx, trader.Address())
+		if err != nil {
+			return err
+		}
+		return printResult(command, account, func(output io.Writer) {
+			printTable(output, "COIN\tON LEDGER", listCoinSymbols(&trader.Network().Catalog), func(coin string) []any {
+				return []any{coin, account.Balances[coin]}
+			})
+		})
+	})
+}
+
+func newDepositCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "deposit AMOUNT COIN",
+		Short: "Move coins from the ledger to the exchange",
+		Long: `Move coins from your ledger account to your exchange balance. A memo can credit another
+trader or run a command; if the exchange rejects the command, it refunds the deposit.`,
+		Example:           "  kaldera deposit 100 COIN\n  kaldera deposit 25 USD --memo 'buy 100 ASH @ 0.25'",
+		Args:              cobra.ExactArgs(2),
+		ValidArgsFunction: completeArgument(1, completeFromCatalog(listCoinSymbols)),
+	}
+	memo := command.Flags().String("memo", "", "deposit memo, such as 'deposit ADDRESS' or 'buy 100 ASH @ 0.25'")
+	return runTransaction(command, func(ctx context.Context, trader *client.Trader, arguments []string) (*api.TransactionLookup, error) {
+		return trader.Deposit(ctx, client.Funds{Amount: arguments[0], Asset: arguments[1]}, *memo)
+	})
+}
+
+func newWithdrawCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:               "withdraw AMOUNT COIN",
+		Short:             "Move coins from the exchange to the ledger",
+		Long:              "Withdraw coins from your exchange balance, and print the ledger transaction that paid them.",
+		Example:           "  kaldera withdraw 20 COIN\n  kaldera withdraw 20 USD --to ADDRESS --memo 'invoice 17'",
+		Args:              cobra.ExactArgs(2),
+		ValidArgsFunction: completeArgument(1, completeFromCatalog(listCoinSymbols)),
+	}
+	var recipient ledger.Address
+	command.Flags().Func("to", "ledger `address` to pay (default: your own)", func(text string) (err error) {
+		recipient, err = ledger.ParseAddress(text)
+		return err
+	})
+	memo := command.Flags().String("memo", "", "text for the recipient, added to the transfer's memo")
+	return runTransaction(command, func(ctx context.Context, trader *client.Trader, arguments []string) (*api.TransactionLookup, error) {
+		return trader.Withdraw(ctx, client.Funds{Amount: arguments[0], Asset: arguments[1]}, recipient, *memo)
+	})
+}
+
+func newTransferCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "transfer AMOUNT ASSET ADDRESS",
+		Short: "Pay tokens or coins to another address",
+		Long: `Pay another address. Tokens move between exchange balances. Coins move between ledger
+accounts; to pay coins from your exchange balance, use withdraw --to.`,
+		Example:           "  kaldera transfer 5 KAL ADDRESS\n  kaldera transfer 1 COIN ADDRESS",
+		Args:              cobra.ExactArgs(3),
+		ValidArgsFunction: completeArgument(1, completeFromCatalog(listAssetSymbols)),
+	}
+	return runTransaction(command, func(ctx context.Context, trader *client.Trader, arguments []string) (*api.TransactionLookup, error) {
+		recipient, err := ledger.ParseAddress(arguments[2])
+		if err != nil {
+			return nil, fmt.Errorf("recipient: %w", err)
+		}
+		return trader.Transfer(ctx, client.Funds{Amount: arguments[0], Asset: arguments[1]}, recipient)
+	})
+}

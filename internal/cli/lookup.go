@@ -1,0 +1,159 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/client"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// lookupRunner answers one `kaldera lookup`.
+type lookupRunner struct {
+	command      *cobra.Command
+	nodes        *client.Client
+	key          keyFlag
+	itemCountMax int
+}
+
+func newLookupCommand() *cobra.Command {
+	runner := lookupRunner{command: &cobra.Command{
+		Use:   "lookup [TRANSACTION_ID | PAYOUT_ID | ORDER_ID | ADDRESS]",
+		Short: "Find out where your money is",
+		Long: `Show the status of a deposit, order, withdrawal or refund: its reason, its position in the queue
+and the ledger transaction that paid it. With an address or no argument, show the account's
+balances, open orders and latest activity.`,
+		Example: "  kaldera lookup\n  kaldera lookup 7\n  kaldera lookup 5f1c0a9e6b7d4c3a8e2f9b1d0c7a6e54",
+		Args:    cobra.MaximumNArgs(1),
+	}}
+	runner.key.register(runner.command)
+	runner.command.Flags().IntVar(&runner.itemCountMax, "limit", 10, "for an account, show this `number` of rows of each list")
+	return runWithClient(runner.command, func(nodes *client.Client, arguments []string) error {
+		runner.nodes = nodes
+		if len(arguments) == 0 || strings.HasPrefix(strings.ToLower(arguments[0]), "kal1") {
+			return runner.showAccount(arguments)
+		}
+		return runner.showRecord(arguments[0])
+	})
+}
+
+func (r *lookupRunner) showRecord(text string) error {
+	if id := new(ledger.Hash); id.UnmarshalText([]byte(text)) == nil {
+		return r.showTransaction(*id)
+	}
+	if id := new(protocol.PayoutID); id.UnmarshalText([]byte(text)) == nil {
+		return r.showPayout(*id)
+	}
+	if memo, err := protocol.ParsePayoutMemo(text); err == nil {
+		return r.showPayout(memo.ID)
+	}
+	if id, err := parseOrderID(text); err == nil {
+		return r.showOrder(id)
+	}
+	return fmt.Errorf("%.80q is not a transaction id (64 hexadecimal digits), a payout id (32), an order id or an address", text)
+}
+
+func (r *lookupRunner) showTransaction(id ledger.Hash) error {
+	outcome, err := r.nodes.LookupTransaction(r.command.Context(), id)
+	if err != nil {
+		return err
+	}
+	return printResult(r.command, outcome, func(output io.Writer) {
+		if len(outcome.Operations) == 0 {
+			fmt.Fprintln(output, outcome.Summary)
+		}
+		printOutcome(output, outcome)
+	})
+}
+
+func (r *lookupRunner) showPayout(id protocol.PayoutID) error {
+	lookup, err := r.nodes.LookupPayout(r.command.Context(), id)
+	if err != nil {
+		return err
+	}
+	return printResult(r.command, lookup, func(output io.Writer) { fmt.Fprintln(output, lookup.Summary) })
+}
+
+func (r *lookupRunner) showOrder(id uint64) error {
+	key, err := r.key.loadKey()
+	if err != nil {
+		return err
+	}
+	lookup, err := r.nodes.LookupOrder(r.command.Context(), key.Address(), id)
+	if err != nil {
+		return err
+	}
+	return printResult(r.command, lookup, func(output io.Writer) { fmt.Fprintln(output, lookup.Summary) })
+}
+
+func (r *lookupRunner) showAccount(arguments []string) error {
+	address, err := r.key.resolveAddress(arguments)
+	if err != nil {
+		return err
+	}
+	statement, err := r.nodes.GetStatement(r.command.Context(), address, r.itemCountMax)
+	if err != nil {
+		return err
+	}
+	return printResult(r.command, statement, func(output io.Writer) {
+		printHoldings(output, statement.Holdings)
+		printSection(output, "Open orders", statement.OpenOrders, printOrders)
+		printSection(output, "Fills", statement.Fills, printFills)
+		printSection(output, "Deposits", statement.Deposits, printDeposits)
+		printSection(output, "Withdrawals and refunds", statement.Payouts, printPayouts)
+		printSection(output, "Token transfers", statement.TokenTransfers, printTokenTransfers)
+		printSection(output, "Rejected operations", statement.Rejections, printRejections)
+		printCoverage(output, statement.Deposits.History)
+	})
+}
+
+func printSection[T any](output io.Writer, title string, page *api.Page[T], printItems func(io.Writer, []T)) {
+	if len(page.Items) == 0 {
+		return
+	}
+	if page.NextCursor != "" {
+		title += " (raise --limit for more)"
+	}
+	fmt.Fprintf(output, "\n%s\n", title)
+	printItems(output, page.Items)
+}
+
+func printFills(output io.Writer, fills []api.Fill) {
+	printTable(output, "BLOCK\tORDER\tMARKET\tSIDE\tPRICE\tQUANTITY\tVALUE\tFEE", fills, func(fill api.Fill) []any {
+		return []any{fill.Height, fill.OrderID, fill.Market, fill.Side, fill.Price, fill.Quantity, fill.Value, fill.Fee + " " + fill.FeeAsset}
+	})
+}
+
+func printDeposits(output io.Writer, deposits []api.Deposit) {
+	printTable(output, "BLOCK\tAMOUNT\tSTATUS\tTRANSACTION", deposits, func(deposit api.Deposit) []any {
+		status := formatStatus(deposit.Status, deposit.Reason)
+		return []any{deposit.Height, deposit.Amount + " " + deposit.Asset, status, deposit.TransactionID}
+	})
+}
+
+func printPayouts(output io.Writer, payouts []api.Payout) {
+	printTable(output, "BLOCK\tAMOUNT\tKIND\tPAYOUT\tSTATUS", payouts, func(payout api.Payout) []any {
+		status := fmt.Sprintf("%s at position %d", payout.Status, payout.QueuePosition)
+		if payout.Payment != nil {
+			status = payout.Status + " " + formatInclusion(payout.Payment)
+		}
+		return []any{payout.Cause.Height, payout.Amount + " " + payout.Asset, payout.Kind, payout.ID, status}
+	})
+}
+
+func printTokenTransfers(output io.Writer, transfers []api.TokenTransfer) {
+	printTable(output, "BLOCK\tAMOUNT\tFROM\tTO", transfers, func(transfer api.TokenTransfer) []any {
+		return []any{transfer.Height, transfer.Amount + " " + transfer.Asset, transfer.From, transfer.To}
+	})
+}
+
+func printRejections(output io.Writer, rejections []api.Rejection) {
+	printTable(output, "BLOCK\tOPERATION\tREASON\tTRANSACTION", rejections, func(rejection api.Rejection) []any {
+		return []any{rejection.Height, rejection.Kind, rejection.Reason.Code, rejection.TransactionID}
+	})
+}

@@ -1,0 +1,130 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/client"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+const allowFarPriceUsage = "accept a price that is beyond the price band, and so looks like a typo"
+
+func newOrderCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "order",
+		Short:   "Place or replace an order",
+		Example: "  kaldera order buy 10 KAL/COIN --price 3.9\n  kaldera order sell 5 KAL/COIN --market",
+	}
+	command.AddCommand(newPlaceOrderCommand(protocol.Buy), newPlaceOrderCommand(protocol.Sell), newReplaceOrderCommand())
+	return command
+}
+
+func newPlaceOrderCommand(side protocol.Side) *cobra.Command {
+	command := &cobra.Command{
+		Use:   side.String() + " QUANTITY MARKET (--price PRICE | --market)",
+		Short: "Place an order to " + side.String() + " tokens",
+		Example: fmt.Sprintf(`  kaldera order %[1]s 10 KAL/COIN --price 4
+  kaldera order %[1]s 10 KAL/COIN --market
+  kaldera order %[1]s 10 KAL/COIN --price 4 --time-in-force POST_ONLY --expires-in 100 --id 7`, side),
+		Args:              cobra.ExactArgs(2),
+		ValidArgsFunction: completeArgument(1, completeFromCatalog(listMarketSymbols)),
+	}
+	order, flags := client.Order{Side: side}, command.Flags()
+	flags.StringVar(&order.Price, "price", "", "limit `price` in coins per token")
+	isMarketOrder := flags.Bool("market", false, "trade at once at the best prices, within the price band")
+	timeInForce := flags.String("time-in-force", "GTC", "`policy` for the part that does not trade at once: GTC, IOC, FOK or POST_ONLY")
+	expiryBlocks := flags.Uint32("expires-in", 0, "cancel the order after this many `blocks` (default: never)")
+	flags.Func("id", "order `id`, distinct from those of your open orders (default: random)", func(text string) (err error) {
+		order.ID, err = parseOrderID(text)
+		return err
+	})
+	flags.BoolVar(&order.AllowFarPrice, "allow-far-price", false, allowFarPriceUsage)
+	completeFlag(command, "time-in-force", "GTC", "IOC", "FOK", "POST_ONLY")
+	command.PreRunE = func(*cobra.Command, []string) (err error) {
+		if *isMarketOrder == (order.Price != "") {
+			return errors.New("an order needs exactly one of --price PRICE and --market")
+		}
+		if *isMarketOrder {
+			order.Type = protocol.MarketOrder
+		}
+		order.TimeInForce, err = protocol.ParseTimeInForce(strings.ReplaceAll(*timeInForce, "-", "_"))
+		return err
+	}
+	return runTransaction(command, func(ctx context.Context, trader *client.Trader, arguments []string) (*api.TransactionLookup, error) {
+		order.Quantity, order.Market = arguments[0], arguments[1]
+		if *expiryBlocks > 0 {
+			order.ExpiryHeight = trader.Network().Height + uint64(*expiryBlocks)
+		}
+		return trader.PlaceOrder(ctx, order)
+	})
+}
+
+func newReplaceOrderCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "replace ID",
+		Short: "Change the price or quantity of an open order",
+		Long: `Cancel an open order and place its replacement in one step; either both happen or neither.
+The order keeps its id and loses its time priority.`,
+		Example: "  kaldera order replace 7 --price 3.95\n  kaldera order replace 7 --quantity 20",
+		Args:    cobra.ExactArgs(1),
+	}
+	var change client.OrderChange
+	command.Flags().StringVar(&change.Price, "price", "", "new limit `price` (default: unchanged)")
+	command.Flags().StringVar(&change.Quantity, "quantity", "", "new `quantity` (default: what remains of the order now)")
+	command.Flags().BoolVar(&change.AllowFarPrice, "allow-far-price", false, allowFarPriceUsage)
+	command.MarkFlagsOneRequired("price", "quantity")
+	return runTransaction(command, func(ctx context.Context, trader *client.Trader, arguments []string) (*api.TransactionLookup, error) {
+		id, err := parseOrderID(arguments[0])
+		if err != nil {
+			return nil, err
+		}
+		return trader.ReplaceOrder(ctx, id, change)
+	})
+}
+
+func newCancelCommand() *cobra.Command {
+	var isCancelAll bool
+	command := &cobra.Command{
+		Use:     "cancel (ID | --all [MARKET])",
+		Short:   "Cancel one order or all of them",
+		Example: "  kaldera cancel 7\n  kaldera cancel --all\n  kaldera cancel --all KAL/COIN",
+		Args: func(command *cobra.Command, arguments []string) error {
+			if isCancelAll {
+				return cobra.MaximumNArgs(1)(command, arguments)
+			}
+			return cobra.ExactArgs(1)(command, arguments)
+		},
+		ValidArgsFunction: func(command *cobra.Command, arguments []string, prefix string) ([]string, cobra.ShellCompDirective) {
+			if !isCancelAll {
+				return nil, cobra.ShellCompDirectiveNoFileComp
+			}
+			return completeArgument(0, completeFromCatalog(listMarketSymbols))(command, arguments, prefix)
+		},
+	}
+	command.Flags().BoolVar(&isCancelAll, "all", false, "cancel every open order, or every one in MARKET")
+	return runTransaction(command, func(ctx context.Context, trader *client.Trader, arguments []string) (*api.TransactionLookup, error) {
+		if isCancelAll {
+			return trader.CancelAll(ctx, strings.Join(arguments, ""))
+		}
+		id, err := parseOrderID(arguments[0])
+		if err != nil {
+			return nil, err
+		}
+		return trader.CancelOrder(ctx, id)
+	})
+}
+
+func parseOrderID(text string) (uint64, error) {
+	id, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		return 0, fmt.Errorf("order id %.40q is not an unsigned 64-bit integer", text)
+	}
+	return id, nil
+}
