@@ -53,5 +53,6 @@ func newRootCommand() *cobra.Command {
 
 	groupCommands(root)
 	explainUsageErrors(root)
+	root.AddCommand(newLedgerCommand())
 	return root
 }

@@ -1,0 +1,100 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
+)
+
+func newLedgerCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "ledger",
+		Short: "Create, run, mirror and control the simulated base ledger",
+	}
+	command.AddCommand(newLedgerInitCommand(), newLedgerRunCommand(), newLedgerMirrorCommand(),
+		newLedgerStepCommand(), newLedgerForkCommand())
+	return command
+}
+
+func addLedgerURLFlag(command *cobra.Command, ledgerURL *string) {
+	command.Flags().StringVar(ledgerURL, "ledger", ledgerhttp.DefaultURL, "`URL` of the ledger")
+}
+
+func addLedgerDirectoryFlag(command *cobra.Command, directory *string) {
+	command.Flags().StringVar(directory, "dir", "", "data `directory` (required)")
+	cobra.CheckErr(command.MarkFlagRequired("dir"))
+	cobra.CheckErr(command.MarkFlagDirname("dir"))
+}
+
+func addForkModeFlag(command *cobra.Command, name string, mode *ledgerapi.ForkMode) {
+	command.Flags().StringVar((*string)(mode), name, string(ledgerapi.ForkReorder),
+		"what a fork does with orphaned transactions: reorder, or drop a quarter of them as well")
+	modes := []string{string(ledgerapi.ForkReorder), string(ledgerapi.ForkDrop)}
+	cobra.CheckErr(command.RegisterFlagCompletionFunc(name, cobra.FixedCompletions(modes, cobra.ShellCompDirectiveNoFileComp)))
+}
+
+func newLedgerStepCommand() *cobra.Command {
+	var ledgerURL string
+	var blockCount int
+	command := &cobra.Command{
+		Use:     "step",
+		Short:   "Produce blocks on a ledger that runs with --manual or --admin",
+		Example: "  kaldera ledger step --count 3",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if blockCount < 1 {
+				return fmt.Errorf("--count is %d, expected at least 1", blockCount)
+			}
+			ledgerClient, err := ledgerhttp.NewClient(ledgerURL)
+			if err != nil {
+				return err
+			}
+			var head ledger.BlockRef
+			for range blockCount {
+				if head, err = ledgerClient.Step(command.Context()); err != nil {
+					return err
+				}
+			}
+			return printResult(command, head, func(output io.Writer) {
+				fmt.Fprintf(output, "The head is block %d with hash %s.\n", head.Height, head.Hash)
+			})
+		},
+	}
+	addLedgerURLFlag(command, &ledgerURL)
+	command.Flags().IntVar(&blockCount, "count", 1, "number of blocks")
+	return command
+}
+
+func newLedgerForkCommand() *cobra.Command {
+	var ledgerURL string
+	var request ledgerapi.ForkRequest
+	command := &cobra.Command{
+		Use:     "fork",
+		Short:   "Replace the top blocks of a ledger that runs with --manual or --admin",
+		Example: "  kaldera ledger fork --depth 2 --mode drop",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			ledgerClient, err := ledgerhttp.NewClient(ledgerURL)
+			if err != nil {
+				return err
+			}
+			fork, err := ledgerClient.Fork(command.Context(), request.Depth, request.Mode)
+			if err != nil {
+				return err
+			}
+			return printResult(command, fork, func(output io.Writer) {
+				fmt.Fprintf(output, "The new branch has blocks %d to %d. It dropped %d of %d orphaned transactions.\n",
+					fork.FirstHeight, fork.TipHeight, fork.DroppedCount, fork.OrphanedCount)
+			})
+		},
+	}
+	addLedgerURLFlag(command, &ledgerURL)
+	command.Flags().IntVar(&request.Depth, "depth", 1, "number of blocks to replace: 1 or 2")
+	addForkModeFlag(command, "mode", &request.Mode)
+	return command
+}

@@ -1,0 +1,114 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kaldera-market/kaldera/internal/httpserve"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
+)
+
+const defaultForkProbability = 0.01
+
+// ledgerService is a producer or a mirror.
+type ledgerService interface {
+	Handler() http.Handler
+	Run(ctx context.Context) error
+	Close() error
+}
+
+// ledgerServerFlags holds the flags that a producer and a mirror share.
+type ledgerServerFlags struct {
+	directory     string
+	listenAddress string
+}
+
+func (f *ledgerServerFlags) addTo(command *cobra.Command, limits *service.Limits, defaultAddress string) {
+	addLedgerDirectoryFlag(command, &f.directory)
+	flags := command.Flags()
+	flags.StringVar(&f.listenAddress, "listen", defaultAddress, "`host:port` of the HTTP API")
+	flags.IntVar(&limits.RequestsPerSecond, "rate-limit", service.DefaultRequestsPerSecond, "requests a second for each client address")
+	flags.Func("trusted-proxy", "`CIDR` of mirrors or proxies whose X-Forwarded-For names the client (repeatable)", func(text string) error {
+		prefix, err := netip.ParsePrefix(text)
+		limits.TrustedProxies = append(limits.TrustedProxies, prefix)
+		return err
+	})
+}
+
+// runService serves until the command's context ends, and then closes running.
+func (f *ledgerServerFlags) runService(command *cobra.Command, running ledgerService, logger *slog.Logger) error {
+	listener, err := net.Listen("tcp", f.listenAddress)
+	if err != nil {
+		return errors.Join(fmt.Errorf("%w; choose another address with --listen", err), running.Close())
+	}
+	logger.Info("serving the ledger", "url", "http://"+listener.Addr().String(), "directory", f.directory)
+	group, ctx := errgroup.WithContext(command.Context())
+	group.Go(func() error { return httpserve.Serve(ctx, listener, running.Handler()) })
+	group.Go(func() error { return running.Run(ctx) })
+	return errors.Join(group.Wait(), running.Close())
+}
+
+func newLedgerRunCommand() *cobra.Command {
+	var server ledgerServerFlags
+	var settings service.Config
+	command := &cobra.Command{
+		Use:   "run",
+		Short: "Produce blocks and serve the ledger's HTTP API",
+		Example: `  kaldera ledger run --dir ledger
+  kaldera ledger run --dir ledger --block-interval 500ms --fork-probability 0.1 --fork-mode drop
+  kaldera ledger run --dir ledger --manual`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			settings.EnableAdmin = settings.EnableAdmin || settings.IsManual
+			settings.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+			producer, err := service.Open(server.directory, settings)
+			if err != nil {
+				return err
+			}
+			return server.runService(command, producer, settings.Logger)
+		},
+	}
+	server.addTo(command, &settings.Limits, ledgerhttp.DefaultAddress)
+	addForkModeFlag(command, "fork-mode", &settings.ForkMode)
+	flags := command.Flags()
+	flags.DurationVar(&settings.BlockInterval, "block-interval", service.DefaultBlockInterval, "time between blocks")
+	flags.BoolVar(&settings.IsManual, "manual", false, "produce blocks only on step and fork; implies --admin")
+	flags.BoolVar(&settings.EnableAdmin, "admin", false, "accept step, fork and hold from this machine")
+	flags.Float64Var(&settings.ForkProbability, "fork-probability", defaultForkProbability, "chance that a timed block is a fork")
+	flags.Uint64Var(&settings.Seed, "seed", 0, "seed of the forks")
+	flags.Uint64Var(&settings.FaucetAmount, "faucet-amount", service.DefaultFaucetAmount, "whole units of each coin that the faucet pays")
+	return command
+}
+
+func newLedgerMirrorCommand() *cobra.Command {
+	var server ledgerServerFlags
+	var settings service.MirrorConfig
+	command := &cobra.Command{
+		Use:     "mirror",
+		Short:   "Verify and serve a ledger's blocks, and relay submissions and queries to it",
+		Example: "  kaldera ledger mirror --dir mirror --ledger " + ledgerhttp.DefaultURL,
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			settings.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+			mirror, err := service.OpenMirror(command.Context(), server.directory, settings)
+			if err != nil {
+				return err
+			}
+			return server.runService(command, mirror, settings.Logger)
+		},
+	}
+	server.addTo(command, &settings.Limits, "127.0.0.1:8601")
+	addLedgerURLFlag(command, &settings.UpstreamURL)
+	command.Flags().Func("producer-key", "public `key` that must sign the blocks (default: the one that the ledger names on the first run)",
+		func(text string) error { return settings.ProducerKey.UnmarshalText([]byte(text)) })
+	return command
+}
