@@ -1,0 +1,117 @@
+package replica_test
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/cosign"
+	"github.com/kaldera-market/kaldera/internal/replay"
+	"github.com/kaldera-market/kaldera/internal/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/replica"
+	"github.com/kaldera-market/kaldera/internal/signers"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+func TestEveryPeerIsSentEveryAttestationOnce(t *testing.T) {
+	const nodeCount, blockCount = 100, 60
+	for intervalMs, messagesPerBlockMax := range map[uint64]uint64{1: 4, 250: 10, 3_000: nodeCount - 1} {
+		genesis := replaytest.NewGenesis(nodeCount, 0)
+		producer := replaytest.NewProducer(genesis)
+		node := replica.New(replica.Config{Genesis: genesis, Keys: []*ledger.PrivateKey{replaytest.SigningKey(0)}}, requireValue(replay.New(genesis)))
+		for _, operator := range genesis.Operators[1:] {
+			node.HandlePeerConnect(operator.SigningKey)
+		}
+		attestedHeights := map[ledger.PublicKey]uint64{}
+		takeOutput := func() replica.Output {
+			output := node.TakeOutput()
+			for _, message := range output.Messages {
+				for _, attestation := range requireValue(replica.DecodeContent(message.Payload)).Attestations {
+					if attestedHeights[message.To]++; attestation.Height != attestedHeights[message.To] {
+						t.Fatalf("a peer is sent height %d, expected %d", attestation.Height, attestedHeights[message.To])
+					}
+				}
+			}
+			return output
+		}
+		for height := uint64(1); height <= blockCount; height++ {
+			node.AdvanceTime(height * intervalMs)
+			requireValue(node.ApplyBlock(ledger.BlockUpdate{HeadHeight: height, Encoded: producer.Produce()}))
+			takeOutput()
+			if count := node.GetCounters().MessagesSent; count > height*messagesPerBlockMax {
+				t.Fatalf("%d blocks of %d ms caused %d messages, expected at most %d each", height, intervalMs, count, messagesPerBlockMax)
+			}
+		}
+		node.AdvanceTime(takeOutput().WakeAtMs)
+		if takeOutput().WakeAtMs != 0 {
+			t.Error("the timer is set although nothing remains to be sent")
+		}
+		for _, operator := range genesis.Operators[1:] {
+			if height := attestedHeights[operator.SigningKey]; height != blockCount-ledger.FinalityDepth {
+				t.Fatalf("with blocks of %d ms a peer was sent heights up to %d", intervalMs, height)
+			}
+		}
+	}
+}
+
+func TestLaggingNodeComparesAttestationsThatArriveEarly(t *testing.T) {
+	n := newTestNetwork(t, 2)
+	n.nodes[0].lagBlocks = 10
+	n.produceBlocks(19)
+	for index, latestHeight := range []uint64{18, 8} {
+		if peer := n.nodes[index].ListPeers()[0]; peer.Agreement != replica.Agrees || peer.Latest.Height > latestHeight || peer.ComparedHeight > 8 {
+			t.Errorf("node %d sees its peer as %+v", index, peer)
+		}
+	}
+}
+
+func TestVerifyMajority(t *testing.T) {
+	genesis := replaytest.NewGenesis(4, 0)
+	checkpoint := protocol.Checkpoint{Height: 7, StateHash: ledger.Hash{1}}
+	sign := func(index int) protocol.Attestation {
+		return protocol.SignCheckpoint(genesis.ChainID, checkpoint, replaytest.SigningKey(index))
+	}
+	forged := sign(1)
+	forged.Key = replaytest.SigningKey(2).PublicKey()
+	half := []protocol.Attestation{
+		sign(0), sign(1), sign(1), sign(4), forged,
+		protocol.SignCheckpoint(genesis.ChainID, protocol.Checkpoint{Height: 7}, replaytest.SigningKey(2)),
+		protocol.SignCheckpoint("another-chain", checkpoint, replaytest.SigningKey(3)),
+	}
+	authority := &signers.NewGenesisSet(genesis).Authority
+	if replica.VerifyMajority(genesis.ChainID, checkpoint, authority, half) == nil {
+		t.Error("half of the weight was accepted")
+	}
+	if err := replica.VerifyMajority(genesis.ChainID, checkpoint, authority, append(half, sign(2))); err != nil {
+		t.Errorf("three quarters of the weight were refused: %v", err)
+	}
+}
+
+func FuzzHandleMessage(f *testing.F) {
+	largest := replica.Content{
+		Shares:       slices.Repeat([]cosign.Share{{Sequence: math.MaxUint64}}, cosign.BatchesMax),
+		Attestations: slices.Repeat([]protocol.Attestation{{Checkpoint: protocol.Checkpoint{Height: math.MaxUint64}}}, 32),
+	}
+	f.Add(largest.Encode())
+	f.Add((&replica.Content{Shares: make([]cosign.Share, 1), Attestations: make([]protocol.Attestation, 1)}).Encode())
+	f.Add([]byte{2, 0, 0})
+	genesis := replaytest.NewGenesis(4, 0)
+	config := replica.Config{Genesis: genesis, Keys: []*ledger.PrivateKey{replaytest.SigningKey(0)}}
+	chain := requireValue(replay.New(genesis))
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		node := replica.New(config, chain)
+		node.ObserveLedgerHeight(0)
+		node.TakeOutput()
+		if node.HandleMessage(replaytest.SigningKey(1).PublicKey(), payload) != nil {
+			return
+		}
+		if encoded := requireValue(replica.DecodeContent(payload)).Encode(); !bytes.Equal(encoded, payload) || len(payload) > replica.MessageBytesMax {
+			t.Errorf("an accepted payload of %d bytes is not canonical or too large", len(payload))
+		}
+		if output := node.TakeOutput(); len(output.Messages)+len(output.Submissions) > 0 || node.GetStatus().State != replica.Live {
+			t.Errorf("one peer's message caused %+v", output)
+		}
+	})
+}

@@ -1,0 +1,212 @@
+package replica_test
+
+import (
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/cosign"
+	"github.com/kaldera-market/kaldera/internal/replica"
+	"github.com/kaldera-market/kaldera/internal/replica/faulty"
+	"github.com/kaldera-market/kaldera/internal/workload"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+func TestPayoutsTakeOneBlockWhile29Of100NodesFail(t *testing.T) {
+	n := newTestNetwork(t, 100)
+	n.stopNodes(n.nodes[:7]...)
+	for index, node := range n.nodes[7:29] {
+		if node.mode = []faulty.Mode{faulty.None, faulty.Silent, faulty.WrongSignatures}[index%3]; node.mode == faulty.None {
+			node.lagBlocks = 2
+		}
+	}
+	const batchCount = 3
+	for range batchCount {
+		n.sealWithdrawals(1)
+		n.requirePayouts(1)
+	}
+	if count := n.sumCounter(func(c replica.Counters) uint64 { return c.BatchesSubmitted }); count > batchCount*cosign.CollectorCount {
+		t.Errorf("%d batches were submitted %d times", batchCount, count)
+	}
+	n.stopNodes(n.nodes[29])
+	n.sealWithdrawals(1)
+	n.requirePayouts(0, 0, 1)
+}
+
+func TestLosingEveryCollectorCostsOneBlock(t *testing.T) {
+	n := newTestNetwork(t, 30)
+	n.submitLine(workload.Line{Op: workload.OpWithdraw, Amount: 1})
+	n.blocks = append(n.blocks, n.ledger.ProduceBlock(n.nowMs))
+	authority := n.ledger.GetAccount(n.Custody).Authority
+	collectors := cosign.SelectCollectors(authority, n.ledger.Head().Hash)
+	for _, node := range n.nodes {
+		if index, _ := authority.FindKey(node.key); collectors.Has(index) {
+			node.mode = faulty.Silent
+		}
+	}
+	n.deliverBlocks()
+	n.requirePayouts(0, 1)
+}
+
+func TestPayoutsContinueAtTheLagOfARequiredSigner(t *testing.T) {
+	n := newTestNetwork(t, 3)
+	n.nodes[0].lagBlocks = 20
+	for range 20 {
+		n.sealWithdrawals(1)
+	}
+	n.requirePayouts(0, 1, 1, 1)
+	if state := n.nodes[0].GetStatus().State; state != replica.Live {
+		t.Errorf("the lagging node is %s, expected live", state)
+	}
+}
+
+func TestQueueDrainsAfterAnOutageLongerThanAnyTimeout(t *testing.T) {
+	n := newTestNetwork(t, 2)
+	n.stopNodes(n.nodes[0])
+	n.sealWithdrawals(2_600)
+	n.requirePayouts(make([]int, 1_000)...)
+	n.restartNodes(n.nodes[0])
+	n.requirePayouts(500, 500, 500, 500, 500, 100, 0)
+}
+
+func TestBatchesOfOneEvictionDrainAtOneABlockThroughRestarts(t *testing.T) {
+	t.Parallel()
+	const batchCount, traderCount = 6, 6 * ledger.TransfersPerBlockMax
+	n := startTestNetwork(t, workload.NewGenesis(traderCount, 1_000*workload.Unit, 4, 5_000*workload.Unit))
+	for trader := range traderCount {
+		n.submitLine(workload.Line{Op: workload.OpRawDeposit, Trader: trader, Amount: 12 * workload.Unit, Memo: "buy 3 KAL @ 4"})
+	}
+	n.produceBlocks(batchCount)
+	for _, node := range n.nodes {
+		node.SetPrices(map[protocol.MarketID]uint64{0: 1})
+	}
+	n.produceBlocks(2)
+	paidCount := n.countPayouts(1)
+	for index := range batchCount - paidCount/ledger.TransfersPerBlockMax {
+		n.restartLedger()
+		n.restartNodes(n.nodes[index%len(n.nodes)])
+		n.requirePayouts(ledger.TransfersPerBlockMax)
+	}
+	if n.requirePayouts(0); n.countPayouts(1) != traderCount {
+		t.Errorf("%d refunds were paid, expected %d", n.countPayouts(1), traderCount)
+	}
+}
+
+func TestLostReplyAndRestartPayOnce(t *testing.T) {
+	n := newTestNetwork(t, 4)
+	for _, node := range n.nodes {
+		node.areRepliesLost = true
+	}
+	n.sealWithdrawals(1)
+	n.restartNodes(n.nodes...)
+	if n.sumCounter(func(c replica.Counters) uint64 { return c.BatchesSubmitted }) == 0 {
+		t.Fatal("the restarted nodes did not submit the batch again")
+	}
+	n.requirePayouts(1, 0, 0, 0)
+}
+
+func TestSignersThatReturnAfterThePaymentPayNothing(t *testing.T) {
+	n := newTestNetwork(t, 4)
+	n.nodes[0].lagBlocks = 3
+	n.sealWithdrawals(1)
+	n.requirePayouts(1, 0, 0, 0, 0)
+	if counters := n.nodes[0].GetCounters(); counters.BatchesSubmitted != 1 {
+		t.Errorf("the lagging node submitted the executed batch %d times, expected once", counters.BatchesSubmitted)
+	}
+}
+
+func TestLostRequestIsRetriedBeforeTheNextBlock(t *testing.T) {
+	n := newTestNetwork(t, 1)
+	n.nodes[0].areRequestsLost = true
+	n.sealWithdrawals(1)
+	n.nodes[0].areRequestsLost = false
+	wakeAtMs := n.nodes[0].TakeOutput().WakeAtMs
+	if wakeAtMs <= n.nowMs || wakeAtMs >= n.nowMs+blockIntervalMs {
+		t.Fatalf("at %d ms the timer is set to %d ms", n.nowMs, wakeAtMs)
+	}
+	n.nowMs = wakeAtMs
+	n.deliverBlocks()
+	n.requirePayouts(1)
+}
+
+func TestLedgerRestartCostsNoBlockIfNodesReconnectAndOneIfNot(t *testing.T) {
+	n := newTestNetwork(t, 12)
+	n.sealWithdrawals(1)
+	n.restartLedger()
+	for _, node := range n.nodes {
+		node.HandleLedgerConnect()
+	}
+	n.deliverBlocks()
+	n.requirePayouts(1)
+
+	n.sealWithdrawals(1)
+	n.restartLedger()
+	n.requirePayouts(0, 1)
+}
+
+func TestForksNeitherLoseNorRepeatPayouts(t *testing.T) {
+	n := newTestNetwork(t, 4)
+	for index := range 24 {
+		n.sealWithdrawals(1)
+		n.produceBlocks(index % 3)
+		n.produceFork(1+index%2, ledgerapi.ForkDrop)
+		n.produceBlocks(1)
+		withdrawn := 100*workload.Unit - n.nodes[0].Chain().State().GetAccount(n.Traders[0]).Balances[0].Available
+		if paidCount := n.countPayouts(1); uint64(paidCount) != withdrawn {
+			t.Fatalf("one block after fork %d the chain has %d withdrawals and %d payouts", index, withdrawn, paidCount)
+		}
+	}
+}
+
+func TestWaitingForFinalityTakesThreeBlocks(t *testing.T) {
+	n := newTestNetwork(t, 4)
+	for _, node := range n.nodes {
+		node.config.WaitForFinality = true
+	}
+	n.restartNodes(n.nodes...)
+	n.sealWithdrawals(1)
+	n.requirePayouts(0, 0, 1)
+	if count := n.nodes[0].GetCounters().RecoveryRounds; count != 0 {
+		t.Errorf("the wait opened %d recovery rounds", count)
+	}
+}
+
+func TestRestartedNodeSignsNothingUntilCaughtUp(t *testing.T) {
+	n := newTestNetwork(t, 3)
+	node := n.nodes[0]
+	n.stopNodes(node)
+	n.sealWithdrawals(1)
+	n.produceBlocks(15)
+	node.lagBlocks = 1
+	n.restartNodes(node)
+	n.requirePayouts(0, 0)
+	counters := node.GetCounters()
+	if node.GetStatus().State != replica.Syncing || counters.BatchesSigned+counters.MessagesSent+counters.HeartbeatsSent != 0 ||
+		node.SignAttestations(1) != nil {
+		t.Fatalf("the node is %s and has counters %+v", node.GetStatus().State, counters)
+	}
+	node.lagBlocks = 0
+	n.deliverBlocks()
+	n.requirePayouts(1)
+}
+
+// All three signers are required, so both the old and the new key must sign.
+func TestPreviousKeySignsForTheOldAuthority(t *testing.T) {
+	n := newTestNetwork(t, 3)
+	line := workload.Line{Block: 2, Op: workload.OpReplaceKey}
+	newKey := n.DeriveReplacementKey(&line)
+	n.nodes[0].config.Keys = []*ledger.PrivateKey{newKey, n.SigningKey(0)}
+	n.restartNodes(n.nodes[0])
+	if n.nodes[0].GetIdentityKey() != n.SigningKey(0) {
+		t.Error("the identity key is one that the chain does not know yet")
+	}
+	n.submitLine(line)
+	for paidCount := range 5 {
+		if n.sealWithdrawals(1); n.countPayouts(1) != paidCount {
+			t.Fatalf("%d payouts after %d blocks", n.countPayouts(1), paidCount)
+		}
+	}
+	if _, found := n.ledger.GetAccount(n.Custody).Authority.FindKey(newKey.PublicKey()); !found || n.nodes[0].GetIdentityKey() != newKey {
+		t.Error("the new key is not both in the custody authority and the identity key")
+	}
+}
