@@ -4,10 +4,13 @@ import (
 	"bytes"
 	_ "embed"
 	"fmt"
+	"net/netip"
 	"path/filepath"
 	"text/template"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
 )
 
 const (
@@ -19,13 +22,14 @@ const (
 
 // Config is the content of node.toml. node.toml.tmpl describes each setting.
 type Config struct {
-	Version         int    `toml:"version"`
-	GenesisFile     string `toml:"genesis_file"`
-	GenesisHash     string `toml:"genesis_hash"`
-	KeyFile         string `toml:"key_file"`
-	DataDirectory   string `toml:"data_directory"`
-	WaitForFinality bool   `toml:"wait_for_finality"`
-	FaultsFile      string `toml:"faults_file"`
+	Version          int      `toml:"version"`
+	GenesisFile      string   `toml:"genesis_file"`
+	GenesisHash      string   `toml:"genesis_hash"`
+	KeyFile          string   `toml:"key_file"`
+	PreviousKeyFiles []string `toml:"previous_key_files"`
+	DataDirectory    string   `toml:"data_directory"`
+	WaitForFinality  bool     `toml:"wait_for_finality"`
+	FaultsFile       string   `toml:"faults_file"`
 
 	Ledger   Ledger   `toml:"ledger"`
 	API      API      `toml:"api"`
@@ -42,9 +46,11 @@ type Ledger struct {
 
 // API configures the HTTP server of the API, the metrics and the web page.
 type API struct {
-	Listen               string `toml:"listen"`
-	History              bool   `toml:"history"`
-	RequestsPerSecondMax int    `toml:"requests_per_second_max"`
+	Listen               string         `toml:"listen"`
+	RequestsPerSecondMax int            `toml:"requests_per_second_max"`
+	TrustedProxies       []netip.Prefix `toml:"trusted_proxies"`
+	SubscribersMax       int            `toml:"subscribers_max"`
+	HistoryMiBMax        uint32         `toml:"history_mib_max"`
 }
 
 // Peer configures the connections to other nodes.
@@ -87,9 +93,9 @@ func NewDefault() *Config {
 		GenesisFile:   "genesis.json",
 		KeyFile:       "signing.key",
 		DataDirectory: "data",
-		Ledger:        Ledger{URLs: []string{"http://127.0.0.1:7400"}},
-		API:           API{Listen: "127.0.0.1:8700", History: true, RequestsPerSecondMax: 200},
-		Peer:          Peer{Listen: "127.0.0.1:8900", Seeds: []string{}},
+		Ledger:        Ledger{URLs: []string{ledgerhttp.DefaultURL}},
+		API:           API{Listen: "127.0.0.1:8700", RequestsPerSecondMax: 200, SubscribersMax: 10_000, HistoryMiBMax: 32 << 10},
+		Peer:          Peer{Listen: "127.0.0.1:8900"},
 		Price:         Price{File: "prices.toml"},
 		Snapshot:      Snapshot{IntervalBlocks: 1_000, IntervalOperations: 500_000},
 		Log:           Log{Level: "info", Format: "text"},
@@ -107,9 +113,11 @@ func Load(directory string) (*Config, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	for _, field := range []*string{
-		&config.GenesisFile, &config.KeyFile, &config.DataDirectory, &config.FaultsFile, &config.Price.File,
-	} {
+	paths := []*string{&config.GenesisFile, &config.KeyFile, &config.DataDirectory, &config.FaultsFile, &config.Price.File}
+	for index := range config.PreviousKeyFiles {
+		paths = append(paths, &config.PreviousKeyFiles[index])
+	}
+	for _, field := range paths {
 		if *field != "" && !filepath.IsAbs(*field) {
 			*field = filepath.Join(directory, *field)
 		}

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"net/netip"
 	"os"
 	"path/filepath"
 	"strings"
@@ -9,6 +10,8 @@ import (
 	"github.com/google/go-cmp/cmp"
 	"github.com/google/go-cmp/cmp/cmpopts"
 )
+
+var configComparison = cmp.Options{cmpopts.EquateEmpty(), cmpopts.EquateComparable(netip.Prefix{})}
 
 func writeFile(t *testing.T, name, text string) (directory string) {
 	t.Helper()
@@ -22,9 +25,12 @@ func writeFile(t *testing.T, name, text string) (directory string) {
 func TestSaveThenLoadPreservesEverySetting(t *testing.T) {
 	expected := &Config{
 		Version: formatVersion, GenesisFile: "/etc/it's.json", GenesisHash: strings.Repeat("ab", 32), KeyFile: "/k",
-		DataDirectory: "/d", WaitForFinality: true, FaultsFile: "/f",
-		Ledger:   Ledger{URLs: []string{"https://mirror.example", "http://origin.example:1"}},
-		API:      API{Listen: "0.0.0.0:1", RequestsPerSecondMax: 7},
+		PreviousKeyFiles: []string{"/old"}, DataDirectory: "/d", WaitForFinality: true, FaultsFile: "/f",
+		Ledger: Ledger{URLs: []string{"https://mirror.example", "http://origin.example:1"}},
+		API: API{
+			Listen: "0.0.0.0:1", RequestsPerSecondMax: 7, SubscribersMax: 8, HistoryMiBMax: 9,
+			TrustedProxies: []netip.Prefix{netip.MustParsePrefix("10.0.0.0/8")},
+		},
 		Peer:     Peer{Listen: "[::]:2", Endpoint: "node.example:2", Seeds: []string{"seed.example:3"}},
 		Price:    Price{URL: "https://prices.example/?key=1", File: "/p"},
 		Snapshot: Snapshot{IntervalBlocks: 5, IntervalOperations: 6},
@@ -38,7 +44,7 @@ func TestSaveThenLoadPreservesEverySetting(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if difference := cmp.Diff(expected, actual); difference != "" {
+	if difference := cmp.Diff(expected, actual, configComparison); difference != "" {
 		t.Error(difference)
 	}
 }
@@ -55,7 +61,7 @@ func TestLoadAppliesDefaultsAndResolvesPaths(t *testing.T) {
 	expected.KeyFile = filepath.Join(directory, "signing.key")
 	expected.DataDirectory = filepath.Join(directory, "data")
 	expected.Price.File = filepath.Join(directory, "prices.toml")
-	if difference := cmp.Diff(expected, actual); difference != "" {
+	if difference := cmp.Diff(expected, actual, configComparison); difference != "" {
 		t.Error(difference)
 	}
 }
@@ -65,7 +71,8 @@ func TestLoadErrorNamesLineKeyAndValue(t *testing.T) {
 		{"version = 2", "line 1: version is 2, expected 1"},
 		{"\n[api]\nlisen = 'x'", "line 3: `lisen = 'x'`: key \"api.lisen\" is unknown"},
 		{"[apu]\nlisten = 'x'", "line 1: `[apu]`: key \"apu\" is unknown"},
-		{"[api]\nhistory = 'yes'", "line 2: `history = 'yes'`"},
+		{"wait_for_finality = 'yes'", "line 1: `wait_for_finality = 'yes'`"},
+		{"[api]\ntrusted_proxies = ['10.0.0.1']", "line 2: `trusted_proxies = ['10.0.0.1']`"},
 		{"[api]\nlisten = '127.0.0.1:70000'", `line 2: api.listen is "127.0.0.1:70000", expected host:port`},
 		{"ledger.urls = ['ledger.example:80']", `line 1: ledger.urls is "ledger.example:80", expected a URL`},
 		{"[ledger]\nurls = []", "line 2: ledger.urls is a list of 0"},
@@ -119,7 +126,7 @@ func FuzzDecodeConfig(f *testing.F) {
 		if text, err = expected.encode(); err != nil {
 			t.Fatal(err)
 		}
-		if actual, err := decodeConfig(text); err != nil || !cmp.Equal(expected, actual, cmpopts.EquateEmpty()) {
+		if actual, err := decodeConfig(text); err != nil || !cmp.Equal(expected, actual, configComparison) {
 			t.Fatalf("round trip returned %+v, %v, expected %+v", actual, err, expected)
 		}
 	})

@@ -46,6 +46,10 @@ func (v *validator) checkOptionalText(key, value string, isValid func(string) bo
 	}
 }
 
+func checkPositive[Number int | uint32 | uint64](v *validator, key string, value Number) {
+	v.checkSetting(key, value, value > 0, "at least 1")
+}
+
 func (c *Config) validate(lineNumbers map[string]int) error {
 	v := &validator{lineNumbers: lineNumbers}
 	v.checkSetting("version", c.Version, c.Version == formatVersion, fmt.Sprint(formatVersion))
@@ -62,12 +66,13 @@ func (c *Config) validate(lineNumbers map[string]int) error {
 	}
 
 	v.checkText("api.listen", c.API.Listen, isHostPort, expectedHostPort)
-	v.checkSetting("api.requests_per_second_max", c.API.RequestsPerSecondMax, c.API.RequestsPerSecondMax > 0, "at least 1")
+	checkPositive(v, "api.requests_per_second_max", c.API.RequestsPerSecondMax)
+	checkPositive(v, "api.subscribers_max", c.API.SubscribersMax)
+	checkPositive(v, "api.history_mib_max", c.API.HistoryMiBMax)
 	v.checkPeer(&c.Peer)
 	v.checkOptionalText("price.url", c.Price.URL, isHTTPURL, expectedURL)
-	v.checkSetting("snapshot.interval_blocks", c.Snapshot.IntervalBlocks, c.Snapshot.IntervalBlocks > 0, "at least 1")
-	v.checkSetting("snapshot.interval_operations", c.Snapshot.IntervalOperations, c.Snapshot.IntervalOperations > 0,
-		"at least 1")
+	checkPositive(v, "snapshot.interval_blocks", c.Snapshot.IntervalBlocks)
+	checkPositive(v, "snapshot.interval_operations", c.Snapshot.IntervalOperations)
 	v.checkText("log.level", c.Log.Level, isOneOf("debug", "info", "warn", "error"), "debug, info, warn or error")
 	v.checkText("log.format", c.Log.Format, isOneOf("text", "json"), "text or json")
 	return errors.Join(v.problems...)

@@ -1,0 +1,76 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kaldera-market/kaldera/internal/config"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+func newNodeCommand() *cobra.Command {
+	command := &cobra.Command{Use: "node", Short: "Set up and run an operator's node"}
+	command.AddCommand(newNodeInitCommand())
+	return command
+}
+
+func addNodeDirectoryFlag(command *cobra.Command, directory *string) {
+	command.Flags().StringVar(directory, "dir", ".", "the node's directory, which holds "+config.FileName)
+	cobra.CheckErr(command.MarkFlagDirname("dir"))
+}
+
+type nodeInitResult struct {
+	ConfigFile     string           `json:"config_file"`
+	KeyFile        string           `json:"key_file"`
+	SigningKey     ledger.PublicKey `json:"signing_key"`
+	SigningAddress ledger.Address   `json:"signing_address"`
+	Endpoint       string           `json:"endpoint"`
+}
+
+func newNodeInitCommand() *cobra.Command {
+	var directory, genesisFile string
+	settings := config.NewDefault()
+	command := &cobra.Command{
+		Use:   "init",
+		Short: "Write a commented configuration file and a signing key",
+		Example: `  kaldera node init --dir node --ledger http://127.0.0.1:7400
+  kaldera node init --dir /var/lib/kaldera --ledger https://mirror.example --ledger https://ledger.example \
+      --peer-listen 0.0.0.0:8900 --endpoint node.example:8900`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if genesisFile != "" {
+				if settings.GenesisFile, err = filepath.Abs(genesisFile); err != nil {
+					return err
+				}
+			}
+			key, err := config.InitDirectory(directory, settings)
+			if err != nil {
+				return err
+			}
+			result := nodeInitResult{
+				ConfigFile: filepath.Join(directory, config.FileName), KeyFile: filepath.Join(directory, settings.KeyFile),
+				SigningKey: key.PublicKey(), SigningAddress: key.Address(), Endpoint: settings.Peer.GetEndpoint(),
+			}
+			return printResult(command, result, func(output io.Writer) {
+				fmt.Fprintf(output, "Configuration    %s\nKey file         %s\n", result.ConfigFile, result.KeyFile)
+				fmt.Fprintf(output, "Signing key      %s\nSigning address  %s\n", result.SigningKey, result.SigningAddress)
+				fmt.Fprintf(output, "Peer endpoint    %s\n\n", result.Endpoint)
+				if genesisFile == "" {
+					fmt.Fprintf(output, "Copy the network's genesis to %s.\n", filepath.Join(directory, settings.GenesisFile))
+				}
+				fmt.Fprintf(output, "Start the node with: kaldera node run --dir %s\n", directory)
+			})
+		},
+	}
+	addNodeDirectoryFlag(command, &directory)
+	flags := command.Flags()
+	flags.StringVar(&genesisFile, "genesis", "", "the network's genesis `file` (default DIR/genesis.json)")
+	flags.StringArrayVar(&settings.Ledger.URLs, "ledger", settings.Ledger.URLs, "`URL` of the ledger; repeat it in order of preference")
+	flags.StringVar(&settings.API.Listen, "api-listen", settings.API.Listen, "`host:port` of the API, the metrics and the web page")
+	flags.StringVar(&settings.Peer.Listen, "peer-listen", settings.Peer.Listen, "`host:port` on which other nodes connect")
+	flags.StringVar(&settings.Peer.Endpoint, "endpoint", "", "`host:port` that other nodes dial (default --peer-listen)")
+	return command
+}
