@@ -1,0 +1,71 @@
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/kaldera-market/kaldera/internal/httpserve"
+)
+
+const (
+	// pendingHandshakesMax bounds the unauthenticated sockets. A new one evicts the oldest, so sockets
+	// that send nothing cannot keep a peer out.
+	pendingHandshakesMax = 256
+	// The rate of handshakes for each source address. The burst admits a whole network on one machine.
+	handshakesPerSecondMax = 100
+	handshakeBurstMax      = 400
+)
+
+func (t *Transport) acceptConnections(ctx context.Context, listener net.Listener) {
+	limiter := httpserve.NewRateLimiter(handshakesPerSecondMax, handshakeBurstMax)
+	// NewWithEvict fails only for a size below 1.
+	pending, _ := lru.NewWithEvict(pendingHandshakesMax, func(_ net.Conn, cancel context.CancelFunc) { cancel() })
+	for {
+		socket, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			t.config.Logger.Warn("accepting a peer connection failed", "error", err)
+			time.Sleep(maintenanceInterval)
+			continue
+		}
+		if host, _, _ := net.SplitHostPort(socket.RemoteAddr().String()); !limiter.Allow(host, 1) {
+			_ = socket.Close()
+			continue
+		}
+		handshakeCtx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+		keepOpen := closeOnDone(handshakeCtx, socket)
+		pending.Add(socket, cancel)
+		t.goroutines.Go(func() {
+			local := t.credentials.Load()
+			secureSocket := tls.Server(socket, local.newTLSConfig(t.isPeer, local.messageProtocol, local.streamProtocol))
+			remote, err := completeHandshake(secureSocket)
+			isAuthenticated := err == nil && keepOpen()
+			pending.Remove(socket)
+			if isAuthenticated {
+				t.serveInbound(ctx, secureSocket, remote)
+			} else {
+				t.config.Logger.Debug("handshake refused", "address", socket.RemoteAddr(), "error", err)
+			}
+		})
+	}
+}
+
+func (t *Transport) serveInbound(ctx context.Context, socket *tls.Conn, remote identity) {
+	if socket.ConnectionState().NegotiatedProtocol == t.credentials.Load().streamProtocol {
+		streamCtx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		closeOnDone(streamCtx, socket.NetConn())
+		t.config.HandleStream(remote.key, socket)
+		return
+	}
+	inbound := newConnection(ctx, socket, remote, false)
+	inbound.enqueueMessage(nil) // The keep-alive that dialPeer waits for.
+	t.adoptConnection(inbound)
+}

@@ -1,0 +1,112 @@
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"golang.org/x/time/rate"
+
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+const (
+	queuedMessagesMax = 256
+	writeBytesTarget  = 16 << 10
+
+	// A peer above these rates is read more slowly, which fills its own queue and nobody else's.
+	messagesPerSecondMax = 500
+	bytesPerSecondMax    = 1 << 20
+
+	// Idle time is counted in maintenance ticks, not by the clock, so a process that was paused does
+	// not conclude on resuming that all its peers are dead.
+	keepAliveTicks   = 8
+	idleTimeoutTicks = 20
+)
+
+var (
+	errQueueFull   = fmt.Errorf("send queue exceeds %d messages", queuedMessagesMax)
+	errIdleTimeout = fmt.Errorf("nothing received for %s", idleTimeoutTicks*maintenanceInterval)
+	errReplaced    = errors.New("replaced by another connection")
+	errKeyChanged  = errors.New("local signing key changed")
+	errNotPeer     = errors.New("key is not in the peer set")
+)
+
+// connection is an authenticated message connection. An empty frame is a keep-alive.
+type connection struct {
+	socket     *tls.Conn
+	remote     identity
+	isOutbound bool
+	queue      chan []byte
+	// ctx ends when the connection closes, with the reason as its cause.
+	ctx   context.Context
+	close context.CancelCauseFunc
+
+	ticksSinceRead, ticksSinceWrite atomic.Int32
+}
+
+func newConnection(ctx context.Context, socket *tls.Conn, remote identity, isOutbound bool) *connection {
+	c := &connection{socket: socket, remote: remote, isOutbound: isOutbound, queue: make(chan []byte, queuedMessagesMax)}
+	c.ctx, c.close = context.WithCancelCause(ctx)
+	closeOnDone(c.ctx, socket.NetConn())
+	return c
+}
+
+func (c *connection) enqueueMessage(message []byte) {
+	select {
+	case c.queue <- message:
+	default:
+		c.close(errQueueFull)
+	}
+}
+
+func (c *connection) writeMessages() error {
+	var buffer []byte
+	for {
+		select {
+		case <-c.ctx.Done():
+			return nil
+		case message := <-c.queue:
+			buffer = AppendFrame(buffer[:0], message)
+		}
+		for len(c.queue) > 0 && len(buffer) < writeBytesTarget {
+			buffer = AppendFrame(buffer, <-c.queue)
+		}
+		if _, err := c.socket.Write(buffer); err != nil {
+			return err
+		}
+		c.ticksSinceWrite.Store(0)
+	}
+}
+
+func (c *connection) readMessages(messageBytesMax int, handle func(ledger.PublicKey, []byte) error) error {
+	const costMin = bytesPerSecondMax / messagesPerSecondMax
+	limiter := rate.NewLimiter(bytesPerSecondMax, bytesPerSecondMax+messageBytesMax)
+	for {
+		message, err := ReadFrame(c.socket, messageBytesMax)
+		if err != nil {
+			return err
+		}
+		c.ticksSinceRead.Store(0)
+		if err := limiter.WaitN(c.ctx, max(len(message), costMin)); err != nil {
+			return err
+		}
+		if len(message) == 0 {
+			continue
+		}
+		if err := handle(c.remote.key, message); err != nil {
+			return err
+		}
+	}
+}
+
+// checkIdle is called once for each maintenance tick.
+func (c *connection) checkIdle() {
+	if c.ticksSinceRead.Add(1) > idleTimeoutTicks {
+		c.close(errIdleTimeout)
+	} else if c.ticksSinceWrite.Add(1) == keepAliveTicks {
+		c.enqueueMessage(nil)
+	}
+}

@@ -1,0 +1,96 @@
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"time"
+
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+const (
+	// connectTimeout and backoffMax are short so that a healed partition is noticed within a block.
+	connectTimeout   = 2 * time.Second
+	handshakeTimeout = 10 * time.Second
+	backoffMin       = 100 * time.Millisecond
+	backoffMax       = 2 * time.Second
+)
+
+// startDials dials every disconnected peer whose backoff has elapsed.
+func (t *Transport) startDials(ctx context.Context) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	now := time.Now()
+	for key, peer := range t.peers {
+		if peer.connection != nil || peer.isDialing || peer.endpoint == "" || now.Before(peer.nextDial) {
+			continue
+		}
+		peer.backoff = min(max(2*peer.backoff, backoffMin), backoffMax)
+		peer.isDialing, peer.nextDial = true, now.Add(peer.backoff)
+		endpoint := peer.endpoint
+		t.goroutines.Go(func() {
+			if err := t.dialPeer(ctx, key, endpoint); err != nil {
+				t.config.Logger.Debug("dial failed", "peer", key, "endpoint", endpoint, "error", err)
+			}
+			t.mutex.Lock()
+			defer t.mutex.Unlock()
+			peer.isDialing = false
+		})
+	}
+}
+
+func (t *Transport) dialPeer(ctx context.Context, key ledger.PublicKey, endpoint string) error {
+	handshakeCtx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	isExpected := func(actual ledger.PublicKey) bool { return actual == key }
+	local := t.credentials.Load()
+	socket, err := dialTLS(handshakeCtx, endpoint, local.newTLSConfig(isExpected, local.messageProtocol))
+	if err != nil {
+		return err
+	}
+	keepOpen := closeOnDone(handshakeCtx, socket.NetConn())
+	remote, err := completeHandshake(socket)
+	if err != nil {
+		return err
+	}
+	// A TLS 1.3 client finishes before the server has checked its key. The server's first keep-alive
+	// says that it accepted the connection.
+	if _, err := ReadFrame(socket, 0); err != nil {
+		return err
+	}
+	keepOpen()
+	t.adoptConnection(newConnection(ctx, socket, remote, true))
+	return nil
+}
+
+// OpenStream opens a stream to the node at endpoint. The stream closes when ctx ends. That node
+// authenticates the caller but may itself have any key, because a node that is far behind does not
+// know the current operators: the caller must verify what it reads.
+func (t *Transport) OpenStream(ctx context.Context, endpoint string) (net.Conn, error) {
+	isAnyKey := func(ledger.PublicKey) bool { return true }
+	local := t.credentials.Load()
+	socket, err := dialTLS(ctx, endpoint, local.newTLSConfig(isAnyKey, local.streamProtocol))
+	if err != nil {
+		return nil, err
+	}
+	closeOnDone(ctx, socket.NetConn())
+	return socket, nil
+}
+
+// dialTLS returns a client socket whose first read or write performs the handshake.
+func dialTLS(ctx context.Context, endpoint string, config *tls.Config) (*tls.Conn, error) {
+	dialer := net.Dialer{Timeout: connectTimeout}
+	socket, err := dialer.DialContext(ctx, "tcp", endpoint)
+	if err != nil {
+		return nil, err
+	}
+	return tls.Client(socket, config), nil
+}
+
+func completeHandshake(socket *tls.Conn) (identity, error) {
+	if err := socket.Handshake(); err != nil {
+		return identity{}, err
+	}
+	return readIdentity(socket.ConnectionState())
+}
