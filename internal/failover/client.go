@@ -1,0 +1,117 @@
+package failover
+
+import (
+	"context"
+	"errors"
+	"net/url"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
+)
+
+// callTimeout bounds one request to one endpoint.
+const callTimeout = 5 * time.Second
+
+// Client is a list of ledger endpoints, one of which is active. It is safe for concurrent use.
+type Client struct {
+	// StreamFailures counts the Follower's streams that failed, stalled or carried an invalid block.
+	StreamFailures atomic.Uint64
+
+	endpoints []*ledgerhttp.Client
+	// hosts names the endpoints in logs, without the credentials that a URL may hold.
+	hosts          []string
+	activeIndex    atomic.Int32
+	checkReachable func() error
+}
+
+// NewClient returns a Client whose active endpoint is the first of urls. An error from checkReachable
+// fails a call or a received block as a network error would; fault injection uses it.
+func NewClient(urls []string, checkReachable func() error) (*Client, error) {
+	c := &Client{checkReachable: checkReachable}
+	for _, text := range urls {
+		parsed, err := url.Parse(text)
+		if err != nil {
+			return nil, err
+		}
+		endpoint, err := ledgerhttp.NewClient(text)
+		if err != nil {
+			return nil, err
+		}
+		c.endpoints, c.hosts = append(c.endpoints, endpoint), append(c.hosts, parsed.Host)
+	}
+	return c, nil
+}
+
+// Request is one call to one endpoint.
+type Request[T any] func(ctx context.Context, endpoint *ledgerhttp.Client) (T, error)
+
+// CallFirst tries request on the active endpoint and then on the others, until one succeeds.
+func CallFirst[T any](ctx context.Context, c *Client, request Request[T]) (result T, err error) {
+	firstIndex := int(c.activeIndex.Load())
+	var failures []error
+	for offset := range c.endpoints {
+		if result, err = callEndpoint(ctx, c, (firstIndex+offset)%len(c.endpoints), request); err == nil {
+			return result, nil
+		}
+		failures = append(failures, err)
+	}
+	return result, errors.Join(failures...)
+}
+
+// CallAll runs request on every endpoint at once and returns the successful results that arrive
+// within gracePeriod of the first. It returns an error only if there is none.
+func CallAll[T any](ctx context.Context, c *Client, gracePeriod time.Duration, request Request[T]) ([]T, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var results []T
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	failures := make([]error, len(c.endpoints))
+	for index := range c.endpoints {
+		calls.Go(func() {
+			var result T
+			if result, failures[index] = callEndpoint(ctx, c, index, request); failures[index] == nil {
+				time.AfterFunc(gracePeriod, cancel)
+				mutex.Lock()
+				defer mutex.Unlock()
+				results = append(results, result)
+			}
+		})
+	}
+	if calls.Wait(); len(results) == 0 {
+		return nil, errors.Join(failures...)
+	}
+	return results, nil
+}
+
+func callEndpoint[T any](ctx context.Context, c *Client, index int, request Request[T]) (result T, err error) {
+	if err := c.checkReachable(); err != nil {
+		return result, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return request(ctx, c.endpoints[index])
+}
+
+// BroadcastTransactions submits transactions to every endpoint at once. A transaction that any
+// endpoint accepted is reported as accepted.
+func (c *Client) BroadcastTransactions(ctx context.Context, transactions []*ledger.SignedTransaction) ([]ledger.SubmitResult, error) {
+	answers, err := CallAll(ctx, c, time.Second, func(ctx context.Context, endpoint *ledgerhttp.Client) ([]ledger.SubmitResult, error) {
+		return endpoint.SubmitTransactions(ctx, transactions...)
+	})
+	if err != nil {
+		return nil, err
+	}
+	merged := answers[0]
+	for _, results := range answers[1:] {
+		for index, result := range results {
+			if result.IsPending() {
+				merged[index] = result
+			}
+		}
+	}
+	return merged, nil
+}
