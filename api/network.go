@@ -60,7 +60,7 @@ type Network struct {
 type Block struct {
 	protocol.Checkpoint
 	Final          bool   `json:"final"`
-	TimestampMs    uint64 `json:"timestamp_ms"`
+	TimestampMs    uint64 `json:"timestamp_ms" doc:"0, like the counts, in the start block and in a block that history lacks."`
 	OperationCount int    `json:"operation_count"`
 	TradeCount     int    `json:"trade_count"`
 	PaidCount      int    `json:"paid_count" doc:"The number of payouts that this block paid."`

@@ -1,6 +1,10 @@
 package api
 
-import "github.com/kaldera-market/kaldera/ledger"
+import (
+	"slices"
+
+	"github.com/kaldera-market/kaldera/ledger"
+)
 
 // AsOf names the block that a response describes. A client that saw its transaction in block h
 // knows that a response with Height below h predates it; the query parameter min_height waits for h.
@@ -23,6 +27,12 @@ type Coverage struct {
 	Missing      []HeightRange `json:"missing,omitempty"`
 	Pruned       bool          `json:"pruned" doc:"Whether retention has deleted records below retained_from."`
 	RetainedFrom uint64        `json:"retained_from" doc:"The first height whose records the node keeps."`
+}
+
+// HasHeight reports whether the records of an existing block are neither missing nor deleted.
+func (c Coverage) HasHeight(height uint64) bool {
+	isMissing := func(missing HeightRange) bool { return missing.From <= height && height <= missing.To }
+	return height >= c.RetainedFrom && !slices.ContainsFunc(c.Missing, isMissing)
 }
 
 // Page is one page of a list. Lists from history are newest first.
@@ -55,6 +65,7 @@ const (
 	CodeTooLarge           = "too_large"
 	CodeRateLimited        = "rate_limited"
 	CodeSyncing            = "syncing"
+	CodeOverloaded         = "overloaded"
 	CodeBehind             = "behind"
 	CodeHistoryUnavailable = "history_unavailable"
 	CodeLedgerUnavailable  = "ledger_unavailable"
@@ -72,6 +83,9 @@ type Error struct {
 }
 
 func (e *Error) Error() string { return e.Detail }
+
+// ContentType returns the media type of an error response.
+func (*Error) ContentType(string) string { return "application/problem+json" }
 
 // GetStatus returns the HTTP status code.
 func (e *Error) GetStatus() int { return e.Status }

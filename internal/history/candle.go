@@ -1,0 +1,193 @@
+package history
+
+import (
+	"encoding/binary"
+	"errors"
+	"maps"
+	"math/big"
+	"math/bits"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// Interval is the length of a candle in milliseconds.
+type Interval uint64
+
+// Minute is the shortest Interval.
+const Minute Interval = 60_000
+
+// CandlesRetained is the number of past intervals of each length whose candles the store keeps.
+const CandlesRetained = 100_000
+
+// Intervals holds the stored intervals by name.
+var Intervals = map[string]Interval{
+	"1m": Minute, "5m": 5 * Minute, "15m": 15 * Minute, "1h": 60 * Minute, "4h": 240 * Minute, "1d": 1440 * Minute,
+}
+
+// GetOpenTimeMs returns the start of the interval that holds timestampMs.
+func (i Interval) GetOpenTimeMs(timestampMs uint64) uint64 {
+	return timestampMs - timestampMs%uint64(i)
+}
+
+// Volume is a sum of amounts. It has 128 bits because the same units can trade any number of times.
+type Volume struct{ high, low uint64 }
+
+func (v *Volume) add(other Volume) {
+	var carry uint64
+	v.low, carry = bits.Add64(v.low, other.low, 0)
+	v.high += other.high + carry
+}
+
+// Format returns v as decimal text, like protocol.FormatAmount.
+func (v Volume) Format(decimals uint8) string {
+	units := new(big.Int).SetBytes(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, v.high), v.low))
+	return new(big.Rat).SetFrac(units, new(big.Int).SetUint64(protocol.ComputeScale(decimals))).FloatString(int(decimals))
+}
+
+// Candle summarizes trades of one market. The zero value summarizes none.
+type Candle struct {
+	OpenTimeMs             uint64
+	Open, High, Low, Close uint64
+	Volume, CoinVolume     Volume
+	TradeCount             uint64
+	// The sequence numbers of the trades that set Open and Close make Merge commutative.
+	openSequence, closeSequence uint64
+}
+
+func (c *Candle) codeFields(coder *coder) {
+	coder.codeUints(&c.OpenTimeMs, &c.Open, &c.High, &c.Low, &c.Close, &c.Volume.high, &c.Volume.low,
+		&c.CoinVolume.high, &c.CoinVolume.low, &c.TradeCount, &c.openSequence, &c.closeSequence)
+}
+
+// Merge adds the trades of other, which has at least one and none in common with c.
+func (c *Candle) Merge(other Candle) {
+	isEmpty := c.TradeCount == 0
+	if isEmpty || other.openSequence < c.openSequence {
+		c.Open, c.openSequence = other.Open, other.openSequence
+	}
+	if isEmpty || other.closeSequence > c.closeSequence {
+		c.Close, c.closeSequence = other.Close, other.closeSequence
+	}
+	if isEmpty || other.Low < c.Low {
+		c.Low = other.Low
+	}
+	c.High = max(c.High, other.High)
+	c.Volume.add(other.Volume)
+	c.CoinVolume.add(other.CoinVolume)
+	c.TradeCount += other.TradeCount
+}
+
+// summarizeTrades returns a candle for each market up to the highest one that has a trade.
+func summarizeTrades(trades []Trade) (candles []Candle) {
+	for index := range trades {
+		trade := &trades[index]
+		for len(candles) <= int(trade.Market) {
+			candles = append(candles, Candle{})
+		}
+		candles[trade.Market].Merge(Candle{
+			Open: trade.Price, High: trade.Price, Low: trade.Price, Close: trade.Price, TradeCount: 1,
+			Volume: Volume{low: trade.Quantity}, CoinVolume: Volume{low: trade.Value},
+			openSequence: trade.Sequence, closeSequence: trade.Sequence,
+		})
+	}
+	return candles
+}
+
+func encodeCandleKey(market protocol.MarketID, interval Interval, openTimeMs uint64) []byte {
+	key := binary.BigEndian.AppendUint64([]byte{candleKeyPrefix, byte(market)}, uint64(interval))
+	return binary.BigEndian.AppendUint64(key, openTimeMs)
+}
+
+// writeCandles merges the trades of block into the stored candles. A block is written exactly once.
+func writeCandles(stored pebble.Reader, batch *pebble.Batch, block *indexedBlock) error {
+	for market, addition := range block.candles {
+		if addition.TradeCount == 0 {
+			continue
+		}
+		for _, interval := range Intervals {
+			addition.OpenTimeMs = interval.GetOpenTimeMs(block.TimestampMs)
+			if err := writeCandle(stored, batch, protocol.MarketID(market), interval, addition); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func writeCandle(stored pebble.Reader, batch *pebble.Batch, market protocol.MarketID, interval Interval, addition Candle) error {
+	key := encodeCandleKey(market, interval, addition.OpenTimeMs)
+	candle := Candle{OpenTimeMs: addition.OpenTimeMs}
+	found, err := loadRecord(stored, key, &candle)
+	if err != nil {
+		return err
+	}
+	if retainedMs := CandlesRetained * uint64(interval); !found && candle.OpenTimeMs > retainedMs {
+		// Each new candle evicts the newest expired one, which bounds their number without range tombstones.
+		expired, err := loadCandles(stored, CandleQuery{Market: market, Interval: interval, BeforeMs: candle.OpenTimeMs - retainedMs, CountMax: 1})
+		for openTimeMs := range expired {
+			err = errors.Join(err, batch.Delete(encodeCandleKey(market, interval, openTimeMs), nil))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	candle.Merge(addition)
+	return batch.Set(key, encodeRecord(&candle), nil)
+}
+
+// CandleQuery selects the newest CountMax candles with FromMs <= OpenTimeMs < BeforeMs.
+type CandleQuery struct {
+	Market           protocol.MarketID
+	Interval         Interval
+	FromMs, BeforeMs uint64
+	CountMax         int
+}
+
+// loadCandles returns the stored candles that query selects, by open time.
+func loadCandles(stored pebble.Reader, query CandleQuery) (map[uint64]*Candle, error) {
+	candles := make(map[uint64]*Candle)
+	if stored == nil || query.FromMs >= query.BeforeMs {
+		return candles, nil
+	}
+	iterator, err := stored.NewIter(&pebble.IterOptions{
+		LowerBound: encodeCandleKey(query.Market, query.Interval, query.FromMs),
+		UpperBound: encodeCandleKey(query.Market, query.Interval, query.BeforeMs),
+	})
+	if err != nil {
+		return nil, err
+	}
+	for iterator.Last(); iterator.Valid() && len(candles) < query.CountMax && err == nil; iterator.Prev() {
+		candle := new(Candle)
+		err = decodeRecord(iterator.Value(), candle)
+		candles[candle.OpenTimeMs] = candle
+	}
+	return candles, errors.Join(err, iterator.Close())
+}
+
+// ListCandles returns the candles that query selects, newest first.
+func (v *View) ListCandles(query CandleQuery) []Candle {
+	candles, err := loadCandles(v.stored, query)
+	if err != nil {
+		v.recordError(err)
+		return nil
+	}
+	for _, block := range v.recent.blocks {
+		openTimeMs := query.Interval.GetOpenTimeMs(block.TimestampMs)
+		hasTrades := int(query.Market) < len(block.candles) && block.candles[query.Market].TradeCount > 0
+		if !hasTrades || openTimeMs < query.FromMs || openTimeMs >= query.BeforeMs || v.manifest.saved.contains(block.Height) {
+			continue
+		}
+		if candles[openTimeMs] == nil {
+			candles[openTimeMs] = &Candle{OpenTimeMs: openTimeMs}
+		}
+		candles[openTimeMs].Merge(block.candles[query.Market])
+	}
+	list := make([]Candle, 0, len(candles))
+	for _, openTimeMs := range slices.Backward(slices.Sorted(maps.Keys(candles))) {
+		list = append(list, *candles[openTimeMs])
+	}
+	return list[:min(len(list), query.CountMax)]
+}

@@ -1,0 +1,138 @@
+package history
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/kaldera-market/kaldera/internal/event"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+// indexedBlock is the keys and values of one block, sorted by key. It is immutable once built, and
+// serves reads until the database has the block.
+type indexedBlock struct {
+	Block
+	parent  ledger.Hash
+	arena   []byte
+	entries []entry
+	// candles summarizes the block's trades, indexed by market.
+	candles []Candle
+}
+
+// entry locates a key and the value that follows it in indexedBlock.arena.
+type entry struct {
+	keyOffset, valueOffset, endOffset uint32
+}
+
+func (b *indexedBlock) getKey(e entry) []byte   { return b.arena[e.keyOffset:e.valueOffset] }
+func (b *indexedBlock) getValue(e entry) []byte { return b.arena[e.valueOffset:e.endOffset] }
+
+// getSize returns an estimate of the memory that b takes, in bytes.
+func (b *indexedBlock) getSize() int { return 1024 + cap(b.arena) + 12*cap(b.entries) }
+
+// findEntries returns the entries with lowerKey <= key < upperKey.
+func (b *indexedBlock) findEntries(lowerKey, upperKey []byte) []entry {
+	compareKey := func(e entry, key []byte) int { return bytes.Compare(b.getKey(e), key) }
+	start, _ := slices.BinarySearchFunc(b.entries, lowerKey, compareKey)
+	count, _ := slices.BinarySearchFunc(b.entries[start:], upperKey, compareKey)
+	return b.entries[start : start+count]
+}
+
+// indexBlock encodes records, which are the result of e.extractRecords.
+func indexBlock(e extractor, records *Records) *indexedBlock {
+	var builder indexBuilder
+	builder.addEntry(tableBlocks, nil, Position{Height: e.Height}, &records.Block)
+	builder.addTrading(records)
+	builder.addFunds(records)
+	builder.addTransactions(e, records)
+	block := &indexedBlock{
+		Block: records.Block, parent: records.Parent,
+		arena: builder.buffer, entries: builder.entries, candles: summarizeTrades(records.Trades),
+	}
+	slices.SortFunc(block.entries, func(a, b entry) int { return bytes.Compare(block.getKey(a), block.getKey(b)) })
+	return block
+}
+
+type indexBuilder struct {
+	coder
+	entries []entry
+}
+
+// addEntry adds one key. value may be nil.
+func (b *indexBuilder) addEntry(t table, subject []byte, position Position, value record) {
+	keyOffset := len(b.buffer)
+	b.buffer = appendKey(b.buffer, t, subject, position)
+	valueOffset := len(b.buffer)
+	if value != nil {
+		value.codeFields(&b.coder)
+	}
+	b.entries = append(b.entries, entry{uint32(keyOffset), uint32(valueOffset), uint32(len(b.buffer))})
+}
+
+// addForBothOwners lists a record under two addresses, or once if they are equal.
+func (b *indexBuilder) addForBothOwners(t table, first, second ledger.Address, position Position, value record) {
+	b.addEntry(t, first[:], position, value)
+	if second != first {
+		b.addEntry(t, second[:], position, value)
+	}
+}
+
+func (r *Records) getPosition(index int) Position {
+	return Position{Height: r.Block.Height, Index: uint32(index)}
+}
+
+func (b *indexBuilder) addTrading(records *Records) {
+	for index := range records.Trades {
+		trade := &records.Trades[index]
+		b.addEntry(tableTradesByMarket, []byte{byte(trade.Market)}, records.getPosition(index), trade)
+	}
+	for index := range records.Fills {
+		fill := &records.Fills[index]
+		b.addEntry(tableFillsByOwner, fill.Owner[:], records.getPosition(index), fill)
+	}
+	for index := range records.Orders {
+		if order := &records.Orders[index]; order.Status != event.OrderOpen {
+			b.addEntry(tableOrdersByOwner, order.Owner[:], records.getPosition(index), order)
+			b.addEntry(tableOrderPositionsByID, encodeOrderSubject(order.Owner, order.ID), records.getPosition(index), nil)
+		}
+	}
+	for index := range records.Rejections {
+		rejection := &records.Rejections[index]
+		b.addEntry(tableRejectionsByOwner, rejection.Sender[:], records.getPosition(index), rejection)
+	}
+}
+
+func (b *indexBuilder) addFunds(records *Records) {
+	for index := range records.Deposits {
+		deposit := &records.Deposits[index]
+		b.addForBothOwners(tableDepositsByOwner, deposit.From, deposit.Beneficiary, records.getPosition(index), deposit)
+	}
+	for index := range records.TokenTransfers {
+		transfer := &records.TokenTransfers[index]
+		b.addForBothOwners(tableTransfersByOwner, transfer.From, transfer.To, records.getPosition(index), transfer)
+	}
+	for index := range records.Queued {
+		queued := &records.Queued[index]
+		b.addEntry(tableQueuedByOwner, queued.Owner[:], records.getPosition(index), queued)
+		b.addEntry(tableQueuedByID, queued.ID[:], records.getPosition(index), queued)
+	}
+	for index := range records.Paid {
+		paid := &records.Paid[index]
+		b.addEntry(tablePaidByID, paid.ID[:], records.getPosition(index), paid)
+	}
+}
+
+func (b *indexBuilder) addTransactions(e extractor, records *Records) {
+	transfersTokens := make([]bool, len(e.transactionIDs))
+	for _, transfer := range e.TokenTransfers {
+		transfersTokens[transfer.Cause.TransactionIndex] = true
+	}
+	movesCoins := func(operation Operation) bool { return operation.Deposit != nil || operation.Payout != nil }
+	e.extractTransactions(records, func(index int, transaction *Transaction) {
+		t := tableOtherTransactionsByID
+		if transfersTokens[index] || slices.ContainsFunc(transaction.Operations, movesCoins) {
+			t = tableFundsTransactionsByID
+		}
+		b.addEntry(t, e.transactionIDs[index][:transactionSubjectSize], records.getPosition(index), transaction)
+	})
+}

@@ -1,0 +1,56 @@
+package history
+
+import (
+	"slices"
+
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+// recentBlocks is the end of the chain, in memory: the blocks that are not final and the final ones
+// that the database lacks. It is immutable.
+type recentBlocks struct {
+	head        Block
+	finalHeight uint64
+	// blocks ends with head, and each is the parent of the next. It is empty before the first block.
+	blocks []*indexedBlock
+	// replaced is closed when a newer value is published.
+	replaced chan struct{}
+}
+
+// getFirstHeight returns the height below which reads go to the database.
+func (r *recentBlocks) getFirstHeight() uint64 { return r.head.Height + 1 - uint64(len(r.blocks)) }
+
+// addBlock returns the chain that ends with block, and the blocks that it made final. block may
+// follow the head, replace blocks after a fork, follow a gap, or restart a replay from further back.
+func (r *recentBlocks) addBlock(block *indexedBlock) (next *recentBlocks, finalized []*indexedBlock) {
+	next = &recentBlocks{head: block.Block, finalHeight: ledger.ComputeFinalHeight(block.Height), replaced: make(chan struct{})}
+	if block.Height > r.finalHeight {
+		next.finalHeight = max(next.finalHeight, r.finalHeight)
+	}
+	// Only the parent hash proves that no fork happened during a gap.
+	parentIndex := slices.IndexFunc(r.blocks, func(candidate *indexedBlock) bool { return candidate.BlockHash == block.parent })
+	next.blocks = slices.Concat(r.blocks[:parentIndex+1], []*indexedBlock{block})
+	for _, ancestor := range next.blocks {
+		if r.finalHeight < ancestor.Height && ancestor.Height <= next.finalHeight {
+			finalized = append(finalized, ancestor)
+		}
+	}
+	return next, finalized
+}
+
+// trimBlocks drops the oldest final blocks while they are saved or the final ones exceed sizeBytesMax.
+// It is called before r is published.
+func (r *recentBlocks) trimBlocks(saved heightSet, sizeBytesMax int) {
+	sizeBytes, finalCount := 0, 0
+	for ; finalCount < len(r.blocks) && r.blocks[finalCount].Height <= r.finalHeight; finalCount++ {
+		sizeBytes += r.blocks[finalCount].getSize()
+	}
+	for ; finalCount > 0; finalCount-- {
+		oldest := r.blocks[0]
+		if !saved.contains(oldest.Height) && (sizeBytes <= sizeBytesMax || finalCount <= queueLengthMin) {
+			break
+		}
+		sizeBytes -= oldest.getSize()
+		r.blocks[0], r.blocks = nil, r.blocks[1:]
+	}
+}
