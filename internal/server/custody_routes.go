@@ -1,0 +1,137 @@
+package server
+
+import (
+	"context"
+	"slices"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/event"
+	"github.com/kaldera-market/kaldera/internal/exchange"
+	"github.com/kaldera-market/kaldera/internal/history"
+	"github.com/kaldera-market/kaldera/internal/payout"
+	"github.com/kaldera-market/kaldera/internal/server/render"
+	"github.com/kaldera-market/kaldera/internal/signers"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+func (s *Server) registerCustodyRoutes() {
+	const tag = "Custody"
+	registerOperation(s, tag, operation{fromState, "GET /v1/limit", "get-limit", "The limit and the funds that it covers or does not"}, s.getLimit)
+	registerOperation(s, tag, operation{fromHistory, "GET /v1/limit/history", "list-limit-samples", "The limit and the funds held over time"}, s.listLimitSamples)
+	registerOperation(s, tag, operation{fromHistory, "GET /v1/queue", "get-queue", "Unpaid refunds and withdrawals"}, s.getQueue)
+	registerOperation(s, tag, operation{fromState, "GET /v1/signers", "get-signers", "The signer set and every operator"}, s.getSigners)
+	registerOperation(s, tag, operation{fromState, "GET /v1/operators/{address}", "get-operator", "One operator, by the address of its owner or signing key"}, s.getOperator)
+}
+
+func (s *Server) getLimit(_ context.Context, input *HeightInput) (api.Limit, error) {
+	var parameters protocol.Parameters
+	exposure, asOf, err := readState(s, input.MinHeight, func(state *exchange.State) event.Exposure {
+		parameters = state.Signers().Parameters()
+		return state.GetExposure()
+	})
+	return s.newRenderer(asOf).RenderLimit(asOf, exposure, parameters), err
+}
+
+type limitSamplesInput struct {
+	PageInput
+	Step uint64 `query:"step" default:"1" minimum:"1" maximum:"1000000" doc:"Sample the head and each height that is a multiple of step."`
+}
+
+func (s *Server) listLimitSamples(_ context.Context, input *limitSamplesInput) (api.Page[api.LimitSample], error) {
+	return listHistory(s, &input.PageInput, history.ClassBlocks, render.Renderer.RenderLimitSample,
+		func(view *history.View, query history.PageQuery) history.Page[history.Block] {
+			return view.SampleBlocks(input.Step, query)
+		})
+}
+
+type queueInput struct {
+	HeightInput
+	Limit int `query:"limit" default:"100" minimum:"1" maximum:"1000" doc:"The number of payouts to list."`
+}
+
+func (q *queueInput) getExtraCost() int { return q.Limit / itemsPerCost }
+
+func (s *Server) getQueue(_ context.Context, input *queueInput) (api.Queue, error) {
+	return readHistory(s, input.MinHeight, func(r *historyReader) (api.Queue, error) {
+		var stats payout.Stats
+		var batches []*payout.Batch
+		var locations []payout.Location
+		r.readState(func(state *exchange.State) {
+			outbox := state.Payouts()
+			stats, batches, locations = outbox.GetStats(), outbox.Outstanding(), copyLocations(outbox, input.Limit)
+		})
+		unpaidCount := stats.QueuedLimitRefunds + stats.QueuedOthers + stats.OutstandingTransfers
+		return api.Queue{
+			AsOf: r.asOf, LimitRefundCount: stats.QueuedLimitRefunds, WithdrawalCount: stats.QueuedOthers,
+			SealedCount: stats.OutstandingTransfers, Batches: render.MapList(batches, r.RenderBatch),
+			DrainBlocks: (unpaidCount + ledger.TransfersPerBlockMax - 1) / ledger.TransfersPerBlockMax,
+			Next: render.MapList(locations, func(location payout.Location) api.Payout {
+				return r.RenderUnpaidPayout(r.findCause(location.Payout), location)
+			}),
+		}, nil
+	})
+}
+
+// copyLocations returns the first countMax unpaid payouts, of which the sealed ones come first.
+func copyLocations(outbox *payout.Outbox, countMax int) (locations []payout.Location) {
+	for owed := range outbox.All() {
+		if len(locations) == countMax {
+			break
+		}
+		locations = append(locations, payout.Location{Payout: owed, TransfersAhead: len(locations)})
+	}
+	unassigned := locations
+	for _, batch := range outbox.Outstanding() {
+		for range min(len(batch.Payouts), len(unassigned)) {
+			unassigned[0].Batch, unassigned = batch, unassigned[1:]
+		}
+	}
+	return locations
+}
+
+type signersInput struct{ HeightInput }
+
+func (*signersInput) getExtraCost() int { return signers.OperatorsMax / itemsPerCost }
+
+func (s *Server) getSigners(_ context.Context, input *signersInput) (api.Signers, error) {
+	registry, asOf, err := readState(s, input.MinHeight, (*exchange.State).Signers)
+	if err != nil {
+		return api.Signers{}, err
+	}
+	renderer, status := s.newRenderer(asOf), s.options.Backend.GetStatus()
+	operators := render.MapList(registry.Operators(), func(operator *signers.Operator) api.Operator {
+		return addPeerStatus(renderer.RenderOperator(registry, operator), &status)
+	})
+	return renderer.RenderSigners(asOf, registry, operators), nil
+}
+
+func (s *Server) getOperator(_ context.Context, input *accountInput) (api.OperatorLookup, error) {
+	registry, asOf, err := readState(s, input.MinHeight, (*exchange.State).Signers)
+	if err != nil {
+		return api.OperatorLookup{}, err
+	}
+	index := slices.IndexFunc(registry.Operators(), func(operator *signers.Operator) bool {
+		return operator.Owner == input.Address || (!operator.SigningKey.IsZero() && operator.SigningKey.Address() == input.Address)
+	})
+	if index < 0 {
+		return api.OperatorLookup{}, render.NewError(api.CodeNotFound, "no operator has the owner or signing address %s as of block %d", input.Address, asOf.Height)
+	}
+	operator := s.newRenderer(asOf).RenderOperator(registry, registry.Operators()[index])
+	return api.OperatorLookup{AsOf: asOf, Operator: addPeerStatus(operator, new(s.options.Backend.GetStatus()))}, nil
+}
+
+// addPeerStatus adds what this node, rather than the ledger, knows of operator.
+func addPeerStatus(operator api.Operator, node *NodeStatus) api.Operator {
+	peer := node.Peers[operator.SigningKey]
+	if operator.SigningKey == node.SigningKey && !node.SigningKey.IsZero() {
+		peer = PeerStatus{Connected: true, AttestedHeight: node.Final.Height, Agrees: true}
+	}
+	operator.Connected, operator.AttestedHeight = peer.Connected, peer.AttestedHeight
+	if peer.AttestedHeight > 0 && peer.Agrees {
+		operator.HashAgreement = api.HashAgrees
+	} else if peer.AttestedHeight > 0 {
+		operator.HashAgreement = api.HashDiffers
+	}
+	return operator
+}

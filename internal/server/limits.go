@@ -1,0 +1,154 @@
+package server
+
+import (
+	"cmp"
+	"net"
+	"net/http"
+	"net/netip"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/httpserve"
+	"github.com/kaldera-market/kaldera/internal/server/render"
+)
+
+const (
+	connectionsPerClientMax = 256
+	subscribersPerClientMax = 100
+	burstSeconds            = 2
+	// loopbackFactor multiplies the limits of the loopback address, which stands for many clients:
+	// the operator's own tools, or everybody behind a local proxy that is not configured as trusted.
+	loopbackFactor = 100
+)
+
+// client identifies the sender of a request or connection.
+type client struct {
+	key        string
+	isLoopback bool
+}
+
+// clientLimits enforces the limits on each client.
+type clientLimits struct {
+	trustedProxies           []netip.Prefix
+	remoteRate, loopbackRate *httpserve.RateLimiter
+	connections, subscribers clientCounter
+	allSubscribers           *semaphore.Weighted
+}
+
+func newClientLimits(options Options) *clientLimits {
+	rate := cmp.Or(options.RequestsPerSecondMax, DefaultRequestsPerSecondMax)
+	newLimiter := func(rate int) *httpserve.RateLimiter {
+		return httpserve.NewRateLimiter(float64(rate), max(burstSeconds*rate, costMax))
+	}
+	return &clientLimits{
+		trustedProxies: options.TrustedProxies,
+		remoteRate:     newLimiter(rate),
+		loopbackRate:   newLimiter(rate * loopbackFactor),
+		connections:    clientCounter{countMax: connectionsPerClientMax, counts: make(map[client]int)},
+		subscribers:    clientCounter{countMax: subscribersPerClientMax, counts: make(map[client]int)},
+		allSubscribers: semaphore.NewWeighted(int64(cmp.Or(options.SubscribersMax, DefaultSubscribersMax))),
+	}
+}
+
+func (l *clientLimits) identifyClient(request *http.Request) client {
+	key := httpserve.GetClientKey(request, l.trustedProxies)
+	return client{key: key, isLoopback: key == "127.0.0.1" || key == "::/64"}
+}
+
+// chargeClient takes cost from the client's rate limit, or returns an error.
+func (l *clientLimits) chargeClient(sender client, cost int) error {
+	limiter := l.remoteRate
+	if sender.isLoopback {
+		limiter = l.loopbackRate
+	}
+	if !limiter.Allow(sender.key, min(cost, costMax)) {
+		return render.NewError(api.CodeRateLimited, "client %s exceeded its request rate; retry after 1 second", sender.key)
+	}
+	return nil
+}
+
+// admitSubscriber counts one stream connection until release is called.
+func (l *clientLimits) admitSubscriber(sender client) (release func(), err error) {
+	if !l.subscribers.tryIncrement(sender) {
+		return nil, render.NewError(api.CodeRateLimited, "client %s has too many stream connections; one can carry many topics", sender.key)
+	}
+	if !l.allSubscribers.TryAcquire(1) {
+		l.subscribers.decrement(sender)
+		return nil, render.NewError(api.CodeOverloaded, "this node has its maximum of stream connections; use another node")
+	}
+	return func() {
+		l.allSubscribers.Release(1)
+		l.subscribers.decrement(sender)
+	}, nil
+}
+
+// clientCounter bounds what each client holds at once.
+type clientCounter struct {
+	countMax int
+	mutex    sync.Mutex
+	counts   map[client]int
+}
+
+func (c *clientCounter) tryIncrement(holder client) bool {
+	countMax := c.countMax
+	if holder.isLoopback {
+		countMax *= loopbackFactor
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.counts[holder] == countMax {
+		return false
+	}
+	c.counts[holder]++
+	return true
+}
+
+func (c *clientCounter) decrement(holder client) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.counts[holder]--; c.counts[holder] == 0 {
+		delete(c.counts, holder)
+	}
+}
+
+// limitListener closes a client's connections beyond its limit, so that one client cannot take all
+// that httpserve allows. Trusted proxies are exempt.
+func (l *clientLimits) limitListener(listener net.Listener) net.Listener {
+	return limitedListener{Listener: listener, limits: l}
+}
+
+type limitedListener struct {
+	net.Listener
+	limits *clientLimits
+}
+
+func (l limitedListener) Accept() (net.Conn, error) {
+	for {
+		connection, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		remote, _ := netip.ParseAddrPort(connection.RemoteAddr().String()) // No prefix contains the zero address.
+		if slices.ContainsFunc(l.limits.trustedProxies, func(proxy netip.Prefix) bool { return proxy.Contains(remote.Addr().Unmap()) }) {
+			return connection, nil
+		}
+		sender := l.limits.identifyClient(&http.Request{RemoteAddr: remote.String()})
+		if l.limits.connections.tryIncrement(sender) {
+			return &countedConnection{Conn: connection, release: sync.OnceFunc(func() { l.limits.connections.decrement(sender) })}, nil
+		}
+		_ = connection.Close() // Nothing was written.
+	}
+}
+
+type countedConnection struct {
+	net.Conn
+	release func()
+}
+
+func (c *countedConnection) Close() error {
+	c.release()
+	return c.Conn.Close()
+}

@@ -1,0 +1,64 @@
+package server
+
+import (
+	"fmt"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+type metrics struct {
+	requests, errors *prometheus.CounterVec
+	requestSeconds   prometheus.Histogram
+	subscribers      prometheus.Gauge
+	slowSubscribers  prometheus.Counter
+}
+
+func (s *Server) registerMetrics() (*metrics, error) {
+	m := &metrics{
+		requests: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "kaldera_api_requests_total", Help: "Well-formed API requests by operation.",
+		}, []string{"operation"}),
+		errors: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "kaldera_api_errors_total", Help: "Refusals of well-formed API requests by error code.",
+		}, []string{"code"}),
+		requestSeconds: prometheus.NewHistogram(prometheus.HistogramOpts{
+			Name: "kaldera_api_request_seconds", Help: "Time to compute a response, including waits for a block.",
+			Buckets: prometheus.ExponentialBuckets(0.0001, 4, 9),
+		}),
+		subscribers: prometheus.NewGauge(prometheus.GaugeOpts{
+			Name: "kaldera_stream_subscribers", Help: "Open WebSocket connections.",
+		}),
+		slowSubscribers: prometheus.NewCounter(prometheus.CounterOpts{
+			Name: "kaldera_stream_slow_subscribers_total", Help: "WebSocket connections closed because the client did not read.",
+		}),
+	}
+	if s.options.Registerer == nil {
+		return m, nil
+	}
+	newGauge := func(name, help string, getValue func() uint64) prometheus.Collector {
+		return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(getValue()) })
+	}
+	for _, collector := range []prometheus.Collector{
+		m.requests, m.errors, m.requestSeconds, m.subscribers, m.slowSubscribers,
+		newGauge("kaldera_history_height", "The last block that history has indexed.", s.getHistoryHeight),
+		newGauge("kaldera_history_missing_blocks", "Blocks that history has yet to backfill.", s.countMissingBlocks),
+		newGauge("kaldera_history_bytes", "Size of the stored history before compression.", s.history.GetStoredBytes),
+	} {
+		if err := s.options.Registerer.Register(collector); err != nil {
+			return nil, fmt.Errorf("register API metrics: %w", err)
+		}
+	}
+	return m, nil
+}
+
+func (s *Server) getHistoryHeight() uint64 {
+	head, _ := s.history.GetHead()
+	return head.Height
+}
+
+func (s *Server) countMissingBlocks() (count uint64) {
+	for _, missing := range s.history.GetCoverage().Missing {
+		count += missing.To - missing.From + 1
+	}
+	return count
+}

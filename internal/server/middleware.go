@@ -1,0 +1,93 @@
+package server
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/server/render"
+)
+
+// contentSecurityPolicy lets the page load from and talk to its own origin only, since it holds keys.
+const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self' data:; " +
+	"font-src 'self'; connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
+
+const validationErrorsReportedMax = 4
+
+type clientContextKey struct{}
+
+// serveRequest sets the headers that every response has, identifies the client and routes the request.
+func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request) {
+	header := writer.Header()
+	header.Set("X-Content-Type-Options", "nosniff")
+	// Any origin may call the API: its data is public, and a transaction carries its own signature.
+	if strings.HasPrefix(request.URL.Path, "/v1/") || request.URL.Path == "/openapi.json" {
+		header.Set("Access-Control-Allow-Origin", "*")
+		header.Set("Cache-Control", "no-store")
+		if request.Method == http.MethodOptions {
+			header.Set("Access-Control-Allow-Headers", "Content-Type")
+			header.Set("Access-Control-Max-Age", "86400")
+			writer.WriteHeader(http.StatusNoContent)
+			return
+		}
+	}
+	ctx := context.WithValue(request.Context(), clientContextKey{}, s.limits.identifyClient(request))
+	s.mux.ServeHTTP(writer, request.WithContext(ctx))
+}
+
+func getClient(ctx context.Context) client { return ctx.Value(clientContextKey{}).(client) }
+
+// registerHandler adds a route that huma does not serve.
+func (s *Server) registerHandler(pattern string, cost int, serve func(http.ResponseWriter, *http.Request) error) {
+	s.mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
+		err := s.limits.chargeClient(getClient(request.Context()), cost)
+		if err == nil {
+			err = serve(writer, request)
+		}
+		if err != nil {
+			refusal := s.recordRefusal(err, writer.Header())
+			writer.Header().Set("Content-Type", refusal.ContentType(""))
+			writer.WriteHeader(refusal.Status)
+			_ = json.NewEncoder(writer).Encode(refusal) // A write fails only if the client is gone.
+		}
+	})
+}
+
+// recordRefusal counts err, adds its response headers to header and returns its response body.
+func (s *Server) recordRefusal(err error, header http.Header) *api.Error {
+	refusal, isExpected := errors.AsType[*api.Error](err)
+	if !isExpected {
+		s.options.Logger.Error("API request failed", "error", err)
+		refusal = render.NewError(api.CodeInternal, "the request failed; the node's log has the cause")
+	}
+	if refusal.Status == http.StatusTooManyRequests || refusal.Status == http.StatusServiceUnavailable {
+		header.Set("Retry-After", "1")
+	}
+	s.metrics.errors.WithLabelValues(refusal.Code).Inc()
+	return refusal
+}
+
+// Package variables are huma's only way to set its error type and the nullability of arrays.
+func init() {
+	huma.DefaultArrayNullable = false
+	huma.NewError = newValidationError
+}
+
+// newValidationError converts huma's refusal of a request. It never repeats a request body.
+func newValidationError(status int, message string, causes ...error) huma.StatusError {
+	for _, cause := range causes[:min(len(causes), validationErrorsReportedMax)] {
+		if detail, isDetail := errors.AsType[*huma.ErrorDetail](cause); isDetail {
+			message += fmt.Sprintf("; %.80s: %.200s", detail.Location, detail.Message)
+		}
+	}
+	if status == http.StatusRequestEntityTooLarge {
+		return render.NewError(api.CodeTooLarge, "%s", message)
+	}
+	return render.NewError(api.CodeInvalidRequest, "%s", message)
+}
