@@ -27,6 +27,8 @@ type Genesis struct {
 	TradeFeed bool `json:"trade_feed,omitempty"`
 	// NoCustodyPriority makes custody's transfers wait in arrival order like any others.
 	NoCustodyPriority bool `json:"no_custody_priority,omitempty"`
+	// SnapshotIntervalBlocks, unless 0, overrides the nodes' default snapshot interval.
+	SnapshotIntervalBlocks uint64 `json:"snapshot_interval_blocks,omitempty"`
 }
 
 // NewGenesis returns a genesis with the default prices, nodeCount equal bonds, and the same balance of every asset.

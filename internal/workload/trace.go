@@ -1,6 +1,8 @@
 package workload
 
 import (
+	"cmp"
+	"context"
 	"iter"
 
 	"github.com/kaldera-market/kaldera/protocol"
@@ -92,6 +94,17 @@ func (t *Trace) WithLines(lines []Line) *Trace {
 		}
 		for height++; height <= lastHeight; height++ {
 			if !yield(Block{Height: height, Lines: linesByHeight[height]}, nil) {
+				return
+			}
+		}
+	}}
+}
+
+// WithContext returns a trace that ends with ctx's error once ctx has ended.
+func (t *Trace) WithContext(ctx context.Context) *Trace {
+	return &Trace{Genesis: t.Genesis, Blocks: func(yield func(Block, error) bool) {
+		for block, err := range t.Blocks {
+			if err = cmp.Or(err, context.Cause(ctx)); !yield(block, err) || err != nil {
 				return
 			}
 		}

@@ -3,6 +3,7 @@ package workload
 import (
 	"slices"
 
+	"github.com/kaldera-market/kaldera/client"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -54,6 +55,19 @@ func (l *Line) IsValidPrice() bool {
 	return l.Op == OpPrice && int(l.Market) < len(catalog.Markets) && l.Price > 0 && l.Price <= protocol.AmountMax
 }
 
+// TranslateLines returns the transactions of lines in the form that a client.Sender takes.
+func (t *Translator) TranslateLines(lines []Line) []client.Request {
+	translated := make([]client.Request, 0, len(lines))
+	var requests []Request
+	for index := range lines {
+		requests = t.AppendRequests(requests[:0], &lines[index])
+		for _, request := range requests {
+			translated = append(translated, client.Request{Key: request.Key, Lane: Lane, Operations: request.Operations})
+		}
+	}
+	return translated
+}
+
 // AppendRequests appends the transactions of line: exactly one for a trader's operation.
 func (t *Translator) AppendRequests(requests []Request, line *Line) []Request {
 	switch {
@@ -92,10 +106,13 @@ func (t *Translator) buildTraderOperations(line *Line) []ledger.Operation {
 	case OpWithdraw:
 		return protocol.WrapOperations(protocol.Withdraw{Asset: line.Asset, Amount: line.Amount, To: t.network.TraderKey(line.Trader).Address()})
 	default:
-		return []ledger.Operation{{Transfer: &ledger.Transfer{
-			To: t.network.Custody, Coin: formatAsset(line.Asset), Amount: line.Amount, Memo: line.Memo,
-		}}}
+		return []ledger.Operation{{Transfer: line.NewTransfer(t.network.Custody)}}
 	}
+}
+
+// NewTransfer returns the ledger transfer of l's asset, amount and memo to recipient.
+func (l *Line) NewTransfer(recipient ledger.Address) *ledger.Transfer {
+	return &ledger.Transfer{To: recipient, Coin: formatAsset(l.Asset), Amount: l.Amount, Memo: l.Memo}
 }
 
 // appendPriceFeeds includes the operators that asked to leave, because they may still be signers.

@@ -1,0 +1,76 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kaldera-market/kaldera/client"
+	"github.com/kaldera-market/kaldera/internal/devnet"
+)
+
+func newDevnetCommand() *cobra.Command {
+	var options devnet.RunOptions
+	command := &cobra.Command{
+		Use:   "devnet",
+		Short: "Run a local network: a simulated ledger, nodes and demo traders",
+		Long: `Run a simulated ledger and one process for each node on loopback, with demo traffic in every market.
+
+DIR/devnet.json lists the URLs and process ids while the network is ready. Ctrl-C stops every process,
+and the same directory resumes the same chain.`,
+		Example: `  kaldera devnet
+  kaldera devnet --nodes 5 --dir /tmp/small --block-interval 1s`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return runDevnet(command, options) },
+	}
+	flags := command.Flags()
+	flags.IntVar(&options.NodeCount, "nodes", devnet.DefaultNodeCount, "number of nodes of a new devnet")
+	flags.StringVar(&options.Directory, "dir", "devnet", "directory of the chain, keys and logs")
+	flags.DurationVar(&options.BlockInterval, "block-interval", devnet.DefaultBlockInterval, "time between blocks")
+	flags.BoolVar(&options.HasTraffic, "traffic", true, "send demo traffic")
+	return command
+}
+
+func runDevnet(command *cobra.Command, options devnet.RunOptions) (err error) {
+	if options.NodeCount < 1 {
+		return fmt.Errorf("--nodes is %d, expected at least 1", options.NodeCount)
+	}
+	if !command.Flags().Changed("nodes") {
+		options.NodeCount = 0
+	}
+	if options.Executable, err = os.Executable(); err != nil {
+		return err
+	}
+	options.OnCrash = func(err error) { fmt.Fprintln(command.ErrOrStderr(), "warning:", err) }
+	options.OnReady = func(manifest *devnet.Manifest) error {
+		return printResult(command, manifest, func(output io.Writer) { printDevnetGuide(output, manifest, options.Directory) })
+	}
+	fmt.Fprintf(command.ErrOrStderr(), "Starting the ledger and the nodes in %s ...\n", options.Directory)
+	return devnet.Run(command.Context(), options)
+}
+
+func printDevnetGuide(output io.Writer, manifest *devnet.Manifest, directory string) {
+	nodeURL := manifest.Nodes[0].APIURL
+	fmt.Fprintf(output, `The devnet is running with %d nodes. Ctrl-C stops it.
+
+  Web page and API  %s
+  Ledger            %s
+  Custody address   %s
+  All URLs and pids %s
+
+Try this in another terminal:
+
+`, len(manifest.Nodes), nodeURL, manifest.LedgerURL, manifest.CustodyAddress, filepath.Join(directory, devnet.ManifestFileName))
+	if nodeURL != client.DefaultNodeURL {
+		fmt.Fprintf(output, "  export KALDERA_NODE=%s\n", nodeURL)
+	}
+	for _, arguments := range []string{
+		"key new", "faucet", "deposit 100 COIN", "book KAL/COIN", "order buy 10 KAL/COIN --market", "withdraw 20 COIN",
+		"balance", "limit", "audit --ledger " + manifest.LedgerURL + " --node " + nodeURL,
+	} {
+		fmt.Fprintf(output, "  %s %s\n", os.Args[0], arguments)
+	}
+}

@@ -1,0 +1,40 @@
+package devnet
+
+import "github.com/kaldera-market/kaldera/ledger"
+
+const manifestVersion = 1
+
+// Manifest is the content of devnet.json, which tells other programs how to reach a cluster.
+type Manifest struct {
+	Version        int            `json:"version"`
+	LedgerURL      string         `json:"ledger_url"`
+	LedgerPID      int            `json:"ledger_pid"`
+	CustodyAddress ledger.Address `json:"custody_address"`
+	// Nodes lists the nodes that have been started.
+	Nodes   []ManifestNode   `json:"nodes"`
+	Traders []ledger.Address `json:"traders"`
+}
+
+// ManifestNode describes a node and its latest process.
+type ManifestNode struct {
+	Index     int    `json:"index"`
+	APIURL    string `json:"api_url"`
+	PID       int    `json:"pid"`
+	Directory string `json:"directory"`
+}
+
+// SaveManifest writes devnet.json for a started cluster.
+func (c *Cluster) SaveManifest() (*Manifest, error) {
+	manifest := &Manifest{
+		Version: manifestVersion, LedgerURL: c.LedgerURL(), LedgerPID: c.ledgerProcess.command.Process.Pid,
+		CustodyAddress: c.Network.Custody, Traders: c.Network.Traders,
+	}
+	for _, node := range c.nodes {
+		if node.HasStarted() {
+			manifest.Nodes = append(manifest.Nodes, ManifestNode{
+				Index: node.Index, APIURL: node.URL, PID: node.process.command.Process.Pid, Directory: node.joinPath(),
+			})
+		}
+	}
+	return manifest, c.directory.saveJSON(ManifestFileName, manifest)
+}

@@ -1,0 +1,72 @@
+package devnet
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/kaldera-market/kaldera/api"
+)
+
+const (
+	// startTimeout allows for a hundred nodes that load a large genesis on two cores.
+	startTimeout = 10 * time.Minute
+	pollInterval = 25 * time.Millisecond
+)
+
+// WaitForStatus polls the node until check accepts its status, the process ends or ctx ends.
+func (n *Node) WaitForStatus(ctx context.Context, check func(*api.Status) bool) error {
+	return n.process.waitUntil(ctx, func(ctx context.Context) error {
+		status, err := n.Client.GetStatus(ctx)
+		if err == nil && !check(status) {
+			return fmt.Errorf("it is %s at height %d with %d peers %q", status.State, status.Height, status.PeerCount, status.Detail)
+		}
+		return err
+	})
+}
+
+// waitUntilReady waits until every node is live. Before a scenario's first block it also waits for
+// the full mesh of the genesis signers, so that the first payout does not measure the handshakes.
+func (c *Cluster) waitUntilReady(ctx context.Context) error {
+	peerCounts := make(map[int]int)
+	if c.options.Purpose == PurposeScenario {
+		for index := range c.nodes {
+			peerCounts[index] = len(c.Network.Exchange.Operators) - 1
+		}
+		for _, bond := range c.Network.CandidateBonds {
+			delete(peerCounts, bond.Node)
+		}
+	}
+	for _, node := range c.nodes {
+		err := node.WaitForStatus(ctx, func(status *api.Status) bool {
+			return status.State != api.StateSyncing && status.PeerCount >= peerCounts[node.Index]
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// waitUntil calls check until it succeeds. It fails when the process ends, and after startTimeout.
+func (p *process) waitUntil(ctx context.Context, check func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	var lastErr error
+	for {
+		err := check(ctx)
+		if err == nil {
+			return nil
+		}
+		if lastErr == nil || ctx.Err() == nil {
+			lastErr = err
+		}
+		select {
+		case <-p.exited:
+			return p.describeExit()
+		case <-ctx.Done():
+			return fmt.Errorf("wait for %s: %w: %w; see %s", p.name, ctx.Err(), lastErr, p.logPath)
+		case <-time.After(pollInterval):
+		}
+	}
+}

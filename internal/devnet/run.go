@@ -1,0 +1,81 @@
+package devnet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"time"
+
+	"github.com/kaldera-market/kaldera/internal/workload"
+)
+
+const (
+	// DefaultNodeCount is the size of a new devnet.
+	DefaultNodeCount = 30
+	// DefaultBlockInterval is the block interval of the real ledger, to which a trace's delays refer.
+	DefaultBlockInterval = 3 * time.Second
+)
+
+// RunOptions configures Run.
+type RunOptions struct {
+	Directory  string
+	Executable string
+	// NodeCount of 0 selects the count of the devnet in Directory, or DefaultNodeCount for a new one.
+	NodeCount     int
+	BlockInterval time.Duration
+	HasTraffic    bool
+	// OnReady is called once every node is live.
+	OnReady func(*Manifest) error
+	// OnCrash is called when a process ends without being asked to. Nothing restarts it, so that a
+	// user can kill nodes and observe the rest.
+	OnCrash func(error)
+}
+
+// Run creates or resumes a devnet and runs it until ctx ends.
+func Run(ctx context.Context, options RunOptions) error {
+	shape := newDemoShape(cmp.Or(options.NodeCount, DefaultNodeCount))
+	if err := shape.Validate(); err != nil {
+		return err
+	}
+	// A random seed gives each devnet its own keys and chain id.
+	seed := rand.Uint64()
+	genesis := workload.GenerateTrading(shape, seed).Genesis
+	genesis.TradeFeed = true
+	cluster, err := Open(Options{
+		Directory: options.Directory, Executable: options.Executable, Purpose: PurposeDevnet,
+		Genesis: genesis, Seed: seed, BlockInterval: options.BlockInterval, OnCrash: options.OnCrash,
+	})
+	if err != nil {
+		return err
+	}
+	if err = cluster.serve(ctx, options); ctx.Err() != nil {
+		err = nil
+	}
+	// The manifest exists exactly while the devnet is ready.
+	return errors.Join(err, os.RemoveAll(cluster.directory.joinPath(ManifestFileName)), cluster.Close())
+}
+
+func (c *Cluster) serve(ctx context.Context, options RunOptions) error {
+	if options.NodeCount != 0 && options.NodeCount != len(c.nodes) {
+		return fmt.Errorf("the devnet in %s has %d nodes, not %d; omit --nodes to resume it, or choose another --dir",
+			c.directory.path, len(c.nodes), options.NodeCount)
+	}
+	if err := c.Start(ctx); err != nil {
+		return err
+	}
+	manifest, err := c.SaveManifest()
+	if err != nil {
+		return err
+	}
+	if err := options.OnReady(manifest); err != nil {
+		return err
+	}
+	if options.HasTraffic && len(c.Network.Traders) >= demoTraderCount {
+		return c.sendDemoTraffic(ctx)
+	}
+	<-ctx.Done()
+	return nil
+}
