@@ -1,0 +1,165 @@
+// CCXT's unified structures. Every amount is a decimal string, as with CCXT's "number = String"
+// setting. The field info holds the node's response. Height and final are Kaldera's additions.
+
+import type { Decimal } from "../protocol/amount.js";
+import type { OrderType, Side } from "../protocol/operation.js";
+import type * as wire from "../wire/index.js";
+
+export interface Timestamped {
+  /** Unix milliseconds. */
+  timestamp: number;
+  /** ISO 8601. */
+  datetime: string;
+}
+
+export interface Finality {
+  /** The block that the value describes. */
+  height: number;
+  /** Until that block is final, a fork can change the value. */
+  final: boolean;
+}
+
+export interface Market {
+  id: string;
+  symbol: string;
+  base: string;
+  quote: string;
+  baseId: string;
+  quoteId: string;
+  type: "spot";
+  spot: true;
+  active: true;
+  maker: Decimal;
+  taker: Decimal;
+  /** Fees are charged in the asset that the trader receives. */
+  feeSide: "get";
+  /** Step sizes, as in CCXT's TICK_SIZE precision mode. */
+  precision: { price: Decimal; amount: Decimal };
+  limits: Record<"price" | "amount" | "cost", { min: Decimal }>;
+  info: wire.Market;
+}
+
+export interface Ticker extends Timestamped {
+  symbol: string;
+  bid?: Decimal;
+  ask?: Decimal;
+  open?: Decimal;
+  high?: Decimal;
+  low?: Decimal;
+  close?: Decimal;
+  last?: Decimal;
+  change?: Decimal;
+  /** Truncated to two decimals. */
+  percentage?: Decimal;
+  baseVolume: Decimal;
+  quoteVolume: Decimal;
+  /** The median of the operators' price feeds. */
+  indexPrice: Decimal;
+  info: wire.Ticker;
+}
+
+export interface OrderBook extends Finality, wire.Levels {
+  symbol: string;
+  /** Equals height. */
+  nonce: number;
+}
+
+export type OHLCV = [timestamp: number, open: Decimal, high: Decimal, low: Decimal, close: Decimal, volume: Decimal];
+
+export interface Trade extends Timestamped, Finality {
+  id: string;
+  symbol: string;
+  side: Side;
+  price: Decimal;
+  amount: Decimal;
+  cost: Decimal;
+  info: wire.Trade;
+}
+
+export interface MyTrade extends Trade {
+  order: string;
+  takerOrMaker: "maker" | "taker";
+  fee: { currency: string; cost: Decimal };
+  info: wire.Fill;
+}
+
+export interface Balance {
+  free: Decimal;
+  used: Decimal;
+  total: Decimal;
+}
+
+/** Both balances.free.COIN and balances.COIN.free exist. */
+export interface Balances extends Finality {
+  [code: Uppercase<string>]: Balance;
+  free: Record<string, Decimal>;
+  used: Record<string, Decimal>;
+  total: Record<string, Decimal>;
+  info: wire.Balances;
+}
+
+export interface Order extends Finality {
+  /** The trader chooses the id, so it equals clientOrderId and no fork changes it. */
+  id: string;
+  clientOrderId: string;
+  symbol: string;
+  type: OrderType;
+  side: Side;
+  timeInForce: "GTC" | "IOC" | "FOK" | "PO";
+  postOnly: boolean;
+  price?: Decimal;
+  amount: Decimal;
+  filled: Decimal;
+  remaining: Decimal;
+  status: "open" | "closed" | "canceled" | "expired" | "rejected";
+  /** When the order was closed. */
+  lastUpdateTimestamp?: number;
+  info: wire.Order;
+}
+
+export interface DepositAddress {
+  currency: string;
+  network: string;
+  address: string;
+  /** The memo that credits this account, whichever wallet sends the transfer. */
+  tag: string;
+}
+
+/** A deposit or a payout. Its status is pending until the block that credits or pays it is final. */
+export interface Transaction extends Timestamped {
+  id: string;
+  /** The ledger transaction that moved the coins. */
+  txid?: string;
+  type: "deposit" | "withdrawal";
+  currency: string;
+  amount: Decimal;
+  address: string;
+  addressFrom: string;
+  addressTo: string;
+  tag?: string;
+  /** A deposit that custody refunds is failed. */
+  status: "pending" | "ok" | "failed";
+  info: wire.Deposit | wire.Payout;
+}
+
+export interface TransferEntry extends Timestamped {
+  id: string;
+  currency: string;
+  amount: Decimal;
+  fromAccount: string;
+  toAccount: string;
+  status: "pending" | "ok";
+  info: wire.TokenTransfer;
+}
+
+/** One event of a resumable stream. */
+export interface StreamEvent<T> {
+  /** An update holds the items of block height, possibly none. A rollback revokes every item above height. */
+  type: "update" | "rollback";
+  items: T[];
+  height: number;
+  /** No rollback revokes an item at or below this height. */
+  finalHeight: number;
+  /** Pass it to the same watch method to continue after this event. */
+  cursor: string;
+}

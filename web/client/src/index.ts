@@ -1,0 +1,17 @@
+export * from "./account-client.js";
+export type * from "./ccxt/structures.js";
+export * from "./errors.js";
+export * from "./ledger/address.js";
+export * from "./ledger/key.js";
+export * from "./ledger/transaction.js";
+export type { AccountLists, AccountQuery, CandleQuery, NodeApi, PageQuery } from "./node/api.js";
+export type * from "./node/stream.js";
+export type * from "./node/submission.js";
+export * from "./protocol/amount.js";
+export * from "./protocol/catalog.js";
+export * from "./protocol/operation.js";
+export * from "./protocol/order.js";
+export * from "./protocol/payment.js";
+export * from "./public-client.js";
+export * from "./trading-client.js";
+export type * as wire from "./wire/index.js";

@@ -1,0 +1,39 @@
+// The primitives of the binary formats. They mirror the Go package codec.
+
+import { sha256 } from "@noble/hashes/sha2.js";
+import { concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { BadRequest } from "../errors.js";
+
+export const UINT64_MAX = 2n ** 64n - 1n;
+
+/** Encodes value as a minimal unsigned varint (LEB128). */
+export function encodeUint(value: bigint | number): Uint8Array {
+  if ((typeof value === "number" && !Number.isSafeInteger(value)) || value < 0 || value > UINT64_MAX) {
+    throw new BadRequest(`value ${value} is not an unsigned 64-bit integer`);
+  }
+  const bytes: number[] = [];
+  let remainder = BigInt(value);
+  for (; remainder >= 0x80n; remainder >>= 7n) {
+    bytes.push(Number(remainder & 0x7fn) | 0x80);
+  }
+  return Uint8Array.of(...bytes, Number(remainder));
+}
+
+/** Encodes value after its length. A string is encoded as UTF-8. */
+export function encodeBytes(value: Uint8Array | string): Uint8Array {
+  const bytes = typeof value === "string" ? utf8ToBytes(value) : value;
+  return concatBytes(encodeUint(bytes.length), bytes);
+}
+
+/** Throws unless the UTF-8 encoding of text has at most sizeMax bytes. The error names field. */
+export function validateTextSize(field: string, text: string, sizeMax: number): void {
+  const size = utf8ToBytes(text).length;
+  if (size > sizeMax) {
+    throw new BadRequest(`${field} has ${size} bytes, the maximum is ${sizeMax}`);
+  }
+}
+
+/** Hashes a message kind, a chain id and fields, each prefixed with its length. */
+export function computeDigest(kind: string, chainId: string, ...fields: Uint8Array[]): Uint8Array {
+  return sha256(concatBytes(...[kind, chainId, ...fields].map(encodeBytes)));
+}

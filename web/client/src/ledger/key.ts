@@ -1,0 +1,79 @@
+import * as ed25519 from "@noble/ed25519";
+import { sha512 } from "@noble/hashes/sha2.js";
+import { randomBytes } from "@noble/hashes/utils.js";
+import { hex } from "@scure/base";
+import { BadRequest } from "../errors.js";
+import { deriveAddress } from "./address.js";
+
+// This enables the synchronous API, which does not depend on WebCrypto.
+ed25519.hashes.sha512 = sha512;
+
+const SEED_BYTES = 32;
+const KEY_FILE_VERSION = 1;
+
+/** The size limit of a key file. */
+export const KEY_FILE_BYTES_MAX = 4096;
+
+/** Signs transactions for one account. Implement it to keep the secret outside the process. */
+export interface Signer {
+  readonly address: string;
+  readonly publicKey: Uint8Array;
+  /** Returns the Ed25519 signature of a 32-byte digest. */
+  signDigest(digest: Uint8Array): Uint8Array | Promise<Uint8Array>;
+}
+
+/** An Ed25519 key in memory. The seed is a private field, so logs and JSON.stringify never show it. */
+export class PrivateKey implements Signer {
+  readonly address: string;
+  readonly publicKey: Uint8Array;
+  readonly #seed: Uint8Array;
+
+  constructor(seed: Uint8Array) {
+    this.#seed = Uint8Array.from(seed);
+    this.publicKey = ed25519.getPublicKey(this.#seed);
+    this.address = deriveAddress(this.publicKey);
+  }
+
+  signDigest(digest: Uint8Array): Uint8Array {
+    return ed25519.sign(digest, this.#seed);
+  }
+
+  /** Returns the key file that the kaldera command reads. It contains the unencrypted seed. */
+  encodeKeyFile(): string {
+    return JSON.stringify({ version: KEY_FILE_VERSION, address: this.address, seed: hex.encode(this.#seed) }) + "\n";
+  }
+}
+
+/** Returns a new random key. */
+export function generateKey(): PrivateKey {
+  return new PrivateKey(randomBytes(SEED_BYTES));
+}
+
+/** Decodes a key file written by "kaldera key new" or by encodeKeyFile. Errors never quote the seed. */
+export function decodeKeyFile(text: string): PrivateKey {
+  const { version, address, seed } = parseKeyFileFields(text);
+  if (version !== KEY_FILE_VERSION) {
+    const found = typeof version === "number" ? version : "none";
+    throw new BadRequest(`key file has version ${found}, expected ${KEY_FILE_VERSION}`);
+  }
+  if (typeof seed !== "string" || !/^[0-9a-f]{64}$/i.test(seed)) {
+    throw new BadRequest("key file has no seed of 64 hexadecimal digits");
+  }
+  const key = new PrivateKey(hex.decode(seed));
+  if (typeof address !== "string" || key.address !== address.toLowerCase()) {
+    throw new BadRequest("key file is corrupted: its seed does not derive its address");
+  }
+  return key;
+}
+
+function parseKeyFileFields(text: string): Record<string, unknown> {
+  if (text.length > KEY_FILE_BYTES_MAX) {
+    throw new BadRequest(`key file has more than ${KEY_FILE_BYTES_MAX} bytes`);
+  }
+  try {
+    return { ...(JSON.parse(text.trim()) as object) };
+  } catch {
+    // The SyntaxError is dropped because it quotes the input.
+    throw new BadRequest('key file is not JSON; expected a file written by "kaldera key new"');
+  }
+}

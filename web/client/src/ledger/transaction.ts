@@ -1,0 +1,77 @@
+import { concatBytes } from "@noble/hashes/utils.js";
+import { hex } from "@scure/base";
+import { parseAddress } from "./address.js";
+import { computeDigest, encodeBytes, encodeUint, validateTextSize } from "./codec.js";
+import type { Signer } from "./key.js";
+
+const FORMAT_VERSION = 1;
+const KIND_TRANSFER = 1;
+const KIND_DATA = 2;
+const NO_ANCHOR = 0;
+const MEMO_BYTES_MAX = 2048;
+
+/** An operation of the base ledger. The amount of a transfer is in base units. */
+export type LedgerOperation =
+  { kind: "transfer"; to: string; coin: string; amount: bigint; memo: string } | { kind: "data"; payload: Uint8Array };
+
+/** An atomic list of operations by one account. */
+export interface LedgerTransaction {
+  sender: string;
+  /** Selects one of the sender's independent sequence numbers. */
+  lane: number;
+  /** The number of transactions that the lane has executed. The ledger consumes each number once. */
+  sequence: number;
+  authorityVersion: number;
+  /** The last height that may include the transaction; 0 never expires. */
+  expiryHeight: number;
+  operations: LedgerOperation[];
+}
+
+export interface SignedTransaction {
+  /** The transaction id in hexadecimal. */
+  id: string;
+  /** The bytes to submit. */
+  encoded: Uint8Array;
+}
+
+/** Signs transaction for chainId. */
+export async function signTransaction(
+  chainId: string,
+  transaction: LedgerTransaction,
+  signer: Signer,
+): Promise<SignedTransaction> {
+  const body = encodeTransaction(transaction);
+  const id = computeDigest("ledger/transaction", chainId, body);
+  const signatures = concatBytes(encodeUint(1), signer.publicKey, await signer.signDigest(id));
+  return {
+    id: hex.encode(id),
+    encoded: concatBytes(Uint8Array.of(FORMAT_VERSION), encodeBytes(chainId), body, signatures),
+  };
+}
+
+function encodeTransaction(transaction: LedgerTransaction): Uint8Array {
+  return concatBytes(
+    parseAddress(transaction.sender),
+    Uint8Array.of(transaction.lane),
+    encodeUint(transaction.sequence),
+    encodeUint(transaction.authorityVersion),
+    encodeUint(transaction.expiryHeight),
+    Uint8Array.of(NO_ANCHOR),
+    encodeUint(transaction.operations.length),
+    ...transaction.operations.map(encodeLedgerOperation),
+  );
+}
+
+function encodeLedgerOperation(operation: LedgerOperation): Uint8Array {
+  if (operation.kind === "data") {
+    return concatBytes(Uint8Array.of(KIND_DATA), encodeBytes(operation.payload));
+  }
+  validateTextSize("memo", operation.memo, MEMO_BYTES_MAX);
+  return concatBytes(
+    Uint8Array.of(KIND_TRANSFER),
+    parseAddress(operation.to),
+    encodeBytes(operation.coin),
+    encodeUint(operation.amount),
+    encodeBytes(operation.memo),
+  );
+}

@@ -1,0 +1,155 @@
+import { ExchangeError } from "../errors.js";
+import type * as wire from "../wire/index.js";
+import type { NodePool } from "./pool.js";
+
+/** The number of transactions that one submission may hold. */
+export const SUBMIT_TRANSACTIONS_MAX = 100;
+
+export interface PageQuery {
+  limit?: number;
+  cursor?: string;
+}
+
+export interface CandleQuery extends PageQuery {
+  interval: wire.CandleInterval;
+  from_ms?: number;
+  to_ms?: number;
+}
+
+export interface AccountQuery extends PageQuery {
+  /** Applies to orders and fills. */
+  market?: string;
+  /** Applies to orders. */
+  status?: "open" | "closed";
+}
+
+/** The item type of each list of an account. */
+export interface AccountLists {
+  orders: wire.Order;
+  fills: wire.Fill;
+  deposits: wire.Deposit;
+  payouts: wire.Payout;
+  transfers: wire.TokenTransfer;
+  rejections: wire.Rejection;
+}
+
+/** The routes of a node's HTTP API. A find method returns undefined if the record does not exist. */
+export class NodeApi {
+  /** Reads of the exchange's state and history reflect at least this block, whichever node answers. */
+  heightMin = 0;
+  readonly #pool: NodePool;
+
+  constructor(pool: NodePool) {
+    this.#pool = pool;
+  }
+
+  getStatus(): Promise<wire.Status> {
+    return this.#pool.get("/v1/status");
+  }
+
+  getNetwork(): Promise<wire.Network> {
+    return this.#pool.get("/v1/network");
+  }
+
+  listMarkets(): Promise<wire.Page<wire.Market>> {
+    return this.#read("/v1/markets");
+  }
+
+  listTickers(): Promise<wire.Page<wire.Ticker>> {
+    return this.#read("/v1/tickers");
+  }
+
+  getBook(market: string, depth?: number): Promise<wire.Book> {
+    return this.#read(`${formatMarketPath(market)}/book`, { depth });
+  }
+
+  listTrades(market: string, query?: PageQuery): Promise<wire.Page<wire.Trade>> {
+    return this.#read(`${formatMarketPath(market)}/trades`, query);
+  }
+
+  listCandles(market: string, query: CandleQuery): Promise<wire.Page<wire.Candle>> {
+    return this.#read(`${formatMarketPath(market)}/candles`, query);
+  }
+
+  getBalances(address: string): Promise<wire.Balances> {
+    return this.#read(formatPath("accounts", address, "balances"));
+  }
+
+  listAccountRecords<List extends keyof AccountLists>(
+    address: string,
+    list: List,
+    query?: AccountQuery,
+  ): Promise<wire.Page<AccountLists[List]>> {
+    return this.#read(formatPath("accounts", address, list), query);
+  }
+
+  findOrder(address: string, id: string): Promise<wire.OrderLookup | undefined> {
+    return this.#find(formatPath("accounts", address, "orders", id));
+  }
+
+  findTransaction(id: string): Promise<wire.TransactionLookup | undefined> {
+    return this.#find(formatPath("transactions", id));
+  }
+
+  findPayout(id: string): Promise<wire.PayoutLookup | undefined> {
+    return this.#find(formatPath("payouts", id));
+  }
+
+  getLimit(): Promise<wire.Limit> {
+    return this.#read("/v1/limit");
+  }
+
+  listLimitSamples(query?: PageQuery & { step?: number }): Promise<wire.Page<wire.LimitSample>> {
+    return this.#read("/v1/limit/history", query);
+  }
+
+  getQueue(limit?: number): Promise<wire.Queue> {
+    return this.#read("/v1/queue", { limit });
+  }
+
+  getSigners(): Promise<wire.Signers> {
+    return this.#read("/v1/signers");
+  }
+
+  getLedgerAccount(address: string): Promise<wire.LedgerAccount> {
+    return this.#pool.get(formatPath("ledger", "accounts", address));
+  }
+
+  getLedgerTransaction(id: string): Promise<wire.LedgerTransaction> {
+    return this.#pool.get(formatPath("ledger", "transactions", id));
+  }
+
+  /** Offers signed transactions, in Base64, to the ledger. Submitting the same bytes again is harmless. */
+  submitTransactions(transactions: string[]): Promise<wire.SubmitResponse> {
+    return this.#pool.post("/v1/transactions", { transactions });
+  }
+
+  /** Asks the faucet of a development ledger for coins. */
+  requestFunds(address: string): Promise<wire.SubmitResult> {
+    return this.#pool.post("/v1/ledger/faucet", { address });
+  }
+
+  #read<T>(path: string, query: object = {}): Promise<T> {
+    const entries = Object.entries({ ...query, min_height: this.heightMin }).filter(([, value]) => value !== undefined);
+    const search = new URLSearchParams(entries.map(([name, value]) => [name, String(value)]));
+    return this.#pool.get(`${path}?${search.toString()}`);
+  }
+
+  async #find<T>(path: string): Promise<T | undefined> {
+    try {
+      return await this.#read<T>(path);
+    } catch (error) {
+      if (error instanceof ExchangeError && error.code === "not_found") return undefined;
+      throw error;
+    }
+  }
+}
+
+function formatPath(...segments: string[]): string {
+  return `/v1/${segments.map(encodeURIComponent).join("/")}`;
+}
+
+/** Some proxies decode an escaped slash, so the path spells KAL/COIN as KAL-COIN. */
+function formatMarketPath(market: string): string {
+  return formatPath("markets", market.replace("/", "-"));
+}

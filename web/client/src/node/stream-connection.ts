@@ -1,0 +1,141 @@
+import { WebSocket } from "isows";
+import { ExchangeError } from "../errors.js";
+import type * as wire from "../wire/index.js";
+import { isRetryableStatus, type NodePool } from "./pool.js";
+
+const TOPICS_MAX = 32;
+const RECONNECT_DELAY_MS_MIN = 100;
+const RECONNECT_DELAY_MS_MAX = 3000;
+
+export interface Subscription {
+  readonly topic: string;
+  /** Whether a reconnection continues after the last message. Otherwise it starts at the node's head. */
+  readonly resumes: boolean;
+  /** The position to resume after. The connection advances it. */
+  cursor?: string;
+  handleMessage(message: wire.StreamMessage): void;
+  /** Called once if the subscription ends for any cause but unsubscribing. */
+  handleError(error: Error): void;
+}
+
+/** One WebSocket that reconnects, to the next node, while it has a subscription. */
+export class StreamConnection {
+  readonly #subscriptions = new Map<string, Subscription>();
+  /** Topics whose messages may still be in flight after an unsubscribe request. */
+  readonly #closingTopics = new Set<string>();
+  #socket: WebSocket | undefined;
+  /** The idle timeout while there is a socket, and the reconnection delay while there is none. */
+  #timer: ReturnType<typeof setTimeout> | undefined;
+  #failureCount = 0;
+
+  constructor(
+    private readonly pool: NodePool,
+    private readonly idleTimeoutMs: number,
+  ) {}
+
+  /** A node keeps one position for each topic of a connection, so a connection holds a topic once. */
+  canAddTopic(topic: string): boolean {
+    return this.#subscriptions.size < TOPICS_MAX && !this.#subscriptions.has(topic) && !this.#closingTopics.has(topic);
+  }
+
+  addSubscription(subscription: Subscription): void {
+    this.#subscriptions.set(subscription.topic, subscription);
+    if (this.#subscriptions.size === 1) {
+      this.#openSocket();
+    } else {
+      this.#sendSubscribe(subscription);
+    }
+  }
+
+  removeSubscription(subscription: Subscription): void {
+    const { topic } = subscription;
+    if (this.#subscriptions.get(topic) !== subscription) return;
+    if (this.#sendRequest({ type: "unsubscribe", topic })) this.#closingTopics.add(topic);
+    this.#deleteTopic(topic);
+  }
+
+  failSubscriptions(error: Error): void {
+    for (const subscription of this.#subscriptions.values()) {
+      this.#deleteTopic(subscription.topic);
+      subscription.handleError(error);
+    }
+  }
+
+  #deleteTopic(topic: string): void {
+    this.#subscriptions.delete(topic);
+    if (this.#subscriptions.size === 0) this.#closeSocket();
+  }
+
+  #openSocket(): void {
+    const url = this.pool.currentUrl;
+    const socket = new WebSocket(`${url.replace(/^http/, "ws")}/v1/stream`);
+    const reconnect = (): void => this.#scheduleReconnect(url);
+    this.#socket = socket;
+    this.#setTimer(reconnect, this.idleTimeoutMs);
+    socket.onopen = () => this.#subscriptions.forEach((subscription) => this.#sendSubscribe(subscription));
+    socket.onclose = reconnect;
+    // A close event follows each error, but Node.js throws an error event that has no listener.
+    socket.onerror = () => undefined;
+    socket.onmessage = (event: MessageEvent<string>) => {
+      const message = parseMessage(event.data);
+      if (!message || (message.error && isRetryableStatus(message.error.status))) return reconnect();
+      this.#setTimer(reconnect, this.idleTimeoutMs);
+      this.#dispatchMessage(message);
+    };
+  }
+
+  #dispatchMessage(message: wire.StreamMessage): void {
+    if (message.type === "unsubscribed") this.#closingTopics.delete(message.topic);
+    if (message.type === "update" || message.type === "progress") this.#failureCount = 0;
+    const subscription = this.#subscriptions.get(message.topic);
+    if (!subscription) return;
+    if (message.error) {
+      this.#deleteTopic(message.topic);
+      subscription.handleError(new ExchangeError(message.error.detail, message.error.status, message.error.code));
+      return;
+    }
+    if (subscription.resumes) subscription.cursor = message.cursor;
+    subscription.handleMessage(message);
+  }
+
+  #scheduleReconnect(failedUrl: string): void {
+    this.#closeSocket();
+    this.pool.reportFailure(failedUrl);
+    const delayMs = Math.min(RECONNECT_DELAY_MS_MAX, RECONNECT_DELAY_MS_MIN * 2 ** this.#failureCount++);
+    // The jitter spreads the clients of a restarted node.
+    this.#setTimer(() => this.#openSocket(), (delayMs * (1 + Math.random())) / 2);
+  }
+
+  #closeSocket(): void {
+    clearTimeout(this.#timer);
+    this.#closingTopics.clear();
+    if (!this.#socket) return;
+    this.#socket.onopen = this.#socket.onclose = this.#socket.onmessage = null;
+    this.#socket.close();
+    this.#socket = undefined;
+  }
+
+  #setTimer(callback: () => void, delayMs: number): void {
+    clearTimeout(this.#timer);
+    this.#timer = setTimeout(callback, delayMs);
+  }
+
+  #sendSubscribe({ topic, cursor }: Subscription): void {
+    this.#sendRequest({ type: "subscribe", topic, cursor });
+  }
+
+  /** Returns false if the socket is not open. Opening it subscribes to every topic. */
+  #sendRequest(request: wire.StreamRequest): boolean {
+    if (this.#socket?.readyState !== WebSocket.OPEN) return false;
+    this.#socket.send(JSON.stringify(request));
+    return true;
+  }
+}
+
+function parseMessage(text: string): wire.StreamMessage | undefined {
+  try {
+    return JSON.parse(text) as wire.StreamMessage;
+  } catch {
+    return undefined;
+  }
+}

@@ -1,0 +1,101 @@
+// The traders' operations and their encoding. They mirror the Go package protocol.
+
+import { concatBytes } from "@noble/hashes/utils.js";
+import { hex } from "@scure/base";
+import { BadRequest } from "../errors.js";
+import { parseAddress } from "../ledger/address.js";
+import { computeDigest, encodeBytes, encodeUint } from "../ledger/codec.js";
+
+/** The lane of transfers, which may wait for the ledger's transfer cap. */
+export const LANE_TRANSFER = 0;
+/** The lane of operations, so that a waiting deposit never delays a cancel. */
+export const LANE_DATA = 1;
+/** The market of a cancel_all operation that selects every market. */
+export const ALL_MARKETS = 0xff;
+
+const FORMAT_VERSION = 1;
+const PAYOUT_ID_BYTES = 16;
+const KINDS = { place_order: 1, cancel_order: 2, cancel_all: 3, replace_order: 4, withdraw: 5, transfer_token: 6 };
+
+// The index of each name is its wire value.
+const SIDES = ["buy", "sell"] as const;
+const ORDER_TYPES = ["limit", "market"] as const;
+const TIMES_IN_FORCE = ["GTC", "IOC", "FOK", "POST_ONLY"] as const;
+
+export type Side = (typeof SIDES)[number];
+export type OrderType = (typeof ORDER_TYPES)[number];
+export type TimeInForce = (typeof TIMES_IN_FORCE)[number];
+
+/** A new order. The price and the quantity are in base units. */
+export interface OrderFields {
+  /** Chosen by the trader. It must differ from the ids of that trader's open orders. */
+  id: bigint;
+  market: number;
+  side: Side;
+  type: OrderType;
+  timeInForce: TimeInForce;
+  /** A market order has price 0. */
+  price: bigint;
+  quantity: bigint;
+  /** The last block in which the order can trade; 0 never expires. */
+  expiryHeight: number;
+}
+
+/** An instruction to the exchange. Assets and markets are indexes into the catalog. */
+export type Operation =
+  | { kind: "place_order"; order: OrderFields }
+  | { kind: "cancel_order"; id: bigint }
+  | { kind: "cancel_all"; market: number }
+  | { kind: "replace_order"; id: bigint; order: OrderFields }
+  | { kind: "withdraw"; asset: number; amount: bigint; to: string; memo: string }
+  | { kind: "transfer_token"; asset: number; amount: bigint; to: string };
+
+/** Returns the payload of the ledger data operation that carries operation. */
+export function encodeOperation(operation: Operation): Uint8Array {
+  return concatBytes(Uint8Array.of(FORMAT_VERSION, KINDS[operation.kind]), ...encodeFields(operation));
+}
+
+/** Returns the id of the withdrawal or deposit refund that one ledger operation causes. */
+export function computePayoutId(chainId: string, transactionId: string, operationIndex: number): string {
+  const digest = computeDigest("kaldera/payout", chainId, hex.decode(transactionId), encodeUint(operationIndex));
+  return hex.encode(digest.subarray(0, PAYOUT_ID_BYTES));
+}
+
+function encodeFields(operation: Operation): Uint8Array[] {
+  switch (operation.kind) {
+    case "place_order":
+      return encodeOrder(operation.order);
+    case "cancel_order":
+      return [encodeUint(operation.id)];
+    case "cancel_all":
+      return [Uint8Array.of(operation.market)];
+    case "replace_order":
+      return [encodeUint(operation.id), ...encodeOrder(operation.order)];
+    case "withdraw":
+      return [...encodePayment(operation), encodeBytes(operation.memo)];
+    case "transfer_token":
+      return encodePayment(operation);
+  }
+}
+
+function encodePayment({ asset, amount, to }: { asset: number; amount: bigint; to: string }): Uint8Array[] {
+  return [Uint8Array.of(asset), encodeUint(amount), parseAddress(to)];
+}
+
+function encodeOrder(order: OrderFields): Uint8Array[] {
+  const enumBytes = Uint8Array.of(
+    order.market,
+    encodeEnum("side", SIDES, order.side),
+    encodeEnum("type", ORDER_TYPES, order.type),
+    encodeEnum("timeInForce", TIMES_IN_FORCE, order.timeInForce),
+  );
+  return [encodeUint(order.id), enumBytes, ...[order.price, order.quantity, order.expiryHeight].map(encodeUint)];
+}
+
+function encodeEnum(field: string, names: readonly string[], name: string): number {
+  const index = names.indexOf(name);
+  if (index < 0) {
+    throw new BadRequest(`${field} is ${JSON.stringify(name)}, expected one of ${names.join(", ")}`);
+  }
+  return index;
+}

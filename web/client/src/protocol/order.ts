@@ -1,0 +1,89 @@
+// Converts the decimal arguments of an order to base units, and checks every rule that does not
+// depend on the exchange's state.
+
+import { randomBytes } from "@noble/hashes/utils.js";
+import { hex } from "@scure/base";
+import { BadRequest, InvalidOrder } from "../errors.js";
+import { UINT64_MAX } from "../ledger/codec.js";
+import { computeScale, type Decimal, formatAmount, parseAmount } from "./amount.js";
+import type { AssetRules, MarketRules } from "./catalog.js";
+import type { OrderFields, OrderType, Side, TimeInForce } from "./operation.js";
+
+export interface OrderRequest {
+  side: Side;
+  type: OrderType;
+  /** In the market's token. */
+  amount: Decimal;
+  /** Required for a limit order and forbidden for a market order. */
+  price?: Decimal;
+  /** The default is GTC for a limit order and IOC for a market order. */
+  timeInForce?: TimeInForce;
+  /** A decimal integer from 1 to 2^64 - 1. The default is random. */
+  id?: string;
+  /** The last block in which the order can trade. By default it never expires. */
+  expiryHeight?: number;
+}
+
+export function buildOrder(market: MarketRules, request: OrderRequest): OrderFields {
+  const { side, type, expiryHeight = 0 } = request;
+  const timeInForce = request.timeInForce ?? (type === "market" ? "IOC" : "GTC");
+  const id = request.id === undefined ? generateOrderId() : parseOrderId(request.id);
+  const quantity = parseQuantity(market, request.amount);
+  const order = { id, market: market.id, side, type, timeInForce, price: 0n, quantity, expiryHeight };
+  if (type === "market") {
+    if (request.price !== undefined) {
+      throw new InvalidOrder("a market order has no price; to bound the price, use a limit order with IOC");
+    }
+    if (timeInForce !== "IOC" && timeInForce !== "FOK") {
+      throw new InvalidOrder(`a market order has timeInForce ${timeInForce}, expected IOC or FOK`);
+    }
+    return order;
+  }
+  if (request.price === undefined) throw new InvalidOrder("a limit order needs a price");
+  const price = parsePrice(market, request.price);
+  validateOrderValue(market, price, quantity);
+  return { ...order, price };
+}
+
+export function parsePrice(market: MarketRules, text: Decimal): bigint {
+  return parseMultiple("price", text, market.coin, market.tickSize);
+}
+
+export function parseQuantity(market: MarketRules, text: Decimal): bigint {
+  return parseMultiple("amount", text, market.token, market.lotSize);
+}
+
+export function parseOrderId(text: string): bigint {
+  if (typeof text !== "string" || !/^\d{1,20}$/.test(text) || BigInt(text) > UINT64_MAX) {
+    throw new BadRequest(`order id ${String(text).slice(0, 40)} is not a decimal string of an unsigned 64-bit integer`);
+  }
+  return BigInt(text);
+}
+
+/** Returns price times quantity in base units of the coin, rounded down. */
+export function computeOrderValue(market: MarketRules, price: bigint, quantity: bigint): bigint {
+  return (price * quantity) / computeScale(market.token.decimals);
+}
+
+export function validateOrderValue(market: MarketRules, price: bigint, quantity: bigint): void {
+  const { decimals, symbol } = market.coin;
+  const value = computeOrderValue(market, price, quantity);
+  if (value < market.orderValueMin) {
+    const minimum = formatAmount(market.orderValueMin, decimals);
+    throw new InvalidOrder(`order value ${formatAmount(value, decimals)} is below the minimum of ${minimum} ${symbol}`);
+  }
+}
+
+function parseMultiple(field: string, text: Decimal, asset: AssetRules, step: bigint): bigint {
+  const amount = parseAmount(text, asset.decimals, field);
+  if (amount === 0n || amount % step !== 0n) {
+    const stepText = formatAmount(step, asset.decimals);
+    throw new InvalidOrder(`${field} ${text} is not a positive multiple of ${stepText} ${asset.symbol}`);
+  }
+  return amount;
+}
+
+/** Ids from 1 to 2^48 stay below those of memo orders, which start at 2^52. */
+function generateOrderId(): bigint {
+  return BigInt(`0x${hex.encode(randomBytes(6))}`) + 1n;
+}

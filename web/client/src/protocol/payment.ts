@@ -1,0 +1,75 @@
+// Converts the decimal arguments of a deposit, a withdrawal or a token transfer to base units, and
+// checks every rule that does not depend on the exchange's state.
+
+import { BadRequest } from "../errors.js";
+import { parseAddress } from "../ledger/address.js";
+import { validateTextSize } from "../ledger/codec.js";
+import type { LedgerOperation } from "../ledger/transaction.js";
+import { type Decimal, formatAmount, parseAmount } from "./amount.js";
+import type { AssetRules } from "./catalog.js";
+import type { Operation } from "./operation.js";
+
+const WITHDRAWAL_MEMO_BYTES_MAX = 128;
+
+export interface PaymentRequest {
+  asset: AssetRules;
+  amount: Decimal;
+  to: string;
+}
+
+export function buildDeposit(custodyAddress: string, asset: AssetRules, amount: Decimal, memo = ""): LedgerOperation {
+  requireCoin(asset);
+  return { kind: "transfer", to: custodyAddress, coin: asset.symbol, amount: parsePaymentAmount(asset, amount), memo };
+}
+
+export function buildWithdrawal(custodyAddress: string, { asset, amount, to }: PaymentRequest, memo = ""): Operation {
+  requireCoin(asset);
+  validateRecipient(custodyAddress, to);
+  validateWithdrawalMemo(memo);
+  return {
+    kind: "withdraw",
+    asset: asset.id,
+    amount: parsePaymentAmount(asset, amount, asset.withdrawalMin),
+    to,
+    memo,
+  };
+}
+
+export function buildTokenTransfer(custodyAddress: string, { asset, amount, to }: PaymentRequest): Operation {
+  if (asset.isCoin) {
+    throw new BadRequest(`${asset.symbol} is a coin; to pay another account, withdraw to its address`);
+  }
+  validateRecipient(custodyAddress, to);
+  return { kind: "transfer_token", asset: asset.id, amount: parsePaymentAmount(asset, amount), to };
+}
+
+/** Converts text to a positive number of base units that is at least amountMin. */
+export function parsePaymentAmount(asset: AssetRules, text: Decimal, amountMin = 0n): bigint {
+  const amount = parseAmount(text, asset.decimals);
+  const minimum = amountMin > 0n ? amountMin : 1n;
+  if (amount < minimum) {
+    throw new BadRequest(
+      `amount ${text} is below the minimum of ${formatAmount(minimum, asset.decimals)} ${asset.symbol}`,
+    );
+  }
+  return amount;
+}
+
+export function validateRecipient(custodyAddress: string, address: string): void {
+  if (parseAddress(address).every((byte) => byte === 0)) {
+    throw new BadRequest("the recipient is the zero address, which no key controls");
+  }
+  if (address.toLowerCase() === custodyAddress) {
+    throw new BadRequest("the recipient is the exchange's custody account; use a trader's address");
+  }
+}
+
+export function validateWithdrawalMemo(memo: string): void {
+  validateTextSize("memo", memo, WITHDRAWAL_MEMO_BYTES_MAX);
+}
+
+export function requireCoin(asset: AssetRules): void {
+  if (!asset.isCoin) {
+    throw new BadRequest(`${asset.symbol} is a token, which exists only on the exchange; use transfer to move it`);
+  }
+}
