@@ -1,0 +1,75 @@
+import type { ComponentChildren, InputHTMLAttributes, VNode } from "preact";
+import { useId } from "preact/hooks";
+
+type InputAttribute =
+  "name" | "value" | "required" | "disabled" | "autofocus" | "autocomplete" | "placeholder" | "inputMode";
+
+interface FieldProps extends Pick<InputHTMLAttributes, InputAttribute> {
+  label: string;
+  type?: "text" | "password" | "file";
+  unit?: string;
+  /** A control at the end of the label's line. */
+  action?: ComponentChildren;
+  hint?: string;
+  error?: string;
+  onChange?: (value: string) => void;
+}
+
+export function Field({ label, unit, action, hint, error, onChange, ...attributes }: FieldProps): VNode {
+  const id = useId();
+  const message = error ?? hint;
+  return (
+    <div class="field">
+      <div class="field-label">
+        <label for={id}>{label}</label>
+        {action}
+      </div>
+      <div class="field-control">
+        <input
+          id={id}
+          autocomplete="off"
+          autocapitalize="off"
+          spellcheck={false}
+          aria-invalid={error !== undefined}
+          aria-describedby={message && `${id}-message`}
+          onInput={(event) => onChange?.(event.currentTarget.value)}
+          {...(attributes as InputHTMLAttributes<HTMLInputElement>)}
+        />
+        {unit && <span class="field-unit">{unit}</span>}
+      </div>
+      {message && (
+        <p id={`${id}-message`} class={error ? "hint negative" : "hint"} role={error ? "alert" : undefined}>
+          {message}
+        </p>
+      )}
+    </div>
+  );
+}
+
+export interface ChoiceProps<T extends string> {
+  label: string;
+  /** The label of each value, in display order. */
+  options: Partial<Record<T, string>>;
+  value: T;
+  onChange: (value: NoInfer<T>) => void;
+}
+
+export function SelectField<T extends string>({ label, options, value, onChange }: ChoiceProps<T>): VNode {
+  const id = useId();
+  return (
+    <div class="field">
+      <label class="field-label" for={id}>
+        {label}
+      </label>
+      <div class="field-control">
+        <select id={id} value={value} onChange={(event) => onChange(event.currentTarget.value as T)}>
+          {(Object.keys(options) as T[]).map((option) => (
+            <option key={option} value={option}>
+              {options[option]}
+            </option>
+          ))}
+        </select>
+      </div>
+    </div>
+  );
+}

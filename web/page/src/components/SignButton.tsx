@@ -1,0 +1,25 @@
+import type { VNode } from "preact";
+import { openKeyDialog, selectedAddress } from "../keys/session";
+import { isLive } from "../state/node";
+
+interface SignButtonProps {
+  label: string;
+  appearance?: "primary" | "buy" | "sell";
+  isEnabled: boolean;
+}
+
+/** The submit button of a form that signs a transaction. Without a key or a live node it says which is missing. */
+export function SignButton({ label, appearance = "primary", isEnabled }: SignButtonProps): VNode {
+  if (!selectedAddress.value) {
+    return (
+      <button type="button" class="button large primary" onClick={() => openKeyDialog("connect")}>
+        Add a key to continue
+      </button>
+    );
+  }
+  return (
+    <button class={`button large ${appearance}`} disabled={!isEnabled || !isLive.value}>
+      {isLive.value ? label : "The node is not live"}
+    </button>
+  );
+}

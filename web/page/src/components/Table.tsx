@@ -1,0 +1,47 @@
+import type { ComponentChildren, VNode } from "preact";
+
+export interface Column<Row> {
+  header: string;
+  isNumeric?: boolean;
+  renderCell: (row: Row) => ComponentChildren;
+}
+
+export interface TableProps<Row> {
+  label: string;
+  columns: Column<Row>[];
+  rows: Row[];
+  emptyText?: string;
+  /** Required if a row has a button, so that a refresh cannot move the focus or a click to another record. */
+  getRowKey?: (row: Row) => string;
+}
+
+export function Table<Row>({ label, columns, rows, emptyText, getRowKey }: TableProps<Row>): VNode {
+  if (rows.length === 0) return <p class="placeholder">{emptyText}</p>;
+  const getClass = (column: Column<Row>): string | undefined => (column.isNumeric ? "numeric" : undefined);
+  return (
+    <div class="table-scroll" tabIndex={0}>
+      <table aria-label={label}>
+        <thead>
+          <tr>
+            {columns.map((column) => (
+              <th key={column.header} scope="col" class={getClass(column)}>
+                {column.header}
+              </th>
+            ))}
+          </tr>
+        </thead>
+        <tbody>
+          {rows.map((row, index) => (
+            <tr key={getRowKey?.(row) ?? index}>
+              {columns.map((column) => (
+                <td key={column.header} class={getClass(column)}>
+                  {column.renderCell(row)}
+                </td>
+              ))}
+            </tr>
+          ))}
+        </tbody>
+      </table>
+    </div>
+  );
+}

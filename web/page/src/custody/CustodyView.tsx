@@ -1,0 +1,74 @@
+import type { wire } from "@kaldera/client";
+import type { VNode } from "preact";
+import { Metric, View } from "../components/Layout";
+import { Panel } from "../components/Panel";
+import { QueryResult } from "../components/QueryResult";
+import { type Column, Table } from "../components/Table";
+import { Amount } from "../components/Text";
+import { computePercentage, decodeUnits, formatDecimal } from "../format";
+import { client } from "../state/node";
+import { useQuery } from "../state/query";
+import { LimitChart } from "./LimitChart";
+import { QueuePanel } from "./QueuePanel";
+
+const EXPOSURE_COLUMNS: Column<wire.AssetExposure>[] = [
+  {
+    header: "Asset",
+    renderCell: (row) => (
+      <>
+        <strong>{row.asset}</strong> <span class="unit">{row.is_coin ? "coin" : "token"}</span>
+      </>
+    ),
+  },
+  { header: "In open orders", isNumeric: true, renderCell: (row) => formatDecimal(row.held) },
+  { header: "Idle balances", isNumeric: true, renderCell: (row) => formatDecimal(row.idle) },
+  {
+    header: "Unpaid payouts",
+    isNumeric: true,
+    renderCell: (row) => formatDecimal(row.is_coin ? row.unpaid : undefined),
+  },
+  { header: "Unclaimed fees", isNumeric: true, renderCell: (row) => formatDecimal(row.fees) },
+];
+
+export function CustodyView(): VNode {
+  const query = useQuery(() => client.api.getLimit(), []);
+  return (
+    <View
+      title="Custody"
+      description="Operators’ bonds limit the coins that open bids may hold. If the limit falls below the funds held, the bids furthest from the market are refunded on the ledger."
+    >
+      <QueryResult query={query}>{(limit) => <LimitMetrics limit={limit} />}</QueryResult>
+      <LimitChart />
+      <QueuePanel />
+      {query.data && (
+        <Panel title="Funds on the exchange">
+          <Table label="Funds on the exchange" columns={EXPOSURE_COLUMNS} rows={query.data.assets} />
+          <p class="panel-note">
+            The limit covers only coins in open orders. It does not cover idle balances or unpaid payouts. Tokens are
+            not in custody.
+          </p>
+        </Panel>
+      )}
+    </View>
+  );
+}
+
+function LimitMetrics({ limit }: { limit: wire.Limit }): VNode {
+  const usage = computePercentage(decodeUnits(limit.held_value), decodeUnits(limit.limit));
+  return (
+    <dl class="metrics">
+      <Metric label="Limit" value={<Amount value={limit.limit} asset={limit.bond_asset} />}>
+        The smallest half of the signers’ bonds
+      </Metric>
+      <Metric label="Funds held" value={<Amount value={limit.held_value} asset={limit.bond_asset} />}>
+        Coins in open bids, at reference prices
+      </Metric>
+      <Metric label="Limit used" value={`${usage.toFixed(2)}%`}>
+        <progress aria-label="Limit used" max={100} value={usage} />
+      </Metric>
+      <Metric label="Limit per account" value={<Amount value={limit.account_limit} asset={limit.bond_asset} />}>
+        The most that one account’s bids may hold
+      </Metric>
+    </dl>
+  );
+}

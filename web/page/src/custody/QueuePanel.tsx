@@ -1,0 +1,40 @@
+import type { VNode } from "preact";
+import { PAYOUT_COLUMNS } from "../account/TransfersPanel";
+import { Detail } from "../components/Layout";
+import { Panel } from "../components/Panel";
+import { QueryResult } from "../components/QueryResult";
+import { Table } from "../components/Table";
+import { formatCount, formatInteger, MISSING_VALUE } from "../format";
+import { client } from "../state/node";
+import { useQuery } from "../state/query";
+
+const PAYOUTS_SHOWN_MAX = 10;
+
+export function QueuePanel(): VNode {
+  const query = useQuery(() => client.api.getQueue(PAYOUTS_SHOWN_MAX), []);
+  return (
+    <Panel title="Refund and withdrawal queue" aside={<span class="hint">Limit refunds are paid first</span>}>
+      <QueryResult query={query}>
+        {({ batches: [oldestBatch], ...queue }) => (
+          <>
+            <dl class="statistics">
+              <Detail label="Limit refunds queued">{formatInteger(queue.limit_refund_count)}</Detail>
+              <Detail label="Withdrawals queued">{formatInteger(queue.withdrawal_count)}</Detail>
+              <Detail label="In batches">{formatInteger(queue.sealed_count)}</Detail>
+              <Detail label="Age of oldest batch">
+                {oldestBatch ? formatCount(queue.height - oldestBatch.sealed_height, "block") : MISSING_VALUE}
+              </Detail>
+              <Detail label="Time to pay all">{formatCount(queue.drain_blocks, "block")}</Detail>
+            </dl>
+            <Table
+              label="Next payouts"
+              columns={PAYOUT_COLUMNS}
+              rows={queue.next}
+              emptyText="Every payout has been paid."
+            />
+          </>
+        )}
+      </QueryResult>
+    </Panel>
+  );
+}

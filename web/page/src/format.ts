@@ -1,0 +1,68 @@
+import { type AssetRules, type Decimal, formatAmount, getErrorMessage } from "@kaldera/client";
+
+export const MISSING_VALUE = "—";
+
+/** Adds thousands separators to a decimal string without converting it to a float. */
+export function formatDecimal(text: Decimal | undefined): string {
+  return text?.replace(/\d+/, (whole) => BigInt(whole).toLocaleString("en-US")) ?? MISSING_VALUE;
+}
+
+export function formatInteger(value: number): string {
+  return formatDecimal(String(value));
+}
+
+export function formatUnits(units: bigint, asset: AssetRules): string {
+  return `${formatDecimal(formatAmount(units, asset.decimals))} ${asset.symbol}`;
+}
+
+/** Converts an amount from the node, which has all of its asset's decimals, to base units. */
+export function decodeUnits(text: Decimal): bigint {
+  return BigInt(text.replace(".", ""));
+}
+
+/** Returns part as a percentage of whole, truncated to two decimals. It is for display only. */
+export function computePercentage(part: bigint, whole: bigint): number {
+  return whole === 0n ? 0 : Number((part * 10_000n) / whole) / 100;
+}
+
+export function formatCount(count: number, singular: string, plural = `${singular}s`): string {
+  return `${formatInteger(count)} ${count === 1 ? singular : plural}`;
+}
+
+/** Returns the UTC date and time, to the second. */
+export function formatDateTime(timestampMs: number): string {
+  return new Date(timestampMs).toISOString().slice(0, 19).replace("T", " ");
+}
+
+export function formatTime(timestampMs: number): string {
+  return formatDateTime(timestampMs).slice(11);
+}
+
+export function abbreviateId(id: string): string {
+  return id.length > 20 ? `${id.slice(0, 8)}…${id.slice(-6)}` : id;
+}
+
+export function capitalizeText(text: string): string {
+  return text.charAt(0).toUpperCase() + text.slice(1);
+}
+
+/** Converts a code such as "limit_refund" to "Limit refund". */
+export function formatCode(code: string): string {
+  return capitalizeText(code.replaceAll("_", " "));
+}
+
+export function formatSentence(text: string): string {
+  return capitalizeText(text).replace(/\.?$/, ".");
+}
+
+export function formatError(error: unknown): string {
+  return formatSentence(getErrorMessage(error));
+}
+
+/** Makes control and bidirectional characters visible, so that user text cannot disguise itself or its neighbours. */
+export function escapeControlCharacters(text: string): string {
+  return text.replace(
+    /[\p{Cc}\p{Bidi_Control}\p{Zl}\p{Zp}]/gu,
+    (character) => `\\u${character.charCodeAt(0).toString(16).padStart(4, "0")}`,
+  );
+}

@@ -1,0 +1,51 @@
+import type { VNode } from "preact";
+import { useState } from "preact/hooks";
+import { BalancesPanel } from "../account/BalancesPanel";
+import { useHoldings } from "../account/holdings";
+import { TransfersPanel } from "../account/TransfersPanel";
+import { View } from "../components/Layout";
+import { Panel } from "../components/Panel";
+import { RadioGroup } from "../components/RadioGroup";
+import { selectedAddress } from "../keys/session";
+import { DepositForm } from "./DepositForm";
+import { PaymentForm } from "./PaymentForm";
+import { WalletPanel } from "./WalletPanel";
+
+const ACTION_LABELS = { deposit: "Deposit", withdraw: "Withdraw", transfer: "Send tokens" };
+
+export function FundsView(): VNode {
+  const address = selectedAddress.value;
+  const holdings = useHoldings(address);
+  const [action, setAction] = useState<keyof typeof ACTION_LABELS>("deposit");
+  return (
+    <View
+      title="Funds"
+      description="Move coins between your wallet on the base ledger and the exchange. Tokens exist only on the exchange."
+    >
+      <div class="funds-layout">
+        <div class="stack">
+          <BalancesPanel query={holdings} />
+          {address && <WalletPanel key={address} query={holdings} />}
+        </div>
+        <Panel
+          title="Move funds"
+          header={
+            <RadioGroup label="Action" appearance="tabs" options={ACTION_LABELS} value={action} onChange={setAction} />
+          }
+        >
+          {action === "deposit" ? (
+            <DepositForm key={address} address={address} holdings={holdings.data} />
+          ) : (
+            <PaymentForm
+              key={`${address}/${action}`}
+              isWithdrawal={action === "withdraw"}
+              address={address}
+              holdings={holdings.data}
+            />
+          )}
+        </Panel>
+      </div>
+      {address && <TransfersPanel address={address} />}
+    </View>
+  );
+}

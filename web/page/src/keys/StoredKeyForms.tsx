@@ -1,0 +1,113 @@
+import type { VNode } from "preact";
+import { CopyField } from "../components/CopyField";
+import { Field, SelectField } from "../components/Field";
+import { Notice } from "../components/Notice";
+import { abbreviateId } from "../format";
+import { downloadKeyFile } from "./key-file";
+import { KeyForm } from "./KeyForm";
+import {
+  IDLE_LOCK_MINUTES,
+  isUnlocked,
+  lockKey,
+  openKeyDialog,
+  removeAccount,
+  selectAccount,
+  storedAddresses,
+  unlockKey,
+} from "./session";
+import { loadKey } from "./vault";
+
+interface AccountProps {
+  address: string;
+}
+
+export function AccountMenu({ address }: AccountProps): VNode {
+  const accountLabels = Object.fromEntries(storedAddresses.value.map((stored) => [stored, abbreviateId(stored)]));
+  return (
+    <div class="form">
+      {storedAddresses.value.length > 1 && (
+        <SelectField label="Selected account" options={accountLabels} value={address} onChange={selectAccount} />
+      )}
+      <CopyField label="Address" value={address} />
+      <p class="muted">
+        {isUnlocked.value
+          ? `The key is unlocked in this tab. It locks on reload and after ${IDLE_LOCK_MINUTES} idle minutes.`
+          : "The key is locked. Signing a transaction asks for the passphrase."}
+      </p>
+      <div class="field-row">
+        {isUnlocked.value ? (
+          <button class="button" onClick={lockKey}>
+            Lock
+          </button>
+        ) : (
+          <button class="button" onClick={() => openKeyDialog("unlock")}>
+            Unlock
+          </button>
+        )}
+        <button class="button" onClick={() => openKeyDialog("export")}>
+          Export key file
+        </button>
+        <button class="button" onClick={() => openKeyDialog("connect")}>
+          Add another key
+        </button>
+        <button class="button negative" onClick={() => openKeyDialog("remove")}>
+          Remove key
+        </button>
+      </div>
+    </div>
+  );
+}
+
+export function UnlockKeyForm({ address }: AccountProps): VNode {
+  return (
+    <KeyForm submitLabel="Unlock" onSubmit={(fields) => unlockKey(address, fields.get("passphrase") as string)}>
+      <PassphraseField address={address} />
+    </KeyForm>
+  );
+}
+
+/** Exporting asks for the passphrase even while the key is unlocked. */
+export function ExportKeyForm({ address }: AccountProps): VNode {
+  const exportKey = async (fields: FormData): Promise<void> =>
+    downloadKeyFile(await loadKey(localStorage, address, fields.get("passphrase") as string));
+  return (
+    <KeyForm submitLabel="Download key file" onSubmit={exportKey}>
+      <Notice tone="warning">
+        The file is not encrypted: anyone who has it controls your funds. Run chmod 600 on it to use it with the kaldera
+        command.
+      </Notice>
+      <PassphraseField address={address} />
+    </KeyForm>
+  );
+}
+
+export function RemoveKeyForm({ address }: AccountProps): VNode {
+  const expected = address.slice(-6);
+  const removeKey = (fields: FormData): void => {
+    if (fields.get("confirmation") !== expected) throw new Error(`the confirmation must be ${expected}`);
+    removeAccount(address);
+  };
+  return (
+    <KeyForm submitLabel="Remove from this browser" isDestructive onSubmit={removeKey}>
+      <Notice tone="warning">
+        Afterwards only the key file can reach the funds of {abbreviateId(address)}. If you no longer have it, export it
+        first.
+      </Notice>
+      <Field label={`Type ${expected} to confirm`} name="confirmation" required autofocus />
+    </KeyForm>
+  );
+}
+
+function PassphraseField({ address }: AccountProps): VNode {
+  return (
+    <Field
+      label="Passphrase"
+      name="passphrase"
+      type="password"
+      autocomplete="current-password"
+      hint={`For ${abbreviateId(address)}`}
+      required
+      autofocus
+    />
+  );
+}

@@ -1,0 +1,101 @@
+// Key files at rest, encrypted under a passphrase. Each address has its own storage entry, so
+// saving one key, in any tab, never rewrites another.
+
+import { decodeKeyFile, type PrivateKey } from "@kaldera/client";
+import { base64 } from "@scure/base";
+
+export const PASSPHRASE_LENGTH_MIN = 10;
+
+const STORAGE_PREFIX = "kaldera.key.";
+/** Version 1 is PBKDF2-HMAC-SHA-256 with these iterations, then AES-256-GCM with the address as associated data. */
+const RECORD_VERSION = 1;
+const PBKDF2_ITERATIONS = 600_000;
+const SALT_BYTES = 16;
+const NONCE_BYTES = 12;
+
+type Bytes = Uint8Array<ArrayBuffer>;
+
+interface EncryptedKey {
+  salt: Bytes;
+  nonce: Bytes;
+  ciphertext: Bytes;
+}
+
+/** Lists the stored addresses, including those whose record is unreadable. */
+export function listAddresses(storage: Storage): string[] {
+  return Array.from({ length: storage.length }, (_, index) => storage.key(index) ?? "")
+    .filter((storageKey) => storageKey.startsWith(STORAGE_PREFIX))
+    .map((storageKey) => storageKey.slice(STORAGE_PREFIX.length))
+    .sort();
+}
+
+/** Stores key under passphrase. Saving a stored key again changes its passphrase. */
+export async function saveKey(storage: Storage, key: PrivateKey, passphrase: string): Promise<void> {
+  if (passphrase.length < PASSPHRASE_LENGTH_MIN) {
+    throw new Error(`the passphrase has ${passphrase.length} characters, expected at least ${PASSPHRASE_LENGTH_MIN}`);
+  }
+  const salt = crypto.getRandomValues(new Uint8Array(SALT_BYTES));
+  const nonce = crypto.getRandomValues(new Uint8Array(NONCE_BYTES));
+  const cipherKey = await deriveCipherKey(passphrase, salt);
+  const ciphertext = await crypto.subtle.encrypt(
+    buildCipher(nonce, key.address),
+    cipherKey,
+    encodeText(key.encodeKeyFile()),
+  );
+  const record = encodeRecord({ salt, nonce, ciphertext: new Uint8Array(ciphertext) });
+  try {
+    storage.setItem(STORAGE_PREFIX + key.address, record);
+  } catch (cause) {
+    throw new Error("the browser refused to store the key; free some site storage and try again", { cause });
+  }
+}
+
+export async function loadKey(storage: Storage, address: string, passphrase: string): Promise<PrivateKey> {
+  const { salt, nonce, ciphertext } = decodeRecord(storage.getItem(STORAGE_PREFIX + address) ?? "");
+  const cipherKey = await deriveCipherKey(passphrase, salt);
+  const plaintext = await crypto.subtle.decrypt(buildCipher(nonce, address), cipherKey, ciphertext).catch(() => {
+    throw new Error("the passphrase is incorrect; if you forgot it, import your key file again");
+  });
+  return decodeKeyFile(new TextDecoder().decode(plaintext));
+}
+
+export function deleteKey(storage: Storage, address: string): void {
+  storage.removeItem(STORAGE_PREFIX + address);
+}
+
+/** Normalization makes a passphrase independent of how a keyboard composes accented letters. */
+async function deriveCipherKey(passphrase: string, salt: Bytes): Promise<CryptoKey> {
+  const material = await crypto.subtle.importKey("raw", encodeText(passphrase.normalize("NFKC")), "PBKDF2", false, [
+    "deriveKey",
+  ]);
+  const derivation = { name: "PBKDF2", hash: "SHA-256", iterations: PBKDF2_ITERATIONS, salt };
+  return crypto.subtle.deriveKey(derivation, material, { name: "AES-GCM", length: 256 }, false, ["encrypt", "decrypt"]);
+}
+
+function buildCipher(nonce: Bytes, address: string): AesGcmParams {
+  return { name: "AES-GCM", iv: nonce, additionalData: encodeText(address) };
+}
+
+function encodeText(text: string): Bytes {
+  return new TextEncoder().encode(text);
+}
+
+function encodeRecord({ salt, nonce, ciphertext }: EncryptedKey): string {
+  return JSON.stringify({
+    version: RECORD_VERSION,
+    salt: base64.encode(salt),
+    nonce: base64.encode(nonce),
+    ciphertext: base64.encode(ciphertext),
+  });
+}
+
+function decodeRecord(text: string): EncryptedKey {
+  try {
+    const record = JSON.parse(text) as Record<keyof EncryptedKey, string> & { version: number };
+    if (record.version !== RECORD_VERSION) throw new Error(`version is ${record.version}, expected ${RECORD_VERSION}`);
+    const decodeField = (field: keyof EncryptedKey): Bytes => Uint8Array.from(base64.decode(record[field]));
+    return { salt: decodeField("salt"), nonce: decodeField("nonce"), ciphertext: decodeField("ciphertext") };
+  } catch (cause) {
+    throw new Error("the stored key is corrupted or from a newer version; import your key file again", { cause });
+  }
+}

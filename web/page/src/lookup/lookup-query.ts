@@ -1,0 +1,27 @@
+import { BadRequest, parseAddress, parseOrderId } from "@kaldera/client";
+
+export type LookupQuery =
+  | { kind: "transaction" | "payout"; id: string }
+  | { kind: "order"; owner: string; id: string }
+  | { kind: "account"; address: string };
+
+/** Classifies text by its syntax. An order id without an address belongs to defaultOwner. */
+export function parseLookupQuery(text: string, defaultOwner: string | undefined): LookupQuery {
+  const query = text.toLowerCase();
+  if (/^[0-9a-f]{64}$/.test(query)) return { kind: "transaction", id: query };
+  if (/^[0-9a-f]{32}$/.test(query)) return { kind: "payout", id: query };
+  if (/^\d{1,20}$/.test(query)) {
+    if (!defaultOwner) throw new BadRequest(`an order id needs its owner: enter ADDRESS/${query}`);
+    return parseLookupQuery(`${defaultOwner}/${query}`, undefined);
+  }
+  const [, address, orderId] = /^(kal1\w*)(?:\/(\d+))?$/.exec(query) ?? [];
+  if (!address) {
+    throw new BadRequest(
+      "expected a transaction id (64 hexadecimal digits), a payout id (32), an order id or an address",
+    );
+  }
+  parseAddress(address);
+  return orderId
+    ? { kind: "order", owner: address, id: parseOrderId(orderId).toString() }
+    : { kind: "account", address };
+}

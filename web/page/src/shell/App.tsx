@@ -1,0 +1,101 @@
+import type { FunctionComponent, VNode } from "preact";
+import { useEffect, useErrorBoundary } from "preact/hooks";
+import { Notice } from "../components/Notice";
+import { CustodyView } from "../custody/CustodyView";
+import { abbreviateId, formatError } from "../format";
+import { FundsView } from "../funds/FundsView";
+import { KeyDialog } from "../keys/KeyDialog";
+import { isUnlocked, openKeyDialog, selectedAddress } from "../keys/session";
+import { LookupView } from "../lookup/LookupView";
+import { OperatorsView } from "../operators/OperatorsView";
+import { network, status } from "../state/node";
+import { route } from "../state/route";
+import { TradeView } from "../trade/TradeView";
+import { ActivityList } from "./ActivityList";
+import { NodeBanner, NodeIndicator } from "./NodeStatus";
+
+const VIEWS: { name: string; label: string; Content: FunctionComponent<{ argument: string }> }[] = [
+  { name: "trade", label: "Trade", Content: TradeView },
+  { name: "funds", label: "Funds", Content: FundsView },
+  { name: "lookup", label: "Lookup", Content: LookupView },
+  { name: "custody", label: "Custody", Content: CustodyView },
+  { name: "operators", label: "Operators", Content: OperatorsView },
+];
+
+export function App(): VNode {
+  return (
+    <>
+      <header class="app-header">
+        <a class="brand" href="#/trade">
+          <img src="/favicon.svg" alt="" width={24} height={24} />
+          Kaldera
+        </a>
+        <nav aria-label="Main">
+          {VIEWS.map(({ name, label }) => (
+            <a key={name} href={`#/${name}`} aria-current={name === route.value.view ? "page" : undefined}>
+              {label}
+            </a>
+          ))}
+        </nav>
+        <NodeIndicator />
+        <AccountButton />
+      </header>
+      <main>
+        <NodeBanner />
+        <CurrentView key={route.value.view} />
+      </main>
+      <Footer />
+      <ActivityList />
+      <KeyDialog />
+    </>
+  );
+}
+
+function CurrentView(): VNode {
+  const [error] = useErrorBoundary() as [unknown, unknown];
+  const view = VIEWS.find(({ name }) => name === route.value.view);
+  useEffect(() => {
+    document.title = `${view?.label ?? "Not found"} · Kaldera Market`;
+    scrollTo(0, 0);
+  }, [view]);
+  if (error) return <Notice tone="negative">This view failed to render; reload the page. {formatError(error)}</Notice>;
+  if (!view) return <p class="placeholder">This page does not exist.</p>;
+  if (!network.value)
+    return (
+      <p class="placeholder" aria-busy>
+        Connecting to the node…
+      </p>
+    );
+  return <view.Content argument={route.value.argument} />;
+}
+
+function AccountButton(): VNode {
+  const address = selectedAddress.value;
+  return (
+    <button
+      class={address ? "button" : "button primary"}
+      aria-haspopup="dialog"
+      onClick={() => openKeyDialog(address ? "account" : "connect")}
+    >
+      {address ? <span class="identifier">{abbreviateId(address)}</span> : "Add a key"}
+      {address && !isUnlocked.value && <span class="unit">Locked</span>}
+    </button>
+  );
+}
+
+function Footer(): VNode {
+  return (
+    <footer class="app-footer">
+      <span>
+        {network.value &&
+          `Chain ${network.value.chain_id} · Genesis ${abbreviateId(network.value.genesis_hash)} · Node ${status.value?.version} · `}
+        Times in UTC
+      </span>
+      <a href="/openapi.json">API</a>
+      <a href="/licenses.txt">Licenses</a>
+      <a href="https://www.tradingview.com/" rel="noreferrer">
+        TradingView Lightweight Charts™ © TradingView, Inc.
+      </a>
+    </footer>
+  );
+}

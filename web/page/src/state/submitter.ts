@@ -1,0 +1,23 @@
+import { useSignal } from "@preact/signals";
+import { submitActivity } from "./activity";
+
+export interface ActivitySubmitter {
+  isSubmitting: boolean;
+  submitTransaction: (...parameters: Parameters<typeof submitActivity>) => void;
+}
+
+/** Submits a form's transactions one at a time, so that a double click cannot sign twice. */
+export function useActivitySubmitter(onSubmitted: () => void): ActivitySubmitter {
+  const isSubmitting = useSignal(false);
+  return {
+    isSubmitting: isSubmitting.value,
+    submitTransaction: (title, submit) => {
+      if (isSubmitting.value) return;
+      isSubmitting.value = true;
+      void submitActivity(title, submit).then((wasSubmitted) => {
+        if (wasSubmitted) onSubmitted();
+        isSubmitting.value = false;
+      });
+    },
+  };
+}
