@@ -1,0 +1,2 @@
+// Package waittest lets a test wait for another goroutine or process.
+package waittest
