@@ -13,7 +13,7 @@ import (
 
 func newNodeCommand() *cobra.Command {
 	command := &cobra.Command{Use: "node", Short: "Set up and run an operator's node"}
-	command.AddCommand(newNodeInitCommand())
+	command.AddCommand(newNodeInitCommand(), newNodeRunCommand())
 	return command
 }
 

@@ -1,0 +1,42 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kaldera-market/kaldera/internal/config"
+	"github.com/kaldera-market/kaldera/internal/node"
+	"github.com/kaldera-market/kaldera/web"
+)
+
+func newNodeRunCommand() *cobra.Command {
+	var directory string
+	command := &cobra.Command{
+		Use:   "run",
+		Short: "Replay the ledger, co-sign payouts and serve the API",
+		Long: `Replay the ledger, co-sign payouts and serve the API until SIGINT or SIGTERM.
+
+The node reports "syncing", and neither signs nor serves state, until it has caught up with the
+ledger. It logs to standard error.`,
+		Example: "  kaldera node run --dir /var/lib/kaldera",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			settings, err := config.Load(directory)
+			if errors.Is(err, fs.ErrNotExist) {
+				return fmt.Errorf("%w; create it with `kaldera node init`, or name its directory with --dir", err)
+			}
+			if err != nil {
+				return err
+			}
+			logger, flushLog := node.NewLogger(settings.Log, command.ErrOrStderr())
+			defer flushLog()
+			options := node.Options{Config: settings, Logger: logger, Page: web.GetPage(), Version: command.Root().Version}
+			return node.Run(command.Context(), options)
+		},
+	}
+	addNodeDirectoryFlag(command, &directory)
+	return command
+}

@@ -1,0 +1,54 @@
+package node
+
+import (
+	"path/filepath"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/kaldera-market/kaldera/internal/replay"
+	"github.com/kaldera-market/kaldera/internal/replica"
+	"github.com/kaldera-market/kaldera/internal/server"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+func (n *node) createServer() (*server.Server, error) {
+	return server.New(server.Options{
+		Genesis:              n.genesis,
+		GenesisFile:          n.Config.GenesisFile,
+		Backend:              n,
+		Ledger:               n.ledger,
+		Page:                 n.Page,
+		Metrics:              promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4}),
+		Registerer:           n.metrics.registry,
+		Logger:               n.Logger,
+		Version:              n.Version,
+		HistoryDirectory:     filepath.Join(n.Config.DataDirectory, "history"),
+		HistoryBytesMax:      uint64(n.Config.API.HistoryMiBMax) << 20,
+		RequestsPerSecondMax: n.Config.API.RequestsPerSecondMax,
+		TrustedProxies:       n.Config.API.TrustedProxies,
+		SubscribersMax:       n.Config.API.SubscribersMax,
+	})
+}
+
+// ReadChain implements server.Backend.
+func (n *node) ReadChain(read func(chain *replay.Chain)) {
+	n.chainMutex.RLock()
+	defer n.chainMutex.RUnlock()
+	read(n.replica.Chain())
+}
+
+// GetStatus implements server.Backend.
+func (n *node) GetStatus() server.NodeStatus { return *n.status.Load() }
+
+// SignCheckpoint implements server.Backend. A node that a majority contradicts attests nothing.
+func (n *node) SignCheckpoint(checkpoint protocol.Checkpoint) (protocol.Attestation, bool) {
+	if halt := n.GetStatus().Halt; halt != nil && halt.Cause == string(replica.HaltDivergence) {
+		return protocol.Attestation{}, false
+	}
+	return protocol.SignCheckpoint(n.genesis.ChainID, checkpoint, n.keys[0]), true
+}
+
+// LoadChain implements server.Backend.
+func (n *node) LoadChain(heightMax uint64) (*replay.Chain, error) {
+	return n.store.LoadChain(heightMax)
+}

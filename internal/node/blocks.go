@@ -1,0 +1,105 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/kaldera-market/kaldera/internal/event"
+	"github.com/kaldera-market/kaldera/internal/failover"
+	"github.com/kaldera-market/kaldera/internal/replay"
+	"github.com/kaldera-market/kaldera/internal/replica"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+// Each endpoint is asked for its head three times a block, within these bounds.
+const (
+	probeIntervalMin = 250 * time.Millisecond
+	probeIntervalMax = time.Second
+)
+
+func (n *node) createFollower(blockInterval time.Duration) *failover.Follower {
+	return failover.NewFollower(n.ledger, failover.FollowerConfig{
+		ChainID:        n.genesis.ChainID,
+		ProducerKey:    n.genesis.ProducerKey,
+		ProbeInterval:  min(max(blockInterval/3, probeIntervalMin), probeIntervalMax),
+		Logger:         n.Logger,
+		GetFinalHeight: func() uint64 { return n.getReplicaStatus().Final.Height },
+		HandleBlock:    n.handleBlock,
+		HandleHead:     func(height uint64) { n.runStep(func() { n.replica.ObserveLedgerHeight(height) }) },
+		HandleConnect:  func() { n.runStep(n.replica.HandleLedgerConnect) },
+	})
+}
+
+// handleBlock applies and signs a block, and only then passes it to the API and the snapshots. It runs
+// on the one goroutine that changes a chain, so it may read that chain without a lock.
+func (n *node) handleBlock(ctx context.Context, update ledger.BlockUpdate) (err error) {
+	receiveTime := time.Now()
+	n.faults.DelayBlock(ctx)
+	var block *event.Block
+	var chain *replay.Chain
+	var appliedTime time.Time
+	n.runStep(func() {
+		if ctx.Err() == nil { // Otherwise the block was meant for a chain that has been replaced.
+			block, err = n.applyBlock(update)
+			chain, n.headReceiveTime, appliedTime = n.replica.Chain(), receiveTime, time.Now()
+		}
+	})
+	if block == nil {
+		return err
+	}
+	n.metrics.observeStage(stageSign, appliedTime)
+	n.metrics.observeBlock(block, update.HeadHeight, receiveTime)
+	n.Logger.Debug("applied a block", "height", block.Height, "operations", block.OperationCount,
+		"sealed", len(block.Sealed), "executed", len(block.Executed), "state_hash", block.StateHash)
+	n.server.PublishBlock(block)
+	defer n.metrics.observeStage(stageCapture, time.Now())
+	n.snapshots.ObserveBlock(chain, block, update.HeadHeight)
+	return nil
+}
+
+// applyBlock returns no event and no error for a block that the replica ignores.
+func (n *node) applyBlock(update ledger.BlockUpdate) (*event.Block, error) {
+	n.replica.ObserveLedgerHeight(update.HeadHeight)
+	previousHeight := n.replica.Chain().Head().Height
+	if n.savedHalt != nil && previousHeight >= n.savedHalt.HeadHeight {
+		return nil, nil
+	}
+	start := time.Now()
+	n.chainMutex.Lock()
+	block, err := n.replica.ApplyBlock(update)
+	n.chainMutex.Unlock()
+	if errors.Is(err, replica.ErrHalted) || errors.Is(err, replica.ErrReplayRequired) {
+		return nil, nil
+	}
+	if block == nil {
+		return nil, err
+	}
+	n.metrics.observeStage(stageApply, start)
+	if block.Height <= previousHeight {
+		n.metrics.forks.Inc()
+		n.Logger.Info("rolled back a fork", "height", block.Height, "depth", previousHeight-block.Height+1)
+	}
+	n.updatePeers()
+	return block, nil
+}
+
+// replaceChain continues from chain. The caller is a step.
+func (n *node) replaceChain(chain *replay.Chain) {
+	n.chainMutex.Lock()
+	n.replica.ReplaceChain(chain)
+	n.chainMutex.Unlock()
+	n.follower.Restart()
+	n.updatePeers()
+}
+
+// replayFromGenesis recomputes the state without any snapshot, to tell a corrupt state from a real mismatch.
+func (n *node) replayFromGenesis() error {
+	n.metrics.replays.Inc()
+	n.Logger.Error("the state conflicts with the ledger or with a majority; signing stops for a replay from genesis")
+	chain, err := replay.New(n.genesis)
+	if err == nil {
+		n.runStep(func() { n.replaceChain(chain) })
+	}
+	return err
+}

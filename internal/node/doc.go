@@ -1,0 +1,12 @@
+// Package node is the runtime around a replica: it supplies the network, the disk and the clock, and
+// makes no protocol decision of its own.
+//
+// Every input reaches the replica through runStep, under one mutex, on the goroutine that received
+// it. A step performs no I/O: messages go to bounded queues, ledger calls to new goroutines and log
+// records to a buffer. The API reads the chain under a second lock that a step takes only to change the
+// chain, and snapshots and history work from immutable copies. Signing therefore never waits for a
+// peer, a client or the disk.
+//
+// Nothing in the data directory is needed for safety. The ledger is the write-ahead log, and a node
+// with any subset of its files reaches the same state.
+package node

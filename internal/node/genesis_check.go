@@ -1,0 +1,117 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kaldera-market/kaldera/internal/failover"
+	"github.com/kaldera-market/kaldera/internal/signers"
+	"github.com/kaldera-market/kaldera/internal/wait"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+const ledgerRetryInterval = 250 * time.Millisecond
+
+var errGenesisMismatch = errors.New("the genesis does not match the ledger")
+
+// waitForLedger returns the ledger's block interval once an endpoint confirms the genesis, or 0 if the
+// node stops first. It fails only if every endpoint contradicts the genesis, so one that lies cannot
+// keep the node from starting.
+func (n *node) waitForLedger() (blockInterval time.Duration, err error) {
+	for attempt := 0; ; attempt++ {
+		mismatchCount := 0
+		details, err := failover.CallFirst(n.ctx, n.ledger,
+			func(ctx context.Context, endpoint *ledgerhttp.Client) (ledgerapi.Details, error) {
+				details, err := CheckGenesis(ctx, endpoint, n.genesis)
+				if errors.Is(err, errGenesisMismatch) {
+					mismatchCount++
+				}
+				return details, err
+			})
+		switch {
+		case err == nil:
+			n.metrics.custodyPriority.Set(convertBool(slices.Contains(details.PriorityAccounts, n.genesis.Custody.Address)))
+			return time.Duration(details.BlockIntervalMs) * time.Millisecond, nil
+		case mismatchCount == len(n.Config.Ledger.URLs):
+			return 0, fmt.Errorf("%w; check genesis_file and ledger.urls", err)
+		case attempt == 0:
+			n.Logger.Warn("waiting for the ledger", "error", err)
+		}
+		if !wait.Sleep(n.ctx, ledgerRetryInterval) {
+			return 0, nil
+		}
+	}
+}
+
+// CheckGenesis compares genesis with what endpoint reports for the start block.
+func CheckGenesis(ctx context.Context, endpoint *ledgerhttp.Client, genesis *protocol.Genesis) (ledgerapi.Details, error) {
+	details, err := endpoint.GetDetails(ctx)
+	if err != nil {
+		return details, err
+	}
+	if err := CompareIdentity(genesis, &details.Info); err != nil {
+		return details, err
+	}
+	encoded, err := endpoint.GetBlock(ctx, genesis.Start.Height)
+	if err != nil {
+		return details, err
+	}
+	header, err := ledger.DecodeHeader(encoded)
+	if err != nil {
+		return details, err
+	}
+	if err := compareValues("start.hash", genesis.Start.Hash, header.ComputeHash(genesis.ChainID)); err != nil {
+		return details, err
+	}
+	custody, err := endpoint.GetAccountAt(ctx, genesis.Custody.Address, genesis.Start.Height)
+	if err != nil {
+		return details, err
+	}
+	return details, compareCustody(genesis, &custody)
+}
+
+// CompareIdentity returns an error unless info describes the ledger that genesis names.
+func CompareIdentity(genesis *protocol.Genesis, info *ledger.Info) error {
+	for _, asset := range genesis.Assets {
+		if asset.IsCoin && !slices.Contains(info.Coins, ledger.Coin{Symbol: asset.Symbol, Decimals: asset.Decimals}) {
+			return fmt.Errorf("%w: the ledger has no coin %s with %d decimals", errGenesisMismatch, asset.Symbol, asset.Decimals)
+		}
+	}
+	return cmp.Or(
+		compareValues("chain_id", genesis.ChainID, info.ChainID),
+		compareValues("producer_key", genesis.ProducerKey, info.ProducerKey),
+	)
+}
+
+func compareCustody(genesis *protocol.Genesis, custody *ledger.Account) error {
+	expected := &signers.NewGenesisSet(genesis).Authority
+	if custody.Authority == nil || !custody.Authority.Equal(expected) {
+		return fmt.Errorf("%w: the authority of custody account %s at height %d is not the %d operators' keys with threshold %d",
+			errGenesisMismatch, genesis.Custody.Address, genesis.Start.Height, len(expected.Keys), expected.Threshold)
+	}
+	err := cmp.Or(
+		compareValues("custody.authority_version", genesis.Custody.AuthorityVersion, custody.AuthorityVersion),
+		compareValues("custody.sequence", genesis.Custody.Sequence, custody.Sequences[protocol.LaneTransfer]),
+	)
+	for index, supply := range genesis.ComputeSupplies() {
+		if asset := genesis.Assets[index]; asset.IsCoin {
+			err = cmp.Or(err, compareValues("custody's balance in base units of "+asset.Symbol, supply, custody.Balances[asset.Symbol]))
+		}
+	}
+	return err
+}
+
+func compareValues[T comparable](field string, inGenesis, onLedger T) error {
+	if inGenesis == onLedger {
+		return nil
+	}
+	return fmt.Errorf("%w: %s is %q in the genesis and %.80q on the ledger",
+		errGenesisMismatch, field, fmt.Sprint(inGenesis), fmt.Sprint(onLedger))
+}

@@ -1,0 +1,98 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/replica"
+	"github.com/kaldera-market/kaldera/internal/server"
+	"github.com/kaldera-market/kaldera/internal/signers"
+	"github.com/kaldera-market/kaldera/internal/wait"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+const (
+	haltFormatVersion     = 1
+	haltSaveRetryInterval = 5 * time.Second
+)
+
+// haltFile keeps a restart from ending a halt. A theft would be found again on the ledger, but the
+// evidence of a divergence or of a forked final block exists nowhere else.
+type haltFile struct {
+	Version     int         `json:"version"`
+	GenesisHash ledger.Hash `json:"genesis_hash"`
+	// HeadHeight is the last block that the node applied.
+	HeadHeight uint64   `json:"head_height"`
+	Halt       api.Halt `json:"halt"`
+}
+
+func describeHalt(halt *replica.Halt, registry *signers.Registry) *api.Halt {
+	evidence := &api.Halt{Cause: string(halt.Reason), Detail: halt.Message, Height: halt.Height, Attestations: halt.Attestations}
+	if halt.Theft != nil {
+		evidence.TransactionID, evidence.Signers = halt.Theft.TransactionID, halt.Theft.Signers
+	}
+	for _, attestation := range halt.Attestations {
+		if operator, found := registry.FindOperatorByKey(attestation.Key); found {
+			evidence.Signers = append(evidence.Signers, operator.Owner)
+		}
+	}
+	return evidence
+}
+
+func (n *node) getHaltPath() string { return filepath.Join(n.Config.DataDirectory, "halt.json") }
+
+// saveHalt retries until the file is written or ctx ends.
+func (n *node) saveHalt(ctx context.Context, status *server.NodeStatus) {
+	for {
+		encoded, err := json.MarshalIndent(haltFile{haltFormatVersion, n.genesisHash, status.Head.Height, *status.Halt}, "", "  ")
+		if err == nil {
+			err = renameio.WriteFile(n.getHaltPath(), encoded, 0o600, renameio.WithTempDir(n.Config.DataDirectory))
+		}
+		if err == nil {
+			return
+		}
+		n.Logger.Error("saving the halt failed", "error", err)
+		if !wait.Sleep(ctx, haltSaveRetryInterval) {
+			return
+		}
+	}
+}
+
+// loadHalt returns nil if there is no file, or if it belongs to a network that a new genesis has replaced.
+func loadHalt(path string, genesisHash ledger.Hash) (*haltFile, error) {
+	encoded, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	var halt *haltFile
+	if err == nil {
+		halt, err = decodeHalt(encoded)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the node halted earlier and %s is unreadable: %w; remove the file to resume", path, err)
+	}
+	if halt.GenesisHash != genesisHash {
+		return nil, nil
+	}
+	return halt, nil
+}
+
+func decodeHalt(encoded []byte) (*haltFile, error) {
+	halt := new(haltFile)
+	if err := json.Unmarshal(encoded, halt); err != nil {
+		return nil, err
+	}
+	if halt.Version != haltFormatVersion {
+		return nil, fmt.Errorf("version %d is not supported, expected %d", halt.Version, haltFormatVersion)
+	}
+	return halt, nil
+}

@@ -1,0 +1,196 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"math"
+	"net"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/kaldera-market/kaldera/internal/config"
+	"github.com/kaldera-market/kaldera/internal/failover"
+	"github.com/kaldera-market/kaldera/internal/fault"
+	"github.com/kaldera-market/kaldera/internal/peer"
+	"github.com/kaldera-market/kaldera/internal/replica"
+	"github.com/kaldera-market/kaldera/internal/server"
+	"github.com/kaldera-market/kaldera/internal/snapshot"
+	"github.com/kaldera-market/kaldera/internal/wait"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// Options is what the command line passes to a node.
+type Options struct {
+	Config *config.Config
+	Logger *slog.Logger
+	// Page is the built web page, or nil.
+	Page    fs.FS
+	Version string
+}
+
+// node holds the parts of a running node.
+type node struct {
+	Options
+	genesis     *protocol.Genesis
+	genesisHash ledger.Hash
+	// keys are the signing keys, newest first.
+	keys []*ledger.PrivateKey
+	// savedHalt is the halt of an earlier run, or nil. With it the node only replays up to the halt.
+	savedHalt *haltFile
+	startTime time.Time
+
+	// ctx ends when the node stops, and tasks waits for every goroutine that it started.
+	ctx   context.Context
+	tasks *errgroup.Group
+
+	faults    *fault.Injector
+	ledger    *failover.Client
+	follower  *failover.Follower
+	transport *peer.Transport
+	store     *snapshot.Store
+	snapshots *snapshot.Service
+	prices    *priceSources
+	server    *server.Server
+	metrics   *metrics
+
+	// status and counters are copies that the API and the metrics read without a lock.
+	status   atomic.Pointer[server.NodeStatus]
+	counters atomic.Pointer[replica.Counters]
+	// lagSignal wakes fetchSnapshots.
+	lagSignal wait.Signal
+	// submitWarning limits the warnings about failed submissions, which the replica retries every block.
+	submitWarning rate.Sometimes
+
+	// chainMutex is write-locked, inside a step, while the chain changes.
+	chainMutex sync.RWMutex
+	// stepMutex guards stepState.
+	stepMutex sync.Mutex
+	stepState
+}
+
+// Run runs a node until ctx ends. It returns an error only for a problem that waiting cannot solve,
+// such as an invalid file, a port in use or a genesis that contradicts the ledger.
+func Run(ctx context.Context, options Options) error {
+	lock, err := lockDataDirectory(options.Config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	apiListener, err := net.Listen("tcp", options.Config.API.Listen)
+	if err != nil {
+		return fmt.Errorf("api.listen: %w", err)
+	}
+	defer apiListener.Close()
+	peerListener, err := net.Listen("tcp", options.Config.Peer.Listen)
+	if err != nil {
+		return fmt.Errorf("peer.listen: %w", err)
+	}
+	defer peerListener.Close()
+	return runWithListeners(ctx, options, apiListener, peerListener)
+}
+
+func runWithListeners(ctx context.Context, options Options, apiListener, peerListener net.Listener) error {
+	n := &node{
+		Options: options, startTime: time.Now(), lagSignal: wait.NewSignal(),
+		submitWarning: rate.Sometimes{Interval: time.Minute},
+	}
+	n.tasks, n.ctx = errgroup.WithContext(ctx)
+	if err := n.loadFiles(); err != nil {
+		return err
+	}
+	if err := n.createServices(); err != nil {
+		return err
+	}
+	n.Logger.Info("node started", "version", n.Version, "genesis_hash", n.genesisHash, "signing_key", n.keys[0].PublicKey(),
+		"api", apiListener.Addr().String(), "peer", peerListener.Addr().String())
+	defer n.Logger.Info("node stopped")
+	n.tasks.Go(func() error { return n.server.Run(n.ctx, apiListener) })
+	n.tasks.Go(func() error { return n.startReplica(peerListener) })
+	return n.tasks.Wait()
+}
+
+// createServices connects the parts to each other. None of them runs yet.
+func (n *node) createServices() (err error) {
+	n.faults = fault.NewInjector(n.Config.FaultsFile, n.Logger, func() { n.runStep(n.updatePeers) })
+	if n.ledger, err = failover.NewClient(n.Config.Ledger.URLs, n.faults.CheckLedgerReachable); err != nil {
+		return err
+	}
+	if n.prices, err = newPriceSources(n.Config.Price, &n.genesis.Catalog, n.Logger); err != nil {
+		return err
+	}
+	n.store = snapshot.OpenStore(filepath.Join(n.Config.DataDirectory, "snapshots"), n.genesis, n.Logger)
+	n.snapshots = snapshot.NewService(n.store, snapshot.Options{
+		IntervalBlocks:     n.Config.Snapshot.IntervalBlocks,
+		IntervalOperations: n.Config.Snapshot.IntervalOperations,
+		HandleSaved:        func() { n.runStep(n.announceSnapshots) },
+		FilterChunk:        n.faults.FilterSnapshotChunk,
+	})
+	n.transport, err = peer.NewTransport(n.keys[0], peer.Config{
+		GenesisHash:            n.genesisHash,
+		MessageBytesMax:        1 + replica.MessageBytesMax,
+		Logger:                 n.Logger,
+		HandleConnectionChange: n.handleConnectionChange,
+		HandleMessage:          n.handlePeerMessage,
+		HandleStream:           n.snapshots.ServeStream,
+	})
+	if err != nil {
+		return err
+	}
+	n.metrics = newMetrics(n)
+	n.publishInitialStatus()
+	n.server, err = n.createServer()
+	return err
+}
+
+// startReplica loads the state, waits until the ledger confirms the genesis and starts everything that
+// drives the replica. The API reports syncing meanwhile.
+func (n *node) startReplica(peerListener net.Listener) error {
+	chain, err := n.store.LoadChain(math.MaxUint64)
+	if err != nil {
+		return err
+	}
+	n.Logger.Info("loaded the state", "height", chain.Head().Height, "duration", time.Since(n.startTime))
+	replicaConfig := replica.Config{
+		Genesis: n.genesis, Keys: n.keys, Endpoint: n.Config.Peer.GetEndpoint(), WaitForFinality: n.Config.WaitForFinality,
+	}
+	if n.savedHalt != nil {
+		replicaConfig.Keys = nil
+	}
+	n.replica = replica.New(replicaConfig, chain)
+	n.runStep(func() {
+		n.replica.SetPrices(n.prices.mergePrices())
+		n.updatePeers()
+	})
+	n.faults.ReloadSettings()
+	blockInterval, err := n.waitForLedger()
+	if err != nil || n.ctx.Err() != nil {
+		return err
+	}
+	n.follower = n.createFollower(blockInterval)
+	n.startTask(n.follower.Run)
+	n.startTask(func(ctx context.Context) { n.transport.Run(ctx, peerListener) })
+	n.startTask(n.snapshots.Run)
+	n.startTask(n.fetchSnapshots)
+	n.startTask(n.prices.pollURL)
+	n.startTask(func(ctx context.Context) {
+		n.prices.watchFile(ctx, func(prices marketPrices) { n.runStep(func() { n.replica.SetPrices(prices) }) })
+	})
+	n.startTask(n.faults.Run)
+	return nil
+}
+
+// startTask runs a task that cannot fail on a goroutine that Run waits for.
+func (n *node) startTask(task func(ctx context.Context)) {
+	n.tasks.Go(func() error {
+		task(n.ctx)
+		return nil
+	})
+}

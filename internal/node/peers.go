@@ -1,0 +1,99 @@
+package node
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+
+	"github.com/kaldera-market/kaldera/internal/signers"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+// The first byte of a peer message names its recipient.
+const (
+	kindReplica byte = iota + 1
+	kindSnapshotAnnouncement
+)
+
+func (n *node) handlePeerMessage(sender ledger.PublicKey, message []byte) (err error) {
+	switch kind, payload := message[0], message[1:]; kind {
+	case kindReplica:
+		n.runStep(func() { err = n.replica.HandleMessage(sender, payload) })
+	case kindSnapshotAnnouncement:
+		err = n.snapshots.HandleAnnouncement(sender, payload)
+	default:
+		err = fmt.Errorf("message kind %d is unknown", kind)
+	}
+	if err != nil {
+		n.metrics.malformedMessages.Inc()
+	}
+	return err
+}
+
+func (n *node) handleConnectionChange(key ledger.PublicKey) {
+	n.runStep(func() {
+		if !n.transport.IsConnected(key) {
+			n.replica.HandlePeerDisconnect(key)
+			return
+		}
+		n.metrics.peerConnections.Inc()
+		n.replica.HandlePeerConnect(key)
+		if n.snapshotAnnouncement != nil {
+			n.transport.Send(key, n.snapshotAnnouncement)
+		}
+	})
+}
+
+// announceSnapshots attests the stored snapshots to every peer. The caller is a step.
+func (n *node) announceSnapshots() {
+	payload := n.snapshots.SignAnnouncement(n.identity)
+	if payload != nil && !n.faults.GetSettings().Silent {
+		n.snapshotAnnouncement = append([]byte{kindSnapshotAnnouncement}, payload...)
+		n.transport.Broadcast(n.snapshotAnnouncement)
+	}
+}
+
+// updatePeers makes the transport follow the registry. The caller is a step.
+func (n *node) updatePeers() {
+	// A replica that was given no keys has no identity.
+	if identity := cmp.Or(n.replica.GetIdentityKey(), n.keys[0]); identity != n.identity {
+		n.identity = identity
+		if err := n.transport.SetKey(identity); err != nil {
+			n.Logger.Error("changing the peer identity failed", "error", err)
+		}
+		n.announceSnapshots()
+	}
+	endpoints := listOperatorEndpoints(n.replica.Chain().State().Signers())
+	for _, key := range n.keys {
+		delete(endpoints, key.PublicKey())
+	}
+	for _, key := range n.faults.GetSettings().BlockedPeers {
+		delete(endpoints, key)
+	}
+	if !maps.Equal(endpoints, n.peerEndpoints) {
+		n.peerEndpoints = endpoints
+		n.transport.SetPeers(endpoints)
+	}
+}
+
+// listOperatorEndpoints returns the endpoint of each operator's current key, and of each replaced key that
+// is still in the active or the pending set.
+func listOperatorEndpoints(registry *signers.Registry) map[ledger.PublicKey]string {
+	endpoints := make(map[ledger.PublicKey]string, len(registry.Operators()))
+	for _, operator := range registry.Operators() {
+		if !operator.SigningKey.IsZero() {
+			endpoints[operator.SigningKey] = operator.Endpoint
+		}
+	}
+	for _, set := range []*signers.Set{registry.Active(), registry.Sealing()} {
+		for _, member := range set.Members {
+			if _, isCurrent := endpoints[member.SigningKey]; isCurrent {
+				continue
+			}
+			if operator, found := registry.FindOperator(member.Owner); found {
+				endpoints[member.SigningKey] = operator.Endpoint
+			}
+		}
+	}
+	return endpoints
+}

@@ -1,0 +1,166 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"maps"
+	"net/http"
+	"net/url"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/kaldera-market/kaldera/internal/config"
+	"github.com/kaldera-market/kaldera/internal/wait"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+const (
+	pricePollInterval     = 10 * time.Second
+	priceResponseBytesMax = 64 << 10
+	// pricePollFailuresMax is the number of failed polls in a row that the last answer outlives.
+	pricePollFailuresMax = 5
+)
+
+// marketPrices holds prices in base units of each market's coin. A price of 0 abstains.
+type marketPrices = map[protocol.MarketID]uint64
+
+// priceSources reads the prices that override the default feed.
+type priceSources struct {
+	config  config.Price
+	catalog *protocol.Catalog
+	logger  *slog.Logger
+	// reloadSignal makes watchFile read the file again.
+	reloadSignal wait.Signal
+	failureCount atomic.Uint64
+	warning      rate.Sometimes
+
+	mutex             sync.Mutex
+	fromFile, fromURL marketPrices
+}
+
+// newPriceSources fails if the price file is invalid. Later, an invalid file keeps the previous prices.
+func newPriceSources(settings config.Price, catalog *protocol.Catalog, logger *slog.Logger) (*priceSources, error) {
+	s := &priceSources{
+		config: settings, catalog: catalog, logger: logger,
+		reloadSignal: wait.NewSignal(), warning: rate.Sometimes{Interval: time.Minute},
+	}
+	return s, s.loadFile()
+}
+
+// mergePrices returns the file's price for each market, or else the URL's.
+func (s *priceSources) mergePrices() marketPrices {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	merged := marketPrices{}
+	maps.Copy(merged, s.fromURL)
+	maps.Copy(merged, s.fromFile)
+	return merged
+}
+
+// watchFile calls setPrices after each reloadSignal, until ctx ends.
+func (s *priceSources) watchFile(ctx context.Context, setPrices func(marketPrices)) {
+	for s.reloadSignal.Receive(ctx) {
+		if err := s.loadFile(); err != nil {
+			s.reportFailure(err)
+		}
+		setPrices(s.mergePrices())
+	}
+}
+
+func (s *priceSources) loadFile() error {
+	texts, err := config.LoadPrices(s.config.File)
+	if err != nil {
+		return err
+	}
+	prices, err := ParsePrices(s.catalog, texts)
+	if err != nil {
+		return fmt.Errorf("%s: %w", s.config.File, err)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.fromFile = prices
+	return nil
+}
+
+// pollURL queries the configured URL, if there is one, until ctx ends.
+func (s *priceSources) pollURL(ctx context.Context) {
+	for failureCount := 0; s.config.URL != ""; {
+		failureCount = s.updateFromURL(ctx, failureCount)
+		if !wait.Sleep(ctx, pricePollInterval) {
+			return
+		}
+	}
+}
+
+// updateFromURL polls once and returns the new number of failed polls in a row.
+func (s *priceSources) updateFromURL(ctx context.Context, failureCount int) int {
+	prices, err := s.queryURL(ctx)
+	if failureCount++; err == nil {
+		failureCount = 0
+	} else if ctx.Err() == nil {
+		s.reportFailure(fmt.Errorf("price.url: %w", err))
+	}
+	if failureCount == 0 || failureCount > pricePollFailuresMax {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.fromURL = prices
+		s.reloadSignal.Send()
+	}
+	return failureCount
+}
+
+func (s *priceSources) queryURL(ctx context.Context) (marketPrices, error) {
+	ctx, cancel := context.WithTimeout(ctx, pricePollInterval)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, s.config.URL, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if urlError, found := errors.AsType[*url.Error](err); found {
+		return nil, urlError.Err // Do wraps every error with the URL, which may hold an API key.
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("response has status %d, expected 200", response.StatusCode)
+	}
+	return decodePriceResponse(s.catalog, io.LimitReader(response.Body, priceResponseBytesMax))
+}
+
+func (s *priceSources) reportFailure(err error) {
+	s.failureCount.Add(1)
+	s.warning.Do(func() { s.logger.Warn("reading a price source failed", "error", err) })
+}
+
+func decodePriceResponse(catalog *protocol.Catalog, body io.Reader) (marketPrices, error) {
+	var texts map[string]json.Number
+	if err := json.NewDecoder(body).Decode(&texts); err != nil {
+		return nil, fmt.Errorf(`expected a JSON object such as {"KAL/COIN": "4.25"}: %w`, err)
+	}
+	return ParsePrices(catalog, texts)
+}
+
+// ParsePrices converts decimal text by market symbol to base units by market.
+func ParsePrices[Text ~string](catalog *protocol.Catalog, texts map[string]Text) (marketPrices, error) {
+	prices := marketPrices{}
+	for symbol, text := range texts {
+		market, err := catalog.FindMarket(symbol)
+		if err != nil {
+			return nil, err
+		}
+		if _, isDuplicate := prices[market]; isDuplicate {
+			return nil, fmt.Errorf("market %s has two prices", catalog.FormatMarket(market))
+		}
+		if prices[market], err = catalog.ParseAmount(catalog.Markets[market].Coin, string(text)); err != nil {
+			return nil, fmt.Errorf("price of %s: %w", catalog.FormatMarket(market), err)
+		}
+	}
+	return prices, nil
+}

@@ -1,0 +1,116 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/replica"
+	"github.com/kaldera-market/kaldera/internal/server"
+	"github.com/kaldera-market/kaldera/internal/signers"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+// peerRefreshDelay lets the messages of one block share one copy of the peers' statuses.
+const peerRefreshDelay = 250 * time.Millisecond
+
+func (n *node) getReplicaStatus() replica.Status {
+	n.stepMutex.Lock()
+	defer n.stepMutex.Unlock()
+	return n.replica.GetStatus()
+}
+
+func (n *node) publishInitialStatus() {
+	n.counters.Store(new(replica.Counters))
+	n.status.Store(&server.NodeStatus{State: api.StateSyncing, SigningKey: n.keys[0].PublicKey(), Detail: "loading the state"})
+}
+
+// publishStatus makes the result of a step visible, and wakes the tasks that depend on it.
+func (n *node) publishStatus() {
+	if !n.isPeerRefreshScheduled {
+		n.isPeerRefreshScheduled = true
+		time.AfterFunc(peerRefreshDelay, n.publishPeers)
+	}
+	previous, current := n.publishedStatus, n.replica.GetStatus()
+	if current == previous {
+		return
+	}
+	n.publishedStatus = current
+	status := n.describeStatus(current)
+	if n.status.Swap(status).State != status.State {
+		n.reportStateChange(status)
+	}
+	if current.LedgerHeight != previous.LedgerHeight {
+		n.prices.reloadSignal.Send()
+		if n.isFarBehind(current) {
+			n.lagSignal.Send()
+		}
+	}
+}
+
+func (n *node) describeStatus(current replica.Status) *server.NodeStatus {
+	status := n.GetStatus()
+	status.State, status.Signing = api.NodeState(current.State), false
+	status.Head, status.Final, status.LedgerHeight = current.Head, current.Final, current.LedgerHeight
+	registry := n.replica.Chain().State().Signers()
+	switch {
+	case n.savedHalt != nil:
+		status.State, status.Halt, status.Detail = api.StateHalted, &n.savedHalt.Halt, n.savedHalt.Halt.Detail
+		if current.Halt == nil && (current.IsReplaying || current.Head.Height < n.savedHalt.HeadHeight) {
+			status.State, status.Detail = api.StateSyncing, "replaying to the height at which the node halted"
+		}
+	case current.Halt != nil:
+		status.Halt, status.Detail = describeHalt(current.Halt, registry), current.Halt.Message
+	case current.IsReplaying:
+		status.Detail = "replaying from genesis to check a mismatch"
+	case current.State == replica.Syncing && current.LedgerHeight == 0:
+		status.Detail = "waiting for the ledger"
+	case current.State == replica.Syncing:
+		status.Detail = fmt.Sprintf("catching up with the ledger at height %d", current.LedgerHeight)
+	default:
+		status.Signing, status.Detail = n.describeMembership(registry)
+	}
+	return &status
+}
+
+func (n *node) describeMembership(registry *signers.Registry) (isSigning bool, detail string) {
+	for _, key := range n.keys {
+		_, isActive := registry.Active().Authority.FindKey(key.PublicKey())
+		_, isPending := registry.Sealing().Authority.FindKey(key.PublicKey())
+		if isActive || isPending {
+			return true, ""
+		}
+	}
+	if operator, found := registry.FindOperatorByKey(n.identity.PublicKey()); found {
+		return false, fmt.Sprintf("the signing key is not elected; its operator's standing is %s", registry.GetStanding(operator))
+	}
+	return false, "no operator has registered the signing key"
+}
+
+func (n *node) reportStateChange(status *server.NodeStatus) {
+	if status.State != api.StateHalted {
+		n.Logger.Info("state changed", "state", status.State, "height", status.Head.Height, "signing", status.Signing)
+		return
+	}
+	n.Logger.Error("halted", "cause", status.Halt.Cause, "height", status.Halt.Height, "detail", status.Halt.Detail)
+	// A halt for an upgrade must end with the restart of a newer binary.
+	if n.savedHalt == nil && status.Halt.Cause != string(replica.HaltUpgradeRequired) {
+		n.startTask(func(ctx context.Context) { n.saveHalt(ctx, status) })
+	}
+}
+
+func (n *node) publishPeers() {
+	n.stepMutex.Lock()
+	defer n.stepMutex.Unlock()
+	n.isPeerRefreshScheduled = false
+	peers, status := n.replica.ListPeers(), n.GetStatus()
+	status.Peers = make(map[ledger.PublicKey]server.PeerStatus, len(peers))
+	for _, peer := range peers {
+		status.Peers[peer.Key] = server.PeerStatus{
+			Connected: peer.IsConnected, AttestedHeight: peer.ComparedHeight, Agrees: peer.Agreement != replica.Disagrees,
+		}
+	}
+	n.status.Store(&status)
+	n.counters.Store(new(n.replica.GetCounters()))
+}

@@ -1,0 +1,106 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/kaldera-market/kaldera/internal/replica"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+// stepState is the part of a node that only a step may use.
+type stepState struct {
+	replica *replica.Replica
+	// wakeTimer runs an empty step at wakeAtMs on the replica's clock.
+	wakeTimer *time.Timer
+	wakeAtMs  uint64
+
+	// identity is the key that the transport authenticates with, and peerEndpoints its peer set.
+	identity      *ledger.PrivateKey
+	peerEndpoints map[ledger.PublicKey]string
+	// snapshotAnnouncement is the message that attests the stored snapshots, or nil.
+	snapshotAnnouncement []byte
+
+	// publishedStatus is what node.status was derived from.
+	publishedStatus        replica.Status
+	isPeerRefreshScheduled bool
+	// headReceiveTime is when the head block arrived, until the first batch submission after it.
+	headReceiveTime time.Time
+}
+
+// runStep gives the replica one input and starts the work that results. After the node has stopped it
+// does nothing, so a late timer starts no goroutine.
+func (n *node) runStep(input func()) {
+	n.stepMutex.Lock()
+	defer n.stepMutex.Unlock()
+	if n.ctx.Err() != nil {
+		return
+	}
+	n.replica.AdvanceTime(uint64(time.Since(n.startTime).Milliseconds()))
+	input()
+	n.dispatchOutput(n.faults.FilterOutput(n.replica, n.replica.TakeOutput()))
+	n.publishStatus()
+}
+
+func (n *node) dispatchOutput(output replica.Output) {
+	for _, submission := range output.Submissions {
+		if !submission.IsHeartbeat() && !n.headReceiveTime.IsZero() {
+			n.metrics.observeStage(stageCollect, n.headReceiveTime)
+			n.headReceiveTime = time.Time{}
+		}
+		n.startTask(func(ctx context.Context) { n.submitTransactions(ctx, submission) })
+	}
+	for _, message := range output.Messages {
+		n.transport.Send(message.To, append([]byte{kindReplica}, message.Payload...))
+	}
+	for _, address := range output.AccountQueries {
+		n.startTask(func(ctx context.Context) { n.queryAccount(ctx, address) })
+	}
+	if output.ReplayRequired {
+		n.tasks.Go(n.replayFromGenesis)
+	}
+	n.scheduleWake(output.WakeAtMs)
+}
+
+func (n *node) scheduleWake(wakeAtMs uint64) {
+	if wakeAtMs == n.wakeAtMs {
+		return
+	}
+	if n.wakeAtMs = wakeAtMs; n.wakeTimer != nil {
+		n.wakeTimer.Stop()
+	}
+	if wakeAtMs != 0 {
+		delay := time.Duration(wakeAtMs)*time.Millisecond - time.Since(n.startTime)
+		n.wakeTimer = time.AfterFunc(delay, func() { n.runStep(func() { n.wakeAtMs = 0 }) })
+	}
+}
+
+func (n *node) submitTransactions(ctx context.Context, submission replica.Submission) {
+	start := time.Now()
+	results, err := n.ledger.BroadcastTransactions(ctx, submission.Transactions)
+	switch {
+	case ctx.Err() != nil:
+	case err != nil:
+		n.submitWarning.Do(func() { n.Logger.Warn("submitting to the ledger failed", "error", err) })
+	case !submission.IsHeartbeat():
+		n.metrics.observeStage(stageSubmit, start)
+		n.Logger.Debug("submitted batches", "first_sequence", submission.Transactions[0].Transaction.Sequence,
+			"count", len(results), "first_code", results[0].Code)
+	case results[0].Code == ledger.SubmitUnknownAccount:
+		n.submitWarning.Do(func() {
+			n.Logger.Warn("the signing key has no ledger account, so heartbeats are refused; transfer any amount to it",
+				"address", submission.Transactions[0].Transaction.Sender)
+		})
+	}
+	n.runStep(func() { n.replica.HandleSubmitResults(submission, results) })
+}
+
+func (n *node) queryAccount(ctx context.Context, address ledger.Address) {
+	var answer *ledger.Account
+	if account, err := n.ledger.GetAccount(ctx, address); err == nil {
+		// The replica believes every height that it is given, and no signature backs this one.
+		account.Height = min(account.Height, n.GetStatus().LedgerHeight)
+		answer = &account
+	}
+	n.runStep(func() { n.replica.HandleAccount(address, answer) })
+}
