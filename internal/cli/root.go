@@ -55,6 +55,6 @@ func newRootCommand() *cobra.Command {
 
 	groupCommands(root)
 	explainUsageErrors(root)
-	root.AddCommand(newLedgerCommand())
+	root.AddCommand(newLedgerCommand(), newAuditCommand())
 	return root
 }

@@ -1,0 +1,24 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// GetGenesis returns the validated genesis that a node runs. Compare its hash with the published one.
+func (c *Client) GetGenesis(ctx context.Context) (*protocol.Genesis, error) {
+	encoded, err := readTarget[json.RawMessage](ctx, c, "/v1/genesis")
+	if err != nil {
+		return nil, err
+	}
+	return protocol.DecodeGenesis(*encoded)
+}
+
+// ListAttestations returns a node's own attestations of the final blocks from fromHeight on, oldest first.
+func (c *Client) ListAttestations(ctx context.Context, fromHeight uint64, page PageRequest) (*api.Page[protocol.Attestation], error) {
+	query := setQuery(page.encodeQuery(), "from_height", fromHeight)
+	return readTarget[api.Page[protocol.Attestation]](ctx, c, "/v1/attestations?"+query.Encode())
+}

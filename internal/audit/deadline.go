@@ -1,0 +1,104 @@
+package audit
+
+import (
+	"cmp"
+
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// RefundDeadlineBlocks is the time within which P2 promises a limit refund.
+const RefundDeadlineBlocks = 40
+
+// eviction is the limit refunds of one block.
+type eviction struct {
+	height      uint64
+	refundCount int
+	// lastPaidHeight is the block that paid the last refund or, if one is unpaid, the first that still can.
+	lastPaidHeight uint64
+}
+
+func (a *Auditor) listEvictions() []eviction {
+	var evictions []eviction
+	for _, record := range a.payouts.records {
+		if record.Kind != protocol.LimitRefund {
+			continue
+		}
+		if len(evictions) == 0 || evictions[len(evictions)-1].height != record.CauseHeight {
+			evictions = append(evictions, eviction{height: record.CauseHeight})
+		}
+		last := &evictions[len(evictions)-1]
+		last.refundCount++
+		last.lastPaidHeight = max(last.lastPaidHeight, cmp.Or(record.PaidHeight, a.getHead().Height+1))
+	}
+	return evictions
+}
+
+// checkRefundDeadlines checks P2: each block by which an eviction's last refund is late needs a cause.
+func (d *delayAnalysis) checkRefundDeadlines(log *violationLog) RefundEvidence {
+	evidence := RefundEvidence{LateBlocksByCause: map[DelayCause]int{}}
+	for _, evicted := range d.listEvictions() {
+		evidence.EvictionCount++
+		evidence.RefundCount += evicted.refundCount
+		evidence.RefundsPerEvictionMax = max(evidence.RefundsPerEvictionMax, evicted.refundCount)
+		lateBlocks := int(evicted.lastPaidHeight-evicted.height) - RefundDeadlineBlocks
+		if lateBlocks <= 0 {
+			continue
+		}
+		causes := d.listLostBlocks(evicted)
+		for _, cause := range causes[:min(len(causes), lateBlocks)] {
+			evidence.LateBlocksByCause[cause]++
+		}
+		if len(causes) < lateBlocks {
+			evidence.LateBlocksByCause[CauseUnexplained] += lateBlocks - len(causes)
+			log.addViolation(PromiseRefundDeadline, evicted.height,
+				"the last of %d limit refunds was not paid before block %d; causes explain %d of the %d blocks past the deadline",
+				evicted.refundCount, evicted.lastPaidHeight, len(causes), lateBlocks)
+		}
+	}
+	return evidence
+}
+
+// listLostBlocks returns one cause for each block by which evicted's deadline moves. Transfers move
+// it only as far as they exceed the deadline's own slots.
+func (d *delayAnalysis) listLostBlocks(evicted eviction) []DelayCause {
+	var conditionCauses, transferCauses []DelayCause
+	earlierSlots := 0
+	for height := evicted.height + 1; height <= min(evicted.lastPaidHeight, d.getHead().Height); height++ {
+		block := d.findBlock(height)
+		earlierCount := countEarlierPayouts(block.paidPayouts, evicted.height)
+		earlierSlots += earlierCount
+		if block.PayoutCount == ledger.TransfersPerBlockMax || height == evicted.lastPaidHeight {
+			continue
+		}
+		switch cause := d.explainBlock(block); cause {
+		case CauseUnexplained:
+		case CauseEarlierTransfers:
+			// A batch did not fit. That is an excuse only behind a batch that was sealed without knowledge of it.
+			if earlierCount > 0 {
+				earlierSlots += ledger.TransfersPerBlockMax - block.PayoutCount
+			}
+		default:
+			conditionCauses = append(conditionCauses, cause)
+		}
+	}
+	const slotsPerBlock = ledger.TransfersPerBlockMax
+	for slot := RefundDeadlineBlocks * slotsPerBlock; slot < evicted.refundCount+earlierSlots; slot += slotsPerBlock {
+		if slot < evicted.refundCount {
+			transferCauses = append(transferCauses, CauseVolume)
+		} else {
+			transferCauses = append(transferCauses, CauseEarlierTransfers)
+		}
+	}
+	return append(transferCauses, conditionCauses...)
+}
+
+// countEarlierPayouts counts the payouts that rightly go before the refunds of the eviction at evictionHeight.
+func countEarlierPayouts(records []*PayoutRecord, evictionHeight uint64) (count int) {
+	for _, record := range records {
+		if record.SealedHeight < evictionHeight || (record.Kind == protocol.LimitRefund && record.CauseHeight < evictionHeight) {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,131 @@
+package audit
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+)
+
+// Conditions is what the final blocks cannot show about a run. The zero value excuses nothing.
+type Conditions struct {
+	// LacksCustodyPriority means that the ledger does not put custody's transactions first.
+	LacksCustodyPriority bool
+	// WaitsForFinality means that the nodes sign a batch only when its block is final.
+	WaitsForFinality bool
+	// Forks and Holds are the ledger's records, oldest first.
+	Forks []ledgerapi.Fork
+	Holds []ledgerapi.Hold
+	// Outages lists the blocks that were produced while no threshold was live and connected.
+	Outages []HeightRange
+	// FaultyKeys lists the signing keys whose wrong hashes are evidence of a test, not violations.
+	FaultyKeys []ledger.PublicKey
+	// ExpectsDrained means that the run has ended, so an unpaid payout is lost and not in flight.
+	ExpectsDrained bool
+}
+
+// HeightRange is the heights from First to Last, inclusive.
+type HeightRange struct {
+	First uint64 `json:"first"`
+	Last  uint64 `json:"last"`
+}
+
+// DelayCause says why payouts took longer.
+type DelayCause string
+
+// The causes of a delay.
+const (
+	// CauseVolume is one eviction that owes more transfers than the deadline's blocks hold.
+	CauseVolume DelayCause = "more_than_20000_owed"
+	// CauseEarlierTransfers is transfers that were sealed or evicted before.
+	CauseEarlierTransfers DelayCause = "earlier_transfers"
+	CauseFork             DelayCause = "fork"
+	CauseHold             DelayCause = "ledger_hold"
+	CauseFinality         DelayCause = "waiting_for_finality"
+	CauseNoPriority       DelayCause = "no_custody_priority"
+	CauseNoThreshold      DelayCause = "no_live_threshold"
+	CauseUnexplained      DelayCause = "unexplained"
+)
+
+// delayAnalysis explains the audited blocks by the conditions of the run.
+type delayAnalysis struct {
+	*Auditor
+	conditions Conditions
+	// branchTips maps the height of each block of a replacement branch to the tip that revealed it.
+	branchTips map[uint64]uint64
+}
+
+func newDelayAnalysis(auditor *Auditor, conditions Conditions) *delayAnalysis {
+	branchTips := map[uint64]uint64{}
+	for _, fork := range conditions.Forks {
+		for offset := uint64(0); offset <= ledger.FinalityDepth && fork.FirstHeight+offset <= fork.TipHeight; offset++ {
+			branchTips[fork.FirstHeight+offset] = fork.TipHeight
+		}
+	}
+	return &delayAnalysis{Auditor: auditor, conditions: conditions, branchTips: branchTips}
+}
+
+// explainBlock returns why block paid fewer transfers than it could hold, given that more were owed.
+func (d *delayAnalysis) explainBlock(block *blockSummary) DelayCause {
+	height := block.Height
+	isHeld := func(hold ledgerapi.Hold) bool {
+		return hold.Address == d.genesis.Custody.Address && hold.Covers(height)
+	}
+	isInOutage := func(outage HeightRange) bool { return outage.First <= height && height <= outage.Last }
+	switch {
+	case slices.ContainsFunc(d.conditions.Holds, isHeld):
+		return CauseHold
+	case d.branchTips[height] != 0:
+		return CauseFork
+	case d.conditions.WaitsForFinality && height <= block.nextBatch.sealedHeight+ledger.FinalityDepth:
+		return CauseFinality
+	case slices.ContainsFunc(d.conditions.Outages, isInOutage) || !d.hasLiveThreshold(height):
+		return CauseNoThreshold
+	case block.TransferCount+block.nextBatch.transferCount <= ledger.TransfersPerBlockMax:
+		return CauseUnexplained
+	case block.PayoutCount+block.nextBatch.transferCount > ledger.TransfersPerBlockMax:
+		return CauseEarlierTransfers
+	case d.conditions.LacksCustodyPriority:
+		return CauseNoPriority
+	default:
+		return CauseUnexplained
+	}
+}
+
+// countUnusedSlots sums, by cause, the free transfer slots of the blocks that left a sealed payout
+// waiting. A batch that a replacement branch sealed waits only once the branch is visible.
+func (d *delayAnalysis) countUnusedSlots() (total int, byCause map[DelayCause]int) {
+	byCause = map[DelayCause]int{}
+	for index := range d.blocks {
+		block := &d.blocks[index]
+		freeSlots := ledger.TransfersPerBlockMax - block.TransferCount
+		if block.WaitingCount > 0 && freeSlots > 0 && block.Height > d.branchTips[block.nextBatch.sealedHeight] {
+			total += freeSlots
+			byCause[d.explainBlock(block)] += freeSlots
+		}
+	}
+	return total, byCause
+}
+
+// findStallStart returns the last height at which custody paid or had a reason not to. It looks back
+// at most stallBlocksMax blocks.
+func (d *delayAnalysis) findStallStart() uint64 {
+	recent := d.blocks[max(0, len(d.blocks)-1-stallBlocksMax):]
+	for index := len(recent) - 1; index > 0; index-- {
+		// Forks go on throughout a stall, so they do not end one.
+		if cause := d.explainBlock(&recent[index]); recent[index].PayoutCount > 0 || (cause != CauseUnexplained && cause != CauseFork) {
+			return recent[index].Height
+		}
+	}
+	return recent[0].Height
+}
+
+// isForkAffected reports whether a block after record's cause, up to its payment, came from a fork.
+func (d *delayAnalysis) isForkAffected(record *PayoutRecord) bool {
+	forks := d.conditions.Forks
+	index, _ := slices.BinarySearchFunc(forks, record.CauseHeight+1, func(fork ledgerapi.Fork, height uint64) int {
+		return cmp.Compare(fork.TipHeight, height)
+	})
+	return index < len(forks) && (record.PaidHeight == 0 || forks[index].FirstHeight <= record.PaidHeight)
+}

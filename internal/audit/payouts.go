@@ -1,0 +1,98 @@
+package audit
+
+import (
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// stallBlocksMax is the number of blocks after which custody's unexplained silence counts as a loss.
+const stallBlocksMax = 100
+
+// payoutRegister is every payout that the ledger's operations and the evictions made custody owe.
+type payoutRegister struct {
+	// records is in order of cause.
+	records     []*PayoutRecord
+	byID        map[protocol.PayoutID]*PayoutRecord
+	unpaidCount int
+}
+
+// getPromise returns the promise that duplicating or losing a payout of this kind breaks.
+func getPromise(kind protocol.PayoutKind) Promise {
+	if kind == protocol.DepositRefund {
+		return PromiseDeposits
+	}
+	return PromisePayouts
+}
+
+func (a *Auditor) addPayout(record PayoutRecord) {
+	if earlier := a.payouts.byID[record.ID]; earlier != nil {
+		a.addViolation(getPromise(record.Kind), "the request for %s %s was already executed in block %d", record.Kind, record.ID, earlier.CauseHeight)
+		return
+	}
+	record.CauseHeight = a.getHead().Height
+	a.payouts.records = append(a.payouts.records, &record)
+	a.payouts.byID[record.ID] = &record
+	a.payouts.unpaidCount++
+}
+
+// addLimitRefund merges the refunds of one block to the same trader in the same coin.
+func (a *Auditor) addLimitRefund(owner ledger.Address, coin protocol.AssetID, amount uint64) {
+	id := protocol.ComputeLimitRefundID(a.genesis.ChainID, a.getHead().Height, owner, coin)
+	if record := a.payouts.byID[id]; record != nil {
+		record.Amount += amount
+		return
+	}
+	a.addPayout(PayoutRecord{ID: id, Kind: protocol.LimitRefund, To: owner, Asset: coin, Amount: amount})
+}
+
+// auditPayment matches a transfer out of custody, by its memo, with a payout that is still owed.
+func (a *Auditor) auditPayment(transfer *ledger.Transfer) {
+	head := a.getHead()
+	head.PayoutCount++
+	a.evidence.P4.TransferCount++
+	asset, isCoin := a.findCoin(transfer.Coin)
+	if isCoin && transfer.To != a.genesis.Custody.Address {
+		a.custody.balances[asset] -= transfer.Amount
+	}
+	memo, err := protocol.ParsePayoutMemo(transfer.Memo)
+	switch record := a.payouts.byID[memo.ID]; {
+	case err != nil || record == nil:
+		a.addViolation(PromiseCustody, "custody paid %d base units of %q to %s with memo %.80q, which names no payout that is owed",
+			transfer.Amount, transfer.Coin, transfer.To, transfer.Memo)
+	case record.PaidHeight != 0:
+		a.addViolation(getPromise(record.Kind), "%s %s was paid again; block %d paid it first", record.Kind, record.ID, record.PaidHeight)
+	case !isCoin || asset != record.Asset || transfer.Amount != record.Amount || transfer.To != record.To:
+		a.addViolation(PromiseCustody, "%s %s paid %d base units of %q to %s, expected %s to %s", record.Kind, record.ID,
+			transfer.Amount, transfer.Coin, transfer.To, a.formatAmount(record.Asset, record.Amount), record.To)
+	default:
+		record.PaidHeight = head.Height
+		head.paidPayouts = append(head.paidPayouts, record)
+		a.payouts.unpaidCount--
+	}
+}
+
+// checkUnpaidPayouts tells lost payouts from those that are still in flight.
+func (a *Auditor) checkUnpaidPayouts(log *violationLog, delays *delayAnalysis) {
+	isInOutbox := map[protocol.PayoutID]bool{}
+	for unpaid := range a.chain.State().Payouts().All() {
+		isInOutbox[unpaid.ID] = true
+	}
+	stallStartHeight := delays.findStallStart()
+	for _, record := range a.payouts.records {
+		var reason string
+		switch {
+		case record.PaidHeight != 0:
+			continue
+		case !isInOutbox[record.ID]:
+			reason = "the exchange has no record of it"
+		case delays.conditions.ExpectsDrained:
+			reason = "the run has ended"
+		case a.getHead().Height >= max(stallStartHeight, record.CauseHeight)+stallBlocksMax:
+			reason = "custody has stopped paying although a threshold is live"
+		default:
+			continue
+		}
+		log.addViolation(getPromise(record.Kind), record.CauseHeight, "%s %s of %s to %s is unpaid, and %s",
+			record.Kind, record.ID, a.formatAmount(record.Asset, record.Amount), record.To, reason)
+	}
+}

@@ -1,0 +1,141 @@
+package audit
+
+import (
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// Report is the result of an audit.
+type Report struct {
+	// Violations lists the first 100 violations of each promise, and ViolationCount counts all.
+	Violations     []Violation `json:"violations"`
+	ViolationCount int         `json:"violation_count"`
+	// SkippedLineCount is set by the scenario runner.
+	SkippedLineCount int    `json:"skipped_line_count"`
+	FinalHeight      uint64 `json:"final_height"`
+	// GenesisHash names the audited exchange, and StateHash is its replayed state at FinalHeight.
+	GenesisHash   ledger.Hash `json:"genesis_hash"`
+	StateHash     ledger.Hash `json:"state_hash"`
+	ForkCount     int         `json:"fork_count"`
+	RotationCount int         `json:"rotation_count"`
+	SignerCount   int         `json:"signer_count"`
+	// PayoutCount counts the payouts that final blocks paid.
+	PayoutCount       int `json:"payout_count"`
+	UnpaidPayoutCount int `json:"unpaid_payout_count"`
+	EvictedOrderCount int `json:"evicted_order_count"`
+
+	WithdrawalLatencyBlocks Latency `json:"withdrawal_latency_blocks"`
+	// RefundLatencyBlocks covers limit refunds.
+	RefundLatencyBlocks             Latency `json:"refund_latency_blocks"`
+	DepositRefundLatencyBlocks      Latency `json:"deposit_refund_latency_blocks"`
+	ForkFreeWithdrawalLatencyBlocks Latency `json:"fork_free_withdrawal_latency_blocks"`
+	ForkFreeRefundLatencyBlocks     Latency `json:"fork_free_refund_latency_blocks"`
+	// UnusedTransferSlots sums the free slots of the blocks that left a sealed payout waiting.
+	UnusedTransferSlots int `json:"unused_transfer_slots"`
+	// Rejections counts the rejected operations by reason code.
+	Rejections map[string]int `json:"rejections"`
+	Evidence   Evidence       `json:"evidence"`
+
+	// Payouts is in order of cause, and Blocks starts with the child of the genesis start block.
+	Payouts []PayoutRecord `json:"-"`
+	Blocks  []BlockRecord  `json:"-"`
+}
+
+// Latency summarizes the blocks from cause to payment of Count paid payouts, by nearest rank.
+type Latency struct {
+	Count int    `json:"count"`
+	P50   uint64 `json:"p50"`
+	P99   uint64 `json:"p99"`
+	Max   uint64 `json:"max"`
+}
+
+// PayoutRecord is one payout that custody owes or has paid.
+type PayoutRecord struct {
+	ID          protocol.PayoutID
+	Kind        protocol.PayoutKind
+	To          ledger.Address
+	Asset       protocol.AssetID
+	Amount      uint64
+	CauseHeight uint64
+	// SealedHeight and PaidHeight are 0 until that has happened.
+	SealedHeight uint64
+	PaidHeight   uint64
+	// IsForkAffected means that a block after the cause, up to the payment, is in a replacement branch.
+	IsForkAffected bool
+}
+
+// BlockRecord is the use of one block's transfer slots.
+type BlockRecord struct {
+	Height uint64
+	// TransferCount counts all transfers, and PayoutCount those out of custody.
+	TransferCount int
+	PayoutCount   int
+	// WaitingCount counts the payouts that earlier blocks sealed and that are unpaid after this one.
+	WaitingCount      int
+	SignerCount       int
+	EvictedOrderCount int
+	// IsRotation means that the block changed custody's authority.
+	IsRotation bool
+}
+
+// Evidence says how hard the audited chain exercised each promise.
+type Evidence struct {
+	P1 LimitEvidence     `json:"P1"`
+	P2 RefundEvidence    `json:"P2"`
+	P3 DepositEvidence   `json:"P3"`
+	P4 CustodyEvidence   `json:"P4"`
+	P5 AgreementEvidence `json:"P5"`
+	P6 PayoutEvidence    `json:"P6"`
+}
+
+// LimitEvidence is the evidence for P1.
+type LimitEvidence struct {
+	CheckedBlockCount   int     `json:"checked_block_count"`
+	HeldToLimitRatioMax float64 `json:"held_to_limit_ratio_max"`
+}
+
+// RefundEvidence is the evidence for P2.
+type RefundEvidence struct {
+	// EvictionCount counts the blocks that evicted bids.
+	EvictionCount         int `json:"eviction_count"`
+	RefundCount           int `json:"refund_count"`
+	RefundsPerEvictionMax int `json:"refunds_per_eviction_max"`
+	// LateBlocksByCause attributes each block by which an eviction's last refund missed the deadline.
+	LateBlocksByCause map[DelayCause]int `json:"late_blocks_by_cause"`
+}
+
+// DepositEvidence is the evidence for P3. Deposits after a theft are neither credited nor refunded.
+type DepositEvidence struct {
+	DepositCount           int `json:"deposit_count"`
+	CreditedCount          int `json:"credited_count"`
+	RefundedCount          int `json:"refunded_count"`
+	BalanceComparisonCount int `json:"balance_comparison_count"`
+}
+
+// CustodyEvidence is the evidence for P4.
+type CustodyEvidence struct {
+	CustodyTransactionCount   int     `json:"custody_transaction_count"`
+	TransferCount             int     `json:"transfer_count"`
+	WeightToThresholdRatioMin float64 `json:"weight_to_threshold_ratio_min"`
+}
+
+// AgreementEvidence is the evidence for P5.
+type AgreementEvidence struct {
+	// ComparedHashCount is AttestationCount plus HeartbeatCount.
+	ComparedHashCount  int `json:"compared_hash_count"`
+	AttestationCount   int `json:"attestation_count"`
+	HeartbeatCount     int `json:"heartbeat_count"`
+	AttestingNodeCount int `json:"attesting_node_count"`
+	// FaultyHashCount counts the wrong hashes from Conditions.FaultyKeys.
+	FaultyHashCount int `json:"faulty_hash_count"`
+	// UnavailableNodes holds, by URL, why a node's attestations could not be read.
+	UnavailableNodes map[string]string `json:"unavailable_nodes,omitempty"`
+}
+
+// PayoutEvidence is the evidence for P6.
+type PayoutEvidence struct {
+	UnpaidPayoutCountMax int `json:"unpaid_payout_count_max"`
+	// TransfersInFlightAtRotationMax counts the old set's unexecuted transfers when a rotation was sealed.
+	TransfersInFlightAtRotationMax int                `json:"transfers_in_flight_at_rotation_max"`
+	UnusedSlotsByCause             map[DelayCause]int `json:"unused_slots_by_cause"`
+}

@@ -1,0 +1,82 @@
+package audit
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// WriteText writes the report for a person to read.
+func (r *Report) WriteText(output io.Writer) {
+	fmt.Fprintf(output, "Final height %d; signers %d, rotations %d, forks %d\n", r.FinalHeight, r.SignerCount, r.RotationCount, r.ForkCount)
+	fmt.Fprintf(output, "Genesis hash %s\nState hash   %s\n\n", r.GenesisHash, r.StateHash)
+	r.writePromises(output)
+	r.writeLatencies(output)
+	fmt.Fprintf(output, "\nUnused transfer slots: %s\n", formatCounts(r.Evidence.P6.UnusedSlotsByCause))
+	fmt.Fprintf(output, "Rejected operations: %s\n", formatCounts(r.Rejections))
+	for _, nodeURL := range slices.Sorted(maps.Keys(r.Evidence.P5.UnavailableNodes)) {
+		fmt.Fprintf(output, "Node %s was not checked: %q\n", nodeURL, r.Evidence.P5.UnavailableNodes[nodeURL])
+	}
+	if len(r.Violations) == 0 {
+		fmt.Fprintln(output, "\nNo violations.")
+		return
+	}
+	fmt.Fprintf(output, "\nViolations: %d\n", max(r.ViolationCount, len(r.Violations)))
+	for _, violation := range r.Violations {
+		fmt.Fprintln(output, " ", violation)
+	}
+}
+
+func (r *Report) writePromises(output io.Writer) {
+	writePromise := func(promise Promise, title, format string, arguments ...any) {
+		verdict := "ok"
+		if slices.ContainsFunc(r.Violations, func(violation Violation) bool { return violation.Promise == promise }) {
+			verdict = "VIOLATED"
+		}
+		fmt.Fprintf(output, "%s %-16s %-9s %s\n", promise, title, verdict, fmt.Sprintf(format, arguments...))
+	}
+	limit, refunds, deposits := r.Evidence.P1, r.Evidence.P2, r.Evidence.P3
+	custody, agreement, payouts := r.Evidence.P4, r.Evidence.P5, r.Evidence.P6
+	writePromise(PromiseLimit, "limit", "%d blocks; bids held up to %.2f%% of the limit; %d orders evicted",
+		limit.CheckedBlockCount, 100*limit.HeldToLimitRatioMax, r.EvictedOrderCount)
+	writePromise(PromiseRefundDeadline, "refund deadline", "%d refunds, up to %d at once; blocks past the deadline: %s",
+		refunds.RefundCount, refunds.RefundsPerEvictionMax, formatCounts(refunds.LateBlocksByCause))
+	writePromise(PromiseDeposits, "deposits", "%d deposits: %d credited, %d refunded; %d balances compared",
+		deposits.DepositCount, deposits.CreditedCount, deposits.RefundedCount, deposits.BalanceComparisonCount)
+	writePromise(PromiseCustody, "custody", "%d transfers in %d transactions", custody.TransferCount, custody.CustodyTransactionCount)
+	writePromise(PromiseAgreement, "state hashes", "%d heartbeats; %d attestations from %d nodes",
+		agreement.HeartbeatCount, agreement.AttestationCount, agreement.AttestingNodeCount)
+	writePromise(PromisePayouts, "payouts", "%d paid, %d unpaid; up to %d unpaid at once and %d in flight at a rotation",
+		r.PayoutCount, r.UnpaidPayoutCount, payouts.UnpaidPayoutCountMax, payouts.TransfersInFlightAtRotationMax)
+}
+
+func (r *Report) writeLatencies(output io.Writer) {
+	if r.PayoutCount == 0 {
+		return
+	}
+	const rowFormat = "%-28v %8v %5v %5v %5v\n"
+	fmt.Fprintf(output, "\n"+rowFormat, "Latency in blocks", "count", "p50", "p99", "max")
+	writeRow := func(title string, latency Latency) {
+		if latency.Count > 0 {
+			fmt.Fprintf(output, rowFormat, title, latency.Count, latency.P50, latency.P99, latency.Max)
+		}
+	}
+	writeRow("withdrawals", r.WithdrawalLatencyBlocks)
+	writeRow("withdrawals outside forks", r.ForkFreeWithdrawalLatencyBlocks)
+	writeRow("limit refunds", r.RefundLatencyBlocks)
+	writeRow("limit refunds outside forks", r.ForkFreeRefundLatencyBlocks)
+	writeRow("deposit refunds", r.DepositRefundLatencyBlocks)
+}
+
+func formatCounts[Name ~string](counts map[Name]int) string {
+	if len(counts) == 0 {
+		return "none"
+	}
+	var entries []string
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		entries = append(entries, fmt.Sprintf("%s %d", name, counts[name]))
+	}
+	return strings.Join(entries, ", ")
+}

@@ -1,0 +1,60 @@
+package audit
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// violationsPerPromiseMax bounds a report, since one fault can violate a promise in every later block.
+const violationsPerPromiseMax = 100
+
+// Promise names one of the six promises.
+type Promise string
+
+// The promises.
+const (
+	// PromiseLimit says that the coins in open bids are within the collateral limit at every block boundary.
+	PromiseLimit Promise = "P1"
+	// PromiseRefundDeadline says that any excess is refunded on the ledger within 40 blocks.
+	PromiseRefundDeadline Promise = "P2"
+	// PromiseDeposits says that every deposit is credited or refunded exactly once, so every unit is accounted for.
+	PromiseDeposits Promise = "P3"
+	// PromiseCustody says that nothing leaves custody unless threshold-weight signatures match the replayed state.
+	PromiseCustody Promise = "P4"
+	// PromiseAgreement says that all live nodes publish the same state hash for each final block.
+	PromiseAgreement Promise = "P5"
+	// PromisePayouts says that payouts may be delayed, but are never duplicated or lost.
+	PromisePayouts Promise = "P6"
+)
+
+// Violation is a promise broken at one height.
+type Violation struct {
+	Promise Promise `json:"promise"`
+	Height  uint64  `json:"height"`
+	Message string  `json:"message"`
+}
+
+func (v Violation) String() string {
+	return fmt.Sprintf("%s at block %d: %s", v.Promise, v.Height, v.Message)
+}
+
+// violationLog keeps the first violations of each promise and counts all of them.
+type violationLog struct {
+	violations []Violation
+	counts     map[Promise]int
+}
+
+func newViolationLog() *violationLog {
+	return &violationLog{violations: []Violation{}, counts: map[Promise]int{}}
+}
+
+func (l *violationLog) addViolation(promise Promise, height uint64, format string, arguments ...any) {
+	if l.counts[promise]++; l.counts[promise] <= violationsPerPromiseMax {
+		l.violations = append(l.violations, Violation{promise, height, fmt.Sprintf(format, arguments...)})
+	}
+}
+
+func (l *violationLog) clone() *violationLog {
+	return &violationLog{violations: slices.Clone(l.violations), counts: maps.Clone(l.counts)}
+}
