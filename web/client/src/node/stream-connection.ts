@@ -89,6 +89,8 @@ export class StreamConnection {
     if (message.type === "update" || message.type === "progress") this.#failureCount = 0;
     const subscription = this.#subscriptions.get(message.topic);
     if (!subscription) return;
+    // A node that skips blocks ends all its subscriptions, also those that need no continuity.
+    if (message.error?.code === "cursor_expired" && !subscription.resumes) return this.#sendSubscribe(subscription);
     if (message.error) {
       this.#deleteTopic(message.topic);
       subscription.handleError(new ExchangeError(message.error.detail, message.error.status, message.error.code));

@@ -83,9 +83,11 @@ export function computeQuantityMax(
   } else if (order.type === "limit") {
     quantity = scaledBudget / order.price;
   } else {
-    // A market bid reaches only the prices at which the balance would cover its whole quantity.
+    // A market bid reaches only the prices in the band at which the balance would cover its whole quantity.
+    const asks = listOppositeLevels("buy", context.book);
+    const edge = computeBandEdge("buy", asks[0]?.price ?? 0n, context);
     let depth = 0n;
-    for (const level of listOppositeLevels("buy", context.book)) {
+    for (const level of asks.filter(({ price }) => price <= edge)) {
       depth += level.quantity;
       quantity = selectMaximum(quantity, selectMinimum(depth, scaledBudget / level.price));
     }

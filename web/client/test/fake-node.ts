@@ -1,0 +1,84 @@
+import { on, once } from "node:events";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
+import { json } from "node:stream/consumers";
+import { onTestFinished } from "vitest";
+import { type WebSocket, WebSocketServer } from "ws";
+import { PrivateKey, TradingClient, type TradingClientOptions, type wire } from "../src/index.js";
+import { CHAIN_ID } from "./fake-ledger.js";
+
+export const CUSTODY_ADDRESS = new PrivateKey(new Uint8Array(32).fill(1)).address;
+
+export const CATALOG: wire.Catalog = {
+  assets: [
+    { symbol: "COIN", decimals: 3, is_coin: true, withdrawal_min: "1000" },
+    { symbol: "KAL", decimals: 2, is_coin: false, withdrawal_min: "0" },
+  ],
+  markets: [{ token: 1, coin: 0, tick_size: "5", lot_size: "10", order_value_min: "1000" }],
+  bond_asset: 1,
+};
+
+/** Returns the JSON body of a response. A numeric field "status" becomes the HTTP status. */
+export type RequestHandler = (url: URL, body: unknown) => object | Promise<object>;
+
+export interface ReceivedRequest {
+  request: wire.StreamRequest;
+  socket: WebSocket;
+  /** Sends a message of the request's topic, with the cursor "HEIGHT:hash". */
+  sendMessage(type: wire.StreamMessage["type"], height: number, fields?: object): void;
+}
+
+export interface FakeNode {
+  url: string;
+  /** Every HTTP request, except those for /v1/network. */
+  requests: URL[];
+  receiveStreamRequest(): Promise<ReceivedRequest>;
+}
+
+export function createErrorBody(status: number, code: string): wire.Error {
+  return { status, code, title: "Error", detail: `detail of ${code}` };
+}
+
+/** Starts an HTTP and WebSocket server on loopback for the duration of the test. */
+export async function startFakeNode(handleRequest: RequestHandler = () => ({})): Promise<FakeNode> {
+  const requests: URL[] = [];
+  const server = createServer(async (request, response) => {
+    const url = new URL(request.url ?? "", "http://localhost");
+    let body: object = { chain_id: CHAIN_ID, custody_address: CUSTODY_ADDRESS, catalog: CATALOG };
+    if (url.pathname !== "/v1/network") {
+      requests.push(url);
+      body = await handleRequest(url, request.method === "POST" ? await json(request) : undefined);
+    }
+    response
+      .writeHead("status" in body && typeof body.status === "number" ? body.status : 200)
+      .end(JSON.stringify(body));
+  });
+  const streamServer = new WebSocketServer({ server }).on("connection", (socket) =>
+    socket.on("message", (data) => server.emit("stream-request", JSON.parse(String(data)), socket)),
+  );
+  const streamRequests = on(server, "stream-request");
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  onTestFinished(() => {
+    for (const socket of streamServer.clients) socket.terminate();
+    server.close().closeAllConnections();
+  });
+  return {
+    url: `http://127.0.0.1:${(server.address() as AddressInfo).port}`,
+    requests,
+    async receiveStreamRequest() {
+      const [request, socket] = (await streamRequests.next()).value;
+      const sendMessage: ReceivedRequest["sendMessage"] = (type, height, fields) => {
+        const position = { height, final_height: height - 2, cursor: `${height}:hash` };
+        socket.send(JSON.stringify({ type, topic: request.topic, ...position, ...fields }));
+      };
+      return { request, socket, sendMessage };
+    },
+  };
+}
+
+export function createClient(nodes: FakeNode[], options?: Partial<TradingClientOptions>): TradingClient {
+  const signer = new PrivateKey(new Uint8Array(32));
+  const client = new TradingClient({ urls: nodes.map(({ url }) => url), signer, pollIntervalMs: 1, ...options });
+  onTestFinished(() => client.close());
+  return client;
+}

@@ -1,0 +1,98 @@
+import { once } from "node:events";
+import { expect, test } from "vitest";
+import { createClient, createErrorBody, type ReceivedRequest, startFakeNode } from "./fake-node.js";
+
+const trade = { id: "1", market: "KAL/COIN", timestamp_ms: 0, price: "4.000", quantity: "1.00" };
+
+async function readNext<T>(iterator: AsyncIterator<T>): Promise<T> {
+  return (await iterator.next()).value;
+}
+
+test.each<[string, (subscription: ReceivedRequest) => void]>([
+  ["disconnects", ({ socket }) => socket.terminate()],
+  ["starts to sync", ({ sendMessage }) => sendMessage("error", 0, { error: createErrorBody(503, "syncing") })],
+  ["sends text that is not JSON", ({ socket }) => socket.send("<html>")],
+  ["becomes silent", () => undefined],
+])("a stream resumes from its cursor on the next node if the first %s", async (_description, injectFault) => {
+  const nodes = [await startFakeNode(), await startFakeNode()];
+  const events = createClient(nodes, { streamIdleTimeoutMs: 3000 }).watchTrades("kal/coin");
+  const firstEvent = readNext(events);
+  const first = await nodes[0].receiveStreamRequest();
+  first.sendMessage("update", 8, { trades: [trade] });
+  expect(await firstEvent).toMatchObject({ type: "update", height: 8, items: [{ id: "1", amount: "1.00" }] });
+
+  injectFault(first);
+  const second = await nodes[1].receiveStreamRequest();
+  expect(second.request).toEqual({ type: "subscribe", topic: "trades:KAL/COIN", cursor: "8:hash" });
+  second.sendMessage("rollback", 7);
+  expect(await readNext(events)).toEqual({ type: "rollback", items: [], height: 7, finalHeight: 5, cursor: "7:hash" });
+});
+
+test("an expired cursor ends the stream with an error instead of skipping blocks", async () => {
+  const node = await startFakeNode();
+  const result = readNext(createClient([node]).watchBlocks({ cursor: "1:hash" }));
+  (await node.receiveStreamRequest()).sendMessage("error", 0, { error: createErrorBody(410, "cursor_expired") });
+  await expect(result).rejects.toMatchObject({ code: "cursor_expired" });
+});
+
+test("a book applies updates in numeric price order and is replaced after a rollback", async () => {
+  const node = await startFakeNode();
+  const books = createClient([node]).watchOrderBook("KAL/COIN");
+  const snapshot = readNext(books);
+  const { sendMessage } = await node.receiveStreamRequest();
+  const parseLevels = (text: string): string[][] => text.split(" ").map((level) => level.split("x"));
+  const parseBook = (bids: string, asks: string): object => ({ bids: parseLevels(bids), asks: parseLevels(asks) });
+  sendMessage("snapshot", 5, { book: parseBook("9.000x1.00 8.000x2.00", "100.000x3.00") });
+  sendMessage("update", 6, { book: parseBook("8.000x0.00 10.000x4.00", "100.000x0.10 20.000x5.00") });
+  sendMessage("rollback", 5);
+  sendMessage("snapshot", 7, { book: parseBook("7.000x1.00", "30.000x1.00") });
+
+  expect(await snapshot).toMatchObject({ nonce: 5, ...parseBook("9.000x1.00 8.000x2.00", "100.000x3.00") });
+  expect(await readNext(books)).toMatchObject(parseBook("10.000x4.00 9.000x1.00", "20.000x5.00 100.000x0.10"));
+  expect(await readNext(books)).toMatchObject({ nonce: 7, ...parseBook("7.000x1.00", "30.000x1.00") });
+});
+
+test("a book subscribes again when the node skips blocks", async () => {
+  const node = await startFakeNode();
+  void createClient([node]).watchOrderBook("KAL/COIN").next();
+  (await node.receiveStreamRequest()).sendMessage("error", 0, { error: createErrorBody(410, "cursor_expired") });
+  expect((await node.receiveStreamRequest()).request).toEqual({ type: "subscribe", topic: "book:KAL/COIN" });
+});
+
+test("different topics share a socket, and two readers of one topic do not", async () => {
+  const node = await startFakeNode();
+  const client = createClient([node]);
+  const subscriptions: ReceivedRequest[] = [];
+  for (const events of [client.watchBlocks(), client.watchOrders(), client.watchMyTrades()]) {
+    void events.next();
+    subscriptions.push(await node.receiveStreamRequest());
+  }
+  expect(subscriptions.map(({ socket }) => socket === subscriptions[0].socket)).toEqual([true, true, false]);
+});
+
+test.each(["abort", "close"])("%s ends a waiting iteration and closes the socket", async (action) => {
+  const node = await startFakeNode();
+  const [client, controller] = [createClient([node]), new AbortController()];
+  const result = client.watchBlocks({ signal: controller.signal }).next();
+  const { socket } = await node.receiveStreamRequest();
+  if (action === "abort") controller.abort();
+  else client.close();
+  expect(await result).toEqual({ done: true });
+  await once(socket, "close");
+});
+
+test("a reader that falls behind gets the buffered events and then an error", async () => {
+  const node = await startFakeNode();
+  const events = createClient([node]).watchBlocks();
+  void events.next();
+  const { sendMessage, socket } = await node.receiveStreamRequest();
+  for (let height = 0; height < 5000; height++) sendMessage("update", height);
+  await once(socket, "close");
+  const heights: number[] = [];
+  const readAll = async (): Promise<void> => {
+    for await (const event of events) heights.push(event.height);
+  };
+  await expect(readAll()).rejects.toThrow(/4096 unread messages/);
+  expect(heights.length).toBeGreaterThan(4000);
+  expect(heights).toEqual(heights.map((_, index) => index + 1));
+});

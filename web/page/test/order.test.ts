@@ -1,0 +1,102 @@
+import { Catalog } from "@kaldera/client";
+import fc from "fast-check";
+import { expect, test } from "vitest";
+import { CATALOG } from "../../client/test/fake-node";
+import { EMPTY_ORDER_INPUT, type OrderInput, type ParsedOrder, parseOrderInput } from "../src/trade/order-input";
+import { computeQuantityMax, type PreviewContext, previewOrder } from "../src/trade/order-preview";
+
+// COIN has 3 decimals and KAL has 2, so that confusing them fails.
+const context: PreviewContext = {
+  market: new Catalog(CATALOG).getMarket("KAL/COIN"),
+  book: {
+    bids: [["3.900", "10.00"]],
+    asks: [
+      ["4.000", "10.00"],
+      ["4.200", "10.00"],
+      ["5.000", "10.00"],
+    ],
+  },
+  available: 1_000_000n,
+  makerFeeBasisPoints: 10n,
+  takerFeeBasisPoints: 20n,
+  priceBandBasisPoints: 1000n,
+};
+const MARKET_ORDER = { type: "market", timeInForce: "IOC" } as const;
+
+function parseInput(input: Partial<OrderInput>, changes?: Partial<PreviewContext>): ParsedOrder {
+  return parseOrderInput({ ...EMPTY_ORDER_INPUT, ...input }, { ...context, ...changes });
+}
+
+test("a bid pays the taker fee on what trades at once and the maker fee on the rest", () => {
+  expect(parseInput({ priceText: "4.1", amountText: " 30 " })).toMatchObject({
+    isValid: true,
+    preview: { required: 123_000n, takerQuantity: 1000n, paid: 122_000n, fee: 4n, received: 2996n, warning: undefined },
+  });
+});
+
+test("an ask pays tokens and its fee is in the coin", () => {
+  expect(parseInput({ ...MARKET_ORDER, side: "sell", amountText: "10" }).preview).toMatchObject({
+    paid: 1000n,
+    fee: 78n,
+    received: 38_922n,
+  });
+});
+
+test("a market bid stops at the price band, or at the price that the balance covers", () => {
+  expect(parseInput({ ...MARKET_ORDER, amountText: "30" }).preview).toMatchObject({
+    takerQuantity: 2000n,
+    averagePrice: 4100n,
+    warning: expect.stringContaining("remainder would be cancelled"),
+  });
+  expect(parseInput({ ...MARKET_ORDER, amountText: "20" }, { available: 83_000n }).preview?.takerQuantity).toBe(1000n);
+});
+
+test.each<[string, Partial<OrderInput>]>([
+  ["post-only order would be rejected", { timeInForce: "POST_ONLY", priceText: "4" }],
+  ["may be rejected", { timeInForce: "FOK", priceText: "4" }],
+  ["far above the market", { priceText: "40" }],
+  ["far below the market", { side: "sell", priceText: "0.39" }],
+])("an order is allowed with the warning: %s", (warning, input) => {
+  expect(parseInput({ amountText: "11", ...input })).toMatchObject({
+    isValid: true,
+    preview: { warning: expect.stringContaining(warning) },
+  });
+});
+
+test.each<[string, keyof ParsedOrder, Partial<OrderInput>]>([
+  ["needs 1,000.400 COIN", "quantity", { amountText: "250.1" }],
+  ["below the minimum of 1.000 COIN", "quantity", { amountText: "0.2" }],
+  ["not a decimal number", "quantity", { amountText: "1,000" }],
+  ["no order to trade against", "quantity", MARKET_ORDER],
+  ["not a positive multiple", "price", { priceText: "0" }],
+  ["Expected 1 to", "lifetimeBlocks", { lifetimeText: "1e3" }],
+])("an order is refused with the error: %s", (error, field, input) => {
+  expect(parseInput({ priceText: "4", amountText: "1", ...input }, { book: { bids: [], asks: [] } })).toMatchObject({
+    isValid: false,
+    [field]: { error: expect.stringContaining(error) },
+  });
+});
+
+test("the maximum quantity of a limit bid is affordable, and one more lot is not", () => {
+  const property = fc.property(fc.bigInt(1n, 10n ** 6n), fc.bigInt(0n, 10n ** 17n), (price, budget) => {
+    const order = { side: "buy", type: "limit", timeInForce: "GTC", price } as const;
+    const quantity = computeQuantityMax(order, budget, context);
+    expect(quantity % context.market.lotSize).toBe(0n);
+    expect(previewOrder({ ...order, quantity }, context).required).toBeLessThanOrEqual(budget);
+    expect(previewOrder({ ...order, quantity: quantity + context.market.lotSize }, context).required).toBeGreaterThan(
+      budget,
+    );
+  });
+  fc.assert(property, { seed: 1, numRuns: 1000 });
+});
+
+test("the maximum quantity of a market bid fills completely", () => {
+  const property = fc.property(fc.bigInt(400n, 300_000n), (available) => {
+    const order = { ...MARKET_ORDER, side: "buy", price: 0n } as const;
+    const quantity = computeQuantityMax(order, available, context);
+    const preview = previewOrder({ ...order, quantity }, { ...context, available });
+    expect(preview.takerQuantity).toBe(quantity);
+    expect(preview.required).toBeLessThanOrEqual(available);
+  });
+  fc.assert(property, { seed: 1, numRuns: 1000 });
+});

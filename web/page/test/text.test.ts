@@ -1,0 +1,35 @@
+import { BadRequest, generateKey } from "@kaldera/client";
+import { expect, test } from "vitest";
+import { escapeControlCharacters, formatDecimal } from "../src/format";
+import { parseLookupQuery } from "../src/lookup/lookup-query";
+
+const { address } = generateKey();
+
+test.each([
+  ["0.00100", "0.00100"],
+  ["-1234.5678", "-1,234.5678"],
+  ["1152921504606846977", "1,152,921,504,606,846,977"],
+])("%s is displayed as %s", (text, expected) => {
+  expect(formatDecimal(text)).toBe(expected);
+});
+
+test("control characters are escaped and other text is kept", () => {
+  expect(escapeControlCharacters("<b>口座\u202e\n\u001b")).toBe("<b>口座\\u202e\\u000a\\u001b");
+});
+
+test.each([
+  { text: "AB".repeat(32), expected: { kind: "transaction", id: "ab".repeat(32) } },
+  { text: "12".repeat(16), expected: { kind: "payout", id: "12".repeat(16) } },
+  { text: "007", expected: { kind: "order", owner: address, id: "7" } },
+  { text: `${address}/7`, expected: { kind: "order", owner: address, id: "7" } },
+  { text: address.toUpperCase(), expected: { kind: "account", address } },
+])("lookup query %# has kind $expected.kind", ({ text, expected }) => {
+  expect(parseLookupQuery(text, address)).toEqual(expected);
+});
+
+test.each(["7", "ab".repeat(31), "../status", "kal1x", `${address}/${"9".repeat(21)}`])(
+  "lookup query %# is refused",
+  (text) => {
+    expect(() => parseLookupQuery(text, undefined)).toThrow(BadRequest);
+  },
+);
