@@ -46,6 +46,7 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.PersistentFlags().Bool(jsonFlag, false, "print one JSON object on standard output")
+	root.AddCommand(newLedgerCommand(), newAuditCommand())
 	root.AddCommand(newNodeCommand())
 	root.AddCommand(newDevnetCommand())
 	root.AddCommand(newBenchCommand())
@@ -55,6 +56,5 @@ func newRootCommand() *cobra.Command {
 
 	groupCommands(root)
 	explainUsageErrors(root)
-	root.AddCommand(newLedgerCommand(), newAuditCommand())
 	return root
 }
