@@ -29,7 +29,7 @@ type testNode struct {
 	changeCount atomic.Int32
 }
 
-func startNode(t *testing.T, keyIndex int) *testNode {
+func startNode(t testing.TB, keyIndex int) *testNode {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
