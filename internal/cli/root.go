@@ -48,7 +48,7 @@ func newRootCommand() *cobra.Command {
 	root.PersistentFlags().Bool(jsonFlag, false, "print one JSON object on standard output")
 	root.AddCommand(newLedgerCommand(), newAuditCommand())
 	root.AddCommand(newNodeCommand())
-	root.AddCommand(newDevnetCommand())
+	root.AddCommand(newDevnetCommand(), newScenarioCommand())
 	root.AddCommand(newBenchCommand())
 	root.AddCommand(newKeyCommand(), newFaucetCommand(), newDepositCommand(), newWithdrawCommand(), newTransferCommand())
 	root.AddCommand(newOrderCommand(), newCancelCommand(), newOrdersCommand(), newBalanceCommand(), newLookupCommand())

@@ -1,0 +1,119 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kaldera-market/kaldera/internal/devnet"
+	"github.com/kaldera-market/kaldera/internal/scenario"
+)
+
+type prepareOptions struct {
+	directory, ledgerURL, listenAddress string
+	hostNames, mirrorURLs               []string
+	waitForFinality                     bool
+}
+
+func newScenarioPrepareCommand() *cobra.Command {
+	var options prepareOptions
+	command := &cobra.Command{
+		Use:   "prepare NAME|TRACE --dir DIR --hosts HOST,... --ledger URL",
+		Short: "Write the keys, genesis and configurations of a test network on separate machines",
+		Long: `Write DIR/ledger and one directory DIR/nodes/INDEX for each host. The files depend only on the
+arguments, so either copy DIR to the machines or run the same command on each.
+
+Every key derives from the seed. Never put real funds on such a network.`,
+		Example: "  kaldera scenario prepare steady --dir net --hosts alpha,beta,gamma,delta --ledger http://alpha:8600",
+	}
+	source := addTraceFlags(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		return prepareHosts(command, source, arguments[0], options)
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.directory, "dir", "", "output directory")
+	flags.StringSliceVar(&options.hostNames, "hosts", nil, "host name or IP address of each node")
+	flags.StringVar(&options.ledgerURL, "ledger", "", "URL of the ledger")
+	flags.StringSliceVar(&options.mirrorURLs, "mirrors", nil, "for each host, the URL of the mirror that it prefers to the ledger")
+	flags.StringVar(&options.listenAddress, "listen", "", "IP address that the nodes bind (default: each node's host)")
+	flags.BoolVar(&options.waitForFinality, "wait-for-finality", false, "make the nodes sign only final blocks")
+	for _, name := range []string{"dir", "hosts", "ledger"} {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+	}
+	return command
+}
+
+func prepareHosts(command *cobra.Command, source *traceSource, argument string, options prepareOptions) error {
+	hosts, err := options.listHosts()
+	if err != nil {
+		return err
+	}
+	if _, isBuiltin := scenario.FindBuiltin(argument); isBuiltin && !source.flags.Changed("nodes") {
+		cobra.CheckErr(source.flags.Set("nodes", strconv.Itoa(len(hosts))))
+	}
+	trace, err := source.loadTrace(argument)
+	if err != nil {
+		return err
+	}
+	network, err := devnet.PrepareHosts(options.directory, trace.Genesis, source.seed, hosts, options.waitForFinality)
+	if err != nil {
+		return err
+	}
+	genesisHash := network.Exchange.ComputeHash()
+	return printResult(command, map[string]any{"genesis_hash": genesisHash, "custody_address": network.Custody}, func(output io.Writer) {
+		fmt.Fprintf(output, `Wrote %d nodes with genesis hash %s. Next:
+
+  kaldera ledger run --dir %[3]s/ledger --listen HOST:PORT   # on the ledger's machine
+  kaldera node run --dir %[3]s/nodes/INDEX                   # on each host
+  kaldera scenario play %s --ledger %s   # with the same seed and shape flags
+`, len(hosts), genesisHash, options.directory, argument, options.ledgerURL)
+	})
+}
+
+func (o *prepareOptions) listHosts() ([]devnet.Host, error) {
+	if len(o.mirrorURLs) > 0 && len(o.mirrorURLs) != len(o.hostNames) {
+		return nil, fmt.Errorf("--mirrors has %d URLs, expected one for each of the %d hosts", len(o.mirrorURLs), len(o.hostNames))
+	}
+	hosts := make([]devnet.Host, len(o.hostNames))
+	for index, name := range o.hostNames {
+		hosts[index] = devnet.Host{Name: name, ListenAddress: o.listenAddress, LedgerURLs: []string{o.ledgerURL}}
+		if len(o.mirrorURLs) > 0 {
+			hosts[index].LedgerURLs = slices.Compact([]string{o.mirrorURLs[index], o.ledgerURL})
+		}
+	}
+	return hosts, nil
+}
+
+func newScenarioPlayCommand() *cobra.Command {
+	var options scenario.PlayOptions
+	command := &cobra.Command{
+		Use:   "play NAME|TRACE --ledger URL",
+		Short: "Submit a trace's transactions to a network that scenario prepare wrote",
+		Long: `Submit one block of the trace for each block of a running ledger, and wait until all are final.
+Faults are skipped. Check the result with kaldera audit.`,
+		Example: "  kaldera scenario play steady --ledger http://alpha:8600",
+	}
+	source := addTraceFlags(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		trace, err := source.loadTrace(arguments[0])
+		if err != nil {
+			return err
+		}
+		options.Seed, options.OnProgress = source.seed, newBlockProgress(command)
+		report, err := scenario.Play(command.Context(), trace, options)
+		if err != nil {
+			return err
+		}
+		return printResult(command, report, func(output io.Writer) {
+			fmt.Fprintf(output, "Blocks %d to %d: %d transactions final, %d resubmitted, %d lines skipped.\n",
+				report.FirstHeight, report.LastHeight, report.FinalCount, report.ResubmittedCount, report.SkippedLineCount)
+			fmt.Fprintf(output, "The slowest block took %d ms to submit; %d were late.\n", report.SubmitMsMax, report.LateBlockCount)
+		})
+	}
+	command.Flags().StringVar(&options.LedgerURL, "ledger", "", "URL of the ledger")
+	cobra.CheckErr(command.MarkFlagRequired("ledger"))
+	return command
+}

@@ -1,0 +1,77 @@
+package scenario
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/kaldera-market/kaldera/internal/audit"
+)
+
+// Report is the audit's report together with what only the runner knows. Its violations also
+// include failed expectations, crashed processes and nodes that never caught up.
+type Report struct {
+	audit.Report
+	Seed            uint64         `json:"seed"`
+	NodeCount       int            `json:"node_count"`
+	WaitForFinality bool           `json:"wait_for_finality"`
+	Timing          Timing         `json:"timing"`
+	Expectations    []*Expectation `json:"expectations"`
+	// InjectedViolations holds what the audit found about the transaction of a steal line.
+	InjectedViolations []audit.Violation `json:"injected_violations,omitempty"`
+	// ResubmittedCount counts the trace's transactions that a fork or a ledger restart dropped.
+	ResubmittedCount int `json:"resubmitted_count"`
+}
+
+// Timing compares the configured block interval with the time that the nodes really got.
+type Timing struct {
+	IsLockstep          bool  `json:"is_lockstep"`
+	BlockIntervalMs     int64 `json:"block_interval_ms"`
+	BlockIntervalMsMean int64 `json:"block_interval_ms_mean"`
+	BlockIntervalMsMax  int64 `json:"block_interval_ms_max"`
+
+	blockCount int64
+	total      time.Duration
+}
+
+func (t *Timing) addInterval(interval time.Duration) {
+	t.blockCount, t.total = t.blockCount+1, t.total+interval
+	t.BlockIntervalMsMean = t.total.Milliseconds() / t.blockCount
+	t.BlockIntervalMsMax = max(t.BlockIntervalMsMax, interval.Milliseconds())
+}
+
+func newReport(options Options) *Report {
+	return &Report{
+		Seed: options.Seed, WaitForFinality: options.WaitForFinality, Expectations: []*Expectation{},
+		Timing: Timing{IsLockstep: options.IsLockstep, BlockIntervalMs: options.BlockInterval.Milliseconds()},
+	}
+}
+
+func (r *Report) addViolation(promise audit.Promise, height uint64, format string, arguments ...any) {
+	r.ViolationCount++
+	r.Violations = append(r.Violations, audit.Violation{Promise: promise, Height: height, Message: fmt.Sprintf(format, arguments...)})
+}
+
+// WriteText writes the report for a terminal.
+func (r *Report) WriteText(output io.Writer) {
+	r.writeExpectations(output)
+	fmt.Fprintln(output)
+	r.Report.WriteText(output)
+}
+
+func (r *Report) writeExpectations(output io.Writer) {
+	fmt.Fprintf(output, "%d nodes, %d final blocks, %d ms apart on average\n", r.NodeCount, r.FinalHeight, r.Timing.BlockIntervalMsMean)
+	for _, expectation := range r.Expectations {
+		fmt.Fprintf(output, "  %s  %s\n", formatOutcome(expectation.IsMet), expectation)
+	}
+	for _, violation := range r.InjectedViolations {
+		fmt.Fprintf(output, "  %s  the audit found the injected theft: %s\n", formatOutcome(true), violation.Message)
+	}
+}
+
+func formatOutcome(hasPassed bool) string {
+	if hasPassed {
+		return "PASS"
+	}
+	return "FAIL"
+}
