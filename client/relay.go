@@ -8,9 +8,11 @@ import (
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// relay reaches the base ledger through the nodes of a Client. It fills the fields that a Sender reads.
+// relay reaches the base ledger through the nodes of a Client. The API does not carry the ledger's
+// producer key, coins, head hash or authorities, so those fields stay empty.
 type relay struct {
 	client  *Client
 	network *api.Network
@@ -33,9 +35,17 @@ func (r relay) GetAccount(ctx context.Context, address ledger.Address) (ledger.A
 	if err != nil {
 		return ledger.Account{}, err
 	}
+	balances := map[string]uint64{}
+	for _, asset := range r.network.Catalog.Assets {
+		if text, found := account.Balances[asset.Symbol]; found {
+			if balances[asset.Symbol], err = protocol.ParseAmount(text, asset.Decimals); err != nil {
+				return ledger.Account{}, fmt.Errorf("ledger balance of %s: %w", asset.Symbol, err)
+			}
+		}
+	}
 	return ledger.Account{
 		Address: address, Height: account.Height, Exists: account.Exists, AuthorityVersion: account.AuthorityVersion,
-		Sequences: account.Sequences, PendingSequences: account.PendingSequences,
+		Balances: balances, Sequences: account.Sequences, PendingSequences: account.PendingSequences,
 	}, nil
 }
 

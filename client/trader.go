@@ -63,6 +63,9 @@ func (t *Trader) Address() ledger.Address { return t.key.Address() }
 // Network returns the network as it was when the Trader connected. The caller must not modify it.
 func (t *Trader) Network() *api.Network { return t.network }
 
+// Ledger returns the base ledger as the Trader's nodes relay it.
+func (t *Trader) Ledger() Ledger { return t.sender.ledger }
+
 // Client returns a client whose reads reflect every outcome that the Trader has returned so far.
 func (t *Trader) Client() *Client {
 	t.mutex.Lock()

@@ -63,7 +63,7 @@ func (t *Trader) Withdraw(ctx context.Context, funds Funds, recipient ledger.Add
 	case len(memo) > protocol.WithdrawalMemoBytesMax:
 		return nil, fmt.Errorf("memo has %d bytes, the maximum is %d", len(memo), protocol.WithdrawalMemoBytesMax)
 	}
-	if err := t.checkAvailable(ctx, coin, amount); err != nil {
+	if err := t.CheckAvailable(ctx, coin, amount); err != nil {
 		return nil, err
 	}
 	return t.Execute(ctx, protocol.Withdraw{Asset: coin, Amount: amount, To: cmp.Or(recipient, t.Address()), Memo: memo})
@@ -83,41 +83,28 @@ func (t *Trader) Transfer(ctx context.Context, funds Funds, recipient ledger.Add
 	case t.network.Catalog.IsCoin(asset):
 		return t.transferCoins(ctx, asset, ledger.Transfer{To: recipient, Amount: amount})
 	}
-	if err := t.checkAvailable(ctx, asset, amount); err != nil {
+	if err := t.CheckAvailable(ctx, asset, amount); err != nil {
 		return nil, err
 	}
 	return t.Execute(ctx, protocol.TransferToken{Asset: asset, Amount: amount, To: recipient})
 }
 
 func (t *Trader) transferCoins(ctx context.Context, coin protocol.AssetID, transfer ledger.Transfer) (*api.TransactionLookup, error) {
-	balances, err := t.getLedgerBalances(ctx)
+	account, err := t.Ledger().GetAccount(ctx, t.Address())
 	if err != nil {
 		return nil, err
 	}
 	asset := t.network.Catalog.Assets[coin]
-	if balances[coin] < transfer.Amount {
-		return nil, &InsufficientFundsError{Asset: asset, Required: transfer.Amount, Available: balances[coin], IsOnLedger: true}
+	if balance := account.Balances[asset.Symbol]; balance < transfer.Amount {
+		return nil, &InsufficientFundsError{Asset: asset, Required: transfer.Amount, Available: balance, IsOnLedger: true}
 	}
 	transfer.Coin = asset.Symbol
 	return t.ExecuteRequest(ctx, protocol.LaneTransfer, ledger.Operation{Transfer: &transfer})
 }
 
-// getLedgerBalances returns the Trader's balances on the ledger, indexed by AssetID.
-func (t *Trader) getLedgerBalances(ctx context.Context) ([]uint64, error) {
-	account, err := t.client.GetLedgerAccount(ctx, t.Address())
-	if err != nil {
-		return nil, err
-	}
-	balances := make([]uint64, len(t.network.Catalog.Assets))
-	for index, asset := range t.network.Catalog.Assets {
-		if balances[index], err = protocol.ParseAmount(cmp.Or(account.Balances[asset.Symbol], "0"), asset.Decimals); err != nil {
-			return nil, fmt.Errorf("ledger balance of %s: %w", asset.Symbol, err)
-		}
-	}
-	return balances, nil
-}
-
-func (t *Trader) checkAvailable(ctx context.Context, assetID protocol.AssetID, required uint64) error {
+// CheckAvailable returns an *InsufficientFundsError unless the available balance on the exchange is at
+// least required base units.
+func (t *Trader) CheckAvailable(ctx context.Context, assetID protocol.AssetID, required uint64) error {
 	balances, err := t.Client().GetBalances(ctx, t.Address())
 	if err != nil {
 		return err

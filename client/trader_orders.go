@@ -61,7 +61,7 @@ func (t *Trader) PlaceOrder(ctx context.Context, order Order) (*api.TransactionL
 	if operation.Side == protocol.Buy {
 		asset, required = market.Coin, max(t.computeValue(operation), market.OrderValueMin)
 	}
-	if err := t.checkAvailable(ctx, asset, required); err != nil {
+	if err := t.CheckAvailable(ctx, asset, required); err != nil {
 		return nil, err
 	}
 	return t.Execute(ctx, operation)

@@ -82,3 +82,7 @@ func requireFlags(command *cobra.Command, names ...string) {
 		cobra.CheckErr(command.MarkFlagRequired(name))
 	}
 }
+
+func addAddressFlag(command *cobra.Command, address *ledger.Address, name, usage string) {
+	command.Flags().Func(name, usage, func(text string) error { return address.UnmarshalText([]byte(text)) })
+}

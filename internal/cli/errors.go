@@ -10,6 +10,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client"
+	"github.com/kaldera-market/kaldera/internal/launch"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -73,13 +74,25 @@ func classifyError(err error) errorReport {
 	if cause, found := errors.AsType[*api.Error](err); found {
 		return errorReport{Code: cause.Code}
 	}
-	if errors.Is(err, client.ErrFarPrice) {
-		return errorReport{Code: protocol.ReasonPriceOutOfBand.String(), Hint: "correct --price, or add --allow-far-price if it is intended"}
-	}
-	if errors.Is(err, client.ErrUnavailable) {
-		return errorReport{Code: "unavailable", Hint: "name a live node with --node or KALDERA_NODE, or start one with `kaldera devnet`"}
+	for _, known := range sentinelErrors {
+		if errors.Is(err, known.err) {
+			return errorReport{Code: known.code, Hint: known.hint}
+		}
 	}
 	return errorReport{}
+}
+
+var sentinelErrors = []struct {
+	err        error
+	code, hint string
+}{
+	{client.ErrFarPrice, protocol.ReasonPriceOutOfBand.String(), "correct --price, or add --allow-far-price if it is intended"},
+	{client.ErrUnavailable, "unavailable", "name a live node with --node or " + nodeURLVariable + ", or start one with `kaldera devnet`"},
+	{launch.ErrKeyProofRequired, "", "check --key; a new operator runs `kaldera operator key-proof` and adds --proof FILE"},
+	{launch.ErrActivationHeightRequired, "", "open a proposal with --activation-in BLOCKS, or choose one with --activation-height"},
+	{launch.ErrCustodyKeyRequired, "", "add --custody-key FILE, or --dry-run to only check the inputs"},
+	{launch.ErrFundingKeyRequired, "", "add --funding-key with any key that has coins on the ledger"},
+	{launch.ErrOutputExists, "", "remove it, or name another file with --output"},
 }
 
 func suggestFunding(shortage *client.InsufficientFundsError) string {

@@ -61,10 +61,7 @@ func newWithdrawCommand() *cobra.Command {
 		ValidArgsFunction: completeArgument(1, completeFromCatalog(listCoinSymbols)),
 	}
 	var recipient ledger.Address
-	command.Flags().Func("to", "ledger `address` to pay (default: your own)", func(text string) (err error) {
-		recipient, err = ledger.ParseAddress(text)
-		return err
-	})
+	addAddressFlag(command, &recipient, "to", "ledger `address` to pay (default: your own)")
 	memo := command.Flags().String("memo", "", "text for the recipient, added to the transfer's memo")
 	return runTransaction(command, func(ctx context.Context, trader *client.Trader, arguments []string) (*api.TransactionLookup, error) {
 		return trader.Withdraw(ctx, client.Funds{Amount: arguments[0], Asset: arguments[1]}, recipient, *memo)

@@ -41,6 +41,17 @@ func printNotice(command *cobra.Command, format string, arguments ...any) {
 	fmt.Fprintln(command.ErrOrStderr(), sanitizeText(fmt.Sprintf(format, arguments...)))
 }
 
+// newStagePrinter returns a function that prints a notice unless it is empty or repeats the last one.
+func newStagePrinter(command *cobra.Command) func(stage string) {
+	var previous string
+	return func(stage string) {
+		if stage != "" && stage != previous {
+			printNotice(command, "%s", stage)
+			previous = stage
+		}
+	}
+}
+
 // sanitizeText replaces the characters by which a memo or a node's answer could control the terminal.
 func sanitizeText(text string) string {
 	return strings.Map(func(character rune) rune {

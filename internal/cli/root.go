@@ -52,7 +52,8 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newBenchCommand())
 	root.AddCommand(newKeyCommand(), newFaucetCommand(), newDepositCommand(), newWithdrawCommand(), newTransferCommand())
 	root.AddCommand(newOrderCommand(), newCancelCommand(), newOrdersCommand(), newBalanceCommand(), newLookupCommand())
-	root.AddCommand(newMarketsCommand(), newBookCommand(), newTradesCommand(), newLimitCommand(), newVersionCommand())
+	root.AddCommand(newMarketsCommand(), newBookCommand(), newTradesCommand(), newLimitCommand())
+	root.AddCommand(newGenesisCommand(), newOperatorCommand(), newVersionCommand())
 
 	groupCommands(root)
 	explainUsageErrors(root)

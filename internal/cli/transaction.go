@@ -88,13 +88,23 @@ func runTransaction(
 	return runWithTrader(command, func(ctx context.Context, trader *client.Trader, arguments []string) error {
 		outcome, err := send(ctx, trader, arguments)
 		if err != nil {
-			if outcome != nil && slices.ContainsFunc(outcome.Operations, func(o api.OperationOutcome) bool { return o.Payout != nil }) {
-				printNotice(command, "%s", outcome.Summary) // The refund of a rejected deposit.
-			}
+			printPartialEffects(command, outcome)
 			return err
 		}
 		return printResult(command, outcome, func(output io.Writer) { printOutcome(output, outcome) })
 	})
+}
+
+// printPartialEffects prints what a transaction did besides its rejection, such as a refund.
+func printPartialEffects(command *cobra.Command, outcome *api.TransactionLookup) {
+	if outcome == nil {
+		return
+	}
+	for _, operation := range outcome.Operations {
+		if operation.Status == api.OperationApplied || operation.Payout != nil {
+			printNotice(command, "%s", operation.Summary)
+		}
+	}
 }
 
 func printOutcome(output io.Writer, outcome *api.TransactionLookup) {
@@ -122,18 +132,10 @@ func formatInclusion(inclusion *api.Inclusion) string {
 
 // newProgressPrinter returns a function that prints each new stage of a transaction.
 func newProgressPrinter(command *cobra.Command) func(client.Progress) {
-	var previous client.Progress
-	var previousStage string
+	printID, printStage := newStagePrinter(command), newStagePrinter(command)
 	return func(progress client.Progress) {
-		if progress.TransactionID != previous.TransactionID {
-			printNotice(command, "sent transaction %s", progress.TransactionID)
-			previousStage = ""
-		}
-		if stage := describeStage(progress); stage != previousStage && stage != "" {
-			printNotice(command, "%s", stage)
-			previousStage = stage
-		}
-		previous = progress
+		printID("sent transaction " + progress.TransactionID.String())
+		printStage(describeStage(progress))
 	}
 }
 

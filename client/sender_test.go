@@ -1,0 +1,300 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+)
+
+const (
+	recipientIndex = 100
+	// finalBlocks is the number of blocks that make a pending transaction final.
+	finalBlocks = 1 + ledger.FinalityDepth
+)
+
+func newPayment(senderIndex, recipientIndex int, amount uint64) Request {
+	return NewTransferRequest(newTestKey(senderIndex), ledger.Transfer{To: newTestKey(recipientIndex).Address(), Coin: testCoin, Amount: amount})
+}
+
+func sendRequests(t *testing.T, sender *Sender, requests ...Request) []*Submission {
+	t.Helper()
+	submissions, err := sender.Send(t.Context(), requests...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return submissions
+}
+
+// getResult returns the result of a resolved submission, and otherwise a timeout on the fake clock.
+func getResult(t *testing.T, submission *Submission) (uint64, error) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+	defer cancel()
+	return submission.WaitFinal(ctx)
+}
+
+func requireFinal(t *testing.T, base *memoryLedger, submissions ...*Submission) {
+	t.Helper()
+	for index, submission := range submissions {
+		if height, err := getResult(t, submission); err != nil || height == 0 || height != base.heightsByID[submission.ID()] {
+			t.Fatalf("submission %d: height %d, error %v; the chain has it at height %d", index, height, err, base.heightsByID[submission.ID()])
+		}
+	}
+}
+
+func requireRefused(t *testing.T, submission *Submission, expected ledger.SubmitCode) {
+	t.Helper()
+	_, err := getResult(t, submission)
+	if refusal, isRefused := errors.AsType[*RefusedError](err); !isRefused || refusal.Code != expected {
+		t.Fatalf("error is %v, expected the refusal %s", err, expected)
+	}
+}
+
+func requireReceived(t *testing.T, base *memoryLedger, expected uint64) {
+	t.Helper()
+	if actual := base.getBalance(recipientIndex); actual != expected {
+		t.Fatalf("the recipient has %d, expected %d", actual, expected)
+	}
+}
+
+func TestEqualRequestsAreDistinctTransactions(t *testing.T) {
+	runWithEachObserver(t, func(t *testing.T, base *memoryLedger, newSender func() *Sender) {
+		submissions := sendRequests(t, newSender(), newPayment(0, recipientIndex, 5), newPayment(0, recipientIndex, 5))
+		base.produceBlocks(finalBlocks - 1)
+		if height, err := submissions[1].WaitIncluded(t.Context()); height != 1 || err != nil {
+			t.Fatalf("WaitIncluded returned %d, %v; expected height 1", height, err)
+		}
+		if _, err := getResult(t, submissions[0]); !errors.Is(err, context.DeadlineExceeded) {
+			t.Fatalf("WaitFinal returned %v one block before finality", err)
+		}
+		base.produceBlocks(1)
+		requireFinal(t, base, submissions...)
+		requireReceived(t, base, 10)
+	})
+}
+
+func TestFaultCostsNoBlockAndExecutesOnce(t *testing.T) {
+	for name, fault := range map[string]struct{ beforeSend, afterSend func(*memoryLedger) }{
+		"lost request": {
+			func(l *memoryLedger) { l.setFaults(true, false) },
+			func(l *memoryLedger) { l.produceBlocks(20); l.setFaults(false, false) },
+		},
+		"lost reply": {
+			func(l *memoryLedger) { l.setFaults(false, true) },
+			func(l *memoryLedger) { l.produceBlocks(1); l.setFaults(false, false) },
+		},
+		"ledger restart":  {nil, (*memoryLedger).restart},
+		"fork of depth 1": {nil, func(l *memoryLedger) { l.produceBlocks(1); l.dropBlocks(1) }},
+		"fork of depth 2": {nil, func(l *memoryLedger) { l.produceBlocks(2); l.dropBlocks(2) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithEachObserver(t, func(t *testing.T, base *memoryLedger, newSender func() *Sender) {
+				sender := newSender()
+				base.produceBlocks(1)
+				if fault.beforeSend != nil {
+					fault.beforeSend(base)
+				}
+				submissions := sendRequests(t, sender, newPayment(0, recipientIndex, 5), newPayment(0, recipientIndex, 7))
+				fault.afterSend(base)
+				base.produceBlocks(finalBlocks)
+				requireFinal(t, base, submissions...)
+				base.produceBlocks(finalBlocks)
+				requireReceived(t, base, 12)
+			})
+		})
+	}
+}
+
+func TestRefusalAtEndOfLaneFreesItsSequenceNumber(t *testing.T) {
+	runWithEachObserver(t, func(t *testing.T, base *memoryLedger, newSender func() *Sender) {
+		sender, overdraft := newSender(), newPayment(0, recipientIndex, initialBalance+1)
+		for _, submission := range sendRequests(t, sender, overdraft, overdraft) {
+			requireRefused(t, submission, ledger.SubmitInsufficientFunds)
+		}
+		submissions := sendRequests(t, sender, newPayment(0, recipientIndex, 5))
+		base.produceBlocks(finalBlocks)
+		requireFinal(t, base, submissions...)
+		if len(base.executed) != 1 {
+			t.Fatalf("the chain has %d transactions, expected 1 and no filler", len(base.executed))
+		}
+	})
+}
+
+func TestRefusalDoesNotDelayLaterRequests(t *testing.T) {
+	runWithEachObserver(t, func(t *testing.T, base *memoryLedger, newSender func() *Sender) {
+		submissions := sendRequests(t, newSender(), newPayment(0, recipientIndex, initialBalance+1), newPayment(0, recipientIndex, 5))
+		base.produceBlocks(finalBlocks)
+		requireRefused(t, submissions[0], ledger.SubmitInsufficientFunds)
+		requireFinal(t, base, submissions[1])
+	})
+}
+
+func TestGapLeftByAnExitedProcessIsFilled(t *testing.T) {
+	runWithEachObserver(t, func(t *testing.T, base *memoryLedger, newSender func() *Sender) {
+		exited := newSender()
+		abandoned := sendRequests(t, exited, newPayment(0, recipientIndex, 100))
+		exited.Close()
+		if err := abandoned[0].Err(); !errors.Is(err, ErrClosed) {
+			t.Fatalf("error after Close is %v, expected ErrClosed", err)
+		}
+		submissions := sendRequests(t, newSender(), newPayment(0, recipientIndex, 5))
+		base.produceBlocks(1)
+		base.dropBlocks(1)
+		base.produceBlocks(stallBlocks + finalBlocks)
+		requireFinal(t, base, submissions...)
+		requireReceived(t, base, 5)
+	})
+}
+
+func TestResubmissionWaitsForItsFundingTransfer(t *testing.T) {
+	for _, isFundedAgain := range []bool{true, false} {
+		t.Run(fmt.Sprint("funded again ", isFundedAgain), func(t *testing.T) {
+			runWithEachObserver(t, func(t *testing.T, base *memoryLedger, newSender func() *Sender) {
+				const newKeyIndex = 50
+				funder := newSender()
+				sendRequests(t, funder, newPayment(0, newKeyIndex, 10))
+				funder.Close()
+				base.produceBlocks(1)
+				submission := sendRequests(t, newSender(), newPayment(newKeyIndex, recipientIndex, 10))[0]
+				base.produceBlocks(1)
+				base.dropBlocks(2)
+				base.produceBlocks(2)
+				if !isFundedAgain {
+					base.produceBlocks(refusalBlocksMax)
+					requireRefused(t, submission, ledger.SubmitUnknownAccount)
+					return
+				}
+				sendRequests(t, newSender(), newPayment(0, newKeyIndex, 10))
+				base.produceBlocks(1 + finalBlocks)
+				requireFinal(t, base, submission)
+			})
+		})
+	}
+}
+
+func TestTwoProcessesWithOneKeyNeverShareAnExecution(t *testing.T) {
+	runWithEachObserver(t, func(t *testing.T, base *memoryLedger, newSender func() *Sender) {
+		first, second, payment := newSender(), newSender(), newPayment(0, recipientIndex, 5)
+		second.SetAccount(ledger.Account{Address: newTestKey(0).Address()})
+		winners := sendRequests(t, first, payment, payment, payment)
+		requireRefused(t, sendRequests(t, second, payment)[0], ledger.SubmitSequenceConflict)
+		winners = append(winners, sendRequests(t, second, payment)...)
+		base.produceBlocks(finalBlocks)
+		requireFinal(t, base, winners...)
+		requireReceived(t, base, 20)
+	})
+}
+
+func TestWaitingTransactionIsResubmittedWithBackoff(t *testing.T) {
+	runWithEachObserver(t, func(t *testing.T, base *memoryLedger, newSender func() *Sender) {
+		base.update(func() error { return base.simulator.SetHold(newTestKey(0).Address(), true) })
+		sendRequests(t, newSender(), newPayment(0, recipientIndex, 5))
+		base.produceBlocks(40)
+		// The first attempt, and one after 2, 4, 8, 16 and 32 blocks.
+		base.update(func() error {
+			if base.submittedCount != 6 {
+				return fmt.Errorf("the ledger received %d submissions, expected 6", base.submittedCount)
+			}
+			return nil
+		})
+	})
+}
+
+func TestSendBlocksAtPendingMax(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		base := newMemoryLedger(t)
+		sender, payment := startSender(t, base, SenderOptions{PendingMax: 2}), newPayment(0, recipientIndex, 1)
+		if _, err := sender.Send(t.Context(), payment, payment, payment); err == nil {
+			t.Fatal("Send accepted more requests than PendingMax")
+		}
+		sendRequests(t, sender, payment, payment)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if _, err := sender.Send(ctx, payment); !errors.Is(err, context.DeadlineExceeded) {
+			t.Fatalf("Send at PendingMax returned %v, expected it to block", err)
+		}
+		base.produceBlocks(finalBlocks)
+		sendRequests(t, sender, payment)
+		base.produceBlocks(finalBlocks)
+		requireReceived(t, base, 3)
+	})
+}
+
+// TestResultsMatchTheChainUnderRandomFaults has two processes share keys while requests and replies
+// are lost, the ledger restarts and forks drop transactions. Some requests overdraw their accounts.
+func TestResultsMatchTheChainUnderRandomFaults(t *testing.T) {
+	for seed := range uint64(*faultSeedCount) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			runWithEachObserver(t, func(t *testing.T, base *memoryLedger, newSender func() *Sender) {
+				random, senders := rand.New(rand.NewPCG(seed, 0)), []*Sender{newSender(), newSender()}
+				submissionsByMemo := map[string]*Submission{}
+				for range 25 {
+					requests := make([]Request, 1+random.IntN(4))
+					for index := range requests {
+						requests[index] = newPayment(random.IntN(3), random.IntN(3), 1+random.Uint64N(initialBalance/2))
+						requests[index].Operations[0].Transfer.Memo = fmt.Sprint(len(submissionsByMemo) + index)
+					}
+					for _, submission := range sendRequests(t, senders[random.IntN(4)/3], requests...) {
+						submissionsByMemo[fmt.Sprint(len(submissionsByMemo))] = submission
+					}
+					injectRandomFault(base, random)
+				}
+				base.setFaults(false, false)
+				base.produceBlocks(40)
+				compareWithChain(t, base, submissionsByMemo)
+			})
+		})
+	}
+}
+
+var faultSeedCount = flag.Int("fault-seeds", 6, "number of seeds of TestResultsMatchTheChainUnderRandomFaults")
+
+func injectRandomFault(base *memoryLedger, random *rand.Rand) {
+	switch depth := 1 + random.IntN(2); random.IntN(8) {
+	case 0:
+		base.restart()
+	case 1:
+		base.produceBlocks(depth)
+		base.dropBlocks(uint64(depth))
+	case 2:
+		base.produceBlocks(depth)
+		base.update(func() error {
+			_, _, err := base.simulator.Fork(depth, ledgerapi.ForkDrop, 0)
+			return err
+		})
+	case 3, 4:
+		base.setFaults(random.IntN(4) == 0, random.IntN(3) == 0)
+	default:
+		base.produceBlocks(1)
+	}
+}
+
+func compareWithChain(t *testing.T, base *memoryLedger, submissionsByMemo map[string]*Submission) {
+	executionCounts := map[string]int{}
+	for _, transaction := range base.executed {
+		if transfer := transaction.Operations[0].Transfer; transfer != nil {
+			executionCounts[transfer.Memo]++
+		}
+	}
+	for memo, submission := range submissionsByMemo {
+		expectedCount := 0
+		if _, isRefused := errors.AsType[*RefusedError](submission.Err()); !isRefused {
+			expectedCount = 1
+			requireFinal(t, base, submission)
+		}
+		if executionCounts[memo] != expectedCount {
+			t.Errorf("request %s with error %v executed %d times", memo, submission.Err(), executionCounts[memo])
+		}
+	}
+	t.Logf("%d of %d requests executed", len(executionCounts), len(submissionsByMemo))
+	if len(executionCounts) == 0 {
+		t.Error("no request executed")
+	}
+}

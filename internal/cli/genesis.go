@@ -1,0 +1,148 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kaldera-market/kaldera/internal/config"
+	"github.com/kaldera-market/kaldera/internal/launch"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
+)
+
+func newGenesisCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "genesis",
+		Short: "Launch an exchange without any party holding another's key",
+		Long: `Each operator signs an entry. A coordinator assembles the entries and the token allocations, and
+hands the custody account to the operators. Each operator then verifies the result.`,
+		Example: `  kaldera genesis entry --key owner.key --proof key-proof.json --custody ADDRESS --bond 5000
+  kaldera genesis assemble entries/*.json --allocations tokens.csv --custody-key custody.key
+  kaldera genesis verify genesis.json entry.json`,
+	}
+	command.AddCommand(newGenesisEntryCommand(), newGenesisAssembleCommand(), newGenesisVerifyCommand(), newGenesisExportCommand())
+	return command
+}
+
+func newGenesisEntryCommand() *cobra.Command {
+	var ownerKey keyFlag
+	var proofPath, bond, outputPath string
+	var custody ledger.Address
+	command := &cobra.Command{
+		Use:     "entry",
+		Short:   "Sign an operator's entry with its owner key",
+		Long:    "Sign an entry for the coordinator. The command needs no network, and the file holds no secret.",
+		Example: "  kaldera genesis entry --key owner.key --proof key-proof.json --custody ADDRESS --bond 5000",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			key, err := ownerKey.loadKey()
+			if err != nil {
+				return err
+			}
+			proof, err := launch.LoadKeyProof(proofPath)
+			if err != nil {
+				return err
+			}
+			entry, err := launch.SaveNewJSON(outputPath, func() (*launch.Entry, error) { return launch.NewEntry(proof, custody, bond, key) })
+			if err != nil {
+				return err
+			}
+			return printResult(command, entry, func(output io.Writer) {
+				printKeyProof(output, proof)
+				fmt.Fprintf(output, "Custody      %s\nBond         %s\n\nSend %s to the coordinator.\n", custody, bond, outputPath)
+			})
+		},
+	}
+	ownerKey.register(command)
+	command.Flags().StringVar(&proofPath, "proof", "", proofFlagUsage)
+	addAddressFlag(command, &custody, "custody", "custody `address` that the coordinator announced")
+	command.Flags().StringVar(&bond, "bond", "", "`amount` of the bond asset")
+	command.Flags().StringVar(&outputPath, "output", "entry.json", "`file` to create")
+	requireFlags(command, "proof", "custody", "bond")
+	return command
+}
+
+func loadEntries(paths []string) (entries []*launch.Entry, err error) {
+	for _, path := range paths {
+		entry, err := launch.LoadEntry(path)
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, entry)
+	}
+	return entries, nil
+}
+
+func newGenesisVerifyCommand() *cobra.Command {
+	var ledgerURL string
+	command := &cobra.Command{
+		Use:   "verify GENESIS [ENTRY...]",
+		Short: "Check a genesis against the ledger and print its hash and supplies",
+		Long: `Check that the ledger's custody account has the authority and balances that GENESIS states, and
+that GENESIS holds each ENTRY unchanged.`,
+		Example: "  kaldera genesis verify genesis.json entry.json",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			genesis, err := config.LoadGenesis(arguments[0])
+			if err != nil {
+				return err
+			}
+			entries, err := loadEntries(arguments[1:])
+			if err != nil {
+				return err
+			}
+			base, err := ledgerhttp.NewClient(ledgerURL)
+			if err != nil {
+				return err
+			}
+			summary, err := launch.Verify(command.Context(), base, genesis, entries)
+			if err != nil {
+				return err
+			}
+			return printResult(command, summary, func(output io.Writer) { printGenesisSummary(output, summary) })
+		},
+	}
+	addLedgerURLFlag(command, &ledgerURL)
+	return command
+}
+
+func printGenesisSummary(output io.Writer, summary *launch.Summary) {
+	if summary.Hash.IsZero() {
+		fmt.Fprintln(output, "Dry run: nothing was sent or written. The hash depends on the block of the handover.")
+	} else {
+		fmt.Fprintf(output, "Genesis hash  %s\nStart block   %d\n", summary.Hash, summary.StartHeight)
+	}
+	fmt.Fprintf(output, "Chain id      %s\nCustody       %s\n", summary.ChainID, summary.Custody)
+	fmt.Fprintf(output, "Operators     %d, threshold %s of weight %s\n", summary.OperatorCount, summary.Threshold, summary.TotalWeight)
+	fmt.Fprintf(output, "Limit         %s %s\nAccounts      %d\n", summary.Limit, summary.BondAsset, summary.AccountCount)
+	for _, name := range listParameterNames() {
+		if value, isChanged := summary.ChangedParameters[name]; isChanged {
+			fmt.Fprintf(output, "Parameter     %s = %d\n", name, value)
+		}
+	}
+	fmt.Fprintln(output)
+	printTable(output, "ASSET\tALLOCATED\tBONDED\tSUPPLY", summary.Supplies, func(supply launch.Supply) []any {
+		return []any{supply.Asset, supply.Allocated, supply.Bonded, supply.Total}
+	})
+	if !summary.HasCustodyPriority {
+		fmt.Fprintln(output, "\nThe ledger gives custody no priority, so deposits can delay limit refunds beyond 40 blocks.")
+	}
+	if report := summary.Restitution; report != nil {
+		printRestitution(output, report, summary.BondAsset)
+	}
+}
+
+func printRestitution(output io.Writer, report *launch.RestitutionReport, bondAsset string) {
+	fmt.Fprintf(output, "\nTheft in block %d, transaction %s, signed for:\n", report.TheftHeight, report.TheftTransactionID)
+	for _, thief := range report.Thieves {
+		fmt.Fprintf(output, "  %s\n", thief)
+	}
+	fmt.Fprintln(output)
+	printTable(output, "COIN\tOWED\tOWED LATE\tRESTORED\tLOST", report.Coins, func(coin launch.CoinReport) []any {
+		return []any{coin.Coin, coin.Owed, coin.OwedLate, coin.Restored, coin.Lost}
+	})
+	fmt.Fprintf(output, "\nThe lost coins are worth %s %s. Forfeited bonds of %s %[2]s go to %[4]d accounts.\n",
+		report.LostValue, bondAsset, report.ForfeitedBonds, report.CompensatedCount)
+}

@@ -1,0 +1,125 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/client"
+	"github.com/kaldera-market/kaldera/internal/launch"
+	"github.com/kaldera-market/kaldera/internal/signers"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+func newOperatorStatusCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "status [ADDRESS]",
+		Short: "Explain why a node is not signing or not elected",
+		Long: `Examine the node at --node and its operator, or the operator with the given owner or signing
+address, and say what to do about each problem.`,
+		Example: "  kaldera operator status\n  kaldera operator status --until signer\n  kaldera operator status ADDRESS --node https://node.example",
+		Args:    cobra.MaximumNArgs(1),
+	}
+	awaitedStanding := command.Flags().String("until", "", "wait for a `standing`: signer (elected and healthy) or unbonding (free to stop)")
+	completeFlag(command, "until", string(signers.StandingSigner), string(signers.StandingUnbonding))
+	return runWithClient(command, func(nodes *client.Client, arguments []string) (err error) {
+		var address ledger.Address
+		if len(arguments) > 0 {
+			if address, err = ledger.ParseAddress(arguments[0]); err != nil {
+				return err
+			}
+		}
+		diagnosis, err := diagnoseOperator(command, nodes, address, signers.Standing(*awaitedStanding))
+		if err != nil {
+			return err
+		}
+		return printResult(command, diagnosis, func(output io.Writer) { printDiagnosis(output, diagnosis) })
+	})
+}
+
+func diagnoseOperator(command *cobra.Command, nodes *client.Client, address ledger.Address, awaited signers.Standing) (*launch.Diagnosis, error) {
+	switch awaited {
+	case "":
+		return launch.Diagnose(command.Context(), nodes, address)
+	case signers.StandingSigner, signers.StandingUnbonding:
+		return launch.WaitForStanding(command.Context(), nodes, address, awaited, newStagePrinter(command))
+	default:
+		return nil, fmt.Errorf("--until is %q, expected signer or unbonding", awaited)
+	}
+}
+
+func printDiagnosis(output io.Writer, diagnosis *launch.Diagnosis) {
+	node := diagnosis.Node
+	fmt.Fprintf(output, "Node         %s at block %d of %d, %d peers\n", node.State, node.Height, node.LedgerHeight, node.PeerCount)
+	if operator := diagnosis.Operator; operator != nil {
+		fmt.Fprintf(output, "Owner        %s\nSigning key  %s\nEndpoint     %s\n", operator.Owner, operator.SigningKey, operator.Endpoint)
+		fmt.Fprintf(output, "Standing     %s, bond %s, weight %s\n", operator.Standing.Code, operator.Bond, operator.Weight)
+		fmt.Fprintf(output, "Health       %s\nFees         %s\n", operator.Health, formatAmounts(operator.Fees))
+	}
+	if len(diagnosis.Findings) == 0 {
+		fmt.Fprintln(output, "\nThe operator is elected and its node is signing.")
+	}
+	for _, finding := range diagnosis.Findings {
+		fmt.Fprintf(output, "\n%s: %s\n  %s\n", finding.Code, finding.Problem, finding.Action)
+	}
+}
+
+// formatAmounts lists the non-zero amounts, such as "1.500 COIN, 0.020 KAL".
+func formatAmounts(amountsBySymbol map[string]string) string {
+	var items []string
+	for _, symbol := range slices.Sorted(maps.Keys(amountsBySymbol)) {
+		if amount := amountsBySymbol[symbol]; strings.Trim(amount, "0.") != "" {
+			items = append(items, amount+" "+symbol)
+		}
+	}
+	return cmp.Or(strings.Join(items, ", "), "none")
+}
+
+func newOperatorListCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "list",
+		Short:   "List the operators, open votes and parameters",
+		Example: "  kaldera operator list",
+		Args:    cobra.NoArgs,
+	}
+	return runWithClient(command, func(nodes *client.Client, _ []string) error {
+		governance, err := launch.GetGovernance(command.Context(), nodes)
+		if err != nil {
+			return err
+		}
+		return printResult(command, governance, func(output io.Writer) { printGovernance(output, governance) })
+	})
+}
+
+func printGovernance(output io.Writer, governance *launch.Governance) {
+	active := governance.Active
+	fmt.Fprintf(output, "Block %d, authority version %d: %d signers with weight %s, of which %s is healthy; the threshold is %s\n\n",
+		governance.Height, active.AuthorityVersion, active.SignerCount, active.TotalWeight, governance.HealthyWeight, active.Threshold)
+	printTable(output, "OWNER\tSTANDING\tHEALTH\tBOND\tWEIGHT\tENDPOINT", governance.Operators, func(operator api.Operator) []any {
+		return []any{operator.Owner, operator.Standing.Code, operator.Health, operator.Bond, operator.Weight, operator.Endpoint}
+	})
+	fmt.Fprintln(output)
+	printTable(output, "PARAMETER\tVALUE", slices.Sorted(maps.Keys(governance.Parameters)), func(name string) []any {
+		return []any{name, governance.Parameters[name]}
+	})
+	printProposals(output, governance)
+}
+
+func printProposals(output io.Writer, governance *launch.Governance) {
+	if len(governance.Proposals)+len(governance.ScheduledChanges) > 0 {
+		fmt.Fprintln(output)
+	}
+	for _, proposal := range governance.Proposals {
+		fmt.Fprintf(output, "Open: %s = %d from block %d has weight %s of the %s required\n",
+			proposal.Parameter, proposal.Value, proposal.ActivationHeight, proposal.Weight, governance.Active.Threshold)
+	}
+	for _, change := range governance.ScheduledChanges {
+		fmt.Fprintf(output, "Passed: %s = %d from block %d\n", change.Parameter, change.Value, change.ActivationHeight)
+	}
+}

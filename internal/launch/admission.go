@@ -1,0 +1,63 @@
+package launch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/client"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// ErrKeyProofRequired means that an address that is not yet an operator tried to bond without a node.
+var ErrKeyProofRequired = errors.New("a first bond needs the key proof of a node")
+
+// Bond adds a decimal amount to owner's bond. A proof also registers a node's signing key. A first
+// bond needs one, which keeps a trader's key from bonding by mistake.
+func Bond(ctx context.Context, owner *client.Trader, amountText string, proof *KeyProof) (*api.TransactionLookup, error) {
+	catalog := &owner.Network().Catalog
+	amount, err := catalog.ParseAmount(catalog.BondAsset, amountText)
+	if err != nil {
+		return nil, err
+	}
+	if err := owner.CheckAvailable(ctx, catalog.BondAsset, amount); err != nil {
+		return nil, err
+	}
+	if proof != nil {
+		return RegisterKey(ctx, owner, proof, protocol.Bond{Amount: amount})
+	}
+	if _, err := owner.Client().LookupOperator(ctx, owner.Address()); client.IsNotFound(err) {
+		return nil, fmt.Errorf("%s is not an operator, and %w", owner.Address(), ErrKeyProofRequired)
+	} else if err != nil {
+		return nil, err
+	}
+	return owner.Execute(ctx, protocol.Bond{Amount: amount})
+}
+
+// RegisterKey executes preceding and then names proof's key as owner's signing key. The key needs a
+// ledger account to send heartbeats, so the same transaction creates one with a single base unit.
+func RegisterKey(ctx context.Context, owner *client.Trader, proof *KeyProof, preceding ...protocol.Operation) (*api.TransactionLookup, error) {
+	if err := proof.checkSubject(owner.Network().ChainID, owner.Address()); err != nil {
+		return nil, err
+	}
+	operations := append(protocol.WrapOperations(preceding...), protocol.WrapOperations(proof.newOperation())...)
+	signingAccount, err := owner.Ledger().GetAccount(ctx, proof.SigningKey.Address())
+	if err != nil {
+		return nil, err
+	}
+	if signingAccount.Exists {
+		return owner.ExecuteRequest(ctx, protocol.LaneData, operations...)
+	}
+	ownerAccount, err := owner.Ledger().GetAccount(ctx, owner.Address())
+	if err != nil {
+		return nil, err
+	}
+	coin, err := findFundingCoin(&owner.Network().Catalog, &ownerAccount, 1)
+	if err != nil {
+		return nil, fmt.Errorf("signing address %s has no ledger account, which any transfer to it creates: %w", signingAccount.Address, err)
+	}
+	operations = append(operations, ledger.Operation{Transfer: &ledger.Transfer{To: signingAccount.Address, Coin: coin, Amount: 1}})
+	return owner.ExecuteRequest(ctx, protocol.LaneTransfer, operations...)
+}

@@ -1,0 +1,206 @@
+package launch
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+var (
+	addressHeaderPattern = regexp.MustCompile(`(?i)^((owner|trader|wallet|account)[ _]?)?address$`)
+	// labelHeaderPattern names the columns that may hold numbers without being a token's column.
+	labelHeaderPattern = regexp.MustCompile(`(?i)^(#|no\.?|id|row|index|unnamed: 0)$`)
+	totalLabelPattern  = regexp.MustCompile(`(?i)^(totals?|sum|grand total):?$`)
+)
+
+// LoadAllocations reads token balances from a CSV file with a column "address" and one column for
+// each token. decimalSeparator is "." or ","; if it is empty, the file's numbers must determine it.
+func LoadAllocations(path string, catalog *protocol.Catalog, decimalSeparator string) ([]protocol.Allocation, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, fmt.Errorf("load allocations: %w", err)
+	}
+	defer file.Close()
+	allocations, err := decodeAllocations(file, catalog, decimalSeparator)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return allocations, nil
+}
+
+// allocationTable interprets the rows below one header.
+type allocationTable struct {
+	catalog       *protocol.Catalog
+	header        row
+	addressColumn int
+	tokenColumns  []tokenColumn
+	format        *numberFormat
+}
+
+type tokenColumn struct {
+	index int
+	asset protocol.AssetID
+}
+
+func decodeAllocations(input io.Reader, catalog *protocol.Catalog, decimalSeparator string) ([]protocol.Allocation, error) {
+	titles, header, rows, err := readSpreadsheet(input, func(cells []string) bool {
+		return len(cells) > 1 && slices.ContainsFunc(cells, addressHeaderPattern.MatchString)
+	})
+	if errors.Is(err, errNoHeader) {
+		return nil, fmt.Errorf("%w; expected a CSV file with a row such as address,%s", err, catalog.Assets[catalog.BondAsset].Symbol)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, title := range titles {
+		if slices.ContainsFunc(title.cells, isAddress) {
+			return nil, fmt.Errorf("line %d has an address, but the header is on line %d; move the header to the top",
+				title.lineNumber, header.lineNumber)
+		}
+	}
+	table, err := newAllocationTable(catalog, header)
+	if err != nil {
+		return nil, err
+	}
+	// Files that were joined repeat the header.
+	rows = slices.DeleteFunc(rows, func(r row) bool { return slices.EqualFunc(r.cells, header.cells, strings.EqualFold) })
+	if err := table.selectFormat(rows, decimalSeparator); err != nil {
+		return nil, err
+	}
+	return table.parseRows(rows)
+}
+
+func isAddress(text string) bool {
+	_, err := ledger.ParseAddress(strings.ToLower(text))
+	return err == nil
+}
+
+func newAllocationTable(catalog *protocol.Catalog, header row) (*allocationTable, error) {
+	table := &allocationTable{catalog: catalog, header: header}
+	table.addressColumn = slices.IndexFunc(header.cells, addressHeaderPattern.MatchString)
+	for index, name := range header.cells {
+		asset, err := catalog.FindAsset(name)
+		isRepeated := err == nil && slices.ContainsFunc(table.tokenColumns, func(c tokenColumn) bool { return c.asset == asset })
+		switch {
+		case isRepeated || (index != table.addressColumn && addressHeaderPattern.MatchString(name)):
+			return nil, fmt.Errorf("line %d: column %q appears twice", header.lineNumber, name)
+		case err == nil && catalog.IsCoin(asset):
+			return nil, fmt.Errorf("line %d: %s is a coin, which only a deposit can credit; remove the column", header.lineNumber, name)
+		case err == nil:
+			table.tokenColumns = append(table.tokenColumns, tokenColumn{index, asset})
+		}
+	}
+	if len(table.tokenColumns) == 0 {
+		return nil, fmt.Errorf("line %d: no column is named after a token, such as %s",
+			header.lineNumber, catalog.Assets[catalog.BondAsset].Symbol)
+	}
+	return table, nil
+}
+
+func (t *allocationTable) selectFormat(rows []row, decimalSeparator string) (err error) {
+	if decimalSeparator != "" {
+		t.format, err = findNumberFormat(decimalSeparator)
+		return err
+	}
+	var cells []numberCell
+	for _, r := range rows {
+		for _, column := range t.tokenColumns {
+			if text := r.getCell(column.index); strings.ContainsAny(text, ".,") {
+				cells = append(cells, numberCell{r.lineNumber, text})
+			}
+		}
+	}
+	t.format, err = inferNumberFormat(cells)
+	return err
+}
+
+func (t *allocationTable) parseRows(rows []row) ([]protocol.Allocation, error) {
+	var allocations []protocol.Allocation
+	sums := make([]uint64, len(t.catalog.Assets))
+	lineNumbersByOwner := make(map[ledger.Address]int, len(rows))
+	for _, r := range rows {
+		balances, err := t.parseBalances(r)
+		if err != nil {
+			return nil, fmt.Errorf("line %d: %w", r.lineNumber, err)
+		}
+		// A spreadsheet may capitalize the first letter, and Bech32 forbids mixed case.
+		owner, err := ledger.ParseAddress(strings.ToLower(r.getCell(t.addressColumn)))
+		switch {
+		case err != nil && slices.ContainsFunc(r.cells, totalLabelPattern.MatchString):
+			err = t.checkTotals(balances, sums)
+		case err == nil && lineNumbersByOwner[owner] != 0:
+			err = fmt.Errorf("address %s is also on line %d; merge the rows or remove one", owner, lineNumbersByOwner[owner])
+		case err == nil:
+			lineNumbersByOwner[owner] = r.lineNumber
+			allocations = append(allocations, protocol.Allocation{Owner: owner, Balances: balances})
+			for asset, amount := range balances {
+				sums[asset] = addSaturating(sums[asset], amount)
+			}
+		}
+		if err != nil {
+			return nil, fmt.Errorf("line %d: %w", r.lineNumber, err)
+		}
+	}
+	if len(allocations) == 0 {
+		return nil, fmt.Errorf("no allocation follows the header on line %d", t.header.lineNumber)
+	}
+	return allocations, nil
+}
+
+func (t *allocationTable) parseBalances(r row) ([]uint64, error) {
+	if err := t.checkIgnoredCells(r); err != nil {
+		return nil, err
+	}
+	balances := make([]uint64, len(t.catalog.Assets))
+	for _, column := range t.tokenColumns {
+		text := r.getCell(column.index)
+		if text == "" || text == "-" { // The accounting format shows zero as a dash.
+			continue
+		}
+		normalized := t.format.normalize(text)
+		if normalized == "" {
+			return nil, fmt.Errorf("%s is %.40q, expected a number such as 1234%s5 with no sign, unit or exponent",
+				t.header.cells[column.index], text, t.format.decimalSeparator)
+		}
+		var err error
+		if balances[column.asset], err = t.catalog.ParseAmount(column.asset, normalized); err != nil {
+			return nil, fmt.Errorf("%s: %w", t.header.cells[column.index], err)
+		}
+	}
+	return balances, nil
+}
+
+// checkIgnoredCells refuses a number outside the tokens' columns. It is probably an amount under a
+// misspelled symbol, or the rest of a number that an unquoted comma split.
+func (t *allocationTable) checkIgnoredCells(r row) error {
+	if len(r.cells) > len(t.header.cells) {
+		return fmt.Errorf("cell %.40q is beyond the header's %d columns; name its column, or quote a number that contains the separator",
+			r.cells[len(r.cells)-1], len(t.header.cells))
+	}
+	for index, text := range r.cells {
+		name := t.header.cells[index]
+		isKnown := index == t.addressColumn || (index == 0 && name == "") ||
+			slices.ContainsFunc(t.tokenColumns, func(c tokenColumn) bool { return c.index == index }) || labelHeaderPattern.MatchString(name)
+		if !isKnown && pointFormat.normalize(text)+commaFormat.normalize(text) != "" {
+			return fmt.Errorf("column %.40q holds the number %.40q but is not a token; correct its name or remove it", name, text)
+		}
+	}
+	return nil
+}
+
+func (t *allocationTable) checkTotals(totals, sums []uint64) error {
+	for _, column := range t.tokenColumns {
+		if asset := column.asset; totals[asset] != 0 && totals[asset] != sums[asset] {
+			return fmt.Errorf("the total of %s is %s, but the rows above it sum to %s", t.header.cells[column.index],
+				t.catalog.FormatAmount(asset, totals[asset]), t.catalog.FormatAmount(asset, sums[asset]))
+		}
+	}
+	return nil
+}

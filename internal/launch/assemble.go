@@ -1,0 +1,165 @@
+package launch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/kaldera-market/kaldera/internal/node"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// Options holds the inputs that Assemble and Export share.
+type Options struct {
+	Ledger  *ledgerhttp.Client
+	Entries []*Entry
+	// Parameters and Prices override the defaults. Prices holds decimal text by market symbol.
+	Parameters map[protocol.Parameter]uint64
+	Prices     map[string]string
+	// CustodyKey is the key that the custody address derives from. It signs the handover, and is
+	// worthless afterwards. It may be nil if the operators already control the account.
+	CustodyKey *ledger.PrivateKey
+	// FundingKey pays for the operators' missing ledger accounts. It may be nil if none is missing.
+	FundingKey *ledger.PrivateKey
+	// IsDryRun sends nothing. The result then has no hash, which depends on the block of the handover.
+	IsDryRun bool
+	// ReportProgress is called before each step that waits for the ledger.
+	ReportProgress func(step string)
+}
+
+// allocateFunc returns the initial balances, given a final height and the coins that each address has
+// paid into the new custody account.
+type allocateFunc func(finalHeight uint64, paidIn balanceSheet) (balanceSheet, error)
+
+// Assemble returns the genesis of a new exchange, after handing custody to the operators. Coins that
+// reached the custody account before the launch are credited to their senders.
+func Assemble(ctx context.Context, options *Options, catalog protocol.Catalog, tokens []protocol.Allocation) (*Summary, error) {
+	genesis := &protocol.Genesis{Catalog: catalog, Parameters: protocol.NewDefaultParameters()}
+	return options.completeGenesis(ctx, genesis, func(_ uint64, balances balanceSheet) (balanceSheet, error) {
+		for _, allocation := range tokens {
+			for asset, amount := range allocation.Balances {
+				balances[asset].add(allocation.Owner, amount)
+			}
+		}
+		return balances, nil
+	})
+}
+
+// completeGenesis fills in a genesis that has a catalog and parameters. The handover cannot be undone,
+// so a provisional genesis is built and validated first, and then built again at the handover's block.
+func (o *Options) completeGenesis(ctx context.Context, genesis *protocol.Genesis, allocate allocateFunc) (*Summary, error) {
+	details, err := o.Ledger.GetDetails(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := o.applyInputs(genesis, &details.Info); err != nil {
+		return nil, err
+	}
+	custody, err := o.Ledger.GetAccount(ctx, genesis.Custody.Address)
+	if err != nil {
+		return nil, err
+	}
+	if err := o.allocateBalances(ctx, genesis, &custody, ledger.ComputeFinalHeight(custody.Height), allocate); err != nil {
+		return nil, err
+	}
+	if o.IsDryRun {
+		return summarizeGenesis(genesis, &details), nil
+	}
+	if genesis.Start, err = o.handOverCustody(ctx, genesis, &custody); err != nil {
+		return nil, err
+	}
+	if custody, err = o.Ledger.GetAccountAt(ctx, custody.Address, genesis.Start.Height); err != nil {
+		return nil, err
+	}
+	if err := o.allocateBalances(ctx, genesis, &custody, genesis.Start.Height, allocate); err != nil {
+		return nil, err
+	}
+	return Verify(ctx, o.Ledger, genesis, o.Entries)
+}
+
+func (o *Options) applyInputs(genesis *protocol.Genesis, info *ledger.Info) error {
+	genesis.Version, genesis.ChainID = protocol.GenesisFormatVersion, info.ChainID
+	genesis.ProducerKey, genesis.Start = info.ProducerKey, info.Head
+	for parameter, value := range o.Parameters {
+		genesis.Parameters[parameter] = value
+	}
+	prices, err := node.ParsePrices(&genesis.Catalog, o.Prices)
+	if err != nil {
+		return err
+	}
+	genesis.Markets = slices.Clone(genesis.Markets)
+	for market, price := range prices {
+		genesis.Markets[market].InitialPrice = price
+	}
+	if err := applyEntries(genesis, o.Entries); err != nil {
+		return err
+	}
+	for _, coin := range info.Coins {
+		if _, isListed := findCoin(&genesis.Catalog, coin.Symbol); !isListed {
+			return fmt.Errorf("the catalog lacks the ledger's coin %s, so a deposit of it could be neither credited nor refunded", coin.Symbol)
+		}
+	}
+	return node.CompareIdentity(genesis, info)
+}
+
+func applyEntries(genesis *protocol.Genesis, entries []*Entry) error {
+	if len(entries) == 0 {
+		return errors.New("no genesis entry was given")
+	}
+	genesis.Custody.Address = entries[0].Custody
+	for _, entry := range entries {
+		operator, err := convertEntry(genesis, entry)
+		if err != nil {
+			return err
+		}
+		genesis.Operators = append(genesis.Operators, operator)
+	}
+	slices.SortFunc(genesis.Operators, func(a, b protocol.GenesisOperator) int { return a.Owner.Compare(b.Owner) })
+	return checkEndpointsDiffer(genesis.Operators)
+}
+
+func convertEntry(genesis *protocol.Genesis, entry *Entry) (operator protocol.GenesisOperator, err error) {
+	if err := entry.checkSubject(genesis.ChainID, entry.Owner); err != nil {
+		return operator, err
+	}
+	if entry.Custody != genesis.Custody.Address {
+		return operator, fmt.Errorf("the entry of %s is for custody account %s, not %s", entry.Owner, entry.Custody, genesis.Custody.Address)
+	}
+	bond, err := genesis.ParseAmount(genesis.BondAsset, entry.Bond)
+	if err != nil {
+		return operator, fmt.Errorf("bond of %s: %w", entry.Owner, err)
+	}
+	return protocol.GenesisOperator{Owner: entry.Owner, SigningKey: entry.SigningKey, Bond: bond, Endpoint: entry.Endpoint}, nil
+}
+
+// checkEndpointsDiffer catches operators on different machines who kept the loopback default.
+func checkEndpointsDiffer(operators []protocol.GenesisOperator) error {
+	ownersByEndpoint := map[string]ledger.Address{}
+	for _, operator := range operators {
+		if other, isUsed := ownersByEndpoint[operator.Endpoint]; isUsed && other != operator.Owner {
+			return fmt.Errorf("operators %s and %s both have endpoint %s; each must set peer.endpoint and make a new entry",
+				other, operator.Owner, operator.Endpoint)
+		}
+		ownersByEndpoint[operator.Endpoint] = operator.Owner
+	}
+	return nil
+}
+
+func (o *Options) allocateBalances(
+	ctx context.Context, genesis *protocol.Genesis, custody *ledger.Account, finalHeight uint64, allocate allocateFunc,
+) error {
+	genesis.Custody.Sequence, genesis.Custody.AuthorityVersion = custody.Sequences[protocol.LaneTransfer], custody.AuthorityVersion
+	paidIn, err := o.sumPaidIn(ctx, &genesis.Catalog, custody)
+	if err != nil {
+		return err
+	}
+	balances, err := allocate(finalHeight, paidIn)
+	if err != nil {
+		return err
+	}
+	genesis.Allocations = balances.listAllocations()
+	return genesis.Validate()
+}

@@ -1,0 +1,85 @@
+package launch
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/kaldera-market/kaldera/internal/node"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// Export replays the exchange that began with halted until after the theft that froze it, and returns
+// the genesis of its successor, after handing a new custody account to the operators of the entries.
+// The successor keeps the catalog, parameters and reference prices; see restitution for its balances.
+func Export(ctx context.Context, options *Options, halted *protocol.Genesis) (*Summary, error) {
+	frozen, err := options.replayUntilFrozen(ctx, halted)
+	if err != nil {
+		return nil, err
+	}
+	registry := frozen.chain.State().Signers()
+	genesis := &protocol.Genesis{Catalog: halted.Catalog, Parameters: registry.Parameters()}
+	genesis.Markets = slices.Clone(genesis.Markets)
+	for index := range genesis.Markets {
+		genesis.Markets[index].InitialPrice = registry.Prices()[index]
+	}
+	var report *RestitutionReport
+	summary, err := options.completeGenesis(ctx, genesis, func(finalHeight uint64, paidIn balanceSheet) (balanceSheet, error) {
+		if err := options.replayUntil(ctx, frozen, finalHeight); err != nil {
+			return nil, err
+		}
+		result := computeRestitution(frozen, paidIn, genesis.Operators)
+		report = result.buildReport()
+		return result.balances, result.debitBonds(genesis.Operators)
+	})
+	if err != nil {
+		return nil, err
+	}
+	summary.Restitution = report
+	return summary, checkTokensConserved(halted, genesis)
+}
+
+func (o *Options) replayUntilFrozen(ctx context.Context, halted *protocol.Genesis) (*frozenExchange, error) {
+	if slices.ContainsFunc(o.Entries, func(entry *Entry) bool { return entry.Custody == halted.Custody.Address }) {
+		return nil, fmt.Errorf("an entry names the compromised custody account %s; every operator must make one for a new account",
+			halted.Custody.Address)
+	}
+	details, err := node.CheckGenesis(ctx, o.Ledger, halted)
+	if err != nil {
+		return nil, err
+	}
+	frozen, err := newFrozenExchange(halted)
+	if err != nil {
+		return nil, err
+	}
+	finalHeight := ledger.ComputeFinalHeight(details.Head.Height)
+	if err := o.replayUntil(ctx, frozen, finalHeight); err != nil {
+		return nil, err
+	}
+	if frozen.chain.State().Theft() == nil {
+		return nil, fmt.Errorf("no block up to the final height %d holds a theft, so the exchange is not frozen and cannot be exported", finalHeight)
+	}
+	return frozen, nil
+}
+
+func (o *Options) replayUntil(ctx context.Context, frozen *frozenExchange, finalHeight uint64) error {
+	progress := rate.Sometimes{Interval: 2 * time.Second}
+	return o.followBlocks(ctx, frozen.chain.Head().Height+1, finalHeight, func(header *ledger.Header, encoded []byte) error {
+		progress.Do(func() { o.ReportProgress(fmt.Sprintf("replaying block %d of %d", header.Height, finalHeight)) })
+		return frozen.applyFinalBlock(encoded)
+	})
+}
+
+func checkTokensConserved(halted, successor *protocol.Genesis) error {
+	before, after := halted.ComputeSupplies(), successor.ComputeSupplies()
+	for index, asset := range halted.Assets {
+		if !asset.IsCoin && before[index] != after[index] {
+			return fmt.Errorf("the export changes the supply of %s from %d to %d base units", asset.Symbol, before[index], after[index])
+		}
+	}
+	return nil
+}

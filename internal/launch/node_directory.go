@@ -1,0 +1,74 @@
+package launch
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"strings"
+
+	"github.com/kaldera-market/kaldera/internal/config"
+	"github.com/kaldera-market/kaldera/internal/node"
+	"github.com/kaldera-market/kaldera/keyfile"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// ProveNodeKey returns the key proof for owner of the node that settings configure. It reads the chain
+// id from the node's preferred ledger endpoint.
+func ProveNodeKey(ctx context.Context, settings *config.Config, owner ledger.Address) (*KeyProof, error) {
+	signingKey, err := keyfile.Load(settings.KeyFile)
+	if err != nil {
+		return nil, err
+	}
+	base, err := ledgerhttp.NewClient(settings.Ledger.URLs[0])
+	if err != nil {
+		return nil, err
+	}
+	info, err := base.GetInfo(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("read the chain id from the first of ledger.urls: %w", err)
+	}
+	return NewKeyProof(info.ChainID, owner, signingKey, settings.Peer.GetEndpoint())
+}
+
+// PriceFile is the file from which a node reads the prices that its operator sets.
+type PriceFile struct {
+	Path    string
+	Catalog *protocol.Catalog
+}
+
+// OpenPriceFile returns the price file of the node in directory. The file need not exist.
+func OpenPriceFile(directory string) (*PriceFile, error) {
+	settings, err := config.Load(directory)
+	if err != nil {
+		return nil, err
+	}
+	genesis, err := config.LoadGenesis(settings.GenesisFile)
+	if err != nil {
+		return nil, err
+	}
+	return &PriceFile{Path: settings.Price.File, Catalog: &genesis.Catalog}, nil
+}
+
+// SetPrice saves the decimal price of a market, or removes it if price is empty. It returns all of
+// the file's prices by market symbol.
+func (f *PriceFile) SetPrice(marketSymbol, price string) (map[string]string, error) {
+	market, err := f.Catalog.FindMarket(marketSymbol)
+	if err != nil {
+		return nil, err
+	}
+	prices, err := config.LoadPrices(f.Path)
+	if err != nil {
+		return nil, err
+	}
+	marketSymbol = f.Catalog.FormatMarket(market)
+	maps.DeleteFunc(prices, func(symbol, _ string) bool { return strings.EqualFold(symbol, marketSymbol) })
+	if price != "" {
+		prices[marketSymbol] = price
+	}
+	if _, err := node.ParsePrices(f.Catalog, prices); err != nil {
+		return nil, err
+	}
+	return prices, config.SavePrices(f.Path, prices)
+}

@@ -1,0 +1,106 @@
+package launch
+
+import (
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"unicode"
+)
+
+const (
+	spreadsheetBytesMax = 256 << 20
+	titleLinesMax       = 50
+	fieldSeparators     = ",;\t|"
+)
+
+var (
+	errNoHeader = errors.New("found no header row")
+	lineEndings = strings.NewReplacer("\r\n", "\n", "\r", "\n")
+)
+
+// row is one non-empty record of a CSV file. Its cells are trimmed, and the last one is not empty.
+type row struct {
+	lineNumber int
+	cells      []string
+}
+
+func (r row) getCell(index int) string {
+	if index >= len(r.cells) {
+		return ""
+	}
+	return r.cells[index]
+}
+
+// readSpreadsheet reads CSV as spreadsheets save it. The header is the first row that isHeader
+// accepts, which also determines the field separator. The rows above it are titles.
+func readSpreadsheet(input io.Reader, isHeader func(cells []string) bool) (titles []row, header row, rows []row, err error) {
+	encoded, err := io.ReadAll(io.LimitReader(decodeText(input), spreadsheetBytesMax+1))
+	if err != nil {
+		return nil, row{}, nil, err
+	}
+	if len(encoded) > spreadsheetBytesMax {
+		return nil, row{}, nil, fmt.Errorf("file exceeds %d bytes", spreadsheetBytesMax)
+	}
+	text := lineEndings.Replace(string(encoded))
+	for _, separator := range fieldSeparators {
+		reader := csv.NewReader(strings.NewReader(text))
+		reader.Comma, reader.FieldsPerRecord = separator, -1
+		// With tabs, trimming leading space would swallow empty cells.
+		reader.TrimLeadingSpace = separator != '\t'
+		if titles, header, err = findHeader(reader, isHeader); err == nil {
+			rows, err = readRemainingRows(reader)
+			return titles, header, rows, err
+		}
+	}
+	return nil, row{}, nil, errNoHeader
+}
+
+func findHeader(reader *csv.Reader, isHeader func(cells []string) bool) (titles []row, header row, err error) {
+	// A title may hold a stray quote. In a data row one could hide the rows below it.
+	reader.LazyQuotes = true
+	defer func() { reader.LazyQuotes = false }()
+	for range titleLinesMax {
+		if header, err = readRow(reader); err != nil || isHeader(header.cells) {
+			return titles, header, err
+		}
+		titles = append(titles, header)
+	}
+	return nil, row{}, errNoHeader
+}
+
+func readRemainingRows(reader *csv.Reader) (rows []row, err error) {
+	for {
+		next, err := readRow(reader)
+		if errors.Is(err, io.EOF) {
+			return rows, nil
+		}
+		if err != nil {
+			return nil, err
+		}
+		rows = append(rows, next)
+	}
+}
+
+func readRow(reader *csv.Reader) (row, error) {
+	for {
+		cells, err := reader.Read()
+		if err != nil {
+			return row{}, err
+		}
+		cellCount := 0
+		for index, cell := range cells {
+			if cells[index] = strings.TrimFunc(cell, isInvisible); cells[index] != "" {
+				cellCount = index + 1
+			}
+		}
+		if cellCount > 0 {
+			lineNumber, _ := reader.FieldPos(0)
+			return row{lineNumber, slices.Clip(cells[:cellCount])}, nil
+		}
+	}
+}
+
+func isInvisible(character rune) bool { return unicode.In(character, unicode.White_Space, unicode.Cf) }
