@@ -9,9 +9,7 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"runtime/pprof"
-	"time"
 
-	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 
 	"github.com/kaldera-market/kaldera/internal/bench"
@@ -124,8 +122,7 @@ func recordTrace(command *cobra.Command, tracePath, recordingPath string) (bench
 		return bench.RecordResult{}, err
 	}
 	defer debug.SetGCPercent(debug.SetGCPercent(recordingGCPercent))
-	progress := progressbar.NewOptions(-1, progressbar.OptionSetWriter(command.ErrOrStderr()), progressbar.OptionShowCount(),
-		progressbar.OptionSetDescription("building blocks"), progressbar.OptionThrottle(time.Second), progressbar.OptionClearOnFinish())
+	progress := newProgressBar(command, -1, "building blocks")
 	result, err := bench.Record(command.Context(), trace, recording, func() { _ = progress.Add(1) })
 	_ = progress.Finish()
 	if err = errors.Join(err, recording.Close()); err != nil {

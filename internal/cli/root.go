@@ -55,6 +55,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newMarketsCommand(), newBookCommand(), newTradesCommand(), newLimitCommand())
 	root.AddCommand(newGenesisCommand(), newOperatorCommand(), newVersionCommand())
 
+	root.AddCommand(newSimulateCommand())
 	groupCommands(root)
 	explainUsageErrors(root)
 	return root

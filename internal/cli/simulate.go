@@ -1,0 +1,74 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kaldera-market/kaldera/internal/simulation"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+type simulateFlags struct {
+	firstSeed, seedCount uint64
+	nodeCount            int
+	isVerbose            bool
+}
+
+func newSimulateCommand() *cobra.Command {
+	var flags simulateFlags
+	command := &cobra.Command{
+		Use:   "simulate",
+		Short: "Run whole networks with random faults in one process, from seeds",
+		Long: "Runs the production replicas and the ledger on a simulated clock and network, injects forks, crashes, loss,\n" +
+			"lag, faulty signers and rotations, and audits each run. The same seed always gives the same run.",
+		Example: "  kaldera simulate --seeds 300\n  kaldera simulate --seed 17 --verbose\n  kaldera simulate --seeds 10 --nodes 100",
+		Args:    cobra.NoArgs,
+		RunE:    func(command *cobra.Command, _ []string) error { return runSimulation(command, flags) },
+	}
+	command.Flags().Uint64Var(&flags.firstSeed, "seed", 1, "the first seed")
+	command.Flags().Uint64Var(&flags.seedCount, "seeds", 1, "the number of consecutive seeds, which run on all cores")
+	command.Flags().IntVar(&flags.nodeCount, "nodes", 0, "the number of genesis signers (default: 4 to 25, by seed)")
+	command.Flags().BoolVar(&flags.isVerbose, "verbose", false, "print every block and fault of one seed on standard error")
+	command.MarkFlagsMutuallyExclusive("seeds", "verbose")
+	return command
+}
+
+func runSimulation(command *cobra.Command, flags simulateFlags) error {
+	if flags.nodeCount != 0 && (flags.nodeCount < simulation.NodesMin || flags.nodeCount > protocol.SignersMax) {
+		return fmt.Errorf("--nodes is %d, expected %d to %d", flags.nodeCount, simulation.NodesMin, protocol.SignersMax)
+	}
+	if flags.seedCount == 0 {
+		return fmt.Errorf("--seeds is %d, expected at least 1", flags.seedCount)
+	}
+	options := simulation.Options{NodeCount: flags.nodeCount}
+	if flags.isVerbose {
+		options.Log = command.ErrOrStderr()
+	}
+	progress := newProgressBar(command, int64(flags.seedCount), "simulating")
+	summary, err := simulation.RunSeeds(command.Context(), flags.firstSeed, flags.seedCount, options, func() { _ = progress.Add(1) })
+	_ = progress.Finish()
+	if err := printResult(command, summary, func(output io.Writer) { printSimulationSummary(output, summary) }); err != nil {
+		return err
+	}
+	if summary.FailureCount > 0 {
+		return addHint(fmt.Errorf("%d of %d seeds failed", summary.FailureCount, summary.SeedCount),
+			fmt.Sprintf("`kaldera simulate --seed %d --nodes %d --verbose` repeats the first", summary.Failures[0].Seed, flags.nodeCount))
+	}
+	return err
+}
+
+func printSimulationSummary(output io.Writer, summary *simulation.Summary) {
+	printTable(output, "EVENT\tCOUNT", slices.Sorted(maps.Keys(summary.Counts)), func(name string) []any {
+		return []any{name, summary.Counts[name]}
+	})
+	for _, failure := range summary.Failures {
+		for _, violation := range failure.Violations {
+			fmt.Fprintf(output, "seed %d: %s\n", failure.Seed, violation)
+		}
+	}
+	fmt.Fprintf(output, "\n%d of %d seeds passed.\n", summary.SeedCount-summary.FailureCount, summary.SeedCount)
+}

@@ -1,0 +1,104 @@
+package simulation
+
+import (
+	"slices"
+
+	"github.com/kaldera-market/kaldera/internal/ledgersim"
+	"github.com/kaldera-market/kaldera/internal/replica"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+// requestTimeoutMs is the time after which a node gives up on a request to the ledger.
+const requestTimeoutMs = 5_000
+
+// stream is one call of FollowBlocks.
+type stream struct {
+	channel
+	// queue holds the received blocks that are not yet applied. Those of an orphaned branch stay in it.
+	queue []ledger.BlockUpdate
+}
+
+func (p *process) canReachLedger() bool { return !p.ledger.isStopped && !p.node.isLedgerCutOff }
+
+// updateStream closes the block stream, or opens one from the replica's final block.
+func (p *process) updateStream() {
+	if !p.canReachLedger() {
+		p.stream = nil
+		return
+	}
+	if p.stream != nil {
+		return
+	}
+	p.stream = new(stream)
+	p.stream.deliverInput(p, p.replica.HandleLedgerConnect)
+	p.streamBlocks(p.ledger.blocks[p.replica.Chain().Final().Height+1:])
+}
+
+func (p *process) streamBlocks(blocks []*ledgersim.Block) {
+	current, headHeight := p.stream, p.ledger.Head().Height
+	if current == nil {
+		return
+	}
+	updates := make([]ledger.BlockUpdate, len(blocks))
+	for index, block := range blocks {
+		updates[index] = ledger.BlockUpdate{HeadHeight: headHeight, Encoded: block.Encoded}
+	}
+	current.deliverInput(p, func() {
+		p.replica.ObserveLedgerHeight(headHeight)
+		isIdle := len(current.queue) == 0
+		if current.queue = append(current.queue, updates...); isIdle {
+			p.scheduleNextBlock(current)
+		}
+	})
+}
+
+func (p *process) scheduleNextBlock(current *stream) {
+	if len(current.queue) == 0 {
+		return
+	}
+	applyNextBlock := func() {
+		if p.stream == current {
+			update := current.queue[0]
+			current.queue = current.queue[1:]
+			p.applyBlock(update)
+			p.scheduleNextBlock(current)
+		}
+	}
+	p.scheduleAfter(1+p.node.blockDelayMs, func() { p.handleInput(applyNextBlock) })
+}
+
+func (p *process) submitTransactions(submission replica.Submission) {
+	callLedger(p, func() []ledger.SubmitResult {
+		if !submission.IsHeartbeat() && p.drawPercent(p.lossPercent) {
+			// The answer of a mirror that has not seen the anchor.
+			return slices.Repeat([]ledger.SubmitResult{{Code: ledger.SubmitUnknownAnchor}}, len(submission.Transactions))
+		}
+		return p.ledger.Submit(submission.Transactions...)
+	}, func(results []ledger.SubmitResult) { p.replica.HandleSubmitResults(submission, results) })
+}
+
+func (p *process) queryAccount(address ledger.Address) {
+	callLedger(p, func() *ledger.Account { return new(p.ledger.GetAccount(address)) },
+		func(account *ledger.Account) { p.replica.HandleAccount(address, account) })
+}
+
+// callLedger runs serveRequest on the ledger and passes its reply to handleReply. If the request or
+// the reply is lost, handleReply gets the zero value at the timeout. A request outlives its sender.
+func callLedger[Reply any](p *process, serveRequest func() Reply, handleReply func(Reply)) {
+	timeoutAtMs := p.nowMs + requestTimeoutMs
+	p.scheduleAfter(p.drawDelayMs(), func() {
+		var reply Reply
+		replyAtMs := p.nowMs + p.drawDelayMs()
+		switch {
+		case !p.canReachLedger():
+		case p.drawPercent(p.lossPercent):
+			replyAtMs = timeoutAtMs
+		case p.drawPercent(p.lossPercent):
+			serveRequest()
+			replyAtMs = timeoutAtMs
+		default:
+			reply = serveRequest()
+		}
+		p.scheduleAt(replyAtMs, func() { p.handleInput(func() { handleReply(reply) }) })
+	})
+}

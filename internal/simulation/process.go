@@ -1,0 +1,114 @@
+package simulation
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/kaldera-market/kaldera/internal/exchange"
+	"github.com/kaldera-market/kaldera/internal/replay"
+	"github.com/kaldera-market/kaldera/internal/replica"
+	"github.com/kaldera-market/kaldera/internal/replica/faulty"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+const (
+	snapshotIntervalBlocks = 10
+	// snapshotLagBlocks is the lag at which a running node loads a peer's snapshot.
+	snapshotLagBlocks = 2 * snapshotIntervalBlocks
+)
+
+// process is the runtime around one replica, from a start to a crash.
+type process struct {
+	*simulation
+	node    *node
+	replica *replica.Replica
+	// connections is indexed by the peer's node index. stream is nil while the ledger is unreachable.
+	connections []connection
+	stream      *stream
+	wakeAtMs    uint64
+
+	// nonFinalSnapshot is saved once its block is final.
+	nonFinalSnapshot *exchange.Snapshot
+	// isCorrupt is set while the replica has a state that the chain does not lead to.
+	isCorrupt bool
+	isPaused  bool
+	// deferredInputs holds what arrived during a pause.
+	deferredInputs []func()
+}
+
+// handleInput gives the replica one input and carries out its output.
+func (p *process) handleInput(input func()) {
+	switch {
+	case p.node.process != p:
+	case p.isPaused:
+		p.deferredInputs = append(p.deferredInputs, input)
+	default:
+		p.replica.AdvanceTime(p.nowMs)
+		input()
+		p.dispatchOutput(faulty.FilterOutput(p.node.mode, p.replica, p.replica.TakeOutput()))
+	}
+}
+
+func (p *process) resumeInputs() {
+	inputs := p.deferredInputs
+	p.isPaused, p.deferredInputs = false, nil
+	for _, input := range inputs {
+		p.handleInput(input)
+	}
+}
+
+func (p *process) dispatchOutput(output replica.Output) {
+	p.checker.checkOutput(p, &output)
+	for _, message := range output.Messages {
+		p.sendMessage(message)
+	}
+	for _, submission := range output.Submissions {
+		p.submitTransactions(submission)
+	}
+	for _, address := range output.AccountQueries {
+		p.queryAccount(address)
+	}
+	p.saveSnapshot(output.Finalized)
+	if output.ReplayRequired {
+		p.result.Counts["local_replays"]++
+		p.isCorrupt = false
+		p.replaceChain(requireValue(replay.New(p.network.Exchange)))
+	}
+	if output.WakeAtMs != 0 && output.WakeAtMs != p.wakeAtMs {
+		p.scheduleAt(output.WakeAtMs, func() {
+			if p.wakeAtMs == output.WakeAtMs {
+				p.handleInput(func() {})
+			}
+		})
+	}
+	p.wakeAtMs = output.WakeAtMs
+}
+
+func (p *process) replaceChain(chain *replay.Chain) {
+	p.replica.ReplaceChain(chain)
+	p.stream = nil
+	p.updateStream()
+}
+
+func (p *process) applyBlock(update ledger.BlockUpdate) {
+	block, err := p.replica.ApplyBlock(update)
+	if err != nil && !errors.Is(err, replica.ErrHalted) {
+		p.reportViolation("node %d refused a block of the ledger: %v", p.node.index, err)
+	}
+	if block == nil || block.Height%snapshotIntervalBlocks != 0 || p.isCorrupt {
+		return
+	}
+	p.nonFinalSnapshot = p.replica.Chain().CaptureSnapshot()
+	if status := p.replica.GetStatus(); status.State == replica.Live && status.LedgerHeight >= block.Height+snapshotLagBlocks {
+		if chain := p.loadPeerSnapshot(p.node); chain != nil && chain.Head().Height > block.Height {
+			p.replaceChain(chain)
+		}
+	}
+}
+
+func (p *process) saveSnapshot(finalized []protocol.Checkpoint) {
+	if p.nonFinalSnapshot != nil && slices.Contains(finalized, p.nonFinalSnapshot.Checkpoint) {
+		p.node.snapshots, p.nonFinalSnapshot = append(p.node.snapshots, p.nonFinalSnapshot), nil
+	}
+}
