@@ -78,7 +78,9 @@ func (e *entry) addTransfer(coins []ledger.Coin, transfer *ledger.Transfer) erro
 	if e.spends[coinIndex], carry = bits.Add64(e.spends[coinIndex], transfer.Amount, 0); carry != 0 {
 		return fmt.Errorf("transfers of %s overflow 64 bits", transfer.Coin)
 	}
-	e.transferCount++
+	if e.transferCount++; e.transferCount > ledger.TransfersPerBlockMax {
+		return fmt.Errorf("a transaction may hold at most %d transfers", ledger.TransfersPerBlockMax)
+	}
 	e.memoryBytes += operationOverheadBytes + len(transfer.Memo)
 	return nil
 }

@@ -1,2 +1,2 @@
-// Package ledgertest starts a real, manually stepped ledger server for tests.
+// Package ledgertest gives tests a real, manually stepped ledger server, a genesis and transactions.
 package ledgertest

@@ -1,0 +1,128 @@
+package ledgersim_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/ledgersim"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+)
+
+func TestBlockKeepsArrivalOrderAcrossLanesAndAccounts(t *testing.T) {
+	f := newFixture(t, 3, ledgersim.Options{})
+	var transactions []*ledger.SignedTransaction
+	for sequence := range uint64(300) {
+		transactions = append(transactions,
+			signOperations(f.keys[2], 1, 2*sequence, newData("cancel")),
+			signOperations(f.keys[2], 0, sequence, newTransfers(1, recipient, 1)),
+			signOperations(f.keys[1], 1, sequence, newData("order")),
+			signOperations(f.keys[2], 1, 2*sequence+1, newData("withdraw")))
+	}
+	f.expectAccepted(transactions...)
+	if actual := f.GetAccount(f.keys[2].Address()).PendingSequences; actual != [ledger.LaneCount]uint64{300, 600} {
+		t.Errorf("pending sequences are %v, expected 300 and 600", actual)
+	}
+	f.expectNextBlock(transactions...)
+}
+
+func TestFutureSequencesExecuteOnceTheGapIsFilled(t *testing.T) {
+	f := newFixture(t, 1, ledgersim.Options{})
+	var transactions []*ledger.SignedTransaction
+	for sequence := range uint64(400) {
+		transactions = append(transactions, signOperations(f.keys[0], 0, sequence, newData("")))
+	}
+	for _, signed := range slices.Backward(transactions[1:]) {
+		f.expectAccepted(signed)
+	}
+	f.expectNextBlock()
+	f.expectAccepted(transactions[0])
+	f.expectNextBlock(transactions...)
+}
+
+func TestTransfersWaitForTheCapAndAreNotOvertaken(t *testing.T) {
+	f := newFixture(t, 4, ledgersim.Options{})
+	first := signOperations(f.keys[1], 0, 0, newTransfers(1, recipient, 1))
+	full := signOperations(f.keys[2], 0, 0, newTransfers(ledger.TransfersPerBlockMax, recipient, 1))
+	deposit := signOperations(f.keys[3], 0, 0, newTransfers(1, recipient, 1))
+	sameLane := signOperations(f.keys[3], 0, 1, newData("order"))
+	otherLane := signOperations(f.keys[3], 1, 0, newData("cancel"))
+	f.expectAccepted(first, full, deposit, sameLane, otherLane)
+	f.expectNextBlock(first, otherLane)
+	f.expectNextBlock(full)
+	f.expectNextBlock(deposit, sameLane)
+}
+
+func TestPriorityAccountGoesFirst(t *testing.T) {
+	f := newFixture(t, 2, ledgersim.Options{})
+	deposit := signOperations(f.keys[1], 0, 0, newTransfers(1, recipient, 1))
+	firstBatch := signOperations(f.keys[0], 0, 0, newTransfers(300, recipient, 1))
+	secondBatch := signOperations(f.keys[0], 0, 1, newTransfers(499, recipient, 1))
+	f.expectAccepted(deposit, firstBatch, secondBatch)
+	f.expectNextBlock(firstBatch)
+	f.expectNextBlock(secondBatch, deposit)
+}
+
+func TestTransferToOneselfKeepsTheBalance(t *testing.T) {
+	f := newFixture(t, 1, ledgersim.Options{})
+	transfer := signOperations(f.keys[0], 0, 0, newTransfers(2, f.keys[0].Address(), 9))
+	f.expectAccepted(transfer)
+	f.expectNextBlock(transfer)
+	f.expectBalance(f.keys[0].Address(), ledgertest.InitialBalance)
+}
+
+func TestScarceBytesAreSharedFairly(t *testing.T) {
+	const blockBytesMax = 64 << 10
+	f := newFixture(t, 5, ledgersim.Options{BlockBytesMax: blockBytesMax})
+	for _, spammer := range f.keys[1:4] {
+		for sequence := range uint64(100) {
+			f.expectAccepted(signOperations(spammer, 0, sequence, newData(strings.Repeat("x", 1000))))
+		}
+	}
+	f.expectAccepted(signOperations(f.keys[4], 2, 0, newData("heartbeat")))
+	block := f.ProduceBlock(0)
+	if size := len(block.Encoded); size > blockBytesMax || size < blockBytesMax*9/10 {
+		t.Errorf("block has %d bytes, expected nearly %d", size, blockBytesMax)
+	}
+	for index, countMin := range []uint64{0, 18, 18, 18, 1} {
+		if sequences := f.GetAccount(f.keys[index].Address()).Sequences; sequences[0]+sequences[2] < countMin {
+			t.Errorf("account %d executed %v transactions by lane, expected at least %d", index, sequences, countMin)
+		}
+	}
+}
+
+func TestTransactionLargerThanFairShareDoesNotStarve(t *testing.T) {
+	f := newFixture(t, 40, ledgersim.Options{BlockBytesMax: 40 << 10})
+	large := signOperations(f.keys[1], 0, 0, newData(strings.Repeat("x", 4000)))
+	f.expectAccepted(large)
+	for _, key := range f.keys[2:] {
+		for sequence := range uint64(8) {
+			f.expectAccepted(signOperations(key, 0, sequence, newData(strings.Repeat("x", 250))))
+		}
+	}
+	if f.ProduceBlock(0); f.IsPending(large.ComputeID()) || f.CountPending() == 0 {
+		t.Error("expected a congested block that includes the oldest transaction")
+	}
+}
+
+func TestHeldAccountIsAdmittedButNotIncluded(t *testing.T) {
+	f := newFixture(t, 2, ledgersim.Options{})
+	address := f.keys[0].Address()
+	batch := signOperations(f.keys[0], 0, 0, newTransfers(1, recipient, 1))
+	deposit := signOperations(f.keys[1], 0, 0, newTransfers(1, address, 1))
+	if f.SetHold(recipient, true) == nil || f.SetHold(address, true) != nil {
+		t.Fatal("expected SetHold to accept exactly the existing account")
+	}
+	f.expectAccepted(batch, deposit)
+	f.expectNextBlock(deposit)
+	f.expectNextBlock()
+	if err := f.SetHold(address, false); err != nil {
+		t.Fatal(err)
+	}
+	f.expectNextBlock(batch)
+	if expected := []ledgerapi.Hold{{Address: address, FirstHeight: 1, LastHeight: 2}}; !slices.Equal(f.Holds(), expected) {
+		t.Errorf("holds are %v, expected %v", f.Holds(), expected)
+	}
+}
