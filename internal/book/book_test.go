@@ -1,0 +1,130 @@
+package book
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/kaldera-market/kaldera/codec"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+const testAccountCount, testMarketCount = 2, 2
+
+// listIndexes returns the content of every index, as seen through the exported methods.
+func listIndexes(b *Book) (orders []Order) {
+	for market := range protocol.MarketID(testMarketCount) {
+		for side := range protocol.Sell + 1 {
+			for order := range b.ScanByPriority(market, side) {
+				orders = append(orders, *b.Get(b.Find(order.Account, order.ID)))
+			}
+			orders = append(orders, *b.Get(b.FindBest(market, side)), *b.Get(b.FindWorst(market, side)))
+		}
+	}
+	for account := range AccountID(testAccountCount) {
+		for _, slot := range b.ListByAccount(account, protocol.AllMarkets, math.MaxUint64, math.MaxInt) {
+			orders = append(orders, *b.Get(slot))
+		}
+	}
+	return append(orders, *b.Get(b.FindExpired(math.MaxUint64)))
+}
+
+// modifyRandomly makes count modifications, of which more insert than remove.
+func modifyRandomly(b *Book, random *rand.Rand, firstSequence uint64, count int) {
+	for sequence := firstSequence; sequence < firstSequence+uint64(count); sequence++ {
+		slot := Slot(random.IntN(b.nodes.Len()))
+		switch existing := b.Get(slot); {
+		case existing.isEmpty() || random.IntN(2) == 0:
+			b.Insert(&Order{
+				ID: sequence, Sequence: sequence, Price: 1 + random.Uint64N(5), Quantity: 3, Remaining: 3, ExpiryHeight: random.Uint64N(4),
+				Account: AccountID(random.IntN(testAccountCount)), Market: protocol.MarketID(random.IntN(testMarketCount)),
+				Side: protocol.Side(random.IntN(2)),
+			})
+		case existing.Remaining > 1 && random.IntN(3) == 0:
+			b.Reduce(slot, 1)
+		default:
+			b.Remove(slot)
+		}
+	}
+}
+
+func TestRevertAndReadRestoreEveryIndexAndTheNextSlot(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
+		var first, second UndoLog
+		reverted := New(testMarketCount)
+		reverted.StartUndoLog(&first)
+		modifyRandomly(reverted, random, 1, rapid.IntRange(0, 500).Draw(t, "kept count"))
+		indexes, root, nextSlot := listIndexes(reverted), reverted.ComputeRoot(), reverted.allocator.findLowestEmpty()
+
+		reverted.StartUndoLog(&second)
+		modifyRandomly(reverted, random, 1_000, rapid.IntRange(0, 500).Draw(t, "reverted count"))
+		reverted.ComputeRoot()
+		reverted.Revert(&second, 0)
+		reader := codec.NewReader(reverted.CaptureSnapshot().AppendTo(nil))
+		decoded := Read(reader, testAccountCount, testMarketCount)
+		if err := reader.Finish(); err != nil {
+			t.Fatal(err)
+		}
+		for name, b := range map[string]*Book{"reverted": reverted, "decoded": decoded} {
+			if !slices.Equal(listIndexes(b), indexes) || b.ComputeRoot() != root || b.allocator.findLowestEmpty() != nextSlot {
+				t.Fatalf("%s book differs from the original", name)
+			}
+		}
+	})
+}
+
+func TestListByAccountStartsAtAnySequence(t *testing.T) {
+	const modificationCount, pageLength = 10_000, 3
+	b := New(testMarketCount)
+	b.StartUndoLog(new(UndoLog))
+	modifyRandomly(b, rand.New(rand.NewPCG(1, 2)), 1, modificationCount)
+	for _, market := range []protocol.MarketID{1, protocol.AllMarkets} {
+		var expected []Slot
+		for sequence := range uint64(modificationCount + 2) {
+			if actual := b.ListByAccount(1, market, sequence, pageLength); !slices.Equal(actual, expected) {
+				t.Fatalf("page of market %d before sequence %d is %v, expected %v", market, sequence, actual, expected)
+			}
+			if slot := b.Find(1, sequence); slot != NoSlot && (market == protocol.AllMarkets || b.Get(slot).Market == market) {
+				expected = slices.Insert(expected[:min(len(expected), pageLength-1)], 0, slot)
+			}
+		}
+	}
+}
+
+func TestAllocatorReturnsTheLowestEmptySlot(t *testing.T) {
+	const slotCount = 64*64*64 + 5
+	var allocator slotAllocator
+	allocateSlot := func(expected Slot) {
+		if actual := allocator.findLowestEmpty(); actual != expected {
+			t.Fatalf("lowest empty slot is %d, expected %d", actual, expected)
+		}
+		allocator.markOccupied(expected)
+	}
+	for slot := range Slot(slotCount) {
+		allocateSlot(slot)
+	}
+	freed := []Slot{64 * 64 * 64, 63, 4_096, 64, 100_000, 4_095}
+	for _, slot := range freed {
+		allocator.markEmpty(slot)
+	}
+	for _, slot := range append(slices.Sorted(slices.Values(freed)), slotCount) {
+		allocateSlot(slot)
+	}
+}
+
+func TestLevelQuantitySaturatesAndRecovers(t *testing.T) {
+	b := New(testMarketCount)
+	b.StartUndoLog(new(UndoLog))
+	for sequence := uint64(1); sequence <= 16; sequence++ {
+		b.Insert(&Order{ID: sequence, Sequence: sequence, Price: 1, Remaining: protocol.AmountMax})
+	}
+	saturated := b.GetDepth(0, protocol.Buy, 1)[0].Quantity
+	b.Remove(b.FindBest(0, protocol.Buy))
+	if changes := b.DrainLevelChanges(); saturated != math.MaxUint64 || len(changes) != 1 || changes[0].Quantity != 15*protocol.AmountMax {
+		t.Errorf("quantity is %d with 16 orders, and the changes after removing one are %+v", saturated, changes)
+	}
+}

@@ -1,0 +1,102 @@
+package exchange_test
+
+import (
+	"encoding/binary"
+	"slices"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/exchange"
+	"github.com/kaldera-market/kaldera/internal/payout"
+	"github.com/kaldera-market/kaldera/internal/replay/replaytest"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// newNumberedAddress returns an address without the cost of deriving a key.
+func newNumberedAddress(index int) (address ledger.Address) {
+	binary.LittleEndian.PutUint64(address[:], uint64(index)+1)
+	return address
+}
+
+func TestFillOrKillReachesABoundedNumberOfOrders(t *testing.T) {
+	network := newTestNetwork(t, replaytest.NewGenesis(3, 2))
+	var asks []protocol.Operation
+	for id := range uint64(exchange.FillOrKillOrdersMax + 1) {
+		asks = append(asks, protocol.PlaceOrder{ID: id, Side: protocol.Sell, Price: unit, Quantity: 1})
+	}
+	events := network.applyBlock(network.NewOperations(alice, asks...), network.NewDeposit(bob, replaytest.Coin, 9*unit, ""),
+		network.NewOperations(bob,
+			protocol.PlaceOrder{TimeInForce: protocol.FillOrKill, Price: unit, Quantity: exchange.FillOrKillOrdersMax + 1},
+			protocol.PlaceOrder{TimeInForce: protocol.FillOrKill, Price: unit, Quantity: exchange.FillOrKillOrdersMax}))
+	if len(events.Rejections) != 1 || events.Rejections[0].Cause.OperationIndex != 0 || len(events.Trades) != exchange.FillOrKillOrdersMax {
+		t.Errorf("found rejections %+v and %d trades, expected only the second order to trade", events.Rejections, len(events.Trades))
+	}
+}
+
+func TestDustPayoutsDelayNeitherAWithdrawalNorARotation(t *testing.T) {
+	network := newTestNetwork(t, replaytest.NewGenesis(4, 2))
+	transactions := []ledger.IncludedTransaction{
+		network.NewDeposit(alice, replaytest.Coin, 2*unit, ""),
+		network.NewOperations(alice, slices.Repeat([]protocol.Operation{protocol.Withdraw{Amount: 1, To: alice}}, 2_000)...),
+	}
+	for index := range 2_000 {
+		transactions = append(transactions, network.NewDeposit(newNumberedAddress(index), replaytest.Coin, 1, "unreadable"))
+	}
+	network.applyBlock(transactions...)
+
+	sealed := network.applyBlock(append(network.includeOutstandingBatches(),
+		network.NewDeposit(bob, replaytest.Coin, 50*unit, "withdraw 50 COIN"),
+		network.NewOperations(replaytest.OwnerKey(0).Address(), protocol.Unbond{}))...).Sealed
+	if len(sealed) != 2 || !sealed[0].IsRotation() || !slices.ContainsFunc(sealed[1].Payouts, func(p payout.Payout) bool { return p.To == bob }) {
+		t.Fatalf("block sealed %d batches, expected a rotation and a batch that pays bob", len(sealed))
+	}
+	if version := sealed[1].Transaction.AuthorityVersion; version != 1 {
+		t.Errorf("batch after the rotation names authority version %d, expected 1", version)
+	}
+	for range 4_000 / ledger.TransfersPerBlockMax {
+		network.applyBlock(network.includeOutstandingBatches()...)
+	}
+	if state := network.chain.State(); state.GetExposure().Unpaid[replaytest.Coin] != 0 || len(state.Signers().Active().Members) != 3 {
+		t.Errorf("payouts or the rotation did not complete: %+v", state.Payouts().GetStats())
+	}
+}
+
+func TestWashTradesDoNotMoveTheLimit(t *testing.T) {
+	network := newTestNetwork(t, replaytest.NewGenesis(3, 2))
+	expected := network.applyBlock(network.NewDeposit(alice, replaytest.Coin, 1_000_000*unit, ""),
+		network.NewOperations(alice, protocol.PlaceOrder{ID: 1, Market: replaytest.ORECoin, Price: unit, Quantity: 4_000 * unit})).Exposure
+	for _, price := range []uint64{1, 1, 400_000 * unit, 400_000 * unit} {
+		events := network.applyBlock(
+			network.NewOperations(bob, protocol.PlaceOrder{Side: protocol.Sell, Price: price, Quantity: unit}),
+			network.NewOperations(alice, protocol.PlaceOrder{Price: price, Quantity: unit}))
+		if actual := events.Exposure; len(events.Trades) != 1 || actual.HeldValue != expected.HeldValue || actual.Prices != expected.Prices {
+			t.Fatalf("after %d trades at %d the exposure is %+v, expected %+v", len(events.Trades), price, actual, expected)
+		}
+	}
+}
+
+func TestSpamFromManyAccountsAddsNoState(t *testing.T) {
+	const senderCount = 5_000
+	network := newTestNetwork(t, replaytest.NewGenesis(3, 2))
+	var transactions []ledger.IncludedTransaction
+	for index := range senderCount {
+		transactions = append(transactions, network.NewOperations(newNumberedAddress(index),
+			protocol.PlaceOrder{Price: unit, Quantity: unit}, protocol.Bond{Amount: replaytest.Bond}, protocol.Withdraw{Amount: 1, To: alice},
+			protocol.TransferToken{Asset: replaytest.KAL, Amount: 1, To: newNumberedAddress(index + 1)}))
+	}
+	events, state := network.applyBlock(transactions...), network.chain.State()
+	if len(events.Rejections) != 4*senderCount || state.CountAccounts() != 2 || len(state.Signers().Operators()) != 3 || len(events.Sealed) > 0 {
+		t.Errorf("found %d rejections, %d accounts and %d batches", len(events.Rejections), state.CountAccounts(), len(events.Sealed))
+	}
+}
+
+func TestLowerCollateralOfAPendingRotationEvictsAtOnce(t *testing.T) {
+	genesis := replaytest.NewGenesis(4, 2)
+	genesis.Parameters[protocol.AccountShareBasisPoints] = protocol.BasisPointsPerUnit
+	network := newTestNetwork(t, genesis)
+	network.applyBlock(network.NewDeposit(alice, replaytest.USD, 9_000*unit, "buy 9000 KAL @ 1"))
+	events := network.applyBlock(network.NewOperations(replaytest.OwnerKey(0).Address(), protocol.Unbond{}))
+	if len(events.Queued) != 1 || events.Queued[0].Amount != 9_000*unit || events.Exposure.Collateral != replaytest.Bond {
+		t.Errorf("queued %+v at collateral %d, expected a refund of the whole bid", events.Queued, events.Exposure.Collateral)
+	}
+}
