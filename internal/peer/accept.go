@@ -43,8 +43,7 @@ func (t *Transport) acceptConnections(ctx context.Context, listener net.Listener
 		keepOpen := closeOnDone(handshakeCtx, socket)
 		pending.Add(socket, cancel)
 		t.goroutines.Go(func() {
-			local := t.credentials.Load()
-			secureSocket := tls.Server(socket, local.newTLSConfig(t.isPeer, local.messageProtocol, local.streamProtocol))
+			secureSocket := tls.Server(socket, &tls.Config{GetConfigForClient: t.admitHandshake})
 			remote, err := completeHandshake(secureSocket)
 			isAuthenticated := err == nil && keepOpen()
 			pending.Remove(socket)
@@ -55,6 +54,31 @@ func (t *Transport) acceptConnections(ctx context.Context, listener net.Listener
 			}
 		})
 	}
+}
+
+// admitHandshake refuses a dial that crosses the local one and would lose to it in shouldReplace. When a
+// whole network starts at once, that saves nearly half of the handshakes.
+func (t *Transport) admitHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	local := t.credentials.Load()
+	if claimed, err := parseHint(hello.ServerName); err == nil && local.key.Compare(claimed.key) < 0 && t.hasDialed(claimed) {
+		return nil, errReplaced
+	}
+	return local.newTLSConfig(t.isPeer, local.messageProtocol, local.streamProtocol), nil
+}
+
+// hasDialed reports whether a local dial to remote is in its handshake or has succeeded.
+func (t *Transport) hasDialed(remote identity) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	peer := t.peers[remote.key]
+	if peer == nil {
+		return false
+	}
+	if existing := peer.connection; existing != nil && existing.isOutbound && existing.remote == remote {
+		existing.enqueueMessage(nil) // If the peer dials because it has closed its end, the answer is a reset.
+		return true
+	}
+	return peer.isHandshaking.Load()
 }
 
 func (t *Transport) serveInbound(ctx context.Context, socket *tls.Conn, remote identity) {

@@ -30,7 +30,7 @@ func (t *Transport) startDials(ctx context.Context) {
 		peer.isDialing, peer.nextDial = true, now.Add(peer.backoff)
 		endpoint := peer.endpoint
 		t.goroutines.Go(func() {
-			if err := t.dialPeer(ctx, key, endpoint); err != nil {
+			if err := t.dialPeer(ctx, peer, key, endpoint); err != nil {
 				t.config.Logger.Debug("dial failed", "peer", key, "endpoint", endpoint, "error", err)
 			}
 			t.mutex.Lock()
@@ -40,15 +40,19 @@ func (t *Transport) startDials(ctx context.Context) {
 	}
 }
 
-func (t *Transport) dialPeer(ctx context.Context, key ledger.PublicKey, endpoint string) error {
+func (t *Transport) dialPeer(ctx context.Context, peer *peerState, key ledger.PublicKey, endpoint string) error {
 	handshakeCtx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	isExpected := func(actual ledger.PublicKey) bool { return actual == key }
 	local := t.credentials.Load()
-	socket, err := dialTLS(handshakeCtx, endpoint, local.newTLSConfig(isExpected, local.messageProtocol))
+	config := local.newTLSConfig(isExpected, local.messageProtocol)
+	config.ServerName = local.formatHint()
+	socket, err := dialTLS(handshakeCtx, endpoint, config)
 	if err != nil {
 		return err
 	}
+	peer.isHandshaking.Store(true)
+	defer peer.isHandshaking.Store(false)
 	keepOpen := closeOnDone(handshakeCtx, socket.NetConn())
 	remote, err := completeHandshake(socket)
 	if err != nil {

@@ -7,6 +7,10 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"math/big"
+	mathrand "math/rand/v2"
+	"strconv"
+	"strings"
 
 	"github.com/kaldera-market/kaldera/ledger"
 )
@@ -17,12 +21,23 @@ const protocolVersion = 1
 type identity struct {
 	key ledger.PublicKey
 	// instance is the certificate's random serial number. It changes when the peer restarts.
-	instance string
+	instance uint64
+}
+
+// formatHint returns the name under which a dialer announces itself in its first message, before any
+// costly cryptography. It is not authenticated, so it is used only to refuse the connection that carries it.
+func (i identity) formatHint() string { return fmt.Sprintf("%s.%d", i.key, i.instance) }
+
+func parseHint(hint string) (claimed identity, err error) {
+	key, instance, _ := strings.Cut(hint, ".")
+	claimed.instance, err = strconv.ParseUint(instance, 10, 64)
+	err = errors.Join(err, claimed.key.UnmarshalText([]byte(key)))
+	return claimed, err
 }
 
 // credentials holds what the local side presents in a handshake.
 type credentials struct {
-	key         ledger.PublicKey
+	identity
 	certificate tls.Certificate
 	// messageProtocol and streamProtocol are the ALPN names of the two kinds of connection.
 	messageProtocol, streamProtocol string
@@ -33,13 +48,14 @@ type credentials struct {
 func newCredentials(key *ledger.PrivateKey, genesisHash ledger.Hash) (*credentials, error) {
 	seed := key.Seed()
 	privateKey := ed25519.NewKeyFromSeed(seed[:])
-	template := &x509.Certificate{} // CreateCertificate draws the serial number.
+	local := identity{key: key.PublicKey(), instance: mathrand.Uint64()}
+	template := &x509.Certificate{SerialNumber: new(big.Int).SetUint64(local.instance)}
 	encoded, err := x509.CreateCertificate(rand.Reader, template, template, privateKey.Public(), privateKey)
 	if err != nil {
 		return nil, fmt.Errorf("create TLS certificate: %w", err)
 	}
 	return &credentials{
-		key:             key.PublicKey(),
+		identity:        local,
 		certificate:     tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: privateKey},
 		messageProtocol: fmt.Sprintf("kaldera-messages/%d/%s", protocolVersion, genesisHash),
 		streamProtocol:  fmt.Sprintf("kaldera-stream/%d/%s", protocolVersion, genesisHash),
@@ -55,6 +71,8 @@ func (c *credentials) newTLSConfig(isAuthorized func(ledger.PublicKey) bool, pro
 		NextProtos:             protocols,
 		SessionTicketsDisabled: true,
 		ClientAuth:             tls.RequireAnyClientCert,
+		// Messages are public and need only authentication, so the post-quantum key exchange buys nothing.
+		CurvePreferences: []tls.CurveID{tls.X25519},
 		// The ledger is the only authority, so VerifyConnection replaces the check of a certificate
 		// chain. TLS itself still verifies that the other side holds the private key.
 		InsecureSkipVerify: true,
@@ -80,5 +98,5 @@ func readIdentity(state tls.ConnectionState) (identity, error) {
 	if !isEd25519 {
 		return identity{}, fmt.Errorf("certificate has key type %T, expected Ed25519", certificate.PublicKey)
 	}
-	return identity{key: ledger.PublicKey(key), instance: string(certificate.SerialNumber.Bytes())}, nil
+	return identity{key: ledger.PublicKey(key), instance: certificate.SerialNumber.Uint64()}, nil
 }

@@ -49,6 +49,8 @@ type peerState struct {
 	endpoint   string
 	connection *connection
 	isDialing  bool
+	// isHandshaking is set for the part of a dial that follows the TCP connection.
+	isHandshaking atomic.Bool
 	// nextDial and backoff space out consecutive dials.
 	nextDial time.Time
 	backoff  time.Duration
@@ -166,7 +168,6 @@ func (t *Transport) adoptConnection(c *connection) {
 	if existing := peer.connection; existing != nil {
 		if !t.shouldReplace(existing, c) {
 			c.close(errReplaced)
-			existing.enqueueMessage(nil) // If the peer has closed its end, the answer is a reset.
 			return
 		}
 		existing.close(errReplaced)

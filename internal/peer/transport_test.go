@@ -154,7 +154,7 @@ func TestHandshakeRequiresAuthorizedKeyGenesisAndProtocol(t *testing.T) {
 func TestDialRefusesAnotherKeyAtTheEndpoint(t *testing.T) {
 	dialer, acceptor := startNode(t, 0), startNode(t, 1)
 	acceptor.SetPeers(map[ledger.PublicKey]string{dialer.key: ""})
-	if err := dialer.dialPeer(t.Context(), deriveKey(2).PublicKey(), acceptor.endpoint); err == nil {
+	if err := dialer.dialPeer(t.Context(), new(peerState), deriveKey(2).PublicKey(), acceptor.endpoint); err == nil {
 		t.Error("dialPeer accepted another key")
 	}
 }
@@ -240,7 +240,7 @@ func TestIdleSocketsDoNotKeepAPeerOut(t *testing.T) {
 		closeOnDone(t.Context(), socket)
 	}
 	acceptor.SetPeers(map[ledger.PublicKey]string{dialer.key: ""})
-	if err := dialer.dialPeer(t.Context(), acceptor.key, acceptor.endpoint); err != nil {
+	if err := dialer.dialPeer(t.Context(), new(peerState), acceptor.key, acceptor.endpoint); err != nil {
 		t.Errorf("the first dial failed: %v", err)
 	}
 }
@@ -273,6 +273,16 @@ func FuzzReadFrame(f *testing.F) {
 		payload, err := ReadFrame(bytes.NewReader(input), 64)
 		if err == nil && (len(payload) > 64 || !bytes.HasPrefix(input, AppendFrame(nil, payload))) {
 			t.Fatalf("ReadFrame(%x) returned %x", input, payload)
+		}
+	})
+}
+
+func FuzzParseHint(f *testing.F) {
+	f.Add(identity{key: deriveKey(1).PublicKey(), instance: 7}.formatHint())
+	f.Fuzz(func(t *testing.T, hint string) {
+		expected, _ := parseHint(hint)
+		if actual, err := parseHint(expected.formatHint()); err != nil || actual != expected {
+			t.Fatalf("round trip returned %v, %v, expected %v", actual, err, expected)
 		}
 	})
 }
