@@ -1,0 +1,137 @@
+package service_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
+)
+
+type runningMirror struct {
+	t      testing.TB
+	client *ledgerhttp.Client
+	stop   func()
+}
+
+func (f *fixture) startMirror(directory, upstreamURL string) *runningMirror {
+	ctx, cancel := context.WithCancel(f.t.Context())
+	mirror := requireValue(service.OpenMirror(ctx, directory, service.MirrorConfig{UpstreamURL: upstreamURL}))
+	server, runErrors := httptest.NewServer(mirror.Handler()), make(chan error, 1)
+	go func() { runErrors <- mirror.Run(ctx) }()
+	stop := sync.OnceFunc(func() {
+		cancel()
+		f.expectNoError(errors.Join(<-runErrors, mirror.Close()))
+		server.Close()
+	})
+	f.t.Cleanup(stop)
+	return &runningMirror{f.t, requireValue(ledgerhttp.NewClient(server.URL)), stop}
+}
+
+// waitForBlock returns once the mirror is connected and streams the block at height.
+func (m *runningMirror) waitForBlock(height uint64) {
+	ctx, cancel := context.WithTimeout(m.t.Context(), hangTimeout)
+	defer cancel()
+	errReceived := errors.New("received")
+	for ctx.Err() == nil {
+		if errors.Is(m.client.FollowBlocks(ctx, height, func(ledger.BlockUpdate) error { return errReceived }), errReceived) {
+			return
+		}
+		time.Sleep(5 * time.Millisecond)
+	}
+	m.t.Fatalf("the mirror did not stream block %d", height)
+}
+
+func TestMirrorFollowsForksAndRelaysRequests(t *testing.T) {
+	f := newFixture(t, 2, service.Config{EnableAdmin: true})
+	directory := t.TempDir()
+	mirror := f.startMirror(directory, f.URL)
+	f.submitTransactions(mirror.client, f.signPayments(3)...)
+	mirror.waitForBlock(f.produceBlocks(4).Height)
+	stream := subscribeToBlocks(t, mirror.client, 1)
+	stream.expectBlocks(0, 4, 1, 2, 3, 4)
+	requireValue(f.Fork(2, ledgerapi.ForkReorder))
+	stream.expectBlocks(1, 5, 3, 4, 5)
+	if account := requireValue(mirror.client.GetAccount(t.Context(), recipient)); account.Balances[ledgertest.Coin] != 3 {
+		t.Errorf("relayed account is %+v, expected a balance of 3", account)
+	}
+	_, err := mirror.client.Step(t.Context())
+	expectStatusCode(t, err, http.StatusNotFound)
+
+	mirror.stop()
+	requireValue(f.Fork(2, ledgerapi.ForkReorder))
+	mirror = f.startMirror(directory, f.URL)
+	mirror.waitForBlock(f.produceBlocks(3).Height)
+	subscribeToBlocks(t, mirror.client, 4).expectBlocks(2, 9, 4, 5, 6, 7, 8, 9)
+}
+
+func TestMirrorWithoutUpstreamEndsItsStreams(t *testing.T) {
+	f := newFixture(t, 2, service.Config{})
+	mirror := f.startMirror(t.TempDir(), f.URL)
+	mirror.waitForBlock(0)
+	closeUpstream := func(ledger.BlockUpdate) error { return f.Close() }
+	if err := mirror.client.FollowBlocks(t.Context(), 0, closeUpstream); !errors.Is(err, io.EOF) {
+		t.Errorf("the stream ended with %v, expected EOF", err)
+	}
+	expectStatusCode(t, mirror.client.FollowBlocks(t.Context(), 0, closeUpstream), http.StatusServiceUnavailable)
+}
+
+func TestMirrorStoresNoInvalidBlock(t *testing.T) {
+	f := newFixture(t, 2, service.Config{})
+	genesisHash := requireValue(f.Client.GetInfo(t.Context())).Head.Hash
+	sealBlock := func(height uint64, parent ledger.Hash, key *ledger.PrivateKey) []byte {
+		return (&ledger.Block{Header: ledger.Header{Height: height, Parent: parent}}).Seal(ledgertest.ChainID, key)
+	}
+	valid := sealBlock(1, genesisHash, ledgertest.NewProducerKey())
+	blocks := make(chan []byte)
+	routes := http.NewServeMux()
+	routes.Handle("/", f.Handler())
+	routes.HandleFunc("/v1/blocks", func(writer http.ResponseWriter, request *http.Request) {
+		select {
+		case encoded := <-blocks:
+			_ = ledgerapi.WriteFrame(writer, ledger.BlockUpdate{HeadHeight: 1, Encoded: encoded})
+		case <-request.Context().Done():
+		}
+	})
+	upstream := httptest.NewServer(routes)
+	t.Cleanup(upstream.Close)
+	mirror := f.startMirror(t.TempDir(), upstream.URL)
+	isStored := func(encoded []byte) bool {
+		blocks <- encoded
+		blocks <- nil // The mirror reconnects only after it has handled the block.
+		_, err := mirror.client.GetBlock(t.Context(), 1)
+		return err == nil
+	}
+	for name, encoded := range map[string][]byte{
+		"another signer": sealBlock(1, genesisHash, f.keys[0]),
+		"another parent": sealBlock(1, ledger.Hash{1}, ledgertest.NewProducerKey()),
+		"a height gap":   sealBlock(2, genesisHash, ledgertest.NewProducerKey()),
+		"another body":   append(slices.Clone(valid[:len(valid)-1]), 1),
+	} {
+		if isStored(encoded) {
+			t.Fatalf("the mirror stored a block with %s", name)
+		}
+	}
+	if !isStored(valid) {
+		t.Error("the mirror did not store a valid block")
+	}
+}
+
+func TestMirrorRefusesAnotherProducerKey(t *testing.T) {
+	f := newFixture(t, 2, service.Config{})
+	_, err := service.OpenMirror(t.Context(), t.TempDir(), service.MirrorConfig{UpstreamURL: f.URL, ProducerKey: f.keys[0].PublicKey()})
+	if err == nil || !strings.Contains(err.Error(), "producer key") {
+		t.Errorf("error is %v, expected one about the producer key", err)
+	}
+}

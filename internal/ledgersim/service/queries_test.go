@@ -1,0 +1,102 @@
+package service_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
+)
+
+func TestDetailsDescribeTheGenesis(t *testing.T) {
+	f := newFixture(t, 2, service.Config{})
+	head, custody := f.produceBlocks(1), f.keys[0].Address()
+	details := requireValue(f.Client.GetDetails(t.Context()))
+	if details.Head != head || details.BlockIntervalMs != 3000 || !details.HasFaucet || details.HasAdmin ||
+		!slices.Equal(details.PriorityAccounts, []ledger.Address{custody}) || details.GenesisAuthorities[custody] == nil {
+		t.Errorf("details are %+v", details)
+	}
+	if attachment := requireValue(f.Client.GetAttachment(t.Context())); string(attachment) != "attached" {
+		t.Errorf("attachment is %q", attachment)
+	}
+}
+
+func TestTransactionStatusAdvancesAndSurvivesIndexLoss(t *testing.T) {
+	f := newFixture(t, 2, service.Config{})
+	payment := f.signPayments(1)[0]
+	f.expectStatus(payment, ledgerapi.StateUnknown, 0)
+	f.submitTransactions(f.Client, payment)
+	f.expectStatus(payment, ledgerapi.StatePending, 0)
+	f.produceBlocks(2)
+	f.expectStatus(payment, ledgerapi.StateIncluded, 1)
+	requireValue(f.Fork(2, ledgerapi.ForkReorder))
+	f.expectStatus(payment, ledgerapi.StateFinal, 1)
+
+	f.expectNoError(errors.Join(f.Close(), os.RemoveAll(filepath.Join(f.directory, "index"))))
+	f.restartServer()
+	f.expectStatus(payment, ledgerapi.StateFinal, 1)
+}
+
+func TestForkRemovesOrphanFromEveryQuery(t *testing.T) {
+	f := newFixture(t, 2, service.Config{})
+	custody := f.keys[0].Address()
+	operations := append(ledgertest.NewTransfers(1, recipient, 5), ledger.Operation{Authority: ledgertest.NewAuthority(2, f.keys...)})
+	orphan := ledger.SignTransaction(ledgertest.ChainID, ledger.Transaction{Sender: custody, Anchor: f.produceBlocks(1), Operations: operations}, f.keys[0])
+	expectCustodyAt := func(height, spent, threshold uint64) {
+		t.Helper()
+		account := requireValue(f.Client.GetAccountAt(t.Context(), custody, height))
+		if account.Height != height || account.Balances[ledgertest.Coin] != ledgertest.InitialBalance-spent || account.Authority.Threshold != threshold {
+			t.Errorf("custody at height %d is %+v, expected %d spent and threshold %d", height, account, spent, threshold)
+		}
+	}
+	f.submitTransactions(f.Client, orphan)
+	f.produceBlocks(1)
+	f.expectStatus(orphan, ledgerapi.StateIncluded, 2)
+	expectCustodyAt(1, 0, 1)
+	expectCustodyAt(2, 5, 2)
+
+	requireValue(f.Fork(2, ledgerapi.ForkReorder))
+	f.expectStatus(orphan, ledgerapi.StateUnknown, 0)
+	expectCustodyAt(2, 0, 1)
+	if page := requireValue(f.Client.ListTransfers(t.Context(), recipient, "", 0)); len(page.Transfers) != 0 {
+		t.Errorf("the recipient still has transfers %+v", page.Transfers)
+	}
+	if requireValue(f.Client.GetAccount(t.Context(), recipient)).Exists {
+		t.Error("the recipient's account still exists")
+	}
+	if _, err := f.Client.GetAccountAt(t.Context(), custody, 4); !errors.Is(err, ledgerhttp.ErrNotFound) {
+		t.Errorf("error for a future height is %v, expected ErrNotFound", err)
+	}
+}
+
+func TestTransferPagesListEachTransferOnceNewestFirst(t *testing.T) {
+	f := newFixture(t, 2, service.Config{})
+	payments := f.signPayments(12)
+	for block := range slices.Chunk(payments, 3) {
+		f.submitTransactions(f.Client, block...)
+		f.produceBlocks(1)
+	}
+	for _, address := range []ledger.Address{f.keys[0].Address(), recipient} {
+		var transfers []ledgerapi.Transfer
+		var page ledgerapi.TransferPage
+		for range 3 {
+			page = requireValue(f.Client.ListTransfers(t.Context(), address, page.NextCursor, 4))
+			transfers = append(transfers, page.Transfers...)
+		}
+		if len(transfers) != len(payments) || page.NextCursor != "" {
+			t.Fatalf("found %d transfers and cursor %q, expected %d and none", len(transfers), page.NextCursor, len(payments))
+		}
+		slices.Reverse(transfers)
+		for index, transfer := range transfers {
+			if transfer.TransactionID != payments[index].ComputeID() || transfer.IsFinal != (index < 6) {
+				t.Errorf("transfer %d is %+v", index, transfer)
+			}
+		}
+	}
+}

@@ -1,0 +1,129 @@
+package service_test
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"fmt"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
+)
+
+const childDirectoryVariable = "KALDERA_TEST_LEDGER_DIRECTORY"
+
+// TestMain runs a ledger in place of the tests in the child process that a test kills.
+func TestMain(m *testing.M) {
+	directory := os.Getenv(childDirectoryVariable)
+	if directory == "" {
+		os.Exit(m.Run())
+	}
+	config := service.Config{BlockInterval: time.Millisecond, ForkProbability: 0.3, ForkMode: ledgerapi.ForkDrop}
+	producer := requireValue(service.Open(directory, config))
+	fmt.Println(httptest.NewServer(producer.Handler()).URL)
+	ctx, cancel := context.WithTimeout(context.Background(), hangTimeout)
+	defer cancel()
+	panic(fmt.Sprint("the ledger was not killed: ", producer.Run(ctx)))
+}
+
+func (f *fixture) startChildProcess() (*exec.Cmd, *ledgerhttp.Client) {
+	child := exec.CommandContext(f.t.Context(), os.Args[0])
+	child.Env, child.Stderr = append(os.Environ(), childDirectoryVariable+"="+f.directory), os.Stderr
+	output := bufio.NewReader(requireValue(child.StdoutPipe()))
+	f.expectNoError(child.Start())
+	return child, requireValue(ledgerhttp.NewClient(strings.TrimSpace(requireValue(output.ReadString('\n')))))
+}
+
+func TestKilledProcessKeepsEveryPublishedBlockAndPaysOnce(t *testing.T) {
+	const roundCount, paymentsPerRound = 5, 20
+	f := newFixture(t, 2, service.Config{})
+	f.expectNoError(f.Close())
+	payments, finalBlocks, publishedHeight := f.signPayments(roundCount*paymentsPerRound), map[uint64][]byte{}, uint64(0)
+	for round := range roundCount {
+		child, client := f.startChildProcess()
+		requireValue(client.SubmitTransactions(t.Context(), payments[:(round+1)*paymentsPerRound]...))
+		killHeight := requireValue(client.GetInfo(t.Context())).Head.Height + 5
+		for update := range subscribeToBlocks(t, client, 0).updates {
+			height := requireValue(ledger.DecodeHeader(update.Encoded)).Height
+			if publishedHeight = update.HeadHeight; finalBlocks[height] == nil && height <= ledger.ComputeFinalHeight(publishedHeight) {
+				finalBlocks[height] = update.Encoded
+			}
+			if height == killHeight {
+				f.expectNoError(child.Process.Kill())
+			}
+		}
+		if err := child.Wait(); child.ProcessState.Exited() {
+			t.Fatalf("the ledger exited by itself: %v", err)
+		}
+	}
+	f.restartServer()
+	if head := requireValue(f.Client.GetInfo(t.Context())).Head; head.Height < publishedHeight {
+		t.Errorf("head is at %d, but block %d was published", head.Height, publishedHeight)
+	}
+	for height, expected := range finalBlocks {
+		if !bytes.Equal(requireValue(f.Client.GetBlock(t.Context(), height)), expected) {
+			t.Errorf("final block %d changed", height)
+		}
+	}
+	requireValue(f.Client.SubmitTransactions(t.Context(), payments...))
+	f.produceBlocks(1)
+	if actual := requireValue(f.Client.GetAccount(t.Context(), recipient)).Balances[ledgertest.Coin]; actual != uint64(len(payments)) {
+		t.Errorf("the recipient has %d base units, expected %d", actual, len(payments))
+	}
+}
+
+func TestRestartAfterSnapshotKeepsAnchorsHoldsAndUndoRecords(t *testing.T) {
+	f := newFixture(t, 2, service.Config{EnableAdmin: true})
+	payments, custody := f.signPayments(2), f.keys[0].Address()
+	f.submitTransactions(f.Client, payments[0])
+	oldAnchor := f.produceBlocks(1)
+	f.produceBlocks(1030)
+	f.submitTransactions(f.Client, payments[1])
+	f.produceBlocks(1)
+
+	f.restartServer()
+	if fork := requireValue(f.Fork(2, ledgerapi.ForkReorder)); fork.OrphanedCount != 1 || fork.DroppedCount != 0 {
+		t.Errorf("fork is %+v, expected one orphan that is included again", fork)
+	}
+	f.expectNoError(f.Client.SetHold(t.Context(), custody, true))
+
+	f.restartServer()
+	transaction := ledger.Transaction{Sender: custody, Sequence: 2, Anchor: oldAnchor, Operations: ledgertest.NewData("")}
+	anchored := ledger.SignTransaction(ledgertest.ChainID, transaction, f.keys[0])
+	f.submitTransactions(f.Client, anchored)
+	f.produceBlocks(1)
+	f.expectStatus(anchored, ledgerapi.StatePending, 0)
+	if forks, holds := requireValue(f.Client.ListForks(t.Context())), requireValue(f.Client.ListHolds(t.Context())); len(forks) != 1 || len(holds) != 1 {
+		t.Errorf("forks are %v and holds are %v, expected one of each", forks, holds)
+	}
+}
+
+func TestDirectoryIsNeverSharedOrOverwritten(t *testing.T) {
+	f := newFixture(t, 2, service.Config{})
+	expectError := func(err error, expected string) {
+		t.Helper()
+		if err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error is %v, expected one that contains %q", err, expected)
+		}
+	}
+	_, err := service.Open(t.TempDir(), service.Config{})
+	expectError(err, "kaldera ledger init")
+	_, err = service.Open(f.directory, service.Config{})
+	expectError(err, "is in use")
+	f.expectNoError(f.Close())
+	_, err = service.Open(f.directory, service.Config{ForkProbability: 2})
+	expectError(err, "fork probability is 2")
+	_, err = service.OpenMirror(t.Context(), f.directory, service.MirrorConfig{UpstreamURL: f.URL})
+	expectError(err, "their own directory")
+	genesis, _ := ledgertest.NewGenesis(1)
+	expectError(service.Init(f.directory, genesis, service.InitOptions{ProducerKey: ledgertest.NewProducerKey()}), "already holds a ledger")
+}

@@ -1,0 +1,106 @@
+package service_test
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+)
+
+// newLocalRequest returns a request from loopback. target is a method, a space and a path.
+func newLocalRequest(target, body string) *http.Request {
+	method, path, _ := strings.Cut(target, " ")
+	request := httptest.NewRequest(method, path, strings.NewReader(body))
+	request.RemoteAddr = "127.0.0.1:1"
+	return request
+}
+
+func recordResponse(handler http.Handler, request *http.Request) *httptest.ResponseRecorder {
+	recorder := httptest.NewRecorder()
+	handler.ServeHTTP(recorder, request)
+	return recorder
+}
+
+func TestInvalidRequestGetsAnErrorThatNamesTheCause(t *testing.T) {
+	handler, account := newFixture(t, 2, service.Config{EnableAdmin: true}).Handler(), "/v1/accounts/"+recipient.String()
+	for _, test := range []struct {
+		target, body string
+		statusCode   int
+		message      string
+	}{
+		{"GET /v1/blocks?from=-1", "", 400, "from is"},
+		{"GET /v1/blocks/x", "", 400, "height is"},
+		{"GET /v1/blocks/7", "", 404, "above the head"},
+		{"GET /v1/accounts/kal1", "", 400, "4 characters"},
+		{"GET " + account + "/at/0", "", 404, "explicit authority"},
+		{"GET " + account + "/at/18446744073709551615", "", 404, "not found"},
+		{"GET " + account + "/transfers?limit=1001", "", 400, "maximum is 1000"},
+		{"GET " + account + "/transfers?cursor=x", "", 400, "cursor is"},
+		{"GET /v1/transactions/zz", "", 400, "transaction id"},
+		{"POST /v1/transactions", "\x02", 400, "version 2"},
+		{"POST /v1/transactions", "\x01" + strings.Repeat("\x00", ledgerapi.SubmissionTransactionsMax+1), 400, "more than 4096"},
+		{"POST /v1/transactions", strings.Repeat("\x01", ledgerapi.SubmissionBytesMax+1), 413, "exceeds 1048576 bytes"},
+		{"POST /v1/transactions", "\x01\x01\x01", 200, "malformed"},
+		{"POST /v1/faucet", "{}", 400, "address is missing"},
+		{"POST /v1/faucet", strings.Repeat("[", 5000), 413, "exceeds 4096 bytes"},
+		{"POST /v1/admin/fork", `{"depth":1,"mode":"reorder"}`, 400, "not final"},
+		{"POST /v1/admin/fork", `{"height":1}`, 400, "unknown field"},
+		{"POST /v1/admin/hold", `{"is_held":true}`, 400, "does not exist"},
+	} {
+		response := recordResponse(handler, newLocalRequest(test.target, test.body))
+		if response.Code != test.statusCode || !strings.Contains(response.Body.String(), test.message) {
+			t.Errorf("%s: response is %d %s, expected %d with %q", test.target, response.Code, response.Body, test.statusCode, test.message)
+		}
+	}
+}
+
+func TestAdminCallsNeedTheFlagAndADirectLocalClient(t *testing.T) {
+	_, err := newFixture(t, 2, service.Config{}).Client.Step(t.Context())
+	expectStatusCode(t, err, http.StatusNotFound)
+	handler := newFixture(t, 2, service.Config{EnableAdmin: true}).Handler()
+	for name, modify := range map[string]func(*http.Request){
+		"remote":       func(request *http.Request) { request.RemoteAddr = "192.0.2.1:1" },
+		"proxied":      func(request *http.Request) { request.Header.Set("X-Forwarded-For", "192.0.2.1") },
+		"cross-origin": func(request *http.Request) { request.Header.Set("Sec-Fetch-Site", "cross-site") },
+	} {
+		request := newLocalRequest("POST /v1/admin/step", "")
+		if modify(request); recordResponse(handler, request).Code != http.StatusForbidden {
+			t.Errorf("a %s request was not refused", name)
+		}
+	}
+}
+
+func TestRateLimitsCountRequestsAndSubmittedBytes(t *testing.T) {
+	f := newFixture(t, 2, service.Config{Limits: service.Limits{RequestsPerSecond: 1}})
+	countAdmitted := func(target, body string) (count int) {
+		handler := f.Handler()
+		for count < 1000 && recordResponse(handler, newLocalRequest(target, body)).Code != http.StatusTooManyRequests {
+			count++
+		}
+		return count
+	}
+	if count := countAdmitted("GET /v1/info", ""); count < 5 || count == 1000 {
+		t.Errorf("%d requests were admitted, expected a burst of 5", count)
+	}
+	if count := countAdmitted("POST /v1/transactions", strings.Repeat("x", ledgerapi.SubmissionBytesMax)); count != 1 {
+		t.Errorf("%d full submissions were admitted, expected 1", count)
+	}
+}
+
+func FuzzRequestBodies(f *testing.F) {
+	server := newFixture(f, 2, service.Config{EnableAdmin: true})
+	handler := server.Handler()
+	paths := []string{"transactions", "faucet", "admin/fork", "admin/hold", "admin/step"}
+	f.Add(uint8(0), ledgerapi.AppendToSubmission(nil, server.signPayments(1)[0].Encode()))
+	f.Add(uint8(1), []byte(`{"address":"`+recipient.String()+`"}`))
+	f.Add(uint8(2), []byte(`{"depth":1,"mode":"drop"}`))
+	f.Fuzz(func(t *testing.T, pathIndex uint8, body []byte) {
+		response := recordResponse(handler, newLocalRequest("POST /v1/"+paths[int(pathIndex)%len(paths)], string(body)))
+		if response.Code >= http.StatusInternalServerError {
+			t.Errorf("response is %d %s", response.Code, response.Body)
+		}
+	})
+}

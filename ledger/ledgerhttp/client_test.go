@@ -1,0 +1,85 @@
+package ledgerhttp
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+)
+
+func TestInvalidURLIsRejected(t *testing.T) {
+	for _, text := range []string{"", "127.0.0.1:1", "localhost:1", "ftp://127.0.0.1", "http://", "http://127.0.0.1?x"} {
+		if _, err := NewClient(text); err == nil {
+			t.Errorf("URL %q was accepted", text)
+		}
+	}
+}
+
+func TestFaultyServerYieldsAnError(t *testing.T) {
+	signed := &ledger.SignedTransaction{Transaction: ledger.Transaction{Operations: make([]ledger.Operation, 1)}}
+	for _, test := range []struct {
+		statusCode     int
+		body, expected string
+	}{
+		{http.StatusOK, "[]", "0 results for 1 transactions"},
+		{http.StatusOK, "<html>", "decode the ledger's response"},
+		{http.StatusBadGateway, "<html>", "502 Bad Gateway"},
+		{http.StatusBadRequest, `{"detail":"\u001b[2J"}`, `"\x1b[2J"`},
+		{http.StatusTemporaryRedirect, "", "307"},
+	} {
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			writer.Header().Set("Location", "/")
+			http.Error(writer, test.body, test.statusCode)
+		}))
+		t.Cleanup(server.Close)
+		client, err := NewClient(server.URL + "/")
+		if err == nil {
+			_, err = client.SubmitTransactions(t.Context(), signed)
+		}
+		if err == nil || !strings.Contains(err.Error(), test.expected) {
+			t.Errorf("error is %v, expected one that contains %s", err, test.expected)
+		}
+	}
+}
+
+// streamTransport answers with what it writes, and then keeps the connection open and silent.
+type streamTransport func(output io.Writer)
+
+func (writeStream streamTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	reader, writer := io.Pipe()
+	context.AfterFunc(request.Context(), func() { writer.CloseWithError(request.Context().Err()) })
+	go writeStream(writer)
+	return &http.Response{StatusCode: http.StatusOK, Body: reader}, nil
+}
+
+func TestStreamEndsOnSilenceButNotOnSlowHandlerOrKeepalives(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		transport := streamTransport(func(output io.Writer) {
+			for index := range 21 {
+				var update ledger.BlockUpdate
+				if index%10 == 0 {
+					update.Encoded = []byte("block")
+				}
+				time.Sleep(ledgerapi.KeepaliveInterval)
+				_ = ledgerapi.WriteFrame(output, update)
+			}
+		})
+		client, blockCount := &Client{"http://ledger.invalid", &http.Client{Transport: transport}}, 0
+		err := client.FollowBlocks(t.Context(), 0, func(ledger.BlockUpdate) error {
+			blockCount++
+			time.Sleep(2 * streamIdleTimeout)
+			return nil
+		})
+		if blockCount != 3 || !errors.Is(err, ErrStreamIdle) {
+			t.Errorf("received %d blocks and error %v, expected 3 and ErrStreamIdle", blockCount, err)
+		}
+	})
+}
