@@ -99,15 +99,13 @@ func (r *Replica) HandleSubmitResults(submission Submission, results []ledger.Su
 
 // HandleAccount reports the ledger's answer to an account query. account is nil if there was none.
 func (r *Replica) HandleAccount(address ledger.Address, account *ledger.Account) {
-	var custodySequence uint64
-	if account != nil {
-		r.ObserveLedgerHeight(account.Height)
-		custodySequence = account.PendingSequences[protocol.LaneTransfer]
-	}
-	if address == r.config.Genesis.Custody.Address {
-		r.pool.HandlePendingSequence(custodySequence)
-	} else {
+	switch {
+	case address != r.config.Genesis.Custody.Address:
 		r.submitHeartbeat(account)
+	case account == nil:
+		r.pool.HandlePendingSequence(0)
+	default:
+		r.pool.HandlePendingSequence(account.PendingSequences[protocol.LaneTransfer])
 	}
 }
 

@@ -45,7 +45,7 @@ func (s *simulation) startProcessWithChain(node *node, chain *replay.Chain) {
 	config := replica.Config{Genesis: s.network.Exchange, Keys: node.keys, WaitForFinality: s.waitForFinality}
 	node.process = &process{simulation: s, node: node, replica: replica.New(config, chain), connections: make([]connection, len(s.nodes))}
 	node.process.replica.SetPrices(s.traffic.prices)
-	s.updateConnections()
+	node.process.updateIdentity()
 }
 
 func (s *simulation) stopProcess(node *node) {

@@ -50,20 +50,28 @@ func (s *simulation) updateConnections() {
 	}
 }
 
+// updateIdentity authenticates every connection again if the replica now prefers another key.
+func (p *process) updateIdentity() {
+	if key := p.replica.GetIdentityKey().PublicKey(); key != p.identityKey {
+		p.identityKey = key
+		p.updateConnections()
+	}
+}
+
 func (p *process) updateConnection(remote *node) {
 	peer := remote.process
 	if remote.isPartitioned != p.node.isPartitioned {
 		peer = nil
 	}
 	link := &p.connections[remote.index]
-	if link.peer == peer {
+	if link.peer == peer && (peer == nil || link.peerKey == peer.identityKey) {
 		return
 	}
 	if oldKey := link.peerKey; link.peer != nil {
 		link.inbound.deliverInput(p, func() { p.replica.HandlePeerDisconnect(oldKey) })
 	}
 	if link.peer = peer; peer != nil {
-		key := peer.replica.GetIdentityKey().PublicKey()
+		key := peer.identityKey
 		link.peerKey = key
 		link.inbound.deliverInput(p, func() { p.replica.HandlePeerConnect(key) })
 	}

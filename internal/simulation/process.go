@@ -26,6 +26,7 @@ type process struct {
 	// connections is indexed by the peer's node index. stream is nil while the ledger is unreachable.
 	connections []connection
 	stream      *stream
+	identityKey ledger.PublicKey
 	wakeAtMs    uint64
 
 	// nonFinalSnapshot is saved once its block is final.
@@ -96,6 +97,7 @@ func (p *process) applyBlock(update ledger.BlockUpdate) {
 	if err != nil && !errors.Is(err, replica.ErrHalted) {
 		p.reportViolation("node %d refused a block of the ledger: %v", p.node.index, err)
 	}
+	p.updateIdentity()
 	if block == nil || block.Height%snapshotIntervalBlocks != 0 || p.isCorrupt {
 		return
 	}
