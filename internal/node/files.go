@@ -7,8 +7,8 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"github.com/kaldera-market/kaldera/internal/config"
 	"github.com/kaldera-market/kaldera/keyfile"
-	"github.com/kaldera-market/kaldera/protocol"
 )
 
 // lockDataDirectory locks the directory itself, which needs no free disk space. The kernel releases the
@@ -36,12 +36,8 @@ func (n *node) loadFiles() (err error) {
 		}
 		n.keys = append(n.keys, key)
 	}
-	encoded, err := os.ReadFile(n.Config.GenesisFile)
-	if err != nil {
-		return fmt.Errorf("genesis_file: %w; copy the network's genesis to that path", err)
-	}
-	if n.genesis, err = protocol.DecodeGenesis(encoded); err != nil {
-		return fmt.Errorf("%s: %w", n.Config.GenesisFile, err)
+	if n.genesis, err = config.LoadGenesis(n.Config.GenesisFile); err != nil {
+		return fmt.Errorf("%w; genesis_file must hold the network's genesis", err)
 	}
 	n.genesisHash = n.genesis.ComputeHash()
 	if expected := n.Config.GenesisHash; expected != "" && !strings.EqualFold(expected, n.genesisHash.String()) {

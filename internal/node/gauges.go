@@ -33,11 +33,16 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 	var registry *signers.Registry
 	var stats payout.Stats
 	var exposure event.Exposure
+	var batchAgeBlocks uint64
 	c.node.ReadChain(func(chain *replay.Chain) {
 		registry, stats, exposure = chain.State().Signers(), chain.State().Payouts().GetStats(), chain.State().GetExposure()
+		if batches := chain.State().Payouts().Outstanding(); len(batches) > 0 {
+			batchAgeBlocks = chain.Head().Height - batches[0].Transaction.Anchor.Height
+		}
 	})
 	sink.addSigners(registry, &status)
 	sink.addPayouts(stats, registry.Height())
+	addGauge(sink, "kaldera_oldest_batch_age_blocks", batchAgeBlocks, "Blocks since the oldest outstanding batch was sealed.")
 	addGauge(sink, "kaldera_limit_collateral", exposure.Collateral, "The limit, in base units of the bond asset.")
 	addGauge(sink, "kaldera_limit_held", exposure.HeldValue, "Coins in open bids, in base units of the bond asset.")
 }
@@ -122,14 +127,17 @@ func (s metricSink) addSigners(registry *signers.Registry, status *server.NodeSt
 	addGauge(s, "kaldera_fresh_feeds", registry.CountFreshFeeds(), "Signers whose price feed counts toward the median.")
 }
 
-func (s metricSink) addPayouts(stats payout.Stats, height uint64) {
-	slackBlocks := refundDeadlineBlocks
-	if stats.UnpaidLimitRefunds > 0 {
-		transferCount := stats.OutstandingTransfers + stats.QueuedLimitRefunds
-		drainBlocks := (transferCount + ledger.TransfersPerBlockMax - 1) / ledger.TransfersPerBlockMax
-		slackBlocks -= int(height-stats.OldestLimitRefundHeight) + drainBlocks
+func computeRefundSlackBlocks(stats payout.Stats, height uint64) int {
+	if stats.UnpaidLimitRefunds == 0 {
+		return refundDeadlineBlocks
 	}
-	addGauge(s, "kaldera_refund_deadline_slack_blocks", slackBlocks,
+	transferCount := stats.OutstandingTransfers + stats.QueuedLimitRefunds
+	drainBlocks := (transferCount + ledger.TransfersPerBlockMax - 1) / ledger.TransfersPerBlockMax
+	return refundDeadlineBlocks - int(height-stats.OldestLimitRefundHeight) - drainBlocks
+}
+
+func (s metricSink) addPayouts(stats payout.Stats, height uint64) {
+	addGauge(s, "kaldera_refund_deadline_slack_blocks", computeRefundSlackBlocks(stats, height),
 		"Blocks by which the limit refunds beat their deadline if every block is full of payouts.")
 	addGauge(s, "kaldera_limit_refunds_unpaid", stats.UnpaidLimitRefunds, "Limit refunds that are queued or sealed.")
 	addGauge(s, "kaldera_payouts_queued", stats.QueuedLimitRefunds+stats.QueuedOthers, "Payouts that are not sealed yet.")

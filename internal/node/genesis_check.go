@@ -71,7 +71,7 @@ func CheckGenesis(ctx context.Context, endpoint *ledgerhttp.Client, genesis *pro
 		return details, err
 	}
 	custody, err := endpoint.GetAccountAt(ctx, genesis.Custody.Address, genesis.Start.Height)
-	if err != nil {
+	if err != nil && !errors.Is(err, ledgerhttp.ErrNotFound) { // An account without an authority is not found.
 		return details, err
 	}
 	return details, compareCustody(genesis, &custody)

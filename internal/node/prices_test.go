@@ -1,0 +1,82 @@
+package node
+
+import (
+	"bytes"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/config"
+	"github.com/kaldera-market/kaldera/internal/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/wait/waittest"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+var testCatalog = protocol.NewDefaultCatalog()
+
+func TestPriceFileChangesTheReferencePriceWithoutARestart(t *testing.T) {
+	network := startNetwork(t, 1)
+	node := network.nodes[0]
+	requireNoError(t, config.SavePrices(node.config.Price.File, map[string]string{"kal/coin": "7.125"}))
+	waittest.WaitUntil(t, "the limit uses the file's price", func() bool {
+		network.produceBlocks(1)
+		network.waitForAgreement(node)
+		_, body := node.getResponse("/v1/markets")
+		return bytes.Contains(body, []byte(`"7.125"`))
+	})
+}
+
+func TestFileOverridesURLAndAFailingURLExpires(t *testing.T) {
+	var isFailing atomic.Bool
+	source := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		if isFailing.Load() {
+			panic(http.ErrAbortHandler)
+		}
+		fmt.Fprint(writer, `{"KAL/COIN": "5", "KAL/USD": 1.005}`)
+	}))
+	defer source.Close()
+	settings := config.Price{URL: source.URL + "/?key=secret", File: filepath.Join(t.TempDir(), "prices.toml")}
+	requireNoError(t, config.SavePrices(settings.File, map[string]string{"KAL/COIN": "3"}))
+	var log strings.Builder
+	sources, err := newPriceSources(settings, &testCatalog, slog.New(slog.NewTextHandler(&log, nil)))
+	requireNoError(t, err)
+	expected := marketPrices{replaytest.KALCoin: 3_000, replaytest.KALUSD: 1_005}
+	for failureCount := 0; failureCount <= pricePollFailuresMax; isFailing.Store(true) {
+		if failureCount = sources.updateFromURL(t.Context(), failureCount); failureCount > pricePollFailuresMax {
+			delete(expected, replaytest.KALUSD)
+		}
+		if actual := sources.mergePrices(); !maps.Equal(actual, expected) {
+			t.Fatalf("prices after %d failures are %v, expected %v", failureCount, actual, expected)
+		}
+	}
+	if !strings.Contains(log.String(), "price.url") || strings.Contains(log.String(), "secret") {
+		t.Errorf("the log is %q, expected a warning without the URL", log.String())
+	}
+
+	for _, invalid := range []map[string]string{
+		{"KAL/COIN": "3,5"}, {"KAL/COIN": "1.0005"}, {"KAL/EUR": "1"}, {"KAL/COIN": "1", "kal/coin": "2"},
+	} {
+		requireNoError(t, config.SavePrices(settings.File, invalid))
+		if err := sources.loadFile(); err == nil || !maps.Equal(sources.mergePrices(), expected) {
+			t.Errorf("file %v gave %v and prices %v, expected an error and %v", invalid, err, sources.mergePrices(), expected)
+		}
+	}
+}
+
+func FuzzDecodePriceResponse(f *testing.F) {
+	f.Add(`{"KAL/COIN": "4.25", "ORE/USD": 1}`)
+	f.Fuzz(func(t *testing.T, body string) {
+		prices, _ := decodePriceResponse(&testCatalog, strings.NewReader(body))
+		for market, price := range prices {
+			if int(market) >= len(testCatalog.Markets) || price > protocol.AmountMax {
+				t.Fatalf("market %d has price %d", market, price)
+			}
+		}
+	})
+}

@@ -1,0 +1,118 @@
+package node
+
+import (
+	"net/http"
+	"os"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/fault"
+	"github.com/kaldera-market/kaldera/internal/wait/waittest"
+)
+
+// neverApplyBlocks leaves a snapshot as the only way for a node to advance.
+var neverApplyBlocks = fault.Settings{BlockDelayMs: 3_600_000}
+
+// produceSnapshot produces blocks until the first snapshot's block is final, and waits until nodes have saved it.
+func (n *testNetwork) produceSnapshot(nodes ...*testNode) {
+	n.t.Helper()
+	n.produceBlocks(snapshotIntervalBlocks + 2)
+	for _, node := range nodes {
+		node.waitForMetric("kaldera_snapshots_saved_total", 1)
+	}
+}
+
+func (n *testNode) wipeData() {
+	n.stop()
+	requireNoError(n.t, os.RemoveAll(n.config.DataDirectory))
+}
+
+func TestRestartedNodeNeitherSignsNorServesStateUntilItHasCaughtUp(t *testing.T) {
+	network := startNetwork(t, 1)
+	node := network.nodes[0]
+	node.setFaults(fault.Settings{Silent: true})
+	network.requestWithdrawal()
+	network.produceSnapshot(node) // The snapshot holds the unpaid batch.
+	for _, faults := range []fault.Settings{{LedgerCutOff: true}, neverApplyBlocks} {
+		node.stop()
+		node.setFaults(faults)
+		node.start()
+		node.waitForMetric("kaldera_height", snapshotIntervalBlocks)
+		if !faults.LedgerCutOff {
+			node.waitForMetric("kaldera_lag_blocks", 3)
+		}
+		statusCode, _ := node.getResponse("/v1/limit")
+		if state := node.getStatus().State; state != api.StateSyncing || statusCode != http.StatusServiceUnavailable {
+			t.Fatalf("the node is %s and answers %d", state, statusCode)
+		}
+	}
+	if node.stop(); network.hasPendingBatch() {
+		t.Fatal("the syncing node submitted a batch")
+	}
+	node.setFaults(fault.Settings{})
+	node.start()
+	network.expectPaymentInNextBlock()
+}
+
+func TestWithdrawalIsPaidOnceWhenEveryNodeLosesItsDiskAfterSubmitting(t *testing.T) {
+	network := startNetwork(t, 1)
+	network.requestWithdrawal()
+	waittest.WaitUntil(t, "a batch is in the mempool", network.hasPendingBatch)
+	network.nodes[0].wipeData()
+	network.startNodes()
+	network.expectPaymentInNextBlock()
+	network.requestWithdrawal()
+	network.expectPaymentInNextBlock()
+}
+
+func TestEmptyNodeRejectsBadSnapshotsUntilAPeerServesAValidOne(t *testing.T) {
+	network := startNetwork(t, 3)
+	empty := network.nodes[2]
+	empty.wipeData()
+	for _, peer := range network.nodes[:2] {
+		peer.setFaults(fault.Settings{BadSnapshots: true})
+	}
+	network.produceSnapshot(network.nodes[:2]...)
+	empty.setFaults(neverApplyBlocks)
+	empty.start()
+	waittest.WaitUntil(t, "both snapshots are rejected", func() bool { return empty.getMetric("kaldera_snapshot_fetch_failures_total") >= 2 })
+	if height := empty.getStatus().Height; height != 0 {
+		t.Fatalf("the node advanced to height %d", height)
+	}
+	empty.setFaults(fault.Settings{}) // The delay of block 1 is already running.
+	network.nodes[1].setFaults(fault.Settings{})
+	empty.waitForMetric("kaldera_snapshots_saved_total", 1)
+	empty.start()
+	network.waitForAgreement(network.nodes...)
+	network.requestWithdrawal()
+	network.expectPaymentInNextBlock()
+}
+
+func TestEmptyNodeFindsASnapshotThroughASeedAfterAllEndpointsMoved(t *testing.T) {
+	network := startNetwork(t, 2)
+	network.produceSnapshot(network.nodes...)
+	moved, empty := network.nodes[0], network.nodes[1]
+	moved.start()
+	network.requestWithdrawal()
+	network.expectPaymentInNextBlock()
+	waittest.WaitUntil(t, "the announcement, which is a connection's first message, has arrived", func() bool {
+		return moved.getMetric("kaldera_peer_messages_received_total") > 0
+	})
+	empty.wipeData()
+	empty.config.Peer.Seeds = []string{moved.config.Peer.Listen}
+	empty.setFaults(neverApplyBlocks)
+	empty.start()
+	empty.waitForMetric("kaldera_height", snapshotIntervalBlocks)
+}
+
+func TestSlowNodeKeepsSigningAfterItJumpsToASnapshot(t *testing.T) {
+	network := startNetwork(t, 3) // Two nodes are a majority, and a batch needs all three.
+	slow := network.nodes[2]
+	slow.setFaults(neverApplyBlocks)
+	network.requestWithdrawal()
+	network.produceBlocks(snapshotIntervalBlocks + 1)
+	network.expectPaymentInNextBlock()
+	if status := slow.getStatus(); status.State != api.StateLive || status.Height != snapshotIntervalBlocks {
+		t.Errorf("the slow node is %s at height %d", status.State, status.Height)
+	}
+}

@@ -1,0 +1,120 @@
+package node
+
+import (
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/fault"
+	"github.com/kaldera-market/kaldera/internal/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/wait/waittest"
+	"github.com/kaldera-market/kaldera/keyfile"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+func TestWithdrawalIsPaidInTheNextBlockAlsoAfterAFork(t *testing.T) {
+	network := startNetwork(t, 4)
+	network.nodes[3].setFaults(fault.Settings{WrongSignatures: true, WrongHashes: true})
+	network.requestWithdrawal()
+	network.expectPaymentInNextBlock()
+
+	network.requestWithdrawal()
+	waittest.WaitUntil(t, "the batch of the orphaned block is in the mempool", network.hasPendingBatch)
+	_, err := network.ledger.Fork(1, ledgerapi.ForkReorder)
+	requireNoError(t, err)
+	network.expectPaymentInNextBlock()
+	network.waitForAgreement(network.nodes...)
+	network.nodes[0].waitForMetric("kaldera_forks_total", 1)
+	network.nodes[0].waitForMetric("kaldera_hash_mismatch_weight_ratio", 0.25)
+}
+
+func TestPartitionDelaysAPayoutUntilItHeals(t *testing.T) {
+	network := startNetwork(t, 2)
+	network.nodes[0].waitForMetric("kaldera_connected_weight_ratio", 1)
+	network.nodes[1].setFaults(fault.Settings{BlockedPeers: []ledger.PublicKey{replaytest.SigningKey(0).PublicKey()}})
+	network.nodes[0].waitForMetric("kaldera_connected_weight_ratio", 0.5)
+	network.requestWithdrawal()
+	for range 3 {
+		network.waitForAgreement(network.nodes...)
+		network.produceBlocks(1)
+	}
+	network.nodes[0].waitForMetric("kaldera_oldest_batch_age_blocks", 3)
+	network.nodes[1].setFaults(fault.Settings{})
+	network.expectPaymentInNextBlock()
+}
+
+func TestNodeWithBothKeysSignsThroughAKeyReplacement(t *testing.T) {
+	network := newNetwork(t, 2) // Every batch needs both nodes.
+	settings, owner, newKey := network.nodes[0].config, replaytest.OwnerKey(0), replaytest.SigningKey(2)
+	settings.PreviousKeyFiles, settings.KeyFile = []string{settings.KeyFile}, settings.KeyFile+".new"
+	requireNoError(t, keyfile.Save(settings.KeyFile, newKey))
+	network.startNodes()
+	network.includeOperations(owner, protocol.NewSetSigningKey(network.genesis.ChainID, owner.Address(), newKey))
+	waittest.WaitUntil(t, "the new key is in the custody authority", func() bool {
+		network.waitForAgreement(network.nodes...)
+		network.produceBlocks(1)
+		_, found := network.getAccount(network.genesis.Custody.Address).Authority.FindKey(newKey.PublicKey())
+		return found
+	})
+	network.requestWithdrawal()
+	network.expectPaymentInNextBlock()
+}
+
+func TestTheftHaltsWithEvidenceThatSurvivesARestart(t *testing.T) {
+	network := startNetwork(t, 4)
+	network.submitTransaction(ledger.Transaction{Sender: network.genesis.Custody.Address, Operations: []ledger.Operation{
+		{Transfer: &ledger.Transfer{To: replaytest.OwnerKey(1).Address(), Coin: "COIN", Amount: 1}},
+	}}, replaytest.SigningKey(1), replaytest.SigningKey(2), replaytest.SigningKey(3))
+	network.produceBlocks(1 + ledger.FinalityDepth)
+	honest := network.nodes[0]
+	expected := honest.waitForHalt()
+	if expected.Cause != "theft" || expected.Height != 1 || len(expected.Signers) != 3 ||
+		slices.Contains(expected.Signers, replaytest.OwnerKey(0).Address()) {
+		t.Fatalf("the evidence is %+v", expected)
+	}
+	network.produceBlocks(5)
+	honest.start()
+	if difference := cmp.Diff(expected, honest.waitForHalt()); difference != "" {
+		t.Error(difference)
+	}
+}
+
+func TestHaltForAForkedFinalBlockLastsUntilItsFileIsRemoved(t *testing.T) {
+	network, otherBranch := startNetwork(t, 1), newNetwork(t, 1)
+	otherBranch.requestWithdrawal()
+	otherBranch.produceBlocks(snapshotIntervalBlocks + 5)
+	network.produceSnapshot(network.nodes...)
+	node := network.nodes[0]
+	for _, ledgerURL := range []string{otherBranch.ledger.URL, network.ledger.URL} {
+		node.stop()
+		node.config.Ledger.URLs = []string{ledgerURL}
+		if node.start(); node.waitForHalt().Cause != "final_fork" {
+			t.Fatalf("the status is %+v", node.getStatus())
+		}
+	}
+	node.stop()
+	requireNoError(t, os.Remove(node.config.DataDirectory+"/halt.json"))
+	node.start()
+	network.requestWithdrawal()
+	network.expectPaymentInNextBlock()
+}
+
+func (n *testNode) waitForHalt() *api.Halt {
+	n.t.Helper()
+	waittest.WaitUntil(n.t, "the node halts", func() bool { return n.getStatus().State == api.StateHalted })
+	return n.getStatus().Halt
+}
+
+func FuzzDecodeHalt(f *testing.F) {
+	f.Add([]byte(`{"version":1,"head_height":3,"halt":{"cause":"theft","attestations":[{"height":1}]}}`))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		if halt, err := decodeHalt(encoded); err == nil && halt.Version != haltFormatVersion {
+			t.Fatalf("accepted version %d", halt.Version)
+		}
+	})
+}

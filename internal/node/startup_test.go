@@ -1,0 +1,67 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kaldera-market/kaldera/internal/replay/replaytest"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+func TestNodeRefusesAGenesisThatContradictsTheLedger(t *testing.T) {
+	for expected, modify := range map[string]func(*protocol.Genesis){
+		"chain_id":                  func(g *protocol.Genesis) { g.ChainID = "other" },
+		"producer_key":              func(g *protocol.Genesis) { g.ProducerKey[0]++ },
+		"no coin USD":               func(g *protocol.Genesis) { g.Assets[replaytest.USD].Decimals++ },
+		"start.hash":                func(g *protocol.Genesis) { g.Start.Hash[0]++ },
+		"operators' keys":           func(g *protocol.Genesis) { g.Operators[0].SigningKey[0]++ },
+		"with threshold":            func(g *protocol.Genesis) { g.Parameters[protocol.ThresholdBasisPoints]++ },
+		"authority of custody":      func(g *protocol.Genesis) { g.Custody.Address[0]++ },
+		"custody.sequence":          func(g *protocol.Genesis) { g.Custody.Sequence++ },
+		"custody.authority_version": func(g *protocol.Genesis) { g.Custody.AuthorityVersion++ },
+		"base units of COIN":        func(g *protocol.Genesis) { g.Allocations[0].Balances[replaytest.Coin]++ },
+	} {
+		network := newNetwork(t, 1)
+		modify(network.genesis)
+		network.saveGenesis()
+		if err := network.nodes[0].runUntilFailure(); !errors.Is(err, errGenesisMismatch) || !strings.Contains(err.Error(), expected) {
+			t.Errorf("Run returned %v, expected a mismatch of %q", err, expected)
+		}
+	}
+}
+
+func TestNodeStartsIfOneEndpointConfirmsTheGenesis(t *testing.T) {
+	network := newNetwork(t, 1)
+	network.nodes[0].config.Ledger.URLs = []string{newNetwork(t, 2).ledger.URL, network.ledger.URL}
+	network.startNodes()
+	network.requestWithdrawal()
+	network.expectPaymentInNextBlock()
+}
+
+func TestNodeRefusesAGenesisWithAnotherHash(t *testing.T) {
+	node := newNetwork(t, 1).nodes[0]
+	node.config.GenesisHash = strings.Repeat("0", 64)
+	if err := node.runUntilFailure(); !strings.Contains(err.Error(), "but genesis_hash is") {
+		t.Errorf("Run returned %v", err)
+	}
+}
+
+func TestSecondNodeOnADataDirectoryIsRefused(t *testing.T) {
+	node := newNetwork(t, 1).nodes[0]
+	lock, err := lockDataDirectory(node.config.DataDirectory)
+	requireNoError(t, err)
+	defer lock.Close()
+	if err := node.runUntilFailure(); !strings.Contains(err.Error(), "in use by another node") {
+		t.Errorf("Run returned %v", err)
+	}
+}
+
+func (n *testNode) runUntilFailure() error {
+	ctx, cancel := context.WithTimeout(n.t.Context(), time.Minute)
+	defer cancel()
+	n.config.API.Listen, n.config.Peer.Listen = "127.0.0.1:0", "127.0.0.1:0"
+	return errors.Join(Run(ctx, Options{Config: n.config, Logger: n.logger}), errors.New("the node stopped"))
+}
