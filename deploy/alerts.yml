@@ -1,0 +1,142 @@
+# Prometheus alert rules for a Kaldera node that is scraped as job "kaldera". See docs/monitoring.md.
+groups:
+  - name: kaldera-custody
+    rules:
+      - alert: KalderaHalted
+        expr: kaldera_halted == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The node halted and signs nothing.
+          action: Read the evidence in /v1/status and follow "Halt" in docs/runbook.md.
+
+      - alert: KalderaBelowThreshold
+        expr: kaldera_live_weight_ratio < kaldera_threshold_weight_ratio
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: Too little weight sends heartbeats, so payouts are stopped.
+          action: Contact the silent operators in /v1/signers. Custody is frozen for good if their keys are lost.
+
+      - alert: KalderaThresholdMarginCritical
+        expr: kaldera_threshold_margin_ratio < 0.05
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The healthy weight is less than 5 points above the signing threshold.
+          action: Contact the silent and lagging operators in /v1/signers.
+
+      - alert: KalderaThresholdMarginLow
+        expr: kaldera_threshold_margin_ratio < 0.15
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The healthy weight is less than 15 points above the signing threshold.
+          action: Postpone maintenance and contact the unhealthy operators in /v1/signers.
+
+      - alert: KalderaRefundDeadlineAtRisk
+        expr: kaldera_refund_deadline_slack_blocks < 0
+        labels: {severity: critical}
+        annotations:
+          summary: The limit refunds cannot all be paid within 40 blocks.
+          action: Check the threshold margin and the forks. The refunds are late, not lost.
+
+      - alert: KalderaRefundConditionsUnmet
+        expr: (kaldera_custody_priority == 0 or kaldera_waits_for_finality == 1) and kaldera_live == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: 20,000 limit refunds would take more than 40 blocks.
+          action: Give custody priority on the ledger and turn wait_for_finality off, or silence this alert.
+
+      - alert: KalderaPayoutsStalled
+        expr: kaldera_oldest_batch_age_blocks > 45
+        labels: {severity: critical}
+        annotations:
+          summary: A sealed batch has waited for longer than a full refund backlog takes.
+          action: Check the threshold margin, the connected weight and the ledger.
+
+      - alert: KalderaHashMismatch
+        expr: kaldera_hash_mismatch_weight_ratio > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Some signers attest another state hash than this node.
+          action: Find them in /v1/signers and compare software versions.
+
+      - alert: KalderaMismatchReplay
+        expr: increase(kaldera_mismatch_replays_total[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: The node replayed from genesis because its state conflicted with the ledger or a majority.
+          action: If the node is live again, its state was corrupt. Test the machine's memory.
+
+      - alert: KalderaStaleFeeds
+        expr: 3 * kaldera_fresh_feeds <= 2 * kaldera_signers
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: Too few price feeds are fresh, so the limit uses old prices.
+          action: Contact the silent operators in /v1/signers.
+
+  - name: kaldera-node
+    rules:
+      - alert: KalderaNodeDown
+        expr: up{job="kaldera"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The node does not answer.
+          action: Read its log with journalctl -u kaldera-node.
+
+      - alert: KalderaNotSigning
+        expr: kaldera_signing == 0 and kaldera_halted == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The node is syncing, or its key is not elected.
+          action: The detail field of /v1/status gives the reason.
+
+      - alert: KalderaLagging
+        expr: kaldera_lag_blocks > 2 and kaldera_live == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The node is behind the ledger and may be rotated out.
+          action: Find the slow stage in kaldera_stage_duration_seconds.
+
+      - alert: KalderaLedgerStalled
+        expr: changes(kaldera_ledger_height[2m]) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No ledger endpoint has a new block.
+          action: Check the endpoints in ledger.urls.
+
+      - alert: KalderaPeersUnreachable
+        expr: kaldera_connected_weight_ratio < kaldera_threshold_weight_ratio and kaldera_signing == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The node is connected to less than the threshold weight.
+          action: Check the firewall and peer.endpoint.
+
+      - alert: KalderaHeartbeatsRefused
+        expr: increase(kaldera_heartbeats_refused_total[5m]) > 10
+        labels: {severity: warning}
+        annotations:
+          summary: The ledger does not accept the node's heartbeats.
+          action: Check that the signing key's address has a ledger account.
+
+      - alert: KalderaPriceSourceFailing
+        expr: increase(kaldera_price_source_failures_total[5m]) > 10
+        labels: {severity: warning}
+        annotations:
+          summary: The price file or URL cannot be read.
+          action: The node's log names the cause.
+
+      - alert: KalderaSnapshotsFailing
+        expr: increase(kaldera_snapshot_save_failures_total[2h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A snapshot could not be written, so the next restart will be slower.
+          action: Free space in the data directory.
