@@ -2,7 +2,6 @@ package audit
 
 import (
 	"maps"
-	"slices"
 	"testing"
 
 	"github.com/kaldera-market/kaldera/internal/replay/replaytest"

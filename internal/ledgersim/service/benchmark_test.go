@@ -3,7 +3,6 @@ package service_test
 import (
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"syscall"
 	"testing"
