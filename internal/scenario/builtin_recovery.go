@@ -23,6 +23,7 @@ func addCrashRecovery(b *builder) {
 	b.addFault(150, workload.OpFillDisk, b.nodes...)
 	b.addFault(165, workload.OpRestart, b.selectGroup(0)...)
 	b.expectAt(metricCurrentNodeCount, 183, b.shape.Nodes)
+	b.expectAt(metricFailedSaveNodes, 183, b.shape.Nodes)
 	b.addFault(184, workload.OpFreeDisk, b.nodes...)
 	b.expect(metricLateWithdrawalCount, first, last, 0)
 	b.expectAt(metricCurrentNodeCount, last, b.shape.Nodes)
@@ -59,7 +60,7 @@ func (b *builder) addPartition(first, last, sideSize int) {
 // the scenario can observe them while they are behind.
 func (b *builder) addDamagedRestart(block int, damage workload.Op, nodes []int) {
 	b.addFault(block, damage, nodes...)
-	b.addSlowNodes(block, nodes, 10*slowDelayMs)
+	b.addSlowNodes(block, nodes, slowDelayMs)
 	b.addFault(block+1, workload.OpRestart, nodes...)
 	b.expectAt(metricSyncingNodeCount, block+3, len(nodes))
 	b.addSlowNodes(block+4, nodes, 0)
@@ -69,15 +70,25 @@ func (b *builder) addDamagedRestart(block int, damage workload.Op, nodes []int) 
 func addFaultySigners(b *builder) {
 	const phaseBlocks, mixed, honest, theft = 20, 85, 105, 115
 	b.base.Genesis.SnapshotIntervalBlocks = recoverySnapshotBlocks
-	group, victim := b.selectGroup(0), b.selectLastNode()
+	group := b.selectGroup(0)
 	modes := []string{modeWrongSignatures, modeSilent, modeBadSnapshots, modeWrongHashes}
 	for phase, mode := range modes {
 		b.addControl(5+phase*phaseBlocks, workload.OpMisbehave, workload.Control{Nodes: group, Mode: mode})
 	}
-	// An honest node needs a snapshot while the group serves bad ones.
-	b.addFault(8+2*phaseBlocks, workload.OpWipe, victim)
-	b.addFault(9+2*phaseBlocks, workload.OpRestart, victim)
-	b.expectAt(metricCurrentNodeCount, 3*phaseBlocks, b.shape.Nodes)
+	b.expectAtLeast(metricInvalidSignatureNodes, 1, phaseBlocks, 1)
+	b.expectAtLeast(metricHashMismatchNodes, 1, mixed-1, b.shape.Nodes-len(group))
+
+	// Another group needs snapshots while the first serves bad ones. It is too slow to catch up by replay.
+	const wipe, recovered = 7 + 2*phaseBlocks, 3*phaseBlocks + 3
+	victims := b.selectGroup(1)
+	b.addFault(wipe, workload.OpWipe, victims...)
+	b.addSlowNodes(wipe, victims, slowDelayMs)
+	b.addFault(wipe+1, workload.OpRestart, victims...)
+	b.addSlowNodes(wipe+8, victims, 0)
+	b.expectAtLeast(metricFailedFetchNodes, 1, recovered, 1)
+	b.expectAt(metricFetchedSnapshotNodes, recovered, len(victims))
+	b.expectAt(metricCurrentNodeCount, recovered, b.shape.Nodes)
+
 	for index, node := range group {
 		b.addControl(mixed, workload.OpMisbehave, workload.Control{Nodes: []int{node}, Mode: modes[index%len(modes)]})
 	}

@@ -30,6 +30,12 @@ const (
 	metricSyncingNodeCount    = "syncing_node_count"
 	metricHaltedNodeCount     = "halted_node_count"
 	metricLateWithdrawalCount = "late_withdrawal_count"
+
+	metricInvalidSignatureNodes = "invalid_signature_node_count"
+	metricHashMismatchNodes     = "hash_mismatch_node_count"
+	metricFetchedSnapshotNodes  = "fetched_snapshot_node_count"
+	metricFailedFetchNodes      = "failed_fetch_node_count"
+	metricFailedSaveNodes       = "failed_save_node_count"
 )
 
 // metric has either probe, which reads the running network, or measure, which reads the final chain.
@@ -43,6 +49,12 @@ var metrics = map[string]metric{
 	metricCurrentNodeCount:    {probe: (*runner).countCurrentNodes},
 	metricSyncingNodeCount:    {probe: (*runner).countSyncingNodes},
 	metricHaltedNodeCount:     {probe: (*runner).countHaltedNodes},
+
+	metricInvalidSignatureNodes: newPrometheusMetric("kaldera_signatures_invalid_total"),
+	metricHashMismatchNodes:     newPrometheusMetric("kaldera_hash_mismatch_weight_ratio"),
+	metricFetchedSnapshotNodes:  newPrometheusMetric("kaldera_snapshots_fetched_total"),
+	metricFailedFetchNodes:      newPrometheusMetric("kaldera_snapshot_fetch_failures_total"),
+	metricFailedSaveNodes:       newPrometheusMetric("kaldera_snapshot_save_failures_total"),
 
 	metricWithdrawalCount:     {measure: func(w window) (int, bool) { return w.countPaid(protocol.Withdrawal), true }},
 	metricRefundCount:         {measure: func(w window) (int, bool) { return w.countPaid(protocol.LimitRefund), true }},

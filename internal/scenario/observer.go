@@ -23,6 +23,8 @@ type observer struct {
 	chain  *replay.Chain
 	// busyHeight is the last height after which custody still owed a transaction.
 	busyHeight uint64
+	// eventCount measures the work of the blocks that the ledger published last: one, or a whole branch.
+	eventCount int
 	// recentBatches holds the latest executed batches, oldest first.
 	recentBatches []executedBatch
 }
@@ -52,6 +54,10 @@ func (o *observer) applyBlock(ctx context.Context, height uint64) ([]executedBat
 	// Each block seals a batch if any payout is queued, so no outstanding batch means no debt.
 	if len(o.chain.State().Payouts().Outstanding()) > 0 && events.Theft == nil {
 		o.busyHeight = height
+	}
+	o.eventCount += events.OperationCount + len(events.Orders)
+	for _, batch := range slices.Concat(events.Sealed, events.Executed) {
+		o.eventCount += len(batch.Payouts)
 	}
 	executed := o.listExecutedBatches(events)
 	kept := slices.DeleteFunc(o.recentBatches, func(batch executedBatch) bool { return batch.height >= height })

@@ -1,7 +1,12 @@
 package scenario
 
 import (
+	"bufio"
 	"context"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
 	"sync"
 
 	"github.com/kaldera-market/kaldera/api"
@@ -76,4 +81,35 @@ func (r *runner) countSignedTransfers(ctx context.Context) (count int, err error
 		}
 	}
 	return count, err
+}
+
+// newPrometheusMetric counts the nodes whose Prometheus sample of that name is above zero. It shows
+// that an injected fault reached the code that must handle it.
+func newPrometheusMetric(name string) metric {
+	return metric{probe: func(r *runner, ctx context.Context) (int, error) {
+		return r.countNodes(ctx, func(node *devnet.Node, _ *api.Status) bool {
+			value, err := readSample(ctx, node.URL+"/metrics", name)
+			return err == nil && value > 0
+		})
+	}}
+}
+
+func readSample(ctx context.Context, url, name string) (float64, error) {
+	ctx, cancel := context.WithTimeout(ctx, conditionTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return 0, err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return 0, err
+	}
+	defer response.Body.Close()
+	for lines := bufio.NewScanner(response.Body); lines.Scan(); {
+		if value, found := strings.CutPrefix(lines.Text(), name+" "); found {
+			return strconv.ParseFloat(value, 64)
+		}
+	}
+	return 0, fmt.Errorf("%s has no sample %s", url, name)
 }
