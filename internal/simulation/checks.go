@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"fmt"
+
 	"github.com/kaldera-market/kaldera/internal/audit"
 	"github.com/kaldera-market/kaldera/internal/event"
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
@@ -101,7 +103,7 @@ func (c *checker) checkEndState() {
 	c.conditions.Forks, c.conditions.ExpectsDrained = c.ledger.forks, isComplete
 	report := c.auditor.BuildReport(c.conditions)
 	for _, violation := range report.Violations {
-		c.reportViolation("%s: height %d: %s", violation.Promise, violation.Height, violation.Message)
+		c.result.Violations = append(c.result.Violations, fmt.Sprintf("%s: height %d: %s", violation.Promise, violation.Height, violation.Message))
 	}
 	c.result.Counts["blocks"] += report.FinalHeight
 	c.result.Counts["payouts"] += uint64(report.PayoutCount)

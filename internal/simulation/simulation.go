@@ -38,7 +38,8 @@ type Options struct {
 
 // Result is the outcome of one run.
 type Result struct {
-	Seed       uint64   `json:"seed"`
+	Seed uint64 `json:"seed"`
+	// Violations holds the violation that ended the run, if any, and then those of the audit.
 	Violations []string `json:"violations"`
 	// TraceHash commits to every block and peer message of the run and to its time.
 	TraceHash ledger.Hash `json:"trace_hash"`
@@ -188,9 +189,12 @@ func (s *simulation) drawPercent(percent int) bool { return s.random.IntN(100) <
 
 func (s *simulation) hasFailed() bool { return len(s.result.Violations) > 0 }
 
+// reportViolation ends the run at the next block. Only the first is kept; the others follow from it.
 func (s *simulation) reportViolation(format string, arguments ...any) {
-	s.result.Violations = append(s.result.Violations, fmt.Sprintf(format, arguments...))
 	s.logEvent("VIOLATION "+format, arguments...)
+	if !s.hasFailed() {
+		s.result.Violations = []string{fmt.Sprintf(format, arguments...)}
+	}
 }
 
 func (s *simulation) logEvent(format string, arguments ...any) {
