@@ -10,7 +10,7 @@ import (
 // CollectorCount is the number of collectors in one draw. While a threshold of more than 70% of the
 // weight works, all of them are faulty with probability below 0.3^8, once in 15,000 draws.
 // journal/signature-exchange.md compares this with sending every signature to every signer.
-const CollectorCount = ledger.AuthorityKeysMax
+const CollectorCount = 8
 
 // SelectCollectors draws CollectorCount distinct keys of authority, or all if it has fewer. A key's
 // chance is proportional to its weight, because the failure model bounds the faulty weight, not the
