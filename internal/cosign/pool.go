@@ -103,9 +103,6 @@ func (p *Pool) SetBatches(batches []*payout.Batch, custodySequence uint64) {
 func (p *Pool) newEntry(batch *payout.Batch) *entry {
 	collectors := SelectCollectors(batch.Authority, batch.Transaction.Anchor.Hash)
 	created := &entry{tally: tally{batch: batch}, sealCollectors: collectors, unsent: collectors}
-	for index := range batch.Authority.Keys {
-		created.unsent.Add(index)
-	}
 	for _, key := range p.keys {
 		if index, found := batch.Authority.FindKey(key.PublicKey()); found {
 			created.ownKey, created.ownKeyIndex = key, index

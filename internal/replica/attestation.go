@@ -11,7 +11,7 @@ const (
 	// the message rate of 100 nodes does not grow with the block rate.
 	attestationIntervalMs = 2_500
 	// attestationPeersPerBlockMin reaches 100 peers within attestationsPerMessageMax blocks of any speed.
-	attestationPeersPerBlockMin = protocol.SignersMax
+	attestationPeersPerBlockMin = 4
 )
 
 // attestationSender visits the peers in round-robin order.
