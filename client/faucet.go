@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/kaldera-market/kaldera/api"
@@ -13,7 +12,10 @@ const faucetAttemptsMax = 3
 
 // RequestFunds asks a development ledger's faucet for coins and waits for its transfer. The faucet
 // does not resubmit, so if a fork drops the transfer, RequestFunds asks again.
-func (t *Trader) RequestFunds(ctx context.Context) (*api.LedgerTransaction, error) {
+func (t *Trader) RequestFunds(ctx context.Context) (*api.TransactionLookup, error) {
+	if !t.network.HasFaucet {
+		return nil, fmt.Errorf("ledger %s has no faucet; have coins transferred to %s instead", t.network.ChainID, t.Address())
+	}
 	for range faucetAttemptsMax {
 		var result ledger.SubmitResult
 		if err := t.client.post(ctx, "/v1/ledger/faucet", api.FaucetRequest{Address: t.Address()}, &result); err != nil {
@@ -22,40 +24,15 @@ func (t *Trader) RequestFunds(ctx context.Context) (*api.LedgerTransaction, erro
 		if !result.IsPending() {
 			return nil, &RefusedError{Code: result.Code, Message: result.Message}
 		}
-		transaction, err := t.waitLedgerTransaction(ctx, result.ID)
-		if err != nil || transaction.Status != api.TransactionUnknown {
-			return transaction, err
+		outcome, err := t.pollUntilSettled(ctx, result.ID, t.client.lookupOnLedger, func(pollErr error) error {
+			if IsNotFound(pollErr) {
+				return pollErr
+			}
+			return nil
+		})
+		if !IsNotFound(err) {
+			return outcome, err
 		}
 	}
 	return nil, fmt.Errorf("the ledger dropped the faucet's transfer %d times", faucetAttemptsMax)
-}
-
-// waitLedgerTransaction polls until the transaction has the configured confirmation or is dropped.
-func (t *Trader) waitLedgerTransaction(ctx context.Context, id ledger.Hash) (*api.LedgerTransaction, error) {
-	for {
-		transaction, err := t.client.GetLedgerTransaction(ctx, id)
-		switch {
-		case errors.Is(err, ErrUnavailable):
-		case err != nil:
-			return nil, err
-		case transaction.Status == api.TransactionUnknown,
-			t.options.Confirmation.isReached(transaction.Status == api.TransactionIncluded, transaction.Final):
-			return transaction, nil
-		}
-		t.reportProgress(Progress{TransactionID: id, Outcome: describeLedgerTransaction(transaction), Err: err})
-		if err := sleep(ctx, t.sender.options.PollInterval); err != nil {
-			return nil, err
-		}
-	}
-}
-
-func describeLedgerTransaction(transaction *api.LedgerTransaction) *api.TransactionLookup {
-	if transaction == nil {
-		return nil
-	}
-	outcome := &api.TransactionLookup{ID: transaction.ID, Status: transaction.Status}
-	if transaction.Status == api.TransactionIncluded {
-		outcome.Inclusion = &api.Inclusion{Height: transaction.IncludedHeight, Final: transaction.Final, TransactionID: transaction.ID}
-	}
-	return outcome
 }

@@ -17,6 +17,7 @@ const (
 	testChainID      = "sender-test"
 	testCoin         = "COIN"
 	initialBalance   = 1000
+	producerIndex    = 255
 	fundedKeyCount   = 8
 	testPollInterval = 100 * time.Millisecond
 )
@@ -72,15 +73,20 @@ func startSender(t testing.TB, base Ledger, options SenderOptions) *Sender {
 	return sender
 }
 
-func newMemoryLedger(t *testing.T) *memoryLedger {
+func newTestGenesis() *ledgersim.Genesis {
 	genesis := &ledgersim.Genesis{
-		Version: ledgersim.GenesisFormatVersion, ChainID: testChainID, ProducerKey: newTestKey(255).PublicKey(),
+		Version: ledgersim.GenesisFormatVersion, ChainID: testChainID, ProducerKey: newTestKey(producerIndex).PublicKey(),
 		Coins: []ledger.Coin{{Symbol: testCoin, Decimals: 3}},
 	}
 	for index := range fundedKeyCount {
 		genesis.Accounts = append(genesis.Accounts, ledgersim.GenesisAccount{Address: newTestKey(index).Address(), Balances: []uint64{initialBalance}})
 	}
-	simulator, err := ledgersim.New(genesis, newTestKey(255), ledgersim.Options{})
+	return genesis
+}
+
+func newMemoryLedger(t *testing.T) *memoryLedger {
+	genesis := newTestGenesis()
+	simulator, err := ledgersim.New(genesis, newTestKey(producerIndex), ledgersim.Options{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -144,7 +150,7 @@ func (l *memoryLedger) dropBlocks(depth uint64) {
 
 func (l *memoryLedger) reload(droppedCount uint64) (err error) {
 	previous := l.simulator
-	l.simulator, err = ledgersim.New(l.genesis, newTestKey(255), ledgersim.Options{})
+	l.simulator, err = ledgersim.New(l.genesis, newTestKey(producerIndex), ledgersim.Options{})
 	for height := uint64(1); height <= previous.Head().Height-droppedCount && err == nil; height++ {
 		block, _ := previous.GetBlock(height)
 		err = l.simulator.ReplayBlock(block.Encoded)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -66,45 +67,77 @@ func (e *UnconfirmedError) Error() string {
 
 func (e *UnconfirmedError) Unwrap() error { return e.Cause }
 
-func (t *Trader) waitOutcome(ctx context.Context, submission *Submission) (*api.TransactionLookup, error) {
+// lookupFunc returns the current outcome of a transaction.
+type lookupFunc func(context.Context, ledger.Hash) (*api.TransactionLookup, error)
+
+// lookupOnExchange is the lookupFunc of a transaction that the exchange must execute.
+func (c *Client) lookupOnExchange(ctx context.Context, id ledger.Hash) (*api.TransactionLookup, error) {
+	outcome, err := c.LookupTransaction(ctx, id)
+	if err == nil && outcome.Inclusion != nil && len(outcome.Operations) == 0 {
+		return nil, fmt.Errorf("block %d includes it, but the exchange is frozen and did not execute it", outcome.Inclusion.Height)
+	}
+	return outcome, err
+}
+
+// lookupOnLedger is the lookupFunc of a transfer that does not concern the exchange.
+func (c *Client) lookupOnLedger(ctx context.Context, id ledger.Hash) (*api.TransactionLookup, error) {
+	transaction, err := c.GetLedgerTransaction(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	outcome := &api.TransactionLookup{ID: id, Status: transaction.Status, Operations: []api.OperationOutcome{}}
+	outcome.Height, outcome.FinalHeight = transaction.Height, ledger.ComputeFinalHeight(transaction.Height)
+	switch transaction.Status {
+	case api.TransactionUnknown:
+		return nil, &api.Error{Status: http.StatusNotFound, Code: api.CodeNotFound, Detail: "the ledger has no transaction " + id.String()}
+	case api.TransactionIncluded:
+		outcome.Inclusion = &api.Inclusion{Height: transaction.IncludedHeight, Final: transaction.Final, TransactionID: id}
+		outcome.Summary = "The coins were transferred on the ledger."
+	default:
+		outcome.Summary = "The transfer waits in the ledger's mempool."
+	}
+	return outcome, nil
+}
+
+func (t *Trader) sendAndWait(ctx context.Context, request Request, lookup lookupFunc) (*api.TransactionLookup, error) {
+	submissions, err := t.sender.Send(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	submission := submissions[0]
+	outcome, err := t.pollUntilSettled(ctx, submission.ID(), lookup, func(error) error { return submission.Err() })
+	if _, isRefused := errors.AsType[*RefusedError](err); isRefused {
+		return nil, err
+	}
+	if err != nil {
+		return nil, &UnconfirmedError{TransactionID: submission.ID(), Cause: err}
+	}
+	return outcome, findRejection(outcome)
+}
+
+// pollUntilSettled keeps polling while no node is available or the transaction is not found, as it is
+// between its loss and its resubmission, unless checkFailure returns an error.
+func (t *Trader) pollUntilSettled(
+	ctx context.Context, id ledger.Hash, lookup lookupFunc, checkFailure func(pollErr error) error,
+) (*api.TransactionLookup, error) {
 	for {
-		outcome, err := t.pollOutcome(ctx, submission)
-		if outcome != nil {
-			return outcome, findRejection(outcome)
+		outcome, pollErr := lookup(ctx, id)
+		if pollErr == nil && t.options.Confirmation.isSettled(outcome) {
+			t.observeHeight(outcome.Height)
+			return outcome, nil
 		}
-		if err == nil {
-			err = sleep(ctx, t.sender.options.PollInterval)
-		}
-		if _, isRefused := errors.AsType[*RefusedError](err); isRefused {
+		if err := checkFailure(pollErr); err != nil {
 			return nil, err
 		}
-		if err != nil {
-			return nil, &UnconfirmedError{TransactionID: submission.ID(), Cause: err}
+		if pollErr != nil && !IsNotFound(pollErr) && !errors.Is(pollErr, ErrUnavailable) {
+			return nil, pollErr
 		}
-	}
-}
-
-// pollOutcome returns neither an outcome nor an error while the transaction is not settled.
-func (t *Trader) pollOutcome(ctx context.Context, submission *Submission) (*api.TransactionLookup, error) {
-	if err := submission.Err(); err != nil {
-		return nil, err
-	}
-	outcome, err := t.client.LookupTransaction(ctx, submission.ID())
-	if err == nil && t.options.Confirmation.isSettled(outcome) {
-		t.observeHeight(outcome.Height)
-		return outcome, nil
-	}
-	// A transaction is not found between its loss and its resubmission.
-	if err != nil && !IsNotFound(err) && !errors.Is(err, ErrUnavailable) {
-		return nil, err
-	}
-	t.reportProgress(Progress{TransactionID: submission.ID(), Outcome: outcome, Err: err})
-	return nil, nil
-}
-
-func (t *Trader) reportProgress(progress Progress) {
-	if t.options.OnProgress != nil {
-		t.options.OnProgress(progress)
+		if t.options.OnProgress != nil {
+			t.options.OnProgress(Progress{TransactionID: id, Outcome: outcome, Err: pollErr})
+		}
+		if err := sleep(ctx, t.sender.options.PollInterval); err != nil {
+			return nil, err
+		}
 	}
 }
 

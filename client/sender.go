@@ -19,7 +19,7 @@ import (
 const (
 	defaultPendingMax     = 1 << 20
 	pollsPerBlock         = 12
-	pollIntervalMin       = 20 * time.Millisecond
+	pollIntervalFloor     = 20 * time.Millisecond
 	concurrentRequestsMax = 16
 	ledgerRequestTimeout  = 30 * time.Second
 	// saltHeightMin is an expiry height that no chain reaches: 100,000 years of 3-second blocks.
@@ -103,7 +103,7 @@ func NewSender(ctx context.Context, base Ledger, options SenderOptions) (*Sender
 }
 
 func computePollInterval(blockIntervalMs uint64) time.Duration {
-	return max(time.Duration(blockIntervalMs)*time.Millisecond/pollsPerBlock, pollIntervalMin)
+	return max(time.Duration(blockIntervalMs)*time.Millisecond/pollsPerBlock, pollIntervalFloor)
 }
 
 // Close stops resubmitting. Submissions that are not final fail with ErrClosed.

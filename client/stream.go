@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	pingInterval      = 5 * time.Second
-	reconnectDelayMin = 50 * time.Millisecond
-	reconnectDelayMax = 3 * time.Second
+	pingInterval          = 5 * time.Second
+	reconnectDelayInitial = 50 * time.Millisecond
+	reconnectDelayMax     = 3 * time.Second
 )
 
 var errConsumerStopped = errors.New("consumer stopped the iteration")
@@ -40,10 +40,10 @@ func (c *Client) Subscribe(ctx context.Context, subscriptions ...Subscription) i
 		for _, subscription := range subscriptions {
 			cursors[normalizeTopic(subscription.Topic)] = subscription.Cursor
 		}
-		for delay := reconnectDelayMin; ; delay = min(2*delay, reconnectDelayMax) {
+		for delay := reconnectDelayInitial; ; delay = min(2*delay, reconnectDelayMax) {
 			index := c.nodes.currentIndex.Load()
 			err := c.streamFromNode(ctx, c.nodes.urls[index], cursors, func(message *api.StreamMessage) bool {
-				delay = reconnectDelayMin
+				delay = reconnectDelayInitial
 				return yield(message, nil)
 			})
 			if errors.Is(err, errConsumerStopped) {

@@ -84,7 +84,7 @@ func (t *Trader) Execute(ctx context.Context, operations ...protocol.Operation) 
 	return t.ExecuteRequest(ctx, protocol.LaneData, protocol.WrapOperations(operations...)...)
 }
 
-// ExecuteRequest is Execute for any ledger operations on any lane.
+// ExecuteRequest is Execute for ledger operations on any lane. At least one must concern the exchange.
 func (t *Trader) ExecuteRequest(ctx context.Context, lane uint8, operations ...ledger.Operation) (*api.TransactionLookup, error) {
 	// A halted exchange executes nothing, and a deposit would go to a compromised custody account.
 	status, err := t.client.GetStatus(ctx)
@@ -94,9 +94,5 @@ func (t *Trader) ExecuteRequest(ctx context.Context, lane uint8, operations ...l
 	if status.State == api.StateHalted {
 		return nil, fmt.Errorf("the node is halted at block %d, so nothing was sent: %s", status.Height, status.Detail)
 	}
-	submissions, err := t.sender.Send(ctx, Request{Key: t.key, Lane: lane, Operations: operations})
-	if err != nil {
-		return nil, err
-	}
-	return t.waitOutcome(ctx, submissions[0])
+	return t.sendAndWait(ctx, Request{Key: t.key, Lane: lane, Operations: operations}, t.client.lookupOnExchange)
 }

@@ -98,7 +98,9 @@ func (t *Trader) transferCoins(ctx context.Context, coin protocol.AssetID, trans
 	if balance := account.Balances[asset.Symbol]; balance < transfer.Amount {
 		return nil, &InsufficientFundsError{Asset: asset, Required: transfer.Amount, Available: balance, IsOnLedger: true}
 	}
-	transfer.Coin = asset.Symbol
+	if transfer.Coin = asset.Symbol; transfer.To != t.network.CustodyAddress {
+		return t.sendAndWait(ctx, NewTransferRequest(t.key, transfer), t.client.lookupOnLedger)
+	}
 	return t.ExecuteRequest(ctx, protocol.LaneTransfer, ledger.Operation{Transfer: &transfer})
 }
 

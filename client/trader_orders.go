@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -106,6 +107,26 @@ func (t *Trader) CancelAll(ctx context.Context, market string) (*api.Transaction
 		return nil, err
 	}
 	return t.Execute(ctx, protocol.CancelAll{Market: marketID})
+}
+
+// ListTakerFills returns the trades that the orders of outcome made on arrival, in execution order.
+func (t *Trader) ListTakerFills(ctx context.Context, outcome *api.TransactionLookup) ([]api.Fill, error) {
+	fills := []api.Fill{}
+	for request, hasMore := (PageRequest{}), outcome.Inclusion != nil; hasMore; {
+		page, err := t.Client().ListFills(ctx, t.Address(), request)
+		if err != nil {
+			return nil, err
+		}
+		request, hasMore = PageRequest{Limit: pageSizeMax, Cursor: page.NextCursor}, page.NextCursor != ""
+		for _, fill := range page.Items {
+			if fill.TransactionID == outcome.ID {
+				fills = append(fills, fill)
+			}
+			hasMore = hasMore && fill.Height >= outcome.Inclusion.Height
+		}
+	}
+	slices.Reverse(fills)
+	return fills, nil
 }
 
 func (t *Trader) getOpenOrder(ctx context.Context, id uint64) (*api.Order, error) {

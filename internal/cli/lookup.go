@@ -63,12 +63,7 @@ func (r *lookupRunner) showTransaction(id ledger.Hash) error {
 	if err != nil {
 		return err
 	}
-	return printResult(r.command, outcome, func(output io.Writer) {
-		if len(outcome.Operations) == 0 {
-			fmt.Fprintln(output, outcome.Summary)
-		}
-		printOutcome(output, outcome)
-	})
+	return printResult(r.command, outcome, func(output io.Writer) { printOutcome(output, outcome) })
 }
 
 func (r *lookupRunner) showPayout(id protocol.PayoutID) error {

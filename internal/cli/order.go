@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"strconv"
 	"strings"
 
@@ -42,7 +43,9 @@ func newPlaceOrderCommand(side protocol.Side) *cobra.Command {
 	timeInForce := flags.String("time-in-force", "GTC", "`policy` for the part that does not trade at once: GTC, IOC, FOK or POST_ONLY")
 	expiryBlocks := flags.Uint32("expires-in", 0, "cancel the order after this many `blocks` (default: never)")
 	flags.Func("id", "order `id`, distinct from those of your open orders (default: random)", func(text string) (err error) {
-		order.ID, err = parseOrderID(text)
+		if order.ID, err = parseOrderID(text); err == nil && order.ID == 0 {
+			return errors.New("expected a positive integer")
+		}
 		return err
 	})
 	flags.BoolVar(&order.AllowFarPrice, "allow-far-price", false, allowFarPriceUsage)
@@ -57,7 +60,7 @@ func newPlaceOrderCommand(side protocol.Side) *cobra.Command {
 		order.TimeInForce, err = protocol.ParseTimeInForce(strings.ReplaceAll(*timeInForce, "-", "_"))
 		return err
 	}
-	return runTransaction(command, func(ctx context.Context, trader *client.Trader, arguments []string) (*api.TransactionLookup, error) {
+	return runOrder(command, func(ctx context.Context, trader *client.Trader, arguments []string) (*api.TransactionLookup, error) {
 		order.Quantity, order.Market = arguments[0], arguments[1]
 		if *expiryBlocks > 0 {
 			order.ExpiryHeight = trader.Network().Height + uint64(*expiryBlocks)
@@ -80,12 +83,36 @@ The order keeps its id and loses its time priority.`,
 	command.Flags().StringVar(&change.Quantity, "quantity", "", "new `quantity` (default: what remains of the order now)")
 	command.Flags().BoolVar(&change.AllowFarPrice, "allow-far-price", false, allowFarPriceUsage)
 	command.MarkFlagsOneRequired("price", "quantity")
-	return runTransaction(command, func(ctx context.Context, trader *client.Trader, arguments []string) (*api.TransactionLookup, error) {
+	return runOrder(command, func(ctx context.Context, trader *client.Trader, arguments []string) (*api.TransactionLookup, error) {
 		id, err := parseOrderID(arguments[0])
 		if err != nil {
 			return nil, err
 		}
 		return trader.ReplaceOrder(ctx, id, change)
+	})
+}
+
+// runOrder is runTransaction for an order, whose fills it prints too.
+func runOrder(command *cobra.Command, send sendAction) *cobra.Command {
+	return runWithTrader(command, func(ctx context.Context, trader *client.Trader, arguments []string) error {
+		outcome, err := send(ctx, trader, arguments)
+		if err != nil {
+			return err
+		}
+		// The order is placed, so a failure to read its fills must not fail the command.
+		fills, err := trader.ListTakerFills(ctx, outcome)
+		if err != nil {
+			printNotice(command, "the order's fills are unavailable: %v", err)
+		}
+		result := struct {
+			*api.TransactionLookup
+			Fills []api.Fill `json:"fills"`
+		}{outcome, fills}
+		return printResult(command, result, func(output io.Writer) {
+			if printOutcome(output, outcome); len(fills) > 0 {
+				printFills(output, fills)
+			}
+		})
 	})
 }
 

@@ -15,10 +15,11 @@ import (
 func Run(arguments []string, stdout, stderr io.Writer) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	return runCommand(ctx, arguments, stdout, stderr)
+	return RunContext(ctx, arguments, stdout, stderr)
 }
 
-func runCommand(ctx context.Context, arguments []string, stdout, stderr io.Writer) int {
+// RunContext is Run with a context in place of the signals.
+func RunContext(ctx context.Context, arguments []string, stdout, stderr io.Writer) int {
 	root := newRootCommand()
 	root.SetArgs(arguments)
 	root.SetOut(stdout)

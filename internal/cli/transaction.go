@@ -34,7 +34,10 @@ type traderFlags struct {
 	timeout          time.Duration
 }
 
-type traderAction func(ctx context.Context, trader *client.Trader, arguments []string) error
+type (
+	traderAction func(ctx context.Context, trader *client.Trader, arguments []string) error
+	sendAction   func(ctx context.Context, trader *client.Trader, arguments []string) (*api.TransactionLookup, error)
+)
 
 // runWithTrader adds the flags that select a key, a node and a confirmation level to command, and
 // makes run its action.
@@ -82,9 +85,7 @@ func (f *traderFlags) connectTrader(
 }
 
 // runTransaction is runWithTrader for a command that sends one transaction and prints its outcome.
-func runTransaction(
-	command *cobra.Command, send func(context.Context, *client.Trader, []string) (*api.TransactionLookup, error),
-) *cobra.Command {
+func runTransaction(command *cobra.Command, send sendAction) *cobra.Command {
 	return runWithTrader(command, func(ctx context.Context, trader *client.Trader, arguments []string) error {
 		outcome, err := send(ctx, trader, arguments)
 		if err != nil {
@@ -108,15 +109,13 @@ func printPartialEffects(command *cobra.Command, outcome *api.TransactionLookup)
 }
 
 func printOutcome(output io.Writer, outcome *api.TransactionLookup) {
+	if len(outcome.Operations) == 0 {
+		fmt.Fprintln(output, outcome.Summary)
+	}
 	for _, operation := range outcome.Operations {
 		fmt.Fprintln(output, operation.Summary)
 	}
 	fmt.Fprintf(output, "Transaction %s %s\n", outcome.ID, formatInclusion(outcome.Inclusion))
-	for _, operation := range outcome.Operations {
-		if payout := operation.Payout; payout != nil && payout.Payment != nil && payout.BatchID != outcome.ID {
-			fmt.Fprintf(output, "Payment     %s %s\n", payout.BatchID, formatInclusion(payout.Payment))
-		}
-	}
 }
 
 func formatInclusion(inclusion *api.Inclusion) string {

@@ -46,22 +46,54 @@ func (a amounts) sum() (total uint64) {
 	return total
 }
 
-// distribute divides total in proportion to weights. It rounds the running sum in address order, not
-// each share, so the shares sum to exactly total and each is within one unit of its exact value.
-func distribute(total uint64, weights amounts) amounts {
-	var weightSum, runningWeight, scratch big.Int
-	for _, weight := range weights {
-		weightSum.Add(&weightSum, scratch.SetUint64(weight))
+// weights holds a positive integer of any size by address.
+type weights map[ledger.Address]*big.Int
+
+// add increases owner's weight by amount times factor.
+func (w weights) add(owner ledger.Address, amount uint64, factor *big.Int) {
+	if amount == 0 {
+		return
 	}
-	shares := make(amounts, len(weights))
-	var distributed uint64
-	for _, owner := range slices.SortedFunc(maps.Keys(weights), ledger.Address.Compare) {
-		runningWeight.Add(&runningWeight, scratch.SetUint64(weights[owner]))
-		scratch.Div(scratch.Mul(scratch.SetUint64(total), &runningWeight), &weightSum)
-		shares.add(owner, scratch.Uint64()-distributed)
-		distributed = scratch.Uint64()
+	product := new(big.Int).SetUint64(amount)
+	if product.Mul(product, factor); w[owner] != nil {
+		product.Add(product, w[owner])
+	}
+	w[owner] = product
+}
+
+func (w weights) sum() *big.Int {
+	total := new(big.Int)
+	for _, weight := range w {
+		total.Add(total, weight)
+	}
+	return total
+}
+
+// distribute divides total in proportion to w. It rounds the running sum in address order, not each
+// share, so the shares sum to exactly total and each is within one unit of its exact value.
+func (w weights) distribute(total uint64) amounts {
+	shares, weightSum := make(amounts, len(w)), w.sum()
+	var runningWeight, runningTotal big.Int
+	for _, owner := range slices.SortedFunc(maps.Keys(w), ledger.Address.Compare) {
+		distributed := runningTotal.Uint64()
+		runningWeight.Add(&runningWeight, w[owner])
+		runningTotal.Div(runningTotal.Mul(runningTotal.SetUint64(total), &runningWeight), weightSum)
+		shares.add(owner, runningTotal.Uint64()-distributed)
 	}
 	return shares
+}
+
+func (a amounts) toWeights() weights {
+	converted, one := make(weights, len(a)), big.NewInt(1)
+	for owner, amount := range a {
+		converted.add(owner, amount, one)
+	}
+	return converted
+}
+
+// scaleDown returns a copy of a, reduced in proportion if its sum exceeds sumMax.
+func (a amounts) scaleDown(sumMax uint64) amounts {
+	return a.toWeights().distribute(min(a.sum(), sumMax))
 }
 
 // balanceSheet holds amounts for each asset, indexed by AssetID.

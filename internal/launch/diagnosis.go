@@ -12,6 +12,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/signers"
 	"github.com/kaldera-market/kaldera/internal/wait"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 const diagnosisInterval = 250 * time.Millisecond
@@ -61,7 +62,12 @@ func Diagnose(ctx context.Context, nodes *client.Client, address ledger.Address)
 	d.examineKey(address, err != nil || signingAccount.Exists)
 	d.examineStanding()
 	d.examineHealth()
-	return d, nil
+	set, err := nodes.GetSigners(ctx)
+	if err != nil {
+		return nil, err
+	}
+	d.examinePeers(set)
+	return d, d.examineThreshold(set)
 }
 
 // WaitForStanding repeats Diagnose until the operator has the given standing, and for a signer also
@@ -140,6 +146,18 @@ func (d *Diagnosis) examineStanding() {
 	d.addFinding(operator.Standing.Code, operator.Standing.Explanation, action)
 }
 
+func (d *Diagnosis) examineThreshold(set *api.Signers) error {
+	decimals := countDecimals(set.Active.Threshold)
+	threshold, thresholdErr := protocol.ParseAmount(set.Active.Threshold, decimals)
+	healthyWeight, weightErr := protocol.ParseAmount(set.HealthyWeight, decimals)
+	if healthyWeight < threshold {
+		d.addFinding("below_threshold",
+			fmt.Sprintf("The healthy weight %s is below the threshold %s, so payouts and rotations are delayed.", set.HealthyWeight, set.Active.Threshold),
+			"Contact the operators that `kaldera operator list` shows as not healthy.")
+	}
+	return errors.Join(thresholdErr, weightErr)
+}
+
 const lagAction = "Check the node's CPU load and its connection to the ledger."
 
 func (d *Diagnosis) examineHealth() {
@@ -156,9 +174,15 @@ func (d *Diagnosis) examineHealth() {
 	case operator.Health == signers.Diverged.String() || operator.HashAgreement == api.HashDiffers:
 		d.addFinding(signers.Diverged.String(), "The operator reported a state hash that differs from this node's.", "Follow docs/runbook.md.")
 	}
-	isOwnNode := operator.SigningKey == d.Node.SigningKey
-	if operator.IsSigner && (!operator.Connected || (isOwnNode && d.Node.PeerCount == 0)) {
-		d.addFinding("disconnected", "The answering node sees no peer connection of this operator.",
-			fmt.Sprintf("Check that the node can dial out and that others can reach %s.", operator.Endpoint))
+}
+
+func (d *Diagnosis) examinePeers(set *api.Signers) {
+	action := fmt.Sprintf("Check that the node can dial out and that others can reach %s.", d.Operator.Endpoint)
+	switch {
+	case !d.Operator.IsSigner || set.Active.SignerCount == 1:
+	case d.Node.PeerCount == 0:
+		d.addFinding("disconnected", "The node has no peers.", action)
+	case !d.Operator.Connected:
+		d.addFinding("disconnected", "The operator's node is not a peer of the answering node.", action)
 	}
 }

@@ -82,17 +82,17 @@ func (f *frozenExchange) sumHoldings() balanceSheet {
 	for unpaid := range state.Payouts().All() {
 		holdings[unpaid.Asset].add(unpaid.Owner, unpaid.Amount)
 	}
-	registry, weights := state.Signers(), amounts{}
+	registry, signerWeights := state.Signers(), amounts{}
 	undistributedFees := registry.UnclaimedFees()
 	for _, operator := range registry.Operators() {
-		weights.add(operator.Owner, registry.Active().GetWeight(operator.Owner))
+		signerWeights.add(operator.Owner, registry.Active().GetWeight(operator.Owner))
 		for asset := range holdings {
 			holdings[asset].add(operator.Owner, operator.Fees[asset])
 			undistributedFees[asset] -= operator.Fees[asset]
 		}
 	}
 	for asset := range holdings {
-		holdings[asset].addAll(distribute(undistributedFees[asset], weights))
+		holdings[asset].addAll(signerWeights.toWeights().distribute(undistributedFees[asset]))
 	}
 	return holdings
 }

@@ -2,6 +2,7 @@ package launch
 
 import (
 	"fmt"
+	"math/big"
 	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/exchange"
@@ -43,10 +44,13 @@ type restitution struct {
 	state    *exchange.State
 	balances balanceSheet
 	coins    []CoinReport
-	// claimValues holds the value of each address's claims in the frozen state, in the bond asset.
-	claimValues amounts
+	// Values are exact, in base units of the bond asset times priceProduct. Rounded ones would favour
+	// dust accounts, and a surplus many times the losses would multiply that error.
+	priceProduct *big.Int
+	// claimValues holds the value of each address's claims in the frozen state.
+	claimValues weights
 	// lossValues holds, for each tranche, the value of the claims that no coin covers.
-	lossValues     [trancheCount]amounts
+	lossValues     [trancheCount]weights
 	forfeitedBonds uint64
 	compensation   amounts
 }
@@ -60,12 +64,17 @@ const (
 func computeRestitution(frozen *frozenExchange, paidIn balanceSheet, successors []protocol.GenesisOperator) *restitution {
 	r := &restitution{
 		state: frozen.chain.State(), balances: frozen.sumHoldings(),
-		claimValues: amounts{}, lossValues: [trancheCount]amounts{{}, {}}, compensation: amounts{},
+		priceProduct: big.NewInt(1), claimValues: weights{}, lossValues: [trancheCount]weights{{}, {}}, compensation: amounts{},
 	}
+	var coins []protocol.AssetID
 	for index, asset := range r.state.Catalog().Assets {
 		if coin := protocol.AssetID(index); asset.IsCoin {
-			r.restoreCoins(coin, r.collectClaims(frozen, coin), paidIn[coin])
+			coins = append(coins, coin)
+			r.priceProduct.Mul(r.priceProduct, r.getBondPrice(coin))
 		}
+	}
+	for _, coin := range coins {
+		r.restoreCoins(coin, r.collectClaims(frozen, coin), paidIn[coin])
 	}
 	for _, operator := range r.state.Signers().Operators() {
 		if r.isThief(operator.Owner) {
@@ -94,51 +103,65 @@ func (r *restitution) collectClaims(frozen *frozenExchange, coin protocol.AssetI
 		frozenClaims.subtract(recipient, lateClaims.subtract(recipient, amount))
 	}
 	// Coins that are deposited, taken and deposited again count once.
-	lateClaims = distribute(min(lateClaims.sum(), frozen.lateBalanceMax[coin]), lateClaims)
-	return [trancheCount]amounts{frozenTranche: frozenClaims, lateTranche: lateClaims}
+	return [trancheCount]amounts{frozenTranche: frozenClaims, lateTranche: lateClaims.scaleDown(frozen.lateBalanceMax[coin])}
 }
 
 // restoreCoins pays claims from the new custody account. What is left returns to those who paid it in.
 func (r *restitution) restoreCoins(coin protocol.AssetID, claims [trancheCount]amounts, paidIn amounts) {
-	balances, available := amounts{}, paidIn.sum()
+	balances, available, unitValue := amounts{}, paidIn.sum(), r.computeUnitValue(coin)
 	for tranche, trancheClaims := range claims {
-		restored := distribute(min(available, trancheClaims.sum()), trancheClaims)
+		restored := trancheClaims.scaleDown(available)
 		available -= restored.sum()
 		balances.addAll(restored)
 		for owner, claim := range trancheClaims {
-			r.lossValues[tranche].add(owner, r.computeValue(coin, claim-restored[owner]))
+			r.lossValues[tranche].add(owner, claim-restored[owner], unitValue)
 		}
 	}
 	for owner, claim := range claims[frozenTranche] {
-		r.claimValues.add(owner, r.computeValue(coin, claim))
+		r.claimValues.add(owner, claim, unitValue)
 	}
 	catalog, owed, owedLate, restored := r.state.Catalog(), claims[frozenTranche].sum(), claims[lateTranche].sum(), balances.sum()
 	r.coins = append(r.coins, CoinReport{
 		Coin: catalog.Assets[coin].Symbol, Owed: catalog.FormatAmount(coin, owed), OwedLate: catalog.FormatAmount(coin, owedLate),
 		Restored: catalog.FormatAmount(coin, restored), Lost: catalog.FormatAmount(coin, owed+owedLate-restored),
 	})
-	balances.addAll(distribute(available, paidIn))
+	balances.addAll(paidIn.toWeights().distribute(available))
 	r.balances[coin] = balances
 }
 
-// computeValue converts coins to the bond asset at the frozen reference price, rounding up.
-func (r *restitution) computeValue(coin protocol.AssetID, amount uint64) uint64 {
+// getBondPrice returns the frozen reference price of the bond asset in coin.
+func (r *restitution) getBondPrice(coin protocol.AssetID) *big.Int {
+	market, _ := r.state.Catalog().FindPair(r.state.Catalog().BondAsset, coin) // Catalog.Validate requires this market.
+	return new(big.Int).SetUint64(r.state.Signers().Prices()[market])
+}
+
+// computeUnitValue returns the value of one base unit of coin.
+func (r *restitution) computeUnitValue(coin protocol.AssetID) *big.Int {
 	catalog := r.state.Catalog()
-	market, _ := catalog.FindPair(catalog.BondAsset, coin) // Catalog.Validate requires this market.
-	return protocol.MulDivCeil(amount, protocol.ComputeScale(catalog.Assets[catalog.BondAsset].Decimals), r.state.Signers().Prices()[market])
+	value := new(big.Int).SetUint64(protocol.ComputeScale(catalog.Assets[catalog.BondAsset].Decimals))
+	return value.Div(value.Mul(value, r.priceProduct), r.getBondPrice(coin))
+}
+
+// sumValues returns the sum of values in base units of the bond asset, rounded down and at most AmountMax.
+func (r *restitution) sumValues(values weights) uint64 {
+	total := values.sum()
+	if !total.Div(total, r.priceProduct).IsUint64() {
+		return protocol.AmountMax
+	}
+	return min(total.Uint64(), protocol.AmountMax)
 }
 
 func (r *restitution) distributeForfeitedBonds(successors []protocol.GenesisOperator) {
 	for _, losses := range r.lossValues {
-		r.compensation.addAll(distribute(min(r.forfeitedBonds-r.compensation.sum(), losses.sum()), losses))
+		r.compensation.addAll(losses.distribute(min(r.forfeitedBonds-r.compensation.sum(), r.sumValues(losses))))
 	}
 	successorBonds := amounts{}
 	for _, operator := range successors {
 		successorBonds.add(operator.Owner, operator.Bond)
 	}
 	// The first group that has a member takes the whole surplus, so that no token disappears.
-	for _, weights := range []amounts{r.lossValues[frozenTranche], r.claimValues, successorBonds} {
-		r.compensation.addAll(distribute(r.forfeitedBonds-r.compensation.sum(), weights))
+	for _, group := range []weights{r.lossValues[frozenTranche], r.claimValues, successorBonds.toWeights()} {
+		r.compensation.addAll(group.distribute(r.forfeitedBonds - r.compensation.sum()))
 	}
 	r.balances[r.state.Catalog().BondAsset].addAll(r.compensation)
 }
@@ -164,7 +187,7 @@ func (r *restitution) buildReport() *RestitutionReport {
 	catalog, theft := r.state.Catalog(), r.state.Theft()
 	return &RestitutionReport{
 		TheftHeight: theft.Height, TheftTransactionID: theft.TransactionID, Thieves: theft.Signers, Coins: r.coins,
-		LostValue:        catalog.FormatAmount(catalog.BondAsset, r.lossValues[frozenTranche].sum()+r.lossValues[lateTranche].sum()),
+		LostValue:        catalog.FormatAmount(catalog.BondAsset, r.sumValues(r.lossValues[frozenTranche])+r.sumValues(r.lossValues[lateTranche])),
 		ForfeitedBonds:   catalog.FormatAmount(catalog.BondAsset, r.forfeitedBonds),
 		CompensatedCount: len(r.compensation),
 	}

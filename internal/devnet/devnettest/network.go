@@ -2,13 +2,13 @@ package devnettest
 
 import (
 	"context"
+	"os"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client"
-	"github.com/kaldera-market/kaldera/internal/cli/clitest"
 	"github.com/kaldera-market/kaldera/internal/devnet"
 	"github.com/kaldera-market/kaldera/internal/workload"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -37,14 +37,16 @@ type Network struct {
 // Start returns a network of nodeCount live nodes with equal bonds.
 func Start(t *testing.T, nodeCount int) *Network {
 	t.Helper()
-	cluster, err := devnet.Open(devnet.Options{
-		Directory: t.TempDir(), Executable: clitest.GetExecutable(t), Purpose: devnet.PurposeScenario, BlockInterval: blockInterval,
+	network := &Network{t: t}
+	executable, err := os.Executable()
+	network.check(err)
+	network.Cluster, err = devnet.Open(devnet.Options{
+		Directory: t.TempDir(), Executable: executable, Purpose: devnet.PurposeScenario, BlockInterval: blockInterval,
 		Genesis: workload.NewGenesis(TraderCount, traderBalance, nodeCount, operatorBond),
 	})
-	network := &Network{Cluster: cluster, t: t}
 	network.check(err)
-	t.Cleanup(func() { network.check(cluster.Close()) })
-	network.check(cluster.Start(t.Context()))
+	t.Cleanup(func() { network.check(network.Close()) })
+	network.check(network.Start(t.Context()))
 	return network
 }
 

@@ -1,0 +1,157 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/coder/websocket"
+	"github.com/coder/websocket/wsjson"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+func startNodes(t *testing.T, handlers ...http.HandlerFunc) *Client {
+	var urls []string
+	for _, handler := range handlers {
+		server := httptest.NewServer(handler)
+		t.Cleanup(server.Close)
+		urls = append(urls, server.URL+"/")
+	}
+	nodes, err := New(urls...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return nodes
+}
+
+func respondWith(requestCount *atomic.Int64, statusCode int, body string) http.HandlerFunc {
+	return func(writer http.ResponseWriter, _ *http.Request) {
+		if requestCount.Add(1); statusCode == 0 {
+			panic(http.ErrAbortHandler)
+		}
+		writer.WriteHeader(statusCode)
+		fmt.Fprint(writer, body)
+	}
+}
+
+func TestReadFailsOverAndStaysWithTheNextNode(t *testing.T) {
+	for name, failure := range map[string]struct {
+		statusCode int
+		body       string
+	}{
+		"connection closed": {0, ""},
+		"syncing":           {503, `{"code":"syncing","detail":"catching up"}`},
+		"rate limited":      {429, `{"code":"rate_limited"}`},
+		"proxy error page":  {404, "<html>"},
+		"truncated answer":  {200, `{"height":`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var failedCount, servedCount atomic.Int64
+			failing := respondWith(&failedCount, failure.statusCode, failure.body)
+			nodes := startNodes(t, failing, respondWith(&servedCount, 200, `{"height":7}`))
+			for range 3 {
+				if limit, err := nodes.GetLimit(t.Context()); err != nil || limit.Height != 7 {
+					t.Fatalf("GetLimit returned %v, %v", limit, err)
+				}
+			}
+			if failedCount.Load() != 1 {
+				t.Errorf("the failed node received %d requests, expected 1", failedCount.Load())
+			}
+			if _, err := startNodes(t, failing, failing).GetLimit(t.Context()); !errors.Is(err, ErrUnavailable) {
+				t.Errorf("error with every node failing is %v, expected ErrUnavailable", err)
+			}
+		})
+	}
+}
+
+func TestRefusalIsNotRepeatedOnAnotherNode(t *testing.T) {
+	var requestCount atomic.Int64
+	refusing := respondWith(&requestCount, 404, `{"code":"not_found","detail":"no such order"}`)
+	if _, err := startNodes(t, refusing, refusing).LookupOrder(t.Context(), ledger.Address{}, 1); !IsNotFound(err) || requestCount.Load() != 1 {
+		t.Fatalf("error is %v after %d requests, expected not_found after 1", err, requestCount.Load())
+	}
+}
+
+func TestUserTextStaysInItsURLComponent(t *testing.T) {
+	nodes := startNodes(t, func(writer http.ResponseWriter, request *http.Request) {
+		fmt.Fprintf(writer, `{"market":%q}`, request.RequestURI)
+	})
+	book, err := nodes.WithMinHeight(9).GetBook(t.Context(), "../a?b#c", 5)
+	if expected := "/v1/markets/..-a%3Fb%23c/book?depth=5&min_height=9"; err != nil || book.Market != expected {
+		t.Fatalf("GetBook returned %v, %v; expected the request %s", book, err, expected)
+	}
+}
+
+func TestNewRefusesInvalidURLs(t *testing.T) {
+	for _, urls := range [][]string{nil, {"127.0.0.1:8700"}, {"ftp://node"}, {DefaultNodeURL, ""}, {DefaultNodeURL + "/#/trade"}} {
+		if _, err := New(urls...); err == nil {
+			t.Errorf("New accepted %q", urls)
+		}
+	}
+}
+
+func TestCollectPagesFollowsShortPagesUpToTheLimit(t *testing.T) {
+	pages := map[string]api.Page[int]{"": {Items: []int{1}, NextCursor: "a"}, "a": {NextCursor: "b"}, "b": {Items: []int{2}, NextCursor: "c"}}
+	collected, err := CollectPages(2, func(request PageRequest) (*api.Page[int], error) { return new(pages[request.Cursor]), nil })
+	if err != nil || !slices.Equal(collected.Items, []int{1, 2}) || collected.NextCursor != "c" {
+		t.Fatalf("CollectPages returned %v, %v", collected, err)
+	}
+}
+
+func TestSubscribeMovesOnFromANodeThatIsBehindAndEndsOnARefusal(t *testing.T) {
+	answerWith := func(messages ...api.StreamMessage) http.HandlerFunc {
+		return func(writer http.ResponseWriter, request *http.Request) {
+			connection, err := websocket.Accept(writer, request, nil)
+			if err != nil {
+				t.Error(err)
+				return
+			}
+			defer connection.CloseNow()
+			var subscription api.StreamRequest
+			err = wsjson.Read(request.Context(), connection, &subscription)
+			for _, message := range messages {
+				message.Topic, message.Cursor = "trades:KAL/COIN", subscription.Cursor+message.Cursor
+				err = errors.Join(err, wsjson.Write(request.Context(), connection, message))
+			}
+			if err != nil {
+				t.Error(err)
+			}
+		}
+	}
+	nodes := startNodes(t,
+		answerWith(api.StreamMessage{Cursor: "a"}),
+		answerWith(api.StreamMessage{Error: &api.Error{Status: 503, Code: api.CodeBehind}}),
+		answerWith(api.StreamMessage{Cursor: "b"}, api.StreamMessage{Error: &api.Error{Status: 410, Detail: "expired"}}))
+	var received []string
+	for message, err := range nodes.Subscribe(t.Context(), Subscription{Topic: "trades:kal-coin", Cursor: "0"}) {
+		if err != nil {
+			received = append(received, err.Error())
+		} else {
+			received = append(received, message.Cursor)
+		}
+	}
+	if actual, expected := strings.Join(received, ", "), "0a, 0ab, topic trades:KAL/COIN: expired"; actual != expected {
+		t.Fatalf("received %q, expected %q", actual, expected)
+	}
+}
+
+func FuzzDecodeResponse(f *testing.F) {
+	f.Add(200, []byte(`{"id":"00","operations":[{"status":"rejected","payout":{}}]}`))
+	f.Add(404, []byte(`{"code":"not_found"}`))
+	f.Fuzz(func(t *testing.T, statusCode int, encoded []byte) {
+		var outcome api.TransactionLookup
+		if err := decodeResponse(statusCode, encoded, &outcome); err == nil && statusCode >= http.StatusBadRequest {
+			t.Fatalf("status %d yields no error", statusCode)
+		}
+		if ConfirmFinal.isSettled(&outcome) && !ConfirmIncluded.isSettled(&outcome) {
+			t.Fatalf("an outcome with rejection %v is final but not included", findRejection(&outcome))
+		}
+	})
+}

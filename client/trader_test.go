@@ -1,0 +1,129 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/client"
+	"github.com/kaldera-market/kaldera/internal/cli/clitest"
+	"github.com/kaldera-market/kaldera/internal/devnet/devnettest"
+	"github.com/kaldera-market/kaldera/internal/wait/waittest"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+)
+
+func TestMain(m *testing.M) { clitest.RunMain(m) }
+
+// pendingCall is a Trader's call that runs while the test controls the ledger.
+type pendingCall struct {
+	progress atomic.Pointer[client.Progress]
+	isDone   atomic.Bool
+	outcome  *api.TransactionLookup
+	err      error
+}
+
+// startCall returns once the ledger has admitted the call's transaction.
+func startCall(t *testing.T, network *devnettest.Network, call func(*client.Trader) (*api.TransactionLookup, error)) *pendingCall {
+	pending := new(pendingCall)
+	trader := network.NewTrader(0, client.TraderOptions{OnProgress: func(progress client.Progress) { pending.progress.Store(&progress) }})
+	go func() {
+		defer pending.isDone.Store(true)
+		pending.outcome, pending.err = call(trader)
+	}()
+	waittest.WaitUntil(t, "the transaction is pending", func() bool {
+		progress := pending.progress.Load()
+		return pending.isDone.Load() || (progress != nil && progress.Err == nil)
+	})
+	return pending
+}
+
+func depositCoins(ctx context.Context) func(*client.Trader) (*api.TransactionLookup, error) {
+	return func(trader *client.Trader) (*api.TransactionLookup, error) {
+		return trader.Deposit(ctx, client.Funds{Amount: "100", Asset: "COIN"}, "")
+	}
+}
+
+func TestWithdrawalIsPaidOnceAfterAForkAndAFailover(t *testing.T) {
+	network := devnettest.Start(t, 4)
+	owner := network.Network.TraderKey(0).Address()
+	network.StepUntil("the deposit is final", startCall(t, network, depositCoins(t.Context())).isDone.Load)
+	withdrawal := startCall(t, network, func(trader *client.Trader) (*api.TransactionLookup, error) {
+		return trader.Withdraw(t.Context(), client.Funds{Amount: "30", Asset: "COIN"}, ledger.Address{}, "")
+	})
+	network.Step()
+	network.Step()
+	network.Nodes()[0].Kill()
+	network.DropTransactions(owner, 2)
+	network.StepUntil("the withdrawal is paid", withdrawal.isDone.Load)
+	if withdrawal.err != nil {
+		t.Fatal(withdrawal.err)
+	}
+
+	page, err := network.Ledger.ListTransfers(t.Context(), owner, "", 10)
+	if err != nil {
+		t.Fatal(err)
+	}
+	payment, payout := page.Transfers[0], withdrawal.outcome.Operations[0].Payout
+	if len(page.Transfers) != 2 || payment.Amount != 30_000 || !payment.IsFinal || payment.TransactionID != payout.BatchID {
+		t.Fatalf("the ledger has %+v, expected the deposit and one final payment by %s", page.Transfers, payout.BatchID)
+	}
+}
+
+func TestDepositIntoAFrozenExchangeIsNoSuccess(t *testing.T) {
+	network := devnettest.Start(t, 2)
+	deposit := startCall(t, network, depositCoins(t.Context()))
+	theft := ledger.SignTransaction(network.Network.ChainID,
+		ledger.Transaction{Sender: network.Network.Custody, Operations: []ledger.Operation{{Data: []byte("unsealed")}}},
+		network.Nodes()[0].SigningKey, network.Nodes()[1].SigningKey)
+	if results, err := network.Ledger.SubmitTransactions(t.Context(), theft); err != nil || !results[0].IsPending() {
+		t.Fatal(results, err)
+	}
+	network.StepUntil("the deposit returns", deposit.isDone.Load)
+	if _, isUnconfirmed := errors.AsType[*client.UnconfirmedError](deposit.err); !isUnconfirmed {
+		t.Fatalf("the deposit in the block of the theft returned %+v, %v", deposit.outcome, deposit.err)
+	}
+	waittest.WaitUntil(t, "node 0 halts", func() bool {
+		status, err := network.Nodes()[0].Client.GetStatus(t.Context())
+		return err == nil && status.State == api.StateHalted
+	})
+	if _, err := depositCoins(t.Context())(network.NewTrader(1, client.TraderOptions{})); err == nil || !strings.Contains(err.Error(), "nothing was sent") {
+		t.Fatalf("a deposit through a halted node returned %v", err)
+	}
+}
+
+func TestStreamFollowsTheChainAcrossAFailoverAndAFork(t *testing.T) {
+	network := devnettest.Start(t, 2)
+	receive, stop := iter.Pull2(network.NewClient().Subscribe(t.Context(), client.Subscription{Topic: api.TopicBlocks}))
+	defer stop()
+	var hashes []ledger.Hash
+	receiveUntil := func(height int) {
+		for isFirst := true; isFirst || len(hashes) < height; isFirst = false {
+			switch message, err, _ := receive(); {
+			case err != nil:
+				t.Fatal(err)
+			case message.Type == api.MessageRollback:
+				hashes = hashes[:message.Height]
+			case message.Type == api.MessageUpdate:
+				hashes = append(hashes, message.Block.BlockHash)
+			}
+		}
+	}
+	receiveUntil(0)
+	network.Step()
+	network.Step()
+	receiveUntil(2)
+	network.Nodes()[0].Kill()
+	network.Fork(1, ledgerapi.ForkReorder)
+	network.Step()
+	receiveUntil(4)
+	for index, hash := range hashes {
+		if block, err := network.Nodes()[1].Client.GetBlock(t.Context(), uint64(index+1)); err != nil || block.BlockHash != hash {
+			t.Errorf("the stream has hash %s at height %d; the chain has %v, %v", hash, index+1, block, err)
+		}
+	}
+}
