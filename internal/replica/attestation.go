@@ -5,13 +5,14 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
+// A message to each of 99 peers costs more than the rest of a block's work, so few attestations are
+// sent together with the signatures. With 3-second blocks the others follow halfway to the next
+// block. With fast blocks there is no such pause, and the attestations of many blocks share a message.
 const (
-	// attestationIntervalMs is the time in which every peer is sent the attestations that it lacks.
-	// With 3-second blocks each one goes out at once. With faster blocks several share a message, so
-	// the message rate of 100 nodes does not grow with the block rate.
-	attestationIntervalMs = 2_500
-	// attestationPeersPerBlockMin reaches 100 peers within attestationsPerMessageMax blocks of any speed.
-	attestationPeersPerBlockMin = 4
+	// attestationPeersPerBlock reaches 100 peers within attestationsPerMessageMax blocks.
+	attestationPeersPerBlock = 4
+	// attestationDelayMs is the time without a final block after which all other peers are served.
+	attestationDelayMs = 1_500
 )
 
 // attestationSender visits the peers in round-robin order.
@@ -19,8 +20,9 @@ type attestationSender struct {
 	// signed caches the own attestation of height h at index h % attestationsPerMessageMax.
 	signed        [attestationsPerMessageMax]protocol.Attestation
 	nextPeerIndex int
-	sentAtMs      uint64
 	hasNewBlock   bool
+	// flushAtMs is attestationDelayMs after the last final block.
+	flushAtMs uint64
 }
 
 // SignAttestations returns an attestation by each own key for one of the last 4,096 final blocks.
@@ -40,20 +42,18 @@ func (r *Replica) SignAttestations(height uint64) []protocol.Attestation {
 // addAttestations adds the missing attestations of the peers whose turn it is to messages.
 func (r *Replica) addAttestations(messages *messageBuilder) {
 	sender := &r.attestation
-	elapsedMs := min(r.nowMs-sender.sentAtMs, attestationIntervalMs)
-	if !sender.hasNewBlock && elapsedMs < attestationIntervalMs {
-		return
-	}
-	peerCount := len(r.peers.ordered) * int(elapsedMs) / attestationIntervalMs
-	if r.isCaughtUp() {
-		peerCount = max(peerCount, attestationPeersPerBlockMin)
+	peerCount := 0
+	if r.nowMs >= sender.flushAtMs {
+		peerCount = len(r.peers.ordered)
+	} else if sender.hasNewBlock {
+		peerCount = attestationPeersPerBlock
 	}
 	sender.hasNewBlock = false
 	for visitCount := 0; visitCount < len(r.peers.ordered) && peerCount > 0; visitCount++ {
 		sender.nextPeerIndex = (sender.nextPeerIndex + 1) % len(r.peers.ordered)
 		if recipient := r.peers.ordered[sender.nextPeerIndex]; r.lacksAttestations(recipient) {
 			messages.getContent(recipient.Key).Attestations = r.signAttestationsAbove(recipient.attestedHeight)
-			recipient.attestedHeight, sender.sentAtMs = r.chain.Final().Height, r.nowMs
+			recipient.attestedHeight = r.chain.Final().Height
 			peerCount--
 		}
 	}
@@ -63,7 +63,7 @@ func (r *Replica) addAttestations(messages *messageBuilder) {
 func (r *Replica) getAttestationTimeMs() uint64 {
 	for _, recipient := range r.peers.ordered {
 		if r.lacksAttestations(recipient) {
-			return r.attestation.sentAtMs + attestationIntervalMs
+			return r.attestation.flushAtMs
 		}
 	}
 	return 0

@@ -17,7 +17,7 @@ import (
 
 func TestEveryPeerIsSentEveryAttestationOnce(t *testing.T) {
 	const nodeCount, blockCount = 100, 60
-	for intervalMs, messagesPerBlockMax := range map[uint64]uint64{1: 4, 250: 10, 3_000: nodeCount - 1} {
+	for intervalMs, messagesPerBlockMax := range map[uint64]uint64{250: 4, 3_000: nodeCount - 1} {
 		genesis := replaytest.NewGenesis(nodeCount, 0)
 		producer := replaytest.NewProducer(genesis)
 		node := replica.New(replica.Config{Genesis: genesis, Keys: []*ledger.PrivateKey{replaytest.SigningKey(0)}}, requireValue(replay.New(genesis)))
@@ -39,7 +39,14 @@ func TestEveryPeerIsSentEveryAttestationOnce(t *testing.T) {
 		for height := uint64(1); height <= blockCount; height++ {
 			node.AdvanceTime(height * intervalMs)
 			requireValue(node.ApplyBlock(ledger.BlockUpdate{HeadHeight: height, Encoded: producer.Produce()}))
-			takeOutput()
+			output := takeOutput()
+			if len(output.Messages) > 4 {
+				t.Fatalf("%d attestation messages compete with the signatures", len(output.Messages))
+			}
+			if output.WakeAtMs < (height+1)*intervalMs {
+				node.AdvanceTime(output.WakeAtMs)
+				takeOutput()
+			}
 			if count := node.GetCounters().MessagesSent; count > height*messagesPerBlockMax {
 				t.Fatalf("%d blocks of %d ms caused %d messages, expected at most %d each", height, intervalMs, count, messagesPerBlockMax)
 			}

@@ -34,11 +34,13 @@ func (r *Replica) ApplyBlock(update ledger.BlockUpdate) (*event.Block, error) {
 	delete(r.checkpoints, block.Height-checkpointsMax)
 	r.updatePeerOwners()
 	r.updatePool()
-	// A replica that is catching up passes many old stalled blocks at once. One round for each new
-	// ledger block is enough, and keeps its traffic at the usual rate.
-	if r.isStalled(block) && (r.isCaughtUp() || r.ledgerHeight > r.recoveryLedgerHeight) {
-		r.recoveryLedgerHeight = r.ledgerHeight
-		r.pool.OpenRecoveryRound(block.BlockHash)
+	// A replica that is catching up applies many old blocks at once. Acting on one of them for each new
+	// ledger block keeps its traffic at the usual rate.
+	if r.isCaughtUp() || r.ledgerHeight > r.pacedLedgerHeight {
+		r.pacedLedgerHeight, r.attestation.hasNewBlock = r.ledgerHeight, true
+		if r.isStalled(block) {
+			r.pool.OpenRecoveryRound(block.BlockHash)
+		}
 	}
 	r.finalizeBlocks(block)
 	return block, nil
@@ -109,7 +111,7 @@ func (r *Replica) finalizeBlocks(head *event.Block) {
 		block := r.nonFinalBlocks[0]
 		r.nonFinalBlocks = slices.Delete(r.nonFinalBlocks, 0, 1)
 		r.output.Finalized = append(r.output.Finalized, block.Checkpoint)
-		r.attestation.hasNewBlock = true
+		r.attestation.flushAtMs = r.nowMs + attestationDelayMs
 		r.feed.AddBlock(block)
 		r.checkFinalBlock(block)
 	}

@@ -39,8 +39,8 @@ type Replica struct {
 	// nonFinalBlocks holds the events of the applied blocks above the final height, ascending.
 	nonFinalBlocks []*event.Block
 	checkpoints    map[uint64]protocol.Checkpoint
-	// recoveryLedgerHeight is the value of ledgerHeight at the last recovery round.
-	recoveryLedgerHeight uint64
+	// pacedLedgerHeight is ledgerHeight at the last block that could open a recovery round.
+	pacedLedgerHeight uint64
 
 	// suspectedHalt is the mismatch that a local replay is checking, and halt the confirmed one.
 	suspectedHalt *Halt

@@ -53,7 +53,7 @@ var otherFaultKinds = []fault{
 	}},
 	{"repair_all", 4, func(s *simulation, _ *node) { s.repairEverything() }},
 	{"message_loss", 3, func(s *simulation, _ *node) {
-		s.lossPercent = 1 + s.random.IntN(50)
+		s.lossPercent = 1 + s.random.IntN(100)
 		s.scheduleAfter(s.random.Uint64N(8*blockIntervalMs), func() { s.lossPercent = 0 })
 	}},
 	{"ledger_restart", 4, func(s *simulation, _ *node) {

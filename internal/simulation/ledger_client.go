@@ -68,6 +68,11 @@ func (p *process) scheduleNextBlock(current *stream) {
 }
 
 func (p *process) submitTransactions(submission replica.Submission) {
+	if !submission.IsHeartbeat() {
+		for _, signed := range submission.Transactions {
+			p.submittedAtMs[signed.Transaction.Sequence] = p.nowMs
+		}
+	}
 	callLedger(p, func() []ledger.SubmitResult {
 		if !submission.IsHeartbeat() && p.drawPercent(p.lossPercent) {
 			// The answer of a mirror that has not seen the anchor.

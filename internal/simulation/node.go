@@ -43,7 +43,10 @@ func (s *simulation) startProcess(node *node) {
 
 func (s *simulation) startProcessWithChain(node *node, chain *replay.Chain) {
 	config := replica.Config{Genesis: s.network.Exchange, Keys: node.keys, WaitForFinality: s.waitForFinality}
-	node.process = &process{simulation: s, node: node, replica: replica.New(config, chain), connections: make([]connection, len(s.nodes))}
+	node.process = &process{
+		simulation: s, node: node, replica: replica.New(config, chain),
+		connections: make([]connection, len(s.nodes)), submittedAtMs: map[uint64]uint64{},
+	}
 	node.process.replica.SetPrices(s.traffic.prices)
 	node.process.updateIdentity()
 }

@@ -40,8 +40,8 @@ var plantedBugs = []struct {
 				"\tblock, err := r.chain.Apply("},
 	}},
 	{"no_recovery_round", `liveness: batch`, []edit{{"replica/blocks.go", "r.pool.OpenRecoveryRound(block.BlockHash)", ""}}},
-	{"no_early_shares", `liveness: batch`, []edit{{"cosign/pool.go", "from.early = append(from.early, earlyShare{Share: share})", ""}}},
-	{"no_signature_verification", `liveness: batch`, []edit{{"cosign/tally.go", "if !isValid {", "if false {"}}},
+	{"no_early_shares", `liveness`, []edit{{"cosign/pool.go", "from.early = append(from.early, earlyShare{Share: share})", ""}}},
+	{"no_signature_verification", `liveness`, []edit{{"cosign/tally.go", "if !isValid {", "if false {"}}},
 	{"signing_while_syncing", `signs while syncing`, []edit{{"replica/output.go", "r.state == Live &&", "r.state != Halted &&"}}},
 }
 

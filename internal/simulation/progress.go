@@ -72,12 +72,25 @@ func (c *checker) checkMempool(batches []*payout.Batch) {
 			return
 		case isNew:
 			c.result.Counts["batches_required_in_next_block"]++
+			c.checkCollectors(batch)
 		case isRecovering:
 			c.result.Counts["batches_required_after_outage"]++
 		}
 		if batch.IsRotation() {
 			isAuthorityKnown = isNew || isRecovering
 		}
+	}
+}
+
+// checkCollectors requires every working collector of a new batch to have submitted it. Each must
+// suffice alone, and the others would otherwise mask a bug that only some of them hit.
+func (c *checker) checkCollectors(batch *payout.Batch) {
+	collectors := cosign.SelectCollectors(batch.Authority, batch.Transaction.Anchor.Hash)
+	idle := c.findSigners(batch.Authority, func(n *node) bool {
+		return slices.Contains(c.working, n.process) && n.process.submittedAtMs[batch.Transaction.Sequence] < c.head.Source.TimestampMs
+	})
+	if hasCommonKey(collectors, idle) {
+		c.reportViolation("liveness: a working collector did not submit batch %d before block %d", batch.Transaction.Sequence, c.head.Height+1)
 	}
 }
 
@@ -88,13 +101,19 @@ func (c *checker) canCollect(batch *payout.Batch, blockHash ledger.Hash) bool {
 	if batch.Authority.SumWeight(signers) < batch.Authority.Threshold {
 		return false
 	}
-	collectors := cosign.SelectCollectors(batch.Authority, blockHash)
-	for index := range batch.Authority.Keys {
-		if collectors.Has(index) && signers.Has(index) {
+	if !hasCommonKey(cosign.SelectCollectors(batch.Authority, blockHash), signers) {
+		c.result.Counts["draws_without_working_collector"]++
+		return false
+	}
+	return true
+}
+
+func hasCommonKey(a, b ledger.SignerBitmap) bool {
+	for index := range a {
+		if a[index]&b[index] != 0 {
 			return true
 		}
 	}
-	c.result.Counts["draws_without_working_collector"]++
 	return false
 }
 
