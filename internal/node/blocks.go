@@ -14,15 +14,15 @@ import (
 
 // Each endpoint is asked for its head three times a block, within these bounds.
 const (
-	probeIntervalMin = 250 * time.Millisecond
-	probeIntervalMax = time.Second
+	shortestProbeInterval = 250 * time.Millisecond
+	longestProbeInterval  = time.Second
 )
 
 func (n *node) createFollower(blockInterval time.Duration) *failover.Follower {
 	return failover.NewFollower(n.ledger, failover.FollowerConfig{
 		ChainID:        n.genesis.ChainID,
 		ProducerKey:    n.genesis.ProducerKey,
-		ProbeInterval:  min(max(blockInterval/3, probeIntervalMin), probeIntervalMax),
+		ProbeInterval:  min(max(blockInterval/3, shortestProbeInterval), longestProbeInterval),
 		Logger:         n.Logger,
 		GetFinalHeight: func() uint64 { return n.getReplicaStatus().Final.Height },
 		HandleBlock:    n.handleBlock,

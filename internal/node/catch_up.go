@@ -22,7 +22,7 @@ const (
 	snapshotGainBlocksMin = 32
 	// snapshotPeersPerAttempt operators, drawn at random, are asked in each attempt, and all seeds.
 	snapshotPeersPerAttempt = 8
-	fetchBackoffMin         = 100 * time.Millisecond
+	fetchBackoffInitial     = 100 * time.Millisecond
 	fetchBackoffMax         = 10 * time.Second
 )
 
@@ -30,7 +30,7 @@ const (
 // meanwhile, so the node follows whichever is faster, and a failure here costs nothing.
 func (n *node) fetchSnapshots(ctx context.Context) {
 	for n.lagSignal.Receive(ctx) {
-		for backoff := fetchBackoffMin; n.isFarBehind(n.getReplicaStatus()); backoff = min(2*backoff, fetchBackoffMax) {
+		for backoff := fetchBackoffInitial; n.isFarBehind(n.getReplicaStatus()); backoff = min(2*backoff, fetchBackoffMax) {
 			if err := n.fetchSnapshot(ctx); err != nil {
 				n.Logger.Debug("fetching a snapshot failed", "error", err)
 			}

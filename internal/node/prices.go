@@ -148,7 +148,7 @@ func decodePriceResponse(catalog *protocol.Catalog, body io.Reader) (marketPrice
 }
 
 // ParsePrices converts decimal text by market symbol to base units by market.
-func ParsePrices[Text ~string](catalog *protocol.Catalog, texts map[string]Text) (marketPrices, error) {
+func ParsePrices[Text ~string](catalog *protocol.Catalog, texts map[string]Text) (map[protocol.MarketID]uint64, error) {
 	prices := marketPrices{}
 	for symbol, text := range texts {
 		market, err := catalog.FindMarket(symbol)

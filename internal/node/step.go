@@ -98,8 +98,6 @@ func (n *node) submitTransactions(ctx context.Context, submission replica.Submis
 func (n *node) queryAccount(ctx context.Context, address ledger.Address) {
 	var answer *ledger.Account
 	if account, err := n.ledger.GetAccount(ctx, address); err == nil {
-		// The replica believes every height that it is given, and no signature backs this one.
-		account.Height = min(account.Height, n.GetStatus().LedgerHeight)
 		answer = &account
 	}
 	n.runStep(func() { n.replica.HandleAccount(address, answer) })

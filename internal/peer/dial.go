@@ -13,7 +13,7 @@ const (
 	// connectTimeout and backoffMax are short so that a healed partition is noticed within a block.
 	connectTimeout   = 2 * time.Second
 	handshakeTimeout = 10 * time.Second
-	backoffMin       = 100 * time.Millisecond
+	backoffInitial   = 100 * time.Millisecond
 	backoffMax       = 2 * time.Second
 )
 
@@ -26,7 +26,7 @@ func (t *Transport) startDials(ctx context.Context) {
 		if peer.connection != nil || peer.isDialing || peer.endpoint == "" || now.Before(peer.nextDial) {
 			continue
 		}
-		peer.backoff = min(max(2*peer.backoff, backoffMin), backoffMax)
+		peer.backoff = min(max(2*peer.backoff, backoffInitial), backoffMax)
 		peer.isDialing, peer.nextDial = true, now.Add(peer.backoff)
 		endpoint := peer.endpoint
 		t.goroutines.Go(func() {
