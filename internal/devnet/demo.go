@@ -25,6 +25,20 @@ func newDemoShape(nodeCount int) workload.Shape {
 	return shape
 }
 
+// newDemoGenesis returns unequal bonds whose limit leaves a user's bids room beside the demo's.
+func newDemoGenesis(nodeCount int) workload.Genesis {
+	const collateralMin, bondStep = 75_000 * workload.Unit, 500 * workload.Unit
+	bond := workload.Amount(max(collateralMin/bondStep/max(nodeCount/2, 1), 10) * bondStep)
+	genesis := workload.NewGenesis(demoTraderCount, 50_000*workload.Unit, nodeCount, bond)
+	for node := range genesis.Bonds {
+		genesis.Bonds[node] += workload.Amount(node % 3 * bondStep)
+	}
+	// Each resumption deposits again.
+	genesis.Balances["COIN"], genesis.Balances["USD"] = 20_000_000*workload.Unit, 20_000_000*workload.Unit
+	genesis.OwnerFunds, genesis.TradeFeed = new(workload.Amount(1_000*workload.Unit)), true
+	return genesis
+}
+
 // sendDemoTraffic sends one generated block of operations for each ledger block until ctx ends.
 func (c *Cluster) sendDemoTraffic(ctx context.Context) error {
 	sender, err := client.NewSender(ctx, c.Ledger, client.SenderOptions{})

@@ -8,8 +8,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"time"
-
-	"github.com/kaldera-market/kaldera/internal/workload"
 )
 
 const (
@@ -41,12 +39,9 @@ func Run(ctx context.Context, options RunOptions) error {
 		return err
 	}
 	// A random seed gives each devnet its own keys and chain id.
-	seed := rand.Uint64()
-	genesis := workload.GenerateTrading(shape, seed).Genesis
-	genesis.TradeFeed = true
 	cluster, err := Open(Options{
 		Directory: options.Directory, Executable: options.Executable, Purpose: PurposeDevnet,
-		Genesis: genesis, Seed: seed, BlockInterval: options.BlockInterval, OnCrash: options.OnCrash,
+		Genesis: newDemoGenesis(shape.Nodes), Seed: rand.Uint64(), BlockInterval: options.BlockInterval, OnCrash: options.OnCrash,
 	})
 	if err != nil {
 		return err

@@ -127,18 +127,18 @@ func (r *runner) produceBlock(ctx context.Context, lines []workload.Line, record
 	return nil
 }
 
-// selectFork returns the deepest fork of lines, or depth 0. A height is produced once, and block 0
-// cannot be replaced, so any other fork line is skipped.
+// selectFork returns the first fork of lines, or depth 0. It never replaces block 0.
 func (r *runner) selectFork(lines []workload.Line) (depth uint64, mode ledgerapi.ForkMode) {
-	forkCount := 0
-	for _, line := range lines {
-		if line.Op != workload.OpFork {
-			continue
-		}
-		if forkCount++; uint64(line.Depth) > depth {
+	for index, line := range lines {
+		switch {
+		case line.Op != workload.OpFork:
+		case r.getHeadHeight() == 0:
+			r.submitter.skipLine(&lines[index], "there is no block to replace")
+		case depth > 0:
+			r.submitter.skipLine(&lines[index], "the block already has a fork")
+		default:
 			depth, mode = min(uint64(line.Depth), r.getHeadHeight()), forkModes[line.Mode]
 		}
 	}
-	r.submitter.skippedLineCount += forkCount - int(min(depth, 1))
 	return depth, mode
 }

@@ -40,7 +40,7 @@ func (r *runner) submitTheft(ctx context.Context, line *workload.Line) error {
 		return err
 	}
 	var keys []*ledger.PrivateKey
-	for _, node := range r.selectNodes(line.Nodes) {
+	for _, node := range r.selectNodes(line, line.Nodes...) {
 		if _, isSigner := custody.Authority.FindKey(node.SigningKey.PublicKey()); isSigner {
 			keys = append(keys, node.SigningKey)
 		}
@@ -54,7 +54,7 @@ func (r *runner) submitTheft(ctx context.Context, line *workload.Line) error {
 	case err != nil:
 		return err
 	case !results[0].IsPending():
-		r.submitter.skippedLineCount++
+		r.submitter.skipLine(line, "the ledger answered "+string(results[0].Code))
 	case r.theftID.IsZero():
 		r.theftID = results[0].ID
 	}

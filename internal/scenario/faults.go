@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -34,7 +35,7 @@ func (r *runner) applyLine(ctx context.Context, line *workload.Line, record *blo
 		return nil
 	case workload.OpPrice:
 		if !line.IsValidPrice() {
-			r.submitter.skippedLineCount++
+			r.submitter.skipLine(line, "the market is unknown or the price is out of range")
 		}
 		return nil
 	case workload.OpBond:
@@ -55,18 +56,18 @@ func (r *runner) applyLine(ctx context.Context, line *workload.Line, record *blo
 		r.report.Expectations = append(r.report.Expectations, newExpectation(line))
 		return nil
 	case workload.OpRestart:
-		return r.restartNodes(r.selectNodes(line.Nodes)...)
+		return r.restartNodes(r.selectNodes(line, line.Nodes...)...)
 	default:
-		return devnet.RunOnNodes(r.selectNodes(line.Nodes), func(node *devnet.Node) error { return r.injectFault(node, line) })
+		return devnet.RunOnNodes(r.selectNodes(line, line.Nodes...), func(node *devnet.Node) error { return r.injectFault(node, line) })
 	}
 }
 
 // selectNodes returns the distinct nodes of a line. A line that names an unknown node applies to
 // the others and counts as skipped.
-func (r *runner) selectNodes(indexes []int) (selected []*devnet.Node) {
+func (r *runner) selectNodes(line *workload.Line, indexes ...int) (selected []*devnet.Node) {
 	for _, index := range slices.Compact(slices.Sorted(slices.Values(indexes))) {
 		if index >= len(r.cluster.Nodes()) {
-			r.submitter.skippedLineCount++
+			r.submitter.skipLine(line, fmt.Sprintf("node %d does not exist", index))
 			break
 		}
 		selected = append(selected, r.cluster.Nodes()[index])
@@ -132,7 +133,7 @@ func (r *runner) startNewNode(index int) error {
 func (r *runner) replaceKey(line *workload.Line) error {
 	key := r.cluster.Network.DeriveReplacementKey(line)
 	r.signingKeys[key.PublicKey()] = key
-	nodes := r.selectNodes([]int{line.Node})
+	nodes := r.selectNodes(line, line.Node)
 	if err := devnet.RunOnNodes(nodes, func(node *devnet.Node) error { return node.ReplaceKey(key) }); err != nil {
 		return err
 	}

@@ -116,7 +116,7 @@ func (p *player) playBlock(ctx context.Context, block workload.Block) error {
 	}
 	lines := slices.DeleteFunc(block.Lines, func(line workload.Line) bool {
 		if line.Op.IsControl() && line.Op != workload.OpExpect {
-			p.skippedLineCount++
+			p.skipLine(&line, "play injects no faults")
 		}
 		return line.Op.IsControl()
 	})

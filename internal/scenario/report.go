@@ -19,6 +19,8 @@ type Report struct {
 	Expectations    []*Expectation `json:"expectations"`
 	// InjectedViolations holds what the audit found about the transaction of a steal line.
 	InjectedViolations []audit.Violation `json:"injected_violations,omitempty"`
+	// SkippedLines explains the first of the skipped lines.
+	SkippedLines []string `json:"skipped_lines,omitempty"`
 	// ResubmittedCount counts the trace's transactions that a fork or a ledger restart dropped.
 	ResubmittedCount int `json:"resubmitted_count"`
 }
@@ -66,6 +68,12 @@ func (r *Report) writeExpectations(output io.Writer) {
 		r.NodeCount, r.FinalHeight, r.Timing.BlockIntervalMsMean, r.Timing.ExtendedBlockCount)
 	for _, expectation := range r.Expectations {
 		fmt.Fprintf(output, "  %s  %s\n", formatOutcome(expectation.IsMet), expectation)
+	}
+	for _, description := range r.SkippedLines {
+		fmt.Fprintf(output, "  SKIP  %s\n", description)
+	}
+	if otherCount := r.SkippedLineCount - len(r.SkippedLines); otherCount > 0 {
+		fmt.Fprintf(output, "  SKIP  %d more lines\n", otherCount)
 	}
 	for _, violation := range r.InjectedViolations {
 		fmt.Fprintf(output, "  %s  the audit found the injected theft: %s\n", formatOutcome(true), violation.Message)

@@ -95,7 +95,7 @@ func TestLinesLandInTheirBlocks(t *testing.T) {
 		}
 	}
 	// Two impossible deposits, a fork of block 0, an unknown trader and an unknown node.
-	if report.SkippedLineCount != 5 || report.ForkCount != 1 {
+	if report.SkippedLineCount != 5 || len(report.SkippedLines) != 5 || report.ForkCount != 1 {
 		t.Errorf("%d lines were skipped and %d forks happened, expected 5 and 1", report.SkippedLineCount, report.ForkCount)
 	}
 }

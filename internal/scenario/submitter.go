@@ -10,8 +10,11 @@ import (
 	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
 )
 
-// pendingTransactionsMax covers the largest blocks of a trace until they are final.
-const pendingTransactionsMax = 4 * workload.LinesPerBlockMax
+const (
+	// pendingTransactionsMax covers the largest blocks of a trace until they are final.
+	pendingTransactionsMax  = 4 * workload.LinesPerBlockMax
+	skipDescriptionCountMax = 20
+)
 
 // submitter sends lines through a client.Sender, which resubmits whatever a fork or a ledger restart drops.
 type submitter struct {
@@ -22,6 +25,8 @@ type submitter struct {
 	hasSent []bool
 	// skippedLineCount counts the lines that never reached the sender.
 	skippedLineCount int
+	// skipDescriptions explains the first lines that were skipped or that the ledger refused.
+	skipDescriptions []string
 }
 
 // newSubmitter returns a submitter for a ledger on which no trader of network has sent a transaction.
@@ -49,8 +54,25 @@ func (s *submitter) submitLines(ctx context.Context, lines []workload.Line) erro
 	if pendingCount := s.sender.GetStats().PendingCount; pendingCount+len(requests) > pendingTransactionsMax {
 		return fmt.Errorf("the trace exceeds the ledger's capacity: %d transactions are not final yet", pendingCount)
 	}
-	_, err := s.sender.Send(ctx, requests...)
+	submissions, err := s.sender.Send(ctx, requests...)
+	// Lines and submissions correspond as long as the lines are traders'.
+	for index := 0; index < min(len(lines), len(submissions)) && lines[index].Op.IsTrading(); index++ {
+		if refusal := submissions[index].Err(); refusal != nil {
+			s.describeSkip(&lines[index], fmt.Sprintf("trader %d: %v", lines[index].Trader, refusal))
+		}
+	}
 	return err
+}
+
+func (s *submitter) skipLine(line *workload.Line, reason string) {
+	s.skippedLineCount++
+	s.describeSkip(line, reason)
+}
+
+func (s *submitter) describeSkip(line *workload.Line, reason string) {
+	if len(s.skipDescriptions) < skipDescriptionCountMax {
+		s.skipDescriptions = append(s.skipDescriptions, fmt.Sprintf("%s in block %d: %s", line.Op, line.Block, reason))
+	}
 }
 
 // countSkippedLines also counts the lines that the ledger refused or has not made final.

@@ -9,9 +9,10 @@ import (
 )
 
 const (
-	// Decimals is the precision of every asset of a trace, and Unit the base units in one whole unit.
+	// Decimals is the precision of every asset of a trace.
 	Decimals = 3
-	Unit     = 1_000
+	// Unit is the number of base units in one whole unit.
+	Unit = 1_000
 
 	// invalidAmount stands for a number that is negative, too precise or too large.
 	invalidAmount = protocol.AmountMax + 1

@@ -27,6 +27,8 @@ type Genesis struct {
 	TradeFeed bool `json:"trade_feed,omitempty"`
 	// NoCustodyPriority makes custody's transfers wait in arrival order like any others.
 	NoCustodyPriority bool `json:"no_custody_priority,omitempty"`
+	// OwnerFunds, if set, replaces defaultOwnerFunds.
+	OwnerFunds *Amount `json:"owner_funds,omitempty"`
 	// SnapshotIntervalBlocks, unless 0, overrides the nodes' default snapshot interval.
 	SnapshotIntervalBlocks uint64 `json:"snapshot_interval_blocks,omitempty"`
 }
@@ -59,7 +61,7 @@ type rules struct {
 // resolveRules validates g. Tick sizes, lot sizes and minimums are all one base unit.
 func (g *Genesis) resolveRules() (resolved rules, err error) {
 	if g.Traders < 0 || g.Traders > TradersMax {
-		return rules{}, fmt.Errorf("traders is %d, expected 0 to %d", g.Traders, TradersMax)
+		return rules{}, fmt.Errorf("traders is missing or outside 0 to %d", TradersMax)
 	}
 	if len(g.Bonds) == 0 || len(g.Bonds) > NodesMax {
 		return rules{}, fmt.Errorf("bonds has %d entries, expected 1 to %d", len(g.Bonds), NodesMax)

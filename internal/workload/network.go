@@ -11,9 +11,9 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// ownerBondFunds is each owner's initial balance of the bond asset, from which bond lines draw.
+// defaultOwnerFunds is each owner's initial balance of the bond asset, from which bond lines draw.
 // Funding in genesis, unlike a transfer, cannot be reordered behind the bond by a fork.
-const ownerBondFunds = 100_000_000_000 * Unit
+const defaultOwnerFunds = 100_000_000_000 * Unit
 
 // Network holds the keys and the two genesis documents that a trace's genesis and a seed determine.
 // Every node index below NodesMax has ledger accounts, so any of them can bond later.
@@ -30,6 +30,7 @@ type Network struct {
 	// protocol.SignersMax largest. Those nodes start as candidates.
 	CandidateBonds []Line
 
+	ownerFunds                         uint64
 	traderKeys, ownerKeys, signingKeys []*ledger.PrivateKey
 }
 
@@ -44,6 +45,8 @@ func NewNetwork(genesis Genesis, seed uint64) (*Network, error) {
 		ChainID:  ledger.ChainID(fmt.Sprintf("kaldera-test-%d", seed)),
 		Producer: DeriveKey(seed, RoleProducer, 0),
 		Custody:  DeriveKey(seed, RoleCustody, 0).Address(),
+
+		ownerFunds: uint64(*cmp.Or(genesis.OwnerFunds, new(Amount(defaultOwnerFunds)))),
 	}
 	n.traderKeys, n.Traders = deriveKeys(seed, RoleTrader, genesis.Traders)
 	n.ownerKeys, _ = deriveKeys(seed, RoleOwner, NodesMax)
@@ -105,7 +108,7 @@ func (n *Network) addOperators(bonds []Amount) {
 func (n *Network) buildAllocations(balances []uint64) []protocol.Allocation {
 	traderBalances, ownerBalances := slices.Clone(balances), make([]uint64, len(balances))
 	clear(traderBalances[:coinCount])
-	ownerBalances[catalog.BondAsset] = ownerBondFunds
+	ownerBalances[catalog.BondAsset] = n.ownerFunds
 	allocations := make([]protocol.Allocation, 0, len(n.Traders)+NodesMax)
 	for _, trader := range n.Traders {
 		allocations = append(allocations, protocol.Allocation{Owner: trader, Balances: traderBalances})

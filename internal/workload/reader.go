@@ -111,7 +111,7 @@ func (r *lineReader) readGenesis() (Genesis, error) {
 	} else if err != nil {
 		return Genesis{}, err
 	}
-	var first genesisRecord
+	first := genesisRecord{Genesis: Genesis{Traders: -1}} // An absent count must not read as 0.
 	if err := json.Unmarshal(encoded, &first); err != nil {
 		return Genesis{}, fmt.Errorf("expected the genesis as one JSON object on one line: %w", err)
 	}

@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/segmentio/encoding/json"
 
@@ -74,7 +75,7 @@ func readSymbol[T ~uint8](reader *fieldReader, name field, symbol *string, parse
 	if !reader.op.has(name) {
 		return 0
 	}
-	id, err := parse(readField(reader, name, symbol))
+	id, err := parse(strings.TrimSpace(readField(reader, name, symbol)))
 	if err != nil {
 		return unknownID
 	}
