@@ -12,7 +12,7 @@ import (
 type Book struct {
 	nodes     dense.Array[node]
 	allocator slotAllocator
-	slotByID  map[orderKey]Slot
+	slotByID  dense.Index[orderKey]
 	levels    levelTable
 	accounts  accountIndex
 	expiries  expiryIndex
@@ -34,21 +34,23 @@ type links struct{ older, newer Slot }
 
 type orderKey struct{ account, id uint64 }
 
+func (o *Order) getKey() orderKey { return orderKey{uint64(o.Account), o.ID} }
+
 // New returns an empty book for marketCount markets.
 func New(marketCount int) *Book {
 	book := &Book{
-		slotByID: map[orderKey]Slot{},
 		levels:   newLevelTable(marketCount),
 		accounts: newAccountIndex(marketCount),
 		expiries: newExpiryIndex(),
 	}
+	book.slotByID = dense.NewIndex(func(slot uint32) orderKey { return book.Get(Slot(slot)).getKey() })
 	book.nodes.Extend(int(NoSlot) + 1)
 	book.allocator.markOccupied(NoSlot)
 	return book
 }
 
 // Len returns the number of resting orders.
-func (b *Book) Len() int { return len(b.slotByID) }
+func (b *Book) Len() int { return b.slotByID.Len() }
 
 // Get returns the order in slot. The caller must not modify it, and Remove clears it.
 func (b *Book) Get(slot Slot) *Order { return &b.getNode(slot).Order }
@@ -57,7 +59,8 @@ func (b *Book) getNode(slot Slot) *node { return b.nodes.At(int(slot)) }
 
 // Find returns the slot of account's order id, or NoSlot.
 func (b *Book) Find(account AccountID, id uint64) Slot {
-	return b.slotByID[orderKey{uint64(account), id}]
+	slot, _ := b.slotByID.Find(orderKey{uint64(account), id})
+	return Slot(slot)
 }
 
 // All iterates over the resting orders in slot order.
@@ -105,7 +108,7 @@ func (b *Book) attachNewest(slot Slot, order *Order) {
 // attach adds the node in slot to every index, between the neighbours that its links name.
 func (b *Book) attach(slot Slot) {
 	node := b.getNode(slot)
-	b.slotByID[orderKey{uint64(node.Account), node.ID}] = slot
+	b.slotByID.Insert(node.getKey(), uint32(slot))
 	b.linkToLevel(slot, node)
 	b.linkToAccount(slot, node)
 	b.expiries.insert(slot, &node.Order)
@@ -115,7 +118,7 @@ func (b *Book) attach(slot Slot) {
 
 func (b *Book) detach(slot Slot) {
 	detached := b.getNode(slot)
-	delete(b.slotByID, orderKey{uint64(detached.Account), detached.ID})
+	b.slotByID.Delete(detached.getKey(), uint32(slot))
 	b.unlinkFromLevel(detached)
 	b.unlinkFromAccount(detached)
 	b.expiries.remove(&detached.Order)

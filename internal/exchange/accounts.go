@@ -24,7 +24,7 @@ type accountTable struct {
 	owners     dense.Array[ledger.Address]
 	// balances has assetCount consecutive elements for each account.
 	balances  dense.Array[Balance]
-	idByOwner map[ledger.Address]book.AccountID
+	idByOwner dense.Index[ledger.Address]
 	totals    [protocol.AssetsMax]Balance
 	tree      merkle.Tree
 	undoLog   *balanceLog
@@ -40,14 +40,16 @@ type balanceLogEntry struct {
 }
 
 func newAccountTable(assetCount int) *accountTable {
-	return &accountTable{assetCount: assetCount, idByOwner: map[ledger.Address]book.AccountID{}}
+	table := &accountTable{assetCount: assetCount}
+	table.idByOwner = dense.NewIndex(func(account uint32) ledger.Address { return table.getOwner(book.AccountID(account)) })
+	return table
 }
 
 func (t *accountTable) count() int { return t.owners.Len() }
 
 func (t *accountTable) find(owner ledger.Address) (book.AccountID, bool) {
-	account, found := t.idByOwner[owner]
-	return account, found
+	account, found := t.idByOwner.Find(owner)
+	return book.AccountID(account), found
 }
 
 // create adds an empty account for an owner that has none.
@@ -56,7 +58,7 @@ func (t *accountTable) create(owner ledger.Address) book.AccountID {
 	t.owners.Extend(index + 1)
 	t.balances.Extend((index + 1) * t.assetCount)
 	*t.owners.At(index) = owner
-	t.idByOwner[owner] = book.AccountID(index)
+	t.idByOwner.Insert(owner, uint32(index))
 	t.tree.MarkDirty(index)
 	return book.AccountID(index)
 }
@@ -144,7 +146,7 @@ func (t *accountTable) revert(log *balanceLog, length, accountCount int) {
 	}
 	*log = (*log)[:length]
 	for index := accountCount; index < t.count(); index++ {
-		delete(t.idByOwner, *t.owners.At(index))
+		t.idByOwner.Delete(*t.owners.At(index), uint32(index))
 		t.tree.MarkDirty(index)
 	}
 	t.owners.Truncate(accountCount)

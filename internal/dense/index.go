@@ -1,0 +1,95 @@
+package dense
+
+import "hash/maphash"
+
+const indexLengthMin = 16
+
+// Index finds the position of a record by its key. It stores no keys, since the records hold them,
+// so an entry takes 8 bytes and a lookup reads one cache line, whose address is known in advance.
+//
+// It is a hash table with linear probing, at most half full. Its seed is private to the process, so
+// no input can provoke collisions. It offers no iteration, so no result depends on that seed.
+type Index[Key comparable] struct {
+	seed    maphash.Seed
+	entries []indexEntry
+	count   int
+	getKey  func(position uint32) Key
+}
+
+type indexEntry struct {
+	// hash is 0 only in an empty entry.
+	hash     KeyHash
+	position uint32
+}
+
+// KeyHash is the hash of a key in one Index.
+type KeyHash uint32
+
+// NewIndex returns an empty index of the records whose keys getKey returns.
+func NewIndex[Key comparable](getKey func(position uint32) Key) Index[Key] {
+	return Index[Key]{seed: maphash.MakeSeed(), entries: make([]indexEntry, indexLengthMin), getKey: getKey}
+}
+
+// Len returns the number of keys.
+func (x *Index[Key]) Len() int { return x.count }
+
+func (x *Index[Key]) computeHash(key Key) KeyHash {
+	return KeyHash(maphash.Comparable(x.seed, key)) | 1<<31
+}
+
+// getEntry returns the entry at probe modulo the table length.
+func (x *Index[Key]) getEntry(probe KeyHash) *indexEntry {
+	return &x.entries[probe&KeyHash(len(x.entries)-1)]
+}
+
+// Find returns the position of the record with key, or 0 and false.
+func (x *Index[Key]) Find(key Key) (position uint32, found bool) {
+	hash := x.computeHash(key)
+	for probe := hash; ; probe++ {
+		if entry := x.getEntry(probe); entry.hash == 0 || (entry.hash == hash && x.getKey(entry.position) == key) {
+			return entry.position, entry.hash != 0
+		}
+	}
+}
+
+// Insert adds key, which must be absent.
+func (x *Index[Key]) Insert(key Key, position uint32) {
+	if x.count++; 2*x.count > len(x.entries) {
+		previous := x.entries
+		x.entries = make([]indexEntry, 2*len(previous))
+		for _, entry := range previous {
+			if entry.hash != 0 {
+				x.insertEntry(entry)
+			}
+		}
+	}
+	x.insertEntry(indexEntry{x.computeHash(key), position})
+}
+
+func (x *Index[Key]) insertEntry(entry indexEntry) {
+	probe := entry.hash
+	for x.getEntry(probe).hash != 0 {
+		probe++
+	}
+	*x.getEntry(probe) = entry
+}
+
+// Delete removes key, which must be present with position.
+func (x *Index[Key]) Delete(key Key, position uint32) {
+	deleted := indexEntry{x.computeHash(key), position}
+	gap := deleted.hash
+	for ; *x.getEntry(gap) != deleted; gap++ {
+		if x.getEntry(gap).hash == 0 {
+			panic("dense: Delete of an absent key")
+		}
+	}
+	// Each later entry whose probe sequence passes the gap moves into it, so no tombstone is needed.
+	mask := KeyHash(len(x.entries) - 1)
+	for probe := gap + 1; x.getEntry(probe).hash != 0; probe++ {
+		if entry := x.getEntry(probe); (probe-entry.hash)&mask >= probe-gap {
+			*x.getEntry(gap), gap = *entry, probe
+		}
+	}
+	*x.getEntry(gap) = indexEntry{}
+	x.count--
+}
