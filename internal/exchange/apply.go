@@ -8,6 +8,9 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
+// reservedOperationsMax keeps a block of millions of empty operations from reserving gigabytes.
+const reservedOperationsMax = 1 << 18
+
 // executor applies one block to a State.
 type executor struct {
 	*State
@@ -69,6 +72,7 @@ func (x *executor) executeBlock() {
 
 func (x *executor) applyTransactions() {
 	transactions := x.events.Source.Transactions
+	x.reserveEvents()
 	for transactionIndex := range transactions {
 		transaction := &transactions[transactionIndex]
 		for operationIndex := range transaction.Operations {
@@ -77,6 +81,18 @@ func (x *executor) applyTransactions() {
 		}
 	}
 	x.operationCount += uint64(x.events.OperationCount)
+}
+
+// reserveEvents sizes the two long event lists for a typical mix of operations. Growing them by
+// appending would copy every event several times.
+func (x *executor) reserveEvents() {
+	operationCount := 0
+	for index := range x.events.Source.Transactions {
+		operationCount += len(x.events.Source.Transactions[index].Operations)
+	}
+	operationCount = min(operationCount, reservedOperationsMax)
+	x.events.Orders = make([]event.Order, 0, operationCount+operationCount/8)
+	x.events.Trades = make([]event.Trade, 0, operationCount/16)
 }
 
 func (x *executor) applyLedgerOperation(sender ledger.Address, operation *ledger.Operation) {
