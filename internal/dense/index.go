@@ -93,3 +93,20 @@ func (x *Index[Key]) Delete(key Key, position uint32) {
 	*x.getEntry(gap) = indexEntry{}
 	x.count--
 }
+
+// Prefetch starts loading the entry of key, and returns the argument for Predict.
+func (x *Index[Key]) Prefetch(key Key) KeyHash {
+	hash := x.computeHash(key)
+	Prefetch(x.getEntry(hash))
+	return hash
+}
+
+// Predict is Find without reading the record, so that the caller can prefetch it. With a
+// probability of about Len in 2^31 the position is that of another key.
+func (x *Index[Key]) Predict(hash KeyHash) (position uint32, found bool) {
+	for probe := hash; ; probe++ {
+		if entry := x.getEntry(probe); entry.hash == 0 || entry.hash == hash {
+			return entry.position, entry.hash != 0
+		}
+	}
+}

@@ -71,14 +71,13 @@ func (x *executor) executeBlock() {
 }
 
 func (x *executor) applyTransactions() {
-	transactions := x.events.Source.Transactions
 	x.reserveEvents()
-	for transactionIndex := range transactions {
-		transaction := &transactions[transactionIndex]
-		for operationIndex := range transaction.Operations {
-			x.cause = event.Cause{TransactionIndex: int32(transactionIndex), OperationIndex: int32(operationIndex)}
-			x.applyLedgerOperation(transaction.Sender, &transaction.Operations[operationIndex])
+	for window := range decodeInstructions(x.events.Source, x.custody) {
+		x.prefetcher.prefetchInstructions(x.State, window)
+		for index := range window {
+			x.applyInstruction(&window[index])
 		}
+		x.events.OperationCount += len(window)
 	}
 	x.operationCount += uint64(x.events.OperationCount)
 }
@@ -95,21 +94,14 @@ func (x *executor) reserveEvents() {
 	x.events.Trades = make([]event.Trade, 0, operationCount/16)
 }
 
-func (x *executor) applyLedgerOperation(sender ledger.Address, operation *ledger.Operation) {
-	var reason protocol.Reason
-	switch kind := operation.Kind(); {
-	case kind == ledger.KindData:
-		if decoded, err := protocol.DecodeOperation(operation.Data); err != nil {
-			reason = protocol.ReasonMalformedOperation
-		} else {
-			reason = x.applyOperation(sender, decoded)
-		}
-	case kind == ledger.KindTransfer && operation.Transfer.To == x.custody:
-		reason = x.applyDeposit(sender, operation.Transfer)
-	default:
-		return
+func (x *executor) applyInstruction(current *instruction) {
+	x.cause = current.cause
+	reason := protocol.ReasonMalformedOperation
+	if current.deposit != nil {
+		reason = x.applyDeposit(current.sender, current.deposit)
+	} else if current.operation != nil {
+		reason = x.applyOperation(current.sender, current.operation)
 	}
-	x.events.OperationCount++
 	if reason != protocol.ReasonNone {
 		x.events.Rejections = append(x.events.Rejections, event.Rejection{Cause: x.cause, Reason: reason})
 	}

@@ -1,0 +1,10 @@
+//go:build amd64 || arm64
+
+package dense
+
+import "unsafe"
+
+// prefetchLines prefetches each 64-byte cache line that overlaps the size bytes at start.
+//
+//go:noescape
+func prefetchLines(start unsafe.Pointer, size uintptr)

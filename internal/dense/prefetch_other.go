@@ -1,0 +1,7 @@
+//go:build !amd64 && !arm64
+
+package dense
+
+import "unsafe"
+
+func prefetchLines(unsafe.Pointer, uintptr) {}
