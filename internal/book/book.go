@@ -44,6 +44,7 @@ func New(marketCount int) *Book {
 		expiries: newExpiryIndex(),
 	}
 	book.slotByID = dense.NewIndex(func(slot uint32) orderKey { return book.Get(Slot(slot)).getKey() })
+	book.tree.PrefetchLeaves = book.nodes.PrefetchRange
 	book.nodes.Extend(int(NoSlot) + 1)
 	book.allocator.markOccupied(NoSlot)
 	return book

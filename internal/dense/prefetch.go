@@ -10,10 +10,15 @@ func Prefetch[T any](value *T) {
 	prefetchLines(unsafe.Pointer(value), unsafe.Sizeof(*value))
 }
 
+// PrefetchSlice is Prefetch for every element of values.
+func PrefetchSlice[T any](values []T) {
+	prefetchLines(unsafe.Pointer(unsafe.SliceData(values)), unsafe.Sizeof(values[0])*uintptr(len(values)))
+}
+
 // PrefetchRange prefetches up to count elements from first on. It ignores those outside the array.
 func (a *Array[T]) PrefetchRange(first, count int) {
 	if first < a.length {
-		start := a.At(first)
-		prefetchLines(unsafe.Pointer(start), unsafe.Sizeof(*start)*uintptr(min(count, chunkLength-first%chunkLength)))
+		rest := a.chunks[first/chunkLength][first%chunkLength:]
+		PrefetchSlice(rest[:min(count, len(rest))])
 	}
 }

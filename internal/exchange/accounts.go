@@ -42,6 +42,7 @@ type balanceLogEntry struct {
 func newAccountTable(assetCount int) *accountTable {
 	table := &accountTable{assetCount: assetCount}
 	table.idByOwner = dense.NewIndex(func(account uint32) ledger.Address { return table.getOwner(book.AccountID(account)) })
+	table.tree.PrefetchLeaves = table.prefetchAccounts
 	return table
 }
 

@@ -33,7 +33,7 @@ func (p *prefetcher) prefetchInstructions(s *State, instructions []instruction) 
 	}
 	for index, hash := range p.ownerHashes {
 		if account, found := s.accounts.idByOwner.Predict(hash); found {
-			s.accounts.prefetchAccount(book.AccountID(account))
+			s.accounts.prefetchAccounts(int(account), 1)
 			p.prefetchOperation(s, book.AccountID(account), instructions[index].operation)
 		}
 	}
@@ -70,7 +70,7 @@ func (p *prefetcher) prefetchPlacement(s *State, account book.AccountID, order *
 	}
 }
 
-func (t *accountTable) prefetchAccount(account book.AccountID) {
-	dense.Prefetch(t.owners.At(int(account)))
-	t.balances.PrefetchRange(int(account)*t.assetCount, t.assetCount)
+func (t *accountTable) prefetchAccounts(first, count int) {
+	t.owners.PrefetchRange(first, count)
+	t.balances.PrefetchRange(first*t.assetCount, count*t.assetCount)
 }

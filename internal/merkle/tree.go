@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 
 	"github.com/kaldera-market/kaldera/codec"
+	"github.com/kaldera-market/kaldera/internal/dense"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
@@ -12,6 +13,8 @@ const (
 	// into one node of the next level. Both are part of the state hash; see journal/state-hash.md.
 	leavesPerBucket = 4
 	childrenPerNode = 4
+	// prefetchDistance is the number of hashes that take about as long as one cache miss.
+	prefetchDistance = 3
 )
 
 // The first byte of each preimage separates the three kinds of hash.
@@ -27,27 +30,15 @@ type AppendLeaf = func(buffer []byte, index int) []byte
 
 // Tree is a Merkle tree over a slot array. The zero value is the tree of an array of empty slots.
 type Tree struct {
+	// PrefetchLeaves, if set, is called shortly before count slots from first on are encoded. Some of
+	// them may be beyond the end of the array. It must be safe for concurrent calls.
+	PrefetchLeaves func(first, count int)
+
 	// levels[0] holds the buckets, and the last level holds one node. The hash of a subtree
 	// without a non-empty slot is zero.
 	levels []level
-}
-
-type level struct {
-	hashes []ledger.Hash
-	// dirty lists the nodes to recompute, and dirtyBits is the same set as a bitmap.
-	dirty     []uint32
-	dirtyBits []uint64
-}
-
-func (l *level) markDirty(index int) {
-	if index >= len(l.hashes) {
-		l.hashes = append(l.hashes, make([]ledger.Hash, index+1-len(l.hashes))...)
-		l.dirtyBits = append(l.dirtyBits, make([]uint64, index/64+1-len(l.dirtyBits))...)
-	}
-	if word, bit := &l.dirtyBits[index/64], uint64(1)<<(index%64); *word&bit == 0 {
-		*word |= bit
-		l.dirty = append(l.dirty, uint32(index))
-	}
+	// dirty is a buffer for the dirty nodes of one level.
+	dirty []uint32
 }
 
 // MarkDirty records that slot index has changed since the last call of ComputeRoot.
@@ -55,7 +46,7 @@ func (t *Tree) MarkDirty(index int) {
 	if len(t.levels) == 0 {
 		t.levels = make([]level, 1)
 	}
-	t.levels[0].markDirty(index / leavesPerBucket)
+	t.levels[0].markDirty(uint(index) / leavesPerBucket)
 }
 
 // ComputeRoot rehashes the dirty slots and returns the root, which is zero if every slot is empty.
@@ -66,26 +57,27 @@ func (t *Tree) ComputeRoot(leafCount int, appendLeaf AppendLeaf) ledger.Hash {
 			t.levels = append(t.levels, level{})
 			t.levels[depth+1].markDirty(0) // The previous top node gets a parent even if it is clean.
 		}
-		current := &t.levels[depth]
+		t.dirty = t.levels[depth].drainDirty(t.dirty[:0])
 		if depth == 0 {
-			current.hashBuckets(current.dirty, leafCount, appendLeaf)
+			t.hashBuckets(t.dirty, leafCount, appendLeaf)
 		} else {
-			current.hashNodes(current.dirty, t.levels[depth-1].hashes)
+			t.hashNodes(t.dirty, depth)
 		}
-		for _, index := range current.dirty {
-			current.dirtyBits[index/64] = 0
-			if depth+1 < len(t.levels) {
-				t.levels[depth+1].markDirty(int(index) / childrenPerNode)
+		if depth+1 < len(t.levels) {
+			for _, index := range t.dirty {
+				t.levels[depth+1].markDirty(uint(index) / childrenPerNode)
 			}
 		}
-		current.dirty = current.dirty[:0]
 	}
 	return t.hashRoot()
 }
 
-func (l *level) hashBuckets(buckets []uint32, leafCount int, appendLeaf AppendLeaf) {
-	var preimage, leaf []byte
-	for _, bucket := range buckets {
+func (t *Tree) hashBuckets(buckets []uint32, leafCount int, appendLeaf AppendLeaf) {
+	preimage, leaf := make([]byte, 0, 512), make([]byte, 0, 128)
+	for position, bucket := range buckets {
+		if ahead := position + prefetchDistance; ahead < len(buckets) && t.PrefetchLeaves != nil {
+			t.PrefetchLeaves(int(buckets[ahead])*leavesPerBucket, leavesPerBucket)
+		}
 		preimage = append(preimage[:0], prefixBucket)
 		for offset := range leavesPerBucket {
 			leaf = leaf[:0]
@@ -94,27 +86,29 @@ func (l *level) hashBuckets(buckets []uint32, leafCount int, appendLeaf AppendLe
 			}
 			preimage = codec.AppendBytes(preimage, leaf)
 		}
-		if len(preimage) == 1+leavesPerBucket {
-			l.hashes[bucket] = ledger.Hash{}
-		} else {
-			l.hashes[bucket] = sha256.Sum256(preimage)
+		var hash ledger.Hash
+		if len(preimage) > 1+leavesPerBucket {
+			hash = sha256.Sum256(preimage)
 		}
+		t.levels[0].hashes[bucket] = hash
 	}
 }
 
-func (l *level) hashNodes(nodes []uint32, children []ledger.Hash) {
-	empty := [1 + childrenPerNode*sha256.Size]byte{prefixNode}
-	for _, node := range nodes {
-		preimage := empty
-		first := int(node) * childrenPerNode
-		for offset := range min(childrenPerNode, len(children)-first) {
-			copy(preimage[1+offset*sha256.Size:], children[first+offset][:])
+func (t *Tree) hashNodes(nodes []uint32, depth int) {
+	below := &t.levels[depth-1]
+	for position, node := range nodes {
+		if ahead := position + prefetchDistance; ahead < len(nodes) {
+			dense.PrefetchSlice(below.getChildren(nodes[ahead]))
 		}
-		if preimage == empty {
-			l.hashes[node] = ledger.Hash{}
-		} else {
-			l.hashes[node] = sha256.Sum256(preimage[:])
+		var hash ledger.Hash
+		if children := below.getChildren(node); !areAllZero(children) {
+			preimage := [1 + childrenPerNode*sha256.Size]byte{prefixNode}
+			for offset := range children {
+				*(*ledger.Hash)(preimage[1+offset*sha256.Size:]) = children[offset]
+			}
+			hash = sha256.Sum256(preimage[:])
 		}
+		t.levels[depth].hashes[node] = hash
 	}
 }
 
@@ -125,19 +119,10 @@ func (t *Tree) hashRoot() ledger.Hash {
 	if depth < 0 || t.levels[depth].hashes[0].IsZero() {
 		return ledger.Hash{}
 	}
-	for depth > 0 && !t.levels[depth-1].hasSiblingOfFirstNode() {
+	for depth > 0 && areAllZero(t.levels[depth-1].getChildren(0)[1:]) {
 		depth--
 	}
 	preimage := [2 + sha256.Size]byte{prefixRoot, byte(depth)}
 	copy(preimage[2:], t.levels[depth].hashes[0][:])
 	return sha256.Sum256(preimage[:])
-}
-
-func (l *level) hasSiblingOfFirstNode() bool {
-	for _, hash := range l.hashes[1:min(childrenPerNode, len(l.hashes))] {
-		if !hash.IsZero() {
-			return true
-		}
-	}
-	return false
 }
