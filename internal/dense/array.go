@@ -1,12 +1,13 @@
 package dense
 
-const chunkLength = 1 << 10
+const chunkLength = 1 << 11
 
 // Array is a growable array that never moves its elements: growth copies nothing, and a pointer to
 // an element stays valid. The zero value is empty.
 type Array[T any] struct {
-	// Elements at or above length are zero.
-	chunks []*[chunkLength]T
+	// Elements at or above length are zero. A chunk is a slice because the nil check of an array
+	// pointer would load the chunk's first byte, which is a second cache miss for every access.
+	chunks [][]T
 	length int
 }
 
@@ -21,7 +22,7 @@ func (a *Array[T]) At(index int) *T {
 // Extend appends zero elements until Len is at least length.
 func (a *Array[T]) Extend(length int) {
 	for len(a.chunks)*chunkLength < length {
-		a.chunks = append(a.chunks, new([chunkLength]T))
+		a.chunks = append(a.chunks, make([]T, chunkLength))
 	}
 	a.length = max(a.length, length)
 }
