@@ -15,6 +15,8 @@ const (
 	childrenPerNode = 4
 	// prefetchDistance is the number of hashes that take about as long as one cache miss.
 	prefetchDistance = 3
+	// hashesPerTask is the number of hashes that take about as long as waking another core.
+	hashesPerTask = 192
 )
 
 // The first byte of each preimage separates the three kinds of hash.
@@ -58,11 +60,13 @@ func (t *Tree) ComputeRoot(leafCount int, appendLeaf AppendLeaf) ledger.Hash {
 			t.levels[depth+1].markDirty(0) // The previous top node gets a parent even if it is clean.
 		}
 		t.dirty = t.levels[depth].drainDirty(t.dirty[:0])
-		if depth == 0 {
-			t.hashBuckets(t.dirty, leafCount, appendLeaf)
-		} else {
-			t.hashNodes(t.dirty, depth)
-		}
+		dense.ProcessInParallel(len(t.dirty), hashesPerTask, func(first, end int) {
+			if depth == 0 {
+				t.hashBuckets(t.dirty[first:end], leafCount, appendLeaf)
+			} else {
+				t.hashNodes(t.dirty[first:end], depth)
+			}
+		})
 		if depth+1 < len(t.levels) {
 			for _, index := range t.dirty {
 				t.levels[depth+1].markDirty(uint(index) / childrenPerNode)
