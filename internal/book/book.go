@@ -13,7 +13,7 @@ type Book struct {
 	nodes     dense.Array[node]
 	allocator slotAllocator
 	slotByID  dense.Index[orderKey]
-	levels    levelTable
+	levels    *levelTable
 	accounts  accountIndex
 	expiries  expiryIndex
 	tree      merkle.Tree

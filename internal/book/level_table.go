@@ -14,9 +14,20 @@ import (
 // levelID is an index into levelTable.levels. No result depends on its value.
 type levelID uint32
 
+type levelKey struct {
+	price uint64
+	// ladder identifies the market and the side. It is as wide as price, so that the key has no
+	// padding and is hashed in one step.
+	ladder uint64
+}
+
+func (o *Order) getLevelKey() levelKey {
+	return levelKey{o.Price, uint64(o.Market)<<8 | uint64(o.Side)}
+}
+
 // level is the queue of the orders at one price on one side of one market.
 type level struct {
-	price uint64
+	levelKey
 	// The total quantity has 128 bits, because no supply bounds the sum of bids at a low price.
 	quantityLow, quantityHigh uint64
 	oldest, newest            Slot
@@ -36,6 +47,7 @@ func (l *level) getQuantity() uint64 {
 type levelTable struct {
 	levels  dense.Array[level]
 	freeIDs []levelID
+	idByKey dense.Index[levelKey]
 	// ladders maps computeRank(price) to the level, for each market and side.
 	ladders [][2]btree.Map[uint64, levelID]
 	changes []event.Level
@@ -43,11 +55,13 @@ type levelTable struct {
 	changedIDs []levelID
 	// deleted keeps the changeNumber of each deleted level, so that a level that is created again
 	// at the same price is reported once.
-	deleted map[event.Level]uint32
+	deleted map[levelKey]uint32
 }
 
-func newLevelTable(marketCount int) levelTable {
-	return levelTable{ladders: make([][2]btree.Map[uint64, levelID], marketCount), deleted: map[event.Level]uint32{}}
+func newLevelTable(marketCount int) *levelTable {
+	table := &levelTable{ladders: make([][2]btree.Map[uint64, levelID], marketCount), deleted: map[levelKey]uint32{}}
+	table.idByKey = dense.NewIndex(func(id uint32) levelKey { return table.get(levelID(id)).levelKey })
+	return table
 }
 
 // computeRank returns a key that is lower for a better price.
@@ -58,35 +72,32 @@ func computeRank(side protocol.Side, price uint64) uint64 {
 	return price
 }
 
-func newEmptyLevelEvent(order *Order) event.Level {
-	return event.Level{Market: order.Market, Side: order.Side, Price: order.Price}
-}
-
 func (t *levelTable) get(id levelID) *level { return t.levels.At(int(id)) }
 
 func (t *levelTable) findOrCreate(order *Order) levelID {
-	ladder, rank := &t.ladders[order.Market][order.Side], computeRank(order.Side, order.Price)
-	id, found := ladder.Get(rank)
-	if found {
-		return id
+	key := order.getLevelKey()
+	if id, found := t.idByKey.Find(key); found {
+		return levelID(id)
 	}
+	id := levelID(t.levels.Len())
 	if last := len(t.freeIDs) - 1; last >= 0 {
 		id, t.freeIDs = t.freeIDs[last], t.freeIDs[:last]
-	} else {
-		id = levelID(t.levels.Len())
-		t.levels.Extend(int(id) + 1)
 	}
-	*t.get(id) = level{price: order.Price, changeNumber: t.deleted[newEmptyLevelEvent(order)]}
+	t.levels.Extend(int(id) + 1)
+	*t.get(id) = level{levelKey: key, changeNumber: t.deleted[key]}
 	t.changedIDs = append(t.changedIDs, id)
-	ladder.Set(rank, id)
+	t.idByKey.Insert(key, uint32(id))
+	t.ladders[order.Market][order.Side].Set(computeRank(order.Side, order.Price), id)
 	return id
 }
 
 // deleteLevel removes the level whose last order was lastNode.
 func (t *levelTable) deleteLevel(lastNode *node) {
+	id, key := lastNode.level, lastNode.getLevelKey()
 	t.ladders[lastNode.Market][lastNode.Side].Delete(computeRank(lastNode.Side, lastNode.Price))
-	t.deleted[newEmptyLevelEvent(&lastNode.Order)] = t.get(lastNode.level).changeNumber
-	t.freeIDs = append(t.freeIDs, lastNode.level)
+	t.idByKey.Delete(key, uint32(id))
+	t.deleted[key] = t.get(id).changeNumber
+	t.freeIDs = append(t.freeIDs, id)
 }
 
 // adjustQuantity changes the total quantity of the level of node and records the change.
@@ -96,7 +107,7 @@ func (t *levelTable) adjustQuantity(node *node, added, subtracted uint64) {
 	difference, borrow := bits.Sub64(sum, subtracted, 0)
 	level.quantityLow, level.quantityHigh = difference, level.quantityHigh+carry-borrow
 	if level.changeNumber == 0 {
-		t.changes = append(t.changes, newEmptyLevelEvent(&node.Order))
+		t.changes = append(t.changes, event.Level{Market: node.Market, Side: node.Side, Price: node.Price})
 		t.changedIDs = append(t.changedIDs, node.level)
 		level.changeNumber = uint32(len(t.changes))
 	}
@@ -106,7 +117,7 @@ func (t *levelTable) adjustQuantity(node *node, added, subtracted uint64) {
 // DrainLevelChanges returns the current quantity of each level that was modified since the
 // previous call, in the order of their first modification.
 func (b *Book) DrainLevelChanges() []event.Level {
-	table := &b.levels
+	table := b.levels
 	for _, id := range table.changedIDs {
 		table.get(id).changeNumber = 0
 	}

@@ -38,10 +38,10 @@ func (b *Book) PrefetchAccountList(account AccountID, market protocol.MarketID) 
 	}
 }
 
-// PrefetchInsertion loads the links that inserting an order of account at price modifies.
-func (b *Book) PrefetchInsertion(account AccountID, market protocol.MarketID, side protocol.Side, price uint64) {
-	dense.Prefetch(&b.getNode(b.FindNewest(account, market)).inAccount)
-	if id, found := b.levels.ladders[market][side].Get(computeRank(side, price)); found {
-		dense.Prefetch(&b.getNode(b.levels.get(id).newest).inLevel)
+// PrefetchInsertion loads the links that inserting order modifies.
+func (b *Book) PrefetchInsertion(order *Order) {
+	dense.Prefetch(&b.getNode(b.FindNewest(order.Account, order.Market)).inAccount)
+	if id, found := b.levels.idByKey.Find(order.getLevelKey()); found {
+		dense.Prefetch(&b.getNode(b.levels.get(levelID(id)).newest).inLevel)
 	}
 }

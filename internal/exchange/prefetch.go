@@ -16,14 +16,7 @@ type prefetcher struct {
 	ownerHashes    []dense.KeyHash
 	orderHashes    []dense.KeyHash
 	cancelledSlots []book.Slot
-	placements     []placement
-}
-
-type placement struct {
-	account book.AccountID
-	market  protocol.MarketID
-	side    protocol.Side
-	price   uint64
+	placements     []book.Order
 }
 
 func (p *prefetcher) prefetchInstructions(s *State, instructions []instruction) {
@@ -42,8 +35,8 @@ func (p *prefetcher) prefetchInstructions(s *State, instructions []instruction) 
 			p.cancelledSlots = append(p.cancelledSlots, slot)
 		}
 	}
-	for _, order := range p.placements {
-		s.book.PrefetchInsertion(order.account, order.market, order.side, order.price)
+	for index := range p.placements {
+		s.book.PrefetchInsertion(&p.placements[index])
 	}
 	for _, slot := range p.cancelledSlots {
 		s.book.PrefetchNeighbours(slot)
@@ -66,7 +59,7 @@ func (p *prefetcher) prefetchPlacement(s *State, account book.AccountID, order *
 	if int(order.Market) < len(s.markets) {
 		s.book.PrefetchID(account, order.ID)
 		s.book.PrefetchAccountList(account, order.Market)
-		p.placements = append(p.placements, placement{account, order.Market, order.Side, order.Price})
+		p.placements = append(p.placements, book.Order{Account: account, Market: order.Market, Side: order.Side, Price: order.Price})
 	}
 }
 
