@@ -2,6 +2,8 @@ package exchange
 
 import (
 	"fmt"
+	"math"
+	"sync"
 
 	"github.com/kaldera-market/kaldera/codec"
 	"github.com/kaldera-market/kaldera/internal/book"
@@ -18,16 +20,21 @@ type Balance struct {
 	Held uint64
 }
 
+// noAccount stands for an address that was never credited.
+const noAccount book.AccountID = math.MaxUint32
+
 // accountTable holds the balances. An address gets the next AccountID when it is first credited.
 type accountTable struct {
 	assetCount int
-	owners     dense.Array[ledger.Address]
+	// ownersMutex guards owners and idByOwner against the goroutine of an instructionDecoder.
+	ownersMutex sync.RWMutex
+	owners      dense.Array[ledger.Address]
+	idByOwner   dense.Index[ledger.Address]
 	// balances has assetCount consecutive elements for each account.
-	balances  dense.Array[Balance]
-	idByOwner dense.Index[ledger.Address]
-	totals    [protocol.AssetsMax]Balance
-	tree      merkle.Tree
-	undoLog   *balanceLog
+	balances dense.Array[Balance]
+	totals   [protocol.AssetsMax]Balance
+	tree     merkle.Tree
+	undoLog  *balanceLog
 }
 
 // balanceLog records the previous value of each modified balance.
@@ -48,13 +55,18 @@ func newAccountTable(assetCount int) *accountTable {
 
 func (t *accountTable) count() int { return t.owners.Len() }
 
-func (t *accountTable) find(owner ledger.Address) (book.AccountID, bool) {
-	account, found := t.idByOwner.Find(owner)
-	return book.AccountID(account), found
+// find returns the account of owner, or noAccount.
+func (t *accountTable) find(owner ledger.Address) book.AccountID {
+	if account, found := t.idByOwner.Find(owner); found {
+		return book.AccountID(account)
+	}
+	return noAccount
 }
 
 // create adds an empty account for an owner that has none.
 func (t *accountTable) create(owner ledger.Address) book.AccountID {
+	t.ownersMutex.Lock()
+	defer t.ownersMutex.Unlock()
 	index := t.count()
 	t.owners.Extend(index + 1)
 	t.balances.Extend((index + 1) * t.assetCount)
@@ -65,7 +77,7 @@ func (t *accountTable) create(owner ledger.Address) book.AccountID {
 }
 
 func (t *accountTable) findOrCreate(owner ledger.Address) book.AccountID {
-	if account, found := t.find(owner); found {
+	if account := t.find(owner); account != noAccount {
 		return account
 	}
 	return t.create(owner)
@@ -124,8 +136,8 @@ func (t *accountTable) Credit(owner ledger.Address, asset protocol.AssetID, amou
 
 // Debit implements signers.Balances.
 func (t *accountTable) Debit(owner ledger.Address, asset protocol.AssetID, amount uint64) bool {
-	account, found := t.find(owner)
-	if !found || t.getBalance(account, asset).Available < amount {
+	account := t.find(owner)
+	if account == noAccount || t.getBalance(account, asset).Available < amount {
 		return false
 	}
 	t.subtractAvailable(account, asset, amount)
@@ -146,6 +158,11 @@ func (t *accountTable) revert(log *balanceLog, length, accountCount int) {
 		t.store(entry.account, entry.asset, entry.previous)
 	}
 	*log = (*log)[:length]
+	if accountCount == t.count() {
+		return
+	}
+	t.ownersMutex.Lock()
+	defer t.ownersMutex.Unlock()
 	for index := accountCount; index < t.count(); index++ {
 		t.idByOwner.Delete(*t.owners.At(index), uint32(index))
 		t.tree.MarkDirty(index)

@@ -1,6 +1,9 @@
 package exchange
 
 import (
+	"slices"
+
+	"github.com/kaldera-market/kaldera/internal/book"
 	"github.com/kaldera-market/kaldera/internal/event"
 	"github.com/kaldera-market/kaldera/internal/payout"
 	"github.com/kaldera-market/kaldera/internal/signers"
@@ -16,8 +19,9 @@ type executor struct {
 	*State
 	events *event.Block
 	undo   *undoRecord
-	// cause is the ledger operation being applied.
+	// cause is the ledger operation being applied, and sender the sender of its transaction.
 	cause      event.Cause
+	sender     trader
 	parameters protocol.Parameters
 	limit      limit
 	// fees sums this block's trading fees by asset, until the registry takes them.
@@ -61,7 +65,7 @@ func (x *executor) executeBlock() {
 	}
 	x.parameters, x.limit = x.registry.Parameters(), x.computeLimit()
 	x.applyTransactions()
-	x.cause = event.NoCause
+	x.cause, x.sender = event.NoCause, trader{account: noAccount}
 	x.expireOrders()
 
 	isRotationDue := x.registry.EndBlock(x.fees, x.accounts)
@@ -72,13 +76,16 @@ func (x *executor) executeBlock() {
 
 func (x *executor) applyTransactions() {
 	x.reserveEvents()
-	for window := range decodeInstructions(x.events.Source, x.custody) {
-		x.prefetcher.prefetchInstructions(x.State, window)
-		for index := range window {
-			x.applyInstruction(&window[index])
+	decoder := instructionDecoder{x.events.Source.Transactions, x.custody, x.accounts, book.AccountID(x.accounts.count())}
+	decoder.decodeConcurrently(func(chunk []instruction) {
+		for window := range slices.Chunk(chunk, prefetchWindowLength) {
+			x.prefetcher.prefetchInstructions(x.State, window)
+			for index := range window {
+				x.applyInstruction(&window[index])
+			}
 		}
-		x.events.OperationCount += len(window)
-	}
+		x.events.OperationCount += len(chunk)
+	})
 	x.operationCount += uint64(x.events.OperationCount)
 }
 
@@ -95,12 +102,14 @@ func (x *executor) reserveEvents() {
 }
 
 func (x *executor) applyInstruction(current *instruction) {
-	x.cause = current.cause
+	if x.cause, x.sender = current.cause, current.sender; x.sender.account == noAccount {
+		x.sender.account = x.accounts.find(x.sender.owner)
+	}
 	reason := protocol.ReasonMalformedOperation
 	if current.deposit != nil {
-		reason = x.applyDeposit(current.sender, current.deposit)
+		reason = x.applyDeposit(current.deposit)
 	} else if current.operation != nil {
-		reason = x.applyOperation(current.sender, current.operation)
+		reason = x.applyOperation(current.operation)
 	}
 	if reason != protocol.ReasonNone {
 		x.events.Rejections = append(x.events.Rejections, event.Rejection{Cause: x.cause, Reason: reason})
@@ -108,22 +117,22 @@ func (x *executor) applyInstruction(current *instruction) {
 }
 
 // applyOperation executes operation. Unless it returns ReasonNone, nothing has changed.
-func (x *executor) applyOperation(sender ledger.Address, operation protocol.Operation) protocol.Reason {
+func (x *executor) applyOperation(operation protocol.Operation) protocol.Reason {
 	switch operation := operation.(type) {
 	case protocol.PlaceOrder:
-		return x.placeOrder(sender, &operation)
+		return x.placeOrder(&operation)
 	case protocol.CancelOrder:
-		return x.cancelOrder(sender, operation.ID, protocol.ReasonCancelled)
+		return x.cancelOrder(operation.ID, protocol.ReasonCancelled)
 	case protocol.CancelAll:
-		return x.cancelAllOrders(sender, operation.Market)
+		return x.cancelAllOrders(operation.Market)
 	case protocol.ReplaceOrder:
-		return x.replaceOrder(sender, &operation)
+		return x.replaceOrder(&operation)
 	case protocol.Withdraw:
-		return x.withdrawCoins(sender, &operation)
+		return x.withdrawCoins(&operation)
 	case protocol.TransferToken:
-		return x.transferTokens(sender, &operation)
+		return x.transferTokens(&operation)
 	default:
-		return x.registry.Apply(sender, operation, x.accounts)
+		return x.registry.Apply(x.sender.owner, operation, x.accounts)
 	}
 }
 

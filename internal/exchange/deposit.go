@@ -12,7 +12,7 @@ import (
 )
 
 // applyDeposit credits or refunds a transfer into custody, and returns why its memo had no effect.
-func (x *executor) applyDeposit(sender ledger.Address, transfer *ledger.Transfer) protocol.Reason {
+func (x *executor) applyDeposit(transfer *ledger.Transfer) protocol.Reason {
 	asset := slices.IndexFunc(x.catalog.Assets, func(asset protocol.Asset) bool {
 		return asset.IsCoin && asset.Symbol == transfer.Coin
 	})
@@ -22,6 +22,7 @@ func (x *executor) applyDeposit(sender ledger.Address, transfer *ledger.Transfer
 	if transfer.Amount == 0 {
 		return protocol.ReasonInvalidAmount
 	}
+	sender := x.sender.owner
 	deposit := event.Deposit{Cause: x.cause, From: sender, Beneficiary: sender, Asset: protocol.AssetID(asset), Amount: transfer.Amount}
 	isRepresentable := deposit.Amount <= protocol.AmountMax-x.sumClaims(deposit.Asset)
 	reason := protocol.ReasonCustodyCap
@@ -56,7 +57,8 @@ func (x *executor) applyMemo(deposit *event.Deposit, text string) protocol.Reaso
 	deposit.Beneficiary = cmp.Or(memo.Beneficiary, deposit.From)
 	return x.runAtomically(func() protocol.Reason {
 		x.accounts.Credit(deposit.Beneficiary, deposit.Asset, deposit.Amount)
-		return x.applyMemoCommand(deposit.From, memo.Operation)
+		x.sender.account = x.accounts.find(x.sender.owner)
+		return x.applyMemoCommand(memo.Operation)
 	})
 }
 
@@ -84,7 +86,7 @@ func (x *executor) exceedsCustodyCap(deposit *event.Deposit) bool {
 	return value > x.parameters[protocol.CustodyCap]
 }
 
-func (x *executor) applyMemoCommand(sender ledger.Address, command protocol.Operation) protocol.Reason {
+func (x *executor) applyMemoCommand(command protocol.Operation) protocol.Reason {
 	switch command := command.(type) {
 	case nil:
 		return protocol.ReasonNone
@@ -93,12 +95,12 @@ func (x *executor) applyMemoCommand(sender ledger.Address, command protocol.Oper
 			return protocol.ReasonPriceOutOfBand
 		}
 		command.ID = protocol.ComputeMemoOrderID(x.chainID, x.computeTransactionID(), int(x.cause.OperationIndex))
-		return x.applyOperation(sender, command)
+		return x.applyOperation(command)
 	case protocol.Withdraw:
-		command.To = cmp.Or(command.To, sender)
-		return x.applyOperation(sender, command)
+		command.To = cmp.Or(command.To, x.sender.owner)
+		return x.applyOperation(command)
 	default:
-		return x.applyOperation(sender, command)
+		return x.applyOperation(command)
 	}
 }
 

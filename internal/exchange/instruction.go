@@ -1,51 +1,95 @@
 package exchange
 
 import (
-	"iter"
-
+	"github.com/kaldera-market/kaldera/internal/book"
 	"github.com/kaldera-market/kaldera/internal/event"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// windowLength is the number of instructions that are prefetched together.
-const windowLength = 64
+const (
+	// instructionsPerChunk makes the cost of passing a chunk between goroutines negligible.
+	instructionsPerChunk = 512
+	// chunksAheadMax bounds how far decoding runs ahead of matching.
+	chunksAheadMax = 64
+)
 
 // instruction is a decoded ledger operation that is addressed to the exchange.
 type instruction struct {
 	cause  event.Cause
-	sender ledger.Address
+	sender trader
 	// deposit is set for a transfer into custody, and operation for a data operation that is well formed.
 	deposit   *ledger.Transfer
 	operation protocol.Operation
 }
 
-// decodeInstructions yields the instructions of block in ledger order, in windows of at most
-// windowLength. A window is valid until the next one is requested.
-func decodeInstructions(block *ledger.Block, custody ledger.Address) iter.Seq[[]instruction] {
-	return func(yield func([]instruction) bool) {
-		window := make([]instruction, 0, windowLength)
-		for transactionIndex := range block.Transactions {
-			transaction := &block.Transactions[transactionIndex]
-			for operationIndex := range transaction.Operations {
-				decoded := instruction{sender: transaction.Sender}
-				decoded.cause = event.Cause{TransactionIndex: int32(transactionIndex), OperationIndex: int32(operationIndex)}
-				switch operation := &transaction.Operations[operationIndex]; {
-				case operation.Kind() == ledger.KindData:
-					decoded.operation, _ = protocol.DecodeOperation(operation.Data)
-				case operation.Kind() == ledger.KindTransfer && operation.Transfer.To == custody:
-					decoded.deposit = operation.Transfer
-				default:
-					continue
-				}
-				if window = append(window, decoded); len(window) == windowLength {
-					if !yield(window) {
-						return
-					}
-					window = window[:0]
-				}
+// trader is an address and its account, or noAccount.
+type trader struct {
+	owner   ledger.Address
+	account book.AccountID
+}
+
+// instructionDecoder does the work on a block's operations that does not depend on their effects.
+type instructionDecoder struct {
+	transactions []ledger.IncludedTransaction
+	custody      ledger.Address
+	accounts     *accountTable
+	// accountCount is the number of accounts before the block. Only those are resolved, so that the
+	// result does not depend on how far matching has got.
+	accountCount book.AccountID
+}
+
+// decodeConcurrently calls consume with all the instructions in ledger order. For a large block,
+// another goroutine decodes while consume runs.
+func (d instructionDecoder) decodeConcurrently(consume func([]instruction)) {
+	if len(d.transactions) <= instructionsPerChunk {
+		d.decodeChunks(consume)
+		return
+	}
+	chunks := make(chan []instruction, chunksAheadMax)
+	go func() {
+		defer close(chunks)
+		d.decodeChunks(func(chunk []instruction) { chunks <- chunk })
+	}()
+	for chunk := range chunks {
+		consume(chunk)
+	}
+}
+
+func (d instructionDecoder) decodeChunks(consume func([]instruction)) {
+	chunk := make([]instruction, 0, min(instructionsPerChunk, len(d.transactions)*5/4))
+	for transactionIndex := range d.transactions {
+		transaction := &d.transactions[transactionIndex]
+		for operationIndex := range transaction.Operations {
+			decoded := instruction{sender: trader{owner: transaction.Sender}}
+			decoded.cause = event.Cause{TransactionIndex: int32(transactionIndex), OperationIndex: int32(operationIndex)}
+			switch operation := &transaction.Operations[operationIndex]; {
+			case operation.Kind() == ledger.KindData:
+				decoded.operation, _ = protocol.DecodeOperation(operation.Data)
+			case operation.Kind() == ledger.KindTransfer && operation.Transfer.To == d.custody:
+				decoded.deposit = operation.Transfer
+			default:
+				continue
+			}
+			if chunk = append(chunk, decoded); len(chunk) == instructionsPerChunk {
+				consume(d.resolveSenders(chunk))
+				chunk = make([]instruction, 0, instructionsPerChunk)
 			}
 		}
-		yield(window)
 	}
+	consume(d.resolveSenders(chunk))
+}
+
+// resolveSenders sets the account of each sender in chunk, and returns chunk.
+func (d instructionDecoder) resolveSenders(chunk []instruction) []instruction {
+	d.accounts.ownersMutex.RLock()
+	defer d.accounts.ownersMutex.RUnlock()
+	d.accounts.prefetchSenders(chunk)
+	for index := range chunk {
+		sender := &chunk[index].sender
+		if sender.account = d.accounts.find(sender.owner); sender.account >= d.accountCount {
+			sender.account = noAccount
+		}
+	}
+	return chunk
 }

@@ -88,5 +88,5 @@ func (x *executor) settleParty(order *book.Order, quantity, value, feeBasisPoint
 	x.accounts.subtractAvailable(order.Account, paidAsset, paid)
 	x.accounts.addAvailable(order.Account, receivedAsset, received-fee)
 	x.fees[receivedAsset] += fee
-	return event.TradeParty{Owner: x.accounts.getOwner(order.Account), OrderID: order.ID, OrderSequence: order.Sequence, Fee: fee}
+	return event.TradeParty{Owner: x.getOwner(order.Account), OrderID: order.ID, OrderSequence: order.Sequence, Fee: fee}
 }

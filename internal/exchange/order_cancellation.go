@@ -2,7 +2,6 @@ package exchange
 
 import (
 	"github.com/kaldera-market/kaldera/internal/book"
-	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -16,12 +15,11 @@ func (x *executor) closeOrder(slot book.Slot, cancelReason protocol.Reason) (ass
 	return asset, released
 }
 
-func (x *executor) cancelOrder(sender ledger.Address, id uint64, cancelReason protocol.Reason) protocol.Reason {
-	account, found := x.accounts.find(sender)
-	if !found {
+func (x *executor) cancelOrder(id uint64, cancelReason protocol.Reason) protocol.Reason {
+	if x.sender.account == noAccount {
 		return protocol.ReasonUnknownOrder
 	}
-	slot := x.book.Find(account, id)
+	slot := x.book.Find(x.sender.account, id)
 	if slot == book.NoSlot {
 		return protocol.ReasonUnknownOrder
 	}
@@ -30,14 +28,14 @@ func (x *executor) cancelOrder(sender ledger.Address, id uint64, cancelReason pr
 }
 
 // cancelAllOrders cancels market by market, newest first. It visits only the orders that it cancels.
-func (x *executor) cancelAllOrders(sender ledger.Address, selected protocol.MarketID) protocol.Reason {
+func (x *executor) cancelAllOrders(selected protocol.MarketID) protocol.Reason {
 	if selected != protocol.AllMarkets && int(selected) >= len(x.markets) {
 		return protocol.ReasonUnknownMarket
 	}
 	reason := protocol.ReasonUnknownOrder
-	account, found := x.accounts.find(sender)
+	account := x.sender.account
 	for market := range protocol.MarketID(len(x.markets)) {
-		if !found || (selected != protocol.AllMarkets && selected != market) {
+		if account == noAccount || (selected != protocol.AllMarkets && selected != market) {
 			continue
 		}
 		for slot := x.book.FindNewest(account, market); slot != book.NoSlot; slot = x.book.FindNewest(account, market) {
@@ -48,12 +46,12 @@ func (x *executor) cancelAllOrders(sender ledger.Address, selected protocol.Mark
 	return reason
 }
 
-func (x *executor) replaceOrder(sender ledger.Address, request *protocol.ReplaceOrder) protocol.Reason {
+func (x *executor) replaceOrder(request *protocol.ReplaceOrder) protocol.Reason {
 	return x.runAtomically(func() protocol.Reason {
-		if reason := x.cancelOrder(sender, request.ID, protocol.ReasonReplaced); reason != protocol.ReasonNone {
+		if reason := x.cancelOrder(request.ID, protocol.ReasonReplaced); reason != protocol.ReasonNone {
 			return reason
 		}
-		return x.placeOrder(sender, &request.Order)
+		return x.placeOrder(&request.Order)
 	})
 }
 

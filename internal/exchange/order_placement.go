@@ -12,16 +12,15 @@ import (
 const FillOrKillOrdersMax = 1000
 
 // placeOrder matches request against the book and rests or cancels its remainder.
-func (x *executor) placeOrder(sender ledger.Address, request *protocol.PlaceOrder) protocol.Reason {
+func (x *executor) placeOrder(request *protocol.PlaceOrder) protocol.Reason {
 	if reason := x.validateOrder(request); reason != protocol.ReasonNone {
 		return reason
 	}
-	account, found := x.accounts.find(sender)
-	if !found {
+	if x.sender.account == noAccount {
 		return protocol.ReasonInsufficientBalance
 	}
 	order := book.Order{
-		ID: request.ID, Sequence: x.orderCount + 1, Account: account,
+		ID: request.ID, Sequence: x.orderCount + 1, Account: x.sender.account,
 		Market: request.Market, Side: request.Side, TimeInForce: request.TimeInForce,
 		Price: request.Price, Quantity: request.Quantity, Remaining: request.Quantity, ExpiryHeight: request.ExpiryHeight,
 	}
@@ -178,9 +177,17 @@ func (x *executor) emitOrder(order *book.Order, cancelReason protocol.Reason) *e
 		status = event.OrderCancelled
 	}
 	x.events.Orders = append(x.events.Orders, event.Order{
-		Cause: x.cause, Owner: x.accounts.getOwner(order.Account), ID: order.ID, Sequence: order.Sequence,
+		Cause: x.cause, Owner: x.getOwner(order.Account), ID: order.ID, Sequence: order.Sequence,
 		Market: order.Market, Side: order.Side, TimeInForce: order.TimeInForce, Status: status, Reason: cancelReason,
 		Price: order.Price, Quantity: order.Quantity, Remaining: order.Remaining, ExpiryHeight: order.ExpiryHeight,
 	})
 	return &x.events.Orders[len(x.events.Orders)-1]
+}
+
+// getOwner returns the owner of account. For the sender's account it avoids a cache miss.
+func (x *executor) getOwner(account book.AccountID) ledger.Address {
+	if account == x.sender.account {
+		return x.sender.owner
+	}
+	return x.accounts.getOwner(account)
 }

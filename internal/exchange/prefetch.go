@@ -6,28 +6,27 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
+// prefetchWindowLength is the number of instructions whose memory is loaded together.
+const prefetchWindowLength = 64
+
 // prefetcher loads the memory that the next instructions will probably touch. It modifies no state,
 // so a wrong prediction costs only time.
 //
-// An order operation follows four dependent references into hundreds of megabytes: address to
-// account, account and id to slot, slot to order, order to neighbours. Each pass follows one
-// reference for all the instructions, so their cache misses overlap.
+// A cancellation follows three dependent references into hundreds of megabytes: account and id to
+// slot, slot to order, order to neighbours. Each pass follows one reference for all the
+// instructions, so their cache misses overlap.
 type prefetcher struct {
-	ownerHashes    []dense.KeyHash
 	orderHashes    []dense.KeyHash
 	cancelledSlots []book.Slot
 	placements     []book.Order
 }
 
 func (p *prefetcher) prefetchInstructions(s *State, instructions []instruction) {
-	*p = prefetcher{p.ownerHashes[:0], p.orderHashes[:0], p.cancelledSlots[:0], p.placements[:0]}
+	*p = prefetcher{p.orderHashes[:0], p.cancelledSlots[:0], p.placements[:0]}
 	for index := range instructions {
-		p.ownerHashes = append(p.ownerHashes, s.accounts.idByOwner.Prefetch(instructions[index].sender))
-	}
-	for index, hash := range p.ownerHashes {
-		if account, found := s.accounts.idByOwner.Predict(hash); found {
-			s.accounts.prefetchAccounts(int(account), 1)
-			p.prefetchOperation(s, book.AccountID(account), instructions[index].operation)
+		if account := instructions[index].sender.account; account != noAccount {
+			s.accounts.balances.PrefetchRange(int(account)*s.accounts.assetCount, s.accounts.assetCount)
+			p.prefetchOperation(s, account, instructions[index].operation)
 		}
 	}
 	for _, hash := range p.orderHashes {
@@ -66,4 +65,16 @@ func (p *prefetcher) prefetchPlacement(s *State, account book.AccountID, order *
 func (t *accountTable) prefetchAccounts(first, count int) {
 	t.owners.PrefetchRange(first, count)
 	t.balances.PrefetchRange(first*t.assetCount, count*t.assetCount)
+}
+
+// prefetchSenders loads what find reads for each sender in chunk.
+func (t *accountTable) prefetchSenders(chunk []instruction) {
+	var hashes [instructionsPerChunk]dense.KeyHash
+	for index := range chunk {
+		hashes[index] = t.idByOwner.Prefetch(chunk[index].sender.owner)
+	}
+	for _, hash := range hashes[:len(chunk)] {
+		account, _ := t.idByOwner.Predict(hash)
+		t.owners.PrefetchRange(int(account), 1)
+	}
 }

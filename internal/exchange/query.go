@@ -71,7 +71,7 @@ func (s *State) CountOrders() int { return s.book.Len() }
 
 // GetAccount returns the funds of owner, which are zero for an address that was never credited.
 func (s *State) GetAccount(owner ledger.Address) Account {
-	if id, found := s.accounts.find(owner); found {
+	if id := s.accounts.find(owner); id != noAccount {
 		return s.describeAccount(id)
 	}
 	return Account{Owner: owner}
@@ -79,7 +79,7 @@ func (s *State) GetAccount(owner ledger.Address) Account {
 
 // GetOrder returns owner's open order id.
 func (s *State) GetOrder(owner ledger.Address, id uint64) (Order, bool) {
-	if account, found := s.accounts.find(owner); found {
+	if account := s.accounts.find(owner); account != noAccount {
 		if slot := s.book.Find(account, id); slot != book.NoSlot {
 			return s.describeOrder(s.book.Get(slot)), true
 		}
@@ -91,8 +91,8 @@ func (s *State) GetOrder(owner ledger.Address, id uint64) (Order, bool) {
 // protocol.AllMarkets. A beforeSequence other than 0 selects the orders with a lower Sequence.
 // The cost depends on countMax, not on the position of the page.
 func (s *State) ListOrders(owner ledger.Address, market protocol.MarketID, beforeSequence uint64, countMax int) []Order {
-	account, found := s.accounts.find(owner)
-	if !found || (market != protocol.AllMarkets && int(market) >= len(s.markets)) {
+	account := s.accounts.find(owner)
+	if account == noAccount || (market != protocol.AllMarkets && int(market) >= len(s.markets)) {
 		return nil
 	}
 	slots := s.book.ListByAccount(account, market, cmp.Or(beforeSequence, math.MaxUint64), countMax)

@@ -103,7 +103,7 @@ func (t *accountTable) readFrom(reader *codec.Reader) {
 	for range reader.ReadCount("accounts", reader.Len()/ledger.AddressSize) {
 		var owner ledger.Address
 		reader.ReadFixed(owner[:])
-		if _, found := t.find(owner); found {
+		if t.find(owner) != noAccount {
 			reader.Failf("account %s is duplicated", owner)
 		}
 		if reader.Err() != nil {

@@ -9,7 +9,8 @@ import (
 
 // withdrawCoins queues only a transfer that the ledger must accept, since one invalid transfer
 // would block its batch and every later one.
-func (x *executor) withdrawCoins(sender ledger.Address, request *protocol.Withdraw) protocol.Reason {
+func (x *executor) withdrawCoins(request *protocol.Withdraw) protocol.Reason {
+	sender := x.sender.owner
 	switch {
 	case int(request.Asset) >= len(x.catalog.Assets):
 		return protocol.ReasonUnknownAsset
@@ -35,7 +36,8 @@ func (x *executor) withdrawCoins(sender ledger.Address, request *protocol.Withdr
 	return protocol.ReasonNone
 }
 
-func (x *executor) transferTokens(sender ledger.Address, request *protocol.TransferToken) protocol.Reason {
+func (x *executor) transferTokens(request *protocol.TransferToken) protocol.Reason {
+	sender := x.sender.owner
 	switch {
 	case int(request.Asset) >= len(x.catalog.Assets):
 		return protocol.ReasonUnknownAsset
