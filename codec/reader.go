@@ -4,11 +4,26 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"unicode/utf8"
 )
 
 // ErrMalformed is wrapped by every error that a Reader reports.
 var ErrMalformed = errors.New("malformed encoding")
+
+// malformedError formats its message only on demand. The state machine needs none, and a block can
+// hold millions of malformed operations.
+type malformedError struct {
+	offset    int
+	format    string
+	arguments []any
+}
+
+func (e *malformedError) Error() string {
+	return fmt.Sprintf("%v at byte %d: %s", ErrMalformed, e.offset, fmt.Sprintf(e.format, e.arguments...))
+}
+
+func (e *malformedError) Unwrap() error { return ErrMalformed }
 
 // Reader decodes values from a byte slice. After the first error every read returns a zero value,
 // so a decoder reads all its fields and checks Finish once.
@@ -26,7 +41,7 @@ func NewReader(input []byte) *Reader {
 // Failf records a decoding error, unless one is already recorded.
 func (r *Reader) Failf(format string, arguments ...any) {
 	if r.err == nil {
-		r.err = fmt.Errorf("%w at byte %d: %s", ErrMalformed, r.offset, fmt.Sprintf(format, arguments...))
+		r.err = &malformedError{r.offset, format, slices.Clone(arguments)}
 		r.offset = len(r.input)
 	}
 }
@@ -57,7 +72,7 @@ func (r *Reader) ReadUint8() uint8 {
 
 // ReadVersion reads the version byte of the named format and fails unless it equals supported.
 func (r *Reader) ReadVersion(format string, supported uint8) {
-	if version := r.ReadUint8(); version != supported {
+	if version := r.ReadUint8(); version != supported && r.err == nil {
 		r.Failf("%s format version %d is not supported, expected %d", format, version, supported)
 	}
 }

@@ -1,8 +1,6 @@
 package protocol
 
 import (
-	"fmt"
-
 	"github.com/kaldera-market/kaldera/codec"
 	"github.com/kaldera-market/kaldera/ledger"
 )
@@ -67,7 +65,7 @@ func DecodeOperation(payload []byte) (Operation, error) {
 	reader.ReadVersion("operation", OperationFormatVersion)
 	operation := readOperation(reader)
 	if err := reader.Finish(); err != nil {
-		return nil, fmt.Errorf("decode operation: %w", err)
+		return nil, err // Wrapping would format the message.
 	}
 	return operation, nil
 }

@@ -26,6 +26,8 @@ type executor struct {
 	limit      limit
 	// fees sums this block's trading fees by asset, until the registry takes them.
 	fees [protocol.AssetsMax]uint64
+	// failedVisitCounts counts the resting orders that each account's failed FOK orders have reached.
+	failedVisitCounts map[book.AccountID]int
 	// identified is the latest transaction whose id was needed, and transactionID is that id.
 	identified    *ledger.IncludedTransaction
 	transactionID ledger.Hash
@@ -41,7 +43,7 @@ func (s *State) Apply(block *ledger.Block, blockHash ledger.Hash) (*event.Block,
 			return nil, err
 		}
 	}
-	x := &executor{State: s, events: &event.Block{Source: block}, undo: s.startUndoRecord()}
+	x := &executor{State: s, events: &event.Block{Source: block}, undo: s.startUndoRecord(), failedVisitCounts: map[book.AccountID]int{}}
 	s.checkpoint = protocol.Checkpoint{Height: block.Height, BlockHash: blockHash}
 
 	x.matchCustodyTransactions()

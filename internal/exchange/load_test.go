@@ -19,17 +19,43 @@ func newNumberedAddress(index int) (address ledger.Address) {
 }
 
 func TestFillOrKillReachesABoundedNumberOfOrders(t *testing.T) {
+	const countMax, countMin = exchange.FillOrKillOrdersMax, exchange.FillOrKillOrdersMin
 	network := newTestNetwork(t, replaytest.NewGenesis(3, 2))
 	var asks []protocol.Operation
-	for id := range uint64(exchange.FillOrKillOrdersMax + 1) {
+	for id := range uint64(2 * countMax) {
 		asks = append(asks, protocol.PlaceOrder{ID: id, Side: protocol.Sell, Price: unit, Quantity: 1})
 	}
-	events := network.applyBlock(network.NewOperations(alice, asks...), network.NewDeposit(bob, replaytest.Coin, 9*unit, ""),
-		network.NewOperations(bob,
-			protocol.PlaceOrder{TimeInForce: protocol.FillOrKill, Price: unit, Quantity: exchange.FillOrKillOrdersMax + 1},
-			protocol.PlaceOrder{TimeInForce: protocol.FillOrKill, Price: unit, Quantity: exchange.FillOrKillOrdersMax}))
-	if len(events.Rejections) != 1 || events.Rejections[0].Cause.OperationIndex != 0 || len(events.Trades) != exchange.FillOrKillOrdersMax {
-		t.Errorf("found rejections %+v and %d trades, expected only the second order to trade", events.Rejections, len(events.Trades))
+	network.applyBlock(network.NewOperations(alice, asks...), network.NewDeposit(bob, replaytest.Coin, 9*unit, ""))
+	// In each block only the last order is within the bound.
+	for _, quantities := range [][]int{{countMax + 1, countMin + 1, countMin}, {countMax}} {
+		var bids []protocol.Operation
+		for _, quantity := range quantities {
+			bids = append(bids, protocol.PlaceOrder{TimeInForce: protocol.FillOrKill, Price: unit, Quantity: uint64(quantity)})
+		}
+		events := network.applyBlock(network.NewOperations(bob, bids...))
+		if len(events.Rejections) != len(quantities)-1 || len(events.Trades) != quantities[len(quantities)-1] {
+			t.Errorf("quantities %v gave rejections %+v and %d trades", quantities, events.Rejections, len(events.Trades))
+		}
+	}
+}
+
+// In a large block another goroutine looks up senders while deposits create accounts and refunds
+// delete them again.
+func TestAccountsCreatedInALargeBlockCanTradeInIt(t *testing.T) {
+	const senderCount = 3_000
+	network := newTestNetwork(t, replaytest.NewGenesis(3, 2))
+	var transactions []ledger.IncludedTransaction
+	for index := range senderCount {
+		sender := newNumberedAddress(index)
+		transactions = append(transactions,
+			network.NewDeposit(sender, replaytest.Coin, unit, []string{"", "cancel 1"}[index%2]),
+			network.NewOperations(sender, protocol.PlaceOrder{Price: unit, Quantity: unit}))
+	}
+	network.applyBlock(transactions...)
+	for index := range senderCount {
+		if _, found := network.chain.State().GetOrder(newNumberedAddress(index), 0); found != (index%2 == 0) {
+			t.Fatalf("sender %d has an order: %t", index, found)
+		}
 	}
 }
 

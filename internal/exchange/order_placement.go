@@ -7,9 +7,15 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// FillOrKillOrdersMax is the number of resting orders that a FOK order may reach. A FOK order that
-// fails consumes nothing, so without a bound its cost would grow with the book.
-const FillOrKillOrdersMax = 1000
+// A FOK order that fails consumes nothing, so without these bounds its cost would grow with the
+// book, and a block full of them would take minutes.
+const (
+	// FillOrKillOrdersMax is the number of resting orders that a FOK order may reach, less those that
+	// the same trader's failed FOK orders have reached in this block.
+	FillOrKillOrdersMax = 1000
+	// FillOrKillOrdersMin is the number that it may reach in any case.
+	FillOrKillOrdersMin = 16
+)
 
 // placeOrder matches request against the book and rests or cancels its remainder.
 func (x *executor) placeOrder(request *protocol.PlaceOrder) protocol.Reason {
@@ -123,22 +129,27 @@ func (x *executor) checkPreconditions(order *book.Order) protocol.Reason {
 	}
 }
 
-// canFillCompletely reports whether matchOrder would complete taker within FillOrKillOrdersMax orders.
+// canFillCompletely reports whether matchOrder would complete taker within the bound for FOK orders.
 func (x *executor) canFillCompletely(taker *book.Order) bool {
+	visitedCountMax := max(FillOrKillOrdersMin, FillOrKillOrdersMax-x.failedVisitCounts[taker.Account])
 	market, remaining, visitedCount := &x.markets[taker.Market], taker.Remaining, 0
 	for maker := range x.book.ScanByPriority(taker.Market, taker.Side.Opposite()) {
-		if visitedCount++; visitedCount > FillOrKillOrdersMax || !isWithinLimitPrice(taker.Side, taker.Price, maker.Price) {
-			return false
+		if visitedCount == visitedCountMax || !isWithinLimitPrice(taker.Side, taker.Price, maker.Price) {
+			break
 		}
+		visitedCount++
 		if maker.Account == taker.Account {
 			continue
 		}
 		if maker.Remaining >= remaining {
-			_, value := market.computeFill(maker.Price, taker.Side, remaining, maker.Remaining)
-			return value > 0
+			if _, value := market.computeFill(maker.Price, taker.Side, remaining, maker.Remaining); value > 0 {
+				return true
+			}
+			break
 		}
 		remaining -= maker.Remaining
 	}
+	x.failedVisitCounts[taker.Account] += visitedCount
 	return false
 }
 
