@@ -3,6 +3,7 @@ package ledger
 import (
 	"crypto/sha256"
 	"fmt"
+	"sync"
 
 	"github.com/kaldera-market/kaldera/codec"
 )
@@ -11,6 +12,8 @@ const (
 	// includedTransactionBytesMin is the size of a transaction with one empty data operation.
 	includedTransactionBytesMin = AddressSize + 9
 	operationChunkLengthMax     = 4096
+	// concurrentHashBytesMin is the size from which hashing a body takes longer than waking another core.
+	concurrentHashBytesMin = 64 << 10
 )
 
 // Header is the part of a block that its hash covers directly.
@@ -127,10 +130,22 @@ func DecodeBlock(encoded []byte) (*Block, error) {
 }
 
 func (b *Block) decodeBody(body []byte) error {
-	reader := codec.NewReader(body)
-	if actual := Hash(sha256.Sum256(body)); actual != b.BodyHash {
-		reader.Failf("body has hash %s, but the header names %s", actual, b.BodyHash)
+	var actual Hash
+	var hashing sync.WaitGroup
+	if hashBody := func() { actual = sha256.Sum256(body) }; len(body) >= concurrentHashBytesMin {
+		hashing.Go(hashBody)
+	} else {
+		hashBody()
 	}
+	err := b.decodeTransactions(body)
+	if hashing.Wait(); actual != b.BodyHash {
+		return fmt.Errorf("%w: body has hash %s, but the header names %s", codec.ErrMalformed, actual, b.BodyHash)
+	}
+	return err
+}
+
+func (b *Block) decodeTransactions(body []byte) error {
+	reader := codec.NewReader(body)
 	count := reader.ReadCount("transactions", len(body)/includedTransactionBytesMin)
 	b.Transactions = make([]IncludedTransaction, count)
 	arena := operationArena{chunkLength: min(count, operationChunkLengthMax)}
