@@ -5,26 +5,32 @@ import (
 	"slices"
 
 	"github.com/kaldera-market/kaldera/codec"
+	"github.com/kaldera-market/kaldera/internal/dense"
 )
 
 // Snapshot is a copy of the slots of a Book. It shares no memory with the Book.
 type Snapshot struct {
-	nodes []node
+	slots []Order
 }
 
 // CaptureSnapshot copies the slots.
-func (b *Book) CaptureSnapshot() Snapshot { return Snapshot{b.nodes.CopyToSlice()} }
+func (b *Book) CaptureSnapshot() Snapshot {
+	return Snapshot{dense.CopyField(&b.nodes, func(node *node) Order { return node.Order })}
+}
+
+// CountSlots returns the number of slots, empty ones included.
+func (s Snapshot) CountSlots() int { return len(s.slots) }
 
 // AppendTo appends the encoding of s: every slot after NoSlot up to the last order. An empty slot
 // is written in full, so that the memory that Read allocates is proportional to its input.
 func (s Snapshot) AppendTo(buffer []byte) []byte {
-	lastSlot := len(s.nodes) - 1
-	for lastSlot > 0 && s.nodes[lastSlot].isEmpty() {
+	lastSlot := len(s.slots) - 1
+	for lastSlot > 0 && s.slots[lastSlot].isEmpty() {
 		lastSlot--
 	}
 	buffer = codec.AppendCount(buffer, lastSlot)
 	for slot := 1; slot <= lastSlot; slot++ {
-		buffer = s.nodes[slot].appendTo(buffer)
+		buffer = s.slots[slot].appendTo(buffer)
 	}
 	return buffer
 }

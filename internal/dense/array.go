@@ -35,11 +35,14 @@ func (a *Array[T]) Truncate(length int) {
 	}
 }
 
-// CopyToSlice returns a copy of the elements.
-func (a *Array[T]) CopyToSlice() []T {
-	elements := make([]T, 0, a.length)
-	for _, chunk := range a.chunks {
-		elements = append(elements, chunk[:min(chunkLength, a.length-len(elements))]...)
-	}
-	return elements
+// CopyField returns the result of getField for each element of array. It uses every core, because
+// the page faults of the new memory take longer than the copying.
+func CopyField[T, Field any](array *Array[T], getField func(*T) Field) []Field {
+	fields := make([]Field, array.length)
+	ProcessInParallel(len(fields), 16*chunkLength, func(first, end int) {
+		for index := first; index < end; index++ {
+			fields[index] = getField(array.At(index))
+		}
+	})
+	return fields
 }

@@ -5,14 +5,19 @@ import (
 
 	"github.com/kaldera-market/kaldera/codec"
 	"github.com/kaldera-market/kaldera/internal/book"
+	"github.com/kaldera-market/kaldera/internal/dense"
 	"github.com/kaldera-market/kaldera/internal/payout"
 	"github.com/kaldera-market/kaldera/internal/signers"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// snapshotFormatVersion is the first byte of an encoded Snapshot.
-const snapshotFormatVersion = 1
+const (
+	// snapshotFormatVersion is the first byte of an encoded Snapshot.
+	snapshotFormatVersion = 1
+	// typicalRecordBytes exceeds the usual encoded size of an account or an order.
+	typicalRecordBytes = 36
+)
 
 // Snapshot is an immutable copy of a State, which any goroutine may encode.
 type Snapshot struct {
@@ -21,9 +26,10 @@ type Snapshot struct {
 	summary    summary
 	assetCount int
 	owners     []ledger.Address
-	balances   []Balance
-	book       book.Snapshot
-	outbox     []byte
+	// available has assetCount consecutive elements for each owner.
+	available []uint64
+	book      book.Snapshot
+	outbox    []byte
 }
 
 // CaptureSnapshot copies the state. It leaves the encoding of accounts and orders to Encode.
@@ -32,8 +38,8 @@ func (s *State) CaptureSnapshot() *Snapshot {
 		Checkpoint: s.checkpoint,
 		summary:    s.summary,
 		assetCount: s.accounts.assetCount,
-		owners:     s.accounts.owners.CopyToSlice(),
-		balances:   s.accounts.balances.CopyToSlice(),
+		owners:     dense.CopyField(&s.accounts.owners, func(owner *ledger.Address) ledger.Address { return *owner }),
+		available:  dense.CopyField(&s.accounts.balances, func(balance *Balance) uint64 { return balance.Available }),
 		book:       s.book.CaptureSnapshot(),
 		outbox:     s.outbox.AppendTo(nil),
 	}
@@ -41,14 +47,15 @@ func (s *State) CaptureSnapshot() *Snapshot {
 
 // Encode returns the input of Restore. Equal states have equal encodings.
 func (s *Snapshot) Encode() []byte {
-	buffer := codec.AppendUint([]byte{snapshotFormatVersion}, s.Checkpoint.Height)
+	buffer := make([]byte, 0, len(s.outbox)+typicalRecordBytes*(len(s.owners)+s.book.CountSlots()))
+	buffer = codec.AppendUint(append(buffer, snapshotFormatVersion), s.Checkpoint.Height)
 	buffer = append(append(buffer, s.Checkpoint.BlockHash[:]...), s.Checkpoint.StateHash[:]...)
 	buffer = append(s.summary.registry.AppendTo(s.summary.appendScalars(buffer)), s.outbox...)
 	buffer = codec.AppendCount(buffer, len(s.owners))
 	for index := range s.owners {
 		buffer = append(buffer, s.owners[index][:]...)
-		for _, balance := range s.balances[index*s.assetCount:][:s.assetCount] {
-			buffer = codec.AppendUint(buffer, balance.Available)
+		for _, amount := range s.available[index*s.assetCount:][:s.assetCount] {
+			buffer = codec.AppendUint(buffer, amount)
 		}
 	}
 	return s.book.AppendTo(buffer)
