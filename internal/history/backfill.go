@@ -8,12 +8,13 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/event"
 	"github.com/kaldera-market/kaldera/internal/replay"
+	"github.com/kaldera-market/kaldera/internal/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
-// backfillWorkMin is how long a backfill works before it sleeps for as long, which leaves at least
+// backfillTimeSlice is how long a backfill works before it sleeps for as long, which leaves at least
 // half of its core to signing and requests.
-const backfillWorkMin = 5 * time.Millisecond
+const backfillTimeSlice = 5 * time.Millisecond
 
 var errBackfillComplete = errors.New("backfill is complete")
 
@@ -21,14 +22,14 @@ var errBackfillComplete = errors.New("backfill is complete")
 func (w *writer) runBackfill(ctx context.Context) {
 	for ctx.Err() == nil {
 		recent := w.recent.Load()
-		if len(w.findGaps(recent)) > 0 {
-			w.saveQueuedBlocks() // A queued block needs no replay.
-		}
 		if gaps := w.findGaps(recent); len(gaps) > 0 {
 			w.options.Logger.Info("history backfills from the ledger", "from_height", gaps[0].From, "to_height", gaps[len(gaps)-1].To)
 			w.fillGaps(ctx, gaps[0].From)
-		} else {
-			waitForSignal(ctx, recent.replaced)
+			continue
+		}
+		select {
+		case <-recent.replaced:
+		case <-ctx.Done():
 		}
 	}
 }
@@ -40,7 +41,7 @@ func (s *Store) findGaps(recent *recentBlocks) heightSet {
 // fillGaps replays from below firstHeight until no gap remains above the replay, or ctx ends.
 func (w *writer) fillGaps(ctx context.Context, firstHeight uint64) {
 	pass := backfillPass{writer: w}
-	for delay := retryDelayMin; ; delay = min(2*delay, retryDelayMax) {
+	for delay := initialRetryDelay; ; delay = min(2*delay, retryDelayMax) {
 		var err error
 		if pass.chain == nil {
 			pass.chain, err = w.options.LoadChain(ctx, firstHeight-1)
@@ -58,7 +59,7 @@ func (w *writer) fillGaps(ctx context.Context, firstHeight uint64) {
 			return
 		}
 		w.options.Logger.Warn("history backfill was interrupted and will resume", "error", err, "delay", delay)
-		waitForSignal(ctx, time.After(delay))
+		wait.Sleep(ctx, delay)
 	}
 }
 
@@ -91,8 +92,8 @@ func (p *backfillPass) applyBlock(ctx context.Context, encoded []byte) error {
 	if gaps := p.findGaps(p.recent.Load()); len(gaps) == 0 || gaps[len(gaps)-1].To <= finalHeight {
 		return errBackfillComplete
 	}
-	if p.worked += time.Since(startTime); p.worked >= backfillWorkMin {
-		waitForSignal(ctx, time.After(p.worked))
+	if p.worked += time.Since(startTime); p.worked >= backfillTimeSlice {
+		wait.Sleep(ctx, p.worked)
 		p.worked = 0
 	}
 	return ctx.Err()

@@ -3,13 +3,14 @@ package history
 import (
 	"bytes"
 	"slices"
+	"sync/atomic"
 
 	"github.com/kaldera-market/kaldera/internal/event"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
-// indexedBlock is the keys and values of one block, sorted by key. It is immutable once built, and
-// serves reads until the database has the block.
+// indexedBlock is the keys and values of one block, sorted by key. It serves reads until
+// the database has the block.
 type indexedBlock struct {
 	Block
 	parent  ledger.Hash
@@ -17,6 +18,8 @@ type indexedBlock struct {
 	entries []entry
 	// candles summarizes the block's trades, indexed by market.
 	candles []Candle
+	// isSaved, the only mutable field, is set once reads can find the block in the database.
+	isSaved atomic.Bool
 }
 
 // entry locates a key and the value that follows it in indexedBlock.arena.

@@ -1,59 +1,55 @@
 package history
 
-import "sync"
+import (
+	"sync"
 
-// queueLengthMin is the number of blocks that a queue holds however large they are. A fork delivers
-// up to three at once.
-const queueLengthMin = 4
+	"github.com/kaldera-market/kaldera/internal/event"
+	"github.com/kaldera-market/kaldera/internal/wait"
+)
 
-// lossyQueue is a first-in, first-out queue that drops its oldest items rather than block a producer.
-type lossyQueue[T any] struct {
-	// ready holds a signal whenever an item was pushed since the consumer last received from it.
-	ready     chan struct{}
-	getWeight func(T) int
+// backlogBlocksMin is the number of blocks that may wait for the indexer or for the disk however
+// large they are. A fork delivers up to three at once.
+const backlogBlocksMin = 4
+
+// blockQueue is a first-in, first-out queue that drops its oldest blocks rather than block the producer.
+type blockQueue struct {
+	pushed    wait.Signal
 	weightMax int
 
 	mutex  sync.Mutex
-	items  []T
+	blocks []*event.Block
 	weight int
 }
 
-func newLossyQueue[T any](weightMax int, getWeight func(T) int) *lossyQueue[T] {
-	return &lossyQueue[T]{ready: make(chan struct{}, 1), getWeight: getWeight, weightMax: weightMax}
+// computeWeight estimates the memory of block in units of about 150 bytes.
+func computeWeight(block *event.Block) int {
+	return 16 + len(block.Source.Transactions) + block.OperationCount + len(block.Orders)
 }
 
-func (q *lossyQueue[T]) push(item T) {
+func (q *blockQueue) push(block *event.Block) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.items = append(q.items, item)
-	q.weight += q.getWeight(item)
-	for q.weight > q.weightMax && len(q.items) > queueLengthMin {
+	q.blocks = append(q.blocks, block)
+	q.weight += computeWeight(block)
+	for q.weight > q.weightMax && len(q.blocks) > backlogBlocksMin {
 		q.removeOldest()
 	}
-	sendIfReady(q.ready, struct{}{})
+	q.pushed.Send()
 }
 
-func (q *lossyQueue[T]) pop() (item T, found bool) {
+// pop returns nil if the queue is empty.
+func (q *blockQueue) pop() *event.Block {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if len(q.items) == 0 {
-		return item, false
+	if len(q.blocks) == 0 {
+		return nil
 	}
-	return q.removeOldest(), true
+	return q.removeOldest()
 }
 
-func (q *lossyQueue[T]) removeOldest() T {
-	item := q.items[0]
-	clear(q.items[:1])
-	q.items = q.items[1:]
-	q.weight -= q.getWeight(item)
-	return item
-}
-
-// sendIfReady sends value unless channel is full.
-func sendIfReady[T any](channel chan<- T, value T) {
-	select {
-	case channel <- value:
-	default:
-	}
+func (q *blockQueue) removeOldest() *event.Block {
+	oldest := q.blocks[0]
+	q.blocks[0], q.blocks = nil, q.blocks[1:]
+	q.weight -= computeWeight(oldest)
+	return oldest
 }

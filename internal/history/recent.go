@@ -20,37 +20,36 @@ type recentBlocks struct {
 // getFirstHeight returns the height below which reads go to the database.
 func (r *recentBlocks) getFirstHeight() uint64 { return r.head.Height + 1 - uint64(len(r.blocks)) }
 
-// addBlock returns the chain that ends with block, and the blocks that it made final. block may
-// follow the head, replace blocks after a fork, follow a gap, or restart a replay from further back.
-func (r *recentBlocks) addBlock(block *indexedBlock) (next *recentBlocks, finalized []*indexedBlock) {
-	next = &recentBlocks{head: block.Block, finalHeight: ledger.ComputeFinalHeight(block.Height), replaced: make(chan struct{})}
+// getFinalBlocks returns the blocks at or below the final height.
+func (r *recentBlocks) getFinalBlocks() []*indexedBlock {
+	return r.blocks[:max(0, len(r.blocks)-int(r.head.Height-r.finalHeight))]
+}
+
+// addBlock returns the chain that ends with block, which may follow the head, replace blocks after
+// a fork, follow a gap, or restart a replay from further back.
+func (r *recentBlocks) addBlock(block *indexedBlock) *recentBlocks {
+	next := &recentBlocks{head: block.Block, finalHeight: ledger.ComputeFinalHeight(block.Height), replaced: make(chan struct{})}
 	if block.Height > r.finalHeight {
 		next.finalHeight = max(next.finalHeight, r.finalHeight)
 	}
 	// Only the parent hash proves that no fork happened during a gap.
 	parentIndex := slices.IndexFunc(r.blocks, func(candidate *indexedBlock) bool { return candidate.BlockHash == block.parent })
 	next.blocks = slices.Concat(r.blocks[:parentIndex+1], []*indexedBlock{block})
-	for _, ancestor := range next.blocks {
-		if r.finalHeight < ancestor.Height && ancestor.Height <= next.finalHeight {
-			finalized = append(finalized, ancestor)
-		}
-	}
-	return next, finalized
+	return next
 }
 
 // trimBlocks drops the oldest final blocks while they are saved or the final ones exceed sizeBytesMax.
 // It is called before r is published.
-func (r *recentBlocks) trimBlocks(saved heightSet, sizeBytesMax int) {
-	sizeBytes, finalCount := 0, 0
-	for ; finalCount < len(r.blocks) && r.blocks[finalCount].Height <= r.finalHeight; finalCount++ {
-		sizeBytes += r.blocks[finalCount].getSize()
+func (r *recentBlocks) trimBlocks(sizeBytesMax int) {
+	final, sizeBytes := r.getFinalBlocks(), 0
+	for _, block := range final {
+		sizeBytes += block.getSize()
 	}
-	for ; finalCount > 0; finalCount-- {
-		oldest := r.blocks[0]
-		if !saved.contains(oldest.Height) && (sizeBytes <= sizeBytesMax || finalCount <= queueLengthMin) {
-			break
+	for ; len(final) > 0; final = final[1:] {
+		if !final[0].isSaved.Load() && (sizeBytes <= sizeBytesMax || len(final) <= backlogBlocksMin) {
+			return
 		}
-		sizeBytes -= oldest.getSize()
+		sizeBytes -= final[0].getSize()
 		r.blocks[0], r.blocks = nil, r.blocks[1:]
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/event"
 	"github.com/kaldera-market/kaldera/internal/replay"
+	"github.com/kaldera-market/kaldera/internal/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -21,10 +22,9 @@ const (
 	// DefaultBytesMax is the value of Options.BytesMax when it is 0.
 	DefaultBytesMax = 32 << 30
 
-	// publishedWeightMax bounds the blocks that wait for the indexer, as the sum of getEventWeight.
-	publishedWeightMax = 1 << 18
-	// unsavedBytesMax bounds the final blocks that wait for the disk.
-	unsavedBytesMax = 24 << 20
+	// publishedWeightMax bounds the blocks that wait for the indexer, as the sum of computeWeight.
+	publishedWeightMax     = 1 << 18
+	defaultUnsavedBytesMax = 24 << 20
 	// closeTimeout bounds the wait for a database that a full disk has stalled.
 	closeTimeout = 3 * time.Second
 )
@@ -45,13 +45,14 @@ type Options struct {
 	Logger        *slog.Logger
 
 	fileSystem vfs.FS
+	// unsavedBytesMax bounds the final blocks that wait for the disk.
+	unsavedBytesMax int
 }
 
 // Store is the history of one node. Its methods are safe for concurrent use.
 type Store struct {
 	options   Options
-	published *lossyQueue[*event.Block]
-	unsaved   *lossyQueue[*indexedBlock]
+	published blockQueue
 	// failures holds an error for which the database must be rebuilt.
 	failures chan error
 
@@ -68,21 +69,16 @@ type Store struct {
 func New(options Options) *Store {
 	options.BytesMax = cmp.Or(options.BytesMax, DefaultBytesMax)
 	options.fileSystem = cmp.Or(options.fileSystem, vfs.Default)
+	options.unsavedBytesMax = cmp.Or(options.unsavedBytesMax, defaultUnsavedBytesMax)
 	store := &Store{
 		options:   options,
-		published: newLossyQueue(publishedWeightMax, getEventWeight),
-		unsaved:   newLossyQueue(unsavedBytesMax, (*indexedBlock).getSize),
+		published: blockQueue{pushed: wait.NewSignal(), weightMax: publishedWeightMax},
 		failures:  make(chan error, 1),
 	}
 	start := protocol.Checkpoint{Height: options.Genesis.Start.Height, BlockHash: options.Genesis.Start.Hash}
 	store.recent.Store(&recentBlocks{head: Block{Checkpoint: start}, finalHeight: start.Height, replaced: make(chan struct{})})
 	store.manifest.Store(new(manifest))
 	return store
-}
-
-// getEventWeight estimates the memory of block in units of about 150 bytes.
-func getEventWeight(block *event.Block) int {
-	return 16 + len(block.Source.Transactions) + block.OperationCount + len(block.Orders)
 }
 
 // Publish hands over a block that the node has applied. It never blocks. Blocks come in the order of
@@ -107,9 +103,9 @@ func (s *Store) Run(ctx context.Context) {
 // runIndexer makes published blocks readable. It never touches the disk.
 func (s *Store) runIndexer(ctx context.Context) {
 	for ctx.Err() == nil {
-		block, found := s.published.pop()
-		if !found {
-			waitForSignal(ctx, s.published.ready)
+		block := s.published.pop()
+		if block == nil {
+			s.published.pushed.Receive(ctx)
 			continue
 		}
 		extractor := newExtractor(s.options.Genesis, block)
@@ -117,12 +113,9 @@ func (s *Store) runIndexer(ctx context.Context) {
 		s.options.HandleRecords(records)
 
 		previous := s.recent.Load()
-		next, finalized := previous.addBlock(indexBlock(extractor, records))
-		next.trimBlocks(s.manifest.Load().saved, unsavedBytesMax)
+		next := previous.addBlock(indexBlock(extractor, records))
+		next.trimBlocks(s.options.unsavedBytesMax)
 		s.recent.Store(next)
-		for _, final := range finalized {
-			s.unsaved.push(final)
-		}
 		close(previous.replaced)
 	}
 }
@@ -139,12 +132,4 @@ func (s *Store) GetStoredBytes() (sizeBytes uint64) {
 		sizeBytes += class.sumBytes()
 	}
 	return sizeBytes
-}
-
-// waitForSignal returns when signal delivers or ctx ends.
-func waitForSignal[T any](ctx context.Context, signal <-chan T) {
-	select {
-	case <-signal:
-	case <-ctx.Done():
-	}
 }

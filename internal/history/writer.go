@@ -10,16 +10,18 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/kaldera-market/kaldera/internal/wait"
 )
 
 const (
-	retryDelayMin = 100 * time.Millisecond
-	retryDelayMax = 30 * time.Second
+	initialRetryDelay = 100 * time.Millisecond
+	retryDelayMax     = 30 * time.Second
 )
 
 // superviseDatabase keeps a database open until ctx ends, and deletes one that is invalid.
 func (s *Store) superviseDatabase(ctx context.Context) {
-	for delay := retryDelayMin; ctx.Err() == nil; delay = min(2*delay, retryDelayMax) {
+	for delay := initialRetryDelay; ctx.Err() == nil; delay = min(2*delay, retryDelayMax) {
 		err := s.runDatabase(ctx)
 		if err != nil && !isEnvironmentError(err) {
 			s.options.Logger.Error("history is invalid and will be rebuilt from the ledger", "directory", s.options.Directory, "error", err)
@@ -28,7 +30,7 @@ func (s *Store) superviseDatabase(ctx context.Context) {
 		if err != nil {
 			s.options.Logger.Error("history cannot use its directory and will try again", "directory", s.options.Directory, "error", err)
 		}
-		waitForSignal(ctx, time.After(delay))
+		wait.Sleep(ctx, delay)
 	}
 }
 
@@ -42,7 +44,8 @@ func isEnvironmentError(err error) bool {
 // runDatabase opens the database and writes to it until ctx ends or it fails.
 func (s *Store) runDatabase(ctx context.Context) error {
 	select {
-	case <-s.failures: // The failure concerns the previous database.
+	case stale := <-s.failures:
+		s.options.Logger.Debug("history ignores a further failure of the previous database", "error", stale)
 	default:
 	}
 	database, err := openDatabase(&s.options, s.options.Genesis.ComputeHash(), s.reportFailure)
@@ -56,12 +59,13 @@ func (s *Store) runDatabase(ctx context.Context) error {
 	var backfill sync.WaitGroup
 	backfill.Go(func() { writer.runBackfill(backfillCtx) })
 	for err == nil && ctx.Err() == nil {
+		recent := s.recent.Load()
+		writer.saveFinalBlocks(recent)
 		select {
 		case err = <-s.failures:
-		case <-s.unsaved.ready:
-			writer.saveQueuedBlocks()
+		case <-recent.replaced:
 		case <-ctx.Done():
-			writer.saveQueuedBlocks()
+			writer.saveFinalBlocks(s.recent.Load())
 		}
 	}
 	stopBackfill()
@@ -70,8 +74,13 @@ func (s *Store) runDatabase(ctx context.Context) error {
 	return errors.Join(err, database.pebble.Close())
 }
 
-// reportFailure makes runDatabase return err.
-func (s *Store) reportFailure(err error) { sendIfReady(s.failures, err) }
+// reportFailure makes runDatabase return err, unless it already has a failure to return.
+func (s *Store) reportFailure(err error) {
+	select {
+	case s.failures <- err:
+	default:
+	}
+}
 
 // replaceStored publishes a snapshot and its manifest, and closes the previous snapshot.
 func (s *Store) replaceStored(snapshot pebble.Reader, manifest *manifest) {
@@ -92,25 +101,22 @@ type writer struct {
 	database      *database
 }
 
-// saveQueuedBlocks returns once every block that was in the queue has been saved or dropped.
-func (w *writer) saveQueuedBlocks() {
-	w.databaseMutex.Lock()
-	defer w.databaseMutex.Unlock()
-	for block, found := w.unsaved.pop(); found; block, found = w.unsaved.pop() {
-		w.saveBlockLocked(block)
+func (w *writer) saveFinalBlocks(recent *recentBlocks) {
+	for _, block := range recent.getFinalBlocks() {
+		// A block that was saved before a rebuild is not in the manifest.
+		if !block.isSaved.Load() || !w.manifest.Load().saved.contains(block.Height) {
+			w.saveBlock(block)
+		}
 	}
 }
 
 func (w *writer) saveBlock(block *indexedBlock) {
 	w.databaseMutex.Lock()
 	defer w.databaseMutex.Unlock()
-	w.saveBlockLocked(block)
-}
-
-func (w *writer) saveBlockLocked(block *indexedBlock) {
 	if err := w.database.saveBlock(block); err != nil {
 		w.reportFailure(fmt.Errorf("save block %d: %w", block.Height, err))
 		return
 	}
 	w.replaceStored(w.database.pebble.NewSnapshot(), w.database.manifest)
+	block.isSaved.Store(true)
 }

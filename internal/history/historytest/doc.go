@@ -1,0 +1,2 @@
+// Package historytest provides a chain of signed blocks and its replay, for tests of what consumes events.
+package historytest
