@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/server/render"
@@ -51,12 +52,31 @@ func (s *Server) registerHandler(pattern string, cost int, serve func(http.Respo
 			err = serve(writer, request)
 		}
 		if err != nil {
-			refusal := s.recordRefusal(err, writer.Header())
-			writer.Header().Set("Content-Type", refusal.ContentType(""))
-			writer.WriteHeader(refusal.Status)
-			_ = json.NewEncoder(writer).Encode(refusal) // A write fails only if the client is gone.
+			s.writeRefusal(writer, err)
 		}
 	})
+}
+
+// admitOperation is the huma middleware that charges for a request and its body before they are
+// parsed, so that invalid requests count too.
+func (s *Server) admitOperation(ctx huma.Context, next func(huma.Context)) {
+	request, writer := humago.Unwrap(ctx)
+	bodyBytes := request.ContentLength
+	if bodyBytes < 0 || bodyBytes > requestBytesMax {
+		bodyBytes = requestBytesMax
+	}
+	if err := s.limits.chargeClient(getClient(request.Context()), costAdmission+int(bodyBytes)/bodyBytesPerCost); err != nil {
+		s.writeRefusal(writer, err)
+		return
+	}
+	next(ctx)
+}
+
+func (s *Server) writeRefusal(writer http.ResponseWriter, err error) {
+	refusal := s.recordRefusal(err, writer.Header())
+	writer.Header().Set("Content-Type", refusal.ContentType(""))
+	writer.WriteHeader(refusal.Status)
+	_ = json.NewEncoder(writer).Encode(refusal) // A write fails only if the client is gone.
 }
 
 // recordRefusal counts err, adds its response headers to header and returns its response body.

@@ -19,12 +19,17 @@ import (
 // What a request takes from its client's rate limit. A list costs one more for every itemsPerCost
 // items that it asks for.
 const (
-	costState   = 1
-	costHistory = 3
-	costRelay   = 3
-	costMax     = 200
+	// costAdmission is the part of every cost that is charged before the request is parsed.
+	costAdmission = 1
+	costState     = 1
+	costHistory   = 3
+	costRelay     = 3
+	// costResume is the cost of a subscription with a cursor, which may replay many updates.
+	costResume = 10
+	costMax    = 200
 
-	itemsPerCost = 50
+	itemsPerCost     = 50
+	bodyBytesPerCost = 4 << 10
 	// inlineCostMax is the cost above which a read of the state needs a worker.
 	inlineCostMax = costState + 100/itemsPerCost
 
@@ -105,10 +110,10 @@ func registerOperation[I, O any](s *Server, tag string, route operation, handle 
 // executeOperation charges the client and calls attempt. While that fails with api.CodeBehind, it
 // calls it again after each block, until the wait timeout.
 func (s *Server) executeOperation(ctx context.Context, from source, cost int, attempt func(context.Context) error) error {
-	if err := s.limits.chargeClient(getClient(ctx), cost); err != nil {
+	if err := s.limits.chargeClient(getClient(ctx), cost-costAdmission); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, s.waitTimeout)
+	ctx, cancel := context.WithTimeout(ctx, s.options.waitTimeout)
 	defer cancel()
 	needsWorker := from == fromHistory || (from == fromState && cost > inlineCostMax)
 	for {
@@ -132,7 +137,7 @@ func (s *Server) executeOperation(ctx context.Context, from source, cost int, at
 
 func (s *Server) runOnWorker(ctx context.Context, work func(context.Context) error) error {
 	if s.workers.Acquire(ctx, 1) != nil {
-		return render.NewError(api.CodeOverloaded, "no worker became free within %s; retry or use another node", s.waitTimeout)
+		return render.NewError(api.CodeOverloaded, "no worker became free within %s; retry or use another node", s.options.waitTimeout)
 	}
 	defer s.workers.Release(1)
 	return work(ctx)

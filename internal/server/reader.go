@@ -35,9 +35,12 @@ func (s *Server) getServingStatus() (NodeStatus, error) {
 // readState returns what copyValue takes from the state at the head, which must have reached minHeight.
 // copyValue delays the next block, so it does nothing but copy.
 func readState[T any](s *Server, minHeight uint64, copyValue func(*exchange.State) T) (value T, asOf api.AsOf, err error) {
-	if _, err := s.getServingStatus(); err != nil {
+	status, err := s.getServingStatus()
+	if err != nil {
 		return value, asOf, err
 	}
+	// The node may have started a replay from genesis since it reported status.
+	minHeight = max(minHeight, status.Final.Height)
 	s.options.Backend.ReadChain(func(chain *replay.Chain) {
 		if asOf = newAsOf(chain.Head(), chain.Final().Height); asOf.Height < minHeight {
 			err = newBehindError(asOf.Height, minHeight)
@@ -68,7 +71,8 @@ func readHistory[T any](s *Server, minHeight uint64, read func(*historyReader) (
 	minHeight = max(minHeight, status.Head.Height)
 	storeErr := s.history.Read(func(view *history.View) {
 		asOf := newAsOf(view.Head().Checkpoint, view.FinalHeight())
-		if asOf.Height < minHeight {
+		isOtherBranch := asOf.Height == status.Head.Height && asOf.BlockHash != status.Head.BlockHash
+		if asOf.Height < minHeight || isOtherBranch {
 			err = newBehindError(asOf.Height, minHeight)
 			return
 		}

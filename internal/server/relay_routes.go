@@ -13,7 +13,14 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-const concurrentRelaysMax = 32
+// The ledger limits each address, and the node submits custody batches from the same address as it
+// relays. So all clients together get a small part of the ledger's default limits.
+const (
+	concurrentRelaysMax = 32
+	relaysPerSecondMax  = 2000
+	// submittedBytesPerRelay counts a large submission as several calls.
+	submittedBytesPerRelay = 4 << 10
+)
 
 func (s *Server) registerRelayRoutes() {
 	const tag = "Ledger"
@@ -23,10 +30,14 @@ func (s *Server) registerRelayRoutes() {
 	registerOperation(s, tag, operation{fromLedger, "POST /v1/ledger/faucet", "request-funds", "Get coins on a development ledger"}, s.requestFunds)
 }
 
+func newRelayOverloadError() error {
+	return render.NewError(api.CodeOverloaded, "too many requests wait for the ledger; retry or use another node")
+}
+
 // relayCall calls the ledger and converts its error, which may name the ledger's private address.
 func relayCall[T any](ctx context.Context, s *Server, call func() (T, error)) (result T, err error) {
-	if s.relays.Acquire(ctx, 1) != nil {
-		return result, render.NewError(api.CodeOverloaded, "too many requests wait for the ledger; retry or use another node")
+	if s.relayRate.Wait(ctx) != nil || s.relays.Acquire(ctx, 1) != nil {
+		return result, newRelayOverloadError()
 	}
 	defer s.relays.Release(1)
 	if result, err = call(); err == nil {
@@ -70,6 +81,9 @@ func (s *Server) submitTransactions(ctx context.Context, input *submitInput) (ap
 		var err error
 		if transactions[index], err = ledger.DecodeSignedTransaction(encoded); err != nil {
 			return api.SubmitResponse{}, render.NewError(api.CodeInvalidRequest, "transactions[%d]: %v; nothing was submitted", index, err)
+		}
+		if s.relayRate.WaitN(ctx, len(encoded)/submittedBytesPerRelay) != nil {
+			return api.SubmitResponse{}, newRelayOverloadError()
 		}
 	}
 	results, err := relayCall(ctx, s, func() ([]ledger.SubmitResult, error) {

@@ -115,6 +115,6 @@ func (r *historyReader) resolveOperation(id ledger.Hash, transaction *history.Tr
 	case operation.Payout != nil:
 		outcome.Payout = new(r.resolveQueuedPayout(*operation.Payout))
 	}
-	outcome.Summary = render.SummarizeOutcome(outcome)
+	outcome.Summary = r.SummarizeOutcome(outcome, decoded)
 	return outcome
 }

@@ -16,6 +16,7 @@ import (
 
 func (s *Server) registerRoutes() {
 	s.api = newHumaAPI(s.mux)
+	s.api.UseMiddleware(s.admitOperation)
 	schemas := s.api.OpenAPI().Components.Schemas
 	schemas.RegisterTypeAlias(reflect.TypeFor[protocol.Parameters](), reflect.TypeFor[map[string]uint64]())
 	s.registerNodeRoutes()
@@ -48,11 +49,12 @@ func (s *Server) registerRoutes() {
 }
 
 func (s *Server) registerStreamRoute() {
-	s.api.OpenAPI().Components.Schemas.Schema(reflect.TypeFor[api.StreamRequest](), true, "")
 	description := describeOperation[api.StreamMessage](s, "Streams", operation{
-		pattern: "GET " + api.StreamPath, id: "open-stream", summary: "WebSocket: send StreamRequest, receive StreamMessage",
+		pattern: "GET " + api.StreamPath, id: "open-stream", summary: "WebSocket: send x-client-message, receive StreamMessage",
 	})
 	description.Responses = map[string]*huma.Response{"101": description.Responses["200"], "default": description.Responses["default"]}
+	clientMessage := s.api.OpenAPI().Components.Schemas.Schema(reflect.TypeFor[api.StreamRequest](), false, "")
+	description.Extensions = map[string]any{"x-client-message": clientMessage}
 	s.api.OpenAPI().AddOperation(&description)
 	s.registerHandler("GET "+api.StreamPath, costState, s.serveStream)
 }
@@ -69,7 +71,12 @@ func (s *Server) serveStream(writer http.ResponseWriter, request *http.Request) 
 	defer release()
 	s.metrics.subscribers.Inc()
 	defer s.metrics.subscribers.Dec()
-	cause := s.hub.ServeConnection(writer, request, func() error { return s.limits.chargeClient(sender, costState) })
+	cause := s.hub.ServeConnection(writer, request, func(hasCursor bool) error {
+		if hasCursor {
+			return s.limits.chargeClient(sender, costResume)
+		}
+		return s.limits.chargeClient(sender, costState)
+	})
 	if errors.Is(cause, stream.ErrSlowSubscriber) {
 		s.metrics.slowSubscribers.Inc()
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/event"
@@ -34,7 +35,10 @@ const (
 	DefaultSubscribersMax       = 10_000
 )
 
-const syncPollInterval = 100 * time.Millisecond
+const (
+	defaultWaitTimeout = 5 * time.Second
+	syncPollInterval   = 100 * time.Millisecond
+)
 
 // Options configures a Server. Fields from Page on are optional.
 type Options struct {
@@ -59,6 +63,9 @@ type Options struct {
 	SubscribersMax       int
 	// TrustedProxies lists the reverse proxies whose X-Forwarded-For header names the client.
 	TrustedProxies []netip.Prefix
+
+	// waitTimeout bounds a request's wait for a block, a worker or the ledger.
+	waitTimeout time.Duration
 }
 
 // Server serves one node's API.
@@ -73,8 +80,7 @@ type Server struct {
 	api         huma.API
 	// workers bounds the costly reads that run at once, and relays the calls to the ledger.
 	workers, relays *semaphore.Weighted
-	// waitTimeout bounds a request's wait for a block, a worker or the ledger.
-	waitTimeout time.Duration
+	relayRate       *rate.Limiter
 
 	getStartCheckpoint func() (protocol.Checkpoint, error)
 	ledgerDetails      atomic.Pointer[ledgerapi.Details]
@@ -84,6 +90,7 @@ type Server struct {
 // New returns a Server. It performs no I/O until Run.
 func New(options Options) (*Server, error) {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	options.waitTimeout = cmp.Or(options.waitTimeout, defaultWaitTimeout)
 	s := &Server{
 		options:     options,
 		genesisHash: options.Genesis.ComputeHash(),
@@ -91,7 +98,7 @@ func New(options Options) (*Server, error) {
 		mux:         http.NewServeMux(),
 		workers:     semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2))),
 		relays:      semaphore.NewWeighted(concurrentRelaysMax),
-		waitTimeout: 5 * time.Second,
+		relayRate:   rate.NewLimiter(relaysPerSecondMax, relaysPerSecondMax),
 	}
 	s.getStartCheckpoint = sync.OnceValues(s.computeStartCheckpoint)
 	s.hub = stream.NewHub(options.Genesis, s.readDepth)

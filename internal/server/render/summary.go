@@ -64,16 +64,21 @@ func SummarizeOrder(order api.Order, refund *api.Payout) string {
 	if order.Closed != nil {
 		state = fmt.Sprintf("was %s in %s", order.Status, describeBlock(*order.Closed))
 	}
-	summary := appendReason(fmt.Sprintf("Order %d (%s, %s) %s, with %s of %s filled.",
-		order.ID, order.Side, order.Market, state, order.Filled, order.Quantity), order.Reason)
+	price := order.Price
+	if order.Type == protocol.MarketOrder.String() {
+		price = "market"
+	}
+	summary := appendReason(fmt.Sprintf("Order %d (%s %s %s at %s) %s, with %s filled.",
+		order.ID, order.Side, order.Quantity, order.Market, price, state, order.Filled), order.Reason)
 	if refund != nil {
 		summary += " " + SummarizePayout(*refund)
 	}
 	return summary
 }
 
-// SummarizeOutcome says what an operation did and where its funds are now.
-func SummarizeOutcome(outcome api.OperationOutcome) string {
+// SummarizeOutcome says what an operation did and where its funds are now. operation is nil unless
+// outcome is that of a data operation.
+func (r Renderer) SummarizeOutcome(outcome api.OperationOutcome, operation protocol.Operation) string {
 	var sentences []string
 	if deposit := outcome.Deposit; deposit != nil && deposit.Status == api.DepositCredited {
 		sentences = append(sentences, fmt.Sprintf("The deposit of %s %s was credited to %s.", deposit.Amount, deposit.Asset, deposit.Beneficiary))
@@ -93,9 +98,39 @@ func SummarizeOutcome(outcome api.OperationOutcome) string {
 		sentences = append(sentences, SummarizePayout(*outcome.Payout))
 	}
 	if len(sentences) == 0 {
-		return fmt.Sprintf("The %s operation was applied.", outcome.Kind)
+		return r.describeApplied(outcome.Kind, operation)
 	}
 	return strings.Join(sentences, " ")
+}
+
+// describeApplied describes an applied operation that created no order, transfer or payout.
+func (r Renderer) describeApplied(kind string, operation protocol.Operation) string {
+	switch operation := operation.(type) {
+	case protocol.CancelOrder:
+		return fmt.Sprintf("Order %d was cancelled, and its unfilled funds are available.", operation.ID)
+	case protocol.CancelAll:
+		if operation.Market == protocol.AllMarkets {
+			return "All open orders were cancelled."
+		}
+		return fmt.Sprintf("All open orders in %s were cancelled.", r.FormatMarket(operation.Market))
+	case protocol.Bond:
+		return fmt.Sprintf("%s %s was added to the bond.", r.formatBond(operation.Amount), r.Assets[r.BondAsset].Symbol)
+	case protocol.Unbond:
+		return "The operator asked to leave. Its bond returns after the unbonding period."
+	case protocol.SetSigningKey:
+		return fmt.Sprintf("The operator's signing key was set to %s.", operation.Key)
+	case protocol.Approve:
+		if operation.Revoke {
+			return fmt.Sprintf("The approval of candidate %s was revoked.", operation.Candidate)
+		}
+		return fmt.Sprintf("The approval of candidate %s was recorded.", operation.Candidate)
+	case protocol.Vote:
+		return fmt.Sprintf("The vote to set %s to %d from block %d was recorded.", operation.Parameter, operation.Value, operation.ActivationHeight)
+	case protocol.ClaimFees:
+		return "The operator's fees were moved to its exchange balance."
+	default:
+		return fmt.Sprintf("The %s operation was applied.", kind)
+	}
 }
 
 // SummarizeTransaction combines the outcomes of a transaction's operations.

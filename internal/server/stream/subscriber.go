@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -63,9 +64,11 @@ func (s *subscriber) takeMessages() (messages [][]byte) {
 	return messages
 }
 
-// ServeConnection upgrades request to a WebSocket, serves it, and returns why it ended. It calls
-// allowRequest for each message from the client.
-func (h *Hub) ServeConnection(writer http.ResponseWriter, request *http.Request, allowRequest func() error) error {
+// RequestLimiter is called for each message from the client, and returns an error to refuse it.
+type RequestLimiter func(hasCursor bool) error
+
+// ServeConnection upgrades request to a WebSocket, serves it, and returns why it ended.
+func (h *Hub) ServeConnection(writer http.ResponseWriter, request *http.Request, allowRequest RequestLimiter) error {
 	// Any origin may connect: every topic is public, and no request carries ambient credentials.
 	connection, err := websocket.Accept(writer, request, &websocket.AcceptOptions{InsecureSkipVerify: true})
 	if err != nil {
@@ -131,10 +134,10 @@ func (s *subscriber) checkLiveness(ctx context.Context, connection *websocket.Co
 }
 
 // handleRequest executes one message from the client, or answers it with an error message.
-func (h *Hub) handleRequest(ctx context.Context, s *subscriber, encoded []byte, allowRequest func() error) {
+func (h *Hub) handleRequest(ctx context.Context, s *subscriber, encoded []byte, allowRequest RequestLimiter) {
 	var request api.StreamRequest
-	err := errors.Join(json.Unmarshal(encoded, &request), allowRequest())
-	if err == nil {
+	err := json.Unmarshal(encoded, &request)
+	if err = cmp.Or(allowRequest(request.Cursor != ""), err); err == nil {
 		err = h.executeRequest(ctx, s, request)
 	}
 	if err == nil {

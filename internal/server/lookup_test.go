@@ -1,0 +1,174 @@
+package server
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/history/historytest"
+	"github.com/kaldera-market/kaldera/internal/replay/replaytest"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+func (n *testNode) getOutcomes(transaction ledger.IncludedTransaction) []api.OperationOutcome {
+	n.t.Helper()
+	return getJSON[api.TransactionLookup](n, "/v1/transactions/%s", computeID(transaction)).Operations
+}
+
+func TestWithdrawalIsTrackedFromQueueToPayment(t *testing.T) {
+	n := startTestNode(t)
+	withdraw := protocol.Withdraw{Asset: replaytest.Coin, Amount: 10, To: seller}
+	withdrawal := n.NewOperations(buyer, withdraw)
+	fullBatch := n.NewOperations(buyer, slices.Repeat([]protocol.Operation{withdraw}, ledger.TransfersPerBlockMax)...)
+	n.publishBlock(n.NewDeposit(buyer, replaytest.Coin, 100_000, ""), fullBatch, withdrawal)
+	expected := api.Payout{
+		ID: protocol.ComputePayoutID(replaytest.ChainID, computeID(withdrawal), 0), Kind: "withdrawal", Owner: buyer, To: seller,
+		Asset: "COIN", Amount: "0.010", Status: api.PayoutQueued, QueuePosition: 501,
+		Cause: api.Inclusion{Height: 1, TimestampMs: n.Events[0].Source.TimestampMs, TransactionID: computeID(withdrawal)},
+	}
+	expectPayout := func() {
+		t.Helper()
+		expectEqual(t, *n.getOutcomes(withdrawal)[0].Payout, expected)
+		expectEqual(t, getJSON[api.PayoutLookup](n, "/v1/payouts/%s", expected.ID).Payout, expected)
+		expectEqual(t, getJSON[api.Page[api.Payout]](n, "/v1/accounts/%s/payouts", buyer).Items[0], expected)
+		if expected.Status != api.PayoutPaid {
+			expectEqual(t, getJSON[api.Queue](n, "/v1/queue?limit=1000").Next[expected.QueuePosition-1], expected)
+		}
+	}
+	expectPayout()
+	queue := getJSON[api.Queue](n, "/v1/queue")
+	expectEqual(t, []int{queue.SealedCount, queue.WithdrawalCount, queue.DrainBlocks, len(queue.Batches)}, []int{500, 1, 2, 1})
+
+	sealed := n.publishBlock(n.GetOutstandingBatches()...).Sealed[0]
+	expected.Status, expected.QueuePosition, expected.BatchID = api.PayoutSealed, 1, sealed.ID
+	expectPayout()
+
+	n.publishBlock(replaytest.IncludeBatch(sealed))
+	n.Fork(1)
+	n.publishBlock()
+	expected.Cause.Final = true
+	expectPayout()
+
+	paying := n.publishBlock(replaytest.IncludeBatch(sealed))
+	expected.Status, expected.QueuePosition = api.PayoutPaid, 0
+	expected.Payment = &api.Inclusion{Height: 4, TimestampMs: paying.Source.TimestampMs, TransactionID: sealed.ID}
+	expectPayout()
+	expectEqual(t, *n.getOutcomes(replaytest.IncludeBatch(sealed))[0].Payout, expected)
+}
+
+func TestRefundedDepositNamesReasonAndRefund(t *testing.T) {
+	n := startTestNode(t)
+	deposit := n.NewDeposit(buyer, replaytest.USD, 2_500, "by 5 KAL")
+	n.publishBlock(deposit)
+	batch := n.publishBlock(n.GetOutstandingBatches()...).Executed[0]
+	outcome := n.getOutcomes(deposit)[0]
+	expectEqual(t, []string{outcome.Kind, outcome.Reason.Code, outcome.Deposit.Status, outcome.Payout.Kind, outcome.Payout.Amount},
+		[]string{"deposit", "unreadable_memo", api.DepositRefunded, "deposit_refund", "2.500"})
+	expectEqual(t, outcome.Deposit.RefundID, outcome.Payout.ID)
+	if !strings.Contains(outcome.Summary, outcome.Reason.Explanation) || !strings.Contains(outcome.Summary, batch.ID.String()) {
+		t.Errorf("summary %q lacks the reason or the paying transaction", outcome.Summary)
+	}
+}
+
+func TestEvictedOrderNamesItsRefund(t *testing.T) {
+	n := startTestNode(t)
+	placement := n.NewOperations(buyer, newOrder(7, protocol.Buy, 4_000, 1_000_000))
+	n.publishBlock(n.NewDeposit(buyer, replaytest.Coin, 4_000_000, ""), placement)
+	limit := getJSON[api.Limit](n, "/v1/limit")
+	expectEqual(t, []string{limit.Limit, limit.HeldValue, limit.AccountLimit, limit.Assets[0].Held}, []string{"10000.000", "1000.000", "2500.000", "4000.000"})
+
+	var feeds []ledger.IncludedTransaction
+	for operator := range historytest.OperatorCount {
+		feeds = append(feeds, n.NewOperations(replaytest.OwnerKey(operator).Address(), protocol.PriceFeed{Prices: []uint64{100, 0, 0, 0, 0, 0}}))
+	}
+	n.publishBlock(feeds...)
+	lookup := getJSON[api.OrderLookup](n, "/v1/accounts/%s/orders/7", buyer)
+	expectEqual(t, []string{lookup.Order.Status, lookup.Order.Reason.Code, lookup.Refund.Kind, lookup.Refund.Status, lookup.Refund.Amount},
+		[]string{api.OrderCancelled, "evicted", "limit_refund", api.PayoutSealed, "4000.000"})
+	expectEqual(t, n.getOutcomes(placement)[0].Payout, lookup.Refund)
+	samples := getJSON[api.Page[api.LimitSample]](n, "/v1/limit/history").Items
+	expectEqual(t, []string{samples[0].HeldValue, samples[1].HeldValue}, []string{"0.000", "1000.000"})
+}
+
+func TestReusedOrderIDResolvesToEachTransactionsOwnOrder(t *testing.T) {
+	n := startTestNode(t)
+	first := n.NewOperations(seller, newOrder(1, protocol.Sell, 5_000, 1_000))
+	second := n.NewOperations(seller, protocol.ReplaceOrder{ID: 1, Order: newOrder(1, protocol.Sell, 6_000, 1_000)})
+	n.publishBlock(first, second, n.NewOperations(seller, newOrder(1, protocol.Sell, 7_000, 1_000)))
+	expectEqual(t, n.getOutcomes(first)[0].Order.Reason.Code, "replaced")
+	expectEqual(t, n.getOutcomes(second)[0].Order.Status, api.OrderOpen)
+
+	n.publishBlock(n.NewDeposit(buyer, replaytest.Coin, 6_000, ""), n.NewOperations(buyer, newOrder(1, protocol.Buy, 6_000, 1_000)))
+	lateReplacement := n.NewOperations(seller, protocol.ReplaceOrder{ID: 1, Order: newOrder(1, protocol.Sell, 8_000, 1_000)})
+	n.publishBlock(lateReplacement)
+	expectEqual(t, n.getOutcomes(lateReplacement)[0].Reason.Code, "unknown_order")
+	expectEqual(t, n.getOutcomes(second)[0].Order.Status, api.OrderFilled)
+	expectEqual(t, getJSON[api.OrderLookup](n, "/v1/accounts/%s/orders/1", seller).Order.Status, api.OrderFilled)
+}
+
+func TestEveryOperationOfTransactionHasOutcome(t *testing.T) {
+	n := startTestNode(t)
+	trading := n.NewOperations(buyer, newOrder(9, protocol.Buy, 4_000, 1_000), protocol.PlaceOrder{Market: 99},
+		protocol.TransferToken{Asset: replaytest.ORE, Amount: 1_500, To: seller}, protocol.Unbond{})
+	trading.Operations = append(trading.Operations, ledger.Operation{Data: []byte("text")})
+	operating := n.NewOperations(replaytest.OwnerKey(0).Address(),
+		protocol.Vote{Parameter: protocol.TakerFeeBasisPoints, Value: 25, ActivationHeight: 500}, protocol.ClaimFees{})
+	n.publishBlock(trading, operating)
+	var actual []string
+	outcomes := append(n.getOutcomes(trading), n.getOutcomes(operating)...)
+	for _, outcome := range outcomes {
+		if outcome.Reason != nil {
+			outcome.Status += " " + outcome.Reason.Code
+		}
+		actual = append(actual, outcome.Kind+" "+outcome.Status)
+	}
+	expectEqual(t, actual, []string{
+		"place_order rejected insufficient_balance", "place_order rejected unknown_market", "transfer_token applied",
+		"unbond rejected not_operator", "malformed rejected malformed_operation", "vote applied", "claim_fees rejected no_fees",
+	})
+	expectEqual(t, getJSON[api.Page[api.TokenTransfer]](n, "/v1/accounts/%s/transfers", seller).Items, []api.TokenTransfer{*outcomes[2].TokenTransfer})
+	expectEqual(t, getJSON[api.OrderLookup](n, "/v1/accounts/%s/orders/9", buyer).Order.Status, api.OrderRejected)
+}
+
+func TestLedgerExplainsTransactionThatHistoryLacks(t *testing.T) {
+	n := startTestNode(t)
+	wallet := n.NewTransaction(buyer, ledger.Operation{Transfer: &ledger.Transfer{To: seller, Coin: "COIN", Amount: 1}})
+	id := computeID(wallet)
+	n.expectError("/v1/transactions/"+id.String(), http.StatusNotFound, api.CodeNotFound, "does not exist as of block 0")
+	for _, status := range []ledgerapi.TransactionStatus{{State: ledgerapi.StatePending}, {State: ledgerapi.StateIncluded, Height: 1}} {
+		n.ledger.statuses.Store(id, status)
+		expectEqual(t, getJSON[api.TransactionLookup](n, "/v1/transactions/%s", id).Status, api.TransactionPending)
+	}
+	n.publishBlock(wallet)
+	n.publishBlock()
+	n.publishBlock()
+	expectEqual(t, getJSON[api.TransactionLookup](n, "/v1/transactions/%s", id).Summary,
+		"The transaction is in block 1 (final) and had no effect on the exchange.")
+}
+
+func TestAbsenceIsNotClaimedDuringBackfill(t *testing.T) {
+	n := startTestNode(t)
+	n.backfillMutex.Lock()
+	deposit := n.NewDeposit(buyer, replaytest.Coin, 5_000, "withdraw 1 COIN")
+	unpaid := n.ApplyBlock(deposit).Queued[0]
+	for range 299 {
+		n.ApplyBlock()
+	}
+	n.publishBlock()
+	n.publishBlock()
+
+	page := getJSON[api.Page[api.Deposit]](n, "/v1/accounts/%s/deposits", buyer)
+	expectEqual(t, *page.History, api.Coverage{Missing: []api.HeightRange{{From: 1, To: 300}}, RetainedFrom: 1})
+	n.expectError("/v1/transactions/"+computeID(deposit).String(), http.StatusServiceUnavailable, api.CodeHistoryUnavailable, "backfilling")
+	n.expectError("/v1/blocks/1", http.StatusServiceUnavailable, api.CodeHistoryUnavailable, "backfill block 1")
+	expectEqual(t, getJSON[api.Block](n, "/v1/blocks/300").Checkpoint, n.Events[299].Checkpoint)
+	expectEqual(t, getJSON[api.PayoutLookup](n, "/v1/payouts/%s", unpaid.ID).Payout.Status, api.PayoutSealed)
+
+	n.backfillMutex.Unlock()
+	n.waitForCompleteHistory()
+	expectEqual(t, n.getOutcomes(deposit)[0].Deposit.Amount, "5.000")
+}

@@ -1,0 +1,84 @@
+package server
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/ledgersim"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/internal/replay/replaytest"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// withRealLedger relays to a ledger on which only the seller has an account. faucetKey may be nil.
+func withRealLedger(t testing.TB, faucetKey *ledger.PrivateKey) func(*Options) {
+	genesis := &ledgersim.Genesis{
+		Version: ledgersim.GenesisFormatVersion, ChainID: replaytest.ChainID, ProducerKey: replaytest.ProducerKey().PublicKey(),
+		Coins:    []ledger.Coin{{Symbol: "COIN", Decimals: 3}, {Symbol: "USD", Decimals: 3}},
+		Accounts: []ledgersim.GenesisAccount{{Address: seller, Balances: []uint64{1 << 40, 1 << 40}}},
+	}
+	server := ledgertest.Start(t, genesis, service.InitOptions{ProducerKey: replaytest.ProducerKey(), FaucetKey: faucetKey})
+	return func(options *Options) { options.Ledger = server.Client }
+}
+
+func (n *testNode) postJSON(path string, body any) testResponse {
+	encoded, _ := json.Marshal(body)
+	return n.sendRequest(http.MethodPost, path, string(encoded), "Content-Type", "application/json")
+}
+
+func TestNodeURLIsEnoughToFundSubmitAndTrack(t *testing.T) {
+	n := startTestNode(t, withRealLedger(t, replaytest.TraderKey(1)))
+	stepLedger := func(count int) {
+		for range count {
+			if _, err := n.options.Ledger.(*ledgerhttp.Client).Step(t.Context()); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	expectEqual(t, getJSON[api.Network](n, "/v1/network").HasFaucet, true)
+	funding := decodeResponse[ledger.SubmitResult](n, n.postJSON("/v1/ledger/faucet", api.FaucetRequest{Address: buyer}), http.StatusOK)
+	expectEqual(t, funding.Code, ledger.SubmitAccepted)
+	stepLedger(1)
+
+	transaction := ledger.Transaction{Sender: buyer, Lane: protocol.LaneData, Operations: protocol.WrapOperations(protocol.CancelOrder{})}
+	valid, otherChain := ledger.SignTransaction(replaytest.ChainID, transaction, replaytest.TraderKey(0)), ledger.SignTransaction("other", transaction)
+	request := api.SubmitRequest{Transactions: [][]byte{valid.Encode(), otherChain.Encode()}}
+	results := decodeResponse[api.SubmitResponse](n, n.postJSON("/v1/transactions", request), http.StatusOK).Results
+	expectEqual(t, []ledger.SubmitCode{results[0].Code, results[1].Code}, []ledger.SubmitCode{ledger.SubmitAccepted, ledger.SubmitWrongChain})
+	expectEqual(t, getJSON[api.LedgerAccount](n, "/v1/ledger/accounts/%s", buyer), api.LedgerAccount{
+		Address: buyer, Height: 1, Exists: true, Balances: map[string]string{"COIN": "1000.000", "USD": "1000.000"},
+		PendingSequences: [ledger.LaneCount]uint64{protocol.LaneData: 1},
+	})
+
+	id := valid.ComputeID()
+	expectEqual(t, getJSON[api.LedgerTransaction](n, "/v1/ledger/transactions/%s", id), api.LedgerTransaction{ID: id, Status: api.TransactionPending, Height: 1})
+	stepLedger(3)
+	expectEqual(t, getJSON[api.LedgerTransaction](n, "/v1/ledger/transactions/%s", id),
+		api.LedgerTransaction{ID: id, Status: api.TransactionIncluded, IncludedHeight: 2, Final: true, Height: 4})
+}
+
+func TestLedgerWithoutFaucetSaysSo(t *testing.T) {
+	n := startTestNode(t, withRealLedger(t, nil))
+	n.expectRefusal(n.postJSON("/v1/ledger/faucet", api.FaucetRequest{Address: buyer}), http.StatusNotFound, api.CodeNotFound, "no faucet")
+}
+
+func TestLedgerFailureDoesNotRevealItsAddress(t *testing.T) {
+	failing := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
+	defer failing.Close()
+	client, err := ledgerhttp.NewClient(failing.URL)
+	if err != nil {
+		t.Fatal(err)
+	}
+	n := startTestNode(t, func(options *Options) { options.Ledger = client })
+	response := n.sendRequest(http.MethodGet, "/v1/ledger/accounts/"+buyer.String(), "")
+	n.expectRefusal(response, http.StatusBadGateway, api.CodeLedgerUnavailable, "use another node")
+	expectEqual(t, strings.Contains(string(response.body), "127.0.0.1"), false)
+	expectEqual(t, getJSON[api.Network](n, "/v1/network").ChainID, replaytest.ChainID)
+}
