@@ -1,7 +1,15 @@
 import { AccountClient, type AccountClientOptions } from "./account-client.js";
 import { convertDeposit, convertOrder, convertPayout, convertTokenTransfer } from "./ccxt/convert.js";
 import type { Finality, Order, Transaction, TransferEntry } from "./ccxt/structures.js";
-import { BadRequest, InsufficientFunds, InvalidOrder, OperationRejected } from "./errors.js";
+import {
+  BadRequest,
+  InsufficientFunds,
+  InvalidOrder,
+  KalderaError,
+  OperationRejected,
+  OrderNotFound,
+  TransactionFailed,
+} from "./errors.js";
 import type { Signer } from "./ledger/key.js";
 import { TransactionSender } from "./node/sender.js";
 import type { Submission, SubmissionRecord } from "./node/submission.js";
@@ -26,12 +34,17 @@ export interface OrderParams {
   expiryHeight?: number;
 }
 
-type OutcomeConverter<T> = (outcome: wire.OperationOutcome, lookup: wire.TransactionLookup) => T | undefined;
+/** Returns undefined if the node lacks the record that the operation created. */
+type OutcomeConverter<T> = (
+  outcome: wire.OperationOutcome,
+  lookup: wire.TransactionLookup,
+) => T | undefined | Promise<T | undefined>;
 
 /**
  * Adds the methods that sign. Each CCXT method resolves once a block has applied its operation, and
- * the client keeps resubmitting the same bytes until that block is final. Any error but ClientClosed
- * means that the operation had no effect and never will, so calling again is safe.
+ * the client keeps resubmitting the same bytes until that block is final. BadRequest,
+ * NetworkError, TransactionFailed, OperationRejected and OrderNotFound mean that the operation had no
+ * effect and never will, so calling again is safe.
  */
 export class TradingClient extends AccountClient {
   readonly #tracker: SubmissionTracker;
@@ -74,7 +87,10 @@ export class TradingClient extends AccountClient {
 
   async cancelOrder(id: string): Promise<Order> {
     await this.loadNetwork(); // Every method awaits this once, so that concurrent calls keep their order.
-    return this.#executeOperation({ kind: "cancel_order", id: parseOrderId(id) }, extractOrder);
+    return this.#executeOperation({ kind: "cancel_order", id: parseOrderId(id) }, async () => {
+      const lookup = await this.api.findOrder(this.address, id);
+      return lookup && convertOrder(lookup.order, lookup);
+    });
   }
 
   async cancelAllOrders(symbol?: string): Promise<Finality> {
@@ -121,6 +137,9 @@ export class TradingClient extends AccountClient {
   async submitDeposit(code: string, amount: Decimal, memo?: string): Promise<Submission> {
     const { catalog, chainId, custodyAddress } = await this.loadNetwork();
     const transfer = buildDeposit(custodyAddress, catalog.getAsset(code), amount, memo);
+    // The ledger accepts a transfer to a halted exchange, which neither credits nor refunds it.
+    if ((await this.api.getStatus()).state === "halted")
+      throw new TransactionFailed(`node ${this.pool.currentUrl} has halted, so the deposit was not sent`, "halted");
     return this.#sender.sendTransaction(chainId, LANE_TRANSFER, [transfer]);
   }
 
@@ -144,18 +163,29 @@ export class TradingClient extends AccountClient {
     return this.pollUntilDefined(async () => {
       this.raiseHeightMin(await submission.waitUntilIncluded());
       const lookup = await this.api.findTransaction(submission.id);
-      const outcome = lookup?.operations[0];
-      if (!outcome) return undefined;
-      if (outcome.status === "applied") return convertOutcome(outcome, lookup);
+      if (!lookup?.inclusion) return undefined;
+      const [outcome] = lookup.operations;
       // A fork that reorders the block can turn a rejection into a success, so only a final one is reported.
-      if (!lookup.inclusion?.final) return undefined;
-      // A deposit with a rejected memo has moved coins, so it is a result and not an error.
-      if (outcome.deposit) return convertOutcome(outcome, lookup);
-      const code = outcome.reason?.code ?? "unknown";
-      const Rejection = code === "insufficient_balance" ? InsufficientFunds : OperationRejected;
-      throw new Rejection(outcome.summary, code, submission.id);
+      if (outcome?.status !== "applied" && !lookup.inclusion.final) return undefined;
+      if (outcome?.status === "rejected" && !isRejectionResult(outcome)) throw convertRejection(outcome, lookup.id);
+      const result = outcome && (await convertOutcome(outcome, lookup));
+      if (result === undefined && lookup.inclusion.final && lookup.history.complete) {
+        throw new KalderaError(`the node has no result of transaction ${lookup.id}: ${lookup.summary}`);
+      }
+      return result;
     });
   }
+}
+
+/** A deposit with a rejected memo has still moved coins, and a cancel_all without orders has met its goal. */
+function isRejectionResult({ kind, reason, deposit }: wire.OperationOutcome): boolean {
+  return deposit !== undefined || (kind === "cancel_all" && reason?.code === "unknown_order");
+}
+
+function convertRejection({ reason, summary }: wire.OperationOutcome, transactionId: string): Error {
+  if (reason?.code === "unknown_order") return new OrderNotFound(summary);
+  const ErrorClass = reason?.code === "insufficient_balance" ? InsufficientFunds : OperationRejected;
+  return new ErrorClass(summary, reason?.code ?? "unknown", transactionId);
 }
 
 function extractOrder({ order }: wire.OperationOutcome, lookup: wire.TransactionLookup): Order | undefined {

@@ -37,6 +37,17 @@ test("a final rejection is thrown, and lookups require the including block", asy
   expect(node.requests.find(({ pathname }) => pathname.startsWith("/v1/transactions/"))?.search).toBe("?min_height=1");
 });
 
+test("a final transaction without a result, as on a frozen exchange, is an error and not an endless wait", async () => {
+  const node = await startIncludingNode([{ inclusion: { final: true }, history: { complete: true }, operations: [] }]);
+  await expect(createClient([node]).withdraw("COIN", "5")).rejects.toThrow("the node has no result");
+});
+
+test("no deposit is sent to a halted exchange", async () => {
+  const node = await startFakeNode(() => ({ state: "halted" }));
+  await expect(createClient([node]).deposit("COIN", "5")).rejects.toMatchObject({ code: "halted" });
+  expect(node.requests.map(({ pathname }) => pathname)).toEqual(["/v1/status"]);
+});
+
 type Call = (client: TradingClient) => Promise<unknown>;
 
 function createBid(amount: string, price?: string, params?: object): Call {
