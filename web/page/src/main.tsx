@@ -5,6 +5,7 @@ import { resumeStoredActivities } from "./state/activity";
 import { connectToNode } from "./state/node";
 import "./styles/index.css";
 
-startSession();
 void connectToNode().then(resumeStoredActivities);
 render(<App />, document.body);
+// This comes last because it throws if the browser denies storage, and market data needs none.
+startSession();

@@ -1,5 +1,7 @@
 import type { ComponentChildren, VNode } from "preact";
 
+const PHONE_COLUMNS_MAX = 4;
+
 export interface Column<Row> {
   header: string;
   isNumeric?: boolean;
@@ -20,7 +22,7 @@ export function Table<Row>({ label, columns, rows, emptyText, getRowKey }: Table
   const getClass = (column: Column<Row>): string | undefined => (column.isNumeric ? "numeric" : undefined);
   return (
     <div class="table-scroll" tabIndex={0}>
-      <table aria-label={label}>
+      <table aria-label={label} class={columns.length > PHONE_COLUMNS_MAX ? "wide" : undefined}>
         <thead>
           <tr>
             {columns.map((column) => (
@@ -34,7 +36,7 @@ export function Table<Row>({ label, columns, rows, emptyText, getRowKey }: Table
           {rows.map((row, index) => (
             <tr key={getRowKey?.(row) ?? index}>
               {columns.map((column) => (
-                <td key={column.header} class={getClass(column)}>
+                <td key={column.header} data-label={column.header} class={getClass(column)}>
                   {column.renderCell(row)}
                 </td>
               ))}

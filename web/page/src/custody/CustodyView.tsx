@@ -67,7 +67,7 @@ function LimitMetrics({ limit }: { limit: wire.Limit }): VNode {
         <progress aria-label="Limit used" max={100} value={usage} />
       </Metric>
       <Metric label="Limit per account" value={<Amount value={limit.account_limit} asset={limit.bond_asset} />}>
-        The most that one account’s bids may hold
+        The cap on one account’s bids
       </Metric>
     </dl>
   );

@@ -32,7 +32,7 @@ export function DepositForm({ address, holdings }: { address?: string; holdings?
         There is no fee.
       </p>
       {address && isLive.value && (
-        <details>
+        <details open>
           <summary>Deposit from another wallet</summary>
           <div class="stack">
             <CopyField label="Custody address" value={getNetwork().custody_address} />

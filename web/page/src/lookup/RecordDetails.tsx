@@ -32,7 +32,8 @@ export function TransactionDetails({
         )}
         {inclusion && (
           <Detail label="Block">
-            {formatInteger(inclusion.height)} at {formatDateTime(inclusion.timestamp_ms)}
+            {formatInteger(inclusion.height)}
+            {inclusion.timestamp_ms > 0 && ` at ${formatDateTime(inclusion.timestamp_ms)}`}
           </Detail>
         )}
       </dl>
@@ -88,7 +89,7 @@ export function PayoutDetails({ payout }: { payout: wire.Payout }): VNode {
       isDone: payout.status !== "queued",
       note: position && `Position ${formatInteger(position)}`,
     },
-    { label: "Paid", isDone: payment !== undefined, note: payment && `Block ${formatInteger(payment.height)}` },
+    { label: "Paid", isDone: payout.status === "paid", note: payment && `Block ${formatInteger(payment.height)}` },
     { label: "Final", isDone: payment?.final === true, note: payment?.final && "Irreversible" },
   ];
   return (

@@ -140,7 +140,14 @@ function buildColumns({ active, height }: wire.Signers): Column<wire.Operator>[]
       header: "Standing",
       renderCell: ({ standing }) => <span title={standing.explanation}>{formatCode(standing.code)}</span>,
     },
-    { header: "Endpoint", renderCell: (operator) => <UntrustedText text={operator.endpoint} /> },
+    {
+      header: "Endpoint",
+      renderCell: ({ endpoint, connected }) => (
+        <>
+          <UntrustedText text={endpoint} /> {!connected && <Badge tone="warning">Not connected</Badge>}
+        </>
+      ),
+    },
   ];
 }
 

@@ -8,21 +8,19 @@ export function ActivityList(): VNode {
     <aside class="activities" aria-label="Your transactions" aria-live="polite">
       {activities.value.toReversed().map((activity) => (
         <article key={activity.id} aria-label={activity.title}>
-          <header>
-            <strong>{activity.title}</strong>
+          <StageBadge {...activity} />
+          <strong>{activity.title}</strong>
+          <p class="hint">{describeProgress(activity)}</p>
+          <div class="inline">
+            {activity.transactionId && activity.stage !== "failed" && (
+              <a href={formatLookupUrl(activity.transactionId)}>Details</a>
+            )}
             {(activity.stage === "final" || activity.stage === "failed") && (
               <button class="icon-button" aria-label="Dismiss" onClick={() => dismissActivity(activity.id)}>
                 ×
               </button>
             )}
-          </header>
-          <p class="hint">{describeProgress(activity)}</p>
-          <footer>
-            <StageBadge {...activity} />
-            {activity.transactionId && activity.stage !== "failed" && (
-              <a href={formatLookupUrl(activity.transactionId)}>Details</a>
-            )}
-          </footer>
+          </div>
         </article>
       ))}
     </aside>
@@ -38,13 +36,13 @@ function StageBadge({ stage, outcome }: Activity): VNode {
       return <Badge tone="warning">{isRejected ? "Rejected" : "Included"}, not yet final</Badge>;
     case "final":
       if (isRejected) return <Badge tone="negative">Rejected</Badge>;
-      return <Badge tone={outcome && needsAttention(outcome) ? "warning" : "positive"}>Final</Badge>;
+      return <Badge tone={needsAttention(outcome) ? "warning" : "positive"}>Final</Badge>;
     case "failed":
       return <Badge tone="negative">Not executed</Badge>;
   }
 }
 
-function describeProgress({ error, outcome, wasRolledBack }: Activity): string {
+function describeProgress({ summary, wasRolledBack }: Activity): string {
   if (wasRolledBack) return "A fork removed it from its block. It is resubmitted and can execute only once.";
-  return error ?? outcome?.summary ?? "Waiting for the next block.";
+  return summary ?? "Waiting for the next block.";
 }

@@ -44,8 +44,8 @@ export function App(): VNode {
         <NodeBanner />
         <CurrentView key={route.value.view} />
       </main>
-      <Footer />
       <ActivityList />
+      <Footer />
       <KeyDialog />
     </>
   );

@@ -4,6 +4,8 @@ import { Notice, type Tone } from "../components/Notice";
 import { capitalizeText, formatInteger, formatSentence } from "../format";
 import { isDisconnected, status } from "../state/node";
 
+/** A node is briefly this far behind while it applies a fork. */
+const LAG_BLOCKS_MAX = 3;
 const STATE_TONES = {
   connecting: "neutral",
   disconnected: "negative",
@@ -43,8 +45,16 @@ export function NodeBanner(): VNode | null {
     return (
       <Notice tone="warning">
         <strong>This node is syncing.</strong> It is at block {formatInteger(current.height)}
-        {current.ledger_height > current.height && ` of ${formatInteger(current.ledger_height)}`} and serves no exchange
-        data until it has caught up. {current.detail && formatSentence(current.detail)}
+        {current.ledger_height > current.height && ` of ${formatInteger(current.ledger_height)}`} . Any data shown is
+        outdated until it has caught up. {current.detail && formatSentence(current.detail)}
+      </Notice>
+    );
+  }
+  if (current && current.ledger_height - current.height > LAG_BLOCKS_MAX) {
+    return (
+      <Notice tone="warning">
+        <strong>This node is {formatInteger(current.ledger_height - current.height)} blocks behind the ledger.</strong>{" "}
+        Prices and balances are outdated. Wait, or use another node.
       </Notice>
     );
   }

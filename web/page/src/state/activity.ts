@@ -18,7 +18,8 @@ export interface Activity {
   outcome?: wire.OperationOutcome;
   /** Whether a fork has removed the transaction from a block. */
   wasRolledBack?: boolean;
-  error?: string;
+  /** The outcome or the error, as a sentence. */
+  summary?: string;
 }
 
 interface StoredActivity {
@@ -44,7 +45,7 @@ export async function submitActivity(
     void followSubmission(id, submission);
     return true;
   } catch (error) {
-    updateActivity(id, { stage: "failed", error: formatError(error) });
+    updateActivity(id, { stage: "failed", summary: formatError(error) });
     return false;
   }
 }
@@ -70,14 +71,17 @@ async function followSubmission(id: number, submission: Submission): Promise<voi
     await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
     progress = (await fetchProgress(submission)) ?? progress;
     wasIncluded ||= progress.stage === "included";
-    updateActivity(id, { outcome: undefined, ...progress, wasRolledBack: wasIncluded && progress.stage === "pending" });
+    const wasRolledBack = wasIncluded && progress.stage === "pending";
+    updateActivity(id, { outcome: undefined, summary: undefined, ...progress, wasRolledBack });
   }
   localStorage.removeItem(formatStorageKey(submission.id));
-  if (progress.outcome && !needsAttention(progress.outcome)) setTimeout(() => dismissActivity(id), SUCCESS_DISPLAY_MS);
+  if (!needsAttention(progress.outcome)) setTimeout(() => dismissActivity(id), SUCCESS_DISPLAY_MS);
 }
 
 /** Reports whether an operation did less than the user asked for. Such a notice stays until it is dismissed. */
-export function needsAttention({ status, deposit, order }: wire.OperationOutcome): boolean {
+export function needsAttention(outcome: wire.OperationOutcome | undefined): boolean {
+  if (!outcome) return true;
+  const { status, deposit, order } = outcome;
   const isClosedByExchange = order?.status === "cancelled" && order.reason?.code !== "cancelled";
   return status === "rejected" || deposit?.status === "refunded" || isClosedByExchange;
 }
@@ -85,10 +89,12 @@ export function needsAttention({ status, deposit, order }: wire.OperationOutcome
 /** Returns undefined while the node cannot tell the outcome. */
 async function fetchProgress({ id, state }: Submission): Promise<Partial<Activity> | undefined> {
   if (state.status === "pending") return { stage: "pending" };
-  if (state.status === "failed") return { stage: "failed", error: formatError(state.error) };
+  if (state.status === "failed") return { stage: "failed", summary: formatError(state.error) };
   try {
     const lookup = await client.api.findTransaction(id);
-    return lookup?.inclusion && { stage: lookup.inclusion.final ? "final" : "included", outcome: lookup.operations[0] };
+    if (!lookup?.inclusion) return undefined;
+    const [outcome] = lookup.operations;
+    return { stage: lookup.inclusion.final ? "final" : "included", outcome, summary: (outcome ?? lookup).summary };
   } catch (error) {
     if (error instanceof NetworkError) return undefined;
     throw error;

@@ -36,6 +36,7 @@ export function connectToNode(): Promise<void> {
   const requestRefresh = createCoalescedTask(refreshStatus, REFRESH_INTERVAL_MS_MIN);
   requestRefresh();
   setInterval(requestRefresh, STATUS_INTERVAL_MS);
+  document.addEventListener("visibilitychange", requestRefresh);
   void followBlocks(requestRefresh);
   return new Promise((resolve) => network.subscribe((value) => value && resolve()));
 }
@@ -47,6 +48,7 @@ async function followBlocks(requestRefresh: () => void): Promise<void> {
 }
 
 async function refreshStatus(): Promise<void> {
+  if (document.hidden && network.value) return; // A background tab does not load the node with reads.
   const responses = await Promise.all([client.api.getStatus(), client.api.getNetwork()]).catch(() => undefined);
   if (!responses) {
     isDisconnected.value = true;

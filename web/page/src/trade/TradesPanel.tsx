@@ -32,7 +32,11 @@ export function TradesPanel({ market: { symbol, coin, token } }: { market: Marke
     },
   ];
   return (
-    <Panel title="Recent trades" class="trades-panel dense" aside={<span class="hint not-final">Not yet final</span>}>
+    <Panel
+      title="Recent trades"
+      class="trades-panel dense"
+      aside={query.data?.items[0]?.final === false && <span class="hint not-final">Not yet final</span>}
+    >
       <QueryResult query={query}>
         {({ items }) => <Table label="Recent trades" columns={columns} rows={items} emptyText="No trades yet." />}
       </QueryResult>
