@@ -6,6 +6,7 @@ export default defineConfig({
   test: {
     projects: [
       { extends: true, test: { name: "unit", include: ["{client,page}/test/*.test.ts"], testTimeout: 30_000 } },
+      { extends: true, test: { name: "bench", include: ["e2e/*.bench.ts"], testTimeout: 600_000 } },
       {
         extends: true,
         test: {

@@ -1,0 +1,104 @@
+import { join } from "node:path";
+import type { PrivateKey } from "@kaldera/client";
+import { type BrowserContextOptions, chromium, type Locator, type Page } from "playwright-core";
+import { expect, onTestFinished } from "vitest";
+import which from "which";
+import { WAIT_OPTIONS } from "./devnet.js";
+
+export const PASSPHRASE = "correct horse battery";
+
+/** The page in a browser. Elements are found by role and label, as assistive technology finds them. */
+export class TradingPage {
+  constructor(readonly page: Page) {}
+
+  findButton(name: string | RegExp): Locator {
+    return this.page.getByRole("button", { name, exact: true });
+  }
+
+  findField(label: string): Locator {
+    return this.page.getByLabel(label, { exact: true });
+  }
+
+  /** Finds the progress notice of a transaction. */
+  findActivity(title: string): Locator {
+    return this.page.getByRole("article", { name: title });
+  }
+
+  async openView(name: string): Promise<void> {
+    await this.page.getByRole("navigation", { name: "Main" }).getByRole("link", { name }).click();
+    await expect.poll(() => this.page.title()).toContain(name);
+  }
+
+  async selectOption(name: string): Promise<void> {
+    await this.page.getByRole("radio", { name, exact: true }).check();
+  }
+
+  async fillFields(valuesByLabel: Record<string, string>): Promise<void> {
+    for (const [label, value] of Object.entries(valuesByLabel)) await this.findField(label).fill(value);
+  }
+
+  async waitForText(text: string | RegExp): Promise<void> {
+    await this.page.getByText(text).first().waitFor();
+  }
+
+  /** Returns each non-empty body row of a table as the texts of its cells, joined by " | ". */
+  async readRows(tableName: string): Promise<string[]> {
+    const rows = await this.page.getByRole("table", { name: tableName }).locator("tbody tr").allInnerTexts();
+    return rows.filter(Boolean).map((row) => row.replace(/\s*\t\s*/g, " | "));
+  }
+
+  async selectKeyFile(text: string): Promise<void> {
+    await this.findField("Key file").setInputFiles({
+      name: "key.json",
+      mimeType: "text/plain",
+      buffer: Buffer.from(text),
+    });
+  }
+
+  /** Imports key through the dialog that the button named openerName opens. */
+  async importKey(key: PrivateKey, openerName = "Add a key"): Promise<void> {
+    await this.findButton(openerName).click();
+    await this.findButton("Import a key file").click();
+    await this.selectKeyFile(key.encodeKeyFile());
+    await this.fillFields({ Passphrase: PASSPHRASE, "Repeat passphrase": PASSPHRASE });
+    await this.findButton("Import key").click();
+    await this.page.getByRole("dialog").waitFor({ state: "detached" });
+  }
+
+  /** Submits a withdrawal of COIN from the Funds view and returns its transaction id. */
+  async submitWithdrawal(amount: string, memo = ""): Promise<string> {
+    const title = `Withdraw ${amount} COIN`;
+    await this.selectOption("Withdraw");
+    await this.fillFields({ Amount: amount, Memo: memo });
+    await this.findButton("Review withdrawal").click();
+    await this.findButton(title).click();
+    const url = await this.findActivity(title).getByRole("link").getAttribute("href");
+    return url?.split("/").at(-1) ?? "";
+  }
+
+  /** Saves a screenshot for people to review. No test compares it. */
+  async saveScreenshot(name: string): Promise<void> {
+    await this.page.screenshot({ path: join(import.meta.dirname, "screenshots", `${name}.png`), fullPage: true });
+  }
+}
+
+/** Opens the page in a new browser. The test fails on a script error, a policy violation or an external request. */
+export async function openPage(url: string, options?: BrowserContextOptions): Promise<TradingPage> {
+  const { origin } = new URL(url);
+  const browser = await chromium.launch({ executablePath: process.env.CHROMIUM_PATH ?? (await which("chromium")) });
+  const context = await browser.newContext({ colorScheme: "dark", viewport: { width: 1440, height: 930 }, ...options });
+  context.setDefaultTimeout(WAIT_OPTIONS.timeout);
+  const problems: string[] = [];
+  context.on("weberror", (error) => problems.push(String(error.error().stack)));
+  context.on("console", (message) => /Content.Security.Policy/i.test(message.text()) && problems.push(message.text()));
+  context.on("request", (request) => new URL(request.url()).origin !== origin && problems.push(request.url()));
+  const app = new TradingPage(await context.newPage());
+  onTestFinished(async ({ task }) => {
+    if (task.result?.state === "fail") await app.saveScreenshot(`failed-${task.id}`);
+    await browser.close();
+    expect(problems).toEqual([]);
+  });
+  const response = await app.page.goto(url, { waitUntil: "commit" });
+  expect(response?.headers()["content-security-policy"]).toContain("default-src 'none'");
+  return app;
+}

@@ -1,0 +1,193 @@
+import { join } from "node:path";
+import { buildOrder, generateKey, InsufficientFunds, OrderNotFound, type Trade } from "@kaldera/client";
+import typescript from "typescript";
+import { expect, test } from "vitest";
+import { registerDevnet } from "./devnet.js";
+
+const devnet = registerDevnet();
+
+/** Reads a stream in the background, until its client is closed, into the returned array. */
+function collectStream<T>(stream: AsyncIterable<T>): T[] {
+  const items: T[] = [];
+  void (async () => {
+    for await (const item of stream) items.push(item);
+  })();
+  return items;
+}
+
+test("the wire types agree with the node's OpenAPI document", async () => {
+  const document = await (await fetch(`${devnet.nodeUrl}/openapi.json`)).json();
+  const schemas = { ...document.components.schemas, Page: document.components.schemas.PageTrade };
+  const directory = join(import.meta.dirname, "../client/src/wire");
+  const program = typescript.createProgram([join(directory, "index.ts")], { strict: true, types: [] });
+  const checker = program.getTypeChecker();
+  const declarations = program
+    .getSourceFiles()
+    .filter(({ fileName }) => fileName.startsWith(directory))
+    .flatMap(({ statements }) => statements.filter(typescript.isInterfaceDeclaration))
+    .filter(({ name }) => name.text in schemas);
+  expect(declarations.length).toBeGreaterThan(40);
+
+  for (const declaration of declarations) {
+    const schema = schemas[declaration.name.text];
+    for (const field of checker.getTypeAtLocation(declaration).getProperties()) {
+      const [label, property] = [`${declaration.name.text}.${field.name}`, schema.properties[field.name]];
+      const type = checker.getTypeOfSymbol(field).getNonNullableType();
+      expect(property, label).toBeDefined();
+      expect(!(field.flags & typescript.SymbolFlags.Optional), label).toBe(
+        schema.required?.includes(field.name) ?? false,
+      );
+      if (property.enum) {
+        const literals = type.isUnion() ? type.types.map((member) => member.isLiteral() && member.value) : [];
+        expect(new Set(literals), label).toEqual(new Set(property.enum));
+      } else if (["string", "integer", "boolean"].includes(property.type)) {
+        expect(checker.typeToString(type), label).toBe(property.type.replace("integer", "number"));
+      }
+    }
+  }
+});
+
+test("orders and market data have CCXT's structures", async () => {
+  const symbol = "KAL/COIN";
+  const seller = devnet.createClient(devnet.deriveTraderKey(0));
+  const { client: buyer } = await devnet.createFundedAccount();
+  const [orderEvents, fillEvents, balances] = [
+    collectStream(buyer.watchOrders(symbol)),
+    collectStream(buyer.watchMyTrades()),
+    collectStream(buyer.watchBalance()),
+  ];
+  await expect.poll(() => [orderEvents, fillEvents, balances].every(({ length }) => length > 0)).toBe(true);
+  expect((await buyer.loadMarkets())[symbol]).toMatchObject({
+    base: "KAL",
+    quote: "COIN",
+    maker: "0.0010",
+    taker: "0.0020",
+  });
+
+  const ask = await devnet.stepUntilSettled(
+    seller.createOrder(symbol, "limit", "sell", "10", "4.2", { postOnly: true }),
+  );
+  expect(await devnet.stepUntilSettled(seller.editOrder(ask.id, symbol, "limit", "sell", "8", "4"))).toMatchObject({
+    id: ask.id,
+    status: "open",
+    price: "4.000",
+    amount: "8.000",
+  });
+  const clientOrderId = "18446744073709551615";
+  const bid = await devnet.stepUntilSettled(
+    buyer.createOrder(symbol, "market", "buy", "5", undefined, { clientOrderId }),
+  );
+  expect(bid).toMatchObject({
+    id: clientOrderId,
+    status: "closed",
+    filled: "5.000",
+    remaining: "0.000",
+    price: undefined,
+  });
+
+  const trade = { symbol, side: "buy", price: "4.000", amount: "5.000", cost: "20.000" };
+  expect(await buyer.fetchTrades(symbol)).toMatchObject([trade]);
+  expect(await seller.fetchMyTrades(symbol)).toMatchObject([
+    { side: "sell", order: ask.id, takerOrMaker: "maker", fee: { currency: "COIN", cost: "0.020" } },
+  ]);
+  expect(await buyer.fetchTicker(symbol)).toMatchObject({
+    last: "4.000",
+    ask: "4.000",
+    baseVolume: "5.000",
+    percentage: "0.00",
+  });
+  expect(await buyer.fetchOHLCV(symbol, "1h", 1)).toEqual([
+    [expect.any(Number), "4.000", "4.000", "4.000", "4.000", "5.000"],
+  ]);
+  expect(await buyer.fetchOrderBook(symbol)).toMatchObject({ bids: [], asks: [["4.000", "3.000"]] });
+  expect(await buyer.fetchBalance()).toMatchObject({ free: { COIN: "80.000" }, KAL: { free: "4.990", used: "0.000" } });
+  expect(await seller.fetchOpenOrders(symbol)).toMatchObject([{ id: ask.id, filled: "5.000" }]);
+  await expect.poll(() => fillEvents.flatMap(({ items }) => items)).toMatchObject([trade]);
+  await expect
+    .poll(() => orderEvents.flatMap(({ items }) => items))
+    .toMatchObject([{ id: clientOrderId, status: "closed" }]);
+  await expect.poll(() => balances.at(-1)?.total.COIN).toBe("80.000");
+
+  expect(await devnet.stepUntilSettled(seller.cancelOrder(ask.id))).toMatchObject({
+    status: "canceled",
+    remaining: "3.000",
+  });
+  const [last] = await devnet.stepUntilSettled(
+    Promise.all([seller.createOrder(symbol, "limit", "sell", "1", "9"), seller.cancelAllOrders()]),
+  );
+  expect(await seller.fetchOrder(last.id)).toMatchObject({ status: "canceled" });
+  expect(await devnet.stepUntilSettled(seller.cancelAllOrders(symbol))).toHaveProperty("height");
+  expect((await seller.fetchClosedOrders()).map(({ price }) => price)).toEqual(["4.200", "4.000", "9.000"]);
+  await expect(seller.fetchOrder("1")).rejects.toThrow(OrderNotFound);
+  await expect(devnet.stepUntilSettled(seller.cancelOrder(ask.id))).rejects.toThrow(OrderNotFound);
+  await expect(devnet.stepUntilSettled(buyer.createOrder(symbol, "limit", "buy", "100", "1"))).rejects.toThrow(
+    InsufficientFunds,
+  );
+});
+
+test("deposits, withdrawals and transfers have CCXT's structures", async () => {
+  const sponsor = devnet.createClient(devnet.deriveTraderKey(1));
+  const { client } = await devnet.createFundedAccount();
+  const recipient = generateKey().address;
+  const { address, tag } = await client.fetchDepositAddress("USD");
+  expect(address).toBe(devnet.manifest.custody_address);
+
+  await devnet.stepUntilSettled(sponsor.deposit("USD", "7", tag));
+  expect(await devnet.stepUntilSettled(client.deposit("USD", "3", "not a command"))).toMatchObject({
+    status: "failed",
+    info: { status: "refunded" },
+  });
+  expect(
+    await devnet.stepUntilSettled(sponsor.transfer("ORE", "1.005", sponsor.address, client.address)),
+  ).toMatchObject({ amount: "1.005" });
+  const { id } = await devnet.stepUntilSettled(client.withdraw("USD", "2", recipient, "invoice 7"));
+  await devnet.stepUntil(async () => (await client.fetchWithdrawals())[0].status === "ok");
+
+  expect(await client.fetchWithdrawals("USD")).toMatchObject([
+    { id, txid: expect.any(String), address: recipient, tag: "invoice 7" },
+  ]);
+  expect(await client.fetchDeposits("USD")).toMatchObject([
+    { amount: "7.000", addressFrom: sponsor.address, status: "ok" },
+    { amount: "3.000", status: "failed" },
+  ]);
+  expect((await client.fetchBalance()).total).toMatchObject({ USD: "5.000", ORE: "1.005" });
+  expect((await client.api.getLedgerAccount(recipient)).balances.USD).toBe("2.000");
+});
+
+test("through forks and the loss of a node, each order executes once and the streams match the node", async () => {
+  const [symbol, roundCount] = ["ORE/COIN", 30];
+  const seller = devnet.createClient(devnet.deriveTraderKey(2));
+  const { client: buyer } = await devnet.createFundedAccount();
+  await devnet.stepUntilSettled(
+    seller.createOrder(symbol, "limit", "sell", "100", "2").then(() => seller.waitUntilFinal()),
+  );
+  const market = (await buyer.loadNetwork()).catalog.getMarket(symbol);
+  const [events, books] = [collectStream(buyer.watchTrades(symbol)), collectStream(buyer.watchOrderBook(symbol))];
+  await expect.poll(() => events.length).toBeGreaterThan(0);
+
+  for (let round = 0; round < roundCount; round++) {
+    if (round === roundCount / 2) await devnet.killNode(0);
+    await buyer.submitOperations({
+      kind: "place_order",
+      order: buildOrder(market, { side: "buy", type: "market", amount: "1" }),
+    });
+    await devnet.produceBlock();
+    const { height } = await buyer.api.getLedgerAccount(buyer.address);
+    await expect.poll(async () => (await buyer.api.getStatus()).height).toBe(height);
+    await devnet.forkChain(1);
+  }
+  await devnet.stepUntilSettled(buyer.waitUntilFinal());
+
+  const identifyTrade = ({ id, height, info }: Trade): string => [id, height, info.transaction_id].join();
+  const replayEvents = (): Trade[] =>
+    events.reduce<Trade[]>(
+      (trades, event) =>
+        event.type === "rollback" ? trades.filter(({ height }) => height <= event.height) : trades.concat(event.items),
+      [],
+    );
+  const expected = (await buyer.fetchTrades(symbol)).map(identifyTrade);
+  expect(expected).toHaveLength(roundCount);
+  expect(events.some(({ type }) => type === "rollback")).toBe(true);
+  await expect.poll(() => replayEvents().map(identifyTrade)).toEqual(expected);
+  await expect.poll(() => books.at(-1)?.asks).toEqual([["2.000", "70.000"]]);
+});

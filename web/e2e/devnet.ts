@@ -1,0 +1,167 @@
+import { type ChildProcess, execFile, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtemp, readFile, rm } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { promisify } from "node:util";
+import { generateKey, PrivateKey, TradingClient } from "@kaldera/client";
+import { afterAll, beforeAll, expect, vi } from "vitest";
+import { computeDigest, encodeUint } from "../client/src/ledger/codec.js";
+
+const EXECUTABLE = join(import.meta.dirname, "../../bin/kaldera");
+
+/** With four nodes, the threshold survives the loss of one. */
+export const NODE_COUNT = 4;
+/** The timeout only guards against a hang. */
+export const WAIT_OPTIONS = { timeout: 60_000, interval: 100 };
+
+interface Manifest {
+  ledger_url: string;
+  ledger_pid: number;
+  custody_address: string;
+  nodes: { api_url: string; pid: number; directory: string }[];
+}
+
+/** Runs the kaldera command with --json and returns its output. */
+export async function runCommand(...commandArguments: string[]): Promise<Record<string, unknown>> {
+  return JSON.parse((await promisify(execFile)(EXECUTABLE, [...commandArguments, "--json"])).stdout);
+}
+
+/** Returns a devnet that runs for the duration of the test file. */
+export function registerDevnet(): Devnet {
+  const devnet = new Devnet();
+  beforeAll(() => devnet.startProcesses());
+  afterAll(() => devnet.stopProcesses());
+  return devnet;
+}
+
+/** The real processes of "kaldera devnet", with a ledger that produces a block only when a test asks. */
+export class Devnet {
+  directory!: string;
+  manifest!: Manifest;
+  readonly #children: { child: ChildProcess; exit: Promise<unknown> }[] = [];
+  readonly #clients: TradingClient[] = [];
+  #seed = 0n;
+
+  /** The URL of node 0. */
+  get nodeUrl(): string {
+    return this.manifest.nodes[0].api_url;
+  }
+
+  async startProcesses(): Promise<void> {
+    this.directory = await mkdtemp(join(tmpdir(), "kaldera-e2e-"));
+    const readJson = async (name: string) => JSON.parse(await readFile(join(this.directory, name), "utf8"));
+    this.#spawnCommand("devnet", `--nodes=${NODE_COUNT}`, `--dir=${this.directory}`, "--traffic=false");
+    this.manifest = await vi.waitFor(() => readJson("devnet.json"), WAIT_OPTIONS);
+    this.#seed = BigInt((await readJson("kaldera-network.json")).seed);
+    await this.killLedger();
+    await this.startLedger();
+    for (const { api_url: url } of this.manifest.nodes) await this.stepUntil(() => isReachable(`${url}/readyz`));
+  }
+
+  async stopProcesses(): Promise<void> {
+    for (const client of this.#clients) client.close();
+    for (const { child } of this.#children) child.kill();
+    await Promise.all(this.#children.map(({ exit }) => exit));
+    await rm(this.directory, { recursive: true });
+  }
+
+  killLedger(): Promise<void> {
+    return killServer(this.manifest.ledger_pid, `${this.manifest.ledger_url}/v1/info`);
+  }
+
+  async startLedger(): Promise<void> {
+    const flags = [`--dir=${join(this.directory, "ledger")}`, `--listen=${new URL(this.manifest.ledger_url).host}`];
+    this.manifest.ledger_pid = this.#spawnCommand("ledger", "run", "--manual", ...flags);
+    await vi.waitUntil(() => isReachable(`${this.manifest.ledger_url}/v1/info`), WAIT_OPTIONS);
+  }
+
+  killNode(index: number): Promise<void> {
+    return killServer(this.manifest.nodes[index].pid, `${this.manifest.nodes[index].api_url}/v1/status`);
+  }
+
+  startNode(index: number): void {
+    const node = this.manifest.nodes[index];
+    node.pid = this.#spawnCommand("node", "run", `--dir=${node.directory}`);
+  }
+
+  produceBlock(): Promise<void> {
+    return this.#callAdmin("step", {});
+  }
+
+  /** Replaces the top depth blocks. The ledger drops a random share of their transactions. */
+  forkChain(depth: number): Promise<void> {
+    return this.#callAdmin("fork", { depth, mode: "drop" });
+  }
+
+  /** While custody is held, the ledger includes none of its batches. */
+  setCustodyHold(isHeld: boolean): Promise<void> {
+    return this.#callAdmin("hold", { address: this.manifest.custody_address, is_held: isHeld });
+  }
+
+  /** Produces blocks until isSatisfied returns true. */
+  async stepUntil(isSatisfied: () => boolean | Promise<boolean>): Promise<void> {
+    await vi.waitUntil(async () => (await isSatisfied()) || this.produceBlock(), WAIT_OPTIONS);
+  }
+
+  /** Produces blocks until promise settles, and returns its result. */
+  async stepUntilSettled<T>(promise: Promise<T>): Promise<T> {
+    let isSettled = false;
+    void Promise.allSettled([promise]).then(() => (isSettled = true));
+    await this.stepUntil(() => isSettled);
+    return promise;
+  }
+
+  createClient(signer: PrivateKey): TradingClient {
+    const urls = this.manifest.nodes.map((node) => node.api_url);
+    const client = new TradingClient({
+      urls,
+      signer,
+      custodyAddress: this.manifest.custody_address,
+      pollIntervalMs: 20,
+    });
+    this.#clients.push(client);
+    return client;
+  }
+
+  /** Returns the key of a trader to whom genesis allocates coins and tokens, as workload.DeriveKey does. */
+  deriveTraderKey(index: number): PrivateKey {
+    const role = new TextEncoder().encode("trader");
+    return new PrivateKey(computeDigest("kaldera/test-key", "", encodeUint(this.#seed), role, encodeUint(index)));
+  }
+
+  /** Returns a new account with 100 COIN on the exchange and 900 COIN in its ledger wallet. */
+  async createFundedAccount(): Promise<{ key: PrivateKey; client: TradingClient }> {
+    const key = generateKey();
+    const client = this.createClient(key);
+    await client.api.requestFunds(key.address);
+    await this.produceBlock();
+    await this.stepUntilSettled(client.deposit("COIN", "100").then(() => client.waitUntilFinal()));
+    return { key, client };
+  }
+
+  async #callAdmin(action: string, body: object): Promise<void> {
+    const request = { method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify(body) };
+    const response = await fetch(`${this.manifest.ledger_url}/v1/admin/${action}`, request);
+    expect(response.status, await response.text()).toBe(200);
+  }
+
+  #spawnCommand(...commandArguments: string[]): number {
+    const child = spawn(EXECUTABLE, commandArguments, { stdio: "ignore" });
+    if (child.pid === undefined) throw new Error(`cannot start ${EXECUTABLE}; run "make build"`);
+    this.#children.push({ child, exit: once(child, "exit") });
+    return child.pid;
+  }
+}
+
+async function killServer(pid: number, url: string): Promise<void> {
+  process.kill(pid, "SIGKILL");
+  await vi.waitUntil(async () => !(await isReachable(url)), WAIT_OPTIONS);
+}
+
+function isReachable(url: string): Promise<boolean> {
+  return fetch(url).then(
+    (response) => response.ok,
+    () => false,
+  );
+}

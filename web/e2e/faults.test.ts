@@ -1,0 +1,144 @@
+import { readFile } from "node:fs/promises";
+import { join } from "node:path";
+import { decodeKeyFile, type LedgerTransaction, signTransaction, type TradingClient } from "@kaldera/client";
+import { expect, test } from "vitest";
+import { openPage, type TradingPage } from "./browser.js";
+import { registerDevnet } from "./devnet.js";
+
+const devnet = registerDevnet();
+
+async function openFundsView(): Promise<{ app: TradingPage; client: TradingClient }> {
+  const { key, client } = await devnet.createFundedAccount();
+  const app = await openPage(devnet.nodeUrl);
+  await app.importKey(key);
+  await app.openView("Funds");
+  return { app, client };
+}
+
+/** Produces blocks until the page shows count final payouts, and checks the total that left the exchange. */
+async function expectPayouts(app: TradingPage, count: number, totalCoins: number): Promise<void> {
+  await app.selectOption("Withdrawals and refunds");
+  await devnet.stepUntil(async () => (await app.page.getByText("Paid", { exact: true }).count()) >= count);
+  await expect.poll(() => app.readRows("Ledger wallet")).toContain(`COIN | ${900 + totalCoins}.000`);
+  expect(await app.readRows("Withdrawals and refunds")).toHaveLength(count);
+}
+
+test("a withdrawal that a fork drops is rolled back, resubmitted and paid once", async () => {
+  const { app, client } = await openFundsView();
+  // A fork drops each transaction at random, so the test withdraws until one is dropped.
+  let withdrawalCount = 0;
+  for (let isDropped = false; !isDropped; withdrawalCount++) {
+    const transactionId = await app.submitWithdrawal("1.000");
+    await devnet.produceBlock();
+    await app.waitForText("Included, not yet final");
+    for (const depth of [1, 2]) {
+      if (!isDropped) await devnet.forkChain(depth);
+      isDropped = (await client.api.getLedgerTransaction(transactionId)).status !== "included";
+    }
+    if (!isDropped) await app.findActivity("Withdraw").waitFor({ state: "detached" });
+  }
+  await app.waitForText("A fork removed it from its block");
+  await app.waitForText(`Max ${101 - withdrawalCount}.000`);
+  await app.saveScreenshot("fork");
+  await expectPayouts(app, withdrawalCount, withdrawalCount);
+});
+
+test("a withdrawal whose reply is lost is paid once", async () => {
+  const { app } = await openFundsView();
+  await app.page.route("**/v1/transactions", (route) => route.fetch().then(() => route.abort()));
+  await app.submitWithdrawal("5.000");
+  await expectPayouts(app, 1, 5);
+});
+
+test("a withdrawal that never reached the node is resubmitted after a reload, without the key", async () => {
+  const { app } = await openFundsView();
+  await app.page.route("**/v1/transactions", (route) => route.abort());
+  await app.submitWithdrawal("5.000");
+  await app.page.reload();
+  await app.page.unrouteAll();
+  await app.waitForText("Locked");
+  await expectPayouts(app, 1, 5);
+});
+
+test("while the node restarts the page says so and refuses to sign, and then it recovers", async () => {
+  const { app, client } = await openFundsView();
+  await app.openView("Trade");
+  await app.fillFields({ Price: "3", Amount: "1" });
+  await devnet.killNode(0);
+  await app.waitForText("Disconnected from the node.");
+  expect(await app.findButton("The node is not live").isDisabled()).toBe(true);
+  await app.saveScreenshot("disconnected");
+  await devnet.stepUntilSettled(client.createOrder("KAL/COIN", "limit", "buy", "2", "3.5"));
+
+  // Without a ledger, the restarted node stays in the syncing state.
+  await devnet.killLedger();
+  devnet.startNode(0);
+  await app.waitForText("This node is syncing.");
+  await app.saveScreenshot("syncing");
+  await devnet.startLedger();
+
+  await devnet.stepUntilSettled(app.findButton("Buy KAL").click());
+  await devnet.stepUntil(async () => (await app.readRows("Open orders")).length === 2);
+  await expect
+    .poll(() => app.readRows("Order book"))
+    .toEqual(["No asks", "3.500 | 2.000 | 2.000", "3.000 | 1.000 | 3.000"]);
+});
+
+// A devnet this small backfills too fast to observe, so the test edits the node's responses.
+test("incomplete history is marked on the page and on its lists", async () => {
+  const { app } = await openFundsView();
+  await app.page.route(/\/v1\/(status|accounts\/\w+\/deposits)/, async (route) => {
+    const history = { complete: false, missing: [{ from: 1, to: 2 }], pruned: false, retained_from: 1 };
+    await route.fulfill({ json: { ...(await (await route.fetch()).json()), history } });
+  });
+  await app.waitForText("History is incomplete.");
+  await app.waitForText("Records may be missing");
+  await app.saveScreenshot("history-incomplete");
+  await app.page.unrouteAll({ behavior: "wait" });
+  await app.page.getByText("Records may be missing").waitFor({ state: "detached" });
+});
+
+// This test halts the devnet, so it is the last one.
+test("after an unsealed custody transfer the page shows the halt and offers no deposit", async () => {
+  const { app, client } = await openFundsView();
+  await app.waitForText("Custody address");
+  const transactionId = await submitUnsealedTransfer(client);
+  await devnet.stepUntilSettled(app.waitForText("Do not deposit."));
+  await app.page.getByText("Evidence", { exact: true }).click();
+  await app.waitForText(`Transaction: ${transactionId}`);
+  expect(await app.findButton("The node is not live").isDisabled()).toBe(true);
+  expect(await app.page.getByText("Custody address").count()).toBe(0);
+  await app.saveScreenshot("halted");
+});
+
+/** Signs a transfer out of custody with the keys of all the devnet's nodes, and returns its id. */
+async function submitUnsealedTransfer(client: TradingClient): Promise<string> {
+  const keySignatureBytes = 32 + 64;
+  const { chainId, custodyAddress } = await client.loadNetwork();
+  const custody = await client.api.getLedgerAccount(custodyAddress);
+  const transaction: LedgerTransaction = {
+    sender: custodyAddress,
+    lane: 1,
+    sequence: 0,
+    authorityVersion: custody.authority_version,
+    expiryHeight: 0,
+    operations: [{ kind: "transfer", to: client.address, coin: "COIN", amount: 1n, memo: "" }],
+  };
+  const { operators } = await client.api.getSigners();
+  const signerKeys = operators.filter((operator) => operator.is_signer).map((operator) => operator.signing_key);
+  const copies: Uint8Array[] = [];
+  for (const { directory } of devnet.manifest.nodes) {
+    const key = decodeKeyFile(await readFile(join(directory, "signing.key"), "utf8"));
+    if (!signerKeys.includes(Buffer.from(key.publicKey).toString("hex"))) continue;
+    copies.push((await signTransaction(chainId, transaction, key)).encoded);
+  }
+  const signatures = copies.map((encoded) => encoded.slice(-keySignatureBytes));
+  const merged = Buffer.concat([
+    copies[0].slice(0, -keySignatureBytes - 1),
+    Uint8Array.of(copies.length),
+    ...signatures,
+  ]);
+  const [result] = (await client.api.submitTransactions([merged.toString("base64")])).results;
+  expect(result).toMatchObject({ code: "accepted" });
+  return result.id;
+}

@@ -1,0 +1,94 @@
+import { readFile, writeFile } from "node:fs/promises";
+import { join } from "node:path";
+import { decodeKeyFile, generateKey } from "@kaldera/client";
+import { expect, test } from "vitest";
+import { openPage, PASSPHRASE, type TradingPage } from "./browser.js";
+import { registerDevnet, runCommand } from "./devnet.js";
+
+const devnet = registerDevnet();
+
+async function downloadKeyFile(app: TradingPage): Promise<string> {
+  const [download] = await Promise.all([
+    app.page.waitForEvent("download"),
+    app.findButton("Download key file").click(),
+  ]);
+  return readFile(await download.path(), "utf8");
+}
+
+function readStorage(app: TradingPage): Promise<string> {
+  return app.page.evaluate(() => JSON.stringify({ ...localStorage, ...sessionStorage }));
+}
+
+test("a new key is stored only after its file is read back, and the CLI reads that file", async () => {
+  const app = await openPage(devnet.nodeUrl);
+  await app.findButton("Add a key").click();
+  await app.findButton("Create a new key").click();
+  const keyFile = await downloadKeyFile(app);
+  await app.fillFields({ Passphrase: PASSPHRASE, "Repeat passphrase": PASSPHRASE });
+  for (const [text, error] of [
+    [keyFile.slice(0, 90), "Key file is not JSON"],
+    ["x".repeat(1 << 20), "a key file has at most 4096"],
+    [generateKey().encodeKeyFile(), "This file holds a different key"],
+  ]) {
+    await app.selectKeyFile(text);
+    await app.findButton("Create account").click();
+    await app.waitForText(error);
+  }
+  await app.saveScreenshot("create-key");
+  expect(await readStorage(app)).toBe("{}");
+
+  await app.selectKeyFile(keyFile);
+  await app.findButton("Create account").click();
+  await app.findButton(/^kal1/).waitFor();
+  const { address, seed } = JSON.parse(keyFile);
+  expect(await readStorage(app)).toContain(address);
+  expect(await readStorage(app)).not.toContain(seed);
+  const path = join(devnet.directory, "browser-key.json");
+  await writeFile(path, keyFile, { mode: 0o600 });
+  expect(await runCommand("key", "show", `--key=${path}`)).toMatchObject({ address });
+});
+
+test("a key from the CLI survives adding and removing another key, and exports unchanged", async () => {
+  const path = join(devnet.directory, "cli-key.json");
+  await runCommand("key", "new", `--key=${path}`);
+  const [keyFile, otherKey] = [await readFile(path, "utf8"), generateKey()];
+  const app = await openPage(devnet.nodeUrl);
+  await app.importKey(decodeKeyFile(keyFile));
+  await app.findButton(/^kal1/).click();
+  await app.importKey(otherKey, "Add another key");
+
+  await app.findButton(/^kal1/).click();
+  await app.saveScreenshot("account");
+  await app.findButton("Remove key").click();
+  const confirmation = app.page.getByRole("dialog").getByRole("textbox");
+  await confirmation.pressSequentially("yes\n");
+  await app.waitForText("The confirmation must be");
+  await confirmation.fill(otherKey.address.slice(-6));
+  await app.findButton("Remove from this browser").click();
+  await expect.poll(() => readStorage(app)).not.toContain(otherKey.address);
+
+  await app.findButton(/^kal1/).click();
+  await app.findButton("Export key file").click();
+  await app.findField("Passphrase").pressSequentially("wrong\n");
+  await app.waitForText("The passphrase is incorrect");
+  await app.fillFields({ Passphrase: PASSPHRASE });
+  expect(await downloadKeyFile(app)).toBe(keyFile);
+});
+
+test("the key locks when idle, and declining to unlock it signs nothing", async () => {
+  const key = devnet.deriveTraderKey(0);
+  const app = await openPage(devnet.nodeUrl);
+  await app.page.clock.install();
+  await app.page.goto(devnet.nodeUrl);
+  await app.importKey(key);
+  await app.openView("Funds");
+  await app.fillFields({ Amount: "1" });
+  await app.page.clock.fastForward("15:10");
+  await app.waitForText("Locked");
+
+  await app.findButton("Deposit COIN").click();
+  await app.findField("Passphrase").press("Escape");
+  await expect.poll(() => app.findButton("Deposit COIN").isEnabled()).toBe(true);
+  expect(await app.findField("Amount").inputValue()).toBe("1");
+  expect((await devnet.createClient(key).api.getLedgerAccount(key.address)).pending_sequences).toEqual([0, 0, 0, 0]);
+});

@@ -1,0 +1,90 @@
+// Times the page of a running node: KALDERA_NODE=http://127.0.0.1:8700 npm run bench
+
+import { generateKey } from "@kaldera/client";
+import type { Page } from "playwright-core";
+import { test } from "vitest";
+import { openPage, PASSPHRASE } from "./browser.js";
+
+const NODE_URL = process.env.KALDERA_NODE ?? "http://127.0.0.1:8700";
+const REPEAT_COUNT = 5;
+const BLOCK_COUNT = 20;
+
+function printSamples(name: string, samples: number[]): void {
+  const sorted = samples.toSorted((left, right) => left - right).map(Math.round);
+  console.log(
+    `${name}: median ${sorted[sorted.length >> 1]}, range ${sorted[0]} to ${sorted.at(-1)}, ${sorted.length} samples`,
+  );
+}
+
+/** Returns the milliseconds from the start of the navigation until every panel has its data. */
+async function measureLoad(page: Page): Promise<number> {
+  const result = await page.waitForFunction(
+    () => document.querySelector("main section") && !document.querySelector('[aria-busy="true"]') && performance.now(),
+  );
+  return Number(await result.jsonValue());
+}
+
+test.each(["trade", "custody", "operators"])("load of the %s view", async (view) => {
+  const samples = { cold: [] as number[], cached: [] as number[] };
+  for (let index = 0; index < REPEAT_COUNT; index++) {
+    const { page } = await openPage(`${NODE_URL}/#/${view}`);
+    samples.cold.push(await measureLoad(page));
+    await page.reload({ waitUntil: "commit" });
+    samples.cached.push(await measureLoad(page));
+    await page.close();
+  }
+  printSamples(`${view}, new browser (ms)`, samples.cold);
+  printSamples(`${view}, reload (ms)`, samples.cached);
+});
+
+test("update of the trade view", async () => {
+  const { page } = await openPage(NODE_URL);
+  await measureLoad(page);
+  const session = await page.context().newCDPSession(page);
+  await session.send("Performance.enable");
+  const readMetric = async (name: string): Promise<number> =>
+    (await session.send("Performance.getMetrics")).metrics.find((metric) => metric.name === name)?.value ?? NaN;
+  const taskSecondsBefore = await readMetric("TaskDuration");
+  printSamples("block message to last DOM change (ms)", await page.evaluate(measureUpdates, BLOCK_COUNT));
+  const taskMs = ((await readMetric("TaskDuration")) - taskSecondsBefore) * 1000;
+  await session.send("HeapProfiler.collectGarbage");
+  const heapMiB = (await readMetric("JSHeapUsedSize")) / 2 ** 20;
+  console.log(`main thread: ${(taskMs / BLOCK_COUNT).toFixed(1)} ms a block; heap: ${heapMiB.toFixed(1)} MiB`);
+});
+
+test("unlocking a key", async () => {
+  const app = await openPage(NODE_URL);
+  await app.importKey(generateKey());
+  const samples: number[] = [];
+  for (let index = 0; index < REPEAT_COUNT; index++) {
+    await app.page.reload();
+    await app.findButton(/^kal1/).click();
+    await app.findButton("Unlock").click();
+    await app.fillFields({ Passphrase: PASSPHRASE });
+    const durationMs = await app.findButton("Unlock").evaluate(async (button: HTMLElement) => {
+      const startMs = performance.now();
+      button.click();
+      while (button.isConnected) await new Promise(requestAnimationFrame);
+      return performance.now() - startMs;
+    });
+    samples.push(durationMs);
+  }
+  printSamples("unlock (ms)", samples);
+});
+
+/** Runs in the browser. A socket of its own marks the arrival of each block. */
+function measureUpdates(blockCount: number): Promise<number[]> {
+  const samples: number[] = [];
+  let [blockMs, mutationMs] = [Infinity, 0];
+  const observer = new MutationObserver(() => (mutationMs = performance.now()));
+  observer.observe(document.body, { subtree: true, childList: true, characterData: true });
+  const socket = new WebSocket(`${location.origin}/v1/stream`);
+  socket.onopen = () => socket.send(JSON.stringify({ type: "subscribe", topic: "blocks" }));
+  return new Promise((resolve) => {
+    socket.onmessage = (event) => {
+      if (JSON.parse(event.data).type !== "update") return;
+      if (mutationMs > blockMs && samples.push(mutationMs - blockMs) === blockCount) resolve(samples);
+      blockMs = event.timeStamp;
+    };
+  });
+}

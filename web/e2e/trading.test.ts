@@ -1,0 +1,162 @@
+import { AxeBuilder } from "@axe-core/playwright";
+import { generateKey } from "@kaldera/client";
+import { beforeAll, expect, test } from "vitest";
+import { openPage, PASSPHRASE } from "./browser.js";
+import { NODE_COUNT, registerDevnet, runCommand } from "./devnet.js";
+
+const devnet = registerDevnet();
+
+beforeAll(async () => {
+  const maker = devnet.createClient(devnet.deriveTraderKey(0));
+  await devnet.stepUntilSettled(
+    Promise.all([
+      maker.createOrder("KAL/COIN", "limit", "sell", "6", "4"),
+      maker.createOrder("KAL/COIN", "limit", "sell", "50", "4.1"),
+    ]),
+  );
+});
+
+test("a trader deposits, trades and withdraws", async () => {
+  const app = await openPage(devnet.nodeUrl);
+  const key = generateKey();
+  await app.importKey(key);
+
+  await app.openView("Funds");
+  await app.findButton("Get test coins").click();
+  await devnet.stepUntilSettled(app.waitForText("Max 1,000.000"));
+  await app.fillFields({ Amount: "100" });
+  await app.findButton("Deposit COIN").dblclick();
+  await app.findActivity("Deposit 100.000 COIN").getByRole("link").waitFor();
+  await devnet.produceBlock();
+  await expect.poll(() => app.readRows("Deposits")).toEqual([expect.stringContaining("Credited, not yet final")]);
+  await devnet.produceBlock();
+  await devnet.produceBlock();
+  await expect.poll(() => app.readRows("Deposits")).toEqual([expect.stringContaining("100.000 COIN | Credited |")]);
+
+  // 6 KAL at 4.000 and 4 KAL at 4.100 cost 40.400 COIN. The taker fee is 0.2% of 10 KAL.
+  await app.openView("Trade");
+  await app.selectOption("Market");
+  await app.fillFields({ Amount: "10" });
+  await app.waitForText(/You pay \(est.\)40.400 COIN.*Fee \(est.\)0.020 KAL.*You receive \(est.\)9.980 KAL/);
+  await app.findButton("Buy KAL").click();
+  await devnet.stepUntilSettled(app.findActivity("Buy 10.000 KAL at market").getByText("was filled").waitFor());
+  await expect
+    .poll(() => app.readRows("Exchange balances"))
+    .toEqual(expect.arrayContaining(["COIN | 59.600 | 0.000", "KAL | 9.980 | 0.000"]));
+  await expect.poll(() => app.readRows("Order book")).toEqual(["4.100 | 46.000 | 46.000", "No bids"]);
+  await expect.poll(() => app.readRows("Recent trades")).toHaveLength(2);
+  await app.selectOption("Fills");
+  await expect
+    .poll(() => app.readRows("Fills"))
+    .toContainEqual(expect.stringContaining("Buy | 4.000 | 6.000 | 24.000 | 0.012 KAL | Taker"));
+  await app.saveScreenshot("filled");
+
+  await app.openView("Funds");
+  await devnet.setCustodyHold(true);
+  const transactionId = await app.submitWithdrawal("20.000");
+  await devnet.produceBlock();
+  await app.openView("Custody");
+  await expect
+    .poll(() => app.readRows("Next payouts"))
+    .toEqual([expect.stringContaining("20.000 COIN | Being signed")]);
+  await app.openView("Lookup");
+  await app.page.getByRole("search").getByRole("textbox").fill(` ${transactionId.toUpperCase()} `);
+  await app.findButton("Look up").click();
+  await app.waitForText("Position 1");
+  await app.saveScreenshot("lookup-unpaid");
+  await devnet.setCustodyHold(false);
+  await devnet.stepUntilSettled(app.waitForText("Irreversible"));
+
+  const wallet = await (await fetch(`${devnet.manifest.ledger_url}/v1/accounts/${key.address}`)).json();
+  expect(wallet.balances.COIN).toBe(920_000);
+  expect(await runCommand("audit", `--ledger=${devnet.manifest.ledger_url}`)).toMatchObject({
+    violations: [],
+    payout_count: 1,
+  });
+});
+
+test("an order is validated, placed with a locked key and cancelled, by keyboard", async () => {
+  const { key, client } = await devnet.createFundedAccount();
+  const app = await openPage(devnet.nodeUrl);
+  const { keyboard } = app.page;
+  await app.importKey(key);
+  await app.page.reload();
+  await app.waitForText("Locked");
+
+  for (const [amount, error] of [
+    ["1,5", "not a decimal number"],
+    ["0.1", "below the minimum"],
+    ["34", "needs 102.000 COIN"],
+  ]) {
+    await app.fillFields({ Price: amount === "0.1" ? "0.001" : "3", Amount: amount });
+    await app.waitForText(error);
+    expect(await app.findButton("Buy KAL").isDisabled()).toBe(true);
+  }
+  await app.saveScreenshot("invalid-order");
+  await keyboard.press("Backspace");
+  for (const text of ["Post", "500"]) {
+    await keyboard.press("Tab");
+    await keyboard.type(text);
+  }
+  await keyboard.press("Enter");
+  await app.findField("Passphrase").waitFor();
+  await keyboard.type(`${PASSPHRASE}\n`);
+  await devnet.stepUntilSettled(app.findButton(/^Cancel order/).waitFor());
+  await expect
+    .poll(() => client.fetchOpenOrders())
+    .toMatchObject([{ price: "3.000", amount: "3.000", postOnly: true, info: { expiry_height: expect.any(Number) } }]);
+
+  await app.findButton(/^Cancel order/).press("Enter");
+  await devnet.stepUntilSettled(app.waitForText("No open orders."));
+  await expect.poll(() => app.readRows("Exchange balances")).toContain("COIN | 100.000 | 0.000");
+});
+
+test("a memo with markup and control characters is shown as text", async () => {
+  const markup = `<img src=x onerror=alert(1)><script>alert(1)</script>"'&amp;`;
+  const { key } = await devnet.createFundedAccount();
+  const app = await openPage(devnet.nodeUrl);
+  await app.importKey(key);
+  await app.openView("Funds");
+  await app.submitWithdrawal("1.000", `${markup}\u202e\u001b[31m`);
+  await app.selectOption("Withdrawals and refunds");
+  await devnet.stepUntilSettled(app.waitForText(`${markup}\\u202e\\u001b[31m`));
+  expect(await app.page.locator("main img, main script").count()).toBe(0);
+  await app.saveScreenshot("hostile-memo");
+
+  await app.page.getByRole("table", { name: "Withdrawals and refunds" }).getByRole("link").last().click();
+  await app.page.getByRole("region", { name: "Withdrawal" }).getByText(`${markup}\\u202e`).waitFor();
+  expect(await app.page.locator("main img, main script").count()).toBe(0);
+});
+
+test("every operator's weight, lag and hash agreement are shown", async () => {
+  const app = await openPage(devnet.nodeUrl);
+  await app.openView("Operators");
+  await devnet.stepUntilSettled(app.waitForText("0 different, 0 unknown"));
+  expect(await app.readRows("Bonded operators")).toEqual(
+    Array(NODE_COUNT).fill(expect.stringMatching(/\| \d+\.\d\d% \|.*\| \d+ blocks? \|.*Agrees at \d+/)),
+  );
+});
+
+test.each([
+  { name: "desktop-dark", colorScheme: "dark", viewport: { width: 1440, height: 930 } },
+  { name: "tablet-light", colorScheme: "light", viewport: { width: 820, height: 1100 } },
+  { name: "phone-dark", colorScheme: "dark", viewport: { width: 360, height: 740 }, hasTouch: true },
+] as const)("on $name every view fits the width and passes the accessibility rules", async ({ name, ...options }) => {
+  const { key, client } = await devnet.createFundedAccount();
+  await devnet.stepUntilSettled(client.createOrder("KAL/COIN", "limit", "buy", "5", "3.9"));
+  const app = await openPage(devnet.nodeUrl, options);
+  await app.importKey(key);
+  for (const view of ["Trade", "Funds", "Lookup", "Custody", "Operators"]) {
+    await app.openView(view);
+    await expect.poll(() => app.page.getByText("Loading…").count()).toBe(0);
+    await app.saveScreenshot(`${name}-${view.toLowerCase()}`);
+    expect(await app.page.evaluate(() => document.documentElement.scrollWidth), view).toBe(options.viewport.width);
+    const { violations } = await new AxeBuilder({ page: app.page }).analyze();
+    expect
+      .soft(
+        violations.flatMap(({ id, nodes }) => nodes.map(({ html }) => `${id}: ${html}`)),
+        view,
+      )
+      .toEqual([]);
+  }
+});
