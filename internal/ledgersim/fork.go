@@ -1,7 +1,6 @@
 package ledgersim
 
 import (
-	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -59,9 +58,16 @@ func (l *Ledger) revertBlocks(count int) ([]*Block, []*undoRecord) {
 
 // shuffleSenders puts the senders of entries in a random order and keeps the order of each one's entries.
 func shuffleSenders(entries []*entry, random *rand.Rand) {
-	ranks := make(map[int]uint64)
+	var senderIndexes []int
+	entriesBySender := map[int][]*entry{}
 	for _, shuffled := range entries {
-		ranks[shuffled.senderIndex] = random.Uint64()
+		earlier := entriesBySender[shuffled.senderIndex]
+		if len(earlier) == 0 {
+			senderIndexes = append(senderIndexes, shuffled.senderIndex)
+		}
+		entriesBySender[shuffled.senderIndex] = append(earlier, shuffled)
 	}
-	slices.SortStableFunc(entries, func(a, b *entry) int { return cmp.Compare(ranks[a.senderIndex], ranks[b.senderIndex]) })
+	for _, position := range random.Perm(len(senderIndexes)) {
+		entries = entries[copy(entries, entriesBySender[senderIndexes[position]]):]
+	}
 }

@@ -12,7 +12,8 @@ import (
 // VerifyCandidates checks all signatures of the candidates in one batch and refuses each candidate
 // that has an invalid one. A key of small order, for which anyone can sign, never verifies.
 func VerifyCandidates(candidates []Candidate) {
-	verifier := ed25519.NewBatchVerifier()
+	// By default the library precomputes tables for the first 94 keys, which a larger batch does not use.
+	verifier := ed25519.NewBatchVerifierWithCapacity(len(candidates)).ForceNoPublicKeyExpansion()
 	for index := range candidates {
 		candidate := &candidates[index]
 		for signatureIndex := range candidate.CountUnverifiedSignatures() {

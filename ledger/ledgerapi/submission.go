@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/kaldera-market/kaldera/codec"
+	"github.com/kaldera-market/kaldera/ledger"
 )
 
 // Limits on the body of one POST /v1/transactions.
@@ -12,7 +13,10 @@ const (
 	SubmissionTransactionsMax = 4096
 )
 
-const submissionFormatVersion = 1
+const (
+	submissionFormatVersion = 1
+	resultTextBytesMax      = 4096
+)
 
 // AppendToSubmission appends an encoded signed transaction to a request body, which may be empty.
 func AppendToSubmission(body, transaction []byte) []byte {
@@ -36,4 +40,29 @@ func SplitSubmission(body []byte) ([][]byte, error) {
 		return nil, fmt.Errorf("decode submission: %w", err)
 	}
 	return transactions, nil
+}
+
+// EncodeResults returns the response body for a submission: an id, a code and a message for each transaction.
+func EncodeResults(results []ledger.SubmitResult) []byte {
+	body := codec.AppendCount([]byte{submissionFormatVersion}, len(results))
+	for _, result := range results {
+		body = codec.AppendBytes(codec.AppendBytes(append(body, result.ID[:]...), result.Code), result.Message)
+	}
+	return body
+}
+
+// DecodeResults decodes the result of EncodeResults.
+func DecodeResults(body []byte) ([]ledger.SubmitResult, error) {
+	reader := codec.NewReader(body)
+	reader.ReadVersion("submission results", submissionFormatVersion)
+	results := make([]ledger.SubmitResult, reader.ReadCount("results", SubmissionTransactionsMax))
+	for index := range results {
+		reader.ReadFixed(results[index].ID[:])
+		results[index].Code = ledger.SubmitCode(reader.ReadString("code", resultTextBytesMax))
+		results[index].Message = reader.ReadString("message", resultTextBytesMax)
+	}
+	if err := reader.Finish(); err != nil {
+		return nil, fmt.Errorf("decode submission results: %w", err)
+	}
+	return results, nil
 }

@@ -3,6 +3,8 @@ package ledgerapi
 import (
 	"bytes"
 	"testing"
+
+	"github.com/kaldera-market/kaldera/ledger"
 )
 
 func FuzzSplitSubmission(f *testing.F) {
@@ -19,6 +21,15 @@ func FuzzSplitSubmission(f *testing.F) {
 		}
 		if !bytes.Equal(encoded, body) {
 			t.Errorf("body %x encodes as %x", body, encoded)
+		}
+	})
+}
+
+func FuzzDecodeResults(f *testing.F) {
+	f.Add(EncodeResults([]ledger.SubmitResult{{Code: ledger.SubmitAccepted}, {ID: ledger.Hash{1}, Code: ledger.SubmitExpired, Message: "late"}}))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		if results, err := DecodeResults(body); err == nil && !bytes.Equal(EncodeResults(results), body) {
+			t.Errorf("body %x encodes as %x", body, EncodeResults(results))
 		}
 	})
 }

@@ -23,7 +23,7 @@ const (
 
 	requestTimeout     = 60 * time.Second
 	idleConnectionsMax = 256
-	jsonBytesMax       = 32 << 20
+	responseBytesMax   = 32 << 20
 	errorBytesMax      = 4 << 10
 )
 
@@ -89,7 +89,7 @@ func (c *Client) openResponse(ctx context.Context, method, path string, body []b
 	return nil, statusError
 }
 
-func (c *Client) fetchBytes(ctx context.Context, method, path string, body []byte, responseBytesMax int64) ([]byte, error) {
+func (c *Client) fetchBytes(ctx context.Context, method, path string, body []byte, contentBytesMax int64) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	response, err := c.openResponse(ctx, method, path, body)
@@ -97,15 +97,15 @@ func (c *Client) fetchBytes(ctx context.Context, method, path string, body []byt
 		return nil, err
 	}
 	defer response.Close()
-	content, err := io.ReadAll(http.MaxBytesReader(nil, response, responseBytesMax))
+	content, err := io.ReadAll(http.MaxBytesReader(nil, response, contentBytesMax))
 	if err != nil {
-		return nil, fmt.Errorf("read the ledger's response to %s (at most %d bytes): %w", path, responseBytesMax, err)
+		return nil, fmt.Errorf("read the ledger's response to %s (at most %d bytes): %w", path, contentBytesMax, err)
 	}
 	return content, nil
 }
 
 func fetchJSON[Result any](ctx context.Context, client *Client, method, path string, body []byte) (result Result, err error) {
-	content, err := client.fetchBytes(ctx, method, path, body, jsonBytesMax)
+	content, err := client.fetchBytes(ctx, method, path, body, responseBytesMax)
 	if err != nil {
 		return result, err
 	}

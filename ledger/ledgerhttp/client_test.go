@@ -3,6 +3,7 @@ package ledgerhttp
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -29,15 +30,16 @@ func TestFaultyServerYieldsAnError(t *testing.T) {
 		statusCode     int
 		body, expected string
 	}{
-		{http.StatusOK, "[]", "0 results for 1 transactions"},
-		{http.StatusOK, "<html>", "decode the ledger's response"},
+		{http.StatusOK, string(ledgerapi.EncodeResults(nil)), "0 results for 1 transactions"},
+		{http.StatusOK, "<html>", "decode submission results"},
 		{http.StatusBadGateway, "<html>", "502 Bad Gateway"},
 		{http.StatusBadRequest, `{"detail":"\u001b[2J"}`, `"\x1b[2J"`},
 		{http.StatusTemporaryRedirect, "", "307"},
 	} {
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 			writer.Header().Set("Location", "/")
-			http.Error(writer, test.body, test.statusCode)
+			writer.WriteHeader(test.statusCode)
+			fmt.Fprint(writer, test.body)
 		}))
 		t.Cleanup(server.Close)
 		client, err := NewClient(server.URL + "/")

@@ -21,7 +21,11 @@ func (c *Client) SubmitTransactions(ctx context.Context, transactions ...*ledger
 			results = append(results, ledger.SubmitResult{ID: remaining[0].ComputeID(), Code: ledger.SubmitMalformed, Message: message})
 			continue
 		}
-		received, err := fetchJSON[[]ledger.SubmitResult](ctx, c, http.MethodPost, "/v1/transactions", body)
+		response, err := c.fetchBytes(ctx, http.MethodPost, "/v1/transactions", body, responseBytesMax)
+		if err != nil {
+			return nil, err
+		}
+		received, err := ledgerapi.DecodeResults(response)
 		if err != nil {
 			return nil, err
 		}

@@ -16,23 +16,13 @@ const (
 	streamWriteTimeout = 30 * time.Second
 )
 
-func setBinaryContentType(writer http.ResponseWriter) {
-	writer.Header().Set("Content-Type", "application/octet-stream")
-	writer.Header().Set("X-Content-Type-Options", "nosniff")
-}
-
 func (f *feed) serveBlock(writer http.ResponseWriter, request *http.Request) {
 	var encoded []byte
 	height, err := parseUintParameter("height", request.PathValue("height"), 0)
 	if err == nil {
 		encoded, err = f.loadBlock(f.getTip(), height)
 	}
-	if err != nil {
-		writeError(writer, err)
-		return
-	}
-	setBinaryContentType(writer)
-	_, _ = writer.Write(encoded) // A write fails only if the client is gone.
+	writeBytes(writer, encoded, err)
 }
 
 func (f *feed) serveStream(writer http.ResponseWriter, request *http.Request) {

@@ -42,19 +42,29 @@ func writeError(writer http.ResponseWriter, err error) {
 	httpserve.WriteError(writer, statusCode, err.Error())
 }
 
-func writeResult(writer http.ResponseWriter, result any, err error) {
+func setBinaryContentType(writer http.ResponseWriter) {
+	writer.Header().Set("Content-Type", "application/octet-stream")
+	writer.Header().Set("X-Content-Type-Options", "nosniff")
+}
+
+// writeBytes answers with err if it is not nil, and otherwise with content.
+func writeBytes(writer http.ResponseWriter, content []byte, err error) {
 	if err != nil {
 		writeError(writer, err)
 		return
 	}
-	httpserve.WriteJSON(writer, http.StatusOK, result)
+	setBinaryContentType(writer)
+	_, _ = writer.Write(content) // A write fails only if the client is gone.
 }
 
 // handleJSON answers each request with the result of compute.
 func handleJSON[Result any](compute func(*http.Request) (Result, error)) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
-		result, err := compute(request)
-		writeResult(writer, result, err)
+		if result, err := compute(request); err != nil {
+			writeError(writer, err)
+		} else {
+			httpserve.WriteJSON(writer, http.StatusOK, result)
+		}
 	}
 }
 

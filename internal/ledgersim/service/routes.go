@@ -52,7 +52,7 @@ func (p *Producer) newSubmissionHandler() http.HandlerFunc {
 			return
 		}
 		results, err := p.submitEncoded(transactions)
-		writeResult(writer, results, err)
+		writeBytes(writer, ledgerapi.EncodeResults(results), err)
 	}
 }
 
