@@ -54,6 +54,10 @@ func (v *verifier) verifyCandidates(candidates []ledgersim.Candidate) {
 		if candidates = candidates[length:]; signatureCount == 0 {
 			break
 		}
+		if batch[0].IsPriority() {
+			ledgersim.VerifyCandidates(batch)
+			continue
+		}
 		v.slots <- struct{}{}
 		batches.Go(func() {
 			ledgersim.VerifyCandidates(batch)
