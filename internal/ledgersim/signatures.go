@@ -14,16 +14,11 @@ import (
 func VerifyCandidates(candidates []Candidate) {
 	// By default the library precomputes tables for the first 94 keys, which a larger batch does not use.
 	verifier := ed25519.NewBatchVerifierWithCapacity(len(candidates)).ForceNoPublicKeyExpansion()
-	repeatedKeys := expandRepeatedKeys(candidates)
 	for index := range candidates {
 		candidate := &candidates[index]
 		for signatureIndex := range candidate.CountUnverifiedSignatures() {
 			signature := &candidate.signatures[signatureIndex]
-			if expanded := repeatedKeys[signature.Key]; expanded != nil {
-				verifier.AddExpanded(expanded, candidate.entry.id[:], signature.Signature[:])
-			} else {
-				verifier.Add(signature.Key[:], candidate.entry.id[:], signature.Signature[:])
-			}
+			verifier.Add(signature.Key[:], candidate.entry.id[:], signature.Signature[:])
 		}
 	}
 	// The random coefficients of the batch equation do not affect the outcome.
@@ -39,19 +34,6 @@ func VerifyCandidates(candidates []Candidate) {
 		}
 		candidate.isVerified, isValid = true, isValid[count:]
 	}
-}
-
-// expandRepeatedKeys decompresses each key that signs at least three of the candidates, once.
-func expandRepeatedKeys(candidates []Candidate) map[ledger.PublicKey]*ed25519.ExpandedPublicKey {
-	counts, expanded := make(map[ledger.PublicKey]int, len(candidates)), map[ledger.PublicKey]*ed25519.ExpandedPublicKey{}
-	for _, candidate := range candidates {
-		for _, signature := range candidate.signatures[:candidate.CountUnverifiedSignatures()] {
-			if counts[signature.Key]++; counts[signature.Key] == 3 {
-				expanded[signature.Key], _ = ed25519.NewExpandedPublicKey(signature.Key[:]) // Add rejects an invalid key.
-			}
-		}
-	}
-	return expanded
 }
 
 // validateAuthority also rejects a threshold that only keys which can never sign would reach.

@@ -9,8 +9,12 @@ import (
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
-// signaturesPerBatch is the size of one batch verification.
-const signaturesPerBatch = 256
+// A larger batch costs less for each signature, but leaves cores idle and keeps other requests
+// waiting (journal/ledger-admission.md).
+const (
+	signaturesPerBatchMin = 128
+	signaturesPerBatchMax = 1024
+)
 
 // submitEncoded offers encoded signed transactions to the mempool in order. It holds the mutex only
 // to screen and to admit them.
@@ -44,19 +48,16 @@ type verifier struct {
 func newVerifier() *verifier { return &verifier{slots: make(chan struct{}, runtime.GOMAXPROCS(0))} }
 
 func (v *verifier) verifyCandidates(candidates []ledgersim.Candidate) {
+	batchSize := min(max(len(candidates)/cap(v.slots), signaturesPerBatchMin), signaturesPerBatchMax)
 	var batches sync.WaitGroup
 	for len(candidates) > 0 {
 		length, signatureCount := 0, 0
-		for ; length < len(candidates) && signatureCount < signaturesPerBatch; length++ {
+		for ; length < len(candidates) && signatureCount < batchSize; length++ {
 			signatureCount += candidates[length].CountUnverifiedSignatures()
 		}
 		batch := candidates[:length]
 		if candidates = candidates[length:]; signatureCount == 0 {
 			break
-		}
-		if batch[0].IsPriority() {
-			ledgersim.VerifyCandidates(batch)
-			continue
 		}
 		v.slots <- struct{}{}
 		batches.Go(func() {
