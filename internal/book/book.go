@@ -6,21 +6,18 @@ import (
 	"github.com/kaldera-market/kaldera/internal/dense"
 	"github.com/kaldera-market/kaldera/internal/merkle"
 	"github.com/kaldera-market/kaldera/ledger"
-	"github.com/kaldera-market/kaldera/protocol"
-	"github.com/tidwall/btree"
 )
 
 // Book holds the resting orders of all markets. Methods that do not modify it may run concurrently.
 type Book struct {
-	nodes      dense.Array[node]
-	allocator  slotAllocator
-	slotByID   dense.Index[orderKey]
-	levels     *levelTable
-	accounts   accountIndex
-	expiries   expiryIndex
-	tree       merkle.Tree
-	undoLog    *UndoLog
-	orderTrees [protocol.MarketsMax][2]*btree.BTreeG[rankedOrder]
+	nodes     dense.Array[node]
+	allocator slotAllocator
+	slotByID  dense.Index[orderKey]
+	levels    *levelTable
+	accounts  accountIndex
+	expiries  expiryIndex
+	tree      merkle.Tree
+	undoLog   *UndoLog
 }
 
 // node is the content of one slot and its position in the indexes.
@@ -42,10 +39,9 @@ func (o *Order) getKey() orderKey { return orderKey{uint64(o.Account), o.ID} }
 // New returns an empty book for marketCount markets.
 func New(marketCount int) *Book {
 	book := &Book{
-		levels:     newLevelTable(marketCount),
-		accounts:   newAccountIndex(marketCount),
-		expiries:   newExpiryIndex(),
-		orderTrees: newOrderTrees(),
+		levels:   newLevelTable(marketCount),
+		accounts: newAccountIndex(marketCount),
+		expiries: newExpiryIndex(),
 	}
 	book.slotByID = dense.NewIndex(func(slot uint32) orderKey { return book.Get(Slot(slot)).getKey() })
 	book.tree.PrefetchLeaves = book.nodes.PrefetchRange

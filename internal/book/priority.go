@@ -16,10 +16,6 @@ type Level struct {
 
 // FindBest returns the oldest order at the best price of one side of a market, or NoSlot.
 func (b *Book) FindBest(market protocol.MarketID, side protocol.Side) Slot {
-	if useOrderTree {
-		best, _ := b.orderTrees[market][side].Min()
-		return best.slot
-	}
 	if _, id, found := b.levels.ladders[market][side].Min(); found {
 		return b.levels.get(id).oldest
 	}
@@ -28,10 +24,6 @@ func (b *Book) FindBest(market protocol.MarketID, side protocol.Side) Slot {
 
 // FindWorst returns the newest order at the worst price of one side of a market, or NoSlot.
 func (b *Book) FindWorst(market protocol.MarketID, side protocol.Side) Slot {
-	if useOrderTree {
-		worst, _ := b.orderTrees[market][side].Max()
-		return worst.slot
-	}
 	if _, id, found := b.levels.ladders[market][side].Max(); found {
 		return b.levels.get(id).newest
 	}
@@ -42,10 +34,6 @@ func (b *Book) FindWorst(market protocol.MarketID, side protocol.Side) Slot {
 // must not be modified meanwhile.
 func (b *Book) ScanByPriority(market protocol.MarketID, side protocol.Side) iter.Seq[*Order] {
 	return func(yield func(*Order) bool) {
-		if useOrderTree {
-			b.orderTrees[market][side].Scan(func(order rankedOrder) bool { return yield(b.Get(order.slot)) })
-			return
-		}
 		b.levels.ladders[market][side].Scan(func(_ uint64, id levelID) bool {
 			for slot := b.levels.get(id).oldest; slot != NoSlot; slot = b.getNode(slot).inLevel.newer {
 				if !yield(b.Get(slot)) {
@@ -73,17 +61,11 @@ func (b *Book) GetDepth(market protocol.MarketID, side protocol.Side, levelCount
 }
 
 func (b *Book) linkToLevel(slot Slot, node *node) {
-	if useOrderTree {
-		b.orderTrees[node.Market][node.Side].Set(rankedOrder{computeRank(node.Side, node.Price), node.Sequence, slot})
-	}
 	b.setLevelNeighbours(node, slot, slot).orderCount++
 	b.levels.adjustQuantity(node, node.Remaining, 0)
 }
 
 func (b *Book) unlinkFromLevel(node *node) {
-	if useOrderTree {
-		b.orderTrees[node.Market][node.Side].Delete(rankedOrder{rank: computeRank(node.Side, node.Price), sequence: node.Sequence})
-	}
 	level := b.setLevelNeighbours(node, node.inLevel.newer, node.inLevel.older)
 	b.levels.adjustQuantity(node, 0, node.Remaining)
 	if level.orderCount--; level.orderCount == 0 {
@@ -95,9 +77,6 @@ func (b *Book) unlinkFromLevel(node *node) {
 // neighbour. It returns the level.
 func (b *Book) setLevelNeighbours(node *node, successor, predecessor Slot) *level {
 	level := b.levels.get(node.level)
-	if useOrderTree {
-		return level
-	}
 	if older := node.inLevel.older; older != NoSlot {
 		b.getNode(older).inLevel.newer = successor
 	} else {

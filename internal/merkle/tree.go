@@ -41,9 +41,6 @@ type Tree struct {
 	levels []level
 	// dirty is a buffer for the dirty nodes of one level.
 	dirty []uint32
-
-	pending      level
-	deferredRoot chan ledger.Hash
 }
 
 // MarkDirty records that slot index has changed since the last call of ComputeRoot.
@@ -51,42 +48,12 @@ func (t *Tree) MarkDirty(index int) {
 	if len(t.levels) == 0 {
 		t.levels = make([]level, 1)
 	}
-	if deferUpperLevels {
-		t.pending.markDirty(uint(index) / leavesPerBucket)
-		return
-	}
 	t.levels[0].markDirty(uint(index) / leavesPerBucket)
 }
 
 // ComputeRoot rehashes the dirty slots and returns the root, which is zero if every slot is empty.
 // Slots at or above leafCount are empty.
 func (t *Tree) ComputeRoot(leafCount int, appendLeaf AppendLeaf) ledger.Hash {
-	if deferUpperLevels && len(t.levels) > 0 {
-		return t.computeDeferredRoot(leafCount, appendLeaf)
-	}
-	return t.hashLevels(leafCount, appendLeaf)
-}
-
-// deferUpperLevels hashes the levels above the buckets while the next block is matched, so that the
-// root lags by one block. It is off because it is only an experiment; see journal/replay-pipeline.md.
-const deferUpperLevels = false
-
-func (t *Tree) computeDeferredRoot(leafCount int, appendLeaf AppendLeaf) (previousRoot ledger.Hash) {
-	if t.deferredRoot == nil {
-		t.deferredRoot = make(chan ledger.Hash, 1)
-	} else {
-		previousRoot = <-t.deferredRoot
-	}
-	t.dirty = t.pending.drainDirty(t.dirty[:0])
-	for _, bucket := range t.dirty {
-		t.levels[0].markDirty(uint(bucket))
-	}
-	dense.ProcessInParallel(len(t.dirty), hashesPerTask, func(first, end int) { t.hashBuckets(t.dirty[first:end], leafCount, appendLeaf) })
-	go func() { t.deferredRoot <- t.hashLevels(0, nil) }()
-	return previousRoot
-}
-
-func (t *Tree) hashLevels(leafCount int, appendLeaf AppendLeaf) ledger.Hash {
 	for depth := 0; depth < len(t.levels); depth++ {
 		if depth == len(t.levels)-1 && len(t.levels[depth].hashes) > 1 {
 			t.levels = append(t.levels, level{})
@@ -94,9 +61,6 @@ func (t *Tree) hashLevels(leafCount int, appendLeaf AppendLeaf) ledger.Hash {
 		}
 		t.dirty = t.levels[depth].drainDirty(t.dirty[:0])
 		dense.ProcessInParallel(len(t.dirty), hashesPerTask, func(first, end int) {
-			if depth == 0 && deferUpperLevels {
-				return
-			}
 			if depth == 0 {
 				t.hashBuckets(t.dirty[first:end], leafCount, appendLeaf)
 			} else {
