@@ -36,7 +36,7 @@ func newNodeInitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "init",
 		Short: "Write a commented configuration file and a signing key",
-		Example: `  kaldera node init --dir node --ledger http://127.0.0.1:7400
+		Example: `  kaldera node init --dir node --ledger http://127.0.0.1:8600
   kaldera node init --dir /var/lib/kaldera --ledger https://mirror.example --ledger https://ledger.example \
       --peer-listen 0.0.0.0:8900 --endpoint node.example:8900`,
 		Args: cobra.NoArgs,
@@ -58,6 +58,7 @@ func newNodeInitCommand() *cobra.Command {
 				fmt.Fprintf(output, "Configuration    %s\nKey file         %s\n", result.ConfigFile, result.KeyFile)
 				fmt.Fprintf(output, "Signing key      %s\nSigning address  %s\n", result.SigningKey, result.SigningAddress)
 				fmt.Fprintf(output, "Peer endpoint    %s\n\n", result.Endpoint)
+				fmt.Fprintf(output, "Give the owner a proof of the key: kaldera operator key-proof --dir %s --owner ADDRESS\n", directory)
 				if genesisFile == "" {
 					fmt.Fprintf(output, "Copy the network's genesis to %s.\n", filepath.Join(directory, settings.GenesisFile))
 				}

@@ -49,8 +49,11 @@ func NewClient(urls []string, checkReachable func() error) (*Client, error) {
 type Request[T any] func(ctx context.Context, endpoint *ledgerhttp.Client) (T, error)
 
 // CallFirst tries request on the active endpoint and then on the others, until one succeeds.
-func CallFirst[T any](ctx context.Context, c *Client, request Request[T]) (result T, err error) {
-	firstIndex := int(c.activeIndex.Load())
+func CallFirst[T any](ctx context.Context, c *Client, request Request[T]) (T, error) {
+	return callInTurn(ctx, c, int(c.activeIndex.Load()), request)
+}
+
+func callInTurn[T any](ctx context.Context, c *Client, firstIndex int, request Request[T]) (result T, err error) {
 	var failures []error
 	for offset := range c.endpoints {
 		if result, err = callEndpoint(ctx, c, (firstIndex+offset)%len(c.endpoints), request); err == nil {

@@ -229,3 +229,20 @@ func TestBroadcastReachesTheOriginWhenThePreferredEndpointKeepsTheTransaction(t 
 		return err == nil && status.State == ledgerapi.StatePending
 	})
 }
+
+func TestSampleAccountGetsPastALyingEndpoint(t *testing.T) {
+	origin := startLedger(t, producerKey, 0)
+	mirrorURL := startMirror(t, origin, "/v1/accounts/", func(writer http.ResponseWriter, _ *http.Request) {
+		httpserve.WriteJSON(writer, http.StatusOK, ledger.Account{})
+	})
+	client, err := NewClient([]string{mirrorURL, origin.URL}, func() error { return nil })
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, expected := range []bool{false, true} {
+		waittest.WaitUntil(t, "each endpoint has answered", func() bool {
+			account, err := client.SampleAccount(t.Context(), senderKey.Address())
+			return err == nil && account.Exists == expected
+		})
+	}
+}

@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"math/rand/v2"
 	"context"
 
 	"github.com/kaldera-market/kaldera/ledger"
@@ -17,7 +18,16 @@ func (c *Client) GetDetails(ctx context.Context) (ledgerapi.Details, error) {
 
 // GetAccount is ledgerhttp.Client.GetAccount on the first endpoint that answers.
 func (c *Client) GetAccount(ctx context.Context, address ledger.Address) (ledger.Account, error) {
-	return CallFirst(ctx, c, func(ctx context.Context, endpoint *ledgerhttp.Client) (ledger.Account, error) {
+	return c.getAccountInTurn(ctx, int(c.activeIndex.Load()), address)
+}
+
+// SampleAccount is GetAccount starting at a random endpoint, so that a retry gets past one that lies.
+func (c *Client) SampleAccount(ctx context.Context, address ledger.Address) (ledger.Account, error) {
+	return c.getAccountInTurn(ctx, rand.IntN(len(c.endpoints)), address)
+}
+
+func (c *Client) getAccountInTurn(ctx context.Context, firstIndex int, address ledger.Address) (ledger.Account, error) {
+	return callInTurn(ctx, c, firstIndex, func(ctx context.Context, endpoint *ledgerhttp.Client) (ledger.Account, error) {
 		return endpoint.GetAccount(ctx, address)
 	})
 }

@@ -112,6 +112,7 @@ func runWithListeners(ctx context.Context, options Options, apiListener, peerLis
 	n.Logger.Info("node started", "version", n.Version, "genesis_hash", n.genesisHash, "signing_key", n.keys[0].PublicKey(),
 		"api", apiListener.Addr().String(), "peer", peerListener.Addr().String())
 	defer n.Logger.Info("node stopped")
+	n.startTask(n.waitForLastStep)
 	n.tasks.Go(func() error { return n.server.Run(n.ctx, apiListener) })
 	n.tasks.Go(func() error { return n.startReplica(peerListener) })
 	return n.tasks.Wait()

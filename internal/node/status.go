@@ -23,7 +23,11 @@ func (n *node) getReplicaStatus() replica.Status {
 
 func (n *node) publishInitialStatus() {
 	n.counters.Store(new(replica.Counters))
-	n.status.Store(&server.NodeStatus{State: api.StateSyncing, SigningKey: n.keys[0].PublicKey(), Detail: "loading the state"})
+	status := server.NodeStatus{State: api.StateSyncing, SigningKey: n.keys[0].PublicKey(), Detail: "loading the state"}
+	if n.savedHalt != nil {
+		status.Halt = &n.savedHalt.Halt
+	}
+	n.status.Store(&status)
 }
 
 // publishStatus makes the result of a step visible, and wakes the tasks that depend on it.

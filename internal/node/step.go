@@ -42,6 +42,14 @@ func (n *node) runStep(input func()) {
 	n.publishStatus()
 }
 
+// waitForLastStep keeps node.tasks from finishing while a step that a timer started can still add a task.
+func (n *node) waitForLastStep(ctx context.Context) {
+	<-ctx.Done()
+	n.stepMutex.Lock()
+	defer n.stepMutex.Unlock()
+	n.scheduleWake(0)
+}
+
 func (n *node) dispatchOutput(output replica.Output) {
 	for _, submission := range output.Submissions {
 		if !submission.IsHeartbeat() && !n.headReceiveTime.IsZero() {
@@ -96,8 +104,14 @@ func (n *node) submitTransactions(ctx context.Context, submission replica.Submis
 }
 
 func (n *node) queryAccount(ctx context.Context, address ledger.Address) {
+	// Nothing proves the sequence number that a heartbeat needs, so no single endpoint may supply them
+	// all. A query about custody is urgent instead, and goes to the endpoint that is known to answer.
+	getAccount := n.ledger.SampleAccount
+	if address == n.genesis.Custody.Address {
+		getAccount = n.ledger.GetAccount
+	}
 	var answer *ledger.Account
-	if account, err := n.ledger.GetAccount(ctx, address); err == nil {
+	if account, err := getAccount(ctx, address); err == nil {
 		answer = &account
 	}
 	n.runStep(func() { n.replica.HandleAccount(address, answer) })
