@@ -42,7 +42,9 @@ type memoryLedger struct {
 	// changed is closed and replaced when the chain changes or the ledger restarts.
 	changed                     chan struct{}
 	dropsRequests, dropsReplies bool
-	submittedCount              int
+	// repeatsRequests imitates a proxy that loses a reply and repeats the request one block later.
+	repeatsRequests bool
+	submittedCount  int
 }
 
 // followedLedger adds the block stream.
@@ -198,6 +200,10 @@ func (l *memoryLedger) SubmitTransactions(_ context.Context, transactions ...*le
 	}
 	l.submittedCount += len(transactions)
 	results := l.simulator.Submit(transactions...)
+	if l.repeatsRequests {
+		l.simulator.ProduceBlock(0)
+		return l.simulator.Submit(transactions...), l.indexChain()
+	}
 	if l.dropsReplies {
 		return nil, errConnection
 	}

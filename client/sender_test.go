@@ -90,6 +90,10 @@ func TestFaultCostsNoBlockAndExecutesOnce(t *testing.T) {
 			func(l *memoryLedger) { l.setFaults(false, true) },
 			func(l *memoryLedger) { l.produceBlocks(1); l.setFaults(false, false) },
 		},
+		"repeated request": {
+			func(l *memoryLedger) { l.update(func() error { l.repeatsRequests = true; return nil }) },
+			func(l *memoryLedger) { l.update(func() error { l.repeatsRequests = false; return nil }) },
+		},
 		"ledger restart":  {nil, (*memoryLedger).restart},
 		"fork of depth 1": {nil, func(l *memoryLedger) { l.produceBlocks(1); l.dropBlocks(1) }},
 		"fork of depth 2": {nil, func(l *memoryLedger) { l.produceBlocks(2); l.dropBlocks(2) }},

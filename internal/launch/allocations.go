@@ -166,7 +166,7 @@ func (t *allocationTable) parseBalances(r row) ([]uint64, error) {
 		}
 		normalized := t.format.normalize(text)
 		if normalized == "" {
-			return nil, fmt.Errorf("%s is %.40q, expected a number such as 1234%s5 with no sign, unit or exponent",
+			return nil, fmt.Errorf("%s is %.40q, expected a non-negative number with all of its digits, such as 1234%s5",
 				t.header.cells[column.index], text, t.format.decimalSeparator)
 		}
 		var err error

@@ -26,6 +26,7 @@ var equivalentFiles = map[string]string{
 	"tabs and spaces":         "ORE\tOwner address\tKAL\r\t$alice\t1\u00a0234,5\r2\t $bob\u200b\t100 000",
 	"quoted groups":           "address, KAL, ORE\n$alice, \"1,234.50\", -\n$bob, \"1,00,000\", +2\n",
 	"titles, notes and total": "The \"final\" list, 5\" wide\n\n,#,address,KAL,ORE,note\n,1,$alice,1'234.5,,\"two\nlines\"\n,2,$bob,100000,2,sum\n,,Total,101234.5,2\n",
+	"exact exponents":         "address,KAL,ORE\n$alice,1.2345E+03,0e-2\n$bob,1.00000E+05,2.000E+00\n",
 	"joined files":            "address|KAL|ORE\n$alice|1234.5\naddress|KAL|ORE\n$bob|100000|2\n",
 }
 

@@ -4,13 +4,14 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 )
 
 // numberFormat is one convention for writing decimal numbers.
 type numberFormat struct {
 	decimalSeparator string
-	// pattern captures the whole part, with any group separators, and the fraction.
+	// pattern captures the whole part, with any group separators, the fraction and the exponent.
 	pattern *regexp.Regexp
 }
 
@@ -24,7 +25,8 @@ var (
 func newNumberFormat(decimalSeparator, groupSeparator string) *numberFormat {
 	separator := `[` + groupSeparator + `\p{Zs}'’]`
 	whole := fmt.Sprintf(`\d*|[1-9]\d{0,2}(?:%[1]s\d{3})+|[1-9]\d?(?:%[1]s\d{2})+%[1]s\d{3}`, separator)
-	return &numberFormat{decimalSeparator, regexp.MustCompile(`^\+?(` + whole + `)(?:[` + decimalSeparator + `](\d*))?$`)}
+	pattern := fmt.Sprintf(`^\+?(%s)(?:[%s](\d*))?(?:[eE]([+-]?\d{1,2}))?$`, whole, decimalSeparator)
+	return &numberFormat{decimalSeparator, regexp.MustCompile(pattern)}
 }
 
 func findNumberFormat(decimalSeparator string) (*numberFormat, error) {
@@ -42,8 +44,24 @@ func (f *numberFormat) normalize(text string) string {
 	if match == nil || match[1]+match[2] == "" {
 		return ""
 	}
+	if exponent, err := strconv.Atoi(match[3]); err == nil {
+		return expandExponent(match[1], match[2], exponent)
+	}
 	groups := strings.FieldsFunc(match[1], func(character rune) bool { return character < '0' || character > '9' })
 	return strings.TrimSuffix(strings.Join(groups, "")+"."+match[2], ".")
+}
+
+// expandExponent returns "" unless every digit of the whole part is written out, because a spreadsheet
+// saves a long number rounded, such as 123456789012 as 1.23457E+11.
+func expandExponent(firstDigit, fraction string, exponent int) string {
+	switch {
+	case len(firstDigit) != 1 || exponent > len(fraction):
+		return ""
+	case exponent < 0:
+		return "0." + strings.Repeat("0", -exponent-1) + firstDigit + fraction
+	default:
+		return firstDigit + fraction[:exponent] + "." + fraction[exponent:]
+	}
 }
 
 // numberCell is the text of a number and its position in a file.
