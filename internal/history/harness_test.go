@@ -42,13 +42,18 @@ func newHarness(t *testing.T, seed uint64) *harness {
 	return h
 }
 
-func (h *harness) startStore() {
-	ctx, cancel := context.WithCancel(h.t.Context())
+// runStore runs store until stop is called or the test ends.
+func runStore(t testing.TB, store *Store) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
 	var group sync.WaitGroup
-	store := New(h.options)
 	group.Go(func() { store.Run(ctx) })
-	h.store, h.stop = store, func() { cancel(); group.Wait() }
-	h.t.Cleanup(h.stop)
+	t.Cleanup(group.Wait)
+	return func() { cancel(); group.Wait() }
+}
+
+func (h *harness) startStore() {
+	h.store = New(h.options)
+	h.stop = runStore(h.t, h.store)
 }
 
 // publishBlocks extends the chain by count heights and publishes every block.
