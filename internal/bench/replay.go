@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"runtime"
-	"slices"
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/event"
@@ -113,9 +112,5 @@ func (r *ReplayResult) setDurations(durations []time.Duration) {
 		r.ReplaySeconds += duration.Seconds()
 	}
 	r.OperationsPerSecond = float64(r.OperationCount) / r.ReplaySeconds
-	slices.Sort(durations)
-	getPercentileMs := func(percent int) float64 {
-		return durations[(len(durations)*percent+99)/100-1].Seconds() * 1e3
-	}
-	r.BlockMsP50, r.BlockMsP99, r.BlockMsMax = getPercentileMs(50), getPercentileMs(99), getPercentileMs(100)
+	r.BlockMsP50, r.BlockMsP99, r.BlockMsMax = ComputePercentilesMs(durations)
 }
