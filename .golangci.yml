@@ -106,6 +106,7 @@ linters:
           allow:
             - github.com/kaldera-market/kaldera/internal/ledgersim
             - github.com/kaldera-market/kaldera/internal/httpserve
+            - github.com/kaldera-market/kaldera/internal/percentile
           deny:
             - { pkg: github.com/kaldera-market/kaldera/internal, desc: the base ledger knows nothing about the exchange }
             - { pkg: github.com/kaldera-market/kaldera/protocol, desc: the base ledger knows nothing about the exchange }

@@ -80,7 +80,8 @@ func (a *Auditor) auditHeartbeat(sender ledger.Address, heartbeat protocol.Heart
 	a.evidence.P5.HeartbeatCount++
 	isCorrect := heartbeat.StateHash == block.checkpoint.StateHash
 	// Anyone with the minimum bond can send heartbeats, so only a signer's can break P5.
-	if !isCorrect && slices.ContainsFunc(a.custody.authority.Keys, func(key ledger.WeightedKey) bool { return key.Key.Address() == sender }) {
+	isSender := func(key ledger.WeightedKey) bool { return key.Key.Address() == sender }
+	if !isCorrect && slices.ContainsFunc(a.custody.authority.Keys, isSender) {
 		a.agreement.addMismatch(sender, heartbeat.FinalHeight, "sent a heartbeat with state hash %s, expected %s",
 			heartbeat.StateHash, block.checkpoint.StateHash)
 	}
@@ -96,7 +97,8 @@ func (a *Auditor) checkAgreement(log *violationLog, faultyKeys []ledger.PublicKe
 		if slices.ContainsFunc(faultyKeys, func(key ledger.PublicKey) bool { return key.Address() == signer }) {
 			evidence.FaultyHashCount += first.count
 		} else {
-			log.addViolation(PromiseAgreement, first.height, "the node with signing address %s %s (mismatches: %d)", signer, first.message, first.count)
+			log.addViolation(PromiseAgreement, first.height, "the node with signing address %s %s (mismatches: %d)",
+				signer, first.message, first.count)
 		}
 	}
 }

@@ -32,7 +32,8 @@ func TestWrongHashIsReportedUnlessTheNodeIsDeclaredFaulty(t *testing.T) {
 	} {
 		t.Run(expected, func(t *testing.T) {
 			f := newFixture(t)
-			f.produceBlock(f.NewOperations(alice, protocol.Bond{Amount: replaytest.Bond}, protocol.NewSetSigningKey(replaytest.ChainID, alice, replaytest.TraderKey(1))))
+			f.produceBlock(f.NewOperations(alice, protocol.Bond{Amount: replaytest.Bond},
+				protocol.NewSetSigningKey(replaytest.ChainID, alice, replaytest.TraderKey(1))))
 			// A candidate's wrong hash is no violation.
 			f.produceBlock(f.NewOperations(bob, protocol.Heartbeat{StateHash: ledger.Hash{1}}))
 			f.RecordAttestation(signCheckpoint(f.chain.Head()))
@@ -41,7 +42,8 @@ func TestWrongHashIsReportedUnlessTheNodeIsDeclaredFaulty(t *testing.T) {
 			}
 			publish(f, signCheckpoint(f.chain.Head()))
 			f.expectViolations(Conditions{}, expected)
-			if count := f.expectViolations(Conditions{FaultyKeys: []ledger.PublicKey{key.PublicKey()}}).Evidence.P5.FaultyHashCount; count != 1 {
+			declared := Conditions{FaultyKeys: []ledger.PublicKey{key.PublicKey()}}
+			if count := f.expectViolations(declared).Evidence.P5.FaultyHashCount; count != 1 {
 				t.Errorf("faulty hash count is %d, expected 1", count)
 			}
 		})

@@ -28,8 +28,6 @@ type Auditor struct {
 	blocks     []blockSummary
 	rejections map[string]int
 	evidence   Evidence
-	// isFrozen is set once a theft has frozen the exchange, which then owes and credits nothing more.
-	isFrozen bool
 }
 
 // blockSummary is what the audit remembers of one block.
@@ -90,9 +88,8 @@ func (a *Auditor) ApplyBlock(encoded []byte) error {
 
 func (a *Auditor) auditEvents(events *event.Block) {
 	a.startBlock(events.Checkpoint)
-	a.isFrozen = events.Theft != nil
 	a.auditTransactions(events)
-	if !a.isFrozen {
+	if !a.isFrozen() {
 		a.balances.applyTrades(events.Trades)
 		a.applyOrders(events.Orders)
 		a.recordSealedBatches(events.Sealed)
@@ -109,10 +106,14 @@ func (a *Auditor) startBlock(checkpoint protocol.Checkpoint) {
 
 func (a *Auditor) finishBlock() {
 	head := a.getHead()
-	head.custodyBalances, head.authority, head.SignerCount = a.custody.balances, a.custody.authority, len(a.custody.authority.Keys)
+	head.custodyBalances, head.authority = a.custody.balances, a.custody.authority
+	head.SignerCount = len(head.authority.Keys)
 	a.evidence.P6.UnpaidPayoutCountMax = max(a.evidence.P6.UnpaidPayoutCountMax, a.payouts.unpaidCount)
 	a.compareEarlyAttestations()
 }
+
+// isFrozen reports whether a theft has frozen the exchange, which then owes and credits nothing more.
+func (a *Auditor) isFrozen() bool { return a.chain.State().Theft() != nil }
 
 func (a *Auditor) getHead() *blockSummary { return &a.blocks[len(a.blocks)-1] }
 

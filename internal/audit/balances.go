@@ -28,7 +28,9 @@ type balanceSheet struct {
 }
 
 func newBalanceSheet(genesis *protocol.Genesis) balanceSheet {
-	sheet := balanceSheet{catalog: &genesis.Catalog, accounts: make(map[ledger.Address]*traderAccount, len(genesis.Allocations))}
+	sheet := balanceSheet{
+		catalog: &genesis.Catalog, accounts: make(map[ledger.Address]*traderAccount, len(genesis.Allocations)),
+	}
 	for _, allocation := range genesis.Allocations {
 		copy(sheet.ensureAccount(allocation.Owner).totals[:], allocation.Balances)
 	}
@@ -111,7 +113,8 @@ func (a *Auditor) checkOperatorFunds() {
 		account.totals = actual
 	}
 	if actualFunds != sheet.operatorFunds {
-		a.addViolation(PromiseDeposits, "bonds and unclaimed fees are %v base units by asset, expected %v", actualFunds, sheet.operatorFunds)
+		a.addViolation(PromiseDeposits, "bonds and unclaimed fees are %v base units by asset, expected %v",
+			actualFunds, sheet.operatorFunds)
 	}
 	sheet.operatorFunds, sheet.operatorOwners = actualFunds, owners
 }
@@ -131,7 +134,8 @@ func (a *Auditor) compareAccount(log *violationLog, expected amounts, account ex
 	actual := sumBalances(account)
 	for asset := range protocol.AssetID(len(a.genesis.Assets)) {
 		if expected[asset] > protocol.AmountMax {
-			log.addViolation(PromiseDeposits, a.getHead().Height, "account %s is overdrawn by %s", account.Owner, a.formatAmount(asset, -expected[asset]))
+			log.addViolation(PromiseDeposits, a.getHead().Height, "account %s is overdrawn by %s",
+				account.Owner, a.formatAmount(asset, -expected[asset]))
 		} else if actual[asset] != expected[asset] {
 			log.addViolation(PromiseDeposits, a.getHead().Height, "account %s has %s, expected %s",
 				account.Owner, a.formatAmount(asset, actual[asset]), a.formatAmount(asset, expected[asset]))

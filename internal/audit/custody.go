@@ -44,7 +44,9 @@ type custodyAccount struct {
 func newCustodyAccount(genesis *protocol.Genesis) custodyAccount {
 	// CheckCustodyAccount compares this authority with the ledger's.
 	authority := &signers.NewGenesisSet(genesis).Authority
-	custody := custodyAccount{authority: authority, authorityVersion: genesis.Custody.AuthorityVersion, activeSet: new(signerSet)}
+	custody := custodyAccount{
+		authority: authority, authorityVersion: genesis.Custody.AuthorityVersion, activeSet: new(signerSet),
+	}
 	for _, operator := range genesis.Operators {
 		custody.activeSet.owners = append(custody.activeSet.owners, operator.Owner)
 		custody.activeSet.bonds = append(custody.activeSet.bonds, operator.Bond)
@@ -110,11 +112,13 @@ func (a *Auditor) auditCustodyTransaction(transaction *ledger.IncludedTransactio
 	if isSealed {
 		sealing := a.findBlock(a.custody.outstanding[0].sealedHeight).checkpoint
 		if transaction.Anchor != (ledger.BlockRef{Height: sealing.Height, Hash: sealing.BlockHash}) {
-			a.addViolation(PromiseCustody, "custody transaction %s is not anchored to block %d, which sealed it", id, sealing.Height)
+			a.addViolation(PromiseCustody, "custody transaction %s is not anchored to block %d, which sealed it",
+				id, sealing.Height)
 		}
 		a.custody.outstanding = a.custody.outstanding[1:]
 	} else {
-		a.addViolation(PromiseCustody, "custody transaction %s with sequence %d is not the next sealed batch", id, transaction.Sequence)
+		a.addViolation(PromiseCustody, "custody transaction %s with sequence %d is not the next sealed batch",
+			id, transaction.Sequence)
 	}
 	for _, operation := range transaction.Operations {
 		switch operation.Kind() {
@@ -134,11 +138,13 @@ func (a *Auditor) auditCustodyTransaction(transaction *ledger.IncludedTransactio
 func (a *Auditor) checkSignedWeight(id ledger.Hash, transaction *ledger.IncludedTransaction) {
 	weight, threshold := a.custody.authority.SumWeight(transaction.Signers), a.custody.authority.Threshold
 	if weight < threshold || transaction.AuthorityVersion != a.custody.authorityVersion {
-		a.addViolation(PromiseCustody, "custody transaction %s has weight %d under authority version %d, expected at least %d under version %d",
+		a.addViolation(PromiseCustody,
+			"custody transaction %s has weight %d under authority version %d, expected at least %d under version %d",
 			id, weight, transaction.AuthorityVersion, threshold, a.custody.authorityVersion)
 	}
 	evidence, ratio := &a.evidence.P4, float64(weight)/float64(threshold)
-	if evidence.CustodyTransactionCount++; evidence.CustodyTransactionCount == 1 || ratio < evidence.WeightToThresholdRatioMin {
+	evidence.CustodyTransactionCount++
+	if evidence.CustodyTransactionCount == 1 || ratio < evidence.WeightToThresholdRatioMin {
 		evidence.WeightToThresholdRatioMin = ratio
 	}
 }
@@ -154,7 +160,8 @@ func (a *Auditor) CheckCustodyAccount(account ledger.Account) {
 		a.log.addViolation(PromiseCustody, account.Height, "the ledger's authority for custody is not the signer set")
 	}
 	for asset := range protocol.AssetID(len(a.genesis.Assets)) {
-		if actual := account.Balances[a.genesis.Assets[asset].Symbol]; a.genesis.IsCoin(asset) && actual != block.custodyBalances[asset] {
+		actual := account.Balances[a.genesis.Assets[asset].Symbol]
+		if a.genesis.IsCoin(asset) && actual != block.custodyBalances[asset] {
 			a.log.addViolation(PromiseDeposits, account.Height, "the ledger reports %s in custody, expected %s",
 				a.formatAmount(asset, actual), a.formatAmount(asset, block.custodyBalances[asset]))
 		}

@@ -20,6 +20,10 @@ type eviction struct {
 
 func (a *Auditor) listEvictions() []eviction {
 	var evictions []eviction
+	unpaidUntilHeight := a.getHead().Height + 1
+	if a.isFrozen() {
+		unpaidUntilHeight = a.chain.State().Theft().Height
+	}
 	for _, record := range a.payouts.records {
 		if record.Kind != protocol.LimitRefund {
 			continue
@@ -29,7 +33,7 @@ func (a *Auditor) listEvictions() []eviction {
 		}
 		last := &evictions[len(evictions)-1]
 		last.refundCount++
-		last.lastPaidHeight = max(last.lastPaidHeight, cmp.Or(record.PaidHeight, a.getHead().Height+1))
+		last.lastPaidHeight = max(last.lastPaidHeight, cmp.Or(record.PaidHeight, unpaidUntilHeight))
 	}
 	return evictions
 }
@@ -96,7 +100,8 @@ func (d *delayAnalysis) listLostBlocks(evicted eviction) []DelayCause {
 // countEarlierPayouts counts the payouts that rightly go before the refunds of the eviction at evictionHeight.
 func countEarlierPayouts(records []*PayoutRecord, evictionHeight uint64) (count int) {
 	for _, record := range records {
-		if record.SealedHeight < evictionHeight || (record.Kind == protocol.LimitRefund && record.CauseHeight < evictionHeight) {
+		if record.SealedHeight < evictionHeight ||
+			(record.Kind == protocol.LimitRefund && record.CauseHeight < evictionHeight) {
 			count++
 		}
 	}

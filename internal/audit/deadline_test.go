@@ -29,8 +29,10 @@ func (f *fixture) evictTraders(traderCount int) {
 func (f *fixture) expectLateBlocks(conditions Conditions, latencyBlocks uint64, expected map[DelayCause]int) {
 	f.t.Helper()
 	report := f.expectViolations(conditions)
-	if actual := report.Evidence.P2.LateBlocksByCause; report.RefundLatencyBlocks.Max != latencyBlocks || !maps.Equal(actual, expected) {
-		f.t.Errorf("latency is %+v with causes %v, expected %d with %v", report.RefundLatencyBlocks, actual, latencyBlocks, expected)
+	actual := report.Evidence.P2.LateBlocksByCause
+	if report.RefundLatencyBlocks.Max != latencyBlocks || !maps.Equal(actual, expected) {
+		f.t.Errorf("latency is %+v with causes %v, expected %d with %v",
+			report.RefundLatencyBlocks, actual, latencyBlocks, expected)
 	}
 }
 
@@ -66,9 +68,24 @@ func TestUnpaidRefundIsLateOnceItsLastBlockIsFinal(t *testing.T) {
 	f.expectViolations(Conditions{}, lateViolation)
 }
 
+func TestTheftStopsTheDeadlineButHidesNoEarlierViolation(t *testing.T) {
+	for blocksBeforeTheft, expected := range map[int][]string{
+		39: {unsealedViolation}, 40: {unsealedViolation, lateViolation},
+	} {
+		f := newFixture(t)
+		f.evictTraders(1)
+		f.produceEmptyBlocks(blocksBeforeTheft)
+		theft := f.signBatches()[0]
+		theft.Operations = make([]ledger.Operation, 1)
+		f.produceBlock(theft)
+		f.produceEmptyBlocks(5)
+		f.expectViolations(Conditions{}, expected...)
+	}
+}
+
 func TestEachLateBlockNeedsItsOwnCause(t *testing.T) {
 	f := newFixture(t)
-	custody := f.Auditor.genesis.Custody.Address
+	custody := f.genesis.Custody.Address
 	f.evictTraders(ledger.TransfersPerBlockMax)
 	for range 2 {
 		f.produceBlock(f.NewDeposit(alice, replaytest.USD, 1, ""))
@@ -89,7 +106,8 @@ func TestEachLateBlockNeedsItsOwnCause(t *testing.T) {
 		{Forks: []ledgerapi.Fork{{FirstHeight: 1, TipHeight: 3}}},
 		{Holds: []ledgerapi.Hold{{Address: alice, IsActive: true}}},
 		{Outages: []HeightRange{{First: 43, Last: 99}}},
-		{Outages: []HeightRange{{First: 9, Last: 9}}, Holds: []ledgerapi.Hold{{Address: custody, FirstHeight: 9, LastHeight: 9}}},
+		{Outages: []HeightRange{{First: 9, Last: 9}},
+			Holds: []ledgerapi.Hold{{Address: custody, FirstHeight: 9, LastHeight: 9}}},
 	} {
 		f.expectViolations(conditions, lateViolation)
 	}

@@ -114,7 +114,8 @@ func (d *delayAnalysis) findStallStart() uint64 {
 	recent := d.blocks[max(0, len(d.blocks)-1-stallBlocksMax):]
 	for index := len(recent) - 1; index > 0; index-- {
 		// Forks go on throughout a stall, so they do not end one.
-		if cause := d.explainBlock(&recent[index]); recent[index].PayoutCount > 0 || (cause != CauseUnexplained && cause != CauseFork) {
+		cause := d.explainBlock(&recent[index])
+		if recent[index].PayoutCount > 0 || (cause != CauseUnexplained && cause != CauseFork) {
 			return recent[index].Height
 		}
 	}

@@ -41,7 +41,7 @@ func newFixture(t testing.TB) *fixture {
 
 func (f *fixture) produceBlock(transactions ...ledger.IncludedTransaction) {
 	f.t.Helper()
-	if final := f.chain.Final(); f.Height()%f.Auditor.genesis.Parameters[protocol.HeartbeatIntervalBlocks] == 0 {
+	if final := f.chain.Final(); f.Height()%f.genesis.Parameters[protocol.HeartbeatIntervalBlocks] == 0 {
 		for index := f.silentNodeCount; index < operatorCount; index++ {
 			heartbeat := protocol.Heartbeat{FinalHeight: final.Height, StateHash: final.StateHash}
 			transactions = append(transactions, f.NewOperations(replaytest.SigningKey(index).Address(), heartbeat))
@@ -90,7 +90,7 @@ func (f *fixture) requestWithdrawal() {
 
 // newPriceFeeds returns every operator's report that all markets are at price.
 func (f *fixture) newPriceFeeds(price uint64) (feeds []ledger.IncludedTransaction) {
-	feed := protocol.PriceFeed{Prices: slices.Repeat([]uint64{price}, len(f.Auditor.genesis.Markets))}
+	feed := protocol.PriceFeed{Prices: slices.Repeat([]uint64{price}, len(f.genesis.Markets))}
 	for index := range operatorCount {
 		feeds = append(feeds, f.NewOperations(replaytest.OwnerKey(index).Address(), feed))
 	}

@@ -59,13 +59,15 @@ func (a *Auditor) checkLimit() {
 	for index, market := range a.genesis.Markets {
 		if market.Token == a.genesis.BondAsset {
 			price := new(big.Int).SetUint64(a.updatePrice(protocol.MarketID(index)))
-			heldValue.Add(heldValue, new(big.Rat).SetFrac(multiplyExactly(a.bids.heldTotals[market.Coin], bondScale), price))
+			heldValue.Add(heldValue,
+				new(big.Rat).SetFrac(multiplyExactly(a.bids.heldTotals[market.Coin], bondScale), price))
 		}
 	}
 	collateral := a.custody.computeCollateral()
 	limit := new(big.Rat).SetUint64(collateral)
 	if heldValue.Cmp(limit) > 0 {
-		a.addViolation(PromiseLimit, "open bids hold coins worth %s base units of the bond asset, the limit is %d", heldValue.FloatString(3), collateral)
+		a.addViolation(PromiseLimit, "open bids hold coins worth %s base units of the bond asset, the limit is %d",
+			heldValue.FloatString(3), collateral)
 	}
 	a.evidence.P1.CheckedBlockCount++
 	if collateral > 0 {
@@ -82,7 +84,8 @@ func (a *Auditor) updatePrice(market protocol.MarketID) uint64 {
 	var prices []uint64
 	for _, owner := range a.custody.activeSet.owners {
 		operator, found := registry.FindOperator(owner)
-		if found && len(operator.Feed) > 0 && operator.Feed[market] > 0 && a.getHead().Height < operator.FeedHeight+freshBlocks {
+		if found && len(operator.Feed) > 0 && operator.Feed[market] > 0 &&
+			a.getHead().Height < operator.FeedHeight+freshBlocks {
 			prices = append(prices, operator.Feed[market])
 		}
 	}
@@ -98,7 +101,8 @@ func (a *Auditor) checkAllBids(log *violationLog) {
 	var heldTotals amounts
 	for order := range a.chain.State().Orders() {
 		if order.Side == protocol.Buy {
-			heldTotals[a.genesis.Markets[order.Market].Coin] += a.computeHeldCoins(order.Market, order.Price, order.Remaining)
+			coin := a.genesis.Markets[order.Market].Coin
+			heldTotals[coin] += a.computeHeldCoins(order.Market, order.Price, order.Remaining)
 		}
 	}
 	if heldTotals != a.bids.heldTotals {

@@ -28,7 +28,8 @@ func newHeartbeatRecord(height uint64, parameters protocol.Parameters, isHealthy
 func (a *Auditor) recordLiveness(sender ledger.Address, finalHeight uint64, isHashCorrect bool) {
 	height, parameters := a.getHead().Height, a.chain.State().Signers().Parameters()
 	isHealthy := isHashCorrect && height <= finalHeight+heartbeatDelayBlocks+parameters[protocol.LagBlocksMax]
-	a.agreement.heartbeats[sender] = append(a.agreement.heartbeats[sender], newHeartbeatRecord(height, parameters, isHealthy))
+	a.agreement.heartbeats[sender] = append(a.agreement.heartbeats[sender],
+		newHeartbeatRecord(height, parameters, isHealthy))
 }
 
 // hasLiveThreshold reports whether the heartbeats show that signers of threshold weight could sign

@@ -34,14 +34,16 @@ type Network struct {
 // networkAudit is one run of AuditNetwork.
 type networkAudit struct {
 	Network
-	ledger  *ledgerhttp.Client
+	ledger *ledgerhttp.Client
+	// nodes is nil without NodeURLs.
+	nodes   *client.Client
 	details ledgerapi.Details
 	auditor *Auditor
 }
 
 // AuditNetwork audits a running network up to the block that is final when it starts. An error means
 // that the audit could not be completed; violations are in the report.
-func AuditNetwork(ctx context.Context, network Network) (*Report, error) { //nolint:revive // Network is the argument's type.
+func AuditNetwork(ctx context.Context, network Network) (*Report, error) { //nolint:revive // Audit is the verb here.
 	run, err := startNetworkAudit(ctx, network)
 	if err != nil {
 		return nil, err
@@ -65,6 +67,11 @@ func startNetworkAudit(ctx context.Context, network Network) (run *networkAudit,
 	run = &networkAudit{Network: network}
 	if run.ledger, err = ledgerhttp.NewClient(run.LedgerURL); err != nil {
 		return nil, err
+	}
+	if len(run.NodeURLs) > 0 {
+		if run.nodes, err = client.New(run.NodeURLs...); err != nil {
+			return nil, err
+		}
 	}
 	if run.details, err = run.ledger.GetDetails(ctx); err != nil {
 		return nil, err
@@ -90,20 +97,17 @@ func (n *networkAudit) fetchGenesis(ctx context.Context) (*protocol.Genesis, err
 		}
 		return protocol.DecodeGenesis(attachment)
 	}
-	if len(n.NodeURLs) == 0 {
+	if n.nodes == nil {
 		return nil, errors.New("the ledger does not serve it; pass --genesis FILE or --node URL")
 	}
-	nodes, err := client.New(n.NodeURLs...)
-	if err != nil {
-		return nil, err
-	}
-	return nodes.GetGenesis(ctx)
+	return n.nodes.GetGenesis(ctx)
 }
 
 func (n *networkAudit) replayFinalBlocks(ctx context.Context) error {
 	height, finalHeight := n.Genesis.Start.Height+1, ledger.ComputeFinalHeight(n.details.Head.Height)
 	if finalHeight < n.Genesis.Start.Height {
-		return fmt.Errorf("the genesis starts at block %d, but the ledger's final height is %d", n.Genesis.Start.Height, finalHeight)
+		return fmt.Errorf("the genesis starts at block %d, but the ledger's final height is %d",
+			n.Genesis.Start.Height, finalHeight)
 	}
 	var transfers *transferWriter
 	if n.Transfers != nil {

@@ -38,7 +38,8 @@ type testNetwork struct {
 func startTestNetwork(t *testing.T, hasAttachment bool) *testNetwork {
 	ledgerGenesis, keys := ledgertest.NewGenesis(2)
 	genesis := replaytest.NewGenesis(operatorCount, 0)
-	genesis.ChainID, genesis.ProducerKey, genesis.Custody.Address = ledgerGenesis.ChainID, ledgerGenesis.ProducerKey, keys[0].Address()
+	genesis.ChainID, genesis.ProducerKey = ledgerGenesis.ChainID, ledgerGenesis.ProducerKey
+	genesis.Custody.Address = keys[0].Address()
 	ledgerGenesis.Accounts[0].Balances, ledgerGenesis.Accounts[0].Authority = nil, &signers.NewGenesisSet(genesis).Authority
 	genesis.Start = ledgerGenesis.ComputeBlockRef()
 	options := service.InitOptions{ProducerKey: ledgertest.NewProducerKey()}
@@ -50,7 +51,8 @@ func startTestNetwork(t *testing.T, hasAttachment bool) *testNetwork {
 	transfer := &ledger.Transfer{To: genesis.Custody.Address, Coin: ledgertest.Coin, Amount: 1_500, Memo: "two\nlines"}
 	deposit := ledgertest.SignOperations(keys[1], 0, 0, []ledger.Operation{{Transfer: transfer}})
 	requireValue(server.Client.SubmitTransactions(t.Context(), deposit))
-	events := requireValue(chain.Apply(requireValue(server.Client.GetBlock(t.Context(), requireValue(server.Step()).Height))))
+	encoded := requireValue(server.Client.GetBlock(t.Context(), requireValue(server.Step()).Height))
+	events := requireValue(chain.Apply(encoded))
 	refund := ledger.SignTransaction(genesis.ChainID, events.Sealed[0].Transaction,
 		replaytest.SigningKey(0), replaytest.SigningKey(1), replaytest.SigningKey(2))
 	requireValue(server.Client.SubmitTransactions(t.Context(), refund))
@@ -78,7 +80,8 @@ func (n *testNetwork) startNode(t *testing.T, index int, checkpoint protocol.Che
 func TestLedgerURLAloneYieldsReportAndTransfers(t *testing.T) {
 	network := startTestNetwork(t, true)
 	var transfers strings.Builder
-	report := expectViolations(t, requireValue(AuditNetwork(t.Context(), Network{LedgerURL: network.server.URL, Transfers: &transfers})))
+	report := expectViolations(t,
+		requireValue(AuditNetwork(t.Context(), Network{LedgerURL: network.server.URL, Transfers: &transfers})))
 	encoded := string(requireValue(json.Marshal(report)))
 	for _, expected := range []string{
 		`"violations":[]`, `"skipped_line_count":0`, `"final_height":2`, `"fork_count":1`, `"rotation_count":0`, `"signer_count":4`,
@@ -102,7 +105,8 @@ func TestLedgerURLAloneYieldsReportAndTransfers(t *testing.T) {
 
 func TestNodesSupplyGenesisAndAttestations(t *testing.T) {
 	network := startTestNetwork(t, false)
-	if _, err := AuditNetwork(t.Context(), Network{LedgerURL: network.server.URL}); err == nil || !strings.Contains(err.Error(), "--genesis") {
+	_, err := AuditNetwork(t.Context(), Network{LedgerURL: network.server.URL})
+	if err == nil || !strings.Contains(err.Error(), "--genesis") {
 		t.Errorf("error is %v, expected one that names --genesis", err)
 	}
 	wrong := network.checkpoint
@@ -111,7 +115,8 @@ func TestNodesSupplyGenesisAndAttestations(t *testing.T) {
 	report := requireValue(AuditNetwork(t.Context(), Network{LedgerURL: network.server.URL, NodeURLs: nodeURLs}))
 	var text strings.Builder
 	expectViolations(t, report, "P5 "+replaytest.SigningKey(1).Address().String()).WriteText(&text)
-	for _, expected := range []string{"VIOLATED  0 heartbeats; 2 attestations from 2 nodes", network.server.URL + " was not checked", "P5 at block 1"} {
+	for _, expected := range []string{"VIOLATED  0 heartbeats; 2 attestations from 2 nodes",
+		network.server.URL + " was not checked", "P5 at block 1"} {
 		if !strings.Contains(text.String(), expected) {
 			t.Errorf("text lacks %q:\n%s", expected, &text)
 		}
@@ -122,8 +127,11 @@ func TestGenesisThatDoesNotMatchTheLedgerIsReported(t *testing.T) {
 	network := startTestNetwork(t, false)
 	audited := Network{LedgerURL: network.server.URL, Genesis: network.genesis}
 	network.genesis.Operators[3].Bond++
-	network.genesis.Allocations = []protocol.Allocation{{Owner: alice, Balances: []uint64{replaytest.Coin: 1, replaytest.ASH: 0}}}
-	expectViolations(t, requireValue(AuditNetwork(t.Context(), audited)), "P4 is not the signer set", "P3 reports 0.000 COIN in custody")
+	network.genesis.Allocations = []protocol.Allocation{
+		{Owner: alice, Balances: []uint64{replaytest.Coin: 1, replaytest.ASH: 0}},
+	}
+	expectViolations(t, requireValue(AuditNetwork(t.Context(), audited)), "P4 is not the signer set",
+		"P3 reports 0.000 COIN in custody")
 	network.genesis.ChainID = "other"
 	if _, err := AuditNetwork(t.Context(), audited); err == nil || !strings.Contains(err.Error(), `for chain "other"`) {
 		t.Errorf("error is %v, expected one that names the chain", err)

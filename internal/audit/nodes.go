@@ -64,9 +64,10 @@ func fetchAttestations(ctx context.Context, nodeURL string, finalHeight uint64) 
 		return nil, err
 	}
 	endHeight := min(finalHeight, status.FinalHeight) + 1
-	page, err := client.CollectPages(attestationsPerNodeMax, func(request client.PageRequest) (*api.Page[protocol.Attestation], error) {
-		return node.ListAttestations(ctx, endHeight-min(endHeight, attestationsPerNodeMax), request)
-	})
+	page, err := client.CollectPages(attestationsPerNodeMax,
+		func(request client.PageRequest) (*api.Page[protocol.Attestation], error) {
+			return node.ListAttestations(ctx, endHeight-min(endHeight, attestationsPerNodeMax), request)
+		})
 	if err != nil {
 		return nil, err
 	}

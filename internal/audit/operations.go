@@ -40,7 +40,7 @@ func (a *Auditor) auditTransactions(events *event.Block) {
 			source.operationIndex, source.isRejected = operationIndex, isRejected[cause]
 			if transfer := operation.Transfer; transfer != nil && transfer.To == a.genesis.Custody.Address {
 				a.auditDeposit(&source, transfer, outcomes[cause])
-			} else if operation.Kind() == ledger.KindData && !source.isRejected && !a.isFrozen {
+			} else if operation.Kind() == ledger.KindData && !source.isRejected && !a.isFrozen() {
 				// A payload that does not decode has no effect here, so any effect that it had fails a balance check.
 				decoded, _ := protocol.DecodeOperation(operation.Data)
 				a.applyOperation(&source, decoded)
@@ -58,13 +58,15 @@ func (a *Auditor) auditDeposit(source *operationContext, transfer *ledger.Transf
 		a.custody.balances[asset] += transfer.Amount
 	}
 	switch {
-	case a.isFrozen:
+	case a.isFrozen():
 	case !isCoin || len(outcomes) != 1:
 		a.addViolation(PromiseDeposits, "the deposit of %d base units of %q from %s was credited or refunded %d times",
 			transfer.Amount, transfer.Coin, sender, len(outcomes))
 	case outcomes[0].RefundReason != protocol.ReasonNone:
 		a.evidence.P3.RefundedCount++
-		a.addPayout(PayoutRecord{ID: a.computePayoutID(source), Kind: protocol.DepositRefund, To: sender, Asset: asset, Amount: transfer.Amount})
+		a.addPayout(PayoutRecord{
+			ID: a.computePayoutID(source), Kind: protocol.DepositRefund, To: sender, Asset: asset, Amount: transfer.Amount,
+		})
 	default:
 		a.evidence.P3.CreditedCount++
 		memo, err := protocol.ParseDepositMemo(&a.genesis.Catalog, asset, transfer.Memo)

@@ -26,7 +26,8 @@ func getPromise(kind protocol.PayoutKind) Promise {
 
 func (a *Auditor) addPayout(record PayoutRecord) {
 	if earlier := a.payouts.byID[record.ID]; earlier != nil {
-		a.addViolation(getPromise(record.Kind), "the request for %s %s was already executed in block %d", record.Kind, record.ID, earlier.CauseHeight)
+		a.addViolation(getPromise(record.Kind), "the request for %s %s was already executed in block %d",
+			record.Kind, record.ID, earlier.CauseHeight)
 		return
 	}
 	record.CauseHeight = a.getHead().Height
@@ -57,10 +58,12 @@ func (a *Auditor) auditPayment(transfer *ledger.Transfer) {
 	memo, err := protocol.ParsePayoutMemo(transfer.Memo)
 	switch record := a.payouts.byID[memo.ID]; {
 	case err != nil || record == nil:
-		a.addViolation(PromiseCustody, "custody paid %d base units of %q to %s with memo %.80q, which names no payout that is owed",
+		a.addViolation(PromiseCustody,
+			"custody paid %d base units of %q to %s with memo %.80q, which names no payout that is owed",
 			transfer.Amount, transfer.Coin, transfer.To, transfer.Memo)
 	case record.PaidHeight != 0:
-		a.addViolation(getPromise(record.Kind), "%s %s was paid again; block %d paid it first", record.Kind, record.ID, record.PaidHeight)
+		a.addViolation(getPromise(record.Kind), "%s %s was paid again; block %d paid it first",
+			record.Kind, record.ID, record.PaidHeight)
 	case !isCoin || asset != record.Asset || transfer.Amount != record.Amount || transfer.To != record.To:
 		a.addViolation(PromiseCustody, "%s %s paid %d base units of %q to %s, expected %s to %s", record.Kind, record.ID,
 			transfer.Amount, transfer.Coin, transfer.To, a.formatAmount(record.Asset, record.Amount), record.To)

@@ -71,7 +71,8 @@ func TestLostPayoutIsReported(t *testing.T) {
 	t.Run("when it was accepted but never queued", func(t *testing.T) {
 		f := newFixture(t)
 		f.modifyEvents = func(events *event.Block) { events.Rejections = nil }
-		f.produceBlock(f.NewDeposit(alice, replaytest.USD, 5, ""), f.NewOperations(alice, protocol.Withdraw{Asset: replaytest.USD, Amount: 5}))
+		f.produceBlock(f.NewDeposit(alice, replaytest.USD, 5, ""),
+			f.NewOperations(alice, protocol.Withdraw{Asset: replaytest.USD, Amount: 5}))
 		f.expectViolations(Conditions{}, "P6 no record of it", "P3 has 0.005 USD")
 	})
 	t.Run("when live signers stop paying", func(t *testing.T) {
@@ -100,7 +101,8 @@ func TestForkAffectsOnlyThePayoutsThatItSpans(t *testing.T) {
 	f.requestWithdrawal() // Block 5, its tip.
 	f.drainBatches()
 	report := f.expectViolations(Conditions{Forks: []ledgerapi.Fork{{FirstHeight: 3, TipHeight: 5}}})
-	if report.WithdrawalLatencyBlocks != (Latency{3, 1, 3, 3}) || report.ForkFreeWithdrawalLatencyBlocks != (Latency{2, 1, 1, 1}) ||
+	if report.WithdrawalLatencyBlocks != (Latency{3, 1, 3, 3}) ||
+		report.ForkFreeWithdrawalLatencyBlocks != (Latency{2, 1, 1, 1}) ||
 		report.UnusedTransferSlots != 0 || report.ForkCount != 1 {
 		t.Errorf("report is %+v", report)
 	}

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/kaldera-market/kaldera/internal/percentile"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -26,10 +27,10 @@ func (a *Auditor) BuildReport(conditions Conditions) *Report {
 	a.checkAllBids(log)
 	a.checkAgreement(log, conditions.FaultyKeys, &report.Evidence.P5)
 	// After a theft, which is already a violation, honest nodes rightly stop paying.
-	if !a.isFrozen {
+	if !a.isFrozen() {
 		a.checkUnpaidPayouts(log, delays)
-		report.Evidence.P2 = delays.checkRefundDeadlines(log)
 	}
+	report.Evidence.P2 = delays.checkRefundDeadlines(log)
 	report.UnusedTransferSlots, report.Evidence.P6.UnusedSlotsByCause = delays.countUnusedSlots()
 	report.addRecords(delays)
 	report.addLatencies()
@@ -64,8 +65,10 @@ func (r *Report) addLatencies() {
 			return record.Kind == kind && (includesForks || !record.IsForkAffected)
 		})
 	}
-	r.WithdrawalLatencyBlocks, r.ForkFreeWithdrawalLatencyBlocks = summarize(protocol.Withdrawal, true), summarize(protocol.Withdrawal, false)
-	r.RefundLatencyBlocks, r.ForkFreeRefundLatencyBlocks = summarize(protocol.LimitRefund, true), summarize(protocol.LimitRefund, false)
+	r.WithdrawalLatencyBlocks = summarize(protocol.Withdrawal, true)
+	r.ForkFreeWithdrawalLatencyBlocks = summarize(protocol.Withdrawal, false)
+	r.RefundLatencyBlocks = summarize(protocol.LimitRefund, true)
+	r.ForkFreeRefundLatencyBlocks = summarize(protocol.LimitRefund, false)
 	r.DepositRefundLatencyBlocks = summarize(protocol.DepositRefund, true)
 }
 
@@ -77,10 +80,7 @@ func (r *Report) SummarizeLatency(isSelected func(PayoutRecord) bool) Latency {
 			latencies = append(latencies, record.PaidHeight-record.CauseHeight)
 		}
 	}
-	if len(latencies) == 0 {
-		return Latency{}
-	}
 	slices.Sort(latencies)
-	findPercentile := func(percent int) uint64 { return latencies[(len(latencies)*percent-1)/100] }
-	return Latency{Count: len(latencies), P50: findPercentile(50), P99: findPercentile(99), Max: findPercentile(100)}
+	findLatency := func(percent int) uint64 { return percentile.FindNearestRank(latencies, percent) }
+	return Latency{Count: len(latencies), P50: findLatency(50), P99: findLatency(99), Max: findLatency(100)}
 }

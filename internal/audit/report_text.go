@@ -10,7 +10,8 @@ import (
 
 // WriteText writes the report for a person to read.
 func (r *Report) WriteText(output io.Writer) {
-	fmt.Fprintf(output, "Final height %d; signers %d, rotations %d, forks %d\n", r.FinalHeight, r.SignerCount, r.RotationCount, r.ForkCount)
+	fmt.Fprintf(output, "Final height %d; signers %d, rotations %d, forks %d\n",
+		r.FinalHeight, r.SignerCount, r.RotationCount, r.ForkCount)
 	fmt.Fprintf(output, "Genesis hash %s\nState hash   %s\n\n", r.GenesisHash, r.StateHash)
 	r.writePromises(output)
 	r.writeLatencies(output)
@@ -45,7 +46,8 @@ func (r *Report) writePromises(output io.Writer) {
 		refunds.RefundCount, refunds.RefundsPerEvictionMax, formatCounts(refunds.LateBlocksByCause))
 	writePromise(PromiseDeposits, "deposits", "%d deposits: %d credited, %d refunded; %d balances compared",
 		deposits.DepositCount, deposits.CreditedCount, deposits.RefundedCount, deposits.BalanceComparisonCount)
-	writePromise(PromiseCustody, "custody", "%d transfers in %d transactions", custody.TransferCount, custody.CustodyTransactionCount)
+	writePromise(PromiseCustody, "custody", "%d transfers in %d transactions",
+		custody.TransferCount, custody.CustodyTransactionCount)
 	writePromise(PromiseAgreement, "state hashes", "%d heartbeats; %d attestations from %d nodes",
 		agreement.HeartbeatCount, agreement.AttestationCount, agreement.AttestingNodeCount)
 	writePromise(PromisePayouts, "payouts", "%d paid, %d unpaid; up to %d unpaid at once and %d in flight at a rotation",

@@ -43,20 +43,25 @@ The exit status is not 0 if a promise is violated or the audit cannot be complet
 			if err := printResult(command, report, report.WriteText); err != nil || report.ViolationCount == 0 {
 				return err
 			}
-			return fmt.Errorf("the audit found violations (%d); the first is %s", report.ViolationCount, report.Violations[0])
+			return fmt.Errorf("the audit found violations (%d); the first is %s",
+				report.ViolationCount, report.Violations[0])
 		},
 	}
 	addLedgerURLFlag(command, &settings.network.LedgerURL)
 	flags, conditions := command.Flags(), &settings.network.Conditions
-	flags.StringArrayVar(&settings.network.NodeURLs, "node", nil, "`URL` of a node whose attestations are compared (repeatable)")
-	flags.StringVar(&settings.genesisPath, "genesis", "", "the exchange's genesis `file` (default: from the ledger or a node)")
+	flags.StringArrayVar(&settings.network.NodeURLs, "node", nil,
+		"`URL` of a node whose attestations are compared (repeatable)")
+	flags.StringVar(&settings.genesisPath, "genesis", "",
+		"the exchange's genesis `file` (default: from the ledger or a node)")
 	flags.StringVar(&settings.transfersPath, "transfers", "", "write every final transfer to this `file` as JSON Lines")
-	flags.BoolVar(&conditions.WaitsForFinality, "waits-for-finality", false, "declare that the nodes sign only final blocks")
-	flags.Func("outage", "declare that no threshold was live for blocks `FIRST-LAST` (repeatable)", func(text string) error {
-		outage, err := parseHeightRange(text)
-		conditions.Outages = append(conditions.Outages, outage)
-		return err
-	})
+	flags.BoolVar(&conditions.WaitsForFinality, "waits-for-finality", false,
+		"declare that the nodes sign only final blocks")
+	flags.Func("outage", "declare that no threshold was live for blocks `FIRST-LAST` (repeatable)",
+		func(text string) error {
+			outage, err := parseHeightRange(text)
+			conditions.Outages = append(conditions.Outages, outage)
+			return err
+		})
 	return command
 }
 

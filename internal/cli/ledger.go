@@ -35,7 +35,8 @@ func addForkModeFlag(command *cobra.Command, name string, mode *ledgerapi.ForkMo
 	command.Flags().StringVar((*string)(mode), name, string(ledgerapi.ForkReorder),
 		"what a fork does with orphaned transactions: reorder, or drop a quarter of them as well")
 	modes := []string{string(ledgerapi.ForkReorder), string(ledgerapi.ForkDrop)}
-	cobra.CheckErr(command.RegisterFlagCompletionFunc(name, cobra.FixedCompletions(modes, cobra.ShellCompDirectiveNoFileComp)))
+	cobra.CheckErr(command.RegisterFlagCompletionFunc(name,
+		cobra.FixedCompletions(modes, cobra.ShellCompDirectiveNoFileComp)))
 }
 
 func newLedgerStepCommand() *cobra.Command {

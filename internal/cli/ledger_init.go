@@ -46,10 +46,13 @@ custody account once the key hands it to the operators' multisig.`,
 	}
 	addLedgerDirectoryFlag(command, &settings.directory)
 	flags := command.Flags()
-	flags.StringVar(&settings.chainID, "chain-id", "", "name of the chain, which every signature covers (default: a unique one)")
+	flags.StringVar(&settings.chainID, "chain-id", "",
+		"name of the chain, which every signature covers (default: a unique one)")
 	flags.StringSliceVar(&settings.coins, "coin", []string{"COIN:3", "USD:3"}, "a coin as `SYMBOL:DECIMALS` (repeatable)")
-	flags.StringArrayVar(&settings.fundedAccounts, "fund", nil, "create an account: `ADDRESS[:COIN=AMOUNT,...]` (repeatable)")
-	flags.StringSliceVar(&settings.priorityAddresses, "priority", nil, "create an account whose transactions go first: `ADDRESS` (repeatable)")
+	flags.StringArrayVar(&settings.fundedAccounts, "fund", nil,
+		"create an account: `ADDRESS[:COIN=AMOUNT,...]` (repeatable)")
+	flags.StringSliceVar(&settings.priorityAddresses, "priority", nil,
+		"create an account whose transactions go first: `ADDRESS` (repeatable)")
 	flags.BoolVar(&settings.hasFaucet, "faucet", false, "add a faucet that gives coins to anyone")
 	return command
 }
@@ -71,7 +74,9 @@ func initLedger(command *cobra.Command, settings *ledgerInitFlags) error {
 	if err := service.Init(settings.directory, genesis, options); err != nil {
 		return err
 	}
-	result := map[string]any{"chain_id": genesis.ChainID, "producer_key": genesis.ProducerKey, "head": genesis.ComputeBlockRef()}
+	result := map[string]any{
+		"chain_id": genesis.ChainID, "producer_key": genesis.ProducerKey, "head": genesis.ComputeBlockRef(),
+	}
 	return printResult(command, result, func(output io.Writer) {
 		fmt.Fprintf(output, "Created ledger %s with producer key %s.\nStart it with: kaldera ledger run --dir %q\n",
 			genesis.ChainID, genesis.ProducerKey, settings.directory)
@@ -106,9 +111,12 @@ func (f *ledgerInitFlags) buildGenesis(producerKey ledger.PublicKey) (*ledgersim
 		if err != nil {
 			return nil, fmt.Errorf("--priority: %w", err)
 		}
-		index := slices.IndexFunc(genesis.Accounts, func(account ledgersim.GenesisAccount) bool { return account.Address == address })
+		index := slices.IndexFunc(genesis.Accounts, func(account ledgersim.GenesisAccount) bool {
+			return account.Address == address
+		})
 		if index < 0 {
-			index, genesis.Accounts = len(genesis.Accounts), append(genesis.Accounts, ledgersim.GenesisAccount{Address: address})
+			index, genesis.Accounts = len(genesis.Accounts), append(genesis.Accounts,
+				ledgersim.GenesisAccount{Address: address})
 		}
 		genesis.Accounts[index].IsPriority = true
 	}
@@ -128,7 +136,8 @@ func parseFundedAccount(text string, coins []ledger.Coin) (account ledgersim.Gen
 		if coinIndex < 0 || account.Balances[coinIndex] != 0 {
 			return account, fmt.Errorf("balance %.40q is not COIN=AMOUNT, or its coin is unknown or repeated", balanceText)
 		}
-		if account.Balances[coinIndex], err = protocol.ParseAmount(strings.TrimSpace(amountText), coins[coinIndex].Decimals); err != nil {
+		if account.Balances[coinIndex], err = protocol.ParseAmount(strings.TrimSpace(amountText),
+			coins[coinIndex].Decimals); err != nil {
 			return account, err
 		}
 	}

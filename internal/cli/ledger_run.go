@@ -36,12 +36,14 @@ func (f *ledgerServerFlags) addTo(command *cobra.Command, limits *service.Limits
 	addLedgerDirectoryFlag(command, &f.directory)
 	flags := command.Flags()
 	flags.StringVar(&f.listenAddress, "listen", defaultAddress, "`host:port` of the HTTP API")
-	flags.IntVar(&limits.RequestsPerSecond, "rate-limit", service.DefaultRequestsPerSecond, "requests a second for each client address")
-	flags.Func("trusted-proxy", "`CIDR` of mirrors or proxies whose X-Forwarded-For names the client (repeatable)", func(text string) error {
-		prefix, err := netip.ParsePrefix(text)
-		limits.TrustedProxies = append(limits.TrustedProxies, prefix)
-		return err
-	})
+	flags.IntVar(&limits.RequestsPerSecond, "rate-limit", service.DefaultRequestsPerSecond,
+		"requests a second for each client address")
+	flags.Func("trusted-proxy", "`CIDR` of mirrors or proxies whose X-Forwarded-For names the client (repeatable)",
+		func(text string) error {
+			prefix, err := netip.ParsePrefix(text)
+			limits.TrustedProxies = append(limits.TrustedProxies, prefix)
+			return err
+		})
 }
 
 // runService serves until the command's context ends, and then closes running.
@@ -83,9 +85,11 @@ func newLedgerRunCommand() *cobra.Command {
 	flags.DurationVar(&settings.BlockInterval, "block-interval", service.DefaultBlockInterval, "time between blocks")
 	flags.BoolVar(&settings.IsManual, "manual", false, "produce blocks only on step and fork; implies --admin")
 	flags.BoolVar(&settings.EnableAdmin, "admin", false, "accept step, fork and hold from this machine")
-	flags.Float64Var(&settings.ForkProbability, "fork-probability", defaultForkProbability, "chance that a timed block is a fork")
+	flags.Float64Var(&settings.ForkProbability, "fork-probability", defaultForkProbability,
+		"chance that a timed block is a fork")
 	flags.Uint64Var(&settings.Seed, "seed", 0, "seed of the forks")
-	flags.Uint64Var(&settings.FaucetAmount, "faucet-amount", service.DefaultFaucetAmount, "whole units of each coin that the faucet pays")
+	flags.Uint64Var(&settings.FaucetAmount, "faucet-amount", service.DefaultFaucetAmount,
+		"whole units of each coin that the faucet pays")
 	return command
 }
 
@@ -108,7 +112,8 @@ func newLedgerMirrorCommand() *cobra.Command {
 	}
 	server.addTo(command, &settings.Limits, "127.0.0.1:8601")
 	addLedgerURLFlag(command, &settings.UpstreamURL)
-	command.Flags().Func("producer-key", "public `key` that must sign the blocks (default: the one that the ledger names on the first run)",
+	command.Flags().Func("producer-key",
+		"public `key` that must sign the blocks (default: the one that the ledger names on the first run)",
 		func(text string) error { return settings.ProducerKey.UnmarshalText([]byte(text)) })
 	return command
 }

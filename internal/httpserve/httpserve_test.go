@@ -34,7 +34,8 @@ func TestClientKey(t *testing.T) {
 func FuzzClientCannotChooseItsKey(f *testing.F) {
 	f.Add("10.0.0.3, 192.0.2.99")
 	f.Fuzz(func(t *testing.T, forged string) {
-		for _, request := range []*http.Request{newRequest("192.0.2.1:1", forged), newRequest("10.0.0.1:1", forged+", 192.0.2.1")} {
+		for _, request := range []*http.Request{newRequest("192.0.2.1:1", forged),
+			newRequest("10.0.0.1:1", forged+", 192.0.2.1")} {
 			if actual := GetClientKey(request, trustedProxies); actual != "192.0.2.1" {
 				t.Errorf("header %q changed the key to %s", forged, actual)
 			}
@@ -48,8 +49,10 @@ func TestRateLimitIsPerClientAndRefills(t *testing.T) {
 		expectResponse := func(remoteAddress string, statusCode int, retryAfter string) {
 			t.Helper()
 			recorder := httptest.NewRecorder()
-			if handler.ServeHTTP(recorder, newRequest(remoteAddress)); recorder.Code != statusCode || recorder.Header().Get("Retry-After") != retryAfter {
-				t.Errorf("response is %d with %v, expected %d with Retry-After %q", recorder.Code, recorder.Header(), statusCode, retryAfter)
+			handler.ServeHTTP(recorder, newRequest(remoteAddress))
+			if recorder.Code != statusCode || recorder.Header().Get("Retry-After") != retryAfter {
+				t.Errorf("response is %d with %v, expected %d with Retry-After %q",
+					recorder.Code, recorder.Header(), statusCode, retryAfter)
 			}
 		}
 		expectResponse("192.0.2.1:1", http.StatusOK, "")

@@ -2,6 +2,7 @@ package httpserve
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -46,6 +47,8 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler) err
 	shutdownCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
 	defer cancel()
 	_ = server.Shutdown(shutdownCtx) // After the timeout, the deferred Close ends the remaining connections.
-	<-serveErrors
+	if err := <-serveErrors; !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
 	return nil
 }

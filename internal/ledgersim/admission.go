@@ -90,18 +90,23 @@ func (l *Ledger) screenEntry(offered *entry) *refusal {
 	}
 	var exists bool
 	if offered.senderIndex, exists = l.state.indexes[offered.Sender]; !exists {
-		return newRefusal(ledger.SubmitUnknownAccount, "account %s does not exist; send it a transfer first", offered.Sender)
+		return newRefusal(ledger.SubmitUnknownAccount, "account %s does not exist; send it a transfer first",
+			offered.Sender)
 	}
 	next, headHeight := l.state.accounts[offered.senderIndex].sequences[offered.Lane], l.getHeadBlock().Height
 	switch {
 	case offered.Sequence < next:
-		return newRefusal(ledger.SubmitSequenceConsumed, "sequence is %d, but lane %d is at %d", offered.Sequence, offered.Lane, next)
+		return newRefusal(ledger.SubmitSequenceConsumed, "sequence is %d, but lane %d is at %d",
+			offered.Sequence, offered.Lane, next)
 	case offered.Sequence-next >= SequenceWindow:
-		return newRefusal(ledger.SubmitSequenceTooHigh, "sequence is %d, expected less than %d", offered.Sequence, next+SequenceWindow)
+		return newRefusal(ledger.SubmitSequenceTooHigh, "sequence is %d, expected less than %d",
+			offered.Sequence, next+SequenceWindow)
 	case offered.isExpiredAfter(headHeight):
-		return newRefusal(ledger.SubmitExpired, "expiry height is %d, but the next block is %d", offered.ExpiryHeight, headHeight+1)
+		return newRefusal(ledger.SubmitExpired, "expiry height is %d, but the next block is %d",
+			offered.ExpiryHeight, headHeight+1)
 	case !offered.Anchor.Hash.IsZero() && !l.hasBlock(offered.Anchor):
-		return newRefusal(ledger.SubmitUnknownAnchor, "block %d with hash %s is not on the chain", offered.Anchor.Height, offered.Anchor.Hash)
+		return newRefusal(ledger.SubmitUnknownAnchor, "block %d with hash %s is not on the chain",
+			offered.Anchor.Height, offered.Anchor.Hash)
 	}
 	return nil
 }
@@ -110,14 +115,17 @@ func (l *Ledger) screenEntry(offered *entry) *refusal {
 // current one, or one that a pending set_authority installs.
 func (l *Ledger) resolveAuthority(offered *entry, sender *pendingSender) (*ledger.Authority, *refusal) {
 	version, stored := offered.AuthorityVersion, &l.state.accounts[offered.senderIndex]
-	if change := sender.authorityChanges[version]; change != nil && change.Lane == offered.Lane && change.Sequence < offered.Sequence {
-		return nil, newRefusal(ledger.SubmitWrongAuthority, "authority version %d ends with sequence %d", version, change.Sequence)
+	change := sender.authorityChanges[version]
+	if change != nil && change.Lane == offered.Lane && change.Sequence < offered.Sequence {
+		return nil, newRefusal(ledger.SubmitWrongAuthority, "authority version %d ends with sequence %d",
+			version, change.Sequence)
 	}
 	if version == stored.authorityVersion {
 		return stored.authority, nil
 	}
-	change := sender.authorityChanges[version-1]
-	if version < stored.authorityVersion || change == nil || (change.Lane == offered.Lane && change.Sequence >= offered.Sequence) {
+	change = sender.authorityChanges[version-1]
+	if version < stored.authorityVersion || change == nil ||
+		(change.Lane == offered.Lane && change.Sequence >= offered.Sequence) {
 		return nil, newRefusal(ledger.SubmitWrongAuthority,
 			"authority version is %d, expected %d or one that a pending predecessor sets", version, stored.authorityVersion)
 	}
@@ -135,9 +143,11 @@ func (l *Ledger) checkCapacity(offered *entry, sender *pendingSender) *refusal {
 	switch {
 	case senderBytes <= guaranteedMemoryBytes:
 	case senderBytes > senderBytesMax:
-		return newRefusal(ledger.SubmitMempoolFull, "the account's pending transactions exceed %d bytes; retry after a block", senderBytesMax)
+		return newRefusal(ledger.SubmitMempoolFull,
+			"the account's pending transactions exceed %d bytes; retry after a block", senderBytesMax)
 	case !sender.isPriority && l.mempool.memoryBytes+offered.memoryBytes > l.options.MempoolBytesMax:
-		return newRefusal(ledger.SubmitMempoolFull, "the mempool exceeds %d bytes; retry after a block", l.options.MempoolBytesMax)
+		return newRefusal(ledger.SubmitMempoolFull, "the mempool exceeds %d bytes; retry after a block",
+			l.options.MempoolBytesMax)
 	}
 	return nil
 }
@@ -146,7 +156,8 @@ func (l *Ledger) checkCapacity(offered *entry, sender *pendingSender) *refusal {
 func (l *Ledger) insertEntry(offered *entry, sender *pendingSender) *refusal {
 	if occupant := l.mempool.bySlot[offered.getSlot()]; occupant != nil {
 		if l.hasValidAuthority(occupant, sender) {
-			return newRefusal(ledger.SubmitSequenceConflict, "pending transaction %s has sequence %d", occupant.id, occupant.Sequence)
+			return newRefusal(ledger.SubmitSequenceConflict, "pending transaction %s has sequence %d",
+				occupant.id, occupant.Sequence)
 		}
 		// A set_authority that arrived after the occupant precedes it, so the occupant can never execute.
 		l.mempool.removeEntry(occupant)
@@ -159,7 +170,8 @@ func (l *Ledger) insertEntry(offered *entry, sender *pendingSender) *refusal {
 			available := l.state.accounts[offered.senderIndex].balances[coinIndex] - sender.spends[coinIndex]
 			if offered.spends[coinIndex] > available {
 				return newRefusal(ledger.SubmitInsufficientFunds,
-					"transfers need %d base units of %s, but %d are available", offered.spends[coinIndex], coin.Symbol, available)
+					"transfers need %d base units of %s, but %d are available",
+					offered.spends[coinIndex], coin.Symbol, available)
 			}
 		}
 	}

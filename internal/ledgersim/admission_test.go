@@ -30,7 +30,9 @@ func TestInvalidTransactionIsRefusedAndChangesNothing(t *testing.T) {
 	modified := withOperations(newData("signed"))
 	modified.Transaction.Operations = newData("modified")
 	otherChain := ledger.SignTransaction("other", modified.Transaction, key)
-	relabelled := &ledger.SignedTransaction{ChainID: ledgertest.ChainID, Transaction: otherChain.Transaction, Signatures: otherChain.Signatures}
+	relabelled := &ledger.SignedTransaction{
+		ChainID: ledgertest.ChainID, Transaction: otherChain.Transaction, Signatures: otherChain.Signatures,
+	}
 	smallOrder := &ledger.Authority{Threshold: 1, Keys: []ledger.WeightedKey{{Key: identityKey, Weight: 1}}}
 
 	for expected, cases := range map[ledger.SubmitCode]map[string]*ledger.SignedTransaction{
@@ -60,12 +62,14 @@ func TestInvalidTransactionIsRefusedAndChangesNothing(t *testing.T) {
 			"wrong hash":    withFields(ledger.Transaction{Anchor: ledger.BlockRef{Height: 1, Hash: ledger.Hash{1}}}),
 			"future height": withFields(ledger.Transaction{Anchor: ledger.BlockRef{Height: 2, Hash: f.Head().Hash}}),
 		},
-		ledger.SubmitWrongChain:        {"chain id": otherChain},
-		ledger.SubmitUnknownAccount:    {"new key": signOperations(ledgertest.NewKey(99), 0, 0, newData(""))},
-		ledger.SubmitSequenceTooHigh:   {"outside the window": withFields(ledger.Transaction{Sequence: ledgersim.SequenceWindow})},
-		ledger.SubmitWrongAuthority:    {"future version": withFields(ledger.Transaction{AuthorityVersion: 1})},
-		ledger.SubmitExpired:           {"at the head": withFields(ledger.Transaction{ExpiryHeight: 1})},
-		ledger.SubmitInsufficientFunds: {"second transfer": withOperations(newTransfers(2, recipient, ledgertest.InitialBalance))},
+		ledger.SubmitWrongChain:      {"chain id": otherChain},
+		ledger.SubmitUnknownAccount:  {"new key": signOperations(ledgertest.NewKey(99), 0, 0, newData(""))},
+		ledger.SubmitSequenceTooHigh: {"outside the window": withFields(ledger.Transaction{Sequence: ledgersim.SequenceWindow})},
+		ledger.SubmitWrongAuthority:  {"future version": withFields(ledger.Transaction{AuthorityVersion: 1})},
+		ledger.SubmitExpired:         {"at the head": withFields(ledger.Transaction{ExpiryHeight: 1})},
+		ledger.SubmitInsufficientFunds: {
+			"second transfer": withOperations(newTransfers(2, recipient, ledgertest.InitialBalance)),
+		},
 	} {
 		for name, signed := range cases {
 			if result := f.Submit(signed)[0]; result.Code != expected || result.Message == "" {
@@ -120,7 +124,8 @@ func TestTransactionExecutesOnce(t *testing.T) {
 func TestPendingTransfersReserveFundsUntilTheyExpire(t *testing.T) {
 	f := newFixture(t, 1, ledgersim.Options{})
 	everything := newTransfers(1, recipient, ledgertest.InitialBalance)
-	f.expectAccepted(f.signAsAccountZero(ledger.Transaction{Sequence: 1, ExpiryHeight: 1, Operations: everything}, f.keys[0]))
+	f.expectAccepted(f.signAsAccountZero(ledger.Transaction{Sequence: 1, ExpiryHeight: 1, Operations: everything},
+		f.keys[0]))
 	competing := signOperations(f.keys[0], 1, 0, newTransfers(1, recipient, 1))
 	f.expectCode(ledger.SubmitInsufficientFunds, competing)
 	f.expectNextBlock()
@@ -147,7 +152,9 @@ func TestMultisigNeedsDistinctKeysOfThresholdWeight(t *testing.T) {
 	f.expectAccepted(accepted)
 
 	otherSubset := f.signAsAccountZero(batch, f.keys[2], f.keys[3])
-	duplicates := []ledgersim.Candidate{ledgersim.DecodeCandidate(ledgertest.ChainID, []ledger.Coin{{Symbol: ledgertest.Coin}}, otherSubset.Encode())}
+	duplicates := []ledgersim.Candidate{
+		ledgersim.DecodeCandidate(ledgertest.ChainID, []ledger.Coin{{Symbol: ledgertest.Coin}}, otherSubset.Encode()),
+	}
 	if f.ScreenCandidates(duplicates); duplicates[0].CountUnverifiedSignatures() != 0 {
 		t.Error("a duplicate with other signatures would be verified")
 	}
@@ -165,10 +172,14 @@ func TestTransactionsArriveOutOfOrderAcrossPendingRotations(t *testing.T) {
 	f := newMultisigFixture(t)
 	oldSet, newKey, newestKey := f.keys[1:3], f.keys[4], f.keys[5]
 	before := f.signAsAccountZero(ledger.Transaction{Sequence: 1, AuthorityVersion: 1}, oldSet...)
-	rotation := f.signAsAccountZero(ledger.Transaction{Sequence: 2, AuthorityVersion: 1, Operations: newAuthorityChange(1, newKey)}, oldSet...)
+	rotation := f.signAsAccountZero(ledger.Transaction{
+		Sequence: 2, AuthorityVersion: 1, Operations: newAuthorityChange(1, newKey),
+	}, oldSet...)
 	stale := f.signAsAccountZero(ledger.Transaction{Sequence: 3, AuthorityVersion: 1}, oldSet...)
 	after := f.signAsAccountZero(ledger.Transaction{Sequence: 3, AuthorityVersion: 2}, newKey)
-	nextRotation := f.signAsAccountZero(ledger.Transaction{Sequence: 4, AuthorityVersion: 2, Operations: newAuthorityChange(1, newestKey)}, newKey)
+	nextRotation := f.signAsAccountZero(ledger.Transaction{
+		Sequence: 4, AuthorityVersion: 2, Operations: newAuthorityChange(1, newestKey),
+	}, newKey)
 	last := f.signAsAccountZero(ledger.Transaction{Sequence: 5, AuthorityVersion: 3}, newestKey)
 
 	f.expectCode(ledger.SubmitWrongAuthority, after)
@@ -181,12 +192,15 @@ func TestTransactionsArriveOutOfOrderAcrossPendingRotations(t *testing.T) {
 	f.expectAccepted(before)
 	f.expectNextBlock(before, rotation, after, nextRotation, last)
 	f.expectCode(ledger.SubmitSequenceConsumed, before, rotation, stale)
-	f.expectCode(ledger.SubmitWrongAuthority, f.signAsAccountZero(ledger.Transaction{Lane: 1, AuthorityVersion: 1}, oldSet...))
+	f.expectCode(ledger.SubmitWrongAuthority,
+		f.signAsAccountZero(ledger.Transaction{Lane: 1, AuthorityVersion: 1}, oldSet...))
 }
 
 func TestRotationRemovesOldSetsTransactionsFromOtherLanes(t *testing.T) {
 	f := newMultisigFixture(t)
-	rotation := f.signAsAccountZero(ledger.Transaction{Sequence: 1, AuthorityVersion: 1, Operations: newAuthorityChange(1, f.keys[4])}, f.keys[1:3]...)
+	rotation := f.signAsAccountZero(ledger.Transaction{
+		Sequence: 1, AuthorityVersion: 1, Operations: newAuthorityChange(1, f.keys[4]),
+	}, f.keys[1:3]...)
 	f.expectAccepted(rotation, f.signAsAccountZero(ledger.Transaction{Lane: 1, AuthorityVersion: 1}, f.keys[1:3]...))
 	if f.expectNextBlock(rotation); f.CountPending() != 0 {
 		t.Error("a transaction of the replaced authority is still pending")
@@ -196,7 +210,9 @@ func TestRotationRemovesOldSetsTransactionsFromOtherLanes(t *testing.T) {
 func TestSignatureUnderExpiredRotationDoesNotCarryOver(t *testing.T) {
 	f := newFixture(t, 3, ledgersim.Options{})
 	f.expectAccepted(
-		f.signAsAccountZero(ledger.Transaction{Sequence: 1, ExpiryHeight: 1, Operations: newAuthorityChange(1, f.keys[1])}, f.keys[0]),
+		f.signAsAccountZero(ledger.Transaction{
+			Sequence: 1, ExpiryHeight: 1, Operations: newAuthorityChange(1, f.keys[1]),
+		}, f.keys[0]),
 		f.signAsAccountZero(ledger.Transaction{Lane: 1, AuthorityVersion: 1}, f.keys[1]))
 	f.expectNextBlock()
 	otherRotation := signOperations(f.keys[0], 0, 0, newAuthorityChange(1, f.keys[2]))

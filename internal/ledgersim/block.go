@@ -27,7 +27,9 @@ func WrapBlock(chainID ledger.ChainID, encoded []byte) (*Block, error) {
 }
 
 // VerifyBlock decodes a block and checks its body hash and the producer's signature.
-func VerifyBlock(chainID ledger.ChainID, producer ledger.PublicKey, encoded []byte) (*Block, []ledger.IncludedTransaction, error) {
+func VerifyBlock(
+	chainID ledger.ChainID, producer ledger.PublicKey, encoded []byte,
+) (*Block, []ledger.IncludedTransaction, error) {
 	decoded, err := ledger.DecodeBlock(encoded)
 	if err != nil {
 		return nil, nil, err

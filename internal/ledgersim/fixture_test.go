@@ -56,7 +56,8 @@ func (f *fixture) expectNextBlock(expected ...*ledger.SignedTransaction) *ledger
 func (f *fixture) expectContents(block *ledgersim.Block, expected ...*ledger.SignedTransaction) *ledger.Block {
 	f.t.Helper()
 	decoded := f.decodeBlock(block)
-	if indexes := findIndexes(decoded, expected); len(indexes) != len(expected) || !slices.IsSorted(indexes) || slices.Contains(indexes, -1) {
+	indexes := findIndexes(decoded, expected)
+	if len(indexes) != len(expected) || !slices.IsSorted(indexes) || slices.Contains(indexes, -1) {
 		f.t.Fatalf("block %d holds transactions %v, expected all %d in order", block.Height, indexes, len(expected))
 	}
 	return decoded
@@ -92,7 +93,9 @@ func (f *fixture) expectBalance(address ledger.Address, expected uint64) {
 }
 
 // signAsAccountZero signs a transaction of the priority account.
-func (f *fixture) signAsAccountZero(transaction ledger.Transaction, signers ...*ledger.PrivateKey) *ledger.SignedTransaction {
+func (f *fixture) signAsAccountZero(
+	transaction ledger.Transaction, signers ...*ledger.PrivateKey,
+) *ledger.SignedTransaction {
 	transaction.Sender = f.keys[0].Address()
 	if transaction.Operations == nil {
 		transaction.Operations = newTransfers(1, recipient, 1)

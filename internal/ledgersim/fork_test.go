@@ -35,7 +35,9 @@ func TestForkReordersAccountsButNotTheirTransactions(t *testing.T) {
 	pending := signOperations(f.keys[1], 0, 2, newData(""))
 	f.expectAccepted(pending)
 	fork, branch := f.forkChain(2, ledgerapi.ForkReorder)
-	if expected := (ledgerapi.Fork{FirstHeight: 1, TipHeight: 3, Depth: 2, Mode: ledgerapi.ForkReorder, OrphanedCount: 80}); fork != expected {
+	if expected := (ledgerapi.Fork{
+		FirstHeight: 1, TipHeight: 3, Depth: 2, Mode: ledgerapi.ForkReorder, OrphanedCount: 80,
+	}); fork != expected {
 		t.Errorf("fork is %+v, expected %+v", fork, expected)
 	}
 	for offset, transactions := range orphans {

@@ -80,7 +80,8 @@ func (g *Genesis) validateAccounts() error {
 		}
 		isListed[account.Address] = true
 		if len(account.Balances) > len(g.Coins) {
-			return fmt.Errorf("account %s has %d balances for %d coins", account.Address, len(account.Balances), len(g.Coins))
+			return fmt.Errorf("account %s has %d balances for %d coins",
+				account.Address, len(account.Balances), len(g.Coins))
 		}
 		for coinIndex, balance := range account.Balances {
 			var carry uint64

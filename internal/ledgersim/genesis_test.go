@@ -25,7 +25,8 @@ func TestInvalidGenesisIsRejected(t *testing.T) {
 	} {
 		genesis, _ := ledgertest.NewGenesis(2)
 		modify(genesis)
-		if _, err := ledgersim.New(genesis, ledgertest.NewProducerKey(), ledgersim.Options{}); err == nil || !strings.Contains(err.Error(), expected) {
+		_, err := ledgersim.New(genesis, ledgertest.NewProducerKey(), ledgersim.Options{})
+		if err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected one that contains %q", err, expected)
 		}
 	}
@@ -55,7 +56,8 @@ func FuzzDecodeSnapshot(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if again, err := ledgersim.DecodeSnapshot(decoded.EncodeSnapshot(), nil, ledgersim.Options{}); err != nil || again.Head() != decoded.Head() {
+		again, err := ledgersim.DecodeSnapshot(decoded.EncodeSnapshot(), nil, ledgersim.Options{})
+		if err != nil || again.Head() != decoded.Head() {
 			t.Errorf("a decoded snapshot does not survive a round trip: %v", err)
 		}
 	})

@@ -96,7 +96,8 @@ func (l *Ledger) GetAccount(address ledger.Address) ledger.Account {
 	described := l.state.describeAccount(address, l.getHeadBlock().Height)
 	if described.Exists {
 		for lane, sequence := range described.Sequences {
-			described.PendingSequences[lane] = l.mempool.findFreeSequence(slot{l.state.indexes[address], uint8(lane), sequence})
+			next := slot{l.state.indexes[address], uint8(lane), sequence}
+			described.PendingSequences[lane] = l.mempool.findFreeSequence(next)
 		}
 	}
 	return described

@@ -60,6 +60,7 @@ func (l *Ledger) executePending() []*entry {
 	}
 	body.runPass(true, unlimitedShare)
 	if body.isTransferWaiting {
+		// No ordinary transfer may overtake a priority transfer that waits for the next block.
 		body.transfersLeft = 0
 	}
 	if shareBytes := body.computeFairShare(); shareBytes != unlimitedShare {

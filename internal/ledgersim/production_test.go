@@ -93,6 +93,15 @@ func TestScarceBytesAreSharedFairly(t *testing.T) {
 	}
 }
 
+func TestTinyOperationsCountAs64Bytes(t *testing.T) {
+	f := newFixture(t, 2, ledgersim.Options{BlockBytesMax: 64 * 1500})
+	operations := make([]ledger.Operation, 1000)
+	first, second := signOperations(f.keys[1], 0, 0, operations), signOperations(f.keys[1], 0, 1, operations)
+	f.expectAccepted(first, second)
+	f.expectNextBlock(first)
+	f.expectNextBlock(second)
+}
+
 func TestTransactionLargerThanFairShareDoesNotStarve(t *testing.T) {
 	f := newFixture(t, 40, ledgersim.Options{BlockBytesMax: 40 << 10})
 	large := signOperations(f.keys[1], 0, 0, newData(strings.Repeat("x", 4000)))

@@ -42,7 +42,8 @@ func (r *referenceLedger) applyTransaction(height uint64, transaction *ledger.Tr
 		signer = sender.Authority.Keys[0].Key.Address()
 	}
 	if !sender.Exists || transaction.Sequence != sender.Sequences[transaction.Lane] ||
-		transaction.AuthorityVersion != sender.AuthorityVersion || !r.signers[transaction.ComputeID(ledgertest.ChainID)][signer] ||
+		transaction.AuthorityVersion != sender.AuthorityVersion ||
+		!r.signers[transaction.ComputeID(ledgertest.ChainID)][signer] ||
 		(transaction.ExpiryHeight != 0 && height > transaction.ExpiryHeight) ||
 		(!anchor.Hash.IsZero() && (anchor.Height >= height || r.hashes[anchor.Height] != anchor.Hash)) {
 		return fmt.Errorf("%+v is invalid for account %+v", transaction, sender)
@@ -139,7 +140,9 @@ func TestRandomChainsSatisfyTheReferenceLedger(t *testing.T) {
 		random, f := rand.New(rand.NewPCG(seed, 0)), newFixture(t, fundedCount, ledgersim.Options{Seed: seed})
 		f.keys = append(f.keys, ledgertest.NewKey(100), ledgertest.NewKey(101))
 		reference := referenceLedger{
-			accounts: map[ledger.Address]*ledger.Account{}, hashes: []ledger.Hash{f.Head().Hash}, signers: map[ledger.Hash]map[ledger.Address]bool{},
+			accounts: map[ledger.Address]*ledger.Account{},
+			hashes:   []ledger.Hash{f.Head().Hash},
+			signers:  map[ledger.Hash]map[ledger.Address]bool{},
 		}
 		for _, key := range f.keys {
 			reference.accounts[key.Address()] = new(f.GetAccount(key.Address()))

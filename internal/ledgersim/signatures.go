@@ -45,12 +45,14 @@ func validateAuthority(authority *ledger.Authority) error {
 	for _, key := range authority.Keys {
 		var point curve.EdwardsPoint
 		compressed := curve.CompressedEdwardsY(key.Key)
-		if _, err := point.SetCompressedY(&compressed); err == nil && compressed.IsCanonicalVartime() && !point.IsSmallOrder() {
+		_, err := point.SetCompressedY(&compressed)
+		if err == nil && compressed.IsCanonicalVartime() && !point.IsSmallOrder() {
 			usableWeight += key.Weight
 		}
 	}
 	if usableWeight < authority.Threshold {
-		return fmt.Errorf("authority threshold is %d, but its valid Ed25519 keys weigh %d", authority.Threshold, usableWeight)
+		return fmt.Errorf("authority threshold is %d, but its valid Ed25519 keys weigh %d",
+			authority.Threshold, usableWeight)
 	}
 	return nil
 }
@@ -73,7 +75,8 @@ func matchSigners(
 			keyIndex, found = authority.FindKey(signature.Key)
 		}
 		if !found {
-			return signers, newRefusal(ledger.SubmitUnauthorized, "key %s is not in the authority of %s", signature.Key, sender)
+			return signers, newRefusal(ledger.SubmitUnauthorized, "key %s is not in the authority of %s",
+				signature.Key, sender)
 		}
 		signers.Add(keyIndex)
 	}

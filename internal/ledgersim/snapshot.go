@@ -59,10 +59,11 @@ func (l *Ledger) ReplayBlock(encoded []byte) error {
 		}
 		senderIndex, exists := l.state.indexes[replayed.Sender]
 		if !exists || l.state.accounts[senderIndex].sequences[replayed.Lane] != replayed.Sequence {
-			return fmt.Errorf("block %d, transaction %d: sequence %d is not next for %s", block.Height, index, replayed.Sequence, replayed.Sender)
+			return fmt.Errorf("block %d, transaction %d: sequence %d is not next for %s",
+				block.Height, index, replayed.Sequence, replayed.Sender)
 		}
-		replayed.senderIndex, replayed.Signers, replayed.authority = senderIndex, included.Signers, l.state.accounts[senderIndex].authority
-		replayed.admittedHeight = block.Height
+		replayed.senderIndex, replayed.admittedHeight = senderIndex, block.Height
+		replayed.Signers, replayed.authority = included.Signers, l.state.accounts[senderIndex].authority
 		l.state.executeEntry(replayed)
 		record.entries = append(record.entries, replayed)
 	}

@@ -22,7 +22,7 @@ const (
 // WriteFrame writes one frame of a block stream: a version byte, the head height (8 bytes), the
 // block's length (4 bytes), both big-endian, and the block. A frame with no block is a keepalive.
 func WriteFrame(output io.Writer, update ledger.BlockUpdate) error {
-	header := binary.BigEndian.AppendUint64(append(make([]byte, 0, frameHeaderBytes), frameFormatVersion), update.HeadHeight)
+	header := binary.BigEndian.AppendUint64([]byte{frameFormatVersion}, update.HeadHeight)
 	if _, err := output.Write(binary.BigEndian.AppendUint32(header, uint32(len(update.Encoded)))); err != nil {
 		return err
 	}
@@ -37,7 +37,8 @@ func ReadFrame(input io.Reader) (ledger.BlockUpdate, error) {
 		return ledger.BlockUpdate{}, err
 	}
 	if header[0] != frameFormatVersion {
-		return ledger.BlockUpdate{}, fmt.Errorf("frame format version %d is not supported, expected %d", header[0], frameFormatVersion)
+		return ledger.BlockUpdate{}, fmt.Errorf("frame format version %d is not supported, expected %d",
+			header[0], frameFormatVersion)
 	}
 	size := binary.BigEndian.Uint32(header[9:])
 	if size > EncodedBlockBytesMax {

@@ -32,7 +32,8 @@ func SplitSubmission(body []byte) ([][]byte, error) {
 	reader.ReadVersion("submission", submissionFormatVersion)
 	var transactions [][]byte
 	for reader.Len() > 0 {
-		if transactions = append(transactions, reader.ReadBytes("transaction", len(body))); len(transactions) > SubmissionTransactionsMax {
+		transactions = append(transactions, reader.ReadBytes("transaction", len(body)))
+		if len(transactions) > SubmissionTransactionsMax {
 			reader.Failf("more than %d transactions", SubmissionTransactionsMax)
 		}
 	}

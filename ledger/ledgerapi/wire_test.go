@@ -26,7 +26,9 @@ func FuzzSplitSubmission(f *testing.F) {
 }
 
 func FuzzDecodeResults(f *testing.F) {
-	f.Add(EncodeResults([]ledger.SubmitResult{{Code: ledger.SubmitAccepted}, {ID: ledger.Hash{1}, Code: ledger.SubmitExpired, Message: "late"}}))
+	f.Add(EncodeResults([]ledger.SubmitResult{
+		{Code: ledger.SubmitAccepted}, {ID: ledger.Hash{1}, Code: ledger.SubmitExpired, Message: "late"},
+	}))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		if results, err := DecodeResults(body); err == nil && !bytes.Equal(EncodeResults(results), body) {
 			t.Errorf("body %x encodes as %x", body, EncodeResults(results))

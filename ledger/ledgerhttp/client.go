@@ -57,7 +57,8 @@ var _ ledger.Client = (*Client)(nil)
 // NewClient returns a client of the ledger at baseURL. It does not connect.
 func NewClient(baseURL string) (*Client, error) {
 	parsed, err := url.Parse(baseURL)
-	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" || strings.ContainsAny(baseURL, "?#") {
+	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" ||
+		strings.ContainsAny(baseURL, "?#") {
 		return nil, fmt.Errorf("ledger URL %.200q is not an http or https URL such as %s", baseURL, DefaultURL)
 	}
 	transport := http.DefaultTransport.(*http.Transport).Clone()
@@ -104,7 +105,9 @@ func (c *Client) fetchBytes(ctx context.Context, method, path string, body []byt
 	return content, nil
 }
 
-func fetchJSON[Result any](ctx context.Context, client *Client, method, path string, body []byte) (result Result, err error) {
+func fetchJSON[Result any](
+	ctx context.Context, client *Client, method, path string, body []byte,
+) (result Result, err error) {
 	content, err := client.fetchBytes(ctx, method, path, body, responseBytesMax)
 	if err != nil {
 		return result, err

@@ -38,7 +38,9 @@ func (c *Client) GetAccountAt(ctx context.Context, address ledger.Address, heigh
 
 // ListTransfers returns up to limit transfers from or to address, newest first. cursor is empty or
 // the NextCursor of the previous page. A limit of 0 selects the server's default.
-func (c *Client) ListTransfers(ctx context.Context, address ledger.Address, cursor string, limit int) (ledgerapi.TransferPage, error) {
+func (c *Client) ListTransfers(
+	ctx context.Context, address ledger.Address, cursor string, limit int,
+) (ledgerapi.TransferPage, error) {
 	path := fmt.Sprintf("/v1/accounts/%s/transfers?limit=%d&cursor=%s", address, limit, url.QueryEscape(cursor))
 	return getJSON[ledgerapi.TransferPage](ctx, c, path)
 }

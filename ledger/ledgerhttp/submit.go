@@ -11,14 +11,17 @@ import (
 
 // SubmitTransactions implements ledger.Client. It splits any number of transactions into requests
 // and sends one after the other, which keeps their order. After an error, some may be pending.
-func (c *Client) SubmitTransactions(ctx context.Context, transactions ...*ledger.SignedTransaction) ([]ledger.SubmitResult, error) {
+func (c *Client) SubmitTransactions(
+	ctx context.Context, transactions ...*ledger.SignedTransaction,
+) ([]ledger.SubmitResult, error) {
 	results := make([]ledger.SubmitResult, 0, len(transactions))
 	for len(results) < len(transactions) {
 		remaining := transactions[len(results):]
 		body, count := encodeSubmission(remaining)
 		if count == 0 {
 			message := fmt.Sprintf("transaction exceeds the maximum of %d bytes", ledger.TransactionBytesMax)
-			results = append(results, ledger.SubmitResult{ID: remaining[0].ComputeID(), Code: ledger.SubmitMalformed, Message: message})
+			results = append(results,
+				ledger.SubmitResult{ID: remaining[0].ComputeID(), Code: ledger.SubmitMalformed, Message: message})
 			continue
 		}
 		response, err := c.fetchBytes(ctx, http.MethodPost, "/v1/transactions", body, responseBytesMax)

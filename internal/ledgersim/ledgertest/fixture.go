@@ -8,10 +8,12 @@ import (
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
-// The constants of NewGenesis.
+// ChainID is the chain of NewGenesis.
+const ChainID ledger.ChainID = "ledgertest"
+
 const (
-	ChainID ledger.ChainID = "ledgertest"
-	Coin                   = "COIN"
+	// Coin is the only coin of NewGenesis.
+	Coin = "COIN"
 	// InitialBalance is each account's balance of Coin, in base units.
 	InitialBalance = 1_000_000_000
 )
@@ -37,7 +39,9 @@ func NewGenesis(accountCount int) (*ledgersim.Genesis, []*ledger.PrivateKey) {
 	keys := make([]*ledger.PrivateKey, accountCount)
 	for index := range keys {
 		keys[index] = NewKey(index)
-		account := ledgersim.GenesisAccount{Address: keys[index].Address(), Balances: []uint64{InitialBalance}, IsPriority: index == 0}
+		account := ledgersim.GenesisAccount{
+			Address: keys[index].Address(), Balances: []uint64{InitialBalance}, IsPriority: index == 0,
+		}
 		genesis.Accounts = append(genesis.Accounts, account)
 	}
 	return genesis, keys
@@ -62,6 +66,9 @@ func NewTransfers(count int, to ledger.Address, amount uint64) []ledger.Operatio
 func NewData(payload string) []ledger.Operation { return []ledger.Operation{{Data: []byte(payload)}} }
 
 // SignOperations returns a transaction of the account that key controls.
-func SignOperations(key *ledger.PrivateKey, lane uint8, sequence uint64, operations []ledger.Operation) *ledger.SignedTransaction {
-	return ledger.SignTransaction(ChainID, ledger.Transaction{Sender: key.Address(), Lane: lane, Sequence: sequence, Operations: operations}, key)
+func SignOperations(
+	key *ledger.PrivateKey, lane uint8, sequence uint64, operations []ledger.Operation,
+) *ledger.SignedTransaction {
+	return ledger.SignTransaction(ChainID,
+		ledger.Transaction{Sender: key.Address(), Lane: lane, Sequence: sequence, Operations: operations}, key)
 }

@@ -22,7 +22,8 @@ func (p *Producer) newAdminHandler() http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		peer, err := netip.ParseAddrPort(request.RemoteAddr)
 		if err != nil || !peer.Addr().IsLoopback() || request.Header.Get("X-Forwarded-For") != "" {
-			httpserve.WriteError(writer, http.StatusForbidden, "the admin API accepts only direct connections over loopback")
+			httpserve.WriteError(writer, http.StatusForbidden,
+				"the admin API accepts only direct connections over loopback")
 			return
 		}
 		routes.ServeHTTP(writer, request)

@@ -19,13 +19,17 @@ func TestLargeSubmissionKeepsItsOrderAndItsResultsAligned(t *testing.T) {
 	senders := f.keys[1:]
 	var valid []*ledger.SignedTransaction
 	for index := range ledgerapi.SubmissionTransactionsMax + 10 {
-		valid = append(valid, ledgertest.SignOperations(senders[index%len(senders)], 0, uint64(index/len(senders)), ledgertest.NewData("")))
+		valid = append(valid, ledgertest.SignOperations(senders[index%len(senders)], 0,
+			uint64(index/len(senders)), ledgertest.NewData("")))
 	}
 	forged := ledgertest.SignOperations(senders[0], 1, 0, ledgertest.NewData(""))
 	forged.Signatures = valid[0].Signatures
-	oversized := ledgertest.SignOperations(senders[0], 1, 0, ledgertest.NewData(strings.Repeat("x", ledgerapi.SubmissionBytesMax)))
+	oversized := ledgertest.SignOperations(senders[0], 1, 0,
+		ledgertest.NewData(strings.Repeat("x", ledgerapi.SubmissionBytesMax)))
 	submitted := slices.Insert(slices.Insert(slices.Clone(valid), len(valid)-1, oversized), 700, forged)
-	refusals := map[*ledger.SignedTransaction]ledger.SubmitCode{forged: ledger.SubmitUnauthorized, oversized: ledger.SubmitMalformed}
+	refusals := map[*ledger.SignedTransaction]ledger.SubmitCode{
+		forged: ledger.SubmitUnauthorized, oversized: ledger.SubmitMalformed,
+	}
 	for index, result := range requireValue(f.Client.SubmitTransactions(t.Context(), submitted...)) {
 		expected := cmp.Or(refusals[submitted[index]], ledger.SubmitAccepted)
 		if result.Code != expected || result.ID != submitted[index].ComputeID() {
@@ -43,7 +47,9 @@ func TestLargeSubmissionKeepsItsOrderAndItsResultsAligned(t *testing.T) {
 
 func TestConcurrentDuplicatesAreAdmittedAndTimedOnce(t *testing.T) {
 	f := newFixture(t, 2, service.Config{})
-	transaction := ledger.Transaction{Sender: f.keys[0].Address(), Anchor: f.produceBlocks(1), Operations: ledgertest.NewTransfers(50, recipient, 1)}
+	transaction := ledger.Transaction{
+		Sender: f.keys[0].Address(), Anchor: f.produceBlocks(1), Operations: ledgertest.NewTransfers(50, recipient, 1),
+	}
 	batch := ledger.SignTransaction(ledgertest.ChainID, transaction, f.keys[0])
 	var submitters sync.WaitGroup
 	for range 100 {
@@ -67,7 +73,9 @@ func TestFaucetPaysByTransferUntilItsRateLimit(t *testing.T) {
 	_, err := f.Client.RequestFunds(t.Context(), recipient)
 	expectStatusCode(t, err, http.StatusTooManyRequests)
 	f.produceBlocks(1)
-	for address, expected := range map[ledger.Address]uint64{recipient: 10_000, f.keys[1].Address(): ledgertest.InitialBalance - 10_000} {
+	for address, expected := range map[ledger.Address]uint64{
+		recipient: 10_000, f.keys[1].Address(): ledgertest.InitialBalance - 10_000,
+	} {
 		if actual := requireValue(f.Client.GetAccount(t.Context(), address)).Balances[ledgertest.Coin]; actual != expected {
 			t.Errorf("balance of %s is %d, expected %d", address, actual, expected)
 		}

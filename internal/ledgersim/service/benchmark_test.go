@@ -30,14 +30,16 @@ func newLoadGenerator(b *testing.B, isUniform bool) *loadGenerator {
 	if isUniform {
 		drawSender = func() uint64 { return random.Uint64N(benchmarkAccountCount) }
 	}
-	return &loadGenerator{newFixture(b, 1+benchmarkAccountCount, service.Config{}), drawSender, make([]uint64, benchmarkAccountCount)}
+	return &loadGenerator{newFixture(b, 1+benchmarkAccountCount, service.Config{}),
+		drawSender, make([]uint64, benchmarkAccountCount)}
 }
 
 func (g *loadGenerator) signTransactions(count int) []*ledger.SignedTransaction {
 	transactions := make([]*ledger.SignedTransaction, count)
 	for index := range transactions {
 		sender := g.drawSender()
-		transactions[index] = ledgertest.SignOperations(g.keys[1+sender], 1, g.sequences[sender], ledgertest.NewData("an order of 20 bytes"))
+		transactions[index] = ledgertest.SignOperations(g.keys[1+sender], 1, g.sequences[sender],
+			ledgertest.NewData("an order of 20 bytes"))
 		g.sequences[sender]++
 	}
 	return transactions
@@ -78,7 +80,8 @@ func BenchmarkBlock(b *testing.B) {
 				var delivered sync.WaitGroup
 				for range 100 {
 					go func() {
-						_ = generator.Client.FollowBlocks(b.Context(), 1, func(ledger.BlockUpdate) error { delivered.Done(); return nil })
+						_ = generator.Client.FollowBlocks(b.Context(), 1,
+							func(ledger.BlockUpdate) error { delivered.Done(); return nil })
 					}()
 				}
 				for b.Loop() {
@@ -87,7 +90,8 @@ func BenchmarkBlock(b *testing.B) {
 					timer.timeStage("admit", func() { generator.submitTransactions(generator.Client, transactions...) })
 					timer.timeStage("produce", func() { generator.produceBlocks(1) })
 					timer.timeStage("deliver", delivered.Wait)
-					timer.timeStage("index", func() { requireValue(generator.Client.GetTransactionStatus(b.Context(), ledger.Hash{})) })
+					timer.timeStage("index",
+						func() { requireValue(generator.Client.GetTransactionStatus(b.Context(), ledger.Hash{})) })
 				}
 				timer.reportStages(b)
 			})
@@ -102,10 +106,13 @@ func BenchmarkCustodyBatch(b *testing.B) {
 	custody, signers := generator.keys[0], generator.keys[1:101]
 	handover := []ledger.Operation{{Authority: ledgertest.NewAuthority(71, signers...)}}
 	generator.submitTransactions(generator.Client, ledgertest.SignOperations(custody, 0, 0, handover))
-	transaction := ledger.Transaction{Sender: custody.Address(), AuthorityVersion: 1, Operations: ledgertest.NewTransfers(500, recipient, 1)}
+	transaction := ledger.Transaction{
+		Sender: custody.Address(), AuthorityVersion: 1, Operations: ledgertest.NewTransfers(500, recipient, 1),
+	}
 	for b.Loop() {
 		transaction.Anchor, transaction.Sequence = generator.produceBlocks(1), transaction.Sequence+1
-		batch, load := ledger.SignTransaction(ledgertest.ChainID, transaction, signers[:71]...), generator.signTransactions(30_000)
+		batch := ledger.SignTransaction(ledgertest.ChainID, transaction, signers[:71]...)
+		load := generator.signTransactions(30_000)
 		var loading sync.WaitGroup
 		loading.Go(func() { requireValue(generator.Client.SubmitTransactions(b.Context(), load...)) })
 		time.Sleep(20*time.Millisecond + rand.N(50*time.Millisecond))

@@ -72,7 +72,8 @@ func (c *Config) applyDefaults() error {
 
 func (l *Limits) applyDefaults() error {
 	const requestsPerSecondMax = 1_000_000_000
-	if l.RequestsPerSecond = cmp.Or(l.RequestsPerSecond, DefaultRequestsPerSecond); l.RequestsPerSecond < 0 || l.RequestsPerSecond > requestsPerSecondMax {
+	l.RequestsPerSecond = cmp.Or(l.RequestsPerSecond, DefaultRequestsPerSecond)
+	if l.RequestsPerSecond < 0 || l.RequestsPerSecond > requestsPerSecondMax {
 		return fmt.Errorf("rate limit is %d requests a second, expected 1 to %d", l.RequestsPerSecond, requestsPerSecondMax)
 	}
 	return nil

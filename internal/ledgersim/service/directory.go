@@ -87,7 +87,8 @@ func (d *dataDirectory) saveFile(name string, content []byte) error {
 }
 
 func (d *dataDirectory) saveManifest(genesis ledgerapi.Details, isMirror bool) error {
-	encoded, err := json.MarshalIndent(manifest{Version: manifestFormatVersion, IsMirror: isMirror, Genesis: genesis}, "", "  ")
+	saved := manifest{Version: manifestFormatVersion, IsMirror: isMirror, Genesis: genesis}
+	encoded, err := json.MarshalIndent(saved, "", "  ")
 	if err != nil {
 		return err
 	}
@@ -110,7 +111,8 @@ func loadManifest(directory string, isMirror bool) (ledgerapi.Details, error) {
 	case loaded.Version != manifestFormatVersion:
 		err = fmt.Errorf("%s has version %d, expected %d", path, loaded.Version, manifestFormatVersion)
 	case loaded.IsMirror != isMirror:
-		err = fmt.Errorf("%s has is_mirror %t; a producer and a mirror each need their own directory", path, loaded.IsMirror)
+		err = fmt.Errorf("%s has is_mirror %t; a producer and a mirror each need their own directory",
+			path, loaded.IsMirror)
 	}
 	return loaded.Genesis, err
 }

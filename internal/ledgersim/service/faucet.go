@@ -32,7 +32,8 @@ func (p *Producer) newFaucetHandler() http.Handler {
 		case body.Address.IsZero():
 			return result, newStatusError(http.StatusBadRequest, "address is missing")
 		case !recipients.Allow(string(body.Address[:]), 1):
-			return result, newStatusError(http.StatusTooManyRequests, "the faucet has just paid %s; retry in a minute", body.Address)
+			return result, newStatusError(http.StatusTooManyRequests, "the faucet has just paid %s; retry in a minute",
+				body.Address)
 		}
 		return readLedger(p, func(current *ledgersim.Ledger) ledger.SubmitResult {
 			return current.Submit(p.signFaucetTransfer(current.GetAccount(p.faucetKey.Address()), body.Address))[0]
@@ -42,7 +43,9 @@ func (p *Producer) newFaucetHandler() http.Handler {
 
 // signFaucetTransfer returns an ordinary transaction that pays Config.FaucetAmount of every coin.
 func (p *Producer) signFaucetTransfer(faucet ledger.Account, recipient ledger.Address) *ledger.SignedTransaction {
-	transaction := ledger.Transaction{Sender: faucet.Address, Sequence: faucet.PendingSequences[0], AuthorityVersion: faucet.AuthorityVersion}
+	transaction := ledger.Transaction{
+		Sender: faucet.Address, Sequence: faucet.PendingSequences[0], AuthorityVersion: faucet.AuthorityVersion,
+	}
 	for _, coin := range p.genesis.Coins {
 		amount := p.config.FaucetAmount * uint64(math.Pow10(int(coin.Decimals)))
 		transfer := &ledger.Transfer{To: recipient, Coin: coin.Symbol, Amount: amount, Memo: "faucet"}

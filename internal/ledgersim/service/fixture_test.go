@@ -32,7 +32,9 @@ func newFixture(t testing.TB, accountCount int, config service.Config) *fixture 
 	genesis, keys := ledgertest.NewGenesis(accountCount)
 	genesis.Accounts[0].Authority = ledgertest.NewAuthority(1, keys[0])
 	f := &fixture{t: t, directory: t.TempDir(), config: config, keys: keys}
-	options := service.InitOptions{ProducerKey: ledgertest.NewProducerKey(), FaucetKey: keys[1], Attachment: []byte("attached")}
+	options := service.InitOptions{
+		ProducerKey: ledgertest.NewProducerKey(), FaucetKey: keys[1], Attachment: []byte("attached"),
+	}
 	f.expectNoError(service.Init(f.directory, genesis, options))
 	f.Server = ledgertest.Open(t, f.directory, config)
 	return f
@@ -77,7 +79,8 @@ func (f *fixture) submitTransactions(client *ledgerhttp.Client, transactions ...
 // signPayments returns count consecutive transfers of 1 base unit from account 0 to recipient.
 func (f *fixture) signPayments(count uint64) (payments []*ledger.SignedTransaction) {
 	for sequence := range count {
-		payments = append(payments, ledgertest.SignOperations(f.keys[0], 0, sequence, ledgertest.NewTransfers(1, recipient, 1)))
+		payments = append(payments,
+			ledgertest.SignOperations(f.keys[0], 0, sequence, ledgertest.NewTransfers(1, recipient, 1)))
 	}
 	return payments
 }

@@ -36,7 +36,8 @@ func startIndexer(directory string, blocks *feed, logger *slog.Logger) (*indexer
 	go func() {
 		defer close(started.stopped)
 		if err := started.indexBlocks(ctx); ctx.Err() == nil {
-			logger.Error("indexing stopped; delete the index directory and restart to rebuild it", "directory", directory, "error", err)
+			logger.Error("indexing stopped; delete the index directory and restart to rebuild it",
+				"directory", directory, "error", err)
 		}
 	}()
 	return started, nil
@@ -88,7 +89,8 @@ func (i *indexer) readIndex(ctx context.Context, read func(index *store.Index, f
 		select {
 		case <-advanced:
 		case <-ctx.Done():
-			return newStatusError(http.StatusServiceUnavailable, "the index is at block %d of %d; retry later", indexedHeight, head.Height)
+			return newStatusError(http.StatusServiceUnavailable, "the index is at block %d of %d; retry later",
+				indexedHeight, head.Height)
 		}
 	}
 }

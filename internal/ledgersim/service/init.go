@@ -23,7 +23,8 @@ type InitOptions struct {
 // Init creates a ledger in directory. It never overwrites a ledger or a key.
 func Init(directory string, genesis *ledgersim.Genesis, options InitOptions) (err error) {
 	if len(options.Attachment) > ledgerapi.AttachmentBytesMax {
-		return fmt.Errorf("attachment has %d bytes, the maximum is %d", len(options.Attachment), ledgerapi.AttachmentBytesMax)
+		return fmt.Errorf("attachment has %d bytes, the maximum is %d",
+			len(options.Attachment), ledgerapi.AttachmentBytesMax)
 	}
 	initial, err := ledgersim.New(genesis, options.ProducerKey, ledgersim.Options{})
 	if err != nil {
@@ -41,7 +42,10 @@ func Init(directory string, genesis *ledgersim.Genesis, options InitOptions) (er
 		return err
 	}
 	block, _ := initial.GetBlock(0)
-	if err := errors.Join(data.chain.SaveBranch([]*ledgersim.Block{block}, nil), data.chain.SaveSnapshot(initial.EncodeSnapshot())); err != nil {
+	if err := data.chain.SaveBranch([]*ledgersim.Block{block}, nil); err != nil {
+		return err
+	}
+	if err := data.chain.SaveSnapshot(initial.EncodeSnapshot()); err != nil {
 		return err
 	}
 	return data.saveManifest(describeGenesis(genesis, block.Ref(), options), false)
@@ -76,7 +80,9 @@ func (d *dataDirectory) saveKey(name string, key *ledger.PrivateKey) error {
 
 func describeGenesis(genesis *ledgersim.Genesis, block ledger.BlockRef, options InitOptions) ledgerapi.Details {
 	details := ledgerapi.Details{
-		Info:               ledger.Info{ChainID: genesis.ChainID, ProducerKey: genesis.ProducerKey, Coins: genesis.Coins, Head: block},
+		Info: ledger.Info{
+			ChainID: genesis.ChainID, ProducerKey: genesis.ProducerKey, Coins: genesis.Coins, Head: block,
+		},
 		PriorityAccounts:   []ledger.Address{},
 		GenesisAuthorities: map[ledger.Address]*ledger.Authority{},
 		HasFaucet:          options.FaucetKey != nil,

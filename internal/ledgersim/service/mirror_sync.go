@@ -70,7 +70,8 @@ func (m *Mirror) extendBranch(branch []*ledgersim.Block, block *ledgersim.Block)
 		parent = chainTip(branch).getHead()
 	}
 	if parent == nil || parent.Hash != block.Parent || parent.Height+1 != block.Height {
-		return nil, fmt.Errorf("block %d with hash %s does not descend from final block %d", block.Height, block.Hash, tip[0].Height)
+		return nil, fmt.Errorf("block %d with hash %s does not descend from final block %d",
+			block.Height, block.Hash, tip[0].Height)
 	}
 	if branch = append(branch, block); block.Height <= tip.getHead().Height {
 		return branch, nil

@@ -45,7 +45,8 @@ func (m *runningMirror) waitForBlock(height uint64) {
 	defer cancel()
 	errReceived := errors.New("received")
 	for ctx.Err() == nil {
-		if errors.Is(m.client.FollowBlocks(ctx, height, func(ledger.BlockUpdate) error { return errReceived }), errReceived) {
+		err := m.client.FollowBlocks(ctx, height, func(ledger.BlockUpdate) error { return errReceived })
+		if errors.Is(err, errReceived) {
 			return
 		}
 		time.Sleep(5 * time.Millisecond)
@@ -130,7 +131,8 @@ func TestMirrorStoresNoInvalidBlock(t *testing.T) {
 
 func TestMirrorRefusesAnotherProducerKey(t *testing.T) {
 	f := newFixture(t, 2, service.Config{})
-	_, err := service.OpenMirror(t.Context(), t.TempDir(), service.MirrorConfig{UpstreamURL: f.URL, ProducerKey: f.keys[0].PublicKey()})
+	_, err := service.OpenMirror(t.Context(), t.TempDir(),
+		service.MirrorConfig{UpstreamURL: f.URL, ProducerKey: f.keys[0].PublicKey()})
 	if err == nil || !strings.Contains(err.Error(), "producer key") {
 		t.Errorf("error is %v, expected one about the producer key", err)
 	}

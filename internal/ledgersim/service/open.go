@@ -42,7 +42,8 @@ func (p *Producer) loadContents() error {
 		return err
 	}
 	if producerKey.PublicKey() != p.genesis.ProducerKey {
-		return fmt.Errorf("%s holds key %s, expected %s", producerKeyFileName, producerKey.PublicKey(), p.genesis.ProducerKey)
+		return fmt.Errorf("%s holds key %s, expected %s",
+			producerKeyFileName, producerKey.PublicKey(), p.genesis.ProducerKey)
 	}
 	if p.genesis.HasFaucet {
 		if p.faucetKey, err = keyfile.Load(p.directory.joinPath(faucetKeyFileName)); err != nil {

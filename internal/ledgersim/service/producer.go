@@ -121,7 +121,8 @@ func (p *Producer) Fork(depth int, mode ledgerapi.ForkMode) (fork ledgerapi.Fork
 		return branch, &fork, nil
 	})
 	if err == nil {
-		p.config.Logger.Info("forked", "tip_height", fork.TipHeight, "depth", depth, "mode", mode, "dropped_count", fork.DroppedCount)
+		p.config.Logger.Info("forked", "tip_height", fork.TipHeight, "depth", depth, "mode", mode,
+			"dropped_count", fork.DroppedCount)
 	}
 	return fork, err
 }

@@ -46,12 +46,15 @@ func TestTransactionStatusAdvancesAndSurvivesIndexLoss(t *testing.T) {
 func TestForkRemovesOrphanFromEveryQuery(t *testing.T) {
 	f := newFixture(t, 2, service.Config{})
 	custody := f.keys[0].Address()
-	operations := append(ledgertest.NewTransfers(1, recipient, 5), ledger.Operation{Authority: ledgertest.NewAuthority(2, f.keys...)})
-	orphan := ledger.SignTransaction(ledgertest.ChainID, ledger.Transaction{Sender: custody, Anchor: f.produceBlocks(1), Operations: operations}, f.keys[0])
+	operations := append(ledgertest.NewTransfers(1, recipient, 5),
+		ledger.Operation{Authority: ledgertest.NewAuthority(2, f.keys...)})
+	orphan := ledger.SignTransaction(ledgertest.ChainID,
+		ledger.Transaction{Sender: custody, Anchor: f.produceBlocks(1), Operations: operations}, f.keys[0])
 	expectCustodyAt := func(height, spent, threshold uint64) {
 		t.Helper()
 		account := requireValue(f.Client.GetAccountAt(t.Context(), custody, height))
-		if account.Height != height || account.Balances[ledgertest.Coin] != ledgertest.InitialBalance-spent || account.Authority.Threshold != threshold {
+		if account.Height != height || account.Balances[ledgertest.Coin] != ledgertest.InitialBalance-spent ||
+			account.Authority.Threshold != threshold {
 			t.Errorf("custody at height %d is %+v, expected %d spent and threshold %d", height, account, spent, threshold)
 		}
 	}
@@ -90,7 +93,8 @@ func TestTransferPagesListEachTransferOnceNewestFirst(t *testing.T) {
 			transfers = append(transfers, page.Transfers...)
 		}
 		if len(transfers) != len(payments) || page.NextCursor != "" {
-			t.Fatalf("found %d transfers and cursor %q, expected %d and none", len(transfers), page.NextCursor, len(payments))
+			t.Fatalf("found %d transfers and cursor %q, expected %d and none",
+				len(transfers), page.NextCursor, len(payments))
 		}
 		slices.Reverse(transfers)
 		for index, transfer := range transfers {

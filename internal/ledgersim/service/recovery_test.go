@@ -54,7 +54,8 @@ func TestKilledProcessKeepsEveryPublishedBlockAndPaysOnce(t *testing.T) {
 		killHeight := requireValue(client.GetInfo(t.Context())).Head.Height + 5
 		for update := range subscribeToBlocks(t, client, 0).updates {
 			height := requireValue(ledger.DecodeHeader(update.Encoded)).Height
-			if publishedHeight = update.HeadHeight; finalBlocks[height] == nil && height <= ledger.ComputeFinalHeight(publishedHeight) {
+			publishedHeight = update.HeadHeight
+			if finalBlocks[height] == nil && height <= ledger.ComputeFinalHeight(publishedHeight) {
 				finalBlocks[height] = update.Encoded
 			}
 			if height == killHeight {
@@ -76,7 +77,8 @@ func TestKilledProcessKeepsEveryPublishedBlockAndPaysOnce(t *testing.T) {
 	}
 	requireValue(f.Client.SubmitTransactions(t.Context(), payments...))
 	f.produceBlocks(1)
-	if actual := requireValue(f.Client.GetAccount(t.Context(), recipient)).Balances[ledgertest.Coin]; actual != uint64(len(payments)) {
+	actual := requireValue(f.Client.GetAccount(t.Context(), recipient)).Balances[ledgertest.Coin]
+	if actual != uint64(len(payments)) {
 		t.Errorf("the recipient has %d base units, expected %d", actual, len(payments))
 	}
 }
@@ -102,7 +104,8 @@ func TestRestartAfterSnapshotKeepsAnchorsHoldsAndUndoRecords(t *testing.T) {
 	f.submitTransactions(f.Client, anchored)
 	f.produceBlocks(1)
 	f.expectStatus(anchored, ledgerapi.StatePending, 0)
-	if forks, holds := requireValue(f.Client.ListForks(t.Context())), requireValue(f.Client.ListHolds(t.Context())); len(forks) != 1 || len(holds) != 1 {
+	forks, holds := requireValue(f.Client.ListForks(t.Context())), requireValue(f.Client.ListHolds(t.Context()))
+	if len(forks) != 1 || len(holds) != 1 {
 		t.Errorf("forks are %v and holds are %v, expected one of each", forks, holds)
 	}
 }
@@ -125,5 +128,6 @@ func TestDirectoryIsNeverSharedOrOverwritten(t *testing.T) {
 	_, err = service.OpenMirror(t.Context(), f.directory, service.MirrorConfig{UpstreamURL: f.URL})
 	expectError(err, "their own directory")
 	genesis, _ := ledgertest.NewGenesis(1)
-	expectError(service.Init(f.directory, genesis, service.InitOptions{ProducerKey: ledgertest.NewProducerKey()}), "already holds a ledger")
+	expectError(service.Init(f.directory, genesis, service.InitOptions{ProducerKey: ledgertest.NewProducerKey()}),
+		"already holds a ledger")
 }

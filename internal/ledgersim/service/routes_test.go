@@ -41,7 +41,8 @@ func TestInvalidRequestGetsAnErrorThatNamesTheCause(t *testing.T) {
 		{"GET " + account + "/transfers?cursor=x", "", 400, "cursor is"},
 		{"GET /v1/transactions/zz", "", 400, "transaction id"},
 		{"POST /v1/transactions", "\x02", 400, "version 2"},
-		{"POST /v1/transactions", "\x01" + strings.Repeat("\x00", ledgerapi.SubmissionTransactionsMax+1), 400, "more than 4096"},
+		{"POST /v1/transactions", "\x01" + strings.Repeat("\x00", ledgerapi.SubmissionTransactionsMax+1), 400,
+			"more than 4096"},
 		{"POST /v1/transactions", strings.Repeat("\x01", ledgerapi.SubmissionBytesMax+1), 413, "exceeds 1048576 bytes"},
 		{"POST /v1/transactions", "\x01\x01\x01", 200, "malformed"},
 		{"POST /v1/faucet", "{}", 400, "address is missing"},
@@ -52,7 +53,8 @@ func TestInvalidRequestGetsAnErrorThatNamesTheCause(t *testing.T) {
 	} {
 		response := recordResponse(handler, newLocalRequest(test.target, test.body))
 		if response.Code != test.statusCode || !strings.Contains(response.Body.String(), test.message) {
-			t.Errorf("%s: response is %d %s, expected %d with %q", test.target, response.Code, response.Body, test.statusCode, test.message)
+			t.Errorf("%s: response is %d %s, expected %d with %q",
+				test.target, response.Code, response.Body, test.statusCode, test.message)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
+	"github.com/kaldera-market/kaldera/internal/percentile"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
@@ -26,14 +27,12 @@ func (w *sampleWindow) addSample(sample time.Duration) {
 	w.count++
 }
 
-// computePercentiles uses the nearest-rank method.
 func (w *sampleWindow) computePercentiles() ledgerapi.Percentiles {
 	sorted := slices.Sorted(slices.Values(w.samples[:min(w.count, sampleWindowLength)]))
-	if len(sorted) == 0 {
-		return ledgerapi.Percentiles{}
+	findMs := func(percent int) float64 {
+		return float64(percentile.FindNearestRank(sorted, percent).Microseconds()) / 1000
 	}
-	findPercentileMs := func(percent int) float64 { return sorted[(len(sorted)*percent-1)/100].Seconds() * 1000 }
-	return ledgerapi.Percentiles{Count: len(sorted), P50: findPercentileMs(50), P99: findPercentileMs(99), Max: findPercentileMs(100)}
+	return ledgerapi.Percentiles{Count: len(sorted), P50: findMs(50), P99: findMs(99), Max: findMs(100)}
 }
 
 type publication struct {
@@ -67,7 +66,8 @@ func (s *statsRecorder) recordResults(candidates []ledgersim.Candidate, results 
 			continue
 		}
 		anchorHeight := candidates[index].Anchor().Height
-		if published := s.publications[anchorHeight%sampleWindowLength]; anchorHeight > 0 && published.height == anchorHeight {
+		published := s.publications[anchorHeight%sampleWindowLength]
+		if anchorHeight > 0 && published.height == anchorHeight {
 			s.anchorToAdmission.addSample(time.Since(published.time))
 		}
 	}
@@ -78,7 +78,8 @@ func (p *Producer) getStats(*http.Request) (ledgerapi.Stats, error) {
 	var production, anchorToAdmission sampleWindow
 	stats := ledgerapi.Stats{SubmitCounts: map[ledger.SubmitCode]uint64{}}
 	err := p.useLedger(func() error {
-		stats.Height, stats.PendingCount, stats.PendingBytes = p.ledger.Head().Height, p.ledger.CountPending(), p.ledger.CountPendingBytes()
+		stats.Height = p.ledger.Head().Height
+		stats.PendingCount, stats.PendingBytes = p.ledger.CountPending(), p.ledger.CountPendingBytes()
 		production, anchorToAdmission = p.stats.production, p.stats.anchorToAdmission
 		maps.Copy(stats.SubmitCounts, p.stats.submitCounts)
 		return nil

@@ -85,7 +85,8 @@ func TestTimedProductionForksAtRandom(t *testing.T) {
 			countsByDepth[fork.Depth]++
 		}
 	}
-	if len(countsByDepth) != 2 || min(countsByDepth[1], countsByDepth[2]) < 15 || max(countsByDepth[1], countsByDepth[2]) > 35 {
+	if len(countsByDepth) != 2 || min(countsByDepth[1], countsByDepth[2]) < 15 ||
+		max(countsByDepth[1], countsByDepth[2]) > 35 {
 		t.Errorf("100 blocks had these forks by depth: %v, expected about 25 each of depth 1 and 2", countsByDepth)
 	}
 }

@@ -73,7 +73,9 @@ func (c *Chain) SaveBranch(branch []*ledgersim.Block, fork *ledgerapi.Fork) erro
 
 // LoadHeadHeight returns the height of the newest block.
 func (c *Chain) LoadHeadHeight() (uint64, error) {
-	iterator, err := c.database.NewIter(&pebble.IterOptions{LowerBound: []byte{prefixHeader}, UpperBound: []byte{prefixHeader + 1}})
+	iterator, err := c.database.NewIter(&pebble.IterOptions{
+		LowerBound: []byte{prefixHeader}, UpperBound: []byte{prefixHeader + 1},
+	})
 	if err != nil {
 		return 0, err
 	}

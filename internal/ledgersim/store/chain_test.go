@@ -69,7 +69,8 @@ func TestPowerLossLeavesTheOldOrTheNewBranch(t *testing.T) {
 		defer mutex.Unlock()
 		if operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData {
 			for _, percent := range []int{0, 30, 60, 90, 98, 100} {
-				crashedDisks = append(crashedDisks, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}))
+				crashedDisks = append(crashedDisks,
+					disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}))
 			}
 		}
 		return nil

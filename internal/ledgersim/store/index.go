@@ -58,7 +58,8 @@ func (i *Index) SaveBlock(block *ledger.Block) error {
 	for index := range block.Transactions {
 		transaction := &block.Transactions[index].Transaction
 		id := transaction.ComputeID(i.chainID)
-		if err := errors.Join(batch.Set(buildTransactionKey(id), location, nil), transfers.putTransaction(id, transaction)); err != nil {
+		err := errors.Join(batch.Set(buildTransactionKey(id), location, nil), transfers.putTransaction(id, transaction))
+		if err != nil {
 			return err
 		}
 	}

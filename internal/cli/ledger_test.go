@@ -1,0 +1,104 @@
+package cli
+
+import (
+	"bufio"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+func expectCommandOutput(t *testing.T, expectedExitCode int, expectedText string, arguments ...string) {
+	t.Helper()
+	var output strings.Builder
+	exitCode := RunContext(t.Context(), arguments, &output, &output)
+	if exitCode != expectedExitCode || !strings.Contains(output.String(), expectedText) {
+		t.Fatalf("%v exited with %d and printed %q, expected %d and %q",
+			arguments, exitCode, &output, expectedExitCode, expectedText)
+	}
+}
+
+// startLedgerCommand runs a ledger server until the test ends and returns the URL that it logs.
+func startLedgerCommand(t *testing.T, arguments ...string) string {
+	t.Helper()
+	reader, writer := io.Pipe()
+	exitCodes := make(chan int, 1)
+	go func() {
+		defer writer.Close()
+		exitCodes <- RunContext(t.Context(), append(arguments, "--listen", "127.0.0.1:0"), writer, writer)
+	}()
+	t.Cleanup(func() {
+		if exitCode := <-exitCodes; exitCode != 0 {
+			t.Errorf("%v exited with %d", arguments, exitCode)
+		}
+	})
+	line, _ := bufio.NewReader(reader).ReadString('\n')
+	go func() { _, _ = io.Copy(io.Discard, reader) }()
+	match := regexp.MustCompile(`url=(\S+)`).FindStringSubmatch(line)
+	if match == nil {
+		t.Fatalf("%v printed %q, expected a URL", arguments, line)
+	}
+	return match[1]
+}
+
+func TestLedgerCommandsCreateRunMirrorAndControlALedger(t *testing.T) {
+	directory, custody := t.TempDir(), ledger.Address{1}
+	expectCommandOutput(t, 0, "Created ledger kaldera-",
+		"ledger", "init", "--dir", directory, "--faucet", "--priority", custody.String(),
+		"--fund", custody.String()+":usd=2.5, COIN=1")
+	producerURL := startLedgerCommand(t, "ledger", "run", "--dir", directory, "--manual")
+	mirror, err := ledgerhttp.NewClient(startLedgerCommand(t, "ledger", "mirror", "--dir", t.TempDir(), "--ledger",
+		producerURL))
+	if err == nil {
+		_, err = mirror.RequestFunds(t.Context(), custody)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	expectCommandOutput(t, 0, `"height": 3`, "ledger", "step", "--ledger", producerURL, "--count", "3", "--json")
+	expectCommandOutput(t, 0, "blocks 2 to 4", "ledger", "fork", "--ledger", producerURL, "--depth", "2")
+	expectCommandOutput(t, 1, "fork depth is 3", "ledger", "fork", "--ledger", producerURL, "--depth", "3")
+	expectCommandOutput(t, 1, "pass --genesis FILE or --node URL", "audit", "--ledger", producerURL)
+	expectCommandOutput(t, 1, "node URL", "audit", "--ledger", producerURL, "--node", "no-scheme")
+
+	account, err := mirror.GetAccount(t.Context(), custody)
+	if account.Balances["USD"] != 1_002_500 || account.Balances["COIN"] != 1_001_000 {
+		t.Errorf("account is %+v (error: %v), expected 1002.5 USD and 1001 COIN", account, err)
+	}
+	if details, err := mirror.GetDetails(t.Context()); !slices.Equal(details.PriorityAccounts, []ledger.Address{custody}) {
+		t.Errorf("priority accounts are %v (error: %v), expected %s", details.PriorityAccounts, err, custody)
+	}
+}
+
+func TestLedgerInitNamesTheInvalidFlag(t *testing.T) {
+	address := ledger.Address{1}.String()
+	for flag, expected := range map[string]string{
+		"--coin=USD":                         "SYMBOL:DECIMALS",
+		"--coin=USD:40":                      "40 decimals",
+		"--priority=kal1":                    "--priority: address",
+		"--fund=" + address + ":EUR=1":       "coin is unknown",
+		"--fund=" + address + ":USD=1,000":   `balance "000"`,
+		"--fund=" + address + ":USD=1.00001": "more than 3 decimals",
+	} {
+		expectCommandOutput(t, 1, expected, "ledger", "init", "--dir", t.TempDir(), flag)
+	}
+}
+
+func FuzzParseLedgerFlags(f *testing.F) {
+	f.Add(ledger.Address{1}.String() + ":USD=1.5")
+	f.Add("120-135")
+	f.Fuzz(func(t *testing.T, text string) {
+		account, err := parseFundedAccount(text, []ledger.Coin{{Symbol: "USD", Decimals: 3}})
+		if err == nil && slices.Max(append(account.Balances, 0)) > protocol.AmountMax {
+			t.Errorf("%q yields balances %v", text, account.Balances)
+		}
+		if heights, err := parseHeightRange(text); err == nil && heights.First > heights.Last {
+			t.Errorf("%q yields the empty range %v", text, heights)
+		}
+	})
+}
