@@ -1,6 +1,7 @@
 package pricefeed
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/event"
@@ -47,9 +48,9 @@ func New(catalog *protocol.Catalog) *Feed {
 func (f *Feed) AddBlock(block *event.Block) {
 	record := &f.window[f.nextIndex]
 	f.nextIndex = (f.nextIndex + 1) % WindowBlocks
-	f.positions.removeFlows(record.flows)
+	f.positions.addFlows(record.flows, -1)
 	record.flows = appendFlows(record.flows[:0], f.catalog, block)
-	f.positions.addFlows(record.flows)
+	f.positions.addFlows(record.flows, 1)
 	record.samples = f.computeSamples(block)
 }
 
@@ -75,20 +76,36 @@ func (f *Feed) computeSamples(block *event.Block) (samples [protocol.MarketsMax]
 // ComputePrices returns one price for each market, given the current reference prices and collateral.
 func (f *Feed) ComputePrices(exposure *event.Exposure) []uint64 {
 	prices := slices.Clone(exposure.Prices[:len(f.catalog.Markets)])
+	holdings := f.positions.listHoldings(f.catalog)
 	for index, reference := range prices {
-		median := f.computeMedian(index, reference)
-		if median == reference {
-			continue
-		}
-		basisPoints := uint64(fallNetVolumeBasisPointsMin)
-		if median > reference {
-			basisPoints = riseNetVolumeBasisPointsMin
-		}
-		if f.positions.hasNetVolume(index, f.catalog.Markets[index].Token, f.computeQuantity(index, basisPoints, exposure)) {
-			prices[index] = median
+		// The price moves toward the median, but only as far as enough buyers have paid.
+		switch median := f.computeMedian(index, reference); {
+		case median < reference:
+			quantityMin := f.computeQuantity(index, fallNetVolumeBasisPointsMin, exposure)
+			prices[index] -= findSupportedMove(holdings[index], quantityMin, func(price uint64) uint64 {
+				return reference - min(max(price, median), reference)
+			})
+		case median > reference:
+			quantityMin := f.computeQuantity(index, riseNetVolumeBasisPointsMin, exposure)
+			prices[index] += findSupportedMove(holdings[index], quantityMin, func(price uint64) uint64 {
+				return max(min(price, median), reference) - reference
+			})
 		}
 	}
 	return prices
+}
+
+// findSupportedMove returns the largest move that holdings of at least quantityMin in total support.
+// computeMove gives the move that one purchase price supports.
+func findSupportedMove(holdings []holding, quantityMin uint64, computeMove func(price uint64) uint64) uint64 {
+	slices.SortFunc(holdings, func(a, b holding) int { return cmp.Compare(computeMove(b.price), computeMove(a.price)) })
+	var quantity uint64
+	for _, held := range holdings {
+		if quantity += held.quantity; quantity >= quantityMin {
+			return computeMove(held.price)
+		}
+	}
+	return 0
 }
 
 func (f *Feed) computeMedian(marketIndex int, reference uint64) uint64 {

@@ -97,6 +97,22 @@ func TestSustainedTradingMovesTheFeed(t *testing.T) {
 	}
 }
 
+func TestFeedFollowsTheAveragePriceOfAMarketMaker(t *testing.T) {
+	m := newTestMarket()
+	for index, phase := range []struct{ price, expected uint64 }{
+		{referencePrice, referencePrice}, {2 * unit, 3 * unit}, {2 * unit, 2 * unit},
+	} {
+		var price uint64
+		for seller := range WindowBlocks / 2 {
+			m.addTrade(replaytest.KALCoin, 1+seller, 0, phase.price, ordinaryQuantity)
+			price = m.finishBlock()
+		}
+		if price != phase.expected {
+			t.Errorf("after phase %d the feed is %d, expected %d", index, price, phase.expected)
+		}
+	}
+}
+
 // manipulations are played at a false price. Those that last use just under 0.25% of the collateral.
 var manipulations = map[string]func(m *testMarket, blockIndex int, price uint64){
 	"burst with unlimited capital": func(m *testMarket, blockIndex int, price uint64) {
@@ -114,6 +130,13 @@ var manipulations = map[string]func(m *testMarket, blockIndex int, price uint64)
 			m.addRealTrade(referencePrice, 10*ordinaryQuantity)
 		} else {
 			m.addRealTrade(price, unit)
+		}
+	},
+	"wash trades between rare real trades": func(m *testMarket, blockIndex int, price uint64) {
+		if blockIndex%10 < 2 {
+			m.addRealTrade(referencePrice, 10*ordinaryQuantity)
+		} else {
+			m.addTrade(replaytest.KALCoin, blockIndex%2, 1-blockIndex%2, price, ordinaryQuantity)
 		}
 	},
 	"two accounts trade back and forth": func(m *testMarket, blockIndex int, price uint64) {
@@ -168,17 +191,27 @@ func TestWindowForgetsOldBlocksAndExtremeTrades(t *testing.T) {
 	}
 }
 
-// BenchmarkAddBlock times blocks of 1,000 trades among 100,000 traders.
-func BenchmarkAddBlock(b *testing.B) {
+// BenchmarkFeed times blocks of 1,000 trades among 100,000 traders.
+func BenchmarkFeed(b *testing.B) {
 	m := newTestMarket()
 	blocks := make([]event.Block, 2*WindowBlocks)
 	for blockIndex := range blocks {
 		for index := blockIndex * 1_000; index < (blockIndex+1)*1_000; index++ {
-			m.addTrade(replaytest.KALCoin, index%200, index*7_919%100_000, referencePrice, unit)
+			m.addTrade(replaytest.KALCoin, index%200, index*7_919%100_000, referencePrice-uint64(index%97), unit)
 		}
 		blocks[blockIndex], m.block.Trades = m.block, nil
 	}
-	for index := 0; b.Loop(); index++ {
-		m.feed.AddBlock(&blocks[index%len(blocks)])
-	}
+	b.Run("AddBlock", func(b *testing.B) {
+		for index := 0; b.Loop(); index++ {
+			m.feed.AddBlock(&blocks[index%len(blocks)])
+		}
+	})
+	b.Run("ComputePrices", func(b *testing.B) {
+		for index := range blocks {
+			m.feed.AddBlock(&blocks[index])
+		}
+		for b.Loop() {
+			m.feed.ComputePrices(&m.block.Exposure)
+		}
+	})
 }

@@ -13,14 +13,22 @@ type flow struct {
 	isTrade  bool
 	market   protocol.MarketID
 	quantity int64
+	value    int64
 }
 
 // position is the net effect of the window's flows on one account.
 type position struct {
-	// bought is by market and counts trades. received is by token and counts all flows.
-	bought    [protocol.MarketsMax]int64
-	received  [protocol.AssetsMax]int64
-	flowCount int64
+	// netReceived is indexed by token and counts trades in every market and transfers.
+	netReceived [protocol.AssetsMax]int64
+	markets     []marketTotals
+	flowCount   int64
+}
+
+// marketTotals sums one account's trades in one market. An account that overflows them falsifies
+// only its own purchase price, which it chooses anyway.
+type marketTotals struct {
+	market                                   protocol.MarketID
+	netQuantity, boughtQuantity, boughtValue int64
 }
 
 // positions holds the accounts that have a flow in the window.
@@ -35,7 +43,7 @@ func appendFlows(flows []flow, catalog *protocol.Catalog, block *event.Block) []
 		}
 		flows = append(flows, flow{
 			from: seller, to: buyer, token: catalog.Markets[trade.Market].Token,
-			isTrade: true, market: trade.Market, quantity: int64(trade.Quantity),
+			isTrade: true, market: trade.Market, quantity: int64(trade.Quantity), value: int64(trade.Value),
 		})
 	}
 	for _, transfer := range block.TokenTransfers {
@@ -44,46 +52,59 @@ func appendFlows(flows []flow, catalog *protocol.Catalog, block *event.Block) []
 	return flows
 }
 
-func (p positions) addFlows(flows []flow) {
+// addFlows adds flows to the positions if sign is 1, and removes them if it is -1.
+func (p positions) addFlows(flows []flow, sign int64) {
 	for index := range flows {
-		added := &flows[index]
-		p.updatePosition(added.from, added, -added.quantity, 1)
-		p.updatePosition(added.to, added, added.quantity, 1)
+		p.updatePosition(flows[index].from, &flows[index], sign, -1)
+		p.updatePosition(flows[index].to, &flows[index], sign, 1)
 	}
 }
 
-func (p positions) removeFlows(flows []flow) {
-	for index := range flows {
-		removed := &flows[index]
-		p.updatePosition(removed.from, removed, removed.quantity, -1)
-		p.updatePosition(removed.to, removed, -removed.quantity, -1)
-	}
-}
-
-func (p positions) updatePosition(owner ledger.Address, cause *flow, quantityDelta, flowCountDelta int64) {
+// updatePosition applies one side of cause: direction is 1 for the receiver and -1 for the sender.
+func (p positions) updatePosition(owner ledger.Address, cause *flow, sign, direction int64) {
 	account := p[owner]
 	if account == nil {
 		account = new(position)
 		p[owner] = account
 	}
-	account.received[cause.token] += quantityDelta
+	account.netReceived[cause.token] += sign * direction * cause.quantity
 	if cause.isTrade {
-		account.bought[cause.market] += quantityDelta
+		totals := account.getOrAddMarket(cause.market)
+		totals.netQuantity += sign * direction * cause.quantity
+		if direction > 0 {
+			totals.boughtQuantity += sign * cause.quantity
+			totals.boughtValue += sign * cause.value
+		}
 	}
-	if account.flowCount += flowCountDelta; account.flowCount == 0 {
+	if account.flowCount += sign; account.flowCount == 0 {
 		delete(p, owner)
 	}
 }
 
-// hasNetVolume reports whether accounts bought at least quantityMin in a market and still hold it.
-// The result does not depend on the order of the map.
-func (p positions) hasNetVolume(marketIndex int, token protocol.AssetID, quantityMin uint64) bool {
-	var quantity uint64
-	for _, account := range p {
-		quantity += uint64(max(0, min(account.bought[marketIndex], account.received[token])))
-		if quantity >= quantityMin {
-			return true
+func (p *position) getOrAddMarket(market protocol.MarketID) *marketTotals {
+	for index := range p.markets {
+		if p.markets[index].market == market {
+			return &p.markets[index]
 		}
 	}
-	return false
+	p.markets = append(p.markets, marketTotals{market: market})
+	return &p.markets[len(p.markets)-1]
+}
+
+// holding is what one account bought in a market and still holds, and its average purchase price.
+type holding struct{ quantity, price uint64 }
+
+// listHoldings returns the holdings of each market, in no particular order.
+func (p positions) listHoldings(catalog *protocol.Catalog) (holdings [protocol.MarketsMax][]holding) {
+	for _, account := range p {
+		for _, totals := range account.markets {
+			token := catalog.Markets[totals.market].Token
+			if quantity := min(totals.netQuantity, account.netReceived[token]); quantity > 0 {
+				scale := protocol.ComputeScale(catalog.Assets[token].Decimals)
+				price := protocol.MulDivFloor(uint64(totals.boughtValue), scale, uint64(totals.boughtQuantity))
+				holdings[totals.market] = append(holdings[totals.market], holding{uint64(quantity), price})
+			}
+		}
+	}
+	return holdings
 }

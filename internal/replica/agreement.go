@@ -55,7 +55,9 @@ func (r *Replica) checkDivergence(own, other protocol.Checkpoint) {
 	var senders []ledger.Address
 	var senderWeight uint64
 	for _, known := range r.peers.ordered {
-		index := slices.IndexFunc(known.conflicts, func(conflict protocol.Attestation) bool { return conflict.Checkpoint == other })
+		index := slices.IndexFunc(known.conflicts, func(conflict protocol.Attestation) bool {
+			return conflict.Checkpoint == other
+		})
 		if index >= 0 && !slices.Contains(senders, known.Owner) {
 			attestations, senders = append(attestations, known.conflicts[index]), append(senders, known.Owner)
 			senderWeight += active.GetWeight(known.Owner)
@@ -65,7 +67,8 @@ func (r *Replica) checkDivergence(own, other protocol.Checkpoint) {
 	if senderWeight <= active.TotalWeight/2 {
 		return
 	}
-	if verified, weight := verifyAttestations(r.config.Genesis.ChainID, other, &active.Authority, attestations); weight > active.TotalWeight/2 {
+	verified, weight := verifyAttestations(r.config.Genesis.ChainID, other, &active.Authority, attestations)
+	if weight > active.TotalWeight/2 {
 		r.requestReplay(newDivergenceHalt(own, verified))
 	}
 }

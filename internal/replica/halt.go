@@ -80,7 +80,8 @@ func newTheftHalt(theft *event.Theft) *Halt {
 func newDivergenceHalt(own protocol.Checkpoint, majority []protocol.Attestation) *Halt {
 	return &Halt{
 		Reason: HaltDivergence, Height: own.Height, Attestations: majority,
-		Message: fmt.Sprintf("at height %d a majority attests block %s with state hash %s, but the replay gives block %s with state hash %s",
+		Message: fmt.Sprintf("at height %d a majority attests block %s with state hash %s, "+
+			"but the replay gives block %s with state hash %s",
 			own.Height, majority[0].BlockHash, majority[0].StateHash, own.BlockHash, own.StateHash),
 	}
 }

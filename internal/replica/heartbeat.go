@@ -40,7 +40,8 @@ func (r *Replica) SetPrices(overrides map[protocol.MarketID]uint64) {
 // findOwnOperator returns the operator whose current signing key this node holds, and that key.
 func (r *Replica) findOwnOperator() (*signers.Operator, *ledger.PrivateKey) {
 	for _, key := range r.config.Keys {
-		if operator, found := r.getRegistry().FindOperatorByKey(key.PublicKey()); found && operator.SigningKey == key.PublicKey() {
+		operator, found := r.getRegistry().FindOperatorByKey(key.PublicKey())
+		if found && operator.SigningKey == key.PublicKey() {
 			return operator, key
 		}
 	}
@@ -61,16 +62,19 @@ func (r *Replica) startHeartbeat() {
 		sender.isUnconfirmed = false
 		sender.isUrgent = sender.isUrgent || operator.HeartbeatHeight <= sender.attemptHeight
 	}
-	if sender.isUrgent || key != sender.key || r.computeHeartbeatPeriod(r.ledgerHeight) > r.computeHeartbeatPeriod(sender.attemptHeight) {
-		*sender = heartbeatSender{priceOverrides: sender.priceOverrides, key: key, attemptHeight: r.ledgerHeight, isInProgress: true}
+	isScheduled := r.computeHeartbeatPeriod(key, r.ledgerHeight) > r.computeHeartbeatPeriod(key, sender.attemptHeight)
+	if isScheduled || sender.isUrgent || key != sender.key {
+		sender.key, sender.attemptHeight = key, r.ledgerHeight
+		sender.isInProgress, sender.isUnconfirmed, sender.isUrgent = true, false, false
 		r.output.AccountQueries = append(r.output.AccountQueries, key.Address())
 	}
 }
 
 // computeHeartbeatPeriod numbers the heartbeat intervals. The key shifts them, which staggers the nodes.
-func (r *Replica) computeHeartbeatPeriod(height uint64) uint64 {
-	key := r.heartbeat.key.PublicKey()
-	return (height + uint64(binary.BigEndian.Uint32(key[:]))) / r.getRegistry().Parameters()[protocol.HeartbeatIntervalBlocks]
+func (r *Replica) computeHeartbeatPeriod(key *ledger.PrivateKey, height uint64) uint64 {
+	publicKey := key.PublicKey()
+	offset := uint64(binary.BigEndian.Uint32(publicKey[:]))
+	return (height + offset) / r.getRegistry().Parameters()[protocol.HeartbeatIntervalBlocks]
 }
 
 // submitHeartbeat builds the transaction once the ledger has answered the account query.

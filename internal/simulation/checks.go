@@ -49,8 +49,9 @@ func (c *checker) applyBlock(block *ledgersim.Block) {
 	if c.head.Exposure.Unpaid != [protocol.AssetsMax]uint64{} {
 		c.unpaidHeight = c.head.Height
 	}
-	c.logEvent("block %d: %d batches sealed, %d executed, %d outstanding; %d signers", block.Height, len(c.head.Sealed),
-		len(c.head.Executed), len(c.reference.State().Payouts().Outstanding()), len(c.reference.State().Signers().Active().Members))
+	c.logEvent("block %d: %d batches sealed, %d executed, %d outstanding; %d signers",
+		block.Height, len(c.head.Sealed), len(c.head.Executed),
+		len(c.reference.State().Payouts().Outstanding()), len(c.reference.State().Signers().Active().Members))
 	for _, final := range c.ledger.blocks[auditedHeight+1 : c.reference.Final().Height+1] {
 		requireValue(final, c.auditor.ApplyBlock(final.Encoded))
 	}
@@ -103,7 +104,8 @@ func (c *checker) checkEndState() {
 	c.conditions.Forks, c.conditions.ExpectsDrained = c.ledger.forks, isComplete
 	report := c.auditor.BuildReport(c.conditions)
 	for _, violation := range report.Violations {
-		c.result.Violations = append(c.result.Violations, fmt.Sprintf("%s: height %d: %s", violation.Promise, violation.Height, violation.Message))
+		c.result.Violations = append(c.result.Violations,
+			fmt.Sprintf("%s: height %d: %s", violation.Promise, violation.Height, violation.Message))
 	}
 	c.result.Counts["blocks"] += report.FinalHeight
 	c.result.Counts["payouts"] += uint64(report.PayoutCount)
@@ -124,7 +126,8 @@ func (c *checker) checkTheftHalt(theftHeight uint64) {
 	for _, n := range c.nodes {
 		halt := n.process.replica.GetStatus().Halt
 		if halt == nil || halt.Reason != replica.HaltTheft || halt.Height != theftHeight || len(halt.Theft.Signers) == 0 {
-			c.reportViolation("P4: node %d has halt %+v, expected a theft at height %d with its signers", n.index, halt, theftHeight)
+			c.reportViolation("P4: node %d has halt %+v, expected a theft at height %d with its signers",
+				n.index, halt, theftHeight)
 		}
 	}
 }

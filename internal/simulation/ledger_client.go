@@ -97,9 +97,9 @@ func callLedger[Reply any](p *process, serveRequest func() Reply, handleReply fu
 		switch {
 		case !p.canReachLedger():
 		case p.drawPercent(p.lossPercent):
-			replyAtMs = timeoutAtMs
-		case p.drawPercent(p.lossPercent):
-			serveRequest()
+			if isOnlyReplyLost := p.drawPercent(50); isOnlyReplyLost {
+				serveRequest()
+			}
 			replyAtMs = timeoutAtMs
 		default:
 			reply = serveRequest()

@@ -50,6 +50,7 @@ func (c *checker) checkProgress() {
 // the head block either made the batch signable or executed nothing although it could have. So a
 // payout takes 1 block despite tolerated faults, and at most 2 once any other fault has ended.
 func (c *checker) checkMempool(batches []*payout.Batch) {
+	nextHeight := c.head.Height + 1
 	isStalled := len(c.head.Executed) == 0 && c.computeSigningHeight(batches[0]) < c.head.Height
 	// The ledger refuses a batch until the rotation to its authority is pending. A rotation that no
 	// working threshold signs may get there in the last millisecond, with the help of a repaired node.
@@ -63,11 +64,11 @@ func (c *checker) checkMempool(batches []*payout.Batch) {
 		isRecovering := isAuthorityKnown && isStalled && c.canCollect(batch, c.head.BlockHash)
 		switch isPending := c.ledger.IsPending(batch.ID); {
 		case !isPending && (isNew || isRecovering):
-			c.reportViolation("liveness: batch %d, sealed in block %d, is not in the mempool before block %d although a threshold works",
-				batch.Transaction.Sequence, batch.Transaction.Anchor.Height, c.head.Height+1)
+			c.reportViolation("liveness: batch %d of block %d is not pending before block %d although a threshold works",
+				batch.Transaction.Sequence, batch.Transaction.Anchor.Height, nextHeight)
 			return
 		case !isPending:
-			c.conditions.Outages = append(c.conditions.Outages, audit.HeightRange{First: c.head.Height + 1, Last: c.head.Height + 1})
+			c.conditions.Outages = append(c.conditions.Outages, audit.HeightRange{First: nextHeight, Last: nextHeight})
 			c.result.Counts["outage_blocks"]++
 			return
 		case isNew:
@@ -87,10 +88,12 @@ func (c *checker) checkMempool(batches []*payout.Batch) {
 func (c *checker) checkCollectors(batch *payout.Batch) {
 	collectors := cosign.SelectCollectors(batch.Authority, batch.Transaction.Anchor.Hash)
 	idle := c.findSigners(batch.Authority, func(n *node) bool {
-		return slices.Contains(c.working, n.process) && n.process.submittedAtMs[batch.Transaction.Sequence] < c.head.Source.TimestampMs
+		return slices.Contains(c.working, n.process) &&
+			n.process.submittedAtMs[batch.Transaction.Sequence] < c.head.Source.TimestampMs
 	})
 	if hasCommonKey(collectors, idle) {
-		c.reportViolation("liveness: a working collector did not submit batch %d before block %d", batch.Transaction.Sequence, c.head.Height+1)
+		c.reportViolation("liveness: a working collector did not submit batch %d before block %d",
+			batch.Transaction.Sequence, c.head.Height+1)
 	}
 }
 

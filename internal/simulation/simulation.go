@@ -102,7 +102,8 @@ func (s *simulation) buildNetwork(seed uint64) (err error) {
 	for _, node := range s.nodes {
 		s.startProcess(node)
 	}
-	s.logEvent("%d signers, wait_for_finality %t, custody priority %t", len(genesis.Bonds), s.waitForFinality, !genesis.NoCustodyPriority)
+	s.logEvent("%d signers, wait_for_finality %t, custody priority %t",
+		len(genesis.Bonds), s.waitForFinality, !genesis.NoCustodyPriority)
 	return nil
 }
 

@@ -57,9 +57,10 @@ func corruptPayload(mode Mode, source *replica.Replica, payload []byte) []byte {
 		}
 		return content.Encode()
 	}
+	chainID, key := source.Chain().Genesis().ChainID, source.GetIdentityKey()
 	for index, attestation := range content.Attestations {
 		attestation.StateHash[0] ^= 1
-		content.Attestations[index] = protocol.SignCheckpoint(source.Chain().Genesis().ChainID, attestation.Checkpoint, source.GetIdentityKey())
+		content.Attestations[index] = protocol.SignCheckpoint(chainID, attestation.Checkpoint, key)
 	}
 	return content.Encode()
 }
