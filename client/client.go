@@ -11,7 +11,6 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
@@ -30,20 +29,11 @@ const (
 var ErrUnavailable = errors.New("no node is available")
 
 // IsNotFound reports whether err is a node's answer that it has no such record.
-func IsNotFound(err error) bool {
+func IsNotFound(err error) bool { return hasErrorCode(err, api.CodeNotFound) }
+
+func hasErrorCode(err error, code string) bool {
 	answer, isAnswer := errors.AsType[*api.Error](err)
-	return isAnswer && answer.Code == api.CodeNotFound
-}
-
-// nodePool holds the URLs of equivalent nodes. Requests stay with one node until it fails.
-type nodePool struct {
-	urls         []string
-	currentIndex atomic.Int64
-}
-
-// skipNode moves on from the node at index, unless a concurrent request already has.
-func (p *nodePool) skipNode(index int64) {
-	p.currentIndex.CompareAndSwap(index, (index+1)%int64(len(p.urls)))
+	return isAnswer && answer.Code == code
 }
 
 // Client calls the HTTP API of one or more nodes of an exchange. It is safe for concurrent use.
@@ -54,6 +44,9 @@ type Client struct {
 	nodes      *nodePool
 	httpClient *http.Client
 	heightMin  uint64
+	// bodyBytesMax and timeout bound each request.
+	bodyBytesMax int64
+	timeout      time.Duration
 }
 
 // New returns a client of the nodes at nodeURLs, in order of preference. It performs no I/O.
@@ -68,10 +61,12 @@ func New(nodeURLs ...string) (*Client, error) {
 			return nil, fmt.Errorf("node URL %q is invalid, expected a URL such as %s", nodeURL, DefaultNodeURL)
 		}
 		nodes.urls = append(nodes.urls, strings.TrimRight(nodeURL, "/"))
+		nodes.redactedURLs = append(nodes.redactedURLs, parsed.Redacted())
 	}
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.MaxIdleConnsPerHost = concurrentRequestsMax
-	return &Client{nodes: nodes, httpClient: &http.Client{Transport: transport}}, nil
+	httpClient := &http.Client{Transport: transport}
+	return &Client{nodes: nodes, httpClient: httpClient, bodyBytesMax: responseBytesMax, timeout: nodeRequestTimeout}, nil
 }
 
 // WithMinHeight returns a view of c whose reads of the exchange reflect at least block height. Use
@@ -100,22 +95,10 @@ func readState[T any](ctx context.Context, c *Client, path string, query url.Val
 }
 
 func readTarget[T any](ctx context.Context, c *Client, target string) (*T, error) {
-	var failures []string
-	firstIndex, nodeCount := c.nodes.currentIndex.Load(), int64(len(c.nodes.urls))
-	for attempt := range nodeCount {
-		index, response := (firstIndex+attempt)%nodeCount, new(T)
-		switch err := c.callNode(ctx, index, call{method: http.MethodGet, target: target, response: response}); {
-		case err == nil:
-			return response, nil
-		case ctx.Err() != nil:
-			return nil, context.Cause(ctx)
-		case !isNodeFailure(err):
-			return nil, err
-		default:
-			failures = append(failures, fmt.Sprintf("%s: %v", c.nodes.urls[index], err))
-		}
-	}
-	return nil, fmt.Errorf("%w: %s", ErrUnavailable, strings.Join(failures, "; "))
+	return tryEachNode(ctx, c, func(index int64) (*T, error) {
+		response := new(T)
+		return response, c.callNode(ctx, index, call{method: http.MethodGet, target: target, response: response})
+	})
 }
 
 // post makes one attempt, so that its caller knows whether an earlier one may have had an effect.
@@ -125,7 +108,7 @@ func (c *Client) post(ctx context.Context, path string, body, response any) erro
 }
 
 func (c *Client) callNode(ctx context.Context, index int64, request call) error {
-	requestCtx, cancel := context.WithTimeout(ctx, nodeRequestTimeout)
+	requestCtx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
 	err := c.roundTrip(requestCtx, c.nodes.urls[index], request)
 	if err != nil && ctx.Err() == nil && isNodeFailure(err) {
@@ -151,7 +134,7 @@ func (c *Client) roundTrip(ctx context.Context, nodeURL string, request call) er
 		return errors.Unwrap(err) // Do returns a *url.Error, which would repeat the URL.
 	}
 	defer response.Body.Close()
-	encoded, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, responseBytesMax))
+	encoded, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, c.bodyBytesMax))
 	if err != nil {
 		return fmt.Errorf("read response: %w", err)
 	}

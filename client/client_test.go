@@ -155,3 +155,18 @@ func FuzzDecodeResponse(f *testing.F) {
 		}
 	})
 }
+
+func TestSelectLiveNodeLeavesAHaltedNodeUnlessItProvesATheft(t *testing.T) {
+	const live, syncing, diverged = `{"state":"live"}`, `{"state":"syncing"}`, `{"state":"halted","halt":{}}`
+	theft := fmt.Sprintf(`{"state":"halted","halt":{"transaction_id":"%s"}}`, ledger.Hash{1})
+	for answers, expected := range map[[2]string]api.NodeState{
+		{diverged, live}: api.StateLive, {syncing, live}: api.StateLive, {theft, live}: api.StateHalted, {syncing, "garbage"}: api.StateSyncing,
+	} {
+		nodes := startNodes(t, respondWith(new(atomic.Int64), 200, answers[0]), respondWith(new(atomic.Int64), 200, answers[1]))
+		selected, selectErr := nodes.SelectLiveNode(t.Context())
+		serving, statusErr := nodes.GetStatus(t.Context())
+		if err := errors.Join(selectErr, statusErr); err != nil || selected.State != expected || serving.State != expected {
+			t.Errorf("nodes %v: selected %v, then served by %v, error %v; expected %s", answers, selected, serving, err, expected)
+		}
+	}
+}

@@ -24,7 +24,8 @@ func (t *Trader) RequestFunds(ctx context.Context) (*api.TransactionLookup, erro
 		if !result.IsPending() {
 			return nil, &RefusedError{Code: result.Code, Message: result.Message}
 		}
-		outcome, err := t.pollUntilSettled(ctx, result.ID, t.client.lookupOnLedger, func(pollErr error) error {
+		poll := func() (*api.TransactionLookup, error) { return t.client.lookupOnLedger(ctx, result.ID) }
+		outcome, err := t.pollUntilSettled(ctx, result.ID, poll, func(pollErr error) error {
 			if IsNotFound(pollErr) {
 				return pollErr
 			}

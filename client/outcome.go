@@ -68,7 +68,7 @@ func (e *UnconfirmedError) Error() string {
 func (e *UnconfirmedError) Unwrap() error { return e.Cause }
 
 // lookupFunc returns the current outcome of a transaction.
-type lookupFunc func(context.Context, ledger.Hash) (*api.TransactionLookup, error)
+type lookupFunc func(*Client, context.Context, ledger.Hash) (*api.TransactionLookup, error)
 
 // lookupOnExchange is the lookupFunc of a transaction that the exchange must execute.
 func (c *Client) lookupOnExchange(ctx context.Context, id ledger.Hash) (*api.TransactionLookup, error) {
@@ -105,7 +105,11 @@ func (t *Trader) sendAndWait(ctx context.Context, request Request, lookup lookup
 		return nil, err
 	}
 	submission := submissions[0]
-	outcome, err := t.pollUntilSettled(ctx, submission.ID(), lookup, func(error) error { return submission.Err() })
+	poll := func() (*api.TransactionLookup, error) {
+		// The height makes a node that has stopped applying blocks fail, instead of answering "pending".
+		return lookup(t.client.WithMinHeight(submission.lastHeight.Load()), ctx, submission.ID())
+	}
+	outcome, err := t.pollUntilSettled(ctx, submission.ID(), poll, func(error) error { return submission.Err() })
 	if _, isRefused := errors.AsType[*RefusedError](err); isRefused {
 		return nil, err
 	}
@@ -118,10 +122,10 @@ func (t *Trader) sendAndWait(ctx context.Context, request Request, lookup lookup
 // pollUntilSettled keeps polling while no node is available or the transaction is not found, as it is
 // between its loss and its resubmission, unless checkFailure returns an error.
 func (t *Trader) pollUntilSettled(
-	ctx context.Context, id ledger.Hash, lookup lookupFunc, checkFailure func(pollErr error) error,
+	ctx context.Context, id ledger.Hash, poll func() (*api.TransactionLookup, error), checkFailure func(pollErr error) error,
 ) (*api.TransactionLookup, error) {
 	for {
-		outcome, pollErr := lookup(ctx, id)
+		outcome, pollErr := poll()
 		if pollErr == nil && t.options.Confirmation.isSettled(outcome) {
 			t.observeHeight(outcome.Height)
 			return outcome, nil

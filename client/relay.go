@@ -67,22 +67,38 @@ func (r relay) GetTransactionStatus(ctx context.Context, id ledger.Hash) (ledger
 }
 
 func (r relay) SubmitTransactions(ctx context.Context, transactions ...*ledger.SignedTransaction) ([]ledger.SubmitResult, error) {
+	return r.submitInBatches(ctx, transactions, api.SubmitTransactionsMax)
+}
+
+func (r relay) submitInBatches(ctx context.Context, transactions []*ledger.SignedTransaction, batchSize int) ([]ledger.SubmitResult, error) {
 	var results []ledger.SubmitResult
-	for batch := range slices.Chunk(transactions, api.SubmitTransactionsMax) {
-		var request api.SubmitRequest
-		for _, transaction := range batch {
-			request.Transactions = append(request.Transactions, transaction.Encode())
-		}
-		var response api.SubmitResponse
-		if err := r.client.post(ctx, "/v1/transactions", request, &response); err != nil {
+	for batch := range slices.Chunk(transactions, batchSize) {
+		batchResults, err := r.submitBatch(ctx, batch)
+		if results = append(results, batchResults...); err != nil {
 			return results, err
 		}
-		if len(response.Results) != len(batch) {
-			return results, fmt.Errorf("node returned %d results for %d transactions", len(response.Results), len(batch))
-		}
-		results = append(results, response.Results...)
 	}
 	return results, nil
+}
+
+// submitBatch halves a batch that exceeds the node's request size, which holds any one valid transaction.
+func (r relay) submitBatch(ctx context.Context, batch []*ledger.SignedTransaction) ([]ledger.SubmitResult, error) {
+	var request api.SubmitRequest
+	for _, transaction := range batch {
+		request.Transactions = append(request.Transactions, transaction.Encode())
+	}
+	var response api.SubmitResponse
+	switch err := r.client.post(ctx, "/v1/transactions", request, &response); {
+	case hasErrorCode(err, api.CodeTooLarge) && len(batch) == 1:
+		return []ledger.SubmitResult{{ID: batch[0].ComputeID(), Code: ledger.SubmitMalformed, Message: err.Error()}}, nil
+	case hasErrorCode(err, api.CodeTooLarge):
+		return r.submitInBatches(ctx, batch, len(batch)/2)
+	case err != nil:
+		return nil, err
+	case len(response.Results) != len(batch):
+		return nil, fmt.Errorf("node returned %d results for %d transactions", len(response.Results), len(batch))
+	}
+	return response.Results, nil
 }
 
 // GetLedgerTransaction returns the base ledger's view of a transaction.

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	pingInterval          = 5 * time.Second
+	healthCheckInterval   = 10 * time.Second
 	reconnectDelayInitial = 50 * time.Millisecond
 	reconnectDelayMax     = 3 * time.Second
 )
@@ -42,7 +42,7 @@ func (c *Client) Subscribe(ctx context.Context, subscriptions ...Subscription) i
 		}
 		for delay := reconnectDelayInitial; ; delay = min(2*delay, reconnectDelayMax) {
 			index := c.nodes.currentIndex.Load()
-			err := c.streamFromNode(ctx, c.nodes.urls[index], cursors, func(message *api.StreamMessage) bool {
+			err := c.streamFromNode(ctx, index, cursors, func(message *api.StreamMessage) bool {
 				delay = reconnectDelayInitial
 				return yield(message, nil)
 			})
@@ -63,18 +63,18 @@ func (c *Client) Subscribe(ctx context.Context, subscriptions ...Subscription) i
 
 // streamFromNode passes one connection's messages to handle and advances cursors.
 func (c *Client) streamFromNode(
-	ctx context.Context, nodeURL string, cursors map[string]string, handle func(*api.StreamMessage) bool,
+	ctx context.Context, index int64, cursors map[string]string, handle func(*api.StreamMessage) bool,
 ) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	connection, err := c.dialStream(ctx, nodeURL)
+	connection, err := c.dialStream(ctx, c.nodes.urls[index])
 	if err != nil {
 		return err
 	}
 	defer connection.CloseNow()
 	go func() {
 		defer cancel()
-		pingUntilFailure(ctx, connection)
+		c.waitForStall(ctx, index, connection)
 	}()
 	for topic, cursor := range cursors {
 		request := api.StreamRequest{Type: api.RequestSubscribe, Topic: topic, Cursor: cursor}
@@ -111,11 +111,18 @@ func (c *Client) dialStream(ctx context.Context, nodeURL string) (*websocket.Con
 	return connection, nil
 }
 
-// pingUntilFailure detects a node that is paused or cut off, which never closes its connection.
-func pingUntilFailure(ctx context.Context, connection *websocket.Conn) {
-	for sleep(ctx, pingInterval) == nil {
+// waitForStall returns when the connection is dead or the node applies no blocks. A node that is paused,
+// halted or cut off from the ledger never closes its connections.
+func (c *Client) waitForStall(ctx context.Context, index int64, connection *websocket.Conn) {
+	var previous *api.Status
+	for sleep(ctx, healthCheckInterval) == nil {
+		status, err := c.getNodeStatus(ctx, index)
+		if err != nil || (previous != nil && status.Height == previous.Height) {
+			return
+		}
+		previous = status
 		pingCtx, cancel := context.WithTimeout(ctx, nodeRequestTimeout)
-		err := connection.Ping(pingCtx)
+		err = connection.Ping(pingCtx)
 		cancel()
 		if err != nil {
 			return

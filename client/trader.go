@@ -86,13 +86,14 @@ func (t *Trader) Execute(ctx context.Context, operations ...protocol.Operation) 
 
 // ExecuteRequest is Execute for ledger operations on any lane. At least one must concern the exchange.
 func (t *Trader) ExecuteRequest(ctx context.Context, lane uint8, operations ...ledger.Operation) (*api.TransactionLookup, error) {
-	// A halted exchange executes nothing, and a deposit would go to a compromised custody account.
-	status, err := t.client.GetStatus(ctx)
+	status, err := t.client.SelectLiveNode(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if status.State == api.StateHalted {
-		return nil, fmt.Errorf("the node is halted at block %d, so nothing was sent: %s", status.Height, status.Detail)
+	// A halted exchange executes nothing. A syncing node can relay a cancel, but it cannot tell whether
+	// custody is still safe to pay into.
+	if status.State == api.StateHalted || (status.State != api.StateLive && lane == protocol.LaneTransfer) {
+		return nil, fmt.Errorf("the node is %s at block %d, so nothing was sent: %s", status.State, status.Height, status.Detail)
 	}
-	return t.sendAndWait(ctx, Request{Key: t.key, Lane: lane, Operations: operations}, t.client.lookupOnExchange)
+	return t.sendAndWait(ctx, Request{Key: t.key, Lane: lane, Operations: operations}, (*Client).lookupOnExchange)
 }

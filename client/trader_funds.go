@@ -99,7 +99,7 @@ func (t *Trader) transferCoins(ctx context.Context, coin protocol.AssetID, trans
 		return nil, &InsufficientFundsError{Asset: asset, Required: transfer.Amount, Available: balance, IsOnLedger: true}
 	}
 	if transfer.Coin = asset.Symbol; transfer.To != t.network.CustodyAddress {
-		return t.sendAndWait(ctx, NewTransferRequest(t.key, transfer), t.client.lookupOnLedger)
+		return t.sendAndWait(ctx, NewTransferRequest(t.key, transfer), (*Client).lookupOnLedger)
 	}
 	return t.ExecuteRequest(ctx, protocol.LaneTransfer, ledger.Operation{Transfer: &transfer})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -125,5 +126,27 @@ func TestStreamFollowsTheChainAcrossAFailoverAndAFork(t *testing.T) {
 		if block, err := network.Nodes()[1].Client.GetBlock(t.Context(), uint64(index+1)); err != nil || block.BlockHash != hash {
 			t.Errorf("the stream has hash %s at height %d; the chain has %v, %v", hash, index+1, block, err)
 		}
+	}
+}
+
+func TestRelayDeliversMoreThanOneRequestHolds(t *testing.T) {
+	network := devnettest.Start(t, 1)
+	sender, err := client.NewSender(t.Context(), network.NewTrader(0, client.TraderOptions{}).Ledger(), client.SenderOptions{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer sender.Close()
+	var requests []client.Request
+	for _, operationCount := range []int{150, 60, 60} {
+		operations := slices.Repeat([]ledger.Operation{{Data: make([]byte, ledger.DataBytesMax)}}, operationCount)
+		requests = append(requests, client.Request{Key: network.Network.TraderKey(0), Operations: operations})
+	}
+	submissions, err := sender.Send(t.Context(), requests...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	network.StepUntil("every transaction is resolved", func() bool { return sender.GetStats().PendingCount == 0 })
+	if refusal, isRefused := errors.AsType[*client.RefusedError](submissions[0].Err()); !isRefused || sender.GetStats().FinalCount != 2 {
+		t.Fatalf("the oversized transaction has refusal %v and the counters are %+v; expected the two others to be final", refusal, sender.GetStats())
 	}
 }

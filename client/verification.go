@@ -3,14 +3,23 @@ package client
 import (
 	"context"
 	"encoding/json"
+	"time"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
+// A genesis takes about 100 bytes for each trader.
+const (
+	genesisBytesMax = 1 << 30
+	genesisTimeout  = 2 * time.Minute
+)
+
 // GetGenesis returns the validated genesis that a node runs. Compare its hash with the published one.
 func (c *Client) GetGenesis(ctx context.Context) (*protocol.Genesis, error) {
-	encoded, err := readTarget[json.RawMessage](ctx, c, "/v1/genesis")
+	view := *c
+	view.bodyBytesMax, view.timeout = genesisBytesMax, genesisTimeout
+	encoded, err := readTarget[json.RawMessage](ctx, &view, "/v1/genesis")
 	if err != nil {
 		return nil, err
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client"
 	"github.com/kaldera-market/kaldera/keyfile"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -62,6 +63,10 @@ func runWithClient(command *cobra.Command, run func(nodes *client.Client, argume
 		nodes, err := newNodeClient(command)
 		if err != nil {
 			return err
+		}
+		// If no node answers, run reports that, or waits.
+		if status, err := nodes.SelectLiveNode(command.Context()); err == nil && status.State == api.StateHalted {
+			printNotice(command, "warning: the node halted at block %d and shows a frozen state: %s", status.Height, status.Detail)
 		}
 		return run(nodes, arguments)
 	}

@@ -87,7 +87,7 @@ func TestNewUserDepositsTradesAndWithdraws(t *testing.T) {
 	s.requireOutput(0, "cancel 7", `\d, final\)`)
 	s.requireOutput(1, "cancel 7", "unknown_order")
 	s.requireOutput(1, "deposit 5 COIN --memo cancel~7", "deposit refund of 5.000 COIN .* was paid.*unknown_order")
-	s.requireOutput(0, "lookup 7", "was cancelled.* 10.000 of 30.000 filled")
+	s.requireOutput(0, "lookup 7", "was cancelled.* 10.000 filled")
 	s.requireOutput(0, "transfer 5 KAL $OTHER", "5.000 KAL was transferred")
 	s.requireOutput(0, "transfer 2 USD $OTHER", "transferred on the ledger")
 	s.requireOutput(0, "balance $OTHER", `USD +0.000 +0.000 +1002.000\nKAL +1005.000`)
