@@ -59,8 +59,10 @@ func (r *runner) waitForStartedNodes(ctx context.Context) error {
 	waitCtx, cancel := context.WithDeadline(ctx, r.producedAt.Add(devnet.DefaultBlockInterval))
 	defer cancel()
 	for _, node := range r.startedNodes {
-		// The block is due after a timeout, and recordCrash reports a process that has ended.
-		_ = node.WaitForStatus(waitCtx, func(*api.Status) bool { return true })
+		if node.IsResponsive() {
+			// The block is due after a timeout, and recordCrash reports a process that has ended.
+			_ = node.WaitForStatus(waitCtx, func(*api.Status) bool { return true })
+		}
 	}
 	r.startedNodes = nil
 	_, err := r.cluster.SaveManifest()
