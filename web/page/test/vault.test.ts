@@ -54,7 +54,7 @@ test.each([
   ["of a newer version", JSON.stringify({ ...JSON.parse(record), version: 99 })],
 ])("a record that is %s is reported and kept", async (_description, text) => {
   const storage = createStorage({ [storageKey]: text });
-  await expect(loadKey(storage, key.address, PASSPHRASE)).rejects.toThrow("corrupted or from a newer version");
+  await expect(loadKey(storage, key.address, PASSPHRASE)).rejects.toThrow("corrupted or from another version");
   expect(listAddresses(storage)).toEqual([key.address]);
 });
 

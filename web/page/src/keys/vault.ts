@@ -2,14 +2,16 @@
 // saving one key, in any tab, never rewrites another.
 
 import { decodeKeyFile, type PrivateKey } from "@kaldera/client";
+import { scryptAsync } from "@noble/hashes/scrypt.js";
 import { base64 } from "@scure/base";
 
 export const PASSPHRASE_LENGTH_MIN = 10;
 
 const STORAGE_PREFIX = "kaldera.key.";
-/** Version 1 is PBKDF2-HMAC-SHA-256 with these iterations, then AES-256-GCM with the address as associated data. */
-const RECORD_VERSION = 1;
-const PBKDF2_ITERATIONS = 600_000;
+/** A record is scrypt with SCRYPT_OPTIONS, then AES-256-GCM with the address as associated data. */
+const RECORD_VERSION = 2;
+/** Each passphrase guess needs 128 MiB. WebCrypto has no memory-hard derivation (journal/browser-keys.md). */
+const SCRYPT_OPTIONS = { N: 2 ** 17, r: 8, p: 1, dkLen: 32 };
 const SALT_BYTES = 16;
 const NONCE_BYTES = 12;
 
@@ -65,11 +67,8 @@ export function deleteKey(storage: Storage, address: string): void {
 
 /** Normalization makes a passphrase independent of how a keyboard composes accented letters. */
 async function deriveCipherKey(passphrase: string, salt: Bytes): Promise<CryptoKey> {
-  const material = await crypto.subtle.importKey("raw", encodeText(passphrase.normalize("NFKC")), "PBKDF2", false, [
-    "deriveKey",
-  ]);
-  const derivation = { name: "PBKDF2", hash: "SHA-256", iterations: PBKDF2_ITERATIONS, salt };
-  return crypto.subtle.deriveKey(derivation, material, { name: "AES-GCM", length: 256 }, false, ["encrypt", "decrypt"]);
+  const secret = await scryptAsync(passphrase.normalize("NFKC"), salt, SCRYPT_OPTIONS);
+  return crypto.subtle.importKey("raw", Uint8Array.from(secret), "AES-GCM", false, ["encrypt", "decrypt"]);
 }
 
 function buildCipher(nonce: Bytes, address: string): AesGcmParams {
@@ -96,6 +95,6 @@ function decodeRecord(text: string): EncryptedKey {
     const decodeField = (field: keyof EncryptedKey): Bytes => Uint8Array.from(base64.decode(record[field]));
     return { salt: decodeField("salt"), nonce: decodeField("nonce"), ciphertext: decodeField("ciphertext") };
   } catch (cause) {
-    throw new Error("the stored key is corrupted or from a newer version; import your key file again", { cause });
+    throw new Error("the stored key is corrupted or from another version; import your key file again", { cause });
   }
 }
