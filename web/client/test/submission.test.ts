@@ -56,6 +56,26 @@ test.each(["lost_request", "lost_reply"] as const)("after a %s the transaction e
   expect(fixture.ledger.listExecutedIds()).toEqual([submission.id]);
 });
 
+test("a submission that a proxy repeats after its inclusion is not reported as refused", async () => {
+  const fixture = new Fixture();
+  vi.spyOn(fixture.ledger, "submitTransactions").mockImplementationOnce(async (transactions) => {
+    await fixture.ledger.submitTransactions(transactions);
+    fixture.ledger.produceBlocks(1);
+    return fixture.ledger.submitTransactions(transactions);
+  });
+  const submission = await fixture.sendTransaction();
+  await fixture.advanceBlocks(2);
+  expect(submission.state).toEqual({ status: "final", height: 1 });
+});
+
+test("the status of an included transaction is requested once a block", async () => {
+  const fixture = new Fixture();
+  const getStatus = vi.spyOn(fixture.ledger, "getLedgerTransaction");
+  await fixture.sendTransaction();
+  await fixture.advanceBlocks(3);
+  expect(getStatus).toHaveBeenCalledTimes(3);
+});
+
 test("a transaction that a fork drops keeps its sequence number and is resubmitted unchanged", async () => {
   const fixture = new Fixture();
   const first = await fixture.sendTransaction();

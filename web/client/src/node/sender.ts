@@ -8,6 +8,8 @@ import type { LedgerRelay, SubmissionTracker } from "./tracker.js";
 /** A transaction expires after this many blocks, so that an outage cannot execute it hours later. */
 const EXPIRY_BLOCKS = 200;
 const TRACKED_TRANSACTIONS_MAX = 1000;
+/** A browser or a proxy may repeat a request, so a transaction can have consumed its own sequence number. */
+const MAY_EXECUTE_CODES = ["accepted", "already_pending", "sequence_consumed"];
 
 /** Assigns sequence numbers, signs, and makes the first submission of one account's transactions. */
 export class TransactionSender {
@@ -50,11 +52,11 @@ export class TransactionSender {
     return { version: 1, id, lane, sequence, expiryHeight, encoded: base64.encode(encoded) };
   }
 
-  /** A refusal of the first attempt is conclusive, because no other copy of the bytes exists. */
+  /** Throws only if the ledger certainly lacks the transaction. */
   async #submitRecord(record: SubmissionRecord): Promise<void> {
     try {
       const [result] = (await this.relay.submitTransactions([record.encoded])).results;
-      if (result && result.code !== "accepted" && result.code !== "already_pending") {
+      if (result && !MAY_EXECUTE_CODES.includes(result.code)) {
         throw new TransactionFailed(
           `the ledger refused the transaction: ${result.message ?? result.code}`,
           result.code,

@@ -13,6 +13,8 @@ interface Entry {
   submission: Submission;
   /** The ledger height since which another transaction has held the sequence number. */
   conflictHeight?: number;
+  /** The ledger height at which the inclusion was last confirmed. */
+  confirmedHeight?: number;
 }
 
 /**
@@ -98,10 +100,11 @@ export class SubmissionTracker {
 
   /** Finds out whether this transaction or another one consumed the sequence number. */
   async #checkInclusion(entry: Entry, account: wire.LedgerAccount): Promise<void> {
-    const { id, state, record } = entry.submission;
-    if (state.status === "included" && account.height === state.height) return;
+    const { id, record } = entry.submission;
+    if (entry.confirmedHeight === account.height) return;
     const transaction = await this.relay.getLedgerTransaction(id);
     if (transaction.included_height !== undefined) {
+      entry.confirmedHeight = account.height;
       entry.conflictHeight = undefined;
       this.#setState(entry, { status: transaction.final ? "final" : "included", height: transaction.included_height });
       return;
