@@ -39,6 +39,8 @@ test.each(["trade", "custody", "operators"])("load of the %s view", async (view)
 
 test("update of the trade view", async () => {
   const { page } = await openPage(NODE_URL);
+  await page.addInitScript(instrumentWebSocket);
+  await page.goto(NODE_URL);
   await measureLoad(page);
   const session = await page.context().newCDPSession(page);
   await session.send("Performance.enable");
@@ -72,19 +74,31 @@ test("unlocking a key", async () => {
   printSamples("unlock (ms)", samples);
 });
 
-/** Runs in the browser. A socket of its own marks the arrival of each block. */
+/** Runs in the browser. It dispatches a "block" event when the page receives its first message of a new height. */
+function instrumentWebSocket(): void {
+  let heightMax = 0;
+  window.WebSocket = class extends WebSocket {
+    constructor(url: string | URL) {
+      super(url);
+      this.addEventListener("message", (event) => {
+        const { height } = JSON.parse(event.data);
+        if (height > heightMax) dispatchEvent(new Event("block"));
+        heightMax = Math.max(heightMax, height);
+      });
+    }
+  };
+}
+
+/** Runs in the browser. */
 function measureUpdates(blockCount: number): Promise<number[]> {
   const samples: number[] = [];
   let [blockMs, mutationMs] = [Infinity, 0];
   const observer = new MutationObserver(() => (mutationMs = performance.now()));
   observer.observe(document.body, { subtree: true, childList: true, characterData: true });
-  const socket = new WebSocket(`${location.origin}/v1/stream`);
-  socket.onopen = () => socket.send(JSON.stringify({ type: "subscribe", topic: "blocks" }));
   return new Promise((resolve) => {
-    socket.onmessage = (event) => {
-      if (JSON.parse(event.data).type !== "update") return;
+    addEventListener("block", () => {
       if (mutationMs > blockMs && samples.push(mutationMs - blockMs) === blockCount) resolve(samples);
-      blockMs = event.timeStamp;
-    };
+      blockMs = performance.now();
+    });
   });
 }

@@ -111,6 +111,37 @@ test("an order is validated, placed with a locked key and cancelled, by keyboard
   await expect.poll(() => app.readRows("Exchange balances")).toContain("COIN | 100.000 | 0.000");
 });
 
+test("a rejected order shows its reason, and tokens go only to a valid address", async () => {
+  const [key, recipient] = [devnet.deriveTraderKey(1), generateKey().address];
+  const app = await openPage(devnet.nodeUrl);
+  await app.importKey(key);
+  await app.page.getByRole("link", { name: "ORE/USD" }).click();
+  await app.page.getByRole("heading", { name: "ORE/USD" }).waitFor();
+  await app.selectOption("Sell");
+  await app.fillFields({ Price: "1", Amount: "2" });
+  await app.findField("Time in force").selectOption("FOK");
+  await app.waitForText("the order may be rejected");
+  await app.findButton("Sell ORE").click();
+  await devnet.stepUntilSettled(app.findActivity("Sell 2.000 ORE").getByText("Rejected", { exact: true }).waitFor());
+  await app.selectOption("Closed orders");
+  await app.waitForText("Rejected: not filled");
+  await app.saveScreenshot("rejected");
+
+  await app.openView("Funds");
+  await app.selectOption("Send tokens");
+  await app.fillFields({ Amount: "1.005", Recipient: recipient.slice(0, -6) + "qqqqqq" });
+  await app.waitForText("invalid character or checksum");
+  await app.fillFields({ Recipient: devnet.manifest.custody_address });
+  await app.waitForText("custody account");
+  expect(await app.findButton("Review transfer").isDisabled()).toBe(true);
+  await app.fillFields({ Recipient: recipient });
+  await app.findButton("Review transfer").click();
+  await app.saveScreenshot("review");
+  await app.findButton("Send 1.005 KAL").click();
+  await app.page.goto(`${devnet.nodeUrl}/#/lookup/${recipient}`);
+  await devnet.stepUntil(async () => (await app.readRows("Exchange balances")).includes("KAL | 1.005 | 0.000 | 1.005"));
+});
+
 test("a memo with markup and control characters is shown as text", async () => {
   const markup = `<img src=x onerror=alert(1)><script>alert(1)</script>"'&amp;`;
   const { key } = await devnet.createFundedAccount();

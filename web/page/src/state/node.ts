@@ -4,7 +4,7 @@ import { Catalog, PublicClient, type wire } from "@kaldera/client";
 import { batch, computed, signal } from "@preact/signals";
 import { createCoalescedTask } from "./coalesce";
 
-/** The status is polled at this interval even without blocks, to detect a node that is down or syncing. */
+/** The status is polled after this long without a block, to detect a node that is down or syncing. */
 const STATUS_INTERVAL_MS = 2000;
 /** A devnet may produce blocks much faster than anyone can read them. */
 const REFRESH_INTERVAL_MS_MIN = 400;
@@ -33,9 +33,13 @@ export function getCatalog(): Catalog {
 
 /** Follows the node for the life of the page. Resolves once the network is loaded. */
 export function connectToNode(): Promise<void> {
-  const requestRefresh = createCoalescedTask(refreshStatus, REFRESH_INTERVAL_MS_MIN);
+  let pollTimer: number | undefined;
+  const requestRefresh = createCoalescedTask(() => {
+    clearTimeout(pollTimer);
+    pollTimer = window.setTimeout(requestRefresh, STATUS_INTERVAL_MS);
+    return refreshStatus();
+  }, REFRESH_INTERVAL_MS_MIN);
   requestRefresh();
-  setInterval(requestRefresh, STATUS_INTERVAL_MS);
   document.addEventListener("visibilitychange", requestRefresh);
   void followBlocks(requestRefresh);
   return new Promise((resolve) => network.subscribe((value) => value && resolve()));

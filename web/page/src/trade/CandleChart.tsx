@@ -1,12 +1,14 @@
 import type { MarketRules, wire } from "@kaldera/client";
 import { signal } from "@preact/signals";
-import { CandlestickSeries, HistogramSeries, type IChartApi, type ISeriesApi } from "lightweight-charts";
+import { CandlestickSeries, HistogramSeries, type IChartApi, type ISeriesApi, type Time } from "lightweight-charts";
 import type { VNode } from "preact";
-import { useCallback, useEffect } from "preact/hooks";
+import { useCallback, useEffect, useState } from "preact/hooks";
 import { convertToChartTime, createPriceFormat, getThemeColor, useChart } from "../components/chart";
+import { Detail } from "../components/Layout";
 import { Panel } from "../components/Panel";
 import { QueryResult } from "../components/QueryResult";
 import { RadioGroup } from "../components/RadioGroup";
+import { capitalizeText, formatDecimal } from "../format";
 import { client } from "../state/node";
 import { useQuery } from "../state/query";
 
@@ -24,14 +26,24 @@ interface CandleSeries {
 export function CandleChart({ market: { symbol, coin } }: { market: MarketRules }): VNode {
   const interval = selectedInterval.value;
   const query = useQuery(() => client.api.listCandles(symbol, { interval, limit: CANDLE_COUNT }), [symbol, interval]);
-  const { containerRef, series } = useChart(
-    useCallback((chart: IChartApi) => addSeries(chart, coin.decimals), [coin.decimals]),
+  const [hoveredTime, setHoveredTime] = useState<Time>();
+  const setUpChart = useCallback(
+    (chart: IChartApi) => {
+      chart.subscribeCrosshairMove((event) => setHoveredTime(event.time));
+      return addSeries(chart, coin.decimals);
+    },
+    [coin.decimals],
   );
-  useEffect(() => series && showCandles(series, query.data?.items.toReversed() ?? []), [series, query.data]);
+  const { containerRef, series } = useChart(setUpChart);
+  const candles = query.data?.items;
+  const shownCandle =
+    candles?.find((candle) => convertToChartTime(candle.open_time_ms) === hoveredTime) ?? candles?.[0];
+  useEffect(() => series && showCandles(series, candles?.toReversed() ?? []), [series, candles]);
   return (
     <Panel
       title="Price chart"
       class="chart-panel"
+      aside={shownCandle && <CandleLegend candle={shownCandle} />}
       header={
         <RadioGroup
           label="Candle interval"
@@ -51,6 +63,18 @@ export function CandleChart({ market: { symbol, coin } }: { market: MarketRules 
         </div>
       </div>
     </Panel>
+  );
+}
+
+function CandleLegend({ candle }: { candle: wire.Candle }): VNode {
+  return (
+    <dl class="candle-legend">
+      {(["open", "high", "low", "close"] as const).map((field) => (
+        <Detail key={field} label={capitalizeText(field)}>
+          {formatDecimal(candle[field])}
+        </Detail>
+      ))}
+    </dl>
   );
 }
 
