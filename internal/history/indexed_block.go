@@ -2,12 +2,17 @@ package history
 
 import (
 	"bytes"
+	"cmp"
+	"encoding/binary"
 	"slices"
 	"sync/atomic"
 
 	"github.com/kaldera-market/kaldera/internal/event"
 	"github.com/kaldera-market/kaldera/ledger"
 )
+
+// typicalEntryBytes sizes a block's arena so that it rarely grows.
+const typicalEntryBytes = 104
 
 // indexedBlock is the keys and values of one block, sorted by key. It serves reads until
 // the database has the block.
@@ -24,6 +29,8 @@ type indexedBlock struct {
 
 // entry locates a key and the value that follows it in indexedBlock.arena.
 type entry struct {
+	// keyPrefix is the first eight bytes of the key. It decides most comparisons without a cache miss.
+	keyPrefix                         uint64
 	keyOffset, valueOffset, endOffset uint32
 }
 
@@ -31,7 +38,7 @@ func (b *indexedBlock) getKey(e entry) []byte   { return b.arena[e.keyOffset:e.v
 func (b *indexedBlock) getValue(e entry) []byte { return b.arena[e.valueOffset:e.endOffset] }
 
 // getSize returns an estimate of the memory that b takes, in bytes.
-func (b *indexedBlock) getSize() int { return 1024 + cap(b.arena) + 12*cap(b.entries) }
+func (b *indexedBlock) getSize() int { return 1024 + cap(b.arena) + 24*cap(b.entries) }
 
 // findEntries returns the entries with lowerKey <= key < upperKey.
 func (b *indexedBlock) findEntries(lowerKey, upperKey []byte) []entry {
@@ -43,7 +50,8 @@ func (b *indexedBlock) findEntries(lowerKey, upperKey []byte) []entry {
 
 // indexBlock encodes records, which are the result of e.extractRecords.
 func indexBlock(e extractor, records *Records) *indexedBlock {
-	var builder indexBuilder
+	entryCount := records.Count() + len(e.transactionIDs)
+	builder := indexBuilder{coder: coder{buffer: make([]byte, 0, entryCount*typicalEntryBytes)}, entries: make([]entry, 0, entryCount)}
 	builder.addEntry(tableBlocks, nil, Position{Height: e.Height}, &records.Block)
 	builder.addTrading(records)
 	builder.addFunds(records)
@@ -52,7 +60,12 @@ func indexBlock(e extractor, records *Records) *indexedBlock {
 		Block: records.Block, parent: records.Parent,
 		arena: builder.buffer, entries: builder.entries, candles: summarizeTrades(records.Trades),
 	}
-	slices.SortFunc(block.entries, func(a, b entry) int { return bytes.Compare(block.getKey(a), block.getKey(b)) })
+	slices.SortFunc(block.entries, func(a, b entry) int {
+		if a.keyPrefix != b.keyPrefix {
+			return cmp.Compare(a.keyPrefix, b.keyPrefix)
+		}
+		return bytes.Compare(block.getKey(a), block.getKey(b))
+	})
 	return block
 }
 
@@ -69,7 +82,7 @@ func (b *indexBuilder) addEntry(t table, subject []byte, position Position, valu
 	if value != nil {
 		value.codeFields(&b.coder)
 	}
-	b.entries = append(b.entries, entry{uint32(keyOffset), uint32(valueOffset), uint32(len(b.buffer))})
+	b.entries = append(b.entries, entry{binary.BigEndian.Uint64(b.buffer[keyOffset:]), uint32(keyOffset), uint32(valueOffset), uint32(len(b.buffer))})
 }
 
 // addForBothOwners lists a record under two addresses, or once if they are equal.
