@@ -14,9 +14,6 @@ const (
 	// cacheBytes includes the memtables, which Pebble reserves from the block cache.
 	cacheBytes    = 16 << 20
 	memtableBytes = 4 << 20
-	// compactionSublevelCount lets each compaction merge more flushes, at the price of slower lookups
-	// (journal/history-store.md).
-	compactionSublevelCount = 16
 )
 
 // database holds the final blocks on disk. It is not safe for concurrent use.
@@ -29,14 +26,12 @@ type database struct {
 // openDatabase opens or creates the database. Pebble's goroutines call reportFailure on corruption.
 func openDatabase(options *Options, genesisHash ledger.Hash, reportFailure func(error)) (*database, error) {
 	opened, err := pebble.Open(options.Directory, &pebble.Options{
-		FS:                    retryingFS{FS: options.fileSystem, logger: options.Logger},
-		FormatMajorVersion:    pebble.FormatVirtualSSTables,
-		CacheSize:             cacheBytes,
-		MemTableSize:          memtableBytes,
-		L0CompactionThreshold: compactionSublevelCount,
-		L0StopWritesThreshold: 4 * compactionSublevelCount,
-		MaxOpenFiles:          256,
-		Logger:                pebbleLogger{options.Logger},
+		FS:                 retryingFS{FS: options.fileSystem, logger: options.Logger},
+		FormatMajorVersion: pebble.FormatVirtualSSTables,
+		CacheSize:          cacheBytes,
+		MemTableSize:       memtableBytes,
+		MaxOpenFiles:       256,
+		Logger:             pebbleLogger{options.Logger},
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) { reportFailure(info.Details) },
 		},
