@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -10,12 +11,14 @@ import (
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
+const noSide = 0
+
 // availability tracks which nodes the injected faults leave able to sign. The audit excuses a late
 // payout only while no threshold is able to. A node that is slow for any other reason is not excused.
 type availability struct {
 	cluster       *devnet.Cluster
 	blockInterval time.Duration
-	// sideByNode describes the partition. A node that is on no side reaches all others.
+	// sideByNode describes the partition. Sides count from 1; a node on noSide reaches all others.
 	sideByNode map[int]int
 	// isUnavailable marks the nodes that a fault has affected and that have not been seen caught up since.
 	isUnavailable map[*devnet.Node]bool
@@ -50,32 +53,36 @@ func (a *availability) setSides(sides [][]int) {
 	a.sideByNode = make(map[int]int)
 	for side, nodes := range sides {
 		for _, node := range nodes {
-			a.sideByNode[node] = side
+			a.sideByNode[node] = side + 1
 		}
 	}
 }
 
 func (a *availability) canReach(node, peer *devnet.Node) bool {
-	side, hasSide := a.sideByNode[node.Index]
-	peerSide, hasPeerSide := a.sideByNode[peer.Index]
-	return !hasSide || !hasPeerSide || side == peerSide
+	side := a.sideByNode[node.Index]
+	return side == noSide || a.isOnSide(peer, side)
 }
 
-// hasThreshold reports whether, for each of authorities, some available node reaches the threshold weight.
+func (a *availability) isOnSide(node *devnet.Node, side int) bool {
+	return a.sideByNode[node.Index] == side || a.sideByNode[node.Index] == noSide
+}
+
+// hasThreshold reports whether available nodes that all reach each other hold the threshold weight
+// of each of authorities. Nodes do not relay signatures, so one that reaches two sides does not join them.
 func (a *availability) hasThreshold(authorities ...*ledger.Authority) bool {
-	available := slices.DeleteFunc(slices.Clone(a.cluster.Nodes()), func(node *devnet.Node) bool { return a.isUnavailable[node] })
-	return slices.ContainsFunc(available, func(node *devnet.Node) bool {
+	sides := append(slices.Compact(slices.Sorted(maps.Values(a.sideByNode))), noSide)
+	return slices.ContainsFunc(sides, func(side int) bool {
 		return !slices.ContainsFunc(authorities, func(authority *ledger.Authority) bool {
-			weight, _ := a.sumReachable(node, available, authority)
+			weight, _ := a.sumHealthySigners(authority, func(node *devnet.Node) bool { return !a.isUnavailable[node] && a.isOnSide(node, side) })
 			return weight < authority.Threshold
 		})
 	})
 }
 
-// sumReachable returns the weight and the number of the signers among peers that node reaches, itself included.
-func (a *availability) sumReachable(node *devnet.Node, peers []*devnet.Node, authority *ledger.Authority) (weight uint64, count int) {
-	for _, peer := range peers {
-		if index, found := authority.FindKey(peer.SigningKey.PublicKey()); found && a.isHealthy(peer) && a.canReach(node, peer) {
+// sumHealthySigners returns the weight and the number of authority's healthy nodes that isIncluded accepts.
+func (a *availability) sumHealthySigners(authority *ledger.Authority, isIncluded func(*devnet.Node) bool) (weight uint64, count int) {
+	for _, node := range a.cluster.Nodes() {
+		if index, found := authority.FindKey(node.SigningKey.PublicKey()); found && a.isHealthy(node) && isIncluded(node) {
 			weight, count = weight+authority.Keys[index].Weight, count+1
 		}
 	}
@@ -109,6 +116,6 @@ func (r *runner) pollReturningNodes(ctx context.Context) {
 func (r *runner) isReady(node *devnet.Node, status *api.Status) bool {
 	authority := &r.observer.chain.State().Signers().Active().Authority
 	_, isSigner := authority.FindKey(node.SigningKey.PublicKey())
-	_, reachableCount := r.availability.sumReachable(node, r.cluster.Nodes(), authority)
+	_, reachableCount := r.availability.sumHealthySigners(authority, func(peer *devnet.Node) bool { return r.availability.canReach(node, peer) })
 	return r.hasHandledHead(status) && (!isSigner || status.State == api.StateHalted || status.PeerCount+1 >= reachableCount)
 }

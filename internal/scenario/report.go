@@ -17,6 +17,8 @@ type Report struct {
 	WaitForFinality bool           `json:"wait_for_finality"`
 	Timing          Timing         `json:"timing"`
 	Expectations    []*Expectation `json:"expectations"`
+	// Outages lists the blocks for which the injected faults left no threshold able to sign.
+	Outages []audit.HeightRange `json:"outages,omitempty"`
 	// InjectedViolations holds what the audit found about the transaction of a steal line.
 	InjectedViolations []audit.Violation `json:"injected_violations,omitempty"`
 	// SkippedLines explains the first of the skipped lines.
