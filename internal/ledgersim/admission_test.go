@@ -132,6 +132,24 @@ func TestPendingTransfersReserveFundsUntilTheyExpire(t *testing.T) {
 	f.expectAccepted(competing)
 }
 
+func TestPendingSequenceFallsBackToAnExpiredTransaction(t *testing.T) {
+	f := newFixture(t, 1, ledgersim.Options{})
+	address := f.keys[0].Address()
+	if err := f.SetHold(address, true); err != nil {
+		t.Fatal(err)
+	}
+	for sequence, expiryHeight := range []uint64{0, 1, 0} {
+		transaction := ledger.Transaction{Sequence: uint64(sequence), ExpiryHeight: expiryHeight}
+		f.expectAccepted(f.signAsAccountZero(transaction, f.keys[0]))
+	}
+	for _, expected := range []uint64{3, 1} {
+		if actual := f.GetAccount(address).PendingSequences[0]; actual != expected {
+			t.Errorf("pending sequence at height %d is %d, expected %d", f.Head().Height, actual, expected)
+		}
+		f.ProduceBlock(0)
+	}
+}
+
 // newMultisigFixture hands account 0 to keys 1 to 3 with threshold 2. It is then at sequence 1 and version 1.
 func newMultisigFixture(t *testing.T) *fixture {
 	f := newFixture(t, 6, ledgersim.Options{})

@@ -24,6 +24,9 @@ type pendingSender struct {
 	// last in which one had arrived before its predecessor.
 	blockedPass uint64
 	skippedPass uint64
+	// consecutiveEnds caches findFreeSequence, so that repeated queries do not walk a long lane
+	// again. Every unexecuted sequence number below a lane's value is pending.
+	consecutiveEnds [ledger.LaneCount]uint64
 	// authorityChanges holds the pending set_authority transactions by the version that they replace.
 	authorityChanges map[uint64]*entry
 	// spends never exceeds the account's balances, which only its own transactions can lower. So an
@@ -75,6 +78,7 @@ func (m *mempool) addEntry(added *entry, sender *pendingSender) {
 func (m *mempool) removeEntry(removed *entry) {
 	sender := removed.sender
 	removed.sender = nil
+	sender.consecutiveEnds[removed.Lane] = min(sender.consecutiveEnds[removed.Lane], removed.Sequence)
 	delete(m.byID, removed.id)
 	delete(m.bySlot, removed.getSlot())
 	m.memoryBytes -= removed.memoryBytes
@@ -104,12 +108,19 @@ func (m *mempool) sweepEntries(isObsolete func(*entry) bool) {
 	})
 }
 
-// findFreeSequence returns the first sequence number from start on that no pending transaction has.
-func (m *mempool) findFreeSequence(start slot) uint64 {
-	for m.bySlot[start] != nil {
-		start.sequence++
+// findFreeSequence returns the first sequence number that no pending transaction has, from the
+// lane's next slot to execute.
+func (m *mempool) findFreeSequence(next slot) uint64 {
+	sender := m.senders[next.accountIndex]
+	if sender == nil {
+		return next.sequence
 	}
-	return start.sequence
+	next.sequence = max(next.sequence, sender.consecutiveEnds[next.lane])
+	for m.bySlot[next] != nil {
+		next.sequence++
+	}
+	sender.consecutiveEnds[next.lane] = next.sequence
+	return next.sequence
 }
 
 // listEntries returns the pending entries in arrival order.
