@@ -29,6 +29,8 @@ type Hub struct {
 	advanced chan struct{}
 	// channels holds the topics that have subscribers, by name.
 	channels map[string]*channel
+	// scheduled holds the subscribers whose queues wait for deliverNext.
+	scheduled []*subscriber
 }
 
 // channel is a topic and its subscribers.
@@ -66,10 +68,10 @@ func (h *Hub) PublishRecords(records *history.Records) {
 		if channel.quietBlocks++; channel.prefix == api.TopicBookPrefix {
 			h.refreshBook(channel)
 		} else {
-			channel.broadcastMessage(head.getUpdate(channel.topic))
+			h.broadcastMessage(channel, head.getUpdate(channel.topic))
 		}
 		if channel.quietBlocks >= progressIntervalBlocks {
-			channel.broadcastMessage(encodeMessage(channel.newMessage(api.MessageProgress, head.getRef(), h.renderer.FinalHeight)))
+			h.broadcastMessage(channel, encodeMessage(channel.newMessage(api.MessageProgress, head.getRef(), h.renderer.FinalHeight)))
 		}
 	}
 	close(h.advanced)
@@ -83,7 +85,7 @@ func (h *Hub) rewindTo(parent ledger.BlockRef) {
 	}
 	if known, _ := h.window.findRef(parent.Height); known == parent && parent.Height >= h.renderer.FinalHeight {
 		for _, channel := range h.channels {
-			channel.broadcastMessage(encodeMessage(channel.newMessage(api.MessageRollback, parent, h.renderer.FinalHeight)))
+			h.broadcastMessage(channel, encodeMessage(channel.newMessage(api.MessageRollback, parent, h.renderer.FinalHeight)))
 			channel.book = nil
 		}
 		return
@@ -92,7 +94,7 @@ func (h *Hub) rewindTo(parent ledger.BlockRef) {
 	gap := render.NewError(api.CodeCursorExpired,
 		"this node cannot continue the stream after block %d; resume on another node, or reload and subscribe without a cursor", h.window.getHead().Height)
 	for _, channel := range h.channels {
-		channel.broadcastMessage(encodeMessage(api.StreamMessage{Type: api.MessageError, Topic: channel.name, Error: gap}))
+		h.broadcastMessage(channel, encodeMessage(api.StreamMessage{Type: api.MessageError, Topic: channel.name, Error: gap}))
 		for subscriber := range channel.subscribers {
 			h.removeSubscription(subscriber, channel.name)
 		}
@@ -107,17 +109,17 @@ func (h *Hub) refreshBook(channel *channel) {
 		return // The node is syncing. The first block after that sends the difference.
 	}
 	current := &book{asOf: asOf, depth: depth}
-	channel.broadcastMessage(current.encodeChange(h.renderer, channel.topic, channel.book))
+	h.broadcastMessage(channel, current.encodeChange(h.renderer, channel.topic, channel.book))
 	channel.book = current
 }
 
-// broadcastMessage queues message, unless it is nil, for every subscriber.
-func (c *channel) broadcastMessage(message []byte) {
+// broadcastMessage queues message, unless it is nil, for every subscriber of c.
+func (h *Hub) broadcastMessage(c *channel, message []byte) {
 	if message == nil {
 		return
 	}
 	c.quietBlocks = 0
 	for subscriber := range c.subscribers {
-		subscriber.queueMessage(message)
+		h.queueMessage(subscriber, message)
 	}
 }

@@ -36,38 +36,53 @@ func publishEmptyBlocks(hub *Hub, firstHeight, lastHeight uint64) {
 	}
 }
 
-// testClient is a subscriber without a connection.
+// testClient is a subscriber without a connection. It needs a synctest bubble.
 type testClient struct {
 	*subscriber
-	hub *Hub
-	ctx context.Context
+	hub      *Hub
+	ctx      context.Context
+	received [][]byte
 }
 
-func newTestClient(t testing.TB, hub *Hub) testClient {
+func newTestClient(t testing.TB, hub *Hub) *testClient {
 	ctx, disconnect := context.WithCancelCause(t.Context())
-	return testClient{subscriber: newSubscriber(disconnect), hub: hub, ctx: ctx}
+	client := &testClient{hub: hub, ctx: ctx}
+	client.subscriber = newSubscriber(disconnect, func(messages [][]byte) error {
+		client.received = append(client.received, messages...)
+		return nil
+	})
+	return client
 }
 
-func (c testClient) subscribeTo(topic, cursor string) testClient {
+// newStalledClient returns a subscriber of the blocks whose first write never completes.
+func newStalledClient(t testing.TB, hub *Hub) *testClient {
+	client := newTestClient(t, hub)
+	client.writeMessages = func([][]byte) error {
+		<-client.ctx.Done()
+		return client.ctx.Err()
+	}
+	defer synctest.Wait()
+	return client.subscribeTo("blocks", "")
+}
+
+func (c *testClient) subscribeTo(topic, cursor string) *testClient {
 	encoded, _ := json.Marshal(api.StreamRequest{Type: api.RequestSubscribe, Topic: topic, Cursor: cursor})
 	c.hub.handleRequest(c.ctx, c.subscriber, encoded, func(bool) error { return nil })
 	return c
 }
 
 // expectMessages takes the queued messages and compares their types and heights or error codes.
-func (c testClient) expectMessages(t *testing.T, expected ...string) {
+func (c *testClient) expectMessages(t *testing.T, expected ...string) {
 	t.Helper()
 	var actual []string
-	for range len(c.ready) {
-		<-c.ready
-		for _, encoded := range c.takeMessages() {
-			var message api.StreamMessage
-			if err := json.Unmarshal(encoded, &message); err != nil {
-				t.Fatal(err)
-			}
-			if actual = append(actual, fmt.Sprint(message.Type, " ", message.Height)); message.Error != nil {
-				actual[len(actual)-1] = message.Error.Code
-			}
+	synctest.Wait()
+	for ; len(c.received) > 0; c.received = c.received[1:] {
+		var message api.StreamMessage
+		if err := json.Unmarshal(c.received[0], &message); err != nil {
+			t.Fatal(err)
+		}
+		if actual = append(actual, fmt.Sprint(message.Type, " ", message.Height)); message.Error != nil {
+			actual[len(actual)-1] = message.Error.Code
 		}
 	}
 	if !slices.Equal(actual, expected) {
@@ -76,46 +91,65 @@ func (c testClient) expectMessages(t *testing.T, expected ...string) {
 }
 
 func TestSubscribersShareOneEncoding(t *testing.T) {
-	hub := newTestHub()
-	live := newTestClient(t, hub).subscribeTo("blocks", "")
-	publishEmptyBlocks(hub, 1, 1)
-	resumed := newTestClient(t, hub).subscribeTo("blocks", api.FormatStreamCursor(newBlockRef(0)))
-	if &live.queue[1][0] != &resumed.queue[1][0] {
-		t.Error("the update was encoded twice")
-	}
+	synctest.Test(t, func(t *testing.T) {
+		hub := newTestHub()
+		live := newTestClient(t, hub).subscribeTo("blocks", "")
+		publishEmptyBlocks(hub, 1, 1)
+		resumed := newTestClient(t, hub).subscribeTo("blocks", api.FormatStreamCursor(newBlockRef(0)))
+		if synctest.Wait(); &live.received[1][0] != &resumed.received[1][0] {
+			t.Error("the update was encoded twice")
+		}
+	})
 }
 
 func TestSlowSubscriberIsDisconnectedAndOthersContinue(t *testing.T) {
-	hub := newTestHub()
-	slow, reading := newTestClient(t, hub).subscribeTo("blocks", ""), newTestClient(t, hub).subscribeTo("blocks", "")
-	reading.expectMessages(t, "subscribed 0")
-	for height := uint64(1); height <= queuedMessagesMax; height++ {
-		publishEmptyBlocks(hub, height, height)
-		reading.expectMessages(t, fmt.Sprint("update ", height))
-	}
-	if !errors.Is(context.Cause(slow.ctx), ErrSlowSubscriber) || reading.ctx.Err() != nil {
-		t.Errorf("the slow subscriber ended with %v and the reading one with %v", context.Cause(slow.ctx), reading.ctx.Err())
-	}
+	synctest.Test(t, func(t *testing.T) {
+		hub := newTestHub()
+		slow, reading := newStalledClient(t, hub), newTestClient(t, hub).subscribeTo("blocks", "")
+		reading.expectMessages(t, "subscribed 0")
+		for height := uint64(1); height <= queuedMessagesMax+1; height++ {
+			publishEmptyBlocks(hub, height, height)
+			reading.expectMessages(t, fmt.Sprint("update ", height))
+		}
+		if !errors.Is(context.Cause(slow.ctx), ErrSlowSubscriber) || reading.ctx.Err() != nil {
+			t.Errorf("the slow subscriber ended with %v and the reading one with %v", context.Cause(slow.ctx), reading.ctx.Err())
+		}
+	})
+}
+
+func TestStalledWriteTimesOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stalled := newStalledClient(t, newTestHub())
+		if <-stalled.ctx.Done(); !errors.Is(context.Cause(stalled.ctx), ErrSlowSubscriber) {
+			t.Errorf("the subscriber ended with %v, expected ErrSlowSubscriber", context.Cause(stalled.ctx))
+		}
+	})
 }
 
 func TestQuietTopicAdvancesItsCursor(t *testing.T) {
-	hub := newTestHub()
-	client := newTestClient(t, hub).subscribeTo("trades:kal-usd", "")
-	publishEmptyBlocks(hub, 1, 9)
-	client.expectMessages(t, "subscribed 0", "progress 4", "progress 8")
+	synctest.Test(t, func(t *testing.T) {
+		hub := newTestHub()
+		client := newTestClient(t, hub).subscribeTo("trades:kal-usd", "")
+		publishEmptyBlocks(hub, 1, 9)
+		client.expectMessages(t, "subscribed 0", "progress 4", "progress 8")
+	})
 }
 
 func TestCursorOfReplacedBlockRollsBackToFinality(t *testing.T) {
-	hub := newTestHub()
-	publishEmptyBlocks(hub, 1, 6)
-	newTestClient(t, hub).subscribeTo("blocks", api.FormatStreamCursor(ledger.BlockRef{Height: 5})).
-		expectMessages(t, "rollback 3", "subscribed 3", "update 4", "update 5", "update 6")
+	synctest.Test(t, func(t *testing.T) {
+		hub := newTestHub()
+		publishEmptyBlocks(hub, 1, 6)
+		newTestClient(t, hub).subscribeTo("blocks", api.FormatStreamCursor(ledger.BlockRef{Height: 5})).
+			expectMessages(t, "rollback 3", "subscribed 3", "update 4", "update 5", "update 6")
+	})
 }
 
 func TestCursorOutsideWindowIsRefused(t *testing.T) {
-	hub := newTestHub()
-	publishEmptyBlocks(hub, 1, windowBlocksMax+1)
-	newTestClient(t, hub).subscribeTo("blocks", api.FormatStreamCursor(newBlockRef(0))).expectMessages(t, api.CodeCursorExpired)
+	synctest.Test(t, func(t *testing.T) {
+		hub := newTestHub()
+		publishEmptyBlocks(hub, 1, windowBlocksMax+1)
+		newTestClient(t, hub).subscribeTo("blocks", api.FormatStreamCursor(newBlockRef(0))).expectMessages(t, api.CodeCursorExpired)
+	})
 }
 
 func TestCursorFromFasterNodeWaitsForItsBlock(t *testing.T) {
@@ -132,23 +166,27 @@ func TestCursorFromFasterNodeWaitsForItsBlock(t *testing.T) {
 }
 
 func TestSkippedBlockEndsSubscriptions(t *testing.T) {
-	hub := newTestHub()
-	client := newTestClient(t, hub).subscribeTo("blocks", "")
-	publishEmptyBlocks(hub, 1, 1)
-	publishEmptyBlocks(hub, 3, 4)
-	client.expectMessages(t, "subscribed 0", "update 1", api.CodeCursorExpired)
+	synctest.Test(t, func(t *testing.T) {
+		hub := newTestHub()
+		client := newTestClient(t, hub).subscribeTo("blocks", "")
+		publishEmptyBlocks(hub, 1, 1)
+		publishEmptyBlocks(hub, 3, 4)
+		client.expectMessages(t, "subscribed 0", "update 1", api.CodeCursorExpired)
+	})
 }
 
 func TestTopicsAreBoundedAndReleased(t *testing.T) {
-	hub := newTestHub()
-	client := newTestClient(t, hub)
-	for index := range topicsPerSubscriberMax + 1 {
-		client.subscribeTo("account:"+ledger.Address{byte(index)}.String(), "")
-	}
-	client.expectMessages(t, append(slices.Repeat([]string{"subscribed 0"}, topicsPerSubscriberMax), api.CodeTooLarge)...)
-	if hub.removeSubscriber(client.subscriber); len(hub.channels) > 0 {
-		t.Errorf("%d topics remain without subscribers", len(hub.channels))
-	}
+	synctest.Test(t, func(t *testing.T) {
+		hub := newTestHub()
+		client := newTestClient(t, hub)
+		for index := range topicsPerSubscriberMax + 1 {
+			client.subscribeTo("account:"+ledger.Address{byte(index)}.String(), "")
+		}
+		client.expectMessages(t, append(slices.Repeat([]string{"subscribed 0"}, topicsPerSubscriberMax), api.CodeTooLarge)...)
+		if hub.removeSubscriber(client.subscriber); len(hub.channels) > 0 {
+			t.Errorf("%d topics remain without subscribers", len(hub.channels))
+		}
+	})
 }
 
 func FuzzHandleRequest(f *testing.F) {
@@ -156,12 +194,14 @@ func FuzzHandleRequest(f *testing.F) {
 	f.Add([]byte(`{"type":"subscribe","topic":"book:KAL/COIN"}`))
 	f.Add([]byte(`{"type":"unsubscribe","topic":"account:` + replaytest.TraderAddress(0).String() + `"}`))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		hub := newTestHub()
-		publishEmptyBlocks(hub, 1, 4)
-		client := newTestClient(t, hub)
-		client.disconnect(nil) // A cursor above the head must not wait.
-		if hub.handleRequest(client.ctx, client.subscriber, encoded, func(bool) error { return nil }); len(client.queue) == 0 || !json.Valid(client.queue[0]) {
-			t.Errorf("replies are %q, expected at least one in JSON", client.queue)
-		}
+		synctest.Test(t, func(t *testing.T) {
+			hub := newTestHub()
+			publishEmptyBlocks(hub, 1, 4)
+			client := newTestClient(t, hub)
+			hub.handleRequest(client.ctx, client.subscriber, encoded, func(bool) error { return nil })
+			if synctest.Wait(); len(client.received) == 0 || !json.Valid(client.received[0]) {
+				t.Errorf("replies are %q, expected at least one in JSON", client.received)
+			}
+		})
 	})
 }

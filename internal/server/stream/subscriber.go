@@ -6,8 +6,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
-	"sync"
 	"time"
 
 	"github.com/coder/websocket"
@@ -18,50 +18,26 @@ import (
 
 const (
 	requestBytesMax = 1024
-	// queuedMessagesMax leaves room to resume every topic from the start of the window.
-	queuedMessagesMax = topicsPerSubscriberMax * (windowBlocksMax + 32)
-	writeTimeout      = 15 * time.Second
-	pingInterval      = 30 * time.Second
+	pingInterval    = 30 * time.Second
 )
 
-// ErrSlowSubscriber is the result of ServeConnection for a client that did not read its messages in time.
-var ErrSlowSubscriber = errors.New("subscriber does not read its messages")
-
-// subscriber is one WebSocket connection.
+// subscriber is one connection.
 type subscriber struct {
-	disconnect context.CancelCauseFunc
-	// channels holds the subscriptions by topic name. Hub.mutex guards it.
+	// writeMessages may block. It is never called concurrently.
+	writeMessages func(messages [][]byte) error
+	disconnect    context.CancelCauseFunc
+
+	// Hub.mutex guards the other fields. channels holds the subscriptions by topic name.
 	channels map[string]*channel
-	// ready holds a signal while queue is not empty.
-	ready chan struct{}
-
-	mutex sync.Mutex
-	queue [][]byte
+	queue    [][]byte
+	// isScheduled is set while the subscriber is in Hub.scheduled or its messages are being written.
+	isScheduled bool
+	// hasOverflowed stays set, so that no message follows a dropped one.
+	hasOverflowed bool
 }
 
-func newSubscriber(disconnect context.CancelCauseFunc) *subscriber {
-	return &subscriber{disconnect: disconnect, channels: make(map[string]*channel), ready: make(chan struct{}, 1)}
-}
-
-// queueMessage never blocks. If the queue is full, it ends the connection.
-func (s *subscriber) queueMessage(message []byte) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if len(s.queue) == queuedMessagesMax {
-		s.disconnect(ErrSlowSubscriber)
-		return
-	}
-	if s.queue = append(s.queue, message); len(s.queue) == 1 {
-		s.ready <- struct{}{}
-	}
-}
-
-// takeMessages empties the queue. It must follow a receive from s.ready.
-func (s *subscriber) takeMessages() (messages [][]byte) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	messages, s.queue = s.queue, nil
-	return messages
+func newSubscriber(disconnect context.CancelCauseFunc, writeMessages func([][]byte) error) *subscriber {
+	return &subscriber{writeMessages: writeMessages, disconnect: disconnect, channels: make(map[string]*channel)}
 }
 
 // RequestLimiter is called for each message from the client, and returns an error to refuse it.
@@ -69,68 +45,41 @@ type RequestLimiter func(hasCursor bool) error
 
 // ServeConnection upgrades request to a WebSocket, serves it, and returns why it ended.
 func (h *Hub) ServeConnection(writer http.ResponseWriter, request *http.Request, allowRequest RequestLimiter) error {
+	socket := new(corkedConnection)
 	// Any origin may connect: every topic is public, and no request carries ambient credentials.
-	connection, err := websocket.Accept(writer, request, &websocket.AcceptOptions{InsecureSkipVerify: true})
+	connection, err := websocket.Accept(corkingHijacker{writer, socket}, request, &websocket.AcceptOptions{InsecureSkipVerify: true})
 	if err != nil {
 		return err
 	}
 	defer connection.CloseNow()
 	connection.SetReadLimit(requestBytesMax)
+	// Ending ctx ends Read, which closes the connection and so ends a blocked write.
 	ctx, disconnect := context.WithCancelCause(request.Context())
-	s := newSubscriber(disconnect)
+	s := newSubscriber(disconnect, func(messages [][]byte) error { return writeFrames(connection, socket, messages) })
 	defer h.removeSubscriber(s)
-
-	var group sync.WaitGroup
-	group.Go(func() { disconnect(s.writeMessages(ctx, connection)) })
+	s.schedulePing(ctx, connection)
 	for ctx.Err() == nil {
-		_, encoded, err := connection.Read(ctx)
-		if err != nil {
+		if _, encoded, err := connection.Read(ctx); err != nil {
 			disconnect(err)
-			break
-		}
-		h.handleRequest(ctx, s, encoded, allowRequest)
-	}
-	group.Wait()
-	return context.Cause(ctx)
-}
-
-func (s *subscriber) writeMessages(ctx context.Context, connection *websocket.Conn) error {
-	pingTicks := time.Tick(pingInterval)
-	for {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-pingTicks:
-			go s.checkLiveness(ctx, connection)
-		case <-s.ready:
-			if err := writeBatch(ctx, connection, s.takeMessages()); err != nil {
-				return err
-			}
-		}
-	}
-}
-
-func writeBatch(ctx context.Context, connection *websocket.Conn, messages [][]byte) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, writeTimeout, ErrSlowSubscriber)
-	defer cancel()
-	for _, message := range messages {
-		if ctx.Err() != nil {
-			break // After an overflow the queue has a gap, which no client may see.
-		}
-		if err := connection.Write(ctx, websocket.MessageText, message); err != nil {
-			return errors.Join(context.Cause(ctx), err)
+		} else {
+			h.handleRequest(ctx, s, encoded, allowRequest)
 		}
 	}
 	return context.Cause(ctx)
 }
 
-// checkLiveness ends the connection unless the client answers a ping.
-func (s *subscriber) checkLiveness(ctx context.Context, connection *websocket.Conn) {
-	ctx, cancel := context.WithTimeout(ctx, pingInterval)
-	defer cancel()
-	if err := connection.Ping(ctx); err != nil {
-		s.disconnect(err)
-	}
+// schedulePing pings the client at intervals until it fails to answer, which ends the connection.
+func (s *subscriber) schedulePing(ctx context.Context, connection *websocket.Conn) {
+	// The jitter spreads the pings of clients that reconnected together.
+	time.AfterFunc(pingInterval-rand.N(pingInterval/2), func() {
+		pingCtx, cancel := context.WithTimeout(ctx, pingInterval)
+		defer cancel()
+		if err := connection.Ping(pingCtx); err != nil {
+			s.disconnect(err)
+		} else {
+			s.schedulePing(ctx, connection)
+		}
+	})
 }
 
 // handleRequest executes one message from the client, or answers it with an error message.
@@ -147,7 +96,9 @@ func (h *Hub) handleRequest(ctx context.Context, s *subscriber, encoded []byte, 
 	if !isRefusal {
 		refusal = render.NewError(api.CodeInvalidRequest, "%v", err)
 	}
-	s.queueMessage(encodeMessage(api.StreamMessage{Type: api.MessageError, Topic: fmt.Sprintf("%.80s", request.Topic), Error: refusal}))
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.queueMessage(s, encodeMessage(api.StreamMessage{Type: api.MessageError, Topic: fmt.Sprintf("%.80s", request.Topic), Error: refusal}))
 }
 
 func (h *Hub) executeRequest(ctx context.Context, s *subscriber, request api.StreamRequest) error {

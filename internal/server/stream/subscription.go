@@ -40,12 +40,12 @@ func (h *Hub) subscribe(ctx context.Context, s *subscriber, t topic, cursor stri
 	finalHeight := min(h.renderer.FinalHeight, start.Height)
 	if seen != nil && *seen != start {
 		// The rollback comes first, so that the client's cursor never moves before it has undone the updates.
-		s.queueMessage(encodeMessage(t.newMessage(api.MessageRollback, start, finalHeight)))
+		h.queueMessage(s, encodeMessage(t.newMessage(api.MessageRollback, start, finalHeight)))
 	}
-	s.queueMessage(encodeMessage(t.newMessage(api.MessageSubscribed, start, finalHeight)))
+	h.queueMessage(s, encodeMessage(t.newMessage(api.MessageSubscribed, start, finalHeight)))
 	for _, missed := range h.window.getBlocksAbove(start.Height) {
 		if update := missed.getUpdate(t); update != nil {
-			s.queueMessage(update)
+			h.queueMessage(s, update)
 		}
 	}
 	h.addSubscription(s, t)
@@ -99,7 +99,7 @@ func (h *Hub) addSubscription(s *subscriber, t topic) {
 	}
 	target.subscribers[s], s.channels[t.name] = struct{}{}, target
 	if target.book != nil {
-		s.queueMessage(target.book.getSnapshot(h.renderer, t))
+		h.queueMessage(s, target.book.getSnapshot(h.renderer, t))
 	} else if t.prefix == api.TopicBookPrefix {
 		h.refreshBook(target)
 	}
@@ -120,7 +120,7 @@ func (h *Hub) unsubscribe(s *subscriber, t topic) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.removeSubscription(s, t.name)
-	s.queueMessage(encodeMessage(t.newMessage(api.MessageUnsubscribed, h.window.getHead(), h.renderer.FinalHeight)))
+	h.queueMessage(s, encodeMessage(t.newMessage(api.MessageUnsubscribed, h.window.getHead(), h.renderer.FinalHeight)))
 }
 
 func (h *Hub) removeSubscriber(s *subscriber) {

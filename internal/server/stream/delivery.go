@@ -1,0 +1,71 @@
+package stream
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/coder/websocket"
+)
+
+const (
+	// queuedMessagesMax leaves room to resume every topic from the start of the window.
+	queuedMessagesMax = topicsPerSubscriberMax * (windowBlocksMax + 32)
+	writeTimeout      = 15 * time.Second
+)
+
+// ErrSlowSubscriber is the result of ServeConnection for a client that did not read its messages in time.
+var ErrSlowSubscriber = errors.New("subscriber does not read its messages")
+
+// queueMessage never blocks. If the queue is full, it ends the connection. The caller holds h.mutex.
+func (h *Hub) queueMessage(s *subscriber, message []byte) {
+	if s.hasOverflowed = s.hasOverflowed || len(s.queue) == queuedMessagesMax; s.hasOverflowed {
+		s.disconnect(ErrSlowSubscriber)
+		return
+	}
+	if s.queue = append(s.queue, message); !s.isScheduled {
+		h.scheduleDelivery(s)
+	}
+}
+
+func (h *Hub) scheduleDelivery(s *subscriber) {
+	s.isScheduled = true
+	if h.scheduled = append(h.scheduled, s); len(h.scheduled) == 1 {
+		go h.deliverNext()
+	}
+}
+
+// deliverNext writes the queue of the first scheduled subscriber, and starts the next delivery just
+// before that write. So no delivery waits for another's socket, yet only one at a time waits for a
+// core. Starting thousands at once would put them all ahead of requests and of signatures from peers.
+func (h *Hub) deliverNext() {
+	h.mutex.Lock()
+	s := h.scheduled[0]
+	messages := s.queue
+	s.queue, h.scheduled[0], h.scheduled = nil, nil, h.scheduled[1:]
+	hasNext := len(h.scheduled) > 0
+	h.mutex.Unlock()
+	if hasNext {
+		go h.deliverNext()
+	}
+	timeout := time.AfterFunc(writeTimeout, func() { s.disconnect(ErrSlowSubscriber) })
+	err := s.writeMessages(messages)
+	if timeout.Stop(); err != nil {
+		s.disconnect(err)
+		return
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if s.isScheduled = false; len(s.queue) > 0 {
+		h.scheduleDelivery(s)
+	}
+}
+
+// writeFrames sends messages through connection, which writes to socket.
+func writeFrames(connection *websocket.Conn, socket *corkedConnection, messages [][]byte) (err error) {
+	socket.cork()
+	for ; len(messages) > 0 && err == nil; messages = messages[1:] {
+		err = connection.Write(context.Background(), websocket.MessageText, messages[0])
+	}
+	return errors.Join(err, socket.uncork())
+}
