@@ -188,6 +188,11 @@ func getNumbered[T any](list []T, number int32) *T {
 	return &list[number-1]
 }
 
+func (e extractor) isOnlyOrderOfCause(index int) bool {
+	cause := e.Orders[index].Cause
+	return (index == 0 || e.Orders[index-1].Cause != cause) && (index+1 == len(e.Orders) || e.Orders[index+1].Cause != cause)
+}
+
 // indexEffects returns the effects by transaction index and operation index.
 func (e extractor) indexEffects() [][]operationEffect {
 	effects := make([][]operationEffect, len(e.Source.Transactions))
@@ -198,8 +203,8 @@ func (e extractor) indexEffects() [][]operationEffect {
 		return &effects[cause.TransactionIndex][cause.OperationIndex]
 	}
 	for index := range e.Orders {
-		if e.Orders[index].IsNew {
-			getEffect(e.Orders[index].Cause).orderNumber = int32(index + 1)
+		if order := &e.Orders[index]; order.IsNew || (order.Reason == protocol.ReasonCancelled && e.isOnlyOrderOfCause(index)) {
+			getEffect(order.Cause).orderNumber = int32(index + 1)
 		}
 	}
 	for index, deposit := range e.Deposits {

@@ -180,7 +180,7 @@ func (t *Transaction) codeFields(c *coder) {
 type Operation struct {
 	Index int
 	Request
-	// HasOrder is set if the operation placed the order with OrderID and OrderSequence.
+	// HasOrder is set if the operation placed, or cancelled alone, the order with OrderID and OrderSequence.
 	HasOrder      bool
 	OrderID       uint64
 	OrderSequence uint64

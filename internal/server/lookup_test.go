@@ -110,6 +110,18 @@ func TestReusedOrderIDResolvesToEachTransactionsOwnOrder(t *testing.T) {
 	expectEqual(t, getJSON[api.OrderLookup](n, "/v1/accounts/%s/orders/1", seller).Order.Status, api.OrderFilled)
 }
 
+func TestCancellationNamesItsOrder(t *testing.T) {
+	n := startTestNode(t)
+	cancellations := n.NewOperations(seller, protocol.CancelOrder{ID: 2}, protocol.CancelAll{Market: replaytest.KALCoin})
+	n.publishBlock(n.NewOperations(seller,
+		newOrder(1, protocol.Sell, 5_000, 1_000), newOrder(2, protocol.Sell, 5_100, 1_000), newOrder(3, protocol.Sell, 5_200, 1_000)), cancellations)
+	outcomes := n.getOutcomes(cancellations)
+	expectEqual(t, []string{outcomes[0].Summary, outcomes[1].Summary}, []string{
+		"Order 2 (sell 1.000 KAL/COIN at 5.100) was cancelled in block 1 (not yet final), with 0.000 filled. The owner cancelled the order.",
+		"All open orders in KAL/COIN were cancelled.",
+	})
+}
+
 func TestEveryOperationOfTransactionHasOutcome(t *testing.T) {
 	n := startTestNode(t)
 	trading := n.NewOperations(buyer, newOrder(9, protocol.Buy, 4_000, 1_000), protocol.PlaceOrder{Market: 99},

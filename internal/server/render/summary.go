@@ -106,8 +106,6 @@ func (r Renderer) SummarizeOutcome(outcome api.OperationOutcome, operation proto
 // describeApplied describes an applied operation that created no order, transfer or payout.
 func (r Renderer) describeApplied(kind string, operation protocol.Operation) string {
 	switch operation := operation.(type) {
-	case protocol.CancelOrder:
-		return fmt.Sprintf("Order %d was cancelled, and its unfilled funds are available.", operation.ID)
 	case protocol.CancelAll:
 		if operation.Market == protocol.AllMarkets {
 			return "All open orders were cancelled."
