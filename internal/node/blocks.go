@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/event"
 	"github.com/kaldera-market/kaldera/internal/failover"
 	"github.com/kaldera-market/kaldera/internal/replay"
@@ -36,6 +37,10 @@ func (n *node) createFollower(blockInterval time.Duration) *failover.Follower {
 func (n *node) handleBlock(ctx context.Context, update ledger.BlockUpdate) (err error) {
 	receiveTime := time.Now()
 	n.faults.DelayBlock(ctx)
+	if n.GetStatus().State == api.StateSyncing {
+		n.catchUpMutex.Lock()
+		defer n.catchUpMutex.Unlock()
+	}
 	var block *event.Block
 	var chain *replay.Chain
 	var appliedTime time.Time

@@ -59,6 +59,7 @@ func (n *node) fetchSnapshot(ctx context.Context) error {
 	chain, err := n.snapshots.FetchChain(ctx, snapshot.FetchRequest{
 		Endpoints:    n.drawSnapshotEndpoints(),
 		OpenStream:   n.transport.OpenStream,
+		RestoreLock:  &n.catchUpMutex,
 		GetHeightMin: func() uint64 { return n.GetStatus().Head.Height + snapshotGainBlocksMin },
 		// An authority has no proof, so each endpoint's answer must hold. One that lies can then force a
 		// replay, but cannot make the node accept a false state.

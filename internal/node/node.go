@@ -69,6 +69,9 @@ type node struct {
 	// submitWarning limits the warnings about failed submissions, which the replica retries every block.
 	submitWarning rate.Sometimes
 
+	// catchUpMutex keeps a syncing node from replaying while it restores a peer's snapshot, which would
+	// take the restore's processor time for blocks that it skips. A live node never waits for it.
+	catchUpMutex sync.Mutex
 	// chainMutex is write-locked, inside a step, while the chain changes.
 	chainMutex sync.RWMutex
 	// stepMutex guards stepState.

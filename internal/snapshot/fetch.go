@@ -34,6 +34,8 @@ type FetchRequest struct {
 	GetHeightMin func() uint64
 	// VerifyAttestations returns nil if a majority of the weight signed checkpoint.
 	VerifyAttestations func(checkpoint protocol.Checkpoint, attestations []protocol.Attestation) error
+	// RestoreLock is held while a state is decoded and hashed, and never while waiting for a peer.
+	RestoreLock sync.Locker
 }
 
 // candidate is an offer with verified attestations.
@@ -58,7 +60,9 @@ func (s *Service) FetchChain(ctx context.Context, request FetchRequest) (*replay
 		}
 		var chain *replay.Chain
 		if err == nil {
+			request.RestoreLock.Lock()
 			chain, err = restoreChain(s.store.genesis, candidate.checkpoint, state)
+			request.RestoreLock.Unlock()
 		}
 		if err != nil {
 			s.Counters.FetchFailures.Add(1)

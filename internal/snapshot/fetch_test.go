@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -38,6 +39,7 @@ func startPeers(t *testing.T, blocks [][]byte, keyIndexes ...int) (peers []*test
 // fetchFrom runs FetchChain over in-memory connections. Tests call it under synctest's virtual clock.
 func (n *testNode) fetchFrom(heightMin uint64, peers ...*testNode) (*replay.Chain, error) {
 	request := FetchRequest{
+		RestoreLock:  new(sync.Mutex),
 		GetHeightMin: func() uint64 { return heightMin },
 		VerifyAttestations: func(checkpoint protocol.Checkpoint, attestations []protocol.Attestation) error {
 			return replica.VerifyMajority(testGenesis.ChainID, checkpoint, &signers.NewGenesisSet(testGenesis).Authority, attestations)
