@@ -13,17 +13,11 @@ import (
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
-// Each endpoint is asked for its head three times a block, within these bounds.
-const (
-	shortestProbeInterval = 250 * time.Millisecond
-	longestProbeInterval  = time.Second
-)
-
-func (n *node) createFollower(blockInterval time.Duration) *failover.Follower {
+func (n *node) createFollower() *failover.Follower {
 	return failover.NewFollower(n.ledger, failover.FollowerConfig{
 		ChainID:        n.genesis.ChainID,
 		ProducerKey:    n.genesis.ProducerKey,
-		ProbeInterval:  min(max(blockInterval/3, shortestProbeInterval), longestProbeInterval),
+		ProbeInterval:  time.Second,
 		Logger:         n.Logger,
 		GetFinalHeight: func() uint64 { return n.getReplicaStatus().Final.Height },
 		HandleBlock:    n.handleBlock,

@@ -21,10 +21,9 @@ const ledgerRetryInterval = 250 * time.Millisecond
 
 var errGenesisMismatch = errors.New("the genesis does not match the ledger")
 
-// waitForLedger returns the ledger's block interval once an endpoint confirms the genesis, or 0 if the
-// node stops first. It fails only if every endpoint contradicts the genesis, so one that lies cannot
-// keep the node from starting.
-func (n *node) waitForLedger() (blockInterval time.Duration, err error) {
+// waitForLedger returns once an endpoint confirms the genesis or the node stops. It fails only if every
+// endpoint contradicts the genesis, so one that lies cannot keep the node from starting.
+func (n *node) waitForLedger() error {
 	for attempt := 0; ; attempt++ {
 		mismatchCount := 0
 		details, err := failover.CallFirst(n.ctx, n.ledger,
@@ -38,14 +37,14 @@ func (n *node) waitForLedger() (blockInterval time.Duration, err error) {
 		switch {
 		case err == nil:
 			n.metrics.custodyPriority.Set(convertBool(slices.Contains(details.PriorityAccounts, n.genesis.Custody.Address)))
-			return time.Duration(details.BlockIntervalMs) * time.Millisecond, nil
+			return nil
 		case mismatchCount == len(n.Config.Ledger.URLs):
-			return 0, fmt.Errorf("%w; check genesis_file and ledger.urls", err)
+			return fmt.Errorf("%w; check genesis_file and ledger.urls", err)
 		case attempt == 0:
 			n.Logger.Warn("waiting for the ledger", "error", err)
 		}
 		if !wait.Sleep(n.ctx, ledgerRetryInterval) {
-			return 0, nil
+			return nil
 		}
 	}
 }

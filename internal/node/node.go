@@ -127,6 +127,7 @@ func (n *node) createServices() (err error) {
 	if n.ledger, err = failover.NewClient(n.Config.Ledger.URLs, n.faults.CheckLedgerReachable); err != nil {
 		return err
 	}
+	n.follower = n.createFollower()
 	if n.prices, err = newPriceSources(n.Config.Price, &n.genesis.Catalog, n.Logger); err != nil {
 		return err
 	}
@@ -174,11 +175,9 @@ func (n *node) startReplica(peerListener net.Listener) error {
 		n.updatePeers()
 	})
 	n.faults.ReloadSettings()
-	blockInterval, err := n.waitForLedger()
-	if err != nil || n.ctx.Err() != nil {
+	if err := n.waitForLedger(); err != nil || n.ctx.Err() != nil {
 		return err
 	}
-	n.follower = n.createFollower(blockInterval)
 	n.startTask(n.follower.Run)
 	n.startTask(func(ctx context.Context) { n.transport.Run(ctx, peerListener) })
 	n.startTask(n.snapshots.Run)
