@@ -15,6 +15,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/cli/clitest"
 	"github.com/kaldera-market/kaldera/internal/devnet"
 	"github.com/kaldera-market/kaldera/internal/wait/waittest"
+	"github.com/kaldera-market/kaldera/internal/workload"
 )
 
 func TestMain(m *testing.M) { clitest.RunMain(m) }
@@ -102,5 +103,23 @@ func TestNoProcessSurvivesAKilledDevnet(t *testing.T) {
 	}
 	for _, pid := range []int{manifest.LedgerPID, manifest.Nodes[0].PID, manifest.Nodes[1].PID} {
 		waittest.WaitUntil(t, "the process has ended", func() bool { return !isAlive(t, pid) })
+	}
+}
+
+func TestStartNamesTheNodeThatExited(t *testing.T) {
+	path := t.TempDir()
+	cluster, err := devnet.Open(devnet.Options{
+		Directory: path, Executable: clitest.GetExecutable(t), Purpose: devnet.PurposeScenario,
+		Genesis: workload.NewGenesis(1, 1, 2, 1), BlockInterval: devnet.DefaultBlockInterval, OnCrash: func(error) {},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer cluster.Close()
+	if err := os.Remove(filepath.Join(path, "nodes", "1", "signing.key")); err != nil {
+		t.Fatal(err)
+	}
+	if err := cluster.Start(t.Context()); err == nil || !strings.HasPrefix(err.Error(), "node 1 ended with exit status 1") {
+		t.Errorf("error is %v", err)
 	}
 }

@@ -1,6 +1,7 @@
 package devnet
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -124,4 +125,20 @@ func TestPrepareHostsIsDeterministic(t *testing.T) {
 	}
 	_, err := PrepareHosts(t.TempDir(), genesis, 1, hosts[:1], false)
 	requireError(t, err, "found 1 hosts, but the trace has 2 bonds")
+}
+
+func TestClaimedPortsAreNotEphemeral(t *testing.T) {
+	defer func(original func() (int, int)) { getEphemeralRange = original }(getEphemeralRange)
+	var claims portClaims
+	getEphemeralRange = func() (int, int) { return 10_000, 65_000 }
+	for range 20 {
+		if port, err := claims.claimPort(); err != nil || port >= 10_000 && port <= 65_000 {
+			t.Errorf("claimed port %d, error %v", port, err)
+		}
+	}
+	getEphemeralRange = func() (int, int) { return 1_024, 65_535 }
+	_, err := claims.claimPort()
+	if err := errors.Join(err, claims.releaseAll()); err != nil {
+		t.Errorf("with only ephemeral ports: %v", err)
+	}
 }

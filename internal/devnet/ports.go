@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
+	"sync"
 )
 
 const (
@@ -14,11 +16,20 @@ const (
 	preferredAPIPort    = 8700
 	preferredPeerPort   = 8900
 
-	// Other ports come from below the ephemeral ranges of Linux (32768) and macOS (49152), so the
-	// kernel never gives the port of a stopped node to an outgoing connection.
-	portMin   = 10_000
-	portCount = 22_000
+	// Other ports start above those of common services.
+	portMin   = 9_100
+	portCount = 1<<16 - portMin
 )
+
+// getEphemeralRange returns the ports that the kernel gives to outgoing connections. Only Linux
+// publishes them; the fallback covers the defaults of macOS.
+var getEphemeralRange = sync.OnceValues(func() (first, last int) {
+	text, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range") // Sscan fails on empty text.
+	if _, err := fmt.Sscan(string(text), &first, &last); err != nil {
+		return 1 << 15, 1<<16 - 1
+	}
+	return first, last
+})
 
 // portClaims reserves TCP ports against other clusters, also while no process listens on them.
 // A claim is a UDP socket with the same port number, which the kernel releases when its holder dies.
@@ -33,15 +44,19 @@ func (c *portClaims) claimPort(preferred ...int) (int, error) {
 			return port, nil
 		}
 	}
+	// An outgoing connection can take an ephemeral port before its node starts, so those come last.
 	var err error
-	start := rand.IntN(portCount)
-	for offset := range portCount {
-		port := portMin + (start+offset)%portCount
-		if err = c.tryPort(port); err == nil {
-			return port, nil
+	first, last := getEphemeralRange()
+	for _, isEphemeralAllowed := range []bool{false, true} {
+		for range portCount {
+			if port := portMin + rand.IntN(portCount); isEphemeralAllowed || port < first || port > last {
+				if err = c.tryPort(port); err == nil {
+					return port, nil
+				}
+			}
 		}
 	}
-	return 0, fmt.Errorf("no port from %d to %d is free: %w", portMin, portMin+portCount-1, err)
+	return 0, fmt.Errorf("found no free port above %d: %w", portMin, err)
 }
 
 func (c *portClaims) tryPort(port int) error {

@@ -1,6 +1,7 @@
 package devnet
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -28,6 +29,18 @@ func (n *Node) WaitForStatus(ctx context.Context, check func(*api.Status) bool) 
 // waitUntilReady waits until every node is live. Before a scenario's first block it also waits for
 // the full mesh of the genesis signers, so that the first payout does not measure the handshakes.
 func (c *Cluster) waitUntilReady(ctx context.Context) error {
+	// The others would wait for a node that has exited, so any exit ends the wait.
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	for _, node := range c.nodes {
+		go func(p *process) {
+			select {
+			case <-p.exited:
+				cancel(p.describeExit())
+			case <-ctx.Done():
+			}
+		}(node.process)
+	}
 	peerCounts := make(map[int]int)
 	if c.options.Purpose == PurposeScenario {
 		for index := range c.nodes {
@@ -42,7 +55,7 @@ func (c *Cluster) waitUntilReady(ctx context.Context) error {
 			return status.State != api.StateSyncing && status.PeerCount >= peerCounts[node.Index]
 		})
 		if err != nil {
-			return err
+			return cmp.Or(context.Cause(ctx), err)
 		}
 	}
 	return nil
