@@ -69,7 +69,8 @@ func newNodeInitCommand() *cobra.Command {
 	addNodeDirectoryFlag(command, &directory)
 	flags := command.Flags()
 	flags.StringVar(&genesisFile, "genesis", "", "the network's genesis `file` (default DIR/genesis.json)")
-	flags.StringArrayVar(&settings.Ledger.URLs, "ledger", settings.Ledger.URLs, "`URL` of the ledger; repeat it in order of preference")
+	flags.StringArrayVar(&settings.Ledger.URLs, "ledger", settings.Ledger.URLs,
+		"`URL` of the ledger; repeat it in order of preference")
 	flags.StringVar(&settings.API.Listen, "api-listen", settings.API.Listen, "`host:port` of the API, the metrics and the web page")
 	flags.StringVar(&settings.Peer.Listen, "peer-listen", settings.Peer.Listen, "`host:port` on which other nodes connect")
 	flags.StringVar(&settings.Peer.Endpoint, "endpoint", "", "`host:port` that other nodes dial (default --peer-listen)")

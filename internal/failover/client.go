@@ -101,10 +101,11 @@ func callEndpoint[T any](ctx context.Context, c *Client, index int, request Requ
 
 // BroadcastTransactions submits transactions to every endpoint at once. A transaction that any
 // endpoint accepted is reported as accepted.
-func (c *Client) BroadcastTransactions(ctx context.Context, transactions []*ledger.SignedTransaction) ([]ledger.SubmitResult, error) {
-	answers, err := CallAll(ctx, c, time.Second, func(ctx context.Context, endpoint *ledgerhttp.Client) ([]ledger.SubmitResult, error) {
-		return endpoint.SubmitTransactions(ctx, transactions...)
-	})
+func (c *Client) BroadcastTransactions(ctx context.Context, signed []*ledger.SignedTransaction) ([]ledger.SubmitResult, error) {
+	submit := func(ctx context.Context, endpoint *ledgerhttp.Client) ([]ledger.SubmitResult, error) {
+		return endpoint.SubmitTransactions(ctx, signed...)
+	}
+	answers, err := CallAll(ctx, c, time.Second, submit)
 	if err != nil {
 		return nil, err
 	}

@@ -1,8 +1,8 @@
 package failover
 
 import (
-	"math/rand/v2"
 	"context"
+	"math/rand/v2"
 
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
@@ -40,9 +40,9 @@ func (c *Client) GetTransactionStatus(ctx context.Context, id ledger.Hash) (ledg
 }
 
 // SubmitTransactions is ledgerhttp.Client.SubmitTransactions on the first endpoint that answers.
-func (c *Client) SubmitTransactions(ctx context.Context, transactions ...*ledger.SignedTransaction) ([]ledger.SubmitResult, error) {
+func (c *Client) SubmitTransactions(ctx context.Context, signed ...*ledger.SignedTransaction) ([]ledger.SubmitResult, error) {
 	return CallFirst(ctx, c, func(ctx context.Context, endpoint *ledgerhttp.Client) ([]ledger.SubmitResult, error) {
-		return endpoint.SubmitTransactions(ctx, transactions...)
+		return endpoint.SubmitTransactions(ctx, signed...)
 	})
 }
 

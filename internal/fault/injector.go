@@ -78,10 +78,13 @@ func (i *Injector) CheckLedgerReachable() error {
 	return nil
 }
 
-// DelayBlock waits for BlockDelayMs, or until ctx ends.
+// DelayBlock waits for BlockDelayMs, which may change meanwhile, or until ctx ends.
 func (i *Injector) DelayBlock(ctx context.Context) {
-	if delayMs := i.GetSettings().BlockDelayMs; delayMs > 0 {
-		wait.Sleep(ctx, time.Duration(delayMs)*time.Millisecond)
+	for start := time.Now(); ; {
+		remaining := time.Duration(i.GetSettings().BlockDelayMs)*time.Millisecond - time.Since(start)
+		if remaining <= 0 || !wait.Sleep(ctx, min(remaining, pollInterval)) {
+			return
+		}
 	}
 }
 

@@ -8,6 +8,8 @@ import (
 	"reflect"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 func TestInjectorFollowsItsFile(t *testing.T) {
@@ -23,6 +25,21 @@ func TestInjectorFollowsItsFile(t *testing.T) {
 	if injector.ReloadSettings(); ledgerErr == nil || !errors.Is(writeErr, syscall.EFBIG) || changeCount != 2 {
 		t.Errorf("the ledger returned %v and the write %v, with %d changes", ledgerErr, writeErr, changeCount)
 	}
+}
+
+func TestClearingTheDelayEndsARunningOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		injector, start := NewInjector("", nil, nil), time.Now()
+		injector.settings.Store(&Settings{BlockDelayMs: 4_600})
+		if injector.DelayBlock(t.Context()); time.Since(start) != 4_600*time.Millisecond {
+			t.Errorf("the delay took %s of virtual time, expected 4.6s", time.Since(start))
+		}
+		start = time.Now()
+		time.AfterFunc(time.Millisecond, func() { injector.settings.Store(new(Settings)) })
+		if injector.DelayBlock(t.Context()); time.Since(start) > pollInterval {
+			t.Errorf("the cleared delay took %s of virtual time", time.Since(start))
+		}
+	})
 }
 
 func FuzzDecodeSettings(f *testing.F) {

@@ -65,7 +65,8 @@ func TestLoggerDropsRecordsInsteadOfWaitingForItsOutput(t *testing.T) {
 		}()
 		output, err := io.ReadAll(reader)
 		requireNoError(t, err)
-		if count := strings.Count(string(output), `"queued"`); count != queuedLogRecordsMax || !strings.Contains(string(output), `"count":7`) {
+		count := strings.Count(string(output), `"queued"`)
+		if count != queuedLogRecordsMax || !strings.Contains(string(output), `"count":7`) {
 			t.Errorf("the log has %d records and starts with %.300s", count, output)
 		}
 	})

@@ -143,7 +143,8 @@ func (n *testNetwork) getAccount(address ledger.Address) ledger.Account {
 func (n *testNetwork) submitTransaction(transaction ledger.Transaction, keys ...*ledger.PrivateKey) {
 	n.t.Helper()
 	transaction.Sequence = n.getAccount(transaction.Sender).PendingSequences[transaction.Lane]
-	results, err := n.ledger.Client.SubmitTransactions(n.t.Context(), ledger.SignTransaction(n.genesis.ChainID, transaction, keys...))
+	signed := ledger.SignTransaction(n.genesis.ChainID, transaction, keys...)
+	results, err := n.ledger.Client.SubmitTransactions(n.t.Context(), signed)
 	if err != nil || !results[0].IsPending() {
 		n.t.Fatalf("submission returned %+v, %v", results, err)
 	}

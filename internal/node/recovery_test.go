@@ -75,14 +75,15 @@ func TestEmptyNodeRejectsBadSnapshotsUntilAPeerServesAValidOne(t *testing.T) {
 	network.produceSnapshot(network.nodes[:2]...)
 	empty.setFaults(neverApplyBlocks)
 	empty.start()
-	waittest.WaitUntil(t, "both snapshots are rejected", func() bool { return empty.getMetric("kaldera_snapshot_fetch_failures_total") >= 2 })
+	waittest.WaitUntil(t, "both snapshots are rejected", func() bool {
+		return empty.getMetric("kaldera_snapshot_fetch_failures_total") >= 2
+	})
 	if height := empty.getStatus().Height; height != 0 {
 		t.Fatalf("the node advanced to height %d", height)
 	}
-	empty.setFaults(fault.Settings{}) // The delay of block 1 is already running.
 	network.nodes[1].setFaults(fault.Settings{})
-	empty.waitForMetric("kaldera_snapshots_saved_total", 1)
-	empty.start()
+	empty.waitForMetric("kaldera_height", snapshotIntervalBlocks)
+	empty.setFaults(fault.Settings{})
 	network.waitForAgreement(network.nodes...)
 	network.requestWithdrawal()
 	network.expectPaymentInNextBlock()
@@ -95,7 +96,7 @@ func TestEmptyNodeFindsASnapshotThroughASeedAfterAllEndpointsMoved(t *testing.T)
 	moved.start()
 	network.requestWithdrawal()
 	network.expectPaymentInNextBlock()
-	waittest.WaitUntil(t, "the announcement, which is a connection's first message, has arrived", func() bool {
+	waittest.WaitUntil(t, "a message that follows the announcement has arrived", func() bool {
 		return moved.getMetric("kaldera_peer_messages_received_total") > 0
 	})
 	empty.wipeData()

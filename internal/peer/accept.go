@@ -75,7 +75,7 @@ func (t *Transport) hasDialed(remote identity) bool {
 		return false
 	}
 	if existing := peer.connection; existing != nil && existing.isOutbound && existing.remote == remote {
-		existing.enqueueMessage(nil) // If the peer dials because it has closed its end, the answer is a reset.
+		existing.enqueueKeepAlive() // If the peer dials because it has closed its end, the answer is a reset.
 		return true
 	}
 	return peer.isHandshaking.Load()
@@ -90,6 +90,6 @@ func (t *Transport) serveInbound(ctx context.Context, socket *tls.Conn, remote i
 		return
 	}
 	inbound := newConnection(ctx, socket, remote, false)
-	inbound.enqueueMessage(nil) // The keep-alive that dialPeer waits for.
+	inbound.enqueueKeepAlive() // dialPeer waits for it.
 	t.adoptConnection(inbound)
 }

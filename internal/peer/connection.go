@@ -62,6 +62,13 @@ func (c *connection) enqueueMessage(message []byte) {
 	}
 }
 
+// enqueueKeepAlive makes sure that something is sent. It cannot fill the queue.
+func (c *connection) enqueueKeepAlive() {
+	if len(c.queue) == 0 {
+		c.enqueueMessage(nil)
+	}
+}
+
 func (c *connection) writeMessages() error {
 	var buffer []byte
 	for {
@@ -107,6 +114,6 @@ func (c *connection) checkIdle() {
 	if c.ticksSinceRead.Add(1) > idleTimeoutTicks {
 		c.close(errIdleTimeout)
 	} else if c.ticksSinceWrite.Add(1) == keepAliveTicks {
-		c.enqueueMessage(nil)
+		c.enqueueKeepAlive()
 	}
 }

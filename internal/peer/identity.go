@@ -25,7 +25,7 @@ type identity struct {
 }
 
 // formatHint returns the name under which a dialer announces itself in its first message, before any
-// costly cryptography. It is not authenticated, so it is used only to refuse the connection that carries it.
+// costly cryptography. It is not authenticated, so it can end no connection but the one that carries it.
 func (i identity) formatHint() string { return fmt.Sprintf("%s.%d", i.key, i.instance) }
 
 func parseHint(hint string) (claimed identity, err error) {
