@@ -59,13 +59,12 @@ func (s *Store) runDatabase(ctx context.Context) error {
 	var backfill sync.WaitGroup
 	backfill.Go(func() { writer.runBackfill(backfillCtx) })
 	for err == nil && ctx.Err() == nil {
-		recent := s.recent.Load()
-		writer.saveFinalBlocks(recent)
+		writer.saveFinalBlocks()
 		select {
 		case err = <-s.failures:
-		case <-recent.replaced:
+		case <-s.saveDue:
 		case <-ctx.Done():
-			writer.saveFinalBlocks(s.recent.Load())
+			writer.saveFinalBlocks()
 		}
 	}
 	stopBackfill()
@@ -101,8 +100,8 @@ type writer struct {
 	database      *database
 }
 
-func (w *writer) saveFinalBlocks(recent *recentBlocks) {
-	for _, block := range recent.getFinalBlocks() {
+func (w *writer) saveFinalBlocks() {
+	for _, block := range w.recent.Load().getFinalBlocks() {
 		// A block that was saved before a rebuild is not in the manifest.
 		if !block.isSaved.Load() || !w.manifest.Load().saved.contains(block.Height) {
 			w.saveBlock(block)
