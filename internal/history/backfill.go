@@ -21,18 +21,20 @@ var errBackfillComplete = errors.New("backfill is complete")
 // runBackfill restores the blocks that neither the database nor the memory has, until ctx ends.
 func (w *writer) runBackfill(ctx context.Context) {
 	for ctx.Err() == nil {
-		if gaps := w.findGaps(); len(gaps) > 0 {
+		recent := w.recent.Load()
+		if gaps := w.findGaps(recent); len(gaps) > 0 {
 			w.options.Logger.Info("history backfills from the ledger", "from_height", gaps[0].From, "to_height", gaps[len(gaps)-1].To)
 			w.fillGaps(ctx, gaps[0].From)
-		} else {
-			w.gapFound.Receive(ctx)
+			continue
+		}
+		select {
+		case <-recent.replaced:
+		case <-ctx.Done():
 		}
 	}
 }
 
-func (s *Store) findGaps() heightSet {
-	// A block leaves the recent ones after it enters the manifest, so they are loaded in this order.
-	recent := s.recent.Load()
+func (s *Store) findGaps(recent *recentBlocks) heightSet {
 	return s.manifest.Load().saved.findMissing(s.options.Genesis.Start.Height+1, recent.getFirstHeight())
 }
 
@@ -87,7 +89,7 @@ func (p *backfillPass) applyBlock(ctx context.Context, encoded []byte) error {
 			p.saveBlock(indexBlock(extractor, extractor.extractRecords()))
 		}
 	}
-	if gaps := p.findGaps(); len(gaps) == 0 || gaps[len(gaps)-1].To <= finalHeight {
+	if gaps := p.findGaps(p.recent.Load()); len(gaps) == 0 || gaps[len(gaps)-1].To <= finalHeight {
 		return errBackfillComplete
 	}
 	if p.worked += time.Since(startTime); p.worked >= backfillTimeSlice {

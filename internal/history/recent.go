@@ -41,19 +41,15 @@ func (r *recentBlocks) addBlock(block *indexedBlock) *recentBlocks {
 // trimBlocks drops the oldest final blocks while they are saved or the final ones exceed sizeBytesMax.
 // It is called before r is published.
 func (r *recentBlocks) trimBlocks(sizeBytesMax int) {
-	final := r.getFinalBlocks()
-	for sizeBytes := sumSizes(final); len(final) > 0; final = final[1:] {
+	final, sizeBytes := r.getFinalBlocks(), 0
+	for _, block := range final {
+		sizeBytes += block.getSize()
+	}
+	for ; len(final) > 0; final = final[1:] {
 		if !final[0].isSaved.Load() && (sizeBytes <= sizeBytesMax || len(final) <= backlogBlocksMin) {
 			return
 		}
 		sizeBytes -= final[0].getSize()
 		r.blocks[0], r.blocks = nil, r.blocks[1:]
 	}
-}
-
-func sumSizes(blocks []*indexedBlock) (sizeBytes int) {
-	for _, block := range blocks {
-		sizeBytes += block.getSize()
-	}
-	return sizeBytes
 }

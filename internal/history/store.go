@@ -25,9 +25,6 @@ const (
 	// publishedWeightMax bounds the blocks that wait for the indexer, as the sum of computeWeight.
 	publishedWeightMax     = 1 << 18
 	defaultUnsavedBytesMax = 24 << 20
-	// The writer waits for this many final blocks or bytes, since waking it costs more than saving a small block.
-	defaultSaveBatchBlocks = 16
-	saveBatchBytes         = 1 << 20
 	// closeTimeout bounds the wait for a database that a full disk has stalled.
 	closeTimeout = 3 * time.Second
 )
@@ -50,15 +47,12 @@ type Options struct {
 	fileSystem vfs.FS
 	// unsavedBytesMax bounds the final blocks that wait for the disk.
 	unsavedBytesMax int
-	saveBatchBlocks int
 }
 
 // Store is the history of one node. Its methods are safe for concurrent use.
 type Store struct {
 	options   Options
 	published blockQueue
-	// saveDue wakes the writer, and gapFound the backfill.
-	saveDue, gapFound wait.Signal
 	// failures holds an error for which the database must be rebuilt.
 	failures chan error
 
@@ -76,12 +70,9 @@ func New(options Options) *Store {
 	options.BytesMax = cmp.Or(options.BytesMax, DefaultBytesMax)
 	options.fileSystem = cmp.Or(options.fileSystem, vfs.Default)
 	options.unsavedBytesMax = cmp.Or(options.unsavedBytesMax, defaultUnsavedBytesMax)
-	options.saveBatchBlocks = cmp.Or(options.saveBatchBlocks, defaultSaveBatchBlocks)
 	store := &Store{
 		options:   options,
 		published: blockQueue{pushed: wait.NewSignal(), weightMax: publishedWeightMax},
-		saveDue:   wait.NewSignal(),
-		gapFound:  wait.NewSignal(),
 		failures:  make(chan error, 1),
 	}
 	start := protocol.Checkpoint{Height: options.Genesis.Start.Height, BlockHash: options.Genesis.Start.Hash}
@@ -126,12 +117,6 @@ func (s *Store) runIndexer(ctx context.Context) {
 		next.trimBlocks(s.options.unsavedBytesMax)
 		s.recent.Store(next)
 		close(previous.replaced)
-		if final := next.getFinalBlocks(); len(final) >= s.options.saveBatchBlocks || sumSizes(final) >= saveBatchBytes {
-			s.saveDue.Send()
-		}
-		if len(s.findGaps()) > 0 {
-			s.gapFound.Send()
-		}
 	}
 }
 

@@ -19,7 +19,6 @@ func TestHistoryMatchesEventsAcrossForksGapsAndRestarts(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			h := newHarness(t, seed)
 			h.options.BytesMax = 4 << 20 // Several segments, and nothing to prune.
-			h.options.saveBatchBlocks = int(seed)
 			h.startStore()
 			for range 8 {
 				switch h.random.IntN(3) {

@@ -59,12 +59,13 @@ func (s *Store) runDatabase(ctx context.Context) error {
 	var backfill sync.WaitGroup
 	backfill.Go(func() { writer.runBackfill(backfillCtx) })
 	for err == nil && ctx.Err() == nil {
-		writer.saveFinalBlocks()
+		recent := s.recent.Load()
+		writer.saveFinalBlocks(recent)
 		select {
 		case err = <-s.failures:
-		case <-s.saveDue:
+		case <-recent.replaced:
 		case <-ctx.Done():
-			writer.saveFinalBlocks()
+			writer.saveFinalBlocks(s.recent.Load())
 		}
 	}
 	stopBackfill()
@@ -100,8 +101,8 @@ type writer struct {
 	database      *database
 }
 
-func (w *writer) saveFinalBlocks() {
-	for _, block := range w.recent.Load().getFinalBlocks() {
+func (w *writer) saveFinalBlocks(recent *recentBlocks) {
+	for _, block := range recent.getFinalBlocks() {
 		// A block that was saved before a rebuild is not in the manifest.
 		if !block.isSaved.Load() || !w.manifest.Load().saved.contains(block.Height) {
 			w.saveBlock(block)
