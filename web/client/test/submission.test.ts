@@ -72,7 +72,8 @@ test("the status of an included transaction is requested once a block", async ()
   const fixture = new Fixture();
   const getStatus = vi.spyOn(fixture.ledger, "getLedgerTransaction");
   await fixture.sendTransaction();
-  await fixture.advanceBlocks(3);
+  // Each call polls before and after its block.
+  for (let index = 0; index < 3; index++) await fixture.advanceBlocks(1);
   expect(getStatus).toHaveBeenCalledTimes(3);
 });
 
