@@ -3,6 +3,7 @@ package scenario
 import (
 	"fmt"
 	"io"
+	"runtime"
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/audit"
@@ -29,6 +30,7 @@ type Report struct {
 
 // Timing compares the configured block interval with the time that the nodes really got.
 type Timing struct {
+	CoreCount           int   `json:"core_count"`
 	IsLockstep          bool  `json:"is_lockstep"`
 	BlockIntervalMs     int64 `json:"block_interval_ms"`
 	BlockIntervalMsMean int64 `json:"block_interval_ms_mean"`
@@ -49,7 +51,7 @@ func (t *Timing) addInterval(interval time.Duration) {
 func newReport(options Options) *Report {
 	return &Report{
 		Seed: options.Seed, WaitForFinality: options.WaitForFinality, Expectations: []*Expectation{},
-		Timing: Timing{IsLockstep: options.IsLockstep, BlockIntervalMs: options.BlockInterval.Milliseconds()},
+		Timing: Timing{CoreCount: runtime.GOMAXPROCS(0), IsLockstep: options.IsLockstep, BlockIntervalMs: options.BlockInterval.Milliseconds()},
 	}
 }
 
@@ -63,11 +65,14 @@ func (r *Report) WriteText(output io.Writer) {
 	r.writeExpectations(output)
 	fmt.Fprintln(output)
 	r.Report.WriteText(output)
+	if len(r.Violations) > 0 && r.NodeCount > r.Timing.CoreCount && !r.Timing.IsLockstep {
+		fmt.Fprintln(output, "\nThe nodes shared cores. If a payout was late, --lockstep shows whether it is also late with unlimited time.")
+	}
 }
 
 func (r *Report) writeExpectations(output io.Writer) {
-	fmt.Fprintf(output, "%d nodes, %d final blocks, %d ms apart on average (%d extended for lack of cores)\n",
-		r.NodeCount, r.FinalHeight, r.Timing.BlockIntervalMsMean, r.Timing.ExtendedBlockCount)
+	fmt.Fprintf(output, "%d nodes on %d cores, %d final blocks, %d ms apart on average (%d extended for lack of cores)\n",
+		r.NodeCount, r.Timing.CoreCount, r.FinalHeight, r.Timing.BlockIntervalMsMean, r.Timing.ExtendedBlockCount)
 	for _, expectation := range r.Expectations {
 		fmt.Fprintf(output, "  %s  %s\n", formatOutcome(expectation.IsMet), expectation)
 	}

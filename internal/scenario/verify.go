@@ -6,10 +6,12 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/audit"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 const (
@@ -19,6 +21,12 @@ const (
 
 	verifySteadyBlocks = 75
 )
+
+// SelectNodeCount returns the largest network that this machine runs in real time: ten nodes for
+// each core, within the sizes that a signer set may have.
+func SelectNodeCount() int {
+	return min(max(10*runtime.GOMAXPROCS(0), int(protocol.NewDefaultParameters()[protocol.SignersMin])), protocol.SignersMax)
+}
 
 // VerifyOptions configures Verify. With an empty Directory it uses a temporary one, which it
 // removes if there is no violation.
