@@ -64,7 +64,7 @@ const (
 func computeRestitution(frozen *frozenExchange, paidIn balanceSheet, successors []protocol.GenesisOperator) *restitution {
 	r := &restitution{
 		state: frozen.chain.State(), balances: frozen.sumHoldings(),
-		priceProduct: big.NewInt(1), claimValues: weights{}, lossValues: [trancheCount]weights{{}, {}}, compensation: amounts{},
+		priceProduct: big.NewInt(1), claimValues: weights{}, lossValues: [trancheCount]weights{{}, {}},
 	}
 	var coins []protocol.AssetID
 	for index, asset := range r.state.Catalog().Assets {
@@ -152,14 +152,13 @@ func (r *restitution) sumValues(values weights) uint64 {
 }
 
 func (r *restitution) distributeForfeitedBonds(successors []protocol.GenesisOperator) {
-	for _, losses := range r.lossValues {
-		r.compensation.addAll(losses.distribute(min(r.forfeitedBonds-r.compensation.sum(), r.sumValues(losses))))
-	}
+	surplus := r.forfeitedBonds - min(r.forfeitedBonds, r.sumValues(r.lossValues[frozenTranche]))
+	r.compensation = r.lossValues[lateTranche].distribute(min(surplus, r.sumValues(r.lossValues[lateTranche])))
 	successorBonds := amounts{}
 	for _, operator := range successors {
 		successorBonds.add(operator.Owner, operator.Bond)
 	}
-	// The first group that has a member takes the whole surplus, so that no token disappears.
+	// The first group that has a member takes all the rest, so that no token disappears.
 	for _, group := range []weights{r.lossValues[frozenTranche], r.claimValues, successorBonds.toWeights()} {
 		r.compensation.addAll(group.distribute(r.forfeitedBonds - r.compensation.sum()))
 	}

@@ -96,6 +96,7 @@ func TestExportedGenesisLaunches(t *testing.T) {
 	defer sender.Close()
 	must(sender.Send(t.Context(), client.NewTransferRequest(term.loadKey("treasury/treasury.key"),
 		ledger.Transfer{To: term.loadKey("next/custody.key").Address(), Coin: "COIN", Amount: 219_850})))
+	term.check(term.stepLedger(t.Context()))
 	term.runScript(`
 		kaldera genesis export coordinator/genesis.json next/entry*.json --parameter signers_min=2 \
 			--custody-key next/custody.key --funding-key treasury/treasury.key --output next/genesis.json
