@@ -146,12 +146,16 @@ func (b *Block) decodeBody(body []byte) error {
 
 func (b *Block) decodeTransactions(body []byte) error {
 	reader := codec.NewReader(body)
-	count := reader.ReadCount("transactions", len(body)/includedTransactionBytesMin)
+	count := reader.ReadCount("transactions", min(len(body)/includedTransactionBytesMin, OperationsPerBlockMax))
 	b.Transactions = make([]IncludedTransaction, count)
 	arena := operationArena{chunkLength: min(count, operationChunkLengthMax)}
+	operationCount := 0
 	for index := 0; index < count && reader.Err() == nil; index++ {
 		b.Transactions[index].readFrom(reader, &arena)
 		b.Transactions[index].Signers.readFrom(reader)
+		if operationCount += len(b.Transactions[index].Operations); operationCount > OperationsPerBlockMax {
+			reader.Failf("block has more than %d operations", OperationsPerBlockMax)
+		}
 	}
 	return reader.Finish()
 }

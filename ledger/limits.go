@@ -26,6 +26,11 @@ const (
 	TransactionBytesMax = 256 << 10
 	// BlockBytesMax caps an encoded block body.
 	BlockBytesMax = 32 << 20
+	// OperationBytesMin is the least that an operation counts toward BlockBytesMax. Every follower
+	// decodes each operation, so a block must not hold millions of two-byte ones.
+	OperationBytesMin = 64
+	// OperationsPerBlockMax caps the operations in one block.
+	OperationsPerBlockMax = BlockBytesMax / OperationBytesMin
 )
 
 // ComputeFinalHeight returns the highest final height of a chain whose head is at headHeight.

@@ -10,6 +10,9 @@ import (
 // RefundDeadlineBlocks is the time within which P2 promises a limit refund.
 const RefundDeadlineBlocks = 40
 
+// listedHeightsMax bounds the blocks that a violation names.
+const listedHeightsMax = 10
+
 // eviction is the limit refunds of one block.
 type eviction struct {
 	height      uint64
@@ -49,24 +52,26 @@ func (d *delayAnalysis) checkRefundDeadlines(log *violationLog) RefundEvidence {
 		if lateBlocks <= 0 {
 			continue
 		}
-		causes := d.listLostBlocks(evicted)
+		causes, unexplainedHeights := d.listLostBlocks(evicted)
 		for _, cause := range causes[:min(len(causes), lateBlocks)] {
 			evidence.LateBlocksByCause[cause]++
 		}
 		if len(causes) < lateBlocks {
 			evidence.LateBlocksByCause[CauseUnexplained] += lateBlocks - len(causes)
 			log.addViolation(PromiseRefundDeadline, evicted.height,
-				"the last of %d limit refunds was not paid before block %d; causes explain %d of the %d blocks past the deadline",
-				evicted.refundCount, evicted.lastPaidHeight, len(causes), lateBlocks)
+				"the last of %d limit refunds was not paid before block %d; "+
+					"causes explain %d of the %d blocks past the deadline; blocks %v are among those without a cause",
+				evicted.refundCount, evicted.lastPaidHeight, len(causes), lateBlocks,
+				unexplainedHeights[:min(len(unexplainedHeights), listedHeightsMax)])
 		}
 	}
 	return evidence
 }
 
 // listLostBlocks returns one cause for each block by which evicted's deadline moves. Transfers move
-// it only as far as they exceed the deadline's own slots.
-func (d *delayAnalysis) listLostBlocks(evicted eviction) []DelayCause {
-	var conditionCauses, transferCauses []DelayCause
+// it only as far as they exceed the deadline's own slots. It also returns the blocks that wasted slots for no reason.
+func (d *delayAnalysis) listLostBlocks(evicted eviction) (causes []DelayCause, unexplainedHeights []uint64) {
+	var conditionCauses []DelayCause
 	earlierSlots := 0
 	for height := evicted.height + 1; height <= min(evicted.lastPaidHeight, d.getHead().Height); height++ {
 		block := d.findBlock(height)
@@ -77,6 +82,7 @@ func (d *delayAnalysis) listLostBlocks(evicted eviction) []DelayCause {
 		}
 		switch cause := d.explainBlock(block); cause {
 		case CauseUnexplained:
+			unexplainedHeights = append(unexplainedHeights, height)
 		case CauseEarlierTransfers:
 			// A batch did not fit. That is an excuse only behind a batch that was sealed without knowledge of it.
 			if earlierCount > 0 {
@@ -89,12 +95,12 @@ func (d *delayAnalysis) listLostBlocks(evicted eviction) []DelayCause {
 	const slotsPerBlock = ledger.TransfersPerBlockMax
 	for slot := RefundDeadlineBlocks * slotsPerBlock; slot < evicted.refundCount+earlierSlots; slot += slotsPerBlock {
 		if slot < evicted.refundCount {
-			transferCauses = append(transferCauses, CauseVolume)
+			causes = append(causes, CauseVolume)
 		} else {
-			transferCauses = append(transferCauses, CauseEarlierTransfers)
+			causes = append(causes, CauseEarlierTransfers)
 		}
 	}
-	return append(transferCauses, conditionCauses...)
+	return append(causes, conditionCauses...), unexplainedHeights
 }
 
 // countEarlierPayouts counts the payouts that rightly go before the refunds of the eviction at evictionHeight.

@@ -48,7 +48,7 @@ func TestTwentyThousandRefundsHaveNoSlack(t *testing.T) {
 		f.evictTraders(20_000)
 		f.produceEmptyBlocks(1)
 		f.drainBatches()
-		f.expectViolations(Conditions{}, "P2 explain 0 of the 1 blocks")
+		f.expectViolations(Conditions{}, "P2 explain 0 of the 1 blocks past the deadline; blocks [3] are")
 	})
 	t.Run("more transfers than slots", func(t *testing.T) {
 		f := newFixture(t)

@@ -15,10 +15,6 @@ const (
 	operationOverheadBytes = 64
 )
 
-// operationBlockBytesMin is the least that an operation counts toward a block's byte capacity. Every
-// follower decodes each operation, so a block must not hold millions of two-byte ones.
-const operationBlockBytesMin = 64
-
 // entry is a transaction in the mempool or in a block that is not final.
 type entry struct {
 	ledger.IncludedTransaction
@@ -49,7 +45,7 @@ func newEntry(chainID ledger.ChainID, coins []ledger.Coin, transaction *ledger.T
 	created := &entry{
 		IncludedTransaction: ledger.IncludedTransaction{Transaction: *transaction},
 		id:                  transaction.ComputeID(chainID),
-		blockBytes:          max(size+1+len(ledger.SignerBitmap{}), operationBlockBytesMin*len(transaction.Operations)),
+		blockBytes:          max(size+1+len(ledger.SignerBitmap{}), ledger.OperationBytesMin*len(transaction.Operations)),
 		memoryBytes:         size + entryOverheadBytes + operationOverheadBytes*len(transaction.Operations),
 	}
 	for index, operation := range transaction.Operations {

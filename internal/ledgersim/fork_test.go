@@ -112,3 +112,23 @@ func TestForkNeverReplacesFinalBlock(t *testing.T) {
 		t.Error("an unknown fork mode was accepted")
 	}
 }
+
+func TestDropModeTreatsAPriorityTransactionLikeAnyOther(t *testing.T) {
+	keys := newFixture(t, 8, ledgersim.Options{}).keys
+	var transactions []*ledger.SignedTransaction
+	for _, key := range keys {
+		transactions = append(transactions, signOperations(key, 0, 0, newData("")))
+	}
+	droppedCount := 0
+	for seed := range uint64(200) {
+		f := newFixture(t, len(keys), ledgersim.Options{Seed: seed})
+		f.SubmitTrusted(transactions...)
+		f.expectNextBlock(transactions...)
+		if f.forkChain(1, ledgerapi.ForkDrop); f.GetAccount(keys[0].Address()).Sequences[0] == 0 {
+			droppedCount++
+		}
+	}
+	if droppedCount < 35 || droppedCount > 65 {
+		t.Errorf("%d of 200 forks dropped the priority transaction, expected about 50", droppedCount)
+	}
+}
