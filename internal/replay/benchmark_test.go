@@ -162,7 +162,7 @@ func BenchmarkSpamBlock(b *testing.B) {
 			operations := slices.Repeat([]ledger.Operation{{Data: spam.payload}}, ledger.OperationsMax)
 			events := c.timeBlocks(b, func() []byte {
 				var transactions []ledger.IncludedTransaction
-				for trader := range ledger.BlockBytesMax / (64 + len(operations)*(2+len(spam.payload))) {
+				for trader := range ledger.OperationsPerBlockMax / len(operations) {
 					transactions = append(transactions, c.producer.NewTransaction(computeTraderAddress(trader), operations...))
 				}
 				return c.producer.Produce(transactions...)
