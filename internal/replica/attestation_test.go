@@ -96,12 +96,21 @@ func TestVerifyMajority(t *testing.T) {
 	}
 }
 
-func FuzzHandleMessage(f *testing.F) {
+func TestLargestMessageFitsTheLimit(t *testing.T) {
 	largest := replica.Content{
 		Shares:       slices.Repeat([]cosign.Share{{Sequence: math.MaxUint64}}, cosign.BatchesMax),
 		Attestations: slices.Repeat([]protocol.Attestation{{Checkpoint: protocol.Checkpoint{Height: math.MaxUint64}}}, 32),
 	}
-	f.Add(largest.Encode())
+	if _, err := replica.DecodeContent(largest.Encode()); err != nil || len(largest.Encode()) > replica.MessageBytesMax {
+		t.Errorf("the largest message has %d bytes and decodes with error %v", len(largest.Encode()), err)
+	}
+	largest.Attestations = append(largest.Attestations, protocol.Attestation{})
+	if _, err := replica.DecodeContent(largest.Encode()); err == nil {
+		t.Error("a message with one more attestation was accepted")
+	}
+}
+
+func FuzzHandleMessage(f *testing.F) {
 	f.Add((&replica.Content{Shares: make([]cosign.Share, 1), Attestations: make([]protocol.Attestation, 1)}).Encode())
 	f.Add([]byte{2, 0, 0})
 	genesis := replaytest.NewGenesis(4, 0)
@@ -114,8 +123,8 @@ func FuzzHandleMessage(f *testing.F) {
 		if node.HandleMessage(replaytest.SigningKey(1).PublicKey(), payload) != nil {
 			return
 		}
-		if encoded := requireValue(replica.DecodeContent(payload)).Encode(); !bytes.Equal(encoded, payload) || len(payload) > replica.MessageBytesMax {
-			t.Errorf("an accepted payload of %d bytes is not canonical or too large", len(payload))
+		if encoded := requireValue(replica.DecodeContent(payload)).Encode(); !bytes.Equal(encoded, payload) {
+			t.Errorf("an accepted payload of %d bytes is not canonical", len(payload))
 		}
 		if output := node.TakeOutput(); len(output.Messages)+len(output.Submissions) > 0 || node.GetStatus().State != replica.Live {
 			t.Errorf("one peer's message caused %+v", output)
