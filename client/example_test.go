@@ -13,9 +13,9 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// This example prints a market's trades from two nodes of a default devnet.
+// This example prints a market's trades from whichever of two nodes is available.
 func ExampleClient_Subscribe() {
-	nodes, err := client.New("http://127.0.0.1:8700", "http://127.0.0.1:8701")
+	nodes, err := client.New("https://node-a.example", "https://node-b.example")
 	if err != nil {
 		log.Panic(err)
 	}

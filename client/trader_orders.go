@@ -97,16 +97,22 @@ func (t *Trader) CancelOrder(ctx context.Context, id uint64) (*api.TransactionLo
 	return t.Execute(ctx, protocol.CancelOrder{ID: id})
 }
 
-// CancelAll cancels the open orders in market, or in all markets if market is empty.
-func (t *Trader) CancelAll(ctx context.Context, market string) (*api.TransactionLookup, error) {
-	if market == "" {
-		return t.Execute(ctx, protocol.CancelAll{Market: protocol.AllMarkets})
+// CancelAll cancels the open orders in market, or in all markets if market is empty. The exchange
+// rejects the operation if no order is open, which is no error here: none is open afterwards.
+func (t *Trader) CancelAll(ctx context.Context, market string) (outcome *api.TransactionLookup, err error) {
+	operation := protocol.CancelAll{Market: protocol.AllMarkets}
+	if market != "" {
+		if operation.Market, err = t.network.Catalog.FindMarket(normalizeMarket(market)); err != nil {
+			return nil, err
+		}
 	}
-	marketID, err := t.network.Catalog.FindMarket(normalizeMarket(market))
-	if err != nil {
-		return nil, err
+	outcome, err = t.Execute(ctx, operation)
+	if rejection, found := errors.AsType[*RejectedError](err); found && rejection.Reason.Code == protocol.ReasonUnknownOrder.String() {
+		outcome.Summary = "No order was open."
+		outcome.Operations[0].Summary = outcome.Summary
+		return outcome, nil
 	}
-	return t.Execute(ctx, protocol.CancelAll{Market: marketID})
+	return outcome, err
 }
 
 // ListTakerFills returns the trades that the orders of outcome made on arrival, in execution order.

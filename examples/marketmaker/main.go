@@ -1,7 +1,7 @@
 // Command marketmaker quotes both sides of one market around its reference price. It uses only the
 // public packages, and keeps quoting through forks and while any one of its nodes is live.
 //
-//	marketmaker -key maker.key -nodes http://127.0.0.1:8700,http://127.0.0.1:8701 -market KAL/COIN
+//	marketmaker -key maker.key -nodes https://node-a.example,https://node-b.example -market KAL/COIN
 //
 // The account needs the market's coin and token on the exchange. SIGINT cancels its quotes.
 package main

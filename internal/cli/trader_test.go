@@ -86,6 +86,7 @@ func TestNewUserDepositsTradesAndWithdraws(t *testing.T) {
 	s.requireOutput(0, "limit", "In open bids +1.000 KAL")
 	s.requireOutput(0, "cancel 7", `\d, final\)`)
 	s.requireOutput(1, "cancel 7", "unknown_order")
+	s.requireOutput(0, "cancel --all ORE/USD", "No order was open")
 	s.requireOutput(1, "deposit 5 COIN --memo cancel~7", "deposit refund of 5.000 COIN .* was paid.*unknown_order")
 	s.requireOutput(0, "lookup 7", "was cancelled.* 10.000 filled")
 	s.requireOutput(0, "transfer 5 KAL $OTHER", "5.000 KAL was transferred")
