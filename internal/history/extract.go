@@ -55,6 +55,7 @@ func (e extractor) getOrigin(cause event.Cause) Origin {
 
 func (e extractor) extractRecords() *Records {
 	records := &Records{Parent: e.Source.Parent, Orders: make([]Order, 0, len(e.Orders)+len(e.Rejections))}
+	records.Queued = make([]Payout, 0, len(e.Queued))
 	e.extractRejections(records)
 	e.extractTrades(records)
 	for _, order := range e.Orders {

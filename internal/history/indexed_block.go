@@ -50,7 +50,7 @@ func (b *indexedBlock) findEntries(lowerKey, upperKey []byte) []entry {
 
 // indexBlock encodes records, which are the result of e.extractRecords.
 func indexBlock(e extractor, records *Records) *indexedBlock {
-	entryCount := records.Count() + len(e.transactionIDs)
+	entryCount := records.countEntriesMax() + len(e.transactionIDs)
 	builder := indexBuilder{coder: coder{buffer: make([]byte, 0, entryCount*typicalEntryBytes)}, entries: make([]entry, 0, entryCount)}
 	builder.addEntry(tableBlocks, nil, Position{Height: e.Height}, &records.Block)
 	builder.addTrading(records)
@@ -91,6 +91,17 @@ func (b *indexBuilder) addForBothOwners(t table, first, second ledger.Address, p
 	if second != first {
 		b.addEntry(t, second[:], position, value)
 	}
+}
+
+// countEntriesMax bounds the entries of all tables but those of transactions.
+func (r *Records) countEntriesMax() int {
+	count := 1 + len(r.Trades) + len(r.Fills) + len(r.Paid) + len(r.Rejections) + 2*(len(r.Deposits)+len(r.TokenTransfers)+len(r.Queued))
+	for index := range r.Orders {
+		if r.Orders[index].Status != event.OrderOpen {
+			count += 2
+		}
+	}
+	return count
 }
 
 func (r *Records) getPosition(index int) Position {

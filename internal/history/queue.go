@@ -1,7 +1,9 @@
 package history
 
 import (
+	"context"
 	"sync"
+	"time"
 
 	"github.com/kaldera-market/kaldera/internal/event"
 	"github.com/kaldera-market/kaldera/internal/wait"
@@ -45,6 +47,21 @@ func (q *blockQueue) pop() *event.Block {
 		return nil
 	}
 	return q.removeOldest()
+}
+
+// waitForBlock returns when the queue is not empty, timeout has passed or ctx ends.
+func (q *blockQueue) waitForBlock(ctx context.Context, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for ctx.Err() == nil && q.isEmpty() {
+		q.pushed.Receive(ctx)
+	}
+}
+
+func (q *blockQueue) isEmpty() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.blocks) == 0
 }
 
 func (q *blockQueue) removeOldest() *event.Block {

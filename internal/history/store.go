@@ -25,6 +25,10 @@ const (
 	// publishedWeightMax bounds the blocks that wait for the indexer, as the sum of computeWeight.
 	publishedWeightMax     = 1 << 18
 	defaultUnsavedBytesMax = 24 << 20
+	// A mass refund is costly to index, and its first batch has no block to spare. Its indexing waits for
+	// the next block or massRefundDelay, which leaves every core to the signature exchange.
+	massRefundBatchCount = 8
+	massRefundDelay      = time.Second
 	// closeTimeout bounds the wait for a database that a full disk has stalled.
 	closeTimeout = 3 * time.Second
 )
@@ -107,6 +111,9 @@ func (s *Store) runIndexer(ctx context.Context) {
 		if block == nil {
 			s.published.pushed.Receive(ctx)
 			continue
+		}
+		if len(block.Sealed) >= massRefundBatchCount {
+			s.published.waitForBlock(ctx, massRefundDelay)
 		}
 		extractor := newExtractor(s.options.Genesis, block)
 		records := extractor.extractRecords()
