@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/exchange"
 	"github.com/kaldera-market/kaldera/internal/history"
 	"github.com/kaldera-market/kaldera/internal/server/render"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -17,7 +18,7 @@ const outcomesPerCost = 10
 func (s *Server) registerLookupRoutes() {
 	const tag = "Where is my money?"
 	registerOperation(s, tag, operation{fromLedger, "GET /v1/transactions/{id}", "get-transaction", "What each operation of a transaction did"}, s.getTransaction)
-	registerOperation(s, tag, operation{fromHistory, "GET /v1/accounts/{address}/orders/{id}", "get-order", "An open, closed or rejected order"}, s.getOrder)
+	registerOperation(s, tag, operation{fromState, "GET /v1/accounts/{address}/orders/{id}", "get-order", "An open, closed or rejected order"}, s.getOrder)
 	registerOperation(s, tag, operation{fromHistory, "GET /v1/payouts/{id}", "get-payout", "A payout's queue position or payment"}, s.getPayout)
 }
 
@@ -40,7 +41,28 @@ type orderInput struct {
 	ID uint64 `path:"id"`
 }
 
-func (s *Server) getOrder(_ context.Context, input *orderInput) (api.OrderLookup, error) {
+func (*orderInput) getExtraCost() int { return costHistory - costState }
+
+// getOrder answers for an open order from the state alone, without waiting for history or a worker.
+func (s *Server) getOrder(ctx context.Context, input *orderInput) (lookup api.OrderLookup, err error) {
+	var open exchange.Order
+	isOpen, asOf, err := readState(s, input.MinHeight, func(state *exchange.State) (found bool) {
+		open, found = state.GetOrder(input.Address, input.ID)
+		return found
+	})
+	if isOpen {
+		lookup.Order = s.newRenderer(asOf).RenderOpenOrder(open)
+		lookup.Lookup = api.Lookup{AsOf: asOf, Summary: render.SummarizeOrder(lookup.Order, nil), History: s.history.GetCoverage()}
+	} else if err == nil {
+		err = s.runOnWorker(ctx, func(context.Context) error {
+			lookup, err = s.getOrderFromHistory(input)
+			return err
+		})
+	}
+	return lookup, err
+}
+
+func (s *Server) getOrderFromHistory(input *orderInput) (api.OrderLookup, error) {
 	return readHistory(s, input.MinHeight, func(r *historyReader) (api.OrderLookup, error) {
 		lookup := api.OrderLookup{Lookup: api.Lookup{AsOf: r.asOf, History: r.view.GetCoverage(history.ClassOrders)}}
 		order := r.findLastOrder(input.Address, input.ID)

@@ -33,28 +33,6 @@ func (s *Server) listMarkets(_ context.Context, input *HeightInput) (api.Page[ap
 	return page, nil
 }
 
-type bookInput struct {
-	HeightInput
-	MarketInput
-	Depth int `query:"depth" default:"50" minimum:"1" maximum:"1000" doc:"The number of levels on each side."`
-}
-
-func (b *bookInput) getExtraCost() int { return b.Depth / (2 * itemsPerCost) }
-
-func (s *Server) getBook(_ context.Context, input *bookInput) (api.Book, error) {
-	market, err := s.parseMarket(input.Market)
-	if err != nil {
-		return api.Book{}, err
-	}
-	depth, asOf, err := s.readDepth(input.MinHeight, market, input.Depth)
-	renderer := s.newRenderer(asOf)
-	return api.Book{AsOf: asOf, Market: renderer.FormatMarket(market), Levels: renderer.RenderLevels(market, depth)}, err
-}
-
-func (s *Server) readDepth(minHeight uint64, market protocol.MarketID, levelCountMax int) (render.Depth, api.AsOf, error) {
-	return readState(s, minHeight, func(state *exchange.State) render.Depth { return render.CopyDepth(state, market, levelCountMax) })
-}
-
 type tradesInput struct {
 	PageInput
 	MarketInput

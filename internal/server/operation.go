@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -90,12 +89,12 @@ func registerOperation[I, O any](s *Server, tag string, route operation, handle 
 			cost += sized.getExtraCost()
 		}
 		var body []byte
-		err := s.executeOperation(ctx, route.source, cost, func(ctx context.Context) (err error) {
-			output, handleErr := handle(ctx, input)
-			if handleErr == nil {
-				body, err = json.Marshal(output)
+		err := s.executeOperation(ctx, route.source, cost, func(ctx context.Context) error {
+			output, err := handle(ctx, input)
+			if err == nil {
+				body, err = encodeOutput(output)
 			}
-			return cmp.Or(handleErr, err)
+			return err
 		})
 		requestCount.Inc()
 		requestSeconds.Observe(time.Since(startTime).Seconds())
@@ -105,6 +104,13 @@ func registerOperation[I, O any](s *Server, tag string, route operation, handle 
 		}
 		return &encodedResponse{ContentType: "application/json", Body: body}, nil
 	})
+}
+
+func encodeOutput(output any) ([]byte, error) {
+	if cached, isEncoded := output.(interface{ getEncoded() []byte }); isEncoded {
+		return cached.getEncoded(), nil
+	}
+	return json.Marshal(output)
 }
 
 // executeOperation charges the client and calls attempt. While that fails with api.CodeBehind, it

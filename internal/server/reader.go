@@ -62,7 +62,7 @@ type historyReader struct {
 }
 
 // readHistory calls read once the history has reached minHeight and the node's head, so that it
-// never answers from before a response that the same node has already given.
+// never answers from before a height that /v1/status has already reported.
 func readHistory[T any](s *Server, minHeight uint64, read func(*historyReader) (T, error)) (result T, err error) {
 	status, err := s.getServingStatus()
 	if err != nil {

@@ -19,6 +19,7 @@ func (s *Server) registerRoutes() {
 	s.api.UseMiddleware(s.admitOperation)
 	schemas := s.api.OpenAPI().Components.Schemas
 	schemas.RegisterTypeAlias(reflect.TypeFor[protocol.Parameters](), reflect.TypeFor[map[string]uint64]())
+	schemas.RegisterTypeAlias(reflect.TypeFor[encodedBook](), reflect.TypeFor[api.Book]())
 	s.registerNodeRoutes()
 	s.registerBlockRoutes()
 	s.registerMarketRoutes()

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
@@ -84,6 +85,7 @@ type Server struct {
 
 	getStartCheckpoint func() (protocol.Checkpoint, error)
 	ledgerDetails      atomic.Pointer[ledgerapi.Details]
+	books              *lru.Cache[bookKey, encodedBook]
 	tickers            atomic.Pointer[api.Page[api.Ticker]]
 }
 
@@ -101,6 +103,7 @@ func New(options Options) (*Server, error) {
 		relayRate:   rate.NewLimiter(relaysPerSecondMax, relaysPerSecondMax),
 	}
 	s.getStartCheckpoint = sync.OnceValues(s.computeStartCheckpoint)
+	s.books, _ = lru.New[bookKey, encodedBook](cachedBooksMax) // It fails only for a size below 1.
 	s.hub = stream.NewHub(options.Genesis, s.readDepth)
 	s.history = history.New(history.Options{
 		Directory: options.HistoryDirectory, BytesMax: options.HistoryBytesMax, Genesis: options.Genesis,
