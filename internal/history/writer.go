@@ -21,7 +21,7 @@ const (
 
 // superviseDatabase keeps a database open until ctx ends, and deletes one that is invalid.
 func (s *Store) superviseDatabase(ctx context.Context) {
-	for delay := initialRetryDelay; ctx.Err() == nil; delay = min(2*delay, retryDelayMax) {
+	for delay := initialRetryDelay; ; delay = min(2*delay, retryDelayMax) {
 		err := s.runDatabase(ctx)
 		if err != nil && !isEnvironmentError(err) {
 			s.options.Logger.Error("history is invalid and will be rebuilt from the ledger", "directory", s.options.Directory, "error", err)
@@ -30,7 +30,9 @@ func (s *Store) superviseDatabase(ctx context.Context) {
 		if err != nil {
 			s.options.Logger.Error("history cannot use its directory and will try again", "directory", s.options.Directory, "error", err)
 		}
-		wait.Sleep(ctx, delay)
+		if !wait.Sleep(ctx, delay) {
+			return
+		}
 	}
 }
 
@@ -58,16 +60,7 @@ func (s *Store) runDatabase(ctx context.Context) error {
 	backfillCtx, stopBackfill := context.WithCancel(ctx)
 	var backfill sync.WaitGroup
 	backfill.Go(func() { writer.runBackfill(backfillCtx) })
-	for err == nil && ctx.Err() == nil {
-		recent := s.recent.Load()
-		writer.saveFinalBlocks(recent)
-		select {
-		case err = <-s.failures:
-		case <-recent.replaced:
-		case <-ctx.Done():
-			writer.saveFinalBlocks(s.recent.Load())
-		}
-	}
+	err = writer.runSaving(ctx)
 	stopBackfill()
 	backfill.Wait()
 	s.replaceStored(nil, new(manifest))
@@ -99,6 +92,22 @@ type writer struct {
 	*Store
 	databaseMutex sync.Mutex
 	database      *database
+}
+
+// runSaving saves each block that becomes final, until ctx ends or a failure is reported.
+func (w *writer) runSaving(ctx context.Context) error {
+	for {
+		recent := w.recent.Load()
+		w.saveFinalBlocks(recent)
+		select {
+		case err := <-w.failures:
+			return err
+		case <-recent.replaced:
+		case <-ctx.Done():
+			w.saveFinalBlocks(w.recent.Load())
+			return nil
+		}
+	}
 }
 
 func (w *writer) saveFinalBlocks(recent *recentBlocks) {
