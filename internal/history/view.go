@@ -18,6 +18,8 @@ type View struct {
 	stored      pebble.Reader
 	startHeight uint64
 	err         error
+	// idleIterators lets the many short scans of one response share open tables.
+	idleIterators []*pebble.Iterator
 }
 
 // Read calls read with a view that is valid until it returns. If Read fails, whatever read found
@@ -26,6 +28,7 @@ func (s *Store) Read(read func(view *View)) error {
 	s.storedMutex.RLock()
 	defer s.storedMutex.RUnlock()
 	view := s.newView(s.stored)
+	defer view.closeIterators()
 	if read(view); view.err != nil && !isEnvironmentError(view.err) {
 		s.reportFailure(view.err)
 	}
@@ -113,6 +116,21 @@ func (v *View) scanRecent(selected span, yield func(Position, []byte) bool) (isE
 	return true
 }
 
+func (v *View) takeIterator() (iterator *pebble.Iterator, err error) {
+	last := len(v.idleIterators) - 1
+	if last < 0 {
+		return v.stored.NewIter(nil)
+	}
+	iterator, v.idleIterators = v.idleIterators[last], v.idleIterators[:last]
+	return iterator, nil
+}
+
+func (v *View) closeIterators() {
+	for _, iterator := range v.idleIterators {
+		_ = iterator.Close() // scanStored has recorded the iterator's error.
+	}
+}
+
 func (v *View) scanStored(selected span, yield func(Position, []byte) bool) (isExhausted bool) {
 	if firstRecent := v.recent.getFirstHeight(); selected.upper.Height >= firstRecent {
 		selected.upper = Position{Height: firstRecent}
@@ -123,12 +141,12 @@ func (v *View) scanStored(selected span, yield func(Position, []byte) bool) (isE
 	if v.stored == nil {
 		return true
 	}
-	iterator, err := v.stored.NewIter(nil)
+	iterator, err := v.takeIterator()
 	if err != nil {
 		v.recordError(err)
 		return false
 	}
-	defer iterator.Close()
+	defer func() { v.idleIterators = append(v.idleIterators, iterator) }()
 	start, advance := iterator.Last, iterator.Prev
 	if selected.isAscending {
 		start, advance = iterator.First, iterator.Next
