@@ -105,7 +105,7 @@ type Payout struct {
 	Amount        string            `json:"amount"`
 	Memo          string            `json:"memo,omitempty"`
 	Status        string            `json:"status" enum:"queued,sealed,paid"`
-	Cause         Inclusion         `json:"cause" doc:"Where the payout was queued."`
+	Cause         Inclusion         `json:"cause" doc:"Where it was queued; only the height if timestamp_ms is 0."`
 	QueuePosition int               `json:"queue_position,omitempty" doc:"Position among the unpaid payouts, from 1."`
 	BatchID       ledger.Hash       `json:"batch_id,omitzero" doc:"The ledger transaction that pays or will pay."`
 	Payment       *Inclusion        `json:"payment,omitempty" doc:"Where the payout was paid."`

@@ -43,7 +43,8 @@ func newBenchAPICommand() *cobra.Command {
 	flags.StringVar(&settings.NodeURL, "node", "http://"+config.NewDefault().API.Listen, "API `URL` of the node")
 	flags.DurationVar(&settings.Duration, "duration", 30*time.Second, "length of the run")
 	flags.IntVar(&settings.RequestsPerSecond, "rate", 1000, "requests a second")
-	flags.StringSliceVar(&settings.Routes, "routes", []string{"book", "balances", "orders", "order"}, "routes that share the rate equally, or all")
+	flags.StringSliceVar(&settings.Routes, "routes", []string{"book", "balances", "orders", "order"},
+		"routes that share the rate equally, or all")
 	flags.IntVar(&settings.SubscriberCount, "subscribers", 0, "WebSocket connections, each with four topics")
 	flags.Uint64Var(&settings.Seed, "seed", 1, "seed of the choice of accounts and orders")
 	return command
@@ -60,5 +61,6 @@ func printAPILoad(output io.Writer, result apiload.Result) {
 	if result.Streams.Count > 0 {
 		printRow("streams", result.Streams)
 	}
-	fmt.Fprintf(output, "%.0f requests/s, %d streamed books verified, %d failures\n", result.RequestsPerSecond, result.BookCheckCount, result.FailureCount)
+	fmt.Fprintf(output, "%.0f requests/s, %d streamed books verified, %d failures\n",
+		result.RequestsPerSecond, result.BookCheckCount, result.FailureCount)
 }

@@ -23,7 +23,8 @@ func (w *writer) runBackfill(ctx context.Context) {
 	for ctx.Err() == nil {
 		recent := w.recent.Load()
 		if gaps := w.findGaps(recent); len(gaps) > 0 {
-			w.options.Logger.Info("history backfills from the ledger", "from_height", gaps[0].From, "to_height", gaps[len(gaps)-1].To)
+			w.options.Logger.Info("history backfills from the ledger",
+				"from_height", gaps[0].From, "to_height", gaps[len(gaps)-1].To)
 			w.fillGaps(ctx, gaps[0].From)
 			continue
 		}

@@ -23,9 +23,16 @@ func newReplacementBlock(random *rand.Rand, height uint64, operationCount int) *
 	traders := rand.NewZipf(random, 1.1, 1, 1_000_000)
 	pickTrader := func() ledger.Address {
 		index := traders.Uint64() * 0x9e3779b97f4a7c15
-		return ledger.Address(binary.BigEndian.AppendUint32(binary.LittleEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, index), index*3), uint32(index*5)))
+		return ledger.Address(
+			binary.BigEndian.AppendUint32(
+				binary.LittleEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, index), index*3),
+				uint32(index*5),
+			),
+		)
 	}
-	block := &event.Block{Source: &ledger.Block{Header: ledger.Header{Height: height, TimestampMs: 1_800_000_000_000 + 3000*height}}}
+	block := &event.Block{
+		Source: &ledger.Block{Header: ledger.Header{Height: height, TimestampMs: 1_800_000_000_000 + 3000*height}},
+	}
 	block.Height, block.OperationCount = height, operationCount
 	binary.BigEndian.PutUint64(block.BlockHash[:], height)
 	binary.BigEndian.PutUint64(block.Source.Parent[:], height-1)
@@ -40,12 +47,24 @@ func newReplacementBlock(random *rand.Rand, height uint64, operationCount int) *
 		block.Orders = append(block.Orders, replaced, placed)
 		if index%20 == 0 {
 			block.Trades = append(block.Trades, event.Trade{
-				Cause: placed.Cause, Market: protocol.MarketID(random.IntN(6)), Sequence: sequence, Price: placed.Price, Quantity: placed.Quantity,
-				Maker: event.TradeParty{Owner: pickTrader()}, Taker: event.TradeParty{Owner: placed.Owner},
+				Cause:    placed.Cause,
+				Market:   protocol.MarketID(random.IntN(6)),
+				Sequence: sequence,
+				Price:    placed.Price,
+				Quantity: placed.Quantity,
+				Maker:    event.TradeParty{Owner: pickTrader()},
+				Taker:    event.TradeParty{Owner: placed.Owner},
 			})
 		}
-		operation := protocol.ReplaceOrder{ID: replaced.ID, Order: protocol.PlaceOrder{ID: placed.ID, Price: placed.Price, Quantity: placed.Quantity}}
-		transaction := ledger.Transaction{Sender: placed.Owner, Sequence: sequence, Operations: protocol.WrapOperations(operation)}
+		operation := protocol.ReplaceOrder{
+			ID:    replaced.ID,
+			Order: protocol.PlaceOrder{ID: placed.ID, Price: placed.Price, Quantity: placed.Quantity},
+		}
+		transaction := ledger.Transaction{
+			Sender:     placed.Owner,
+			Sequence:   sequence,
+			Operations: protocol.WrapOperations(operation),
+		}
 		block.Source.Transactions = append(block.Source.Transactions, ledger.IncludedTransaction{Transaction: transaction})
 	}
 	return block
@@ -67,7 +86,10 @@ func BenchmarkStore(b *testing.B) {
 		b.Run(fmt.Sprint(operationCount, "-operations"), func(b *testing.B) {
 			directory, random := b.TempDir(), rand.New(rand.NewPCG(1, 0))
 			store := New(Options{
-				Directory: directory, Genesis: replaytest.NewGenesis(1, 0), HandleRecords: func(*Records) {}, Logger: slog.New(slog.DiscardHandler),
+				Directory:       directory,
+				Genesis:         replaytest.NewGenesis(1, 0),
+				HandleRecords:   func(*Records) {},
+				Logger:          slog.New(slog.DiscardHandler),
 				unsavedBytesMax: math.MaxInt,
 			})
 			stop := runStore(b, store)

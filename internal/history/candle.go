@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -19,8 +20,8 @@ type Interval uint64
 // Minute is the shortest Interval.
 const Minute Interval = 60_000
 
-// CandlesRetained is the number of past intervals of each length whose candles the store keeps.
-const CandlesRetained = 100_000
+// candlesRetained is the number of past intervals of each length whose candles the store keeps.
+const candlesRetained = 100_000
 
 // Intervals holds the stored intervals by name.
 var Intervals = map[string]Interval{
@@ -124,9 +125,10 @@ func writeCandle(stored pebble.Reader, batch *pebble.Batch, market protocol.Mark
 	if err != nil {
 		return err
 	}
-	if retainedMs := CandlesRetained * uint64(interval); !found && candle.OpenTimeMs > retainedMs {
+	if retainedMs := candlesRetained * uint64(interval); !found && candle.OpenTimeMs > retainedMs {
 		// Each new candle evicts the newest expired one, which bounds their number without range tombstones.
-		expired, err := loadCandles(stored, CandleQuery{Market: market, Interval: interval, BeforeMs: candle.OpenTimeMs - retainedMs, CountMax: 1})
+		query := CandleQuery{Market: market, Interval: interval, BeforeMs: candle.OpenTimeMs - retainedMs, CountMax: 1}
+		expired, err := loadCandles(stored, query)
 		for openTimeMs := range expired {
 			err = errors.Join(err, batch.Delete(encodeCandleKey(market, interval, openTimeMs), nil))
 		}
@@ -190,4 +192,15 @@ func (v *View) ListCandles(query CandleQuery) []Candle {
 		list = append(list, *candles[openTimeMs])
 	}
 	return list[:min(len(list), query.CountMax)]
+}
+
+// GetCandleCoverage says for which blocks the view has the candles of interval.
+func (v *View) GetCandleCoverage(interval Interval) api.Coverage {
+	coverage := v.GetCoverage()
+	if nowMs, retainedMs := v.Head().TimestampMs, candlesRetained*uint64(interval); nowMs > retainedMs {
+		if height := v.FindFirstHeightAt(nowMs - retainedMs); height > coverage.RetainedFrom {
+			coverage.Pruned, coverage.RetainedFrom = true, height
+		}
+	}
+	return coverage
 }

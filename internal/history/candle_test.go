@@ -1,12 +1,11 @@
 package history
 
 import (
-	"maps"
 	"math"
 	"slices"
 	"testing"
 
-	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/internal/event"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -17,25 +16,26 @@ func TestVolumeExceeds64Bits(t *testing.T) {
 	}
 }
 
-func TestExpiredCandlesAreDeleted(t *testing.T) {
-	store := New(newHarness(t, 0).options)
-	database, err := openDatabase(&store.options, ledger.Hash{}, store.reportFailure)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer database.pebble.Close()
-	minutes := []uint64{1, 2, 50, CandlesRetained + 10, CandlesRetained + 11, CandlesRetained + 12}
+func TestExpiredCandlesAreDeletedAndDisclosed(t *testing.T) {
+	h := newHarness(t, 0)
+	h.startStore()
 	var openTimesMs []uint64
-	for index, minute := range minutes {
-		block := &indexedBlock{candles: summarizeTrades([]Trade{{Sequence: minute, Price: 1, Quantity: 1}})}
-		block.Height, block.TimestampMs = uint64(index+1), minute*uint64(Minute)
-		if err := database.saveBlock(block); err != nil {
-			t.Fatal(err)
+	for _, minute := range []uint64{1, 2, 50, candlesRetained + 10, candlesRetained + 11, candlesRetained + 12, candlesRetained + 13} {
+		block := h.ApplyBlock()
+		block.Source.TimestampMs, block.Trades = minute*uint64(Minute), []event.Trade{{Cause: event.NoCause, Sequence: minute}}
+		h.store.Publish(block)
+		openTimesMs = slices.Insert(openTimesMs, 0, block.Source.TimestampMs)
+	}
+	h.waitUntilSaved()
+	h.readView(func(view *View) {
+		candles := view.ListCandles(CandleQuery{Interval: Minute, BeforeMs: math.MaxUint64, CountMax: 100})
+		hasOpenTime := func(candle Candle, openTimeMs uint64) bool { return candle.OpenTimeMs == openTimeMs }
+		if !slices.EqualFunc(candles, openTimesMs[:5], hasOpenTime) {
+			t.Errorf("candles are %+v, expected open times %v", candles, openTimesMs[:5])
 		}
-		openTimesMs = append(openTimesMs, block.TimestampMs)
-	}
-	candles, err := loadCandles(database.pebble, CandleQuery{Interval: Minute, BeforeMs: math.MaxUint64, CountMax: 100})
-	if actual := slices.Sorted(maps.Keys(candles)); err != nil || !slices.Equal(actual, openTimesMs[2:]) {
-		t.Errorf("candles open at %v (error %v), expected %v", actual, err, openTimesMs[2:])
-	}
+		minutes, hours := view.GetCandleCoverage(Minute), view.GetCandleCoverage(60*Minute)
+		if !minutes.Pruned || minutes.RetainedFrom != 3 || hours.Pruned {
+			t.Errorf("coverage is %+v for minutes and %+v for hours, expected only minutes to start at block 3", minutes, hours)
+		}
+	})
 }

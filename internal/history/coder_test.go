@@ -19,7 +19,13 @@ func FuzzDecodeRecord(f *testing.F) {
 		f.Add(encodeRecord(empty))
 	}
 	origin := Origin{Height: 7, TransactionID: ledger.Hash{1}}
-	f.Add(encodeRecord(&Transaction{Operations: []Operation{{HasOrder: true, Deposit: &Deposit{Origin: origin}, Payout: &Payout{Origin: origin}}}}))
+	f.Add(
+		encodeRecord(
+			&Transaction{
+				Operations: []Operation{{HasOrder: true, Deposit: &Deposit{Origin: origin}, Payout: &Payout{Origin: origin}}},
+			},
+		),
+	)
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		for index, decoded := range newEmptyRecords() {
 			if decodeRecord(encoded, decoded) != nil {

@@ -74,7 +74,10 @@ func (d *database) saveBlock(block *indexedBlock) error {
 			return err
 		}
 	}
-	if err := errors.Join(writeCandles(d.pebble, batch, block), batch.Set([]byte(manifestKey), encodeRecord(&next), nil)); err != nil {
+	if err := writeCandles(d.pebble, batch, block); err != nil {
+		return err
+	}
+	if err := batch.Set([]byte(manifestKey), encodeRecord(&next), nil); err != nil {
 		return err
 	}
 	if err := batch.Commit(pebble.NoSync); err != nil {
@@ -125,7 +128,8 @@ func (d *database) verifyBlock(block Block) error {
 		return err
 	}
 	if stored != block {
-		return fmt.Errorf("block %d has state hash %s in the database and %s in the replay", block.Height, stored.StateHash, block.StateHash)
+		return fmt.Errorf("block %d has state hash %s in the database and %s in the replay",
+			block.Height, stored.StateHash, block.StateHash)
 	}
 	return nil
 }

@@ -51,7 +51,10 @@ func (b *indexedBlock) findEntries(lowerKey, upperKey []byte) []entry {
 // indexBlock encodes records, which are the result of e.extractRecords.
 func indexBlock(e extractor, records *Records) *indexedBlock {
 	entryCount := records.countEntriesMax() + len(e.transactionIDs)
-	builder := indexBuilder{coder: coder{buffer: make([]byte, 0, entryCount*typicalEntryBytes)}, entries: make([]entry, 0, entryCount)}
+	builder := indexBuilder{
+		coder:   coder{buffer: make([]byte, 0, entryCount*typicalEntryBytes)},
+		entries: make([]entry, 0, entryCount),
+	}
 	builder.addEntry(tableBlocks, nil, Position{Height: e.Height}, &records.Block)
 	builder.addTrading(records)
 	builder.addFunds(records)
@@ -82,7 +85,8 @@ func (b *indexBuilder) addEntry(t table, subject []byte, position Position, valu
 	if value != nil {
 		value.codeFields(&b.coder)
 	}
-	b.entries = append(b.entries, entry{binary.BigEndian.Uint64(b.buffer[keyOffset:]), uint32(keyOffset), uint32(valueOffset), uint32(len(b.buffer))})
+	keyPrefix := binary.BigEndian.Uint64(b.buffer[keyOffset:])
+	b.entries = append(b.entries, entry{keyPrefix, uint32(keyOffset), uint32(valueOffset), uint32(len(b.buffer))})
 }
 
 // addForBothOwners lists a record under two addresses, or once if they are equal.
@@ -95,7 +99,15 @@ func (b *indexBuilder) addForBothOwners(t table, first, second ledger.Address, p
 
 // countEntriesMax bounds the entries of all tables but those of transactions.
 func (r *Records) countEntriesMax() int {
-	count := 1 + len(r.Trades) + len(r.Fills) + len(r.Paid) + len(r.Rejections) + 2*(len(r.Deposits)+len(r.TokenTransfers)+len(r.Queued))
+	count := 1 + len(
+		r.Trades,
+	) + len(
+		r.Fills,
+	) + len(
+		r.Paid,
+	) + len(
+		r.Rejections,
+	) + 2*(len(r.Deposits)+len(r.TokenTransfers)+len(r.Queued))
 	for index := range r.Orders {
 		if r.Orders[index].Status != event.OrderOpen {
 			count += 2

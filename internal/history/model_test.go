@@ -51,7 +51,8 @@ func listEvents(expected listing, view *View, block *event.Block) {
 	}
 	addRecord(ClassBlocks, "blocks", "", block.Checkpoint, block.Exposure.HeldValue)
 	for _, trade := range block.Trades {
-		addRecord(ClassTrades, "trades", trade.Market, computeCauseID(block, trade.Cause), trade.Sequence, trade.Price, trade.Quantity)
+		addRecord(ClassTrades, "trades", trade.Market, computeCauseID(block, trade.Cause), trade.Sequence, trade.Price,
+			trade.Quantity)
 		for _, party := range []event.TradeParty{trade.Maker, trade.Taker} {
 			addRecord(ClassTrades, "fills", party.Owner[:], trade.Sequence, party.OrderID, party.Fee)
 		}
@@ -63,7 +64,8 @@ func listEvents(expected listing, view *View, block *event.Block) {
 	}
 	for _, deposit := range block.Deposits {
 		for _, owner := range slices.Compact([]ledger.Address{deposit.From, deposit.Beneficiary}) {
-			addRecord(ClassFunds, "deposits", owner[:], computeCauseID(block, deposit.Cause), deposit.Amount, deposit.RefundReason)
+			addRecord(ClassFunds, "deposits", owner[:], computeCauseID(block, deposit.Cause), deposit.Amount,
+				deposit.RefundReason)
 		}
 	}
 	for _, transfer := range block.TokenTransfers {
@@ -75,7 +77,8 @@ func listEvents(expected listing, view *View, block *event.Block) {
 		addRecord(ClassFunds, "payouts", queued.Owner[:], queued.ID, queued.Amount, queued.Memo)
 	}
 	for _, rejection := range block.Rejections {
-		addRecord(ClassOrders, "rejections", block.Source.Transactions[rejection.Cause.TransactionIndex].Sender[:], rejection.Reason)
+		addRecord(ClassOrders, "rejections", block.Source.Transactions[rejection.Cause.TransactionIndex].Sender[:],
+			rejection.Reason)
 	}
 }
 
@@ -134,8 +137,14 @@ func expectCandles(t *testing.T, view *View, blocks []*event.Block) {
 				if trade.Market != replaytest.KALCoin {
 					continue
 				}
-				if openTimeMs := block.Source.TimestampMs / uint64(interval) * uint64(interval); len(expected) == 0 || expected[0].OpenTimeMs != openTimeMs {
-					expected = slices.Insert(expected, 0, Candle{OpenTimeMs: openTimeMs, Open: trade.Price, Low: trade.Price, openSequence: trade.Sequence})
+				if openTimeMs := block.Source.TimestampMs / uint64(
+					interval,
+				) * uint64(
+					interval,
+				); len(expected) == 0 ||
+					expected[0].OpenTimeMs != openTimeMs {
+					expected = slices.Insert(expected, 0,
+						Candle{OpenTimeMs: openTimeMs, Open: trade.Price, Low: trade.Price, openSequence: trade.Sequence})
 				}
 				candle := &expected[0]
 				candle.High, candle.Low = max(candle.High, trade.Price), min(candle.Low, trade.Price)
@@ -145,7 +154,9 @@ func expectCandles(t *testing.T, view *View, blocks []*event.Block) {
 				candle.TradeCount++
 			}
 		}
-		actual := view.ListCandles(CandleQuery{Market: replaytest.KALCoin, Interval: interval, BeforeMs: math.MaxUint64, CountMax: 1000})
+		actual := view.ListCandles(
+			CandleQuery{Market: replaytest.KALCoin, Interval: interval, BeforeMs: math.MaxUint64, CountMax: 1000},
+		)
 		if !slices.Equal(expected, actual) {
 			t.Fatalf("%s candles are\n%+v\nexpected\n%+v", name, actual, expected)
 		}
@@ -157,7 +168,8 @@ func expectLookups(t *testing.T, view *View, blocks []*event.Block) {
 	for _, block := range blocks {
 		for _, source := range block.Source.Transactions {
 			transaction, _ := view.FindTransaction(source.ComputeID(replaytest.ChainID))
-			if transaction.Height != block.Height || transaction.Sender != source.Sender || len(transaction.Operations) != len(source.Operations) {
+			if transaction.Height != block.Height || transaction.Sender != source.Sender ||
+				len(transaction.Operations) != len(source.Operations) {
 				t.Fatalf("transaction is %+v, expected %+v in block %d", transaction, source, block.Height)
 			}
 		}
@@ -165,7 +177,13 @@ func expectLookups(t *testing.T, view *View, blocks []*event.Block) {
 			if order.Status == event.OrderOpen {
 				continue
 			}
-			if closed, _ := view.FindClosedOrder(order.Owner, order.ID, order.Sequence, 1); closed.Height != block.Height || closed.Reason != order.Reason {
+			if closed, _ := view.FindClosedOrder(
+				order.Owner,
+				order.ID,
+				order.Sequence,
+				1,
+			); closed.Height != block.Height ||
+				closed.Reason != order.Reason {
 				t.Fatalf("closed order is %+v, expected %+v in block %d", closed, order, block.Height)
 			}
 		}
@@ -173,8 +191,10 @@ func expectLookups(t *testing.T, view *View, blocks []*event.Block) {
 			for _, expected := range batch.Payouts {
 				queued, _ := view.FindQueuedPayout(expected.ID, 0)
 				paid, _ := view.FindPaidPayout(expected.ID, expected.CauseHeight)
-				if queued.Height != expected.CauseHeight || paid.Payout != expected || paid.TransactionID != batch.ID || paid.Height != block.Height {
-					t.Fatalf("payout was queued as %+v and paid as %+v, expected %+v in block %d", queued, paid, expected, block.Height)
+				if queued.Height != expected.CauseHeight || paid.Payout != expected || paid.TransactionID != batch.ID ||
+					paid.Height != block.Height {
+					t.Fatalf("payout was queued as %+v and paid as %+v, expected %+v in block %d",
+						queued, paid, expected, block.Height)
 				}
 			}
 		}

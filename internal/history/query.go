@@ -24,7 +24,13 @@ type Page[T any] struct {
 }
 
 // listPage returns the records of subject that isMatch accepts. A nil isMatch accepts all.
-func listPage[T any, P recordPointer[T]](v *View, t table, subject []byte, query PageQuery, isMatch func(*T) bool) (page Page[T]) {
+func listPage[T any, P recordPointer[T]](
+	v *View,
+	t table,
+	subject []byte,
+	query PageQuery,
+	isMatch func(*T) bool,
+) (page Page[T]) {
 	scannedCount, last := 0, query.Before
 	for position, value := range v.scanSpan(span{table: t, subject: subject, upper: query.Before}) {
 		if len(page.Records) == query.CountMax || scannedCount == scannedRecordsMax {
@@ -60,7 +66,8 @@ func (v *View) ListBlocks(query PageQuery) Page[Block] {
 // ListFinalBlocks returns up to countMax final blocks from fromHeight on, oldest first.
 func (v *View) ListFinalBlocks(fromHeight uint64, countMax int) (blocks []Block) {
 	end := Position{Height: v.FinalHeight() + 1}
-	for _, value := range v.scanSpan(span{table: tableBlocks, lower: Position{Height: min(fromHeight, end.Height)}, upper: end, isAscending: true}) {
+	start := Position{Height: min(fromHeight, end.Height)}
+	for _, value := range v.scanSpan(span{table: tableBlocks, lower: start, upper: end, isAscending: true}) {
 		var block Block
 		if len(blocks) == countMax || !v.decodeValue(value, &block) {
 			break
@@ -72,7 +79,8 @@ func (v *View) ListFinalBlocks(fromHeight uint64, countMax int) (blocks []Block)
 
 // FindBlock returns the block at height.
 func (v *View) FindBlock(height uint64) (Block, bool) {
-	return findFirst[Block](v, span{table: tableBlocks, lower: Position{Height: height}, upper: Position{Height: height, Index: 1}})
+	return findFirst[Block](v,
+		span{table: tableBlocks, lower: Position{Height: height}, upper: Position{Height: height, Index: 1}})
 }
 
 // SampleBlocks returns the head and the blocks whose height is a multiple of step. Where such a block
@@ -95,7 +103,8 @@ func (v *View) SampleBlocks(step uint64, query PageQuery) (page Page[Block]) {
 // FindFirstHeightAt returns a height that separates the blocks before timestampMs from the others.
 func (v *View) FindFirstHeightAt(timestampMs uint64) uint64 {
 	return uint64(sort.Search(int(v.Head().Height+1), func(height int) bool {
-		block, found := findFirst[Block](v, span{table: tableBlocks, lower: Position{Height: uint64(height)}, upper: Newest, isAscending: true})
+		start := Position{Height: uint64(height)}
+		block, found := findFirst[Block](v, span{table: tableBlocks, lower: start, upper: Newest, isAscending: true})
 		return !found || block.TimestampMs >= timestampMs
 	}))
 }
@@ -151,7 +160,8 @@ func (v *View) FindPaidPayout(id protocol.PayoutID, causeHeight uint64) (Payout,
 }
 
 func (v *View) findPayout(t table, id protocol.PayoutID, causeHeight uint64) (Payout, bool) {
-	return findFirst[Payout](v, span{table: t, subject: id[:], lower: Position{Height: causeHeight}, upper: Newest, isAscending: causeHeight > 0})
+	start := Position{Height: causeHeight}
+	return findFirst[Payout](v, span{table: t, subject: id[:], lower: start, upper: Newest, isAscending: causeHeight > 0})
 }
 
 // FindTransaction returns a transaction that concerned the exchange.

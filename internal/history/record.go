@@ -167,6 +167,11 @@ type Transaction struct {
 	Operations  []Operation
 }
 
+// GetOrigin returns the origin of one operation of t, whose id is id.
+func (t *Transaction) GetOrigin(id ledger.Hash, operationIndex int) Origin {
+	return Origin{Height: t.Height, TimestampMs: t.TimestampMs, TransactionID: id, OperationIndex: operationIndex}
+}
+
 func (t *Transaction) codeFields(c *coder) {
 	c.codeUints(&t.Height, &t.TimestampMs)
 	c.codeFixed(t.Sender[:])

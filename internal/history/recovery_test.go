@@ -90,7 +90,8 @@ func TestFullDiskStallsOnlyWrites(t *testing.T) {
 		_, hasOldest := view.FindBlock(1)
 		_, hasHead := view.FindBlock(h.Height())
 		if coverage := view.GetCoverage(); !hasOldest || !hasHead || coverage.Complete {
-			t.Errorf("block 1 found: %t, head found: %t, coverage: %+v; expected both, with a gap", hasOldest, hasHead, coverage)
+			t.Errorf("block 1 found: %t, head found: %t, coverage: %+v; expected both, with a gap",
+				hasOldest, hasHead, coverage)
 		}
 	})
 	isFull.Store(false)
@@ -128,7 +129,9 @@ func TestHistoryOfDivergedStateIsRebuiltOnReplay(t *testing.T) {
 	}
 	h.publishBlocks(3)
 	waittest.WaitUntil(t, "the store is rebuilt", func() bool {
-		return !slices.ContainsFunc(h.store.recent.Load().getFinalBlocks(), func(block *indexedBlock) bool { return !block.isSaved.Load() })
+		return !slices.ContainsFunc(h.store.recent.Load().getFinalBlocks(), func(block *indexedBlock) bool {
+			return !block.isSaved.Load()
+		})
 	})
 	h.waitUntilSaved()
 	h.stop()

@@ -91,7 +91,8 @@ func TestHistoryIsIncompleteUntilBackfilled(t *testing.T) {
 		h.store.Publish(h.ApplyBlock())
 	}
 	h.publishBlocks(10)
-	if coverage := h.store.GetCoverage(); coverage.Complete || !slices.Equal(coverage.Missing, []api.HeightRange{{From: 1, To: 30}}) {
+	if coverage := h.store.GetCoverage(); coverage.Complete ||
+		!slices.Equal(coverage.Missing, []api.HeightRange{{From: 1, To: 30}}) {
 		t.Errorf("coverage is %+v, expected blocks 1 to 30 to be missing", coverage)
 	}
 	h.backfillMutex.Unlock()
@@ -133,7 +134,12 @@ func TestRetentionDeletesOldestRecordsAndSaysSo(t *testing.T) {
 		t.Errorf("store has %d bytes, the maximum is %d", sizeBytes, h.options.BytesMax)
 	}
 	h.readView(func(view *View) {
-		if orders, funds := view.GetCoverage(ClassOrders), view.GetCoverage(ClassFunds); !orders.Pruned || funds.RetainedFrom >= orders.RetainedFrom {
+		if orders, funds := view.GetCoverage(
+			ClassOrders,
+		), view.GetCoverage(
+			ClassFunds,
+		); !orders.Pruned ||
+			funds.RetainedFrom >= orders.RetainedFrom {
 			t.Errorf("orders have coverage %+v and funds %+v, expected funds to be kept longer", orders, funds)
 		}
 		iterator, err := view.stored.NewIter(nil)
@@ -153,7 +159,8 @@ func TestOperationsAfterTheftHaveNoOutcome(t *testing.T) {
 	h := newHarness(t, 6)
 	h.startStore()
 	trader := replaytest.TraderAddress(0)
-	theft := h.NewTransaction(h.Genesis.Custody.Address, ledger.Operation{Transfer: &ledger.Transfer{To: trader, Coin: "COIN", Amount: 1}})
+	theft := h.NewTransaction(h.Genesis.Custody.Address,
+		ledger.Operation{Transfer: &ledger.Transfer{To: trader, Coin: "COIN", Amount: 1}})
 	ignored := h.NewOperations(trader, protocol.TransferToken{Asset: replaytest.KAL, Amount: 1, To: replaytest.TraderAddress(1)})
 	h.store.Publish(h.ApplyBlock(theft, ignored))
 	h.store.Publish(h.ApplyBlock())

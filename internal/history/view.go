@@ -36,7 +36,12 @@ func (s *Store) Read(read func(view *View)) error {
 }
 
 func (s *Store) newView(stored pebble.Reader) *View {
-	return &View{recent: s.recent.Load(), manifest: s.manifest.Load(), stored: stored, startHeight: s.options.Genesis.Start.Height}
+	return &View{
+		recent:      s.recent.Load(),
+		manifest:    s.manifest.Load(),
+		stored:      stored,
+		startHeight: s.options.Genesis.Start.Height,
+	}
 }
 
 // GetCoverage returns the coverage of all classes together. Unlike Read it never waits.
@@ -57,7 +62,12 @@ func (v *View) GetCoverage(classes ...Class) api.Coverage {
 		retainedFrom = max(retainedFrom, v.manifest.classes[class].prunedBelow)
 	}
 	missing := v.manifest.saved.findMissing(retainedFrom, v.recent.getFirstHeight())
-	return api.Coverage{Complete: len(missing) == 0, Missing: missing, Pruned: retainedFrom > v.startHeight+1, RetainedFrom: retainedFrom}
+	return api.Coverage{
+		Complete:     len(missing) == 0,
+		Missing:      missing,
+		Pruned:       retainedFrom > v.startHeight+1,
+		RetainedFrom: retainedFrom,
+	}
 }
 
 func (v *View) recordError(err error) { v.err = errors.Join(v.err, err) }

@@ -24,11 +24,13 @@ func (s *Store) superviseDatabase(ctx context.Context) {
 	for delay := initialRetryDelay; ; delay = min(2*delay, retryDelayMax) {
 		err := s.runDatabase(ctx)
 		if err != nil && !isEnvironmentError(err) {
-			s.options.Logger.Error("history is invalid and will be rebuilt from the ledger", "directory", s.options.Directory, "error", err)
+			s.options.Logger.Error("history is invalid and will be rebuilt from the ledger",
+				"directory", s.options.Directory, "error", err)
 			err = s.options.fileSystem.RemoveAll(s.options.Directory)
 		}
 		if err != nil {
-			s.options.Logger.Error("history cannot use its directory and will try again", "directory", s.options.Directory, "error", err)
+			s.options.Logger.Error("history cannot use its directory and will try again",
+				"directory", s.options.Directory, "error", err)
 		}
 		if !wait.Sleep(ctx, delay) {
 			return

@@ -12,13 +12,20 @@ import (
 
 func (s *Server) registerAccountRoutes() {
 	const tag, prefix = "Accounts", "GET /v1/accounts/{address}/"
-	registerOperation(s, tag, operation{fromState, prefix + "balances", "get-balances", "Exchange balances"}, s.getBalances)
-	registerOperation(s, tag, operation{fromState, prefix + "orders", "list-orders", "Open or closed orders, newest first"}, s.listOrders)
-	registerOperation(s, tag, operation{fromHistory, prefix + "fills", "list-fills", "The account's side of its trades"}, s.listFills)
-	registerOperation(s, tag, operation{fromHistory, prefix + "deposits", "list-deposits", "Deposits sent or received"}, s.listDeposits)
-	registerOperation(s, tag, operation{fromHistory, prefix + "payouts", "list-payouts", "Withdrawals and refunds"}, s.listPayouts)
-	registerOperation(s, tag, operation{fromHistory, prefix + "transfers", "list-transfers", "Token transfers sent or received"}, s.listTransfers)
-	registerOperation(s, tag, operation{fromHistory, prefix + "rejections", "list-rejections", "Operations that had no effect"}, s.listRejections)
+	registerOperation(s, tag, s.getBalances,
+		operation{fromState, prefix + "balances", "get-balances", "Exchange balances"})
+	registerOperation(s, tag, s.listOrders,
+		operation{fromState, prefix + "orders", "list-orders", "Open or closed orders, newest first"})
+	registerOperation(s, tag, s.listFills,
+		operation{fromHistory, prefix + "fills", "list-fills", "The account's side of its trades"})
+	registerOperation(s, tag, s.listDeposits,
+		operation{fromHistory, prefix + "deposits", "list-deposits", "Deposits sent or received"})
+	registerOperation(s, tag, s.listPayouts,
+		operation{fromHistory, prefix + "payouts", "list-payouts", "Withdrawals and refunds"})
+	registerOperation(s, tag, s.listTransfers,
+		operation{fromHistory, prefix + "transfers", "list-transfers", "Token transfers sent or received"})
+	registerOperation(s, tag, s.listRejections,
+		operation{fromHistory, prefix + "rejections", "list-rejections", "Operations that had no effect"})
 }
 
 type accountInput struct {

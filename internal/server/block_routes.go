@@ -15,9 +15,12 @@ const signaturesPerCost = 10
 
 func (s *Server) registerBlockRoutes() {
 	const tag = "Blocks"
-	registerOperation(s, tag, operation{fromHistory, "GET /v1/blocks", "list-blocks", "Blocks, newest first"}, s.listBlocks)
-	registerOperation(s, tag, operation{fromHistory, "GET /v1/blocks/{height}", "get-block", "A block's hash and state hash"}, s.getBlock)
-	registerOperation(s, tag, operation{fromHistory, "GET /v1/attestations", "list-attestations", "This node's signed state hashes, oldest first"}, s.listAttestations)
+	registerOperation(s, tag, s.listBlocks,
+		operation{fromHistory, "GET /v1/blocks", "list-blocks", "Blocks, newest first"})
+	registerOperation(s, tag, s.getBlock,
+		operation{fromHistory, "GET /v1/blocks/{height}", "get-block", "A block's hash and state hash"})
+	registerOperation(s, tag, s.listAttestations,
+		operation{fromHistory, "GET /v1/attestations", "list-attestations", "This node's signed state hashes, oldest first"})
 }
 
 func (s *Server) listBlocks(_ context.Context, input *PageInput) (api.Page[api.Block], error) {
@@ -32,7 +35,8 @@ type blockInput struct {
 func (s *Server) getBlock(_ context.Context, input *blockInput) (api.Block, error) {
 	return readHistory(s, input.MinHeight, func(r *historyReader) (api.Block, error) {
 		if startHeight := s.options.Genesis.Start.Height; input.Height < startHeight || input.Height > r.asOf.Height {
-			return api.Block{}, render.NewError(api.CodeNotFound, "block %d is not in the range %d to %d", input.Height, startHeight, r.asOf.Height)
+			return api.Block{}, render.NewError(api.CodeNotFound,
+				"block %d is not in the range %d to %d", input.Height, startHeight, r.asOf.Height)
 		}
 		block, found := r.view.FindBlock(input.Height)
 		var err error
@@ -55,7 +59,8 @@ func (s *Server) findUnindexedCheckpoint(height uint64, coverage api.Coverage) (
 	case height < coverage.RetainedFrom:
 		return checkpoint, render.NewError(api.CodeNotFound, "this node keeps blocks from %d on", coverage.RetainedFrom)
 	default:
-		return checkpoint, render.NewError(api.CodeHistoryUnavailable, "this node has yet to backfill block %d; retry or use another node", height)
+		return checkpoint, render.NewError(api.CodeHistoryUnavailable,
+			"this node has yet to backfill block %d; retry or use another node", height)
 	}
 }
 

@@ -48,7 +48,8 @@ func (s *Server) getBook(_ context.Context, input *bookInput) (encodedBook, erro
 		return nil, err
 	}
 	renderer := s.newRenderer(asOf)
-	encoded, err := json.Marshal(api.Book{AsOf: asOf, Market: renderer.FormatMarket(market), Levels: renderer.RenderLevels(market, depth)})
+	book := api.Book{AsOf: asOf, Market: renderer.FormatMarket(market), Levels: renderer.RenderLevels(market, depth)}
+	encoded, err := json.Marshal(book)
 	if err == nil {
 		s.books.Add(bookKey{asOf, market, input.Depth}, encoded)
 	}
@@ -56,5 +57,7 @@ func (s *Server) getBook(_ context.Context, input *bookInput) (encodedBook, erro
 }
 
 func (s *Server) readDepth(minHeight uint64, market protocol.MarketID, levelCountMax int) (render.Depth, api.AsOf, error) {
-	return readState(s, minHeight, func(state *exchange.State) render.Depth { return render.CopyDepth(state, market, levelCountMax) })
+	return readState(s, minHeight, func(state *exchange.State) render.Depth {
+		return render.CopyDepth(state, market, levelCountMax)
+	})
 }

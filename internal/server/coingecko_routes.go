@@ -21,10 +21,14 @@ const (
 
 func (s *Server) registerCoinGeckoRoutes() {
 	const tag, prefix = "CoinGecko", "GET /v1/coingecko/"
-	registerOperation(s, tag, operation{fromState, prefix + "pairs", "list-coingecko-pairs", "Markets"}, s.listCoinGeckoPairs)
-	registerOperation(s, tag, operation{fromHistory, prefix + "tickers", "list-coingecko-tickers", "The last 24 hours"}, s.listCoinGeckoTickers)
-	registerOperation(s, tag, operation{fromHistory, prefix + "orderbook", "get-coingecko-book", "Price levels"}, s.getCoinGeckoBook)
-	registerOperation(s, tag, operation{fromHistory, prefix + "historical_trades", "list-coingecko-trades", "Trades, newest first"}, s.listCoinGeckoTrades)
+	registerOperation(s, tag, s.listCoinGeckoPairs,
+		operation{fromState, prefix + "pairs", "list-coingecko-pairs", "Markets"})
+	registerOperation(s, tag, s.listCoinGeckoTickers,
+		operation{fromHistory, prefix + "tickers", "list-coingecko-tickers", "The last 24 hours"})
+	registerOperation(s, tag, s.getCoinGeckoBook,
+		operation{fromHistory, prefix + "orderbook", "get-coingecko-book", "Price levels"})
+	registerOperation(s, tag, s.listCoinGeckoTrades,
+		operation{fromHistory, prefix + "historical_trades", "list-coingecko-trades", "Trades, newest first"})
 }
 
 func (s *Server) getCoinGeckoPair(market protocol.Market) api.CoinGeckoPair {
@@ -41,9 +45,21 @@ func (s *Server) listCoinGeckoTickers(ctx context.Context, input *HeightInput) (
 	for market, ticker := range page.Items {
 		pair := s.getCoinGeckoPair(s.options.Genesis.Markets[market])
 		tickers = append(tickers, api.CoinGeckoTicker{
-			AsOf: page.AsOf, History: *page.History, TickerID: pair.TickerID, BaseCurrency: pair.Base, TargetCurrency: pair.Target,
-			LastPrice: cmp.Or(ticker.Last, "0"), BaseVolume: ticker.Volume, TargetVolume: ticker.CoinVolume,
-			Bid: cmp.Or(ticker.Bid, "0"), Ask: cmp.Or(ticker.Ask, "0"), High: cmp.Or(ticker.High, "0"), Low: cmp.Or(ticker.Low, "0"),
+			AsOf:           page.AsOf,
+			History:        *page.History,
+			TickerID:       pair.TickerID,
+			BaseCurrency:   pair.Base,
+			TargetCurrency: pair.Target,
+			LastPrice:      cmp.Or(ticker.Last, "0"),
+			BaseVolume:     ticker.Volume,
+			TargetVolume:   ticker.CoinVolume,
+			Bid: cmp.Or(
+				ticker.Bid,
+				"0",
+			),
+			Ask:  cmp.Or(ticker.Ask, "0"),
+			High: cmp.Or(ticker.High, "0"),
+			Low:  cmp.Or(ticker.Low, "0"),
 		})
 	}
 	return tickers, err
@@ -99,7 +115,8 @@ func (s *Server) listCoinGeckoTrades(_ context.Context, input *coinGeckoTradesIn
 			query.Before = history.Position{Height: r.view.FindFirstHeightAt((input.EndTime + 1) * msPerSecond)}
 		}
 		page := r.view.ListTrades(market, query, func(trade *history.Trade) bool {
-			return trade.TimestampMs >= input.StartTime*msPerSecond && (input.Type == "" || input.Type == trade.TakerSide.String())
+			return trade.TimestampMs >= input.StartTime*msPerSecond &&
+				(input.Type == "" || input.Type == trade.TakerSide.String())
 		})
 		bySide := [2][]api.CoinGeckoTrade{{}, {}}
 		for _, record := range page.Records {
@@ -110,7 +127,10 @@ func (s *Server) listCoinGeckoTrades(_ context.Context, input *coinGeckoTradesIn
 			})
 		}
 		return api.CoinGeckoTrades{
-			AsOf: r.asOf, History: r.view.GetCoverage(history.ClassTrades), Buy: bySide[protocol.Buy], Sell: bySide[protocol.Sell],
+			AsOf:    r.asOf,
+			History: r.view.GetCoverage(history.ClassTrades),
+			Buy:     bySide[protocol.Buy],
+			Sell:    bySide[protocol.Sell],
 		}, nil
 	})
 }

@@ -17,11 +17,16 @@ import (
 
 func (s *Server) registerCustodyRoutes() {
 	const tag = "Custody"
-	registerOperation(s, tag, operation{fromState, "GET /v1/limit", "get-limit", "The limit and the funds that it covers or does not"}, s.getLimit)
-	registerOperation(s, tag, operation{fromHistory, "GET /v1/limit/history", "list-limit-samples", "The limit and the funds held over time"}, s.listLimitSamples)
-	registerOperation(s, tag, operation{fromHistory, "GET /v1/queue", "get-queue", "Unpaid refunds and withdrawals"}, s.getQueue)
-	registerOperation(s, tag, operation{fromState, "GET /v1/signers", "get-signers", "The signer set and every operator"}, s.getSigners)
-	registerOperation(s, tag, operation{fromState, "GET /v1/operators/{address}", "get-operator", "One operator, by the address of its owner or signing key"}, s.getOperator)
+	registerOperation(s, tag, s.getLimit,
+		operation{fromState, "GET /v1/limit", "get-limit", "The limit and the funds that it covers or does not"})
+	registerOperation(s, tag, s.listLimitSamples,
+		operation{fromHistory, "GET /v1/limit/history", "list-limit-samples", "The limit and the funds held over time"})
+	registerOperation(s, tag, s.getQueue,
+		operation{fromHistory, "GET /v1/queue", "get-queue", "Unpaid refunds and withdrawals"})
+	registerOperation(s, tag, s.getSigners,
+		operation{fromState, "GET /v1/signers", "get-signers", "The signer set and every operator"})
+	registerOperation(s, tag, s.getOperator,
+		operation{fromState, "GET /v1/operators/{address}", "get-operator", "One operator, by owner or signing address"})
 }
 
 func (s *Server) getLimit(_ context.Context, input *HeightInput) (api.Limit, error) {
@@ -35,7 +40,7 @@ func (s *Server) getLimit(_ context.Context, input *HeightInput) (api.Limit, err
 
 type limitSamplesInput struct {
 	PageInput
-	Step uint64 `query:"step" default:"1" minimum:"1" maximum:"1000000" doc:"Sample the head and each height that is a multiple of step."`
+	Step uint64 `query:"step" default:"1" minimum:"1" maximum:"1000000" doc:"The blocks between samples."`
 }
 
 func (s *Server) listLimitSamples(_ context.Context, input *limitSamplesInput) (api.Page[api.LimitSample], error) {
@@ -112,10 +117,12 @@ func (s *Server) getOperator(_ context.Context, input *accountInput) (api.Operat
 		return api.OperatorLookup{}, err
 	}
 	index := slices.IndexFunc(registry.Operators(), func(operator *signers.Operator) bool {
-		return operator.Owner == input.Address || (!operator.SigningKey.IsZero() && operator.SigningKey.Address() == input.Address)
+		return operator.Owner == input.Address ||
+			(!operator.SigningKey.IsZero() && operator.SigningKey.Address() == input.Address)
 	})
 	if index < 0 {
-		return api.OperatorLookup{}, render.NewError(api.CodeNotFound, "no operator has the owner or signing address %s as of block %d", input.Address, asOf.Height)
+		return api.OperatorLookup{}, render.NewError(api.CodeNotFound,
+			"no operator has the owner or signing address %s as of block %d", input.Address, asOf.Height)
 	}
 	operator := s.newRenderer(asOf).RenderOperator(registry, registry.Operators()[index])
 	return api.OperatorLookup{AsOf: asOf, Operator: addPeerStatus(operator, new(s.options.Backend.GetStatus()))}, nil

@@ -90,7 +90,13 @@ type testNode struct {
 func newTestNode(t testing.TB, network *historytest.Network) *testNode {
 	n := &testNode{testBackend: &testBackend{Network: network}, t: t, ledger: &stubLedger{network: network}}
 	n.status.Store(&NodeStatus{State: api.StateLive})
-	n.options = Options{Genesis: network.Genesis, Backend: n.testBackend, Ledger: n.ledger, HistoryDirectory: t.TempDir(), waitTimeout: time.Minute}
+	n.options = Options{
+		Genesis:          network.Genesis,
+		Backend:          n.testBackend,
+		Ledger:           n.ledger,
+		HistoryDirectory: t.TempDir(),
+		waitTimeout:      time.Minute,
+	}
 	return n
 }
 
@@ -169,12 +175,22 @@ func (n *testNode) sendRequest(method, path, body string, header ...string) test
 func decodeResponse[T any](n *testNode, response testResponse, expectedStatusCode int) (decoded T) {
 	n.t.Helper()
 	var untyped any
-	if response.statusCode != expectedStatusCode || json.Unmarshal(response.body, &decoded) != nil || json.Unmarshal(response.body, &untyped) != nil {
+	if response.statusCode != expectedStatusCode || json.Unmarshal(response.body, &decoded) != nil ||
+		json.Unmarshal(response.body, &untyped) != nil {
 		n.t.Fatalf("response is %d %s, expected %d and a %T", response.statusCode, response.body, expectedStatusCode, decoded)
 	}
 	schemas, result := n.server.api.OpenAPI().Components.Schemas, new(huma.ValidateResult)
 	schema := schemas.Schema(reflect.TypeFor[T](), false, "")
-	if huma.Validate(schemas, schema, huma.NewPathBuffer(nil, 0), huma.ModeReadFromServer, untyped, result); len(result.Errors) > 0 {
+	if huma.Validate(
+		schemas,
+		schema,
+		huma.NewPathBuffer(nil, 0),
+		huma.ModeReadFromServer,
+		untyped,
+		result,
+	); len(
+		result.Errors,
+	) > 0 {
 		n.t.Fatalf("response %s violates its schema: %v", response.body, result.Errors)
 	}
 	return decoded
@@ -199,7 +215,8 @@ func getAllPages[T any](n *testNode, pathFormat string, arguments ...any) (items
 func (n *testNode) expectRefusal(response testResponse, statusCode int, code, detail string) {
 	n.t.Helper()
 	refusal := decodeResponse[api.Error](n, response, statusCode)
-	if refusal.Code != code || !strings.Contains(refusal.Detail, detail) || response.header.Get("Content-Type") != "application/problem+json" {
+	if refusal.Code != code || !strings.Contains(refusal.Detail, detail) ||
+		response.header.Get("Content-Type") != "application/problem+json" {
 		n.t.Errorf("error is %s with header %v, expected code %s and detail %q", response.body, response.header, code, detail)
 	}
 }

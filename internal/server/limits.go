@@ -73,7 +73,8 @@ func (l *clientLimits) chargeClient(sender client, cost int) error {
 // admitSubscriber counts one stream connection until release is called.
 func (l *clientLimits) admitSubscriber(sender client) (release func(), err error) {
 	if !l.subscribers.tryIncrement(sender) {
-		return nil, render.NewError(api.CodeRateLimited, "client %s has too many stream connections; one can carry many topics", sender.key)
+		return nil, render.NewError(api.CodeRateLimited,
+			"client %s has too many stream connections; one can carry many topics", sender.key)
 	}
 	if !l.allSubscribers.TryAcquire(1) {
 		l.subscribers.decrement(sender)
@@ -132,12 +133,16 @@ func (l limitedListener) Accept() (net.Conn, error) {
 			return nil, err
 		}
 		remote, _ := netip.ParseAddrPort(connection.RemoteAddr().String()) // No prefix contains the zero address.
-		if slices.ContainsFunc(l.limits.trustedProxies, func(proxy netip.Prefix) bool { return proxy.Contains(remote.Addr().Unmap()) }) {
+		hasRemote := func(proxy netip.Prefix) bool { return proxy.Contains(remote.Addr().Unmap()) }
+		if slices.ContainsFunc(l.limits.trustedProxies, hasRemote) {
 			return connection, nil
 		}
 		sender := l.limits.identifyClient(&http.Request{RemoteAddr: remote.String()})
 		if l.limits.connections.tryIncrement(sender) {
-			return &countedConnection{Conn: connection, release: sync.OnceFunc(func() { l.limits.connections.decrement(sender) })}, nil
+			return &countedConnection{
+				Conn:    connection,
+				release: sync.OnceFunc(func() { l.limits.connections.decrement(sender) }),
+			}, nil
 		}
 		_ = connection.Close() // Nothing was written.
 	}

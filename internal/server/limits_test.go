@@ -55,7 +55,13 @@ func TestOversizedOrMalformedSubmissionIsRefused(t *testing.T) {
 // countAdmitted sends requests until one is rate limited.
 func (n *testNode) countAdmitted(path, forwardedFor string) (count int) {
 	for ; count < 2*costMax; count++ {
-		if response := n.sendRequest(http.MethodGet, path, "", "X-Forwarded-For", forwardedFor); response.statusCode == http.StatusTooManyRequests {
+		if response := n.sendRequest(
+			http.MethodGet,
+			path,
+			"",
+			"X-Forwarded-For",
+			forwardedFor,
+		); response.statusCode == http.StatusTooManyRequests {
 			n.expectRefusal(response, http.StatusTooManyRequests, api.CodeRateLimited, "retry after")
 			expectEqual(n.t, response.header.Get("Retry-After"), "1")
 			break
@@ -109,7 +115,9 @@ func TestConnectionsBeyondClientLimitAreClosed(t *testing.T) {
 func TestPreflightAllowsSubmissionFromAnyOrigin(t *testing.T) {
 	response := startTestNode(t).sendRequest(http.MethodOptions, "/v1/transactions", "", "Origin", "https://example.com")
 	expectEqual(t, response.statusCode, http.StatusNoContent)
-	expectEqual(t, response.header.Get("Access-Control-Allow-Origin")+" "+response.header.Get("Access-Control-Allow-Headers"), "* Content-Type")
+	expectEqual(t,
+		response.header.Get("Access-Control-Allow-Origin")+" "+response.header.Get("Access-Control-Allow-Headers"),
+		"* Content-Type")
 }
 
 func FuzzRequest(f *testing.F) {

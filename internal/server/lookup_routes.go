@@ -17,16 +17,20 @@ const outcomesPerCost = 10
 
 func (s *Server) registerLookupRoutes() {
 	const tag = "Where is my money?"
-	registerOperation(s, tag, operation{fromLedger, "GET /v1/transactions/{id}", "get-transaction", "What each operation of a transaction did"}, s.getTransaction)
-	registerOperation(s, tag, operation{fromState, "GET /v1/accounts/{address}/orders/{id}", "get-order", "An open, closed or rejected order"}, s.getOrder)
-	registerOperation(s, tag, operation{fromHistory, "GET /v1/payouts/{id}", "get-payout", "A payout's queue position or payment"}, s.getPayout)
+	registerOperation(s, tag, s.getTransaction,
+		operation{fromLedger, "GET /v1/transactions/{id}", "get-transaction", "What each operation of a transaction did"})
+	registerOperation(s, tag, s.getOrder,
+		operation{fromState, "GET /v1/accounts/{address}/orders/{id}", "get-order", "An open, closed or rejected order"})
+	registerOperation(s, tag, s.getPayout,
+		operation{fromHistory, "GET /v1/payouts/{id}", "get-payout", "A payout's queue position or payment"})
 }
 
 // newAbsenceError says that subject was not found. That is a 404 only if no block remains to be backfilled.
 func newAbsenceError(subject string, lookup api.Lookup) error {
 	switch {
 	case !lookup.History.Complete:
-		return render.NewError(api.CodeHistoryUnavailable, "%s was not found, but this node is still backfilling its history; retry or use another node", subject)
+		return render.NewError(api.CodeHistoryUnavailable,
+			"%s was not found, but this node is still backfilling its history; retry or use another node", subject)
 	case lookup.History.Pruned:
 		return render.NewError(api.CodeNotFound, "%s is not in blocks %d to %d, and this node has deleted older records",
 			subject, lookup.History.RetainedFrom, lookup.Height)
@@ -52,7 +56,11 @@ func (s *Server) getOrder(ctx context.Context, input *orderInput) (lookup api.Or
 	})
 	if isOpen {
 		lookup.Order = s.newRenderer(asOf).RenderOpenOrder(open)
-		lookup.Lookup = api.Lookup{AsOf: asOf, Summary: render.SummarizeOrder(lookup.Order, nil), History: s.history.GetCoverage()}
+		lookup.Lookup = api.Lookup{
+			AsOf:    asOf,
+			Summary: render.SummarizeOrder(lookup.Order, nil),
+			History: s.history.GetCoverage(),
+		}
 	} else if err == nil {
 		err = s.runOnWorker(ctx, func(context.Context) error {
 			lookup, err = s.getOrderFromHistory(input)
@@ -113,7 +121,11 @@ func (s *Server) getTransaction(ctx context.Context, input *transactionInput) (l
 // findTransaction leaves Inclusion nil if history does not have the transaction.
 func (r *historyReader) findTransaction(sender client, id ledger.Hash) (api.TransactionLookup, error) {
 	coverage := r.view.GetCoverage(history.ClassFunds, history.ClassOrders)
-	lookup := api.TransactionLookup{Lookup: api.Lookup{AsOf: r.asOf, History: coverage}, ID: id, Operations: []api.OperationOutcome{}}
+	lookup := api.TransactionLookup{
+		Lookup:     api.Lookup{AsOf: r.asOf, History: coverage},
+		ID:         id,
+		Operations: []api.OperationOutcome{},
+	}
 	transaction, found := r.view.FindTransaction(id)
 	if !found {
 		return lookup, nil
@@ -122,7 +134,7 @@ func (r *historyReader) findTransaction(sender client, id ledger.Hash) (api.Tran
 		return lookup, err
 	}
 	lookup.Status, lookup.Sender = api.TransactionIncluded, transaction.Sender
-	lookup.Inclusion = new(r.RenderInclusion(history.Origin{Height: transaction.Height, TimestampMs: transaction.TimestampMs, TransactionID: id}))
+	lookup.Inclusion = new(r.RenderInclusion(transaction.GetOrigin(id, 0)))
 	for _, operation := range transaction.Operations {
 		lookup.Operations = append(lookup.Operations, r.resolveOperation(id, &transaction, operation))
 	}
@@ -143,11 +155,18 @@ func (s *Server) completeFromLedger(ctx context.Context, lookup *api.Transaction
 	case height > lookup.FinalHeight:
 		// Up to the node's head it may be in a branch that the node has yet to switch to.
 		lookup.Status = api.TransactionPending
-		lookup.Summary = fmt.Sprintf("The ledger has the transaction in block %d, and this node has seen no effect on the exchange yet.", height)
+		lookup.Summary = fmt.Sprintf(
+			"The ledger has the transaction in block %d, and this node has seen no effect on the exchange yet.",
+			height,
+		)
 	case !lookup.History.HasHeight(height):
 		return newAbsenceError(fmt.Sprintf("the outcome of transaction %s in block %d", lookup.ID, height), lookup.Lookup)
 	default:
-		lookup.Status, lookup.Inclusion = api.TransactionIncluded, &api.Inclusion{Height: height, Final: true, TransactionID: lookup.ID}
+		lookup.Status, lookup.Inclusion = api.TransactionIncluded, &api.Inclusion{
+			Height:        height,
+			Final:         true,
+			TransactionID: lookup.ID,
+		}
 		lookup.Summary = fmt.Sprintf("The transaction is in block %d (final) and had no effect on the exchange.", height)
 	}
 	return nil

@@ -66,7 +66,8 @@ func TestRefundedDepositNamesReasonAndRefund(t *testing.T) {
 	n.publishBlock(deposit)
 	batch := n.publishBlock(n.GetOutstandingBatches()...).Executed[0]
 	outcome := n.getOutcomes(deposit)[0]
-	expectEqual(t, []string{outcome.Kind, outcome.Reason.Code, outcome.Deposit.Status, outcome.Payout.Kind, outcome.Payout.Amount},
+	expectEqual(t,
+		[]string{outcome.Kind, outcome.Reason.Code, outcome.Deposit.Status, outcome.Payout.Kind, outcome.Payout.Amount},
 		[]string{"deposit", "unreadable_memo", api.DepositRefunded, "deposit_refund", "2.500"})
 	expectEqual(t, outcome.Deposit.RefundID, outcome.Payout.ID)
 	if !strings.Contains(outcome.Summary, outcome.Reason.Explanation) || !strings.Contains(outcome.Summary, batch.ID.String()) {
@@ -79,15 +80,18 @@ func TestEvictedOrderNamesItsRefund(t *testing.T) {
 	placement := n.NewOperations(buyer, newOrder(7, protocol.Buy, 4_000, 1_000_000))
 	n.publishBlock(n.NewDeposit(buyer, replaytest.Coin, 4_000_000, ""), placement)
 	limit := getJSON[api.Limit](n, "/v1/limit")
-	expectEqual(t, []string{limit.Limit, limit.HeldValue, limit.AccountLimit, limit.Assets[0].Held}, []string{"10000.000", "1000.000", "2500.000", "4000.000"})
+	expectEqual(t, []string{limit.Limit, limit.HeldValue, limit.AccountLimit, limit.Assets[0].Held},
+		[]string{"10000.000", "1000.000", "2500.000", "4000.000"})
 
 	var feeds []ledger.IncludedTransaction
 	for operator := range historytest.OperatorCount {
-		feeds = append(feeds, n.NewOperations(replaytest.OwnerKey(operator).Address(), protocol.PriceFeed{Prices: []uint64{100, 0, 0, 0, 0, 0}}))
+		feeds = append(feeds,
+			n.NewOperations(replaytest.OwnerKey(operator).Address(), protocol.PriceFeed{Prices: []uint64{100, 0, 0, 0, 0, 0}}))
 	}
 	n.publishBlock(feeds...)
 	lookup := getJSON[api.OrderLookup](n, "/v1/accounts/%s/orders/7", buyer)
-	expectEqual(t, []string{lookup.Order.Status, lookup.Order.Reason.Code, lookup.Refund.Kind, lookup.Refund.Status, lookup.Refund.Amount},
+	expectEqual(t,
+		[]string{lookup.Order.Status, lookup.Order.Reason.Code, lookup.Refund.Kind, lookup.Refund.Status, lookup.Refund.Amount},
 		[]string{api.OrderCancelled, "evicted", "limit_refund", api.PayoutSealed, "4000.000"})
 	expectEqual(t, n.getOutcomes(placement)[0].Payout, lookup.Refund)
 	samples := getJSON[api.Page[api.LimitSample]](n, "/v1/limit/history").Items
@@ -102,7 +106,8 @@ func TestReusedOrderIDResolvesToEachTransactionsOwnOrder(t *testing.T) {
 	expectEqual(t, n.getOutcomes(first)[0].Order.Reason.Code, "replaced")
 	expectEqual(t, n.getOutcomes(second)[0].Order.Status, api.OrderOpen)
 
-	n.publishBlock(n.NewDeposit(buyer, replaytest.Coin, 6_000, ""), n.NewOperations(buyer, newOrder(1, protocol.Buy, 6_000, 1_000)))
+	n.publishBlock(n.NewDeposit(buyer, replaytest.Coin, 6_000, ""),
+		n.NewOperations(buyer, newOrder(1, protocol.Buy, 6_000, 1_000)))
 	lateReplacement := n.NewOperations(seller, protocol.ReplaceOrder{ID: 1, Order: newOrder(1, protocol.Sell, 8_000, 1_000)})
 	n.publishBlock(lateReplacement)
 	expectEqual(t, n.getOutcomes(lateReplacement)[0].Reason.Code, "unknown_order")
@@ -113,8 +118,17 @@ func TestReusedOrderIDResolvesToEachTransactionsOwnOrder(t *testing.T) {
 func TestCancellationNamesItsOrder(t *testing.T) {
 	n := startTestNode(t)
 	cancellations := n.NewOperations(seller, protocol.CancelOrder{ID: 2}, protocol.CancelAll{Market: replaytest.KALCoin})
-	n.publishBlock(n.NewOperations(seller,
-		newOrder(1, protocol.Sell, 5_000, 1_000), newOrder(2, protocol.Sell, 5_100, 1_000), newOrder(3, protocol.Sell, 5_200, 1_000)), cancellations)
+	n.publishBlock(n.NewOperations(
+		seller,
+		newOrder(
+			1,
+			protocol.Sell,
+			5_000,
+			1_000,
+		),
+		newOrder(2, protocol.Sell, 5_100, 1_000),
+		newOrder(3, protocol.Sell, 5_200, 1_000),
+	), cancellations)
 	outcomes := n.getOutcomes(cancellations)
 	expectEqual(t, []string{outcomes[0].Summary, outcomes[1].Summary}, []string{
 		"Order 2 (sell 1.000 KAL/COIN at 5.100) was cancelled in block 1 (not yet final), with 0.000 filled. The owner cancelled the order.",
@@ -142,7 +156,8 @@ func TestEveryOperationOfTransactionHasOutcome(t *testing.T) {
 		"place_order rejected insufficient_balance", "place_order rejected unknown_market", "transfer_token applied",
 		"unbond rejected not_operator", "malformed rejected malformed_operation", "vote applied", "claim_fees rejected no_fees",
 	})
-	expectEqual(t, getJSON[api.Page[api.TokenTransfer]](n, "/v1/accounts/%s/transfers", seller).Items, []api.TokenTransfer{*outcomes[2].TokenTransfer})
+	expectEqual(t, getJSON[api.Page[api.TokenTransfer]](n, "/v1/accounts/%s/transfers", seller).Items,
+		[]api.TokenTransfer{*outcomes[2].TokenTransfer})
 	expectEqual(t, getJSON[api.OrderLookup](n, "/v1/accounts/%s/orders/9", buyer).Order.Status, api.OrderRejected)
 }
 
@@ -175,7 +190,8 @@ func TestAbsenceIsNotClaimedDuringBackfill(t *testing.T) {
 
 	page := getJSON[api.Page[api.Deposit]](n, "/v1/accounts/%s/deposits", buyer)
 	expectEqual(t, *page.History, api.Coverage{Missing: []api.HeightRange{{From: 1, To: 300}}, RetainedFrom: 1})
-	n.expectError("/v1/transactions/"+computeID(deposit).String(), http.StatusServiceUnavailable, api.CodeHistoryUnavailable, "backfilling")
+	n.expectError("/v1/transactions/"+computeID(deposit).String(), http.StatusServiceUnavailable,
+		api.CodeHistoryUnavailable, "backfilling")
 	n.expectError("/v1/blocks/1", http.StatusServiceUnavailable, api.CodeHistoryUnavailable, "backfill block 1")
 	expectEqual(t, getJSON[api.Block](n, "/v1/blocks/300").Checkpoint, n.Events[299].Checkpoint)
 	expectEqual(t, getJSON[api.PayoutLookup](n, "/v1/payouts/%s", unpaid.ID).Payout.Status, api.PayoutSealed)

@@ -14,11 +14,16 @@ import (
 
 func (s *Server) registerMarketRoutes() {
 	const tag = "Markets"
-	registerOperation(s, tag, operation{fromState, "GET /v1/markets", "list-markets", "Markets with their sizes and fees"}, s.listMarkets)
-	registerOperation(s, tag, operation{fromState, "GET /v1/markets/{market}/book", "get-book", "The best price levels"}, s.getBook)
-	registerOperation(s, tag, operation{fromHistory, "GET /v1/markets/{market}/trades", "list-trades", "Trades, newest first"}, s.listTrades)
-	registerOperation(s, tag, operation{fromHistory, "GET /v1/markets/{market}/candles", "list-candles", "Candles, newest first"}, s.listCandles)
-	registerOperation(s, tag, operation{fromHistory, "GET /v1/tickers", "list-tickers", "The last 24 hours of every market"}, s.listTickers)
+	registerOperation(s, tag, s.listMarkets,
+		operation{fromState, "GET /v1/markets", "list-markets", "Markets with their sizes and fees"})
+	registerOperation(s, tag, s.getBook,
+		operation{fromState, "GET /v1/markets/{market}/book", "get-book", "The best price levels"})
+	registerOperation(s, tag, s.listTrades,
+		operation{fromHistory, "GET /v1/markets/{market}/trades", "list-trades", "Trades, newest first"})
+	registerOperation(s, tag, s.listCandles,
+		operation{fromHistory, "GET /v1/markets/{market}/candles", "list-candles", "Candles, newest first"})
+	registerOperation(s, tag, s.listTickers,
+		operation{fromHistory, "GET /v1/tickers", "list-tickers", "The last 24 hours of every market"})
 }
 
 func (s *Server) listMarkets(_ context.Context, input *HeightInput) (api.Page[api.Market], error) {
@@ -28,7 +33,8 @@ func (s *Server) listMarkets(_ context.Context, input *HeightInput) (api.Page[ap
 		return page, err
 	}
 	for market := range protocol.MarketID(len(s.options.Genesis.Markets)) {
-		page.Items = append(page.Items, s.newRenderer(asOf).RenderMarket(market, registry.Prices()[market], registry.Parameters()))
+		page.Items = append(page.Items,
+			s.newRenderer(asOf).RenderMarket(market, registry.Prices()[market], registry.Parameters()))
 	}
 	return page, nil
 }
@@ -68,11 +74,18 @@ func (s *Server) listCandles(_ context.Context, input *candlesInput) (api.Page[a
 	}
 	return readHistory(s, input.MinHeight, func(r *historyReader) (api.Page[api.Candle], error) {
 		candles := r.view.ListCandles(history.CandleQuery{
-			Market: market, Interval: history.Intervals[input.Interval], FromMs: input.FromMs, BeforeMs: toMs + 1, CountMax: input.Limit + 1,
+			Market:   market,
+			Interval: history.Intervals[input.Interval],
+			FromMs:   input.FromMs,
+			BeforeMs: toMs + 1,
+			CountMax: input.Limit + 1,
 		})
 		page := api.Page[api.Candle]{AsOf: r.asOf, History: new(r.view.GetCoverage())}
 		if len(candles) > input.Limit {
 			page.NextCursor, candles = formatCursor(candles[input.Limit].OpenTimeMs, 0), candles[:input.Limit]
+		} else {
+			// Only the last page can be short because of retention, and finding its height takes a search.
+			page.History = new(r.view.GetCandleCoverage(history.Intervals[input.Interval]))
 		}
 		page.Items = render.MapList(candles, func(candle history.Candle) api.Candle { return r.RenderCandle(market, candle) })
 		return page, nil

@@ -36,7 +36,9 @@ func (s *Server) registerMetrics() (*metrics, error) {
 		return m, nil
 	}
 	newGauge := func(name, help string, getValue func() uint64) prometheus.Collector {
-		return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(getValue()) })
+		return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
+			return float64(getValue())
+		})
 	}
 	for _, collector := range []prometheus.Collector{
 		m.requests, m.errors, m.requestSeconds, m.subscribers, m.slowSubscribers,

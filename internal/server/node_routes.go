@@ -14,8 +14,10 @@ import (
 
 func (s *Server) registerNodeRoutes() {
 	const tag = "Node"
-	registerOperation(s, tag, operation{fromState, "GET /v1/status", "get-status", "The node's state, height and halt evidence"}, s.getStatus)
-	registerOperation(s, tag, operation{fromLedger, "GET /v1/network", "get-network", "Chain id, custody address, catalog and parameters"}, s.getNetwork)
+	registerOperation(s, tag, s.getStatus,
+		operation{fromState, "GET /v1/status", "get-status", "The node's state, height and halt evidence"})
+	registerOperation(s, tag, s.getNetwork,
+		operation{fromLedger, "GET /v1/network", "get-network", "Chain id, custody address, catalog and parameters"})
 
 	genesis := operation{pattern: "GET /v1/genesis", id: "get-genesis", summary: "The genesis file"}
 	s.api.OpenAPI().AddOperation(new(describeOperation[protocol.Genesis](s, tag, genesis)))
@@ -25,8 +27,10 @@ func (s *Server) registerNodeRoutes() {
 		return nil
 	})
 
-	s.registerProbe(tag, operation{pattern: "GET /healthz", id: "get-health", summary: "200 unless the node has halted, otherwise 503"}, api.StateLive, api.StateSyncing)
-	s.registerProbe(tag, operation{pattern: "GET /readyz", id: "get-readiness", summary: "200 while the node is live, otherwise 503"}, api.StateLive)
+	health := operation{pattern: "GET /healthz", id: "get-health", summary: "200 unless the node has halted, otherwise 503"}
+	s.registerProbe(tag, health, api.StateLive, api.StateSyncing)
+	readiness := operation{pattern: "GET /readyz", id: "get-readiness", summary: "200 while the node is live, otherwise 503"}
+	s.registerProbe(tag, readiness, api.StateLive)
 }
 
 // registerProbe adds a route that succeeds in passingStates. It has no rate limit, so that a load

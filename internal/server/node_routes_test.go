@@ -42,7 +42,8 @@ func TestEveryBlockIsServedAfterRestart(t *testing.T) {
 		block := getJSON[api.Block](n, "/v1/blocks/%d", expected.Height)
 		expectEqual(t, block.Checkpoint, expected.Checkpoint)
 		expectEqual(t, block.Final, expected.Height <= 298)
-		if block.Final && (attestations[index].Checkpoint != expected.Checkpoint || !attestations[index].Verify(replaytest.ChainID)) {
+		if block.Final &&
+			(attestations[index].Checkpoint != expected.Checkpoint || !attestations[index].Verify(replaytest.ChainID)) {
 			t.Fatalf("attestation %+v is not a signature of %+v", attestations[index], expected.Checkpoint)
 		}
 	}
@@ -58,11 +59,12 @@ func TestSyncingNodeServesNoState(t *testing.T) {
 	expectEqual(t, getJSON[api.Health](n, "/healthz").Height, 2)
 	expectEqual(t, n.sendRequest(http.MethodGet, "/readyz", "").statusCode, http.StatusServiceUnavailable)
 
-	fillParameters := strings.NewReplacer("{address}", buyer.String(), "{market}", "KAL-COIN", "{height}", "1", "orders/{id}", "orders/1",
-		"payouts/{id}", "payouts/"+protocol.PayoutID{}.String(), "{id}", ledger.Hash{}.String())
+	fillParameters := strings.NewReplacer("{address}", buyer.String(), "{market}", "KAL-COIN", "{height}", "1",
+		"orders/{id}", "orders/1", "payouts/{id}", "payouts/"+protocol.PayoutID{}.String(), "{id}", ledger.Hash{}.String())
 	for path, item := range n.server.api.OpenAPI().Paths {
 		if item.Get != nil && item.Get.Tags[0] != "Node" && item.Get.Tags[0] != "Ledger" && path != "/v1/coingecko/pairs" {
-			n.expectError(fillParameters.Replace(path)+"?ticker_id=KAL_COIN", http.StatusServiceUnavailable, api.CodeSyncing, "block 2 of 90")
+			n.expectError(fillParameters.Replace(path)+"?ticker_id=KAL_COIN", http.StatusServiceUnavailable,
+				api.CodeSyncing, "block 2 of 90")
 		}
 	}
 }
@@ -87,21 +89,30 @@ func TestMinHeightWaitsForBlock(t *testing.T) {
 
 func TestMinHeightFailsAfterTimeout(t *testing.T) {
 	n := startTestNode(t, withShortWaitTimeout)
-	n.expectError("/v1/limit?min_height=3", http.StatusServiceUnavailable, api.CodeBehind, "has block 0 and the response needs block 3")
+	n.expectError("/v1/limit?min_height=3", http.StatusServiceUnavailable, api.CodeBehind,
+		"has block 0 and the response needs block 3")
 }
 
 func TestSignersCombineLedgerAndPeerStatus(t *testing.T) {
 	n := startTestNode(t)
 	vote := protocol.Vote{Parameter: protocol.TakerFeeBasisPoints, Value: 25, ActivationHeight: 500}
-	n.publishBlock(n.NewOperations(replaytest.OwnerKey(1).Address(), vote), n.NewOperations(buyer, protocol.Bond{Amount: replaytest.Bond}))
+	n.publishBlock(n.NewOperations(replaytest.OwnerKey(1).Address(), vote),
+		n.NewOperations(buyer, protocol.Bond{Amount: replaytest.Bond}))
 	n.publishBlock()
 	n.publishBlock()
-	n.status.Store(&NodeStatus{State: api.StateLive, SigningKey: replaytest.SigningKey(0).PublicKey(), Peers: map[ledger.PublicKey]PeerStatus{
-		replaytest.SigningKey(1).PublicKey(): {Connected: true, AttestedHeight: 1, Agrees: true},
-		replaytest.SigningKey(2).PublicKey(): {AttestedHeight: 1},
-	}})
+	n.status.Store(
+		&NodeStatus{
+			State:      api.StateLive,
+			SigningKey: replaytest.SigningKey(0).PublicKey(),
+			Peers: map[ledger.PublicKey]PeerStatus{
+				replaytest.SigningKey(1).PublicKey(): {Connected: true, AttestedHeight: 1, Agrees: true},
+				replaytest.SigningKey(2).PublicKey(): {AttestedHeight: 1},
+			},
+		},
+	)
 	signers := getJSON[api.Signers](n, "/v1/signers")
-	expectEqual(t, signers.Active, api.SignerSet{SignerCount: 4, TotalWeight: "20000.000", Threshold: "14000.001", Collateral: "10000.000"})
+	expectEqual(t, signers.Active,
+		api.SignerSet{SignerCount: 4, TotalWeight: "20000.000", Threshold: "14000.001", Collateral: "10000.000"})
 	expectEqual(t, len(signers.Operators), 5)
 	getOperator := func(address ledger.Address) api.Operator {
 		return getJSON[api.OperatorLookup](n, "/v1/operators/%s", address).Operator
@@ -109,7 +120,8 @@ func TestSignersCombineLedgerAndPeerStatus(t *testing.T) {
 	for index, expected := range []string{api.HashAgrees, api.HashAgrees, api.HashDiffers, api.HashUnknown} {
 		expectEqual(t, getOperator(replaytest.SigningKey(index).Address()).HashAgreement, expected)
 	}
-	expectEqual(t, getOperator(replaytest.OwnerKey(1).Address()).Votes, []api.ParameterChange{{Parameter: "taker_fee_basis_points", Value: 25, ActivationHeight: 500}})
+	expectEqual(t, getOperator(replaytest.OwnerKey(1).Address()).Votes,
+		[]api.ParameterChange{{Parameter: "taker_fee_basis_points", Value: 25, ActivationHeight: 500}})
 	expectEqual(t, getOperator(buyer).Standing.Code, "no_signing_key")
 	expectEqual(t, getJSON[api.Status](n, "/v1/status").PeerCount, 1)
 	n.expectError("/v1/operators/"+seller.String(), http.StatusNotFound, api.CodeNotFound, "no operator")
@@ -123,7 +135,8 @@ func TestGenesisMatchesPublishedHash(t *testing.T) {
 			t.Fatal(err)
 		}
 	})
-	expectEqual(t, new(getJSON[protocol.Genesis](n, "/v1/genesis")).ComputeHash(), getJSON[api.Network](n, "/v1/network").GenesisHash)
+	expectEqual(t, new(getJSON[protocol.Genesis](n, "/v1/genesis")).ComputeHash(),
+		getJSON[api.Network](n, "/v1/network").GenesisHash)
 }
 
 func (n *testNode) expectBodyToContain(path, expected string) http.Header {
@@ -137,10 +150,14 @@ func (n *testNode) expectBodyToContain(path, expected string) http.Header {
 
 func TestPageIsServedWithPolicy(t *testing.T) {
 	n := startTestNode(t, func(options *Options) {
-		options.Page = fstest.MapFS{"index.html": {Data: []byte("<title>Kaldera</title>")}, "assets/page-1.js": {Data: []byte("start()")}}
+		options.Page = fstest.MapFS{
+			"index.html":       {Data: []byte("<title>Kaldera</title>")},
+			"assets/page-1.js": {Data: []byte("start()")},
+		}
 	})
 	expectEqual(t, n.expectBodyToContain("/", "<title>").Get("Content-Security-Policy"), contentSecurityPolicy)
-	expectEqual(t, n.expectBodyToContain("/assets/page-1.js", "start()").Get("Cache-Control"), "public, max-age=31536000, immutable")
+	expectEqual(t, n.expectBodyToContain("/assets/page-1.js", "start()").Get("Cache-Control"),
+		"public, max-age=31536000, immutable")
 	n.expectError("/assets", http.StatusNotFound, api.CodeNotFound, "/openapi.json")
 }
 

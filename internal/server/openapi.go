@@ -35,7 +35,11 @@ func describeQuotedIntegers(schemas huma.Registry) {
 	for name, schema := range schemas.Map() {
 		for _, field := range reflect.VisibleFields(schemas.TypeFromRef("#/components/schemas/" + name)) {
 			if property, isQuoted := strings.CutSuffix(field.Tag.Get("json"), ",string"); isQuoted {
-				schema.Properties[property] = &huma.Schema{Type: huma.TypeString, Pattern: "^[0-9]+$", Description: field.Tag.Get("doc")}
+				schema.Properties[property] = &huma.Schema{
+					Type:        huma.TypeString,
+					Pattern:     "^[0-9]+$",
+					Description: field.Tag.Get("doc"),
+				}
 			}
 		}
 		schema.PrecomputeMessages()

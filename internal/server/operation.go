@@ -70,18 +70,23 @@ func describeOperation[O any](s *Server, tag string, route operation) huma.Opera
 		schema := s.api.OpenAPI().Components.Schemas.Schema(body, true, route.id)
 		return &huma.Response{Description: description, Content: map[string]*huma.MediaType{contentType: {Schema: schema}}}
 	}
-	return huma.Operation{
+	description := huma.Operation{
 		Method: method, Path: path, OperationID: route.id, Summary: route.summary, Tags: []string{tag},
-		MaxBodyBytes: requestBytesMax,
+		MaxBodyBytes: bodyBytesPerCost,
 		Responses: map[string]*huma.Response{
 			"200":     describeBody("OK", "application/json", reflect.TypeFor[O]()),
 			"default": describeBody("Error", "application/problem+json", reflect.TypeFor[api.Error]()),
 		},
 	}
+	if route.pattern == submitPattern {
+		// huma would build a generic value and an error for each element of a large invalid body.
+		description.MaxBodyBytes, description.SkipValidateBody = requestBytesMax, true
+	}
+	return description
 }
 
 // registerOperation adds a route whose parameters huma parses into I and validates.
-func registerOperation[I, O any](s *Server, tag string, route operation, handle func(context.Context, *I) (O, error)) {
+func registerOperation[I, O any](s *Server, tag string, handle func(context.Context, *I) (O, error), route operation) {
 	requestCount, requestSeconds := s.metrics.requests.WithLabelValues(route.id), s.metrics.requestSeconds
 	huma.Register(s.api, describeOperation[O](s, tag, route), func(ctx context.Context, input *I) (*encodedResponse, error) {
 		startTime, cost := time.Now(), costBySource[route.source]
@@ -143,7 +148,8 @@ func (s *Server) executeOperation(ctx context.Context, from source, cost int, at
 
 func (s *Server) runOnWorker(ctx context.Context, work func(context.Context) error) error {
 	if s.workers.Acquire(ctx, 1) != nil {
-		return render.NewError(api.CodeOverloaded, "no worker became free within %s; retry or use another node", s.options.waitTimeout)
+		return render.NewError(api.CodeOverloaded,
+			"no worker became free within %s; retry or use another node", s.options.waitTimeout)
 	}
 	defer s.workers.Release(1)
 	return work(ctx)

@@ -16,7 +16,8 @@ func newAsOf(head protocol.Checkpoint, finalHeight uint64) api.AsOf {
 }
 
 func newBehindError(height, expectedHeight uint64) error {
-	return render.NewError(api.CodeBehind, "this node has block %d and the response needs block %d; retry or use another node", height, expectedHeight)
+	return render.NewError(api.CodeBehind,
+		"this node has block %d and the response needs block %d; retry or use another node", height, expectedHeight)
 }
 
 func (s *Server) newRenderer(asOf api.AsOf) render.Renderer {
@@ -27,7 +28,8 @@ func (s *Server) newRenderer(asOf api.AsOf) render.Renderer {
 func (s *Server) getServingStatus() (NodeStatus, error) {
 	status := s.options.Backend.GetStatus()
 	if status.State == api.StateSyncing {
-		return status, render.NewError(api.CodeSyncing, "this node is syncing, at block %d of %d; retry or use another node", status.Head.Height, status.LedgerHeight)
+		return status, render.NewError(api.CodeSyncing,
+			"this node is syncing, at block %d of %d; retry or use another node", status.Head.Height, status.LedgerHeight)
 	}
 	return status, nil
 }
@@ -81,7 +83,8 @@ func readHistory[T any](s *Server, minHeight uint64, read func(*historyReader) (
 		err = cmp.Or(reader.stateErr, err)
 	})
 	if storeErr != nil {
-		return result, render.NewError(api.CodeHistoryUnavailable, "this node cannot read its history; retry or use another node")
+		return result, render.NewError(api.CodeHistoryUnavailable,
+			"this node cannot read its history; retry or use another node")
 	}
 	return result, err
 }

@@ -13,6 +13,8 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
+const submitPattern = "POST /v1/transactions"
+
 // The ledger limits each address, and the node submits custody batches from the same address as it
 // relays. So all clients together get a small part of the ledger's default limits.
 const (
@@ -24,10 +26,16 @@ const (
 
 func (s *Server) registerRelayRoutes() {
 	const tag = "Ledger"
-	registerOperation(s, tag, operation{fromLedger, "POST /v1/transactions", "submit-transactions", "Submit signed transactions"}, s.submitTransactions)
-	registerOperation(s, tag, operation{fromLedger, "GET /v1/ledger/accounts/{address}", "get-ledger-account", "Wallet balances and sequence numbers"}, s.getLedgerAccount)
-	registerOperation(s, tag, operation{fromLedger, "GET /v1/ledger/transactions/{id}", "get-ledger-transaction", "Whether the ledger has a transaction"}, s.getLedgerTransaction)
-	registerOperation(s, tag, operation{fromLedger, "POST /v1/ledger/faucet", "request-funds", "Get coins on a development ledger"}, s.requestFunds)
+	registerOperation(s, tag, s.submitTransactions,
+		operation{fromLedger, submitPattern, "submit-transactions", "Submit signed transactions"})
+	registerOperation(s, tag, s.getLedgerAccount,
+		operation{fromLedger, "GET /v1/ledger/accounts/{address}", "get-ledger-account", "Wallet balances and sequence numbers"})
+	registerOperation(s, tag, s.getLedgerTransaction, operation{
+		fromLedger, "GET /v1/ledger/transactions/{id}", "get-ledger-transaction",
+		"Whether the ledger has a transaction",
+	})
+	registerOperation(s, tag, s.requestFunds,
+		operation{fromLedger, "POST /v1/ledger/faucet", "request-funds", "Get coins on a development ledger"})
 }
 
 func newRelayOverloadError() error {
@@ -52,7 +60,8 @@ func relayCall[T any](ctx context.Context, s *Server, call func() (T, error)) (r
 		}
 	}
 	s.options.Logger.Debug("ledger relay failed", "error", err)
-	return result, render.NewError(api.CodeLedgerUnavailable, "this node got no answer from the ledger; retry or use another node")
+	return result, render.NewError(api.CodeLedgerUnavailable,
+		"this node got no answer from the ledger; retry or use another node")
 }
 
 func (s *Server) getLedgerDetails(ctx context.Context) (ledgerapi.Details, error) {
@@ -73,14 +82,19 @@ func (s *Server) getLedgerSettings(ctx context.Context) (ledgerapi.Details, erro
 
 type submitInput struct{ Body api.SubmitRequest }
 
-func (i *submitInput) getExtraCost() int { return len(i.Body.Transactions) - 1 }
+func (i *submitInput) getExtraCost() int { return max(0, len(i.Body.Transactions)-1) }
 
 func (s *Server) submitTransactions(ctx context.Context, input *submitInput) (api.SubmitResponse, error) {
+	if count := len(input.Body.Transactions); count == 0 || count > api.SubmitTransactionsMax {
+		return api.SubmitResponse{}, render.NewError(api.CodeInvalidRequest,
+			"body.transactions has %d entries, expected 1 to %d", count, api.SubmitTransactionsMax)
+	}
 	transactions := make([]*ledger.SignedTransaction, len(input.Body.Transactions))
 	for index, encoded := range input.Body.Transactions {
 		var err error
 		if transactions[index], err = ledger.DecodeSignedTransaction(encoded); err != nil {
-			return api.SubmitResponse{}, render.NewError(api.CodeInvalidRequest, "transactions[%d]: %v; nothing was submitted", index, err)
+			return api.SubmitResponse{}, render.NewError(api.CodeInvalidRequest,
+				"transactions[%d]: %v; nothing was submitted", index, err)
 		}
 		if s.relayRate.WaitN(ctx, len(encoded)/submittedBytesPerRelay) != nil {
 			return api.SubmitResponse{}, newRelayOverloadError()
@@ -120,7 +134,10 @@ func (s *Server) getLedgerTransaction(ctx context.Context, input *ledgerTransact
 		return s.options.Ledger.GetTransactionStatus(ctx, input.ID)
 	})
 	transaction := api.LedgerTransaction{
-		ID: input.ID, Status: string(status.State), IncludedHeight: status.Height, Height: max(details.Head.Height, status.Height),
+		ID:             input.ID,
+		Status:         string(status.State),
+		IncludedHeight: status.Height,
+		Height:         max(details.Head.Height, status.Height),
 	}
 	if status.State == ledgerapi.StateFinal {
 		transaction.Status, transaction.Final = api.TransactionIncluded, true
@@ -134,7 +151,10 @@ func (s *Server) requestFunds(ctx context.Context, input *struct{ Body api.Fauce
 		return ledger.SubmitResult{}, err
 	}
 	if !details.HasFaucet {
-		return ledger.SubmitResult{}, render.NewError(api.CodeNotFound, "this ledger has no faucet; only development networks do")
+		return ledger.SubmitResult{}, render.NewError(api.CodeNotFound,
+			"this ledger has no faucet; only development networks do")
 	}
-	return relayCall(ctx, s, func() (ledger.SubmitResult, error) { return s.options.Ledger.RequestFunds(ctx, input.Body.Address) })
+	return relayCall(ctx, s, func() (ledger.SubmitResult, error) {
+		return s.options.Ledger.RequestFunds(ctx, input.Body.Address)
+	})
 }

@@ -43,22 +43,33 @@ func TestNodeURLIsEnoughToFundSubmitAndTrack(t *testing.T) {
 		}
 	}
 	expectEqual(t, getJSON[api.Network](n, "/v1/network").HasFaucet, true)
-	funding := decodeResponse[ledger.SubmitResult](n, n.postJSON("/v1/ledger/faucet", api.FaucetRequest{Address: buyer}), http.StatusOK)
+	funding := decodeResponse[ledger.SubmitResult](n, n.postJSON("/v1/ledger/faucet", api.FaucetRequest{Address: buyer}),
+		http.StatusOK)
 	expectEqual(t, funding.Code, ledger.SubmitAccepted)
 	stepLedger(1)
 
-	transaction := ledger.Transaction{Sender: buyer, Lane: protocol.LaneData, Operations: protocol.WrapOperations(protocol.CancelOrder{})}
-	valid, otherChain := ledger.SignTransaction(replaytest.ChainID, transaction, replaytest.TraderKey(0)), ledger.SignTransaction("other", transaction)
+	transaction := ledger.Transaction{
+		Sender:     buyer,
+		Lane:       protocol.LaneData,
+		Operations: protocol.WrapOperations(protocol.CancelOrder{}),
+	}
+	valid, otherChain := ledger.SignTransaction(
+		replaytest.ChainID,
+		transaction,
+		replaytest.TraderKey(0),
+	), ledger.SignTransaction("other", transaction)
 	request := api.SubmitRequest{Transactions: [][]byte{valid.Encode(), otherChain.Encode()}}
 	results := decodeResponse[api.SubmitResponse](n, n.postJSON("/v1/transactions", request), http.StatusOK).Results
-	expectEqual(t, []ledger.SubmitCode{results[0].Code, results[1].Code}, []ledger.SubmitCode{ledger.SubmitAccepted, ledger.SubmitWrongChain})
+	expectEqual(t, []ledger.SubmitCode{results[0].Code, results[1].Code},
+		[]ledger.SubmitCode{ledger.SubmitAccepted, ledger.SubmitWrongChain})
 	expectEqual(t, getJSON[api.LedgerAccount](n, "/v1/ledger/accounts/%s", buyer), api.LedgerAccount{
 		Address: buyer, Height: 1, Exists: true, Balances: map[string]string{"COIN": "1000.000", "USD": "1000.000"},
 		PendingSequences: [ledger.LaneCount]uint64{protocol.LaneData: 1},
 	})
 
 	id := valid.ComputeID()
-	expectEqual(t, getJSON[api.LedgerTransaction](n, "/v1/ledger/transactions/%s", id), api.LedgerTransaction{ID: id, Status: api.TransactionPending, Height: 1})
+	expectEqual(t, getJSON[api.LedgerTransaction](n, "/v1/ledger/transactions/%s", id),
+		api.LedgerTransaction{ID: id, Status: api.TransactionPending, Height: 1})
 	stepLedger(3)
 	expectEqual(t, getJSON[api.LedgerTransaction](n, "/v1/ledger/transactions/%s", id),
 		api.LedgerTransaction{ID: id, Status: api.TransactionIncluded, IncludedHeight: 2, Final: true, Height: 4})
@@ -66,7 +77,8 @@ func TestNodeURLIsEnoughToFundSubmitAndTrack(t *testing.T) {
 
 func TestLedgerWithoutFaucetSaysSo(t *testing.T) {
 	n := startTestNode(t, withRealLedger(t, nil))
-	n.expectRefusal(n.postJSON("/v1/ledger/faucet", api.FaucetRequest{Address: buyer}), http.StatusNotFound, api.CodeNotFound, "no faucet")
+	n.expectRefusal(n.postJSON("/v1/ledger/faucet", api.FaucetRequest{Address: buyer}), http.StatusNotFound,
+		api.CodeNotFound, "no faucet")
 }
 
 func TestLedgerFailureDoesNotRevealItsAddress(t *testing.T) {

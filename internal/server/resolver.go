@@ -89,9 +89,17 @@ func (r *historyReader) findRefund(order *api.Order) *api.Payout {
 }
 
 // resolveOperation returns the outcome of one operation of the transaction with that id.
-func (r *historyReader) resolveOperation(id ledger.Hash, transaction *history.Transaction, operation history.Operation) api.OperationOutcome {
-	origin := history.Origin{Height: transaction.Height, TimestampMs: transaction.TimestampMs, TransactionID: id, OperationIndex: operation.Index}
-	outcome := api.OperationOutcome{Index: operation.Index, Kind: render.GetRequestKind(operation.Request), Status: api.OperationApplied}
+func (r *historyReader) resolveOperation(
+	id ledger.Hash,
+	transaction *history.Transaction,
+	operation history.Operation,
+) api.OperationOutcome {
+	origin := transaction.GetOrigin(id, operation.Index)
+	outcome := api.OperationOutcome{
+		Index:  operation.Index,
+		Kind:   render.GetRequestKind(operation.Request),
+		Status: api.OperationApplied,
+	}
 	decoded, _ := protocol.DecodeOperation(operation.Payload) // Nil for anything but a valid data operation.
 	if operation.Reason != protocol.ReasonNone {
 		outcome.Status, outcome.Reason = api.OperationRejected, render.ExplainReason(operation.Reason)

@@ -53,7 +53,10 @@ func (s *Server) registerStreamRoute() {
 	description := describeOperation[api.StreamMessage](s, "Streams", operation{
 		pattern: "GET " + api.StreamPath, id: "open-stream", summary: "WebSocket: send x-client-message, receive StreamMessage",
 	})
-	description.Responses = map[string]*huma.Response{"101": description.Responses["200"], "default": description.Responses["default"]}
+	description.Responses = map[string]*huma.Response{
+		"101":     description.Responses["200"],
+		"default": description.Responses["default"],
+	}
 	clientMessage := s.api.OpenAPI().Components.Schemas.Schema(reflect.TypeFor[api.StreamRequest](), false, "")
 	description.Extensions = map[string]any{"x-client-message": clientMessage}
 	s.api.OpenAPI().AddOperation(&description)

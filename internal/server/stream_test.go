@@ -93,7 +93,9 @@ func TestStreamsStayExactAcrossForksAndNodes(t *testing.T) {
 	second := newTestNode(t, first.Network)
 	second.startServer()
 	nodes, random := []*testNode{first, second}, rand.New(rand.NewPCG(4, 0))
-	model := streamModel{cursors: map[string]string{"blocks": "", "book:KAL/COIN": "", "trades:KAL/COIN": "", "account:" + buyer.String(): ""}}
+	model := streamModel{
+		cursors: map[string]string{"blocks": "", "book:KAL/COIN": "", "trades:KAL/COIN": "", "account:" + buyer.String(): ""},
+	}
 	extendChain := func(heightCount int) {
 		for range heightCount {
 			for _, block := range first.ApplyRandomBlocks(random) {
@@ -119,7 +121,8 @@ func TestStreamsStayExactAcrossForksAndNodes(t *testing.T) {
 		_ = stream.connection.CloseNow()
 	}
 	if model.rollbackCount == 0 || len(book.Asks) < api.StreamBookDepth {
-		t.Fatalf("the run had %d rollbacks and %d ask levels, expected forks and a full book", model.rollbackCount, len(book.Asks))
+		t.Fatalf("the run had %d rollbacks and %d ask levels, expected forks and a full book",
+			model.rollbackCount, len(book.Asks))
 	}
 
 	var streamed, expected struct{ Blocks, Trades, Orders []any }

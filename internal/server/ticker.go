@@ -14,7 +14,7 @@ import (
 // tickerMinutes is the number of one-minute candles in a ticker, the current one included.
 const tickerMinutes = 24 * 60
 
-// listTickers computes the tickers at most once for each block.
+// listTickers computes the tickers once for each block, unless a backfill may still change them.
 func (s *Server) listTickers(_ context.Context, input *HeightInput) (api.Page[api.Ticker], error) {
 	page, err := readHistory(s, input.MinHeight, func(r *historyReader) (api.Page[api.Ticker], error) {
 		if cached := s.tickers.Load(); cached != nil && cached.AsOf == r.asOf && cached.History.Complete {
@@ -39,7 +39,9 @@ func (r *historyReader) computeTicker(market protocol.MarketID) api.Ticker {
 		best, referencePrice = render.CopyDepth(state, market, 1), state.Signers().Prices()[market]
 	})
 	nowMs := r.view.Head().TimestampMs
-	candles := r.view.ListCandles(history.CandleQuery{Market: market, Interval: history.Minute, BeforeMs: math.MaxUint64, CountMax: tickerMinutes})
+	candles := r.view.ListCandles(
+		history.CandleQuery{Market: market, Interval: history.Minute, BeforeMs: math.MaxUint64, CountMax: tickerMinutes},
+	)
 	var day history.Candle
 	for _, candle := range candles {
 		if candle.OpenTimeMs+tickerMinutes*uint64(history.Minute) > nowMs {

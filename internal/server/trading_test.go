@@ -18,8 +18,13 @@ func (n *testNode) publishTrade() api.Trade {
 	taker := n.NewOperations(buyer, newOrder(2, protocol.Buy, 4_200, 4_000))
 	block := n.publishBlock(taker)
 	return api.Trade{
-		ID: block.Trades[0].Sequence, Inclusion: api.Inclusion{Height: 2, TimestampMs: block.Source.TimestampMs, TransactionID: computeID(taker)},
-		Market: "KAL/COIN", TakerSide: "buy", Price: "4.100", Quantity: "4.000", Value: "16.400",
+		ID:        block.Trades[0].Sequence,
+		Inclusion: api.Inclusion{Height: 2, TimestampMs: block.Source.TimestampMs, TransactionID: computeID(taker)},
+		Market:    "KAL/COIN",
+		TakerSide: "buy",
+		Price:     "4.100",
+		Quantity:  "4.000",
+		Value:     "16.400",
 	}
 }
 
@@ -34,13 +39,35 @@ func TestMarketRoutesDescribeTrade(t *testing.T) {
 	}
 	expectEqual(t, getJSON[api.Page[api.Trade]](n, "/v1/markets/KAL-COIN/trades").Items, []api.Trade{trade})
 	expectEqual(t, getJSON[api.Page[api.Trade]](n, "/v1/markets/ORE-USD/trades").Items, []api.Trade{})
-	expectEqual(t, getJSON[api.Page[api.Candle]](n, "/v1/markets/KAL-COIN/candles?interval=1h").Items, []api.Candle{{
-		OpenTimeMs: 1_800_000_000_000, Open: "4.100", High: "4.100", Low: "4.100", Close: "4.100", Volume: "4.000", CoinVolume: "16.400", TradeCount: 1,
-	}})
-	expectEqual(t, getJSON[api.Page[api.Ticker]](n, "/v1/tickers").Items[:2], []api.Ticker{{
-		Market: "KAL/COIN", TimestampMs: trade.TimestampMs, Bid: "3.900", Ask: "4.100", Last: "4.100", Open: "4.100", High: "4.100", Low: "4.100",
-		Volume: "4.000", CoinVolume: "16.400", TradeCount: 1, ReferencePrice: "4.000",
-	}, {Market: "KAL/USD", TimestampMs: trade.TimestampMs, Volume: "0.000", CoinVolume: "0.000", ReferencePrice: "1.000"}})
+	expectEqual(t, getJSON[api.Page[api.Candle]](n, "/v1/markets/KAL-COIN/candles?interval=1h").Items, []api.Candle{
+		{
+			OpenTimeMs: 1_800_000_000_000,
+			Open:       "4.100",
+			High:       "4.100",
+			Low:        "4.100",
+			Close:      "4.100",
+			Volume:     "4.000",
+			CoinVolume: "16.400",
+			TradeCount: 1,
+		},
+	})
+	expectEqual(t, getJSON[api.Page[api.Ticker]](n, "/v1/tickers").Items[:2], []api.Ticker{
+		{
+			Market:         "KAL/COIN",
+			TimestampMs:    trade.TimestampMs,
+			Bid:            "3.900",
+			Ask:            "4.100",
+			Last:           "4.100",
+			Open:           "4.100",
+			High:           "4.100",
+			Low:            "4.100",
+			Volume:         "4.000",
+			CoinVolume:     "16.400",
+			TradeCount:     1,
+			ReferencePrice: "4.000",
+		},
+		{Market: "KAL/USD", TimestampMs: trade.TimestampMs, Volume: "0.000", CoinVolume: "0.000", ReferencePrice: "1.000"},
+	})
 	expectEqual(t, getJSON[api.Page[api.Market]](n, "/v1/markets").Items[3], api.Market{
 		Symbol: "ORE/USD", ID: 3, Token: "ORE", Coin: "USD", TickSize: "0.001", LotSize: "0.001", OrderValueMin: "0.001",
 		ReferencePrice: "0.500", MakerFeeBasisPoints: 10, TakerFeeBasisPoints: 20,
@@ -88,18 +115,27 @@ func TestCoinGeckoRoutesDescribeTrade(t *testing.T) {
 	n := startTestNode(t)
 	trade := n.publishTrade()
 	n.publishBlock()
-	expectEqual(t, getJSON[[]api.CoinGeckoPair](n, "/v1/coingecko/pairs")[0], api.CoinGeckoPair{TickerID: "KAL_COIN", Base: "KAL", Target: "COIN"})
+	expectEqual(t, getJSON[[]api.CoinGeckoPair](n, "/v1/coingecko/pairs")[0],
+		api.CoinGeckoPair{TickerID: "KAL_COIN", Base: "KAL", Target: "COIN"})
 	ticker := getJSON[[]api.CoinGeckoTicker](n, "/v1/coingecko/tickers")[0]
-	expectEqual(t, []string{ticker.LastPrice, ticker.BaseVolume, ticker.TargetVolume, ticker.Bid}, []string{"4.100", "4.000", "16.400", "3.900"})
+	expectEqual(t, []string{ticker.LastPrice, ticker.BaseVolume, ticker.TargetVolume, ticker.Bid},
+		[]string{"4.100", "4.000", "16.400", "3.900"})
 	book := getJSON[api.CoinGeckoBook](n, "/v1/coingecko/orderbook?ticker_id=KAL_COIN&depth=0")
 	expectEqual(t, book.Asks, []api.Level{{"4.100", "6.000"}})
 	expectEqual(t, book.TimestampMs, n.Events[2].Source.TimestampMs)
 
 	const path = "/v1/coingecko/historical_trades?ticker_id=KAL_COIN&type=%s&start_time=%d&end_time=%d"
 	seconds := trade.TimestampMs / 1000
-	expectEqual(t, getJSON[api.CoinGeckoTrades](n, path, "buy", seconds, seconds).Buy, []api.CoinGeckoTrade{{
-		TradeID: trade.ID, Price: "4.100", BaseVolume: "4.000", TargetVolume: "16.400", TimestampMs: trade.TimestampMs, Type: "buy",
-	}})
+	expectEqual(t, getJSON[api.CoinGeckoTrades](n, path, "buy", seconds, seconds).Buy, []api.CoinGeckoTrade{
+		{
+			TradeID:      trade.ID,
+			Price:        "4.100",
+			BaseVolume:   "4.000",
+			TargetVolume: "16.400",
+			TimestampMs:  trade.TimestampMs,
+			Type:         "buy",
+		},
+	})
 	for _, arguments := range [][]any{{"sell", 0, 0}, {"buy", seconds + 1, 0}, {"buy", 0, seconds - 1}} {
 		expectEqual(t, getJSON[api.CoinGeckoTrades](n, path, arguments...).Buy, []api.CoinGeckoTrade{})
 	}
@@ -109,7 +145,8 @@ func expectPagesToEqualWholeList[T any](n *testNode, pathFormat string, argument
 	n.t.Helper()
 	whole := getJSON[api.Page[T]](n, pathFormat+"&limit=1000", arguments...)
 	if len(whole.Items) < 3 || whole.NextCursor != "" {
-		n.t.Fatalf("%s has %d items and cursor %q, expected several on one page", pathFormat, len(whole.Items), whole.NextCursor)
+		n.t.Fatalf("%s has %d items and cursor %q, expected several on one page",
+			pathFormat, len(whole.Items), whole.NextCursor)
 	}
 	expectEqual(n.t, getAllPages[T](n, pathFormat+"&limit=2", arguments...), whole.Items)
 }

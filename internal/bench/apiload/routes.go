@@ -25,17 +25,33 @@ type route struct {
 }
 
 var routes = map[string]route{
-	"book":          {"/v1/markets/{}/book", subjectMarket, checkDecoded(checkBook)},
-	"deep-book":     {"/v1/markets/{}/book?depth=1000", subjectMarket, checkDecoded(checkBook)},
-	"trades":        {"/v1/markets/{}/trades", subjectMarket, checkDescending(func(t api.Trade) uint64 { return t.ID })},
-	"candles":       {"/v1/markets/{}/candles", subjectMarket, checkDescending(func(c api.Candle) uint64 { return c.OpenTimeMs })},
+	"book":      {"/v1/markets/{}/book", subjectMarket, checkDecoded(checkBook)},
+	"deep-book": {"/v1/markets/{}/book?depth=1000", subjectMarket, checkDecoded(checkBook)},
+	"trades":    {"/v1/markets/{}/trades", subjectMarket, checkDescending(func(t api.Trade) uint64 { return t.ID })},
+	"candles": {
+		"/v1/markets/{}/candles",
+		subjectMarket,
+		checkDescending(func(c api.Candle) uint64 { return c.OpenTimeMs }),
+	},
 	"balances":      {"/v1/accounts/{}/balances", subjectAccount, checkDecoded(checkBalances)},
 	"orders":        {"/v1/accounts/{}/orders", subjectAccount, checkEachItem(checkOrder)},
 	"closed-orders": {"/v1/accounts/{}/orders?status=closed", subjectAccount, checkEachItem(checkOrder)},
 	"fills":         {"/v1/accounts/{}/fills", subjectAccount, checkDescending(func(f api.Fill) uint64 { return f.ID })},
-	"deposits":      {"/v1/accounts/{}/deposits", subjectAccount, checkDescending(func(d api.Deposit) uint64 { return d.Height })},
-	"payouts":       {"/v1/accounts/{}/payouts", subjectAccount, checkDescending(func(p api.Payout) uint64 { return p.Cause.Height })},
-	"rejections":    {"/v1/accounts/{}/rejections", subjectAccount, checkDescending(func(r api.Rejection) uint64 { return r.Height })},
+	"deposits": {
+		"/v1/accounts/{}/deposits",
+		subjectAccount,
+		checkDescending(func(d api.Deposit) uint64 { return d.Height }),
+	},
+	"payouts": {
+		"/v1/accounts/{}/payouts",
+		subjectAccount,
+		checkDescending(func(p api.Payout) uint64 { return p.Cause.Height }),
+	},
+	"rejections": {
+		"/v1/accounts/{}/rejections",
+		subjectAccount,
+		checkDescending(func(r api.Rejection) uint64 { return r.Height }),
+	},
 	"order":         {"/v1/accounts/{}", subjectOrder, checkDecoded(checkOrderLookup)},
 	"payout":        {"/v1/payouts/{}", subjectPayout, checkSubject(func(l api.PayoutLookup) any { return l.Payout.ID })},
 	"transaction":   {"/v1/transactions/{}", subjectTransaction, checkSubject(func(l api.TransactionLookup) any { return l.ID })},

@@ -31,7 +31,8 @@ func startTradingNetwork(t *testing.T) *devnettest.Network {
 			protocol.PlaceOrder{ID: 1, Price: 4_100, Quantity: 1_000}, protocol.Withdraw{Amount: 1_000, To: ledger.Address{1}})...),
 	} {
 		key := network.Network.TraderKey(trader)
-		signed := ledger.SignTransaction(network.Network.ChainID, ledger.Transaction{Sender: key.Address(), Operations: operations}, key)
+		signed := ledger.SignTransaction(network.Network.ChainID,
+			ledger.Transaction{Sender: key.Address(), Operations: operations}, key)
 		if results, err := network.Ledger.SubmitTransactions(t.Context(), signed); err != nil || !results[0].IsPending() {
 			t.Fatal(results, err)
 		}
@@ -75,7 +76,8 @@ func TestRunAcceptsNodeAndDetectsWrongResponses(t *testing.T) {
 	for attempt := 0; attempt < 100 && err == nil && result.FailureCount == 0 && result.Streams.Count*result.BookCheckCount == 0; attempt++ {
 		network.StepDuring(func() { result, err = apiload.Run(t.Context(), config) })
 	}
-	if err != nil || result.FailureCount > 0 || len(result.Routes) != len(config.Routes) || result.Streams.Count*result.BookCheckCount == 0 {
+	if err != nil || result.FailureCount > 0 || len(result.Routes) != len(config.Routes) ||
+		result.Streams.Count*result.BookCheckCount == 0 {
 		t.Fatalf("result is %+v with error %v, expected samples of every route and of the streams", result, err)
 	}
 
@@ -88,7 +90,11 @@ func TestRunAcceptsNodeAndDetectsWrongResponses(t *testing.T) {
 	} {
 		config.NodeURL = startCorruptingProxy(t, network.Nodes()[0].URL, corruption.original, corruption.replacement)
 		result, err := apiload.Run(t.Context(), config)
-		if err != nil || !slices.ContainsFunc(result.Failures, func(failure string) bool { return strings.Contains(failure, corruption.expected) }) {
+		if err != nil ||
+			!slices.ContainsFunc(
+				result.Failures,
+				func(failure string) bool { return strings.Contains(failure, corruption.expected) },
+			) {
 			t.Errorf("failures are %q with error %v, expected %q", result.Failures, err, corruption.expected)
 		}
 	}

@@ -64,15 +64,26 @@ func discoverSubjects(ctx context.Context, node *target, config Config) (subject
 	if err := errors.Join(found.sampleAccounts(ctx, node, config.Seed), found.sampleChain(ctx, node)); err != nil {
 		return nil, err
 	}
-	if index := slices.IndexFunc(config.Routes, func(name string) bool { return len(found[routes[name].subject]) == 0 }); index >= 0 {
+	if index := slices.IndexFunc(
+		config.Routes,
+		func(name string) bool { return len(found[routes[name].subject]) == 0 },
+	); index >= 0 {
 		name := config.Routes[index]
-		return nil, fmt.Errorf("route %s needs an existing %s and none was found; let the network trade first", name, routes[name].subject)
+		return nil, fmt.Errorf("route %s needs an existing %s and none was found; let the network trade first",
+			name, routes[name].subject)
 	}
 	return found, nil
 }
 
 // appendListed adds one subject for each item of the list at path.
-func appendListed[T any](ctx context.Context, node *target, path string, found subjects, kind subjectKind, format func(T) string) error {
+func appendListed[T any](
+	ctx context.Context,
+	node *target,
+	path string,
+	found subjects,
+	kind subjectKind,
+	format func(T) string,
+) error {
 	page, err := fetchJSON[api.Page[T]](ctx, node, path)
 	for _, item := range page.Items {
 		found[kind] = append(found[kind], format(item))
@@ -87,7 +98,9 @@ func (s subjects) sampleAccounts(ctx context.Context, node *target, seed uint64)
 		formatOrder := func(order api.Order) string { return fmt.Sprintf("%s/orders/%d", owner, order.ID) }
 		err = errors.Join(
 			appendListed(ctx, node, "/v1/accounts/"+owner+"/orders?limit=20", s, subjectOrder, formatOrder),
-			appendListed(ctx, node, "/v1/accounts/"+owner+"/payouts?limit=5", s, subjectPayout, func(payout api.Payout) string { return payout.ID.String() }))
+			appendListed(ctx, node, "/v1/accounts/"+owner+"/payouts?limit=5", s, subjectPayout, func(payout api.Payout) string {
+				return payout.ID.String()
+			}))
 	}
 	return err
 }

@@ -57,7 +57,12 @@ func startSubscribers(ctx context.Context, node *target, subjects subjects, coun
 		if index%subscribersPerBookCheck == 0 {
 			next.book = &streamedBook{market: market}
 		}
-		topics := []string{api.TopicBlocks, api.TopicBookPrefix + market, api.TopicTradesPrefix + market, api.TopicAccountPrefix + accounts[index%len(accounts)]}
+		topics := []string{
+			api.TopicBlocks,
+			api.TopicBookPrefix + market,
+			api.TopicTradesPrefix + market,
+			api.TopicAccountPrefix + accounts[index%len(accounts)],
+		}
 		if err := pool.connectSubscriber(ctx, next, topics); err != nil {
 			pool.stop(time.Now())
 			return nil, fmt.Errorf("connect subscriber %d of %d: %w", index+1, count, err)
@@ -68,7 +73,8 @@ func startSubscribers(ctx context.Context, node *target, subjects subjects, coun
 
 func (p *subscriberPool) connectSubscriber(ctx context.Context, s *subscriber, topics []string) (err error) {
 	options := &websocket.DialOptions{HTTPClient: p.node.client}
-	if s.connection, _, err = websocket.Dial(ctx, p.node.url+api.StreamPath, options); err != nil { //nolint:bodyclose // Dial closes the body.
+	//nolint:bodyclose // Dial closes the body.
+	if s.connection, _, err = websocket.Dial(ctx, p.node.url+api.StreamPath, options); err != nil {
 		return err
 	}
 	s.connection.SetReadLimit(responseBytesMax)

@@ -32,7 +32,11 @@ type target struct {
 
 func newTarget(url string) *target {
 	transport := &http.Transport{MaxIdleConnsPerHost: connectionCount}
-	return &target{url: strings.TrimSuffix(url, "/"), client: &http.Client{Transport: transport, Timeout: requestTimeout}, failures: []string{}}
+	return &target{
+		url:      strings.TrimSuffix(url, "/"),
+		client:   &http.Client{Transport: transport, Timeout: requestTimeout},
+		failures: []string{},
+	}
 }
 
 func (t *target) recordFailure(err error) {

@@ -42,7 +42,13 @@ func NewNetwork(t testing.TB) *Network {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &Network{Producer: replaytest.NewProducer(genesis), Genesis: genesis, t: t, chain: chain, extended: make(chan struct{})}
+	return &Network{
+		Producer: replaytest.NewProducer(genesis),
+		Genesis:  genesis,
+		t:        t,
+		chain:    chain,
+		extended: make(chan struct{}),
+	}
 }
 
 // ApplyBlock produces a block of transactions, replays it and returns its events.

@@ -40,7 +40,8 @@ func (n *Network) newRandomTransaction(random *rand.Rand) ledger.IncludedTransac
 		memos := []string{"", "deposit " + other.String(), "buy 1 KAL @ 4", "unreadable"}
 		return n.NewDeposit(sender, replaytest.Coin, 100_000+random.Uint64N(1000), memos[random.IntN(len(memos))])
 	case 1:
-		return n.NewOperations(sender, protocol.Withdraw{Asset: replaytest.Coin, Amount: 1 + random.Uint64N(5000), To: other, Memo: "rent"})
+		return n.NewOperations(sender,
+			protocol.Withdraw{Asset: replaytest.Coin, Amount: 1 + random.Uint64N(5000), To: other, Memo: "rent"})
 	case 2:
 		return n.NewOperations(sender, protocol.TransferToken{Asset: replaytest.ORE, Amount: random.Uint64N(100), To: other})
 	case 3:
@@ -55,7 +56,14 @@ func (n *Network) newRandomTransaction(random *rand.Rand) ledger.IncludedTransac
 }
 
 func newRandomOrder(random *rand.Rand) protocol.PlaceOrder {
-	markets := []protocol.MarketID{replaytest.KALCoin, replaytest.KALCoin, replaytest.KALCoin, replaytest.KALCoin, replaytest.ORECoin, protocol.MarketsMax}
+	markets := []protocol.MarketID{
+		replaytest.KALCoin,
+		replaytest.KALCoin,
+		replaytest.KALCoin,
+		replaytest.KALCoin,
+		replaytest.ORECoin,
+		protocol.MarketsMax,
+	}
 	side := protocol.Side(random.IntN(2))
 	return protocol.PlaceOrder{
 		ID: random.Uint64N(orderIDCount), Market: markets[random.IntN(len(markets))], Side: side,

@@ -25,7 +25,7 @@ var reasonExplanations = map[protocol.Reason]string{
 	protocol.ReasonInvalidRecipient:    "The recipient is the custody account or the zero address.",
 	protocol.ReasonNotACoin:            "Only coins can be withdrawn. Tokens stay on the exchange.",
 	protocol.ReasonNotAToken:           "Only tokens can be transferred between traders. To send coins, withdraw them.",
-	protocol.ReasonBelowMinimum:        "The order value, withdrawal or bond is below the minimum.",
+	protocol.ReasonBelowMinimum:        "The order's value or remainder, the withdrawal or the bond is below the minimum.",
 	protocol.ReasonInsufficientBalance: "The available balance is too low. Deposit more or cancel open orders.",
 	protocol.ReasonDuplicateOrderID:    "The account already has an open order with this id.",
 	protocol.ReasonUnknownOrder:        "The account has no open order with this id. It may already be filled or cancelled.",

@@ -45,14 +45,17 @@ func appendReason(summary string, reason *api.Reason) string {
 
 // SummarizePayout says where a payout's coins are.
 func SummarizePayout(payout api.Payout) string {
-	subject := fmt.Sprintf("The %s of %s %s to %s", strings.ReplaceAll(payout.Kind, "_", " "), payout.Amount, payout.Asset, payout.To)
+	subject := fmt.Sprintf("The %s of %s %s to %s",
+		strings.ReplaceAll(payout.Kind, "_", " "), payout.Amount, payout.Asset, payout.To)
 	switch {
 	case payout.Payment != nil:
-		return fmt.Sprintf("%s was paid by ledger transaction %s in %s.", subject, payout.BatchID, describeBlock(*payout.Payment))
+		return fmt.Sprintf("%s was paid by ledger transaction %s in %s.",
+			subject, payout.BatchID, describeBlock(*payout.Payment))
 	case payout.Status == api.PayoutPaid:
 		return subject + " was paid in a block that this node's history does not have yet."
 	case payout.Status == api.PayoutSealed:
-		return fmt.Sprintf("%s is at position %d, in a sealed batch that waits for signatures or a block.", subject, payout.QueuePosition)
+		return fmt.Sprintf("%s is at position %d, in a sealed batch that waits for signatures or a block.",
+			subject, payout.QueuePosition)
 	default:
 		return fmt.Sprintf("%s is at position %d in the payout queue.", subject, payout.QueuePosition)
 	}
@@ -81,7 +84,8 @@ func SummarizeOrder(order api.Order, refund *api.Payout) string {
 func (r Renderer) SummarizeOutcome(outcome api.OperationOutcome, operation protocol.Operation) string {
 	var sentences []string
 	if deposit := outcome.Deposit; deposit != nil && deposit.Status == api.DepositCredited {
-		sentences = append(sentences, fmt.Sprintf("The deposit of %s %s was credited to %s.", deposit.Amount, deposit.Asset, deposit.Beneficiary))
+		sentences = append(sentences, fmt.Sprintf("The deposit of %s %s was credited to %s.",
+			deposit.Amount, deposit.Asset, deposit.Beneficiary))
 		if outcome.Reason != nil {
 			sentences = append(sentences, appendReason("Its memo had no effect.", outcome.Reason))
 		}
@@ -123,7 +127,8 @@ func (r Renderer) describeApplied(kind string, operation protocol.Operation) str
 		}
 		return fmt.Sprintf("The approval of candidate %s was recorded.", operation.Candidate)
 	case protocol.Vote:
-		return fmt.Sprintf("The vote to set %s to %d from block %d was recorded.", operation.Parameter, operation.Value, operation.ActivationHeight)
+		return fmt.Sprintf("The vote to set %s to %d from block %d was recorded.",
+			operation.Parameter, operation.Value, operation.ActivationHeight)
 	case protocol.ClaimFees:
 		return "The operator's fees were moved to its exchange balance."
 	default:

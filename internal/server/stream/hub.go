@@ -71,7 +71,8 @@ func (h *Hub) PublishRecords(records *history.Records) {
 			h.broadcastMessage(channel, head.getUpdate(channel.topic))
 		}
 		if channel.quietBlocks >= progressIntervalBlocks {
-			h.broadcastMessage(channel, encodeMessage(channel.newMessage(api.MessageProgress, head.getRef(), h.renderer.FinalHeight)))
+			h.broadcastMessage(channel,
+				encodeMessage(channel.newMessage(api.MessageProgress, head.getRef(), h.renderer.FinalHeight)))
 		}
 	}
 	close(h.advanced)
@@ -92,7 +93,8 @@ func (h *Hub) rewindTo(parent ledger.BlockRef) {
 	}
 	// The node skipped blocks or replays old ones. Going on would lose or repeat updates silently.
 	gap := render.NewError(api.CodeCursorExpired,
-		"this node cannot continue the stream after block %d; resume on another node, or reload and subscribe without a cursor", h.window.getHead().Height)
+		"this node cannot continue the stream after block %d; resume on another node, or reload and subscribe without a cursor",
+		h.window.getHead().Height)
 	for _, channel := range h.channels {
 		h.broadcastMessage(channel, encodeMessage(api.StreamMessage{Type: api.MessageError, Topic: channel.name, Error: gap}))
 		for subscriber := range channel.subscribers {

@@ -112,7 +112,8 @@ func TestSlowSubscriberIsDisconnectedAndOthersContinue(t *testing.T) {
 			reading.expectMessages(t, fmt.Sprint("update ", height))
 		}
 		if !errors.Is(context.Cause(slow.ctx), ErrSlowSubscriber) || reading.ctx.Err() != nil {
-			t.Errorf("the slow subscriber ended with %v and the reading one with %v", context.Cause(slow.ctx), reading.ctx.Err())
+			t.Errorf("the slow subscriber ended with %v and the reading one with %v",
+				context.Cause(slow.ctx), reading.ctx.Err())
 		}
 	})
 }
@@ -148,7 +149,11 @@ func TestCursorOutsideWindowIsRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		hub := newTestHub()
 		publishEmptyBlocks(hub, 1, windowBlocksMax+1)
-		newTestClient(t, hub).subscribeTo("blocks", api.FormatStreamCursor(newBlockRef(0))).expectMessages(t, api.CodeCursorExpired)
+		newTestClient(
+			t,
+			hub,
+		).subscribeTo("blocks", api.FormatStreamCursor(newBlockRef(0))).
+			expectMessages(t, api.CodeCursorExpired)
 	})
 }
 

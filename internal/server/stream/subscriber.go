@@ -46,8 +46,11 @@ type RequestLimiter func(hasCursor bool) error
 // ServeConnection upgrades request to a WebSocket, serves it, and returns why it ended.
 func (h *Hub) ServeConnection(writer http.ResponseWriter, request *http.Request, allowRequest RequestLimiter) error {
 	socket := new(corkedConnection)
-	// Any origin may connect: every topic is public, and no request carries ambient credentials.
-	connection, err := websocket.Accept(corkingHijacker{writer, socket}, request, &websocket.AcceptOptions{InsecureSkipVerify: true})
+	connection, err := websocket.Accept(corkingHijacker{writer, socket}, request, &websocket.AcceptOptions{
+		// Any origin may connect: every topic is public, and no request carries ambient credentials.
+		InsecureSkipVerify: true,
+		OnPingReceived:     func(context.Context, []byte) bool { return allowRequest(false) == nil },
+	})
 	if err != nil {
 		return err
 	}
@@ -98,7 +101,8 @@ func (h *Hub) handleRequest(ctx context.Context, s *subscriber, encoded []byte, 
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.queueMessage(s, encodeMessage(api.StreamMessage{Type: api.MessageError, Topic: fmt.Sprintf("%.80s", request.Topic), Error: refusal}))
+	h.queueMessage(s, encodeMessage(api.StreamMessage{Type: api.MessageError, Topic: fmt.Sprintf("%.80s",
+		request.Topic), Error: refusal}))
 }
 
 func (h *Hub) executeRequest(ctx context.Context, s *subscriber, request api.StreamRequest) error {

@@ -77,7 +77,8 @@ func (h *Hub) findStart(seen *ledger.BlockRef) (ledger.BlockRef, error) {
 		return head, nil
 	}
 	if seen.Height > head.Height {
-		return head, render.NewError(api.CodeBehind, "the cursor is at block %d and this node at block %d; retry or use another node", seen.Height, head.Height)
+		return head, render.NewError(api.CodeBehind,
+			"the cursor is at block %d and this node at block %d; retry or use another node", seen.Height, head.Height)
 	}
 	start, found := h.window.findRef(seen.Height)
 	if found && start != *seen {
@@ -86,7 +87,8 @@ func (h *Hub) findStart(seen *ledger.BlockRef) (ledger.BlockRef, error) {
 	}
 	if !found {
 		return head, render.NewError(api.CodeCursorExpired,
-			"the cursor is at block %d and this node resumes from block %d; reload and subscribe without a cursor", seen.Height, h.window.base.Height)
+			"the cursor is at block %d and this node resumes from block %d; reload and subscribe without a cursor",
+			seen.Height, h.window.base.Height)
 	}
 	return start, nil
 }

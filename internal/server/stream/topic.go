@@ -31,7 +31,8 @@ func parseTopic(catalog *protocol.Catalog, text string) (topic, error) {
 		owner, err := ledger.ParseAddress(subject)
 		return topic{name: strings.ToLower(text), prefix: prefix, owner: owner}, err
 	default:
-		return topic{}, fmt.Errorf("topic %.80q is unknown, expected blocks, book:MARKET, trades:MARKET or account:ADDRESS", text)
+		return topic{}, fmt.Errorf("topic %.80q is unknown, expected blocks, book:MARKET, trades:MARKET or account:ADDRESS",
+			text)
 	}
 }
 
