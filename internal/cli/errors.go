@@ -110,7 +110,7 @@ func suggestFunding(shortage *client.InsufficientFundsError) string {
 const sharedKeyHint = "another program used this key at the same time; nothing was executed, so run the command again"
 
 var refusalHints = map[ledger.SubmitCode]string{
-	ledger.SubmitUnknownAccount:    "an address can send only after it has received coins on the ledger; on a devnet, run `kaldera faucet`",
+	ledger.SubmitUnknownAccount:    "an address must receive coins before it can send; on a devnet, run `kaldera faucet`",
 	ledger.SubmitInsufficientFunds: "nothing was executed; transfers that wait for a block count against the balance too",
 	ledger.SubmitSequenceConflict:  sharedKeyHint,
 	ledger.SubmitSequenceConsumed:  sharedKeyHint,

@@ -85,6 +85,7 @@ that GENESIS holds each ENTRY unchanged.`,
 		Example: "  kaldera genesis verify genesis.json entry.json",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			printNotice(command, "reading %s", arguments[0])
 			genesis, err := config.LoadGenesis(arguments[0])
 			if err != nil {
 				return err

@@ -108,6 +108,7 @@ with the same entries, after an interruption or to correct the allocations.`,
 					return err
 				}
 			}
+			printNotice(command, "reading %s", allocationsPath)
 			tokens, err := launch.LoadAllocations(allocationsPath, catalog, decimalSeparator)
 			if err != nil {
 				return err

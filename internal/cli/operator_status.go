@@ -23,8 +23,10 @@ func newOperatorStatusCommand() *cobra.Command {
 		Short: "Explain why a node is not signing or not elected",
 		Long: `Examine the node at --node and its operator, or the operator with the given owner or signing
 address, and say what to do about each problem.`,
-		Example: "  kaldera operator status\n  kaldera operator status --until signer\n  kaldera operator status ADDRESS --node https://node.example",
-		Args:    cobra.MaximumNArgs(1),
+		Example: `  kaldera operator status
+  kaldera operator status --until signer
+  kaldera operator status ADDRESS --node https://node.example`,
+		Args: cobra.MaximumNArgs(1),
 	}
 	awaitedStanding := command.Flags().String("until", "", "wait for a `standing`: signer (elected and healthy) or unbonding (free to stop)")
 	completeFlag(command, "until", string(signers.StandingSigner), string(signers.StandingUnbonding))

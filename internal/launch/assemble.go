@@ -26,7 +26,7 @@ type Options struct {
 	FundingKey *ledger.PrivateKey
 	// IsDryRun sends nothing. The result then has no hash, which depends on the block of the handover.
 	IsDryRun bool
-	// ReportProgress is called before each step that waits for the ledger.
+	// ReportProgress is called before each step that may take long.
 	ReportProgress func(step string)
 }
 
@@ -152,6 +152,7 @@ func (o *Options) allocateBalances(
 	ctx context.Context, genesis *protocol.Genesis, custody *ledger.Account, finalHeight uint64, allocate allocateFunc,
 ) error {
 	genesis.Custody.Sequence, genesis.Custody.AuthorityVersion = custody.Sequences[protocol.LaneTransfer], custody.AuthorityVersion
+	o.ReportProgress(fmt.Sprintf("building the genesis at block %d", custody.Height))
 	paidIn, err := o.sumPaidIn(ctx, &genesis.Catalog, custody)
 	if err != nil {
 		return err

@@ -3,6 +3,7 @@ package launch
 import (
 	"errors"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -72,21 +73,31 @@ func (f *launchFixture) submitPayment(sender, recipient ledger.Address, keys ...
 
 func TestAssembleHandsOverCustodyDespiteDust(t *testing.T) {
 	f := newLaunchFixture(t)
-	// Bob pays custody after the inputs were checked: before the accounts are created and before the handover.
-	f.options.ReportProgress = func(string) { f.submitPayment(bob, custodyKey.Address(), replaytest.TraderKey(1)) }
+	// Bob pays custody after the inputs were checked, just before the handover.
+	f.options.ReportProgress = func(step string) {
+		if strings.HasPrefix(step, "handing") {
+			f.submitPayment(bob, custodyKey.Address(), replaytest.TraderKey(1))
+		}
+	}
 	summary, err := f.assemble()
 	if err != nil {
 		t.Fatal(err)
 	}
 	requireEqual(t, []protocol.Allocation{
 		{Owner: alice, Balances: []uint64{0, 1, 0, 0, 0}}, // The unit that created the custody account.
-		{Owner: bob, Balances: []uint64{6, 0, 9_000, 0, 0}},
+		{Owner: bob, Balances: []uint64{3, 0, 9_000, 0, 0}},
 	}, summary.Genesis.Allocations)
 	requireEqual(t, Supply{Asset: "KAL", Allocated: "9.000", Bonded: "10000.000", Total: "10009.000"}, summary.Supplies[2])
 	requireEqual(t, ledger.SubmitUnauthorized, f.submitPayment(custodyKey.Address(), alice, custodyKey))
 
 	_, err = Verify(t.Context(), f.Client, summary.Genesis, []*Entry{newTestEntry(t, 2)})
 	requireErrorContains(t, err, "the genesis lacks operator")
+
+	_, err = Export(t.Context(), &f.resetInputs(t).options, summary.Genesis)
+	requireErrorContains(t, err, "every operator must make one for a new account")
+	f.options.Entries = nil
+	_, err = Export(t.Context(), &f.options, summary.Genesis)
+	requireErrorContains(t, err, "the exchange is not frozen")
 
 	t.Log("a repetition needs no key, and the order of the entries does not matter")
 	f.resetInputs(t)

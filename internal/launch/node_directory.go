@@ -1,9 +1,12 @@
 package launch
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"maps"
+	"os"
 	"strings"
 
 	"github.com/kaldera-market/kaldera/internal/config"
@@ -44,11 +47,34 @@ func OpenPriceFile(directory string) (*PriceFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	genesis, err := config.LoadGenesis(settings.GenesisFile)
+	genesisFile, err := os.Open(settings.GenesisFile)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("genesis_file: %w", err)
 	}
-	return &PriceFile{Path: settings.Price.File, Catalog: &genesis.Catalog}, nil
+	defer genesisFile.Close()
+	catalog, err := decodeGenesisCatalog(json.NewDecoder(genesisFile))
+	if err != nil {
+		return nil, fmt.Errorf("read the catalog of %s: %w", settings.GenesisFile, err)
+	}
+	return &PriceFile{Path: settings.Price.File, Catalog: catalog}, nil
+}
+
+// decodeGenesisCatalog stops before the allocations, which take seconds and a gigabyte to decode for a
+// million traders.
+func decodeGenesisCatalog(decoder *json.Decoder) (*protocol.Catalog, error) {
+	catalog := new(protocol.Catalog)
+	missingFields := map[json.Token]any{"assets": &catalog.Assets, "markets": &catalog.Markets, "bond_asset": &catalog.BondAsset}
+	for len(missingFields) > 0 {
+		name, err := decoder.Token()
+		if err == nil && name != json.Delim('{') {
+			err = decoder.Decode(cmp.Or[any](missingFields[name], new(json.RawMessage)))
+		}
+		if err != nil {
+			return nil, err
+		}
+		delete(missingFields, name)
+	}
+	return catalog, catalog.Validate()
 }
 
 // SetPrice saves the decimal price of a market, or removes it if price is empty. It returns all of
