@@ -57,7 +57,8 @@ func New(nodeURLs ...string) (*Client, error) {
 	nodes := new(nodePool)
 	for _, nodeURL := range nodeURLs {
 		parsed, err := url.Parse(nodeURL)
-		if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" || strings.ContainsAny(nodeURL, "?#") {
+		if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" ||
+			strings.ContainsAny(nodeURL, "?#") {
 			return nil, fmt.Errorf("node URL %q is invalid, expected a URL such as %s", nodeURL, DefaultNodeURL)
 		}
 		nodes.urls = append(nodes.urls, strings.TrimRight(nodeURL, "/"))

@@ -74,7 +74,8 @@ func TestReadFailsOverAndStaysWithTheNextNode(t *testing.T) {
 func TestRefusalIsNotRepeatedOnAnotherNode(t *testing.T) {
 	var requestCount atomic.Int64
 	refusing := respondWith(&requestCount, 404, `{"code":"not_found","detail":"no such order"}`)
-	if _, err := startNodes(t, refusing, refusing).LookupOrder(t.Context(), ledger.Address{}, 1); !IsNotFound(err) || requestCount.Load() != 1 {
+	if _, err := startNodes(t, refusing, refusing).LookupOrder(t.Context(), ledger.Address{}, 1); !IsNotFound(err) ||
+		requestCount.Load() != 1 {
 		t.Fatalf("error is %v after %d requests, expected not_found after 1", err, requestCount.Load())
 	}
 }
@@ -98,7 +99,8 @@ func TestNewRefusesInvalidURLs(t *testing.T) {
 }
 
 func TestCollectPagesFollowsShortPagesUpToTheLimit(t *testing.T) {
-	pages := map[string]api.Page[int]{"": {Items: []int{1}, NextCursor: "a"}, "a": {NextCursor: "b"}, "b": {Items: []int{2}, NextCursor: "c"}}
+	pages := map[string]api.Page[int]{"": {Items: []int{1}, NextCursor: "a"}, "a": {NextCursor: "b"},
+		"b": {Items: []int{2}, NextCursor: "c"}}
 	collected, err := CollectPages(2, func(request PageRequest) (*api.Page[int], error) { return new(pages[request.Cursor]), nil })
 	if err != nil || !slices.Equal(collected.Items, []int{1, 2}) || collected.NextCursor != "c" {
 		t.Fatalf("CollectPages returned %v, %v", collected, err)
@@ -160,7 +162,8 @@ func TestSelectLiveNodeLeavesAHaltedNodeUnlessItProvesATheft(t *testing.T) {
 	const live, syncing, diverged = `{"state":"live"}`, `{"state":"syncing"}`, `{"state":"halted","halt":{}}`
 	theft := fmt.Sprintf(`{"state":"halted","halt":{"transaction_id":"%s"}}`, ledger.Hash{1})
 	for answers, expected := range map[[2]string]api.NodeState{
-		{diverged, live}: api.StateLive, {syncing, live}: api.StateLive, {theft, live}: api.StateHalted, {syncing, "garbage"}: api.StateSyncing,
+		{diverged, live}: api.StateLive, {syncing, live}: api.StateLive, {theft, live}: api.StateHalted,
+		{syncing, "garbage"}: api.StateSyncing,
 	} {
 		nodes := startNodes(t, respondWith(new(atomic.Int64), 200, answers[0]), respondWith(new(atomic.Int64), 200, answers[1]))
 		selected, selectErr := nodes.SelectLiveNode(t.Context())

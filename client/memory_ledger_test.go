@@ -81,7 +81,8 @@ func newTestGenesis() *ledgersim.Genesis {
 		Coins: []ledger.Coin{{Symbol: testCoin, Decimals: 3}},
 	}
 	for index := range fundedKeyCount {
-		genesis.Accounts = append(genesis.Accounts, ledgersim.GenesisAccount{Address: newTestKey(index).Address(), Balances: []uint64{initialBalance}})
+		genesis.Accounts = append(genesis.Accounts, ledgersim.GenesisAccount{Address: newTestKey(index).Address(),
+			Balances: []uint64{initialBalance}})
 	}
 	return genesis
 }
@@ -192,7 +193,9 @@ func (l *memoryLedger) GetTransactionStatus(_ context.Context, id ledger.Hash) (
 	return status, nil
 }
 
-func (l *memoryLedger) SubmitTransactions(_ context.Context, transactions ...*ledger.SignedTransaction) ([]ledger.SubmitResult, error) {
+func (l *memoryLedger) SubmitTransactions(
+	_ context.Context, transactions ...*ledger.SignedTransaction,
+) ([]ledger.SubmitResult, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.dropsRequests {

@@ -89,7 +89,8 @@ func (c *Client) lookupOnLedger(ctx context.Context, id ledger.Hash) (*api.Trans
 	outcome.Height, outcome.FinalHeight = transaction.Height, ledger.ComputeFinalHeight(transaction.Height)
 	switch transaction.Status {
 	case api.TransactionUnknown:
-		return nil, &api.Error{Status: http.StatusNotFound, Code: api.CodeNotFound, Detail: "the ledger has no transaction " + id.String()}
+		return nil, &api.Error{Status: http.StatusNotFound, Code: api.CodeNotFound,
+			Detail: "the ledger has no transaction " + id.String()}
 	case api.TransactionIncluded:
 		outcome.Inclusion = &api.Inclusion{Height: transaction.IncludedHeight, Final: transaction.Final, TransactionID: id}
 		outcome.Summary = "The coins were transferred on the ledger."

@@ -110,7 +110,9 @@ func (c *Client) ListTokenTransfers(
 }
 
 // ListRejections returns owner's rejected operations, newest first.
-func (c *Client) ListRejections(ctx context.Context, owner ledger.Address, page PageRequest) (*api.Page[api.Rejection], error) {
+func (c *Client) ListRejections(
+	ctx context.Context, owner ledger.Address, page PageRequest,
+) (*api.Page[api.Rejection], error) {
 	return readState[api.Page[api.Rejection]](ctx, c, formatAccountPath(owner, "rejections"), page.encodeQuery())
 }
 

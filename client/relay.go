@@ -66,11 +66,15 @@ func (r relay) GetTransactionStatus(ctx context.Context, id ledger.Hash) (ledger
 	return status, nil
 }
 
-func (r relay) SubmitTransactions(ctx context.Context, transactions ...*ledger.SignedTransaction) ([]ledger.SubmitResult, error) {
+func (r relay) SubmitTransactions(
+	ctx context.Context, transactions ...*ledger.SignedTransaction,
+) ([]ledger.SubmitResult, error) {
 	return r.submitInBatches(ctx, transactions, api.SubmitTransactionsMax)
 }
 
-func (r relay) submitInBatches(ctx context.Context, transactions []*ledger.SignedTransaction, batchSize int) ([]ledger.SubmitResult, error) {
+func (r relay) submitInBatches(
+	ctx context.Context, transactions []*ledger.SignedTransaction, batchSize int,
+) ([]ledger.SubmitResult, error) {
 	var results []ledger.SubmitResult
 	for batch := range slices.Chunk(transactions, batchSize) {
 		batchResults, err := r.submitBatch(ctx, batch)

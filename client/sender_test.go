@@ -18,7 +18,8 @@ const (
 )
 
 func newPayment(senderIndex, recipientIndex int, amount uint64) Request {
-	return NewTransferRequest(newTestKey(senderIndex), ledger.Transfer{To: newTestKey(recipientIndex).Address(), Coin: testCoin, Amount: amount})
+	return NewTransferRequest(newTestKey(senderIndex),
+		ledger.Transfer{To: newTestKey(recipientIndex).Address(), Coin: testCoin, Amount: amount})
 }
 
 func sendRequests(t *testing.T, sender *Sender, requests ...Request) []*Submission {
@@ -41,7 +42,8 @@ func requireFinal(t *testing.T, base *memoryLedger, submissions ...*Submission) 
 	t.Helper()
 	for index, submission := range submissions {
 		if height, err := getResult(t, submission); err != nil || height == 0 || height != base.heightsByID[submission.ID()] {
-			t.Fatalf("submission %d: height %d, error %v; the chain has it at height %d", index, height, err, base.heightsByID[submission.ID()])
+			t.Fatalf("submission %d: height %d, error %v; the chain has it at height %d", index, height, err,
+				base.heightsByID[submission.ID()])
 		}
 	}
 }

@@ -85,7 +85,9 @@ func (t *Trader) Execute(ctx context.Context, operations ...protocol.Operation) 
 }
 
 // ExecuteRequest is Execute for ledger operations on any lane. At least one must concern the exchange.
-func (t *Trader) ExecuteRequest(ctx context.Context, lane uint8, operations ...ledger.Operation) (*api.TransactionLookup, error) {
+func (t *Trader) ExecuteRequest(
+	ctx context.Context, lane uint8, operations ...ledger.Operation,
+) (*api.TransactionLookup, error) {
 	status, err := t.client.SelectLiveNode(ctx)
 	if err != nil {
 		return nil, err

@@ -32,7 +32,8 @@ func (e *InsufficientFundsError) Error() string {
 		location = "on the ledger"
 	}
 	return fmt.Sprintf("the request needs %s %s, but the account has %s %[2]s %[4]s",
-		protocol.FormatAmount(e.Required, e.Asset.Decimals), e.Asset.Symbol, protocol.FormatAmount(e.Available, e.Asset.Decimals), location)
+		protocol.FormatAmount(e.Required, e.Asset.Decimals), e.Asset.Symbol,
+		protocol.FormatAmount(e.Available, e.Asset.Decimals), location)
 }
 
 // Deposit moves coins from the ledger to the exchange. memo is empty or a deposit memo, such as
@@ -50,7 +51,9 @@ func (t *Trader) Deposit(ctx context.Context, funds Funds, memo string) (*api.Tr
 
 // Withdraw pays coins from the exchange to recipient on the ledger, and waits for the payment. The
 // zero address stands for the Trader's own. memo is optional text for the recipient.
-func (t *Trader) Withdraw(ctx context.Context, funds Funds, recipient ledger.Address, memo string) (*api.TransactionLookup, error) {
+func (t *Trader) Withdraw(
+	ctx context.Context, funds Funds, recipient ledger.Address, memo string,
+) (*api.TransactionLookup, error) {
 	coin, amount, err := t.parseCoins(funds)
 	if err != nil {
 		return nil, err
@@ -89,7 +92,9 @@ func (t *Trader) Transfer(ctx context.Context, funds Funds, recipient ledger.Add
 	return t.Execute(ctx, protocol.TransferToken{Asset: asset, Amount: amount, To: recipient})
 }
 
-func (t *Trader) transferCoins(ctx context.Context, coin protocol.AssetID, transfer ledger.Transfer) (*api.TransactionLookup, error) {
+func (t *Trader) transferCoins(
+	ctx context.Context, coin protocol.AssetID, transfer ledger.Transfer,
+) (*api.TransactionLookup, error) {
 	account, err := t.Ledger().GetAccount(ctx, t.Address())
 	if err != nil {
 		return nil, err

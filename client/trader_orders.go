@@ -209,7 +209,8 @@ func (t *Trader) checkPrice(ctx context.Context, order protocol.PlaceOrder) erro
 		return err
 	}
 	band := protocol.MulDivCeil(marketPrice, bandBasisPoints, protocol.BasisPointsPerUnit)
-	if (order.Side == protocol.Buy && order.Price > marketPrice+band) || (order.Side == protocol.Sell && order.Price+band < marketPrice) {
+	if (order.Side == protocol.Buy && order.Price > marketPrice+band) ||
+		(order.Side == protocol.Sell && order.Price+band < marketPrice) {
 		return fmt.Errorf("%w: the order would %s at %s while the market is at %s",
 			ErrFarPrice, order.Side, t.formatFunds(coin, order.Price), t.formatFunds(coin, marketPrice))
 	}

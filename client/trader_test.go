@@ -92,7 +92,8 @@ func TestDepositIntoAFrozenExchangeIsNoSuccess(t *testing.T) {
 		status, err := network.Nodes()[0].Client.GetStatus(t.Context())
 		return err == nil && status.State == api.StateHalted
 	})
-	if _, err := depositCoins(t.Context())(network.NewTrader(1, client.TraderOptions{})); err == nil || !strings.Contains(err.Error(), "nothing was sent") {
+	if _, err := depositCoins(t.Context())(network.NewTrader(1, client.TraderOptions{})); err == nil ||
+		!strings.Contains(err.Error(), "nothing was sent") {
 		t.Fatalf("a deposit through a halted node returned %v", err)
 	}
 }
@@ -146,7 +147,9 @@ func TestRelayDeliversMoreThanOneRequestHolds(t *testing.T) {
 		t.Fatal(err)
 	}
 	network.StepUntil("every transaction is resolved", func() bool { return sender.GetStats().PendingCount == 0 })
-	if refusal, isRefused := errors.AsType[*client.RefusedError](submissions[0].Err()); !isRefused || sender.GetStats().FinalCount != 2 {
-		t.Fatalf("the oversized transaction has refusal %v and the counters are %+v; expected the two others to be final", refusal, sender.GetStats())
+	if refusal, isRefused := errors.AsType[*client.RefusedError](submissions[0].Err()); !isRefused ||
+		sender.GetStats().FinalCount != 2 {
+		t.Fatalf("the oversized transaction has refusal %v and the counters are %+v; expected the two others to be final",
+			refusal, sender.GetStats())
 	}
 }

@@ -27,7 +27,9 @@ func (c *Client) GetGenesis(ctx context.Context) (*protocol.Genesis, error) {
 }
 
 // ListAttestations returns a node's own attestations of the final blocks from fromHeight on, oldest first.
-func (c *Client) ListAttestations(ctx context.Context, fromHeight uint64, page PageRequest) (*api.Page[protocol.Attestation], error) {
+func (c *Client) ListAttestations(
+	ctx context.Context, fromHeight uint64, page PageRequest,
+) (*api.Page[protocol.Attestation], error) {
 	query := setQuery(page.encodeQuery(), "from_height", fromHeight)
 	return readTarget[api.Page[protocol.Attestation]](ctx, c, "/v1/attestations?"+query.Encode())
 }

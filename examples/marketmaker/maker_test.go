@@ -71,7 +71,8 @@ func TestMakerSurvivesForksAndNodeFailure(t *testing.T) {
 	t.Log("a taker consumes one and a half quotes, and a fork reorders the blocks")
 	taker := network.NewTrader(1, client.TraderOptions{})
 	network.StepDuring(func() {
-		_, err = taker.PlaceOrder(t.Context(), client.Order{Market: settings.market, Side: protocol.Sell, Type: protocol.MarketOrder, Quantity: "15"})
+		_, err = taker.PlaceOrder(t.Context(), client.Order{Market: settings.market, Side: protocol.Sell,
+			Type: protocol.MarketOrder, Quantity: "15"})
 	})
 	if err != nil {
 		t.Fatal(err)

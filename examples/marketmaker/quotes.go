@@ -34,7 +34,8 @@ func newQuoter(catalog *protocol.Catalog, settings strategy) (*quoter, error) {
 	if settings.levelCount < 1 || settings.levelCount > levelCountMax {
 		return nil, fmt.Errorf("levels is %d, expected 1 to %d", settings.levelCount, levelCountMax)
 	}
-	if stepMax := (protocol.BasisPointsPerUnit - 1) / settings.levelCount; settings.stepBasisPoints < 1 || settings.stepBasisPoints > stepMax {
+	if stepMax := (protocol.BasisPointsPerUnit - 1) / settings.levelCount; settings.stepBasisPoints < 1 ||
+		settings.stepBasisPoints > stepMax {
 		return nil, fmt.Errorf("step is %d, expected 1 to %d", settings.stepBasisPoints, stepMax)
 	}
 	marketID, err := catalog.FindMarket(settings.market)

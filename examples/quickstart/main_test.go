@@ -16,14 +16,16 @@ func TestQuickstartLeavesTheRestOfItsDepositInCustody(t *testing.T) {
 	seller := network.NewTrader(0, client.TraderOptions{})
 	var err error
 	network.StepDuring(func() {
-		if _, err = seller.PlaceOrder(t.Context(), client.Order{Market: "KAL/COIN", Side: protocol.Sell, Price: "4", Quantity: "5"}); err == nil {
+		if _, err = seller.PlaceOrder(t.Context(), client.Order{Market: "KAL/COIN", Side: protocol.Sell, Price: "4",
+			Quantity: "5"}); err == nil {
 			err = run(t.Context(), network.Nodes()[0].URL)
 		}
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
-	if custody, err := network.Ledger.GetAccount(t.Context(), network.Network.Custody); err != nil || custody.Balances["COIN"] != 80_000 {
+	if custody, err := network.Ledger.GetAccount(t.Context(), network.Network.Custody); err != nil ||
+		custody.Balances["COIN"] != 80_000 {
 		t.Fatalf("custody holds %v, %v; expected 80 COIN", custody.Balances, err)
 	}
 }

@@ -131,12 +131,14 @@ var rejectionHints = func() map[string]string {
 		protocol.ReasonWouldTrade, protocol.ReasonNotFilled, protocol.ReasonNoLiquidity, protocol.ReasonPriceOutOfBand)
 	add("cancel your order on the other side first; `kaldera orders` lists it", protocol.ReasonSelfTrade)
 	add("`kaldera markets` lists tick sizes, lot sizes and minimums", protocol.ReasonInvalidPrice, protocol.ReasonInvalidQuantity)
-	add("`kaldera limit` shows the remaining capacity", protocol.ReasonCustodyLimit, protocol.ReasonAccountLimit, protocol.ReasonCustodyCap)
+	add("`kaldera limit` shows the remaining capacity", protocol.ReasonCustodyLimit, protocol.ReasonAccountLimit,
+		protocol.ReasonCustodyCap)
 	add("try again once your queued payout is paid; `kaldera lookup` shows it", protocol.ReasonPayoutQueueFull)
 	add("use a larger --expires-in", protocol.ReasonExpired)
 	add("check that --key names the owner key; `kaldera operator list` shows every operator",
 		protocol.ReasonNotOperator, protocol.ReasonNotSigner)
 	add("`kaldera operator list` shows the candidates' owner addresses", protocol.ReasonUnknownCandidate)
-	add("create a new signing key and run `kaldera operator key-proof` for it", protocol.ReasonKeyInUse, protocol.ReasonInvalidKeyProof)
+	add("create a new signing key and run `kaldera operator key-proof` for it", protocol.ReasonKeyInUse,
+		protocol.ReasonInvalidKeyProof)
 	return hints
 }()

@@ -24,7 +24,8 @@ func (f *launchFlags) register(command *cobra.Command) {
 	flags := command.Flags()
 	addLedgerURLFlag(command, &f.ledgerURL)
 	flags.StringVar(&f.custodyKeyPath, "custody-key", "", "key `file` of the custody account, which signs the handover")
-	flags.StringVar(&f.fundingKeyPath, "funding-key", "", "key `file` that pays one base unit to each operator key without a ledger account")
+	flags.StringVar(&f.fundingKeyPath, "funding-key", "",
+		"key `file` that pays one base unit to each operator key without a ledger account")
 	flags.StringVar(&f.outputPath, "output", "genesis.json", "`file` to create")
 	flags.StringToStringVar(&f.parameters, "parameter", nil, "override a parameter: `NAME=VALUE` (repeatable)")
 	flags.StringToStringVar(&f.prices, "price", nil, "override an initial reference price: `MARKET=PRICE` (repeatable)")
@@ -120,8 +121,10 @@ with the same entries, after an interruption or to correct the allocations.`,
 	}
 	flags.register(command)
 	command.Flags().StringVar(&allocationsPath, "allocations", "", "CSV `file` of token allocations")
-	command.Flags().StringVar(&decimalSeparator, "decimal-separator", "", "the CSV file's decimal `separator`, . or , (default: what its numbers prove)")
-	command.Flags().StringVar(&catalogPath, "catalog", "", "JSON `file` of assets and markets (default: KAL, ORE and ASH against COIN and USD)")
+	command.Flags().StringVar(&decimalSeparator, "decimal-separator", "",
+		"the CSV file's decimal `separator`, . or , (default: what its numbers prove)")
+	command.Flags().StringVar(&catalogPath, "catalog", "",
+		"JSON `file` of assets and markets (default: KAL, ORE and ASH against COIN and USD)")
 	requireFlags(command, "allocations")
 	return command
 }

@@ -38,7 +38,8 @@ func TestEveryCommandHasExamplesWithItsOwnFlags(t *testing.T) {
 var examplePattern = regexp.MustCompile(`[ (]kaldera ([^\n#|()]*)`)
 
 func TestSanitizeTextKeepsOnlyPrintableText(t *testing.T) {
-	if actual, expected := sanitizeText("a\x1b[2J\u009b\r\u202e\xff\tü\n"), "a\ufffd[2J\ufffd\ufffd\ufffd\ufffd\tü\n"; actual != expected {
+	if actual, expected := sanitizeText("a\x1b[2J\u009b\r\u202e\xff\tü\n"),
+		"a\ufffd[2J\ufffd\ufffd\ufffd\ufffd\tü\n"; actual != expected {
 		t.Errorf("sanitizeText returned %q, expected %q", actual, expected)
 	}
 }

@@ -120,7 +120,8 @@ func printSection[T any](output io.Writer, title string, page *api.Page[T], prin
 
 func printFills(output io.Writer, fills []api.Fill) {
 	printTable(output, "BLOCK\tORDER\tMARKET\tSIDE\tPRICE\tQUANTITY\tVALUE\tFEE", fills, func(fill api.Fill) []any {
-		return []any{fill.Height, fill.OrderID, fill.Market, fill.Side, fill.Price, fill.Quantity, fill.Value, fill.Fee + " " + fill.FeeAsset}
+		return []any{fill.Height, fill.OrderID, fill.Market, fill.Side, fill.Price, fill.Quantity, fill.Value,
+			fill.Fee + " " + fill.FeeAsset}
 	})
 }
 

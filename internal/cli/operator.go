@@ -104,8 +104,10 @@ proposal with the same PARAMETER and VALUE.`,
 		ValidArgsFunction: completeArgument(0, cobra.FixedCompletions(listParameterNames(), cobra.ShellCompDirectiveNoFileComp)),
 	}
 	var vote protocol.Vote
-	command.Flags().Uint64Var(&vote.ActivationHeight, "activation-height", 0, "first `block` with the new value (default: the open proposal's)")
-	delayBlocks := command.Flags().Uint32("activation-in", 0, "if no such proposal is open, open one that activates after this many `blocks`")
+	command.Flags().Uint64Var(&vote.ActivationHeight, "activation-height", 0,
+		"first `block` with the new value (default: the open proposal's)")
+	delayBlocks := command.Flags().Uint32("activation-in", 0,
+		"if no such proposal is open, open one that activates after this many `blocks`")
 	command.MarkFlagsMutuallyExclusive("activation-height", "activation-in")
 	return runWithTrader(command, func(ctx context.Context, owner *client.Trader, arguments []string) (err error) {
 		if vote.Parameter, vote.Value, err = parseParameterValue(arguments[0], arguments[1]); err != nil {

@@ -28,7 +28,8 @@ address, and say what to do about each problem.`,
   kaldera operator status ADDRESS --node https://node.example`,
 		Args: cobra.MaximumNArgs(1),
 	}
-	awaitedStanding := command.Flags().String("until", "", "wait for a `standing`: signer (elected and healthy) or unbonding (free to stop)")
+	awaitedStanding := command.Flags().String("until", "",
+		"wait for a `standing`: signer (elected and healthy) or unbonding (free to stop)")
 	completeFlag(command, "until", string(signers.StandingSigner), string(signers.StandingUnbonding))
 	return runWithClient(command, func(nodes *client.Client, arguments []string) (err error) {
 		var address ledger.Address
@@ -45,7 +46,9 @@ address, and say what to do about each problem.`,
 	})
 }
 
-func diagnoseOperator(command *cobra.Command, nodes *client.Client, address ledger.Address, awaited signers.Standing) (*launch.Diagnosis, error) {
+func diagnoseOperator(
+	command *cobra.Command, nodes *client.Client, address ledger.Address, awaited signers.Standing,
+) (*launch.Diagnosis, error) {
 	switch awaited {
 	case "":
 		return launch.Diagnose(command.Context(), nodes, address)

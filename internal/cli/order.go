@@ -40,7 +40,8 @@ func newPlaceOrderCommand(side protocol.Side) *cobra.Command {
 	order, flags := client.Order{Side: side}, command.Flags()
 	flags.StringVar(&order.Price, "price", "", "limit `price` in coins per token")
 	isMarketOrder := flags.Bool("market", false, "trade at once at the best prices, within the price band")
-	timeInForce := flags.String("time-in-force", "GTC", "`policy` for the part that does not trade at once: GTC, IOC, FOK or POST_ONLY")
+	timeInForce := flags.String("time-in-force", "GTC",
+		"`policy` for the part that does not trade at once: GTC, IOC, FOK or POST_ONLY")
 	expiryBlocks := flags.Uint32("expires-in", 0, "cancel the order after this many `blocks` (default: never)")
 	flags.Func("id", "order `id`, distinct from those of your open orders (default: random)", func(text string) (err error) {
 		if order.ID, err = parseOrderID(text); err == nil && order.ID == 0 {

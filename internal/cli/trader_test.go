@@ -58,7 +58,8 @@ func (s *traderSession) requireOutput(expectedExitCode int, line, pattern string
 	var outputs [2]string
 	s.StepDuring(func() { exitCode, outputs[0], outputs[1] = runLine(line) })
 	if submatches = regexp.MustCompile("(?s)" + pattern).FindStringSubmatch(outputs[expectedExitCode]); exitCode != expectedExitCode || submatches == nil {
-		s.t.Fatalf("kaldera %s: exit code %d, expected %d and %q\nstdout: %s\nstderr: %s", line, exitCode, expectedExitCode, pattern, outputs[0], outputs[1])
+		s.t.Fatalf("kaldera %s: exit code %d, expected %d and %q\nstdout: %s\nstderr: %s", line, exitCode, expectedExitCode,
+			pattern, outputs[0], outputs[1])
 	}
 	if strings.Contains(line, "--json") && json.Unmarshal([]byte(outputs[0]), new(map[string]any)) != nil {
 		s.t.Fatalf("kaldera %s: standard output is not one JSON object: %s", line, outputs[0])
@@ -81,7 +82,8 @@ func TestNewUserDepositsTradesAndWithdraws(t *testing.T) {
 	s.requireOutput(0, "trades KAL/COIN", "buy +4.100 +10.000")
 	s.requireOutput(0, "markets", "KAL/COIN +- +4.100 +4.100 +10.000")
 	s.requireOutput(0, "orders", "7 +KAL/COIN +sell +4.100 +30.000 +10.000 +GTC +open")
-	s.requireOutput(1, "order buy 1 KAL/COIN --price 4.1 --time-in-force post-only --key $NEW_KEY --json", "would_trade.*hint: `kaldera book")
+	s.requireOutput(1, "order buy 1 KAL/COIN --price 4.1 --time-in-force post-only --key $NEW_KEY --json",
+		"would_trade.*hint: `kaldera book")
 	s.requireOutput(0, "order buy 1 KAL/COIN --price 4 --key $NEW_KEY --wait included --json", `"status": "open"`)
 	s.requireOutput(0, "limit", "In open bids +1.000 KAL")
 	s.requireOutput(0, "cancel 7", `\d, final\)`)
@@ -93,7 +95,8 @@ func TestNewUserDepositsTradesAndWithdraws(t *testing.T) {
 	s.requireOutput(0, "transfer 2 USD $OTHER", "transferred on the ledger")
 	s.requireOutput(0, "balance $OTHER", `USD +0.000 +0.000 +1002.000\nKAL +1005.000`)
 
-	ids := s.requireOutput(0, "withdraw 20 COIN --to $OTHER --key $NEW_KEY", `paid by ledger transaction (\w+) in block \d+ \(final\).*Transaction (\w+)`)
+	ids := s.requireOutput(0, "withdraw 20 COIN --to $OTHER --key $NEW_KEY",
+		`paid by ledger transaction (\w+) in block \d+ \(final\).*Transaction (\w+)`)
 	page, err := s.Ledger.ListTransfers(t.Context(), s.Network.Network.TraderKey(1).Address(), "", 1)
 	if err != nil || page.Transfers[0].TransactionID.String() != ids[1] || page.Transfers[0].Amount != 20_000 {
 		t.Fatalf("the recipient's last transfer is %+v, %v; expected 20 COIN by %s", page.Transfers, err, ids[1])

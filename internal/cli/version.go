@@ -34,7 +34,8 @@ func newVersionCommand() *cobra.Command {
 				"version": getVersion(), "rules_version": protocol.SupportedRulesVersion, "go_version": runtime.Version(), "platform": platform,
 			}
 			return printResult(command, result, func(output io.Writer) {
-				fmt.Fprintf(output, "kaldera %s (rules version %d, %s, %s)\n", getVersion(), protocol.SupportedRulesVersion, runtime.Version(), platform)
+				fmt.Fprintf(output, "kaldera %s (rules version %d, %s, %s)\n", getVersion(), protocol.SupportedRulesVersion,
+					runtime.Version(), platform)
 			})
 		},
 	}

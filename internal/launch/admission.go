@@ -38,7 +38,9 @@ func Bond(ctx context.Context, owner *client.Trader, amountText string, proof *K
 
 // RegisterKey executes preceding and then names proof's key as owner's signing key. The key needs a
 // ledger account to send heartbeats, so the same transaction creates one with a single base unit.
-func RegisterKey(ctx context.Context, owner *client.Trader, proof *KeyProof, preceding ...protocol.Operation) (*api.TransactionLookup, error) {
+func RegisterKey(
+	ctx context.Context, owner *client.Trader, proof *KeyProof, preceding ...protocol.Operation,
+) (*api.TransactionLookup, error) {
 	if err := proof.checkSubject(owner.Network().ChainID, owner.Address()); err != nil {
 		return nil, err
 	}
@@ -56,7 +58,8 @@ func RegisterKey(ctx context.Context, owner *client.Trader, proof *KeyProof, pre
 	}
 	coin, err := findFundingCoin(&owner.Network().Catalog, &ownerAccount, 1)
 	if err != nil {
-		return nil, fmt.Errorf("signing address %s has no ledger account, which any transfer to it creates: %w", signingAccount.Address, err)
+		return nil, fmt.Errorf("signing address %s has no ledger account, which any transfer to it creates: %w",
+			signingAccount.Address, err)
 	}
 	operations = append(operations, ledger.Operation{Transfer: &ledger.Transfer{To: signingAccount.Address, Coin: coin, Amount: 1}})
 	return owner.ExecuteRequest(ctx, protocol.LaneTransfer, operations...)

@@ -36,7 +36,9 @@ type allocateFunc func(finalHeight uint64, paidIn balanceSheet) (balanceSheet, e
 
 // Assemble returns the genesis of a new exchange, after handing custody to the operators. Coins that
 // reached the custody account before the launch are credited to their senders.
-func Assemble(ctx context.Context, options *Options, catalog protocol.Catalog, tokens []protocol.Allocation) (*Summary, error) {
+func Assemble(
+	ctx context.Context, options *Options, catalog protocol.Catalog, tokens []protocol.Allocation,
+) (*Summary, error) {
 	genesis := &protocol.Genesis{Catalog: catalog, Parameters: protocol.NewDefaultParameters()}
 	return options.completeGenesis(ctx, genesis, func(_ uint64, balances balanceSheet) (balanceSheet, error) {
 		for _, allocation := range tokens {
@@ -99,7 +101,8 @@ func (o *Options) applyInputs(genesis *protocol.Genesis, info *ledger.Info) erro
 	}
 	for _, coin := range info.Coins {
 		if _, isListed := findCoin(&genesis.Catalog, coin.Symbol); !isListed {
-			return fmt.Errorf("the catalog lacks the ledger's coin %s, so a deposit of it could be neither credited nor refunded", coin.Symbol)
+			return fmt.Errorf("the catalog lacks the ledger's coin %s, so a deposit of it could be neither credited nor refunded",
+				coin.Symbol)
 		}
 	}
 	return node.CompareIdentity(genesis, info)
@@ -126,7 +129,8 @@ func convertEntry(genesis *protocol.Genesis, entry *Entry) (operator protocol.Ge
 		return operator, err
 	}
 	if entry.Custody != genesis.Custody.Address {
-		return operator, fmt.Errorf("the entry of %s is for custody account %s, not %s", entry.Owner, entry.Custody, genesis.Custody.Address)
+		return operator, fmt.Errorf("the entry of %s is for custody account %s, not %s", entry.Owner, entry.Custody,
+			genesis.Custody.Address)
 	}
 	bond, err := genesis.ParseAmount(genesis.BondAsset, entry.Bond)
 	if err != nil {

@@ -35,7 +35,8 @@ func newLaunchFixture(t *testing.T) *launchFixture {
 }
 
 func (f *launchFixture) resetInputs(t *testing.T) *launchFixture {
-	f.t, f.catalog, f.tokens = t, protocol.NewDefaultCatalog(), []protocol.Allocation{{Owner: bob, Balances: []uint64{0, 0, 9_000, 0, 0}}}
+	f.t, f.catalog, f.tokens = t, protocol.NewDefaultCatalog(),
+		[]protocol.Allocation{{Owner: bob, Balances: []uint64{0, 0, 9_000, 0, 0}}}
 	f.options = Options{
 		Ledger: f.Client, Entries: []*Entry{newTestEntry(t, 0), newTestEntry(t, 1)}, ReportProgress: func(string) {},
 		Parameters: map[protocol.Parameter]uint64{protocol.SignersMin: 2}, CustodyKey: custodyKey, FundingKey: replaytest.TraderKey(0),

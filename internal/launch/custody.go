@@ -55,7 +55,9 @@ func findCoin(catalog *protocol.Catalog, symbol string) (protocol.AssetID, bool)
 
 // handOverCustody creates the operators' ledger accounts and makes their multisig the authority of
 // custody, unless that is already done. It returns a final block in which both hold.
-func (o *Options) handOverCustody(ctx context.Context, genesis *protocol.Genesis, custody *ledger.Account) (ledger.BlockRef, error) {
+func (o *Options) handOverCustody(
+	ctx context.Context, genesis *protocol.Genesis, custody *ledger.Account,
+) (ledger.BlockRef, error) {
 	handover, err := o.planHandover(genesis, custody)
 	if err != nil {
 		return ledger.BlockRef{}, err
@@ -134,7 +136,8 @@ func findFundingCoin(catalog *protocol.Catalog, funder *ledger.Account, accountC
 			return asset.Symbol, nil
 		}
 	}
-	return "", fmt.Errorf("%s needs %d base units of a coin on the ledger, one for each account to create", funder.Address, accountCount)
+	return "", fmt.Errorf("%s needs %d base units of a coin on the ledger, one for each account to create", funder.Address,
+		accountCount)
 }
 
 func (o *Options) sendUntilFinal(ctx context.Context, request client.Request) (height uint64, err error) {

@@ -97,7 +97,8 @@ func WaitForStanding(
 }
 
 func (d *Diagnosis) hasStanding(standing signers.Standing) bool {
-	return d.Operator != nil && d.Operator.Standing.Code == string(standing) && (standing != signers.StandingSigner || len(d.Findings) == 0)
+	return d.Operator != nil && d.Operator.Standing.Code == string(standing) &&
+		(standing != signers.StandingSigner || len(d.Findings) == 0)
 }
 
 func (d *Diagnosis) addFinding(code, problem, action string) {
@@ -152,7 +153,8 @@ func (d *Diagnosis) examineThreshold(set *api.Signers) error {
 	healthyWeight, weightErr := protocol.ParseAmount(set.HealthyWeight, decimals)
 	if healthyWeight < threshold {
 		d.addFinding("below_threshold",
-			fmt.Sprintf("The healthy weight %s is below the threshold %s, so payouts and rotations are delayed.", set.HealthyWeight, set.Active.Threshold),
+			fmt.Sprintf("The healthy weight %s is below the threshold %s, so payouts and rotations are delayed.", set.HealthyWeight,
+				set.Active.Threshold),
 			"Contact the operators that `kaldera operator list` shows as not healthy.")
 	}
 	return errors.Join(thresholdErr, weightErr)
@@ -172,7 +174,8 @@ func (d *Diagnosis) examineHealth() {
 	case operator.Health == signers.Lagging.String():
 		d.addFinding(operator.Health, fmt.Sprintf("The last heartbeat was %d blocks behind.", operator.LagBlocks), lagAction)
 	case operator.Health == signers.Diverged.String() || operator.HashAgreement == api.HashDiffers:
-		d.addFinding(signers.Diverged.String(), "The operator reported a state hash that differs from this node's.", "Follow docs/runbook.md.")
+		d.addFinding(signers.Diverged.String(), "The operator reported a state hash that differs from this node's.",
+			"Follow docs/runbook.md.")
 	}
 }
 

@@ -21,7 +21,8 @@ type fakeNode struct {
 }
 
 func (n *fakeNode) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	answer, found := map[string]any{"status": n.status, "ledger": n.account, "signers": n.signers}[strings.Split(request.URL.Path, "/")[2]]
+	answer, found := map[string]any{"status": n.status, "ledger": n.account,
+		"signers": n.signers}[strings.Split(request.URL.Path, "/")[2]]
 	switch {
 	case !found && n.operator == nil:
 		writer.WriteHeader(http.StatusNotFound)
@@ -49,10 +50,11 @@ func TestDiagnoseNamesEachCause(t *testing.T) {
 	} {
 		key := ledger.PublicKey{1}
 		node := &fakeNode{
-			status:   api.Status{State: api.StateLive, SigningKey: key, PeerCount: 3},
-			operator: &api.Operator{Owner: alice, SigningKey: key, IsSigner: true, Connected: true, Health: "healthy", Standing: api.Reason{Code: "signer"}},
-			account:  api.LedgerAccount{Exists: true},
-			signers:  api.Signers{HealthyWeight: "100.000", Active: api.SignerSet{Threshold: "70.001", SignerCount: 4}},
+			status: api.Status{State: api.StateLive, SigningKey: key, PeerCount: 3},
+			operator: &api.Operator{Owner: alice, SigningKey: key, IsSigner: true, Connected: true, Health: "healthy",
+				Standing: api.Reason{Code: "signer"}},
+			account: api.LedgerAccount{Exists: true},
+			signers: api.Signers{HealthyWeight: "100.000", Active: api.SignerSet{Threshold: "70.001", SignerCount: 4}},
 		}
 		change(node)
 		server := httptest.NewServer(node)

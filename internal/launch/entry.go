@@ -26,7 +26,9 @@ type KeyProof struct {
 }
 
 // NewKeyProof returns signingKey's proof for owner.
-func NewKeyProof(chainID ledger.ChainID, owner ledger.Address, signingKey *ledger.PrivateKey, endpoint string) (*KeyProof, error) {
+func NewKeyProof(
+	chainID ledger.ChainID, owner ledger.Address, signingKey *ledger.PrivateKey, endpoint string,
+) (*KeyProof, error) {
 	operation := protocol.NewSetSigningKey(chainID, owner, signingKey)
 	proof := &KeyProof{
 		Version: formatVersion, ChainID: chainID, Owner: owner, SigningKey: operation.Key, Proof: operation.Proof, Endpoint: endpoint,

@@ -12,7 +12,8 @@ import (
 
 func TestSetPriceChangesOnlyItsMarket(t *testing.T) {
 	file := &PriceFile{Path: filepath.Join(t.TempDir(), "prices.toml"), Catalog: &defaultCatalog}
-	for _, change := range [][2]string{{"kal/coin", "4"}, {"ORE/USD", "0.5"}, {"KAL/USD", "1"}, {"KAL/COIN", "4.25"}, {"kal/usd", ""}} {
+	for _, change := range [][2]string{{"kal/coin", "4"}, {"ORE/USD", "0.5"}, {"KAL/USD", "1"}, {"KAL/COIN", "4.25"},
+		{"kal/usd", ""}} {
 		if _, err := file.SetPrice(change[0], change[1]); err != nil {
 			t.Fatal(err)
 		}

@@ -93,7 +93,8 @@ func inferNumberFormat(cells []numberCell) (*numberFormat, error) {
 		return commaFormat, nil
 	case pointCell.text == "" && ambiguousCell.text != "":
 		return nil, fmt.Errorf("line %d: %q is ambiguous; pass --decimal-separator . to read it as %s, or --decimal-separator , for %s",
-			ambiguousCell.lineNumber, ambiguousCell.text, pointFormat.normalize(ambiguousCell.text), commaFormat.normalize(ambiguousCell.text))
+			ambiguousCell.lineNumber, ambiguousCell.text, pointFormat.normalize(ambiguousCell.text),
+			commaFormat.normalize(ambiguousCell.text))
 	}
 	return pointFormat, nil
 }

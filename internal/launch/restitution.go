@@ -186,7 +186,8 @@ func (r *restitution) buildReport() *RestitutionReport {
 	catalog, theft := r.state.Catalog(), r.state.Theft()
 	return &RestitutionReport{
 		TheftHeight: theft.Height, TheftTransactionID: theft.TransactionID, Thieves: theft.Signers, Coins: r.coins,
-		LostValue:        catalog.FormatAmount(catalog.BondAsset, r.sumValues(r.lossValues[frozenTranche])+r.sumValues(r.lossValues[lateTranche])),
+		LostValue: catalog.FormatAmount(catalog.BondAsset,
+			r.sumValues(r.lossValues[frozenTranche])+r.sumValues(r.lossValues[lateTranche])),
 		ForfeitedBonds:   catalog.FormatAmount(catalog.BondAsset, r.forfeitedBonds),
 		CompensatedCount: len(r.compensation),
 	}

@@ -53,7 +53,8 @@ func (f *theftFixture) applyBlock(transactions ...ledger.IncludedTransaction) {
 }
 
 func (f *theftFixture) newTheft(recipient ledger.Address, amount uint64) ledger.IncludedTransaction {
-	theft := f.NewTransaction(f.genesis.Custody.Address, ledger.Operation{Transfer: &ledger.Transfer{To: recipient, Coin: "COIN", Amount: amount}})
+	theft := f.NewTransaction(f.genesis.Custody.Address,
+		ledger.Operation{Transfer: &ledger.Transfer{To: recipient, Coin: "COIN", Amount: amount}})
 	for index, member := range f.frozen.chain.State().Signers().Active().Members {
 		if member.Owner != honestOwner {
 			theft.Signers.Add(index)
@@ -65,7 +66,8 @@ func (f *theftFixture) newTheft(recipient ledger.Address, amount uint64) ledger.
 // export checks that every token is conserved and that coin balances equal the coins paid in.
 func (f *theftFixture) export(coinsPaidIn uint64) *restitution {
 	f.t.Helper()
-	successor := &protocol.Genesis{Catalog: f.genesis.Catalog, Operators: []protocol.GenesisOperator{{Owner: honestOwner, Bond: 4_000_000}}}
+	successor := &protocol.Genesis{Catalog: f.genesis.Catalog,
+		Operators: []protocol.GenesisOperator{{Owner: honestOwner, Bond: 4_000_000}}}
 	paidIn := newBalanceSheet(&f.genesis.Catalog)
 	paidIn[replaytest.Coin].add(insurer, coinsPaidIn)
 	result := computeRestitution(f.frozen, paidIn, successor.Operators)
@@ -131,7 +133,8 @@ func TestLateDepositsRankLastAndShareNoSurplus(t *testing.T) {
 		},
 		"bonds cover part of the frozen tranche": {8 * forfeitedBonds, 0, amounts{}, amounts{alice: forfeitedBonds}},
 		"coins cover the frozen tranche": {
-			400_000, 440_000, amounts{alice: 400_000, bob: 20_000, carol: 20_000}, amounts{alice: forfeitedBonds - 10_000, bob: 5_000, carol: 5_000},
+			400_000, 440_000, amounts{alice: 400_000, bob: 20_000, carol: 20_000},
+			amounts{alice: forfeitedBonds - 10_000, bob: 5_000, carol: 5_000},
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -169,8 +172,9 @@ func TestBondsGoToTheSuccessorsIfNobodyHasAClaim(t *testing.T) {
 	result := f.export(0)
 	requireEqual(t, amounts{honestOwner: forfeitedBonds}, result.compensation)
 	for expected, successors := range map[string][]protocol.GenesisOperator{
-		"took part in the theft": {{Owner: replaytest.OwnerKey(1).Address()}, {Owner: alice, SigningKey: replaytest.SigningKey(1).PublicKey()}},
-		"owns only 1000000.000":  {{Owner: alice, Bond: initialTokens + 1}},
+		"took part in the theft": {{Owner: replaytest.OwnerKey(1).Address()},
+			{Owner: alice, SigningKey: replaytest.SigningKey(1).PublicKey()}},
+		"owns only 1000000.000": {{Owner: alice, Bond: initialTokens + 1}},
 	} {
 		for _, successor := range successors {
 			requireErrorContains(t, result.debitBonds([]protocol.GenesisOperator{successor}), expected)

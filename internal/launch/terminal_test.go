@@ -62,7 +62,8 @@ func claimPorts(t *testing.T) ports {
 		prefix := fmt.Sprint(10 + offset)
 		areFree := isFree("127.0.0.1:" + prefix + "600")
 		for index := range nodeCountMax {
-			areFree = areFree && isFree(fmt.Sprintf("127.0.0.1:%s70%d", prefix, index)) && isFree(fmt.Sprintf("127.0.0.1:%s90%d", prefix, index))
+			areFree = areFree && isFree(fmt.Sprintf("127.0.0.1:%s70%d", prefix, index)) &&
+				isFree(fmt.Sprintf("127.0.0.1:%s90%d", prefix, index))
 		}
 		if areFree {
 			return ports(prefix)

@@ -61,7 +61,9 @@ func GetGovernance(ctx context.Context, nodes *client.Client) (*Governance, erro
 // CastVote sends owner's vote. Only identical votes add up, so a vote without an activation height
 // joins the open proposal with the same parameter and value. If there is none, a non-zero delayBlocks
 // opens one that activates that many blocks from now.
-func CastVote(ctx context.Context, owner *client.Trader, vote protocol.Vote, delayBlocks uint64) (*api.TransactionLookup, error) {
+func CastVote(
+	ctx context.Context, owner *client.Trader, vote protocol.Vote, delayBlocks uint64,
+) (*api.TransactionLookup, error) {
 	governance, err := GetGovernance(ctx, owner.Client())
 	if err != nil {
 		return nil, err

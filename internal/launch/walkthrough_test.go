@@ -30,7 +30,8 @@ func (term *terminal) auditNetwork(expectedRotationCount int) {
 	network := audit.Network{LedgerURL: term.getLedgerURL(), NodeURLs: []string{term.getNodeURL(0), term.getNodeURL(1)}}
 	report := must(audit.AuditNetwork(term.t.Context(), network))
 	if len(report.Violations) > 0 || report.PayoutCount != 1 || report.RotationCount != expectedRotationCount {
-		term.t.Fatalf("the audit found violations %v, %d payouts and %d rotations", report.Violations, report.PayoutCount, report.RotationCount)
+		term.t.Fatalf("the audit found violations %v, %d payouts and %d rotations", report.Violations, report.PayoutCount,
+			report.RotationCount)
 	}
 }
 
