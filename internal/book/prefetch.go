@@ -5,43 +5,73 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// The methods in this file only load memory into the CPU cache. Each one reads what the previous one
-// loaded, so a caller runs one of them for many orders before it runs the next.
+// Prediction describes the memory that one operation will probably touch. A wrong prediction costs
+// only time. The zero value predicts nothing.
+//
+// An operation follows three dependent references into hundreds of megabytes: key to index entry,
+// entry to record, record to neighbours. PrefetchEntries, PrefetchRecords and PrefetchNeighbours each
+// start loading one of them, so the caller runs them in that order with other work in between.
+type Prediction struct {
+	removedHash dense.KeyHash
+	removedSlot Slot
 
-// PrefetchID loads the index entry of account's order id.
-func (b *Book) PrefetchID(account AccountID, id uint64) dense.KeyHash {
-	return b.slotByID.Prefetch(orderKey{uint64(account), id})
+	insertedHash, levelHash dense.KeyHash
+	level                   levelID
+	account                 AccountID
+	market                  protocol.MarketID
+	hasLevel                bool
 }
 
-// PrefetchOrder loads the order for which PrefetchID returned hash, and returns its probable slot.
-func (b *Book) PrefetchOrder(hash dense.KeyHash) Slot {
-	slot, _ := b.slotByID.Predict(hash)
-	dense.Prefetch(b.getNode(Slot(slot)))
-	return Slot(slot)
+// AddRemoval predicts the removal of account's order id.
+func (p *Prediction) AddRemoval(account AccountID, id uint64) {
+	p.removedHash = dense.ComputeHash(orderKey{uint64(account), id})
 }
 
-// PrefetchNeighbours loads the links that removing the order in slot modifies.
-func (b *Book) PrefetchNeighbours(slot Slot) {
-	node := b.getNode(slot)
-	dense.Prefetch(&b.getNode(node.inLevel.older).inLevel)
-	dense.Prefetch(&b.getNode(node.inLevel.newer).inLevel)
-	dense.Prefetch(&b.getNode(node.inAccount.older).inAccount)
-	dense.Prefetch(&b.getNode(node.inAccount.newer).inAccount)
-	dense.Prefetch(b.levels.get(node.level))
-	b.PrefetchAccountList(node.Account, node.Market)
+// AddInsertion predicts the insertion of account's request, which need not be valid.
+func (p *Prediction) AddInsertion(account AccountID, request *protocol.PlaceOrder) {
+	order := Order{Account: account, ID: request.ID, Market: request.Market, Side: request.Side, Price: request.Price}
+	p.insertedHash, p.levelHash = dense.ComputeHash(order.getKey()), dense.ComputeHash(order.getLevelKey())
+	p.account, p.market = account, request.Market
 }
 
-// PrefetchAccountList loads the head of the list of account's orders in market.
-func (b *Book) PrefetchAccountList(account AccountID, market protocol.MarketID) {
-	if index := b.accounts.computeListIndex(account, market); index < b.accounts.lists.Len() {
-		dense.Prefetch(b.accounts.lists.At(index))
+// PrefetchEntries loads the index entries of p.
+func (b *Book) PrefetchEntries(p *Prediction) {
+	if p.removedHash != 0 {
+		b.slotByID.Prefetch(p.removedHash)
+	}
+	if p.insertedHash != 0 {
+		b.slotByID.Prefetch(p.insertedHash)
+		b.levels.idByKey.Prefetch(p.levelHash)
+		b.accounts.lists.PrefetchRange(b.accounts.computeListIndex(p.account, p.market), 1)
 	}
 }
 
-// PrefetchInsertion loads the links that inserting order modifies.
-func (b *Book) PrefetchInsertion(order *Order) {
-	dense.Prefetch(&b.getNode(b.FindNewest(order.Account, order.Market)).inAccount)
-	if id, found := b.levels.idByKey.Find(order.getLevelKey()); found {
-		dense.Prefetch(&b.getNode(b.levels.get(levelID(id)).newest).inLevel)
+// PrefetchRecords loads the removed order and the level of the inserted one.
+func (b *Book) PrefetchRecords(p *Prediction) {
+	if slot, found := b.slotByID.Predict(p.removedHash); found {
+		p.removedSlot = Slot(slot)
+		dense.Prefetch(b.getNode(p.removedSlot))
+	}
+	if id, found := b.levels.idByKey.Predict(p.levelHash); found {
+		p.level, p.hasLevel = levelID(id), true
+		dense.Prefetch(b.levels.get(p.level))
+	}
+}
+
+// PrefetchNeighbours loads the list elements that the removal and the insertion relink.
+func (b *Book) PrefetchNeighbours(p *Prediction) {
+	if removed := b.getNode(p.removedSlot); !removed.isEmpty() {
+		dense.Prefetch(&b.getNode(removed.inLevel.older).inLevel)
+		dense.Prefetch(&b.getNode(removed.inLevel.newer).inLevel)
+		dense.Prefetch(&b.getNode(removed.inAccount.older).inAccount)
+		dense.Prefetch(&b.getNode(removed.inAccount.newer).inAccount)
+		dense.Prefetch(b.levels.get(removed.level))
+		b.accounts.lists.PrefetchRange(b.accounts.computeListIndex(removed.Account, removed.Market), 1)
+	}
+	if p.insertedHash != 0 {
+		dense.Prefetch(&b.getNode(b.FindNewest(p.account, p.market)).inAccount)
+	}
+	if p.hasLevel {
+		dense.Prefetch(&b.getNode(b.levels.get(p.level).newest).inLevel)
 	}
 }

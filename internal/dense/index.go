@@ -10,7 +10,6 @@ const indexLengthMin = 16
 // It is a hash table with linear probing, at most half full. Its seed is private to the process, so
 // no input can provoke collisions. It offers no iteration, so no result depends on that seed.
 type Index[Key comparable] struct {
-	seed    maphash.Seed
 	entries []indexEntry
 	count   int
 	getKey  func(position uint32) Key
@@ -22,20 +21,23 @@ type indexEntry struct {
 	position uint32
 }
 
-// KeyHash is the hash of a key in one Index.
+// KeyHash is the hash of a key. The zero value stands for no key.
 type KeyHash uint32
+
+var hashSeed = maphash.MakeSeed()
+
+// ComputeHash returns the hash of key in this process.
+func ComputeHash[Key comparable](key Key) KeyHash {
+	return KeyHash(maphash.Comparable(hashSeed, key)) | 1<<31
+}
 
 // NewIndex returns an empty index of the records whose keys getKey returns.
 func NewIndex[Key comparable](getKey func(position uint32) Key) Index[Key] {
-	return Index[Key]{seed: maphash.MakeSeed(), entries: make([]indexEntry, indexLengthMin), getKey: getKey}
+	return Index[Key]{entries: make([]indexEntry, indexLengthMin), getKey: getKey}
 }
 
 // Len returns the number of keys.
 func (x *Index[Key]) Len() int { return x.count }
-
-func (x *Index[Key]) computeHash(key Key) KeyHash {
-	return KeyHash(maphash.Comparable(x.seed, key)) | 1<<31
-}
 
 // getEntry returns the entry at probe modulo the table length.
 func (x *Index[Key]) getEntry(probe KeyHash) *indexEntry {
@@ -44,7 +46,7 @@ func (x *Index[Key]) getEntry(probe KeyHash) *indexEntry {
 
 // Find returns the position of the record with key, or 0 and false.
 func (x *Index[Key]) Find(key Key) (position uint32, found bool) {
-	hash := x.computeHash(key)
+	hash := ComputeHash(key)
 	for probe := hash; ; probe++ {
 		if entry := x.getEntry(probe); entry.hash == 0 || (entry.hash == hash && x.getKey(entry.position) == key) {
 			return entry.position, entry.hash != 0
@@ -63,7 +65,7 @@ func (x *Index[Key]) Insert(key Key, position uint32) {
 			}
 		}
 	}
-	x.insertEntry(indexEntry{x.computeHash(key), position})
+	x.insertEntry(indexEntry{ComputeHash(key), position})
 }
 
 func (x *Index[Key]) insertEntry(entry indexEntry) {
@@ -76,7 +78,7 @@ func (x *Index[Key]) insertEntry(entry indexEntry) {
 
 // Delete removes key, which must be present with position.
 func (x *Index[Key]) Delete(key Key, position uint32) {
-	deleted := indexEntry{x.computeHash(key), position}
+	deleted := indexEntry{ComputeHash(key), position}
 	gap := deleted.hash
 	for ; *x.getEntry(gap) != deleted; gap++ {
 		if x.getEntry(gap).hash == 0 {
@@ -94,16 +96,15 @@ func (x *Index[Key]) Delete(key Key, position uint32) {
 	x.count--
 }
 
-// Prefetch starts loading the entry of key, and returns the argument for Predict.
-func (x *Index[Key]) Prefetch(key Key) KeyHash {
-	hash := x.computeHash(key)
-	Prefetch(x.getEntry(hash))
-	return hash
-}
+// Prefetch starts loading the entry of the key with hash.
+func (x *Index[Key]) Prefetch(hash KeyHash) { Prefetch(x.getEntry(hash)) }
 
 // Predict is Find without reading the record, so that the caller can prefetch it. With a
 // probability of about Len in 2^31 the position is that of another key.
 func (x *Index[Key]) Predict(hash KeyHash) (position uint32, found bool) {
+	if hash == 0 {
+		return 0, false
+	}
 	for probe := hash; ; probe++ {
 		if entry := x.getEntry(probe); entry.hash == 0 || entry.hash == hash {
 			return entry.position, entry.hash != 0

@@ -1,8 +1,6 @@
 package exchange
 
 import (
-	"slices"
-
 	"github.com/kaldera-market/kaldera/internal/book"
 	"github.com/kaldera-market/kaldera/internal/event"
 	"github.com/kaldera-market/kaldera/internal/payout"
@@ -80,10 +78,9 @@ func (x *executor) applyTransactions() {
 	x.reserveEvents()
 	decoder := instructionDecoder{x.events.Source.Transactions, x.custody, x.accounts, book.AccountID(x.accounts.count())}
 	decoder.decodeConcurrently(func(chunk []instruction) {
-		for window := range slices.Chunk(chunk, prefetchWindowLength) {
-			x.prefetcher.prefetchInstructions(x.State, window)
-			for index := range window {
-				x.applyInstruction(&window[index])
+		for index := -prefetchLead; index < len(chunk); index++ {
+			if x.prefetchAhead(chunk, index); index >= 0 {
+				x.applyInstruction(&chunk[index])
 			}
 		}
 		x.events.OperationCount += len(chunk)

@@ -19,8 +19,9 @@ type instruction struct {
 	cause  event.Cause
 	sender trader
 	// deposit is set for a transfer into custody, and operation for a data operation that is well formed.
-	deposit   *ledger.Transfer
-	operation protocol.Operation
+	deposit    *ledger.Transfer
+	operation  protocol.Operation
+	prediction book.Prediction
 }
 
 // trader is an address and its account, or noAccount.
@@ -80,7 +81,7 @@ func (d instructionDecoder) decodeChunks(consume func([]instruction)) {
 	consume(d.resolveSenders(chunk))
 }
 
-// resolveSenders sets the account of each sender in chunk, and returns chunk.
+// resolveSenders sets the account and the prediction of each instruction in chunk, and returns chunk.
 func (d instructionDecoder) resolveSenders(chunk []instruction) []instruction {
 	d.accounts.ownersMutex.RLock()
 	defer d.accounts.ownersMutex.RUnlock()
@@ -89,7 +90,21 @@ func (d instructionDecoder) resolveSenders(chunk []instruction) []instruction {
 		sender := &chunk[index].sender
 		if sender.account = d.accounts.find(sender.owner); sender.account >= d.accountCount {
 			sender.account = noAccount
+		} else {
+			chunk[index].predictAccesses()
 		}
 	}
 	return chunk
+}
+
+func (i *instruction) predictAccesses() {
+	switch operation := i.operation.(type) {
+	case protocol.CancelOrder:
+		i.prediction.AddRemoval(i.sender.account, operation.ID)
+	case protocol.PlaceOrder:
+		i.prediction.AddInsertion(i.sender.account, &operation)
+	case protocol.ReplaceOrder:
+		i.prediction.AddRemoval(i.sender.account, operation.ID)
+		i.prediction.AddInsertion(i.sender.account, &operation.Order)
+	}
 }

@@ -25,7 +25,6 @@ type State struct {
 	// undoRecords holds the record of each non-final height h at index h % FinalityDepth.
 	undoRecords [ledger.FinalityDepth]undoRecord
 	undoDepth   int
-	prefetcher  prefetcher
 }
 
 // summary is the part of the state that an undoRecord copies whole. Its pointees are immutable
