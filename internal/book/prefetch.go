@@ -75,3 +75,9 @@ func (b *Book) PrefetchNeighbours(p *Prediction) {
 		dense.Prefetch(&b.getNode(b.levels.get(p.level).newest).inLevel)
 	}
 }
+
+// PrefetchRemoval loads everything that removing the order in slot modifies.
+func (b *Book) PrefetchRemoval(slot Slot) {
+	b.slotByID.Prefetch(dense.ComputeHash(b.Get(slot).getKey()))
+	b.PrefetchNeighbours(&Prediction{removedSlot: slot})
+}

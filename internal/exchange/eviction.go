@@ -3,48 +3,66 @@ package exchange
 import (
 	"cmp"
 	"math/bits"
+	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/book"
+	"github.com/kaldera-market/kaldera/internal/dense"
 	"github.com/kaldera-market/kaldera/internal/event"
 	"github.com/kaldera-market/kaldera/internal/payout"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// evictBids closes bids until the held value is within the limit, and queues one refund for each
-// trader and coin. An internal credit would leave the coins in custody.
+// refundKey identifies the one transfer into which an eviction merges a trader's bids in one coin.
+type refundKey struct {
+	account book.AccountID
+	coin    protocol.AssetID
+}
+
+type refund struct {
+	refundKey
+	amount uint64
+}
+
+// evictBids closes bids until the held value is within the limit, and queues their refunds. An
+// internal credit would leave the coins in custody.
 func (x *executor) evictBids() {
-	type refundKey struct {
-		account book.AccountID
-		coin    protocol.AssetID
-	}
-	var refunds []payout.Payout
+	var refunds []refund
 	refundIndexes := map[refundKey]int{}
 	bestPrices := x.listBestBidPrices()
 	for x.limit.computeHeldValue(x.accounts) > x.limit.collateral {
 		slot := x.findBidToEvict(&bestPrices)
 		account := x.book.Get(slot).Account
+		x.prefetchEviction(slot)
 		coin, amount := x.closeOrder(slot, protocol.ReasonEvicted)
 		x.accounts.subtractAvailable(account, coin, amount)
 
-		index, found := refundIndexes[refundKey{account, coin}]
-		if !found {
-			index = len(refunds)
-			refundIndexes[refundKey{account, coin}] = index
-			refunds = append(refunds, x.newLimitRefund(account, coin))
+		key := refundKey{account, coin}
+		if index, found := refundIndexes[key]; found {
+			refunds[index].amount += amount
+		} else {
+			refundIndexes[key] = len(refunds)
+			refunds = append(refunds, refund{key, amount})
 		}
-		refunds[index].Amount += amount
 	}
-	x.outbox.EnqueueLimitRefunds(refunds)
-	for _, refund := range refunds {
-		x.events.Queued = append(x.events.Queued, event.QueuedPayout{Cause: event.NoCause, Payout: refund})
-	}
+	x.queueLimitRefunds(refunds)
 }
 
-func (x *executor) newLimitRefund(account book.AccountID, coin protocol.AssetID) payout.Payout {
-	owner, height := x.accounts.getOwner(account), x.checkpoint.Height
-	return payout.Payout{
-		ID:   protocol.ComputeLimitRefundID(x.chainID, height, owner, coin),
-		Kind: protocol.LimitRefund, Owner: owner, To: owner, Asset: coin, CauseHeight: height,
+func (x *executor) queueLimitRefunds(refunds []refund) {
+	const refundsPerTask = 256
+	payouts, height := make([]payout.Payout, len(refunds)), x.checkpoint.Height
+	dense.ProcessInParallel(len(refunds), refundsPerTask, func(first, end int) {
+		for offset, refund := range refunds[first:end] {
+			owner := x.accounts.getOwner(refund.account)
+			payouts[first+offset] = payout.Payout{
+				ID:   protocol.ComputeLimitRefundID(x.chainID, height, owner, refund.coin),
+				Kind: protocol.LimitRefund, Owner: owner, To: owner, Asset: refund.coin, Amount: refund.amount, CauseHeight: height,
+			}
+		}
+	})
+	x.outbox.EnqueueLimitRefunds(payouts)
+	x.events.Queued = slices.Grow(x.events.Queued, len(payouts))
+	for _, queued := range payouts {
+		x.events.Queued = append(x.events.Queued, event.QueuedPayout{Cause: event.NoCause, Payout: queued})
 	}
 }
 

@@ -1,6 +1,8 @@
 package exchange
 
 import (
+	"slices"
+
 	"github.com/kaldera-market/kaldera/internal/book"
 	"github.com/kaldera-market/kaldera/internal/event"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -186,6 +188,9 @@ func (x *executor) emitOrder(order *book.Order, cancelReason protocol.Reason) *e
 		status = event.OrderFilled
 	} else if cancelReason != protocol.ReasonNone {
 		status = event.OrderCancelled
+	}
+	if count := len(x.events.Orders); count == cap(x.events.Orders) {
+		x.events.Orders = slices.Grow(x.events.Orders, count+1) // Doubles. In an eviction, append would copy five times as much.
 	}
 	x.events.Orders = append(x.events.Orders, event.Order{
 		Cause: x.cause, Owner: x.getOwner(order.Account), ID: order.ID, Sequence: order.Sequence,

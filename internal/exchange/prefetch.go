@@ -1,6 +1,9 @@
 package exchange
 
-import "github.com/kaldera-market/kaldera/internal/dense"
+import (
+	"github.com/kaldera-market/kaldera/internal/book"
+	"github.com/kaldera-market/kaldera/internal/dense"
+)
 
 const (
 	// prefetchDistance is the number of instructions that take longer to apply than one cache miss.
@@ -24,6 +27,13 @@ func (s *State) prefetchAhead(chunk []instruction, index int) {
 	if ahead := index + prefetchDistance; ahead >= 0 && ahead < len(chunk) {
 		s.book.PrefetchNeighbours(&chunk[ahead].prediction)
 	}
+}
+
+// prefetchEviction overlaps the cache misses of closing the order in slot. One of its neighbours is
+// the next bid to evict from its market.
+func (s *State) prefetchEviction(slot book.Slot) {
+	s.book.PrefetchRemoval(slot)
+	s.accounts.prefetchAccounts(int(s.book.Get(slot).Account), 1)
 }
 
 func (t *accountTable) prefetchBalances(firstAccount, accountCount int) {
