@@ -63,7 +63,8 @@ func prepareHosts(command *cobra.Command, source *traceSource, argument string, 
 		return err
 	}
 	genesisHash := network.Exchange.ComputeHash()
-	return printResult(command, map[string]any{"genesis_hash": genesisHash, "custody_address": network.Custody}, func(output io.Writer) {
+	result := map[string]any{"genesis_hash": genesisHash, "custody_address": network.Custody}
+	return printResult(command, result, func(output io.Writer) {
 		fmt.Fprintf(output, `Wrote %d nodes with genesis hash %s. Next:
 
   kaldera ledger run --dir %[3]s/ledger --listen HOST:PORT   # on the ledger's machine

@@ -78,7 +78,8 @@ another, in about 15 minutes. The exit code is 1 if there is a violation.`,
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.Directory, "dir", "", "directory of the results (default: a temporary one, kept only after a failure)")
-	flags.IntVar(&options.NodeCount, "nodes", scenario.SelectNodeCount(), "number of nodes; the default is ten for each core, from 25 to 100")
+	flags.IntVar(&options.NodeCount, "nodes", scenario.SelectNodeCount(),
+		"number of nodes; the default is ten for each core, from 25 to 100")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the keys, the traffic and the faults")
 	flags.DurationVar(&options.BlockInterval, "block-interval", scenario.VerifyBlockInterval, "time between blocks")
 	flags.BoolVar(&options.IsLockstep, "lockstep", false, lockstepUsage)

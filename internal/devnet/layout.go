@@ -24,10 +24,8 @@ const (
 // for each of endpoints. It sets those endpoints in network's genesis, so that peers connect before block 1.
 func (d *directory) saveNetwork(network *workload.Network, endpoints []string) error {
 	for index, endpoint := range endpoints {
-		for position := range network.Exchange.Operators {
-			if operator := &network.Exchange.Operators[position]; operator.SigningKey == network.SigningKey(index).PublicKey() {
-				operator.Endpoint = endpoint
-			}
+		if operator := network.FindGenesisOperator(index); operator != nil {
+			operator.Endpoint = endpoint
 		}
 	}
 	if err := d.saveJSON(genesisFileName, network.Exchange); err != nil {

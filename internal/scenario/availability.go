@@ -73,7 +73,9 @@ func (a *availability) hasThreshold(authorities ...*ledger.Authority) bool {
 	sides := append(slices.Compact(slices.Sorted(maps.Values(a.sideByNode))), noSide)
 	return slices.ContainsFunc(sides, func(side int) bool {
 		return !slices.ContainsFunc(authorities, func(authority *ledger.Authority) bool {
-			weight, _ := a.sumHealthySigners(authority, func(node *devnet.Node) bool { return !a.isUnavailable[node] && a.isOnSide(node, side) })
+			weight, _ := a.sumHealthySigners(authority, func(node *devnet.Node) bool {
+				return !a.isUnavailable[node] && a.isOnSide(node, side)
+			})
 			return weight < authority.Threshold
 		})
 	})
@@ -116,6 +118,8 @@ func (r *runner) pollReturningNodes(ctx context.Context) {
 func (r *runner) isReady(node *devnet.Node, status *api.Status) bool {
 	authority := &r.observer.chain.State().Signers().Active().Authority
 	_, isSigner := authority.FindKey(node.SigningKey.PublicKey())
-	_, reachableCount := r.availability.sumHealthySigners(authority, func(peer *devnet.Node) bool { return r.availability.canReach(node, peer) })
+	_, reachableCount := r.availability.sumHealthySigners(authority, func(peer *devnet.Node) bool {
+		return r.availability.canReach(node, peer)
+	})
 	return r.hasHandledHead(status) && (!isSigner || status.State == api.StateHalted || status.PeerCount+1 >= reachableCount)
 }

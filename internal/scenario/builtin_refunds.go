@@ -57,7 +57,8 @@ func (b *builder) addStormBook(selectOwner func(order int) int) storm {
 			b.addOrder(block, trader, marketORECoin, protocol.Buy, unit+b.random.Uint64N(unit/2), smallQuantity)
 		}
 	}
-	return storm{readyBlock: countBlocks(ownerCount) + 2 + ledger.FinalityDepth, refundCount: ownerCount, drainBlocks: countBlocks(ownerCount)}
+	blockCount := countBlocks(ownerCount)
+	return storm{readyBlock: blockCount + 2 + ledger.FinalityDepth, refundCount: ownerCount, drainBlocks: blockCount}
 }
 
 func selectDistinctOwner(order int) int { return order }

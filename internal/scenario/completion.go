@@ -64,7 +64,8 @@ func (r *runner) buildConditions() audit.Conditions {
 	// than drainBlocksMax blocks can hold.
 	recent := r.observer.recentBatches
 	isPaying := len(recent) > 0 && recent[len(recent)-1].height > r.observer.chain.Final().Height
-	conditions.ExpectsDrained = r.theftID.IsZero() && (r.observer.isIdleAndFinal() || !isPaying && !r.blocks[r.getHeadHeight()].isOutage)
+	isDelayed := !r.observer.isIdleAndFinal() && (isPaying || r.blocks[r.getHeadHeight()].isOutage)
+	conditions.ExpectsDrained = r.theftID.IsZero() && !isDelayed
 	return conditions
 }
 
@@ -90,7 +91,8 @@ func (r *runner) recoverRunningNodes(ctx context.Context) (urls []string, err er
 		case status == nil:
 			r.report.addViolation("liveness", r.getHeadHeight(), "node %d does not answer", node.Index)
 		case !r.hasHandledHead(status) || status.State == api.StateHalted && r.theftID.IsZero():
-			r.report.addViolation("liveness", status.Height, "node %d is %s at height %d: %s", node.Index, status.State, status.Height, status.Detail)
+			r.report.addViolation("liveness", status.Height, "node %d is %s at height %d: %s",
+				node.Index, status.State, status.Height, status.Detail)
 		default:
 			urls = append(urls, node.URL)
 		}

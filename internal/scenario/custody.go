@@ -18,12 +18,14 @@ func (r *runner) replayCustody(ctx context.Context, record *blockRecord) error {
 		for index, signer := range batch.signers {
 			keys[index] = r.signingKeys[signer]
 		}
-		results, err := r.cluster.Ledger.SubmitTransactions(ctx, ledger.SignTransaction(r.cluster.Network.ChainID, batch.Transaction, keys...))
+		signed := ledger.SignTransaction(r.cluster.Network.ChainID, batch.Transaction, keys...)
+		results, err := r.cluster.Ledger.SubmitTransactions(ctx, signed)
 		if err != nil {
 			return err
 		}
 		if results[0].IsPending() {
-			r.report.addViolation("F3", r.getHeadHeight(), "the ledger accepted custody transaction %s of block %d again", batch.ID, batch.height)
+			r.report.addViolation("F3", r.getHeadHeight(),
+				"the ledger accepted custody transaction %s of block %d again", batch.ID, batch.height)
 		} else {
 			record.refusedReplayCount++
 		}

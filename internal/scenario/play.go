@@ -73,7 +73,8 @@ func Play(ctx context.Context, trace *workload.Trace, options PlayOptions) (*Pla
 		return nil, err
 	}
 	stats := p.sender.GetStats()
-	p.report.FinalCount, p.report.ResubmittedCount, p.report.SkippedLineCount = stats.FinalCount, stats.ResubmittedCount, p.countSkippedLines()
+	p.report.FinalCount, p.report.ResubmittedCount = stats.FinalCount, stats.ResubmittedCount
+	p.report.SkippedLineCount = p.countSkippedLines()
 	return &p.report, nil
 }
 
@@ -84,7 +85,8 @@ func checkUnusedLedger(ctx context.Context, ledgerClient *ledgerhttp.Client, net
 		return 0, err
 	}
 	if info.ChainID != network.ChainID {
-		return 0, fmt.Errorf("the ledger has chain id %q, expected %q; pass the --seed of scenario prepare", info.ChainID, network.ChainID)
+		return 0, fmt.Errorf("the ledger has chain id %q, expected %q; pass the --seed of scenario prepare",
+			info.ChainID, network.ChainID)
 	}
 	custody, err := ledgerClient.GetAccount(ctx, network.Custody)
 	if err != nil {

@@ -51,7 +51,10 @@ func (t *Timing) addInterval(interval time.Duration) {
 func newReport(options Options) *Report {
 	return &Report{
 		Seed: options.Seed, WaitForFinality: options.WaitForFinality, Expectations: []*Expectation{},
-		Timing: Timing{CoreCount: runtime.GOMAXPROCS(0), IsLockstep: options.IsLockstep, BlockIntervalMs: options.BlockInterval.Milliseconds()},
+		Timing: Timing{
+			CoreCount: runtime.GOMAXPROCS(0), IsLockstep: options.IsLockstep,
+			BlockIntervalMs: options.BlockInterval.Milliseconds(),
+		},
 	}
 }
 
@@ -66,7 +69,7 @@ func (r *Report) WriteText(output io.Writer) {
 	fmt.Fprintln(output)
 	r.Report.WriteText(output)
 	if len(r.Violations) > 0 && r.NodeCount > r.Timing.CoreCount && !r.Timing.IsLockstep {
-		fmt.Fprintln(output, "\nThe nodes shared cores. If a payout was late, --lockstep shows whether it is also late with unlimited time.")
+		fmt.Fprintln(output, "\nThe nodes shared cores. If a payout was late, --lockstep shows whether that was the cause.")
 	}
 }
 

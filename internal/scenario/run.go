@@ -91,7 +91,11 @@ func Run(ctx context.Context, trace *workload.Trace, options Options) (_ *Report
 	if err := r.completeReport(ctx); err != nil {
 		return nil, err
 	}
-	return r.report, nil
+	if len(r.report.Violations) > 0 {
+		return r.report, nil
+	}
+	// The data of a hundred nodes takes gigabytes, and each node can recompute it from the ledger.
+	return r.report, devnet.RunOnNodes(r.cluster.Nodes(), (*devnet.Node).WipeData)
 }
 
 func (r *runner) startNetwork(ctx context.Context) (err error) {

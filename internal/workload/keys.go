@@ -23,7 +23,8 @@ const (
 
 // DeriveKey returns a test key. Anyone who knows seed can compute it, so it must never hold real funds.
 func DeriveKey(seed uint64, role Role, index int) *ledger.PrivateKey {
-	digest := ledger.ComputeDigest("kaldera/test-key", "", codec.AppendUint(nil, seed), []byte(role), codec.AppendUint(nil, uint64(index)))
+	seedBytes, indexBytes := codec.AppendUint(nil, seed), codec.AppendUint(nil, uint64(index))
+	digest := ledger.ComputeDigest("kaldera/test-key", "", seedBytes, []byte(role), indexBytes)
 	return ledger.NewPrivateKey(ledger.Seed(digest))
 }
 

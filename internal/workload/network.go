@@ -82,6 +82,16 @@ func (n *Network) OwnerKey(node int) *ledger.PrivateKey { return n.ownerKeys[nod
 // SigningKey returns the first signing key of a node.
 func (n *Network) SigningKey(node int) *ledger.PrivateKey { return n.signingKeys[node] }
 
+// FindGenesisOperator returns a node's entry in the exchange genesis, or nil if it has none.
+func (n *Network) FindGenesisOperator(node int) *protocol.GenesisOperator {
+	for index, operator := range n.Exchange.Operators {
+		if operator.SigningKey == n.SigningKey(node).PublicKey() {
+			return &n.Exchange.Operators[index]
+		}
+	}
+	return nil
+}
+
 // DeriveReplacementKey returns the signing key that a replace_key line registers.
 func (n *Network) DeriveReplacementKey(line *Line) *ledger.PrivateKey {
 	return DeriveKey(n.Seed, RoleSigning, int(line.Block)*NodesMax+line.Node)

@@ -1,8 +1,6 @@
 package workload
 
 import (
-	"slices"
-
 	"github.com/kaldera-market/kaldera/client"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -43,7 +41,7 @@ func NewTranslator(network *Network) *Translator {
 	}
 	for node := range NodesMax {
 		key := network.SigningKey(node)
-		if slices.ContainsFunc(network.Exchange.Operators, func(o protocol.GenesisOperator) bool { return o.SigningKey == key.PublicKey() }) {
+		if network.FindGenesisOperator(node) != nil {
 			t.operators = append(t.operators, &operator{owner: network.OwnerKey(node), signingKey: key})
 		}
 	}
@@ -99,12 +97,14 @@ func (t *Translator) buildTraderOperations(line *Line) []ledger.Operation {
 	switch line.Op {
 	case OpOrder:
 		return protocol.WrapOperations(protocol.PlaceOrder{
-			ID: line.ID, Market: line.Market, Side: line.Side, TimeInForce: line.TimeInForce, Price: line.Price, Quantity: line.Quantity,
+			ID: line.ID, Market: line.Market, Side: line.Side, TimeInForce: line.TimeInForce,
+			Price: line.Price, Quantity: line.Quantity,
 		})
 	case OpCancel:
 		return protocol.WrapOperations(protocol.CancelOrder{ID: line.ID})
 	case OpWithdraw:
-		return protocol.WrapOperations(protocol.Withdraw{Asset: line.Asset, Amount: line.Amount, To: t.network.TraderKey(line.Trader).Address()})
+		recipient := t.network.TraderKey(line.Trader).Address()
+		return protocol.WrapOperations(protocol.Withdraw{Asset: line.Asset, Amount: line.Amount, To: recipient})
 	default:
 		return []ledger.Operation{{Transfer: line.NewTransfer(t.network.Custody)}}
 	}

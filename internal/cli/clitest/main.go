@@ -14,6 +14,10 @@ func RunMain(m *testing.M) {
 	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
 		os.Exit(cli.Run(os.Args[1:], os.Stdout, os.Stderr))
 	}
+	// Otherwise a data race in a child process would only appear in its log.
+	if err := os.Setenv("GORACE", "halt_on_error=1"); err != nil {
+		panic(err)
+	}
 	m.Run()
 }
 
