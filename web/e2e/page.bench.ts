@@ -1,4 +1,5 @@
 // Times the page of a running node: KALDERA_NODE=http://127.0.0.1:8700 npm run bench
+// Set KALDERA_ADDRESS to include the balances and orders of that account.
 
 import { generateKey } from "@kaldera/client";
 import type { Page } from "playwright-core";
@@ -8,6 +9,12 @@ import { openPage, PASSPHRASE } from "./browser.js";
 const NODE_URL = process.env.KALDERA_NODE ?? "http://127.0.0.1:8700";
 const REPEAT_COUNT = 5;
 const BLOCK_COUNT = 20;
+
+/** Viewing an account needs only the name of its storage entry. */
+const localStorage = process.env.KALDERA_ADDRESS
+  ? [{ name: `kaldera.key.${process.env.KALDERA_ADDRESS}`, value: "" }]
+  : [];
+const storageState = { cookies: [], origins: [{ origin: NODE_URL, localStorage }] };
 
 function printSamples(name: string, samples: number[]): void {
   const sorted = samples.toSorted((left, right) => left - right).map(Math.round);
@@ -27,7 +34,7 @@ async function measureLoad(page: Page): Promise<number> {
 test.each(["trade", "custody", "operators"])("load of the %s view", async (view) => {
   const samples = { cold: [] as number[], cached: [] as number[] };
   for (let index = 0; index < REPEAT_COUNT; index++) {
-    const { page } = await openPage(`${NODE_URL}/#/${view}`);
+    const { page } = await openPage(`${NODE_URL}/#/${view}`, { storageState });
     samples.cold.push(await measureLoad(page));
     await page.reload({ waitUntil: "commit" });
     samples.cached.push(await measureLoad(page));
@@ -38,7 +45,7 @@ test.each(["trade", "custody", "operators"])("load of the %s view", async (view)
 });
 
 test("update of the trade view", async () => {
-  const { page } = await openPage(NODE_URL);
+  const { page } = await openPage(NODE_URL, { storageState });
   await page.addInitScript(instrumentWebSocket);
   await page.goto(NODE_URL);
   await measureLoad(page);

@@ -58,7 +58,7 @@ test("a trader deposits, trades and withdraws", async () => {
   await app.openView("Custody");
   await expect
     .poll(() => app.readRows("Next payouts"))
-    .toEqual([expect.stringContaining("20.000 COIN | Being signed")]);
+    .toEqual([expect.stringContaining("20.000 COIN | In a batch, position 1")]);
   await app.openView("Lookup");
   await app.page.getByRole("search").getByRole("textbox").fill(` ${transactionId.toUpperCase()} `);
   await app.findButton("Look up").click();

@@ -35,10 +35,7 @@ export interface OrderParams {
 }
 
 /** Returns undefined if the node lacks the record that the operation created. */
-type OutcomeConverter<T> = (
-  outcome: wire.OperationOutcome,
-  lookup: wire.TransactionLookup,
-) => T | undefined | Promise<T | undefined>;
+type OutcomeConverter<T> = (outcome: wire.OperationOutcome, lookup: wire.TransactionLookup) => T | undefined;
 
 /**
  * Adds the methods that sign. Each CCXT method resolves once a block has applied its operation, and
@@ -87,10 +84,7 @@ export class TradingClient extends AccountClient {
 
   async cancelOrder(id: string): Promise<Order> {
     await this.loadNetwork(); // Every method awaits this once, so that concurrent calls keep their order.
-    return this.#executeOperation({ kind: "cancel_order", id: parseOrderId(id) }, async () => {
-      const lookup = await this.api.findOrder(this.address, id);
-      return lookup && convertOrder(lookup.order, lookup);
-    });
+    return this.#executeOperation({ kind: "cancel_order", id: parseOrderId(id) }, extractOrder);
   }
 
   async cancelAllOrders(symbol?: string): Promise<Finality> {
@@ -168,7 +162,7 @@ export class TradingClient extends AccountClient {
       // A fork that reorders the block can turn a rejection into a success, so only a final one is reported.
       if (outcome?.status !== "applied" && !lookup.inclusion.final) return undefined;
       if (outcome?.status === "rejected" && !isRejectionResult(outcome)) throw convertRejection(outcome, lookup.id);
-      const result = outcome && (await convertOutcome(outcome, lookup));
+      const result = outcome && convertOutcome(outcome, lookup);
       if (result === undefined && lookup.inclusion.final && lookup.history.complete) {
         throw new KalderaError(`the node has no result of transaction ${lookup.id}: ${lookup.summary}`);
       }

@@ -29,8 +29,11 @@ export function PayoutStatus({ payout }: { payout: wire.Payout }): VNode {
         Paid
       </OutcomeBadge>
     );
-  if (payout.status === "sealed") return <Badge tone="warning">Being signed</Badge>;
+  const position = payout.queue_position && `, position ${formatInteger(payout.queue_position)}`;
   return (
-    <Badge tone="neutral">Queued{payout.queue_position && `, position ${formatInteger(payout.queue_position)}`}</Badge>
+    <Badge tone="neutral">
+      {payout.status === "sealed" ? "In a batch" : "Queued"}
+      {position}
+    </Badge>
   );
 }

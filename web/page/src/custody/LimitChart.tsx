@@ -53,7 +53,7 @@ function addSeries(chart: IChartApi): { chart: IChartApi; limit: ISeriesApi<"Lin
   chart.applyOptions({
     handleScroll: false,
     handleScale: false,
-    rightPriceScale: { scaleMargins: { top: 0.12, bottom: 0 } },
+    rightPriceScale: { scaleMargins: { top: 0.12, bottom: 0.04 } },
     timeScale: { fixLeftEdge: true, fixRightEdge: true, lockVisibleTimeRangeOnResize: true },
   });
   const common = {

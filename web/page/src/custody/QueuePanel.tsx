@@ -18,9 +18,9 @@ export function QueuePanel(): VNode {
         {({ batches: [oldestBatch], ...queue }) => (
           <>
             <dl class="statistics">
-              <Detail label="Limit refunds queued">{formatInteger(queue.limit_refund_count)}</Detail>
-              <Detail label="Withdrawals queued">{formatInteger(queue.withdrawal_count)}</Detail>
-              <Detail label="In batches">{formatInteger(queue.sealed_count)}</Detail>
+              <Detail label="Payouts in batches">{formatInteger(queue.sealed_count)}</Detail>
+              <Detail label="Refunds awaiting a batch">{formatInteger(queue.limit_refund_count)}</Detail>
+              <Detail label="Withdrawals awaiting a batch">{formatInteger(queue.withdrawal_count)}</Detail>
               <Detail label="Age of oldest batch">
                 {oldestBatch ? formatCount(queue.height - oldestBatch.sealed_height, "block") : MISSING_VALUE}
               </Detail>
