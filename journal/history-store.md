@@ -1,0 +1,67 @@
+# The history store
+
+**Problem.** The API must list trades, orders, deposits and payouts of past blocks, exactly, across forks. The store may
+never delay a signature, must survive a full or corrupt disk, and must take 30,000 operations a block on a node with two cores.
+
+## Design choices
+
+These were made on paper. The alternatives were not built.
+
+| Question | Choice | Rejected, and why |
+|---|---|---|
+| Forks | Non-final blocks stay in memory as sorted keys; only final blocks are written | Writing at once with an undo list needs that list on disk too, for a crash during a fork |
+| Gaps | Records are immutable and keyed by height, and candles merge commutatively, so blocks can be written in any order | Updating a payout's status in place would force a backfill to finish before the head is indexed |
+| Retention | Keys start with a class and a segment of heights; deleting a segment is one range tombstone | Keys that start with the account need a scan of everything to expire. The price is one seek for each segment in a lookup by id |
+| Events for a gap | A private replay from the newest older snapshot | Events are outside the state hash, so a peer's copy could not be verified |
+| Attestations | Signed on demand from the stored checkpoints | Ed25519 is deterministic, so storing them adds nothing |
+
+**A full disk.** Pebble 2.1.7 calls `Logger.Fatalf` when a commit or a manifest write fails (`db.go`, `version_set.go`), and by
+default on any corrupt block (`event.go`). Either would end the signer. The store therefore gives Pebble a file system that
+repeats a failed write until it succeeds, and turns corruption into a rebuild.
+
+**A bug that the full-disk test found.** The first version (aa20719) had a bounded queue between the indexer and the disk, and a
+separate bound on the blocks readable in memory. A block that the queue had dropped but that memory still held counted as
+present, so it was neither saved nor backfilled. d85d44d removed the queue: the writer now saves from the readable blocks.
+
+## Cost of a large block
+
+`go test ./internal/history -run - -bench Store/30000 -benchtime 60x -cpu 2 -benchmem`: every operation replaces an order,
+which makes three keys. Three alternating rounds on a shared 32-core machine with a load average of 40 to 70, so CPU time is
+more reliable than the delays. CPU time includes the generation of the events, about 6%.
+
+| Variant | CPU ms a block | Until readable, ms | Lookup of a random id, µs | Allocated, MB a block |
+|---|---|---|---|---|
+| First version | 415, 408, 408 | 123, 127, 114 | 309, 426, 315 | 126 |
+| A: compact level 0 at 16 sublevels instead of 4 | 298, 302, 307 | 121, 126, 119 | 866, 861, 904 | 125 |
+| B: compare an 8-byte key prefix first when sorting | 362, 426, 398 | 88, 113, 103 | 314, 457, 389 | 131 |
+| C: size the key arena up front | 381, 418, 391 | 105, 120, 115 | 278, 300, 344 | 89 |
+| A, B and C | 266, 267, 279 | 86, 84, 77 | 861, 825, 768 | 90 |
+
+The first profile had compaction at 48% and sorting at 11%. B and C are kept (2cb601b); alone, each is barely outside the noise in CPU
+time. A (80cf3f7, removed by 0c35be7) saves 110 ms in 3 s, under 4% of a core, and costs 0.5 ms for each lookup. It loses from about 70
+lookups a second on. The disk takes 175 bytes for each such operation.
+
+## Cost of a small block
+
+A profile of 100 nodes on one machine gave history 13% of a node, and goroutine wake-ups looked like the cause. So c27675f
+woke the writer only for every sixteenth block. Two devnets of 8 nodes with 300 ms blocks ran side by side, for three periods of 24 s:
+
+| Writer | CPU ms of the whole node for each block |
+|---|---|
+| Every block | 8.06, 8.80, 8.24 |
+| Every sixteenth block | 8.25, 8.53, 7.96 |
+
+The guess was wrong, or the gain is below the noise, and a crash would lose more blocks. 7c781ab removed it. In the benchmark
+a block of 69 replacements costs 1.0 to 1.6 ms of CPU, compaction included: 0.05% of a core at 3 s blocks.
+
+## Mass refunds
+
+In `refund-storm` with 100 nodes on 8 cores, indexing the eviction block took 95 ms of a node's 373 ms, and the fast nodes' indexing
+took the cores that the slow nodes needed to sign. Since 721e8c7 a block that seals 8 or more batches is indexed after the next
+block arrives or 1 s has passed. That change's own gain was not measured.
+
+## Not solved
+
+- A backfill needs a second copy of the state, and after a snapshot load on an empty disk it replays from genesis.
+- A lookup that misses reads one block of each level in each segment. Bloom filters would need a key comparer that splits off the position.
+- The longest benchmark wrote 315 MB. A store at its full 32 GiB has not been timed; retention is tested with a budget of 300 KiB.
