@@ -11,7 +11,7 @@ import { computeDigest, encodeUint } from "../client/src/ledger/codec.js";
 const EXECUTABLE = join(import.meta.dirname, "../../bin/kaldera");
 
 /** With four nodes, the threshold survives the loss of one. */
-export const NODE_COUNT = 4;
+export const SIGNER_COUNT = 4;
 /** The timeout only guards against a hang. */
 export const WAIT_OPTIONS = { timeout: 60_000, interval: 100 };
 
@@ -51,7 +51,7 @@ export class Devnet {
   async startProcesses(): Promise<void> {
     this.directory = await mkdtemp(join(tmpdir(), "kaldera-e2e-"));
     const readJson = async (name: string) => JSON.parse(await readFile(join(this.directory, name), "utf8"));
-    this.#spawnCommand("devnet", `--nodes=${NODE_COUNT}`, `--dir=${this.directory}`, "--traffic=false");
+    this.#spawnCommand("devnet", `--nodes=${SIGNER_COUNT}`, `--dir=${this.directory}`, "--traffic=false");
     this.manifest = await vi.waitFor(() => readJson("devnet.json"), WAIT_OPTIONS);
     this.#seed = BigInt((await readJson("kaldera-network.json")).seed);
     await this.killLedger();

@@ -2,7 +2,7 @@ import { AxeBuilder } from "@axe-core/playwright";
 import { generateKey } from "@kaldera/client";
 import { beforeAll, expect, test } from "vitest";
 import { openPage, PASSPHRASE } from "./browser.js";
-import { NODE_COUNT, registerDevnet, runCommand } from "./devnet.js";
+import { SIGNER_COUNT, registerDevnet, runCommand } from "./devnet.js";
 
 const devnet = registerDevnet();
 
@@ -164,7 +164,7 @@ test("every operator's weight, lag and hash agreement are shown", async () => {
   await app.openView("Operators");
   await devnet.stepUntilSettled(app.waitForText("0 different, 0 unknown"));
   expect(await app.readRows("Bonded operators")).toEqual(
-    Array(NODE_COUNT).fill(expect.stringMatching(/\| \d+\.\d\d% \|.*\| \d+ blocks? \|.*Agrees at \d+/)),
+    Array(SIGNER_COUNT).fill(expect.stringMatching(/\| \d+\.\d\d% \|.*\| \d+ blocks? \|.*Agrees at \d+/)),
   );
 });
 
