@@ -18,6 +18,10 @@ type Outbox struct {
 	summary
 	queue *queue
 	undo  *Undo
+	// newRefunds holds the current block's limit refunds until Seal, which puts most of them into
+	// batches at once. newRefundsEnd is the entry sequence number after the last of them.
+	newRefunds    []Payout
+	newRefundsEnd uint64
 }
 
 // summary is the state outside the queue. An Undo keeps a copy of it.
@@ -78,11 +82,13 @@ func (o *Outbox) HasCapacity(owner ledger.Address, queueMax uint64) bool {
 // Enqueue queues a withdrawal or a deposit refund. Each owner has one payout in a round, and a new
 // payout never joins the round in progress, so every round ends and no payout starves.
 func (o *Outbox) Enqueue(payout Payout) {
-	o.insertEntry(payout, max(o.round, o.queue.findLastRound(payout.Owner))+1)
+	o.insertEntry(&entry{Payout: payout, sequence: o.nextEntrySequence, round: max(o.round, o.queue.findLastRound(payout.Owner)) + 1})
+	o.nextEntrySequence++
+	o.unpaid[payout.Asset] += payout.Amount
 }
 
 // EnqueueLimitRefunds queues the refunds of one eviction behind those of earlier evictions,
-// largest first. It sorts refunds in place.
+// largest first. It sorts refunds in place and keeps the slice. Seal must follow in the same block.
 func (o *Outbox) EnqueueLimitRefunds(refunds []Payout) {
 	slices.SortFunc(refunds, func(a, b Payout) int {
 		if a.Amount != b.Amount {
@@ -90,15 +96,22 @@ func (o *Outbox) EnqueueLimitRefunds(refunds []Payout) {
 		}
 		return slices.Compare(a.ID[:], b.ID[:])
 	})
-	for _, refund := range refunds {
-		o.insertEntry(refund, 0)
+	o.queueNewRefunds()
+	for index := range refunds {
+		o.unpaid[refunds[index].Asset] += refunds[index].Amount
 	}
+	o.nextEntrySequence += uint64(len(refunds))
+	o.newRefunds, o.newRefundsEnd = refunds, o.nextEntrySequence
 }
 
-func (o *Outbox) insertEntry(payout Payout, round uint64) {
-	e := &entry{Payout: payout, sequence: o.nextEntrySequence, round: round}
-	o.nextEntrySequence++
-	o.unpaid[payout.Asset] += payout.Amount
+func (o *Outbox) queueNewRefunds() {
+	for index, refund := range o.newRefunds {
+		o.insertEntry(&entry{Payout: refund, sequence: o.newRefundsEnd - uint64(len(o.newRefunds)-index)})
+	}
+	o.newRefunds = nil
+}
+
+func (o *Outbox) insertEntry(e *entry) {
 	o.queue.insert(e)
 	o.undo.inserted = append(o.undo.inserted, e)
 }

@@ -39,9 +39,10 @@ func (o *Outbox) Seal(request SealRequest) []*Batch {
 		request.AuthorityVersion++
 		request.Authority, request.NextAuthority = request.NextAuthority, nil
 	}
-	for o.queue.limitRefunds.Len() >= o.countFreeSlots() {
-		o.appendBatch(request, o.dequeuePayouts(o.countFreeSlots()))
+	for o.queue.limitRefunds.Len()+len(o.newRefunds) >= o.countFreeSlots() {
+		o.appendBatch(request, o.takeLimitRefunds(o.countFreeSlots()))
 	}
+	o.queueNewRefunds()
 	for budget := ledger.TransfersPerBlockMax; o.countOutstandingTransfers() < outstandingTransfersMax; {
 		freeSlots := o.countFreeSlots()
 		count := min(budget, freeSlots, len(o.queue.byID))
@@ -72,6 +73,16 @@ func (o *Outbox) countOutstandingTransfers() int {
 		count += len(batch.Payouts)
 	}
 	return count
+}
+
+// takeLimitRefunds removes count limit refunds: the queued ones, and then those of this block.
+func (o *Outbox) takeLimitRefunds(count int) []Payout {
+	queued := o.dequeuePayouts(min(count, o.queue.limitRefunds.Len()))
+	taken := slices.Clip(o.newRefunds[:count-len(queued)])
+	if o.newRefunds = o.newRefunds[len(taken):]; len(queued) == 0 {
+		return taken
+	}
+	return append(queued, taken...)
 }
 
 // dequeuePayouts removes count payouts, limit refunds first. The other slots alternate between the
