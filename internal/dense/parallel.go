@@ -11,6 +11,10 @@ import (
 //
 // Workers take ranges from a shared counter, so a core that is busy elsewhere delays nothing.
 func ProcessInParallel(count, rangeLength int, process func(first, end int)) {
+	if count <= rangeLength {
+		process(0, count)
+		return
+	}
 	var takenCount atomic.Int64
 	processRanges := func() {
 		for {

@@ -2,6 +2,7 @@ package merkle
 
 import (
 	"crypto/sha256"
+	"slices"
 
 	"github.com/kaldera-market/kaldera/codec"
 	"github.com/kaldera-market/kaldera/internal/dense"
@@ -77,18 +78,17 @@ func (t *Tree) ComputeRoot(leafCount int, appendLeaf AppendLeaf) ledger.Hash {
 }
 
 func (t *Tree) hashBuckets(buckets []uint32, leafCount int, appendLeaf AppendLeaf) {
-	preimage, leaf := make([]byte, 0, 512), make([]byte, 0, 128)
+	preimage := make([]byte, 0, 512)
 	for position, bucket := range buckets {
 		if ahead := position + prefetchDistance; ahead < len(buckets) && t.PrefetchLeaves != nil {
 			t.PrefetchLeaves(int(buckets[ahead])*leavesPerBucket, leavesPerBucket)
 		}
 		preimage = append(preimage[:0], prefixBucket)
 		for offset := range leavesPerBucket {
-			leaf = leaf[:0]
+			preimage = append(preimage, 0)
 			if index := int(bucket)*leavesPerBucket + offset; index < leafCount {
-				leaf = appendLeaf(leaf, index)
+				preimage = setLeafLength(appendLeaf(preimage, index), len(preimage))
 			}
-			preimage = codec.AppendBytes(preimage, leaf)
 		}
 		var hash ledger.Hash
 		if len(preimage) > 1+leavesPerBucket {
@@ -96,6 +96,16 @@ func (t *Tree) hashBuckets(buckets []uint32, leafCount int, appendLeaf AppendLea
 		}
 		t.levels[0].hashes[bucket] = hash
 	}
+}
+
+// setLeafLength replaces the byte before preimage[start:] with the length of that leaf.
+func setLeafLength(preimage []byte, start int) []byte {
+	length := len(preimage) - start
+	if length >= 0x80 {
+		return slices.Replace(preimage, start-1, start, codec.AppendCount(nil, length)...)
+	}
+	preimage[start-1] = byte(length)
+	return preimage
 }
 
 func (t *Tree) hashNodes(nodes []uint32, depth int) {

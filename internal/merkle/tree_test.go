@@ -2,6 +2,7 @@ package merkle
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -31,7 +32,7 @@ func TestRootIsAnInjectiveFunctionOfTheNonEmptySlots(t *testing.T) {
 		array := sparseArray{}
 		for range 30 {
 			for _, index := range rapid.SliceOfN(rapid.SampledFrom([]int{0, 1, 3, 4, 16, 17, 64, 255, 256, 1_999}), 0, 4).Draw(t, "indexes") {
-				if array[index] = rapid.SampledFrom([]string{"", "", "a", "aa", "\x00", "\x01a"}).Draw(t, "leaf"); array[index] == "" {
+				if array[index] = rapid.SampledFrom([]string{"", "", "a", "aa", "\x00", "\x01a", strings.Repeat("a", 128)}).Draw(t, "leaf"); array[index] == "" {
 					delete(array, index)
 				}
 				tree.MarkDirty(index)
@@ -64,5 +65,20 @@ func TestComputeRootEncodesOnlyDirtyBuckets(t *testing.T) {
 	})
 	if encodedCount != leavesPerBucket {
 		t.Errorf("encoded %d leaves after one change, expected %d", encodedCount, leavesPerBucket)
+	}
+}
+
+func TestParallelHashingEqualsHashingOneSlotAtATime(t *testing.T) {
+	const leafCount = 40 * hashesPerTask
+	var tree Tree
+	var root ledger.Hash
+	array := sparseArray{}
+	for index := 0; index < leafCount; index += 3 {
+		array[index] = fmt.Sprint(index)
+		tree.MarkDirty(index)
+		root = tree.ComputeRoot(leafCount, array.appendLeaf)
+	}
+	if actual := array.computeRootFromScratch(); actual != root {
+		t.Errorf("root is %s, expected %s", actual, root)
 	}
 }
