@@ -88,6 +88,10 @@ func (r *Reader) ReadBool() bool {
 
 // ReadUint reads a minimal unsigned varint.
 func (r *Reader) ReadUint() uint64 {
+	if r.offset < len(r.input) && r.input[r.offset] < 0x80 { // Most fields of a block take one byte.
+		r.offset++
+		return uint64(r.input[r.offset-1])
+	}
 	value, size := binary.Uvarint(r.input[r.offset:])
 	if size <= 0 || (size > 1 && r.input[r.offset+size-1] == 0) {
 		r.Failf("varint is truncated, too large or not minimal")

@@ -1,0 +1,26 @@
+package dense
+
+import (
+	"math/rand/v2"
+	"testing"
+)
+
+// BenchmarkCacheMiss times one load from 256 MiB, which is about the size of a million accounts and orders.
+func BenchmarkCacheMiss(b *testing.B) {
+	const lineCount = 1 << 22
+	lines, order := make([][8]int, lineCount), rand.New(rand.NewPCG(1, 2)).Perm(lineCount)
+	for position, line := range order {
+		lines[line][0] = order[(position+1)%lineCount]
+	}
+	b.Run("dependent", func(b *testing.B) {
+		for line := order[0]; b.Loop(); {
+			line = lines[line][0]
+		}
+	})
+	b.Run("prefetched", func(b *testing.B) {
+		for position, line := 0, order[0]; b.Loop(); position++ {
+			Prefetch(&lines[order[(position+64)%lineCount]])
+			line = lines[line][0]
+		}
+	})
+}
