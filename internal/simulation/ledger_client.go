@@ -64,7 +64,8 @@ func (p *process) scheduleNextBlock(current *stream) {
 			p.scheduleNextBlock(current)
 		}
 	}
-	p.scheduleAfter(1+p.node.blockDelayMs, func() { p.handleInput(applyNextBlock) })
+	p.delayedUntilMs = p.nowMs + p.node.blockDelayMs
+	p.scheduleAt(p.delayedUntilMs+1, func() { p.handleInput(applyNextBlock) })
 }
 
 func (p *process) submitTransactions(submission replica.Submission) {

@@ -28,6 +28,8 @@ type process struct {
 	stream      *stream
 	identityKey ledger.PublicKey
 	wakeAtMs    uint64
+	// delayedUntilMs ends the delay of the block in progress, which a repair does not shorten.
+	delayedUntilMs uint64
 	// submittedAtMs holds the time of the last submission of each custody sequence number.
 	submittedAtMs map[uint64]uint64
 

@@ -36,7 +36,7 @@ func (c *checker) checkProgress() {
 	}
 	c.working = c.working[:0]
 	for _, n := range c.nodes {
-		if n.process == nil {
+		if n.process == nil || n.process.delayedUntilMs > c.nowMs {
 			continue
 		}
 		if status := n.process.replica.GetStatus(); status.State == replica.Live && status.Head == c.reference.Head() {
