@@ -1,0 +1,56 @@
+# The default price feed
+
+## Problem
+
+A node with no price URL reports prices from the exchange's own trades. All such nodes compute nearly the same value, so the median
+over signers protects nothing: whoever moves this feed moves the limit. A sustained sell-off must lower it. A burst of wash trades,
+wash trades in a thin market and an eviction must not move it, also directly after a restart, when the window is empty.
+
+## Rules and what each one gains
+
+The base is the median of per-block average prices over 60 final blocks. `TestManipulationDoesNotMoveTheFeed` plays each pattern for
+300 blocks at 1/100 and at 100 times the true price. Each row below disables one rule and reruns it.
+
+| Variant | Patterns that set the feed to the false price | After blocks |
+|---|---|---|
+| Median that skips thin blocks, nothing else | A burst; two accounts; a chain of accounts; tokens returned by transfer or through the other market | 1 |
+| All rules but the padding to 41 samples | A burst | 1 |
+| All rules but the thin-block minimum | Dust between rare real trades | 24 |
+| All rules but the net volume | Two accounts; a chain of accounts; both ways of returning tokens | 21 |
+| Net volume counted within the market only | Both ways of returning tokens | 21 |
+| Net volume at any price (`4c8146c`) | Wash trades between rare real trades | 27 |
+| All rules (`e64e621`) | None | |
+
+The first five rows were run on the version before `e64e621`, without the last pattern.
+
+The first row is the obvious design, and in an idle market it is no defence: skipping thin blocks leaves the attacker's blocks as the only
+samples. Padding with the reference price fixes the duration. It also makes a restart need no special case, since an empty window is an idle market.
+
+Volume thresholds do not stop a patient attacker, because gross volume costs only fees. The sum of the accounts' net gains of a token
+cannot exceed what the attacker owns, whatever the number of accounts, so the feed requires that instead. A count of distinct traders
+was not built: accounts are nearly free.
+
+**Wrong guess.** The first version checked the two conditions separately, and passed every test that existed. In a thin market, though, real traders
+supply the net volume while wash trades supply the median. A test of that moved the feed 100-fold with 0.04% of the collateral. Now each account's
+net purchase supports only its own average purchase price.
+
+## Cost
+
+| Situation | Blocks until the feed follows |
+|---|---|
+| The price halves in an active market | 30 |
+| The same when one market maker buys everything | Halfway after 30, fully after 60 |
+| The price halves after a restart | 21 |
+
+The second row is the price of the last fix; before it, that case also took 30 blocks. Finality and the heartbeat interval add up to 13 blocks.
+
+`go test ./internal/pricefeed -bench Feed`, 1,000 trades a block among 100,000 traders, three runs on a loaded AMD EPYC: 0.60, 0.81 and 0.89 ms
+to add a block; 20, 22 and 26 ms to compute prices, once per heartbeat and after the node's signatures have left. The second figure is a scan of 60,000
+accounts. It would be the first thing to make incremental if trades grew tenfold.
+
+## Limits
+
+- Someone who holds 1% of the collateral (0.25% for a fall) and trades with themselves for 21 blocks, in a market where nobody takes their mispriced orders, moves the feed. No
+  function of the trades can tell that from a real market.
+- A slow drift with less net volume than that in any 60 blocks is not followed.
+- The thresholds are judgments, not fitted to real trading data.

@@ -1,0 +1,65 @@
+# Deterministic simulation
+
+## Problem
+
+A scenario on 100 processes takes minutes and tries one order of events. The failures that matter need coincidences: a fork between a
+rotation and the batch behind it, a restart while a reply is lost. So every decision of a node lives in `internal/replica`, without I/O or a clock,
+and the simulation drives that code, the ledger and the auditor from a seed. A seed of about 100 blocks costs one CPU-second, or 27 with 100 nodes.
+Nodes' signatures are real; only the traders' are skipped.
+
+## Checking progress in every block
+
+"Everything is paid in the end" is too weak here, because recovery rounds repair nearly any bug at the cost of a block, and that block is the
+number that matters. The simulation therefore tracks which nodes were fault-free for a whole interval, and requires the batches to be in the mempool if
+those reach the threshold.
+
+Planted bugs showed that this was still too weak. Each is a compiler overlay on the real source, so no switch exists in production code.
+
+| Planted bug | Failed seeds of 20, first version | Now | Reported as |
+|---|---|---|---|
+| The ledger ignores anchors | 18 | 18 | P4: an orphaned batch is paid |
+| The ledger accepts a consumed sequence number | 18 | 20 | P4: a batch is paid again |
+| The payout queues are not rolled back | 18 | 19 | P5 |
+| Nodes ignore replacement blocks | 18 | 19 | A node refuses a block |
+| No recovery rounds | 1 | 7 | Liveness |
+| Signatures that arrive before their block are dropped | **0** | 20 | Liveness |
+| Collectors do not verify signatures | 10 | 9 | Liveness |
+| A syncing node signs | 20 | 20 | Directly |
+
+Eight collectors masked the dropped signatures: one of them nearly always saw the block first. The design claims that one working collector is enough, so the
+check now requires every working collector to submit. Redundancy also hid the missing recovery rounds while at most 50% of the messages were lost; loss now goes up to 100%.
+
+The first row is also the case for `wait_for_finality`: signing at the head is safe only because the ledger enforces anchors. With the setting, a payout takes 3 blocks instead of 1
+(`TestWaitingForFinalityTakesThreeBlocks`).
+
+## Failures and their causes
+
+No seed has exposed a defect in production code. Every failure was an error in the model or the checks. Seed numbers refer to the code of the time.
+
+| Seeds | Symptom | Cause | Change |
+|---|---|---|---|
+| 24 of the first 60 | P5: a heartbeat with a wrong hash | The node given a corrupt state sends a heartbeat before its peers' attestations arrive | That node is declared faulty to the auditor |
+| 63, 128 | Correct nodes suspect a divergence | The model assumed that one node never has a majority. Among 3 signers the weight cap allows 4/7 | The smallest set has 4 signers |
+| 257 | A batch behind a rotation is not pending | The old set regained its threshold 289 ms before the block, within the later batch's retry delay | A batch is required only if its rotation was |
+| 374, 497 | A corrupt node never notices | Simulated connections kept a replaced key, so the peer had no weight. The real transport authenticates again | The model does too |
+| 4321, 4893 | A working node does nothing | A repaired slow node was still inside its last delay | It counts as working after the delay |
+
+## The run of 10,000 seeds
+
+`kaldera simulate --seed S --seeds 2500` for S = 1, 2501, 5001 and 7501 at `d98ae4c`: 9,998 passed. The other two are the last row above, and pass since `d0948d8`.
+
+| Exercised | Count |
+|---|---|
+| Final blocks | 1,029,389 |
+| Payouts | 6,888,998 |
+| Rotations | 57,742 |
+| Evicted orders | 118,475 |
+| Batches required in the next block | 582,974 |
+| Batches required after an outage | 77,383 |
+| Snapshots loaded from peers | 39,249 |
+| Replays from genesis | 24,280 |
+
+## What it does not cover
+
+The node's runtime (TLS, HTTP, files, goroutines) is replaced by a model, and a simulated peer never serves a false snapshot. Most seeds have 4 to 13 signers, where
+most nodes are collectors; `--nodes 100` covers the other case at a higher cost. A run is too short to reach the bounds on buffers, which unit tests cover.
