@@ -31,7 +31,7 @@ func (e *InsufficientFundsError) Error() string {
 	if e.IsOnLedger {
 		location = "on the ledger"
 	}
-	return fmt.Sprintf("the request needs %s %s, but the account has %s %[2]s %[4]s",
+	return fmt.Sprintf("the request needs at least %s %s, but the account has %s %[2]s %[4]s",
 		protocol.FormatAmount(e.Required, e.Asset.Decimals), e.Asset.Symbol,
 		protocol.FormatAmount(e.Available, e.Asset.Decimals), location)
 }

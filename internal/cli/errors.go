@@ -101,7 +101,7 @@ func suggestFunding(shortage *client.InsufficientFundsError) string {
 	case shortage.IsOnLedger:
 		return "`kaldera balance` shows where your coins are; on a devnet, `kaldera faucet` gives more"
 	case shortage.Asset.IsCoin:
-		return "run `kaldera deposit " + missing + "`, or cancel orders that hold coins (`kaldera orders`)"
+		return "run `kaldera deposit " + missing + "` or more, or cancel orders that hold coins (`kaldera orders`)"
 	default:
 		return "buy " + missing + " with `kaldera order buy`, or cancel orders that hold tokens (`kaldera orders`)"
 	}
