@@ -1,0 +1,56 @@
+# API reads
+
+**Problem.** A node on two cores with 1,000,000 resting orders must answer book, balance and order reads at 5,000 a second with a p99
+under 10 ms, and the reads must not delay its signatures.
+
+**Method.** `scripts/bench-api` starts a ledger with 3 s blocks, three nodes and a million traders, and loads the node that is pinned to two
+cores. All three signatures are needed, so any delay of that node would show in the audit's payout latency. The generator is open-loop and checks each
+response. Its timer adds to every latency: `/v1/status` takes 7 µs in the node and shows as 1.2 ms at 480 requests a second.
+
+## Result
+
+Quiet 8-core machines, 120 operations a block, periods of 21 s. The two commits ran at the same time on two machines, not alternately, and differ also
+in other work on the node. Read figures are those of the slowest of the four routes.
+
+| p99, ms | Before tuning (0c35be7) | After (2d5f76d) |
+|---|---|---|
+| Reads alone | 2.6 | 2.0 |
+| 5,000 subscribers alone | 221 | 150 |
+| Reads, with the subscribers | 158, 215, 132 | 7.9, 5.0, 8.7 |
+| Subscribers, with the reads | 270, 376, 199 | 222, 203, 179 |
+
+Applying and signing a block took 1.17, 1.46 and 1.23 ms without load and 1.18, 1.06 and 1.07 ms with it. All 446 withdrawals were paid in the next block.
+
+We expected the size of the state to be the difficulty. It was not: reads alone met the target in the first version, and at 480 requests a second every route's median is within 0.5 ms
+of its median on a small devnet. The tail came from the fan-out to subscribers ([streams.md](streams.md)).
+
+## Handlers
+
+In a profile under load, system calls took 45% of the node, handlers with their encoding 23%, and the rest of huma 9%. No handler stood out, so only three were changed.
+`go test ./internal/server -run - -bench Routes -cpu 2`, alternately, without the socket:
+
+| Change | Route | Before, µs | After, µs |
+|---|---|---|---|
+| Cache the encoded book for each block (4afea82) | Book | 53, 47, 50 | 8.7, 7.7, 7.8 |
+| Answer for an open order from the state alone (4afea82) | One order | 16.9, 16.3, 15.9 | 15.9, 15.3, 14.4 |
+| Reuse Pebble iterators within a response (a742eae) | A page of payouts | 1,756, 1,747, 1,459 | 1,707, 1,333, 1,426 |
+
+The second change matters for the tail, not the cost. The lookup had queued for the one history worker, and in three loaded runs its p99 was 1.4 to 2.3 times that of the other reads;
+now they are equal. None of the three changed the node's total CPU time under load: 22.6 s before and 22.5 s after.
+
+The costliest route is a page of 100 attestations, at 2.2 ms, because it signs them. The rate limit charges it five times as much for each item as other lists.
+
+## A lock instead of a copy
+
+Reads take the chain's read lock, copy at most 1,000 items or levels of a side, and render after releasing it. So they wait while a block is applied. That is invisible at
+1 ms a block. At 30,000 operations a block it takes about 43 ms of every 3 s, which is more than 1% of the time and so sets the p99:
+
+| 30,000 operations a block, with bursts of three times that | p99, ms |
+|---|---|
+| Book, which the cache serves without the lock | 14 |
+| Balances, open orders, one order | 29, 29, 33 |
+| The slowest of those, with 100 subscribers (two periods) | 60, 68 |
+| Those subscribers, from the block's timestamp | 651, 442 |
+
+Both targets are missed at that load. Payouts still took 1 block (334 of 334). Removing the wait needs either a second state, which doubles the memory and the replay,
+or a versioned one, which puts a cost on every operation before the signature. Neither was built: signing is the main job, and the median stays at 0.5 ms.
