@@ -59,6 +59,8 @@ No seed has exposed a defect in production code. Every failure was an error in t
 | Snapshots loaded from peers | 39,249 |
 | Replays from genesis | 24,280 |
 
+`kaldera simulate --seeds 150 --nodes 100` at the same commit: all passed, with 10,635 batches required in the next block and no draw without a working collector.
+
 ## What it does not cover
 
 The node's runtime (TLS, HTTP, files, goroutines) is replaced by a model, and a simulated peer never serves a false snapshot. Most seeds have 4 to 13 signers, where

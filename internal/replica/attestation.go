@@ -11,7 +11,7 @@ import (
 const (
 	// attestationPeersPerBlock reaches 100 peers within attestationsPerMessageMax blocks.
 	attestationPeersPerBlock = 4
-	// attestationDelayMs is the time without a final block after which all other peers are served.
+	// attestationDelayMs is the time without a new block after which all other peers are served.
 	attestationDelayMs = 1_500
 )
 
@@ -21,7 +21,7 @@ type attestationSender struct {
 	signed        [attestationsPerMessageMax]protocol.Attestation
 	nextPeerIndex int
 	hasNewBlock   bool
-	// flushAtMs is attestationDelayMs after the last final block.
+	// flushAtMs is attestationDelayMs after the last block that the ledger produced or the replica applied.
 	flushAtMs uint64
 }
 

@@ -74,6 +74,17 @@ func TestLaggingNodeComparesAttestationsThatArriveEarly(t *testing.T) {
 	}
 }
 
+func TestSlowNodeSendsNoAttestationsBetweenFastBlocks(t *testing.T) {
+	n := newTestNetwork(t, 8)
+	n.produceBlocks(3)
+	slow := n.nodes[0]
+	slow.lagBlocks = 20
+	countBefore := slow.GetCounters().MessagesSent
+	if n.produceBlocks(20); slow.GetCounters().MessagesSent != countBefore {
+		t.Errorf("the node sent %d messages while it applied no block", slow.GetCounters().MessagesSent-countBefore)
+	}
+}
+
 func TestVerifyMajority(t *testing.T) {
 	genesis := replaytest.NewGenesis(4, 0)
 	checkpoint := protocol.Checkpoint{Height: 7, StateHash: ledger.Hash{1}}

@@ -90,7 +90,10 @@ func (r *Replica) AdvanceTime(nowMs uint64) { r.nowMs = max(r.nowMs, nowMs) }
 
 // ObserveLedgerHeight reports the height of the ledger's head, which may be above the applied blocks.
 func (r *Replica) ObserveLedgerHeight(height uint64) {
-	r.ledgerHeight, r.isLedgerHeightKnown = max(r.ledgerHeight, height), true
+	r.isLedgerHeightKnown = true
+	if height > r.ledgerHeight {
+		r.ledgerHeight, r.attestation.flushAtMs = height, r.nowMs+attestationDelayMs
+	}
 }
 
 // HandleLedgerConnect reports a new connection to the ledger, which may have lost its mempool.
