@@ -2,7 +2,6 @@ package exchange
 
 import (
 	"github.com/kaldera-market/kaldera/codec"
-	"github.com/kaldera-market/kaldera/internal/dense"
 	"github.com/kaldera-market/kaldera/internal/event"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -11,13 +10,11 @@ import (
 // computeHash returns the state hash. It commits to the genesis, the block and every field that a
 // snapshot encodes. Everything else in a State is derived from those fields.
 func (s *State) computeHash() ledger.Hash {
-	// In a small block each tree is too little work to divide, but the parts can run side by side.
-	parts := [...]func() ledger.Hash{s.accounts.computeRoot, s.book.ComputeRoot, s.outbox.ComputeHash, s.registry.ComputeHash}
-	var hashes [len(parts)]ledger.Hash
-	dense.ProcessInParallel(len(parts), 1, func(index, _ int) { hashes[index] = parts[index]() })
+	accountsRoot, ordersRoot := s.accounts.computeRoot(), s.book.ComputeRoot()
+	outboxHash, registryHash := s.outbox.ComputeHash(), s.registry.ComputeHash()
 	return ledger.ComputeDigest("kaldera/state", s.chainID,
 		s.genesisHash[:], codec.AppendUint(nil, s.checkpoint.Height), s.checkpoint.BlockHash[:], s.appendScalars(nil),
-		hashes[0][:], hashes[1][:], hashes[2][:], hashes[3][:])
+		accountsRoot[:], ordersRoot[:], outboxHash[:], registryHash[:])
 }
 
 // appendScalars appends the counters and the theft evidence.
