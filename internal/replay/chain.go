@@ -33,8 +33,9 @@ var (
 // Chain is the exchange state at the head of a verified chain of blocks. Apply needs exclusive
 // access; any number of calls of the other methods may run concurrently.
 type Chain struct {
-	genesis *protocol.Genesis
-	state   *exchange.State
+	genesis  *protocol.Genesis
+	producer ledger.Verifier
+	state    *exchange.State
 	// checkpoints holds height h at index h % checkpointCountMax, from oldestHeight to the head.
 	checkpoints  [checkpointCountMax]protocol.Checkpoint
 	oldestHeight uint64
@@ -45,7 +46,7 @@ func New(genesis *protocol.Genesis) (*Chain, error) {
 	if err := genesis.Validate(); err != nil {
 		return nil, fmt.Errorf("invalid genesis: %w", err)
 	}
-	return newChain(genesis, exchange.New(genesis)), nil
+	return newChain(genesis, exchange.New(genesis))
 }
 
 // Restore returns the chain whose head is the block of an untrusted snapshot, and treats that block
@@ -58,13 +59,17 @@ func Restore(genesis *protocol.Genesis, snapshot []byte) (*Chain, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newChain(genesis, state), nil
+	return newChain(genesis, state)
 }
 
-func newChain(genesis *protocol.Genesis, state *exchange.State) *Chain {
-	chain := &Chain{genesis: genesis, state: state, oldestHeight: state.Checkpoint().Height}
+func newChain(genesis *protocol.Genesis, state *exchange.State) (*Chain, error) {
+	producer, err := ledger.NewVerifier(genesis.ProducerKey)
+	if err != nil {
+		return nil, fmt.Errorf("invalid genesis: producer_key %s: %w", genesis.ProducerKey, err)
+	}
+	chain := &Chain{genesis: genesis, producer: producer, state: state, oldestHeight: state.Checkpoint().Height}
 	chain.recordHead()
-	return chain
+	return chain, nil
 }
 
 func (c *Chain) recordHead() {
@@ -83,7 +88,7 @@ func (c *Chain) Apply(encoded []byte) (*event.Block, error) {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidBlock, err)
 	}
 	hash := block.ComputeHash(c.genesis.ChainID)
-	if !c.genesis.ProducerKey.Verify(hash, block.Signature) {
+	if !c.producer.Verify(hash, block.Signature) {
 		return nil, fmt.Errorf("%w: block %d is not signed by producer %s of chain %q",
 			ErrInvalidBlock, block.Height, c.genesis.ProducerKey, c.genesis.ChainID)
 	}
