@@ -9,9 +9,6 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// reservedOperationsMax keeps a block of millions of empty operations from reserving gigabytes.
-const reservedOperationsMax = 1 << 18
-
 // executor applies one block to a State.
 type executor struct {
 	*State
@@ -76,12 +73,16 @@ func (x *executor) executeBlock() {
 
 func (x *executor) applyTransactions() {
 	x.reserveEvents()
-	decoder := instructionDecoder{x.events.Source.Transactions, x.custody, x.accounts, book.AccountID(x.accounts.count())}
+	decoder := instructionDecoder{
+		transactions: x.events.Source.Transactions, custody: x.custody, accounts: x.accounts,
+		accountCount: book.AccountID(x.accounts.count()), predictsAccesses: x.book.Len() >= prefetchOrdersMin,
+	}
 	decoder.decodeConcurrently(func(chunk []instruction) {
-		for index := -prefetchLead; index < len(chunk); index++ {
-			if x.prefetchAhead(chunk, index); index >= 0 {
-				x.applyInstruction(&chunk[index])
+		for index := range chunk {
+			if decoder.predictsAccesses {
+				x.prefetchAhead(chunk, index)
 			}
+			x.applyInstruction(&chunk[index])
 		}
 		x.events.OperationCount += len(chunk)
 	})
@@ -95,7 +96,6 @@ func (x *executor) reserveEvents() {
 	for index := range x.events.Source.Transactions {
 		operationCount += len(x.events.Source.Transactions[index].Operations)
 	}
-	operationCount = min(operationCount, reservedOperationsMax)
 	x.events.Orders = make([]event.Order, 0, operationCount+operationCount/8)
 	x.events.Trades = make([]event.Trade, 0, operationCount/16)
 }

@@ -37,7 +37,8 @@ type instructionDecoder struct {
 	accounts     *accountTable
 	// accountCount is the number of accounts before the block. Only those are resolved, so that the
 	// result does not depend on how far matching has got.
-	accountCount book.AccountID
+	accountCount     book.AccountID
+	predictsAccesses bool
 }
 
 // decodeConcurrently calls consume with all the instructions in ledger order. For a large block,
@@ -90,7 +91,7 @@ func (d instructionDecoder) resolveSenders(chunk []instruction) []instruction {
 		sender := &chunk[index].sender
 		if sender.account = d.accounts.find(sender.owner); sender.account >= d.accountCount {
 			sender.account = noAccount
-		} else {
+		} else if d.predictsAccesses {
 			chunk[index].predictAccesses()
 		}
 	}

@@ -59,6 +59,27 @@ func TestAccountsCreatedInALargeBlockCanTradeInIt(t *testing.T) {
 	}
 }
 
+// A book of this size is prefetched. The predictions name orders that are gone or never existed, and
+// a market that does not exist.
+func TestLargeBookToleratesWrongPredictions(t *testing.T) {
+	const orderCount = 10_000
+	network := newTestNetwork(t, replaytest.NewGenesis(3, 2))
+	var placements, replacements []ledger.IncludedTransaction
+	for id := range uint64(orderCount) {
+		ask := protocol.PlaceOrder{ID: id, Side: protocol.Sell, Price: unit + id, Quantity: unit}
+		placements = append(placements, network.NewOperations(alice, ask))
+		if id%10 == 0 {
+			replacements = append(replacements, network.NewOperations(alice, protocol.ReplaceOrder{ID: id, Order: ask},
+				protocol.CancelOrder{ID: id}, protocol.CancelOrder{ID: id}, protocol.PlaceOrder{Market: protocol.AllMarkets}))
+		}
+	}
+	network.applyBlock(placements...)
+	events := network.applyBlock(replacements...)
+	if count := network.chain.State().CountOrders(); count != orderCount-len(replacements) || len(events.Rejections) != 2*len(replacements) {
+		t.Errorf("found %d open orders and %d rejections after %d cancellations", count, len(events.Rejections), len(replacements))
+	}
+}
+
 func TestDustPayoutsDelayNeitherAWithdrawalNorARotation(t *testing.T) {
 	network := newTestNetwork(t, replaytest.NewGenesis(4, 2))
 	transactions := []ledger.IncludedTransaction{

@@ -6,25 +6,26 @@ import (
 )
 
 const (
+	// prefetchOrdersMin is the size from which the book no longer fits in a core's own cache. Below
+	// it, prefetching costs more than it saves.
+	prefetchOrdersMin = 1 << 13
 	// prefetchDistance is the number of instructions that take longer to apply than one cache miss.
 	prefetchDistance = 4
-	// prefetchLead is how far the first prefetch stage runs ahead of matching.
-	prefetchLead = 3 * prefetchDistance
 )
 
-// prefetchAhead runs one stage of book.Prediction for each of three instructions after index, which
-// may be as low as -prefetchLead. Their cache misses then overlap with matching. It modifies no state.
+// prefetchAhead runs one stage of book.Prediction for each of three instructions after index, so
+// that their cache misses overlap with matching. It modifies no state.
 func (s *State) prefetchAhead(chunk []instruction, index int) {
-	if ahead := index + prefetchLead; ahead < len(chunk) {
+	if ahead := index + 3*prefetchDistance; ahead < len(chunk) {
 		s.book.PrefetchEntries(&chunk[ahead].prediction)
 		if account := chunk[ahead].sender.account; account != noAccount {
 			s.accounts.prefetchBalances(int(account), 1)
 		}
 	}
-	if ahead := index + 2*prefetchDistance; ahead >= 0 && ahead < len(chunk) {
+	if ahead := index + 2*prefetchDistance; ahead < len(chunk) {
 		s.book.PrefetchRecords(&chunk[ahead].prediction)
 	}
-	if ahead := index + prefetchDistance; ahead >= 0 && ahead < len(chunk) {
+	if ahead := index + prefetchDistance; ahead < len(chunk) {
 		s.book.PrefetchNeighbours(&chunk[ahead].prediction)
 	}
 }
