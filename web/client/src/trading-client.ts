@@ -132,8 +132,9 @@ export class TradingClient extends AccountClient {
     const { catalog, chainId, custodyAddress } = await this.loadNetwork();
     const transfer = buildDeposit(custodyAddress, catalog.getAsset(code), amount, memo);
     // The ledger accepts a transfer to a halted exchange, which neither credits nor refunds it.
-    if ((await this.api.getStatus()).state === "halted")
+    if ((await this.api.getStatus()).state === "halted") {
       throw new TransactionFailed(`node ${this.pool.currentUrl} has halted, so the deposit was not sent`, "halted");
+    }
     return this.#sender.sendTransaction(chainId, LANE_TRANSFER, [transfer]);
   }
 

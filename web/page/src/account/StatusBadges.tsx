@@ -23,12 +23,13 @@ export function DepositStatus({ deposit }: { deposit: wire.Deposit }): VNode {
 }
 
 export function PayoutStatus({ payout }: { payout: wire.Payout }): VNode {
-  if (payout.status === "paid")
+  if (payout.status === "paid") {
     return (
       <OutcomeBadge tone="positive" inclusion={payout.payment}>
         Paid
       </OutcomeBadge>
     );
+  }
   const position = payout.queue_position && `, position ${formatInteger(payout.queue_position)}`;
   return (
     <Badge tone="neutral">

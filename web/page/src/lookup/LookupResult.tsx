@@ -39,13 +39,14 @@ export function LookupResult({ kind, id, owner = "" }: LookupResultProps): VNode
 
 function LookupDetails({ lookup }: { lookup: RecordLookup }): VNode {
   if ("payout" in lookup) return <PayoutDetails payout={lookup.payout} />;
-  if ("order" in lookup)
+  if ("order" in lookup) {
     return (
       <>
         <OrderDetails order={lookup.order} />
         {lookup.refund && <PayoutDetails payout={lookup.refund} />}
       </>
     );
+  }
   return (
     <>
       {lookup.operations.slice(0, OPERATIONS_SHOWN_MAX).map((outcome) => (

@@ -46,12 +46,13 @@ export function OutcomeDetails({
 }: {
   outcome: wire.OperationOutcome;
 }): VNode {
-  if (!deposit && !order && !payout)
+  if (!deposit && !order && !payout) {
     return (
       <Panel title={formatCode(kind)}>
         <p class="form">{summary}</p>
       </Panel>
     );
+  }
   return (
     <>
       {deposit && <DepositDetails deposit={deposit} />}

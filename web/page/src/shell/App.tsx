@@ -60,12 +60,13 @@ function CurrentView(): VNode {
   }, [view]);
   if (error) return <Notice tone="negative">This view failed to render; reload the page. {formatError(error)}</Notice>;
   if (!view) return <p class="placeholder">This page does not exist.</p>;
-  if (!network.value)
+  if (!network.value) {
     return (
       <p class="placeholder" aria-busy>
         Connecting to the node…
       </p>
     );
+  }
   return <view.Content argument={route.value.argument} />;
 }
 
