@@ -41,7 +41,7 @@ No seed has exposed a defect in production code. Every failure was an error in t
 | 24 of the first 60 | P5: a heartbeat with a wrong hash | The node given a corrupt state sends a heartbeat before its peers' attestations arrive | That node is declared faulty to the auditor |
 | 63, 128 | Correct nodes suspect a divergence | The model assumed that one node never has a majority. Among 3 signers the weight cap allows 4/7 | The smallest set has 4 signers |
 | 257 | A batch behind a rotation is not pending | The old set regained its threshold 289 ms before the block, within the later batch's retry delay | A batch is required only if its rotation was |
-| 374, 497 | A corrupt node never notices | Simulated connections kept a replaced key, so the peer had no weight. The real transport authenticates again | The model does too |
+| 374, 497 | A corrupt node never notices | Simulated connections kept a replaced key, so the peer had no weight. The real transport authenticates again | The model does too. That changed these runs; the symptom did not recur in 10,000 seeds |
 | 4321, 4893 | A working node does nothing | A repaired slow node was still inside its last delay | It counts as working after the delay |
 
 ## The run of 10,000 seeds
