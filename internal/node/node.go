@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
@@ -10,6 +11,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -82,11 +84,14 @@ type node struct {
 // Run runs a node until ctx ends. It returns an error only for a problem that waiting cannot solve,
 // such as an invalid file, a port in use or a genesis that contradicts the ledger.
 func Run(ctx context.Context, options Options) error {
-	lock, err := lockDataDirectory(options.Config.DataDirectory)
-	if err != nil {
+	switch lock, err := lockDataDirectory(options.Config.DataDirectory); {
+	case errors.Is(err, syscall.ENOSPC):
+		options.Logger.Warn("the disk is full; signing without a data directory", "error", err)
+	case err != nil:
 		return err
+	default:
+		defer lock.Close()
 	}
-	defer lock.Close()
 	apiListener, err := net.Listen("tcp", options.Config.API.Listen)
 	if err != nil {
 		return fmt.Errorf("api.listen: %w", err)
