@@ -37,6 +37,8 @@ type FollowerConfig struct {
 type Follower struct {
 	client *Client
 	config FollowerConfig
+	// stallSignal wakes detectStalls when a probe is ahead of the stream.
+	stallSignal wait.Signal
 
 	mutex sync.Mutex
 	// headHeight is the highest height of a header that the producer signed.
@@ -49,7 +51,10 @@ type Follower struct {
 
 // NewFollower returns a Follower that Run starts.
 func NewFollower(client *Client, config FollowerConfig) *Follower {
-	return &Follower{client: client, config: config, queue: newBlockQueue(0), endSession: func() {}, endStream: func(error) {}}
+	return &Follower{
+		client: client, config: config, stallSignal: wait.NewSignal(),
+		queue: newBlockQueue(0), endSession: func() {}, endStream: func(error) {},
+	}
 }
 
 // Run follows the ledger until ctx ends. It learns the ledger's head before it delivers a block.
@@ -164,6 +169,12 @@ func (f *Follower) abandonEndpoint(index int) {
 		defer f.mutex.Unlock()
 		f.lastSwitch = time.Now()
 	}
+}
+
+func (f *Follower) getQueue() *blockQueue {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.queue
 }
 
 func (f *Follower) getHeadHeight() uint64 {

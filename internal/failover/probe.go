@@ -13,10 +13,11 @@ import (
 )
 
 const (
-	// A stream has stalled when a known height does not arrive within a number of probe intervals. The
-	// number doubles with each stall in a row, so a large block still gets through a slow link.
-	stallProbesMin = 2
-	stallProbesMax = 64
+	// A stream has stalled when it delivers nothing for a timeout although a later block exists. The
+	// timeout can be short, because it starts when a probe has already downloaded that block. It doubles
+	// with each stall in a row, so a large block still gets through a slow link.
+	stallTimeoutInitial = 500 * time.Millisecond
+	stallTimeoutMax     = time.Minute
 	// failbackDelay is how long a preferred endpoint stays out of use after a failure.
 	failbackDelay = 10 * time.Minute
 )
@@ -55,28 +56,40 @@ func (f *Follower) probeEndpoint(ctx context.Context, index int) {
 		if f.raiseHeadHeight(height) {
 			f.config.HandleHead(height)
 		}
-		f.mutex.Lock()
-		if int32(index) < f.client.activeIndex.Load() && height == f.headHeight && time.Since(f.lastSwitch) > failbackDelay {
-			f.client.activeIndex.Store(int32(index))
-			f.endStream(errFailback)
+		if height > f.getQueue().receivedHeight.Load() {
+			f.stallSignal.Send()
 		}
-		f.mutex.Unlock()
+		f.considerFailback(index, height)
 	}
 }
 
-// detectStalls ends a stream that is open but does not deliver a block that is known to exist. While
-// the consumer has work left, the stream is not the bottleneck and is not judged.
+func (f *Follower) considerFailback(index int, height uint64) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if int32(index) < f.client.activeIndex.Load() && height == f.headHeight && time.Since(f.lastSwitch) > failbackDelay {
+		f.client.activeIndex.Store(int32(index))
+		f.endStream(errFailback)
+	}
+}
+
+// detectStalls ends a stream that is open but does not deliver a block that a probe has seen. While the
+// consumer has work left, the stream is not the bottleneck and is left open.
 func (f *Follower) detectStalls(ctx context.Context) {
-	var expectedHeight uint64
-	for missedProbes, missedProbesMax := 0, stallProbesMin; wait.Sleep(ctx, f.config.ProbeInterval); {
+	var stalledHeight uint64
+	for timeout := stallTimeoutInitial; f.stallSignal.Receive(ctx); {
+		queue, headHeight := f.getQueue(), f.getHeadHeight()
+		receivedHeight := queue.receivedHeight.Load()
+		if receivedHeight >= headHeight || receivedHeight > queue.releasedHeight.Load() {
+			continue
+		}
+		if receivedHeight != stalledHeight {
+			timeout = stallTimeoutInitial
+		}
+		wait.Sleep(ctx, timeout)
 		f.mutex.Lock()
-		receivedHeight := f.queue.receivedHeight.Load()
-		isConsumerBehind := receivedHeight > f.queue.releasedHeight.Load()
-		if missedProbes++; receivedHeight >= expectedHeight || isConsumerBehind {
-			expectedHeight, missedProbes, missedProbesMax = f.headHeight, 0, stallProbesMin
-		} else if missedProbes >= missedProbesMax {
-			f.endStream(fmt.Errorf("stream stalled at height %d, the ledger has %d", receivedHeight, f.headHeight))
-			missedProbes, missedProbesMax = 0, min(2*missedProbesMax, stallProbesMax)
+		if f.queue == queue && queue.receivedHeight.Load() == receivedHeight {
+			f.endStream(fmt.Errorf("stream stalled at height %d, the ledger has %d", receivedHeight, headHeight))
+			stalledHeight, timeout = receivedHeight, min(2*timeout, stallTimeoutMax)
 		}
 		f.mutex.Unlock()
 	}
