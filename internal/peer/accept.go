@@ -57,7 +57,7 @@ func (t *Transport) acceptConnections(ctx context.Context, listener net.Listener
 }
 
 // admitHandshake refuses a dial that crosses the local one and would lose to it in shouldReplace. When a
-// whole network starts at once, that saves nearly half of the handshakes.
+// whole network starts at once, nearly every pair dials in both directions.
 func (t *Transport) admitHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	local := t.credentials.Load()
 	if claimed, err := parseHint(hello.ServerName); err == nil && local.key.Compare(claimed.key) < 0 && t.hasDialed(claimed) {
