@@ -22,7 +22,7 @@ So the hashed state counts the operations since genesis, and a snapshot is due a
 
 | Step, large workload | Cost | Where it runs |
 |---|---|---|
-| Copy the state | 25 to 100 ms in 14 of 15 cases, and once 350 to 500 ms | The block's goroutine, after its signatures are queued, with no lock |
+| Copy the state | Under 100 ms in 14 of 15 cases, and once 350 to 500 ms | The block's goroutine, after its signatures are queued, with no lock |
 | Encode, write and sync 46 to 56 MB | 0.4 to 1.5 s | In the background, once the block is final |
 | Download on loopback | 0.2 to 0.5 s | Its own connection |
 | Decode and rehash | 2.8 to 3.9 s | In the background |
