@@ -1,0 +1,114 @@
+package main
+
+import (
+	"slices"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+const (
+	refundDeadlineBlocks = 40
+	// partitionDetectionMs exceeds the 10 s for which a node still counts a silent peer.
+	partitionDetectionMs = 12_000
+)
+
+// findPayingHeights returns the blocks that must pay whatever was owed before them: no fork published
+// them, the ledger stayed connected, and a threshold was signing at their parent with enough peers.
+func (c *checker) findPayingHeights() map[uint64]bool {
+	publishedMs, isInterrupted := map[uint64]int64{}, map[uint64]bool{}
+	for _, block := range slices.Backward(c.publications) {
+		if block.IsDisconnect {
+			isInterrupted[block.Height] = true
+		} else {
+			publishedMs[block.Height] = block.ReceivedMs
+		}
+	}
+	signers, mustPay := c.findAvailableSigners(publishedMs), map[uint64]bool{}
+	for height := range c.lastHeight {
+		// A rotation in the next block can make either authority the one that signs.
+		hasThreshold := true
+		for _, authority := range c.authorities[height : height+2] {
+			var weight uint64
+			for _, key := range authority.Keys {
+				if signers[signerAtHeight{key.Key, height}] {
+					weight += key.Weight
+				}
+			}
+			hasThreshold = hasThreshold && weight >= authority.Threshold
+		}
+		mustPay[height+1] = hasThreshold && !isInterrupted[height] && !c.isForked(height+1)
+	}
+	return mustPay
+}
+
+type signerAtHeight struct {
+	key    ledger.PublicKey
+	height uint64
+}
+
+// findAvailableSigners returns the nodes that were signing at a block in the first three quarters of
+// its interval, and did not report a lack of peers within partitionDetectionMs.
+func (c *checker) findAvailableSigners(publishedMs map[uint64]int64) map[signerAtHeight]bool {
+	isAvailable := map[signerAtHeight]bool{}
+	for received, status := range decodeResponses[api.Status](c.record, statusPath) {
+		height := status.Height
+		if !status.Signing || !c.hasBlock(height, status.BlockHash) {
+			continue
+		}
+		peerShare := uint64((status.PeerCount + 1) * protocol.BasisPointsPerUnit / len(c.authorities[height].Keys))
+		if peerShare <= c.Genesis.Parameters[protocol.ThresholdBasisPoints] {
+			for ; height > 0 && publishedMs[height+1] > received.ReceivedMs-partitionDetectionMs; height-- {
+				delete(isAvailable, signerAtHeight{status.SigningKey, height})
+			}
+		} else if 4*received.ReceivedMs < publishedMs[height]+3*publishedMs[height+1] {
+			isAvailable[signerAtHeight{status.SigningKey, height}] = true
+		}
+	}
+	return isAvailable
+}
+
+// checkLatency requires that no payout waits through a block that had to pay and had a free slot.
+func (c *checker) checkLatency(r *result) {
+	var latencies []int
+	skippedCounts := make([]int, c.lastHeight+1)
+	for id, owed := range c.debts {
+		for _, paid := range c.payments[id] {
+			latencies = append(latencies, int(paid.height-owed.height))
+			if c.mustPay[owed.height+1] {
+				r.evidence["payouts_due_in_next_block"]++
+			}
+			for height := owed.height + 1; height < paid.height; height++ {
+				skippedCounts[height]++
+			}
+		}
+	}
+	for height := range c.lastHeight + 1 {
+		r.require(!c.mustPay[height] || skippedCounts[height] == 0 || c.paymentCounts[height] == ledger.TransfersPerBlockMax,
+			"block %d paid %d payouts and left %d, with a threshold signing", height, c.paymentCounts[height], skippedCounts[height])
+	}
+	if slices.Sort(latencies); len(latencies) > 0 {
+		r.evidence["blocks_p50"] = latencies[len(latencies)/2]
+		r.evidence["blocks_p99"] = latencies[len(latencies)*99/100]
+		r.evidence["blocks_max"] = latencies[len(latencies)-1]
+	}
+}
+
+// checkRefundDeadline allows 40 blocks whatever failed meanwhile, which is stricter than P2. Keep
+// outages during an eviction shorter than that.
+func (c *checker) checkRefundDeadline(r *result) {
+	refundCounts := map[uint64]int{}
+	for id, owed := range c.debts {
+		if owed.kind != protocol.LimitRefund {
+			continue
+		}
+		refundCounts[owed.height]++
+		r.recordMax("refunds_per_eviction_max", refundCounts[owed.height])
+		if r.require(len(c.payments[id]) > 0, "refund %s of block %d was never paid", id, owed.height) {
+			latency := int(c.payments[id][0].height - owed.height)
+			r.recordMax("blocks_max", latency)
+			r.require(latency <= refundDeadlineBlocks, "refund %s of block %d took %d blocks", id, owed.height, latency)
+		}
+	}
+}

@@ -1,0 +1,73 @@
+package main
+
+import (
+	"reflect"
+	"slices"
+
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+)
+
+// checkPublications requires that only an announced fork replaces a published block, and never a final one.
+// A block that a crash lost would be produced again on the same branch.
+func (c *checker) checkPublications(r *result) {
+	for height := uint64(1); height <= c.lastHeight; height++ {
+		r.require(c.blocks[height].Parent == c.hashes[height-1], "block %d is not the child of block %d", height, height-1)
+	}
+	var headHeight uint64
+	latest, wasConnected := map[uint64]*publication{}, true
+	for _, block := range c.publications {
+		if !block.IsDisconnect && !wasConnected {
+			r.evidence["reconnections"]++
+		}
+		if wasConnected = !block.IsDisconnect; block.IsDisconnect {
+			continue
+		}
+		r.evidence["published_blocks"]++
+		if previous := latest[block.Height]; previous != nil && previous.Hash != block.Hash {
+			r.require(block.Height > ledger.ComputeFinalHeight(headHeight), "final block %d was replaced", block.Height)
+		}
+		if c.isOrphan(block.Height, block.Hash) {
+			r.evidence["orphaned_blocks"]++
+			r.require(c.isForked(block.Height) && c.blocks[block.Height].Branch > block.Branch,
+				"published block %d (%s) was lost without a fork", block.Height, block.Hash)
+		}
+		latest[block.Height], headHeight = block, max(headHeight, block.Height)
+	}
+}
+
+// isForked reports whether height is in a replacement branch, all of which is published at once.
+func (c *checker) isForked(height uint64) bool {
+	return slices.ContainsFunc(c.Forks, func(fork ledgerapi.Fork) bool {
+		return fork.FirstHeight <= height && height <= fork.TipHeight
+	})
+}
+
+// checkRequests requires that the traders' transactions on the ledger are exactly those that the client confirmed.
+func (c *checker) checkRequests(r *result) {
+	isConfirmed, isTrader := map[ledger.Hash]bool{}, map[ledger.Address]bool{}
+	for _, sent := range c.requests {
+		isTrader[sent.Sender] = true
+		if sent.Outcome == nil {
+			r.evidence["failed_requests"]++
+			r.require(!sent.IsUnconfirmed, "a request of %s never became final: %q", sent.Sender, sent.Error)
+			continue
+		}
+		r.evidence["confirmed_requests"]++
+		r.evidence["operations"] += len(sent.Operations)
+		id, height := sent.Outcome.ID, sent.Outcome.Inclusion.Height
+		r.require(!isConfirmed[id], "transaction %s confirmed two requests", id)
+		isConfirmed[id] = true
+		final, found := c.transactions[id]
+		r.require(found && final.height == height && reflect.DeepEqual(final.Operations, sent.Operations),
+			"transaction %s was confirmed in block %d, which lacks the request", id, height)
+		r.require(len(sent.Outcome.Operations) == len(sent.Operations), "transaction %s has %d outcomes for %d operations",
+			id, len(sent.Outcome.Operations), len(sent.Operations))
+	}
+	for id, final := range c.transactions {
+		// The client fills a gap in its sequence numbers with an empty operation.
+		isFiller := final.Operations[0].Transfer == nil && len(final.Operations[0].Data) == 0
+		r.require(!isTrader[final.Sender] || isConfirmed[id] || isFiller,
+			"transaction %s executed in block %d, but the client did not confirm it", id, final.height)
+	}
+}

@@ -1,0 +1,52 @@
+package main
+
+import (
+	"context"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+)
+
+func main() {
+	root := &cobra.Command{Use: "promisecheck", Short: "Test a network's promises from outside", SilenceUsage: true}
+	root.AddCommand(newRecordCommand(), newCheckCommand())
+	if root.ExecuteContext(context.Background()) != nil {
+		os.Exit(1)
+	}
+}
+
+func newRecordCommand() *cobra.Command {
+	var options recordOptions
+	command := &cobra.Command{
+		Use:   "record FILE",
+		Short: "Trade on an unused network from `kaldera scenario prepare`, and write the record to FILE",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return recordNetwork(command.Context(), options, arguments[0])
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.ledgerURL, "ledger", "", "URL of the ledger")
+	flags.StringSliceVar(&options.nodeURLs, "nodes", nil, "API URL of every node")
+	flags.Uint64Var(&options.seed, "seed", 1, "seed with which the network was prepared")
+	flags.IntVar(&options.traderCount, "traders", 600, "number of traders; at most the number in the genesis")
+	flags.DurationVar(&options.duration, "duration", 5*time.Minute, "time during which traders send requests")
+	flags.DurationVar(&options.drainTimeout, "drain-timeout", 3*time.Minute, "further time for requests to become final")
+	return command
+}
+
+func newCheckCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "check FILE",
+		Short: "Check the record in FILE against each promise",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			loaded, err := loadRecord(arguments[0])
+			if err != nil {
+				return err
+			}
+			return writeResults(command.OutOrStdout(), runChecks(loaded))
+		},
+	}
+}

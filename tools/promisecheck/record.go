@@ -1,0 +1,158 @@
+package main
+
+import (
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+const recordFormatVersion = 1
+
+// entry is one line of a record file, which is gzip-compressed JSON Lines. Exactly one field is set.
+type entry struct {
+	Request     *request           `json:"request,omitempty"`
+	Response    *response          `json:"response,omitempty"`
+	Message     *api.StreamMessage `json:"message,omitempty"`
+	Publication *publication       `json:"publication,omitempty"`
+	Trailer     *trailer           `json:"trailer,omitempty"`
+}
+
+// request is one transaction of a trader and the result that the Go client returned.
+type request struct {
+	Sender     ledger.Address     `json:"sender"`
+	Operations []ledger.Operation `json:"operations"`
+	// ExpectedDepositStatus is set if the memo alone decides whether the deposit is credited.
+	ExpectedDepositStatus string `json:"expected_deposit_status,omitempty"`
+	// Outcome is final. If it is nil, Error says why.
+	Outcome       *api.TransactionLookup `json:"outcome,omitempty"`
+	Error         string                 `json:"error,omitempty"`
+	IsUnconfirmed bool                   `json:"is_unconfirmed,omitempty"`
+}
+
+// response is the result of one GET from one node. The responses of a node do not overlap in time.
+type response struct {
+	NodeIndex int    `json:"node_index"`
+	Path      string `json:"path"`
+	// LedgerHeight is the newest block that the recorder had received before it sent the request.
+	LedgerHeight uint64 `json:"ledger_height"`
+	ReceivedMs   int64  `json:"received_ms"`
+	// StatusCode is 0 after a connection error. IsRefused then means that no process was listening.
+	StatusCode int             `json:"status_code"`
+	IsRefused  bool            `json:"is_refused,omitempty"`
+	Body       json.RawMessage `json:"body,omitempty"`
+}
+
+// publication is a block that the ledger streamed, or with IsDisconnect the loss of the stream after Height.
+type publication struct {
+	ledger.BlockRef
+	Branch       uint64 `json:"branch"`
+	ReceivedMs   int64  `json:"received_ms"`
+	IsDisconnect bool   `json:"is_disconnect,omitempty"`
+}
+
+// trailer is the last entry. It holds what the ledger served after the run.
+type trailer struct {
+	Version   int               `json:"version"`
+	Genesis   *protocol.Genesis `json:"genesis"`
+	Authority *ledger.Authority `json:"authority"`
+	Forks     []ledgerapi.Fork  `json:"forks"`
+	// EncodedBlocks holds the final blocks from height 0.
+	EncodedBlocks [][]byte `json:"encoded_blocks"`
+}
+
+// record is a loaded record file. Each list is in the order of arrival.
+type record struct {
+	trailer
+	blocks       []*ledger.Block
+	requests     []*request
+	responses    []*response
+	messages     []*api.StreamMessage
+	publications []*publication
+}
+
+// recordWriter is safe for concurrent use. Close reports the first failed write.
+type recordWriter struct {
+	mutex      sync.Mutex
+	file       *os.File
+	compressor *gzip.Writer
+	err        error
+}
+
+func createRecord(path string) (*recordWriter, error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	if err != nil {
+		return nil, err
+	}
+	return &recordWriter{file: file, compressor: gzip.NewWriter(file)}, nil
+}
+
+func (w *recordWriter) writeEntry(line entry) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.err == nil {
+		w.err = json.NewEncoder(w.compressor).Encode(line)
+	}
+}
+
+func (w *recordWriter) Close() error { return errors.Join(w.err, w.compressor.Close(), w.file.Close()) }
+
+func loadRecord(path string) (*record, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	lines, err := gzip.NewReader(file)
+	if err != nil {
+		return nil, fmt.Errorf("%s is not a record: %w", path, err)
+	}
+	return decodeRecord(lines)
+}
+
+func decodeRecord(lines io.Reader) (*record, error) {
+	decoded, decoder := new(record), json.NewDecoder(lines)
+	for {
+		var line entry
+		switch err := decoder.Decode(&line); {
+		case err != nil:
+			return nil, fmt.Errorf("the record ends before its trailer: %w", err)
+		case line.Request != nil:
+			decoded.requests = append(decoded.requests, line.Request)
+		case line.Response != nil:
+			decoded.responses = append(decoded.responses, line.Response)
+		case line.Message != nil:
+			decoded.messages = append(decoded.messages, line.Message)
+		case line.Publication != nil:
+			decoded.publications = append(decoded.publications, line.Publication)
+		case line.Trailer != nil:
+			decoded.trailer = *line.Trailer
+			return decoded, decoded.decodeTrailer()
+		}
+	}
+}
+
+func (r *record) decodeTrailer() error {
+	if r.Version != recordFormatVersion {
+		return fmt.Errorf("the record has version %d, expected %d", r.Version, recordFormatVersion)
+	}
+	if r.Genesis == nil || r.Authority == nil || len(r.EncodedBlocks) == 0 {
+		return errors.New("the record's trailer lacks genesis, authority or encoded_blocks")
+	}
+	for height, encoded := range r.EncodedBlocks {
+		block, err := ledger.DecodeBlock(encoded)
+		if err != nil {
+			return fmt.Errorf("decode block %d: %w", height, err)
+		}
+		r.blocks = append(r.blocks, block)
+	}
+	return r.Genesis.Validate()
+}

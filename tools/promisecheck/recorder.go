@@ -1,0 +1,170 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/client"
+	"github.com/kaldera-market/kaldera/codec"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// trailingBlockCount is how long recording continues after the last request, so that every stream passes it.
+const trailingBlockCount = 10
+
+type recordOptions struct {
+	ledgerURL              string
+	nodeURLs               []string
+	seed                   uint64
+	traderCount            int
+	duration, drainTimeout time.Duration
+}
+
+type recorder struct {
+	recordOptions
+	*recordWriter
+	ledger        *ledgerhttp.Client
+	genesis       *protocol.Genesis
+	keys          []*ledger.PrivateKey
+	blockInterval time.Duration
+	startTime     time.Time
+	startCursor   string
+	ledgerHeight  atomic.Uint64
+	// clients[i] prefers node i and fails over to the others.
+	clients []*client.Client
+	// finalTransactions maps a height to the id of one trader's transaction in that final block.
+	finalTransactions sync.Map
+}
+
+func recordNetwork(ctx context.Context, options recordOptions, path string) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, options.duration+2*options.drainTimeout)
+	defer cancel()
+	r := &recorder{recordOptions: options, startTime: time.Now()}
+	if err := r.connect(ctx); err != nil {
+		return err
+	}
+	if err := r.deriveKeys(); err != nil {
+		return err
+	}
+	if r.recordWriter, err = createRecord(path); err != nil {
+		return err
+	}
+	lastHeight, err := r.recordTraffic(ctx)
+	if err == nil {
+		err = r.writeTrailer(ctx, lastHeight)
+	}
+	return errors.Join(err, r.Close())
+}
+
+func (r *recorder) connect(ctx context.Context) (err error) {
+	if len(r.nodeURLs) == 0 || r.traderCount < 1 {
+		return errors.New("--nodes needs at least one URL, and --traders must be at least 1")
+	}
+	for index := range r.nodeURLs {
+		nodes, err := client.New(slices.Concat(r.nodeURLs[index:], r.nodeURLs[:index])...)
+		if err != nil {
+			return err
+		}
+		r.clients = append(r.clients, nodes)
+	}
+	if r.ledger, err = ledgerhttp.NewClient(r.ledgerURL); err != nil {
+		return err
+	}
+	info, err := r.ledger.GetInfo(ctx)
+	if err != nil {
+		return err
+	}
+	if info.BlockIntervalMs == 0 {
+		return errors.New("the ledger is stepped manually, expected timed blocks")
+	}
+	r.blockInterval, r.startCursor = time.Duration(info.BlockIntervalMs)*time.Millisecond, api.FormatStreamCursor(info.Head)
+	r.ledgerHeight.Store(info.Head.Height)
+	r.genesis, err = r.clients[0].GetGenesis(ctx)
+	return err
+}
+
+// deriveKeys computes the keys to which `kaldera scenario prepare` allocates coins and tokens.
+func (r *recorder) deriveKeys() error {
+	for index := range r.traderCount {
+		key := ledger.NewPrivateKey(ledger.Seed(ledger.ComputeDigest("kaldera/test-key", "",
+			codec.AppendUint(nil, r.seed), []byte("trader"), codec.AppendCount(nil, index))))
+		if index >= len(r.genesis.Allocations) || r.genesis.Allocations[index].Owner != key.Address() {
+			return fmt.Errorf("the genesis has no trader %d of seed %d; check --traders and --seed", index, r.seed)
+		}
+		r.keys = append(r.keys, key)
+	}
+	return nil
+}
+
+// recordTraffic returns a final height above every request and its payouts.
+func (r *recorder) recordTraffic(ctx context.Context) (lastHeight uint64, err error) {
+	observerCtx, stopObservers := context.WithCancel(ctx)
+	observers := r.startObservers(observerCtx)
+	defer observers.Wait()
+	defer stopObservers()
+
+	slog.Info("recording", "traders", r.traderCount, "nodes", len(r.nodeURLs), "duration", r.duration)
+	traderCtx, cancel := context.WithTimeout(ctx, r.duration+r.drainTimeout)
+	defer cancel()
+	traders, traderCtx := errgroup.WithContext(traderCtx)
+	for index := range r.keys {
+		traders.Go(func() error { return r.runTrader(traderCtx, index) })
+	}
+	if err := traders.Wait(); err != nil {
+		return 0, err
+	}
+	lastHeight = r.ledgerHeight.Load()
+	slog.Info("traders finished", "height", lastHeight)
+	for r.ledgerHeight.Load() < lastHeight+trailingBlockCount {
+		if !r.waitForPoll(ctx) {
+			return 0, fmt.Errorf("the ledger stopped at block %d: %w", r.ledgerHeight.Load(), ctx.Err())
+		}
+	}
+	return lastHeight, nil
+}
+
+func (r *recorder) writeTrailer(ctx context.Context, lastHeight uint64) error {
+	custody, err := r.ledger.GetAccountAt(ctx, r.genesis.Custody.Address, 0)
+	if err != nil {
+		return err
+	}
+	last := &trailer{Version: recordFormatVersion, Genesis: r.genesis, Authority: custody.Authority}
+	if last.Forks, err = r.ledger.ListForks(ctx); err != nil {
+		return err
+	}
+	for height := range lastHeight + 1 {
+		encoded, err := r.ledger.GetBlock(ctx, height)
+		if err != nil {
+			return err
+		}
+		last.EncodedBlocks = append(last.EncodedBlocks, encoded)
+	}
+	r.writeEntry(entry{Trailer: last})
+	return nil
+}
+
+// getElapsedMs reads the monotonic clock, so clock skew does not affect a record.
+func (r *recorder) getElapsedMs() int64 { return time.Since(r.startTime).Milliseconds() }
+
+func (r *recorder) getPollInterval() time.Duration { return r.blockInterval / 4 }
+
+// waitForPoll sleeps for the poll interval, and returns false if ctx ends first.
+func (r *recorder) waitForPoll(ctx context.Context) bool {
+	select {
+	case <-time.After(r.getPollInterval()):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
