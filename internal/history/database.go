@@ -43,6 +43,9 @@ func openDatabase(options *Options, genesisHash ledger.Hash, reportFailure func(
 	if _, err = loadRecord(opened, []byte(manifestKey), stored); err == nil && stored.genesisHash != genesisHash {
 		err = fmt.Errorf("the database has genesis hash %s, expected %s", stored.genesisHash, genesisHash)
 	}
+	if err == nil {
+		err = verifyWriteMarkers(opened, stored.saved.countHeights())
+	}
 	if err != nil {
 		return nil, errors.Join(err, opened.Close())
 	}
@@ -78,6 +81,9 @@ func (d *database) saveBlock(block *indexedBlock) error {
 		return err
 	}
 	if err := batch.Set([]byte(manifestKey), encodeRecord(&next), nil); err != nil {
+		return err
+	}
+	if err := advanceWriteMarker(batch, next.saved.countHeights()); err != nil {
 		return err
 	}
 	if err := batch.Commit(pebble.NoSync); err != nil {

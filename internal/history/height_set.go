@@ -23,6 +23,13 @@ func (s heightSet) contains(height uint64) bool {
 	return index < len(s) && s[index].From <= height
 }
 
+func (s heightSet) countHeights() (count uint64) {
+	for _, heights := range s {
+		count += heights.To - heights.From + 1
+	}
+	return count
+}
+
 // add returns s with height, which s does not contain.
 func (s heightSet) add(height uint64) heightSet {
 	index := s.findRange(height)

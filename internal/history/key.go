@@ -7,17 +7,19 @@ import (
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
-// The database has three kinds of key. Integers are big-endian.
+// The database has four kinds of key. Integers are big-endian.
 //
 //	class, segment's first height, table, subject, height, index    a record
 //	candleKeyPrefix, market, interval, open time                    a candle
 //	manifestKey                                                     the manifest
+//	writeMarkerPrefix, count of saved blocks                        a write marker
 //
 // Leading with the segment confines compaction to the newest segments and makes retention one range
 // deletion. Blocks in memory use the same keys from the table byte on.
 const (
-	candleKeyPrefix = 0xf0
-	manifestKey     = "\xf1manifest"
+	candleKeyPrefix   = 0xf0
+	manifestKey       = "\xf1manifest"
+	writeMarkerPrefix = 0xf2
 
 	positionSize = 12
 	// transactionSubjectSize truncates a transaction id to the collision resistance of an address.

@@ -157,3 +157,29 @@ func TestHistoryOfAnotherGenesisIsRebuilt(t *testing.T) {
 	h.publishBlocks(3)
 	h.expectCompleteHistory()
 }
+
+// Pebble takes a damaged last record of its MANIFEST for a torn write, and opens without that record's table.
+func TestLostTableIsRebuilt(t *testing.T) {
+	for name, runCount := range map[string]int{"first table": 2, "later table": 3} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, 13)
+			for range runCount {
+				h.startStore()
+				h.publishBlocks(5)
+				h.waitUntilSaved()
+				h.stop()
+			}
+			paths, _ := filepath.Glob(filepath.Join(h.options.Directory, "MANIFEST-*"))
+			info, err := os.Stat(slices.Max(paths))
+			if err != nil {
+				t.Fatal(err)
+			}
+			if err := os.Truncate(slices.Max(paths), info.Size()-1); err != nil {
+				t.Fatal(err)
+			}
+			h.startStore()
+			h.publishBlocks(3)
+			h.expectCompleteHistory()
+		})
+	}
+}
