@@ -39,6 +39,7 @@ type Queue struct {
 	DrainBlocks      int      `json:"drain_blocks" doc:"The blocks that all of them need at the ledger's transfer cap."`
 	Batches          []Batch  `json:"batches" doc:"Outstanding batches, in sequence."`
 	Next             []Payout `json:"next" doc:"The first unpaid payouts."`
+	History          Coverage `json:"history" doc:"While it is incomplete, the cause of a payout may have only its height."`
 }
 
 // Batch is a sealed custody transaction that no block includes yet.

@@ -41,6 +41,7 @@ func TestWithdrawalIsTrackedFromQueueToPayment(t *testing.T) {
 	}
 	expectPayout()
 	queue := getJSON[api.Queue](n, "/v1/queue")
+	expectEqual(t, queue.History.Complete, true)
 	expectEqual(t, []int{queue.SealedCount, queue.WithdrawalCount, queue.DrainBlocks, len(queue.Batches)}, []int{500, 1, 2, 1})
 
 	sealed := n.publishBlock(n.GetOutstandingBatches()...).Sealed[0]

@@ -1,5 +1,5 @@
 import type { Payout } from "./account.js";
-import type { AsOf, Inclusion, Reason } from "./response.js";
+import type { AsOf, Coverage, Inclusion, Reason } from "./response.js";
 
 export interface Limit extends AsOf {
   bond_asset: string;
@@ -31,6 +31,7 @@ export interface Queue extends AsOf {
   drain_blocks: number;
   batches: Batch[];
   next: Payout[];
+  history: Coverage;
 }
 
 export interface Batch {
