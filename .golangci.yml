@@ -56,7 +56,7 @@ linters:
         public-layer:
           files:
             - "**/{api,client,codec,keyfile,ledger,ledger/ledgerhttp,protocol}/*.go"
-            - "**/examples/**/*.go"
+            - "**/{examples,tools}/**/*.go"
             - "!$test"
           deny:
             - { pkg: github.com/kaldera-market/kaldera/internal, desc: a public package uses no internal package }

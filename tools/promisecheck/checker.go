@@ -18,10 +18,12 @@ import (
 
 const printedViolationsMax = 8
 
-var checks = []struct {
+type check struct {
 	name string
 	run  func(*checker, *result)
-}{
+}
+
+var allChecks = []check{
 	{"ledger-durability", (*checker).checkPublications},
 	{"client-outcomes", (*checker).checkRequests},
 	{"P1-limit", (*checker).checkLimit},
@@ -68,7 +70,7 @@ func (r *result) require(condition bool, format string, arguments ...any) bool {
 
 func (r *result) recordMax(name string, value int) { r.evidence[name] = max(r.evidence[name], value) }
 
-func runChecks(source *record) (results []*result) {
+func runChecks(source *record, checks []check) (results []*result) {
 	c := &checker{record: source, finalChain: indexChain(source)}
 	c.accountEvents = c.collectAccountEvents()
 	c.debts = c.collectDebts()

@@ -46,7 +46,7 @@ func newCheckCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return writeResults(command.OutOrStdout(), runChecks(loaded))
+			return writeResults(command.OutOrStdout(), runChecks(loaded, allChecks))
 		},
 	}
 }
