@@ -46,3 +46,20 @@ rollback has no code of its own to get wrong, and readers need no lock.
 
 `SetSigningKey` verifies an Ed25519 signature, roughly a hundred times the cost of an order. Anyone with the minimum
 bond could fill blocks with invalid proofs, so each owner gets one verification a block.
+
+## What a second reading found
+
+Each row was first shown by a failing test, in `limits_test.go`, `election_test.go` or `registry_test.go`.
+
+| Sequence | Result | Rule now |
+|---|---|---|
+| One owner replaces its key, or leaves and returns, in every block | 90 rotations in 90 blocks; each exit can lower the limit | 12 requests at once, then one every 100 blocks |
+| New candidates displace each other in a full registry, each with one invalid key proof | 800 verifications in a block for 800 candidates, with no bound | The verification belongs to the entry, so at most 400 |
+| 8 of 30 signers report a wrong hash, and 5 correct ones leave | 17 correct signers of 25, below the threshold of 18 | Diverged weight does not count toward a new set's threshold |
+| A vote raises the heartbeat interval to 100 and leaves `feed_fresh_blocks` at 40 | Two thirds are never fresh, so the price and the limit stop moving | A feed counts for at least 2.5 intervals |
+
+A cooldown after every voluntary exit was the simpler rate limit. It was rejected because it also keeps an operator who
+left once by mistake out for ten minutes.
+
+An operation from an address that is no operator scanned the whole registry: 4.2 µs with 400 entries, or 2.2 s for a full
+block (`go test ./internal/signers -bench Repeated`, one run on a loaded machine). An index makes it 0.2 µs.

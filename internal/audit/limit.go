@@ -80,7 +80,8 @@ func (a *Auditor) checkLimit() {
 // more than two thirds of them have one, and otherwise the previous price.
 func (a *Auditor) updatePrice(market protocol.MarketID) uint64 {
 	registry := a.chain.State().Signers()
-	freshBlocks := registry.Parameters()[protocol.FeedFreshBlocks]
+	parameters := registry.Parameters()
+	freshBlocks := max(parameters[protocol.FeedFreshBlocks], parameters[protocol.HeartbeatIntervalBlocks]*5/2)
 	var prices []uint64
 	for _, owner := range a.custody.activeSet.owners {
 		operator, found := registry.FindOperator(owner)

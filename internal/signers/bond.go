@@ -13,11 +13,14 @@ const OperatorsMax = 400
 // applyBond adds to the bond of operator, or registers sender if operator is nil.
 func (r *Registry) applyBond(sender ledger.Address, operator *Operator, bond protocol.Bond, balances Balances) protocol.Reason {
 	var displaced *Operator
+	isReturning := operator != nil && (operator.IsLeaving() || !r.Sealing().HasMember(sender))
 	switch {
 	case bond.Amount == 0:
 		return protocol.ReasonInvalidAmount
 	case operator != nil && operator.Owner != sender:
 		return protocol.ReasonKeyInUse
+	case isReturning && !r.canRequestRotation(operator):
+		return protocol.ReasonRateLimited
 	case operator == nil && bond.Amount < r.parameters[protocol.BondMin]:
 		return protocol.ReasonBelowMinimum
 	case operator == nil && len(r.operators) >= OperatorsMax:
@@ -30,6 +33,7 @@ func (r *Registry) applyBond(sender ledger.Address, operator *Operator, bond pro
 	}
 	if displaced != nil {
 		r.releaseOperator(displaced, balances)
+		r.transferKeyProof(displaced.Owner, sender)
 	}
 	if operator == nil {
 		operator = r.insertOperator(sender)
@@ -37,6 +41,9 @@ func (r *Registry) applyBond(sender ledger.Address, operator *Operator, bond pro
 	operator = r.modifyOperator(operator)
 	operator.Bond += bond.Amount
 	operator.LeaveHeight, operator.ReleaseHeight = 0, 0
+	if isReturning {
+		r.countRotationRequest(operator)
+	}
 	return protocol.ReasonNone
 }
 
@@ -80,4 +87,7 @@ func (r *Registry) releaseOperator(operator *Operator, balances Balances) {
 	creditFees(operator, balances)
 	index, _ := r.searchOperators(operator.Owner)
 	r.operators = slices.Delete(r.operators, index, index+1)
+	if !operator.SigningKey.IsZero() {
+		r.indexSigningAddresses()
+	}
 }

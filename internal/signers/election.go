@@ -99,19 +99,19 @@ type rating int
 
 const (
 	belowThreshold rating = iota
-	// liveThreshold signs only with the help of lagging members.
+	// liveThreshold signs only with the help of lagging members. Diverged ones seal other batches.
 	liveThreshold
 	healthyThreshold
 	healthyMargin
 )
 
 func (r *Registry) rateSet(set *Set) rating {
-	switch liveWeight, healthyWeight := r.SumWeights(set); {
-	case healthyWeight >= set.computeWeightAbove(set.thresholdBasisPoints+r.parameters[protocol.MarginBasisPoints]):
+	switch weights := r.sumWeightsByHealth(set); {
+	case weights[Healthy] >= set.computeWeightAbove(set.thresholdBasisPoints+r.parameters[protocol.MarginBasisPoints]):
 		return healthyMargin
-	case healthyWeight >= set.Authority.Threshold:
+	case weights[Healthy] >= set.Authority.Threshold:
 		return healthyThreshold
-	case liveWeight >= set.Authority.Threshold:
+	case weights[Healthy]+weights[Lagging] >= set.Authority.Threshold:
 		return liveThreshold
 	default:
 		return belowThreshold

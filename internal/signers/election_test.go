@@ -170,3 +170,17 @@ func TestKeyReplacement(t *testing.T) {
 		n.expectReason(sender, protocol.Heartbeat{StateHash: computeTestHash(0)}, protocol.ReasonNotOperator)
 	}
 }
+
+func TestLeaversDoNotHandCustodyToDivergedSigners(t *testing.T) {
+	n := newNetwork(t, 30)
+	for _, node := range n.nodes[:8] {
+		node.hasWrongHash = true
+	}
+	n.advanceBlocks(10)
+	n.applyAsOwners(n.nodes[25:], protocol.Unbond{})
+	n.advanceBlocks(1)
+	if _, healthyWeight := n.SumWeights(n.Active()); healthyWeight < n.Active().Authority.Threshold {
+		t.Errorf("the signers with the right state have weight %d, below the threshold", healthyWeight)
+	}
+	n.expectSignerCount(27)
+}

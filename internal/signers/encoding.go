@@ -68,6 +68,7 @@ func ReadRegistry(reader *codec.Reader, genesis *protocol.Genesis) *Registry {
 		r.operators[index] = readOperator(reader)
 	}
 	r.freezeOperators()
+	r.indexSigningAddresses()
 	if r.active = readSet(reader); reader.ReadBool() {
 		// ComputeHash relies on this check to tell a pending set from the active one.
 		if r.pending = readSet(reader); r.pending.Version != r.active.Version+1 {
@@ -93,11 +94,20 @@ func (o *Operator) listIntegerFields() []*uint64 {
 func (o *Operator) appendTo(buffer []byte) []byte {
 	buffer = append(append(append(buffer, o.Owner[:]...), o.SigningKey[:]...), byte(o.ReportedHealth))
 	buffer = codec.AppendBytes(appendFields(buffer, o.listIntegerFields()), o.Endpoint)
-	buffer = codec.AppendCount(codec.AppendBool(buffer, o.IsApproved), len(o.Approvers))
+	buffer = codec.AppendCount(o.appendAdmission(buffer), len(o.Approvers))
 	for _, approver := range o.Approvers {
 		buffer = append(buffer, approver[:]...)
 	}
 	return appendVotes(codec.AppendUints(buffer, o.Feed), o.Votes)
+}
+
+// appendAdmission appends 0 for an unapproved operator, which has no rate limit, and otherwise
+// rateLimitHeight plus 1.
+func (o *Operator) appendAdmission(buffer []byte) []byte {
+	if !o.IsApproved {
+		return codec.AppendUint(buffer, 0)
+	}
+	return codec.AppendUint(buffer, o.rateLimitHeight+1)
 }
 
 func readOperator(reader *codec.Reader) *Operator {
@@ -109,7 +119,10 @@ func readOperator(reader *codec.Reader) *Operator {
 		reader.Failf("operator %s has health %d", o.Owner, uint8(o.ReportedHealth))
 	}
 	readFields(reader, o.listIntegerFields())
-	o.Endpoint, o.IsApproved = reader.ReadString("endpoint", protocol.EndpointBytesMax), reader.ReadBool()
+	o.Endpoint = reader.ReadString("endpoint", protocol.EndpointBytesMax)
+	if admission := reader.ReadUint(); admission > 0 {
+		o.IsApproved, o.rateLimitHeight = true, admission-1
+	}
 	o.Approvers = make([]ledger.Address, reader.ReadCount("approvers", protocol.SignersMax))
 	for index := range o.Approvers {
 		reader.ReadFixed(o.Approvers[index][:])

@@ -66,16 +66,15 @@ func (r *Registry) GetHealth(operator *Operator) Health {
 
 // SumWeights returns the weight of the members of set that are live, and of those that are healthy.
 func (r *Registry) SumWeights(set *Set) (liveWeight, healthyWeight uint64) {
+	weights := r.sumWeightsByHealth(set)
+	return weights[Healthy] + weights[Lagging] + weights[Diverged], weights[Healthy]
+}
+
+func (r *Registry) sumWeightsByHealth(set *Set) (weights [Diverged + 1]uint64) {
 	for _, operator := range r.operators {
-		weight, health := set.GetWeight(operator.Owner), r.GetHealth(operator)
-		if health != Silent {
-			liveWeight += weight
-		}
-		if health == Healthy {
-			healthyWeight += weight
-		}
+		weights[r.GetHealth(operator)] += set.GetWeight(operator.Owner)
 	}
-	return liveWeight, healthyWeight
+	return weights
 }
 
 // isRemovable reports whether operator has been unhealthy for long enough to be rotated out.

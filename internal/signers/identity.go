@@ -1,17 +1,32 @@
 package signers
 
 import (
-	"slices"
+	"cmp"
 
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
+// findControlledOperator returns the operator whose owner or signing key is sender, or nil.
+func (r *Registry) findControlledOperator(sender ledger.Address) *Operator {
+	operator, _ := r.FindOperator(cmp.Or(r.ownersBySigningAddress[sender], sender))
+	return operator
+}
+
+// indexSigningAddresses builds a new index, because earlier registries share the old one.
+func (r *Registry) indexSigningAddresses() {
+	r.ownersBySigningAddress = make(map[ledger.Address]ledger.Address, len(r.operators))
+	for _, operator := range r.operators {
+		if !operator.SigningKey.IsZero() {
+			r.ownersBySigningAddress[operator.signingAddress] = operator.Owner
+		}
+	}
+}
+
 func (r *Registry) applySetSigningKey(operator *Operator, operation protocol.SetSigningKey) protocol.Reason {
-	// A proof costs as much as a hundred orders, so an owner gets one verification a block.
-	if slices.Contains(r.keyProofSenders, operator.Owner) {
+	if !r.canRequestRotation(operator) || !r.reserveKeyProof(operator.Owner) {
 		return protocol.ReasonRateLimited
 	}
-	r.keyProofSenders = append(r.keyProofSenders, operator.Owner)
 	// An operator may return to its own elected key, but to no current key and no owner key.
 	holder, isHeld := r.FindOperatorByKey(operation.Key)
 	if (isHeld && holder.Owner != operator.Owner) || r.findControlledOperator(operation.Key.Address()) != nil {
@@ -22,6 +37,8 @@ func (r *Registry) applySetSigningKey(operator *Operator, operation protocol.Set
 	}
 	operator = r.modifyOperator(operator)
 	operator.setSigningKey(operation.Key)
+	r.indexSigningAddresses()
+	r.countRotationRequest(operator)
 	// The old key's heartbeats do not show that any node holds the new one.
 	operator.ReportedHealth, operator.HeartbeatHeight, operator.LagBlocks = Silent, r.height, 0
 	return protocol.ReasonNone

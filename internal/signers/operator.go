@@ -23,6 +23,8 @@ type Operator struct {
 	ReleaseHeight uint64
 	// CooldownEndHeight is the first block in which a removed operator can return; 0 if never removed.
 	CooldownEndHeight uint64
+	// rateLimitHeight is the block by which the owner regains all its rotation requests; 0 if it made none.
+	rateLimitHeight uint64
 
 	// ReportedHealth is what the last heartbeat showed; Silent if the key has sent none.
 	ReportedHealth Health
@@ -52,9 +54,4 @@ func (o *Operator) IsLeaving() bool { return o.LeaveHeight != 0 }
 
 func (o *Operator) setSigningKey(key ledger.PublicKey) {
 	o.SigningKey, o.signingAddress = key, key.Address()
-}
-
-// isControlledBy reports whether sender is the operator's owner or its signing key.
-func (o *Operator) isControlledBy(sender ledger.Address) bool {
-	return o.Owner == sender || (o.signingAddress == sender && !o.SigningKey.IsZero())
 }

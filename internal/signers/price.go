@@ -42,8 +42,10 @@ func (r *Registry) CountFreshFeeds() int { return len(r.collectFreshFeeds()) }
 
 func (r *Registry) collectFreshFeeds() [][]uint64 {
 	feeds := make([][]uint64, 0, len(r.active.Members))
+	// A node sends its feed with its heartbeat. If feeds expired sooner, two thirds would never be fresh.
+	freshBlocks := max(r.parameters[protocol.FeedFreshBlocks], r.computeLiveWindow())
 	for _, operator := range r.operators {
-		isFresh := len(operator.Feed) > 0 && r.height-operator.FeedHeight < r.parameters[protocol.FeedFreshBlocks]
+		isFresh := len(operator.Feed) > 0 && r.height-operator.FeedHeight < freshBlocks
 		if isFresh && r.active.HasMember(operator.Owner) {
 			feeds = append(feeds, operator.Feed)
 		}

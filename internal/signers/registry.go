@@ -41,6 +41,8 @@ type Registry struct {
 	// active is in force on the ledger. pending is sealed but not executed, or nil.
 	active, pending *Set
 
+	// ownersBySigningAddress is an immutable index of operators.
+	ownersBySigningAddress map[ledger.Address]ledger.Address
 	// keyProofSenders lists the owners whose key proof this block has verified. It is not state.
 	keyProofSenders []ledger.Address
 }
@@ -60,6 +62,7 @@ func NewRegistry(genesis *protocol.Genesis) *Registry {
 		operator.ReportedHealth, operator.HeartbeatHeight, operator.HealthSinceHeight = Healthy, r.height, r.height
 	}
 	r.freezeOperators()
+	r.indexSigningAddresses()
 	return r
 }
 
@@ -153,15 +156,6 @@ func (r *Registry) EndBlock(fees [protocol.AssetsMax]uint64, balances Balances) 
 	}
 	r.freezeOperators()
 	return rotationDue
-}
-
-func (r *Registry) findControlledOperator(sender ledger.Address) *Operator {
-	for _, operator := range r.operators {
-		if operator.isControlledBy(sender) {
-			return operator
-		}
-	}
-	return nil
 }
 
 func (r *Registry) searchOperators(owner ledger.Address) (index int, found bool) {

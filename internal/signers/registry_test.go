@@ -28,6 +28,19 @@ func TestPriceIsMedianOfMoreThanTwoThirds(t *testing.T) {
 	reportPrice(n.nodes[:20], 1, 3000)
 }
 
+// Nodes send a feed with each heartbeat, so one that expired sooner would freeze the prices and the limit.
+func TestFeedStaysFreshUntilTheNextHeartbeat(t *testing.T) {
+	n := newNetwork(t, 10)
+	n.applyAsOwners(n.nodes, protocol.Vote{Parameter: protocol.HeartbeatIntervalBlocks, Value: 100, ActivationHeight: 2})
+	for _, node := range n.nodes {
+		n.mustApply(node.key.Address(), protocol.PriceFeed{Prices: []uint64{3000, 0, 0, 0, 0, 0}})
+		n.advanceBlocks(10)
+	}
+	if price := n.Prices()[0]; price != 3000 {
+		t.Errorf("price is %d after every signer reported 3000", price)
+	}
+}
+
 func TestVoteNeedsThresholdAndActivatesAtItsHeight(t *testing.T) {
 	n := newNetwork(t, 10)
 	passing := protocol.Vote{Parameter: protocol.TakerFeeBasisPoints, Value: 5, ActivationHeight: 4}
@@ -74,9 +87,7 @@ func TestFeesGoToActiveSignersByWeight(t *testing.T) {
 
 func TestLargerBondDisplacesUnapprovedCandidateFromFullRegistry(t *testing.T) {
 	n := newNetwork(t, 3)
-	for len(n.nodes) < OperatorsMax {
-		n.mustApply(n.addNode().owner, protocol.Bond{Amount: testBond})
-	}
+	n.fillRegistry()
 	owner := n.addNode().owner
 	n.expectReason(owner, protocol.Bond{Amount: 1}, protocol.ReasonBelowMinimum)
 	n.expectReason(owner, protocol.Bond{Amount: testBond}, protocol.ReasonOperatorsFull)

@@ -54,7 +54,7 @@ var reasonExplanations = map[protocol.Reason]string{
 	protocol.ReasonInvalidHeartbeat:    "The heartbeat names a height that is not final.",
 	protocol.ReasonInvalidVote:         "The parameter, its value or the activation height is out of range.",
 	protocol.ReasonAlreadyLeaving:      "The operator has already asked to leave.",
-	protocol.ReasonRateLimited:         "The operator replaced its signing key too recently. Try again later.",
+	protocol.ReasonRateLimited:         "The operator changed its key or its bond too often. Try again in 100 blocks.",
 	protocol.ReasonNoFees:              "The operator has no unclaimed fees.",
 }
 
