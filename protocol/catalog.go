@@ -3,6 +3,7 @@ package protocol
 import (
 	"fmt"
 	"regexp"
+	"slices"
 
 	"github.com/kaldera-market/kaldera/codec"
 )
@@ -82,6 +83,12 @@ func (c *Catalog) FindAsset(symbol string) (AssetID, error) {
 		names = append(names, asset.Symbol)
 	}
 	return names.parse("asset", symbol)
+}
+
+// FindCoin returns the asset that is the ledger's coin symbol. The ledger distinguishes letter case.
+func (c *Catalog) FindCoin(symbol string) (AssetID, bool) {
+	index := slices.IndexFunc(c.Assets, func(asset Asset) bool { return asset.IsCoin && asset.Symbol == symbol })
+	return AssetID(max(index, 0)), index >= 0
 }
 
 // FindMarket returns the market with the given symbol, such as "KAL/COIN", in any letter case.

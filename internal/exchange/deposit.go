@@ -2,7 +2,6 @@ package exchange
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/book"
 	"github.com/kaldera-market/kaldera/internal/event"
@@ -13,17 +12,15 @@ import (
 
 // applyDeposit credits or refunds a transfer into custody, and returns why its memo had no effect.
 func (x *executor) applyDeposit(transfer *ledger.Transfer) protocol.Reason {
-	asset := slices.IndexFunc(x.catalog.Assets, func(asset protocol.Asset) bool {
-		return asset.IsCoin && asset.Symbol == transfer.Coin
-	})
-	if asset < 0 {
+	asset, isListed := x.catalog.FindCoin(transfer.Coin)
+	if !isListed { // A node refuses to start on a ledger that has such a coin.
 		return protocol.ReasonUnknownAsset
 	}
 	if transfer.Amount == 0 {
 		return protocol.ReasonInvalidAmount
 	}
 	sender := x.sender.owner
-	deposit := event.Deposit{Cause: x.cause, From: sender, Beneficiary: sender, Asset: protocol.AssetID(asset), Amount: transfer.Amount}
+	deposit := event.Deposit{Cause: x.cause, From: sender, Beneficiary: sender, Asset: asset, Amount: transfer.Amount}
 	isRepresentable := deposit.Amount <= protocol.AmountMax-x.sumClaims(deposit.Asset)
 	reason := protocol.ReasonCustodyCap
 	if isRepresentable {

@@ -99,12 +99,6 @@ func (o *Options) applyInputs(genesis *protocol.Genesis, info *ledger.Info) erro
 	if err := applyEntries(genesis, o.Entries); err != nil {
 		return err
 	}
-	for _, coin := range info.Coins {
-		if _, isListed := findCoin(&genesis.Catalog, coin.Symbol); !isListed {
-			return fmt.Errorf("the catalog lacks the ledger's coin %s, so a deposit of it could be neither credited nor refunded",
-				coin.Symbol)
-		}
-	}
 	return node.CompareIdentity(genesis, info)
 }
 

@@ -33,7 +33,7 @@ func (o *Options) sumPaidIn(ctx context.Context, catalog *protocol.Catalog, cust
 				return nil, fmt.Errorf("custody account %s made a payment in block %d; a launch needs an account that has made none",
 					custody.Address, transfer.Height)
 			}
-			if coin, isListed := findCoin(catalog, transfer.Coin); isListed && transfer.Height <= custody.Height {
+			if coin, isListed := catalog.FindCoin(transfer.Coin); isListed && transfer.Height <= custody.Height {
 				paidIn[coin].add(transfer.From, transfer.Amount)
 			}
 		}
@@ -46,11 +46,6 @@ func (o *Options) sumPaidIn(ctx context.Context, catalog *protocol.Catalog, cust
 		}
 	}
 	return paidIn, nil
-}
-
-func findCoin(catalog *protocol.Catalog, symbol string) (protocol.AssetID, bool) {
-	asset, err := catalog.FindAsset(symbol)
-	return asset, err == nil && catalog.IsCoin(asset)
 }
 
 // handOverCustody creates the operators' ledger accounts and makes their multisig the authority of

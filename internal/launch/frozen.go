@@ -57,7 +57,7 @@ func (f *frozenExchange) applyFinalBlock(encoded []byte) error {
 
 func (f *frozenExchange) recordTransfer(sender ledger.Address, transfer *ledger.Transfer) {
 	custody := f.chain.Genesis().Custody.Address
-	switch coin, isListed := findCoin(&f.chain.Genesis().Catalog, transfer.Coin); {
+	switch coin, isListed := f.chain.Genesis().FindCoin(transfer.Coin); {
 	case !isListed || sender == transfer.To:
 	case sender == custody:
 		f.unsealedPayments[coin].add(transfer.To, transfer.Amount)

@@ -78,6 +78,12 @@ func CheckGenesis(ctx context.Context, endpoint *ledgerhttp.Client, genesis *pro
 
 // CompareIdentity returns an error unless info describes the ledger that genesis names.
 func CompareIdentity(genesis *protocol.Genesis, info *ledger.Info) error {
+	for _, coin := range info.Coins {
+		if _, isListed := genesis.FindCoin(coin.Symbol); !isListed {
+			return fmt.Errorf("%w: the catalog lacks the ledger's coin %.20q, whose deposits would be lost",
+				errGenesisMismatch, coin.Symbol)
+		}
+	}
 	for _, asset := range genesis.Assets {
 		if asset.IsCoin && !slices.Contains(info.Coins, ledger.Coin{Symbol: asset.Symbol, Decimals: asset.Decimals}) {
 			return fmt.Errorf("%w: the ledger has no coin %s with %d decimals", errGenesisMismatch, asset.Symbol, asset.Decimals)

@@ -16,6 +16,7 @@ func TestNodeRefusesAGenesisThatContradictsTheLedger(t *testing.T) {
 		"chain_id":                  func(g *protocol.Genesis) { g.ChainID = "other" },
 		"producer_key":              func(g *protocol.Genesis) { g.ProducerKey[0]++ },
 		"no coin USD":               func(g *protocol.Genesis) { g.Assets[replaytest.USD].Decimals++ },
+		`ledger's coin "USD"`:       removeUSD,
 		"start.hash":                func(g *protocol.Genesis) { g.Start.Hash[0]++ },
 		"operators' keys":           func(g *protocol.Genesis) { g.Operators[0].SigningKey[0]++ },
 		"with threshold":            func(g *protocol.Genesis) { g.Parameters[protocol.ThresholdBasisPoints]++ },
@@ -31,6 +32,11 @@ func TestNodeRefusesAGenesisThatContradictsTheLedger(t *testing.T) {
 			t.Errorf("Run returned %v, expected a mismatch of %q", err, expected)
 		}
 	}
+}
+
+func removeUSD(genesis *protocol.Genesis) {
+	genesis.Assets[replaytest.USD].IsCoin = false
+	genesis.Markets = genesis.Markets[:1]
 }
 
 func TestNodeStartsIfOneEndpointConfirmsTheGenesis(t *testing.T) {
