@@ -93,6 +93,7 @@ func (a *Auditor) auditEvents(events *event.Block) {
 		a.balances.applyTrades(events.Trades)
 		a.applyOrders(events.Orders)
 		a.recordSealedBatches(events.Sealed)
+		a.checkBondsLocked()
 		a.checkLimit()
 		a.checkChangedBalances()
 		a.checkConservation(&events.Exposure)
@@ -132,10 +133,4 @@ func (a *Auditor) addViolation(promise Promise, format string, arguments ...any)
 
 func (a *Auditor) formatAmount(asset protocol.AssetID, amount uint64) string {
 	return a.genesis.FormatAmount(asset, amount) + " " + a.genesis.Assets[asset].Symbol
-}
-
-// findCoin returns the asset of a ledger coin.
-func (a *Auditor) findCoin(symbol string) (protocol.AssetID, bool) {
-	asset, err := a.genesis.FindAsset(symbol)
-	return asset, err == nil && a.genesis.IsCoin(asset)
 }

@@ -1,27 +1,11 @@
 package audit
 
 import (
-	"slices"
-
 	"github.com/kaldera-market/kaldera/internal/payout"
 	"github.com/kaldera-market/kaldera/internal/signers"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
-
-// signerSet is the operators behind one custody authority, with their bonds at its election.
-type signerSet struct {
-	owners []ledger.Address
-	bonds  []uint64
-}
-
-// computeCollateral returns the sum of the smallest half of the bonds.
-func (s *signerSet) computeCollateral() (collateral uint64) {
-	for _, bond := range slices.Sorted(slices.Values(s.bonds))[:len(s.bonds)/2] {
-		collateral += bond
-	}
-	return collateral
-}
 
 // sealedBatch is a custody transaction that the replay sealed.
 type sealedBatch struct {
@@ -89,19 +73,6 @@ func (a *Auditor) recordSealedBatches(batches []*payout.Batch) {
 		}
 		a.custody.outstanding = append(a.custody.outstanding, sealedBatch{batch.ID, head.Height, len(batch.Payouts)})
 	}
-}
-
-func (a *Auditor) buildSignerSet(authority *ledger.Authority) *signerSet {
-	set := new(signerSet)
-	for _, key := range authority.Keys {
-		operator, found := a.chain.State().Signers().FindOperatorByKey(key.Key)
-		if !found {
-			a.addViolation(PromiseCustody, "a rotation was sealed to key %s, which has no bond", key.Key)
-			continue
-		}
-		set.owners, set.bonds = append(set.owners, operator.Owner), append(set.bonds, operator.Bond)
-	}
-	return set
 }
 
 // auditCustodyTransaction checks P4 and books the transaction, authorized or not.

@@ -53,7 +53,7 @@ func (a *Auditor) auditTransactions(events *event.Block) {
 func (a *Auditor) auditDeposit(source *operationContext, transfer *ledger.Transfer, outcomes []event.Deposit) {
 	sender := source.transaction.Sender
 	a.evidence.P3.DepositCount++
-	asset, isCoin := a.findCoin(transfer.Coin)
+	asset, isCoin := a.genesis.FindCoin(transfer.Coin)
 	if isCoin {
 		a.custody.balances[asset] += transfer.Amount
 	}

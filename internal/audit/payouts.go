@@ -51,7 +51,7 @@ func (a *Auditor) auditPayment(transfer *ledger.Transfer) {
 	head := a.getHead()
 	head.PayoutCount++
 	a.evidence.P4.TransferCount++
-	asset, isCoin := a.findCoin(transfer.Coin)
+	asset, isCoin := a.genesis.FindCoin(transfer.Coin)
 	if isCoin && transfer.To != a.genesis.Custody.Address {
 		a.custody.balances[asset] -= transfer.Amount
 	}
