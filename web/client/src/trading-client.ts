@@ -131,9 +131,13 @@ export class TradingClient extends AccountClient {
   async submitDeposit(code: string, amount: Decimal, memo?: string): Promise<Submission> {
     const { catalog, chainId, custodyAddress } = await this.loadNetwork();
     const transfer = buildDeposit(custodyAddress, catalog.getAsset(code), amount, memo);
-    // The ledger accepts a transfer to a halted exchange, which neither credits nor refunds it.
-    if ((await this.api.getStatus()).state === "halted") {
-      throw new TransactionFailed(`node ${this.pool.currentUrl} has halted, so the deposit was not sent`, "halted");
+    // The ledger accepts a transfer to a halted exchange, which neither credits nor refunds it. A syncing
+    // node cannot tell whether the exchange has halted, so the next call asks another node.
+    const { state } = await this.api.getStatus();
+    if (state !== "live") {
+      const url = this.pool.currentUrl;
+      if (state === "syncing") this.pool.reportFailure(url);
+      throw new TransactionFailed(`node ${url} is ${state}, so the deposit was not sent`, state);
     }
     return this.#sender.sendTransaction(chainId, LANE_TRANSFER, [transfer]);
   }

@@ -42,9 +42,9 @@ test("a final transaction without a result, as on a frozen exchange, is an error
   await expect(createClient([node]).withdraw("COIN", "5")).rejects.toThrow("the node has no result");
 });
 
-test("no deposit is sent to a halted exchange", async () => {
-  const node = await startFakeNode(() => ({ state: "halted" }));
-  await expect(createClient([node]).deposit("COIN", "5")).rejects.toMatchObject({ code: "halted" });
+test.each(["halted", "syncing"])("no deposit is sent through a node that is %s", async (state) => {
+  const node = await startFakeNode(() => ({ state }));
+  await expect(createClient([node]).deposit("COIN", "5")).rejects.toMatchObject({ code: state });
   expect(node.requests.map(({ pathname }) => pathname)).toEqual(["/v1/status"]);
 });
 
