@@ -7,6 +7,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 const submitBatchSizeMax = 4096
@@ -129,7 +130,7 @@ func (s *Sender) fillGaps(ctx context.Context, entries []*entry) {
 		fillers := make([]*ledger.SignedTransaction, len(gaps))
 		for index, sequence := range gaps {
 			filler := e.transaction
-			filler.Sequence, filler.Operations = sequence, []ledger.Operation{{Data: []byte{}}}
+			filler.Sequence, filler.Operations = sequence, protocol.WrapOperations(protocol.NoOp{})
 			fillers[index] = ledger.SignTransaction(s.chainID, filler, e.key)
 		}
 		s.submitTransactions(ctx, fillers)

@@ -42,8 +42,8 @@ type Order struct {
 	AllowFarPrice bool
 }
 
-// OrderChange describes a replacement. An empty Price or Quantity keeps the order's price or its
-// remaining quantity as read before sending.
+// OrderChange describes a replacement. An empty Price or Quantity keeps the order's price, or the
+// quantity that remains when the replacement executes.
 type OrderChange struct {
 	Price         string
 	Quantity      string
@@ -87,6 +87,10 @@ func (t *Trader) ReplaceOrder(ctx context.Context, id uint64, change OrderChange
 	})
 	if err != nil {
 		return nil, err
+	}
+	if change.Quantity == "" {
+		// A fill may precede the replacement, and the quantity read above would then trade twice.
+		operation.Quantity = protocol.RemainingQuantity
 	}
 	return t.Execute(ctx, protocol.ReplaceOrder{ID: id, Order: operation})
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/wait/waittest"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 func TestMain(m *testing.M) { clitest.RunMain(m) }
@@ -72,6 +73,27 @@ func TestWithdrawalIsPaidOnceAfterAForkAndAFailover(t *testing.T) {
 	payment, payout := page.Transfers[0], withdrawal.outcome.Operations[0].Payout
 	if len(page.Transfers) != 2 || payment.Amount != 30_000 || !payment.IsFinal || payment.TransactionID != payout.BatchID {
 		t.Fatalf("the ledger has %+v, expected the deposit and one final payment by %s", page.Transfers, payout.BatchID)
+	}
+}
+
+func TestReplacementKeepsOnlyWhatAnEarlierFillLeaves(t *testing.T) {
+	network := devnettest.Start(t, 1)
+	network.StepUntil("the ask is final", startCall(t, network, func(trader *client.Trader) (*api.TransactionLookup, error) {
+		ask := client.Order{ID: 7, Market: "KAL/COIN", Side: protocol.Sell, Price: "4", Quantity: "10"}
+		return trader.PlaceOrder(t.Context(), ask)
+	}).isDone.Load)
+	buyer := network.NewTrader(1, client.TraderOptions{Confirmation: client.ConfirmSubmitted})
+	if _, err := buyer.Deposit(t.Context(), client.Funds{Amount: "24", Asset: "COIN"}, "buy 6 KAL @ 4"); err != nil {
+		t.Fatal(err)
+	}
+	replacement := startCall(t, network, func(trader *client.Trader) (*api.TransactionLookup, error) {
+		return trader.ReplaceOrder(t.Context(), 7, client.OrderChange{Price: "4.1"})
+	})
+	if network.StepUntil("the replacement is final", replacement.isDone.Load); replacement.err != nil {
+		t.Fatal(replacement.err)
+	}
+	if order := replacement.outcome.Operations[0].Order; order.Price != "4.100" || order.Remaining != "4.000" {
+		t.Fatalf("the replacement is %+v, expected the 4 KAL that the fill left", order)
 	}
 }
 

@@ -19,7 +19,7 @@ Signing once has four costs, each with its own mechanism:
 
 | Cost | Mechanism | Rejected |
 |---|---|---|
-| A refused transaction leaves a gap that blocks its lane. So does a dropped one whose process has exited. | Fill the gap with an empty data operation. Fillers are not tracked; a lane that stalls for 2 blocks is checked again. | Renumbering the later transactions: both signatures of each would be valid. |
+| A refused transaction leaves a gap that blocks its lane. So does a dropped one whose process has exited. | Fill the gap with a no-op (at first an empty payload, which was counted as a rejection). Fillers are not tracked; a lane that stalls for 2 blocks is checked again. | Renumbering the later transactions: both signatures of each would be valid. |
 | Ed25519 is deterministic, so two processes that send the same request with the same key produce one id, and both would report success for one execution. | Each sender puts a random, unreachable expiry height in its transactions: 5 more bytes. | Treating `already_pending` as a collision: it is also the answer to a repeated request. |
 | A refusal may mean success. | A request fails only after a status lookup shows that the ledger lacks it. | |
 | Concurrent CLI commands with one key would collide and fail. | They lock the key file until the first submission. | Retrying automatically, which is signing twice. |

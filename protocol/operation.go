@@ -33,6 +33,7 @@ const (
 	kindReplaceOrder  = 4
 	kindWithdraw      = 5
 	kindTransferToken = 6
+	kindNoOp          = 7
 	kindBond          = 16
 	kindUnbond        = 17
 	kindSetSigningKey = 18
@@ -84,6 +85,8 @@ func readOperation(reader *codec.Reader) Operation {
 		return readWithdraw(reader)
 	case kindTransferToken:
 		return readTransferToken(reader)
+	case kindNoOp:
+		return NoOp{}
 	case kindBond:
 		return Bond{Amount: reader.ReadUint()}
 	case kindUnbond:

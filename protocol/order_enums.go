@@ -51,9 +51,6 @@ func (t TimeInForce) String() string { return timeInForceNames.format(t) }
 // ParseSide parses "buy" or "sell" in any letter case.
 func ParseSide(text string) (Side, error) { return sideNames.parse("side", text) }
 
-// ParseOrderType parses "limit" or "market" in any letter case.
-func ParseOrderType(text string) (OrderType, error) { return orderTypeNames.parse("order type", text) }
-
 // ParseTimeInForce parses "GTC", "IOC", "FOK" or "POST_ONLY" in any letter case.
 func ParseTimeInForce(text string) (TimeInForce, error) {
 	return timeInForceNames.parse("time in force", text)

@@ -8,6 +8,9 @@ import (
 const (
 	// AllMarkets as CancelAll.Market selects every market.
 	AllMarkets MarketID = 0xff
+	// RemainingQuantity as the quantity of a ReplaceOrder stands for what remains of the replaced order
+	// when the operation executes. Both orders must have the same market and side.
+	RemainingQuantity = 0
 	// WithdrawalMemoBytesMax caps Withdraw.Memo.
 	WithdrawalMemoBytesMax = 128
 )
@@ -55,6 +58,9 @@ type TransferToken struct {
 	Amount uint64
 	To     ledger.Address
 }
+
+// NoOp has no effect. It uses up a sequence number that blocks the sender's later transactions.
+type NoOp struct{}
 
 func (o PlaceOrder) appendTo(buffer []byte) []byte {
 	return o.appendFields(append(buffer, kindPlaceOrder))
@@ -117,3 +123,5 @@ func readTransferToken(reader *codec.Reader) TransferToken {
 	reader.ReadFixed(transfer.To[:])
 	return transfer
 }
+
+func (NoOp) appendTo(buffer []byte) []byte { return append(buffer, kindNoOp) }

@@ -81,7 +81,7 @@ The order keeps its id and loses its time priority.`,
 	}
 	var change client.OrderChange
 	command.Flags().StringVar(&change.Price, "price", "", "new limit `price` (default: unchanged)")
-	command.Flags().StringVar(&change.Quantity, "quantity", "", "new `quantity` (default: what remains of the order now)")
+	command.Flags().StringVar(&change.Quantity, "quantity", "", "new `quantity` (default: what remains of the order)")
 	command.Flags().BoolVar(&change.AllowFarPrice, "allow-far-price", false, allowFarPriceUsage)
 	command.MarkFlagsOneRequired("price", "quantity")
 	return runOrder(command, func(ctx context.Context, trader *client.Trader, arguments []string) (*api.TransactionLookup, error) {

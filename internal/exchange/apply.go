@@ -130,6 +130,8 @@ func (x *executor) applyOperation(operation protocol.Operation) protocol.Reason 
 		return x.withdrawCoins(&operation)
 	case protocol.TransferToken:
 		return x.transferTokens(&operation)
+	case protocol.NoOp:
+		return protocol.ReasonNone
 	default:
 		return x.registry.Apply(x.sender.owner, operation, x.accounts)
 	}

@@ -51,7 +51,11 @@ func (x *executor) replaceOrder(request *protocol.ReplaceOrder) protocol.Reason 
 		if reason := x.cancelOrder(request.ID, protocol.ReasonReplaced); reason != protocol.ReasonNone {
 			return reason
 		}
-		return x.placeOrder(&request.Order)
+		order, replaced := &request.Order, &x.events.Orders[len(x.events.Orders)-1]
+		if order.Quantity == protocol.RemainingQuantity && order.Market == replaced.Market && order.Side == replaced.Side {
+			order.Quantity = replaced.Remaining
+		}
+		return x.placeOrder(order)
 	})
 }
 

@@ -59,7 +59,9 @@ func (g operationGenerator) drawOrderID() uint64 { return rapid.Uint64Max(30).Dr
 func (g operationGenerator) drawOperation(height uint64) protocol.Operation {
 	switch rapid.IntRange(0, 15).Draw(g.T, "operation") {
 	case 9, 10:
-		return protocol.ReplaceOrder{ID: g.drawOrderID(), Order: g.drawOrder(height)}
+		order := g.drawOrder(height)
+		order.Quantity = drawFrom(g.T, "new quantity", order.Quantity, order.Quantity, protocol.RemainingQuantity)
+		return protocol.ReplaceOrder{ID: g.drawOrderID(), Order: order}
 	case 11:
 		return protocol.CancelOrder{ID: g.drawOrderID()}
 	case 12:

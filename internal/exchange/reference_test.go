@@ -72,6 +72,12 @@ func (r *reference) applyOperation(sender ledger.Address, operation protocol.Ope
 	case protocol.CancelOrder:
 		isAccepted = cancelByID(operation.ID)
 	case protocol.ReplaceOrder:
+		for _, order := range r.orders {
+			if order.Owner == sender && order.ID == operation.ID && order.Market == operation.Order.Market &&
+				order.Side == operation.Order.Side && operation.Order.Quantity == protocol.RemainingQuantity {
+				operation.Order.Quantity = order.Remaining
+			}
+		}
 		isAccepted = cancelByID(operation.ID) && r.placeOrder(sender, operation.Order)
 	case protocol.CancelAll:
 		isAccepted = r.cancelOrders(func(order exchange.Order) bool {
