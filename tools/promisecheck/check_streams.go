@@ -52,8 +52,10 @@ func (c *checker) checkStreams(r *result) {
 			r.require(false, "%q ended: %q", topic, message.Error)
 			continue
 		case api.MessageSubscribed:
-			r.require(!isResumed || message.Height <= height || strings.HasPrefix(topic, api.TopicBookPrefix),
-				"%q resumed at block %d after block %d", topic, message.Height, height)
+			if strings.HasPrefix(topic, api.TopicBookPrefix) {
+				isResumed, finalHeights[topic] = false, 0 // A book ignores its cursor and starts again.
+			}
+			r.require(!isResumed || message.Height <= height, "%q resumed at block %d after block %d", topic, message.Height, height)
 		case api.MessageRollback:
 			r.require(message.Height >= finalHeights[topic], "%q rolled back to block %d after block %d was final",
 				topic, message.Height, finalHeights[topic])

@@ -70,7 +70,7 @@ func (h *Hub) PublishRecords(records *history.Records) {
 		} else {
 			h.broadcastMessage(channel, head.getUpdate(channel.topic))
 		}
-		if channel.quietBlocks >= progressIntervalBlocks {
+		if channel.quietBlocks >= progressIntervalBlocks && !h.isAheadOfWindow(channel) {
 			h.broadcastMessage(channel,
 				encodeMessage(channel.newMessage(api.MessageProgress, head.getRef(), h.renderer.FinalHeight)))
 		}
@@ -86,6 +86,9 @@ func (h *Hub) rewindTo(parent ledger.BlockRef) {
 	}
 	if known, _ := h.window.findRef(parent.Height); known == parent && parent.Height >= h.renderer.FinalHeight {
 		for _, channel := range h.channels {
+			if h.isAheadOfWindow(channel) {
+				continue
+			}
 			h.broadcastMessage(channel, encodeMessage(channel.newMessage(api.MessageRollback, parent, h.renderer.FinalHeight)))
 			channel.book = nil
 		}
@@ -104,11 +107,20 @@ func (h *Hub) rewindTo(parent ledger.BlockRef) {
 	h.window, h.renderer.FinalHeight = window{base: parent}, 0
 }
 
+// isAheadOfWindow reports whether c has sent the book of a block that the window has yet to reach.
+// The window's forks and progress are then in that book's past.
+func (h *Hub) isAheadOfWindow(c *channel) bool {
+	return c.book != nil && c.book.asOf.Height > h.window.getHead().Height
+}
+
 // refreshBook sends the changes of a book topic. The state may be ahead of the window's head.
 func (h *Hub) refreshBook(channel *channel) {
 	depth, asOf, err := h.readDepth(0, channel.market, api.StreamBookDepth)
 	if err != nil {
 		return // The node is syncing. The first block after that sends the difference.
+	}
+	if channel.book != nil && asOf.Height <= channel.book.asOf.Height {
+		return // Updates ascend. A fork ends above the branch that it replaces, and its tip sends the difference.
 	}
 	current := &book{asOf: asOf, depth: depth}
 	h.broadcastMessage(channel, current.encodeChange(h.renderer, channel.topic, channel.book))

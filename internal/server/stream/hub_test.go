@@ -180,6 +180,23 @@ func TestSkippedBlockEndsSubscriptions(t *testing.T) {
 	})
 }
 
+func TestBookAheadOfTheWindowNeverGoesBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hub, stateHeight := newTestHub(), uint64(20)
+		hub.readDepth = func(uint64, protocol.MarketID, int) (render.Depth, api.AsOf, error) {
+			return render.Depth{{{Price: 1, Quantity: stateHeight}}}, api.AsOf{Height: stateHeight, FinalHeight: 18}, nil
+		}
+		client := newTestClient(t, hub).subscribeTo("book:KAL/COIN", "")
+		publishEmptyBlocks(hub, 1, 9)
+		publishEmptyBlocks(hub, 9, 10) // A fork that the state has long passed.
+		stateHeight = 19               // The state is in the middle of a fork.
+		publishEmptyBlocks(hub, 11, 11)
+		stateHeight = 21
+		publishEmptyBlocks(hub, 12, 12)
+		client.expectMessages(t, "subscribed 0", "snapshot 20", "update 21")
+	})
+}
+
 func TestTopicsAreBoundedAndReleased(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		hub := newTestHub()
