@@ -22,9 +22,6 @@ type FollowerConfig struct {
 	ProbeInterval time.Duration
 	Logger        *slog.Logger
 
-	// RelayListen serves received blocks to peers, and RelayFrom is the preferred source. Both are optional.
-	RelayListen, RelayFrom string
-
 	// GetFinalHeight returns the height of the consumer's last final block.
 	GetFinalHeight func() uint64
 	// HandleBlock receives the blocks in order, on one goroutine, and may see one again. An error blames
@@ -42,9 +39,6 @@ type Follower struct {
 	config FollowerConfig
 	// stallSignal wakes detectStalls when a probe is ahead of the stream.
 	stallSignal wait.Signal
-	relay       *peerRelay
-	// hasUsedUpstream makes every later stream start at the ledger, since the upstream's has failed.
-	hasUsedUpstream bool
 
 	mutex sync.Mutex
 	// headHeight is the highest height of a header that the producer signed.
@@ -58,7 +52,7 @@ type Follower struct {
 // NewFollower returns a Follower that Run starts.
 func NewFollower(client *Client, config FollowerConfig) *Follower {
 	return &Follower{
-		client: client, config: config, stallSignal: wait.NewSignal(), relay: &peerRelay{changed: make(chan struct{})},
+		client: client, config: config, stallSignal: wait.NewSignal(),
 		queue: newBlockQueue(0), endSession: func() {}, endStream: func(error) {},
 	}
 }
@@ -72,9 +66,6 @@ func (f *Follower) Run(ctx context.Context) {
 	}
 	var monitors sync.WaitGroup
 	defer monitors.Wait()
-	if f.config.RelayListen != "" {
-		monitors.Go(func() { f.serveRelay(ctx) })
-	}
 	monitors.Go(func() { f.detectStalls(ctx) })
 	for index := range f.client.endpoints {
 		monitors.Go(func() { f.probeEndpoint(ctx, index) })
@@ -144,7 +135,7 @@ func (f *Follower) receiveStream(ctx context.Context, queue *blockQueue, index i
 	f.mutex.Lock()
 	f.queue, f.endStream = queue, cancel
 	f.mutex.Unlock()
-	cancel(f.followBlocks(ctx, queue, index, func(update ledger.BlockUpdate) error {
+	cancel(f.client.endpoints[index].FollowBlocks(ctx, queue.getResumeHeight(), func(update ledger.BlockUpdate) error {
 		if err := f.client.checkReachable(); err != nil {
 			return err
 		}
@@ -154,9 +145,6 @@ func (f *Follower) receiveStream(ctx context.Context, queue *blockQueue, index i
 		}
 		if expectedMax := queue.receivedHeight.Load() + 1; header.Height > expectedMax {
 			return fmt.Errorf("stream has block %d, expected at most %d", header.Height, expectedMax)
-		}
-		if f.config.RelayListen != "" {
-			f.relay.publishBlock(header.Height, update.Encoded)
 		}
 		if !hadConnected {
 			hadConnected = true

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"os"
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
@@ -20,8 +19,6 @@ func (n *node) createFollower() *failover.Follower {
 		ProducerKey:    n.genesis.ProducerKey,
 		ProbeInterval:  time.Second,
 		Logger:         n.Logger,
-		RelayListen:    os.Getenv("KALDERA_RELAY_LISTEN"),
-		RelayFrom:      os.Getenv("KALDERA_RELAY_FROM"),
 		GetFinalHeight: func() uint64 { return n.getReplicaStatus().Final.Height },
 		HandleBlock:    n.handleBlock,
 		HandleHead:     func(height uint64) { n.runStep(func() { n.replica.ObserveLedgerHeight(height) }) },
