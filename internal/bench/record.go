@@ -48,7 +48,10 @@ func Record(ctx context.Context, trace *workload.Trace, output io.Writer, onBloc
 	if err != nil {
 		return RecordResult{}, err
 	}
-	r := &recorder{ctx: ctx, chainID: network.ChainID, encoder: gob.NewEncoder(output), sequences: map[ledger.Address]uint64{}, onBlock: onBlock}
+	r := &recorder{
+		ctx: ctx, chainID: network.ChainID, onBlock: onBlock,
+		encoder: gob.NewEncoder(output), sequences: map[ledger.Address]uint64{},
+	}
 	if err := r.startRecording(network); err != nil {
 		return RecordResult{}, err
 	}

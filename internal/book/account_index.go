@@ -89,14 +89,6 @@ func (b *Book) setAccountNeighbours(listIndex int, node *node, successor, predec
 	return list
 }
 
-// getMarketRange returns the half-open range of markets that market or protocol.AllMarkets selects.
-func (x *accountIndex) getMarketRange(market protocol.MarketID) (first, end protocol.MarketID) {
-	if market == protocol.AllMarkets {
-		return 0, protocol.MarketID(x.marketCount)
-	}
-	return market, market + 1
-}
-
 // FindNewest returns account's newest order in market, or NoSlot.
 func (b *Book) FindNewest(account AccountID, market protocol.MarketID) Slot {
 	return b.accounts.getList(account, market).newest
@@ -115,8 +107,10 @@ func (b *Book) CountByAccount(account AccountID) int {
 // protocol.AllMarkets whose Sequence is less than beforeSequence.
 func (b *Book) ListByAccount(account AccountID, market protocol.MarketID, beforeSequence uint64, countMax int) []Slot {
 	cursors := make([]Slot, 0, protocol.MarketsMax)
-	for current, end := b.accounts.getMarketRange(market); current < end; current++ {
-		cursors = append(cursors, b.seekInAccount(account, current, beforeSequence))
+	for current := range protocol.MarketID(b.accounts.marketCount) {
+		if market == current || market == protocol.AllMarkets {
+			cursors = append(cursors, b.seekInAccount(account, current, beforeSequence))
+		}
 	}
 	var slots []Slot
 	for len(slots) < countMax {

@@ -87,7 +87,8 @@ func replayRecording(command *cobra.Command, recordingPath, profilePath string) 
 	return printResult(command, result, func(output io.Writer) {
 		fmt.Fprintf(output, "Operations   %d in %d blocks (%d rejected, %d trades, %d orders left open)\n",
 			result.OperationCount, result.BlockCount, result.RejectionCount, result.TradeCount, result.OpenOrderCount)
-		fmt.Fprintf(output, "Throughput   %.0f operations/s (%.2f s on %d cores)\n", result.OperationsPerSecond, result.ReplaySeconds, result.CoreCount)
+		fmt.Fprintf(output, "Throughput   %.0f operations/s (%.2f s on %d cores)\n",
+			result.OperationsPerSecond, result.ReplaySeconds, result.CoreCount)
 		fmt.Fprintf(output, "Block time   p50 %.2f ms, p99 %.2f ms, max %.2f ms\n", result.BlockMsP50, result.BlockMsP99, result.BlockMsMax)
 		fmt.Fprintf(output, "Peak memory  %d MiB\nState hash   %s\n", result.PeakRSSBytes>>20, result.StateHash)
 	})

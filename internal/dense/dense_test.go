@@ -13,7 +13,8 @@ func TestIndexAgreesWithAMap(t *testing.T) {
 			position := random.Uint32N(keyCount)
 			actual, found := index.Find(^position)
 			if found != isPresent[position] || (found && actual != position) || index.Len() != len(isPresent) {
-				t.Fatalf("Find = %d, %t with %d keys; expected %d, %t with %d", actual, found, index.Len(), position, isPresent[position], len(isPresent))
+				t.Fatalf("Find = %d, %t with %d keys; expected %d, %t with %d",
+					actual, found, index.Len(), position, isPresent[position], len(isPresent))
 			}
 			if found {
 				index.Delete(^position, position)

@@ -94,7 +94,8 @@ func TestDustPayoutsDelayNeitherAWithdrawalNorARotation(t *testing.T) {
 	sealed := network.applyBlock(append(network.includeOutstandingBatches(),
 		network.NewDeposit(bob, replaytest.Coin, 50*unit, "withdraw 50 COIN"),
 		network.NewOperations(replaytest.OwnerKey(0).Address(), protocol.Unbond{}))...).Sealed
-	if len(sealed) != 2 || !sealed[0].IsRotation() || !slices.ContainsFunc(sealed[1].Payouts, func(p payout.Payout) bool { return p.To == bob }) {
+	isToBob := func(p payout.Payout) bool { return p.To == bob }
+	if len(sealed) != 2 || !sealed[0].IsRotation() || !slices.ContainsFunc(sealed[1].Payouts, isToBob) {
 		t.Fatalf("block sealed %d batches, expected a rotation and a batch that pays bob", len(sealed))
 	}
 	if version := sealed[1].Transaction.AuthorityVersion; version != 1 {
@@ -132,7 +133,8 @@ func TestSpamFromManyAccountsAddsNoState(t *testing.T) {
 			protocol.TransferToken{Asset: replaytest.KAL, Amount: 1, To: newNumberedAddress(index + 1)}))
 	}
 	events, state := network.applyBlock(transactions...), network.chain.State()
-	if len(events.Rejections) != 4*senderCount || state.CountAccounts() != 2 || len(state.Signers().Operators()) != 3 || len(events.Sealed) > 0 {
+	if len(events.Rejections) != 4*senderCount || state.CountAccounts() != 2 ||
+		len(state.Signers().Operators()) != 3 || len(events.Sealed) > 0 {
 		t.Errorf("found %d rejections, %d accounts and %d batches", len(events.Rejections), state.CountAccounts(), len(events.Sealed))
 	}
 }

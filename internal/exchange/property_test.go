@@ -116,7 +116,9 @@ func TestStateMachineAgreesWithTheReference(t *testing.T) {
 }
 
 // applyRandomBlock applies the same random operations to network and model, and compares their rejections.
-func applyRandomBlock(g operationGenerator, network *testNetwork, model *reference, transactions []ledger.IncludedTransaction) *event.Block {
+func applyRandomBlock(
+	g operationGenerator, network *testNetwork, model *reference, transactions []ledger.IncludedTransaction,
+) *event.Block {
 	model.beginBlock()
 	var rejected, expectedRejected []int
 	for range rapid.IntRange(10, 25).Draw(g.T, "operation count") {

@@ -161,7 +161,8 @@ func (r *reference) placeOrder(sender ledger.Address, request protocol.PlaceOrde
 	makers = slices.DeleteFunc(makers, func(maker exchange.Order) bool { return direction*cmp.Compare(maker.Price, taker.Price) > 0 })
 	from, amount := r.computeHold(taker)
 	isDuplicate := slices.ContainsFunc(r.orders, func(order exchange.Order) bool { return order.Owner == sender && order.ID == taker.ID })
-	if isDuplicate || valuationPrice*taker.Quantity < unit || r.available[from] < amount || (taker.ExpiryHeight != 0 && taker.ExpiryHeight < r.height) {
+	isExpired := taker.ExpiryHeight != 0 && taker.ExpiryHeight < r.height
+	if isDuplicate || isExpired || valuationPrice*taker.Quantity < unit || r.available[from] < amount {
 		return false
 	}
 	r.matchOrder(&taker, makers)
@@ -246,7 +247,8 @@ func (r *reference) computeHeldValue(orders []exchange.Order) uint64 {
 		from, amount := r.computeHold(order)
 		held[from.Asset] += amount
 	}
-	return divideCeil(held[replaytest.Coin]*unit, r.prices[replaytest.KALCoin]) + divideCeil(held[replaytest.USD]*unit, r.prices[replaytest.KALUSD])
+	return divideCeil(held[replaytest.Coin]*unit, r.prices[replaytest.KALCoin]) +
+		divideCeil(held[replaytest.USD]*unit, r.prices[replaytest.KALUSD])
 }
 
 // endBlock expires orders, adopts the new reference prices and evicts bids.

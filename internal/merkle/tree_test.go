@@ -26,13 +26,15 @@ func (a sparseArray) computeRootFromScratch() ledger.Hash {
 
 func TestRootIsAnInjectiveFunctionOfTheNonEmptySlots(t *testing.T) {
 	const leafCount = 2_000
+	indexes := rapid.SliceOfN(rapid.SampledFrom([]int{0, 1, 3, 4, 16, 17, 64, 255, 256, 1_999}), 0, 4)
+	leaves := rapid.SampledFrom([]string{"", "", "a", "aa", "\x00", "\x01a", strings.Repeat("a", 128)})
 	contentByRoot := map[ledger.Hash]string{}
 	rapid.Check(t, func(t *rapid.T) {
 		var tree Tree
 		array := sparseArray{}
 		for range 30 {
-			for _, index := range rapid.SliceOfN(rapid.SampledFrom([]int{0, 1, 3, 4, 16, 17, 64, 255, 256, 1_999}), 0, 4).Draw(t, "indexes") {
-				if array[index] = rapid.SampledFrom([]string{"", "", "a", "aa", "\x00", "\x01a", strings.Repeat("a", 128)}).Draw(t, "leaf"); array[index] == "" {
+			for _, index := range indexes.Draw(t, "indexes") {
+				if array[index] = leaves.Draw(t, "leaf"); array[index] == "" {
 					delete(array, index)
 				}
 				tree.MarkDirty(index)
