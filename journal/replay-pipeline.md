@@ -50,7 +50,7 @@ the prefetch instructions themselves stalling, since a burst of them fills the m
 
 That is about 11% on a large book and a small loss on one that fits in the cache, so it starts at 8,192 orders (a919279).
 
-**Huge pages** were a wrong guess. They halved the time of a dependent load in a microbenchmark. Advising them for the
+**Huge pages** were a wrong guess. They nearly halved the time of a dependent load in a microbenchmark. Advising them for the
 large arrays (aa0872a) gave 588 and 640 against 590 and 634 on the busy development machine, and added 130 to 230 MiB.
 
 Not timed by themselves: hashing the block body while decoding it (eb0f6a1) and the one-byte varint path (0cdafaf).

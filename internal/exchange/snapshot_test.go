@@ -3,6 +3,7 @@ package exchange_test
 import (
 	"slices"
 	"testing"
+	"unicode/utf8"
 
 	"github.com/kaldera-market/kaldera/internal/exchange"
 	"github.com/kaldera-market/kaldera/internal/replay/replaytest"
@@ -87,6 +88,9 @@ func FuzzApplyOperationAndMemo(f *testing.F) {
 		f.Add(protocol.EncodeOperation(operation), memo, uint32(unit))
 	}
 	f.Fuzz(func(t *testing.T, payload []byte, memo string, amount uint32) {
+		if len(payload) > ledger.DataBytesMax || len(memo) > ledger.MemoBytesMax || !utf8.ValidString(memo) {
+			t.Skip("no valid block can hold this input")
+		}
 		network := newPopulatedNetwork(t)
 		network.applyBlock(
 			network.NewTransaction(alice, ledger.Operation{Data: payload}),
