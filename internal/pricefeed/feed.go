@@ -1,10 +1,12 @@
 package pricefeed
 
 import (
-	"cmp"
+	"iter"
+	"maps"
 	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/event"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -41,7 +43,7 @@ type blockRecord struct {
 
 // New returns a feed with an empty window.
 func New(catalog *protocol.Catalog) *Feed {
-	return &Feed{catalog: catalog, positions: positions{}}
+	return &Feed{catalog: catalog, positions: positions{byOwner: map[ledger.Address]*position{}}}
 }
 
 // AddBlock moves the window to the next final block.
@@ -76,33 +78,42 @@ func (f *Feed) computeSamples(block *event.Block) (samples [protocol.MarketsMax]
 // ComputePrices returns one price for each market, given the current reference prices and collateral.
 func (f *Feed) ComputePrices(exposure *event.Exposure) []uint64 {
 	prices := slices.Clone(exposure.Prices[:len(f.catalog.Markets)])
-	holdings := f.positions.listHoldings(f.catalog)
 	for index, reference := range prices {
 		// The price moves toward the median, but only as far as enough buyers have paid.
+		holdings := f.positions.iterateHoldings(f.catalog, protocol.MarketID(index))
 		switch median := f.computeMedian(index, reference); {
 		case median < reference:
 			quantityMin := f.computeQuantity(index, fallNetVolumeBasisPointsMin, exposure)
-			prices[index] -= findSupportedMove(holdings[index], quantityMin, func(price uint64) uint64 {
-				return reference - min(max(price, median), reference)
+			prices[index] -= findSupportedMove(holdings, quantityMin, reference-median, func(price uint64) uint64 {
+				return reference - min(price, reference)
 			})
 		case median > reference:
 			quantityMin := f.computeQuantity(index, riseNetVolumeBasisPointsMin, exposure)
-			prices[index] += findSupportedMove(holdings[index], quantityMin, func(price uint64) uint64 {
-				return max(min(price, median), reference) - reference
+			prices[index] += findSupportedMove(holdings, quantityMin, median-reference, func(price uint64) uint64 {
+				return max(price, reference) - reference
 			})
 		}
 	}
 	return prices
 }
 
-// findSupportedMove returns the largest move that holdings of at least quantityMin in total support.
-// computeMove gives the move that one purchase price supports.
-func findSupportedMove(holdings []holding, quantityMin uint64, computeMove func(price uint64) uint64) uint64 {
-	slices.SortFunc(holdings, func(a, b holding) int { return cmp.Compare(computeMove(b.price), computeMove(a.price)) })
+// findSupportedMove returns the largest move up to moveMax that holdings of at least quantityMin in total
+// support. computeMove gives the move that one purchase price supports.
+//
+// A node computes its feed between signature messages, so the scan ends once moveMax has enough support,
+// which in a busy market is after a small part of the holdings.
+func findSupportedMove(holdings iter.Seq[holding], quantityMin, moveMax uint64, computeMove func(price uint64) uint64) uint64 {
+	quantityByMove := map[uint64]uint64{}
+	for held := range holdings {
+		move := min(computeMove(held.price), moveMax)
+		if quantityByMove[move] += held.quantity; move == moveMax && quantityByMove[move] >= quantityMin {
+			return moveMax
+		}
+	}
 	var quantity uint64
-	for _, held := range holdings {
-		if quantity += held.quantity; quantity >= quantityMin {
-			return computeMove(held.price)
+	for _, move := range slices.Backward(slices.Sorted(maps.Keys(quantityByMove))) {
+		if quantity += quantityByMove[move]; quantity >= quantityMin {
+			return move
 		}
 	}
 	return 0

@@ -186,8 +186,8 @@ func TestWindowForgetsOldBlocksAndExtremeTrades(t *testing.T) {
 	for range WindowBlocks - 1 {
 		m.finishBlock()
 	}
-	if price := m.finishBlock(); price != referencePrice || len(m.feed.positions) != 0 {
-		t.Errorf("after an idle window the feed is %d and holds %d positions", price, len(m.feed.positions))
+	if price := m.finishBlock(); price != referencePrice || len(m.feed.positions.byOwner)+len(m.feed.positions.byMarket[replaytest.KALCoin]) != 0 {
+		t.Errorf("after an idle window the feed is %d and holds %d positions", price, len(m.feed.positions.byOwner)+len(m.feed.positions.byMarket[replaytest.KALCoin]))
 	}
 }
 

@@ -1,6 +1,8 @@
 package pricefeed
 
 import (
+	"iter"
+
 	"github.com/kaldera-market/kaldera/internal/event"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -20,19 +22,18 @@ type flow struct {
 type position struct {
 	// netReceived is indexed by token and counts trades in every market and transfers.
 	netReceived [protocol.AssetsMax]int64
-	markets     []marketTotals
 	flowCount   int64
 }
 
 // marketTotals sums one account's trades in one market. An account that overflows them falsifies
 // only its own purchase price, which it chooses anyway.
-type marketTotals struct {
-	market                                   protocol.MarketID
-	netQuantity, boughtQuantity, boughtValue int64
-}
+type marketTotals struct{ netQuantity, boughtQuantity, boughtValue int64 }
 
-// positions holds the accounts that have a flow in the window.
-type positions map[ledger.Address]*position
+// positions holds the accounts that have a flow in the window, and their non-zero totals in each market.
+type positions struct {
+	byOwner  map[ledger.Address]*position
+	byMarket [protocol.MarketsMax]map[*position]marketTotals
+}
 
 func appendFlows(flows []flow, catalog *protocol.Catalog, block *event.Block) []flow {
 	for index := range block.Trades {
@@ -53,7 +54,7 @@ func appendFlows(flows []flow, catalog *protocol.Catalog, block *event.Block) []
 }
 
 // addFlows adds flows to the positions if sign is 1, and removes them if it is -1.
-func (p positions) addFlows(flows []flow, sign int64) {
+func (p *positions) addFlows(flows []flow, sign int64) {
 	for index := range flows {
 		p.updatePosition(flows[index].from, &flows[index], sign, -1)
 		p.updatePosition(flows[index].to, &flows[index], sign, 1)
@@ -61,50 +62,56 @@ func (p positions) addFlows(flows []flow, sign int64) {
 }
 
 // updatePosition applies one side of cause: direction is 1 for the receiver and -1 for the sender.
-func (p positions) updatePosition(owner ledger.Address, cause *flow, sign, direction int64) {
-	account := p[owner]
+func (p *positions) updatePosition(owner ledger.Address, cause *flow, sign, direction int64) {
+	account := p.byOwner[owner]
 	if account == nil {
 		account = new(position)
-		p[owner] = account
+		p.byOwner[owner] = account
 	}
 	account.netReceived[cause.token] += sign * direction * cause.quantity
 	if cause.isTrade {
-		totals := account.getOrAddMarket(cause.market)
-		totals.netQuantity += sign * direction * cause.quantity
-		if direction > 0 {
-			totals.boughtQuantity += sign * cause.quantity
-			totals.boughtValue += sign * cause.value
-		}
+		p.updateTotals(account, cause, sign, direction)
 	}
 	if account.flowCount += sign; account.flowCount == 0 {
-		delete(p, owner)
+		delete(p.byOwner, owner)
 	}
 }
 
-func (p *position) getOrAddMarket(market protocol.MarketID) *marketTotals {
-	for index := range p.markets {
-		if p.markets[index].market == market {
-			return &p.markets[index]
-		}
+func (p *positions) updateTotals(account *position, trade *flow, sign, direction int64) {
+	if p.byMarket[trade.market] == nil {
+		p.byMarket[trade.market] = map[*position]marketTotals{}
 	}
-	p.markets = append(p.markets, marketTotals{market: market})
-	return &p.markets[len(p.markets)-1]
+	accounts := p.byMarket[trade.market]
+	totals := accounts[account]
+	totals.netQuantity += sign * direction * trade.quantity
+	if direction > 0 {
+		totals.boughtQuantity += sign * trade.quantity
+		totals.boughtValue += sign * trade.value
+	}
+	if totals == (marketTotals{}) {
+		delete(accounts, account)
+	} else {
+		accounts[account] = totals
+	}
 }
 
 // holding is what one account bought in a market and still holds, and its average purchase price.
 type holding struct{ quantity, price uint64 }
 
-// listHoldings returns the holdings of each market, in no particular order.
-func (p positions) listHoldings(catalog *protocol.Catalog) (holdings [protocol.MarketsMax][]holding) {
-	for _, account := range p {
-		for _, totals := range account.markets {
-			token := catalog.Markets[totals.market].Token
-			if quantity := min(totals.netQuantity, account.netReceived[token]); quantity > 0 {
-				scale := protocol.ComputeScale(catalog.Assets[token].Decimals)
-				price := protocol.MulDivFloor(uint64(totals.boughtValue), scale, uint64(totals.boughtQuantity))
-				holdings[totals.market] = append(holdings[totals.market], holding{uint64(quantity), price})
+// iterateHoldings yields the holdings of market, in no particular order.
+func (p *positions) iterateHoldings(catalog *protocol.Catalog, market protocol.MarketID) iter.Seq[holding] {
+	token := catalog.Markets[market].Token
+	scale := protocol.ComputeScale(catalog.Assets[token].Decimals)
+	return func(yield func(holding) bool) {
+		for account, totals := range p.byMarket[market] {
+			quantity := min(totals.netQuantity, account.netReceived[token])
+			if quantity <= 0 {
+				continue
+			}
+			price := protocol.MulDivFloor(uint64(totals.boughtValue), scale, uint64(totals.boughtQuantity))
+			if !yield(holding{uint64(quantity), price}) {
+				return
 			}
 		}
 	}
-	return holdings
 }

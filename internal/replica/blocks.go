@@ -112,7 +112,8 @@ func (r *Replica) finalizeBlocks(head *event.Block) {
 		r.nonFinalBlocks = slices.Delete(r.nonFinalBlocks, 0, 1)
 		r.output.Finalized = append(r.output.Finalized, block.Checkpoint)
 		r.attestation.flushAtMs = r.nowMs + attestationDelayMs
-		r.feed.AddBlock(block)
+		r.updateFeed()
+		r.unsampledBlock = block
 		r.checkFinalBlock(block)
 	}
 	for _, peer := range r.peers.ordered {

@@ -53,6 +53,9 @@ func (r *Replica) TakeOutput() Output {
 		retryMs, attestationMs := r.pool.GetRetryTimeMs(r.nowMs), r.getAttestationTimeMs()
 		r.output.WakeAtMs = cmp.Or(min(retryMs, attestationMs), retryMs, attestationMs)
 	}
+	if r.nowMs >= r.attestation.flushAtMs {
+		r.updateFeed()
+	}
 	output := r.output
 	r.output = Output{}
 	return output

@@ -50,6 +50,9 @@ type Replica struct {
 	// upgradeError is set while the child of the head needs rules that this software lacks.
 	upgradeError error
 
+	// unsampledBlock is the last final block until the price feed has it, or nil.
+	unsampledBlock *event.Block
+
 	pool        *cosign.Pool
 	feed        *pricefeed.Feed
 	peers       peerSet
@@ -76,7 +79,7 @@ func New(config Config, chain *replay.Chain) *Replica {
 func (r *Replica) ReplaceChain(chain *replay.Chain) {
 	r.chain, r.isChainObsolete, r.nonFinalBlocks = chain, false, nil
 	r.checkpoints = map[uint64]protocol.Checkpoint{chain.Head().Height: chain.Head()}
-	r.feed = pricefeed.New(&r.config.Genesis.Catalog)
+	r.feed, r.unsampledBlock = pricefeed.New(&r.config.Genesis.Catalog), nil
 	r.updatePeerOwners()
 	r.updatePool()
 }
