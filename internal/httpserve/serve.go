@@ -7,12 +7,9 @@ import (
 	"net"
 	"net/http"
 	"time"
-
-	"golang.org/x/net/netutil"
 )
 
 const (
-	connectionsMax    = 16_384
 	headerBytesMax    = 16 << 10
 	readHeaderTimeout = 10 * time.Second
 	readTimeout       = 60 * time.Second
@@ -27,9 +24,14 @@ const (
 // finish, and returns nil. Request contexts end with ctx, which stops streams. A handler that streams
 // must extend its write deadline with http.ResponseController.
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
+	connectionCapacity, err := computeConnectionCapacity()
+	if err != nil {
+		return fmt.Errorf("read the limit on file descriptors: %w", err)
+	}
 	server := &http.Server{
 		Handler:           handler,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ConnState:         observeConnectionState,
 		MaxHeaderBytes:    headerBytesMax,
 		ReadHeaderTimeout: readHeaderTimeout,
 		ReadTimeout:       readTimeout,
@@ -38,7 +40,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler) err
 	}
 	defer server.Close()
 	serveErrors := make(chan error, 1)
-	go func() { serveErrors <- server.Serve(netutil.LimitListener(listener, connectionsMax)) }()
+	go func() { serveErrors <- server.Serve(budgetedListener{listener, NewBudget(connectionCapacity)}) }()
 	select {
 	case err := <-serveErrors:
 		return fmt.Errorf("serve HTTP on %s: %w", listener.Addr(), err)

@@ -24,6 +24,9 @@ func (l *Ledger) ScreenCandidates(candidates []Candidate) {
 		if candidate := &candidates[index]; candidate.refusal == nil {
 			candidate.refusal = l.screenEntry(candidate.entry)
 			candidate.isPriority = candidate.refusal == nil && l.state.accounts[candidate.entry.senderIndex].isPriority
+			if candidate.isPriority {
+				candidate.priorityProof = l.state.accounts[candidate.entry.senderIndex].findOwnSignature(candidate.signatures)
+			}
 		}
 	}
 }

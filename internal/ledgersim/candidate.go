@@ -27,7 +27,9 @@ type Candidate struct {
 	signatures []ledger.KeySignature
 	isVerified bool
 	isPriority bool
-	refusal    *refusal
+	// priorityProof, in a priority candidate, is a signature whose key is in the sender's current authority.
+	priorityProof *ledger.KeySignature
+	refusal       *refusal
 }
 
 // DecodeCandidate decodes a signed transaction for the ledger with the given chain id and coins.

@@ -36,6 +36,40 @@ func VerifyCandidates(candidates []Candidate) {
 	}
 }
 
+// VerifyPriorityCandidates is VerifyCandidates for those that a key of a priority account has signed,
+// which a server lets bypass its queue. Naming such an account as the sender is free, so it checks
+// one signature first and stops at the first forgery: an impostor gains one verification.
+func VerifyPriorityCandidates(candidates []Candidate) {
+	for index := range candidates {
+		if proof := candidates[index].priorityProof; proof != nil {
+			if !proof.Key.Verify(candidates[index].entry.id, proof.Signature) {
+				return
+			}
+			if VerifyCandidates(candidates[index : index+1]); candidates[index].refusal != nil {
+				return
+			}
+		}
+	}
+}
+
+// findOwnSignature returns the first of signatures whose key is in a's authority, or nil.
+func (a *account) findOwnSignature(signatures []ledger.KeySignature) *ledger.KeySignature {
+	for index := range signatures {
+		if _, found := findKeyIndex(a.address, a.authority, signatures[index].Key); found {
+			return &signatures[index]
+		}
+	}
+	return nil
+}
+
+// findKeyIndex looks key up in authority. A nil authority stands for the one key that sender derives from.
+func findKeyIndex(sender ledger.Address, authority *ledger.Authority, key ledger.PublicKey) (index int, found bool) {
+	if authority == nil {
+		return 0, key.Address() == sender
+	}
+	return authority.FindKey(key)
+}
+
 // validateAuthority also rejects a threshold that only keys which can never sign would reach.
 func validateAuthority(authority *ledger.Authority) error {
 	if err := authority.Validate(); err != nil {
@@ -58,7 +92,6 @@ func validateAuthority(authority *ledger.Authority) error {
 }
 
 // matchSigners returns the keys of authority that made signatures, if they reach its threshold.
-// A nil authority stands for the one key that sender derives from.
 func matchSigners(
 	sender ledger.Address, authority *ledger.Authority, signatures []ledger.KeySignature,
 ) (ledger.SignerBitmap, *refusal) {
@@ -67,13 +100,7 @@ func matchSigners(
 		return signers, newRefusal(ledger.SubmitUnauthorized, "transaction has no signatures")
 	}
 	for _, signature := range signatures {
-		var keyIndex int
-		var found bool
-		if authority == nil {
-			found = signature.Key.Address() == sender
-		} else {
-			keyIndex, found = authority.FindKey(signature.Key)
-		}
+		keyIndex, found := findKeyIndex(sender, authority, signature.Key)
 		if !found {
 			return signers, newRefusal(ledger.SubmitUnauthorized, "key %s is not in the authority of %s",
 				signature.Key, sender)

@@ -19,6 +19,8 @@ const (
 	connectionsPerClientMax = 256
 	subscribersPerClientMax = 100
 	burstSeconds            = 2
+	// uploadBytesMax bounds the bodies of all requests in progress.
+	uploadBytesMax = 32 * requestBytesMax
 	// loopbackFactor multiplies the limits of the loopback address, which stands for many clients:
 	// the operator's own tools, or everybody behind a local proxy that is not configured as trusted.
 	loopbackFactor = 100
@@ -36,6 +38,7 @@ type clientLimits struct {
 	remoteRate, loopbackRate *httpserve.RateLimiter
 	connections, subscribers clientCounter
 	allSubscribers           *semaphore.Weighted
+	uploads                  *httpserve.Budget
 }
 
 func newClientLimits(options Options) *clientLimits {
@@ -49,6 +52,7 @@ func newClientLimits(options Options) *clientLimits {
 		loopbackRate:   newLimiter(rate * loopbackFactor),
 		connections:    clientCounter{countMax: connectionsPerClientMax, counts: make(map[client]int)},
 		subscribers:    clientCounter{countMax: subscribersPerClientMax, counts: make(map[client]int)},
+		uploads:        httpserve.NewBudget(uploadBytesMax),
 		allSubscribers: semaphore.NewWeighted(int64(cmp.Or(options.SubscribersMax, DefaultSubscribersMax))),
 	}
 }

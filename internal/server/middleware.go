@@ -12,6 +12,7 @@ import (
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/httpserve"
 	"github.com/kaldera-market/kaldera/internal/server/render"
 )
 
@@ -65,11 +66,28 @@ func (s *Server) admitOperation(ctx huma.Context, next func(huma.Context)) {
 	if bodyBytes < 0 || bodyBytes > requestBytesMax {
 		bodyBytes = requestBytesMax
 	}
-	if err := s.limits.chargeClient(getClient(request.Context()), costAdmission+int(bodyBytes)/bodyBytesPerCost); err != nil {
+	sender := getClient(request.Context())
+	if err := s.limits.chargeClient(sender, costAdmission+int(bodyBytes)/bodyBytesPerCost); err != nil {
 		s.writeRefusal(writer, err)
 		return
 	}
-	next(ctx)
+	err := s.limits.uploads.ServeUpload(writer, request, sender.key, ctx.Operation().MaxBodyBytes, func(buffered *http.Request) {
+		request.Body = buffered.Body
+		next(huma.WithContext(ctx, buffered.Context()))
+	})
+	if err != nil {
+		s.writeRefusal(writer, convertUploadError(err))
+	}
+}
+
+func convertUploadError(err error) error {
+	if tooLarge, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return render.NewError(api.CodeTooLarge, "request body exceeds the limit of %d bytes", tooLarge.Limit)
+	}
+	if errors.Is(err, httpserve.ErrEvicted) {
+		return render.NewError(api.CodeOverloaded, "%v", httpserve.ErrEvicted)
+	}
+	return render.NewError(api.CodeInvalidRequest, "request body is malformed or did not arrive in time")
 }
 
 func (s *Server) writeRefusal(writer http.ResponseWriter, err error) {

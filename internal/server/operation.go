@@ -72,7 +72,8 @@ func describeOperation[O any](s *Server, tag string, route operation) huma.Opera
 	}
 	description := huma.Operation{
 		Method: method, Path: path, OperationID: route.id, Summary: route.summary, Tags: []string{tag},
-		MaxBodyBytes: bodyBytesPerCost,
+		MaxBodyBytes:    bodyBytesPerCost,
+		BodyReadTimeout: -1, // admitOperation has read the body.
 		Responses: map[string]*huma.Response{
 			"200":     describeBody("OK", "application/json", reflect.TypeFor[O]()),
 			"default": describeBody("Error", "application/problem+json", reflect.TypeFor[api.Error]()),

@@ -1,6 +1,8 @@
 package service
 
 import (
+	"context"
+	"net/http"
 	"runtime"
 	"slices"
 	"sync"
@@ -18,7 +20,7 @@ const (
 
 // submitEncoded offers encoded signed transactions to the mempool in order. It holds the mutex only
 // to screen and to admit them.
-func (p *Producer) submitEncoded(transactions [][]byte) ([]ledger.SubmitResult, error) {
+func (p *Producer) submitEncoded(ctx context.Context, transactions [][]byte) ([]ledger.SubmitResult, error) {
 	candidates := make([]ledgersim.Candidate, len(transactions))
 	for index, encoded := range transactions {
 		// Without the copy, one small pending transaction would keep its whole request in memory.
@@ -31,7 +33,10 @@ func (p *Producer) submitEncoded(transactions [][]byte) ([]ledger.SubmitResult, 
 	if err != nil {
 		return nil, err
 	}
-	p.verifier.verifyCandidates(candidates)
+	ledgersim.VerifyPriorityCandidates(candidates)
+	if err := p.verifier.verifyCandidates(ctx, candidates); err != nil {
+		return nil, &statusError{err, http.StatusServiceUnavailable}
+	}
 	return readLedger(p, func(current *ledgersim.Ledger) []ledger.SubmitResult {
 		results := current.AdmitCandidates(candidates)
 		p.stats.recordResults(candidates, results)
@@ -47,9 +52,10 @@ type verifier struct {
 
 func newVerifier() *verifier { return &verifier{slots: make(chan struct{}, runtime.GOMAXPROCS(0))} }
 
-func (v *verifier) verifyCandidates(candidates []ledgersim.Candidate) {
+func (v *verifier) verifyCandidates(ctx context.Context, candidates []ledgersim.Candidate) error {
 	batchSize := min(max(len(candidates)/cap(v.slots), signaturesPerBatchMin), signaturesPerBatchMax)
 	var batches sync.WaitGroup
+	defer batches.Wait()
 	for len(candidates) > 0 {
 		length, signatureCount := 0, 0
 		for ; length < len(candidates) && signatureCount < batchSize; length++ {
@@ -59,11 +65,15 @@ func (v *verifier) verifyCandidates(candidates []ledgersim.Candidate) {
 		if candidates = candidates[length:]; signatureCount == 0 {
 			break
 		}
-		v.slots <- struct{}{}
+		select {
+		case v.slots <- struct{}{}:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
 		batches.Go(func() {
 			ledgersim.VerifyCandidates(batch)
 			<-v.slots
 		})
 	}
-	batches.Wait()
+	return nil
 }

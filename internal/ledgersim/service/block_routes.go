@@ -1,31 +1,47 @@
 package service
 
 import (
+	"io"
 	"net/http"
-	"slices"
-	"time"
 
+	"github.com/kaldera-market/kaldera/internal/httpserve"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
-// A subscriber that accepts less than streamChunkBytes in streamWriteTimeout is disconnected. It
-// loses nothing, because it resumes from a height.
-const (
-	streamChunkBytes   = 1 << 20
-	streamWriteTimeout = 30 * time.Second
-)
+// downloadBytesMax bounds the blocks that were loaded from disk and wait for their clients. An evicted
+// subscriber loses nothing, because it resumes from a height.
+const downloadBytesMax = 8 * ledgerapi.EncodedBlockBytesMax
 
-func (f *feed) serveBlock(writer http.ResponseWriter, request *http.Request) {
+// blockRoutes serves the blocks of a feed.
+type blockRoutes struct {
+	feed      *feed
+	limits    Limits
+	downloads *httpserve.Budget
+}
+
+func newBlockRoutes(blocks *feed, limits Limits) blockRoutes {
+	return blockRoutes{feed: blocks, limits: limits, downloads: httpserve.NewBudget(downloadBytesMax)}
+}
+
+func (r blockRoutes) serveBlock(writer http.ResponseWriter, request *http.Request) {
 	var encoded []byte
 	height, err := parseUintParameter("height", request.PathValue("height"), 0)
 	if err == nil {
-		encoded, err = f.loadBlock(f.getTip(), height)
+		encoded, err = r.feed.loadBlock(r.feed.getTip(), height)
 	}
-	writeBytes(writer, encoded, err)
+	if err != nil {
+		writeError(writer, err)
+		return
+	}
+	setBinaryContentType(writer)
+	_ = r.writeBlock(writer, request, encoded, func(output io.Writer) error { // A failure closes the connection.
+		_, err := output.Write(encoded)
+		return err
+	})
 }
 
-func (f *feed) serveStream(writer http.ResponseWriter, request *http.Request) {
+func (r blockRoutes) serveStream(writer http.ResponseWriter, request *http.Request) {
 	fromHeight, err := parseUintParameter("from", request.URL.Query().Get("from"), 0)
 	if err != nil {
 		writeError(writer, err)
@@ -35,31 +51,20 @@ func (f *feed) serveStream(writer http.ResponseWriter, request *http.Request) {
 	if request.Method == http.MethodHead {
 		return
 	}
-	output := deadlineWriter{writer, http.NewResponseController(writer)}
 	// A stream has no normal end, so the subscriber treats any end as an error and reconnects.
-	_ = f.followBlocks(request.Context(), fromHeight, func(update ledger.BlockUpdate) error {
-		if err := ledgerapi.WriteFrame(output, update); err != nil {
-			return err
-		}
-		return output.controller.Flush()
+	_ = r.feed.followBlocks(request.Context(), fromHeight, func(update ledger.BlockUpdate) error {
+		return r.writeBlock(writer, request, update.Encoded, func(output io.Writer) error {
+			return ledgerapi.WriteFrame(output, update)
+		})
 	})
 }
 
-// deadlineWriter renews the connection's write deadline for each chunk.
-type deadlineWriter struct {
-	writer     http.ResponseWriter
-	controller *http.ResponseController
-}
-
-func (w deadlineWriter) Write(content []byte) (writtenBytes int, err error) {
-	for chunk := range slices.Chunk(content, streamChunkBytes) {
-		if err := w.controller.SetWriteDeadline(time.Now().Add(streamWriteTimeout)); err != nil {
-			return writtenBytes, err
-		}
-		count, err := w.writer.Write(chunk)
-		if writtenBytes += count; err != nil {
-			return writtenBytes, err
-		}
+func (r blockRoutes) writeBlock(
+	writer http.ResponseWriter, request *http.Request, encoded []byte, write func(io.Writer) error,
+) error {
+	privateBytes := len(encoded)
+	if r.feed.getTip().sharesMemory(encoded) {
+		privateBytes = 0
 	}
-	return writtenBytes, nil
+	return r.downloads.WriteDownload(writer, r.limits.getClientKey(request), privateBytes, write)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"net/netip"
 	"time"
 
@@ -77,6 +78,10 @@ func (l *Limits) applyDefaults() error {
 		return fmt.Errorf("rate limit is %d requests a second, expected 1 to %d", l.RequestsPerSecond, requestsPerSecondMax)
 	}
 	return nil
+}
+
+func (l *Limits) getClientKey(request *http.Request) string {
+	return httpserve.GetClientKey(request, l.TrustedProxies)
 }
 
 func (l *Limits) newRequestLimiter() *httpserve.RateLimiter {

@@ -28,6 +28,12 @@ func (t chainTip) findBlock(height uint64) *ledgersim.Block {
 	return t[height-t[0].Height]
 }
 
+// sharesMemory reports whether encoded is the very slice that a block of the tip holds.
+func (t chainTip) sharesMemory(encoded []byte) bool {
+	return len(encoded) > 0 &&
+		slices.ContainsFunc(t, func(block *ledgersim.Block) bool { return &block.Encoded[0] == &encoded[0] })
+}
+
 // feed publishes a stored chain. A subscriber is a cursor and not a queue: it costs the writer
 // nothing and holds no more memory when it falls behind.
 type feed struct {

@@ -7,12 +7,20 @@ import (
 	"net/http"
 	"strconv"
 
+	"golang.org/x/sync/semaphore"
+
+	"github.com/kaldera-market/kaldera/ledger"
+
 	"github.com/kaldera-market/kaldera/internal/httpserve"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
-const jsonRequestBytesMax = 4 << 10
+const (
+	jsonRequestBytesMax = 4 << 10
+	// uploadBytesMax bounds the request bodies that are being received or processed: those of a full block.
+	uploadBytesMax = ledger.BlockBytesMax
+)
 
 // statusError is an error with the HTTP status that reports it.
 type statusError struct {
@@ -28,6 +36,9 @@ func newStatusError(statusCode int, format string, arguments ...any) error {
 func newBadRequest(err error) error {
 	if tooLarge, found := errors.AsType[*http.MaxBytesError](err); found {
 		return newStatusError(http.StatusRequestEntityTooLarge, "request body exceeds %d bytes", tooLarge.Limit)
+	}
+	if errors.Is(err, httpserve.ErrEvicted) {
+		return &statusError{err, http.StatusServiceUnavailable}
 	}
 	return &statusError{err, http.StatusBadRequest}
 }
@@ -68,6 +79,18 @@ func handleJSON[Result any](compute func(*http.Request) (Result, error)) http.Ha
 	}
 }
 
+// handleCostlyJSON is handleJSON for a query that takes milliseconds. Such queries share a few slots:
+// they would take the cores from admission, and a block waits for all that have begun to read the disk.
+func handleCostlyJSON[Result any](slots *semaphore.Weighted, compute func(*http.Request) (Result, error)) http.HandlerFunc {
+	return handleJSON(func(request *http.Request) (result Result, err error) {
+		if err := slots.Acquire(request.Context(), 1); err != nil {
+			return result, &statusError{err, http.StatusServiceUnavailable}
+		}
+		defer slots.Release(1)
+		return compute(request)
+	})
+}
+
 func decodeJSONRequest[Body any](request *http.Request) (body Body, err error) {
 	decoder := json.NewDecoder(http.MaxBytesReader(nil, request.Body, jsonRequestBytesMax))
 	decoder.DisallowUnknownFields()
@@ -92,6 +115,18 @@ func parseUintParameter(name, text string, defaultValue uint64) (uint64, error) 
 // guardRoutes applies the limits that hold for every route. It refuses a browser's cross-origin
 // POST, so that a web page cannot use the faucet or the admin API of a ledger on loopback.
 func guardRoutes(routes http.Handler, limits Limits, requests *requestTracker) http.Handler {
-	routes = http.MaxBytesHandler(requests.trackRequests(routes), ledgerapi.SubmissionBytesMax)
+	routes = limitUploads(requests.trackRequests(routes), limits)
 	return limits.newRequestLimiter().Wrap(http.NewCrossOriginProtection().Handler(routes))
+}
+
+// limitUploads passes on only complete bodies, so a slow client of a mirror holds nothing at the upstream.
+func limitUploads(next http.Handler, limits Limits) http.HandlerFunc {
+	uploads := httpserve.NewBudget(uploadBytesMax)
+	return func(writer http.ResponseWriter, request *http.Request) {
+		err := uploads.ServeUpload(writer, request, limits.getClientKey(request), ledgerapi.SubmissionBytesMax,
+			func(buffered *http.Request) { next.ServeHTTP(writer, buffered) })
+		if err != nil {
+			writeError(writer, newBadRequest(err))
+		}
+	}
 }

@@ -118,9 +118,9 @@ func (m *Mirror) Close() error {
 
 // Handler returns the same HTTP API as a Producer's, without the admin calls.
 func (m *Mirror) Handler() http.Handler {
-	routes := http.NewServeMux()
-	routes.HandleFunc("GET /v1/blocks", m.serveStream)
-	routes.HandleFunc("GET /v1/blocks/{height}", m.feed.serveBlock)
+	routes, blocks := http.NewServeMux(), newBlockRoutes(m.feed, m.config.Limits)
+	routes.HandleFunc("GET /v1/blocks", m.requireUpstream(blocks.serveStream))
+	routes.HandleFunc("GET /v1/blocks/{height}", blocks.serveBlock)
 	routes.Handle("/v1/admin/", newRefusalHandler(http.StatusNotFound, "a mirror has no admin API; use the producer's URL"))
 	routes.Handle("/v1/", &httputil.ReverseProxy{
 		Transport: m.upstream.Transport(),
@@ -129,24 +129,22 @@ func (m *Mirror) Handler() http.Handler {
 			relayed.Out.Header["X-Forwarded-For"] = append([]string{}, relayed.In.Header["X-Forwarded-For"]...)
 			relayed.SetXForwarded()
 		},
-		ErrorHandler: func(writer http.ResponseWriter, _ *http.Request, err error) {
-			if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
-				writeError(writer, newBadRequest(err))
-				return
-			}
-			writeError(writer, &statusError{errUpstreamUnreachable, http.StatusBadGateway})
+		ErrorHandler: func(writer http.ResponseWriter, request *http.Request, _ error) {
+			cause := cmp.Or(context.Cause(request.Context()), errUpstreamUnreachable)
+			writeError(writer, &statusError{cause, http.StatusBadGateway})
 		},
 	})
 	return guardRoutes(routes, m.config.Limits, m.requests)
 }
 
-// serveStream serves subscribers only while the upstream's blocks arrive. Keepalives from a mirror
+// requireUpstream serves subscribers only while the upstream's blocks arrive. Keepalives from a mirror
 // that is cut off would keep them from moving to an endpoint that works.
-func (m *Mirror) serveStream(writer http.ResponseWriter, request *http.Request) {
-	connection := m.connection.Load()
-	if connection == nil {
-		writeError(writer, &statusError{errUpstreamUnreachable, http.StatusServiceUnavailable})
-		return
+func (m *Mirror) requireUpstream(serveStream http.HandlerFunc) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		if connection := m.connection.Load(); connection != nil {
+			serveDuring(*connection, serveStream, writer, request)
+		} else {
+			writeError(writer, &statusError{errUpstreamUnreachable, http.StatusServiceUnavailable})
+		}
 	}
-	serveDuring(*connection, http.HandlerFunc(m.feed.serveStream), writer, request)
 }

@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"runtime"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/kaldera-market/kaldera/internal/httpserve"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
@@ -11,19 +14,20 @@ import (
 
 // Handler returns the ledger's HTTP API. Each call has its own rate limits.
 func (p *Producer) Handler() http.Handler {
-	routes := http.NewServeMux()
+	routes, blocks := http.NewServeMux(), newBlockRoutes(p.feed, p.config.Limits)
+	querySlots := semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2)))
 	routes.Handle("GET /v1/info", handleJSON(p.getInfo))
 	routes.Handle("GET /v1/details", handleJSON(p.getDetails))
 	routes.HandleFunc("GET /v1/attachment", p.serveAttachment)
-	routes.HandleFunc("GET /v1/blocks", p.feed.serveStream)
-	routes.HandleFunc("GET /v1/blocks/{height}", p.feed.serveBlock)
+	routes.HandleFunc("GET /v1/blocks", blocks.serveStream)
+	routes.HandleFunc("GET /v1/blocks/{height}", blocks.serveBlock)
 	routes.Handle("GET /v1/accounts/{address}", handleJSON(p.getAccount))
 	routes.Handle("GET /v1/accounts/{address}/at/{height}", handleJSON(p.getAccountAt))
-	routes.Handle("GET /v1/accounts/{address}/transfers", handleJSON(p.listTransfers))
+	routes.Handle("GET /v1/accounts/{address}/transfers", handleCostlyJSON(querySlots, p.listTransfers))
 	routes.Handle("GET /v1/transactions/{id}", handleJSON(p.getTransactionStatus))
-	routes.Handle("GET /v1/forks", handleJSON(p.listForks))
+	routes.Handle("GET /v1/forks", handleCostlyJSON(querySlots, p.listForks))
 	routes.Handle("GET /v1/holds", handleJSON(p.listHolds))
-	routes.Handle("GET /v1/stats", handleJSON(p.getStats))
+	routes.Handle("GET /v1/stats", handleCostlyJSON(querySlots, p.getStats))
 	routes.Handle("POST /v1/transactions", p.newSubmissionHandler())
 	routes.Handle("POST /v1/faucet", p.newFaucetHandler())
 	routes.Handle("/v1/admin/", p.newAdminHandler())
@@ -51,7 +55,7 @@ func (p *Producer) newSubmissionHandler() http.HandlerFunc {
 			writeError(writer, newBadRequest(err))
 			return
 		}
-		results, err := p.submitEncoded(transactions)
+		results, err := p.submitEncoded(request.Context(), transactions)
 		writeBytes(writer, ledgerapi.EncodeResults(results), err)
 	}
 }

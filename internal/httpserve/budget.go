@@ -1,0 +1,102 @@
+package httpserve
+
+import (
+	"container/list"
+	"sync"
+)
+
+// Budget shares a fixed amount of a resource between clients. It is safe for concurrent use.
+//
+// It never waits, because clients that reserve everything and then stall would lock out all others.
+// When the capacity is exceeded, it evicts the oldest reservations of the client that holds the most.
+type Budget struct {
+	mutex sync.Mutex
+	// available is negative only while mutex is held.
+	available int
+	holders   map[string]*holder
+}
+
+// holder is the reservations of one client, oldest first.
+type holder struct {
+	size         int
+	reservations list.List
+}
+
+// Reservation is a part of a Budget.
+type Reservation struct {
+	budget    *Budget
+	clientKey string
+	evict     func()
+	size      int
+	// element is nil once the reservation has been released or evicted.
+	element *list.Element
+}
+
+// NewBudget returns a Budget of capacity units.
+func NewBudget(capacity int) *Budget {
+	return &Budget{available: capacity, holders: map[string]*holder{}}
+}
+
+// Reserve takes size units for a client. evict must make the client give the resource up, and must
+// neither block nor use the Budget. It is called at most once, possibly before Reserve returns, and
+// never after Release has returned.
+func (b *Budget) Reserve(clientKey string, size int, evict func()) *Reservation {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.holders[clientKey] == nil {
+		b.holders[clientKey] = new(holder)
+	}
+	reservation := &Reservation{budget: b, clientKey: clientKey, evict: evict}
+	reservation.element = b.holders[clientKey].reservations.PushBack(reservation)
+	b.setSize(reservation, size)
+	b.evictExcess()
+	return reservation
+}
+
+// Resize changes the size of r, unless it has ended.
+func (r *Reservation) Resize(size int) {
+	r.budget.mutex.Lock()
+	defer r.budget.mutex.Unlock()
+	if r.element != nil {
+		r.budget.setSize(r, size)
+		r.budget.evictExcess()
+	}
+}
+
+// Release ends r, unless it has ended.
+func (r *Reservation) Release() {
+	r.budget.mutex.Lock()
+	defer r.budget.mutex.Unlock()
+	if r.element != nil {
+		r.budget.removeReservation(r)
+	}
+}
+
+func (b *Budget) setSize(reservation *Reservation, size int) {
+	b.available -= size - reservation.size
+	b.holders[reservation.clientKey].size += size - reservation.size
+	reservation.size = size
+}
+
+func (b *Budget) removeReservation(reservation *Reservation) {
+	b.setSize(reservation, 0)
+	remaining := &b.holders[reservation.clientKey].reservations
+	if remaining.Remove(reservation.element); remaining.Len() == 0 {
+		delete(b.holders, reservation.clientKey)
+	}
+	reservation.element = nil
+}
+
+func (b *Budget) evictExcess() {
+	for b.available < 0 {
+		var largest *holder
+		for _, candidate := range b.holders {
+			if largest == nil || candidate.size > largest.size {
+				largest = candidate
+			}
+		}
+		oldest := largest.reservations.Front().Value.(*Reservation)
+		b.removeReservation(oldest)
+		oldest.evict()
+	}
+}

@@ -1,0 +1,77 @@
+package httpserve
+
+import (
+	"net"
+	"net/http"
+	"sync/atomic"
+	"syscall"
+)
+
+const (
+	connectionsMax = 16_384
+	// headerBytesPerConnection counts large headers as further connections: parsed, this many bytes of
+	// short header lines take about as much memory as an idle connection.
+	headerBytesPerConnection = 1 << 10
+)
+
+// computeConnectionCapacity leaves a quarter of the process's file descriptors to its databases and its
+// other connections, so that clients cannot cut a node off from the ledger or from its peers.
+func computeConnectionCapacity() (int, error) {
+	var descriptors syscall.Rlimit
+	err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors)
+	return int(min(connectionsMax, descriptors.Cur/4*3)), err
+}
+
+// budgetedListener accepts every connection, and closes those that its Budget evicts.
+type budgetedListener struct {
+	net.Listener
+	connections *Budget
+}
+
+func (l budgetedListener) Accept() (net.Conn, error) {
+	socket, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	clientKey := GetClientKey(&http.Request{RemoteAddr: socket.RemoteAddr().String()}, nil)
+	reservation := l.connections.Reserve(clientKey, 1, func() { _ = socket.Close() })
+	return &budgetedConnection{Conn: socket, reservation: reservation}, nil
+}
+
+type budgetedConnection struct {
+	net.Conn
+	reservation *Reservation
+	// hasHeaders is set from the end of a request's headers to the end of its response.
+	hasHeaders  atomic.Bool
+	headerBytes atomic.Int64
+}
+
+func (c *budgetedConnection) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	if !c.hasHeaders.Load() {
+		c.setHeaderBytes(c.headerBytes.Load() + int64(count))
+	}
+	return count, err
+}
+
+func (c *budgetedConnection) setHeaderBytes(count int64) {
+	if extra := count / headerBytesPerConnection; extra != c.headerBytes.Swap(count)/headerBytesPerConnection {
+		c.reservation.Resize(1 + int(extra))
+	}
+}
+
+func (c *budgetedConnection) Close() error {
+	c.reservation.Release()
+	return c.Conn.Close()
+}
+
+// observeConnectionState is the http.Server.ConnState of a budgetedListener.
+func observeConnectionState(socket net.Conn, state http.ConnState) {
+	switch connection := socket.(*budgetedConnection); state {
+	case http.StateActive:
+		connection.hasHeaders.Store(true)
+	case http.StateIdle:
+		connection.hasHeaders.Store(false)
+		connection.setHeaderBytes(0)
+	}
+}

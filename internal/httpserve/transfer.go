@@ -1,0 +1,109 @@
+package httpserve
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"time"
+)
+
+const (
+	downloadChunkBytes   = 1 << 20
+	downloadChunkTimeout = 30 * time.Second
+)
+
+// ErrEvicted is the cause with which the context of a request ends when a Budget evicts it.
+var ErrEvicted = errors.New("the server ended this request because its client has too much data in transit; " +
+	"retry with fewer requests at once")
+
+// ServeUpload reads request's body and calls serve with a copy of request that has the body in memory.
+// The body's size is reserved in b until serve returns, and an eviction ends the copy's context.
+//
+// If it returns an error, it has not called serve. The error wraps an *http.MaxBytesError for a body above
+// bytesMax, ErrEvicted, or a failure to read.
+func (b *Budget) ServeUpload(
+	writer http.ResponseWriter, request *http.Request, clientKey string, bytesMax int64, serve func(*http.Request),
+) error {
+	size := request.ContentLength
+	switch {
+	case size == 0:
+		serve(request)
+		return nil
+	case size > bytesMax:
+		writer.Header().Set("Connection", "close") // Otherwise net/http waits for the body before it answers.
+		return &http.MaxBytesError{Limit: bytesMax}
+	case size < 0:
+		size = bytesMax
+	}
+	ctx, cancel := context.WithCancelCause(request.Context())
+	defer cancel(nil)
+	defer b.Reserve(clientKey, int(size), func() { cancel(ErrEvicted) }).Release()
+	var body []byte
+	err := runInterruptibly(ctx, http.NewResponseController(writer).SetReadDeadline, func() (err error) {
+		body, err = io.ReadAll(http.MaxBytesReader(writer, request.Body, bytesMax))
+		return err
+	})
+	if err != nil {
+		writer.Header().Set("Connection", "close")
+		return fmt.Errorf("read the request body: %w", err)
+	}
+	buffered := request.WithContext(ctx)
+	buffered.Body = io.NopCloser(bytes.NewReader(body))
+	serve(buffered)
+	return nil
+}
+
+// WriteDownload calls write, which sends sizeBytes that only this response keeps in memory. They are
+// reserved in b meanwhile, and an eviction makes the writes fail. A client that accepts less than
+// downloadChunkBytes in downloadChunkTimeout is disconnected.
+func (b *Budget) WriteDownload(
+	writer http.ResponseWriter, clientKey string, sizeBytes int, write func(io.Writer) error,
+) error {
+	ctx, cancel := context.WithCancelCause(context.Background())
+	defer cancel(nil)
+	if sizeBytes > 0 {
+		defer b.Reserve(clientKey, sizeBytes, func() { cancel(ErrEvicted) }).Release()
+	}
+	if err := write(chunkWriter{ctx, writer}); err != nil {
+		return err
+	}
+	return http.NewResponseController(writer).Flush()
+}
+
+// chunkWriter renews the connection's write deadline for each chunk, until ctx ends.
+type chunkWriter struct {
+	ctx    context.Context
+	writer http.ResponseWriter
+}
+
+func (w chunkWriter) Write(content []byte) (writtenBytes int, err error) {
+	setDeadline := http.NewResponseController(w.writer).SetWriteDeadline
+	for chunk := range slices.Chunk(content, downloadChunkBytes) {
+		_ = setDeadline(time.Now().Add(downloadChunkTimeout)) // It fails only if no write can block.
+		err = runInterruptibly(w.ctx, setDeadline, func() error {
+			count, err := w.writer.Write(chunk)
+			writtenBytes += count
+			return err
+		})
+		if err != nil {
+			break
+		}
+	}
+	return writtenBytes, err
+}
+
+// runInterruptibly calls transfer. If ctx ends meanwhile, it unblocks transfer through setDeadline and
+// returns the cause; the connection is then unusable.
+func runInterruptibly(ctx context.Context, setDeadline func(time.Time) error, transfer func() error) error {
+	interrupted := make(chan error)
+	stop := context.AfterFunc(ctx, func() { interrupted <- setDeadline(time.Now()) })
+	if err := transfer(); stop() {
+		return err
+	}
+	<-interrupted // setDeadline must not outlive the handler.
+	return context.Cause(ctx)
+}
