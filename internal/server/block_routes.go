@@ -18,7 +18,7 @@ func (s *Server) registerBlockRoutes() {
 	registerOperation(s, tag, s.listBlocks,
 		operation{fromHistory, "GET /v1/blocks", "list-blocks", "Blocks, newest first"})
 	registerOperation(s, tag, s.getBlock,
-		operation{fromHistory, "GET /v1/blocks/{height}", "get-block", "A block's hash and state hash"})
+		operation{fromState, "GET /v1/blocks/{height}", "get-block", "A block's hash and state hash"})
 	registerOperation(s, tag, s.listAttestations,
 		operation{fromHistory, "GET /v1/attestations", "list-attestations", "This node's signed state hashes, oldest first"})
 }
@@ -32,41 +32,61 @@ type blockInput struct {
 	Height uint64 `path:"height"`
 }
 
-func (s *Server) getBlock(_ context.Context, input *blockInput) (api.Block, error) {
-	return readHistory(s, input.MinHeight, func(r *historyReader) (api.Block, error) {
-		if startHeight := s.options.Genesis.Start.Height; input.Height < startHeight || input.Height > r.asOf.Height {
-			return api.Block{}, render.NewError(api.CodeNotFound,
-				"block %d is not in the range %d to %d", input.Height, startHeight, r.asOf.Height)
-		}
-		block, found := r.view.FindBlock(input.Height)
-		var err error
-		if !found {
-			block.Checkpoint, err = s.findUnindexedCheckpoint(input.Height, r.view.GetCoverage(history.ClassBlocks))
-		}
-		return r.RenderBlock(block), err
+func (*blockInput) getExtraCost() int { return costHistory - costState }
+
+func (s *Server) getBlock(ctx context.Context, input *blockInput) (block api.Block, err error) {
+	if input.Height == s.options.Genesis.Start.Height {
+		return s.getStartBlock()
+	}
+	err = s.runOnWorker(ctx, func(context.Context) error {
+		block, err = readHistory(s, input.MinHeight, func(r *historyReader) (api.Block, error) { return r.findBlock(input.Height) })
+		return err
 	})
+	return block, err
 }
 
-// findUnindexedCheckpoint returns the checkpoint of an existing block that history lacks.
-func (s *Server) findUnindexedCheckpoint(height uint64, coverage api.Coverage) (checkpoint protocol.Checkpoint, err error) {
-	var found bool
-	s.options.Backend.ReadChain(func(chain *replay.Chain) { checkpoint, found = chain.GetCheckpoint(height) })
-	switch {
+// findBlock also finds the hashes of a recent block that history lacks, such as that of a loaded snapshot.
+func (r *historyReader) findBlock(height uint64) (api.Block, error) {
+	if startHeight := r.server.options.Genesis.Start.Height; height < startHeight || height > r.asOf.Height {
+		return api.Block{}, render.NewError(api.CodeNotFound,
+			"block %d is not in the range %d to %d", height, startHeight, r.asOf.Height)
+	}
+	block, found := r.view.FindBlock(height)
+	if !found {
+		block.Checkpoint, found = r.server.findRecentCheckpoint(height)
+	}
+	switch retainedFrom := r.view.GetCoverage(history.ClassBlocks).RetainedFrom; {
 	case found:
-		return checkpoint, nil
-	case height == s.options.Genesis.Start.Height:
-		return s.getStartCheckpoint()
-	case height < coverage.RetainedFrom:
-		return checkpoint, render.NewError(api.CodeNotFound, "this node keeps blocks from %d on", coverage.RetainedFrom)
+		return r.RenderBlock(block), nil
+	case height < retainedFrom:
+		return api.Block{}, render.NewError(api.CodeNotFound, "this node keeps blocks from %d on", retainedFrom)
 	default:
-		return checkpoint, render.NewError(api.CodeHistoryUnavailable,
+		return api.Block{}, render.NewError(api.CodeHistoryUnavailable,
 			"this node has yet to backfill block %d; retry or use another node", height)
 	}
 }
 
-// computeStartCheckpoint hashes the genesis state, which no block's events describe.
+func (s *Server) findRecentCheckpoint(height uint64) (checkpoint protocol.Checkpoint, found bool) {
+	s.options.Backend.ReadChain(func(chain *replay.Chain) { checkpoint, found = chain.GetCheckpoint(height) })
+	return checkpoint, found
+}
+
+// getStartBlock returns the block of the genesis state, which no events describe. Once the chain has
+// forgotten its hash, the first request computes it again. That takes seconds for a large
+// genesis, so it holds neither a worker nor the history.
+func (s *Server) getStartBlock() (api.Block, error) {
+	if _, err := s.getServingStatus(); err != nil {
+		return api.Block{}, err
+	}
+	if checkpoint, found := s.findRecentCheckpoint(s.options.Genesis.Start.Height); found {
+		return api.Block{Checkpoint: checkpoint, Final: true}, nil
+	}
+	checkpoint, err := s.getStartCheckpoint()
+	return api.Block{Checkpoint: checkpoint, Final: true}, err
+}
+
 func (s *Server) computeStartCheckpoint() (protocol.Checkpoint, error) {
-	chain, err := replay.New(s.options.Genesis)
+	chain, err := s.options.Backend.LoadChain(s.options.Genesis.Start.Height)
 	if err != nil {
 		return protocol.Checkpoint{}, err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"time"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/server/render"
@@ -22,6 +23,9 @@ const (
 	relaysPerSecondMax  = 2000
 	// submittedBytesPerRelay counts a large submission as several calls.
 	submittedBytesPerRelay = 4 << 10
+	// relayPause is how long nothing is relayed after a ledger with lower limits has refused a call, which
+	// leaves the address's whole rate to the node's own calls.
+	relayPause = time.Second
 )
 
 func (s *Server) registerRelayRoutes() {
@@ -48,13 +52,20 @@ func relayCall[T any](ctx context.Context, s *Server, call func() (T, error)) (r
 		return result, newRelayOverloadError()
 	}
 	defer s.relays.Release(1)
+	if limitedTime := s.relayLimitedTime.Load(); limitedTime != nil && time.Since(*limitedTime) < relayPause {
+		return result, newRelayOverloadError()
+	}
 	if result, err = call(); err == nil {
 		return result, nil
+	}
+	if hasCode(err, api.CodeRateLimited) {
+		return result, err
 	}
 	if refusal, isRefusal := errors.AsType[*ledgerhttp.StatusError](err); isRefusal {
 		switch refusal.StatusCode {
 		case http.StatusTooManyRequests:
-			return result, render.NewError(api.CodeRateLimited, "the ledger refused: %s", refusal.Message)
+			s.relayLimitedTime.Store(new(time.Now()))
+			return result, newRelayOverloadError()
 		case http.StatusBadRequest:
 			return result, render.NewError(api.CodeInvalidRequest, "the ledger refused: %s", refusal.Message)
 		}
@@ -155,6 +166,12 @@ func (s *Server) requestFunds(ctx context.Context, input *struct{ Body api.Fauce
 			"this ledger has no faucet; only development networks do")
 	}
 	return relayCall(ctx, s, func() (ledger.SubmitResult, error) {
-		return s.options.Ledger.RequestFunds(ctx, input.Body.Address)
+		result, err := s.options.Ledger.RequestFunds(ctx, input.Body.Address)
+		if refusal, isRefusal := errors.AsType[*ledgerhttp.StatusError](err); isRefusal &&
+			refusal.StatusCode == http.StatusTooManyRequests {
+			// The faucet's limit for one recipient must not pause the calls of other clients.
+			err = render.NewError(api.CodeRateLimited, "the ledger refused: %s", refusal.Message)
+		}
+		return result, err
 	})
 }

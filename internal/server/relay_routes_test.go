@@ -1,13 +1,18 @@
 package server
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/history/historytest"
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
@@ -93,4 +98,33 @@ func TestLedgerFailureDoesNotRevealItsAddress(t *testing.T) {
 	n.expectRefusal(response, http.StatusBadGateway, api.CodeLedgerUnavailable, "use another node")
 	expectEqual(t, strings.Contains(string(response.body), "127.0.0.1"), false)
 	expectEqual(t, getJSON[api.Network](n, "/v1/network").ChainID, replaytest.ChainID)
+}
+
+// rateLimitedLedger refuses every account query, as a ledger does once the node's address exceeds its rate.
+type rateLimitedLedger struct {
+	Ledger
+	callCount atomic.Int64
+}
+
+func (l *rateLimitedLedger) GetAccount(context.Context, ledger.Address) (ledger.Account, error) {
+	l.callCount.Add(1)
+	return ledger.Account{}, &ledgerhttp.StatusError{StatusCode: http.StatusTooManyRequests}
+}
+
+func TestRelayLeavesTheLedgersRateLimitToTheNode(t *testing.T) {
+	n := newTestNode(t, historytest.NewNetwork(t))
+	limited := &rateLimitedLedger{Ledger: n.ledger}
+	n.options.Ledger = limited
+	synctest.Test(t, func(t *testing.T) {
+		server, err := New(n.options)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for range 30 {
+			_, err := server.getLedgerAccount(t.Context(), new(AddressInput))
+			expectEqual(t, hasCode(err, api.CodeOverloaded), true)
+			time.Sleep(relayPause / 10)
+		}
+	})
+	expectEqual(t, limited.callCount.Load(), 3)
 }

@@ -25,6 +25,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/httpserve"
 	"github.com/kaldera-market/kaldera/internal/replay"
 	"github.com/kaldera-market/kaldera/internal/server/stream"
+	"github.com/kaldera-market/kaldera/internal/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -82,6 +83,8 @@ type Server struct {
 	// workers bounds the costly reads that run at once, and relays the calls to the ledger.
 	workers, relays *semaphore.Weighted
 	relayRate       *rate.Limiter
+	// relayLimitedTime is when the ledger last refused a relayed call for its rate.
+	relayLimitedTime atomic.Pointer[time.Time]
 
 	getStartCheckpoint func() (protocol.Checkpoint, error)
 	ledgerDetails      atomic.Pointer[ledgerapi.Details]
@@ -134,9 +137,7 @@ func (s *Server) PublishBlock(block *event.Block) { s.history.Publish(block) }
 // loadBackfillChain waits until the node has caught up, so that a backfill never competes with that.
 func (s *Server) loadBackfillChain(ctx context.Context, heightMax uint64) (*replay.Chain, error) {
 	for s.options.Backend.GetStatus().State == api.StateSyncing {
-		select {
-		case <-time.After(syncPollInterval):
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, syncPollInterval) {
 			return nil, ctx.Err()
 		}
 	}

@@ -227,3 +227,18 @@ func FuzzHandleRequest(f *testing.F) {
 		})
 	})
 }
+
+func TestRequestsAboveTheRateLimitAreReadSlowly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 3*rateLimitDelay-1)
+		defer cancel()
+		hub, s := NewHub(replaytest.NewGenesis(1, 0), nil), newSubscriber(func(error) {}, func([][]byte) error { return nil })
+		requestCount := 0
+		for ; ctx.Err() == nil && requestCount < 100; requestCount++ {
+			hub.handleRequest(ctx, s, nil, func(bool) error { return render.NewError(api.CodeRateLimited, "rate exceeded") })
+		}
+		if requestCount != 3 {
+			t.Errorf("%d requests were read, expected 3", requestCount)
+		}
+	})
+}

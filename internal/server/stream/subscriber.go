@@ -14,11 +14,14 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/server/render"
+	"github.com/kaldera-market/kaldera/internal/wait"
 )
 
 const (
 	requestBytesMax = 1024
 	pingInterval    = 30 * time.Second
+	// rateLimitDelay is how long a connection is not read after a request above the rate limit.
+	rateLimitDelay = time.Second
 )
 
 // subscriber is one connection.
@@ -99,10 +102,13 @@ func (h *Hub) handleRequest(ctx context.Context, s *subscriber, encoded []byte, 
 	if !isRefusal {
 		refusal = render.NewError(api.CodeInvalidRequest, "%v", err)
 	}
+	message := encodeMessage(api.StreamMessage{Type: api.MessageError, Topic: fmt.Sprintf("%.80s", request.Topic), Error: refusal})
 	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.queueMessage(s, encodeMessage(api.StreamMessage{Type: api.MessageError, Topic: fmt.Sprintf("%.80s",
-		request.Topic), Error: refusal}))
+	h.queueMessage(s, message)
+	h.mutex.Unlock()
+	if refusal.Code == api.CodeRateLimited {
+		wait.Sleep(ctx, rateLimitDelay) // A refusal costs as much time and memory as a request.
+	}
 }
 
 func (h *Hub) executeRequest(ctx context.Context, s *subscriber, request api.StreamRequest) error {
