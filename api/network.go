@@ -23,7 +23,7 @@ type Status struct {
 	LedgerHeight  uint64           `json:"ledger_height" doc:"The ledger's head, as last reported to this node."`
 	SigningKey    ledger.PublicKey `json:"signing_key,omitzero"`
 	Signing       bool             `json:"signing" doc:"Whether the node signs batches now."`
-	Detail        string           `json:"detail,omitempty" doc:"Why the node is not live or not signing."`
+	Detail        string           `json:"detail,omitempty" doc:"Why the node is not live, is stale or is not signing."`
 	PeerCount     int              `json:"peer_count"`
 	HistoryHeight uint64           `json:"history_height"`
 	History       Coverage         `json:"history"`
@@ -70,6 +70,7 @@ type Block struct {
 type Health struct {
 	State  NodeState `json:"state"`
 	Height uint64    `json:"height"`
+	Stale  bool      `json:"stale,omitempty"`
 }
 
 // LedgerAccount is an account on the base ledger, at the ledger's head.

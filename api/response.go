@@ -13,7 +13,11 @@ type AsOf struct {
 	BlockHash   ledger.Hash `json:"block_hash"`
 	FinalHeight uint64      `json:"final_height" doc:"No fork can change a block at or below this height."`
 	Final       bool        `json:"final" doc:"Whether the block at height is final."`
+	Stale       bool        `json:"stale,omitempty" doc:"Later blocks may exist: the node lags or cannot reach the ledger."`
 }
+
+// GetAsOf returns a. It makes the block of any response available through an interface.
+func (a AsOf) GetAsOf() AsOf { return a }
 
 // HeightRange is the blocks From to To, inclusive.
 type HeightRange struct {

@@ -96,10 +96,7 @@ func readState[T any](ctx context.Context, c *Client, path string, query url.Val
 }
 
 func readTarget[T any](ctx context.Context, c *Client, target string) (*T, error) {
-	return tryEachNode(ctx, c, func(index int64) (*T, error) {
-		response := new(T)
-		return response, c.callNode(ctx, index, call{method: http.MethodGet, target: target, response: response})
-	})
+	return readPreferred(ctx, c, target, func(response *T) bool { return !getAsOf(response).Stale })
 }
 
 // post makes one attempt, so that its caller knows whether an earlier one may have had an effect.

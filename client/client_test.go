@@ -173,3 +173,13 @@ func TestSelectLiveNodeLeavesAHaltedNodeUnlessItProvesATheft(t *testing.T) {
 		}
 	}
 }
+
+func TestReadPrefersACurrentNodeAndThenTheHighestStaleOne(t *testing.T) {
+	const current, older, newer = `{"height":7}`, `{"height":3,"stale":true}`, `{"height":5,"stale":true}`
+	for answers, expected := range map[[2]string]uint64{{older, current}: 7, {older, newer}: 5, {newer, older}: 5} {
+		nodes := startNodes(t, respondWith(new(atomic.Int64), 200, answers[0]), respondWith(new(atomic.Int64), 200, answers[1]))
+		if status, err := nodes.GetStatus(t.Context()); err != nil || status.Height != expected {
+			t.Errorf("nodes %v: status is %v, error %v; expected height %d", answers, status, err, expected)
+		}
+	}
+}

@@ -26,24 +26,45 @@ func (p *nodePool) skipNode(index int64) {
 
 // SelectLiveNode makes the first live node serve c and returns its status. A halted node answers reads
 // from its frozen state, so nothing else makes c leave it. If no node is live, the result is the status
-// of one that is syncing or halted.
+// of one that is stale, syncing or halted.
 //
 // A node that halted on a theft is selected like a live one: only a thief's node claims to be live then.
 func (c *Client) SelectLiveNode(ctx context.Context) (*api.Status, error) {
-	var fallback *api.Status
-	status, err := tryEachNode(ctx, c, func(index int64) (*api.Status, error) {
-		status, err := c.getNodeStatus(ctx, index)
-		if err == nil && status.State != api.StateLive && (status.Halt == nil || status.Halt.TransactionID.IsZero()) {
-			fallback = status
-			c.nodes.skipNode(index)
-			return nil, ErrUnavailable
+	return readPreferred(ctx, c, "/v1/status", func(status *api.Status) bool {
+		return (status.State == api.StateLive && !status.Stale) || (status.Halt != nil && !status.Halt.TransactionID.IsZero())
+	})
+}
+
+// readPreferred returns the first node's answer that isPreferred accepts. If there is none, it returns
+// the answer with the highest block and makes that node serve c.
+func readPreferred[T any](ctx context.Context, c *Client, target string, isPreferred func(*T) bool) (*T, error) {
+	var fallback *T
+	var fallbackIndex int64
+	response, err := tryEachNode(ctx, c, func(index int64) (*T, error) {
+		response := new(T)
+		err := c.callNode(ctx, index, call{method: http.MethodGet, target: target, response: response})
+		if err != nil || isPreferred(response) {
+			return response, err
 		}
-		return status, err
+		if fallback == nil || getAsOf(response).Height > getAsOf(fallback).Height {
+			fallback, fallbackIndex = response, index
+		}
+		c.nodes.skipNode(index)
+		return nil, ErrUnavailable
 	})
 	if errors.Is(err, ErrUnavailable) && fallback != nil {
+		c.nodes.currentIndex.Store(fallbackIndex)
 		return fallback, nil
 	}
-	return status, err
+	return response, err
+}
+
+// getAsOf returns the zero value for a response that names no block.
+func getAsOf(response any) (asOf api.AsOf) {
+	if described, hasAsOf := response.(interface{ GetAsOf() api.AsOf }); hasAsOf {
+		asOf = described.GetAsOf()
+	}
+	return asOf
 }
 
 func (c *Client) getNodeStatus(ctx context.Context, index int64) (*api.Status, error) {

@@ -92,9 +92,10 @@ func (t *Trader) ExecuteRequest(
 	if err != nil {
 		return nil, err
 	}
-	// A halted exchange executes nothing. A syncing node can relay a cancel, but it cannot tell whether
-	// custody is still safe to pay into.
-	if status.State == api.StateHalted || (status.State != api.StateLive && lane == protocol.LaneTransfer) {
+	// A halted exchange executes nothing. A syncing or stale node can relay a cancel, but it cannot tell
+	// whether custody is still safe to pay into.
+	isCurrent := status.State == api.StateLive && !status.Stale
+	if status.State == api.StateHalted || (!isCurrent && lane == protocol.LaneTransfer) {
 		return nil, fmt.Errorf("the node is %s at block %d, so nothing was sent: %s", status.State, status.Height, status.Detail)
 	}
 	return t.sendAndWait(ctx, Request{Key: t.key, Lane: lane, Operations: operations}, (*Client).lookupOnExchange)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/wait"
@@ -13,6 +14,8 @@ import (
 
 // reconnectDelay is short and constant, so that a restarted ledger has its signers back within a block.
 const reconnectDelay = 200 * time.Millisecond
+
+const silentProbesMax = 5
 
 // FollowerConfig names the chain to follow and its consumer.
 type FollowerConfig struct {
@@ -39,6 +42,8 @@ type Follower struct {
 	config FollowerConfig
 	// stallSignal wakes detectStalls when a probe is ahead of the stream.
 	stallSignal wait.Signal
+	// lastAnswerTime is when a probe or the stream last showed the ledger's height.
+	lastAnswerTime atomic.Pointer[time.Time]
 
 	mutex sync.Mutex
 	// headHeight is the highest height of a header that the producer signed.
@@ -183,7 +188,14 @@ func (f *Follower) getHeadHeight() uint64 {
 	return f.headHeight
 }
 
+// IsLedgerUnreachable reports whether no endpoint has answered for silentProbesMax probe intervals.
+func (f *Follower) IsLedgerUnreachable() bool {
+	answerTime := f.lastAnswerTime.Load()
+	return answerTime == nil || time.Since(*answerTime) > silentProbesMax*f.config.ProbeInterval
+}
+
 func (f *Follower) raiseHeadHeight(height uint64) (isHigher bool) {
+	f.lastAnswerTime.Store(new(time.Now()))
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	isHigher, f.headHeight = height > f.headHeight, max(height, f.headHeight)

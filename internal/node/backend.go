@@ -38,7 +38,11 @@ func (n *node) ReadChain(read func(chain *replay.Chain)) {
 }
 
 // GetStatus implements server.Backend.
-func (n *node) GetStatus() server.NodeStatus { return *n.status.Load() }
+func (n *node) GetStatus() server.NodeStatus {
+	status := *n.status.Load()
+	status.IsLedgerUnreachable = n.follower.IsLedgerUnreachable()
+	return status
+}
 
 // SignCheckpoint implements server.Backend. A node that a majority contradicts attests nothing.
 func (n *node) SignCheckpoint(checkpoint protocol.Checkpoint) (protocol.Attestation, bool) {

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/replay"
@@ -32,6 +33,35 @@ type NodeStatus struct {
 	Detail       string
 	Halt         *api.Halt
 	Peers        map[ledger.PublicKey]PeerStatus
+	// IsLedgerUnreachable is set while no ledger endpoint answers, so that LedgerHeight may be old.
+	IsLedgerUnreachable bool
+}
+
+// lagBlocksMax is how far a healthy node is behind while it applies the deepest fork.
+const lagBlocksMax = ledger.FinalityDepth + 1
+
+// describeStaleness says why a live node's head may not be the ledger's. It returns "" otherwise.
+func (s *NodeStatus) describeStaleness() string {
+	switch {
+	case s.State != api.StateLive:
+		return ""
+	case s.IsLedgerUnreachable:
+		return "no ledger endpoint answers, so later blocks may exist"
+	case s.LedgerHeight > s.Head.Height+lagBlocksMax:
+		return fmt.Sprintf("the ledger is %d blocks ahead", s.LedgerHeight-s.Head.Height)
+	default:
+		return ""
+	}
+}
+
+func (s *NodeStatus) isStale() bool { return s.describeStaleness() != "" }
+
+// newAsOf describes a response that reflects head.
+func (s *NodeStatus) newAsOf(head protocol.Checkpoint, finalHeight uint64) api.AsOf {
+	return api.AsOf{
+		Height: head.Height, BlockHash: head.BlockHash, FinalHeight: finalHeight, Final: head.Height <= finalHeight,
+		Stale: s.isStale(),
+	}
 }
 
 // PeerStatus is what the node knows of the peer with one signing key.

@@ -39,7 +39,7 @@ func (s *Server) getBook(_ context.Context, input *bookInput) (encodedBook, erro
 		return nil, err
 	}
 	if status, err := s.getServingStatus(); err == nil && status.Head.Height >= input.MinHeight {
-		if cached, found := s.books.Get(bookKey{newAsOf(status.Head, status.Final.Height), market, input.Depth}); found {
+		if cached, found := s.books.Get(bookKey{status.newAsOf(status.Head, status.Final.Height), market, input.Depth}); found {
 			return cached, nil
 		}
 	}

@@ -1,9 +1,9 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"net/http"
-	"slices"
 	"strconv"
 
 	"github.com/kaldera-market/kaldera/api"
@@ -28,31 +28,33 @@ func (s *Server) registerNodeRoutes() {
 	})
 
 	health := operation{pattern: "GET /healthz", id: "get-health", summary: "200 unless the node has halted, otherwise 503"}
-	s.registerProbe(tag, health, api.StateLive, api.StateSyncing)
-	readiness := operation{pattern: "GET /readyz", id: "get-readiness", summary: "200 while the node is live, otherwise 503"}
-	s.registerProbe(tag, readiness, api.StateLive)
+	s.registerProbe(tag, health, func(node api.Health) bool { return node.State != api.StateHalted })
+	readiness := operation{pattern: "GET /readyz", id: "get-readiness", summary: "200 if live and not stale, otherwise 503"}
+	s.registerProbe(tag, readiness, func(node api.Health) bool { return node.State == api.StateLive && !node.Stale })
 }
 
-// registerProbe adds a route that succeeds in passingStates. It has no rate limit, so that a load
+// registerProbe adds a route that succeeds while isPassing does. It has no rate limit, so that a load
 // balancer's probe cannot fail because of the traffic that it forwards.
-func (s *Server) registerProbe(tag string, route operation, passingStates ...api.NodeState) {
+func (s *Server) registerProbe(tag string, route operation, isPassing func(api.Health) bool) {
 	description := describeOperation[api.Health](s, tag, route)
 	description.Responses["503"] = description.Responses["200"]
 	s.api.OpenAPI().AddOperation(&description)
 	s.mux.HandleFunc(route.pattern, func(writer http.ResponseWriter, _ *http.Request) {
 		status, statusCode := s.options.Backend.GetStatus(), http.StatusServiceUnavailable
-		if slices.Contains(passingStates, status.State) {
+		health := api.Health{State: status.State, Height: status.Head.Height, Stale: status.isStale()}
+		if isPassing(health) {
 			statusCode = http.StatusOK
 		}
-		httpserve.WriteJSON(writer, statusCode, api.Health{State: status.State, Height: status.Head.Height})
+		httpserve.WriteJSON(writer, statusCode, health)
 	})
 }
 
 func (s *Server) getStatus(context.Context, *struct{}) (api.Status, error) {
 	node := s.options.Backend.GetStatus()
 	status := api.Status{
-		State: node.State, AsOf: newAsOf(node.Head, node.Final.Height), StateHash: node.Head.StateHash,
-		LedgerHeight: node.LedgerHeight, SigningKey: node.SigningKey, Signing: node.Signing, Detail: node.Detail,
+		State: node.State, AsOf: node.newAsOf(node.Head, node.Final.Height), StateHash: node.Head.StateHash,
+		LedgerHeight: node.LedgerHeight, SigningKey: node.SigningKey, Signing: node.Signing,
+		Detail:        cmp.Or(node.describeStaleness(), node.Detail),
 		HistoryHeight: s.getHistoryHeight(), History: s.history.GetCoverage(), Halt: node.Halt, Version: s.options.Version,
 	}
 	for _, peer := range node.Peers {
@@ -69,8 +71,9 @@ func (s *Server) getNetwork(ctx context.Context, input *HeightInput) (api.Networ
 		return state.Signers().Parameters()
 	})
 	if hasCode(err, api.CodeSyncing) && input.MinHeight <= genesis.Start.Height {
-		start := protocol.Checkpoint{Height: genesis.Start.Height, BlockHash: genesis.Start.Hash}
-		parameters, asOf = genesis.Parameters, newAsOf(start, start.Height)
+		start := genesis.Start
+		parameters = genesis.Parameters
+		asOf = api.AsOf{Height: start.Height, BlockHash: start.Hash, FinalHeight: start.Height, Final: true}
 	} else if err != nil {
 		return api.Network{}, err
 	}

@@ -8,12 +8,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/history"
 	"github.com/kaldera-market/kaldera/internal/replay"
 	"github.com/kaldera-market/kaldera/internal/server/render"
-	"github.com/kaldera-market/kaldera/protocol"
 )
-
-func newAsOf(head protocol.Checkpoint, finalHeight uint64) api.AsOf {
-	return api.AsOf{Height: head.Height, BlockHash: head.BlockHash, FinalHeight: finalHeight, Final: head.Height <= finalHeight}
-}
 
 func newBehindError(height, expectedHeight uint64) error {
 	return render.NewError(api.CodeBehind,
@@ -44,7 +39,7 @@ func readState[T any](s *Server, minHeight uint64, copyValue func(*exchange.Stat
 	// The node may have started a replay from genesis since it reported status.
 	minHeight = max(minHeight, status.Final.Height)
 	s.options.Backend.ReadChain(func(chain *replay.Chain) {
-		if asOf = newAsOf(chain.Head(), chain.Final().Height); asOf.Height < minHeight {
+		if asOf = status.newAsOf(chain.Head(), chain.Final().Height); asOf.Height < minHeight {
 			err = newBehindError(asOf.Height, minHeight)
 		} else {
 			value = copyValue(chain.State())
@@ -72,7 +67,7 @@ func readHistory[T any](s *Server, minHeight uint64, read func(*historyReader) (
 	}
 	minHeight = max(minHeight, status.Head.Height)
 	storeErr := s.history.Read(func(view *history.View) {
-		asOf := newAsOf(view.Head().Checkpoint, view.FinalHeight())
+		asOf := status.newAsOf(view.Head().Checkpoint, view.FinalHeight())
 		isOtherBranch := asOf.Height == status.Head.Height && asOf.BlockHash != status.Head.BlockHash
 		if asOf.Height < minHeight || isOtherBranch {
 			err = newBehindError(asOf.Height, minHeight)

@@ -4,6 +4,8 @@ export interface AsOf {
   block_hash: string;
   final_height: number;
   final: boolean;
+  /** Later blocks may exist: the node lags or cannot reach the ledger. */
+  stale?: boolean;
 }
 
 export interface HeightRange {

@@ -4,18 +4,18 @@ import { Notice, type Tone } from "../components/Notice";
 import { capitalizeText, formatInteger, formatSentence } from "../format";
 import { isDisconnected, status } from "../state/node";
 
-/** A node is briefly this far behind while it applies a fork. */
-const LAG_BLOCKS_MAX = 3;
 const STATE_TONES = {
   connecting: "neutral",
   disconnected: "negative",
   syncing: "warning",
+  stale: "warning",
   live: "positive",
   halted: "negative",
 } satisfies Record<string, Tone>;
 
 export function NodeIndicator(): VNode {
-  const state = isDisconnected.value ? "disconnected" : (status.value?.state ?? "connecting");
+  const reportedState = status.value?.stale ? "stale" : status.value?.state;
+  const state = isDisconnected.value ? "disconnected" : (reportedState ?? "connecting");
   return (
     <div class="node-indicator" data-tone={STATE_TONES[state]} role="group" aria-label="Node status">
       <strong>{capitalizeText(state)}</strong>
@@ -50,11 +50,11 @@ export function NodeBanner(): VNode | null {
       </Notice>
     );
   }
-  if (current && current.ledger_height - current.height > LAG_BLOCKS_MAX) {
+  if (current?.stale) {
     return (
       <Notice tone="warning">
-        <strong>This node is {formatInteger(current.ledger_height - current.height)} blocks behind the ledger.</strong>{" "}
-        Prices and balances are outdated. Wait, or use another node.
+        <strong>Prices and balances may be outdated.</strong> {current.detail && formatSentence(current.detail)} Wait,
+        or use another node.
       </Notice>
     );
   }
