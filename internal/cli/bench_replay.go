@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -55,12 +56,17 @@ func recordInChildProcess(command *cobra.Command, tracePath, recordingPath strin
 	if err != nil {
 		return err
 	}
-	child := exec.CommandContext(command.Context(), executable, "bench", "record", "--", tracePath, recordingPath)
-	child.Stdin, child.Stdout, child.Stderr = command.InOrStdin(), command.ErrOrStderr(), command.ErrOrStderr()
-	if err := child.Run(); err != nil {
-		return fmt.Errorf("build the blocks of %s: %w", tracePath, err)
+	child := exec.CommandContext(command.Context(), executable, "bench", "record", "--json", "--", tracePath, recordingPath)
+	child.Stdin, child.Stderr = command.InOrStdin(), command.ErrOrStderr()
+	output, err := child.Output()
+	if err == nil {
+		return nil
 	}
-	return nil
+	var failure struct{ Error *errorReport }
+	if json.Unmarshal(output, &failure) == nil && failure.Error != nil {
+		err = errors.New(failure.Error.Message)
+	}
+	return fmt.Errorf("build the blocks of %s: %w", tracePath, err)
 }
 
 func replayRecording(command *cobra.Command, recordingPath, profilePath string) error {

@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -25,6 +26,10 @@ func RunContext(ctx context.Context, arguments []string, stdout, stderr io.Write
 	root.SetOut(stdout)
 	root.SetErr(stderr)
 	if command, err := root.ExecuteContextC(ctx); err != nil {
+		// Parsing stops at the first invalid argument, which may come before --json.
+		if slices.Contains(arguments, "--"+jsonFlag) {
+			_ = root.PersistentFlags().Set(jsonFlag, "true") // The flag exists and the value is valid.
+		}
 		printError(command, err)
 		return 1
 	}
