@@ -91,7 +91,7 @@ func (a *Auditor) auditHeartbeat(sender ledger.Address, heartbeat protocol.Heart
 // checkAgreement reports each node that published a wrong hash once, unless it is declared faulty.
 func (a *Auditor) checkAgreement(log *violationLog, faultyKeys []ledger.PublicKey, evidence *AgreementEvidence) {
 	evidence.AttestingNodeCount = len(a.agreement.attesters)
-	evidence.ComparedHashCount = evidence.AttestationCount + evidence.HeartbeatCount
+	evidence.ComparedHashCount = evidence.AttestationCount + evidence.HeartbeatCount + evidence.ServedBlockCount
 	for _, signer := range slices.SortedFunc(maps.Keys(a.agreement.mismatches), ledger.Address.Compare) {
 		first := a.agreement.mismatches[signer]
 		if slices.ContainsFunc(faultyKeys, func(key ledger.PublicKey) bool { return key.Address() == signer }) {

@@ -65,11 +65,15 @@ func startTestNetwork(t *testing.T, hasAttachment bool) *testNetwork {
 // startNode returns the URL of a stand-in for a node that attests checkpoint.
 func (n *testNetwork) startNode(t *testing.T, index int, checkpoint protocol.Checkpoint) string {
 	attestation := protocol.SignCheckpoint(n.genesis.ChainID, checkpoint, replaytest.SigningKey(index))
-	responses := map[string]any{
+	return serveResponses(t, map[string]any{
 		"/v1/status":       api.Status{AsOf: api.AsOf{FinalHeight: checkpoint.Height}},
 		"/v1/genesis":      n.genesis,
 		"/v1/attestations": api.Page[protocol.Attestation]{Items: []protocol.Attestation{attestation}},
-	}
+	})
+}
+
+// serveResponses returns the URL of a server that answers each path with its entry in responses.
+func serveResponses(t *testing.T, responses map[string]any) string {
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		httpserve.WriteJSON(writer, http.StatusOK, responses[request.URL.Path])
 	}))
@@ -120,6 +124,25 @@ func TestNodesSupplyGenesisAndAttestations(t *testing.T) {
 		if !strings.Contains(text.String(), expected) {
 			t.Errorf("text lacks %q:\n%s", expected, &text)
 		}
+	}
+}
+
+func TestServedBlockHashesAreComparedWithoutAttestations(t *testing.T) {
+	network := startTestNetwork(t, true)
+	wrong := network.checkpoint
+	wrong.StateHash[0] ^= 1
+	var nodeURLs []string
+	for _, block := range []api.Block{
+		{Checkpoint: wrong, Final: true}, {Checkpoint: wrong}, {Checkpoint: network.checkpoint, Final: true},
+	} {
+		nodeURLs = append(nodeURLs, serveResponses(t, map[string]any{
+			"/v1/status": api.Status{AsOf: api.AsOf{FinalHeight: 1}}, "/v1/blocks/1": block,
+		}))
+	}
+	report := requireValue(AuditNetwork(t.Context(), Network{LedgerURL: network.server.URL, NodeURLs: nodeURLs}))
+	expectViolations(t, report, "P5 node "+nodeURLs[0]+" serves state hash")
+	if count := report.Evidence.P5.ServedBlockCount; count != 2 {
+		t.Errorf("compared %d served blocks, expected the 2 final ones", count)
 	}
 }
 

@@ -3,6 +3,8 @@ package audit
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,12 +19,21 @@ const (
 	// A state hash commits to its predecessors, so a node's recent attestations vouch for the whole
 	// chain, and the audit's cost for each node need not grow with it.
 	attestationsPerNodeMax = 2000
+	// Each block costs one request, and a node allows a remote client 200 a second.
+	blocksPerNodeMax = 100
 
 	concurrentNodesMax = 32
 	nodeTimeout        = 20 * time.Second
 )
 
-// compareNodes compares the nodes' attestations with the replay. A node that is down breaks no
+// publishedHashes is what one node serves about the final blocks.
+type publishedHashes struct {
+	// blocks holds the unsigned answers that traders' software reads, by the requested height.
+	blocks       map[uint64]protocol.Checkpoint
+	attestations []protocol.Attestation
+}
+
+// compareNodes compares the nodes' hashes with the replay. A node that is down breaks no
 // promise, so it is only returned, by URL and with the error.
 func (a *Auditor) compareNodes(ctx context.Context, nodeURLs []string) map[string]string {
 	unavailable := map[string]string{}
@@ -31,14 +42,15 @@ func (a *Auditor) compareNodes(ctx context.Context, nodeURLs []string) map[strin
 	group.SetLimit(concurrentNodesMax)
 	for _, nodeURL := range nodeURLs {
 		group.Go(func() error {
-			attestations, err := fetchAttestations(ctx, nodeURL, a.getHead().Height)
-			isSignatureValid := make([]bool, len(attestations))
-			for index, attestation := range attestations {
+			published, err := a.fetchHashes(ctx, nodeURL)
+			isSignatureValid := make([]bool, len(published.attestations))
+			for index, attestation := range published.attestations {
 				isSignatureValid[index] = attestation.Verify(a.genesis.ChainID)
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			for index, attestation := range attestations {
+			a.compareServedBlocks(nodeURL, published.blocks)
+			for index, attestation := range published.attestations {
 				a.compareAttestation(attestation, isSignatureValid[index])
 			}
 			if err != nil {
@@ -51,19 +63,48 @@ func (a *Auditor) compareNodes(ctx context.Context, nodeURLs []string) map[strin
 	return unavailable
 }
 
-// fetchAttestations returns a node's latest attestations up to finalHeight.
-func fetchAttestations(ctx context.Context, nodeURL string, finalHeight uint64) ([]protocol.Attestation, error) {
+// compareServedBlocks reports the first block that a node serves with a wrong hash.
+func (a *Auditor) compareServedBlocks(nodeURL string, blocks map[uint64]protocol.Checkpoint) {
+	a.evidence.P5.ServedBlockCount += len(blocks)
+	for _, height := range slices.Sorted(maps.Keys(blocks)) {
+		if served, expected := blocks[height], a.findBlock(height).checkpoint; served != expected {
+			a.log.addViolation(PromiseAgreement, height, "node %s serves state hash %s of block %s, expected %s of %s",
+				nodeURL, served.StateHash, served.BlockHash, expected.StateHash, expected.BlockHash)
+			return
+		}
+	}
+}
+
+// fetchHashes reads a node's hashes of the latest audited blocks. With an error, it returns those read before it.
+func (a *Auditor) fetchHashes(ctx context.Context, nodeURL string) (publishedHashes, error) {
 	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
 	defer cancel()
+	published := publishedHashes{blocks: map[uint64]protocol.Checkpoint{}}
 	node, err := client.New(nodeURL)
 	if err != nil {
-		return nil, err
+		return published, err
 	}
 	status, err := node.GetStatus(ctx)
 	if err != nil {
-		return nil, err
+		return published, err
 	}
-	endHeight := min(finalHeight, status.FinalHeight) + 1
+	lastHeight := min(a.getHead().Height, status.FinalHeight)
+	published.attestations, err = fetchAttestations(ctx, node, lastHeight+1)
+	for height := lastHeight; height > a.genesis.Start.Height && lastHeight-height < blocksPerNodeMax; height-- {
+		block, blockErr := node.GetBlock(ctx, height)
+		if _, isRefusal := errors.AsType[*api.Error](blockErr); blockErr != nil && !isRefusal {
+			return published, blockErr
+		}
+		// A node's history can lack a block or trail its status, and only a final block must agree.
+		if blockErr == nil && block.Final {
+			published.blocks[height] = block.Checkpoint
+		}
+	}
+	return published, err
+}
+
+// fetchAttestations returns a node's latest attestations below endHeight.
+func fetchAttestations(ctx context.Context, node *client.Client, endHeight uint64) ([]protocol.Attestation, error) {
 	page, err := client.CollectPages(attestationsPerNodeMax,
 		func(request client.PageRequest) (*api.Page[protocol.Attestation], error) {
 			return node.ListAttestations(ctx, endHeight-min(endHeight, attestationsPerNodeMax), request)

@@ -121,14 +121,15 @@ type CustodyEvidence struct {
 
 // AgreementEvidence is the evidence for P5.
 type AgreementEvidence struct {
-	// ComparedHashCount is AttestationCount plus HeartbeatCount.
+	// ComparedHashCount is the sum of the next three counts.
 	ComparedHashCount  int `json:"compared_hash_count"`
 	AttestationCount   int `json:"attestation_count"`
 	HeartbeatCount     int `json:"heartbeat_count"`
+	ServedBlockCount   int `json:"served_block_count"`
 	AttestingNodeCount int `json:"attesting_node_count"`
 	// FaultyHashCount counts the wrong hashes from Conditions.FaultyKeys.
 	FaultyHashCount int `json:"faulty_hash_count"`
-	// UnavailableNodes holds, by URL, why a node's attestations could not be read.
+	// UnavailableNodes holds, by URL, why a node's hashes could not be read.
 	UnavailableNodes map[string]string `json:"unavailable_nodes,omitempty"`
 }
 

@@ -48,8 +48,8 @@ func (r *Report) writePromises(output io.Writer) {
 		deposits.DepositCount, deposits.CreditedCount, deposits.RefundedCount, deposits.BalanceComparisonCount)
 	writePromise(PromiseCustody, "custody", "%d transfers in %d transactions",
 		custody.TransferCount, custody.CustodyTransactionCount)
-	writePromise(PromiseAgreement, "state hashes", "%d heartbeats; %d attestations from %d nodes",
-		agreement.HeartbeatCount, agreement.AttestationCount, agreement.AttestingNodeCount)
+	writePromise(PromiseAgreement, "state hashes", "%d heartbeats; %d attestations from %d nodes; %d served blocks",
+		agreement.HeartbeatCount, agreement.AttestationCount, agreement.AttestingNodeCount, agreement.ServedBlockCount)
 	writePromise(PromisePayouts, "payouts", "%d paid, %d unpaid; up to %d unpaid at once and %d in flight at a rotation",
 		r.PayoutCount, r.UnpaidPayoutCount, payouts.UnpaidPayoutCountMax, payouts.TransfersInFlightAtRotationMax)
 }
