@@ -92,8 +92,7 @@ cancels a filled order. The exchange rejects 3.9% of `day` (2,012,753 orders, 50
 `large --blocks 20`, whose million setup orders count too.
 
 All of a trader's lines use one ledger lane. On two lanes, an order would overtake a deposit that waits for the
-transfer cap. The cost: when the ledger refuses a line in the middle of a trader's sequence, the client fills the gap
-with an empty operation, which the report counts as `malformed_operation`.
+transfer cap. The cost is that the same deposit also delays that trader's later cancels.
 
 ## Processes
 
