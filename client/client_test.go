@@ -127,9 +127,16 @@ func TestSubscribeMovesOnFromANodeThatIsBehindAndEndsOnARefusal(t *testing.T) {
 			}
 		}
 	}
+	expired := api.StreamMessage{Error: &api.Error{Status: 410, Code: api.CodeCursorExpired}}
+	for _, err := range startNodes(t, answerWith(expired), answerWith(expired)).Subscribe(t.Context(), Subscription{}) {
+		if !hasErrorCode(err, api.CodeCursorExpired) {
+			t.Fatalf("with the cursor expired on every node, the error is %v", err)
+		}
+	}
 	nodes := startNodes(t,
 		answerWith(api.StreamMessage{Cursor: "a"}),
 		answerWith(api.StreamMessage{Error: &api.Error{Status: 503, Code: api.CodeBehind}}),
+		answerWith(expired),
 		answerWith(api.StreamMessage{Cursor: "b"}, api.StreamMessage{Error: &api.Error{Status: 410, Detail: "expired"}}))
 	var received []string
 	for message, err := range nodes.Subscribe(t.Context(), Subscription{Topic: "trades:kal-coin", Cursor: "0"}) {

@@ -33,23 +33,32 @@ type Subscription struct {
 // after its last message, on the next node, so no update is lost or repeated.
 //
 // The iteration ends with an error: the cause of ctx's end, or an *api.Error for a topic that a
-// node refuses. After api.CodeCursorExpired, read the state again and subscribe without a cursor.
+// node refuses. A node that has just loaded a snapshot cannot resume older cursors, so the error is
+// api.CodeCursorExpired only once the others were tried. Then read the state again and subscribe without a cursor.
 func (c *Client) Subscribe(ctx context.Context, subscriptions ...Subscription) iter.Seq2[*api.StreamMessage, error] {
 	return func(yield func(*api.StreamMessage, error) bool) {
 		cursors := make(map[string]string, len(subscriptions))
 		for _, subscription := range subscriptions {
 			cursors[normalizeTopic(subscription.Topic)] = subscription.Cursor
 		}
+		expiredCount := 0
 		for delay := reconnectDelayInitial; ; delay = min(2*delay, reconnectDelayMax) {
-			index := c.nodes.currentIndex.Load()
+			index, subscribedCount := c.nodes.currentIndex.Load(), 0
 			err := c.streamFromNode(ctx, index, cursors, func(message *api.StreamMessage) bool {
-				delay = reconnectDelayInitial
+				if delay = reconnectDelayInitial; message.Type == api.MessageSubscribed {
+					subscribedCount++
+				}
 				return yield(message, nil)
 			})
 			if errors.Is(err, errConsumerStopped) {
 				return
 			}
-			if isNodeFailure(err) {
+			if subscribedCount == len(cursors) {
+				expiredCount = 0
+			}
+			if hasErrorCode(err, api.CodeCursorExpired) && expiredCount+1 < len(c.nodes.urls) {
+				expiredCount, err = expiredCount+1, nil
+			} else if isNodeFailure(err) {
 				err = sleep(ctx, delay)
 			}
 			if err != nil {
