@@ -14,8 +14,6 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-var errFinalHeightReached = errors.New("final height reached")
-
 // Network says what AuditNetwork audits. Only LedgerURL is required.
 type Network struct {
 	LedgerURL string
@@ -104,37 +102,27 @@ func (n *networkAudit) fetchGenesis(ctx context.Context) (*protocol.Genesis, err
 }
 
 func (n *networkAudit) replayFinalBlocks(ctx context.Context) error {
-	height, finalHeight := n.Genesis.Start.Height+1, ledger.ComputeFinalHeight(n.details.Head.Height)
+	firstHeight, finalHeight := n.Genesis.Start.Height+1, ledger.ComputeFinalHeight(n.details.Head.Height)
 	if finalHeight < n.Genesis.Start.Height {
 		return fmt.Errorf("the genesis starts at block %d, but the ledger's final height is %d",
 			n.Genesis.Start.Height, finalHeight)
 	}
 	var transfers *transferWriter
 	if n.Transfers != nil {
-		height, transfers = 1, newTransferWriter(n.Transfers, n.details)
+		firstHeight, transfers = 1, newTransferWriter(n.Transfers, n.details)
 	}
-	if height > finalHeight {
-		return nil
-	}
-	err := n.ledger.FollowBlocks(ctx, height, func(update ledger.BlockUpdate) (err error) {
-		if height > n.Genesis.Start.Height {
-			err = n.auditor.ApplyBlock(update.Encoded)
+	return n.ledger.FollowBlockRange(ctx, firstHeight, finalHeight, func(header *ledger.Header, encoded []byte) (err error) {
+		if header.Height > n.Genesis.Start.Height {
+			err = n.auditor.ApplyBlock(encoded)
 		}
 		if err == nil && transfers != nil {
-			err = transfers.writeBlock(update.Encoded)
+			err = transfers.writeBlock(encoded)
 		}
 		if n.OnProgress != nil {
-			n.OnProgress(height, finalHeight)
-		}
-		if height++; err == nil && height > finalHeight {
-			return errFinalHeightReached
+			n.OnProgress(header.Height, finalHeight)
 		}
 		return err
 	})
-	if errors.Is(err, errFinalHeightReached) {
-		return nil
-	}
-	return err
 }
 
 // checkCustodyAccounts checks the ledger's record of custody at the start block and at the final block.

@@ -150,34 +150,11 @@ func (o *Options) sendUntilFinal(ctx context.Context, request client.Request) (h
 
 func (o *Options) waitFinalBlock(ctx context.Context, chainID ledger.ChainID, height uint64) (ledger.BlockRef, error) {
 	block := ledger.BlockRef{Height: height}
-	err := o.followBlocks(ctx, height, height+ledger.FinalityDepth, func(header *ledger.Header, _ []byte) error {
+	err := o.Ledger.FollowBlockRange(ctx, height, height+ledger.FinalityDepth, func(header *ledger.Header, _ []byte) error {
 		if header.Height == height {
 			block.Hash = header.ComputeHash(chainID)
 		}
 		return nil
 	})
 	return block, err
-}
-
-var errLastBlockReached = errors.New("last block reached")
-
-// followBlocks calls handle with the blocks from firstHeight to lastHeight, and waits for new ones.
-func (o *Options) followBlocks(ctx context.Context, firstHeight, lastHeight uint64, handle func(*ledger.Header, []byte) error) error {
-	if firstHeight > lastHeight {
-		return nil
-	}
-	err := o.Ledger.FollowBlocks(ctx, firstHeight, func(update ledger.BlockUpdate) error {
-		header, err := ledger.DecodeHeader(update.Encoded)
-		if err != nil {
-			return err
-		}
-		if err := handle(&header, update.Encoded); err != nil || header.Height < lastHeight {
-			return err
-		}
-		return errLastBlockReached
-	})
-	if errors.Is(err, errLastBlockReached) {
-		return nil
-	}
-	return err
 }
