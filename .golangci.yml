@@ -43,7 +43,8 @@ linters:
             - "**/codec/*.go"
             - "**/ledger/*.go"
             - "**/protocol/*.go"
-            - "**/internal/{book,dense,event,exchange,merkle,payout,replay,signers,cosign,replica}/*.go"
+            - "**/internal/{book,dense,event,exchange,merkle,payout,replay,signers}/*.go"
+            - "**/internal/{cosign,pricefeed,replica,replica/faulty}/*.go"
             - "!$test"
           deny:
             - { pkg: time, desc: the deterministic core has no clock }
@@ -55,7 +56,7 @@ linters:
             - { pkg: crypto/rand, desc: the deterministic core has no randomness }
         public-layer:
           files:
-            - "**/{api,client,codec,keyfile,ledger,ledger/ledgerhttp,protocol}/*.go"
+            - "**/{api,client,codec,keyfile,ledger,ledger/ledgerapi,ledger/ledgerhttp,protocol}/*.go"
             - "**/{examples,tools}/**/*.go"
             - "!$test"
           deny:
@@ -78,15 +79,41 @@ linters:
             - github.com/kaldera-market/kaldera/internal/merkle
             - github.com/kaldera-market/kaldera/internal/payout
             - github.com/kaldera-market/kaldera/internal/signers
+        node-logic-layer:
+          files:
+            - "**/internal/{cosign,pricefeed,replica,replica/faulty}/*.go"
+            - "!$test"
+          list-mode: strict
+          allow:
+            - $gostd
+            - github.com/oasisprotocol/curve25519-voi
+            - github.com/kaldera-market/kaldera/codec
+            - github.com/kaldera-market/kaldera/ledger$
+            - github.com/kaldera-market/kaldera/protocol
+            - github.com/kaldera-market/kaldera/internal/cosign
+            - github.com/kaldera-market/kaldera/internal/event
+            - github.com/kaldera-market/kaldera/internal/payout
+            - github.com/kaldera-market/kaldera/internal/pricefeed
+            - github.com/kaldera-market/kaldera/internal/replay
+            - github.com/kaldera-market/kaldera/internal/replica
+            - github.com/kaldera-market/kaldera/internal/signers
+        utility-layer:
+          files:
+            - "**/internal/{httpserve,percentile,require,wait}/*.go"
+            - "!$test"
+          deny:
+            - { pkg: github.com/kaldera-market/kaldera, desc: a utility knows nothing about Kaldera }
         service-layer:
           files:
             - "**/internal/**/*.go"
-            - "!**/internal/{audit,bench,cli,devnet,scenario,simulation,workload}/**"
+            - "!**/internal/{admin,audit,bench,cli,devnet,launch,scenario,simulation,workload}/**"
             - "!$test"
           deny:
+            - { pkg: github.com/kaldera-market/kaldera/internal/admin, desc: a service uses no tooling }
             - { pkg: github.com/kaldera-market/kaldera/internal/audit, desc: a service uses no tooling }
             - { pkg: github.com/kaldera-market/kaldera/internal/bench, desc: a service uses no tooling }
             - { pkg: github.com/kaldera-market/kaldera/internal/devnet, desc: a service uses no tooling }
+            - { pkg: github.com/kaldera-market/kaldera/internal/launch, desc: a service uses no tooling }
             - { pkg: github.com/kaldera-market/kaldera/internal/scenario, desc: a service uses no tooling }
             - { pkg: github.com/kaldera-market/kaldera/internal/simulation, desc: a service uses no tooling }
             - { pkg: github.com/kaldera-market/kaldera/internal/workload, desc: a service uses no tooling }
@@ -107,6 +134,7 @@ linters:
             - github.com/kaldera-market/kaldera/internal/ledgersim
             - github.com/kaldera-market/kaldera/internal/httpserve
             - github.com/kaldera-market/kaldera/internal/percentile
+            - github.com/kaldera-market/kaldera/internal/wait
           deny:
             - { pkg: github.com/kaldera-market/kaldera/internal, desc: the base ledger knows nothing about the exchange }
             - { pkg: github.com/kaldera-market/kaldera/protocol, desc: the base ledger knows nothing about the exchange }
@@ -115,7 +143,7 @@ linters:
       - node_modules
     rules:
       - linters: [forbidigo]
-        path-except: ^(codec|ledger|protocol|internal/(book|dense|event|exchange|merkle|payout|replay|signers|cosign|replica))/[^/]+\.go$
+        path-except: ^(codec|ledger|protocol|internal/(book|dense|event|exchange|merkle|payout|replay|signers|cosign|pricefeed|replica(/faulty)?))/[^/]+\.go$
       - linters: [forbidigo, funlen]
         path: _test\.go$
       # A deferred Close releases a reader. Writers check Close or Sync explicitly.

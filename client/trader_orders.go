@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/kaldera-market/kaldera/api"
@@ -16,9 +15,6 @@ import (
 
 // Generated order ids have ten digits: short enough to type, and unlikely to match an open order.
 const generatedOrderIDMin = 1_000_000_000
-
-// ErrFarPrice means that a limit price lies so far through the market that it is probably a typo.
-var ErrFarPrice = errors.New("price is far through the market")
 
 var marketSeparators = strings.NewReplacer("-", "/", "_", "/")
 
@@ -148,103 +144,4 @@ func (t *Trader) getOpenOrder(ctx context.Context, id uint64) (*api.Order, error
 		return nil, fmt.Errorf("order %d is %s, expected an open order", id, lookup.Order.Status)
 	}
 	return &lookup.Order, nil
-}
-
-func (t *Trader) buildOrder(ctx context.Context, order Order) (protocol.PlaceOrder, error) {
-	operation, err := t.parseOrder(order)
-	if err == nil && order.Type == protocol.LimitOrder && !order.AllowFarPrice {
-		err = t.checkPrice(ctx, operation)
-	}
-	return operation, err
-}
-
-func (t *Trader) parseOrder(order Order) (operation protocol.PlaceOrder, err error) {
-	operation = protocol.PlaceOrder{
-		ID: order.ID, Side: order.Side, Type: order.Type, TimeInForce: order.TimeInForce, ExpiryHeight: order.ExpiryHeight,
-	}
-	if operation.Market, err = t.network.Catalog.FindMarket(normalizeMarket(order.Market)); err != nil {
-		return operation, err
-	}
-	market := t.network.Catalog.Markets[operation.Market]
-	if operation.Quantity, err = t.parseMultiple(market.Token, order.Quantity, market.LotSize); err != nil {
-		return operation, fmt.Errorf("quantity: %w", err)
-	}
-	if order.Type == protocol.MarketOrder {
-		if order.Price != "" || order.TimeInForce == protocol.PostOnly {
-			return operation, errors.New("a market order has no price and cannot be POST_ONLY")
-		}
-		operation.TimeInForce = cmp.Or(order.TimeInForce, protocol.ImmediateOrCancel)
-		return operation, nil
-	}
-	if operation.Price, err = t.parseMultiple(market.Coin, order.Price, market.TickSize); err != nil {
-		return operation, fmt.Errorf("price: %w", err)
-	}
-	if value := t.computeValue(operation); value < market.OrderValueMin {
-		return operation, fmt.Errorf("price times quantity is %s, below the minimum order value of %s",
-			t.formatFunds(market.Coin, value), t.formatFunds(market.Coin, market.OrderValueMin))
-	}
-	return operation, nil
-}
-
-func (t *Trader) parseMultiple(asset protocol.AssetID, text string, increment uint64) (uint64, error) {
-	amount, err := t.network.Catalog.ParseAmount(asset, text)
-	if err == nil && (amount == 0 || amount%increment != 0) {
-		return 0, fmt.Errorf("%s is not a positive multiple of %s", text, t.formatFunds(asset, increment))
-	}
-	return amount, err
-}
-
-// computeValue returns price times quantity in base units of the coin, rounded down.
-func (t *Trader) computeValue(order protocol.PlaceOrder) uint64 {
-	token := t.network.Catalog.Assets[t.network.Catalog.Markets[order.Market].Token]
-	return protocol.MulDivFloor(order.Price, order.Quantity, protocol.ComputeScale(token.Decimals))
-}
-
-// checkPrice applies to a limit order the price band that the exchange applies to market orders.
-func (t *Trader) checkPrice(ctx context.Context, order protocol.PlaceOrder) error {
-	marketPriceText, err := t.getMarketPrice(ctx, t.network.Catalog.FormatMarket(order.Market), order.Side)
-	if err != nil {
-		return err
-	}
-	coin := t.network.Catalog.Markets[order.Market].Coin
-	marketPrice, priceErr := t.network.Catalog.ParseAmount(coin, marketPriceText)
-	bandBasisPoints, bandErr := t.getParameter(protocol.PriceBandBasisPoints)
-	if err := errors.Join(priceErr, bandErr); err != nil {
-		return err
-	}
-	band := protocol.MulDivCeil(marketPrice, bandBasisPoints, protocol.BasisPointsPerUnit)
-	if (order.Side == protocol.Buy && order.Price > marketPrice+band) ||
-		(order.Side == protocol.Sell && order.Price+band < marketPrice) {
-		return fmt.Errorf("%w: the order would %s at %s while the market is at %s",
-			ErrFarPrice, order.Side, t.formatFunds(coin, order.Price), t.formatFunds(coin, marketPrice))
-	}
-	return nil
-}
-
-// getMarketPrice returns the best price that side can trade at, or else the reference price.
-func (t *Trader) getMarketPrice(ctx context.Context, market string, side protocol.Side) (string, error) {
-	book, err := t.Client().GetBook(ctx, market, 1)
-	if err != nil {
-		return "", err
-	}
-	opposite := book.Asks
-	if side == protocol.Sell {
-		opposite = book.Bids
-	}
-	if len(opposite) > 0 {
-		return opposite[0].Price(), nil
-	}
-	limit, err := t.Client().GetLimit(ctx)
-	if err != nil {
-		return "", err
-	}
-	return limit.Prices[market], nil
-}
-
-func (t *Trader) getParameter(parameter protocol.Parameter) (uint64, error) {
-	value, err := strconv.ParseUint(t.network.Parameters[parameter.String()], 10, 64)
-	if err != nil {
-		return 0, fmt.Errorf("node returned an invalid %s: %w", parameter, err)
-	}
-	return value, nil
 }

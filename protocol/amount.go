@@ -43,6 +43,13 @@ func ParseAmount(text string, decimals uint8) (uint64, error) {
 	return amount, nil
 }
 
+// CountDecimals returns the number of fractional digits of amount, at most DecimalsMax. It stands in
+// for an asset's decimals where no catalog is available.
+func CountDecimals(amount string) uint8 {
+	_, fraction, _ := strings.Cut(amount, ".")
+	return uint8(min(len(fraction), DecimalsMax))
+}
+
 // FormatAmount converts base units to decimal text with exactly decimals fractional digits.
 func FormatAmount(amount uint64, decimals uint8) string {
 	digits := strconv.FormatUint(amount, 10)

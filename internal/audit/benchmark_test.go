@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/kaldera-market/kaldera/internal/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -24,7 +25,7 @@ func BenchmarkMillionOrders(b *testing.B) {
 		blocks = append(blocks, producer.Produce(transactions...))
 	}
 	for b.Loop() {
-		auditor := requireValue(New(genesis))
+		auditor := require.Value(New(genesis))
 		for _, encoded := range blocks {
 			if err := auditor.ApplyBlock(encoded); err != nil {
 				b.Fatal(err)

@@ -14,18 +14,12 @@ import (
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
 	"github.com/kaldera-market/kaldera/internal/replay"
 	"github.com/kaldera-market/kaldera/internal/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/require"
 	"github.com/kaldera-market/kaldera/internal/signers"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/protocol"
 )
-
-func requireValue[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 // testNetwork is a real ledger on which block 1 holds an unreadable deposit and block 2 its refund.
 type testNetwork struct {
@@ -44,21 +38,21 @@ func startTestNetwork(t *testing.T, hasAttachment bool) *testNetwork {
 	genesis.Start = ledgerGenesis.ComputeBlockRef()
 	options := service.InitOptions{ProducerKey: ledgertest.NewProducerKey()}
 	if hasAttachment {
-		options.Attachment = requireValue(json.Marshal(genesis))
+		options.Attachment = require.Value(json.Marshal(genesis))
 	}
-	server, chain := ledgertest.Start(t, ledgerGenesis, options), requireValue(replay.New(genesis))
+	server, chain := ledgertest.Start(t, ledgerGenesis, options), require.Value(replay.New(genesis))
 
 	transfer := &ledger.Transfer{To: genesis.Custody.Address, Coin: ledgertest.Coin, Amount: 1_500, Memo: "two\nlines"}
 	deposit := ledgertest.SignOperations(keys[1], 0, 0, []ledger.Operation{{Transfer: transfer}})
-	requireValue(server.Client.SubmitTransactions(t.Context(), deposit))
-	encoded := requireValue(server.Client.GetBlock(t.Context(), requireValue(server.Step()).Height))
-	events := requireValue(chain.Apply(encoded))
+	require.Value(server.Client.SubmitTransactions(t.Context(), deposit))
+	encoded := require.Value(server.Client.GetBlock(t.Context(), require.Value(server.Step()).Height))
+	events := require.Value(chain.Apply(encoded))
 	refund := ledger.SignTransaction(genesis.ChainID, events.Sealed[0].Transaction,
 		replaytest.SigningKey(0), replaytest.SigningKey(1), replaytest.SigningKey(2))
-	requireValue(server.Client.SubmitTransactions(t.Context(), refund))
-	requireValue(server.Step())
-	requireValue(server.Step())
-	requireValue(server.Fork(2, ledgerapi.ForkReorder))
+	require.Value(server.Client.SubmitTransactions(t.Context(), refund))
+	require.Value(server.Step())
+	require.Value(server.Step())
+	require.Value(server.Fork(2, ledgerapi.ForkReorder))
 	return &testNetwork{server, genesis, deposit, refund, events.Checkpoint}
 }
 
@@ -85,8 +79,8 @@ func TestLedgerURLAloneYieldsReportAndTransfers(t *testing.T) {
 	network := startTestNetwork(t, true)
 	var transfers strings.Builder
 	report := expectViolations(t,
-		requireValue(AuditNetwork(t.Context(), Network{LedgerURL: network.server.URL, Transfers: &transfers})))
-	encoded := string(requireValue(json.Marshal(report)))
+		require.Value(AuditNetwork(t.Context(), Network{LedgerURL: network.server.URL, Transfers: &transfers})))
+	encoded := string(require.Value(json.Marshal(report)))
 	for _, expected := range []string{
 		`"violations":[]`, `"skipped_line_count":0`, `"final_height":2`, `"fork_count":1`, `"rotation_count":0`, `"signer_count":4`,
 		`"payout_count":1`, `"evicted_order_count":0`, `"withdrawal_latency_blocks":{"count":0,"p50":0,"p99":0,"max":0}`,
@@ -116,7 +110,7 @@ func TestNodesSupplyGenesisAndAttestations(t *testing.T) {
 	wrong := network.checkpoint
 	wrong.StateHash[0] ^= 1
 	nodeURLs := []string{network.server.URL, network.startNode(t, 0, network.checkpoint), network.startNode(t, 1, wrong)}
-	report := requireValue(AuditNetwork(t.Context(), Network{LedgerURL: network.server.URL, NodeURLs: nodeURLs}))
+	report := require.Value(AuditNetwork(t.Context(), Network{LedgerURL: network.server.URL, NodeURLs: nodeURLs}))
 	var text strings.Builder
 	expectViolations(t, report, "P5 "+replaytest.SigningKey(1).Address().String()).WriteText(&text)
 	for _, expected := range []string{"VIOLATED  0 heartbeats; 2 attestations from 2 nodes",
@@ -153,7 +147,7 @@ func TestGenesisThatDoesNotMatchTheLedgerIsReported(t *testing.T) {
 	network.genesis.Allocations = []protocol.Allocation{
 		{Owner: alice, Balances: []uint64{replaytest.Coin: 1, replaytest.ASH: 0}},
 	}
-	expectViolations(t, requireValue(AuditNetwork(t.Context(), audited)), "P4 is not the signer set",
+	expectViolations(t, require.Value(AuditNetwork(t.Context(), audited)), "P4 is not the signer set",
 		"P3 reports 0.000 COIN in custody")
 	network.genesis.ChainID = "other"
 	if _, err := AuditNetwork(t.Context(), audited); err == nil || !strings.Contains(err.Error(), `for chain "other"`) {

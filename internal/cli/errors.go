@@ -10,6 +10,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client"
+	"github.com/kaldera-market/kaldera/internal/admin"
 	"github.com/kaldera-market/kaldera/internal/launch"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -89,7 +90,7 @@ var sentinelErrors = []struct {
 	{client.ErrFarPrice, protocol.ReasonPriceOutOfBand.String(), "correct --price, or add --allow-far-price if it is intended"},
 	{client.ErrUnavailable, "unavailable", "name a live node with --node or " + nodeURLVariable + ", or start one with `kaldera devnet`"},
 	{launch.ErrKeyProofRequired, "", "check --key; a new operator runs `kaldera operator key-proof` and adds --proof FILE"},
-	{launch.ErrActivationHeightRequired, "", "open a proposal with --activation-in BLOCKS, or choose one with --activation-height"},
+	{admin.ErrActivationHeightRequired, "", "open a proposal with --activation-in BLOCKS, or choose one with --activation-height"},
 	{launch.ErrCustodyKeyRequired, "", "add --custody-key FILE, or --dry-run to only check the inputs"},
 	{launch.ErrFundingKeyRequired, "", "add --funding-key with any key that has coins on the ledger"},
 	{launch.ErrOutputExists, "", "remove it, or name another file with --output"},

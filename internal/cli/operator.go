@@ -11,6 +11,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client"
+	"github.com/kaldera-market/kaldera/internal/admin"
 	"github.com/kaldera-market/kaldera/internal/launch"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -113,14 +114,14 @@ proposal with the same PARAMETER and VALUE.`,
 		if vote.Parameter, vote.Value, err = parseParameterValue(arguments[0], arguments[1]); err != nil {
 			return err
 		}
-		outcome, err := launch.CastVote(ctx, owner, vote, uint64(*delayBlocks))
+		outcome, err := admin.CastVote(ctx, owner, vote, uint64(*delayBlocks))
 		if err != nil {
 			return err
 		}
 		return printResult(command, outcome, func(output io.Writer) {
 			printOutcome(output, outcome)
 			// The vote is cast, so a failure to read the tally must not fail the command.
-			if governance, err := launch.GetGovernance(ctx, owner.Client()); err == nil {
+			if governance, err := admin.GetGovernance(ctx, owner.Client()); err == nil {
 				printProposals(output, governance)
 			}
 		})

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kaldera-market/kaldera/internal/admin"
 	"github.com/kaldera-market/kaldera/internal/config"
 	"github.com/kaldera-market/kaldera/internal/launch"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -71,14 +72,14 @@ exchange uses the median of all signers' feeds.`,
 			return cobra.ExactArgs(2)(command, arguments)
 		},
 		ValidArgsFunction: completeArgument(0, func(*cobra.Command, []string, string) ([]string, cobra.ShellCompDirective) {
-			prices, err := launch.OpenPriceFile(directory)
+			prices, err := admin.OpenPriceFile(directory)
 			if err != nil {
 				return nil, cobra.ShellCompDirectiveNoFileComp
 			}
 			return listMarketSymbols(prices.Catalog), cobra.ShellCompDirectiveNoFileComp
 		}),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			file, err := launch.OpenPriceFile(directory)
+			file, err := admin.OpenPriceFile(directory)
 			if err != nil {
 				return err
 			}

@@ -12,7 +12,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client"
-	"github.com/kaldera-market/kaldera/internal/launch"
+	"github.com/kaldera-market/kaldera/internal/admin"
 	"github.com/kaldera-market/kaldera/internal/signers"
 	"github.com/kaldera-market/kaldera/ledger"
 )
@@ -48,18 +48,18 @@ address, and say what to do about each problem.`,
 
 func diagnoseOperator(
 	command *cobra.Command, nodes *client.Client, address ledger.Address, awaited signers.Standing,
-) (*launch.Diagnosis, error) {
+) (*admin.Diagnosis, error) {
 	switch awaited {
 	case "":
-		return launch.Diagnose(command.Context(), nodes, address)
+		return admin.Diagnose(command.Context(), nodes, address)
 	case signers.StandingSigner, signers.StandingUnbonding:
-		return launch.WaitForStanding(command.Context(), nodes, address, awaited, newStagePrinter(command))
+		return admin.WaitForStanding(command.Context(), nodes, address, awaited, newStagePrinter(command))
 	default:
 		return nil, fmt.Errorf("--until is %q, expected signer or unbonding", awaited)
 	}
 }
 
-func printDiagnosis(output io.Writer, diagnosis *launch.Diagnosis) {
+func printDiagnosis(output io.Writer, diagnosis *admin.Diagnosis) {
 	node := diagnosis.Node
 	fmt.Fprintf(output, "Node         %s at block %d of %d, %d peers\n", node.State, node.Height, node.LedgerHeight, node.PeerCount)
 	if operator := diagnosis.Operator; operator != nil {
@@ -94,7 +94,7 @@ func newOperatorListCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	return runWithClient(command, func(nodes *client.Client, _ []string) error {
-		governance, err := launch.GetGovernance(command.Context(), nodes)
+		governance, err := admin.GetGovernance(command.Context(), nodes)
 		if err != nil {
 			return err
 		}
@@ -102,7 +102,7 @@ func newOperatorListCommand() *cobra.Command {
 	})
 }
 
-func printGovernance(output io.Writer, governance *launch.Governance) {
+func printGovernance(output io.Writer, governance *admin.Governance) {
 	active := governance.Active
 	fmt.Fprintf(output, "Block %d, authority version %d: %d signers with weight %s, of which %s is healthy; the threshold is %s\n\n",
 		governance.Height, active.AuthorityVersion, active.SignerCount, active.TotalWeight, governance.HealthyWeight, active.Threshold)
@@ -116,7 +116,7 @@ func printGovernance(output io.Writer, governance *launch.Governance) {
 	printProposals(output, governance)
 }
 
-func printProposals(output io.Writer, governance *launch.Governance) {
+func printProposals(output io.Writer, governance *admin.Governance) {
 	if len(governance.Proposals)+len(governance.ScheduledChanges) > 0 {
 		fmt.Fprintln(output)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 
+	"github.com/kaldera-market/kaldera/internal/require"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -42,7 +43,7 @@ func TestSpreadsheetConventionsGiveOneResult(t *testing.T) {
 				if err != nil || decodeErr != nil {
 					t.Fatal(err, decodeErr)
 				}
-				requireEqual(t, expected, actual)
+				require.Equal(t, expected, actual)
 			}
 		})
 	}
@@ -54,7 +55,7 @@ func TestDecimalSeparatorResolvesAnAmbiguousNumber(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		requireEqual(t, expected, allocations[0].Balances[defaultCatalog.BondAsset])
+		require.Equal(t, expected, allocations[0].Balances[defaultCatalog.BondAsset])
 	}
 }
 
@@ -84,7 +85,7 @@ func TestAllocationErrorsNameTheLineAndValue(t *testing.T) {
 	} {
 		t.Run(expected, func(t *testing.T) {
 			_, err := decodeTestFile(text, "")
-			requireErrorContains(t, err, addressNames.Replace(expected))
+			require.ErrorContains(t, err, addressNames.Replace(expected))
 		})
 	}
 }
@@ -109,6 +110,6 @@ func FuzzDecodeAllocations(f *testing.F) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		requireEqual(t, allocations, again)
+		require.Equal(t, allocations, again)
 	})
 }

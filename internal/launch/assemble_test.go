@@ -11,6 +11,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
 	"github.com/kaldera-market/kaldera/internal/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/require"
 	"github.com/kaldera-market/kaldera/internal/wait/waittest"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -84,21 +85,21 @@ func TestAssembleHandsOverCustodyDespiteDust(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	requireEqual(t, []protocol.Allocation{
+	require.Equal(t, []protocol.Allocation{
 		{Owner: alice, Balances: []uint64{0, 1, 0, 0, 0}}, // The unit that created the custody account.
 		{Owner: bob, Balances: []uint64{3, 0, 9_000, 0, 0}},
 	}, summary.Genesis.Allocations)
-	requireEqual(t, Supply{Asset: "KAL", Allocated: "9.000", Bonded: "10000.000", Total: "10009.000"}, summary.Supplies[2])
-	requireEqual(t, ledger.SubmitUnauthorized, f.submitPayment(custodyKey.Address(), alice, custodyKey))
+	require.Equal(t, Supply{Asset: "KAL", Allocated: "9.000", Bonded: "10000.000", Total: "10009.000"}, summary.Supplies[2])
+	require.Equal(t, ledger.SubmitUnauthorized, f.submitPayment(custodyKey.Address(), alice, custodyKey))
 
 	_, err = Verify(t.Context(), f.Client, summary.Genesis, []*Entry{newTestEntry(t, 2)})
-	requireErrorContains(t, err, "the genesis lacks operator")
+	require.ErrorContains(t, err, "the genesis lacks operator")
 
 	_, err = Export(t.Context(), &f.resetInputs(t).options, summary.Genesis)
-	requireErrorContains(t, err, "every operator must make one for a new account")
+	require.ErrorContains(t, err, "every operator must make one for a new account")
 	f.options.Entries = nil
 	_, err = Export(t.Context(), &f.options, summary.Genesis)
-	requireErrorContains(t, err, "the exchange is not frozen")
+	require.ErrorContains(t, err, "the exchange is not frozen")
 
 	t.Log("a repetition needs no key, and the order of the entries does not matter")
 	f.resetInputs(t)
@@ -109,11 +110,11 @@ func TestAssembleHandsOverCustodyDespiteDust(t *testing.T) {
 		t.Fatal(err)
 	}
 	repeated.Genesis.Start = summary.Genesis.Start
-	requireEqual(t, summary.Hash, repeated.Genesis.ComputeHash())
+	require.Equal(t, summary.Hash, repeated.Genesis.ComputeHash())
 
 	f.options.Entries[0] = newTestEntry(t, 2)
 	_, err = f.assemble()
-	requireErrorContains(t, err, "already belongs to a multisig with other keys")
+	require.ErrorContains(t, err, "already belongs to a multisig with other keys")
 
 	t.Log("an exchange that has paid out gets no second genesis")
 	f.resetInputs(t).submitPayment(custodyKey.Address(), bob, replaytest.SigningKey(0), replaytest.SigningKey(1))
@@ -121,7 +122,7 @@ func TestAssembleHandsOverCustodyDespiteDust(t *testing.T) {
 		t.Fatal(err)
 	}
 	_, err = f.assemble()
-	requireErrorContains(t, err, "made a payment in block")
+	require.ErrorContains(t, err, "made a payment in block")
 }
 
 func TestInvalidInputsAndDryRunsSendNothing(t *testing.T) {
@@ -144,7 +145,7 @@ func TestInvalidInputsAndDryRunsSendNothing(t *testing.T) {
 		f.resetInputs(t)
 		corrupt()
 		_, err := f.assemble()
-		requireErrorContains(t, err, expected)
+		require.ErrorContains(t, err, expected)
 	}
 	f.resetInputs(t).options.IsDryRun = true
 	if summary, err := f.assemble(); err != nil || !summary.Hash.IsZero() || summary.Limit != "5000.000" {

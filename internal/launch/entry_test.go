@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/kaldera-market/kaldera/internal/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/require"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
@@ -58,7 +59,7 @@ func TestEntrySignaturesCoverEveryField(t *testing.T) {
 func TestSaveNewJSONChecksTheOutputBeforeBuilding(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "entry.json")
 	_, err := SaveNewJSON(path, func() (*Entry, error) { return nil, errors.New("build failed") })
-	requireErrorContains(t, err, "build failed")
+	require.ErrorContains(t, err, "build failed")
 	if names, err := os.ReadDir(filepath.Dir(path)); err != nil || len(names) > 0 {
 		t.Fatalf("a failed build left %v, %v", names, err)
 	}
@@ -72,7 +73,7 @@ func TestSaveNewJSONChecksTheOutputBeforeBuilding(t *testing.T) {
 	if err := errors.Join(saveErr, loadErr); err != nil {
 		t.Fatal(err)
 	}
-	requireEqual(t, saved, loaded)
+	require.Equal(t, saved, loaded)
 }
 
 func FuzzDecodeEntry(f *testing.F) {
@@ -84,7 +85,7 @@ func FuzzDecodeEntry(f *testing.F) {
 	f.Add(encoded)
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if entry, err := decodeDocument[Entry](bytes.NewReader(encoded)); err == nil {
-			requireEqual(t, signed, entry)
+			require.Equal(t, signed, entry)
 		}
 	})
 }

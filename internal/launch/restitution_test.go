@@ -3,13 +3,12 @@ package launch
 import (
 	"errors"
 	"math/big"
-	"strings"
 	"testing"
 
-	"github.com/google/go-cmp/cmp"
 	"pgregory.net/rapid"
 
 	"github.com/kaldera-market/kaldera/internal/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -82,20 +81,6 @@ func (f *theftFixture) export(coinsPaidIn uint64) *restitution {
 	return result
 }
 
-func requireEqual[T any](t *testing.T, expected, actual T) {
-	t.Helper()
-	if difference := cmp.Diff(expected, actual); difference != "" {
-		t.Fatalf("-expected +actual:\n%s", difference)
-	}
-}
-
-func requireErrorContains(t *testing.T, err error, expected string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), expected) {
-		t.Fatalf("error is %v, expected one that contains %q", err, expected)
-	}
-}
-
 func TestClaimsCoverOrdersPayoutsAndFees(t *testing.T) {
 	f := newTheftFixture(t)
 	f.applyBlock(
@@ -111,15 +96,15 @@ func TestClaimsCoverOrdersPayoutsAndFees(t *testing.T) {
 	// Alice has 400 COIN idle and 200 in a bid. Bob sold for 400, less a fee of 0.8 and the withdrawal that
 	// was paid. A quarter of that fee is the honest operator's.
 	result := f.export(1_000_000)
-	requireEqual(t, amounts{alice: 600_000, bob: 299_200, honestOwner: 200, insurer: 100_600}, result.balances[replaytest.Coin])
-	requireEqual(t, amounts{carol: forfeitedBonds}, result.compensation)
-	requireEqual(t, initialTokens-100_000, result.balances[replaytest.KAL][bob])
+	require.Equal(t, amounts{alice: 600_000, bob: 299_200, honestOwner: 200, insurer: 100_600}, result.balances[replaytest.Coin])
+	require.Equal(t, amounts{carol: forfeitedBonds}, result.compensation)
+	require.Equal(t, initialTokens-100_000, result.balances[replaytest.KAL][bob])
 
 	// With Carol's USD the losses are worth 250 KAL, so each KAL lost is compensated by 60.
 	result = f.export(0)
-	requireEqual(t, amounts{alice: 9_000_000, bob: 4_488_000, carol: 1_509_000, honestOwner: 3_000}, result.compensation)
-	requireEqual(t, CoinReport{Coin: "COIN", Owed: "899.400", OwedLate: "0.000", Restored: "0.000", Lost: "899.400"}, result.coins[0])
-	requireEqual(t, "250.000", result.buildReport().LostValue)
+	require.Equal(t, amounts{alice: 9_000_000, bob: 4_488_000, carol: 1_509_000, honestOwner: 3_000}, result.compensation)
+	require.Equal(t, CoinReport{Coin: "COIN", Owed: "899.400", OwedLate: "0.000", Restored: "0.000", Lost: "899.400"}, result.coins[0])
+	require.Equal(t, "250.000", result.buildReport().LostValue)
 }
 
 func TestLateDepositsRankLastAndShareNoSurplus(t *testing.T) {
@@ -143,8 +128,8 @@ func TestLateDepositsRankLastAndShareNoSurplus(t *testing.T) {
 			f.applyBlock(f.newTheft(thiefRecipient, test.frozenDeposit), f.NewDeposit(bob, replaytest.Coin, 40_000, ""))
 			f.applyBlock(f.NewDeposit(carol, replaytest.Coin, 40_000, "unreadable"))
 			result := f.export(test.coinsPaidIn)
-			requireEqual(t, test.expectedCoins, result.balances[replaytest.Coin])
-			requireEqual(t, test.expectedCompensation, result.compensation)
+			require.Equal(t, test.expectedCoins, result.balances[replaytest.Coin])
+			require.Equal(t, test.expectedCompensation, result.compensation)
 		})
 	}
 }
@@ -155,7 +140,7 @@ func TestRecycledCoinsCountOnce(t *testing.T) {
 	for range 100 {
 		f.applyBlock(f.newTheft(thiefRecipient, 400_000), f.NewDeposit(thiefDepositor, replaytest.Coin, 400_000, ""))
 	}
-	requireEqual(t, amounts{alice: forfeitedBonds - 100_000, thiefDepositor: 100_000}, f.export(0).compensation)
+	require.Equal(t, amounts{alice: forfeitedBonds - 100_000, thiefDepositor: 100_000}, f.export(0).compensation)
 }
 
 func TestThievesAndRecipientsOfTheTheftLoseTheirClaims(t *testing.T) {
@@ -163,21 +148,21 @@ func TestThievesAndRecipientsOfTheTheftLoseTheirClaims(t *testing.T) {
 	f.applyBlock(f.NewDeposit(alice, replaytest.Coin, 400_000, ""), f.NewDeposit(bob, replaytest.Coin, 400_000, ""),
 		f.NewDeposit(replaytest.OwnerKey(1).Address(), replaytest.Coin, 400_000, ""))
 	f.applyBlock(f.newTheft(bob, 300_000))
-	requireEqual(t, amounts{alice: 12_000_000, bob: 3_000_000}, f.export(0).compensation)
+	require.Equal(t, amounts{alice: 12_000_000, bob: 3_000_000}, f.export(0).compensation)
 }
 
 func TestBondsGoToTheSuccessorsIfNobodyHasAClaim(t *testing.T) {
 	f := newTheftFixture(t)
 	f.applyBlock(f.newTheft(thiefRecipient, 1))
 	result := f.export(0)
-	requireEqual(t, amounts{honestOwner: forfeitedBonds}, result.compensation)
+	require.Equal(t, amounts{honestOwner: forfeitedBonds}, result.compensation)
 	for expected, successors := range map[string][]protocol.GenesisOperator{
 		"took part in the theft": {{Owner: replaytest.OwnerKey(1).Address()},
 			{Owner: alice, SigningKey: replaytest.SigningKey(1).PublicKey()}},
 		"owns only 1000000.000": {{Owner: alice, Bond: initialTokens + 1}},
 	} {
 		for _, successor := range successors {
-			requireErrorContains(t, result.debitBonds([]protocol.GenesisOperator{successor}), expected)
+			require.ErrorContains(t, result.debitBonds([]protocol.GenesisOperator{successor}), expected)
 		}
 	}
 }

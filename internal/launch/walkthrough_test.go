@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"github.com/kaldera-market/kaldera/client"
+	"github.com/kaldera-market/kaldera/internal/admin"
 	"github.com/kaldera-market/kaldera/internal/audit"
-	"github.com/kaldera-market/kaldera/internal/launch"
 	"github.com/kaldera-market/kaldera/keyfile"
 	"github.com/kaldera-market/kaldera/ledger"
 )
@@ -42,10 +42,10 @@ func TestDocsLaunchAndOperateANetwork(t *testing.T) {
 	term.requireHoldings("trader/trader.key", "40.000 COIN, 99.800 KAL, 60.000 COIN on the ledger")
 	term.followPage("operators.md")
 
-	governance := must(launch.GetGovernance(t.Context(), term.newNodeClient(0)))
+	governance := must(admin.GetGovernance(t.Context(), term.newNodeClient(0)))
 	for len(governance.ScheduledChanges) > 0 {
 		term.check(term.stepLedger(t.Context()))
-		governance = must(launch.GetGovernance(t.Context(), term.newNodeClient(0)))
+		governance = must(admin.GetGovernance(t.Context(), term.newNodeClient(0)))
 	}
 	if fee := governance.Parameters["taker_fee_basis_points"]; fee != "25" {
 		t.Errorf("the taker fee is %s after the vote, expected 25", fee)

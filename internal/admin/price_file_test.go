@@ -1,4 +1,4 @@
-package launch
+package admin
 
 import (
 	"bytes"
@@ -8,10 +8,12 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/config"
 	"github.com/kaldera-market/kaldera/internal/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/require"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 func TestSetPriceChangesOnlyItsMarket(t *testing.T) {
-	file := &PriceFile{Path: filepath.Join(t.TempDir(), "prices.toml"), Catalog: &defaultCatalog}
+	file := &PriceFile{Path: filepath.Join(t.TempDir(), "prices.toml"), Catalog: new(protocol.NewDefaultCatalog())}
 	for _, change := range [][2]string{{"kal/coin", "4"}, {"ORE/USD", "0.5"}, {"KAL/USD", "1"}, {"KAL/COIN", "4.25"},
 		{"kal/usd", ""}} {
 		if _, err := file.SetPrice(change[0], change[1]); err != nil {
@@ -19,12 +21,12 @@ func TestSetPriceChangesOnlyItsMarket(t *testing.T) {
 		}
 	}
 	_, err := file.SetPrice("KAL/COIN", "4,5")
-	requireErrorContains(t, err, `"4,5" is not a decimal number`)
+	require.ErrorContains(t, err, `"4,5" is not a decimal number`)
 	prices, err := config.LoadPrices(file.Path)
 	if err != nil {
 		t.Fatal(err)
 	}
-	requireEqual(t, map[string]string{"KAL/COIN": "4.25", "ORE/USD": "0.5"}, prices)
+	require.Equal(t, map[string]string{"KAL/COIN": "4.25", "ORE/USD": "0.5"}, prices)
 }
 
 func FuzzDecodeGenesisCatalog(f *testing.F) {

@@ -1,8 +1,7 @@
-package launch
+package admin
 
 import (
 	"cmp"
-	"context"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -11,29 +10,8 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/config"
 	"github.com/kaldera-market/kaldera/internal/node"
-	"github.com/kaldera-market/kaldera/keyfile"
-	"github.com/kaldera-market/kaldera/ledger"
-	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
 	"github.com/kaldera-market/kaldera/protocol"
 )
-
-// ProveNodeKey returns the key proof for owner of the node that settings configure. It reads the chain
-// id from the node's preferred ledger endpoint.
-func ProveNodeKey(ctx context.Context, settings *config.Config, owner ledger.Address) (*KeyProof, error) {
-	signingKey, err := keyfile.Load(settings.KeyFile)
-	if err != nil {
-		return nil, err
-	}
-	base, err := ledgerhttp.NewClient(settings.Ledger.URLs[0])
-	if err != nil {
-		return nil, err
-	}
-	info, err := base.GetInfo(ctx)
-	if err != nil {
-		return nil, fmt.Errorf("read the chain id from the first of ledger.urls: %w", err)
-	}
-	return NewKeyProof(info.ChainID, owner, signingKey, settings.Peer.GetEndpoint())
-}
 
 // PriceFile is the file from which a node reads the prices that its operator sets.
 type PriceFile struct {

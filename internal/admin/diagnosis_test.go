@@ -1,4 +1,4 @@
-package launch
+package admin
 
 import (
 	"encoding/json"
@@ -9,6 +9,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client"
+	"github.com/kaldera-market/kaldera/internal/require"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
@@ -51,7 +52,7 @@ func TestDiagnoseNamesEachCause(t *testing.T) {
 		key := ledger.PublicKey{1}
 		node := &fakeNode{
 			status: api.Status{State: api.StateLive, SigningKey: key, PeerCount: 3},
-			operator: &api.Operator{Owner: alice, SigningKey: key, IsSigner: true, Connected: true, Health: "healthy",
+			operator: &api.Operator{Owner: ledger.Address{1}, SigningKey: key, IsSigner: true, Connected: true, Health: "healthy",
 				Standing: api.Reason{Code: "signer"}},
 			account: api.LedgerAccount{Exists: true},
 			signers: api.Signers{HealthyWeight: "100.000", Active: api.SignerSet{Threshold: "70.001", SignerCount: 4}},
@@ -71,6 +72,6 @@ func TestDiagnoseNamesEachCause(t *testing.T) {
 		for _, finding := range diagnosis.Findings {
 			codes = append(codes, finding.Code)
 		}
-		requireEqual(t, strings.Fields(expected), codes)
+		require.Equal(t, strings.Fields(expected), codes)
 	}
 }

@@ -1,4 +1,4 @@
-package launch
+package admin
 
 import (
 	"cmp"
@@ -148,7 +148,7 @@ func (d *Diagnosis) examineStanding() {
 }
 
 func (d *Diagnosis) examineThreshold(set *api.Signers) error {
-	decimals := countDecimals(set.Active.Threshold)
+	decimals := protocol.CountDecimals(set.Active.Threshold)
 	threshold, thresholdErr := protocol.ParseAmount(set.Active.Threshold, decimals)
 	healthyWeight, weightErr := protocol.ParseAmount(set.HealthyWeight, decimals)
 	if healthyWeight < threshold {
