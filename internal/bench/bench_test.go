@@ -27,7 +27,8 @@ func TestReplayTradesAndSignsEveryRecordedBlock(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if uint64(result.BlockCount) != recorded.BlockCount || uint64(result.OperationCount) != recorded.OperationCount {
+	if uint64(result.BlockCount) != recorded.BlockCount ||
+		uint64(result.LedgerOperationCount) != recorded.LedgerOperationCount {
 		t.Errorf("replayed %+v, but recorded %+v", result, recorded)
 	}
 	if result.TradeCount == 0 || result.SignedBatchCount == 0 || result.PeakRSSBytes == 0 {
@@ -35,6 +36,26 @@ func TestReplayTradesAndSignsEveryRecordedBlock(t *testing.T) {
 	}
 	if again, _ := recordSmallTrace(t); !bytes.Equal(recording, again) {
 		t.Error("two recordings of one trace differ")
+	}
+}
+
+func TestThroughputCountsEachExecutedLineOnceAndNoHeartbeat(t *testing.T) {
+	trace, err := workload.DecodeTrace("trace", []byte(`
+{"op":"genesis","traders":1,"balances":{"COIN":"5"},"bonds":["5","5","5"],"prices":{"KAL/COIN":"4"}}
+{"block":1,"op":"deposit","trader":0,"asset":"COIN","amount":"5"}
+{"block":1,"op":"deposit","trader":0,"asset":"COIN","amount":"5"}
+{"block":2,"op":"price","market":"KAL/COIN","price":"2"}
+{"block":2,"op":"kill","nodes":[0]}
+{"block":30,"op":"cancel","trader":0,"id":1}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var recording bytes.Buffer
+	if _, err := Record(t.Context(), trace, &recording, func() {}); err != nil {
+		t.Fatal(err)
+	}
+	if result, err := Replay(t.Context(), &recording); err != nil || result.OperationCount != 3 {
+		t.Errorf("result is %+v and error %v, expected 3 operations: the funded deposit, price and cancel", result, err)
 	}
 }
 

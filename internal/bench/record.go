@@ -21,8 +21,8 @@ const (
 
 // RecordResult summarizes a recording.
 type RecordResult struct {
-	BlockCount     uint64 `json:"block_count"`
-	OperationCount uint64 `json:"operation_count"`
+	BlockCount           uint64 `json:"block_count"`
+	LedgerOperationCount uint64 `json:"ledger_operation_count"`
 	// RefusedCount counts the transactions that the ledger refused, such as unfunded deposits.
 	RefusedCount int `json:"refused_transaction_count"`
 }
@@ -39,6 +39,8 @@ type recorder struct {
 	feedPrices   []uint64
 	refusedCount int
 	onBlock      func()
+	// unrecordedLineCount counts the lines that the ledger accepted since the last block.
+	unrecordedLineCount int
 }
 
 // Record writes the blocks of trace to output, and calls onBlock after each. Faults are ignored.
@@ -104,10 +106,20 @@ func (r *recorder) recordLines(translator *workload.Translator, lines []workload
 		if line.IsValidPrice() {
 			r.feedPrices[line.Market] = line.Price
 		}
-		if !line.Op.IsControl() {
-			requests = translator.AppendRequests(requests, line)
+		if line.Op.IsControl() {
+			continue
+		}
+		requests = translator.AppendRequests(requests[:0], line)
+		if err := r.submitLine(requests); err != nil {
+			return err
 		}
 	}
+	return r.produceBlock()
+}
+
+// submitLine submits the transactions of one line, and counts the line if the ledger accepts any.
+func (r *recorder) submitLine(requests []workload.Request) error {
+	refusedCountBefore := r.refusedCount
 	for _, request := range requests {
 		transaction := ledger.Transaction{Sender: request.Sender, Lane: workload.Lane, Operations: request.Operations}
 		for !r.offerTransaction(transaction, request.Key.PublicKey()) {
@@ -116,7 +128,10 @@ func (r *recorder) recordLines(translator *workload.Translator, lines []workload
 			}
 		}
 	}
-	return r.produceBlock()
+	if r.refusedCount-refusedCountBefore < len(requests) {
+		r.unrecordedLineCount++
+	}
+	return nil
 }
 
 // offerTransaction submits transaction with its sender's next sequence number. It returns false if
@@ -152,7 +167,9 @@ func (r *recorder) produceBlock() error {
 		}
 	}
 	r.onBlock()
-	return r.encoder.Encode(recordedBlock{encoded, events.StateHash})
+	block := recordedBlock{Encoded: encoded, StateHash: events.StateHash, LineCount: r.unrecordedLineCount}
+	r.unrecordedLineCount = 0
+	return r.encoder.Encode(block)
 }
 
 // submitHeartbeats sends the staggered heartbeats and price feeds that belong in block height.

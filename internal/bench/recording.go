@@ -5,7 +5,7 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-const recordingFormatVersion = 1
+const recordingFormatVersion = 2
 
 // recordingHeader starts a recording, which is a gob stream. One recordedBlock follows for each height.
 type recordingHeader struct {
@@ -18,4 +18,6 @@ type recordingHeader struct {
 type recordedBlock struct {
 	Encoded   []byte
 	StateHash ledger.Hash
+	// LineCount counts the trace lines that were submitted for this block. The transfer cap can delay some.
+	LineCount int
 }

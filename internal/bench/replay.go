@@ -18,10 +18,12 @@ import (
 // ReplayResult is the measurement of one replay.
 type ReplayResult struct {
 	BlockCount int `json:"block_count"`
-	// OperationCount counts deposits and data operations, heartbeats and rejected ones included.
+	// OperationCount counts the trace's lines that the ledger executed, rejected ones included.
 	OperationCount int `json:"operation_count"`
-	RejectionCount int `json:"rejection_count"`
-	TradeCount     int `json:"trade_count"`
+	// LedgerOperationCount also counts each node's heartbeats and feeds, which are timed but are not throughput.
+	LedgerOperationCount int `json:"ledger_operation_count"`
+	RejectionCount       int `json:"rejection_count"`
+	TradeCount           int `json:"trade_count"`
 	// SignedBatchCount counts the custody batches that the node signed.
 	SignedBatchCount uint64 `json:"signed_batch_count"`
 	OpenOrderCount   int    `json:"open_order_count"`
@@ -66,7 +68,7 @@ func Replay(ctx context.Context, recording io.Reader) (ReplayResult, error) {
 			return ReplayResult{}, fmt.Errorf("state hash after block %d is %s, but the recording has %s",
 				len(durations), node.Chain().Head().StateHash, block.StateHash)
 		}
-		result.addBlock(events)
+		result.addBlock(events, block.LineCount)
 	}
 	result.setDurations(durations)
 	result.SignedBatchCount, result.OpenOrderCount = node.GetCounters().BatchesSigned, node.Chain().State().CountOrders()
@@ -97,9 +99,10 @@ func startReplica(decoder *gob.Decoder) (*replica.Replica, error) {
 	return node, nil
 }
 
-func (r *ReplayResult) addBlock(events *event.Block) {
+func (r *ReplayResult) addBlock(events *event.Block, lineCount int) {
 	r.BlockCount++
-	r.OperationCount += events.OperationCount
+	r.OperationCount += lineCount
+	r.LedgerOperationCount += events.OperationCount
 	r.RejectionCount += len(events.Rejections)
 	r.TradeCount += len(events.Trades)
 }

@@ -113,7 +113,7 @@ func newBenchRecordCommand() *cobra.Command {
 			}
 			return printResult(command, result, func(output io.Writer) {
 				fmt.Fprintf(output, "Built %d blocks with %d operations; the ledger refused %d transactions.\n",
-					result.BlockCount, result.OperationCount, result.RefusedCount)
+					result.BlockCount, result.LedgerOperationCount, result.RefusedCount)
 			})
 		},
 	}
