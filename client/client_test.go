@@ -91,7 +91,9 @@ func TestUserTextStaysInItsURLComponent(t *testing.T) {
 }
 
 func TestNewRefusesInvalidURLs(t *testing.T) {
-	for _, urls := range [][]string{nil, {"127.0.0.1:8700"}, {"ftp://node"}, {DefaultNodeURL, ""}, {DefaultNodeURL + "/#/trade"}} {
+	for _, urls := range [][]string{
+		nil, {"127.0.0.1:8700"}, {"ftp://node"}, {DefaultNodeURL, ""}, {DefaultNodeURL + "/#/trade"},
+	} {
 		if _, err := New(urls...); err == nil {
 			t.Errorf("New accepted %q", urls)
 		}
@@ -101,7 +103,9 @@ func TestNewRefusesInvalidURLs(t *testing.T) {
 func TestCollectPagesFollowsShortPagesUpToTheLimit(t *testing.T) {
 	pages := map[string]api.Page[int]{"": {Items: []int{1}, NextCursor: "a"}, "a": {NextCursor: "b"},
 		"b": {Items: []int{2}, NextCursor: "c"}}
-	collected, err := CollectPages(2, func(request PageRequest) (*api.Page[int], error) { return new(pages[request.Cursor]), nil })
+	collected, err := CollectPages(2, func(request PageRequest) (*api.Page[int], error) {
+		return new(pages[request.Cursor]), nil
+	})
 	if err != nil || !slices.Equal(collected.Items, []int{1, 2}) || collected.NextCursor != "c" {
 		t.Fatalf("CollectPages returned %v, %v", collected, err)
 	}
@@ -172,11 +176,13 @@ func TestSelectLiveNodeLeavesAHaltedNodeUnlessItProvesATheft(t *testing.T) {
 		{diverged, live}: api.StateLive, {syncing, live}: api.StateLive, {theft, live}: api.StateHalted,
 		{syncing, "garbage"}: api.StateSyncing,
 	} {
-		nodes := startNodes(t, respondWith(new(atomic.Int64), 200, answers[0]), respondWith(new(atomic.Int64), 200, answers[1]))
+		nodes := startNodes(t, respondWith(new(atomic.Int64), 200, answers[0]),
+			respondWith(new(atomic.Int64), 200, answers[1]))
 		selected, selectErr := nodes.SelectLiveNode(t.Context())
 		serving, statusErr := nodes.GetStatus(t.Context())
 		if err := errors.Join(selectErr, statusErr); err != nil || selected.State != expected || serving.State != expected {
-			t.Errorf("nodes %v: selected %v, then served by %v, error %v; expected %s", answers, selected, serving, err, expected)
+			t.Errorf("nodes %v: selected %v, then served by %v, error %v; expected %s",
+				answers, selected, serving, err, expected)
 		}
 	}
 }
@@ -184,7 +190,8 @@ func TestSelectLiveNodeLeavesAHaltedNodeUnlessItProvesATheft(t *testing.T) {
 func TestReadPrefersACurrentNodeAndThenTheHighestStaleOne(t *testing.T) {
 	const current, older, newer = `{"height":7}`, `{"height":3,"stale":true}`, `{"height":5,"stale":true}`
 	for answers, expected := range map[[2]string]uint64{{older, current}: 7, {older, newer}: 5, {newer, older}: 5} {
-		nodes := startNodes(t, respondWith(new(atomic.Int64), 200, answers[0]), respondWith(new(atomic.Int64), 200, answers[1]))
+		nodes := startNodes(t, respondWith(new(atomic.Int64), 200, answers[0]),
+			respondWith(new(atomic.Int64), 200, answers[1]))
 		if status, err := nodes.GetStatus(t.Context()); err != nil || status.Height != expected {
 			t.Errorf("nodes %v: status is %v, error %v; expected height %d", answers, status, err, expected)
 		}

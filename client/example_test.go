@@ -19,7 +19,8 @@ func ExampleClient_Subscribe() {
 	if err != nil {
 		log.Panic(err)
 	}
-	for message, err := range nodes.Subscribe(context.Background(), client.Subscription{Topic: api.TopicTradesPrefix + "KAL/COIN"}) {
+	for message, err := range nodes.Subscribe(context.Background(),
+		client.Subscription{Topic: api.TopicTradesPrefix + "KAL/COIN"}) {
 		if err != nil {
 			log.Panic(err)
 		}

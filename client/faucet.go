@@ -14,7 +14,8 @@ const faucetAttemptsMax = 3
 // does not resubmit, so if a fork drops the transfer, RequestFunds asks again.
 func (t *Trader) RequestFunds(ctx context.Context) (*api.TransactionLookup, error) {
 	if !t.network.HasFaucet {
-		return nil, fmt.Errorf("ledger %s has no faucet; have coins transferred to %s instead", t.network.ChainID, t.Address())
+		return nil, fmt.Errorf("ledger %s has no faucet; have coins transferred to %s instead",
+			t.network.ChainID, t.Address())
 	}
 	for range faucetAttemptsMax {
 		var result ledger.SubmitResult

@@ -60,7 +60,9 @@ func runWithEachObserver(t *testing.T, test func(t *testing.T, base *memoryLedge
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				base := newMemoryLedger(t)
-				test(t, base, func() *Sender { return startSender(t, wrap(base), SenderOptions{PollInterval: testPollInterval}) })
+				test(t, base, func() *Sender {
+					return startSender(t, wrap(base), SenderOptions{PollInterval: testPollInterval})
+				})
 			})
 		})
 	}

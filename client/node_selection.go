@@ -31,7 +31,8 @@ func (p *nodePool) skipNode(index int64) {
 // A node that halted on a theft is selected like a live one: only a thief's node claims to be live then.
 func (c *Client) SelectLiveNode(ctx context.Context) (*api.Status, error) {
 	return readPreferred(ctx, c, "/v1/status", func(status *api.Status) bool {
-		return (status.State == api.StateLive && !status.Stale) || (status.Halt != nil && !status.Halt.TransactionID.IsZero())
+		return (status.State == api.StateLive && !status.Stale) ||
+			(status.Halt != nil && !status.Halt.TransactionID.IsZero())
 	})
 }
 

@@ -74,7 +74,8 @@ type lookupFunc func(*Client, context.Context, ledger.Hash) (*api.TransactionLoo
 func (c *Client) lookupOnExchange(ctx context.Context, id ledger.Hash) (*api.TransactionLookup, error) {
 	outcome, err := c.LookupTransaction(ctx, id)
 	if err == nil && outcome.Inclusion != nil && len(outcome.Operations) == 0 {
-		return nil, fmt.Errorf("block %d includes it, but the exchange is frozen and did not execute it", outcome.Inclusion.Height)
+		return nil, fmt.Errorf("block %d includes it, but the exchange is frozen and did not execute it",
+			outcome.Inclusion.Height)
 	}
 	return outcome, err
 }

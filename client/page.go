@@ -36,7 +36,9 @@ func CollectPages[T any](itemCountMax int, list func(PageRequest) (*api.Page[T],
 	}
 	collected := &api.Page[T]{Items: []T{}}
 	for len(collected.Items) < itemCountMax {
-		page, err := list(PageRequest{Limit: min(itemCountMax-len(collected.Items), pageSizeMax), Cursor: collected.NextCursor})
+		page, err := list(PageRequest{
+			Limit: min(itemCountMax-len(collected.Items), pageSizeMax), Cursor: collected.NextCursor,
+		})
 		if err != nil {
 			return nil, err
 		}

@@ -38,7 +38,8 @@ func BenchmarkSendUntilFinal(b *testing.B) {
 					var seed ledger.Seed
 					binary.BigEndian.PutUint64(seed[:], uint64(index))
 					requests[index] = NewDataRequest(ledger.NewPrivateKey(seed), protocol.CancelOrder{ID: 1})
-					genesis.Accounts = append(genesis.Accounts, ledgersim.GenesisAccount{Address: requests[index].Key.Address()})
+					genesis.Accounts = append(genesis.Accounts,
+						ledgersim.GenesisAccount{Address: requests[index].Key.Address()})
 				}
 				server := ledgertest.Start(b, genesis, service.InitOptions{ProducerKey: newTestKey(producerIndex)})
 				polled := &polledLedger{Ledger: server.Client}

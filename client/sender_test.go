@@ -41,7 +41,8 @@ func getResult(t *testing.T, submission *Submission) (uint64, error) {
 func requireFinal(t *testing.T, base *memoryLedger, submissions ...*Submission) {
 	t.Helper()
 	for index, submission := range submissions {
-		if height, err := getResult(t, submission); err != nil || height == 0 || height != base.heightsByID[submission.ID()] {
+		if height, err := getResult(t, submission); err != nil || height == 0 ||
+			height != base.heightsByID[submission.ID()] {
 			t.Fatalf("submission %d: height %d, error %v; the chain has it at height %d", index, height, err,
 				base.heightsByID[submission.ID()])
 		}
@@ -132,7 +133,8 @@ func TestRefusalAtEndOfLaneFreesItsSequenceNumber(t *testing.T) {
 
 func TestRefusalDoesNotDelayLaterRequests(t *testing.T) {
 	runWithEachObserver(t, func(t *testing.T, base *memoryLedger, newSender func() *Sender) {
-		submissions := sendRequests(t, newSender(), newPayment(0, recipientIndex, initialBalance+1), newPayment(0, recipientIndex, 5))
+		submissions := sendRequests(t, newSender(), newPayment(0, recipientIndex, initialBalance+1),
+			newPayment(0, recipientIndex, 5))
 		base.produceBlocks(finalBlocks)
 		requireRefused(t, submissions[0], ledger.SubmitInsufficientFunds)
 		requireFinal(t, base, submissions[1])

@@ -96,7 +96,8 @@ func (t *Trader) ExecuteRequest(
 	// whether custody is still safe to pay into.
 	isCurrent := status.State == api.StateLive && !status.Stale
 	if status.State == api.StateHalted || (!isCurrent && lane == protocol.LaneTransfer) {
-		return nil, fmt.Errorf("the node is %s at block %d, so nothing was sent: %s", status.State, status.Height, status.Detail)
+		return nil, fmt.Errorf("the node is %s at block %d, so nothing was sent: %s",
+			status.State, status.Height, status.Detail)
 	}
 	return t.sendAndWait(ctx, Request{Key: t.key, Lane: lane, Operations: operations}, (*Client).lookupOnExchange)
 }

@@ -60,7 +60,8 @@ func (t *Trader) Withdraw(
 	}
 	switch amountMin := t.network.Catalog.Assets[coin].WithdrawalMin; {
 	case amount < amountMin:
-		return nil, fmt.Errorf("%s is below the minimum withdrawal of %s", t.formatFunds(coin, amount), t.formatFunds(coin, amountMin))
+		return nil, fmt.Errorf("%s is below the minimum withdrawal of %s",
+			t.formatFunds(coin, amount), t.formatFunds(coin, amountMin))
 	case recipient == t.network.CustodyAddress:
 		return nil, errors.New("the recipient is the custody address, which cannot receive a withdrawal")
 	case len(memo) > protocol.WithdrawalMemoBytesMax:

@@ -107,7 +107,8 @@ func (t *Trader) CancelAll(ctx context.Context, market string) (outcome *api.Tra
 		}
 	}
 	outcome, err = t.Execute(ctx, operation)
-	if rejection, found := errors.AsType[*RejectedError](err); found && rejection.Reason.Code == protocol.ReasonUnknownOrder.String() {
+	if rejection, found := errors.AsType[*RejectedError](err); found &&
+		rejection.Reason.Code == protocol.ReasonUnknownOrder.String() {
 		outcome.Summary = "No order was open."
 		outcome.Operations[0].Summary = outcome.Summary
 		return outcome, nil

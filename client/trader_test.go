@@ -30,9 +30,13 @@ type pendingCall struct {
 }
 
 // startCall returns once the ledger has admitted the call's transaction.
-func startCall(t *testing.T, network *devnettest.Network, call func(*client.Trader) (*api.TransactionLookup, error)) *pendingCall {
+func startCall(
+	t *testing.T, network *devnettest.Network, call func(*client.Trader) (*api.TransactionLookup, error),
+) *pendingCall {
 	pending := new(pendingCall)
-	trader := network.NewTrader(0, client.TraderOptions{OnProgress: func(progress client.Progress) { pending.progress.Store(&progress) }})
+	trader := network.NewTrader(0, client.TraderOptions{
+		OnProgress: func(progress client.Progress) { pending.progress.Store(&progress) },
+	})
 	go func() {
 		defer pending.isDone.Store(true)
 		pending.outcome, pending.err = call(trader)
@@ -146,7 +150,8 @@ func TestStreamFollowsTheChainAcrossAFailoverAndAFork(t *testing.T) {
 	network.Step()
 	receiveUntil(4)
 	for index, hash := range hashes {
-		if block, err := network.Nodes()[1].Client.GetBlock(t.Context(), uint64(index+1)); err != nil || block.BlockHash != hash {
+		if block, err := network.Nodes()[1].Client.GetBlock(t.Context(), uint64(index+1)); err != nil ||
+			block.BlockHash != hash {
 			t.Errorf("the stream has hash %s at height %d; the chain has %v, %v", hash, index+1, block, err)
 		}
 	}
@@ -154,7 +159,8 @@ func TestStreamFollowsTheChainAcrossAFailoverAndAFork(t *testing.T) {
 
 func TestRelayDeliversMoreThanOneRequestHolds(t *testing.T) {
 	network := devnettest.Start(t, 1)
-	sender, err := client.NewSender(t.Context(), network.NewTrader(0, client.TraderOptions{}).Ledger(), client.SenderOptions{})
+	sender, err := client.NewSender(t.Context(),
+		network.NewTrader(0, client.TraderOptions{}).Ledger(), client.SenderOptions{})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -47,7 +47,9 @@ func Save(path string, key *ledger.PrivateKey) error {
 		return fmt.Errorf("save key: %w", err)
 	}
 	seed := key.Seed()
-	err = json.NewEncoder(file).Encode(keyFile{Version: formatVersion, Address: key.Address(), Seed: hex.EncodeToString(seed[:])})
+	err = json.NewEncoder(file).Encode(keyFile{
+		Version: formatVersion, Address: key.Address(), Seed: hex.EncodeToString(seed[:]),
+	})
 	if err = errors.Join(err, file.Sync(), file.Close(), directory.Sync()); err != nil {
 		return fmt.Errorf("save key: %w", errors.Join(err, os.Remove(path)))
 	}
@@ -66,7 +68,8 @@ func Load(path string) (*ledger.PrivateKey, error) {
 		return nil, fmt.Errorf("load key: %w", err)
 	}
 	if mode := info.Mode(); mode.IsRegular() && mode.Perm()&0o077 != 0 {
-		return nil, fmt.Errorf("key file %s has mode %04o, which other users can access; run chmod 600 on it", path, mode.Perm())
+		return nil, fmt.Errorf("key file %s has mode %04o, which other users can access; run chmod 600 on it",
+			path, mode.Perm())
 	}
 	key, err := decodeKey(io.LimitReader(file, fileBytesMax))
 	if err != nil {

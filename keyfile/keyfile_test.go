@@ -33,7 +33,8 @@ func TestSaveKeepsExistingKeyAndLoadRequiresPrivateMode(t *testing.T) {
 }
 
 func formatKeyFile(version int, seed string) string {
-	return fmt.Sprintf(`{"version":%d,"address":"%s","seed":"%s"}`, version, ledger.NewPrivateKey(ledger.Seed{}).Address(), seed)
+	return fmt.Sprintf(`{"version":%d,"address":"%s","seed":"%s"}`,
+		version, ledger.NewPrivateKey(ledger.Seed{}).Address(), seed)
 }
 
 func TestDecodeKeyNamesTheCause(t *testing.T) {
@@ -52,7 +53,8 @@ func TestDecodeKeyNamesTheCause(t *testing.T) {
 func FuzzDecodeKey(f *testing.F) {
 	f.Add([]byte(formatKeyFile(1, strings.Repeat("0", 64))))
 	f.Fuzz(func(t *testing.T, contents []byte) {
-		if key, err := decodeKey(bytes.NewReader(contents)); err == nil && !key.PublicKey().Verify(ledger.Hash{}, key.Sign(ledger.Hash{})) {
+		if key, err := decodeKey(bytes.NewReader(contents)); err == nil &&
+			!key.PublicKey().Verify(ledger.Hash{}, key.Sign(ledger.Hash{})) {
 			t.Fatalf("the key of %q makes invalid signatures", contents)
 		}
 	})

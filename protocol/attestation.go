@@ -14,7 +14,8 @@ type Checkpoint struct {
 
 // ComputeDigest returns the digest that an attestation of c signs.
 func (c Checkpoint) ComputeDigest(chainID ledger.ChainID) ledger.Hash {
-	return ledger.ComputeDigest("kaldera/attestation", chainID, codec.AppendUint(nil, c.Height), c.BlockHash[:], c.StateHash[:])
+	return ledger.ComputeDigest("kaldera/attestation", chainID,
+		codec.AppendUint(nil, c.Height), c.BlockHash[:], c.StateHash[:])
 }
 
 // Attestation is a node's signed statement that a final block leads to a state hash.

@@ -129,7 +129,8 @@ func (c *Catalog) ParseAmount(asset AssetID, text string) (uint64, error) {
 // Validate returns an error that names the first invalid asset or market.
 func (c *Catalog) Validate() error {
 	if len(c.Assets) > AssetsMax || len(c.Markets) == 0 || len(c.Markets) > MarketsMax {
-		return fmt.Errorf("found %d assets and %d markets, expected at most %d and 1 to %d", len(c.Assets), len(c.Markets), AssetsMax, MarketsMax)
+		return fmt.Errorf("found %d assets and %d markets, expected at most %d and 1 to %d",
+			len(c.Assets), len(c.Markets), AssetsMax, MarketsMax)
 	}
 	if !c.IsToken(c.BondAsset) {
 		return fmt.Errorf("bond_asset %d is not the index of a token", c.BondAsset)
@@ -150,12 +151,15 @@ func (c *Catalog) Validate() error {
 
 func (c *Catalog) validateMarkets() error {
 	for index, market := range c.Markets {
-		if first, _ := c.FindPair(market.Token, market.Coin); int(first) != index || !c.IsToken(market.Token) || !c.IsCoin(market.Coin) {
-			return fmt.Errorf("market %d (token %d, coin %d) is duplicated or does not pair a token with a coin", index, market.Token, market.Coin)
+		if first, _ := c.FindPair(market.Token, market.Coin); int(first) != index ||
+			!c.IsToken(market.Token) || !c.IsCoin(market.Coin) {
+			return fmt.Errorf("market %d (token %d, coin %d) is duplicated or does not pair a token with a coin",
+				index, market.Token, market.Coin)
 		}
 		for _, value := range []uint64{market.TickSize, market.LotSize, market.OrderValueMin, market.InitialPrice} {
 			if value == 0 || value > AmountMax {
-				return fmt.Errorf("market %s: tick_size, lot_size, order_value_min and initial_price must be 1 to %d, found %d",
+				return fmt.Errorf("market %s: tick_size, lot_size, "+
+					"order_value_min and initial_price must be 1 to %d, found %d",
 					c.FormatMarket(MarketID(index)), AmountMax, value)
 			}
 		}
@@ -182,7 +186,9 @@ func (c *Catalog) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendCount(buffer, len(c.Markets))
 	for _, market := range c.Markets {
 		buffer = append(buffer, byte(market.Token), byte(market.Coin))
-		buffer = codec.AppendUints(buffer, []uint64{market.TickSize, market.LotSize, market.OrderValueMin, market.InitialPrice})
+		buffer = codec.AppendUints(buffer, []uint64{
+			market.TickSize, market.LotSize, market.OrderValueMin, market.InitialPrice,
+		})
 	}
 	return append(buffer, byte(c.BondAsset))
 }

@@ -16,7 +16,9 @@ func encodeSampleGenesis(t testing.TB, modify func(*protocol.Genesis)) []byte {
 		Version: protocol.GenesisFormatVersion, ChainID: "test", ProducerKey: ledger.PublicKey{1},
 		Start: ledger.BlockRef{Hash: ledger.Hash{2}}, Custody: protocol.Custody{Address: ledger.Address{3}},
 		Catalog: protocol.NewDefaultCatalog(), Parameters: protocol.NewDefaultParameters(),
-		Operators:   []protocol.GenesisOperator{{Owner: ledger.Address{4}, SigningKey: ledger.PublicKey{5}, Bond: 1_000_000}},
+		Operators: []protocol.GenesisOperator{
+			{Owner: ledger.Address{4}, SigningKey: ledger.PublicKey{5}, Bond: 1_000_000},
+		},
 		Allocations: []protocol.Allocation{{Owner: ledger.Address{6}, Balances: []uint64{0, 0, 7, 8, 9}}},
 	}
 	genesis.Parameters[protocol.SignersMin] = 1

@@ -53,18 +53,21 @@ func (g *Genesis) Validate() error {
 
 func (g *Genesis) validateOperators() error {
 	if count := uint64(len(g.Operators)); count < g.Parameters[SignersMin] || count > SignersMax {
-		return fmt.Errorf("operators has %d entries, expected %d (%s) to %d", count, g.Parameters[SignersMin], SignersMin, SignersMax)
+		return fmt.Errorf("operators has %d entries, expected %d (%s) to %d",
+			count, g.Parameters[SignersMin], SignersMin, SignersMax)
 	}
 	used := map[ledger.Address]bool{{}: true, g.Custody.Address: true, ledger.PublicKey{}.Address(): true}
 	for _, operator := range g.Operators {
 		for _, address := range []ledger.Address{operator.Owner, operator.SigningKey.Address()} {
 			if used[address] {
-				return fmt.Errorf("operator %s: owner or signing_key (address %s) is missing or already in use", operator.Owner, address)
+				return fmt.Errorf("operator %s: owner or signing_key (address %s) is missing or already in use",
+					operator.Owner, address)
 			}
 			used[address] = true
 		}
 		if operator.Bond < g.Parameters[BondMin] {
-			return fmt.Errorf("operator %s: bond %d is below %s %d", operator.Owner, operator.Bond, BondMin, g.Parameters[BondMin])
+			return fmt.Errorf("operator %s: bond %d is below %s %d",
+				operator.Owner, operator.Bond, BondMin, g.Parameters[BondMin])
 		}
 		if err := ValidateEndpoint(operator.Endpoint); err != nil && operator.Endpoint != "" {
 			return fmt.Errorf("operator %s: %w", operator.Owner, err)
@@ -81,7 +84,8 @@ func (g *Genesis) validateAllocations() error {
 		}
 		used[allocation.Owner] = true
 		if len(allocation.Balances) != len(g.Assets) {
-			return fmt.Errorf("allocation of %s has %d balances, expected %d", allocation.Owner, len(allocation.Balances), len(g.Assets))
+			return fmt.Errorf("allocation of %s has %d balances, expected %d",
+				allocation.Owner, len(allocation.Balances), len(g.Assets))
 		}
 	}
 	for asset, supply := range g.ComputeSupplies() {

@@ -33,7 +33,8 @@ func ComputeMemoOrderID(chainID ledger.ChainID, transactionID ledger.Hash, opera
 func FormatDepositMemo(catalog *Catalog, memo DepositMemo) (string, error) {
 	text, coin := formatMemoText(catalog, memo)
 	if parsed, err := ParseDepositMemo(catalog, coin, text); err != nil || parsed != memo {
-		return "", fmt.Errorf("a deposit memo cannot express %T%+v; send it as a data operation", memo.Operation, memo.Operation)
+		return "", fmt.Errorf("a deposit memo cannot express %T%+v; send it as a data operation",
+			memo.Operation, memo.Operation)
 	}
 	return text, nil
 }
@@ -58,7 +59,8 @@ func formatMemoText(catalog *Catalog, memo DepositMemo) (text string, coin Asset
 		text = "cancel all"
 	case Withdraw:
 		if catalog.IsCoin(operation.Asset) {
-			text = fmt.Sprintf("withdraw %s %s", catalog.FormatAmount(operation.Asset, operation.Amount), catalog.Assets[operation.Asset].Symbol)
+			text = fmt.Sprintf("withdraw %s %s",
+				catalog.FormatAmount(operation.Asset, operation.Amount), catalog.Assets[operation.Asset].Symbol)
 		}
 		if !operation.To.IsZero() {
 			text += " to " + operation.To.String()

@@ -11,9 +11,13 @@ import (
 )
 
 func listSampleOperations() []protocol.Operation {
-	order := protocol.PlaceOrder{ID: 1 << 40, Market: 2, Side: protocol.Sell, TimeInForce: protocol.PostOnly, Price: 250, Quantity: 7, ExpiryHeight: 9}
+	order := protocol.PlaceOrder{
+		ID: 1 << 40, Market: 2, Side: protocol.Sell, TimeInForce: protocol.PostOnly,
+		Price: 250, Quantity: 7, ExpiryHeight: 9,
+	}
 	return []protocol.Operation{
-		order, protocol.CancelOrder{ID: 3}, protocol.CancelAll{Market: protocol.AllMarkets}, protocol.ReplaceOrder{ID: 4, Order: order},
+		order, protocol.CancelOrder{ID: 3}, protocol.CancelAll{Market: protocol.AllMarkets},
+		protocol.ReplaceOrder{ID: 4, Order: order},
 		protocol.Withdraw{Asset: 1, Amount: 5, To: ledger.Address{6}, Memo: "invoice 7"},
 		protocol.TransferToken{Asset: 2, Amount: 8, To: ledger.Address{9}},
 		protocol.Bond{Amount: 10}, protocol.Unbond{}, protocol.ClaimFees{}, protocol.NoOp{},
@@ -44,7 +48,8 @@ func FuzzDecodeOperation(f *testing.F) {
 		f.Add(protocol.EncodeOperation(operation))
 	}
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		if operation, err := protocol.DecodeOperation(payload); err == nil && !bytes.Equal(protocol.EncodeOperation(operation), payload) {
+		if operation, err := protocol.DecodeOperation(payload); err == nil &&
+			!bytes.Equal(protocol.EncodeOperation(operation), payload) {
 			t.Fatalf("%x encodes again as %x", payload, protocol.EncodeOperation(operation))
 		}
 	})

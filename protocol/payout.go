@@ -26,7 +26,8 @@ func ComputePayoutID(chainID ledger.ChainID, transactionID ledger.Hash, operatio
 
 // ComputeLimitRefundID returns the id of the refund of owner's bids in asset evicted at height.
 func ComputeLimitRefundID(chainID ledger.ChainID, height uint64, owner ledger.Address, asset AssetID) PayoutID {
-	digest := ledger.ComputeDigest("kaldera/limit-refund", chainID, codec.AppendUint(nil, height), owner[:], []byte{byte(asset)})
+	digest := ledger.ComputeDigest("kaldera/limit-refund", chainID,
+		codec.AppendUint(nil, height), owner[:], []byte{byte(asset)})
 	return PayoutID(digest[:payoutIDSize])
 }
 

@@ -130,7 +130,8 @@ func buildOperationVectors(to ledger.Address) (vectors []vector) {
 		appendVector(order, vector{"kind": "place_order", "order": buildOrderVector(order)})
 	}
 	appendVector(protocol.CancelOrder{ID: 300}, vector{"kind": "cancel_order", "id": "300"})
-	appendVector(protocol.CancelAll{Market: protocol.AllMarkets}, vector{"kind": "cancel_all", "market": protocol.AllMarkets})
+	appendVector(protocol.CancelAll{Market: protocol.AllMarkets},
+		vector{"kind": "cancel_all", "market": protocol.AllMarkets})
 	appendVector(protocol.ReplaceOrder{ID: 7, Order: orders[2]},
 		vector{"kind": "replace_order", "id": "7", "order": buildOrderVector(orders[2])})
 	appendVector(protocol.Withdraw{Asset: 1, Amount: 20_500, To: to, Memo: "für 口座 🔑"},
@@ -141,11 +142,15 @@ func buildOperationVectors(to ledger.Address) (vectors []vector) {
 }
 
 func buildTransactionVectors(key *ledger.PrivateKey) (vectors []vector) {
-	transfer := ledger.Operation{Transfer: &ledger.Transfer{To: ledger.Address{1}, Coin: "COIN", Amount: 1<<53 + 1, Memo: "deposit"}}
+	transfer := ledger.Operation{
+		Transfer: &ledger.Transfer{To: ledger.Address{1}, Coin: "COIN", Amount: 1<<53 + 1, Memo: "deposit"},
+	}
 	data := ledger.Operation{Data: protocol.EncodeOperation(protocol.CancelOrder{ID: 300})}
 	for _, transaction := range []ledger.Transaction{
 		{Lane: protocol.LaneTransfer, Operations: []ledger.Operation{transfer}},
-		{Lane: protocol.LaneData, Sequence: 1 << 33, AuthorityVersion: 2, ExpiryHeight: 900, Operations: []ledger.Operation{data, transfer}},
+		{Lane: protocol.LaneData, Sequence: 1 << 33, AuthorityVersion: 2, ExpiryHeight: 900, Operations: []ledger.Operation{
+			data, transfer,
+		}},
 	} {
 		transaction.Sender = key.Address()
 		signed := ledger.SignTransaction(vectorsChainID, transaction, key)
@@ -165,7 +170,9 @@ func buildTransactionVector(transaction ledger.Transaction) vector {
 		fields := vector{"kind": "data", "payload": hex.EncodeToString(operation.Data)}
 		if transfer := operation.Transfer; transfer != nil {
 			amount := formatVectorInteger(transfer.Amount)
-			fields = vector{"kind": "transfer", "to": transfer.To, "coin": transfer.Coin, "amount": amount, "memo": transfer.Memo}
+			fields = vector{
+				"kind": "transfer", "to": transfer.To, "coin": transfer.Coin, "amount": amount, "memo": transfer.Memo,
+			}
 		}
 		operations = append(operations, fields)
 	}

@@ -83,7 +83,8 @@ func (m *maker) updateQuotes(ctx context.Context) error {
 	outcome, err := m.trader.Execute(ctx, operations...)
 	if outcome != nil {
 		m.height = max(m.height, outcome.Height)
-		m.logger.Info("updated quotes", "height", m.height, "reference_price", limit.Prices[m.market], "operation_count", len(operations))
+		m.logger.Info("updated quotes", "height", m.height, "reference_price", limit.Prices[m.market],
+			"operation_count", len(operations))
 	}
 	return err
 }

@@ -89,7 +89,9 @@ func TestMakerSurvivesForksAndNodeFailure(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if tokens := balances.Balances[maker.catalog.BondAsset]; tokens.Available != "1014.985" || balances.Balances[0].Held != "0.000" {
-		t.Fatalf("balances after the shutdown are %v, expected 15 KAL more, less the maker fee, and no open order", balances.Balances)
+	if tokens := balances.Balances[maker.catalog.BondAsset]; tokens.Available != "1014.985" ||
+		balances.Balances[0].Held != "0.000" {
+		t.Fatalf("balances after the shutdown are %v, expected 15 KAL more, less the maker fee, and no open order",
+			balances.Balances)
 	}
 }

@@ -54,12 +54,15 @@ func newQuoter(catalog *protocol.Catalog, settings strategy) (*quoter, error) {
 // position is never doubled.
 func (q *quoter) newQuote(side protocol.Side, level, referencePrice, height uint64) protocol.PlaceOrder {
 	tickSize, offset := q.catalog.Markets[q.marketID].TickSize, level*q.stepBasisPoints
-	tickCount := protocol.MulDivCeil(referencePrice, protocol.BasisPointsPerUnit+offset, protocol.BasisPointsPerUnit*tickSize)
+	tickCount := protocol.MulDivCeil(referencePrice, protocol.BasisPointsPerUnit+offset,
+		protocol.BasisPointsPerUnit*tickSize)
 	if side == protocol.Buy {
-		tickCount = protocol.MulDivFloor(referencePrice, protocol.BasisPointsPerUnit-offset, protocol.BasisPointsPerUnit*tickSize)
+		tickCount = protocol.MulDivFloor(referencePrice, protocol.BasisPointsPerUnit-offset,
+			protocol.BasisPointsPerUnit*tickSize)
 	}
 	return protocol.PlaceOrder{
-		ID: 1000*uint64(q.marketID) + 100*uint64(side) + level, Market: q.marketID, Side: side, TimeInForce: protocol.PostOnly,
+		ID: 1000*uint64(q.marketID) + 100*uint64(side) + level, Market: q.marketID,
+		Side: side, TimeInForce: protocol.PostOnly,
 		Price: tickCount * tickSize, Quantity: q.quantityUnits, ExpiryHeight: height + quoteLifetimeBlocks,
 	}
 }

@@ -48,7 +48,8 @@ func Diagnose(ctx context.Context, nodes *client.Client, address ledger.Address)
 	lookup, err := nodes.LookupOperator(ctx, address)
 	if client.IsNotFound(err) {
 		d.addFinding("not_registered", fmt.Sprintf("No operator has %s as its owner or signing key.", address),
-			"Run `kaldera operator key-proof`, then `kaldera operator bond` as a new operator or `replace-key` as an existing one.")
+			"Run `kaldera operator key-proof`, "+
+				"then `kaldera operator bond` as a new operator or `replace-key` as an existing one.")
 		return d, nil
 	} else if err != nil {
 		return nil, err
@@ -57,7 +58,8 @@ func Diagnose(ctx context.Context, nodes *client.Client, address ledger.Address)
 	// A node that is cut off from the ledger still serves its last state, so this error is a finding.
 	signingAccount, err := nodes.GetLedgerAccount(ctx, d.Operator.SigningKey.Address())
 	if err != nil {
-		d.addFinding("ledger_unavailable", fmt.Sprintf("The node cannot read the ledger: %v.", err), "Check ledger.urls in node.toml.")
+		d.addFinding("ledger_unavailable", fmt.Sprintf("The node cannot read the ledger: %v.", err),
+			"Check ledger.urls in node.toml.")
 	}
 	d.examineKey(address, err != nil || signingAccount.Exists)
 	d.examineStanding()
@@ -108,12 +110,14 @@ func (d *Diagnosis) addFinding(code, problem, action string) {
 func (d *Diagnosis) examineNode() {
 	switch node := d.Node; {
 	case node.State == api.StateHalted:
-		d.addFinding("halted", fmt.Sprintf("The node halted at block %d: %s.", node.Height, node.Detail), "Follow docs/runbook.md.")
+		d.addFinding("halted", fmt.Sprintf("The node halted at block %d: %s.", node.Height, node.Detail),
+			"Follow docs/runbook.md.")
 	case node.State == api.StateSyncing:
 		d.addFinding("syncing", fmt.Sprintf("The node is at block %d and does not sign yet: %s.", node.Height, node.Detail),
 			"Wait. If the height does not rise, check ledger.urls in node.toml and the node's log.")
 	case node.LedgerHeight > node.Height+ledger.FinalityDepth:
-		d.addFinding("behind", fmt.Sprintf("The node is %d blocks behind the ledger.", node.LedgerHeight-node.Height), lagAction)
+		d.addFinding("behind", fmt.Sprintf("The node is %d blocks behind the ledger.", node.LedgerHeight-node.Height),
+			lagAction)
 	}
 }
 
@@ -153,7 +157,8 @@ func (d *Diagnosis) examineThreshold(set *api.Signers) error {
 	healthyWeight, weightErr := protocol.ParseAmount(set.HealthyWeight, decimals)
 	if healthyWeight < threshold {
 		d.addFinding("below_threshold",
-			fmt.Sprintf("The healthy weight %s is below the threshold %s, so payouts and rotations are delayed.", set.HealthyWeight,
+			fmt.Sprintf("The healthy weight %s is below the threshold %s, so payouts and rotations are delayed.",
+				set.HealthyWeight,
 				set.Active.Threshold),
 			"Contact the operators that `kaldera operator list` shows as not healthy.")
 	}
@@ -169,7 +174,8 @@ func (d *Diagnosis) examineHealth() {
 	}
 	switch {
 	case operator.Health == signers.Silent.String():
-		d.addFinding(operator.Health, fmt.Sprintf("The signing key has sent no heartbeat since block %d.", operator.HeartbeatHeight),
+		d.addFinding(operator.Health, fmt.Sprintf("The signing key has sent no heartbeat since block %d.",
+			operator.HeartbeatHeight),
 			"Run the node with this signing key, and allow it one heartbeat interval.")
 	case operator.Health == signers.Lagging.String():
 		d.addFinding(operator.Health, fmt.Sprintf("The last heartbeat was %d blocks behind.", operator.LagBlocks), lagAction)

@@ -52,7 +52,8 @@ func TestDiagnoseNamesEachCause(t *testing.T) {
 		key := ledger.PublicKey{1}
 		node := &fakeNode{
 			status: api.Status{State: api.StateLive, SigningKey: key, PeerCount: 3},
-			operator: &api.Operator{Owner: ledger.Address{1}, SigningKey: key, IsSigner: true, Connected: true, Health: "healthy",
+			operator: &api.Operator{Owner: ledger.Address{1}, SigningKey: key,
+				IsSigner: true, Connected: true, Health: "healthy",
 				Standing: api.Reason{Code: "signer"}},
 			account: api.LedgerAccount{Exists: true},
 			signers: api.Signers{HealthyWeight: "100.000", Active: api.SignerSet{Threshold: "70.001", SignerCount: 4}},

@@ -41,7 +41,9 @@ func OpenPriceFile(directory string) (*PriceFile, error) {
 // million traders.
 func decodeGenesisCatalog(decoder *json.Decoder) (*protocol.Catalog, error) {
 	catalog := new(protocol.Catalog)
-	missingFields := map[json.Token]any{"assets": &catalog.Assets, "markets": &catalog.Markets, "bond_asset": &catalog.BondAsset}
+	missingFields := map[json.Token]any{
+		"assets": &catalog.Assets, "markets": &catalog.Markets, "bond_asset": &catalog.BondAsset,
+	}
 	for len(missingFields) > 0 {
 		name, err := decoder.Token()
 		if err == nil && name != json.Delim('{') {

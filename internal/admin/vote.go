@@ -38,8 +38,8 @@ func GetGovernance(ctx context.Context, nodes *client.Client) (*Governance, erro
 	if err != nil {
 		return nil, err
 	}
-	governance, catalog := &Governance{Signers: signers, Proposals: []Proposal{}, Parameters: network.Parameters}, &network.Catalog
-	weights := map[api.ParameterChange]uint64{}
+	governance := &Governance{Signers: signers, Proposals: []Proposal{}, Parameters: network.Parameters}
+	catalog, weights := &network.Catalog, map[api.ParameterChange]uint64{}
 	for _, operator := range signers.Operators {
 		weight, err := catalog.ParseAmount(catalog.BondAsset, operator.Weight)
 		if err != nil {

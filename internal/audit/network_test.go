@@ -82,7 +82,8 @@ func TestLedgerURLAloneYieldsReportAndTransfers(t *testing.T) {
 		require.Value(AuditNetwork(t.Context(), Network{LedgerURL: network.server.URL, Transfers: &transfers})))
 	encoded := string(require.Value(json.Marshal(report)))
 	for _, expected := range []string{
-		`"violations":[]`, `"skipped_line_count":0`, `"final_height":2`, `"fork_count":1`, `"rotation_count":0`, `"signer_count":4`,
+		`"violations":[]`, `"skipped_line_count":0`, `"final_height":2`,
+		`"fork_count":1`, `"rotation_count":0`, `"signer_count":4`,
 		`"payout_count":1`, `"evicted_order_count":0`, `"withdrawal_latency_blocks":{"count":0,"p50":0,"p99":0,"max":0}`,
 		`"refund_latency_blocks":{`, `"unused_transfer_slots":0`, `"rejections":{"unreadable_memo":1}`, `"evidence":{"P1":{`,
 	} {
@@ -133,7 +134,7 @@ func TestServedBlockHashesAreComparedWithoutAttestations(t *testing.T) {
 			"/v1/status": api.Status{AsOf: api.AsOf{FinalHeight: 1}}, "/v1/blocks/1": block,
 		}))
 	}
-	report := requireValue(AuditNetwork(t.Context(), Network{LedgerURL: network.server.URL, NodeURLs: nodeURLs}))
+	report := require.Value(AuditNetwork(t.Context(), Network{LedgerURL: network.server.URL, NodeURLs: nodeURLs}))
 	expectViolations(t, report, "P5 node "+nodeURLs[0]+" serves state hash")
 	if count := report.Evidence.P5.ServedBlockCount; count != 2 {
 		t.Errorf("compared %d served blocks, expected the 2 final ones", count)

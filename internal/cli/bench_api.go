@@ -52,7 +52,8 @@ func newBenchAPICommand() *cobra.Command {
 
 func printAPILoad(output io.Writer, result apiload.Result) {
 	printRow := func(name string, latency apiload.Latency) {
-		fmt.Fprintf(output, "%-14s %9d %9.2f %9.2f %9.2f\n", name, latency.Count, latency.MsP50, latency.MsP99, latency.MsMax)
+		fmt.Fprintf(output, "%-14s %9d %9.2f %9.2f %9.2f\n",
+			name, latency.Count, latency.MsP50, latency.MsP99, latency.MsMax)
 	}
 	fmt.Fprintf(output, "%-14s %9s %9s %9s %9s\n", "Route", "Count", "p50 ms", "p99 ms", "max ms")
 	for _, name := range slices.Sorted(maps.Keys(result.Routes)) {

@@ -35,7 +35,8 @@ func (f *keyFlag) register(command *cobra.Command) {
 func (f *keyFlag) loadKey() (*ledger.PrivateKey, error) {
 	key, err := keyfile.Load(f.path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, addHint(err, "create a key with `kaldera key new`, or name an existing one with --key or "+keyFileVariable)
+		return nil, addHint(err,
+			"create a key with `kaldera key new`, or name an existing one with --key or "+keyFileVariable)
 	}
 	return key, err
 }
@@ -66,7 +67,8 @@ func runWithClient(command *cobra.Command, run func(nodes *client.Client, argume
 		}
 		// If no node answers, run reports that, or waits.
 		if status, err := nodes.SelectLiveNode(command.Context()); err == nil && status.State == api.StateHalted {
-			printNotice(command, "warning: the node halted at block %d and shows a frozen state: %s", status.Height, status.Detail)
+			printNotice(command, "warning: the node halted at block %d and shows a frozen state: %s",
+				status.Height, status.Detail)
 		}
 		return run(nodes, arguments)
 	}

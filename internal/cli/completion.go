@@ -13,7 +13,8 @@ import (
 const completionTimeout = time.Second
 
 func completeFlag(command *cobra.Command, name string, values ...string) {
-	cobra.CheckErr(command.RegisterFlagCompletionFunc(name, cobra.FixedCompletions(values, cobra.ShellCompDirectiveNoFileComp)))
+	cobra.CheckErr(command.RegisterFlagCompletionFunc(name,
+		cobra.FixedCompletions(values, cobra.ShellCompDirectiveNoFileComp)))
 }
 
 // completeArgument applies complete only to the argument at argumentIndex.

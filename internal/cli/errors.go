@@ -64,7 +64,9 @@ func classifyError(err error) errorReport {
 			"the transaction may still execute; run `kaldera lookup %s` before you repeat the command", cause.TransactionID)}
 	}
 	if cause, found := errors.AsType[*client.RejectedError](err); found {
-		return errorReport{Code: cause.Reason.Code, TransactionID: cause.TransactionID, Hint: rejectionHints[cause.Reason.Code]}
+		return errorReport{
+			Code: cause.Reason.Code, TransactionID: cause.TransactionID, Hint: rejectionHints[cause.Reason.Code],
+		}
 	}
 	if cause, found := errors.AsType[*client.RefusedError](err); found {
 		return errorReport{Code: string(cause.Code), Hint: cmp.Or(refusalHints[cause.Code], "nothing was executed")}
@@ -88,16 +90,19 @@ var sentinelErrors = []struct {
 	code, hint string
 }{
 	{client.ErrFarPrice, protocol.ReasonPriceOutOfBand.String(), "correct --price, or add --allow-far-price if it is intended"},
-	{client.ErrUnavailable, "unavailable", "name a live node with --node or " + nodeURLVariable + ", or start one with `kaldera devnet`"},
+	{client.ErrUnavailable, "unavailable", "name a live node with --node or " +
+		nodeURLVariable + ", or start one with `kaldera devnet`"},
 	{launch.ErrKeyProofRequired, "", "check --key; a new operator runs `kaldera operator key-proof` and adds --proof FILE"},
-	{admin.ErrActivationHeightRequired, "", "open a proposal with --activation-in BLOCKS, or choose one with --activation-height"},
+	{admin.ErrActivationHeightRequired, "", "open a proposal with --activation-in BLOCKS, " +
+		"or choose one with --activation-height"},
 	{launch.ErrCustodyKeyRequired, "", "add --custody-key FILE, or --dry-run to only check the inputs"},
 	{launch.ErrFundingKeyRequired, "", "add --funding-key with any key that has coins on the ledger"},
 	{launch.ErrOutputExists, "", "remove it, or name another file with --output"},
 }
 
 func suggestFunding(shortage *client.InsufficientFundsError) string {
-	missing := protocol.FormatAmount(shortage.Required-shortage.Available, shortage.Asset.Decimals) + " " + shortage.Asset.Symbol
+	missing := protocol.FormatAmount(shortage.Required-shortage.Available, shortage.Asset.Decimals) +
+		" " + shortage.Asset.Symbol
 	switch {
 	case shortage.IsOnLedger:
 		return "`kaldera balance` shows where your coins are; on a devnet, `kaldera faucet` gives more"
@@ -131,7 +136,8 @@ var rejectionHints = func() map[string]string {
 	add("`kaldera book MARKET` shows the prices and quantities on offer",
 		protocol.ReasonWouldTrade, protocol.ReasonNotFilled, protocol.ReasonNoLiquidity, protocol.ReasonPriceOutOfBand)
 	add("cancel your order on the other side first; `kaldera orders` lists it", protocol.ReasonSelfTrade)
-	add("`kaldera markets` lists tick sizes, lot sizes and minimums", protocol.ReasonInvalidPrice, protocol.ReasonInvalidQuantity)
+	add("`kaldera markets` lists tick sizes, lot sizes and minimums",
+		protocol.ReasonInvalidPrice, protocol.ReasonInvalidQuantity)
 	add("`kaldera limit` shows the remaining capacity", protocol.ReasonCustodyLimit, protocol.ReasonAccountLimit,
 		protocol.ReasonCustodyCap)
 	add("try again once your queued payout is paid; `kaldera lookup` shows it", protocol.ReasonPayoutQueueFull)

@@ -7,7 +7,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client"
 	"github.com/kaldera-market/kaldera/ledger"
 )
@@ -46,7 +45,7 @@ trader or run a command; if the exchange rejects the command, it refunds the dep
 		ValidArgsFunction: completeArgument(1, completeFromCatalog(listCoinSymbols)),
 	}
 	memo := command.Flags().String("memo", "", "deposit memo, such as 'deposit ADDRESS' or 'buy 100 ASH @ 0.25'")
-	return runTransaction(command, func(ctx context.Context, trader *client.Trader, arguments []string) (*api.TransactionLookup, error) {
+	return runTransaction(command, func(ctx context.Context, trader *client.Trader, arguments []string) (*receipt, error) {
 		return trader.Deposit(ctx, client.Funds{Amount: arguments[0], Asset: arguments[1]}, *memo)
 	})
 }
@@ -63,7 +62,7 @@ func newWithdrawCommand() *cobra.Command {
 	var recipient ledger.Address
 	addAddressFlag(command, &recipient, "to", "ledger `address` to pay (default: your own)")
 	memo := command.Flags().String("memo", "", "text for the recipient, added to the transfer's memo")
-	return runTransaction(command, func(ctx context.Context, trader *client.Trader, arguments []string) (*api.TransactionLookup, error) {
+	return runTransaction(command, func(ctx context.Context, trader *client.Trader, arguments []string) (*receipt, error) {
 		return trader.Withdraw(ctx, client.Funds{Amount: arguments[0], Asset: arguments[1]}, recipient, *memo)
 	})
 }
@@ -78,7 +77,7 @@ accounts; to pay coins from your exchange balance, use withdraw --to.`,
 		Args:              cobra.ExactArgs(3),
 		ValidArgsFunction: completeArgument(1, completeFromCatalog(listAssetSymbols)),
 	}
-	return runTransaction(command, func(ctx context.Context, trader *client.Trader, arguments []string) (*api.TransactionLookup, error) {
+	return runTransaction(command, func(ctx context.Context, trader *client.Trader, arguments []string) (*receipt, error) {
 		recipient, err := ledger.ParseAddress(arguments[2])
 		if err != nil {
 			return nil, fmt.Errorf("recipient: %w", err)

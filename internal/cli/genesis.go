@@ -22,7 +22,8 @@ hands the custody account to the operators. Each operator then verifies the resu
   kaldera genesis assemble entries/*.json --allocations tokens.csv --custody-key custody.key
   kaldera genesis verify genesis.json entry.json`,
 	}
-	command.AddCommand(newGenesisEntryCommand(), newGenesisAssembleCommand(), newGenesisVerifyCommand(), newGenesisExportCommand())
+	command.AddCommand(newGenesisEntryCommand(), newGenesisAssembleCommand(),
+		newGenesisVerifyCommand(), newGenesisExportCommand())
 	return command
 }
 
@@ -45,13 +46,16 @@ func newGenesisEntryCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			entry, err := launch.SaveNewJSON(outputPath, func() (*launch.Entry, error) { return launch.NewEntry(proof, custody, bond, key) })
+			entry, err := launch.SaveNewJSON(outputPath, func() (*launch.Entry, error) {
+				return launch.NewEntry(proof, custody, bond, key)
+			})
 			if err != nil {
 				return err
 			}
 			return printResult(command, entry, func(output io.Writer) {
 				printKeyProof(output, proof)
-				fmt.Fprintf(output, "Custody      %s\nBond         %s\n\nSend %s to the coordinator.\n", custody, bond, outputPath)
+				fmt.Fprintf(output, "Custody      %s\nBond         %s\n\nSend %s to the coordinator.\n",
+					custody, bond, outputPath)
 			})
 		},
 	}
@@ -116,7 +120,8 @@ func printGenesisSummary(output io.Writer, summary *launch.Summary) {
 		fmt.Fprintf(output, "Genesis hash  %s\nStart block   %d\n", summary.Hash, summary.StartHeight)
 	}
 	fmt.Fprintf(output, "Chain id      %s\nCustody       %s\n", summary.ChainID, summary.Custody)
-	fmt.Fprintf(output, "Operators     %d, threshold %s of weight %s\n", summary.OperatorCount, summary.Threshold, summary.TotalWeight)
+	fmt.Fprintf(output, "Operators     %d, threshold %s of weight %s\n",
+		summary.OperatorCount, summary.Threshold, summary.TotalWeight)
 	fmt.Fprintf(output, "Limit         %s %s\nAccounts      %d\n", summary.Limit, summary.BondAsset, summary.AccountCount)
 	for _, name := range listParameterNames() {
 		if value, isChanged := summary.ChangedParameters[name]; isChanged {

@@ -65,7 +65,9 @@ func loadOptionalKey(path string) (*ledger.PrivateKey, error) {
 }
 
 // runLaunch saves the genesis that build returns and prints its summary.
-func (f *launchFlags) runLaunch(command *cobra.Command, entryPaths []string, build func(*launch.Options) (*launch.Summary, error)) error {
+func (f *launchFlags) runLaunch(
+	command *cobra.Command, entryPaths []string, build func(*launch.Options) (*launch.Summary, error),
+) error {
 	options, err := f.loadOptions(command, entryPaths)
 	if err != nil {
 		return err

@@ -32,7 +32,8 @@ balances, open orders and latest activity.`,
 		Args:    cobra.MaximumNArgs(1),
 	}}
 	runner.key.register(runner.command)
-	runner.command.Flags().IntVar(&runner.itemCountMax, "limit", 10, "for an account, show this `number` of rows of each list")
+	runner.command.Flags().IntVar(&runner.itemCountMax, "limit", 10,
+		"for an account, show this `number` of rows of each list")
 	return runWithClient(runner.command, func(nodes *client.Client, arguments []string) error {
 		runner.nodes = nodes
 		if len(arguments) == 0 || strings.HasPrefix(strings.ToLower(arguments[0]), "kal1") {
@@ -55,7 +56,8 @@ func (r *lookupRunner) showRecord(text string) error {
 	if id, err := parseOrderID(text); err == nil {
 		return r.showOrder(id)
 	}
-	return fmt.Errorf("%.80q is not a transaction id (64 hexadecimal digits), a payout id (32), an order id or an address", text)
+	return fmt.Errorf("%.80q is not a transaction id (64 hexadecimal digits), a payout id (32), an order id or an address",
+		text)
 }
 
 func (r *lookupRunner) showTransaction(id ledger.Hash) error {

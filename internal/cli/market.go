@@ -103,7 +103,10 @@ func newTradesCommand() *cobra.Command {
 		}
 		return printResult(command, trades, func(output io.Writer) {
 			printTable(output, "TIME\tBLOCK\tTAKER\tPRICE\tQUANTITY\tVALUE", trades.Items, func(trade api.Trade) []any {
-				return []any{formatTimestamp(trade.TimestampMs), trade.Height, trade.TakerSide, trade.Price, trade.Quantity, trade.Value}
+				return []any{
+					formatTimestamp(trade.TimestampMs), trade.Height,
+					trade.TakerSide, trade.Price, trade.Quantity, trade.Value,
+				}
 			})
 			printCoverage(output, trades.History)
 		})

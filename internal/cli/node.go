@@ -58,9 +58,12 @@ func newNodeInitCommand() *cobra.Command {
 				fmt.Fprintf(output, "Configuration    %s\nKey file         %s\n", result.ConfigFile, result.KeyFile)
 				fmt.Fprintf(output, "Signing key      %s\nSigning address  %s\n", result.SigningKey, result.SigningAddress)
 				fmt.Fprintf(output, "Peer endpoint    %s\n\n", result.Endpoint)
-				fmt.Fprintf(output, "Give the owner a proof of the key: kaldera operator key-proof --dir %s --owner ADDRESS\n", directory)
+				fmt.Fprintf(output,
+					"Give the owner a proof of the key: kaldera operator key-proof --dir %s --owner ADDRESS\n",
+					directory)
 				if genesisFile == "" {
-					fmt.Fprintf(output, "Copy the network's genesis to %s.\n", filepath.Join(directory, settings.GenesisFile))
+					fmt.Fprintf(output, "Copy the network's genesis to %s.\n",
+						filepath.Join(directory, settings.GenesisFile))
 				}
 				fmt.Fprintf(output, "Start the node with: kaldera node run --dir %s\n", directory)
 			})
@@ -71,7 +74,8 @@ func newNodeInitCommand() *cobra.Command {
 	flags.StringVar(&genesisFile, "genesis", "", "the network's genesis `file` (default DIR/genesis.json)")
 	flags.StringArrayVar(&settings.Ledger.URLs, "ledger", settings.Ledger.URLs,
 		"`URL` of the ledger; repeat it in order of preference")
-	flags.StringVar(&settings.API.Listen, "api-listen", settings.API.Listen, "`host:port` of the API, the metrics and the web page")
+	flags.StringVar(&settings.API.Listen, "api-listen", settings.API.Listen,
+		"`host:port` of the API, the metrics and the web page")
 	flags.StringVar(&settings.Peer.Listen, "peer-listen", settings.Peer.Listen, "`host:port` on which other nodes connect")
 	flags.StringVar(&settings.Peer.Endpoint, "endpoint", "", "`host:port` that other nodes dial (default --peer-listen)")
 	return command

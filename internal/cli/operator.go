@@ -9,7 +9,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client"
 	"github.com/kaldera-market/kaldera/internal/admin"
 	"github.com/kaldera-market/kaldera/internal/launch"
@@ -39,11 +38,12 @@ func newBondCommand() *cobra.Command {
 		Short: "Become a candidate or add to a bond",
 		Long: `Move AMOUNT of the bond asset from the owner's exchange balance into its bond. A first bond also
 registers the node of --proof. A bond withdraws an earlier request to leave.`,
-		Example: "  kaldera operator bond 5000 --key owner.key --proof key-proof.json\n  kaldera operator bond 250 --key owner.key",
-		Args:    cobra.ExactArgs(1),
+		Example: "  kaldera operator bond 5000 --key owner.key --proof key-proof.json\n" +
+			"  kaldera operator bond 250 --key owner.key",
+		Args: cobra.ExactArgs(1),
 	}
 	proofPath := command.Flags().String("proof", "", proofFlagUsage)
-	return runTransaction(command, func(ctx context.Context, owner *client.Trader, arguments []string) (_ *api.TransactionLookup, err error) {
+	return runTransaction(command, func(ctx context.Context, owner *client.Trader, arguments []string) (_ *receipt, err error) {
 		var proof *launch.KeyProof
 		if *proofPath != "" {
 			if proof, err = launch.LoadKeyProof(*proofPath); err != nil {
@@ -65,7 +65,7 @@ has no ledger account, the owner pays it one base unit of a coin to create one.`
 	}
 	proofPath := command.Flags().String("proof", "", proofFlagUsage)
 	requireFlags(command, "proof")
-	return runTransaction(command, func(ctx context.Context, owner *client.Trader, _ []string) (*api.TransactionLookup, error) {
+	return runTransaction(command, func(ctx context.Context, owner *client.Trader, _ []string) (*receipt, error) {
 		proof, err := launch.LoadKeyProof(*proofPath)
 		if err != nil {
 			return nil, err
@@ -83,7 +83,7 @@ func newApproveCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}
 	isRevocation := command.Flags().Bool("revoke", false, "take back the approval of a candidate that is not yet admitted")
-	return runTransaction(command, func(ctx context.Context, owner *client.Trader, arguments []string) (*api.TransactionLookup, error) {
+	return runTransaction(command, func(ctx context.Context, owner *client.Trader, arguments []string) (*receipt, error) {
 		candidate, err := ledger.ParseAddress(arguments[0])
 		if err != nil {
 			return nil, err
@@ -101,8 +101,9 @@ threshold casts identical votes before that block. Without --activation-height, 
 proposal with the same PARAMETER and VALUE.`,
 		Example: `  kaldera operator vote taker_fee_basis_points 25 --activation-in 28800 --key owner.key
   kaldera operator vote taker_fee_basis_points 25 --key owner.key`,
-		Args:              cobra.ExactArgs(2),
-		ValidArgsFunction: completeArgument(0, cobra.FixedCompletions(listParameterNames(), cobra.ShellCompDirectiveNoFileComp)),
+		Args: cobra.ExactArgs(2),
+		ValidArgsFunction: completeArgument(0,
+			cobra.FixedCompletions(listParameterNames(), cobra.ShellCompDirectiveNoFileComp)),
 	}
 	var vote protocol.Vote
 	command.Flags().Uint64Var(&vote.ActivationHeight, "activation-height", 0,
@@ -150,7 +151,7 @@ func parseParameterValue(name, text string) (protocol.Parameter, uint64, error) 
 // runOperation makes command send one operation that has no fields.
 func runOperation(operation protocol.Operation, command *cobra.Command) *cobra.Command {
 	command.Args = cobra.NoArgs
-	return runTransaction(command, func(ctx context.Context, owner *client.Trader, _ []string) (*api.TransactionLookup, error) {
+	return runTransaction(command, func(ctx context.Context, owner *client.Trader, _ []string) (*receipt, error) {
 		return owner.Execute(ctx, operation)
 	})
 }

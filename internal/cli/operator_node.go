@@ -45,7 +45,8 @@ operator replace-key. The file holds no secret.`,
 	}
 	addNodeDirectoryFlag(command, &directory)
 	addAddressFlag(command, &owner, "owner", "`address` of the owner key")
-	command.Flags().StringVar(&signingKeyPath, "signing-key", "", "signing key `file` (default: key_file in "+config.FileName+")")
+	command.Flags().StringVar(&signingKeyPath, "signing-key", "",
+		"signing key `file` (default: key_file in "+config.FileName+")")
 	command.Flags().StringVar(&outputPath, "output", "key-proof.json", "`file` to create")
 	requireFlags(command, "owner")
 	return command
@@ -64,7 +65,8 @@ func newSetPriceCommand() *cobra.Command {
 		Short: "Set the price that the node's feed reports",
 		Long: `Set a market's price in the node's price file. A running node reports it within a block. The
 exchange uses the median of all signers' feeds.`,
-		Example: "  kaldera operator set-price KAL/COIN 4.25 --dir node\n  kaldera operator set-price KAL/COIN --clear --dir node",
+		Example: "  kaldera operator set-price KAL/COIN 4.25 --dir node\n" +
+			"  kaldera operator set-price KAL/COIN --clear --dir node",
 		Args: func(command *cobra.Command, arguments []string) error {
 			if isCleared {
 				return cobra.ExactArgs(1)(command, arguments)

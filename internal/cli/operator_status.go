@@ -61,9 +61,11 @@ func diagnoseOperator(
 
 func printDiagnosis(output io.Writer, diagnosis *admin.Diagnosis) {
 	node := diagnosis.Node
-	fmt.Fprintf(output, "Node         %s at block %d of %d, %d peers\n", node.State, node.Height, node.LedgerHeight, node.PeerCount)
+	fmt.Fprintf(output, "Node         %s at block %d of %d, %d peers\n",
+		node.State, node.Height, node.LedgerHeight, node.PeerCount)
 	if operator := diagnosis.Operator; operator != nil {
-		fmt.Fprintf(output, "Owner        %s\nSigning key  %s\nEndpoint     %s\n", operator.Owner, operator.SigningKey, operator.Endpoint)
+		fmt.Fprintf(output, "Owner        %s\nSigning key  %s\nEndpoint     %s\n",
+			operator.Owner, operator.SigningKey, operator.Endpoint)
 		fmt.Fprintf(output, "Standing     %s, bond %s, weight %s\n", operator.Standing.Code, operator.Bond, operator.Weight)
 		fmt.Fprintf(output, "Health       %s\nFees         %s\n", operator.Health, formatAmounts(operator.Fees))
 	}
@@ -104,10 +106,14 @@ func newOperatorListCommand() *cobra.Command {
 
 func printGovernance(output io.Writer, governance *admin.Governance) {
 	active := governance.Active
-	fmt.Fprintf(output, "Block %d, authority version %d: %d signers with weight %s, of which %s is healthy; the threshold is %s\n\n",
-		governance.Height, active.AuthorityVersion, active.SignerCount, active.TotalWeight, governance.HealthyWeight, active.Threshold)
+	fmt.Fprintf(output,
+		"Block %d, authority version %d: %d signers with weight %s, of which %s is healthy; the threshold is %s\n\n",
+		governance.Height, active.AuthorityVersion, active.SignerCount,
+		active.TotalWeight, governance.HealthyWeight, active.Threshold)
 	printTable(output, "OWNER\tSTANDING\tHEALTH\tBOND\tWEIGHT\tENDPOINT", governance.Operators, func(operator api.Operator) []any {
-		return []any{operator.Owner, operator.Standing.Code, operator.Health, operator.Bond, operator.Weight, operator.Endpoint}
+		return []any{
+			operator.Owner, operator.Standing.Code, operator.Health, operator.Bond, operator.Weight, operator.Endpoint,
+		}
 	})
 	fmt.Fprintln(output)
 	printTable(output, "PARAMETER\tVALUE", slices.Sorted(maps.Keys(governance.Parameters)), func(name string) []any {

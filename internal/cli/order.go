@@ -61,7 +61,7 @@ func newPlaceOrderCommand(side protocol.Side) *cobra.Command {
 		order.TimeInForce, err = protocol.ParseTimeInForce(strings.ReplaceAll(*timeInForce, "-", "_"))
 		return err
 	}
-	return runOrder(command, func(ctx context.Context, trader *client.Trader, arguments []string) (*api.TransactionLookup, error) {
+	return runOrder(command, func(ctx context.Context, trader *client.Trader, arguments []string) (*receipt, error) {
 		order.Quantity, order.Market = arguments[0], arguments[1]
 		if *expiryBlocks > 0 {
 			order.ExpiryHeight = trader.Network().Height + uint64(*expiryBlocks)
@@ -84,7 +84,7 @@ The order keeps its id and loses its time priority.`,
 	command.Flags().StringVar(&change.Quantity, "quantity", "", "new `quantity` (default: what remains of the order)")
 	command.Flags().BoolVar(&change.AllowFarPrice, "allow-far-price", false, allowFarPriceUsage)
 	command.MarkFlagsOneRequired("price", "quantity")
-	return runOrder(command, func(ctx context.Context, trader *client.Trader, arguments []string) (*api.TransactionLookup, error) {
+	return runOrder(command, func(ctx context.Context, trader *client.Trader, arguments []string) (*receipt, error) {
 		id, err := parseOrderID(arguments[0])
 		if err != nil {
 			return nil, err
@@ -137,7 +137,7 @@ func newCancelCommand() *cobra.Command {
 		},
 	}
 	command.Flags().BoolVar(&isCancelAll, "all", false, "cancel every open order, or every one in MARKET")
-	return runTransaction(command, func(ctx context.Context, trader *client.Trader, arguments []string) (*api.TransactionLookup, error) {
+	return runTransaction(command, func(ctx context.Context, trader *client.Trader, arguments []string) (*receipt, error) {
 		if isCancelAll {
 			return trader.CancelAll(ctx, strings.Join(arguments, ""))
 		}

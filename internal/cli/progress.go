@@ -9,6 +9,7 @@ import (
 
 // newProgressBar returns a bar on standard error. A total of -1 means that it is unknown.
 func newProgressBar(command *cobra.Command, total int64, description string) *progressbar.ProgressBar {
-	return progressbar.NewOptions64(total, progressbar.OptionSetWriter(command.ErrOrStderr()), progressbar.OptionShowCount(),
-		progressbar.OptionSetDescription(description), progressbar.OptionThrottle(time.Second), progressbar.OptionClearOnFinish())
+	return progressbar.NewOptions64(total, progressbar.OptionSetWriter(command.ErrOrStderr()),
+		progressbar.OptionShowCount(), progressbar.OptionSetDescription(description),
+		progressbar.OptionThrottle(time.Second), progressbar.OptionClearOnFinish())
 }

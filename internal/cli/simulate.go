@@ -23,11 +23,12 @@ func newSimulateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "simulate",
 		Short: "Run whole networks with random faults in one process, from seeds",
-		Long: "Runs the production replicas and the ledger on a simulated clock and network, injects forks, crashes, loss,\n" +
-			"lag, faulty signers and rotations, and audits each run. The same seed always gives the same run.",
-		Example: "  kaldera simulate --seeds 300\n  kaldera simulate --seed 17 --verbose\n  kaldera simulate --seeds 10 --nodes 100",
-		Args:    cobra.NoArgs,
-		RunE:    func(command *cobra.Command, _ []string) error { return runSimulation(command, flags) },
+		Long: `Run the production replicas and the ledger on a simulated clock and network, inject forks, crashes,
+loss, lag, faulty signers and rotations, and audit each run. The same seed always gives the same run.`,
+		Example: "  kaldera simulate --seeds 300\n  kaldera simulate --seed 17 --verbose\n" +
+			"  kaldera simulate --seeds 10 --nodes 100",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return runSimulation(command, flags) },
 	}
 	command.Flags().Uint64Var(&flags.firstSeed, "seed", 1, "the first seed")
 	command.Flags().Uint64Var(&flags.seedCount, "seeds", 1, "the number of consecutive seeds, which run on all cores")
@@ -49,14 +50,16 @@ func runSimulation(command *cobra.Command, flags simulateFlags) error {
 		options.Log = command.ErrOrStderr()
 	}
 	progress := newProgressBar(command, int64(flags.seedCount), "simulating")
-	summary, err := simulation.RunSeeds(command.Context(), flags.firstSeed, flags.seedCount, options, func() { _ = progress.Add(1) })
+	summary, err := simulation.RunSeeds(command.Context(), flags.firstSeed,
+		flags.seedCount, options, func() { _ = progress.Add(1) })
 	_ = progress.Finish()
 	if err := printResult(command, summary, func(output io.Writer) { printSimulationSummary(output, summary) }); err != nil {
 		return err
 	}
 	if summary.FailureCount > 0 {
 		return addHint(fmt.Errorf("%d of %d seeds failed", summary.FailureCount, summary.SeedCount),
-			fmt.Sprintf("`kaldera simulate --seed %d --nodes %d --verbose` repeats the first", summary.Failures[0].Seed, flags.nodeCount))
+			fmt.Sprintf("`kaldera simulate --seed %d --nodes %d --verbose` repeats the first",
+				summary.Failures[0].Seed, flags.nodeCount))
 	}
 	return err
 }

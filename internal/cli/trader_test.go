@@ -57,7 +57,8 @@ func (s *traderSession) requireOutput(expectedExitCode int, line, pattern string
 	var exitCode int
 	var outputs [2]string
 	s.StepDuring(func() { exitCode, outputs[0], outputs[1] = runLine(line) })
-	if submatches = regexp.MustCompile("(?s)" + pattern).FindStringSubmatch(outputs[expectedExitCode]); exitCode != expectedExitCode || submatches == nil {
+	if submatches = regexp.MustCompile("(?s)" +
+		pattern).FindStringSubmatch(outputs[expectedExitCode]); exitCode != expectedExitCode || submatches == nil {
 		s.t.Fatalf("kaldera %s: exit code %d, expected %d and %q\nstdout: %s\nstderr: %s", line, exitCode, expectedExitCode,
 			pattern, outputs[0], outputs[1])
 	}
@@ -104,7 +105,8 @@ func TestNewUserDepositsTradesAndWithdraws(t *testing.T) {
 	s.Nodes()[0].Kill()
 	s.requireOutput(0, "lookup "+ids[2], ids[1])
 	s.requireOutput(0, "lookup "+page.Transfers[0].Memo, ids[1])
-	s.requireOutput(0, "lookup --key $NEW_KEY", "COIN +35.000 +4.000.*Open orders.*Fills.*100.000 COIN +credited.*20.000 COIN +withdrawal .* paid")
+	s.requireOutput(0, "lookup --key $NEW_KEY",
+		"COIN +35.000 +4.000.*Open orders.*Fills.*100.000 COIN +credited.*20.000 COIN +withdrawal .* paid")
 }
 
 func TestMistakesAreCaughtBeforeAnythingIsSent(t *testing.T) {
@@ -140,7 +142,8 @@ func TestMistakesAreCaughtBeforeAnythingIsSent(t *testing.T) {
 	} {
 		// No block is produced, so a command that sent a transaction would not return.
 		if exitCode, stdout, stderr := runLine(line); exitCode != 1 || stdout != "" || !strings.Contains(stderr, expected) {
-			t.Errorf("kaldera %s: exit code %d, output %q and %q; expected the error %q", line, exitCode, stdout, stderr, expected)
+			t.Errorf("kaldera %s: exit code %d, output %q and %q; expected the error %q",
+				line, exitCode, stdout, stderr, expected)
 		}
 	}
 	account, err := s.Ledger.GetAccount(t.Context(), s.Network.Network.TraderKey(0).Address())

@@ -35,8 +35,11 @@ type traderFlags struct {
 }
 
 type (
+	// receipt is the outcome of a transaction that a command sent.
+	receipt = api.TransactionLookup
+
 	traderAction func(ctx context.Context, trader *client.Trader, arguments []string) error
-	sendAction   func(ctx context.Context, trader *client.Trader, arguments []string) (*api.TransactionLookup, error)
+	sendAction   func(ctx context.Context, trader *client.Trader, arguments []string) (*receipt, error)
 )
 
 // runWithTrader adds the flags that select a key, a node and a confirmation level to command, and
@@ -49,7 +52,8 @@ func runWithTrader(command *cobra.Command, run traderAction) *cobra.Command {
 	command.Flags().DurationVar(&flags.timeout, "timeout", 5*time.Minute, "how long to wait")
 	completeFlag(command, "wait", slices.Sorted(maps.Keys(confirmationsByName))...)
 	return runWithClient(command, func(nodes *client.Client, arguments []string) error {
-		ctx, cancel := context.WithTimeoutCause(command.Context(), flags.timeout, fmt.Errorf("--timeout %s elapsed", flags.timeout))
+		ctx, cancel := context.WithTimeoutCause(command.Context(), flags.timeout,
+			fmt.Errorf("--timeout %s elapsed", flags.timeout))
 		defer cancel()
 		keyLock := flock.New(flags.path, flock.SetFlag(os.O_RDONLY))
 		defer keyLock.Close()
@@ -78,10 +82,11 @@ func (f *traderFlags) connectTrader(
 	if _, err := keyLock.TryLockContext(ctx, keyLockRetryInterval); err != nil {
 		return nil, fmt.Errorf("lock key file %s: %w", f.path, err)
 	}
-	return nodes.NewTrader(ctx, key, client.TraderOptions{Confirmation: confirmation, OnProgress: func(progress client.Progress) {
+	onProgress := func(progress client.Progress) {
 		_ = keyLock.Unlock() // The end of the command releases it in any case.
 		printProgress(progress)
-	}})
+	}
+	return nodes.NewTrader(ctx, key, client.TraderOptions{Confirmation: confirmation, OnProgress: onProgress})
 }
 
 // runTransaction is runWithTrader for a command that sends one transaction and prints its outcome.

@@ -31,7 +31,8 @@ func newVersionCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			platform := runtime.GOOS + "/" + runtime.GOARCH
 			result := map[string]any{
-				"version": getVersion(), "rules_version": protocol.SupportedRulesVersion, "go_version": runtime.Version(), "platform": platform,
+				"version": getVersion(), "rules_version": protocol.SupportedRulesVersion,
+				"go_version": runtime.Version(), "platform": platform,
 			}
 			return printResult(command, result, func(output io.Writer) {
 				fmt.Fprintf(output, "kaldera %s (rules version %d, %s, %s)\n", getVersion(), protocol.SupportedRulesVersion,

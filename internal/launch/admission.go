@@ -61,6 +61,8 @@ func RegisterKey(
 		return nil, fmt.Errorf("signing address %s has no ledger account, which any transfer to it creates: %w",
 			signingAccount.Address, err)
 	}
-	operations = append(operations, ledger.Operation{Transfer: &ledger.Transfer{To: signingAccount.Address, Coin: coin, Amount: 1}})
+	operations = append(operations, ledger.Operation{
+		Transfer: &ledger.Transfer{To: signingAccount.Address, Coin: coin, Amount: 1},
+	})
 	return owner.ExecuteRequest(ctx, protocol.LaneTransfer, operations...)
 }

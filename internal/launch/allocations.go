@@ -54,7 +54,8 @@ func decodeAllocations(input io.Reader, catalog *protocol.Catalog, decimalSepara
 		return len(cells) > 1 && slices.ContainsFunc(cells, addressHeaderPattern.MatchString)
 	})
 	if errors.Is(err, errNoHeader) {
-		return nil, fmt.Errorf("%w; expected a CSV file with a row such as address,%s", err, catalog.Assets[catalog.BondAsset].Symbol)
+		return nil, fmt.Errorf("%w; expected a CSV file with a row such as address,%s",
+			err, catalog.Assets[catalog.BondAsset].Symbol)
 	}
 	if err != nil {
 		return nil, err
@@ -87,12 +88,14 @@ func newAllocationTable(catalog *protocol.Catalog, header row) (*allocationTable
 	table.addressColumn = slices.IndexFunc(header.cells, addressHeaderPattern.MatchString)
 	for index, name := range header.cells {
 		asset, err := catalog.FindAsset(name)
-		isRepeated := err == nil && slices.ContainsFunc(table.tokenColumns, func(c tokenColumn) bool { return c.asset == asset })
+		isRepeated := err == nil &&
+			slices.ContainsFunc(table.tokenColumns, func(c tokenColumn) bool { return c.asset == asset })
 		switch {
 		case isRepeated || (index != table.addressColumn && addressHeaderPattern.MatchString(name)):
 			return nil, fmt.Errorf("line %d: column %q appears twice", header.lineNumber, name)
 		case err == nil && catalog.IsCoin(asset):
-			return nil, fmt.Errorf("line %d: %s is a coin, which only a deposit can credit; remove the column", header.lineNumber, name)
+			return nil, fmt.Errorf("line %d: %s is a coin, which only a deposit can credit; remove the column",
+				header.lineNumber, name)
 		case err == nil:
 			table.tokenColumns = append(table.tokenColumns, tokenColumn{index, asset})
 		}
@@ -181,15 +184,18 @@ func (t *allocationTable) parseBalances(r row) ([]uint64, error) {
 // misspelled symbol, or the rest of a number that an unquoted comma split.
 func (t *allocationTable) checkIgnoredCells(r row) error {
 	if len(r.cells) > len(t.header.cells) {
-		return fmt.Errorf("cell %.40q is beyond the header's %d columns; name its column, or quote a number that contains the separator",
+		return fmt.Errorf("cell %.40q is beyond the header's %d columns; "+
+			"name its column, or quote a number that contains the separator",
 			r.cells[len(r.cells)-1], len(t.header.cells))
 	}
 	for index, text := range r.cells {
 		name := t.header.cells[index]
 		isKnown := index == t.addressColumn || (index == 0 && name == "") ||
-			slices.ContainsFunc(t.tokenColumns, func(c tokenColumn) bool { return c.index == index }) || labelHeaderPattern.MatchString(name)
+			slices.ContainsFunc(t.tokenColumns, func(c tokenColumn) bool { return c.index == index }) ||
+			labelHeaderPattern.MatchString(name)
 		if !isKnown && pointFormat.normalize(text)+commaFormat.normalize(text) != "" {
-			return fmt.Errorf("column %.40q holds the number %.40q but is not a token; correct its name or remove it", name, text)
+			return fmt.Errorf("column %.40q holds the number %.40q but is not a token; correct its name or remove it",
+				name, text)
 		}
 	}
 	return nil

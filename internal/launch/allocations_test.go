@@ -22,22 +22,25 @@ func decodeTestFile(text, decimalSeparator string) ([]protocol.Allocation, error
 }
 
 var equivalentFiles = map[string]string{
-	"clean":                   "address,KAL,ORE\n$alice,1234.5,0\n$bob,100000,2\n",
-	"semicolons and commas":   "\ufeffsep=;\r\nAddress;kal;Ore\r\n$alice;1.234,5;\r\n$Bob;100.000;2,00\r\n;;\r\n",
-	"tabs and spaces":         "ORE\tOwner address\tKAL\r\t$alice\t1\u00a0234,5\r2\t $bob\u200b\t100 000",
-	"quoted groups":           "address, KAL, ORE\n$alice, \"1,234.50\", -\n$bob, \"1,00,000\", +2\n",
-	"titles, notes and total": "The \"final\" list, 5\" wide\n\n,#,address,KAL,ORE,note\n,1,$alice,1'234.5,,\"two\nlines\"\n,2,$bob,100000,2,sum\n,,Total,101234.5,2\n",
-	"exact exponents":         "address,KAL,ORE\n$alice,1.2345E+03,0e-2\n$bob,1.00000E+05,2.000E+00\n",
-	"joined files":            "address|KAL|ORE\n$alice|1234.5\naddress|KAL|ORE\n$bob|100000|2\n",
+	"clean":                 "address,KAL,ORE\n$alice,1234.5,0\n$bob,100000,2\n",
+	"semicolons and commas": "\ufeffsep=;\r\nAddress;kal;Ore\r\n$alice;1.234,5;\r\n$Bob;100.000;2,00\r\n;;\r\n",
+	"tabs and spaces":       "ORE\tOwner address\tKAL\r\t$alice\t1\u00a0234,5\r2\t $bob\u200b\t100 000",
+	"quoted groups":         "address, KAL, ORE\n$alice, \"1,234.50\", -\n$bob, \"1,00,000\", +2\n",
+	"titles, notes and total": "The \"final\" list, 5\" wide\n\n,#,address,KAL,ORE,note\n" +
+		",1,$alice,1'234.5,,\"two\nlines\"\n,2,$bob,100000,2,sum\n,,Total,101234.5,2\n",
+	"exact exponents": "address,KAL,ORE\n$alice,1.2345E+03,0e-2\n$bob,1.00000E+05,2.000E+00\n",
+	"joined files":    "address|KAL|ORE\n$alice|1234.5\naddress|KAL|ORE\n$bob|100000|2\n",
 }
 
 func TestSpreadsheetConventionsGiveOneResult(t *testing.T) {
 	expected := []protocol.Allocation{
-		{Owner: alice, Balances: []uint64{0, 0, 1_234_500, 0, 0}}, {Owner: bob, Balances: []uint64{0, 0, 100_000_000, 2_000, 0}},
+		{Owner: alice, Balances: []uint64{0, 0, 1_234_500, 0, 0}},
+		{Owner: bob, Balances: []uint64{0, 0, 100_000_000, 2_000, 0}},
 	}
 	for name, text := range equivalentFiles {
 		t.Run(name, func(t *testing.T) {
-			utf16Text, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(addressNames.Replace(text))
+			utf16Text, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(
+				addressNames.Replace(text))
 			for _, encoded := range []string{text, utf16Text} {
 				actual, decodeErr := decodeTestFile(encoded, "")
 				if err != nil || decodeErr != nil {

@@ -130,7 +130,9 @@ func convertEntry(genesis *protocol.Genesis, entry *Entry) (operator protocol.Ge
 	if err != nil {
 		return operator, fmt.Errorf("bond of %s: %w", entry.Owner, err)
 	}
-	return protocol.GenesisOperator{Owner: entry.Owner, SigningKey: entry.SigningKey, Bond: bond, Endpoint: entry.Endpoint}, nil
+	return protocol.GenesisOperator{
+		Owner: entry.Owner, SigningKey: entry.SigningKey, Bond: bond, Endpoint: entry.Endpoint,
+	}, nil
 }
 
 // checkEndpointsDiffer catches operators on different machines who kept the loopback default.
@@ -149,7 +151,8 @@ func checkEndpointsDiffer(operators []protocol.GenesisOperator) error {
 func (o *Options) allocateBalances(
 	ctx context.Context, genesis *protocol.Genesis, custody *ledger.Account, finalHeight uint64, allocate allocateFunc,
 ) error {
-	genesis.Custody.Sequence, genesis.Custody.AuthorityVersion = custody.Sequences[protocol.LaneTransfer], custody.AuthorityVersion
+	genesis.Custody.Sequence = custody.Sequences[protocol.LaneTransfer]
+	genesis.Custody.AuthorityVersion = custody.AuthorityVersion
 	o.ReportProgress(fmt.Sprintf("building the genesis at block %d", custody.Height))
 	paidIn, err := o.sumPaidIn(ctx, &genesis.Catalog, custody)
 	if err != nil {

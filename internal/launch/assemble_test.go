@@ -29,8 +29,10 @@ type launchFixture struct {
 func newLaunchFixture(t *testing.T) *launchFixture {
 	server := ledgertest.Start(t, &ledgersim.Genesis{
 		Version: ledgersim.GenesisFormatVersion, ChainID: testChainID, ProducerKey: replaytest.ProducerKey().PublicKey(),
-		Coins:    []ledger.Coin{{Symbol: "COIN", Decimals: 3}, {Symbol: "USD", Decimals: 3}},
-		Accounts: []ledgersim.GenesisAccount{{Address: alice, Balances: []uint64{0, 100}}, {Address: bob, Balances: []uint64{100}}},
+		Coins: []ledger.Coin{{Symbol: "COIN", Decimals: 3}, {Symbol: "USD", Decimals: 3}},
+		Accounts: []ledgersim.GenesisAccount{
+			{Address: alice, Balances: []uint64{0, 100}}, {Address: bob, Balances: []uint64{100}},
+		},
 	}, service.InitOptions{ProducerKey: replaytest.ProducerKey()})
 	return (&launchFixture{Server: server}).resetInputs(t)
 }
@@ -40,7 +42,8 @@ func (f *launchFixture) resetInputs(t *testing.T) *launchFixture {
 		[]protocol.Allocation{{Owner: bob, Balances: []uint64{0, 0, 9_000, 0, 0}}}
 	f.options = Options{
 		Ledger: f.Client, Entries: []*Entry{newTestEntry(t, 0), newTestEntry(t, 1)}, ReportProgress: func(string) {},
-		Parameters: map[protocol.Parameter]uint64{protocol.SignersMin: 2}, CustodyKey: custodyKey, FundingKey: replaytest.TraderKey(0),
+		Parameters: map[protocol.Parameter]uint64{protocol.SignersMin: 2},
+		CustodyKey: custodyKey, FundingKey: replaytest.TraderKey(0),
 	}
 	return f
 }

@@ -30,7 +30,8 @@ func (o *Options) sumPaidIn(ctx context.Context, catalog *protocol.Catalog, cust
 		}
 		for _, transfer := range page.Transfers {
 			if transfer.From == custody.Address {
-				return nil, fmt.Errorf("custody account %s made a payment in block %d; a launch needs an account that has made none",
+				return nil, fmt.Errorf("custody account %s made a payment in block %d; "+
+					"a launch needs an account that has made none",
 					custody.Address, transfer.Height)
 			}
 			if coin, isListed := catalog.FindCoin(transfer.Coin); isListed && transfer.Height <= custody.Height {
@@ -41,7 +42,8 @@ func (o *Options) sumPaidIn(ctx context.Context, catalog *protocol.Catalog, cust
 	}
 	for index, asset := range catalog.Assets {
 		if balance, explained := custody.Balances[asset.Symbol], paidIn[index].sum(); asset.IsCoin && balance != explained {
-			return nil, fmt.Errorf("custody account %s holds %d base units of %s, but transfers explain %d; a launch needs an account that started empty",
+			return nil, fmt.Errorf("custody account %s holds %d base units of %s, but transfers explain %d; "+
+				"a launch needs an account that started empty",
 				custody.Address, balance, asset.Symbol, explained)
 		}
 	}
@@ -82,7 +84,9 @@ func (o *Options) planHandover(genesis *protocol.Genesis, custody *ledger.Accoun
 	case o.CustodyKey == nil || o.CustodyKey.Address() != custody.Address:
 		return nil, fmt.Errorf("%w %s", ErrCustodyKeyRequired, custody.Address)
 	}
-	return &client.Request{Key: o.CustodyKey, Lane: protocol.LaneTransfer, Operations: []ledger.Operation{{Authority: authority}}}, nil
+	return &client.Request{
+		Key: o.CustodyKey, Lane: protocol.LaneTransfer, Operations: []ledger.Operation{{Authority: authority}},
+	}, nil
 }
 
 // createAccounts gives a ledger account to custody and to each owner key and signing key.

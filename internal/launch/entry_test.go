@@ -20,7 +20,8 @@ var custodyKey = ledger.NewPrivateKey(ledger.Seed{1})
 
 func newTestEntry(t testing.TB, index int) *Entry {
 	ownerKey := replaytest.OwnerKey(index)
-	proof, proofErr := NewKeyProof(testChainID, ownerKey.Address(), replaytest.SigningKey(index), fmt.Sprint("127.0.0.1:", 8900+index))
+	proof, proofErr := NewKeyProof(testChainID, ownerKey.Address(),
+		replaytest.SigningKey(index), fmt.Sprint("127.0.0.1:", 8900+index))
 	entry, entryErr := NewEntry(proof, custodyKey.Address(), "5000", ownerKey)
 	if err := errors.Join(proofErr, entryErr); err != nil {
 		t.Fatal(err)

@@ -28,14 +28,15 @@ func Export(ctx context.Context, options *Options, halted *protocol.Genesis) (*S
 		genesis.Markets[index].InitialPrice = registry.Prices()[index]
 	}
 	var report *RestitutionReport
-	summary, err := options.completeGenesis(ctx, genesis, func(finalHeight uint64, paidIn balanceSheet) (balanceSheet, error) {
+	allocate := func(finalHeight uint64, paidIn balanceSheet) (balanceSheet, error) {
 		if err := options.replayUntil(ctx, frozen, finalHeight); err != nil {
 			return nil, err
 		}
 		result := computeRestitution(frozen, paidIn, genesis.Operators)
 		report = result.buildReport()
 		return result.balances, result.debitBonds(genesis.Operators)
-	})
+	}
+	summary, err := options.completeGenesis(ctx, genesis, allocate)
 	if err != nil {
 		return nil, err
 	}
@@ -45,7 +46,8 @@ func Export(ctx context.Context, options *Options, halted *protocol.Genesis) (*S
 
 func (o *Options) replayUntilFrozen(ctx context.Context, halted *protocol.Genesis) (*frozenExchange, error) {
 	if slices.ContainsFunc(o.Entries, func(entry *Entry) bool { return entry.Custody == halted.Custody.Address }) {
-		return nil, fmt.Errorf("an entry names the compromised custody account %s; every operator must make one for a new account",
+		return nil, fmt.Errorf("an entry names the compromised custody account %s; "+
+			"every operator must make one for a new account",
 			halted.Custody.Address)
 	}
 	details, err := node.CheckGenesis(ctx, o.Ledger, halted)
@@ -61,14 +63,17 @@ func (o *Options) replayUntilFrozen(ctx context.Context, halted *protocol.Genesi
 		return nil, err
 	}
 	if frozen.chain.State().Theft() == nil {
-		return nil, fmt.Errorf("no block up to the final height %d holds a theft, so the exchange is not frozen and cannot be exported", finalHeight)
+		return nil, fmt.Errorf("no block up to the final height %d holds a theft, "+
+			"so the exchange is not frozen and cannot be exported",
+			finalHeight)
 	}
 	return frozen, nil
 }
 
 func (o *Options) replayUntil(ctx context.Context, frozen *frozenExchange, finalHeight uint64) error {
 	progress := rate.Sometimes{Interval: 2 * time.Second}
-	return o.Ledger.FollowBlockRange(ctx, frozen.chain.Head().Height+1, finalHeight, func(header *ledger.Header, encoded []byte) error {
+	firstHeight := frozen.chain.Head().Height + 1
+	return o.Ledger.FollowBlockRange(ctx, firstHeight, finalHeight, func(header *ledger.Header, encoded []byte) error {
 		progress.Do(func() { o.ReportProgress(fmt.Sprintf("replaying block %d of %d", header.Height, finalHeight)) })
 		return frozen.applyFinalBlock(encoded)
 	})
@@ -78,7 +83,8 @@ func checkTokensConserved(halted, successor *protocol.Genesis) error {
 	before, after := halted.ComputeSupplies(), successor.ComputeSupplies()
 	for index, asset := range halted.Assets {
 		if !asset.IsCoin && before[index] != after[index] {
-			return fmt.Errorf("the export changes the supply of %s from %d to %d base units", asset.Symbol, before[index], after[index])
+			return fmt.Errorf("the export changes the supply of %s from %d to %d base units",
+				asset.Symbol, before[index], after[index])
 		}
 	}
 	return nil

@@ -33,7 +33,8 @@ func NewKeyProof(
 ) (*KeyProof, error) {
 	operation := protocol.NewSetSigningKey(chainID, owner, signingKey)
 	proof := &KeyProof{
-		Version: formatVersion, ChainID: chainID, Owner: owner, SigningKey: operation.Key, Proof: operation.Proof, Endpoint: endpoint,
+		Version: formatVersion, ChainID: chainID, Owner: owner, SigningKey: operation.Key,
+		Proof: operation.Proof, Endpoint: endpoint,
 	}
 	return proof, proof.Validate()
 }

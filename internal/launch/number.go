@@ -92,7 +92,8 @@ func inferNumberFormat(cells []numberCell) (*numberFormat, error) {
 	case commaCell.text != "":
 		return commaFormat, nil
 	case pointCell.text == "" && ambiguousCell.text != "":
-		return nil, fmt.Errorf("line %d: %q is ambiguous; pass --decimal-separator . to read it as %s, or --decimal-separator , for %s",
+		return nil, fmt.Errorf("line %d: %q is ambiguous; pass --decimal-separator . "+
+			"to read it as %s, or --decimal-separator , for %s",
 			ambiguousCell.lineNumber, ambiguousCell.text, pointFormat.normalize(ambiguousCell.text),
 			commaFormat.normalize(ambiguousCell.text))
 	}

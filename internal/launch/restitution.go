@@ -120,9 +120,11 @@ func (r *restitution) restoreCoins(coin protocol.AssetID, claims [trancheCount]a
 	for owner, claim := range claims[frozenTranche] {
 		r.claimValues.add(owner, claim, unitValue)
 	}
-	catalog, owed, owedLate, restored := r.state.Catalog(), claims[frozenTranche].sum(), claims[lateTranche].sum(), balances.sum()
+	catalog := r.state.Catalog()
+	owed, owedLate, restored := claims[frozenTranche].sum(), claims[lateTranche].sum(), balances.sum()
 	r.coins = append(r.coins, CoinReport{
-		Coin: catalog.Assets[coin].Symbol, Owed: catalog.FormatAmount(coin, owed), OwedLate: catalog.FormatAmount(coin, owedLate),
+		Coin: catalog.Assets[coin].Symbol, Owed: catalog.FormatAmount(coin, owed),
+		OwedLate: catalog.FormatAmount(coin, owedLate),
 		Restored: catalog.FormatAmount(coin, restored), Lost: catalog.FormatAmount(coin, owed+owedLate-restored),
 	})
 	balances.addAll(paidIn.toWeights().distribute(available))

@@ -96,14 +96,16 @@ func TestClaimsCoverOrdersPayoutsAndFees(t *testing.T) {
 	// Alice has 400 COIN idle and 200 in a bid. Bob sold for 400, less a fee of 0.8 and the withdrawal that
 	// was paid. A quarter of that fee is the honest operator's.
 	result := f.export(1_000_000)
-	require.Equal(t, amounts{alice: 600_000, bob: 299_200, honestOwner: 200, insurer: 100_600}, result.balances[replaytest.Coin])
+	require.Equal(t, amounts{alice: 600_000, bob: 299_200, honestOwner: 200, insurer: 100_600},
+		result.balances[replaytest.Coin])
 	require.Equal(t, amounts{carol: forfeitedBonds}, result.compensation)
 	require.Equal(t, initialTokens-100_000, result.balances[replaytest.KAL][bob])
 
 	// With Carol's USD the losses are worth 250 KAL, so each KAL lost is compensated by 60.
 	result = f.export(0)
 	require.Equal(t, amounts{alice: 9_000_000, bob: 4_488_000, carol: 1_509_000, honestOwner: 3_000}, result.compensation)
-	require.Equal(t, CoinReport{Coin: "COIN", Owed: "899.400", OwedLate: "0.000", Restored: "0.000", Lost: "899.400"}, result.coins[0])
+	require.Equal(t, CoinReport{Coin: "COIN", Owed: "899.400", OwedLate: "0.000", Restored: "0.000", Lost: "899.400"},
+		result.coins[0])
 	require.Equal(t, "250.000", result.buildReport().LostValue)
 }
 
@@ -112,7 +114,9 @@ func TestLateDepositsRankLastAndShareNoSurplus(t *testing.T) {
 		frozenDeposit, coinsPaidIn          uint64
 		expectedCoins, expectedCompensation amounts
 	}{
-		"bonds cover both tranches": {400_000, 0, amounts{}, amounts{alice: forfeitedBonds - 20_000, bob: 10_000, carol: 10_000}},
+		"bonds cover both tranches": {
+			400_000, 0, amounts{}, amounts{alice: forfeitedBonds - 20_000, bob: 10_000, carol: 10_000},
+		},
 		"bonds cover part of the late tranche": {
 			4 * (forfeitedBonds - 2_000), 0, amounts{}, amounts{alice: forfeitedBonds - 2_000, bob: 1_000, carol: 1_000},
 		},

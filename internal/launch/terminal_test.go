@@ -20,6 +20,7 @@ import (
 	"github.com/kaldera-market/kaldera/client"
 	"github.com/kaldera-market/kaldera/internal/cli"
 	"github.com/kaldera-market/kaldera/internal/cli/clitest"
+	"github.com/kaldera-market/kaldera/internal/require"
 	"github.com/kaldera-market/kaldera/internal/wait"
 	"github.com/kaldera-market/kaldera/keyfile"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -79,7 +80,8 @@ func (p ports) runCommand(arguments []string) int {
 	var stderr io.Writer = os.Stderr
 	switch name := strings.Join(arguments[:2], " "); name {
 	case "ledger run":
-		arguments = append(arguments, "--manual", "--block-interval=400ms", "--listen", strings.TrimPrefix(p.getLedgerURL(), "http://"))
+		arguments = append(arguments, "--manual", "--block-interval=400ms", "--listen",
+			strings.TrimPrefix(p.getLedgerURL(), "http://"))
 	case "node run":
 	default:
 		if slices.Contains([]string{"node init", "genesis assemble", "genesis export", "genesis verify"}, name) {
@@ -145,31 +147,25 @@ type terminal struct {
 	completions *os.File
 }
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func openTerminal(t *testing.T) *terminal {
 	term := &terminal{ports: claimPorts(t), t: t, directory: t.TempDir()}
 	binaryDirectory := t.TempDir()
-	transcript := must(os.Create(filepath.Join(binaryDirectory, "transcript")))
+	transcript := require.Value(os.Create(filepath.Join(binaryDirectory, "transcript")))
 	term.check(os.Symlink(clitest.GetExecutable(t), filepath.Join(binaryDirectory, "kaldera")))
 	shell := exec.Command("bash", "-ex")
 	shell.Dir, shell.Stderr, shell.SysProcAttr = term.directory, transcript, &syscall.SysProcAttr{Setpgid: true}
 	shell.Env = []string{
-		"PATH=" + binaryDirectory + ":" + os.Getenv("PATH"), "HOME=" + term.directory, "GORACE=atexit_sleep_ms=0 halt_on_error=1",
+		"PATH=" + binaryDirectory + ":" + os.Getenv("PATH"), "HOME=" + term.directory,
+		"GORACE=atexit_sleep_ms=0 halt_on_error=1",
 		portPrefixVariable + "=" + string(term.ports), "KALDERA_NODE=" + term.getNodeURL(0), "GOMAXPROCS=2",
 	}
-	term.input, term.completions = must(shell.StdinPipe()), must(shell.StdoutPipe()).(*os.File)
+	term.input, term.completions = require.Value(shell.StdinPipe()), require.Value(shell.StdoutPipe()).(*os.File)
 	term.check(shell.Start())
 	t.Cleanup(func() {
 		_ = syscall.Kill(-shell.Process.Pid, syscall.SIGKILL) // The group is empty if the shell has exited.
 		_ = shell.Wait()
 		if term.check(transcript.Close()); t.Failed() {
-			t.Logf("%s", must(os.ReadFile(transcript.Name())))
+			t.Logf("%s", require.Value(os.ReadFile(transcript.Name())))
 		}
 	})
 	// If the test's process dies, the shell reads the end of its input and stops the nodes.
@@ -187,7 +183,7 @@ func (term *terminal) check(err error) {
 func (term *terminal) runScript(script string) {
 	term.t.Helper()
 	script = strings.ReplaceAll(script, "127.0.0.1:8", "127.0.0.1:"+string(term.ports))
-	must(fmt.Fprintf(term.input, "{\n%s\n} >&2 </dev/null; echo\n", script))
+	require.Value(fmt.Fprintf(term.input, "{\n%s\n} >&2 </dev/null; echo\n", script))
 	term.check(term.completions.SetReadDeadline(time.Now().Add(hangTimeout)))
 	if _, err := term.completions.Read(make([]byte, 1)); err != nil {
 		term.t.Fatalf("a command failed or hung: %v", err)
@@ -197,11 +193,12 @@ func (term *terminal) runScript(script string) {
 var codeBlockPattern = regexp.MustCompile("(?s)```sh\n(.*?)```")
 
 func (term *terminal) followPage(name string) {
-	for _, match := range codeBlockPattern.FindAllSubmatch(must(os.ReadFile(filepath.Join("../../docs", name))), -1) {
+	for _, match := range codeBlockPattern.FindAllSubmatch(
+		require.Value(os.ReadFile(filepath.Join("../../docs", name))), -1) {
 		term.runScript(string(match[1]))
 	}
 }
 
 func (term *terminal) loadKey(path string) *ledger.PrivateKey {
-	return must(keyfile.Load(filepath.Join(term.directory, path)))
+	return require.Value(keyfile.Load(filepath.Join(term.directory, path)))
 }

@@ -8,16 +8,18 @@ import (
 	"github.com/kaldera-market/kaldera/client"
 	"github.com/kaldera-market/kaldera/internal/admin"
 	"github.com/kaldera-market/kaldera/internal/audit"
+	"github.com/kaldera-market/kaldera/internal/require"
 	"github.com/kaldera-market/kaldera/keyfile"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
 func (term *terminal) requireHoldings(keyPath, expectedPattern string) {
 	term.t.Helper()
-	holdings := must(term.newNodeClient(0).GetHoldings(term.t.Context(), term.loadKey(keyPath).Address()))
+	holdings := require.Value(term.newNodeClient(0).GetHoldings(term.t.Context(), term.loadKey(keyPath).Address()))
 	coins, tokens := holdings.Balances.Balances[0], holdings.Balances.Balances[2]
-	actual := fmt.Sprintf("%s COIN, %s KAL, %s COIN on the ledger", coins.Total, tokens.Total, holdings.LedgerBalances["COIN"])
-	if !must(regexp.MatchString("^"+expectedPattern+"$", actual)) {
+	actual := fmt.Sprintf("%s COIN, %s KAL, %s COIN on the ledger",
+		coins.Total, tokens.Total, holdings.LedgerBalances["COIN"])
+	if !require.Value(regexp.MatchString("^"+expectedPattern+"$", actual)) {
 		term.t.Fatalf("%s has %s, expected %s", keyPath, actual, expectedPattern)
 	}
 }
@@ -28,7 +30,7 @@ func (term *terminal) auditNetwork(expectedRotationCount int) {
 		term.check(term.stepLedger(term.t.Context()))
 	}
 	network := audit.Network{LedgerURL: term.getLedgerURL(), NodeURLs: []string{term.getNodeURL(0), term.getNodeURL(1)}}
-	report := must(audit.AuditNetwork(term.t.Context(), network))
+	report := require.Value(audit.AuditNetwork(term.t.Context(), network))
 	if len(report.Violations) > 0 || report.PayoutCount != 1 || report.RotationCount != expectedRotationCount {
 		term.t.Fatalf("the audit found violations %v, %d payouts and %d rotations", report.Violations, report.PayoutCount,
 			report.RotationCount)
@@ -42,19 +44,19 @@ func TestDocsLaunchAndOperateANetwork(t *testing.T) {
 	term.requireHoldings("trader/trader.key", "40.000 COIN, 99.800 KAL, 60.000 COIN on the ledger")
 	term.followPage("operators.md")
 
-	governance := must(admin.GetGovernance(t.Context(), term.newNodeClient(0)))
+	governance := require.Value(admin.GetGovernance(t.Context(), term.newNodeClient(0)))
 	for len(governance.ScheduledChanges) > 0 {
 		term.check(term.stepLedger(t.Context()))
-		governance = must(admin.GetGovernance(t.Context(), term.newNodeClient(0)))
+		governance = require.Value(admin.GetGovernance(t.Context(), term.newNodeClient(0)))
 	}
 	if fee := governance.Parameters["taker_fee_basis_points"]; fee != "25" {
 		t.Errorf("the taker fee is %s after the vote, expected 25", fee)
 	}
-	operator := must(term.newNodeClient(0).LookupOperator(t.Context(), term.loadKey("owner0/owner.key").Address())).Operator
+	operator := require.Value(term.newNodeClient(0).LookupOperator(t.Context(), term.loadKey("owner0/owner.key").Address())).Operator
 	if price := operator.FeedPrices["KAL/COIN"]; price != "4.250" {
 		t.Errorf("operator 0 reports the price %s, expected 4.250", price)
 	}
-	authority := must(term.newLedgerClient().GetAccount(t.Context(), term.loadKey("coordinator/custody.key").Address())).Authority
+	authority := require.Value(term.newLedgerClient().GetAccount(t.Context(), term.loadKey("coordinator/custody.key").Address())).Authority
 	for _, path := range []string{"node0/signing.key", "node1/signing-2.key", "node2/signing.key", "node4/signing.key"} {
 		if _, found := authority.FindKey(term.loadKey(path).PublicKey()); !found || len(authority.Keys) != 4 {
 			t.Errorf("the custody authority has %d keys, expected 4 that include %s", len(authority.Keys), path)
@@ -70,12 +72,15 @@ func TestExportedGenesisLaunches(t *testing.T) {
 
 	// Custody owes the trader 40 COIN, the treasury 399.6 and each operator 0.1. Three operators take it.
 	base := term.newLedgerClient()
-	custody := must(base.GetAccount(t.Context(), term.loadKey("coordinator/custody.key").Address()))
+	custody := require.Value(base.GetAccount(t.Context(), term.loadKey("coordinator/custody.key").Address()))
 	theft := ledger.Transaction{
 		Sender: custody.Address, Sequence: custody.Sequences[0], AuthorityVersion: custody.AuthorityVersion,
-		Operations: []ledger.Operation{{Transfer: &ledger.Transfer{To: keyfile.Generate().Address(), Coin: "COIN", Amount: 440_000}}},
+		Operations: []ledger.Operation{
+			{Transfer: &ledger.Transfer{To: keyfile.Generate().Address(), Coin: "COIN", Amount: 440_000}},
+		},
 	}
-	must(base.SubmitTransactions(t.Context(), ledger.SignTransaction(must(base.GetInfo(t.Context())).ChainID, theft,
+	require.Value(base.SubmitTransactions(t.Context(), ledger.SignTransaction(require.Value(base.GetInfo(t.Context())).ChainID,
+		theft,
 		term.loadKey("node1/signing.key"), term.loadKey("node2/signing.key"), term.loadKey("node3/signing.key"))))
 	for range 1 + ledger.FinalityDepth {
 		term.check(term.stepLedger(t.Context()))
@@ -93,9 +98,9 @@ func TestExportedGenesisLaunches(t *testing.T) {
 			kaldera genesis entry --key $key --proof next/proof$n.json --custody $CUSTODY --bond 5000 --output next/entry$n.json
 			n=$((n + 1))
 		done`)
-	sender := must(client.NewSender(t.Context(), base, client.SenderOptions{}))
+	sender := require.Value(client.NewSender(t.Context(), base, client.SenderOptions{}))
 	defer sender.Close()
-	must(sender.Send(t.Context(), client.NewTransferRequest(term.loadKey("treasury/treasury.key"),
+	require.Value(sender.Send(t.Context(), client.NewTransferRequest(term.loadKey("treasury/treasury.key"),
 		ledger.Transfer{To: term.loadKey("next/custody.key").Address(), Coin: "COIN", Amount: 219_850})))
 	term.check(term.stepLedger(t.Context()))
 	term.runScript(`

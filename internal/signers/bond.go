@@ -11,7 +11,9 @@ import (
 const OperatorsMax = 400
 
 // applyBond adds to the bond of operator, or registers sender if operator is nil.
-func (r *Registry) applyBond(sender ledger.Address, operator *Operator, bond protocol.Bond, balances Balances) protocol.Reason {
+func (r *Registry) applyBond(
+	sender ledger.Address, operator *Operator, bond protocol.Bond, balances Balances,
+) protocol.Reason {
 	var displaced *Operator
 	isReturning := operator != nil && (operator.IsLeaving() || !r.Sealing().HasMember(sender))
 	switch {
@@ -75,7 +77,8 @@ func (r *Registry) releaseBonds(balances Balances) {
 			continue
 		}
 		if operator.IsApproved && operator.ReleaseHeight == 0 {
-			r.modifyOperator(operator).ReleaseHeight = r.height + ledger.FinalityDepth + r.parameters[protocol.UnbondingBlocks]
+			r.modifyOperator(operator).ReleaseHeight = r.height + ledger.FinalityDepth +
+				r.parameters[protocol.UnbondingBlocks]
 		} else if r.height >= operator.ReleaseHeight {
 			r.releaseOperator(operator, balances)
 		}

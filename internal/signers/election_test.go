@@ -15,7 +15,9 @@ func TestSetIsCanonicalAndEveryMajorityHasMoreAtStakeThanTheLimit(t *testing.T) 
 		bonds := rapid.SliceOfN(rapid.OneOf(rapid.Uint64Range(1, 3), rapid.Uint64Range(1, 1<<50)), 1, 100).Draw(t, "bonds")
 		members := make([]Member, len(bonds))
 		for index, bond := range bonds {
-			members[index] = Member{Owner: ledger.Address{byte(index)}, SigningKey: ledger.PublicKey{byte(index * 7)}, Bond: bond}
+			members[index] = Member{
+				Owner: ledger.Address{byte(index)}, SigningKey: ledger.PublicKey{byte(index * 7)}, Bond: bond,
+			}
 		}
 		set, shuffled := NewSet(members, 7000), rapid.Permutation(members).Draw(t, "shuffled")
 		if err := set.Authority.Validate(); err != nil || !set.Authority.Equal(&NewSet(shuffled, 7000).Authority) {
@@ -160,8 +162,10 @@ func TestKeyReplacement(t *testing.T) {
 	n.expectReason(n.nodes[1].owner, operation, protocol.ReasonRateLimited)
 	n.expectReason(oldKey.Address(), operation, protocol.ReasonNotOperator)
 	n.mustApply(node.owner, operation)
-	n.expectReason(n.nodes[2].owner, protocol.NewSetSigningKey(testChainID, n.nodes[2].owner, newKey), protocol.ReasonKeyInUse)
-	n.expectReason(n.nodes[3].owner, protocol.NewSetSigningKey(testChainID, n.nodes[3].owner, oldKey), protocol.ReasonKeyInUse)
+	n.expectReason(n.nodes[2].owner, protocol.NewSetSigningKey(testChainID, n.nodes[2].owner, newKey),
+		protocol.ReasonKeyInUse)
+	n.expectReason(n.nodes[3].owner, protocol.NewSetSigningKey(testChainID, n.nodes[3].owner, oldKey),
+		protocol.ReasonKeyInUse)
 	n.advanceBlocks(1)
 	if !slices.Contains(n.Active().Members, Member{Owner: node.owner, SigningKey: newKey.PublicKey(), Bond: testBond}) {
 		t.Error("the new key is not elected in the next block")

@@ -51,12 +51,16 @@ type network struct {
 
 func newNetwork(t testing.TB, nodeCount int) *network {
 	n := &network{t: t, balances: testBalances{}}
-	n.genesis = &protocol.Genesis{ChainID: testChainID, Catalog: protocol.NewDefaultCatalog(), Parameters: protocol.NewDefaultParameters()}
+	n.genesis = &protocol.Genesis{
+		ChainID: testChainID, Catalog: protocol.NewDefaultCatalog(), Parameters: protocol.NewDefaultParameters(),
+	}
 	n.genesis.Parameters[protocol.SignersMin] = uint64(min(nodeCount, 25))
 	n.genesis.Parameters[protocol.UnbondingBlocks] = 30
 	for range nodeCount {
 		node := n.addNode()
-		n.genesis.Operators = append(n.genesis.Operators, protocol.GenesisOperator{Owner: node.owner, SigningKey: node.key.PublicKey(), Bond: testBond})
+		n.genesis.Operators = append(n.genesis.Operators, protocol.GenesisOperator{
+			Owner: node.owner, SigningKey: node.key.PublicKey(), Bond: testBond,
+		})
 	}
 	n.Registry = NewRegistry(n.genesis)
 	n.openBlock()
@@ -65,7 +69,9 @@ func newNetwork(t testing.TB, nodeCount int) *network {
 
 func (n *network) addNode() *testNode {
 	index := len(n.nodes)
-	node := &testNode{owner: ledger.Address{1, byte(index >> 8), byte(index)}, key: ledger.NewPrivateKey(ledger.Seed{byte(index >> 8), byte(index)})}
+	node := &testNode{owner: ledger.Address{1, byte(index >> 8), byte(index)}, key: ledger.NewPrivateKey(ledger.Seed{
+		byte(index >> 8), byte(index),
+	})}
 	n.balances.Credit(node.owner, bondAsset, 10*testBond)
 	n.nodes = append(n.nodes, node)
 	return node

@@ -56,7 +56,8 @@ func TestVoteNeedsThresholdAndActivatesAtItsHeight(t *testing.T) {
 	}
 	for _, expected := range []uint64{20, 20, 5, 5} {
 		n.advanceBlocks(1)
-		if parameters := n.Parameters(); parameters[protocol.TakerFeeBasisPoints] != expected || parameters[protocol.MakerFeeBasisPoints] != 10 {
+		if parameters := n.Parameters(); parameters[protocol.TakerFeeBasisPoints] != expected ||
+			parameters[protocol.MakerFeeBasisPoints] != 10 {
 			t.Errorf("block %d has parameters %v, expected fees 10 and %d", n.Height(), parameters, expected)
 		}
 	}
@@ -64,7 +65,9 @@ func TestVoteNeedsThresholdAndActivatesAtItsHeight(t *testing.T) {
 
 func TestUnknownRulesVersionStopsAtItsHeight(t *testing.T) {
 	n := newNetwork(t, 3)
-	n.applyAsOwners(n.nodes, protocol.Vote{Parameter: protocol.RulesVersion, Value: protocol.SupportedRulesVersion + 1, ActivationHeight: 5})
+	n.applyAsOwners(n.nodes, protocol.Vote{
+		Parameter: protocol.RulesVersion, Value: protocol.SupportedRulesVersion + 1, ActivationHeight: 5,
+	})
 	n.advanceBlocks(3)
 	n.closeBlock()
 	if _, err := n.BeginBlock(computeTestHash(4)); !errors.Is(err, ErrUpgradeRequired) {
@@ -137,7 +140,8 @@ func TestRandomOperationsKeepInvariants(t *testing.T) {
 			n.fees[bondAsset], supply = 7, supply+7
 			n.closeBlock()
 			encodings[n.Registry] = n.AppendTo(nil)
-			if set := n.Sealing(); set.Authority.Validate() != nil || uint64(len(set.Members)) < n.parameters[protocol.SignersMin] {
+			if set := n.Sealing(); set.Authority.Validate() != nil ||
+				uint64(len(set.Members)) < n.parameters[protocol.SignersMin] {
 				random.Fatalf("invalid set %+v", set)
 			}
 			n.openBlock()
@@ -156,7 +160,8 @@ func TestRandomOperationsKeepInvariants(t *testing.T) {
 			if !bytes.Equal(registry.AppendTo(nil), encoded) {
 				random.Fatalf("a later block modified the registry of block %d", registry.height)
 			}
-			if reader := codec.NewReader(encoded); ReadRegistry(reader, n.genesis).ComputeHash() != registry.ComputeHash() || reader.Finish() != nil {
+			if reader := codec.NewReader(encoded); ReadRegistry(reader, n.genesis).ComputeHash() != registry.ComputeHash() ||
+				reader.Finish() != nil {
 				random.Fatalf("the snapshot of block %d differs; error %v", registry.height, reader.Err())
 			}
 		}

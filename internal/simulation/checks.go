@@ -71,7 +71,8 @@ func (c *checker) checkOutput(p *process, output *replica.Output) {
 		return
 	}
 	if output.ReplayRequired && !c.isTheftAllowed {
-		c.reportViolation("node %d suspects theft or divergence at height %d", p.node.index, p.replica.Chain().Final().Height)
+		c.reportViolation("node %d suspects theft or divergence at height %d",
+			p.node.index, p.replica.Chain().Final().Height)
 	}
 	for _, message := range output.Messages {
 		for _, share := range requireValue(replica.DecodeContent(message.Payload)).Shares {

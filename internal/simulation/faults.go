@@ -222,8 +222,9 @@ func (s *simulation) injectTheft() uint64 {
 	})
 	transfer := ledger.Transfer{To: s.network.Traders[0], Coin: s.network.Ledger.Coins[0].Symbol, Amount: 1}
 	s.ledger.Submit(ledger.SignTransaction(s.network.ChainID, ledger.Transaction{
-		Sender: custody.Address, Sequence: custody.Sequences[protocol.LaneTransfer], AuthorityVersion: custody.AuthorityVersion,
-		Operations: []ledger.Operation{{Transfer: &transfer}},
+		Sender: custody.Address, Sequence: custody.Sequences[protocol.LaneTransfer],
+		AuthorityVersion: custody.AuthorityVersion,
+		Operations:       []ledger.Operation{{Transfer: &transfer}},
 	}, keys...))
 	for range 1 + ledger.FinalityDepth {
 		s.runBlockInterval()

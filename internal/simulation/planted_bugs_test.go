@@ -36,13 +36,18 @@ var plantedBugs = []struct {
 	}},
 	{"no_rollback_on_nodes", `refused a block`, []edit{
 		{"replica/blocks.go", "\tblock, err := r.chain.Apply(",
-			"\tif header, _ := ledger.DecodeHeader(update.Encoded); header.Height <= r.chain.Head().Height { return nil, nil }\n" +
+			"\tif header, _ := ledger.DecodeHeader(update.Encoded); " +
+				"header.Height <= r.chain.Head().Height { return nil, nil }\n" +
 				"\tblock, err := r.chain.Apply("},
 	}},
 	{"no_recovery_round", `liveness: batch`, []edit{{"replica/blocks.go", "r.pool.OpenRecoveryRound(block.BlockHash)", ""}}},
-	{"no_early_shares", `liveness`, []edit{{"cosign/pool.go", "from.early = append(from.early, earlyShare{Share: share})", ""}}},
+	{"no_early_shares", `liveness`, []edit{
+		{"cosign/pool.go", "from.early = append(from.early, earlyShare{Share: share})", ""},
+	}},
 	{"no_signature_verification", `liveness`, []edit{{"cosign/tally.go", "if !isValid {", "if false {"}}},
-	{"signing_while_syncing", `signs while syncing`, []edit{{"replica/output.go", "r.state == Live &&", "r.state != Halted &&"}}},
+	{"signing_while_syncing", `signs while syncing`, []edit{
+		{"replica/output.go", "r.state == Live &&", "r.state != Halted &&"},
+	}},
 }
 
 func TestPlantedBugsAreFound(t *testing.T) {

@@ -106,7 +106,8 @@ func (p *process) applyBlock(update ledger.BlockUpdate) {
 		return
 	}
 	p.nonFinalSnapshot = p.replica.Chain().CaptureSnapshot()
-	if status := p.replica.GetStatus(); status.State == replica.Live && status.LedgerHeight >= block.Height+snapshotLagBlocks {
+	if status := p.replica.GetStatus(); status.State == replica.Live &&
+		status.LedgerHeight >= block.Height+snapshotLagBlocks {
 		if chain := p.loadPeerSnapshot(p.node); chain != nil && chain.Head().Height > block.Height {
 			p.replaceChain(chain)
 		}

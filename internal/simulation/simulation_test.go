@@ -23,7 +23,8 @@ func TestSeedsKeepEveryPromise(t *testing.T) {
 		t.Errorf("seed %d: %s", failure.Seed, strings.Join(failure.Violations, "\n"))
 	}
 	for _, name := range []string{
-		"payouts", "rotations", "fault_fork_drop", "outage_blocks", "batches_required_in_next_block", "batches_required_after_outage",
+		"payouts", "rotations", "fault_fork_drop", "outage_blocks",
+		"batches_required_in_next_block", "batches_required_after_outage",
 	} {
 		if summary.Counts[name] == 0 {
 			t.Errorf("the count of %s is 0, so the seeds did not exercise it", name)
@@ -45,7 +46,8 @@ func TestSameSeedGivesTheSameRun(t *testing.T) {
 func TestRunSeedsStopsWithItsContext(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	if summary, err := RunSeeds(ctx, 1, 1_000_000, Options{}, func() {}); !errors.Is(err, context.Canceled) || summary.SeedCount != 0 {
+	if summary, err := RunSeeds(ctx, 1, 1_000_000, Options{}, func() {}); !errors.Is(err, context.Canceled) ||
+		summary.SeedCount != 0 {
 		t.Errorf("RunSeeds ran %d seeds and returned %v", summary.SeedCount, err)
 	}
 }
