@@ -60,6 +60,9 @@ func (c *Candidate) CountUnverifiedSignatures() int {
 	return len(c.signatures)
 }
 
+// GetMemoryBytes returns the estimated memory of the decoded transaction.
+func (c *Candidate) GetMemoryBytes() int { return c.entry.memoryBytes }
+
 // IsPriority reports whether screening found that the named sender is a priority account.
 func (c *Candidate) IsPriority() bool { return c.isPriority }
 

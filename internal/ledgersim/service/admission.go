@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/kaldera-market/kaldera/internal/httpserve"
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/ledger"
 )
@@ -18,13 +19,25 @@ const (
 	signaturesPerBatchMax = 1024
 )
 
-// submitEncoded offers encoded signed transactions to the mempool in order. It holds the mutex only
-// to screen and to admit them.
-func (p *Producer) submitEncoded(ctx context.Context, transactions [][]byte) ([]ledger.SubmitResult, error) {
-	candidates := make([]ledgersim.Candidate, len(transactions))
+// candidateBytesMax bounds the decoded transactions on their way to the mempool. A body of empty
+// operations grows twentyfold when it is decoded, so the bound on uploads is not enough.
+const candidateBytesMax = 160 << 20
+
+// submitEncoded offers a client's encoded signed transactions to the mempool in order. It holds the
+// mutex only to screen and to admit them.
+func (p *Producer) submitEncoded(ctx context.Context, clientKey string, transactions [][]byte) ([]ledger.SubmitResult, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	memory := p.candidateMemory.Reserve(clientKey, 0, func() { cancel(httpserve.ErrEvicted) })
+	defer memory.Release()
+	candidates, memoryBytes := make([]ledgersim.Candidate, len(transactions)), 0
 	for index, encoded := range transactions {
 		// Without the copy, one small pending transaction would keep its whole request in memory.
 		candidates[index] = ledgersim.DecodeCandidate(p.genesis.ChainID, p.genesis.Coins, slices.Clone(encoded))
+		memoryBytes += candidates[index].GetMemoryBytes()
+		if memory.Resize(memoryBytes); ctx.Err() != nil {
+			return nil, &statusError{context.Cause(ctx), http.StatusServiceUnavailable}
+		}
 	}
 	err := p.useLedger(func() error {
 		p.ledger.ScreenCandidates(candidates)

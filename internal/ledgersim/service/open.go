@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/kaldera-market/kaldera/internal/httpserve"
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/keyfile"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -29,6 +30,8 @@ func Open(directory string, config Config) (*Producer, error) {
 		verifier:  newVerifier(),
 		requests:  newRequestTracker(),
 		snapshots: snapshotWriter{chain: data.chain, logger: config.Logger},
+
+		candidateMemory: httpserve.NewBudget(candidateBytesMax),
 	}
 	if err := producer.loadContents(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open the ledger in %s: %w", directory, err), data.Close())

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kaldera-market/kaldera/internal/httpserve"
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
@@ -24,6 +25,8 @@ type Producer struct {
 	indexer   *indexer
 	verifier  *verifier
 	requests  *requestTracker
+
+	candidateMemory *httpserve.Budget
 
 	// mutex guards the fields below.
 	mutex     sync.Mutex

@@ -55,7 +55,7 @@ func (p *Producer) newSubmissionHandler() http.HandlerFunc {
 			writeError(writer, newBadRequest(err))
 			return
 		}
-		results, err := p.submitEncoded(request.Context(), transactions)
+		results, err := p.submitEncoded(request.Context(), p.config.Limits.getClientKey(request), transactions)
 		writeBytes(writer, ledgerapi.EncodeResults(results), err)
 	}
 }
