@@ -115,6 +115,28 @@ func BenchmarkStore(b *testing.B) {
 	}
 }
 
+// BenchmarkIndexBlock times the steps between a block's events and its being readable.
+func BenchmarkIndexBlock(b *testing.B) {
+	random, eviction := rand.NewChaCha8([32]byte{}), &event.Block{Source: new(ledger.Block)}
+	for sequence := range uint64(20_000) {
+		refund := event.QueuedPayout{Cause: event.NoCause}
+		_, _ = random.Read(refund.Owner[:])
+		_, _ = random.Read(refund.ID[:])
+		eviction.Queued = append(eviction.Queued, refund)
+		eviction.Orders = append(eviction.Orders,
+			event.Order{Cause: event.NoCause, Owner: refund.Owner, Status: event.OrderCancelled, Sequence: sequence})
+	}
+	replacement, genesis := newReplacementBlock(rand.New(random), 1, 30_000), replaytest.NewGenesis(1, 0)
+	for name, block := range map[string]*event.Block{"eviction": eviction, "replacement": replacement} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				extractor := newExtractor(genesis, block)
+				indexBlock(extractor, extractor.extractRecords())
+			}
+		})
+	}
+}
+
 // measureLookup returns the mean time to search for a random transaction id, which no cache has.
 func measureLookup(b *testing.B, store *Store, random *rand.Rand) time.Duration {
 	const lookupCount = 2000

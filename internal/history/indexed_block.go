@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"math/bits"
 	"slices"
 	"sync/atomic"
 
@@ -63,13 +64,39 @@ func indexBlock(e extractor, records *Records) *indexedBlock {
 		Block: records.Block, parent: records.Parent,
 		arena: builder.buffer, entries: builder.entries, candles: summarizeTrades(records.Trades),
 	}
-	slices.SortFunc(block.entries, func(a, b entry) int {
-		if a.keyPrefix != b.keyPrefix {
-			return cmp.Compare(a.keyPrefix, b.keyPrefix)
-		}
-		return bytes.Compare(block.getKey(a), block.getKey(b))
-	})
+	block.sortEntries()
 	return block
+}
+
+// sortEntries sorts the entries by key. Subjects are mostly hashes, so a counting sort by their first bits
+// leaves a large block with few comparisons to make (journal/history-store.md).
+func (b *indexedBlock) sortEntries() {
+	compareEntries := func(x, y entry) int {
+		if x.keyPrefix != y.keyPrefix {
+			return cmp.Compare(x.keyPrefix, y.keyPrefix)
+		}
+		return bytes.Compare(b.getKey(x), b.getKey(y))
+	}
+	// A bucket is the table byte and subjectBits more, which makes about one bucket for every four entries.
+	subjectBits := max(0, bits.Len(uint(len(b.entries)))-8)
+	shift, offsets := 56-subjectBits, make([]int32, int(classCount)<<(4+subjectBits)+1)
+	for _, e := range b.entries {
+		offsets[e.keyPrefix>>shift+1]++
+	}
+	for bucket := 1; bucket < len(offsets); bucket++ {
+		offsets[bucket] += offsets[bucket-1]
+	}
+	sorted := make([]entry, len(b.entries))
+	for _, e := range b.entries {
+		sorted[offsets[e.keyPrefix>>shift]] = e
+		offsets[e.keyPrefix>>shift]++
+	}
+	var start int32
+	for _, end := range offsets {
+		slices.SortFunc(sorted[start:end], compareEntries)
+		start = end
+	}
+	b.entries = sorted
 }
 
 type indexBuilder struct {
@@ -99,15 +126,8 @@ func (b *indexBuilder) addForBothOwners(t table, first, second ledger.Address, p
 
 // countEntriesMax bounds the entries of all tables but those of transactions.
 func (r *Records) countEntriesMax() int {
-	count := 1 + len(
-		r.Trades,
-	) + len(
-		r.Fills,
-	) + len(
-		r.Paid,
-	) + len(
-		r.Rejections,
-	) + 2*(len(r.Deposits)+len(r.TokenTransfers)+len(r.Queued))
+	count := 1 + len(r.Trades) + len(r.Fills) + len(r.Paid) + len(r.Rejections) +
+		2*(len(r.Deposits)+len(r.TokenTransfers)+len(r.Queued))
 	for index := range r.Orders {
 		if r.Orders[index].Status != event.OrderOpen {
 			count += 2

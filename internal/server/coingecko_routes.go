@@ -53,13 +53,10 @@ func (s *Server) listCoinGeckoTickers(ctx context.Context, input *HeightInput) (
 			LastPrice:      cmp.Or(ticker.Last, "0"),
 			BaseVolume:     ticker.Volume,
 			TargetVolume:   ticker.CoinVolume,
-			Bid: cmp.Or(
-				ticker.Bid,
-				"0",
-			),
-			Ask:  cmp.Or(ticker.Ask, "0"),
-			High: cmp.Or(ticker.High, "0"),
-			Low:  cmp.Or(ticker.Low, "0"),
+			Bid:            cmp.Or(ticker.Bid, "0"),
+			Ask:            cmp.Or(ticker.Ask, "0"),
+			High:           cmp.Or(ticker.High, "0"),
+			Low:            cmp.Or(ticker.Low, "0"),
 		})
 	}
 	return tickers, err

@@ -181,16 +181,8 @@ func decodeResponse[T any](n *testNode, response testResponse, expectedStatusCod
 	}
 	schemas, result := n.server.api.OpenAPI().Components.Schemas, new(huma.ValidateResult)
 	schema := schemas.Schema(reflect.TypeFor[T](), false, "")
-	if huma.Validate(
-		schemas,
-		schema,
-		huma.NewPathBuffer(nil, 0),
-		huma.ModeReadFromServer,
-		untyped,
-		result,
-	); len(
-		result.Errors,
-	) > 0 {
+	huma.Validate(schemas, schema, huma.NewPathBuffer(nil, 0), huma.ModeReadFromServer, untyped, result)
+	if len(result.Errors) > 0 {
 		n.t.Fatalf("response %s violates its schema: %v", response.body, result.Errors)
 	}
 	return decoded

@@ -55,13 +55,8 @@ func TestOversizedOrMalformedSubmissionIsRefused(t *testing.T) {
 // countAdmitted sends requests until one is rate limited.
 func (n *testNode) countAdmitted(path, forwardedFor string) (count int) {
 	for ; count < 2*costMax; count++ {
-		if response := n.sendRequest(
-			http.MethodGet,
-			path,
-			"",
-			"X-Forwarded-For",
-			forwardedFor,
-		); response.statusCode == http.StatusTooManyRequests {
+		response := n.sendRequest(http.MethodGet, path, "", "X-Forwarded-For", forwardedFor)
+		if response.statusCode == http.StatusTooManyRequests {
 			n.expectRefusal(response, http.StatusTooManyRequests, api.CodeRateLimited, "retry after")
 			expectEqual(n.t, response.header.Get("Retry-After"), "1")
 			break

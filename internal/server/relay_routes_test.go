@@ -58,11 +58,8 @@ func TestNodeURLIsEnoughToFundSubmitAndTrack(t *testing.T) {
 		Lane:       protocol.LaneData,
 		Operations: protocol.WrapOperations(protocol.CancelOrder{}),
 	}
-	valid, otherChain := ledger.SignTransaction(
-		replaytest.ChainID,
-		transaction,
-		replaytest.TraderKey(0),
-	), ledger.SignTransaction("other", transaction)
+	valid := ledger.SignTransaction(replaytest.ChainID, transaction, replaytest.TraderKey(0))
+	otherChain := ledger.SignTransaction("other", transaction)
 	request := api.SubmitRequest{Transactions: [][]byte{valid.Encode(), otherChain.Encode()}}
 	results := decodeResponse[api.SubmitResponse](n, n.postJSON("/v1/transactions", request), http.StatusOK).Results
 	expectEqual(t, []ledger.SubmitCode{results[0].Code, results[1].Code},

@@ -110,19 +110,8 @@ func (b *block) renderAccountEvents(owner ledger.Address) *api.AccountEvents {
 		Payouts:        append(paid, renderSelected(b.Queued, b.accounts.queued[owner], b.renderer.RenderQueuedPayout)...),
 		Rejections:     renderSelected(b.Rejections, b.accounts.rejections[owner], b.renderer.RenderRejection),
 	}
-	if len(
-		events.Orders,
-	)+len(
-		events.Fills,
-	)+len(
-		events.Deposits,
-	)+len(
-		events.TokenTransfers,
-	)+len(
-		events.Payouts,
-	)+len(
-		events.Rejections,
-	) == 0 {
+	if len(events.Orders)+len(events.Fills)+len(events.Deposits)+len(events.TokenTransfers)+
+		len(events.Payouts)+len(events.Rejections) == 0 {
 		return nil
 	}
 	return new(events)
