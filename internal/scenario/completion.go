@@ -32,6 +32,7 @@ func (r *runner) completeReport(ctx context.Context) error {
 	r.report.SkippedLineCount, r.report.SkippedLines = r.submitter.countSkippedLines(), r.submitter.skipDescriptions
 	r.report.ResubmittedCount = r.submitter.sender.GetStats().ResubmittedCount
 	r.separateInjectedTheft()
+	r.separateAdmissionRejections()
 	r.evaluateExpectations()
 
 	r.crashMutex.Lock()

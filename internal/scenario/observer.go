@@ -27,6 +27,8 @@ type observer struct {
 	eventCount int
 	// recentBatches holds the latest executed batches, oldest first.
 	recentBatches []executedBatch
+	// admissionRejections has one entry for each block, starting with block 1.
+	admissionRejections [][]protocol.Reason
 }
 
 // executedBatch is a batch together with the keys whose signatures the ledger accepted for it.
@@ -59,6 +61,7 @@ func (o *observer) applyBlock(ctx context.Context, height uint64) ([]executedBat
 	for _, batch := range slices.Concat(events.Sealed, events.Executed) {
 		o.eventCount += len(batch.Payouts)
 	}
+	o.admissionRejections = append(o.admissionRejections[:height-1], listAdmissionRejections(events))
 	executed := o.listExecutedBatches(events)
 	kept := slices.DeleteFunc(o.recentBatches, func(batch executedBatch) bool { return batch.height >= height })
 	o.recentBatches = slices.Concat(kept[max(0, len(kept)-recentBatchCountMax):], executed)

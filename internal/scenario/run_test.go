@@ -100,6 +100,17 @@ func TestLinesLandInTheirBlocks(t *testing.T) {
 	}
 }
 
+func TestRejectionsCountOnlyTheLinesOfTheTrace(t *testing.T) {
+	report, _ := runScenario(t, 0, saveTrace(t, `{"block":1,"op":"bond","node":1,"amount":"1"}
+{"block":1,"op":"bond","node":2,"amount":"1"}
+{"block":1,"op":"cancel","trader":0,"id":1}`))
+	// Node 1 approves node 2 before it is a signer itself.
+	expected := []map[string]int{{"unknown_order": 1}, {"not_signer": 1}}
+	if diff := cmp.Diff(expected, []map[string]int{report.Rejections, report.AdmissionRejections}); diff != "" {
+		t.Error(diff)
+	}
+}
+
 func TestTracesMeetTheirExpectations(t *testing.T) {
 	for _, arguments := range [][]string{
 		{"testdata/faults.jsonl"},
