@@ -60,11 +60,17 @@ func TestRevertAndReadRestoreEveryIndexAndTheNextSlot(t *testing.T) {
 		modifyRandomly(reverted, random, 1, rapid.IntRange(0, 500).Draw(t, "kept count"))
 		indexes, root, nextSlot := listIndexes(reverted), reverted.ComputeRoot(), reverted.allocator.findLowestEmpty()
 
+		snapshot := reverted.CaptureSnapshot(rapid.IntRange(1, 50).Draw(t, "slots per part"))
 		reverted.StartUndoLog(&second)
 		modifyRandomly(reverted, random, 1_000, rapid.IntRange(0, 500).Draw(t, "reverted count"))
 		reverted.ComputeRoot()
+		snapshot.TrackModifications(&second)
+		var encoded []byte
+		for part := range snapshot.CountParts() {
+			encoded = snapshot.AppendPart(encoded, part)
+		}
 		reverted.Revert(&second, 0)
-		reader := codec.NewReader(reverted.CaptureSnapshot().AppendTo(nil))
+		reader := codec.NewReader(encoded)
 		decoded := Read(reader, testAccountCount, testMarketCount)
 		if err := reader.Finish(); err != nil {
 			t.Fatal(err)

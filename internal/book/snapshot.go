@@ -8,34 +8,45 @@ import (
 	"github.com/kaldera-market/kaldera/internal/dense"
 )
 
-// Snapshot is a copy of the slots of a Book. It shares no memory with the Book.
+// Snapshot is a view of the slots of a Book as they were at CaptureSnapshot, up to the last order.
 type Snapshot struct {
-	slots []Order
+	slots *dense.View[node, Order]
 }
 
-// CaptureSnapshot copies the slots.
-func (b *Book) CaptureSnapshot() Snapshot {
-	return Snapshot{dense.CopyField(&b.nodes, func(node *node) Order { return node.Order })}
-}
-
-// CountSlots returns the number of slots, empty ones included.
-func (s Snapshot) CountSlots() int { return len(s.slots) }
-
-// AppendTo appends the encoding of s: every slot after NoSlot up to the last order. An empty slot
-// is written in full, so that the memory that Read allocates is proportional to its input.
-func (s Snapshot) AppendTo(buffer []byte) []byte {
-	lastSlot := len(s.slots) - 1
-	for lastSlot > 0 && s.slots[lastSlot].isEmpty() {
+// CaptureSnapshot returns a Snapshot that is encoded in parts of slotsPerPart slots.
+func (b *Book) CaptureSnapshot(slotsPerPart int) Snapshot {
+	lastSlot := Slot(b.nodes.Len() - 1)
+	for lastSlot != NoSlot && b.Get(lastSlot).isEmpty() {
 		lastSlot--
 	}
-	buffer = codec.AppendCount(buffer, lastSlot)
-	for slot := 1; slot <= lastSlot; slot++ {
-		buffer = s.slots[slot].appendTo(buffer)
+	return Snapshot{dense.NewView(&b.nodes, int(lastSlot)+1, slotsPerPart, func(node *node) Order { return node.Order })}
+}
+
+// TrackModifications must be given every log since the capture, oldest first, before AppendPart.
+func (s Snapshot) TrackModifications(log *UndoLog) {
+	for index := range log.entries {
+		entry := &log.entries[index]
+		s.slots.RecordPrevious(int(entry.slot), entry.previous.Order)
+	}
+}
+
+// CountParts returns the number of parts of the encoding.
+func (s Snapshot) CountParts() int { return s.slots.CountParts() }
+
+// AppendPart reads the Book and appends one part of the encoding: a count and every slot after NoSlot.
+// An empty slot is written in full, so that the memory that Read allocates is proportional to its input.
+func (s Snapshot) AppendPart(buffer []byte, part int) []byte {
+	orders := s.slots.ReadPart(part)
+	if part == 0 {
+		buffer, orders = codec.AppendCount(buffer, s.slots.Len()-1), orders[NoSlot+1:]
+	}
+	for index := range orders {
+		buffer = orders[index].appendTo(buffer)
 	}
 	return buffer
 }
 
-// Read decodes the result of Snapshot.AppendTo and rebuilds every index. It reports errors through
+// Read decodes the parts of a Snapshot and rebuilds every index. It reports errors through
 // reader, and the result is then unusable.
 func Read(reader *codec.Reader, accountCount, marketCount int) *Book {
 	type sequencedSlot struct {

@@ -34,15 +34,3 @@ func (a *Array[T]) Truncate(length int) {
 		*a.At(a.length - 1) = zero
 	}
 }
-
-// CopyField returns the result of getField for each element of array. It uses every core, because
-// the page faults of the new memory take longer than the copying.
-func CopyField[T, Field any](array *Array[T], getField func(*T) Field) []Field {
-	fields := make([]Field, array.length)
-	ProcessInParallel(len(fields), 16*chunkLength, func(first, end int) {
-		for index := first; index < end; index++ {
-			fields[index] = getField(array.At(index))
-		}
-	})
-	return fields
-}

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"math"
 	"math/big"
+	"slices"
+	"sync"
 
 	"github.com/kaldera-market/kaldera/internal/event"
 	"github.com/kaldera-market/kaldera/internal/exchange"
@@ -28,6 +30,7 @@ type testNetwork struct {
 	chain   *replay.Chain
 	// observations has one entry for each height of the current branch.
 	observations []observation
+	snapshots    []capturedSnapshot
 }
 
 // observation is what an outsider knows after a block from the ledger and from the level events.
@@ -202,12 +205,34 @@ func (n *testNetwork) checkBooks(observed observation) {
 // the incremental one.
 func (n *testNetwork) checkSnapshot() {
 	n.t.Helper()
-	encoded := n.chain.CaptureSnapshot().Encode()
+	encoded := n.chain.State().EncodeSnapshot()
 	restored, err := exchange.Restore(n.genesis, encoded)
 	if err != nil {
 		n.t.Fatalf("%v", err)
 	}
-	if !bytes.Equal(restored.CaptureSnapshot().Encode(), encoded) || restored.GetExposure() != n.chain.State().GetExposure() {
+	if !bytes.Equal(restored.EncodeSnapshot(), encoded) || restored.GetExposure() != n.chain.State().GetExposure() {
 		n.t.Fatalf("state at height %d changed in a snapshot round trip", n.Height())
+	}
+	n.checkEarlierSnapshots()
+	n.snapshots = append(n.snapshots, capturedSnapshot{n.chain.State().CaptureSnapshot(), encoded})
+}
+
+// capturedSnapshot is a snapshot and the encoding of the state at the time of its capture.
+type capturedSnapshot struct {
+	*exchange.Snapshot
+	expected []byte
+}
+
+// checkEarlierSnapshots checks that the latest block changed no snapshot of a recent ancestor.
+func (n *testNetwork) checkEarlierSnapshots() {
+	n.t.Helper()
+	n.snapshots = slices.DeleteFunc(n.snapshots, func(captured capturedSnapshot) bool {
+		return captured.Checkpoint.Height >= n.Height() || captured.Checkpoint.Height+2*ledger.FinalityDepth < n.Height()
+	})
+	for _, captured := range n.snapshots {
+		var actual bytes.Buffer
+		if err := captured.EncodeTo(&actual, new(sync.Mutex)); err != nil || !bytes.Equal(actual.Bytes(), captured.expected) {
+			n.t.Fatalf("block %d changed the snapshot of height %d; the error is %v", n.Height(), captured.Checkpoint.Height, err)
+		}
 	}
 }

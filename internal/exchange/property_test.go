@@ -184,7 +184,7 @@ func checkOtherNodesAgree(t *rapid.T, network *testNetwork) {
 			t.Fatalf("second node is at %+v with error %v, expected %+v", chain.Head(), err, expected)
 		}
 		if height == restartHeight {
-			chain, err = replay.Restore(network.genesis, chain.CaptureSnapshot().Encode())
+			chain, err = replay.Restore(network.genesis, chain.State().EncodeSnapshot())
 		}
 	}
 	if err != nil {

@@ -1,7 +1,10 @@
 package exchange_test
 
 import (
+	"bytes"
+	"io"
 	"slices"
+	"sync"
 	"testing"
 	"unicode/utf8"
 
@@ -33,7 +36,7 @@ func newPopulatedNetwork(t testingT) *testNetwork {
 func TestStateHashCoversEveryBitOfASnapshot(t *testing.T) {
 	network := newPopulatedNetwork(t)
 	network.applyBlock(network.NewTransaction(network.genesis.Custody.Address, ledger.Operation{})) // Adds theft evidence.
-	encoded := network.chain.CaptureSnapshot().Encode()
+	encoded := network.chain.State().EncodeSnapshot()
 	for bit := range 8 * len(encoded) {
 		modified := slices.Clone(encoded)
 		modified[bit/8] ^= 1 << (bit % 8)
@@ -46,28 +49,62 @@ func TestStateHashCoversEveryBitOfASnapshot(t *testing.T) {
 func TestRestoreRefusesASnapshotOfAnotherGenesis(t *testing.T) {
 	network, other := newPopulatedNetwork(t), replaytest.NewGenesis(2, 2)
 	other.Markets[0].LotSize++
-	if _, err := exchange.Restore(other, network.chain.CaptureSnapshot().Encode()); err == nil {
+	if _, err := exchange.Restore(other, network.chain.State().EncodeSnapshot()); err == nil {
 		t.Error("Restore accepted the snapshot")
 	}
 }
 
-func TestCapturedSnapshotIsIndependentOfLaterBlocks(t *testing.T) {
-	network := newPopulatedNetwork(t)
-	captured, expected := network.chain.CaptureSnapshot(), network.chain.CaptureSnapshot().Encode()
-	result := make(chan []byte)
-	go func() { result <- captured.Encode() }()
-	network.applyBlock(append(network.includeOutstandingBatches(), network.NewOperations(alice, protocol.CancelAll{}))...)
-	if !slices.Equal(<-result, expected) || !slices.Equal(captured.Encode(), expected) {
-		t.Error("a later block changed the captured snapshot")
+// blockApplyingLock applies a block each time that EncodeTo is about to read a part, and does not track it.
+type blockApplyingLock struct{ applyBlock func() }
+
+func (l blockApplyingLock) Lock() { l.applyBlock() }
+func (blockApplyingLock) Unlock() {}
+
+func TestSnapshotIsIndependentOfBlocksBetweenItsParts(t *testing.T) {
+	const extraAccountCount = 5_000
+	genesis := replaytest.NewGenesis(2, 2)
+	for index := range extraAccountCount {
+		genesis.Allocations = append(genesis.Allocations, protocol.Allocation{
+			Owner: ledger.Address{1, byte(index), byte(index >> 8)}, Balances: genesis.Allocations[0].Balances,
+		})
 	}
-	if claimed, err := exchange.DecodeSnapshotCheckpoint(expected[:128]); err != nil || claimed != captured.Checkpoint {
-		t.Errorf("claimed checkpoint is %+v with error %v, expected %+v", claimed, err, captured.Checkpoint)
+	network := newTestNetwork(t, genesis)
+	captured, expected := network.chain.State().CaptureSnapshot(), network.chain.State().EncodeSnapshot()
+	var actual bytes.Buffer
+	err := captured.EncodeTo(&actual, blockApplyingLock{func() {
+		operations := []protocol.Operation{
+			protocol.PlaceOrder{ID: network.Height(), Side: protocol.Sell, Price: 5 * unit, Quantity: unit},
+			protocol.TransferToken{Asset: replaytest.KAL, Amount: unit, To: ledger.Address{2, byte(network.Height())}},
+		}
+		for index := 1; index < len(genesis.Allocations); index += 1_000 {
+			operations = append(operations, protocol.TransferToken{Asset: replaytest.KAL, Amount: unit, To: genesis.Allocations[index].Owner})
+		}
+		network.applyBlock(network.NewOperations(alice, operations...))
+	}})
+	if err != nil || !bytes.Equal(actual.Bytes(), expected) {
+		t.Errorf("later blocks changed the snapshot; the error is %v", err)
+	}
+}
+
+func TestSnapshotFailsAfterAnUntrackedBlockAndAfterAForkOfItsBlock(t *testing.T) {
+	for _, forkDepth := range []int{0, 1} {
+		network := newPopulatedNetwork(t)
+		captured := network.chain.State().CaptureSnapshot()
+		if forkDepth > 0 {
+			network.Fork(forkDepth)
+		} else {
+			network.applyBlock()
+		}
+		network.applyBlock()
+		if err := captured.EncodeTo(io.Discard, new(sync.Mutex)); err == nil {
+			t.Errorf("EncodeTo succeeded with fork depth %d", forkDepth)
+		}
 	}
 }
 
 func FuzzRestore(f *testing.F) {
 	network := newPopulatedNetwork(f)
-	original := network.chain.CaptureSnapshot().Encode()
+	original := network.chain.State().EncodeSnapshot()
 	f.Add(original)
 	f.Add(original[:len(original)/2])
 	f.Fuzz(func(t *testing.T, encoded []byte) {

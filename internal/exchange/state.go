@@ -76,10 +76,14 @@ func newEmptyState(genesis *protocol.Genesis) *State {
 	}
 }
 
+func (s *State) getUndoRecord(height uint64) *undoRecord {
+	return &s.undoRecords[height%ledger.FinalityDepth]
+}
+
 // startUndoRecord begins the record of the next block. It reuses the memory of the record whose
 // block the next one makes final.
 func (s *State) startUndoRecord() *undoRecord {
-	record := &s.undoRecords[(s.checkpoint.Height+1)%ledger.FinalityDepth]
+	record := s.getUndoRecord(s.checkpoint.Height + 1)
 	record.summary, record.accountCount, record.outbox = s.summary, s.accounts.count(), s.outbox.BeginBlock()
 	s.accounts.startUndoLog(&record.balances)
 	s.book.StartUndoLog(&record.orders)
@@ -93,7 +97,7 @@ func (s *State) Rollback() {
 		panic("exchange: Rollback of a final block")
 	}
 	s.undoDepth--
-	record := &s.undoRecords[s.checkpoint.Height%ledger.FinalityDepth]
+	record := s.getUndoRecord(s.checkpoint.Height)
 	s.book.Revert(&record.orders, 0)
 	s.book.DrainLevelChanges()
 	s.accounts.revert(&record.balances, 0, record.accountCount)

@@ -140,6 +140,7 @@ func (n *node) createServices() (err error) {
 	n.snapshots = snapshot.NewService(n.store, snapshot.Options{
 		IntervalBlocks:     n.Config.Snapshot.IntervalBlocks,
 		IntervalOperations: n.Config.Snapshot.IntervalOperations,
+		ChainLock:          n.chainMutex.RLocker(),
 		HandleSaved:        func() { n.runStep(n.announceSnapshots) },
 		FilterChunk:        n.faults.FilterSnapshotChunk,
 	})

@@ -3,9 +3,11 @@ package replay_test
 import (
 	"encoding/binary"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"runtime/debug"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/kaldera-market/kaldera/internal/event"
@@ -106,17 +108,19 @@ func BenchmarkMillionOrders(b *testing.B) {
 			b.StopTimer()
 			debug.FreeOSMemory() // The worst case: every page of the copy faults.
 			b.StartTimer()
-			c.CaptureSnapshot()
+			c.State().CaptureSnapshot()
 		}
 	})
-	snapshot := c.CaptureSnapshot()
+	snapshot := c.State().CaptureSnapshot()
 	b.Run("snapshot_encode", func(b *testing.B) {
 		for b.Loop() {
-			b.SetBytes(int64(len(snapshot.Encode())))
+			if err := snapshot.EncodeTo(io.Discard, new(sync.Mutex)); err != nil {
+				b.Fatal(err)
+			}
 		}
 	})
 	b.Run("snapshot_restore", func(b *testing.B) {
-		encoded := snapshot.Encode()
+		encoded := c.State().EncodeSnapshot()
 		for b.Loop() {
 			if _, err := replay.Restore(c.Genesis(), encoded); err != nil {
 				b.Fatal(err)

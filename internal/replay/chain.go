@@ -151,6 +151,3 @@ func (c *Chain) State() *exchange.State { return c.state }
 
 // Genesis returns the genesis of the chain, which the caller must not modify.
 func (c *Chain) Genesis() *protocol.Genesis { return c.genesis }
-
-// CaptureSnapshot copies the state at the head. The copy is fit for Restore once that block is final.
-func (c *Chain) CaptureSnapshot() *exchange.Snapshot { return c.state.CaptureSnapshot() }

@@ -24,11 +24,11 @@ func newChain(t testing.TB) (*replay.Chain, *replaytest.Producer) {
 // checkApply also checks that a block that is refused changes nothing.
 func checkApply(t *testing.T, chain *replay.Chain, encoded []byte, expected error) {
 	t.Helper()
-	snapshot, final := chain.CaptureSnapshot().Encode(), chain.Final()
+	snapshot, final := chain.State().EncodeSnapshot(), chain.Final()
 	if _, err := chain.Apply(encoded); !errors.Is(err, expected) {
 		t.Fatalf("Apply returned %v, expected %v", err, expected)
 	}
-	if expected != nil && (!slices.Equal(chain.CaptureSnapshot().Encode(), snapshot) || chain.Final() != final) {
+	if expected != nil && (!slices.Equal(chain.State().EncodeSnapshot(), snapshot) || chain.Final() != final) {
 		t.Fatalf("a block refused with %q changed the chain", expected)
 	}
 }
@@ -90,7 +90,7 @@ func TestApplyFollowsForksOfNonFinalBlocksOnly(t *testing.T) {
 func TestRestoredBlockIsFinal(t *testing.T) {
 	chain, producer := newChain(t)
 	checkApply(t, chain, producer.Produce(), nil)
-	restored, err := replay.Restore(chain.Genesis(), chain.CaptureSnapshot().Encode())
+	restored, err := replay.Restore(chain.Genesis(), chain.State().EncodeSnapshot())
 	if err != nil || restored.Final() != chain.Head() {
 		t.Fatalf("Restore failed or has another final block: %v", err)
 	}

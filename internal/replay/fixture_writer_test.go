@@ -28,7 +28,7 @@ func TestWriteFixtures(t *testing.T) {
 	}
 	writer := &fixtureWriter{Producer: replaytest.NewProducer(genesis), t: t, chain: chain}
 	writer.recordTrading()
-	snapshot := chain.CaptureSnapshot().Encode()
+	snapshot := chain.State().EncodeSnapshot()
 	writer.recordFailures()
 
 	if err := keyfile.Save(filepath.Join(*fixtureOutputDirectory, "signing-key.json"), replaytest.SigningKey(0)); err != nil {

@@ -3,7 +3,6 @@ package simulation
 import (
 	"slices"
 
-	"github.com/kaldera-market/kaldera/internal/exchange"
 	"github.com/kaldera-market/kaldera/internal/replay"
 	"github.com/kaldera-market/kaldera/internal/replica"
 	"github.com/kaldera-market/kaldera/internal/replica/faulty"
@@ -16,7 +15,7 @@ type node struct {
 	index int
 	keys  []*ledger.PrivateKey
 	// snapshots is the disk, oldest first.
-	snapshots []*exchange.Snapshot
+	snapshots []savedSnapshot
 	// process is nil after a crash.
 	process *process
 	nodeFaults
@@ -30,11 +29,16 @@ type nodeFaults struct {
 	isLedgerCutOff bool
 }
 
+type savedSnapshot struct {
+	protocol.Checkpoint
+	encoded []byte
+}
+
 // startProcess starts a node from its newest snapshot, or else from a peer's, or else from genesis.
 func (s *simulation) startProcess(node *node) {
 	var chain *replay.Chain
 	if len(node.snapshots) > 0 {
-		chain = requireValue(replay.Restore(s.network.Exchange, node.snapshots[len(node.snapshots)-1].Encode()))
+		chain = requireValue(replay.Restore(s.network.Exchange, node.snapshots[len(node.snapshots)-1].encoded))
 	} else if chain = s.loadPeerSnapshot(node); chain == nil {
 		chain = requireValue(replay.New(s.network.Exchange))
 	}
@@ -68,7 +72,7 @@ func (s *simulation) loadPeerSnapshot(loader *node) *replay.Chain {
 	if len(offered) == 0 {
 		return nil
 	}
-	chain := requireValue(replay.Restore(s.network.Exchange, offered[len(offered)-1].Encode()))
+	chain := requireValue(replay.Restore(s.network.Exchange, offered[len(offered)-1].encoded))
 	var attestations []protocol.Attestation
 	for _, peer := range peers {
 		attestations = append(attestations, peer.process.replica.SignAttestations(chain.Head().Height)...)

@@ -1,8 +1,10 @@
 package simulation
 
 import (
+	"bytes"
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/kaldera-market/kaldera/internal/exchange"
 	"github.com/kaldera-market/kaldera/internal/replay"
@@ -102,10 +104,16 @@ func (p *process) applyBlock(update ledger.BlockUpdate) {
 		p.reportViolation("node %d refused a block of the ledger: %v", p.node.index, err)
 	}
 	p.updateIdentity()
+	if p.nonFinalSnapshot != nil {
+		p.nonFinalSnapshot.TrackBlock()
+	}
 	if block == nil || block.Height%snapshotIntervalBlocks != 0 || p.isCorrupt {
 		return
 	}
-	p.nonFinalSnapshot = p.replica.Chain().CaptureSnapshot()
+	if p.nonFinalSnapshot != nil {
+		p.nonFinalSnapshot.TrackBlock()
+	}
+	p.nonFinalSnapshot = p.replica.Chain().State().CaptureSnapshot()
 	if status := p.replica.GetStatus(); status.State == replica.Live &&
 		status.LedgerHeight >= block.Height+snapshotLagBlocks {
 		if chain := p.loadPeerSnapshot(p.node); chain != nil && chain.Head().Height > block.Height {
@@ -116,6 +124,12 @@ func (p *process) applyBlock(update ledger.BlockUpdate) {
 
 func (p *process) saveSnapshot(finalized []protocol.Checkpoint) {
 	if p.nonFinalSnapshot != nil && slices.Contains(finalized, p.nonFinalSnapshot.Checkpoint) {
-		p.node.snapshots, p.nonFinalSnapshot = append(p.node.snapshots, p.nonFinalSnapshot), nil
+		var encoded bytes.Buffer
+		if err := p.nonFinalSnapshot.EncodeTo(&encoded, new(sync.Mutex)); err != nil {
+			p.reportViolation("node %d cannot encode a final snapshot: %v", p.node.index, err)
+			return
+		}
+		p.node.snapshots = append(p.node.snapshots, savedSnapshot{p.nonFinalSnapshot.Checkpoint, encoded.Bytes()})
+		p.nonFinalSnapshot = nil
 	}
 }

@@ -71,7 +71,10 @@ func (s *Service) FetchChain(ctx context.Context, request FetchRequest) (*replay
 		}
 		s.Counters.Fetched.Add(1)
 		logger.Info("fetched a snapshot", "bytes", len(state), "download", downloadDuration, "duration", time.Since(start))
-		s.enqueueSave(capture{candidate.checkpoint, func() []byte { return state }})
+		s.enqueueSave(candidate.checkpoint, func(output io.Writer) error {
+			_, err := output.Write(state)
+			return err
+		})
 		return chain, nil
 	}
 	return nil, ErrUnavailable

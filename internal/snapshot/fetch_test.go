@@ -74,7 +74,7 @@ func TestFetchPrefersTheNewestAttestedSnapshotAndSavesIt(t *testing.T) {
 		if expected, _ := current.chain.GetCheckpoint(20); err != nil || chain.Head() != expected {
 			t.Fatalf("fetch returned %v, expected the checkpoint %+v", err, expected)
 		}
-		empty.saveCapture(<-empty.unsaved)
+		empty.saveSnapshot(<-empty.unsaved)
 		openNode(t, empty.store.directory).expectHeights(20)
 	})
 }

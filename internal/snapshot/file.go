@@ -35,10 +35,6 @@ type fileHeader struct {
 	Checksum uint32
 }
 
-func newFileHeader(checkpoint protocol.Checkpoint, state []byte) fileHeader {
-	return fileHeader{fileMagic, formatVersion, checkpoint, uint64(len(state)), crc32.Checksum(state, castagnoli)}
-}
-
 // readFileHeader reads the header of a file of fileBytes bytes.
 func readFileHeader(reader io.Reader, fileBytes int64) (fileHeader, error) {
 	var header fileHeader
@@ -101,21 +97,28 @@ func restoreChain(genesis *protocol.Genesis, expected protocol.Checkpoint, state
 	return chain, nil
 }
 
-// saveFile writes a snapshot file that appears complete or not at all.
-func saveFile(path string, header fileHeader, state []byte) error {
+// saveFile writes a snapshot file that appears complete or not at all, with the state that encode writes.
+func saveFile(path string, checkpoint protocol.Checkpoint, encode func(io.Writer) error) (fileHeader, error) {
+	header := fileHeader{Magic: fileMagic, Version: formatVersion, Checkpoint: checkpoint}
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-		return err
+		return header, err
 	}
 	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)))
 	if err != nil {
-		return err
+		return header, err
 	}
 	defer file.Cleanup() //nolint:errcheck // OpenStore removes a temporary file that remains.
+	state, checksum := io.NewOffsetWriter(file, int64(binary.Size(header))), crc32.New(castagnoli)
+	if err := encode(io.MultiWriter(state, checksum)); err != nil {
+		return header, err
+	}
+	stateBytes, err := state.Seek(0, io.SeekCurrent)
+	if err != nil {
+		return header, err
+	}
+	header.StateBytes, header.Checksum = uint64(stateBytes), checksum.Sum32()
 	if err := binary.Write(file, binary.BigEndian, header); err != nil {
-		return err
+		return header, err
 	}
-	if _, err := file.Write(state); err != nil {
-		return err
-	}
-	return file.CloseAtomicallyReplace()
+	return header, file.CloseAtomicallyReplace()
 }

@@ -28,7 +28,7 @@ func FuzzDecodeMessages(f *testing.F) {
 }
 
 func FuzzReadFileHeader(f *testing.F) {
-	valid, err := binary.Append(nil, binary.BigEndian, newFileHeader(protocol.Checkpoint{Height: 1}, nil))
+	valid, err := binary.Append(nil, binary.BigEndian, fileHeader{Magic: fileMagic, Version: formatVersion})
 	if err != nil {
 		f.Fatal(err)
 	}

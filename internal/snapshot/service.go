@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,6 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/kaldera-market/kaldera/internal/event"
+	"github.com/kaldera-market/kaldera/internal/exchange"
 	"github.com/kaldera-market/kaldera/internal/httpserve"
 	"github.com/kaldera-market/kaldera/internal/replay"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -29,6 +32,8 @@ type Options struct {
 	// A snapshot is due at each multiple of IntervalBlocks, and in each block in which the count of all
 	// operations since genesis passes a multiple of IntervalOperations. Both depend only on the chain.
 	IntervalBlocks, IntervalOperations uint64
+	// ChainLock keeps the chain that ObserveBlock is given from changing. Run holds it for about 0.1 ms at a time.
+	ChainLock sync.Locker
 	// HandleSaved is called after each new snapshot, so that the node sends an announcement.
 	HandleSaved func()
 	// FilterChunk may modify each chunk of a state before it is served. Fault injection uses it.
@@ -53,16 +58,24 @@ type Service struct {
 	requestLimiter     *httpserve.RateLimiter
 	downloadSlots      *semaphore.Weighted
 
-	// captures holds the snapshots of blocks that are not final yet, in ascending order.
-	captures []capture
-	// unsaved holds at most one final snapshot. A newer one replaces it, so a slow disk costs no memory.
-	unsaved      chan capture
+	// captures holds the snapshots of the local chain that are not saved yet. Only ObserveBlock uses it.
+	captures []*capture
+	// unsaved holds at most one final snapshot. A newer one replaces it, so a slow disk builds no backlog.
+	unsaved      chan *saveRequest
 	unsavedMutex sync.Mutex
 }
 
 type capture struct {
+	*exchange.Snapshot
+	// request is nil until the block is final.
+	request *saveRequest
+}
+
+type saveRequest struct {
 	checkpoint protocol.Checkpoint
-	encode     func() []byte
+	encode     func(io.Writer) error
+	// isFinished is set when the request has succeeded, has failed or has been replaced.
+	isFinished atomic.Bool
 }
 
 // NewService returns a Service over store, with the attestations saved in store's directory.
@@ -73,7 +86,7 @@ func NewService(store *Store, options Options) *Service {
 		attestations:   newAttestationTable(),
 		requestLimiter: httpserve.NewRateLimiter(requestsPerSecondMax, requestBurstMax),
 		downloadSlots:  semaphore.NewWeighted(concurrentDownloadsMax),
-		unsaved:        make(chan capture, 1),
+		unsaved:        make(chan *saveRequest, 1),
 	}
 	if err := s.attestations.loadFile(s.getAttestationsPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		store.logger.Warn("ignoring the saved snapshot attestations", "error", err)
@@ -85,23 +98,28 @@ func NewService(store *Store, options Options) *Service {
 // the captures that became final to Run. It only reads chain.
 func (s *Service) ObserveBlock(chain *replay.Chain, block *event.Block, ledgerHeight uint64) {
 	s.store.removeConflicting(chain.Final())
-	var remaining []capture
+	s.captures = slices.DeleteFunc(s.captures, func(captured *capture) bool { return captured.isObsolete(chain) })
 	for _, captured := range s.captures {
-		current, _ := chain.GetCheckpoint(captured.checkpoint.Height)
-		switch {
-		case current != captured.checkpoint: // A fork replaced the block.
-		case current.Height <= chain.Final().Height:
-			s.enqueueSave(captured)
-		default:
-			remaining = append(remaining, captured)
+		captured.TrackBlock()
+		if captured.request == nil && captured.Checkpoint.Height <= chain.Final().Height {
+			encode := func(output io.Writer) error { return captured.EncodeTo(output, s.options.ChainLock) }
+			captured.request = s.enqueueSave(captured.Checkpoint, encode)
 		}
 	}
-	s.captures = remaining
 	// While catching up, skip a snapshot that a later one is certain to replace.
 	isSuperseded := ledger.ComputeFinalHeight(ledgerHeight)/s.options.IntervalBlocks > block.Height/s.options.IntervalBlocks
 	if s.isDue(block, chain.State().OperationCount()) && !isSuperseded && block.Theft == nil {
-		s.captures = append(s.captures, capture{block.Checkpoint, chain.CaptureSnapshot().Encode})
+		s.captures = append(s.captures, &capture{Snapshot: chain.State().CaptureSnapshot()})
 	}
+}
+
+// isObsolete reports whether c's save is over, or its block is no longer part of chain.
+func (c *capture) isObsolete(chain *replay.Chain) bool {
+	if c.request != nil {
+		return c.request.isFinished.Load()
+	}
+	current, _ := chain.GetCheckpoint(c.Checkpoint.Height)
+	return current != c.Checkpoint
 }
 
 func (s *Service) isDue(block *event.Block, operationCount uint64) bool {
@@ -110,14 +128,17 @@ func (s *Service) isDue(block *event.Block, operationCount uint64) bool {
 		operationCount/s.options.IntervalOperations > countBefore/s.options.IntervalOperations
 }
 
-func (s *Service) enqueueSave(captured capture) {
+func (s *Service) enqueueSave(checkpoint protocol.Checkpoint, encode func(io.Writer) error) *saveRequest {
 	s.unsavedMutex.Lock()
 	defer s.unsavedMutex.Unlock()
 	select {
-	case <-s.unsaved:
+	case replaced := <-s.unsaved:
+		replaced.isFinished.Store(true)
 	default:
 	}
-	s.unsaved <- captured
+	request := &saveRequest{checkpoint: checkpoint, encode: encode}
+	s.unsaved <- request
+	return request
 }
 
 // Run encodes and saves snapshots, and saves attestations, until ctx ends. A failure is logged and skipped.
@@ -131,23 +152,23 @@ func (s *Service) Run(ctx context.Context) {
 			return
 		case <-ticker.C:
 			s.saveAttestations()
-		case captured := <-s.unsaved:
-			s.saveCapture(captured)
+		case request := <-s.unsaved:
+			s.saveSnapshot(request)
 		}
 	}
 }
 
-func (s *Service) saveCapture(captured capture) {
-	start := time.Now()
-	state := captured.encode()
-	logger := s.store.logger.With("height", captured.checkpoint.Height, "bytes", len(state))
-	if err := s.store.saveSnapshot(captured.checkpoint, state); err != nil {
+func (s *Service) saveSnapshot(request *saveRequest) {
+	defer request.isFinished.Store(true)
+	start, logger := time.Now(), s.store.logger.With("height", request.checkpoint.Height)
+	stateBytes, err := s.store.saveSnapshot(request.checkpoint, request.encode)
+	if err != nil {
 		s.Counters.SaveFailures.Add(1)
 		logger.Warn("saving a snapshot failed", "error", err)
 		return
 	}
 	s.Counters.Saved.Add(1)
-	logger.Info("saved a snapshot", "duration", time.Since(start))
+	logger.Info("saved a snapshot", "bytes", stateBytes, "duration", time.Since(start))
 	s.options.HandleSaved()
 }
 

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/kaldera-market/kaldera/internal/replay"
@@ -29,7 +30,10 @@ func openNode(t *testing.T, directory string) *testNode {
 	if err != nil {
 		t.Fatal(err)
 	}
-	options := Options{IntervalBlocks: 10, IntervalOperations: 100, HandleSaved: func() {}, FilterChunk: func([]byte) {}}
+	options := Options{
+		IntervalBlocks: 10, IntervalOperations: 100,
+		ChainLock: new(sync.Mutex), HandleSaved: func() {}, FilterChunk: func([]byte) {},
+	}
 	return &testNode{NewService(store, options), t, chain}
 }
 
@@ -52,7 +56,7 @@ func (n *testNode) applyBlocks(blocks [][]byte, ledgerHeight uint64) {
 			n.t.Fatal(err)
 		}
 		if n.ObserveBlock(n.chain, block, max(ledgerHeight, block.Height)); len(n.unsaved) > 0 {
-			n.saveCapture(<-n.unsaved)
+			n.saveSnapshot(<-n.unsaved)
 		}
 	}
 }

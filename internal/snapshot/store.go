@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"log/slog"
 	"maps"
@@ -103,10 +104,10 @@ func (s *Store) listHeaders() []fileHeader {
 }
 
 // saveSnapshot adds a snapshot and removes the oldest ones above retainedCount.
-func (s *Store) saveSnapshot(checkpoint protocol.Checkpoint, state []byte) error {
-	header := newFileHeader(checkpoint, state)
-	if err := saveFile(s.getPath(checkpoint.Height), header, state); err != nil {
-		return err
+func (s *Store) saveSnapshot(checkpoint protocol.Checkpoint, encode func(io.Writer) error) (stateBytes uint64, err error) {
+	header, err := saveFile(s.getPath(checkpoint.Height), checkpoint, encode)
+	if err != nil {
+		return 0, err
 	}
 	s.mutex.Lock()
 	s.headers[checkpoint.Height] = header
@@ -116,7 +117,7 @@ func (s *Store) saveSnapshot(checkpoint protocol.Checkpoint, state []byte) error
 			s.removeSnapshot(stored.Height)
 		}
 	}
-	return nil
+	return header.StateBytes, nil
 }
 
 // removeConflicting removes a snapshot at final.Height that has other hashes. It was taken of a
