@@ -188,3 +188,12 @@ func TestLeaversDoNotHandCustodyToDivergedSigners(t *testing.T) {
 	}
 	n.expectSignerCount(27)
 }
+
+func TestNamingTheCurrentKeyAgainChangesNothing(t *testing.T) {
+	n := newNetwork(t, 3)
+	node, before := n.nodes[0], n.AppendTo(nil)
+	n.mustApply(node.owner, protocol.NewSetSigningKey(testChainID, node.owner, node.key))
+	if !slices.Equal(before, n.AppendTo(nil)) {
+		t.Error("the state changed")
+	}
+}

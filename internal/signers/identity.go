@@ -24,10 +24,14 @@ func (r *Registry) indexSigningAddresses() {
 }
 
 func (r *Registry) applySetSigningKey(operator *Operator, operation protocol.SetSigningKey) protocol.Reason {
+	// An operator that returns with the same node repeats its key.
+	if operation.Key == operator.SigningKey && !operation.Key.IsZero() {
+		return protocol.ReasonNone
+	}
 	if !r.canRequestRotation(operator) || !r.reserveKeyProof(operator.Owner) {
 		return protocol.ReasonRateLimited
 	}
-	// An operator may return to its own elected key, but to no current key and no owner key.
+	// An operator may return to its own elected key, but not take another operator's key or an owner key.
 	holder, isHeld := r.FindOperatorByKey(operation.Key)
 	if (isHeld && holder.Owner != operator.Owner) || r.findControlledOperator(operation.Key.Address()) != nil {
 		return protocol.ReasonKeyInUse
