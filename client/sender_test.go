@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 const (
@@ -138,6 +139,9 @@ func TestRefusalDoesNotDelayLaterRequests(t *testing.T) {
 		base.produceBlocks(finalBlocks)
 		requireRefused(t, submissions[0], ledger.SubmitInsufficientFunds)
 		requireFinal(t, base, submissions[1])
+		if filler, err := protocol.DecodeOperation(base.executed[0].Operations[0].Data); filler != (protocol.NoOp{}) {
+			t.Fatalf("the filler is %#v with error %v, expected a no-op", filler, err)
+		}
 	})
 }
 

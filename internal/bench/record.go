@@ -138,7 +138,9 @@ func (r *recorder) submitLine(requests []workload.Request) error {
 // the mempool has no capacity for it until the next block.
 func (r *recorder) offerTransaction(transaction ledger.Transaction, key ledger.PublicKey) bool {
 	transaction.Sequence = r.sequences[transaction.Sender]
-	signed := &ledger.SignedTransaction{ChainID: r.chainID, Transaction: transaction, Signatures: []ledger.KeySignature{{Key: key}}}
+	signed := &ledger.SignedTransaction{
+		ChainID: r.chainID, Transaction: transaction, Signatures: []ledger.KeySignature{{Key: key}},
+	}
 	switch r.ledger.SubmitTrusted(signed)[0].Code {
 	case ledger.SubmitAccepted:
 		r.sequences[transaction.Sender]++
@@ -180,7 +182,8 @@ func (r *recorder) submitHeartbeats(height uint64) {
 		protocol.Heartbeat{FinalHeight: final.Height, StateHash: final.StateHash}, protocol.PriceFeed{Prices: r.feedPrices})
 	for index, operator := range registry.Operators() {
 		if key := operator.SigningKey; !key.IsZero() && (height+uint64(index))%interval == 0 {
-			r.offerTransaction(ledger.Transaction{Sender: key.Address(), Lane: protocol.LaneNode, Operations: operations}, key)
+			r.offerTransaction(
+				ledger.Transaction{Sender: key.Address(), Lane: protocol.LaneNode, Operations: operations}, key)
 		}
 	}
 }

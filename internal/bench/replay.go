@@ -83,7 +83,8 @@ func startReplica(decoder *gob.Decoder) (*replica.Replica, error) {
 		return nil, fmt.Errorf("input is not a recording made by kaldera bench record: %w", err)
 	}
 	if header.Version != recordingFormatVersion || header.Genesis == nil {
-		return nil, fmt.Errorf("recording has no genesis or has format version %d, expected %d", header.Version, recordingFormatVersion)
+		return nil, fmt.Errorf("recording has no genesis or has format version %d, expected %d",
+			header.Version, recordingFormatVersion)
 	}
 	chain, err := replay.New(header.Genesis)
 	if err != nil {

@@ -39,7 +39,8 @@ func modifyRandomly(b *Book, random *rand.Rand, firstSequence uint64, count int)
 		switch existing := b.Get(slot); {
 		case existing.isEmpty() || random.IntN(2) == 0:
 			b.Insert(&Order{
-				ID: sequence, Sequence: sequence, Price: 1 + random.Uint64N(5), Quantity: 3, Remaining: 3, ExpiryHeight: random.Uint64N(4),
+				ID: sequence, Sequence: sequence, Price: 1 + random.Uint64N(5),
+				Quantity: 3, Remaining: 3, ExpiryHeight: random.Uint64N(4),
 				Account: AccountID(random.IntN(testAccountCount)), Market: protocol.MarketID(random.IntN(testMarketCount)),
 				Side: protocol.Side(random.IntN(2)),
 			})
@@ -76,7 +77,8 @@ func TestRevertAndReadRestoreEveryIndexAndTheNextSlot(t *testing.T) {
 			t.Fatal(err)
 		}
 		for name, b := range map[string]*Book{"reverted": reverted, "decoded": decoded} {
-			if !slices.Equal(listIndexes(b), indexes) || b.ComputeRoot() != root || b.allocator.findLowestEmpty() != nextSlot {
+			if !slices.Equal(listIndexes(b), indexes) || b.ComputeRoot() != root ||
+				b.allocator.findLowestEmpty() != nextSlot {
 				t.Fatalf("%s book differs from the original", name)
 			}
 		}
@@ -94,7 +96,8 @@ func TestListByAccountStartsAtAnySequence(t *testing.T) {
 			if actual := b.ListByAccount(1, market, sequence, pageLength); !slices.Equal(actual, expected) {
 				t.Fatalf("page of market %d before sequence %d is %v, expected %v", market, sequence, actual, expected)
 			}
-			if slot := b.Find(1, sequence); slot != NoSlot && (market == protocol.AllMarkets || b.Get(slot).Market == market) {
+			if slot := b.Find(1, sequence); slot != NoSlot &&
+				(market == protocol.AllMarkets || b.Get(slot).Market == market) {
 				expected = slices.Insert(expected[:min(len(expected), pageLength-1)], 0, slot)
 			}
 		}
@@ -130,7 +133,8 @@ func TestLevelQuantitySaturatesAndRecovers(t *testing.T) {
 	}
 	saturated := b.GetDepth(0, protocol.Buy, 1)[0].Quantity
 	b.Remove(b.FindBest(0, protocol.Buy))
-	if changes := b.DrainLevelChanges(); saturated != math.MaxUint64 || len(changes) != 1 || changes[0].Quantity != 15*protocol.AmountMax {
+	if changes := b.DrainLevelChanges(); saturated != math.MaxUint64 || len(changes) != 1 ||
+		changes[0].Quantity != 15*protocol.AmountMax {
 		t.Errorf("quantity is %d with 16 orders, and the changes after removing one are %+v", saturated, changes)
 	}
 }

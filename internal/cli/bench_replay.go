@@ -46,7 +46,8 @@ func newBenchReplayCommand() *cobra.Command {
 			return replayRecording(command, recordingPath, profilePath)
 		},
 	}
-	command.Flags().BoolVar(&isRecording, "recording", false, "the argument is the output of bench record instead of a trace")
+	command.Flags().BoolVar(&isRecording, "recording", false,
+		"the argument is the output of bench record instead of a trace")
 	command.Flags().StringVar(&profilePath, "cpu-profile", "", "write a CPU profile of the replay to this `file`")
 	return command
 }
@@ -95,7 +96,8 @@ func replayRecording(command *cobra.Command, recordingPath, profilePath string) 
 			result.OperationCount, result.BlockCount, result.RejectionCount, result.TradeCount, result.OpenOrderCount)
 		fmt.Fprintf(output, "Throughput   %.0f operations/s (%.2f s on %d cores)\n",
 			result.OperationsPerSecond, result.ReplaySeconds, result.CoreCount)
-		fmt.Fprintf(output, "Block time   p50 %.2f ms, p99 %.2f ms, max %.2f ms\n", result.BlockMsP50, result.BlockMsP99, result.BlockMsMax)
+		fmt.Fprintf(output, "Block time   p50 %.2f ms, p99 %.2f ms, max %.2f ms\n",
+			result.BlockMsP50, result.BlockMsP99, result.BlockMsMax)
 		fmt.Fprintf(output, "Peak memory  %d MiB\nState hash   %s\n", result.PeakRSSBytes>>20, result.StateHash)
 	})
 }

@@ -46,7 +46,9 @@ func runDevnet(command *cobra.Command, options devnet.RunOptions) (err error) {
 	}
 	options.OnCrash = func(err error) { fmt.Fprintln(command.ErrOrStderr(), "warning:", err) }
 	options.OnReady = func(manifest *devnet.Manifest) error {
-		return printResult(command, manifest, func(output io.Writer) { printDevnetGuide(output, manifest, options.Directory) })
+		return printResult(command, manifest, func(output io.Writer) {
+			printDevnetGuide(output, manifest, options.Directory)
+		})
 	}
 	fmt.Fprintf(command.ErrOrStderr(), "Starting the ledger and the nodes in %s ...\n", options.Directory)
 	return devnet.Run(command.Context(), options)
@@ -63,7 +65,8 @@ func printDevnetGuide(output io.Writer, manifest *devnet.Manifest, directory str
 
 Try this in another terminal:
 
-`, len(manifest.Nodes), nodeURL, manifest.LedgerURL, manifest.CustodyAddress, filepath.Join(directory, devnet.ManifestFileName))
+`, len(manifest.Nodes), nodeURL, manifest.LedgerURL, manifest.CustodyAddress,
+		filepath.Join(directory, devnet.ManifestFileName))
 	if nodeURL != client.DefaultNodeURL {
 		fmt.Fprintf(output, "  export KALDERA_NODE=%s\n", nodeURL)
 	}

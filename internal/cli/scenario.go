@@ -94,11 +94,16 @@ func newShapeFlags(shape *workload.Shape) *pflag.FlagSet {
 	flags.Float64Var(&shape.TransfersPerBlock, "transfers-per-block", shape.TransfersPerBlock,
 		"shape: deposits and withdrawals in a block")
 	flags.Float64Var(&shape.BurstShare, "burst-share", shape.BurstShare, "shape: fraction of the blocks in bursts")
-	flags.Float64Var(&shape.BurstFactor, "burst-factor", shape.BurstFactor, "shape: load of a burst block relative to others")
-	flags.Float64Var(&shape.ZipfExponent, "zipf-exponent", shape.ZipfExponent, "shape: skew of the traders' activity, above 1")
-	flags.Float64Var(&shape.HotMarketShare, "hot-market-share", shape.HotMarketShare, "shape: fraction of the orders in KAL/COIN")
-	flags.Float64Var(&shape.TakerShare, "taker-share", shape.TakerShare, "shape: fraction of the orders that cross the spread")
-	flags.Float64Var(&shape.SweepShare, "sweep-share", shape.SweepShare, "shape: fraction of the takers that sweep many levels")
+	flags.Float64Var(&shape.BurstFactor, "burst-factor", shape.BurstFactor,
+		"shape: load of a burst block relative to others")
+	flags.Float64Var(&shape.ZipfExponent, "zipf-exponent", shape.ZipfExponent,
+		"shape: skew of the traders' activity, above 1")
+	flags.Float64Var(&shape.HotMarketShare, "hot-market-share", shape.HotMarketShare,
+		"shape: fraction of the orders in KAL/COIN")
+	flags.Float64Var(&shape.TakerShare, "taker-share", shape.TakerShare,
+		"shape: fraction of the orders that cross the spread")
+	flags.Float64Var(&shape.SweepShare, "sweep-share", shape.SweepShare,
+		"shape: fraction of the takers that sweep many levels")
 	flags.Float64Var(&shape.MarketMakerShare, "market-maker-share", shape.MarketMakerShare,
 		"shape: fraction of the replacements near the spread")
 	flags.Float64Var(&shape.Volatility, "volatility", shape.Volatility, "shape: largest relative price movement")

@@ -37,7 +37,8 @@ Every key derives from the seed. Never put real funds on such a network.`,
 	flags.StringVar(&options.directory, "dir", "", "output directory")
 	flags.StringSliceVar(&options.hostNames, "hosts", nil, "host name or IP address of each node")
 	flags.StringVar(&options.ledgerURL, "ledger", "", "URL of the ledger")
-	flags.StringSliceVar(&options.mirrorURLs, "mirrors", nil, "for each host, the URL of the mirror that it prefers to the ledger")
+	flags.StringSliceVar(&options.mirrorURLs, "mirrors", nil,
+		"for each host, the URL of the mirror that it prefers to the ledger")
 	flags.StringVar(&options.listenAddress, "listen", "", "IP address that the nodes bind (default: each node's host)")
 	flags.BoolVar(&options.waitForFinality, "wait-for-finality", false, "make the nodes sign only final blocks")
 	for _, name := range []string{"dir", "hosts", "ledger"} {
@@ -76,7 +77,8 @@ func prepareHosts(command *cobra.Command, source *traceSource, argument string, 
 
 func (o *prepareOptions) listHosts() ([]devnet.Host, error) {
 	if len(o.mirrorURLs) > 0 && len(o.mirrorURLs) != len(o.hostNames) {
-		return nil, fmt.Errorf("--mirrors has %d URLs, expected one for each of the %d hosts", len(o.mirrorURLs), len(o.hostNames))
+		return nil, fmt.Errorf("--mirrors has %d URLs, expected one for each of the %d hosts",
+			len(o.mirrorURLs), len(o.hostNames))
 	}
 	hosts := make([]devnet.Host, len(o.hostNames))
 	for index, name := range o.hostNames {
@@ -111,7 +113,8 @@ Faults are skipped. Check the result with kaldera audit.`,
 		return printResult(command, report, func(output io.Writer) {
 			fmt.Fprintf(output, "Blocks %d to %d: %d transactions final, %d resubmitted, %d lines skipped.\n",
 				report.FirstHeight, report.LastHeight, report.FinalCount, report.ResubmittedCount, report.SkippedLineCount)
-			fmt.Fprintf(output, "The slowest block took %d ms to submit; %d were late.\n", report.SubmitMsMax, report.LateBlockCount)
+			fmt.Fprintf(output, "The slowest block took %d ms to submit; %d were late.\n",
+				report.SubmitMsMax, report.LateBlockCount)
 		})
 	}
 	command.Flags().StringVar(&options.LedgerURL, "ledger", "", "URL of the ledger")

@@ -42,7 +42,8 @@ earlier scenario in DIR.`,
 		if err != nil {
 			return err
 		}
-		return errors.Join(printResult(command, report, report.WriteText), checkViolations(report.ViolationCount, options.Directory))
+		return errors.Join(printResult(command, report, report.WriteText),
+			checkViolations(report.ViolationCount, options.Directory))
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.Directory, "dir", "", "directory of the network and the results")
@@ -73,11 +74,13 @@ another, in about 15 minutes. The exit code is 1 if there is a violation.`,
 			if err != nil {
 				return err
 			}
-			return errors.Join(printResult(command, result, result.WriteText), checkViolations(result.ViolationCount, result.Directory))
+			return errors.Join(printResult(command, result, result.WriteText),
+				checkViolations(result.ViolationCount, result.Directory))
 		},
 	}
 	flags := command.Flags()
-	flags.StringVar(&options.Directory, "dir", "", "directory of the results (default: a temporary one, kept only after a failure)")
+	flags.StringVar(&options.Directory, "dir", "",
+		"directory of the results (default: a temporary one, kept only after a failure)")
 	flags.IntVar(&options.NodeCount, "nodes", scenario.SelectNodeCount(),
 		"number of nodes; the default is ten for each core, from 25 to 100")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the keys, the traffic and the faults")

@@ -21,13 +21,13 @@ func TestSharesGoToEachCollectorOnceAndAgainAfterReconnection(t *testing.T) {
 		}
 	}
 	if repeated := pool.TakeDeliveries(); len(deliveries) != CollectorCount-1 || repeated != nil {
-		t.Errorf("got %d deliveries and then %d, expected %d and 0", len(deliveries), len(repeated), CollectorCount-1)
+		t.Errorf("found %d deliveries and then %d, expected %d and 0", len(deliveries), len(repeated), CollectorCount-1)
 	}
 	for _, key := range set.keys {
 		pool.ResendShares(key.PublicKey())
 	}
 	if resent := pool.TakeDeliveries(); len(resent) != len(deliveries) || pool.GetCounters().BatchesSigned != BatchesMax {
-		t.Errorf("got %d deliveries after reconnection and counters %+v", len(resent), pool.GetCounters())
+		t.Errorf("found %d deliveries after reconnection and counters %+v", len(resent), pool.GetCounters())
 	}
 }
 

@@ -52,7 +52,8 @@ func Open(options Options) (*Cluster, error) {
 		return nil, fmt.Errorf("block interval is %s, expected at least 1ms", options.BlockInterval)
 	}
 	d, err := openDirectory(options.Directory, definition{
-		Purpose: options.Purpose, Seed: options.Seed, Genesis: options.Genesis, Nodes: make([]nodePorts, len(options.Genesis.Bonds)),
+		Purpose: options.Purpose, Seed: options.Seed, Genesis: options.Genesis,
+		Nodes: make([]nodePorts, len(options.Genesis.Bonds)),
 	})
 	if err != nil {
 		return nil, err
@@ -179,7 +180,8 @@ func (c *Cluster) AddNodes(nodeCount int) error {
 		if err := c.appendNode(0); err != nil {
 			return err
 		}
-		err := errors.Join(c.directory.saveNodeKeys(c.Network, index), c.nodes[index].saveConfig(), c.directory.saveDefinition())
+		err := errors.Join(c.directory.saveNodeKeys(c.Network, index),
+			c.nodes[index].saveConfig(), c.directory.saveDefinition())
 		if err != nil {
 			return err
 		}

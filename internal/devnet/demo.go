@@ -57,7 +57,9 @@ func (c *Cluster) sendDemoTraffic(ctx context.Context) error {
 	var requests []client.Request
 	for trader := range demoTraderCount {
 		operations := protocol.WrapOperations(protocol.CancelAll{Market: protocol.AllMarkets})
-		requests = append(requests, client.Request{Key: c.Network.TraderKey(trader), Lane: workload.Lane, Operations: operations})
+		requests = append(requests, client.Request{
+			Key: c.Network.TraderKey(trader), Lane: workload.Lane, Operations: operations,
+		})
 	}
 	for height := info.Head.Height; ctx.Err() == nil; height = c.waitForBlockAbove(ctx, height) {
 		requests = append(requests, translator.TranslateLines(generator.GenerateBlock(height+1).Lines)...)

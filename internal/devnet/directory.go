@@ -33,7 +33,8 @@ const (
 // ownedEntries lists what this package may replace in a directory that has a definition file.
 // It touches nothing else, and nothing at all in a directory without that file.
 var ownedEntries = []string{
-	ManifestFileName, TransfersFileName, ReportFileName, genesisFileName, pricesFileName, ledgerDirectoryName, nodesDirectoryName,
+	ManifestFileName, TransfersFileName, ReportFileName, genesisFileName,
+	pricesFileName, ledgerDirectoryName, nodesDirectoryName,
 }
 
 // Purpose says why a network was created, which decides whether it may be replaced.
@@ -113,7 +114,8 @@ func (d *directory) selectDefinition(initial definition) error {
 		d.definition.Purpose = PurposeDevnet
 		return os.RemoveAll(d.joinPath(ManifestFileName))
 	default:
-		return fmt.Errorf("%s already holds a network (%s); choose another --dir or delete that directory", d.path, stored.Purpose)
+		return fmt.Errorf("%s already holds a network (%s); choose another --dir or delete that directory",
+			d.path, stored.Purpose)
 	}
 	d.definition = initial
 	d.definition.Version = definitionVersion

@@ -10,6 +10,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"github.com/kaldera-market/kaldera/internal/config"
+	"github.com/kaldera-market/kaldera/internal/require"
 	"github.com/kaldera-market/kaldera/internal/workload"
 )
 
@@ -27,13 +28,6 @@ func openAndClose(path string, purpose Purpose, seed uint64) (uint64, error) {
 	return cluster.Network.Seed, cluster.Close()
 }
 
-func requireError(t *testing.T, err error, expected string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), expected) {
-		t.Fatalf("error is %v, expected %q", err, expected)
-	}
-}
-
 func TestOnlyAScenarioIsReplaced(t *testing.T) {
 	path := t.TempDir()
 	userFile := filepath.Join(path, "trace.jsonl")
@@ -49,7 +43,7 @@ func TestOnlyAScenarioIsReplaced(t *testing.T) {
 		}
 	}
 	_, err := openAndClose(path, PurposeScenario, 5)
-	requireError(t, err, "already holds a network (devnet)")
+	require.ErrorContains(t, err, "already holds a network (devnet)")
 	if _, err := os.Stat(userFile); err != nil {
 		t.Error(err)
 	}
@@ -63,7 +57,7 @@ func TestForeignEntriesAreNeverReplaced(t *testing.T) {
 		}
 		for range 2 { // The first refusal must not leave a file that makes the second attempt succeed.
 			_, err := openAndClose(path, PurposeScenario, 1)
-			requireError(t, err, "was not written by a devnet")
+			require.ErrorContains(t, err, "was not written by a devnet")
 		}
 		if content, err := os.ReadFile(filepath.Join(path, name)); string(content) != "user data" {
 			t.Errorf("%s holds %q, error %v", name, content, err)
@@ -81,7 +75,7 @@ func TestOpenClustersShareNoDirectoryOrPort(t *testing.T) {
 		}
 		defer cluster.Close()
 		_, err = openAndClose(path, PurposeDevnet, 1)
-		requireError(t, err, "another devnet or scenario is running")
+		require.ErrorContains(t, err, "another devnet or scenario is running")
 
 		stored := cluster.directory.definition
 		for _, port := range []int{stored.LedgerPort, stored.Nodes[0].API, stored.Nodes[0].Peer} {
@@ -98,7 +92,9 @@ func TestPrepareHostsIsDeterministic(t *testing.T) {
 	genesis := workload.NewGenesis(2, workload.Unit, 2, workload.Unit)
 	hosts := []Host{
 		{Name: "alpha.test", LedgerURLs: []string{"http://ledger.test:8600"}},
-		{Name: "beta.test", ListenAddress: "0.0.0.0", LedgerURLs: []string{"http://mirror.test:8600", "http://ledger.test:8600"}},
+		{Name: "beta.test", ListenAddress: "0.0.0.0", LedgerURLs: []string{
+			"http://mirror.test:8600", "http://ledger.test:8600",
+		}},
 	}
 	var genesisFiles []string
 	for range 2 {
@@ -124,7 +120,7 @@ func TestPrepareHostsIsDeterministic(t *testing.T) {
 		t.Error("the two genesis files differ or lack an endpoint")
 	}
 	_, err := PrepareHosts(t.TempDir(), genesis, 1, hosts[:1], false)
-	requireError(t, err, "found 1 hosts, but the trace has 2 bonds")
+	require.ErrorContains(t, err, "found 1 hosts, but the trace has 2 bonds")
 }
 
 func TestClaimedPortsAreNotEphemeral(t *testing.T) {

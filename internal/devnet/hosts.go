@@ -23,7 +23,9 @@ type Host struct {
 
 // PrepareHosts writes the directory of a network whose node i runs on hosts[i]. The files depend
 // only on the arguments, so each machine may write its own copy.
-func PrepareHosts(path string, genesis workload.Genesis, seed uint64, hosts []Host, waitForFinality bool) (*workload.Network, error) {
+func PrepareHosts(
+	path string, genesis workload.Genesis, seed uint64, hosts []Host, waitForFinality bool,
+) (*workload.Network, error) {
 	if len(hosts) != len(genesis.Bonds) {
 		return nil, fmt.Errorf("found %d hosts, but the trace has %d bonds", len(hosts), len(genesis.Bonds))
 	}

@@ -36,7 +36,8 @@ func (d *directory) saveNetwork(network *workload.Network, endpoints []string) e
 		return err
 	}
 	err = service.Init(d.joinPath(ledgerDirectoryName), network.Ledger, service.InitOptions{
-		ProducerKey: network.Producer, FaucetKey: workload.DeriveKey(network.Seed, workload.RoleFaucet, 0), Attachment: attachment,
+		ProducerKey: network.Producer, FaucetKey: workload.DeriveKey(network.Seed, workload.RoleFaucet, 0),
+		Attachment: attachment,
 	})
 	if err != nil {
 		return err

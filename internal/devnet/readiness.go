@@ -20,7 +20,8 @@ func (n *Node) WaitForStatus(ctx context.Context, check func(*api.Status) bool) 
 	return n.process.waitUntil(ctx, func(ctx context.Context) error {
 		status, err := n.Client.GetStatus(ctx)
 		if err == nil && !check(status) {
-			return fmt.Errorf("it is %s at height %d with %d peers %q", status.State, status.Height, status.PeerCount, status.Detail)
+			return fmt.Errorf("it is %s at height %d with %d peers %q",
+				status.State, status.Height, status.PeerCount, status.Detail)
 		}
 		return err
 	})

@@ -41,7 +41,8 @@ func Run(ctx context.Context, options RunOptions) error {
 	// A random seed gives each devnet its own keys and chain id.
 	cluster, err := Open(Options{
 		Directory: options.Directory, Executable: options.Executable, Purpose: PurposeDevnet,
-		Genesis: newDemoGenesis(shape.Nodes), Seed: rand.Uint64(), BlockInterval: options.BlockInterval, OnCrash: options.OnCrash,
+		Genesis: newDemoGenesis(shape.Nodes), Seed: rand.Uint64(),
+		BlockInterval: options.BlockInterval, OnCrash: options.OnCrash,
 	})
 	if err != nil {
 		return err

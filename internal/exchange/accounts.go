@@ -104,7 +104,8 @@ func (t *accountTable) store(account book.AccountID, asset protocol.AssetID, bal
 func (t *accountTable) adjust(account book.AccountID, asset protocol.AssetID, added, subtracted Balance) {
 	previous := t.getBalance(account, asset)
 	if subtracted.Available > previous.Available || subtracted.Held > previous.Held {
-		panic(fmt.Sprintf("exchange: account %d has %+v of asset %d, cannot subtract %+v", account, previous, asset, subtracted))
+		panic(fmt.Sprintf("exchange: account %d has %+v of asset %d, cannot subtract %+v",
+			account, previous, asset, subtracted))
 	}
 	*t.undoLog = append(*t.undoLog, balanceLogEntry{account, asset, previous})
 	t.store(account, asset, Balance{

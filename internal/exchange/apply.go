@@ -38,7 +38,10 @@ func (s *State) Apply(block *ledger.Block, blockHash ledger.Hash) (*event.Block,
 			return nil, err
 		}
 	}
-	x := &executor{State: s, events: &event.Block{Source: block}, undo: s.startUndoRecord(), failedVisitCounts: map[book.AccountID]int{}}
+	x := &executor{
+		State: s, events: &event.Block{Source: block}, undo: s.startUndoRecord(),
+		failedVisitCounts: map[book.AccountID]int{},
+	}
 	s.checkpoint = protocol.Checkpoint{Height: block.Height, BlockHash: blockHash}
 
 	x.matchCustodyTransactions()

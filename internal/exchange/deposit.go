@@ -33,7 +33,9 @@ func (x *executor) applyDeposit(transfer *ledger.Transfer) protocol.Reason {
 		x.accounts.Credit(sender, deposit.Asset, deposit.Amount)
 	default:
 		deposit.RefundReason = reason
-		x.queuePayout(payout.Payout{Kind: protocol.DepositRefund, Owner: sender, To: sender, Asset: deposit.Asset, Amount: deposit.Amount})
+		x.queuePayout(payout.Payout{
+			Kind: protocol.DepositRefund, Owner: sender, To: sender, Asset: deposit.Asset, Amount: deposit.Amount,
+		})
 	}
 	x.events.Deposits = append(x.events.Deposits, deposit)
 	return reason

@@ -55,7 +55,8 @@ func (x *executor) queueLimitRefunds(refunds []refund) {
 			owner := x.accounts.getOwner(refund.account)
 			payouts[first+offset] = payout.Payout{
 				ID:   protocol.ComputeLimitRefundID(x.chainID, height, owner, refund.coin),
-				Kind: protocol.LimitRefund, Owner: owner, To: owner, Asset: refund.coin, Amount: refund.amount, CauseHeight: height,
+				Kind: protocol.LimitRefund, Owner: owner, To: owner, Asset: refund.coin,
+				Amount: refund.amount, CauseHeight: height,
 			}
 		}
 	})
@@ -80,7 +81,8 @@ func (x *executor) findBidToEvict(bestPrices *[protocol.MarketsMax]uint64) book.
 	selected := book.NoSlot
 	for market := range protocol.MarketID(len(x.markets)) {
 		slot := x.book.FindWorst(market, protocol.Buy)
-		if slot != book.NoSlot && (selected == book.NoSlot || isEvictedBefore(x.book.Get(slot), x.book.Get(selected), bestPrices)) {
+		if slot != book.NoSlot &&
+			(selected == book.NoSlot || isEvictedBefore(x.book.Get(slot), x.book.Get(selected), bestPrices)) {
 			selected = slot
 		}
 	}

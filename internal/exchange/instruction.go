@@ -36,7 +36,7 @@ type instructionDecoder struct {
 	custody      ledger.Address
 	accounts     *accountTable
 	// accountCount is the number of accounts before the block. Only those are resolved, so that the
-	// result does not depend on how far matching has got.
+	// result does not depend on the progress of matching.
 	accountCount     book.AccountID
 	predictsAccesses bool
 }

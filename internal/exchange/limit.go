@@ -21,7 +21,8 @@ type coinPrice struct {
 
 func (s *State) computeLimit() limit {
 	collateral, shareBasisPoints := s.registry.Collateral(), s.registry.Parameters()[protocol.AccountShareBasisPoints]
-	result := limit{collateral: collateral, accountShare: protocol.MulDivFloor(collateral, shareBasisPoints, protocol.BasisPointsPerUnit)}
+	accountShare := protocol.MulDivFloor(collateral, shareBasisPoints, protocol.BasisPointsPerUnit)
+	result := limit{collateral: collateral, accountShare: accountShare}
 	prices := s.registry.Prices()
 	for index, market := range s.markets {
 		if market.Token == s.catalog.BondAsset {
@@ -34,7 +35,9 @@ func (s *State) computeLimit() limit {
 
 // computeValue returns the value of getAmount(coin) of each coin plus addedAmount of addedCoin.
 // Each coin's value is rounded up, against the orders.
-func (l *limit) computeValue(getAmount func(coin protocol.AssetID) uint64, addedCoin protocol.AssetID, addedAmount uint64) uint64 {
+func (l *limit) computeValue(
+	getAmount func(coin protocol.AssetID) uint64, addedCoin protocol.AssetID, addedAmount uint64,
+) uint64 {
 	var value uint64
 	for _, entry := range l.bondPrices {
 		amount := getAmount(entry.coin)

@@ -30,7 +30,9 @@ func TestFillOrKillReachesABoundedNumberOfOrders(t *testing.T) {
 	for _, quantities := range [][]int{{countMax + 1, countMin + 1, countMin}, {countMax}} {
 		var bids []protocol.Operation
 		for _, quantity := range quantities {
-			bids = append(bids, protocol.PlaceOrder{TimeInForce: protocol.FillOrKill, Price: unit, Quantity: uint64(quantity)})
+			bids = append(bids, protocol.PlaceOrder{
+				TimeInForce: protocol.FillOrKill, Price: unit, Quantity: uint64(quantity),
+			})
 		}
 		events := network.applyBlock(network.NewOperations(bob, bids...))
 		if len(events.Rejections) != len(quantities)-1 || len(events.Trades) != quantities[len(quantities)-1] {
@@ -70,13 +72,16 @@ func TestLargeBookToleratesWrongPredictions(t *testing.T) {
 		placements = append(placements, network.NewOperations(alice, ask))
 		if id%10 == 0 {
 			replacements = append(replacements, network.NewOperations(alice, protocol.ReplaceOrder{ID: id, Order: ask},
-				protocol.CancelOrder{ID: id}, protocol.CancelOrder{ID: id}, protocol.PlaceOrder{Market: protocol.AllMarkets}))
+				protocol.CancelOrder{ID: id}, protocol.CancelOrder{ID: id},
+				protocol.PlaceOrder{Market: protocol.AllMarkets}))
 		}
 	}
 	network.applyBlock(placements...)
 	events := network.applyBlock(replacements...)
-	if count := network.chain.State().CountOrders(); count != orderCount-len(replacements) || len(events.Rejections) != 2*len(replacements) {
-		t.Errorf("found %d open orders and %d rejections after %d cancellations", count, len(events.Rejections), len(replacements))
+	if count := network.chain.State().CountOrders(); count != orderCount-len(replacements) ||
+		len(events.Rejections) != 2*len(replacements) {
+		t.Errorf("found %d open orders and %d rejections after %d cancellations",
+			count, len(events.Rejections), len(replacements))
 	}
 }
 
@@ -104,7 +109,8 @@ func TestDustPayoutsDelayNeitherAWithdrawalNorARotation(t *testing.T) {
 	for range 4_000 / ledger.TransfersPerBlockMax {
 		network.applyBlock(network.includeOutstandingBatches()...)
 	}
-	if state := network.chain.State(); state.GetExposure().Unpaid[replaytest.Coin] != 0 || len(state.Signers().Active().Members) != 3 {
+	if state := network.chain.State(); state.GetExposure().Unpaid[replaytest.Coin] != 0 ||
+		len(state.Signers().Active().Members) != 3 {
 		t.Errorf("payouts or the rotation did not complete: %+v", state.Payouts().GetStats())
 	}
 }
@@ -117,7 +123,8 @@ func TestWashTradesDoNotMoveTheLimit(t *testing.T) {
 		events := network.applyBlock(
 			network.NewOperations(bob, protocol.PlaceOrder{Side: protocol.Sell, Price: price, Quantity: unit}),
 			network.NewOperations(alice, protocol.PlaceOrder{Price: price, Quantity: unit}))
-		if actual := events.Exposure; len(events.Trades) != 1 || actual.HeldValue != expected.HeldValue || actual.Prices != expected.Prices {
+		if actual := events.Exposure; len(events.Trades) != 1 || actual.HeldValue != expected.HeldValue ||
+			actual.Prices != expected.Prices {
 			t.Fatalf("after %d trades at %d the exposure is %+v, expected %+v", len(events.Trades), price, actual, expected)
 		}
 	}
@@ -129,13 +136,15 @@ func TestSpamFromManyAccountsAddsNoState(t *testing.T) {
 	var transactions []ledger.IncludedTransaction
 	for index := range senderCount {
 		transactions = append(transactions, network.NewOperations(newNumberedAddress(index),
-			protocol.PlaceOrder{Price: unit, Quantity: unit}, protocol.Bond{Amount: replaytest.Bond}, protocol.Withdraw{Amount: 1, To: alice},
+			protocol.PlaceOrder{Price: unit, Quantity: unit}, protocol.Bond{Amount: replaytest.Bond},
+			protocol.Withdraw{Amount: 1, To: alice},
 			protocol.TransferToken{Asset: replaytest.KAL, Amount: 1, To: newNumberedAddress(index + 1)}))
 	}
 	events, state := network.applyBlock(transactions...), network.chain.State()
 	if len(events.Rejections) != 4*senderCount || state.CountAccounts() != 2 ||
 		len(state.Signers().Operators()) != 3 || len(events.Sealed) > 0 {
-		t.Errorf("found %d rejections, %d accounts and %d batches", len(events.Rejections), state.CountAccounts(), len(events.Sealed))
+		t.Errorf("found %d rejections, %d accounts and %d batches",
+			len(events.Rejections), state.CountAccounts(), len(events.Sealed))
 	}
 }
 
@@ -146,6 +155,7 @@ func TestLowerCollateralOfAPendingRotationEvictsAtOnce(t *testing.T) {
 	network.applyBlock(network.NewDeposit(alice, replaytest.USD, 9_000*unit, "buy 9000 KAL @ 1"))
 	events := network.applyBlock(network.NewOperations(replaytest.OwnerKey(0).Address(), protocol.Unbond{}))
 	if len(events.Queued) != 1 || events.Queued[0].Amount != 9_000*unit || events.Exposure.Collateral != replaytest.Bond {
-		t.Errorf("queued %+v at collateral %d, expected a refund of the whole bid", events.Queued, events.Exposure.Collateral)
+		t.Errorf("queued %+v at collateral %d, expected a refund of the whole bid",
+			events.Queued, events.Exposure.Collateral)
 	}
 }

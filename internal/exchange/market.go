@@ -40,7 +40,9 @@ func (m *market) computeHold(side protocol.Side, price, remaining uint64) (proto
 // counterparty splits it, and a bid never pays more than it holds (journal/rounding.md).
 // The value is 0 only for an ask whose whole remainder is worth less than one base unit; such a
 // fill is never executed.
-func (m *market) computeFill(price uint64, takerSide protocol.Side, takerRemaining, makerRemaining uint64) (quantity, value uint64) {
+func (m *market) computeFill(
+	price uint64, takerSide protocol.Side, takerRemaining, makerRemaining uint64,
+) (quantity, value uint64) {
 	bidRemaining, askRemaining := takerRemaining, makerRemaining
 	if takerSide == protocol.Sell {
 		bidRemaining, askRemaining = askRemaining, bidRemaining

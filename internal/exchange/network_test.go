@@ -49,7 +49,9 @@ func newTestNetwork(t testingT, genesis *protocol.Genesis) *testNetwork {
 	}
 	first := observation{levels: map[event.Level]uint64{}}
 	copy(first.supplies[:], genesis.ComputeSupplies())
-	return &testNetwork{Producer: replaytest.NewProducer(genesis), t: t, genesis: genesis, chain: chain, observations: []observation{first}}
+	return &testNetwork{
+		Producer: replaytest.NewProducer(genesis), t: t, genesis: genesis, chain: chain, observations: []observation{first},
+	}
 }
 
 func (n *testNetwork) applyBlock(transactions ...ledger.IncludedTransaction) *event.Block {
@@ -81,7 +83,8 @@ func (n *testNetwork) newPriceFeeds(market protocol.MarketID, price uint64) (tra
 	prices := n.chain.State().Signers().Prices()
 	prices[market] = price
 	for _, operator := range n.genesis.Operators {
-		transactions = append(transactions, n.NewOperations(operator.Owner, protocol.PriceFeed{Prices: prices[:len(n.genesis.Markets)]}))
+		transactions = append(transactions,
+			n.NewOperations(operator.Owner, protocol.PriceFeed{Prices: prices[:len(n.genesis.Markets)]}))
 	}
 	return transactions
 }
@@ -110,7 +113,8 @@ func (n *testNetwork) observeBlock(encoded []byte, events *event.Block) observat
 	}
 	for _, transaction := range events.Source.Transactions {
 		for _, operation := range transaction.Operations {
-			if transfer := operation.Transfer; transfer != nil && transfer.To == n.genesis.Custody.Address && events.Theft == nil {
+			if transfer := operation.Transfer; transfer != nil &&
+				transfer.To == n.genesis.Custody.Address && events.Theft == nil {
 				coin, _ := n.genesis.FindAsset(transfer.Coin)
 				observed.supplies[coin] += transfer.Amount
 			}
@@ -136,7 +140,8 @@ func (n *testNetwork) checkConservation(exposure event.Exposure, observed observ
 			}
 		}
 		for asset, balance := range account.Balances {
-			if balance.Held != inOrders[asset] || balance.Available > protocol.AmountMax || len(orders) != account.OpenOrderCount {
+			if balance.Held != inOrders[asset] || balance.Available > protocol.AmountMax ||
+				len(orders) != account.OpenOrderCount {
 				n.t.Fatalf("account %+v does not match its orders %+v", account, orders)
 			}
 			idle[asset] += balance.Available
@@ -167,7 +172,8 @@ func (n *testNetwork) checkLimit(exposure event.Exposure) {
 	heldValue := new(big.Rat)
 	for index, market := range n.genesis.Markets {
 		if market.Token == n.genesis.BondAsset {
-			heldValue.Add(heldValue, new(big.Rat).Quo(toRational(exposure.Held[market.Coin]), toRational(exposure.Prices[index])))
+			heldValue.Add(heldValue,
+				new(big.Rat).Quo(toRational(exposure.Held[market.Coin]), toRational(exposure.Prices[index])))
 		}
 	}
 	heldValue.Mul(heldValue, toRational(protocol.ComputeScale(n.genesis.Assets[n.genesis.BondAsset].Decimals)))
@@ -197,7 +203,8 @@ func (n *testNetwork) checkBooks(observed observation) {
 		fromOrders[key] += min(order.Remaining, math.MaxUint64-fromOrders[key])
 	}
 	if !maps.Equal(fromDepth, fromOrders) || !maps.Equal(observed.levels, fromOrders) {
-		n.t.Fatalf("levels are %v from the depth and %v from the events, expected %v", fromDepth, observed.levels, fromOrders)
+		n.t.Fatalf("levels are %v from the depth and %v from the events, expected %v",
+			fromDepth, observed.levels, fromOrders)
 	}
 }
 
@@ -231,8 +238,10 @@ func (n *testNetwork) checkEarlierSnapshots() {
 	})
 	for _, captured := range n.snapshots {
 		var actual bytes.Buffer
-		if err := captured.EncodeTo(&actual, new(sync.Mutex)); err != nil || !bytes.Equal(actual.Bytes(), captured.expected) {
-			n.t.Fatalf("block %d changed the snapshot of height %d; the error is %v", n.Height(), captured.Checkpoint.Height, err)
+		if err := captured.EncodeTo(&actual, new(sync.Mutex)); err != nil ||
+			!bytes.Equal(actual.Bytes(), captured.expected) {
+			n.t.Fatalf("block %d changed the snapshot of height %d; the error is %v",
+				n.Height(), captured.Checkpoint.Height, err)
 		}
 	}
 }

@@ -190,7 +190,8 @@ func (x *executor) emitOrder(order *book.Order, cancelReason protocol.Reason) *e
 		status = event.OrderCancelled
 	}
 	if count := len(x.events.Orders); count == cap(x.events.Orders) {
-		x.events.Orders = slices.Grow(x.events.Orders, count+1) // Doubles. In an eviction, append would copy five times as much.
+		// This doubles the capacity. In an eviction, append would copy five times as much.
+		x.events.Orders = slices.Grow(x.events.Orders, count+1)
 	}
 	x.events.Orders = append(x.events.Orders, event.Order{
 		Cause: x.cause, Owner: x.getOwner(order.Account), ID: order.ID, Sequence: order.Sequence,

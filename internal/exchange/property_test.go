@@ -40,10 +40,11 @@ func (g operationGenerator) drawCoin() protocol.AssetID {
 
 func (g operationGenerator) drawOrder(height uint64) protocol.PlaceOrder {
 	order := protocol.PlaceOrder{
-		ID:           g.drawOrderID(),
-		Market:       drawFrom(g.T, "market", replaytest.KALCoin, replaytest.KALCoin, replaytest.ORECoin, replaytest.ASHUSD),
-		Side:         drawFrom(g.T, "side", protocol.Buy, protocol.Sell),
-		TimeInForce:  drawFrom(g.T, "time in force", 0, 0, 0, 0, protocol.ImmediateOrCancel, protocol.FillOrKill, protocol.PostOnly),
+		ID:     g.drawOrderID(),
+		Market: drawFrom(g.T, "market", replaytest.KALCoin, replaytest.KALCoin, replaytest.ORECoin, replaytest.ASHUSD),
+		Side:   drawFrom(g.T, "side", protocol.Buy, protocol.Sell),
+		TimeInForce: drawFrom(g.T, "time in force", 0, 0, 0, 0,
+			protocol.ImmediateOrCancel, protocol.FillOrKill, protocol.PostOnly),
 		Type:         drawFrom(g.T, "type", 0, 0, 0, 0, 0, protocol.MarketOrder),
 		Quantity:     g.quantities.Draw(g.T, "quantity"),
 		ExpiryHeight: drawFrom(g.T, "expiry height", 0, 0, 0, 0, height+2, height, height-1),
@@ -95,10 +96,11 @@ func TestStateMachineAgreesWithTheReference(t *testing.T) {
 			genesis.Allocations[index].Balances = slices.Repeat([]uint64{12 * unit}, len(genesis.Assets))
 		}
 		generator := operationGenerator{
-			T:          t,
-			prices:     rapid.SampledFrom([]uint64{250, 333, 251, 270, 999, 1_005, 7}),
-			quantities: rapid.OneOf(rapid.Uint64Range(3, 20), rapid.Uint64Range(995, 1_005), rapid.Uint64Range(3_000, 6_000)),
-			amounts:    rapid.Uint64Range(1, 20*unit),
+			T:      t,
+			prices: rapid.SampledFrom([]uint64{250, 333, 251, 270, 999, 1_005, 7}),
+			quantities: rapid.OneOf(rapid.Uint64Range(3, 20),
+				rapid.Uint64Range(995, 1_005), rapid.Uint64Range(3_000, 6_000)),
+			amounts: rapid.Uint64Range(1, 20*unit),
 		}
 		network, models := newTestNetwork(t, genesis), []reference{newReference(genesis)}
 		for range 10 {
@@ -132,7 +134,8 @@ func applyRandomBlock(
 	model.available[deposited] += amount
 	transactions = append(transactions, network.NewDeposit(deposited.Owner, deposited.Asset, amount, ""))
 	market := drawFrom(g.T, "feed market", replaytest.KALCoin, replaytest.KALUSD)
-	transactions = append(transactions, network.newPriceFeeds(market, drawFrom[uint64](g.T, "feed price", 4_000, 1_500, 700, 90))...)
+	transactions = append(transactions,
+		network.newPriceFeeds(market, drawFrom[uint64](g.T, "feed price", 4_000, 1_500, 700, 90))...)
 
 	events := network.applyBlock(transactions...)
 	model.endBlock(events.Exposure.Prices)
@@ -148,7 +151,9 @@ func applyRandomBlock(
 func compareWithReference(t *rapid.T, state *exchange.State, events *event.Block, model *reference) {
 	var trades []referenceTrade
 	for _, trade := range events.Trades {
-		trades = append(trades, referenceTrade{trade.Maker.OrderSequence, trade.Taker.OrderSequence, trade.Price, trade.Quantity, trade.Value})
+		trades = append(trades, referenceTrade{
+			trade.Maker.OrderSequence, trade.Taker.OrderSequence, trade.Price, trade.Quantity, trade.Value,
+		})
 	}
 	if !slices.Equal(trades, model.trades) {
 		t.Fatalf("trades are %+v, expected %+v", trades, model.trades)
@@ -207,20 +212,25 @@ func TestInvariantsHoldForExtremeAmountsAndMemos(t *testing.T) {
 			genesis.Operators[index].Bond = amountMax / 8
 			genesis.Allocations[index].Balances = slices.Repeat([]uint64{amountMax / 5}, len(genesis.Assets))
 		}
-		values := rapid.SampledFrom([]uint64{1, amountMax / 7, 1e9, 1 << 30, 3, amountMax, 1<<32 + 1, amountMax + 1, 0, math.MaxUint64})
+		values := rapid.SampledFrom([]uint64{
+			1, amountMax / 7, 1e9, 1 << 30, 3, amountMax, 1<<32 + 1, amountMax + 1, 0, math.MaxUint64,
+		})
 		generator, network := operationGenerator{t, values, values, values}, newTestNetwork(t, genesis)
 		for range 8 {
 			drawFork(t, network)
 			var transactions []ledger.IncludedTransaction
 			for range 20 {
-				transactions = append(transactions, network.NewOperations(generator.drawTrader(), generator.drawOperation(network.Height()+1)))
+				transactions = append(transactions,
+					network.NewOperations(generator.drawTrader(), generator.drawOperation(network.Height()+1)))
 			}
 			for range 3 {
 				memo := drawFrom(t, "memo", "", "buy 1 KAL @ 1", "sell 1 KAL @ 1", "cancel all", "withdraw 1 COIN", "?")
 				amount := drawFrom(t, "deposit", 1, 1e9, amountMax/2)
-				transactions = append(transactions, network.NewDeposit(generator.drawTrader(), generator.drawCoin(), amount, memo))
+				transactions = append(transactions,
+					network.NewDeposit(generator.drawTrader(), generator.drawCoin(), amount, memo))
 			}
-			network.applyBlock(append(transactions, network.newPriceFeeds(replaytest.KALCoin, values.Draw(t, "feed price"))...)...)
+			network.applyBlock(
+				append(transactions, network.newPriceFeeds(replaytest.KALCoin, values.Draw(t, "feed price"))...)...)
 		}
 		checkOtherNodesAgree(t, network)
 	})

@@ -162,6 +162,7 @@ func (s *State) describeOrder(order *book.Order) Order {
 	return Order{
 		Owner: s.accounts.getOwner(order.Account), ID: order.ID, Sequence: order.Sequence,
 		Market: order.Market, Side: order.Side, TimeInForce: order.TimeInForce,
-		Price: order.Price, Quantity: order.Quantity, Remaining: order.Remaining, Held: held, ExpiryHeight: order.ExpiryHeight,
+		Price: order.Price, Quantity: order.Quantity, Remaining: order.Remaining,
+		Held: held, ExpiryHeight: order.ExpiryHeight,
 	}
 }

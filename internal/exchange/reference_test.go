@@ -144,11 +144,14 @@ func (r *reference) selectOrders(isSelected func(exchange.Order) bool) []exchang
 func (r *reference) placeOrder(sender ledger.Address, request protocol.PlaceOrder) bool {
 	r.lastSequence++
 	taker := exchange.Order{
-		Owner: sender, ID: request.ID, Sequence: r.lastSequence, Market: request.Market, Side: request.Side, TimeInForce: request.TimeInForce,
+		Owner: sender, ID: request.ID, Sequence: r.lastSequence, Market: request.Market,
+		Side: request.Side, TimeInForce: request.TimeInForce,
 		Price: request.Price, Quantity: request.Quantity, Remaining: request.Quantity, ExpiryHeight: request.ExpiryHeight,
 	}
 	direction := 1 - 2*int(taker.Side)
-	makers := r.selectOrders(func(order exchange.Order) bool { return order.Market == taker.Market && order.Side != taker.Side })
+	makers := r.selectOrders(func(order exchange.Order) bool {
+		return order.Market == taker.Market && order.Side != taker.Side
+	})
 	slices.SortStableFunc(makers, func(a, b exchange.Order) int { return direction * cmp.Compare(a.Price, b.Price) })
 	valuationPrice := request.Price
 	if request.Type == protocol.MarketOrder {
@@ -158,16 +161,21 @@ func (r *reference) placeOrder(sender ledger.Address, request protocol.PlaceOrde
 		valuationPrice = makers[0].Price
 		taker.Price = r.computeMarketOrderPrice(taker, valuationPrice)
 	}
-	makers = slices.DeleteFunc(makers, func(maker exchange.Order) bool { return direction*cmp.Compare(maker.Price, taker.Price) > 0 })
+	makers = slices.DeleteFunc(makers, func(maker exchange.Order) bool {
+		return direction*cmp.Compare(maker.Price, taker.Price) > 0
+	})
 	from, amount := r.computeHold(taker)
-	isDuplicate := slices.ContainsFunc(r.orders, func(order exchange.Order) bool { return order.Owner == sender && order.ID == taker.ID })
+	isDuplicate := slices.ContainsFunc(r.orders, func(order exchange.Order) bool {
+		return order.Owner == sender && order.ID == taker.ID
+	})
 	isExpired := taker.ExpiryHeight != 0 && taker.ExpiryHeight < r.height
 	if isDuplicate || isExpired || valuationPrice*taker.Quantity < unit || r.available[from] < amount {
 		return false
 	}
 	r.matchOrder(&taker, makers)
 	switch {
-	case taker.TimeInForce == protocol.PostOnly && len(makers) > 0, taker.TimeInForce == protocol.FillOrKill && taker.Remaining > 0:
+	case taker.TimeInForce == protocol.PostOnly &&
+		len(makers) > 0, taker.TimeInForce == protocol.FillOrKill && taker.Remaining > 0:
 		return false
 	case taker.TimeInForce == protocol.ImmediateOrCancel || request.Type == protocol.MarketOrder:
 		return true
@@ -175,7 +183,8 @@ func (r *reference) placeOrder(sender ledger.Address, request protocol.PlaceOrde
 	r.restOrder(taker)
 	ownOrders := r.selectOrders(func(order exchange.Order) bool { return order.Owner == sender })
 	accountShare := r.getCollateral() * r.genesis.Parameters[protocol.AccountShareBasisPoints] / protocol.BasisPointsPerUnit
-	if taker.Side == protocol.Buy && (r.computeHeldValue(r.orders) > r.getCollateral() || r.computeHeldValue(ownOrders) > accountShare) {
+	if taker.Side == protocol.Buy &&
+		(r.computeHeldValue(r.orders) > r.getCollateral() || r.computeHeldValue(ownOrders) > accountShare) {
 		r.removeOrder(taker)
 		return len(makers) > 0
 	}

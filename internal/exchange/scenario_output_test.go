@@ -43,12 +43,14 @@ func (s scenario) formatEvents(block *event.Block) string {
 	}
 	for _, deposit := range block.Deposits {
 		if deposit.RefundReason == protocol.ReasonNone {
-			addLine(deposit.Cause, "credited %s to %s", formatFunds(deposit.Amount, deposit.Asset), s.findName(deposit.Beneficiary))
+			addLine(deposit.Cause, "credited %s to %s",
+				formatFunds(deposit.Amount, deposit.Asset), s.findName(deposit.Beneficiary))
 		}
 	}
 	for _, trade := range block.Trades {
 		addLine(trade.Cause, "traded %s @ %s for %s, maker fee %s, taker fee %s", formatAmount(trade.Quantity),
-			formatAmount(trade.Price), formatAmount(trade.Value), formatAmount(trade.Maker.Fee), formatAmount(trade.Taker.Fee))
+			formatAmount(trade.Price), formatAmount(trade.Value),
+			formatAmount(trade.Maker.Fee), formatAmount(trade.Taker.Fee))
 	}
 	for _, order := range block.Orders {
 		status := [...]string{
@@ -59,10 +61,12 @@ func (s scenario) formatEvents(block *event.Block) string {
 		addLine(order.Cause, "%s#%d %s", s.findName(order.Owner), order.ID, status)
 	}
 	for _, transfer := range block.TokenTransfers {
-		addLine(transfer.Cause, "transferred %s to %s", formatFunds(transfer.Amount, transfer.Asset), s.findName(transfer.To))
+		addLine(transfer.Cause, "transferred %s to %s",
+			formatFunds(transfer.Amount, transfer.Asset), s.findName(transfer.To))
 	}
 	for _, queued := range block.Queued {
-		addLine(queued.Cause, "queued %s of %s to %s", queued.Kind, formatFunds(queued.Amount, queued.Asset), s.findName(queued.To))
+		addLine(queued.Cause, "queued %s of %s to %s",
+			queued.Kind, formatFunds(queued.Amount, queued.Asset), s.findName(queued.To))
 	}
 	for _, batch := range block.Executed {
 		addLine(event.NoCause, "batch %d executed", batch.Transaction.Sequence)

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/datadriven"
 
 	"github.com/kaldera-market/kaldera/internal/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -67,16 +68,8 @@ func TestScenarios(t *testing.T) {
 
 type scenario struct{ *testNetwork }
 
-// mustParse panics on a typo in a scenario file; datadriven reports the line.
-func mustParse[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
-func parseInteger(text string) uint64 { return mustParse(strconv.ParseUint(text, 10, 64)) }
-func parseAmount(text string) uint64  { return mustParse(protocol.ParseAmount(text, 3)) }
+func parseInteger(text string) uint64 { return require.Value(strconv.ParseUint(text, 10, 64)) }
+func parseAmount(text string) uint64  { return require.Value(protocol.ParseAmount(text, 3)) }
 
 func parseScenarioGenesis(arguments []datadriven.CmdArg) *protocol.Genesis {
 	genesis := replaytest.NewGenesis(3, len(traderNames)-1)
@@ -86,7 +79,7 @@ func parseScenarioGenesis(arguments []datadriven.CmdArg) *protocol.Genesis {
 	}
 	for _, argument := range arguments {
 		if argument.Key != "collateral" {
-			genesis.Parameters[mustParse(protocol.ParseParameter(argument.Key))] = parseInteger(argument.Vals[0])
+			genesis.Parameters[require.Value(protocol.ParseParameter(argument.Key))] = parseInteger(argument.Vals[0])
 			continue
 		}
 		for index := range genesis.Operators {
@@ -111,7 +104,7 @@ func (s scenario) parseLine(words []string) []ledger.IncludedTransaction {
 	var transaction ledger.IncludedTransaction
 	switch sender, arguments := s.findAddress(words[0]), words[2:]; words[1] {
 	case "price":
-		return s.newPriceFeeds(mustParse(s.genesis.FindMarket(arguments[0])), parseAmount(arguments[1]))
+		return s.newPriceFeeds(require.Value(s.genesis.FindMarket(arguments[0])), parseAmount(arguments[1]))
 	case "execute":
 		return s.includeOutstandingBatches()
 	case "steal":
@@ -120,9 +113,11 @@ func (s scenario) parseLine(words []string) []ledger.IncludedTransaction {
 		transaction.Signers.Add(2)
 	case "deposit":
 		memo := os.Expand(strings.Join(arguments[2:], " "), func(name string) string { return s.findAddress(name).String() })
-		transaction = s.NewDeposit(sender, mustParse(s.genesis.FindAsset(arguments[1])), parseAmount(arguments[0]), memo)
+		transaction = s.NewDeposit(sender, require.Value(s.genesis.FindAsset(arguments[1])), parseAmount(arguments[0]), memo)
 	case "data":
-		transaction = s.NewTransaction(sender, ledger.Operation{Data: mustParse(hex.DecodeString(strings.Join(arguments, "")))})
+		transaction = s.NewTransaction(sender, ledger.Operation{
+			Data: require.Value(hex.DecodeString(strings.Join(arguments, ""))),
+		})
 	default:
 		transaction = s.NewOperations(sender, s.parseOperation(words[1:]))
 	}
@@ -137,11 +132,13 @@ func (s scenario) parseOperation(words []string) protocol.Operation {
 		if len(words) == 1 {
 			return protocol.CancelAll{Market: protocol.AllMarkets}
 		}
-		return protocol.CancelAll{Market: mustParse(s.genesis.FindMarket(words[1]))}
+		return protocol.CancelAll{Market: require.Value(s.genesis.FindMarket(words[1]))}
+	case "no-op":
+		return protocol.NoOp{}
 	case "replace":
 		return protocol.ReplaceOrder{ID: parseInteger(words[1]), Order: s.parseOrder(words[2:])}
 	case "withdraw", "transfer":
-		amount, asset, to := parseAmount(words[1]), mustParse(s.genesis.FindAsset(words[2])), s.findAddress(words[3])
+		amount, asset, to := parseAmount(words[1]), require.Value(s.genesis.FindAsset(words[2])), s.findAddress(words[3])
 		if words[0] == "transfer" {
 			return protocol.TransferToken{Asset: asset, Amount: amount, To: to}
 		}
@@ -153,14 +150,14 @@ func (s scenario) parseOperation(words []string) protocol.Operation {
 
 func (s scenario) parseOrder(words []string) protocol.PlaceOrder {
 	order := protocol.PlaceOrder{
-		Side: mustParse(protocol.ParseSide(words[0])), ID: parseInteger(words[1]),
-		Quantity: parseAmount(words[2]), Market: mustParse(s.genesis.FindMarket(words[3])), Type: protocol.MarketOrder,
+		Side: require.Value(protocol.ParseSide(words[0])), ID: parseInteger(words[1]),
+		Quantity: parseAmount(words[2]), Market: require.Value(s.genesis.FindMarket(words[3])), Type: protocol.MarketOrder,
 	}
 	if words[4] != "market" {
 		order.Type, order.Price = protocol.LimitOrder, parseAmount(words[4])
 	}
 	if len(words) > 5 {
-		order.TimeInForce = mustParse(protocol.ParseTimeInForce(words[5]))
+		order.TimeInForce = require.Value(protocol.ParseTimeInForce(words[5]))
 	}
 	if len(words) > 6 {
 		order.ExpiryHeight = parseInteger(words[6])

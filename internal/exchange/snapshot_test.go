@@ -77,7 +77,9 @@ func TestSnapshotIsIndependentOfBlocksBetweenItsParts(t *testing.T) {
 			protocol.TransferToken{Asset: replaytest.KAL, Amount: unit, To: ledger.Address{2, byte(network.Height())}},
 		}
 		for index := 1; index < len(genesis.Allocations); index += 1_000 {
-			operations = append(operations, protocol.TransferToken{Asset: replaytest.KAL, Amount: unit, To: genesis.Allocations[index].Owner})
+			operations = append(operations, protocol.TransferToken{
+				Asset: replaytest.KAL, Amount: unit, To: genesis.Allocations[index].Owner,
+			})
 		}
 		network.applyBlock(network.NewOperations(alice, operations...))
 	}})

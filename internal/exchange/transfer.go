@@ -31,7 +31,8 @@ func (x *executor) withdrawCoins(request *protocol.Withdraw) protocol.Reason {
 		return protocol.ReasonInsufficientBalance
 	}
 	x.queuePayout(payout.Payout{
-		Kind: protocol.Withdrawal, Owner: sender, To: request.To, Asset: request.Asset, Amount: request.Amount, Memo: request.Memo,
+		Kind: protocol.Withdrawal, Owner: sender, To: request.To, Asset: request.Asset,
+		Amount: request.Amount, Memo: request.Memo,
 	})
 	return protocol.ReasonNone
 }

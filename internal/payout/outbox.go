@@ -82,7 +82,9 @@ func (o *Outbox) HasCapacity(owner ledger.Address, queueMax uint64) bool {
 // Enqueue queues a withdrawal or a deposit refund. Each owner has one payout in a round, and a new
 // payout never joins the round in progress, so every round ends and no payout starves.
 func (o *Outbox) Enqueue(payout Payout) {
-	o.insertEntry(&entry{Payout: payout, sequence: o.nextEntrySequence, round: max(o.round, o.queue.findLastRound(payout.Owner)) + 1})
+	o.insertEntry(&entry{
+		Payout: payout, sequence: o.nextEntrySequence, round: max(o.round, o.queue.findLastRound(payout.Owner)) + 1,
+	})
 	o.nextEntrySequence++
 	o.unpaid[payout.Asset] += payout.Amount
 }

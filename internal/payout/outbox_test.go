@@ -13,7 +13,9 @@ import (
 )
 
 var (
-	testGenesis   = &protocol.Genesis{ChainID: "test", Catalog: protocol.NewDefaultCatalog(), Custody: protocol.Custody{Sequence: 3}}
+	testGenesis = &protocol.Genesis{
+		ChainID: "test", Catalog: protocol.NewDefaultCatalog(), Custody: protocol.Custody{Sequence: 3},
+	}
 	testAuthority = &ledger.Authority{Threshold: 1, Keys: []ledger.WeightedKey{{Key: ledger.PublicKey{1}, Weight: 1}}}
 	nextAuthority = &ledger.Authority{Threshold: 2, Keys: []ledger.WeightedKey{{Key: ledger.PublicKey{2}, Weight: 2}}}
 )
@@ -101,7 +103,9 @@ func TestBacklogFillsEveryBlockAfterOutage(t *testing.T) {
 	for _, withdrawalsPerBlock := range []int{1, 7, 120, 251, 300, 499, 700} {
 		h := newHarness()
 		for range 60 {
-			h.applyBlock(blockInput{isOutage: true, payouts: h.newPayouts(protocol.Withdrawal, withdrawalsPerBlock, 0, 900, 1)})
+			h.applyBlock(blockInput{
+				isOutage: true, payouts: h.newPayouts(protocol.Withdrawal, withdrawalsPerBlock, 0, 900, 1),
+			})
 		}
 		if stats := h.GetStats(); stats.OutstandingTransfers > 2000 || stats.OutstandingBatches > 36 {
 			t.Errorf("%d withdrawals a block: outstanding work is unbounded: %+v", withdrawalsPerBlock, stats)
@@ -109,7 +113,8 @@ func TestBacklogFillsEveryBlockAfterOutage(t *testing.T) {
 		// A backlog smaller than one block takes two: its queued part is sealed once the first part is paid.
 		expected := max(2, (60*withdrawalsPerBlock+499)/500)
 		if paidCounts := h.drainBacklog(); len(paidCounts) != expected {
-			t.Errorf("%d withdrawals a block drain in %d blocks, expected %d: %v", withdrawalsPerBlock, len(paidCounts), expected, paidCounts)
+			t.Errorf("%d withdrawals a block drain in %d blocks, expected %d: %v",
+				withdrawalsPerBlock, len(paidCounts), expected, paidCounts)
 		}
 	}
 }
@@ -175,7 +180,8 @@ func TestRollbackAndSnapshotPreserveState(t *testing.T) {
 			count := rapid.SampledFrom([]int{0, 1, 3, 20, 540}).Draw(t, "count")
 			return blockInput{
 				isOutage: rapid.Bool().Draw(t, "isOutage"), rotate: rapid.Bool().Draw(t, "rotate"),
-				payouts: h.newPayouts(kind, count, 0, rapid.IntRange(1, 9).Draw(t, "owners"), rapid.Uint64Range(1, 3).Draw(t, "amount")),
+				payouts: h.newPayouts(kind, count, 0, rapid.IntRange(1, 9).Draw(t, "owners"),
+					rapid.Uint64Range(1, 3).Draw(t, "amount")),
 			}
 		}
 		expectedCount := 0
@@ -195,12 +201,14 @@ func TestRollbackAndSnapshotPreserveState(t *testing.T) {
 		}
 		reader := codec.NewReader(h.AppendTo(nil))
 		restored := ReadOutbox(reader, testGenesis)
-		if err := reader.Finish(); err != nil || restored.ComputeHash() != h.ComputeHash() || restored.Unpaid() != h.Unpaid() {
+		if err := reader.Finish(); err != nil || restored.ComputeHash() != h.ComputeHash() ||
+			restored.Unpaid() != h.Unpaid() {
 			t.Fatalf("the restored outbox differs; error %v", err)
 		}
 		if unpaid := slices.Collect(h.All()); len(unpaid) > 0 {
 			position := rapid.IntRange(0, len(unpaid)-1).Draw(t, "position")
-			if location, _ := restored.Find(unpaid[position].ID); location.TransfersAhead != position || location.Payout != unpaid[position] {
+			if location, _ := restored.Find(unpaid[position].ID); location.TransfersAhead != position ||
+				location.Payout != unpaid[position] {
 				t.Fatalf("payout %d is found at %+v", position, location)
 			}
 		}

@@ -41,7 +41,9 @@ func newLoadedChain(b *testing.B, traderCount int) *loadedChain {
 	}
 	balances := slices.Repeat([]uint64{replaytest.TokenBalance}, len(genesis.Assets))
 	for trader := range traderCount {
-		genesis.Allocations = append(genesis.Allocations, protocol.Allocation{Owner: computeTraderAddress(trader), Balances: balances})
+		genesis.Allocations = append(genesis.Allocations, protocol.Allocation{
+			Owner: computeTraderAddress(trader), Balances: balances,
+		})
 	}
 	chain, err := replay.New(genesis)
 	if err != nil {
@@ -130,7 +132,9 @@ func BenchmarkMillionOrders(b *testing.B) {
 	b.Run("eviction", func(b *testing.B) {
 		// The lowest 20,000 of the 500,000 bids hold about 3.45% of the coins.
 		exposure := c.State().GetExposure()
-		feed := protocol.PriceFeed{Prices: []uint64{exposure.Held[replaytest.Coin] * 9_655 / 10 / exposure.Collateral, 0, 0, 0, 0, 0}}
+		feed := protocol.PriceFeed{
+			Prices: []uint64{exposure.Held[replaytest.Coin] * 9_655 / 10 / exposure.Collateral, 0, 0, 0, 0, 0},
+		}
 		var feeds []ledger.IncludedTransaction
 		for _, operator := range c.Genesis().Operators {
 			feeds = append(feeds, c.producer.NewOperations(operator.Owner, feed))
@@ -148,7 +152,9 @@ func BenchmarkMillionOrders(b *testing.B) {
 
 // BenchmarkSpamBlock times blocks of the maximum size that repeat one cheap operation.
 func BenchmarkSpamBlock(b *testing.B) {
-	unfillable := protocol.PlaceOrder{ID: 1, TimeInForce: protocol.FillOrKill, Side: protocol.Sell, Price: 1, Quantity: 1 << 27}
+	unfillable := protocol.PlaceOrder{
+		ID: 1, TimeInForce: protocol.FillOrKill, Side: protocol.Sell, Price: 1, Quantity: 1 << 27,
+	}
 	for _, spam := range []struct {
 		name    string
 		payload []byte
@@ -158,7 +164,9 @@ func BenchmarkSpamBlock(b *testing.B) {
 		{"empty_cancel_all", protocol.EncodeOperation(protocol.CancelAll{Market: protocol.AllMarkets})},
 		{"failing_fill_or_kill", protocol.EncodeOperation(unfillable)},
 		{"failing_replace", protocol.EncodeOperation(protocol.ReplaceOrder{})},
-		{"accepted_replace", protocol.EncodeOperation(protocol.ReplaceOrder{Order: protocol.PlaceOrder{Price: 100, Quantity: 100}})},
+		{"accepted_replace", protocol.EncodeOperation(protocol.ReplaceOrder{
+			Order: protocol.PlaceOrder{Price: 100, Quantity: 100},
+		})},
 		{"dust_withdrawal", protocol.EncodeOperation(protocol.Withdraw{Amount: 1, To: ledger.Address{1}})},
 	} {
 		b.Run(spam.name, func(b *testing.B) {
@@ -167,7 +175,8 @@ func BenchmarkSpamBlock(b *testing.B) {
 			events := c.timeBlocks(b, func() []byte {
 				var transactions []ledger.IncludedTransaction
 				for trader := range ledger.OperationsPerBlockMax / len(operations) {
-					transactions = append(transactions, c.producer.NewTransaction(computeTraderAddress(trader), operations...))
+					transactions = append(transactions,
+						c.producer.NewTransaction(computeTraderAddress(trader), operations...))
 				}
 				return c.producer.Produce(transactions...)
 			})

@@ -124,7 +124,8 @@ func (c *Chain) checkAncestry(header *ledger.Header, hash ledger.Hash) error {
 	case parent.BlockHash == header.Parent:
 		return nil
 	case parent.Height == finalHeight:
-		return fmt.Errorf("%w: block %d is %s, but the ledger now has %s", ErrFinalFork, parent.Height, parent.BlockHash, header.Parent)
+		return fmt.Errorf("%w: block %d is %s, but the ledger now has %s",
+			ErrFinalFork, parent.Height, parent.BlockHash, header.Parent)
 	default:
 		return fmt.Errorf("%w: block %d names %s, expected %s", ErrUnknownParent, height, header.Parent, parent.BlockHash)
 	}

@@ -60,7 +60,8 @@ func TestApplyRefusesGapsAndRepetitions(t *testing.T) {
 	}
 	for height := range producer.Height() + 2 {
 		checkpoint, found := chain.GetCheckpoint(height)
-		if found != (height <= producer.Height() && height+256 > producer.Height()) || (found && checkpoint.Height != height) {
+		if found != (height <= producer.Height() && height+256 > producer.Height()) ||
+			(found && checkpoint.Height != height) {
 			t.Errorf("GetCheckpoint(%d) = %+v, %t at head %d", height, checkpoint, found, producer.Height())
 		}
 	}
@@ -78,7 +79,8 @@ func TestApplyFollowsForksOfNonFinalBlocksOnly(t *testing.T) {
 	checkApply(t, chain, fourth, nil)
 	balance := chain.State().GetAccount(trader).Balances[replaytest.Coin].Available
 	if chain.Head().Height != 4 || chain.Final().Height != 3 || balance != 3 {
-		t.Fatalf("head is %d, final height %d and balance %d; expected 4, 3 and 3", chain.Head().Height, chain.Final().Height, balance)
+		t.Fatalf("head is %d, final height %d and balance %d; expected 4, 3 and 3",
+			chain.Head().Height, chain.Final().Height, balance)
 	}
 
 	// Block 3 stays final although the head is now only one block above it.

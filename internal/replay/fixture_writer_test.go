@@ -15,7 +15,8 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-var fixtureOutputDirectory = flag.String("write-fixtures", "", "write the fixtures of the current formats to this new directory")
+var fixtureOutputDirectory = flag.String("write-fixtures", "",
+	"write the fixtures of the current formats to this new directory")
 
 func TestWriteFixtures(t *testing.T) {
 	if *fixtureOutputDirectory == "" {
@@ -36,7 +37,9 @@ func TestWriteFixtures(t *testing.T) {
 	}
 	genesisJSON, genesisErr := json.MarshalIndent(genesis, "", "  ")
 	chainJSON, err := json.MarshalIndent(recordedChain{genesis.ComputeHash(), writer.blocks}, "", "  ")
-	for name, content := range map[string][]byte{"genesis.json": genesisJSON, "chain.json": chainJSON, "snapshot.bin": snapshot} {
+	for name, content := range map[string][]byte{
+		"genesis.json": genesisJSON, "chain.json": chainJSON, "snapshot.bin": snapshot,
+	} {
 		err = errors.Join(err, os.WriteFile(filepath.Join(*fixtureOutputDirectory, name), content, 0o644))
 	}
 	if err := errors.Join(genesisErr, err); err != nil {
@@ -81,9 +84,15 @@ func (w *fixtureWriter) recordTrading() {
 		transactions = append(transactions, w.NewDeposit(allocation.Owner, replaytest.Coin, 900_000, "buy 100 KAL @ 3.5"),
 			w.NewOperations(allocation.Owner,
 				protocol.PlaceOrder{ID: 1, Price: 3_999 - offset, Quantity: 10_005},
-				protocol.PlaceOrder{ID: 2, Side: protocol.Sell, Price: 4_001 + offset, Quantity: 10_005, TimeInForce: protocol.PostOnly},
-				protocol.PlaceOrder{ID: 3, Market: replaytest.ORECoin, Price: 333 + offset, Quantity: 1_005, ExpiryHeight: 4},
-				protocol.PlaceOrder{ID: 4, Market: replaytest.ASHUSD, Side: protocol.Sell, Price: 251, Quantity: 7, ExpiryHeight: 4}))
+				protocol.PlaceOrder{
+					ID: 2, Side: protocol.Sell, Price: 4_001 + offset, Quantity: 10_005, TimeInForce: protocol.PostOnly,
+				},
+				protocol.PlaceOrder{
+					ID: 3, Market: replaytest.ORECoin, Price: 333 + offset, Quantity: 1_005, ExpiryHeight: 4,
+				},
+				protocol.PlaceOrder{
+					ID: 4, Market: replaytest.ASHUSD, Side: protocol.Sell, Price: 251, Quantity: 7, ExpiryHeight: 4,
+				}))
 	}
 	w.recordBlock(transactions...)
 	w.recordNodeBlock(4_000)
@@ -92,7 +101,9 @@ func (w *fixtureWriter) recordTrading() {
 	transactions = []ledger.IncludedTransaction{w.NewOperations(alice,
 		protocol.PlaceOrder{ID: 5, Price: 4_002, Quantity: 25_001, TimeInForce: protocol.FillOrKill},
 		protocol.PlaceOrder{ID: 6, Side: protocol.Sell, Type: protocol.MarketOrder, Quantity: 15_003},
-		protocol.ReplaceOrder{ID: 3, Order: protocol.PlaceOrder{ID: 7, Price: 3_000, Quantity: 1_000, TimeInForce: protocol.ImmediateOrCancel}},
+		protocol.ReplaceOrder{ID: 3, Order: protocol.PlaceOrder{
+			ID: 7, Price: 3_000, Quantity: 1_000, TimeInForce: protocol.ImmediateOrCancel,
+		}},
 		protocol.TransferToken{Asset: replaytest.ORE, Amount: 1, To: replaytest.TraderAddress(99)},
 		protocol.Withdraw{Amount: 5_000, To: bob, Memo: "invoice 17"},
 	), w.NewOperations(bob, protocol.CancelOrder{ID: 4}, protocol.CancelAll{Market: replaytest.KALCoin})}
@@ -107,7 +118,8 @@ func (w *fixtureWriter) recordTrading() {
 func (w *fixtureWriter) recordFailures() {
 	trader := replaytest.TraderAddress(2)
 	w.recordBlock(w.NewDeposit(trader, replaytest.USD, 1, "unreadable"), w.NewTransaction(trader, ledger.Operation{}),
-		w.NewOperations(trader, protocol.CancelOrder{ID: 9}, protocol.Withdraw{}, protocol.PlaceOrder{Market: 9}, protocol.Unbond{}))
+		w.NewOperations(trader, protocol.CancelOrder{ID: 9}, protocol.Withdraw{},
+			protocol.PlaceOrder{Market: 9}, protocol.Unbond{}))
 	w.recordNodeBlock(1)
 	w.Fork(1)
 	w.recordBlock(w.NewOperations(replaytest.OwnerKey(4).Address(), protocol.Unbond{}))

@@ -82,7 +82,9 @@ func (a *availability) hasThreshold(authorities ...*ledger.Authority) bool {
 }
 
 // sumHealthySigners returns the weight and the number of authority's healthy nodes that isIncluded accepts.
-func (a *availability) sumHealthySigners(authority *ledger.Authority, isIncluded func(*devnet.Node) bool) (weight uint64, count int) {
+func (a *availability) sumHealthySigners(
+	authority *ledger.Authority, isIncluded func(*devnet.Node) bool,
+) (weight uint64, count int) {
 	for _, node := range a.cluster.Nodes() {
 		if index, found := authority.FindKey(node.SigningKey.PublicKey()); found && a.isHealthy(node) && isIncluded(node) {
 			weight, count = weight+authority.Keys[index].Weight, count+1

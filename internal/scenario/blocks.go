@@ -13,7 +13,9 @@ import (
 // drainBlocksMax bounds the blocks after the trace that wait for its payouts to be final.
 const drainBlocksMax = 200
 
-var forkModes = map[string]ledgerapi.ForkMode{"": ledgerapi.ForkReorder, "reorder": ledgerapi.ForkReorder, "drop": ledgerapi.ForkDrop}
+var forkModes = map[string]ledgerapi.ForkMode{
+	"": ledgerapi.ForkReorder, "reorder": ledgerapi.ForkReorder, "drop": ledgerapi.ForkDrop,
+}
 
 func (r *runner) playTrace(ctx context.Context, trace *workload.Trace) error {
 	for block, err := range trace.Blocks {

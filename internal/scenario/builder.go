@@ -87,7 +87,8 @@ func (b *builder) addTransfer(block int, op workload.Op, trader int, amount uint
 // addOrder adds a GTC order with a new id.
 func (b *builder) addOrder(block, trader int, market protocol.MarketID, side protocol.Side, price, quantity uint64) {
 	b.addLine(block, workload.Line{
-		Op: workload.OpOrder, Trader: trader, ID: uint64(len(b.lines)), Market: market, Side: side, Price: price, Quantity: quantity,
+		Op: workload.OpOrder, Trader: trader, ID: uint64(len(b.lines)),
+		Market: market, Side: side, Price: price, Quantity: quantity,
 	})
 }
 
@@ -107,7 +108,9 @@ func (b *builder) expectAtLeast(metric string, first, last, valueMin int) {
 }
 
 func (b *builder) addExpectation(metric string, first, last int, valueMin, valueMax *uint64) {
-	b.addControl(last, workload.OpExpect, workload.Control{Metric: metric, FromBlock: uint64(first), Min: valueMin, Max: valueMax})
+	b.addControl(last, workload.OpExpect, workload.Control{
+		Metric: metric, FromBlock: uint64(first), Min: valueMin, Max: valueMax,
+	})
 }
 
 // countBlocks returns how many blocks transferCount transfers fill.

@@ -98,7 +98,8 @@ func addFaultySigners(b *builder) {
 
 	// The colluders' processes are honest too, so every node must halt.
 	b.addLine(theft, workload.Line{
-		Op: workload.OpSteal, Asset: assetCoin, Amount: 100_000 * unit, Control: &workload.Control{Nodes: b.nodes[b.spareCount:]},
+		Op: workload.OpSteal, Asset: assetCoin, Amount: 100_000 * unit,
+		Control: &workload.Control{Nodes: b.nodes[b.spareCount:]},
 	})
 	b.expectAt(metricHaltedNodeCount, theft+12, b.shape.Nodes)
 }

@@ -142,13 +142,16 @@ func addUnprioritizedRefundStorm(b *builder) {
 func addSellOffRefundStorm(b *builder) {
 	const fallBlocks = 10
 	// A trade counts once it is final, and reaches the chain with each node's next heartbeat.
-	reportedBlocks := fallBlocks + ledger.FinalityDepth + int(protocol.NewDefaultParameters()[protocol.HeartbeatIntervalBlocks]) + 1
+	reportedBlocks := fallBlocks + ledger.FinalityDepth +
+		int(protocol.NewDefaultParameters()[protocol.HeartbeatIntervalBlocks]) + 1
 	sellOffBlocks := reportedBlocks + pricefeed.WindowBlocks
 	b.base.Genesis.TradeFeed = true
 	s := b.addStormBook(selectDistinctOwner)
 	buyer, seller, quantity := b.shape.Traders, b.shape.Traders+1, uint64(b.shape.Traders)*10
 	b.addTransfer(1, workload.OpDeposit, buyer, 4*quantity*uint64(sellOffBlocks))
-	b.addLine(1, workload.Line{Op: workload.OpDeposit, Trader: buyer, Asset: assetUSD, Amount: quantity * uint64(sellOffBlocks)})
+	b.addLine(1, workload.Line{
+		Op: workload.OpDeposit, Trader: buyer, Asset: assetUSD, Amount: quantity * uint64(sellOffBlocks),
+	})
 	for offset := range sellOffBlocks {
 		priceUSD := uint64(unit - (unit-unit/priceDropDivisor)*min(offset, fallBlocks)/fallBlocks)
 		for market, price := range []uint64{marketKALCoin: 4 * priceUSD, marketKALUSD: priceUSD} {
@@ -156,7 +159,8 @@ func addSellOffRefundStorm(b *builder) {
 			b.addOrder(s.readyBlock+offset, seller, protocol.MarketID(market), protocol.Sell, price, quantity)
 		}
 	}
-	b.expectAtLeast(metricEvictedOrderCount, s.readyBlock, s.readyBlock+reportedBlocks+pricefeed.WindowBlocks/2, b.shape.Traders/2)
+	b.expectAtLeast(metricEvictedOrderCount, s.readyBlock,
+		s.readyBlock+reportedBlocks+pricefeed.WindowBlocks/2, b.shape.Traders/2)
 	b.expectRefunds(s, s.readyBlock, s.readyBlock+sellOffBlocks, 0)
 }
 

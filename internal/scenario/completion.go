@@ -17,7 +17,9 @@ import (
 
 // completeReport audits the finished chain and writes the run's files.
 func (r *runner) completeReport(ctx context.Context) error {
-	network := audit.Network{LedgerURL: r.cluster.LedgerURL(), Genesis: r.cluster.Network.Exchange, Conditions: r.buildConditions()}
+	network := audit.Network{
+		LedgerURL: r.cluster.LedgerURL(), Genesis: r.cluster.Network.Exchange, Conditions: r.buildConditions(),
+	}
 	var err error
 	if network.NodeURLs, err = r.recoverRunningNodes(ctx); err != nil {
 		return err
@@ -128,6 +130,7 @@ func (r *runner) separateInjectedTheft() {
 	})
 	r.report.ViolationCount -= len(r.report.InjectedViolations)
 	if len(r.report.InjectedViolations) == 0 {
-		r.report.addViolation(audit.PromiseCustody, theft.Height, "the audit did not find the injected transaction %s", r.theftID)
+		r.report.addViolation(audit.PromiseCustody, theft.Height, "the audit did not find the injected transaction %s",
+			r.theftID)
 	}
 }

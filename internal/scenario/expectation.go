@@ -20,7 +20,9 @@ type Expectation struct {
 }
 
 func newExpectation(line *workload.Line) *Expectation {
-	e := &Expectation{Metric: line.Metric, FromBlock: max(line.FromBlock, 1), Block: line.Block, Min: line.Min, Max: line.Max}
+	e := &Expectation{
+		Metric: line.Metric, FromBlock: max(line.FromBlock, 1), Block: line.Block, Min: line.Min, Max: line.Max,
+	}
 	if metrics[e.Metric].probe != nil {
 		e.FromBlock = e.Block
 	}

@@ -58,7 +58,9 @@ func (r *runner) applyLine(ctx context.Context, line *workload.Line, record *blo
 	case workload.OpRestart:
 		return r.restartNodes(r.selectNodes(line, line.Nodes...)...)
 	default:
-		return devnet.RunOnNodes(r.selectNodes(line, line.Nodes...), func(node *devnet.Node) error { return r.injectFault(node, line) })
+		return devnet.RunOnNodes(r.selectNodes(line, line.Nodes...), func(node *devnet.Node) error {
+			return r.injectFault(node, line)
+		})
 	}
 }
 

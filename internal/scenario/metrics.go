@@ -193,10 +193,11 @@ func (w window) countResumeBlocks() (int, bool) {
 func (w window) countUnfilledBlocks() (count int, isDefined bool) {
 	first := slices.IndexFunc(w.blocks, finalBlock.hasPayouts)
 	for _, block := range w.blocks[first+1:] {
-		if block.TransferCount < ledger.TransfersPerBlockMax && slices.ContainsFunc(w.payouts, func(payout audit.PayoutRecord) bool {
-			isUnpaid := payout.PaidHeight == 0 || payout.PaidHeight > block.Height
-			return isUnpaid && payout.CauseHeight+w.promptLatencyBlocks <= block.Height
-		}) {
+		if block.TransferCount < ledger.TransfersPerBlockMax &&
+			slices.ContainsFunc(w.payouts, func(payout audit.PayoutRecord) bool {
+				isUnpaid := payout.PaidHeight == 0 || payout.PaidHeight > block.Height
+				return isUnpaid && payout.CauseHeight+w.promptLatencyBlocks <= block.Height
+			}) {
 			count++
 		}
 	}

@@ -27,7 +27,8 @@ func (r *runner) waitForNextBlock(ctx context.Context) error {
 	if r.options.IsLockstep {
 		return r.waitForHealthyNodes(ctx)
 	}
-	interval := max(r.options.BlockInterval, estimateSharedWork(r.observer.eventCount, len(r.cluster.Nodes()), runtime.GOMAXPROCS(0)))
+	interval := max(r.options.BlockInterval,
+		estimateSharedWork(r.observer.eventCount, len(r.cluster.Nodes()), runtime.GOMAXPROCS(0)))
 	if interval > r.options.BlockInterval {
 		r.report.Timing.ExtendedBlockCount++
 	}
@@ -47,7 +48,8 @@ func estimateSharedWork(eventCount, nodeCount, coreCount int) time.Duration {
 
 // scaleDelay converts a trace's delay to the run's block interval.
 func (r *runner) scaleDelay(delayMs uint64) time.Duration {
-	return time.Duration(float64(delayMs) / float64(devnet.DefaultBlockInterval.Milliseconds()) * float64(r.options.BlockInterval))
+	intervalCount := float64(delayMs) / float64(devnet.DefaultBlockInterval.Milliseconds())
+	return time.Duration(intervalCount * float64(r.options.BlockInterval))
 }
 
 // waitForStartedNodes waits for new processes to listen, not to catch up. Starting a process takes

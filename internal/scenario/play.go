@@ -94,7 +94,8 @@ func checkUnusedLedger(ctx context.Context, ledgerClient *ledgerhttp.Client, net
 	}
 	for coin, balance := range custody.Balances {
 		if balance > 0 {
-			return 0, fmt.Errorf("custody already holds %q; a trace needs a ledger that scenario prepare has just written", coin)
+			return 0, fmt.Errorf("custody already holds %q; a trace needs a ledger that scenario prepare has just written",
+				coin)
 		}
 	}
 	return custody.Height, nil

@@ -43,7 +43,8 @@ func TestPlaySubmitsEveryTransactionOnce(t *testing.T) {
 		t.Fatalf("report is %+v, error %v", report, err)
 	}
 	for seed, expected := range map[uint64]string{7: "custody already holds", 8: "pass the --seed"} {
-		if _, err := Play(ctx, trace, PlayOptions{LedgerURL: server.URL, Seed: seed}); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := Play(ctx, trace, PlayOptions{LedgerURL: server.URL, Seed: seed}); err == nil ||
+			!strings.Contains(err.Error(), expected) {
 			t.Errorf("second play with seed %d: error is %v, expected %q", seed, err, expected)
 		}
 	}

@@ -30,7 +30,7 @@ type Report struct {
 	ResubmittedCount int `json:"resubmitted_count"`
 }
 
-// Timing compares the configured block interval with the time that the nodes really got.
+// Timing compares the configured block interval with the measured one.
 type Timing struct {
 	CoreCount           int   `json:"core_count"`
 	IsLockstep          bool  `json:"is_lockstep"`
@@ -62,7 +62,9 @@ func newReport(options Options) *Report {
 
 func (r *Report) addViolation(promise audit.Promise, height uint64, format string, arguments ...any) {
 	r.ViolationCount++
-	r.Violations = append(r.Violations, audit.Violation{Promise: promise, Height: height, Message: fmt.Sprintf(format, arguments...)})
+	r.Violations = append(r.Violations, audit.Violation{
+		Promise: promise, Height: height, Message: fmt.Sprintf(format, arguments...),
+	})
 }
 
 // WriteText writes the report for a terminal.

@@ -25,9 +25,11 @@ func runScenario(t *testing.T, expectedExitCode int, arguments ...string) (repor
 	t.Helper()
 	directory = t.TempDir()
 	var output strings.Builder
-	exitCode := cli.Run(append([]string{"scenario", "run", "--json", "--lockstep", "--dir", directory}, arguments...), &output, t.Output())
+	exitCode := cli.Run(append([]string{"scenario", "run", "--json", "--lockstep", "--dir", directory}, arguments...),
+		&output, t.Output())
 	if err := json.Unmarshal([]byte(output.String()), &report); err != nil || exitCode != expectedExitCode {
-		t.Fatalf("exit code is %d, expected %d; violations: %+v; error: %v", exitCode, expectedExitCode, report.Violations, err)
+		t.Fatalf("exit code is %d, expected %d; violations: %+v; error: %v",
+			exitCode, expectedExitCode, report.Violations, err)
 	}
 	return report, directory
 }
@@ -89,7 +91,9 @@ func TestLinesLandInTheirBlocks(t *testing.T) {
 	if diff := cmp.Diff(expectedPayouts, loadPayouts(t, directory)); diff != "" {
 		t.Error(diff)
 	}
-	for _, reason := range []string{"insufficient_balance", "not_a_coin", "unknown_order", "unknown_market", "invalid_price", "unreadable_memo"} {
+	for _, reason := range []string{
+		"insufficient_balance", "not_a_coin", "unknown_order", "unknown_market", "invalid_price", "unreadable_memo",
+	} {
 		if report.Rejections[reason] != 1 {
 			t.Errorf("rejections are %v, expected one %s", report.Rejections, reason)
 		}
@@ -130,7 +134,8 @@ func TestFailedExpectationIsAViolationButADelayedPayoutIsNot(t *testing.T) {
 {"block":1,"op":"kill","nodes":[0]}
 {"block":1,"op":"withdraw","trader":0,"asset":"COIN","amount":"5"}
 {"block":1,"op":"expect","metric":"withdrawal_count","min":1}`))
-	if len(report.Violations) != 1 || report.Violations[0].Message != "withdrawal_count in block 1 is 0, expected at least 1" {
+	if len(report.Violations) != 1 ||
+		report.Violations[0].Message != "withdrawal_count in block 1 is 0, expected at least 1" {
 		t.Errorf("violations are %+v", report.Violations)
 	}
 	if report.UnpaidPayoutCount != 1 || report.FinalHeight != 1+200-ledger.FinalityDepth {
@@ -151,7 +156,8 @@ func TestInvalidInputStartsNothing(t *testing.T) {
 		var stdout, stderr strings.Builder
 		exitCode := cli.Run(append([]string{"scenario", "run", "--dir", directory}, arguments...), &stdout, &stderr)
 		if _, err := os.Stat(directory); exitCode == 0 || err == nil || !strings.Contains(stderr.String(), expected) {
-			t.Errorf("%v: exit code %d with %q, expected %q and no directory", arguments, exitCode, stderr.String(), expected)
+			t.Errorf("%v: exit code %d with %q, expected %q and no directory",
+				arguments, exitCode, stderr.String(), expected)
 		}
 	}
 }

@@ -36,7 +36,8 @@ func newSubmitter(ctx context.Context, ledgerClient *ledgerhttp.Client, network 
 		return nil, err
 	}
 	return &submitter{
-		network: network, translator: workload.NewTranslator(network), sender: sender, hasSent: make([]bool, len(network.Traders)),
+		network: network, translator: workload.NewTranslator(network),
+		sender: sender, hasSent: make([]bool, len(network.Traders)),
 	}, nil
 }
 

@@ -42,9 +42,11 @@ func replayTrace(t *testing.T, trace *Trace, inspect func(*event.Block)) (*Netwo
 		for _, request := range translator.TranslateLines(block.Lines) {
 			sender := request.Key.Address()
 			result := base.SubmitTrusted(&ledger.SignedTransaction{
-				ChainID:     network.ChainID,
-				Transaction: ledger.Transaction{Sender: sender, Lane: request.Lane, Sequence: sequences[sender], Operations: request.Operations},
-				Signatures:  []ledger.KeySignature{{Key: request.Key.PublicKey()}},
+				ChainID: network.ChainID,
+				Transaction: ledger.Transaction{
+					Sender: sender, Lane: request.Lane, Sequence: sequences[sender], Operations: request.Operations,
+				},
+				Signatures: []ledger.KeySignature{{Key: request.Key.PublicKey()}},
 			})[0]
 			if sequences[sender]++; !result.IsPending() {
 				t.Fatalf("block %d: the ledger refused a transaction: %+v", block.Height, result)
@@ -67,13 +69,15 @@ func TestGeneratedOperationsAreMostlyValid(t *testing.T) {
 		payoutCount += len(block.Queued)
 		rejectionCount += len(block.Rejections)
 		for _, rejection := range block.Rejections {
-			if reason := rejection.Reason; reason == protocol.ReasonInsufficientBalance || reason == protocol.ReasonCustodyLimit {
+			if reason := rejection.Reason; reason == protocol.ReasonInsufficientBalance ||
+				reason == protocol.ReasonCustodyLimit {
 				t.Fatalf("block %d rejects an operation with %s", block.Height, reason)
 			}
 		}
 	})
 	if rejectionCount*20 > operationCount || tradeCount*50 < operationCount || payoutCount < 50 {
-		t.Errorf("%d operations gave %d rejections, %d trades and %d payouts", operationCount, rejectionCount, tradeCount, payoutCount)
+		t.Errorf("%d operations gave %d rejections, %d trades and %d payouts",
+			operationCount, rejectionCount, tradeCount, payoutCount)
 	}
 }
 
@@ -108,8 +112,10 @@ func TestSteadyShapeHasKalderaLoad(t *testing.T) {
 		}
 	}
 	others := slices.Sorted(slices.Values(linesByTrader[marketMakerCount:]))
-	if busiest, percentile90 := others[len(others)-1], others[len(others)*9/10]; percentile90 == 0 || busiest < 50*percentile90 {
-		t.Errorf("the busiest trader has %d lines and the 90th percentile %d, expected a long-tailed skew", busiest, percentile90)
+	if busiest, percentile90 := others[len(others)-1], others[len(others)*9/10]; percentile90 == 0 ||
+		busiest < 50*percentile90 {
+		t.Errorf("the busiest trader has %d lines and the 90th percentile %d, expected a long-tailed skew",
+			busiest, percentile90)
 	}
 }
 

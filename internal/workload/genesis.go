@@ -139,7 +139,8 @@ func (g *Genesis) resolveParameters() (protocol.Parameters, error) {
 
 func validateAmount(name string, amount, amountMin Amount) error {
 	if amount < amountMin || uint64(amount) > protocol.AmountMax {
-		return fmt.Errorf("%s must be %s to %s with at most %d decimals", name, amountMin, Amount(protocol.AmountMax), Decimals)
+		return fmt.Errorf("%s must be %s to %s with at most %d decimals",
+			name, amountMin, Amount(protocol.AmountMax), Decimals)
 	}
 	return nil
 }

@@ -79,7 +79,9 @@ var opSpecs = [opCount]struct {
 	name   string
 	fields field
 }{
-	OpOrder:            {"order", fieldTrader | fieldID | fieldMarket | fieldSide | fieldPrice | fieldQuantity | fieldTimeInForce},
+	OpOrder: {
+		"order", fieldTrader | fieldID | fieldMarket | fieldSide | fieldPrice | fieldQuantity | fieldTimeInForce,
+	},
 	OpCancel:           {"cancel", fieldTrader | fieldID},
 	OpDeposit:          {"deposit", fieldTrader | fieldAsset | fieldAmount},
 	OpRawDeposit:       {"raw_deposit", fieldTrader | fieldAsset | fieldAmount | fieldMemo},

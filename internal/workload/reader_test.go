@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	genesisLine = `{"op":"genesis","traders":3,"balances":{"COIN":"1000","KAL":"50"},"bonds":["5000","7000"],"prices":{"KAL/COIN":"4"}}` + "\n"
+	genesisLine = `{"op":"genesis","traders":3,"balances":{"COIN":"1000","KAL":"50"},"bonds":["5000","7000"],"prices":{"KAL/COIN":"4"}}` +
+		"\n"
 	sampleTrace = genesisLine + `{"block":1,"op":"deposit","trader":0,"asset":"USD","amount":"1.005"}
 {"block":1,"op":"raw_deposit","trader":1,"asset":"COIN","amount":"2","memo":" Buy <1> \"KAL\"\n"}
 {"block":3,"op":"order","trader":2,"id":9007199254740993,"market":"ORE/USD","side":"sell","price":"0.5","quantity":"3","time_in_force":"FOK"}
@@ -51,7 +52,8 @@ func TestReaderYieldsEveryHeight(t *testing.T) {
 		}},
 		{Height: 2},
 		{Height: 3, Lines: []Line{
-			{Block: 3, Op: OpOrder, Trader: 2, ID: 1<<53 + 1, Market: 3, Side: protocol.Sell, Price: 500, Quantity: 3_000, TimeInForce: protocol.FillOrKill},
+			{Block: 3, Op: OpOrder, Trader: 2, ID: 1<<53 +
+				1, Market: 3, Side: protocol.Sell, Price: 500, Quantity: 3_000, TimeInForce: protocol.FillOrKill},
 			{Block: 3, Op: OpSlow, Control: &Control{Nodes: []int{0, 1}}},
 		}},
 		{Height: 4, Lines: []Line{{Block: 4, Op: OpPartition, Control: &Control{Sides: [][]int{{0}, {1}}}}}},
@@ -61,9 +63,10 @@ func TestReaderYieldsEveryHeight(t *testing.T) {
 		"BOM and CRLF":     "\ufeff" + strings.ReplaceAll(sampleTrace, "}\n", "}\r\n"),
 		"blank lines":      "\n" + strings.ReplaceAll(sampleTrace, "}\n", "} \n\n"),
 		"no final newline": strings.TrimSpace(sampleTrace),
-		"letter case":      strings.NewReplacer("ORE/USD", "ore/usd", "sell", "SELL", `"slow"`, `"Slow"`).Replace(sampleTrace),
-		"unquoted amount":  strings.Replace(sampleTrace, `"1.005"`, "1.005", 1),
-		"extra field":      strings.Replace(sampleTrace, `"block":3,`, `"block":3,"note":{"a":1},`, 1),
+		"letter case": strings.NewReplacer("ORE/USD", "ore/usd", "sell", "SELL", `"slow"`, `"Slow"`).Replace(
+			sampleTrace),
+		"unquoted amount": strings.Replace(sampleTrace, `"1.005"`, "1.005", 1),
+		"extra field":     strings.Replace(sampleTrace, `"block":3,`, `"block":3,"note":{"a":1},`, 1),
 	} {
 		actual, err := decodeBlocks(text)
 		if diff := cmp.Diff(expected, actual, cmpopts.EquateEmpty()); err != nil || diff != "" {
@@ -99,19 +102,21 @@ func TestReaderErrorsNameTheLine(t *testing.T) {
 		genesisLine + genesisLine:       `line 2: op "genesis" is unknown`,
 		genesisLine + `{"op":"heal"}`:   `line 2: field "block" is missing`,
 
-		`{"op":"genesis","traders":1,"bonds":["0.0001"]}`:                                  "line 1: bond of node 0 must be",
-		`{"op":"genesis","traders":1,"bonds":["1"],"balances":{"EUR":"1"}}`:                `asset "EUR" is unknown`,
-		`{"op":"genesis","traders":1,"bonds":["1"],"parameters":{"signers_min":0}}`:        "parameter signers_min is 0",
-		genesisLine + heal + `{"block":1,"op":"heal"}`:                                     "line 3: block 1 follows block 2",
+		`{"op":"genesis","traders":1,"bonds":["0.0001"]}`:                           "line 1: bond of node 0 must be",
+		`{"op":"genesis","traders":1,"bonds":["1"],"balances":{"EUR":"1"}}`:         `asset "EUR" is unknown`,
+		`{"op":"genesis","traders":1,"bonds":["1"],"parameters":{"signers_min":0}}`: "parameter signers_min is 0",
+		genesisLine + heal +
+			`{"block":1,"op":"heal"}`: "line 3: block 1 follows block 2",
 		genesisLine + `{"block":1,"op":"withdraw","asset":"USD","amount":"1"}`:             `requires the field "trader"`,
 		genesisLine + `{"block":1,"op":"cancel","trader":0}`:                               `line 2: field "id"`,
 		genesisLine + `{"block":1,"op":"deposit","trader":0,"asset":"USD","amount":"1,5"}`: `"1,5" is not a decimal number`,
 		genesisLine + `{"block":5,"op":"fork","depth":3}`:                                  "line 2: depth is 3",
 		genesisLine + `{"block":5,"op":"kill","nodes":[-1]}`:                               "line 2: node index is -1",
-		genesisLine + `{"block":5,"op":"expect","metric":"signer_count"}`:                  `requires the field "min" or "max"`,
-		genesisLine + `{"block":99999999999,"op":"heal"}`:                                  "expected 1 to 10000000",
-		genesisLine + strings.Repeat("x", lineBytesMax+1):                                  "line 2: line exceeds",
-		genesisLine + `{"note":` + strings.Repeat("[", lineBytesMax/2):                     "line 2: ",
+		genesisLine +
+			`{"block":5,"op":"expect","metric":"signer_count"}`: `requires the field "min" or "max"`,
+		genesisLine + `{"block":99999999999,"op":"heal"}`:              "expected 1 to 10000000",
+		genesisLine + strings.Repeat("x", lineBytesMax+1):              "line 2: line exceeds",
+		genesisLine + `{"note":` + strings.Repeat("[", lineBytesMax/2): "line 2: ",
 	} {
 		if _, err := decodeBlocks(text); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%.200q: error is %.200v, expected %q", text, err, expected)
@@ -149,7 +154,8 @@ func TestWithLinesInsertsAndExtends(t *testing.T) {
 		t.Fatal(err)
 	}
 	blocks, err := collectBlocks(trace.WithLines([]Line{{Block: 6, Op: OpUnbond}, {Block: 1, Op: OpBond}}))
-	if err != nil || len(blocks) != 6 || len(blocks[0].Lines) != 3 || blocks[0].Lines[0].Op != OpBond || blocks[5].Lines[0].Op != OpUnbond {
+	if err != nil || len(blocks) != 6 || len(blocks[0].Lines) != 3 ||
+		blocks[0].Lines[0].Op != OpBond || blocks[5].Lines[0].Op != OpUnbond {
 		t.Errorf("blocks are %+v, error %v", blocks, err)
 	}
 }

@@ -124,7 +124,8 @@ func decodeLine(encoded []byte) (Line, error) {
 		}
 	}
 	if reader.missing != 0 {
-		return Line{}, fmt.Errorf("op %s requires the field %q", op, fieldNames[bits.TrailingZeros16(uint16(reader.missing))])
+		return Line{}, fmt.Errorf("op %s requires the field %q",
+			op, fieldNames[bits.TrailingZeros16(uint16(reader.missing))])
 	}
 	if op.has(fieldID) {
 		if line.ID, err = parseID(string(r.ID)); err != nil {

@@ -129,7 +129,8 @@ func (t *Translator) appendPriceFeeds(requests []Request, line *Line) []Request 
 func (t *Translator) appendBond(requests []Request, line *Line) []Request {
 	owner, bond := t.network.OwnerKey(line.Node), protocol.Bond{Amount: line.Amount}
 	candidate := t.findOperator(line.Node)
-	if isValid := line.Amount > 0 && line.Amount <= t.network.ownerFunds; !isValid || candidate != nil && !candidate.hasLeft {
+	isValid := line.Amount > 0 && line.Amount <= t.network.ownerFunds
+	if !isValid || (candidate != nil && !candidate.hasLeft) {
 		return append(requests, newRequest(owner, protocol.WrapOperations(bond)))
 	}
 	if candidate == nil {

@@ -34,7 +34,8 @@ func TestOperatorLines(t *testing.T) {
 		}
 	})
 	registry := chain.State().Signers()
-	if joiner, found := registry.FindOperatorByKey(network.SigningKey(7).PublicKey()); !found || !joiner.IsApproved || joiner.Bond != 3*Unit {
+	if joiner, found := registry.FindOperatorByKey(network.SigningKey(7).PublicKey()); !found ||
+		!joiner.IsApproved || joiner.Bond != 3*Unit {
 		t.Errorf("node 7 is %+v, expected an approved candidate", joiner)
 	}
 	if operator, _ := registry.FindOperator(network.OwnerKey(0).Address()); operator.Bond != 11*Unit {
@@ -53,7 +54,8 @@ func TestSmallestBondsAboveTheSignerLimitAreCandidates(t *testing.T) {
 	genesis.Bonds[5] = Unit
 	network, chain := replayTrace(t, newTrace(genesis), func(*event.Block) {})
 	registry, owner := chain.State().Signers(), network.OwnerKey(5).Address()
-	if candidate, found := registry.FindOperator(owner); !found || !candidate.IsApproved || registry.Active().HasMember(owner) {
+	if candidate, found := registry.FindOperator(owner); !found ||
+		!candidate.IsApproved || registry.Active().HasMember(owner) {
 		t.Errorf("node 5 is %+v, expected an approved candidate outside the set", candidate)
 	}
 }
@@ -62,7 +64,8 @@ func TestSignersMinFollowsTheNodeCount(t *testing.T) {
 	for nodeCount, expected := range map[int]uint64{1: 1, 2: 2, 24: 3, 25: 25, 120: 25} {
 		genesis := NewGenesis(1, Unit, nodeCount, Unit)
 		if resolved, err := genesis.resolveRules(); err != nil || resolved.parameters[protocol.SignersMin] != expected {
-			t.Errorf("%d nodes: signers_min is %d, expected %d (error %v)", nodeCount, resolved.parameters[protocol.SignersMin], expected, err)
+			t.Errorf("%d nodes: signers_min is %d, expected %d (error %v)",
+				nodeCount, resolved.parameters[protocol.SignersMin], expected, err)
 		}
 	}
 }

@@ -38,7 +38,8 @@ func (c *Config) validate() error {
 	case c.Duration <= 0 || c.Duration > durationMax:
 		return fmt.Errorf("duration is %s, expected above 0 and at most %s", c.Duration, durationMax)
 	case c.RequestsPerSecond < 0 || c.RequestsPerSecond > sampleCountMax || c.countRequests() > sampleCountMax:
-		return fmt.Errorf("rate is %d, expected 0 or more and at most %d requests in all", c.RequestsPerSecond, sampleCountMax)
+		return fmt.Errorf("rate is %d, expected 0 or more and at most %d requests in all",
+			c.RequestsPerSecond, sampleCountMax)
 	case c.SubscriberCount < 0 || c.SubscriberCount > subscriberCountMax:
 		return fmt.Errorf("subscriber count is %d, expected 0 to %d", c.SubscriberCount, subscriberCountMax)
 	case len(c.Routes) == 0 || slices.ContainsFunc(c.Routes, func(name string) bool { return routes[name].check == nil }):

@@ -73,7 +73,8 @@ func TestRunAcceptsNodeAndDetectsWrongResponses(t *testing.T) {
 	var result apiload.Result
 	var err error
 	// A run has a fixed duration, so on a slow machine it may see no block.
-	for attempt := 0; attempt < 100 && err == nil && result.FailureCount == 0 && result.Streams.Count*result.BookCheckCount == 0; attempt++ {
+	for attempt := 0; attempt < 100 && err == nil && result.FailureCount == 0 &&
+		result.Streams.Count*result.BookCheckCount == 0; attempt++ {
 		network.StepDuring(func() { result, err = apiload.Run(t.Context(), config) })
 	}
 	if err != nil || result.FailureCount > 0 || len(result.Routes) != len(config.Routes) ||

@@ -32,7 +32,8 @@ func (b *streamedBook) applyAndVerify(ctx context.Context, node *target, message
 		b.quantities = make(map[string]string)
 	}
 	b.applyLevels(*message.Book)
-	response, err := fetchJSON[api.Book](ctx, node, fmt.Sprintf("/v1/markets/%s/book?depth=%d", b.market, api.StreamBookDepth))
+	response, err := fetchJSON[api.Book](ctx, node,
+		fmt.Sprintf("/v1/markets/%s/book?depth=%d", b.market, api.StreamBookDepth))
 	if err != nil ||
 		message.Cursor != api.FormatStreamCursor(ledger.BlockRef{Height: response.Height, Hash: response.BlockHash}) {
 		return err

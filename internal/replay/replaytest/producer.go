@@ -33,7 +33,8 @@ func (p *Producer) Height() uint64 { return p.genesis.Start.Height + uint64(len(
 func (p *Producer) Produce(transactions ...ledger.IncludedTransaction) []byte {
 	height := p.Height() + 1
 	block := ledger.Block{Transactions: transactions, Header: ledger.Header{
-		Height: height, Parent: p.hashes[len(p.hashes)-1], TimestampMs: startTimestampMs + height*blockIntervalMs, Branch: p.forkCount,
+		Height: height, Parent: p.hashes[len(p.hashes)-1],
+		TimestampMs: startTimestampMs + height*blockIntervalMs, Branch: p.forkCount,
 	}}
 	encoded := block.Seal(p.genesis.ChainID, ProducerKey())
 	p.hashes = append(p.hashes, block.ComputeHash(p.genesis.ChainID))
@@ -52,7 +53,9 @@ func (p *Producer) NewOperations(sender ledger.Address, operations ...protocol.O
 }
 
 // NewDeposit returns a transaction in which sender transfers amount of coin to custody.
-func (p *Producer) NewDeposit(sender ledger.Address, coin protocol.AssetID, amount uint64, memo string) ledger.IncludedTransaction {
+func (p *Producer) NewDeposit(
+	sender ledger.Address, coin protocol.AssetID, amount uint64, memo string,
+) ledger.IncludedTransaction {
 	return p.NewTransaction(sender, ledger.Operation{Transfer: &ledger.Transfer{
 		To: p.genesis.Custody.Address, Coin: p.genesis.Assets[coin].Symbol, Amount: amount, Memo: memo,
 	}})
@@ -61,7 +64,9 @@ func (p *Producer) NewDeposit(sender ledger.Address, coin protocol.AssetID, amou
 // NewTransaction returns a transaction of sender with a unique id.
 func (p *Producer) NewTransaction(sender ledger.Address, operations ...ledger.Operation) ledger.IncludedTransaction {
 	p.transactionCount++
-	included := ledger.IncludedTransaction{Transaction: ledger.Transaction{Sender: sender, Sequence: p.transactionCount, Operations: operations}}
+	included := ledger.IncludedTransaction{
+		Transaction: ledger.Transaction{Sender: sender, Sequence: p.transactionCount, Operations: operations},
+	}
 	included.Signers.Add(0)
 	return included
 }
