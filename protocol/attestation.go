@@ -18,6 +18,19 @@ func (c Checkpoint) ComputeDigest(chainID ledger.ChainID) ledger.Hash {
 		codec.AppendUint(nil, c.Height), c.BlockHash[:], c.StateHash[:])
 }
 
+// AppendCheckpoint appends the encoding of c to buffer.
+func AppendCheckpoint(buffer []byte, c Checkpoint) []byte {
+	return append(append(codec.AppendUint(buffer, c.Height), c.BlockHash[:]...), c.StateHash[:]...)
+}
+
+// ReadCheckpoint reads the result of AppendCheckpoint.
+func ReadCheckpoint(reader *codec.Reader) Checkpoint {
+	c := Checkpoint{Height: reader.ReadUint()}
+	reader.ReadFixed(c.BlockHash[:])
+	reader.ReadFixed(c.StateHash[:])
+	return c
+}
+
 // Attestation is a node's signed statement that a final block leads to a state hash.
 type Attestation struct {
 	Checkpoint
@@ -37,15 +50,14 @@ func (a Attestation) Verify(chainID ledger.ChainID) bool {
 
 // AppendTo appends the encoding of a to buffer.
 func (a Attestation) AppendTo(buffer []byte) []byte {
-	buffer = append(append(codec.AppendUint(buffer, a.Height), a.BlockHash[:]...), a.StateHash[:]...)
+	buffer = AppendCheckpoint(buffer, a.Checkpoint)
 	return append(append(buffer, a.Key[:]...), a.Signature[:]...)
 }
 
 // ReadAttestation reads the result of Attestation.AppendTo. It does not verify the signature.
 func ReadAttestation(reader *codec.Reader) (a Attestation) {
-	a.Height = reader.ReadUint()
-	for _, field := range [][]byte{a.BlockHash[:], a.StateHash[:], a.Key[:], a.Signature[:]} {
-		reader.ReadFixed(field)
-	}
+	a.Checkpoint = ReadCheckpoint(reader)
+	reader.ReadFixed(a.Key[:])
+	reader.ReadFixed(a.Signature[:])
 	return a
 }

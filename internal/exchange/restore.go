@@ -11,19 +11,12 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-func readCheckpoint(reader *codec.Reader) (checkpoint protocol.Checkpoint) {
-	reader.ReadVersion("snapshot", snapshotFormatVersion)
-	checkpoint.Height = reader.ReadUint()
-	reader.ReadFixed(checkpoint.BlockHash[:])
-	reader.ReadFixed(checkpoint.StateHash[:])
-	return checkpoint
-}
-
 // Restore decodes an untrusted snapshot of a valid genesis and checks that its content has the
 // state hash that it claims. The caller decides whether to trust that hash.
 func Restore(genesis *protocol.Genesis, encoded []byte) (*State, error) {
 	s, reader := newEmptyState(genesis), codec.NewReader(encoded)
-	s.checkpoint = readCheckpoint(reader)
+	reader.ReadVersion("snapshot", snapshotFormatVersion)
+	s.checkpoint = protocol.ReadCheckpoint(reader)
 	s.readScalars(reader)
 	s.registry = signers.ReadRegistry(reader, genesis)
 	s.outbox = payout.ReadOutbox(reader, genesis)

@@ -44,8 +44,7 @@ type Snapshot struct {
 // CaptureSnapshot returns the Snapshot of the latest block. Until it is encoded, TrackBlock must follow
 // each Apply.
 func (s *State) CaptureSnapshot() *Snapshot {
-	prefix := codec.AppendUint([]byte{snapshotFormatVersion}, s.checkpoint.Height)
-	prefix = append(append(prefix, s.checkpoint.BlockHash[:]...), s.checkpoint.StateHash[:]...)
+	prefix := protocol.AppendCheckpoint([]byte{snapshotFormatVersion}, s.checkpoint)
 	prefix = s.outbox.AppendTo(s.registry.AppendTo(s.appendScalars(prefix)))
 	balances, getAvailable := &s.accounts.balances, func(balance *Balance) uint64 { return balance.Available }
 	return &Snapshot{

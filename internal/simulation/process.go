@@ -110,9 +110,6 @@ func (p *process) applyBlock(update ledger.BlockUpdate) {
 	if block == nil || block.Height%snapshotIntervalBlocks != 0 || p.isCorrupt {
 		return
 	}
-	if p.nonFinalSnapshot != nil {
-		p.nonFinalSnapshot.TrackBlock()
-	}
 	p.nonFinalSnapshot = p.replica.Chain().State().CaptureSnapshot()
 	if status := p.replica.GetStatus(); status.State == replica.Live &&
 		status.LedgerHeight >= block.Height+snapshotLagBlocks {

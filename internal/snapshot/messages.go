@@ -33,7 +33,7 @@ func decodeRequest(encoded []byte) (height uint64, err error) {
 func encodeOffers(offers []offer) []byte {
 	buffer := codec.AppendCount([]byte{formatVersion}, len(offers))
 	for _, offer := range offers {
-		buffer = codec.AppendUint(appendCheckpoint(buffer, offer.checkpoint), offer.stateBytes)
+		buffer = codec.AppendUint(protocol.AppendCheckpoint(buffer, offer.checkpoint), offer.stateBytes)
 		buffer = appendAttestations(buffer, offer.attestations)
 	}
 	return buffer
@@ -44,7 +44,7 @@ func decodeOffers(encoded []byte) ([]offer, error) {
 	reader.ReadVersion("snapshot offers", formatVersion)
 	offers := make([]offer, reader.ReadCount("offers", retainedCount))
 	for index := range offers {
-		offers[index] = offer{readCheckpoint(reader), reader.ReadUint(), readAttestations(reader, signerKeysMax)}
+		offers[index] = offer{protocol.ReadCheckpoint(reader), reader.ReadUint(), readAttestations(reader, signerKeysMax)}
 		if size := offers[index].stateBytes; size > stateBytesMax {
 			reader.Failf("state has %d bytes, the maximum is %d", size, uint64(stateBytesMax))
 		}
@@ -77,16 +77,4 @@ func readAttestations(reader *codec.Reader, countMax int) []protocol.Attestation
 		attestations[index] = protocol.ReadAttestation(reader)
 	}
 	return attestations
-}
-
-func appendCheckpoint(buffer []byte, checkpoint protocol.Checkpoint) []byte {
-	buffer = codec.AppendUint(buffer, checkpoint.Height)
-	return append(append(buffer, checkpoint.BlockHash[:]...), checkpoint.StateHash[:]...)
-}
-
-func readCheckpoint(reader *codec.Reader) protocol.Checkpoint {
-	checkpoint := protocol.Checkpoint{Height: reader.ReadUint()}
-	reader.ReadFixed(checkpoint.BlockHash[:])
-	reader.ReadFixed(checkpoint.StateHash[:])
-	return checkpoint
 }
