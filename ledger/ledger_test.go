@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/btcsuite/btcutil/bech32"
 	"github.com/google/go-cmp/cmp"
 
 	"github.com/kaldera-market/kaldera/codec"
@@ -123,13 +124,34 @@ func TestAuthorityValidate(t *testing.T) {
 	}
 }
 
+// FuzzParseAddress compares ParseAddress with the Bech32 library, and uses its input also as the bytes of an address.
 func FuzzParseAddress(f *testing.F) {
-	f.Add(testKey.Address().String())
+	valid := testKey.Address().String()
+	otherPrefix, _ := bech32.Encode("kam", make([]byte, 32))
+	for _, text := range []string{valid, strings.ToUpper(valid), "K" + valid[1:], "\u212a" + valid[1:40], otherPrefix} {
+		f.Add(text)
+	}
 	f.Fuzz(func(t *testing.T, text string) {
-		if address, err := ledger.ParseAddress(text); err == nil && address.String() != strings.ToLower(text) {
-			t.Fatalf("%q formats again as %q", text, address)
+		prefix, groups, err := bech32.Decode(text)
+		isValid := err == nil && prefix == "kal" && len(groups) == 32
+		address, err := ledger.ParseAddress(text)
+		if isValid != (err == nil) || (isValid && address.String() != strings.ToLower(text)) {
+			t.Fatalf("ParseAddress(%q) = %s, %v, but the library's validity is %t", text, address, err, isValid)
+		}
+		copy(address[:], text)
+		if actual, err := ledger.ParseAddress(address.String()); err != nil || actual != address {
+			t.Fatalf("ParseAddress(%q) = %s, %v", address, actual, err)
 		}
 	})
+}
+
+func BenchmarkParseAddress(b *testing.B) {
+	text := testKey.Address().String()
+	for b.Loop() {
+		if _, err := ledger.ParseAddress(text); err != nil {
+			b.Fatal(err)
+		}
+	}
 }
 
 func FuzzDecodeSignedTransaction(f *testing.F) {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/kaldera-market/kaldera/codec"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -12,6 +13,9 @@ import (
 
 // GenesisFormatVersion is the value of Genesis.Version.
 const GenesisFormatVersion = 1
+
+// typicalAmountBytes exceeds the mean encoded size of a balance.
+const typicalAmountBytes = 4
 
 // Genesis is the state of the exchange after the ledger block Start. Amounts are in base units.
 type Genesis struct {
@@ -82,6 +86,7 @@ func (g *Genesis) ComputeHash() ledger.Hash {
 		buffer = codec.AppendBytes(codec.AppendUint(buffer, operator.Bond), operator.Endpoint)
 	}
 	buffer = codec.AppendCount(buffer, len(g.Allocations))
+	buffer = slices.Grow(buffer, len(g.Allocations)*(ledger.AddressSize+typicalAmountBytes*len(g.Assets)))
 	for _, allocation := range g.Allocations {
 		buffer = codec.AppendUints(append(buffer, allocation.Owner[:]...), allocation.Balances)
 	}

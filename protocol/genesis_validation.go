@@ -77,12 +77,12 @@ func (g *Genesis) validateOperators() error {
 }
 
 func (g *Genesis) validateAllocations() error {
-	used := make(map[ledger.Address]bool, len(g.Allocations))
-	for _, allocation := range g.Allocations {
-		if used[allocation.Owner] || allocation.Owner.IsZero() || allocation.Owner == g.Custody.Address {
+	owners := make(map[ledger.Address]bool, len(g.Allocations))
+	for index, allocation := range g.Allocations {
+		owners[allocation.Owner] = true
+		if len(owners) == index || allocation.Owner.IsZero() || allocation.Owner == g.Custody.Address {
 			return fmt.Errorf("allocation owner %s is duplicated, missing or the custody address", allocation.Owner)
 		}
-		used[allocation.Owner] = true
 		if len(allocation.Balances) != len(g.Assets) {
 			return fmt.Errorf("allocation of %s has %d balances, expected %d",
 				allocation.Owner, len(allocation.Balances), len(g.Assets))
