@@ -1,11 +1,11 @@
 package snapshot
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
 	"net"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -15,11 +15,13 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-const (
-	offersTimeout = 3 * time.Second
-	// offersGracePeriod is how long the first usable offer waits for a newer one from a slower peer.
-	offersGracePeriod = 300 * time.Millisecond
-)
+// downloadSetupTime is what a download may take, for the handshake and TCP's slow start, beyond its size at the
+// required rate.
+const downloadSetupTime = 3 * time.Second
+
+// downloadRatesMin are in bytes a second. Every candidate is tried at one rate before any is tried at the next, so
+// a peer that sends slowly delays a fetch by little more than an honest one would need.
+var downloadRatesMin = [...]uint64{8 << 20, 1 << 20, 128 << 10}
 
 // ErrUnavailable means that no endpoint served a snapshot that is high enough, attested and valid.
 var ErrUnavailable = errors.New("no usable snapshot is available")
@@ -38,128 +40,89 @@ type FetchRequest struct {
 	RestoreLock sync.Locker
 }
 
-// candidate is an offer with verified attestations.
-type candidate struct {
-	offer
-	endpoint string
-}
-
 // FetchChain downloads the newest acceptable snapshot, trying one endpoint after another until the
 // content matches the attested hash, and queues it to be saved locally.
 func (s *Service) FetchChain(ctx context.Context, request FetchRequest) (*replay.Chain, error) {
-	for _, candidate := range s.collectCandidates(ctx, &request) {
-		if candidate.checkpoint.Height < request.GetHeightMin() {
-			break
-		}
-		start := time.Now()
-		logger := s.store.logger.With("endpoint", candidate.endpoint, "height", candidate.checkpoint.Height)
-		state, err := downloadState(ctx, &request, candidate)
-		downloadDuration := time.Since(start)
-		if ctx.Err() != nil {
-			return nil, ctx.Err()
-		}
-		var chain *replay.Chain
-		if err == nil {
-			request.RestoreLock.Lock()
-			chain, err = restoreChain(s.store.genesis, candidate.checkpoint, state)
-			request.RestoreLock.Unlock()
-		}
-		if err != nil {
+	candidates := selectCandidates(s.collectAnswers(ctx, &request))
+	for _, rateMin := range downloadRatesMin {
+		var slowCandidates []candidate
+		for _, candidate := range candidates {
+			if candidate.checkpoint.Height < request.GetHeightMin() {
+				break
+			}
+			chain, err := s.fetchCandidate(ctx, &request, candidate, rateMin)
+			if err == nil || ctx.Err() != nil {
+				return chain, err
+			}
 			s.Counters.FetchFailures.Add(1)
-			logger.Warn("rejected a peer's snapshot", "error", err)
-			continue
+			s.store.logger.Warn("rejected a peer's snapshot", "endpoint", candidate.endpoint,
+				"height", candidate.checkpoint.Height, "error", err)
+			if errors.Is(err, os.ErrDeadlineExceeded) {
+				slowCandidates = append(slowCandidates, candidate)
+			}
 		}
-		s.Counters.Fetched.Add(1)
-		logger.Info("fetched a snapshot", "bytes", len(state), "download", downloadDuration, "duration", time.Since(start))
-		s.enqueueSave(candidate.checkpoint, func(output io.Writer) error {
-			_, err := output.Write(state)
-			return err
-		})
-		return chain, nil
+		candidates = slowCandidates
 	}
 	return nil, ErrUnavailable
 }
 
-// collectCandidates returns each endpoint's newest acceptable offer, newest first. Sizes are not
-// attested, so the smallest comes first on a tie: a peer that inflates its size is tried last.
-func (s *Service) collectCandidates(ctx context.Context, request *FetchRequest) []candidate {
-	ctx, cancel := context.WithTimeout(ctx, offersTimeout)
-	defer cancel()
-	var candidates []candidate
-	var mutex sync.Mutex
-	var queries sync.WaitGroup
-	for _, endpoint := range request.Endpoints {
-		queries.Go(func() {
-			offer, err := queryOffer(ctx, request, endpoint)
-			if err != nil {
-				s.store.logger.Debug("peer offers no snapshot", "endpoint", endpoint, "error", err)
-				return
-			}
-			time.AfterFunc(offersGracePeriod, cancel)
-			mutex.Lock()
-			defer mutex.Unlock()
-			candidates = append(candidates, candidate{offer, endpoint})
-		})
-	}
-	queries.Wait()
-	slices.SortStableFunc(candidates, func(a, b candidate) int {
-		return cmp.Or(cmp.Compare(b.checkpoint.Height, a.checkpoint.Height), cmp.Compare(a.stateBytes, b.stateBytes))
-	})
-	return candidates
-}
-
-func queryOffer(ctx context.Context, request *FetchRequest, endpoint string) (offer, error) {
-	stream, err := sendRequest(ctx, request, endpoint, listRequestHeight)
-	if err != nil {
-		return offer{}, err
-	}
-	encoded, err := peer.ReadFrame(stream, offersBytesMax)
-	if err != nil {
-		return offer{}, err
-	}
-	offers, err := decodeOffers(encoded)
-	if err != nil {
-		return offer{}, err
-	}
-	err = ErrUnavailable
-	for _, offer := range offers {
-		if offer.checkpoint.Height < request.GetHeightMin() {
-			continue
-		}
-		if err = request.VerifyAttestations(offer.checkpoint, offer.attestations); err == nil {
-			return offer, nil
-		}
-	}
-	return offer{}, err
-}
-
-// downloadState allocates as the bytes arrive, not for the size that the peer claims.
-func downloadState(ctx context.Context, request *FetchRequest, candidate candidate) ([]byte, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	stream, err := sendRequest(ctx, request, candidate.endpoint, candidate.checkpoint.Height)
+func (s *Service) fetchCandidate(
+	ctx context.Context, request *FetchRequest, candidate candidate, rateMin uint64,
+) (*replay.Chain, error) {
+	start := time.Now()
+	state, err := downloadState(ctx, request, candidate, rateMin)
 	if err != nil {
 		return nil, err
 	}
-	var chunks [][]byte
-	for offset := uint64(0); offset < candidate.stateBytes; offset += chunkBytes {
-		if err := stream.SetDeadline(time.Now().Add(chunkTimeout)); err != nil {
+	downloadDuration := time.Since(start)
+	request.RestoreLock.Lock()
+	defer request.RestoreLock.Unlock()
+	chain, err := restoreChain(s.store.genesis, candidate.checkpoint, state)
+	if err != nil {
+		return nil, err
+	}
+	s.Counters.Fetched.Add(1)
+	s.store.logger.Info("fetched a snapshot", "endpoint", candidate.endpoint, "height", candidate.checkpoint.Height,
+		"bytes", len(state), "download", downloadDuration, "duration", time.Since(start))
+	s.enqueueSave(candidate.checkpoint, func(output io.Writer) error {
+		_, err := output.Write(state)
+		return err
+	})
+	return chain, nil
+}
+
+// downloadState fails with os.ErrDeadlineExceeded as soon as the transfer falls behind rateMin.
+func downloadState(ctx context.Context, request *FetchRequest, candidate candidate, rateMin uint64) ([]byte, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	deadline := time.Now().Add(downloadSetupTime)
+	stream, err := sendRequest(ctx, request, candidate.endpoint, candidate.checkpoint.Height, deadline)
+	if err != nil {
+		return nil, err
+	}
+	state := make([]byte, candidate.stateBytes)
+	for chunk := range slices.Chunk(state, chunkBytes) {
+		deadline = deadline.Add(time.Duration(len(chunk)) * time.Second / time.Duration(rateMin))
+		if err := stream.SetDeadline(deadline); err != nil {
 			return nil, err
 		}
-		chunk := make([]byte, min(chunkBytes, candidate.stateBytes-offset))
 		if _, err := io.ReadFull(stream, chunk); err != nil {
 			return nil, err
 		}
-		chunks = append(chunks, chunk)
 	}
-	return slices.Concat(chunks...), nil
+	return state, nil
 }
 
-func sendRequest(ctx context.Context, request *FetchRequest, endpoint string, height uint64) (net.Conn, error) {
+// sendRequest sets deadline before the first write, which performs the handshake.
+func sendRequest(
+	ctx context.Context, request *FetchRequest, endpoint string, height uint64, deadline time.Time,
+) (net.Conn, error) {
 	stream, err := request.OpenStream(ctx, endpoint)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		err = stream.SetDeadline(deadline)
 	}
-	_, err = stream.Write(peer.AppendFrame(nil, encodeRequest(height)))
+	if err == nil {
+		_, err = stream.Write(peer.AppendFrame(nil, encodeRequest(height)))
+	}
 	return stream, err
 }

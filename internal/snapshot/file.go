@@ -16,7 +16,7 @@ import (
 
 const (
 	formatVersion = 1
-	// stateBytesMax bounds an encoded state, on disk and from a peer.
+	// stateBytesMax bounds the size that a peer may offer.
 	stateBytesMax = 2 << 30
 )
 

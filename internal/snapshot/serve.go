@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/peer"
@@ -16,9 +18,9 @@ const (
 	requestBurstMax        = 16
 	concurrentDownloadsMax = 4
 
-	// Each side gives up on a transfer when one chunk takes longer than chunkTimeout.
+	// The serving side gives up on a transfer when one chunk takes longer than chunkTimeout.
 	chunkBytes   = 1 << 20
-	chunkTimeout = 5 * time.Second
+	chunkTimeout = 10 * time.Second
 )
 
 // ServeStream answers one request of an authenticated peer.
@@ -44,7 +46,7 @@ func (s *Service) serveRequest(requester ledger.PublicKey, stream net.Conn) erro
 		return err
 	}
 	if height != listRequestHeight {
-		return s.serveState(stream, height)
+		return s.serveState(requester, stream, height)
 	}
 	var offers []offer
 	for _, header := range s.store.listHeaders() {
@@ -54,11 +56,33 @@ func (s *Service) serveRequest(requester ledger.PublicKey, stream net.Conn) erro
 	return err
 }
 
-func (s *Service) serveState(stream net.Conn, height uint64) error {
-	if !s.downloadSlots.TryAcquire(1) {
-		return fmt.Errorf("%d downloads are already running", concurrentDownloadsMax)
+// downloadSlots admits one download for each requester, so a slow reader cannot keep the others out.
+type downloadSlots struct {
+	mutex      sync.Mutex
+	requesters []ledger.PublicKey
+}
+
+func (d *downloadSlots) acquireSlot(requester ledger.PublicKey) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if len(d.requesters) == concurrentDownloadsMax || slices.Contains(d.requesters, requester) {
+		return false
 	}
-	defer s.downloadSlots.Release(1)
+	d.requesters = append(d.requesters, requester)
+	return true
+}
+
+func (d *downloadSlots) releaseSlot(requester ledger.PublicKey) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.requesters = slices.DeleteFunc(d.requesters, func(key ledger.PublicKey) bool { return key == requester })
+}
+
+func (s *Service) serveState(requester ledger.PublicKey, stream net.Conn, height uint64) error {
+	if !s.downloadSlots.acquireSlot(requester) {
+		return fmt.Errorf("the peer or %d others are already downloading", concurrentDownloadsMax)
+	}
+	defer s.downloadSlots.releaseSlot(requester)
 	file, _, err := openFile(s.store.getPath(height))
 	if err != nil {
 		return err

@@ -12,8 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/kaldera-market/kaldera/internal/event"
 	"github.com/kaldera-market/kaldera/internal/exchange"
 	"github.com/kaldera-market/kaldera/internal/httpserve"
@@ -56,7 +54,7 @@ type Service struct {
 	// hasNewAttestations is set while the table differs from its file.
 	hasNewAttestations atomic.Bool
 	requestLimiter     *httpserve.RateLimiter
-	downloadSlots      *semaphore.Weighted
+	downloadSlots      downloadSlots
 
 	// captures holds the snapshots of the local chain that are not saved yet. Only ObserveBlock uses it.
 	captures []*capture
@@ -85,7 +83,6 @@ func NewService(store *Store, options Options) *Service {
 		options:        options,
 		attestations:   newAttestationTable(),
 		requestLimiter: httpserve.NewRateLimiter(requestsPerSecondMax, requestBurstMax),
-		downloadSlots:  semaphore.NewWeighted(concurrentDownloadsMax),
 		unsaved:        make(chan *saveRequest, 1),
 	}
 	if err := s.attestations.loadFile(s.getAttestationsPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -21,6 +21,8 @@ type testNode struct {
 	*Service
 	t     *testing.T
 	chain *replay.Chain
+	// isDiskBusy leaves snapshots in the queue.
+	isDiskBusy bool
 }
 
 func openNode(t *testing.T, directory string) *testNode {
@@ -34,7 +36,7 @@ func openNode(t *testing.T, directory string) *testNode {
 		IntervalBlocks: 10, IntervalOperations: 100,
 		ChainLock: new(sync.Mutex), HandleSaved: func() {}, FilterChunk: func([]byte) {},
 	}
-	return &testNode{NewService(store, options), t, chain}
+	return &testNode{Service: NewService(store, options), t: t, chain: chain}
 }
 
 func produceBlocks(producer *replaytest.Producer, blockCount, depositsPerBlock int) (blocks [][]byte) {
@@ -55,7 +57,7 @@ func (n *testNode) applyBlocks(blocks [][]byte, ledgerHeight uint64) {
 		if err != nil {
 			n.t.Fatal(err)
 		}
-		if n.ObserveBlock(n.chain, block, max(ledgerHeight, block.Height)); len(n.unsaved) > 0 {
+		if n.ObserveBlock(n.chain, block, max(ledgerHeight, block.Height)); len(n.unsaved) > 0 && !n.isDiskBusy {
 			n.saveSnapshot(<-n.unsaved)
 		}
 	}
@@ -102,6 +104,19 @@ func TestForkReplacesACapturedBlock(t *testing.T) {
 	expected, _ := node.chain.GetCheckpoint(10)
 	if actual := openNode(t, node.store.directory).chain.Head(); actual != expected || node.Counters.Saved.Load() != 1 {
 		t.Errorf("restart loaded %+v after %d saves, expected %+v after 1", actual, node.Counters.Saved.Load(), expected)
+	}
+}
+
+func TestSnapshotThatWaitsForTheDiskIsUnaffectedByLaterBlocks(t *testing.T) {
+	node, producer := openNode(t, t.TempDir()), replaytest.NewProducer(testGenesis)
+	node.isDiskBusy = true
+	node.applyBlocks(produceBlocks(producer, 25, 1), 0) // The request for height 20 replaces that for 10.
+	producer.Fork(2)
+	node.isDiskBusy = false
+	node.applyBlocks(produceBlocks(producer, 3, 2), 0)
+	openNode(t, node.store.directory).expectHeights(20)
+	if len(node.captures) != 0 {
+		t.Errorf("%d finished captures are still tracked", len(node.captures))
 	}
 }
 
