@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/url"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -65,27 +64,36 @@ func callInTurn[T any](ctx context.Context, c *Client, firstIndex int, request R
 }
 
 // CallAll runs request on every endpoint at once and returns the successful results that arrive
-// within gracePeriod of the first. It returns an error only if there is none.
+// within gracePeriod of the first. It returns an error only if there is none. Slower calls continue
+// until callTimeout, so that an endpoint that answers at once cannot abort a submission to the others.
 func CallAll[T any](ctx context.Context, c *Client, gracePeriod time.Duration, request Request[T]) ([]T, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var results []T
-	var mutex sync.Mutex
-	var calls sync.WaitGroup
-	failures := make([]error, len(c.endpoints))
+	successes, failures := make(chan T, len(c.endpoints)), make(chan error, len(c.endpoints))
 	for index := range c.endpoints {
-		calls.Go(func() {
-			var result T
-			if result, failures[index] = callEndpoint(ctx, c, index, request); failures[index] == nil {
-				time.AfterFunc(gracePeriod, cancel)
-				mutex.Lock()
-				defer mutex.Unlock()
-				results = append(results, result)
+		go func() {
+			if result, err := callEndpoint(ctx, c, index, request); err != nil {
+				failures <- err
+			} else {
+				successes <- result
 			}
-		})
+		}()
 	}
-	if calls.Wait(); len(results) == 0 {
-		return nil, errors.Join(failures...)
+	var results []T
+	var err error
+	var graceEnd <-chan time.Time
+	for range c.endpoints {
+		select {
+		case result := <-successes:
+			if results = append(results, result); graceEnd == nil {
+				graceEnd = time.After(gracePeriod)
+			}
+		case failure := <-failures:
+			err = errors.Join(err, failure)
+		case <-graceEnd:
+			return results, nil
+		}
+	}
+	if len(results) == 0 {
+		return nil, err
 	}
 	return results, nil
 }

@@ -1,8 +1,10 @@
 package failover
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -15,6 +17,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/internal/wait"
 	"github.com/kaldera-market/kaldera/internal/wait/waittest"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
@@ -214,13 +217,22 @@ func TestFollowerReturnsToThePreferredEndpoint(t *testing.T) {
 
 func TestBroadcastReachesTheOriginWhenThePreferredEndpointKeepsTheTransaction(t *testing.T) {
 	origin := startLedger(t, producerKey, 0)
-	client, err := NewClient([]string{startLedger(t, producerKey, 0).URL, origin.URL}, func() error { return nil })
+	broadcastDone := make(chan struct{})
+	slowURL := startMirror(t, origin, "POST /", func(writer http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		request.Body = io.NopCloser(bytes.NewReader(body))
+		if <-broadcastDone; wait.Sleep(request.Context(), 100*time.Millisecond) { // An aborted request is dropped.
+			origin.Handler().ServeHTTP(writer, request)
+		}
+	})
+	client, err := NewClient([]string{startLedger(t, producerKey, 0).URL, slowURL}, func() error { return nil })
 	if err != nil {
 		t.Fatal(err)
 	}
 	transaction := ledger.Transaction{Sender: senderKey.Address(), Operations: []ledger.Operation{{Data: []byte{1}}}}
 	signed := ledger.SignTransaction(testChainID, transaction, senderKey)
 	results, err := client.BroadcastTransactions(t.Context(), []*ledger.SignedTransaction{signed})
+	close(broadcastDone)
 	if err != nil || !results[0].IsPending() {
 		t.Fatalf("BroadcastTransactions returned %+v, %v", results, err)
 	}
