@@ -52,11 +52,9 @@ func (n *node) getHaltPath() string { return filepath.Join(n.Config.DataDirector
 
 // saveHalt retries until the file is written or ctx ends.
 func (n *node) saveHalt(ctx context.Context, status *server.NodeStatus) {
+	halt := haltFile{haltFormatVersion, n.genesisHash, status.Head.Height, *status.Halt}
 	for {
-		encoded, err := json.MarshalIndent(haltFile{haltFormatVersion, n.genesisHash, status.Head.Height, *status.Halt}, "", "  ")
-		if err == nil {
-			err = renameio.WriteFile(n.getHaltPath(), encoded, 0o600, renameio.WithTempDir(n.Config.DataDirectory))
-		}
+		err := halt.saveFile(n.getHaltPath())
 		if err == nil {
 			return
 		}
@@ -65,6 +63,15 @@ func (n *node) saveHalt(ctx context.Context, status *server.NodeStatus) {
 			return
 		}
 	}
+}
+
+// saveFile creates the directory too, which a node that started on a full disk lacks.
+func (h *haltFile) saveFile(path string) error {
+	encoded, err := json.MarshalIndent(h, "", "  ")
+	if err = errors.Join(err, os.MkdirAll(filepath.Dir(path), 0o700)); err != nil {
+		return err
+	}
+	return renameio.WriteFile(path, encoded, 0o600, renameio.WithTempDir(filepath.Dir(path)))
 }
 
 // loadHalt returns nil if there is no file, or if it belongs to a network that a new genesis has replaced.

@@ -3,6 +3,7 @@ package node
 import (
 	"net/http"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/kaldera-market/kaldera/api"
@@ -116,4 +117,20 @@ func TestSlowNodeKeepsSigningAfterItJumpsToASnapshot(t *testing.T) {
 	if status := slow.getStatus(); status.State != api.StateLive || status.Height != snapshotIntervalBlocks {
 		t.Errorf("the slow node is %s at height %d", status.State, status.Height)
 	}
+}
+
+func TestNodeSignsWithoutADataDirectoryAndUsesItOnceItCanBeCreated(t *testing.T) {
+	network := newNetwork(t, 1)
+	node := network.nodes[0]
+	// As on a full disk, nothing exists below a dangling link and nothing can be created there.
+	link, target := filepath.Join(t.TempDir(), "link"), filepath.Join(t.TempDir(), "target")
+	requireNoError(t, os.Symlink(target, link))
+	node.config.DataDirectory = filepath.Join(link, "data")
+	network.startNodes()
+	network.produceBlocks(snapshotIntervalBlocks + 2)
+	node.waitForMetric("kaldera_snapshot_save_failures_total", 1)
+	network.requestWithdrawal()
+	network.expectPaymentInNextBlock()
+	requireNoError(t, os.Mkdir(target, 0o700))
+	network.produceSnapshot(node)
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"os"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/fault"
 	"github.com/kaldera-market/kaldera/internal/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/replica"
 	"github.com/kaldera-market/kaldera/internal/wait/waittest"
 	"github.com/kaldera-market/kaldera/keyfile"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -102,6 +104,30 @@ func TestHaltForAForkedFinalBlockLastsUntilItsFileIsRemoved(t *testing.T) {
 	node.start()
 	network.requestWithdrawal()
 	network.expectPaymentInNextBlock()
+}
+
+func TestNodeThatAMajorityContradictsReplaysAndThenHaltsAcrossARestart(t *testing.T) {
+	network := newNetwork(t, 4)
+	for _, peer := range network.nodes[1:] {
+		peer.setFaults(fault.Settings{WrongHashes: true})
+	}
+	network.startNodes()
+	node := network.nodes[0]
+	node.waitForMetric("kaldera_connected_weight_ratio", 1)
+	network.produceBlocks(ledger.FinalityDepth + 1)
+	halt := node.waitForHalt()
+	if replayCount := node.getMetric("kaldera_mismatch_replays_total"); halt.Cause != "divergence" || replayCount != 1 {
+		t.Fatalf("the halt is %+v after %g replays", halt, replayCount)
+	}
+	authority := network.getAccount(network.genesis.Custody.Address).Authority
+	evidence := halt.Attestations
+	requireNoError(t, replica.VerifyMajority(network.genesis.ChainID, evidence[0].Checkpoint, authority, evidence))
+	for _, peer := range network.nodes[1:] {
+		peer.stop()
+	}
+	if node.start(); !reflect.DeepEqual(node.waitForHalt(), halt) {
+		t.Errorf("the halt after a restart is %+v, expected %+v", node.getStatus().Halt, halt)
+	}
 }
 
 func (n *testNode) waitForHalt() *api.Halt {
