@@ -85,6 +85,9 @@ test("orders and market data have CCXT's structures", async () => {
     price: undefined,
   });
 
+  const execution = { cost: "20.000", average: "4.000000", fee: { currency: "KAL", cost: "0.010" } };
+  expect(await buyer.fetchOrder(clientOrderId)).toMatchObject(execution);
+
   const trade = { symbol, side: "buy", price: "4.000", amount: "5.000", cost: "20.000" };
   expect(await buyer.fetchTrades(symbol)).toMatchObject([trade]);
   expect(await seller.fetchMyTrades(symbol)).toMatchObject([

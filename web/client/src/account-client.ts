@@ -6,6 +6,7 @@ import {
   convertOrder,
   convertPayout,
 } from "./ccxt/convert.js";
+import { sumFills } from "./ccxt/execution.js";
 import { type HistorySource, iteratePages, type PageFetcher } from "./ccxt/paging.js";
 import type { Balances, DepositAddress, MyTrade, Order, StreamEvent, Transaction } from "./ccxt/structures.js";
 import { NetworkError, OrderNotFound } from "./errors.js";
@@ -46,7 +47,8 @@ export class AccountClient extends PublicClient {
   async fetchOrder(id: string): Promise<Order> {
     const lookup = await this.api.findOrder(this.address, parseOrderId(id).toString());
     if (!lookup) throw new OrderNotFound(`account ${this.address} has no order with id ${id}`);
-    return convertOrder(lookup.order, lookup);
+    const market = await this.loadMarketRules(lookup.order.market);
+    return { ...convertOrder(lookup.order, lookup), ...(await sumFills(lookup, market, this.#createFetcher("fills"))) };
   }
 
   /** Returns open orders by ascending id, all of them by default. They have no timestamp, so since does not apply. */

@@ -98,7 +98,7 @@ export interface Balances extends Finality {
   info: wire.Balances;
 }
 
-export interface Order extends Finality {
+export interface Order extends Finality, Execution {
   /** The trader chooses the id, so it equals clientOrderId and no fork changes it. */
   id: string;
   clientOrderId: string;
@@ -115,6 +115,14 @@ export interface Order extends Finality {
   /** When the order was closed. */
   lastUpdateTimestamp?: number;
   info: wire.Order;
+}
+
+/** The totals of an order's fills. Only fetchOrder returns them. */
+export interface Execution {
+  cost?: Decimal;
+  /** The cost divided by the filled amount, rounded down. */
+  average?: Decimal;
+  fee?: MyTrade["fee"];
 }
 
 export interface DepositAddress {
