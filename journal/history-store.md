@@ -60,6 +60,18 @@ In `refund-storm` with 100 nodes on 8 cores, indexing the eviction block took 95
 took the cores that the slow nodes needed to sign. Since 721e8c7 a block that seals 8 or more batches is indexed after the next
 block arrives or 1 s has passed. That change's own gain was not measured.
 
+## Sorting
+
+Sorting the keys was 45% of the time to index a large block. Subjects are mostly hashes, so 3736409 first distributes the keys into buckets by their
+leading bits. `go test ./internal/history -run - -bench IndexBlock -cpu 2`, alternately, at a load average of about 70:
+
+| ms | Comparison sort | Buckets first |
+|---|---|---|
+| 20,000 evictions | 24.2, 26.3, 25.7 | 18.4, 16.7, 15.9 |
+| 30,000 replacements | 50.9, 50.6, 49.4 | 42.8, 39.5, 43.5 |
+
+For a block of 69 operations we found nothing comparable: in the benchmark, flushes and compactions take 51% and Pebble's memtable 21%.
+
 ## Not solved
 
 - A backfill needs a second copy of the state, and after a snapshot load on an empty disk it replays from genesis.

@@ -46,7 +46,18 @@ The second row is the price of the last fix; before it, that case also took 30 b
 
 `go test ./internal/pricefeed -bench Feed`, 1,000 trades a block among 100,000 traders, three runs on a loaded AMD EPYC: 0.60, 0.81 and 0.89 ms
 to add a block; 20, 22 and 26 ms to compute prices, once per heartbeat and after the node's signatures have left. The second figure is a scan of 60,000
-accounts. It would be the first thing to make incremental if trades grew tenfold.
+accounts.
+
+**Wrong guess.** We took "after the signatures have left" to mean off the critical path. It is not: a heartbeat is built a moment after its
+block, exactly when a collector verifies the others' signatures. Adding a block even came before signing. Three alternating runs on a loaded machine:
+
+| ms | Scan and sort every holding | Totals kept by market; stop at enough support |
+|---|---|---|
+| Compute prices | 15.8, 29.7, 19.4 | 0.19, 0.26, 0.27 |
+| Add a block | 0.73, 1.20, 1.08 | 1.66, 1.71, 1.57 |
+
+The second column is kept. Its dearer update now waits for the pause 1.5 s after a block, unless a heartbeat or the next block comes first. A
+market whose buyers do not support the whole move is still scanned to the end.
 
 ## Limits
 

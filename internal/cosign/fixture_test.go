@@ -104,7 +104,8 @@ func (s signerSet) requireSubmission(t *testing.T, pool *Pool, nowMs uint64, exp
 			}
 		}
 		if len(validKeys) != len(signed.Signatures) || uint64(len(validKeys)) != s.authority.Threshold {
-			t.Fatalf("%d signatures have %d valid distinct keys, expected %d", len(signed.Signatures), len(validKeys), s.authority.Threshold)
+			t.Fatalf("%d signatures have %d valid distinct keys, expected %d",
+				len(signed.Signatures), len(validKeys), s.authority.Threshold)
 		}
 	}
 	if !slices.Equal(sequences, expectedSequences) {

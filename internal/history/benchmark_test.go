@@ -102,7 +102,8 @@ func BenchmarkStore(b *testing.B) {
 				store.Publish(block)
 				<-replaced
 				indexing += time.Since(publishTime)
-				for len(store.recent.Load().blocks) > min(32, 150_000/operationCount) && !store.manifest.Load().saved.contains(height-ledger.FinalityDepth) {
+				for len(store.recent.Load().blocks) > min(32, 150_000/operationCount) &&
+					!store.manifest.Load().saved.contains(height-ledger.FinalityDepth) {
 					time.Sleep(time.Millisecond) // Blocks must not arrive faster than the disk takes them.
 				}
 			}

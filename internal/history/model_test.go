@@ -107,7 +107,8 @@ func listView(view *View) listing {
 		for _, fill := range listAll(func(query PageQuery) Page[Fill] { return view.ListFills(owner, protocol.AllMarkets, query) }) {
 			actual.addRecord("fills", owner[:], fill.Height, fill.Sequence, fill.OrderID, fill.Fee)
 		}
-		for _, order := range listAll(func(query PageQuery) Page[Order] { return view.ListClosedOrders(owner, protocol.AllMarkets, query) }) {
+		listOrders := func(query PageQuery) Page[Order] { return view.ListClosedOrders(owner, protocol.AllMarkets, query) }
+		for _, order := range listAll(listOrders) {
 			if !order.IsRejected {
 				actual.addRecord("orders", order.Owner[:], order.Height, order.ID, order.Sequence, order.Remaining, order.Reason)
 			}

@@ -99,8 +99,11 @@ func (w chunkWriter) Write(content []byte) (writtenBytes int, err error) {
 // runInterruptibly calls transfer. If ctx ends meanwhile, it unblocks transfer through setDeadline and
 // returns the cause; the connection is then unusable.
 func runInterruptibly(ctx context.Context, setDeadline func(time.Time) error, transfer func() error) error {
-	interrupted := make(chan error)
-	stop := context.AfterFunc(ctx, func() { interrupted <- setDeadline(time.Now()) })
+	interrupted := make(chan struct{})
+	stop := context.AfterFunc(ctx, func() {
+		defer close(interrupted)
+		_ = setDeadline(time.Now()) // It fails only if no transfer can block.
+	})
 	if err := transfer(); stop() {
 		return err
 	}

@@ -92,7 +92,8 @@ func TestSustainedTradingMovesTheFeed(t *testing.T) {
 		}
 		blockCount, price := m.findFirstMove(func(m *testMarket, _ int) { m.addRealTrade(test.price, ordinaryQuantity) })
 		if blockCount != test.expectedBlocks || price != test.price {
-			t.Errorf("%s: the feed is %d after %d blocks, expected %d after %d", test.name, price, blockCount, test.price, test.expectedBlocks)
+			t.Errorf("%s: the feed is %d after %d blocks, expected %d after %d",
+				test.name, price, blockCount, test.price, test.expectedBlocks)
 		}
 	}
 }
@@ -164,7 +165,9 @@ var manipulations = map[string]func(m *testMarket, blockIndex int, price uint64)
 func TestManipulationDoesNotMoveTheFeed(t *testing.T) {
 	for name, addTrades := range manipulations {
 		for _, falsePrice := range []uint64{referencePrice / 100, referencePrice * 100} {
-			blockCount, price := newTestMarket().findFirstMove(func(m *testMarket, blockIndex int) { addTrades(m, blockIndex, falsePrice) })
+			blockCount, price := newTestMarket().findFirstMove(func(m *testMarket, blockIndex int) {
+				addTrades(m, blockIndex, falsePrice)
+			})
 			if blockCount != 0 {
 				t.Errorf("%s: the feed is %d after %d blocks", name, price, blockCount)
 			}
@@ -186,8 +189,10 @@ func TestWindowForgetsOldBlocksAndExtremeTrades(t *testing.T) {
 	for range WindowBlocks - 1 {
 		m.finishBlock()
 	}
-	if price := m.finishBlock(); price != referencePrice || len(m.feed.positions.byOwner)+len(m.feed.positions.byMarket[replaytest.KALCoin]) != 0 {
-		t.Errorf("after an idle window the feed is %d and holds %d positions", price, len(m.feed.positions.byOwner)+len(m.feed.positions.byMarket[replaytest.KALCoin]))
+	price := m.finishBlock()
+	positionCount := len(m.feed.positions.byOwner) + len(m.feed.positions.byMarket[replaytest.KALCoin])
+	if price != referencePrice || positionCount != 0 {
+		t.Errorf("after an idle window the feed is %d and holds %d positions", price, positionCount)
 	}
 }
 

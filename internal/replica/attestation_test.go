@@ -20,7 +20,8 @@ func TestEveryPeerIsSentEveryAttestationOnce(t *testing.T) {
 	for intervalMs, messagesPerBlockMax := range map[uint64]uint64{250: 4, 3_000: nodeCount - 1} {
 		genesis := replaytest.NewGenesis(nodeCount, 0)
 		producer := replaytest.NewProducer(genesis)
-		node := replica.New(replica.Config{Genesis: genesis, Keys: []*ledger.PrivateKey{replaytest.SigningKey(0)}}, requireValue(replay.New(genesis)))
+		node := replica.New(replica.Config{Genesis: genesis, Keys: []*ledger.PrivateKey{replaytest.SigningKey(0)}},
+			requireValue(replay.New(genesis)))
 		for _, operator := range genesis.Operators[1:] {
 			node.HandlePeerConnect(operator.SigningKey)
 		}
@@ -48,7 +49,8 @@ func TestEveryPeerIsSentEveryAttestationOnce(t *testing.T) {
 				takeOutput()
 			}
 			if count := node.GetCounters().MessagesSent; count > height*messagesPerBlockMax {
-				t.Fatalf("%d blocks of %d ms caused %d messages, expected at most %d each", height, intervalMs, count, messagesPerBlockMax)
+				t.Fatalf("%d blocks of %d ms caused %d messages, expected at most %d each",
+					height, intervalMs, count, messagesPerBlockMax)
 			}
 		}
 		node.AdvanceTime(takeOutput().WakeAtMs)
@@ -68,7 +70,8 @@ func TestLaggingNodeComparesAttestationsThatArriveEarly(t *testing.T) {
 	n.nodes[0].lagBlocks = 10
 	n.produceBlocks(19)
 	for index, latestHeight := range []uint64{18, 8} {
-		if peer := n.nodes[index].ListPeers()[0]; peer.Agreement != replica.Agrees || peer.Latest.Height > latestHeight || peer.ComparedHeight > 8 {
+		if peer := n.nodes[index].ListPeers()[0]; peer.Agreement != replica.Agrees ||
+			peer.Latest.Height > latestHeight || peer.ComparedHeight > 8 {
 			t.Errorf("node %d sees its peer as %+v", index, peer)
 		}
 	}

@@ -39,7 +39,9 @@ func (n *testNetwork) discardBlocks(depth int) {
 }
 
 func (n *testNetwork) voteForUpgrade(activationHeight uint64) {
-	vote := protocol.Vote{Parameter: protocol.RulesVersion, Value: protocol.SupportedRulesVersion + 1, ActivationHeight: activationHeight}
+	vote := protocol.Vote{
+		Parameter: protocol.RulesVersion, Value: protocol.SupportedRulesVersion + 1, ActivationHeight: activationHeight,
+	}
 	for index := range n.nodes {
 		n.submitOperations(n.OwnerKey(index), protocol.WrapOperations(vote))
 	}
@@ -77,7 +79,8 @@ func TestCorruptStateIsRepairedByALocalReplay(t *testing.T) {
 	corrupt.Allocations = corrupt.Allocations[1:]
 	n.connectNode(n.nodes[0], &corrupt)
 	n.produceBlocks(6)
-	if status := n.nodes[0].GetStatus(); status != n.nodes[1].GetStatus() || n.nodes[0].replayCount != 1 || n.nodes[1].replayCount != 0 {
+	if status := n.nodes[0].GetStatus(); status != n.nodes[1].GetStatus() ||
+		n.nodes[0].replayCount != 1 || n.nodes[1].replayCount != 0 {
 		t.Errorf("after %d replays the node has status %+v", n.nodes[0].replayCount, status)
 	}
 }

@@ -40,7 +40,8 @@ func TestHeartbeatsAreStaggeredAndFollowTheLedgerHeight(t *testing.T) {
 	if len(offsets) < 4 {
 		t.Errorf("8 nodes use only the offsets %v", offsets)
 	}
-	if current, lagging := n.getOperator(0).ReportedHealth, n.getOperator(1).ReportedHealth; current != signers.Healthy || lagging != signers.Lagging {
+	current, lagging := n.getOperator(0).ReportedHealth, n.getOperator(1).ReportedHealth
+	if current != signers.Healthy || lagging != signers.Lagging {
 		t.Errorf("the current node is %s and the lagging one %s", current, lagging)
 	}
 }

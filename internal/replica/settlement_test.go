@@ -206,7 +206,8 @@ func TestPreviousKeySignsForTheOldAuthority(t *testing.T) {
 			t.Fatalf("%d payouts after %d blocks", n.countPayouts(1), paidCount)
 		}
 	}
-	if _, found := n.ledger.GetAccount(n.Custody).Authority.FindKey(newKey.PublicKey()); !found || n.nodes[0].GetIdentityKey() != newKey {
+	if _, found := n.ledger.GetAccount(n.Custody).Authority.FindKey(newKey.PublicKey()); !found ||
+		n.nodes[0].GetIdentityKey() != newKey {
 		t.Error("the new key is not both in the custody authority and the identity key")
 	}
 }

@@ -19,10 +19,11 @@ func BenchmarkRoutes(b *testing.B) {
 	n.waitForCompleteHistory()
 	fillParameters := strings.NewReplacer("ADDRESS", buyer.String(), "ID", computeID(placement).String())
 	for _, route := range []string{
-		"status", "markets", "tickers", "limit", "limit/history", "queue", "signers", "blocks", "blocks/7", "attestations", "transactions/ID",
-		"markets/KAL-COIN/book", "markets/KAL-COIN/trades", "markets/KAL-COIN/candles",
+		"status", "markets", "tickers", "limit", "limit/history", "queue", "signers", "blocks", "blocks/7", "attestations",
+		"transactions/ID", "markets/KAL-COIN/book", "markets/KAL-COIN/trades", "markets/KAL-COIN/candles",
 		"accounts/ADDRESS/balances", "accounts/ADDRESS/orders", "accounts/ADDRESS/orders/1000", "accounts/ADDRESS/orders?status=closed",
-		"accounts/ADDRESS/fills", "accounts/ADDRESS/deposits", "accounts/ADDRESS/payouts", "accounts/ADDRESS/transfers", "accounts/ADDRESS/rejections",
+		"accounts/ADDRESS/fills", "accounts/ADDRESS/deposits", "accounts/ADDRESS/payouts",
+		"accounts/ADDRESS/transfers", "accounts/ADDRESS/rejections",
 	} {
 		b.Run(strings.ReplaceAll(route, "/", "."), func(b *testing.B) {
 			request := httptest.NewRequest(http.MethodGet, "/v1/"+fillParameters.Replace(route), nil)

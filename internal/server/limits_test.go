@@ -69,7 +69,9 @@ func TestRateLimitAppliesToEachClientOfTrustedProxy(t *testing.T) {
 	n := startTestNode(t, func(options *Options) {
 		options.RequestsPerSecondMax, options.TrustedProxies = 1, []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}
 	})
-	for forwardedFor, path := range map[string]string{"192.0.2.1": "/v1/status", "192.0.2.2": "/v1/blocks/invalid", "192.0.2.3": "/unknown"} {
+	for forwardedFor, path := range map[string]string{
+		"192.0.2.1": "/v1/status", "192.0.2.2": "/v1/blocks/invalid", "192.0.2.3": "/unknown",
+	} {
 		if count := n.countAdmitted(path, forwardedFor); count < costMax || count == 2*costMax {
 			t.Errorf("%d requests for %s were admitted, expected the burst of %d", count, path, costMax)
 		}
@@ -120,7 +122,8 @@ func FuzzRequest(f *testing.F) {
 	n.publishTrade()
 	for _, target := range []string{
 		"/v1/blocks?cursor=2.0&limit=1", "/v1/markets/KAL-COIN/candles?to_ms=18446744073709551615&cursor=0.0",
-		"/v1/attestations?from_height=18446744073709551615", "/v1/limit/history?cursor=0.0", "/v1/accounts/" + buyer.String() + "/orders?status=closed",
+		"/v1/attestations?from_height=18446744073709551615", "/v1/limit/history?cursor=0.0",
+		"/v1/accounts/" + buyer.String() + "/orders?status=closed",
 		"/v1/coingecko/historical_trades?ticker_id=KAL_COIN&end_time=5",
 	} {
 		f.Add(target, "")
