@@ -53,17 +53,22 @@ func (b *Budget) Reserve(clientKey string, size int, evict func()) *Reservation 
 	return reservation
 }
 
-// Resize changes the size of r, unless it has ended. A reservation that grows counts as its client's
-// oldest, so that it does not displace those of other programs at the same address.
+// Resize changes the size of r, unless it has ended.
 func (r *Reservation) Resize(size int) {
 	r.budget.mutex.Lock()
 	defer r.budget.mutex.Unlock()
 	if r.element != nil {
-		if size > r.size {
-			r.budget.holders[r.clientKey].reservations.MoveToFront(r.element)
-		}
 		r.budget.setSize(r, size)
 		r.budget.evictExcess()
+	}
+}
+
+// MarkOldest makes r the first of its client's reservations to be evicted.
+func (r *Reservation) MarkOldest() {
+	r.budget.mutex.Lock()
+	defer r.budget.mutex.Unlock()
+	if r.element != nil {
+		r.budget.holders[r.clientKey].reservations.MoveToFront(r.element)
 	}
 }
 

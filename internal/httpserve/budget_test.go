@@ -21,6 +21,7 @@ func TestBudgetEvictsTheOldestReservationsOfTheLargestClient(t *testing.T) {
 		return budget.Reserve(name[:1], size, func() { evicted = append(evicted, name) })
 	}
 	reservations := []*Reservation{reserve("a1", 2), reserve("b1", 3), reserve("b2", 3), reserve("b3", 2), reserve("c1", 1)}
+	reservations[3].MarkOldest()
 	reservations[3].Resize(6)
 	if expected := []string{"b1", "b3"}; !slices.Equal(evicted, expected) {
 		t.Errorf("evicted %v, expected %v", evicted, expected)

@@ -12,6 +12,8 @@ const (
 	// headerBytesPerConnection counts large headers as further connections: parsed, this many bytes of
 	// short header lines take about as much memory as an idle connection.
 	headerBytesPerConnection = 1 << 10
+	// readBufferBytes is how much net/http reads at once, so up to that much may be the start of a body.
+	readBufferBytes = 4 << 10
 )
 
 // computeConnectionCapacity leaves a quarter of the process's file descriptors to its databases and its
@@ -56,6 +58,9 @@ func (c *budgetedConnection) Read(buffer []byte) (int, error) {
 
 func (c *budgetedConnection) setHeaderBytes(count int64) {
 	if extra := count / headerBytesPerConnection; extra != c.headerBytes.Swap(count)/headerBytesPerConnection {
+		if count > readBufferBytes {
+			c.reservation.MarkOldest() // Large headers must not displace a node's block stream at the same address.
+		}
 		c.reservation.Resize(1 + int(extra))
 	}
 }
