@@ -71,7 +71,8 @@ func TestStalledConnectionsCannotLockOutANewOne(t *testing.T) {
 		"large headers": {requestStart + strings.Repeat("a:b\n", (capacity-1)*headerBytesPerConnection/4)},
 	} {
 		server := httptest.NewUnstartedServer(http.NotFoundHandler())
-		server.Listener, server.Config.ConnState = budgetedListener{server.Listener, NewBudget(capacity)}, observeConnectionState
+		server.Listener = budgetedListener{server.Listener, NewBudget(capacity), t.Context()}
+		server.Config.ConnState = observeConnectionState
 		server.Start()
 		t.Cleanup(server.Close)
 		oldest := sendText(t, server, stalledTexts[0])

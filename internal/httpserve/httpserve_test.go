@@ -63,18 +63,24 @@ func TestRateLimitIsPerClientAndRefills(t *testing.T) {
 	})
 }
 
-func TestShutdownEndsStreamsAndLetsResponsesFinish(t *testing.T) {
+func TestShutdownEndsStreamsAndUnusedConnectionsAndLetsResponsesFinish(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
+	unusedConnection, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer unusedConnection.Close()
 	serveErrors := make(chan error, 1)
 	go func() {
 		serveErrors <- Serve(ctx, listener, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			cancel()
 			<-request.Context().Done()
+			_, _ = io.ReadAll(unusedConnection) // It returns once the server has closed the connection.
 			WriteJSON(writer, http.StatusOK, "finished")
 		}))
 	}()

@@ -1,6 +1,7 @@
 package httpserve
 
 import (
+	"context"
 	"net"
 	"net/http"
 	"sync/atomic"
@@ -28,6 +29,8 @@ func computeConnectionCapacity() (int, error) {
 type budgetedListener struct {
 	net.Listener
 	connections *Budget
+	// ctx ends when the server shuts down.
+	ctx context.Context
 }
 
 func (l budgetedListener) Accept() (net.Conn, error) {
@@ -37,12 +40,20 @@ func (l budgetedListener) Accept() (net.Conn, error) {
 	}
 	clientKey := GetClientKey(&http.Request{RemoteAddr: socket.RemoteAddr().String()}, nil)
 	reservation := l.connections.Reserve(clientKey, 1, func() { _ = socket.Close() })
-	return &budgetedConnection{Conn: socket, reservation: reservation}, nil
+	connection := &budgetedConnection{Conn: socket, reservation: reservation}
+	// http.Server.Shutdown would wait for a connection that a client has dialed and never used.
+	connection.cancelShutdownHook = context.AfterFunc(l.ctx, func() {
+		if !connection.hasHeaders.Load() {
+			_ = socket.Close()
+		}
+	})
+	return connection, nil
 }
 
 type budgetedConnection struct {
 	net.Conn
-	reservation *Reservation
+	reservation        *Reservation
+	cancelShutdownHook func() bool
 	// hasHeaders is set from the end of a request's headers to the end of its response.
 	hasHeaders  atomic.Bool
 	headerBytes atomic.Int64
@@ -66,6 +77,7 @@ func (c *budgetedConnection) setHeaderBytes(count int64) {
 }
 
 func (c *budgetedConnection) Close() error {
+	c.cancelShutdownHook()
 	c.reservation.Release()
 	return c.Conn.Close()
 }

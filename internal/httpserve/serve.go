@@ -40,7 +40,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler) err
 	}
 	defer server.Close()
 	serveErrors := make(chan error, 1)
-	go func() { serveErrors <- server.Serve(budgetedListener{listener, NewBudget(connectionCapacity)}) }()
+	go func() { serveErrors <- server.Serve(budgetedListener{listener, NewBudget(connectionCapacity), ctx}) }()
 	select {
 	case err := <-serveErrors:
 		return fmt.Errorf("serve HTTP on %s: %w", listener.Addr(), err)
