@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -60,14 +61,21 @@ func recordInChildProcess(command *cobra.Command, tracePath, recordingPath strin
 	child := exec.CommandContext(command.Context(), executable, "bench", "record", "--json", "--", tracePath, recordingPath)
 	child.Stdin, child.Stderr = command.InOrStdin(), command.ErrOrStderr()
 	output, err := child.Output()
-	if err == nil {
-		return nil
+	var result struct {
+		bench.RecordResult
+		Error *errorReport
 	}
-	var failure struct{ Error *errorReport }
-	if json.Unmarshal(output, &failure) == nil && failure.Error != nil {
-		err = errors.New(failure.Error.Message)
+	if err = cmp.Or(err, json.Unmarshal(output, &result)); result.Error != nil {
+		err = errors.New(result.Error.Message)
 	}
-	return fmt.Errorf("build the blocks of %s: %w", tracePath, err)
+	if err != nil {
+		return fmt.Errorf("build the blocks of %s: %w", tracePath, err)
+	}
+	if result.RefusedCount > 0 {
+		printNotice(command, "warning: the ledger refused %d of the trace's transactions; scenario run lists the reasons",
+			result.RefusedCount)
+	}
+	return nil
 }
 
 func replayRecording(command *cobra.Command, recordingPath, profilePath string) error {

@@ -3,6 +3,7 @@ package cli_test
 import (
 	"encoding/json"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 )
@@ -21,5 +22,17 @@ func TestEveryFailureWithJSONPrintsOneObjectThatNamesTheCause(t *testing.T) {
 		if exitCode != 1 || err != nil || !strings.Contains(output.Error.Message, expected) {
 			t.Errorf("%s: exit code %d and output %q, expected 1 and an error with %q", line, exitCode, stdout, expected)
 		}
+	}
+}
+
+func TestBenchReplayWarnsOfLinesThatTheLedgerRefused(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "trace.jsonl")
+	const trace = `{"op":"genesis","traders":1,"balances":{"COIN":"10"},"bonds":["1"]}
+{"block":1,"op":"deposit","trader":0,"asset":"COIN.","amount":"1"}`
+	if err := os.WriteFile(path, []byte(trace), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if exitCode, _, stderr := runLine("bench replay " + path); exitCode != 0 || !strings.Contains(stderr, "refused 1 ") {
+		t.Errorf("exit code %d and standard error %q, expected 0 and a warning", exitCode, stderr)
 	}
 }
