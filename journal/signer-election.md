@@ -36,6 +36,24 @@ With 30 signers of which 8 are dead, five healthy leavers would leave 17 live of
 the whole rotation is safe, but it also blocks key replacements and joins, which are the way out. The election instead
 retains leavers one at a time, latest request first, until the new set has a live threshold: here three leave.
 
+## A live threshold was a wrong guess
+
+The first rule sealed a rotation in the block in which it became due, if the new set's live weight reached its
+threshold. "Live" means a heartbeat in the last 25 blocks, and that is too old for a step that cannot be undone. A run on
+real processes showed it: 8 of 28 nodes died, three blocks later two running nodes left, and custody went to a set with
+18 running members of 26, one short of the threshold. The old set could still have paid. A reading of the code had noticed
+the same window and wrongly accepted it as a limit to document.
+
+| Option | Cost | Result |
+|---|---|---|
+| Wait for the scheduled heartbeats | Up to 10 blocks a rotation | Not built |
+| Count any heartbeat after the rotation became due | 1 block | Not built: while the confirmation waits, its first senders can fail too |
+| Count only heartbeats of the last 3 blocks | 1 block | Not built: lagging nodes see the request late, so a set that needs them might never rotate |
+| Healthy members in the last 3 blocks, lagging ones since the rotation became due | 1 block, and one more heartbeat from each node | Kept; `confirmation_test.go` and `signer-rotation-after-failure` |
+
+A node that fails between its confirming heartbeat and the rotation's execution still goes unnoticed. No rule can
+close that window.
+
 ## Undo by copy
 
 The registry holds at most 400 operators, and about ten change in a block. Each block copies the slice of pointers and

@@ -23,8 +23,9 @@ func TestHonestChainWithEveryKindOfMovementHasNoViolation(t *testing.T) {
 		f.NewDeposit(bob, replaytest.Coin, 7, "unreadable"),
 		f.NewOperations(alice, protocol.TransferToken{Asset: replaytest.KAL, Amount: 900, To: owner}),
 		f.NewOperations(owner, protocol.Bond{Amount: 800}),
-		f.NewOperations(bob, protocol.Withdraw{Asset: replaytest.Coin, Amount: 9_000, To: bob}))
-	f.produceBlock(f.NewOperations(replaytest.OwnerKey(3).Address(), protocol.Unbond{}))
+		f.NewOperations(bob, protocol.Withdraw{Asset: replaytest.Coin, Amount: 9_000, To: bob}),
+		f.NewOperations(replaytest.OwnerKey(3).Address(), protocol.Unbond{}))
+	f.produceBlock()
 	f.drainBatches()
 	f.produceBlock(f.NewOperations(owner, protocol.ClaimFees{}))
 
@@ -38,7 +39,7 @@ func TestHonestChainWithEveryKindOfMovementHasNoViolation(t *testing.T) {
 	// The rotation halves the limit to 5,000 USD, and 500 USD rest in a bid.
 	evidence := report.Evidence
 	if evidence.P1.HeldToLimitRatioMax != 0.1 || evidence.P3.CreditedCount != 3 ||
-		evidence.P3.RefundedCount != 1 || evidence.P5.HeartbeatCount != operatorCount ||
+		evidence.P3.RefundedCount != 1 || evidence.P5.HeartbeatCount != 2*operatorCount ||
 		evidence.P6.TransfersInFlightAtRotationMax != 2 {
 		t.Errorf("evidence is %+v", evidence)
 	}
@@ -71,14 +72,16 @@ func TestExceededLimitIsReported(t *testing.T) {
 	for name, newCause := range map[string]func(*fixture) []ledger.IncludedTransaction{
 		"after a price drop": func(f *fixture) []ledger.IncludedTransaction { return f.newPriceFeeds(999) },
 		"while a rotation is outstanding": func(f *fixture) []ledger.IncludedTransaction {
-			return []ledger.IncludedTransaction{f.NewOperations(replaytest.OwnerKey(0).Address(), protocol.Unbond{})}
+			f.produceBlock(f.NewOperations(replaytest.OwnerKey(0).Address(), protocol.Unbond{}))
+			return nil
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			f.fillLimit()
+			cause := newCause(f)
 			f.modifyEvents = func(events *event.Block) { events.Orders = nil }
-			f.produceBlock(newCause(f)...)
+			f.produceBlock(cause...)
 			f.expectViolations(Conditions{}, "P1 the limit is", "P1 order events sum to", "P3 expected 2500.000 USD",
 				"P4 not owed")
 		})

@@ -61,8 +61,7 @@ func (a *Auditor) recordSealedBatches(batches []*payout.Batch) {
 	for _, batch := range batches {
 		if batch.IsRotation() {
 			a.custody.pendingSet = a.buildSignerSet(batch.Transaction.Operations[0].Authority)
-			inFlightMax := &a.evidence.P6.TransfersInFlightAtRotationMax
-			*inFlightMax = max(*inFlightMax, a.custody.countOutstandingTransfers())
+			a.recordTransfersInFlight()
 		}
 		for _, sealed := range batch.Payouts {
 			if record := a.payouts.byID[sealed.ID]; record != nil && record.SealedHeight == 0 {
@@ -73,6 +72,15 @@ func (a *Auditor) recordSealedBatches(batches []*payout.Batch) {
 		}
 		a.custody.outstanding = append(a.custody.outstanding, sealedBatch{batch.ID, head.Height, len(batch.Payouts)})
 	}
+	if a.chain.State().Signers().AwaitsConfirmation() {
+		a.recordTransfersInFlight()
+	}
+}
+
+// recordTransfersInFlight counts the old set's unpaid transfers while a rotation is due or being sealed.
+func (a *Auditor) recordTransfersInFlight() {
+	inFlightMax := &a.evidence.P6.TransfersInFlightAtRotationMax
+	*inFlightMax = max(*inFlightMax, a.custody.countOutstandingTransfers())
 }
 
 // auditCustodyTransaction checks P4 and books the transaction, authorized or not.

@@ -41,11 +41,9 @@ func newFixture(t testing.TB) *fixture {
 
 func (f *fixture) produceBlock(transactions ...ledger.IncludedTransaction) {
 	f.t.Helper()
-	if final := f.chain.Final(); f.Height()%f.genesis.Parameters[protocol.HeartbeatIntervalBlocks] == 0 {
-		for index := f.silentNodeCount; index < operatorCount; index++ {
-			heartbeat := protocol.Heartbeat{FinalHeight: final.Height, StateHash: final.StateHash}
-			transactions = append(transactions, f.NewOperations(replaytest.SigningKey(index).Address(), heartbeat))
-		}
+	if f.Height()%f.genesis.Parameters[protocol.HeartbeatIntervalBlocks] == 0 ||
+		f.chain.State().Signers().AwaitsConfirmation() {
+		transactions = append(transactions, f.NewHeartbeats(f.chain.Final())[f.silentNodeCount:]...)
 	}
 	events, err := f.chain.Apply(f.Produce(transactions...))
 	if err != nil {

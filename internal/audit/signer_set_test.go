@@ -21,6 +21,7 @@ func TestRotationToAWrongAuthorityIsReported(t *testing.T) {
 		"P4 has no bond": func(authority *ledger.Authority) { authority.Keys[0].Key[0]++ },
 	} {
 		f := newFixture(t)
+		f.produceBlock(f.NewOperations(replaytest.OwnerKey(0).Address(), protocol.Unbond{}))
 		f.modifyEvents = func(events *event.Block) {
 			batch, authority := *events.Sealed[0], *events.Sealed[0].Transaction.Operations[0].Authority
 			authority.Keys = slices.Clone(authority.Keys)
@@ -28,7 +29,7 @@ func TestRotationToAWrongAuthorityIsReported(t *testing.T) {
 			batch.Transaction.Operations = []ledger.Operation{{Authority: &authority}}
 			events.Sealed = []*payout.Batch{&batch}
 		}
-		f.produceBlock(f.NewOperations(replaytest.OwnerKey(0).Address(), protocol.Unbond{}))
+		f.produceBlock()
 		f.expectViolations(Conditions{}, expected)
 	}
 }

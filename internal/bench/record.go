@@ -181,7 +181,8 @@ func (r *recorder) submitHeartbeats(height uint64) {
 	operations := protocol.WrapOperations(
 		protocol.Heartbeat{FinalHeight: final.Height, StateHash: final.StateHash}, protocol.PriceFeed{Prices: r.feedPrices})
 	for index, operator := range registry.Operators() {
-		if key := operator.SigningKey; !key.IsZero() && (height+uint64(index))%interval == 0 {
+		isDue := (height+uint64(index))%interval == 0 || registry.AwaitsConfirmation()
+		if key := operator.SigningKey; !key.IsZero() && isDue {
 			r.offerTransaction(
 				ledger.Transaction{Sender: key.Address(), Lane: protocol.LaneNode, Operations: operations}, key)
 		}

@@ -88,6 +88,7 @@ func TestLargeBookToleratesWrongPredictions(t *testing.T) {
 func TestDustPayoutsDelayNeitherAWithdrawalNorARotation(t *testing.T) {
 	network := newTestNetwork(t, replaytest.NewGenesis(4, 2))
 	transactions := []ledger.IncludedTransaction{
+		network.NewOperations(replaytest.OwnerKey(0).Address(), protocol.Unbond{}),
 		network.NewDeposit(alice, replaytest.Coin, 2*unit, ""),
 		network.NewOperations(alice, slices.Repeat([]protocol.Operation{protocol.Withdraw{Amount: 1, To: alice}}, 2_000)...),
 	}
@@ -96,9 +97,9 @@ func TestDustPayoutsDelayNeitherAWithdrawalNorARotation(t *testing.T) {
 	}
 	network.applyBlock(transactions...)
 
-	sealed := network.applyBlock(append(network.includeOutstandingBatches(),
-		network.NewDeposit(bob, replaytest.Coin, 50*unit, "withdraw 50 COIN"),
-		network.NewOperations(replaytest.OwnerKey(0).Address(), protocol.Unbond{}))...).Sealed
+	transactions = slices.Concat(network.includeOutstandingBatches(), network.NewHeartbeats(network.chain.Final()))
+	withdrawal := network.NewDeposit(bob, replaytest.Coin, 50*unit, "withdraw 50 COIN")
+	sealed := network.applyBlock(append(transactions, withdrawal)...).Sealed
 	isToBob := func(p payout.Payout) bool { return p.To == bob }
 	if len(sealed) != 2 || !sealed[0].IsRotation() || !slices.ContainsFunc(sealed[1].Payouts, isToBob) {
 		t.Fatalf("block sealed %d batches, expected a rotation and a batch that pays bob", len(sealed))
@@ -153,7 +154,8 @@ func TestLowerCollateralOfAPendingRotationEvictsAtOnce(t *testing.T) {
 	genesis.Parameters[protocol.AccountShareBasisPoints] = protocol.BasisPointsPerUnit
 	network := newTestNetwork(t, genesis)
 	network.applyBlock(network.NewDeposit(alice, replaytest.USD, 9_000*unit, "buy 9000 KAL @ 1"))
-	events := network.applyBlock(network.NewOperations(replaytest.OwnerKey(0).Address(), protocol.Unbond{}))
+	network.applyBlock(network.NewOperations(replaytest.OwnerKey(0).Address(), protocol.Unbond{}))
+	events := network.applyBlock(network.NewHeartbeats(network.chain.Final())...)
 	if len(events.Queued) != 1 || events.Queued[0].Amount != 9_000*unit || events.Exposure.Collateral != replaytest.Bond {
 		t.Errorf("queued %+v at collateral %d, expected a refund of the whole bid",
 			events.Queued, events.Exposure.Collateral)

@@ -63,7 +63,7 @@ func (r *Replica) startHeartbeat() {
 		sender.isUrgent = sender.isUrgent || operator.HeartbeatHeight <= sender.attemptHeight
 	}
 	isScheduled := r.computeHeartbeatPeriod(key, r.ledgerHeight) > r.computeHeartbeatPeriod(key, sender.attemptHeight)
-	if isScheduled || sender.isUrgent || key != sender.key {
+	if isScheduled || sender.isUrgent || key != sender.key || r.getRegistry().AwaitsConfirmation() {
 		sender.key, sender.attemptHeight = key, r.ledgerHeight
 		sender.isInProgress, sender.isUnconfirmed, sender.isUrgent = true, false, false
 		r.output.AccountQueries = append(r.output.AccountQueries, key.Address())

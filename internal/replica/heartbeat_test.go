@@ -83,7 +83,7 @@ func TestCandidateHeartbeatsOnceBondedAndIsElected(t *testing.T) {
 		t.Error("a node without a bond sent a heartbeat")
 	}
 	n.submitLine(workload.Line{Op: workload.OpBond, Node: 3, Amount: 5_000 * workload.Unit})
-	if n.produceBlocks(3); len(n.ledger.GetAccount(n.Custody).Authority.Keys) != 4 {
-		t.Error("the candidate is not in the custody authority 2 blocks after its bond")
+	if n.produceBlocks(4); len(n.ledger.GetAccount(n.Custody).Authority.Keys) != 4 {
+		t.Error("the candidate is not in the custody authority 3 blocks after its bond")
 	}
 }

@@ -88,7 +88,8 @@ func addConsecutiveRotations(b *builder) {
 		b.addLeave(first+index, b.nodes[index])
 		b.addBond(first+index, b.shape.Nodes+index, b.base.Genesis.Bonds[0])
 	}
-	b.expectAtLeast(metricRotationCount, first, last, changeCount+1)
+	// The changes span changeCount+1 blocks, and a rotation takes one block to become due and one to be confirmed.
+	b.expectAtLeast(metricRotationCount, first, last, (changeCount+2)/2)
 	b.expect(metricLateWithdrawalCount, 1, last, 0)
 	b.expectAt(metricSignerCount, last, b.shape.Nodes)
 	b.addReplay(last, last/2)
@@ -122,4 +123,18 @@ func addLostKey(b *builder) {
 	b.addFault(proof, workload.OpKill, b.selectGroup(0)...)
 	b.expect(metricLateWithdrawalCount, 1, last, 0)
 	b.addReplay(last, last/2)
+}
+
+// addLeavesAfterFailure kills every node that the threshold can spare, and has running nodes ask to
+// leave before the heartbeats show the failure. If all of them left, no threshold would remain.
+func addLeavesAfterFailure(b *builder) {
+	const failure, leave, last = 15, 18, 60
+	leaverCount := min(4, b.shape.Nodes-b.spareCount-1)
+	b.base.Genesis.Parameters = map[string]uint64{protocol.SignersMin.String(): 1}
+	b.addFault(failure, workload.OpKill, b.selectGroup(0)...)
+	for _, node := range b.nodes[b.shape.Nodes-leaverCount:] {
+		b.addLeave(leave, node)
+	}
+	b.expectAtLeast(metricSignerCount, last, last, b.shape.Nodes-leaverCount+1)
+	b.expect(metricLateWithdrawalCount, 1, last, 0)
 }

@@ -54,7 +54,8 @@ func (o *observer) applyBlock(ctx context.Context, height uint64) ([]executedBat
 		return nil, fmt.Errorf("replay block %d: %w", height, err)
 	}
 	// Each block seals a batch if any payout is queued, so no outstanding batch means no debt.
-	if len(o.chain.State().Payouts().Outstanding()) > 0 && events.Theft == nil {
+	state := o.chain.State()
+	if (len(state.Payouts().Outstanding()) > 0 || state.Signers().AwaitsConfirmation()) && events.Theft == nil {
 		o.busyHeight = height
 	}
 	o.eventCount += events.OperationCount + len(events.Orders)

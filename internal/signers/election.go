@@ -7,8 +7,8 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// electSet returns the set to rotate to, or nil if no rotation is due. No rotation is outstanding.
-func (r *Registry) electSet() *Set {
+// proposeSet returns the set to rotate to, or nil if no rotation is due, and the signers that it removes.
+func (r *Registry) proposeSet() (set *Set, removed []*Operator) {
 	nominees, leavers := r.nominateOperators()
 	retainedCount := min(len(leavers), max(0, int(r.parameters[protocol.SignersMin])-len(nominees)))
 	// Leavers go as far as the set keeps a live threshold without them. Those who must wait do not
@@ -17,21 +17,18 @@ func (r *Registry) electSet() *Set {
 		operators := slices.Concat(nominees, leavers[:retainedCount])
 		isDue := r.isRotationDue(operators)
 		if !isDue && r.rateSet(r.active) == healthyMargin {
-			return nil
+			return nil, nil
 		}
-		set, removed := r.removeUnhealthy(operators)
+		set, removed = r.removeUnhealthy(operators)
 		if r.rateSet(set) == belowThreshold {
 			continue
 		}
 		if !isDue && r.rateSet(set) <= r.rateSet(r.active) {
-			return nil
+			return nil, nil
 		}
-		for _, operator := range removed {
-			r.modifyOperator(operator).CooldownEndHeight = r.height + r.parameters[protocol.CooldownBlocks]
-		}
-		return set.markElected(r.active.Version+1, r.height)
+		return set, removed
 	}
-	return nil
+	return nil, nil
 }
 
 // nominateOperators returns the staying signers and eligible candidates with the largest bonds, and

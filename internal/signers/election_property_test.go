@@ -44,6 +44,7 @@ func (m *electionModel) checkBlocks(count int) {
 	for range count {
 		m.closeBlock()
 		if set := m.Pending(); set != nil && set.ElectedHeight == m.height {
+			m.checkRunningWeight(set)
 			weights := m.sumWeightsByHealth(set)
 			if weights[Healthy]+weights[Lagging] < set.Authority.Threshold ||
 				uint64(len(set.Members)) < m.parameters[protocol.SignersMin] {
@@ -54,6 +55,22 @@ func (m *electionModel) checkBlocks(count int) {
 			m.checkBondLocked(node.owner)
 		}
 		m.openBlock()
+	}
+}
+
+// checkRunningWeight compares set with the nodes' real state, which the registry cannot see. Only a
+// failure after a confirming heartbeat can go unnoticed.
+func (m *electionModel) checkRunningWeight(set *Set) {
+	var weight uint64
+	for _, node := range m.nodes {
+		operator, found := m.FindOperator(node.owner)
+		isUnnoticed := found && (m.height-operator.HeartbeatHeight < confirmationBlocks || m.GetHealth(operator) == Lagging)
+		if (!node.isDown && !node.hasWrongHash) || isUnnoticed {
+			weight += set.GetWeight(node.owner)
+		}
+	}
+	if weight < set.Authority.Threshold {
+		m.random.Fatalf("block %d elects a set whose running nodes lack the threshold", m.height)
 	}
 }
 

@@ -146,7 +146,7 @@ func TestLargestHundredAreElectedAndTiesKeepTheSigner(t *testing.T) {
 func TestChangedBondRotatesAtMostOncePerInterval(t *testing.T) {
 	n := newNetwork(t, 3)
 	n.mustApply(n.nodes[0].owner, protocol.Bond{Amount: 9 * testBond})
-	n.advanceBlocks(1199)
+	n.advanceBlocks(1200)
 	before := n.Active().GetWeight(n.nodes[0].owner)
 	n.advanceBlocks(1)
 	if after := n.Active().GetWeight(n.nodes[0].owner); before != testBond || after != 2*testBond {
@@ -166,9 +166,9 @@ func TestKeyReplacement(t *testing.T) {
 		protocol.ReasonKeyInUse)
 	n.expectReason(n.nodes[3].owner, protocol.NewSetSigningKey(testChainID, n.nodes[3].owner, oldKey),
 		protocol.ReasonKeyInUse)
-	n.advanceBlocks(1)
+	n.advanceBlocks(2)
 	if !slices.Contains(n.Active().Members, Member{Owner: node.owner, SigningKey: newKey.PublicKey(), Bond: testBond}) {
-		t.Error("the new key is not elected in the next block")
+		t.Error("the new key is not elected after its confirmation")
 	}
 	for _, sender := range []ledger.Address{oldKey.Address(), node.owner} {
 		n.expectReason(sender, protocol.Heartbeat{StateHash: computeTestHash(0)}, protocol.ReasonNotOperator)
@@ -182,11 +182,12 @@ func TestLeaversDoNotHandCustodyToDivergedSigners(t *testing.T) {
 	}
 	n.advanceBlocks(10)
 	n.applyAsOwners(n.nodes[25:], protocol.Unbond{})
-	n.advanceBlocks(1)
+	n.advanceBlocks(2)
 	if _, healthyWeight := n.SumWeights(n.Active()); healthyWeight < n.Active().Authority.Threshold {
 		t.Errorf("the signers with the right state have weight %d, below the threshold", healthyWeight)
 	}
-	n.expectSignerCount(27)
+	n.expectStanding(n.nodes[25], StandingAwaitingReplacement)
+	n.expectStanding(n.nodes[29], StandingUnbonding)
 }
 
 func TestNamingTheCurrentKeyAgainChangesNothing(t *testing.T) {

@@ -8,12 +8,22 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
+// The stage of the next rotation, as encoded.
+const (
+	rotationNone = iota
+	rotationSealed
+	rotationUnconfirmed
+)
+
 // ComputeHash commits to everything that AppendTo encodes, through the cached digests of the
 // operators and sets.
 func (r *Registry) ComputeHash() ledger.Hash {
 	buffer := r.appendHeader(make([]byte, 0, 1024+sha256.Size*len(r.operators)))
 	for _, operator := range r.operators {
 		buffer = append(buffer, operator.digest[:]...)
+	}
+	if r.AwaitsConfirmation() {
+		buffer = codec.AppendUint(buffer, r.dueHeight)
 	}
 	return ledger.ComputeDigest("kaldera/registry", r.chainID, r.active.digest[:], r.Sealing().digest[:], buffer)
 }
@@ -34,11 +44,14 @@ func (r *Registry) AppendTo(buffer []byte) []byte {
 	for _, operator := range r.operators {
 		buffer = operator.appendTo(buffer)
 	}
-	buffer = codec.AppendBool(r.active.appendTo(buffer), r.pending != nil)
-	if r.pending != nil {
-		buffer = r.pending.appendTo(buffer)
+	switch buffer = r.active.appendTo(buffer); {
+	case r.pending != nil:
+		return r.pending.appendTo(append(buffer, rotationSealed))
+	case r.AwaitsConfirmation():
+		return codec.AppendUint(append(buffer, rotationUnconfirmed), r.dueHeight)
+	default:
+		return append(buffer, rotationNone)
 	}
-	return buffer
 }
 
 func (r *Registry) appendHeader(buffer []byte) []byte {
@@ -69,13 +82,26 @@ func ReadRegistry(reader *codec.Reader, genesis *protocol.Genesis) *Registry {
 	}
 	r.freezeOperators()
 	r.indexSigningAddresses()
-	if r.active = readSet(reader); reader.ReadBool() {
+	r.active = readSet(reader)
+	r.readRotation(reader)
+	return r
+}
+
+func (r *Registry) readRotation(reader *codec.Reader) {
+	switch stage := reader.ReadUint8(); stage {
+	case rotationNone:
+	case rotationSealed:
 		// ComputeHash relies on this check to tell a pending set from the active one.
 		if r.pending = readSet(reader); r.pending.Version != r.active.Version+1 {
 			reader.Failf("pending set has version %d, expected %d", r.pending.Version, r.active.Version+1)
 		}
+	case rotationUnconfirmed:
+		if r.dueHeight = reader.ReadUint(); r.dueHeight == 0 {
+			reader.Failf("a rotation is due since height 0")
+		}
+	default:
+		reader.Failf("rotation stage %d is unknown", stage)
 	}
-	return r
 }
 
 func (r *Registry) listIntegerFields() []*uint64 {

@@ -103,7 +103,7 @@ func (n *network) openBlock() {
 
 func (n *network) closeBlock() {
 	for index, node := range n.nodes {
-		if node.isDown || (n.height+uint64(index))%10 != 0 {
+		if node.isDown || ((n.height+uint64(index))%10 != 0 && (!n.AwaitsConfirmation() || node.lagBlocks > 0)) {
 			continue
 		}
 		finalHeight := n.height - min(n.height, heartbeatDelayBlocks+node.lagBlocks)

@@ -14,7 +14,7 @@ func (n *network) fillRegistry() {
 	}
 }
 
-func TestOneOperatorCannotRotateTheSetInEveryBlock(t *testing.T) {
+func TestOneOperatorCannotRotateTheSetWithoutBound(t *testing.T) {
 	for name, newRequest := range map[string]func(node *testNode, index int) protocol.Operation{
 		"key replacements": func(node *testNode, index int) protocol.Operation {
 			return protocol.NewSetSigningKey(testChainID, node.owner, ledger.NewPrivateKey(ledger.Seed{9, 9, byte(index)}))
@@ -27,12 +27,12 @@ func TestOneOperatorCannotRotateTheSetInEveryBlock(t *testing.T) {
 			n := newNetwork(t, 30)
 			n.parameters[protocol.UnbondingBlocks] = 1_000
 			node := n.nodes[0]
-			for index := range 90 {
+			for index := range 46 {
 				n.Apply(node.owner, newRequest(node, index), n.balances)
-				n.advanceBlocks(1)
+				n.advanceBlocks(2)
 			}
 			if count := n.Active().Version; count < rotationRequestsMax || count > 2*rotationRequestsMax+1 {
-				t.Errorf("one operator caused %d rotations in 90 blocks", count)
+				t.Errorf("one operator caused %d rotations with 46 requests", count)
 			}
 			n.expectReason(node.owner, newRequest(node, 91), protocol.ReasonRateLimited)
 			n.advanceBlocks(rotationRequestBlocks)

@@ -36,6 +36,8 @@ type Registry struct {
 	recentHashes [recentHashCount]ledger.Hash
 	// outageHeight is the last block in which the live weight was below the threshold.
 	outageHeight uint64
+	// dueHeight is the block since which a rotation has waited for confirmation, or 0.
+	dueHeight uint64
 	// operators is in ascending order of owner.
 	operators []*Operator
 	// active is in force on the ledger. pending is sealed but not executed, or nil.

@@ -61,6 +61,15 @@ func (p *Producer) NewDeposit(
 	}})
 }
 
+// NewHeartbeats returns each genesis operator's heartbeat for checkpoint. They confirm a due rotation.
+func (p *Producer) NewHeartbeats(checkpoint protocol.Checkpoint) (transactions []ledger.IncludedTransaction) {
+	heartbeat := protocol.Heartbeat{FinalHeight: checkpoint.Height, StateHash: checkpoint.StateHash}
+	for _, operator := range p.genesis.Operators {
+		transactions = append(transactions, p.NewOperations(operator.SigningKey.Address(), heartbeat))
+	}
+	return transactions
+}
+
 // NewTransaction returns a transaction of sender with a unique id.
 func (p *Producer) NewTransaction(sender ledger.Address, operations ...ledger.Operation) ledger.IncludedTransaction {
 	p.transactionCount++
