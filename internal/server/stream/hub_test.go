@@ -145,6 +145,21 @@ func TestCursorOfReplacedBlockRollsBackToFinality(t *testing.T) {
 	})
 }
 
+func TestResumingTwiceRevokesNoFinalUpdate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hub := newTestHub()
+		publishEmptyBlocks(hub, 1, 6)
+		first := newTestClient(t, hub).subscribeTo("trades:KAL/COIN", api.FormatStreamCursor(newBlockRef(5)))
+		// A fork can still replace block 5, and resuming from it then rolls back to block 3.
+		newTestClient(t, hub).subscribeTo("trades:KAL/COIN", api.FormatStreamCursor(ledger.BlockRef{Height: 5})).
+			expectMessages(t, "rollback 3", "subscribed 3")
+		var subscribed api.StreamMessage
+		if err := json.Unmarshal(first.received[0], &subscribed); err != nil || subscribed.FinalHeight != 3 {
+			t.Errorf("the first reply is %s, expected final_height 3", first.received[0])
+		}
+	})
+}
+
 func TestCursorOutsideWindowIsRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		hub := newTestHub()

@@ -36,8 +36,8 @@ func (h *Hub) subscribe(ctx context.Context, s *subscriber, t topic, cursor stri
 	if err != nil {
 		return err
 	}
-	// A later final height would vouch for updates that the rollback below revokes.
-	finalHeight := min(h.renderer.FinalHeight, start.Height)
+	// A later final height would vouch for updates that a rollback revokes, here or at the next resumption.
+	finalHeight := min(h.renderer.FinalHeight, ledger.ComputeFinalHeight(start.Height))
 	if seen != nil && *seen != start {
 		// The rollback comes first, so that the client's cursor never moves before it has undone the updates.
 		h.queueMessage(s, encodeMessage(t.newMessage(api.MessageRollback, start, finalHeight)))
