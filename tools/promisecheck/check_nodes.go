@@ -90,8 +90,9 @@ func formatOutcome(lookup *api.TransactionLookup) string {
 	return strings.Join(parts, " ")
 }
 
-// finalityFields matches what may differ at one block: a node that rolled back to it knows a higher final height.
-var finalityFields = regexp.MustCompile(`"final":\w+|"final_height":\d+|"summary":"(?:[^"\\]|\\.)*"`)
+// finalityFields matches what may differ at one block: a node that rolled back to it knows a higher
+// final height, and one that stays at it becomes stale.
+var finalityFields = regexp.MustCompile(`"final":\w+(?:,"stale":true)?|"final_height":\d+|"summary":"(?:[^"\\]|\\.)*"`)
 
 // checkEqualResponses requires equal responses for one path and block, unless a node flags its history as incomplete.
 func (c *checker) checkEqualResponses(r *result) {
@@ -146,7 +147,8 @@ func (c *checker) checkSyncing(r *result) {
 }
 
 // checkRestarts requires that a restarted node is never live at a block older than one published while
-// it was down. A running node may lag, since each response names its block; the evidence has that lag.
+// it was down. A running node may lag, since each response names its block; the evidence has the
+// largest lag that was not marked stale.
 func (c *checker) checkRestarts(r *result) {
 	downHeights, isDown := map[int]uint64{}, map[int]bool{}
 	for _, received := range c.responses {
@@ -154,7 +156,7 @@ func (c *checker) checkRestarts(r *result) {
 		if received.IsRefused {
 			downHeights[node], isDown[node] = received.LedgerHeight, true
 		}
-		var body api.Health
+		var body api.Status
 		if received.StatusCode != http.StatusOK || strings.HasPrefix(received.Path, blockPathPrefix) ||
 			json.Unmarshal(received.Body, &body) != nil || body.State == api.StateSyncing {
 			continue
@@ -163,8 +165,10 @@ func (c *checker) checkRestarts(r *result) {
 			r.evidence["restarts"]++
 			isDown[node] = false
 		}
-		if body.Height < received.LedgerHeight {
-			r.recordMax("live_lag_blocks_max", int(received.LedgerHeight-body.Height))
+		if body.Stale {
+			r.evidence["marked_stale"]++
+		} else if body.Height < received.LedgerHeight {
+			r.recordMax("unmarked_lag_blocks_max", int(received.LedgerHeight-body.Height))
 		}
 		r.require(body.Height >= downHeights[node], "%s: live at block %d after being down at block %d",
 			received, body.Height, downHeights[node])
