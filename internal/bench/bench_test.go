@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/kaldera-market/kaldera/internal/workload"
+	"github.com/kaldera-market/kaldera/ledger"
 )
 
 func recordSmallTrace(t *testing.T) ([]byte, RecordResult) {
@@ -39,14 +40,10 @@ func TestReplayTradesAndSignsEveryRecordedBlock(t *testing.T) {
 	}
 }
 
-func TestThroughputCountsEachExecutedLineOnceAndNoHeartbeat(t *testing.T) {
-	trace, err := workload.DecodeTrace("trace", []byte(`
-{"op":"genesis","traders":1,"balances":{"COIN":"5"},"bonds":["5","5","5"],"prices":{"KAL/COIN":"4"}}
-{"block":1,"op":"deposit","trader":0,"asset":"COIN","amount":"5"}
-{"block":1,"op":"deposit","trader":0,"asset":"COIN","amount":"5"}
-{"block":2,"op":"price","market":"KAL/COIN","price":"2"}
-{"block":2,"op":"kill","nodes":[0]}
-{"block":30,"op":"cancel","trader":0,"id":1}`))
+func replayLines(t *testing.T, lines string) ReplayResult {
+	t.Helper()
+	const genesis = `{"op":"genesis","traders":1,"balances":{"COIN":"9"},"bonds":["5","5","5"]}` + "\n"
+	trace, err := workload.DecodeTrace("trace", []byte(genesis+lines))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -54,8 +51,30 @@ func TestThroughputCountsEachExecutedLineOnceAndNoHeartbeat(t *testing.T) {
 	if _, err := Record(t.Context(), trace, &recording, func() {}); err != nil {
 		t.Fatal(err)
 	}
-	if result, err := Replay(t.Context(), &recording); err != nil || result.OperationCount != 3 {
-		t.Errorf("result is %+v and error %v, expected 3 operations: the funded deposit, price and cancel", result, err)
+	result, err := Replay(t.Context(), &recording)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return result
+}
+
+func TestThroughputCountsEachExecutedLineOnceAndNoHeartbeat(t *testing.T) {
+	result := replayLines(t, `{"block":1,"op":"deposit","trader":0,"asset":"COIN","amount":"5"}
+{"block":1,"op":"deposit","trader":0,"asset":"COIN","amount":"5"}
+{"block":2,"op":"price","market":"KAL/COIN","price":"2"}
+{"block":2,"op":"kill","nodes":[0]}
+{"block":30,"op":"cancel","trader":0,"id":1}`)
+	if result.OperationCount != 3 {
+		t.Errorf("result is %+v, expected 3 operations: the funded deposit, the price and the cancel", result)
+	}
+}
+
+func TestLaterLinesWaitForABacklogOfTransfers(t *testing.T) {
+	const deposit = `{"block":1,"op":"deposit","trader":0,"asset":"COIN","amount":"0.001"}` + "\n"
+	const depositCount = waitingTransfersMax + 2*ledger.TransfersPerBlockMax
+	result := replayLines(t, strings.Repeat(deposit, depositCount)+`{"block":30,"op":"cancel","trader":0,"id":1}`)
+	if result.BlockCount != 32 || result.OperationCount != depositCount+1 {
+		t.Errorf("result is %+v, expected %d operations in 32 blocks", result, depositCount+1)
 	}
 }
 

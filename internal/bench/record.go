@@ -17,6 +17,9 @@ import (
 const (
 	keySeed         = 1
 	blockIntervalMs = 3_000
+	// waitingTransfersMax bounds the backlog behind the transfer cap. The ledger visits its whole mempool
+	// for each block, so an unbounded backlog would take quadratic time.
+	waitingTransfersMax = 10 * ledger.TransfersPerBlockMax
 )
 
 // RecordResult summarizes a recording.
@@ -41,6 +44,8 @@ type recorder struct {
 	onBlock      func()
 	// unrecordedLineCount counts the lines that the ledger accepted since the last block.
 	unrecordedLineCount int
+	// waitingTransferCount counts the trace's transfers in the mempool.
+	waitingTransferCount int
 }
 
 // Record writes the blocks of trace to output, and calls onBlock after each. Faults are ignored.
@@ -137,6 +142,10 @@ func (r *recorder) submitLine(requests []workload.Request) error {
 // offerTransaction submits transaction with its sender's next sequence number. It returns false if
 // the mempool has no capacity for it until the next block.
 func (r *recorder) offerTransaction(transaction ledger.Transaction, key ledger.PublicKey) bool {
+	transferCount := transaction.CountTransfers()
+	if r.waitingTransferCount+transferCount > waitingTransfersMax {
+		return false
+	}
 	transaction.Sequence = r.sequences[transaction.Sender]
 	signed := &ledger.SignedTransaction{
 		ChainID: r.chainID, Transaction: transaction, Signatures: []ledger.KeySignature{{Key: key}},
@@ -144,6 +153,7 @@ func (r *recorder) offerTransaction(transaction ledger.Transaction, key ledger.P
 	switch r.ledger.SubmitTrusted(signed)[0].Code {
 	case ledger.SubmitAccepted:
 		r.sequences[transaction.Sender]++
+		r.waitingTransferCount += transferCount
 	case ledger.SubmitSequenceTooHigh, ledger.SubmitMempoolFull:
 		return false
 	default:
@@ -162,6 +172,11 @@ func (r *recorder) produceBlock() error {
 	events, err := r.chain.Apply(encoded)
 	if err != nil {
 		return err
+	}
+	for _, included := range events.Source.Transactions {
+		if included.Sender != r.chain.Genesis().Custody.Address {
+			r.waitingTransferCount -= included.CountTransfers()
+		}
 	}
 	for _, batch := range events.Sealed {
 		if err := r.submitBatch(batch); err != nil {

@@ -28,7 +28,8 @@ func newBenchReplayCommand() *cobra.Command {
 		Use:   "replay TRACE",
 		Short: "Time one node's path from block to signature over a trace",
 		Long: "Builds the blocks of a trace in a child process, untimed and without its faults. Then times one node over\n" +
-			"them: decoding, verification, matching, undo records, the state hash and signing.",
+			"them: decoding, verification, matching, undo records, the state hash and signing.\n\n" +
+			"While 5,000 deposits wait for the transfer cap, the rest of the trace waits too, in additional blocks.",
 		Example: "  kaldera scenario generate steady > steady.jsonl\n  kaldera bench replay steady.jsonl --json",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
