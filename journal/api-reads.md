@@ -56,18 +56,18 @@ Both targets are missed at that load. Payouts still took 1 block (334 of 334). R
 or a versioned one, which puts a cost on every operation before the signature. Neither was built: signing is the main job, and the median stays at 0.5 ms.
 
 A later profile at that load put the streams' delay at about 70 ms for the ledger to produce and deliver the block, 65 ms to apply it, and 40 ms to render the
-updates, nearly all for the few busiest accounts. No single step could be removed.
+updates, nearly all for the few busiest accounts. None of the three was changed.
 
 ## Memory
 
 Of a live heap of about 520 MB with 1,000,000 orders, the state takes 280, the genesis's allocations 107 and recent history 65. Go's collector doubles that.
 Two nodes of one network at 30,000 operations a block, each on two cores of a busy machine and loaded alternately with 5,000 reads a second:
 
-| | Default (`GOGC=100`) | `GOGC=40` |
+| | `GOGC=100` | `GOGC=40` |
 |---|---|---|
 | Resident after each period, MiB | 1,095, 1,364, 1,526 | 926, 1,205, 892 |
 | Peak, MiB | 1,634 | 1,263 |
 | CPU-seconds | 15.1, 14.7, 17.0 | 16.0, 19.8, 17.7 |
 | Applying and signing a block, ms | 80, 78, 84 | 63, 186, 85 |
 
-The default stays. The lower setting costs CPU in every period, and we could not tell whether it or the machine caused the period of 186 ms.
+The lower setting costs CPU in every period, and we could not tell whether it or the machine caused the period of 186 ms.

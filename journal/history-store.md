@@ -72,6 +72,12 @@ leading bits. `go test ./internal/history -run - -bench IndexBlock -cpu 2`, alte
 
 For a block of 69 operations we found nothing comparable: in the benchmark, flushes and compactions take 51% and Pebble's memtable 21%.
 
+## Backfill
+
+We suspected that a backfill delays signing on two cores. A node with 1,000,000 orders and `GOGC=40` restored 78 blocks from genesis in 24 s
+while it followed blocks of 30,000 operations. Applying and signing one took 81 and 67 ms meanwhile and 52 and 59 ms afterwards; its memory peaked
+at 1,304 MiB and fell to 869. That costs no block, so nothing was changed.
+
 ## Not solved
 
 - A backfill needs a second copy of the state, and after a snapshot load on an empty disk it replays from genesis.

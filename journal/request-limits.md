@@ -40,6 +40,6 @@ was not measured.
 
 ## Not solved
 
-- Request handlers and signing share the Go scheduler. 2,000 clients that ignore 429 delayed a batch by up to 0.36 s.
+- Request handlers and signing share the Go scheduler. 2,000 clients that ignore 429 delayed a batch by up to 0.28 s.
 - Idle connections from the nodes' own address still evict their block streams, which reconnect after 0.2 s.
 - Hundreds of addresses that each hold less than a custody batch would make the node that submits it the largest client.
