@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"os/exec"
+	"runtime"
 	"syscall"
 
 	"github.com/kaldera-market/kaldera/client"
@@ -15,12 +16,16 @@ import (
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
-const (
-	faultsFileName = "faults.json"
-	// nodeProcessorLimit gives each node the two cores that it is designed for, unless the
-	// environment says otherwise. Without it, every node starts threads for all cores of the machine.
-	nodeProcessorLimit = "GOMAXPROCS=2"
-)
+const faultsFileName = "faults.json"
+
+// computeNodeCoreCount returns a node's default GOMAXPROCS: the two cores that it is designed for, or one
+// if the nodes outnumber the cores, when a second thread only adds wakeups (journal/peer-transport.md).
+func computeNodeCoreCount(nodeCount int) int {
+	if nodeCount > runtime.GOMAXPROCS(0) {
+		return 1
+	}
+	return 2
+}
 
 // Node is one node of a Cluster. Different nodes may be used concurrently.
 type Node struct {
@@ -61,7 +66,8 @@ func (n *Node) saveConfig() error {
 func (n *Node) Restart() (err error) {
 	n.Kill()
 	command := exec.Command(n.cluster.options.Executable, "node", "run", "--dir", n.joinPath())
-	command.Env = append([]string{nodeProcessorLimit}, os.Environ()...)
+	coreCount := computeNodeCoreCount(len(n.cluster.options.Genesis.Bonds))
+	command.Env = append([]string{fmt.Sprint("GOMAXPROCS=", coreCount)}, os.Environ()...)
 	name := fmt.Sprintf("node %d", n.Index)
 	n.process, err = n.cluster.group.startProcess(name, n.joinPath("node.log"), command, n.cluster.options.OnCrash)
 	return err
