@@ -12,6 +12,14 @@ const (
 	bech32GroupBits = 5
 )
 
+// bech32Groups holds the index of each character in bech32Alphabet, or -1.
+var bech32Groups = func() (groups [256]int8) {
+	for character := range groups {
+		groups[character] = int8(strings.IndexByte(bech32Alphabet, byte(character)))
+	}
+	return groups
+}()
+
 // bech32Checksum is the remainder of a polynomial division. It starts at 1, and is 1 after valid text.
 type bech32Checksum uint32
 
@@ -41,7 +49,7 @@ func computePrefixChecksum(prefix string) bech32Checksum {
 func decodeAddressData(data string) (address Address, isValid bool) {
 	checksum, bits, bitCount, byteCount := addressPrefixChecksum, 0, 0, 0
 	for index := range len(data) {
-		group := strings.IndexByte(bech32Alphabet, data[index])
+		group := int(bech32Groups[data[index]])
 		if group < 0 {
 			return Address{}, false
 		}
