@@ -2,10 +2,10 @@ package protocol
 
 import (
 	"bytes"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/go-json-experiment/json"
 
 	"github.com/kaldera-market/kaldera/codec"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -59,14 +59,11 @@ type Allocation struct {
 
 // DecodeGenesis parses and validates the JSON form of a genesis.
 func DecodeGenesis(encoded []byte) (*Genesis, error) {
-	decoder := json.NewDecoder(bytes.NewReader(encoded))
-	decoder.DisallowUnknownFields()
-	genesis := new(Genesis)
-	if err := decoder.Decode(genesis); err != nil {
+	// Every allocation has an owner. Growing the list instead would allocate five times its size.
+	genesis := &Genesis{Allocations: make([]Allocation, 0, bytes.Count(encoded, []byte(`"owner"`)))}
+	err := json.Unmarshal(encoded, genesis, json.RejectUnknownMembers(true), json.MatchCaseInsensitiveNames(true))
+	if err != nil {
 		return nil, fmt.Errorf("decode genesis: %w", err)
-	}
-	if len(bytes.TrimSpace(encoded[decoder.InputOffset():])) > 0 {
-		return nil, errors.New("decode genesis: data follows the JSON object")
 	}
 	if err := genesis.Validate(); err != nil {
 		return nil, fmt.Errorf("invalid genesis: %w", err)

@@ -43,11 +43,25 @@ func TestDecodeGenesisNamesTheInvalidField(t *testing.T) {
 		"already in use":          func(g *protocol.Genesis) { g.Operators = append(g.Operators, g.Operators[0]) },
 		"bond 1 is below":         func(g *protocol.Genesis) { g.Operators[0].Bond = 1 },
 		"port above 65535":        func(g *protocol.Genesis) { g.Operators[0].Endpoint = "localhost:70000" },
+		"is duplicated":           func(g *protocol.Genesis) { g.Allocations = append(g.Allocations, g.Allocations[0]) },
 		"has 1 balances":          func(g *protocol.Genesis) { g.Allocations[0].Balances = []uint64{1} },
 		"the custody address":     func(g *protocol.Genesis) { g.Allocations[0].Owner = g.Custody.Address },
 		"supply of KAL":           func(g *protocol.Genesis) { g.Allocations[0].Balances[2] = 1<<64 - 1 },
 	} {
 		if _, err := protocol.DecodeGenesis(encodeSampleGenesis(t, modify)); !strings.Contains(fmt.Sprint(err), expected) {
+			t.Errorf("error is %v, expected %q", err, expected)
+		}
+	}
+}
+
+func TestDecodeGenesisRefusesAmbiguousJSON(t *testing.T) {
+	valid := string(encodeSampleGenesis(t, func(*protocol.Genesis) {}))
+	for expected, encoded := range map[string]string{
+		"duplicate":       `{"allocations":[],` + valid[1:],
+		"unknown":         `{"allocation":[],` + valid[1:],
+		"after top-level": valid + "{}",
+	} {
+		if _, err := protocol.DecodeGenesis([]byte(encoded)); !strings.Contains(fmt.Sprint(err), expected) {
 			t.Errorf("error is %v, expected %q", err, expected)
 		}
 	}
