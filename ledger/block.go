@@ -63,6 +63,15 @@ type Block struct {
 	Transactions []IncludedTransaction
 }
 
+// CountOperations returns the number of operations in all of b's transactions.
+func (b *Block) CountOperations() int {
+	count := 0
+	for index := range b.Transactions {
+		count += len(b.Transactions[index].Operations)
+	}
+	return count
+}
+
 // Seal sets BodyHash and Signature and returns the wire form of b.
 func (b *Block) Seal(chainID ChainID, producer *PrivateKey) []byte {
 	body := b.encodeBody()
@@ -99,7 +108,7 @@ func DecodeHeader(encoded []byte) (Header, error) {
 }
 
 // VerifyHeader is DecodeHeader, and also checks that producer signed the header.
-func VerifyHeader(encoded []byte, chainID ChainID, producer PublicKey) (Header, error) {
+func VerifyHeader(encoded []byte, chainID ChainID, producer SignatureChecker) (Header, error) {
 	var block Block
 	reader := codec.NewReader(encoded)
 	block.readFrom(reader)
@@ -107,7 +116,7 @@ func VerifyHeader(encoded []byte, chainID ChainID, producer PublicKey) (Header, 
 		return Header{}, fmt.Errorf("decode block header: %w", reader.Err())
 	}
 	if !producer.Verify(block.ComputeHash(chainID), block.Signature) {
-		return Header{}, fmt.Errorf("block %d is not signed by producer %s", block.Height, producer)
+		return Header{}, fmt.Errorf("block %d is not signed by producer %s of chain %q", block.Height, producer, chainID)
 	}
 	return block.Header, nil
 }

@@ -46,20 +46,27 @@ func (k PublicKey) Verify(digest Hash, signature Signature) bool {
 	return ed25519.Verify(k[:], digest[:], signature[:])
 }
 
+// SignatureChecker is a PublicKey or its Verifier.
+type SignatureChecker interface {
+	Verify(digest Hash, signature Signature) bool
+	String() string
+}
+
 // Verifier is a PublicKey with the precomputation that all its verifications share.
 type Verifier struct {
-	key *ed25519.ExpandedPublicKey
+	PublicKey
+	expanded *ed25519.ExpandedPublicKey
 }
 
 // NewVerifier returns the verifier of key, or an error if key is not a point of the curve.
 func NewVerifier(key PublicKey) (Verifier, error) {
 	expanded, err := ed25519.NewExpandedPublicKey(key[:])
-	return Verifier{expanded}, err
+	return Verifier{key, expanded}, err
 }
 
 // Verify has the same result as PublicKey.Verify.
 func (v Verifier) Verify(digest Hash, signature Signature) bool {
-	return ed25519.VerifyExpanded(v.key, digest[:], signature[:])
+	return ed25519.VerifyExpanded(v.expanded, digest[:], signature[:])
 }
 
 // Compare orders keys by their bytes.

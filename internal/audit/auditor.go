@@ -71,14 +71,19 @@ func New(genesis *protocol.Genesis) (*Auditor, error) {
 // ApplyBlock audits the next final block. An error means that the block could not be replayed;
 // violations go into the report.
 func (a *Auditor) ApplyBlock(encoded []byte) error {
-	header, err := ledger.DecodeHeader(encoded)
+	verified, err := a.chain.Verifier().VerifyBlock(encoded)
 	if err != nil {
 		return err
 	}
+	return a.applyVerifiedBlock(verified)
+}
+
+func (a *Auditor) applyVerifiedBlock(verified *replay.VerifiedBlock) error {
+	header := &verified.Source().Header
 	if expected := a.getHead().Height + 1; header.Height != expected {
 		return fmt.Errorf("the audit received block %d, expected final block %d", header.Height, expected)
 	}
-	events, err := a.chain.Apply(encoded)
+	events, err := a.chain.ApplyVerified(verified)
 	if err != nil {
 		return fmt.Errorf("audit block %d: %w", header.Height, err)
 	}

@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"github.com/kaldera-market/kaldera/client"
+	"github.com/kaldera-market/kaldera/internal/pipeline"
+	"github.com/kaldera-market/kaldera/internal/replay"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
@@ -111,15 +113,26 @@ func (n *networkAudit) replayFinalBlocks(ctx context.Context) error {
 	if n.Transfers != nil {
 		firstHeight, transfers = 1, newTransferWriter(n.Transfers, n.details)
 	}
-	return n.ledger.FollowBlockRange(ctx, firstHeight, finalHeight, func(header *ledger.Header, encoded []byte) (err error) {
-		if header.Height > n.Genesis.Start.Height {
-			err = n.auditor.ApplyBlock(encoded)
+	verifier := n.auditor.chain.Verifier()
+	verifyBlocks := func(ctx context.Context, queue *pipeline.Queue[*replay.VerifiedBlock]) error {
+		return n.ledger.FollowBlockRange(ctx, firstHeight, finalHeight, func(_ *ledger.Header, encoded []byte) error {
+			verified, err := verifier.VerifyBlock(encoded)
+			if err != nil {
+				return err
+			}
+			return queue.Push(ctx, verified)
+		})
+	}
+	return pipeline.Run(ctx, verifyBlocks, func(verified *replay.VerifiedBlock) (err error) {
+		block := verified.Source()
+		if block.Height > n.Genesis.Start.Height {
+			err = n.auditor.applyVerifiedBlock(verified)
 		}
 		if err == nil && transfers != nil {
-			err = transfers.writeBlock(encoded)
+			err = transfers.writeBlock(block)
 		}
 		if n.OnProgress != nil {
-			n.OnProgress(header.Height, finalHeight)
+			n.OnProgress(block.Height, finalHeight)
 		}
 		return err
 	})

@@ -51,11 +51,7 @@ func newTransferWriter(output io.Writer, details ledgerapi.Details) *transferWri
 	return writer
 }
 
-func (w *transferWriter) writeBlock(encoded []byte) error {
-	block, err := ledger.DecodeBlock(encoded)
-	if err != nil {
-		return err
-	}
+func (w *transferWriter) writeBlock(block *ledger.Block) error {
 	for index := range block.Transactions {
 		if err := w.writeTransaction(block.Height, &block.Transactions[index]); err != nil {
 			return fmt.Errorf("write the transfers of block %d: %w", block.Height, err)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/event"
+	"github.com/kaldera-market/kaldera/internal/pipeline"
 	"github.com/kaldera-market/kaldera/internal/replay"
 	"github.com/kaldera-market/kaldera/internal/replica"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -27,7 +28,8 @@ type ReplayResult struct {
 	// SignedBatchCount counts the custody batches that the node signed.
 	SignedBatchCount uint64 `json:"signed_batch_count"`
 	OpenOrderCount   int    `json:"open_order_count"`
-	// ReplaySeconds is the sum of the blocks' durations. It excludes reading the recording.
+	// ReplaySeconds is the wall time from reading the first block to the output of the last. A block's own
+	// time is the sum of its verification and its application, which overlap with those of other blocks.
 	ReplaySeconds       float64     `json:"replay_seconds"`
 	OperationsPerSecond float64     `json:"operations_per_second"`
 	BlockMsP50          float64     `json:"block_ms_p50"`
@@ -40,41 +42,78 @@ type ReplayResult struct {
 
 // Replay times one signer, connected to all the others, over the result of Record: it decodes,
 // verifies and applies each block with undo records, computes the state hash, and signs the batches
-// and the attestation. A state hash that differs from the recorded one is an error.
+// and the attestation. As in a node, later blocks are verified while one is applied.
+// A state hash that differs from the recorded one is an error.
 func Replay(ctx context.Context, recording io.Reader) (ReplayResult, error) {
 	decoder := gob.NewDecoder(recording)
 	node, err := startReplica(decoder)
 	if err != nil {
 		return ReplayResult{}, err
 	}
-	var result ReplayResult
-	var durations []time.Duration
-	for ctx.Err() == nil {
-		var block recordedBlock
-		if err := decoder.Decode(&block); errors.Is(err, io.EOF) {
-			break
-		} else if err != nil {
-			return ReplayResult{}, fmt.Errorf("read block %d of the recording: %w", len(durations)+1, err)
-		}
-		start := time.Now()
-		node.AdvanceTime(uint64(len(durations)+1) * blockIntervalMs)
-		events, err := node.ApplyBlock(ledger.BlockUpdate{Encoded: block.Encoded})
-		node.TakeOutput()
-		durations = append(durations, time.Since(start))
-		if err != nil {
-			return ReplayResult{}, fmt.Errorf("apply block %d: %w", len(durations), err)
-		}
-		if events == nil || events.StateHash != block.StateHash {
-			return ReplayResult{}, fmt.Errorf("state hash after block %d is %s, but the recording has %s",
-				len(durations), node.Chain().Head().StateHash, block.StateHash)
-		}
-		result.addBlock(events, block.LineCount)
+	run := replayRun{decoder: decoder, verifier: node.Chain().Verifier(), node: node}
+	start := time.Now()
+	if err := pipeline.Run(ctx, run.verifyBlocks, run.applyBlock); err != nil {
+		return ReplayResult{}, err
 	}
-	result.setDurations(durations)
+	result := run.result
+	result.setDurations(time.Since(start), run.blockDurations)
 	result.SignedBatchCount, result.OpenOrderCount = node.GetCounters().BatchesSigned, node.Chain().State().CountOrders()
 	result.StateHash, result.CoreCount = node.Chain().Head().StateHash, runtime.GOMAXPROCS(0)
 	result.PeakRSSBytes, err = readPeakRSSBytes()
-	return result, errors.Join(err, ctx.Err())
+	return result, err
+}
+
+// replayRun holds the two stages of a replay. decoder and verifier belong to verifyBlocks, and the
+// other fields to applyBlock.
+type replayRun struct {
+	decoder  *gob.Decoder
+	verifier *replay.Verifier
+
+	node           *replica.Replica
+	result         ReplayResult
+	blockDurations []time.Duration
+}
+
+type queuedBlock struct {
+	*replay.VerifiedBlock
+	recorded       recordedBlock
+	verifyDuration time.Duration
+}
+
+func (r *replayRun) verifyBlocks(ctx context.Context, queue *pipeline.Queue[queuedBlock]) error {
+	for height := 1; ; height++ {
+		var recorded recordedBlock
+		if err := r.decoder.Decode(&recorded); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("read block %d of the recording: %w", height, err)
+		}
+		start := time.Now()
+		verified, err := r.verifier.VerifyBlock(recorded.Encoded)
+		if err != nil {
+			return fmt.Errorf("verify block %d: %w", height, err)
+		}
+		if err := queue.Push(ctx, queuedBlock{verified, recorded, time.Since(start)}); err != nil {
+			return err
+		}
+	}
+}
+
+func (r *replayRun) applyBlock(block queuedBlock) error {
+	start, height := time.Now(), block.Source().Height
+	r.node.AdvanceTime(height * blockIntervalMs)
+	events, err := r.node.ApplyBlock(block.VerifiedBlock)
+	r.node.TakeOutput()
+	r.blockDurations = append(r.blockDurations, block.verifyDuration+time.Since(start))
+	if err != nil {
+		return fmt.Errorf("apply block %d: %w", height, err)
+	}
+	if events == nil || events.StateHash != block.recorded.StateHash {
+		return fmt.Errorf("state hash after block %d is %s, but the recording has %s",
+			height, r.node.Chain().Head().StateHash, block.recorded.StateHash)
+	}
+	r.result.addBlock(events, block.recorded.LineCount)
+	return nil
 }
 
 func startReplica(decoder *gob.Decoder) (*replica.Replica, error) {
@@ -108,13 +147,11 @@ func (r *ReplayResult) addBlock(events *event.Block, lineCount int) {
 	r.TradeCount += len(events.Trades)
 }
 
-func (r *ReplayResult) setDurations(durations []time.Duration) {
-	if len(durations) == 0 {
+func (r *ReplayResult) setDurations(wallTime time.Duration, blockDurations []time.Duration) {
+	if len(blockDurations) == 0 {
 		return
 	}
-	for _, duration := range durations {
-		r.ReplaySeconds += duration.Seconds()
-	}
+	r.ReplaySeconds = wallTime.Seconds()
 	r.OperationsPerSecond = float64(r.OperationCount) / r.ReplaySeconds
-	r.BlockMsP50, r.BlockMsP99, r.BlockMsMax = ComputePercentilesMs(durations)
+	r.BlockMsP50, r.BlockMsP99, r.BlockMsMax = ComputePercentilesMs(blockDurations)
 }

@@ -95,10 +95,7 @@ func (x *executor) applyTransactions() {
 // reserveEvents sizes the two long event lists for a typical mix of operations. Growing them by
 // appending would copy every event several times.
 func (x *executor) reserveEvents() {
-	operationCount := 0
-	for index := range x.events.Source.Transactions {
-		operationCount += len(x.events.Source.Transactions[index].Operations)
-	}
+	operationCount := x.events.Source.CountOperations()
 	x.events.Orders = make([]event.Order, 0, operationCount+operationCount/8)
 	x.events.Trades = make([]event.Trade, 0, operationCount/16)
 }

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kaldera-market/kaldera/internal/replay"
 	"github.com/kaldera-market/kaldera/internal/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 )
@@ -19,8 +20,7 @@ const silentProbesMax = 5
 
 // FollowerConfig names the chain to follow and its consumer.
 type FollowerConfig struct {
-	ChainID     ledger.ChainID
-	ProducerKey ledger.PublicKey
+	Verifier *replay.Verifier
 	// ProbeInterval is the time between two queries for an endpoint's head.
 	ProbeInterval time.Duration
 	Logger        *slog.Logger
@@ -29,7 +29,7 @@ type FollowerConfig struct {
 	GetFinalHeight func() uint64
 	// HandleBlock receives the blocks in order, on one goroutine, and may see one again. An error blames
 	// the endpoint: following resumes at the next one, after GetFinalHeight.
-	HandleBlock func(ctx context.Context, update ledger.BlockUpdate) error
+	HandleBlock func(ctx context.Context, block *replay.VerifiedBlock, headHeight uint64) error
 	// HandleHead reports the ledger's height at start, and when it grows while the consumer is behind.
 	HandleHead func(height uint64)
 	// HandleConnect reports a new block stream. The ledger may have restarted and lost its mempool.
@@ -99,20 +99,17 @@ func (f *Follower) runSession(parent context.Context) {
 	f.mutex.Unlock()
 	queue := newBlockQueue(f.config.GetFinalHeight())
 	receiver.Go(func() { f.receiveBlocks(ctx, queue) })
-	for {
-		block, found := queue.takeBlock(ctx)
-		if !found {
-			return
-		}
-		err := f.config.HandleBlock(ctx, ledger.BlockUpdate{HeadHeight: f.getHeadHeight(), Encoded: block.encoded})
-		queue.releaseBlock(block)
-		if err != nil && ctx.Err() == nil {
-			cancel()
-			f.config.Logger.Warn("refused a block", "ledger", f.client.hosts[block.endpointIndex], "error", err)
-			f.abandonEndpoint(block.endpointIndex)
-			wait.Sleep(parent, reconnectDelay)
-			return
-		}
+	var endpointIndex int
+	err := queue.blocks.Consume(ctx, func(block queuedBlock) error {
+		defer queue.releaseBlock(block)
+		endpointIndex = block.endpointIndex
+		return f.config.HandleBlock(ctx, block.VerifiedBlock, f.getHeadHeight())
+	})
+	if ctx.Err() == nil {
+		cancel()
+		f.config.Logger.Warn("refused a block", "ledger", f.client.hosts[endpointIndex], "error", err)
+		f.abandonEndpoint(endpointIndex)
+		wait.Sleep(parent, reconnectDelay)
 	}
 }
 
@@ -144,10 +141,11 @@ func (f *Follower) receiveStream(ctx context.Context, queue *blockQueue, index i
 		if err := f.client.checkReachable(); err != nil {
 			return err
 		}
-		header, err := ledger.VerifyHeader(update.Encoded, f.config.ChainID, f.config.ProducerKey)
+		block, err := f.config.Verifier.VerifyBlock(update.Encoded)
 		if err != nil {
 			return err
 		}
+		header := &block.Source().Header
 		if expectedMax := queue.receivedHeight.Load() + 1; header.Height > expectedMax {
 			return fmt.Errorf("stream has block %d, expected at most %d", header.Height, expectedMax)
 		}
@@ -160,7 +158,7 @@ func (f *Follower) receiveStream(ctx context.Context, queue *blockQueue, index i
 		if f.raiseHeadHeight(header.Height) && !queue.isIdle() {
 			f.config.HandleHead(header.Height)
 		}
-		return queue.pushBlock(ctx, queuedBlock{header.Height, update.Encoded, index})
+		return queue.pushBlock(ctx, queuedBlock{block, index})
 	}))
 	return hadConnected, context.Cause(ctx)
 }

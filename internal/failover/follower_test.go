@@ -17,10 +17,13 @@ import (
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/internal/pipeline"
+	"github.com/kaldera-market/kaldera/internal/replay"
 	"github.com/kaldera-market/kaldera/internal/wait"
 	"github.com/kaldera-market/kaldera/internal/wait/waittest"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 const testChainID = "failover-test"
@@ -77,8 +80,12 @@ func startConsumer(t *testing.T, urls ...string) (*consumer, *Follower) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	verifier, err := replay.NewVerifier(&protocol.Genesis{ChainID: testChainID, ProducerKey: producerKey.PublicKey()})
+	if err != nil {
+		t.Fatal(err)
+	}
 	follower := NewFollower(client, FollowerConfig{
-		ChainID: testChainID, ProducerKey: producerKey.PublicKey(), ProbeInterval: 20 * time.Millisecond,
+		Verifier: verifier, ProbeInterval: 20 * time.Millisecond,
 		Logger:         slog.New(slog.DiscardHandler),
 		GetFinalHeight: func() uint64 { return ledger.ComputeFinalHeight(c.getHead().Height) },
 		HandleBlock:    c.applyBlock,
@@ -91,13 +98,10 @@ func startConsumer(t *testing.T, urls ...string) (*consumer, *Follower) {
 	return c, follower
 }
 
-func (c *consumer) applyBlock(_ context.Context, update ledger.BlockUpdate) error {
+func (c *consumer) applyBlock(_ context.Context, verified *replay.VerifiedBlock, _ uint64) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	block, err := ledger.DecodeBlock(update.Encoded)
-	if err != nil {
-		return err
-	}
+	block := verified.Source()
 	if block.Height > 1 && block.Parent != c.hashes[block.Height-2] {
 		return fmt.Errorf("block %d has an unknown parent", block.Height)
 	}
@@ -178,7 +182,7 @@ func TestFollowerResumesAcrossAForkThatItMissed(t *testing.T) {
 }
 
 func TestLaggingConsumerLearnsTheHeadWithABoundedQueue(t *testing.T) {
-	const blockCount = queuedBlocksMax + 20
+	const blockCount = pipeline.QueuedItemsMax + 20
 	origin := startLedger(t, producerKey, 1)
 	consumer, follower := startConsumer(t, origin.URL)
 	consumer.waitForHead(t, origin)
@@ -186,8 +190,8 @@ func TestLaggingConsumerLearnsTheHeadWithABoundedQueue(t *testing.T) {
 	stepLedger(t, origin, blockCount)
 	waittest.WaitUntil(t, "the head is reported", func() bool { return consumer.headHeight.Load() == 1+blockCount })
 	follower.mutex.Lock()
-	if count := follower.queue.unreleasedCount.Load(); count > queuedBlocksMax {
-		t.Errorf("%d blocks are queued, the maximum is %d", count, queuedBlocksMax)
+	if count := follower.queue.unreleasedCount.Load(); count > pipeline.QueuedItemsMax {
+		t.Errorf("%d blocks are queued, the maximum is %d", count, pipeline.QueuedItemsMax)
 	}
 	follower.mutex.Unlock()
 	consumer.mutex.Unlock()

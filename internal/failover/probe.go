@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/wait"
-	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
 )
 
@@ -43,7 +42,7 @@ func (f *Follower) queryHeadHeight(ctx context.Context, endpoint *ledgerhttp.Cli
 	if err != nil {
 		return 0, err
 	}
-	header, err := ledger.VerifyHeader(encoded, f.config.ChainID, f.config.ProducerKey)
+	header, err := f.config.Verifier.VerifyHeader(encoded)
 	return header.Height, err
 }
 

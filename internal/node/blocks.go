@@ -10,13 +10,11 @@ import (
 	"github.com/kaldera-market/kaldera/internal/failover"
 	"github.com/kaldera-market/kaldera/internal/replay"
 	"github.com/kaldera-market/kaldera/internal/replica"
-	"github.com/kaldera-market/kaldera/ledger"
 )
 
-func (n *node) createFollower() *failover.Follower {
+func (n *node) createFollower(verifier *replay.Verifier) *failover.Follower {
 	return failover.NewFollower(n.ledger, failover.FollowerConfig{
-		ChainID:        n.genesis.ChainID,
-		ProducerKey:    n.genesis.ProducerKey,
+		Verifier:       verifier,
 		ProbeInterval:  time.Second,
 		Logger:         n.Logger,
 		GetFinalHeight: func() uint64 { return n.getReplicaStatus().Final.Height },
@@ -28,7 +26,7 @@ func (n *node) createFollower() *failover.Follower {
 
 // handleBlock applies and signs a block, and only then passes it to the API and the snapshots. It runs
 // on the one goroutine that changes a chain, so it may read that chain without a lock.
-func (n *node) handleBlock(ctx context.Context, update ledger.BlockUpdate) (err error) {
+func (n *node) handleBlock(ctx context.Context, verified *replay.VerifiedBlock, ledgerHeight uint64) (err error) {
 	receiveTime := time.Now()
 	n.faults.DelayBlock(ctx)
 	if n.GetStatus().State == api.StateSyncing {
@@ -40,7 +38,7 @@ func (n *node) handleBlock(ctx context.Context, update ledger.BlockUpdate) (err 
 	var appliedTime time.Time
 	n.runStep(func() {
 		if ctx.Err() == nil { // Otherwise the block was meant for a chain that has been replaced.
-			block, err = n.applyBlock(update)
+			block, err = n.applyBlock(verified, ledgerHeight)
 			chain, n.headReceiveTime, appliedTime = n.replica.Chain(), receiveTime, time.Now()
 		}
 	})
@@ -48,25 +46,25 @@ func (n *node) handleBlock(ctx context.Context, update ledger.BlockUpdate) (err 
 		return err
 	}
 	n.metrics.observeStage(stageSign, appliedTime)
-	n.metrics.observeBlock(block, update.HeadHeight, receiveTime)
+	n.metrics.observeBlock(block, ledgerHeight, receiveTime)
 	n.Logger.Debug("applied a block", "height", block.Height, "operations", block.OperationCount,
 		"sealed", len(block.Sealed), "executed", len(block.Executed), "state_hash", block.StateHash)
 	n.server.PublishBlock(block)
 	defer n.metrics.observeStage(stageCapture, time.Now())
-	n.snapshots.ObserveBlock(chain, block, update.HeadHeight)
+	n.snapshots.ObserveBlock(chain, block, ledgerHeight)
 	return nil
 }
 
 // applyBlock returns no event and no error for a block that the replica ignores.
-func (n *node) applyBlock(update ledger.BlockUpdate) (*event.Block, error) {
-	n.replica.ObserveLedgerHeight(update.HeadHeight)
+func (n *node) applyBlock(verified *replay.VerifiedBlock, ledgerHeight uint64) (*event.Block, error) {
+	n.replica.ObserveLedgerHeight(ledgerHeight)
 	previousHeight := n.replica.Chain().Head().Height
 	if n.savedHalt != nil && previousHeight >= n.savedHalt.HeadHeight {
 		return nil, nil
 	}
 	start := time.Now()
 	n.chainMutex.Lock()
-	block, err := n.replica.ApplyBlock(update)
+	block, err := n.replica.ApplyBlock(verified)
 	n.chainMutex.Unlock()
 	if errors.Is(err, replica.ErrHalted) || errors.Is(err, replica.ErrReplayRequired) {
 		return nil, nil

@@ -21,6 +21,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/failover"
 	"github.com/kaldera-market/kaldera/internal/fault"
 	"github.com/kaldera-market/kaldera/internal/peer"
+	"github.com/kaldera-market/kaldera/internal/replay"
 	"github.com/kaldera-market/kaldera/internal/replica"
 	"github.com/kaldera-market/kaldera/internal/server"
 	"github.com/kaldera-market/kaldera/internal/snapshot"
@@ -132,7 +133,11 @@ func (n *node) createServices() (err error) {
 	if n.ledger, err = failover.NewClient(n.Config.Ledger.URLs, n.faults.CheckLedgerReachable); err != nil {
 		return err
 	}
-	n.follower = n.createFollower()
+	verifier, err := replay.NewVerifier(n.genesis)
+	if err != nil {
+		return err
+	}
+	n.follower = n.createFollower(verifier)
 	if n.prices, err = newPriceSources(n.Config.Price, &n.genesis.Catalog, n.Logger); err != nil {
 		return err
 	}

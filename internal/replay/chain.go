@@ -14,10 +14,8 @@ import (
 // checkpointCountMax is the number of recent heights whose checkpoint a Chain keeps.
 const checkpointCountMax = 256
 
-// The errors that Apply wraps.
+// The errors that ApplyVerified wraps.
 var (
-	// ErrInvalidBlock means that the input is not a block signed by the producer.
-	ErrInvalidBlock = errors.New("invalid block")
 	// ErrKnownBlock means that the block is already applied, or is older than every kept checkpoint.
 	ErrKnownBlock = errors.New("block is already applied")
 	// ErrGap means that blocks between the head and this one are missing.
@@ -30,11 +28,11 @@ var (
 	ErrUpgradeRequired = signers.ErrUpgradeRequired
 )
 
-// Chain is the exchange state at the head of a verified chain of blocks. Apply needs exclusive
-// access; any number of calls of the other methods may run concurrently.
+// Chain is the exchange state at the head of a verified chain of blocks. Apply and ApplyVerified need
+// exclusive access; any number of calls of the other methods may run concurrently.
 type Chain struct {
 	genesis  *protocol.Genesis
-	producer ledger.Verifier
+	verifier *Verifier
 	state    *exchange.State
 	// checkpoints holds height h at index h % checkpointCountMax, from oldestHeight to the head.
 	checkpoints  [checkpointCountMax]protocol.Checkpoint
@@ -63,11 +61,11 @@ func Restore(genesis *protocol.Genesis, snapshot []byte) (*Chain, error) {
 }
 
 func newChain(genesis *protocol.Genesis, state *exchange.State) (*Chain, error) {
-	producer, err := ledger.NewVerifier(genesis.ProducerKey)
+	verifier, err := NewVerifier(genesis)
 	if err != nil {
-		return nil, fmt.Errorf("invalid genesis: producer_key %s: %w", genesis.ProducerKey, err)
+		return nil, err
 	}
-	chain := &Chain{genesis: genesis, producer: producer, state: state, oldestHeight: state.Checkpoint().Height}
+	chain := &Chain{genesis: genesis, verifier: verifier, state: state, oldestHeight: state.Checkpoint().Height}
 	chain.recordHead()
 	return chain, nil
 }
@@ -80,18 +78,20 @@ func (c *Chain) recordHead() {
 	}
 }
 
-// Apply verifies an encoded block and makes it the head, first rolling back the non-final blocks
-// that it replaces. After an error nothing has changed. The result aliases encoded.
+// Apply is Verifier.VerifyBlock followed by ApplyVerified.
 func (c *Chain) Apply(encoded []byte) (*event.Block, error) {
-	block, err := ledger.DecodeBlock(encoded)
+	verified, err := c.verifier.VerifyBlock(encoded)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrInvalidBlock, err)
+		return nil, err
 	}
+	return c.ApplyVerified(verified)
+}
+
+// ApplyVerified makes a block the head, first rolling back the non-final blocks that it replaces. The
+// block must come from a Verifier of the same genesis. After an error nothing has changed.
+func (c *Chain) ApplyVerified(verified *VerifiedBlock) (*event.Block, error) {
+	block := verified.Source()
 	hash := block.ComputeHash(c.genesis.ChainID)
-	if !c.producer.Verify(hash, block.Signature) {
-		return nil, fmt.Errorf("%w: block %d is not signed by producer %s of chain %q",
-			ErrInvalidBlock, block.Height, c.genesis.ProducerKey, c.genesis.ChainID)
-	}
 	if err := c.checkAncestry(&block.Header, hash); err != nil {
 		return nil, err
 	}
@@ -149,6 +149,9 @@ func (c *Chain) GetCheckpoint(height uint64) (protocol.Checkpoint, bool) {
 
 // State returns the state at the head, for reading. Apply modifies it in place.
 func (c *Chain) State() *exchange.State { return c.state }
+
+// Verifier returns a Verifier of the chain's genesis.
+func (c *Chain) Verifier() *Verifier { return c.verifier }
 
 // Genesis returns the genesis of the chain, which the caller must not modify.
 func (c *Chain) Genesis() *protocol.Genesis { return c.genesis }

@@ -39,7 +39,7 @@ func TestEveryPeerIsSentEveryAttestationOnce(t *testing.T) {
 		}
 		for height := uint64(1); height <= blockCount; height++ {
 			node.AdvanceTime(height * intervalMs)
-			requireValue(node.ApplyBlock(ledger.BlockUpdate{HeadHeight: height, Encoded: producer.Produce()}))
+			requireValue(node.ApplyBlock(requireValue(node.Chain().Verifier().VerifyBlock(producer.Produce()))))
 			output := takeOutput()
 			if len(output.Messages) > 4 {
 				t.Fatalf("%d attestation messages compete with the signatures", len(output.Messages))

@@ -14,17 +14,16 @@ import (
 // checkpointsMax is the number of recent blocks that a replica can attest and compare.
 const checkpointsMax = 4096
 
-// ApplyBlock verifies and applies the next block of the ledger's stream, after a rollback if it
+// ApplyBlock applies the next block of the ledger's stream, after a rollback if it
 // replaces applied blocks. It returns no event and no error for a block that changes nothing.
-func (r *Replica) ApplyBlock(update ledger.BlockUpdate) (*event.Block, error) {
+func (r *Replica) ApplyBlock(verified *replay.VerifiedBlock) (*event.Block, error) {
 	switch {
 	case r.state == Halted:
 		return nil, ErrHalted
 	case r.isChainObsolete:
 		return nil, ErrReplayRequired
 	}
-	r.ObserveLedgerHeight(update.HeadHeight)
-	block, err := r.chain.Apply(update.Encoded)
+	block, err := r.chain.ApplyVerified(verified)
 	if err != nil {
 		return nil, r.handleApplyError(err)
 	}

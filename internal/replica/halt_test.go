@@ -16,7 +16,7 @@ func requireHalt(t *testing.T, node *testNode, reason replica.HaltReason) *repli
 	if status.State != replica.Halted || status.Halt.Reason != reason {
 		t.Fatalf("the node is %s with halt %+v, expected %s", status.State, status.Halt, reason)
 	}
-	if _, err := node.ApplyBlock(ledger.BlockUpdate{}); !errors.Is(err, replica.ErrHalted) {
+	if _, err := node.ApplyBlock(nil); !errors.Is(err, replica.ErrHalted) {
 		t.Errorf("ApplyBlock returned %v, expected ErrHalted", err)
 	}
 	return status.Halt

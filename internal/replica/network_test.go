@@ -168,7 +168,7 @@ func (n *testNetwork) deliverBlocks() {
 			node.AdvanceTime(n.nowMs)
 			node.ObserveLedgerHeight(headHeight)
 			if node.nextHeight+node.lagBlocks <= headHeight {
-				_, err := node.ApplyBlock(ledger.BlockUpdate{HeadHeight: headHeight, Encoded: n.blocks[node.nextHeight].Encoded})
+				_, err := node.ApplyBlock(requireValue(node.Chain().Verifier().VerifyBlock(n.blocks[node.nextHeight].Encoded)))
 				if err != nil && !errors.Is(err, replica.ErrHalted) {
 					n.t.Fatal(err)
 				}

@@ -99,7 +99,8 @@ func (p *process) replaceChain(chain *replay.Chain) {
 }
 
 func (p *process) applyBlock(update ledger.BlockUpdate) {
-	block, err := p.replica.ApplyBlock(update)
+	p.replica.ObserveLedgerHeight(update.HeadHeight)
+	block, err := p.replica.ApplyBlock(requireValue(p.replica.Chain().Verifier().VerifyBlock(update.Encoded)))
 	if err != nil && !errors.Is(err, replica.ErrHalted) {
 		p.reportViolation("node %d refused a block of the ledger: %v", p.node.index, err)
 	}
