@@ -99,7 +99,7 @@ linters:
             - github.com/kaldera-market/kaldera/internal/signers
         utility-layer:
           files:
-            - "**/internal/{httpserve,percentile,require,wait}/*.go"
+            - "**/internal/{httpserve,percentile,pipeline,require,wait}/*.go"
             - "!$test"
           deny:
             - { pkg: github.com/kaldera-market/kaldera, desc: a utility knows nothing about Kaldera }
