@@ -14,6 +14,10 @@ const (
 
 	messageFormatVersion      = 1
 	attestationsPerMessageMax = 32
+
+	// These only size the buffer of Encode: a typical list of shares, and an attestation below height 2^35.
+	typicalSharesBytes      = 192
+	typicalAttestationBytes = 165
 )
 
 // Content is what one message between replicas holds.
@@ -25,7 +29,8 @@ type Content struct {
 
 // Encode returns the payload of a Message.
 func (c *Content) Encode() []byte {
-	buffer := codec.AppendCount(append(make([]byte, 0, 320), messageFormatVersion), len(c.Shares))
+	buffer := make([]byte, 0, typicalSharesBytes+len(c.Attestations)*typicalAttestationBytes)
+	buffer = codec.AppendCount(append(buffer, messageFormatVersion), len(c.Shares))
 	for index := range c.Shares {
 		buffer = c.Shares[index].AppendTo(buffer)
 	}
