@@ -2,6 +2,7 @@ package exchange
 
 import (
 	"github.com/kaldera-market/kaldera/internal/book"
+	"github.com/kaldera-market/kaldera/internal/dense"
 	"github.com/kaldera-market/kaldera/internal/event"
 	"github.com/kaldera-market/kaldera/internal/payout"
 	"github.com/kaldera-market/kaldera/internal/signers"
@@ -68,7 +69,12 @@ func (x *executor) executeBlock() {
 	x.cause, x.sender = event.NoCause, trader{account: noAccount}
 	x.expireOrders()
 
-	isRotationDue := x.registry.EndBlock(x.fees, x.accounts)
+	// Only an eviction changes the trees after this, so computeHash usually finds both up to date.
+	var isRotationDue bool
+	dense.RunInParallel(func() { x.book.ComputeRoot() }, func() {
+		isRotationDue = x.registry.EndBlock(x.fees, x.accounts)
+		x.accounts.computeRoot()
+	})
 	x.limit = x.computeLimit()
 	x.evictBids()
 	x.sealBatches(isRotationDue)
