@@ -101,3 +101,17 @@ found no violation. The history grows until `api.history_mib_max`.
 - The size of a snapshot is not attested. Smaller offers are tried first, and each MiB must arrive within 5 s, so a malicious
   operator can hold one attempt for minutes, or make the node buffer up to 2 GiB if no honest peer offers that height.
 - After most of the weight has been replaced, no stored snapshot has a majority until the next one is taken.
+
+## Address decoding: back to a library
+
+A decoder of our own (8facfb4) was the fastest, but it put a second Bech32 implementation beside the library's encoder. The
+maintained successor of that library, `btcd/btcutil`, closes most of the gap and also formats three times as fast, which every
+API response uses. Three runs each on the busy development machine:
+
+| | Parse, µs | Format, µs |
+|---|---|---|
+| `btcutil` v1.0.2 | 2.9 to 3.9 | 2.9 to 4.1 |
+| Own decoder | 0.5 to 0.7 | |
+| `btcd/btcutil` (kept) | 1.3 to 1.5 | 1.2 |
+
+That costs about 0.9 s at the start of a node with a million genesis allocations.

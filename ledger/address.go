@@ -3,9 +3,8 @@ package ledger
 import (
 	"bytes"
 	"fmt"
-	"strings"
 
-	"github.com/btcsuite/btcutil/bech32"
+	"github.com/btcsuite/btcd/btcutil/bech32"
 )
 
 const (
@@ -31,17 +30,19 @@ func ParseAddress(text string) (Address, error) {
 	if len(text) != addressTextLength {
 		return Address{}, fmt.Errorf("address %.64q has %d characters, expected %d", text, len(text), addressTextLength)
 	}
-	lowerCase := strings.ToLower(text)
-	data, hasPrefix := strings.CutPrefix(lowerCase, addressPrefix+"1")
-	if !hasPrefix {
-		return Address{}, fmt.Errorf("address %q does not have the prefix %q", text, addressPrefix+"1")
-	}
-	// Mixed case is invalid, and so is a character outside ASCII whose lower case is inside it.
-	address, isValid := decodeAddressData(data)
-	if !isValid || (text != lowerCase && text != strings.ToUpper(lowerCase)) {
+	prefix, groups, err := bech32.Decode(text)
+	if err != nil {
+		// The library's message suggests the checksum that would make a mistyped address valid.
 		return Address{}, fmt.Errorf("address %q has an invalid character or checksum", text)
 	}
-	return address, nil
+	if prefix != addressPrefix {
+		return Address{}, fmt.Errorf("address %q has prefix %q, expected %q", text, prefix, addressPrefix)
+	}
+	decoded, err := bech32.ConvertBits(groups, 5, 8, false)
+	if err != nil {
+		return Address{}, fmt.Errorf("address %q: %w", text, err)
+	}
+	return Address(decoded), nil
 }
 
 // Compare orders addresses by their bytes.
