@@ -32,14 +32,3 @@ func ProcessInParallel(count, rangeLength int, process func(first, end int)) {
 	processRanges()
 	workers.Wait()
 }
-
-// RunInParallel calls both functions concurrently and returns when both have.
-//
-// The caller runs neither itself: the scheduler lets another core take the newest goroutine of a busy
-// core only after a sleep of about 50 µs, but an older one at once.
-func RunInParallel(first, second func()) {
-	var workers sync.WaitGroup
-	workers.Go(first)
-	workers.Go(second)
-	workers.Wait()
-}

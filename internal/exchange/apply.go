@@ -2,7 +2,6 @@ package exchange
 
 import (
 	"github.com/kaldera-market/kaldera/internal/book"
-	"github.com/kaldera-market/kaldera/internal/dense"
 	"github.com/kaldera-market/kaldera/internal/event"
 	"github.com/kaldera-market/kaldera/internal/payout"
 	"github.com/kaldera-market/kaldera/internal/signers"
@@ -69,12 +68,7 @@ func (x *executor) executeBlock() {
 	x.cause, x.sender = event.NoCause, trader{account: noAccount}
 	x.expireOrders()
 
-	// Only an eviction changes the trees after this, so computeHash usually finds both up to date.
-	var isRotationDue bool
-	dense.RunInParallel(func() { x.book.ComputeRoot() }, func() {
-		isRotationDue = x.registry.EndBlock(x.fees, x.accounts)
-		x.accounts.computeRoot()
-	})
+	isRotationDue := x.registry.EndBlock(x.fees, x.accounts)
 	x.limit = x.computeLimit()
 	x.evictBids()
 	x.sealBatches(isRotationDue)
