@@ -2,6 +2,7 @@ package pipeline
 
 import (
 	"context"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 )
@@ -9,7 +10,10 @@ import (
 const (
 	// QueuedItemsMax bounds the items in a Queue, including the one that is being handled.
 	QueuedItemsMax = 256
-	queuedBytesMax = 32 << 20
+	queuedBytesMax = 16 << 20
+	// refillDelay pauses a producer that found the queue full. Otherwise the consumer would wake it for
+	// every small block, and it would take the second core just when a large block starts to need it.
+	refillDelay = 2 * time.Millisecond
 )
 
 // Item is an element of a Queue.
@@ -37,10 +41,15 @@ func NewQueue[T Item]() *Queue[T] {
 
 // Push waits for capacity and appends item. Its only error is that of ctx.
 func (q *Queue[T]) Push(ctx context.Context, item T) error {
+	if ctx.Err() == nil && q.capacity.TryAcquire(computeCost(item)) {
+		q.items <- item
+		return nil
+	}
 	if err := q.capacity.Acquire(ctx, computeCost(item)); err != nil {
 		return err
 	}
 	q.items <- item
+	time.Sleep(refillDelay)
 	return nil
 }
 
