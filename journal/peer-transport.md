@@ -66,7 +66,7 @@ otherwise idle process. That suggested one thread for each node. Alternating on 
 | 1 | 0.65%, 0.63%, 0.69% | 163, 104, 151 ms |
 
 That saves 12% on a crowded machine, but a snapshot or an API request would share the only thread with signing, so the node does
-not set it.
+not set it. Since 7b19021 a devnet sets it when its nodes outnumber the cores; that was not timed again.
 
 ## A ledger endpoint that stalls
 

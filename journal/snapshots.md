@@ -22,7 +22,7 @@ So the hashed state counts the operations since genesis, and a snapshot is due a
 
 | Step, large workload | Cost | Where it runs |
 |---|---|---|
-| Copy the state | Under 100 ms in 14 of 15 cases, and once 350 to 500 ms | The block's goroutine, after its signatures are queued, with no lock |
+| Copy the state (removed later, see below) | Under 100 ms in 14 of 15 cases, and once 350 to 500 ms | The block's goroutine, after its signatures are queued, with no lock |
 | Encode, write and sync 46 to 56 MB | 0.4 to 1.5 s | In the background, once the block is final |
 | Download on loopback | 0.2 to 0.5 s | Its own connection |
 | Decode and rehash | 2.8 to 3.9 s | In the background |
@@ -94,13 +94,86 @@ was dead and one was stopped, so nothing could be paid. The table is for a healt
 Only the stopped node came back; another process had taken the dead one's port. All 10,787 payouts were paid and the audit
 found no violation. The history grows until `api.history_mib_max`.
 
-## Weaknesses
+## A snapshot without a copy
 
-- After a jump, the history backfills on a second copy of the state. With the first design the process then reached 2.3 GiB
-  under the large workload.
-- The size of a snapshot is not attested. Smaller offers are tried first, and each MiB must arrive within 5 s, so a malicious
-  operator can hold one attempt for minutes, or make the node buffer up to 2 GiB if no honest peer offers that height.
-- After most of the weight has been replaced, no stored snapshot has a majority until the next one is taken.
+On 100 two-core virtual machines the copy took 100 to 1,000 ms of the block's goroutine, on all nodes at the same height.
+It wrote 116 MB into new pages, whose first touch is slow there, and the encoder then allocated 72 MB more.
+
+| Option | Verdict |
+|---|---|
+| Keep the copy's buffers | Not built. It removes the faults, but still copies, and the 116 MB stay live. |
+| Copy-on-write chunks | Not built. One large block touches nearly every chunk. |
+| Read the live state and overlay the undo records (4256dcc) | Kept. The undo records already hold every overwritten value, so `Apply` does no new work. |
+
+The capture now encodes only the registry and the outbox. After each later block, once its signatures are queued, the
+snapshot takes that block's overwritten values. The writer encodes 2,048 records at a time under the read lock and streams
+them to the file. A fork above the captured block needs no handling: on every branch, the first modification of a record
+overwrites its captured value.
+
+Four nodes followed one ledger side by side for 95 or 96 blocks of the large workload at 2-second blocks, with four
+snapshots, `GOMAXPROCS=2`, 8 cores between them and a load average of 14 to 41. Three runs:
+
+| Build, `GOGC` | Capture, sum in ms | Apply, sum in s | Page faults, thousands | CPU, s | Peak RSS, MiB |
+|---|---|---|---|---|---|
+| Copy (32f692d), 100 | 617, 436, 437 | 5.1, 6.5, 5.1 | 498, 513, 537 | 50.7, 51.4, 47.0 | 1,397, 1,326, 1,258 |
+| No copy (b9aa881), 100 | 36, 44, 38 | 5.4, 6.5, 4.9 | 425, 453, 393 | 46.5, 46.4, 41.7 | 1,245, 1,328, 1,214 |
+| No copy, 50 | 38, 54, 23 | 5.3, 6.8, 5.1 | 329, 366, 381 | 47.8, 46.7, 42.9 | 1,002, 959, 979 |
+| No copy, 25 | 23, 64, 27 | 5.4, 7.4, 5.2 | 306, 307, 322 | 48.5, 49.2, 44.1 | 836, 843, 879 |
+
+A snapshot now takes about 10 ms of the block's goroutine instead of 110 to 150, and the files of all four nodes were
+identical. b9aa881 also has the faster address decoder, which explains about 3 s of the CPU time and some of the faults.
+The sums show no gain in `Apply`, so this machine cannot say whether the blocks after a snapshot are still slower on the
+virtual machines.
+
+## Memory
+
+I expected the copy to be the main cause of the RSS. That was wrong: removing it saved 0 to 150 MiB. The live heap was
+516 MB (about 290 of state, 110 of genesis allocations and 60 of history), and the collector's default doubles that. The
+state holds few pointers, so a cycle is cheap, and the node now defaults to `GOGC=50`. At 25, `Apply` was up to 14% slower.
+
+More cycles could cost read latency. Alternating 15-second periods with a million orders, 120 operations a block, 5,000 reads
+a second and 5,000 subscribers show no difference above the noise, which is as large as the 10 ms target:
+
+| `GOGC` | Balance p99, ms | Stream p99, ms | Cycles | RSS, MiB |
+|---|---|---|---|---|
+| 100 | 7.2, 15.5, 5.1 | 171, 196, 151 | 2, 2, 2 | 1,121, 1,164, 1,171 |
+| 50 | 12.2, 2.8, 4.3 | 221, 116, 142 | 4, 4, 3 | 897, 893, 909 |
+
+## A lying peer
+
+Sizes are not attested, and attesting them would change the message format. But honest nodes offer equal sizes, so the node
+waits for more than half of the endpoints and refuses a size far above the median. One rate limit cannot suit every link, so
+all peers are tried at 8 MiB/s before any is tried at a lower rate. I considered hedged downloads, which would share a slow
+link and need a buffer each. In these tests, on a virtual clock, the liar answers first and has the newest height:
+
+| The peer | Before | Since c1e5329 |
+|---|---|---|
+| Never reads the request | Held the fetch for the whole hour that it waited: the first write had no deadline | Fetched from an honest peer within 6 s |
+| Sends 1 MiB every 4 s | 224 s | The same |
+| Offers 2 GiB | All of it was buffered | The same |
+| Opens four downloads and reads none | The node served nobody else | It holds one slot |
+
+## Loading the genesis
+
+A cache would not help a node with an empty disk, so the decoding itself had to improve. Seconds to load, validate and hash
+108 MB with `GOMAXPROCS=2`, alternating; each row adds one change:
+
+| Change | Seconds | Allocated |
+|---|---|---|
+| Before (86147c6) | 7.2, 7.7, 7.4 | 1,992 MB |
+| Own Bech32 decoder, a reserved hash buffer and one map operation for each owner (8facfb4; not timed apart) | 4.1, 4.2, 4.8 | 943 MB |
+| A table for the Bech32 characters (85b6d5a) | 4.3, 4.0, 3.6 | 943 MB |
+| The backport of `encoding/json/v2`, and a reserved list (fa4267e) | 2.6, 3.0, 2.5 | 453 MB |
+
+Without addresses, `encoding/json` took 2.1 to 3.0 s, the backport 0.9 to 1.2 s and `goccy/go-json` 0.7 s. The last relies on
+`unsafe`, and clients decode a genesis that a node sent them.
+
+An empty node's rejoin, alternating on one running network:
+
+| Build | To `live`, s | Of which the genesis state | Peak RSS by then, MiB | Peak with the backfill, MiB |
+|---|---|---|---|---|
+| 32f692d, `GOGC=100` | 9.3, 14.0, 12.6 | 6.9, 8.6, 8.6 | 1,087, 1,375, 1,298 | 1,796, 2,082, 1,847 |
+| fa4267e, `GOGC=50` | 7.1, 7.2, 9.4 | 3.4, 3.3, 3.9 | 1,074, 1,085, 973 | 1,417, 1,419, 1,429 |
 
 ## Address decoding: back to a library
 
@@ -115,3 +188,14 @@ API response uses. Three runs each on the busy development machine:
 | `btcd/btcutil` (kept) | 1.3 to 1.5 | 1.2 |
 
 That costs about 0.9 s at the start of a node with a million genesis allocations.
+Alternating again, the genesis loads in 3.1, 3.7 and 3.5 s since 15ba0df, against 2.7, 2.6 and 2.0 s at fa4267e and 6.1, 5.7
+and 6.2 s at 86147c6.
+
+## Weaknesses
+
+- After a jump, the history backfills on a second copy of the state.
+- The genesis allocations stay in memory, although only a replay from genesis needs them.
+- If liars are most of the peers that answer, they can still make one attempt buffer up to 2 GiB. If no honest peer
+  delivers, a liar is tried again at the lowest rate, which takes 7 minutes for 56 MB. Replay continues meanwhile.
+- A snapshot is skipped if the disk stalls for about 40 large blocks.
+- After most of the weight has been replaced, no stored snapshot has a majority until the next one is taken.

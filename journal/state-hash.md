@@ -66,4 +66,5 @@ two messages at once in assembly might halve that. We did not want our own SHA-2
 
 The first capture copied 180 MB of whole records on one core (136 ms, on an overloaded machine). Since 5c7f0e0 it copies
 116 MB of hashed fields on all cores. We rejected copy-on-write chunks on paper: one large block touches nearly every
-chunk, so the same copy would move into the next block, ahead of its signatures.
+chunk, so the same copy would move into the next block, ahead of its signatures. Since 4256dcc the capture copies no
+records; see [snapshots.md](snapshots.md).

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -11,6 +13,10 @@ import (
 	"github.com/kaldera-market/kaldera/internal/node"
 	"github.com/kaldera-market/kaldera/web"
 )
+
+// nodeGCPercent is the default of GOGC. The state holds few pointers, so collecting twice as often costs about
+// 2% more CPU time and saves a fifth of the memory (journal/snapshots.md).
+const nodeGCPercent = 50
 
 func newNodeRunCommand() *cobra.Command {
 	var directory string
@@ -30,6 +36,9 @@ ledger. It logs to standard error.`,
 			}
 			if err != nil {
 				return err
+			}
+			if os.Getenv("GOGC") == "" {
+				defer debug.SetGCPercent(debug.SetGCPercent(nodeGCPercent))
 			}
 			logger, flushLog := node.NewLogger(settings.Log, command.ErrOrStderr())
 			defer flushLog()

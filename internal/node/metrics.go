@@ -22,7 +22,7 @@ const (
 	stageCollect = "collect"
 	// stageSubmit is the ledger call that submits batches.
 	stageSubmit = "submit"
-	// stageCapture copies the state if a snapshot is due. It follows stageSign.
+	// stageCapture records the block's changes for the unsaved snapshots. It follows stageSign.
 	stageCapture = "capture"
 )
 
