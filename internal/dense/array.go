@@ -9,8 +9,6 @@ type Array[T any] struct {
 	// pointer would load the chunk's first byte, which is a second cache miss for every access.
 	chunks [][]T
 	length int
-	// reserve is allocated memory for further chunks.
-	reserve []T
 }
 
 // Len returns the number of elements.
@@ -24,10 +22,7 @@ func (a *Array[T]) At(index int) *T {
 // Extend appends zero elements until Len is at least length.
 func (a *Array[T]) Extend(length int) {
 	for len(a.chunks)*chunkLength < length {
-		if len(a.reserve) == 0 {
-			a.reserve = allocateElements[T](chunkLength * (1 + len(a.chunks)/2))
-		}
-		a.chunks, a.reserve = append(a.chunks, a.reserve[:chunkLength]), a.reserve[chunkLength:]
+		a.chunks = append(a.chunks, make([]T, chunkLength))
 	}
 	a.length = max(a.length, length)
 }

@@ -58,7 +58,7 @@ func (x *Index[Key]) Find(key Key) (position uint32, found bool) {
 func (x *Index[Key]) Insert(key Key, position uint32) {
 	if x.count++; 2*x.count > len(x.entries) {
 		previous := x.entries
-		x.entries = allocateElements[indexEntry](2 * len(previous))
+		x.entries = make([]indexEntry, 2*len(previous))
 		for _, entry := range previous {
 			if entry.hash != 0 {
 				x.insertEntry(entry)
