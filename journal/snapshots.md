@@ -149,8 +149,8 @@ link and need a buffer each. In these tests, on a virtual clock, the liar answer
 | The peer | Before | Since c1e5329 |
 |---|---|---|
 | Never reads the request | Held the fetch for the whole hour that it waited: the first write had no deadline | Fetched from an honest peer within 6 s |
-| Sends 1 MiB every 4 s | 224 s | The same |
-| Offers 2 GiB | All of it was buffered | The same |
+| Sends 1 MiB every 4 s | 224 s | Fetched from an honest peer within 6 s |
+| Offers 2 GiB | All of it was buffered | Fetched from an honest peer within 6 s |
 | Opens four downloads and reads none | The node served nobody else | It holds one slot |
 
 ## Loading the genesis
