@@ -1,0 +1,135 @@
+# Independent check of the promises
+
+A model that wrote none of the product's code made this check. The audit and the simulation replay the production state
+machine and read the ledger, so neither sees what a node tells a client. `tools/promisecheck` does
+([manual](../docs/promise-check.md)). Every fault that it found was on that side: none lost, duplicated or misdirected a coin.
+
+## The promises
+
+Names in the last column are checks of the tool.
+
+| # | Promise | Source | Checked by |
+|---|---|---|---|
+| 1 | Funds in open orders are within the limit at every block | Requirement P1 | `P1-limit`, at each block that some node served. Blocks below a fork's tip are never served. Prices are the nodes'. |
+| 2 | Any excess is refunded within 40 blocks | P2 | `P2-refund-deadline` |
+| 3 | A deposit is credited or refunded exactly once | P3 | `P3-deposits`, `balances` |
+| 4 | Nothing leaves custody without threshold signatures on the replayed state | P4 | `P4-authorization`. Blocks name the signers but omit the signatures, so the ledger is trusted to verify them. |
+| 5 | Live nodes publish one state hash for a final block | P5 | `P5-state-hashes` |
+| 6 | Below the threshold, withdrawals are delayed, never duplicated or lost | P6 | `P6-paid-once`, with two thirds or all of the nodes down |
+| 7 | A mass refund never pays twice | F1 | `P6-paid-once`, with up to 1,645 refunds at once. Only `refund-storm` has 20,000. |
+| 8 | Lagging nodes delay payouts and do not stop them | F2 | `payout-latency`, with paused nodes. Only `lagging-nodes` has 30 of 100. |
+| 9 | A rotation neither loses nor replays signatures | F3 | `P4-authorization`, `P6-paid-once`. Only `signer-rotation` has 2,000 in flight. |
+| 10 | A withdrawal is paid in the next block, also after a collector's or the ledger's restart | README, signature-exchange.md | `payout-latency`; the block after a ledger interruption is exempt |
+| 11 | A backlog fills every block | settlement.md | `payout-latency` |
+| 12 | A fork never separates a payment from its cause | settlement.md | `P4-authorization`, `P6-paid-once`, with forks that drop transactions |
+| 13 | A payout's memo has its kind and an id derived from its cause; an eviction pays one transfer for each trader and coin | protocol.md, exchange-rules.md | `P6-paid-once` |
+| 14 | Memos ignore case and spacing; an unreadable, rejected or far-priced one is refunded in full | exchange-rules.md | `P3-deposits`, `P6-paid-once` |
+| 15 | A rejected operation changes nothing; rounding creates no value | exchange-rules.md | `balances`, `trades` |
+| 16 | An order trades within its price, quantity and expiry | exchange-rules.md | `trades` |
+| 17 | Price-time priority, eviction order, queue fairness, fees | exchange-rules.md, settlement.md | Not checked: it needs a second state machine. The core's model tests are that. |
+| 18 | A published block survives a crash or power loss; block h is final once h+2 exists | ledger.md | `ledger-durability` |
+| 19 | Killing, wiping, corrupting or restoring a node loses nothing | runbook.md, architecture.md | All checks, under those faults |
+| 20 | A syncing node serves no state and signs nothing | api.md, signature-exchange.md | `syncing`. Peer traffic is encrypted, so signing is the node's own report. |
+| 21 | A restarted node is live only once it has caught up | runbook.md | `restart` |
+| 22 | What a response calls final never changes | api.md | `final-lookups`, `P5-state-hashes`, `streams` |
+| 23 | History is the same on every node or flagged incomplete; a lookup then answers 503, not 404 | api.md | `equal-responses`, `final-lookups` |
+| 24 | A cursor resumes on any node, exactly once; forks are announced | api.md, go-client.md | `streams`, `balances` |
+| 25 | Book updates keep a client's book right | api.md | `book-streams` |
+| 26 | A request executes at most once, is resubmitted until final, and its error says whether it may have executed | go-client.md | `client-outcomes` |
+| 27 | A node that lags or is cut off marks its responses stale | api.md | Measured by `restart`, not enforced. In run 9, four responses just after a pause were over 8 blocks old and unmarked. |
+| 28 | A node leaves a dead or cut-off mirror | ledger.md, configuration.md | `payout-latency`, on separate machines |
+| 29 | Theft, divergence and a missing rules version halt a node; lying peers cost no block | signers.md, signature-exchange.md | Only that no honest node halts. `faulty-signers` and the simulation inject these. |
+| 30 | Elections, removals, votes, unbonding, the trade feed and the custody cap follow their rules | signers.md | Not checked: operators only leave and bond again here |
+| 31 | Size and rate limits, retention, the page, the TypeScript client, key files and speeds | api.md, web.md and others | Not checked: they do not depend on node failures, and have their own tests |
+
+## Design
+
+Amounts and recipients come from what the traders signed, and payments from the ledger. The nodes contribute only decisions:
+which operations applied, which orders matched and which were evicted. Every balance that a node serves must then equal the
+sum of those parts, so a missing or repeated stream message fails too. All nodes get the same randomly chosen requests at each
+height, which turns any difference between two histories into a comparison of two responses.
+
+The test corrupts a real record in 33 ways and requires the matching violation from each of the 17 checks.
+
+## Runs on one machine
+
+`run-local`, on 32 cores shared with other work. Latency is in blocks and includes forks and outages.
+
+| Run | Seed | Nodes | Block | Blocks (orphaned) | Requests | Payouts | Restarts | Latency p50, max | Result |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | 1 | 14 | 1 s | 83 (23) | 15,737 | 6,191 | 46 | 1, 5 | Checker error A; fault 1 in a log |
+| 2 | 2 | 10 | 300 ms | 446 (258) | 19,754 | 8,839 | 70 | 2, 14 | Fault 2 |
+| 3 | 3 | 20 | 1 s | 153 (33) | 59,376 | 27,391 | 83 | 1, 5 | Pass |
+| 4 | 4 | 7 | 1 s | 122 (35) | 3,478 | 1,524 | 34 | 1, 9 | Pass; built with `-race`, no race |
+| 5 | 5 | 10 | 200 ms | 1,245 (586) | 52,549 | 22,905 | 144 | 1, 32 | Fault 3 |
+| 6 | 6 | 28 | 500 ms | 570 (41) | 57,727 | 25,122 | 322 | 1, 12 | Fault 3 |
+| 7 | 5 | 10 | 200 ms | 1,237 (582) | 48,733 | 21,341 | 144 | 1, 32 | Pass: run 5 after the fix |
+| 8 | 6 | 28 | 500 ms | 567 (41) | 54,971 | 24,091 | 313 | 1, 14 | Pass: run 6 after the fix |
+| 9 | 9 | 12 | 700 ms | 547 (251) | 60,693 | 26,379 | 92 | 2, 38 | Faults of up to 25 s. Fault 5; checker error B |
+| 10 | 10 | 8 | 150 ms | 2,553 (1,121) | 99,397 | over 43,000 | 135 | 1, 54 | Failed: limits 1 and 2; checker error B |
+| 11 | 9 | 12 | 700 ms | 544 (251) | 65,807 | 28,497 | 92 | 1, 36 | Pass: run 9 after the fix |
+
+In no run did a payout miss a block for which a connected threshold was seen signing.
+
+## Runs on separate machines
+
+30 one-core virtual machines with one node each, and one each for the ledger, a mirror that a third of the nodes prefer, and
+1,000 traders. Blocks take 3 s, and 10% are forks that drop transactions. Throughout, the nodes' clocks are off by up to an hour
+either way, and their links have an 80 ms round trip and 2% loss.
+
+| Second | Fault |
+|---|---|
+| 20, 390 | 8 nodes, the most that may fail, lose power for 15 s and 12 s |
+| 42, 200 | The price falls by 95% |
+| 45 | 14 nodes' disks have 20 operations a second, for 65 s |
+| 65 | The ledger loses power and returns with its clock 10 minutes back |
+| 85 | 8 nodes are cut off from everything for 30 s, and one of them leaves. It bonds again at 205. |
+| 135 | A partition of 16 and 14 nodes, for 25 s |
+| 175 | The mirror is cut off from the ledger for 20 s |
+| 222 | All nodes, the ledger and the mirror lose power. 8 nodes return with empty disks, and the ledger's clock jumps 2 hours. |
+| 260 | The ledger's disk has 40 operations a second, and it loses power meanwhile |
+| 265 | 8 nodes lose 25% of their packets, with reordering and duplicates, for 45 s |
+| 325 | 8 nodes can receive but not send, for 20 s |
+| 358 | 14 nodes are paused for 18 s |
+
+| Commit | Blocks (orphaned) | Requests | Payouts | Largest eviction | Refund latency, max | Latency p50, p99, max | Result |
+|---|---|---|---|---|---|---|---|
+| 58f4342 | 148 (18) | 64,369 | 29,174 | 1,795 refunds | 4 | 1, 7, 8 | All 17 checks pass; no process crashed or logged an error |
+
+The longest latency equals the length of the partition that left no threshold.
+
+## Faults of the system
+
+Each has a fix and a test.
+
+| # | Fault | How it showed | Fix |
+|---|---|---|---|
+| 1 | A history that had lost a table called itself complete, so it would deny final deposits and payouts. Pebble takes a damaged last MANIFEST record for a torn write, while the newer log still lists that table's blocks as saved. | No check failed. One log line among 46 rebuilds said that block 1 had the state hash zero; that node noticed only because its snapshot was damaged too. Truncating the MANIFEST by one byte reproduced it. | Write markers, checked at open. The first version kept marker 1 and missed any loss from batch 2 on, which a test of every lost range showed. Counting the block records would be simpler, but reads the whole class at each start. |
+| 2 | `/v1/queue` on a backfilling node omitted causes and had no `history` object | 1 of 23,652 comparisons in run 2 | It reports its coverage |
+| 3 | A book stream rolled back below a block that it had called final, and sent block 891 after 892. The book is read from the state, which can be ahead of the forks that the stream announces. Its levels were right. | 24 messages in runs 5 and 6 | A book that is ahead skips those forks, and its updates ascend |
+| 4 | The Go client ended a stream when one node, fresh from a snapshot, refused its cursor | Reading the code for fault 3 | It tries the other nodes first |
+| 5 | `subscribed` at block 192 called 191 final. After a fork and a second failover, the stream rolled back to 190 and repeated 191, so a client that acts on final events would act twice. | 3 of 48,118 rollbacks in run 9 | The reply vouches only for the cursor's height less two |
+
+Checker errors: (A) it did not subtract an operator's new bond from the KAL total; (B) it took the newly added `stale` flag for
+a difference between nodes. That flag itself answers an early observation of this check, that a cut-off node stayed ready.
+
+## What remains
+
+1. A node cannot resume a cursor from below the snapshot that it started from. When all nodes restart just after a snapshot,
+   a quiet topic gets `cursor_expired` everywhere and must reload over HTTP. That is announced and documented. It ended one
+   of the recorder's streams in run 10, so that run's checks of funds say nothing after block 1,759.
+2. P2 needs a threshold. In run 10 an outage during an eviction made 172 refunds take up to 53 blocks of 150 ms. The check makes
+   no allowance for outages, and was left so.
+3. The TypeScript client still gives up at the first `cursor_expired`.
+
+## Review of changed fault tests
+
+| Commit | Change | As strict as before? |
+|---|---|---|
+| 4210f54 | With more nodes than cores, a busy block gets 5 µs for each event and node, up to 3 s | **At the default 3 s, yes:** the code cannot extend anything. **At shorter intervals, no:** it is a change of timing after a failure. It is acceptable because no promise covers 200 ms blocks, the time depends on the block and never on the nodes, and the report counts extended blocks. The failing case, `refund-storm` with 30 nodes on 2 cores, was repeated at 3 s: 20,000 refunds in 40 blocks, none extended. A `slow` node's delay is not extended, so such a block also lets laggards catch up. Quote latency only from runs with `extended_block_count` 0. |
+| 4210f54 | `crash-recovery` slows returning nodes by 1.5 blocks instead of 15; `faulty-signers` wipes a group instead of one node | Stricter. The nodes must still be seen syncing, with less slack. The group has 4 more blocks to recover, but is slowed for 8, and new expectations require that each fault reached the nodes. |
+| d0948d8 | The simulation does not require progress from a repaired slow node until its current block's delay ends | Yes. The old checker was wrong: the simulator itself still withheld the block. On seeds 1 to 100 both versions require the same 5,611 batches in the next block and 702 after an outage, and all 8 planted bugs are still found. |
+| a758ba5 | A partition is an outage although one node reaches both sides | No, for that topology, and rightly: signatures are not relayed, so only a draw of that node as collector pays. Other partitions are judged as before. |
+| 5e48d16 | The sell-off lasts 83 blocks instead of 75 | Looser by 8 blocks for the last eviction, stricter by a new bound of 53 blocks for half of them. No promise names that time, and the 40 blocks for each refund are unchanged. |
+| 32f692d, 4256dcc, 2946bc1, 72eefeb | Reporting, the snapshot API, and the size of `scenario verify` | No expectation changed. `verify` runs fewer than 100 nodes on fewer than 10 cores. |
+| 171dabd, 7bd8631 | The audit checks served hashes, weights and bonds | Stricter |
