@@ -28,9 +28,10 @@ type executor struct {
 	transactionID ledger.Hash
 }
 
-// Apply executes block, which must be the verified child of the current block and have the hash
+// Apply executes prepared, which must be the verified child of the current block and have the hash
 // blockHash. Its only error is signers.ErrUpgradeRequired, after which nothing has changed.
-func (s *State) Apply(block *ledger.Block, blockHash ledger.Hash) (*event.Block, error) {
+func (s *State) Apply(prepared PreparedBlock, blockHash ledger.Hash) (*event.Block, error) {
+	block := prepared.Source
 	var nextRegistry *signers.Registry
 	if s.theft == nil {
 		var err error
@@ -48,7 +49,7 @@ func (s *State) Apply(block *ledger.Block, blockHash ledger.Hash) (*event.Block,
 	// After a theft the balances are no longer backed, so they stay as the previous block left them.
 	if s.theft == nil {
 		s.registry = nextRegistry
-		x.executeBlock()
+		x.executeBlock(prepared)
 	}
 	s.checkpoint.StateHash = s.computeHash()
 
@@ -57,14 +58,14 @@ func (s *State) Apply(block *ledger.Block, blockHash ledger.Hash) (*event.Block,
 	return x.events, nil
 }
 
-func (x *executor) executeBlock() {
+func (x *executor) executeBlock(block PreparedBlock) {
 	for _, batch := range x.events.Executed {
 		if batch.IsRotation() {
 			x.registry.CompleteRotation()
 		}
 	}
 	x.parameters, x.limit = x.registry.Parameters(), x.computeLimit()
-	x.applyTransactions()
+	x.applyTransactions(block)
 	x.cause, x.sender = event.NoCause, trader{account: noAccount}
 	x.expireOrders()
 
@@ -74,10 +75,10 @@ func (x *executor) executeBlock() {
 	x.sealBatches(isRotationDue)
 }
 
-func (x *executor) applyTransactions() {
+func (x *executor) applyTransactions(block PreparedBlock) {
 	x.reserveEvents()
 	decoder := instructionDecoder{
-		transactions: x.events.Source.Transactions, custody: x.custody, accounts: x.accounts,
+		block: block, custody: x.custody, accounts: x.accounts,
 		accountCount: book.AccountID(x.accounts.count()), predictsAccesses: x.book.Len() >= prefetchOrdersMin,
 	}
 	decoder.decodeConcurrently(func(chunk []instruction) {

@@ -30,11 +30,28 @@ type trader struct {
 	account book.AccountID
 }
 
+// PreparedBlock is a ledger block and the results of the decoding that can precede Apply.
+type PreparedBlock struct {
+	Source *ledger.Block
+	// instructions is nil for a large block, which Apply decodes on another core while it matches.
+	instructions []instruction
+}
+
+// PrepareBlock needs no State, so it can run while an earlier block is applied. Apply writes to the
+// result, so two States must not apply it concurrently.
+func PrepareBlock(block *ledger.Block, custody ledger.Address) PreparedBlock {
+	prepared := PreparedBlock{Source: block}
+	if operationCount := block.CountOperations(); operationCount < instructionsPerChunk {
+		decodeChunks(block, custody, operationCount, func(chunk []instruction) { prepared.instructions = chunk })
+	}
+	return prepared
+}
+
 // instructionDecoder does the work on a block's operations that does not depend on their effects.
 type instructionDecoder struct {
-	transactions []ledger.IncludedTransaction
-	custody      ledger.Address
-	accounts     *accountTable
+	block    PreparedBlock
+	custody  ledger.Address
+	accounts *accountTable
 	// accountCount is the number of accounts before the block. Only those are resolved, so that the
 	// result does not depend on the progress of matching.
 	accountCount     book.AccountID
@@ -44,42 +61,44 @@ type instructionDecoder struct {
 // decodeConcurrently calls consume with all the instructions in ledger order. For a large block,
 // another goroutine decodes while consume runs.
 func (d instructionDecoder) decodeConcurrently(consume func([]instruction)) {
-	if len(d.transactions) <= instructionsPerChunk {
-		d.decodeChunks(consume)
+	if d.block.instructions != nil {
+		consume(d.resolveSenders(d.block.instructions))
 		return
 	}
 	chunks := make(chan []instruction, chunksAheadMax)
 	go func() {
 		defer close(chunks)
-		d.decodeChunks(func(chunk []instruction) { chunks <- chunk })
+		decodeChunks(d.block.Source, d.custody, instructionsPerChunk, func(chunk []instruction) {
+			chunks <- d.resolveSenders(chunk)
+		})
 	}()
 	for chunk := range chunks {
 		consume(chunk)
 	}
 }
 
-func (d instructionDecoder) decodeChunks(consume func([]instruction)) {
-	chunk := make([]instruction, 0, min(instructionsPerChunk, len(d.transactions)*5/4))
-	for transactionIndex := range d.transactions {
-		transaction := &d.transactions[transactionIndex]
+func decodeChunks(block *ledger.Block, custody ledger.Address, chunkCapacity int, consume func([]instruction)) {
+	chunk := make([]instruction, 0, chunkCapacity)
+	for transactionIndex := range block.Transactions {
+		transaction := &block.Transactions[transactionIndex]
 		for operationIndex := range transaction.Operations {
 			decoded := instruction{sender: trader{owner: transaction.Sender}}
 			decoded.cause = event.Cause{TransactionIndex: int32(transactionIndex), OperationIndex: int32(operationIndex)}
 			switch operation := &transaction.Operations[operationIndex]; {
 			case operation.Kind() == ledger.KindData:
 				decoded.operation, _ = protocol.DecodeOperation(operation.Data)
-			case operation.Kind() == ledger.KindTransfer && operation.Transfer.To == d.custody:
+			case operation.Kind() == ledger.KindTransfer && operation.Transfer.To == custody:
 				decoded.deposit = operation.Transfer
 			default:
 				continue
 			}
 			if chunk = append(chunk, decoded); len(chunk) == instructionsPerChunk {
-				consume(d.resolveSenders(chunk))
-				chunk = make([]instruction, 0, instructionsPerChunk)
+				consume(chunk)
+				chunk = make([]instruction, 0, chunkCapacity)
 			}
 		}
 	}
-	consume(d.resolveSenders(chunk))
+	consume(chunk)
 }
 
 // resolveSenders sets the account and the prediction of each instruction in chunk, and returns chunk.

@@ -100,7 +100,7 @@ func (c *Chain) ApplyVerified(verified *VerifiedBlock) (*event.Block, error) {
 	for c.Head().Height >= block.Height {
 		c.state.Rollback()
 	}
-	events, err := c.state.Apply(block, hash)
+	events, err := c.state.Apply(verified.prepared, hash)
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/kaldera-market/kaldera/internal/exchange"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -30,14 +31,15 @@ func NewVerifier(genesis *protocol.Genesis) (*Verifier, error) {
 	return &Verifier{genesis, producer}, nil
 }
 
-// VerifiedBlock is a decoded block that the producer signed. Only a Verifier creates one.
+// VerifiedBlock is a decoded block that the producer signed. Only a Verifier creates one. Two chains
+// must not apply the same VerifiedBlock concurrently.
 type VerifiedBlock struct {
-	block     *ledger.Block
+	prepared  exchange.PreparedBlock
 	sizeBytes int
 }
 
 // Source returns the ledger's block, which the caller must not modify.
-func (b *VerifiedBlock) Source() *ledger.Block { return b.block }
+func (b *VerifiedBlock) Source() *ledger.Block { return b.prepared.Source }
 
 // EstimateBytes returns the memory that b retains.
 func (b *VerifiedBlock) EstimateBytes() int { return b.sizeBytes }
@@ -57,5 +59,6 @@ func (v *Verifier) VerifyBlock(encoded []byte) (*VerifiedBlock, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidBlock, err)
 	}
-	return &VerifiedBlock{block, len(encoded) + block.CountOperations()*decodedOperationBytes}, nil
+	sizeBytes := len(encoded) + block.CountOperations()*decodedOperationBytes
+	return &VerifiedBlock{exchange.PrepareBlock(block, v.genesis.Custody.Address), sizeBytes}, nil
 }
