@@ -79,13 +79,11 @@ func (x *executor) applyTransactions(block PreparedBlock) {
 	x.reserveEvents()
 	decoder := instructionDecoder{
 		block: block, custody: x.custody, accounts: x.accounts,
-		accountCount: book.AccountID(x.accounts.count()), predictsAccesses: x.book.Len() >= prefetchOrdersMin,
+		accountCount: book.AccountID(x.accounts.count()),
 	}
 	decoder.decodeConcurrently(func(chunk []instruction) {
 		for index := range chunk {
-			if decoder.predictsAccesses {
-				x.prefetchAhead(chunk, index)
-			}
+			x.prefetchAhead(chunk, index)
 			x.applyInstruction(&chunk[index])
 		}
 		x.events.OperationCount += len(chunk)

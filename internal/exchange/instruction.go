@@ -54,8 +54,7 @@ type instructionDecoder struct {
 	accounts *accountTable
 	// accountCount is the number of accounts before the block. Only those are resolved, so that the
 	// result does not depend on the progress of matching.
-	accountCount     book.AccountID
-	predictsAccesses bool
+	accountCount book.AccountID
 }
 
 // decodeConcurrently calls consume with all the instructions in ledger order. For a large block,
@@ -110,7 +109,7 @@ func (d instructionDecoder) resolveSenders(chunk []instruction) []instruction {
 		sender := &chunk[index].sender
 		if sender.account = d.accounts.find(sender.owner); sender.account >= d.accountCount {
 			sender.account = noAccount
-		} else if d.predictsAccesses {
+		} else {
 			chunk[index].predictAccesses()
 		}
 	}

@@ -5,13 +5,8 @@ import (
 	"github.com/kaldera-market/kaldera/internal/dense"
 )
 
-const (
-	// prefetchOrdersMin is the size from which the book no longer fits in a core's own cache. Below
-	// it, prefetching costs more than it saves.
-	prefetchOrdersMin = 1 << 13
-	// prefetchDistance is the number of instructions that take longer to apply than one cache miss.
-	prefetchDistance = 4
-)
+// prefetchDistance is the number of instructions that take longer to apply than one cache miss.
+const prefetchDistance = 4
 
 // prefetchAhead runs one stage of book.Prediction for each of three instructions after index, so
 // that their cache misses overlap with matching. It modifies no state.
