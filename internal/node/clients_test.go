@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/kaldera-market/kaldera/internal/fault"
+	"github.com/kaldera-market/kaldera/internal/require"
 	"github.com/kaldera-market/kaldera/internal/wait/waittest"
 )
 
@@ -49,10 +50,10 @@ func TestPayoutsContinueWhileClientsStallOnEveryPort(t *testing.T) {
 		replies := make(chan []byte, clientCount)
 		for range clientCount {
 			socket, err := net.Dial("tcp", address)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			defer socket.Close()
 			_, err = io.WriteString(socket, "POST /v1/transactions HTTP/1.1\r\nHost: test\r\nContent-Length: 500000\r\n\r\n[[[")
-			requireNoError(t, err)
+			require.NoError(t, err)
 			go func() {
 				reply, _ := io.ReadAll(socket) // The server may reset the connection after its reply.
 				replies <- reply

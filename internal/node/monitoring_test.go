@@ -11,6 +11,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/config"
 	"github.com/kaldera-market/kaldera/internal/payout"
+	"github.com/kaldera-market/kaldera/internal/require"
 )
 
 func TestAlertRulesAndDocsNameOnlyMetricsThatExist(t *testing.T) {
@@ -22,7 +23,7 @@ func TestAlertRulesAndDocsNameOnlyMetricsThatExist(t *testing.T) {
 	exposedNames := namePattern.FindAllString(string(metrics), -1)
 	for _, path := range []string{"../../deploy/alerts.yml", "../../docs/monitoring.md"} {
 		text, err := os.ReadFile(path)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		names := namePattern.FindAllString(string(text), -1)
 		if len(names) == 0 {
 			t.Errorf("%s names no metric", path)
@@ -64,7 +65,7 @@ func TestLoggerDropsRecordsInsteadOfWaitingForItsOutput(t *testing.T) {
 			flush()
 		}()
 		output, err := io.ReadAll(reader)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		count := strings.Count(string(output), `"queued"`)
 		if count != queuedLogRecordsMax || !strings.Contains(string(output), `"count":7`) {
 			t.Errorf("the log has %d records and starts with %.300s", count, output)

@@ -21,6 +21,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
 	"github.com/kaldera-market/kaldera/internal/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/require"
 	"github.com/kaldera-market/kaldera/internal/signers"
 	"github.com/kaldera-market/kaldera/internal/wait/waittest"
 	"github.com/kaldera-market/kaldera/keyfile"
@@ -53,17 +54,10 @@ type testNode struct {
 	stop         func()
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func listenOnLoopback(t *testing.T) net.Listener {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
 	return listener
 }
@@ -93,10 +87,10 @@ func newNetwork(t *testing.T, nodeCount int) *testNetwork {
 		directory, settings := t.TempDir(), config.NewDefault()
 		settings.Ledger.URLs, settings.FaultsFile = []string{network.ledger.URL}, "faults.json"
 		settings.Snapshot.IntervalBlocks = snapshotIntervalBlocks
-		requireNoError(t, config.Save(directory, settings))
+		require.NoError(t, config.Save(directory, settings))
 		settings, err := config.Load(directory)
-		requireNoError(t, err)
-		requireNoError(t, keyfile.Save(settings.KeyFile, replaytest.SigningKey(index)))
+		require.NoError(t, err)
+		require.NoError(t, keyfile.Save(settings.KeyFile, replaytest.SigningKey(index)))
 		logger := slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", index)
 		network.nodes = append(network.nodes, &testNode{t: t, config: settings, logger: logger, peerListener: listenOnLoopback(t)})
 		genesis.Operators[index].Endpoint = network.nodes[index].peerListener.Addr().String()
@@ -114,9 +108,9 @@ func startNetwork(t *testing.T, nodeCount int) *testNetwork {
 
 func (n *testNetwork) saveGenesis() {
 	encoded, err := json.Marshal(n.genesis)
-	requireNoError(n.t, err)
+	require.NoError(n.t, err)
 	for _, node := range n.nodes {
-		requireNoError(n.t, os.WriteFile(node.config.GenesisFile, encoded, 0o600))
+		require.NoError(n.t, os.WriteFile(node.config.GenesisFile, encoded, 0o600))
 	}
 }
 
@@ -130,13 +124,13 @@ func (n *testNetwork) startNodes() {
 func (n *testNetwork) produceBlocks(blockCount int) {
 	for range blockCount {
 		_, err := n.ledger.Step()
-		requireNoError(n.t, err)
+		require.NoError(n.t, err)
 	}
 }
 
 func (n *testNetwork) getAccount(address ledger.Address) ledger.Account {
 	account, err := n.ledger.Client.GetAccount(n.t.Context(), address)
-	requireNoError(n.t, err)
+	require.NoError(n.t, err)
 	return account
 }
 
@@ -213,23 +207,23 @@ func (n *testNode) start() {
 }
 
 func (n *testNode) setFaults(settings fault.Settings) {
-	requireNoError(n.t, fault.Save(n.config.FaultsFile, settings))
+	require.NoError(n.t, fault.Save(n.config.FaultsFile, settings))
 }
 
 func (n *testNode) getResponse(path string) (statusCode int, body []byte) {
 	n.t.Helper()
 	response, err := http.Get("http://" + n.config.API.Listen + path)
-	requireNoError(n.t, err)
+	require.NoError(n.t, err)
 	defer response.Body.Close()
 	body, err = io.ReadAll(response.Body)
-	requireNoError(n.t, err)
+	require.NoError(n.t, err)
 	return response.StatusCode, body
 }
 
 func (n *testNode) getStatus() (status api.Status) {
 	n.t.Helper()
 	_, body := n.getResponse("/v1/status")
-	requireNoError(n.t, json.Unmarshal(body, &status))
+	require.NoError(n.t, json.Unmarshal(body, &status))
 	return status
 }
 
@@ -242,7 +236,7 @@ func (n *testNode) getMetric(name string) float64 {
 		return -1
 	}
 	value, err := strconv.ParseFloat(string(match[1]), 64)
-	requireNoError(n.t, err)
+	require.NoError(n.t, err)
 	return value
 }
 

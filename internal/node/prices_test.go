@@ -14,6 +14,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/config"
 	"github.com/kaldera-market/kaldera/internal/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/require"
 	"github.com/kaldera-market/kaldera/internal/wait/waittest"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -23,7 +24,7 @@ var testCatalog = protocol.NewDefaultCatalog()
 func TestPriceFileChangesTheReferencePriceWithoutARestart(t *testing.T) {
 	network := startNetwork(t, 1)
 	node := network.nodes[0]
-	requireNoError(t, config.SavePrices(node.config.Price.File, map[string]string{"kal/coin": "7.125"}))
+	require.NoError(t, config.SavePrices(node.config.Price.File, map[string]string{"kal/coin": "7.125"}))
 	waittest.WaitUntil(t, "the limit uses the file's price", func() bool {
 		network.produceBlocks(1)
 		network.waitForAgreement(node)
@@ -42,10 +43,10 @@ func TestFileOverridesURLAndAFailingURLExpires(t *testing.T) {
 	}))
 	defer source.Close()
 	settings := config.Price{URL: source.URL + "/?key=secret", File: filepath.Join(t.TempDir(), "prices.toml")}
-	requireNoError(t, config.SavePrices(settings.File, map[string]string{"KAL/COIN": "3"}))
+	require.NoError(t, config.SavePrices(settings.File, map[string]string{"KAL/COIN": "3"}))
 	var log strings.Builder
 	sources, err := newPriceSources(settings, &testCatalog, slog.New(slog.NewTextHandler(&log, nil)))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	expected := marketPrices{replaytest.KALCoin: 3_000, replaytest.KALUSD: 1_005}
 	for failureCount := 0; failureCount <= pricePollFailuresMax; isFailing.Store(true) {
 		if failureCount = sources.updateFromURL(t.Context(), failureCount); failureCount > pricePollFailuresMax {
@@ -62,7 +63,7 @@ func TestFileOverridesURLAndAFailingURLExpires(t *testing.T) {
 	for _, invalid := range []map[string]string{
 		{"KAL/COIN": "3,5"}, {"KAL/COIN": "1.0005"}, {"KAL/EUR": "1"}, {"KAL/COIN": "1", "kal/coin": "2"},
 	} {
-		requireNoError(t, config.SavePrices(settings.File, invalid))
+		require.NoError(t, config.SavePrices(settings.File, invalid))
 		if err := sources.loadFile(); err == nil || !maps.Equal(sources.mergePrices(), expected) {
 			t.Errorf("file %v gave %v and prices %v, expected an error and %v", invalid, err, sources.mergePrices(), expected)
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/fault"
+	"github.com/kaldera-market/kaldera/internal/require"
 	"github.com/kaldera-market/kaldera/internal/wait/waittest"
 )
 
@@ -25,7 +26,7 @@ func (n *testNetwork) produceSnapshot(nodes ...*testNode) {
 
 func (n *testNode) wipeData() {
 	n.stop()
-	requireNoError(n.t, os.RemoveAll(n.config.DataDirectory))
+	require.NoError(n.t, os.RemoveAll(n.config.DataDirectory))
 }
 
 func TestRestartedNodeNeitherSignsNorServesStateUntilItHasCaughtUp(t *testing.T) {
@@ -124,13 +125,13 @@ func TestNodeSignsWithoutADataDirectoryAndUsesItOnceItCanBeCreated(t *testing.T)
 	node := network.nodes[0]
 	// As on a full disk, nothing exists below a dangling link and nothing can be created there.
 	link, target := filepath.Join(t.TempDir(), "link"), filepath.Join(t.TempDir(), "target")
-	requireNoError(t, os.Symlink(target, link))
+	require.NoError(t, os.Symlink(target, link))
 	node.config.DataDirectory = filepath.Join(link, "data")
 	network.startNodes()
 	network.produceBlocks(snapshotIntervalBlocks + 2)
 	node.waitForMetric("kaldera_snapshot_save_failures_total", 1)
 	network.requestWithdrawal()
 	network.expectPaymentInNextBlock()
-	requireNoError(t, os.Mkdir(target, 0o700))
+	require.NoError(t, os.Mkdir(target, 0o700))
 	network.produceSnapshot(node)
 }

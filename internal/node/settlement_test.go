@@ -12,6 +12,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/fault"
 	"github.com/kaldera-market/kaldera/internal/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/replica"
+	"github.com/kaldera-market/kaldera/internal/require"
 	"github.com/kaldera-market/kaldera/internal/wait/waittest"
 	"github.com/kaldera-market/kaldera/keyfile"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -28,7 +29,7 @@ func TestWithdrawalIsPaidInTheNextBlockAlsoAfterAFork(t *testing.T) {
 	network.requestWithdrawal()
 	waittest.WaitUntil(t, "the batch of the orphaned block is in the mempool", network.hasPendingBatch)
 	_, err := network.ledger.Fork(1, ledgerapi.ForkReorder)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	network.expectPaymentInNextBlock()
 	network.waitForAgreement(network.nodes...)
 	network.nodes[0].waitForMetric("kaldera_forks_total", 1)
@@ -54,7 +55,7 @@ func TestNodeWithBothKeysSignsThroughAKeyReplacement(t *testing.T) {
 	network := newNetwork(t, 2) // Every batch needs both nodes.
 	settings, owner, newKey := network.nodes[0].config, replaytest.OwnerKey(0), replaytest.SigningKey(2)
 	settings.PreviousKeyFiles, settings.KeyFile = []string{settings.KeyFile}, settings.KeyFile+".new"
-	requireNoError(t, keyfile.Save(settings.KeyFile, newKey))
+	require.NoError(t, keyfile.Save(settings.KeyFile, newKey))
 	network.startNodes()
 	network.includeOperations(owner, protocol.NewSetSigningKey(network.genesis.ChainID, owner.Address(), newKey))
 	waittest.WaitUntil(t, "the new key is in the custody authority", func() bool {
@@ -100,7 +101,7 @@ func TestHaltForAForkedFinalBlockLastsUntilItsFileIsRemoved(t *testing.T) {
 		}
 	}
 	node.stop()
-	requireNoError(t, os.Remove(node.config.DataDirectory+"/halt.json"))
+	require.NoError(t, os.Remove(node.config.DataDirectory+"/halt.json"))
 	node.start()
 	network.requestWithdrawal()
 	network.expectPaymentInNextBlock()
@@ -121,7 +122,7 @@ func TestNodeThatAMajorityContradictsReplaysAndThenHaltsAcrossARestart(t *testin
 	}
 	authority := network.getAccount(network.genesis.Custody.Address).Authority
 	evidence := halt.Attestations
-	requireNoError(t, replica.VerifyMajority(network.genesis.ChainID, evidence[0].Checkpoint, authority, evidence))
+	require.NoError(t, replica.VerifyMajority(network.genesis.ChainID, evidence[0].Checkpoint, authority, evidence))
 	for _, peer := range network.nodes[1:] {
 		peer.stop()
 	}

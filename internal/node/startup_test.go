@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/require"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -58,7 +59,7 @@ func TestNodeRefusesAGenesisWithAnotherHash(t *testing.T) {
 func TestSecondNodeOnADataDirectoryIsRefused(t *testing.T) {
 	node := newNetwork(t, 1).nodes[0]
 	lock, err := lockDataDirectory(node.config.DataDirectory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer lock.Close()
 	if err := node.runUntilFailure(); !strings.Contains(err.Error(), "in use by another node") {
 		t.Errorf("Run returned %v", err)

@@ -10,6 +10,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/replay"
 	"github.com/kaldera-market/kaldera/internal/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/replica"
+	"github.com/kaldera-market/kaldera/internal/require"
 	"github.com/kaldera-market/kaldera/internal/signers"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -21,7 +22,7 @@ func TestEveryPeerIsSentEveryAttestationOnce(t *testing.T) {
 		genesis := replaytest.NewGenesis(nodeCount, 0)
 		producer := replaytest.NewProducer(genesis)
 		node := replica.New(replica.Config{Genesis: genesis, Keys: []*ledger.PrivateKey{replaytest.SigningKey(0)}},
-			requireValue(replay.New(genesis)))
+			require.Value(replay.New(genesis)))
 		for _, operator := range genesis.Operators[1:] {
 			node.HandlePeerConnect(operator.SigningKey)
 		}
@@ -29,7 +30,7 @@ func TestEveryPeerIsSentEveryAttestationOnce(t *testing.T) {
 		takeOutput := func() replica.Output {
 			output := node.TakeOutput()
 			for _, message := range output.Messages {
-				for _, attestation := range requireValue(replica.DecodeContent(message.Payload)).Attestations {
+				for _, attestation := range require.Value(replica.DecodeContent(message.Payload)).Attestations {
 					if attestedHeights[message.To]++; attestation.Height != attestedHeights[message.To] {
 						t.Fatalf("a peer is sent height %d, expected %d", attestation.Height, attestedHeights[message.To])
 					}
@@ -39,7 +40,7 @@ func TestEveryPeerIsSentEveryAttestationOnce(t *testing.T) {
 		}
 		for height := uint64(1); height <= blockCount; height++ {
 			node.AdvanceTime(height * intervalMs)
-			requireValue(node.ApplyBlock(requireValue(node.Chain().Verifier().VerifyBlock(producer.Produce()))))
+			require.Value(node.ApplyBlock(require.Value(node.Chain().Verifier().VerifyBlock(producer.Produce()))))
 			output := takeOutput()
 			if len(output.Messages) > 4 {
 				t.Fatalf("%d attestation messages compete with the signatures", len(output.Messages))
@@ -129,7 +130,7 @@ func FuzzHandleMessage(f *testing.F) {
 	f.Add([]byte{2, 0, 0})
 	genesis := replaytest.NewGenesis(4, 0)
 	config := replica.Config{Genesis: genesis, Keys: []*ledger.PrivateKey{replaytest.SigningKey(0)}}
-	chain := requireValue(replay.New(genesis))
+	chain := require.Value(replay.New(genesis))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		node := replica.New(config, chain)
 		node.ObserveLedgerHeight(0)
@@ -137,7 +138,7 @@ func FuzzHandleMessage(f *testing.F) {
 		if node.HandleMessage(replaytest.SigningKey(1).PublicKey(), payload) != nil {
 			return
 		}
-		if encoded := requireValue(replica.DecodeContent(payload)).Encode(); !bytes.Equal(encoded, payload) {
+		if encoded := require.Value(replica.DecodeContent(payload)).Encode(); !bytes.Equal(encoded, payload) {
 			t.Errorf("an accepted payload of %d bytes is not canonical", len(payload))
 		}
 		if output := node.TakeOutput(); len(output.Messages)+len(output.Submissions) > 0 || node.GetStatus().State != replica.Live {

@@ -9,6 +9,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/replay"
 	"github.com/kaldera-market/kaldera/internal/replica"
 	"github.com/kaldera-market/kaldera/internal/replica/faulty"
+	"github.com/kaldera-market/kaldera/internal/require"
 	"github.com/kaldera-market/kaldera/internal/workload"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
@@ -43,13 +44,6 @@ type testNode struct {
 	replayCount     int
 }
 
-func requireValue[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 // newTestNetwork starts nodeCount equal signers and funds trader 0 in block 1.
 func newTestNetwork(t *testing.T, nodeCount int) *testNetwork {
 	t.Parallel()
@@ -57,9 +51,9 @@ func newTestNetwork(t *testing.T, nodeCount int) *testNetwork {
 }
 
 func startTestNetwork(t *testing.T, genesis workload.Genesis) *testNetwork {
-	n := &testNetwork{Network: requireValue(workload.NewNetwork(genesis, 1)), t: t}
+	n := &testNetwork{Network: require.Value(workload.NewNetwork(genesis, 1)), t: t}
 	n.translator = workload.NewTranslator(n.Network)
-	n.ledger = requireValue(ledgersim.New(n.Ledger, n.Producer, ledgersim.Options{}))
+	n.ledger = require.Value(ledgersim.New(n.Ledger, n.Producer, ledgersim.Options{}))
 	genesisBlock, _ := n.ledger.GetBlock(0)
 	n.blocks = append(n.blocks, genesisBlock)
 	for index := range genesis.Bonds {
@@ -76,7 +70,7 @@ func startTestNetwork(t *testing.T, genesis workload.Genesis) *testNetwork {
 // connectNode gives node a new replica at genesis and connects it to the running nodes.
 func (n *testNetwork) connectNode(node *testNode, genesis *protocol.Genesis) {
 	n.stopNodes(node)
-	node.Replica, node.nextHeight = replica.New(node.config, requireValue(replay.New(genesis))), 1
+	node.Replica, node.nextHeight = replica.New(node.config, require.Value(replay.New(genesis))), 1
 	node.key = node.config.Keys[0].PublicKey()
 	for _, peer := range n.listRunningNodes() {
 		if peer != node {
@@ -109,9 +103,9 @@ func (n *testNetwork) listRunningNodes() []*testNode {
 
 // restartLedger empties the mempool without telling any node.
 func (n *testNetwork) restartLedger() {
-	n.ledger = requireValue(ledgersim.New(n.Ledger, n.Producer, ledgersim.Options{}))
+	n.ledger = require.Value(ledgersim.New(n.Ledger, n.Producer, ledgersim.Options{}))
 	for _, block := range n.blocks[1:] {
-		requireValue(block, n.ledger.ReplayBlock(block.Encoded))
+		require.Value(block, n.ledger.ReplayBlock(block.Encoded))
 	}
 }
 
@@ -152,7 +146,7 @@ func (n *testNetwork) produceBlocks(count int) {
 func (n *testNetwork) produceFork(depth int, mode ledgerapi.ForkMode) {
 	n.nowMs += blockIntervalMs
 	fork, branch, err := n.ledger.Fork(depth, mode, n.nowMs)
-	n.blocks = append(n.blocks[:requireValue(fork, err).FirstHeight], branch...)
+	n.blocks = append(n.blocks[:require.Value(fork, err).FirstHeight], branch...)
 	for _, node := range n.nodes {
 		node.nextHeight = min(node.nextHeight, fork.FirstHeight)
 	}
@@ -168,7 +162,7 @@ func (n *testNetwork) deliverBlocks() {
 			node.AdvanceTime(n.nowMs)
 			node.ObserveLedgerHeight(headHeight)
 			if node.nextHeight+node.lagBlocks <= headHeight {
-				_, err := node.ApplyBlock(requireValue(node.Chain().Verifier().VerifyBlock(n.blocks[node.nextHeight].Encoded)))
+				_, err := node.ApplyBlock(require.Value(node.Chain().Verifier().VerifyBlock(n.blocks[node.nextHeight].Encoded)))
 				if err != nil && !errors.Is(err, replica.ErrHalted) {
 					n.t.Fatal(err)
 				}
@@ -185,7 +179,7 @@ func (n *testNetwork) dispatchOutput(node *testNode) bool {
 	output := faulty.FilterOutput(node.mode, node.Replica, node.TakeOutput())
 	for _, message := range output.Messages {
 		recipient := n.nodes[slices.IndexFunc(n.nodes, func(peer *testNode) bool { return peer.key == message.To })]
-		requireValue(message, recipient.HandleMessage(node.key, message.Payload))
+		require.Value(message, recipient.HandleMessage(node.key, message.Payload))
 	}
 	for _, submission := range output.Submissions {
 		var results []ledger.SubmitResult
@@ -201,7 +195,7 @@ func (n *testNetwork) dispatchOutput(node *testNode) bool {
 		node.HandleAccount(address, new(n.ledger.GetAccount(address)))
 	}
 	if output.ReplayRequired {
-		node.ReplaceChain(requireValue(replay.New(node.config.Genesis)))
+		node.ReplaceChain(require.Value(replay.New(node.config.Genesis)))
 		node.nextHeight = 1
 		node.replayCount++
 	}
@@ -210,7 +204,7 @@ func (n *testNetwork) dispatchOutput(node *testNode) bool {
 
 // listTransactions returns the transactions of sender in the block at height.
 func (n *testNetwork) listTransactions(height uint64, sender ledger.Address) []ledger.IncludedTransaction {
-	return slices.DeleteFunc(requireValue(ledger.DecodeBlock(n.blocks[height].Encoded)).Transactions,
+	return slices.DeleteFunc(require.Value(ledger.DecodeBlock(n.blocks[height].Encoded)).Transactions,
 		func(included ledger.IncludedTransaction) bool { return included.Sender != sender })
 }
 

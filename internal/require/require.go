@@ -31,3 +31,11 @@ func Value[T any](value T, err error) T {
 	}
 	return value
 }
+
+// NoError stops the test if err is not nil.
+func NoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}

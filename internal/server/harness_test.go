@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
-	"github.com/google/go-cmp/cmp"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/event"
@@ -223,13 +222,6 @@ func (n *testNode) waitForCompleteHistory() {
 		status := getJSON[api.Status](n, "/v1/status")
 		return status.History.Complete && status.HistoryHeight == status.Height
 	})
-}
-
-func expectEqual[T any](t testing.TB, actual, expected T) {
-	t.Helper()
-	if difference := cmp.Diff(expected, actual); difference != "" {
-		t.Fatalf("-expected +actual:\n%s", difference)
-	}
 }
 
 func withShortWaitTimeout(options *Options) { options.waitTimeout = 20 * time.Millisecond }

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/require"
 	"github.com/kaldera-market/kaldera/internal/wait/waittest"
 )
 
@@ -58,7 +59,7 @@ func (n *testNode) countAdmitted(path, forwardedFor string) (count int) {
 		response := n.sendRequest(http.MethodGet, path, "", "X-Forwarded-For", forwardedFor)
 		if response.statusCode == http.StatusTooManyRequests {
 			n.expectRefusal(response, http.StatusTooManyRequests, api.CodeRateLimited, "retry after")
-			expectEqual(n.t, response.header.Get("Retry-After"), "1")
+			require.Equal(n.t, "1", response.header.Get("Retry-After"))
 			break
 		}
 	}
@@ -76,12 +77,12 @@ func TestRateLimitAppliesToEachClientOfTrustedProxy(t *testing.T) {
 			t.Errorf("%d requests for %s were admitted, expected the burst of %d", count, path, costMax)
 		}
 	}
-	expectEqual(t, n.countAdmitted("/healthz", "192.0.2.1"), 2*costMax)
+	require.Equal(t, 2*costMax, n.countAdmitted("/healthz", "192.0.2.1"))
 }
 
 func TestForwardedHeaderOfUntrustedPeerIsIgnored(t *testing.T) {
 	request := &http.Request{RemoteAddr: "192.0.2.1:5000", Header: http.Header{"X-Forwarded-For": {"127.0.0.1"}}}
-	expectEqual(t, newClientLimits(Options{}).identifyClient(request) == client{key: "192.0.2.1"}, true)
+	require.Equal(t, true, newClientLimits(Options{}).identifyClient(request) == client{key: "192.0.2.1"})
 }
 
 func TestConnectionsBeyondClientLimitAreClosed(t *testing.T) {
@@ -111,10 +112,11 @@ func TestConnectionsBeyondClientLimitAreClosed(t *testing.T) {
 
 func TestPreflightAllowsSubmissionFromAnyOrigin(t *testing.T) {
 	response := startTestNode(t).sendRequest(http.MethodOptions, "/v1/transactions", "", "Origin", "https://example.com")
-	expectEqual(t, response.statusCode, http.StatusNoContent)
-	expectEqual(t,
-		response.header.Get("Access-Control-Allow-Origin")+" "+response.header.Get("Access-Control-Allow-Headers"),
-		"* Content-Type")
+	require.Equal(t, http.StatusNoContent, response.statusCode)
+	require.Equal(t,
+
+		"* Content-Type", response.header.Get("Access-Control-Allow-Origin")+" "+response.header.Get("Access-Control-Allow-Headers"))
+
 }
 
 func FuzzRequest(f *testing.F) {

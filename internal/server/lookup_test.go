@@ -9,6 +9,7 @@ import (
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/history/historytest"
 	"github.com/kaldera-market/kaldera/internal/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -32,17 +33,17 @@ func TestWithdrawalIsTrackedFromQueueToPayment(t *testing.T) {
 	}
 	expectPayout := func() {
 		t.Helper()
-		expectEqual(t, *n.getOutcomes(withdrawal)[0].Payout, expected)
-		expectEqual(t, getJSON[api.PayoutLookup](n, "/v1/payouts/%s", expected.ID).Payout, expected)
-		expectEqual(t, getJSON[api.Page[api.Payout]](n, "/v1/accounts/%s/payouts", buyer).Items[0], expected)
+		require.Equal(t, expected, *n.getOutcomes(withdrawal)[0].Payout)
+		require.Equal(t, expected, getJSON[api.PayoutLookup](n, "/v1/payouts/%s", expected.ID).Payout)
+		require.Equal(t, expected, getJSON[api.Page[api.Payout]](n, "/v1/accounts/%s/payouts", buyer).Items[0])
 		if expected.Status != api.PayoutPaid {
-			expectEqual(t, getJSON[api.Queue](n, "/v1/queue?limit=1000").Next[expected.QueuePosition-1], expected)
+			require.Equal(t, expected, getJSON[api.Queue](n, "/v1/queue?limit=1000").Next[expected.QueuePosition-1])
 		}
 	}
 	expectPayout()
 	queue := getJSON[api.Queue](n, "/v1/queue")
-	expectEqual(t, queue.History.Complete, true)
-	expectEqual(t, []int{queue.SealedCount, queue.WithdrawalCount, queue.DrainBlocks, len(queue.Batches)}, []int{500, 1, 2, 1})
+	require.Equal(t, true, queue.History.Complete)
+	require.Equal(t, []int{500, 1, 2, 1}, []int{queue.SealedCount, queue.WithdrawalCount, queue.DrainBlocks, len(queue.Batches)})
 
 	sealed := n.publishBlock(n.GetOutstandingBatches()...).Sealed[0]
 	expected.Status, expected.QueuePosition, expected.BatchID = api.PayoutSealed, 1, sealed.ID
@@ -58,7 +59,7 @@ func TestWithdrawalIsTrackedFromQueueToPayment(t *testing.T) {
 	expected.Status, expected.QueuePosition = api.PayoutPaid, 0
 	expected.Payment = &api.Inclusion{Height: 4, TimestampMs: paying.Source.TimestampMs, TransactionID: sealed.ID}
 	expectPayout()
-	expectEqual(t, *n.getOutcomes(replaytest.IncludeBatch(sealed))[0].Payout, expected)
+	require.Equal(t, expected, *n.getOutcomes(replaytest.IncludeBatch(sealed))[0].Payout)
 }
 
 func TestRefundedDepositNamesReasonAndRefund(t *testing.T) {
@@ -67,10 +68,11 @@ func TestRefundedDepositNamesReasonAndRefund(t *testing.T) {
 	n.publishBlock(deposit)
 	batch := n.publishBlock(n.GetOutstandingBatches()...).Executed[0]
 	outcome := n.getOutcomes(deposit)[0]
-	expectEqual(t,
-		[]string{outcome.Kind, outcome.Reason.Code, outcome.Deposit.Status, outcome.Payout.Kind, outcome.Payout.Amount},
-		[]string{"deposit", "unreadable_memo", api.DepositRefunded, "deposit_refund", "2.500"})
-	expectEqual(t, outcome.Deposit.RefundID, outcome.Payout.ID)
+	require.Equal(t,
+
+		[]string{"deposit", "unreadable_memo", api.DepositRefunded, "deposit_refund", "2.500"}, []string{outcome.Kind, outcome.Reason.Code, outcome.Deposit.Status, outcome.Payout.Kind, outcome.Payout.Amount})
+
+	require.Equal(t, outcome.Payout.ID, outcome.Deposit.RefundID)
 	if !strings.Contains(outcome.Summary, outcome.Reason.Explanation) || !strings.Contains(outcome.Summary, batch.ID.String()) {
 		t.Errorf("summary %q lacks the reason or the paying transaction", outcome.Summary)
 	}
@@ -81,8 +83,7 @@ func TestEvictedOrderNamesItsRefund(t *testing.T) {
 	placement := n.NewOperations(buyer, newOrder(7, protocol.Buy, 4_000, 1_000_000))
 	n.publishBlock(n.NewDeposit(buyer, replaytest.Coin, 4_000_000, ""), placement)
 	limit := getJSON[api.Limit](n, "/v1/limit")
-	expectEqual(t, []string{limit.Limit, limit.HeldValue, limit.AccountLimit, limit.Assets[0].Held},
-		[]string{"10000.000", "1000.000", "2500.000", "4000.000"})
+	require.Equal(t, []string{"10000.000", "1000.000", "2500.000", "4000.000"}, []string{limit.Limit, limit.HeldValue, limit.AccountLimit, limit.Assets[0].Held})
 
 	var feeds []ledger.IncludedTransaction
 	for operator := range historytest.OperatorCount {
@@ -91,12 +92,13 @@ func TestEvictedOrderNamesItsRefund(t *testing.T) {
 	}
 	n.publishBlock(feeds...)
 	lookup := getJSON[api.OrderLookup](n, "/v1/accounts/%s/orders/7", buyer)
-	expectEqual(t,
-		[]string{lookup.Order.Status, lookup.Order.Reason.Code, lookup.Refund.Kind, lookup.Refund.Status, lookup.Refund.Amount},
-		[]string{api.OrderCancelled, "evicted", "limit_refund", api.PayoutSealed, "4000.000"})
-	expectEqual(t, n.getOutcomes(placement)[0].Payout, lookup.Refund)
+	require.Equal(t,
+
+		[]string{api.OrderCancelled, "evicted", "limit_refund", api.PayoutSealed, "4000.000"}, []string{lookup.Order.Status, lookup.Order.Reason.Code, lookup.Refund.Kind, lookup.Refund.Status, lookup.Refund.Amount})
+
+	require.Equal(t, lookup.Refund, n.getOutcomes(placement)[0].Payout)
 	samples := getJSON[api.Page[api.LimitSample]](n, "/v1/limit/history").Items
-	expectEqual(t, []string{samples[0].HeldValue, samples[1].HeldValue}, []string{"0.000", "1000.000"})
+	require.Equal(t, []string{"0.000", "1000.000"}, []string{samples[0].HeldValue, samples[1].HeldValue})
 }
 
 func TestReusedOrderIDResolvesToEachTransactionsOwnOrder(t *testing.T) {
@@ -104,16 +106,16 @@ func TestReusedOrderIDResolvesToEachTransactionsOwnOrder(t *testing.T) {
 	first := n.NewOperations(seller, newOrder(1, protocol.Sell, 5_000, 1_000))
 	second := n.NewOperations(seller, protocol.ReplaceOrder{ID: 1, Order: newOrder(1, protocol.Sell, 6_000, 1_000)})
 	n.publishBlock(first, second, n.NewOperations(seller, newOrder(1, protocol.Sell, 7_000, 1_000)))
-	expectEqual(t, n.getOutcomes(first)[0].Order.Reason.Code, "replaced")
-	expectEqual(t, n.getOutcomes(second)[0].Order.Status, api.OrderOpen)
+	require.Equal(t, "replaced", n.getOutcomes(first)[0].Order.Reason.Code)
+	require.Equal(t, api.OrderOpen, n.getOutcomes(second)[0].Order.Status)
 
 	n.publishBlock(n.NewDeposit(buyer, replaytest.Coin, 6_000, ""),
 		n.NewOperations(buyer, newOrder(1, protocol.Buy, 6_000, 1_000)))
 	lateReplacement := n.NewOperations(seller, protocol.ReplaceOrder{ID: 1, Order: newOrder(1, protocol.Sell, 8_000, 1_000)})
 	n.publishBlock(lateReplacement)
-	expectEqual(t, n.getOutcomes(lateReplacement)[0].Reason.Code, "unknown_order")
-	expectEqual(t, n.getOutcomes(second)[0].Order.Status, api.OrderFilled)
-	expectEqual(t, getJSON[api.OrderLookup](n, "/v1/accounts/%s/orders/1", seller).Order.Status, api.OrderFilled)
+	require.Equal(t, "unknown_order", n.getOutcomes(lateReplacement)[0].Reason.Code)
+	require.Equal(t, api.OrderFilled, n.getOutcomes(second)[0].Order.Status)
+	require.Equal(t, api.OrderFilled, getJSON[api.OrderLookup](n, "/v1/accounts/%s/orders/1", seller).Order.Status)
 }
 
 func TestCancellationNamesItsOrder(t *testing.T) {
@@ -131,10 +133,11 @@ func TestCancellationNamesItsOrder(t *testing.T) {
 		newOrder(3, protocol.Sell, 5_200, 1_000),
 	), cancellations)
 	outcomes := n.getOutcomes(cancellations)
-	expectEqual(t, []string{outcomes[0].Summary, outcomes[1].Summary}, []string{
+	require.Equal(t, []string{
 		"Order 2 (sell 1.000 KAL/COIN at 5.100) was cancelled in block 1 (not yet final), with 0.000 filled. The owner cancelled the order.",
 		"All open orders in KAL/COIN were cancelled.",
-	})
+	}, []string{outcomes[0].Summary, outcomes[1].Summary})
+
 }
 
 func TestEveryOperationOfTransactionHasOutcome(t *testing.T) {
@@ -153,13 +156,14 @@ func TestEveryOperationOfTransactionHasOutcome(t *testing.T) {
 		}
 		actual = append(actual, outcome.Kind+" "+outcome.Status)
 	}
-	expectEqual(t, actual, []string{
+	require.Equal(t, []string{
 		"place_order rejected insufficient_balance", "place_order rejected unknown_market", "transfer_token applied",
 		"unbond rejected not_operator", "malformed rejected malformed_operation", "vote applied", "claim_fees rejected no_fees",
-	})
-	expectEqual(t, getJSON[api.Page[api.TokenTransfer]](n, "/v1/accounts/%s/transfers", seller).Items,
-		[]api.TokenTransfer{*outcomes[2].TokenTransfer})
-	expectEqual(t, getJSON[api.OrderLookup](n, "/v1/accounts/%s/orders/9", buyer).Order.Status, api.OrderRejected)
+	}, actual)
+
+	require.Equal(t, []api.TokenTransfer{*outcomes[2].TokenTransfer}, getJSON[api.Page[api.TokenTransfer]](n, "/v1/accounts/%s/transfers", seller).Items)
+
+	require.Equal(t, api.OrderRejected, getJSON[api.OrderLookup](n, "/v1/accounts/%s/orders/9", buyer).Order.Status)
 }
 
 func TestLedgerExplainsTransactionThatHistoryLacks(t *testing.T) {
@@ -169,13 +173,13 @@ func TestLedgerExplainsTransactionThatHistoryLacks(t *testing.T) {
 	n.expectError("/v1/transactions/"+id.String(), http.StatusNotFound, api.CodeNotFound, "does not exist as of block 0")
 	for _, status := range []ledgerapi.TransactionStatus{{State: ledgerapi.StatePending}, {State: ledgerapi.StateIncluded, Height: 1}} {
 		n.ledger.statuses.Store(id, status)
-		expectEqual(t, getJSON[api.TransactionLookup](n, "/v1/transactions/%s", id).Status, api.TransactionPending)
+		require.Equal(t, api.TransactionPending, getJSON[api.TransactionLookup](n, "/v1/transactions/%s", id).Status)
 	}
 	n.publishBlock(wallet)
 	n.publishBlock()
 	n.publishBlock()
-	expectEqual(t, getJSON[api.TransactionLookup](n, "/v1/transactions/%s", id).Summary,
-		"The transaction is in block 1 (final) and had no effect on the exchange.")
+	require.Equal(t, "The transaction is in block 1 (final) and had no effect on the exchange.", getJSON[api.TransactionLookup](n, "/v1/transactions/%s", id).Summary)
+
 }
 
 func TestAbsenceIsNotClaimedDuringBackfill(t *testing.T) {
@@ -190,14 +194,14 @@ func TestAbsenceIsNotClaimedDuringBackfill(t *testing.T) {
 	n.publishBlock()
 
 	page := getJSON[api.Page[api.Deposit]](n, "/v1/accounts/%s/deposits", buyer)
-	expectEqual(t, *page.History, api.Coverage{Missing: []api.HeightRange{{From: 1, To: 300}}, RetainedFrom: 1})
+	require.Equal(t, api.Coverage{Missing: []api.HeightRange{{From: 1, To: 300}}, RetainedFrom: 1}, *page.History)
 	n.expectError("/v1/transactions/"+computeID(deposit).String(), http.StatusServiceUnavailable,
 		api.CodeHistoryUnavailable, "backfilling")
 	n.expectError("/v1/blocks/1", http.StatusServiceUnavailable, api.CodeHistoryUnavailable, "backfill block 1")
-	expectEqual(t, getJSON[api.Block](n, "/v1/blocks/300").Checkpoint, n.Events[299].Checkpoint)
-	expectEqual(t, getJSON[api.PayoutLookup](n, "/v1/payouts/%s", unpaid.ID).Payout.Status, api.PayoutSealed)
+	require.Equal(t, n.Events[299].Checkpoint, getJSON[api.Block](n, "/v1/blocks/300").Checkpoint)
+	require.Equal(t, api.PayoutSealed, getJSON[api.PayoutLookup](n, "/v1/payouts/%s", unpaid.ID).Payout.Status)
 
 	n.backfillMutex.Unlock()
 	n.waitForCompleteHistory()
-	expectEqual(t, n.getOutcomes(deposit)[0].Deposit.Amount, "5.000")
+	require.Equal(t, "5.000", n.getOutcomes(deposit)[0].Deposit.Amount)
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -35,13 +36,13 @@ func TestEveryBlockIsServedAfterRestart(t *testing.T) {
 	}
 	n.waitForCompleteHistory()
 
-	expectEqual(t, getJSON[api.Block](n, "/v1/blocks/0").Checkpoint, start)
+	require.Equal(t, start, getJSON[api.Block](n, "/v1/blocks/0").Checkpoint)
 	attestations := getAllPages[protocol.Attestation](n, "/v1/attestations?")
-	expectEqual(t, len(attestations), 298)
+	require.Equal(t, 298, len(attestations))
 	for index, expected := range n.Events {
 		block := getJSON[api.Block](n, "/v1/blocks/%d", expected.Height)
-		expectEqual(t, block.Checkpoint, expected.Checkpoint)
-		expectEqual(t, block.Final, expected.Height <= 298)
+		require.Equal(t, expected.Checkpoint, block.Checkpoint)
+		require.Equal(t, expected.Height <= 298, block.Final)
 		if block.Final &&
 			(attestations[index].Checkpoint != expected.Checkpoint || !attestations[index].Verify(replaytest.ChainID)) {
 			t.Fatalf("attestation %+v is not a signature of %+v", attestations[index], expected.Checkpoint)
@@ -54,10 +55,10 @@ func TestSyncingNodeServesNoState(t *testing.T) {
 	n := startTestNode(t)
 	n.publishTrade()
 	n.status.Store(&NodeStatus{State: api.StateSyncing, LedgerHeight: 90})
-	expectEqual(t, getJSON[api.Status](n, "/v1/status").State, api.StateSyncing)
-	expectEqual(t, getJSON[api.Network](n, "/v1/network").CustodyAddress, n.Genesis.Custody.Address)
-	expectEqual(t, getJSON[api.Health](n, "/healthz").Height, 2)
-	expectEqual(t, n.sendRequest(http.MethodGet, "/readyz", "").statusCode, http.StatusServiceUnavailable)
+	require.Equal(t, api.StateSyncing, getJSON[api.Status](n, "/v1/status").State)
+	require.Equal(t, n.Genesis.Custody.Address, getJSON[api.Network](n, "/v1/network").CustodyAddress)
+	require.Equal(t, 2, getJSON[api.Health](n, "/healthz").Height)
+	require.Equal(t, http.StatusServiceUnavailable, n.sendRequest(http.MethodGet, "/readyz", "").statusCode)
 
 	fillParameters := strings.NewReplacer("{address}", buyer.String(), "{market}", "KAL-COIN", "{height}", "1",
 		"orders/{id}", "orders/1", "payouts/{id}", "payouts/"+protocol.PayoutID{}.String(), "{id}", ledger.Hash{}.String())
@@ -74,16 +75,16 @@ func TestHaltedNodeServesEvidenceAndFrozenState(t *testing.T) {
 	n.publishTrade()
 	halt := &api.Halt{Cause: "theft", Height: 2, TransactionID: ledger.Hash{1}, Signers: []ledger.Address{seller}}
 	n.status.Store(&NodeStatus{State: api.StateHalted, Halt: halt})
-	expectEqual(t, getJSON[api.Status](n, "/v1/status").Halt, halt)
-	expectEqual(t, getJSON[api.Balances](n, "/v1/accounts/%s/balances", buyer).Balances[0].Total, "83.600")
-	expectEqual(t, n.sendRequest(http.MethodGet, "/healthz", "").statusCode, http.StatusServiceUnavailable)
+	require.Equal(t, halt, getJSON[api.Status](n, "/v1/status").Halt)
+	require.Equal(t, "83.600", getJSON[api.Balances](n, "/v1/accounts/%s/balances", buyer).Balances[0].Total)
+	require.Equal(t, http.StatusServiceUnavailable, n.sendRequest(http.MethodGet, "/healthz", "").statusCode)
 }
 
 func TestMinHeightWaitsForBlock(t *testing.T) {
 	n := startTestNode(t)
 	var producer sync.WaitGroup
 	producer.Go(func() { n.publishRandomBlocks(rand.New(rand.NewPCG(3, 0)), 50) })
-	expectEqual(t, getJSON[api.Balances](n, "/v1/accounts/%s/balances?min_height=50", buyer).Height, 50)
+	require.Equal(t, 50, getJSON[api.Balances](n, "/v1/accounts/%s/balances?min_height=50", buyer).Height)
 	producer.Wait()
 }
 
@@ -111,19 +112,19 @@ func TestSignersCombineLedgerAndPeerStatus(t *testing.T) {
 		},
 	)
 	signers := getJSON[api.Signers](n, "/v1/signers")
-	expectEqual(t, signers.Active,
-		api.SignerSet{SignerCount: 4, TotalWeight: "20000.000", Threshold: "14000.001", Collateral: "10000.000"})
-	expectEqual(t, len(signers.Operators), 5)
+	require.Equal(t, api.SignerSet{SignerCount: 4, TotalWeight: "20000.000", Threshold: "14000.001", Collateral: "10000.000"}, signers.Active)
+
+	require.Equal(t, 5, len(signers.Operators))
 	getOperator := func(address ledger.Address) api.Operator {
 		return getJSON[api.OperatorLookup](n, "/v1/operators/%s", address).Operator
 	}
 	for index, expected := range []string{api.HashAgrees, api.HashAgrees, api.HashDiffers, api.HashUnknown} {
-		expectEqual(t, getOperator(replaytest.SigningKey(index).Address()).HashAgreement, expected)
+		require.Equal(t, expected, getOperator(replaytest.SigningKey(index).Address()).HashAgreement)
 	}
-	expectEqual(t, getOperator(replaytest.OwnerKey(1).Address()).Votes,
-		[]api.ParameterChange{{Parameter: "taker_fee_basis_points", Value: 25, ActivationHeight: 500}})
-	expectEqual(t, getOperator(buyer).Standing.Code, "no_signing_key")
-	expectEqual(t, getJSON[api.Status](n, "/v1/status").PeerCount, 1)
+	require.Equal(t, []api.ParameterChange{{Parameter: "taker_fee_basis_points", Value: 25, ActivationHeight: 500}}, getOperator(replaytest.OwnerKey(1).Address()).Votes)
+
+	require.Equal(t, "no_signing_key", getOperator(buyer).Standing.Code)
+	require.Equal(t, 1, getJSON[api.Status](n, "/v1/status").PeerCount)
 	n.expectError("/v1/operators/"+seller.String(), http.StatusNotFound, api.CodeNotFound, "no operator")
 }
 
@@ -135,8 +136,8 @@ func TestGenesisMatchesPublishedHash(t *testing.T) {
 			t.Fatal(err)
 		}
 	})
-	expectEqual(t, new(getJSON[protocol.Genesis](n, "/v1/genesis")).ComputeHash(),
-		getJSON[api.Network](n, "/v1/network").GenesisHash)
+	require.Equal(t, getJSON[api.Network](n, "/v1/network").GenesisHash, new(getJSON[protocol.Genesis](n, "/v1/genesis")).ComputeHash())
+
 }
 
 func (n *testNode) expectBodyToContain(path, expected string) http.Header {
@@ -155,9 +156,9 @@ func TestPageIsServedWithPolicy(t *testing.T) {
 			"assets/page-1.js": {Data: []byte("start()")},
 		}
 	})
-	expectEqual(t, n.expectBodyToContain("/", "<title>").Get("Content-Security-Policy"), contentSecurityPolicy)
-	expectEqual(t, n.expectBodyToContain("/assets/page-1.js", "start()").Get("Cache-Control"),
-		"public, max-age=31536000, immutable")
+	require.Equal(t, contentSecurityPolicy, n.expectBodyToContain("/", "<title>").Get("Content-Security-Policy"))
+	require.Equal(t, "public, max-age=31536000, immutable", n.expectBodyToContain("/assets/page-1.js", "start()").Get("Cache-Control"))
+
 	n.expectError("/assets", http.StatusNotFound, api.CodeNotFound, "/openapi.json")
 }
 
@@ -170,7 +171,7 @@ func TestDocumentAndMetricsAreServed(t *testing.T) {
 	n := startTestNode(t, func(options *Options) {
 		options.Registerer, options.Metrics = registry, promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
 	})
-	expectEqual(t, n.expectBodyToContain("/openapi.json", `"/v1/blocks/{height}"`).Get("Access-Control-Allow-Origin"), "*")
+	require.Equal(t, "*", n.expectBodyToContain("/openapi.json", `"/v1/blocks/{height}"`).Get("Access-Control-Allow-Origin"))
 	getJSON[api.Status](n, "/v1/status")
 	n.expectBodyToContain("/metrics", `kaldera_api_requests_total{operation="get-status"} 1`)
 }

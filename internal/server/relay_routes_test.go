@@ -17,6 +17,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
 	"github.com/kaldera-market/kaldera/internal/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -47,10 +48,10 @@ func TestNodeURLIsEnoughToFundSubmitAndTrack(t *testing.T) {
 			}
 		}
 	}
-	expectEqual(t, getJSON[api.Network](n, "/v1/network").HasFaucet, true)
+	require.Equal(t, true, getJSON[api.Network](n, "/v1/network").HasFaucet)
 	funding := decodeResponse[ledger.SubmitResult](n, n.postJSON("/v1/ledger/faucet", api.FaucetRequest{Address: buyer}),
 		http.StatusOK)
-	expectEqual(t, funding.Code, ledger.SubmitAccepted)
+	require.Equal(t, ledger.SubmitAccepted, funding.Code)
 	stepLedger(1)
 
 	transaction := ledger.Transaction{
@@ -62,19 +63,19 @@ func TestNodeURLIsEnoughToFundSubmitAndTrack(t *testing.T) {
 	otherChain := ledger.SignTransaction("other", transaction)
 	request := api.SubmitRequest{Transactions: [][]byte{valid.Encode(), otherChain.Encode()}}
 	results := decodeResponse[api.SubmitResponse](n, n.postJSON("/v1/transactions", request), http.StatusOK).Results
-	expectEqual(t, []ledger.SubmitCode{results[0].Code, results[1].Code},
-		[]ledger.SubmitCode{ledger.SubmitAccepted, ledger.SubmitWrongChain})
-	expectEqual(t, getJSON[api.LedgerAccount](n, "/v1/ledger/accounts/%s", buyer), api.LedgerAccount{
+	require.Equal(t, []ledger.SubmitCode{ledger.SubmitAccepted, ledger.SubmitWrongChain}, []ledger.SubmitCode{results[0].Code, results[1].Code})
+
+	require.Equal(t, api.LedgerAccount{
 		Address: buyer, Height: 1, Exists: true, Balances: map[string]string{"COIN": "1000.000", "USD": "1000.000"},
 		PendingSequences: [ledger.LaneCount]uint64{protocol.LaneData: 1},
-	})
+	}, getJSON[api.LedgerAccount](n, "/v1/ledger/accounts/%s", buyer))
 
 	id := valid.ComputeID()
-	expectEqual(t, getJSON[api.LedgerTransaction](n, "/v1/ledger/transactions/%s", id),
-		api.LedgerTransaction{ID: id, Status: api.TransactionPending, Height: 1})
+	require.Equal(t, api.LedgerTransaction{ID: id, Status: api.TransactionPending, Height: 1}, getJSON[api.LedgerTransaction](n, "/v1/ledger/transactions/%s", id))
+
 	stepLedger(3)
-	expectEqual(t, getJSON[api.LedgerTransaction](n, "/v1/ledger/transactions/%s", id),
-		api.LedgerTransaction{ID: id, Status: api.TransactionIncluded, IncludedHeight: 2, Final: true, Height: 4})
+	require.Equal(t, api.LedgerTransaction{ID: id, Status: api.TransactionIncluded, IncludedHeight: 2, Final: true, Height: 4}, getJSON[api.LedgerTransaction](n, "/v1/ledger/transactions/%s", id))
+
 }
 
 func TestLedgerWithoutFaucetSaysSo(t *testing.T) {
@@ -93,8 +94,8 @@ func TestLedgerFailureDoesNotRevealItsAddress(t *testing.T) {
 	n := startTestNode(t, func(options *Options) { options.Ledger = client })
 	response := n.sendRequest(http.MethodGet, "/v1/ledger/accounts/"+buyer.String(), "")
 	n.expectRefusal(response, http.StatusBadGateway, api.CodeLedgerUnavailable, "use another node")
-	expectEqual(t, strings.Contains(string(response.body), "127.0.0.1"), false)
-	expectEqual(t, getJSON[api.Network](n, "/v1/network").ChainID, replaytest.ChainID)
+	require.Equal(t, false, strings.Contains(string(response.body), "127.0.0.1"))
+	require.Equal(t, replaytest.ChainID, getJSON[api.Network](n, "/v1/network").ChainID)
 }
 
 // rateLimitedLedger refuses every account query, as a ledger does once the node's address exceeds its rate.
@@ -119,9 +120,9 @@ func TestRelayLeavesTheLedgersRateLimitToTheNode(t *testing.T) {
 		}
 		for range 30 {
 			_, err := server.getLedgerAccount(t.Context(), new(AddressInput))
-			expectEqual(t, hasCode(err, api.CodeOverloaded), true)
+			require.Equal(t, true, hasCode(err, api.CodeOverloaded))
 			time.Sleep(relayPause / 10)
 		}
 	})
-	expectEqual(t, limited.callCount.Load(), 3)
+	require.Equal(t, 3, limited.callCount.Load())
 }

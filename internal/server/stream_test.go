@@ -14,6 +14,7 @@ import (
 	"github.com/coder/websocket/wsjson"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/require"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
@@ -117,7 +118,7 @@ func TestStreamsStayExactAcrossForksAndNodes(t *testing.T) {
 		node.waitForCompleteHistory()
 		model.readQueuedMessages(stream)
 		book = getJSON[api.Book](node, "/v1/markets/KAL-COIN/book?depth=%d", api.StreamBookDepth)
-		expectEqual(t, model.levels, applyLevels(make(map[string]string), book.Levels))
+		require.Equal(t, applyLevels(make(map[string]string), book.Levels), model.levels)
 		_ = stream.connection.CloseNow()
 	}
 	if model.rollbackCount == 0 || len(book.Asks) < api.StreamBookDepth {
@@ -154,7 +155,7 @@ func TestStreamsStayExactAcrossForksAndNodes(t *testing.T) {
 			}
 		}
 	}
-	expectEqual(t, streamed, expected)
+	require.Equal(t, expected, streamed)
 }
 
 func TestInvalidStreamRequestKeepsConnection(t *testing.T) {

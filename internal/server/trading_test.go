@@ -7,6 +7,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/require"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -32,14 +33,15 @@ func TestMarketRoutesDescribeTrade(t *testing.T) {
 	n := startTestNode(t)
 	trade := n.publishTrade()
 	for _, symbol := range []string{"KAL-COIN", "kal_coin", "KAL%2FCOIN"} {
-		expectEqual(t, getJSON[api.Book](n, "/v1/markets/%s/book", symbol), api.Book{
+		require.Equal(t, api.Book{
 			AsOf: api.AsOf{Height: 2, BlockHash: n.Events[1].BlockHash}, Market: "KAL/COIN",
 			Levels: api.Levels{Bids: []api.Level{{"3.900", "1.000"}}, Asks: []api.Level{{"4.100", "6.000"}}},
-		})
+		}, getJSON[api.Book](n, "/v1/markets/%s/book", symbol))
+
 	}
-	expectEqual(t, getJSON[api.Page[api.Trade]](n, "/v1/markets/KAL-COIN/trades").Items, []api.Trade{trade})
-	expectEqual(t, getJSON[api.Page[api.Trade]](n, "/v1/markets/ORE-USD/trades").Items, []api.Trade{})
-	expectEqual(t, getJSON[api.Page[api.Candle]](n, "/v1/markets/KAL-COIN/candles?interval=1h").Items, []api.Candle{
+	require.Equal(t, []api.Trade{trade}, getJSON[api.Page[api.Trade]](n, "/v1/markets/KAL-COIN/trades").Items)
+	require.Equal(t, []api.Trade{}, getJSON[api.Page[api.Trade]](n, "/v1/markets/ORE-USD/trades").Items)
+	require.Equal(t, []api.Candle{
 		{
 			OpenTimeMs: 1_800_000_000_000,
 			Open:       "4.100",
@@ -50,8 +52,9 @@ func TestMarketRoutesDescribeTrade(t *testing.T) {
 			CoinVolume: "16.400",
 			TradeCount: 1,
 		},
-	})
-	expectEqual(t, getJSON[api.Page[api.Ticker]](n, "/v1/tickers").Items[:2], []api.Ticker{
+	}, getJSON[api.Page[api.Candle]](n, "/v1/markets/KAL-COIN/candles?interval=1h").Items)
+
+	require.Equal(t, []api.Ticker{
 		{
 			Market:         "KAL/COIN",
 			TimestampMs:    trade.TimestampMs,
@@ -67,66 +70,71 @@ func TestMarketRoutesDescribeTrade(t *testing.T) {
 			ReferencePrice: "4.000",
 		},
 		{Market: "KAL/USD", TimestampMs: trade.TimestampMs, Volume: "0.000", CoinVolume: "0.000", ReferencePrice: "1.000"},
-	})
-	expectEqual(t, getJSON[api.Page[api.Market]](n, "/v1/markets").Items[3], api.Market{
+	}, getJSON[api.Page[api.Ticker]](n, "/v1/tickers").Items[:2])
+
+	require.Equal(t, api.Market{
 		Symbol: "ORE/USD", ID: 3, Token: "ORE", Coin: "USD", TickSize: "0.001", LotSize: "0.001", OrderValueMin: "0.001",
 		ReferencePrice: "0.500", MakerFeeBasisPoints: 10, TakerFeeBasisPoints: 20,
-	})
+	}, getJSON[api.Page[api.Market]](n, "/v1/markets").Items[3])
+
 	n.publishBlock()
 	n.publishBlock()
-	expectEqual(t, getJSON[api.Page[api.Trade]](n, "/v1/markets/KAL-COIN/trades").Items[0].Final, true)
+	require.Equal(t, true, getJSON[api.Page[api.Trade]](n, "/v1/markets/KAL-COIN/trades").Items[0].Final)
 }
 
 func TestForkAtSameHeightReplacesCachedResponses(t *testing.T) {
 	n := startTestNode(t)
 	n.publishTrade()
-	expectEqual(t, getJSON[api.Page[api.Ticker]](n, "/v1/tickers").Items[0].TradeCount, 1)
-	expectEqual(t, getJSON[api.Book](n, "/v1/markets/KAL-COIN/book").Asks, []api.Level{{"4.100", "6.000"}})
+	require.Equal(t, 1, getJSON[api.Page[api.Ticker]](n, "/v1/tickers").Items[0].TradeCount)
+	require.Equal(t, []api.Level{{"4.100", "6.000"}}, getJSON[api.Book](n, "/v1/markets/KAL-COIN/book").Asks)
 	n.Fork(1)
 	n.publishBlock()
-	expectEqual(t, getJSON[api.Page[api.Ticker]](n, "/v1/tickers").Items[0].TradeCount, 0)
-	expectEqual(t, getJSON[api.Book](n, "/v1/markets/KAL-COIN/book").Asks, []api.Level{{"4.100", "10.000"}})
+	require.Equal(t, 0, getJSON[api.Page[api.Ticker]](n, "/v1/tickers").Items[0].TradeCount)
+	require.Equal(t, []api.Level{{"4.100", "10.000"}}, getJSON[api.Book](n, "/v1/markets/KAL-COIN/book").Asks)
 }
 
 func TestAccountRoutesDescribeTrade(t *testing.T) {
 	n := startTestNode(t)
 	trade := n.publishTrade()
-	expectEqual(t, getJSON[api.Balances](n, "/v1/accounts/%s/balances", buyer).Balances[:3], []api.Balance{
+	require.Equal(t, []api.Balance{
 		{Asset: "COIN", Available: "79.700", Held: "3.900", Total: "83.600"},
 		{Asset: "USD", Available: "0.000", Held: "0.000", Total: "0.000"},
 		{Asset: "KAL", Available: "1000003.992", Held: "0.000", Total: "1000003.992"},
-	})
-	expectEqual(t, getJSON[api.Page[api.Order]](n, "/v1/accounts/%s/orders", seller).Items, []api.Order{{
+	}, getJSON[api.Balances](n, "/v1/accounts/%s/balances", buyer).Balances[:3])
+
+	require.Equal(t, []api.Order{{
 		ID: math.MaxUint64, Market: "KAL/COIN", Side: "sell", Type: "limit", TimeInForce: "GTC",
 		Price: "4.100", Quantity: "10.000", Filled: "4.000", Remaining: "6.000", Status: api.OrderOpen,
-	}})
-	expectEqual(t, getJSON[api.Page[api.Order]](n, "/v1/accounts/%s/orders?status=closed", buyer).Items, []api.Order{{
+	}}, getJSON[api.Page[api.Order]](n, "/v1/accounts/%s/orders", seller).Items)
+
+	require.Equal(t, []api.Order{{
 		ID: 2, Market: "KAL/COIN", Side: "buy", Type: "limit", TimeInForce: "GTC",
 		Price: "4.200", Quantity: "4.000", Filled: "4.000", Remaining: "0.000", Status: api.OrderFilled, Closed: &trade.Inclusion,
-	}})
-	expectEqual(t, getJSON[api.Page[api.Fill]](n, "/v1/accounts/%s/fills", buyer).Items,
-		[]api.Fill{{Trade: trade, OrderID: 2, Side: "buy", Role: "taker", Fee: "0.008", FeeAsset: "KAL"}})
+	}}, getJSON[api.Page[api.Order]](n, "/v1/accounts/%s/orders?status=closed", buyer).Items)
+
+	require.Equal(t, []api.Fill{{Trade: trade, OrderID: 2, Side: "buy", Role: "taker", Fee: "0.008", FeeAsset: "KAL"}}, getJSON[api.Page[api.Fill]](n, "/v1/accounts/%s/fills", buyer).Items)
+
 	makerFill := getJSON[api.Page[api.Fill]](n, "/v1/accounts/%s/fills?market=KAL-COIN", seller).Items[0]
-	expectEqual(t, []string{makerFill.Side, makerFill.Role, makerFill.FeeAsset}, []string{"sell", "maker", "COIN"})
-	expectEqual(t, getJSON[api.Page[api.Fill]](n, "/v1/accounts/%s/fills?market=KAL-USD", seller).Items, []api.Fill{})
+	require.Equal(t, []string{"sell", "maker", "COIN"}, []string{makerFill.Side, makerFill.Role, makerFill.FeeAsset})
+	require.Equal(t, []api.Fill{}, getJSON[api.Page[api.Fill]](n, "/v1/accounts/%s/fills?market=KAL-USD", seller).Items)
 }
 
 func TestCoinGeckoRoutesDescribeTrade(t *testing.T) {
 	n := startTestNode(t)
 	trade := n.publishTrade()
 	n.publishBlock()
-	expectEqual(t, getJSON[[]api.CoinGeckoPair](n, "/v1/coingecko/pairs")[0],
-		api.CoinGeckoPair{TickerID: "KAL_COIN", Base: "KAL", Target: "COIN"})
+	require.Equal(t, api.CoinGeckoPair{TickerID: "KAL_COIN", Base: "KAL", Target: "COIN"}, getJSON[[]api.CoinGeckoPair](n, "/v1/coingecko/pairs")[0])
+
 	ticker := getJSON[[]api.CoinGeckoTicker](n, "/v1/coingecko/tickers")[0]
-	expectEqual(t, []string{ticker.LastPrice, ticker.BaseVolume, ticker.TargetVolume, ticker.Bid},
-		[]string{"4.100", "4.000", "16.400", "3.900"})
+	require.Equal(t, []string{"4.100", "4.000", "16.400", "3.900"}, []string{ticker.LastPrice, ticker.BaseVolume, ticker.TargetVolume, ticker.Bid})
+
 	book := getJSON[api.CoinGeckoBook](n, "/v1/coingecko/orderbook?ticker_id=KAL_COIN&depth=0")
-	expectEqual(t, book.Asks, []api.Level{{"4.100", "6.000"}})
-	expectEqual(t, book.TimestampMs, n.Events[2].Source.TimestampMs)
+	require.Equal(t, []api.Level{{"4.100", "6.000"}}, book.Asks)
+	require.Equal(t, n.Events[2].Source.TimestampMs, book.TimestampMs)
 
 	const path = "/v1/coingecko/historical_trades?ticker_id=KAL_COIN&type=%s&start_time=%d&end_time=%d"
 	seconds := trade.TimestampMs / 1000
-	expectEqual(t, getJSON[api.CoinGeckoTrades](n, path, "buy", seconds, seconds).Buy, []api.CoinGeckoTrade{
+	require.Equal(t, []api.CoinGeckoTrade{
 		{
 			TradeID:      trade.ID,
 			Price:        "4.100",
@@ -135,9 +143,10 @@ func TestCoinGeckoRoutesDescribeTrade(t *testing.T) {
 			TimestampMs:  trade.TimestampMs,
 			Type:         "buy",
 		},
-	})
+	}, getJSON[api.CoinGeckoTrades](n, path, "buy", seconds, seconds).Buy)
+
 	for _, arguments := range [][]any{{"sell", 0, 0}, {"buy", seconds + 1, 0}, {"buy", 0, seconds - 1}} {
-		expectEqual(t, getJSON[api.CoinGeckoTrades](n, path, arguments...).Buy, []api.CoinGeckoTrade{})
+		require.Equal(t, []api.CoinGeckoTrade{}, getJSON[api.CoinGeckoTrades](n, path, arguments...).Buy)
 	}
 }
 
@@ -148,7 +157,7 @@ func expectPagesToEqualWholeList[T any](n *testNode, pathFormat string, argument
 		n.t.Fatalf("%s has %d items and cursor %q, expected several on one page",
 			pathFormat, len(whole.Items), whole.NextCursor)
 	}
-	expectEqual(n.t, getAllPages[T](n, pathFormat+"&limit=2", arguments...), whole.Items)
+	require.Equal(n.t, whole.Items, getAllPages[T](n, pathFormat+"&limit=2", arguments...))
 }
 
 func TestCursorsVisitEveryItemOnce(t *testing.T) {

@@ -35,10 +35,9 @@ var plantedBugs = []struct {
 		{"payout/outbox.go", "func (o *Outbox) Rollback(undo *Undo) {", "func (o *Outbox) Rollback(*Undo) {}\nfunc (o *Outbox) _(undo *Undo) {"},
 	}},
 	{"no_rollback_on_nodes", `refused a block`, []edit{
-		{"replica/blocks.go", "\tblock, err := r.chain.Apply(",
-			"\tif header, _ := ledger.DecodeHeader(update.Encoded); " +
-				"header.Height <= r.chain.Head().Height { return nil, nil }\n" +
-				"\tblock, err := r.chain.Apply("},
+		{"replica/blocks.go", "\tblock, err := r.chain.ApplyVerified(",
+			"\tif verified.Source().Height <= r.chain.Head().Height { return nil, nil }\n" +
+				"\tblock, err := r.chain.ApplyVerified("},
 	}},
 	{"no_recovery_round", `liveness: batch`, []edit{{"replica/blocks.go", "r.pool.OpenRecoveryRound(block.BlockHash)", ""}}},
 	{"no_early_shares", `liveness`, []edit{

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/internal/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
@@ -30,13 +31,13 @@ func TestLargeSubmissionKeepsItsOrderAndItsResultsAligned(t *testing.T) {
 	refusals := map[*ledger.SignedTransaction]ledger.SubmitCode{
 		forged: ledger.SubmitUnauthorized, oversized: ledger.SubmitMalformed,
 	}
-	for index, result := range requireValue(f.Client.SubmitTransactions(t.Context(), submitted...)) {
+	for index, result := range require.Value(f.Client.SubmitTransactions(t.Context(), submitted...)) {
 		expected := cmp.Or(refusals[submitted[index]], ledger.SubmitAccepted)
 		if result.Code != expected || result.ID != submitted[index].ComputeID() {
 			t.Fatalf("result %d is %+v, expected code %s", index, result, expected)
 		}
 	}
-	block := requireValue(ledger.DecodeBlock(requireValue(f.Client.GetBlock(t.Context(), f.produceBlocks(1).Height))))
+	block := require.Value(ledger.DecodeBlock(require.Value(f.Client.GetBlock(t.Context(), f.produceBlocks(1).Height))))
 	isSame := func(included ledger.IncludedTransaction, signed *ledger.SignedTransaction) bool {
 		return included.ComputeID(ledgertest.ChainID) == signed.ComputeID()
 	}
@@ -53,10 +54,10 @@ func TestConcurrentDuplicatesAreAdmittedAndTimedOnce(t *testing.T) {
 	batch := ledger.SignTransaction(ledgertest.ChainID, transaction, f.keys[0])
 	var submitters sync.WaitGroup
 	for range 100 {
-		submitters.Go(func() { requireValue(f.Client.SubmitTransactions(t.Context(), batch)) })
+		submitters.Go(func() { require.Value(f.Client.SubmitTransactions(t.Context(), batch)) })
 	}
 	submitters.Wait()
-	stats := requireValue(f.Client.GetStats(t.Context()))
+	stats := require.Value(f.Client.GetStats(t.Context()))
 	if stats.SubmitCounts[ledger.SubmitAccepted] != 1 || stats.SubmitCounts[ledger.SubmitAlreadyPending] != 99 ||
 		stats.PendingCount != 1 || stats.AnchorToAdmissionMs.Count != 1 {
 		t.Errorf("stats are %+v", stats)
@@ -66,7 +67,7 @@ func TestConcurrentDuplicatesAreAdmittedAndTimedOnce(t *testing.T) {
 func TestFaucetPaysByTransferUntilItsRateLimit(t *testing.T) {
 	f := newFixture(t, 2, service.Config{FaucetAmount: 2})
 	for range 5 {
-		if result := requireValue(f.Client.RequestFunds(t.Context(), recipient)); result.Code != ledger.SubmitAccepted {
+		if result := require.Value(f.Client.RequestFunds(t.Context(), recipient)); result.Code != ledger.SubmitAccepted {
 			t.Fatalf("result is %+v", result)
 		}
 	}
@@ -76,7 +77,7 @@ func TestFaucetPaysByTransferUntilItsRateLimit(t *testing.T) {
 	for address, expected := range map[ledger.Address]uint64{
 		recipient: 10_000, f.keys[1].Address(): ledgertest.InitialBalance - 10_000,
 	} {
-		if actual := requireValue(f.Client.GetAccount(t.Context(), address)).Balances[ledgertest.Coin]; actual != expected {
+		if actual := require.Value(f.Client.GetAccount(t.Context(), address)).Balances[ledgertest.Coin]; actual != expected {
 			t.Errorf("balance of %s is %d, expected %d", address, actual, expected)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/internal/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
@@ -91,7 +92,7 @@ func BenchmarkBlock(b *testing.B) {
 					timer.timeStage("produce", func() { generator.produceBlocks(1) })
 					timer.timeStage("deliver", delivered.Wait)
 					timer.timeStage("index",
-						func() { requireValue(generator.Client.GetTransactionStatus(b.Context(), ledger.Hash{})) })
+						func() { require.Value(generator.Client.GetTransactionStatus(b.Context(), ledger.Hash{})) })
 				}
 				timer.reportStages(b)
 			})
@@ -114,11 +115,11 @@ func BenchmarkCustodyBatch(b *testing.B) {
 		batch := ledger.SignTransaction(ledgertest.ChainID, transaction, signers[:71]...)
 		load := generator.signTransactions(30_000)
 		var loading sync.WaitGroup
-		loading.Go(func() { requireValue(generator.Client.SubmitTransactions(b.Context(), load...)) })
+		loading.Go(func() { require.Value(generator.Client.SubmitTransactions(b.Context(), load...)) })
 		time.Sleep(20*time.Millisecond + rand.N(50*time.Millisecond))
 		timer.timeStage("first", func() { generator.submitTransactions(generator.Client, batch) })
 		loading.Wait()
-		timer.timeStage("duplicate", func() { requireValue(generator.Client.SubmitTransactions(b.Context(), batch)) })
+		timer.timeStage("duplicate", func() { require.Value(generator.Client.SubmitTransactions(b.Context(), batch)) })
 	}
 	delete(timer, "cpu")
 	timer.reportStages(b)
@@ -132,7 +133,7 @@ func BenchmarkRecovery(b *testing.B) {
 			generator.submitTransactions(generator.Client, generator.signTransactions(150_000)...)
 			generator.produceBlocks(1)
 		}
-		timer.timeStage("fork", func() { requireValue(generator.Fork(2, ledgerapi.ForkReorder)) })
+		timer.timeStage("fork", func() { require.Value(generator.Fork(2, ledgerapi.ForkReorder)) })
 		timer.timeStage("restart", generator.restartServer)
 	}
 	timer.reportStages(b)

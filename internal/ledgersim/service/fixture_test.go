@@ -8,6 +8,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/internal/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
@@ -35,41 +36,26 @@ func newFixture(t testing.TB, accountCount int, config service.Config) *fixture 
 	options := service.InitOptions{
 		ProducerKey: ledgertest.NewProducerKey(), FaucetKey: keys[1], Attachment: []byte("attached"),
 	}
-	f.expectNoError(service.Init(f.directory, genesis, options))
+	require.NoError(f.t, service.Init(f.directory, genesis, options))
 	f.Server = ledgertest.Open(t, f.directory, config)
 	return f
 }
 
-func (f *fixture) expectNoError(err error) {
-	f.t.Helper()
-	if err != nil {
-		f.t.Fatal(err)
-	}
-}
-
-// requireValue returns the result of a call that must succeed.
-func requireValue[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func (f *fixture) restartServer() {
-	f.expectNoError(f.Close())
+	require.NoError(f.t, f.Close())
 	f.Server = ledgertest.Open(f.t, f.directory, f.config)
 }
 
 func (f *fixture) produceBlocks(count int) (head ledger.BlockRef) {
 	for range count {
-		head = requireValue(f.Step())
+		head = require.Value(f.Step())
 	}
 	return head
 }
 
 func (f *fixture) submitTransactions(client *ledgerhttp.Client, transactions ...*ledger.SignedTransaction) {
 	f.t.Helper()
-	for index, result := range requireValue(client.SubmitTransactions(f.t.Context(), transactions...)) {
+	for index, result := range require.Value(client.SubmitTransactions(f.t.Context(), transactions...)) {
 		if result.Code != ledger.SubmitAccepted {
 			f.t.Fatalf("transaction %d has code %s: %s", index, result.Code, result.Message)
 		}
@@ -88,7 +74,7 @@ func (f *fixture) signPayments(count uint64) (payments []*ledger.SignedTransacti
 func (f *fixture) expectStatus(signed *ledger.SignedTransaction, state ledgerapi.TransactionState, height uint64) {
 	f.t.Helper()
 	expected := ledgerapi.TransactionStatus{ID: signed.ComputeID(), State: state, Height: height}
-	if actual := requireValue(f.Client.GetTransactionStatus(f.t.Context(), expected.ID)); actual != expected {
+	if actual := require.Value(f.Client.GetTransactionStatus(f.t.Context(), expected.ID)); actual != expected {
 		f.t.Fatalf("status is %+v, expected %+v", actual, expected)
 	}
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/internal/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
@@ -27,16 +28,16 @@ type runningMirror struct {
 
 func (f *fixture) startMirror(directory, upstreamURL string) *runningMirror {
 	ctx, cancel := context.WithCancel(f.t.Context())
-	mirror := requireValue(service.OpenMirror(ctx, directory, service.MirrorConfig{UpstreamURL: upstreamURL}))
+	mirror := require.Value(service.OpenMirror(ctx, directory, service.MirrorConfig{UpstreamURL: upstreamURL}))
 	server, runErrors := httptest.NewServer(mirror.Handler()), make(chan error, 1)
 	go func() { runErrors <- mirror.Run(ctx) }()
 	stop := sync.OnceFunc(func() {
 		cancel()
-		f.expectNoError(errors.Join(<-runErrors, mirror.Close()))
+		require.NoError(f.t, errors.Join(<-runErrors, mirror.Close()))
 		server.Close()
 	})
 	f.t.Cleanup(stop)
-	return &runningMirror{f.t, requireValue(ledgerhttp.NewClient(server.URL)), stop}
+	return &runningMirror{f.t, require.Value(ledgerhttp.NewClient(server.URL)), stop}
 }
 
 // waitForBlock returns once the mirror is connected and streams the block at height.
@@ -62,16 +63,16 @@ func TestMirrorFollowsForksAndRelaysRequests(t *testing.T) {
 	mirror.waitForBlock(f.produceBlocks(4).Height)
 	stream := subscribeToBlocks(t, mirror.client, 1)
 	stream.expectBlocks(0, 4, 1, 2, 3, 4)
-	requireValue(f.Fork(2, ledgerapi.ForkReorder))
+	require.Value(f.Fork(2, ledgerapi.ForkReorder))
 	stream.expectBlocks(1, 5, 3, 4, 5)
-	if account := requireValue(mirror.client.GetAccount(t.Context(), recipient)); account.Balances[ledgertest.Coin] != 3 {
+	if account := require.Value(mirror.client.GetAccount(t.Context(), recipient)); account.Balances[ledgertest.Coin] != 3 {
 		t.Errorf("relayed account is %+v, expected a balance of 3", account)
 	}
 	_, err := mirror.client.Step(t.Context())
 	expectStatusCode(t, err, http.StatusNotFound)
 
 	mirror.stop()
-	requireValue(f.Fork(2, ledgerapi.ForkReorder))
+	require.Value(f.Fork(2, ledgerapi.ForkReorder))
 	mirror = f.startMirror(directory, f.URL)
 	mirror.waitForBlock(f.produceBlocks(3).Height)
 	subscribeToBlocks(t, mirror.client, 4).expectBlocks(2, 9, 4, 5, 6, 7, 8, 9)
@@ -90,7 +91,7 @@ func TestMirrorWithoutUpstreamEndsItsStreams(t *testing.T) {
 
 func TestMirrorStoresNoInvalidBlock(t *testing.T) {
 	f := newFixture(t, 2, service.Config{})
-	genesisHash := requireValue(f.Client.GetInfo(t.Context())).Head.Hash
+	genesisHash := require.Value(f.Client.GetInfo(t.Context())).Head.Hash
 	sealBlock := func(height uint64, parent ledger.Hash, key *ledger.PrivateKey) []byte {
 		return (&ledger.Block{Header: ledger.Header{Height: height, Parent: parent}}).Seal(ledgertest.ChainID, key)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/internal/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
@@ -17,12 +18,12 @@ import (
 func TestDetailsDescribeTheGenesis(t *testing.T) {
 	f := newFixture(t, 2, service.Config{})
 	head, custody := f.produceBlocks(1), f.keys[0].Address()
-	details := requireValue(f.Client.GetDetails(t.Context()))
+	details := require.Value(f.Client.GetDetails(t.Context()))
 	if details.Head != head || details.BlockIntervalMs != 3000 || !details.HasFaucet || details.HasAdmin ||
 		!slices.Equal(details.PriorityAccounts, []ledger.Address{custody}) || details.GenesisAuthorities[custody] == nil {
 		t.Errorf("details are %+v", details)
 	}
-	if attachment := requireValue(f.Client.GetAttachment(t.Context())); string(attachment) != "attached" {
+	if attachment := require.Value(f.Client.GetAttachment(t.Context())); string(attachment) != "attached" {
 		t.Errorf("attachment is %q", attachment)
 	}
 }
@@ -35,10 +36,10 @@ func TestTransactionStatusAdvancesAndSurvivesIndexLoss(t *testing.T) {
 	f.expectStatus(payment, ledgerapi.StatePending, 0)
 	f.produceBlocks(2)
 	f.expectStatus(payment, ledgerapi.StateIncluded, 1)
-	requireValue(f.Fork(2, ledgerapi.ForkReorder))
+	require.Value(f.Fork(2, ledgerapi.ForkReorder))
 	f.expectStatus(payment, ledgerapi.StateFinal, 1)
 
-	f.expectNoError(errors.Join(f.Close(), os.RemoveAll(filepath.Join(f.directory, "index"))))
+	require.NoError(f.t, errors.Join(f.Close(), os.RemoveAll(filepath.Join(f.directory, "index"))))
 	f.restartServer()
 	f.expectStatus(payment, ledgerapi.StateFinal, 1)
 }
@@ -52,7 +53,7 @@ func TestForkRemovesOrphanFromEveryQuery(t *testing.T) {
 		ledger.Transaction{Sender: custody, Anchor: f.produceBlocks(1), Operations: operations}, f.keys[0])
 	expectCustodyAt := func(height, spent, threshold uint64) {
 		t.Helper()
-		account := requireValue(f.Client.GetAccountAt(t.Context(), custody, height))
+		account := require.Value(f.Client.GetAccountAt(t.Context(), custody, height))
 		if account.Height != height || account.Balances[ledgertest.Coin] != ledgertest.InitialBalance-spent ||
 			account.Authority.Threshold != threshold {
 			t.Errorf("custody at height %d is %+v, expected %d spent and threshold %d", height, account, spent, threshold)
@@ -64,13 +65,13 @@ func TestForkRemovesOrphanFromEveryQuery(t *testing.T) {
 	expectCustodyAt(1, 0, 1)
 	expectCustodyAt(2, 5, 2)
 
-	requireValue(f.Fork(2, ledgerapi.ForkReorder))
+	require.Value(f.Fork(2, ledgerapi.ForkReorder))
 	f.expectStatus(orphan, ledgerapi.StateUnknown, 0)
 	expectCustodyAt(2, 0, 1)
-	if page := requireValue(f.Client.ListTransfers(t.Context(), recipient, "", 0)); len(page.Transfers) != 0 {
+	if page := require.Value(f.Client.ListTransfers(t.Context(), recipient, "", 0)); len(page.Transfers) != 0 {
 		t.Errorf("the recipient still has transfers %+v", page.Transfers)
 	}
-	if requireValue(f.Client.GetAccount(t.Context(), recipient)).Exists {
+	if require.Value(f.Client.GetAccount(t.Context(), recipient)).Exists {
 		t.Error("the recipient's account still exists")
 	}
 	if _, err := f.Client.GetAccountAt(t.Context(), custody, 4); !errors.Is(err, ledgerhttp.ErrNotFound) {
@@ -89,7 +90,7 @@ func TestTransferPagesListEachTransferOnceNewestFirst(t *testing.T) {
 		var transfers []ledgerapi.Transfer
 		var page ledgerapi.TransferPage
 		for range 3 {
-			page = requireValue(f.Client.ListTransfers(t.Context(), address, page.NextCursor, 4))
+			page = require.Value(f.Client.ListTransfers(t.Context(), address, page.NextCursor, 4))
 			transfers = append(transfers, page.Transfers...)
 		}
 		if len(transfers) != len(payments) || page.NextCursor != "" {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/internal/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
@@ -28,7 +29,7 @@ func TestMain(m *testing.M) {
 		os.Exit(m.Run())
 	}
 	config := service.Config{BlockInterval: time.Millisecond, ForkProbability: 0.3, ForkMode: ledgerapi.ForkDrop}
-	producer := requireValue(service.Open(directory, config))
+	producer := require.Value(service.Open(directory, config))
 	fmt.Println(httptest.NewServer(producer.Handler()).URL)
 	ctx, cancel := context.WithTimeout(context.Background(), hangTimeout)
 	defer cancel()
@@ -38,28 +39,28 @@ func TestMain(m *testing.M) {
 func (f *fixture) startChildProcess() (*exec.Cmd, *ledgerhttp.Client) {
 	child := exec.CommandContext(f.t.Context(), os.Args[0])
 	child.Env, child.Stderr = append(os.Environ(), childDirectoryVariable+"="+f.directory), os.Stderr
-	output := bufio.NewReader(requireValue(child.StdoutPipe()))
-	f.expectNoError(child.Start())
-	return child, requireValue(ledgerhttp.NewClient(strings.TrimSpace(requireValue(output.ReadString('\n')))))
+	output := bufio.NewReader(require.Value(child.StdoutPipe()))
+	require.NoError(f.t, child.Start())
+	return child, require.Value(ledgerhttp.NewClient(strings.TrimSpace(require.Value(output.ReadString('\n')))))
 }
 
 func TestKilledProcessKeepsEveryPublishedBlockAndPaysOnce(t *testing.T) {
 	const roundCount, paymentsPerRound = 5, 20
 	f := newFixture(t, 2, service.Config{})
-	f.expectNoError(f.Close())
+	require.NoError(f.t, f.Close())
 	payments, finalBlocks, publishedHeight := f.signPayments(roundCount*paymentsPerRound), map[uint64][]byte{}, uint64(0)
 	for round := range roundCount {
 		child, client := f.startChildProcess()
-		requireValue(client.SubmitTransactions(t.Context(), payments[:(round+1)*paymentsPerRound]...))
-		killHeight := requireValue(client.GetInfo(t.Context())).Head.Height + 5
+		require.Value(client.SubmitTransactions(t.Context(), payments[:(round+1)*paymentsPerRound]...))
+		killHeight := require.Value(client.GetInfo(t.Context())).Head.Height + 5
 		for update := range subscribeToBlocks(t, client, 0).updates {
-			height := requireValue(ledger.DecodeHeader(update.Encoded)).Height
+			height := require.Value(ledger.DecodeHeader(update.Encoded)).Height
 			publishedHeight = update.HeadHeight
 			if finalBlocks[height] == nil && height <= ledger.ComputeFinalHeight(publishedHeight) {
 				finalBlocks[height] = update.Encoded
 			}
 			if height == killHeight {
-				f.expectNoError(child.Process.Kill())
+				require.NoError(f.t, child.Process.Kill())
 			}
 		}
 		if err := child.Wait(); child.ProcessState.Exited() {
@@ -67,17 +68,17 @@ func TestKilledProcessKeepsEveryPublishedBlockAndPaysOnce(t *testing.T) {
 		}
 	}
 	f.restartServer()
-	if head := requireValue(f.Client.GetInfo(t.Context())).Head; head.Height < publishedHeight {
+	if head := require.Value(f.Client.GetInfo(t.Context())).Head; head.Height < publishedHeight {
 		t.Errorf("head is at %d, but block %d was published", head.Height, publishedHeight)
 	}
 	for height, expected := range finalBlocks {
-		if !bytes.Equal(requireValue(f.Client.GetBlock(t.Context(), height)), expected) {
+		if !bytes.Equal(require.Value(f.Client.GetBlock(t.Context(), height)), expected) {
 			t.Errorf("final block %d changed", height)
 		}
 	}
-	requireValue(f.Client.SubmitTransactions(t.Context(), payments...))
+	require.Value(f.Client.SubmitTransactions(t.Context(), payments...))
 	f.produceBlocks(1)
-	actual := requireValue(f.Client.GetAccount(t.Context(), recipient)).Balances[ledgertest.Coin]
+	actual := require.Value(f.Client.GetAccount(t.Context(), recipient)).Balances[ledgertest.Coin]
 	if actual != uint64(len(payments)) {
 		t.Errorf("the recipient has %d base units, expected %d", actual, len(payments))
 	}
@@ -93,10 +94,10 @@ func TestRestartAfterSnapshotKeepsAnchorsHoldsAndUndoRecords(t *testing.T) {
 	f.produceBlocks(1)
 
 	f.restartServer()
-	if fork := requireValue(f.Fork(2, ledgerapi.ForkReorder)); fork.OrphanedCount != 1 || fork.DroppedCount != 0 {
+	if fork := require.Value(f.Fork(2, ledgerapi.ForkReorder)); fork.OrphanedCount != 1 || fork.DroppedCount != 0 {
 		t.Errorf("fork is %+v, expected one orphan that is included again", fork)
 	}
-	f.expectNoError(f.Client.SetHold(t.Context(), custody, true))
+	require.NoError(f.t, f.Client.SetHold(t.Context(), custody, true))
 
 	f.restartServer()
 	transaction := ledger.Transaction{Sender: custody, Sequence: 2, Anchor: oldAnchor, Operations: ledgertest.NewData("")}
@@ -104,7 +105,7 @@ func TestRestartAfterSnapshotKeepsAnchorsHoldsAndUndoRecords(t *testing.T) {
 	f.submitTransactions(f.Client, anchored)
 	f.produceBlocks(1)
 	f.expectStatus(anchored, ledgerapi.StatePending, 0)
-	forks, holds := requireValue(f.Client.ListForks(t.Context())), requireValue(f.Client.ListHolds(t.Context()))
+	forks, holds := require.Value(f.Client.ListForks(t.Context())), require.Value(f.Client.ListHolds(t.Context()))
 	if len(forks) != 1 || len(holds) != 1 {
 		t.Errorf("forks are %v and holds are %v, expected one of each", forks, holds)
 	}
@@ -122,7 +123,7 @@ func TestDirectoryIsNeverSharedOrOverwritten(t *testing.T) {
 	expectError(err, "kaldera ledger init")
 	_, err = service.Open(f.directory, service.Config{})
 	expectError(err, "is in use")
-	f.expectNoError(f.Close())
+	require.NoError(f.t, f.Close())
 	_, err = service.Open(f.directory, service.Config{ForkProbability: 2})
 	expectError(err, "fork probability is 2")
 	_, err = service.OpenMirror(t.Context(), f.directory, service.MirrorConfig{UpstreamURL: f.URL})

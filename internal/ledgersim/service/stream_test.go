@@ -10,6 +10,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/internal/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
@@ -22,7 +23,7 @@ func (s *subscription) followChain(lastHeight uint64) ledger.Hash {
 	var hashes []ledger.Hash
 	var finalHeight uint64
 	for update := range s.updates {
-		block := requireValue(ledger.DecodeBlock(update.Encoded))
+		block := require.Value(ledger.DecodeBlock(update.Encoded))
 		if len(hashes) > 0 && (block.Height <= finalHeight || block.Parent != hashes[block.Height-1]) {
 			s.t.Fatalf("block %d replaces final block %d or does not follow its parent", block.Height, finalHeight)
 		}
@@ -40,9 +41,9 @@ func TestStreamContinuesFromFirstReplacedHeight(t *testing.T) {
 	f.produceBlocks(6)
 	current, future := subscribeToBlocks(t, f.Client, 2), subscribeToBlocks(t, f.Client, 9)
 	current.expectBlocks(0, 6, 2, 3, 4, 5, 6)
-	requireValue(f.Client.Fork(t.Context(), 2, ledgerapi.ForkReorder))
+	require.Value(f.Client.Fork(t.Context(), 2, ledgerapi.ForkReorder))
 	current.expectBlocks(1, 7, 5, 6, 7)
-	requireValue(f.Client.Step(t.Context()))
+	require.Value(f.Client.Step(t.Context()))
 	current.expectBlocks(1, 8, 8)
 	f.produceBlocks(1)
 	future.expectBlocks(1, 9, 9)
@@ -59,7 +60,7 @@ func TestStalledSubscriberDelaysNoBlockAndLosesNone(t *testing.T) {
 	for sequence := range uint64(48) {
 		f.submitTransactions(f.Client, ledgertest.SignOperations(f.keys[1], 0, sequence, operations))
 		if f.produceBlocks(1); sequence%4 == 3 {
-			requireValue(f.Fork(2, ledgerapi.ForkReorder))
+			require.Value(f.Fork(2, ledgerapi.ForkReorder))
 		}
 	}
 	if head := f.produceBlocks(1); stalled.followChain(head.Height) != head.Hash {
@@ -78,9 +79,9 @@ func TestTimedProductionForksAtRandom(t *testing.T) {
 	mirrored.followChain(100)
 	direct.followChain(100)
 	cancel()
-	f.expectNoError(<-runErrors)
+	require.NoError(f.t, <-runErrors)
 	countsByDepth := map[int]int{}
-	for _, fork := range requireValue(f.Client.ListForks(t.Context())) {
+	for _, fork := range require.Value(f.Client.ListForks(t.Context())) {
 		if fork.TipHeight <= 100 {
 			countsByDepth[fork.Depth]++
 		}
