@@ -32,7 +32,8 @@ func Restore(genesis *protocol.Genesis, encoded []byte) (*State, error) {
 		s.accounts.store(order.Account, asset, balance)
 	}
 	if actual := s.computeHash(); actual != s.checkpoint.StateHash {
-		return nil, fmt.Errorf("snapshot of height %d claims state hash %s, but its content has %s: it is corrupted or of another genesis",
+		return nil, fmt.Errorf("snapshot of height %d claims state hash %s, "+
+			"but its content has %s: it is corrupted or of another genesis",
 			s.checkpoint.Height, s.checkpoint.StateHash, actual)
 	}
 	return s, nil

@@ -176,7 +176,9 @@ func (v *View) FindTransaction(id ledger.Hash) (Transaction, bool) {
 
 // FindLastClosedOrder returns the order of owner with that id that closed last. Traders may reuse ids.
 func (v *View) FindLastClosedOrder(owner ledger.Address, id uint64) (Order, bool) {
-	for position := range v.scanSpan(span{table: tableOrderPositionsByID, subject: encodeOrderSubject(owner, id), upper: Newest}) {
+	for position := range v.scanSpan(span{
+		table: tableOrderPositionsByID, subject: encodeOrderSubject(owner, id), upper: Newest,
+	}) {
 		return v.findOrderAt(owner, position)
 	}
 	return Order{}, false

@@ -42,7 +42,8 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 	})
 	sink.addSigners(registry, &status)
 	sink.addPayouts(stats, registry.Height())
-	addGauge(sink, "kaldera_oldest_batch_age_blocks", batchAgeBlocks, "Blocks since the oldest outstanding batch was sealed.")
+	addGauge(sink, "kaldera_oldest_batch_age_blocks", batchAgeBlocks,
+		"Blocks since the oldest outstanding batch was sealed.")
 	addGauge(sink, "kaldera_limit_collateral", exposure.Collateral, "The limit, in base units of the bond asset.")
 	addGauge(sink, "kaldera_limit_held", exposure.HeldValue, "Coins in open bids, in base units of the bond asset.")
 }
@@ -81,22 +82,27 @@ func (s metricSink) addCounters(n *node) {
 	addCounter(s, "kaldera_batches_submitted_total", replica.BatchesSubmitted, "Batches submitted to the ledger.")
 	addCounter(s, "kaldera_batches_refused_total", replica.BatchesRefused, "Batch submissions that failed.")
 	addCounter(s, "kaldera_signatures_verified_total", replica.SignaturesVerified, "Peers' batch signatures verified.")
-	addCounter(s, "kaldera_signatures_invalid_total", replica.SignaturesInvalid, "Peers' batch signatures that were invalid.")
+	addCounter(s, "kaldera_signatures_invalid_total", replica.SignaturesInvalid,
+		"Peers' batch signatures that were invalid.")
 	addCounter(s, "kaldera_heartbeats_sent_total", replica.HeartbeatsSent, "Heartbeats that the ledger accepted.")
 	addCounter(s, "kaldera_heartbeats_refused_total", replica.HeartbeatsRefused, "Heartbeats that failed.")
 	addCounter(s, "kaldera_peer_messages_sent_total", replica.MessagesSent, "Signature and attestation messages sent.")
-	addCounter(s, "kaldera_peer_messages_received_total", replica.MessagesReceived, "Signature and attestation messages received.")
+	addCounter(s, "kaldera_peer_messages_received_total", replica.MessagesReceived,
+		"Signature and attestation messages received.")
 	addCounter(s, "kaldera_peer_sent_bytes_total", replica.BytesSent, "Payload bytes of the messages sent.")
 	addCounter(s, "kaldera_ledger_stream_failures_total", n.ledger.StreamFailures.Load(),
 		"Block streams that failed, stalled or carried an invalid block.")
-	addCounter(s, "kaldera_price_source_failures_total", n.prices.failureCount.Load(), "Failed reads of the price file or URL.")
+	addCounter(s, "kaldera_price_source_failures_total", n.prices.failureCount.Load(),
+		"Failed reads of the price file or URL.")
 	addCounter(s, "kaldera_snapshots_saved_total", snapshots.Saved.Load(), "Snapshots written.")
-	addCounter(s, "kaldera_snapshot_save_failures_total", snapshots.SaveFailures.Load(), "Snapshots that could not be written.")
+	addCounter(s, "kaldera_snapshot_save_failures_total", snapshots.SaveFailures.Load(),
+		"Snapshots that could not be written.")
 	addCounter(s, "kaldera_snapshots_served_total", snapshots.Served.Load(), "Snapshots sent to peers.")
 	addCounter(s, "kaldera_snapshots_fetched_total", snapshots.Fetched.Load(), "Peers' snapshots downloaded and verified.")
 	addCounter(s, "kaldera_snapshot_fetch_failures_total", snapshots.FetchFailures.Load(),
 		"Peers' snapshots that were incomplete or did not match the attested hash.")
-	addGauge(s, "kaldera_waits_for_finality", convertBool(n.Config.WaitForFinality), "1 if the node signs only final batches.")
+	addGauge(s, "kaldera_waits_for_finality", convertBool(n.Config.WaitForFinality),
+		"1 if the node signs only final batches.")
 }
 
 func (s metricSink) addSigners(registry *signers.Registry, status *server.NodeStatus) {

@@ -86,7 +86,8 @@ func CompareIdentity(genesis *protocol.Genesis, info *ledger.Info) error {
 	}
 	for _, asset := range genesis.Assets {
 		if asset.IsCoin && !slices.Contains(info.Coins, ledger.Coin{Symbol: asset.Symbol, Decimals: asset.Decimals}) {
-			return fmt.Errorf("%w: the ledger has no coin %s with %d decimals", errGenesisMismatch, asset.Symbol, asset.Decimals)
+			return fmt.Errorf("%w: the ledger has no coin %s with %d decimals",
+				errGenesisMismatch, asset.Symbol, asset.Decimals)
 		}
 	}
 	return cmp.Or(
@@ -107,7 +108,8 @@ func compareCustody(genesis *protocol.Genesis, custody *ledger.Account) error {
 	)
 	for index, supply := range genesis.ComputeSupplies() {
 		if asset := genesis.Assets[index]; asset.IsCoin {
-			err = cmp.Or(err, compareValues("custody's balance in base units of "+asset.Symbol, supply, custody.Balances[asset.Symbol]))
+			err = cmp.Or(err, compareValues("custody's balance in base units of "+asset.Symbol,
+				supply, custody.Balances[asset.Symbol]))
 		}
 	}
 	return err

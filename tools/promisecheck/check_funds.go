@@ -92,7 +92,8 @@ func (c *checker) checkBalances(r *result) {
 		}
 		for _, change := range list {
 			totalChanges[key.asset][change.height] += change.amount
-			r.require(sumChanges(list, change.height) >= 0, "%s has negative %s in block %d", key.owner, key.asset, change.height)
+			r.require(sumChanges(list, change.height) >= 0, "%s has negative %s in block %d",
+				key.owner, key.asset, change.height)
 		}
 	}
 	for received, body := range decodeResponses[api.Balances](c.record, "/balances") {
@@ -150,7 +151,8 @@ func (c *checker) checkLimit(r *result) {
 	for height := range c.lastHeight + 1 {
 		for owner, events := range c.accountEvents[height] {
 			for _, order := range events.Orders {
-				if delete(openBids, orderKey{owner, order.ID}); order.Status == api.OrderOpen && order.Side == protocol.Buy.String() {
+				if delete(openBids, orderKey{owner, order.ID}); order.Status == api.OrderOpen &&
+					order.Side == protocol.Buy.String() {
 					openBids[orderKey{owner, order.ID}] = order
 				}
 			}
@@ -167,14 +169,17 @@ func (c *checker) checkLimit(r *result) {
 		for _, asset := range limit.Assets {
 			if price := parseUnits(limit.Prices[limit.BondAsset+"/"+asset.Asset]); asset.IsCoin {
 				heldValue += divideCeil(held[asset.Asset]*c.getScale(limit.BondAsset), max(price, 1))
-				r.require(parseUnits(asset.Held) == held[asset.Asset], "block %d: held %q is %q, but open bids hold %d units",
+				r.require(parseUnits(asset.Held) == held[asset.Asset],
+					"block %d: held %q is %q, but open bids hold %d units",
 					height, asset.Asset, asset.Held, held[asset.Asset])
 			}
 		}
 		r.evidence["blocks"]++
 		r.recordMax("held_percent_max", int(100*heldValue/max(collateral, 1)))
-		r.require(heldValue <= parseUnits(limit.Limit), "block %d: bids hold %d units, above limit %q", height, heldValue, limit.Limit)
-		r.require(parseUnits(limit.Limit) <= collateral, "block %d: limit %q exceeds collateral %d", height, limit.Limit, collateral)
+		r.require(heldValue <= parseUnits(limit.Limit), "block %d: bids hold %d units, above limit %q",
+			height, heldValue, limit.Limit)
+		r.require(parseUnits(limit.Limit) <= collateral, "block %d: limit %q exceeds collateral %d",
+			height, limit.Limit, collateral)
 	}
 }
 
@@ -190,13 +195,15 @@ func (c *checker) checkTrades(r *result) {
 				token, _ := splitMarket(fill.Market)
 				key, price, quantity := orderKey{owner, fill.OrderID}, parseUnits(fill.Price), parseUnits(fill.Quantity)
 				roundingError := parseUnits(fill.Value)*c.getScale(token) - price*quantity
-				r.require(max(roundingError, -roundingError) < c.getScale(token), "trade %d has the wrong value %q", fill.ID, fill.Value)
+				r.require(max(roundingError, -roundingError) < c.getScale(token), "trade %d has the wrong value %q",
+					fill.ID, fill.Value)
 				filled[key] += quantity
 				// A memo order has no entry.
 				if order, found := orders[key]; found {
 					isWithinPrice := order.Type == protocol.MarketOrder || getDirection(fill)*(int64(order.Price)-price) >= 0
 					r.require(isWithinPrice && fill.Side == order.Side.String() && filled[key] <= int64(order.Quantity) &&
-						(order.ExpiryHeight == 0 || fill.Height <= order.ExpiryHeight), "trade %d violates order %+v", fill.ID, order)
+						(order.ExpiryHeight == 0 || fill.Height <= order.ExpiryHeight), "trade %d violates order %+v",
+						fill.ID, order)
 				}
 			}
 		}

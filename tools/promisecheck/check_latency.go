@@ -86,7 +86,8 @@ func (c *checker) checkLatency(r *result) {
 	}
 	for height := range c.lastHeight + 1 {
 		r.require(!c.mustPay[height] || skippedCounts[height] == 0 || c.paymentCounts[height] == ledger.TransfersPerBlockMax,
-			"block %d paid %d payouts and left %d, with a threshold signing", height, c.paymentCounts[height], skippedCounts[height])
+			"block %d paid %d payouts and left %d, with a threshold signing",
+			height, c.paymentCounts[height], skippedCounts[height])
 	}
 	if slices.Sort(latencies); len(latencies) > 0 {
 		r.evidence["blocks_p50"] = latencies[len(latencies)/2]

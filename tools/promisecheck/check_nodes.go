@@ -18,14 +18,16 @@ func (c *checker) checkStateHashes(r *result) {
 	compareHash := func(source any, blockHash, stateHash ledger.Hash) {
 		if expected, found := stateHashes[blockHash]; found {
 			r.evidence["comparisons"]++
-			r.require(stateHash == expected, "%s: block %s has state hash %s, elsewhere %s", source, blockHash, stateHash, expected)
+			r.require(stateHash == expected, "%s: block %s has state hash %s, elsewhere %s",
+				source, blockHash, stateHash, expected)
 		} else {
 			stateHashes[blockHash] = stateHash
 		}
 	}
 	for received, block := range decodeResponses[api.Block](c.record, blockPathPrefix) {
 		compareHash(received, block.BlockHash, block.StateHash)
-		r.require(!block.Final || !c.isOrphan(block.Height, block.BlockHash), "%s: an orphaned block is marked final", received)
+		r.require(!block.Final || !c.isOrphan(block.Height, block.BlockHash), "%s: an orphaned block is marked final",
+			received)
 	}
 	for received, status := range decodeResponses[api.Status](c.record, statusPath) {
 		compareHash(received, status.BlockHash, status.StateHash)
@@ -75,7 +77,8 @@ func (c *checker) checkReportedPayments(r *result, lookup *api.TransactionLookup
 			r.evidence["reported_payments"]++
 			paid := c.payments[payout.ID]
 			r.require(len(paid) > 0 && paid[0].height == payout.Payment.Height && paid[0].transactionID == payout.BatchID &&
-				paid[0].To == payout.To && int64(paid[0].Amount) == parseUnits(payout.Amount) || payout.Payment.Height > c.lastHeight,
+				paid[0].To == payout.To && int64(paid[0].Amount) == parseUnits(payout.Amount) ||
+				payout.Payment.Height > c.lastHeight,
 				"payout %s was reported as final in block %d, which lacks it", payout.ID, payout.Payment.Height)
 		}
 	}

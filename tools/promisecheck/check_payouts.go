@@ -45,7 +45,10 @@ func (c *checker) collectDebts() map[protocol.PayoutID]debt {
 				coin, amount := c.computeHeld(order)
 				asset, _ := c.Genesis.FindAsset(coin)
 				addDebt(protocol.ComputeLimitRefundID(c.Genesis.ChainID, uint64(height), owner, asset),
-					debt{ledger.Transfer{To: owner, Coin: coin, Amount: uint64(amount)}, protocol.LimitRefund, owner, uint64(height)})
+					debt{
+						ledger.Transfer{To: owner, Coin: coin, Amount: uint64(amount)},
+						protocol.LimitRefund, owner, uint64(height),
+					})
 			}
 		}
 	}
@@ -65,7 +68,9 @@ func (c *checker) derivePayout(
 		return protocol.Withdrawal, ledger.Transfer{To: sender, Coin: deposit.Coin, Amount: uint64(c.getScale(deposit.Coin))}
 	case isWithdrawal && isApplied:
 		coin := c.Genesis.Assets[withdrawal.Asset].Symbol
-		return protocol.Withdrawal, ledger.Transfer{To: withdrawal.To, Coin: coin, Amount: withdrawal.Amount, Memo: withdrawal.Memo}
+		return protocol.Withdrawal, ledger.Transfer{
+			To: withdrawal.To, Coin: coin, Amount: withdrawal.Amount, Memo: withdrawal.Memo,
+		}
 	default:
 		return 0, ledger.Transfer{}
 	}
@@ -92,7 +97,8 @@ func (c *checker) checkDeposits(r *result) {
 		r.require((status == api.DepositCredited && refundCount == 0) || (status == api.DepositRefunded && refundCount == 1),
 			"deposit %s is %q and has %d refunds", id, status, refundCount)
 		r.require(sent.ExpectedDepositStatus == "" || status == sent.ExpectedDepositStatus,
-			"deposit %s with memo %q is %q, expected %q", id, sent.Operations[0].Transfer.Memo, status, sent.ExpectedDepositStatus)
+			"deposit %s with memo %q is %q, expected %q",
+			id, sent.Operations[0].Transfer.Memo, status, sent.ExpectedDepositStatus)
 	}
 }
 
@@ -110,7 +116,8 @@ func (c *checker) checkAuthorization(r *result) {
 			}
 			r.evidence["batches"]++
 			weight := authority.SumWeight(batch.Signers)
-			r.require(weight >= authority.Threshold, "batch %d has weight %d, expected %d", batch.Sequence, weight, authority.Threshold)
+			r.require(weight >= authority.Threshold, "batch %d has weight %d, expected %d",
+				batch.Sequence, weight, authority.Threshold)
 			r.require(c.hasBlock(batch.Anchor.Height, batch.Anchor.Hash), "batch %d has no final anchor", batch.Sequence)
 			if next := batch.Operations[0].Authority; next != nil {
 				r.evidence["rotations"]++
@@ -126,7 +133,8 @@ func (c *checker) checkPayments(r *result) {
 		r.evidence[owed.kind.String()]++
 		payments := c.payments[id]
 		if r.require(len(payments) == 1, "%q of block %d was paid %d times", owed.Memo, owed.height, len(payments)) {
-			r.require(payments[0].Transfer == owed.Transfer, "payout %s is %+v, expected %+v", id, payments[0].Transfer, owed.Transfer)
+			r.require(payments[0].Transfer == owed.Transfer, "payout %s is %+v, expected %+v",
+				id, payments[0].Transfer, owed.Transfer)
 		}
 	}
 }

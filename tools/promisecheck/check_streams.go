@@ -55,7 +55,8 @@ func (c *checker) checkStreams(r *result) {
 			if strings.HasPrefix(topic, api.TopicBookPrefix) {
 				isResumed, finalHeights[topic] = false, 0 // A book ignores its cursor and starts again.
 			}
-			r.require(!isResumed || message.Height <= height, "%q resumed at block %d after block %d", topic, message.Height, height)
+			r.require(!isResumed || message.Height <= height, "%q resumed at block %d after block %d",
+				topic, message.Height, height)
 		case api.MessageRollback:
 			r.require(message.Height >= finalHeights[topic], "%q rolled back to block %d after block %d was final",
 				topic, message.Height, finalHeights[topic])
@@ -63,7 +64,8 @@ func (c *checker) checkStreams(r *result) {
 			r.require(message.Height == height+1 || (message.Height > height && topic != api.TopicBlocks),
 				"%q sent block %d after block %d", topic, message.Height, height)
 		}
-		heights[topic], finalHeights[topic] = message.Height, max(finalHeights[topic], min(message.FinalHeight, message.Height))
+		heights[topic], finalHeights[topic] = message.Height, max(finalHeights[topic],
+			min(message.FinalHeight, message.Height))
 	}
 	for topic, height := range heights {
 		r.require(height >= c.lastHeight, "%q stopped at block %d of %d", topic, height, c.lastHeight)
@@ -114,7 +116,8 @@ func (c *checker) checkBookStreams(r *result) {
 		actual := streamed[message.Topic].applyLevels(message.Book)
 		if expected := served[position{message.Topic, message.Cursor}]; expected != nil {
 			r.evidence["comparisons"]++
-			r.require(maps.Equal(actual, depth{}.applyLevels(expected)), "%q differs from the book of block %d", message.Topic, message.Height)
+			r.require(maps.Equal(actual, depth{}.applyLevels(expected)), "%q differs from the book of block %d",
+				message.Topic, message.Height)
 		}
 	}
 }

@@ -61,7 +61,9 @@ func (r *recorder) followLedger(ctx context.Context) {
 	for r.waitForPoll(ctx) {
 		// FollowBlocks always ends with an error, and the next entry records that.
 		_ = r.ledger.FollowBlocks(ctx, ledger.ComputeFinalHeight(r.ledgerHeight.Load()), handleBlock)
-		r.writeEntry(entry{Publication: &publication{BlockRef: ledger.BlockRef{Height: r.ledgerHeight.Load()}, IsDisconnect: true}})
+		r.writeEntry(entry{
+			Publication: &publication{BlockRef: ledger.BlockRef{Height: r.ledgerHeight.Load()}, IsDisconnect: true},
+		})
 	}
 }
 

@@ -102,7 +102,9 @@ func (h *Hub) handleRequest(ctx context.Context, s *subscriber, encoded []byte, 
 	if !isRefusal {
 		refusal = render.NewError(api.CodeInvalidRequest, "%v", err)
 	}
-	message := encodeMessage(api.StreamMessage{Type: api.MessageError, Topic: fmt.Sprintf("%.80s", request.Topic), Error: refusal})
+	message := encodeMessage(api.StreamMessage{
+		Type: api.MessageError, Topic: fmt.Sprintf("%.80s", request.Topic), Error: refusal,
+	})
 	h.mutex.Lock()
 	h.queueMessage(s, message)
 	h.mutex.Unlock()
