@@ -107,7 +107,7 @@ Each has a fix and a test.
 | 1 | A history that had lost a table called itself complete, so it would deny final deposits and payouts. Pebble takes a damaged last MANIFEST record for a torn write, while the newer log still lists that table's blocks as saved. | No check failed. One log line among 46 rebuilds said that block 1 had the state hash zero; that node noticed only because its snapshot was damaged too. Truncating the MANIFEST by one byte reproduced it. | Write markers, checked at open. The first version kept marker 1 and missed any loss from batch 2 on, which a test of every lost range showed. Counting the block records would be simpler, but reads the whole class at each start. |
 | 2 | `/v1/queue` on a backfilling node omitted causes and had no `history` object | 1 of 23,652 comparisons in run 2 | It reports its coverage |
 | 3 | A book stream rolled back below a block that it had called final, and sent block 891 after 892. The book is read from the state, which can be ahead of the forks that the stream announces. Its levels were right. | 24 messages in runs 5 and 6 | A book that is ahead skips those forks, and its updates ascend |
-| 4 | The Go client ended a stream when one node, fresh from a snapshot, refused its cursor | Reading the code for fault 3 | It tries the other nodes first |
+| 4 | The Go and TypeScript clients ended a stream when one node, fresh from a snapshot, refused its cursor | Reading the code for fault 3 | It tries the other nodes first |
 | 5 | `subscribed` at block 192 called 191 final. After a fork and a second failover, the stream rolled back to 190 and repeated 191, so a client that acts on final events would act twice. | 3 of 48,118 rollbacks in run 9 | The reply vouches only for the cursor's height less two |
 
 Checker errors: (A) it did not subtract an operator's new bond from the KAL total; (B) it took the newly added `stale` flag for
@@ -120,7 +120,6 @@ a difference between nodes. That flag itself answers an early observation of thi
    of the recorder's streams in run 10, so that run's checks of funds say nothing after block 1,759.
 2. P2 needs a threshold. In run 10 an outage during an eviction made 172 refunds take up to 53 blocks of 150 ms. The check makes
    no allowance for outages, and was left so.
-3. The TypeScript client still gives up at the first `cursor_expired`.
 
 ## Review of changed fault tests
 

@@ -4,6 +4,7 @@ import { createClient, createErrorBody, type RequestHandler, startFakeNode } fro
 
 test.each<[string, RequestHandler]>([
   ["is syncing", () => createErrorBody(503, "syncing")],
+  ["is stale", () => ({ height: 3, stale: true })],
   ["limits the rate", () => createErrorBody(429, "rate_limited")],
   ["is behind a misconfigured proxy", () => ({ status: 404 })],
   ["never answers", () => new Promise(() => undefined)],
@@ -12,6 +13,12 @@ test.each<[string, RequestHandler]>([
   const { api } = createClient(nodes, { timeoutMs: 3000 });
   expect([await api.getStatus(), await api.getStatus()]).toEqual([{ height: 7 }, { height: 7 }]);
   expect(nodes.map(({ requests }) => requests.length)).toEqual([1, 2]);
+});
+
+test("a stale response is returned, with its flag, if no node has a current one", async () => {
+  const staleResponse = { height: 3, stale: true };
+  const nodes = [await startFakeNode(() => staleResponse), await startFakeNode(() => createErrorBody(503, "syncing"))];
+  expect(await createClient(nodes).api.getStatus()).toEqual(staleResponse);
 });
 
 test("an invalid request is not repeated on another node", async () => {

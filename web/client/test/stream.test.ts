@@ -11,6 +11,7 @@ async function readNext<T>(iterator: AsyncIterator<T>): Promise<T> {
 test.each<[string, (subscription: ReceivedRequest) => void]>([
   ["disconnects", ({ socket }) => socket.terminate()],
   ["starts to sync", ({ sendMessage }) => sendMessage("error", 0, { error: createErrorBody(503, "syncing") })],
+  ["skips blocks", ({ sendMessage }) => sendMessage("error", 0, { error: createErrorBody(410, "cursor_expired") })],
   ["sends text that is not JSON", ({ socket }) => socket.send("<html>")],
   ["becomes silent", () => undefined],
 ])("a stream resumes from its cursor on the next node if the first %s", async (_description, injectFault) => {
@@ -28,10 +29,12 @@ test.each<[string, (subscription: ReceivedRequest) => void]>([
   expect(await readNext(events)).toEqual({ type: "rollback", items: [], height: 7, finalHeight: 5, cursor: "7:hash" });
 });
 
-test("an expired cursor ends the stream with an error instead of skipping blocks", async () => {
-  const node = await startFakeNode();
-  const result = readNext(createClient([node]).watchBlocks({ cursor: "1:hash" }));
-  (await node.receiveStreamRequest()).sendMessage("error", 0, { error: createErrorBody(410, "cursor_expired") });
+test("a cursor that every node refuses ends the stream with an error instead of skipping blocks", async () => {
+  const nodes = [await startFakeNode(), await startFakeNode()];
+  const result = readNext(createClient(nodes).watchBlocks({ cursor: "1:hash" }));
+  for (const node of nodes) {
+    (await node.receiveStreamRequest()).sendMessage("error", 0, { error: createErrorBody(410, "cursor_expired") });
+  }
   await expect(result).rejects.toMatchObject({ code: "cursor_expired" });
 });
 

@@ -36,6 +36,10 @@ export class NodePool {
     return this.#currentUrl;
   }
 
+  get nodeCount(): number {
+    return this.#urls.length;
+  }
+
   /** Aborts, with a ClientClosed error as its reason, when the pool is closed. */
   get closeSignal(): AbortSignal {
     return this.#closeController.signal;
@@ -48,17 +52,22 @@ export class NodePool {
     }
   }
 
-  /** Tries each node at most once. */
+  /** Tries each node at most once. Returns a stale response only if no node gives a current one. */
   async get<T>(path: string): Promise<T> {
     const failures: string[] = [];
+    let staleResponse: T | undefined;
     for (const url of this.#listFromCurrent()) {
       try {
-        return await this.#sendRequest<T>(url, path, {});
+        const response = await this.#sendRequest<T & { stale?: boolean }>(url, path, {});
+        if (!response.stale) return response;
+        staleResponse ??= response;
+        this.reportFailure(url);
       } catch (error) {
         if (!(error instanceof NetworkError)) throw error;
         failures.push(error.message);
       }
     }
+    if (staleResponse) return staleResponse;
     throw new NetworkError(failures.join("; "));
   }
 

@@ -13,6 +13,8 @@ export interface Subscription {
   readonly resumes: boolean;
   /** The position to resume after. The connection advances it. */
   cursor?: string;
+  /** The number of nodes in a row that refused cursor as expired. The connection maintains it. */
+  expiredCount?: number;
   handleMessage(message: wire.StreamMessage): void;
   /** Called once if the subscription ends for any cause but unsubscribing. */
   handleError(error: Error): void;
@@ -80,22 +82,28 @@ export class StreamConnection {
       const message = parseMessage(event.data);
       if (!message || (message.error && isRetryableStatus(message.error.status))) return reconnect();
       this.#setTimer(reconnect, this.idleTimeoutMs);
-      this.#dispatchMessage(message);
+      this.#dispatchMessage(message, url);
     };
   }
 
-  #dispatchMessage(message: wire.StreamMessage): void {
+  #dispatchMessage(message: wire.StreamMessage, url: string): void {
     if (message.type === "unsubscribed") this.#closingTopics.delete(message.topic);
     if (message.type === "update" || message.type === "progress") this.#failureCount = 0;
     const subscription = this.#subscriptions.get(message.topic);
     if (!subscription) return;
-    // A node that skips blocks ends all its subscriptions, also those that need no continuity.
-    if (message.error?.code === "cursor_expired" && !subscription.resumes) return this.#sendSubscribe(subscription);
+    if (message.error?.code === "cursor_expired") {
+      // A node that skips blocks ends all its subscriptions, also those that need no continuity.
+      if (!subscription.resumes) return this.#sendSubscribe(subscription);
+      // A node that has just loaded a snapshot refuses a cursor that the others can resume.
+      subscription.expiredCount = (subscription.expiredCount ?? 0) + 1;
+      if (subscription.expiredCount < this.pool.nodeCount) return this.#scheduleReconnect(url);
+    }
     if (message.error) {
       this.#deleteTopic(message.topic);
       subscription.handleError(new ExchangeError(message.error.detail, message.error.status, message.error.code));
       return;
     }
+    subscription.expiredCount = 0;
     if (subscription.resumes) subscription.cursor = message.cursor;
     subscription.handleMessage(message);
   }
