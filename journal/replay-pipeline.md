@@ -48,7 +48,8 @@ the prefetch instructions themselves stalling, since a burst of them fills the m
 | Interleaved prefetching | 808, 888, 866, 1,024 | 9.59, 10.90, 10.38, 9.75 |
 | None | 805, 711, 807, 768 | 9.83, 9.85, 9.67, 9.64 |
 
-That is about 11% on a large book and a small loss on one that fits in the cache, so it starts at 8,192 orders (a919279).
+That is about 11% on a large book and a small loss on one that fits in the cache, so it started at 8,192 orders (a919279).
+Series E below removed that threshold.
 
 **Huge pages** were a wrong guess. They nearly halved the time of a dependent load in a microbenchmark. Advising them for the
 large arrays (aa0872a) gave 588 and 640 against 590 and 634 on the busy development machine, and added 130 to 230 MiB.
@@ -90,6 +91,92 @@ Full traces, `baseline` against a919279, with equal state hashes. `baseline` alr
 
 The day has little margin under 10 s. Its 28,800 blocks spend about half of the time on the state hash, the producer's
 signature and the node's own signatures and messages.
+
+## Second round: the idle core
+
+A day with 100 nodes took 11 to 12 s on one core while the other idled. A node also verified the producer's signature
+twice, and decoded each block under the chain's write lock.
+
+Since c301f27 the follower's receiver verifies and decodes a block once and queues the result (`internal/pipeline`). The
+audit and the benchmark use the same queue. The history backfill does not, because it limits itself to half a core on
+purpose. **The benchmark's clock changed with it:** `replay_seconds` is wall time, including reading the recording and the
+garbage collection that used to run between two timed blocks. A block's time is its verification plus its application.
+
+The host's speed drifted by 30% and more within minutes. So in series C to E all variants of a round ran at the same time, on
+shuffled pairs of cores. They slow each other down: compare the runs at one position in a column, not across series.
+All figures are seconds. The day has 100 nodes.
+
+| Series C (58f4342, seed 32) | Day | Large, `--blocks 120` |
+|---|---|---|
+| Before (7b19021) | 12.72, 14.70, 11.90, 11.69, 11.74, 12.79 | 8.45, 6.70, 5.34, 5.19, 5.33, 6.46 |
+| Only verifying ahead | 11.91, 13.66, 10.50, 10.91, 11.04, 12.72 | 8.96, 7.07, 5.93, 5.43, 5.70, 6.40 |
+| **That and the next three changes** | 12.01, 13.69, 10.64, 11.10, 10.95, 12.20 | 8.83, 6.80, 5.41, 5.16, 5.62, 6.20 |
+| Without hashing the two trees concurrently (17c4b09) | 11.33, 13.06, 9.83, 11.12, 10.00, 12.03 | 8.82, 6.54, 5.29, 5.35, 5.07, 5.70 |
+| Without sizing the message buffer (b87b186) | 11.63, 14.01, 10.72, 11.28, 11.00, 12.36 | 8.72, 6.64, 5.33, 5.32, 5.47, 5.71 |
+| Without huge pages (58f4342) | 11.88, 13.79, 10.54, 10.72, 11.09, 12.15 | 8.85, 6.74, 5.65, 5.60, 5.91, 6.50 |
+| With profile-guided optimization, trained on seed 31 | 12.11, 14.52, 11.19, 11.96, 11.65, 12.92 | 8.64, 6.87, 5.45, 5.29, 5.74, 6.44 |
+
+- **Verifying ahead** gained 6% on the day and *lost* 5% on the large workload.
+- **Hashing the trees concurrently** was expected to gain up to 11% of the day and lost 4 to 5%. Our untested explanation is
+  that waking a core and moving the cache lines costs more than one tree's 50 µs. Removed (375b79d).
+- **Profile-guided optimization** made the day 5% slower, in all six rounds. We did not look for the cause and committed no profile.
+- **Huge pages** got a second attempt, because the first could not affect heap memory that was already in small pages.
+  They gained 3% here and nothing in series D, for 60 to 110 MiB. Removed again (ae2b122).
+
+We blamed the loss on the scheduler. Finishing a block frees capacity in the queue, so the verifier takes the second core
+just when the next block starts its decoding goroutine, which then shares a core with matching. With small blocks, the
+consumer pays for one wake-up a block. A producer that found the queue full therefore now **pauses for 2 ms** (a17f8cd).
+A node at the ledger's head has an empty queue and never pauses. The same commit halved the queue to 16 MiB.
+
+| Series D (a17f8cd, seed 33) | Day | Large, `--blocks 100` |
+|---|---|---|
+| Before (7b19021) | 11.09, 11.84, 11.97, 12.39, 11.48, 11.06 | 5.41, 4.72, 4.54, 5.50, 4.79, 4.82 |
+| **Verifying ahead, the pause, the sized buffer** | 9.41, 10.48, 10.81, 11.42, 9.96, 10.19 | 5.43, 4.54, 4.65, 4.74, 4.44, 4.13 |
+| Without the pause | 10.43, 11.78, 10.69, 11.27, 11.31, 10.40 | 5.64, 5.63, 5.02, 5.36, 5.37, 4.69 |
+| Without the sized buffer | 10.43, 10.89, 10.89, 10.60, 11.04, 10.59 | |
+| With huge pages | | 5.88, 4.38, 4.74, 4.50, 4.38, 4.18 |
+
+The pause gains 5% on the day and 12% on the large workload. The buffer gains 0 to 3%, and won 10 of the 12 rounds of C and D.
+The cost is in the tail: the large workload's block p99 was 84 to 108 ms before and 122 to 237 ms after, since a block
+now shares the cores with the verification of later ones. We did not measure whether a node at the head is affected.
+
+| Series E (ae2b122, seed 31, the busy development machine) | Day, first four rounds | Day, next four |
+|---|---|---|
+| Before | 12.09, 9.50, 10.13, 9.94 | 10.35, 10.39, 11.47, 13.50 |
+| **Small blocks' operations decoded by the verifier** (185e0f4) | 11.41, 9.41, 8.38, 9.73 | 9.74, 10.48, 11.23, 12.91 |
+| That, and a sorted merge instead of map lookups for signers' weights | 11.23, 9.72, 9.50, 9.83 | |
+| Those two, and prefetching for any book size | 10.90, 9.34, 9.46, 9.52 | |
+| **Decoding, and prefetching for any book size** (a974717) | | 10.03, 10.00, 10.51, 12.53 |
+| Decoding, and `GOGC=400` | | 9.92, 10.14, 10.49, 11.73 |
+
+Decoding gains about 4% and prefetching 2 to 3%, each in 7 of 8 rounds. This is the weakest evidence here: the machine
+was busy, seed 31 is the one that we profiled, and series B found the opposite for prefetching. We kept that change because it
+removes code. The merge gained nothing and was never committed. `GOGC=400` is not worth its memory on a large book.
+
+Not tried: SHA-256 on several messages at once. The profile suggests 7 to 10%, but it would put our own cryptographic
+assembly under the state hash. The eviction block was not changed.
+
+### Result of the second round
+
+`baseline` against a974717, alternately and alone on the machine, on new seeds. Each version replayed its own recording of
+the same trace and checked every block's hash, and the final hashes are equal. The host was slower than for the first result:
+`baseline` took 9.5 to 10.4 s for a day then.
+
+| | `baseline` | a974717 |
+|---|---|---|
+| `large --seed 43`, s | 11.04, 10.45, 8.15 | 8.24, 8.20, 7.96 |
+| Thousand operations a second | 704, 743, 953 | 942, 946, 976 |
+| Block p99, ms | 131, 123, 90 | 137, 130, 142 |
+| Peak MiB | 928, 910, 920 | 976, 1,023, 964 |
+| `day --seed 41`, s | 12.39, 12.42, 9.65 | 9.62, 7.59, 7.90 |
+| `day --seed 42 --nodes 100`, s | 12.22, 14.93, 11.95 | 11.71, 9.46, 10.02 |
+| Evicting 20,165 of 1,000,000 orders, ms | 75, 100, 81 | 81, 62, 55 |
+| Empty block, ms | 0.12, 0.14, 0.10 | 0.13, 0.09, 0.10 |
+| 15,000 replacements by uniform traders among 10,000 orders, ms | 18.0, 24.2, 19.0 | 16.9, 18.2, 17.6 |
+| The same among 1,000,000 orders, ms | 37.1, 55.7, 37.8 | 47.5, 38.2, 41.3 |
+
+The last four rows are `go test ./internal/replay -run '^$' -bench 'Million|Replacements'`. The day with 25 nodes is under
+10 s in every run. **With 100 nodes it is not**, and the large workload is still **2.7 times from the roofline**.
 
 ## Against Capitalisk
 
