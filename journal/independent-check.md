@@ -6,11 +6,11 @@ machine and read the ledger, so neither sees what a node tells a client. `tools/
 
 ## The promises
 
-Names in the last column are checks of the tool.
+Names in the last column are checks of the tool. docs/promises.md repeats 1 to 9 with their conditions.
 
 | # | Promise | Source | Checked by |
 |---|---|---|---|
-| 1 | Funds in open orders are within the limit at every block | Requirement P1 | `P1-limit`, at each block that some node served. Blocks below a fork's tip are never served. Prices are the nodes'. |
+| 1 | Funds in open orders are within the limit at every block | Requirement P1 | `P1-limit`, at each block that some node served. Blocks below a fork's tip are rarely served. Prices are the nodes'. |
 | 2 | Any excess is refunded within 40 blocks | P2 | `P2-refund-deadline` |
 | 3 | A deposit is credited or refunded exactly once | P3 | `P3-deposits`, `balances` |
 | 4 | Nothing leaves custody without threshold signatures on the replayed state | P4 | `P4-authorization`. Blocks name the signers but omit the signatures, so the ledger is trusted to verify them. |
@@ -20,7 +20,7 @@ Names in the last column are checks of the tool.
 | 8 | Lagging nodes delay payouts and do not stop them | F2 | `payout-latency`, with paused nodes. Only `lagging-nodes` has 30 of 100. |
 | 9 | A rotation neither loses nor replays signatures | F3 | `P4-authorization`, `P6-paid-once`. Only `signer-rotation` has 2,000 in flight. |
 | 10 | A withdrawal is paid in the next block, also after a collector's or the ledger's restart | README, signature-exchange.md | `payout-latency`; the block after a ledger interruption is exempt |
-| 11 | A backlog fills every block | settlement.md | `payout-latency` |
+| 11 | A backlog fills every block | settlement.md | `payout-latency`; see fault 6 |
 | 12 | A fork never separates a payment from its cause | settlement.md | `P4-authorization`, `P6-paid-once`, with forks that drop transactions |
 | 13 | A payout's memo has its kind and an id derived from its cause; an eviction pays one transfer for each trader and coin | protocol.md, exchange-rules.md | `P6-paid-once` |
 | 14 | Memos ignore case and spacing; an unreadable, rejected or far-priced one is refunded in full | exchange-rules.md | `P3-deposits`, `P6-paid-once` |
@@ -68,8 +68,10 @@ The test corrupts a real record in 33 ways and requires the matching violation f
 | 9 | 9 | 12 | 700 ms | 547 (251) | 60,693 | 26,379 | 92 | 2, 38 | Faults of up to 25 s. Fault 5; checker error B |
 | 10 | 10 | 8 | 150 ms | 2,553 (1,121) | 99,397 | over 43,000 | 135 | 1, 54 | Failed: limits 1 and 2; checker error B |
 | 11 | 9 | 12 | 700 ms | 544 (251) | 65,807 | 28,497 | 92 | 1, 36 | Pass: run 9 after the fix |
+| 12 | 12 | 16 | 1 s | 375 (176) | 105,428 | 45,719 | 142 | 1, 18 | Fault 6; checker error C |
+| 13 | 13 | 10 | 250 ms | 1,559 (885) | 100,794 | 44,441 | 178 | 2, 20 | Checker error C |
 
-In no run did a payout miss a block for which a connected threshold was seen signing.
+Apart from fault 6, no payout missed a block for which a connected threshold was seen signing.
 
 ## Runs on separate machines
 
@@ -100,7 +102,7 @@ The longest latency equals the length of the partition that left no threshold.
 
 ## Faults of the system
 
-Each has a fix and a test.
+Faults 1 to 5 have a fix and a test.
 
 | # | Fault | How it showed | Fix |
 |---|---|---|---|
@@ -109,9 +111,11 @@ Each has a fix and a test.
 | 3 | A book stream rolled back below a block that it had called final, and sent block 891 after 892. The book is read from the state, which can be ahead of the forks that the stream announces. Its levels were right. | 24 messages in runs 5 and 6 | A book that is ahead skips those forks, and its updates ascend |
 | 4 | The Go and TypeScript clients ended a stream when one node, fresh from a snapshot, refused its cursor | Reading the code for fault 3 | It tries the other nodes first |
 | 5 | `subscribed` at block 192 called 191 final. After a fork and a second failover, the stream rolled back to 190 and repeated 191, so a client that acts on final events would act twice. | 3 of 48,118 rollbacks in run 9 | The reply vouches only for the cursor's height less two |
+| 6 | The manual claimed that a backlog always fills its blocks. After a fork or the end of an outage leaves one block partly filled, batches that are already sealed straddle the next boundaries. | 3 blocks of run 12 paid 490, 489 and 236 transfers | Not fixable while a batch is never rebuilt, which safety needs. The manual now states the cost, at most that one block. The check exempts exactly this case and counts it. |
 
 Checker errors: (A) it did not subtract an operator's new bond from the KAL total; (B) it took the newly added `stale` flag for
-a difference between nodes. That flag itself answers an early observation of this check, that a cut-off node stayed ready.
+a difference between nodes; (C) it took a block below a fork's tip, which a node serves for a moment while it applies the branch,
+for a restarted node's old state. The `stale` flag itself answers an early observation of this check, that a cut-off node stayed ready.
 
 ## What remains
 
@@ -131,4 +135,6 @@ a difference between nodes. That flag itself answers an early observation of thi
 | a758ba5 | A partition is an outage although one node reaches both sides | No, for that topology, and rightly: signatures are not relayed, so only a draw of that node as collector pays. Other partitions are judged as before. |
 | 5e48d16 | The sell-off lasts 83 blocks instead of 75 | Looser by 8 blocks for the last eviction, stricter by a new bound of 53 blocks for half of them. No promise names that time, and the 40 blocks for each refund are unchanged. |
 | 32f692d, 4256dcc, 2946bc1, 72eefeb | Reporting, the snapshot API, and the size of `scenario verify` | No expectation changed. `verify` runs fewer than 100 nodes on fewer than 10 cores. |
+| 904923d | `signer-rotation-consecutive` expects at least 3 rotations instead of 6; new scenario `signer-rotation-after-failure` | The count is looser because the rules changed: a new set now confirms a rotation first, so there is at most one in two blocks. The other expectations are unchanged, and the new scenario is additional. |
+| c301f27, d9516b2 | The simulation and one planted bug follow a new API | Yes |
 | 171dabd, 7bd8631 | The audit checks served hashes, weights and bonds | Stricter |

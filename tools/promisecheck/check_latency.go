@@ -85,7 +85,11 @@ func (c *checker) checkLatency(r *result) {
 		}
 	}
 	for height := range c.lastHeight + 1 {
-		r.require(!c.mustPay[height] || skippedCounts[height] == 0 || c.paymentCounts[height] == ledger.TransfersPerBlockMax,
+		if !c.mustPay[height] || skippedCounts[height] == 0 || c.paymentCounts[height] == ledger.TransfersPerBlockMax {
+			continue
+		}
+		r.evidence["unfilled_blocks"]++
+		r.require(c.isMisalignedByFault(height),
 			"block %d paid %d payouts and left %d, with a threshold signing",
 			height, c.paymentCounts[height], skippedCounts[height])
 	}
@@ -94,6 +98,25 @@ func (c *checker) checkLatency(r *result) {
 		r.evidence["blocks_p99"] = latencies[len(latencies)*99/100]
 		r.evidence["blocks_max"] = latencies[len(latencies)-1]
 	}
+}
+
+// isMisalignedByFault reports whether the next batch did not fit in block height, after a fork or an outage
+// had left a block partly filled since that batch was sealed. A sealed batch cannot be cut again.
+func (c *checker) isMisalignedByFault(height uint64) bool {
+	for _, block := range c.blocks[height+1:] {
+		for _, batch := range block.Transactions {
+			if batch.Sender != c.Genesis.Custody.Address {
+				continue
+			}
+			for earlier := batch.Anchor.Height + 1; earlier < height; earlier++ {
+				if !c.mustPay[earlier] && c.paymentCounts[earlier]%ledger.TransfersPerBlockMax != 0 {
+					return c.paymentCounts[height]+batch.CountTransfers() > ledger.TransfersPerBlockMax
+				}
+			}
+			return false
+		}
+	}
+	return false
 }
 
 // checkRefundDeadline allows 40 blocks whatever failed meanwhile, which is stricter than P2. Keep

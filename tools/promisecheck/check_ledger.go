@@ -43,6 +43,17 @@ func (c *checker) isForked(height uint64) bool {
 	})
 }
 
+// findTipHeights maps each block of a replacement branch to the height of the tip with which it was published.
+func (c *checker) findTipHeights() map[ledger.Hash]uint64 {
+	tipHeights := map[ledger.Hash]uint64{}
+	for _, block := range c.publications {
+		if block.Branch > 0 && block.Branch <= uint64(len(c.Forks)) {
+			tipHeights[block.Hash] = max(block.Height, c.Forks[block.Branch-1].TipHeight)
+		}
+	}
+	return tipHeights
+}
+
 // checkRequests requires that the traders' transactions on the ledger are exactly those that the client confirmed.
 func (c *checker) checkRequests(r *result) {
 	isConfirmed, isTrader := map[ledger.Hash]bool{}, map[ledger.Address]bool{}

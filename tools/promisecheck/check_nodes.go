@@ -153,7 +153,7 @@ func (c *checker) checkSyncing(r *result) {
 // it was down. A running node may lag, since each response names its block; the evidence has the
 // largest lag that was not marked stale.
 func (c *checker) checkRestarts(r *result) {
-	downHeights, isDown := map[int]uint64{}, map[int]bool{}
+	downHeights, isDown, tipHeights := map[int]uint64{}, map[int]bool{}, c.findTipHeights()
 	for _, received := range c.responses {
 		node := received.NodeIndex
 		if received.IsRefused {
@@ -173,7 +173,7 @@ func (c *checker) checkRestarts(r *result) {
 		} else if body.Height < received.LedgerHeight {
 			r.recordMax("unmarked_lag_blocks_max", int(received.LedgerHeight-body.Height))
 		}
-		r.require(body.Height >= downHeights[node], "%s: live at block %d after being down at block %d",
-			received, body.Height, downHeights[node])
+		r.require(max(body.Height, tipHeights[body.BlockHash]) >= downHeights[node],
+			"%s: live at block %d after being down at block %d", received, body.Height, downHeights[node])
 	}
 }
