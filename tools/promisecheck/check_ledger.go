@@ -44,11 +44,11 @@ func (c *checker) isForked(height uint64) bool {
 }
 
 // findTipHeights maps each block of a replacement branch to the height of the tip with which it was published.
-func (c *checker) findTipHeights() map[ledger.Hash]uint64 {
-	tipHeights := map[ledger.Hash]uint64{}
+func (c *checker) findTipHeights() map[ledger.BlockRef]uint64 {
+	tipHeights := map[ledger.BlockRef]uint64{}
 	for _, block := range c.publications {
 		if block.Branch > 0 && block.Branch <= uint64(len(c.Forks)) {
-			tipHeights[block.Hash] = max(block.Height, c.Forks[block.Branch-1].TipHeight)
+			tipHeights[block.BlockRef] = max(block.Height, c.Forks[block.Branch-1].TipHeight)
 		}
 	}
 	return tipHeights

@@ -173,7 +173,8 @@ func (c *checker) checkRestarts(r *result) {
 		} else if body.Height < received.LedgerHeight {
 			r.recordMax("unmarked_lag_blocks_max", int(received.LedgerHeight-body.Height))
 		}
-		r.require(max(body.Height, tipHeights[body.BlockHash]) >= downHeights[node],
+		tipHeight := tipHeights[ledger.BlockRef{Height: body.Height, Hash: body.BlockHash}]
+		r.require(max(body.Height, tipHeight) >= downHeights[node],
 			"%s: live at block %d after being down at block %d", received, body.Height, downHeights[node])
 	}
 }
