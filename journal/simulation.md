@@ -65,3 +65,8 @@ No seed has exposed a defect in production code. Every failure was an error in t
 
 The node's runtime (TLS, HTTP, files, goroutines) is replaced by a model, and a simulated peer never serves a false snapshot. Most seeds have 4 to 13 signers, where
 most nodes are collectors; `--nodes 100` covers the other case at a higher cost. A run is too short to reach the bounds on buffers, which unit tests cover.
+
+## Repeated after the rotation confirmation
+
+Seeds 1 to 10,000 at `13930bc`: all passed, with 1,029,435 blocks, 6,936,001 payouts, 49,344 rotations and 1,011 thefts. The first
+run had not found the fault that the confirmation fixes (`signer-election.md`); a trace on real processes did.

@@ -199,3 +199,18 @@ and 6.2 s at 86147c6.
   delivers, a liar is tried again at the lowest rate, which takes 7 minutes for 56 MB. Replay continues meanwhile.
 - A snapshot is skipped if the disk stalls for about 40 large blocks.
 - After most of the weight has been replaced, no stored snapshot has a majority until the next one is taken.
+
+## On 100 machines
+
+`large` on two-core machines in three regions, one run each, before and after the changes above. The seeds differ, and so do the hosts.
+
+| | e8b40f7 | 13930bc |
+|---|---|---|
+| Mean `capture` stage for each block, ms | 8.4 | 0.8 |
+| Captures over 100 ms | 512 of 25,355 | 13 of 21,437 |
+| Median RSS at the end, MiB | 1,401 | 880 |
+| Empty disk to live, six nodes, s | 14.4 to 19.2 | 10.1 to 16.5 |
+| Block to mempool, p50 and p99, ms | 309, 843 | 300, 1,030 |
+
+We had hoped that cheaper captures would also shorten the tail of block to mempool. It did not show: the second run had nine forks
+instead of two, and a power loss. No payout outside a fork was late in either.
