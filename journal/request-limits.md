@@ -43,3 +43,9 @@ was not measured.
 - Request handlers and signing share the Go scheduler. 2,000 clients that ignore 429 delayed a batch by up to 0.28 s.
 - Idle connections from the nodes' own address still evict their block streams, which reconnect after 0.2 s.
 - Hundreds of addresses that each hold less than a custody batch would make the node that submits it the largest client.
+
+## Fuzzing
+
+All 41 fuzz targets ran for 10 minutes 20 seconds at b9b429e, one worker each: 177 million inputs and no failing one.
+`FuzzDecodeSnapshot` ended with "context deadline exceeded" at the time limit and saved no input; a second run of 10 minutes ended
+normally. govulncheck did not run, because its database was unreachable.

@@ -99,3 +99,10 @@ transfer cap. The cost is that the same deposit also delays that trader's later 
 Children join the process group of a one-line shell watchdog that kills the group when a pipe from the parent closes.
 Linux's parent-death signal was not used, because it is tied to a thread and macOS lacks it. A port is claimed by
 holding the UDP port of the same number, so the claim lasts while its node is down and ends with its holder.
+
+## All scenarios at one commit
+
+At 13930bc, on the 32-core machine, up to eight networks at a time. Every run had 100 nodes and passed at its first attempt, with
+no extended block. `steady` also passed with 25 nodes, and `verify` in 13 min 45 s. Blocks took 3 s, except in `lagging-nodes` (2 s),
+`lagging-nodes-groups` (1 s) and `quorum-loss` (0.5 s). `docs/performance.md` has the latencies. The three runs that failed on 2 and 8
+cores were not repeated on such machines.
