@@ -16,7 +16,7 @@ Names in the last column are checks of the tool. docs/promises.md repeats 1 to 9
 | 4 | Nothing leaves custody without threshold signatures on the replayed state | P4 | `P4-authorization`. Blocks name the signers but omit the signatures, so the ledger is trusted to verify them. |
 | 5 | Live nodes publish one state hash for a final block | P5 | `P5-state-hashes` |
 | 6 | Below the threshold, withdrawals are delayed, never duplicated or lost | P6 | `P6-paid-once`, with two thirds or all of the nodes down |
-| 7 | A mass refund never pays twice | F1 | `P6-paid-once`, with up to 1,645 refunds at once. Only `refund-storm` has 20,000. |
+| 7 | A mass refund never pays twice | F1 | `P6-paid-once`, with up to 1,811 refunds at once. Only `refund-storm` has 20,000. |
 | 8 | Lagging nodes delay payouts and do not stop them | F2 | `payout-latency`, with paused nodes. Only `lagging-nodes` has 30 of 100. |
 | 9 | A rotation neither loses nor replays signatures | F3 | `P4-authorization`, `P6-paid-once`. Only `signer-rotation` has 2,000 in flight. |
 | 10 | A withdrawal is paid in the next block, also after a collector's or the ledger's restart | README, signature-exchange.md | `payout-latency`; the block after a ledger interruption is exempt |
@@ -70,6 +70,7 @@ The test corrupts a real record in 33 ways and requires the matching violation f
 | 11 | 9 | 12 | 700 ms | 544 (251) | 65,807 | 28,497 | 92 | 1, 36 | Pass: run 9 after the fix |
 | 12 | 12 | 16 | 1 s | 375 (176) | 105,428 | 45,719 | 142 | 1, 18 | Fault 6; checker error C |
 | 13 | 13 | 10 | 250 ms | 1,559 (885) | 100,794 | 44,441 | 178 | 2, 20 | Checker error C |
+| 14 | 12 | 16 | 1 s | 377 (176) | 102,169 | 44,470 | 142 | 1, 18 | Pass: run 12 at 856bb1c; 2 blocks exempt as in fault 6 |
 
 Apart from fault 6, no payout missed a block for which a connected threshold was seen signing.
 
@@ -97,6 +98,7 @@ either way, and their links have an 80 ms round trip and 2% loss.
 | Commit | Blocks (orphaned) | Requests | Payouts | Largest eviction | Refund latency, max | Latency p50, p99, max | Result |
 |---|---|---|---|---|---|---|---|
 | 58f4342 | 148 (18) | 64,369 | 29,174 | 1,795 refunds | 4 | 1, 7, 8 | All 17 checks pass; no process crashed or logged an error |
+| 856bb1c, after the last fix | 164 (22) | 62,979 | 28,538 | 1,811 refunds | 4 | 1, 7, 8 | The same, with no block exempt as in fault 6 |
 
 The longest latency equals the length of the partition that left no threshold.
 
@@ -137,4 +139,5 @@ for a restarted node's old state. The `stale` flag itself answers an early obser
 | 32f692d, 4256dcc, 2946bc1, 72eefeb | Reporting, the snapshot API, and the size of `scenario verify` | No expectation changed. `verify` runs fewer than 100 nodes on fewer than 10 cores. |
 | 904923d | `signer-rotation-consecutive` expects at least 3 rotations instead of 6; new scenario `signer-rotation-after-failure` | The count is looser because the rules changed: a new set now confirms a rotation first, so there is at most one in two blocks. The other expectations are unchanged, and the new scenario is additional. |
 | c301f27, d9516b2 | The simulation and one planted bug follow a new API | Yes |
+| 622ca6a | This check exempts the blocks of fault 6, and credits a replacement block with its published tip | Reviewed by a model that did not write it. Looser by exactly that case, which no node can avoid, and accepted. |
 | 171dabd, 7bd8631 | The audit checks served hashes, weights and bonds | Stricter |
