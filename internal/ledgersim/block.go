@@ -1,10 +1,6 @@
 package ledgersim
 
-import (
-	"fmt"
-
-	"github.com/kaldera-market/kaldera/ledger"
-)
+import "github.com/kaldera-market/kaldera/ledger"
 
 // Block is a sealed block. It is immutable.
 type Block struct {
@@ -34,11 +30,11 @@ func VerifyBlock(
 	if err != nil {
 		return nil, nil, err
 	}
-	block := &Block{Header: decoded.Header, Hash: decoded.ComputeHash(chainID), Encoded: encoded}
-	if !producer.Verify(block.Hash, decoded.Signature) {
-		return nil, nil, fmt.Errorf("block %d is not signed by producer key %s", block.Height, producer)
+	header, err := ledger.VerifyHeader(encoded, chainID, producer)
+	if err != nil {
+		return nil, nil, err
 	}
-	return block, decoded.Transactions, nil
+	return &Block{Header: header, Hash: header.ComputeHash(chainID), Encoded: encoded}, decoded.Transactions, nil
 }
 
 // Ref returns the height and hash of b.
