@@ -40,11 +40,9 @@ linters:
       rules:
         no-clock-or-io:
           files:
-            - "**/codec/*.go"
-            - "**/ledger/*.go"
-            - "**/protocol/*.go"
-            - "**/internal/{book,dense,event,exchange,merkle,payout,replay,signers}/*.go"
-            - "**/internal/{cosign,pricefeed,replica,replica/faulty}/*.go"
+            - "**/{codec,ledger,protocol}/*.go"
+            - "**/internal/{core,replica}/**"
+            - "!**/*test/*.go"
             - "!$test"
           deny:
             - { pkg: time, desc: the deterministic core has no clock }
@@ -59,12 +57,13 @@ linters:
             - "**/{api,client,codec,keyfile,ledger,ledger/ledgerapi,ledger/ledgerhttp,protocol}/*.go"
             - "**/{examples,tools}/**/*.go"
             - "!$test"
+          list-mode: lax
+          allow:
+            - github.com/kaldera-market/kaldera/internal/util
           deny:
-            - { pkg: github.com/kaldera-market/kaldera/internal, desc: a public package uses no internal package }
+            - { pkg: github.com/kaldera-market/kaldera/internal, desc: a public package uses no internal package but the utilities }
         core-layer:
-          files:
-            - "**/internal/{book,dense,event,exchange,merkle,payout,replay,signers}/*.go"
-            - "!$test"
+          files: ["**/internal/core/**", "!**/*test/*.go", "!$test"]
           list-mode: strict
           allow:
             - $gostd
@@ -72,17 +71,9 @@ linters:
             - github.com/kaldera-market/kaldera/codec
             - github.com/kaldera-market/kaldera/ledger$
             - github.com/kaldera-market/kaldera/protocol
-            - github.com/kaldera-market/kaldera/internal/book
-            - github.com/kaldera-market/kaldera/internal/dense
-            - github.com/kaldera-market/kaldera/internal/event
-            - github.com/kaldera-market/kaldera/internal/exchange
-            - github.com/kaldera-market/kaldera/internal/merkle
-            - github.com/kaldera-market/kaldera/internal/payout
-            - github.com/kaldera-market/kaldera/internal/signers
-        node-logic-layer:
-          files:
-            - "**/internal/{cosign,pricefeed,replica,replica/faulty}/*.go"
-            - "!$test"
+            - github.com/kaldera-market/kaldera/internal/core
+        replica-layer:
+          files: ["**/internal/replica/**", "!**/*test/*.go", "!$test"]
           list-mode: strict
           allow:
             - $gostd
@@ -90,51 +81,31 @@ linters:
             - github.com/kaldera-market/kaldera/codec
             - github.com/kaldera-market/kaldera/ledger$
             - github.com/kaldera-market/kaldera/protocol
-            - github.com/kaldera-market/kaldera/internal/cosign
-            - github.com/kaldera-market/kaldera/internal/event
-            - github.com/kaldera-market/kaldera/internal/payout
-            - github.com/kaldera-market/kaldera/internal/pricefeed
-            - github.com/kaldera-market/kaldera/internal/replay
+            - github.com/kaldera-market/kaldera/internal/core
             - github.com/kaldera-market/kaldera/internal/replica
-            - github.com/kaldera-market/kaldera/internal/signers
+            - github.com/kaldera-market/kaldera/internal/util/backoff
         utility-layer:
-          files:
-            - "**/internal/{httpserve,percentile,pipeline,require,wait}/*.go"
-            - "!$test"
+          files: ["**/internal/util/**", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/kaldera-market/kaldera/internal/util
           deny:
             - { pkg: github.com/kaldera-market/kaldera, desc: a utility knows nothing about Kaldera }
-        service-layer:
-          files:
-            - "**/internal/**/*.go"
-            - "!**/internal/{admin,audit,bench,cli,devnet,launch,scenario,simulation,workload}/**"
-            - "!$test"
+        node-layer:
+          files: ["**/internal/node/**", "!$test"]
           deny:
-            - { pkg: github.com/kaldera-market/kaldera/internal/admin, desc: a service uses no tooling }
-            - { pkg: github.com/kaldera-market/kaldera/internal/audit, desc: a service uses no tooling }
-            - { pkg: github.com/kaldera-market/kaldera/internal/bench, desc: a service uses no tooling }
-            - { pkg: github.com/kaldera-market/kaldera/internal/devnet, desc: a service uses no tooling }
-            - { pkg: github.com/kaldera-market/kaldera/internal/launch, desc: a service uses no tooling }
-            - { pkg: github.com/kaldera-market/kaldera/internal/scenario, desc: a service uses no tooling }
-            - { pkg: github.com/kaldera-market/kaldera/internal/simulation, desc: a service uses no tooling }
-            - { pkg: github.com/kaldera-market/kaldera/internal/workload, desc: a service uses no tooling }
+            - { pkg: github.com/kaldera-market/kaldera/internal/ops, desc: the node uses no operator tool }
         below-entry-points:
-          files:
-            - "**/internal/**/*.go"
-            - "!**/internal/cli/**"
-            - "!$test"
+          files: ["**/internal/**/*.go", "!**/internal/cli/**", "!$test"]
           deny:
             - { pkg: github.com/kaldera-market/kaldera/internal/cli, desc: only cmd/kaldera uses the CLI }
             - { pkg: github.com/kaldera-market/kaldera/web, desc: the CLI passes the page down as an fs.FS }
         ledger-simulator:
-          files:
-            - "**/internal/ledgersim/**"
-            - "!$test"
+          files: ["**/internal/ledgersim/**", "!$test"]
           list-mode: lax
           allow:
             - github.com/kaldera-market/kaldera/internal/ledgersim
-            - github.com/kaldera-market/kaldera/internal/httpserve
-            - github.com/kaldera-market/kaldera/internal/percentile
-            - github.com/kaldera-market/kaldera/internal/wait
+            - github.com/kaldera-market/kaldera/internal/util
           deny:
             - { pkg: github.com/kaldera-market/kaldera/internal, desc: the base ledger knows nothing about the exchange }
             - { pkg: github.com/kaldera-market/kaldera/protocol, desc: the base ledger knows nothing about the exchange }
@@ -143,7 +114,7 @@ linters:
       - node_modules
     rules:
       - linters: [forbidigo]
-        path-except: ^(codec|ledger|protocol|internal/(book|dense|event|exchange|merkle|payout|replay|signers|cosign|pricefeed|replica(/faulty)?))/[^/]+\.go$
+        path-except: ^((codec|ledger|protocol)/[^/]+|internal/(core|replica)/.+)\.go$
       - linters: [forbidigo, funlen]
         path: _test\.go$
       # A deferred Close releases a reader. Writers check Close or Sync explicitly.

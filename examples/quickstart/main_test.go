@@ -5,7 +5,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/client"
 	"github.com/kaldera-market/kaldera/internal/cli/clitest"
-	"github.com/kaldera-market/kaldera/internal/devnet/devnettest"
+	"github.com/kaldera-market/kaldera/internal/dev/devnet/devnettest"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 

@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/time/rate"
 
-	"github.com/kaldera-market/kaldera/internal/audit"
-	"github.com/kaldera-market/kaldera/internal/config"
+	"github.com/kaldera-market/kaldera/internal/node/config"
+	"github.com/kaldera-market/kaldera/internal/ops/audit"
 )
 
 const auditProgressInterval = 2 * time.Second

@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kaldera-market/kaldera/internal/bench/apiload"
-	"github.com/kaldera-market/kaldera/internal/config"
+	"github.com/kaldera-market/kaldera/internal/dev/bench/apiload"
+	"github.com/kaldera-market/kaldera/internal/node/config"
 )
 
 func newBenchAPICommand() *cobra.Command {

@@ -14,8 +14,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kaldera-market/kaldera/internal/bench"
-	"github.com/kaldera-market/kaldera/internal/workload"
+	"github.com/kaldera-market/kaldera/internal/dev/bench"
+	"github.com/kaldera-market/kaldera/internal/dev/workload"
 )
 
 // recordingGCPercent trades time for memory, because recording holds a ledger, a node and every key.

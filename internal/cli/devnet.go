@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kaldera-market/kaldera/client"
-	"github.com/kaldera-market/kaldera/internal/devnet"
+	"github.com/kaldera-market/kaldera/internal/dev/devnet"
 )
 
 func newDevnetCommand() *cobra.Command {

@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kaldera-market/kaldera/client"
-	"github.com/kaldera-market/kaldera/internal/admin"
-	"github.com/kaldera-market/kaldera/internal/launch"
+	"github.com/kaldera-market/kaldera/internal/ops/admin"
+	"github.com/kaldera-market/kaldera/internal/ops/launch"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )

@@ -12,8 +12,8 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client"
-	"github.com/kaldera-market/kaldera/internal/admin"
-	"github.com/kaldera-market/kaldera/internal/signers"
+	"github.com/kaldera-market/kaldera/internal/core/registry"
+	"github.com/kaldera-market/kaldera/internal/ops/admin"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
@@ -30,7 +30,7 @@ address, and say what to do about each problem.`,
 	}
 	awaitedStanding := command.Flags().String("until", "",
 		"wait for a `standing`: signer (elected and healthy) or unbonding (free to stop)")
-	completeFlag(command, "until", string(signers.StandingSigner), string(signers.StandingUnbonding))
+	completeFlag(command, "until", string(registry.StandingSigner), string(registry.StandingUnbonding))
 	return runWithClient(command, func(nodes *client.Client, arguments []string) (err error) {
 		var address ledger.Address
 		if len(arguments) > 0 {
@@ -38,7 +38,7 @@ address, and say what to do about each problem.`,
 				return err
 			}
 		}
-		diagnosis, err := diagnoseOperator(command, nodes, address, signers.Standing(*awaitedStanding))
+		diagnosis, err := diagnoseOperator(command, nodes, address, registry.Standing(*awaitedStanding))
 		if err != nil {
 			return err
 		}
@@ -47,12 +47,12 @@ address, and say what to do about each problem.`,
 }
 
 func diagnoseOperator(
-	command *cobra.Command, nodes *client.Client, address ledger.Address, awaited signers.Standing,
+	command *cobra.Command, nodes *client.Client, address ledger.Address, awaited registry.Standing,
 ) (*admin.Diagnosis, error) {
 	switch awaited {
 	case "":
 		return admin.Diagnose(command.Context(), nodes, address)
-	case signers.StandingSigner, signers.StandingUnbonding:
+	case registry.StandingSigner, registry.StandingUnbonding:
 		return admin.WaitForStanding(command.Context(), nodes, address, awaited, newStagePrinter(command))
 	default:
 		return nil, fmt.Errorf("--until is %q, expected signer or unbonding", awaited)

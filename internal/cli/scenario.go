@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/pflag"
 	"golang.org/x/time/rate"
 
-	"github.com/kaldera-market/kaldera/internal/scenario"
-	"github.com/kaldera-market/kaldera/internal/workload"
+	"github.com/kaldera-market/kaldera/internal/dev/scenario"
+	"github.com/kaldera-market/kaldera/internal/dev/workload"
 )
 
 const blockProgressInterval = 10 * time.Second

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kaldera-market/kaldera/internal/devnet"
-	"github.com/kaldera-market/kaldera/internal/scenario"
+	"github.com/kaldera-market/kaldera/internal/dev/devnet"
+	"github.com/kaldera-market/kaldera/internal/dev/scenario"
 )
 
 type prepareOptions struct {

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kaldera-market/kaldera/internal/devnet"
-	"github.com/kaldera-market/kaldera/internal/scenario"
+	"github.com/kaldera-market/kaldera/internal/dev/devnet"
+	"github.com/kaldera-market/kaldera/internal/dev/scenario"
 )
 
 const lockstepUsage = "produce each block when the healthy nodes are ready for it, instead of on time"

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kaldera-market/kaldera/internal/simulation"
+	"github.com/kaldera-market/kaldera/internal/dev/simulation"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 

@@ -13,7 +13,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/cli"
 	"github.com/kaldera-market/kaldera/internal/cli/clitest"
-	"github.com/kaldera-market/kaldera/internal/devnet/devnettest"
+	"github.com/kaldera-market/kaldera/internal/dev/devnet/devnettest"
 	"github.com/kaldera-market/kaldera/keyfile"
 	"github.com/kaldera-market/kaldera/ledger"
 )

@@ -6,14 +6,14 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
-	"github.com/kaldera-market/kaldera/internal/event"
-	"github.com/kaldera-market/kaldera/internal/failover"
-	"github.com/kaldera-market/kaldera/internal/replay"
+	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/core/replay"
+	"github.com/kaldera-market/kaldera/internal/node/ledgerclient"
 	"github.com/kaldera-market/kaldera/internal/replica"
 )
 
-func (n *node) createFollower(verifier *replay.Verifier) *failover.Follower {
-	return failover.NewFollower(n.ledger, failover.FollowerConfig{
+func (n *node) createFollower(verifier *replay.Verifier) *ledgerclient.Follower {
+	return ledgerclient.NewFollower(n.ledger, ledgerclient.FollowerConfig{
 		Verifier:       verifier,
 		ProbeInterval:  time.Second,
 		Logger:         n.Logger,

@@ -8,10 +8,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kaldera-market/kaldera/internal/failover"
+	"github.com/kaldera-market/kaldera/internal/node/ledgerclient"
+	"github.com/kaldera-market/kaldera/internal/node/snapshot"
 	"github.com/kaldera-market/kaldera/internal/replica"
-	"github.com/kaldera-market/kaldera/internal/snapshot"
-	"github.com/kaldera-market/kaldera/internal/wait"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -51,7 +51,7 @@ func (n *node) mayLoadSnapshot(status replica.Status) bool {
 }
 
 func (n *node) fetchSnapshot(ctx context.Context) error {
-	authorities, err := failover.CallAll(ctx, n.ledger, time.Second, n.queryCustodyAuthority)
+	authorities, err := ledgerclient.CallAll(ctx, n.ledger, time.Second, n.queryCustodyAuthority)
 	if err != nil {
 		return err
 	}

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kaldera-market/kaldera/internal/fault"
-	"github.com/kaldera-market/kaldera/internal/require"
-	"github.com/kaldera-market/kaldera/internal/wait/waittest"
+	"github.com/kaldera-market/kaldera/internal/dev/fault"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
 )
 
 func TestNodeThatIsCutOffOrFarBehindMarksItsAnswersStale(t *testing.T) {

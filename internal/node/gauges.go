@@ -4,11 +4,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kaldera-market/kaldera/api"
-	"github.com/kaldera-market/kaldera/internal/event"
-	"github.com/kaldera-market/kaldera/internal/payout"
-	"github.com/kaldera-market/kaldera/internal/replay"
-	"github.com/kaldera-market/kaldera/internal/server"
-	"github.com/kaldera-market/kaldera/internal/signers"
+	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/core/payout"
+	"github.com/kaldera-market/kaldera/internal/core/registry"
+	"github.com/kaldera-market/kaldera/internal/core/replay"
+	"github.com/kaldera-market/kaldera/internal/node/server"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
@@ -30,18 +30,18 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 	if status.State == api.StateSyncing {
 		return
 	}
-	var registry *signers.Registry
+	var signers *registry.Registry
 	var stats payout.Stats
 	var exposure event.Exposure
 	var batchAgeBlocks uint64
 	c.node.ReadChain(func(chain *replay.Chain) {
-		registry, stats, exposure = chain.State().Signers(), chain.State().Payouts().GetStats(), chain.State().GetExposure()
+		signers, stats, exposure = chain.State().Signers(), chain.State().Payouts().GetStats(), chain.State().GetExposure()
 		if batches := chain.State().Payouts().Outstanding(); len(batches) > 0 {
 			batchAgeBlocks = chain.Head().Height - batches[0].Transaction.Anchor.Height
 		}
 	})
-	sink.addSigners(registry, &status)
-	sink.addPayouts(stats, registry.Height())
+	sink.addSigners(signers, &status)
+	sink.addPayouts(stats, signers.Height())
 	addGauge(sink, "kaldera_oldest_batch_age_blocks", batchAgeBlocks,
 		"Blocks since the oldest outstanding batch was sealed.")
 	addGauge(sink, "kaldera_limit_collateral", exposure.Collateral, "The limit, in base units of the bond asset.")
@@ -105,9 +105,9 @@ func (s metricSink) addCounters(n *node) {
 		"1 if the node signs only final batches.")
 }
 
-func (s metricSink) addSigners(registry *signers.Registry, status *server.NodeStatus) {
-	active := registry.Active()
-	liveWeight, healthyWeight := registry.SumWeights(active)
+func (s metricSink) addSigners(signers *registry.Registry, status *server.NodeStatus) {
+	active := signers.Active()
+	liveWeight, healthyWeight := signers.SumWeights(active)
 	var connectedWeight, disagreeingWeight uint64
 	for _, member := range active.Authority.Keys {
 		peer := status.Peers[member.Key]
@@ -130,7 +130,7 @@ func (s metricSink) addSigners(registry *signers.Registry, status *server.NodeSt
 		"Share of the weight that is connected, this node included.")
 	addGauge(s, "kaldera_hash_mismatch_weight_ratio", computeRatio(disagreeingWeight),
 		"Share of the weight whose last attestation differs from this node's.")
-	addGauge(s, "kaldera_fresh_feeds", registry.CountFreshFeeds(), "Signers whose price feed counts toward the median.")
+	addGauge(s, "kaldera_fresh_feeds", signers.CountFreshFeeds(), "Signers whose price feed counts toward the median.")
 }
 
 func computeRefundSlackBlocks(stats payout.Stats, height uint64) int {

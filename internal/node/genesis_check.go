@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kaldera-market/kaldera/internal/failover"
-	"github.com/kaldera-market/kaldera/internal/signers"
-	"github.com/kaldera-market/kaldera/internal/wait"
+	"github.com/kaldera-market/kaldera/internal/core/registry"
+	"github.com/kaldera-market/kaldera/internal/node/ledgerclient"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
@@ -26,7 +26,7 @@ var errGenesisMismatch = errors.New("the genesis does not match the ledger")
 func (n *node) waitForLedger() error {
 	for attempt := 0; ; attempt++ {
 		mismatchCount := 0
-		details, err := failover.CallFirst(n.ctx, n.ledger,
+		details, err := ledgerclient.CallFirst(n.ctx, n.ledger,
 			func(ctx context.Context, endpoint *ledgerhttp.Client) (ledgerapi.Details, error) {
 				details, err := CheckGenesis(ctx, endpoint, n.genesis)
 				if errors.Is(err, errGenesisMismatch) {
@@ -97,7 +97,7 @@ func CompareIdentity(genesis *protocol.Genesis, info *ledger.Info) error {
 }
 
 func compareCustody(genesis *protocol.Genesis, custody *ledger.Account) error {
-	expected := &signers.NewGenesisSet(genesis).Authority
+	expected := &registry.NewGenesisSet(genesis).Authority
 	if custody.Authority == nil || !custody.Authority.Equal(expected) {
 		return fmt.Errorf("%w: the authority of custody account %s at height %d is not the %d operators' keys with threshold %d",
 			errGenesisMismatch, genesis.Custody.Address, genesis.Start.Height, len(expected.Keys), expected.Threshold)

@@ -13,10 +13,10 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/core/registry"
+	"github.com/kaldera-market/kaldera/internal/node/server"
 	"github.com/kaldera-market/kaldera/internal/replica"
-	"github.com/kaldera-market/kaldera/internal/server"
-	"github.com/kaldera-market/kaldera/internal/signers"
-	"github.com/kaldera-market/kaldera/internal/wait"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
@@ -35,13 +35,13 @@ type haltFile struct {
 	Halt       api.Halt `json:"halt"`
 }
 
-func describeHalt(halt *replica.Halt, registry *signers.Registry) *api.Halt {
+func describeHalt(halt *replica.Halt, signers *registry.Registry) *api.Halt {
 	evidence := &api.Halt{Cause: string(halt.Reason), Detail: halt.Message, Height: halt.Height, Attestations: halt.Attestations}
 	if halt.Theft != nil {
 		evidence.TransactionID, evidence.Signers = halt.Theft.TransactionID, halt.Theft.Signers
 	}
 	for _, attestation := range halt.Attestations {
-		if operator, found := registry.FindOperatorByKey(attestation.Key); found {
+		if operator, found := signers.FindOperatorByKey(attestation.Key); found {
 			evidence.Signers = append(evidence.Signers, operator.Owner)
 		}
 	}

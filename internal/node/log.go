@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/kaldera-market/kaldera/internal/config"
+	"github.com/kaldera-market/kaldera/internal/node/config"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/kaldera-market/kaldera/internal/event"
+	"github.com/kaldera-market/kaldera/internal/core/event"
 )
 
 // The stages from a block to its payment: the values of the stage label.

@@ -9,9 +9,9 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/kaldera-market/kaldera/internal/config"
-	"github.com/kaldera-market/kaldera/internal/payout"
-	"github.com/kaldera-market/kaldera/internal/require"
+	"github.com/kaldera-market/kaldera/internal/core/payout"
+	"github.com/kaldera-market/kaldera/internal/node/config"
+	"github.com/kaldera-market/kaldera/internal/util/require"
 )
 
 func TestAlertRulesAndDocsNameOnlyMetricsThatExist(t *testing.T) {

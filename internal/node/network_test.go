@@ -15,15 +15,15 @@ import (
 	"testing"
 
 	"github.com/kaldera-market/kaldera/api"
-	"github.com/kaldera-market/kaldera/internal/config"
-	"github.com/kaldera-market/kaldera/internal/fault"
+	"github.com/kaldera-market/kaldera/internal/core/registry"
+	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/dev/fault"
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
-	"github.com/kaldera-market/kaldera/internal/replay/replaytest"
-	"github.com/kaldera-market/kaldera/internal/require"
-	"github.com/kaldera-market/kaldera/internal/signers"
-	"github.com/kaldera-market/kaldera/internal/wait/waittest"
+	"github.com/kaldera-market/kaldera/internal/node/config"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
 	"github.com/kaldera-market/kaldera/keyfile"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -72,7 +72,7 @@ func newNetwork(t *testing.T, nodeCount int) *testNetwork {
 		Coins: []ledger.Coin{{Symbol: "COIN", Decimals: 3}, {Symbol: "USD", Decimals: 3}},
 		Accounts: []ledgersim.GenesisAccount{{Address: replaytest.TraderAddress(0)}, {
 			Address: genesis.Custody.Address, Balances: []uint64{traderCoinBalance, 0},
-			Authority: &signers.NewGenesisSet(genesis).Authority, IsPriority: true,
+			Authority: &registry.NewGenesisSet(genesis).Authority, IsPriority: true,
 		}},
 	}
 	for index := range nodeCount + 1 { // The last key is a spare.

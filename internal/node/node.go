@@ -17,15 +17,15 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
-	"github.com/kaldera-market/kaldera/internal/config"
-	"github.com/kaldera-market/kaldera/internal/failover"
-	"github.com/kaldera-market/kaldera/internal/fault"
-	"github.com/kaldera-market/kaldera/internal/peer"
-	"github.com/kaldera-market/kaldera/internal/replay"
+	"github.com/kaldera-market/kaldera/internal/core/replay"
+	"github.com/kaldera-market/kaldera/internal/dev/fault"
+	"github.com/kaldera-market/kaldera/internal/node/config"
+	"github.com/kaldera-market/kaldera/internal/node/ledgerclient"
+	"github.com/kaldera-market/kaldera/internal/node/peer"
+	"github.com/kaldera-market/kaldera/internal/node/server"
+	"github.com/kaldera-market/kaldera/internal/node/snapshot"
 	"github.com/kaldera-market/kaldera/internal/replica"
-	"github.com/kaldera-market/kaldera/internal/server"
-	"github.com/kaldera-market/kaldera/internal/snapshot"
-	"github.com/kaldera-market/kaldera/internal/wait"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -55,8 +55,8 @@ type node struct {
 	tasks *errgroup.Group
 
 	faults    *fault.Injector
-	ledger    *failover.Client
-	follower  *failover.Follower
+	ledger    *ledgerclient.Client
+	follower  *ledgerclient.Follower
 	transport *peer.Transport
 	store     *snapshot.Store
 	snapshots *snapshot.Service
@@ -130,7 +130,7 @@ func runWithListeners(ctx context.Context, options Options, apiListener, peerLis
 // createServices connects the parts to each other. None of them runs yet.
 func (n *node) createServices() (err error) {
 	n.faults = fault.NewInjector(n.Config.FaultsFile, n.Logger, func() { n.runStep(n.updatePeers) })
-	if n.ledger, err = failover.NewClient(n.Config.Ledger.URLs, n.faults.CheckLedgerReachable); err != nil {
+	if n.ledger, err = ledgerclient.NewClient(n.Config.Ledger.URLs, n.faults.CheckLedgerReachable); err != nil {
 		return err
 	}
 	verifier, err := replay.NewVerifier(n.genesis)

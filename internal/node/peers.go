@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"maps"
 
-	"github.com/kaldera-market/kaldera/internal/signers"
+	"github.com/kaldera-market/kaldera/internal/core/registry"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
@@ -78,19 +78,19 @@ func (n *node) updatePeers() {
 
 // listOperatorEndpoints returns the endpoint of each operator's current key, and of each replaced key that
 // is still in the active or the pending set.
-func listOperatorEndpoints(registry *signers.Registry) map[ledger.PublicKey]string {
-	endpoints := make(map[ledger.PublicKey]string, len(registry.Operators()))
-	for _, operator := range registry.Operators() {
+func listOperatorEndpoints(signers *registry.Registry) map[ledger.PublicKey]string {
+	endpoints := make(map[ledger.PublicKey]string, len(signers.Operators()))
+	for _, operator := range signers.Operators() {
 		if !operator.SigningKey.IsZero() {
 			endpoints[operator.SigningKey] = operator.Endpoint
 		}
 	}
-	for _, set := range []*signers.Set{registry.Active(), registry.Sealing()} {
+	for _, set := range []*registry.Set{signers.Active(), signers.Sealing()} {
 		for _, member := range set.Members {
 			if _, isCurrent := endpoints[member.SigningKey]; isCurrent {
 				continue
 			}
-			if operator, found := registry.FindOperator(member.Owner); found {
+			if operator, found := signers.FindOperator(member.Owner); found {
 				endpoints[member.SigningKey] = operator.Endpoint
 			}
 		}

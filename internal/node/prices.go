@@ -16,8 +16,8 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/kaldera-market/kaldera/internal/config"
-	"github.com/kaldera-market/kaldera/internal/wait"
+	"github.com/kaldera-market/kaldera/internal/node/config"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 

@@ -12,10 +12,10 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/kaldera-market/kaldera/internal/config"
-	"github.com/kaldera-market/kaldera/internal/replay/replaytest"
-	"github.com/kaldera-market/kaldera/internal/require"
-	"github.com/kaldera-market/kaldera/internal/wait/waittest"
+	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/node/config"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 

@@ -7,9 +7,9 @@ import (
 	"testing"
 
 	"github.com/kaldera-market/kaldera/api"
-	"github.com/kaldera-market/kaldera/internal/fault"
-	"github.com/kaldera-market/kaldera/internal/require"
-	"github.com/kaldera-market/kaldera/internal/wait/waittest"
+	"github.com/kaldera-market/kaldera/internal/dev/fault"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
 )
 
 // neverApplyBlocks leaves a snapshot as the only way for a node to advance.

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kaldera-market/kaldera/internal/replay/replaytest"
-	"github.com/kaldera-market/kaldera/internal/require"
+	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/core/registry"
+	"github.com/kaldera-market/kaldera/internal/node/server"
 	"github.com/kaldera-market/kaldera/internal/replica"
-	"github.com/kaldera-market/kaldera/internal/server"
-	"github.com/kaldera-market/kaldera/internal/signers"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
@@ -57,7 +57,7 @@ func (n *node) describeStatus(current replica.Status) *server.NodeStatus {
 	status := n.GetStatus()
 	status.State, status.Signing = api.NodeState(current.State), false
 	status.Head, status.Final, status.LedgerHeight = current.Head, current.Final, current.LedgerHeight
-	registry := n.replica.Chain().State().Signers()
+	signers := n.replica.Chain().State().Signers()
 	switch {
 	case n.savedHalt != nil:
 		status.State, status.Halt, status.Detail = api.StateHalted, &n.savedHalt.Halt, n.savedHalt.Halt.Detail
@@ -65,7 +65,7 @@ func (n *node) describeStatus(current replica.Status) *server.NodeStatus {
 			status.State, status.Detail = api.StateSyncing, "replaying to the height at which the node halted"
 		}
 	case current.Halt != nil:
-		status.Halt, status.Detail = describeHalt(current.Halt, registry), current.Halt.Message
+		status.Halt, status.Detail = describeHalt(current.Halt, signers), current.Halt.Message
 	case current.IsReplaying:
 		status.Detail = "replaying from genesis to check a mismatch"
 	case current.State == replica.Syncing && current.LedgerHeight == 0:
@@ -73,21 +73,21 @@ func (n *node) describeStatus(current replica.Status) *server.NodeStatus {
 	case current.State == replica.Syncing:
 		status.Detail = fmt.Sprintf("catching up with the ledger at height %d", current.LedgerHeight)
 	default:
-		status.Signing, status.Detail = n.describeMembership(registry)
+		status.Signing, status.Detail = n.describeMembership(signers)
 	}
 	return &status
 }
 
-func (n *node) describeMembership(registry *signers.Registry) (isSigning bool, detail string) {
+func (n *node) describeMembership(signers *registry.Registry) (isSigning bool, detail string) {
 	for _, key := range n.keys {
-		_, isActive := registry.Active().Authority.FindKey(key.PublicKey())
-		_, isPending := registry.Sealing().Authority.FindKey(key.PublicKey())
+		_, isActive := signers.Active().Authority.FindKey(key.PublicKey())
+		_, isPending := signers.Sealing().Authority.FindKey(key.PublicKey())
 		if isActive || isPending {
 			return true, ""
 		}
 	}
-	if operator, found := registry.FindOperatorByKey(n.identity.PublicKey()); found {
-		return false, fmt.Sprintf("the signing key is not elected; its operator's standing is %s", registry.GetStanding(operator))
+	if operator, found := signers.FindOperatorByKey(n.identity.PublicKey()); found {
+		return false, fmt.Sprintf("the signing key is not elected; its operator's standing is %s", signers.GetStanding(operator))
 	}
 	return false, "no operator has registered the signing key"
 }

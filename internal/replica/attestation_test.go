@@ -6,12 +6,12 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/kaldera-market/kaldera/internal/cosign"
-	"github.com/kaldera-market/kaldera/internal/replay"
-	"github.com/kaldera-market/kaldera/internal/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/core/registry"
+	"github.com/kaldera-market/kaldera/internal/core/replay"
+	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/replica"
-	"github.com/kaldera-market/kaldera/internal/require"
-	"github.com/kaldera-market/kaldera/internal/signers"
+	"github.com/kaldera-market/kaldera/internal/replica/cosign"
+	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -102,7 +102,7 @@ func TestVerifyMajority(t *testing.T) {
 		protocol.SignCheckpoint(genesis.ChainID, protocol.Checkpoint{Height: 7}, replaytest.SigningKey(2)),
 		protocol.SignCheckpoint("another-chain", checkpoint, replaytest.SigningKey(3)),
 	}
-	authority := &signers.NewGenesisSet(genesis).Authority
+	authority := &registry.NewGenesisSet(genesis).Authority
 	if replica.VerifyMajority(genesis.ChainID, checkpoint, authority, half) == nil {
 		t.Error("half of the weight was accepted")
 	}

@@ -4,9 +4,9 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/kaldera-market/kaldera/internal/event"
-	"github.com/kaldera-market/kaldera/internal/payout"
-	"github.com/kaldera-market/kaldera/internal/replay"
+	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/core/payout"
+	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/kaldera-market/kaldera/internal/dev/faulty"
 	"github.com/kaldera-market/kaldera/internal/replica"
-	"github.com/kaldera-market/kaldera/internal/replica/faulty"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"maps"
 
-	"github.com/kaldera-market/kaldera/internal/signers"
+	"github.com/kaldera-market/kaldera/internal/core/registry"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -38,7 +38,7 @@ func (r *Replica) SetPrices(overrides map[protocol.MarketID]uint64) {
 }
 
 // findOwnOperator returns the operator whose current signing key this node holds, and that key.
-func (r *Replica) findOwnOperator() (*signers.Operator, *ledger.PrivateKey) {
+func (r *Replica) findOwnOperator() (*registry.Operator, *ledger.PrivateKey) {
 	for _, key := range r.config.Keys {
 		operator, found := r.getRegistry().FindOperatorByKey(key.PublicKey())
 		if found && operator.SigningKey == key.PublicKey() {

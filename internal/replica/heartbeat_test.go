@@ -4,14 +4,14 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/kaldera-market/kaldera/internal/signers"
-	"github.com/kaldera-market/kaldera/internal/workload"
+	"github.com/kaldera-market/kaldera/internal/core/registry"
+	"github.com/kaldera-market/kaldera/internal/dev/workload"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
 // getOperator returns a node's entry in the registry of the first node.
-func (n *testNetwork) getOperator(index int) *signers.Operator {
+func (n *testNetwork) getOperator(index int) *registry.Operator {
 	operator, _ := n.nodes[0].Chain().State().Signers().FindOperator(n.OwnerKey(index).Address())
 	return operator
 }
@@ -41,7 +41,7 @@ func TestHeartbeatsAreStaggeredAndFollowTheLedgerHeight(t *testing.T) {
 		t.Errorf("8 nodes use only the offsets %v", offsets)
 	}
 	current, lagging := n.getOperator(0).ReportedHealth, n.getOperator(1).ReportedHealth
-	if current != signers.Healthy || lagging != signers.Lagging {
+	if current != registry.Healthy || lagging != registry.Lagging {
 		t.Errorf("the current node is %s and the lagging one %s", current, lagging)
 	}
 }

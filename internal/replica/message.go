@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"github.com/kaldera-market/kaldera/codec"
-	"github.com/kaldera-market/kaldera/internal/cosign"
+	"github.com/kaldera-market/kaldera/internal/replica/cosign"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 

@@ -1,11 +1,11 @@
 package replica
 
 import (
-	"github.com/kaldera-market/kaldera/internal/cosign"
-	"github.com/kaldera-market/kaldera/internal/event"
-	"github.com/kaldera-market/kaldera/internal/pricefeed"
-	"github.com/kaldera-market/kaldera/internal/replay"
-	"github.com/kaldera-market/kaldera/internal/signers"
+	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/core/registry"
+	"github.com/kaldera-market/kaldera/internal/core/replay"
+	"github.com/kaldera-market/kaldera/internal/replica/cosign"
+	"github.com/kaldera-market/kaldera/internal/replica/pricefeed"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -116,7 +116,7 @@ func (r *Replica) GetIdentityKey() *ledger.PrivateKey {
 	return r.config.Keys[0]
 }
 
-func (r *Replica) getRegistry() *signers.Registry { return r.chain.State().Signers() }
+func (r *Replica) getRegistry() *registry.Registry { return r.chain.State().Signers() }
 
 func (r *Replica) isCaughtUp() bool {
 	return r.isLedgerHeightKnown && r.chain.Head().Height >= r.ledgerHeight

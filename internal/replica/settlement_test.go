@@ -3,10 +3,10 @@ package replica_test
 import (
 	"testing"
 
-	"github.com/kaldera-market/kaldera/internal/cosign"
+	"github.com/kaldera-market/kaldera/internal/dev/faulty"
+	"github.com/kaldera-market/kaldera/internal/dev/workload"
 	"github.com/kaldera-market/kaldera/internal/replica"
-	"github.com/kaldera-market/kaldera/internal/replica/faulty"
-	"github.com/kaldera-market/kaldera/internal/workload"
+	"github.com/kaldera-market/kaldera/internal/replica/cosign"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/protocol"

@@ -1,7 +1,7 @@
 package replica
 
 import (
-	"github.com/kaldera-market/kaldera/internal/cosign"
+	"github.com/kaldera-market/kaldera/internal/replica/cosign"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 

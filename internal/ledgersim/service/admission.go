@@ -7,8 +7,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/kaldera-market/kaldera/internal/httpserve"
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
+	"github.com/kaldera-market/kaldera/internal/util/httpserve"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 

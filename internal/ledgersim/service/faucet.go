@@ -4,8 +4,8 @@ import (
 	"math"
 	"net/http"
 
-	"github.com/kaldera-market/kaldera/internal/httpserve"
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
+	"github.com/kaldera-market/kaldera/internal/util/httpserve"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )

@@ -11,8 +11,8 @@ import (
 
 	"github.com/kaldera-market/kaldera/ledger"
 
-	"github.com/kaldera-market/kaldera/internal/httpserve"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
+	"github.com/kaldera-market/kaldera/internal/util/httpserve"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/kaldera-market/kaldera/internal/httpserve"
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
+	"github.com/kaldera-market/kaldera/internal/util/httpserve"
 	"github.com/kaldera-market/kaldera/keyfile"
 	"github.com/kaldera-market/kaldera/ledger"
 )

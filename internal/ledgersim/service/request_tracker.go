@@ -5,7 +5,7 @@ import (
 	"net/http"
 	"sync"
 
-	"github.com/kaldera-market/kaldera/internal/httpserve"
+	"github.com/kaldera-market/kaldera/internal/util/httpserve"
 )
 
 // requestTracker keeps requests from using a database that is being closed.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
-	"github.com/kaldera-market/kaldera/internal/percentile"
+	"github.com/kaldera-market/kaldera/internal/util/percentile"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )

@@ -1,0 +1,146 @@
+package book
+
+import (
+	"iter"
+
+	"github.com/kaldera-market/kaldera/internal/core/dense"
+	"github.com/kaldera-market/kaldera/internal/core/merkle"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+// Book holds the resting orders of all markets. Methods that do not modify it may run concurrently.
+type Book struct {
+	nodes     dense.Array[node]
+	allocator slotAllocator
+	slotByID  dense.Index[orderKey]
+	levels    *levelTable
+	accounts  accountIndex
+	expiries  expiryIndex
+	tree      merkle.Tree
+	undoLog   *UndoLog
+}
+
+// node is the content of one slot and its position in the indexes.
+type node struct {
+	Order
+	level levelID
+	// inLevel links the orders at one price, and inAccount those of one account in one market.
+	inLevel   links
+	inAccount links
+}
+
+// links are the neighbours of a node in a doubly linked list that is sorted by Order.Sequence.
+type links struct{ older, newer Slot }
+
+type orderKey struct{ account, id uint64 }
+
+func (o *Order) getKey() orderKey { return orderKey{uint64(o.Account), o.ID} }
+
+// New returns an empty book for marketCount markets.
+func New(marketCount int) *Book {
+	book := &Book{
+		levels:   newLevelTable(marketCount),
+		accounts: newAccountIndex(marketCount),
+		expiries: newExpiryIndex(),
+	}
+	book.slotByID = dense.NewIndex(func(slot uint32) orderKey { return book.Get(Slot(slot)).getKey() })
+	book.tree.PrefetchLeaves = book.nodes.PrefetchRange
+	book.nodes.Extend(int(NoSlot) + 1)
+	book.allocator.markOccupied(NoSlot)
+	return book
+}
+
+// Len returns the number of resting orders.
+func (b *Book) Len() int { return b.slotByID.Len() }
+
+// Get returns the order in slot. The caller must not modify it, and Remove clears it.
+func (b *Book) Get(slot Slot) *Order { return &b.getNode(slot).Order }
+
+func (b *Book) getNode(slot Slot) *node { return b.nodes.At(int(slot)) }
+
+// Find returns the slot of account's order id, or NoSlot.
+func (b *Book) Find(account AccountID, id uint64) Slot {
+	slot, _ := b.slotByID.Find(orderKey{uint64(account), id})
+	return Slot(slot)
+}
+
+// All iterates over the resting orders in slot order.
+func (b *Book) All() iter.Seq[*Order] {
+	return func(yield func(*Order) bool) {
+		for index := range b.nodes.Len() {
+			if order := b.Get(Slot(index)); !order.isEmpty() && !yield(order) {
+				return
+			}
+		}
+	}
+}
+
+// Insert adds order, whose Sequence must exceed that of every resting order.
+func (b *Book) Insert(order *Order) {
+	slot := b.allocator.findLowestEmpty()
+	b.undoLog.record(slot, &node{})
+	b.attachNewest(slot, order)
+}
+
+// Reduce subtracts quantity, which must be less than the remainder, from the order in slot.
+func (b *Book) Reduce(slot Slot, quantity uint64) {
+	b.undoLog.record(slot, b.getNode(slot))
+	b.setRemaining(slot, b.Get(slot).Remaining-quantity)
+}
+
+// Remove deletes the order in slot.
+func (b *Book) Remove(slot Slot) {
+	b.undoLog.record(slot, b.getNode(slot))
+	b.detach(slot)
+}
+
+func (b *Book) attachNewest(slot Slot, order *Order) {
+	level := b.levels.findOrCreate(order)
+	b.nodes.Extend(int(slot) + 1)
+	*b.getNode(slot) = node{
+		Order:     *order,
+		level:     level,
+		inLevel:   links{older: b.levels.get(level).newest},
+		inAccount: links{older: b.FindNewest(order.Account, order.Market)},
+	}
+	b.attach(slot)
+}
+
+// attach adds the node in slot to every index, between the neighbours that its links name.
+func (b *Book) attach(slot Slot) {
+	node := b.getNode(slot)
+	b.slotByID.Insert(node.getKey(), uint32(slot))
+	b.linkToLevel(slot, node)
+	b.linkToAccount(slot, node)
+	b.expiries.insert(slot, &node.Order)
+	b.allocator.markOccupied(slot)
+	b.tree.MarkDirty(int(slot))
+}
+
+func (b *Book) detach(slot Slot) {
+	detached := b.getNode(slot)
+	b.slotByID.Delete(detached.getKey(), uint32(slot))
+	b.unlinkFromLevel(detached)
+	b.unlinkFromAccount(detached)
+	b.expiries.remove(&detached.Order)
+	b.allocator.markEmpty(slot)
+	b.tree.MarkDirty(int(slot))
+	*detached = node{}
+}
+
+func (b *Book) setRemaining(slot Slot, remaining uint64) {
+	node := b.getNode(slot)
+	b.levels.adjustQuantity(node, remaining, node.Remaining)
+	node.Remaining = remaining
+	b.tree.MarkDirty(int(slot))
+}
+
+// ComputeRoot returns the Merkle root of the slots.
+func (b *Book) ComputeRoot() ledger.Hash {
+	return b.tree.ComputeRoot(b.nodes.Len(), func(buffer []byte, index int) []byte {
+		if order := b.Get(Slot(index)); !order.isEmpty() {
+			return order.appendTo(buffer)
+		}
+		return buffer
+	})
+}

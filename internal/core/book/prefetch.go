@@ -1,0 +1,83 @@
+package book
+
+import (
+	"github.com/kaldera-market/kaldera/internal/core/dense"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// Prediction describes the memory that one operation will probably touch. A wrong prediction costs
+// only time. The zero value predicts nothing.
+//
+// An operation follows three dependent references into hundreds of megabytes: key to index entry,
+// entry to record, record to neighbours. PrefetchEntries, PrefetchRecords and PrefetchNeighbours each
+// start loading one of them, so the caller runs them in that order with other work in between.
+type Prediction struct {
+	removedHash dense.KeyHash
+	removedSlot Slot
+
+	insertedHash, levelHash dense.KeyHash
+	level                   levelID
+	account                 AccountID
+	market                  protocol.MarketID
+	hasLevel                bool
+}
+
+// AddRemoval predicts the removal of account's order id.
+func (p *Prediction) AddRemoval(account AccountID, id uint64) {
+	p.removedHash = dense.ComputeHash(orderKey{uint64(account), id})
+}
+
+// AddInsertion predicts the insertion of account's request, which need not be valid.
+func (p *Prediction) AddInsertion(account AccountID, request *protocol.PlaceOrder) {
+	order := Order{Account: account, ID: request.ID, Market: request.Market, Side: request.Side, Price: request.Price}
+	p.insertedHash, p.levelHash = dense.ComputeHash(order.getKey()), dense.ComputeHash(order.getLevelKey())
+	p.account, p.market = account, request.Market
+}
+
+// PrefetchEntries loads the index entries of p.
+func (b *Book) PrefetchEntries(p *Prediction) {
+	if p.removedHash != 0 {
+		b.slotByID.Prefetch(p.removedHash)
+	}
+	if p.insertedHash != 0 {
+		b.slotByID.Prefetch(p.insertedHash)
+		b.levels.idByKey.Prefetch(p.levelHash)
+		b.accounts.lists.PrefetchRange(b.accounts.computeListIndex(p.account, p.market), 1)
+	}
+}
+
+// PrefetchRecords loads the removed order and the level of the inserted one.
+func (b *Book) PrefetchRecords(p *Prediction) {
+	if slot, found := b.slotByID.Predict(p.removedHash); found {
+		p.removedSlot = Slot(slot)
+		dense.Prefetch(b.getNode(p.removedSlot))
+	}
+	if id, found := b.levels.idByKey.Predict(p.levelHash); found {
+		p.level, p.hasLevel = levelID(id), true
+		dense.Prefetch(b.levels.get(p.level))
+	}
+}
+
+// PrefetchNeighbours loads the list elements that the removal and the insertion relink.
+func (b *Book) PrefetchNeighbours(p *Prediction) {
+	if removed := b.getNode(p.removedSlot); !removed.isEmpty() {
+		dense.Prefetch(&b.getNode(removed.inLevel.older).inLevel)
+		dense.Prefetch(&b.getNode(removed.inLevel.newer).inLevel)
+		dense.Prefetch(&b.getNode(removed.inAccount.older).inAccount)
+		dense.Prefetch(&b.getNode(removed.inAccount.newer).inAccount)
+		dense.Prefetch(b.levels.get(removed.level))
+		b.accounts.lists.PrefetchRange(b.accounts.computeListIndex(removed.Account, removed.Market), 1)
+	}
+	if p.insertedHash != 0 {
+		dense.Prefetch(&b.getNode(b.FindNewest(p.account, p.market)).inAccount)
+	}
+	if p.hasLevel {
+		dense.Prefetch(&b.getNode(b.levels.get(p.level).newest).inLevel)
+	}
+}
+
+// PrefetchRemoval loads everything that removing the order in slot modifies.
+func (b *Book) PrefetchRemoval(slot Slot) {
+	b.slotByID.Prefetch(dense.ComputeHash(b.Get(slot).getKey()))
+	b.PrefetchNeighbours(&Prediction{removedSlot: slot})
+}

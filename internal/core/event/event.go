@@ -1,0 +1,165 @@
+package event
+
+import (
+	"github.com/kaldera-market/kaldera/internal/core/payout"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// Block holds the events of one applied block. Each list is in execution order.
+type Block struct {
+	protocol.Checkpoint
+	// Source is the ledger block, which each Cause indexes.
+	Source *ledger.Block
+	// OperationCount is the number of deposits and data operations, rejected ones included.
+	OperationCount int
+
+	Deposits       []Deposit
+	Orders         []Order
+	Trades         []Trade
+	TokenTransfers []TokenTransfer
+	Rejections     []Rejection
+	// Levels has the quantity, after the block, of each price level that the block changed.
+	Levels []Level
+	Queued []QueuedPayout
+	// Sealed lists the batches that this block sealed, and Executed those that it included.
+	Sealed   []*payout.Batch
+	Executed []*payout.Batch
+	// Exposure is the limit and the funds that it bounds, after the block.
+	Exposure Exposure
+	// Theft is set in the block that holds an unsealed custody transaction and in all later ones.
+	Theft *Theft
+}
+
+// Cause locates a ledger operation in Block.Source.
+type Cause struct {
+	TransactionIndex int32
+	OperationIndex   int32
+}
+
+// NoCause is the Cause of an expiry or an eviction, which no single operation triggers.
+var NoCause = Cause{TransactionIndex: -1, OperationIndex: -1}
+
+// Deposit is a transfer into custody.
+type Deposit struct {
+	Cause Cause
+	From  ledger.Address
+	// Beneficiary is the credited trader. For a refunded deposit it equals From.
+	Beneficiary ledger.Address
+	Asset       protocol.AssetID
+	Amount      uint64
+	// RefundReason is ReasonNone if the deposit was credited. Otherwise a QueuedPayout has the same Cause.
+	RefundReason protocol.Reason
+}
+
+// OrderStatus is the state of an order after an event.
+type OrderStatus uint8
+
+// The states of an accepted order.
+const (
+	OrderOpen OrderStatus = iota
+	OrderFilled
+	// OrderCancelled covers every close with an unfilled remainder; Order.Reason says which.
+	OrderCancelled
+)
+
+// Order is the state of an accepted order after an operation placed, filled or closed it.
+type Order struct {
+	Cause       Cause
+	Owner       ledger.Address
+	Market      protocol.MarketID
+	Side        protocol.Side
+	Type        protocol.OrderType
+	TimeInForce protocol.TimeInForce
+	Status      OrderStatus
+	Reason      protocol.Reason
+	// IsNew marks the first event of an order.
+	IsNew bool
+	// ID is the trader's order id. Sequence numbers all accepted orders and sets time priority.
+	ID       uint64
+	Sequence uint64
+	Price    uint64
+	// Quantity is the original quantity, and Remaining the part that has not traded.
+	Quantity     uint64
+	Remaining    uint64
+	ExpiryHeight uint64
+}
+
+// Trade is one fill, at the maker's price.
+type Trade struct {
+	Cause     Cause
+	Market    protocol.MarketID
+	TakerSide protocol.Side
+	// Sequence numbers all trades.
+	Sequence uint64
+	Price    uint64
+	Quantity uint64
+	// Value is the amount of the coin that the buyer paid.
+	Value uint64
+	Maker TradeParty
+	Taker TradeParty
+}
+
+// TradeParty is one side of a Trade.
+type TradeParty struct {
+	Owner         ledger.Address
+	OrderID       uint64
+	OrderSequence uint64
+	// Fee is in the asset that the party receives: the token for a buyer, the coin for a seller.
+	Fee uint64
+}
+
+// TokenTransfer is a movement of tokens between traders.
+type TokenTransfer struct {
+	Cause  Cause
+	From   ledger.Address
+	To     ledger.Address
+	Asset  protocol.AssetID
+	Amount uint64
+}
+
+// Rejection is a data operation or a deposit's memo that had no effect.
+type Rejection struct {
+	Cause  Cause
+	Reason protocol.Reason
+}
+
+// Level is the total resting quantity at one price. Quantity 0 means that the level is gone.
+type Level struct {
+	Market   protocol.MarketID
+	Side     protocol.Side
+	Price    uint64
+	Quantity uint64
+}
+
+// QueuedPayout is a payout that entered a queue.
+type QueuedPayout struct {
+	Cause Cause
+	payout.Payout
+}
+
+// Exposure compares the limit with what the exchange owes. Arrays are indexed by AssetID, except Prices.
+type Exposure struct {
+	// Collateral is the limit, and HeldValue the value of the coins in open bids, both in base
+	// units of the bond asset. P1 is HeldValue <= Collateral.
+	Collateral uint64
+	HeldValue  uint64
+	// Prices holds the reference price of each market, indexed by MarketID.
+	Prices [protocol.MarketsMax]uint64
+	// Held is in open orders: coins in bids and tokens in asks.
+	Held [protocol.AssetsMax]uint64
+	// Idle is in traders' available balances.
+	Idle [protocol.AssetsMax]uint64
+	// Unpaid is in queued payouts and outstanding batches.
+	Unpaid [protocol.AssetsMax]uint64
+	// Fees has accrued to operators and is not yet claimed.
+	Fees [protocol.AssetsMax]uint64
+}
+
+// Theft is the evidence of a custody transaction that matches no sealed batch.
+type Theft struct {
+	Height        uint64
+	TransactionID ledger.Hash
+	// Signers lists the owner addresses of the operators whose keys signed the transaction.
+	Signers []ledger.Address
+}

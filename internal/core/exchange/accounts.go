@@ -1,0 +1,183 @@
+package exchange
+
+import (
+	"fmt"
+	"math"
+	"sync"
+
+	"github.com/kaldera-market/kaldera/codec"
+	"github.com/kaldera-market/kaldera/internal/core/book"
+	"github.com/kaldera-market/kaldera/internal/core/dense"
+	"github.com/kaldera-market/kaldera/internal/core/merkle"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// Balance is an amount of one asset.
+type Balance struct {
+	Available uint64
+	// Held is in open orders. It is derived from them, and so neither hashed nor stored.
+	Held uint64
+}
+
+// noAccount stands for an address that was never credited.
+const noAccount book.AccountID = math.MaxUint32
+
+// accountTable holds the balances. An address gets the next AccountID when it is first credited.
+type accountTable struct {
+	assetCount int
+	// ownersMutex guards owners and idByOwner against the goroutine of an instructionDecoder.
+	ownersMutex sync.RWMutex
+	owners      dense.Array[ledger.Address]
+	idByOwner   dense.Index[ledger.Address]
+	// balances has assetCount consecutive elements for each account.
+	balances dense.Array[Balance]
+	totals   [protocol.AssetsMax]Balance
+	tree     merkle.Tree
+	undoLog  *balanceLog
+}
+
+// balanceLog records the previous value of each modified balance.
+type balanceLog []balanceLogEntry
+
+type balanceLogEntry struct {
+	account  book.AccountID
+	asset    protocol.AssetID
+	previous Balance
+}
+
+func newAccountTable(assetCount int) *accountTable {
+	table := &accountTable{assetCount: assetCount}
+	table.idByOwner = dense.NewIndex(func(account uint32) ledger.Address { return table.getOwner(book.AccountID(account)) })
+	table.tree.PrefetchLeaves = table.prefetchAccounts
+	return table
+}
+
+func (t *accountTable) count() int { return t.owners.Len() }
+
+// find returns the account of owner, or noAccount.
+func (t *accountTable) find(owner ledger.Address) book.AccountID {
+	if account, found := t.idByOwner.Find(owner); found {
+		return book.AccountID(account)
+	}
+	return noAccount
+}
+
+// create adds an empty account for an owner that has none.
+func (t *accountTable) create(owner ledger.Address) book.AccountID {
+	t.ownersMutex.Lock()
+	defer t.ownersMutex.Unlock()
+	index := t.count()
+	t.owners.Extend(index + 1)
+	t.balances.Extend((index + 1) * t.assetCount)
+	*t.owners.At(index) = owner
+	t.idByOwner.Insert(owner, uint32(index))
+	t.tree.MarkDirty(index)
+	return book.AccountID(index)
+}
+
+func (t *accountTable) findOrCreate(owner ledger.Address) book.AccountID {
+	if account := t.find(owner); account != noAccount {
+		return account
+	}
+	return t.create(owner)
+}
+
+func (t *accountTable) getOwner(account book.AccountID) ledger.Address {
+	return *t.owners.At(int(account))
+}
+
+func (t *accountTable) getBalance(account book.AccountID, asset protocol.AssetID) Balance {
+	return *t.balances.At(int(account)*t.assetCount + int(asset))
+}
+
+// store sets a balance without recording it in the undo log.
+func (t *accountTable) store(account book.AccountID, asset protocol.AssetID, balance Balance) {
+	stored, total := t.balances.At(int(account)*t.assetCount+int(asset)), &t.totals[asset]
+	total.Available += balance.Available - stored.Available
+	total.Held += balance.Held - stored.Held
+	*stored = balance
+	t.tree.MarkDirty(int(account))
+}
+
+// adjust adds one Balance and subtracts another. Callers have checked that the funds exist.
+func (t *accountTable) adjust(account book.AccountID, asset protocol.AssetID, added, subtracted Balance) {
+	previous := t.getBalance(account, asset)
+	if subtracted.Available > previous.Available || subtracted.Held > previous.Held {
+		panic(fmt.Sprintf("exchange: account %d has %+v of asset %d, cannot subtract %+v",
+			account, previous, asset, subtracted))
+	}
+	*t.undoLog = append(*t.undoLog, balanceLogEntry{account, asset, previous})
+	t.store(account, asset, Balance{
+		Available: previous.Available - subtracted.Available + added.Available,
+		Held:      previous.Held - subtracted.Held + added.Held,
+	})
+}
+
+func (t *accountTable) addAvailable(account book.AccountID, asset protocol.AssetID, amount uint64) {
+	t.adjust(account, asset, Balance{Available: amount}, Balance{})
+}
+
+func (t *accountTable) subtractAvailable(account book.AccountID, asset protocol.AssetID, amount uint64) {
+	t.adjust(account, asset, Balance{}, Balance{Available: amount})
+}
+
+func (t *accountTable) holdFunds(account book.AccountID, asset protocol.AssetID, amount uint64) {
+	t.adjust(account, asset, Balance{Held: amount}, Balance{Available: amount})
+}
+
+func (t *accountTable) releaseFunds(account book.AccountID, asset protocol.AssetID, amount uint64) {
+	t.adjust(account, asset, Balance{Available: amount}, Balance{Held: amount})
+}
+
+// Credit implements signers.Balances.
+func (t *accountTable) Credit(owner ledger.Address, asset protocol.AssetID, amount uint64) {
+	t.addAvailable(t.findOrCreate(owner), asset, amount)
+}
+
+// Debit implements signers.Balances.
+func (t *accountTable) Debit(owner ledger.Address, asset protocol.AssetID, amount uint64) bool {
+	account := t.find(owner)
+	if account == noAccount || t.getBalance(account, asset).Available < amount {
+		return false
+	}
+	t.subtractAvailable(account, asset, amount)
+	return true
+}
+
+// startUndoLog empties log and records every later adjustment in it.
+func (t *accountTable) startUndoLog(log *balanceLog) {
+	*log = (*log)[:0]
+	t.undoLog = log
+}
+
+// revert undoes the adjustments in log after the first length, and deletes the accounts after the
+// first accountCount.
+func (t *accountTable) revert(log *balanceLog, length, accountCount int) {
+	for index := len(*log) - 1; index >= length; index-- {
+		entry := &(*log)[index]
+		t.store(entry.account, entry.asset, entry.previous)
+	}
+	*log = (*log)[:length]
+	if accountCount == t.count() {
+		return
+	}
+	t.ownersMutex.Lock()
+	defer t.ownersMutex.Unlock()
+	for index := accountCount; index < t.count(); index++ {
+		t.idByOwner.Delete(*t.owners.At(index), uint32(index))
+		t.tree.MarkDirty(index)
+	}
+	t.owners.Truncate(accountCount)
+	t.balances.Truncate(accountCount * t.assetCount)
+}
+
+func (t *accountTable) computeRoot() ledger.Hash {
+	return t.tree.ComputeRoot(t.count(), func(buffer []byte, index int) []byte {
+		buffer = append(buffer, t.owners.At(index)[:]...)
+		for asset := range t.assetCount {
+			buffer = codec.AppendUint(buffer, t.balances.At(index*t.assetCount+asset).Available)
+		}
+		return buffer
+	})
+}

@@ -1,0 +1,39 @@
+package exchange
+
+import (
+	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+// matchCustodyTransactions marks the batches that the block executed as paid, and records the first
+// custody transaction that is not a sealed batch as a theft.
+func (x *executor) matchCustodyTransactions() {
+	for index := range x.events.Source.Transactions {
+		transaction := &x.events.Source.Transactions[index]
+		if transaction.Sender != x.custody {
+			continue
+		}
+		id := transaction.ComputeID(x.chainID)
+		if batch, isSealed := x.outbox.MatchExecuted(id); isSealed {
+			x.events.Executed = append(x.events.Executed, batch)
+		} else if x.theft == nil {
+			x.theft = &event.Theft{Height: x.checkpoint.Height, TransactionID: id, Signers: x.listSigners(transaction)}
+		}
+	}
+}
+
+// listSigners returns the owners of the keys that signed the first unsealed custody transaction.
+// Only a sealed rotation can have changed the authority before it.
+func (x *executor) listSigners(transaction *ledger.IncludedTransaction) []ledger.Address {
+	set := x.registry.Active()
+	if transaction.AuthorityVersion != set.Version {
+		set = x.registry.Sealing()
+	}
+	var owners []ledger.Address
+	for index, member := range set.Members {
+		if transaction.Signers.Has(index) {
+			owners = append(owners, member.Owner)
+		}
+	}
+	return owners
+}

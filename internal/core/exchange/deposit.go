@@ -1,0 +1,114 @@
+package exchange
+
+import (
+	"cmp"
+
+	"github.com/kaldera-market/kaldera/internal/core/book"
+	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/core/payout"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// applyDeposit credits or refunds a transfer into custody, and returns why its memo had no effect.
+func (x *executor) applyDeposit(transfer *ledger.Transfer) protocol.Reason {
+	asset, isListed := x.catalog.FindCoin(transfer.Coin)
+	if !isListed { // A node refuses to start on a ledger that has such a coin.
+		return protocol.ReasonUnknownAsset
+	}
+	if transfer.Amount == 0 {
+		return protocol.ReasonInvalidAmount
+	}
+	sender := x.sender.owner
+	deposit := event.Deposit{Cause: x.cause, From: sender, Beneficiary: sender, Asset: asset, Amount: transfer.Amount}
+	isRepresentable := deposit.Amount <= protocol.AmountMax-x.sumClaims(deposit.Asset)
+	reason := protocol.ReasonCustodyCap
+	if isRepresentable {
+		reason = x.applyMemo(&deposit, transfer.Memo)
+	}
+	switch {
+	case reason == protocol.ReasonNone:
+	case isRepresentable && !x.hasPayoutCapacity(sender):
+		// The queue is bounded, and a credit loses nothing: the sender can withdraw it later.
+		x.accounts.Credit(sender, deposit.Asset, deposit.Amount)
+	default:
+		deposit.RefundReason = reason
+		x.queuePayout(payout.Payout{
+			Kind: protocol.DepositRefund, Owner: sender, To: sender, Asset: deposit.Asset, Amount: deposit.Amount,
+		})
+	}
+	x.events.Deposits = append(x.events.Deposits, deposit)
+	return reason
+}
+
+// applyMemo credits deposit and runs the command in its memo. Unless it returns ReasonNone,
+// nothing has changed.
+func (x *executor) applyMemo(deposit *event.Deposit, text string) protocol.Reason {
+	memo, err := protocol.ParseDepositMemo(&x.catalog, deposit.Asset, text)
+	switch {
+	case err != nil:
+		return protocol.ReasonUnreadableMemo
+	case memo.Beneficiary == x.custody:
+		return protocol.ReasonInvalidRecipient
+	case x.exceedsCustodyCap(deposit) && !isWithdrawnInFull(deposit, memo.Operation):
+		return protocol.ReasonCustodyCap
+	}
+	deposit.Beneficiary = cmp.Or(memo.Beneficiary, deposit.From)
+	return x.runAtomically(func() protocol.Reason {
+		x.accounts.Credit(deposit.Beneficiary, deposit.Asset, deposit.Amount)
+		x.sender.account = x.accounts.find(x.sender.owner)
+		return x.applyMemoCommand(memo.Operation)
+	})
+}
+
+// isWithdrawnInFull reports whether command takes at least deposit out of custody again. The custody
+// cap exempts such a deposit, since a plain wallet has no other way to withdraw.
+func isWithdrawnInFull(deposit *event.Deposit, command protocol.Operation) bool {
+	withdraw, isWithdraw := command.(protocol.Withdraw)
+	return isWithdraw && withdraw.Asset == deposit.Asset && withdraw.Amount >= deposit.Amount
+}
+
+// sumClaims returns the amount of coin in balances, open orders and unclaimed fees.
+func (x *executor) sumClaims(coin protocol.AssetID) uint64 {
+	total := x.accounts.totals[coin]
+	return total.Available + total.Held + x.fees[coin] + x.registry.UnclaimedFees()[coin]
+}
+
+func (x *executor) exceedsCustodyCap(deposit *event.Deposit) bool {
+	if x.parameters[protocol.CustodyCap] == 0 {
+		return false
+	}
+	unpaid := x.outbox.Unpaid()
+	value := x.limit.computeValue(func(coin protocol.AssetID) uint64 {
+		return x.sumClaims(coin) + min(unpaid[coin], protocol.AmountMax)
+	}, deposit.Asset, deposit.Amount)
+	return value > x.parameters[protocol.CustodyCap]
+}
+
+func (x *executor) applyMemoCommand(command protocol.Operation) protocol.Reason {
+	switch command := command.(type) {
+	case nil:
+		return protocol.ReasonNone
+	case protocol.PlaceOrder:
+		if x.isOutOfBand(&command) {
+			return protocol.ReasonPriceOutOfBand
+		}
+		command.ID = protocol.ComputeMemoOrderID(x.chainID, x.computeTransactionID(), int(x.cause.OperationIndex))
+		return x.applyOperation(command)
+	case protocol.Withdraw:
+		command.To = cmp.Or(command.To, x.sender.owner)
+		return x.applyOperation(command)
+	default:
+		return x.applyOperation(command)
+	}
+}
+
+// isOutOfBand reports whether the price of order is so far through the market that it is probably
+// a typo. The market is the best opposite order, or the reference price if there is none.
+func (x *executor) isOutOfBand(order *protocol.PlaceOrder) bool {
+	marketPrice := x.registry.Prices()[order.Market]
+	if best := x.book.FindBest(order.Market, order.Side.Opposite()); best != book.NoSlot {
+		marketPrice = x.book.Get(best).Price
+	}
+	return !isWithinLimitPrice(order.Side, x.computeBandEdge(order.Side, marketPrice), order.Price)
+}

@@ -1,0 +1,129 @@
+package exchange
+
+import (
+	"github.com/kaldera-market/kaldera/internal/core/book"
+	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+const (
+	// instructionsPerChunk makes the cost of passing a chunk between goroutines negligible.
+	instructionsPerChunk = 512
+	// chunksAheadMax bounds how far decoding runs ahead of matching.
+	chunksAheadMax = 64
+)
+
+// instruction is a decoded ledger operation that is addressed to the exchange.
+type instruction struct {
+	cause  event.Cause
+	sender trader
+	// deposit is set for a transfer into custody, and operation for a data operation that is well formed.
+	deposit    *ledger.Transfer
+	operation  protocol.Operation
+	prediction book.Prediction
+}
+
+// trader is an address and its account, or noAccount.
+type trader struct {
+	owner   ledger.Address
+	account book.AccountID
+}
+
+// PreparedBlock is a ledger block and the results of the decoding that can precede Apply.
+type PreparedBlock struct {
+	Source *ledger.Block
+	// instructions is nil for a large block, which Apply decodes on another core while it matches.
+	instructions []instruction
+}
+
+// PrepareBlock needs no State, so it can run while an earlier block is applied. Apply writes to the
+// result, so two States must not apply it concurrently.
+func PrepareBlock(block *ledger.Block, custody ledger.Address) PreparedBlock {
+	prepared := PreparedBlock{Source: block}
+	if operationCount := block.CountOperations(); operationCount < instructionsPerChunk {
+		decodeChunks(block, custody, operationCount, func(chunk []instruction) { prepared.instructions = chunk })
+	}
+	return prepared
+}
+
+// instructionDecoder does the work on a block's operations that does not depend on their effects.
+type instructionDecoder struct {
+	block    PreparedBlock
+	custody  ledger.Address
+	accounts *accountTable
+	// accountCount is the number of accounts before the block. Only those are resolved, so that the
+	// result does not depend on the progress of matching.
+	accountCount book.AccountID
+}
+
+// decodeConcurrently calls consume with all the instructions in ledger order. For a large block,
+// another goroutine decodes while consume runs.
+func (d instructionDecoder) decodeConcurrently(consume func([]instruction)) {
+	if d.block.instructions != nil {
+		consume(d.resolveSenders(d.block.instructions))
+		return
+	}
+	chunks := make(chan []instruction, chunksAheadMax)
+	go func() {
+		defer close(chunks)
+		decodeChunks(d.block.Source, d.custody, instructionsPerChunk, func(chunk []instruction) {
+			chunks <- d.resolveSenders(chunk)
+		})
+	}()
+	for chunk := range chunks {
+		consume(chunk)
+	}
+}
+
+func decodeChunks(block *ledger.Block, custody ledger.Address, chunkCapacity int, consume func([]instruction)) {
+	chunk := make([]instruction, 0, chunkCapacity)
+	for transactionIndex := range block.Transactions {
+		transaction := &block.Transactions[transactionIndex]
+		for operationIndex := range transaction.Operations {
+			decoded := instruction{sender: trader{owner: transaction.Sender}}
+			decoded.cause = event.Cause{TransactionIndex: int32(transactionIndex), OperationIndex: int32(operationIndex)}
+			switch operation := &transaction.Operations[operationIndex]; {
+			case operation.Kind() == ledger.KindData:
+				decoded.operation, _ = protocol.DecodeOperation(operation.Data)
+			case operation.Kind() == ledger.KindTransfer && operation.Transfer.To == custody:
+				decoded.deposit = operation.Transfer
+			default:
+				continue
+			}
+			if chunk = append(chunk, decoded); len(chunk) == instructionsPerChunk {
+				consume(chunk)
+				chunk = make([]instruction, 0, chunkCapacity)
+			}
+		}
+	}
+	consume(chunk)
+}
+
+// resolveSenders sets the account and the prediction of each instruction in chunk, and returns chunk.
+func (d instructionDecoder) resolveSenders(chunk []instruction) []instruction {
+	d.accounts.ownersMutex.RLock()
+	defer d.accounts.ownersMutex.RUnlock()
+	d.accounts.prefetchSenders(chunk)
+	for index := range chunk {
+		sender := &chunk[index].sender
+		if sender.account = d.accounts.find(sender.owner); sender.account >= d.accountCount {
+			sender.account = noAccount
+		} else {
+			chunk[index].predictAccesses()
+		}
+	}
+	return chunk
+}
+
+func (i *instruction) predictAccesses() {
+	switch operation := i.operation.(type) {
+	case protocol.CancelOrder:
+		i.prediction.AddRemoval(i.sender.account, operation.ID)
+	case protocol.PlaceOrder:
+		i.prediction.AddInsertion(i.sender.account, &operation)
+	case protocol.ReplaceOrder:
+		i.prediction.AddRemoval(i.sender.account, operation.ID)
+		i.prediction.AddInsertion(i.sender.account, &operation.Order)
+	}
+}

@@ -1,0 +1,210 @@
+package exchange
+
+import (
+	"slices"
+
+	"github.com/kaldera-market/kaldera/internal/core/book"
+	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// A FOK order that fails consumes nothing, so without these bounds its cost would grow with the
+// book, and a block full of them would take minutes.
+const (
+	// FillOrKillOrdersMax is the number of resting orders that a FOK order may reach, less those that
+	// the same trader's failed FOK orders have reached in this block.
+	FillOrKillOrdersMax = 1000
+	// FillOrKillOrdersMin is the number that it may reach in any case.
+	FillOrKillOrdersMin = 16
+)
+
+// placeOrder matches request against the book and rests or cancels its remainder.
+func (x *executor) placeOrder(request *protocol.PlaceOrder) protocol.Reason {
+	if reason := x.validateOrder(request); reason != protocol.ReasonNone {
+		return reason
+	}
+	if x.sender.account == noAccount {
+		return protocol.ReasonInsufficientBalance
+	}
+	order := book.Order{
+		ID: request.ID, Sequence: x.orderCount + 1, Account: x.sender.account,
+		Market: request.Market, Side: request.Side, TimeInForce: request.TimeInForce,
+		Price: request.Price, Quantity: request.Quantity, Remaining: request.Quantity, ExpiryHeight: request.ExpiryHeight,
+	}
+	if request.Type == protocol.MarketOrder {
+		if reason := x.convertMarketOrder(&order); reason != protocol.ReasonNone {
+			return reason
+		}
+	}
+	if reason := x.checkPreconditions(&order); reason != protocol.ReasonNone {
+		return reason
+	}
+
+	hasMatched := x.matchOrder(&order)
+	cancelReason := x.restRemainder(&order)
+	if !hasMatched && (cancelReason == protocol.ReasonCustodyLimit || cancelReason == protocol.ReasonAccountLimit) {
+		return cancelReason
+	}
+	x.orderCount++
+	accepted := x.emitOrder(&order, cancelReason)
+	accepted.IsNew, accepted.Type, accepted.Price = true, request.Type, request.Price
+	return protocol.ReasonNone
+}
+
+// validateOrder makes the checks that depend on neither the account nor the book.
+func (x *executor) validateOrder(request *protocol.PlaceOrder) protocol.Reason {
+	if int(request.Market) >= len(x.markets) {
+		return protocol.ReasonUnknownMarket
+	}
+	market, isMarketOrder := &x.markets[request.Market], request.Type == protocol.MarketOrder
+	switch {
+	case !isValidAmount(request.Quantity) || request.Quantity%market.LotSize != 0:
+		return protocol.ReasonInvalidQuantity
+	case request.ExpiryHeight != 0 && request.ExpiryHeight < x.checkpoint.Height:
+		return protocol.ReasonExpired
+	case isMarketOrder && request.TimeInForce == protocol.PostOnly:
+		return protocol.ReasonInvalidTimeInForce
+	case isMarketOrder && request.Price == 0:
+		return protocol.ReasonNone
+	case isMarketOrder || !isValidAmount(request.Price) || request.Price%market.TickSize != 0:
+		return protocol.ReasonInvalidPrice
+	default:
+		return market.validateOrderValue(request.Price, request.Quantity)
+	}
+}
+
+func (m *market) validateOrderValue(price, quantity uint64) protocol.Reason {
+	switch value := m.computeValueFloor(price, quantity); {
+	case value > protocol.AmountMax:
+		return protocol.ReasonInvalidAmount
+	case value < m.OrderValueMin:
+		return protocol.ReasonBelowMinimum
+	default:
+		return protocol.ReasonNone
+	}
+}
+
+// convertMarketOrder turns a market order into a limit order that never rests. Its price is the
+// edge of the price band or, for a bid, the highest price that the account can pay if that is lower.
+func (x *executor) convertMarketOrder(order *book.Order) protocol.Reason {
+	best := x.book.FindBest(order.Market, order.Side.Opposite())
+	if best == book.NoSlot {
+		return protocol.ReasonNoLiquidity
+	}
+	market, bestPrice := &x.markets[order.Market], x.book.Get(best).Price
+	order.Price = x.computeBandEdge(order.Side, bestPrice)
+	if order.Side == protocol.Buy {
+		available := x.accounts.getBalance(order.Account, market.Coin).Available
+		affordablePrice := protocol.MulDivFloor(available, market.tokenScale, order.Quantity)
+		order.Price = max(bestPrice, min(order.Price, affordablePrice))
+	}
+	if order.TimeInForce == protocol.GoodTillCancelled {
+		order.TimeInForce = protocol.ImmediateOrCancel
+	}
+	return market.validateOrderValue(bestPrice, order.Quantity)
+}
+
+// computeBandEdge returns the worst price for side that is within the price band around price.
+func (x *executor) computeBandEdge(side protocol.Side, price uint64) uint64 {
+	width := protocol.MulDivFloor(price, x.parameters[protocol.PriceBandBasisPoints], protocol.BasisPointsPerUnit)
+	if side == protocol.Buy {
+		return price + width
+	}
+	return price - width
+}
+
+// checkPreconditions makes the checks against the account and the book, and modifies neither.
+func (x *executor) checkPreconditions(order *book.Order) protocol.Reason {
+	asset, amount := x.computeOrderHold(order)
+	switch {
+	case x.book.Find(order.Account, order.ID) != book.NoSlot:
+		return protocol.ReasonDuplicateOrderID
+	case x.accounts.getBalance(order.Account, asset).Available < amount:
+		return protocol.ReasonInsufficientBalance
+	case order.TimeInForce == protocol.PostOnly && x.findMaker(order) != book.NoSlot:
+		return protocol.ReasonWouldTrade
+	case order.TimeInForce == protocol.FillOrKill && !x.canFillCompletely(order):
+		return protocol.ReasonNotFilled
+	default:
+		return protocol.ReasonNone
+	}
+}
+
+// canFillCompletely reports whether matchOrder would complete taker within the bound for FOK orders.
+func (x *executor) canFillCompletely(taker *book.Order) bool {
+	visitedCountMax := max(FillOrKillOrdersMin, FillOrKillOrdersMax-x.failedVisitCounts[taker.Account])
+	market, remaining, visitedCount := &x.markets[taker.Market], taker.Remaining, 0
+	for maker := range x.book.ScanByPriority(taker.Market, taker.Side.Opposite()) {
+		if visitedCount == visitedCountMax || !isWithinLimitPrice(taker.Side, taker.Price, maker.Price) {
+			break
+		}
+		visitedCount++
+		if maker.Account == taker.Account {
+			continue
+		}
+		if maker.Remaining >= remaining {
+			if _, value := market.computeFill(maker.Price, taker.Side, remaining, maker.Remaining); value > 0 {
+				return true
+			}
+			break
+		}
+		remaining -= maker.Remaining
+	}
+	x.failedVisitCounts[taker.Account] += visitedCount
+	return false
+}
+
+// restRemainder inserts what is left of order after matching, or returns why that is cancelled.
+func (x *executor) restRemainder(order *book.Order) protocol.Reason {
+	switch {
+	case order.Remaining == 0:
+		return protocol.ReasonNone
+	case order.TimeInForce == protocol.ImmediateOrCancel:
+		return protocol.ReasonNotFilled
+	case x.markets[order.Market].isUnfillable(order.Side, order.Price, order.Remaining):
+		return protocol.ReasonBelowMinimum
+	}
+	asset, amount := x.computeOrderHold(order)
+	if order.Side == protocol.Buy {
+		if reason := x.checkAdmission(order.Account, asset, amount); reason != protocol.ReasonNone {
+			return reason
+		}
+	}
+	x.accounts.holdFunds(order.Account, asset, amount)
+	x.book.Insert(order)
+	return protocol.ReasonNone
+}
+
+func (s *State) computeOrderHold(order *book.Order) (protocol.AssetID, uint64) {
+	return s.markets[order.Market].computeHold(order.Side, order.Price, order.Remaining)
+}
+
+// emitOrder records the state of order. cancelReason is ReasonNone unless its remainder is cancelled.
+// The result is valid until the next call.
+func (x *executor) emitOrder(order *book.Order, cancelReason protocol.Reason) *event.Order {
+	status := event.OrderOpen
+	if order.Remaining == 0 {
+		status = event.OrderFilled
+	} else if cancelReason != protocol.ReasonNone {
+		status = event.OrderCancelled
+	}
+	if count := len(x.events.Orders); count == cap(x.events.Orders) {
+		// This doubles the capacity. In an eviction, append would copy five times as much.
+		x.events.Orders = slices.Grow(x.events.Orders, count+1)
+	}
+	x.events.Orders = append(x.events.Orders, event.Order{
+		Cause: x.cause, Owner: x.getOwner(order.Account), ID: order.ID, Sequence: order.Sequence,
+		Market: order.Market, Side: order.Side, TimeInForce: order.TimeInForce, Status: status, Reason: cancelReason,
+		Price: order.Price, Quantity: order.Quantity, Remaining: order.Remaining, ExpiryHeight: order.ExpiryHeight,
+	})
+	return &x.events.Orders[len(x.events.Orders)-1]
+}
+
+// getOwner returns the owner of account. For the sender's account it avoids a cache miss.
+func (x *executor) getOwner(account book.AccountID) ledger.Address {
+	if account == x.sender.account {
+		return x.sender.owner
+	}
+	return x.accounts.getOwner(account)
+}

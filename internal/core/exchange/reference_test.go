@@ -1,0 +1,281 @@
+package exchange_test
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/kaldera-market/kaldera/internal/core/exchange"
+	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// unit is one whole coin or token of replaytest.NewGenesis.
+const unit = 1_000
+
+// reference is a naive implementation of docs/exchange-rules.md for amounts too small to overflow.
+// It keeps all orders in one list, which it sorts for every decision, and copies itself to undo.
+type reference struct {
+	genesis   *protocol.Genesis
+	prices    [protocol.MarketsMax]uint64
+	available map[holding]uint64
+	// orders is oldest first.
+	orders       []exchange.Order
+	lastSequence uint64
+	height       uint64
+	// trades and limitRefunds are those of the current block.
+	trades       []referenceTrade
+	limitRefunds map[holding]uint64
+}
+
+type holding struct {
+	Owner ledger.Address
+	Asset protocol.AssetID
+}
+
+type referenceTrade struct{ MakerSequence, TakerSequence, Price, Quantity, Value uint64 }
+
+func newReference(genesis *protocol.Genesis) reference {
+	r := reference{genesis: genesis, available: map[holding]uint64{}}
+	for index, market := range genesis.Markets {
+		r.prices[index] = market.InitialPrice
+	}
+	for _, allocation := range genesis.Allocations {
+		for asset, amount := range allocation.Balances {
+			r.available[holding{allocation.Owner, protocol.AssetID(asset)}] = amount
+		}
+	}
+	return r
+}
+
+func (r *reference) clone() reference {
+	cloned := *r
+	cloned.available, cloned.orders, cloned.trades = maps.Clone(r.available), slices.Clone(r.orders), slices.Clone(r.trades)
+	return cloned
+}
+
+func (r *reference) beginBlock() {
+	r.height++
+	r.trades, r.limitRefunds = nil, map[holding]uint64{}
+}
+
+// applyOperation reports whether operation is accepted.
+func (r *reference) applyOperation(sender ledger.Address, operation protocol.Operation) (isAccepted bool) {
+	before := r.clone()
+	cancelByID := func(id uint64) bool {
+		return r.cancelOrders(func(order exchange.Order) bool { return order.Owner == sender && order.ID == id })
+	}
+	switch operation := operation.(type) {
+	case protocol.PlaceOrder:
+		isAccepted = r.placeOrder(sender, operation)
+	case protocol.CancelOrder:
+		isAccepted = cancelByID(operation.ID)
+	case protocol.ReplaceOrder:
+		for _, order := range r.orders {
+			if order.Owner == sender && order.ID == operation.ID && order.Market == operation.Order.Market &&
+				order.Side == operation.Order.Side && operation.Order.Quantity == protocol.RemainingQuantity {
+				operation.Order.Quantity = order.Remaining
+			}
+		}
+		isAccepted = cancelByID(operation.ID) && r.placeOrder(sender, operation.Order)
+	case protocol.CancelAll:
+		isAccepted = r.cancelOrders(func(order exchange.Order) bool {
+			return order.Owner == sender && (operation.Market == protocol.AllMarkets || operation.Market == order.Market)
+		})
+	case protocol.Withdraw:
+		isAccepted = r.debitBalance(holding{sender, operation.Asset}, operation.Amount)
+	case protocol.TransferToken:
+		isAccepted = operation.To != sender && r.debitBalance(holding{sender, operation.Asset}, operation.Amount)
+		r.available[holding{operation.To, operation.Asset}] += operation.Amount
+	}
+	if !isAccepted {
+		*r = before
+	}
+	return isAccepted
+}
+
+func (r *reference) debitBalance(from holding, amount uint64) bool {
+	isFunded := amount > 0 && r.available[from] >= amount
+	r.available[from] -= amount
+	return isFunded
+}
+
+func divideCeil(dividend, divisor uint64) uint64 { return (dividend + divisor - 1) / divisor }
+
+func (r *reference) computeHold(order exchange.Order) (holding, uint64) {
+	market := r.genesis.Markets[order.Market]
+	if order.Side == protocol.Buy {
+		return holding{order.Owner, market.Coin}, divideCeil(order.Price*order.Remaining, unit)
+	}
+	return holding{order.Owner, market.Token}, order.Remaining
+}
+
+func (r *reference) cancelOrders(isSelected func(exchange.Order) bool) bool {
+	selected := r.selectOrders(isSelected)
+	for _, order := range selected {
+		from, amount := r.computeHold(order)
+		r.available[from] += amount
+	}
+	r.orders = slices.DeleteFunc(r.orders, isSelected)
+	return len(selected) > 0
+}
+
+func (r *reference) removeOrder(removed exchange.Order) {
+	r.cancelOrders(func(order exchange.Order) bool { return order.Sequence == removed.Sequence })
+}
+
+// restOrder adds order unless nothing of value remains.
+func (r *reference) restOrder(order exchange.Order) {
+	if order.Remaining == 0 || (order.Side == protocol.Sell && order.Price*order.Remaining < unit) {
+		return
+	}
+	from, amount := r.computeHold(order)
+	r.available[from] -= amount
+	order.Held = amount
+	r.orders = append(r.orders, order)
+	slices.SortFunc(r.orders, func(a, b exchange.Order) int { return cmp.Compare(a.Sequence, b.Sequence) })
+}
+
+func (r *reference) selectOrders(isSelected func(exchange.Order) bool) []exchange.Order {
+	return slices.DeleteFunc(slices.Clone(r.orders), func(order exchange.Order) bool { return !isSelected(order) })
+}
+
+func (r *reference) placeOrder(sender ledger.Address, request protocol.PlaceOrder) bool {
+	r.lastSequence++
+	taker := exchange.Order{
+		Owner: sender, ID: request.ID, Sequence: r.lastSequence, Market: request.Market,
+		Side: request.Side, TimeInForce: request.TimeInForce,
+		Price: request.Price, Quantity: request.Quantity, Remaining: request.Quantity, ExpiryHeight: request.ExpiryHeight,
+	}
+	direction := 1 - 2*int(taker.Side)
+	makers := r.selectOrders(func(order exchange.Order) bool {
+		return order.Market == taker.Market && order.Side != taker.Side
+	})
+	slices.SortStableFunc(makers, func(a, b exchange.Order) int { return direction * cmp.Compare(a.Price, b.Price) })
+	valuationPrice := request.Price
+	if request.Type == protocol.MarketOrder {
+		if len(makers) == 0 || request.TimeInForce == protocol.PostOnly {
+			return false
+		}
+		valuationPrice = makers[0].Price
+		taker.Price = r.computeMarketOrderPrice(taker, valuationPrice)
+	}
+	makers = slices.DeleteFunc(makers, func(maker exchange.Order) bool {
+		return direction*cmp.Compare(maker.Price, taker.Price) > 0
+	})
+	from, amount := r.computeHold(taker)
+	isDuplicate := slices.ContainsFunc(r.orders, func(order exchange.Order) bool {
+		return order.Owner == sender && order.ID == taker.ID
+	})
+	isExpired := taker.ExpiryHeight != 0 && taker.ExpiryHeight < r.height
+	if isDuplicate || isExpired || valuationPrice*taker.Quantity < unit || r.available[from] < amount {
+		return false
+	}
+	r.matchOrder(&taker, makers)
+	switch {
+	case taker.TimeInForce == protocol.PostOnly &&
+		len(makers) > 0, taker.TimeInForce == protocol.FillOrKill && taker.Remaining > 0:
+		return false
+	case taker.TimeInForce == protocol.ImmediateOrCancel || request.Type == protocol.MarketOrder:
+		return true
+	}
+	r.restOrder(taker)
+	ownOrders := r.selectOrders(func(order exchange.Order) bool { return order.Owner == sender })
+	accountShare := r.getCollateral() * r.genesis.Parameters[protocol.AccountShareBasisPoints] / protocol.BasisPointsPerUnit
+	if taker.Side == protocol.Buy &&
+		(r.computeHeldValue(r.orders) > r.getCollateral() || r.computeHeldValue(ownOrders) > accountShare) {
+		r.removeOrder(taker)
+		return len(makers) > 0
+	}
+	return true
+}
+
+func (r *reference) computeMarketOrderPrice(taker exchange.Order, bestPrice uint64) uint64 {
+	width := bestPrice * r.genesis.Parameters[protocol.PriceBandBasisPoints] / protocol.BasisPointsPerUnit
+	if taker.Side == protocol.Sell {
+		return bestPrice - width
+	}
+	for taker.Price = bestPrice + width; taker.Price > bestPrice; taker.Price-- {
+		if from, amount := r.computeHold(taker); amount <= r.available[from] {
+			break
+		}
+	}
+	return taker.Price
+}
+
+func (r *reference) matchOrder(taker *exchange.Order, makers []exchange.Order) {
+	for _, maker := range makers {
+		if taker.Remaining == 0 {
+			return
+		}
+		if maker.Owner == taker.Owner {
+			r.removeOrder(maker)
+			continue
+		}
+		quantity, bid := min(taker.Remaining, maker.Remaining), taker
+		if maker.Side == protocol.Buy {
+			bid = &maker
+		}
+		value := maker.Price * quantity / unit
+		if bid.Remaining == quantity {
+			value = divideCeil(maker.Price*quantity, unit)
+		}
+		if value == 0 {
+			return
+		}
+		r.removeOrder(maker)
+		r.fillOrder(&maker, quantity, value, r.genesis.Parameters[protocol.MakerFeeBasisPoints])
+		r.fillOrder(taker, quantity, value, r.genesis.Parameters[protocol.TakerFeeBasisPoints])
+		r.restOrder(maker)
+		r.trades = append(r.trades, referenceTrade{maker.Sequence, taker.Sequence, maker.Price, quantity, value})
+	}
+}
+
+func (r *reference) fillOrder(order *exchange.Order, quantity, value, feeBasisPoints uint64) {
+	market := r.genesis.Markets[order.Market]
+	coins, tokens := holding{order.Owner, market.Coin}, holding{order.Owner, market.Token}
+	order.Remaining -= quantity
+	if order.Side == protocol.Buy {
+		r.available[coins] -= value
+		r.available[tokens] += quantity - quantity*feeBasisPoints/protocol.BasisPointsPerUnit
+	} else {
+		r.available[tokens] -= quantity
+		r.available[coins] += value - value*feeBasisPoints/protocol.BasisPointsPerUnit
+	}
+}
+
+// getCollateral assumes equal bonds.
+func (r *reference) getCollateral() uint64 {
+	return uint64(len(r.genesis.Operators)/2) * r.genesis.Operators[0].Bond
+}
+
+func (r *reference) computeHeldValue(orders []exchange.Order) uint64 {
+	var held [protocol.AssetsMax]uint64
+	for _, order := range orders {
+		from, amount := r.computeHold(order)
+		held[from.Asset] += amount
+	}
+	return divideCeil(held[replaytest.Coin]*unit, r.prices[replaytest.KALCoin]) +
+		divideCeil(held[replaytest.USD]*unit, r.prices[replaytest.KALUSD])
+}
+
+// endBlock expires orders, adopts the new reference prices and evicts bids.
+func (r *reference) endBlock(prices [protocol.MarketsMax]uint64) {
+	r.cancelOrders(func(order exchange.Order) bool { return order.ExpiryHeight == r.height })
+	r.prices = prices
+	bids := r.selectOrders(func(order exchange.Order) bool { return order.Side == protocol.Buy })
+	var bestPrices [protocol.MarketsMax]uint64
+	for _, bid := range bids {
+		bestPrices[bid.Market] = max(bestPrices[bid.Market], bid.Price)
+	}
+	computeFraction := func(bid exchange.Order) float64 { return float64(bid.Price) / float64(bestPrices[bid.Market]) }
+	slices.Reverse(bids)
+	slices.SortStableFunc(bids, func(a, b exchange.Order) int { return cmp.Compare(computeFraction(a), computeFraction(b)) })
+	for ; r.computeHeldValue(r.orders) > r.getCollateral(); bids = bids[1:] {
+		r.removeOrder(bids[0])
+		from, amount := r.computeHold(bids[0])
+		r.available[from] -= amount
+		r.limitRefunds[from] += amount
+	}
+}

@@ -1,0 +1,136 @@
+package exchange
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/kaldera-market/kaldera/codec"
+	"github.com/kaldera-market/kaldera/internal/core/book"
+	"github.com/kaldera-market/kaldera/internal/core/dense"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+const (
+	// snapshotFormatVersion is the first byte of an encoded Snapshot.
+	snapshotFormatVersion = 1
+	// recordsPerPart accounts or orders take about 0.1 ms to encode, which is all that a block can wait.
+	recordsPerPart = 2048
+	// trackedEntriesMax bounds the memory of a Snapshot whose output has stalled. It allows about 40
+	// blocks of 30,000 operations.
+	trackedEntriesMax = 1 << 22
+)
+
+// Snapshot is a State as it was after one block. It copies neither accounts nor orders: it reads the
+// live ones and replaces those that later blocks modified with the values in those blocks' undo records.
+type Snapshot struct {
+	Checkpoint protocol.Checkpoint
+
+	state *State
+	// prefix is the encoding of everything that precedes the accounts.
+	prefix []byte
+
+	mutex     sync.Mutex
+	available *dense.View[Balance, uint64]
+	book      book.Snapshot
+	// tracked holds Checkpoint and its descendants, on any branch, whose undo records the views have.
+	// On each branch the first modification of a record overwrites its value at Checkpoint, so a fork
+	// invalidates nothing.
+	tracked           map[protocol.Checkpoint]bool
+	trackedEntryCount int
+}
+
+// CaptureSnapshot returns the Snapshot of the latest block. Until it is encoded, TrackBlock must follow
+// each Apply.
+func (s *State) CaptureSnapshot() *Snapshot {
+	prefix := protocol.AppendCheckpoint([]byte{snapshotFormatVersion}, s.checkpoint)
+	prefix = s.outbox.AppendTo(s.registry.AppendTo(s.appendScalars(prefix)))
+	balances, getAvailable := &s.accounts.balances, func(balance *Balance) uint64 { return balance.Available }
+	return &Snapshot{
+		Checkpoint: s.checkpoint,
+		state:      s,
+		prefix:     codec.AppendCount(prefix, s.accounts.count()),
+		available:  dense.NewView(balances, balances.Len(), recordsPerPart*s.accounts.assetCount, getAvailable),
+		book:       s.book.CaptureSnapshot(recordsPerPart),
+		tracked:    map[protocol.Checkpoint]bool{s.checkpoint: true},
+	}
+}
+
+// EncodeSnapshot returns the input of Restore. Equal states have equal encodings.
+func (s *State) EncodeSnapshot() (encoded []byte) {
+	snapshot := s.CaptureSnapshot()
+	for part := range snapshot.countParts() {
+		encoded = snapshot.appendPart(encoded, part)
+	}
+	return encoded
+}
+
+// TrackBlock records what the State's latest block overwrote. It only reads the State, and may run
+// concurrently with EncodeTo.
+func (s *Snapshot) TrackBlock() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	record := s.state.getUndoRecord(s.state.checkpoint.Height)
+	if s.tracked[s.state.checkpoint] || !s.tracked[record.summary.checkpoint] || s.trackedEntryCount > trackedEntriesMax {
+		return
+	}
+	for _, entry := range record.balances {
+		s.available.RecordPrevious(int(entry.account)*s.state.accounts.assetCount+int(entry.asset), entry.previous.Available)
+	}
+	s.book.TrackModifications(&record.orders)
+	s.tracked[s.state.checkpoint] = true
+	s.trackedEntryCount += 1 + len(record.balances) + record.orders.Len()
+}
+
+// EncodeTo writes what EncodeSnapshot returned at Checkpoint. stateLock must exclude Apply and Rollback;
+// it is held for one part at a time and never during a write.
+func (s *Snapshot) EncodeTo(output io.Writer, stateLock sync.Locker) (err error) {
+	var buffer []byte
+	for part := 0; part < s.countParts() && err == nil; part++ {
+		stateLock.Lock()
+		buffer, err = s.appendTrackedPart(buffer[:0], part)
+		stateLock.Unlock()
+		if err == nil {
+			_, err = output.Write(buffer)
+		}
+	}
+	return err
+}
+
+func (s *Snapshot) appendTrackedPart(buffer []byte, part int) ([]byte, error) {
+	s.TrackBlock() // The caller of Apply may not have got to it yet.
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if head := s.state.checkpoint; !s.tracked[head] {
+		return nil, fmt.Errorf("the state of height %d cannot be derived at height %d: it was forked or too much has changed",
+			s.Checkpoint.Height, head.Height)
+	}
+	return s.appendPart(buffer, part), nil
+}
+
+func (s *Snapshot) countParts() int { return 1 + s.available.CountParts() + s.book.CountParts() }
+
+func (s *Snapshot) appendPart(buffer []byte, part int) []byte {
+	switch firstBookPart := 1 + s.available.CountParts(); {
+	case part == 0:
+		return append(buffer, s.prefix...)
+	case part < firstBookPart:
+		return s.appendAccounts(buffer, part-1)
+	default:
+		return s.book.AppendPart(buffer, part-firstBookPart)
+	}
+}
+
+// appendAccounts reads the owners without a view, since an account's owner never changes.
+func (s *Snapshot) appendAccounts(buffer []byte, part int) []byte {
+	accounts, index := s.state.accounts, part*recordsPerPart
+	for amounts := range slices.Chunk(s.available.ReadPart(part), accounts.assetCount) {
+		buffer = append(buffer, accounts.owners.At(index)[:]...)
+		for _, amount := range amounts {
+			buffer = codec.AppendUint(buffer, amount)
+		}
+		index++
+	}
+	return buffer
+}

@@ -1,0 +1,109 @@
+package exchange
+
+import (
+	"github.com/kaldera-market/kaldera/internal/core/book"
+	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/core/payout"
+	"github.com/kaldera-market/kaldera/internal/core/registry"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// State is the exchange after one block. Apply and Rollback need exclusive access; any number of
+// calls of the other methods may run concurrently.
+type State struct {
+	chainID     ledger.ChainID
+	genesisHash ledger.Hash
+	custody     ledger.Address
+	catalog     protocol.Catalog
+	markets     []market
+
+	summary
+	accounts *accountTable
+	book     *book.Book
+	outbox   *payout.Outbox
+	// undoRecords holds the record of each non-final height h at index h % FinalityDepth.
+	undoRecords [ledger.FinalityDepth]undoRecord
+	undoDepth   int
+}
+
+// summary is the part of the state that an undoRecord copies whole. Its pointees are immutable
+// between blocks.
+type summary struct {
+	checkpoint protocol.Checkpoint
+	// orderCount and tradeCount are also the latest sequence numbers.
+	orderCount     uint64
+	tradeCount     uint64
+	operationCount uint64
+	registry       *registry.Registry
+	theft          *event.Theft
+}
+
+// undoRecord reverses one block.
+type undoRecord struct {
+	summary      summary
+	accountCount int
+	balances     balanceLog
+	orders       book.UndoLog
+	outbox       *payout.Undo
+}
+
+// New returns the state at the start block of a valid genesis.
+func New(genesis *protocol.Genesis) *State {
+	s := newEmptyState(genesis)
+	s.checkpoint = protocol.Checkpoint{Height: genesis.Start.Height, BlockHash: genesis.Start.Hash}
+	s.book = book.New(len(s.markets))
+	s.outbox = payout.NewOutbox(genesis)
+	s.registry = registry.NewRegistry(genesis)
+	for _, allocation := range genesis.Allocations {
+		account := s.accounts.create(allocation.Owner)
+		for asset, amount := range allocation.Balances {
+			s.accounts.store(account, protocol.AssetID(asset), Balance{Available: amount})
+		}
+	}
+	s.checkpoint.StateHash = s.computeHash()
+	return s
+}
+
+func newEmptyState(genesis *protocol.Genesis) *State {
+	return &State{
+		chainID:     genesis.ChainID,
+		genesisHash: genesis.ComputeHash(),
+		custody:     genesis.Custody.Address,
+		catalog:     genesis.Catalog,
+		markets:     newMarkets(&genesis.Catalog),
+		accounts:    newAccountTable(len(genesis.Assets)),
+	}
+}
+
+func (s *State) getUndoRecord(height uint64) *undoRecord {
+	return &s.undoRecords[height%ledger.FinalityDepth]
+}
+
+// startUndoRecord begins the record of the next block. It reuses the memory of the record whose
+// block the next one makes final.
+func (s *State) startUndoRecord() *undoRecord {
+	record := s.getUndoRecord(s.checkpoint.Height + 1)
+	record.summary, record.accountCount, record.outbox = s.summary, s.accounts.count(), s.outbox.BeginBlock()
+	s.accounts.startUndoLog(&record.balances)
+	s.book.StartUndoLog(&record.orders)
+	s.undoDepth = min(s.undoDepth+1, ledger.FinalityDepth)
+	return record
+}
+
+// Rollback restores the state before the latest block, which must be above FinalHeight.
+func (s *State) Rollback() {
+	if s.undoDepth == 0 {
+		panic("exchange: Rollback of a final block")
+	}
+	s.undoDepth--
+	record := s.getUndoRecord(s.checkpoint.Height)
+	s.book.Revert(&record.orders, 0)
+	s.book.DrainLevelChanges()
+	s.accounts.revert(&record.balances, 0, record.accountCount)
+	s.outbox.Rollback(record.outbox)
+	s.summary = record.summary
+}
+
+// FinalHeight returns the height of the latest block that Rollback cannot undo. It never decreases.
+func (s *State) FinalHeight() uint64 { return s.checkpoint.Height - uint64(s.undoDepth) }

@@ -1,0 +1,78 @@
+package exchange
+
+import (
+	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/core/payout"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// withdrawCoins queues only a transfer that the ledger must accept, since one invalid transfer
+// would block its batch and every later one.
+func (x *executor) withdrawCoins(request *protocol.Withdraw) protocol.Reason {
+	sender := x.sender.owner
+	switch {
+	case int(request.Asset) >= len(x.catalog.Assets):
+		return protocol.ReasonUnknownAsset
+	case !x.catalog.IsCoin(request.Asset):
+		return protocol.ReasonNotACoin
+	case !isValidAmount(request.Amount):
+		return protocol.ReasonInvalidAmount
+	case request.Amount < x.catalog.Assets[request.Asset].WithdrawalMin:
+		return protocol.ReasonBelowMinimum
+	case !x.isValidRecipient(request.To):
+		return protocol.ReasonInvalidRecipient
+	case len(request.Memo) > protocol.WithdrawalMemoBytesMax:
+		return protocol.ReasonMemoTooLong
+	case !x.hasPayoutCapacity(sender):
+		return protocol.ReasonPayoutQueueFull
+	}
+	if !x.accounts.Debit(sender, request.Asset, request.Amount) {
+		return protocol.ReasonInsufficientBalance
+	}
+	x.queuePayout(payout.Payout{
+		Kind: protocol.Withdrawal, Owner: sender, To: request.To, Asset: request.Asset,
+		Amount: request.Amount, Memo: request.Memo,
+	})
+	return protocol.ReasonNone
+}
+
+func (x *executor) transferTokens(request *protocol.TransferToken) protocol.Reason {
+	sender := x.sender.owner
+	switch {
+	case int(request.Asset) >= len(x.catalog.Assets):
+		return protocol.ReasonUnknownAsset
+	case !x.catalog.IsToken(request.Asset):
+		return protocol.ReasonNotAToken
+	case !isValidAmount(request.Amount):
+		return protocol.ReasonInvalidAmount
+	case !x.isValidRecipient(request.To) || request.To == sender:
+		return protocol.ReasonInvalidRecipient
+	}
+	if !x.accounts.Debit(sender, request.Asset, request.Amount) {
+		return protocol.ReasonInsufficientBalance
+	}
+	x.accounts.Credit(request.To, request.Asset, request.Amount)
+	x.events.TokenTransfers = append(x.events.TokenTransfers, event.TokenTransfer{
+		Cause: x.cause, From: sender, To: request.To, Asset: request.Asset, Amount: request.Amount,
+	})
+	return protocol.ReasonNone
+}
+
+func isValidAmount(amount uint64) bool { return amount > 0 && amount <= protocol.AmountMax }
+
+func (x *executor) isValidRecipient(address ledger.Address) bool {
+	return !address.IsZero() && address != x.custody
+}
+
+func (x *executor) hasPayoutCapacity(owner ledger.Address) bool {
+	return x.outbox.HasCapacity(owner, x.parameters[protocol.PayoutQueueMax])
+}
+
+// queuePayout queues the withdrawal or deposit refund that the current ledger operation causes.
+func (x *executor) queuePayout(queued payout.Payout) {
+	queued.ID = protocol.ComputePayoutID(x.chainID, x.computeTransactionID(), int(x.cause.OperationIndex))
+	queued.CauseHeight = x.checkpoint.Height
+	x.outbox.Enqueue(queued)
+	x.events.Queued = append(x.events.Queued, event.QueuedPayout{Cause: x.cause, Payout: queued})
+}

@@ -1,0 +1,140 @@
+package payout
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/tidwall/btree"
+
+	"github.com/kaldera-market/kaldera/internal/core/merkle"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// Consecutive entries share a Merkle leaf, because they usually enter and leave together. The leaf
+// derives from the sequence number alone, so the tree needs no slot allocator to be canonical.
+const (
+	leafCount     = 4096
+	leafRunLength = 16
+)
+
+// entry is a queued payout. It is immutable.
+type entry struct {
+	Payout
+	// sequence numbers all payouts in the order in which they were queued.
+	sequence uint64
+	// round is the entry's turn in the round robin between owners; 0 for a limit refund.
+	round uint64
+}
+
+type entryIndex = btree.BTreeG[*entry]
+
+// queue holds the unsealed payouts. The leaves are the state; the other fields are indexes of them.
+type queue struct {
+	leaves [leafCount][]*entry
+	tree   merkle.Tree
+	byID   map[protocol.PayoutID]*entry
+
+	limitRefunds *entryIndex
+	// Withdrawals and deposit refunds are in each of these.
+	byRound, byAmount, byOwner *entryIndex
+}
+
+func newQueue() *queue {
+	return &queue{
+		byID:         make(map[protocol.PayoutID]*entry),
+		limitRefunds: newEntryIndex(func(_, _ *entry) int { return 0 }),
+		byRound:      newEntryIndex(func(a, b *entry) int { return cmp.Compare(a.round, b.round) }),
+		byAmount:     newEntryIndex(func(a, b *entry) int { return cmp.Compare(b.Amount, a.Amount) }),
+		byOwner:      newEntryIndex(func(a, b *entry) int { return a.Owner.Compare(b.Owner) }),
+	}
+}
+
+// newEntryIndex returns an index ordered by compare, then oldest first.
+func newEntryIndex(compare func(a, b *entry) int) *entryIndex {
+	return btree.NewBTreeGOptions(func(a, b *entry) bool {
+		return cmp.Or(compare(a, b), cmp.Compare(a.sequence, b.sequence)) < 0
+	}, btree.Options{NoLocks: true})
+}
+
+func (q *queue) insert(e *entry) {
+	leaf, position := q.modifyLeaf(e)
+	*leaf = slices.Insert(*leaf, position, e)
+	q.byID[e.ID] = e
+	for _, index := range q.selectIndexes(e) {
+		index.Set(e)
+	}
+}
+
+func (q *queue) remove(e *entry) {
+	leaf, position := q.modifyLeaf(e)
+	*leaf = slices.Delete(*leaf, position, position+1)
+	delete(q.byID, e.ID)
+	for _, index := range q.selectIndexes(e) {
+		index.Delete(e)
+	}
+}
+
+// selectIndexes returns the indexes that hold e. The first defines its position in the queue.
+func (q *queue) selectIndexes(e *entry) []*entryIndex {
+	if e.Kind == protocol.LimitRefund {
+		return []*entryIndex{q.limitRefunds}
+	}
+	return []*entryIndex{q.byRound, q.byAmount, q.byOwner}
+}
+
+// modifyLeaf marks e's leaf dirty and returns it with e's position in it.
+func (q *queue) modifyLeaf(e *entry) (leaf *[]*entry, position int) {
+	leafIndex := int(e.sequence / leafRunLength % leafCount)
+	q.tree.MarkDirty(leafIndex)
+	position, _ = slices.BinarySearchFunc(q.leaves[leafIndex], e, func(a, b *entry) int {
+		return cmp.Compare(a.sequence, b.sequence)
+	})
+	return &q.leaves[leafIndex], position
+}
+
+// findLastRound returns the round of owner's newest withdrawal or deposit refund, or 0.
+func (q *queue) findLastRound(owner ledger.Address) (round uint64) {
+	q.byOwner.Descend(&entry{Payout: Payout{Owner: owner}, sequence: math.MaxUint64}, func(e *entry) bool {
+		if e.Owner == owner {
+			round = e.round
+		}
+		return false
+	})
+	return round
+}
+
+// countAhead returns the number of entries that precede e: limit refunds, then the round robin.
+func (q *queue) countAhead(e *entry) int {
+	index := q.selectIndexes(e)[0]
+	count := sort.Search(index.Len(), func(position int) bool {
+		other, _ := index.GetAt(position)
+		return !index.Less(other, e)
+	})
+	if index != q.limitRefunds {
+		count += q.limitRefunds.Len()
+	}
+	return count
+}
+
+func (q *queue) computeRoot() ledger.Hash {
+	return q.tree.ComputeRoot(leafCount, func(buffer []byte, leafIndex int) []byte {
+		for _, e := range q.leaves[leafIndex] {
+			buffer = e.appendTo(buffer)
+		}
+		return buffer
+	})
+}
+
+// scanEntries calls visit with each entry in queue order, until visit returns false.
+func (q *queue) scanEntries(visit func(*entry) bool) {
+	proceed := true
+	for _, index := range []*entryIndex{q.limitRefunds, q.byRound} {
+		index.Scan(func(e *entry) bool {
+			proceed = proceed && visit(e)
+			return proceed
+		})
+	}
+}

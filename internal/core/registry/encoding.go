@@ -1,0 +1,219 @@
+package registry
+
+import (
+	"crypto/sha256"
+
+	"github.com/kaldera-market/kaldera/codec"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// The stage of the next rotation, as encoded.
+const (
+	rotationNone = iota
+	rotationSealed
+	rotationUnconfirmed
+)
+
+// ComputeHash commits to everything that AppendTo encodes, through the cached digests of the
+// operators and sets.
+func (r *Registry) ComputeHash() ledger.Hash {
+	buffer := r.appendHeader(make([]byte, 0, 1024+sha256.Size*len(r.operators)))
+	for _, operator := range r.operators {
+		buffer = append(buffer, operator.digest[:]...)
+	}
+	if r.AwaitsConfirmation() {
+		buffer = codec.AppendUint(buffer, r.dueHeight)
+	}
+	return ledger.ComputeDigest("kaldera/registry", r.chainID, r.active.digest[:], r.Sealing().digest[:], buffer)
+}
+
+// freezeOperators computes the digest of each modified operator, which makes it immutable.
+func (r *Registry) freezeOperators() {
+	buffer := make([]byte, 0, 256)
+	for _, operator := range r.operators {
+		if operator.digest.IsZero() {
+			operator.digest = sha256.Sum256(operator.appendTo(buffer))
+		}
+	}
+}
+
+// AppendTo appends the encoding of the registry to buffer, for a snapshot.
+func (r *Registry) AppendTo(buffer []byte) []byte {
+	buffer = r.appendHeader(buffer)
+	for _, operator := range r.operators {
+		buffer = operator.appendTo(buffer)
+	}
+	switch buffer = r.active.appendTo(buffer); {
+	case r.pending != nil:
+		return r.pending.appendTo(append(buffer, rotationSealed))
+	case r.AwaitsConfirmation():
+		return codec.AppendUint(append(buffer, rotationUnconfirmed), r.dueHeight)
+	default:
+		return append(buffer, rotationNone)
+	}
+}
+
+func (r *Registry) appendHeader(buffer []byte) []byte {
+	buffer = appendFields(buffer, r.listIntegerFields())
+	for _, hash := range &r.recentHashes {
+		buffer = append(buffer, hash[:]...)
+	}
+	return codec.AppendCount(appendVotes(buffer, r.scheduled), len(r.operators))
+}
+
+// ReadRegistry reads the result of AppendTo and reports errors through reader. It accepts any input
+// without panicking; the result is valid only if its hash is that of a replayed state.
+func ReadRegistry(reader *codec.Reader, genesis *protocol.Genesis) *Registry {
+	r := newEmptyRegistry(genesis)
+	readFields(reader, r.listIntegerFields())
+	for market, price := range r.prices[:r.marketCount] {
+		if price == 0 {
+			reader.Failf("market %d has price 0", market)
+		}
+	}
+	for index := range r.recentHashes {
+		reader.ReadFixed(r.recentHashes[index][:])
+	}
+	r.scheduled = readVotes(reader)
+	r.operators = make([]*Operator, reader.ReadCount("operators", OperatorsMax))
+	for index := range r.operators {
+		r.operators[index] = readOperator(reader)
+	}
+	r.freezeOperators()
+	r.indexSigningAddresses()
+	r.active = readSet(reader)
+	r.readRotation(reader)
+	return r
+}
+
+func (r *Registry) readRotation(reader *codec.Reader) {
+	switch stage := reader.ReadUint8(); stage {
+	case rotationNone:
+	case rotationSealed:
+		// ComputeHash relies on this check to tell a pending set from the active one.
+		if r.pending = readSet(reader); r.pending.Version != r.active.Version+1 {
+			reader.Failf("pending set has version %d, expected %d", r.pending.Version, r.active.Version+1)
+		}
+	case rotationUnconfirmed:
+		if r.dueHeight = reader.ReadUint(); r.dueHeight == 0 {
+			reader.Failf("a rotation is due since height 0")
+		}
+	default:
+		reader.Failf("rotation stage %d is unknown", stage)
+	}
+}
+
+func (r *Registry) listIntegerFields() []*uint64 {
+	fields := append(make([]*uint64, 0, 64), &r.height, &r.outageHeight)
+	for _, values := range [][]uint64{r.parameters[:], r.prices[:], r.feePool[:]} {
+		fields = appendPointers(fields, values)
+	}
+	return fields
+}
+
+func (o *Operator) listIntegerFields() []*uint64 {
+	return appendPointers(append(make([]*uint64, 0, 16), &o.Bond, &o.LeaveHeight, &o.ReleaseHeight,
+		&o.CooldownEndHeight, &o.HeartbeatHeight, &o.HealthSinceHeight, &o.LagBlocks, &o.FeedHeight), o.Fees[:])
+}
+
+func (o *Operator) appendTo(buffer []byte) []byte {
+	buffer = append(append(append(buffer, o.Owner[:]...), o.SigningKey[:]...), byte(o.ReportedHealth))
+	buffer = codec.AppendBytes(appendFields(buffer, o.listIntegerFields()), o.Endpoint)
+	buffer = codec.AppendCount(o.appendAdmission(buffer), len(o.Approvers))
+	for _, approver := range o.Approvers {
+		buffer = append(buffer, approver[:]...)
+	}
+	return appendVotes(codec.AppendUints(buffer, o.Feed), o.Votes)
+}
+
+// appendAdmission appends 0 for an unapproved operator, which has no rate limit, and otherwise
+// rateLimitHeight plus 1.
+func (o *Operator) appendAdmission(buffer []byte) []byte {
+	if !o.IsApproved {
+		return codec.AppendUint(buffer, 0)
+	}
+	return codec.AppendUint(buffer, o.rateLimitHeight+1)
+}
+
+func readOperator(reader *codec.Reader) *Operator {
+	o := new(Operator)
+	reader.ReadFixed(o.Owner[:])
+	reader.ReadFixed(o.SigningKey[:])
+	o.setSigningKey(o.SigningKey)
+	if o.ReportedHealth = Health(reader.ReadUint8()); o.ReportedHealth > Diverged {
+		reader.Failf("operator %s has health %d", o.Owner, uint8(o.ReportedHealth))
+	}
+	readFields(reader, o.listIntegerFields())
+	o.Endpoint = reader.ReadString("endpoint", protocol.EndpointBytesMax)
+	if admission := reader.ReadUint(); admission > 0 {
+		o.IsApproved, o.rateLimitHeight = true, admission-1
+	}
+	o.Approvers = make([]ledger.Address, reader.ReadCount("approvers", protocol.SignersMax))
+	for index := range o.Approvers {
+		reader.ReadFixed(o.Approvers[index][:])
+	}
+	o.Feed, o.Votes = reader.ReadUints("feed", protocol.MarketsMax), readVotes(reader)
+	return o
+}
+
+func (s *Set) appendTo(buffer []byte) []byte {
+	buffer = codec.AppendUint(codec.AppendUint(buffer, s.Version), s.ElectedHeight)
+	buffer = codec.AppendCount(codec.AppendUint(buffer, s.thresholdBasisPoints), len(s.Members))
+	for _, member := range s.Members {
+		buffer = codec.AppendUint(append(append(buffer, member.Owner[:]...), member.SigningKey[:]...), member.Bond)
+	}
+	return buffer
+}
+
+func readSet(reader *codec.Reader) *Set {
+	version, electedHeight, thresholdBasisPoints := reader.ReadUint(), reader.ReadUint(), reader.ReadUint()
+	members := make([]Member, reader.ReadCount("members", protocol.SignersMax))
+	if len(members) == 0 {
+		reader.Failf("signer set %d is empty", version)
+		return new(Set)
+	}
+	for index := range members {
+		reader.ReadFixed(members[index].Owner[:])
+		reader.ReadFixed(members[index].SigningKey[:])
+		members[index].Bond = reader.ReadUint()
+	}
+	return NewSet(members, thresholdBasisPoints).markElected(version, electedHeight)
+}
+
+func appendVotes(buffer []byte, votes []protocol.Vote) []byte {
+	buffer = codec.AppendCount(buffer, len(votes))
+	for _, vote := range votes {
+		buffer = codec.AppendUint(codec.AppendUint(append(buffer, byte(vote.Parameter)), vote.Value), vote.ActivationHeight)
+	}
+	return buffer
+}
+
+func readVotes(reader *codec.Reader) []protocol.Vote {
+	votes := make([]protocol.Vote, reader.ReadCount("votes", int(protocol.ParameterCount)))
+	for index := range votes {
+		votes[index].Parameter = protocol.Parameter(reader.ReadUint8())
+		votes[index].Value, votes[index].ActivationHeight = reader.ReadUint(), reader.ReadUint()
+	}
+	return votes
+}
+
+func appendPointers(fields []*uint64, values []uint64) []*uint64 {
+	for index := range values {
+		fields = append(fields, &values[index])
+	}
+	return fields
+}
+
+func appendFields(buffer []byte, fields []*uint64) []byte {
+	for _, field := range fields {
+		buffer = codec.AppendUint(buffer, *field)
+	}
+	return buffer
+}
+
+func readFields(reader *codec.Reader, fields []*uint64) {
+	for _, field := range fields {
+		*field = reader.ReadUint()
+	}
+}

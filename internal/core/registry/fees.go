@@ -1,0 +1,59 @@
+package registry
+
+import "github.com/kaldera-market/kaldera/protocol"
+
+// feeIntervalBlocks spaces the distributions, since each one rehashes every signer.
+const feeIntervalBlocks = 20
+
+func (r *Registry) accrueFees(fees [protocol.AssetsMax]uint64) {
+	for asset, amount := range fees {
+		r.feePool[asset] += amount
+	}
+	if r.height%feeIntervalBlocks == 0 {
+		r.distributeFees()
+	}
+}
+
+// distributeFees divides the pool among the active signers by weight. The remainder stays in the pool.
+func (r *Registry) distributeFees() {
+	pool := r.feePool
+	for _, operator := range r.operators {
+		weight, fees := r.active.GetWeight(operator.Owner), operator.Fees
+		for asset, amount := range pool {
+			share := protocol.MulDivFloor(amount, weight, r.active.TotalWeight)
+			fees[asset] += share
+			r.feePool[asset] -= share
+		}
+		if fees != operator.Fees {
+			r.modifyOperator(operator).Fees = fees
+		}
+	}
+}
+
+func (r *Registry) applyClaimFees(operator *Operator, balances Balances) protocol.Reason {
+	if operator.Fees == [protocol.AssetsMax]uint64{} {
+		return protocol.ReasonNoFees
+	}
+	creditFees(operator, balances)
+	clear(r.modifyOperator(operator).Fees[:])
+	return protocol.ReasonNone
+}
+
+func creditFees(operator *Operator, balances Balances) {
+	for asset, amount := range operator.Fees {
+		if amount > 0 {
+			balances.Credit(operator.Owner, protocol.AssetID(asset), amount)
+		}
+	}
+}
+
+// UnclaimedFees returns all fees that have not reached an owner's balance, indexed by AssetID.
+func (r *Registry) UnclaimedFees() [protocol.AssetsMax]uint64 {
+	fees := r.feePool
+	for _, operator := range r.operators {
+		for asset, amount := range &operator.Fees {
+			fees[asset] += amount
+		}
+	}
+	return fees
+}

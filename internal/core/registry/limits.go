@@ -1,0 +1,43 @@
+package registry
+
+import (
+	"slices"
+
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+// An owner may request rotationRequestsMax rotations at once, and regains one request every
+// rotationRequestBlocks. Leaving and returning moves the limit, so without this bound one operator
+// could evict bids in every second block.
+const (
+	rotationRequestsMax   = 12
+	rotationRequestBlocks = 100
+)
+
+func (r *Registry) canRequestRotation(operator *Operator) bool {
+	return operator.rateLimitHeight <= r.height+(rotationRequestsMax-1)*rotationRequestBlocks
+}
+
+// countRotationRequest counts a request of an approved operator, since no other can be elected.
+func (r *Registry) countRotationRequest(operator *Operator) {
+	if operator.IsApproved {
+		r.modifyOperator(operator).rateLimitHeight = max(operator.rateLimitHeight, r.height) + rotationRequestBlocks
+	}
+}
+
+// reserveKeyProof reports whether this block has not yet verified a key proof for owner. A proof
+// costs as much as a hundred orders, so each entry of the registry gets one verification a block.
+func (r *Registry) reserveKeyProof(owner ledger.Address) bool {
+	if slices.Contains(r.keyProofSenders, owner) {
+		return false
+	}
+	r.keyProofSenders = append(r.keyProofSenders, owner)
+	return true
+}
+
+// transferKeyProof charges the verification of a displaced candidate to the one that takes its entry.
+func (r *Registry) transferKeyProof(displaced, successor ledger.Address) {
+	if index := slices.Index(r.keyProofSenders, displaced); index >= 0 {
+		r.keyProofSenders[index] = successor
+	}
+}

@@ -1,0 +1,57 @@
+package registry
+
+import (
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// Operator is a bonded node: a candidate, a signer or a leaver. Registries of different heights
+// share an Operator and its slices, so neither is modified after the block that created it.
+type Operator struct {
+	// Member holds the current key and bond, which may differ from those in a Set. SigningKey is
+	// zero until the owner names one.
+	Member
+	Endpoint string
+
+	// IsApproved is set once a majority of the weight has approved. Until then Approvers lists, in
+	// ascending order, the owners who have.
+	IsApproved bool
+	Approvers  []ledger.Address
+	// LeaveHeight is the block of the request to leave, and ReleaseHeight the block that returns the
+	// bond. Each is 0 until it is known.
+	LeaveHeight   uint64
+	ReleaseHeight uint64
+	// CooldownEndHeight is the first block in which a removed operator can return; 0 if never removed.
+	CooldownEndHeight uint64
+	// rateLimitHeight is the block by which the owner regains all its rotation requests; 0 if it made none.
+	rateLimitHeight uint64
+
+	// ReportedHealth is what the last heartbeat showed; Silent if the key has sent none.
+	ReportedHealth Health
+	// HeartbeatHeight is the block of the last heartbeat, or else the block that named the key.
+	HeartbeatHeight uint64
+	// HealthSinceHeight is the block of the first of the consecutive heartbeats that all were, or all
+	// were not, healthy.
+	HealthSinceHeight uint64
+	LagBlocks         uint64
+
+	// Feed holds the prices reported in block FeedHeight, indexed by MarketID.
+	Feed       []uint64
+	FeedHeight uint64
+	// Votes holds at most one open vote for each parameter.
+	Votes []protocol.Vote
+	// Fees holds the unclaimed fees, indexed by AssetID.
+	Fees [protocol.AssetsMax]uint64
+
+	// signingAddress caches SigningKey.Address().
+	signingAddress ledger.Address
+	// digest is the hash of the encoding. It is zero while the current block may modify the operator.
+	digest ledger.Hash
+}
+
+// IsLeaving reports whether the owner has asked to unbond.
+func (o *Operator) IsLeaving() bool { return o.LeaveHeight != 0 }
+
+func (o *Operator) setSigningKey(key ledger.PublicKey) {
+	o.SigningKey, o.signingAddress = key, key.Address()
+}

@@ -1,0 +1,98 @@
+package replay_test
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/core/replay"
+	"github.com/kaldera-market/kaldera/keyfile"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// fixtureDirectory holds files written by format version 1, which every later version must open.
+const fixtureDirectory = "testdata/v1"
+
+// recordedChain is the content of chain.json.
+type recordedChain struct {
+	GenesisHash ledger.Hash     `json:"genesis_hash"`
+	Blocks      []recordedBlock `json:"blocks"`
+}
+
+type recordedBlock struct {
+	protocol.Checkpoint
+	Encoded []byte `json:"encoded"`
+}
+
+func loadFixture(t *testing.T, name string) []byte {
+	t.Helper()
+	content, err := os.ReadFile(filepath.Join(fixtureDirectory, name))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return content
+}
+
+func loadRecordedChain(t *testing.T) (*protocol.Genesis, []recordedBlock) {
+	t.Helper()
+	var recorded recordedChain
+	if err := json.Unmarshal(loadFixture(t, "chain.json"), &recorded); err != nil {
+		t.Fatal(err)
+	}
+	genesis, err := protocol.DecodeGenesis(loadFixture(t, "genesis.json"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if actual := genesis.ComputeHash(); actual != recorded.GenesisHash {
+		t.Fatalf("genesis hash is %s, expected %s", actual, recorded.GenesisHash)
+	}
+	return genesis, recorded.Blocks
+}
+
+func checkPinnedHashes(t *testing.T, chain *replay.Chain, blocks []recordedBlock) {
+	t.Helper()
+	for _, block := range blocks {
+		if _, err := chain.Apply(block.Encoded); err != nil || chain.Head() != block.Checkpoint {
+			t.Fatalf("head is %+v with error %v, expected %+v", chain.Head(), err, block.Checkpoint)
+		}
+	}
+}
+
+// Another process, with other map orders and hash seeds, pinned the hashes. The chain has a block in
+// which many orders expire and several operations fail.
+func TestRecordedChainHasTheSameHashesInSeparateProcesses(t *testing.T) {
+	genesis, blocks := loadRecordedChain(t)
+	chain, err := replay.New(genesis)
+	if err != nil {
+		t.Fatal(err)
+	}
+	checkPinnedHashes(t, chain, blocks)
+}
+
+func TestRecordedSnapshotContinuesTheRecordedChain(t *testing.T) {
+	genesis, blocks := loadRecordedChain(t)
+	chain, err := replay.Restore(genesis, loadFixture(t, "snapshot.bin"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	index := slices.IndexFunc(blocks, func(block recordedBlock) bool { return block.Checkpoint == chain.Head() })
+	if index < 0 || index == len(blocks)-1 {
+		t.Fatalf("snapshot has checkpoint %+v, expected one inside the recorded chain", chain.Head())
+	}
+	checkPinnedHashes(t, chain, blocks[index+1:])
+}
+
+func TestRecordedKeyFileHoldsAGenesisSigningKey(t *testing.T) {
+	// Git does not keep mode 0600, which Load requires.
+	path := filepath.Join(t.TempDir(), "signing.key")
+	if err := os.WriteFile(path, loadFixture(t, "signing-key.json"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	genesis, _ := loadRecordedChain(t)
+	if key, err := keyfile.Load(path); err != nil || key.PublicKey() != genesis.Operators[0].SigningKey {
+		t.Errorf("Load returned %v and error %v, expected key %s", key, err, genesis.Operators[0].SigningKey)
+	}
+}

@@ -1,0 +1,217 @@
+package devnet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os/exec"
+	"strconv"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/kaldera-market/kaldera/client"
+	"github.com/kaldera-market/kaldera/internal/dev/workload"
+	"github.com/kaldera-market/kaldera/internal/node/config"
+	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// Options configures a Cluster.
+type Options struct {
+	Directory string
+	// Executable is the path of the kaldera binary.
+	Executable string
+	// Purpose also selects the ledger's mode: a scenario's ledger produces blocks only on request.
+	Purpose Purpose
+	// Genesis and Seed define a new network. A resumed devnet keeps those that it was created with.
+	Genesis         workload.Genesis
+	Seed            uint64
+	BlockInterval   time.Duration
+	WaitForFinality bool
+	// OnCrash is called, from another goroutine, when a process ends without being asked to.
+	OnCrash func(error)
+}
+
+// Cluster is a ledger and its nodes. Its methods must not be called concurrently.
+type Cluster struct {
+	Network *workload.Network
+	Ledger  *ledgerhttp.Client
+
+	options       Options
+	directory     *directory
+	ports         portClaims
+	group         *processGroup
+	ledgerProcess *process
+	nodes         []*Node
+}
+
+// Open creates or resumes the network in options.Directory. It starts no ledger and no node.
+func Open(options Options) (*Cluster, error) {
+	if options.BlockInterval < time.Millisecond {
+		return nil, fmt.Errorf("block interval is %s, expected at least 1ms", options.BlockInterval)
+	}
+	d, err := openDirectory(options.Directory, definition{
+		Purpose: options.Purpose, Seed: options.Seed, Genesis: options.Genesis,
+		Nodes: make([]nodePorts, len(options.Genesis.Bonds)),
+	})
+	if err != nil {
+		return nil, err
+	}
+	group, err := startProcessGroup()
+	if err != nil {
+		return nil, errors.Join(err, d.lock.Close())
+	}
+	c := &Cluster{options: options, directory: d, group: group}
+	if err := c.initialize(); err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	return c, nil
+}
+
+func (c *Cluster) initialize() (err error) {
+	stored := &c.directory.definition
+	if c.Network, err = workload.NewNetwork(stored.Genesis, stored.Seed); err != nil {
+		return err
+	}
+	if err := c.claimPorts(); err != nil {
+		return err
+	}
+	if c.Ledger, err = ledgerhttp.NewClient(c.LedgerURL()); err != nil {
+		return err
+	}
+	if !stored.IsInitialized {
+		endpoints := make([]string, len(c.nodes))
+		for index, ports := range stored.Nodes {
+			endpoints[index] = formatAddress(loopbackHost, ports.Peer)
+		}
+		if err := c.directory.saveNetwork(c.Network, endpoints); err != nil {
+			return err
+		}
+	}
+	if err := RunOnNodes(c.nodes, (*Node).saveConfig); err != nil {
+		return err
+	}
+	stored.IsInitialized = true
+	return c.directory.saveDefinition()
+}
+
+// claimPorts prefers a devnet's default ports, and then the ports of the previous run.
+func (c *Cluster) claimPorts() (err error) {
+	stored := &c.directory.definition
+	var ledgerPort, apiPort int
+	if c.options.Purpose == PurposeDevnet {
+		ledgerPort = preferredLedgerPort
+	}
+	if stored.LedgerPort, err = c.ports.claimPort(ledgerPort, stored.LedgerPort); err != nil {
+		return err
+	}
+	if stored.LedgerPort == preferredLedgerPort {
+		apiPort = preferredAPIPort
+	}
+	for range stored.Nodes {
+		if err := c.appendNode(apiPort); err != nil {
+			return err
+		}
+		apiPort = 0
+	}
+	return nil
+}
+
+func (c *Cluster) appendNode(apiPort int) (err error) {
+	index := len(c.nodes)
+	ports := &c.directory.definition.Nodes[index]
+	if ports.API, err = c.ports.claimPort(apiPort, ports.API); err != nil {
+		return err
+	}
+	if ports.Peer, err = c.ports.claimPort(ports.Peer); err != nil {
+		return err
+	}
+	node := &Node{Index: index, URL: formatURL(ports.API), SigningKey: c.Network.SigningKey(index), cluster: c}
+	c.nodes = append(c.nodes, node)
+	node.Client, err = client.New(node.URL)
+	return err
+}
+
+// Start starts the ledger and every node, and waits until all nodes are live and connected.
+func (c *Cluster) Start(ctx context.Context) error {
+	if err := c.StartLedger(ctx); err != nil {
+		return err
+	}
+	if err := RunOnNodes(c.nodes, (*Node).Restart); err != nil {
+		return err
+	}
+	return c.waitUntilReady(ctx)
+}
+
+// StartLedger starts the stopped ledger and waits until it answers.
+func (c *Cluster) StartLedger(ctx context.Context) (err error) {
+	command := exec.Command(c.options.Executable, "ledger", "run",
+		"--dir", c.directory.joinPath(ledgerDirectoryName),
+		"--listen", formatAddress(loopbackHost, c.directory.definition.LedgerPort),
+		"--block-interval", c.options.BlockInterval.String(),
+		"--seed", strconv.FormatUint(c.Network.Seed, 10))
+	if c.options.Purpose == PurposeScenario {
+		command.Args = append(command.Args, "--manual")
+	}
+	logPath := c.directory.joinPath(ledgerDirectoryName, "ledger.log")
+	if c.ledgerProcess, err = c.group.startProcess("the ledger", logPath, command, c.options.OnCrash); err != nil {
+		return err
+	}
+	return c.ledgerProcess.waitUntil(ctx, func(ctx context.Context) error {
+		_, err := c.Ledger.GetInfo(ctx)
+		return err
+	})
+}
+
+// KillLedger sends the ledger SIGKILL, which loses its mempool.
+func (c *Cluster) KillLedger() { c.ledgerProcess.stop(syscall.SIGKILL) }
+
+// LedgerURL returns the base URL of the ledger.
+func (c *Cluster) LedgerURL() string { return formatURL(c.directory.definition.LedgerPort) }
+
+// Nodes returns the nodes by index. The caller must not modify the slice.
+func (c *Cluster) Nodes() []*Node { return c.nodes }
+
+// AddNodes creates stopped nodes until there are nodeCount.
+func (c *Cluster) AddNodes(nodeCount int) error {
+	for index := len(c.nodes); index < nodeCount; index++ {
+		c.directory.definition.Nodes = append(c.directory.definition.Nodes, nodePorts{})
+		if err := c.appendNode(0); err != nil {
+			return err
+		}
+		err := errors.Join(c.directory.saveNodeKeys(c.Network, index),
+			c.nodes[index].saveConfig(), c.directory.saveDefinition())
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// SetPrices makes every node's feed report prices. Other markets are unchanged.
+func (c *Cluster) SetPrices(prices map[protocol.MarketID]uint64) error {
+	path := c.directory.joinPath(pricesFileName)
+	texts, err := config.LoadPrices(path)
+	if err != nil {
+		return err
+	}
+	for market, price := range prices {
+		texts[c.Network.Exchange.FormatMarket(market)] = workload.Amount(price).String()
+	}
+	return config.SavePrices(path, texts)
+}
+
+// SaveReport writes report as JSON to ReportFileName in the directory.
+func (c *Cluster) SaveReport(report any) error { return c.directory.saveJSON(ReportFileName, report) }
+
+// Close stops every process and releases the ports and the directory.
+func (c *Cluster) Close() error {
+	var stops sync.WaitGroup
+	for _, node := range c.nodes {
+		stops.Go(func() { node.process.stop(syscall.SIGTERM) })
+	}
+	c.ledgerProcess.stop(syscall.SIGTERM)
+	stops.Wait()
+	return errors.Join(c.group.Close(), c.ports.releaseAll(), c.directory.lock.Close())
+}

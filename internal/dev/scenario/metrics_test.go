@@ -1,0 +1,63 @@
+package scenario
+
+import (
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/ops/audit"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// TestMetrics measures a chain with an outage in blocks 2 and 3 that resumes late and half full.
+func TestMetrics(t *testing.T) {
+	report := &Report{Report: audit.Report{
+		Blocks: []audit.BlockRecord{
+			{Height: 1, SignerCount: 5, EvictedOrderCount: 3},
+			{Height: 2, SignerCount: 5, WaitingCount: 600, TransferCount: 100},
+			{Height: 3, SignerCount: 5, WaitingCount: 2},
+			{Height: 4, SignerCount: 5, WaitingCount: 2},
+			{Height: 5, SignerCount: 4, WaitingCount: 1, TransferCount: 1, PayoutCount: 1, IsRotation: true},
+			{Height: 6, SignerCount: 4, TransferCount: 1, PayoutCount: 1},
+			{Height: 7, SignerCount: 4, TransferCount: 2, PayoutCount: 2},
+		},
+		Payouts: []audit.PayoutRecord{
+			{Kind: protocol.LimitRefund, CauseHeight: 1, PaidHeight: 5},
+			{Kind: protocol.Withdrawal, CauseHeight: 2, PaidHeight: 7},
+			{Kind: protocol.Withdrawal, CauseHeight: 5, PaidHeight: 6},
+			{Kind: protocol.Withdrawal, CauseHeight: 5, PaidHeight: 7, IsForkAffected: true},
+			{Kind: protocol.Withdrawal, CauseHeight: 7},
+		},
+	}}
+	records := []blockRecord{2: {isOutage: true}, 3: {isOutage: true}, 7: {refusedReplayCount: 4}}
+	const undefined = -1
+	for _, test := range []struct {
+		metric      string
+		first, last uint64
+		expected    int
+	}{
+		{metricWithdrawalCount, 1, 7, 3},
+		{metricWithdrawalLatency, 1, 6, 5},
+		{metricWithdrawalLatency, 1, 7, undefined},
+		{metricRefundLatency, 1, 7, 4},
+		{metricRefundLatency, 2, 7, undefined},
+		{metricLateWithdrawalCount, 1, 7, 2},
+		{metricLateWithdrawalCount, 5, 5, 0},
+		{metricLateWithdrawalCount, 6, 6, undefined},
+		{metricEvictedOrderCount, 1, 7, 3},
+		{metricRotationCount, 1, 7, 1},
+		{metricSignerCount, 1, 5, 4},
+		{metricUnusedSlots, 1, 7, 405},
+		{metricStallBlocks, 1, 7, 3},
+		{metricResumeBlocks, 1, 7, 3},
+		{metricResumeBlocks, 1, 4, undefined},
+		{metricUnfilledBlockCount, 1, 7, 1},
+		{metricRefusedReplayCount, 7, 7, 4},
+	} {
+		actual, isDefined := metrics[test.metric].measure(newWindow(report, records, test.first, test.last))
+		if !isDefined {
+			actual = undefined
+		}
+		if actual != test.expected {
+			t.Errorf("%+v: value is %d", test, actual)
+		}
+	}
+}

@@ -1,0 +1,120 @@
+package scenario
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"time"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/dev/devnet"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+const (
+	// conditionTimeout guards each wait for a condition that a correct network reaches.
+	conditionTimeout = 2 * time.Minute
+	pollInterval     = 10 * time.Millisecond
+	// eventCost is the CPU time that a node is allowed for one operation, order event or payout.
+	eventCost = 5 * time.Microsecond
+)
+
+// waitForNextBlock counts the interval from the previous block, not from a fixed schedule, so a
+// late block never shortens the time that the nodes get for it.
+func (r *runner) waitForNextBlock(ctx context.Context) error {
+	if r.options.IsLockstep {
+		return r.waitForHealthyNodes(ctx)
+	}
+	interval := max(r.options.BlockInterval,
+		estimateSharedWork(r.observer.eventCount, len(r.cluster.Nodes()), runtime.GOMAXPROCS(0)))
+	if interval > r.options.BlockInterval {
+		r.report.Timing.ExtendedBlockCount++
+	}
+	wait.Sleep(ctx, time.Until(r.producedAt.Add(interval)))
+	return ctx.Err()
+}
+
+// estimateSharedWork returns how long nodes that share too few cores need, together, for a block
+// with eventCount events. A short interval cannot compress that work, so such a block gets more time,
+// but never more than a real one. The estimate ignores what the nodes do, so it hides none of their faults.
+func estimateSharedWork(eventCount, nodeCount, coreCount int) time.Duration {
+	if nodeCount <= coreCount {
+		return 0
+	}
+	return min(eventCost*time.Duration(eventCount*nodeCount/coreCount), devnet.DefaultBlockInterval)
+}
+
+// scaleDelay converts a trace's delay to the run's block interval.
+func (r *runner) scaleDelay(delayMs uint64) time.Duration {
+	intervalCount := float64(delayMs) / float64(devnet.DefaultBlockInterval.Milliseconds())
+	return time.Duration(intervalCount * float64(r.options.BlockInterval))
+}
+
+// waitForStartedNodes waits for new processes to listen, not to catch up. Starting a process takes
+// as long at any block interval, so a short interval may stretch for it, up to devnet.DefaultBlockInterval.
+func (r *runner) waitForStartedNodes(ctx context.Context) error {
+	if len(r.startedNodes) == 0 {
+		return nil
+	}
+	waitCtx, cancel := context.WithDeadline(ctx, r.producedAt.Add(devnet.DefaultBlockInterval))
+	defer cancel()
+	for _, node := range r.startedNodes {
+		if node.IsResponsive() {
+			// The block is due after a timeout, and recordCrash reports a process that has ended.
+			_ = node.WaitForStatus(waitCtx, func(*api.Status) bool { return true })
+		}
+	}
+	r.startedNodes = nil
+	_, err := r.cluster.SaveManifest()
+	return err
+}
+
+// waitForHealthyNodes waits until each healthy node has the head and, if they form a threshold,
+// until the mempool holds every batch that they may sign.
+func (r *runner) waitForHealthyNodes(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, conditionTimeout)
+	defer cancel()
+	for _, node := range r.cluster.Nodes() {
+		if !r.availability.isHealthy(node) {
+			continue
+		}
+		if err := node.WaitForStatus(ctx, func(status *api.Status) bool { return r.isReady(node, status) }); err != nil {
+			return err
+		}
+	}
+	r.pollReturningNodes(ctx)
+	if !r.availability.hasThreshold(r.observer.listAuthorities()...) || r.observer.chain.State().Theft() != nil {
+		return nil
+	}
+	signedHeight := r.getHeadHeight()
+	if r.options.WaitForFinality {
+		signedHeight = ledger.ComputeFinalHeight(signedHeight)
+	}
+	for _, batch := range r.observer.chain.State().Payouts().Outstanding() {
+		if batch.Transaction.Anchor.Height > signedHeight {
+			break
+		}
+		if err := r.waitForCustodySequence(ctx, batch.Transaction.Sequence); err != nil {
+			return fmt.Errorf("wait for custody transaction %d to enter the mempool: %w", batch.Transaction.Sequence, err)
+		}
+	}
+	return nil
+}
+
+func (r *runner) hasHandledHead(status *api.Status) bool {
+	return status.State == api.StateHalted || status.State == api.StateLive && status.Height >= r.getHeadHeight()
+}
+
+func (r *runner) waitForCustodySequence(ctx context.Context, sequence uint64) error {
+	for {
+		account, err := r.cluster.Ledger.GetAccount(ctx, r.cluster.Network.Custody)
+		if err != nil || account.PendingSequences[protocol.LaneTransfer] > sequence {
+			return err
+		}
+		if !wait.Sleep(ctx, pollInterval) {
+			return ctx.Err()
+		}
+	}
+}

@@ -1,0 +1,147 @@
+package scenario
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kaldera-market/kaldera/internal/dev/workload"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
+	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
+)
+
+// PlayOptions configures Play.
+type PlayOptions struct {
+	LedgerURL string
+	Seed      uint64
+	// OnProgress, if set, is called after each trace block has been submitted.
+	OnProgress func(height, lastHeight uint64)
+}
+
+// PlayReport describes what Play submitted.
+type PlayReport struct {
+	// FirstHeight and LastHeight are the ledger blocks for which the first and the last lines were submitted.
+	FirstHeight      uint64 `json:"first_height"`
+	LastHeight       uint64 `json:"last_height"`
+	FinalCount       int    `json:"final_count"`
+	SkippedLineCount int    `json:"skipped_line_count"`
+	ResubmittedCount int    `json:"resubmitted_count"`
+	// LateBlockCount counts the trace blocks that were still being submitted when their ledger block was produced.
+	LateBlockCount int `json:"late_block_count"`
+	// SubmitMsMax is the longest time to sign and submit one trace block.
+	SubmitMsMax int64 `json:"submit_ms_max"`
+}
+
+// Play submits the transactions of a trace to a running ledger that produces its own blocks, one
+// trace block for each, and waits until they are final. It skips faults. The ledger must have the
+// genesis of this trace and seed, and no trader may have used it yet.
+func Play(ctx context.Context, trace *workload.Trace, options PlayOptions) (*PlayReport, error) {
+	ledgerClient, err := ledgerhttp.NewClient(options.LedgerURL)
+	if err != nil {
+		return nil, err
+	}
+	tracePlan, err := buildPlan(trace.WithContext(ctx))
+	if err != nil {
+		return nil, err
+	}
+	network, err := workload.NewNetwork(trace.Genesis, options.Seed)
+	if err != nil {
+		return nil, err
+	}
+	height, err := checkUnusedLedger(ctx, ledgerClient, network)
+	if err != nil {
+		return nil, err
+	}
+	p := &player{ledger: ledgerClient, height: height}
+	if p.submitter, err = newSubmitter(ctx, ledgerClient, network); err != nil {
+		return nil, err
+	}
+	defer p.sender.Close()
+	for block, err := range trace.WithLines(network.CandidateBonds).Blocks {
+		if err == nil {
+			err = p.playBlock(ctx, block)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if options.OnProgress != nil {
+			options.OnProgress(block.Height, tracePlan.lastHeight)
+		}
+	}
+	if err := p.sender.WaitAllFinal(ctx); err != nil {
+		return nil, err
+	}
+	stats := p.sender.GetStats()
+	p.report.FinalCount, p.report.ResubmittedCount = stats.FinalCount, stats.ResubmittedCount
+	p.report.SkippedLineCount = p.countSkippedLines()
+	return &p.report, nil
+}
+
+// checkUnusedLedger returns the height of a ledger that belongs to network and has had no deposit.
+func checkUnusedLedger(ctx context.Context, ledgerClient *ledgerhttp.Client, network *workload.Network) (uint64, error) {
+	info, err := ledgerClient.GetInfo(ctx)
+	if err != nil {
+		return 0, err
+	}
+	if info.ChainID != network.ChainID {
+		return 0, fmt.Errorf("the ledger has chain id %q, expected %q; pass the --seed of scenario prepare",
+			info.ChainID, network.ChainID)
+	}
+	custody, err := ledgerClient.GetAccount(ctx, network.Custody)
+	if err != nil {
+		return 0, err
+	}
+	for coin, balance := range custody.Balances {
+		if balance > 0 {
+			return 0, fmt.Errorf("custody already holds %q; a trace needs a ledger that scenario prepare has just written",
+				coin)
+		}
+	}
+	return custody.Height, nil
+}
+
+type player struct {
+	*submitter
+	ledger *ledgerhttp.Client
+	// height is the ledger's head when the previous trace block was submitted.
+	height uint64
+	report PlayReport
+}
+
+// playBlock waits for a new ledger block, so that the submission has a whole interval.
+func (p *player) playBlock(ctx context.Context, block workload.Block) error {
+	for previous := p.height; p.height == previous; {
+		if !wait.Sleep(ctx, pollInterval) {
+			return ctx.Err()
+		}
+		p.height = p.readHeight(ctx)
+	}
+	lines := slices.DeleteFunc(block.Lines, func(line workload.Line) bool {
+		if line.Op.IsControl() && line.Op != workload.OpExpect {
+			p.skipLine(&line, "play injects no faults")
+		}
+		return line.Op.IsControl()
+	})
+	start := time.Now()
+	if err := p.submitLines(ctx, lines); err != nil {
+		return err
+	}
+	p.report.SubmitMsMax = max(p.report.SubmitMsMax, time.Since(start).Milliseconds())
+	if p.report.LastHeight = p.height + 1; block.Height == 1 {
+		p.report.FirstHeight = p.report.LastHeight
+	}
+	if p.readHeight(ctx) > p.height {
+		p.report.LateBlockCount++
+	}
+	return nil
+}
+
+// readHeight returns the last known height while the ledger is unreachable, since it may be restarting.
+func (p *player) readHeight(ctx context.Context) uint64 {
+	info, err := p.ledger.GetInfo(ctx)
+	if err != nil {
+		return p.height
+	}
+	return max(p.height, info.Head.Height)
+}

@@ -1,0 +1,33 @@
+package scenario
+
+import (
+	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// listAdmissionRejections returns the reasons for the rejected approvals and key registrations of a block.
+// The runner adds those to a bond line without knowing who signs by then, or how a fork will order them.
+func listAdmissionRejections(events *event.Block) (reasons []protocol.Reason) {
+	for _, rejection := range events.Rejections {
+		operations := events.Source.Transactions[rejection.Cause.TransactionIndex].Operations
+		switch decoded, _ := protocol.DecodeOperation(operations[rejection.Cause.OperationIndex].Data); decoded.(type) {
+		case protocol.Approve, protocol.SetSigningKey:
+			reasons = append(reasons, rejection.Reason)
+		}
+	}
+	return reasons
+}
+
+// separateAdmissionRejections leaves in the report's Rejections only what the trace's own lines caused.
+func (r *runner) separateAdmissionRejections() {
+	r.report.AdmissionRejections = map[string]int{}
+	for _, reasons := range r.observer.admissionRejections[:r.report.FinalHeight] {
+		for _, reason := range reasons {
+			code := reason.String()
+			r.report.AdmissionRejections[code]++
+			if r.report.Rejections[code]--; r.report.Rejections[code] == 0 {
+				delete(r.report.Rejections, code)
+			}
+		}
+	}
+}

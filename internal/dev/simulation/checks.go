@@ -1,0 +1,134 @@
+package simulation
+
+import (
+	"fmt"
+
+	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/core/replay"
+	"github.com/kaldera-market/kaldera/internal/ledgersim"
+	"github.com/kaldera-market/kaldera/internal/ops/audit"
+	"github.com/kaldera-market/kaldera/internal/replica"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// checker observes a run and never influences it.
+type checker struct {
+	*simulation
+	// auditor sees only final blocks, so it does not depend on rollback. reference follows the head.
+	auditor    *audit.Auditor
+	conditions audit.Conditions
+	reference  *replay.Chain
+	head       *event.Block
+	// sealedIDs holds the batches of every branch.
+	sealedIDs map[ledger.Hash]bool
+	// unpaidHeight is the last block after which a payout was unpaid.
+	unpaidHeight   uint64
+	isTheftAllowed bool
+	progress
+}
+
+func newChecker(s *simulation, lacksCustodyPriority bool) (c *checker, err error) {
+	c = &checker{
+		simulation: s, sealedIDs: map[ledger.Hash]bool{},
+		conditions: audit.Conditions{LacksCustodyPriority: lacksCustodyPriority, WaitsForFinality: s.waitForFinality},
+	}
+	if c.auditor, err = audit.New(s.network.Exchange); err != nil {
+		return nil, err
+	}
+	c.reference, err = replay.New(s.network.Exchange)
+	return c, err
+}
+
+func (c *checker) applyBlock(block *ledgersim.Block) {
+	auditedHeight := c.reference.Final().Height
+	c.head = requireValue(c.reference.Apply(block.Encoded))
+	for _, batch := range c.head.Sealed {
+		c.sealedIDs[batch.ID] = true
+	}
+	if c.head.Exposure.Unpaid != [protocol.AssetsMax]uint64{} {
+		c.unpaidHeight = c.head.Height
+	}
+	c.logEvent("block %d: %d batches sealed, %d executed, %d outstanding; %d signers",
+		block.Height, len(c.head.Sealed), len(c.head.Executed),
+		len(c.reference.State().Payouts().Outstanding()), len(c.reference.State().Signers().Active().Members))
+	for _, final := range c.ledger.blocks[auditedHeight+1 : c.reference.Final().Height+1] {
+		requireValue(final, c.auditor.ApplyBlock(final.Encoded))
+	}
+}
+
+func (c *checker) isDrained() bool { return c.reference.Final().Height > c.unpaidHeight }
+
+// checkOutput checks what a node is about to do.
+func (c *checker) checkOutput(p *process, output *replica.Output) {
+	if len(output.Messages)+len(output.Submissions) > 0 && p.replica.GetStatus().State != replica.Live {
+		c.reportViolation("node %d signs while %s", p.node.index, p.replica.GetStatus().State)
+	}
+	if output.WakeAtMs != 0 && output.WakeAtMs <= c.nowMs {
+		c.reportViolation("node %d sets a timer that has already expired", p.node.index)
+	}
+	if p.isCorrupt {
+		return
+	}
+	if output.ReplayRequired && !c.isTheftAllowed {
+		c.reportViolation("node %d suspects theft or divergence at height %d",
+			p.node.index, p.replica.Chain().Final().Height)
+	}
+	for _, message := range output.Messages {
+		for _, share := range requireValue(replica.DecodeContent(message.Payload)).Shares {
+			if !c.sealedIDs[share.BatchID] {
+				c.reportViolation("P4: node %d signs batch %s, which no block sealed", p.node.index, share.BatchID)
+			}
+		}
+	}
+	for _, checkpoint := range output.Finalized {
+		c.checkFinalCheckpoint(p, checkpoint)
+	}
+}
+
+func (c *checker) checkFinalCheckpoint(p *process, checkpoint protocol.Checkpoint) {
+	if expected, _ := c.reference.GetCheckpoint(checkpoint.Height); checkpoint != expected {
+		c.reportViolation("P5: node %d has state hash %s at final height %d, expected %s",
+			p.node.index, checkpoint.StateHash, checkpoint.Height, expected.StateHash)
+	}
+	// All nodes equal the reference, so one node's attestation of each block is enough for the auditor.
+	if checkpoint.Height%uint64(len(c.nodes)) == uint64(p.node.index) {
+		for _, attestation := range p.replica.SignAttestations(checkpoint.Height) {
+			c.auditor.RecordAttestation(attestation)
+		}
+	}
+}
+
+// checkEndState audits the final chain. A run that was not cut short must also have recovered fully.
+func (c *checker) checkEndState() {
+	isComplete := !c.hasFailed()
+	c.conditions.Forks, c.conditions.ExpectsDrained = c.ledger.forks, isComplete
+	report := c.auditor.BuildReport(c.conditions)
+	for _, violation := range report.Violations {
+		c.result.Violations = append(c.result.Violations,
+			fmt.Sprintf("%s: height %d: %s", violation.Promise, violation.Height, violation.Message))
+	}
+	c.result.Counts["blocks"] += report.FinalHeight
+	c.result.Counts["payouts"] += uint64(report.PayoutCount)
+	c.result.Counts["rotations"] += uint64(report.RotationCount)
+	c.result.Counts["evicted_orders"] += uint64(report.EvictedOrderCount)
+	if !isComplete {
+		return
+	}
+	for _, n := range c.nodes {
+		if status := n.process.replica.GetStatus(); status.State != replica.Live || status.Head != c.reference.Head() {
+			c.reportViolation("liveness: node %d ends %s at height %d with state hash %s, expected live at %d with %s",
+				n.index, status.State, status.Head.Height, status.Head.StateHash, c.head.Height, c.head.StateHash)
+		}
+	}
+}
+
+func (c *checker) checkTheftHalt(theftHeight uint64) {
+	for _, n := range c.nodes {
+		halt := n.process.replica.GetStatus().Halt
+		if halt == nil || halt.Reason != replica.HaltTheft || halt.Height != theftHeight || len(halt.Theft.Signers) == 0 {
+			c.reportViolation("P4: node %d has halt %+v, expected a theft at height %d with its signers",
+				n.index, halt, theftHeight)
+		}
+	}
+}

@@ -1,0 +1,133 @@
+package simulation
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/kaldera-market/kaldera/internal/core/exchange"
+	"github.com/kaldera-market/kaldera/internal/core/replay"
+	"github.com/kaldera-market/kaldera/internal/dev/faulty"
+	"github.com/kaldera-market/kaldera/internal/replica"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+const (
+	snapshotIntervalBlocks = 10
+	// snapshotLagBlocks is the lag at which a running node loads a peer's snapshot.
+	snapshotLagBlocks = 2 * snapshotIntervalBlocks
+)
+
+// process is the runtime around one replica, from a start to a crash.
+type process struct {
+	*simulation
+	node    *node
+	replica *replica.Replica
+	// connections is indexed by the peer's node index. stream is nil while the ledger is unreachable.
+	connections []connection
+	stream      *stream
+	identityKey ledger.PublicKey
+	wakeAtMs    uint64
+	// delayedUntilMs ends the delay of the block in progress, which a repair does not shorten.
+	delayedUntilMs uint64
+	// submittedAtMs holds the time of the last submission of each custody sequence number.
+	submittedAtMs map[uint64]uint64
+
+	// nonFinalSnapshot is saved once its block is final.
+	nonFinalSnapshot *exchange.Snapshot
+	// isCorrupt is set while the replica has a state that the chain does not lead to.
+	isCorrupt bool
+	isPaused  bool
+	// deferredInputs holds what arrived during a pause.
+	deferredInputs []func()
+}
+
+// handleInput gives the replica one input and carries out its output.
+func (p *process) handleInput(input func()) {
+	switch {
+	case p.node.process != p:
+	case p.isPaused:
+		p.deferredInputs = append(p.deferredInputs, input)
+	default:
+		p.replica.AdvanceTime(p.nowMs)
+		input()
+		p.dispatchOutput(faulty.FilterOutput(p.node.mode, p.replica, p.replica.TakeOutput()))
+	}
+}
+
+func (p *process) resumeInputs() {
+	inputs := p.deferredInputs
+	p.isPaused, p.deferredInputs = false, nil
+	for _, input := range inputs {
+		p.handleInput(input)
+	}
+}
+
+func (p *process) dispatchOutput(output replica.Output) {
+	p.checker.checkOutput(p, &output)
+	for _, message := range output.Messages {
+		p.sendMessage(message)
+	}
+	for _, submission := range output.Submissions {
+		p.submitTransactions(submission)
+	}
+	for _, address := range output.AccountQueries {
+		p.queryAccount(address)
+	}
+	p.saveSnapshot(output.Finalized)
+	if output.ReplayRequired {
+		p.result.Counts["local_replays"]++
+		p.isCorrupt = false
+		p.replaceChain(requireValue(replay.New(p.network.Exchange)))
+	}
+	if output.WakeAtMs != 0 && output.WakeAtMs != p.wakeAtMs {
+		p.scheduleAt(output.WakeAtMs, func() {
+			if p.wakeAtMs == output.WakeAtMs {
+				p.handleInput(func() {})
+			}
+		})
+	}
+	p.wakeAtMs = output.WakeAtMs
+}
+
+func (p *process) replaceChain(chain *replay.Chain) {
+	p.replica.ReplaceChain(chain)
+	p.stream = nil
+	p.updateStream()
+}
+
+func (p *process) applyBlock(update ledger.BlockUpdate) {
+	p.replica.ObserveLedgerHeight(update.HeadHeight)
+	block, err := p.replica.ApplyBlock(requireValue(p.replica.Chain().Verifier().VerifyBlock(update.Encoded)))
+	if err != nil && !errors.Is(err, replica.ErrHalted) {
+		p.reportViolation("node %d refused a block of the ledger: %v", p.node.index, err)
+	}
+	p.updateIdentity()
+	if p.nonFinalSnapshot != nil {
+		p.nonFinalSnapshot.TrackBlock()
+	}
+	if block == nil || block.Height%snapshotIntervalBlocks != 0 || p.isCorrupt {
+		return
+	}
+	p.nonFinalSnapshot = p.replica.Chain().State().CaptureSnapshot()
+	if status := p.replica.GetStatus(); status.State == replica.Live &&
+		status.LedgerHeight >= block.Height+snapshotLagBlocks {
+		if chain := p.loadPeerSnapshot(p.node); chain != nil && chain.Head().Height > block.Height {
+			p.replaceChain(chain)
+		}
+	}
+}
+
+func (p *process) saveSnapshot(finalized []protocol.Checkpoint) {
+	if p.nonFinalSnapshot != nil && slices.Contains(finalized, p.nonFinalSnapshot.Checkpoint) {
+		var encoded bytes.Buffer
+		if err := p.nonFinalSnapshot.EncodeTo(&encoded, new(sync.Mutex)); err != nil {
+			p.reportViolation("node %d cannot encode a final snapshot: %v", p.node.index, err)
+			return
+		}
+		p.node.snapshots = append(p.node.snapshots, savedSnapshot{p.nonFinalSnapshot.Checkpoint, encoded.Bytes()})
+		p.nonFinalSnapshot = nil
+	}
+}

@@ -1,0 +1,128 @@
+package simulation
+
+import (
+	"slices"
+
+	"github.com/kaldera-market/kaldera/internal/core/payout"
+	"github.com/kaldera-market/kaldera/internal/ops/audit"
+	"github.com/kaldera-market/kaldera/internal/replica"
+	"github.com/kaldera-market/kaldera/internal/replica/cosign"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+// progress tracks which nodes must have done their work in the current block interval.
+type progress struct {
+	// working holds the processes that were live at the ledger's head when the interval began, and
+	// that no fault has touched since.
+	working []*process
+	// unreliableUntilMs is when the last request that the network may have lost has timed out.
+	unreliableUntilMs uint64
+}
+
+// recordFaults removes the nodes that a fault affects from the working ones.
+func (c *checker) recordFaults() {
+	if c.lossPercent > 0 {
+		c.unreliableUntilMs = c.nowMs + blockIntervalMs + requestTimeoutMs
+	}
+	c.working = slices.DeleteFunc(c.working, func(p *process) bool {
+		return p.node.process != p || !p.node.isWorking() || c.ledger.isStopped || c.nowMs < c.unreliableUntilMs
+	})
+}
+
+// checkProgress runs directly before a block is produced, and starts the next interval.
+func (c *checker) checkProgress() {
+	if batches := c.reference.State().Payouts().Outstanding(); len(batches) > 0 && !c.isTheftAllowed {
+		c.checkMempool(batches)
+	}
+	c.working = c.working[:0]
+	for _, n := range c.nodes {
+		if n.process == nil || n.process.delayedUntilMs > c.nowMs {
+			continue
+		}
+		if status := n.process.replica.GetStatus(); status.State == replica.Live && status.Head == c.reference.Head() {
+			c.working = append(c.working, n.process)
+		}
+	}
+	c.recordFaults()
+}
+
+// checkMempool requires a batch to be in the mempool if a threshold worked for the whole interval and
+// the head block either made the batch signable or executed nothing although it could have. So a
+// payout takes 1 block despite tolerated faults, and at most 2 once any other fault has ended.
+func (c *checker) checkMempool(batches []*payout.Batch) {
+	nextHeight := c.head.Height + 1
+	isStalled := len(c.head.Executed) == 0 && c.computeSigningHeight(batches[0]) < c.head.Height
+	// The ledger refuses a batch until the rotation to its authority is pending. A rotation that no
+	// working threshold signs may get there in the last millisecond, with the help of a repaired node.
+	isAuthorityKnown := true
+	for _, batch := range batches[:min(len(batches), cosign.BatchesMax)] {
+		signingHeight := c.computeSigningHeight(batch)
+		if signingHeight > c.head.Height {
+			return
+		}
+		isNew := isAuthorityKnown && signingHeight == c.head.Height && c.canCollect(batch, batch.Transaction.Anchor.Hash)
+		isRecovering := isAuthorityKnown && isStalled && c.canCollect(batch, c.head.BlockHash)
+		switch isPending := c.ledger.IsPending(batch.ID); {
+		case !isPending && (isNew || isRecovering):
+			c.reportViolation("liveness: batch %d of block %d is not pending before block %d although a threshold works",
+				batch.Transaction.Sequence, batch.Transaction.Anchor.Height, nextHeight)
+			return
+		case !isPending:
+			c.conditions.Outages = append(c.conditions.Outages, audit.HeightRange{First: nextHeight, Last: nextHeight})
+			c.result.Counts["outage_blocks"]++
+			return
+		case isNew:
+			c.result.Counts["batches_required_in_next_block"]++
+			c.checkCollectors(batch)
+		case isRecovering:
+			c.result.Counts["batches_required_after_outage"]++
+		}
+		if batch.IsRotation() {
+			isAuthorityKnown = isNew || isRecovering
+		}
+	}
+}
+
+// checkCollectors requires every working collector of a new batch to have submitted it. Each must
+// suffice alone, and the others would otherwise mask a bug that only some of them hit.
+func (c *checker) checkCollectors(batch *payout.Batch) {
+	collectors := cosign.SelectCollectors(batch.Authority, batch.Transaction.Anchor.Hash)
+	idle := c.findSigners(batch.Authority, func(n *node) bool {
+		return slices.Contains(c.working, n.process) &&
+			n.process.submittedAtMs[batch.Transaction.Sequence] < c.head.Source.TimestampMs
+	})
+	if hasCommonKey(collectors, idle) {
+		c.reportViolation("liveness: a working collector did not submit batch %d before block %d",
+			batch.Transaction.Sequence, c.head.Height+1)
+	}
+}
+
+// canCollect reports whether the working nodes reach the threshold of batch and include one of the
+// collectors that blockHash draws.
+func (c *checker) canCollect(batch *payout.Batch, blockHash ledger.Hash) bool {
+	signers := c.findSigners(batch.Authority, func(n *node) bool { return slices.Contains(c.working, n.process) })
+	if batch.Authority.SumWeight(signers) < batch.Authority.Threshold {
+		return false
+	}
+	if !hasCommonKey(cosign.SelectCollectors(batch.Authority, blockHash), signers) {
+		c.result.Counts["draws_without_working_collector"]++
+		return false
+	}
+	return true
+}
+
+func hasCommonKey(a, b ledger.SignerBitmap) bool {
+	for index := range a {
+		if a[index]&b[index] != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *checker) computeSigningHeight(batch *payout.Batch) uint64 {
+	if c.waitForFinality {
+		return batch.Transaction.Anchor.Height + ledger.FinalityDepth
+	}
+	return batch.Transaction.Anchor.Height
+}

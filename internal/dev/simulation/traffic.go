@@ -1,0 +1,96 @@
+package simulation
+
+import (
+	"math/rand/v2"
+
+	"github.com/kaldera-market/kaldera/internal/dev/workload"
+	"github.com/kaldera-market/kaldera/internal/ledgersim"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+const (
+	traderCount   = 40
+	traderBalance = 20_000_000 * workload.Unit
+	restingOrders = 100
+	// initialCollateral is little more than the resting bids hold, so most price drops evict some.
+	initialCollateral = 1_500 * workload.Unit
+)
+
+// traffic plays the traders and the operators' owners. Like real clients, they submit a transaction
+// again whenever the ledger has lost it.
+type traffic struct {
+	network    *workload.Network
+	random     *rand.Rand
+	generator  *workload.Generator
+	translator *workload.Translator
+	// prices is what every operator reports.
+	prices map[protocol.MarketID]uint64
+	// transactions holds each sender's transactions by sequence number; senders orders its keys.
+	transactions map[ledger.Address][]*ledger.SignedTransaction
+	senders      []ledger.Address
+}
+
+func newTraffic(network *workload.Network, random *rand.Rand) *traffic {
+	shape := workload.NewSteadyShape()
+	shape.Traders, shape.RestingOrders, shape.ForkShare = traderCount, restingOrders, 0
+	shape.OperationsPerBlock, shape.TransfersPerBlock = 8, 0.5+4*random.Float64()
+	t := &traffic{
+		network: network, random: random,
+		generator: workload.NewGenerator(shape, network.Seed, 1), translator: workload.NewTranslator(network),
+		prices: map[protocol.MarketID]uint64{}, transactions: map[ledger.Address][]*ledger.SignedTransaction{},
+	}
+	for index, market := range network.Exchange.Markets {
+		t.prices[protocol.MarketID(index)] = market.InitialPrice
+	}
+	return t
+}
+
+func (t *traffic) generateBlock(height uint64) {
+	for _, line := range t.generator.GenerateBlock(height).Lines {
+		t.addLine(line)
+	}
+}
+
+// addPayoutBurst asks for up to three blocks of payouts at once, as withdrawals or deposit refunds.
+func (t *traffic) addPayoutBurst() {
+	line := workload.Line{Op: workload.OpWithdraw, Amount: 1}
+	if t.random.IntN(3) == 0 {
+		line.Op, line.Memo = workload.OpRawDeposit, "unreadable"
+	}
+	for range t.random.IntN(3 * ledger.TransfersPerBlockMax) {
+		line.Trader = t.random.IntN(traderCount)
+		t.addLine(line)
+	}
+}
+
+// changePrice moves a price of the bond asset to between 5% and 150% of its initial value.
+func (t *traffic) changePrice() {
+	market, _ := t.network.Exchange.FindPair(t.network.Exchange.BondAsset, protocol.AssetID(t.random.IntN(2)))
+	t.prices[market] = t.network.Exchange.Markets[market].InitialPrice * (5 + t.random.Uint64N(146)) / 100
+	t.addLine(workload.Line{Op: workload.OpPrice, Market: market, Price: t.prices[market]})
+}
+
+// addLine names the signing key but computes no signature: only the nodes' signatures are under test.
+func (t *traffic) addLine(line workload.Line) {
+	for _, request := range t.translator.AppendRequests(nil, &line) {
+		earlier := t.transactions[request.Sender]
+		if earlier == nil {
+			t.senders = append(t.senders, request.Sender)
+		}
+		t.transactions[request.Sender] = append(earlier, &ledger.SignedTransaction{
+			ChainID: t.network.ChainID,
+			Transaction: ledger.Transaction{
+				Sender: request.Sender, Lane: workload.Lane, Sequence: uint64(len(earlier)), Operations: request.Operations,
+			},
+			Signatures: []ledger.KeySignature{{Key: request.Key.PublicKey()}},
+		})
+	}
+}
+
+// submitTransactions submits every transaction that is neither executed nor pending.
+func (t *traffic) submitTransactions(base *ledgersim.Ledger) {
+	for _, sender := range t.senders {
+		base.SubmitTrusted(t.transactions[sender][base.GetAccount(sender).PendingSequences[workload.Lane]:]...)
+	}
+}

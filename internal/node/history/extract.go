@@ -1,0 +1,223 @@
+package history
+
+import (
+	"bytes"
+
+	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// Records is the events of one block with their transaction ids resolved. It is immutable and does
+// not keep the ledger block alive.
+type Records struct {
+	Block  Block
+	Parent ledger.Hash
+	Trades []Trade
+	Fills  []Fill
+	// Orders holds the rejected orders and then every event of the accepted ones.
+	Orders         []Order
+	Deposits       []Deposit
+	TokenTransfers []TokenTransfer
+	Queued         []Payout
+	Paid           []Payout
+	Rejections     []Rejection
+}
+
+// Count returns the number of records, the block's own included.
+func (r *Records) Count() int {
+	return 1 + len(r.Trades) + len(r.Fills) + len(r.Orders) + len(r.Deposits) + len(r.TokenTransfers) +
+		len(r.Queued) + len(r.Paid) + len(r.Rejections)
+}
+
+// extractor derives the records of one block.
+type extractor struct {
+	*event.Block
+	transactionIDs []ledger.Hash
+	marketCount    int
+}
+
+func newExtractor(genesis *protocol.Genesis, block *event.Block) extractor {
+	transactionIDs := make([]ledger.Hash, len(block.Source.Transactions))
+	for index := range transactionIDs {
+		transactionIDs[index] = block.Source.Transactions[index].ComputeID(genesis.ChainID)
+	}
+	return extractor{Block: block, transactionIDs: transactionIDs, marketCount: len(genesis.Markets)}
+}
+
+func (e extractor) getOrigin(cause event.Cause) Origin {
+	origin := Origin{Height: e.Height, TimestampMs: e.Source.TimestampMs}
+	if cause != event.NoCause {
+		origin.TransactionID, origin.OperationIndex = e.transactionIDs[cause.TransactionIndex], int(cause.OperationIndex)
+	}
+	return origin
+}
+
+func (e extractor) extractRecords() *Records {
+	records := &Records{Parent: e.Source.Parent, Orders: make([]Order, 0, len(e.Orders)+len(e.Rejections))}
+	records.Queued = make([]Payout, 0, len(e.Queued))
+	e.extractRejections(records)
+	e.extractTrades(records)
+	for _, order := range e.Orders {
+		records.Orders = append(records.Orders, Order{Origin: e.getOrigin(order.Cause), Order: order})
+	}
+	for _, deposit := range e.Deposits {
+		records.Deposits = append(records.Deposits, Deposit{e.getOrigin(deposit.Cause), deposit})
+	}
+	for _, transfer := range e.TokenTransfers {
+		records.TokenTransfers = append(records.TokenTransfers, TokenTransfer{e.getOrigin(transfer.Cause), transfer})
+	}
+	for _, queued := range e.Queued {
+		records.Queued = append(records.Queued, Payout{e.getOrigin(queued.Cause), queued.Payout})
+	}
+	for _, batch := range e.Executed {
+		for index, paid := range batch.Payouts {
+			records.Paid = append(records.Paid, Payout{Origin{e.Height, e.Source.TimestampMs, batch.ID, index}, paid})
+		}
+	}
+	records.Block = Block{
+		Checkpoint: e.Checkpoint, TimestampMs: e.Source.TimestampMs,
+		OperationCount: e.OperationCount, TradeCount: len(e.Trades), PaidCount: len(records.Paid),
+		Collateral: e.Exposure.Collateral, HeldValue: e.Exposure.HeldValue,
+	}
+	return records
+}
+
+func (e extractor) extractTrades(records *Records) {
+	records.Trades, records.Fills = make([]Trade, 0, len(e.Trades)), make([]Fill, 0, 2*len(e.Trades))
+	for _, match := range e.Trades {
+		trade := Trade{
+			Origin: e.getOrigin(match.Cause), Market: match.Market, TakerSide: match.TakerSide,
+			Sequence: match.Sequence, Price: match.Price, Quantity: match.Quantity, Value: match.Value,
+		}
+		records.Trades = append(records.Trades, trade)
+		records.Fills = append(records.Fills,
+			Fill{Trade: trade, Owner: match.Maker.Owner, IsMaker: true, OrderID: match.Maker.OrderID, Fee: match.Maker.Fee},
+			Fill{Trade: trade, Owner: match.Taker.Owner, OrderID: match.Taker.OrderID, Fee: match.Taker.Fee})
+	}
+}
+
+func (e extractor) extractRejections(records *Records) {
+	for _, rejected := range e.Rejections {
+		transaction := &e.Source.Transactions[rejected.Cause.TransactionIndex]
+		request := newRequest(&transaction.Operations[rejected.Cause.OperationIndex], rejected.Reason)
+		request.Payload = bytes.Clone(request.Payload)
+		rejection := Rejection{Origin: e.getOrigin(rejected.Cause), Sender: transaction.Sender, Request: request}
+		records.Rejections = append(records.Rejections, rejection)
+		if order, found := rejection.GetOrder(e.marketCount); found {
+			records.Orders = append(records.Orders, order)
+		}
+	}
+}
+
+func newRequest(operation *ledger.Operation, reason protocol.Reason) Request {
+	request := Request{Kind: operation.Kind(), Reason: reason}
+	if reason != protocol.ReasonMalformedOperation {
+		request.Payload = operation.Data
+	}
+	return request
+}
+
+// GetOrder returns the order that the rejected operation tried to place. It finds none if the market
+// does not exist, or if the id belongs to an accepted order, whose status the rejection must not hide.
+func (r *Rejection) GetOrder(marketCount int) (order Order, found bool) {
+	var placement protocol.PlaceOrder
+	switch operation, _ := protocol.DecodeOperation(r.Payload); operation := operation.(type) {
+	case protocol.PlaceOrder:
+		placement, found = operation, true
+	case protocol.ReplaceOrder:
+		placement, found = operation.Order, operation.Order.ID != operation.ID
+	}
+	if !found || int(placement.Market) >= marketCount || r.Reason == protocol.ReasonDuplicateOrderID {
+		return Order{}, false
+	}
+	return Order{Origin: r.Origin, IsRejected: true, Order: event.Order{
+		Owner: r.Sender, Market: placement.Market, Side: placement.Side, Type: placement.Type,
+		TimeInForce: placement.TimeInForce, Status: event.OrderCancelled, Reason: r.Reason, ID: placement.ID,
+		Price: placement.Price, Quantity: placement.Quantity, Remaining: placement.Quantity,
+		ExpiryHeight: placement.ExpiryHeight,
+	}}, true
+}
+
+// extractTransactions calls visit with each transaction that concerns the exchange. records is the
+// result of extractRecords. visit must not keep transaction.
+func (e extractor) extractTransactions(records *Records, visit func(index int, transaction *Transaction)) {
+	effects := e.indexEffects()
+	executed, paid := e.Executed, records.Paid
+	transaction := Transaction{Height: e.Height, TimestampMs: e.Source.TimestampMs}
+	for transactionIndex := range e.Source.Transactions {
+		source := &e.Source.Transactions[transactionIndex]
+		isBatch := len(executed) > 0 && executed[0].ID == e.transactionIDs[transactionIndex]
+		if isBatch {
+			executed = executed[1:]
+		} else if e.Theft != nil {
+			continue // The exchange is frozen and executes nothing else.
+		}
+		transaction.Sender, transaction.Operations = source.Sender, transaction.Operations[:0]
+		for index, effect := range effects[transactionIndex] {
+			operation := Operation{
+				Index: index, Request: newRequest(&source.Operations[index], effect.reason),
+				Deposit: getNumbered(records.Deposits, effect.depositNumber),
+				Payout:  getNumbered(records.Queued, effect.payoutNumber),
+			}
+			if order := getNumbered(e.Orders, effect.orderNumber); order != nil {
+				operation.HasOrder, operation.OrderID, operation.OrderSequence = true, order.ID, order.Sequence
+			}
+			if isBatch && operation.Kind == ledger.KindTransfer {
+				operation.Payout, paid = &paid[0], paid[1:]
+			}
+			if isBatch || operation.Kind == ledger.KindData || effect != (operationEffect{}) {
+				transaction.Operations = append(transaction.Operations, operation)
+			}
+		}
+		if len(transaction.Operations) > 0 {
+			visit(transactionIndex, &transaction)
+		}
+	}
+}
+
+// operationEffect names the events of one ledger operation by index plus one; 0 stands for none.
+type operationEffect struct {
+	orderNumber, depositNumber, payoutNumber int32
+	reason                                   protocol.Reason
+}
+
+func getNumbered[T any](list []T, number int32) *T {
+	if number == 0 {
+		return nil
+	}
+	return &list[number-1]
+}
+
+func (e extractor) isOnlyOrderOfCause(index int) bool {
+	cause := e.Orders[index].Cause
+	return (index == 0 || e.Orders[index-1].Cause != cause) && (index+1 == len(e.Orders) || e.Orders[index+1].Cause != cause)
+}
+
+// indexEffects returns the effects by transaction index and operation index.
+func (e extractor) indexEffects() [][]operationEffect {
+	effects := make([][]operationEffect, len(e.Source.Transactions))
+	for index := range effects {
+		effects[index] = make([]operationEffect, len(e.Source.Transactions[index].Operations))
+	}
+	getEffect := func(cause event.Cause) *operationEffect {
+		return &effects[cause.TransactionIndex][cause.OperationIndex]
+	}
+	for index := range e.Orders {
+		if order := &e.Orders[index]; order.IsNew || (order.Reason == protocol.ReasonCancelled && e.isOnlyOrderOfCause(index)) {
+			getEffect(order.Cause).orderNumber = int32(index + 1)
+		}
+	}
+	for index, deposit := range e.Deposits {
+		getEffect(deposit.Cause).depositNumber = int32(index + 1)
+	}
+	for index, queued := range e.Queued {
+		if queued.Cause != event.NoCause {
+			getEffect(queued.Cause).payoutNumber = int32(index + 1)
+		}
+	}
+	for _, rejection := range e.Rejections {
+		getEffect(rejection.Cause).reason = rejection.Reason
+	}
+	return effects
+}

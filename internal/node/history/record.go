@@ -1,0 +1,205 @@
+package history
+
+import (
+	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/core/payout"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// Origin locates a record on the ledger. TransactionID is zero if no single operation caused it.
+type Origin struct {
+	Height         uint64
+	TimestampMs    uint64
+	TransactionID  ledger.Hash
+	OperationIndex int
+}
+
+func (o *Origin) codeFields(c *coder) {
+	c.codeUints(&o.Height, &o.TimestampMs)
+	hasTransaction := !o.TransactionID.IsZero()
+	if c.codeBool(&hasTransaction); hasTransaction {
+		c.codeFixed(o.TransactionID[:])
+		c.codeCounts(&o.OperationIndex)
+	}
+}
+
+// Block summarizes one block.
+type Block struct {
+	protocol.Checkpoint
+	TimestampMs    uint64
+	OperationCount int
+	TradeCount     int
+	PaidCount      int
+	Collateral     uint64
+	HeldValue      uint64
+}
+
+func (b *Block) codeFields(c *coder) {
+	c.codeFixed(b.BlockHash[:], b.StateHash[:])
+	c.codeUints(&b.Height, &b.TimestampMs, &b.Collateral, &b.HeldValue)
+	c.codeCounts(&b.OperationCount, &b.TradeCount, &b.PaidCount)
+}
+
+// Trade is the public part of a match.
+type Trade struct {
+	Origin
+	Market    protocol.MarketID
+	TakerSide protocol.Side
+	Sequence  uint64
+	Price     uint64
+	Quantity  uint64
+	Value     uint64
+}
+
+func (t *Trade) codeFields(c *coder) {
+	t.Origin.codeFields(c)
+	c.codeUint8s((*uint8)(&t.Market), (*uint8)(&t.TakerSide))
+	c.codeUints(&t.Sequence, &t.Price, &t.Quantity, &t.Value)
+}
+
+// Fill is one party's side of a Trade.
+type Fill struct {
+	Trade
+	Owner   ledger.Address
+	IsMaker bool
+	OrderID uint64
+	Fee     uint64
+}
+
+func (f *Fill) codeFields(c *coder) {
+	f.Trade.codeFields(c)
+	c.codeFixed(f.Owner[:])
+	c.codeBool(&f.IsMaker)
+	c.codeUints(&f.OrderID, &f.Fee)
+}
+
+// Order is the state of an order after an event. Only the event that closes an order is stored.
+// Here and below, Origin replaces the Cause of the embedded event, which is not stored.
+type Order struct {
+	Origin
+	event.Order
+	// IsRejected marks an order that was never accepted. Its Status is event.OrderCancelled.
+	IsRejected bool
+}
+
+func (o *Order) codeFields(c *coder) {
+	o.Origin.codeFields(c)
+	c.codeFixed(o.Owner[:])
+	c.codeBool(&o.IsRejected)
+	c.codeUint8s((*uint8)(&o.Market), (*uint8)(&o.Side), (*uint8)(&o.Type), (*uint8)(&o.TimeInForce),
+		(*uint8)(&o.Status), (*uint8)(&o.Reason))
+	c.codeUints(&o.ID, &o.Sequence, &o.Price, &o.Quantity, &o.Remaining, &o.ExpiryHeight)
+}
+
+// Deposit is a transfer into custody.
+type Deposit struct {
+	Origin
+	event.Deposit
+}
+
+func (d *Deposit) codeFields(c *coder) {
+	d.Origin.codeFields(c)
+	c.codeFixed(d.From[:], d.Beneficiary[:])
+	c.codeUint8s((*uint8)(&d.Asset), (*uint8)(&d.RefundReason))
+	c.codeUints(&d.Amount)
+}
+
+// TokenTransfer is a movement of tokens between traders.
+type TokenTransfer struct {
+	Origin
+	event.TokenTransfer
+}
+
+func (t *TokenTransfer) codeFields(c *coder) {
+	t.Origin.codeFields(c)
+	c.codeFixed(t.From[:], t.To[:])
+	c.codeUint8s((*uint8)(&t.Asset))
+	c.codeUints(&t.Amount)
+}
+
+// Payout is a payout that was queued or paid at Origin.
+type Payout struct {
+	Origin
+	payout.Payout
+}
+
+func (p *Payout) codeFields(c *coder) {
+	p.Origin.codeFields(c)
+	c.codeFixed(p.ID[:], p.Owner[:], p.To[:])
+	c.codeUint8s((*uint8)(&p.Kind), (*uint8)(&p.Asset))
+	c.codeUints(&p.Amount, &p.CauseHeight)
+	codeBytes(c, &p.Memo)
+}
+
+// Rejection is an operation that had no effect.
+type Rejection struct {
+	Origin
+	Sender ledger.Address
+	Request
+}
+
+func (r *Rejection) codeFields(c *coder) {
+	r.Origin.codeFields(c)
+	c.codeFixed(r.Sender[:])
+	r.Request.codeFields(c)
+}
+
+// Request is a ledger operation and the exchange's verdict on it.
+type Request struct {
+	Kind ledger.OperationKind
+	// Payload is the input of protocol.DecodeOperation. A malformed payload is not kept.
+	Payload []byte
+	// Reason is protocol.ReasonNone unless the exchange rejected the operation.
+	Reason protocol.Reason
+}
+
+func (r *Request) codeFields(c *coder) {
+	c.codeUint8s((*uint8)(&r.Kind), (*uint8)(&r.Reason))
+	codeBytes(c, &r.Payload)
+}
+
+// Transaction lists the operations of a ledger transaction that concern the exchange.
+type Transaction struct {
+	Height      uint64
+	TimestampMs uint64
+	Sender      ledger.Address
+	Operations  []Operation
+}
+
+// GetOrigin returns the origin of one operation of t, whose id is id.
+func (t *Transaction) GetOrigin(id ledger.Hash, operationIndex int) Origin {
+	return Origin{Height: t.Height, TimestampMs: t.TimestampMs, TransactionID: id, OperationIndex: operationIndex}
+}
+
+func (t *Transaction) codeFields(c *coder) {
+	c.codeUints(&t.Height, &t.TimestampMs)
+	c.codeFixed(t.Sender[:])
+	codeLength(c, &t.Operations, ledger.OperationsMax)
+	for index := range t.Operations {
+		t.Operations[index].codeFields(c)
+	}
+}
+
+// Operation is a Request and what it created.
+type Operation struct {
+	Index int
+	Request
+	// HasOrder is set if the operation placed, or cancelled alone, the order with OrderID and OrderSequence.
+	HasOrder      bool
+	OrderID       uint64
+	OrderSequence uint64
+	Deposit       *Deposit
+	// Payout is the payout that the operation queued or, in a custody transaction, paid.
+	Payout *Payout
+}
+
+func (o *Operation) codeFields(c *coder) {
+	c.codeCounts(&o.Index)
+	o.Request.codeFields(c)
+	if c.codeBool(&o.HasOrder); o.HasOrder {
+		c.codeUints(&o.OrderID, &o.OrderSequence)
+	}
+	codeOptional(c, &o.Deposit)
+	codeOptional(c, &o.Payout)
+}

@@ -1,0 +1,142 @@
+package history
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/core/replay"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+const (
+	// DefaultBytesMax is the value of Options.BytesMax when it is 0.
+	DefaultBytesMax = 32 << 30
+
+	// publishedWeightMax bounds the blocks that wait for the indexer, as the sum of computeWeight.
+	publishedWeightMax     = 1 << 18
+	defaultUnsavedBytesMax = 24 << 20
+	// A mass refund is costly to index, and its first batch has no block to spare. Its indexing waits for
+	// the next block or massRefundDelay, which leaves every core to the signature exchange.
+	massRefundBatchCount = 8
+	massRefundDelay      = time.Second
+	// closeTimeout bounds the wait for a database that a full disk has stalled.
+	closeTimeout = 3 * time.Second
+)
+
+// Options configures a Store.
+type Options struct {
+	// Directory belongs to the store, which deletes it to rebuild.
+	Directory string
+	// BytesMax bounds the stored records, measured before compression.
+	BytesMax uint64
+	Genesis  *protocol.Genesis
+	// LoadChain returns a new chain whose head is final and at or below heightMax, for a backfill.
+	LoadChain func(ctx context.Context, heightMax uint64) (*replay.Chain, error)
+	// FollowBlocks is the method of ledger.Client.
+	FollowBlocks func(ctx context.Context, fromHeight uint64, handle func(ledger.BlockUpdate) error) error
+	// HandleRecords is called on one goroutine with each published block that was not dropped.
+	HandleRecords func(*Records)
+	Logger        *slog.Logger
+
+	fileSystem vfs.FS
+	// unsavedBytesMax bounds the final blocks that wait for the disk.
+	unsavedBytesMax int
+}
+
+// Store is the history of one node. Its methods are safe for concurrent use.
+type Store struct {
+	options   Options
+	published blockQueue
+	// failures holds an error for which the database must be rebuilt.
+	failures chan error
+
+	recent atomic.Pointer[recentBlocks]
+	// storedMutex is held for reading during a View and for writing while stored and manifest are
+	// replaced. Nobody writes to disk while holding it.
+	storedMutex sync.RWMutex
+	// stored is the snapshot of the database that manifest describes, or nil while none is open.
+	stored   pebble.Reader
+	manifest atomic.Pointer[manifest]
+}
+
+// New returns a Store. It performs no I/O until Run.
+func New(options Options) *Store {
+	options.BytesMax = cmp.Or(options.BytesMax, DefaultBytesMax)
+	options.fileSystem = cmp.Or(options.fileSystem, vfs.Default)
+	options.unsavedBytesMax = cmp.Or(options.unsavedBytesMax, defaultUnsavedBytesMax)
+	store := &Store{
+		options:   options,
+		published: blockQueue{pushed: wait.NewSignal(), weightMax: publishedWeightMax},
+		failures:  make(chan error, 1),
+	}
+	start := protocol.Checkpoint{Height: options.Genesis.Start.Height, BlockHash: options.Genesis.Start.Hash}
+	store.recent.Store(&recentBlocks{head: Block{Checkpoint: start}, finalHeight: start.Height, replaced: make(chan struct{})})
+	store.manifest.Store(new(manifest))
+	return store
+}
+
+// Publish hands over a block that the node has applied. It never blocks. Blocks come in the order of
+// application; forks, gaps and repeats are all allowed.
+func (s *Store) Publish(block *event.Block) { s.published.push(block) }
+
+// Run indexes, saves and backfills until ctx ends. It recovers from every failure by itself.
+func (s *Store) Run(ctx context.Context) {
+	closed := make(chan struct{})
+	go func() {
+		defer close(closed)
+		s.superviseDatabase(ctx)
+	}()
+	s.runIndexer(ctx)
+	select {
+	case <-closed:
+	case <-time.After(closeTimeout):
+		s.options.Logger.Warn("history database did not close; the next start backfills what it lacks", "timeout", closeTimeout)
+	}
+}
+
+// runIndexer makes published blocks readable. It never touches the disk.
+func (s *Store) runIndexer(ctx context.Context) {
+	for ctx.Err() == nil {
+		block := s.published.pop()
+		if block == nil {
+			s.published.pushed.Receive(ctx)
+			continue
+		}
+		if len(block.Sealed) >= massRefundBatchCount {
+			s.published.waitForBlock(ctx, massRefundDelay)
+		}
+		extractor := newExtractor(s.options.Genesis, block)
+		records := extractor.extractRecords()
+		s.options.HandleRecords(records)
+
+		previous := s.recent.Load()
+		next := previous.addBlock(indexBlock(extractor, records))
+		next.trimBlocks(s.options.unsavedBytesMax)
+		s.recent.Store(next)
+		close(previous.replaced)
+	}
+}
+
+// GetHead returns the last indexed block, and a channel that is closed when another replaces it.
+func (s *Store) GetHead() (head Block, replaced <-chan struct{}) {
+	recent := s.recent.Load()
+	return recent.head, recent.replaced
+}
+
+// GetStoredBytes returns the size that Options.BytesMax bounds.
+func (s *Store) GetStoredBytes() (sizeBytes uint64) {
+	for _, class := range s.manifest.Load().classes {
+		sizeBytes += class.sumBytes()
+	}
+	return sizeBytes
+}

@@ -1,0 +1,95 @@
+package ledgerclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kaldera-market/kaldera/internal/util/wait"
+	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
+)
+
+const (
+	// A stream has stalled when it delivers nothing for a timeout although a later block exists. The
+	// timeout can be short, because it starts when a probe has already downloaded that block. It doubles
+	// with each stall in a row, so a large block still gets through a slow link.
+	stallTimeoutInitial = 500 * time.Millisecond
+	stallTimeoutMax     = time.Minute
+	// failbackDelay is how long a preferred endpoint stays out of use after a failure.
+	failbackDelay = 10 * time.Minute
+)
+
+var errFailback = errors.New("a preferred endpoint is available again")
+
+func (f *Follower) probeInitialHead(ctx context.Context) error {
+	heights, err := CallAll(ctx, f.client, f.config.ProbeInterval, f.queryHeadHeight)
+	if err == nil {
+		f.raiseHeadHeight(slices.Max(heights))
+		f.config.HandleHead(f.getHeadHeight())
+	}
+	return err
+}
+
+// queryHeadHeight returns endpoint's height. A height above every known one needs a signed header.
+func (f *Follower) queryHeadHeight(ctx context.Context, endpoint *ledgerhttp.Client) (uint64, error) {
+	info, err := endpoint.GetInfo(ctx)
+	if err != nil || info.Head.Height <= f.getHeadHeight() {
+		return info.Head.Height, err
+	}
+	encoded, err := endpoint.GetBlock(ctx, info.Head.Height)
+	if err != nil {
+		return 0, err
+	}
+	header, err := f.config.Verifier.VerifyHeader(encoded)
+	return header.Height, err
+}
+
+func (f *Follower) probeEndpoint(ctx context.Context, index int) {
+	for wait.Sleep(ctx, f.config.ProbeInterval) {
+		height, err := callEndpoint(ctx, f.client, index, f.queryHeadHeight)
+		if err != nil {
+			continue
+		}
+		if f.raiseHeadHeight(height) {
+			f.config.HandleHead(height)
+		}
+		if height > f.getQueue().receivedHeight.Load() {
+			f.stallSignal.Send()
+		}
+		f.considerFailback(index, height)
+	}
+}
+
+func (f *Follower) considerFailback(index int, height uint64) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if int32(index) < f.client.activeIndex.Load() && height == f.headHeight && time.Since(f.lastSwitch) > failbackDelay {
+		f.client.activeIndex.Store(int32(index))
+		f.endStream(errFailback)
+	}
+}
+
+// detectStalls ends a stream that is open but does not deliver a block that a probe has seen. While the
+// consumer has work left, the stream is not the bottleneck and is left open.
+func (f *Follower) detectStalls(ctx context.Context) {
+	var stalledHeight uint64
+	for timeout := stallTimeoutInitial; f.stallSignal.Receive(ctx); {
+		queue, headHeight := f.getQueue(), f.getHeadHeight()
+		receivedHeight := queue.receivedHeight.Load()
+		if receivedHeight >= headHeight || receivedHeight > queue.releasedHeight.Load() {
+			continue
+		}
+		if receivedHeight != stalledHeight {
+			timeout = stallTimeoutInitial
+		}
+		wait.Sleep(ctx, timeout)
+		f.mutex.Lock()
+		if f.queue == queue && queue.receivedHeight.Load() == receivedHeight {
+			f.endStream(fmt.Errorf("stream stalled at height %d, the ledger has %d", receivedHeight, headHeight))
+			stalledHeight, timeout = receivedHeight, min(2*timeout, stallTimeoutMax)
+		}
+		f.mutex.Unlock()
+	}
+}

@@ -1,0 +1,132 @@
+package server
+
+import (
+	"context"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/core/exchange"
+	"github.com/kaldera-market/kaldera/internal/node/history"
+	"github.com/kaldera-market/kaldera/internal/node/server/render"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+func (s *Server) registerAccountRoutes() {
+	const tag, prefix = "Accounts", "GET /v1/accounts/{address}/"
+	registerOperation(s, tag, s.getBalances,
+		operation{fromState, prefix + "balances", "get-balances", "Exchange balances"})
+	registerOperation(s, tag, s.listOrders,
+		operation{fromState, prefix + "orders", "list-orders", "Open or closed orders, newest first"})
+	registerOperation(s, tag, s.listFills,
+		operation{fromHistory, prefix + "fills", "list-fills", "The account's side of its trades"})
+	registerOperation(s, tag, s.listDeposits,
+		operation{fromHistory, prefix + "deposits", "list-deposits", "Deposits sent or received"})
+	registerOperation(s, tag, s.listPayouts,
+		operation{fromHistory, prefix + "payouts", "list-payouts", "Withdrawals and refunds"})
+	registerOperation(s, tag, s.listTransfers,
+		operation{fromHistory, prefix + "transfers", "list-transfers", "Token transfers sent or received"})
+	registerOperation(s, tag, s.listRejections,
+		operation{fromHistory, prefix + "rejections", "list-rejections", "Operations that had no effect"})
+}
+
+type accountInput struct {
+	HeightInput
+	AddressInput
+}
+
+func (s *Server) getBalances(_ context.Context, input *accountInput) (api.Balances, error) {
+	account, asOf, err := readState(s, input.MinHeight, func(state *exchange.State) exchange.Account {
+		return state.GetAccount(input.Address)
+	})
+	return api.Balances{AsOf: asOf, Address: input.Address, Balances: s.newRenderer(asOf).RenderBalances(account)}, err
+}
+
+type ordersInput struct {
+	PageInput
+	AddressInput
+	Market string `query:"market" doc:"Only this market. A page of closed orders may then be short without being the last."`
+	Status string `query:"status" default:"open" enum:"open,closed" doc:"Closed means filled, cancelled or rejected."`
+}
+
+func (o *ordersInput) getExtraCost() int {
+	if o.Status == api.OrderOpen {
+		return o.PageInput.getExtraCost()
+	}
+	return o.PageInput.getExtraCost() + inlineCostMax
+}
+
+func (s *Server) listOrders(_ context.Context, input *ordersInput) (api.Page[api.Order], error) {
+	market, err := s.parseMarketFilter(input.Market)
+	if err != nil {
+		return api.Page[api.Order]{}, err
+	}
+	if input.Status == api.OrderOpen {
+		return s.listOpenOrders(input, market)
+	}
+	return listHistory(s, &input.PageInput, history.ClassOrders, render.Renderer.RenderOrder,
+		func(view *history.View, query history.PageQuery) history.Page[history.Order] {
+			return view.ListClosedOrders(input.Address, market, query)
+		})
+}
+
+func (s *Server) listOpenOrders(input *ordersInput, market protocol.MarketID) (api.Page[api.Order], error) {
+	orders, asOf, err := readState(s, input.MinHeight, func(state *exchange.State) []exchange.Order {
+		return state.ListOrders(input.Address, market, input.Cursor.key, input.Limit+1)
+	})
+	page := api.Page[api.Order]{AsOf: asOf}
+	if len(orders) > input.Limit {
+		orders = orders[:input.Limit]
+		page.NextCursor = formatCursor(orders[input.Limit-1].Sequence, 0)
+	}
+	page.Items = render.MapList(orders, s.newRenderer(asOf).RenderOpenOrder)
+	return page, err
+}
+
+type fillsInput struct {
+	PageInput
+	AddressInput
+	Market string `query:"market" doc:"Only this market. A page may then be short without being the last."`
+}
+
+func (s *Server) listFills(_ context.Context, input *fillsInput) (api.Page[api.Fill], error) {
+	market, err := s.parseMarketFilter(input.Market)
+	if err != nil {
+		return api.Page[api.Fill]{}, err
+	}
+	return listHistory(s, &input.PageInput, history.ClassTrades, render.Renderer.RenderFill,
+		func(view *history.View, query history.PageQuery) history.Page[history.Fill] {
+			return view.ListFills(input.Address, market, query)
+		})
+}
+
+type accountPageInput struct {
+	PageInput
+	AddressInput
+}
+
+func (s *Server) listDeposits(_ context.Context, input *accountPageInput) (api.Page[api.Deposit], error) {
+	return listHistory(s, &input.PageInput, history.ClassFunds, render.Renderer.RenderDeposit,
+		func(view *history.View, query history.PageQuery) history.Page[history.Deposit] {
+			return view.ListDeposits(input.Address, query)
+		})
+}
+
+func (s *Server) listTransfers(_ context.Context, input *accountPageInput) (api.Page[api.TokenTransfer], error) {
+	return listHistory(s, &input.PageInput, history.ClassFunds, render.Renderer.RenderTokenTransfer,
+		func(view *history.View, query history.PageQuery) history.Page[history.TokenTransfer] {
+			return view.ListTokenTransfers(input.Address, query)
+		})
+}
+
+func (s *Server) listRejections(_ context.Context, input *accountPageInput) (api.Page[api.Rejection], error) {
+	return listHistory(s, &input.PageInput, history.ClassOrders, render.Renderer.RenderRejection,
+		func(view *history.View, query history.PageQuery) history.Page[history.Rejection] {
+			return view.ListRejections(input.Address, query)
+		})
+}
+
+func (s *Server) listPayouts(_ context.Context, input *accountPageInput) (api.Page[api.Payout], error) {
+	return readHistory(s, input.MinHeight, func(r *historyReader) (api.Page[api.Payout], error) {
+		page := r.view.ListQueuedPayouts(input.Address, input.getQuery())
+		return newHistoryPage(r, history.ClassFunds, render.MapList(page.Records, r.resolveQueuedPayout), page.Next), nil
+	})
+}

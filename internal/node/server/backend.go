@@ -1,0 +1,84 @@
+package server
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/core/replay"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// Backend is the node behind a Server. Its methods are called concurrently.
+type Backend interface {
+	// GetStatus is called for every request, so it must not wait for a block that is being applied.
+	GetStatus() NodeStatus
+	// ReadChain calls read while no block is being applied.
+	ReadChain(read func(chain *replay.Chain))
+	// SignCheckpoint attests a final checkpoint of the node's own replay. It fails without a key.
+	SignCheckpoint(checkpoint protocol.Checkpoint) (protocol.Attestation, bool)
+	// LoadChain returns a new chain from the newest snapshot at or below heightMax, or from genesis.
+	LoadChain(heightMax uint64) (*replay.Chain, error)
+}
+
+// NodeStatus is the node's part of api.Status. It is immutable once returned.
+type NodeStatus struct {
+	State        api.NodeState
+	Head, Final  protocol.Checkpoint
+	LedgerHeight uint64
+	SigningKey   ledger.PublicKey
+	Signing      bool
+	Detail       string
+	Halt         *api.Halt
+	Peers        map[ledger.PublicKey]PeerStatus
+	// IsLedgerUnreachable is set while no ledger endpoint answers, so that LedgerHeight may be old.
+	IsLedgerUnreachable bool
+}
+
+// lagBlocksMax is how far a healthy node is behind while it applies the deepest fork.
+const lagBlocksMax = ledger.FinalityDepth + 1
+
+// describeStaleness says why a live node's head may not be the ledger's. It returns "" otherwise.
+func (s *NodeStatus) describeStaleness() string {
+	switch {
+	case s.State != api.StateLive:
+		return ""
+	case s.IsLedgerUnreachable:
+		return "no ledger endpoint answers, so later blocks may exist"
+	case s.LedgerHeight > s.Head.Height+lagBlocksMax:
+		return fmt.Sprintf("the ledger is %d blocks ahead", s.LedgerHeight-s.Head.Height)
+	default:
+		return ""
+	}
+}
+
+func (s *NodeStatus) isStale() bool { return s.describeStaleness() != "" }
+
+// newAsOf describes a response that reflects head.
+func (s *NodeStatus) newAsOf(head protocol.Checkpoint, finalHeight uint64) api.AsOf {
+	return api.AsOf{
+		Height: head.Height, BlockHash: head.BlockHash, FinalHeight: finalHeight, Final: head.Height <= finalHeight,
+		Stale: s.isStale(),
+	}
+}
+
+// PeerStatus is what the node knows of the peer with one signing key.
+type PeerStatus struct {
+	Connected bool
+	// AttestedHeight is the last height at which the node compared state hashes with the peer, or 0.
+	AttestedHeight uint64
+	Agrees         bool
+}
+
+// Ledger is the base ledger to which a Server relays, so that a client needs only the node's URL.
+type Ledger interface {
+	GetDetails(ctx context.Context) (ledgerapi.Details, error)
+	GetAccount(ctx context.Context, address ledger.Address) (ledger.Account, error)
+	GetTransactionStatus(ctx context.Context, id ledger.Hash) (ledgerapi.TransactionStatus, error)
+	SubmitTransactions(ctx context.Context, transactions ...*ledger.SignedTransaction) ([]ledger.SubmitResult, error)
+	RequestFunds(ctx context.Context, address ledger.Address) (ledger.SubmitResult, error)
+	// FollowBlocks feeds the backfill of the history.
+	FollowBlocks(ctx context.Context, fromHeight uint64, handle func(ledger.BlockUpdate) error) error
+}

@@ -1,0 +1,133 @@
+package server
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/core/exchange"
+	"github.com/kaldera-market/kaldera/internal/node/history"
+	"github.com/kaldera-market/kaldera/internal/node/server/render"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+const (
+	// CoinGecko's value 0 asks for everything, which these bound.
+	coinGeckoDepthMax  = 2000
+	coinGeckoTradesMax = 1000
+
+	msPerSecond = 1000
+)
+
+func (s *Server) registerCoinGeckoRoutes() {
+	const tag, prefix = "CoinGecko", "GET /v1/coingecko/"
+	registerOperation(s, tag, s.listCoinGeckoPairs,
+		operation{fromState, prefix + "pairs", "list-coingecko-pairs", "Markets"})
+	registerOperation(s, tag, s.listCoinGeckoTickers,
+		operation{fromHistory, prefix + "tickers", "list-coingecko-tickers", "The last 24 hours"})
+	registerOperation(s, tag, s.getCoinGeckoBook,
+		operation{fromHistory, prefix + "orderbook", "get-coingecko-book", "Price levels"})
+	registerOperation(s, tag, s.listCoinGeckoTrades,
+		operation{fromHistory, prefix + "historical_trades", "list-coingecko-trades", "Trades, newest first"})
+}
+
+func (s *Server) getCoinGeckoPair(market protocol.Market) api.CoinGeckoPair {
+	token, coin := s.options.Genesis.Assets[market.Token].Symbol, s.options.Genesis.Assets[market.Coin].Symbol
+	return api.CoinGeckoPair{TickerID: token + "_" + coin, Base: token, Target: coin}
+}
+
+func (s *Server) listCoinGeckoPairs(context.Context, *struct{}) ([]api.CoinGeckoPair, error) {
+	return render.MapList(s.options.Genesis.Markets, s.getCoinGeckoPair), nil
+}
+
+func (s *Server) listCoinGeckoTickers(ctx context.Context, input *HeightInput) (tickers []api.CoinGeckoTicker, err error) {
+	page, err := s.listTickers(ctx, input)
+	for market, ticker := range page.Items {
+		pair := s.getCoinGeckoPair(s.options.Genesis.Markets[market])
+		tickers = append(tickers, api.CoinGeckoTicker{
+			AsOf:           page.AsOf,
+			History:        *page.History,
+			TickerID:       pair.TickerID,
+			BaseCurrency:   pair.Base,
+			TargetCurrency: pair.Target,
+			LastPrice:      cmp.Or(ticker.Last, "0"),
+			BaseVolume:     ticker.Volume,
+			TargetVolume:   ticker.CoinVolume,
+			Bid:            cmp.Or(ticker.Bid, "0"),
+			Ask:            cmp.Or(ticker.Ask, "0"),
+			High:           cmp.Or(ticker.High, "0"),
+			Low:            cmp.Or(ticker.Low, "0"),
+		})
+	}
+	return tickers, err
+}
+
+type coinGeckoBookInput struct {
+	HeightInput
+	TickerID string `query:"ticker_id" required:"true" example:"KAL_COIN"`
+	Depth    int    `query:"depth" default:"100" minimum:"0" maximum:"2000" doc:"Levels on both sides together; 0 means the maximum."`
+}
+
+func (i *coinGeckoBookInput) getDepthPerSide() int {
+	return (cmp.Or(i.Depth, coinGeckoDepthMax) + 1) / 2
+}
+func (i *coinGeckoBookInput) getExtraCost() int { return i.getDepthPerSide() / itemsPerCost }
+
+func (s *Server) getCoinGeckoBook(_ context.Context, input *coinGeckoBookInput) (api.CoinGeckoBook, error) {
+	market, err := s.parseMarket(input.TickerID)
+	if err != nil {
+		return api.CoinGeckoBook{}, err
+	}
+	return readHistory(s, input.MinHeight, func(r *historyReader) (api.CoinGeckoBook, error) {
+		var depth render.Depth
+		r.readState(func(state *exchange.State) { depth = render.CopyDepth(state, market, input.getDepthPerSide()) })
+		return api.CoinGeckoBook{
+			AsOf: r.asOf, TickerID: s.getCoinGeckoPair(r.Markets[market]).TickerID,
+			TimestampMs: r.view.Head().TimestampMs, Levels: r.RenderLevels(market, depth),
+		}, nil
+	})
+}
+
+type coinGeckoTradesInput struct {
+	HeightInput
+	TickerID  string `query:"ticker_id" required:"true" example:"KAL_COIN"`
+	Type      string `query:"type" enum:"buy,sell" doc:"Only trades whose taker had this side."`
+	Limit     int    `query:"limit" default:"200" minimum:"0" maximum:"1000" doc:"0 means the maximum."`
+	StartTime uint64 `query:"start_time" maximum:"99999999999" doc:"Unix seconds, inclusive."`
+	EndTime   uint64 `query:"end_time" maximum:"99999999999" doc:"Unix seconds, inclusive."`
+}
+
+func (i *coinGeckoTradesInput) getExtraCost() int {
+	return cmp.Or(i.Limit, coinGeckoTradesMax) / itemsPerCost
+}
+
+func (s *Server) listCoinGeckoTrades(_ context.Context, input *coinGeckoTradesInput) (api.CoinGeckoTrades, error) {
+	market, err := s.parseMarket(input.TickerID)
+	if err != nil {
+		return api.CoinGeckoTrades{}, err
+	}
+	return readHistory(s, input.MinHeight, func(r *historyReader) (api.CoinGeckoTrades, error) {
+		query := history.PageQuery{Before: history.Newest, CountMax: cmp.Or(input.Limit, coinGeckoTradesMax)}
+		if input.EndTime > 0 {
+			query.Before = history.Position{Height: r.view.FindFirstHeightAt((input.EndTime + 1) * msPerSecond)}
+		}
+		page := r.view.ListTrades(market, query, func(trade *history.Trade) bool {
+			return trade.TimestampMs >= input.StartTime*msPerSecond &&
+				(input.Type == "" || input.Type == trade.TakerSide.String())
+		})
+		bySide := [2][]api.CoinGeckoTrade{{}, {}}
+		for _, record := range page.Records {
+			trade := r.RenderTrade(record)
+			bySide[record.TakerSide] = append(bySide[record.TakerSide], api.CoinGeckoTrade{
+				TradeID: trade.ID, Price: trade.Price, BaseVolume: trade.Quantity, TargetVolume: trade.Value,
+				TimestampMs: trade.TimestampMs, Type: trade.TakerSide,
+			})
+		}
+		return api.CoinGeckoTrades{
+			AsOf:    r.asOf,
+			History: r.view.GetCoverage(history.ClassTrades),
+			Buy:     bySide[protocol.Buy],
+			Sell:    bySide[protocol.Sell],
+		}, nil
+	})
+}

@@ -1,0 +1,145 @@
+package server
+
+import (
+	"context"
+	"slices"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/core/exchange"
+	"github.com/kaldera-market/kaldera/internal/core/payout"
+	"github.com/kaldera-market/kaldera/internal/core/registry"
+	"github.com/kaldera-market/kaldera/internal/node/history"
+	"github.com/kaldera-market/kaldera/internal/node/server/render"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+func (s *Server) registerCustodyRoutes() {
+	const tag = "Custody"
+	registerOperation(s, tag, s.getLimit,
+		operation{fromState, "GET /v1/limit", "get-limit", "The limit and the funds that it covers or does not"})
+	registerOperation(s, tag, s.listLimitSamples,
+		operation{fromHistory, "GET /v1/limit/history", "list-limit-samples", "The limit and the funds held over time"})
+	registerOperation(s, tag, s.getQueue,
+		operation{fromHistory, "GET /v1/queue", "get-queue", "Unpaid refunds and withdrawals"})
+	registerOperation(s, tag, s.getSigners,
+		operation{fromState, "GET /v1/signers", "get-signers", "The signer set and every operator"})
+	registerOperation(s, tag, s.getOperator,
+		operation{fromState, "GET /v1/operators/{address}", "get-operator", "One operator, by owner or signing address"})
+}
+
+func (s *Server) getLimit(_ context.Context, input *HeightInput) (api.Limit, error) {
+	var parameters protocol.Parameters
+	exposure, asOf, err := readState(s, input.MinHeight, func(state *exchange.State) event.Exposure {
+		parameters = state.Signers().Parameters()
+		return state.GetExposure()
+	})
+	return s.newRenderer(asOf).RenderLimit(asOf, exposure, parameters), err
+}
+
+type limitSamplesInput struct {
+	PageInput
+	Step uint64 `query:"step" default:"1" minimum:"1" maximum:"1000000" doc:"The blocks between samples."`
+}
+
+func (s *Server) listLimitSamples(_ context.Context, input *limitSamplesInput) (api.Page[api.LimitSample], error) {
+	return listHistory(s, &input.PageInput, history.ClassBlocks, render.Renderer.RenderLimitSample,
+		func(view *history.View, query history.PageQuery) history.Page[history.Block] {
+			return view.SampleBlocks(input.Step, query)
+		})
+}
+
+type queueInput struct {
+	HeightInput
+	Limit int `query:"limit" default:"100" minimum:"1" maximum:"1000" doc:"The number of payouts to list."`
+}
+
+func (q *queueInput) getExtraCost() int { return q.Limit / itemsPerCost }
+
+func (s *Server) getQueue(_ context.Context, input *queueInput) (api.Queue, error) {
+	return readHistory(s, input.MinHeight, func(r *historyReader) (api.Queue, error) {
+		var stats payout.Stats
+		var batches []*payout.Batch
+		var locations []payout.Location
+		r.readState(func(state *exchange.State) {
+			outbox := state.Payouts()
+			stats, batches, locations = outbox.GetStats(), outbox.Outstanding(), copyLocations(outbox, input.Limit)
+		})
+		unpaidCount := stats.QueuedLimitRefunds + stats.QueuedOthers + stats.OutstandingTransfers
+		return api.Queue{
+			AsOf: r.asOf, LimitRefundCount: stats.QueuedLimitRefunds, WithdrawalCount: stats.QueuedOthers,
+			SealedCount: stats.OutstandingTransfers, Batches: render.MapList(batches, r.RenderBatch),
+			History:     r.view.GetCoverage(history.ClassFunds),
+			DrainBlocks: (unpaidCount + ledger.TransfersPerBlockMax - 1) / ledger.TransfersPerBlockMax,
+			Next: render.MapList(locations, func(location payout.Location) api.Payout {
+				return r.RenderUnpaidPayout(r.findCause(location.Payout), location)
+			}),
+		}, nil
+	})
+}
+
+// copyLocations returns the first countMax unpaid payouts, of which the sealed ones come first.
+func copyLocations(outbox *payout.Outbox, countMax int) (locations []payout.Location) {
+	for owed := range outbox.All() {
+		if len(locations) == countMax {
+			break
+		}
+		locations = append(locations, payout.Location{Payout: owed, TransfersAhead: len(locations)})
+	}
+	unassigned := locations
+	for _, batch := range outbox.Outstanding() {
+		for range min(len(batch.Payouts), len(unassigned)) {
+			unassigned[0].Batch, unassigned = batch, unassigned[1:]
+		}
+	}
+	return locations
+}
+
+type signersInput struct{ HeightInput }
+
+func (*signersInput) getExtraCost() int { return registry.OperatorsMax / itemsPerCost }
+
+func (s *Server) getSigners(_ context.Context, input *signersInput) (api.Signers, error) {
+	signers, asOf, err := readState(s, input.MinHeight, (*exchange.State).Signers)
+	if err != nil {
+		return api.Signers{}, err
+	}
+	renderer, status := s.newRenderer(asOf), s.options.Backend.GetStatus()
+	operators := render.MapList(signers.Operators(), func(operator *registry.Operator) api.Operator {
+		return addPeerStatus(renderer.RenderOperator(signers, operator), &status)
+	})
+	return renderer.RenderSigners(asOf, signers, operators), nil
+}
+
+func (s *Server) getOperator(_ context.Context, input *accountInput) (api.OperatorLookup, error) {
+	signers, asOf, err := readState(s, input.MinHeight, (*exchange.State).Signers)
+	if err != nil {
+		return api.OperatorLookup{}, err
+	}
+	index := slices.IndexFunc(signers.Operators(), func(operator *registry.Operator) bool {
+		return operator.Owner == input.Address ||
+			(!operator.SigningKey.IsZero() && operator.SigningKey.Address() == input.Address)
+	})
+	if index < 0 {
+		return api.OperatorLookup{}, render.NewError(api.CodeNotFound,
+			"no operator has the owner or signing address %s as of block %d", input.Address, asOf.Height)
+	}
+	operator := s.newRenderer(asOf).RenderOperator(signers, signers.Operators()[index])
+	return api.OperatorLookup{AsOf: asOf, Operator: addPeerStatus(operator, new(s.options.Backend.GetStatus()))}, nil
+}
+
+// addPeerStatus adds what this node, rather than the ledger, knows of operator.
+func addPeerStatus(operator api.Operator, node *NodeStatus) api.Operator {
+	peer := node.Peers[operator.SigningKey]
+	if operator.SigningKey == node.SigningKey && !node.SigningKey.IsZero() {
+		peer = PeerStatus{Connected: true, AttestedHeight: node.Final.Height, Agrees: true}
+	}
+	operator.Connected, operator.AttestedHeight = peer.Connected, peer.AttestedHeight
+	if peer.AttestedHeight > 0 && peer.Agrees {
+		operator.HashAgreement = api.HashAgrees
+	} else if peer.AttestedHeight > 0 {
+		operator.HashAgreement = api.HashDiffers
+	}
+	return operator
+}

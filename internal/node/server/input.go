@@ -1,0 +1,79 @@
+package server
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/kaldera-market/kaldera/internal/node/history"
+	"github.com/kaldera-market/kaldera/internal/node/server/render"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// The inputs that operations share are exported because huma skips unexported embedded fields.
+
+// HeightInput is the parameter of every read of the exchange.
+type HeightInput struct {
+	MinHeight uint64 `query:"min_height" doc:"Wait up to 5 seconds for a response that reflects this block."`
+}
+
+// PageInput selects a page of a list.
+type PageInput struct {
+	HeightInput
+	Limit  int    `query:"limit" default:"100" minimum:"1" maximum:"1000"`
+	Cursor Cursor `query:"cursor" doc:"The next_cursor of the previous page, from any node."`
+}
+
+func (p *PageInput) getExtraCost() int { return p.Limit / itemsPerCost }
+
+func (p *PageInput) getQuery() history.PageQuery {
+	if !p.Cursor.isSet {
+		return history.PageQuery{Before: history.Newest, CountMax: p.Limit}
+	}
+	return history.PageQuery{Before: history.Position{Height: p.Cursor.key, Index: p.Cursor.index}, CountMax: p.Limit}
+}
+
+// Cursor is a position in a list. Its text form is "KEY.INDEX", which clients treat as opaque.
+type Cursor struct {
+	isSet bool
+	// key is what orders the list: a height, an order's sequence number or a candle's open time.
+	key   uint64
+	index uint32
+}
+
+func formatCursor(key uint64, index uint32) string { return fmt.Sprintf("%d.%d", key, index) }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (c *Cursor) UnmarshalText(text []byte) error {
+	keyText, indexText, _ := strings.Cut(string(text), ".")
+	key, keyErr := strconv.ParseUint(keyText, 10, 63)
+	index, indexErr := strconv.ParseUint(indexText, 10, 32)
+	if keyErr != nil || indexErr != nil {
+		return fmt.Errorf("cursor %.40q is not the next_cursor of a page", text)
+	}
+	*c = Cursor{isSet: true, key: key, index: uint32(index)}
+	return nil
+}
+
+// AddressInput names an account.
+type AddressInput struct {
+	Address ledger.Address `path:"address"`
+}
+
+// MarketInput names a market.
+type MarketInput struct {
+	Market string `path:"market" example:"KAL-COIN"`
+}
+
+func (s *Server) parseMarket(symbol string) (protocol.MarketID, error) {
+	return render.ParseMarket(&s.options.Genesis.Catalog, symbol)
+}
+
+// parseMarketFilter returns protocol.AllMarkets for an empty symbol.
+func (s *Server) parseMarketFilter(symbol string) (protocol.MarketID, error) {
+	if symbol == "" {
+		return protocol.AllMarkets, nil
+	}
+	return s.parseMarket(symbol)
+}

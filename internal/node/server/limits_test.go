@@ -1,0 +1,147 @@
+package server
+
+import (
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"net/url"
+	"strings"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
+)
+
+func TestInvalidRequestNamesItsCause(t *testing.T) {
+	n := startTestNode(t)
+	for path, detail := range map[string]string{
+		"/v1/accounts/kal1short/balances":                "expected 42",
+		"/v1/blocks/-1":                                  "path.height",
+		"/v1/blocks?limit=1001":                          "query.limit",
+		"/v1/blocks?limit=0":                             "query.limit",
+		"/v1/blocks?cursor=abc":                          "next_cursor",
+		"/v1/limit/history?step=0":                       "query.step",
+		"/v1/markets/KAL-COIN/candles?interval=2m":       "1m, 5m",
+		"/v1/payouts/12":                                 "32 hexadecimal digits",
+		"/v1/coingecko/orderbook":                        "ticker_id",
+		"/v1/accounts/" + buyer.String() + "/orders/1.5": "path.id",
+	} {
+		n.expectError(path, http.StatusBadRequest, api.CodeInvalidRequest, detail)
+	}
+	n.expectError("/v1/markets/KAL-EUR/book", http.StatusNotFound, api.CodeNotFound, "expected one of KAL/COIN")
+}
+
+func TestOversizedOrMalformedSubmissionIsRefused(t *testing.T) {
+	n := startTestNode(t)
+	for body, detail := range map[string]string{
+		`{"transactions":["AQID"]}`:                                 "transactions[0]: decode transaction",
+		`{"transactions":["not base64"]}`:                           "base64",
+		`{"transactions":[]}`:                                       "body.transactions",
+		`{"transactions":[` + strings.Repeat(`"",`, 100) + `""]}`:   "body.transactions",
+		strings.Repeat("[", 100_000) + strings.Repeat("]", 100_000): "exceeded max depth",
+	} {
+		response := n.sendRequest(http.MethodPost, "/v1/transactions", body)
+		if n.expectRefusal(response, http.StatusBadRequest, api.CodeInvalidRequest, detail); len(response.body) > 2048 {
+			t.Errorf("error has %d bytes, so it repeats the request", len(response.body))
+		}
+	}
+	oversized := n.sendRequest(http.MethodPost, "/v1/transactions", strings.Repeat(" ", requestBytesMax+1))
+	n.expectRefusal(oversized, http.StatusRequestEntityTooLarge, api.CodeTooLarge, "limit")
+}
+
+// countAdmitted sends requests until one is rate limited.
+func (n *testNode) countAdmitted(path, forwardedFor string) (count int) {
+	for ; count < 2*costMax; count++ {
+		response := n.sendRequest(http.MethodGet, path, "", "X-Forwarded-For", forwardedFor)
+		if response.statusCode == http.StatusTooManyRequests {
+			n.expectRefusal(response, http.StatusTooManyRequests, api.CodeRateLimited, "retry after")
+			require.Equal(n.t, "1", response.header.Get("Retry-After"))
+			break
+		}
+	}
+	return count
+}
+
+func TestRateLimitAppliesToEachClientOfTrustedProxy(t *testing.T) {
+	n := startTestNode(t, func(options *Options) {
+		options.RequestsPerSecondMax, options.TrustedProxies = 1, []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}
+	})
+	for forwardedFor, path := range map[string]string{
+		"192.0.2.1": "/v1/status", "192.0.2.2": "/v1/blocks/invalid", "192.0.2.3": "/unknown",
+	} {
+		if count := n.countAdmitted(path, forwardedFor); count < costMax || count == 2*costMax {
+			t.Errorf("%d requests for %s were admitted, expected the burst of %d", count, path, costMax)
+		}
+	}
+	require.Equal(t, 2*costMax, n.countAdmitted("/healthz", "192.0.2.1"))
+}
+
+func TestForwardedHeaderOfUntrustedPeerIsIgnored(t *testing.T) {
+	request := &http.Request{RemoteAddr: "192.0.2.1:5000", Header: http.Header{"X-Forwarded-For": {"127.0.0.1"}}}
+	require.Equal(t, true, newClientLimits(Options{}).identifyClient(request) == client{key: "192.0.2.1"})
+}
+
+func TestConnectionsBeyondClientLimitAreClosed(t *testing.T) {
+	limits := newClientLimits(Options{})
+	limits.connections.countMax = 1
+	server := httptest.NewUnstartedServer(http.NotFoundHandler())
+	server.Listener = limits.limitListener(server.Listener)
+	server.Start()
+	defer server.Close()
+	connections := make([]net.Conn, loopbackFactor+1)
+	for index := range connections {
+		var err error
+		if connections[index], err = net.Dial("tcp", server.Listener.Addr().String()); err != nil {
+			t.Fatal(err)
+		}
+		defer connections[index].Close()
+	}
+	if _, err := connections[loopbackFactor].Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
+		t.Fatalf("reading the excess connection gives %v, expected EOF", err)
+	}
+	_ = connections[0].Close()
+	waittest.WaitUntil(t, "a new connection is served", func() bool {
+		response, err := server.Client().Get(server.URL)
+		return err == nil && response.Body.Close() == nil
+	})
+}
+
+func TestPreflightAllowsSubmissionFromAnyOrigin(t *testing.T) {
+	response := startTestNode(t).sendRequest(http.MethodOptions, "/v1/transactions", "", "Origin", "https://example.com")
+	require.Equal(t, http.StatusNoContent, response.statusCode)
+	require.Equal(t,
+
+		"* Content-Type", response.header.Get("Access-Control-Allow-Origin")+" "+response.header.Get("Access-Control-Allow-Headers"))
+
+}
+
+func FuzzRequest(f *testing.F) {
+	n := startTestNode(f, withShortWaitTimeout, withRealLedger(f, nil))
+	n.publishTrade()
+	for _, target := range []string{
+		"/v1/blocks?cursor=2.0&limit=1", "/v1/markets/KAL-COIN/candles?to_ms=18446744073709551615&cursor=0.0",
+		"/v1/attestations?from_height=18446744073709551615", "/v1/limit/history?cursor=0.0",
+		"/v1/accounts/" + buyer.String() + "/orders?status=closed",
+		"/v1/coingecko/historical_trades?ticker_id=KAL_COIN&end_time=5",
+	} {
+		f.Add(target, "")
+	}
+	f.Add("/v1/transactions", `{"transactions":["AQID"]}`)
+	f.Fuzz(func(t *testing.T, target, body string) {
+		parsed, err := url.ParseRequestURI(target)
+		if err != nil {
+			return
+		}
+		request, recorder := httptest.NewRequest(http.MethodGet, "/", strings.NewReader(body)), httptest.NewRecorder()
+		if request.URL, request.RemoteAddr = parsed, "127.0.0.1:1"; body != "" {
+			request.Method = http.MethodPost
+		}
+		if n.server.serveRequest(recorder, request); recorder.Code == http.StatusInternalServerError {
+			t.Errorf("response is %s", recorder.Body)
+		}
+	})
+}

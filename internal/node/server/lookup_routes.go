@@ -1,0 +1,173 @@
+package server
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/core/exchange"
+	"github.com/kaldera-market/kaldera/internal/node/history"
+	"github.com/kaldera-market/kaldera/internal/node/server/render"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// outcomesPerCost prices the operations of a transaction, each of which takes a search.
+const outcomesPerCost = 10
+
+func (s *Server) registerLookupRoutes() {
+	const tag = "Where is my money?"
+	registerOperation(s, tag, s.getTransaction,
+		operation{fromLedger, "GET /v1/transactions/{id}", "get-transaction", "What each operation of a transaction did"})
+	registerOperation(s, tag, s.getOrder,
+		operation{fromState, "GET /v1/accounts/{address}/orders/{id}", "get-order", "An open, closed or rejected order"})
+	registerOperation(s, tag, s.getPayout,
+		operation{fromHistory, "GET /v1/payouts/{id}", "get-payout", "A payout's queue position or payment"})
+}
+
+// newAbsenceError says that subject was not found. That is a 404 only if no block remains to be backfilled.
+func newAbsenceError(subject string, lookup api.Lookup) error {
+	switch {
+	case !lookup.History.Complete:
+		return render.NewError(api.CodeHistoryUnavailable,
+			"%s was not found, but this node is still backfilling its history; retry or use another node", subject)
+	case lookup.History.Pruned:
+		return render.NewError(api.CodeNotFound, "%s is not in blocks %d to %d, and this node has deleted older records",
+			subject, lookup.History.RetainedFrom, lookup.Height)
+	default:
+		return render.NewError(api.CodeNotFound, "%s does not exist as of block %d", subject, lookup.Height)
+	}
+}
+
+type orderInput struct {
+	HeightInput
+	AddressInput
+	ID uint64 `path:"id"`
+}
+
+func (*orderInput) getExtraCost() int { return costHistory - costState }
+
+// getOrder answers for an open order from the state alone, without waiting for history or a worker.
+func (s *Server) getOrder(ctx context.Context, input *orderInput) (lookup api.OrderLookup, err error) {
+	var open exchange.Order
+	isOpen, asOf, err := readState(s, input.MinHeight, func(state *exchange.State) (found bool) {
+		open, found = state.GetOrder(input.Address, input.ID)
+		return found
+	})
+	if isOpen {
+		lookup.Order = s.newRenderer(asOf).RenderOpenOrder(open)
+		lookup.Lookup = api.Lookup{
+			AsOf:    asOf,
+			Summary: render.SummarizeOrder(lookup.Order, nil),
+			History: s.history.GetCoverage(),
+		}
+	} else if err == nil {
+		err = s.runOnWorker(ctx, func(context.Context) error {
+			lookup, err = s.getOrderFromHistory(input)
+			return err
+		})
+	}
+	return lookup, err
+}
+
+func (s *Server) getOrderFromHistory(input *orderInput) (api.OrderLookup, error) {
+	return readHistory(s, input.MinHeight, func(r *historyReader) (api.OrderLookup, error) {
+		lookup := api.OrderLookup{Lookup: api.Lookup{AsOf: r.asOf, History: r.view.GetCoverage(history.ClassOrders)}}
+		order := r.findLastOrder(input.Address, input.ID)
+		if order == nil {
+			return lookup, newAbsenceError(fmt.Sprintf("order %d of %s", input.ID, input.Address), lookup.Lookup)
+		}
+		lookup.Order, lookup.Refund = *order, r.findRefund(order)
+		lookup.Summary = render.SummarizeOrder(lookup.Order, lookup.Refund)
+		return lookup, nil
+	})
+}
+
+type payoutInput struct {
+	HeightInput
+	ID protocol.PayoutID `path:"id"`
+}
+
+func (s *Server) getPayout(_ context.Context, input *payoutInput) (api.PayoutLookup, error) {
+	return readHistory(s, input.MinHeight, func(r *historyReader) (api.PayoutLookup, error) {
+		lookup := api.PayoutLookup{Lookup: api.Lookup{AsOf: r.asOf, History: r.view.GetCoverage(history.ClassFunds)}}
+		found := r.findPayout(input.ID)
+		if found == nil {
+			return lookup, newAbsenceError("payout "+input.ID.String(), lookup.Lookup)
+		}
+		lookup.Payout, lookup.Summary = *found, render.SummarizePayout(*found)
+		return lookup, nil
+	})
+}
+
+type transactionInput struct {
+	HeightInput
+	ID ledger.Hash `path:"id"`
+}
+
+func (s *Server) getTransaction(ctx context.Context, input *transactionInput) (lookup api.TransactionLookup, err error) {
+	err = s.runOnWorker(ctx, func(ctx context.Context) error {
+		lookup, err = readHistory(s, input.MinHeight, func(r *historyReader) (api.TransactionLookup, error) {
+			return r.findTransaction(getClient(ctx), input.ID)
+		})
+		return err
+	})
+	if err == nil && lookup.Inclusion == nil {
+		err = s.completeFromLedger(ctx, &lookup)
+	}
+	return lookup, err
+}
+
+// findTransaction leaves Inclusion nil if history does not have the transaction.
+func (r *historyReader) findTransaction(sender client, id ledger.Hash) (api.TransactionLookup, error) {
+	coverage := r.view.GetCoverage(history.ClassFunds, history.ClassOrders)
+	lookup := api.TransactionLookup{
+		Lookup:     api.Lookup{AsOf: r.asOf, History: coverage},
+		ID:         id,
+		Operations: []api.OperationOutcome{},
+	}
+	transaction, found := r.view.FindTransaction(id)
+	if !found {
+		return lookup, nil
+	}
+	if err := r.server.limits.chargeClient(sender, len(transaction.Operations)/outcomesPerCost); err != nil {
+		return lookup, err
+	}
+	lookup.Status, lookup.Sender = api.TransactionIncluded, transaction.Sender
+	lookup.Inclusion = new(r.RenderInclusion(transaction.GetOrigin(id, 0)))
+	for _, operation := range transaction.Operations {
+		lookup.Operations = append(lookup.Operations, r.resolveOperation(id, &transaction, operation))
+	}
+	lookup.Summary = render.SummarizeTransaction(*lookup.Inclusion, lookup.Operations)
+	return lookup, nil
+}
+
+// completeFromLedger explains why history does not have a transaction.
+func (s *Server) completeFromLedger(ctx context.Context, lookup *api.TransactionLookup) error {
+	status, err := s.getLedgerTransaction(ctx, &ledgerTransactionInput{ID: lookup.ID})
+	switch height := status.IncludedHeight; {
+	case err != nil:
+		return err
+	case status.Status == api.TransactionUnknown:
+		return newAbsenceError("transaction "+lookup.ID.String(), lookup.Lookup)
+	case status.Status == api.TransactionPending:
+		lookup.Status, lookup.Summary = api.TransactionPending, "The transaction waits in the ledger's mempool."
+	case height > lookup.FinalHeight:
+		// Up to the node's head it may be in a branch that the node has yet to switch to.
+		lookup.Status = api.TransactionPending
+		lookup.Summary = fmt.Sprintf(
+			"The ledger has the transaction in block %d, and this node has seen no effect on the exchange yet.",
+			height,
+		)
+	case !lookup.History.HasHeight(height):
+		return newAbsenceError(fmt.Sprintf("the outcome of transaction %s in block %d", lookup.ID, height), lookup.Lookup)
+	default:
+		lookup.Status, lookup.Inclusion = api.TransactionIncluded, &api.Inclusion{
+			Height:        height,
+			Final:         true,
+			TransactionID: lookup.ID,
+		}
+		lookup.Summary = fmt.Sprintf("The transaction is in block %d (final) and had no effect on the exchange.", height)
+	}
+	return nil
+}

@@ -1,0 +1,93 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"math"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/core/exchange"
+	"github.com/kaldera-market/kaldera/internal/node/history"
+	"github.com/kaldera-market/kaldera/internal/node/server/render"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+func (s *Server) registerMarketRoutes() {
+	const tag = "Markets"
+	registerOperation(s, tag, s.listMarkets,
+		operation{fromState, "GET /v1/markets", "list-markets", "Markets with their sizes and fees"})
+	registerOperation(s, tag, s.getBook,
+		operation{fromState, "GET /v1/markets/{market}/book", "get-book", "The best price levels"})
+	registerOperation(s, tag, s.listTrades,
+		operation{fromHistory, "GET /v1/markets/{market}/trades", "list-trades", "Trades, newest first"})
+	registerOperation(s, tag, s.listCandles,
+		operation{fromHistory, "GET /v1/markets/{market}/candles", "list-candles", "Candles, newest first"})
+	registerOperation(s, tag, s.listTickers,
+		operation{fromHistory, "GET /v1/tickers", "list-tickers", "The last 24 hours of every market"})
+}
+
+func (s *Server) listMarkets(_ context.Context, input *HeightInput) (api.Page[api.Market], error) {
+	registry, asOf, err := readState(s, input.MinHeight, (*exchange.State).Signers)
+	page := api.Page[api.Market]{AsOf: asOf}
+	if err != nil {
+		return page, err
+	}
+	for market := range protocol.MarketID(len(s.options.Genesis.Markets)) {
+		page.Items = append(page.Items,
+			s.newRenderer(asOf).RenderMarket(market, registry.Prices()[market], registry.Parameters()))
+	}
+	return page, nil
+}
+
+type tradesInput struct {
+	PageInput
+	MarketInput
+}
+
+func (s *Server) listTrades(_ context.Context, input *tradesInput) (api.Page[api.Trade], error) {
+	market, err := s.parseMarket(input.Market)
+	if err != nil {
+		return api.Page[api.Trade]{}, err
+	}
+	return listHistory(s, &input.PageInput, history.ClassTrades, render.Renderer.RenderTrade,
+		func(view *history.View, query history.PageQuery) history.Page[history.Trade] {
+			return view.ListTrades(market, query, nil)
+		})
+}
+
+type candlesInput struct {
+	PageInput
+	MarketInput
+	Interval string `query:"interval" default:"1m" enum:"1m,5m,15m,1h,4h,1d"`
+	FromMs   uint64 `query:"from_ms" doc:"The earliest open time."`
+	ToMs     uint64 `query:"to_ms" doc:"The latest open time."`
+}
+
+func (s *Server) listCandles(_ context.Context, input *candlesInput) (api.Page[api.Candle], error) {
+	market, err := s.parseMarket(input.Market)
+	if err != nil {
+		return api.Page[api.Candle]{}, err
+	}
+	toMs := min(cmp.Or(input.ToMs, math.MaxInt64), math.MaxInt64)
+	if input.Cursor.isSet {
+		toMs = min(toMs, input.Cursor.key)
+	}
+	return readHistory(s, input.MinHeight, func(r *historyReader) (api.Page[api.Candle], error) {
+		candles := r.view.ListCandles(history.CandleQuery{
+			Market:   market,
+			Interval: history.Intervals[input.Interval],
+			FromMs:   input.FromMs,
+			BeforeMs: toMs + 1,
+			CountMax: input.Limit + 1,
+		})
+		page := api.Page[api.Candle]{AsOf: r.asOf, History: new(r.view.GetCoverage())}
+		if len(candles) > input.Limit {
+			page.NextCursor, candles = formatCursor(candles[input.Limit].OpenTimeMs, 0), candles[:input.Limit]
+		} else {
+			// Only the last page can be short because of retention, and finding its height takes a search.
+			page.History = new(r.view.GetCandleCoverage(history.Intervals[input.Interval]))
+		}
+		page.Items = render.MapList(candles, func(candle history.Candle) api.Candle { return r.RenderCandle(market, candle) })
+		return page, nil
+	})
+}

@@ -1,0 +1,92 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"strconv"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/core/exchange"
+	"github.com/kaldera-market/kaldera/internal/util/httpserve"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+func (s *Server) registerNodeRoutes() {
+	const tag = "Node"
+	registerOperation(s, tag, s.getStatus,
+		operation{fromState, "GET /v1/status", "get-status", "The node's state, height and halt evidence"})
+	registerOperation(s, tag, s.getNetwork,
+		operation{fromLedger, "GET /v1/network", "get-network", "Chain id, custody address, catalog and parameters"})
+
+	genesis := operation{pattern: "GET /v1/genesis", id: "get-genesis", summary: "The genesis file"}
+	s.api.OpenAPI().AddOperation(new(describeOperation[protocol.Genesis](s, tag, genesis)))
+	s.registerHandler(genesis.pattern, costMax, func(writer http.ResponseWriter, request *http.Request) error {
+		writer.Header().Set("Content-Type", "application/json")
+		http.ServeFile(writer, request, s.options.GenesisFile)
+		return nil
+	})
+
+	health := operation{pattern: "GET /healthz", id: "get-health", summary: "200 unless the node has halted, otherwise 503"}
+	s.registerProbe(tag, health, func(node api.Health) bool { return node.State != api.StateHalted })
+	readiness := operation{pattern: "GET /readyz", id: "get-readiness", summary: "200 if live and not stale, otherwise 503"}
+	s.registerProbe(tag, readiness, func(node api.Health) bool { return node.State == api.StateLive && !node.Stale })
+}
+
+// registerProbe adds a route that succeeds while isPassing does. It has no rate limit, so that a load
+// balancer's probe cannot fail because of the traffic that it forwards.
+func (s *Server) registerProbe(tag string, route operation, isPassing func(api.Health) bool) {
+	description := describeOperation[api.Health](s, tag, route)
+	description.Responses["503"] = description.Responses["200"]
+	s.api.OpenAPI().AddOperation(&description)
+	s.mux.HandleFunc(route.pattern, func(writer http.ResponseWriter, _ *http.Request) {
+		status, statusCode := s.options.Backend.GetStatus(), http.StatusServiceUnavailable
+		health := api.Health{State: status.State, Height: status.Head.Height, Stale: status.isStale()}
+		if isPassing(health) {
+			statusCode = http.StatusOK
+		}
+		httpserve.WriteJSON(writer, statusCode, health)
+	})
+}
+
+func (s *Server) getStatus(context.Context, *struct{}) (api.Status, error) {
+	node := s.options.Backend.GetStatus()
+	status := api.Status{
+		State: node.State, AsOf: node.newAsOf(node.Head, node.Final.Height), StateHash: node.Head.StateHash,
+		LedgerHeight: node.LedgerHeight, SigningKey: node.SigningKey, Signing: node.Signing,
+		Detail:        cmp.Or(node.describeStaleness(), node.Detail),
+		HistoryHeight: s.getHistoryHeight(), History: s.history.GetCoverage(), Halt: node.Halt, Version: s.options.Version,
+	}
+	for _, peer := range node.Peers {
+		if peer.Connected {
+			status.PeerCount++
+		}
+	}
+	return status, nil
+}
+
+func (s *Server) getNetwork(ctx context.Context, input *HeightInput) (api.Network, error) {
+	genesis := s.options.Genesis
+	parameters, asOf, err := readState(s, input.MinHeight, func(state *exchange.State) protocol.Parameters {
+		return state.Signers().Parameters()
+	})
+	if hasCode(err, api.CodeSyncing) && input.MinHeight <= genesis.Start.Height {
+		start := genesis.Start
+		parameters = genesis.Parameters
+		asOf = api.AsOf{Height: start.Height, BlockHash: start.Hash, FinalHeight: start.Height, Final: true}
+	} else if err != nil {
+		return api.Network{}, err
+	}
+	network := api.Network{
+		AsOf: asOf, ChainID: genesis.ChainID, GenesisHash: s.genesisHash, StartHeight: genesis.Start.Height,
+		CustodyAddress: genesis.Custody.Address, Catalog: genesis.Catalog, Parameters: make(map[string]string, len(parameters)),
+	}
+	for parameter, value := range parameters {
+		network.Parameters[protocol.Parameter(parameter).String()] = strconv.FormatUint(value, 10)
+	}
+	// Clients can still read the exchange while the ledger is unreachable.
+	if details, err := s.getLedgerSettings(ctx); err == nil {
+		network.BlockIntervalMs, network.HasFaucet = details.BlockIntervalMs, details.HasFaucet
+	}
+	return network, nil
+}

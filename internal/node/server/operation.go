@@ -1,0 +1,162 @@
+package server
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"reflect"
+	"strings"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/node/server/render"
+)
+
+// What a request takes from its client's rate limit. A list costs one more for every itemsPerCost
+// items that it asks for.
+const (
+	// costAdmission is the part of every cost that is charged before the request is parsed.
+	costAdmission = 1
+	costState     = 1
+	costHistory   = 3
+	costRelay     = 3
+	// costResume is the cost of a subscription with a cursor, which may replay many updates.
+	costResume = 10
+	costMax    = 200
+
+	itemsPerCost     = 50
+	bodyBytesPerCost = 4 << 10
+	// inlineCostMax is the cost above which a read of the state needs a worker.
+	inlineCostMax = costState + 100/itemsPerCost
+
+	// requestBytesMax holds the largest ledger transaction in base64.
+	requestBytesMax = 512 << 10
+)
+
+// source says what an operation reads.
+type source int
+
+const (
+	fromState source = iota
+	fromHistory
+	fromLedger
+)
+
+var costBySource = [...]int{fromState: costState, fromHistory: costHistory, fromLedger: costRelay}
+
+// operation describes a route of the OpenAPI document.
+type operation struct {
+	source source
+	// pattern is the method, a space and the path.
+	pattern, id, summary string
+}
+
+// sizedInput is the input of an operation whose cost depends on its parameters.
+type sizedInput interface{ getExtraCost() int }
+
+// encodedResponse bypasses huma's encoder, so that a worker is free before a slow client reads.
+type encodedResponse struct {
+	ContentType string `header:"Content-Type" hidden:"true"`
+	Body        []byte
+}
+
+// describeOperation returns the OpenAPI entry of an operation whose response body has type O.
+func describeOperation[O any](s *Server, tag string, route operation) huma.Operation {
+	method, path, _ := strings.Cut(route.pattern, " ")
+	describeBody := func(description, contentType string, body reflect.Type) *huma.Response {
+		schema := s.api.OpenAPI().Components.Schemas.Schema(body, true, route.id)
+		return &huma.Response{Description: description, Content: map[string]*huma.MediaType{contentType: {Schema: schema}}}
+	}
+	description := huma.Operation{
+		Method: method, Path: path, OperationID: route.id, Summary: route.summary, Tags: []string{tag},
+		MaxBodyBytes:    bodyBytesPerCost,
+		BodyReadTimeout: -1, // admitOperation has read the body.
+		Responses: map[string]*huma.Response{
+			"200":     describeBody("OK", "application/json", reflect.TypeFor[O]()),
+			"default": describeBody("Error", "application/problem+json", reflect.TypeFor[api.Error]()),
+		},
+	}
+	if route.pattern == submitPattern {
+		// huma would build a generic value and an error for each element of a large invalid body.
+		description.MaxBodyBytes, description.SkipValidateBody = requestBytesMax, true
+	}
+	return description
+}
+
+// registerOperation adds a route whose parameters huma parses into I and validates.
+func registerOperation[I, O any](s *Server, tag string, handle func(context.Context, *I) (O, error), route operation) {
+	requestCount, requestSeconds := s.metrics.requests.WithLabelValues(route.id), s.metrics.requestSeconds
+	huma.Register(s.api, describeOperation[O](s, tag, route), func(ctx context.Context, input *I) (*encodedResponse, error) {
+		startTime, cost := time.Now(), costBySource[route.source]
+		if sized, isSized := any(input).(sizedInput); isSized {
+			cost += sized.getExtraCost()
+		}
+		var body []byte
+		err := s.executeOperation(ctx, route.source, cost, func(ctx context.Context) error {
+			output, err := handle(ctx, input)
+			if err == nil {
+				body, err = encodeOutput(output)
+			}
+			return err
+		})
+		requestCount.Inc()
+		requestSeconds.Observe(time.Since(startTime).Seconds())
+		if err != nil {
+			header := make(http.Header)
+			return nil, huma.ErrorWithHeaders(s.recordRefusal(err, header), header)
+		}
+		return &encodedResponse{ContentType: "application/json", Body: body}, nil
+	})
+}
+
+func encodeOutput(output any) ([]byte, error) {
+	if cached, isEncoded := output.(interface{ getEncoded() []byte }); isEncoded {
+		return cached.getEncoded(), nil
+	}
+	return json.Marshal(output)
+}
+
+// executeOperation charges the client and calls attempt. While that fails with api.CodeBehind, it
+// calls it again after each block, until the wait timeout.
+func (s *Server) executeOperation(ctx context.Context, from source, cost int, attempt func(context.Context) error) error {
+	if err := s.limits.chargeClient(getClient(ctx), cost-costAdmission); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.options.waitTimeout)
+	defer cancel()
+	needsWorker := from == fromHistory || (from == fromState && cost > inlineCostMax)
+	for {
+		_, headReplaced := s.history.GetHead()
+		var err error
+		if needsWorker {
+			err = s.runOnWorker(ctx, attempt)
+		} else {
+			err = attempt(ctx)
+		}
+		if !hasCode(err, api.CodeBehind) {
+			return err
+		}
+		select {
+		case <-headReplaced:
+		case <-ctx.Done():
+			return err
+		}
+	}
+}
+
+func (s *Server) runOnWorker(ctx context.Context, work func(context.Context) error) error {
+	if s.workers.Acquire(ctx, 1) != nil {
+		return render.NewError(api.CodeOverloaded,
+			"no worker became free within %s; retry or use another node", s.options.waitTimeout)
+	}
+	defer s.workers.Release(1)
+	return work(ctx)
+}
+
+func hasCode(err error, code string) bool {
+	refusal, isRefusal := errors.AsType[*api.Error](err)
+	return isRefusal && refusal.Code == code
+}

@@ -1,0 +1,118 @@
+package server
+
+import (
+	"cmp"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/core/exchange"
+	"github.com/kaldera-market/kaldera/internal/core/replay"
+	"github.com/kaldera-market/kaldera/internal/node/history"
+	"github.com/kaldera-market/kaldera/internal/node/server/render"
+)
+
+func newBehindError(height, expectedHeight uint64) error {
+	return render.NewError(api.CodeBehind,
+		"this node has block %d and the response needs block %d; retry or use another node", height, expectedHeight)
+}
+
+func (s *Server) newRenderer(asOf api.AsOf) render.Renderer {
+	return render.Renderer{Catalog: &s.options.Genesis.Catalog, ChainID: s.options.Genesis.ChainID, FinalHeight: asOf.FinalHeight}
+}
+
+// getServingStatus returns an error while the node is syncing: its state is then valid but old.
+func (s *Server) getServingStatus() (NodeStatus, error) {
+	status := s.options.Backend.GetStatus()
+	if status.State == api.StateSyncing {
+		return status, render.NewError(api.CodeSyncing,
+			"this node is syncing, at block %d of %d; retry or use another node", status.Head.Height, status.LedgerHeight)
+	}
+	return status, nil
+}
+
+// readState returns what copyValue takes from the state at the head, which must have reached minHeight.
+// copyValue delays the next block, so it does nothing but copy.
+func readState[T any](s *Server, minHeight uint64, copyValue func(*exchange.State) T) (value T, asOf api.AsOf, err error) {
+	status, err := s.getServingStatus()
+	if err != nil {
+		return value, asOf, err
+	}
+	// The node may have started a replay from genesis since it reported status.
+	minHeight = max(minHeight, status.Final.Height)
+	s.options.Backend.ReadChain(func(chain *replay.Chain) {
+		if asOf = status.newAsOf(chain.Head(), chain.Final().Height); asOf.Height < minHeight {
+			err = newBehindError(asOf.Height, minHeight)
+		} else {
+			value = copyValue(chain.State())
+		}
+	})
+	return value, asOf, err
+}
+
+// historyReader reads the history and the state as of one block.
+type historyReader struct {
+	render.Renderer
+	view   *history.View
+	asOf   api.AsOf
+	server *Server
+	// stateErr is set once the state has been at another block than the view.
+	stateErr error
+}
+
+// readHistory calls read once the history has reached minHeight and the node's head, so that it
+// never answers from before a height that /v1/status has already reported.
+func readHistory[T any](s *Server, minHeight uint64, read func(*historyReader) (T, error)) (result T, err error) {
+	status, err := s.getServingStatus()
+	if err != nil {
+		return result, err
+	}
+	minHeight = max(minHeight, status.Head.Height)
+	storeErr := s.history.Read(func(view *history.View) {
+		asOf := status.newAsOf(view.Head().Checkpoint, view.FinalHeight())
+		isOtherBranch := asOf.Height == status.Head.Height && asOf.BlockHash != status.Head.BlockHash
+		if asOf.Height < minHeight || isOtherBranch {
+			err = newBehindError(asOf.Height, minHeight)
+			return
+		}
+		reader := &historyReader{Renderer: s.newRenderer(asOf), view: view, asOf: asOf, server: s}
+		result, err = read(reader)
+		err = cmp.Or(reader.stateErr, err)
+	})
+	if storeErr != nil {
+		return result, render.NewError(api.CodeHistoryUnavailable,
+			"this node cannot read its history; retry or use another node")
+	}
+	return result, err
+}
+
+// readState calls copyValues with the state at the view's block. If the node has moved on, it does
+// not, and readHistory fails with api.CodeBehind, which repeats the request.
+func (r *historyReader) readState(copyValues func(*exchange.State)) {
+	r.server.options.Backend.ReadChain(func(chain *replay.Chain) {
+		if head := chain.Head(); head.BlockHash != r.asOf.BlockHash {
+			r.stateErr = newBehindError(r.asOf.Height, head.Height)
+		} else {
+			copyValues(chain.State())
+		}
+	})
+}
+
+// newHistoryPage returns a response with items from the records of class. next is nil on the last page.
+func newHistoryPage[T any](r *historyReader, class history.Class, items []T, next *history.Position) api.Page[T] {
+	page := api.Page[T]{AsOf: r.asOf, Items: items, History: new(r.view.GetCoverage(class))}
+	if next != nil {
+		page.NextCursor = formatCursor(next.Height, next.Index)
+	}
+	return page
+}
+
+// listHistory answers with one page of records of class.
+func listHistory[T, R any](
+	s *Server, input *PageInput, class history.Class, convert func(render.Renderer, T) R,
+	list func(*history.View, history.PageQuery) history.Page[T],
+) (api.Page[R], error) {
+	return readHistory(s, input.MinHeight, func(r *historyReader) (api.Page[R], error) {
+		page := list(r.view, input.getQuery())
+		items := render.MapList(page.Records, func(record T) R { return convert(r.Renderer, record) })
+		return newHistoryPage(r, class, items, page.Next), nil
+	})
+}

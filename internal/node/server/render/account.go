@@ -1,0 +1,139 @@
+package render
+
+import (
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/core/exchange"
+	"github.com/kaldera-market/kaldera/internal/core/payout"
+	"github.com/kaldera-market/kaldera/internal/node/history"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+var orderStatusNames = [...]string{
+	event.OrderOpen: api.OrderOpen, event.OrderFilled: api.OrderFilled, event.OrderCancelled: api.OrderCancelled,
+}
+
+// RenderBalances returns one balance for each asset.
+func (r Renderer) RenderBalances(account exchange.Account) []api.Balance {
+	balances := make([]api.Balance, len(r.Assets))
+	for index := range balances {
+		asset, balance := protocol.AssetID(index), account.Balances[index]
+		balances[index] = api.Balance{
+			Asset: r.Assets[asset].Symbol, Available: r.FormatAmount(asset, balance.Available),
+			Held: r.FormatAmount(asset, balance.Held), Total: r.FormatAmount(asset, balance.Available+balance.Held),
+		}
+	}
+	return balances
+}
+
+// RenderOpenOrder converts a resting order.
+func (r Renderer) RenderOpenOrder(order exchange.Order) api.Order {
+	return r.RenderOrder(history.Order{Order: event.Order{
+		ID: order.ID, Market: order.Market, Side: order.Side, Type: protocol.LimitOrder, TimeInForce: order.TimeInForce,
+		Status: event.OrderOpen, Price: order.Price, Quantity: order.Quantity, Remaining: order.Remaining,
+		ExpiryHeight: order.ExpiryHeight,
+	}})
+}
+
+// RenderOrder converts an order event.
+func (r Renderer) RenderOrder(order history.Order) api.Order {
+	rendered := api.Order{
+		ID: order.ID, Market: r.FormatMarket(order.Market), Side: order.Side.String(), Type: order.Type.String(),
+		TimeInForce: order.TimeInForce.String(), Price: r.FormatPrice(order.Market, order.Price),
+		Quantity:     r.FormatQuantity(order.Market, order.Quantity),
+		Filled:       r.FormatQuantity(order.Market, order.Quantity-order.Remaining),
+		Remaining:    r.FormatQuantity(order.Market, order.Remaining),
+		ExpiryHeight: order.ExpiryHeight, Status: orderStatusNames[order.Status], Reason: ExplainReason(order.Reason),
+	}
+	if order.Status != event.OrderOpen {
+		rendered.Closed = new(r.RenderInclusion(order.Origin))
+	}
+	if order.IsRejected {
+		rendered.Status = api.OrderRejected
+	}
+	if order.Reason == protocol.ReasonEvicted {
+		rendered.RefundID = protocol.ComputeLimitRefundID(r.ChainID, order.Height, order.Owner, r.Markets[order.Market].Coin)
+	}
+	return rendered
+}
+
+// RenderFill converts a fill.
+func (r Renderer) RenderFill(fill history.Fill) api.Fill {
+	side, role := fill.TakerSide, "taker"
+	if fill.IsMaker {
+		side, role = side.Opposite(), "maker"
+	}
+	feeAsset := r.Markets[fill.Market].Coin
+	if side == protocol.Buy {
+		feeAsset = r.Markets[fill.Market].Token
+	}
+	return api.Fill{
+		Trade: r.RenderTrade(fill.Trade), OrderID: fill.OrderID, Side: side.String(), Role: role,
+		Fee: r.FormatAmount(feeAsset, fill.Fee), FeeAsset: r.Assets[feeAsset].Symbol,
+	}
+}
+
+// RenderDeposit converts a deposit.
+func (r Renderer) RenderDeposit(deposit history.Deposit) api.Deposit {
+	rendered := api.Deposit{
+		Inclusion: r.RenderInclusion(deposit.Origin), OperationIndex: deposit.OperationIndex,
+		From: deposit.From, Beneficiary: deposit.Beneficiary, Status: api.DepositCredited,
+		Asset: r.Assets[deposit.Asset].Symbol, Amount: r.FormatAmount(deposit.Asset, deposit.Amount),
+	}
+	if deposit.RefundReason != protocol.ReasonNone {
+		rendered.Status, rendered.Reason = api.DepositRefunded, ExplainReason(deposit.RefundReason)
+		rendered.RefundID = protocol.ComputePayoutID(r.ChainID, deposit.TransactionID, deposit.OperationIndex)
+	}
+	return rendered
+}
+
+// RenderTokenTransfer converts a token transfer.
+func (r Renderer) RenderTokenTransfer(transfer history.TokenTransfer) api.TokenTransfer {
+	return api.TokenTransfer{
+		Inclusion: r.RenderInclusion(transfer.Origin), OperationIndex: transfer.OperationIndex,
+		From: transfer.From, To: transfer.To,
+		Asset: r.Assets[transfer.Asset].Symbol, Amount: r.FormatAmount(transfer.Asset, transfer.Amount),
+	}
+}
+
+// RenderRejection converts a rejection.
+func (r Renderer) RenderRejection(rejection history.Rejection) api.Rejection {
+	return api.Rejection{
+		Inclusion: r.RenderInclusion(rejection.Origin), OperationIndex: rejection.OperationIndex,
+		Kind: GetRequestKind(rejection.Request), Reason: *ExplainReason(rejection.Reason),
+	}
+}
+
+// RenderQueuedPayout converts a payout as it was when its origin queued it.
+func (r Renderer) RenderQueuedPayout(queued history.Payout) api.Payout {
+	return api.Payout{
+		ID: queued.ID, Kind: queued.Kind.String(), Owner: queued.Owner, To: queued.To,
+		Asset: r.Assets[queued.Asset].Symbol, Amount: r.FormatAmount(queued.Asset, queued.Amount), Memo: queued.Memo,
+		Status: api.PayoutQueued, Cause: r.RenderInclusion(queued.Origin),
+	}
+}
+
+// RenderUnpaidPayout converts a payout that waits at location.
+func (r Renderer) RenderUnpaidPayout(queued history.Payout, location payout.Location) api.Payout {
+	rendered := r.RenderQueuedPayout(queued)
+	rendered.QueuePosition = location.TransfersAhead + 1
+	if location.Batch != nil {
+		rendered.Status, rendered.BatchID = api.PayoutSealed, location.Batch.ID
+	}
+	return rendered
+}
+
+// RenderPaidPayout converts a paid payout. payment is nil if history lacks the paying block.
+func (r Renderer) RenderPaidPayout(queued history.Payout, payment *history.Origin) api.Payout {
+	rendered := r.RenderQueuedPayout(queued)
+	rendered.Status = api.PayoutPaid
+	if payment != nil {
+		rendered.BatchID, rendered.Payment = payment.TransactionID, new(r.RenderInclusion(*payment))
+	}
+	return rendered
+}
+
+// AttachCauseHeight returns the queueing record of a payout whose cause is known only by its height.
+func AttachCauseHeight(owed payout.Payout) history.Payout {
+	return history.Payout{Origin: history.Origin{Height: owed.CauseHeight}, Payout: owed}
+}

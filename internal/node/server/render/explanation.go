@@ -1,0 +1,78 @@
+package render
+
+import (
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/core/registry"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// ExplainReason returns the code and the explanation of reason, or nil for protocol.ReasonNone.
+func ExplainReason(reason protocol.Reason) *api.Reason {
+	if reason == protocol.ReasonNone {
+		return nil
+	}
+	return &api.Reason{Code: reason.String(), Explanation: reasonExplanations[reason]}
+}
+
+var reasonExplanations = map[protocol.Reason]string{
+	protocol.ReasonMalformedOperation: "The data is not a valid exchange operation.",
+	protocol.ReasonUnknownAsset:       "The exchange does not list this asset.",
+	protocol.ReasonUnknownMarket:      "The exchange does not list this market.",
+	protocol.ReasonInvalidAmount:      "The amount is zero or above the maximum.",
+	protocol.ReasonInvalidPrice: "A limit price must be a positive multiple of the tick size, " +
+		"and a market order has no price.",
+	protocol.ReasonInvalidQuantity:     "The quantity must be a positive multiple of the lot size.",
+	protocol.ReasonInvalidTimeInForce:  "This order type does not allow this time in force.",
+	protocol.ReasonInvalidRecipient:    "The recipient is the custody account or the zero address.",
+	protocol.ReasonNotACoin:            "Only coins can be withdrawn. Tokens stay on the exchange.",
+	protocol.ReasonNotAToken:           "Only tokens can be transferred between traders. To send coins, withdraw them.",
+	protocol.ReasonBelowMinimum:        "The order's value or remainder, the withdrawal or the bond is below the minimum.",
+	protocol.ReasonInsufficientBalance: "The available balance is too low. Deposit more or cancel open orders.",
+	protocol.ReasonDuplicateOrderID:    "The account already has an open order with this id.",
+	protocol.ReasonUnknownOrder:        "The account has no open order with this id. It may already be filled or cancelled.",
+	protocol.ReasonExpired:             "The order's expiry height has passed.",
+	protocol.ReasonWouldTrade:          "The post-only order would have traded immediately.",
+	protocol.ReasonNotFilled: "The book had too little quantity within the order's price, " +
+		"and the order may not rest.",
+	protocol.ReasonNoLiquidity:  "The other side of the book was empty.",
+	protocol.ReasonSelfTrade:    "The order would have traded with another order of the same account.",
+	protocol.ReasonCancelled:    "The owner cancelled the order.",
+	protocol.ReasonReplaced:     "The owner replaced the order with another.",
+	protocol.ReasonCustodyLimit: "The bid did not fit under the limit on all open bids. Its coins stay in the balance.",
+	protocol.ReasonAccountLimit: "The bid did not fit under one account's share of the limit. " +
+		"Its coins stay in the balance.",
+	protocol.ReasonEvicted: "The limit fell below the funds in open bids, " +
+		"so the bid's coins are refunded on the ledger.",
+	protocol.ReasonMemoTooLong:      "A withdrawal memo may have at most 128 bytes.",
+	protocol.ReasonUnreadableMemo:   "The memo is not a command that the exchange knows. Leave it empty to deposit.",
+	protocol.ReasonPriceOutOfBand:   "The price is so far through the market that it is treated as a typing error.",
+	protocol.ReasonCustodyCap:       "The deposit would raise the coins in custody above the custody cap.",
+	protocol.ReasonPayoutQueueFull:  "The payout queue is full. Try again after this account's queued payouts are paid.",
+	protocol.ReasonNotOperator:      "The sender is not the owner or the signing key of a bonded operator.",
+	protocol.ReasonNotSigner:        "Only the owner of an active signer may send this operation.",
+	protocol.ReasonUnknownCandidate: "No candidate with this owner address awaits approval.",
+	protocol.ReasonOperatorsFull:    "The maximum number of bonded operators has been reached.",
+	protocol.ReasonInvalidKeyProof:  "The proof is not the signing key's signature for this owner and chain.",
+	protocol.ReasonKeyInUse:         "An operator already uses this key.",
+	protocol.ReasonInvalidEndpoint:  "The endpoint does not have the form host:port.",
+	protocol.ReasonInvalidHeartbeat: "The heartbeat names a height that is not final.",
+	protocol.ReasonInvalidVote:      "The parameter, its value or the activation height is out of range.",
+	protocol.ReasonAlreadyLeaving:   "The operator has already asked to leave.",
+	protocol.ReasonRateLimited:      "The operator changed its key or its bond too often. Try again in 100 blocks.",
+	protocol.ReasonNoFees:           "The operator has no unclaimed fees.",
+}
+
+var standingExplanations = map[registry.Standing]string{
+	registry.StandingSigner:              "The operator is in the signer set.",
+	registry.StandingJoining:             "The operator joins the set when the outstanding rotation executes.",
+	registry.StandingRotatingOut:         "The operator leaves the set when the outstanding rotation executes.",
+	registry.StandingAwaitingReplacement: "The operator has asked to leave and signs until a valid set without it exists.",
+	registry.StandingUnbonding:           "The operator has left. Its bond returns after the unbonding period.",
+	registry.StandingBondBelowMinimum:    "The bond is below bond_min. The owner must add to it.",
+	registry.StandingNoSigningKey:        "The owner has not named a signing key.",
+	registry.StandingAwaitingApproval:    "A majority of the signers' weight has yet to approve the operator.",
+	registry.StandingCoolingDown:         "The node was removed for lag or silence and can return after the cooldown.",
+	registry.StandingAwaitingHeartbeat:   "The node must run and send healthy heartbeats before it is elected.",
+	registry.StandingEligible: "The operator waits for an outstanding rotation, " +
+		"or for its bond to be among the largest.",
+}

@@ -1,0 +1,152 @@
+package render
+
+import (
+	"fmt"
+	"reflect"
+	"strings"
+
+	"github.com/danielgtaylor/huma/v2/casing"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/node/history"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// GetRequestKind returns api.OperationOutcome.Kind for any request but a payout.
+func GetRequestKind(request history.Request) string {
+	switch request.Kind {
+	case ledger.KindTransfer:
+		return "deposit"
+	case ledger.KindSetAuthority:
+		return "rotation"
+	default:
+		operation, err := protocol.DecodeOperation(request.Payload)
+		if err != nil {
+			return "malformed"
+		}
+		return casing.Snake(reflect.TypeOf(operation).Name())
+	}
+}
+
+func describeBlock(inclusion api.Inclusion) string {
+	if inclusion.Final {
+		return fmt.Sprintf("block %d (final)", inclusion.Height)
+	}
+	return fmt.Sprintf("block %d (not yet final)", inclusion.Height)
+}
+
+func appendReason(summary string, reason *api.Reason) string {
+	if reason == nil {
+		return summary
+	}
+	return summary + " " + reason.Explanation
+}
+
+// SummarizePayout says where a payout's coins are.
+func SummarizePayout(payout api.Payout) string {
+	subject := fmt.Sprintf("The %s of %s %s to %s",
+		strings.ReplaceAll(payout.Kind, "_", " "), payout.Amount, payout.Asset, payout.To)
+	switch {
+	case payout.Payment != nil:
+		return fmt.Sprintf("%s was paid by ledger transaction %s in %s.",
+			subject, payout.BatchID, describeBlock(*payout.Payment))
+	case payout.Status == api.PayoutPaid:
+		return subject + " was paid in a block that this node's history does not have yet."
+	case payout.Status == api.PayoutSealed:
+		return fmt.Sprintf("%s is at position %d, in a sealed batch that waits for signatures or a block.",
+			subject, payout.QueuePosition)
+	default:
+		return fmt.Sprintf("%s is at position %d in the payout queue.", subject, payout.QueuePosition)
+	}
+}
+
+// SummarizeOrder says what happened to an order. refund is nil unless it was evicted.
+func SummarizeOrder(order api.Order, refund *api.Payout) string {
+	state := "is open"
+	if order.Closed != nil {
+		state = fmt.Sprintf("was %s in %s", order.Status, describeBlock(*order.Closed))
+	}
+	price := order.Price
+	if order.Type == protocol.MarketOrder.String() {
+		price = "market"
+	}
+	summary := appendReason(fmt.Sprintf("Order %d (%s %s %s at %s) %s, with %s filled.",
+		order.ID, order.Side, order.Quantity, order.Market, price, state, order.Filled), order.Reason)
+	if refund != nil {
+		summary += " " + SummarizePayout(*refund)
+	}
+	return summary
+}
+
+// SummarizeOutcome says what an operation did and where its funds are now. operation is nil unless
+// outcome is that of a data operation.
+func (r Renderer) SummarizeOutcome(outcome api.OperationOutcome, operation protocol.Operation) string {
+	var sentences []string
+	if deposit := outcome.Deposit; deposit != nil && deposit.Status == api.DepositCredited {
+		sentences = append(sentences, fmt.Sprintf("The deposit of %s %s was credited to %s.",
+			deposit.Amount, deposit.Asset, deposit.Beneficiary))
+		if outcome.Reason != nil {
+			sentences = append(sentences, appendReason("Its memo had no effect.", outcome.Reason))
+		}
+	} else if outcome.Reason != nil {
+		sentences = append(sentences, appendReason(fmt.Sprintf("The %s operation was rejected.", outcome.Kind), outcome.Reason))
+	}
+	if order := outcome.Order; order != nil && order.Status != api.OrderRejected {
+		sentences = append(sentences, SummarizeOrder(*order, nil))
+	}
+	if transfer := outcome.TokenTransfer; transfer != nil {
+		sentences = append(sentences, fmt.Sprintf("%s %s was transferred to %s.", transfer.Amount, transfer.Asset, transfer.To))
+	}
+	if outcome.Payout != nil {
+		sentences = append(sentences, SummarizePayout(*outcome.Payout))
+	}
+	if len(sentences) == 0 {
+		return r.describeApplied(outcome.Kind, operation)
+	}
+	return strings.Join(sentences, " ")
+}
+
+// describeApplied describes an applied operation that created no order, transfer or payout.
+func (r Renderer) describeApplied(kind string, operation protocol.Operation) string {
+	switch operation := operation.(type) {
+	case protocol.CancelAll:
+		if operation.Market == protocol.AllMarkets {
+			return "All open orders were cancelled."
+		}
+		return fmt.Sprintf("All open orders in %s were cancelled.", r.FormatMarket(operation.Market))
+	case protocol.Bond:
+		return fmt.Sprintf("%s %s was added to the bond.", r.formatBond(operation.Amount), r.Assets[r.BondAsset].Symbol)
+	case protocol.Unbond:
+		return "The operator asked to leave. Its bond returns after the unbonding period."
+	case protocol.SetSigningKey:
+		return fmt.Sprintf("The operator's signing key was set to %s.", operation.Key)
+	case protocol.Approve:
+		if operation.Revoke {
+			return fmt.Sprintf("The approval of candidate %s was revoked.", operation.Candidate)
+		}
+		return fmt.Sprintf("The approval of candidate %s was recorded.", operation.Candidate)
+	case protocol.Vote:
+		return fmt.Sprintf("The vote to set %s to %d from block %d was recorded.",
+			operation.Parameter, operation.Value, operation.ActivationHeight)
+	case protocol.ClaimFees:
+		return "The operator's fees were moved to its exchange balance."
+	default:
+		return fmt.Sprintf("The %s operation was applied.", kind)
+	}
+}
+
+// SummarizeTransaction combines the outcomes of a transaction's operations.
+func SummarizeTransaction(inclusion api.Inclusion, outcomes []api.OperationOutcome) string {
+	summary := fmt.Sprintf("The transaction is in %s. ", describeBlock(inclusion))
+	if len(outcomes) == 1 {
+		return summary + outcomes[0].Summary
+	}
+	rejectedCount := 0
+	for _, outcome := range outcomes {
+		if outcome.Status == api.OperationRejected {
+			rejectedCount++
+		}
+	}
+	return summary + fmt.Sprintf("Operations applied: %d, rejected: %d.", len(outcomes)-rejectedCount, rejectedCount)
+}

@@ -1,0 +1,88 @@
+package server
+
+import (
+	"encoding/json"
+	"errors"
+	"net/http"
+	"reflect"
+	"sync"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/node/server/stream"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+func (s *Server) registerRoutes() {
+	s.api = newHumaAPI(s.mux)
+	s.api.UseMiddleware(s.admitOperation)
+	schemas := s.api.OpenAPI().Components.Schemas
+	schemas.RegisterTypeAlias(reflect.TypeFor[protocol.Parameters](), reflect.TypeFor[map[string]uint64]())
+	schemas.RegisterTypeAlias(reflect.TypeFor[encodedBook](), reflect.TypeFor[api.Book]())
+	s.registerNodeRoutes()
+	s.registerBlockRoutes()
+	s.registerMarketRoutes()
+	s.registerAccountRoutes()
+	s.registerLookupRoutes()
+	s.registerCustodyRoutes()
+	s.registerRelayRoutes()
+	s.registerCoinGeckoRoutes()
+	s.registerStreamRoute()
+	describeQuotedIntegers(schemas)
+
+	encodeDocument := sync.OnceValues(func() ([]byte, error) { return json.Marshal(s.api.OpenAPI()) })
+	s.registerHandler("GET /openapi.json", costHistory, func(writer http.ResponseWriter, _ *http.Request) error {
+		document, err := encodeDocument()
+		if err == nil {
+			writer.Header().Set("Content-Type", "application/json")
+			_, _ = writer.Write(document) // A write fails only if the client is gone.
+		}
+		return err
+	})
+	if s.options.Metrics != nil {
+		s.registerHandler("GET /metrics", costHistory, func(writer http.ResponseWriter, request *http.Request) error {
+			s.options.Metrics.ServeHTTP(writer, request)
+			return nil
+		})
+	}
+	s.registerHandler("/", costState, s.servePage)
+}
+
+func (s *Server) registerStreamRoute() {
+	description := describeOperation[api.StreamMessage](s, "Streams", operation{
+		pattern: "GET " + api.StreamPath, id: "open-stream", summary: "WebSocket: send x-client-message, receive StreamMessage",
+	})
+	description.Responses = map[string]*huma.Response{
+		"101":     description.Responses["200"],
+		"default": description.Responses["default"],
+	}
+	clientMessage := s.api.OpenAPI().Components.Schemas.Schema(reflect.TypeFor[api.StreamRequest](), false, "")
+	description.Extensions = map[string]any{"x-client-message": clientMessage}
+	s.api.OpenAPI().AddOperation(&description)
+	s.registerHandler("GET "+api.StreamPath, costState, s.serveStream)
+}
+
+func (s *Server) serveStream(writer http.ResponseWriter, request *http.Request) error {
+	if _, err := s.getServingStatus(); err != nil {
+		return err
+	}
+	sender := getClient(request.Context())
+	release, err := s.limits.admitSubscriber(sender)
+	if err != nil {
+		return err
+	}
+	defer release()
+	s.metrics.subscribers.Inc()
+	defer s.metrics.subscribers.Dec()
+	cause := s.hub.ServeConnection(writer, request, func(hasCursor bool) error {
+		if hasCursor {
+			return s.limits.chargeClient(sender, costResume)
+		}
+		return s.limits.chargeClient(sender, costState)
+	})
+	if errors.Is(cause, stream.ErrSlowSubscriber) {
+		s.metrics.slowSubscribers.Inc()
+	}
+	return nil
+}

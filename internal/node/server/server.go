@@ -1,0 +1,145 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"io/fs"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/core/replay"
+	"github.com/kaldera-market/kaldera/internal/node/history"
+	"github.com/kaldera-market/kaldera/internal/node/server/stream"
+	"github.com/kaldera-market/kaldera/internal/util/httpserve"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// The values of the limits in Options when they are 0.
+const (
+	DefaultRequestsPerSecondMax = 200
+	DefaultSubscribersMax       = 10_000
+)
+
+const (
+	defaultWaitTimeout = 5 * time.Second
+	syncPollInterval   = 100 * time.Millisecond
+)
+
+// Options configures a Server. Fields from Page on are optional.
+type Options struct {
+	Genesis *protocol.Genesis
+	// GenesisFile holds the JSON form of Genesis, which can be too large to encode for each request.
+	GenesisFile      string
+	Backend          Backend
+	Ledger           Ledger
+	HistoryDirectory string
+
+	// Page holds the web page, with index.html at its root.
+	Page fs.FS
+	// Metrics serves /metrics, and Registerer receives the server's own metrics.
+	Metrics    http.Handler
+	Registerer prometheus.Registerer
+	Logger     *slog.Logger
+	Version    string
+
+	HistoryBytesMax uint64
+	// RequestsPerSecondMax applies to each client address.
+	RequestsPerSecondMax int
+	SubscribersMax       int
+	// TrustedProxies lists the reverse proxies whose X-Forwarded-For header names the client.
+	TrustedProxies []netip.Prefix
+
+	// waitTimeout bounds a request's wait for a block, a worker or the ledger.
+	waitTimeout time.Duration
+}
+
+// Server serves one node's API.
+type Server struct {
+	options     Options
+	genesisHash ledger.Hash
+	history     *history.Store
+	hub         *stream.Hub
+	limits      *clientLimits
+	metrics     *metrics
+	mux         *http.ServeMux
+	api         huma.API
+	// workers bounds the costly reads that run at once, and relays the calls to the ledger.
+	workers, relays *semaphore.Weighted
+	relayRate       *rate.Limiter
+	// relayLimitedTime is when the ledger last refused a relayed call for its rate.
+	relayLimitedTime atomic.Pointer[time.Time]
+
+	getStartCheckpoint func() (protocol.Checkpoint, error)
+	ledgerDetails      atomic.Pointer[ledgerapi.Details]
+	books              *lru.Cache[bookKey, encodedBook]
+	tickers            atomic.Pointer[api.Page[api.Ticker]]
+}
+
+// New returns a Server. It performs no I/O until Run.
+func New(options Options) (*Server, error) {
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	options.waitTimeout = cmp.Or(options.waitTimeout, defaultWaitTimeout)
+	s := &Server{
+		options:     options,
+		genesisHash: options.Genesis.ComputeHash(),
+		limits:      newClientLimits(options),
+		mux:         http.NewServeMux(),
+		workers:     semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2))),
+		relays:      semaphore.NewWeighted(concurrentRelaysMax),
+		relayRate:   rate.NewLimiter(relaysPerSecondMax, relaysPerSecondMax),
+	}
+	s.getStartCheckpoint = sync.OnceValues(s.computeStartCheckpoint)
+	s.books, _ = lru.New[bookKey, encodedBook](cachedBooksMax) // It fails only for a size below 1.
+	s.hub = stream.NewHub(options.Genesis, s.readDepth)
+	s.history = history.New(history.Options{
+		Directory: options.HistoryDirectory, BytesMax: options.HistoryBytesMax, Genesis: options.Genesis,
+		LoadChain: s.loadBackfillChain, FollowBlocks: options.Ledger.FollowBlocks,
+		HandleRecords: s.hub.PublishRecords, Logger: options.Logger,
+	})
+	var err error
+	if s.metrics, err = s.registerMetrics(); err != nil {
+		return nil, err
+	}
+	s.registerRoutes()
+	return s, nil
+}
+
+// Run serves listener and maintains the history until ctx ends.
+func (s *Server) Run(ctx context.Context, listener net.Listener) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var group sync.WaitGroup
+	defer group.Wait()
+	defer cancel()
+	group.Go(func() { s.history.Run(ctx) })
+	return httpserve.Serve(ctx, s.limits.limitListener(listener), http.HandlerFunc(s.serveRequest))
+}
+
+// PublishBlock must follow each block that the node applies, in order. It never blocks.
+func (s *Server) PublishBlock(block *event.Block) { s.history.Publish(block) }
+
+// loadBackfillChain waits until the node has caught up, so that a backfill never competes with that.
+func (s *Server) loadBackfillChain(ctx context.Context, heightMax uint64) (*replay.Chain, error) {
+	for s.options.Backend.GetStatus().State == api.StateSyncing {
+		if !wait.Sleep(ctx, syncPollInterval) {
+			return nil, ctx.Err()
+		}
+	}
+	return s.options.Backend.LoadChain(heightMax)
+}

@@ -1,0 +1,139 @@
+package stream
+
+import (
+	"sync"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/node/history"
+	"github.com/kaldera-market/kaldera/internal/node/server/render"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// progressIntervalBlocks keeps the cursor of a quiet topic inside even the shortest window.
+const progressIntervalBlocks = windowBlocksMin / 2
+
+// DepthReader returns the best levelCountMax levels of market at the node's head, if that has reached minHeight.
+type DepthReader func(minHeight uint64, market protocol.MarketID, levelCountMax int) (render.Depth, api.AsOf, error)
+
+// Hub turns blocks into messages and queues them for subscribers. It is safe for concurrent use.
+type Hub struct {
+	readDepth   DepthReader
+	catalog     *protocol.Catalog
+	startHeight uint64
+
+	mutex    sync.Mutex
+	renderer render.Renderer
+	window   window
+	// advanced is closed and replaced after each block.
+	advanced chan struct{}
+	// channels holds the topics that have subscribers, by name.
+	channels map[string]*channel
+	// scheduled holds the subscribers whose queues wait for deliverNext.
+	scheduled []*subscriber
+}
+
+// channel is a topic and its subscribers.
+type channel struct {
+	topic
+	subscribers map[*subscriber]struct{}
+	// quietBlocks counts the blocks since the last message.
+	quietBlocks int
+	// book is nil while the subscribers of a book topic need a snapshot.
+	book *book
+}
+
+// NewHub returns a hub at the start block of genesis.
+func NewHub(genesis *protocol.Genesis, readDepth DepthReader) *Hub {
+	return &Hub{
+		readDepth:   readDepth,
+		catalog:     &genesis.Catalog,
+		startHeight: genesis.Start.Height,
+		renderer:    render.Renderer{Catalog: &genesis.Catalog, ChainID: genesis.ChainID, FinalHeight: genesis.Start.Height},
+		window:      window{base: genesis.Start},
+		advanced:    make(chan struct{}),
+		channels:    make(map[string]*channel),
+	}
+}
+
+// PublishRecords queues the messages of the node's new head block.
+func (h *Hub) PublishRecords(records *history.Records) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.rewindTo(ledger.BlockRef{Height: records.Block.Height - 1, Hash: records.Parent})
+	h.renderer.FinalHeight = max(h.renderer.FinalHeight, ledger.ComputeFinalHeight(records.Block.Height))
+	head := &block{Records: records, renderer: h.renderer, updates: make(map[string][]byte)}
+	h.window.addBlock(head)
+	for _, channel := range h.channels {
+		if channel.quietBlocks++; channel.prefix == api.TopicBookPrefix {
+			h.refreshBook(channel)
+		} else {
+			h.broadcastMessage(channel, head.getUpdate(channel.topic))
+		}
+		if channel.quietBlocks >= progressIntervalBlocks && !h.isAheadOfWindow(channel) {
+			h.broadcastMessage(channel,
+				encodeMessage(channel.newMessage(api.MessageProgress, head.getRef(), h.renderer.FinalHeight)))
+		}
+	}
+	close(h.advanced)
+	h.advanced = make(chan struct{})
+}
+
+// rewindTo tells the subscribers that the next block follows parent, unless parent is the head.
+func (h *Hub) rewindTo(parent ledger.BlockRef) {
+	if parent == h.window.getHead() {
+		return
+	}
+	if known, _ := h.window.findRef(parent.Height); known == parent && parent.Height >= h.renderer.FinalHeight {
+		for _, channel := range h.channels {
+			if h.isAheadOfWindow(channel) {
+				continue
+			}
+			h.broadcastMessage(channel, encodeMessage(channel.newMessage(api.MessageRollback, parent, h.renderer.FinalHeight)))
+			channel.book = nil
+		}
+		return
+	}
+	// The node skipped blocks or replays old ones. Going on would lose or repeat updates silently.
+	gap := render.NewError(api.CodeCursorExpired,
+		"this node cannot continue the stream after block %d; resume on another node, or reload and subscribe without a cursor",
+		h.window.getHead().Height)
+	for _, channel := range h.channels {
+		h.broadcastMessage(channel, encodeMessage(api.StreamMessage{Type: api.MessageError, Topic: channel.name, Error: gap}))
+		for subscriber := range channel.subscribers {
+			h.removeSubscription(subscriber, channel.name)
+		}
+	}
+	h.window, h.renderer.FinalHeight = window{base: parent}, 0
+}
+
+// isAheadOfWindow reports whether c has sent the book of a block that the window has yet to reach.
+// The window's forks and progress are then in that book's past.
+func (h *Hub) isAheadOfWindow(c *channel) bool {
+	return c.book != nil && c.book.asOf.Height > h.window.getHead().Height
+}
+
+// refreshBook sends the changes of a book topic. The state may be ahead of the window's head.
+func (h *Hub) refreshBook(channel *channel) {
+	depth, asOf, err := h.readDepth(0, channel.market, api.StreamBookDepth)
+	if err != nil {
+		return // The node is syncing. The first block after that sends the difference.
+	}
+	if channel.book != nil && asOf.Height <= channel.book.asOf.Height {
+		return // Updates ascend. A fork ends above the branch that it replaces, and its tip sends the difference.
+	}
+	current := &book{asOf: asOf, depth: depth}
+	h.broadcastMessage(channel, current.encodeChange(h.renderer, channel.topic, channel.book))
+	channel.book = current
+}
+
+// broadcastMessage queues message, unless it is nil, for every subscriber of c.
+func (h *Hub) broadcastMessage(c *channel, message []byte) {
+	if message == nil {
+		return
+	}
+	c.quietBlocks = 0
+	for subscriber := range c.subscribers {
+		h.queueMessage(subscriber, message)
+	}
+}

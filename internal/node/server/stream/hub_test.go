@@ -1,0 +1,259 @@
+package stream
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"testing/synctest"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/node/history"
+	"github.com/kaldera-market/kaldera/internal/node/server/render"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+func newBlockRef(height uint64) ledger.BlockRef {
+	return ledger.BlockRef{Height: height, Hash: ledger.Hash{1, byte(height), byte(height >> 8)}}
+}
+
+func newTestHub() *Hub {
+	genesis := replaytest.NewGenesis(1, 0)
+	genesis.Start = newBlockRef(0)
+	return NewHub(genesis, func(uint64, protocol.MarketID, int) (render.Depth, api.AsOf, error) {
+		return render.Depth{}, api.AsOf{}, nil
+	})
+}
+
+func publishEmptyBlocks(hub *Hub, firstHeight, lastHeight uint64) {
+	for height := firstHeight; height <= lastHeight; height++ {
+		checkpoint := protocol.Checkpoint{Height: height, BlockHash: newBlockRef(height).Hash}
+		hub.PublishRecords(&history.Records{Block: history.Block{Checkpoint: checkpoint}, Parent: newBlockRef(height - 1).Hash})
+	}
+}
+
+// testClient is a subscriber without a connection. It needs a synctest bubble.
+type testClient struct {
+	*subscriber
+	hub      *Hub
+	ctx      context.Context
+	received [][]byte
+}
+
+func newTestClient(t testing.TB, hub *Hub) *testClient {
+	ctx, disconnect := context.WithCancelCause(t.Context())
+	client := &testClient{hub: hub, ctx: ctx}
+	client.subscriber = newSubscriber(disconnect, func(messages [][]byte) error {
+		client.received = append(client.received, messages...)
+		return nil
+	})
+	return client
+}
+
+// newStalledClient returns a subscriber of the blocks whose first write never completes.
+func newStalledClient(t testing.TB, hub *Hub) *testClient {
+	client := newTestClient(t, hub)
+	client.writeMessages = func([][]byte) error {
+		<-client.ctx.Done()
+		return client.ctx.Err()
+	}
+	defer synctest.Wait()
+	return client.subscribeTo("blocks", "")
+}
+
+func (c *testClient) subscribeTo(topic, cursor string) *testClient {
+	encoded, _ := json.Marshal(api.StreamRequest{Type: api.RequestSubscribe, Topic: topic, Cursor: cursor})
+	c.hub.handleRequest(c.ctx, c.subscriber, encoded, func(bool) error { return nil })
+	return c
+}
+
+// expectMessages takes the queued messages and compares their types and heights or error codes.
+func (c *testClient) expectMessages(t *testing.T, expected ...string) {
+	t.Helper()
+	var actual []string
+	synctest.Wait()
+	for ; len(c.received) > 0; c.received = c.received[1:] {
+		var message api.StreamMessage
+		if err := json.Unmarshal(c.received[0], &message); err != nil {
+			t.Fatal(err)
+		}
+		if actual = append(actual, fmt.Sprint(message.Type, " ", message.Height)); message.Error != nil {
+			actual[len(actual)-1] = message.Error.Code
+		}
+	}
+	if !slices.Equal(actual, expected) {
+		t.Errorf("messages are %q, expected %q", actual, expected)
+	}
+}
+
+func TestSubscribersShareOneEncoding(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hub := newTestHub()
+		live := newTestClient(t, hub).subscribeTo("blocks", "")
+		publishEmptyBlocks(hub, 1, 1)
+		resumed := newTestClient(t, hub).subscribeTo("blocks", api.FormatStreamCursor(newBlockRef(0)))
+		if synctest.Wait(); &live.received[1][0] != &resumed.received[1][0] {
+			t.Error("the update was encoded twice")
+		}
+	})
+}
+
+func TestSlowSubscriberIsDisconnectedAndOthersContinue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hub := newTestHub()
+		slow, reading := newStalledClient(t, hub), newTestClient(t, hub).subscribeTo("blocks", "")
+		reading.expectMessages(t, "subscribed 0")
+		for height := uint64(1); height <= queuedMessagesMax+1; height++ {
+			publishEmptyBlocks(hub, height, height)
+			reading.expectMessages(t, fmt.Sprint("update ", height))
+		}
+		if !errors.Is(context.Cause(slow.ctx), ErrSlowSubscriber) || reading.ctx.Err() != nil {
+			t.Errorf("the slow subscriber ended with %v and the reading one with %v",
+				context.Cause(slow.ctx), reading.ctx.Err())
+		}
+	})
+}
+
+func TestStalledWriteTimesOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stalled := newStalledClient(t, newTestHub())
+		if <-stalled.ctx.Done(); !errors.Is(context.Cause(stalled.ctx), ErrSlowSubscriber) {
+			t.Errorf("the subscriber ended with %v, expected ErrSlowSubscriber", context.Cause(stalled.ctx))
+		}
+	})
+}
+
+func TestQuietTopicAdvancesItsCursor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hub := newTestHub()
+		client := newTestClient(t, hub).subscribeTo("trades:kal-usd", "")
+		publishEmptyBlocks(hub, 1, 9)
+		client.expectMessages(t, "subscribed 0", "progress 4", "progress 8")
+	})
+}
+
+func TestCursorOfReplacedBlockRollsBackToFinality(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hub := newTestHub()
+		publishEmptyBlocks(hub, 1, 6)
+		newTestClient(t, hub).subscribeTo("blocks", api.FormatStreamCursor(ledger.BlockRef{Height: 5})).
+			expectMessages(t, "rollback 3", "subscribed 3", "update 4", "update 5", "update 6")
+	})
+}
+
+func TestResumingTwiceRevokesNoFinalUpdate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hub := newTestHub()
+		publishEmptyBlocks(hub, 1, 6)
+		first := newTestClient(t, hub).subscribeTo("trades:KAL/COIN", api.FormatStreamCursor(newBlockRef(5)))
+		// A fork can still replace block 5, and resuming from it then rolls back to block 3.
+		newTestClient(t, hub).subscribeTo("trades:KAL/COIN", api.FormatStreamCursor(ledger.BlockRef{Height: 5})).
+			expectMessages(t, "rollback 3", "subscribed 3")
+		var subscribed api.StreamMessage
+		if err := json.Unmarshal(first.received[0], &subscribed); err != nil || subscribed.FinalHeight != 3 {
+			t.Errorf("the first reply is %s, expected final_height 3", first.received[0])
+		}
+	})
+}
+
+func TestCursorOutsideWindowIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hub := newTestHub()
+		publishEmptyBlocks(hub, 1, windowBlocksMax+1)
+		newTestClient(
+			t,
+			hub,
+		).subscribeTo("blocks", api.FormatStreamCursor(newBlockRef(0))).
+			expectMessages(t, api.CodeCursorExpired)
+	})
+}
+
+func TestCursorFromFasterNodeWaitsForItsBlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hub, cursor := newTestHub(), api.FormatStreamCursor(newBlockRef(2))
+		client := newTestClient(t, hub).subscribeTo("blocks", cursor)
+		client.expectMessages(t, api.CodeBehind)
+		go client.subscribeTo("blocks", cursor)
+		synctest.Wait()
+		publishEmptyBlocks(hub, 1, 3)
+		synctest.Wait()
+		client.expectMessages(t, "subscribed 2", "update 3")
+	})
+}
+
+func TestSkippedBlockEndsSubscriptions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hub := newTestHub()
+		client := newTestClient(t, hub).subscribeTo("blocks", "")
+		publishEmptyBlocks(hub, 1, 1)
+		publishEmptyBlocks(hub, 3, 4)
+		client.expectMessages(t, "subscribed 0", "update 1", api.CodeCursorExpired)
+	})
+}
+
+func TestBookAheadOfTheWindowNeverGoesBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hub, stateHeight := newTestHub(), uint64(20)
+		hub.readDepth = func(uint64, protocol.MarketID, int) (render.Depth, api.AsOf, error) {
+			return render.Depth{{{Price: 1, Quantity: stateHeight}}}, api.AsOf{Height: stateHeight, FinalHeight: 18}, nil
+		}
+		client := newTestClient(t, hub).subscribeTo("book:KAL/COIN", "")
+		publishEmptyBlocks(hub, 1, 9)
+		publishEmptyBlocks(hub, 9, 10) // A fork that the state has long passed.
+		stateHeight = 19               // The state is in the middle of a fork.
+		publishEmptyBlocks(hub, 11, 11)
+		stateHeight = 21
+		publishEmptyBlocks(hub, 12, 12)
+		client.expectMessages(t, "subscribed 0", "snapshot 20", "update 21")
+	})
+}
+
+func TestTopicsAreBoundedAndReleased(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hub := newTestHub()
+		client := newTestClient(t, hub)
+		for index := range topicsPerSubscriberMax + 1 {
+			client.subscribeTo("account:"+ledger.Address{byte(index)}.String(), "")
+		}
+		client.expectMessages(t, append(slices.Repeat([]string{"subscribed 0"}, topicsPerSubscriberMax), api.CodeTooLarge)...)
+		if hub.removeSubscriber(client.subscriber); len(hub.channels) > 0 {
+			t.Errorf("%d topics remain without subscribers", len(hub.channels))
+		}
+	})
+}
+
+func FuzzHandleRequest(f *testing.F) {
+	f.Add([]byte(`{"type":"subscribe","topic":"blocks","cursor":"` + api.FormatStreamCursor(newBlockRef(2)) + `"}`))
+	f.Add([]byte(`{"type":"subscribe","topic":"book:KAL/COIN"}`))
+	f.Add([]byte(`{"type":"unsubscribe","topic":"account:` + replaytest.TraderAddress(0).String() + `"}`))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		synctest.Test(t, func(t *testing.T) {
+			hub := newTestHub()
+			publishEmptyBlocks(hub, 1, 4)
+			client := newTestClient(t, hub)
+			hub.handleRequest(client.ctx, client.subscriber, encoded, func(bool) error { return nil })
+			if synctest.Wait(); len(client.received) == 0 || !json.Valid(client.received[0]) {
+				t.Errorf("replies are %q, expected at least one in JSON", client.received)
+			}
+		})
+	})
+}
+
+func TestRequestsAboveTheRateLimitAreReadSlowly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 3*rateLimitDelay-1)
+		defer cancel()
+		hub, s := NewHub(replaytest.NewGenesis(1, 0), nil), newSubscriber(func(error) {}, func([][]byte) error { return nil })
+		requestCount := 0
+		for ; ctx.Err() == nil && requestCount < 100; requestCount++ {
+			hub.handleRequest(ctx, s, nil, func(bool) error { return render.NewError(api.CodeRateLimited, "rate exceeded") })
+		}
+		if requestCount != 3 {
+			t.Errorf("%d requests were read, expected 3", requestCount)
+		}
+	})
+}

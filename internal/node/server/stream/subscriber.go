@@ -1,0 +1,129 @@
+package stream
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/node/server/render"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
+)
+
+const (
+	requestBytesMax = 1024
+	pingInterval    = 30 * time.Second
+	// rateLimitDelay is how long a connection is not read after a request above the rate limit.
+	rateLimitDelay = time.Second
+)
+
+// subscriber is one connection.
+type subscriber struct {
+	// writeMessages may block. It is never called concurrently.
+	writeMessages func(messages [][]byte) error
+	disconnect    context.CancelCauseFunc
+
+	// Hub.mutex guards the other fields. channels holds the subscriptions by topic name.
+	channels map[string]*channel
+	queue    [][]byte
+	// isScheduled is set while the subscriber is in Hub.scheduled or its messages are being written.
+	isScheduled bool
+	// hasOverflowed stays set, so that no message follows a dropped one.
+	hasOverflowed bool
+}
+
+func newSubscriber(disconnect context.CancelCauseFunc, writeMessages func([][]byte) error) *subscriber {
+	return &subscriber{writeMessages: writeMessages, disconnect: disconnect, channels: make(map[string]*channel)}
+}
+
+// RequestLimiter is called for each message from the client, and returns an error to refuse it.
+type RequestLimiter func(hasCursor bool) error
+
+// ServeConnection upgrades request to a WebSocket, serves it, and returns why it ended.
+func (h *Hub) ServeConnection(writer http.ResponseWriter, request *http.Request, allowRequest RequestLimiter) error {
+	socket := new(corkedConnection)
+	connection, err := websocket.Accept(corkingHijacker{writer, socket}, request, &websocket.AcceptOptions{
+		// Any origin may connect: every topic is public, and no request carries ambient credentials.
+		InsecureSkipVerify: true,
+		OnPingReceived:     func(context.Context, []byte) bool { return allowRequest(false) == nil },
+	})
+	if err != nil {
+		return err
+	}
+	defer connection.CloseNow()
+	connection.SetReadLimit(requestBytesMax)
+	// Ending ctx ends Read, which closes the connection and so ends a blocked write.
+	ctx, disconnect := context.WithCancelCause(request.Context())
+	s := newSubscriber(disconnect, func(messages [][]byte) error { return writeFrames(connection, socket, messages) })
+	defer h.removeSubscriber(s)
+	s.schedulePing(ctx, connection)
+	for ctx.Err() == nil {
+		if _, encoded, err := connection.Read(ctx); err != nil {
+			disconnect(err)
+		} else {
+			h.handleRequest(ctx, s, encoded, allowRequest)
+		}
+	}
+	return context.Cause(ctx)
+}
+
+// schedulePing pings the client at intervals until it fails to answer, which ends the connection.
+func (s *subscriber) schedulePing(ctx context.Context, connection *websocket.Conn) {
+	// The jitter spreads the pings of clients that reconnected together.
+	time.AfterFunc(pingInterval-rand.N(pingInterval/2), func() {
+		pingCtx, cancel := context.WithTimeout(ctx, pingInterval)
+		defer cancel()
+		if err := connection.Ping(pingCtx); err != nil {
+			s.disconnect(err)
+		} else {
+			s.schedulePing(ctx, connection)
+		}
+	})
+}
+
+// handleRequest executes one message from the client, or answers it with an error message.
+func (h *Hub) handleRequest(ctx context.Context, s *subscriber, encoded []byte, allowRequest RequestLimiter) {
+	var request api.StreamRequest
+	err := json.Unmarshal(encoded, &request)
+	if err = cmp.Or(allowRequest(request.Cursor != ""), err); err == nil {
+		err = h.executeRequest(ctx, s, request)
+	}
+	if err == nil {
+		return
+	}
+	refusal, isRefusal := errors.AsType[*api.Error](err)
+	if !isRefusal {
+		refusal = render.NewError(api.CodeInvalidRequest, "%v", err)
+	}
+	message := encodeMessage(api.StreamMessage{
+		Type: api.MessageError, Topic: fmt.Sprintf("%.80s", request.Topic), Error: refusal,
+	})
+	h.mutex.Lock()
+	h.queueMessage(s, message)
+	h.mutex.Unlock()
+	if refusal.Code == api.CodeRateLimited {
+		wait.Sleep(ctx, rateLimitDelay) // A refusal costs as much time and memory as a request.
+	}
+}
+
+func (h *Hub) executeRequest(ctx context.Context, s *subscriber, request api.StreamRequest) error {
+	t, err := parseTopic(h.catalog, request.Topic)
+	switch {
+	case err != nil:
+		return err
+	case request.Type == api.RequestSubscribe:
+		return h.subscribe(ctx, s, t, request.Cursor)
+	case request.Type == api.RequestUnsubscribe:
+		h.unsubscribe(s, t)
+		return nil
+	default:
+		return fmt.Errorf("request type %.40q is unknown, expected subscribe or unsubscribe", request.Type)
+	}
+}

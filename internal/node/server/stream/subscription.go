@@ -1,0 +1,134 @@
+package stream
+
+import (
+	"context"
+	"time"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/node/server/render"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+const (
+	topicsPerSubscriberMax = 32
+	// cursorTimeout bounds the wait for a block that the client saw on a faster node.
+	cursorTimeout = 5 * time.Second
+)
+
+// subscribe adds a subscription that starts after cursor or, if cursor is empty, after the head.
+func (h *Hub) subscribe(ctx context.Context, s *subscriber, t topic, cursor string) error {
+	var seen *ledger.BlockRef
+	if cursor != "" && t.prefix != api.TopicBookPrefix {
+		parsed, err := api.ParseStreamCursor(cursor)
+		if err != nil {
+			return err
+		}
+		h.waitForHeight(ctx, parsed.Height)
+		seen = &parsed
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.removeSubscription(s, t.name)
+	if len(s.channels) == topicsPerSubscriberMax {
+		return render.NewError(api.CodeTooLarge, "a connection may subscribe to at most %d topics", topicsPerSubscriberMax)
+	}
+	start, err := h.findStart(seen)
+	if err != nil {
+		return err
+	}
+	// A later final height would vouch for updates that a rollback revokes, here or at the next resumption.
+	finalHeight := min(h.renderer.FinalHeight, ledger.ComputeFinalHeight(start.Height))
+	if seen != nil && *seen != start {
+		// The rollback comes first, so that the client's cursor never moves before it has undone the updates.
+		h.queueMessage(s, encodeMessage(t.newMessage(api.MessageRollback, start, finalHeight)))
+	}
+	h.queueMessage(s, encodeMessage(t.newMessage(api.MessageSubscribed, start, finalHeight)))
+	for _, missed := range h.window.getBlocksAbove(start.Height) {
+		if update := missed.getUpdate(t); update != nil {
+			h.queueMessage(s, update)
+		}
+	}
+	h.addSubscription(s, t)
+	return nil
+}
+
+func (h *Hub) waitForHeight(ctx context.Context, height uint64) {
+	ctx, cancel := context.WithTimeout(ctx, cursorTimeout)
+	defer cancel()
+	for {
+		h.mutex.Lock()
+		head, advanced := h.window.getHead(), h.advanced
+		h.mutex.Unlock()
+		if head.Height >= height {
+			return
+		}
+		select {
+		case <-advanced:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// findStart returns the newest block that is certainly both on this node's chain and on that of seen.
+func (h *Hub) findStart(seen *ledger.BlockRef) (ledger.BlockRef, error) {
+	head := h.window.getHead()
+	if seen == nil {
+		return head, nil
+	}
+	if seen.Height > head.Height {
+		return head, render.NewError(api.CodeBehind,
+			"the cursor is at block %d and this node at block %d; retry or use another node", seen.Height, head.Height)
+	}
+	start, found := h.window.findRef(seen.Height)
+	if found && start != *seen {
+		// The client's block existed, so its ancestor at the finality depth is on every branch.
+		start, found = h.window.findRef(max(ledger.ComputeFinalHeight(seen.Height), h.startHeight))
+	}
+	if !found {
+		return head, render.NewError(api.CodeCursorExpired,
+			"the cursor is at block %d and this node resumes from block %d; reload and subscribe without a cursor",
+			seen.Height, h.window.base.Height)
+	}
+	return start, nil
+}
+
+func (h *Hub) addSubscription(s *subscriber, t topic) {
+	target := h.channels[t.name]
+	if target == nil {
+		target = &channel{topic: t, subscribers: make(map[*subscriber]struct{})}
+		h.channels[t.name] = target
+	}
+	target.subscribers[s], s.channels[t.name] = struct{}{}, target
+	if target.book != nil {
+		h.queueMessage(s, target.book.getSnapshot(h.renderer, t))
+	} else if t.prefix == api.TopicBookPrefix {
+		h.refreshBook(target)
+	}
+}
+
+func (h *Hub) removeSubscription(s *subscriber, topicName string) {
+	target, found := s.channels[topicName]
+	if !found {
+		return
+	}
+	delete(s.channels, topicName)
+	if delete(target.subscribers, s); len(target.subscribers) == 0 {
+		delete(h.channels, topicName)
+	}
+}
+
+func (h *Hub) unsubscribe(s *subscriber, t topic) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.removeSubscription(s, t.name)
+	h.queueMessage(s, encodeMessage(t.newMessage(api.MessageUnsubscribed, h.window.getHead(), h.renderer.FinalHeight)))
+}
+
+func (h *Hub) removeSubscriber(s *subscriber) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for topicName := range s.channels {
+		h.removeSubscription(s, topicName)
+	}
+}

@@ -1,0 +1,49 @@
+package stream
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/node/server/render"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// topic identifies a sequence of messages.
+type topic struct {
+	// name is the canonical text, and prefix the api constant that it starts with.
+	name, prefix string
+	market       protocol.MarketID
+	owner        ledger.Address
+}
+
+func parseTopic(catalog *protocol.Catalog, text string) (topic, error) {
+	split := strings.IndexByte(text, ':') + 1
+	switch prefix, subject := text[:split], text[split:]; {
+	case text == api.TopicBlocks:
+		return topic{name: text, prefix: text}, nil
+	case prefix == api.TopicBookPrefix || prefix == api.TopicTradesPrefix:
+		market, err := render.ParseMarket(catalog, subject)
+		return topic{name: prefix + catalog.FormatMarket(market), prefix: prefix, market: market}, err
+	case prefix == api.TopicAccountPrefix:
+		owner, err := ledger.ParseAddress(subject)
+		return topic{name: strings.ToLower(text), prefix: prefix, owner: owner}, err
+	default:
+		return topic{}, fmt.Errorf("topic %.80q is unknown, expected blocks, book:MARKET, trades:MARKET or account:ADDRESS",
+			text)
+	}
+}
+
+// newMessage returns a message of t whose cursor resumes after block.
+func (t topic) newMessage(messageType string, block ledger.BlockRef, finalHeight uint64) api.StreamMessage {
+	return api.StreamMessage{
+		Type: messageType, Topic: t.name, Cursor: api.FormatStreamCursor(block), Height: block.Height, FinalHeight: finalHeight,
+	}
+}
+
+func encodeMessage(message api.StreamMessage) []byte {
+	encoded, _ := json.Marshal(message) // No field of a StreamMessage can fail to encode.
+	return encoded
+}

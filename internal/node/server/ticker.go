@@ -1,0 +1,67 @@
+package server
+
+import (
+	"context"
+	"math"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/core/exchange"
+	"github.com/kaldera-market/kaldera/internal/node/history"
+	"github.com/kaldera-market/kaldera/internal/node/server/render"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// tickerMinutes is the number of one-minute candles in a ticker, the current one included.
+const tickerMinutes = 24 * 60
+
+// listTickers computes the tickers once for each block, unless a backfill may still change them.
+func (s *Server) listTickers(_ context.Context, input *HeightInput) (api.Page[api.Ticker], error) {
+	page, err := readHistory(s, input.MinHeight, func(r *historyReader) (api.Page[api.Ticker], error) {
+		if cached := s.tickers.Load(); cached != nil && cached.AsOf == r.asOf && cached.History.Complete {
+			return *cached, nil
+		}
+		page := api.Page[api.Ticker]{AsOf: r.asOf, History: new(r.view.GetCoverage())}
+		for market := range protocol.MarketID(len(r.Markets)) {
+			page.Items = append(page.Items, r.computeTicker(market))
+		}
+		return page, nil
+	})
+	if err == nil {
+		s.tickers.Store(&page)
+	}
+	return page, err
+}
+
+func (r *historyReader) computeTicker(market protocol.MarketID) api.Ticker {
+	var best render.Depth
+	var referencePrice uint64
+	r.readState(func(state *exchange.State) {
+		best, referencePrice = render.CopyDepth(state, market, 1), state.Signers().Prices()[market]
+	})
+	nowMs := r.view.Head().TimestampMs
+	candles := r.view.ListCandles(
+		history.CandleQuery{Market: market, Interval: history.Minute, BeforeMs: math.MaxUint64, CountMax: tickerMinutes},
+	)
+	var day history.Candle
+	for _, candle := range candles {
+		if candle.OpenTimeMs+tickerMinutes*uint64(history.Minute) > nowMs {
+			day.Merge(candle)
+		}
+	}
+	summary := r.RenderCandle(market, day)
+	ticker := api.Ticker{
+		Market: r.FormatMarket(market), TimestampMs: nowMs, ReferencePrice: r.FormatPrice(market, referencePrice),
+		Open: summary.Open, High: summary.High, Low: summary.Low,
+		Volume: summary.Volume, CoinVolume: summary.CoinVolume, TradeCount: summary.TradeCount,
+	}
+	if len(candles) > 0 {
+		ticker.Last = r.FormatPrice(market, candles[0].Close)
+	}
+	if bids := best[protocol.Buy]; len(bids) > 0 {
+		ticker.Bid = r.FormatPrice(market, bids[0].Price)
+	}
+	if asks := best[protocol.Sell]; len(asks) > 0 {
+		ticker.Ask = r.FormatPrice(market, asks[0].Price)
+	}
+	return ticker
+}

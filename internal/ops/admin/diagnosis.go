@@ -1,0 +1,197 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/client"
+	"github.com/kaldera-market/kaldera/internal/core/registry"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+const diagnosisInterval = 250 * time.Millisecond
+
+// Finding is one reason why a node does not sign or is not elected, and what to do about it.
+type Finding struct {
+	Code    string `json:"code"`
+	Problem string `json:"problem"`
+	Action  string `json:"action"`
+}
+
+// Diagnosis is the state of a node and of an operator. It has no findings if the operator is an
+// elected, healthy signer.
+type Diagnosis struct {
+	Node *api.Status `json:"node"`
+	// Operator is nil if the operator is not registered or the node cannot tell.
+	Operator *api.Operator `json:"operator,omitempty"`
+	Findings []Finding     `json:"findings"`
+}
+
+// Diagnose examines the operator whose owner key or signing key has the given address. The zero
+// address selects the signing key of the answering node.
+func Diagnose(ctx context.Context, nodes *client.Client, address ledger.Address) (*Diagnosis, error) {
+	status, err := nodes.GetStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	d := &Diagnosis{Node: status, Findings: []Finding{}}
+	if d.examineNode(); status.State != api.StateLive {
+		return d, nil
+	}
+	address = cmp.Or(address, status.SigningKey.Address())
+	lookup, err := nodes.LookupOperator(ctx, address)
+	if client.IsNotFound(err) {
+		d.addFinding("not_registered", fmt.Sprintf("No operator has %s as its owner or signing key.", address),
+			"Run `kaldera operator key-proof`, "+
+				"then `kaldera operator bond` as a new operator or `replace-key` as an existing one.")
+		return d, nil
+	} else if err != nil {
+		return nil, err
+	}
+	d.Operator = &lookup.Operator
+	// A node that is cut off from the ledger still serves its last state, so this error is a finding.
+	signingAccount, err := nodes.GetLedgerAccount(ctx, d.Operator.SigningKey.Address())
+	if err != nil {
+		d.addFinding("ledger_unavailable", fmt.Sprintf("The node cannot read the ledger: %v.", err),
+			"Check ledger.urls in node.toml.")
+	}
+	d.examineKey(address, err != nil || signingAccount.Exists)
+	d.examineStanding()
+	d.examineHealth()
+	set, err := nodes.GetSigners(ctx)
+	if err != nil {
+		return nil, err
+	}
+	d.examinePeers(set)
+	return d, d.examineThreshold(set)
+}
+
+// WaitForStanding repeats Diagnose until the operator has the given standing, and for a signer also
+// no findings. It passes the first finding of every other attempt to report.
+func WaitForStanding(
+	ctx context.Context, nodes *client.Client, address ledger.Address, standing registry.Standing, report func(problem string),
+) (*Diagnosis, error) {
+	for {
+		switch d, err := Diagnose(ctx, nodes, address); {
+		case errors.Is(err, client.ErrUnavailable):
+			report(err.Error())
+		case err != nil:
+			return nil, err
+		case d.hasStanding(standing):
+			return d, nil
+		case len(d.Findings) == 0:
+			report("The operator is still a signer.")
+		case d.Node.State == api.StateHalted:
+			return nil, errors.New(d.Findings[0].Problem)
+		default:
+			report(d.Findings[0].Problem)
+		}
+		if !wait.Sleep(ctx, diagnosisInterval) {
+			return nil, context.Cause(ctx)
+		}
+	}
+}
+
+func (d *Diagnosis) hasStanding(standing registry.Standing) bool {
+	return d.Operator != nil && d.Operator.Standing.Code == string(standing) &&
+		(standing != registry.StandingSigner || len(d.Findings) == 0)
+}
+
+func (d *Diagnosis) addFinding(code, problem, action string) {
+	d.Findings = append(d.Findings, Finding{Code: code, Problem: problem, Action: action})
+}
+
+func (d *Diagnosis) examineNode() {
+	switch node := d.Node; {
+	case node.State == api.StateHalted:
+		d.addFinding("halted", fmt.Sprintf("The node halted at block %d: %s.", node.Height, node.Detail),
+			"Follow docs/runbook.md.")
+	case node.State == api.StateSyncing:
+		d.addFinding("syncing", fmt.Sprintf("The node is at block %d and does not sign yet: %s.", node.Height, node.Detail),
+			"Wait. If the height does not rise, check ledger.urls in node.toml and the node's log.")
+	case node.LedgerHeight > node.Height+ledger.FinalityDepth:
+		d.addFinding("behind", fmt.Sprintf("The node is %d blocks behind the ledger.", node.LedgerHeight-node.Height),
+			lagAction)
+	}
+}
+
+func (d *Diagnosis) examineKey(address ledger.Address, hasLedgerAccount bool) {
+	signingAddress := d.Operator.SigningKey.Address()
+	if address != d.Operator.Owner && address != signingAddress {
+		d.addFinding("key_replaced", fmt.Sprintf("The owner has replaced this signing key by %s.", d.Operator.SigningKey),
+			"Set key_file in node.toml to the new key, list the old one in previous_key_files and restart the node.")
+	}
+	if !hasLedgerAccount && !d.Operator.SigningKey.IsZero() {
+		d.addFinding("no_ledger_account", "The signing key has no ledger account, so the ledger refuses its heartbeats.",
+			fmt.Sprintf("Pay any amount of a coin to %s with `kaldera transfer`.", signingAddress))
+	}
+}
+
+func (d *Diagnosis) examineStanding() {
+	operator, action := d.Operator, "Keep the node running."
+	switch registry.Standing(operator.Standing.Code) {
+	case registry.StandingSigner:
+		return
+	case registry.StandingUnbonding:
+		action = fmt.Sprintf("The node can be stopped. The bond returns in block %d.", operator.BondReleaseHeight)
+	case registry.StandingBondBelowMinimum:
+		action = "Run `kaldera operator bond`; `kaldera operator list` shows bond_min."
+	case registry.StandingNoSigningKey:
+		action = "Run `kaldera operator key-proof`, then `kaldera operator replace-key`."
+	case registry.StandingAwaitingApproval:
+		action = fmt.Sprintf("A weight of %s approves so far. Ask the signers' owners to run `kaldera operator approve %s`.",
+			cmp.Or(operator.ApprovalWeight, "0"), operator.Owner)
+	}
+	d.addFinding(operator.Standing.Code, operator.Standing.Explanation, action)
+}
+
+func (d *Diagnosis) examineThreshold(set *api.Signers) error {
+	decimals := protocol.CountDecimals(set.Active.Threshold)
+	threshold, thresholdErr := protocol.ParseAmount(set.Active.Threshold, decimals)
+	healthyWeight, weightErr := protocol.ParseAmount(set.HealthyWeight, decimals)
+	if healthyWeight < threshold {
+		d.addFinding("below_threshold",
+			fmt.Sprintf("The healthy weight %s is below the threshold %s, so payouts and rotations are delayed.",
+				set.HealthyWeight,
+				set.Active.Threshold),
+			"Contact the operators that `kaldera operator list` shows as not healthy.")
+	}
+	return errors.Join(thresholdErr, weightErr)
+}
+
+const lagAction = "Check the node's CPU load and its connection to the ledger."
+
+func (d *Diagnosis) examineHealth() {
+	operator := d.Operator
+	if operator.SigningKey.IsZero() || d.hasStanding(registry.StandingUnbonding) {
+		return
+	}
+	switch {
+	case operator.Health == registry.Silent.String():
+		d.addFinding(operator.Health, fmt.Sprintf("The signing key has sent no heartbeat since block %d.",
+			operator.HeartbeatHeight),
+			"Run the node with this signing key, and allow it one heartbeat interval.")
+	case operator.Health == registry.Lagging.String():
+		d.addFinding(operator.Health, fmt.Sprintf("The last heartbeat was %d blocks behind.", operator.LagBlocks), lagAction)
+	case operator.Health == registry.Diverged.String() || operator.HashAgreement == api.HashDiffers:
+		d.addFinding(registry.Diverged.String(), "The operator reported a state hash that differs from this node's.",
+			"Follow docs/runbook.md.")
+	}
+}
+
+func (d *Diagnosis) examinePeers(set *api.Signers) {
+	action := fmt.Sprintf("Check that the node can dial out and that others can reach %s.", d.Operator.Endpoint)
+	switch {
+	case !d.Operator.IsSigner || set.Active.SignerCount == 1:
+	case d.Node.PeerCount == 0:
+		d.addFinding("disconnected", "The node has no peers.", action)
+	case !d.Operator.Connected:
+		d.addFinding("disconnected", "The operator's node is not a peer of the answering node.", action)
+	}
+}

@@ -1,0 +1,80 @@
+package admin
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"os"
+	"strings"
+
+	"github.com/kaldera-market/kaldera/internal/node"
+	"github.com/kaldera-market/kaldera/internal/node/config"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// PriceFile is the file from which a node reads the prices that its operator sets.
+type PriceFile struct {
+	Path    string
+	Catalog *protocol.Catalog
+}
+
+// OpenPriceFile returns the price file of the node in directory. The file need not exist.
+func OpenPriceFile(directory string) (*PriceFile, error) {
+	settings, err := config.Load(directory)
+	if err != nil {
+		return nil, err
+	}
+	genesisFile, err := os.Open(settings.GenesisFile)
+	if err != nil {
+		return nil, fmt.Errorf("genesis_file: %w", err)
+	}
+	defer genesisFile.Close()
+	catalog, err := decodeGenesisCatalog(json.NewDecoder(genesisFile))
+	if err != nil {
+		return nil, fmt.Errorf("read the catalog of %s: %w", settings.GenesisFile, err)
+	}
+	return &PriceFile{Path: settings.Price.File, Catalog: catalog}, nil
+}
+
+// decodeGenesisCatalog stops before the allocations, which take seconds and a gigabyte to decode for a
+// million traders.
+func decodeGenesisCatalog(decoder *json.Decoder) (*protocol.Catalog, error) {
+	catalog := new(protocol.Catalog)
+	missingFields := map[json.Token]any{
+		"assets": &catalog.Assets, "markets": &catalog.Markets, "bond_asset": &catalog.BondAsset,
+	}
+	for len(missingFields) > 0 {
+		name, err := decoder.Token()
+		if err == nil && name != json.Delim('{') {
+			err = decoder.Decode(cmp.Or[any](missingFields[name], new(json.RawMessage)))
+		}
+		if err != nil {
+			return nil, err
+		}
+		delete(missingFields, name)
+	}
+	return catalog, catalog.Validate()
+}
+
+// SetPrice saves the decimal price of a market, or removes it if price is empty. It returns all of
+// the file's prices by market symbol.
+func (f *PriceFile) SetPrice(marketSymbol, price string) (map[string]string, error) {
+	market, err := f.Catalog.FindMarket(marketSymbol)
+	if err != nil {
+		return nil, err
+	}
+	prices, err := config.LoadPrices(f.Path)
+	if err != nil {
+		return nil, err
+	}
+	marketSymbol = f.Catalog.FormatMarket(market)
+	maps.DeleteFunc(prices, func(symbol, _ string) bool { return strings.EqualFold(symbol, marketSymbol) })
+	if price != "" {
+		prices[marketSymbol] = price
+	}
+	if _, err := node.ParsePrices(f.Catalog, prices); err != nil {
+		return nil, err
+	}
+	return prices, config.SavePrices(f.Path, prices)
+}

@@ -1,0 +1,47 @@
+package admin
+
+import (
+	"bytes"
+	"encoding/json"
+	"path/filepath"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/node/config"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+func TestSetPriceChangesOnlyItsMarket(t *testing.T) {
+	file := &PriceFile{Path: filepath.Join(t.TempDir(), "prices.toml"), Catalog: new(protocol.NewDefaultCatalog())}
+	for _, change := range [][2]string{{"kal/coin", "4"}, {"ORE/USD", "0.5"}, {"KAL/USD", "1"}, {"KAL/COIN", "4.25"},
+		{"kal/usd", ""}} {
+		if _, err := file.SetPrice(change[0], change[1]); err != nil {
+			t.Fatal(err)
+		}
+	}
+	_, err := file.SetPrice("KAL/COIN", "4,5")
+	require.ErrorContains(t, err, `"4,5" is not a decimal number`)
+	prices, err := config.LoadPrices(file.Path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	require.Equal(t, map[string]string{"KAL/COIN": "4.25", "ORE/USD": "0.5"}, prices)
+}
+
+func FuzzDecodeGenesisCatalog(f *testing.F) {
+	encoded, err := json.Marshal(replaytest.NewGenesis(1, 1))
+	if err != nil {
+		f.Fatal(err)
+	}
+	f.Add(encoded)
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		catalog, err := decodeGenesisCatalog(json.NewDecoder(bytes.NewReader(encoded)))
+		if err != nil {
+			return
+		}
+		if market, err := catalog.FindMarket(catalog.FormatMarket(0)); market != 0 || err != nil {
+			t.Fatalf("the symbol of market 0 selects %d, %v", market, err)
+		}
+	})
+}

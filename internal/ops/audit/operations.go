@@ -1,0 +1,104 @@
+package audit
+
+import (
+	"cmp"
+
+	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// operationContext is one ledger operation's position in its block and what the state machine made of it.
+type operationContext struct {
+	transaction *ledger.IncludedTransaction
+	// transactionID is zero until an operation of the transaction needs it.
+	transactionID  ledger.Hash
+	operationIndex int
+	isRejected     bool
+}
+
+// auditTransactions takes amounts and addresses from the ledger's operations, never from the events.
+func (a *Auditor) auditTransactions(events *event.Block) {
+	isRejected := make(map[event.Cause]bool, len(events.Rejections))
+	for _, rejection := range events.Rejections {
+		isRejected[rejection.Cause] = true
+		a.rejections[rejection.Reason.String()]++
+	}
+	outcomes := make(map[event.Cause][]event.Deposit, len(events.Deposits))
+	for _, deposit := range events.Deposits {
+		outcomes[deposit.Cause] = append(outcomes[deposit.Cause], deposit)
+	}
+	for transactionIndex := range events.Source.Transactions {
+		source := operationContext{transaction: &events.Source.Transactions[transactionIndex]}
+		a.getHead().TransferCount += source.transaction.CountTransfers()
+		if source.transaction.Sender == a.genesis.Custody.Address {
+			a.auditCustodyTransaction(source.transaction)
+			continue
+		}
+		for operationIndex, operation := range source.transaction.Operations {
+			cause := event.Cause{TransactionIndex: int32(transactionIndex), OperationIndex: int32(operationIndex)}
+			source.operationIndex, source.isRejected = operationIndex, isRejected[cause]
+			if transfer := operation.Transfer; transfer != nil && transfer.To == a.genesis.Custody.Address {
+				a.auditDeposit(&source, transfer, outcomes[cause])
+			} else if operation.Kind() == ledger.KindData && !source.isRejected && !a.isFrozen() {
+				// A payload that does not decode has no effect here, so any effect that it had fails a balance check.
+				decoded, _ := protocol.DecodeOperation(operation.Data)
+				a.applyOperation(&source, decoded)
+			}
+		}
+	}
+}
+
+// auditDeposit checks that a transfer into custody had exactly one outcome, and books it.
+func (a *Auditor) auditDeposit(source *operationContext, transfer *ledger.Transfer, outcomes []event.Deposit) {
+	sender := source.transaction.Sender
+	a.evidence.P3.DepositCount++
+	asset, isCoin := a.genesis.FindCoin(transfer.Coin)
+	if isCoin {
+		a.custody.balances[asset] += transfer.Amount
+	}
+	switch {
+	case a.isFrozen():
+	case !isCoin || len(outcomes) != 1:
+		a.addViolation(PromiseDeposits, "the deposit of %d base units of %q from %s was credited or refunded %d times",
+			transfer.Amount, transfer.Coin, sender, len(outcomes))
+	case outcomes[0].RefundReason != protocol.ReasonNone:
+		a.evidence.P3.RefundedCount++
+		a.addPayout(PayoutRecord{
+			ID: a.computePayoutID(source), Kind: protocol.DepositRefund, To: sender, Asset: asset, Amount: transfer.Amount,
+		})
+	default:
+		a.evidence.P3.CreditedCount++
+		memo, err := protocol.ParseDepositMemo(&a.genesis.Catalog, asset, transfer.Memo)
+		if err != nil || source.isRejected {
+			memo = protocol.DepositMemo{}
+		}
+		a.balances.creditAccount(cmp.Or(memo.Beneficiary, sender), asset, transfer.Amount)
+		a.applyOperation(source, memo.Operation)
+	}
+}
+
+// applyOperation books an accepted operation. Orders are booked from their events.
+func (a *Auditor) applyOperation(source *operationContext, operation protocol.Operation) {
+	sender := source.transaction.Sender
+	switch operation := operation.(type) {
+	case protocol.Withdraw:
+		a.balances.debitAccount(sender, operation.Asset, operation.Amount)
+		a.addPayout(PayoutRecord{
+			ID: a.computePayoutID(source), Kind: protocol.Withdrawal,
+			To: cmp.Or(operation.To, sender), Asset: operation.Asset, Amount: operation.Amount,
+		})
+	case protocol.TransferToken:
+		a.balances.debitAccount(sender, operation.Asset, operation.Amount)
+		a.balances.creditAccount(operation.To, operation.Asset, operation.Amount)
+	case protocol.Heartbeat:
+		a.auditHeartbeat(sender, operation)
+	}
+}
+
+func (a *Auditor) computePayoutID(source *operationContext) protocol.PayoutID {
+	if source.transactionID.IsZero() {
+		source.transactionID = source.transaction.ComputeID(a.genesis.ChainID)
+	}
+	return protocol.ComputePayoutID(a.genesis.ChainID, source.transactionID, source.operationIndex)
+}

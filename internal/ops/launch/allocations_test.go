@@ -1,0 +1,118 @@
+package launch
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"golang.org/x/text/encoding/unicode"
+
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+var (
+	defaultCatalog = protocol.NewDefaultCatalog()
+	// addressNames expands the placeholders in the test files.
+	addressNames = strings.NewReplacer("$alice", alice.String(), "$bob", bob.String(), "$Bob", "K"+bob.String()[1:])
+)
+
+func decodeTestFile(text, decimalSeparator string) ([]protocol.Allocation, error) {
+	return decodeAllocations(strings.NewReader(addressNames.Replace(text)), &defaultCatalog, decimalSeparator)
+}
+
+var equivalentFiles = map[string]string{
+	"clean":                 "address,KAL,ORE\n$alice,1234.5,0\n$bob,100000,2\n",
+	"semicolons and commas": "\ufeffsep=;\r\nAddress;kal;Ore\r\n$alice;1.234,5;\r\n$Bob;100.000;2,00\r\n;;\r\n",
+	"tabs and spaces":       "ORE\tOwner address\tKAL\r\t$alice\t1\u00a0234,5\r2\t $bob\u200b\t100 000",
+	"quoted groups":         "address, KAL, ORE\n$alice, \"1,234.50\", -\n$bob, \"1,00,000\", +2\n",
+	"titles, notes and total": "The \"final\" list, 5\" wide\n\n,#,address,KAL,ORE,note\n" +
+		",1,$alice,1'234.5,,\"two\nlines\"\n,2,$bob,100000,2,sum\n,,Total,101234.5,2\n",
+	"exact exponents": "address,KAL,ORE\n$alice,1.2345E+03,0e-2\n$bob,1.00000E+05,2.000E+00\n",
+	"joined files":    "address|KAL|ORE\n$alice|1234.5\naddress|KAL|ORE\n$bob|100000|2\n",
+}
+
+func TestSpreadsheetConventionsGiveOneResult(t *testing.T) {
+	expected := []protocol.Allocation{
+		{Owner: alice, Balances: []uint64{0, 0, 1_234_500, 0, 0}},
+		{Owner: bob, Balances: []uint64{0, 0, 100_000_000, 2_000, 0}},
+	}
+	for name, text := range equivalentFiles {
+		t.Run(name, func(t *testing.T) {
+			utf16Text, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(
+				addressNames.Replace(text))
+			for _, encoded := range []string{text, utf16Text} {
+				actual, decodeErr := decodeTestFile(encoded, "")
+				if err != nil || decodeErr != nil {
+					t.Fatal(err, decodeErr)
+				}
+				require.Equal(t, expected, actual)
+			}
+		})
+	}
+}
+
+func TestDecimalSeparatorResolvesAnAmbiguousNumber(t *testing.T) {
+	for separator, expected := range map[string]uint64{".": 1_234, ",": 1_234_000} {
+		allocations, err := decodeTestFile("address,KAL\n$alice,1.234", separator)
+		if err != nil {
+			t.Fatal(err)
+		}
+		require.Equal(t, expected, allocations[0].Balances[defaultCatalog.BondAsset])
+	}
+}
+
+func TestAllocationErrorsNameTheLineAndValue(t *testing.T) {
+	for text, expected := range map[string]string{
+		"address,KAL\n$alice,5\n$bob,1.234":            `line 3: "1.234" is ambiguous; pass --decimal-separator . to read it as 1.234, or`,
+		"address;KAL\n$alice;12,500":                   `line 2: "12,500" is ambiguous`,
+		"address;KAL\n$alice;1.5\n$bob;2,5":            `"1.5" on line 2 and "2,5" on line 3 use different decimal separators`,
+		"address,KAL\n$alice,1,000":                    `line 2: cell "000" is beyond the header's 2 columns`,
+		"address,KAL,note\n$alice,1,000":               `line 2: column "note" holds the number "000"`,
+		"address,KAL,OER\n$alice,1,2":                  `line 2: column "OER" holds the number "2"`,
+		"address,KAL\n$alice,1.23E+11":                 `line 2: KAL is "1.23E+11"`,
+		"address,KAL\n$alice,-5":                       `line 2: KAL is "-5"`,
+		"address,KAL\n\n$alice,0.0001":                 `line 3: KAL: amount "0.0001" has more than 3 decimals`,
+		"address,KAL\n$alice,1\n$bob,1\n$alice,1":      "line 4: address $alice is also on line 2",
+		"address,KAL\n$aliceq,1":                       "line 2: address",
+		"address,KAL\n,1":                              "line 2: address",
+		"address,KAL\n$alice,1\nTotal,2":               "line 3: the total of KAL is 2.000, but the rows above it sum to 1.000",
+		"address,KAL,note\n$alice,1,\"open\n$bob,1,":   "line 2",
+		"$alice,1\naddress,KAL\n$bob,1":                "line 1 has an address, but the header is on line 2",
+		"address,KAL,ORE\n$alice,1,2\naddress,ORE,KAL": `line 3: KAL is "ORE"`,
+		"address,KAL,kal":                              `line 1: column "kal" appears twice`,
+		"address,USD":                                  "line 1: USD is a coin",
+		"address,asset,amount":                         "line 1: no column is named after a token",
+		"address,KAL":                                  "no allocation follows the header",
+		"$alice,1":                                     "found no header row",
+	} {
+		t.Run(expected, func(t *testing.T) {
+			_, err := decodeTestFile(text, "")
+			require.ErrorContains(t, err, addressNames.Replace(expected))
+		})
+	}
+}
+
+func FuzzDecodeAllocations(f *testing.F) {
+	for _, text := range equivalentFiles {
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		allocations, err := decodeTestFile(text, "")
+		if err != nil {
+			return
+		}
+		clean := "address,KAL,ORE,ASH"
+		for _, allocation := range allocations {
+			clean += fmt.Sprint("\n", allocation.Owner)
+			for _, amount := range allocation.Balances[defaultCatalog.BondAsset:] {
+				clean += "," + protocol.FormatAmount(amount, 3)
+			}
+		}
+		again, err := decodeTestFile(clean, ".")
+		if err != nil {
+			t.Fatal(err)
+		}
+		require.Equal(t, allocations, again)
+	})
+}

@@ -1,0 +1,160 @@
+package launch
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/ledgersim"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+type launchFixture struct {
+	*ledgertest.Server
+	t       *testing.T
+	options Options
+	catalog protocol.Catalog
+	tokens  []protocol.Allocation
+}
+
+// newLaunchFixture returns valid inputs for a ledger on which only Alice and Bob have accounts.
+func newLaunchFixture(t *testing.T) *launchFixture {
+	server := ledgertest.Start(t, &ledgersim.Genesis{
+		Version: ledgersim.GenesisFormatVersion, ChainID: testChainID, ProducerKey: replaytest.ProducerKey().PublicKey(),
+		Coins: []ledger.Coin{{Symbol: "COIN", Decimals: 3}, {Symbol: "USD", Decimals: 3}},
+		Accounts: []ledgersim.GenesisAccount{
+			{Address: alice, Balances: []uint64{0, 100}}, {Address: bob, Balances: []uint64{100}},
+		},
+	}, service.InitOptions{ProducerKey: replaytest.ProducerKey()})
+	return (&launchFixture{Server: server}).resetInputs(t)
+}
+
+func (f *launchFixture) resetInputs(t *testing.T) *launchFixture {
+	f.t, f.catalog, f.tokens = t, protocol.NewDefaultCatalog(),
+		[]protocol.Allocation{{Owner: bob, Balances: []uint64{0, 0, 9_000, 0, 0}}}
+	f.options = Options{
+		Ledger: f.Client, Entries: []*Entry{newTestEntry(t, 0), newTestEntry(t, 1)}, ReportProgress: func(string) {},
+		Parameters: map[protocol.Parameter]uint64{protocol.SignersMin: 2},
+		CustodyKey: custodyKey, FundingKey: replaytest.TraderKey(0),
+	}
+	return f
+}
+
+func (f *launchFixture) assemble() (summary *Summary, err error) {
+	var isDone atomic.Bool
+	go func() {
+		defer isDone.Store(true)
+		summary, err = Assemble(f.t.Context(), &f.options, f.catalog, f.tokens)
+	}()
+	waittest.WaitUntil(f.t, "Assemble returns", func() bool {
+		if _, err := f.Step(); err != nil {
+			f.t.Fatal(err)
+		}
+		return isDone.Load()
+	})
+	return summary, err
+}
+
+func (f *launchFixture) submitPayment(sender, recipient ledger.Address, keys ...*ledger.PrivateKey) ledger.SubmitCode {
+	account, accountErr := f.Client.GetAccount(f.t.Context(), sender)
+	results, submitErr := f.Client.SubmitTransactions(f.t.Context(), ledger.SignTransaction(testChainID, ledger.Transaction{
+		Sender: sender, Sequence: account.PendingSequences[0], AuthorityVersion: account.AuthorityVersion,
+		Operations: []ledger.Operation{{Transfer: &ledger.Transfer{To: recipient, Coin: "COIN", Amount: 3}}},
+	}, keys...))
+	if err := errors.Join(accountErr, submitErr); err != nil {
+		f.t.Error(err)
+		return ""
+	}
+	return results[0].Code
+}
+
+func TestAssembleHandsOverCustodyDespiteDust(t *testing.T) {
+	f := newLaunchFixture(t)
+	// Bob pays custody after the inputs were checked, just before the handover.
+	f.options.ReportProgress = func(step string) {
+		if strings.HasPrefix(step, "handing") {
+			f.submitPayment(bob, custodyKey.Address(), replaytest.TraderKey(1))
+		}
+	}
+	summary, err := f.assemble()
+	if err != nil {
+		t.Fatal(err)
+	}
+	require.Equal(t, []protocol.Allocation{
+		{Owner: alice, Balances: []uint64{0, 1, 0, 0, 0}}, // The unit that created the custody account.
+		{Owner: bob, Balances: []uint64{3, 0, 9_000, 0, 0}},
+	}, summary.Genesis.Allocations)
+	require.Equal(t, Supply{Asset: "KAL", Allocated: "9.000", Bonded: "10000.000", Total: "10009.000"}, summary.Supplies[2])
+	require.Equal(t, ledger.SubmitUnauthorized, f.submitPayment(custodyKey.Address(), alice, custodyKey))
+
+	_, err = Verify(t.Context(), f.Client, summary.Genesis, []*Entry{newTestEntry(t, 2)})
+	require.ErrorContains(t, err, "the genesis lacks operator")
+
+	_, err = Export(t.Context(), &f.resetInputs(t).options, summary.Genesis)
+	require.ErrorContains(t, err, "every operator must make one for a new account")
+	f.options.Entries = nil
+	_, err = Export(t.Context(), &f.options, summary.Genesis)
+	require.ErrorContains(t, err, "the exchange is not frozen")
+
+	t.Log("a repetition needs no key, and the order of the entries does not matter")
+	f.resetInputs(t)
+	f.options.CustodyKey, f.options.FundingKey = nil, nil
+	slices.Reverse(f.options.Entries)
+	repeated, err := f.assemble()
+	if err != nil {
+		t.Fatal(err)
+	}
+	repeated.Genesis.Start = summary.Genesis.Start
+	require.Equal(t, summary.Hash, repeated.Genesis.ComputeHash())
+
+	f.options.Entries[0] = newTestEntry(t, 2)
+	_, err = f.assemble()
+	require.ErrorContains(t, err, "already belongs to a multisig with other keys")
+
+	t.Log("an exchange that has paid out gets no second genesis")
+	f.resetInputs(t).submitPayment(custodyKey.Address(), bob, replaytest.SigningKey(0), replaytest.SigningKey(1))
+	if _, err := f.Step(); err != nil {
+		t.Fatal(err)
+	}
+	_, err = f.assemble()
+	require.ErrorContains(t, err, "made a payment in block")
+}
+
+func TestInvalidInputsAndDryRunsSendNothing(t *testing.T) {
+	f := newLaunchFixture(t)
+	for expected, corrupt := range map[string]func(){
+		"expected 25 (signers_min)":            func() { f.options.Parameters = nil },
+		"already in use":                       func() { f.options.Entries[1] = f.options.Entries[0] },
+		"both have endpoint":                   func() { f.options.Entries[1].Endpoint = f.options.Entries[0].Endpoint },
+		"is for custody account":               func() { f.options.Entries[1].Custody = alice },
+		`is for chain "other"`:                 func() { f.options.Entries[1].ChainID = "other" },
+		"bond_min":                             func() { f.options.Entries[1].Bond = "1" },
+		`market "KAL/EUR" is unknown`:          func() { f.options.Prices = map[string]string{"KAL/EUR": "1"} },
+		`ledger's coin "USD"`:                  func() { f.catalog.Assets[1].Symbol = "EUR" },
+		"no coin USD with 2 decimals":          func() { f.catalog.Assets[1].Decimals = 2 },
+		"the custody address":                  func() { f.tokens[0].Owner = custodyKey.Address() },
+		"needs the key of the custody account": func() { f.options.CustodyKey = f.options.FundingKey },
+		"5 addresses have none":                func() { f.options.FundingKey = nil },
+		"needs 5 base units":                   func() { f.options.FundingKey = replaytest.TraderKey(2) },
+	} {
+		f.resetInputs(t)
+		corrupt()
+		_, err := f.assemble()
+		require.ErrorContains(t, err, expected)
+	}
+	f.resetInputs(t).options.IsDryRun = true
+	if summary, err := f.assemble(); err != nil || !summary.Hash.IsZero() || summary.Limit != "5000.000" {
+		t.Fatalf("the dry run returned %+v, %v", summary, err)
+	}
+	if custody, err := f.Client.GetAccount(t.Context(), custodyKey.Address()); err != nil || custody.Exists {
+		t.Fatalf("the custody account is %+v, %v; expected none", custody, err)
+	}
+}

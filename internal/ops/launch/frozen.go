@@ -1,0 +1,98 @@
+package launch
+
+import (
+	"slices"
+
+	"github.com/kaldera-market/kaldera/internal/core/payout"
+	"github.com/kaldera-market/kaldera/internal/core/replay"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// frozenExchange replays an exchange, and records the custody transfers that its state ignores once a
+// theft has frozen it.
+type frozenExchange struct {
+	chain *replay.Chain
+	// lateDeposits holds what each address sent to custody in or after the block of the theft.
+	lateDeposits balanceSheet
+	// unsealedPayments holds what each address received from custody outside a sealed batch.
+	unsealedPayments balanceSheet
+	// lateBalance is the part of the late deposits that no unsealed payment has taken yet, and
+	// lateBalanceMax its peak. Both are indexed by AssetID.
+	lateBalance, lateBalanceMax [protocol.AssetsMax]uint64
+}
+
+func newFrozenExchange(genesis *protocol.Genesis) (*frozenExchange, error) {
+	chain, err := replay.New(genesis)
+	if err != nil {
+		return nil, err
+	}
+	return &frozenExchange{
+		chain: chain, lateDeposits: newBalanceSheet(&genesis.Catalog), unsealedPayments: newBalanceSheet(&genesis.Catalog),
+	}, nil
+}
+
+func (f *frozenExchange) applyFinalBlock(encoded []byte) error {
+	events, err := f.chain.Apply(encoded)
+	if err != nil || events.Theft == nil {
+		return err
+	}
+	genesis := f.chain.Genesis()
+	for index := range events.Source.Transactions {
+		transaction := &events.Source.Transactions[index]
+		if transaction.Sender == genesis.Custody.Address {
+			id := transaction.ComputeID(genesis.ChainID)
+			if slices.ContainsFunc(events.Executed, func(batch *payout.Batch) bool { return batch.ID == id }) {
+				continue
+			}
+		}
+		for _, operation := range transaction.Operations {
+			if operation.Transfer != nil {
+				f.recordTransfer(transaction.Sender, operation.Transfer)
+			}
+		}
+	}
+	return nil
+}
+
+func (f *frozenExchange) recordTransfer(sender ledger.Address, transfer *ledger.Transfer) {
+	custody := f.chain.Genesis().Custody.Address
+	switch coin, isListed := f.chain.Genesis().FindCoin(transfer.Coin); {
+	case !isListed || sender == transfer.To:
+	case sender == custody:
+		f.unsealedPayments[coin].add(transfer.To, transfer.Amount)
+		f.lateBalance[coin] -= min(f.lateBalance[coin], transfer.Amount)
+	case transfer.To == custody:
+		f.lateDeposits[coin].add(sender, transfer.Amount)
+		f.lateBalance[coin] = addSaturating(f.lateBalance[coin], transfer.Amount)
+		f.lateBalanceMax[coin] = max(f.lateBalanceMax[coin], f.lateBalance[coin])
+	}
+}
+
+// sumHoldings returns all that the frozen state owes each address, except bonds: available balances,
+// open orders, unpaid payouts and fees.
+func (f *frozenExchange) sumHoldings() balanceSheet {
+	state := f.chain.State()
+	holdings := newBalanceSheet(state.Catalog())
+	for account := range state.Accounts() {
+		for asset := range holdings {
+			holdings[asset].add(account.Owner, account.Balances[asset].Available+account.Balances[asset].Held)
+		}
+	}
+	for unpaid := range state.Payouts().All() {
+		holdings[unpaid.Asset].add(unpaid.Owner, unpaid.Amount)
+	}
+	registry, signerWeights := state.Signers(), amounts{}
+	undistributedFees := registry.UnclaimedFees()
+	for _, operator := range registry.Operators() {
+		signerWeights.add(operator.Owner, registry.Active().GetWeight(operator.Owner))
+		for asset := range holdings {
+			holdings[asset].add(operator.Owner, operator.Fees[asset])
+			undistributedFees[asset] -= operator.Fees[asset]
+		}
+	}
+	for asset := range holdings {
+		holdings[asset].addAll(signerWeights.toWeights().distribute(undistributedFees[asset]))
+	}
+	return holdings
+}

@@ -1,0 +1,196 @@
+package launch
+
+import (
+	"fmt"
+	"math/big"
+	"slices"
+
+	"github.com/kaldera-market/kaldera/internal/core/exchange"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// RestitutionReport accounts for an export. Amounts are decimal text.
+type RestitutionReport struct {
+	TheftHeight        uint64           `json:"theft_height"`
+	TheftTransactionID ledger.Hash      `json:"theft_transaction_id"`
+	Thieves            []ledger.Address `json:"thieves"`
+	Coins              []CoinReport     `json:"coins"`
+	// LostValue is the value of the lost coins at the frozen reference prices. It and ForfeitedBonds
+	// are amounts of the bond asset.
+	LostValue        string `json:"lost_value"`
+	ForfeitedBonds   string `json:"forfeited_bonds"`
+	CompensatedCount int    `json:"compensated_count"`
+}
+
+// CoinReport accounts for one coin: Owed + OwedLate = Restored + Lost.
+type CoinReport struct {
+	Coin string `json:"coin"`
+	// Owed is the claims in the frozen state, and OwedLate those for later deposits.
+	Owed     string `json:"owed"`
+	OwedLate string `json:"owed_late"`
+	Restored string `json:"restored"`
+	Lost     string `json:"lost"`
+}
+
+// restitution computes the balances with which a frozen exchange continues.
+//
+// Tokens carry over. Every coin in the old custody account counts as lost, because the thieves control
+// it. The coins paid into the new account, and then the thieves' bonds, cover the claims on lost coins
+// in proportion, in two tranches: first the claims in the frozen state, then those for later deposits.
+// The thieves can make later deposits themselves at no cost, so that tranche ranks last, is capped,
+// and has no share in the surplus.
+type restitution struct {
+	state    *exchange.State
+	balances balanceSheet
+	coins    []CoinReport
+	// Values are exact, in base units of the bond asset times priceProduct. Rounded ones would favour
+	// dust accounts, and a surplus many times the losses would multiply that error.
+	priceProduct *big.Int
+	// claimValues holds the value of each address's claims in the frozen state.
+	claimValues weights
+	// lossValues holds, for each tranche, the value of the claims that no coin covers.
+	lossValues     [trancheCount]weights
+	forfeitedBonds uint64
+	compensation   amounts
+}
+
+const (
+	frozenTranche = iota
+	lateTranche
+	trancheCount
+)
+
+func computeRestitution(frozen *frozenExchange, paidIn balanceSheet, successors []protocol.GenesisOperator) *restitution {
+	r := &restitution{
+		state: frozen.chain.State(), balances: frozen.sumHoldings(),
+		priceProduct: big.NewInt(1), claimValues: weights{}, lossValues: [trancheCount]weights{{}, {}},
+	}
+	var coins []protocol.AssetID
+	for index, asset := range r.state.Catalog().Assets {
+		if coin := protocol.AssetID(index); asset.IsCoin {
+			coins = append(coins, coin)
+			r.priceProduct.Mul(r.priceProduct, r.getBondPrice(coin))
+		}
+	}
+	for _, coin := range coins {
+		r.restoreCoins(coin, r.collectClaims(frozen, coin), paidIn[coin])
+	}
+	for _, operator := range r.state.Signers().Operators() {
+		if r.isThief(operator.Owner) {
+			r.forfeitedBonds += operator.Bond
+		} else {
+			r.balances[r.state.Catalog().BondAsset].add(operator.Owner, operator.Bond)
+		}
+	}
+	r.distributeForfeitedBonds(successors)
+	return r
+}
+
+func (r *restitution) isThief(owner ledger.Address) bool {
+	return slices.Contains(r.state.Theft().Signers, owner)
+}
+
+// collectClaims voids the thieves' claims, and reduces the others by what the theft paid their owners.
+func (r *restitution) collectClaims(frozen *frozenExchange, coin protocol.AssetID) [trancheCount]amounts {
+	frozenClaims, lateClaims := r.balances[coin], amounts{}
+	lateClaims.addAll(frozen.lateDeposits[coin])
+	for _, thief := range r.state.Theft().Signers {
+		delete(frozenClaims, thief)
+		delete(lateClaims, thief)
+	}
+	for recipient, amount := range frozen.unsealedPayments[coin] {
+		frozenClaims.subtract(recipient, lateClaims.subtract(recipient, amount))
+	}
+	// Coins that are deposited, taken and deposited again count once.
+	return [trancheCount]amounts{frozenTranche: frozenClaims, lateTranche: lateClaims.scaleDown(frozen.lateBalanceMax[coin])}
+}
+
+// restoreCoins pays claims from the new custody account. What is left returns to those who paid it in.
+func (r *restitution) restoreCoins(coin protocol.AssetID, claims [trancheCount]amounts, paidIn amounts) {
+	balances, available, unitValue := amounts{}, paidIn.sum(), r.computeUnitValue(coin)
+	for tranche, trancheClaims := range claims {
+		restored := trancheClaims.scaleDown(available)
+		available -= restored.sum()
+		balances.addAll(restored)
+		for owner, claim := range trancheClaims {
+			r.lossValues[tranche].add(owner, claim-restored[owner], unitValue)
+		}
+	}
+	for owner, claim := range claims[frozenTranche] {
+		r.claimValues.add(owner, claim, unitValue)
+	}
+	catalog := r.state.Catalog()
+	owed, owedLate, restored := claims[frozenTranche].sum(), claims[lateTranche].sum(), balances.sum()
+	r.coins = append(r.coins, CoinReport{
+		Coin: catalog.Assets[coin].Symbol, Owed: catalog.FormatAmount(coin, owed),
+		OwedLate: catalog.FormatAmount(coin, owedLate),
+		Restored: catalog.FormatAmount(coin, restored), Lost: catalog.FormatAmount(coin, owed+owedLate-restored),
+	})
+	balances.addAll(paidIn.toWeights().distribute(available))
+	r.balances[coin] = balances
+}
+
+// getBondPrice returns the frozen reference price of the bond asset in coin.
+func (r *restitution) getBondPrice(coin protocol.AssetID) *big.Int {
+	market, _ := r.state.Catalog().FindPair(r.state.Catalog().BondAsset, coin) // Catalog.Validate requires this market.
+	return new(big.Int).SetUint64(r.state.Signers().Prices()[market])
+}
+
+// computeUnitValue returns the value of one base unit of coin.
+func (r *restitution) computeUnitValue(coin protocol.AssetID) *big.Int {
+	catalog := r.state.Catalog()
+	value := new(big.Int).SetUint64(protocol.ComputeScale(catalog.Assets[catalog.BondAsset].Decimals))
+	return value.Div(value.Mul(value, r.priceProduct), r.getBondPrice(coin))
+}
+
+// sumValues returns the sum of values in base units of the bond asset, rounded down and at most AmountMax.
+func (r *restitution) sumValues(values weights) uint64 {
+	total := values.sum()
+	if !total.Div(total, r.priceProduct).IsUint64() {
+		return protocol.AmountMax
+	}
+	return min(total.Uint64(), protocol.AmountMax)
+}
+
+func (r *restitution) distributeForfeitedBonds(successors []protocol.GenesisOperator) {
+	surplus := r.forfeitedBonds - min(r.forfeitedBonds, r.sumValues(r.lossValues[frozenTranche]))
+	r.compensation = r.lossValues[lateTranche].distribute(min(surplus, r.sumValues(r.lossValues[lateTranche])))
+	successorBonds := amounts{}
+	for _, operator := range successors {
+		successorBonds.add(operator.Owner, operator.Bond)
+	}
+	// The first group that has a member takes all the rest, so that no token disappears.
+	for _, group := range []weights{r.lossValues[frozenTranche], r.claimValues, successorBonds.toWeights()} {
+		r.compensation.addAll(group.distribute(r.forfeitedBonds - r.compensation.sum()))
+	}
+	r.balances[r.state.Catalog().BondAsset].addAll(r.compensation)
+}
+
+// debitBonds takes the bond of each of successors from its balance, since an export creates no tokens.
+func (r *restitution) debitBonds(successors []protocol.GenesisOperator) error {
+	catalog := r.state.Catalog()
+	for _, operator := range successors {
+		holder, isKnownKey := r.state.Signers().FindOperatorByKey(operator.SigningKey)
+		if r.isThief(operator.Owner) || (isKnownKey && r.isThief(holder.Owner)) {
+			return fmt.Errorf("the owner or the signing key of the entry of %s took part in the theft", operator.Owner)
+		}
+		if shortfall := r.balances[catalog.BondAsset].subtract(operator.Owner, operator.Bond); shortfall > 0 {
+			return fmt.Errorf("the entry of %s bonds %s %s, but that address owns only %s", operator.Owner,
+				catalog.FormatAmount(catalog.BondAsset, operator.Bond), catalog.Assets[catalog.BondAsset].Symbol,
+				catalog.FormatAmount(catalog.BondAsset, operator.Bond-shortfall))
+		}
+	}
+	return nil
+}
+
+func (r *restitution) buildReport() *RestitutionReport {
+	catalog, theft := r.state.Catalog(), r.state.Theft()
+	return &RestitutionReport{
+		TheftHeight: theft.Height, TheftTransactionID: theft.TransactionID, Thieves: theft.Signers, Coins: r.coins,
+		LostValue: catalog.FormatAmount(catalog.BondAsset,
+			r.sumValues(r.lossValues[frozenTranche])+r.sumValues(r.lossValues[lateTranche])),
+		ForfeitedBonds:   catalog.FormatAmount(catalog.BondAsset, r.forfeitedBonds),
+		CompensatedCount: len(r.compensation),
+	}
+}

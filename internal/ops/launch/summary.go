@@ -1,0 +1,97 @@
+package launch
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/kaldera-market/kaldera/internal/core/registry"
+	"github.com/kaldera-market/kaldera/internal/node"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// Summary is a genesis and the figures that operators compare before they start. Amounts are decimal text.
+type Summary struct {
+	Genesis *protocol.Genesis `json:"-"`
+	// Hash and StartHeight are zero after a dry run.
+	Hash          ledger.Hash    `json:"genesis_hash,omitzero"`
+	StartHeight   uint64         `json:"start_height"`
+	ChainID       ledger.ChainID `json:"chain_id"`
+	Custody       ledger.Address `json:"custody_address"`
+	OperatorCount int            `json:"operator_count"`
+	AccountCount  int            `json:"account_count"`
+	// BondAsset is the unit of TotalWeight, Threshold and Limit.
+	BondAsset   string   `json:"bond_asset"`
+	TotalWeight string   `json:"total_weight"`
+	Threshold   string   `json:"threshold"`
+	Limit       string   `json:"limit"`
+	Supplies    []Supply `json:"supplies"`
+	// ChangedParameters holds the parameters that differ from their defaults.
+	ChangedParameters map[string]uint64 `json:"changed_parameters"`
+	// HasCustodyPriority is a condition of the refund deadline: custody's transactions go first.
+	HasCustodyPriority bool               `json:"has_custody_priority"`
+	Restitution        *RestitutionReport `json:"restitution,omitempty"`
+}
+
+// Supply accounts for one asset: Allocated + Bonded = Total.
+type Supply struct {
+	Asset     string `json:"asset"`
+	Allocated string `json:"allocated"`
+	Bonded    string `json:"bonded"`
+	Total     string `json:"total"`
+}
+
+// Verify returns an error unless a node would accept genesis on this ledger, and genesis holds each
+// of entries as it was signed.
+func Verify(ctx context.Context, base *ledgerhttp.Client, genesis *protocol.Genesis, entries []*Entry) (*Summary, error) {
+	for _, entry := range entries {
+		operator, err := convertEntry(genesis, entry)
+		if err != nil {
+			return nil, err
+		}
+		if !slices.Contains(genesis.Operators, operator) {
+			return nil, fmt.Errorf("the genesis lacks operator %s with the key, bond and endpoint of its entry", entry.Owner)
+		}
+	}
+	details, err := node.CheckGenesis(ctx, base, genesis)
+	if err != nil {
+		return nil, err
+	}
+	summary := summarizeGenesis(genesis, &details)
+	summary.Hash, summary.StartHeight = genesis.ComputeHash(), genesis.Start.Height
+	return summary, nil
+}
+
+func summarizeGenesis(genesis *protocol.Genesis, details *ledgerapi.Details) *Summary {
+	set, bondAsset := registry.NewGenesisSet(genesis), genesis.BondAsset
+	summary := &Summary{
+		Genesis: genesis, ChainID: genesis.ChainID, Custody: genesis.Custody.Address,
+		OperatorCount: len(genesis.Operators), AccountCount: len(genesis.Allocations),
+		BondAsset:          genesis.Assets[bondAsset].Symbol,
+		TotalWeight:        genesis.FormatAmount(bondAsset, set.TotalWeight),
+		Threshold:          genesis.FormatAmount(bondAsset, set.Authority.Threshold),
+		Limit:              genesis.FormatAmount(bondAsset, set.Collateral),
+		ChangedParameters:  map[string]uint64{},
+		HasCustodyPriority: slices.Contains(details.PriorityAccounts, genesis.Custody.Address),
+	}
+	bonded := make([]uint64, len(genesis.Assets))
+	for _, operator := range genesis.Operators {
+		bonded[bondAsset] += operator.Bond
+	}
+	for index, total := range genesis.ComputeSupplies() {
+		asset := protocol.AssetID(index)
+		summary.Supplies = append(summary.Supplies, Supply{
+			Asset: genesis.Assets[asset].Symbol, Allocated: genesis.FormatAmount(asset, total-bonded[asset]),
+			Bonded: genesis.FormatAmount(asset, bonded[asset]), Total: genesis.FormatAmount(asset, total),
+		})
+	}
+	for index, defaultValue := range protocol.NewDefaultParameters() {
+		if value := genesis.Parameters[index]; value != defaultValue {
+			summary.ChangedParameters[protocol.Parameter(index).String()] = value
+		}
+	}
+	return summary
+}

@@ -1,0 +1,248 @@
+package cosign
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/kaldera-market/kaldera/internal/core/payout"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+const (
+	// BatchesMax is how many of the oldest outstanding batches a Pool works on. The ledger includes
+	// one full batch in a block, so later batches lose nothing by waiting.
+	BatchesMax = 128
+	// earlySharesMax bounds the shares of unknown batches that are kept for each peer.
+	earlySharesMax = 2 * BatchesMax
+)
+
+// Counters counts the work of a Pool since its creation.
+type Counters struct {
+	BatchesSigned      uint64
+	SignaturesVerified uint64
+	SignaturesInvalid  uint64
+	BatchesSubmitted   uint64
+	// BatchesRefused counts the submissions that the ledger refused or did not answer.
+	BatchesRefused uint64
+	RecoveryRounds uint64
+}
+
+// Pool holds one node's signatures of the outstanding batches. It is not thread-safe.
+//
+// Nothing in it needs to be durable: signing a batch again gives the same signature, and peers send
+// theirs again after a reconnection and in every recovery round.
+type Pool struct {
+	chainID ledger.ChainID
+	keys    []*ledger.PrivateKey
+	// entries is in ascending order of consecutive sequence numbers.
+	entries           []*entry
+	senders           map[ledger.PublicKey]*sender
+	isMempoolQueryDue bool
+	counters          Counters
+}
+
+// entry is the progress of one outstanding batch.
+type entry struct {
+	tally
+	submission
+	// ownKey is this node's key in the batch's authority, or nil.
+	ownKey      *ledger.PrivateKey
+	ownKeyIndex int
+	ownShare    *Share
+	// sealCollectors are drawn from the sealing block, and recoveryCollectors from the latest
+	// recovery round. unsent holds those that ownShare has yet to be sent to.
+	sealCollectors     ledger.SignerBitmap
+	recoveryCollectors ledger.SignerBitmap
+	unsent             ledger.SignerBitmap
+}
+
+// sender is what a Pool remembers about one peer.
+type sender struct {
+	// early holds shares of batches that are not in the pool, oldest first.
+	early []earlyShare
+	// isSuspect is set once the peer has sent an invalid signature.
+	isSuspect bool
+}
+
+type earlyShare struct {
+	Share
+	// executedBlockCount counts the blocks after which the share's sequence number was consumed.
+	executedBlockCount int
+}
+
+// Delivery is the shares to send to the holder of one authority key, oldest batch first.
+type Delivery struct {
+	To     ledger.PublicKey
+	Shares []Share
+}
+
+// NewPool returns an empty pool that signs each batch with the first of keys that is in its authority.
+func NewPool(chainID ledger.ChainID, keys []*ledger.PrivateKey) *Pool {
+	return &Pool{chainID: chainID, keys: keys, senders: map[ledger.PublicKey]*sender{}}
+}
+
+// GetCounters returns the counters.
+func (p *Pool) GetCounters() Counters { return p.counters }
+
+// SetBatches replaces the batches to work on, after each block. They must come from the node's own
+// replay, oldest first. custodySequence is the next sequence number that the ledger will execute.
+func (p *Pool) SetBatches(batches []*payout.Batch, custodySequence uint64) {
+	entries := make([]*entry, min(len(batches), BatchesMax))
+	for index := range entries {
+		batch := batches[index]
+		if entries[index] = p.findEntry(batch.Transaction.Sequence, batch.ID); entries[index] == nil {
+			entries[index] = p.newEntry(batch)
+		}
+	}
+	p.entries = entries
+	for _, key := range slices.SortedFunc(maps.Keys(p.senders), ledger.PublicKey.Compare) {
+		p.matchEarlyShares(p.senders[key], custodySequence)
+	}
+}
+
+func (p *Pool) newEntry(batch *payout.Batch) *entry {
+	collectors := SelectCollectors(batch.Authority, batch.Transaction.Anchor.Hash)
+	created := &entry{tally: tally{batch: batch}, sealCollectors: collectors, unsent: collectors}
+	for _, key := range p.keys {
+		if index, found := batch.Authority.FindKey(key.PublicKey()); found {
+			created.ownKey, created.ownKeyIndex = key, index
+			break
+		}
+	}
+	return created
+}
+
+func (p *Pool) findEntry(sequence uint64, batchID ledger.Hash) *entry {
+	if len(p.entries) == 0 {
+		return nil
+	}
+	index := sequence - p.entries[0].batch.Transaction.Sequence // An older sequence wraps out of range.
+	if index >= uint64(len(p.entries)) || p.entries[index].batch.ID != batchID {
+		return nil
+	}
+	return p.entries[index]
+}
+
+// matchEarlyShares moves a peer's early shares to their batches. A share of a consumed sequence
+// number stays until that is final, because the peer may have seen a fork before this node.
+func (p *Pool) matchEarlyShares(from *sender, custodySequence uint64) {
+	remaining := from.early[:0]
+	for _, share := range from.early {
+		if found := p.findEntry(share.Sequence, share.BatchID); found != nil {
+			found.addCandidate(from, share.Share)
+			continue
+		}
+		if share.Sequence < custodySequence {
+			share.executedBlockCount++
+		}
+		if share.executedBlockCount <= ledger.FinalityDepth {
+			remaining = append(remaining, share)
+		}
+	}
+	from.early = remaining
+}
+
+// AddShare stores an unverified share from an authenticated peer.
+func (p *Pool) AddShare(peer ledger.PublicKey, share Share) {
+	from := p.senders[peer]
+	if from == nil {
+		from = new(sender)
+		p.senders[peer] = from
+	}
+	if found := p.findEntry(share.Sequence, share.BatchID); found != nil {
+		found.addCandidate(from, share)
+		return
+	}
+	// Recovery rounds repeat shares, and the repetitions must not displace other shares.
+	from.early = slices.DeleteFunc(from.early, func(other earlyShare) bool { return other.BatchID == share.BatchID })
+	if len(from.early) == earlySharesMax {
+		from.early = from.early[1:]
+	}
+	from.early = append(from.early, earlyShare{Share: share})
+}
+
+// RemovePeer frees what the pool remembers about a peer that is no longer an operator.
+func (p *Pool) RemovePeer(peer ledger.PublicKey) { delete(p.senders, peer) }
+
+// ResendShares sends the holder of an authority key the shares that it collects again.
+func (p *Pool) ResendShares(collector ledger.PublicKey) {
+	for _, entry := range p.entries {
+		if index, found := entry.batch.Authority.FindKey(collector); found && entry.hasCollector(index) {
+			entry.unsent.Add(index)
+		}
+	}
+}
+
+// OpenRecoveryRound draws new recovery collectors for every batch from the hash of a block that
+// should have included the oldest batch.
+func (p *Pool) OpenRecoveryRound(blockHash ledger.Hash) {
+	p.counters.RecoveryRounds++
+	var authority *ledger.Authority
+	var collectors ledger.SignerBitmap
+	for _, entry := range p.entries {
+		if entry.batch.Authority != authority {
+			authority, collectors = entry.batch.Authority, SelectCollectors(entry.batch.Authority, blockHash)
+		}
+		entry.removeInvalidCandidates()
+		for index := range authority.Keys {
+			if collectors.Has(index) {
+				entry.unsent.Add(index)
+			}
+		}
+		if entry.ownKey != nil && collectors.Has(entry.ownKeyIndex) {
+			p.isMempoolQueryDue = true
+			// A batch often waits only for the transfer cap. A new collector assumes so, and neither
+			// verifies nor submits it unless the ledger says otherwise.
+			if !entry.isCollectedHere() && entry.state == unsubmitted {
+				entry.state = inMempool
+			}
+		}
+		entry.recoveryCollectors = collectors
+	}
+}
+
+func (e *entry) hasCollector(keyIndex int) bool {
+	return e.sealCollectors.Has(keyIndex) || e.recoveryCollectors.Has(keyIndex)
+}
+
+func (e *entry) isCollectedHere() bool { return e.ownKey != nil && e.hasCollector(e.ownKeyIndex) }
+
+// TakeDeliveries signs the batches that are not yet signed and returns the shares to send.
+func (p *Pool) TakeDeliveries() []Delivery {
+	var deliveries []Delivery
+	for _, entry := range p.entries {
+		if entry.ownKey == nil || entry.unsent == (ledger.SignerBitmap{}) {
+			continue
+		}
+		if entry.ownShare == nil {
+			p.signBatch(entry)
+		}
+		for index, key := range entry.batch.Authority.Keys {
+			if entry.unsent.Has(index) && index != entry.ownKeyIndex {
+				deliveries = appendShare(deliveries, key.Key, *entry.ownShare)
+			}
+		}
+		entry.unsent = ledger.SignerBitmap{}
+	}
+	return deliveries
+}
+
+func (p *Pool) signBatch(entry *entry) {
+	p.counters.BatchesSigned++
+	entry.ownShare = &Share{
+		Sequence:  entry.batch.Transaction.Sequence,
+		BatchID:   entry.batch.ID,
+		KeyIndex:  uint8(entry.ownKeyIndex),
+		Signature: entry.ownKey.Sign(entry.batch.ID),
+	}
+	entry.addValidSignature(entry.ownKeyIndex, entry.ownShare.Signature)
+}
+
+func appendShare(deliveries []Delivery, to ledger.PublicKey, share Share) []Delivery {
+	index := slices.IndexFunc(deliveries, func(delivery Delivery) bool { return delivery.To == to })
+	if index < 0 {
+		return append(deliveries, Delivery{To: to, Shares: []Share{share}})
+	}
+	deliveries[index].Shares = append(deliveries[index].Shares, share)
+	return deliveries
+}

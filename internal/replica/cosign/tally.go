@@ -1,0 +1,135 @@
+package cosign
+
+import (
+	"slices"
+
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"github.com/kaldera-market/kaldera/internal/core/payout"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+type verdict uint8
+
+const (
+	unverified verdict = iota
+	valid
+	invalid
+)
+
+// candidate is a signature as a peer sent it.
+type candidate struct {
+	sender    *sender
+	keyIndex  int
+	signature ledger.Signature
+	verdict   verdict
+}
+
+// tally collects the signatures of one batch. It verifies nothing until the claimed weight reaches
+// the threshold, and then only as many signatures as the threshold needs.
+type tally struct {
+	batch *payout.Batch
+	// candidates has at most one entry for each sender, so a peer can neither displace another's
+	// signature nor cause more than one verification in a round.
+	candidates       []candidate
+	hasNewSignatures bool
+
+	// signers, signatures and weight describe the valid signatures. A key is in them once.
+	signers    ledger.SignerBitmap
+	signatures []ledger.KeySignature
+	weight     uint64
+}
+
+func (t *tally) isComplete() bool { return t.weight >= t.batch.Authority.Threshold }
+
+func (t *tally) addCandidate(from *sender, share Share) {
+	isKnownSender := slices.ContainsFunc(t.candidates, func(other candidate) bool { return other.sender == from })
+	if t.isComplete() || isKnownSender || int(share.KeyIndex) >= len(t.batch.Authority.Keys) {
+		return
+	}
+	t.candidates = append(t.candidates, candidate{sender: from, keyIndex: int(share.KeyIndex), signature: share.Signature})
+	t.hasNewSignatures = true
+}
+
+// removeInvalidCandidates lets the senders of invalid signatures try again.
+func (t *tally) removeInvalidCandidates() {
+	t.candidates = slices.DeleteFunc(t.candidates, func(entry candidate) bool { return entry.verdict == invalid })
+}
+
+func (t *tally) addValidSignature(keyIndex int, signature ledger.Signature) {
+	if t.signers.Has(keyIndex) {
+		return
+	}
+	key := t.batch.Authority.Keys[keyIndex]
+	t.signers.Add(keyIndex)
+	t.signatures = append(t.signatures, ledger.KeySignature{Key: key.Key, Signature: signature})
+	t.weight += key.Weight
+	t.hasNewSignatures = true
+}
+
+// verifyThreshold reports whether the valid signatures reach the threshold.
+func (t *tally) verifyThreshold(counters *Counters) bool {
+	// Each iteration gives at least one candidate a verdict.
+	for t.hasNewSignatures && !t.isComplete() {
+		selected := t.selectCandidates()
+		if selected == nil {
+			t.hasNewSignatures = false
+			break
+		}
+		t.verifyCandidates(selected, counters)
+	}
+	return t.isComplete()
+}
+
+// selectCandidates returns unverified candidates that complete the threshold if all are valid, or
+// nil if there are too few. It uses suspect senders only when the others do not suffice.
+func (t *tally) selectCandidates() []*candidate {
+	var selected []*candidate
+	signers, weight := t.signers, t.weight
+	for _, isSuspect := range []bool{false, true} {
+		for index := range t.candidates {
+			entry := &t.candidates[index]
+			if entry.verdict != unverified || entry.sender.isSuspect != isSuspect || signers.Has(entry.keyIndex) {
+				continue
+			}
+			selected = append(selected, entry)
+			signers.Add(entry.keyIndex)
+			if weight += t.batch.Authority.Keys[entry.keyIndex].Weight; weight >= t.batch.Authority.Threshold {
+				return selected
+			}
+		}
+	}
+	return nil
+}
+
+// verifyCandidates gives each of selected a verdict. One invalid signature makes a batch
+// verification fall back to single verifications, so suspect senders stay out of it: a peer can
+// force the fallback only once.
+func (t *tally) verifyCandidates(selected []*candidate, counters *Counters) {
+	verifier := ed25519.NewBatchVerifierWithCapacity(len(selected))
+	var batched []*candidate
+	for _, entry := range selected {
+		key := &t.batch.Authority.Keys[entry.keyIndex].Key
+		if entry.sender.isSuspect {
+			t.recordVerdict(entry, key.Verify(t.batch.ID, entry.signature), counters)
+			continue
+		}
+		verifier.Add(key[:], t.batch.ID[:], entry.signature[:])
+		batched = append(batched, entry)
+	}
+	_, results := verifier.Verify(nil)
+	for index, entry := range batched {
+		t.recordVerdict(entry, results[index], counters)
+	}
+}
+
+func (t *tally) recordVerdict(entry *candidate, isValid bool, counters *Counters) {
+	counters.SignaturesVerified++
+	if !isValid {
+		counters.SignaturesInvalid++
+		entry.verdict, entry.sender.isSuspect = invalid, true
+		return
+	}
+	entry.verdict = valid
+	t.addValidSignature(entry.keyIndex, entry.signature)
+}
