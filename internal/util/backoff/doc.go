@@ -1,0 +1,2 @@
+// Package backoff computes the exponential delays between retries. It has no clock.
+package backoff

@@ -1,0 +1,46 @@
+package fileio
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+)
+
+// Save replaces the file at path with content. After a crash the path holds the old or the new content,
+// and once Save has returned nil it holds the new content.
+func Save(path string, content []byte, permissions os.FileMode) error {
+	return SaveStream(path, permissions, func(output io.Writer) error {
+		_, err := output.Write(content)
+		return err
+	})
+}
+
+// SaveStream is Save for the content that write produces. If write fails, the file at path is unchanged.
+func SaveStream(path string, permissions os.FileMode, write func(output io.Writer) error) error {
+	directory := filepath.Dir(path)
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(directory), renameio.WithPermissions(permissions),
+		renameio.WithExistingPermissions())
+	if err != nil {
+		return err
+	}
+	defer file.Cleanup() //nolint:errcheck // A leftover temporary file loses no data.
+	if err := write(file); err != nil {
+		return err
+	}
+	if err := file.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	return SyncDirectory(directory)
+}
+
+// SyncDirectory makes the entries of directory durable. Syncing a file does not cover its name.
+func SyncDirectory(directory string) error {
+	handle, err := os.Open(directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(handle.Sync(), handle.Close())
+}
