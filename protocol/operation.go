@@ -27,22 +27,30 @@ type Operation interface {
 
 // The kind bytes are part of the wire format.
 const (
-	kindPlaceOrder    = 1
-	kindCancelOrder   = 2
-	kindCancelAll     = 3
-	kindReplaceOrder  = 4
-	kindWithdraw      = 5
-	kindTransferToken = 6
-	kindNoOp          = 7
-	kindBond          = 16
-	kindUnbond        = 17
-	kindSetSigningKey = 18
-	kindApprove       = 19
-	kindVote          = 20
-	kindClaimFees     = 21
-	kindHeartbeat     = 32
-	kindSetEndpoint   = 33
-	kindPriceFeed     = 34
+	kindPlaceOrder        = 1
+	kindCancelOrder       = 2
+	kindCancelAll         = 3
+	kindReplaceOrder      = 4
+	kindWithdraw          = 5
+	kindTransferToken     = 6
+	kindNoOp              = 7
+	kindGrantTradeKey     = 8
+	kindRevokeTradeKey    = 9
+	kindScheduleCancelAll = 10
+	kindDelegated         = 11
+	kindBond              = 16
+	kindUnbond            = 17
+	kindSetSigningKey     = 18
+	kindApprove           = 19
+	kindVote              = 20
+	kindClaimFees         = 21
+	kindExpel             = 22
+	kindMarketVote        = 23
+	kindHeartbeat         = 32
+	kindSetEndpoint       = 33
+	kindPriceFeed         = 34
+	kindAnnounceSupport   = 35
+	kindPostSignatures    = 36
 )
 
 // EncodeOperation returns the payload of the ledger data operation that carries operation.
@@ -72,7 +80,16 @@ func DecodeOperation(payload []byte) (Operation, error) {
 }
 
 func readOperation(reader *codec.Reader) Operation {
-	switch kind := reader.ReadUint8(); kind {
+	kind := reader.ReadUint8()
+	if kind == kindDelegated {
+		return Delegated{Account: readAddress(reader), Operation: readFields(reader, reader.ReadUint8())}
+	}
+	return readFields(reader, kind)
+}
+
+// readFields reads an operation of any kind but Delegated, which therefore cannot nest.
+func readFields(reader *codec.Reader, kind uint8) Operation {
+	switch kind {
 	case kindPlaceOrder:
 		return readPlaceOrder(reader)
 	case kindCancelOrder:
@@ -87,6 +104,12 @@ func readOperation(reader *codec.Reader) Operation {
 		return readTransferToken(reader)
 	case kindNoOp:
 		return NoOp{}
+	case kindGrantTradeKey:
+		return GrantTradeKey{Key: readAddress(reader), ExpiryHeight: reader.ReadUint()}
+	case kindRevokeTradeKey:
+		return RevokeTradeKey{Key: readAddress(reader)}
+	case kindScheduleCancelAll:
+		return ScheduleCancelAll{Height: reader.ReadUint()}
 	case kindBond:
 		return Bond{Amount: reader.ReadUint()}
 	case kindUnbond:
@@ -99,12 +122,20 @@ func readOperation(reader *codec.Reader) Operation {
 		return Vote{Parameter: Parameter(reader.ReadUint8()), Value: reader.ReadUint(), ActivationHeight: reader.ReadUint()}
 	case kindClaimFees:
 		return ClaimFees{}
+	case kindExpel:
+		return Expel{Owner: readAddress(reader), Revoke: reader.ReadBool()}
+	case kindMarketVote:
+		return MarketVote{Market: MarketID(reader.ReadUint8()), Rules: ReadMarketRules(reader), ActivationHeight: reader.ReadUint()}
 	case kindHeartbeat:
 		return readHeartbeat(reader)
 	case kindSetEndpoint:
 		return SetEndpoint{Endpoint: reader.ReadString("endpoint", EndpointBytesMax)}
 	case kindPriceFeed:
 		return PriceFeed{Prices: reader.ReadUints("prices", MarketsMax)}
+	case kindAnnounceSupport:
+		return AnnounceSupport{RulesVersion: reader.ReadUint()}
+	case kindPostSignatures:
+		return readPostSignatures(reader)
 	default:
 		reader.Failf("operation kind %d is unknown", kind)
 		return nil

@@ -48,6 +48,14 @@ const (
 	ReasonAlreadyLeaving
 	ReasonNoFees
 	ReasonRateLimited
+	ReasonDisplaced
+	ReasonPriceStale
+	ReasonCustodyFrozen
+	ReasonMarketHalted
+	ReasonNotAuthorized
+	ReasonTradeKeysFull
+	ReasonUnknownTradeKey
+	ReasonScheduledCancel
 )
 
 var reasonNames = enumNames[Reason]{
@@ -93,6 +101,14 @@ var reasonNames = enumNames[Reason]{
 	ReasonAlreadyLeaving:      "already_leaving",
 	ReasonNoFees:              "no_fees",
 	ReasonRateLimited:         "rate_limited",
+	ReasonDisplaced:           "displaced",
+	ReasonPriceStale:          "price_stale",
+	ReasonCustodyFrozen:       "custody_frozen",
+	ReasonMarketHalted:        "market_halted",
+	ReasonNotAuthorized:       "not_authorized",
+	ReasonTradeKeysFull:       "trade_keys_full",
+	ReasonUnknownTradeKey:     "unknown_trade_key",
+	ReasonScheduledCancel:     "scheduled_cancel",
 }
 
 func (r Reason) String() string { return reasonNames.format(r) }

@@ -60,6 +60,14 @@ var reasonExplanations = map[protocol.Reason]string{
 	protocol.ReasonAlreadyLeaving:   "The operator has already asked to leave.",
 	protocol.ReasonRateLimited:      "The operator changed its key or its bond too often. Try again in 100 blocks.",
 	protocol.ReasonNoFees:           "The operator has no unclaimed fees.",
+	protocol.ReasonDisplaced:        "A better bid needed room under the custody limit. The coins are back in the balance.",
+	protocol.ReasonPriceStale:       "Too few operators report prices, so the coins in open bids may not grow.",
+	protocol.ReasonCustodyFrozen:    "Custody has not paid for a long time, so matching has stopped until it does.",
+	protocol.ReasonMarketHalted:     "The operators have halted this market. Cancels still work.",
+	protocol.ReasonNotAuthorized:    "The trade-only key is not granted, has expired or may not send this operation.",
+	protocol.ReasonTradeKeysFull:    "The account has the maximum number of trade-only keys. Revoke one first.",
+	protocol.ReasonUnknownTradeKey:  "The account has not granted this trade-only key.",
+	protocol.ReasonScheduledCancel:  "The account's dead-man switch was not renewed in time.",
 }
 
 var standingExplanations = map[registry.Standing]string{

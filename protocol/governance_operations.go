@@ -1,0 +1,57 @@
+package protocol
+
+import (
+	"github.com/kaldera-market/kaldera/codec"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+// Expel (sent by a signer's owner) gives or revokes its support for unseating the operator with that owner.
+type Expel struct {
+	Owner  ledger.Address
+	Revoke bool
+}
+
+// MarketRules are the settings of a market that a vote can change. The sizes are as in Market.
+type MarketRules struct {
+	IsHalted      bool
+	TickSize      uint64
+	LotSize       uint64
+	OrderValueMin uint64
+}
+
+// MarketVote (sent by a signer's owner) supports Rules for Market from block ActivationHeight on. It
+// passes like a Vote, and replaces the owner's earlier vote on Market.
+type MarketVote struct {
+	Market           MarketID
+	Rules            MarketRules
+	ActivationHeight uint64
+}
+
+// AnnounceSupport (sent by a signing key) reports the newest rules version that the node implements.
+// Rules version 1 rejects it without effect.
+type AnnounceSupport struct{ RulesVersion uint64 }
+
+func (o Expel) appendTo(buffer []byte) []byte {
+	return codec.AppendBool(append(append(buffer, kindExpel), o.Owner[:]...), o.Revoke)
+}
+
+// AppendTo appends the encoding of r to buffer.
+func (r MarketRules) AppendTo(buffer []byte) []byte {
+	buffer = codec.AppendUint(codec.AppendBool(buffer, r.IsHalted), r.TickSize)
+	return codec.AppendUint(codec.AppendUint(buffer, r.LotSize), r.OrderValueMin)
+}
+
+// ReadMarketRules reads the result of MarketRules.AppendTo.
+func ReadMarketRules(reader *codec.Reader) MarketRules {
+	return MarketRules{
+		IsHalted: reader.ReadBool(), TickSize: reader.ReadUint(), LotSize: reader.ReadUint(), OrderValueMin: reader.ReadUint(),
+	}
+}
+
+func (o MarketVote) appendTo(buffer []byte) []byte {
+	return codec.AppendUint(o.Rules.AppendTo(append(buffer, kindMarketVote, byte(o.Market))), o.ActivationHeight)
+}
+
+func (o AnnounceSupport) appendTo(buffer []byte) []byte {
+	return codec.AppendUint(append(buffer, kindAnnounceSupport), o.RulesVersion)
+}
