@@ -95,6 +95,10 @@ linters:
           files: ["**/internal/node/**", "!$test"]
           deny:
             - { pkg: github.com/kaldera-market/kaldera/internal/ops, desc: the node uses no operator tool }
+        production:
+          files: ["**/internal/{node,ops}/**", "!$test"]
+          deny:
+            - { pkg: github.com/kaldera-market/kaldera/internal/dev, desc: a launched network runs no test tooling }
         below-entry-points:
           files: ["**/internal/**/*.go", "!**/internal/cli/**", "!$test"]
           deny:

@@ -1,15 +1,23 @@
 package ledger
 
-import "context"
+import (
+	"context"
+	"errors"
+)
 
-// Client is everything that nodes and traders need from a base ledger.
+// ErrNotFound matches the error of a Client for something that the ledger does not have.
+var ErrNotFound = errors.New("not found")
+
+// Client is everything that settlement needs from a base ledger.
 type Client interface {
 	// GetInfo returns the ledger's identity and head.
 	GetInfo(ctx context.Context) (Info, error)
 	// GetAccount returns an account at the head. An unused address has Exists false.
 	GetAccount(ctx context.Context, address Address) (Account, error)
-	// GetAccountAt returns an account with an explicit authority as it was after block height.
+	// GetAccountAt returns an account with an explicit authority as it was after block height, or ErrNotFound.
 	GetAccountAt(ctx context.Context, address Address, height uint64) (Account, error)
+	// GetBlock returns the encoded block at height, or ErrNotFound.
+	GetBlock(ctx context.Context, height uint64) ([]byte, error)
 	// FollowBlocks calls handle with every block from fromHeight on, in order, and waits for new
 	// ones. After a fork it continues from the first replaced height. It returns the error of
 	// handle, ctx or the connection; the caller then resumes after its last final block.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"runtime/debug"
 
@@ -30,22 +31,35 @@ ledger. It logs to standard error.`,
 		Example: "  kaldera node run --dir /var/lib/kaldera",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			settings, err := config.Load(directory)
-			if errors.Is(err, fs.ErrNotExist) {
-				return fmt.Errorf("%w; create it with `kaldera node init`, or name its directory with --dir", err)
-			}
-			if err != nil {
-				return err
-			}
-			if os.Getenv("GOGC") == "" {
-				defer debug.SetGCPercent(debug.SetGCPercent(nodeGCPercent))
-			}
-			logger, flushLog := node.NewLogger(settings.Log, command.ErrOrStderr())
-			defer flushLog()
-			options := node.Options{Config: settings, Logger: logger, Page: web.GetPage(), Version: command.Root().Version}
-			return node.Run(command.Context(), options)
+			return runNode(command, directory, func(*config.Config, *slog.Logger) (node.Environment, error) {
+				return node.DefaultEnvironment{}, nil
+			})
 		},
 	}
 	addNodeDirectoryFlag(command, &directory)
 	return command
+}
+
+func runNode(
+	command *cobra.Command, directory string, newEnvironment func(*config.Config, *slog.Logger) (node.Environment, error),
+) error {
+	settings, err := config.Load(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w; create it with `kaldera node init`, or name its directory with --dir", err)
+	}
+	if err != nil {
+		return err
+	}
+	if os.Getenv("GOGC") == "" {
+		defer debug.SetGCPercent(debug.SetGCPercent(nodeGCPercent))
+	}
+	logger, flushLog := node.NewLogger(settings.Log, command.ErrOrStderr())
+	defer flushLog()
+	environment, err := newEnvironment(settings, logger)
+	if err != nil {
+		return err
+	}
+	return node.Run(command.Context(), node.Options{
+		Config: settings, Logger: logger, Environment: environment, Page: web.GetPage(), Version: command.Root().Version,
+	})
 }

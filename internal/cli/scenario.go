@@ -26,7 +26,7 @@ func newScenarioCommand() *cobra.Command {
   kaldera scenario verify`,
 	}
 	command.AddCommand(newScenarioListCommand(), newScenarioGenerateCommand(), newScenarioRunCommand(),
-		newScenarioVerifyCommand(), newScenarioPrepareCommand(), newScenarioPlayCommand())
+		newScenarioVerifyCommand(), newScenarioPrepareCommand(), newScenarioPlayCommand(), newScenarioNodeCommand())
 	return command
 }
 

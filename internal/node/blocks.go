@@ -13,7 +13,7 @@ import (
 )
 
 func (n *node) createFollower(verifier *replay.Verifier) *ledgerclient.Follower {
-	return ledgerclient.NewFollower(n.ledger, ledgerclient.FollowerConfig{
+	return n.Environment.NewFollower(n.ledger, ledgerclient.FollowerConfig{
 		Verifier:       verifier,
 		ProbeInterval:  time.Second,
 		Logger:         n.Logger,
@@ -28,7 +28,6 @@ func (n *node) createFollower(verifier *replay.Verifier) *ledgerclient.Follower 
 // on the one goroutine that changes a chain, so it may read that chain without a lock.
 func (n *node) handleBlock(ctx context.Context, verified *replay.VerifiedBlock, ledgerHeight uint64) (err error) {
 	receiveTime := time.Now()
-	n.faults.DelayBlock(ctx)
 	if n.GetStatus().State == api.StateSyncing {
 		n.catchUpMutex.Lock()
 		defer n.catchUpMutex.Unlock()

@@ -13,7 +13,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/replica"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
-	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -82,7 +82,7 @@ func (n *node) fetchSnapshot(ctx context.Context) error {
 	return nil
 }
 
-func (n *node) queryCustodyAuthority(ctx context.Context, endpoint *ledgerhttp.Client) (*ledger.Authority, error) {
+func (n *node) queryCustodyAuthority(ctx context.Context, endpoint ledgerapi.Client) (*ledger.Authority, error) {
 	custody, err := endpoint.GetAccount(ctx, n.genesis.Custody.Address)
 	if err != nil {
 		return nil, err

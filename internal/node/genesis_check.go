@@ -13,7 +13,6 @@ import (
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
-	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -27,7 +26,7 @@ func (n *node) waitForLedger() error {
 	for attempt := 0; ; attempt++ {
 		mismatchCount := 0
 		details, err := ledgerclient.CallFirst(n.ctx, n.ledger,
-			func(ctx context.Context, endpoint *ledgerhttp.Client) (ledgerapi.Details, error) {
+			func(ctx context.Context, endpoint ledgerapi.Client) (ledgerapi.Details, error) {
 				details, err := CheckGenesis(ctx, endpoint, n.genesis)
 				if errors.Is(err, errGenesisMismatch) {
 					mismatchCount++
@@ -50,7 +49,7 @@ func (n *node) waitForLedger() error {
 }
 
 // CheckGenesis compares genesis with what endpoint reports for the start block.
-func CheckGenesis(ctx context.Context, endpoint *ledgerhttp.Client, genesis *protocol.Genesis) (ledgerapi.Details, error) {
+func CheckGenesis(ctx context.Context, endpoint ledgerapi.Client, genesis *protocol.Genesis) (ledgerapi.Details, error) {
 	details, err := endpoint.GetDetails(ctx)
 	if err != nil {
 		return details, err
@@ -70,7 +69,7 @@ func CheckGenesis(ctx context.Context, endpoint *ledgerhttp.Client, genesis *pro
 		return details, err
 	}
 	custody, err := endpoint.GetAccountAt(ctx, genesis.Custody.Address, genesis.Start.Height)
-	if err != nil && !errors.Is(err, ledgerhttp.ErrNotFound) { // An account without an authority is not found.
+	if err != nil && !errors.Is(err, ledger.ErrNotFound) { // An account without an authority is not found.
 		return details, err
 	}
 	return details, compareCustody(genesis, &custody)

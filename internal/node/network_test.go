@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strconv"
 	"sync"
@@ -85,7 +86,7 @@ func newNetwork(t *testing.T, nodeCount int) *testNetwork {
 	network.ledger = ledgertest.Start(t, ledgerGenesis, service.InitOptions{ProducerKey: replaytest.ProducerKey()})
 	for index := range nodeCount {
 		directory, settings := t.TempDir(), config.NewDefault()
-		settings.Ledger.URLs, settings.FaultsFile = []string{network.ledger.URL}, "faults.json"
+		settings.Ledger.URLs = []string{network.ledger.URL}
 		settings.Snapshot.IntervalBlocks = snapshotIntervalBlocks
 		require.NoError(t, config.Save(directory, settings))
 		settings, err := config.Load(directory)
@@ -196,9 +197,11 @@ func (n *testNode) start() {
 	apiListener := listenOnLoopback(n.t)
 	n.config.API.Listen, n.config.Peer.Listen = apiListener.Addr().String(), n.peerListener.Addr().String()
 	ctx, cancel := context.WithCancel(n.t.Context())
+	injector := fault.NewInjector(n.getFaultsPath(), replaytest.ChainID, n.logger)
+	options := Options{Config: n.config, Logger: n.logger, Environment: injector}
 	var running sync.WaitGroup
 	running.Go(func() {
-		if err := runWithListeners(ctx, Options{Config: n.config, Logger: n.logger}, apiListener, n.peerListener); err != nil {
+		if err := runWithListeners(ctx, options, apiListener, n.peerListener); err != nil {
 			n.t.Error(err)
 		}
 	})
@@ -206,8 +209,12 @@ func (n *testNode) start() {
 	n.t.Cleanup(n.stop)
 }
 
+func (n *testNode) getFaultsPath() string {
+	return filepath.Join(filepath.Dir(n.config.KeyFile), "faults.json")
+}
+
 func (n *testNode) setFaults(settings fault.Settings) {
-	require.NoError(n.t, fault.Save(n.config.FaultsFile, settings))
+	require.NoError(n.t, fault.Save(n.getFaultsPath(), settings))
 }
 
 func (n *testNode) getResponse(path string) (statusCode int, body []byte) {

@@ -18,7 +18,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/kaldera-market/kaldera/internal/core/replay"
-	"github.com/kaldera-market/kaldera/internal/dev/fault"
 	"github.com/kaldera-market/kaldera/internal/node/config"
 	"github.com/kaldera-market/kaldera/internal/node/ledgerclient"
 	"github.com/kaldera-market/kaldera/internal/node/peer"
@@ -32,8 +31,9 @@ import (
 
 // Options is what the command line passes to a node.
 type Options struct {
-	Config *config.Config
-	Logger *slog.Logger
+	Config      *config.Config
+	Logger      *slog.Logger
+	Environment Environment
 	// Page is the built web page, or nil.
 	Page    fs.FS
 	Version string
@@ -54,10 +54,9 @@ type node struct {
 	ctx   context.Context
 	tasks *errgroup.Group
 
-	faults    *fault.Injector
 	ledger    *ledgerclient.Client
 	follower  *ledgerclient.Follower
-	transport *peer.Transport
+	transport peer.Network
 	store     *snapshot.Store
 	snapshots *snapshot.Service
 	prices    *priceSources
@@ -129,8 +128,7 @@ func runWithListeners(ctx context.Context, options Options, apiListener, peerLis
 
 // createServices connects the parts to each other. None of them runs yet.
 func (n *node) createServices() (err error) {
-	n.faults = fault.NewInjector(n.Config.FaultsFile, n.Logger, func() { n.runStep(n.updatePeers) })
-	if n.ledger, err = ledgerclient.NewClient(n.Config.Ledger.URLs, n.faults.CheckLedgerReachable); err != nil {
+	if n.ledger, err = ledgerclient.NewClient(n.Config.Ledger.URLs, n.Environment.NewLedgerClient); err != nil {
 		return err
 	}
 	verifier, err := replay.NewVerifier(n.genesis)
@@ -147,9 +145,9 @@ func (n *node) createServices() (err error) {
 		IntervalOperations: n.Config.Snapshot.IntervalOperations,
 		ChainLock:          n.chainMutex.RLocker(),
 		HandleSaved:        func() { n.runStep(n.announceSnapshots) },
-		FilterChunk:        n.faults.FilterSnapshotChunk,
+		FilterChunk:        func([]byte) {},
 	})
-	n.transport, err = peer.NewTransport(n.keys[0], peer.Config{
+	n.transport, err = n.Environment.NewPeerNetwork(n.keys[0], peer.Config{
 		GenesisHash:            n.genesisHash,
 		MessageBytesMax:        1 + replica.MessageBytesMax,
 		Logger:                 n.Logger,
@@ -185,7 +183,6 @@ func (n *node) startReplica(peerListener net.Listener) error {
 		n.replica.SetPrices(n.prices.mergePrices())
 		n.updatePeers()
 	})
-	n.faults.ReloadSettings()
 	if err := n.waitForLedger(); err != nil || n.ctx.Err() != nil {
 		return err
 	}
@@ -197,7 +194,6 @@ func (n *node) startReplica(peerListener net.Listener) error {
 	n.startTask(func(ctx context.Context) {
 		n.prices.watchFile(ctx, func(prices marketPrices) { n.runStep(func() { n.replica.SetPrices(prices) }) })
 	})
-	n.startTask(n.faults.Run)
 	return nil
 }
 

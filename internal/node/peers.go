@@ -47,7 +47,7 @@ func (n *node) handleConnectionChange(key ledger.PublicKey) {
 // announceSnapshots attests the stored snapshots to every peer. The caller is a step.
 func (n *node) announceSnapshots() {
 	payload := n.snapshots.SignAnnouncement(n.identity)
-	if payload != nil && !n.faults.GetSettings().Silent {
+	if payload != nil {
 		n.snapshotAnnouncement = append([]byte{kindSnapshotAnnouncement}, payload...)
 		n.transport.Broadcast(n.snapshotAnnouncement)
 	}
@@ -66,9 +66,6 @@ func (n *node) updatePeers() {
 	endpoints := listOperatorEndpoints(n.replica.Chain().State().Signers())
 	for _, key := range n.keys {
 		delete(endpoints, key.PublicKey())
-	}
-	for _, key := range n.faults.GetSettings().BlockedPeers {
-		delete(endpoints, key)
 	}
 	if !maps.Equal(endpoints, n.peerEndpoints) {
 		n.peerEndpoints = endpoints

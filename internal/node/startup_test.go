@@ -70,5 +70,5 @@ func (n *testNode) runUntilFailure() error {
 	ctx, cancel := context.WithTimeout(n.t.Context(), time.Minute)
 	defer cancel()
 	n.config.API.Listen, n.config.Peer.Listen = "127.0.0.1:0", "127.0.0.1:0"
-	return errors.Join(Run(ctx, Options{Config: n.config, Logger: n.logger}), errors.New("the node stopped"))
+	return errors.Join(Run(ctx, Options{Config: n.config, Logger: n.logger, Environment: DefaultEnvironment{}}), errors.New("the node stopped"))
 }

@@ -38,7 +38,7 @@ func (n *node) runStep(input func()) {
 	}
 	n.replica.AdvanceTime(uint64(time.Since(n.startTime).Milliseconds()))
 	input()
-	n.dispatchOutput(n.faults.FilterOutput(n.replica, n.replica.TakeOutput()))
+	n.dispatchOutput(n.replica.TakeOutput())
 	n.publishStatus()
 }
 

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -13,6 +12,7 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
 const (
@@ -28,7 +28,7 @@ const (
 )
 
 // ErrNotFound matches the StatusError for something that the ledger does not have.
-var ErrNotFound = errors.New("not found")
+var ErrNotFound = ledger.ErrNotFound
 
 // StatusError is an error response of the ledger.
 type StatusError struct {
@@ -52,7 +52,7 @@ type Client struct {
 	httpClient *http.Client
 }
 
-var _ ledger.Client = (*Client)(nil)
+var _ ledgerapi.Client = (*Client)(nil)
 
 // NewClient returns a client of the ledger at baseURL. It does not connect.
 func NewClient(baseURL string) (*Client, error) {

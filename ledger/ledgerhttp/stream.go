@@ -3,7 +3,6 @@ package ledgerhttp
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -17,8 +16,6 @@ const streamIdleTimeout = 5 * ledgerapi.KeepaliveInterval
 
 // ErrStreamIdle is wrapped by the error of FollowBlocks when even the keepalives stop.
 var ErrStreamIdle = fmt.Errorf("no data for %s", streamIdleTimeout)
-
-var errLastBlockReached = errors.New("last block reached")
 
 // FollowBlocks implements ledger.Client. The time that handle takes does not count as idle time.
 func (c *Client) FollowBlocks(ctx context.Context, fromHeight uint64, handle func(ledger.BlockUpdate) error) error {
@@ -49,27 +46,11 @@ func (c *Client) FollowBlocks(ctx context.Context, fromHeight uint64, handle fun
 	}
 }
 
-// FollowBlockRange is FollowBlocks up to the first block at lastHeight, after which it returns nil.
+// FollowBlockRange is ledger.FollowBlockRange on c.
 func (c *Client) FollowBlockRange(
 	ctx context.Context, firstHeight, lastHeight uint64, handle func(header *ledger.Header, encoded []byte) error,
 ) error {
-	if firstHeight > lastHeight {
-		return nil
-	}
-	err := c.FollowBlocks(ctx, firstHeight, func(update ledger.BlockUpdate) error {
-		header, err := ledger.DecodeHeader(update.Encoded)
-		if err != nil {
-			return err
-		}
-		if err := handle(&header, update.Encoded); err != nil || header.Height < lastHeight {
-			return err
-		}
-		return errLastBlockReached
-	})
-	if errors.Is(err, errLastBlockReached) {
-		return nil
-	}
-	return err
+	return ledger.FollowBlockRange(ctx, c, firstHeight, lastHeight, handle)
 }
 
 // timedReader runs idleTimer during each read only.

@@ -10,9 +10,9 @@ import (
 	"strconv"
 
 	"github.com/gofrs/flock"
-	"github.com/google/renameio/v2"
 
 	"github.com/kaldera-market/kaldera/internal/dev/workload"
+	"github.com/kaldera-market/kaldera/internal/util/fileio"
 )
 
 // The entries of a network's directory.
@@ -128,7 +128,7 @@ func (d *directory) selectDefinition(initial definition) error {
 
 func (d *directory) loadDefinition() (stored definition, err error) {
 	path := d.joinPath(definitionFileName)
-	encoded, err := os.ReadFile(path)
+	encoded, err := fileio.ReadText(path)
 	if err != nil {
 		return stored, err
 	}
@@ -151,7 +151,7 @@ func (d *directory) saveJSON(name string, value any) error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(d.joinPath(name), append(encoded, '\n'), 0o644, renameio.WithTempDir(d.path))
+	return fileio.Save(d.joinPath(name), append(encoded, '\n'), 0o644)
 }
 
 func (d *directory) joinPath(names ...string) string {

@@ -78,14 +78,14 @@ func (d *directory) newNodeConfig(waitForFinality bool) *config.Config {
 }
 
 // setNodePaths sets relative paths, so that the directory can be moved. A devnet's nodes each have
-// their own price file and no fault injection. A trace's nodes share one price file.
+// their own price file. A trace's nodes share one price file.
 func (d *directory) setNodePaths(nodeConfig *config.Config) {
 	defaults := config.NewDefault()
 	nodeConfig.GenesisFile = filepath.Join("..", "..", genesisFileName)
 	nodeConfig.KeyFile, nodeConfig.DataDirectory = defaults.KeyFile, defaults.DataDirectory
-	nodeConfig.FaultsFile, nodeConfig.Price.File = defaults.FaultsFile, defaults.Price.File
+	nodeConfig.Price.File = defaults.Price.File
 	if d.definition.Purpose != PurposeDevnet {
-		nodeConfig.FaultsFile, nodeConfig.Price.File = faultsFileName, filepath.Join("..", "..", pricesFileName)
+		nodeConfig.Price.File = filepath.Join("..", "..", pricesFileName)
 	}
 }
 

@@ -16,8 +16,6 @@ import (
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
-const faultsFileName = "faults.json"
-
 // computeNodeCoreCount returns a node's default GOMAXPROCS: the two cores that it is designed for, or one
 // if the nodes outnumber the cores, when a second thread only adds wakeups (journal/peer-transport.md).
 func computeNodeCoreCount(nodeCount int) int {
@@ -65,7 +63,11 @@ func (n *Node) saveConfig() error {
 // Restart starts the node's process, after killing the one that is running.
 func (n *Node) Restart() (err error) {
 	n.Kill()
-	command := exec.Command(n.cluster.options.Executable, "node", "run", "--dir", n.joinPath())
+	arguments := []string{"scenario", "node", "--dir", n.joinPath()}
+	if n.cluster.directory.definition.Purpose == PurposeDevnet {
+		arguments = []string{"node", "run", "--dir", n.joinPath()}
+	}
+	command := exec.Command(n.cluster.options.Executable, arguments...)
 	coreCount := computeNodeCoreCount(len(n.cluster.options.Genesis.Bonds))
 	command.Env = append([]string{fmt.Sprint("GOMAXPROCS=", coreCount)}, os.Environ()...)
 	name := fmt.Sprintf("node %d", n.Index)

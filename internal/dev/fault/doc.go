@@ -1,5 +1,3 @@
-// Package fault makes a node fail on purpose, for scenarios.
-//
-// A test runner writes Settings to a file and the node rereads it before every block. Injection is
-// off unless the node's configuration names that file, and no network request can turn it on.
+// Package fault makes a test network's node fail on purpose. It wraps the node's connections from outside,
+// as a node.Environment, and follows a file of Settings that a test runner writes.
 package fault

@@ -2,7 +2,6 @@ package fault
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"reflect"
 	"sync"
@@ -10,51 +9,38 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/kaldera-market/kaldera/internal/dev/faulty"
-	"github.com/kaldera-market/kaldera/internal/replica"
+	"github.com/kaldera-market/kaldera/internal/core/replay"
+	"github.com/kaldera-market/kaldera/internal/node/ledgerclient"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
+	"github.com/kaldera-market/kaldera/ledger"
 )
 
 const pollInterval = 250 * time.Millisecond
 
-var errLedgerCutOff = errors.New("injected fault: the ledger is unreachable")
-
-// Injector holds the current content of a faults file. It is safe for concurrent use.
+// Injector is a node.Environment that applies the current content of a faults file to the node's
+// connections. It is safe for concurrent use.
 type Injector struct {
-	path         string
-	logger       *slog.Logger
-	handleChange func()
+	path    string
+	chainID ledger.ChainID
+	logger  *slog.Logger
 
 	reloadMutex sync.Mutex
 	settings    atomic.Pointer[Settings]
+	peers       atomic.Pointer[faultyPeers]
 }
 
-// NewInjector returns an Injector of the file at path that calls handleChange after each change.
-// With an empty path it never reads a file or injects a fault.
-func NewInjector(path string, logger *slog.Logger, handleChange func()) *Injector {
-	injector := &Injector{path: path, logger: logger, handleChange: handleChange}
+// NewInjector returns an Injector of the file at path for a node of the chain chainID.
+func NewInjector(path string, chainID ledger.ChainID, logger *slog.Logger) *Injector {
+	injector := &Injector{path: path, chainID: chainID, logger: logger}
 	injector.settings.Store(new(Settings))
 	return injector
 }
 
-// GetSettings returns the settings last read, without I/O.
-func (i *Injector) GetSettings() *Settings { return i.settings.Load() }
-
-// Run rereads the file periodically until ctx ends, so that a change takes effect between blocks too.
-func (i *Injector) Run(ctx context.Context) {
-	for i.path != "" && wait.Sleep(ctx, pollInterval) {
-		i.ReloadSettings()
-	}
-}
-
-// ReloadSettings rereads the file and returns once its settings are in effect.
-func (i *Injector) ReloadSettings() *Settings {
-	if i.path == "" {
-		return i.GetSettings()
-	}
+// reloadSettings rereads the file and returns once its settings are in effect.
+func (i *Injector) reloadSettings() *Settings {
 	i.reloadMutex.Lock()
 	defer i.reloadMutex.Unlock()
-	previous := i.GetSettings()
+	previous := i.settings.Load()
 	settings, err := loadSettings(i.path)
 	if err == nil && settings.DiskFull != previous.DiskFull {
 		err = setDiskFull(settings.DiskFull)
@@ -64,49 +50,30 @@ func (i *Injector) ReloadSettings() *Settings {
 	} else if !reflect.DeepEqual(&settings, previous) {
 		i.logger.Warn("injected faults changed", "faults", settings)
 		i.settings.Store(&settings)
-		i.handleChange()
+		if peers := i.peers.Load(); peers != nil {
+			peers.applyPartition()
+		}
 	}
-	return i.GetSettings()
+	return i.settings.Load()
 }
 
-// CheckLedgerReachable returns an error while LedgerCutOff is set. The node calls it for each block that
-// it receives, so a change to the file takes effect before the next block.
-func (i *Injector) CheckLedgerReachable() error {
-	if i.ReloadSettings().LedgerCutOff {
-		return errLedgerCutOff
+// NewFollower implements node.Environment. The follower hands over each block after the block delay.
+func (i *Injector) NewFollower(client *ledgerclient.Client, config ledgerclient.FollowerConfig) *ledgerclient.Follower {
+	handleBlock := config.HandleBlock
+	config.HandleBlock = func(ctx context.Context, block *replay.VerifiedBlock, headHeight uint64) error {
+		i.delayBlock(ctx)
+		return handleBlock(ctx, block, headHeight)
 	}
-	return nil
+	return ledgerclient.NewFollower(client, config)
 }
 
-// DelayBlock waits for BlockDelayMs, which may change meanwhile, or until ctx ends.
-func (i *Injector) DelayBlock(ctx context.Context) {
+// delayBlock waits for BlockDelayMs, which may change meanwhile, or until ctx ends.
+func (i *Injector) delayBlock(ctx context.Context) {
 	for start := time.Now(); ; {
-		remaining := time.Duration(i.GetSettings().BlockDelayMs)*time.Millisecond - time.Since(start)
+		remaining := time.Duration(i.settings.Load().BlockDelayMs)*time.Millisecond - time.Since(start)
 		if remaining <= 0 || !wait.Sleep(ctx, min(remaining, pollInterval)) {
 			return
 		}
-	}
-}
-
-// FilterOutput returns what the node does instead of output, which it has just taken from source.
-func (i *Injector) FilterOutput(source *replica.Replica, output replica.Output) replica.Output {
-	settings := i.GetSettings()
-	if settings.WrongSignatures {
-		output = faulty.FilterOutput(faulty.WrongSignatures, source, output)
-	}
-	if settings.WrongHashes {
-		output = faulty.FilterOutput(faulty.WrongHashes, source, output)
-	}
-	if settings.Silent {
-		output = faulty.FilterOutput(faulty.Silent, source, output)
-	}
-	return output
-}
-
-// FilterSnapshotChunk flips one bit of a non-empty chunk while BadSnapshots is set.
-func (i *Injector) FilterSnapshotChunk(chunk []byte) {
-	if i.GetSettings().BadSnapshots {
-		chunk[len(chunk)/2] ^= 1
 	}
 }
 

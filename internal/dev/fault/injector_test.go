@@ -13,30 +13,30 @@ import (
 )
 
 func TestInjectorFollowsItsFile(t *testing.T) {
-	path, changeCount := filepath.Join(t.TempDir(), "faults.json"), 0
-	injector := NewInjector(path, slog.New(slog.DiscardHandler), func() { changeCount++ })
-	if err := errors.Join(injector.CheckLedgerReachable(), Save(path, Settings{LedgerCutOff: true, DiskFull: true})); err != nil {
+	path := filepath.Join(t.TempDir(), "faults.json")
+	injector := NewInjector(path, "test", slog.New(slog.DiscardHandler))
+	if err := errors.Join(injector.checkLedgerReachable(), Save(path, Settings{LedgerCutOff: true, DiskFull: true})); err != nil {
 		t.Fatal(err)
 	}
-	ledgerErr, writeErr := injector.CheckLedgerReachable(), os.WriteFile(path+".other", []byte{1}, 0o600)
-	if err := errors.Join(os.Remove(path), injector.CheckLedgerReachable(), Save(path, Settings{})); err != nil {
+	ledgerErr, writeErr := injector.checkLedgerReachable(), os.WriteFile(path+".other", []byte{1}, 0o600)
+	if err := errors.Join(os.Remove(path), injector.checkLedgerReachable(), Save(path, Settings{})); err != nil {
 		t.Fatalf("removing the faults: %v", err)
 	}
-	if injector.ReloadSettings(); ledgerErr == nil || !errors.Is(writeErr, syscall.EFBIG) || changeCount != 2 {
-		t.Errorf("the ledger returned %v and the write %v, with %d changes", ledgerErr, writeErr, changeCount)
+	if ledgerErr == nil || !errors.Is(writeErr, syscall.EFBIG) {
+		t.Errorf("the ledger returned %v and the write %v", ledgerErr, writeErr)
 	}
 }
 
 func TestClearingTheDelayEndsARunningOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		injector, start := NewInjector("", nil, nil), time.Now()
+		injector, start := NewInjector("", "test", nil), time.Now()
 		injector.settings.Store(&Settings{BlockDelayMs: 4_600})
-		if injector.DelayBlock(t.Context()); time.Since(start) != 4_600*time.Millisecond {
+		if injector.delayBlock(t.Context()); time.Since(start) != 4_600*time.Millisecond {
 			t.Errorf("the delay took %s of virtual time, expected 4.6s", time.Since(start))
 		}
 		start = time.Now()
 		time.AfterFunc(time.Millisecond, func() { injector.settings.Store(new(Settings)) })
-		if injector.DelayBlock(t.Context()); time.Since(start) > pollInterval {
+		if injector.delayBlock(t.Context()); time.Since(start) > pollInterval {
 			t.Errorf("the cleared delay took %s of virtual time", time.Since(start))
 		}
 	})

@@ -6,11 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
-	"path/filepath"
 
-	"github.com/google/renameio/v2"
-
+	"github.com/kaldera-market/kaldera/internal/dev/faulty"
+	"github.com/kaldera-market/kaldera/internal/util/fileio"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
@@ -36,6 +34,19 @@ type Settings struct {
 	DiskFull bool `json:"disk_full,omitempty"`
 }
 
+func (s *Settings) listModes() (modes []faulty.Mode) {
+	if s.WrongSignatures {
+		modes = append(modes, faulty.WrongSignatures)
+	}
+	if s.WrongHashes {
+		modes = append(modes, faulty.WrongHashes)
+	}
+	if s.Silent {
+		modes = append(modes, faulty.Silent)
+	}
+	return modes
+}
+
 type settingsFile struct {
 	Version int `json:"version"`
 	Settings
@@ -47,12 +58,12 @@ func Save(path string, settings Settings) error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(path, encoded, 0o600, renameio.WithTempDir(filepath.Dir(path)))
+	return fileio.Save(path, encoded, 0o600)
 }
 
 // loadSettings reads the faults file at path. A missing file sets no fault.
 func loadSettings(path string) (Settings, error) {
-	encoded, err := os.ReadFile(path)
+	encoded, err := fileio.ReadText(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return Settings{}, nil
 	}

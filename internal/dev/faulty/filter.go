@@ -1,7 +1,6 @@
 package faulty
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/replica"
@@ -30,26 +29,38 @@ func FilterOutput(mode Mode, source *replica.Replica, output replica.Output) rep
 		return output
 	}
 	output.Submissions = slices.DeleteFunc(output.Submissions, func(submission replica.Submission) bool {
-		if submission.IsHeartbeat() {
+		if !IsWithheld(submission.Transactions) {
 			return false
 		}
-		accepted := []ledger.SubmitResult{{Code: ledger.SubmitAccepted}}
-		source.HandleSubmitResults(submission, slices.Repeat(accepted, len(submission.Transactions)))
+		source.HandleSubmitResults(submission, ReportAccepted(submission.Transactions))
 		return true
 	})
 	if mode == Silent {
 		output.Messages = nil
 	}
 	for index, message := range output.Messages {
-		output.Messages[index].Payload = corruptPayload(mode, source, message.Payload)
+		output.Messages[index].Payload = CorruptPayload(mode, source.Chain().Genesis().ChainID, source.GetIdentityKey(), message.Payload)
 	}
 	return output
 }
 
-func corruptPayload(mode Mode, source *replica.Replica, payload []byte) []byte {
+// IsWithheld reports whether a faulty node keeps a submission from the ledger.
+func IsWithheld(submission []*ledger.SignedTransaction) bool {
+	return slices.ContainsFunc(submission, func(signed *ledger.SignedTransaction) bool {
+		return signed.Transaction.Lane == protocol.LaneTransfer && !signed.Transaction.Anchor.Hash.IsZero()
+	})
+}
+
+// ReportAccepted returns the results that make a node believe that a withheld submission is pending.
+func ReportAccepted(submission []*ledger.SignedTransaction) []ledger.SubmitResult {
+	return slices.Repeat([]ledger.SubmitResult{{Code: ledger.SubmitAccepted}}, len(submission))
+}
+
+// CorruptPayload falsifies a message between replicas as mode says. It returns any other payload unchanged.
+func CorruptPayload(mode Mode, chainID ledger.ChainID, key *ledger.PrivateKey, payload []byte) []byte {
 	content, err := replica.DecodeContent(payload)
 	if err != nil {
-		panic(fmt.Sprintf("a replica produced a malformed message: %v", err))
+		return payload
 	}
 	if mode == WrongSignatures {
 		for index := range content.Shares {
@@ -57,7 +68,6 @@ func corruptPayload(mode Mode, source *replica.Replica, payload []byte) []byte {
 		}
 		return content.Encode()
 	}
-	chainID, key := source.Chain().Genesis().ChainID, source.GetIdentityKey()
 	for index, attestation := range content.Attestations {
 		attestation.StateHash[0] ^= 1
 		content.Attestations[index] = protocol.SignCheckpoint(chainID, attestation.Checkpoint, key)

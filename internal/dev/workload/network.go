@@ -15,6 +15,16 @@ import (
 // Funding in genesis, unlike a transfer, cannot be reordered behind the bond by a fork.
 const defaultOwnerFunds = 100_000_000_000 * Unit
 
+// chainIDFormat publishes a test network's seed in its chain id.
+const chainIDFormat = "kaldera-test-%d"
+
+// IsTestNetwork reports whether anyone can derive the producer key of genesis from its chain id.
+func IsTestNetwork(genesis *protocol.Genesis) bool {
+	var seed uint64
+	_, err := fmt.Sscanf(string(genesis.ChainID), chainIDFormat, &seed)
+	return err == nil && genesis.ProducerKey == DeriveKey(seed, RoleProducer, 0).PublicKey()
+}
+
 // Network holds the keys and the two genesis documents that a trace's genesis and a seed determine.
 // Every node index below NodesMax has ledger accounts, so any of them can bond later.
 type Network struct {
@@ -42,7 +52,7 @@ func NewNetwork(genesis Genesis, seed uint64) (*Network, error) {
 	}
 	n := &Network{
 		Seed:     seed,
-		ChainID:  ledger.ChainID(fmt.Sprintf("kaldera-test-%d", seed)),
+		ChainID:  ledger.ChainID(fmt.Sprintf(chainIDFormat, seed)),
 		Producer: DeriveKey(seed, RoleProducer, 0),
 		Custody:  DeriveKey(seed, RoleCustody, 0).Address(),
 

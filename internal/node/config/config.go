@@ -29,7 +29,8 @@ type Config struct {
 	PreviousKeyFiles []string `toml:"previous_key_files"`
 	DataDirectory    string   `toml:"data_directory"`
 	WaitForFinality  bool     `toml:"wait_for_finality"`
-	FaultsFile       string   `toml:"faults_file"`
+	// FaultsFile has no effect. It is accepted so that the node directories of version 1 scenarios open.
+	FaultsFile string `toml:"faults_file"`
 
 	Ledger   Ledger   `toml:"ledger"`
 	API      API      `toml:"api"`
@@ -113,7 +114,7 @@ func Load(directory string) (*Config, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	paths := []*string{&config.GenesisFile, &config.KeyFile, &config.DataDirectory, &config.FaultsFile, &config.Price.File}
+	paths := []*string{&config.GenesisFile, &config.KeyFile, &config.DataDirectory, &config.Price.File}
 	for index := range config.PreviousKeyFiles {
 		paths = append(paths, &config.PreviousKeyFiles[index])
 	}

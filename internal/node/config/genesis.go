@@ -2,14 +2,14 @@ package config
 
 import (
 	"fmt"
-	"os"
 
+	"github.com/kaldera-market/kaldera/internal/util/fileio"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
 // LoadGenesis reads and validates a genesis file.
 func LoadGenesis(path string) (*protocol.Genesis, error) {
-	encoded, err := os.ReadFile(path)
+	encoded, err := fileio.ReadText(path)
 	if err != nil {
 		return nil, fmt.Errorf("load genesis: %w", err)
 	}

@@ -9,11 +9,10 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/google/renameio/v2"
 	"github.com/pelletier/go-toml/v2"
 	"github.com/pelletier/go-toml/v2/unstable"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+
+	"github.com/kaldera-market/kaldera/internal/util/fileio"
 )
 
 const fileBytesMax = 64 << 10
@@ -25,8 +24,7 @@ func loadText(path string) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
-	decoded := transform.NewReader(file, unicode.BOMOverride(transform.Nop))
-	text, err := io.ReadAll(io.LimitReader(decoded, fileBytesMax+1))
+	text, err := io.ReadAll(io.LimitReader(fileio.DecodeText(file), fileBytesMax+1))
 	if len(text) > fileBytesMax {
 		return nil, fmt.Errorf("%s has more than %d bytes", path, fileBytesMax)
 	}
@@ -38,7 +36,7 @@ func saveText(path string, text []byte) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	return renameio.WriteFile(path, text, 0o600, renameio.WithTempDir(filepath.Dir(path)))
+	return fileio.Save(path, text, 0o600)
 }
 
 // decodeTOML decodes text into destination. Its error quotes the offending line.

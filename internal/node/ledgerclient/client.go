@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/ledger"
-	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
 // callTimeout bounds one request to one endpoint.
@@ -19,23 +19,21 @@ type Client struct {
 	// StreamFailures counts the Follower's streams that failed, stalled or carried an invalid block.
 	StreamFailures atomic.Uint64
 
-	endpoints []*ledgerhttp.Client
+	endpoints []ledgerapi.Client
 	// hosts names the endpoints in logs, without the credentials that a URL may hold.
-	hosts          []string
-	activeIndex    atomic.Int32
-	checkReachable func() error
+	hosts       []string
+	activeIndex atomic.Int32
 }
 
-// NewClient returns a Client whose active endpoint is the first of urls. An error from checkReachable
-// fails a call or a received block as a network error would; fault injection uses it.
-func NewClient(urls []string, checkReachable func() error) (*Client, error) {
-	c := &Client{checkReachable: checkReachable}
+// NewClient returns a Client whose active endpoint is the first of urls.
+func NewClient(urls []string, newEndpoint func(url string) (ledgerapi.Client, error)) (*Client, error) {
+	c := new(Client)
 	for _, text := range urls {
 		parsed, err := url.Parse(text)
 		if err != nil {
 			return nil, err
 		}
-		endpoint, err := ledgerhttp.NewClient(text)
+		endpoint, err := newEndpoint(text)
 		if err != nil {
 			return nil, err
 		}
@@ -45,7 +43,7 @@ func NewClient(urls []string, checkReachable func() error) (*Client, error) {
 }
 
 // Request is one call to one endpoint.
-type Request[T any] func(ctx context.Context, endpoint *ledgerhttp.Client) (T, error)
+type Request[T any] func(ctx context.Context, endpoint ledgerapi.Client) (T, error)
 
 // CallFirst tries request on the active endpoint and then on the others, until one succeeds.
 func CallFirst[T any](ctx context.Context, c *Client, request Request[T]) (T, error) {
@@ -99,9 +97,6 @@ func CallAll[T any](ctx context.Context, c *Client, gracePeriod time.Duration, r
 }
 
 func callEndpoint[T any](ctx context.Context, c *Client, index int, request Request[T]) (result T, err error) {
-	if err := c.checkReachable(); err != nil {
-		return result, err
-	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	return request(ctx, c.endpoints[index])
@@ -110,7 +105,7 @@ func callEndpoint[T any](ctx context.Context, c *Client, index int, request Requ
 // BroadcastTransactions submits transactions to every endpoint at once. A transaction that any
 // endpoint accepted is reported as accepted.
 func (c *Client) BroadcastTransactions(ctx context.Context, signed []*ledger.SignedTransaction) ([]ledger.SubmitResult, error) {
-	submit := func(ctx context.Context, endpoint *ledgerhttp.Client) ([]ledger.SubmitResult, error) {
+	submit := func(ctx context.Context, endpoint ledgerapi.Client) ([]ledger.SubmitResult, error) {
 		return endpoint.SubmitTransactions(ctx, signed...)
 	}
 	answers, err := CallAll(ctx, c, time.Second, submit)

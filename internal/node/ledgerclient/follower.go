@@ -138,9 +138,6 @@ func (f *Follower) receiveStream(ctx context.Context, queue *blockQueue, index i
 	f.queue, f.endStream = queue, cancel
 	f.mutex.Unlock()
 	cancel(f.client.endpoints[index].FollowBlocks(ctx, queue.getResumeHeight(), func(update ledger.BlockUpdate) error {
-		if err := f.client.checkReachable(); err != nil {
-			return err
-		}
 		block, err := f.config.Verifier.VerifyBlock(update.Encoded)
 		if err != nil {
 			return err

@@ -23,6 +23,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -71,11 +72,9 @@ type consumer struct {
 func startConsumer(t *testing.T, urls ...string) (*consumer, *Follower) {
 	t.Helper()
 	c := new(consumer)
-	client, err := NewClient(urls, func() error {
-		if c.isCutOff.Load() {
-			return http.ErrServerClosed
-		}
-		return nil
+	client, err := NewClient(urls, func(url string) (ledgerapi.Client, error) {
+		endpoint, err := newHTTPEndpoint(url)
+		return interruptedEndpoint{endpoint, &c.isCutOff}, err
 	})
 	if err != nil {
 		t.Fatal(err)
@@ -229,7 +228,7 @@ func TestBroadcastReachesTheOriginWhenThePreferredEndpointKeepsTheTransaction(t 
 			origin.Handler().ServeHTTP(writer, request)
 		}
 	})
-	client, err := NewClient([]string{startLedger(t, producerKey, 0).URL, slowURL}, func() error { return nil })
+	client, err := NewClient([]string{startLedger(t, producerKey, 0).URL, slowURL}, newHTTPEndpoint)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -251,7 +250,7 @@ func TestSampleAccountGetsPastALyingEndpoint(t *testing.T) {
 	mirrorURL := startMirror(t, origin, "/v1/accounts/", func(writer http.ResponseWriter, _ *http.Request) {
 		httpserve.WriteJSON(writer, http.StatusOK, ledger.Account{})
 	})
-	client, err := NewClient([]string{mirrorURL, origin.URL}, func() error { return nil })
+	client, err := NewClient([]string{mirrorURL, origin.URL}, newHTTPEndpoint)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -261,4 +260,21 @@ func TestSampleAccountGetsPastALyingEndpoint(t *testing.T) {
 			return err == nil && account.Exists == expected
 		})
 	}
+}
+
+func newHTTPEndpoint(url string) (ledgerapi.Client, error) { return ledgerhttp.NewClient(url) }
+
+// interruptedEndpoint ends its block streams while isCutOff is set.
+type interruptedEndpoint struct {
+	ledgerapi.Client
+	isCutOff *atomic.Bool
+}
+
+func (e interruptedEndpoint) FollowBlocks(ctx context.Context, fromHeight uint64, handle func(ledger.BlockUpdate) error) error {
+	return e.Client.FollowBlocks(ctx, fromHeight, func(update ledger.BlockUpdate) error {
+		if e.isCutOff.Load() {
+			return http.ErrServerClosed
+		}
+		return handle(update)
+	})
 }

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/util/wait"
-	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
 const (
@@ -33,7 +33,7 @@ func (f *Follower) probeInitialHead(ctx context.Context) error {
 }
 
 // queryHeadHeight returns endpoint's height. A height above every known one needs a signed header.
-func (f *Follower) queryHeadHeight(ctx context.Context, endpoint *ledgerhttp.Client) (uint64, error) {
+func (f *Follower) queryHeadHeight(ctx context.Context, endpoint ledgerapi.Client) (uint64, error) {
 	info, err := endpoint.GetInfo(ctx)
 	if err != nil || info.Head.Height <= f.getHeadHeight() {
 		return info.Head.Height, err

@@ -6,17 +6,16 @@ import (
 
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
-	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
 )
 
-// GetDetails is ledgerhttp.Client.GetDetails on the first endpoint that answers.
+// GetDetails is ledgerapi.Client.GetDetails on the first endpoint that answers.
 func (c *Client) GetDetails(ctx context.Context) (ledgerapi.Details, error) {
-	return CallFirst(ctx, c, func(ctx context.Context, endpoint *ledgerhttp.Client) (ledgerapi.Details, error) {
+	return CallFirst(ctx, c, func(ctx context.Context, endpoint ledgerapi.Client) (ledgerapi.Details, error) {
 		return endpoint.GetDetails(ctx)
 	})
 }
 
-// GetAccount is ledgerhttp.Client.GetAccount on the first endpoint that answers.
+// GetAccount is ledgerapi.Client.GetAccount on the first endpoint that answers.
 func (c *Client) GetAccount(ctx context.Context, address ledger.Address) (ledger.Account, error) {
 	return c.getAccountInTurn(ctx, int(c.activeIndex.Load()), address)
 }
@@ -27,36 +26,33 @@ func (c *Client) SampleAccount(ctx context.Context, address ledger.Address) (led
 }
 
 func (c *Client) getAccountInTurn(ctx context.Context, firstIndex int, address ledger.Address) (ledger.Account, error) {
-	return callInTurn(ctx, c, firstIndex, func(ctx context.Context, endpoint *ledgerhttp.Client) (ledger.Account, error) {
+	return callInTurn(ctx, c, firstIndex, func(ctx context.Context, endpoint ledgerapi.Client) (ledger.Account, error) {
 		return endpoint.GetAccount(ctx, address)
 	})
 }
 
-// GetTransactionStatus is ledgerhttp.Client.GetTransactionStatus on the first endpoint that answers.
+// GetTransactionStatus is ledgerapi.Client.GetTransactionStatus on the first endpoint that answers.
 func (c *Client) GetTransactionStatus(ctx context.Context, id ledger.Hash) (ledgerapi.TransactionStatus, error) {
-	return CallFirst(ctx, c, func(ctx context.Context, endpoint *ledgerhttp.Client) (ledgerapi.TransactionStatus, error) {
+	return CallFirst(ctx, c, func(ctx context.Context, endpoint ledgerapi.Client) (ledgerapi.TransactionStatus, error) {
 		return endpoint.GetTransactionStatus(ctx, id)
 	})
 }
 
-// SubmitTransactions is ledgerhttp.Client.SubmitTransactions on the first endpoint that answers.
+// SubmitTransactions is ledgerapi.Client.SubmitTransactions on the first endpoint that answers.
 func (c *Client) SubmitTransactions(ctx context.Context, signed ...*ledger.SignedTransaction) ([]ledger.SubmitResult, error) {
-	return CallFirst(ctx, c, func(ctx context.Context, endpoint *ledgerhttp.Client) ([]ledger.SubmitResult, error) {
+	return CallFirst(ctx, c, func(ctx context.Context, endpoint ledgerapi.Client) ([]ledger.SubmitResult, error) {
 		return endpoint.SubmitTransactions(ctx, signed...)
 	})
 }
 
-// RequestFunds is ledgerhttp.Client.RequestFunds on the first endpoint that answers.
+// RequestFunds is ledgerapi.Client.RequestFunds on the first endpoint that answers.
 func (c *Client) RequestFunds(ctx context.Context, address ledger.Address) (ledger.SubmitResult, error) {
-	return CallFirst(ctx, c, func(ctx context.Context, endpoint *ledgerhttp.Client) (ledger.SubmitResult, error) {
+	return CallFirst(ctx, c, func(ctx context.Context, endpoint ledgerapi.Client) (ledger.SubmitResult, error) {
 		return endpoint.RequestFunds(ctx, address)
 	})
 }
 
-// FollowBlocks is ledgerhttp.Client.FollowBlocks on the active endpoint, for a reader other than the Follower.
+// FollowBlocks is ledgerapi.Client.FollowBlocks on the active endpoint, for a reader other than the Follower.
 func (c *Client) FollowBlocks(ctx context.Context, fromHeight uint64, handle func(ledger.BlockUpdate) error) error {
-	if err := c.checkReachable(); err != nil {
-		return err
-	}
 	return c.endpoints[c.activeIndex.Load()].FollowBlocks(ctx, fromHeight, handle)
 }

@@ -8,13 +8,13 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/node"
 	"github.com/kaldera-market/kaldera/ledger"
-	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
 // Options holds the inputs that Assemble and Export share.
 type Options struct {
-	Ledger  *ledgerhttp.Client
+	Ledger  ledgerapi.Client
 	Entries []*Entry
 	// Parameters and Prices override the defaults. Prices holds decimal text by market symbol.
 	Parameters map[protocol.Parameter]uint64

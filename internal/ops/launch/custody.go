@@ -154,7 +154,7 @@ func (o *Options) sendUntilFinal(ctx context.Context, request client.Request) (h
 
 func (o *Options) waitFinalBlock(ctx context.Context, chainID ledger.ChainID, height uint64) (ledger.BlockRef, error) {
 	block := ledger.BlockRef{Height: height}
-	err := o.Ledger.FollowBlockRange(ctx, height, height+ledger.FinalityDepth, func(header *ledger.Header, _ []byte) error {
+	err := ledger.FollowBlockRange(ctx, o.Ledger, height, height+ledger.FinalityDepth, func(header *ledger.Header, _ []byte) error {
 		if header.Height == height {
 			block.Hash = header.ComputeHash(chainID)
 		}

@@ -73,7 +73,7 @@ func (o *Options) replayUntilFrozen(ctx context.Context, halted *protocol.Genesi
 func (o *Options) replayUntil(ctx context.Context, frozen *frozenExchange, finalHeight uint64) error {
 	progress := rate.Sometimes{Interval: 2 * time.Second}
 	firstHeight := frozen.chain.Head().Height + 1
-	return o.Ledger.FollowBlockRange(ctx, firstHeight, finalHeight, func(header *ledger.Header, encoded []byte) error {
+	return ledger.FollowBlockRange(ctx, o.Ledger, firstHeight, finalHeight, func(header *ledger.Header, encoded []byte) error {
 		progress.Do(func() { o.ReportProgress(fmt.Sprintf("replaying block %d of %d", header.Height, finalHeight)) })
 		return frozen.applyFinalBlock(encoded)
 	})

@@ -9,7 +9,6 @@ import (
 	"github.com/kaldera-market/kaldera/internal/node"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
-	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -46,7 +45,7 @@ type Supply struct {
 
 // Verify returns an error unless a node would accept genesis on this ledger, and genesis holds each
 // of entries as it was signed.
-func Verify(ctx context.Context, base *ledgerhttp.Client, genesis *protocol.Genesis, entries []*Entry) (*Summary, error) {
+func Verify(ctx context.Context, base ledgerapi.Client, genesis *protocol.Genesis, entries []*Entry) (*Summary, error) {
 	for _, entry := range entries {
 		operator, err := convertEntry(genesis, entry)
 		if err != nil {

@@ -1,0 +1,27 @@
+package ledgerapi
+
+import (
+	"context"
+
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+// Client is ledger.Client and the queries of a block explorer. Settlement depends on none of those: they
+// serve traders through a node's API, find a launch's deposits and explain delays in an audit.
+type Client interface {
+	ledger.Client
+	// GetDetails returns the ledger's identity, head, special accounts and optional features.
+	GetDetails(ctx context.Context) (Details, error)
+	// GetAttachment returns the document that was stored with the ledger's genesis, or ledger.ErrNotFound.
+	GetAttachment(ctx context.Context) ([]byte, error)
+	// GetTransactionStatus locates a transaction. One that the ledger does not have is in StateUnknown.
+	GetTransactionStatus(ctx context.Context, id ledger.Hash) (TransactionStatus, error)
+	// ListTransfers returns up to limit transfers from or to address, newest first.
+	ListTransfers(ctx context.Context, address ledger.Address, cursor string, limit int) (TransferPage, error)
+	// ListForks returns every fork of the chain, oldest first.
+	ListForks(ctx context.Context) ([]Fork, error)
+	// ListHolds returns every past and active hold, oldest first.
+	ListHolds(ctx context.Context) ([]Hold, error)
+	// RequestFunds asks a development ledger's faucet for coins.
+	RequestFunds(ctx context.Context, address ledger.Address) (ledger.SubmitResult, error)
+}
