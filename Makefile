@@ -3,7 +3,7 @@
 NPM := npm --prefix web
 WEB_DEPENDENCIES := web/node_modules/.package-lock.json
 
-.PHONY: build page devnet lint-web test test-go test-web test-browser
+.PHONY: build page devnet wire-types lint-web test test-go test-web test-browser
 
 build: page
 	go build -o bin/kaldera ./cmd/kaldera
@@ -15,7 +15,12 @@ page: $(WEB_DEPENDENCIES)
 devnet: build
 	bin/kaldera devnet $(DEVNET_FLAGS)
 
+# Regenerates the TypeScript types of the API from its OpenAPI document.
+wire-types: $(WEB_DEPENDENCIES)
+	node web/client/scripts/generate-wire-types.js
+
 lint-web: $(WEB_DEPENDENCIES)
+	node web/client/scripts/generate-wire-types.js --check
 	$(NPM) run lint
 
 test: test-go test-web

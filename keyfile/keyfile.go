@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/kaldera-market/kaldera/internal/util/fileio"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
@@ -71,7 +72,7 @@ func Load(path string) (*ledger.PrivateKey, error) {
 		return nil, fmt.Errorf("key file %s has mode %04o, which other users can access; run chmod 600 on it",
 			path, mode.Perm())
 	}
-	key, err := decodeKey(io.LimitReader(file, fileBytesMax))
+	key, err := decodeKey(file)
 	if err != nil {
 		return nil, fmt.Errorf("key file %s: %w", path, err)
 	}
@@ -79,12 +80,26 @@ func Load(path string) (*ledger.PrivateKey, error) {
 }
 
 func decodeKey(input io.Reader) (*ledger.PrivateKey, error) {
-	var contents keyFile
-	if err := json.NewDecoder(input).Decode(&contents); err != nil {
+	text, err := io.ReadAll(io.LimitReader(fileio.DecodeText(input), fileBytesMax+1))
+	if err != nil {
 		return nil, err
 	}
-	if contents.Version != formatVersion {
+	if len(text) > fileBytesMax {
+		return nil, fmt.Errorf("the file has more than %d bytes", fileBytesMax)
+	}
+	var contents keyFile
+	if err := json.Unmarshal(text, &contents); err != nil {
+		return nil, err
+	}
+	switch {
+	case contents.Version == 0:
+		return nil, errors.New(`field "version" is missing`)
+	case contents.Version != formatVersion:
 		return nil, fmt.Errorf("version %d is not supported, expected %d", contents.Version, formatVersion)
+	case contents.Address.IsZero():
+		return nil, errors.New(`field "address" is missing`)
+	case contents.Seed == "":
+		return nil, errors.New(`field "seed" is missing`)
 	}
 	var seed ledger.Seed
 	if err := ledger.DecodeHex("seed", seed[:], []byte(contents.Seed)); err != nil {

@@ -38,11 +38,19 @@ func formatKeyFile(version int, seed string) string {
 }
 
 func TestDecodeKeyNamesTheCause(t *testing.T) {
+	valid := formatKeyFile(1, strings.Repeat("0", 64))
 	for contents, expected := range map[string]string{
-		formatKeyFile(1, strings.Repeat("0", 64)): "<nil>",
-		formatKeyFile(2, strings.Repeat("0", 64)): "version 2",
-		formatKeyFile(1, strings.Repeat("1", 64)): "corrupted",
-		formatKeyFile(1, "00"):                    "seed has 2 characters",
+		valid:                     "<nil>",
+		"\ufeff" + valid + "\r\n": "<nil>",
+		"\xfe\xff\x00" + strings.Join(strings.Split(valid, ""), "\x00"): "<nil>",
+		valid + valid: "after top-level value",
+		valid + strings.Repeat(" ", fileBytesMax):     "more than 4096 bytes",
+		strings.Replace(valid, "version", "other", 1): `"version" is missing`,
+		strings.Replace(valid, "address", "other", 1): `"address" is missing`,
+		strings.Replace(valid, "seed", "other", 1):    `"seed" is missing`,
+		formatKeyFile(2, strings.Repeat("0", 64)):     "version 2",
+		formatKeyFile(1, strings.Repeat("1", 64)):     "corrupted",
+		formatKeyFile(1, "00"):                        "seed has 2 characters",
 	} {
 		if _, err := decodeKey(strings.NewReader(contents)); !strings.Contains(fmt.Sprint(err), expected) {
 			t.Errorf("decodeKey(%s) returned %v, expected %q", contents, err, expected)

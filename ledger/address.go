@@ -30,8 +30,9 @@ func ParseAddress(text string) (Address, error) {
 	if len(text) != addressTextLength {
 		return Address{}, fmt.Errorf("address %.64q has %d characters, expected %d", text, len(text), addressTextLength)
 	}
-	prefix, groups, err := bech32.Decode(text)
-	if err != nil {
+	// Four typos can turn a Bech32 checksum into a valid Bech32m checksum, which the library also accepts.
+	prefix, groups, version, err := bech32.DecodeGeneric(text)
+	if err != nil || version != bech32.Version0 {
 		// The library's message suggests the checksum that would make a mistyped address valid.
 		return Address{}, fmt.Errorf("address %q has an invalid character or checksum", text)
 	}

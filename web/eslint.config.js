@@ -4,7 +4,7 @@ import { defineConfig, globalIgnores } from "eslint/config";
 import typescript from "typescript-eslint";
 
 export default defineConfig(
-  globalIgnores(["dist/", "client/dist/"]),
+  globalIgnores(["dist/", "client/dist/", "client/src/wire/generated.ts"]),
   javascript.configs.recommended,
   typescript.configs.strict,
   {

@@ -1,6 +1,4 @@
-import { join } from "node:path";
 import { buildOrder, generateKey, InsufficientFunds, OrderNotFound, type Trade } from "@kaldera/client";
-import typescript from "typescript";
 import { expect, test } from "vitest";
 import { registerDevnet } from "./devnet.js";
 
@@ -14,38 +12,6 @@ function collectStream<T>(stream: AsyncIterable<T>): T[] {
   })();
   return items;
 }
-
-test("the wire types agree with the node's OpenAPI document", async () => {
-  const document = await (await fetch(`${devnet.nodeUrl}/openapi.json`)).json();
-  const schemas = { ...document.components.schemas, Page: document.components.schemas.PageTrade };
-  const directory = join(import.meta.dirname, "../client/src/wire");
-  const program = typescript.createProgram([join(directory, "index.ts")], { strict: true, types: [] });
-  const checker = program.getTypeChecker();
-  const declarations = program
-    .getSourceFiles()
-    .filter(({ fileName }) => fileName.startsWith(directory))
-    .flatMap(({ statements }) => statements.filter(typescript.isInterfaceDeclaration))
-    .filter(({ name }) => name.text in schemas);
-  expect(declarations.length).toBeGreaterThan(40);
-
-  for (const declaration of declarations) {
-    const schema = schemas[declaration.name.text];
-    for (const field of checker.getTypeAtLocation(declaration).getProperties()) {
-      const [label, property] = [`${declaration.name.text}.${field.name}`, schema.properties[field.name]];
-      const type = checker.getTypeOfSymbol(field).getNonNullableType();
-      expect(property, label).toBeDefined();
-      expect(!(field.flags & typescript.SymbolFlags.Optional), label).toBe(
-        schema.required?.includes(field.name) ?? false,
-      );
-      if (property.enum) {
-        const literals = type.isUnion() ? type.types.map((member) => member.isLiteral() && member.value) : [];
-        expect(new Set(literals), label).toEqual(new Set(property.enum));
-      } else if (["string", "integer", "boolean"].includes(property.type)) {
-        expect(checker.typeToString(type), label).toBe(property.type.replace("integer", "number"));
-      }
-    }
-  }
-});
 
 test("orders and market data have CCXT's structures", async () => {
   const symbol = "KAL/COIN";

@@ -44,7 +44,7 @@ func (x *executor) applyDeposit(transfer *ledger.Transfer) protocol.Reason {
 // applyMemo credits deposit and runs the command in its memo. Unless it returns ReasonNone,
 // nothing has changed.
 func (x *executor) applyMemo(deposit *event.Deposit, text string) protocol.Reason {
-	memo, err := protocol.ParseDepositMemo(&x.catalog, deposit.Asset, text)
+	memo, err := protocol.ParseDepositMemoV1(&x.catalog, deposit.Asset, text)
 	switch {
 	case err != nil:
 		return protocol.ReasonUnreadableMemo

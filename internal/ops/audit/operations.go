@@ -69,7 +69,7 @@ func (a *Auditor) auditDeposit(source *operationContext, transfer *ledger.Transf
 		})
 	default:
 		a.evidence.P3.CreditedCount++
-		memo, err := protocol.ParseDepositMemo(&a.genesis.Catalog, asset, transfer.Memo)
+		memo, err := protocol.ParseDepositMemoV1(&a.genesis.Catalog, asset, transfer.Memo)
 		if err != nil || source.isRejected {
 			memo = protocol.DepositMemo{}
 		}

@@ -59,8 +59,9 @@ export function decodeKeyFile(text: string): PrivateKey {
   if (typeof seed !== "string" || !/^[0-9a-f]{64}$/i.test(seed)) {
     throw new BadRequest("key file has no seed of 64 hexadecimal digits");
   }
+  if (typeof address !== "string") throw new BadRequest("key file has no address");
   const key = new PrivateKey(hex.decode(seed));
-  if (typeof address !== "string" || key.address !== address.toLowerCase()) {
+  if (key.address !== address.toLowerCase()) {
     throw new BadRequest("key file is corrupted: its seed does not derive its address");
   }
   return key;
