@@ -23,11 +23,13 @@ func (r *Replica) ApplyBlock(verified *replay.VerifiedBlock) (*event.Block, erro
 	case r.isChainObsolete:
 		return nil, ErrReplayRequired
 	}
+	r.updateFeed()
 	block, err := r.chain.ApplyVerified(verified)
 	if err != nil {
 		return nil, r.handleApplyError(err)
 	}
 	r.upgradeError = nil
+	r.unsampledBlock = block
 	r.ObserveLedgerHeight(block.Height)
 	r.checkpoints[block.Height] = block.Checkpoint
 	delete(r.checkpoints, block.Height-checkpointsMax)
@@ -111,8 +113,6 @@ func (r *Replica) finalizeBlocks(head *event.Block) {
 		r.nonFinalBlocks = slices.Delete(r.nonFinalBlocks, 0, 1)
 		r.output.Finalized = append(r.output.Finalized, block.Checkpoint)
 		r.attestation.flushAtMs = r.nowMs + attestationDelayMs
-		r.updateFeed()
-		r.unsampledBlock = block
 		r.checkFinalBlock(block)
 	}
 	for _, peer := range r.peers.ordered {

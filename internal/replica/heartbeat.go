@@ -113,24 +113,3 @@ func (r *Replica) finishHeartbeat(isAccepted bool) {
 		sender.isUrgent = true
 	}
 }
-
-// updateFeed gives the price feed the last final block. That takes milliseconds for a large block, so it
-// waits for the pause after the signature exchange unless the feed is needed sooner.
-func (r *Replica) updateFeed() {
-	if r.unsampledBlock != nil {
-		r.feed.AddBlock(r.unsampledBlock)
-		r.unsampledBlock = nil
-	}
-}
-
-func (r *Replica) computePrices() []uint64 {
-	r.updateFeed()
-	exposure := r.chain.State().GetExposure()
-	prices := r.feed.ComputePrices(&exposure)
-	for market := range prices {
-		if price, found := r.heartbeat.priceOverrides[protocol.MarketID(market)]; found {
-			prices[market] = price
-		}
-	}
-	return prices
-}

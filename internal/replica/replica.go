@@ -50,7 +50,7 @@ type Replica struct {
 	// upgradeError is set while the child of the head needs rules that this software lacks.
 	upgradeError error
 
-	// unsampledBlock is the last final block until the price feed has it, or nil.
+	// unsampledBlock is the head block until the price feed has it, or nil.
 	unsampledBlock *event.Block
 
 	pool        *cosign.Pool

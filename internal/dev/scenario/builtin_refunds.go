@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/dev/workload"
-	"github.com/kaldera-market/kaldera/internal/replica/pricefeed"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -137,14 +136,14 @@ func addUnprioritizedRefundStorm(b *builder) {
 	b.addPriceDrop(s, countBlocks(waitingCount+2*competingTransfersPerBlock))
 }
 
-// addSellOffRefundStorm has no price line. One trader sells KAL to another in every block, at a
-// price that falls to a quarter within ten blocks and stays there.
+// addSellOffRefundStorm has no price line. One trader offers KAL in size and sells some in every
+// block, at a price that falls to a quarter within ten blocks and stays there. KAL/USD has no quotes.
 func addSellOffRefundStorm(b *builder) {
-	const fallBlocks = 10
-	// A trade counts once it is final, and reaches the chain with each node's next heartbeat.
+	// The feed has followBlocks to follow the fall, and reaches the chain with each node's next heartbeat.
+	const fallBlocks, followBlocks = 10, 60
 	reportedBlocks := fallBlocks + ledger.FinalityDepth +
 		int(protocol.NewDefaultParameters()[protocol.HeartbeatIntervalBlocks]) + 1
-	sellOffBlocks := reportedBlocks + pricefeed.WindowBlocks
+	sellOffBlocks := reportedBlocks + followBlocks
 	b.base.Genesis.TradeFeed = true
 	s := b.addStormBook(selectDistinctOwner)
 	buyer, seller, quantity := b.shape.Traders, b.shape.Traders+1, uint64(b.shape.Traders)*10
@@ -154,13 +153,16 @@ func addSellOffRefundStorm(b *builder) {
 	})
 	for offset := range sellOffBlocks {
 		priceUSD := uint64(unit - (unit-unit/priceDropDivisor)*min(offset, fallBlocks)/fallBlocks)
+		if offset <= fallBlocks {
+			b.addOrder(s.readyBlock+offset, seller, marketKALCoin, protocol.Sell, 4*priceUSD, 10*quantity)
+		}
 		for market, price := range []uint64{marketKALCoin: 4 * priceUSD, marketKALUSD: priceUSD} {
 			b.addOrder(s.readyBlock+offset, buyer, protocol.MarketID(market), protocol.Buy, price, quantity)
 			b.addOrder(s.readyBlock+offset, seller, protocol.MarketID(market), protocol.Sell, price, quantity)
 		}
 	}
 	b.expectAtLeast(metricEvictedOrderCount, s.readyBlock,
-		s.readyBlock+reportedBlocks+pricefeed.WindowBlocks/2, b.shape.Traders/2)
+		s.readyBlock+reportedBlocks+followBlocks/2, b.shape.Traders/2)
 	b.expectRefunds(s, s.readyBlock, s.readyBlock+sellOffBlocks, 0)
 }
 

@@ -1,13 +1,9 @@
-// Package pricefeed derives a node's default price feed from the exchange's own trades.
+// Package pricefeed derives a node's default price feed from the quotes in the exchange's own books.
 //
-// The feed repeats the current reference price unless the last WindowBlocks final blocks hold
-// evidence for another one, of two kinds:
+// The feed repeats the reference price while that lies between the prices at which a token can be sold
+// and bought in size, and otherwise moves toward them. It ignores fills, which cost a self-trader only
+// fees. To move it, a quote must be available to every transaction of most of the last WindowBlocks blocks.
 //
-//   - Duration. Each block with enough volume contributes one sample, whatever its size, and the feed
-//     is the median of the samples. A burst of trades is a few samples.
-//   - Capital. Tokens must have changed owners at the new price, net of everything that came back.
-//     Wash trades net to zero, and no number of accounts can move more than their owner holds.
-//
-// The package never reads the book, so an eviction has no effect on it. It has no I/O and no clock.
-// journal/price-feed.md has the measurements behind the rules.
+// Only asks lower a price, so an eviction, which removes bids, cannot cause another one. The package has
+// no I/O and no clock. journal/price-feed.md has the measurements behind the rules.
 package pricefeed

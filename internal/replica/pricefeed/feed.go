@@ -1,148 +1,174 @@
 package pricefeed
 
 import (
-	"iter"
-	"maps"
+	"math"
 	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/core/event"
-	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/internal/core/exchange"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// Volumes are fractions of the collateral, in basis points, because the collateral is what a false
-// price would inflate or shrink. Tokens are valued at the reference price, never the traded one.
 const (
-	// WindowBlocks is the length of the window: three minutes of 3-second blocks.
-	WindowBlocks = 60
-	// samplesMin is the count to which the reference price pads the samples. Moving the median takes
-	// more than half as many blocks, even in an idle market or directly after a restart.
-	samplesMin = 41
-	// blockVolumeBasisPointsMin is the volume below which a block is thin and gives no sample.
-	blockVolumeBasisPointsMin = 1
-	// A false rise lets orders exceed the collateral, while a false fall only refunds orders, so a
-	// rise needs more net volume.
-	fallNetVolumeBasisPointsMin = 25
-	riseNetVolumeBasisPointsMin = 100
+	// WindowBlocks is the length of the median's window. A majority of it is a minute of 3-second blocks.
+	WindowBlocks = 41
+
+	// Depths are fractions of the collateral, which is what a false price would inflate or shrink. A false
+	// rise lets bids exceed the collateral, while a false fall only refunds bids. So a rise needs more
+	// depth, and is slower.
+	askDepthBasisPoints = 25
+	bidDepthBasisPoints = 100
+	// In each period of stepBlocks blocks, a price moves by at most these fractions.
+	stepBlocks         = 10
+	fallBasisPointsMax = 3_000
+	riseBasisPointsMax = 100
 )
 
-// Feed computes prices from the last WindowBlocks blocks. It is not thread-safe.
-type Feed struct {
-	catalog *protocol.Catalog
-	// window is a ring; nextIndex is its oldest element.
-	window    [WindowBlocks]blockRecord
-	nextIndex int
-	positions positions
+// priceRange is a closed interval of prices.
+type priceRange struct{ low, high uint64 }
+
+// unbounded is the spread of a market with too little depth on both sides.
+var unbounded = priceRange{low: 0, high: math.MaxUint64}
+
+func (r priceRange) clampPrice(price uint64) uint64 { return min(max(price, r.low), r.high) }
+
+func (r priceRange) isBounded() bool { return r.low != unbounded.low && r.high != unbounded.high }
+
+type marketPrices = [protocol.MarketsMax]uint64
+
+// sample describes one block.
+type sample struct {
+	height          uint64
+	referencePrices marketPrices
+	// spreads holds each market's standing bid and ask prices.
+	spreads [protocol.MarketsMax]priceRange
 }
 
-type blockRecord struct {
-	// samples holds each market's volume-weighted average price, or 0 if the block was thin.
-	samples [protocol.MarketsMax]uint64
-	flows   []flow
+// Feed computes prices from the last WindowBlocks blocks. It is not thread-safe.
+//
+// A block that was not added counts as a block without quotes. So after a restart or a snapshot load the
+// feed repeats the reference prices until a majority of a whole window contradicts them.
+type Feed struct {
+	catalog *protocol.Catalog
+	// window is indexed by height modulo its length, so a fork's blocks replace the orphaned ones.
+	window [WindowBlocks]sample
+	// height is that of the latest block.
+	height  uint64
+	changes blockChanges
+	// crossRates holds, for each market, earlier reference prices whose ratios convert other markets' prices to it.
+	crossRates [protocol.MarketsMax]marketPrices
 }
 
 // New returns a feed with an empty window.
-func New(catalog *protocol.Catalog) *Feed {
-	return &Feed{catalog: catalog, positions: positions{byOwner: map[ledger.Address]*position{}}}
+func New(catalog *protocol.Catalog) *Feed { return &Feed{catalog: catalog} }
+
+// AddBlock samples block, which must be the latest block of state.
+func (f *Feed) AddBlock(block *event.Block, state *exchange.State) {
+	f.changes.loadBlock(block)
+	added := sample{height: block.Height, referencePrices: block.Exposure.Prices}
+	for market := range protocol.MarketID(len(f.catalog.Markets)) {
+		added.spreads[market] = f.measureSpread(state, market, &block.Exposure)
+	}
+	f.window[block.Height%WindowBlocks] = added
+	f.height = block.Height
 }
 
-// AddBlock moves the window to the next final block.
-func (f *Feed) AddBlock(block *event.Block) {
-	record := &f.window[f.nextIndex]
-	f.nextIndex = (f.nextIndex + 1) % WindowBlocks
-	f.positions.addFlows(record.flows, -1)
-	record.flows = appendFlows(record.flows[:0], f.catalog, block)
-	f.positions.addFlows(record.flows, 1)
-	record.samples = f.computeSamples(block)
-}
-
-func (f *Feed) computeSamples(block *event.Block) (samples [protocol.MarketsMax]uint64) {
-	var quantities, values [protocol.MarketsMax]uint64
-	for index := range block.Trades {
-		trade := &block.Trades[index]
-		// Skipping the trades that would overflow the sums leaves an average of real prices.
-		if max(quantities[trade.Market], values[trade.Market]) <= protocol.AmountMax {
-			quantities[trade.Market] += trade.Quantity
-			values[trade.Market] += trade.Value
-		}
+func (f *Feed) measureSpread(state *exchange.State, market protocol.MarketID, exposure *event.Exposure) priceRange {
+	spread := unbounded
+	bidQuantity := f.computeQuantity(market, bidDepthBasisPoints, exposure)
+	if price, found := f.changes.findStandingPrice(state, market, protocol.Buy, bidQuantity); found {
+		spread.low = price
 	}
-	for index, market := range f.catalog.Markets {
-		if quantities[index] >= f.computeQuantity(index, blockVolumeBasisPointsMin, &block.Exposure) {
-			price := protocol.MulDivFloor(values[index], f.computeScale(market.Token), quantities[index])
-			samples[index] = min(price, protocol.AmountMax)
-		}
+	askQuantity := f.computeQuantity(market, askDepthBasisPoints, exposure)
+	if price, found := f.changes.findStandingPrice(state, market, protocol.Sell, askQuantity); found {
+		spread.high = price
 	}
-	return samples
-}
-
-// ComputePrices returns one price for each market, given the current reference prices and collateral.
-func (f *Feed) ComputePrices(exposure *event.Exposure) []uint64 {
-	prices := slices.Clone(exposure.Prices[:len(f.catalog.Markets)])
-	for index, reference := range prices {
-		// The price moves toward the median, but only as far as enough buyers have paid.
-		holdings := f.positions.iterateHoldings(f.catalog, protocol.MarketID(index))
-		switch median := f.computeMedian(index, reference); {
-		case median < reference:
-			quantityMin := f.computeQuantity(index, fallNetVolumeBasisPointsMin, exposure)
-			prices[index] -= findSupportedMove(holdings, quantityMin, reference-median, func(price uint64) uint64 {
-				return reference - min(price, reference)
-			})
-		case median > reference:
-			quantityMin := f.computeQuantity(index, riseNetVolumeBasisPointsMin, exposure)
-			prices[index] += findSupportedMove(holdings, quantityMin, median-reference, func(price uint64) uint64 {
-				return max(price, reference) - reference
-			})
-		}
-	}
-	return prices
-}
-
-// findSupportedMove returns the largest move up to moveMax that holdings of at least quantityMin in total
-// support. computeMove gives the move that one purchase price supports.
-//
-// A node computes its feed between signature messages, so the scan ends once moveMax has enough support,
-// which in a busy market is after a small part of the holdings.
-func findSupportedMove(holdings iter.Seq[holding], quantityMin, moveMax uint64, computeMove func(price uint64) uint64) uint64 {
-	quantityByMove := map[uint64]uint64{}
-	for held := range holdings {
-		move := min(computeMove(held.price), moveMax)
-		if quantityByMove[move] += held.quantity; move == moveMax && quantityByMove[move] >= quantityMin {
-			return moveMax
-		}
-	}
-	var quantity uint64
-	for _, move := range slices.Backward(slices.Sorted(maps.Keys(quantityByMove))) {
-		if quantity += quantityByMove[move]; quantity >= quantityMin {
-			return move
-		}
-	}
-	return 0
-}
-
-func (f *Feed) computeMedian(marketIndex int, reference uint64) uint64 {
-	samples := make([]uint64, 0, WindowBlocks)
-	for index := range f.window {
-		if sample := f.window[index].samples[marketIndex]; sample != 0 {
-			samples = append(samples, sample)
-		}
-	}
-	for len(samples) < samplesMin {
-		samples = append(samples, reference)
-	}
-	slices.Sort(samples)
-	return samples[(len(samples)-1)/2]
+	return spread
 }
 
 // computeQuantity returns the quantity, at least 1, of a market's token that is worth basisPoints of
-// the collateral.
-func (f *Feed) computeQuantity(marketIndex int, basisPoints uint64, exposure *event.Exposure) uint64 {
-	market := f.catalog.Markets[marketIndex]
-	bondMarket, _ := f.catalog.FindPair(f.catalog.BondAsset, market.Coin) // A valid catalog has one for each coin.
-	bondAmount := protocol.MulDivFloor(exposure.Collateral, basisPoints, protocol.BasisPointsPerUnit)
-	coinAmount := protocol.MulDivFloor(bondAmount, exposure.Prices[bondMarket], f.computeScale(f.catalog.BondAsset))
-	return max(1, protocol.MulDivFloor(coinAmount, f.computeScale(market.Token), exposure.Prices[marketIndex]))
+// the collateral at the reference prices.
+func (f *Feed) computeQuantity(marketID protocol.MarketID, basisPoints uint64, exposure *event.Exposure) uint64 {
+	market := f.catalog.Markets[marketID]
+	quantity := protocol.MulDivFloor(exposure.Collateral, basisPoints, protocol.BasisPointsPerUnit)
+	if market.Token != f.catalog.BondAsset {
+		bondMarket, _ := f.catalog.FindPair(f.catalog.BondAsset, market.Coin) // A valid catalog has one for each coin.
+		coinAmount := protocol.MulDivFloor(quantity, exposure.Prices[bondMarket], f.computeScale(f.catalog.BondAsset))
+		quantity = protocol.MulDivFloor(coinAmount, f.computeScale(market.Token), exposure.Prices[marketID])
+	}
+	return min(max(quantity, 1), protocol.AmountMax)
 }
 
 func (f *Feed) computeScale(asset protocol.AssetID) uint64 {
 	return protocol.ComputeScale(f.catalog.Assets[asset].Decimals)
 }
+
+// ComputePrices returns one price for each market, given the current reference prices.
+func (f *Feed) ComputePrices(references marketPrices) []uint64 {
+	var spreads, steps [protocol.MarketsMax]priceRange
+	var quotedPrices marketPrices
+	for market := range f.catalog.Markets {
+		spreads[market] = f.computeMedianSpread(market)
+		steps[market] = f.computeStepRange(market, references[market])
+		quotedPrices[market] = steps[market].clampPrice(spreads[market].clampPrice(references[market]))
+	}
+	prices := slices.Clone(quotedPrices[:len(f.catalog.Markets)])
+	for market := range prices {
+		if !spreads[market].isBounded() {
+			price := f.copyMove(market, &references, &quotedPrices)
+			prices[market] = steps[market].clampPrice(spreads[market].clampPrice(price))
+		}
+	}
+	return prices
+}
+
+func (f *Feed) findSample(height uint64) (*sample, bool) {
+	stored := &f.window[height%WindowBlocks]
+	return stored, height != 0 && stored.height == height
+}
+
+func (f *Feed) computeMedianSpread(market int) priceRange {
+	var bids, asks [WindowBlocks]uint64
+	for age := range uint64(WindowBlocks) {
+		spread := unbounded
+		if stored, found := f.findSample(f.height - min(age, f.height)); found {
+			spread = stored.spreads[market]
+		}
+		bids[age], asks[age] = spread.low, spread.high
+	}
+	slices.Sort(bids[:])
+	slices.Sort(asks[:])
+	return priceRange{low: bids[WindowBlocks/2], high: asks[WindowBlocks/2]}
+}
+
+// computeStepRange returns the prices that market may reach in the current period. It starts from the
+// period's first reference price, because the nodes report at different heights and would compound their steps.
+func (f *Feed) computeStepRange(market int, reference uint64) priceRange {
+	start := reference
+	if stored, found := f.findSample(f.height - f.height%stepBlocks); found {
+		start = stored.referencePrices[market]
+	}
+	low := start - protocol.MulDivFloor(start, fallBasisPointsMax, protocol.BasisPointsPerUnit)
+	high := start + protocol.MulDivCeil(start, riseBasisPointsMax, protocol.BasisPointsPerUnit)
+	return priceRange{low: min(low, reference), high: min(max(high, reference), protocol.AmountMax)}
+}
+
+// copyMove returns the price of market after the proportional move of another market of the same token.
+func (f *Feed) copyMove(market int, references, quotedPrices *marketPrices) uint64 {
+	for source, entry := range f.catalog.Markets {
+		if source == market || entry.Token != f.catalog.Markets[market].Token || quotedPrices[source] == references[source] {
+			continue
+		}
+		// The rate is kept while it explains the reference prices. A rate from each step's rounded prices
+		// would lose every move of less than one base unit, and so all of a slow fall.
+		rate := &f.crossRates[market]
+		convertPrice := func(price uint64) uint64 { return protocol.MulDivFloor(price, rate[market], rate[source]) }
+		if rate[source] == 0 || !isWithinRounding(convertPrice(references[source]), references[market]) {
+			*rate = *references
+		}
+		return convertPrice(quotedPrices[source])
+	}
+	return references[market]
+}
+
+func isWithinRounding(a, b uint64) bool { return max(a, b)-min(a, b) <= 1 }

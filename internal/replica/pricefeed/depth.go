@@ -1,0 +1,128 @@
+package pricefeed
+
+import (
+	"math"
+	"sort"
+
+	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/core/exchange"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// A search reads levelCountMin price levels, and more only if those lack the quantity.
+const (
+	levelCountMin    = 1 << 7
+	levelCountFactor = 1 << 3
+	levelCountMax    = 1 << 16
+)
+
+// rank orders the prices of one side from best to worst: an ask's price, or a bid's negated price.
+type rank int64
+
+func computeRank(side protocol.Side, price uint64) rank {
+	if side == protocol.Buy {
+		return -rank(price)
+	}
+	return rank(price)
+}
+
+// bookChange is a quantity that one transaction added to a price level or, if negative, removed from it.
+type bookChange struct {
+	transactionIndex int32
+	rank             rank
+	quantity         int64
+}
+
+// blockChanges holds one block's changes in execution order, indexed by market and side.
+type blockChanges [protocol.MarketsMax][2][]bookChange
+
+// loadBlock replaces the content of c and reuses its memory.
+func (c *blockChanges) loadBlock(block *event.Block) {
+	for market := range c {
+		for side := range c[market] {
+			c[market][side] = c[market][side][:0]
+		}
+	}
+	trades := block.Trades
+	for index := range block.Orders {
+		order := &block.Orders[index]
+		// Every trade has the cause of its taker's order event.
+		for ; len(trades) > 0 && trades[0].Cause == order.Cause; trades = trades[1:] {
+			trade := &trades[0]
+			c.addChange(trade.Cause, trade.Market, trade.TakerSide.Opposite(), trade.Price, -int64(trade.Quantity))
+		}
+		switch {
+		case order.IsNew && order.Status == event.OrderOpen:
+			c.addChange(order.Cause, order.Market, order.Side, order.Price, int64(order.Remaining))
+		case !order.IsNew && order.Status == event.OrderCancelled:
+			c.addChange(order.Cause, order.Market, order.Side, order.Price, -int64(order.Remaining))
+		}
+	}
+}
+
+func (c *blockChanges) addChange(cause event.Cause, market protocol.MarketID, side protocol.Side, price uint64, quantity int64) {
+	c[market][side] = append(c[market][side], bookChange{cause.TransactionIndex, computeRank(side, price), quantity})
+}
+
+// findStandingPrice returns the best limit price at which a taker could have traded quantity with side
+// before and after every transaction of the block. state is the state after the block.
+//
+// A quote that one transaction replaces therefore counts at the worse of its two prices. A quote that is
+// absent between two transactions does not count, even if it is in the book at every block boundary.
+func (c *blockChanges) findStandingPrice(
+	state *exchange.State, market protocol.MarketID, side protocol.Side, quantity uint64,
+) (price uint64, found bool) {
+	history := sideHistory{side: side, changes: c[market][side]}
+	for levelCount := levelCountMin; levelCount <= levelCountMax; levelCount *= levelCountFactor {
+		history.levels = state.GetDepth(market, side, levelCount)
+		if len(history.levels) < levelCount ||
+			history.hasStandingQuantity(computeRank(side, history.levels[levelCount-1].Price), quantity) {
+			break
+		}
+	}
+	return history.searchPrice(quantity)
+}
+
+// sideHistory is one side of a market during one block.
+type sideHistory struct {
+	side protocol.Side
+	// levels holds the best price levels after the block, best first.
+	levels  []exchange.Level
+	changes []bookChange
+}
+
+func (h *sideHistory) searchPrice(quantity uint64) (price uint64, found bool) {
+	if !h.hasStandingQuantity(math.MaxInt64, quantity) {
+		return 0, false
+	}
+	best := computeRank(h.side, h.levels[0].Price)
+	worst := computeRank(h.side, h.levels[len(h.levels)-1].Price)
+	for _, change := range h.changes {
+		worst = max(worst, change.rank)
+	}
+	limit := best + rank(sort.Search(int(worst-best), func(offset int) bool {
+		return h.hasStandingQuantity(best+rank(offset), quantity)
+	}))
+	return uint64(max(limit, -limit)), true
+}
+
+// hasStandingQuantity reports whether the levels up to limit held a positive quantity at every
+// transaction boundary. It starts after the block and reverts the changes.
+func (h *sideHistory) hasStandingQuantity(limit rank, quantity uint64) bool {
+	surplus := -int64(quantity)
+	for _, level := range h.levels {
+		if computeRank(h.side, level.Price) > limit {
+			break
+		}
+		surplus += int64(min(level.Quantity, protocol.AmountMax))
+	}
+	for end := len(h.changes); end > 0 && surplus >= 0; {
+		transactionIndex := h.changes[end-1].transactionIndex
+		for ; end > 0 && h.changes[end-1].transactionIndex == transactionIndex; end-- {
+			if change := &h.changes[end-1]; change.rank <= limit {
+				surplus -= change.quantity
+			}
+		}
+	}
+	return surplus >= 0
+}

@@ -1,0 +1,101 @@
+package pricefeed
+
+import (
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/core/replay"
+	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+const (
+	unit          = 1_000
+	operatorCount = 10
+	traderCount   = 4
+	// The collateral is 25,000 KAL.
+	askDepth = 62_500
+	bidDepth = 250_000
+
+	kalCoin = replaytest.KALCoin
+	kalUSD  = replaytest.KALUSD
+)
+
+// testNetwork is the state machine and operators that report the default feed, each in every tenth block.
+type testNetwork struct {
+	testing.TB
+	*replaytest.Producer
+	chain       *replay.Chain
+	feed        *Feed
+	head        *event.Block
+	pending     []ledger.IncludedTransaction
+	lastOrderID uint64
+}
+
+func startNetwork(t testing.TB, genesis *protocol.Genesis) *testNetwork {
+	chain, err := replay.New(genesis)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &testNetwork{TB: t, Producer: replaytest.NewProducer(genesis), chain: chain, feed: New(&genesis.Catalog)}
+}
+
+func startFundedNetwork(t testing.TB) *testNetwork {
+	n := startNetwork(t, replaytest.NewGenesis(operatorCount, traderCount))
+	for trader := range traderCount {
+		for _, coin := range []protocol.AssetID{replaytest.Coin, replaytest.USD} {
+			n.pending = append(n.pending, n.NewDeposit(replaytest.TraderAddress(trader), coin, 10_000_000*unit, ""))
+		}
+	}
+	n.produceBlocks(1)
+	return n
+}
+
+func (n *testNetwork) sendTransaction(trader int, operations ...protocol.Operation) {
+	n.pending = append(n.pending, n.NewOperations(replaytest.TraderAddress(trader), operations...))
+}
+
+func (n *testNetwork) newOrder(market protocol.MarketID, side protocol.Side, price, quantity uint64) protocol.PlaceOrder {
+	n.lastOrderID++
+	return protocol.PlaceOrder{ID: n.lastOrderID, Market: market, Side: side, Price: price, Quantity: quantity}
+}
+
+// replaceQuotes replaces trader 0's quotes in one transaction. A price of 0 omits that side.
+func (n *testNetwork) replaceQuotes(market protocol.MarketID, bidPrice, askPrice uint64) {
+	operations := []protocol.Operation{protocol.CancelAll{Market: market}}
+	if bidPrice != 0 {
+		operations = append(operations, n.newOrder(market, protocol.Buy, bidPrice, bidDepth))
+	}
+	if askPrice != 0 {
+		operations = append(operations, n.newOrder(market, protocol.Sell, askPrice, askDepth))
+	}
+	n.sendTransaction(0, operations...)
+}
+
+func (n *testNetwork) produceBlocks(count int) {
+	for range count {
+		operators, final := n.chain.Genesis().Operators, n.chain.Final()
+		for index := int(n.Height() % stepBlocks); index < len(operators); index += stepBlocks {
+			n.pending = append(n.pending, n.NewOperations(operators[index].SigningKey.Address(),
+				protocol.Heartbeat{FinalHeight: final.Height, StateHash: final.StateHash},
+				protocol.PriceFeed{Prices: n.feed.ComputePrices(n.chain.State().GetExposure().Prices)}))
+		}
+		var err error
+		n.head, err = n.chain.Apply(n.Produce(n.pending...))
+		if err != nil {
+			n.Fatal(err)
+		}
+		n.pending = nil
+		n.feed.AddBlock(n.head, n.chain.State())
+	}
+}
+
+func (n *testNetwork) getBondPrices() [2]uint64 { return [2]uint64(n.head.Exposure.Prices[:2]) }
+
+func (n *testNetwork) expectPrices(coinPrice, usdPrice uint64) {
+	n.Helper()
+	if expected := [2]uint64{coinPrice, usdPrice}; n.getBondPrices() != expected {
+		n.Fatalf("the reference prices at height %d are %v, expected %v", n.Height(), n.getBondPrices(), expected)
+	}
+}
