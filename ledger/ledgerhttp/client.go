@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kaldera-market/kaldera/internal/util/httpclient"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
@@ -21,10 +22,9 @@ const (
 	// DefaultURL is the URL of a ledger at DefaultAddress.
 	DefaultURL = "http://" + DefaultAddress
 
-	requestTimeout     = 60 * time.Second
-	idleConnectionsMax = 256
-	responseBytesMax   = 32 << 20
-	errorBytesMax      = 4 << 10
+	requestTimeout   = 60 * time.Second
+	responseBytesMax = 32 << 20
+	errorBytesMax    = 4 << 10
 )
 
 // ErrNotFound matches the StatusError for something that the ledger does not have.
@@ -59,12 +59,12 @@ func NewClient(baseURL string) (*Client, error) {
 	parsed, err := url.Parse(baseURL)
 	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" ||
 		strings.ContainsAny(baseURL, "?#") {
-		return nil, fmt.Errorf("ledger URL %.200q is not an http or https URL such as %s", baseURL, DefaultURL)
+		return nil, fmt.Errorf("ledger URL %.200q is not an http or https URL without a query, such as %s",
+			httpclient.RedactURL(baseURL), DefaultURL)
 	}
-	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = idleConnectionsMax, idleConnectionsMax
-	refuseRedirect := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-	return &Client{strings.TrimRight(baseURL, "/"), &http.Client{Transport: transport, CheckRedirect: refuseRedirect}}, nil
+	httpClient := httpclient.New()
+	httpClient.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	return &Client{baseURL: strings.TrimRight(baseURL, "/"), httpClient: httpClient}, nil
 }
 
 // Transport returns the client's connection pool.
@@ -74,18 +74,18 @@ func (c *Client) Transport() http.RoundTripper { return c.httpClient.Transport }
 func (c *Client) openResponse(ctx context.Context, method, path string, body []byte) (io.ReadCloser, error) {
 	request, err := http.NewRequestWithContext(ctx, method, c.baseURL+path, bytes.NewReader(body))
 	if err != nil {
-		return nil, err
+		return nil, httpclient.RedactError(err)
 	}
 	response, err := c.httpClient.Do(request)
 	if err != nil {
-		return nil, fmt.Errorf("reach the ledger: %w", err)
+		return nil, fmt.Errorf("reach the ledger: %w", httpclient.RedactError(err))
 	}
 	if response.StatusCode == http.StatusOK {
 		return response.Body, nil
 	}
 	defer response.Body.Close()
 	// A body that is not the ledger's JSON, such as a proxy's page, leaves this message in place.
-	statusError := &StatusError{StatusCode: response.StatusCode, Message: method + " " + request.URL.Redacted()}
+	statusError := &StatusError{StatusCode: response.StatusCode, Message: method + " " + path + " at " + httpclient.RedactURL(c.baseURL)}
 	_ = json.NewDecoder(io.LimitReader(response.Body, errorBytesMax)).Decode(statusError)
 	return nil, statusError
 }

@@ -85,3 +85,21 @@ func TestStreamEndsOnSilenceButNotOnSlowHandlerOrKeepalives(t *testing.T) {
 		}
 	})
 }
+
+func TestErrorsOmitThePathQueryAndCredentialsOfTheURL(t *testing.T) {
+	refusing, stopped := httptest.NewServer(http.NotFoundHandler()), httptest.NewServer(nil)
+	defer refusing.Close()
+	stopped.Close()
+	for _, server := range []*httptest.Server{refusing, stopped} {
+		for _, format := range []string{"http://secret:secret@%s/secret", "http://%s?secret", "%s/secret", "http://%s/secret%%"} {
+			client, err := NewClient(fmt.Sprintf(format, server.Listener.Addr()))
+			if err == nil {
+				_, err = client.GetInfo(t.Context())
+				err = errors.Join(err, client.FollowBlocks(t.Context(), 0, nil))
+			}
+			if err == nil || strings.Contains(err.Error(), "secret") {
+				t.Errorf("URL %s: error is %v, expected one without the secret", format, err)
+			}
+		}
+	}
+}
