@@ -48,6 +48,8 @@ func (r blockRoutes) serveStream(writer http.ResponseWriter, request *http.Reque
 		return
 	}
 	setBinaryContentType(writer)
+	// By default nginx holds a response back until its buffer is full, which takes many blocks.
+	writer.Header().Set("X-Accel-Buffering", "no")
 	if request.Method == http.MethodHead {
 		return
 	}

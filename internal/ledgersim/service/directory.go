@@ -10,9 +10,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/gofrs/flock"
-	"github.com/google/renameio/v2"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
+	"github.com/kaldera-market/kaldera/internal/util/fileio"
+	"github.com/kaldera-market/kaldera/internal/util/strictjson"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
@@ -63,7 +64,8 @@ func openDataDirectory(path string) (*dataDirectory, error) {
 	if !isLocked {
 		return nil, fmt.Errorf("ledger directory %s is in use; stop the other process or choose another directory", path)
 	}
-	if directory.chain, err = store.OpenChain(vfs.Default, directory.joinPath(chainDirectoryName)); err != nil {
+	directory.chain, err = store.OpenChain(vfs.Default, directory.joinPath(chainDirectoryName))
+	if err != nil {
 		return nil, errors.Join(err, directory.lock.Close())
 	}
 	return directory, nil
@@ -73,17 +75,8 @@ func (d *dataDirectory) Close() error { return errors.Join(d.chain.Close(), d.lo
 
 func (d *dataDirectory) joinPath(name string) string { return filepath.Join(d.path, name) }
 
-// saveFile replaces a file atomically and syncs it and its directory entry.
 func (d *dataDirectory) saveFile(name string, content []byte) error {
-	if err := renameio.WriteFile(d.joinPath(name), content, 0o644, renameio.WithTempDir(d.path)); err != nil {
-		return err
-	}
-	parent, err := os.Open(d.path)
-	if err != nil {
-		return err
-	}
-	defer parent.Close()
-	return parent.Sync()
+	return fileio.Save(d.joinPath(name), content, 0o644)
 }
 
 func (d *dataDirectory) saveManifest(genesis ledgerapi.Details, isMirror bool) error {
@@ -92,16 +85,19 @@ func (d *dataDirectory) saveManifest(genesis ledgerapi.Details, isMirror bool) e
 	if err != nil {
 		return err
 	}
-	return d.saveFile(manifestFileName, append(encoded, '\n'))
+	if err := d.saveFile(manifestFileName, append(encoded, '\n')); err != nil {
+		return err
+	}
+	return fileio.SyncDirectory(d.joinPath(".."))
 }
 
 // loadManifest returns the description of block 0 in a producer's or a mirror's directory.
 func loadManifest(directory string, isMirror bool) (ledgerapi.Details, error) {
 	var loaded manifest
 	path := filepath.Join(directory, manifestFileName)
-	encoded, err := os.ReadFile(path)
+	encoded, err := fileio.ReadText(path)
 	if err == nil {
-		err = json.Unmarshal(encoded, &loaded)
+		err = strictjson.Decode(encoded, &loaded)
 	}
 	switch {
 	case errors.Is(err, fs.ErrNotExist):

@@ -4,49 +4,86 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"os"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
+	"github.com/kaldera-market/kaldera/internal/util/backoff"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
-const indexWaitTimeout = 10 * time.Second
+const (
+	indexWaitTimeout = 10 * time.Second
+	// The delay before a rebuild grows, because a failure of the disk itself would repeat.
+	rebuildDelayInitial = 10 * time.Millisecond
+	rebuildDelayMax     = time.Minute
+)
 
 // indexer keeps a store.Index up to date as one more subscriber of the feed, so that indexing never
-// delays a block.
+// delays a block. It rebuilds an index that fails.
 type indexer struct {
-	feed  *feed
+	feed      *feed
+	directory string
+	// index is nil while none is open. feed.commitMutex guards the field.
 	index *store.Index
-	// indexedHeight is the height of the last indexed block. It falls during a fork.
+	// indexedHeight is the height of the last indexed block. It falls during a fork or a rebuild.
 	indexedHeight watchedValue[uint64]
 	cancel        context.CancelFunc
 	stopped       chan struct{}
 }
 
-func startIndexer(directory string, blocks *feed, logger *slog.Logger) (*indexer, error) {
-	index, err := store.OpenIndex(vfs.Default, directory, blocks.chain, blocks.chainID)
-	if err != nil {
-		return nil, err
-	}
+func startIndexer(directory string, blocks *feed, logger *slog.Logger) *indexer {
 	ctx, cancel := context.WithCancel(context.Background())
-	started := &indexer{feed: blocks, index: index, cancel: cancel, stopped: make(chan struct{})}
+	started := &indexer{feed: blocks, directory: directory, cancel: cancel, stopped: make(chan struct{})}
 	started.indexedHeight.Store(0)
-	go func() {
-		defer close(started.stopped)
-		if err := started.indexBlocks(ctx); ctx.Err() == nil {
-			logger.Error("indexing stopped; delete the index directory and restart to rebuild it",
-				"directory", directory, "error", err)
-		}
-	}()
-	return started, nil
+	go started.maintainIndex(ctx, logger)
+	return started
 }
 
-func (i *indexer) Close() error {
+func (i *indexer) Close() {
 	i.cancel()
 	<-i.stopped
-	return i.index.Close()
+}
+
+func (i *indexer) maintainIndex(ctx context.Context, logger *slog.Logger) {
+	defer close(i.stopped)
+	var delay time.Duration
+	for wait.Sleep(ctx, delay) {
+		err := i.runIndex(ctx)
+		if ctx.Err() != nil {
+			return
+		}
+		logger.Warn("rebuilding the index from the blocks", "directory", i.directory, "error", err)
+		if err := os.RemoveAll(i.directory); err != nil {
+			logger.Error("cannot delete the index", "error", err)
+		}
+		delay = backoff.ComputeNext(delay, rebuildDelayInitial, rebuildDelayMax)
+	}
+}
+
+// runIndex opens the index and updates it until ctx ends, a write fails or any read finds corrupt data.
+func (i *indexer) runIndex(ctx context.Context) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	index, err := store.OpenIndex(vfs.Default, i.directory, i.feed.chain, i.feed.chainID, cancel)
+	if err != nil {
+		return err
+	}
+	defer index.Close()
+	i.setIndex(index)
+	defer i.setIndex(nil)
+	cancel(i.indexBlocks(ctx))
+	return context.Cause(ctx)
+}
+
+func (i *indexer) setIndex(index *store.Index) {
+	i.feed.commitMutex.Lock()
+	defer i.feed.commitMutex.Unlock()
+	i.index = index
+	i.indexedHeight.Store(0)
 }
 
 func (i *indexer) indexBlocks(ctx context.Context) error {
@@ -81,7 +118,7 @@ func (i *indexer) readIndex(ctx context.Context, read func(index *store.Index, f
 			head = newHead
 		}
 		indexedHeight, advanced := i.indexedHeight.Load()
-		if indexedHeight >= head.Height {
+		if i.index != nil && indexedHeight >= head.Height {
 			defer i.feed.commitMutex.RUnlock()
 			return read(i.index, ledger.ComputeFinalHeight(head.Height))
 		}

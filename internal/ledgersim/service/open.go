@@ -59,8 +59,8 @@ func (p *Producer) loadContents() error {
 	if err := p.recoverLedger(producerKey); err != nil {
 		return err
 	}
-	p.indexer, err = startIndexer(p.directory.joinPath(indexDirectoryName), p.feed, p.config.Logger)
-	return err
+	p.indexer = startIndexer(p.directory.joinPath(indexDirectoryName), p.feed, p.config.Logger)
+	return nil
 }
 
 // recoverLedger replays the blocks after the snapshot, which also rebuilds the undo records.

@@ -47,7 +47,8 @@ func (p *Producer) Close() error {
 	}
 	p.failure = errClosed
 	p.snapshots.waitUntilSaved()
-	return errors.Join(p.indexer.Close(), p.directory.Close())
+	p.indexer.Close()
+	return p.directory.Close()
 }
 
 // useLedger calls use with the mutex held.

@@ -37,7 +37,7 @@ type Chain struct {
 
 // OpenChain opens or creates the chain in directory. A write that a crash interrupted is absent as a whole.
 func OpenChain(fileSystem vfs.FS, directory string) (*Chain, error) {
-	database, err := openDatabase(fileSystem, directory)
+	database, err := openDatabase(fileSystem, directory, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -21,13 +21,15 @@ type quietLogger struct{ pebble.Logger }
 
 func (quietLogger) Infof(string, ...any) {}
 
-func openDatabase(fileSystem vfs.FS, directory string) (*pebble.DB, error) {
+// openDatabase calls onCorruption whenever a read finds corrupt data. If it is nil, Pebble ends the process.
+func openDatabase(fileSystem vfs.FS, directory string, onCorruption func(pebble.DataCorruptionInfo)) (*pebble.DB, error) {
 	database, err := pebble.Open(directory, &pebble.Options{
 		FS: fileSystem,
 		// From this format on, recovery tells a torn tail of the log from corruption of synced data.
 		FormatMajorVersion: pebble.FormatWALSyncChunks,
 		MemTableSize:       memTableBytes,
 		CacheSize:          3 * memTableBytes, // Pebble charges its two memtables to the cache.
+		EventListener:      &pebble.EventListener{DataCorruption: onCorruption},
 		Logger:             quietLogger{pebble.DefaultLogger},
 	})
 	if err != nil {

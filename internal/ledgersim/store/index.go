@@ -3,8 +3,11 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kaldera-market/kaldera/codec"
@@ -29,13 +32,50 @@ type Index struct {
 	chainID  ledger.ChainID
 }
 
-// OpenIndex opens or creates the index of chain in directory.
-func OpenIndex(fileSystem vfs.FS, directory string, chain *Chain, chainID ledger.ChainID) (*Index, error) {
-	database, err := openDatabase(fileSystem, directory)
+// OpenIndex opens or creates the index of chain in directory. After an error, or once the index has called
+// onCorruption, the caller deletes directory and indexes the blocks again.
+func OpenIndex(
+	fileSystem vfs.FS, directory string, chain *Chain, chainID ledger.ChainID, onCorruption func(error),
+) (*Index, error) {
+	if err := verifyManifest(fileSystem, directory); err != nil {
+		return nil, fmt.Errorf("verify the manifest of %s: %w", directory, err)
+	}
+	database, err := openDatabase(fileSystem, directory, func(info pebble.DataCorruptionInfo) {
+		onCorruption(fmt.Errorf("file %s is corrupt", info.Path))
+	})
 	if err != nil {
-		return nil, fmt.Errorf("%w; delete that directory to rebuild the index from the blocks", err)
+		return nil, err
 	}
 	return &Index{database: database, chain: chain, chainID: chainID}, nil
+}
+
+// verifyManifest checks every record of Pebble's manifest. Pebble itself takes an invalid record for the
+// end of the file and omits the tables after it, so that executed transactions would be reported as unknown.
+func verifyManifest(fileSystem vfs.FS, directory string) error {
+	description, err := pebble.Peek(directory, fileSystem)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil || !description.Exists {
+		return err
+	}
+	file, err := fileSystem.Open(description.ManifestFilename)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	for records := record.NewReader(file, 0); ; {
+		content, err := records.Next()
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err == nil {
+			_, err = io.Copy(io.Discard, content)
+		}
+		if err != nil {
+			return err
+		}
+	}
 }
 
 // Close releases the database.
