@@ -1,6 +1,10 @@
 package ledgersim
 
-import "github.com/kaldera-market/kaldera/ledger"
+import (
+	"slices"
+
+	"github.com/kaldera-market/kaldera/ledger"
+)
 
 const (
 	// SequenceWindow is the number of sequence numbers of a lane that can be pending at once.
@@ -50,17 +54,19 @@ func (l *Ledger) admitCandidate(candidate *Candidate) (refused *refusal) {
 		panic("ledgersim: AdmitCandidates was called before VerifyCandidates")
 	}
 	offered := candidate.entry
-	if refused = l.screenEntry(offered); refused != nil {
+	if refused := l.screenEntry(offered); refused != nil {
 		return refused
 	}
 	sender := l.getPendingSender(offered.senderIndex)
-	if offered.authority, refused = l.resolveAuthority(offered, sender); refused != nil {
+	offered.authority, refused = l.resolveAuthority(offered, sender)
+	if refused != nil {
 		return refused
 	}
-	if offered.Signers, refused = matchSigners(offered.Sender, offered.authority, candidate.signatures); refused != nil {
+	offered.Signers, refused = matchSigners(offered.Sender, offered.authority, candidate.signatures)
+	if refused != nil {
 		return refused
 	}
-	if refused = l.checkCapacity(offered, sender); refused != nil {
+	if refused := l.checkCapacity(offered, sender); refused != nil {
 		return refused
 	}
 	offered.admittedHeight = l.getHeadBlock().Height
@@ -82,7 +88,8 @@ func (l *Ledger) getPendingSender(accountIndex int) *pendingSender {
 	if sender := l.mempool.senders[accountIndex]; sender != nil {
 		return sender
 	}
-	return &pendingSender{isPriority: l.state.accounts[accountIndex].isPriority}
+	stored := &l.state.accounts[accountIndex]
+	return &pendingSender{isPriority: stored.isPriority, hasReserve: slices.Contains(l.reserveHolders, stored.address)}
 }
 
 // screenEntry checks the rules that earlier submissions cannot turn in offered's favour, and sets
@@ -91,12 +98,15 @@ func (l *Ledger) screenEntry(offered *entry) *refusal {
 	if l.IsPending(offered.id) {
 		return alreadyPending
 	}
-	var exists bool
-	if offered.senderIndex, exists = l.state.indexes[offered.Sender]; !exists {
+	senderIndex, exists := l.state.indexes[offered.Sender]
+	if !exists {
 		return newRefusal(ledger.SubmitUnknownAccount, "account %s does not exist; send it a transfer first",
 			offered.Sender)
 	}
-	next, headHeight := l.state.accounts[offered.senderIndex].sequences[offered.Lane], l.getHeadBlock().Height
+	offered.senderIndex = senderIndex
+	next := l.state.accounts[senderIndex].sequences[offered.Lane]
+	headHeight := l.getHeadBlock().Height
+	offered.isAnchoredToRival = l.split.hasBlock(offered.Anchor)
 	switch {
 	case offered.Sequence < next:
 		return newRefusal(ledger.SubmitSequenceConsumed, "sequence is %d, but lane %d is at %d",
@@ -107,7 +117,7 @@ func (l *Ledger) screenEntry(offered *entry) *refusal {
 	case offered.isExpiredAfter(headHeight):
 		return newRefusal(ledger.SubmitExpired, "expiry height is %d, but the next block is %d",
 			offered.ExpiryHeight, headHeight+1)
-	case !offered.Anchor.Hash.IsZero() && !l.hasBlock(offered.Anchor):
+	case !offered.Anchor.Hash.IsZero() && !offered.isAnchoredToRival && !l.hasBlock(offered.Anchor):
 		return newRefusal(ledger.SubmitUnknownAnchor, "block %d with hash %s is not on the chain",
 			offered.Anchor.Height, offered.Anchor.Hash)
 	}
@@ -144,7 +154,7 @@ func (l *Ledger) hasValidAuthority(pending *entry, sender *pendingSender) bool {
 func (l *Ledger) checkCapacity(offered *entry, sender *pendingSender) *refusal {
 	senderBytes, senderBytesMax := sender.memoryBytes+offered.memoryBytes, l.options.MempoolBytesMax/accountMemoryDivisor
 	switch {
-	case senderBytes <= guaranteedMemoryBytes:
+	case senderBytes <= guaranteedMemoryBytes, sender.hasReserve && senderBytes <= reservedMemoryBytes:
 	case senderBytes > senderBytesMax:
 		return newRefusal(ledger.SubmitMempoolFull,
 			"the account's pending transactions exceed %d bytes; retry after a block", senderBytesMax)

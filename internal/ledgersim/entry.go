@@ -34,6 +34,8 @@ type entry struct {
 	// sender is nil once the entry has left the mempool.
 	sender         *pendingSender
 	admittedHeight uint64
+	// isAnchoredToRival is set while the anchor is on the rival branch of a split.
+	isAnchoredToRival bool
 	// visitedPass is the last selection pass that reached the entry's position in arrival order.
 	visitedPass uint64
 }

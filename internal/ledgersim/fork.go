@@ -18,11 +18,17 @@ func (l *Ledger) Fork(depth int, mode ledgerapi.ForkMode, timestampMs uint64) (l
 	if err := mode.Validate(); err != nil {
 		return ledgerapi.Fork{}, nil, err
 	}
-	if depth < 1 || depth > len(l.undoRecords) {
+	switch {
+	case mode == ledgerapi.ForkSplit:
+		return ledgerapi.Fork{}, nil, fmt.Errorf("a fork of mode %q spans several blocks; start it as a split", mode)
+	case l.IsSplit():
+		return ledgerapi.Fork{}, nil, errSplitInProgress
+	case depth < 1 || depth > len(l.undoRecords):
 		return ledgerapi.Fork{}, nil, fmt.Errorf(
 			"fork depth is %d, expected at least 1 and at most the %d blocks that are not final", depth, len(l.undoRecords))
 	}
-	oldHead, pendingEntries := l.getHeadBlock(), l.mempool.listEntries()
+	oldHead := l.getHeadBlock()
+	pendingEntries := l.mempool.listEntries()
 	replacedBlocks, replacedRecords := l.revertBlocks(depth)
 	// Every entry passes admission again, which purges dead anchors and unfunded transfers.
 	l.mempool = newMempool()

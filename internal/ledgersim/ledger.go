@@ -39,8 +39,10 @@ type Ledger struct {
 	// blocks ends with the head and reaches back at least to the last final block.
 	blocks []*Block
 	// undoRecords has one record for each block that is not final, oldest first.
-	undoRecords []*undoRecord
-	holds       []ledgerapi.Hold
+	undoRecords    []*undoRecord
+	holds          []ledgerapi.Hold
+	reserveHolders reserveHolders
+	split          split
 	// passCount numbers the selection passes over the mempool, so that marks on entries need no clearing.
 	passCount uint64
 }
@@ -66,7 +68,11 @@ func New(genesis *Genesis, producer *ledger.PrivateKey, options Options) (*Ledge
 func newLedger(initial *state, final *Block, producer *ledger.PrivateKey, options Options) *Ledger {
 	options.BlockBytesMax = min(cmp.Or(options.BlockBytesMax, ledger.BlockBytesMax), ledger.BlockBytesMax)
 	options.MempoolBytesMax = cmp.Or(options.MempoolBytesMax, defaultMempoolBytesMax)
-	return &Ledger{options: options, producer: producer, state: initial, mempool: newMempool(), blocks: []*Block{final}}
+	created := &Ledger{options: options, producer: producer, state: initial, mempool: newMempool(), blocks: []*Block{final}}
+	for index := range initial.accounts {
+		created.reserveHolders.addKeysOf(&initial.accounts[index], initial.accounts[index].authority)
+	}
+	return created
 }
 
 // Head returns the newest block's height and hash.
@@ -115,6 +121,11 @@ func (l *Ledger) CountPendingBytes() int { return l.mempool.memoryBytes }
 // appendBlock makes block, whose entries have been executed, the head.
 func (l *Ledger) appendBlock(block *Block, record *undoRecord) {
 	block.AuthorityAccounts = l.state.describeAuthorityAccounts(record.entries, block.Height)
+	for _, executed := range record.entries {
+		if executed.nextAuthority != nil {
+			l.reserveHolders.addKeysOf(&l.state.accounts[executed.senderIndex], executed.nextAuthority)
+		}
+	}
 	l.undoRecords = keepLast(append(l.undoRecords, record), ledger.FinalityDepth)
 	l.blocks = append(l.blocks, block)
 	if l.options.FindFinalHash != nil {

@@ -16,6 +16,7 @@ type slot struct {
 // pendingSender sums one account's pending transactions.
 type pendingSender struct {
 	isPriority  bool
+	hasReserve  bool
 	blockBytes  int
 	memoryBytes int
 	// includedBytes counts toward the fair share of the block under construction.

@@ -12,12 +12,14 @@ const (
 	// arrivalOrderDivisor sets the fraction of a congested block that is filled in arrival order
 	// after the fair shares, so that a transaction larger than a share cannot starve.
 	arrivalOrderDivisor = 8
+	fairSharePassesMax  = 8
 	unlimitedShare      = math.MaxInt
 )
 
 // ProduceBlock executes the pending transactions that fit and returns the new head. A timestamp
-// before the parent's is raised to it.
+// before the parent's is raised to it. A split in progress ends, and its rival branch loses.
 func (l *Ledger) ProduceBlock(timestampMs uint64) *Block {
+	l.abandonSplit()
 	return l.produceBlock(timestampMs, l.getHeadBlock().Branch)
 }
 
@@ -46,6 +48,10 @@ type selection struct {
 	transfersLeft int
 	// isTransferWaiting is set once an executable transfer does not fit. No later one may overtake it.
 	isTransferWaiting bool
+	// blockedCount is the number of accounts that lacked bytes in this pass, and blockedBytes the sum
+	// of their includedBytes.
+	blockedCount int
+	blockedBytes int
 }
 
 // executePending selects and executes the transactions of the next block: priority accounts first,
@@ -58,49 +64,63 @@ func (l *Ledger) executePending() []*entry {
 		bytesLeft:     l.options.BlockBytesMax - binary.MaxVarintLen32,
 		transfersLeft: ledger.TransfersPerBlockMax,
 	}
-	body.runPass(true, unlimitedShare)
+	body.runPass(isPriorityEntry, unlimitedShare)
 	if body.isTransferWaiting {
 		// No ordinary transfer may overtake a priority transfer that waits for the next block.
 		body.transfersLeft = 0
 	}
-	if shareBytes := body.computeFairShare(); shareBytes != unlimitedShare {
-		body.runPass(false, shareBytes)
+	if l.mempool.blockBytes > body.bytesLeft {
+		body.shareScarceBytes()
 	}
-	body.runPass(false, unlimitedShare)
+	body.runPass(isOrdinaryEntry, unlimitedShare)
 	return body.entries
 }
 
-// computeFairShare returns the max-min fair number of bytes for each ordinary account: accounts that
-// need less leave the rest to the others. It returns unlimitedShare if everything fits.
-func (s *selection) computeFairShare() int {
-	if s.mempool.blockBytes <= s.bytesLeft {
-		return unlimitedShare
-	}
-	demands := make([]int, 0, len(s.mempool.senders))
-	for _, sender := range s.mempool.senders {
-		if sender.includedBytes = 0; !sender.isPriority {
-			demands = append(demands, sender.blockBytes)
-		}
-	}
-	slices.Sort(demands)
-	capacity := s.bytesLeft - s.bytesLeft/arrivalOrderDivisor
-	for index, demand := range demands {
-		if share := capacity / (len(demands) - index); demand > share {
-			return share
-		}
-		capacity -= demand
-	}
-	return unlimitedShare
+func isPriorityEntry(pending *entry) bool { return pending.sender.isPriority }
+
+func isOrdinaryEntry(pending *entry) bool { return !pending.sender.isPriority }
+
+func isReservedEntry(pending *entry) bool {
+	return pending.sender.hasReserve && pending.transferCount == 0
 }
 
-// runPass visits the priority or the ordinary accounts' entries in arrival order. An entry that
+// shareScarceBytes includes the reserves, and then raises every account's share toward the max-min fair
+// one. Each pass finds the accounts that only the share stops, so a transaction that cannot execute in
+// this block, for whatever reason, lowers nobody's share.
+func (s *selection) shareScarceBytes() {
+	for _, sender := range s.mempool.senders {
+		sender.includedBytes = 0
+	}
+	s.runPass(isReservedEntry, reservedBlockBytes)
+	arrivalOrderBytes := s.bytesLeft / arrivalOrderDivisor
+	shareBytes := 0
+	for range fairSharePassesMax {
+		s.runPass(isOrdinaryEntry, shareBytes)
+		if s.blockedCount == 0 {
+			return
+		}
+		contenderCount := s.blockedCount
+		if s.isTransferWaiting {
+			// At most this many accounts behind the waiting transfer can proceed in the next pass.
+			contenderCount = min(contenderCount+s.transfersLeft, len(s.mempool.senders))
+		}
+		nextShareBytes := (s.bytesLeft - arrivalOrderBytes + s.blockedBytes) / contenderCount
+		if nextShareBytes <= shareBytes {
+			return
+		}
+		shareBytes = nextShareBytes
+	}
+}
+
+// runPass visits the entries that isEligible accepts, in arrival order. An entry that
 // arrived before its predecessor in the lane executes right after that predecessor.
-func (s *selection) runPass(isPriority bool, shareBytes int) {
+func (s *selection) runPass(isEligible func(*entry) bool, shareBytes int) {
 	s.passCount++
 	s.isTransferWaiting = false
+	s.blockedCount, s.blockedBytes = 0, 0
 	for _, pending := range s.mempool.arrivals {
 		sender := pending.sender
-		if sender == nil || sender.isPriority != isPriority || slices.Contains(s.heldAddresses, pending.Sender) {
+		if sender == nil || !isEligible(pending) || slices.Contains(s.heldAddresses, pending.Sender) {
 			continue
 		}
 		pending.visitedPass = s.passCount
@@ -120,14 +140,18 @@ func (s *selection) includeEntry(pending *entry, shareBytes int) bool {
 	case pending.Sequence != stored.sequences[pending.Lane]:
 		sender.skippedPass = s.passCount
 		return false
-	case pending.AuthorityVersion != stored.authorityVersion || !pending.isSignedUnder(stored.authority):
+	case pending.isAnchoredToRival, pending.AuthorityVersion != stored.authorityVersion || !pending.isSignedUnder(stored.authority):
 		return false
 	case pending.transferCount > 0 && (s.isTransferWaiting || pending.transferCount > s.transfersLeft):
 		s.isTransferWaiting = true
 		return false
 	case sender.blockedPass == s.passCount || pending.blockBytes > min(s.bytesLeft, shareBytes-sender.includedBytes):
 		// The account's later transactions wait too, so that a lack of bytes never reorders them.
-		sender.blockedPass = s.passCount
+		if sender.blockedPass != s.passCount {
+			sender.blockedPass = s.passCount
+			s.blockedCount++
+			s.blockedBytes += sender.includedBytes
+		}
 		s.isTransferWaiting = s.isTransferWaiting || pending.transferCount > 0
 		return false
 	}

@@ -41,12 +41,17 @@ func DecodeSnapshot(snapshot []byte, producer *ledger.PrivateKey, options Option
 	return newLedger(decoded, final, producer, options), nil
 }
 
-// ReplayBlock executes a child of the head that this ledger's producer sealed before a restart.
-// The mempool must be empty. After an error the Ledger is unusable.
+// ReplayBlock executes a block that was sealed with this ledger's producer key, in place of any blocks
+// from its height on. It empties the mempool and ends a split. After an error the Ledger is unusable.
 func (l *Ledger) ReplayBlock(encoded []byte) error {
 	block, transactions, err := VerifyBlock(l.state.chainID, l.producer.PublicKey(), encoded)
 	if err != nil {
 		return err
+	}
+	l.mempool = newMempool()
+	l.split = split{}
+	if replacedCount := l.Head().Height + 1 - block.Height; replacedCount <= uint64(len(l.undoRecords)) {
+		l.revertBlocks(int(replacedCount))
 	}
 	if head := l.Head(); block.Parent != head.Hash {
 		return fmt.Errorf("block %d is not a child of block %d with hash %s", block.Height, head.Height, head.Hash)

@@ -16,18 +16,21 @@ const (
 	ForkReorder ForkMode = "reorder"
 	// ForkDrop is ForkReorder after dropping a random quarter of the orphaned transactions.
 	ForkDrop ForkMode = "drop"
+	// ForkSplit is ForkReorder whose branch grows beside the blocks that it will replace. Half of the
+	// block streams see each branch, until one more block decides for the replacement.
+	ForkSplit ForkMode = "split"
 )
 
 // Validate returns an error unless m is one of the fork modes.
 func (m ForkMode) Validate() error {
-	if m != ForkReorder && m != ForkDrop {
-		return fmt.Errorf("fork mode is %.40q, expected %q or %q", m, ForkReorder, ForkDrop)
+	if m != ForkReorder && m != ForkDrop && m != ForkSplit {
+		return fmt.Errorf("fork mode is %.40q, expected %q, %q or %q", m, ForkReorder, ForkDrop, ForkSplit)
 	}
 	return nil
 }
 
 // Fork records that the Depth blocks from FirstHeight on were replaced by a branch that ends at
-// TipHeight, one above the old head. The whole branch became visible at once.
+// TipHeight, one above the old head. Except in ForkSplit, the whole branch became visible at once.
 type Fork struct {
 	FirstHeight uint64   `json:"first_height"`
 	TipHeight   uint64   `json:"tip_height"`
@@ -57,6 +60,11 @@ func (h Hold) Covers(height uint64) bool {
 type ForkRequest struct {
 	Depth int      `json:"depth"`
 	Mode  ForkMode `json:"mode"`
+}
+
+// SplitRequest is the body of POST /v1/admin/split.
+type SplitRequest struct {
+	Depth int `json:"depth"`
 }
 
 // HoldRequest is the body of POST /v1/admin/hold.

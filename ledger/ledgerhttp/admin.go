@@ -18,6 +18,13 @@ func (c *Client) Fork(ctx context.Context, depth int, mode ledgerapi.ForkMode) (
 	return postJSON[ledgerapi.Fork](ctx, c, "/v1/admin/fork", ledgerapi.ForkRequest{Depth: depth, Mode: mode})
 }
 
+// StartSplit begins a fork of mode ledgerapi.ForkSplit. It produces no block: the next depth blocks each
+// have a rival, and the block after them completes the fork.
+func (c *Client) StartSplit(ctx context.Context, depth int) error {
+	_, err := postJSON[struct{}](ctx, c, "/v1/admin/split", ledgerapi.SplitRequest{Depth: depth})
+	return err
+}
+
 // SetHold starts or ends keeping address's transactions out of blocks.
 func (c *Client) SetHold(ctx context.Context, address ledger.Address, isHeld bool) error {
 	_, err := postJSON[struct{}](ctx, c, "/v1/admin/hold", ledgerapi.HoldRequest{Address: address, IsHeld: isHeld})
