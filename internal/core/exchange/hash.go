@@ -10,11 +10,17 @@ import (
 // computeHash returns the state hash. It commits to the genesis, the block and every field that a
 // snapshot encodes. Everything else in a State is derived from those fields.
 func (s *State) computeHash() ledger.Hash {
+	return ledger.ComputeDigest(protocol.StateDigestKind, s.chainID, s.listHashFields()...)
+}
+
+// listHashFields returns the preimage of the state hash. Balance proofs fix the order of the first five fields.
+func (s *State) listHashFields() [][]byte {
 	accountsRoot, ordersRoot := s.accounts.computeRoot(), s.book.ComputeRoot()
 	outboxHash, registryHash := s.outbox.ComputeHash(), s.registry.ComputeHash()
-	return ledger.ComputeDigest("kaldera/state", s.chainID,
+	return [][]byte{
 		s.genesisHash[:], codec.AppendUint(nil, s.checkpoint.Height), s.checkpoint.BlockHash[:], s.appendScalars(nil),
-		accountsRoot[:], ordersRoot[:], outboxHash[:], registryHash[:])
+		accountsRoot[:], ordersRoot[:], outboxHash[:], registryHash[:],
+	}
 }
 
 // appendScalars appends the counters and the theft evidence.

@@ -84,7 +84,7 @@ func decodeChunks(block *ledger.Block, custody ledger.Address, chunkCapacity int
 			decoded := instruction{sender: trader{owner: transaction.Sender}}
 			decoded.cause = event.Cause{TransactionIndex: int32(transactionIndex), OperationIndex: int32(operationIndex)}
 			switch operation := &transaction.Operations[operationIndex]; {
-			case operation.Kind() == ledger.KindData:
+			case operation.Kind() == ledger.KindData && transaction.Sender != custody: // Custody's data is a checkpoint.
 				decoded.operation, _ = protocol.DecodeOperation(operation.Data)
 			case operation.Kind() == ledger.KindTransfer && operation.Transfer.To == custody:
 				decoded.deposit = operation.Transfer

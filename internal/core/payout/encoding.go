@@ -8,6 +8,10 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
+// checkpointMarker is no valid payout count. It precedes the checkpoint and the count of a batch that has one,
+// so batches with and without a checkpoint can be outstanding together.
+const checkpointMarker = ledger.TransfersPerBlockMax + 1
+
 // ComputeHash commits to everything that AppendTo encodes. It rehashes only the changed leaves.
 func (o *Outbox) ComputeHash() ledger.Hash {
 	buffer := o.appendCounters(nil)
@@ -63,7 +67,12 @@ func ReadOutbox(reader *codec.Reader, genesis *protocol.Genesis) *Outbox {
 func (b *Batch) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUint(buffer, b.Transaction.AuthorityVersion)
 	buffer = codec.AppendUint(b.Authority.AppendTo(buffer), b.Transaction.Anchor.Height)
-	buffer = codec.AppendCount(append(buffer, b.Transaction.Anchor.Hash[:]...), len(b.Payouts))
+	buffer = append(buffer, b.Transaction.Anchor.Hash[:]...)
+	if !b.Checkpoint.IsZero() {
+		buffer = protocol.AppendCheckpoint(codec.AppendCount(buffer, checkpointMarker), b.Checkpoint)
+		buffer = codec.AppendBool(buffer, b.IsCheckpointOnly())
+	}
+	buffer = codec.AppendCount(buffer, len(b.Payouts))
 	if b.IsRotation() {
 		return b.Transaction.Operations[0].Authority.AppendTo(buffer)
 	}
@@ -77,8 +86,19 @@ func (o *Outbox) readBatch(reader *codec.Reader) {
 	request := SealRequest{AuthorityVersion: reader.ReadUint(), Authority: ledger.ReadAuthority(reader)}
 	request.Anchor.Height = reader.ReadUint()
 	reader.ReadFixed(request.Anchor.Hash[:])
-	payouts := make([]Payout, reader.ReadCount("batch payouts", ledger.TransfersPerBlockMax))
-	if len(payouts) == 0 {
+	payoutCount := reader.ReadCount("batch payouts", checkpointMarker)
+	isCheckpointOnly := false
+	if payoutCount == checkpointMarker {
+		request.Checkpoint = protocol.ReadCheckpoint(reader)
+		isCheckpointOnly = reader.ReadBool()
+		payoutCount = reader.ReadCount("batch payouts", ledger.TransfersPerBlockMax)
+		if request.Checkpoint.IsZero() || (isCheckpointOnly && payoutCount > 0) {
+			reader.Failf("batch with %d payouts has an invalid checkpoint", payoutCount)
+			return
+		}
+	}
+	payouts := make([]Payout, payoutCount)
+	if payoutCount == 0 && !isCheckpointOnly {
 		request.NextAuthority = ledger.ReadAuthority(reader)
 	}
 	for index := range payouts {

@@ -20,7 +20,7 @@ type Payout struct {
 	CauseHeight uint64
 }
 
-// Batch is one sealed custody transaction: either payouts or a rotation. It is immutable.
+// Batch is one sealed custody transaction: payouts, a rotation or only a checkpoint. It is immutable.
 type Batch struct {
 	// ID is the transaction id, which the signers sign.
 	ID ledger.Hash
@@ -28,12 +28,19 @@ type Batch struct {
 	Transaction ledger.Transaction
 	// Authority is the authority of that version: the keys whose signatures the ledger requires.
 	Authority *ledger.Authority
-	// Payouts has one entry for each transfer of Transaction, in order. A rotation has none.
+	// Payouts has one entry for each transfer of Transaction, in order.
 	Payouts []Payout
+	// Checkpoint, unless it is zero, is the content of Transaction's last operation.
+	Checkpoint protocol.Checkpoint
 
 	// digest is the hash of the encoded batch, for the state hash.
 	digest ledger.Hash
 }
 
 // IsRotation reports whether b changes the custody authority.
-func (b *Batch) IsRotation() bool { return len(b.Payouts) == 0 }
+func (b *Batch) IsRotation() bool {
+	return b.Transaction.Operations[0].Kind() == ledger.KindSetAuthority
+}
+
+// IsCheckpointOnly reports whether b neither pays nor rotates.
+func (b *Batch) IsCheckpointOnly() bool { return b.Transaction.Operations[0].Kind() == ledger.KindData }

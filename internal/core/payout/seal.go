@@ -13,6 +13,8 @@ import (
 const (
 	outstandingTransfersMax = 2000
 	outstandingBatchesMax   = 32
+	// outstandingCheckpointsMax bounds the batches that carry only a checkpoint.
+	outstandingCheckpointsMax = 2
 )
 
 // SealRequest is the input of Seal.
@@ -24,6 +26,10 @@ type SealRequest struct {
 	Authority        *ledger.Authority
 	// NextAuthority is nil unless a rotation is due.
 	NextAuthority *ledger.Authority
+	// Checkpoint, unless it is zero, is that of Anchor's parent, and every batch carries it.
+	Checkpoint protocol.Checkpoint
+	// IsCheckpointDue asks for a batch even if there is nothing to pay.
+	IsCheckpointDue bool
 }
 
 // Seal seals one block's batches and returns them: a rotation if one is due; every full batch of
@@ -52,7 +58,20 @@ func (o *Outbox) Seal(request SealRequest) []*Batch {
 		o.appendBatch(request, o.dequeuePayouts(count))
 		budget -= count
 	}
+	if request.IsCheckpointDue && len(o.outstanding) == firstIndex && o.countCheckpointBatches() < outstandingCheckpointsMax {
+		o.appendBatch(request, nil)
+	}
 	return slices.Clip(o.outstanding[firstIndex:])
+}
+
+func (o *Outbox) countCheckpointBatches() int {
+	count := 0
+	for _, batch := range o.outstanding {
+		if batch.IsCheckpointOnly() {
+			count++
+		}
+	}
+	return count
 }
 
 // countFreeSlots returns the size of the batch that ends at a block boundary, 1 to
@@ -111,7 +130,7 @@ func (o *Outbox) dequeuePayouts(count int) []Payout {
 
 // appendBatch seals the rotation of request if it has one, and otherwise payouts.
 func (o *Outbox) appendBatch(request SealRequest, payouts []Payout) {
-	operations := make([]ledger.Operation, 0, max(1, len(payouts)))
+	operations := make([]ledger.Operation, 0, max(1, len(payouts))+1)
 	if request.NextAuthority != nil {
 		operations = append(operations, ledger.Operation{Authority: request.NextAuthority})
 	}
@@ -123,7 +142,10 @@ func (o *Outbox) appendBatch(request SealRequest, payouts []Payout) {
 			Memo:   protocol.PayoutMemo{Kind: payout.Kind, ID: payout.ID, Text: payout.Memo}.String(),
 		}})
 	}
-	batch := &Batch{Authority: request.Authority, Payouts: payouts, Transaction: ledger.Transaction{
+	if !request.Checkpoint.IsZero() {
+		operations = append(operations, ledger.Operation{Data: protocol.EncodeCheckpointData(request.Checkpoint)})
+	}
+	batch := &Batch{Authority: request.Authority, Payouts: payouts, Checkpoint: request.Checkpoint, Transaction: ledger.Transaction{
 		Sender:           o.custody,
 		Lane:             protocol.LaneTransfer,
 		Sequence:         o.nextSequence,
