@@ -77,7 +77,7 @@ func (g *Genesis) ComputeHash() ledger.Hash {
 	buffer = append(codec.AppendUint(buffer, g.Start.Height), g.Start.Hash[:]...)
 	buffer = codec.AppendUint(append(buffer, g.Custody.Address[:]...), g.Custody.Sequence)
 	buffer = g.appendTo(codec.AppendUint(buffer, g.Custody.AuthorityVersion))
-	buffer = codec.AppendCount(codec.AppendUints(buffer, g.Parameters[:]), len(g.Operators))
+	buffer = codec.AppendCount(codec.AppendUints(buffer, g.Parameters[:g.Parameters.CountDefined()]), len(g.Operators))
 	for _, operator := range g.Operators {
 		buffer = append(append(buffer, operator.Owner[:]...), operator.SigningKey[:]...)
 		buffer = codec.AppendBytes(codec.AppendUint(buffer, operator.Bond), operator.Endpoint)

@@ -40,7 +40,7 @@ func (g *Genesis) Validate() error {
 	if err := g.Catalog.Validate(); err != nil {
 		return err
 	}
-	for parameter := range ParameterCount {
+	for parameter := range g.Parameters.CountDefined() {
 		if err := parameter.ValidateValue(g.Parameters[parameter]); err != nil {
 			return err
 		}

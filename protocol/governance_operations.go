@@ -5,6 +5,13 @@ import (
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
+// ApproveBond (sent by a signer's owner) approves the operator with that owner for a total bond of at
+// most Bond. It replaces the sender's earlier approval of that operator; a Bond of 0 revokes it.
+type ApproveBond struct {
+	Owner ledger.Address
+	Bond  uint64
+}
+
 // Expel (sent by a signer's owner) gives or revokes its support for unseating the operator with that owner.
 type Expel struct {
 	Owner  ledger.Address
@@ -30,6 +37,10 @@ type MarketVote struct {
 // AnnounceSupport (sent by a signing key) reports the newest rules version that the node implements.
 // Rules version 1 rejects it without effect.
 type AnnounceSupport struct{ RulesVersion uint64 }
+
+func (o ApproveBond) appendTo(buffer []byte) []byte {
+	return codec.AppendUint(append(append(buffer, kindApproveBond), o.Owner[:]...), o.Bond)
+}
 
 func (o Expel) appendTo(buffer []byte) []byte {
 	return codec.AppendBool(append(append(buffer, kindExpel), o.Owner[:]...), o.Revoke)

@@ -46,6 +46,7 @@ const (
 	kindClaimFees         = 21
 	kindExpel             = 22
 	kindMarketVote        = 23
+	kindApproveBond       = 24
 	kindHeartbeat         = 32
 	kindSetEndpoint       = 33
 	kindPriceFeed         = 34
@@ -122,6 +123,8 @@ func readFields(reader *codec.Reader, kind uint8) Operation {
 		return Vote{Parameter: Parameter(reader.ReadUint8()), Value: reader.ReadUint(), ActivationHeight: reader.ReadUint()}
 	case kindClaimFees:
 		return ClaimFees{}
+	case kindApproveBond:
+		return ApproveBond{Owner: readAddress(reader), Bond: reader.ReadUint()}
 	case kindExpel:
 		return Expel{Owner: readAddress(reader), Revoke: reader.ReadBool()}
 	case kindMarketVote:

@@ -24,7 +24,7 @@ type SetSigningKey struct {
 }
 
 // Approve (sent by a signer's owner) gives or revokes its approval of the candidate with that owner
-// address. Admission by a majority of the weight is permanent.
+// address. Only rules version 1 accepts it: it names no amount. ApproveBond replaces it.
 type Approve struct {
 	Candidate ledger.Address
 	Revoke    bool

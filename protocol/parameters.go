@@ -9,7 +9,7 @@ import (
 
 const (
 	// SupportedRulesVersion is the newest rules version that this software implements.
-	SupportedRulesVersion = 1
+	SupportedRulesVersion = 2
 	// SignersMax is the largest signer set.
 	SignersMax = 100
 	// LagBlocksLimit is the largest value of the LagBlocksMax parameter.
@@ -60,32 +60,70 @@ const (
 	UnbondingBlocks
 	// FeedFreshBlocks is how long a price feed counts toward the median.
 	FeedFreshBlocks
+	// SuspensionBasisPoints is the largest share of the elected weight that may be suspended at once.
+	SuspensionBasisPoints
+	// NoticeBlocks is the time that traders get to withdraw before a change of their protection. It
+	// is also the period of AdmissionBasisPoints.
+	NoticeBlocks
+	// AdmissionBasisPoints is the share of the seats that new operators may take in NoticeBlocks.
+	AdmissionBasisPoints
+	// FreezeBlocks is how long the oldest batch may stay unpaid before matching stops.
+	FreezeBlocks
+	// AccountsMax bounds the number of exchange accounts.
+	AccountsMax
+	// OrdersMax bounds the number of resting orders.
+	OrdersMax
+	// SnapshotIntervalBlocks is the largest number of blocks between snapshot heights.
+	SnapshotIntervalBlocks
+	// SnapshotIntervalOperations is the number of operations that brings a snapshot height forward.
+	SnapshotIntervalOperations
 	// ParameterCount is the number of parameters.
 	ParameterCount
 )
 
+// voteRule restricts the votes on a parameter. Every rule but anyVote needs NoticeBlocks of notice.
+type voteRule uint8
+
+const (
+	anyVote voteRule = iota
+	withNotice
+	notBelowGenesis
+	notAboveGenesis
+)
+
+// A chain that starts under rules version 1 takes the default of each later parameter when it
+// activates version 2. Those defaults are therefore part of the rules and must never change.
 var parameterSpecs = [ParameterCount]struct {
 	name                             string
 	defaultValue, valueMin, valueMax uint64
+	voteRule                         voteRule
 }{
-	RulesVersion:            {"rules_version", SupportedRulesVersion, 1, 1 << 16},
-	MakerFeeBasisPoints:     {"maker_fee_basis_points", 10, 0, 1_000},
-	TakerFeeBasisPoints:     {"taker_fee_basis_points", 20, 0, 1_000},
-	AccountShareBasisPoints: {"account_share_basis_points", 2_500, 1, BasisPointsPerUnit},
-	PriceBandBasisPoints:    {"price_band_basis_points", 1_000, 1, BasisPointsPerUnit},
-	CustodyCap:              {"custody_cap", 0, 0, AmountMax},
-	PayoutQueueMax:          {"payout_queue_max", 200_000, 1, 10_000_000},
-	ThresholdBasisPoints:    {"threshold_basis_points", 7_000, 5_000, 9_000},
-	MarginBasisPoints:       {"margin_basis_points", 500, 0, 900},
-	BondMin:                 {"bond_min", 1_000_000, 1, AmountMax},
-	SignersMin:              {"signers_min", 25, 1, SignersMax},
-	HeartbeatIntervalBlocks: {"heartbeat_interval_blocks", 10, 2, 100},
-	LagBlocksMax:            {"lag_blocks_max", 3, 2, LagBlocksLimit},
-	SilenceBlocks:           {"silence_blocks", 60, 10, blocksMax},
-	CooldownBlocks:          {"cooldown_blocks", 200, 1, blocksMax},
-	ReweightIntervalBlocks:  {"reweight_interval_blocks", 1_200, 1, blocksMax},
-	UnbondingBlocks:         {"unbonding_blocks", 201_600, 1, blocksMax},
-	FeedFreshBlocks:         {"feed_fresh_blocks", 40, 2, blocksMax},
+	RulesVersion:               {"rules_version", SupportedRulesVersion, 1, 1 << 16, withNotice},
+	MakerFeeBasisPoints:        {"maker_fee_basis_points", 10, 0, 1_000, anyVote},
+	TakerFeeBasisPoints:        {"taker_fee_basis_points", 20, 0, 1_000, anyVote},
+	AccountShareBasisPoints:    {"account_share_basis_points", 2_500, 1, BasisPointsPerUnit, anyVote},
+	PriceBandBasisPoints:       {"price_band_basis_points", 1_000, 1, BasisPointsPerUnit, anyVote},
+	CustodyCap:                 {"custody_cap", 0, 0, AmountMax, anyVote},
+	PayoutQueueMax:             {"payout_queue_max", 200_000, 1, 10_000_000, anyVote},
+	ThresholdBasisPoints:       {"threshold_basis_points", 7_000, 5_000, 9_000, notBelowGenesis},
+	MarginBasisPoints:          {"margin_basis_points", 500, 0, 900, notBelowGenesis},
+	BondMin:                    {"bond_min", 1_000_000, 1, AmountMax, withNotice},
+	SignersMin:                 {"signers_min", 25, 1, SignersMax, notBelowGenesis},
+	HeartbeatIntervalBlocks:    {"heartbeat_interval_blocks", 10, 2, 100, anyVote},
+	LagBlocksMax:               {"lag_blocks_max", 3, 2, LagBlocksLimit, anyVote},
+	SilenceBlocks:              {"silence_blocks", 60, 10, blocksMax, anyVote},
+	CooldownBlocks:             {"cooldown_blocks", 200, 1, blocksMax, anyVote},
+	ReweightIntervalBlocks:     {"reweight_interval_blocks", 1_200, 1, blocksMax, anyVote},
+	UnbondingBlocks:            {"unbonding_blocks", 201_600, 1, blocksMax, notBelowGenesis},
+	FeedFreshBlocks:            {"feed_fresh_blocks", 40, 2, blocksMax, notAboveGenesis},
+	SuspensionBasisPoints:      {"suspension_basis_points", 1_000, 0, 2_500, notAboveGenesis},
+	NoticeBlocks:               {"notice_blocks", 28_800, 1, blocksMax, notBelowGenesis},
+	AdmissionBasisPoints:       {"admission_basis_points", 1_000, 0, BasisPointsPerUnit, notAboveGenesis},
+	FreezeBlocks:               {"freeze_blocks", 1_200, 10, blocksMax, notAboveGenesis},
+	AccountsMax:                {"accounts_max", 4_000_000, 1, 1 << 30, notAboveGenesis},
+	OrdersMax:                  {"orders_max", 4_000_000, 1, 1 << 30, notAboveGenesis},
+	SnapshotIntervalBlocks:     {"snapshot_interval_blocks", 1_000, 1, blocksMax, anyVote},
+	SnapshotIntervalOperations: {"snapshot_interval_operations", 500_000, 1, 1 << 40, anyVote},
 }
 
 var parameterNames = func() (names enumNames[Parameter]) {
@@ -111,6 +149,26 @@ func (p Parameter) ValidateValue(value uint64) error {
 	return nil
 }
 
+// NeedsNotice reports whether a vote on the existing parameter p must pass NoticeBlocks before it
+// takes effect.
+func (p Parameter) NeedsNotice() bool { return parameterSpecs[p].voteRule != anyVote }
+
+// ValidateVotedValue is ValidateValue, and also refuses a value that protects traders less than
+// the one in genesis.
+func (p Parameter) ValidateVotedValue(value uint64, genesis *Parameters) error {
+	if err := p.ValidateValue(value); err != nil {
+		return err
+	}
+	switch rule := parameterSpecs[p].voteRule; {
+	case rule == notBelowGenesis && value < genesis[p]:
+		return fmt.Errorf("parameter %s is %d, expected at least its genesis value %d", p, value, genesis[p])
+	case rule == notAboveGenesis && value > genesis[p]:
+		return fmt.Errorf("parameter %s is %d, expected at most its genesis value %d", p, value, genesis[p])
+	default:
+		return nil
+	}
+}
+
 // Parameters holds the value of each Parameter. Its JSON form is an object keyed by name.
 type Parameters [ParameterCount]uint64
 
@@ -125,29 +183,31 @@ func NewDefaultParameters() (parameters Parameters) {
 // MarshalJSON implements json.Marshaler.
 func (p Parameters) MarshalJSON() ([]byte, error) {
 	values := make(map[string]uint64, len(p))
-	for index, name := range parameterNames {
+	for index, name := range parameterNames[:p.CountDefined()] {
 		values[name] = p[index]
 	}
 	return json.Marshal(values)
 }
 
-// UnmarshalJSON implements json.Unmarshaler. Every parameter must be present, so that the meaning
-// of a genesis file never depends on the defaults of the software that reads it.
+// UnmarshalJSON implements json.Unmarshaler. Every parameter of the rules version must be present,
+// so that the meaning of a genesis file never depends on the defaults of the software that reads it.
 func (p *Parameters) UnmarshalJSON(encoded []byte) error {
-	var values map[string]uint64
+	var values map[string]*uint64
 	if err := json.Unmarshal(encoded, &values); err != nil {
 		return fmt.Errorf("parameters: %w", err)
 	}
-	for index, name := range parameterNames {
-		value, found := values[name]
-		if !found {
+	*p = NewDefaultParameters()
+	// The first iteration reads RulesVersion, which sets the number of iterations.
+	for parameter := RulesVersion; parameter < p.CountDefined(); parameter++ {
+		name := parameter.String()
+		if values[name] == nil {
 			return fmt.Errorf("parameter %s is missing", name)
 		}
-		p[index] = value
+		p[parameter] = *values[name]
 		delete(values, name)
 	}
 	if len(values) > 0 {
-		return fmt.Errorf("parameter %.40q is unknown", slices.Sorted(maps.Keys(values))[0])
+		return fmt.Errorf("parameter %.40q is unknown in rules version %d", slices.Sorted(maps.Keys(values))[0], p[RulesVersion])
 	}
 	return nil
 }

@@ -3,7 +3,6 @@ package exchange
 import (
 	"github.com/kaldera-market/kaldera/internal/core/book"
 	"github.com/kaldera-market/kaldera/internal/core/event"
-	"github.com/kaldera-market/kaldera/internal/core/payout"
 	"github.com/kaldera-market/kaldera/internal/core/registry"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -59,11 +58,7 @@ func (s *State) Apply(prepared PreparedBlock, blockHash ledger.Hash) (*event.Blo
 }
 
 func (x *executor) executeBlock(block PreparedBlock) {
-	for _, batch := range x.events.Executed {
-		if batch.IsRotation() {
-			x.registry.CompleteRotation()
-		}
-	}
+	x.recordSettlement()
 	x.parameters, x.limit = x.registry.Parameters(), x.computeLimit()
 	x.applyTransactions(block)
 	x.cause, x.sender = event.NoCause, trader{account: noAccount}
@@ -157,14 +152,4 @@ func (x *executor) computeTransactionID() ledger.Hash {
 		x.identified, x.transactionID = transaction, transaction.ComputeID(x.chainID)
 	}
 	return x.transactionID
-}
-
-func (x *executor) sealBatches(isRotationDue bool) {
-	request := payout.SealRequest{Anchor: ledger.BlockRef{Height: x.checkpoint.Height, Hash: x.checkpoint.BlockHash}}
-	set := x.registry.Sealing()
-	if isRotationDue {
-		set, request.NextAuthority = x.registry.Active(), &x.registry.Pending().Authority
-	}
-	request.AuthorityVersion, request.Authority = set.Version, &set.Authority
-	x.events.Sealed = x.outbox.Seal(request)
 }

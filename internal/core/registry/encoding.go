@@ -55,7 +55,7 @@ func (r *Registry) AppendTo(buffer []byte) []byte {
 }
 
 func (r *Registry) appendHeader(buffer []byte) []byte {
-	buffer = appendFields(buffer, r.listIntegerFields())
+	buffer = appendFields(appendFields(buffer, r.listLeadingFields()), r.listIntegerFields())
 	for _, hash := range &r.recentHashes {
 		buffer = append(buffer, hash[:]...)
 	}
@@ -66,7 +66,9 @@ func (r *Registry) appendHeader(buffer []byte) []byte {
 // without panicking; the result is valid only if its hash is that of a replayed state.
 func ReadRegistry(reader *codec.Reader, genesis *protocol.Genesis) *Registry {
 	r := newEmptyRegistry(genesis)
+	readFields(reader, r.listLeadingFields())
 	readFields(reader, r.listIntegerFields())
+	r.parameters.ResetUndefined()
 	for market, price := range r.prices[:r.marketCount] {
 		if price == 0 {
 			reader.Failf("market %d has price 0", market)
@@ -104,9 +106,14 @@ func (r *Registry) readRotation(reader *codec.Reader) {
 	}
 }
 
+// listLeadingFields ends with the rules version, which selects the format of the rest.
+func (r *Registry) listLeadingFields() []*uint64 {
+	return []*uint64{&r.height, &r.outageHeight, &r.parameters[protocol.RulesVersion]}
+}
+
 func (r *Registry) listIntegerFields() []*uint64 {
-	fields := append(make([]*uint64, 0, 64), &r.height, &r.outageHeight)
-	for _, values := range [][]uint64{r.parameters[:], r.prices[:], r.feePool[:]} {
+	fields := make([]*uint64, 0, 64)
+	for _, values := range [][]uint64{r.parameters[protocol.RulesVersion+1 : r.parameters.CountDefined()], r.prices[:], r.feePool[:]} {
 		fields = appendPointers(fields, values)
 	}
 	return fields

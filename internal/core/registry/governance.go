@@ -52,7 +52,7 @@ func (r *Registry) applyVote(voter *Operator, vote protocol.Vote) protocol.Reaso
 	if !r.active.HasMember(voter.Owner) {
 		return protocol.ReasonNotSigner
 	}
-	if vote.Parameter.ValidateValue(vote.Value) != nil || r.isObsolete(vote) {
+	if vote.Parameter >= r.parameters.CountDefined() || vote.Parameter.ValidateValue(vote.Value) != nil || r.isObsolete(vote) {
 		return protocol.ReasonInvalidVote
 	}
 	r.modifyOperator(voter).Votes = replaceVote(voter.Votes, vote)

@@ -53,6 +53,7 @@ type Registry struct {
 func NewRegistry(genesis *protocol.Genesis) *Registry {
 	r := newEmptyRegistry(genesis)
 	r.height, r.parameters, r.active = genesis.Start.Height, genesis.Parameters, NewGenesisSet(genesis)
+	r.parameters.ResetUndefined()
 	for index, market := range genesis.Markets {
 		r.prices[index] = market.InitialPrice
 	}

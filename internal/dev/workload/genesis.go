@@ -11,6 +11,9 @@ import (
 // smallSignersMin is the minimum signer count of a network with fewer nodes than the default minimum.
 const smallSignersMin = 3
 
+// noticeBlocks replaces the day that votes and new seats wait, since a trace lasts minutes.
+const noticeBlocks = 1
+
 // Genesis is the first line of a trace.
 type Genesis struct {
 	Traders int `json:"traders"`
@@ -121,6 +124,7 @@ func (g *Genesis) resolveCatalog() (protocol.Catalog, error) {
 func (g *Genesis) resolveParameters() (protocol.Parameters, error) {
 	parameters := protocol.NewDefaultParameters()
 	parameters[protocol.BondMin] = 1
+	parameters[protocol.NoticeBlocks] = noticeBlocks
 	if nodeCount := uint64(len(g.Bonds)); nodeCount < parameters[protocol.SignersMin] {
 		parameters[protocol.SignersMin] = min(nodeCount, smallSignersMin)
 	}

@@ -78,6 +78,7 @@ func NewGenesis(operatorCount, traderCount int) *protocol.Genesis {
 		Parameters:  protocol.NewDefaultParameters(),
 	}
 	genesis.Parameters[protocol.SignersMin] = 1
+	genesis.Parameters[protocol.NoticeBlocks] = 1
 	genesis.Assets[Coin].WithdrawalMin, genesis.Assets[USD].WithdrawalMin = 1, 1
 	for index := range genesis.Markets {
 		market := &genesis.Markets[index]
