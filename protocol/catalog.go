@@ -26,7 +26,7 @@ type MarketID uint8
 type Asset struct {
 	Symbol   string `json:"symbol"`
 	Decimals uint8  `json:"decimals"`
-	IsCoin   bool   `json:"is_coin"`
+	IsCoin   bool   `json:"is_coin" optional:"true"`
 	// WithdrawalMin is the smallest withdrawal of a coin.
 	WithdrawalMin uint64 `json:"withdrawal_min,string"`
 }

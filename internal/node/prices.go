@@ -2,10 +2,8 @@ package node
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"maps"
 	"net/http"
@@ -17,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/kaldera-market/kaldera/internal/node/config"
+	"github.com/kaldera-market/kaldera/internal/util/httpclient"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -33,9 +32,10 @@ type marketPrices = map[protocol.MarketID]uint64
 
 // priceSources reads the prices that override the default feed.
 type priceSources struct {
-	config  config.Price
-	catalog *protocol.Catalog
-	logger  *slog.Logger
+	config     config.Price
+	catalog    *protocol.Catalog
+	logger     *slog.Logger
+	httpClient *http.Client
 	// reloadSignal makes watchFile read the file again.
 	reloadSignal wait.Signal
 	failureCount atomic.Uint64
@@ -48,7 +48,7 @@ type priceSources struct {
 // newPriceSources fails if the price file is invalid. Later, an invalid file keeps the previous prices.
 func newPriceSources(settings config.Price, catalog *protocol.Catalog, logger *slog.Logger) (*priceSources, error) {
 	s := &priceSources{
-		config: settings, catalog: catalog, logger: logger,
+		config: settings, catalog: catalog, logger: logger, httpClient: httpclient.New(),
 		reloadSignal: wait.NewSignal(), warning: rate.Sometimes{Interval: time.Minute},
 	}
 	return s, s.loadFile()
@@ -79,7 +79,7 @@ func (s *priceSources) loadFile() error {
 	if err != nil {
 		return err
 	}
-	prices, err := ParsePrices(s.catalog, texts)
+	prices, err := config.ParsePrices(s.catalog, texts)
 	if err != nil {
 		return fmt.Errorf("%s: %w", s.config.File, err)
 	}
@@ -102,9 +102,11 @@ func (s *priceSources) pollURL(ctx context.Context) {
 // updateFromURL polls once and returns the new number of failed polls in a row.
 func (s *priceSources) updateFromURL(ctx context.Context, failureCount int) int {
 	prices, err := s.queryURL(ctx)
-	if failureCount++; err == nil {
+	failureCount++
+	if err == nil || len(prices) > 0 {
 		failureCount = 0
-	} else if ctx.Err() == nil {
+	}
+	if err != nil && ctx.Err() == nil {
 		s.reportFailure(fmt.Errorf("price.url: %w", err))
 	}
 	if failureCount == 0 || failureCount > pricePollFailuresMax {
@@ -123,7 +125,7 @@ func (s *priceSources) queryURL(ctx context.Context) (marketPrices, error) {
 	if err != nil {
 		return nil, err
 	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := s.httpClient.Do(request)
 	if urlError, found := errors.AsType[*url.Error](err); found {
 		return nil, urlError.Err // Do wraps every error with the URL, which may hold an API key.
 	}
@@ -131,36 +133,10 @@ func (s *priceSources) queryURL(ctx context.Context) (marketPrices, error) {
 	if response.StatusCode != http.StatusOK {
 		return nil, fmt.Errorf("response has status %d, expected 200", response.StatusCode)
 	}
-	return decodePriceResponse(s.catalog, io.LimitReader(response.Body, priceResponseBytesMax))
+	return decodePriceResponse(s.catalog, response.Body)
 }
 
 func (s *priceSources) reportFailure(err error) {
 	s.failureCount.Add(1)
 	s.warning.Do(func() { s.logger.Warn("reading a price source failed", "error", err) })
-}
-
-func decodePriceResponse(catalog *protocol.Catalog, body io.Reader) (marketPrices, error) {
-	var texts map[string]json.Number
-	if err := json.NewDecoder(body).Decode(&texts); err != nil {
-		return nil, fmt.Errorf(`expected a JSON object such as {"KAL/COIN": "4.25"}: %w`, err)
-	}
-	return ParsePrices(catalog, texts)
-}
-
-// ParsePrices converts decimal text by market symbol to base units by market.
-func ParsePrices[Text ~string](catalog *protocol.Catalog, texts map[string]Text) (map[protocol.MarketID]uint64, error) {
-	prices := marketPrices{}
-	for symbol, text := range texts {
-		market, err := catalog.FindMarket(symbol)
-		if err != nil {
-			return nil, err
-		}
-		if _, isDuplicate := prices[market]; isDuplicate {
-			return nil, fmt.Errorf("market %s has two prices", catalog.FormatMarket(market))
-		}
-		if prices[market], err = catalog.ParseAmount(catalog.Markets[market].Coin, string(text)); err != nil {
-			return nil, fmt.Errorf("price of %s: %w", catalog.FormatMarket(market), err)
-		}
-	}
-	return prices, nil
 }

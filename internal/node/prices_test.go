@@ -81,3 +81,27 @@ func FuzzDecodePriceResponse(f *testing.F) {
 		}
 	})
 }
+
+func TestPriceResponseKeepsEveryValidPrice(t *testing.T) {
+	for _, test := range []struct {
+		usdPrice string
+		expected marketPrices
+		isValid  bool
+	}{
+		{`1.06E+00`, marketPrices{0: 4_250, 1: 1_060}, true},
+		{`1.0625`, marketPrices{0: 4_250, 1: 1_062}, true},
+		{`"106e-2"`, marketPrices{0: 4_250, 1: 1_060}, true},
+		{`1e-9`, marketPrices{0: 4_250, 1: 1}, true},
+		{`0`, marketPrices{0: 4_250, 1: 0}, true},
+		{`null`, marketPrices{0: 4_250}, false},
+		{`-1`, marketPrices{0: 4_250}, false},
+		{`1e999`, marketPrices{0: 4_250}, false},
+		{`1,"BTC/USD":9`, marketPrices{0: 4_250, 1: 1_000}, false},
+	} {
+		body := "\ufeff" + `{"KAL/COIN":4.25,"KAL/USD":` + test.usdPrice + "}"
+		prices, err := decodePriceResponse(&testCatalog, strings.NewReader(body))
+		if !maps.Equal(prices, test.expected) || (err == nil) != test.isValid {
+			t.Errorf("%s gave %v, %v, expected %v", body, prices, err, test.expected)
+		}
+	}
+}

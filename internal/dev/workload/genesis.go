@@ -25,15 +25,15 @@ type Genesis struct {
 	Prices map[string]Amount `json:"prices"`
 
 	// Parameters overrides exchange parameters by name.
-	Parameters map[string]uint64 `json:"parameters,omitempty"`
+	Parameters map[string]uint64 `json:"parameters,omitzero"`
 	// TradeFeed makes nodes derive their price feeds from trades instead of from price lines.
-	TradeFeed bool `json:"trade_feed,omitempty"`
+	TradeFeed bool `json:"trade_feed,omitzero"`
 	// NoCustodyPriority makes custody's transfers wait in arrival order like any others.
-	NoCustodyPriority bool `json:"no_custody_priority,omitempty"`
+	NoCustodyPriority bool `json:"no_custody_priority,omitzero"`
 	// OwnerFunds, if set, replaces defaultOwnerFunds.
-	OwnerFunds *Amount `json:"owner_funds,omitempty"`
+	OwnerFunds *Amount `json:"owner_funds,omitzero"`
 	// SnapshotIntervalBlocks, unless 0, overrides the nodes' default snapshot interval.
-	SnapshotIntervalBlocks uint64 `json:"snapshot_interval_blocks,omitempty"`
+	SnapshotIntervalBlocks uint64 `json:"snapshot_interval_blocks,omitzero"`
 }
 
 // NewGenesis returns a genesis with the default prices, nodeCount equal bonds, and the same balance of every asset.

@@ -9,9 +9,10 @@ import (
 	"os"
 	"strings"
 
-	"github.com/segmentio/encoding/json"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/kaldera-market/kaldera/internal/util/fileio"
 )
 
 const (
@@ -19,10 +20,13 @@ const (
 	lineBytesMax = 1 << 20
 )
 
+var decodeOptions = json.JoinOptions(json.RejectUnknownMembers(true), json.MatchCaseInsensitiveNames(true))
+
 // genesisRecord is the JSON form of a Genesis.
 type genesisRecord struct {
 	Op string `json:"op"`
 	Genesis
+	Note jsontext.Value `json:"note,omitzero"`
 }
 
 // LoadTrace reads the genesis of the trace file at path. Each iteration of the result's Blocks
@@ -83,7 +87,7 @@ type lineReader struct {
 }
 
 func newLineReader(input io.Reader) *lineReader {
-	scanner := bufio.NewScanner(transform.NewReader(bufio.NewReaderSize(input, 256<<10), unicode.BOMOverride(transform.Nop)))
+	scanner := bufio.NewScanner(fileio.DecodeText(bufio.NewReaderSize(input, 256<<10)))
 	scanner.Buffer(nil, lineBytesMax)
 	return &lineReader{scanner: scanner}
 }
@@ -112,14 +116,23 @@ func (r *lineReader) readGenesis() (Genesis, error) {
 		return Genesis{}, err
 	}
 	first := genesisRecord{Genesis: Genesis{Traders: -1}} // An absent count must not read as 0.
-	if err := json.Unmarshal(encoded, &first); err != nil {
-		return Genesis{}, fmt.Errorf("expected the genesis as one JSON object on one line: %w", err)
+	if op, found := peekOp(encoded); found && !strings.EqualFold(op, genesisOp) {
+		return Genesis{}, fmt.Errorf("op of the first line is %.40q, expected %q", op, genesisOp)
 	}
-	if !strings.EqualFold(first.Op, genesisOp) {
-		return Genesis{}, fmt.Errorf("op of the first line is %.40q, expected %q", first.Op, genesisOp)
+	if err := json.Unmarshal(encoded, &first, decodeOptions); err != nil {
+		return Genesis{}, fmt.Errorf("expected the genesis as one JSON object on one line: %w", err)
 	}
 	_, err = first.resolveRules()
 	return first.Genesis, err
+}
+
+// peekOp returns the op of any JSON object. A wrong op explains a line better than its unknown fields do.
+func peekOp(encoded []byte) (op string, found bool) {
+	var line struct {
+		Op string `json:"op,case:ignore"`
+	}
+	err := json.Unmarshal(encoded, &line)
+	return line.Op, err == nil
 }
 
 func (r *lineReader) readBlocks(yield func(Block, error) bool) error {

@@ -98,7 +98,7 @@ func TestReaderErrorsNameTheLine(t *testing.T) {
 		heal:                            `line 1: op of the first line is "heal"`,
 		`{"op":"genesis"}`:              "line 1: traders is missing",
 		`{"op":"genesis","traders":1}`:  "line 1: bonds has 0 entries",
-		genesisLine + "\n" + heal + "{": "line 4: json:",
+		genesisLine + "\n" + heal + "{": "line 4: jsontext: unexpected EOF",
 		genesisLine + genesisLine:       `line 2: op "genesis" is unknown`,
 		genesisLine + `{"op":"heal"}`:   `line 2: field "block" is missing`,
 

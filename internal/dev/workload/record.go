@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/bits"
@@ -8,7 +9,8 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/segmentio/encoding/json"
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -30,39 +32,44 @@ var marketSymbols = func() (symbols []string) {
 
 // record is the JSON form of a Line. A nil pointer is an absent field.
 type record struct {
-	Block       uint64      `json:"block"`
-	Op          string      `json:"op"`
-	Trader      *int        `json:"trader,omitempty"`
-	Node        *int        `json:"node,omitempty"`
-	ID          json.Number `json:"id,omitempty"`
-	Asset       *string     `json:"asset,omitempty"`
-	Market      *string     `json:"market,omitempty"`
-	Side        *string     `json:"side,omitempty"`
-	Amount      *Amount     `json:"amount,omitempty"`
-	Price       *Amount     `json:"price,omitempty"`
-	Quantity    *Amount     `json:"quantity,omitempty"`
-	TimeInForce *string     `json:"time_in_force,omitempty"`
-	Memo        *string     `json:"memo,omitempty"`
-	DelayMs     *uint64     `json:"delay_ms,omitempty"`
-	Nodes       *[]int      `json:"nodes,omitempty"`
-	Sides       *[][]int    `json:"sides,omitempty"`
-	Depth       *int        `json:"depth,omitempty"`
-	Metric      *string     `json:"metric,omitempty"`
-	Mode        string      `json:"mode,omitempty"`
-	FromBlock   uint64      `json:"from_block,omitempty"`
-	Min         *uint64     `json:"min,omitempty"`
-	Max         *uint64     `json:"max,omitempty"`
+	Block       uint64         `json:"block"`
+	Op          string         `json:"op"`
+	Trader      *int           `json:"trader,omitzero"`
+	Node        *int           `json:"node,omitzero"`
+	ID          jsontext.Value `json:"id,omitzero"`
+	Asset       *string        `json:"asset,omitzero"`
+	Market      *string        `json:"market,omitzero"`
+	Side        *string        `json:"side,omitzero"`
+	Amount      *Amount        `json:"amount,omitzero"`
+	Price       *Amount        `json:"price,omitzero"`
+	Quantity    *Amount        `json:"quantity,omitzero"`
+	TimeInForce *string        `json:"time_in_force,omitzero"`
+	Memo        *string        `json:"memo,omitzero"`
+	DelayMs     *uint64        `json:"delay_ms,omitzero"`
+	Nodes       *[]int         `json:"nodes,omitzero"`
+	Sides       *[][]int       `json:"sides,omitzero"`
+	Depth       *int           `json:"depth,omitzero"`
+	Metric      *string        `json:"metric,omitzero"`
+	Mode        string         `json:"mode,omitzero"`
+	FromBlock   uint64         `json:"from_block,omitzero"`
+	Min         *uint64        `json:"min,omitzero"`
+	Max         *uint64        `json:"max,omitzero"`
+	// Note is a comment for readers.
+	Note jsontext.Value `json:"note,omitzero"`
 }
 
-// fieldReader reads the fields that op requires and collects those that are absent.
+// fieldReader reads the fields that op requires, and collects those that are absent and those that op does not take.
 type fieldReader struct {
-	op      Op
-	missing field
+	op                  Op
+	missing, unexpected field
 }
 
 func readField[T any](reader *fieldReader, name field, value *T) (result T) {
 	switch {
 	case !reader.op.has(name):
+		if value != nil {
+			reader.unexpected |= name
+		}
 	case value == nil:
 		reader.missing |= name
 	default:
@@ -91,7 +98,11 @@ func findMarket(symbol string) (protocol.MarketID, error) {
 
 func decodeLine(encoded []byte) (Line, error) {
 	var r record
-	if err := json.Unmarshal(encoded, &r); err != nil {
+	if err := json.Unmarshal(encoded, &r, decodeOptions); err != nil {
+		if name, found := peekOp(encoded); found {
+			_, opErr := parseOp(name)
+			err = cmp.Or(opErr, err)
+		}
 		return Line{}, err
 	}
 	op, err := parseOp(r.Op)
@@ -124,16 +135,21 @@ func decodeLine(encoded []byte) (Line, error) {
 		}
 	}
 	if reader.missing != 0 {
-		return Line{}, fmt.Errorf("op %s requires the field %q",
-			op, fieldNames[bits.TrailingZeros16(uint16(reader.missing))])
+		return Line{}, fmt.Errorf("op %s requires the field %q", op, reader.missing.getFirstName())
+	}
+	// A heal may repeat the sides of the partition that it ends.
+	if reader.unexpected != 0 && (op != OpHeal || reader.unexpected != fieldSides) {
+		return Line{}, fmt.Errorf("op %s does not take the field %q", op, reader.unexpected.getFirstName())
 	}
 	if op.has(fieldID) {
-		if line.ID, err = parseID(string(r.ID)); err != nil {
+		if line.ID, err = parseID(strings.Trim(string(r.ID), `"`)); err != nil {
 			return Line{}, err
 		}
 	}
 	return line, line.validate()
 }
+
+func (f field) getFirstName() string { return fieldNames[bits.TrailingZeros16(uint16(f))] }
 
 // parseID accepts any signed or unsigned 64-bit integer. A negative id is its two's complement.
 func parseID(text string) (uint64, error) {
@@ -200,12 +216,11 @@ func newRecord(line *Line) record {
 		Memo:        writeField(op, fieldMemo, line.Memo),
 	}
 	if op.has(fieldID) {
-		r.ID = json.Number(strconv.FormatUint(line.ID, 10))
+		r.ID = strconv.AppendUint(nil, line.ID, 10)
 	}
 	if line.Control != nil {
-		// An empty list must not be nil, whose encoding, null, reads as an absent field.
-		r.Nodes = writeField(op, fieldNodes, append([]int{}, line.Nodes...))
-		r.Sides = writeField(op, fieldSides, append([][]int{}, line.Sides...))
+		r.Nodes = writeField(op, fieldNodes, line.Nodes)
+		r.Sides = writeField(op, fieldSides, line.Sides)
 		r.Depth = writeField(op, fieldDepth, line.Depth)
 		r.DelayMs = writeField(op, fieldDelayMs, line.DelayMs)
 		r.Metric = writeField(op, fieldMetric, line.Metric)

@@ -4,14 +4,15 @@ import (
 	"bufio"
 	"io"
 
-	"github.com/segmentio/encoding/json"
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 )
 
 // Encode writes t as JSON Lines.
 func (t *Trace) Encode(output io.Writer) error {
 	buffered := bufio.NewWriterSize(output, 256<<10)
-	encoder := json.NewEncoder(buffered)
-	if err := encoder.Encode(genesisRecord{Op: genesisOp, Genesis: t.Genesis}); err != nil {
+	encoder := jsontext.NewEncoder(buffered)
+	if err := json.MarshalEncode(encoder, genesisRecord{Op: genesisOp, Genesis: t.Genesis}, json.Deterministic(true)); err != nil {
 		return err
 	}
 	for block, err := range t.Blocks {
@@ -19,7 +20,7 @@ func (t *Trace) Encode(output io.Writer) error {
 			return err
 		}
 		for index := range block.Lines {
-			if err := encoder.Encode(new(newRecord(&block.Lines[index]))); err != nil {
+			if err := json.MarshalEncode(encoder, new(newRecord(&block.Lines[index]))); err != nil {
 				return err
 			}
 		}

@@ -6,6 +6,8 @@ import (
 	"io/fs"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 const pricesHeader = "# Prices that this node reports, in coins per token. A change needs no restart.\n"
@@ -51,4 +53,22 @@ func SavePrices(path string, prices map[string]string) error {
 		return err
 	}
 	return saveText(path, append([]byte(pricesHeader), text...))
+}
+
+// ParsePrices converts decimal text by market symbol to base units by market.
+func ParsePrices(catalog *protocol.Catalog, texts map[string]string) (map[protocol.MarketID]uint64, error) {
+	prices := map[protocol.MarketID]uint64{}
+	for symbol, text := range texts {
+		market, err := catalog.FindMarket(symbol)
+		if err != nil {
+			return nil, err
+		}
+		if _, isDuplicate := prices[market]; isDuplicate {
+			return nil, fmt.Errorf("market %s has two prices", catalog.FormatMarket(market))
+		}
+		if prices[market], err = catalog.ParseAmount(catalog.Markets[market].Coin, text); err != nil {
+			return nil, fmt.Errorf("price of %s: %w", catalog.FormatMarket(market), err)
+		}
+	}
+	return prices, nil
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -24,11 +23,11 @@ func loadText(path string) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(fileio.DecodeText(file), fileBytesMax+1))
-	if len(text) > fileBytesMax {
-		return nil, fmt.Errorf("%s has more than %d bytes", path, fileBytesMax)
+	text, err := fileio.ReadBoundedText(file, fileBytesMax)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return text, err
+	return text, nil
 }
 
 // saveText replaces a file atomically. Only its owner can read it, since a URL may hold credentials.

@@ -8,7 +8,6 @@ import (
 	"os"
 	"strings"
 
-	"github.com/kaldera-market/kaldera/internal/node"
 	"github.com/kaldera-market/kaldera/internal/node/config"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -73,7 +72,7 @@ func (f *PriceFile) SetPrice(marketSymbol, price string) (map[string]string, err
 	if price != "" {
 		prices[marketSymbol] = price
 	}
-	if _, err := node.ParsePrices(f.Catalog, prices); err != nil {
+	if _, err := config.ParsePrices(f.Catalog, prices); err != nil {
 		return nil, err
 	}
 	return prices, config.SavePrices(f.Path, prices)

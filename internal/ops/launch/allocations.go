@@ -1,6 +1,7 @@
 package launch
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -17,6 +18,7 @@ var (
 	addressHeaderPattern = regexp.MustCompile(`(?i)^((owner|trader|wallet|account)[ _]?)?address$`)
 	// labelHeaderPattern names the columns that may hold numbers without being a token's column.
 	labelHeaderPattern = regexp.MustCompile(`(?i)^(#|no\.?|id|row|index|unnamed: 0)$`)
+	leadingZeroPattern = regexp.MustCompile(`^0\d`)
 	totalLabelPattern  = regexp.MustCompile(`(?i)^(totals?|sum|grand total):?$`)
 )
 
@@ -158,7 +160,7 @@ func (t *allocationTable) parseRows(rows []row) ([]protocol.Allocation, error) {
 }
 
 func (t *allocationTable) parseBalances(r row) ([]uint64, error) {
-	if err := t.checkIgnoredCells(r); err != nil {
+	if err := cmp.Or(t.checkIgnoredCells(r), t.checkSplitNumbers(r)); err != nil {
 		return nil, err
 	}
 	balances := make([]uint64, len(t.catalog.Assets))
@@ -196,6 +198,26 @@ func (t *allocationTable) checkIgnoredCells(r row) error {
 		if !isKnown && pointFormat.normalize(text)+commaFormat.normalize(text) != "" {
 			return fmt.Errorf("column %.40q holds the number %.40q but is not a token; correct its name or remove it",
 				name, text)
+		}
+	}
+	return nil
+}
+
+// checkSplitNumbers refuses adjacent cells that are probably one number with an unquoted comma: they form
+// a number together, and the second has a leading zero or the row's width differs from the header's.
+func (t *allocationTable) checkSplitNumbers(r row) error {
+	for _, column := range t.tokenColumns {
+		first, second := r.getCell(column.index), r.getCell(column.index+1)
+		if r.commaCount == 0 || first == "" || second == "" {
+			continue
+		}
+		joined := first + "," + second
+		isNumber := pointFormat.normalize(joined)+commaFormat.normalize(joined) != ""
+		isSplit := isNumber && (leadingZeroPattern.MatchString(second) || r.commaCount > t.header.commaCount)
+		// A short row is common, so it counts only if the number is in the file's own format.
+		if isSplit || r.commaCount < t.header.commaCount && t.format.normalize(joined) != "" {
+			return fmt.Errorf("%.40q may be one number or two cells; quote a number that contains a comma, "+
+				"or write all %d cells without leading zeros", joined, t.header.commaCount+1)
 		}
 	}
 	return nil

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -115,4 +116,18 @@ func FuzzDecodeAllocations(f *testing.F) {
 		}
 		require.Equal(t, allocations, again)
 	})
+}
+
+func TestNumberSplitByUnquotedCommasIsRefused(t *testing.T) {
+	catalog := protocol.NewDefaultCatalog()
+	for cells, isSplit := range map[string]bool{
+		"1,000,000": true, "2,500,000": true, "1,050.5,": true, "1,250": true, "1,250,,": true, "12,5,,": true,
+		"100,200,300": false, "1000,0,0": false, "5000,20": false, `"1,000,000",0,0.5`: false,
+	} {
+		text := "address,KAL,ORE,ASH\n" + ledger.Address{1}.String() + "," + cells + "\n"
+		_, err := decodeAllocations(strings.NewReader(text), &catalog, "")
+		if (err != nil) != isSplit || isSplit && !strings.Contains(err.Error(), "line 2: ") {
+			t.Errorf("row %s gave the error %v", cells, err)
+		}
+	}
 }

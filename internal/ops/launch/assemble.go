@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/node"
+	"github.com/kaldera-market/kaldera/internal/node/config"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -88,7 +89,7 @@ func (o *Options) applyInputs(genesis *protocol.Genesis, info *ledger.Info) erro
 	for parameter, value := range o.Parameters {
 		genesis.Parameters[parameter] = value
 	}
-	prices, err := node.ParsePrices(&genesis.Catalog, o.Prices)
+	prices, err := config.ParsePrices(&genesis.Catalog, o.Prices)
 	if err != nil {
 		return err
 	}

@@ -6,12 +6,9 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 
-	"github.com/google/renameio/v2"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
+	"github.com/kaldera-market/kaldera/internal/util/fileio"
+	"github.com/kaldera-market/kaldera/internal/util/strictjson"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -20,11 +17,6 @@ const documentBytesMax = 64 << 10
 // ErrOutputExists means that SaveNewJSON would have overwritten a file.
 var ErrOutputExists = errors.New("the output file already exists")
 
-// decodeText converts UTF-8, or UTF-16 with a byte order mark, to UTF-8 without one.
-func decodeText(input io.Reader) io.Reader {
-	return transform.NewReader(input, unicode.BOMOverride(unicode.UTF8.NewDecoder()))
-}
-
 // document is a pointer to the content of a small JSON file.
 type document[T any] interface {
 	*T
@@ -32,14 +24,13 @@ type document[T any] interface {
 }
 
 func decodeDocument[T any, Pointer document[T]](input io.Reader) (*T, error) {
-	decoder := json.NewDecoder(decodeText(io.LimitReader(input, documentBytesMax)))
-	decoder.DisallowUnknownFields()
-	content := new(T)
-	if err := decoder.Decode(content); err != nil {
+	text, err := fileio.ReadBoundedText(input, documentBytesMax)
+	if err != nil {
 		return nil, err
 	}
-	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
-		return nil, errors.New("data follows the JSON object")
+	content := new(T)
+	if err := strictjson.Decode(text, content); err != nil {
+		return nil, err
 	}
 	return content, Pointer(content).Validate()
 }
@@ -74,19 +65,15 @@ func SaveNewJSON[T any](path string, build func() (*T, error)) (*T, error) {
 	if _, err := os.Lstat(path); err == nil {
 		return nil, fmt.Errorf("%s: %w", path, ErrOutputExists)
 	}
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o644))
-	if err != nil {
-		return nil, fmt.Errorf("create %s: %w", path, err)
-	}
-	defer file.Cleanup() //nolint:errcheck // At worst a temporary file remains.
-	content, err := build()
-	if err != nil {
-		return nil, err
-	}
-	encoder := json.NewEncoder(file)
-	encoder.SetIndent("", "  ")
-	if err := encoder.Encode(content); err != nil {
-		return nil, fmt.Errorf("write %s: %w", path, err)
-	}
-	return content, file.CloseAtomicallyReplace()
+	var content *T
+	err := fileio.SaveStream(path, 0o644, func(output io.Writer) (err error) {
+		content, err = build()
+		if err != nil {
+			return err
+		}
+		encoder := json.NewEncoder(output)
+		encoder.SetIndent("", "  ")
+		return encoder.Encode(content)
+	})
+	return content, err
 }

@@ -3,11 +3,12 @@ package launch
 import (
 	"encoding/csv"
 	"errors"
-	"fmt"
 	"io"
 	"slices"
 	"strings"
 	"unicode"
+
+	"github.com/kaldera-market/kaldera/internal/util/fileio"
 )
 
 const (
@@ -25,6 +26,8 @@ var (
 type row struct {
 	lineNumber int
 	cells      []string
+	// commaCount is the number of commas that separate cells, including empty ones at the end.
+	commaCount int
 }
 
 func (r row) getCell(index int) string {
@@ -37,12 +40,9 @@ func (r row) getCell(index int) string {
 // readSpreadsheet reads CSV as spreadsheets save it. The header is the first row that isHeader
 // accepts, which also determines the field separator. The rows above it are titles.
 func readSpreadsheet(input io.Reader, isHeader func(cells []string) bool) (titles []row, header row, rows []row, err error) {
-	encoded, err := io.ReadAll(io.LimitReader(decodeText(input), spreadsheetBytesMax+1))
+	encoded, err := fileio.ReadBoundedText(input, spreadsheetBytesMax)
 	if err != nil {
 		return nil, row{}, nil, err
-	}
-	if len(encoded) > spreadsheetBytesMax {
-		return nil, row{}, nil, fmt.Errorf("file exceeds %d bytes", spreadsheetBytesMax)
 	}
 	text := lineEndings.Replace(string(encoded))
 	for _, separator := range fieldSeparators {
@@ -98,7 +98,11 @@ func readRow(reader *csv.Reader) (row, error) {
 		}
 		if cellCount > 0 {
 			lineNumber, _ := reader.FieldPos(0)
-			return row{lineNumber, slices.Clip(cells[:cellCount])}, nil
+			next := row{lineNumber: lineNumber, cells: slices.Clip(cells[:cellCount])}
+			if reader.Comma == ',' {
+				next.commaCount = len(cells) - 1
+			}
+			return next, nil
 		}
 	}
 }

@@ -28,3 +28,12 @@ func ReadText(path string) ([]byte, error) {
 	}
 	return text, nil
 }
+
+// ReadBoundedText is ReadText for an input whose text may have at most bytesMax bytes.
+func ReadBoundedText(input io.Reader, bytesMax int) ([]byte, error) {
+	text, err := io.ReadAll(io.LimitReader(DecodeText(input), int64(bytesMax)+1))
+	if len(text) > bytesMax {
+		return nil, fmt.Errorf("text has more than %d bytes", bytesMax)
+	}
+	return text, err
+}
