@@ -30,6 +30,9 @@ and the same directory resumes the same chain.`,
 	flags.IntVar(&options.NodeCount, "nodes", devnet.DefaultNodeCount, "number of nodes of a new devnet")
 	flags.StringVar(&options.Directory, "dir", "devnet", "directory of the chain, keys and logs")
 	flags.DurationVar(&options.BlockInterval, "block-interval", devnet.DefaultBlockInterval, "time between blocks")
+	flags.Float64Var(&options.ForkProbability, "fork-probability", 0.01, "share of blocks that fork, from 0 to 1")
+	flags.IntVar(&options.LedgerPort, "ledger-port", 0, "port of the ledger (default: 8600, or any if that is in use)")
+	flags.IntVar(&options.APIPort, "api-port", 0, "port of node 0's API and page (default: 8700, or any if that is in use)")
 	flags.BoolVar(&options.HasTraffic, "traffic", true, "send demo traffic")
 	return command
 }
@@ -37,6 +40,9 @@ and the same directory resumes the same chain.`,
 func runDevnet(command *cobra.Command, options devnet.RunOptions) (err error) {
 	if options.NodeCount < 1 {
 		return fmt.Errorf("--nodes is %d, expected at least 1", options.NodeCount)
+	}
+	if isInRange := options.ForkProbability >= 0 && options.ForkProbability <= 1; !isInRange {
+		return fmt.Errorf("--fork-probability is %g, expected 0 to 1", options.ForkProbability)
 	}
 	if !command.Flags().Changed("nodes") {
 		options.NodeCount = 0

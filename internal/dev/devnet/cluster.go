@@ -1,6 +1,7 @@
 package devnet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,6 +30,10 @@ type Options struct {
 	Seed            uint64
 	BlockInterval   time.Duration
 	WaitForFinality bool
+	// ForkProbability is the share of a devnet's blocks that fork.
+	ForkProbability float64
+	// LedgerPort and APIPort, unless 0, are the ports that the ledger and node 0 must have.
+	LedgerPort, APIPort int
 	// OnCrash is called, from another goroutine, when a process ends without being asked to.
 	OnCrash func(error)
 }
@@ -101,7 +106,7 @@ func (c *Cluster) claimPorts() (err error) {
 	stored := &c.directory.definition
 	var ledgerPort, apiPort int
 	if c.options.Purpose == PurposeDevnet {
-		ledgerPort = preferredLedgerPort
+		ledgerPort = cmp.Or(c.options.LedgerPort, preferredLedgerPort)
 	}
 	if stored.LedgerPort, err = c.ports.claimPort(ledgerPort, stored.LedgerPort); err != nil {
 		return err
@@ -109,11 +114,20 @@ func (c *Cluster) claimPorts() (err error) {
 	if stored.LedgerPort == preferredLedgerPort {
 		apiPort = preferredAPIPort
 	}
+	apiPort = cmp.Or(c.options.APIPort, apiPort)
 	for range stored.Nodes {
 		if err := c.appendNode(apiPort); err != nil {
 			return err
 		}
 		apiPort = 0
+	}
+	return errors.Join(checkPort("--ledger-port", c.options.LedgerPort, stored.LedgerPort),
+		checkPort("--api-port", c.options.APIPort, stored.Nodes[0].API))
+}
+
+func checkPort(flagName string, requested, claimed int) error {
+	if requested != 0 && claimed != requested {
+		return fmt.Errorf("%s %d is in use or not a valid port", flagName, requested)
 	}
 	return nil
 }
@@ -153,6 +167,8 @@ func (c *Cluster) StartLedger(ctx context.Context) (err error) {
 		"--seed", strconv.FormatUint(c.Network.Seed, 10))
 	if c.options.Purpose == PurposeScenario {
 		command.Args = append(command.Args, "--manual")
+	} else {
+		command.Args = append(command.Args, "--fork-probability", fmt.Sprint(c.options.ForkProbability))
 	}
 	logPath := c.directory.joinPath(ledgerDirectoryName, "ledger.log")
 	if c.ledgerProcess, err = c.group.startProcess("the ledger", logPath, command, c.options.OnCrash); err != nil {

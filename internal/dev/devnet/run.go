@@ -25,6 +25,9 @@ type RunOptions struct {
 	NodeCount     int
 	BlockInterval time.Duration
 	HasTraffic    bool
+	// ForkProbability, LedgerPort and APIPort are as in Options.
+	ForkProbability     float64
+	LedgerPort, APIPort int
 	// OnReady is called once every node is live.
 	OnReady func(*Manifest) error
 	// OnCrash is called when a process ends without being asked to. Nothing restarts it, so that a
@@ -43,6 +46,7 @@ func Run(ctx context.Context, options RunOptions) error {
 		Directory: options.Directory, Executable: options.Executable, Purpose: PurposeDevnet,
 		Genesis: newDemoGenesis(shape.Nodes), Seed: rand.Uint64(),
 		BlockInterval: options.BlockInterval, OnCrash: options.OnCrash,
+		ForkProbability: options.ForkProbability, LedgerPort: options.LedgerPort, APIPort: options.APIPort,
 	})
 	if err != nil {
 		return err

@@ -115,7 +115,6 @@ func (r *runner) produceBlock(ctx context.Context, lines []workload.Line, record
 	r.report.Timing.addInterval(time.Since(r.producedAt))
 	r.producedAt = time.Now()
 	r.blocks = append(r.blocks, record)
-	r.observer.eventCount = 0
 	for height := r.getHeadHeight() - depth; height <= r.getHeadHeight(); height++ {
 		executed, err := r.observer.applyBlock(ctx, height)
 		if err != nil {

@@ -23,8 +23,6 @@ type observer struct {
 	chain  *replay.Chain
 	// busyHeight is the last height after which custody still owed a transaction.
 	busyHeight uint64
-	// eventCount measures the work of the blocks that the ledger published last: one, or a whole branch.
-	eventCount int
 	// recentBatches holds the latest executed batches, oldest first.
 	recentBatches []executedBatch
 	// admissionRejections has one entry for each block, starting with block 1.
@@ -57,10 +55,6 @@ func (o *observer) applyBlock(ctx context.Context, height uint64) ([]executedBat
 	state := o.chain.State()
 	if (len(state.Payouts().Outstanding()) > 0 || state.Signers().AwaitsConfirmation()) && events.Theft == nil {
 		o.busyHeight = height
-	}
-	o.eventCount += events.OperationCount + len(events.Orders)
-	for _, batch := range slices.Concat(events.Sealed, events.Executed) {
-		o.eventCount += len(batch.Payouts)
 	}
 	o.admissionRejections = append(o.admissionRejections[:height-1], listAdmissionRejections(events))
 	executed := o.listExecutedBatches(events)

@@ -3,7 +3,6 @@ package scenario
 import (
 	"context"
 	"fmt"
-	"runtime"
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
@@ -17,8 +16,6 @@ const (
 	// conditionTimeout guards each wait for a condition that a correct network reaches.
 	conditionTimeout = 2 * time.Minute
 	pollInterval     = 10 * time.Millisecond
-	// eventCost is the CPU time that a node is allowed for one operation, order event or payout.
-	eventCost = 5 * time.Microsecond
 )
 
 // waitForNextBlock counts the interval from the previous block, not from a fixed schedule, so a
@@ -27,23 +24,8 @@ func (r *runner) waitForNextBlock(ctx context.Context) error {
 	if r.options.IsLockstep {
 		return r.waitForHealthyNodes(ctx)
 	}
-	interval := max(r.options.BlockInterval,
-		estimateSharedWork(r.observer.eventCount, len(r.cluster.Nodes()), runtime.GOMAXPROCS(0)))
-	if interval > r.options.BlockInterval {
-		r.report.Timing.ExtendedBlockCount++
-	}
-	wait.Sleep(ctx, time.Until(r.producedAt.Add(interval)))
+	wait.Sleep(ctx, time.Until(r.producedAt.Add(r.options.BlockInterval)))
 	return ctx.Err()
-}
-
-// estimateSharedWork returns how long nodes that share too few cores need, together, for a block
-// with eventCount events. A short interval cannot compress that work, so such a block gets more time,
-// but never more than a real one. The estimate ignores what the nodes do, so it hides none of their faults.
-func estimateSharedWork(eventCount, nodeCount, coreCount int) time.Duration {
-	if nodeCount <= coreCount {
-		return 0
-	}
-	return min(eventCost*time.Duration(eventCount*nodeCount/coreCount), devnet.DefaultBlockInterval)
 }
 
 // scaleDelay converts a trace's delay to the run's block interval.

@@ -37,8 +37,6 @@ type Timing struct {
 	BlockIntervalMs     int64 `json:"block_interval_ms"`
 	BlockIntervalMsMean int64 `json:"block_interval_ms_mean"`
 	BlockIntervalMsMax  int64 `json:"block_interval_ms_max"`
-	// ExtendedBlockCount counts the intervals that were longer because the nodes shared too few cores.
-	ExtendedBlockCount int `json:"extended_block_count"`
 
 	blockCount int64
 	total      time.Duration
@@ -78,8 +76,8 @@ func (r *Report) WriteText(output io.Writer) {
 }
 
 func (r *Report) writeExpectations(output io.Writer) {
-	fmt.Fprintf(output, "%d nodes on %d cores, %d final blocks, %d ms apart on average (%d extended for lack of cores)\n",
-		r.NodeCount, r.Timing.CoreCount, r.FinalHeight, r.Timing.BlockIntervalMsMean, r.Timing.ExtendedBlockCount)
+	fmt.Fprintf(output, "%d nodes on %d cores, %d final blocks, %d ms apart on average\n",
+		r.NodeCount, r.Timing.CoreCount, r.FinalHeight, r.Timing.BlockIntervalMsMean)
 	for _, expectation := range r.Expectations {
 		fmt.Fprintf(output, "  %s  %s\n", formatOutcome(expectation.IsMet), expectation)
 	}

@@ -85,6 +85,7 @@ func Run(ctx context.Context, trace *workload.Trace, options Options) (_ *Report
 		return nil, err
 	}
 	defer r.submitter.sender.Close()
+	r.submitter.translator.IsNodeDown = r.isNodeDown
 	if err := r.playTrace(ctx, trace.WithLines(r.cluster.Network.CandidateBonds)); err != nil {
 		return nil, err
 	}
@@ -117,6 +118,10 @@ func (r *runner) startNetwork(ctx context.Context) (err error) {
 	r.producedAt = time.Now()
 	_, err = r.cluster.SaveManifest()
 	return err
+}
+
+func (r *runner) isNodeDown(index int) bool {
+	return index >= len(r.cluster.Nodes()) || !r.cluster.Nodes()[index].IsResponsive()
 }
 
 func (r *runner) recordCrash(err error) {

@@ -19,6 +19,9 @@ type Request struct {
 
 // Translator converts the lines of one trace, in order, to ledger transactions.
 type Translator struct {
+	// IsNodeDown, if set, names the nodes for which a price line reports nothing.
+	IsNodeDown func(node int) bool
+
 	network *Network
 	// prices is what the feeds report, indexed by MarketID.
 	prices []uint64
@@ -27,6 +30,7 @@ type Translator struct {
 }
 
 type operator struct {
+	node              int
 	owner, signingKey *ledger.PrivateKey
 	// joinHeight is the block of the bond that made it a candidate, or 0 for a genesis signer.
 	joinHeight uint64
@@ -42,7 +46,7 @@ func NewTranslator(network *Network) *Translator {
 	for node := range NodesMax {
 		key := network.SigningKey(node)
 		if network.FindGenesisOperator(node) != nil {
-			t.operators = append(t.operators, &operator{owner: network.OwnerKey(node), signingKey: key})
+			t.operators = append(t.operators, &operator{node: node, owner: network.OwnerKey(node), signingKey: key})
 		}
 	}
 	return t
@@ -120,7 +124,9 @@ func (t *Translator) appendPriceFeeds(requests []Request, line *Line) []Request 
 	t.prices[line.Market] = line.Price
 	feed := protocol.WrapOperations(protocol.PriceFeed{Prices: t.prices})
 	for _, sender := range t.operators {
-		requests = append(requests, newRequest(sender.owner, feed))
+		if t.IsNodeDown == nil || !t.IsNodeDown(sender.node) {
+			requests = append(requests, newRequest(sender.owner, feed))
+		}
 	}
 	return requests
 }
@@ -134,7 +140,7 @@ func (t *Translator) appendBond(requests []Request, line *Line) []Request {
 		return append(requests, newRequest(owner, protocol.WrapOperations(bond)))
 	}
 	if candidate == nil {
-		candidate = &operator{owner: owner, signingKey: t.network.SigningKey(line.Node)}
+		candidate = &operator{node: line.Node, owner: owner, signingKey: t.network.SigningKey(line.Node)}
 		t.operators = append(t.operators, candidate)
 	}
 	candidate.joinHeight, candidate.hasLeft = line.Block, false
