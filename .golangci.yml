@@ -78,6 +78,7 @@ linters:
           allow:
             - $gostd
             - github.com/oasisprotocol/curve25519-voi
+            - github.com/kaldera-market/kaldera/api
             - github.com/kaldera-market/kaldera/codec
             - github.com/kaldera-market/kaldera/ledger$
             - github.com/kaldera-market/kaldera/protocol

@@ -33,13 +33,14 @@ type LimitSample struct {
 // Queue describes the payouts that custody owes.
 type Queue struct {
 	AsOf
-	LimitRefundCount int      `json:"limit_refund_count" doc:"Queued limit refunds, which go first."`
-	WithdrawalCount  int      `json:"withdrawal_count" doc:"Queued withdrawals and deposit refunds."`
-	SealedCount      int      `json:"sealed_count" doc:"Payouts in outstanding batches."`
-	DrainBlocks      int      `json:"drain_blocks" doc:"The blocks that all of them need at the ledger's transfer cap."`
-	Batches          []Batch  `json:"batches" doc:"Outstanding batches, in sequence."`
-	Next             []Payout `json:"next" doc:"The first unpaid payouts."`
-	History          Coverage `json:"history" doc:"While it is incomplete, the cause of a payout may have only its height."`
+	Settlement       Settlement `json:"settlement,omitzero" doc:"As in the status."`
+	LimitRefundCount int        `json:"limit_refund_count" doc:"Queued limit refunds, which go first."`
+	WithdrawalCount  int        `json:"withdrawal_count" doc:"Queued withdrawals and deposit refunds."`
+	SealedCount      int        `json:"sealed_count" doc:"Payouts in outstanding batches."`
+	DrainBlocks      int        `json:"drain_blocks" doc:"The blocks that all of them need at the ledger's transfer cap."`
+	Batches          []Batch    `json:"batches" doc:"Outstanding batches, in sequence."`
+	Next             []Payout   `json:"next" doc:"The first unpaid payouts."`
+	History          Coverage   `json:"history" doc:"While it is incomplete, the cause of a payout may have only its height."`
 }
 
 // Batch is a sealed custody transaction that no block includes yet.

@@ -24,6 +24,7 @@ type Status struct {
 	SigningKey    ledger.PublicKey `json:"signing_key,omitzero"`
 	Signing       bool             `json:"signing" doc:"Whether the node signs batches now."`
 	Detail        string           `json:"detail,omitempty" doc:"Why the node is not live, is stale or is not signing."`
+	Settlement    Settlement       `json:"settlement,omitzero" doc:"Absent while the node cannot tell, as when it syncs."`
 	PeerCount     int              `json:"peer_count"`
 	HistoryHeight uint64           `json:"history_height"`
 	History       Coverage         `json:"history"`

@@ -16,6 +16,8 @@ const (
 	LaneData
 	// LaneNode carries the operations that a node sends with its signing key.
 	LaneNode
+	// LaneSignatures carries PostSignatures, one in each transaction. Nodes look for them in no other lane.
+	LaneSignatures
 )
 
 // Operation is an instruction to the exchange, carried by one ledger data operation. Its sender is

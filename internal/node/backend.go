@@ -7,7 +7,6 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/node/server"
-	"github.com/kaldera-market/kaldera/internal/replica"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -44,12 +43,9 @@ func (n *node) GetStatus() server.NodeStatus {
 	return status
 }
 
-// SignCheckpoint implements server.Backend. A node that a majority contradicts attests nothing.
+// SignCheckpoint implements server.Backend.
 func (n *node) SignCheckpoint(checkpoint protocol.Checkpoint) (protocol.Attestation, bool) {
-	if halt := n.GetStatus().Halt; halt != nil && halt.Cause == string(replica.HaltDivergence) {
-		return protocol.Attestation{}, false
-	}
-	return protocol.SignCheckpoint(n.genesis.ChainID, checkpoint, n.keys[0]), true
+	return n.attestor.Load().SignCheckpoint(checkpoint)
 }
 
 // LoadChain implements server.Backend.

@@ -63,9 +63,10 @@ type node struct {
 	server    *server.Server
 	metrics   *metrics
 
-	// status and counters are copies that the API and the metrics read without a lock.
+	// status, counters and attestor are copies that the API and the metrics read without a lock.
 	status   atomic.Pointer[server.NodeStatus]
 	counters atomic.Pointer[replica.Counters]
+	attestor atomic.Pointer[replica.Attestor]
 	// lagSignal wakes fetchSnapshots.
 	lagSignal wait.Signal
 	// submitWarning limits the warnings about failed submissions, which the replica retries every block.

@@ -36,18 +36,18 @@ func TestWithdrawalIsPaidInTheNextBlockAlsoAfterAFork(t *testing.T) {
 	network.nodes[0].waitForMetric("kaldera_hash_mismatch_weight_ratio", 0.25)
 }
 
-func TestPartitionDelaysAPayoutUntilItHeals(t *testing.T) {
+func TestPartitionCostsAPayoutOneBlock(t *testing.T) {
 	network := startNetwork(t, 2)
 	network.nodes[0].waitForMetric("kaldera_connected_weight_ratio", 1)
 	network.nodes[1].setFaults(fault.Settings{BlockedPeers: []ledger.PublicKey{replaytest.SigningKey(0).PublicKey()}})
 	network.nodes[0].waitForMetric("kaldera_connected_weight_ratio", 0.5)
 	network.requestWithdrawal()
-	for range 3 {
-		network.waitForAgreement(network.nodes...)
-		network.produceBlocks(1)
+	for index := range network.nodes {
+		waittest.WaitUntil(t, "the node's signature is in the mempool", func() bool {
+			return network.getAccount(replaytest.SigningKey(index).Address()).PendingSequences[protocol.LaneSignatures] == 1
+		})
 	}
-	network.nodes[0].waitForMetric("kaldera_oldest_batch_age_blocks", 3)
-	network.nodes[1].setFaults(fault.Settings{})
+	network.produceBlocks(1)
 	network.expectPaymentInNextBlock()
 }
 

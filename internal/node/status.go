@@ -23,6 +23,7 @@ func (n *node) getReplicaStatus() replica.Status {
 
 func (n *node) publishInitialStatus() {
 	n.counters.Store(new(replica.Counters))
+	n.attestor.Store(new(replica.Attestor))
 	status := server.NodeStatus{State: api.StateSyncing, SigningKey: n.keys[0].PublicKey(), Detail: "loading the state"}
 	if n.savedHalt != nil {
 		status.Halt = &n.savedHalt.Halt
@@ -41,6 +42,7 @@ func (n *node) publishStatus() {
 		return
 	}
 	n.publishedStatus = current
+	n.attestor.Store(new(n.replica.GetAttestor()))
 	status := n.describeStatus(current)
 	if n.status.Swap(status).State != status.State {
 		n.reportStateChange(status)
@@ -55,7 +57,9 @@ func (n *node) publishStatus() {
 
 func (n *node) describeStatus(current replica.Status) *server.NodeStatus {
 	status := n.GetStatus()
-	status.State, status.Signing = api.NodeState(current.State), false
+	status.State = api.NodeState(current.State)
+	status.Signing = false
+	status.Settlement = n.replica.GetSettlement()
 	status.Head, status.Final, status.LedgerHeight = current.Head, current.Final, current.LedgerHeight
 	signers := n.replica.Chain().State().Signers()
 	switch {

@@ -52,7 +52,7 @@ func (n *node) waitForLastStep(ctx context.Context) {
 
 func (n *node) dispatchOutput(output replica.Output) {
 	for _, submission := range output.Submissions {
-		if !submission.IsHeartbeat() && !n.headReceiveTime.IsZero() {
+		if submission.HoldsBatches() && !n.headReceiveTime.IsZero() {
 			n.metrics.observeStage(stageCollect, n.headReceiveTime)
 			n.headReceiveTime = time.Time{}
 		}
@@ -90,7 +90,7 @@ func (n *node) submitTransactions(ctx context.Context, submission replica.Submis
 	case ctx.Err() != nil:
 	case err != nil:
 		n.submitWarning.Do(func() { n.Logger.Warn("submitting to the ledger failed", "error", err) })
-	case !submission.IsHeartbeat():
+	case submission.HoldsBatches():
 		n.metrics.observeStage(stageSubmit, start)
 		n.Logger.Debug("submitted batches", "first_sequence", submission.Transactions[0].Transaction.Sequence,
 			"count", len(results), "first_code", results[0].Code)

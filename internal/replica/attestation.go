@@ -25,18 +25,33 @@ type attestationSender struct {
 	flushAtMs uint64
 }
 
-// SignAttestations returns an attestation by each own key for one of the last 4,096 final blocks.
-// It returns nil for any other height, while syncing, and after a halt for divergence.
-func (r *Replica) SignAttestations(height uint64) []protocol.Attestation {
-	checkpoint, found := r.GetCheckpoint(height)
-	if !found || height > r.chain.Final().Height || r.state == Syncing || (r.halt != nil && r.halt.Reason == HaltDivergence) {
-		return nil
+// Attestor signs every attestation of a node. It is immutable, so it can be used while the replica runs.
+// The zero value signs nothing.
+type Attestor struct {
+	chainID ledger.ChainID
+	key     *ledger.PrivateKey
+}
+
+// SignCheckpoint attests checkpoint, which must be a final one of the node's own replay.
+func (a Attestor) SignCheckpoint(checkpoint protocol.Checkpoint) (attestation protocol.Attestation, isSigned bool) {
+	if a.key == nil {
+		return protocol.Attestation{}, false
 	}
-	var attestations []protocol.Attestation
+	return protocol.SignCheckpoint(a.chainID, checkpoint, a.key), true
+}
+
+// GetAttestor returns the Attestor for the current state. It signs nothing while the replica syncs or
+// once a majority has contradicted it, and prefers the key that has weight in the active authority.
+func (r *Replica) GetAttestor() Attestor {
+	if r.state == Syncing || (r.halt != nil && r.halt.Reason == HaltDivergence) {
+		return Attestor{}
+	}
 	for _, key := range r.config.Keys {
-		attestations = append(attestations, protocol.SignCheckpoint(r.config.Genesis.ChainID, checkpoint, key))
+		if _, found := r.getRegistry().Active().Authority.FindKey(key.PublicKey()); found {
+			return Attestor{r.config.Genesis.ChainID, key}
+		}
 	}
-	return attestations
+	return Attestor{r.config.Genesis.ChainID, r.GetIdentityKey()}
 }
 
 // addAttestations adds the missing attestations of the peers whose turn it is to messages.
@@ -85,19 +100,9 @@ func (r *Replica) signAttestationsAbove(height uint64) []protocol.Attestation {
 		}
 		cached := &r.attestation.signed[height%attestationsPerMessageMax]
 		if cached.Checkpoint != checkpoint {
-			*cached = protocol.SignCheckpoint(r.config.Genesis.ChainID, checkpoint, r.getAttestationKey())
+			*cached, _ = r.GetAttestor().SignCheckpoint(checkpoint) // Only a live replica with a key sends messages.
 		}
 		attestations = append(attestations, *cached)
 	}
 	return attestations
-}
-
-// getAttestationKey prefers the key that carries weight in the active authority.
-func (r *Replica) getAttestationKey() *ledger.PrivateKey {
-	for _, key := range r.config.Keys {
-		if _, found := r.getRegistry().Active().Authority.FindKey(key.PublicKey()); found {
-			return key
-		}
-	}
-	return r.GetIdentityKey()
 }

@@ -24,6 +24,7 @@ func (r *Replica) ApplyBlock(verified *replay.VerifiedBlock) (*event.Block, erro
 		return nil, ErrReplayRequired
 	}
 	r.updateFeed()
+	previousHeight := r.chain.Head().Height
 	block, err := r.chain.ApplyVerified(verified)
 	if err != nil {
 		return nil, r.handleApplyError(err)
@@ -35,16 +36,34 @@ func (r *Replica) ApplyBlock(verified *replay.VerifiedBlock) (*event.Block, erro
 	delete(r.checkpoints, block.Height-checkpointsMax)
 	r.updatePeerOwners()
 	r.updatePool()
+	r.interval.addTimestamp(block.Source.TimestampMs)
+	r.updateExcusedHeight(block, previousHeight)
+	r.collectPostedSignatures(block.Source)
+	r.scheduleMempoolCheck()
 	// A replica that is catching up applies many old blocks at once. Acting on one of them for each new
 	// ledger block keeps its traffic at the usual rate.
 	if r.isCaughtUp() || r.ledgerHeight > r.pacedLedgerHeight {
-		r.pacedLedgerHeight, r.attestation.hasNewBlock = r.ledgerHeight, true
-		if r.isStalled(block) {
-			r.pool.OpenRecoveryRound(block.BlockHash)
-		}
+		r.pacedLedgerHeight = r.ledgerHeight
+		r.attestation.hasNewBlock = true
+		r.recoverMissedBatch()
 	}
 	r.finalizeBlocks(block)
 	return block, nil
+}
+
+// recoverMissedBatch takes every route again if the head block could have included the oldest batch.
+func (r *Replica) recoverMissedBatch() {
+	missedBlocks := r.countMissedBlocks()
+	if missedBlocks == 0 {
+		return
+	}
+	r.pool.OpenRecoveryRound(r.chain.Head().BlockHash)
+	// For a lagging replica the miss may be long over, so it posts only if its mempool check says so.
+	if r.isCaughtUp() {
+		r.pool.RequestPosts()
+		// A heartbeat without a post then tells a signer that withholds from one that is down.
+		r.heartbeat.isUrgent = r.heartbeat.isUrgent || missedBlocks == 1
+	}
 }
 
 func (r *Replica) handleApplyError(err error) error {
@@ -89,19 +108,6 @@ func (r *Replica) computeSigningHeight(batch *payout.Batch) uint64 {
 func (r *Replica) updatePool() {
 	outbox := r.chain.State().Payouts()
 	r.pool.SetBatches(r.listSignableBatches(), outbox.NextSequence()-uint64(len(outbox.Outstanding())))
-}
-
-// isStalled reports whether the head block could have included the oldest outstanding batch.
-func (r *Replica) isStalled(head *event.Block) bool {
-	batches := r.listSignableBatches()
-	if len(batches) == 0 || r.computeSigningHeight(batches[0]) >= head.Height {
-		return false
-	}
-	transferCount := len(batches[0].Payouts)
-	for _, executed := range head.Executed {
-		transferCount += len(executed.Payouts)
-	}
-	return transferCount <= ledger.TransfersPerBlockMax
 }
 
 // finalizeBlocks records the new head and processes the blocks that it makes final.

@@ -48,6 +48,7 @@ func (r *Replica) setHalt(halt *Halt) { r.state, r.halt, r.suspectedHalt = Halte
 // corrupt local state looks exactly like theft or like a wrong majority, and the replay repairs it.
 func (r *Replica) requestReplay(suspected *Halt) {
 	r.state, r.suspectedHalt, r.isChainObsolete = Syncing, suspected, true
+	r.startHeight = r.ledgerHeight
 	r.output.ReplayRequired = true
 }
 

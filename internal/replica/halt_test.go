@@ -106,8 +106,8 @@ func TestDivergenceNeedsMoreThanHalfOfTheWeight(t *testing.T) {
 	if err := replica.VerifyMajority(n.ChainID, halt.Attestations[0].Checkpoint, authority, halt.Attestations); err != nil {
 		t.Errorf("the evidence is invalid: %v", err)
 	}
-	if node.replayCount != 1 || node.SignAttestations(1) != nil {
-		t.Errorf("the node replayed %d times and attests %v", node.replayCount, node.SignAttestations(1))
+	if _, isSigned := node.GetAttestor().SignCheckpoint(node.GetStatus().Final); isSigned || node.replayCount != 1 {
+		t.Errorf("the node replayed %d times, expected once; it attests: %t", node.replayCount, isSigned)
 	}
 }
 

@@ -9,13 +9,8 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// heartbeatExpiryBlocks keeps a delayed heartbeat from reporting an old height and old prices.
-const heartbeatExpiryBlocks = 10
-
-// heartbeatSender sends one transaction with the heartbeat, the price feed and a changed endpoint.
-//
-// It asks the ledger for the sequence number each time. The own replay cannot supply it while the
-// node lags, and a remembered one is wrong after a fork or a ledger restart has dropped a heartbeat.
+// heartbeatSender sends one transaction with the heartbeat, the price feed, the supported rules version
+// and a changed endpoint.
 type heartbeatSender struct {
 	priceOverrides map[protocol.MarketID]uint64
 	// key and attemptHeight are the sender and the ledger height of the last attempt.
@@ -64,9 +59,8 @@ func (r *Replica) startHeartbeat() {
 	}
 	isScheduled := r.computeHeartbeatPeriod(key, r.ledgerHeight) > r.computeHeartbeatPeriod(key, sender.attemptHeight)
 	if isScheduled || sender.isUrgent || key != sender.key || r.getRegistry().AwaitsConfirmation() {
-		sender.key, sender.attemptHeight = key, r.ledgerHeight
-		sender.isInProgress, sender.isUnconfirmed, sender.isUrgent = true, false, false
-		r.output.AccountQueries = append(r.output.AccountQueries, key.Address())
+		*sender = heartbeatSender{priceOverrides: sender.priceOverrides, key: key, attemptHeight: r.ledgerHeight, isInProgress: true}
+		r.queryAccount(key.Address(), r.submitHeartbeat)
 	}
 }
 
@@ -88,24 +82,18 @@ func (r *Replica) submitHeartbeat(account *ledger.Account) {
 	operations := []protocol.Operation{
 		protocol.Heartbeat{FinalHeight: final.Height, StateHash: final.StateHash},
 		protocol.PriceFeed{Prices: r.computePrices()},
+		protocol.AnnounceSupport{RulesVersion: protocol.SupportedRulesVersion},
 	}
 	if r.config.Endpoint != "" && r.config.Endpoint != operator.Endpoint {
 		operations = append(operations, protocol.SetEndpoint{Endpoint: r.config.Endpoint})
 	}
-	signed := ledger.SignTransaction(r.config.Genesis.ChainID, ledger.Transaction{
-		Sender:           key.Address(),
-		Lane:             protocol.LaneNode,
-		Sequence:         account.PendingSequences[protocol.LaneNode],
-		AuthorityVersion: account.AuthorityVersion,
-		ExpiryHeight:     r.ledgerHeight + heartbeatExpiryBlocks,
-		Operations:       protocol.WrapOperations(operations...),
-	}, key)
-	r.output.Submissions = append(r.output.Submissions, Submission{Transactions: []*ledger.SignedTransaction{signed}})
+	r.submitOperations(key, account, protocol.LaneNode, operations, r.finishHeartbeat)
 }
 
 func (r *Replica) finishHeartbeat(isAccepted bool) {
 	sender := &r.heartbeat
-	sender.isInProgress, sender.isUnconfirmed = false, isAccepted
+	sender.isInProgress = false
+	sender.isUnconfirmed = isAccepted
 	if isAccepted {
 		r.counters.HeartbeatsSent++
 	} else {

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"cmp"
-
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -30,28 +28,19 @@ type Message struct {
 	Payload []byte
 }
 
-// Submission is either batches in sequence order or one heartbeat.
-type Submission struct {
-	Transactions []*ledger.SignedTransaction
-	// batchIDs saves hashing the batches again. It is nil for a heartbeat.
-	batchIDs []ledger.Hash
-}
-
-// IsHeartbeat reports whether s holds the node's own transaction instead of batches.
-func (s Submission) IsHeartbeat() bool { return s.batchIDs == nil }
-
 // TakeOutput returns the work that the inputs since the last call have caused. Signing and
 // verification happen here, so a runtime that handles many inputs first does less of both.
 func (r *Replica) TakeOutput() Output {
-	if r.state == Syncing && r.suspectedHalt == nil && r.isCaughtUp() {
+	if r.state == Syncing && r.suspectedHalt == nil && r.hasReachedStartHeight() {
 		r.state = Live
 	}
 	if r.state == Live && len(r.config.Keys) > 0 {
 		r.outputMessages()
-		r.outputBatches()
+		r.submitBatches()
+		r.queryMempool()
+		r.startPost()
 		r.startHeartbeat()
-		retryMs, attestationMs := r.pool.GetRetryTimeMs(r.nowMs), r.getAttestationTimeMs()
-		r.output.WakeAtMs = cmp.Or(min(retryMs, attestationMs), retryMs, attestationMs)
+		r.scheduleWake(r.pool.GetRetryTimeMs(r.nowMs), r.getAttestationTimeMs(), r.poster.checkAtMs, r.poster.retryAtMs)
 	}
 	if r.nowMs >= r.attestation.flushAtMs {
 		r.updateFeed()
@@ -78,37 +67,12 @@ func (r *Replica) outputMessages() {
 	}
 }
 
-func (r *Replica) outputBatches() {
-	if transactions, batchIDs := r.pool.TakeTransactions(r.nowMs); len(transactions) > 0 {
-		r.output.Submissions = append(r.output.Submissions, Submission{Transactions: transactions, batchIDs: batchIDs})
-	}
-	if r.pool.TakeMempoolQuery() {
-		r.output.AccountQueries = append(r.output.AccountQueries, r.config.Genesis.Custody.Address)
-	}
-}
-
-// HandleSubmitResults reports the ledger's answer to a submission. results is nil if there was none.
-func (r *Replica) HandleSubmitResults(submission Submission, results []ledger.SubmitResult) {
-	if len(results) != len(submission.Transactions) {
-		results = make([]ledger.SubmitResult, len(submission.Transactions))
-	}
-	if submission.IsHeartbeat() {
-		r.finishHeartbeat(results[0].IsPending())
-	}
-	for index, batchID := range submission.batchIDs {
-		r.pool.HandleSubmitResult(submission.Transactions[index].Transaction.Sequence, batchID, results[index].Code, r.nowMs)
-	}
-}
-
-// HandleAccount reports the ledger's answer to an account query. account is nil if there was none.
-func (r *Replica) HandleAccount(address ledger.Address, account *ledger.Account) {
-	switch {
-	case address != r.config.Genesis.Custody.Address:
-		r.submitHeartbeat(account)
-	case account == nil:
-		r.pool.HandlePendingSequence(0)
-	default:
-		r.pool.HandlePendingSequence(account.PendingSequences[protocol.LaneTransfer])
+// scheduleWake sets Output.WakeAtMs to the earliest of timesMs that is in the future.
+func (r *Replica) scheduleWake(timesMs ...uint64) {
+	for _, timeMs := range timesMs {
+		if timeMs > r.nowMs && (r.output.WakeAtMs == 0 || timeMs < r.output.WakeAtMs) {
+			r.output.WakeAtMs = timeMs
+		}
 	}
 }
 

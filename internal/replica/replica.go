@@ -35,12 +35,19 @@ type Replica struct {
 	// ledgerHeight is the highest head that the ledger has reported, once isLedgerHeightKnown.
 	ledgerHeight        uint64
 	isLedgerHeightKnown bool
+	// ledgerHeightAtMs is when ledgerHeight last rose.
+	ledgerHeightAtMs uint64
+	// startHeight is ledgerHeight when the replica began to sync.
+	startHeight uint64
+	interval    intervalEstimator
 
 	// nonFinalBlocks holds the events of the applied blocks above the final height, ascending.
 	nonFinalBlocks []*event.Block
 	checkpoints    map[uint64]protocol.Checkpoint
 	// pacedLedgerHeight is ledgerHeight at the last block that could open a recovery round.
 	pacedLedgerHeight uint64
+	// excusedHeight is the last block that could not have included the oldest outstanding batch.
+	excusedHeight uint64
 
 	// suspectedHalt is the mismatch that a local replay is checking, and halt the confirmed one.
 	suspectedHalt *Halt
@@ -53,13 +60,15 @@ type Replica struct {
 	// unsampledBlock is the head block until the price feed has it, or nil.
 	unsampledBlock *event.Block
 
-	pool        *cosign.Pool
-	feed        *pricefeed.Feed
-	peers       peerSet
-	attestation attestationSender
-	heartbeat   heartbeatSender
-	output      Output
-	counters    Counters
+	pool           *cosign.Pool
+	feed           *pricefeed.Feed
+	peers          peerSet
+	attestation    attestationSender
+	heartbeat      heartbeatSender
+	poster         poster
+	accountQueries []accountQuery
+	output         Output
+	counters       Counters
 }
 
 // New returns a Syncing replica that owns chain.
@@ -77,7 +86,10 @@ func New(config Config, chain *replay.Chain) *Replica {
 // ReplaceChain continues from another chain: a loaded snapshot, or the genesis after
 // Output.ReplayRequired. A Live replica stays Live.
 func (r *Replica) ReplaceChain(chain *replay.Chain) {
-	r.chain, r.isChainObsolete, r.nonFinalBlocks = chain, false, nil
+	r.chain = chain
+	r.isChainObsolete = false
+	r.nonFinalBlocks = nil
+	r.excusedHeight = chain.Head().Height
 	r.checkpoints = map[uint64]protocol.Checkpoint{chain.Head().Height: chain.Head()}
 	r.feed, r.unsampledBlock = pricefeed.New(&r.config.Genesis.Catalog), nil
 	r.updatePeerOwners()
@@ -92,10 +104,16 @@ func (r *Replica) Chain() *replay.Chain { return r.chain }
 func (r *Replica) AdvanceTime(nowMs uint64) { r.nowMs = max(r.nowMs, nowMs) }
 
 // ObserveLedgerHeight reports the height of the ledger's head, which may be above the applied blocks.
+// It must come from a header that the producer signed: a false one would keep the replica syncing.
 func (r *Replica) ObserveLedgerHeight(height uint64) {
-	r.isLedgerHeightKnown = true
+	if !r.isLedgerHeightKnown {
+		r.isLedgerHeightKnown = true
+		r.startHeight = height
+	}
 	if height > r.ledgerHeight {
-		r.ledgerHeight, r.attestation.flushAtMs = height, r.nowMs+attestationDelayMs
+		r.ledgerHeight = height
+		r.ledgerHeightAtMs = r.nowMs
+		r.attestation.flushAtMs = r.nowMs + attestationDelayMs
 	}
 }
 
@@ -117,6 +135,12 @@ func (r *Replica) GetIdentityKey() *ledger.PrivateKey {
 }
 
 func (r *Replica) getRegistry() *registry.Registry { return r.chain.State().Signers() }
+
+// hasReachedStartHeight is the condition for signing. The target is fixed, so a replica that is slower
+// than the ledger reaches it too, and then signs like any live replica that lags.
+func (r *Replica) hasReachedStartHeight() bool {
+	return r.isLedgerHeightKnown && r.chain.Head().Height >= r.startHeight
+}
 
 func (r *Replica) isCaughtUp() bool {
 	return r.isLedgerHeightKnown && r.chain.Head().Height >= r.ledgerHeight

@@ -171,23 +171,37 @@ func TestWaitingForFinalityTakesThreeBlocks(t *testing.T) {
 	}
 }
 
-func TestRestartedNodeSignsNothingUntilCaughtUp(t *testing.T) {
+func TestRestartedNodeSignsFromTheHeightThatItSawAtItsStart(t *testing.T) {
 	n := newTestNetwork(t, 3)
 	node := n.nodes[0]
 	n.stopNodes(node)
 	n.sealWithdrawals(1)
 	n.produceBlocks(15)
-	node.lagBlocks = 1
+	node.lagBlocks = 3
 	n.restartNodes(node)
 	n.requirePayouts(0, 0)
 	counters := node.GetCounters()
-	if node.GetStatus().State != replica.Syncing || counters.BatchesSigned+counters.MessagesSent+counters.HeartbeatsSent != 0 ||
-		node.SignAttestations(1) != nil {
-		t.Fatalf("the node is %s and has counters %+v", node.GetStatus().State, counters)
+	_, isAttested := node.GetAttestor().SignCheckpoint(node.GetStatus().Final)
+	if node.GetStatus().State != replica.Syncing || counters.BatchesSigned+counters.MessagesSent+counters.HeartbeatsSent != 0 || isAttested {
+		t.Fatalf("one block before its start height the node is %s and has counters %+v", node.GetStatus().State, counters)
 	}
-	node.lagBlocks = 0
-	n.deliverBlocks()
+	n.requirePayouts(0, 1)
+}
+
+// The stolen transaction uses another lane, so the outstanding batch stays valid on the ledger.
+func TestNothingIsSignedAfterATheftThatIsNotYetFinal(t *testing.T) {
+	n := newTestNetwork(t, 4)
+	n.stopNodes(n.nodes[:2]...)
+	n.sealWithdrawals(1)
+	transfer := ledger.Transfer{To: n.Traders[1], Coin: "COIN", Amount: 1}
+	theft := ledger.Transaction{Sender: n.Custody, Lane: protocol.LaneData, Operations: []ledger.Operation{{Transfer: &transfer}}}
+	n.ledger.Submit(ledger.SignTransaction(n.ChainID, theft, n.SigningKey(0), n.SigningKey(1), n.SigningKey(2)))
 	n.requirePayouts(1)
+	n.restartNodes(n.nodes[0])
+	if status, counters := n.nodes[0].GetStatus(), n.nodes[0].GetCounters(); status.State != replica.Live || counters.BatchesSigned != 0 {
+		t.Errorf("the node is %s and signed %d batches, expected live and 0", status.State, counters.BatchesSigned)
+	}
+	n.requirePayouts(0)
 }
 
 // All three signers are required, so both the old and the new key must sign.

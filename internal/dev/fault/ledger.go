@@ -70,9 +70,13 @@ func (l faultyLedger) FollowBlocks(ctx context.Context, fromHeight uint64, handl
 
 func (l faultyLedger) SubmitTransactions(ctx context.Context, signed ...*ledger.SignedTransaction) ([]ledger.SubmitResult, error) {
 	return callIfReachable(l, func() ([]ledger.SubmitResult, error) {
-		if len(l.injector.settings.Load().listModes()) > 0 && faulty.IsWithheld(signed) {
+		filtered := signed
+		for _, mode := range l.injector.settings.Load().listModes() {
+			filtered = faulty.FilterSubmission(mode, l.injector.peers.Load().getKey(), filtered)
+		}
+		if filtered == nil {
 			return faulty.ReportAccepted(signed), nil
 		}
-		return l.Client.SubmitTransactions(ctx, signed...)
+		return l.Client.SubmitTransactions(ctx, filtered...)
 	})
 }

@@ -77,16 +77,19 @@ func (p *faultyPeers) applyPartition() {
 	p.Network.SetPeers(reachable)
 }
 
-func (p *faultyPeers) Send(recipient ledger.PublicKey, message []byte) {
+func (p *faultyPeers) getKey() *ledger.PrivateKey {
 	p.mutex.Lock()
-	key := p.key
-	p.mutex.Unlock()
+	defer p.mutex.Unlock()
+	return p.key
+}
+
+func (p *faultyPeers) Send(recipient ledger.PublicKey, message []byte) {
 	for _, mode := range p.injector.settings.Load().listModes() {
 		if mode == faulty.Silent {
 			return
 		}
 		kind, payload := message[:1], message[1:]
-		message = slices.Concat(kind, faulty.CorruptPayload(mode, p.injector.chainID, key, payload))
+		message = slices.Concat(kind, faulty.CorruptPayload(mode, p.injector.chainID, p.getKey(), payload))
 	}
 	p.Network.Send(recipient, message)
 }

@@ -15,11 +15,11 @@ type Mode string
 // The modes.
 const (
 	None Mode = ""
-	// WrongSignatures sends well-formed batch signatures that fail only a full verification.
+	// WrongSignatures sends and posts well-formed batch signatures that fail only a full verification.
 	WrongSignatures Mode = "wrong_signatures"
 	// WrongHashes sends validly signed attestations of a wrong state hash, the same on all such nodes.
 	WrongHashes Mode = "wrong_hashes"
-	// Silent stays connected to its peers and sends them nothing.
+	// Silent stays connected to its peers and sends them nothing, and posts no signature.
 	Silent Mode = "silent"
 )
 
@@ -28,13 +28,17 @@ func FilterOutput(mode Mode, source *replica.Replica, output replica.Output) rep
 	if mode == None {
 		return output
 	}
-	output.Submissions = slices.DeleteFunc(output.Submissions, func(submission replica.Submission) bool {
-		if !IsWithheld(submission.Transactions) {
-			return false
+	submissions := output.Submissions
+	output.Submissions = nil
+	for _, submission := range submissions {
+		filtered := FilterSubmission(mode, source.GetIdentityKey(), submission.Transactions)
+		if filtered == nil {
+			source.HandleSubmitResults(submission, ReportAccepted(submission.Transactions))
+			continue
 		}
-		source.HandleSubmitResults(submission, ReportAccepted(submission.Transactions))
-		return true
-	})
+		submission.Transactions = filtered
+		output.Submissions = append(output.Submissions, submission)
+	}
 	if mode == Silent {
 		output.Messages = nil
 	}
@@ -44,12 +48,32 @@ func FilterOutput(mode Mode, source *replica.Replica, output replica.Output) rep
 	return output
 }
 
-// IsWithheld reports whether a faulty node keeps a submission from the ledger.
-func IsWithheld(submission []*ledger.SignedTransaction) bool {
-	return slices.ContainsFunc(submission, func(signed *ledger.SignedTransaction) bool {
-		return signed.Transaction.Lane == protocol.LaneTransfer && !signed.Transaction.Anchor.Hash.IsZero()
-	})
+// FilterSubmission returns what a node in a mode other than None, with the signing key key, sends to the
+// ledger in place of submission. It returns nil if the node withholds it.
+func FilterSubmission(mode Mode, key *ledger.PrivateKey, submission []*ledger.SignedTransaction) []*ledger.SignedTransaction {
+	if len(submission) == 0 {
+		return nil
+	}
+	transaction := submission[0].Transaction
+	isBatch := transaction.Lane == protocol.LaneTransfer && !transaction.Anchor.Hash.IsZero()
+	operation, _ := protocol.DecodeOperation(transaction.Operations[0].Data)
+	post, isPost := operation.(protocol.PostSignatures)
+	switch {
+	case isBatch || (isPost && mode == Silent):
+		return nil
+	case isPost && mode == WrongSignatures:
+		for index := range post.Signatures {
+			corruptSignature(&post.Signatures[index].Signature)
+		}
+		transaction.Operations = protocol.WrapOperations(post)
+		return []*ledger.SignedTransaction{ledger.SignTransaction(submission[0].ChainID, transaction, key)}
+	default:
+		return submission
+	}
 }
+
+// corruptSignature flips the lowest bit of the scalar, which stays canonical.
+func corruptSignature(signature *ledger.Signature) { signature[32] ^= 1 }
 
 // ReportAccepted returns the results that make a node believe that a withheld submission is pending.
 func ReportAccepted(submission []*ledger.SignedTransaction) []ledger.SubmitResult {
@@ -64,7 +88,7 @@ func CorruptPayload(mode Mode, chainID ledger.ChainID, key *ledger.PrivateKey, p
 	}
 	if mode == WrongSignatures {
 		for index := range content.Shares {
-			content.Shares[index].Signature[32] ^= 1 // The lowest bit of the scalar, which stays canonical.
+			corruptSignature(&content.Shares[index].Signature)
 		}
 		return content.Encode()
 	}

@@ -93,7 +93,7 @@ func (c *checker) checkFinalCheckpoint(p *process, checkpoint protocol.Checkpoin
 	}
 	// All nodes equal the reference, so one node's attestation of each block is enough for the auditor.
 	if checkpoint.Height%uint64(len(c.nodes)) == uint64(p.node.index) {
-		for _, attestation := range p.replica.SignAttestations(checkpoint.Height) {
+		if attestation, isSigned := p.replica.GetAttestor().SignCheckpoint(checkpoint); isSigned {
 			c.auditor.RecordAttestation(attestation)
 		}
 	}

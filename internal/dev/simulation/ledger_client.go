@@ -69,13 +69,13 @@ func (p *process) scheduleNextBlock(current *stream) {
 }
 
 func (p *process) submitTransactions(submission replica.Submission) {
-	if !submission.IsHeartbeat() {
+	if submission.HoldsBatches() {
 		for _, signed := range submission.Transactions {
 			p.submittedAtMs[signed.Transaction.Sequence] = p.nowMs
 		}
 	}
 	callLedger(p, func() []ledger.SubmitResult {
-		if !submission.IsHeartbeat() && p.drawPercent(p.lossPercent) {
+		if submission.HoldsBatches() && p.drawPercent(p.lossPercent) {
 			// The answer of a mirror that has not seen the anchor.
 			return slices.Repeat([]ledger.SubmitResult{{Code: ledger.SubmitUnknownAnchor}}, len(submission.Transactions))
 		}

@@ -75,7 +75,9 @@ func (s *simulation) loadPeerSnapshot(loader *node) *replay.Chain {
 	chain := requireValue(replay.Restore(s.network.Exchange, offered[len(offered)-1].encoded))
 	var attestations []protocol.Attestation
 	for _, peer := range peers {
-		attestations = append(attestations, peer.process.replica.SignAttestations(chain.Head().Height)...)
+		checkpoint, _ := peer.process.replica.GetCheckpoint(chain.Head().Height)
+		attestation, _ := peer.process.replica.GetAttestor().SignCheckpoint(checkpoint)
+		attestations = append(attestations, attestation)
 	}
 	authority := s.ledger.GetAccount(s.network.Custody).Authority
 	if replica.VerifyMajority(s.network.ChainID, chain.Head(), authority, attestations) != nil {

@@ -32,6 +32,7 @@ type NodeStatus struct {
 	Signing      bool
 	Detail       string
 	Halt         *api.Halt
+	Settlement   api.Settlement
 	Peers        map[ledger.PublicKey]PeerStatus
 	// IsLedgerUnreachable is set while no ledger endpoint answers, so that LedgerHeight may be old.
 	IsLedgerUnreachable bool

@@ -70,6 +70,7 @@ func (s *Server) getQueue(_ context.Context, input *queueInput) (api.Queue, erro
 		return api.Queue{
 			AsOf: r.asOf, LimitRefundCount: stats.QueuedLimitRefunds, WithdrawalCount: stats.QueuedOthers,
 			SealedCount: stats.OutstandingTransfers, Batches: render.MapList(batches, r.RenderBatch),
+			Settlement:  s.options.Backend.GetStatus().Settlement,
 			History:     r.view.GetCoverage(history.ClassFunds),
 			DrainBlocks: (unpaidCount + ledger.TransfersPerBlockMax - 1) / ledger.TransfersPerBlockMax,
 			Next: render.MapList(locations, func(location payout.Location) api.Payout {

@@ -54,6 +54,7 @@ func (s *Server) getStatus(context.Context, *struct{}) (api.Status, error) {
 	status := api.Status{
 		State: node.State, AsOf: node.newAsOf(node.Head, node.Final.Height), StateHash: node.Head.StateHash,
 		LedgerHeight: node.LedgerHeight, SigningKey: node.SigningKey, Signing: node.Signing,
+		Settlement:    node.Settlement,
 		Detail:        cmp.Or(node.describeStaleness(), node.Detail),
 		HistoryHeight: s.getHistoryHeight(), History: s.history.GetCoverage(), Halt: node.Halt, Version: s.options.Version,
 	}

@@ -11,4 +11,7 @@
 // whatever the mempool lacks. That one rule repairs lost messages, failed collectors, an emptied
 // mempool and batches dropped by a fork. It depends only on the chain, so no peer can trigger or
 // suppress it.
+//
+// When no collector hears a threshold, the signers post their signatures on the ledger. The next block
+// delivers them to every node, which costs one block and needs no peer link.
 package cosign

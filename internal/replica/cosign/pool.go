@@ -25,6 +25,8 @@ type Counters struct {
 	// BatchesRefused counts the submissions that the ledger refused or did not answer.
 	BatchesRefused uint64
 	RecoveryRounds uint64
+	// SignaturesPosted counts the own signatures that were submitted to the ledger.
+	SignaturesPosted uint64
 }
 
 // Pool holds one node's signatures of the outstanding batches. It is not thread-safe.
@@ -54,6 +56,9 @@ type entry struct {
 	sealCollectors     ledger.SignerBitmap
 	recoveryCollectors ledger.SignerBitmap
 	unsent             ledger.SignerBitmap
+	// isOverdue makes this node a collector until the next block.
+	isOverdue bool
+	post      post
 }
 
 // sender is what a Pool remembers about one peer.
@@ -90,9 +95,11 @@ func (p *Pool) SetBatches(batches []*payout.Batch, custodySequence uint64) {
 	entries := make([]*entry, min(len(batches), BatchesMax))
 	for index := range entries {
 		batch := batches[index]
-		if entries[index] = p.findEntry(batch.Transaction.Sequence, batch.ID); entries[index] == nil {
+		entries[index] = p.findEntry(batch.Transaction.Sequence, batch.ID)
+		if entries[index] == nil {
 			entries[index] = p.newEntry(batch)
 		}
+		entries[index].isOverdue = false
 	}
 	p.entries = entries
 	for _, key := range slices.SortedFunc(maps.Keys(p.senders), ledger.PublicKey.Compare) {
@@ -129,7 +136,7 @@ func (p *Pool) matchEarlyShares(from *sender, custodySequence uint64) {
 	remaining := from.early[:0]
 	for _, share := range from.early {
 		if found := p.findEntry(share.Sequence, share.BatchID); found != nil {
-			found.addCandidate(from, share.Share)
+			found.addCandidate(from, int(share.KeyIndex), share.Signature)
 			continue
 		}
 		if share.Sequence < custodySequence {
@@ -142,15 +149,18 @@ func (p *Pool) matchEarlyShares(from *sender, custodySequence uint64) {
 	from.early = remaining
 }
 
+func (p *Pool) getOrAddSender(key ledger.PublicKey) *sender {
+	if p.senders[key] == nil {
+		p.senders[key] = new(sender)
+	}
+	return p.senders[key]
+}
+
 // AddShare stores an unverified share from an authenticated peer.
 func (p *Pool) AddShare(peer ledger.PublicKey, share Share) {
-	from := p.senders[peer]
-	if from == nil {
-		from = new(sender)
-		p.senders[peer] = from
-	}
+	from := p.getOrAddSender(peer)
 	if found := p.findEntry(share.Sequence, share.BatchID); found != nil {
-		found.addCandidate(from, share)
+		found.addCandidate(from, int(share.KeyIndex), share.Signature)
 		return
 	}
 	// Recovery rounds repeat shares, and the repetitions must not displace other shares.
@@ -181,7 +191,8 @@ func (p *Pool) OpenRecoveryRound(blockHash ledger.Hash) {
 	var collectors ledger.SignerBitmap
 	for _, entry := range p.entries {
 		if entry.batch.Authority != authority {
-			authority, collectors = entry.batch.Authority, SelectCollectors(entry.batch.Authority, blockHash)
+			authority = entry.batch.Authority
+			collectors = SelectCollectors(authority, blockHash)
 		}
 		entry.removeInvalidCandidates()
 		for index := range authority.Keys {
@@ -205,7 +216,9 @@ func (e *entry) hasCollector(keyIndex int) bool {
 	return e.sealCollectors.Has(keyIndex) || e.recoveryCollectors.Has(keyIndex)
 }
 
-func (e *entry) isCollectedHere() bool { return e.ownKey != nil && e.hasCollector(e.ownKeyIndex) }
+func (e *entry) isCollectedHere() bool {
+	return e.ownKey != nil && (e.isOverdue || e.hasCollector(e.ownKeyIndex))
+}
 
 // TakeDeliveries signs the batches that are not yet signed and returns the shares to send.
 func (p *Pool) TakeDeliveries() []Delivery {
@@ -214,12 +227,10 @@ func (p *Pool) TakeDeliveries() []Delivery {
 		if entry.ownKey == nil || entry.unsent == (ledger.SignerBitmap{}) {
 			continue
 		}
-		if entry.ownShare == nil {
-			p.signBatch(entry)
-		}
+		share := p.signBatch(entry)
 		for index, key := range entry.batch.Authority.Keys {
 			if entry.unsent.Has(index) && index != entry.ownKeyIndex {
-				deliveries = appendShare(deliveries, key.Key, *entry.ownShare)
+				deliveries = appendShare(deliveries, key.Key, *share)
 			}
 		}
 		entry.unsent = ledger.SignerBitmap{}
@@ -227,7 +238,11 @@ func (p *Pool) TakeDeliveries() []Delivery {
 	return deliveries
 }
 
-func (p *Pool) signBatch(entry *entry) {
+// signBatch returns the own share of entry, which must have an own key. It signs only once.
+func (p *Pool) signBatch(entry *entry) *Share {
+	if entry.ownShare != nil {
+		return entry.ownShare
+	}
 	p.counters.BatchesSigned++
 	entry.ownShare = &Share{
 		Sequence:  entry.batch.Transaction.Sequence,
@@ -236,6 +251,7 @@ func (p *Pool) signBatch(entry *entry) {
 		Signature: entry.ownKey.Sign(entry.batch.ID),
 	}
 	entry.addValidSignature(entry.ownKeyIndex, entry.ownShare.Signature)
+	return entry.ownShare
 }
 
 func appendShare(deliveries []Delivery, to ledger.PublicKey, share Share) []Delivery {

@@ -3,6 +3,7 @@ package cosign
 import (
 	"github.com/kaldera-market/kaldera/codec"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 // Share is one signer's signature of one batch.
@@ -14,6 +15,11 @@ type Share struct {
 	// KeyIndex is the index of the signer's key in the batch's authority.
 	KeyIndex  uint8
 	Signature ledger.Signature
+}
+
+// RemoveKeyIndex returns s in the form that a receiver attributes by the signer's key.
+func (s *Share) RemoveKeyIndex() protocol.PostedSignature {
+	return protocol.PostedSignature{Sequence: s.Sequence, BatchID: s.BatchID, Signature: s.Signature}
 }
 
 // AppendTo appends the encoding of s to buffer.

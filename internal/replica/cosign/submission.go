@@ -1,6 +1,9 @@
 package cosign
 
-import "github.com/kaldera-market/kaldera/ledger"
+import (
+	"github.com/kaldera-market/kaldera/internal/util/backoff"
+	"github.com/kaldera-market/kaldera/ledger"
+)
 
 const (
 	// transfersInFlightMax paces a backlog by the ledger's replies, so that the oldest batch never
@@ -63,7 +66,7 @@ func (p *Pool) HandleSubmitResult(sequence uint64, batchID ledger.Hash, code led
 		entry.submission = submission{state: inMempool}
 	default:
 		p.counters.BatchesRefused++
-		delayMs := min(max(2*entry.retryDelayMs, retryDelayMsMin), retryDelayMsMax)
+		delayMs := backoff.ComputeNext(entry.retryDelayMs, retryDelayMsMin, retryDelayMsMax)
 		entry.submission = submission{state: unsubmitted, retryDelayMs: delayMs, retryAtMs: nowMs + delayMs}
 	}
 }

@@ -42,13 +42,15 @@ type tally struct {
 
 func (t *tally) isComplete() bool { return t.weight >= t.batch.Authority.Threshold }
 
-func (t *tally) addCandidate(from *sender, share Share) {
-	isKnownSender := slices.ContainsFunc(t.candidates, func(other candidate) bool { return other.sender == from })
-	if t.isComplete() || isKnownSender || int(share.KeyIndex) >= len(t.batch.Authority.Keys) {
-		return
+func (t *tally) addCandidate(from *sender, keyIndex int, signature ledger.Signature) {
+	if t.acceptsCandidate(from) && keyIndex < len(t.batch.Authority.Keys) {
+		t.candidates = append(t.candidates, candidate{sender: from, keyIndex: keyIndex, signature: signature})
+		t.hasNewSignatures = true
 	}
-	t.candidates = append(t.candidates, candidate{sender: from, keyIndex: int(share.KeyIndex), signature: share.Signature})
-	t.hasNewSignatures = true
+}
+
+func (t *tally) acceptsCandidate(from *sender) bool {
+	return !t.isComplete() && !slices.ContainsFunc(t.candidates, func(other candidate) bool { return other.sender == from })
 }
 
 // removeInvalidCandidates lets the senders of invalid signatures try again.

@@ -1,0 +1,133 @@
+package cosign
+
+import (
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+type postState uint8
+
+const (
+	unposted postState = iota
+	postDue
+	postSubmitted
+	postIncluded
+)
+
+// post is the progress of this node's signature of one batch toward a block.
+type post struct {
+	state postState
+	// height is the ledger's height at the submission, and then that of the block that includes the post.
+	height uint64
+}
+
+// HandleOverdueBatches starts the route over the ledger for the batches that the mempool should hold by
+// now but does not: this node posts its signatures, and collects until the next block. The arguments
+// are custody's first unexecuted sequence number and the first that is not in the mempool either.
+func (p *Pool) HandleOverdueBatches(nextSequence, pendingSequence uint64) {
+	pendingTransferCount := 0
+	for _, entry := range p.entries {
+		switch sequence := entry.batch.Transaction.Sequence; {
+		case sequence < nextSequence:
+		case sequence < pendingSequence:
+			pendingTransferCount += len(entry.batch.Payouts)
+		case pendingTransferCount > ledger.TransfersPerBlockMax:
+			// The mempool has batches for two more blocks, so a post after the next block is still on time.
+			return
+		default:
+			entry.isOverdue = true
+			entry.requestPost()
+		}
+	}
+}
+
+// RequestPosts makes the post of every signature due that is not posted yet.
+func (p *Pool) RequestPosts() {
+	for _, entry := range p.entries {
+		entry.requestPost()
+	}
+}
+
+func (e *entry) requestPost() {
+	if e.ownKey != nil && e.post.state == unposted {
+		e.post.state = postDue
+	}
+}
+
+// GetPostingKey returns the key of the oldest signature whose post is due, or nil.
+func (p *Pool) GetPostingKey() *ledger.PrivateKey {
+	for _, entry := range p.entries {
+		if entry.post.state == postDue {
+			return entry.ownKey
+		}
+	}
+	return nil
+}
+
+// TakePost returns the oldest due signatures of key that fit one operation. The caller submits it, and
+// passes it to HandlePostFailure unless the ledger accepts it.
+func (p *Pool) TakePost(key *ledger.PrivateKey, ledgerHeight uint64) (operation protocol.PostSignatures) {
+	for _, entry := range p.entries {
+		if entry.post.state != postDue || entry.ownKey != key || len(operation.Signatures) == protocol.PostedSignaturesMax {
+			continue
+		}
+		entry.post = post{state: postSubmitted, height: ledgerHeight}
+		operation.Signatures = append(operation.Signatures, p.signBatch(entry).RemoveKeyIndex())
+	}
+	p.counters.SignaturesPosted += uint64(len(operation.Signatures))
+	return operation
+}
+
+// HandlePostFailure makes the signatures of operation due again.
+func (p *Pool) HandlePostFailure(operation protocol.PostSignatures) {
+	for _, posted := range operation.Signatures {
+		entry := p.findEntry(posted.Sequence, posted.BatchID)
+		if entry != nil && entry.post.state == postSubmitted {
+			entry.post.state = postDue
+		}
+	}
+}
+
+// ForgetLostPosts allows another post in place of each one that the new block at headHeight has
+// replaced, or that several blocks have not included. It precedes that block's AddPostedSignature calls.
+func (p *Pool) ForgetLostPosts(headHeight uint64) {
+	for _, entry := range p.entries {
+		isOrphaned := entry.post.state == postIncluded && entry.post.height >= headHeight
+		isDropped := entry.post.state == postSubmitted && entry.post.height < ledger.ComputeFinalHeight(headHeight)
+		if isOrphaned || isDropped {
+			entry.post = post{}
+		}
+	}
+}
+
+// AddPostedSignature stores an unverified signature that signer posted in the block at height.
+func (p *Pool) AddPostedSignature(signer ledger.PublicKey, posted protocol.PostedSignature, height uint64) {
+	entry := p.findEntry(posted.Sequence, posted.BatchID)
+	if entry == nil {
+		return
+	}
+	keyIndex, isMember := entry.batch.Authority.FindKey(signer)
+	switch {
+	case !isMember:
+	case entry.ownKey == nil || keyIndex != entry.ownKeyIndex:
+		entry.addCandidate(p.getOrAddSender(signer), keyIndex, posted.Signature)
+	case entry.post.state == postSubmitted:
+		entry.post = post{state: postIncluded, height: height}
+	}
+}
+
+// IndexSigners returns the keys that sign any of the batches, by address.
+func (p *Pool) IndexSigners() map[ledger.Address]ledger.PublicKey {
+	signers := map[ledger.Address]ledger.PublicKey{}
+	var indexed *ledger.Authority
+	for _, entry := range p.entries {
+		if entry.batch.Authority == indexed {
+			continue
+		}
+		indexed = entry.batch.Authority
+		for _, member := range indexed.Keys {
+			signers[member.Key.Address()] = member.Key
+		}
+	}
+	return signers
+}
