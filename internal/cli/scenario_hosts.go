@@ -115,8 +115,14 @@ Faults are skipped. Check the result with kaldera audit.`,
 				report.FirstHeight, report.LastHeight, report.FinalCount, report.ResubmittedCount, report.SkippedLineCount)
 			fmt.Fprintf(output, "The slowest block took %d ms to submit; %d were late.\n",
 				report.SubmitMsMax, report.LateBlockCount)
+			for _, expectation := range report.Expectations {
+				fmt.Fprintln(output, expectation)
+			}
 		})
 	}
+	command.Flags().Uint64Var(&options.FirstHeight, "first-height", 0, "ledger block for the trace's first block (default: soon)")
+	command.Flags().IntVar(&options.ShardCount, "shards", 1, "number of players that share the traders; needs the same --first-height")
+	command.Flags().IntVar(&options.ShardIndex, "shard", 0, "index of this player")
 	command.Flags().StringVar(&options.LedgerURL, "ledger", "", "URL of the ledger")
 	cobra.CheckErr(command.MarkFlagRequired("ledger"))
 	return command

@@ -36,15 +36,19 @@ type builder struct {
 
 func newBuilder(shape workload.Shape, seed uint64) *builder {
 	random := rand.New(rand.NewPCG(seed, 0))
-	thresholdBasisPoints := int(protocol.NewDefaultParameters()[protocol.ThresholdBasisPoints])
 	return &builder{
 		shape: shape, random: random, nodes: random.Perm(shape.Nodes),
-		spareCount: shape.Nodes - shape.Nodes*thresholdBasisPoints/protocol.BasisPointsPerUnit - 1,
+		spareCount: countSpareNodes(shape.Nodes),
 		base: &workload.Trace{
 			Genesis: workload.NewGenesis(shape.Traders, 10_000_000*unit, shape.Nodes, 5_000*unit),
 			Blocks:  func(func(workload.Block, error) bool) {},
 		},
 	}
+}
+
+func countSpareNodes(nodeCount int) int {
+	thresholdBasisPoints := int(protocol.NewDefaultParameters()[protocol.ThresholdBasisPoints])
+	return nodeCount - nodeCount*thresholdBasisPoints/protocol.BasisPointsPerUnit - 1
 }
 
 // selectGroup returns spareCount nodes. Consecutive groups are disjoint and wrap around.

@@ -34,6 +34,19 @@ var builtins = []Builtin{
 
 	{"lagging-nodes", "F2: 29, and then 30, nodes need 1.5 intervals a block", newLoadShape(200), addLaggingNodes},
 	{"lagging-nodes-groups", "F2 with groups of 29 that cover all nodes, in turn", newLoadShape(340), addLaggingGroups},
+	{"slow-30", "30 nodes need 1.5 intervals a block", newLoadShape(40), newSlowdown(slowDelayMs, 4)},
+	{"slow-30-3x", "30 nodes need 3 intervals a block", newLoadShape(45), newSlowdown(9_000, 10)},
+	{"slow-30-10x", "30 nodes need 10 intervals a block", newLoadShape(70), newSlowdown(30_000, 32)},
+	{"slow-36", "36 nodes need 1.5 intervals a block while bids fill the limit", workload.Shape{Nodes: 100, Traders: 500}, addSlowdownAtLimit},
+	{"slow-minimum-set", "The same with 8 of 25 nodes", workload.Shape{Nodes: 25, Traders: 500}, addSlowdownAtLimit},
+	{"slow-restart", "30 nodes restart while they are slow", newLoadShape(60), addRestartWhileSlow},
+	{"slow-leave", "Healthy nodes ask to leave while 29 are slow", newLoadShape(70), addLeavesWhileSlow},
+	{"refund-storm-slow", "F1 while 30 nodes become slow", stormShape, addStormWithSlowdown},
+	{"refund-storm-suspended", "F1 after the suspension of slow nodes", stormShape, addStormAfterSuspension},
+
+	{"peer-partition", "The peer links split in two, then in three, then all fail", newLoadShape(70), addPeerPartitions},
+	{"joiner-without-peers", "The threshold needs a new signer that has no peer", newLoadShape(45), addJoinerWithoutPeers},
+	{"ledger-cut-off", "35 nodes reach the ledger only through their peers", newLoadShape(60), addLedgerCutOff},
 
 	{"signer-rotation", "F3: a node leaves and dies with 2,000 signed transfers in flight", rotationShape, addSignerRotation},
 	{"signer-rotation-forks", "F3 with forks across the rotation", rotationShape, addForkedRotation},

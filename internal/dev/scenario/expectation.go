@@ -33,6 +33,17 @@ func (e *Expectation) setValue(value uint64) {
 	e.Value, e.IsMet = &value, (e.Min == nil || value >= *e.Min) && (e.Max == nil || value <= *e.Max)
 }
 
+// measure sets the value of a metric of the final chain, on which trace block N has height N+heightOffset.
+func (e *Expectation) measure(report *Report, records []blockRecord, heightOffset uint64) {
+	measure := metrics[e.Metric].measure
+	if measure == nil {
+		return
+	}
+	if value, isDefined := measure(newWindow(report, records, e.FromBlock+heightOffset, e.Block+heightOffset)); isDefined {
+		e.setValue(uint64(value))
+	}
+}
+
 func (e *Expectation) String() string {
 	blocks, value := fmt.Sprintf("blocks %d to %d", e.FromBlock, e.Block), "undefined"
 	if e.FromBlock == e.Block {
@@ -75,11 +86,7 @@ func (r *runner) probeExpectations(ctx context.Context) error {
 // evaluateExpectations measures the expectations about the final chain, and reports all that failed.
 func (r *runner) evaluateExpectations() {
 	for _, expectation := range r.report.Expectations {
-		if measure := metrics[expectation.Metric].measure; measure != nil {
-			if value, isDefined := measure(newWindow(r.report, r.blocks, expectation.FromBlock, expectation.Block)); isDefined {
-				expectation.setValue(uint64(value))
-			}
-		}
+		expectation.measure(r.report, r.blocks, 0)
 		if !expectation.IsMet {
 			r.report.addViolation("expectation", expectation.Block, "%s", expectation)
 		}

@@ -31,6 +31,7 @@ const (
 	metricHaltedNodeCount     = "halted_node_count"
 	metricLateWithdrawalCount = "late_withdrawal_count"
 
+	metricWithholdingSigners    = "withholding_signer_count"
 	metricInvalidSignatureNodes = "invalid_signature_node_count"
 	metricHashMismatchNodes     = "hash_mismatch_node_count"
 	metricFetchedSnapshotNodes  = "fetched_snapshot_node_count"

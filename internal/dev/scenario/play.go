@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -15,6 +16,10 @@ import (
 type PlayOptions struct {
 	LedgerURL string
 	Seed      uint64
+	// FirstHeight is the ledger block for the trace's first block. 0 selects the block after the next.
+	FirstHeight uint64
+	// A player submits the lines of the traders whose index modulo ShardCount is ShardIndex.
+	ShardIndex, ShardCount int
 	// OnProgress, if set, is called after each trace block has been submitted.
 	OnProgress func(height, lastHeight uint64)
 }
@@ -31,6 +36,8 @@ type PlayReport struct {
 	LateBlockCount int `json:"late_block_count"`
 	// SubmitMsMax is the longest time to sign and submit one trace block.
 	SubmitMsMax int64 `json:"submit_ms_max"`
+	// Expectations holds those of the trace that the final chain decides. Only shard 0 evaluates them.
+	Expectations []*Expectation `json:"expectations"`
 }
 
 // Play submits the transactions of a trace to a running ledger that produces its own blocks, one
@@ -40,6 +47,9 @@ func Play(ctx context.Context, trace *workload.Trace, options PlayOptions) (*Pla
 	ledgerClient, err := ledgerhttp.NewClient(options.LedgerURL)
 	if err != nil {
 		return nil, err
+	}
+	if options.ShardIndex < 0 || options.ShardIndex >= options.ShardCount {
+		return nil, fmt.Errorf("shard index is %d, expected 0 to %d", options.ShardIndex, options.ShardCount-1)
 	}
 	tracePlan, err := buildPlan(trace.WithContext(ctx))
 	if err != nil {
@@ -53,7 +63,11 @@ func Play(ctx context.Context, trace *workload.Trace, options PlayOptions) (*Pla
 	if err != nil {
 		return nil, err
 	}
-	p := &player{ledger: ledgerClient, height: height}
+	p := &player{options: options, ledger: ledgerClient, height: height}
+	p.report.FirstHeight = cmp.Or(options.FirstHeight, height+2)
+	if p.report.FirstHeight <= height {
+		return nil, fmt.Errorf("first height is %d, but the ledger is already at %d", p.report.FirstHeight, height)
+	}
 	if p.submitter, err = newSubmitter(ctx, ledgerClient, network); err != nil {
 		return nil, err
 	}
@@ -75,7 +89,7 @@ func Play(ctx context.Context, trace *workload.Trace, options PlayOptions) (*Pla
 	stats := p.sender.GetStats()
 	p.report.FinalCount, p.report.ResubmittedCount = stats.FinalCount, stats.ResubmittedCount
 	p.report.SkippedLineCount = p.countSkippedLines()
-	return &p.report, nil
+	return &p.report, p.evaluateExpectations(ctx)
 }
 
 // checkUnusedLedger returns the height of a ledger that belongs to network and has had no deposit.
@@ -103,22 +117,28 @@ func checkUnusedLedger(ctx context.Context, ledgerClient *ledgerhttp.Client, net
 
 type player struct {
 	*submitter
-	ledger *ledgerhttp.Client
-	// height is the ledger's head when the previous trace block was submitted.
+	options PlayOptions
+	ledger  *ledgerhttp.Client
+	// height is the last known height of the ledger.
 	height uint64
 	report PlayReport
 }
 
-// playBlock waits for a new ledger block, so that the submission has a whole interval.
+// playBlock waits for the parent of its ledger block, so that the submission has a whole interval.
 func (p *player) playBlock(ctx context.Context, block workload.Block) error {
-	for previous := p.height; p.height == previous; {
-		if !wait.Sleep(ctx, pollInterval) {
-			return ctx.Err()
-		}
-		p.height = p.readHeight(ctx)
+	p.report.LastHeight = p.report.FirstHeight + block.Height - 1
+	if err := p.waitForHeight(ctx, p.report.LastHeight-1); err != nil {
+		return err
 	}
 	lines := slices.DeleteFunc(block.Lines, func(line workload.Line) bool {
-		if line.Op.IsControl() && line.Op != workload.OpExpect {
+		switch {
+		case max(line.Trader, 0)%p.options.ShardCount != p.options.ShardIndex:
+			return true
+		case line.Op == workload.OpExpect:
+			if metrics[line.Metric].measure != nil {
+				p.report.Expectations = append(p.report.Expectations, newExpectation(&line))
+			}
+		case line.Op.IsControl():
 			p.skipLine(&line, "play injects no faults")
 		}
 		return line.Op.IsControl()
@@ -128,11 +148,18 @@ func (p *player) playBlock(ctx context.Context, block workload.Block) error {
 		return err
 	}
 	p.report.SubmitMsMax = max(p.report.SubmitMsMax, time.Since(start).Milliseconds())
-	if p.report.LastHeight = p.height + 1; block.Height == 1 {
-		p.report.FirstHeight = p.report.LastHeight
-	}
-	if p.readHeight(ctx) > p.height {
+	if p.readHeight(ctx) >= p.report.LastHeight {
 		p.report.LateBlockCount++
+	}
+	return nil
+}
+
+func (p *player) waitForHeight(ctx context.Context, height uint64) error {
+	for p.height < height {
+		if !wait.Sleep(ctx, pollInterval) {
+			return ctx.Err()
+		}
+		p.height = p.readHeight(ctx)
 	}
 	return nil
 }
