@@ -3,16 +3,17 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"io"
 	"strconv"
 	"strings"
 	"time"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 	"golang.org/x/time/rate"
 
 	"github.com/kaldera-market/kaldera/internal/node/config"
 	"github.com/kaldera-market/kaldera/internal/ops/audit"
+	"github.com/kaldera-market/kaldera/internal/util/fileio"
 )
 
 const auditProgressInterval = 2 * time.Second
@@ -54,6 +55,7 @@ The exit status is not 0 if a promise is violated or the audit cannot be complet
 	flags.StringVar(&settings.genesisPath, "genesis", "",
 		"the exchange's genesis `file` (default: from the ledger or a node)")
 	flags.StringVar(&settings.transfersPath, "transfers", "", "write every final transfer to this `file` as JSON Lines")
+	flags.StringVar(&settings.network.StatePath, "state", "", "resume from this `file` if it exists, and save the audit to it")
 	flags.BoolVar(&conditions.WaitsForFinality, "waits-for-finality", false,
 		"declare that the nodes sign only final blocks")
 	flags.Func("outage", "declare that no threshold was live for blocks `FIRST-LAST` (repeatable)",
@@ -88,14 +90,10 @@ func (f *auditFlags) auditNetwork(command *cobra.Command) (report *audit.Report,
 	if f.transfersPath == "" {
 		return audit.AuditNetwork(command.Context(), f.network)
 	}
-	transfers, err := renameio.NewPendingFile(f.transfersPath, renameio.WithPermissions(0o644))
-	if err != nil {
-		return nil, fmt.Errorf("--transfers: %w", err)
-	}
-	defer func() { err = errors.Join(err, transfers.Cleanup()) }()
-	f.network.Transfers = transfers
-	if report, err = audit.AuditNetwork(command.Context(), f.network); err != nil {
-		return nil, err
-	}
-	return report, transfers.CloseAtomicallyReplace()
+	err = fileio.SaveStream(f.transfersPath, 0o644, func(transfers io.Writer) (err error) {
+		f.network.Transfers = transfers
+		report, err = audit.AuditNetwork(command.Context(), f.network)
+		return err
+	})
+	return report, err
 }

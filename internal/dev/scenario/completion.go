@@ -19,6 +19,7 @@ import (
 func (r *runner) completeReport(ctx context.Context) error {
 	network := audit.Network{
 		LedgerURL: r.cluster.LedgerURL(), Genesis: r.cluster.Network.Exchange, Conditions: r.buildConditions(),
+		KeepsAllRecords: true,
 	}
 	var err error
 	if network.NodeURLs, err = r.recoverRunningNodes(ctx); err != nil {

@@ -16,31 +16,52 @@ type amounts = [protocol.AssetsMax]uint64
 type Auditor struct {
 	genesis *protocol.Genesis
 	chain   *replay.Chain
-	log     *violationLog
+	books
+}
 
-	balances  balanceSheet
-	bids      bidBook
-	custody   custodyAccount
-	payouts   payoutRegister
-	agreement agreementLog
+// books is all that the audit has computed by itself. The exported fields of it and its parts are
+// the saved state; the others are rebuilt.
+type books struct {
+	Log       *violationLog
+	Balances  balanceSheet
+	Bids      bidBook
+	Custody   custodyAccount
+	Payouts   payoutRegister
+	Agreement agreementLog
 
-	// blocks has one entry for each height from the genesis start block on.
-	blocks     []blockSummary
-	rejections map[string]int
-	evidence   Evidence
+	// Blocks has one entry for each height from the start block, or the last compacted one, to the head.
+	Blocks     []blockSummary
+	Rejections map[string]int
+	Evidence   Evidence
+	// Compacted covers the blocks up to Blocks[0], as judged under Declared.
+	Compacted totals
+	Declared  declarations
+}
+
+func newEmptyBooks(catalog *protocol.Catalog) books {
+	return books{
+		Log:        newViolationLog(),
+		Balances:   balanceSheet{catalog: catalog, Accounts: map[ledger.Address]*traderAccount{}},
+		Bids:       bidBook{HeldBySequence: map[uint64]uint64{}},
+		Payouts:    payoutRegister{byID: map[protocol.PayoutID]*PayoutRecord{}},
+		Agreement:  newAgreementLog(),
+		Rejections: map[string]int{},
+		Compacted:  newTotals(),
+	}
 }
 
 // blockSummary is what the audit remembers of one block.
 type blockSummary struct {
 	BlockRecord
-	checkpoint protocol.Checkpoint
-	// custodyBalances and authority are custody's after the block.
-	custodyBalances amounts
-	authority       *ledger.Authority
-	// nextBatch describes the oldest batch that an earlier block sealed and this one did not execute.
-	nextBatch sealedBatch
-	// paidPayouts lists the payouts that the block executed.
-	paidPayouts []*PayoutRecord
+	Checkpoint protocol.Checkpoint
+	// CustodyBalances and AuthorityVersion are custody's after the block.
+	CustodyBalances  amounts
+	AuthorityVersion uint64
+	// NextBatch describes the oldest batch that an earlier block sealed and this one did not execute.
+	NextBatch sealedBatch
+	// PaidPriorityHeights has an entry for each payout that the block executed. The payout rightly goes
+	// before the refunds of every eviction above that height.
+	PaidPriorityHeights []uint64
 }
 
 // New returns an auditor at the start block of genesis.
@@ -49,19 +70,11 @@ func New(genesis *protocol.Genesis) (*Auditor, error) {
 	if err != nil {
 		return nil, err
 	}
-	auditor := &Auditor{
-		genesis:    genesis,
-		chain:      chain,
-		log:        newViolationLog(),
-		balances:   newBalanceSheet(genesis),
-		bids:       bidBook{heldBySequence: map[uint64]uint64{}},
-		custody:    newCustodyAccount(genesis),
-		payouts:    payoutRegister{byID: map[protocol.PayoutID]*PayoutRecord{}},
-		agreement:  newAgreementLog(),
-		rejections: map[string]int{},
-	}
+	auditor := &Auditor{genesis: genesis, chain: chain, books: newEmptyBooks(&genesis.Catalog)}
+	auditor.Balances.applyGenesis(genesis)
+	auditor.Custody = newCustodyAccount(genesis)
 	for _, market := range genesis.Markets {
-		auditor.bids.prices = append(auditor.bids.prices, market.InitialPrice)
+		auditor.Bids.Prices = append(auditor.Bids.Prices, market.InitialPrice)
 	}
 	auditor.startBlock(chain.Head())
 	auditor.finishBlock()
@@ -94,8 +107,8 @@ func (a *Auditor) applyVerifiedBlock(verified *replay.VerifiedBlock) error {
 func (a *Auditor) auditEvents(events *event.Block) {
 	a.startBlock(events.Checkpoint)
 	a.auditTransactions(events)
-	if !a.isFrozen() {
-		a.balances.applyTrades(events.Trades)
+	if !a.hasTheft() {
+		a.Balances.applyTrades(events.Trades)
 		a.applyOrders(events.Orders)
 		a.recordSealedBatches(events.Sealed)
 		a.checkBondsLocked()
@@ -107,33 +120,34 @@ func (a *Auditor) auditEvents(events *event.Block) {
 }
 
 func (a *Auditor) startBlock(checkpoint protocol.Checkpoint) {
-	a.blocks = append(a.blocks, blockSummary{BlockRecord: BlockRecord{Height: checkpoint.Height}, checkpoint: checkpoint})
+	a.Blocks = append(a.Blocks, blockSummary{BlockRecord: BlockRecord{Height: checkpoint.Height}, Checkpoint: checkpoint})
 }
 
 func (a *Auditor) finishBlock() {
 	head := a.getHead()
-	head.custodyBalances, head.authority = a.custody.balances, a.custody.authority
-	head.SignerCount = len(head.authority.Keys)
-	a.evidence.P6.UnpaidPayoutCountMax = max(a.evidence.P6.UnpaidPayoutCountMax, a.payouts.unpaidCount)
+	head.CustodyBalances = a.Custody.Balances
+	head.AuthorityVersion = a.Custody.AuthorityVersion
+	head.SignerCount = len(a.Custody.getAuthority().Keys)
+	a.Evidence.P6.UnpaidPayoutCountMax = max(a.Evidence.P6.UnpaidPayoutCountMax, a.Payouts.UnpaidCount)
 	a.compareEarlyAttestations()
 }
 
-// isFrozen reports whether a theft has frozen the exchange, which then owes and credits nothing more.
-func (a *Auditor) isFrozen() bool { return a.chain.State().Theft() != nil }
+// hasTheft reports whether a theft has frozen the exchange, which then owes and credits nothing more.
+func (a *Auditor) hasTheft() bool { return a.chain.State().Theft() != nil }
 
-func (a *Auditor) getHead() *blockSummary { return &a.blocks[len(a.blocks)-1] }
+func (a *Auditor) getHead() *blockSummary { return &a.Blocks[len(a.Blocks)-1] }
 
-// findBlock returns the summary of the block at height, or nil if it has not been audited.
+// findBlock returns the summary of the block at height, or nil if it is compacted or not yet audited.
 func (a *Auditor) findBlock(height uint64) *blockSummary {
-	if height < a.genesis.Start.Height || height > a.getHead().Height {
+	if height < a.Blocks[0].Height || height > a.getHead().Height {
 		return nil
 	}
-	return &a.blocks[height-a.genesis.Start.Height]
+	return &a.Blocks[height-a.Blocks[0].Height]
 }
 
 // addViolation records a violation in the block under audit.
 func (a *Auditor) addViolation(promise Promise, format string, arguments ...any) {
-	a.log.addViolation(promise, a.getHead().Height, format, arguments...)
+	a.Log.addViolation(promise, a.getHead().Height, format, arguments...)
 }
 
 func (a *Auditor) formatAmount(asset protocol.AssetID, amount uint64) string {

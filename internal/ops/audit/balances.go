@@ -11,50 +11,47 @@ import (
 type traderAccount struct {
 	owner     ledger.Address
 	isChanged bool
-	// totals is kept modulo 2^64, so the order of a block's entries does not matter and an overdraft
+	// Totals is kept modulo 2^64, so the order of a block's entries does not matter and an overdraft
 	// shows as a value above protocol.AmountMax.
-	totals amounts
+	Totals amounts
 }
 
 // balanceSheet is the audit's own account of who owns what.
 type balanceSheet struct {
 	catalog  *protocol.Catalog
-	accounts map[ledger.Address]*traderAccount
+	Accounts map[ledger.Address]*traderAccount
 	// changed lists the accounts that the current block has touched.
 	changed []*traderAccount
-	// operatorFunds is all bonds and unclaimed fees, and operatorOwners who could draw on them before the current block.
-	operatorFunds  amounts
-	operatorOwners []ledger.Address
+	// OperatorFunds is all bonds and unclaimed fees, and OperatorOwners who could draw on them before the current block.
+	OperatorFunds  amounts
+	OperatorOwners []ledger.Address
 }
 
-func newBalanceSheet(genesis *protocol.Genesis) balanceSheet {
-	sheet := balanceSheet{
-		catalog: &genesis.Catalog, accounts: make(map[ledger.Address]*traderAccount, len(genesis.Allocations)),
-	}
+func (s *balanceSheet) applyGenesis(genesis *protocol.Genesis) {
 	for _, allocation := range genesis.Allocations {
-		copy(sheet.ensureAccount(allocation.Owner).totals[:], allocation.Balances)
+		copy(s.ensureAccount(allocation.Owner).Totals[:], allocation.Balances)
 	}
 	for _, operator := range genesis.Operators {
-		sheet.operatorFunds[genesis.BondAsset] += operator.Bond
-		sheet.operatorOwners = append(sheet.operatorOwners, operator.Owner)
+		s.OperatorFunds[genesis.BondAsset] += operator.Bond
+		s.OperatorOwners = append(s.OperatorOwners, operator.Owner)
 	}
-	return sheet
 }
 
 func (s *balanceSheet) ensureAccount(owner ledger.Address) *traderAccount {
-	account := s.accounts[owner]
+	account := s.Accounts[owner]
 	if account == nil {
 		account = &traderAccount{owner: owner}
-		s.accounts[owner] = account
+		s.Accounts[owner] = account
 	}
 	return account
 }
 
 func (s *balanceSheet) creditAccount(owner ledger.Address, asset protocol.AssetID, amount uint64) {
 	account := s.ensureAccount(owner)
-	account.totals[asset] += amount
+	account.Totals[asset] += amount
 	if !account.isChanged {
-		account.isChanged, s.changed = true, append(s.changed, account)
+		account.isChanged = true
+		s.changed = append(s.changed, account)
 	}
 }
 
@@ -72,8 +69,8 @@ func (s *balanceSheet) applyTrades(trades []event.Trade) {
 		s.creditAccount(seller.Owner, market.Coin, trade.Value-seller.Fee)
 		s.debitAccount(seller.Owner, market.Token, trade.Quantity)
 		s.creditAccount(buyer.Owner, market.Token, trade.Quantity-buyer.Fee)
-		s.operatorFunds[market.Coin] += seller.Fee
-		s.operatorFunds[market.Token] += buyer.Fee
+		s.OperatorFunds[market.Coin] += seller.Fee
+		s.OperatorFunds[market.Token] += buyer.Fee
 	}
 }
 
@@ -87,44 +84,45 @@ func sumBalances(account exchange.Account) (totals amounts) {
 // checkChangedBalances compares the accounts that the block touched with the replayed state.
 func (a *Auditor) checkChangedBalances() {
 	a.checkOperatorFunds()
-	for _, account := range a.balances.changed {
-		a.compareAccount(a.log, account.totals, a.chain.State().GetAccount(account.owner))
+	for _, account := range a.Balances.changed {
+		a.compareAccount(a.Log, account.Totals, a.chain.State().GetAccount(account.owner))
 		account.isChanged = false
 	}
-	a.evidence.P3.BalanceComparisonCount += len(a.balances.changed)
-	a.balances.changed = a.balances.changed[:0]
+	a.Evidence.P3.BalanceComparisonCount += len(a.Balances.changed)
+	a.Balances.changed = a.Balances.changed[:0]
 }
 
 // checkOperatorFunds books whatever else changed in an operator's balance as a movement to or from
 // the bonds and fees, since those have no events, and checks that the bonds and fees changed by as much.
 func (a *Auditor) checkOperatorFunds() {
-	sheet, state := &a.balances, a.chain.State()
+	sheet, state := &a.Balances, a.chain.State()
 	actualFunds := state.Signers().UnclaimedFees()
 	var owners []ledger.Address
 	for _, operator := range state.Signers().Operators() {
 		actualFunds[a.genesis.BondAsset] += operator.Bond
 		owners = append(owners, operator.Owner)
 	}
-	for _, owner := range append(sheet.operatorOwners, owners...) {
+	for _, owner := range append(sheet.OperatorOwners, owners...) {
 		account, actual := sheet.ensureAccount(owner), sumBalances(state.GetAccount(owner))
 		for asset := range actual {
-			sheet.operatorFunds[asset] -= actual[asset] - account.totals[asset]
+			sheet.OperatorFunds[asset] -= actual[asset] - account.Totals[asset]
 		}
-		account.totals = actual
+		account.Totals = actual
 	}
-	if actualFunds != sheet.operatorFunds {
+	if actualFunds != sheet.OperatorFunds {
 		a.addViolation(PromiseDeposits, "bonds and unclaimed fees are %v base units by asset, expected %v",
-			actualFunds, sheet.operatorFunds)
+			actualFunds, sheet.OperatorFunds)
 	}
-	sheet.operatorFunds, sheet.operatorOwners = actualFunds, owners
+	sheet.OperatorFunds = actualFunds
+	sheet.OperatorOwners = owners
 }
 
 // checkAllBalances also finds a change to an account that no operation or trade touched.
 func (a *Auditor) checkAllBalances(log *violationLog) {
 	for actual := range a.chain.State().Accounts() {
 		var expected amounts
-		if account := a.balances.accounts[actual.Owner]; account != nil {
-			expected = account.totals
+		if account := a.Balances.Accounts[actual.Owner]; account != nil {
+			expected = account.Totals
 		}
 		a.compareAccount(log, expected, actual)
 	}
@@ -147,9 +145,9 @@ func (a *Auditor) compareAccount(log *violationLog, expected amounts, account ex
 func (a *Auditor) checkConservation(exposure *event.Exposure) {
 	for asset := range protocol.AssetID(len(a.genesis.Assets)) {
 		claims := exposure.Idle[asset] + exposure.Held[asset] + exposure.Unpaid[asset] + exposure.Fees[asset]
-		if a.genesis.IsCoin(asset) && claims != a.custody.balances[asset] {
+		if a.genesis.IsCoin(asset) && claims != a.Custody.Balances[asset] {
 			a.addViolation(PromiseDeposits, "balances, orders, payouts and fees sum to %s, but custody holds %s",
-				a.formatAmount(asset, claims), a.formatAmount(asset, a.custody.balances[asset]))
+				a.formatAmount(asset, claims), a.formatAmount(asset, a.Custody.Balances[asset]))
 		}
 	}
 }

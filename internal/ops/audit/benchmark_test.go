@@ -31,8 +31,8 @@ func BenchmarkMillionOrders(b *testing.B) {
 				b.Fatal(err)
 			}
 		}
-		if expectViolations(b, auditor.BuildReport(Conditions{})); len(auditor.bids.heldBySequence) != 1_000_000 {
-			b.Fatalf("%d bids rest, expected a million", len(auditor.bids.heldBySequence))
+		if expectViolations(b, auditor.BuildReport(Conditions{})); len(auditor.Bids.HeldBySequence) != 1_000_000 {
+			b.Fatalf("%d bids rest, expected a million", len(auditor.Bids.HeldBySequence))
 		}
 	}
 }

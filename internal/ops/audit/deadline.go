@@ -21,13 +21,13 @@ type eviction struct {
 	lastPaidHeight uint64
 }
 
-func (a *Auditor) listEvictions() []eviction {
+func (a *Auditor) listEvictions(records []*PayoutRecord) []eviction {
 	var evictions []eviction
 	unpaidUntilHeight := a.getHead().Height + 1
-	if a.isFrozen() {
+	if a.hasTheft() {
 		unpaidUntilHeight = a.chain.State().Theft().Height
 	}
-	for _, record := range a.payouts.records {
+	for _, record := range records {
 		if record.Kind != protocol.LimitRefund {
 			continue
 		}
@@ -41,31 +41,27 @@ func (a *Auditor) listEvictions() []eviction {
 	return evictions
 }
 
-// checkRefundDeadlines checks P2: each block by which an eviction's last refund is late needs a cause.
-func (d *delayAnalysis) checkRefundDeadlines(log *violationLog) RefundEvidence {
-	evidence := RefundEvidence{LateBlocksByCause: map[DelayCause]int{}}
-	for _, evicted := range d.listEvictions() {
-		evidence.EvictionCount++
-		evidence.RefundCount += evicted.refundCount
-		evidence.RefundsPerEvictionMax = max(evidence.RefundsPerEvictionMax, evicted.refundCount)
-		lateBlocks := int(evicted.lastPaidHeight-evicted.height) - RefundDeadlineBlocks
-		if lateBlocks <= 0 {
-			continue
-		}
-		causes, unexplainedHeights := d.listLostBlocks(evicted)
-		for _, cause := range causes[:min(len(causes), lateBlocks)] {
-			evidence.LateBlocksByCause[cause]++
-		}
-		if len(causes) < lateBlocks {
-			evidence.LateBlocksByCause[CauseUnexplained] += lateBlocks - len(causes)
-			log.addViolation(PromiseRefundDeadline, evicted.height,
-				"the last of %d limit refunds was not paid before block %d; "+
-					"causes explain %d of the %d blocks past the deadline; blocks %v are among those without a cause",
-				evicted.refundCount, evicted.lastPaidHeight, len(causes), lateBlocks,
-				unexplainedHeights[:min(len(unexplainedHeights), listedHeightsMax)])
-		}
+// checkRefundDeadline checks P2: each block by which an eviction's last refund is late needs a cause.
+func (d *delayAnalysis) checkRefundDeadline(log *violationLog, evicted eviction, evidence *RefundEvidence) {
+	evidence.EvictionCount++
+	evidence.RefundCount += evicted.refundCount
+	evidence.RefundsPerEvictionMax = max(evidence.RefundsPerEvictionMax, evicted.refundCount)
+	lateBlocks := int(evicted.lastPaidHeight-evicted.height) - RefundDeadlineBlocks
+	if lateBlocks <= 0 {
+		return
 	}
-	return evidence
+	causes, unexplainedHeights := d.listLostBlocks(evicted)
+	for _, cause := range causes[:min(len(causes), lateBlocks)] {
+		evidence.LateBlocksByCause[cause]++
+	}
+	if len(causes) < lateBlocks {
+		evidence.LateBlocksByCause[CauseUnexplained] += lateBlocks - len(causes)
+		log.addViolation(PromiseRefundDeadline, evicted.height,
+			"the last of %d limit refunds was not paid before block %d; "+
+				"causes explain %d of the %d blocks past the deadline; blocks %v are among those without a cause",
+			evicted.refundCount, evicted.lastPaidHeight, len(causes), lateBlocks,
+			unexplainedHeights[:min(len(unexplainedHeights), listedHeightsMax)])
+	}
 }
 
 // listLostBlocks returns one cause for each block by which evicted's deadline moves. Transfers move
@@ -75,7 +71,7 @@ func (d *delayAnalysis) listLostBlocks(evicted eviction) (causes []DelayCause, u
 	earlierSlots := 0
 	for height := evicted.height + 1; height <= min(evicted.lastPaidHeight, d.getHead().Height); height++ {
 		block := d.findBlock(height)
-		earlierCount := countEarlierPayouts(block.paidPayouts, evicted.height)
+		earlierCount := countEarlierPayouts(block, evicted.height)
 		earlierSlots += earlierCount
 		if block.PayoutCount == ledger.TransfersPerBlockMax || height == evicted.lastPaidHeight {
 			continue
@@ -104,10 +100,9 @@ func (d *delayAnalysis) listLostBlocks(evicted eviction) (causes []DelayCause, u
 }
 
 // countEarlierPayouts counts the payouts that rightly go before the refunds of the eviction at evictionHeight.
-func countEarlierPayouts(records []*PayoutRecord, evictionHeight uint64) (count int) {
-	for _, record := range records {
-		if record.SealedHeight < evictionHeight ||
-			(record.Kind == protocol.LimitRefund && record.CauseHeight < evictionHeight) {
+func countEarlierPayouts(block *blockSummary, evictionHeight uint64) (count int) {
+	for _, priorityHeight := range block.PaidPriorityHeights {
+		if priorityHeight < evictionHeight {
 			count++
 		}
 	}

@@ -78,13 +78,13 @@ func (d *delayAnalysis) explainBlock(block *blockSummary) DelayCause {
 		return CauseHold
 	case d.branchTips[height] != 0:
 		return CauseFork
-	case d.conditions.WaitsForFinality && height <= block.nextBatch.sealedHeight+ledger.FinalityDepth:
+	case d.conditions.WaitsForFinality && height <= block.NextBatch.SealedHeight+ledger.FinalityDepth:
 		return CauseFinality
 	case slices.ContainsFunc(d.conditions.Outages, isInOutage) || !d.hasLiveThreshold(height):
 		return CauseNoThreshold
-	case block.TransferCount+block.nextBatch.transferCount <= ledger.TransfersPerBlockMax:
+	case block.TransferCount+block.NextBatch.TransferCount <= ledger.TransfersPerBlockMax:
 		return CauseUnexplained
-	case block.PayoutCount+block.nextBatch.transferCount > ledger.TransfersPerBlockMax:
+	case block.PayoutCount+block.NextBatch.TransferCount > ledger.TransfersPerBlockMax:
 		return CauseEarlierTransfers
 	case d.conditions.LacksCustodyPriority:
 		return CauseNoPriority
@@ -93,25 +93,21 @@ func (d *delayAnalysis) explainBlock(block *blockSummary) DelayCause {
 	}
 }
 
-// countUnusedSlots sums, by cause, the free transfer slots of the blocks that left a sealed payout
-// waiting. A batch that a replacement branch sealed waits only once the branch is visible.
-func (d *delayAnalysis) countUnusedSlots() (total int, byCause map[DelayCause]int) {
-	byCause = map[DelayCause]int{}
-	for index := range d.blocks {
-		block := &d.blocks[index]
-		freeSlots := ledger.TransfersPerBlockMax - block.TransferCount
-		if block.WaitingCount > 0 && freeSlots > 0 && block.Height > d.branchTips[block.nextBatch.sealedHeight] {
-			total += freeSlots
-			byCause[d.explainBlock(block)] += freeSlots
-		}
+func (d *delayAnalysis) diagnoseBlock(block *blockSummary) DelayCause { return d.explainBlock(block) }
+
+// countUnusedSlots returns the free transfer slots of block if it left a sealed payout waiting. A batch
+// that a replacement branch sealed waits only once the branch is visible.
+func (d *delayAnalysis) countUnusedSlots(block *blockSummary) int {
+	if block.WaitingCount == 0 || block.Height <= d.branchTips[block.NextBatch.SealedHeight] {
+		return 0
 	}
-	return total, byCause
+	return ledger.TransfersPerBlockMax - block.TransferCount
 }
 
 // findStallStart returns the last height at which custody paid or had a reason not to. It looks back
 // at most stallBlocksMax blocks.
 func (d *delayAnalysis) findStallStart() uint64 {
-	recent := d.blocks[max(0, len(d.blocks)-1-stallBlocksMax):]
+	recent := d.Blocks[max(0, len(d.Blocks)-1-stallBlocksMax):]
 	for index := len(recent) - 1; index > 0; index-- {
 		// Forks go on throughout a stall, so they do not end one.
 		cause := d.explainBlock(&recent[index])

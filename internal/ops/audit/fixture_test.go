@@ -26,6 +26,7 @@ type fixture struct {
 	t testing.TB
 	// modifyEvents, if set, plays a bug in the state machine in the next block.
 	modifyEvents func(*event.Block)
+	afterBlock   func(*fixture)
 	// silentNodeCount nodes send no heartbeats.
 	silentNodeCount int
 }
@@ -43,7 +44,8 @@ func (f *fixture) produceBlock(transactions ...ledger.IncludedTransaction) {
 	f.t.Helper()
 	if f.Height()%f.genesis.Parameters[protocol.HeartbeatIntervalBlocks] == 0 ||
 		f.chain.State().Signers().AwaitsConfirmation() {
-		transactions = append(transactions, f.NewHeartbeats(f.chain.Final())[f.silentNodeCount:]...)
+		final := f.findBlock(ledger.ComputeFinalHeight(f.Height())).Checkpoint
+		transactions = append(transactions, f.NewHeartbeats(final)[f.silentNodeCount:]...)
 	}
 	events, err := f.chain.Apply(f.Produce(transactions...))
 	if err != nil {
@@ -54,6 +56,9 @@ func (f *fixture) produceBlock(transactions ...ledger.IncludedTransaction) {
 		f.modifyEvents = nil
 	}
 	f.auditEvents(events)
+	if f.afterBlock != nil {
+		f.afterBlock(f)
+	}
 }
 
 func (f *fixture) produceEmptyBlocks(count int) {

@@ -10,10 +10,10 @@ import (
 
 // bidBook is the coins that each open bid holds.
 type bidBook struct {
-	heldBySequence map[uint64]uint64
-	heldTotals     amounts
-	// prices holds the reference price of each market.
-	prices []uint64
+	HeldBySequence map[uint64]uint64
+	HeldTotals     amounts
+	// Prices holds the reference price of each market.
+	Prices []uint64
 }
 
 // computeHeldCoins returns price times quantity, rounded up to a base unit of the coin.
@@ -35,18 +35,18 @@ func (a *Auditor) applyOrders(orders []event.Order) {
 		if order.Side != protocol.Buy {
 			continue
 		}
-		coin, heldBefore := a.genesis.Markets[order.Market].Coin, a.bids.heldBySequence[order.Sequence]
-		a.bids.heldTotals[coin] -= heldBefore
+		coin, heldBefore := a.genesis.Markets[order.Market].Coin, a.Bids.HeldBySequence[order.Sequence]
+		a.Bids.HeldTotals[coin] -= heldBefore
 		if order.Status == event.OrderOpen {
 			held := a.computeHeldCoins(order.Market, order.Price, order.Remaining)
-			a.bids.heldBySequence[order.Sequence] = held
-			a.bids.heldTotals[coin] += held
+			a.Bids.HeldBySequence[order.Sequence] = held
+			a.Bids.HeldTotals[coin] += held
 			continue
 		}
-		delete(a.bids.heldBySequence, order.Sequence)
+		delete(a.Bids.HeldBySequence, order.Sequence)
 		if order.Reason == protocol.ReasonEvicted {
 			a.getHead().EvictedOrderCount++
-			a.balances.debitAccount(order.Owner, coin, heldBefore)
+			a.Balances.debitAccount(order.Owner, coin, heldBefore)
 			a.addLimitRefund(order.Owner, coin, heldBefore)
 		}
 	}
@@ -60,19 +60,19 @@ func (a *Auditor) checkLimit() {
 		if market.Token == a.genesis.BondAsset {
 			price := new(big.Int).SetUint64(a.updatePrice(protocol.MarketID(index)))
 			heldValue.Add(heldValue,
-				new(big.Rat).SetFrac(multiplyExactly(a.bids.heldTotals[market.Coin], bondScale), price))
+				new(big.Rat).SetFrac(multiplyExactly(a.Bids.HeldTotals[market.Coin], bondScale), price))
 		}
 	}
-	collateral := a.custody.computeCollateral()
+	collateral := a.Custody.computeCollateral()
 	limit := new(big.Rat).SetUint64(collateral)
 	if heldValue.Cmp(limit) > 0 {
 		a.addViolation(PromiseLimit, "open bids hold coins worth %s base units of the bond asset, the limit is %d",
 			heldValue.FloatString(3), collateral)
 	}
-	a.evidence.P1.CheckedBlockCount++
+	a.Evidence.P1.CheckedBlockCount++
 	if collateral > 0 {
 		ratio, _ := heldValue.Quo(heldValue, limit).Float64()
-		a.evidence.P1.HeldToLimitRatioMax = max(a.evidence.P1.HeldToLimitRatioMax, ratio)
+		a.Evidence.P1.HeldToLimitRatioMax = max(a.Evidence.P1.HeldToLimitRatioMax, ratio)
 	}
 }
 
@@ -83,18 +83,18 @@ func (a *Auditor) updatePrice(market protocol.MarketID) uint64 {
 	parameters := registry.Parameters()
 	freshBlocks := max(parameters[protocol.FeedFreshBlocks], parameters[protocol.HeartbeatIntervalBlocks]*5/2)
 	var prices []uint64
-	for _, owner := range a.custody.activeSet.owners {
+	for _, owner := range a.Custody.ActiveSet.Owners {
 		operator, found := registry.FindOperator(owner)
 		if found && len(operator.Feed) > 0 && operator.Feed[market] > 0 &&
 			a.getHead().Height < operator.FeedHeight+freshBlocks {
 			prices = append(prices, operator.Feed[market])
 		}
 	}
-	if 3*len(prices) > 2*len(a.custody.activeSet.owners) {
+	if 3*len(prices) > 2*len(a.Custody.ActiveSet.Owners) {
 		slices.Sort(prices)
-		a.bids.prices[market] = prices[(len(prices)-1)/2]
+		a.Bids.Prices[market] = prices[(len(prices)-1)/2]
 	}
-	return a.bids.prices[market]
+	return a.Bids.Prices[market]
 }
 
 // checkAllBids finds a bid that rests in the replayed book without an event, which checkLimit would miss.
@@ -106,8 +106,8 @@ func (a *Auditor) checkAllBids(log *violationLog) {
 			heldTotals[coin] += a.computeHeldCoins(order.Market, order.Price, order.Remaining)
 		}
 	}
-	if heldTotals != a.bids.heldTotals {
+	if heldTotals != a.Bids.HeldTotals {
 		log.addViolation(PromiseLimit, a.getHead().Height,
-			"the book's bids hold %v base units by asset, but the order events sum to %v", heldTotals, a.bids.heldTotals)
+			"the book's bids hold %v base units by asset, but the order events sum to %v", heldTotals, a.Bids.HeldTotals)
 	}
 }

@@ -5,16 +5,21 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 
 	"github.com/kaldera-market/kaldera/client"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
+	"github.com/kaldera-market/kaldera/internal/util/fileio"
 	"github.com/kaldera-market/kaldera/internal/util/pipeline"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
 	"github.com/kaldera-market/kaldera/protocol"
 )
+
+// saveIntervalBlocks bounds the work that a crash loses to a few minutes.
+const saveIntervalBlocks = 64 * retainedBlocks
 
 // Network says what AuditNetwork audits. Only LedgerURL is required.
 type Network struct {
@@ -27,6 +32,10 @@ type Network struct {
 	Conditions Conditions
 	// Transfers receives every transfer of the final chain as JSON Lines.
 	Transfers io.Writer
+	// StatePath, unless empty, is the file from which the audit resumes if it exists, and to which it is saved.
+	StatePath string
+	// KeepsAllRecords makes Report.Payouts and Report.Blocks complete. Memory then grows with the chain.
+	KeepsAllRecords bool
 	// OnProgress is called after each block.
 	OnProgress func(height, finalHeight uint64)
 }
@@ -34,7 +43,7 @@ type Network struct {
 // networkAudit is one run of AuditNetwork.
 type networkAudit struct {
 	Network
-	ledger *ledgerhttp.Client
+	ledger ledgerapi.Client
 	// nodes is nil without NodeURLs.
 	nodes   *client.Client
 	details ledgerapi.Details
@@ -48,16 +57,22 @@ func AuditNetwork(ctx context.Context, network Network) (*Report, error) { //nol
 	if err != nil {
 		return nil, err
 	}
-	if err := run.replayFinalBlocks(ctx); err != nil {
-		return nil, err
-	}
-	if err := run.checkCustodyAccounts(ctx); err != nil {
-		return nil, err
-	}
-	unavailableNodes := run.auditor.compareNodes(ctx, run.NodeURLs)
 	if err := run.fetchConditions(ctx); err != nil {
 		return nil, err
 	}
+	if err := run.openAuditor(ctx); err != nil {
+		return nil, err
+	}
+	// A replay that is interrupted is saved too, so that the next audit continues it.
+	if err := errors.Join(run.replayFinalBlocks(ctx), run.saveState()); err != nil {
+		return nil, err
+	}
+	if run.auditor.getHead().Height > run.Genesis.Start.Height {
+		if err := run.checkCustodyAccount(ctx); err != nil {
+			return nil, err
+		}
+	}
+	unavailableNodes := run.auditor.compareNodes(ctx, run.NodeURLs)
 	report := run.auditor.BuildReport(run.Conditions)
 	report.Evidence.P5.UnavailableNodes = unavailableNodes
 	return report, nil
@@ -85,8 +100,52 @@ func startNetworkAudit(ctx context.Context, network Network) (run *networkAudit,
 		return nil, fmt.Errorf("the genesis is for chain %q with producer %s, but the ledger is chain %q with producer %s",
 			run.Genesis.ChainID, run.Genesis.ProducerKey, run.details.ChainID, run.details.ProducerKey)
 	}
-	run.auditor, err = New(run.Genesis)
-	return run, err
+	return run, nil
+}
+
+// openAuditor loads the saved state if there is one, and otherwise starts at the genesis.
+func (n *networkAudit) openAuditor(ctx context.Context) error {
+	encoded, err := os.ReadFile(n.StatePath)
+	if n.StatePath == "" || errors.Is(err, os.ErrNotExist) {
+		return n.createAuditor(ctx)
+	}
+	if err == nil {
+		n.auditor, err = decodeState(n.Genesis, encoded)
+	}
+	if err == nil {
+		err = n.auditor.checkDeclarations(n.Conditions)
+	}
+	if err != nil {
+		return fmt.Errorf("resume from %s: %w; name a new file to audit from the start block", n.StatePath, err)
+	}
+	return nil
+}
+
+// createAuditor also saves the first state, so that an unusable StatePath fails before the replay.
+func (n *networkAudit) createAuditor(ctx context.Context) (err error) {
+	n.auditor, err = New(n.Genesis)
+	if err != nil {
+		return err
+	}
+	if finalHeight := n.getFinalHeight(); finalHeight < n.Genesis.Start.Height {
+		return fmt.Errorf("the genesis starts at block %d, but the ledger's final height is %d",
+			n.Genesis.Start.Height, finalHeight)
+	}
+	if err := n.checkCustodyAccount(ctx); err != nil {
+		return err
+	}
+	return n.saveState()
+}
+
+func (n *networkAudit) saveState() error {
+	if n.StatePath == "" {
+		return nil
+	}
+	return fileio.SaveStream(n.StatePath, 0o644, n.auditor.encodeState)
+}
+
+func (n *networkAudit) getFinalHeight() uint64 {
+	return ledger.ComputeFinalHeight(n.details.Head.Height)
 }
 
 func (n *networkAudit) fetchGenesis(ctx context.Context) (*protocol.Genesis, error) {
@@ -104,18 +163,19 @@ func (n *networkAudit) fetchGenesis(ctx context.Context) (*protocol.Genesis, err
 }
 
 func (n *networkAudit) replayFinalBlocks(ctx context.Context) error {
-	firstHeight, finalHeight := n.Genesis.Start.Height+1, ledger.ComputeFinalHeight(n.details.Head.Height)
-	if finalHeight < n.Genesis.Start.Height {
-		return fmt.Errorf("the genesis starts at block %d, but the ledger's final height is %d",
-			n.Genesis.Start.Height, finalHeight)
+	savedHeight, finalHeight := n.auditor.getHead().Height, n.getFinalHeight()
+	if finalHeight < savedHeight {
+		return fmt.Errorf("%s is at block %d, but the ledger's final height is %d", n.StatePath, savedHeight, finalHeight)
 	}
+	firstHeight := savedHeight + 1
 	var transfers *transferWriter
 	if n.Transfers != nil {
-		firstHeight, transfers = 1, newTransferWriter(n.Transfers, n.details)
+		firstHeight = 1
+		transfers = newTransferWriter(n.Transfers, n.details)
 	}
 	verifier := n.auditor.chain.Verifier()
 	verifyBlocks := func(ctx context.Context, queue *pipeline.Queue[*replay.VerifiedBlock]) error {
-		return n.ledger.FollowBlockRange(ctx, firstHeight, finalHeight, func(_ *ledger.Header, encoded []byte) error {
+		return ledger.FollowBlockRange(ctx, n.ledger, firstHeight, finalHeight, func(_ *ledger.Header, encoded []byte) error {
 			verified, err := verifier.VerifyBlock(encoded)
 			if err != nil {
 				return err
@@ -123,31 +183,45 @@ func (n *networkAudit) replayFinalBlocks(ctx context.Context) error {
 			return queue.Push(ctx, verified)
 		})
 	}
-	return pipeline.Run(ctx, verifyBlocks, func(verified *replay.VerifiedBlock) (err error) {
+	return pipeline.Run(ctx, verifyBlocks, func(verified *replay.VerifiedBlock) error {
 		block := verified.Source()
-		if block.Height > n.Genesis.Start.Height {
-			err = n.auditor.applyVerifiedBlock(verified)
-		}
-		if err == nil && transfers != nil {
-			err = transfers.writeBlock(block)
+		if block.Height > savedHeight {
+			if err := n.auditBlock(verified); err != nil {
+				return err
+			}
 		}
 		if n.OnProgress != nil {
 			n.OnProgress(block.Height, finalHeight)
 		}
-		return err
+		if transfers == nil {
+			return nil
+		}
+		return transfers.writeBlock(block)
 	})
 }
 
-// checkCustodyAccounts checks the ledger's record of custody at the start block and at the final block.
-func (n *networkAudit) checkCustodyAccounts(ctx context.Context) error {
-	for _, height := range slices.Compact([]uint64{n.Genesis.Start.Height, n.auditor.getHead().Height}) {
-		account, err := n.ledger.GetAccountAt(ctx, n.Genesis.Custody.Address, height)
-		if err != nil && !errors.Is(err, ledgerhttp.ErrNotFound) {
-			return fmt.Errorf("get the custody account at height %d: %w", height, err)
-		}
-		account.Height = height // An account that was not found has no multisig authority, which is a violation.
-		n.auditor.CheckCustodyAccount(account)
+func (n *networkAudit) auditBlock(verified *replay.VerifiedBlock) error {
+	if err := n.auditor.applyVerifiedBlock(verified); err != nil {
+		return err
 	}
+	if !n.KeepsAllRecords {
+		n.auditor.compactHistory(n.Conditions)
+	}
+	if verified.Source().Height%saveIntervalBlocks != 0 {
+		return nil
+	}
+	return n.saveState()
+}
+
+// checkCustodyAccount checks the ledger's record of custody at the latest audited block.
+func (n *networkAudit) checkCustodyAccount(ctx context.Context) error {
+	height := n.auditor.getHead().Height
+	account, err := n.ledger.GetAccountAt(ctx, n.Genesis.Custody.Address, height)
+	if err != nil && !errors.Is(err, ledger.ErrNotFound) {
+		return fmt.Errorf("get the custody account at height %d: %w", height, err)
+	}
+	account.Height = height // An account that was not found has no multisig authority, which is a violation.
+	n.auditor.CheckCustodyAccount(account)
 	return nil
 }
 

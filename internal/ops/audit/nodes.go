@@ -65,10 +65,10 @@ func (a *Auditor) compareNodes(ctx context.Context, nodeURLs []string) map[strin
 
 // compareServedBlocks reports the first block that a node serves with a wrong hash.
 func (a *Auditor) compareServedBlocks(nodeURL string, blocks map[uint64]protocol.Checkpoint) {
-	a.evidence.P5.ServedBlockCount += len(blocks)
+	a.Evidence.P5.ServedBlockCount += len(blocks)
 	for _, height := range slices.Sorted(maps.Keys(blocks)) {
-		if served, expected := blocks[height], a.findBlock(height).checkpoint; served != expected {
-			a.log.addViolation(PromiseAgreement, height, "node %s serves state hash %s of block %s, expected %s of %s",
+		if served, expected := blocks[height], a.findBlock(height).Checkpoint; served != expected {
+			a.Log.addViolation(PromiseAgreement, height, "node %s serves state hash %s of block %s, expected %s of %s",
 				nodeURL, served.StateHash, served.BlockHash, expected.StateHash, expected.BlockHash)
 			return
 		}

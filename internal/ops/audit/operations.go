@@ -22,7 +22,7 @@ func (a *Auditor) auditTransactions(events *event.Block) {
 	isRejected := make(map[event.Cause]bool, len(events.Rejections))
 	for _, rejection := range events.Rejections {
 		isRejected[rejection.Cause] = true
-		a.rejections[rejection.Reason.String()]++
+		a.Rejections[rejection.Reason.String()]++
 	}
 	outcomes := make(map[event.Cause][]event.Deposit, len(events.Deposits))
 	for _, deposit := range events.Deposits {
@@ -40,7 +40,7 @@ func (a *Auditor) auditTransactions(events *event.Block) {
 			source.operationIndex, source.isRejected = operationIndex, isRejected[cause]
 			if transfer := operation.Transfer; transfer != nil && transfer.To == a.genesis.Custody.Address {
 				a.auditDeposit(&source, transfer, outcomes[cause])
-			} else if operation.Kind() == ledger.KindData && !source.isRejected && !a.isFrozen() {
+			} else if operation.Kind() == ledger.KindData && !source.isRejected && !a.hasTheft() {
 				// A payload that does not decode has no effect here, so any effect that it had fails a balance check.
 				decoded, _ := protocol.DecodeOperation(operation.Data)
 				a.applyOperation(&source, decoded)
@@ -52,28 +52,28 @@ func (a *Auditor) auditTransactions(events *event.Block) {
 // auditDeposit checks that a transfer into custody had exactly one outcome, and books it.
 func (a *Auditor) auditDeposit(source *operationContext, transfer *ledger.Transfer, outcomes []event.Deposit) {
 	sender := source.transaction.Sender
-	a.evidence.P3.DepositCount++
+	a.Evidence.P3.DepositCount++
 	asset, isCoin := a.genesis.FindCoin(transfer.Coin)
 	if isCoin {
-		a.custody.balances[asset] += transfer.Amount
+		a.Custody.Balances[asset] += transfer.Amount
 	}
 	switch {
-	case a.isFrozen():
+	case a.hasTheft():
 	case !isCoin || len(outcomes) != 1:
 		a.addViolation(PromiseDeposits, "the deposit of %d base units of %q from %s was credited or refunded %d times",
 			transfer.Amount, transfer.Coin, sender, len(outcomes))
 	case outcomes[0].RefundReason != protocol.ReasonNone:
-		a.evidence.P3.RefundedCount++
+		a.Evidence.P3.RefundedCount++
 		a.addPayout(PayoutRecord{
 			ID: a.computePayoutID(source), Kind: protocol.DepositRefund, To: sender, Asset: asset, Amount: transfer.Amount,
 		})
 	default:
-		a.evidence.P3.CreditedCount++
+		a.Evidence.P3.CreditedCount++
 		memo, err := protocol.ParseDepositMemoV1(&a.genesis.Catalog, asset, transfer.Memo)
 		if err != nil || source.isRejected {
 			memo = protocol.DepositMemo{}
 		}
-		a.balances.creditAccount(cmp.Or(memo.Beneficiary, sender), asset, transfer.Amount)
+		a.Balances.creditAccount(cmp.Or(memo.Beneficiary, sender), asset, transfer.Amount)
 		a.applyOperation(source, memo.Operation)
 	}
 }
@@ -83,14 +83,14 @@ func (a *Auditor) applyOperation(source *operationContext, operation protocol.Op
 	sender := source.transaction.Sender
 	switch operation := operation.(type) {
 	case protocol.Withdraw:
-		a.balances.debitAccount(sender, operation.Asset, operation.Amount)
+		a.Balances.debitAccount(sender, operation.Asset, operation.Amount)
 		a.addPayout(PayoutRecord{
 			ID: a.computePayoutID(source), Kind: protocol.Withdrawal,
 			To: cmp.Or(operation.To, sender), Asset: operation.Asset, Amount: operation.Amount,
 		})
 	case protocol.TransferToken:
-		a.balances.debitAccount(sender, operation.Asset, operation.Amount)
-		a.balances.creditAccount(operation.To, operation.Asset, operation.Amount)
+		a.Balances.debitAccount(sender, operation.Asset, operation.Amount)
+		a.Balances.creditAccount(operation.To, operation.Asset, operation.Amount)
 	case protocol.Heartbeat:
 		a.auditHeartbeat(sender, operation)
 	}

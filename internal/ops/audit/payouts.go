@@ -1,6 +1,9 @@
 package audit
 
 import (
+	"slices"
+	"sort"
+
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -10,10 +13,31 @@ const stallBlocksMax = 100
 
 // payoutRegister is every payout that the ledger's operations and the evictions made custody owe.
 type payoutRegister struct {
-	// records is in order of cause.
-	records     []*PayoutRecord
+	// Records is in order of cause.
+	Records     []*PayoutRecord
 	byID        map[protocol.PayoutID]*PayoutRecord
-	unpaidCount int
+	UnpaidCount int
+}
+
+// listRecordsUpTo returns the payouts whose cause is at or below height.
+func (r *payoutRegister) listRecordsUpTo(height uint64) []*PayoutRecord {
+	return r.Records[:sort.Search(len(r.Records), func(index int) bool { return r.Records[index].CauseHeight > height })]
+}
+
+func (r *payoutRegister) deleteRecordsUpTo(height uint64) {
+	deleted := r.listRecordsUpTo(height)
+	for _, record := range deleted {
+		delete(r.byID, record.ID)
+	}
+	r.Records = slices.Delete(r.Records, 0, len(deleted))
+}
+
+// getPriorityHeight returns the block after which no new limit refund overtakes r.
+func (r *PayoutRecord) getPriorityHeight() uint64 {
+	if r.Kind == protocol.LimitRefund {
+		return r.CauseHeight
+	}
+	return r.SealedHeight
 }
 
 // getPromise returns the promise that duplicating or losing a payout of this kind breaks.
@@ -25,21 +49,21 @@ func getPromise(kind protocol.PayoutKind) Promise {
 }
 
 func (a *Auditor) addPayout(record PayoutRecord) {
-	if earlier := a.payouts.byID[record.ID]; earlier != nil {
+	if earlier := a.Payouts.byID[record.ID]; earlier != nil {
 		a.addViolation(getPromise(record.Kind), "the request for %s %s was already executed in block %d",
 			record.Kind, record.ID, earlier.CauseHeight)
 		return
 	}
 	record.CauseHeight = a.getHead().Height
-	a.payouts.records = append(a.payouts.records, &record)
-	a.payouts.byID[record.ID] = &record
-	a.payouts.unpaidCount++
+	a.Payouts.Records = append(a.Payouts.Records, &record)
+	a.Payouts.byID[record.ID] = &record
+	a.Payouts.UnpaidCount++
 }
 
 // addLimitRefund merges the refunds of one block to the same trader in the same coin.
 func (a *Auditor) addLimitRefund(owner ledger.Address, coin protocol.AssetID, amount uint64) {
 	id := protocol.ComputeLimitRefundID(a.genesis.ChainID, a.getHead().Height, owner, coin)
-	if record := a.payouts.byID[id]; record != nil {
+	if record := a.Payouts.byID[id]; record != nil {
 		record.Amount += amount
 		return
 	}
@@ -50,13 +74,13 @@ func (a *Auditor) addLimitRefund(owner ledger.Address, coin protocol.AssetID, am
 func (a *Auditor) auditPayment(transfer *ledger.Transfer) {
 	head := a.getHead()
 	head.PayoutCount++
-	a.evidence.P4.TransferCount++
+	a.Evidence.P4.TransferCount++
 	asset, isCoin := a.genesis.FindCoin(transfer.Coin)
 	if isCoin && transfer.To != a.genesis.Custody.Address {
-		a.custody.balances[asset] -= transfer.Amount
+		a.Custody.Balances[asset] -= transfer.Amount
 	}
 	memo, err := protocol.ParsePayoutMemo(transfer.Memo)
-	switch record := a.payouts.byID[memo.ID]; {
+	switch record := a.Payouts.byID[memo.ID]; {
 	case err != nil || record == nil:
 		a.addViolation(PromiseCustody,
 			"custody paid %d base units of %q to %s with memo %.80q, which names no payout that is owed",
@@ -69,8 +93,8 @@ func (a *Auditor) auditPayment(transfer *ledger.Transfer) {
 			transfer.Amount, transfer.Coin, transfer.To, a.formatAmount(record.Asset, record.Amount), record.To)
 	default:
 		record.PaidHeight = head.Height
-		head.paidPayouts = append(head.paidPayouts, record)
-		a.payouts.unpaidCount--
+		head.PaidPriorityHeights = append(head.PaidPriorityHeights, record.getPriorityHeight())
+		a.Payouts.UnpaidCount--
 	}
 }
 
@@ -81,7 +105,7 @@ func (a *Auditor) checkUnpaidPayouts(log *violationLog, delays *delayAnalysis) {
 		isInOutbox[unpaid.ID] = true
 	}
 	stallStartHeight := delays.findStallStart()
-	for _, record := range a.payouts.records {
+	for _, record := range a.Payouts.Records {
 		var reason string
 		switch {
 		case record.PaidHeight != 0:

@@ -36,7 +36,8 @@ type Report struct {
 	Rejections map[string]int `json:"rejections"`
 	Evidence   Evidence       `json:"evidence"`
 
-	// Payouts is in order of cause, and Blocks starts with the child of the genesis start block.
+	// Payouts is in order of cause, and Blocks starts with the child of the genesis start block. AuditNetwork
+	// omits the old ones unless Network.KeepsAllRecords is set.
 	Payouts []PayoutRecord `json:"-"`
 	Blocks  []BlockRecord  `json:"-"`
 }

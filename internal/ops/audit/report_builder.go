@@ -11,35 +11,40 @@ import (
 
 // BuildReport judges the blocks applied so far. It changes nothing, so the audit can go on afterwards.
 func (a *Auditor) BuildReport(conditions Conditions) *Report {
-	head, log, delays := a.getHead(), a.log.clone(), newDelayAnalysis(a, conditions)
+	head := a.getHead()
 	report := &Report{
 		FinalHeight:       head.Height,
 		GenesisHash:       a.chain.State().GenesisHash(),
-		StateHash:         head.checkpoint.StateHash,
-		RotationCount:     int(a.custody.authorityVersion - a.genesis.Custody.AuthorityVersion),
+		StateHash:         head.Checkpoint.StateHash,
+		RotationCount:     int(a.Custody.AuthorityVersion - a.genesis.Custody.AuthorityVersion),
 		SignerCount:       head.SignerCount,
-		PayoutCount:       len(a.payouts.records) - a.payouts.unpaidCount,
-		UnpaidPayoutCount: a.payouts.unpaidCount,
-		Rejections:        maps.Clone(a.rejections),
-		Evidence:          a.evidence,
+		UnpaidPayoutCount: a.Payouts.UnpaidCount,
+		Rejections:        maps.Clone(a.Rejections),
+		Evidence:          a.Evidence,
 	}
+	log := a.Log.clone()
 	a.checkAllBalances(log)
 	a.checkAllBids(log)
 	a.checkAgreement(log, conditions.FaultyKeys, &report.Evidence.P5)
+	delays := newDelayAnalysis(a, conditions)
 	// After a theft, which is already a violation, honest nodes rightly stop paying.
-	if !a.isFrozen() {
+	if !a.hasTheft() {
 		a.checkUnpaidPayouts(log, delays)
 	}
-	report.Evidence.P2 = delays.checkRefundDeadlines(log)
-	report.UnusedTransferSlots, report.Evidence.P6.UnusedSlotsByCause = delays.countUnusedSlots()
+	sum := a.Compacted.clone()
+	delays.addToTotals(&sum, log, head.Height)
+	report.addTotals(&sum)
 	report.addRecords(delays)
-	report.addLatencies()
-	report.Violations = log.violations
-	slices.SortStableFunc(report.Violations, func(a, b Violation) int { return cmp.Compare(a.Height, b.Height) })
-	for _, count := range log.counts {
-		report.ViolationCount += count
-	}
+	report.addViolations(log)
 	return report
+}
+
+func (r *Report) addViolations(log *violationLog) {
+	r.Violations = log.Violations
+	slices.SortStableFunc(r.Violations, func(a, b Violation) int { return cmp.Compare(a.Height, b.Height) })
+	for _, count := range log.Counts {
+		r.ViolationCount += count
+	}
 }
 
 func (r *Report) addRecords(delays *delayAnalysis) {
@@ -48,28 +53,40 @@ func (r *Report) addRecords(delays *delayAnalysis) {
 			r.ForkCount++
 		}
 	}
-	for _, block := range delays.blocks[1:] {
+	for _, block := range delays.Blocks[1:] {
 		r.Blocks = append(r.Blocks, block.BlockRecord)
-		r.EvictedOrderCount += block.EvictedOrderCount
 	}
-	r.Payouts = make([]PayoutRecord, len(delays.payouts.records))
-	for index, record := range delays.payouts.records {
+	r.Payouts = make([]PayoutRecord, len(delays.Payouts.Records))
+	for index, record := range delays.Payouts.Records {
 		r.Payouts[index] = *record
 		r.Payouts[index].IsForkAffected = delays.isForkAffected(record)
 	}
 }
 
-func (r *Report) addLatencies() {
-	summarize := func(kind protocol.PayoutKind, includesForks bool) Latency {
-		return r.SummarizeLatency(func(record PayoutRecord) bool {
-			return record.Kind == kind && (includesForks || !record.IsForkAffected)
-		})
+func (r *Report) addTotals(sum *totals) {
+	r.EvictedOrderCount = sum.EvictedOrderCount
+	r.Evidence.P2 = sum.Refunds
+	r.Evidence.P6.UnusedSlotsByCause = sum.UnusedSlotsByCause
+	for _, slotCount := range sum.UnusedSlotsByCause {
+		r.UnusedTransferSlots += slotCount
 	}
-	r.WithdrawalLatencyBlocks = summarize(protocol.Withdrawal, true)
-	r.ForkFreeWithdrawalLatencyBlocks = summarize(protocol.Withdrawal, false)
-	r.RefundLatencyBlocks = summarize(protocol.LimitRefund, true)
-	r.ForkFreeRefundLatencyBlocks = summarize(protocol.LimitRefund, false)
-	r.DepositRefundLatencyBlocks = summarize(protocol.DepositRefund, true)
+	for _, count := range sum.PaidCounts {
+		r.PayoutCount += count
+	}
+	summarizeKind := func(kind protocol.PayoutKind, includesForks bool) Latency {
+		var latencies []uint64
+		for class, count := range sum.PaidCounts {
+			if class.Kind == kind && (includesForks || !class.IsForkAffected) {
+				latencies = append(latencies, slices.Repeat([]uint64{class.LatencyBlocks}, count)...)
+			}
+		}
+		return summarizeLatencies(latencies)
+	}
+	r.WithdrawalLatencyBlocks = summarizeKind(protocol.Withdrawal, true)
+	r.ForkFreeWithdrawalLatencyBlocks = summarizeKind(protocol.Withdrawal, false)
+	r.RefundLatencyBlocks = summarizeKind(protocol.LimitRefund, true)
+	r.ForkFreeRefundLatencyBlocks = summarizeKind(protocol.LimitRefund, false)
+	r.DepositRefundLatencyBlocks = summarizeKind(protocol.DepositRefund, true)
 }
 
 // SummarizeLatency returns the latency of the paid payouts for which isSelected returns true.
@@ -80,6 +97,10 @@ func (r *Report) SummarizeLatency(isSelected func(PayoutRecord) bool) Latency {
 			latencies = append(latencies, record.PaidHeight-record.CauseHeight)
 		}
 	}
+	return summarizeLatencies(latencies)
+}
+
+func summarizeLatencies(latencies []uint64) Latency {
 	slices.Sort(latencies)
 	findLatency := func(percent int) uint64 { return percentile.FindNearestRank(latencies, percent) }
 	return Latency{Count: len(latencies), P50: findLatency(50), P99: findLatency(99), Max: findLatency(100)}

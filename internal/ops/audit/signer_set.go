@@ -9,13 +9,13 @@ import (
 
 // signerSet is the operators behind one custody authority, with their bonds at its election.
 type signerSet struct {
-	owners []ledger.Address
-	bonds  []uint64
+	Owners []ledger.Address
+	Bonds  []uint64
 }
 
 // computeCollateral returns the sum of the smallest half of the bonds.
 func (s *signerSet) computeCollateral() (collateral uint64) {
-	for _, bond := range slices.Sorted(slices.Values(s.bonds))[:len(s.bonds)/2] {
+	for _, bond := range slices.Sorted(slices.Values(s.Bonds))[:len(s.Bonds)/2] {
 		collateral += bond
 	}
 	return collateral
@@ -29,10 +29,10 @@ func (a *Auditor) buildSignerSet(authority *ledger.Authority) *signerSet {
 			a.addViolation(PromiseCustody, "a rotation was sealed to key %s, which has no bond", key.Key)
 			continue
 		}
-		set.owners, set.bonds = append(set.owners, operator.Owner), append(set.bonds, operator.Bond)
+		set.Owners, set.Bonds = append(set.Owners, operator.Owner), append(set.Bonds, operator.Bond)
 	}
-	if len(set.bonds) == len(authority.Keys) {
-		a.checkAuthority(authority, set.bonds)
+	if len(set.Bonds) == len(authority.Keys) {
+		a.checkAuthority(authority, set.Bonds)
 	}
 	return set
 }
@@ -55,14 +55,14 @@ func (a *Auditor) checkAuthority(authority *ledger.Authority, bonds []uint64) {
 
 // checkBondsLocked checks that the bonds from which the limit derives are still at stake.
 func (a *Auditor) checkBondsLocked() {
-	for _, set := range []*signerSet{a.custody.activeSet, a.custody.pendingSet} {
+	for _, set := range []*signerSet{a.Custody.ActiveSet, a.Custody.PendingSet} {
 		if set == nil {
 			continue
 		}
-		for index, owner := range set.owners {
-			if operator, found := a.chain.State().Signers().FindOperator(owner); !found || operator.Bond < set.bonds[index] {
+		for index, owner := range set.Owners {
+			if operator, found := a.chain.State().Signers().FindOperator(owner); !found || operator.Bond < set.Bonds[index] {
 				a.addViolation(PromiseLimit, "signer %s no longer has the bond of %s with which it was elected",
-					owner, a.formatAmount(a.genesis.BondAsset, set.bonds[index]))
+					owner, a.formatAmount(a.genesis.BondAsset, set.Bonds[index]))
 			}
 		}
 	}

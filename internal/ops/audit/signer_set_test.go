@@ -36,7 +36,7 @@ func TestRotationToAWrongAuthorityIsReported(t *testing.T) {
 
 func TestSignerWithLessThanItsElectedBondIsReported(t *testing.T) {
 	f := newFixture(t)
-	f.custody.activeSet.bonds[0]++
+	f.Custody.ActiveSet.Bonds[0]++
 	f.produceBlock()
 	f.expectViolations(Conditions{}, "P1 no longer has the bond of 5000.001 KAL")
 }

@@ -41,20 +41,21 @@ func (v Violation) String() string {
 
 // violationLog keeps the first violations of each promise and counts all of them.
 type violationLog struct {
-	violations []Violation
-	counts     map[Promise]int
+	Violations []Violation
+	Counts     map[Promise]int
 }
 
 func newViolationLog() *violationLog {
-	return &violationLog{violations: []Violation{}, counts: map[Promise]int{}}
+	return &violationLog{Violations: []Violation{}, Counts: map[Promise]int{}}
 }
 
 func (l *violationLog) addViolation(promise Promise, height uint64, format string, arguments ...any) {
-	if l.counts[promise]++; l.counts[promise] <= violationsPerPromiseMax {
-		l.violations = append(l.violations, Violation{promise, height, fmt.Sprintf(format, arguments...)})
+	l.Counts[promise]++
+	if l.Counts[promise] <= violationsPerPromiseMax {
+		l.Violations = append(l.Violations, Violation{promise, height, fmt.Sprintf(format, arguments...)})
 	}
 }
 
 func (l *violationLog) clone() *violationLog {
-	return &violationLog{violations: slices.Clone(l.violations), counts: maps.Clone(l.counts)}
+	return &violationLog{Violations: slices.Clone(l.Violations), Counts: maps.Clone(l.Counts)}
 }
