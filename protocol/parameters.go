@@ -77,6 +77,8 @@ const (
 	SnapshotIntervalBlocks
 	// SnapshotIntervalOperations is the number of operations that brings a snapshot height forward.
 	SnapshotIntervalOperations
+	// CheckpointIntervalBlocks is the largest number of blocks between the checkpoints that custody publishes.
+	CheckpointIntervalBlocks
 	// ParameterCount is the number of parameters.
 	ParameterCount
 )
@@ -124,6 +126,7 @@ var parameterSpecs = [ParameterCount]struct {
 	OrdersMax:                  {"orders_max", 4_000_000, 1, 1 << 30, notAboveGenesis},
 	SnapshotIntervalBlocks:     {"snapshot_interval_blocks", 1_000, 1, blocksMax, anyVote},
 	SnapshotIntervalOperations: {"snapshot_interval_operations", 500_000, 1, 1 << 40, anyVote},
+	CheckpointIntervalBlocks:   {"checkpoint_interval_blocks", 10, 1, blocksMax, anyVote},
 }
 
 var parameterNames = func() (names enumNames[Parameter]) {

@@ -5,7 +5,6 @@ import (
 	"math"
 	"sync"
 
-	"github.com/kaldera-market/kaldera/codec"
 	"github.com/kaldera-market/kaldera/internal/core/book"
 	"github.com/kaldera-market/kaldera/internal/core/dense"
 	"github.com/kaldera-market/kaldera/internal/core/merkle"
@@ -16,7 +15,7 @@ import (
 // Balance is an amount of one asset.
 type Balance struct {
 	Available uint64
-	// Held is in open orders. It is derived from them, and so neither hashed nor stored.
+	// Held is in open orders. It is derived from them, and so not stored.
 	Held uint64
 }
 
@@ -35,6 +34,8 @@ type accountTable struct {
 	totals   [protocol.AssetsMax]Balance
 	tree     merkle.Tree
 	undoLog  *balanceLog
+	// hashesHeld says whether the leaves of tree include the held amounts.
+	hashesHeld bool
 }
 
 // balanceLog records the previous value of each modified balance.
@@ -170,14 +171,4 @@ func (t *accountTable) revert(log *balanceLog, length, accountCount int) {
 	}
 	t.owners.Truncate(accountCount)
 	t.balances.Truncate(accountCount * t.assetCount)
-}
-
-func (t *accountTable) computeRoot() ledger.Hash {
-	return t.tree.ComputeRoot(t.count(), func(buffer []byte, index int) []byte {
-		buffer = append(buffer, t.owners.At(index)[:]...)
-		for asset := range t.assetCount {
-			buffer = codec.AppendUint(buffer, t.balances.At(index*t.assetCount+asset).Available)
-		}
-		return buffer
-	})
 }

@@ -15,7 +15,7 @@ func (s *State) computeHash() ledger.Hash {
 
 // listHashFields returns the preimage of the state hash. Balance proofs fix the order of the first five fields.
 func (s *State) listHashFields() [][]byte {
-	accountsRoot, ordersRoot := s.accounts.computeRoot(), s.book.ComputeRoot()
+	accountsRoot, ordersRoot := s.accounts.computeRoot(s.HasCheckpoints()), s.book.ComputeRoot()
 	outboxHash, registryHash := s.outbox.ComputeHash(), s.registry.ComputeHash()
 	return [][]byte{
 		s.genesisHash[:], codec.AppendUint(nil, s.checkpoint.Height), s.checkpoint.BlockHash[:], s.appendScalars(nil),

@@ -12,6 +12,7 @@ func (x *executor) sealBatches(isRotationDue bool) {
 		set, request.NextAuthority = x.registry.Active(), &x.registry.Pending().Authority
 	}
 	request.AuthorityVersion, request.Authority = set.Version, &set.Authority
+	request.Checkpoint, request.IsCheckpointDue = x.getParentCheckpoint()
 	x.events.Sealed = x.outbox.Seal(request)
 }
 

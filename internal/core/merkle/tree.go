@@ -84,18 +84,24 @@ func (t *Tree) hashBuckets(buckets []uint32, leafCount int, appendLeaf AppendLea
 			t.PrefetchLeaves(int(buckets[ahead])*leavesPerBucket, leavesPerBucket)
 		}
 		preimage = append(preimage[:0], prefixBucket)
-		for offset := range leavesPerBucket {
-			preimage = append(preimage, 0)
-			if index := int(bucket)*leavesPerBucket + offset; index < leafCount {
-				preimage = setLeafLength(appendLeaf(preimage, index), len(preimage))
-			}
-		}
+		preimage = appendLeaves(preimage, int(bucket)*leavesPerBucket, leavesPerBucket, leafCount, appendLeaf)
 		var hash ledger.Hash
 		if len(preimage) > 1+leavesPerBucket {
 			hash = sha256.Sum256(preimage)
 		}
 		t.levels[0].hashes[bucket] = hash
 	}
+}
+
+// appendLeaves appends count slots from first on, each after its length.
+func appendLeaves(buffer []byte, first, count, leafCount int, appendLeaf AppendLeaf) []byte {
+	for index := first; index < first+count; index++ {
+		buffer = append(buffer, 0)
+		if index < leafCount {
+			buffer = setLeafLength(appendLeaf(buffer, index), len(buffer))
+		}
+	}
+	return buffer
 }
 
 // setLeafLength replaces the byte before preimage[start:] with the length of that leaf.
@@ -126,15 +132,21 @@ func (t *Tree) hashNodes(nodes []uint32, depth int) {
 	}
 }
 
-// hashRoot commits to the lowest first node that covers every non-empty slot, and to its depth.
-// Levels above it exist only because the array was once longer, so they must not count.
-func (t *Tree) hashRoot() ledger.Hash {
-	depth := len(t.levels) - 1
-	if depth < 0 || t.levels[depth].hashes[0].IsZero() {
-		return ledger.Hash{}
-	}
+// findRootDepth returns the depth of the lowest first node that covers every non-empty slot. Levels above it
+// exist only because the array was once longer, so they must not count.
+func (t *Tree) findRootDepth() int {
+	depth := max(0, len(t.levels)-1)
 	for depth > 0 && areAllZero(t.levels[depth-1].getChildren(0)[1:]) {
 		depth--
+	}
+	return depth
+}
+
+// hashRoot commits to the first node at the root depth, and to that depth.
+func (t *Tree) hashRoot() ledger.Hash {
+	depth := t.findRootDepth()
+	if len(t.levels) == 0 || t.levels[depth].hashes[0].IsZero() {
+		return ledger.Hash{}
 	}
 	preimage := [2 + sha256.Size]byte{prefixRoot, byte(depth)}
 	copy(preimage[2:], t.levels[depth].hashes[0][:])

@@ -86,16 +86,20 @@ func (o *Outbox) readBatch(reader *codec.Reader) {
 	request := SealRequest{AuthorityVersion: reader.ReadUint(), Authority: ledger.ReadAuthority(reader)}
 	request.Anchor.Height = reader.ReadUint()
 	reader.ReadFixed(request.Anchor.Hash[:])
-	payoutCount := reader.ReadCount("batch payouts", checkpointMarker)
+	payoutCount := reader.ReadUint()
 	isCheckpointOnly := false
 	if payoutCount == checkpointMarker {
 		request.Checkpoint = protocol.ReadCheckpoint(reader)
 		isCheckpointOnly = reader.ReadBool()
-		payoutCount = reader.ReadCount("batch payouts", ledger.TransfersPerBlockMax)
+		payoutCount = reader.ReadUint()
 		if request.Checkpoint.IsZero() || (isCheckpointOnly && payoutCount > 0) {
 			reader.Failf("batch with %d payouts has an invalid checkpoint", payoutCount)
 			return
 		}
+	}
+	if payoutCount > ledger.TransfersPerBlockMax {
+		reader.Failf("batch has %d payouts, the maximum is %d", payoutCount, ledger.TransfersPerBlockMax)
+		return
 	}
 	payouts := make([]Payout, payoutCount)
 	if payoutCount == 0 && !isCheckpointOnly {

@@ -78,6 +78,8 @@ func NewGenesis(operatorCount, traderCount int) *protocol.Genesis {
 		Parameters:  protocol.NewDefaultParameters(),
 	}
 	genesis.Parameters[protocol.SignersMin] = 1
+	// A test that counts batches meets none that carries only a checkpoint.
+	genesis.Parameters[protocol.CheckpointIntervalBlocks] = genesis.Parameters[protocol.SnapshotIntervalBlocks]
 	genesis.Parameters[protocol.NoticeBlocks] = 1
 	genesis.Assets[Coin].WithdrawalMin, genesis.Assets[USD].WithdrawalMin = 1, 1
 	for index := range genesis.Markets {

@@ -1,0 +1,61 @@
+package exchange
+
+import (
+	"github.com/kaldera-market/kaldera/codec"
+	"github.com/kaldera-market/kaldera/internal/core/merkle"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// accountsRootField is the index of the accounts' root in the result of listHashFields.
+const accountsRootField = 4
+
+// AccountProver is an immutable copy of the accounts at Checkpoint, and of the other inputs of its state hash.
+type AccountProver struct {
+	Checkpoint protocol.Checkpoint
+	Accounts   *merkle.Prover
+	// Scalars precedes the accounts' root in the preimage of the state hash, and TrailingFields follow it.
+	Scalars        []byte
+	TrailingFields [][]byte
+}
+
+// CaptureAccountProver copies the accounts that differ from previous, which may be nil, and shares the others.
+func (s *State) CaptureAccountProver(previous *merkle.Prover) *AccountProver {
+	fields := s.listHashFields()
+	return &AccountProver{
+		Checkpoint:     s.checkpoint,
+		Accounts:       s.accounts.tree.CaptureProver(previous, s.accounts.owners.Len(), s.accounts.appendLeaf),
+		Scalars:        fields[accountsRootField-1],
+		TrailingFields: fields[accountsRootField+1:],
+	}
+}
+
+// FindAccountIndex returns the index of owner's leaf in the account tree.
+func (s *State) FindAccountIndex(owner ledger.Address) (int, bool) {
+	account := s.accounts.find(owner)
+	return int(account), account != noAccount
+}
+
+// computeRoot rehashes every account when hashesHeld changes.
+func (t *accountTable) computeRoot(hashesHeld bool) ledger.Hash {
+	if hashesHeld != t.hashesHeld {
+		t.hashesHeld = hashesHeld
+		for index := range t.owners.Len() {
+			t.tree.MarkDirty(index)
+		}
+	}
+	return t.tree.ComputeRoot(t.owners.Len(), t.appendLeaf)
+}
+
+// appendLeaf appends the leaf that package proof decodes. The held amounts follow from the orders, but with
+// them one path proves the whole balance.
+func (t *accountTable) appendLeaf(buffer []byte, index int) []byte {
+	buffer = append(buffer, t.owners.At(index)[:]...)
+	for asset := range t.assetCount {
+		buffer = codec.AppendUint(buffer, t.balances.At(index*t.assetCount+asset).Available)
+	}
+	for asset := 0; asset < t.assetCount && t.hashesHeld; asset++ {
+		buffer = codec.AppendUint(buffer, t.balances.At(index*t.assetCount+asset).Held)
+	}
+	return buffer
+}

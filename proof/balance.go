@@ -1,0 +1,111 @@
+package proof
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/codec"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// A checkpoint is recent if the block that holds it is at most AgeMax old by the producer's timestamp, and at
+// most DelayBlocksMax blocks after the checkpoint. Both allow for a checkpoint that waits behind 20,000 refunds.
+const (
+	AgeMax         = 3 * time.Minute
+	DelayBlocksMax = 42
+)
+
+// Balances is what an account held on the exchange after the block of Checkpoint.
+type Balances struct {
+	protocol.Checkpoint
+	// CertifiedHeight and CertifiedTimestampMs describe the block in which custody published Checkpoint.
+	CertifiedHeight      uint64         `json:"certified_height"`
+	CertifiedTimestampMs uint64         `json:"certified_timestamp_ms"`
+	Address              ledger.Address `json:"address"`
+	Balances             []api.Balance  `json:"balances"`
+}
+
+// VerifyBalances returns the balances of owner if claim and certificate prove them for a checkpoint that is
+// recent at the time now.
+func (v *Verifier) VerifyBalances(
+	owner ledger.Address, claim *api.BalanceProof, certificate *api.Certificate, now time.Time,
+) (*Balances, error) {
+	header, err := v.VerifyCheckpoint(claim.Checkpoint, certificate)
+	if err != nil {
+		return nil, err
+	}
+	if err := v.checkStateHash(claim); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	balances, err := v.decodeBalances(owner, claim.Leaves)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	if err := checkRecency(claim.Checkpoint, header, now); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrStale, err)
+	}
+	return &Balances{
+		Checkpoint: claim.Checkpoint, CertifiedHeight: header.Height, CertifiedTimestampMs: header.TimestampMs,
+		Address: owner, Balances: balances,
+	}, nil
+}
+
+func checkRecency(checkpoint protocol.Checkpoint, header ledger.Header, now time.Time) error {
+	if age := now.Sub(time.UnixMilli(int64(header.TimestampMs))); age > AgeMax {
+		return fmt.Errorf("block %d, which holds the checkpoint, is %s old by this computer's clock; the maximum is %s",
+			header.Height, age.Round(time.Second), AgeMax)
+	}
+	if delayBlocks := header.Height - checkpoint.Height; delayBlocks > DelayBlocksMax {
+		return fmt.Errorf("the checkpoint of height %d reached the ledger after %d blocks; the maximum is %d",
+			checkpoint.Height, delayBlocks, DelayBlocksMax)
+	}
+	return nil
+}
+
+func (v *Verifier) checkStateHash(claim *api.BalanceProof) error {
+	accountsRoot, err := computeAccountsRoot(claim)
+	if err != nil {
+		return err
+	}
+	checkpoint := claim.Checkpoint
+	fields := [][]byte{
+		v.genesisHash[:], codec.AppendUint(nil, checkpoint.Height), checkpoint.BlockHash[:], claim.Scalars, accountsRoot[:],
+	}
+	actual := ledger.ComputeDigest(protocol.StateDigestKind, v.genesis.ChainID, append(fields, claim.TrailingFields...)...)
+	if actual != checkpoint.StateHash {
+		return fmt.Errorf("the path leads to state hash %s, expected %s: it is altered or of another genesis",
+			actual, checkpoint.StateHash)
+	}
+	return nil
+}
+
+// decodeBalances reads owner's leaf: the address, the available amount of each asset, then the held amount of each.
+func (v *Verifier) decodeBalances(owner ledger.Address, leaves [][]byte) ([]api.Balance, error) {
+	index := slices.IndexFunc(leaves, func(leaf []byte) bool { return bytes.HasPrefix(leaf, owner[:]) })
+	if index < 0 {
+		return nil, fmt.Errorf("no leaf belongs to %s", owner)
+	}
+	reader := codec.NewReader(leaves[index][len(owner):])
+	available := make([]uint64, len(v.genesis.Assets))
+	for asset := range available {
+		available[asset] = reader.ReadUint()
+	}
+	var balances []api.Balance
+	for index, asset := range v.genesis.Assets {
+		held := reader.ReadUint()
+		balances = append(balances, api.Balance{
+			Asset:     asset.Symbol,
+			Available: protocol.FormatAmount(available[index], asset.Decimals),
+			Held:      protocol.FormatAmount(held, asset.Decimals),
+			Total:     protocol.FormatAmount(available[index]+held, asset.Decimals),
+		})
+	}
+	if err := reader.Err(); err != nil {
+		return nil, fmt.Errorf("decode the leaf of %s: %w", owner, err)
+	}
+	return balances, nil
+}
