@@ -149,7 +149,7 @@ func TestGenesisThatDoesNotMatchTheLedgerIsReported(t *testing.T) {
 		{Owner: alice, Balances: []uint64{replaytest.Coin: 1, replaytest.ASH: 0}},
 	}
 	expectViolations(t, require.Value(AuditNetwork(t.Context(), audited)), "P4 is not the signer set",
-		"P3 reports 0.000 COIN in custody")
+		"P3 reports 0.000 COIN in custody", unsealedViolation) // A batch's checkpoint commits to the genesis.
 	network.genesis.ChainID = "other"
 	if _, err := AuditNetwork(t.Context(), audited); err == nil || !strings.Contains(err.Error(), `for chain "other"`) {
 		t.Errorf("error is %v, expected one that names the chain", err)

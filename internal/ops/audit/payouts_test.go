@@ -51,7 +51,7 @@ func TestUnauthorizedPayoutIsReported(t *testing.T) {
 			f := newFixture(t)
 			f.requestWithdrawal()
 			batch := f.signBatches()[0]
-			batch.Operations = []ledger.Operation{{Transfer: new(*batch.Operations[0].Transfer)}}
+			batch.Operations = []ledger.Operation{{Transfer: new(*batch.Operations[0].Transfer)}, batch.Operations[1]}
 			test.modify(&batch, batch.Operations[0].Transfer)
 			f.produceBlock(batch)
 			// A theft freezes the exchange, and what it then ignores is no further violation.
