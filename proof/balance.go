@@ -72,8 +72,9 @@ func (v *Verifier) checkStateHash(claim *api.BalanceProof) error {
 		return err
 	}
 	checkpoint := claim.Checkpoint
+	genesisHash := v.getGenesisHash()
 	fields := [][]byte{
-		v.genesisHash[:], codec.AppendUint(nil, checkpoint.Height), checkpoint.BlockHash[:], claim.Scalars, accountsRoot[:],
+		genesisHash[:], codec.AppendUint(nil, checkpoint.Height), checkpoint.BlockHash[:], claim.Scalars, accountsRoot[:],
 	}
 	actual := ledger.ComputeDigest(protocol.StateDigestKind, v.genesis.ChainID, append(fields, claim.TrailingFields...)...)
 	if actual != checkpoint.StateHash {

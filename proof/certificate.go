@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -21,13 +22,14 @@ var (
 
 // Verifier verifies proofs about the exchange of one genesis. It is safe for concurrent use.
 type Verifier struct {
-	genesis     *protocol.Genesis
-	genesisHash ledger.Hash
+	genesis *protocol.Genesis
+	// getGenesisHash is lazy, since only balances need it.
+	getGenesisHash func() ledger.Hash
 }
 
 // NewVerifier returns the Verifier of a valid genesis, which must come from a trusted source.
 func NewVerifier(genesis *protocol.Genesis) *Verifier {
-	return &Verifier{genesis: genesis, genesisHash: genesis.ComputeHash()}
+	return &Verifier{genesis: genesis, getGenesisHash: sync.OnceValue(genesis.ComputeHash)}
 }
 
 // VerifyCheckpoint checks that custody published checkpoint in a final block, and returns that block's header.

@@ -1,7 +1,5 @@
 package protocol
 
-import "github.com/kaldera-market/kaldera/codec"
-
 const (
 	// StateDigestKind is the kind of the digest that is the state hash.
 	StateDigestKind = "kaldera/state"
@@ -15,18 +13,4 @@ func (c Checkpoint) IsZero() bool { return c == Checkpoint{} }
 // EncodeCheckpointData returns the payload of the data operation with which a batch publishes checkpoint.
 func EncodeCheckpointData(checkpoint Checkpoint) []byte {
 	return AppendCheckpoint([]byte{OperationFormatVersion, kindCheckpoint}, checkpoint)
-}
-
-// DecodeCheckpointData decodes the result of EncodeCheckpointData.
-func DecodeCheckpointData(payload []byte) (Checkpoint, error) {
-	reader := codec.NewReader(payload)
-	reader.ReadVersion("checkpoint", OperationFormatVersion)
-	if kind := reader.ReadUint8(); kind != kindCheckpoint {
-		reader.Failf("operation kind is %d, expected %d", kind, kindCheckpoint)
-	}
-	checkpoint := ReadCheckpoint(reader)
-	if err := reader.Finish(); err != nil {
-		return Checkpoint{}, err
-	}
-	return checkpoint, nil
 }
