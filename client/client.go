@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/util/httpclient"
 )
 
 const (
@@ -23,6 +24,7 @@ const (
 	// nodeRequestTimeout exceeds the 5 seconds for which a node waits to reach min_height.
 	nodeRequestTimeout = 8 * time.Second
 	responseBytesMax   = 32 << 20
+	statusPath         = "/v1/status"
 )
 
 // ErrUnavailable means that no node could answer. The same call may succeed later.
@@ -55,19 +57,18 @@ func New(nodeURLs ...string) (*Client, error) {
 		return nil, errors.New("nodeURLs is empty, expected at least one URL")
 	}
 	nodes := new(nodePool)
-	for _, nodeURL := range nodeURLs {
+	for index, nodeURL := range nodeURLs {
 		parsed, err := url.Parse(nodeURL)
 		if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" ||
 			strings.ContainsAny(nodeURL, "?#") {
-			return nil, fmt.Errorf("node URL %q is invalid, expected a URL such as %s", nodeURL, DefaultNodeURL)
+			// The URL may hold a credential.
+			return nil, fmt.Errorf("node URL %d of %d is invalid, expected one such as %s, without a query or a fragment",
+				index+1, len(nodeURLs), DefaultNodeURL)
 		}
 		nodes.urls = append(nodes.urls, strings.TrimRight(nodeURL, "/"))
-		nodes.redactedURLs = append(nodes.redactedURLs, parsed.Redacted())
+		nodes.redactedURLs = append(nodes.redactedURLs, httpclient.RedactURL(nodeURL))
 	}
-	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.MaxIdleConnsPerHost = concurrentRequestsMax
-	httpClient := &http.Client{Transport: transport}
-	return &Client{nodes: nodes, httpClient: httpClient, bodyBytesMax: responseBytesMax, timeout: nodeRequestTimeout}, nil
+	return &Client{nodes: nodes, httpClient: httpclient.New(), bodyBytesMax: responseBytesMax, timeout: nodeRequestTimeout}, nil
 }
 
 // WithMinHeight returns a view of c whose reads of the exchange reflect at least block height. Use
@@ -108,6 +109,8 @@ func (c *Client) post(ctx context.Context, path string, body, response any) erro
 func (c *Client) callNode(ctx context.Context, index int64, request call) error {
 	requestCtx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
+	requestCtx, stopWatching := c.watchNode(requestCtx, index, requestProbeInterval)
+	defer stopWatching()
 	err := c.roundTrip(requestCtx, c.nodes.urls[index], request)
 	if err != nil && ctx.Err() == nil && isNodeFailure(err) {
 		c.nodes.skipNode(index)

@@ -32,8 +32,12 @@ func startNodes(t *testing.T, handlers ...http.HandlerFunc) *Client {
 }
 
 func respondWith(requestCount *atomic.Int64, statusCode int, body string) http.HandlerFunc {
-	return func(writer http.ResponseWriter, _ *http.Request) {
-		if requestCount.Add(1); statusCode == 0 {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		// On a loaded machine, a slow response causes probes.
+		if request.URL.Path != statusPath {
+			requestCount.Add(1)
+		}
+		if statusCode == 0 {
 			panic(http.ErrAbortHandler)
 		}
 		writer.WriteHeader(statusCode)

@@ -30,11 +30,14 @@ func (p *nodePool) skipNode(index int64) {
 //
 // A node that halted on a theft is selected like a live one: only a thief's node claims to be live then.
 func (c *Client) SelectLiveNode(ctx context.Context) (*api.Status, error) {
-	return readPreferred(ctx, c, "/v1/status", func(status *api.Status) bool {
-		return (status.State == api.StateLive && !status.Stale) ||
-			(status.Halt != nil && !status.Halt.TransactionID.IsZero())
-	})
+	return readPreferred(ctx, c, statusPath, isSelectable)
 }
+
+func isSelectable(status *api.Status) bool {
+	return isCurrent(status) || (status.Halt != nil && !status.Halt.TransactionID.IsZero())
+}
+
+func isCurrent(status *api.Status) bool { return status.State == api.StateLive && !status.Stale }
 
 // readPreferred returns the first node's answer that isPreferred accepts. If there is none, it returns
 // the answer with the highest block and makes that node serve c.
@@ -70,15 +73,20 @@ func getAsOf(response any) (asOf api.AsOf) {
 
 func (c *Client) getNodeStatus(ctx context.Context, index int64) (*api.Status, error) {
 	status := new(api.Status)
-	return status, c.callNode(ctx, index, call{method: http.MethodGet, target: "/v1/status", response: status})
+	return status, c.callNode(ctx, index, call{method: http.MethodGet, target: statusPath, response: status})
 }
 
 // tryEachNode returns the first answer of attempt that is not a node's failure, starting at the current node.
 func tryEachNode[T any](ctx context.Context, c *Client, attempt func(index int64) (*T, error)) (*T, error) {
 	var failures []string
-	firstIndex, nodeCount := c.nodes.currentIndex.Load(), int64(len(c.nodes.urls))
-	for offset := range nodeCount {
-		index := (firstIndex + offset) % nodeCount
+	isTried := make([]bool, len(c.nodes.urls))
+	for range c.nodes.urls {
+		// A failure has selected the next node, or one that is known to be live.
+		index := c.nodes.currentIndex.Load()
+		for isTried[index] {
+			index = (index + 1) % int64(len(isTried))
+		}
+		isTried[index] = true
 		switch response, err := attempt(index); {
 		case err == nil:
 			return response, nil

@@ -7,29 +7,42 @@ import (
 	"fmt"
 	"strconv"
 
+	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
 // ErrFarPrice means that a limit price lies so far through the market that it is probably a typo.
 var ErrFarPrice = errors.New("price is far through the market")
 
-func (t *Trader) buildOrder(ctx context.Context, order Order) (protocol.PlaceOrder, error) {
-	operation, err := t.parseOrder(order)
+func (t *Trader) buildOrder(ctx context.Context, order Order) (protocol.PlaceOrder, protocol.MarketRules, error) {
+	marketID, err := t.network.Catalog.FindMarket(normalizeMarket(order.Market))
+	if err != nil {
+		return protocol.PlaceOrder{}, protocol.MarketRules{}, err
+	}
+	rules, err := t.GetMarketRules(ctx, marketID)
+	if err != nil {
+		return protocol.PlaceOrder{}, rules, err
+	}
+	operation, err := t.parseOrder(order, marketID, rules)
 	if err == nil && order.Type == protocol.LimitOrder && !order.AllowFarPrice {
 		err = t.checkPrice(ctx, operation)
 	}
-	return operation, err
+	return operation, rules, err
 }
 
-func (t *Trader) parseOrder(order Order) (operation protocol.PlaceOrder, err error) {
+func (t *Trader) parseOrder(
+	order Order, marketID protocol.MarketID, rules protocol.MarketRules,
+) (operation protocol.PlaceOrder, err error) {
 	operation = protocol.PlaceOrder{
-		ID: order.ID, Side: order.Side, Type: order.Type, TimeInForce: order.TimeInForce, ExpiryHeight: order.ExpiryHeight,
+		ID: order.ID, Market: marketID, Side: order.Side, Type: order.Type,
+		TimeInForce: order.TimeInForce, ExpiryHeight: order.ExpiryHeight,
 	}
-	if operation.Market, err = t.network.Catalog.FindMarket(normalizeMarket(order.Market)); err != nil {
-		return operation, err
+	if rules.IsHalted {
+		return operation, fmt.Errorf("%w %s", ErrMarketHalted, t.network.Catalog.FormatMarket(marketID))
 	}
-	market := t.network.Catalog.Markets[operation.Market]
-	if operation.Quantity, err = t.parseMultiple(market.Token, order.Quantity, market.LotSize); err != nil {
+	market := t.network.Catalog.Markets[marketID]
+	operation.Quantity, err = t.parseMultiple(market.Token, order.Quantity, rules.LotSize)
+	if err != nil {
 		return operation, fmt.Errorf("quantity: %w", err)
 	}
 	if order.Type == protocol.MarketOrder {
@@ -39,12 +52,13 @@ func (t *Trader) parseOrder(order Order) (operation protocol.PlaceOrder, err err
 		operation.TimeInForce = cmp.Or(order.TimeInForce, protocol.ImmediateOrCancel)
 		return operation, nil
 	}
-	if operation.Price, err = t.parseMultiple(market.Coin, order.Price, market.TickSize); err != nil {
+	operation.Price, err = t.parseMultiple(market.Coin, order.Price, rules.TickSize)
+	if err != nil {
 		return operation, fmt.Errorf("price: %w", err)
 	}
-	if value := t.computeValue(operation); value < market.OrderValueMin {
+	if value := t.computeValue(operation); value < rules.OrderValueMin {
 		return operation, fmt.Errorf("price times quantity is %s, below the minimum order value of %s",
-			t.formatFunds(market.Coin, value), t.formatFunds(market.Coin, market.OrderValueMin))
+			t.formatFunds(market.Coin, value), t.formatFunds(market.Coin, rules.OrderValueMin))
 	}
 	return operation, nil
 }
@@ -69,9 +83,14 @@ func (t *Trader) checkPrice(ctx context.Context, order protocol.PlaceOrder) erro
 	if err != nil {
 		return err
 	}
+	// A vote may have changed the band since the Trader connected.
+	network, err := t.client.GetNetwork(ctx)
+	if err != nil {
+		return err
+	}
 	coin := t.network.Catalog.Markets[order.Market].Coin
 	marketPrice, priceErr := t.network.Catalog.ParseAmount(coin, marketPriceText)
-	bandBasisPoints, bandErr := t.getParameter(protocol.PriceBandBasisPoints)
+	bandBasisPoints, bandErr := parseParameter(network, protocol.PriceBandBasisPoints)
 	if err := errors.Join(priceErr, bandErr); err != nil {
 		return err
 	}
@@ -104,8 +123,8 @@ func (t *Trader) getMarketPrice(ctx context.Context, market string, side protoco
 	return limit.Prices[market], nil
 }
 
-func (t *Trader) getParameter(parameter protocol.Parameter) (uint64, error) {
-	value, err := strconv.ParseUint(t.network.Parameters[parameter.String()], 10, 64)
+func parseParameter(network *api.Network, parameter protocol.Parameter) (uint64, error) {
+	value, err := strconv.ParseUint(network.Parameters[parameter.String()], 10, 64)
 	if err != nil {
 		return 0, fmt.Errorf("node returned an invalid %s: %w", parameter, err)
 	}

@@ -102,11 +102,34 @@ func (c *Client) lookupOnLedger(ctx context.Context, id ledger.Hash) (*api.Trans
 }
 
 func (t *Trader) sendAndWait(ctx context.Context, request Request, lookup lookupFunc) (*api.TransactionLookup, error) {
+	if t.key == nil {
+		return nil, t.requestSignature(ctx, request)
+	}
 	submissions, err := t.sender.Send(ctx, request)
 	if err != nil {
 		return nil, err
 	}
-	submission := submissions[0]
+	outcome, err := t.waitForOutcome(ctx, submissions[0], lookup)
+	if refusal, isRefused := errors.AsType[*RefusedError](err); isRefused && refusal.Code == ledger.SubmitUnknownAccount {
+		return nil, t.newUnknownAccountError()
+	}
+	return outcome, err
+}
+
+// newUnknownAccountError says how to get a ledger account. Tokens exist only on the exchange, so their holder
+// may lack one.
+func (t *Trader) newUnknownAccountError() error {
+	message := fmt.Sprintf("%s has no ledger account, which it needs to send any operation; its exchange balances are "+
+		"unaffected. Have anyone transfer or withdraw any amount of a coin to it once", t.keyAddress)
+	if t.network.HasFaucet {
+		message += ", or use the faucet (`kaldera faucet`)"
+	}
+	return &RefusedError{Code: ledger.SubmitUnknownAccount, Message: message}
+}
+
+func (t *Trader) waitForOutcome(
+	ctx context.Context, submission *Submission, lookup lookupFunc,
+) (*api.TransactionLookup, error) {
 	poll := func() (*api.TransactionLookup, error) {
 		// The height makes a node that has stopped applying blocks fail, instead of answering "pending".
 		return lookup(t.client.WithMinHeight(submission.lastHeight.Load()), ctx, submission.ID())
@@ -126,6 +149,7 @@ func (t *Trader) sendAndWait(ctx context.Context, request Request, lookup lookup
 func (t *Trader) pollUntilSettled(
 	ctx context.Context, id ledger.Hash, poll func() (*api.TransactionLookup, error), checkFailure func(pollErr error) error,
 ) (*api.TransactionLookup, error) {
+	progress := Progress{TransactionID: id}
 	for {
 		outcome, pollErr := poll()
 		if pollErr == nil && t.options.Confirmation.isSettled(outcome) {
@@ -136,14 +160,29 @@ func (t *Trader) pollUntilSettled(
 			return nil, err
 		}
 		if pollErr != nil && !IsNotFound(pollErr) && !errors.Is(pollErr, ErrUnavailable) {
-			return nil, pollErr
+			return nil, progress.explainDelay(pollErr)
 		}
-		if t.options.OnProgress != nil {
-			t.options.OnProgress(Progress{TransactionID: id, Outcome: outcome, Err: pollErr})
-		}
+		t.reportProgress(ctx, &progress, outcome, pollErr)
 		if err := sleep(ctx, t.sender.options.PollInterval); err != nil {
-			return nil, err
+			return nil, progress.explainDelay(err)
 		}
+	}
+}
+
+func (t *Trader) reportProgress(ctx context.Context, progress *Progress, outcome *api.TransactionLookup, pollErr error) {
+	progress.Outcome, progress.Err = outcome, pollErr
+	switch {
+	case pollErr != nil:
+	case !hasUnpaidPayout(outcome):
+		progress.Settlement = api.Settlement{}
+	default:
+		// After a failure the last known state stands.
+		if status, err := t.client.GetStatus(ctx); err == nil {
+			progress.Settlement = status.Settlement
+		}
+	}
+	if t.options.OnProgress != nil {
+		t.options.OnProgress(*progress)
 	}
 }
 
@@ -153,6 +192,16 @@ type Progress struct {
 	// Outcome is the provisional outcome, or nil if the poll failed with Err.
 	Outcome *api.TransactionLookup
 	Err     error
+	// Settlement is set while a payout of Outcome is unpaid. DescribeSettlement says whether and why it stalls.
+	Settlement api.Settlement
+}
+
+// explainDelay adds the cause of a stall to the error that ended the wait.
+func (p *Progress) explainDelay(err error) error {
+	if problem := DescribeSettlement(p.Settlement); problem != "" {
+		return fmt.Errorf("%w; the payout remains owed, but %s", err, problem)
+	}
+	return err
 }
 
 func findRejection(outcome *api.TransactionLookup) error {

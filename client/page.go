@@ -43,7 +43,8 @@ func CollectPages[T any](itemCountMax int, list func(PageRequest) (*api.Page[T],
 			return nil, err
 		}
 		page.Items = append(collected.Items, page.Items...)
-		if collected = page; page.NextCursor == "" {
+		collected = page
+		if page.NextCursor == "" {
 			break
 		}
 	}

@@ -13,7 +13,7 @@ import (
 
 // GetStatus returns the status of the node that currently serves c.
 func (c *Client) GetStatus(ctx context.Context) (*api.Status, error) {
-	return readTarget[api.Status](ctx, c, "/v1/status")
+	return readTarget[api.Status](ctx, c, statusPath)
 }
 
 // GetNetwork returns the chain id, custody address, assets, markets and parameters.
@@ -62,6 +62,11 @@ func (c *Client) ListCandles(ctx context.Context, market, interval string, page 
 // GetBalances returns owner's balances on the exchange.
 func (c *Client) GetBalances(ctx context.Context, owner ledger.Address) (*api.Balances, error) {
 	return readState[api.Balances](ctx, c, formatAccountPath(owner, "balances"), url.Values{})
+}
+
+// GetControls returns owner's trade-only keys and its dead-man switch.
+func (c *Client) GetControls(ctx context.Context, owner ledger.Address) (*api.Controls, error) {
+	return readState[api.Controls](ctx, c, formatAccountPath(owner, "controls"), url.Values{})
 }
 
 // GetLedgerAccount returns an account on the base ledger.

@@ -184,21 +184,30 @@ func (s *Sender) trackRequests(ctx context.Context, requests []Request) ([]*entr
 		}
 		addresses[index] = request.Key.Address()
 	}
+	return s.trackEntries(ctx, addresses, func(t *tracker, index int) *entry {
+		return t.addRequest(addresses[index], requests[index], s.salt)
+	})
+}
+
+// trackEntries waits for capacity, and then calls addEntry for the sender at each index of addresses.
+func (s *Sender) trackEntries(
+	ctx context.Context, addresses []ledger.Address, addEntry func(t *tracker, index int) *entry,
+) ([]*entry, error) {
 	if err := s.loadAccounts(ctx, addresses); err != nil {
 		return nil, err
 	}
-	if err := s.capacity.Acquire(ctx, int64(len(requests))); err != nil {
+	if err := s.capacity.Acquire(ctx, int64(len(addresses))); err != nil {
 		return nil, err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isClosed {
-		s.capacity.Release(int64(len(requests)))
+		s.capacity.Release(int64(len(addresses)))
 		return nil, ErrClosed
 	}
-	entries := make([]*entry, len(requests))
-	for index, request := range requests {
-		entries[index] = s.tracker.addRequest(addresses[index], request, s.salt)
+	entries := make([]*entry, len(addresses))
+	for index := range entries {
+		entries[index] = addEntry(s.tracker, index)
 	}
 	return entries, nil
 }
@@ -224,8 +233,7 @@ func (s *Sender) signEntries(entries []*entry) {
 	for chunk := range slices.Chunk(entries, 1+len(entries)/runtime.GOMAXPROCS(0)) {
 		signers.Go(func() {
 			for _, entry := range chunk {
-				entry.signed = ledger.SignTransaction(s.chainID, entry.transaction, entry.key)
-				entry.submission.id = entry.signed.ComputeID()
+				entry.setSigned(ledger.SignTransaction(s.chainID, entry.transaction, entry.key))
 			}
 		})
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/coder/websocket/wsjson"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/util/backoff"
 )
 
 const (
@@ -42,10 +43,12 @@ func (c *Client) Subscribe(ctx context.Context, subscriptions ...Subscription) i
 			cursors[normalizeTopic(subscription.Topic)] = subscription.Cursor
 		}
 		expiredCount := 0
-		for delay := reconnectDelayInitial; ; delay = min(2*delay, reconnectDelayMax) {
-			index, subscribedCount := c.nodes.currentIndex.Load(), 0
+		for delay := reconnectDelayInitial; ; delay = backoff.ComputeNext(delay, reconnectDelayInitial, reconnectDelayMax) {
+			index := c.nodes.currentIndex.Load()
+			subscribedCount := 0
 			err := c.streamFromNode(ctx, index, cursors, func(message *api.StreamMessage) bool {
-				if delay = reconnectDelayInitial; message.Type == api.MessageSubscribed {
+				delay = reconnectDelayInitial
+				if message.Type == api.MessageSubscribed {
 					subscribedCount++
 				}
 				return yield(message, nil)
@@ -57,7 +60,8 @@ func (c *Client) Subscribe(ctx context.Context, subscriptions ...Subscription) i
 				expiredCount = 0
 			}
 			if hasErrorCode(err, api.CodeCursorExpired) && expiredCount+1 < len(c.nodes.urls) {
-				expiredCount, err = expiredCount+1, nil
+				expiredCount++
+				err = nil
 			} else if isNodeFailure(err) {
 				err = sleep(ctx, delay)
 			}
@@ -74,7 +78,7 @@ func (c *Client) Subscribe(ctx context.Context, subscriptions ...Subscription) i
 func (c *Client) streamFromNode(
 	ctx context.Context, index int64, cursors map[string]string, handle func(*api.StreamMessage) bool,
 ) error {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := c.watchNode(ctx, index, streamProbeInterval)
 	defer cancel()
 	connection, err := c.dialStream(ctx, c.nodes.urls[index])
 	if err != nil {

@@ -65,7 +65,8 @@ type account struct {
 
 // entry is the delivery state of one transaction.
 type entry struct {
-	submission  *Submission
+	submission *Submission
+	// key is nil for a transaction that was signed elsewhere.
 	key         *ledger.PrivateKey
 	lane        *lane
 	transaction ledger.Transaction
@@ -84,6 +85,11 @@ type entry struct {
 	attemptCount  int
 	isIndexed     bool
 	isSubmitting  bool
+}
+
+func (e *entry) setSigned(signed *ledger.SignedTransaction) {
+	e.signed = signed
+	e.submission.id = signed.ComputeID()
 }
 
 // tracker is a Sender's bookkeeping. It performs no I/O and is not safe for concurrent use.
@@ -129,16 +135,21 @@ func (t *tracker) setAccount(state ledger.Account) {
 func (t *tracker) addRequest(address ledger.Address, request Request, expiryHeight uint64) *entry {
 	sender := t.accounts[address]
 	lane := &sender.lanes[request.Lane]
+	transaction := ledger.Transaction{
+		Sender: address, Lane: request.Lane, Sequence: lane.nextSequence,
+		AuthorityVersion: sender.authorityVersion, ExpiryHeight: expiryHeight, Operations: request.Operations,
+	}
+	lane.nextSequence++
+	return t.addTransaction(lane, transaction, request.Key)
+}
+
+// addTransaction appends transaction to lane and begins its first attempt.
+func (t *tracker) addTransaction(lane *lane, transaction ledger.Transaction, key *ledger.PrivateKey) *entry {
 	added := &entry{
-		submission: newSubmission(), key: request.Key, lane: lane,
+		submission: newSubmission(), key: key, lane: lane, transaction: transaction,
 		ordinal: t.nextOrdinal, waitHeight: t.headHeight,
-		transaction: ledger.Transaction{
-			Sender: address, Lane: request.Lane, Sequence: lane.nextSequence,
-			AuthorityVersion: sender.authorityVersion, ExpiryHeight: expiryHeight, Operations: request.Operations,
-		},
 	}
 	t.nextOrdinal++
-	lane.nextSequence++
 	lane.entries = append(lane.entries, added)
 	t.entries[added] = true
 	t.beginAttempt(added)
@@ -188,10 +199,11 @@ func (t *tracker) recordResult(e *entry, result ledger.SubmitResult) (isPermanen
 	return e.attemptCount == 1 || t.headHeight >= e.failureHeight
 }
 
-// mayFollowGap reports whether e has stalled behind a sequence number that this Sender does not deliver.
+// mayFollowGap reports whether e has stalled behind a sequence number that this Sender does not deliver,
+// and has the key to fill it.
 func (t *tracker) mayFollowGap(e *entry) bool {
 	sequence := e.transaction.Sequence
-	if t.headHeight < e.waitHeight+stallBlocks || sequence <= e.lane.finalSequence {
+	if e.key == nil || t.headHeight < e.waitHeight+stallBlocks || sequence <= e.lane.finalSequence {
 		return false
 	}
 	_, found := e.lane.findSequence(sequence - 1)

@@ -1,8 +1,8 @@
 package client
 
 import (
+	"cmp"
 	"context"
-	"fmt"
 	"sync"
 
 	"github.com/kaldera-market/kaldera/api"
@@ -14,6 +14,10 @@ import (
 type TraderOptions struct {
 	SenderOptions
 	Confirmation Confirmation
+	// Account, if set, is the account that granted the key with GrantTradeKey, and for which the Trader trades.
+	Account ledger.Address
+	// AllowStalledDeposits skips the check that returns ErrSettlementStalled.
+	AllowStalledDeposits bool
 	// OnProgress, if set, is called on the waiting goroutine after each poll.
 	OnProgress func(Progress)
 }
@@ -27,11 +31,13 @@ type TraderOptions struct {
 //   - *UnconfirmedError: the transaction may still execute.
 //   - any other error, such as *RefusedError: nothing was executed.
 type Trader struct {
-	client  *Client
-	sender  *Sender
-	key     *ledger.PrivateKey
-	network *api.Network
-	options TraderOptions
+	client *Client
+	sender *Sender
+	// key is nil if it is on another machine.
+	key        *ledger.PrivateKey
+	keyAddress ledger.Address
+	network    *api.Network
+	options    TraderOptions
 
 	mutex sync.Mutex
 	// observedHeight is the newest block that an outcome has reflected.
@@ -40,15 +46,12 @@ type Trader struct {
 
 // NewTrader connects key to the exchange. ctx bounds only the connection; call Close to stop.
 func (c *Client) NewTrader(ctx context.Context, key *ledger.PrivateKey, options TraderOptions) (*Trader, error) {
-	network, err := c.GetNetwork(ctx)
+	trader, err := c.NewOfflineTrader(ctx, key.Address(), options)
 	if err != nil {
 		return nil, err
 	}
-	sender, err := NewSender(ctx, c.NewRelay(network), options.SenderOptions)
-	if err != nil {
-		return nil, err
-	}
-	return &Trader{client: c, sender: sender, key: key, network: network, options: options}, nil
+	trader.key = key
+	return trader, nil
 }
 
 // Close stops resubmitting. Call WaitAllFinal first unless the Trader waits for finality anyway.
@@ -57,8 +60,8 @@ func (t *Trader) Close() { t.sender.Close() }
 // WaitAllFinal waits until every transaction sent so far is final or has failed.
 func (t *Trader) WaitAllFinal(ctx context.Context) error { return t.sender.WaitAllFinal(ctx) }
 
-// Address returns the address of the Trader's key.
-func (t *Trader) Address() ledger.Address { return t.key.Address() }
+// Address returns the account for which the Trader acts: TraderOptions.Account, or else that of its key.
+func (t *Trader) Address() ledger.Address { return cmp.Or(t.options.Account, t.keyAddress) }
 
 // Network returns the network as it was when the Trader connected. The caller must not modify it.
 func (t *Trader) Network() *api.Network { return t.network }
@@ -81,23 +84,26 @@ func (t *Trader) observeHeight(height uint64) {
 
 // Execute sends operations in one transaction, without checking them first, and waits for the outcome.
 func (t *Trader) Execute(ctx context.Context, operations ...protocol.Operation) (*api.TransactionLookup, error) {
-	return t.ExecuteRequest(ctx, protocol.LaneData, protocol.WrapOperations(operations...)...)
+	operations, err := t.delegateOperations(operations)
+	if err != nil {
+		return nil, err
+	}
+	return t.executeOnExchange(ctx, NewDataRequest(t.key, operations...))
 }
 
 // ExecuteRequest is Execute for ledger operations on any lane. At least one must concern the exchange.
 func (t *Trader) ExecuteRequest(
 	ctx context.Context, lane uint8, operations ...ledger.Operation,
 ) (*api.TransactionLookup, error) {
-	status, err := t.client.SelectLiveNode(ctx)
-	if err != nil {
+	if t.isDelegated() {
+		return nil, ErrTradeOnlyKey
+	}
+	return t.executeOnExchange(ctx, Request{Key: t.key, Lane: lane, Operations: operations})
+}
+
+func (t *Trader) executeOnExchange(ctx context.Context, request Request) (*api.TransactionLookup, error) {
+	if err := t.checkExchange(ctx, request.Operations); err != nil {
 		return nil, err
 	}
-	// A halted exchange executes nothing. A syncing or stale node can relay a cancel, but it cannot tell
-	// whether custody is still safe to pay into.
-	isCurrent := status.State == api.StateLive && !status.Stale
-	if status.State == api.StateHalted || (!isCurrent && lane == protocol.LaneTransfer) {
-		return nil, fmt.Errorf("the node is %s at block %d, so nothing was sent: %s",
-			status.State, status.Height, status.Detail)
-	}
-	return t.sendAndWait(ctx, Request{Key: t.key, Lane: lane, Operations: operations}, (*Client).lookupOnExchange)
+	return t.sendAndWait(ctx, request, (*Client).lookupOnExchange)
 }

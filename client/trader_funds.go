@@ -37,7 +37,7 @@ func (e *InsufficientFundsError) Error() string {
 }
 
 // Deposit moves coins from the ledger to the exchange. memo is empty or a deposit memo, such as
-// "buy 100 KAL @ 0.25".
+// "buy 100 KAL @ 0.25". While payouts stall or the price is stale, it returns ErrSettlementStalled.
 func (t *Trader) Deposit(ctx context.Context, funds Funds, memo string) (*api.TransactionLookup, error) {
 	coin, amount, err := t.parseCoins(funds)
 	if err != nil {
@@ -104,7 +104,8 @@ func (t *Trader) transferCoins(
 	if balance := account.Balances[asset.Symbol]; balance < transfer.Amount {
 		return nil, &InsufficientFundsError{Asset: asset, Required: transfer.Amount, Available: balance, IsOnLedger: true}
 	}
-	if transfer.Coin = asset.Symbol; transfer.To != t.network.CustodyAddress {
+	transfer.Coin = asset.Symbol
+	if transfer.To != t.network.CustodyAddress {
 		return t.sendAndWait(ctx, NewTransferRequest(t.key, transfer), (*Client).lookupOnLedger)
 	}
 	return t.ExecuteRequest(ctx, protocol.LaneTransfer, ledger.Operation{Transfer: &transfer})
@@ -129,7 +130,11 @@ func (t *Trader) CheckAvailable(ctx context.Context, assetID protocol.AssetID, r
 	return err
 }
 
+// parseFunds begins every request that moves funds, which a trade-only key cannot send.
 func (t *Trader) parseFunds(funds Funds) (protocol.AssetID, uint64, error) {
+	if t.isDelegated() {
+		return 0, 0, ErrTradeOnlyKey
+	}
 	asset, err := t.network.Catalog.FindAsset(funds.Asset)
 	if err != nil {
 		return 0, 0, err

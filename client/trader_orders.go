@@ -49,14 +49,14 @@ type OrderChange struct {
 // PlaceOrder checks order against the market's rules, its prices and the balance, and places it.
 func (t *Trader) PlaceOrder(ctx context.Context, order Order) (*api.TransactionLookup, error) {
 	order.ID = cmp.Or(order.ID, generatedOrderIDMin+rand.Uint64N(9*generatedOrderIDMin))
-	operation, err := t.buildOrder(ctx, order)
+	operation, rules, err := t.buildOrder(ctx, order)
 	if err != nil {
 		return nil, err
 	}
 	market := t.network.Catalog.Markets[operation.Market]
 	asset, required := market.Token, operation.Quantity
 	if operation.Side == protocol.Buy {
-		asset, required = market.Coin, max(t.computeValue(operation), market.OrderValueMin)
+		asset, required = market.Coin, max(t.computeValue(operation), rules.OrderValueMin)
 	}
 	if err := t.CheckAvailable(ctx, asset, required); err != nil {
 		return nil, err
@@ -76,7 +76,7 @@ func (t *Trader) ReplaceOrder(ctx context.Context, id uint64, change OrderChange
 	if err := errors.Join(sideErr, timeInForceErr); err != nil {
 		return nil, err
 	}
-	operation, err := t.buildOrder(ctx, Order{
+	operation, _, err := t.buildOrder(ctx, Order{
 		ID: id, Market: current.Market, Side: side, TimeInForce: timeInForce, ExpiryHeight: current.ExpiryHeight,
 		Price: cmp.Or(change.Price, current.Price), Quantity: cmp.Or(change.Quantity, current.Remaining),
 		AllowFarPrice: change.AllowFarPrice || change.Price == "",
@@ -102,7 +102,8 @@ func (t *Trader) CancelOrder(ctx context.Context, id uint64) (*api.TransactionLo
 func (t *Trader) CancelAll(ctx context.Context, market string) (outcome *api.TransactionLookup, err error) {
 	operation := protocol.CancelAll{Market: protocol.AllMarkets}
 	if market != "" {
-		if operation.Market, err = t.network.Catalog.FindMarket(normalizeMarket(market)); err != nil {
+		operation.Market, err = t.network.Catalog.FindMarket(normalizeMarket(market))
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -80,13 +80,11 @@ func Load(path string) (*ledger.PrivateKey, error) {
 }
 
 func decodeKey(input io.Reader) (*ledger.PrivateKey, error) {
-	text, err := io.ReadAll(io.LimitReader(fileio.DecodeText(input), fileBytesMax+1))
+	text, err := fileio.ReadBoundedText(input, fileBytesMax)
 	if err != nil {
 		return nil, err
 	}
-	if len(text) > fileBytesMax {
-		return nil, fmt.Errorf("the file has more than %d bytes", fileBytesMax)
-	}
+	// An unknown field, such as a label, cannot change the key, and must not lock its owner out.
 	var contents keyFile
 	if err := json.Unmarshal(text, &contents); err != nil {
 		return nil, err

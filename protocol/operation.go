@@ -40,6 +40,7 @@ const (
 	kindRevokeTradeKey    = 9
 	kindScheduleCancelAll = 10
 	kindDelegated         = 11
+	kindNonce             = 12
 	kindBond              = 16
 	kindUnbond            = 17
 	kindSetSigningKey     = 18
@@ -107,6 +108,8 @@ func readFields(reader *codec.Reader, kind uint8) Operation {
 		return readTransferToken(reader)
 	case kindNoOp:
 		return NoOp{}
+	case kindNonce:
+		return readNonce(reader)
 	case kindGrantTradeKey:
 		return GrantTradeKey{Key: readAddress(reader), ExpiryHeight: reader.ReadUint()}
 	case kindRevokeTradeKey:

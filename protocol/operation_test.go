@@ -20,7 +20,7 @@ func listSampleOperations() []protocol.Operation {
 		protocol.ReplaceOrder{ID: 4, Order: order},
 		protocol.Withdraw{Asset: 1, Amount: 5, To: ledger.Address{6}, Memo: "invoice 7"},
 		protocol.TransferToken{Asset: 2, Amount: 8, To: ledger.Address{9}},
-		protocol.Bond{Amount: 10}, protocol.Unbond{}, protocol.ClaimFees{}, protocol.NoOp{},
+		protocol.Bond{Amount: 10}, protocol.Unbond{}, protocol.ClaimFees{}, protocol.NoOp{}, protocol.NoOp{Nonce: 1 << 55},
 		protocol.SetSigningKey{Key: ledger.PublicKey{11}, Proof: ledger.Signature{12}},
 		protocol.Approve{Candidate: ledger.Address{13}, Revoke: true},
 		protocol.Vote{Parameter: protocol.BondMin, Value: 14, ActivationHeight: 15},

@@ -60,7 +60,11 @@ type TransferToken struct {
 }
 
 // NoOp has no effect. It uses up a sequence number that blocks the sender's later transactions.
-type NoOp struct{}
+type NoOp struct {
+	// Nonce, if random, gives otherwise equal transactions of two programs with one key different ids. A node that
+	// predates it rejects the operation, which changes no state either.
+	Nonce uint64
+}
 
 func (o PlaceOrder) appendTo(buffer []byte) []byte {
 	return o.appendFields(append(buffer, kindPlaceOrder))
@@ -124,4 +128,17 @@ func readTransferToken(reader *codec.Reader) TransferToken {
 	return transfer
 }
 
-func (NoOp) appendTo(buffer []byte) []byte { return append(buffer, kindNoOp) }
+func (o NoOp) appendTo(buffer []byte) []byte {
+	if o.Nonce == 0 {
+		return append(buffer, kindNoOp)
+	}
+	return codec.AppendUint(append(buffer, kindNonce), o.Nonce)
+}
+
+func readNonce(reader *codec.Reader) NoOp {
+	operation := NoOp{Nonce: reader.ReadUint()}
+	if operation.Nonce == 0 {
+		reader.Failf("nonce is 0")
+	}
+	return operation
+}

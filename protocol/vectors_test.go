@@ -79,7 +79,8 @@ func buildKeyVector(t *testing.T, key *ledger.PrivateKey) vector {
 func buildAddressVectors(valid string) (vectors []vector) {
 	const otherPrefix = "bc1qw508d6qejxtdg4y5r3zarvary0c5xw7kv8f3t4"
 	transposed := valid[:4] + valid[5:6] + valid[4:5] + valid[6:]
-	for _, text := range []string{valid, strings.ToUpper(valid), "K" + valid[1:], transposed, valid[:41], otherPrefix, ""} {
+	texts := []string{valid, strings.ToUpper(valid), "K" + valid[1:], transposed, valid[:41], otherPrefix, "", bech32mAddress}
+	for _, text := range texts {
 		entry := vector{"text": text}
 		if address, err := ledger.ParseAddress(text); err == nil {
 			entry["bytes"] = hex.EncodeToString(address[:])
@@ -138,6 +139,12 @@ func buildOperationVectors(to ledger.Address) (vectors []vector) {
 		vector{"kind": "withdraw", "asset": 1, "amount": "20500", "to": to, "memo": "für 口座 🔑"})
 	appendVector(protocol.TransferToken{Asset: 2, Amount: 1, To: to},
 		vector{"kind": "transfer_token", "asset": 2, "amount": "1", "to": to})
+	appendVector(protocol.GrantTradeKey{Key: to, ExpiryHeight: 900},
+		vector{"kind": "grant_trade_key", "key": to, "expiryHeight": 900})
+	appendVector(protocol.RevokeTradeKey{Key: to}, vector{"kind": "revoke_trade_key", "key": to})
+	appendVector(protocol.Delegated{Account: to, Operation: protocol.ScheduleCancelAll{Height: 300}},
+		vector{"kind": "delegated", "account": to, "operation": vector{"kind": "schedule_cancel_all", "height": 300}})
+	appendVector(protocol.NoOp{Nonce: 1 << 56}, vector{"kind": "nonce", "nonce": formatVectorInteger(1 << 56)})
 	return vectors
 }
 

@@ -22,7 +22,11 @@ const (
 )
 
 // keyFlag is the --key flag.
-type keyFlag struct{ path string }
+type keyFlag struct {
+	path string
+	// account is the --account flag, or zero.
+	account ledger.Address
+}
 
 func (f *keyFlag) register(command *cobra.Command) {
 	defaultPath := os.Getenv(keyFileVariable)
@@ -30,6 +34,10 @@ func (f *keyFlag) register(command *cobra.Command) {
 		defaultPath = cmp.Or(defaultPath, filepath.Join(directory, "kaldera", "key.json"))
 	}
 	command.Flags().StringVar(&f.path, "key", defaultPath, "key `file` (env "+keyFileVariable+")")
+}
+
+func (f *keyFlag) registerAccount(command *cobra.Command) {
+	addAddressFlag(command, &f.account, "account", "act for the account with this `address`, of which --key is a trade-only key")
 }
 
 func (f *keyFlag) loadKey() (*ledger.PrivateKey, error) {
@@ -41,10 +49,13 @@ func (f *keyFlag) loadKey() (*ledger.PrivateKey, error) {
 	return key, err
 }
 
-// resolveAddress returns the address that the optional argument names, or else the key's.
+// resolveAddress returns the address that the optional argument or --account names, or else the key's.
 func (f *keyFlag) resolveAddress(arguments []string) (ledger.Address, error) {
 	if len(arguments) > 0 {
 		return ledger.ParseAddress(arguments[0])
+	}
+	if !f.account.IsZero() {
+		return f.account, nil
 	}
 	key, err := f.loadKey()
 	if err != nil {
@@ -66,13 +77,20 @@ func runWithClient(command *cobra.Command, run func(nodes *client.Client, argume
 			return err
 		}
 		// If no node answers, run reports that, or waits.
-		if status, err := nodes.SelectLiveNode(command.Context()); err == nil && status.State == api.StateHalted {
-			printNotice(command, "warning: the node halted at block %d and shows a frozen state: %s",
-				status.Height, status.Detail)
+		if status, err := nodes.SelectLiveNode(command.Context()); err == nil {
+			printStatusWarning(command, status)
 		}
 		return run(nodes, arguments)
 	}
 	return command
+}
+
+func printStatusWarning(command *cobra.Command, status *api.Status) {
+	if status.State == api.StateHalted {
+		printNotice(command, "warning: the node halted at block %d and shows a frozen state: %s", status.Height, status.Detail)
+	} else if problem := client.DescribeSettlement(status.Settlement); problem != "" {
+		printNotice(command, "warning: %s", problem)
+	}
 }
 
 func newNodeClient(command *cobra.Command) (*client.Client, error) {
@@ -90,6 +108,13 @@ func requireFlags(command *cobra.Command, names ...string) {
 	}
 }
 
+// addAddressFlag refuses the zero address, which would be read as an absent flag.
 func addAddressFlag(command *cobra.Command, address *ledger.Address, name, usage string) {
-	command.Flags().Func(name, usage, func(text string) error { return address.UnmarshalText([]byte(text)) })
+	command.Flags().Func(name, usage, func(text string) error {
+		err := address.UnmarshalText([]byte(text))
+		if err == nil && address.IsZero() {
+			return errors.New("no key controls the zero address")
+		}
+		return err
+	})
 }

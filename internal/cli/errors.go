@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -90,6 +91,10 @@ var sentinelErrors = []struct {
 	code, hint string
 }{
 	{client.ErrFarPrice, protocol.ReasonPriceOutOfBand.String(), "correct --price, or add --allow-far-price if it is intended"},
+	{client.ErrSettlementStalled, "settlement_stalled", "you may be unable to withdraw; wait, or add --" + allowStalledFlag},
+	{client.ErrMarketHalted, protocol.ReasonMarketHalted.String(), haltedMarketHint},
+	{client.ErrTradeOnlyKey, protocol.ReasonNotAuthorized.String(), "use the account's own key"},
+	{client.ErrAlreadySubmitted, "already_submitted", "`kaldera lookup ID` shows its outcome"},
 	{client.ErrUnavailable, "unavailable", "name a live node with --node or " +
 		nodeURLVariable + ", or start one with `kaldera devnet`"},
 	{launch.ErrKeyProofRequired, "", "check --key; a new operator runs `kaldera operator key-proof` and adds --proof FILE"},
@@ -113,10 +118,22 @@ func suggestFunding(shortage *client.InsufficientFundsError) string {
 	}
 }
 
-const sharedKeyHint = "another program used this key at the same time; nothing was executed, so run the command again"
+const (
+	sharedKeyHint    = "another program used this key at the same time; nothing was executed, so run the command again"
+	haltedMarketHint = "you can still cancel; `kaldera markets` shows which markets are open"
+)
+
+// addResigningHint replaces the hint of a refusal that submitting the same file again cannot overcome.
+func addResigningHint(err error) error {
+	permanentCodes := []ledger.SubmitCode{ledger.SubmitSequenceConflict, ledger.SubmitSequenceConsumed, ledger.SubmitExpired}
+	if refusal, found := errors.AsType[*client.RefusedError](err); found && slices.Contains(permanentCodes, refusal.Code) {
+		return addHint(err, "the file has expired, or another transaction took its sequence number; build and sign a new one")
+	}
+	return err
+}
 
 var refusalHints = map[ledger.SubmitCode]string{
-	ledger.SubmitUnknownAccount:    "an address must receive coins before it can send; on a devnet, run `kaldera faucet`",
+	ledger.SubmitUnknownAccount:    "any holder of coins can run `kaldera transfer AMOUNT COIN YOUR_ADDRESS`",
 	ledger.SubmitInsufficientFunds: "nothing was executed; transfers that wait for a block count against the balance too",
 	ledger.SubmitSequenceConflict:  sharedKeyHint,
 	ledger.SubmitSequenceConsumed:  sharedKeyHint,
@@ -141,7 +158,10 @@ var rejectionHints = func() map[string]string {
 	add("`kaldera limit` shows the remaining capacity", protocol.ReasonCustodyLimit, protocol.ReasonAccountLimit,
 		protocol.ReasonCustodyCap)
 	add("try again once your queued payout is paid; `kaldera lookup` shows it", protocol.ReasonPayoutQueueFull)
-	add("use a larger --expires-in", protocol.ReasonExpired)
+	add(haltedMarketHint, protocol.ReasonMarketHalted)
+	add("`kaldera trade-key list ACCOUNT` shows the keys that have not expired",
+		protocol.ReasonNotAuthorized, protocol.ReasonTradeKeysFull, protocol.ReasonUnknownTradeKey)
+	add("use a longer period, such as a larger --expires-in", protocol.ReasonExpired)
 	add("check that --key names the owner key; `kaldera operator list` shows every operator",
 		protocol.ReasonNotOperator, protocol.ReasonNotSigner)
 	add("`kaldera operator list` shows the candidates' owner addresses", protocol.ReasonUnknownCandidate)

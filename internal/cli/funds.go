@@ -13,10 +13,11 @@ import (
 
 func newFaucetCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "faucet",
-		Short:   "Get coins on a devnet's ledger",
-		Example: "  kaldera faucet",
-		Args:    cobra.NoArgs,
+		Use:         "faucet",
+		Short:       "Get coins on a devnet's ledger",
+		Example:     "  kaldera faucet",
+		Args:        cobra.NoArgs,
+		Annotations: map[string]string{signsNothingAnnotation: "true"},
 	}
 	return runWithTrader(command, func(ctx context.Context, trader *client.Trader, _ []string) error {
 		if _, err := trader.RequestFunds(ctx); err != nil {
@@ -45,6 +46,7 @@ trader or run a command; if the exchange rejects the command, it refunds the dep
 		ValidArgsFunction: completeArgument(1, completeFromCatalog(listCoinSymbols)),
 	}
 	memo := command.Flags().String("memo", "", "deposit memo, such as 'deposit ADDRESS' or 'buy 100 ASH @ 0.25'")
+	addAllowStalledFlag(command)
 	return runTransaction(command, func(ctx context.Context, trader *client.Trader, arguments []string) (*receipt, error) {
 		return trader.Deposit(ctx, client.Funds{Amount: arguments[0], Asset: arguments[1]}, *memo)
 	})

@@ -32,6 +32,7 @@ balances, open orders and latest activity.`,
 		Args:    cobra.MaximumNArgs(1),
 	}}
 	runner.key.register(runner.command)
+	runner.key.registerAccount(runner.command)
 	runner.command.Flags().IntVar(&runner.itemCountMax, "limit", 10,
 		"for an account, show this `number` of rows of each list")
 	return runWithClient(runner.command, func(nodes *client.Client, arguments []string) error {
@@ -65,7 +66,15 @@ func (r *lookupRunner) showTransaction(id ledger.Hash) error {
 	if err != nil {
 		return err
 	}
-	return printResult(r.command, outcome, func(output io.Writer) { printOutcome(output, outcome) })
+	return printResult(r.command, outcome, func(output io.Writer) {
+		printOutcome(output, outcome)
+		printDate(output, "Included", outcome.Inclusion)
+		for _, operation := range outcome.Operations {
+			if operation.Payout != nil && operation.Payout.BatchID != id {
+				printDate(output, "Paid", operation.Payout.Payment)
+			}
+		}
+	})
 }
 
 func (r *lookupRunner) showPayout(id protocol.PayoutID) error {
@@ -73,19 +82,40 @@ func (r *lookupRunner) showPayout(id protocol.PayoutID) error {
 	if err != nil {
 		return err
 	}
-	return printResult(r.command, lookup, func(output io.Writer) { fmt.Fprintln(output, lookup.Summary) })
+	return printResult(r.command, lookup, func(output io.Writer) {
+		fmt.Fprintln(output, lookup.Summary)
+		printDate(output, "Queued", &lookup.Payout.Cause)
+		printDate(output, "Paid", lookup.Payout.Payment)
+	})
 }
 
 func (r *lookupRunner) showOrder(id uint64) error {
-	key, err := r.key.loadKey()
+	owner, err := r.key.resolveAddress(nil)
 	if err != nil {
 		return err
 	}
-	lookup, err := r.nodes.LookupOrder(r.command.Context(), key.Address(), id)
+	lookup, err := r.nodes.LookupOrder(r.command.Context(), owner, id)
 	if err != nil {
 		return err
 	}
-	return printResult(r.command, lookup, func(output io.Writer) { fmt.Fprintln(output, lookup.Summary) })
+	return printResult(r.command, lookup, func(output io.Writer) {
+		fmt.Fprintln(output, lookup.Summary)
+		printDate(output, "Closed", lookup.Order.Closed)
+	})
+}
+
+func printDate(output io.Writer, event string, inclusion *api.Inclusion) {
+	if inclusion != nil && inclusion.TimestampMs != 0 {
+		fmt.Fprintf(output, "%s at %s\n", event, formatTimestamp(inclusion.TimestampMs))
+	}
+}
+
+// formatTimeAndBlock returns two cells of a table. A node that lacks a block knows only its height.
+func formatTimeAndBlock(inclusion api.Inclusion) string {
+	if inclusion.TimestampMs == 0 {
+		return fmt.Sprintf("-\t%d", inclusion.Height)
+	}
+	return fmt.Sprintf("%s\t%d", formatTimestamp(inclusion.TimestampMs), inclusion.Height)
 }
 
 func (r *lookupRunner) showAccount(arguments []string) error {
@@ -121,37 +151,37 @@ func printSection[T any](output io.Writer, title string, page *api.Page[T], prin
 }
 
 func printFills(output io.Writer, fills []api.Fill) {
-	printTable(output, "BLOCK\tORDER\tMARKET\tSIDE\tPRICE\tQUANTITY\tVALUE\tFEE", fills, func(fill api.Fill) []any {
-		return []any{fill.Height, fill.OrderID, fill.Market, fill.Side, fill.Price, fill.Quantity, fill.Value,
+	printTable(output, "TIME\tBLOCK\tORDER\tMARKET\tSIDE\tPRICE\tQUANTITY\tVALUE\tFEE", fills, func(fill api.Fill) []any {
+		return []any{formatTimeAndBlock(fill.Inclusion), fill.OrderID, fill.Market, fill.Side, fill.Price, fill.Quantity, fill.Value,
 			fill.Fee + " " + fill.FeeAsset}
 	})
 }
 
 func printDeposits(output io.Writer, deposits []api.Deposit) {
-	printTable(output, "BLOCK\tAMOUNT\tSTATUS\tTRANSACTION", deposits, func(deposit api.Deposit) []any {
+	printTable(output, "TIME\tBLOCK\tAMOUNT\tSTATUS\tTRANSACTION", deposits, func(deposit api.Deposit) []any {
 		status := formatStatus(deposit.Status, deposit.Reason)
-		return []any{deposit.Height, deposit.Amount + " " + deposit.Asset, status, deposit.TransactionID}
+		return []any{formatTimeAndBlock(deposit.Inclusion), deposit.Amount + " " + deposit.Asset, status, deposit.TransactionID}
 	})
 }
 
 func printPayouts(output io.Writer, payouts []api.Payout) {
-	printTable(output, "BLOCK\tAMOUNT\tKIND\tPAYOUT\tSTATUS", payouts, func(payout api.Payout) []any {
+	printTable(output, "TIME\tBLOCK\tAMOUNT\tKIND\tPAYOUT\tSTATUS", payouts, func(payout api.Payout) []any {
 		status := fmt.Sprintf("%s at position %d", payout.Status, payout.QueuePosition)
 		if payout.Payment != nil {
 			status = payout.Status + " " + formatInclusion(payout.Payment)
 		}
-		return []any{payout.Cause.Height, payout.Amount + " " + payout.Asset, payout.Kind, payout.ID, status}
+		return []any{formatTimeAndBlock(payout.Cause), payout.Amount + " " + payout.Asset, payout.Kind, payout.ID, status}
 	})
 }
 
 func printTokenTransfers(output io.Writer, transfers []api.TokenTransfer) {
-	printTable(output, "BLOCK\tAMOUNT\tFROM\tTO", transfers, func(transfer api.TokenTransfer) []any {
-		return []any{transfer.Height, transfer.Amount + " " + transfer.Asset, transfer.From, transfer.To}
+	printTable(output, "TIME\tBLOCK\tAMOUNT\tFROM\tTO", transfers, func(transfer api.TokenTransfer) []any {
+		return []any{formatTimeAndBlock(transfer.Inclusion), transfer.Amount + " " + transfer.Asset, transfer.From, transfer.To}
 	})
 }
 
 func printRejections(output io.Writer, rejections []api.Rejection) {
-	printTable(output, "BLOCK\tOPERATION\tREASON\tTRANSACTION", rejections, func(rejection api.Rejection) []any {
-		return []any{rejection.Height, rejection.Kind, rejection.Reason.Code, rejection.TransactionID}
+	printTable(output, "TIME\tBLOCK\tOPERATION\tREASON\tTRANSACTION", rejections, func(rejection api.Rejection) []any {
+		return []any{formatTimeAndBlock(rejection.Inclusion), rejection.Kind, rejection.Reason.Code, rejection.TransactionID}
 	})
 }

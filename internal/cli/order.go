@@ -44,7 +44,8 @@ func newPlaceOrderCommand(side protocol.Side) *cobra.Command {
 		"`policy` for the part that does not trade at once: GTC, IOC, FOK or POST_ONLY")
 	expiryBlocks := flags.Uint32("expires-in", 0, "cancel the order after this many `blocks` (default: never)")
 	flags.Func("id", "order `id`, distinct from those of your open orders (default: random)", func(text string) (err error) {
-		if order.ID, err = parseOrderID(text); err == nil && order.ID == 0 {
+		order.ID, err = parseOrderID(text)
+		if err == nil && order.ID == 0 {
 			return errors.New("expected a positive integer")
 		}
 		return err
@@ -95,7 +96,7 @@ The order keeps its id and loses its time priority.`,
 
 // runOrder is runTransaction for an order, whose fills it prints too.
 func runOrder(command *cobra.Command, send sendAction) *cobra.Command {
-	return runWithTrader(command, func(ctx context.Context, trader *client.Trader, arguments []string) error {
+	return runWithTrader(allowTradeKeys(command), func(ctx context.Context, trader *client.Trader, arguments []string) error {
 		outcome, err := send(ctx, trader, arguments)
 		if err != nil {
 			return err
@@ -110,7 +111,8 @@ func runOrder(command *cobra.Command, send sendAction) *cobra.Command {
 			Fills []api.Fill `json:"fills"`
 		}{outcome, fills}
 		return printResult(command, result, func(output io.Writer) {
-			if printOutcome(output, outcome); len(fills) > 0 {
+			printOutcome(output, outcome)
+			if len(fills) > 0 {
 				printFills(output, fills)
 			}
 		})
@@ -137,6 +139,7 @@ func newCancelCommand() *cobra.Command {
 		},
 	}
 	command.Flags().BoolVar(&isCancelAll, "all", false, "cancel every open order, or every one in MARKET")
+	allowTradeKeys(command)
 	return runTransaction(command, func(ctx context.Context, trader *client.Trader, arguments []string) (*receipt, error) {
 		if isCancelAll {
 			return trader.CancelAll(ctx, strings.Join(arguments, ""))

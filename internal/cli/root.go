@@ -58,6 +58,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newBenchCommand())
 	root.AddCommand(newKeyCommand(), newFaucetCommand(), newDepositCommand(), newWithdrawCommand(), newTransferCommand())
 	root.AddCommand(newOrderCommand(), newCancelCommand(), newOrdersCommand(), newBalanceCommand(), newLookupCommand())
+	root.AddCommand(newTradeKeyCommand(), newCancelAfterCommand(), newOfflineCommand())
 	root.AddCommand(newMarketsCommand(), newBookCommand(), newTradesCommand(), newLimitCommand())
 	root.AddCommand(newGenesisCommand(), newOperatorCommand(), newVersionCommand())
 

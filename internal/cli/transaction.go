@@ -21,60 +21,109 @@ import (
 const (
 	waitVariable         = "KALDERA_WAIT"
 	keyLockRetryInterval = 10 * time.Millisecond
+	allowStalledFlag     = "allow-stalled"
+
+	// These annotations of a command select the flags that runWithTrader adds.
+	delegableAnnotation    = "delegable"
+	signsNothingAnnotation = "signs-nothing"
 )
 
 var confirmationsByName = map[string]client.Confirmation{
 	"final": client.ConfirmFinal, "included": client.ConfirmIncluded, "submitted": client.ConfirmSubmitted,
 }
 
-// traderFlags are the flags of a command that sends transactions.
-type traderFlags struct {
-	keyFlag
-	confirmationName string
-	timeout          time.Duration
-}
-
 type (
 	// receipt is the outcome of a transaction that a command sent.
 	receipt = api.TransactionLookup
 
-	traderAction func(ctx context.Context, trader *client.Trader, arguments []string) error
-	sendAction   func(ctx context.Context, trader *client.Trader, arguments []string) (*receipt, error)
+	optionsAction func(ctx context.Context, nodes *client.Client, options client.TraderOptions, arguments []string) error
+	traderAction  func(ctx context.Context, trader *client.Trader, arguments []string) error
+	sendAction    func(ctx context.Context, trader *client.Trader, arguments []string) (*receipt, error)
 )
+
+// waitFlags say how long a command waits for its transaction.
+type waitFlags struct {
+	confirmationName string
+	timeout          time.Duration
+}
+
+func (f *waitFlags) register(command *cobra.Command) {
+	command.Flags().StringVar(&f.confirmationName, "wait", cmp.Or(os.Getenv(waitVariable), "final"),
+		"`stage` to wait for: final, or included or submitted, which a fork can still undo (env "+waitVariable+")")
+	command.Flags().DurationVar(&f.timeout, "timeout", 5*time.Minute, "how long to wait")
+	completeFlag(command, "wait", slices.Sorted(maps.Keys(confirmationsByName))...)
+}
+
+// runWithOptions is runWithClient with the timeout and the options that f selects.
+func (f *waitFlags) runWithOptions(command *cobra.Command, run optionsAction) *cobra.Command {
+	return runWithClient(command, func(nodes *client.Client, arguments []string) error {
+		confirmation, isKnown := confirmationsByName[f.confirmationName]
+		if !isKnown {
+			return fmt.Errorf("--wait is %q, expected final, included or submitted", f.confirmationName)
+		}
+		options := client.TraderOptions{Confirmation: confirmation, OnProgress: newProgressPrinter(command)}
+		options.AllowStalledDeposits, _ = command.Flags().GetBool(allowStalledFlag) // False without the flag.
+		ctx, cancel := context.WithTimeoutCause(command.Context(), f.timeout, fmt.Errorf("--timeout %s elapsed", f.timeout))
+		defer cancel()
+		return run(ctx, nodes, options, arguments)
+	})
+}
+
+func addAllowStalledFlag(command *cobra.Command) {
+	command.Flags().Bool(allowStalledFlag, false, "deposit although payouts are stalled or the price is stale")
+}
 
 // runWithTrader adds the flags that select a key, a node and a confirmation level to command, and
 // makes run its action.
 func runWithTrader(command *cobra.Command, run traderAction) *cobra.Command {
-	var flags traderFlags
-	flags.register(command)
-	command.Flags().StringVar(&flags.confirmationName, "wait", cmp.Or(os.Getenv(waitVariable), "final"),
-		"`stage` to wait for: final, or included or submitted, which a fork can still undo (env "+waitVariable+")")
-	command.Flags().DurationVar(&flags.timeout, "timeout", 5*time.Minute, "how long to wait")
-	completeFlag(command, "wait", slices.Sorted(maps.Keys(confirmationsByName))...)
-	return runWithClient(command, func(nodes *client.Client, arguments []string) error {
-		ctx, cancel := context.WithTimeoutCause(command.Context(), flags.timeout,
-			fmt.Errorf("--timeout %s elapsed", flags.timeout))
-		defer cancel()
-		keyLock := flock.New(flags.path, flock.SetFlag(os.O_RDONLY))
-		defer keyLock.Close()
-		trader, err := flags.connectTrader(ctx, nodes, keyLock, newProgressPrinter(command))
-		if err != nil {
+	var key keyFlag
+	var waiting waitFlags
+	var unsigned unsignedFlags
+	key.register(command)
+	waiting.register(command)
+	if command.Annotations[signsNothingAnnotation] == "" {
+		unsigned.register(command)
+	}
+	if command.Annotations[delegableAnnotation] != "" {
+		key.registerAccount(command)
+	}
+	return waiting.runWithOptions(command,
+		func(ctx context.Context, nodes *client.Client, options client.TraderOptions, arguments []string) (err error) {
+			options.Account = key.account
+			var trader *client.Trader
+			switch {
+			case command.Flags().Changed("unsigned"):
+				trader, err = nodes.NewOfflineTrader(ctx, unsigned.sender, options)
+			case command.Flags().Changed("sequence"):
+				err = errors.New("--sequence needs --unsigned")
+			default:
+				keyLock := flock.New(key.path, flock.SetFlag(os.O_RDONLY))
+				defer keyLock.Close()
+				trader, err = key.connectTrader(ctx, nodes, keyLock, options)
+			}
+			if err != nil {
+				return err
+			}
+			defer trader.Close()
+			err = run(ctx, trader, arguments)
+			if request, needsSignature := errors.AsType[*client.SignatureRequiredError](err); needsSignature {
+				return unsigned.saveTransaction(command, request.File)
+			}
 			return err
-		}
-		defer trader.Close()
-		return run(ctx, trader, arguments)
-	})
+		})
+}
+
+// allowTradeKeys makes runWithTrader add --account to command.
+func allowTradeKeys(command *cobra.Command) *cobra.Command {
+	command.Annotations = map[string]string{delegableAnnotation: "true"}
+	return command
 }
 
 // connectTrader holds keyLock until the first submission, so that commands that run at the same time
 // with one key take different sequence numbers.
-func (f *traderFlags) connectTrader(
-	ctx context.Context, nodes *client.Client, keyLock *flock.Flock, printProgress func(client.Progress),
+func (f *keyFlag) connectTrader(
+	ctx context.Context, nodes *client.Client, keyLock *flock.Flock, options client.TraderOptions,
 ) (*client.Trader, error) {
-	confirmation, isKnown := confirmationsByName[f.confirmationName]
-	if !isKnown {
-		return nil, fmt.Errorf("--wait is %q, expected final, included or submitted", f.confirmationName)
-	}
 	key, err := f.loadKey()
 	if err != nil {
 		return nil, err
@@ -82,23 +131,29 @@ func (f *traderFlags) connectTrader(
 	if _, err := keyLock.TryLockContext(ctx, keyLockRetryInterval); err != nil {
 		return nil, fmt.Errorf("lock key file %s: %w", f.path, err)
 	}
-	onProgress := func(progress client.Progress) {
+	printProgress := options.OnProgress
+	options.OnProgress = func(progress client.Progress) {
 		_ = keyLock.Unlock() // The end of the command releases it in any case.
 		printProgress(progress)
 	}
-	return nodes.NewTrader(ctx, key, client.TraderOptions{Confirmation: confirmation, OnProgress: onProgress})
+	return nodes.NewTrader(ctx, key, options)
 }
 
 // runTransaction is runWithTrader for a command that sends one transaction and prints its outcome.
 func runTransaction(command *cobra.Command, send sendAction) *cobra.Command {
 	return runWithTrader(command, func(ctx context.Context, trader *client.Trader, arguments []string) error {
 		outcome, err := send(ctx, trader, arguments)
-		if err != nil {
-			printPartialEffects(command, outcome)
-			return err
-		}
-		return printResult(command, outcome, func(output io.Writer) { printOutcome(output, outcome) })
+		return printReceipt(command, outcome, err)
 	})
+}
+
+// printReceipt prints the result of a Trader's call, and returns its error.
+func printReceipt(command *cobra.Command, outcome *receipt, err error) error {
+	if err != nil {
+		printPartialEffects(command, outcome)
+		return err
+	}
+	return printResult(command, outcome, func(output io.Writer) { printOutcome(output, outcome) })
 }
 
 // printPartialEffects prints what a transaction did besides its rejection, such as a refund.
@@ -136,10 +191,15 @@ func formatInclusion(inclusion *api.Inclusion) string {
 
 // newProgressPrinter returns a function that prints each new stage of a transaction.
 func newProgressPrinter(command *cobra.Command) func(client.Progress) {
-	printID, printStage := newStagePrinter(command), newStagePrinter(command)
+	printID := newStagePrinter(command)
+	printStage := newStagePrinter(command)
+	printWarning := newStagePrinter(command)
 	return func(progress client.Progress) {
 		printID("sent transaction " + progress.TransactionID.String())
 		printStage(describeStage(progress))
+		if problem := client.DescribeSettlement(progress.Settlement); problem != "" {
+			printWarning("warning: " + problem)
+		}
 	}
 }
 

@@ -1,3 +1,12 @@
+import type { HistoryArguments, NoParams, Optional } from "./ccxt/arguments.js";
+import {
+  isPresent,
+  parseHistoryRange,
+  parseInteger,
+  parseParams,
+  parseResumeOptions,
+  parseWatchOptions,
+} from "./ccxt/arguments.js";
 import {
   convertBalances,
   convertDeposit,
@@ -7,98 +16,131 @@ import {
   convertPayout,
 } from "./ccxt/convert.js";
 import { sumFills } from "./ccxt/execution.js";
-import { type HistorySource, iteratePages, type PageFetcher } from "./ccxt/paging.js";
-import type { Balances, DepositAddress, MyTrade, Order, StreamEvent, Transaction } from "./ccxt/structures.js";
-import { NetworkError, OrderNotFound } from "./errors.js";
+import { listDepositEntries, listFillEntries, listPayoutEntries, listTransferEntries } from "./ccxt/ledger-entries.js";
+import { applyLimit, type HistorySource, iteratePages, type PageFetcher } from "./ccxt/paging.js";
+import type {
+  Balances,
+  DepositAddress,
+  LedgerEntry,
+  MyTrade,
+  Order,
+  StreamEvent,
+  Transaction,
+} from "./ccxt/structures.js";
+import { NotSupported, OrderNotFound } from "./errors.js";
 import { parseAddress } from "./ledger/address.js";
 import type { AccountLists, AccountQuery } from "./node/api.js";
+import { describeSettlement } from "./node/status.js";
 import type { ResumeOptions, WatchOptions } from "./node/stream.js";
 import { parseOrderId } from "./protocol/order.js";
 import { requireCoin } from "./protocol/payment.js";
 import { PublicClient, type PublicClientOptions } from "./public-client.js";
 import type * as wire from "./wire/index.js";
 
-const DEFAULT_POLL_INTERVAL_MS = 500;
-
 export interface AccountClientOptions extends PublicClientOptions {
   address: string;
-  /** The delay between checks of pending transactions, and between retries while no node answers. */
-  pollIntervalMs?: number;
+}
+
+export interface WithdrawalWaitOptions {
+  /** Aborting it rejects the wait. The payout remains owed. */
+  signal?: AbortSignal;
+  /** Called with the cause whenever payouts stall, or that cause changes. */
+  onWarning?: (warning: string) => void;
 }
 
 /** Adds the reads and streams of one account. They are public, so it needs no key. */
 export class AccountClient extends PublicClient {
   readonly address: string;
-  protected readonly pollIntervalMs: number;
   readonly #topic: string;
 
-  constructor(options: AccountClientOptions) {
+  constructor({ address, ...options }: AccountClientOptions) {
     super(options);
-    parseAddress(options.address);
-    this.address = options.address.toLowerCase();
-    this.pollIntervalMs = options.pollIntervalMs ?? DEFAULT_POLL_INTERVAL_MS;
+    parseAddress(address);
+    this.address = address.toLowerCase();
     this.#topic = `account:${this.address}`;
   }
 
-  async fetchBalance(): Promise<Balances> {
+  async fetchBalance(params?: NoParams): Promise<Balances> {
+    parseParams(params);
     return convertBalances(await this.api.getBalances(this.address));
   }
 
-  async fetchOrder(id: string): Promise<Order> {
+  async fetchOrder(id: string, symbol?: Optional<string>, params?: NoParams): Promise<Order> {
+    parseParams(params);
+    const matchesMarket = await this.#createMarketFilter(symbol);
     const lookup = await this.api.findOrder(this.address, parseOrderId(id).toString());
-    if (!lookup) throw new OrderNotFound(`account ${this.address} has no order with id ${id}`);
+    if (!lookup || !matchesMarket(lookup.order)) {
+      throw new OrderNotFound(`account ${this.address} has no order with id ${id} in ${symbol ?? "any market"}`);
+    }
     const market = await this.loadMarketRules(lookup.order.market);
     return { ...convertOrder(lookup.order, lookup), ...(await sumFills(lookup, market, this.#createFetcher("fills"))) };
   }
 
-  /** Returns open orders by ascending id, all of them by default. They have no timestamp, so since does not apply. */
-  async fetchOpenOrders(symbol?: string, _since?: undefined, limit = Infinity): Promise<Order[]> {
-    const fetchPage = this.#createFetcher("orders", { status: "open", market: await this.#resolveSymbol(symbol) });
-    const orders: Order[] = [];
-    for await (const page of iteratePages(fetchPage, limit)) {
-      orders.push(...page.items.map((order) => convertOrder(order, page)));
-      if (orders.length >= limit) break;
+  /** Returns open orders newest first, all of them by default. */
+  async fetchOpenOrders(
+    symbol?: Optional<string>,
+    since?: null,
+    limit?: Optional<number>,
+    params?: NoParams,
+  ): Promise<Order[]> {
+    parseParams(params);
+    if (parseInteger("since", since, 0)) {
+      throw new NotSupported("open orders have no timestamp, so since does not apply");
     }
-    return orders.slice(0, limit);
+    const countMax = parseInteger("limit", limit, 1) ?? Infinity;
+    const fetchPage = this.#createFetcher("orders", { status: "open", market: await this.resolveSymbol(symbol) });
+    const orders: Order[] = [];
+    for await (const page of iteratePages(fetchPage, countMax)) {
+      orders.push(...page.items.map((order) => convertOrder(order, page)));
+      if (orders.length >= countMax) break;
+    }
+    return orders.slice(0, countMax);
   }
 
-  /** Returns filled, canceled, expired and rejected orders by closing time. */
-  async fetchClosedOrders(symbol?: string, since?: number, limit?: number): Promise<Order[]> {
-    const fetchPage = this.#createFetcher("orders", { status: "closed", market: await this.#resolveSymbol(symbol) });
-    const source: HistorySource<Order> = {
-      fetchPage: async (query) => {
-        const page = await fetchPage(query);
-        return { ...page, items: page.items.map((order) => convertOrder(order, page)) };
-      },
-      locateItem: (order) => ({ height: order.height, timestamp_ms: order.lastUpdateTimestamp ?? 0 }),
-    };
-    return this.fetchHistory(source, since, limit);
+  /** Returns filled orders by closing time. */
+  fetchClosedOrders(symbol?: Optional<string>, ...selection: HistoryArguments): Promise<Order[]> {
+    return this.#fetchOrderHistory(["closed"], symbol, selection);
   }
 
-  async fetchMyTrades(symbol?: string, since?: number, limit?: number): Promise<MyTrade[]> {
-    const fetchPage = this.#createFetcher("fills", { market: await this.#resolveSymbol(symbol) });
-    return (await this.fetchHistory({ fetchPage, locateItem: (fill) => fill }, since, limit)).map(convertFill);
+  /** Returns canceled and expired orders by closing time, also those that were partly filled. */
+  fetchCanceledOrders(symbol?: Optional<string>, ...selection: HistoryArguments): Promise<Order[]> {
+    return this.#fetchOrderHistory(["canceled", "expired"], symbol, selection);
   }
 
-  async fetchDepositAddress(code: string): Promise<DepositAddress> {
+  /** Returns all orders that are not open by closing time. */
+  fetchCanceledAndClosedOrders(symbol?: Optional<string>, ...selection: HistoryArguments): Promise<Order[]> {
+    return this.#fetchOrderHistory(["closed", "canceled", "expired", "rejected"], symbol, selection);
+  }
+
+  async fetchMyTrades(symbol?: Optional<string>, ...selection: HistoryArguments): Promise<MyTrade[]> {
+    const fetchPage = this.#createFetcher("fills", { market: await this.resolveSymbol(symbol) });
+    return (await this.fetchHistory({ fetchPage, locateItem: (fill) => fill }, parseHistoryRange(selection))).map(
+      convertFill,
+    );
+  }
+
+  async fetchDepositAddress(code: string, params?: NoParams): Promise<DepositAddress> {
+    parseParams(params);
     const { catalog, chainId, custodyAddress } = await this.loadNetwork();
     const asset = catalog.getAsset(code);
     requireCoin(asset);
     return { currency: asset.symbol, network: chainId, address: custodyAddress, tag: `deposit ${this.address}` };
   }
 
-  async fetchDeposits(code?: string, since?: number, limit?: number): Promise<Transaction[]> {
+  async fetchDeposits(code?: Optional<string>, ...selection: HistoryArguments): Promise<Transaction[]> {
     const { custodyAddress } = await this.loadNetwork();
     const source: HistorySource<wire.Deposit> = {
       fetchPage: this.#createFetcher("deposits"),
       locateItem: (deposit) => deposit,
       matchesItem: await this.#createAssetFilter(code),
     };
-    return (await this.fetchHistory(source, since, limit)).map((deposit) => convertDeposit(deposit, custodyAddress));
+    return (await this.fetchHistory(source, parseHistoryRange(selection))).map((deposit) =>
+      convertDeposit(deposit, custodyAddress),
+    );
   }
 
   /** Returns every payout that debited the balance: withdrawals and refunds of evicted bids. See info.kind. */
-  async fetchWithdrawals(code?: string, since?: number, limit?: number): Promise<Transaction[]> {
+  async fetchWithdrawals(code?: Optional<string>, ...selection: HistoryArguments): Promise<Transaction[]> {
     const { custodyAddress } = await this.loadNetwork();
     const matchesAsset = await this.#createAssetFilter(code);
     const source: HistorySource<wire.Payout> = {
@@ -106,67 +148,127 @@ export class AccountClient extends PublicClient {
       locateItem: (payout) => payout.cause,
       matchesItem: (payout) => payout.kind !== "deposit_refund" && matchesAsset(payout),
     };
-    return (await this.fetchHistory(source, since, limit)).map((payout) => convertPayout(payout, custodyAddress));
+    const payouts = await this.fetchHistory(source, parseHistoryRange(selection));
+    const warning = payouts.some(({ payment }) => !payment) ? await this.fetchSettlementWarning() : undefined;
+    return payouts.map((payout) => convertPayout(payout, custodyAddress, warning));
+  }
+
+  /** Resolves once a final block has paid the payout with the given id. It keeps waiting while a fork has dropped it. */
+  async waitForWithdrawal(id: string, options?: WithdrawalWaitOptions): Promise<Transaction> {
+    const { signal, onWarning } = parseParams(options, ["signal", "onWarning"]);
+    const { custodyAddress } = await this.loadNetwork();
+    let previousWarning: string | undefined;
+    return this.pollUntilDefined(async () => {
+      signal?.throwIfAborted();
+      const payout = (await this.api.findPayout(id))?.payout;
+      if (payout?.payment) return payout.payment.final ? convertPayout(payout, custodyAddress) : undefined;
+      const warning = await this.fetchSettlementWarning();
+      if (warning && warning !== previousWarning) onWarning?.(warning);
+      previousWarning = warning;
+      return undefined;
+    });
+  }
+
+  /** Returns the trades, deposits, payouts and token transfers that changed the account's total balances. */
+  async fetchLedger(code?: Optional<string>, ...selection: HistoryArguments): Promise<LedgerEntry[]> {
+    const range = parseHistoryRange(selection);
+    const matchesAsset = await this.#createAssetFilter(code);
+    // The lists are separate reads. A block that only some of them reflect would be lost to paging by since.
+    const { height } = await this.api.getBalances(this.address);
+    this.raiseHeightMin(height);
+    const fetchEntries = async <List extends "fills" | "deposits" | "payouts" | "transfers">(
+      list: List,
+      convertRecord: (account: string, record: AccountLists[List]) => LedgerEntry[],
+    ): Promise<LedgerEntry[]> => {
+      const listEntries = (record: AccountLists[List]): LedgerEntry[] =>
+        convertRecord(this.address, record).filter(
+          (entry) => entry.height <= height && matchesAsset({ asset: entry.currency }),
+        );
+      const source: HistorySource<AccountLists[List]> = {
+        fetchPage: this.#createFetcher(list),
+        locateItem: (record: wire.Inclusion | wire.Payout) => ("cause" in record ? record.cause : record),
+        matchesItem: (record) => listEntries(record).length > 0,
+      };
+      return (await this.fetchHistory(source, range)).flatMap(listEntries);
+    };
+    const lists = await Promise.all([
+      fetchEntries("deposits", listDepositEntries),
+      fetchEntries("transfers", listTransferEntries),
+      fetchEntries("fills", listFillEntries),
+      fetchEntries("payouts", listPayoutEntries),
+    ]);
+    const entries = lists.flat().sort((left, right) => left.height - right.height);
+    return applyLimit(entries, ({ timestamp }) => timestamp, range);
   }
 
   /** Yields the balances at first, and after every block, fork and reconnection that may have changed them. */
-  async *watchBalance(options?: WatchOptions): AsyncGenerator<Balances, void> {
-    for await (const message of this.stream.followTopic(this.#topic, options)) {
-      if (message.type === "progress") continue;
-      this.raiseHeightMin(message.height);
-      const balances = await this.pollUntilDefined(async () => (options?.signal?.aborted ? null : this.fetchBalance()));
-      if (balances) yield balances;
-    }
+  async *watchBalance(options?: Optional<WatchOptions>): AsyncGenerator<Balances, void> {
+    yield* this.watchValue(this.#topic, parseWatchOptions(options, []), () => this.fetchBalance());
   }
 
-  async *watchOrders(symbol?: string, options?: ResumeOptions): AsyncGenerator<StreamEvent<Order>, void> {
+  async *watchOrders(
+    symbol?: Optional<string>,
+    options?: Optional<ResumeOptions>,
+    ...extra: never[]
+  ): AsyncGenerator<StreamEvent<Order>, void> {
     const matchesMarket = await this.#createMarketFilter(symbol);
-    yield* convertMessages(this.stream.resumeTopic(this.#topic, options), (message) =>
+    yield* convertMessages(this.stream.resumeTopic(this.#topic, parseResumeOptions(options, extra)), (message) =>
       message.account?.orders?.filter(matchesMarket).map((order) => convertOrder(order, message)),
     );
   }
 
-  async *watchMyTrades(symbol?: string, options?: ResumeOptions): AsyncGenerator<StreamEvent<MyTrade>, void> {
+  async *watchMyTrades(
+    symbol?: Optional<string>,
+    options?: Optional<ResumeOptions>,
+    ...extra: never[]
+  ): AsyncGenerator<StreamEvent<MyTrade>, void> {
     const matchesMarket = await this.#createMarketFilter(symbol);
-    yield* convertMessages(this.stream.resumeTopic(this.#topic, options), (message) =>
+    yield* convertMessages(this.stream.resumeTopic(this.#topic, parseResumeOptions(options, extra)), (message) =>
       message.account?.fills?.filter(matchesMarket).map(convertFill),
     );
   }
 
-  /** Makes later reads reflect block height, even if they fail over to a node that lags. */
-  protected raiseHeightMin(height: number): void {
-    this.api.heightMin = Math.max(this.api.heightMin, height);
+  /** It never throws, because its callers have a result to return. */
+  protected fetchSettlementWarning(): Promise<string | undefined> {
+    return this.api.getStatus().then(
+      ({ settlement }) => describeSettlement(settlement),
+      () => undefined,
+    );
   }
 
-  /** Repeats read, through network failures, until it returns a value or the client is closed. */
-  protected async pollUntilDefined<T>(read: () => Promise<T | undefined>): Promise<T> {
-    for (;;) {
-      this.pool.closeSignal.throwIfAborted();
-      try {
-        const value = await read();
-        if (value !== undefined) return value;
-      } catch (error) {
-        if (!(error instanceof NetworkError)) throw error;
-      }
-      await new Promise((resolve) => setTimeout(resolve, this.pollIntervalMs));
-    }
+  /** Returns the catalog's spelling of an optional market symbol. */
+  protected async resolveSymbol(symbol: Optional<string>): Promise<string | undefined> {
+    return isPresent(symbol) ? (await this.loadMarketRules(symbol)).symbol : undefined;
+  }
+
+  async #fetchOrderHistory(
+    statuses: Order["status"][],
+    symbol: Optional<string>,
+    selection: HistoryArguments,
+  ): Promise<Order[]> {
+    const fetchPage = this.#createFetcher("orders", { status: "closed", market: await this.resolveSymbol(symbol) });
+    const source: HistorySource<Order> = {
+      fetchPage: async (query) => {
+        const page = await fetchPage(query);
+        return { ...page, items: page.items.map((order) => convertOrder(order, page)) };
+      },
+      locateItem: (order) => ({ height: order.height, timestamp_ms: order.lastUpdateTimestamp ?? 0 }),
+      matchesItem: (order) => statuses.includes(order.status),
+    };
+    return this.fetchHistory(source, parseHistoryRange(selection));
   }
 
   #createFetcher<List extends keyof AccountLists>(list: List, filter?: AccountQuery): PageFetcher<AccountLists[List]> {
     return (query) => this.api.listAccountRecords(this.address, list, { ...filter, ...query });
   }
 
-  async #resolveSymbol(symbol?: string): Promise<string | undefined> {
-    return symbol === undefined ? undefined : (await this.loadMarketRules(symbol)).symbol;
-  }
-
-  async #createMarketFilter(symbol?: string): Promise<(record: { market: string }) => boolean> {
-    const market = await this.#resolveSymbol(symbol);
+  async #createMarketFilter(symbol?: Optional<string>): Promise<(record: { market: string }) => boolean> {
+    const market = await this.resolveSymbol(symbol);
     return (record) => market === undefined || record.market === market;
   }
 
-  async #createAssetFilter(code?: string): Promise<(record: { asset: string }) => boolean> {
-    const asset = code === undefined ? undefined : (await this.loadNetwork()).catalog.getAsset(code);
+  async #createAssetFilter(code?: Optional<string>): Promise<(record: { asset: string }) => boolean> {
+    const asset = isPresent(code) ? (await this.loadNetwork()).catalog.getAsset(code) : undefined;
     return (record) => asset === undefined || record.asset === asset.symbol;
   }
 }

@@ -1,25 +1,107 @@
-/** The base class of every error that this package throws. Subclasses have CCXT's names where CCXT has one. */
+// A class that CCXT also has has CCXT's name and ancestors.
+
+/** The base class of every error that this package throws. */
 export class KalderaError extends Error {
   override name = "KalderaError";
 }
 
+export { KalderaError as BaseError };
+
+/** The client, a node, the ledger or the exchange refused a call, and would refuse it again. */
+export class ExchangeError extends KalderaError {
+  override name = "ExchangeError";
+
+  constructor(
+    message: string,
+    /** The HTTP status of a node's refusal, or 0. */
+    readonly status = 0,
+    readonly code = "",
+  ) {
+    super(message);
+  }
+}
+
 /** An argument is invalid. Nothing was signed or submitted. */
-export class BadRequest extends KalderaError {
+export class BadRequest extends ExchangeError {
   override name = "BadRequest";
 }
 
-/** An order breaks a rule of its market. Nothing was signed or submitted. */
-export class InvalidOrder extends BadRequest {
+/** The catalog has no such market or asset. */
+export class BadSymbol extends BadRequest {
+  override name = "BadSymbol";
+}
+
+/** An argument asks for behaviour that this client lacks. Nothing was signed or submitted. */
+export class NotSupported extends ExchangeError {
+  override name = "NotSupported";
+}
+
+/** An order breaks a rule of its market. It had no effect. */
+export class InvalidOrder extends ExchangeError {
   override name = "InvalidOrder";
 }
 
 /** The order does not exist, or is not open and the call needs an open order. */
-export class OrderNotFound extends KalderaError {
+export class OrderNotFound extends InvalidOrder {
   override name = "OrderNotFound";
 }
 
-/** No node gave a usable response. The same call may succeed later. */
-export class NetworkError extends KalderaError {
+export class AuthenticationError extends ExchangeError {
+  override name = "AuthenticationError";
+}
+
+/** A trade-only key may not send the operation, or its grant has ended. The operation had no effect. */
+export class PermissionDenied extends AuthenticationError {
+  override name = "PermissionDenied";
+}
+
+/** The client was closed. A transaction that was already submitted may still execute. */
+export class ClientClosed extends ExchangeError {
+  override name = "ClientClosed";
+}
+
+/** The ledger refused a transaction, or can no longer include it. It had no effect. */
+export class TransactionFailed extends ExchangeError {
+  override name = "TransactionFailed";
+
+  constructor(message: string, code: string) {
+    super(message, 0, code);
+  }
+}
+
+abstract class Rejection extends ExchangeError {
+  constructor(
+    message: string,
+    code: string,
+    /** Absent if the client foresaw the rejection and sent nothing. */
+    readonly transactionId?: string,
+  ) {
+    super(message, 0, code);
+  }
+}
+
+/** The exchange rejected an operation in a final block. It had no effect. */
+export class OperationRejected extends Rejection {
+  override name = "OperationRejected";
+}
+
+/** The market is halted, or matching has stopped because custody is frozen. Cancels still work. */
+export class MarketClosed extends OperationRejected {
+  override name = "MarketClosed";
+}
+
+/** An operation needs more than the available balance. It had no effect. */
+export class InsufficientFunds extends Rejection {
+  override name = "InsufficientFunds";
+}
+
+/** The same call may succeed later. */
+export class OperationFailed extends KalderaError {
+  override name = "OperationFailed";
+}
+
+/** No node gave a usable response. */
+export class NetworkError extends OperationFailed {
   override name = "NetworkError";
 }
 
@@ -28,55 +110,12 @@ export class HistoryIncomplete extends NetworkError {
   override name = "HistoryIncomplete";
 }
 
-/** The client was closed. A transaction that was already submitted may still execute. */
-export class ClientClosed extends KalderaError {
-  override name = "ClientClosed";
-}
-
-/** A node refused a request with an HTTP status that another node would return too. */
-export class ExchangeError extends KalderaError {
-  override name = "ExchangeError";
-
-  constructor(
-    message: string,
-    readonly status: number,
-    readonly code: string,
-  ) {
-    super(message);
-  }
-}
-
-/** The ledger refused a transaction, or can no longer include it. It had no effect. */
-export class TransactionFailed extends KalderaError {
-  override name = "TransactionFailed";
-
-  constructor(
-    message: string,
-    readonly code: string,
-  ) {
-    super(message);
-  }
-}
-
-/** The exchange rejected an operation in a final block. It had no effect. */
-export class OperationRejected extends KalderaError {
-  override name = "OperationRejected";
-
-  constructor(
-    message: string,
-    readonly code: string,
-    readonly transactionId: string,
-  ) {
-    super(message);
-  }
-}
-
-/** The exchange rejected an operation that needs more than the available balance. */
-export class InsufficientFunds extends OperationRejected {
-  override name = "InsufficientFunds";
-}
-
 /** Returns the message of any thrown value. */
 export function getErrorMessage(error: unknown): string {
   return error instanceof Error ? error.message : String(error);
+}
+
+/** A handler for Promise.catch that turns a NetworkError into undefined. */
+export function ignoreNetworkError(error: unknown): undefined {
+  if (!(error instanceof NetworkError)) throw error;
 }

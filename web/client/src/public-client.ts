@@ -1,26 +1,59 @@
+import type { HistoryArguments, HistoryRange, NoParams, Optional } from "./ccxt/arguments.js";
+import {
+  parseHistoryRange,
+  parseInteger,
+  parseParams,
+  parseResumeOptions,
+  parseWatchOptions,
+} from "./ccxt/arguments.js";
 import { applyBookUpdate } from "./ccxt/book.js";
+import { listCapabilities } from "./ccxt/capabilities.js";
 import {
   convertBook,
   convertCandle,
   convertMarket,
   convertMessages,
+  convertStatus,
   convertTicker,
   convertTrade,
+  convertTradingFee,
 } from "./ccxt/convert.js";
 import { collectHistory, type HistorySource } from "./ccxt/paging.js";
-import type { Market, OHLCV, OrderBook, StreamEvent, Ticker, Trade } from "./ccxt/structures.js";
-import { BadRequest, HistoryIncomplete, KalderaError } from "./errors.js";
+import { roundToStep } from "./ccxt/precision.js";
+import type {
+  ExchangeStatus,
+  Market,
+  OHLCV,
+  OrderBook,
+  StreamEvent,
+  Ticker,
+  Trade,
+  TradingFee,
+} from "./ccxt/structures.js";
+import {
+  BadRequest,
+  ExchangeError,
+  HistoryIncomplete,
+  ignoreNetworkError,
+  InvalidOrder,
+  KalderaError,
+} from "./errors.js";
 import { NodeApi } from "./node/api.js";
 import { NodePool, type PoolOptions } from "./node/pool.js";
 import { NodeStream, type ResumeOptions, type WatchOptions } from "./node/stream.js";
+import type { Decimal } from "./protocol/amount.js";
 import { Catalog, type MarketRules } from "./protocol/catalog.js";
 import type * as wire from "./wire/index.js";
+
+const DEFAULT_POLL_INTERVAL_MS = 500;
 
 export interface PublicClientOptions extends PoolOptions {
   /** If set, a node that reports another custody address is refused, so it cannot redirect deposits. */
   custodyAddress?: string;
   /** A stream that is silent for this long reconnects to the next node. */
   streamIdleTimeoutMs?: number;
+  /** The delay between checks of pending transactions, and between retries while no node answers. */
+  pollIntervalMs?: number;
 }
 
 /** The constants of a network that transactions are built from. */
@@ -36,11 +69,21 @@ export class PublicClient {
   readonly api: NodeApi;
   /** The node's own topics. */
   readonly stream: NodeStream;
+  /** Whether this client has each of CCXT's unified methods. */
+  readonly has = listCapabilities(this);
+  /** The result of the last loadMarkets. */
+  markets: Record<string, Market> | undefined;
   protected readonly pool: NodePool;
+  protected readonly pollIntervalMs: number;
   readonly #expectedCustodyAddress: string | undefined;
   #network: Promise<NetworkRules> | undefined;
+  /** The catalog of #network, for the synchronous methods. */
+  #catalog: Catalog | undefined;
+  #marketsRequest: Promise<wire.Page<wire.Market>> | undefined;
 
   constructor(options: PublicClientOptions) {
+    parseParams(options, ["urls", "timeoutMs", "custodyAddress", "streamIdleTimeoutMs", "pollIntervalMs"]);
+    this.pollIntervalMs = options.pollIntervalMs ?? DEFAULT_POLL_INTERVAL_MS;
     this.pool = new NodePool(options);
     this.api = new NodeApi(this.pool);
     this.stream = new NodeStream(this.pool, options.streamIdleTimeoutMs);
@@ -55,16 +98,65 @@ export class PublicClient {
     }));
   }
 
-  async fetchMarkets(): Promise<Market[]> {
-    return (await this.api.listMarkets()).items.map(convertMarket);
+  /** Says whether the exchange pays, and if not, why. */
+  async fetchStatus(params?: NoParams): Promise<ExchangeStatus> {
+    parseParams(params);
+    return convertStatus(await this.api.getStatus());
   }
 
-  /** Returns the markets by symbol. No other method needs this call first. */
-  async loadMarkets(): Promise<Record<string, Market>> {
-    return Object.fromEntries((await this.fetchMarkets()).map((market) => [market.symbol, market]));
+  /** Also updates the rules in the catalog of loadNetwork, which votes can change. */
+  async fetchMarkets(params?: NoParams): Promise<Market[]> {
+    parseParams(params);
+    return (await this.#fetchMarketRules((await this.loadNetwork()).catalog)).map(convertMarket);
   }
 
-  async fetchTickers(symbols?: string[]): Promise<Record<string, Ticker>> {
+  /** Returns the markets by symbol, and always reloads them. Only the precision helpers need this call first. */
+  async loadMarkets(_reload?: Optional<boolean>, params?: NoParams): Promise<Record<string, Market>> {
+    this.markets = Object.fromEntries((await this.fetchMarkets(params)).map((market) => [market.symbol, market]));
+    return this.markets;
+  }
+
+  async fetchTradingFees(params?: NoParams): Promise<Record<string, TradingFee>> {
+    const markets = await this.fetchMarkets(params);
+    return Object.fromEntries(markets.map((market) => [market.symbol, convertTradingFee(market)]));
+  }
+
+  async fetchTradingFee(symbol: string, params?: NoParams): Promise<TradingFee> {
+    const fee = (await this.fetchTradingFees(params))[(await this.loadMarketRules(symbol)).symbol];
+    if (!fee) throw new KalderaError(`the node returned no market ${symbol}`);
+    return fee;
+  }
+
+  /** Truncates amount to the lot size. */
+  amountToPrecision(symbol: string, amount: Decimal | number): Decimal {
+    const { lotSize, token } = this.#getLoadedCatalog().getMarket(symbol);
+    const result = roundToStep(amount, lotSize, token.decimals, "truncate");
+    if (result === "0") throw new InvalidOrder(`amount ${amount} is below the lot size of ${symbol}`);
+    return result;
+  }
+
+  /** Rounds price to the nearest tick. */
+  priceToPrecision(symbol: string, price: Decimal | number): Decimal {
+    const result = this.#roundToTick(symbol, price, "round");
+    if (result === "0") throw new InvalidOrder(`price ${price} is below half the tick size of ${symbol}`);
+    return result;
+  }
+
+  costToPrecision(symbol: string, cost: Decimal | number): Decimal {
+    return this.#roundToTick(symbol, cost, "truncate");
+  }
+
+  feeToPrecision(symbol: string, fee: Decimal | number): Decimal {
+    return this.#roundToTick(symbol, fee, "round");
+  }
+
+  /** Rounds amount to the nearest base unit. */
+  currencyToPrecision(code: string, amount: Decimal | number): Decimal {
+    return roundToStep(amount, 1n, this.#getLoadedCatalog().getAsset(code).decimals, "round");
+  }
+
+  async fetchTickers(symbols?: Optional<string[]>, params?: NoParams): Promise<Record<string, Ticker>> {
+    parseParams(params);
     const { catalog } = await this.loadNetwork();
     const markets = symbols?.map((symbol) => catalog.getMarket(symbol)) ?? catalog.markets;
     const tickers: Record<string, Ticker> = {};
@@ -75,61 +167,91 @@ export class PublicClient {
     return tickers;
   }
 
-  async fetchTicker(symbol: string): Promise<Ticker> {
-    const [ticker] = Object.values(await this.fetchTickers([symbol]));
+  async fetchTicker(symbol: string, params?: NoParams): Promise<Ticker> {
+    const [ticker] = Object.values(await this.fetchTickers([symbol], params));
     if (!ticker) throw new KalderaError(`the node returned no ticker for market ${symbol}`);
     return ticker;
   }
 
-  async fetchOrderBook(symbol: string, limit?: number): Promise<OrderBook> {
-    const book = await this.api.getBook((await this.loadMarketRules(symbol)).symbol, limit);
+  async fetchOrderBook(symbol: string, limit?: Optional<number>, params?: NoParams): Promise<OrderBook> {
+    parseParams(params);
+    const book = await this.api.getBook((await this.loadMarketRules(symbol)).symbol, parseInteger("limit", limit, 1));
     return convertBook(book.market, book, book);
   }
 
-  async fetchTrades(symbol: string, since?: number, limit?: number): Promise<Trade[]> {
+  async fetchTrades(symbol: string, ...selection: HistoryArguments): Promise<Trade[]> {
     const market = await this.loadMarketRules(symbol);
     const source: HistorySource<wire.Trade> = {
       fetchPage: (query) => this.api.listTrades(market.symbol, query),
       locateItem: (trade) => trade,
     };
-    return (await this.fetchHistory(source, since, limit)).map(convertTrade);
+    return (await this.fetchHistory(source, parseHistoryRange(selection))).map(convertTrade);
   }
 
   /** An interval without trades has no candle. */
   async fetchOHLCV(
     symbol: string,
-    timeframe: wire.CandleInterval = "1m",
-    since?: number,
-    limit?: number,
+    timeframe?: Optional<wire.CandleInterval>,
+    ...selection: HistoryArguments
   ): Promise<OHLCV[]> {
+    const range = parseHistoryRange(selection);
     const market = await this.loadMarketRules(symbol);
     const source: HistorySource<wire.Candle> = {
-      fetchPage: (query) => this.api.listCandles(market.symbol, { ...query, interval: timeframe, from_ms: since }),
+      fetchPage: (query) =>
+        this.api.listCandles(market.symbol, { ...query, interval: timeframe ?? "1m", from_ms: range.since }),
       // A candle names no block, so it may depend on any missing one.
       locateItem: (candle) => ({ height: 0, timestamp_ms: candle.open_time_ms }),
     };
-    return (await this.fetchHistory(source, since, limit)).map(convertCandle);
+    return (await this.fetchHistory(source, range)).map(convertCandle);
+  }
+
+  /** Yields the ticker at first, and after every block that changes it. */
+  async *watchTicker(
+    symbol: string,
+    options?: Optional<WatchOptions>,
+    ...extra: never[]
+  ): AsyncGenerator<Ticker, void> {
+    await this.loadMarketRules(symbol);
+    let previous: string | undefined;
+    for await (const ticker of this.watchValue("blocks", parseWatchOptions(options, extra), () =>
+      this.fetchTicker(symbol),
+    )) {
+      const current = JSON.stringify({ ...ticker.info, timestamp_ms: undefined });
+      if (current !== previous) yield ticker;
+      previous = current;
+    }
   }
 
   /** Yields the best 50 levels of each side after every change, fork and reconnection. */
-  async *watchOrderBook(symbol: string, options?: WatchOptions): AsyncGenerator<OrderBook, void> {
+  async *watchOrderBook(
+    symbol: string,
+    options?: Optional<WatchOptions>,
+    ...extra: never[]
+  ): AsyncGenerator<OrderBook, void> {
     const market = await this.loadMarketRules(symbol);
     let levels: wire.Levels = { bids: [], asks: [] };
-    for await (const message of this.stream.followTopic(`book:${market.symbol}`, options)) {
+    for await (const message of this.stream.followTopic(`book:${market.symbol}`, parseWatchOptions(options, extra))) {
       if (!message.book) continue;
       levels = message.type === "snapshot" ? message.book : applyBookUpdate(levels, message.book, market.coin.decimals);
       yield convertBook(market.symbol, levels, message);
     }
   }
 
-  async *watchTrades(symbol: string, options?: ResumeOptions): AsyncGenerator<StreamEvent<Trade>, void> {
+  async *watchTrades(
+    symbol: string,
+    options?: Optional<ResumeOptions>,
+    ...extra: never[]
+  ): AsyncGenerator<StreamEvent<Trade>, void> {
     const market = await this.loadMarketRules(symbol);
-    const messages = this.stream.resumeTopic(`trades:${market.symbol}`, options);
+    const messages = this.stream.resumeTopic(`trades:${market.symbol}`, parseResumeOptions(options, extra));
     yield* convertMessages(messages, (message) => message.trades?.map(convertTrade));
   }
 
   watchBlocks(options?: ResumeOptions): AsyncGenerator<StreamEvent<wire.Block>, void> {
-    return convertMessages(this.stream.resumeTopic("blocks", options), ({ block }) => block && [block]);
+    return convertMessages(
+      this.stream.resumeTopic("blocks", parseResumeOptions(options, [])),
+      ({ block }) => block && [block],
+    );
   }
 
   /** Ends every stream and stops tracking transactions. Those already submitted may still execute. */
@@ -141,23 +263,86 @@ export class PublicClient {
     return (await this.loadNetwork()).catalog.getMarket(symbol);
   }
 
-  protected async fetchHistory<T>(source: HistorySource<T>, since?: number, limit?: number): Promise<T[]> {
+  /** Returns the catalog with the rules that are in force now. */
+  protected async refreshCatalog(): Promise<Catalog> {
+    const { catalog } = await this.loadNetwork();
+    await this.#fetchMarketRules(catalog);
+    return catalog;
+  }
+
+  /** Makes later reads reflect block height, even if they fail over to a node that lags. */
+  protected raiseHeightMin(height: number): void {
+    this.api.heightMin = Math.max(this.api.heightMin, height);
+  }
+
+  /** Repeats read, through network failures, until it returns a value or the client is closed. */
+  protected async pollUntilDefined<T>(read: () => Promise<T | undefined>): Promise<T> {
+    for (;;) {
+      this.pool.closeSignal.throwIfAborted();
+      const value = await read().catch(ignoreNetworkError);
+      if (value !== undefined) return value;
+      await new Promise((resolve) => setTimeout(resolve, this.pollIntervalMs));
+    }
+  }
+
+  /** Yields the result of read at first, and after every update, fork and reconnection of topic. */
+  protected async *watchValue<T>(
+    topic: string,
+    options: WatchOptions,
+    read: () => Promise<T>,
+  ): AsyncGenerator<T, void> {
+    const isStopped = (): boolean => options.signal?.aborted === true || this.pool.closeSignal.aborted;
     try {
-      return await collectHistory(source, since, limit);
+      for await (const message of this.stream.followTopic(topic, options)) {
+        if (message.type === "progress") continue;
+        this.raiseHeightMin(message.height);
+        const value = await this.pollUntilDefined(async () => (isStopped() ? null : read()));
+        if (value !== null) yield value;
+      }
+    } catch (error) {
+      if (!isStopped()) throw error;
+    }
+  }
+
+  protected async fetchHistory<T>(source: HistorySource<T>, range: HistoryRange): Promise<T[]> {
+    if ((range.until ?? Infinity) < (range.since ?? 0)) return [];
+    // to_ms only saves pages: collectHistory applies until itself.
+    const to_ms = range.until === undefined ? undefined : range.until + 1;
+    try {
+      return await collectHistory({ ...source, fetchPage: (query) => source.fetchPage({ ...query, to_ms }) }, range);
     } catch (error) {
       if (error instanceof HistoryIncomplete) this.pool.reportFailure(this.pool.currentUrl);
       throw error;
     }
   }
 
+  #getLoadedCatalog(): Catalog {
+    if (!this.#catalog) throw new ExchangeError("markets are not loaded; await loadMarkets() first");
+    return this.#catalog;
+  }
+
+  #roundToTick(symbol: string, value: Decimal | number, mode: "round" | "truncate"): Decimal {
+    const { tickSize, coin } = this.#getLoadedCatalog().getMarket(symbol);
+    return roundToStep(value, tickSize, coin.decimals, mode);
+  }
+
+  /** Concurrent calls share one request. */
+  async #fetchMarketRules(catalog: Catalog): Promise<wire.Market[]> {
+    this.#marketsRequest ??= this.api.listMarkets().finally(() => (this.#marketsRequest = undefined));
+    const { items } = await this.#marketsRequest;
+    catalog.updateRules(items);
+    return items;
+  }
+
   async #fetchNetwork(): Promise<NetworkRules> {
     const { chain_id: chainId, custody_address: custodyAddress, catalog } = await this.api.getNetwork();
     const expected = this.#expectedCustodyAddress ?? custodyAddress;
     if (custodyAddress !== expected) {
-      throw new BadRequest(
-        `node ${this.pool.currentUrl} reports custody address ${custodyAddress}, expected ${expected}`,
-      );
+      throw new BadRequest(`the node reports custody address ${custodyAddress}, expected ${expected}`);
     }
-    return { chainId, custodyAddress, catalog: new Catalog(catalog) };
+    this.#catalog = new Catalog(catalog);
+    // A syncing node serves no markets, and must still relay a cancel. An order fetches the rules again.
+    await this.#fetchMarketRules(this.#catalog).catch(ignoreNetworkError);
+    return { chainId, custodyAddress, catalog: this.#catalog };
   }
 }

@@ -1,69 +1,76 @@
-import { AccountClient, type AccountClientOptions } from "./account-client.js";
+import type { NoParams, Optional, OrderParams, WithdrawParams } from "./ccxt/arguments.js";
+import { parseOrderParams, parseParams, parseWithdrawalTag, requireInteger } from "./ccxt/arguments.js";
 import { convertDeposit, convertOrder, convertPayout, convertTokenTransfer } from "./ccxt/convert.js";
-import type { Finality, Order, Transaction, TransferEntry } from "./ccxt/structures.js";
+import type { Finality, Order, RejectedOrder, Transaction, TransferEntry } from "./ccxt/structures.js";
 import {
   BadRequest,
   InsufficientFunds,
-  InvalidOrder,
-  KalderaError,
+  MarketClosed,
+  NotSupported,
   OperationRejected,
   OrderNotFound,
-  TransactionFailed,
+  PermissionDenied,
 } from "./errors.js";
-import type { Signer } from "./ledger/key.js";
-import { TransactionSender } from "./node/sender.js";
-import type { Submission, SubmissionRecord } from "./node/submission.js";
-import { FINALITY_DEPTH, SubmissionTracker } from "./node/tracker.js";
-import type { Decimal } from "./protocol/amount.js";
-import { ALL_MARKETS, encodeOperation, LANE_DATA, LANE_TRANSFER } from "./protocol/operation.js";
-import type { Operation, OrderType, Side } from "./protocol/operation.js";
-import { buildOrder, type OrderRequest, parseOrderId } from "./protocol/order.js";
-import { buildDeposit, buildTokenTransfer, buildWithdrawal } from "./protocol/payment.js";
+import type { LedgerOperation } from "./ledger/transaction.js";
+import type { Submission } from "./node/submission.js";
+import { type Decimal, formatAmount, parseAmount } from "./protocol/amount.js";
+import type { Catalog } from "./protocol/catalog.js";
+import {
+  ALL_MARKETS,
+  type Operation,
+  type OrderFields,
+  type OrderType,
+  type Side,
+  wrapOperation,
+} from "./protocol/operation.js";
+import { buildOrder, parseOrderId } from "./protocol/order.js";
+import { buildTokenTransfer, buildWithdrawal, validateRecipient } from "./protocol/payment.js";
+import { type Builder, type DepositParams, type OutcomeConverter, SigningClient } from "./signing-client.js";
 import type * as wire from "./wire/index.js";
 
-export interface TradingClientOptions extends Omit<AccountClientOptions, "address"> {
-  signer: Signer;
-}
+/** The first rules version with trade-only keys and the dead-man switch. */
+const CONTROLS_RULES_VERSION = 2;
 
-export interface OrderParams {
-  /** A decimal integer below 2^64, which becomes the order's id. The default is random. */
-  clientOrderId?: string;
-  timeInForce?: Order["timeInForce"];
-  postOnly?: boolean;
-  /** The last block in which the order can trade. */
-  expiryHeight?: number;
+/** The arguments of createOrder, for createOrders. */
+export interface OrderArguments {
+  symbol: string;
+  type: OrderType;
+  side: Side;
+  amount: Decimal;
+  price?: Optional<Decimal>;
+  params?: Optional<OrderParams>;
 }
-
-/** Returns undefined if the node lacks the record that the operation created. */
-type OutcomeConverter<T> = (outcome: wire.OperationOutcome, lookup: wire.TransactionLookup) => T | undefined;
 
 /**
- * Adds the methods that sign. Each CCXT method resolves once a block has applied its operation, and
- * the client keeps resubmitting the same bytes until that block is final. BadRequest,
- * NetworkError, TransactionFailed, OperationRejected and OrderNotFound mean that the operation had no
- * effect and never will, so calling again is safe.
+ * Adds the CCXT methods that sign. Each resolves once a block has applied its operation. A NetworkError, and
+ * every ExchangeError but ClientClosed, mean that the operation had no effect and never will.
  */
-export class TradingClient extends AccountClient {
-  readonly #tracker: SubmissionTracker;
-  readonly #sender: TransactionSender;
-
-  constructor(options: TradingClientOptions) {
-    super({ ...options, address: options.signer.address });
-    this.#tracker = new SubmissionTracker(this.api, this.address, this.pollIntervalMs, this.pool.closeSignal);
-    this.#sender = new TransactionSender(this.api, options.signer, this.#tracker);
-  }
-
+export class TradingClient extends SigningClient {
   async createOrder(
     symbol: string,
     type: OrderType,
     side: Side,
     amount: Decimal,
-    price?: Decimal,
-    params: OrderParams = {},
+    price?: Optional<Decimal>,
+    params?: Optional<OrderParams>,
   ): Promise<Order> {
-    const { catalog } = await this.loadNetwork();
-    const order = buildOrder(catalog.getMarket(symbol), { type, side, amount, price, ...convertParams(params) });
-    return this.#executeOperation({ kind: "place_order", order }, extractOrder);
+    return this.#executeOperation(async () => {
+      const order = parseOrder(await this.refreshCatalog(), { symbol, type, side, amount, price, params });
+      return { kind: "place_order", order };
+    }, extractOrder);
+  }
+
+  /** Places orders in one transaction. An invalid one fails the call; one that the exchange rejects is a result. */
+  async createOrders(orders: OrderArguments[], params?: NoParams): Promise<(Order | RejectedOrder)[]> {
+    parseParams(params);
+    const ids: string[] = [];
+    const submission = await this.buildAndSubmit(async () => {
+      const catalog = await this.refreshCatalog();
+      const parsed = requireList("orders", orders).map((order) => parseOrder(catalog, order));
+      ids.push(...parsed.map(({ id }) => id.toString()));
+      return parsed.map((order) => ({ kind: "place_order", order }));
+    });
+    return this.#waitForBatch(submission, ids);
   }
 
   /** Atomically cancels order id and places a new one, which keeps the id unless params has another. */
@@ -73,107 +80,210 @@ export class TradingClient extends AccountClient {
     type: OrderType,
     side: Side,
     amount: Decimal,
-    price?: Decimal,
-    params: OrderParams = {},
+    price?: Optional<Decimal>,
+    params?: Optional<OrderParams>,
   ): Promise<Order> {
-    const { catalog } = await this.loadNetwork();
-    const request = { type, side, amount, price, ...convertParams(params), id: params.clientOrderId ?? id };
-    const order = buildOrder(catalog.getMarket(symbol), request);
-    return this.#executeOperation({ kind: "replace_order", id: parseOrderId(id), order }, extractOrder);
+    return this.#executeOperation(async () => {
+      const order = parseOrder(await this.refreshCatalog(), { symbol, type, side, amount, price, params }, id);
+      return { kind: "replace_order", id: parseOrderId(id), order };
+    }, extractOrder);
   }
 
-  async cancelOrder(id: string): Promise<Order> {
-    await this.loadNetwork(); // Every method awaits this once, so that concurrent calls keep their order.
-    return this.#executeOperation({ kind: "cancel_order", id: parseOrderId(id) }, extractOrder);
+  /** An id is unique in an account, so symbol is optional. It costs a request that checks the order's market. */
+  async cancelOrder(id: string, symbol?: Optional<string>, params?: NoParams): Promise<Order> {
+    parseParams(params);
+    return this.#executeOperation(async () => {
+      const market = await this.resolveSymbol(symbol);
+      if (market) requireMarket(market, (await this.api.findOrder(this.address, parseOrderId(id).toString()))?.order);
+      return { kind: "cancel_order", id: parseOrderId(id) };
+    }, extractOrder);
   }
 
-  async cancelAllOrders(symbol?: string): Promise<Finality> {
-    const { catalog } = await this.loadNetwork();
-    const market = symbol === undefined ? ALL_MARKETS : catalog.getMarket(symbol).id;
-    return this.#executeOperation({ kind: "cancel_all", market }, (_outcome, lookup) => lookup.inclusion);
+  /** Cancels orders in one transaction. The result for an order that is not open has the status "rejected". */
+  async cancelOrders(ids: string[], symbol?: Optional<string>, params?: NoParams): Promise<(Order | RejectedOrder)[]> {
+    parseParams(params);
+    const submission = await this.buildAndSubmit(async () => {
+      const parsedIds = requireList("ids", ids).map(parseOrderId);
+      const market = await this.resolveSymbol(symbol);
+      if (market) {
+        const openOrders = new Map((await this.fetchOpenOrders()).map(({ id, info }) => [BigInt(id), info]));
+        for (const id of parsedIds) requireMarket(market, openOrders.get(id));
+      }
+      return parsedIds.map((id) => ({ kind: "cancel_order", id }));
+    });
+    return this.#waitForBatch(submission, ids);
+  }
+
+  async cancelAllOrders(symbol?: Optional<string>, params?: NoParams): Promise<Finality> {
+    parseParams(params);
+    return this.#executeOperation(async ({ catalog }) => {
+      const market = await this.resolveSymbol(symbol);
+      return { kind: "cancel_all", market: market === undefined ? ALL_MARKETS : catalog.getMarket(market).id };
+    }, extractInclusion);
+  }
+
+  /** Sets the dead-man switch, which cancels all orders after timeoutMs, rounded up to blocks. 0 turns it off. */
+  async cancelAllOrdersAfter(timeoutMs: number, params?: NoParams): Promise<Finality> {
+    parseParams(params);
+    requireInteger("timeoutMs", timeoutMs, 0);
+    return this.#executeOperation(async () => {
+      const network = await this.#fetchControlsNetwork();
+      return { kind: "schedule_cancel_all", height: timeoutMs === 0 ? 0 : computeHeightAfter(network, timeoutMs) + 1 };
+    }, extractInclusion);
+  }
+
+  /**
+   * Lets the key with the given address trade for this account for durationMs, rounded up to blocks. A key can send
+   * only from a ledger account, so the same transaction creates a missing one with one base unit of a coin. If all
+   * of the owner's coins are on the exchange, the call first withdraws the minimum to the owner.
+   */
+  async grantTradeKey(key: string, durationMs: number): Promise<Finality> {
+    this.requireOwnKey();
+    requireInteger("durationMs", durationMs, 1);
+    validateRecipient((await this.#fetchControlsNetwork()).custody_address, key);
+    const { exists } = await this.api.getLedgerAccount(key);
+    const creation: LedgerOperation[] = exists
+      ? []
+      : [{ kind: "transfer", to: key, coin: await this.#obtainLedgerCoin(), amount: 1n, memo: "" }];
+    const submission = await this.submitTransaction(async () => {
+      const expiryHeight = computeHeightAfter(await this.api.getNetwork(), durationMs);
+      return [wrapOperation({ kind: "grant_trade_key", key, expiryHeight }), ...creation];
+    });
+    return this.#waitForResult(submission, extractInclusion);
+  }
+
+  /** Ends the grant to the key with the given address. The account's open orders stay. */
+  async revokeTradeKey(key: string): Promise<Finality> {
+    return this.#executeOperation(async () => {
+      await this.#fetchControlsNetwork();
+      return { kind: "revoke_trade_key", key };
+    }, extractInclusion);
   }
 
   /** Transfers coins from this key's ledger account to custody. A memo may hold a command. */
-  async deposit(code: string, amount: Decimal, memo?: string): Promise<Transaction> {
+  async deposit(
+    code: string,
+    amount: Decimal,
+    memo?: Optional<string>,
+    params?: Optional<DepositParams>,
+  ): Promise<Transaction> {
+    const submission = await this.submitDeposit(code, amount, memo, params);
     const { custodyAddress } = await this.loadNetwork();
-    const submission = await this.submitDeposit(code, amount, memo);
-    return this.#waitForOutcome(submission, ({ deposit }) => deposit && convertDeposit(deposit, custodyAddress));
+    return this.#waitForResult(submission, ({ deposit }) => deposit && convertDeposit(deposit, custodyAddress));
   }
 
-  /** Resolves when the payout is queued. The tag follows the payout id in the memo of the ledger transfer. */
-  async withdraw(code: string, amount: Decimal, address = this.address, tag?: string): Promise<Transaction> {
-    const { catalog, custodyAddress } = await this.loadNetwork();
-    const operation = buildWithdrawal(custodyAddress, { asset: catalog.getAsset(code), amount, to: address }, tag);
-    return this.#executeOperation(operation, ({ payout }) => payout && convertPayout(payout, custodyAddress));
+  /**
+   * Resolves when the payout is queued; waitForWithdrawal waits for its payment. The tag follows the payout id in
+   * the memo of the ledger transfer.
+   */
+  async withdraw(
+    code: string,
+    amount: Decimal,
+    address = this.address,
+    tagOrParams?: Optional<string | WithdrawParams>,
+    params?: Optional<WithdrawParams>,
+  ): Promise<Transaction> {
+    const tag = parseWithdrawalTag(tagOrParams, params);
+    const payout = await this.#executeOperation(
+      ({ catalog, custodyAddress }) =>
+        buildWithdrawal(custodyAddress, { asset: catalog.getAsset(code), amount, to: address }, tag),
+      (outcome) => outcome.payout,
+    );
+    return convertPayout(payout, (await this.loadNetwork()).custodyAddress, await this.fetchSettlementWarning());
   }
 
   /** Moves tokens to another trader. Accounts are addresses, and fromAccount must be this client's. */
-  async transfer(code: string, amount: Decimal, fromAccount: string, toAccount: string): Promise<TransferEntry> {
-    if (fromAccount.toLowerCase() !== this.address) {
+  async transfer(
+    code: string,
+    amount: Decimal,
+    fromAccount: string,
+    toAccount: string,
+    params?: NoParams,
+  ): Promise<TransferEntry> {
+    parseParams(params);
+    if (String(fromAccount).toLowerCase() !== this.address) {
       throw new BadRequest(`fromAccount is ${JSON.stringify(fromAccount)}, expected ${this.address}`);
     }
-    const { catalog, custodyAddress } = await this.loadNetwork();
-    const operation = buildTokenTransfer(custodyAddress, { asset: catalog.getAsset(code), amount, to: toAccount });
     return this.#executeOperation(
-      operation,
+      ({ catalog, custodyAddress }) =>
+        buildTokenTransfer(custodyAddress, { asset: catalog.getAsset(code), amount, to: toAccount }),
       ({ token_transfer }) => token_transfer && convertTokenTransfer(token_transfer),
     );
   }
 
-  /** Submits operations in one transaction, without waiting for a block. Each succeeds or fails by itself. */
-  async submitOperations(...operations: Operation[]): Promise<Submission> {
-    const { chainId } = await this.loadNetwork();
-    const wrapped = operations.map((operation) => ({ kind: "data" as const, payload: encodeOperation(operation) }));
-    return this.#sender.sendTransaction(chainId, LANE_DATA, wrapped);
-  }
-
-  /** Submits a deposit without waiting for a block. */
-  async submitDeposit(code: string, amount: Decimal, memo?: string): Promise<Submission> {
-    const { catalog, chainId, custodyAddress } = await this.loadNetwork();
-    const transfer = buildDeposit(custodyAddress, catalog.getAsset(code), amount, memo);
-    // The ledger accepts a transfer to a halted exchange, which neither credits nor refunds it. A syncing
-    // node cannot tell whether the exchange has halted, so the next call asks another node.
-    const { state } = await this.api.getStatus();
-    if (state !== "live") {
-      const url = this.pool.currentUrl;
-      if (state === "syncing") this.pool.reportFailure(url);
-      throw new TransactionFailed(`node ${url} is ${state}, so the deposit was not sent`, state);
+  async #fetchControlsNetwork(): Promise<wire.Network> {
+    const network = await this.api.getNetwork();
+    const version = Number(network.parameters.rules_version);
+    if (version < CONTROLS_RULES_VERSION) {
+      throw new NotSupported(`rules version ${version} has no trade-only keys and no dead-man switch`);
     }
-    return this.#sender.sendTransaction(chainId, LANE_TRANSFER, [transfer]);
+    return network;
   }
 
-  /** Continues to track and resubmit a transaction of this account that an earlier process signed. */
-  resumeSubmission(record: SubmissionRecord): Submission {
-    return this.#tracker.trackRecord(record);
+  /** Returns a coin that this account holds on the ledger, after a withdrawal if necessary. */
+  async #obtainLedgerCoin(): Promise<string> {
+    const coins = (await this.loadNetwork()).catalog.assets.filter(({ isCoin }) => isCoin);
+    const { balances } = await this.api.getLedgerAccount(this.address);
+    const heldCoin = coins.find(({ symbol }) => /[1-9]/.test(balances[symbol] ?? ""));
+    if (heldCoin) return heldCoin.symbol;
+    const { free } = await this.fetchBalance();
+    for (const { symbol, decimals, withdrawalMin } of coins) {
+      const amount = withdrawalMin || 1n;
+      if (parseAmount(free[symbol] ?? "0", decimals) < amount) continue;
+      await this.waitForWithdrawal((await this.withdraw(symbol, formatAmount(amount, decimals))).id);
+      return symbol;
+    }
+    const message = `the key needs a ledger account, which any transfer creates, but ${this.address} has no coins`;
+    throw new InsufficientFunds(message, "insufficient_balance");
   }
 
-  /** Waits until every tracked transaction is final. Call it before close, or a fork may drop one for good. */
-  async waitUntilFinal(): Promise<void> {
-    const submissions = this.#tracker.listRecords().map((record) => this.#tracker.trackRecord(record));
-    const heights = await Promise.all(submissions.map((submission) => submission.waitUntilFinal()));
-    for (const height of heights) this.raiseHeightMin(height + FINALITY_DEPTH);
+  async #executeOperation<T>(build: Builder<Operation>, convertOutcome: OutcomeConverter<T>): Promise<T> {
+    return this.#waitForResult(await this.buildAndSubmit(async (network) => [await build(network)]), convertOutcome);
   }
 
-  async #executeOperation<T>(operation: Operation, convertOutcome: OutcomeConverter<T>): Promise<T> {
-    return this.#waitForOutcome(await this.submitOperations(operation), convertOutcome);
-  }
-
-  #waitForOutcome<T>(submission: Submission, convertOutcome: OutcomeConverter<T>): Promise<T> {
-    return this.pollUntilDefined(async () => {
-      this.raiseHeightMin(await submission.waitUntilIncluded());
-      const lookup = await this.api.findTransaction(submission.id);
-      if (!lookup?.inclusion) return undefined;
-      const [outcome] = lookup.operations;
-      // A fork that reorders the block can turn a rejection into a success, so only a final one is reported.
-      if (outcome?.status !== "applied" && !lookup.inclusion.final) return undefined;
-      if (outcome?.status === "rejected" && !isRejectionResult(outcome)) throw convertRejection(outcome, lookup.id);
-      const result = outcome && convertOutcome(outcome, lookup);
-      if (result === undefined && lookup.inclusion.final && lookup.history.complete) {
-        throw new KalderaError(`the node has no result of transaction ${lookup.id}: ${lookup.summary}`);
-      }
-      return result;
+  async #waitForResult<T>(submission: Submission, convertOutcome: OutcomeConverter<T>): Promise<T> {
+    const [result] = await this.waitForOutcomes(submission, 1, (outcome, lookup) => {
+      if (outcome.status === "rejected" && !isRejectionResult(outcome)) throw convertRejection(outcome, lookup.id);
+      return convertOutcome(outcome, lookup);
     });
+    return result as T;
   }
+
+  #waitForBatch(submission: Submission, ids: string[]): Promise<(Order | RejectedOrder)[]> {
+    return this.waitForOutcomes<Order | RejectedOrder>(submission, ids.length, (outcome, lookup) =>
+      outcome.status === "rejected"
+        ? { id: ids[outcome.index] ?? "", status: "rejected", info: outcome }
+        : extractOrder(outcome, lookup),
+    );
+  }
+}
+
+function parseOrder(catalog: Catalog, order: OrderArguments, defaultId?: string): OrderFields {
+  const { symbol, type, side, amount, price, params, ...unsupported } = order;
+  parseParams(unsupported);
+  const { id = defaultId, ...policy } = parseOrderParams(params);
+  const market = catalog.getMarket(symbol);
+  if (market.isHalted) throw new MarketClosed(`the operators have halted market ${market.symbol}`, "market_halted");
+  return buildOrder(market, { type, side, amount, price: price ?? undefined, id, ...policy });
+}
+
+function requireList<T>(name: string, list: T[]): T[] {
+  if (!Array.isArray(list)) throw new BadRequest(`${name} has type ${typeof list}, expected an array`);
+  return list;
+}
+
+/** An order that is not open passes, because an order with its id may still be in the mempool. */
+function requireMarket(market: string, order?: wire.Order): void {
+  if (order?.status === "open" && order.market !== market) {
+    throw new OrderNotFound(`order ${order.id} is in market ${order.market}, not in ${market}; nothing was cancelled`);
+  }
+}
+
+function computeHeightAfter({ height, block_interval_ms: intervalMs }: wire.Network, durationMs: number): number {
+  if (intervalMs === 0) {
+    throw new NotSupported("the ledger has no fixed block interval; pass a height to submitOperations instead");
+  }
+  return height + Math.ceil(durationMs / intervalMs);
 }
 
 /** A deposit with a rejected memo has still moved coins, and a cancel_all without orders has met its goal. */
@@ -182,22 +292,26 @@ function isRejectionResult({ kind, reason, deposit }: wire.OperationOutcome): bo
 }
 
 function convertRejection({ reason, summary }: wire.OperationOutcome, transactionId: string): Error {
-  if (reason?.code === "unknown_order") return new OrderNotFound(summary);
-  const ErrorClass = reason?.code === "insufficient_balance" ? InsufficientFunds : OperationRejected;
-  return new ErrorClass(summary, reason?.code ?? "unknown", transactionId);
+  const code = reason?.code ?? "unknown";
+  switch (code) {
+    case "unknown_order":
+      return new OrderNotFound(summary, 0, code);
+    case "not_authorized":
+      return new PermissionDenied(summary, 0, code);
+    case "insufficient_balance":
+      return new InsufficientFunds(summary, code, transactionId);
+    case "market_halted":
+    case "custody_frozen":
+      return new MarketClosed(summary, code, transactionId);
+    default:
+      return new OperationRejected(summary, code, transactionId);
+  }
 }
 
 function extractOrder({ order }: wire.OperationOutcome, lookup: wire.TransactionLookup): Order | undefined {
   return order && convertOrder(order, lookup);
 }
 
-function convertParams(params: OrderParams): Pick<OrderRequest, "id" | "timeInForce" | "expiryHeight"> {
-  const { clientOrderId: id, timeInForce, postOnly, expiryHeight, ...unsupported } = params;
-  // Ignoring a parameter such as triggerPrice would place another order than the caller asked for.
-  const [unsupportedName] = Object.keys(unsupported);
-  if (unsupportedName !== undefined) throw new InvalidOrder(`parameter ${unsupportedName} is not supported`);
-  if (postOnly && (timeInForce === "IOC" || timeInForce === "FOK")) {
-    throw new InvalidOrder(`postOnly conflicts with timeInForce ${timeInForce}`);
-  }
-  return { id, expiryHeight, timeInForce: postOnly || timeInForce === "PO" ? "POST_ONLY" : timeInForce };
+function extractInclusion(_outcome: wire.OperationOutcome, lookup: wire.TransactionLookup): Finality | undefined {
+  return lookup.inclusion;
 }

@@ -11,8 +11,9 @@ test.each<[string, RequestHandler]>([
 ])("reads move to the next node, and stay there, if the first %s", async (_description, handleRequest) => {
   const nodes = [await startFakeNode(handleRequest), await startFakeNode(() => ({ height: 7 }))];
   const { api } = createClient(nodes, { timeoutMs: 3000 });
-  expect([await api.getStatus(), await api.getStatus()]).toEqual([{ height: 7 }, { height: 7 }]);
-  expect(nodes.map(({ requests }) => requests.length)).toEqual([1, 2]);
+  expect([await api.getLimit(), await api.getLimit()]).toEqual([{ height: 7 }, { height: 7 }]);
+  const readCounts = nodes.map(({ requests }) => requests.filter(({ pathname }) => pathname === "/v1/limit").length);
+  expect(readCounts).toEqual([1, 2]);
 });
 
 test("a stale response is returned, with its flag, if no node has a current one", async () => {
@@ -55,4 +56,31 @@ test("a closed client refuses calls", async () => {
 
 test.each([[[]], [["localhost:8700"]], [["http://"]]])("the node URLs %j are refused", (urls) => {
   expect(() => new PublicClient({ urls })).toThrow(BadRequest);
+});
+
+test("a read leaves paused nodes for a live one without waiting for its timeout", async () => {
+  const startPausedNode = () => startFakeNode(() => new Promise(() => undefined));
+  const nodes = [await startPausedNode(), await startPausedNode(), await startFakeNode(() => ({ state: "live" }))];
+  expect(await createClient(nodes, { timeoutMs: 3_600_000 }).api.getLimit()).toEqual({ state: "live" });
+  expect(nodes[1].requests.map(({ pathname }) => pathname)).not.toContain("/v1/limit");
+});
+
+test("a slow read stays with a node that answers its probes", async () => {
+  let finishRead = (): void => undefined;
+  const slowNode = await startFakeNode(({ pathname }) => {
+    if (pathname === "/v1/limit") return new Promise((resolve) => (finishRead = () => resolve({ height: 1 })));
+    if (slowNode.requests.length > 2) finishRead();
+    return { state: "live" };
+  });
+  const nodes = [slowNode, await startFakeNode(() => ({ state: "live" }))];
+  expect(await createClient(nodes).api.getLimit()).toEqual({ height: 1 });
+});
+
+test("a stream leaves a paused node without waiting for its idle timeout", async () => {
+  const nodes = [
+    await startFakeNode(() => new Promise(() => undefined)),
+    await startFakeNode(() => ({ state: "live" })),
+  ];
+  void createClient(nodes, { streamIdleTimeoutMs: 3_600_000 }).watchBlocks({ cursor: "5:hash" }).next();
+  expect((await nodes[1].receiveStreamRequest()).request.cursor).toBe("5:hash");
 });

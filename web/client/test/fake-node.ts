@@ -18,6 +18,18 @@ export const CATALOG: wire.Catalog = {
   bond_asset: 1,
 };
 
+export const MARKET = {
+  symbol: "KAL/COIN",
+  token: "KAL",
+  coin: "COIN",
+  tick_size: "0.005",
+  lot_size: "0.10",
+  order_value_min: "1.000",
+  maker_fee_basis_points: 10,
+  taker_fee_basis_points: 20,
+  halted: false,
+};
+
 /** Returns the JSON body of a response. A numeric field "status" becomes the HTTP status. */
 export type RequestHandler = (url: URL, body: unknown) => object | Promise<object>;
 
@@ -30,8 +42,10 @@ export interface ReceivedRequest {
 
 export interface FakeNode {
   url: string;
-  /** Every HTTP request, except those for /v1/network. */
+  /** Every HTTP request, except those for /v1/network and /v1/markets. */
   requests: URL[];
+  /** The only item of /v1/markets. */
+  market: typeof MARKET;
   receiveStreamRequest(): Promise<ReceivedRequest>;
 }
 
@@ -42,10 +56,13 @@ export function createErrorBody(status: number, code: string): wire.Error {
 /** Starts an HTTP and WebSocket server on loopback for the duration of the test. */
 export async function startFakeNode(handleRequest: RequestHandler = () => ({})): Promise<FakeNode> {
   const requests: URL[] = [];
+  const market = { ...MARKET };
   const server = createServer(async (request, response) => {
     const url = new URL(request.url ?? "", "http://localhost");
     let body: object = { chain_id: CHAIN_ID, custody_address: CUSTODY_ADDRESS, catalog: CATALOG };
-    if (url.pathname !== "/v1/network") {
+    if (url.pathname === "/v1/markets") {
+      body = { items: [market] };
+    } else if (url.pathname !== "/v1/network") {
       requests.push(url);
       body = await handleRequest(url, request.method === "POST" ? await json(request) : undefined);
     }
@@ -65,6 +82,7 @@ export async function startFakeNode(handleRequest: RequestHandler = () => ({})):
   return {
     url: `http://127.0.0.1:${(server.address() as AddressInfo).port}`,
     requests,
+    market,
     async receiveStreamRequest() {
       const [request, socket] = (await streamRequests.next()).value;
       const sendMessage: ReceivedRequest["sendMessage"] = (type, height, fields) => {

@@ -22,7 +22,9 @@ class Fixture {
 
   /** Every call sends the same operation. */
   sendTransaction(): Promise<Submission> {
-    return this.#sender.sendTransaction(CHAIN_ID, 1, [{ kind: "data", payload: Uint8Array.of(1) }]);
+    return this.#sender.sendTransaction(
+      Promise.resolve({ chainId: CHAIN_ID, lane: 1, operations: [{ kind: "data", payload: Uint8Array.of(1) }] }),
+    );
   }
 
   async advanceBlocks(count: number): Promise<void> {
@@ -168,3 +170,18 @@ test("under any order of forks and lost messages, each transaction executes once
   });
   await fc.assert(property, { seed: 1, numRuns: 200 });
 });
+
+test.each([undefined, "lost_request", "lost_reply"] as const)(
+  "of equal concurrent calls by two clients with one key, only the executed one succeeds (fault: %s)",
+  async (fault) => {
+    const ledger = new FakeLedger();
+    const fixtures = [new Fixture(ledger), new Fixture(ledger)];
+    ledger.fault = fault;
+    const results = await Promise.allSettled(fixtures.map((fixture) => fixture.sendTransaction()));
+    ledger.fault = undefined;
+    for (const fixture of fixtures) await fixture.advanceBlocks(4);
+    const outcomes = results.map((result) => (result.status === "fulfilled" ? result.value.state.status : "failed"));
+    expect(outcomes).toEqual(["final", "failed"]);
+    expect(ledger.listExecutedIds()).toHaveLength(1);
+  },
+);

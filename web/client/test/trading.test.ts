@@ -1,5 +1,19 @@
+import { base64 } from "@scure/base";
 import { expect, test } from "vitest";
-import { InsufficientFunds, type OrderParams, type TradingClient } from "../src/index.js";
+import {
+  BaseError,
+  ExchangeError,
+  InsufficientFunds,
+  InvalidOrder,
+  MarketClosed,
+  OrderNotFound,
+  PermissionDenied,
+  generateKey,
+  PrivateKey,
+  PublicClient,
+  type OrderParams,
+  type TradingClient,
+} from "../src/index.js";
 import { FakeLedger } from "./fake-ledger.js";
 import { createClient, createErrorBody, CUSTODY_ADDRESS, type FakeNode, startFakeNode } from "./fake-node.js";
 
@@ -7,8 +21,7 @@ const rejection = { status: "rejected", reason: { code: "insufficient_balance" }
 const success = { status: "applied", order: { id: "7", status: "filled", time_in_force: "POST_ONLY" } };
 
 /** Starts a node that includes each submission at once and answers lookups with each of lookups in turn. */
-function startIncludingNode(lookups: object[]): Promise<FakeNode> {
-  const ledger = new FakeLedger();
+function startIncludingNode(lookups: object[], ledger = new FakeLedger()): Promise<FakeNode> {
   return startFakeNode(async ({ pathname }, body) => {
     const id = pathname.split("/").at(-1) ?? "";
     if (pathname.startsWith("/v1/ledger/accounts/")) return ledger.getLedgerAccount(id);
@@ -75,9 +88,101 @@ test.each<[string, Call]>([
   ["memo has 129 bytes", (client) => client.withdraw("COIN", "1", client.address, "€".repeat(43))],
   ["amount 0 is below the minimum", (client) => client.deposit("COIN", "0")],
   ["COIN is a coin", (client) => client.transfer("COIN", "1", client.address, client.address)],
+  ["parameter side is not supported", (client) => client.cancelAllOrders("KAL/COIN", { side: "buy" } as never)],
+  [
+    "parameter network is not supported",
+    (client) => client.withdraw("COIN", "1", undefined, { network: "x" } as never),
+  ],
+  ["tag is a and b", (client) => client.withdraw("COIN", "1", undefined, "a", { tag: "b" })],
+  ["tag is 7", (client) => client.withdraw("COIN", "1", undefined, { tag: 7 } as never)],
+  ["address has type object", (client) => client.withdraw("COIN", "1", null as never)],
+  ["postOnly has type string", createBid("1", "4", { postOnly: "false" })],
+  ["parameter paginate is not supported", (client) => client.fetchMyTrades(null, 1, 1, { paginate: true } as never)],
+  ["since is the string 2027", (client) => client.fetchTrades("KAL/COIN", "2027" as never)],
+  ["since does not apply", (client) => client.fetchOpenOrders(null, 5 as never)],
+  ["parameter type is not supported", (client) => client.fetchBalance({ type: "margin" } as never)],
+  ["has type number", (client) => client.watchOrderBook("KAL/COIN", 5 as never).next()],
+  ["takes no since, limit", (client) => client.watchTrades("KAL/COIN", undefined, 5 as never).next()],
+  ["has 0 operations", (client) => client.cancelOrders([])],
+  ["timeoutMs is the undefined", (client) => client.cancelAllOrdersAfter(undefined as never)],
   ["fromAccount is", (client) => client.transfer("KAL", "1", CUSTODY_ADDRESS, client.address)],
 ])("nothing is submitted after the error: %s", async (expectedMessage, call) => {
   const node = await startFakeNode();
   await expect(call(createClient([node]))).rejects.toThrow(expectedMessage);
   expect(node.requests).toEqual([]);
+});
+
+test.each<[string, Call]>([
+  ["an argument", (client) => client.withdraw("COIN", "5", undefined, "invoice 7", {})],
+  ["in params", (client) => client.withdraw("COIN", "5", undefined, { tag: "invoice 7" })],
+  ["in params after a null tag", (client) => client.withdraw("COIN", "5", undefined, null, { tag: "invoice 7" })],
+])("a withdrawal's tag is signed if it is %s", async (_description, call) => {
+  const ledger = new FakeLedger();
+  const node = await startIncludingNode([{ inclusion: { final: true }, operations: [rejection] }], ledger);
+  await expect(call(createClient([node]))).rejects.toThrow(ExchangeError);
+  expect(new TextDecoder().decode(base64.decode(ledger.submitted[0]))).toContain("invoice 7");
+});
+
+test("an order follows the rules that a vote set after the client loaded the markets", async () => {
+  const node = await startIncludingNode([{ inclusion: { final: true }, operations: [success] }]);
+  const client = createClient([node]);
+  await client.loadMarkets();
+  node.market.tick_size = "0.002";
+  await expect(createBid("1", "4.005")(client)).rejects.toThrow("multiple of 0.002");
+  expect(await createBid("1", "4.002")(client)).toMatchObject({ id: "7" });
+  node.market.halted = true;
+  await expect(createBid("1", "4")(client)).rejects.toThrow(MarketClosed);
+  expect(await client.loadMarkets()).toMatchObject({ "KAL/COIN": { active: false } });
+});
+
+test.each([
+  [{ state: "stalled", detail: "60% of the weight signs" }, "payouts are stalled: 60% of the weight signs"],
+  [{ state: "frozen", detail: "an hour" }, "matching has stopped: an hour"],
+  [{ state: "paying", price_stale: true }, "price is stale"],
+])("a deposit needs an override while settlement is %j", async (settlement, expectedMessage) => {
+  const client = createClient([await startFakeNode(() => ({ state: "live", settlement, exists: false }))]);
+  expect(await client.fetchStatus()).toMatchObject({
+    status: "error",
+    warning: expect.stringContaining(expectedMessage),
+  });
+  await expect(client.deposit("COIN", "5")).rejects.toThrow(expectedMessage);
+  // The override reaches the next check.
+  await expect(client.deposit("COIN", "5", null, { allowStalled: true })).rejects.toThrow("has no ledger account");
+});
+
+test.each<Call>([
+  (client) => client.withdraw("COIN", "5", new PrivateKey(new Uint8Array(32)).address),
+  (client) => client.deposit("COIN", "5"),
+  (client) => client.grantTradeKey(CUSTODY_ADDRESS, 1000),
+])("a client with a trade-only key moves no funds (%#)", async (call) => {
+  const node = await startFakeNode();
+  await expect(call(createClient([node], { account: generateKey().address }))).rejects.toThrow(PermissionDenied);
+  expect(node.requests).toEqual([]);
+});
+
+test("a misspelled option is refused", async () => {
+  const nodes = [await startFakeNode()];
+  expect(() => createClient(nodes, { acount: CUSTODY_ADDRESS } as never)).toThrow("acount is not supported");
+});
+
+test("errors have CCXT's ancestors, and has names only the methods of the class", async () => {
+  for (const ancestor of [InvalidOrder, ExchangeError, BaseError])
+    expect(new OrderNotFound("")).toBeInstanceOf(ancestor);
+  const node = await startFakeNode();
+  expect(createClient([node]).has).toMatchObject({ createOrders: true, fetchLedger: true, fetchOrders: false });
+  expect(new PublicClient({ urls: [node.url] }).has).toMatchObject({ watchTicker: true, createOrder: false });
+});
+
+test("the precision helpers round like CCXT", async () => {
+  const client = createClient([await startFakeNode()]);
+  expect(() => client.priceToPrecision("KAL/COIN", 4)).toThrow("loadMarkets");
+  await client.loadMarkets();
+  const prices = [4.0025, "4.00249", 0.1 + 0.2, 100, 1e21].map((price) => client.priceToPrecision("KAL/COIN", price));
+  expect(prices).toEqual(["4.005", "4", "0.3", "100", "1000000000000000000000"]);
+  expect(client.amountToPrecision("KAL/COIN", 1.299)).toBe("1.2");
+  expect(client.costToPrecision("KAL/COIN", 1e-7)).toBe("0");
+  expect(client.currencyToPrecision("KAL", "1.005")).toBe("1.01");
+  expect(() => client.amountToPrecision("KAL/COIN", 0.09)).toThrow(InvalidOrder);
+  for (const price of [NaN, -1, "1,5", ""])
+    expect(() => client.priceToPrecision("KAL/COIN", price)).toThrow("not a number");
 });

@@ -27,7 +27,7 @@ const key = decodeKeyFile(vectors.key.file);
 /** Converts the fields that JSON holds as strings to bigint and Uint8Array. */
 function reviveFields(input: object): unknown {
   return JSON.parse(JSON.stringify(input), (field, value) => {
-    if (["id", "price", "quantity", "amount"].includes(field)) return BigInt(value);
+    if (["id", "price", "quantity", "amount", "nonce"].includes(field)) return BigInt(value);
     return field === "payload" ? hex.decode(value) : value;
   });
 }

@@ -1,4 +1,4 @@
-import { BadRequest } from "@kaldera/client";
+import { BadRequest, InvalidOrder } from "@kaldera/client";
 import { formatError } from "./format";
 
 /** The result of parsing a form field. An empty field has neither a value nor an error. */
@@ -13,7 +13,7 @@ export function parseField<T>(text: string, parseText: (text: string) => T): Par
   try {
     return { value: parseText(text.trim()) };
   } catch (error) {
-    if (!(error instanceof BadRequest)) throw error;
+    if (!(error instanceof BadRequest || error instanceof InvalidOrder)) throw error;
     return { error: formatError(error) };
   }
 }

@@ -1,5 +1,6 @@
 // Converts a node's responses to CCXT's unified structures.
 
+import { describeSettlement } from "../node/status.js";
 import { BASIS_POINTS_PER_UNIT, formatAmount, parseAmount } from "../protocol/amount.js";
 import type * as wire from "../wire/index.js";
 import type * as ccxt from "./structures.js";
@@ -19,7 +20,7 @@ export function convertMarket(market: wire.Market): ccxt.Market {
     quoteId: market.coin,
     type: "spot",
     spot: true,
-    active: true,
+    active: !market.halted,
     maker: formatAmount(BigInt(market.maker_fee_basis_points), BASIS_POINT_DECIMALS),
     taker: formatAmount(BigInt(market.taker_fee_basis_points), BASIS_POINT_DECIMALS),
     feeSide: "get",
@@ -31,6 +32,17 @@ export function convertMarket(market: wire.Market): ccxt.Market {
     },
     info: market,
   };
+}
+
+export function convertTradingFee({ symbol, maker, taker, info }: ccxt.Market): ccxt.TradingFee {
+  return { symbol, maker, taker, percentage: true, tierBased: false, info };
+}
+
+export function convertStatus(info: wire.Status): ccxt.ExchangeStatus {
+  if (info.state === "halted") return { status: "shutdown", warning: info.detail, info };
+  if (info.state === "syncing" || info.stale) return { status: "maintenance", warning: info.detail, info };
+  const warning = describeSettlement(info.settlement);
+  return { status: warning ? "error" : "ok", warning, info };
 }
 
 export function convertTicker(ticker: wire.Ticker, priceDecimals: number): ccxt.Ticker {
@@ -129,7 +141,11 @@ export function convertDeposit(deposit: wire.Deposit, custodyAddress: string): c
   };
 }
 
-export function convertPayout(payout: wire.Payout, custodyAddress: string): ccxt.Transaction {
+export function convertPayout(
+  payout: wire.Payout,
+  custodyAddress: string,
+  settlementWarning?: string,
+): ccxt.Transaction {
   return {
     id: payout.id,
     txid: payout.payment?.transaction_id,
@@ -142,6 +158,7 @@ export function convertPayout(payout: wire.Payout, custodyAddress: string): ccxt
     addressTo: payout.to,
     tag: payout.memo,
     status: payout.payment?.final ? "ok" : "pending",
+    warning: payout.payment ? undefined : settlementWarning,
     info: payout,
   };
 }
@@ -181,7 +198,7 @@ function computeChange({ open, last }: wire.Ticker, decimals: number): Pick<ccxt
   };
 }
 
-function convertTimestamp(timestamp: number): ccxt.Timestamped {
+export function convertTimestamp(timestamp: number): ccxt.Timestamped {
   return { timestamp, datetime: new Date(timestamp).toISOString() };
 }
 
@@ -189,6 +206,6 @@ function convertFinality(heights: Heights): ccxt.Finality {
   return { height: heights.height, final: heights.height <= heights.final_height };
 }
 
-function formatOperationId(record: wire.Deposit | wire.TokenTransfer): string {
+export function formatOperationId(record: wire.Deposit | wire.TokenTransfer): string {
   return `${record.transaction_id}:${record.operation_index}`;
 }

@@ -1,6 +1,7 @@
 import { BadRequest, HistoryIncomplete } from "../errors.js";
 import type { PageQuery } from "../node/api.js";
 import type * as wire from "../wire/index.js";
+import type { HistoryRange } from "./arguments.js";
 
 const DEFAULT_LIMIT = 100;
 const PAGE_ITEMS_MAX = 1000;
@@ -31,28 +32,43 @@ export async function* iteratePages<T>(
 }
 
 /**
- * Applies CCXT's paging rules: the result is oldest first, and holds the first limit items from
- * since, or the newest limit items without since. It throws if the node lacks a block in that range.
+ * Applies CCXT's limit to items that are oldest first: it keeps the first ones with since, and otherwise the last.
+ * The items of a block share a timestamp, so a caller that pages by time could never reach the rest of a split
+ * block. Such a result therefore exceeds limit by that rest. Only a call for the newest limit items is exact.
  */
-export async function collectHistory<T>(source: HistorySource<T>, since?: number, limit = DEFAULT_LIMIT): Promise<T[]> {
-  if (!Number.isInteger(limit) || limit < 1) throw new BadRequest(`limit is ${limit}, expected a positive integer`);
-  const newestFirst: T[] = [];
+export function applyLimit<T>(items: T[], getTimestamp: (item: T) => number, range: HistoryRange): T[] {
+  const { since, until, limit = DEFAULT_LIMIT } = range;
+  if (since === undefined && until === undefined && range.limit !== undefined) return items.slice(-limit);
+  const boundaryItem = items.at(since === undefined ? -limit : limit - 1);
+  if (boundaryItem === undefined) return items;
+  const boundary = getTimestamp(boundaryItem);
+  return items.filter((item) =>
+    since === undefined ? getTimestamp(item) >= boundary : getTimestamp(item) <= boundary,
+  );
+}
+
+/** Returns the items that range selects, oldest first. It throws if the node lacks a block in that range. */
+export async function collectHistory<T>(source: HistorySource<T>, range: HistoryRange): Promise<T[]> {
+  const { since, until = Infinity, limit = DEFAULT_LIMIT } = range;
+  const getTimestamp = (item: T): number => source.locateItem(item).timestamp_ms;
+  const isSelected = (item: T): boolean =>
+    getTimestamp(item) >= (since ?? 0) && getTimestamp(item) <= until && (source.matchesItem?.(item) ?? true);
   const missing: wire.HeightRange[] = [];
-  const buildResult = (firstHeight: number): T[] => {
-    const gap = missing.find((range) => range.to >= firstHeight);
-    if (gap) throw new HistoryIncomplete(`the node is still indexing blocks ${gap.from} to ${gap.to}; retry later`);
-    return newestFirst.reverse().slice(0, limit);
-  };
-  for await (const page of iteratePages(source.fetchPage, limit)) {
+  let items: T[] = [];
+  let firstHeight = 0;
+  // The extra item shows whether the last block continues.
+  for await (const page of iteratePages(source.fetchPage, limit + 1)) {
     missing.push(...(page.history?.missing ?? []));
-    for (const item of page.items) {
-      const { height, timestamp_ms } = source.locateItem(item);
-      if (since !== undefined && timestamp_ms < since) return buildResult(height);
-      if (source.matchesItem?.(item) ?? true) newestFirst.push(item);
-      if (since === undefined && newestFirst.length === limit) return buildResult(height);
+    items = applyLimit(page.items.filter(isSelected).reverse().concat(items), getTimestamp, range);
+    const oldestItem = since === undefined && items.length >= limit ? items[0] : undefined;
+    const timestampMin = oldestItem === undefined ? (since ?? 0) : getTimestamp(oldestItem);
+    const olderItem = page.items.find((item) => getTimestamp(item) < timestampMin);
+    if (olderItem !== undefined) {
+      firstHeight = source.locateItem(oldestItem ?? olderItem).height;
+      break;
     }
-    // Only the oldest limit items can be in the result.
-    newestFirst.splice(0, newestFirst.length - limit);
   }
-  return buildResult(0);
+  const gap = missing.find(({ to }) => to >= firstHeight);
+  if (gap) throw new HistoryIncomplete(`the node is still indexing blocks ${gap.from} to ${gap.to}; retry later`);
+  return items;
 }

@@ -28,7 +28,8 @@ export interface Market {
   quoteId: string;
   type: "spot";
   spot: true;
-  active: true;
+  /** False while the operators have halted the market. */
+  active: boolean;
   maker: Decimal;
   taker: Decimal;
   /** Fees are charged in the asset that the trader receives. */
@@ -37,6 +38,19 @@ export interface Market {
   precision: { price: Decimal; amount: Decimal };
   limits: Record<"price" | "amount" | "cost", { min: Decimal }>;
   info: wire.Market;
+}
+
+export interface TradingFee extends Pick<Market, "symbol" | "maker" | "taker" | "info"> {
+  percentage: true;
+  tierBased: false;
+}
+
+export interface ExchangeStatus {
+  /** "maintenance": the node is syncing or stale. "error": payouts are stalled or the price is stale. */
+  status: "ok" | "maintenance" | "error" | "shutdown";
+  /** Why the status is not "ok". */
+  warning?: string;
+  info: wire.Status;
 }
 
 export interface Ticker extends Timestamped {
@@ -117,6 +131,13 @@ export interface Order extends Finality, Execution {
   info: wire.Order;
 }
 
+/** An entry of createOrders or cancelOrders that had no effect. See info.reason. */
+export interface RejectedOrder {
+  id: string;
+  status: "rejected";
+  info: wire.OperationOutcome;
+}
+
 /** The totals of an order's fills. Only fetchOrder returns them. */
 export interface Execution {
   cost?: Decimal;
@@ -147,6 +168,8 @@ export interface Transaction extends Timestamped {
   tag?: string;
   /** A deposit that custody refunds is failed. */
   status: "pending" | "ok" | "failed";
+  /** Set on an unpaid payout while payouts are stalled or the price is stale. It says why. */
+  warning?: string;
   info: wire.Deposit | wire.Payout;
 }
 
@@ -158,6 +181,22 @@ export interface TransferEntry extends Timestamped {
   toAccount: string;
   status: "pending" | "ok";
   info: wire.TokenTransfer;
+}
+
+/** A change of a total balance. An incoming trade adds its amount less its fee. */
+export interface LedgerEntry extends Timestamped, Finality {
+  id: string;
+  account: string;
+  direction: "in" | "out";
+  /** A transaction is a deposit, a withdrawal or the refund of an evicted bid. */
+  type: "trade" | "transaction" | "transfer";
+  referenceId: string;
+  referenceAccount?: string;
+  currency: string;
+  amount: Decimal;
+  fee?: MyTrade["fee"];
+  status: "pending" | "ok";
+  info: wire.Fill | wire.Deposit | wire.Payout | wire.TokenTransfer;
 }
 
 /** One event of a resumable stream. */

@@ -14,6 +14,7 @@ export function deriveAddress(publicKey: Uint8Array): string {
 
 /** Decodes the Bech32 form of an address and verifies its checksum. */
 export function parseAddress(text: string): Uint8Array {
+  if (typeof text !== "string") throw new BadRequest(`address has type ${typeof text}, expected a string`);
   if (text.length !== ADDRESS_TEXT_LENGTH) {
     throw new BadRequest(`address has ${text.length} characters, expected ${ADDRESS_TEXT_LENGTH}`);
   }

@@ -27,6 +27,7 @@ export function encodeBytes(value: Uint8Array | string): Uint8Array {
 
 /** Throws unless the UTF-8 encoding of text has at most sizeMax bytes. The error names field. */
 export function validateTextSize(field: string, text: string, sizeMax: number): void {
+  if (typeof text !== "string") throw new BadRequest(`${field} has type ${typeof text}, expected a string`);
   const size = utf8ToBytes(text).length;
   if (size > sizeMax) {
     throw new BadRequest(`${field} has ${size} bytes, the maximum is ${sizeMax}`);

@@ -8,12 +8,13 @@ export const SUBMIT_TRANSACTIONS_MAX = 100;
 export interface PageQuery {
   limit?: number;
   cursor?: string;
+  /** Lists from history take a range of Unix milliseconds. */
+  from_ms?: number;
+  to_ms?: number;
 }
 
 export interface CandleQuery extends PageQuery {
   interval: wire.CandleInterval;
-  from_ms?: number;
-  to_ms?: number;
 }
 
 export interface AccountQuery extends PageQuery {

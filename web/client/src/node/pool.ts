@@ -1,8 +1,14 @@
 import { BadRequest, ClientClosed, ExchangeError, getErrorMessage, NetworkError } from "../errors.js";
 import type * as wire from "../wire/index.js";
+import { isSelectable } from "./status.js";
 
 /** Longer than the 5 s for which a node may hold a request that has min_height. */
 const DEFAULT_TIMEOUT_MS = 8000;
+// A paused node accepts connections and never answers. A short timeout would also fail slow links and long
+// requests, so the pool leaves a silent node early only for one that has answered the same probe.
+const REQUEST_PROBE_INTERVAL_MS = 400;
+const PROBE_TIMEOUT_MS = 500;
+const PROBED_NODES_MAX = 8;
 
 export interface PoolOptions {
   /** The base URLs of nodes of one network, in order of preference. */
@@ -56,7 +62,7 @@ export class NodePool {
   async get<T>(path: string): Promise<T> {
     const failures: string[] = [];
     let staleResponse: T | undefined;
-    for (const url of this.#listFromCurrent()) {
+    for (const url of this.#iterateNodes()) {
       try {
         const response = await this.#sendRequest<T & { stale?: boolean }>(url, path, {});
         if (!response.stale) return response;
@@ -77,20 +83,67 @@ export class NodePool {
     return this.#sendRequest(this.#currentUrl, path, { method: "POST", headers, body: JSON.stringify(body) });
   }
 
+  /** Probes the node at url every intervalMs until signal aborts. Calls onReplaced once a live node has replaced it. */
+  watchNode(url: string, intervalMs: number, signal: AbortSignal, onReplaced: () => void): void {
+    if (this.nodeCount === 1) return;
+    const checkNode = async (): Promise<void> => {
+      const replacement = (await probeNode(url)) || signal.aborted ? undefined : await this.#findLiveNode(url);
+      if (signal.aborted) return;
+      if (replacement === undefined) {
+        timer = setTimeout(() => void checkNode(), intervalMs);
+        return;
+      }
+      if (this.#currentUrl === url) this.#currentUrl = replacement;
+      onReplaced();
+    };
+    let timer = setTimeout(() => void checkNode(), intervalMs);
+    signal.addEventListener("abort", () => clearTimeout(timer));
+  }
+
   close(): void {
     this.#closeController.abort(new ClientClosed("the client is closed"));
   }
 
   async #sendRequest<T>(url: string, path: string, init: RequestInit): Promise<T> {
     this.closeSignal.throwIfAborted();
+    const controller = new AbortController();
+    const abortRequest = (cause: string): void => controller.abort(new Error(cause));
+    const timer = setTimeout(() => abortRequest(`no response within ${this.#timeoutMs} ms`), this.#timeoutMs);
+    this.watchNode(url, REQUEST_PROBE_INTERVAL_MS, controller.signal, () =>
+      abortRequest("it is unresponsive or stale, and another node is live"),
+    );
     try {
-      const response = await fetch(url + path, { ...init, signal: AbortSignal.timeout(this.#timeoutMs) });
+      const response = await fetch(url + path, { ...init, signal: controller.signal });
       if (!response.ok) throw await decodeError(response);
       return (await response.json()) as T;
     } catch (error) {
       if (error instanceof ExchangeError && !isRetryableStatus(error.status)) throw error;
       this.reportFailure(url);
-      throw new NetworkError(`node ${url}: ${getErrorMessage(error)}`, { cause: error });
+      // The rest of the URL may hold a credential.
+      throw new NetworkError(`node ${new URL(url).origin}: ${getErrorMessage(error)}`, { cause: error });
+    } finally {
+      clearTimeout(timer);
+      controller.abort();
+    }
+  }
+
+  /** Probes other nodes concurrently, and resolves to the first that is live. */
+  #findLiveNode(excludedUrl: string): Promise<string | undefined> {
+    const candidates = this.#listFromCurrent().filter((url) => url !== excludedUrl);
+    const probes = candidates.slice(0, PROBED_NODES_MAX).map(async (url) => {
+      if (await probeNode(url)) return url;
+      throw new NetworkError("the node is not live");
+    });
+    return Promise.any(probes).catch(() => undefined);
+  }
+
+  /** Yields each node once. A failure has selected the next node, or one that is known to be live. */
+  *#iterateNodes(): Generator<string> {
+    const untried = new Set(this.#urls);
+    while (untried.size > 0) {
+      const url = this.#listFromCurrent().find((candidate) => untried.has(candidate)) as string;
+      untried.delete(url);
+      yield url;
     }
   }
 
@@ -100,9 +153,22 @@ export class NodePool {
   }
 }
 
-function normalizeUrl(url: string): string {
-  if (!/^https?:\/\//.test(url) || !URL.canParse(url)) {
-    throw new BadRequest(`node URL ${JSON.stringify(url)} is invalid, expected one such as http://127.0.0.1:8700`);
+/** Reports whether the node at url answers within PROBE_TIMEOUT_MS with a status that isSelectable. */
+async function probeNode(url: string): Promise<boolean> {
+  try {
+    const response = await fetch(`${url}/v1/status`, { signal: AbortSignal.timeout(PROBE_TIMEOUT_MS) });
+    // A node that limits this client's rate is running, and a request that it has admitted will complete.
+    return isSelectable((await response.json()) as wire.Status) || response.status === 429;
+  } catch {
+    return false;
+  }
+}
+
+/** The error omits url, which may hold a credential. */
+function normalizeUrl(url: string, index: number): string {
+  if (!/^https?:\/\/[^@?#/]+(\/[^?#]*)?$/.test(url) || !URL.canParse(url)) {
+    const expected = "a URL such as http://127.0.0.1:8700, without a user, a query or a fragment";
+    throw new BadRequest(`urls[${index}] is invalid, expected ${expected}`);
   }
   return url.replace(/\/$/, "");
 }

@@ -6,6 +6,7 @@ import { isRetryableStatus, type NodePool } from "./pool.js";
 const TOPICS_MAX = 32;
 const RECONNECT_DELAY_MS_MIN = 100;
 const RECONNECT_DELAY_MS_MAX = 3000;
+const PROBE_INTERVAL_MS = 1000;
 
 export interface Subscription {
   readonly topic: string;
@@ -28,6 +29,8 @@ export class StreamConnection {
   #socket: WebSocket | undefined;
   /** The idle timeout while there is a socket, and the reconnection delay while there is none. */
   #timer: ReturnType<typeof setTimeout> | undefined;
+  /** Aborts when the socket closes, which ends the probes of its node. */
+  #watchController: AbortController | undefined;
   #failureCount = 0;
 
   constructor(
@@ -74,6 +77,8 @@ export class StreamConnection {
     const reconnect = (): void => this.#scheduleReconnect(url);
     this.#socket = socket;
     this.#setTimer(reconnect, this.idleTimeoutMs);
+    this.#watchController = new AbortController();
+    this.pool.watchNode(url, PROBE_INTERVAL_MS, this.#watchController.signal, reconnect);
     socket.onopen = () => this.#subscriptions.forEach((subscription) => this.#sendSubscribe(subscription));
     socket.onclose = reconnect;
     // A close event follows each error, but Node.js throws an error event that has no listener.
@@ -118,6 +123,7 @@ export class StreamConnection {
 
   #closeSocket(): void {
     clearTimeout(this.#timer);
+    this.#watchController?.abort();
     this.#closingTopics.clear();
     if (!this.#socket) return;
     this.#socket.onopen = this.#socket.onclose = this.#socket.onmessage = null;

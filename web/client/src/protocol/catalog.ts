@@ -1,5 +1,6 @@
-import { BadRequest } from "../errors.js";
+import { BadRequest, BadSymbol } from "../errors.js";
 import type * as wire from "../wire/index.js";
+import { parseAmount } from "./amount.js";
 
 /** A coin of the base ledger, or a token that exists only on the exchange. */
 export interface AssetRules {
@@ -19,9 +20,10 @@ export interface MarketRules {
   tickSize: bigint;
   lotSize: bigint;
   orderValueMin: bigint;
+  isHalted: boolean;
 }
 
-/** The assets and markets of an exchange, with amounts in base units. It never changes after genesis. */
+/** The assets and markets of an exchange, with amounts in base units. Votes change the rules of a market. */
 export class Catalog {
   readonly assets: AssetRules[];
   readonly markets: MarketRules[];
@@ -47,8 +49,20 @@ export class Catalog {
         tickSize: BigInt(market.tick_size),
         lotSize: BigInt(market.lot_size),
         orderValueMin: BigInt(market.order_value_min),
+        isHalted: false,
       };
     });
+  }
+
+  /** Replaces the rules of the genesis, or of the last call, by those that a node reports now. */
+  updateRules(markets: wire.Market[]): void {
+    for (const current of markets) {
+      const market = this.getMarket(current.symbol);
+      market.tickSize = parseAmount(current.tick_size, market.coin.decimals);
+      market.lotSize = parseAmount(current.lot_size, market.token.decimals);
+      market.orderValueMin = parseAmount(current.order_value_min, market.coin.decimals);
+      market.isHalted = current.halted === true;
+    }
   }
 
   /** Returns the asset with the given symbol, in any letter case. */
@@ -69,10 +83,10 @@ export class Catalog {
 }
 
 function getBySymbol<T extends { symbol: string }>(kind: string, entries: T[], symbol: string): T {
-  const entry = entries.find((candidate) => candidate.symbol === symbol.toUpperCase());
+  const entry = entries.find((candidate) => candidate.symbol === String(symbol).toUpperCase());
   if (!entry) {
     const expected = entries.map((candidate) => candidate.symbol).join(", ");
-    throw new BadRequest(`${kind} ${JSON.stringify(symbol)} is unknown, expected one of ${expected}`);
+    throw new BadSymbol(`${kind} ${JSON.stringify(symbol)} is unknown, expected one of ${expected}`);
   }
   return entry;
 }

@@ -5,6 +5,7 @@ import { hex } from "@scure/base";
 import { BadRequest } from "../errors.js";
 import { parseAddress } from "../ledger/address.js";
 import { computeDigest, encodeBytes, encodeUint } from "../ledger/codec.js";
+import type { LedgerOperation } from "../ledger/transaction.js";
 
 /** The lane of transfers, which may wait for the ledger's transfer cap. */
 export const LANE_TRANSFER = 0;
@@ -15,7 +16,20 @@ export const ALL_MARKETS = 0xff;
 
 const FORMAT_VERSION = 1;
 const PAYOUT_ID_BYTES = 16;
-const KINDS = { place_order: 1, cancel_order: 2, cancel_all: 3, replace_order: 4, withdraw: 5, transfer_token: 6 };
+const KINDS = {
+  place_order: 1,
+  cancel_order: 2,
+  cancel_all: 3,
+  replace_order: 4,
+  withdraw: 5,
+  transfer_token: 6,
+  grant_trade_key: 8,
+  revoke_trade_key: 9,
+  schedule_cancel_all: 10,
+  delegated: 11,
+  nonce: 12,
+};
+const DELEGABLE_KINDS = ["place_order", "cancel_order", "cancel_all", "replace_order", "schedule_cancel_all"];
 
 // The index of each name is its wire value.
 const SIDES = ["buy", "sell"] as const;
@@ -48,7 +62,25 @@ export type Operation =
   | { kind: "cancel_all"; market: number }
   | { kind: "replace_order"; id: bigint; order: OrderFields }
   | { kind: "withdraw"; asset: number; amount: bigint; to: string; memo: string }
-  | { kind: "transfer_token"; asset: number; amount: bigint; to: string };
+  | { kind: "transfer_token"; asset: number; amount: bigint; to: string }
+  /** The key may trade for the sender up to and including block expiryHeight. */
+  | { kind: "grant_trade_key"; key: string; expiryHeight: number }
+  | { kind: "revoke_trade_key"; key: string }
+  /** The dead-man switch cancels all orders before the operations of block height; 0 turns it off. */
+  | { kind: "schedule_cancel_all"; height: number }
+  | { kind: "delegated"; account: string; operation: Operation }
+  /** It has no effect but on the transaction id. The nonce must not be 0. */
+  | { kind: "nonce"; nonce: bigint };
+
+/** Reports whether a trade-only key may send operation. */
+export function isDelegable(operation: Operation): boolean {
+  return DELEGABLE_KINDS.includes(operation.kind);
+}
+
+/** Returns the ledger operation that carries operation. */
+export function wrapOperation(operation: Operation): LedgerOperation {
+  return { kind: "data", payload: encodeOperation(operation) };
+}
 
 /** Returns the payload of the ledger data operation that carries operation. */
 export function encodeOperation(operation: Operation): Uint8Array {
@@ -75,6 +107,17 @@ function encodeFields(operation: Operation): Uint8Array[] {
       return [...encodePayment(operation), encodeBytes(operation.memo)];
     case "transfer_token":
       return encodePayment(operation);
+    case "grant_trade_key":
+      return [parseAddress(operation.key), encodeUint(operation.expiryHeight)];
+    case "revoke_trade_key":
+      return [parseAddress(operation.key)];
+    case "schedule_cancel_all":
+      return [encodeUint(operation.height)];
+    case "delegated":
+      // The inner operation has no format version of its own.
+      return [parseAddress(operation.account), encodeOperation(operation.operation).subarray(1)];
+    case "nonce":
+      return [encodeUint(operation.nonce)];
   }
 }
 

@@ -369,6 +369,8 @@ export interface components {
     };
     Market: {
       coin: string;
+      /** @description Whether a vote has stopped new orders. Cancels still work. */
+      halted: boolean;
       /** @description The market id in an operation. */
       id: number;
       lot_size: string;
@@ -774,6 +776,8 @@ export interface components {
       next: components["schemas"]["Payout"][];
       /** @description Payouts in outstanding batches. */
       sealed_count: number;
+      /** @description As in the status. */
+      settlement?: components["schemas"]["Settlement"];
       /** @description Later blocks may exist: the node lags or cannot reach the ledger. */
       stale?: boolean;
       /** @description Queued withdrawals and deposit refunds. */
@@ -792,6 +796,24 @@ export interface components {
       reason: components["schemas"]["Reason"];
       timestamp_ms: number;
       transaction_id?: string;
+    };
+    Settlement: {
+      /** @example 60% of the weight signs, over 70% is needed */
+      detail?: string;
+      /** @description Owners whose signatures a stall lacks. */
+      missing_signers?: string[];
+      /** @description Blocks since the oldest unpaid batch was sealed. */
+      oldest_batch_age_blocks: number;
+      /** @description Too little weight reports prices, so open bids may not grow. */
+      price_stale: boolean;
+      /** @description The share of the active weight that is known to sign. */
+      signed_basis_points: number;
+      /** @enum {string} */
+      state: "paying" | "stalled" | "frozen";
+      /** @description The share that a payout must exceed. */
+      threshold_basis_points: number;
+      /** @description Missing signers that send healthy heartbeats. */
+      withholding_signers?: string[];
     };
     SignerSet: {
       authority_version: number;
@@ -837,6 +859,8 @@ export interface components {
       /** @description The ledger's head, as last reported to this node. */
       ledger_height: number;
       peer_count: number;
+      /** @description Absent while the node cannot tell, as when it syncs. */
+      settlement?: components["schemas"]["Settlement"];
       /** @description Whether the node signs batches now. */
       signing: boolean;
       signing_key?: string;
@@ -1007,6 +1031,7 @@ export type PayoutLookup = components["schemas"]["PayoutLookup"];
 export type Queue = components["schemas"]["Queue"];
 export type Reason = components["schemas"]["Reason"];
 export type Rejection = components["schemas"]["Rejection"];
+export type Settlement = components["schemas"]["Settlement"];
 export type SignerSet = components["schemas"]["SignerSet"];
 export type Signers = components["schemas"]["Signers"];
 export type Status = components["schemas"]["Status"];

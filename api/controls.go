@@ -1,0 +1,17 @@
+package api
+
+import "github.com/kaldera-market/kaldera/ledger"
+
+// Controls are an account's trade-only keys and its dead-man switch.
+type Controls struct {
+	AsOf
+	Address         ledger.Address `json:"address"`
+	TradeKeys       []TradeKey     `json:"trade_keys" doc:"The grants that have not expired."`
+	CancelAllHeight uint64         `json:"cancel_all_height,omitempty" doc:"The block that cancels all orders, if one is scheduled."`
+}
+
+// TradeKey is a key that may place and cancel an account's orders.
+type TradeKey struct {
+	Key          ledger.Address `json:"key"`
+	ExpiryHeight uint64         `json:"expiry_height" doc:"The last block in which the key may trade."`
+}

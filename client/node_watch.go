@@ -1,0 +1,69 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
+)
+
+// A paused node accepts connections and never answers. A short timeout would also fail slow links and long
+// requests, so the client leaves a silent node early only for one that has answered the same probe.
+const (
+	requestProbeInterval = 400 * time.Millisecond
+	streamProbeInterval  = time.Second
+	probeTimeout         = 500 * time.Millisecond
+	probedNodesMax       = 8
+)
+
+var errUnresponsive = errors.New("the node is unresponsive or stale, and another node is live")
+
+// watchNode returns a context that ends with errUnresponsive once another node has replaced the node at index.
+// The first probe follows probeInterval.
+func (c *Client) watchNode(ctx context.Context, index int64, probeInterval time.Duration) (context.Context, func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	if len(c.nodes.urls) > 1 {
+		go func() {
+			for wait.Sleep(ctx, probeInterval) {
+				if !c.probeNode(ctx, index) && c.replaceNode(ctx, index) {
+					cancel(errUnresponsive)
+				}
+			}
+		}()
+	}
+	return ctx, func() { cancel(nil) }
+}
+
+// replaceNode probes the nodes after index concurrently. It selects the first that is live, if there is one.
+func (c *Client) replaceNode(ctx context.Context, index int64) bool {
+	nodeCount := int64(len(c.nodes.urls))
+	liveIndexes := make(chan int64, probedNodesMax)
+	for offset := range min(nodeCount-1, probedNodesMax) {
+		candidate := (index + 1 + offset) % nodeCount
+		go func() {
+			if c.probeNode(ctx, candidate) {
+				liveIndexes <- candidate
+			}
+		}()
+	}
+	select {
+	case liveIndex := <-liveIndexes:
+		c.nodes.currentIndex.CompareAndSwap(index, liveIndex)
+		return true
+	case <-time.After(probeTimeout):
+		return false
+	}
+}
+
+// probeNode reports whether the node at index answers within probeTimeout with a status that isSelectable.
+func (c *Client) probeNode(ctx context.Context, index int64) bool {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	status := new(api.Status)
+	err := c.roundTrip(ctx, c.nodes.urls[index], call{method: http.MethodGet, target: statusPath, response: status})
+	// A node that limits this client's rate is running, and a request that it has admitted will complete.
+	return (err == nil && isSelectable(status)) || hasErrorCode(err, api.CodeRateLimited)
+}

@@ -1,0 +1,126 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+// OfflineExpiryBlocks is how long a transaction for an offline key stays valid: a day of 3-second blocks.
+// Whoever has a signed file can submit it, so a forgotten one must not stay valid for ever.
+const OfflineExpiryBlocks = 28_800
+
+// ErrAlreadySubmitted means that the ledger already has a signed transaction, which executes only once.
+var ErrAlreadySubmitted = errors.New("the transaction was already submitted, and executes only once")
+
+// SignatureRequiredError is what a Trader of NewOfflineTrader returns in place of sending a transaction.
+type SignatureRequiredError struct{ File *TransactionFile }
+
+func (e *SignatureRequiredError) Error() string {
+	return fmt.Sprintf("transaction %s needs the signature of %s", e.File.ComputeID(), e.File.Transaction.Sender)
+}
+
+// NewOfflineTrader returns a Trader for a key that is on another machine. Its methods make their usual checks
+// and then return a *SignatureRequiredError. Sign its file there, and pass the result to Submit.
+func (c *Client) NewOfflineTrader(ctx context.Context, keyAddress ledger.Address, options TraderOptions) (*Trader, error) {
+	network, err := c.GetNetwork(ctx)
+	if err != nil {
+		return nil, err
+	}
+	sender, err := NewSender(ctx, c.NewRelay(network), options.SenderOptions)
+	if err != nil {
+		return nil, err
+	}
+	return &Trader{client: c, sender: sender, keyAddress: keyAddress, network: network, options: options}, nil
+}
+
+// requestSignature returns the *SignatureRequiredError of request, or the error that prevents building it.
+func (t *Trader) requestSignature(ctx context.Context, request Request) error {
+	account, err := t.Ledger().GetAccount(ctx, t.keyAddress)
+	if err != nil {
+		return err
+	}
+	if !account.Exists {
+		return t.newUnknownAccountError()
+	}
+	transaction := ledger.Transaction{
+		Sender: t.keyAddress, Lane: request.Lane, Sequence: account.PendingSequences[request.Lane],
+		AuthorityVersion: account.AuthorityVersion, ExpiryHeight: account.Height + OfflineExpiryBlocks,
+		Operations: request.Operations,
+	}
+	return &SignatureRequiredError{File: &TransactionFile{
+		SignedTransaction: &ledger.SignedTransaction{ChainID: t.network.ChainID, Transaction: transaction},
+		Catalog:           t.network.Catalog,
+		CustodyAddress:    t.network.CustodyAddress,
+	}}
+}
+
+// Submit sends a transaction that any key signed elsewhere, and waits for the outcome like the other methods.
+func (t *Trader) Submit(ctx context.Context, signed *ledger.SignedTransaction) (*api.TransactionLookup, error) {
+	if err := t.checkSubmittable(ctx, signed); err != nil {
+		return nil, err
+	}
+	lookup := (*Client).lookupOnLedger
+	concernsExchange := slices.ContainsFunc(signed.Transaction.Operations, func(operation ledger.Operation) bool {
+		return operation.Kind() == ledger.KindData || isDepositTo(t.network.CustodyAddress, operation)
+	})
+	if concernsExchange {
+		lookup = (*Client).lookupOnExchange
+		if err := t.checkExchange(ctx, signed.Transaction.Operations); err != nil {
+			return nil, err
+		}
+	}
+	submission, err := t.sender.sendSigned(ctx, signed)
+	if err != nil {
+		return nil, err
+	}
+	return t.waitForOutcome(ctx, submission, lookup)
+}
+
+func (t *Trader) checkSubmittable(ctx context.Context, signed *ledger.SignedTransaction) error {
+	transaction := &signed.Transaction
+	switch {
+	case len(signed.Signatures) == 0:
+		return fmt.Errorf("the transaction has no signature; sign it with the key of %s", transaction.Sender)
+	case signed.ChainID != t.network.ChainID:
+		return fmt.Errorf("the transaction is for chain %q, but the node serves chain %q", signed.ChainID, t.network.ChainID)
+	case transaction.Lane >= ledger.LaneCount:
+		return fmt.Errorf("lane is %d, expected less than %d", transaction.Lane, ledger.LaneCount)
+	}
+	known, err := t.client.GetLedgerTransaction(ctx, signed.ComputeID())
+	if err != nil {
+		return err
+	}
+	if known.Status != api.TransactionUnknown {
+		return fmt.Errorf("%w; its id is %s", ErrAlreadySubmitted, known.ID)
+	}
+	account, err := t.Ledger().GetAccount(ctx, transaction.Sender)
+	if err != nil {
+		return err
+	}
+	// Without the key nothing can fill the gap, so the transaction would wait in the mempool.
+	if next := account.PendingSequences[transaction.Lane]; transaction.Sequence > next {
+		return fmt.Errorf("the transaction has sequence number %d; submit the one with %d first", transaction.Sequence, next)
+	}
+	return nil
+}
+
+// sendSigned is Send for a transaction that already has its sequence number and signature.
+func (s *Sender) sendSigned(ctx context.Context, signed *ledger.SignedTransaction) (*Submission, error) {
+	entries, err := s.trackEntries(ctx, []ledger.Address{signed.Transaction.Sender}, func(t *tracker, _ int) *entry {
+		// A lane of its own keeps a sequence number that this Sender did not assign out of its bookkeeping.
+		added := t.addTransaction(new(lane), signed.Transaction, nil)
+		added.setSigned(signed)
+		t.indexSigned([]*entry{added})
+		return added
+	})
+	if err != nil {
+		return nil, err
+	}
+	s.submitEntries(ctx, entries)
+	return entries[0].submission, nil
+}

@@ -1,0 +1,139 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// controlsRulesVersion is the first rules version with trade-only keys and the dead-man switch.
+const controlsRulesVersion = 2
+
+// ErrTradeOnlyKey means that a Trader with TraderOptions.Account was asked for more than a trade-only key may do.
+var ErrTradeOnlyKey = errors.New("a trade-only key can only place, replace and cancel orders")
+
+func (t *Trader) isDelegated() bool { return t.Address() != t.keyAddress }
+
+func (t *Trader) delegateOperations(operations []protocol.Operation) ([]protocol.Operation, error) {
+	if !t.isDelegated() {
+		return operations, nil
+	}
+	delegated := make([]protocol.Operation, len(operations))
+	for index, operation := range operations {
+		if !protocol.IsDelegable(operation) {
+			return nil, ErrTradeOnlyKey
+		}
+		delegated[index] = protocol.Delegated{Account: t.Address(), Operation: operation}
+	}
+	return delegated, nil
+}
+
+// GrantTradeKey lets the key with the given address trade for this account for the next blockCount blocks.
+// Granting a key again sets its expiry.
+//
+// A key can send only from a ledger account, so the same transaction creates a missing one with one base unit
+// of a coin. If all of the owner's coins are on the exchange, it first withdraws the minimum to the owner.
+func (t *Trader) GrantTradeKey(ctx context.Context, key ledger.Address, blockCount uint32) (*api.TransactionLookup, error) {
+	switch {
+	case t.isDelegated():
+		return nil, ErrTradeOnlyKey
+	case key.IsZero() || key == t.Address() || key == t.network.CustodyAddress:
+		return nil, fmt.Errorf("trade key %s is the zero address, the account itself or custody", key)
+	case blockCount == 0:
+		return nil, errors.New("the grant would last 0 blocks, expected at least 1")
+	}
+	if _, err := t.getControlsHeight(ctx); err != nil {
+		return nil, err
+	}
+	creation, err := t.buildAccountCreation(ctx, key)
+	if err != nil {
+		return nil, err
+	}
+	// A withdrawal above takes blocks, so the height is read again.
+	height, err := t.getControlsHeight(ctx)
+	if err != nil {
+		return nil, err
+	}
+	grant := protocol.GrantTradeKey{Key: key, ExpiryHeight: height + uint64(blockCount)}
+	if len(creation) == 0 {
+		return t.Execute(ctx, grant)
+	}
+	// A transfer may wait for the ledger's transfer cap, and must not delay the owner's cancels.
+	return t.ExecuteRequest(ctx, protocol.LaneTransfer, append(protocol.WrapOperations(grant), creation...)...)
+}
+
+// buildAccountCreation returns the transfer that creates the ledger account of address, or nothing if it exists.
+func (t *Trader) buildAccountCreation(ctx context.Context, address ledger.Address) ([]ledger.Operation, error) {
+	account, err := t.Ledger().GetAccount(ctx, address)
+	if err != nil || account.Exists {
+		return nil, err
+	}
+	coin, err := t.obtainLedgerCoin(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("%s needs a ledger account, which any transfer to it creates: %w", address, err)
+	}
+	return []ledger.Operation{{Transfer: &ledger.Transfer{To: address, Coin: coin, Amount: 1}}}, nil
+}
+
+// obtainLedgerCoin returns a coin that the Trader holds on the ledger, after a withdrawal if necessary.
+func (t *Trader) obtainLedgerCoin(ctx context.Context) (string, error) {
+	account, err := t.Ledger().GetAccount(ctx, t.Address())
+	if err != nil {
+		return "", err
+	}
+	for _, asset := range t.network.Catalog.Assets {
+		if account.Balances[asset.Symbol] > 0 {
+			return asset.Symbol, nil
+		}
+	}
+	// The caller needs the payment itself, not an unsigned or merely submitted request for it.
+	canWithdraw := t.key != nil && t.options.Confirmation != ConfirmSubmitted
+	for index, asset := range t.network.Catalog.Assets {
+		withdrawal := protocol.Withdraw{Asset: protocol.AssetID(index), Amount: max(asset.WithdrawalMin, 1), To: t.Address()}
+		if canWithdraw && asset.IsCoin && t.CheckAvailable(ctx, withdrawal.Asset, withdrawal.Amount) == nil {
+			_, err := t.Execute(ctx, withdrawal)
+			return asset.Symbol, err
+		}
+	}
+	return "", fmt.Errorf("%s has no coins on the ledger; withdraw some first", t.Address())
+}
+
+// RevokeTradeKey ends the grant to the key with the given address. The account's open orders stay.
+func (t *Trader) RevokeTradeKey(ctx context.Context, key ledger.Address) (*api.TransactionLookup, error) {
+	if _, err := t.getControlsHeight(ctx); err != nil {
+		return nil, err
+	}
+	return t.Execute(ctx, protocol.RevokeTradeKey{Key: key})
+}
+
+// CancelAllAfter sets the dead-man switch: unless it is set again, the exchange cancels all of the account's
+// orders once blockCount more blocks have passed. A blockCount of 0 turns the switch off.
+func (t *Trader) CancelAllAfter(ctx context.Context, blockCount uint32) (*api.TransactionLookup, error) {
+	height, err := t.getControlsHeight(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var schedule protocol.ScheduleCancelAll
+	if blockCount > 0 {
+		schedule.Height = height + uint64(blockCount) + 1
+	}
+	return t.Execute(ctx, schedule)
+}
+
+// getControlsHeight returns the current height, or an error if the rules in force lack this file's operations.
+func (t *Trader) getControlsHeight(ctx context.Context) (uint64, error) {
+	network, err := t.client.GetNetwork(ctx)
+	if err != nil {
+		return 0, err
+	}
+	version, err := parseParameter(network, protocol.RulesVersion)
+	if err == nil && version < controlsRulesVersion {
+		err = fmt.Errorf("the network runs rules version %d; trade-only keys and the dead-man switch need version %d",
+			version, controlsRulesVersion)
+	}
+	return network.Height, err
+}

@@ -1,0 +1,74 @@
+package client
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+func newSignedFile(t testing.TB) *TransactionFile {
+	key := ledger.NewPrivateKey(ledger.Seed{})
+	operations := protocol.WrapOperations(
+		protocol.Withdraw{Asset: 1, Amount: 2500, To: ledger.Address{1}, Memo: "a\n2. b"},
+		protocol.Vote{Parameter: protocol.BondMin, Value: 5, ActivationHeight: 9},
+		protocol.PlaceOrder{Market: 99},
+	)
+	file := &TransactionFile{
+		SignedTransaction: &ledger.SignedTransaction{ChainID: "test", Transaction: ledger.Transaction{
+			Sender: key.Address(), Operations: append(operations, ledger.Operation{Data: []byte{0xff}}),
+		}},
+		Catalog: protocol.NewDefaultCatalog(),
+	}
+	require.ErrorContains(t, file.Sign(ledger.NewPrivateKey(ledger.Seed{1})), "the transaction's sender is")
+	require.NoError(t, file.Sign(key))
+	return file
+}
+
+func TestTransactionFileDescribesWhatIsSigned(t *testing.T) {
+	encoded := "\ufeff" + strings.ReplaceAll(string(require.Value(newSignedFile(t).Encode())), "\n", "\r\n")
+	lines := require.Value(DecodeTransactionFile(strings.NewReader(encoded))).DescribeOperations()
+	for index, expected := range []string{
+		"Withdraw 2.500 USD (2500 base units) to " + ledger.Address{1}.String() + ` with memo "a\n2. b"`,
+		"Vote {Parameter:bond_min Value:5 ActivationHeight:9}", "unknown market", "UNKNOWN OPERATION ff",
+	} {
+		if !strings.Contains(lines[index], expected) {
+			t.Errorf("operation %d is described as %q, expected %q", index, lines[index], expected)
+		}
+	}
+}
+
+func TestInvalidTransactionFileIsRefusedWithItsCause(t *testing.T) {
+	file := newSignedFile(t)
+	valid := string(require.Value(file.Encode()))
+	file.Transaction.Sequence++
+	for contents, expected := range map[string]string{
+		string(require.Value(file.Encode())):                      "the file was altered",
+		strings.Replace(valid, `"version": 1,`, "", 1):            "version",
+		strings.Replace(valid, `"version": 1`, `"version": 2`, 1): "version 2 is not supported",
+		strings.Replace(valid, `"decimals": 3,`, "", 1):           "decimals",
+		strings.Replace(valid, `"token": 2`, `"token": 9`, 1):     "catalog",
+		valid + strings.Repeat(" ", transactionFileBytesMax):      "more than",
+	} {
+		_, err := DecodeTransactionFile(strings.NewReader(contents))
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+func FuzzDecodeTransactionFile(f *testing.F) {
+	unsigned := newSignedFile(f)
+	unsigned.Signatures = nil
+	f.Add(require.Value(unsigned.Encode()))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		file, err := DecodeTransactionFile(bytes.NewReader(encoded))
+		if err != nil {
+			return
+		}
+		decoded := require.Value(DecodeTransactionFile(bytes.NewReader(require.Value(file.Encode()))))
+		require.Equal(t, file.ComputeID(), decoded.ComputeID())
+		require.Equal(t, file.DescribeOperations(), decoded.DescribeOperations())
+	})
+}

@@ -1,0 +1,41 @@
+package cli_test
+
+import (
+	"context"
+	"io"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/cli"
+)
+
+func TestStalledPayoutsAreExplainedAndDepositsNeedAnOverride(t *testing.T) {
+	s := startTraderSession(t)
+	s.requireOutput(0, "deposit 10 COIN", "was credited")
+	s.Nodes()[1].Kill()
+
+	ctx, interrupt := context.WithCancel(t.Context())
+	stderr := &interruptingWriter{}
+	stderr.interrupt = func() {
+		if _, afterSending, _ := strings.Cut(stderr.text, "sent transaction"); strings.Contains(afterSending, "warning:") {
+			interrupt()
+		}
+	}
+	s.StepDuring(func() { cli.RunContext(ctx, []string{"withdraw", "5", "COIN"}, io.Discard, stderr) })
+	if !regexp.MustCompile(`error: .*the payout remains owed, but payouts are stalled: .*% of the weight`).MatchString(stderr.text) {
+		t.Fatalf("the interrupted withdrawal printed %q, expected the node's explanation", stderr.text)
+	}
+	s.requireOutput(1, "deposit 1 COIN", "not sent, because payouts are stalled.*--allow-stalled")
+	s.requireOutput(0, "deposit 2 COIN --allow-stalled", "was credited")
+	s.requireOutput(0, "balance", "COIN +7.000")
+}
+
+func TestHolderOfOnlyTokensLearnsHowToSellThem(t *testing.T) {
+	s := startTraderSession(t)
+	address := s.requireOutput(0, "key new --key $NEW_KEY", `kal1\w+`)[0]
+	s.requireOutput(0, "transfer 5 KAL "+address, "was transferred")
+	s.requireOutput(1, "order sell 5 KAL/COIN --price 4 --key $NEW_KEY", address+" has no ledger account.*kaldera transfer")
+	s.requireOutput(0, "transfer 0.001 COIN "+address, "transferred on the ledger")
+	s.requireOutput(0, "order sell 5 KAL/COIN --price 4 --key $NEW_KEY", "is open")
+}
