@@ -7,11 +7,16 @@ import "github.com/kaldera-market/kaldera/ledger"
 type Signers struct {
 	AsOf
 	Active           SignerSet         `json:"active"`
-	Pending          *SignerSet        `json:"pending,omitempty" doc:"The set that an outstanding rotation installs."`
+	Elected          SignerSet         `json:"elected" doc:"The active set with its suspended members. Votes need its threshold."`
+	Pending          *SignerSet        `json:"pending,omitempty" doc:"The set that the newest outstanding rotation installs."`
 	HealthyWeight    string            `json:"healthy_weight" doc:"The weight of the active signers with a healthy heartbeat."`
 	FreshFeedCount   int               `json:"fresh_feed_count"`
 	Operators        []Operator        `json:"operators"`
 	ScheduledChanges []ParameterChange `json:"scheduled_changes" doc:"Votes that have passed and are not yet active."`
+
+	SuspendedWeight        string         `json:"suspended_weight"`
+	SuspendedWeightMax     string         `json:"suspended_weight_max" doc:"The weight that may be suspended at once."`
+	ScheduledMarketChanges []MarketChange `json:"scheduled_market_changes"`
 }
 
 // SignerSet is one version of the custody authority.
@@ -22,6 +27,7 @@ type SignerSet struct {
 	TotalWeight      string `json:"total_weight"`
 	Threshold        string `json:"threshold"`
 	Collateral       string `json:"collateral"`
+	WeightMax        string `json:"weight_max" doc:"The cap on one signer's weight."`
 }
 
 // The values of Operator.HashAgreement.
@@ -46,12 +52,20 @@ type Operator struct {
 	Connected         bool              `json:"connected" doc:"Whether the operator's node is the answering node or its peer."`
 	HashAgreement     string            `json:"hash_agreement" enum:"agrees,differs,unknown"`
 	AttestedHeight    uint64            `json:"attested_height" doc:"The height of the attestation behind hash_agreement."`
-	ApprovalWeight    string            `json:"approval_weight,omitempty" doc:"For a candidate: the weight that approves it."`
+	ApprovalWeight    string            `json:"approval_weight,omitempty" doc:"The weight that approves a bond above approved_bond."`
 	BondReleaseHeight uint64            `json:"bond_release_height,omitempty"`
 	Votes             []ParameterChange `json:"votes"`
 	Fees              map[string]string `json:"fees" doc:"Unclaimed fees by asset symbol."`
 	FeedPrices        map[string]string `json:"feed_prices" doc:"The last price feed, by market symbol."`
 	FeedHeight        uint64            `json:"feed_height"`
+
+	ElectedWeight         string         `json:"elected_weight" doc:"The weight in votes, which a suspended signer keeps."`
+	ApprovedBond          string         `json:"approved_bond" doc:"The part of the bond that an election counts."`
+	ExpulsionWeight       string         `json:"expulsion_weight,omitempty" doc:"The weight that supports its expulsion."`
+	AbsentBlocks          uint64         `json:"absent_blocks" doc:"How long it has not been healthy."`
+	ReturnHeight          uint64         `json:"return_height,omitempty" doc:"The end of a suspended signer's cooldown."`
+	SupportedRulesVersion uint64         `json:"supported_rules_version" doc:"What its node announced last; 0 if unknown."`
+	MarketVotes           []MarketChange `json:"market_votes"`
 }
 
 // OperatorLookup is one operator.
@@ -64,5 +78,15 @@ type OperatorLookup struct {
 type ParameterChange struct {
 	Parameter        string `json:"parameter"`
 	Value            uint64 `json:"value,string"`
+	ActivationHeight uint64 `json:"activation_height"`
+}
+
+// MarketChange is a vote on the rules of a market, or a change that has passed.
+type MarketChange struct {
+	Market           string `json:"market" example:"KAL/COIN"`
+	Halted           bool   `json:"halted"`
+	TickSize         string `json:"tick_size"`
+	LotSize          string `json:"lot_size"`
+	OrderValueMin    string `json:"order_value_min"`
 	ActivationHeight uint64 `json:"activation_height"`
 }

@@ -40,7 +40,7 @@ const (
 	PayoutQueueMax
 	// ThresholdBasisPoints is the share of the weight that a custody transaction must exceed.
 	ThresholdBasisPoints
-	// MarginBasisPoints is the healthy weight above the threshold that removals restore.
+	// MarginBasisPoints is the healthy weight above the threshold that suspensions restore.
 	MarginBasisPoints
 	// BondMin is the smallest bond of a candidate, in base units of the bond asset.
 	BondMin
@@ -50,9 +50,9 @@ const (
 	HeartbeatIntervalBlocks
 	// LagBlocksMax is the largest lag at which a heartbeat is healthy.
 	LagBlocksMax
-	// SilenceBlocks is how long a signer may send no heartbeat before it can be removed.
+	// SilenceBlocks is how long a signer may send no heartbeat before it can be suspended.
 	SilenceBlocks
-	// CooldownBlocks is how long a removed signer stays out of the set.
+	// CooldownBlocks is how long a first suspension lasts at least.
 	CooldownBlocks
 	// ReweightIntervalBlocks is the age that a set must reach before changed bonds alone rotate it.
 	ReweightIntervalBlocks
@@ -79,6 +79,9 @@ const (
 	SnapshotIntervalOperations
 	// CheckpointIntervalBlocks is the largest number of blocks between the checkpoints that custody publishes.
 	CheckpointIntervalBlocks
+	// WeightMax caps a signer's weight, in base units of the bond asset. 0 keeps the cap, which starts
+	// at twice the median bond.
+	WeightMax
 	// ParameterCount is the number of parameters.
 	ParameterCount
 )
@@ -127,6 +130,7 @@ var parameterSpecs = [ParameterCount]struct {
 	SnapshotIntervalBlocks:     {"snapshot_interval_blocks", 1_000, 1, blocksMax, anyVote},
 	SnapshotIntervalOperations: {"snapshot_interval_operations", 500_000, 1, 1 << 40, anyVote},
 	CheckpointIntervalBlocks:   {"checkpoint_interval_blocks", 10, 1, blocksMax, anyVote},
+	WeightMax:                  {"weight_max", 0, 0, AmountMax, withNotice},
 }
 
 var parameterNames = func() (names enumNames[Parameter]) {

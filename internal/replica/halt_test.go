@@ -44,6 +44,7 @@ func (n *testNetwork) voteForUpgrade(activationHeight uint64) {
 	}
 	for index := range n.nodes {
 		n.submitOperations(n.OwnerKey(index), protocol.WrapOperations(vote))
+		n.submitOperations(n.SigningKey(index), protocol.WrapOperations(protocol.AnnounceSupport{RulesVersion: vote.Value}))
 	}
 }
 

@@ -25,9 +25,9 @@ func (x *executor) matchCustodyTransactions() {
 // listSigners returns the owners of the keys that signed the first unsealed custody transaction.
 // Only a sealed rotation can have changed the authority before it.
 func (x *executor) listSigners(transaction *ledger.IncludedTransaction) []ledger.Address {
-	set := x.registry.Active()
-	if transaction.AuthorityVersion != set.Version {
-		set = x.registry.Sealing()
+	set, found := x.registry.FindSet(transaction.AuthorityVersion)
+	if !found {
+		return nil
 	}
 	var owners []ledger.Address
 	for index, member := range set.Members {
@@ -36,4 +36,10 @@ func (x *executor) listSigners(transaction *ledger.IncludedTransaction) []ledger
 		}
 	}
 	return owners
+}
+
+// IsCustodyFrozen reports whether the oldest batch has been unpaid for so long that matching stops.
+func (s *State) IsCustodyFrozen() bool {
+	outstanding := s.outbox.Outstanding()
+	return len(outstanding) > 0 && s.registry.IsFrozenSince(outstanding[0].Transaction.Anchor.Height)
 }

@@ -26,6 +26,9 @@ type SealRequest struct {
 	Authority        *ledger.Authority
 	// NextAuthority is nil unless a rotation is due.
 	NextAuthority *ledger.Authority
+	// RotatesBehindRefunds seals every limit refund ahead of the rotation. The next set can have less
+	// collateral, so the set whose bonds cover those coins must pay them.
+	RotatesBehindRefunds bool
 	// Checkpoint, unless it is zero, is that of Anchor's parent, and every batch carries it.
 	Checkpoint protocol.Checkpoint
 	// IsCheckpointDue asks for a batch even if there is nothing to pay.
@@ -41,11 +44,14 @@ func (o *Outbox) Seal(request SealRequest) []*Batch {
 	firstIndex := len(o.outstanding)
 	o.outstanding = slices.Clip(o.outstanding)
 	if request.NextAuthority != nil {
+		if request.RotatesBehindRefunds {
+			o.sealAllLimitRefunds(request)
+		}
 		o.appendBatch(request, nil)
 		request.AuthorityVersion++
 		request.Authority, request.NextAuthority = request.NextAuthority, nil
 	}
-	for o.queue.limitRefunds.Len()+len(o.newRefunds) >= o.countFreeSlots() {
+	for o.countLimitRefunds() >= o.countFreeSlots() {
 		o.appendBatch(request, o.takeLimitRefunds(o.countFreeSlots()))
 	}
 	o.queueNewRefunds()
@@ -63,6 +69,16 @@ func (o *Outbox) Seal(request SealRequest) []*Batch {
 	}
 	return slices.Clip(o.outstanding[firstIndex:])
 }
+
+func (o *Outbox) sealAllLimitRefunds(request SealRequest) {
+	request.NextAuthority = nil
+	for o.countLimitRefunds() > 0 {
+		o.appendBatch(request, o.takeLimitRefunds(min(o.countLimitRefunds(), o.countFreeSlots())))
+	}
+}
+
+// countLimitRefunds returns the number of unsealed limit refunds.
+func (o *Outbox) countLimitRefunds() int { return o.queue.limitRefunds.Len() + len(o.newRefunds) }
 
 func (o *Outbox) countCheckpointBatches() int {
 	count := 0

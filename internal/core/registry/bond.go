@@ -15,7 +15,7 @@ func (r *Registry) applyBond(
 	sender ledger.Address, operator *Operator, bond protocol.Bond, balances Balances,
 ) protocol.Reason {
 	var displaced *Operator
-	isReturning := operator != nil && (operator.IsLeaving() || !r.Sealing().HasMember(sender))
+	isReturning := operator != nil && (operator.IsLeaving() || !r.Sealing().Elected().HasMember(sender))
 	switch {
 	case bond.Amount == 0:
 		return protocol.ReasonInvalidAmount
@@ -26,11 +26,12 @@ func (r *Registry) applyBond(
 	case operator == nil && bond.Amount < r.parameters[protocol.BondMin]:
 		return protocol.ReasonBelowMinimum
 	case operator == nil && len(r.operators) >= OperatorsMax:
-		if displaced = r.findSmallestUnapproved(); displaced == nil || displaced.Bond >= bond.Amount {
+		displaced = r.findSmallestUnapproved()
+		if displaced == nil || displaced.Bond >= bond.Amount {
 			return protocol.ReasonOperatorsFull
 		}
 	}
-	if !balances.Debit(sender, r.bondAsset, bond.Amount) {
+	if !balances.Debit(sender, r.catalog.BondAsset, bond.Amount) {
 		return protocol.ReasonInsufficientBalance
 	}
 	if displaced != nil {
@@ -73,7 +74,7 @@ func (r *Registry) applyUnbond(operator *Operator) protocol.Reason {
 func (r *Registry) releaseBonds(balances Balances) {
 	for index := len(r.operators) - 1; index >= 0; index-- {
 		operator := r.operators[index]
-		if !operator.IsLeaving() || r.active.HasMember(operator.Owner) || r.Sealing().HasMember(operator.Owner) {
+		if !operator.IsLeaving() || r.Elected().HasMember(operator.Owner) || r.Sealing().Elected().HasMember(operator.Owner) {
 			continue
 		}
 		if operator.IsApproved && operator.ReleaseHeight == 0 {
@@ -86,7 +87,7 @@ func (r *Registry) releaseBonds(balances Balances) {
 }
 
 func (r *Registry) releaseOperator(operator *Operator, balances Balances) {
-	balances.Credit(operator.Owner, r.bondAsset, operator.Bond)
+	balances.Credit(operator.Owner, r.catalog.BondAsset, operator.Bond)
 	creditFees(operator, balances)
 	index, _ := r.searchOperators(operator.Owner)
 	r.operators = slices.Delete(r.operators, index, index+1)

@@ -7,112 +7,163 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// proposeSet returns the set to rotate to, or nil if no rotation is due, and the signers that it removes.
-func (r *Registry) proposeSet() (set *Set, removed []*Operator) {
-	nominees, leavers := r.nominateOperators()
-	retainedCount := min(len(leavers), max(0, int(r.parameters[protocol.SignersMin])-len(nominees)))
-	// Leavers go as far as the set keeps a live threshold without them. Those who must wait do not
-	// block a join, a removal or a key replacement.
-	for ; retainedCount <= len(leavers) && len(nominees)+retainedCount <= protocol.SignersMax; retainedCount++ {
-		operators := slices.Concat(nominees, leavers[:retainedCount])
-		isDue := r.isRotationDue(operators)
-		if !isDue && r.rateSet(r.active) == healthyMargin {
-			return nil, nil
-		}
-		set, removed = r.removeUnhealthy(operators)
-		if r.rateSet(set) == belowThreshold {
-			continue
-		}
-		if !isDue && r.rateSet(set) <= r.rateSet(r.active) {
-			return nil, nil
-		}
-		return set, removed
+// confirmationBlocks is the number of blocks for which a healthy heartbeat confirms a rotation.
+const confirmationBlocks = 3
+
+// AwaitsConfirmation reports whether a rotation is due and waits for heartbeats. Every node then sends
+// one in each block.
+func (r *Registry) AwaitsConfirmation() bool { return r.dueHeight != 0 }
+
+func (currentRules) selectNextSet(r *Registry) *Set {
+	next := r.suspendLateSigners()
+	if next == nil && len(r.pending) == 0 {
+		next = r.electSet()
 	}
-	return nil, nil
+	if next != nil {
+		r.dueHeight = 0
+	}
+	return next
 }
 
-// nominateOperators returns the staying signers and eligible candidates with the largest bonds, and
-// the signers who should leave, latest request first.
-func (r *Registry) nominateOperators() (nominees, leavers []*Operator) {
-	var candidates []*Operator
-	nominees = make([]*Operator, 0, len(r.operators))
+// electSet returns the set of a voluntary rotation, or nil. No rotation is outstanding.
+//
+// A failed node looks healthy for 2.5 heartbeat intervals, and a sealed rotation cannot be withdrawn.
+// So only the heartbeats since the rotation became due confirm it.
+func (r *Registry) electSet() *Set {
+	set := r.proposeSet()
+	switch {
+	case set == nil:
+		r.dueHeight = 0
+	case r.dueHeight == 0:
+		r.dueHeight = r.height
+	case r.isOnTime(set, r.height+1-min(r.height-r.dueHeight, confirmationBlocks)):
+		r.recordElection(set.Elected())
+		return set.markElected(r.active.Version+1, r.height)
+	}
+	return nil
+}
+
+// proposeSet returns the set to rotate to, or nil. Leavers go as far as the set stays on time without
+// them. Those who must wait do not block a join, a return or a key replacement.
+func (r *Registry) proposeSet() *Set {
+	nominees, leavers := r.nominateMembers()
+	retainedCount := min(len(leavers), max(0, int(r.parameters[protocol.SignersMin])-len(nominees)))
+	for ; retainedCount <= len(leavers) && len(nominees)+retainedCount <= protocol.SignersMax; retainedCount++ {
+		members := append(slices.Clip(nominees), leavers[:retainedCount]...)
+		if !r.isRotationDue(members) {
+			return nil
+		}
+		elected := newCappedSet(members, r.parameters[protocol.ThresholdBasisPoints], r.getWeightMax())
+		if set := elected.suspendMembers(r.listContinuedSuspensions(elected)); r.isOnTime(set, 0) {
+			return set
+		}
+	}
+	return nil
+}
+
+// getWeightMax returns the weight cap of the next election. It does not follow the median bond, which
+// a coalition could shift by leaving, and so raise its own share (journal/weight-cap.md).
+func (r *Registry) getWeightMax() uint64 {
+	return cmp.Or(r.parameters[protocol.WeightMax], r.active.WeightMax)
+}
+
+// nominateMembers returns the staying signers and admissible candidates with the largest counted
+// bonds, and the signers who should leave, in the order in which the set retains them.
+func (r *Registry) nominateMembers() (nominees, leavers []Member) {
+	var candidates []Member
+	nominees = make([]Member, 0, len(r.operators))
 	for _, operator := range r.operators {
-		switch {
-		case !r.active.HasMember(operator.Owner):
+		member := Member{Owner: operator.Owner, SigningKey: operator.SigningKey, Bond: operator.GetCountedBond()}
+		switch seated, isSeated := r.Elected().FindMember(operator.Owner); {
+		case !isSeated:
 			if r.GetStanding(operator) == StandingEligible {
-				candidates = append(candidates, operator)
+				candidates = append(candidates, member)
 			}
-		case operator.IsLeaving() || operator.Bond < r.parameters[protocol.BondMin]:
-			leavers = append(leavers, operator)
+		case operator.IsLeaving() || member.Bond < r.parameters[protocol.BondMin]:
+			member.Bond = seated.Bond
+			leavers = append(leavers, member)
 		default:
-			nominees = append(nominees, operator)
+			nominees = append(nominees, member)
 		}
 	}
 	// The sorts are stable, so a tie goes to a signer before a candidate, and then to the lower address.
-	if nominees = append(nominees, candidates...); len(nominees) > protocol.SignersMax {
-		slices.SortStableFunc(nominees, compareBondsDescending)
-		nominees = nominees[:protocol.SignersMax]
+	nominees = append(nominees, selectLargestBonds(candidates, r.countOpenAdmissions())...)
+	slices.SortStableFunc(leavers, r.compareLeavers)
+	return selectLargestBonds(nominees, protocol.SignersMax), leavers
+}
+
+func selectLargestBonds(members []Member, countMax int) []Member {
+	if len(members) <= countMax {
+		return members
 	}
-	slices.SortStableFunc(leavers, func(a, b *Operator) int { return cmp.Compare(b.LeaveHeight, a.LeaveHeight) })
-	return nominees, leavers
+	slices.SortStableFunc(members, func(a, b Member) int { return cmp.Compare(b.Bond, a.Bond) })
+	return members[:countMax]
 }
 
-// isRotationDue reports whether operators differ from the active set enough to rotate.
-func (r *Registry) isRotationDue(operators []*Operator) bool {
-	sameKeys, sameBonds := r.active.compareMembers(operators)
-	return !sameKeys || r.active.thresholdBasisPoints != r.parameters[protocol.ThresholdBasisPoints] ||
-		(!sameBonds && r.height-r.active.ElectedHeight >= r.parameters[protocol.ReweightIntervalBlocks])
+// compareLeavers orders healthy leavers before absent ones, and then the latest request first.
+func (r *Registry) compareLeavers(a, b Member) int {
+	first, _ := r.FindOperator(a.Owner)
+	second, _ := r.FindOperator(b.Owner)
+	return cmp.Or(cmp.Compare(r.CountAbsentBlocks(first), r.CountAbsentBlocks(second)),
+		cmp.Compare(second.LeaveHeight, first.LeaveHeight))
 }
 
-// removeUnhealthy returns the set of operators with the best rating that removals can reach, and
-// the removed operators. Each removal lowers the limit, so it removes as few as it can: largest
-// bond first, and only as far as the rating improves.
-func (r *Registry) removeUnhealthy(operators []*Operator) (best *Set, removed []*Operator) {
-	removable := cloneWithout(operators, func(operator *Operator) bool { return !r.isRemovable(operator) })
-	slices.SortStableFunc(removable, compareBondsDescending)
-	best = r.buildSet(operators)
-	for index, operator := range removable {
-		if r.rateSet(best) == healthyMargin || uint64(len(operators)) <= r.parameters[protocol.SignersMin] {
-			break
+func (r *Registry) listRecentAdmissions() []uint64 {
+	return cloneWithout(r.admissionHeights, func(height uint64) bool {
+		return r.height-height >= r.parameters[protocol.NoticeBlocks]
+	})
+}
+
+// countOpenAdmissions returns how many candidates may take a seat now. Recent seats do not raise the cap.
+func (r *Registry) countOpenAdmissions() int {
+	recentCount := len(r.listRecentAdmissions())
+	seatCount := uint64(max(0, len(r.Elected().Members)-recentCount))
+	admissionsMax := max(1, int(computeShare(seatCount, r.parameters[protocol.AdmissionBasisPoints])))
+	return max(0, admissionsMax-recentCount)
+}
+
+// isRotationDue reports whether an election of members differs from the active set enough to rotate.
+func (r *Registry) isRotationDue(members []Member) bool {
+	elected := r.Elected()
+	canReweight := r.height-r.active.ElectedHeight >= r.parameters[protocol.ReweightIntervalBlocks]
+	isChanged := func(member Member) bool {
+		seated, _ := elected.FindMember(member.Owner)
+		return seated.SigningKey != member.SigningKey || (canReweight && seated.Bond != member.Bond)
+	}
+	return len(members) != len(elected.Members) || slices.ContainsFunc(members, isChanged) ||
+		elected.thresholdBasisPoints != r.parameters[protocol.ThresholdBasisPoints] || elected.WeightMax != r.getWeightMax() ||
+		len(r.listContinuedSuspensions(elected)) != len(r.active.Suspended)
+}
+
+// isOnTime reports whether the heartbeats from block firstHeight on show that set has a healthy
+// threshold, which lags no more than that of the active set. The comparison is relative because a
+// busy ledger delays every heartbeat alike.
+func (r *Registry) isOnTime(set *Set, firstHeight uint64) bool {
+	lagBlocks := r.computeThresholdLag(set, firstHeight)
+	return lagBlocks != noQuantile && lagBlocks <= r.computeThresholdLag(r.active, firstHeight)
+}
+
+// computeThresholdLag returns the lag of the fastest threshold of set, or noQuantile. It counts the
+// healthy members with a heartbeat from block firstHeight on.
+func (r *Registry) computeThresholdLag(set *Set, firstHeight uint64) uint64 {
+	lags := make([]weightedValue, 0, len(r.operators))
+	for _, operator := range r.operators {
+		if r.GetHealth(operator) == Healthy && operator.HeartbeatHeight >= firstHeight {
+			lags = append(lags, weightedValue{operator.LagBlocks, set.GetWeight(operator.Owner)})
 		}
-		operators = cloneWithout(operators, func(other *Operator) bool { return other == operator })
-		if set := r.buildSet(operators); r.rateSet(set) > r.rateSet(best) {
-			best, removed = set, removable[:index+1]
+	}
+	return findQuantile(lags, set.Authority.Threshold)
+}
+
+// recordElection counts the new seats of next, and ends the approval of the signers who left.
+func (r *Registry) recordElection(next *Set) {
+	r.admissionHeights = r.listRecentAdmissions()
+	for _, operator := range r.operators {
+		wasSeated, isSeated := r.Elected().HasMember(operator.Owner), next.HasMember(operator.Owner)
+		if isSeated && !wasSeated {
+			r.admissionHeights = append(r.admissionHeights, r.height)
+		} else if wasSeated && !isSeated {
+			r.revokeApproval(operator)
 		}
 	}
-	return best, removed
 }
-
-func (r *Registry) buildSet(operators []*Operator) *Set {
-	members := make([]Member, len(operators))
-	for index, operator := range operators {
-		members[index] = operator.Member
-	}
-	return NewSet(members, r.parameters[protocol.ThresholdBasisPoints])
-}
-
-// rating says how well a set can sign, from worst to best.
-type rating int
-
-const (
-	belowThreshold rating = iota
-	// liveThreshold signs only with the help of lagging members. Diverged ones seal other batches.
-	liveThreshold
-	healthyThreshold
-	healthyMargin
-)
-
-func (r *Registry) rateSet(set *Set) rating {
-	switch weights := r.sumWeightsByHealth(set); {
-	case weights[Healthy] >= set.computeWeightAbove(set.thresholdBasisPoints+r.parameters[protocol.MarginBasisPoints]):
-		return healthyMargin
-	case weights[Healthy] >= set.Authority.Threshold:
-		return healthyThreshold
-	case weights[Healthy]+weights[Lagging] >= set.Authority.Threshold:
-		return liveThreshold
-	default:
-		return belowThreshold
-	}
-}
-
-func compareBondsDescending(a, b *Operator) int { return cmp.Compare(b.Bond, a.Bond) }

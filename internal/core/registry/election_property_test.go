@@ -75,7 +75,7 @@ func (m *electionModel) checkRunningWeight(set *Set) {
 }
 
 func (m *electionModel) checkBondLocked(owner ledger.Address) {
-	if m.Active().HasMember(owner) || m.Sealing().HasMember(owner) {
+	if m.Elected().HasMember(owner) || m.Sealing().Elected().HasMember(owner) {
 		m.lastSignerHeights[owner] = m.height
 	}
 	lastHeight, wasSigner := m.lastSignerHeights[owner]
@@ -85,12 +85,12 @@ func (m *electionModel) checkBondLocked(owner ledger.Address) {
 	}
 }
 
-func TestElectionIsSafeUnderFailuresAndSettlesAfterThem(t *testing.T) {
+func TestVersion1ElectionIsSafeUnderFailuresAndSettlesAfterThem(t *testing.T) {
 	rapid.Check(t, func(random *rapid.T) {
-		m := &electionModel{network: newNetwork(t, 10), random: random, lastSignerHeights: map[ledger.Address]uint64{}}
+		m := &electionModel{network: newNetworkV1(t, 10), random: random, lastSignerHeights: map[ledger.Address]uint64{}}
 		m.parameters[protocol.SignersMin], m.parameters[protocol.CooldownBlocks] = 7, 40
-		m.addCandidate(testBond, 6)
-		m.addCandidate(3*testBond, 6)
+		m.addCandidate(testBond, 8)
+		m.addCandidate(3*testBond, 8)
 		for eventIndex := range 30 {
 			m.injectEvent(eventIndex)
 			m.holdsRotation = rapid.Bool().Draw(random, "holds rotation")

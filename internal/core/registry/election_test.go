@@ -37,164 +37,142 @@ func TestSetIsCanonicalAndEveryMajorityHasMoreAtStakeThanTheLimit(t *testing.T) 
 }
 
 func TestThresholdIsSeventyOneOfOneHundred(t *testing.T) {
-	set := newNetwork(t, 100).Active()
-	if set.Authority.Threshold != 70*testBond+1 || set.Collateral != 50*testBond {
-		t.Errorf("threshold %d, collateral %d", set.Authority.Threshold, set.Collateral)
-	}
-}
-
-func TestLaggingSignersAreRemovedUpToTheMarginAndReturn(t *testing.T) {
-	n := newNetwork(t, 100)
-	n.advanceBlocks(20)
-	setLag(n.nodes[:30], 4)
-	n.advanceBlocks(25)
-	n.expectSignerCount(93) // 70 healthy of 93 is the largest set above 75%.
-	n.advanceBlocks(250)
-	n.expectSignerCount(93)
-	setLag(n.nodes[:30], 0)
-	n.advanceBlocks(25)
-	n.expectSignerCount(93)
-	n.advanceBlocks(20)
-	n.expectSignerCount(100)
+	runWithEachVersion(t, func(t *testing.T, newNetwork networkFactory) {
+		set := newNetwork(t, 100).Active()
+		if set.Authority.Threshold != 70*testBond+1 || set.Collateral != 50*testBond {
+			t.Errorf("threshold %d, collateral %d", set.Authority.Threshold, set.Collateral)
+		}
+	})
 }
 
 func TestOneLaggingHeartbeatRemovesNobody(t *testing.T) {
-	n := newNetwork(t, 40)
-	n.advanceBlocks(20)
-	setLag(n.nodes[:15], 9)
-	n.advanceBlocks(10)
-	setLag(n.nodes[:15], 0)
-	n.advanceBlocks(30)
-	n.expectSignerCount(40)
-}
-
-func TestSilentAndDivergedSignersAreRemovedOnlyNearTheThreshold(t *testing.T) {
-	n := newNetwork(t, 40)
-	setDown(n.nodes[:9], true)
-	n.advanceBlocks(100)
-	n.expectSignerCount(40)
-	n.nodes[9].hasWrongHash, n.nodes[10].hasWrongHash = true, true
-	n.advanceBlocks(25)
-	n.expectSignerCount(38)
-	n.expectStanding(n.nodes[0], StandingCoolingDown)
+	runWithEachVersion(t, func(t *testing.T, newNetwork networkFactory) {
+		n := newNetwork(t, 40)
+		n.advanceBlocks(20)
+		setLag(n.nodes[:15], 9)
+		n.advanceBlocks(10)
+		setLag(n.nodes[:15], 0)
+		n.advanceBlocks(30)
+		n.expectSignerCount(40)
+	})
 }
 
 func TestOutageRemovesNobody(t *testing.T) {
-	n := newNetwork(t, 100)
-	n.advanceBlocks(15)
-	setDown(n.nodes[:30], true)
-	n.advanceBlocks(300)
-	setDown(n.nodes[:1], false)
-	n.advanceBlocks(45)
-	setDown(n.nodes, false)
-	n.advanceBlocks(80)
-	if version := n.Sealing().Version; version != 0 {
-		t.Errorf("the outage caused %d rotations", version)
-	}
+	runWithEachVersion(t, func(t *testing.T, newNetwork networkFactory) {
+		n := newNetwork(t, 100)
+		n.advanceBlocks(15)
+		setDown(n.nodes[:30], true)
+		n.advanceBlocks(300)
+		setDown(n.nodes[:1], false)
+		n.advanceBlocks(45)
+		setDown(n.nodes, false)
+		n.advanceBlocks(80)
+		if version := n.Sealing().Version; version != 0 {
+			t.Errorf("the outage caused %d rotations", version)
+		}
+	})
 }
 
 func TestLeaverWaitsForReplacementThenUnbonds(t *testing.T) {
-	n := newNetwork(t, 25)
-	leaver := n.nodes[24]
-	n.mustApply(leaver.owner, protocol.Unbond{})
-	n.expectReason(leaver.owner, protocol.Unbond{}, protocol.ReasonAlreadyLeaving)
-	candidate := n.addCandidate(testBond/2, 12)
-	n.advanceBlocks(50)
-	n.expectStanding(leaver, StandingAwaitingReplacement)
-	n.expectStanding(candidate, StandingAwaitingApproval)
+	runWithEachVersion(t, func(t *testing.T, newNetwork networkFactory) {
+		n := newNetwork(t, 25)
+		leaver := n.nodes[24]
+		n.mustApply(leaver.owner, protocol.Unbond{})
+		n.expectReason(leaver.owner, protocol.Unbond{}, protocol.ReasonAlreadyLeaving)
+		candidate := n.addCandidate(testBond/2, 12)
+		n.advanceBlocks(50)
+		n.expectStanding(leaver, StandingAwaitingReplacement)
+		n.expectStanding(candidate, StandingAwaitingApproval)
 
-	n.holdsRotation = true
-	n.mustApply(n.nodes[12].owner, protocol.Approve{Candidate: candidate.owner})
-	n.advanceBlocks(50)
-	n.expectStanding(leaver, StandingRotatingOut)
-	n.expectStanding(candidate, StandingJoining)
-	if n.Collateral() != 11*testBond+testBond/2 || n.Active().Collateral != 12*testBond {
-		t.Errorf("collateral during the rotation is %d, expected the lower of the two sets'", n.Collateral())
-	}
+		n.holdsRotation = true
+		n.applyAsOwners(n.nodes[12:18], n.newApproval(candidate, testBond/2))
+		n.advanceBlocks(50)
+		n.expectStanding(leaver, StandingRotatingOut)
+		n.expectStanding(candidate, StandingJoining)
+		if n.Collateral() != 11*testBond+testBond/2 || n.Active().Collateral != 12*testBond {
+			t.Errorf("collateral during the rotation is %d, expected the lower of the two sets'", n.Collateral())
+		}
 
-	n.holdsRotation = false
-	n.advanceBlocks(1 + ledger.FinalityDepth + 30)
-	n.expectStanding(leaver, StandingUnbonding)
-	n.advanceBlocks(1)
-	if _, found := n.FindOperator(leaver.owner); found || n.balances[leaver.owner][bondAsset] != 11*testBond {
-		t.Errorf("after unbonding: registered %t, balance %d", found, n.balances[leaver.owner][bondAsset])
-	}
+		n.holdsRotation = false
+		n.advanceBlocks(1 + ledger.FinalityDepth + 30)
+		n.expectStanding(leaver, StandingUnbonding)
+		n.advanceBlocks(1)
+		if _, found := n.FindOperator(leaver.owner); found || n.balances[leaver.owner][bondAsset] != 11*testBond {
+			t.Errorf("after unbonding: registered %t, balance %d", found, n.balances[leaver.owner][bondAsset])
+		}
+	})
 }
 
 func TestLeaversNeverTakeTheLiveThresholdAway(t *testing.T) {
-	n := newNetwork(t, 30)
-	setDown(n.nodes[:8], true)
-	n.advanceBlocks(30)
-	n.applyAsOwners(n.nodes[25:], protocol.Unbond{})
-	n.advanceBlocks(5)
-	n.expectSignerCount(27) // 19 live of 27 reach the threshold; 18 of 26 would not.
+	runWithEachVersion(t, func(t *testing.T, newNetwork networkFactory) {
+		n := newNetwork(t, 30)
+		setDown(n.nodes[:8], true)
+		n.advanceBlocks(30)
+		n.applyAsOwners(n.nodes[25:], protocol.Unbond{})
+		n.advanceBlocks(5)
+		n.expectSignerCount(27) // 19 live of 27 reach the threshold; 18 of 26 would not.
+	})
 }
 
 func TestLargestHundredAreElectedAndTiesKeepTheSigner(t *testing.T) {
-	n := newNetwork(t, 100)
-	tied, larger := n.addCandidate(testBond, 51), n.addCandidate(testBond+1, 51)
-	larger.isDown = true
-	n.advanceBlocks(12)
-	n.expectStanding(larger, StandingAwaitingHeartbeat)
-	larger.isDown = false
-	n.advanceBlocks(12)
-	n.expectStanding(tied, StandingEligible)
-	n.expectStanding(larger, StandingSigner)
-	n.expectSignerCount(100)
+	runWithEachVersion(t, func(t *testing.T, newNetwork networkFactory) {
+		n := newNetwork(t, 100)
+		tied, larger := n.addCandidate(testBond, 71), n.addCandidate(testBond+1, 71)
+		larger.isDown = true
+		n.advanceBlocks(12)
+		n.expectStanding(larger, StandingAwaitingHeartbeat)
+		larger.isDown = false
+		n.advanceBlocks(12)
+		n.expectStanding(tied, StandingEligible)
+		n.expectStanding(larger, StandingSigner)
+		n.expectSignerCount(100)
+	})
 }
 
 func TestChangedBondRotatesAtMostOncePerInterval(t *testing.T) {
-	n := newNetwork(t, 3)
-	n.mustApply(n.nodes[0].owner, protocol.Bond{Amount: 9 * testBond})
-	n.advanceBlocks(1200)
-	before := n.Active().GetWeight(n.nodes[0].owner)
-	n.advanceBlocks(1)
-	if after := n.Active().GetWeight(n.nodes[0].owner); before != testBond || after != 2*testBond {
-		t.Errorf("weight goes from %d to %d, expected the bond and then twice the median", before, after)
-	}
+	runWithEachVersion(t, func(t *testing.T, newNetwork networkFactory) {
+		n := newNetwork(t, 3)
+		n.mustApply(n.nodes[0].owner, protocol.Bond{Amount: 9 * testBond})
+		n.applyAsOwners(n.nodes, n.newApproval(n.nodes[0], 10*testBond))
+		n.advanceBlocks(1200)
+		before := n.Active().GetWeight(n.nodes[0].owner)
+		n.advanceBlocks(1)
+		if after := n.Active().GetWeight(n.nodes[0].owner); before != testBond || after != 2*testBond {
+			t.Errorf("weight goes from %d to %d, expected the bond and then twice the median", before, after)
+		}
+	})
 }
 
 func TestKeyReplacement(t *testing.T) {
-	n := newNetwork(t, 25)
-	node, oldKey, newKey := n.nodes[0], n.nodes[0].key, ledger.NewPrivateKey(ledger.Seed{9, 9})
-	operation := protocol.NewSetSigningKey(testChainID, node.owner, newKey)
-	n.expectReason(n.nodes[1].owner, operation, protocol.ReasonInvalidKeyProof)
-	n.expectReason(n.nodes[1].owner, operation, protocol.ReasonRateLimited)
-	n.expectReason(oldKey.Address(), operation, protocol.ReasonNotOperator)
-	n.mustApply(node.owner, operation)
-	n.expectReason(n.nodes[2].owner, protocol.NewSetSigningKey(testChainID, n.nodes[2].owner, newKey),
-		protocol.ReasonKeyInUse)
-	n.expectReason(n.nodes[3].owner, protocol.NewSetSigningKey(testChainID, n.nodes[3].owner, oldKey),
-		protocol.ReasonKeyInUse)
-	n.advanceBlocks(2)
-	if !slices.Contains(n.Active().Members, Member{Owner: node.owner, SigningKey: newKey.PublicKey(), Bond: testBond}) {
-		t.Error("the new key is not elected after its confirmation")
-	}
-	for _, sender := range []ledger.Address{oldKey.Address(), node.owner} {
-		n.expectReason(sender, protocol.Heartbeat{StateHash: computeTestHash(0)}, protocol.ReasonNotOperator)
-	}
-}
-
-func TestLeaversDoNotHandCustodyToDivergedSigners(t *testing.T) {
-	n := newNetwork(t, 30)
-	for _, node := range n.nodes[:8] {
-		node.hasWrongHash = true
-	}
-	n.advanceBlocks(10)
-	n.applyAsOwners(n.nodes[25:], protocol.Unbond{})
-	n.advanceBlocks(2)
-	if _, healthyWeight := n.SumWeights(n.Active()); healthyWeight < n.Active().Authority.Threshold {
-		t.Errorf("the signers with the right state have weight %d, below the threshold", healthyWeight)
-	}
-	n.expectStanding(n.nodes[25], StandingAwaitingReplacement)
-	n.expectStanding(n.nodes[29], StandingUnbonding)
+	runWithEachVersion(t, func(t *testing.T, newNetwork networkFactory) {
+		n := newNetwork(t, 25)
+		node, oldKey, newKey := n.nodes[0], n.nodes[0].key, ledger.NewPrivateKey(ledger.Seed{9, 9})
+		operation := protocol.NewSetSigningKey(testChainID, node.owner, newKey)
+		n.expectReason(n.nodes[1].owner, operation, protocol.ReasonInvalidKeyProof)
+		n.expectReason(n.nodes[1].owner, operation, protocol.ReasonRateLimited)
+		n.expectReason(oldKey.Address(), operation, protocol.ReasonNotOperator)
+		n.mustApply(node.owner, operation)
+		n.expectReason(n.nodes[2].owner, protocol.NewSetSigningKey(testChainID, n.nodes[2].owner, newKey),
+			protocol.ReasonKeyInUse)
+		n.expectReason(n.nodes[3].owner, protocol.NewSetSigningKey(testChainID, n.nodes[3].owner, oldKey),
+			protocol.ReasonKeyInUse)
+		n.advanceBlocks(2)
+		if !slices.Contains(n.Active().Members, Member{Owner: node.owner, SigningKey: newKey.PublicKey(), Bond: testBond}) {
+			t.Error("the new key is not elected after its confirmation")
+		}
+		for _, sender := range []ledger.Address{oldKey.Address(), node.owner} {
+			n.expectReason(sender, protocol.Heartbeat{StateHash: computeTestHash(0)}, protocol.ReasonNotOperator)
+		}
+	})
 }
 
 func TestNamingTheCurrentKeyAgainChangesNothing(t *testing.T) {
-	n := newNetwork(t, 3)
-	node, before := n.nodes[0], n.AppendTo(nil)
-	n.mustApply(node.owner, protocol.NewSetSigningKey(testChainID, node.owner, node.key))
-	if !slices.Equal(before, n.AppendTo(nil)) {
-		t.Error("the state changed")
-	}
+	runWithEachVersion(t, func(t *testing.T, newNetwork networkFactory) {
+		n := newNetwork(t, 3)
+		node, before := n.nodes[0], n.AppendTo(nil)
+		n.mustApply(node.owner, protocol.NewSetSigningKey(testChainID, node.owner, node.key))
+		if !slices.Equal(before, n.AppendTo(nil)) {
+			t.Error("the state changed")
+		}
+	})
 }

@@ -8,13 +8,6 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// The stage of the next rotation, as encoded.
-const (
-	rotationNone = iota
-	rotationSealed
-	rotationUnconfirmed
-)
-
 // ComputeHash commits to everything that AppendTo encodes, through the cached digests of the
 // operators and sets.
 func (r *Registry) ComputeHash() ledger.Hash {
@@ -22,10 +15,7 @@ func (r *Registry) ComputeHash() ledger.Hash {
 	for _, operator := range r.operators {
 		buffer = append(buffer, operator.digest[:]...)
 	}
-	if r.AwaitsConfirmation() {
-		buffer = codec.AppendUint(buffer, r.dueHeight)
-	}
-	return ledger.ComputeDigest("kaldera/registry", r.chainID, r.active.digest[:], r.Sealing().digest[:], buffer)
+	return r.getRules().computeHash(r, buffer)
 }
 
 // freezeOperators computes the digest of each modified operator, which makes it immutable.
@@ -33,7 +23,7 @@ func (r *Registry) freezeOperators() {
 	buffer := make([]byte, 0, 256)
 	for _, operator := range r.operators {
 		if operator.digest.IsZero() {
-			operator.digest = sha256.Sum256(operator.appendTo(buffer))
+			operator.digest = sha256.Sum256(r.appendOperator(buffer, operator))
 		}
 	}
 }
@@ -42,16 +32,9 @@ func (r *Registry) freezeOperators() {
 func (r *Registry) AppendTo(buffer []byte) []byte {
 	buffer = r.appendHeader(buffer)
 	for _, operator := range r.operators {
-		buffer = operator.appendTo(buffer)
+		buffer = r.appendOperator(buffer, operator)
 	}
-	switch buffer = r.active.appendTo(buffer); {
-	case r.pending != nil:
-		return r.pending.appendTo(append(buffer, rotationSealed))
-	case r.AwaitsConfirmation():
-		return codec.AppendUint(append(buffer, rotationUnconfirmed), r.dueHeight)
-	default:
-		return append(buffer, rotationNone)
-	}
+	return r.getRules().appendExtension(buffer, r)
 }
 
 func (r *Registry) appendHeader(buffer []byte) []byte {
@@ -69,7 +52,7 @@ func ReadRegistry(reader *codec.Reader, genesis *protocol.Genesis) *Registry {
 	readFields(reader, r.listLeadingFields())
 	readFields(reader, r.listIntegerFields())
 	r.parameters.ResetUndefined()
-	for market, price := range r.prices[:r.marketCount] {
+	for market, price := range r.prices[:len(r.catalog.Markets)] {
 		if price == 0 {
 			reader.Failf("market %d has price 0", market)
 		}
@@ -80,30 +63,12 @@ func ReadRegistry(reader *codec.Reader, genesis *protocol.Genesis) *Registry {
 	r.scheduled = readVotes(reader)
 	r.operators = make([]*Operator, reader.ReadCount("operators", OperatorsMax))
 	for index := range r.operators {
-		r.operators[index] = readOperator(reader)
+		r.operators[index] = r.readOperator(reader)
 	}
 	r.freezeOperators()
 	r.indexSigningAddresses()
-	r.active = readSet(reader)
-	r.readRotation(reader)
+	r.getRules().readExtension(reader, r)
 	return r
-}
-
-func (r *Registry) readRotation(reader *codec.Reader) {
-	switch stage := reader.ReadUint8(); stage {
-	case rotationNone:
-	case rotationSealed:
-		// ComputeHash relies on this check to tell a pending set from the active one.
-		if r.pending = readSet(reader); r.pending.Version != r.active.Version+1 {
-			reader.Failf("pending set has version %d, expected %d", r.pending.Version, r.active.Version+1)
-		}
-	case rotationUnconfirmed:
-		if r.dueHeight = reader.ReadUint(); r.dueHeight == 0 {
-			reader.Failf("a rotation is due since height 0")
-		}
-	default:
-		reader.Failf("rotation stage %d is unknown", stage)
-	}
 }
 
 // listLeadingFields ends with the rules version, which selects the format of the rest.
@@ -124,14 +89,15 @@ func (o *Operator) listIntegerFields() []*uint64 {
 		&o.CooldownEndHeight, &o.HeartbeatHeight, &o.HealthSinceHeight, &o.LagBlocks, &o.FeedHeight), o.Fees[:])
 }
 
-func (o *Operator) appendTo(buffer []byte) []byte {
+func (r *Registry) appendOperator(buffer []byte, o *Operator) []byte {
 	buffer = append(append(append(buffer, o.Owner[:]...), o.SigningKey[:]...), byte(o.ReportedHealth))
 	buffer = codec.AppendBytes(appendFields(buffer, o.listIntegerFields()), o.Endpoint)
-	buffer = codec.AppendCount(o.appendAdmission(buffer), len(o.Approvers))
-	for _, approver := range o.Approvers {
-		buffer = append(buffer, approver[:]...)
+	buffer = codec.AppendCount(o.appendAdmission(buffer), len(o.Approvals))
+	for _, approval := range o.Approvals {
+		buffer = append(buffer, approval.Approver[:]...)
 	}
-	return appendVotes(codec.AppendUints(buffer, o.Feed), o.Votes)
+	buffer = appendVotes(codec.AppendUints(buffer, o.Feed), o.Votes)
+	return r.getRules().appendOperatorExtension(buffer, o)
 }
 
 // appendAdmission appends 0 for an unapproved operator, which has no rate limit, and otherwise
@@ -143,7 +109,7 @@ func (o *Operator) appendAdmission(buffer []byte) []byte {
 	return codec.AppendUint(buffer, o.rateLimitHeight+1)
 }
 
-func readOperator(reader *codec.Reader) *Operator {
+func (r *Registry) readOperator(reader *codec.Reader) *Operator {
 	o := new(Operator)
 	reader.ReadFixed(o.Owner[:])
 	reader.ReadFixed(o.SigningKey[:])
@@ -156,24 +122,27 @@ func readOperator(reader *codec.Reader) *Operator {
 	if admission := reader.ReadUint(); admission > 0 {
 		o.IsApproved, o.rateLimitHeight = true, admission-1
 	}
-	o.Approvers = make([]ledger.Address, reader.ReadCount("approvers", protocol.SignersMax))
-	for index := range o.Approvers {
-		reader.ReadFixed(o.Approvers[index][:])
+	o.Approvals = make([]Approval, reader.ReadCount("approvers", protocol.SignersMax))
+	for index := range o.Approvals {
+		reader.ReadFixed(o.Approvals[index].Approver[:])
 	}
-	o.Feed, o.Votes = reader.ReadUints("feed", protocol.MarketsMax), readVotes(reader)
+	o.Feed = reader.ReadUints("feed", protocol.MarketsMax)
+	o.Votes = readVotes(reader)
+	r.getRules().readOperatorExtension(reader, o)
 	return o
 }
 
 func (s *Set) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(buffer, s.Version), s.ElectedHeight)
-	buffer = codec.AppendCount(codec.AppendUint(buffer, s.thresholdBasisPoints), len(s.Members))
-	for _, member := range s.Members {
+	buffer = codec.AppendCount(codec.AppendUint(buffer, s.thresholdBasisPoints), len(s.Elected().Members))
+	for _, member := range s.Elected().Members {
 		buffer = codec.AppendUint(append(append(buffer, member.Owner[:]...), member.SigningKey[:]...), member.Bond)
 	}
 	return buffer
 }
 
-func readSet(reader *codec.Reader) *Set {
+// readSet reads the result of Set.appendTo, which omits weightMax and suspended.
+func readSet(reader *codec.Reader, weightMax uint64, suspended []ledger.Address) *Set {
 	version, electedHeight, thresholdBasisPoints := reader.ReadUint(), reader.ReadUint(), reader.ReadUint()
 	members := make([]Member, reader.ReadCount("members", protocol.SignersMax))
 	if len(members) == 0 {
@@ -185,7 +154,7 @@ func readSet(reader *codec.Reader) *Set {
 		reader.ReadFixed(members[index].SigningKey[:])
 		members[index].Bond = reader.ReadUint()
 	}
-	return NewSet(members, thresholdBasisPoints).markElected(version, electedHeight)
+	return newCappedSet(members, thresholdBasisPoints, weightMax).suspendMembers(suspended).markElected(version, electedHeight)
 }
 
 func appendVotes(buffer []byte, votes []protocol.Vote) []byte {

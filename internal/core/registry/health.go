@@ -11,7 +11,7 @@ const (
 	heartbeatDelayBlocks = ledger.FinalityDepth + 1
 	// recentHashCount covers every height that a heartbeat within the lag limit can report.
 	recentHashCount = heartbeatDelayBlocks + protocol.LagBlocksLimit
-	// returnHeartbeatCount is the number of healthy intervals after which a removed operator may
+	// returnHeartbeatCount is the number of healthy intervals after which a suspended signer may
 	// return. A slow node that has just loaded a snapshot lags again sooner than that.
 	returnHeartbeatCount = 3
 )
@@ -77,11 +77,11 @@ func (r *Registry) sumWeightsByHealth(set *Set) (weights [Diverged + 1]uint64) {
 	return weights
 }
 
-// isRemovable reports whether operator has been unhealthy for long enough to be rotated out.
+// isPersistentlyUnhealthy reports whether operator has been unhealthy for long enough to be suspended.
 //
 // An outage must not shrink the set. So silence is counted from the end of the last outage, and
 // must last two live windows: by then every node that failed at the same time counts as silent too.
-func (r *Registry) isRemovable(operator *Operator) bool {
+func (r *Registry) isPersistentlyUnhealthy(operator *Operator) bool {
 	switch health := r.GetHealth(operator); {
 	case health == Healthy || r.outageHeight == r.height:
 		return false
@@ -98,4 +98,16 @@ func (r *Registry) isHealthyEnoughToJoin(operator *Operator) bool {
 	healthyBlocks := operator.HeartbeatHeight - operator.HealthSinceHeight
 	return r.GetHealth(operator) == Healthy && (operator.CooldownEndHeight == 0 ||
 		healthyBlocks >= returnHeartbeatCount*r.parameters[protocol.HeartbeatIntervalBlocks])
+}
+
+// CountAbsentBlocks returns for how long one of r's operators has not been healthy.
+func (r *Registry) CountAbsentBlocks(operator *Operator) uint64 {
+	switch {
+	case r.GetHealth(operator) == Healthy:
+		return 0
+	case operator.ReportedHealth == Lagging || operator.ReportedHealth == Diverged:
+		return r.height - operator.HealthSinceHeight
+	default:
+		return r.height - operator.HeartbeatHeight
+	}
 }

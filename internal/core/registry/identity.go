@@ -45,6 +45,7 @@ func (r *Registry) applySetSigningKey(operator *Operator, operation protocol.Set
 	r.countRotationRequest(operator)
 	// The old key's heartbeats do not show that any node holds the new one.
 	operator.ReportedHealth, operator.HeartbeatHeight, operator.LagBlocks = Silent, r.height, 0
+	operator.SupportedRulesVersion = 0
 	return protocol.ReasonNone
 }
 

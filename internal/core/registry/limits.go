@@ -41,3 +41,15 @@ func (r *Registry) transferKeyProof(displaced, successor ledger.Address) {
 		r.keyProofSenders[index] = successor
 	}
 }
+
+// ballotsPerBlockMax lets a signer approve every operator and vote on everything in one block. Each
+// ballot copies a list, so their number bounds the work of a block.
+const ballotsPerBlockMax = 512
+
+func (currentRules) reserveBallot(r *Registry, owner ledger.Address) bool {
+	if r.ballotCounts == nil {
+		r.ballotCounts = make(map[ledger.Address]int)
+	}
+	r.ballotCounts[owner]++
+	return r.ballotCounts[owner] <= ballotsPerBlockMax
+}

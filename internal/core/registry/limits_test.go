@@ -15,46 +15,51 @@ func (n *network) fillRegistry() {
 }
 
 func TestOneOperatorCannotRotateTheSetWithoutBound(t *testing.T) {
-	for name, newRequest := range map[string]func(node *testNode, index int) protocol.Operation{
-		"key replacements": func(node *testNode, index int) protocol.Operation {
-			return protocol.NewSetSigningKey(testChainID, node.owner, ledger.NewPrivateKey(ledger.Seed{9, 9, byte(index)}))
-		},
-		"leaving and returning": func(_ *testNode, index int) protocol.Operation {
-			return []protocol.Operation{protocol.Unbond{}, protocol.Bond{Amount: 1}}[index%2]
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			n := newNetwork(t, 30)
-			n.parameters[protocol.UnbondingBlocks] = 1_000
-			node := n.nodes[0]
-			for index := range 46 {
-				n.Apply(node.owner, newRequest(node, index), n.balances)
-				n.advanceBlocks(2)
-			}
-			if count := n.Active().Version; count < rotationRequestsMax || count > 2*rotationRequestsMax+1 {
-				t.Errorf("one operator caused %d rotations with 46 requests", count)
-			}
-			n.expectReason(node.owner, newRequest(node, 91), protocol.ReasonRateLimited)
-			n.advanceBlocks(rotationRequestBlocks)
-			n.mustApply(node.owner, newRequest(node, 91))
-		})
-	}
+	runWithEachVersion(t, func(t *testing.T, newNetwork networkFactory) {
+		for name, newRequest := range map[string]func(node *testNode, index int) protocol.Operation{
+			"key replacements": func(node *testNode, index int) protocol.Operation {
+				return protocol.NewSetSigningKey(testChainID, node.owner, ledger.NewPrivateKey(ledger.Seed{9, 9, byte(index)}))
+			},
+			"leaving and returning": func(_ *testNode, index int) protocol.Operation {
+				return []protocol.Operation{protocol.Unbond{}, protocol.Bond{Amount: 1}}[index%2]
+			},
+		} {
+			t.Run(name, func(t *testing.T) {
+				n := newNetwork(t, 30)
+				n.parameters[protocol.UnbondingBlocks] = 1_000
+				node := n.nodes[0]
+				for index := range 46 {
+					n.Apply(node.owner, newRequest(node, index), n.balances)
+					n.applyAsOwners(n.nodes[1:], n.newApproval(node, testBond))
+					n.advanceBlocks(2)
+				}
+				if count := n.Active().Version; count < rotationRequestsMax || count > 2*rotationRequestsMax+1 {
+					t.Errorf("one operator caused %d rotations with 46 requests", count)
+				}
+				n.expectReason(node.owner, newRequest(node, 91), protocol.ReasonRateLimited)
+				n.advanceBlocks(rotationRequestBlocks)
+				n.mustApply(node.owner, newRequest(node, 91))
+			})
+		}
+	})
 }
 
 func TestDisplacingCandidatesGainsNoKeyProofVerification(t *testing.T) {
-	n := newNetwork(t, 3)
-	n.fillRegistry()
-	verificationCount := 0
-	for index := range uint64(2 * OperatorsMax) {
-		node := n.addNode()
-		n.mustApply(node.owner, protocol.Bond{Amount: testBond + 1 + index})
-		if n.Apply(node.owner, protocol.SetSigningKey{Key: node.key.PublicKey()}, n.balances) == protocol.ReasonInvalidKeyProof {
-			verificationCount++
+	runWithEachVersion(t, func(t *testing.T, newNetwork networkFactory) {
+		n := newNetwork(t, 3)
+		n.fillRegistry()
+		verificationCount := 0
+		for index := range uint64(2 * OperatorsMax) {
+			node := n.addNode()
+			n.mustApply(node.owner, protocol.Bond{Amount: testBond + 1 + index})
+			if n.Apply(node.owner, protocol.SetSigningKey{Key: node.key.PublicKey()}, n.balances) == protocol.ReasonInvalidKeyProof {
+				verificationCount++
+			}
 		}
-	}
-	if verificationCount > OperatorsMax {
-		t.Errorf("one block verified %d key proofs, expected at most %d", verificationCount, OperatorsMax)
-	}
+		if verificationCount > OperatorsMax {
+			t.Errorf("one block verified %d key proofs, expected at most %d", verificationCount, OperatorsMax)
+		}
+	})
 }
 
 // BenchmarkRepeatedOperation measures what one sender can make every node spend on each operation of a block.
@@ -66,7 +71,7 @@ func BenchmarkRepeatedOperation(b *testing.B) {
 		sender    ledger.Address
 		operation protocol.Operation
 	}{
-		"approve":      {signer.owner, protocol.Approve{Candidate: candidate.owner}},
+		"approve":      {signer.owner, n.newApproval(candidate, testBond)},
 		"bond":         {n.addNode().owner, protocol.Bond{Amount: testBond}},
 		"not_operator": {ledger.Address{2}, protocol.ClaimFees{}},
 		"set_endpoint": {candidate.owner, protocol.SetEndpoint{Endpoint: strings.Repeat("a", protocol.EndpointBytesMax)}},

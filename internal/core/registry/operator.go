@@ -13,16 +13,24 @@ type Operator struct {
 	Member
 	Endpoint string
 
-	// IsApproved is set once a majority of the weight has approved. Until then Approvers lists, in
-	// ascending order, the owners who have.
+	// IsApproved is set for good by the first admission. The operator may have signed since, so its
+	// bond returns only after the unbonding period.
 	IsApproved bool
-	Approvers  []ledger.Address
+	// ApprovedBond is the largest bond that an election counts. Leaving the elected set or an
+	// expulsion resets it to 0.
+	ApprovedBond uint64
+	// Approvals holds the open approvals of a larger bond, in ascending order of approver.
+	Approvals []Approval
+	// Expellers lists the owners who support this operator's expulsion.
+	Expellers []ledger.Address
 	// LeaveHeight is the block of the request to leave, and ReleaseHeight the block that returns the
 	// bond. Each is 0 until it is known.
 	LeaveHeight   uint64
 	ReleaseHeight uint64
-	// CooldownEndHeight is the first block in which a removed operator can return; 0 if never removed.
+	// CooldownEndHeight is the first block in which a suspended signer can return; 0 if never suspended.
 	CooldownEndHeight uint64
+	// SuspensionCount counts the consecutive suspensions that were at most relapseBlocks apart.
+	SuspensionCount uint64
 	// rateLimitHeight is the block by which the owner regains all its rotation requests; 0 if it made none.
 	rateLimitHeight uint64
 
@@ -40,6 +48,12 @@ type Operator struct {
 	FeedHeight uint64
 	// Votes holds at most one open vote for each parameter.
 	Votes []protocol.Vote
+	// MarketVotes holds at most one open vote for each market.
+	MarketVotes []protocol.MarketVote
+	// SupportedRulesVersion is the version that the signing key announced last, or 0.
+	SupportedRulesVersion uint64
+	// posts holds the signatures of outstanding batches that the operator has posted.
+	posts []post
 	// Fees holds the unclaimed fees, indexed by AssetID.
 	Fees [protocol.AssetsMax]uint64
 
@@ -55,3 +69,6 @@ func (o *Operator) IsLeaving() bool { return o.LeaveHeight != 0 }
 func (o *Operator) setSigningKey(key ledger.PublicKey) {
 	o.SigningKey, o.signingAddress = key, key.Address()
 }
+
+// GetCountedBond returns the part of the bond that an election counts.
+func (o *Operator) GetCountedBond() uint64 { return min(o.Bond, o.ApprovedBond) }

@@ -7,7 +7,7 @@ import (
 )
 
 func (r *Registry) applyPriceFeed(operator *Operator, feed protocol.PriceFeed) protocol.Reason {
-	if len(feed.Prices) != r.marketCount {
+	if len(feed.Prices) != len(r.catalog.Markets) {
 		return protocol.ReasonUnknownMarket
 	}
 	if slices.Max(feed.Prices) > protocol.AmountMax {
@@ -18,36 +18,60 @@ func (r *Registry) applyPriceFeed(operator *Operator, feed protocol.PriceFeed) p
 	return protocol.ReasonNone
 }
 
-// updatePrices sets each price to the median of the active signers' fresh feeds, if more than two
-// thirds of the signers have one. Fewer than a third of the signers then cannot move the median
-// outside the range that the others report.
-func (r *Registry) updatePrices() {
+// updatePrices sets each price to the weighted median of the elected signers' fresh feeds, if those
+// have a quorum: two thirds of the elected weight, or the weight that signs payouts if that is less.
+// Less than half of a quorum cannot move the median outside the range that the others report.
+func (currentRules) updatePrices(r *Registry) {
 	feeds := r.collectFreshFeeds()
-	prices := make([]uint64, 0, protocol.SignersMax)
-	for market := range r.marketCount {
+	quorum := min(protocol.MulDivFloor(r.Elected().TotalWeight, 2, 3)+1, r.active.Authority.Threshold)
+	// The genesis prices count as a feed of the start block.
+	isGenesisFresh := r.height-r.startHeight < r.computeFreshBlocks()
+	prices := make([]weightedValue, 0, protocol.SignersMax)
+	r.isPriceStale = false
+	for index, market := range r.catalog.Markets {
 		prices = prices[:0]
+		var weight uint64
 		for _, feed := range feeds {
-			if feed[market] != 0 {
-				prices = append(prices, feed[market])
+			if feed.prices[index] != 0 {
+				prices = append(prices, weightedValue{feed.prices[index], feed.weight})
+				weight += feed.weight
 			}
 		}
-		if 3*len(prices) > 2*len(r.active.Members) {
-			r.prices[market] = sortAndFindMedian(prices)
+		if weight >= quorum {
+			r.prices[index] = findQuantile(prices, (weight+1)/2)
+		} else if market.Token == r.catalog.BondAsset && !isGenesisFresh {
+			r.isPriceStale = true
 		}
 	}
 }
 
-// CountFreshFeeds returns the number of active signers whose feed counts toward the median.
+// IsPriceStale reports whether a price that values the collateral lacked a quorum at the end of the
+// last complete block.
+func (r *Registry) IsPriceStale() bool { return r.isPriceStale }
+
+// CountFreshFeeds returns the number of elected signers whose feed counts toward the median.
 func (r *Registry) CountFreshFeeds() int { return len(r.collectFreshFeeds()) }
 
-func (r *Registry) collectFreshFeeds() [][]uint64 {
-	feeds := make([][]uint64, 0, len(r.active.Members))
-	// A node sends its feed with its heartbeat. If feeds expired sooner, two thirds would never be fresh.
-	freshBlocks := max(r.parameters[protocol.FeedFreshBlocks], r.computeLiveWindow())
+type weightedFeed struct {
+	prices []uint64
+	weight uint64
+}
+
+// computeFreshBlocks returns for how long a feed counts. A node sends its feed with its heartbeat, so
+// feeds that expired sooner than heartbeats would never have a quorum.
+func (r *Registry) computeFreshBlocks() uint64 {
+	return max(r.parameters[protocol.FeedFreshBlocks], r.computeLiveWindow())
+}
+
+func (r *Registry) collectFreshFeeds() []weightedFeed {
+	elected, freshBlocks := r.Elected(), r.computeFreshBlocks()
+	feeds := make([]weightedFeed, 0, len(elected.Members))
 	for _, operator := range r.operators {
-		isFresh := len(operator.Feed) > 0 && r.height-operator.FeedHeight < freshBlocks
-		if isFresh && r.active.HasMember(operator.Owner) {
-			feeds = append(feeds, operator.Feed)
+		if len(operator.Feed) == 0 || r.height-operator.FeedHeight >= freshBlocks {
+			continue
+		}
+		if weight := elected.GetWeight(operator.Owner); weight > 0 {
+			feeds = append(feeds, weightedFeed{operator.Feed, weight})
 		}
 	}
 	return feeds

@@ -14,6 +14,7 @@ type Standing string
 // The standings of an operator.
 const (
 	StandingSigner              Standing = "signer"
+	StandingSuspended           Standing = "suspended"
 	StandingJoining             Standing = "joining"
 	StandingRotatingOut         Standing = "rotating_out"
 	StandingAwaitingReplacement Standing = "awaiting_replacement"
@@ -23,19 +24,22 @@ const (
 	StandingAwaitingApproval    Standing = "awaiting_approval"
 	StandingCoolingDown         Standing = "cooling_down"
 	StandingAwaitingHeartbeat   Standing = "awaiting_heartbeat"
-	// StandingEligible waits for an outstanding rotation, or for its bond to be among the largest.
+	// StandingEligible waits for a rotation, for the cap on new seats, or for its bond to be among the largest.
 	StandingEligible Standing = "eligible"
 )
 
 // GetStanding returns the standing of one of r's operators.
 func (r *Registry) GetStanding(operator *Operator) Standing {
-	isActive, isElected := r.active.HasMember(operator.Owner), r.Sealing().HasMember(operator.Owner)
+	isSeated := r.Elected().HasMember(operator.Owner)
+	isElected := r.Sealing().Elected().HasMember(operator.Owner)
 	switch {
-	case isActive && !isElected:
+	case isSeated && !isElected:
 		return StandingRotatingOut
 	case isElected && operator.IsLeaving():
 		return StandingAwaitingReplacement
-	case isActive:
+	case r.IsSuspended(operator.Owner):
+		return StandingSuspended
+	case isSeated:
 		return StandingSigner
 	case isElected:
 		return StandingJoining
@@ -45,7 +49,7 @@ func (r *Registry) GetStanding(operator *Operator) Standing {
 		return StandingBondBelowMinimum
 	case operator.SigningKey.IsZero():
 		return StandingNoSigningKey
-	case !operator.IsApproved:
+	case operator.ApprovedBond < r.parameters[protocol.BondMin]:
 		return StandingAwaitingApproval
 	case r.height < operator.CooldownEndHeight:
 		return StandingCoolingDown
@@ -62,11 +66,39 @@ func (r *Registry) Height() uint64 { return r.height }
 // Active returns the set that is in force on the ledger.
 func (r *Registry) Active() *Set { return r.active }
 
-// Pending returns the set of the outstanding rotation, or nil.
-func (r *Registry) Pending() *Set { return r.pending }
+// Elected returns the active set with its suspended members. Its weights count in votes and prices.
+func (r *Registry) Elected() *Set { return r.active.Elected() }
+
+// IsSuspended reports whether owner is suspended on the ledger, or will be by an outstanding rotation.
+func (r *Registry) IsSuspended(owner ledger.Address) bool {
+	return slices.Contains(r.active.Suspended, owner) || slices.Contains(r.Sealing().Suspended, owner)
+}
+
+// Pending returns the set of the newest outstanding rotation, or nil.
+func (r *Registry) Pending() *Set {
+	if len(r.pending) == 0 {
+		return nil
+	}
+	return r.pending[len(r.pending)-1]
+}
 
 // Sealing returns the set that signs the next batch: Pending if there is one, and otherwise Active.
-func (r *Registry) Sealing() *Set { return cmp.Or(r.pending, r.active) }
+func (r *Registry) Sealing() *Set { return cmp.Or(r.Pending(), r.active) }
+
+// Sets returns Active and then the set of each outstanding rotation. Their versions are consecutive.
+func (r *Registry) Sets() []*Set { return append([]*Set{r.active}, r.pending...) }
+
+// FindSet returns the one of Sets that has the given authority version.
+func (r *Registry) FindSet(version uint64) (*Set, bool) {
+	switch index := version - r.active.Version; {
+	case index == 0:
+		return r.active, true
+	case index <= uint64(len(r.pending)):
+		return r.pending[index-1], true
+	default:
+		return nil, false
+	}
+}
 
 // Collateral returns the limit in base units of the bond asset. While a rotation is outstanding,
 // either set may control custody, so the lower collateral applies.
@@ -81,6 +113,17 @@ func (r *Registry) Parameters() protocol.Parameters { return r.parameters }
 // ScheduledChanges returns the passed votes that are not yet active. The slice is immutable.
 func (r *Registry) ScheduledChanges() []protocol.Vote { return r.scheduled }
 
+// GenesisParameters returns the parameters that the chain started with.
+func (r *Registry) GenesisParameters() protocol.Parameters { return *r.genesisParameters }
+
+// GetMarketRules returns the rules of an existing market that are in force at r's height.
+func (r *Registry) GetMarketRules(market protocol.MarketID) protocol.MarketRules {
+	return r.markets[market]
+}
+
+// ScheduledMarketChanges returns the passed market votes that are not yet active. The slice is immutable.
+func (r *Registry) ScheduledMarketChanges() []protocol.MarketVote { return r.scheduledMarkets }
+
 // Operators returns every bonded operator in ascending order of owner. The slice is immutable.
 func (r *Registry) Operators() []*Operator { return r.operators }
 
@@ -94,7 +137,7 @@ func (r *Registry) FindOperator(owner ledger.Address) (*Operator, bool) {
 
 // FindOperatorByKey returns the operator whose current or elected signing key is key.
 func (r *Registry) FindOperatorByKey(key ledger.PublicKey) (*Operator, bool) {
-	for _, set := range []*Set{r.active, r.Sealing()} {
+	for _, set := range []*Set{r.Elected(), r.Sealing().Elected()} {
 		if index, found := set.Authority.FindKey(key); found {
 			return r.FindOperator(set.Members[index].Owner)
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/kaldera-market/kaldera/internal/core/payout"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -22,14 +23,20 @@ type Balances interface {
 // Registry is the operators' state at one height.
 type Registry struct {
 	chainID     ledger.ChainID
-	bondAsset   protocol.AssetID
-	marketCount int
+	catalog     *protocol.Catalog
+	startHeight uint64
+	// genesisParameters holds the values that a vote cannot weaken.
+	genesisParameters *protocol.Parameters
 
 	height     uint64
 	parameters protocol.Parameters
 	// scheduled holds the passed votes that are not yet active, at most one for each parameter.
 	scheduled []protocol.Vote
-	prices    [protocol.MarketsMax]uint64
+	markets   [protocol.MarketsMax]protocol.MarketRules
+	// scheduledMarkets holds the passed market votes that are not yet active, at most one for each market.
+	scheduledMarkets []protocol.MarketVote
+	prices           [protocol.MarketsMax]uint64
+	isPriceStale     bool
 	// feePool holds the fees that are not yet distributed.
 	feePool [protocol.AssetsMax]uint64
 	// recentHashes holds the state hash of height h at index h % recentHashCount.
@@ -40,20 +47,35 @@ type Registry struct {
 	dueHeight uint64
 	// operators is in ascending order of owner.
 	operators []*Operator
-	// active is in force on the ledger. pending is sealed but not executed, or nil.
-	active, pending *Set
+	// active is in force on the ledger. pending holds the sets of the outstanding rotations, oldest first.
+	// Only the first of those can change the elected set; the others are suspensions.
+	active  *Set
+	pending []*Set
+	// admissionHeights holds the block in which each recently seated operator was elected.
+	admissionHeights []uint64
+	// missedBlocks counts the consecutive blocks that had room for the oldest batch and did not execute it.
+	missedBlocks uint64
 
 	// ownersBySigningAddress is an immutable index of operators.
 	ownersBySigningAddress map[ledger.Address]ledger.Address
-	// keyProofSenders lists the owners whose key proof this block has verified. It is not state.
+	blockScope
+}
+
+// blockScope holds what the registry needs only while it applies a block. It is not state.
+type blockScope struct {
+	// keyProofSenders lists the owners whose key proof this block has verified.
 	keyProofSenders []ledger.Address
+	ballotCounts    map[ledger.Address]int
+	// outstanding holds the batches of earlier blocks that the ledger has not executed.
+	outstanding []*payout.Batch
 }
 
 // NewRegistry returns the registry at the start block of a valid genesis.
 func NewRegistry(genesis *protocol.Genesis) *Registry {
 	r := newEmptyRegistry(genesis)
-	r.height, r.parameters, r.active = genesis.Start.Height, genesis.Parameters, NewGenesisSet(genesis)
-	r.parameters.ResetUndefined()
+	r.height = genesis.Start.Height
+	r.parameters = *r.genesisParameters
+	r.active = NewGenesisSet(genesis)
 	for index, market := range genesis.Markets {
 		r.prices[index] = market.InitialPrice
 	}
@@ -64,13 +86,23 @@ func NewRegistry(genesis *protocol.Genesis) *Registry {
 		// A genesis entry counts as a heartbeat, so that the set can rotate in the first blocks.
 		operator.ReportedHealth, operator.HeartbeatHeight, operator.HealthSinceHeight = Healthy, r.height, r.height
 	}
+	r.getRules().initialize(r)
 	r.freezeOperators()
 	r.indexSigningAddresses()
 	return r
 }
 
 func newEmptyRegistry(genesis *protocol.Genesis) *Registry {
-	return &Registry{chainID: genesis.ChainID, bondAsset: genesis.BondAsset, marketCount: len(genesis.Markets)}
+	// The copies keep the genesis allocations collectable.
+	catalog, parameters := genesis.Catalog, genesis.Parameters
+	parameters.ResetUndefined()
+	r := &Registry{chainID: genesis.ChainID, catalog: &catalog, startHeight: genesis.Start.Height, genesisParameters: &parameters}
+	for index, market := range catalog.Markets {
+		r.markets[index] = protocol.MarketRules{
+			TickSize: market.TickSize, LotSize: market.LotSize, OrderValueMin: market.OrderValueMin,
+		}
+	}
+	return r
 }
 
 // BeginBlock returns the registry of the next block, with the parameters that take effect in it.
@@ -80,17 +112,28 @@ func (r *Registry) BeginBlock(parentStateHash ledger.Hash) (*Registry, error) {
 	next.height++
 	next.recentHashes[r.height%recentHashCount] = parentStateHash
 	next.operators = slices.Clone(r.operators)
-	next.keyProofSenders = nil
+	next.blockScope = blockScope{}
 	next.activateScheduledChanges()
 	if version := next.parameters[protocol.RulesVersion]; version > protocol.SupportedRulesVersion {
 		return nil, fmt.Errorf("%w: block %d uses rules version %d, and this software implements up to %d",
 			ErrUpgradeRequired, next.height, version, protocol.SupportedRulesVersion)
+	}
+	if next.getRules() != r.getRules() {
+		next.getRules().initialize(&next)
 	}
 	return &next, nil
 }
 
 // Apply executes an operator operation. Unless it returns ReasonNone, nothing has changed.
 func (r *Registry) Apply(sender ledger.Address, operation protocol.Operation, balances Balances) protocol.Reason {
+	reason := r.getRules().screenOperation(r, sender, operation)
+	if reason != protocol.ReasonNone {
+		return reason
+	}
+	// A replaced key controls no operator, but still signs the batches of its own set.
+	if posted, isPost := operation.(protocol.PostSignatures); isPost {
+		return r.applyPostSignatures(sender, posted)
+	}
 	operator := r.findControlledOperator(sender)
 	if bond, isBond := operation.(protocol.Bond); isBond {
 		return r.applyBond(sender, operator, bond, balances)
@@ -108,6 +151,11 @@ func (r *Registry) Apply(sender ledger.Address, operation protocol.Operation, ba
 		if sender != operator.Owner {
 			return r.applyHeartbeat(operator, operation)
 		}
+	case protocol.AnnounceSupport:
+		if sender != operator.Owner {
+			r.modifyOperator(operator).SupportedRulesVersion = operation.RulesVersion
+			return protocol.ReasonNone
+		}
 	default:
 		if sender == operator.Owner {
 			return r.applyOwnerOperation(operator, operation, balances)
@@ -122,43 +170,80 @@ func (r *Registry) applyOwnerOperation(operator *Operator, operation protocol.Op
 		return r.applyUnbond(operator)
 	case protocol.SetSigningKey:
 		return r.applySetSigningKey(operator, operation)
-	case protocol.Approve:
-		return r.applyApprove(operator, operation)
-	case protocol.Vote:
-		return r.applyVote(operator, operation)
 	case protocol.ClaimFees:
 		return r.applyClaimFees(operator, balances)
+	default:
+		return r.applyBallot(operator, operation)
+	}
+}
+
+// applyBallot executes an operation that only the owner of an elected signer may send.
+func (r *Registry) applyBallot(voter *Operator, operation protocol.Operation) protocol.Reason {
+	if !r.Elected().HasMember(voter.Owner) {
+		return protocol.ReasonNotSigner
+	}
+	isReserved := r.getRules().reserveBallot(r, voter.Owner)
+	if !isReserved {
+		return protocol.ReasonRateLimited
+	}
+	switch operation := operation.(type) {
+	case protocol.Approve:
+		return r.applyApproveV1(voter, operation)
+	case protocol.ApproveBond:
+		return r.applyApproveBond(voter, operation)
+	case protocol.Expel:
+		return r.applyExpel(voter, operation)
+	case protocol.Vote:
+		return r.applyVote(voter, operation)
+	case protocol.MarketVote:
+		return r.applyMarketVote(voter, operation)
 	default:
 		return protocol.ReasonMalformedOperation
 	}
 }
 
-// CompleteRotation records that the ledger executed the outstanding rotation.
+// CompleteRotation records that the ledger executed the oldest outstanding rotation.
 func (r *Registry) CompleteRotation() {
-	if r.pending == nil {
+	if len(r.pending) == 0 {
 		panic("registry: a rotation executed, but no set is pending")
 	}
 	r.distributeFees()
-	r.active, r.pending = r.pending, nil
+	r.active, r.pending = r.pending[0], r.pending[1:]
 }
 
 // EndBlock takes the block's trading fees and updates approvals, votes, bonds, prices and the
-// signer set. If it returns true, the caller must seal the rotation from Active to Pending.
+// signer set. If it returns true, the caller must seal the rotation to Sealing.
 func (r *Registry) EndBlock(fees [protocol.AssetsMax]uint64, balances Balances) (rotationDue bool) {
 	r.accrueFees(fees)
-	r.tallyApprovals()
+	r.getRules().tallyApprovals(r)
 	r.tallyVotes()
 	r.releaseBonds(balances)
-	r.updatePrices()
+	r.getRules().updatePrices(r)
+	r.verifyPosts()
 	if liveWeight, _ := r.SumWeights(r.active); liveWeight < r.active.Authority.Threshold {
 		r.outageHeight = r.height
 	}
-	if r.pending == nil {
-		r.pending = r.electSet()
-		rotationDue = r.pending != nil
+	next := r.getRules().selectNextSet(r)
+	if next != nil {
+		r.pending = append(slices.Clip(r.pending), next)
 	}
 	r.freezeOperators()
-	return rotationDue
+	r.blockScope = blockScope{}
+	return next != nil
+}
+
+// NewSealRequest names the authorities of the batches that a block seals. rotationDue is the result
+// of that block's EndBlock.
+func (r *Registry) NewSealRequest(rotationDue bool) payout.SealRequest {
+	next := r.Sealing()
+	if !rotationDue {
+		return payout.SealRequest{AuthorityVersion: next.Version, Authority: &next.Authority}
+	}
+	previous, _ := r.FindSet(next.Version - 1)
+	return payout.SealRequest{
+		AuthorityVersion: previous.Version, Authority: &previous.Authority,
+		NextAuthority: &next.Authority, RotatesBehindRefunds: r.getRules().rotatesBehindRefunds(),
+	}
 }
 
 func (r *Registry) searchOperators(owner ledger.Address) (index int, found bool) {

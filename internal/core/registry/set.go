@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"slices"
 
@@ -8,7 +9,7 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// weightCapFactor caps a member's weight at this multiple of the median bond.
+// weightCapFactor is the initial weight cap as a multiple of the median bond.
 const weightCapFactor = 2
 
 // Member is an operator as recorded at its election.
@@ -27,12 +28,20 @@ type Set struct {
 	Members     []Member
 	Authority   ledger.Authority
 	TotalWeight uint64
-	// Collateral is the sum of the floor(n/2) smallest bonds. Those bonds are at most the median and
-	// so uncapped, which makes them at most half of TotalWeight: any majority has more at stake.
+	// Collateral is the sum of the floor(n/2) smallest bonds. Suspended members count. Those bonds
+	// have at most half of the elected weight, and the most weight for each unit of bond: any majority of
+	// the elected weight has more at stake.
 	Collateral uint64
+	// WeightMax caps the weight of each member.
+	WeightMax uint64
+	// Suspended lists the owners who are elected but are not Members.
+	Suspended []ledger.Address
 
-	thresholdBasisPoints uint64
-	indexByOwner         map[ledger.Address]int
+	// elected is this set with its suspended members, or nil if it has none.
+	elected               *Set
+	thresholdBasisPoints  uint64
+	indexByOwner          map[ledger.Address]int
+	indexBySigningAddress map[ledger.Address]int
 	// digest is the hash of the encoding, for the state hash.
 	digest ledger.Hash
 }
@@ -40,28 +49,60 @@ type Set struct {
 // NewSet derives weights, threshold and collateral from members, in whatever order they are given.
 // There must be at least one member, and owners and keys must be distinct.
 func NewSet(members []Member, thresholdBasisPoints uint64) *Set {
-	set := &Set{
-		Members:              slices.Clone(members),
-		thresholdBasisPoints: thresholdBasisPoints,
-		indexByOwner:         make(map[ledger.Address]int, len(members)),
-	}
+	return newCappedSet(members, thresholdBasisPoints, 0)
+}
+
+// newCappedSet is NewSet with the given weight cap. A weightMax of 0 derives it from the median bond.
+func newCappedSet(members []Member, thresholdBasisPoints, weightMax uint64) *Set {
+	set := &Set{Members: slices.Clone(members), thresholdBasisPoints: thresholdBasisPoints}
 	slices.SortFunc(set.Members, func(a, b Member) int { return a.SigningKey.Compare(b.SigningKey) })
 	bonds := make([]uint64, len(members))
 	for index, member := range members {
 		bonds[index] = member.Bond
 	}
-	weightMax := weightCapFactor * sortAndFindMedian(bonds)
+	median := sortAndFindMedian(bonds)
+	set.WeightMax = cmp.Or(weightMax, weightCapFactor*median)
 	for _, bond := range bonds[:len(bonds)/2] {
 		set.Collateral += bond
 	}
-	for index, member := range set.Members {
-		weight := min(member.Bond, weightMax)
-		set.Authority.Keys = append(set.Authority.Keys, ledger.WeightedKey{Key: member.SigningKey, Weight: weight})
-		set.TotalWeight += weight
-		set.indexByOwner[member.Owner] = index
-	}
-	set.Authority.Threshold = set.computeWeightAbove(thresholdBasisPoints)
+	set.deriveAuthority()
 	return set
+}
+
+func (s *Set) deriveAuthority() {
+	s.indexByOwner = make(map[ledger.Address]int, len(s.Members))
+	for index, member := range s.Members {
+		weight := min(member.Bond, s.WeightMax)
+		s.Authority.Keys = append(s.Authority.Keys, ledger.WeightedKey{Key: member.SigningKey, Weight: weight})
+		s.TotalWeight += weight
+		s.indexByOwner[member.Owner] = index
+	}
+	s.Authority.Threshold = s.computeWeightAbove(s.thresholdBasisPoints)
+}
+
+// suspendMembers returns a new set in which exactly owners are suspended. Weights and collateral stay.
+func (s *Set) suspendMembers(owners []ledger.Address) *Set {
+	set := &Set{
+		Members:    cloneWithout(s.Elected().Members, func(member Member) bool { return slices.Contains(owners, member.Owner) }),
+		Collateral: s.Collateral, WeightMax: s.WeightMax, thresholdBasisPoints: s.thresholdBasisPoints,
+	}
+	if len(owners) > 0 {
+		set.Suspended, set.elected = owners, s.Elected()
+	}
+	set.deriveAuthority()
+	return set
+}
+
+// Elected returns s with its suspended members. Read Version and ElectedHeight from s itself.
+func (s *Set) Elected() *Set { return cmp.Or(s.elected, s) }
+
+// FindMember returns the member that owner owns.
+func (s *Set) FindMember(owner ledger.Address) (Member, bool) {
+	index, found := s.indexByOwner[owner]
+	if !found {
+		return Member{}, false
+	}
+	return s.Members[index], true
 }
 
 // NewGenesisSet returns the set that must control custody at the start block of genesis.
@@ -70,13 +111,19 @@ func NewGenesisSet(genesis *protocol.Genesis) *Set {
 	for index, operator := range genesis.Operators {
 		members[index] = Member{Owner: operator.Owner, SigningKey: operator.SigningKey, Bond: operator.Bond}
 	}
-	set := NewSet(members, genesis.Parameters[protocol.ThresholdBasisPoints])
+	parameters := genesis.Parameters
+	parameters.ResetUndefined()
+	set := newCappedSet(members, parameters[protocol.ThresholdBasisPoints], parameters[protocol.WeightMax])
 	return set.markElected(genesis.Custody.AuthorityVersion, genesis.Start.Height)
 }
 
 // markElected completes s and returns it.
 func (s *Set) markElected(version, height uint64) *Set {
 	s.Version, s.ElectedHeight = version, height
+	s.indexBySigningAddress = make(map[ledger.Address]int, len(s.Members))
+	for index, member := range s.Members {
+		s.indexBySigningAddress[member.SigningKey.Address()] = index
+	}
 	s.digest = sha256.Sum256(s.appendTo(nil))
 	return s
 }
@@ -94,24 +141,20 @@ func (s *Set) HasMember(owner ledger.Address) bool { return s.GetWeight(owner) >
 
 // computeWeightAbove returns the smallest weight that exceeds basisPoints of the total.
 func (s *Set) computeWeightAbove(basisPoints uint64) uint64 {
-	return protocol.MulDivFloor(s.TotalWeight, basisPoints, protocol.BasisPointsPerUnit) + 1
+	return computeShare(s.TotalWeight, basisPoints) + 1
 }
 
-// compareMembers reports whether operators are exactly the members with their elected keys, and
-// whether their bonds are unchanged too.
-func (s *Set) compareMembers(operators []*Operator) (sameKeys, sameBonds bool) {
-	if len(operators) != len(s.Members) {
-		return false, false
+// computeShare returns basisPoints of total, rounded down.
+func computeShare(total, basisPoints uint64) uint64 {
+	return protocol.MulDivFloor(total, basisPoints, protocol.BasisPointsPerUnit)
+}
+
+// SumWeight returns the weight of the members that the distinct owners own.
+func (s *Set) SumWeight(owners []ledger.Address) (weight uint64) {
+	for _, owner := range owners {
+		weight += s.GetWeight(owner)
 	}
-	sameBonds = true
-	for _, operator := range operators {
-		index, found := s.indexByOwner[operator.Owner]
-		if !found || s.Members[index].SigningKey != operator.SigningKey {
-			return false, false
-		}
-		sameBonds = sameBonds && s.Members[index].Bond == operator.Bond
-	}
-	return true, sameBonds
+	return weight
 }
 
 // sortAndFindMedian sorts values in place and returns their lower median.

@@ -104,6 +104,8 @@ func TestChainStopsBeforeAnUnsupportedRulesVersion(t *testing.T) {
 	chain, producer := newChain(t)
 	vote := protocol.Vote{Parameter: protocol.RulesVersion, Value: protocol.SupportedRulesVersion + 1, ActivationHeight: 10}
 	checkApply(t, chain, producer.Produce(producer.NewOperations(replaytest.OwnerKey(0).Address(), vote)), nil)
+	support := protocol.AnnounceSupport{RulesVersion: vote.Value}
+	checkApply(t, chain, producer.Produce(producer.NewOperations(replaytest.SigningKey(0).Address(), support)), nil)
 	for producer.Height()+1 < vote.ActivationHeight {
 		checkApply(t, chain, producer.Produce(), nil)
 	}

@@ -11,7 +11,7 @@ func listAdmissionRejections(events *event.Block) (reasons []protocol.Reason) {
 	for _, rejection := range events.Rejections {
 		operations := events.Source.Transactions[rejection.Cause.TransactionIndex].Operations
 		switch decoded, _ := protocol.DecodeOperation(operations[rejection.Cause.OperationIndex].Data); decoded.(type) {
-		case protocol.Approve, protocol.SetSigningKey:
+		case protocol.Approve, protocol.ApproveBond, protocol.SetSigningKey:
 			reasons = append(reasons, rejection.Reason)
 		}
 	}

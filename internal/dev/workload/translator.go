@@ -32,9 +32,13 @@ type Translator struct {
 type operator struct {
 	node              int
 	owner, signingKey *ledger.PrivateKey
-	// joinHeight is the block of the bond that made it a candidate, or 0 for a genesis signer.
-	joinHeight uint64
-	hasLeft    bool
+	// bondHeight is the block of its last valid bond line, or 0.
+	bondHeight uint64
+	// isJoining is set if that line made it a candidate.
+	isJoining bool
+	// bond sums the genesis bond and the valid bond lines.
+	bond    uint64
+	hasLeft bool
 }
 
 // NewTranslator returns a translator for a trace on network.
@@ -45,8 +49,10 @@ func NewTranslator(network *Network) *Translator {
 	}
 	for node := range NodesMax {
 		key := network.SigningKey(node)
-		if network.FindGenesisOperator(node) != nil {
-			t.operators = append(t.operators, &operator{node: node, owner: network.OwnerKey(node), signingKey: key})
+		if entry := network.FindGenesisOperator(node); entry != nil {
+			t.operators = append(t.operators, &operator{
+				node: node, owner: network.OwnerKey(node), signingKey: key, bond: entry.Bond,
+			})
 		}
 	}
 	return t
@@ -89,7 +95,7 @@ func (t *Translator) AppendRequests(requests []Request, line *Line) []Request {
 	case line.Op == OpFork:
 		// The fork may move approvals ahead of the bond that they refer to, so they are sent again.
 		for _, candidate := range t.operators {
-			if candidate.joinHeight > 0 && candidate.joinHeight+uint64(line.Depth) >= line.Block {
+			if candidate.bondHeight > 0 && candidate.bondHeight+uint64(line.Depth) >= line.Block {
 				requests = t.appendApprovals(requests, candidate)
 			}
 		}
@@ -131,28 +137,40 @@ func (t *Translator) appendPriceFeeds(requests []Request, line *Line) []Request 
 	return requests
 }
 
-// appendBond also registers and approves a node that is new or that has left.
+// appendBond also approves the new total, and registers the key of a node that is new or that has left.
 func (t *Translator) appendBond(requests []Request, line *Line) []Request {
 	owner, bond := t.network.OwnerKey(line.Node), protocol.Bond{Amount: line.Amount}
 	candidate := t.findOperator(line.Node)
 	isValid := line.Amount > 0 && line.Amount <= t.network.ownerFunds
-	if !isValid || (candidate != nil && !candidate.hasLeft) {
+	if !isValid {
 		return append(requests, newRequest(owner, protocol.WrapOperations(bond)))
 	}
+	isJoining := candidate == nil || candidate.hasLeft
 	if candidate == nil {
 		candidate = &operator{node: line.Node, owner: owner, signingKey: t.network.SigningKey(line.Node)}
 		t.operators = append(t.operators, candidate)
 	}
-	candidate.joinHeight, candidate.hasLeft = line.Block, false
-	setKey := protocol.NewSetSigningKey(t.network.ChainID, owner.Address(), candidate.signingKey)
-	return t.appendApprovals(append(requests, newRequest(owner, protocol.WrapOperations(bond, setKey))), candidate)
+	candidate.bond = min(candidate.bond+line.Amount, protocol.AmountMax)
+	candidate.bondHeight = line.Block
+	candidate.hasLeft = false
+	candidate.isJoining = isJoining
+	operations := []protocol.Operation{bond}
+	if isJoining {
+		operations = append(operations, protocol.NewSetSigningKey(t.network.ChainID, owner.Address(), candidate.signingKey))
+	}
+	return t.appendApprovals(append(requests, newRequest(owner, protocol.WrapOperations(operations...))), candidate)
 }
 
 func (t *Translator) appendApprovals(requests []Request, candidate *operator) []Request {
-	approval := protocol.WrapOperations(protocol.Approve{Candidate: candidate.owner.Address()})
+	approvals := []protocol.Operation{protocol.ApproveBond{Owner: candidate.owner.Address(), Bond: candidate.bond}}
+	// A chain that starts under rules version 1 may or may not have been upgraded by now.
+	if t.network.Exchange.Parameters[protocol.RulesVersion] == 1 {
+		approvals = append(approvals, protocol.Approve{Candidate: candidate.owner.Address()})
+	}
+	operations := protocol.WrapOperations(approvals...)
 	for _, sender := range t.operators {
-		if sender != candidate {
-			requests = append(requests, newRequest(sender.owner, approval))
+		if sender != candidate || !candidate.isJoining {
+			requests = append(requests, newRequest(sender.owner, operations))
 		}
 	}
 	return requests

@@ -26,7 +26,7 @@ func TestPriceTakesEffectInItsBlock(t *testing.T) {
 func TestOperatorLines(t *testing.T) {
 	replacement := Line{Block: 2, Op: OpReplaceKey, Node: 1}
 	network, chain := replayTrace(t, newTrace(NewGenesis(1, Unit, 4, 10*Unit),
-		Line{Block: 1, Op: OpBond, Node: 7, Amount: 3 * Unit}, Line{Block: 1, Op: OpBond, Node: 0, Amount: Unit},
+		Line{Block: 1, Op: OpBond, Node: 0, Amount: Unit}, Line{Block: 1, Op: OpBond, Node: 7, Amount: 3 * Unit},
 		replacement, Line{Block: 2, Op: OpUnbond, Node: 2},
 	), func(block *event.Block) {
 		if len(block.Rejections) > 0 {
@@ -38,7 +38,7 @@ func TestOperatorLines(t *testing.T) {
 		!joiner.IsApproved || joiner.Bond != 3*Unit {
 		t.Errorf("node 7 is %+v, expected an approved candidate", joiner)
 	}
-	if operator, _ := registry.FindOperator(network.OwnerKey(0).Address()); operator.Bond != 11*Unit {
+	if operator, _ := registry.FindOperator(network.OwnerKey(0).Address()); operator.GetCountedBond() != 11*Unit {
 		t.Errorf("node 0 has bond %d", operator.Bond)
 	}
 	if operator, _ := registry.FindOperator(network.OwnerKey(1).Address()); operator.SigningKey != network.DeriveReplacementKey(&replacement).PublicKey() {

@@ -112,7 +112,7 @@ func TestSignersCombineLedgerAndPeerStatus(t *testing.T) {
 		},
 	)
 	signers := getJSON[api.Signers](n, "/v1/signers")
-	require.Equal(t, api.SignerSet{SignerCount: 4, TotalWeight: "20000.000", Threshold: "14000.001", Collateral: "10000.000"}, signers.Active)
+	require.Equal(t, api.SignerSet{SignerCount: 4, TotalWeight: "20000.000", Threshold: "14000.001", Collateral: "10000.000", WeightMax: "10000.000"}, signers.Active)
 
 	require.Equal(t, 5, len(signers.Operators))
 	getOperator := func(address ledger.Address) api.Operator {

@@ -23,26 +23,25 @@ func (s *signerSet) computeCollateral() (collateral uint64) {
 
 func (a *Auditor) buildSignerSet(authority *ledger.Authority) *signerSet {
 	set := new(signerSet)
-	for _, key := range authority.Keys {
-		operator, found := a.chain.State().Signers().FindOperatorByKey(key.Key)
-		if !found {
-			a.addViolation(PromiseCustody, "a rotation was sealed to key %s, which has no bond", key.Key)
-			continue
-		}
-		set.Owners, set.Bonds = append(set.Owners, operator.Owner), append(set.Bonds, operator.Bond)
+	bondsByKey := make(map[ledger.PublicKey]uint64)
+	for _, member := range a.chain.State().Signers().Sealing().Elected().Members {
+		set.Owners = append(set.Owners, member.Owner)
+		set.Bonds = append(set.Bonds, member.Bond)
+		bondsByKey[member.SigningKey] = member.Bond
 	}
-	if len(set.Bonds) == len(authority.Keys) {
-		a.checkAuthority(authority, set.Bonds)
+	weightMax := a.chain.State().Signers().Sealing().WeightMax
+	if a.chain.State().Signers().Parameters()[protocol.RulesVersion] == 1 {
+		weightMax = 2 * slices.Sorted(slices.Values(set.Bonds))[(len(set.Bonds)-1)/2]
 	}
+	a.checkAuthority(authority, bondsByKey, weightMax)
 	return set
 }
 
 // checkAuthority checks the weights and the threshold of a sealed rotation, since every later check
-// of P4 takes them from it. bonds has one entry for each key.
-func (a *Auditor) checkAuthority(authority *ledger.Authority, bonds []uint64) {
-	weightMax := 2 * slices.Sorted(slices.Values(bonds))[(len(bonds)-1)/2]
-	for index, key := range authority.Keys {
-		if expected := min(bonds[index], weightMax); key.Weight != expected {
+// of P4 takes them from it.
+func (a *Auditor) checkAuthority(authority *ledger.Authority, bondsByKey map[ledger.PublicKey]uint64, weightMax uint64) {
+	for _, key := range authority.Keys {
+		if expected := min(bondsByKey[key.Key], weightMax); key.Weight != expected {
 			a.addViolation(PromiseCustody, "a rotation gives key %s weight %d, expected %d", key.Key, key.Weight, expected)
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/payout"
-	"github.com/kaldera-market/kaldera/internal/core/registry"
 	"github.com/kaldera-market/kaldera/internal/node/history"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -55,51 +54,4 @@ func (r Renderer) RenderBatch(batch *payout.Batch) api.Batch {
 		ID: batch.ID, Sequence: batch.Transaction.Sequence, AuthorityVersion: batch.Transaction.AuthorityVersion,
 		SealedHeight: batch.Transaction.Anchor.Height, PayoutCount: len(batch.Payouts), IsRotation: batch.IsRotation(),
 	}
-}
-
-// RenderSigners converts registry, whose operators the caller has converted.
-func (r Renderer) RenderSigners(asOf api.AsOf, signers *registry.Registry, operators []api.Operator) api.Signers {
-	_, healthyWeight := signers.SumWeights(signers.Active())
-	rendered := api.Signers{
-		AsOf: asOf, Active: r.renderSet(signers.Active()), HealthyWeight: r.formatBond(healthyWeight),
-		FreshFeedCount: signers.CountFreshFeeds(), Operators: operators,
-		ScheduledChanges: MapList(signers.ScheduledChanges(), renderVote),
-	}
-	if pending := signers.Pending(); pending != nil {
-		rendered.Pending = new(r.renderSet(pending))
-	}
-	return rendered
-}
-
-func (r Renderer) renderSet(set *registry.Set) api.SignerSet {
-	return api.SignerSet{
-		AuthorityVersion: set.Version, ElectedHeight: set.ElectedHeight, SignerCount: len(set.Members),
-		TotalWeight: r.formatBond(set.TotalWeight), Threshold: r.formatBond(set.Authority.Threshold),
-		Collateral: r.formatBond(set.Collateral),
-	}
-}
-
-// RenderOperator converts what the ledger shows of one of registry's operators.
-func (r Renderer) RenderOperator(signers *registry.Registry, operator *registry.Operator) api.Operator {
-	weight, standing := signers.Active().GetWeight(operator.Owner), signers.GetStanding(operator)
-	rendered := api.Operator{
-		Owner: operator.Owner, SigningKey: operator.SigningKey, Endpoint: operator.Endpoint,
-		Bond: r.formatBond(operator.Bond), IsSigner: weight > 0, Weight: r.formatBond(weight),
-		Standing: api.Reason{Code: string(standing), Explanation: standingExplanations[standing]},
-		Health:   signers.GetHealth(operator).String(), HeartbeatHeight: operator.HeartbeatHeight,
-		LagBlocks: operator.LagBlocks, HashAgreement: api.HashUnknown, BondReleaseHeight: operator.ReleaseHeight,
-		Votes: MapList(operator.Votes, renderVote), Fees: make(map[string]string, len(r.Assets)),
-		FeedPrices: r.renderPrices(operator.Feed), FeedHeight: operator.FeedHeight,
-	}
-	if !operator.IsApproved {
-		rendered.ApprovalWeight = r.formatBond(signers.SumApprovalWeight(operator))
-	}
-	for index, asset := range r.Assets {
-		rendered.Fees[asset.Symbol] = protocol.FormatAmount(operator.Fees[index], asset.Decimals)
-	}
-	return rendered
-}
-
-func renderVote(vote protocol.Vote) api.ParameterChange {
-	return api.ParameterChange{Parameter: vote.Parameter.String(), Value: vote.Value, ActivationHeight: vote.ActivationHeight}
 }

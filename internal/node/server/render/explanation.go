@@ -72,15 +72,16 @@ var reasonExplanations = map[protocol.Reason]string{
 
 var standingExplanations = map[registry.Standing]string{
 	registry.StandingSigner:              "The operator is in the signer set.",
+	registry.StandingSuspended:           "The node was late or silent. It stays elected, and signs again once it has kept up.",
 	registry.StandingJoining:             "The operator joins the set when the outstanding rotation executes.",
 	registry.StandingRotatingOut:         "The operator leaves the set when the outstanding rotation executes.",
 	registry.StandingAwaitingReplacement: "The operator has asked to leave and signs until a valid set without it exists.",
 	registry.StandingUnbonding:           "The operator has left. Its bond returns after the unbonding period.",
 	registry.StandingBondBelowMinimum:    "The bond is below bond_min. The owner must add to it.",
 	registry.StandingNoSigningKey:        "The owner has not named a signing key.",
-	registry.StandingAwaitingApproval:    "A majority of the signers' weight has yet to approve the operator.",
+	registry.StandingAwaitingApproval:    "The threshold of the elected weight has yet to approve the operator.",
 	registry.StandingCoolingDown:         "The node was removed for lag or silence and can return after the cooldown.",
 	registry.StandingAwaitingHeartbeat:   "The node must run and send healthy heartbeats before it is elected.",
-	registry.StandingEligible: "The operator waits for an outstanding rotation, " +
+	registry.StandingEligible: "The operator waits for a rotation, for the cap on new seats, " +
 		"or for its bond to be among the largest.",
 }

@@ -126,6 +126,12 @@ func (r Renderer) describeApplied(kind string, operation protocol.Operation) str
 			return fmt.Sprintf("The approval of candidate %s was revoked.", operation.Candidate)
 		}
 		return fmt.Sprintf("The approval of candidate %s was recorded.", operation.Candidate)
+	case protocol.ApproveBond:
+		if operation.Bond == 0 {
+			return fmt.Sprintf("The approval of operator %s was revoked.", operation.Owner)
+		}
+		return fmt.Sprintf("The approval of operator %s with a bond of up to %s %s was recorded.",
+			operation.Owner, r.formatBond(operation.Bond), r.Assets[r.BondAsset].Symbol)
 	case protocol.Vote:
 		return fmt.Sprintf("The vote to set %s to %d from block %d was recorded.",
 			operation.Parameter, operation.Value, operation.ActivationHeight)

@@ -1,0 +1,122 @@
+package registry
+
+import (
+	"github.com/kaldera-market/kaldera/codec"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+func (currentRules) computeHash(r *Registry, common []byte) ledger.Hash {
+	appendDigest := func(set *Set, buffer []byte) []byte { return append(buffer, set.digest[:]...) }
+	return ledger.ComputeDigest("kaldera/registry/2", r.chainID, r.appendExtensionWith(common, appendDigest))
+}
+
+func (currentRules) appendExtension(buffer []byte, r *Registry) []byte {
+	return r.appendExtensionWith(buffer, (*Set).appendTo)
+}
+
+func (r *Registry) appendExtensionWith(buffer []byte, appendSet func(*Set, []byte) []byte) []byte {
+	buffer = codec.AppendUint(codec.AppendUint(buffer, r.dueHeight), r.missedBlocks)
+	buffer = codec.AppendUints(codec.AppendBool(buffer, r.isPriceStale), r.admissionHeights)
+	for _, market := range r.markets[:len(r.catalog.Markets)] {
+		buffer = market.AppendTo(buffer)
+	}
+	buffer = codec.AppendCount(appendMarketVotes(buffer, r.scheduledMarkets), len(r.pending))
+	for _, set := range r.Sets() {
+		buffer = appendSet(set, appendAddresses(codec.AppendUint(buffer, set.WeightMax), set.Suspended))
+	}
+	return buffer
+}
+
+func (currentRules) readExtension(reader *codec.Reader, r *Registry) {
+	r.dueHeight = reader.ReadUint()
+	r.missedBlocks = reader.ReadUint()
+	r.isPriceStale = reader.ReadBool()
+	r.admissionHeights = reader.ReadUints("admission heights", protocol.SignersMax)
+	for market := range r.catalog.Markets {
+		r.markets[market] = readValidMarketRules(reader)
+	}
+	r.scheduledMarkets = readMarketVotes(reader)
+	sets := make([]*Set, 1+reader.ReadCount("outstanding rotations", outstandingRotationsMax))
+	for index := range sets {
+		weightMax := reader.ReadUint()
+		suspended := readAddresses(reader, "suspended signers")
+		sets[index] = readSet(reader, weightMax, suspended)
+		if weightMax == 0 {
+			reader.Failf("signer set %d has a weight cap of 0", sets[index].Version)
+		}
+	}
+	r.active, r.pending = sets[0], sets[1:]
+}
+
+func (currentRules) appendOperatorExtension(buffer []byte, o *Operator) []byte {
+	buffer = appendFields(buffer, o.listExtensionFields())
+	buffer = appendMarketVotes(appendAddresses(buffer, o.Expellers), o.MarketVotes)
+	buffer = codec.AppendCount(buffer, len(o.posts))
+	for _, post := range o.posts {
+		buffer = codec.AppendUint(codec.AppendUint(buffer, post.sequence), post.height)
+		buffer = append(append(buffer, byte(post.validity)), post.signature[:]...)
+	}
+	return buffer
+}
+
+func (currentRules) readOperatorExtension(reader *codec.Reader, o *Operator) {
+	readFields(reader, o.listExtensionFields())
+	o.Expellers = readAddresses(reader, "expellers")
+	o.MarketVotes = readMarketVotes(reader)
+	o.posts = make([]post, reader.ReadCount("posts", postsMax))
+	for index := range o.posts {
+		o.posts[index] = post{sequence: reader.ReadUint(), height: reader.ReadUint(), validity: validity(reader.ReadUint8())}
+		reader.ReadFixed(o.posts[index].signature[:])
+	}
+}
+
+func (o *Operator) listExtensionFields() []*uint64 {
+	fields := []*uint64{&o.ApprovedBond, &o.SuspensionCount, &o.SupportedRulesVersion}
+	for index := range o.Approvals {
+		fields = append(fields, &o.Approvals[index].Bond)
+	}
+	return fields
+}
+
+func appendMarketVotes(buffer []byte, votes []protocol.MarketVote) []byte {
+	buffer = codec.AppendCount(buffer, len(votes))
+	for _, vote := range votes {
+		buffer = codec.AppendUint(vote.Rules.AppendTo(append(buffer, byte(vote.Market))), vote.ActivationHeight)
+	}
+	return buffer
+}
+
+func readMarketVotes(reader *codec.Reader) []protocol.MarketVote {
+	votes := make([]protocol.MarketVote, reader.ReadCount("market votes", protocol.MarketsMax))
+	for index := range votes {
+		votes[index] = protocol.MarketVote{
+			Market: protocol.MarketID(reader.ReadUint8()), Rules: readValidMarketRules(reader), ActivationHeight: reader.ReadUint(),
+		}
+	}
+	return votes
+}
+
+func readValidMarketRules(reader *codec.Reader) protocol.MarketRules {
+	market := protocol.ReadMarketRules(reader)
+	if !hasValidSizes(market) {
+		reader.Failf("market rules %+v have a size outside 1 to %d", market, protocol.AmountMax)
+	}
+	return market
+}
+
+func appendAddresses(buffer []byte, addresses []ledger.Address) []byte {
+	buffer = codec.AppendCount(buffer, len(addresses))
+	for _, address := range addresses {
+		buffer = append(buffer, address[:]...)
+	}
+	return buffer
+}
+
+func readAddresses(reader *codec.Reader, name string) []ledger.Address {
+	addresses := make([]ledger.Address, reader.ReadCount(name, protocol.SignersMax))
+	for index := range addresses {
+		reader.ReadFixed(addresses[index][:])
+	}
+	return addresses
+}

@@ -1,0 +1,64 @@
+package registry
+
+import (
+	"github.com/kaldera-market/kaldera/codec"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+// The stage of the next rotation, as encoded.
+const (
+	rotationNone = iota
+	rotationSealed
+	rotationUnconfirmed
+)
+
+func (rulesV1) computeHash(r *Registry, common []byte) ledger.Hash {
+	if r.AwaitsConfirmation() {
+		common = codec.AppendUint(common, r.dueHeight)
+	}
+	return ledger.ComputeDigest("kaldera/registry", r.chainID, r.active.digest[:], r.Sealing().digest[:], common)
+}
+
+func (rulesV1) appendExtension(buffer []byte, r *Registry) []byte {
+	buffer = r.active.appendTo(buffer)
+	switch {
+	case len(r.pending) > 0:
+		return r.Sealing().appendTo(append(buffer, rotationSealed))
+	case r.AwaitsConfirmation():
+		return codec.AppendUint(append(buffer, rotationUnconfirmed), r.dueHeight)
+	default:
+		return append(buffer, rotationNone)
+	}
+}
+
+func (rulesV1) readExtension(reader *codec.Reader, r *Registry) {
+	r.active = readSet(reader, 0, nil)
+	stage := reader.ReadUint8()
+	switch stage {
+	case rotationNone:
+	case rotationSealed:
+		r.pending = []*Set{readSet(reader, 0, nil)}
+		// computeHash relies on this check to tell a pending set from the active one.
+		if r.Sealing().Version != r.active.Version+1 {
+			reader.Failf("pending set has version %d, expected %d", r.Sealing().Version, r.active.Version+1)
+		}
+	case rotationUnconfirmed:
+		r.dueHeight = reader.ReadUint()
+		if r.dueHeight == 0 {
+			reader.Failf("a rotation is due since height 0")
+		}
+	default:
+		reader.Failf("rotation stage %d is unknown", stage)
+	}
+}
+
+func (rulesV1) appendOperatorExtension(buffer []byte, _ *Operator) []byte { return buffer }
+
+func (rulesV1) readOperatorExtension(_ *codec.Reader, operator *Operator) {
+	if operator.IsApproved {
+		operator.ApprovedBond = approvedBondV1
+	}
+	for index := range operator.Approvals {
+		operator.Approvals[index].Bond = approvedBondV1
+	}
+}

@@ -1,0 +1,70 @@
+package registry
+
+import (
+	"github.com/kaldera-market/kaldera/codec"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// rules is the behaviour that differs between rules versions.
+type rules interface {
+	// initialize derives the version's own state, at the genesis or at the version's activation.
+	initialize(r *Registry)
+	// screenOperation sees every operation first, and returns a reason if the version does not define it.
+	screenOperation(r *Registry, sender ledger.Address, operation protocol.Operation) protocol.Reason
+	// canPass reports whether a vote on a parameter is valid, and may still pass in this block.
+	canPass(r *Registry, vote protocol.Vote) bool
+	canActivateVersion(r *Registry, version uint64) bool
+	canFreeze() bool
+	rotatesBehindRefunds() bool
+	// reserveBallot reports whether owner may send one more approval, expulsion or vote in this block.
+	reserveBallot(r *Registry, owner ledger.Address) bool
+	tallyApprovals(r *Registry)
+	updatePrices(r *Registry)
+	// selectNextSet returns the set to rotate to, or nil.
+	selectNextSet(r *Registry) *Set
+
+	// An extension is the version's own part of an encoding. It follows the common part.
+	appendExtension(buffer []byte, r *Registry) []byte
+	readExtension(reader *codec.Reader, r *Registry)
+	appendOperatorExtension(buffer []byte, operator *Operator) []byte
+	readOperatorExtension(reader *codec.Reader, operator *Operator)
+	// computeHash returns a hash of common and of everything that appendExtension encodes.
+	computeHash(r *Registry, common []byte) ledger.Hash
+}
+
+// currentRules implements protocol.SupportedRulesVersion.
+type currentRules struct{}
+
+func (r *Registry) getRules() rules {
+	if r.parameters[protocol.RulesVersion] == 1 {
+		return rulesV1{}
+	}
+	return currentRules{}
+}
+
+// initialize keeps the elected bonds and drops every other decision, since earlier rules made it with
+// a smaller quorum or without notice. An outstanding rotation is on its way to the ledger and stays.
+func (currentRules) initialize(r *Registry) {
+	r.scheduled = nil
+	r.dueHeight = 0
+	for _, operator := range r.operators {
+		member, _ := r.Sealing().Elected().FindMember(operator.Owner)
+		operator = r.modifyOperator(operator)
+		operator.ApprovedBond = member.Bond
+		operator.Approvals = nil
+		operator.Votes = nil
+		operator.CooldownEndHeight = 0
+		operator.SupportedRulesVersion = 0
+	}
+	r.missedBlocks = 0
+}
+
+func (currentRules) screenOperation(_ *Registry, _ ledger.Address, operation protocol.Operation) protocol.Reason {
+	if _, lacksAmount := operation.(protocol.Approve); lacksAmount {
+		return protocol.ReasonInvalidAmount
+	}
+	return protocol.ReasonNone
+}
+
+func (currentRules) rotatesBehindRefunds() bool { return true }

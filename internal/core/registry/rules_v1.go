@@ -1,0 +1,98 @@
+package registry
+
+import (
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// rulesV1 replays the blocks of rules version 1. Its behaviour and encoding must never change.
+type rulesV1 struct{}
+
+// approvedBondV1 is the amount of a version 1 approval, which covers any bond.
+const approvedBondV1 = protocol.AmountMax
+
+func (rulesV1) initialize(r *Registry) {
+	for _, operator := range r.operators {
+		r.modifyOperator(operator).ApprovedBond = approvedBondV1
+	}
+}
+
+func (rulesV1) screenOperation(r *Registry, sender ledger.Address, operation protocol.Operation) protocol.Reason {
+	switch operation := operation.(type) {
+	case protocol.Bond, protocol.Unbond, protocol.SetSigningKey, protocol.Approve, protocol.Vote,
+		protocol.ClaimFees, protocol.SetEndpoint, protocol.PriceFeed:
+		return protocol.ReasonNone
+	case protocol.Heartbeat:
+		// Newer software follows each heartbeat with an announcement, so this shows a downgrade.
+		r.observeSupportV1(sender, 1)
+		return protocol.ReasonNone
+	case protocol.AnnounceSupport:
+		r.observeSupportV1(sender, operation.RulesVersion)
+	}
+	return protocol.ReasonMalformedOperation
+}
+
+// observeSupportV1 lets owners see whether an upgrade vote is premature. The value is not state:
+// version 1 neither encodes nor reads it, and the activation resets it.
+func (r *Registry) observeSupportV1(sender ledger.Address, version uint64) {
+	if operator := r.findControlledOperator(sender); operator != nil && operator.Owner != sender {
+		r.modifyOperator(operator).SupportedRulesVersion = version
+	}
+}
+
+func (rulesV1) rotatesBehindRefunds() bool { return false }
+
+func (rulesV1) canPass(r *Registry, vote protocol.Vote) bool {
+	return vote.Parameter < r.parameters.CountDefined() && vote.Parameter.ValidateValue(vote.Value) == nil &&
+		vote.ActivationHeight > r.height && !r.lowersRulesVersion(vote)
+}
+
+func (rulesV1) canActivateVersion(*Registry, uint64) bool { return true }
+
+func (rulesV1) canFreeze() bool { return false }
+
+func (r *Registry) applyApproveV1(approver *Operator, operation protocol.Approve) protocol.Reason {
+	if !operation.Revoke {
+		return r.applyApproveBond(approver, protocol.ApproveBond{Owner: operation.Candidate, Bond: approvedBondV1})
+	}
+	candidate, found := r.FindOperator(operation.Candidate)
+	if found && candidate.IsApproved {
+		return protocol.ReasonUnknownCandidate
+	}
+	return r.applyApproveBond(approver, protocol.ApproveBond{Owner: operation.Candidate})
+}
+
+func (rulesV1) tallyApprovals(r *Registry) {
+	for _, candidate := range r.operators {
+		if r.SumApprovalWeight(candidate, approvedBondV1) > r.active.TotalWeight/2 {
+			r.approveBond(candidate, approvedBondV1)
+		}
+	}
+}
+
+// updatePrices sets each price to the median of the signers' fresh feeds, if more than two thirds of
+// the signers have one.
+func (rulesV1) updatePrices(r *Registry) {
+	feeds := r.collectFreshFeeds()
+	prices := make([]uint64, 0, protocol.SignersMax)
+	for market := range r.catalog.Markets {
+		prices = prices[:0]
+		for _, feed := range feeds {
+			if feed.prices[market] != 0 {
+				prices = append(prices, feed.prices[market])
+			}
+		}
+		if 3*len(prices) > 2*len(r.active.Members) {
+			r.prices[market] = sortAndFindMedian(prices)
+		}
+	}
+}
+
+func (rulesV1) selectNextSet(r *Registry) *Set {
+	if len(r.pending) > 0 {
+		return nil
+	}
+	return r.electSetV1()
+}
+
+func (rulesV1) reserveBallot(*Registry, ledger.Address) bool { return true }

@@ -1,0 +1,250 @@
+package registry
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+const (
+	// suspensionMissedBlocks is the number of blocks that the oldest batch must miss. One miss is
+	// ordinary: it is what assembling posted signatures costs.
+	suspensionMissedBlocks = 2
+	// outstandingRotationsMax bounds the suspensions that queue behind one another.
+	outstandingRotationsMax = 16
+	// Each suspension within relapseBlocks of the end of the last cooldown doubles the cooldown, at
+	// most cooldownDoublingsMax times.
+	relapseBlocks        = 28_800
+	cooldownDoublingsMax = 7
+)
+
+// timeliness is what one kind of evidence shows of a signer.
+type timeliness int
+
+const (
+	// undecided weight is not relied on, and is not suspended either.
+	undecided timeliness = iota
+	onTime
+	late
+)
+
+// coverage says what the on-time weight reaches in a set, from worst to best.
+type coverage int
+
+const (
+	coversNothing coverage = iota
+	coversThreshold
+	coversMargin
+)
+
+// ComputeMarginWeight returns the smallest weight that exceeds the threshold of set plus the margin.
+func (r *Registry) ComputeMarginWeight(set *Set) uint64 {
+	return set.computeWeightAbove(set.thresholdBasisPoints + r.parameters[protocol.MarginBasisPoints])
+}
+
+// ComputeSuspensionBudget returns the largest weight of elected that may be suspended. Whatever the
+// parameters, the threshold stays a majority of the elected weight, which Set.Collateral relies on.
+func (r *Registry) ComputeSuspensionBudget(elected *Set) uint64 {
+	activeWeightMin := protocol.MulDivCeil(elected.TotalWeight, protocol.BasisPointsPerUnit/2, elected.thresholdBasisPoints)
+	return min(computeShare(elected.TotalWeight, r.parameters[protocol.SuspensionBasisPoints]),
+		elected.TotalWeight-activeWeightMin)
+}
+
+// suspendLateSigners returns the set of a due suspension, or nil. It waits for no confirmation: the
+// late signers must sign the rotation too, so each block of delay is multiplied by their slowness.
+func (r *Registry) suspendLateSigners() *Set {
+	if len(r.pending) == outstandingRotationsMax {
+		return nil
+	}
+	suspended, isDue := r.planSuspensionByPosts()
+	if !isDue {
+		suspended, isDue = r.planSuspension(r.classifyByHeartbeat, coversMargin)
+	}
+	if !isDue {
+		return nil
+	}
+	current := r.Sealing()
+	for _, operator := range r.operators {
+		if current.HasMember(operator.Owner) && slices.Contains(suspended, operator.Owner) {
+			r.startCooldown(operator)
+		}
+	}
+	return current.suspendMembers(suspended).markElected(current.Version+1, current.ElectedHeight)
+}
+
+// planSuspensionByPosts first relies only on the posts of the block after the batch's own, so that a
+// slow signer's late post does not make the suspension too small. If those are too few, as after
+// congestion, it relies on all posts.
+func (r *Registry) planSuspensionByPosts() (suspended []ledger.Address, isDue bool) {
+	if !r.lacksPostedThreshold() {
+		return nil, false
+	}
+	suspended, isDue = r.planSuspension(r.newPostClassifier(r.outstanding[0].Transaction.Anchor.Height+1), coversThreshold)
+	if isDue {
+		return suspended, true
+	}
+	return r.planSuspension(r.newPostClassifier(r.height), coversThreshold)
+}
+
+// lacksPostedThreshold reports whether the oldest batch is overdue and its posts cannot execute it.
+func (r *Registry) lacksPostedThreshold() bool {
+	if r.missedBlocks < suspensionMissedBlocks {
+		return false
+	}
+	var weight uint64
+	for _, operator := range r.operators {
+		if operator.hasPostedBy(r.height) {
+			weight += r.active.GetWeight(operator.Owner)
+		}
+	}
+	return weight < r.active.Authority.Threshold
+}
+
+func (r *Registry) newPostClassifier(deadlineHeight uint64) func(*Operator) timeliness {
+	return func(operator *Operator) timeliness {
+		switch {
+		case !r.active.HasMember(operator.Owner):
+			return r.classifyByHeartbeat(operator)
+		case operator.hasPostedBy(deadlineHeight):
+			return onTime
+		case operator.hasPostedBy(r.height):
+			return undecided
+		default:
+			return late
+		}
+	}
+}
+
+func (r *Registry) classifyByHeartbeat(operator *Operator) timeliness {
+	switch {
+	case r.GetHealth(operator) == Healthy:
+		return onTime
+	case r.isPersistentlyUnhealthy(operator):
+		return late
+	default:
+		return undecided
+	}
+}
+
+// planSuspension returns everyone who should be suspended, if the on-time weight falls short of
+// required in the sealing set and the budget can improve its coverage.
+func (r *Registry) planSuspension(
+	classify func(*Operator) timeliness, required coverage,
+) (suspended []ledger.Address, isDue bool) {
+	current := r.Sealing()
+	plan := suspensionPlan{suspended: current.Suspended, activeWeight: current.TotalWeight}
+	var candidates []*Operator
+	for _, operator := range r.operators {
+		weight := current.GetWeight(operator.Owner)
+		if class := classify(operator); class == onTime {
+			plan.onTimeWeight += weight
+		} else if class == late && weight > 0 {
+			candidates = append(candidates, operator)
+		}
+	}
+	initial := r.computeCoverage(plan)
+	if initial >= required {
+		return nil, false
+	}
+	// The largest weights restore the margin with the fewest suspensions.
+	slices.SortStableFunc(candidates, func(a, b *Operator) int {
+		return cmp.Or(cmp.Compare(current.GetWeight(b.Owner), current.GetWeight(a.Owner)),
+			cmp.Compare(r.CountAbsentBlocks(b), r.CountAbsentBlocks(a)), cmp.Compare(b.LagBlocks, a.LagBlocks))
+	})
+	best := r.findBestPlan(plan, candidates)
+	if r.computeCoverage(best) == coversNothing {
+		best = r.findBestPlan(r.reinstateRecovered(plan), candidates)
+	}
+	return best.suspended, r.computeCoverage(best) > initial
+}
+
+// suspensionPlan is a choice of suspended members of the sealing set's elected set.
+type suspensionPlan struct {
+	suspended []ledger.Address
+	// activeWeight is the weight that is not suspended, and onTimeWeight its part that is on time.
+	activeWeight, onTimeWeight uint64
+}
+
+func (r *Registry) computeCoverage(plan suspensionPlan) coverage {
+	switch threshold := r.Sealing().thresholdBasisPoints; {
+	case plan.onTimeWeight > computeShare(plan.activeWeight, threshold+r.parameters[protocol.MarginBasisPoints]):
+		return coversMargin
+	case plan.onTimeWeight > computeShare(plan.activeWeight, threshold):
+		return coversThreshold
+	default:
+		return coversNothing
+	}
+}
+
+// findBestPlan extends base by each suffix of candidates, because a large candidate can leave a
+// remainder of the budget that no other fits.
+func (r *Registry) findBestPlan(base suspensionPlan, candidates []*Operator) suspensionPlan {
+	best := base
+	for first := 0; first < len(candidates) && r.computeCoverage(best) < coversMargin; first++ {
+		if plan := r.extendPlan(base, candidates[first:]); r.computeCoverage(plan) > r.computeCoverage(best) {
+			best = plan
+		}
+	}
+	return best
+}
+
+// extendPlan suspends the candidates that fit the budget, in order, until the margin is restored.
+func (r *Registry) extendPlan(plan suspensionPlan, candidates []*Operator) suspensionPlan {
+	elected := r.Sealing().Elected()
+	activeWeightMin := elected.TotalWeight - r.ComputeSuspensionBudget(elected)
+	plan.suspended = slices.Clip(plan.suspended)
+	for _, candidate := range candidates {
+		weight := elected.GetWeight(candidate.Owner)
+		if plan.activeWeight-weight >= activeWeightMin && r.computeCoverage(plan) < coversMargin {
+			plan.suspended = append(plan.suspended, candidate.Owner)
+			plan.activeWeight -= weight
+		}
+	}
+	return plan
+}
+
+// reinstateRecovered ends the cooldown of the healthy signers whose suspension has executed, so that
+// they do not occupy the budget while payouts wait for others.
+func (r *Registry) reinstateRecovered(plan suspensionPlan) suspensionPlan {
+	owners := plan.suspended
+	plan.suspended = nil
+	for _, owner := range owners {
+		operator, _ := r.FindOperator(owner)
+		if r.active.HasMember(owner) || r.GetHealth(operator) != Healthy {
+			plan.suspended = append(plan.suspended, owner)
+			continue
+		}
+		weight := r.Sealing().Elected().GetWeight(owner)
+		plan.activeWeight += weight
+		plan.onTimeWeight += weight
+	}
+	return plan
+}
+
+func (r *Registry) startCooldown(operator *Operator) {
+	operator = r.modifyOperator(operator)
+	if r.height > operator.CooldownEndHeight+relapseBlocks {
+		operator.SuspensionCount = 0
+	}
+	cooldownBlocks := r.parameters[protocol.CooldownBlocks] << min(operator.SuspensionCount, cooldownDoublingsMax)
+	operator.CooldownEndHeight = r.height + cooldownBlocks
+	operator.SuspensionCount++
+}
+
+// listContinuedSuspensions returns the suspended signers that cannot return yet, as far as they are
+// members of elected and fit its budget.
+func (r *Registry) listContinuedSuspensions(elected *Set) (suspended []ledger.Address) {
+	budget := r.ComputeSuspensionBudget(elected)
+	for _, owner := range r.active.Suspended {
+		operator, _ := r.FindOperator(owner)
+		canReturn := r.height >= operator.CooldownEndHeight && r.isHealthyEnoughToJoin(operator) &&
+			operator.LagBlocks <= r.computeThresholdLag(r.active, 0)
+		if weight := elected.GetWeight(owner); !canReturn && weight > 0 && weight <= budget {
+			suspended = append(suspended, owner)
+			budget -= weight
+		}
+	}
+	return suspended
+}

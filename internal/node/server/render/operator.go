@@ -1,0 +1,79 @@
+package render
+
+import (
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/core/registry"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// RenderSigners converts registry, whose operators the caller has converted.
+func (r Renderer) RenderSigners(asOf api.AsOf, signers *registry.Registry, operators []api.Operator) api.Signers {
+	_, healthyWeight := signers.SumWeights(signers.Active())
+	rendered := api.Signers{
+		AsOf: asOf, Active: r.renderSet(signers.Active()), HealthyWeight: r.formatBond(healthyWeight),
+		FreshFeedCount: signers.CountFreshFeeds(), Operators: operators,
+		ScheduledChanges: MapList(signers.ScheduledChanges(), renderVote),
+
+		ScheduledMarketChanges: MapList(signers.ScheduledMarketChanges(), r.renderMarketVote),
+		Elected:                r.renderSet(signers.Elected()),
+		SuspendedWeight:        r.formatBond(signers.Elected().TotalWeight - signers.Active().TotalWeight),
+		SuspendedWeightMax:     r.formatBond(signers.ComputeSuspensionBudget(signers.Elected())),
+	}
+	rendered.Elected.AuthorityVersion = rendered.Active.AuthorityVersion
+	rendered.Elected.ElectedHeight = rendered.Active.ElectedHeight
+	if pending := signers.Pending(); pending != nil {
+		rendered.Pending = new(r.renderSet(pending))
+	}
+	return rendered
+}
+
+func (r Renderer) renderSet(set *registry.Set) api.SignerSet {
+	return api.SignerSet{
+		AuthorityVersion: set.Version, ElectedHeight: set.ElectedHeight, SignerCount: len(set.Members),
+		TotalWeight: r.formatBond(set.TotalWeight), Threshold: r.formatBond(set.Authority.Threshold),
+		Collateral: r.formatBond(set.Collateral), WeightMax: r.formatBond(set.WeightMax),
+	}
+}
+
+// RenderOperator converts what the ledger shows of one of registry's operators.
+func (r Renderer) RenderOperator(signers *registry.Registry, operator *registry.Operator) api.Operator {
+	weight, standing := signers.Active().GetWeight(operator.Owner), signers.GetStanding(operator)
+	rendered := api.Operator{
+		Owner: operator.Owner, SigningKey: operator.SigningKey, Endpoint: operator.Endpoint,
+		Bond: r.formatBond(operator.Bond), IsSigner: weight > 0, Weight: r.formatBond(weight),
+		Standing: api.Reason{Code: string(standing), Explanation: standingExplanations[standing]},
+		Health:   signers.GetHealth(operator).String(), HeartbeatHeight: operator.HeartbeatHeight,
+		LagBlocks: operator.LagBlocks, HashAgreement: api.HashUnknown, BondReleaseHeight: operator.ReleaseHeight,
+		Votes: MapList(operator.Votes, renderVote), Fees: make(map[string]string, len(r.Assets)),
+		FeedPrices: r.renderPrices(operator.Feed), FeedHeight: operator.FeedHeight,
+		ElectedWeight: r.formatBond(signers.Elected().GetWeight(operator.Owner)),
+		ApprovedBond:  r.formatBond(operator.GetCountedBond()), AbsentBlocks: signers.CountAbsentBlocks(operator),
+		SupportedRulesVersion: operator.SupportedRulesVersion, MarketVotes: MapList(operator.MarketVotes, r.renderMarketVote),
+	}
+	if signers.IsSuspended(operator.Owner) {
+		rendered.ReturnHeight = operator.CooldownEndHeight
+	}
+	if len(operator.Expellers) > 0 {
+		rendered.ExpulsionWeight = r.formatBond(signers.Elected().SumWeight(operator.Expellers))
+	}
+	if operator.Bond > operator.ApprovedBond {
+		rendered.ApprovalWeight = r.formatBond(signers.SumApprovalWeight(operator, operator.Bond))
+	}
+	for index, asset := range r.Assets {
+		rendered.Fees[asset.Symbol] = protocol.FormatAmount(operator.Fees[index], asset.Decimals)
+	}
+	return rendered
+}
+
+func renderVote(vote protocol.Vote) api.ParameterChange {
+	return api.ParameterChange{Parameter: vote.Parameter.String(), Value: vote.Value, ActivationHeight: vote.ActivationHeight}
+}
+
+func (r Renderer) renderMarketVote(vote protocol.MarketVote) api.MarketChange {
+	market := r.Markets[vote.Market]
+	return api.MarketChange{
+		Market: r.FormatMarket(vote.Market), Halted: vote.Rules.IsHalted, ActivationHeight: vote.ActivationHeight,
+		TickSize: r.FormatAmount(market.Coin, vote.Rules.TickSize), LotSize: r.FormatAmount(market.Token, vote.Rules.LotSize),
+		OrderValueMin: r.FormatAmount(market.Coin, vote.Rules.OrderValueMin),
+	}
+}
