@@ -56,6 +56,8 @@ const (
 	ReasonTradeKeysFull
 	ReasonUnknownTradeKey
 	ReasonScheduledCancel
+	ReasonWorkLimit
+	ReasonStateFull
 )
 
 var reasonNames = enumNames[Reason]{
@@ -109,6 +111,8 @@ var reasonNames = enumNames[Reason]{
 	ReasonTradeKeysFull:       "trade_keys_full",
 	ReasonUnknownTradeKey:     "unknown_trade_key",
 	ReasonScheduledCancel:     "scheduled_cancel",
+	ReasonWorkLimit:           "work_limit",
+	ReasonStateFull:           "state_full",
 }
 
 func (r Reason) String() string { return reasonNames.format(r) }

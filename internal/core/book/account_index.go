@@ -25,8 +25,8 @@ type accountIndex struct {
 }
 
 type accountList struct {
-	newest     Slot
-	orderCount uint32
+	oldest, newest Slot
+	orderCount     uint32
 }
 
 type sample struct {
@@ -80,6 +80,8 @@ func (b *Book) setAccountNeighbours(listIndex int, node *node, successor, predec
 	list := b.accounts.lists.At(listIndex)
 	if older := node.inAccount.older; older != NoSlot {
 		b.getNode(older).inAccount.newer = successor
+	} else {
+		list.oldest = successor
 	}
 	if newer := node.inAccount.newer; newer != NoSlot {
 		b.getNode(newer).inAccount.older = predecessor
@@ -92,6 +94,11 @@ func (b *Book) setAccountNeighbours(listIndex int, node *node, successor, predec
 // FindNewest returns account's newest order in market, or NoSlot.
 func (b *Book) FindNewest(account AccountID, market protocol.MarketID) Slot {
 	return b.accounts.getList(account, market).newest
+}
+
+// FindOldest returns account's oldest order in market, or NoSlot.
+func (b *Book) FindOldest(account AccountID, market protocol.MarketID) Slot {
+	return b.accounts.getList(account, market).oldest
 }
 
 // CountByAccount returns the number of account's orders in all markets.

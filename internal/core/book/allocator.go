@@ -29,7 +29,8 @@ func (a *slotAllocator) markOccupied(slot Slot) {
 			a.levels[depth] = append(a.levels[depth], 0)
 		}
 		word := &a.levels[depth][index/64]
-		if *word |= 1 << (index % 64); ^*word != 0 {
+		*word |= 1 << (index % 64)
+		if ^*word != 0 {
 			return
 		}
 	}
@@ -39,7 +40,8 @@ func (a *slotAllocator) markEmpty(slot Slot) {
 	for depth, index := 0, uint(slot); depth < allocatorDepth; depth, index = depth+1, index/64 {
 		word := &a.levels[depth][index/64]
 		wasFull := ^*word == 0
-		if *word &^= 1 << (index % 64); !wasFull {
+		*word &^= 1 << (index % 64)
+		if !wasFull {
 			return
 		}
 	}

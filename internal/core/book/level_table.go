@@ -1,9 +1,6 @@
 package book
 
 import (
-	"math"
-	"math/bits"
-
 	"github.com/tidwall/btree"
 
 	"github.com/kaldera-market/kaldera/internal/core/dense"
@@ -28,19 +25,12 @@ func (o *Order) getLevelKey() levelKey {
 // level is the queue of the orders at one price on one side of one market.
 type level struct {
 	levelKey
-	// The total quantity has 128 bits, because no supply bounds the sum of bids at a low price.
-	quantityLow, quantityHigh uint64
-	oldest, newest            Slot
-	orderCount                uint32
+	// quantity has 128 bits, because no supply bounds the sum of bids at a low price.
+	quantity       wideSum
+	oldest, newest Slot
+	orderCount     uint32
 	// changeNumber is 1 plus the level's index in levelTable.changes, or 0 if it has not changed.
 	changeNumber uint32
-}
-
-func (l *level) getQuantity() uint64 {
-	if l.quantityHigh != 0 {
-		return math.MaxUint64
-	}
-	return l.quantityLow
 }
 
 // levelTable holds the price levels of all markets and tracks which of them change.
@@ -50,7 +40,9 @@ type levelTable struct {
 	idByKey dense.Index[levelKey]
 	// ladders maps computeRank(price) to the level, for each market and side.
 	ladders [][2]btree.Map[uint64, levelID]
-	changes []event.Level
+	// bidValues sums price times remainder over the bids of each market.
+	bidValues [protocol.MarketsMax]wideSum
+	changes   []event.Level
 	// changedIDs lists the levels whose changeNumber may be set.
 	changedIDs []levelID
 	// deleted keeps the changeNumber of each deleted level, so that a level that is created again
@@ -81,7 +73,8 @@ func (t *levelTable) findOrCreate(order *Order) levelID {
 	}
 	id := levelID(t.levels.Len())
 	if last := len(t.freeIDs) - 1; last >= 0 {
-		id, t.freeIDs = t.freeIDs[last], t.freeIDs[:last]
+		id = t.freeIDs[last]
+		t.freeIDs = t.freeIDs[:last]
 	}
 	t.levels.Extend(int(id) + 1)
 	*t.get(id) = level{levelKey: key, changeNumber: t.deleted[key]}
@@ -103,15 +96,16 @@ func (t *levelTable) deleteLevel(lastNode *node) {
 // adjustQuantity changes the total quantity of the level of node and records the change.
 func (t *levelTable) adjustQuantity(node *node, added, subtracted uint64) {
 	level := t.get(node.level)
-	sum, carry := bits.Add64(level.quantityLow, added, 0)
-	difference, borrow := bits.Sub64(sum, subtracted, 0)
-	level.quantityLow, level.quantityHigh = difference, level.quantityHigh+carry-borrow
+	level.quantity.adjust(1, added, subtracted)
+	if node.Side == protocol.Buy {
+		t.bidValues[node.Market].adjust(node.Price, added, subtracted)
+	}
 	if level.changeNumber == 0 {
 		t.changes = append(t.changes, event.Level{Market: node.Market, Side: node.Side, Price: node.Price})
 		t.changedIDs = append(t.changedIDs, node.level)
 		level.changeNumber = uint32(len(t.changes))
 	}
-	t.changes[level.changeNumber-1].Quantity = level.getQuantity()
+	t.changes[level.changeNumber-1].Quantity = level.quantity.saturate()
 }
 
 // DrainLevelChanges returns the current quantity of each level that was modified since the

@@ -30,7 +30,8 @@ func (p *Prediction) AddRemoval(account AccountID, id uint64) {
 // AddInsertion predicts the insertion of account's request, which need not be valid.
 func (p *Prediction) AddInsertion(account AccountID, request *protocol.PlaceOrder) {
 	order := Order{Account: account, ID: request.ID, Market: request.Market, Side: request.Side, Price: request.Price}
-	p.insertedHash, p.levelHash = dense.ComputeHash(order.getKey()), dense.ComputeHash(order.getLevelKey())
+	p.insertedHash = dense.ComputeHash(order.getKey())
+	p.levelHash = dense.ComputeHash(order.getLevelKey())
 	p.account, p.market = account, request.Market
 }
 

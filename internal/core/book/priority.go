@@ -30,6 +30,25 @@ func (b *Book) FindWorst(market protocol.MarketID, side protocol.Side) Slot {
 	return NoSlot
 }
 
+// FindNextBetter returns the order that trades immediately before the one in slot, or NoSlot.
+func (b *Book) FindNextBetter(slot Slot) Slot {
+	node := b.getNode(slot)
+	next := node.inLevel.older
+	if next == NoSlot {
+		b.levels.ladders[node.Market][node.Side].Descend(computeRank(node.Side, node.Price)-1, func(_ uint64, id levelID) bool {
+			next = b.levels.get(id).newest
+			return false
+		})
+	}
+	return next
+}
+
+// SumBidValues returns the sum of price times remainder over the bids of market, divided by tokenScale
+// and saturated at 2^64-1.
+func (b *Book) SumBidValues(market protocol.MarketID, tokenScale uint64) uint64 {
+	return b.levels.bidValues[market].divide(tokenScale)
+}
+
 // ScanByPriority iterates over one side of a market from the best order to the worst. The book
 // must not be modified meanwhile.
 func (b *Book) ScanByPriority(market protocol.MarketID, side protocol.Side) iter.Seq[*Order] {
@@ -54,7 +73,7 @@ func (b *Book) GetDepth(market protocol.MarketID, side protocol.Side, levelCount
 			return false
 		}
 		level := b.levels.get(id)
-		depth = append(depth, Level{Price: level.price, Quantity: level.getQuantity(), OrderCount: int(level.orderCount)})
+		depth = append(depth, Level{Price: level.price, Quantity: level.quantity.saturate(), OrderCount: int(level.orderCount)})
 		return true
 	})
 	return depth
@@ -68,7 +87,8 @@ func (b *Book) linkToLevel(slot Slot, node *node) {
 func (b *Book) unlinkFromLevel(node *node) {
 	level := b.setLevelNeighbours(node, node.inLevel.newer, node.inLevel.older)
 	b.levels.adjustQuantity(node, 0, node.Remaining)
-	if level.orderCount--; level.orderCount == 0 {
+	level.orderCount--
+	if level.orderCount == 0 {
 		b.levels.deleteLevel(node)
 	}
 }

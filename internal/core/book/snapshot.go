@@ -38,7 +38,8 @@ func (s Snapshot) CountParts() int { return s.slots.CountParts() }
 func (s Snapshot) AppendPart(buffer []byte, part int) []byte {
 	orders := s.slots.ReadPart(part)
 	if part == 0 {
-		buffer, orders = codec.AppendCount(buffer, s.slots.Len()-1), orders[NoSlot+1:]
+		buffer = codec.AppendCount(buffer, s.slots.Len()-1)
+		orders = orders[NoSlot+1:]
 	}
 	for index := range orders {
 		buffer = orders[index].appendTo(buffer)

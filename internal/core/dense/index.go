@@ -56,7 +56,8 @@ func (x *Index[Key]) Find(key Key) (position uint32, found bool) {
 
 // Insert adds key, which must be absent.
 func (x *Index[Key]) Insert(key Key, position uint32) {
-	if x.count++; 2*x.count > len(x.entries) {
+	x.count++
+	if 2*x.count > len(x.entries) {
 		previous := x.entries
 		x.entries = make([]indexEntry, 2*len(previous))
 		for _, entry := range previous {
@@ -89,7 +90,8 @@ func (x *Index[Key]) Delete(key Key, position uint32) {
 	mask := KeyHash(len(x.entries) - 1)
 	for probe := gap + 1; x.getEntry(probe).hash != 0; probe++ {
 		if entry := x.getEntry(probe); (probe-entry.hash)&mask >= probe-gap {
-			*x.getEntry(gap), gap = *entry, probe
+			*x.getEntry(gap) = *entry
+			gap = probe
 		}
 	}
 	*x.getEntry(gap) = indexEntry{}

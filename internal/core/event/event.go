@@ -18,6 +18,7 @@ type Block struct {
 	Orders         []Order
 	Trades         []Trade
 	TokenTransfers []TokenTransfer
+	AccountFees    []AccountFee
 	Rejections     []Rejection
 	// Levels has the quantity, after the block, of each price level that the block changed.
 	Levels []Level
@@ -37,7 +38,7 @@ type Cause struct {
 	OperationIndex   int32
 }
 
-// NoCause is the Cause of an expiry or an eviction, which no single operation triggers.
+// NoCause is the Cause of an expiry, a scheduled cancel or an eviction, which no single operation triggers.
 var NoCause = Cause{TransactionIndex: -1, OperationIndex: -1}
 
 // Deposit is a transfer into custody.
@@ -118,10 +119,21 @@ type TokenTransfer struct {
 	Amount uint64
 }
 
+// AccountFee is the fee for opening an account while the account table is nearly full. Owner pays it out
+// of the Deposit or the TokenTransfer with the same Cause, whose Amount includes it.
+type AccountFee struct {
+	Cause  Cause
+	Owner  ledger.Address
+	Asset  protocol.AssetID
+	Amount uint64
+}
+
 // Rejection is a data operation or a deposit's memo that had no effect.
 type Rejection struct {
-	Cause  Cause
-	Reason protocol.Reason
+	Cause Cause
+	// Account is the sender, or the account for which the sender acted with a valid trade key.
+	Account ledger.Address
+	Reason  protocol.Reason
 }
 
 // Level is the total resting quantity at one price. Quantity 0 means that the level is gone.

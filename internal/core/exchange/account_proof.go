@@ -36,10 +36,10 @@ func (s *State) FindAccountIndex(owner ledger.Address) (int, bool) {
 	return int(account), account != noAccount
 }
 
-// computeRoot rehashes every account when hashesHeld changes.
-func (t *accountTable) computeRoot(hashesHeld bool) ledger.Hash {
-	if hashesHeld != t.hashesHeld {
-		t.hashesHeld = hashesHeld
+// computeRoot rehashes every account when hasLongLeaves changes.
+func (t *accountTable) computeRoot(hasLongLeaves bool) ledger.Hash {
+	if hasLongLeaves != t.hasLongLeaves {
+		t.hasLongLeaves = hasLongLeaves
 		for index := range t.owners.Len() {
 			t.tree.MarkDirty(index)
 		}
@@ -54,8 +54,11 @@ func (t *accountTable) appendLeaf(buffer []byte, index int) []byte {
 	for asset := range t.assetCount {
 		buffer = codec.AppendUint(buffer, t.balances.At(index*t.assetCount+asset).Available)
 	}
-	for asset := 0; asset < t.assetCount && t.hashesHeld; asset++ {
+	for asset := 0; asset < t.assetCount && t.hasLongLeaves; asset++ {
 		buffer = codec.AppendUint(buffer, t.balances.At(index*t.assetCount+asset).Held)
+	}
+	for asset := 0; asset < t.assetCount && t.hasLongLeaves; asset++ {
+		buffer = codec.AppendUint(buffer, t.balances.At(index*t.assetCount+asset).feeRemainder)
 	}
 	return buffer
 }

@@ -19,6 +19,13 @@ type Balance struct {
 	Held uint64
 }
 
+// storedBalance is an account's state in one asset.
+type storedBalance struct {
+	Balance
+	// feeRemainder is the fee that is owed beyond the whole base units paid, in basis points of one base unit.
+	feeRemainder uint64
+}
+
 // noAccount stands for an address that was never credited.
 const noAccount book.AccountID = math.MaxUint32
 
@@ -30,12 +37,12 @@ type accountTable struct {
 	owners      dense.Array[ledger.Address]
 	idByOwner   dense.Index[ledger.Address]
 	// balances has assetCount consecutive elements for each account.
-	balances dense.Array[Balance]
+	balances dense.Array[storedBalance]
 	totals   [protocol.AssetsMax]Balance
 	tree     merkle.Tree
 	undoLog  *balanceLog
-	// hashesHeld says whether the leaves of tree include the held amounts.
-	hashesHeld bool
+	// hasLongLeaves says whether the leaves of tree include the held amounts and the fee remainders.
+	hasLongLeaves bool
 }
 
 // balanceLog records the previous value of each modified balance.
@@ -44,7 +51,7 @@ type balanceLog []balanceLogEntry
 type balanceLogEntry struct {
 	account  book.AccountID
 	asset    protocol.AssetID
-	previous Balance
+	previous storedBalance
 }
 
 func newAccountTable(assetCount int) *accountTable {
@@ -88,13 +95,14 @@ func (t *accountTable) getOwner(account book.AccountID) ledger.Address {
 	return *t.owners.At(int(account))
 }
 
-func (t *accountTable) getBalance(account book.AccountID, asset protocol.AssetID) Balance {
+func (t *accountTable) getBalance(account book.AccountID, asset protocol.AssetID) storedBalance {
 	return *t.balances.At(int(account)*t.assetCount + int(asset))
 }
 
 // store sets a balance without recording it in the undo log.
-func (t *accountTable) store(account book.AccountID, asset protocol.AssetID, balance Balance) {
-	stored, total := t.balances.At(int(account)*t.assetCount+int(asset)), &t.totals[asset]
+func (t *accountTable) store(account book.AccountID, asset protocol.AssetID, balance storedBalance) {
+	stored := t.balances.At(int(account)*t.assetCount + int(asset))
+	total := &t.totals[asset]
 	total.Available += balance.Available - stored.Available
 	total.Held += balance.Held - stored.Held
 	*stored = balance
@@ -108,11 +116,17 @@ func (t *accountTable) adjust(account book.AccountID, asset protocol.AssetID, ad
 		panic(fmt.Sprintf("exchange: account %d has %+v of asset %d, cannot subtract %+v",
 			account, previous, asset, subtracted))
 	}
+	balance := previous
+	balance.Available += added.Available - subtracted.Available
+	balance.Held += added.Held - subtracted.Held
 	*t.undoLog = append(*t.undoLog, balanceLogEntry{account, asset, previous})
-	t.store(account, asset, Balance{
-		Available: previous.Available - subtracted.Available + added.Available,
-		Held:      previous.Held - subtracted.Held + added.Held,
-	})
+	t.store(account, asset, balance)
+}
+
+// creditProceeds adds amount to the available balance and sets the fee remainder, in one undo log entry.
+func (t *accountTable) creditProceeds(account book.AccountID, asset protocol.AssetID, amount, feeRemainder uint64) {
+	t.addAvailable(account, asset, amount)
+	t.balances.At(int(account)*t.assetCount + int(asset)).feeRemainder = feeRemainder
 }
 
 func (t *accountTable) addAvailable(account book.AccountID, asset protocol.AssetID, amount uint64) {
@@ -131,12 +145,12 @@ func (t *accountTable) releaseFunds(account book.AccountID, asset protocol.Asset
 	t.adjust(account, asset, Balance{Available: amount}, Balance{Held: amount})
 }
 
-// Credit implements signers.Balances.
+// Credit implements registry.Balances.
 func (t *accountTable) Credit(owner ledger.Address, asset protocol.AssetID, amount uint64) {
 	t.addAvailable(t.findOrCreate(owner), asset, amount)
 }
 
-// Debit implements signers.Balances.
+// Debit implements registry.Balances.
 func (t *accountTable) Debit(owner ledger.Address, asset protocol.AssetID, amount uint64) bool {
 	account := t.find(owner)
 	if account == noAccount || t.getBalance(account, asset).Available < amount {

@@ -1,6 +1,8 @@
 package exchange
 
 import (
+	"fmt"
+
 	"github.com/kaldera-market/kaldera/internal/core/book"
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/registry"
@@ -11,13 +13,23 @@ import (
 // executor applies one block to a State.
 type executor struct {
 	*State
+	rules
 	events *event.Block
 	undo   *undoRecord
-	// cause is the ledger operation being applied, and sender the sender of its transaction.
-	cause      event.Cause
-	sender     trader
-	parameters protocol.Parameters
-	limit      limit
+	// cause is the ledger operation being applied, and sender the trader for whom it acts.
+	cause       event.Cause
+	sender      trader
+	parameters  protocol.Parameters
+	marketRules [protocol.MarketsMax]protocol.MarketRules
+	limit       limit
+	// heldValueMax is the held value up to which bids are admitted.
+	heldValueMax uint64
+	// isMatchingStopped is set while custody is frozen.
+	isMatchingStopped bool
+	// hasBacklog is false only if no resting order is void.
+	hasBacklog bool
+	// initialOrderCount is the number of resting orders before the block.
+	initialOrderCount int
 	// fees sums this block's trading fees by asset, until the registry takes them.
 	fees [protocol.AssetsMax]uint64
 	// failedVisitCounts counts the resting orders that each account's failed FOK orders have reached.
@@ -28,13 +40,15 @@ type executor struct {
 }
 
 // Apply executes prepared, which must be the verified child of the current block and have the hash
-// blockHash. Its only error is registry.ErrUpgradeRequired, after which nothing has changed.
+// blockHash. Its errors are registry.ErrUpgradeRequired and ErrInvariantViolated, after which the state is
+// that of the parent block.
 func (s *State) Apply(prepared PreparedBlock, blockHash ledger.Hash) (*event.Block, error) {
 	block := prepared.Source
 	var nextRegistry *registry.Registry
 	if s.theft == nil {
 		var err error
-		if nextRegistry, err = s.registry.BeginBlock(s.checkpoint.StateHash); err != nil {
+		nextRegistry, err = s.registry.BeginBlock(s.checkpoint.StateHash)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -52,17 +66,26 @@ func (s *State) Apply(prepared PreparedBlock, blockHash ledger.Hash) (*event.Blo
 	}
 	s.checkpoint.StateHash = s.computeHash()
 
-	x.events.Checkpoint, x.events.Theft = s.checkpoint, s.theft
-	x.events.Levels, x.events.Exposure = s.book.DrainLevelChanges(), s.GetExposure()
+	x.events.Checkpoint = s.checkpoint
+	x.events.Theft = s.theft
+	x.events.Levels = s.book.DrainLevelChanges()
+	x.events.Exposure = s.GetExposure()
+	s.advanceTotals(x.events)
+	if err := s.checkInvariants(&x.events.Exposure); err != nil {
+		s.Rollback()
+		return nil, fmt.Errorf("%w in block %d: %w", ErrInvariantViolated, block.Height, err)
+	}
 	return x.events, nil
 }
 
 func (x *executor) executeBlock(block PreparedBlock) {
 	x.recordSettlement()
-	x.parameters, x.limit = x.registry.Parameters(), x.computeLimit()
+	x.beginTrading()
+	x.triggerDueSwitches()
 	x.applyTransactions(block)
-	x.cause, x.sender = event.NoCause, trader{account: noAccount}
-	x.expireOrders()
+	x.clearCause()
+	x.removeVoidOrders()
+	x.recordCongestion()
 
 	isRotationDue := x.registry.EndBlock(x.fees, x.accounts)
 	x.limit = x.computeLimit()
@@ -70,8 +93,28 @@ func (x *executor) executeBlock(block PreparedBlock) {
 	x.sealBatches(isRotationDue)
 }
 
+// beginTrading reads the conditions that stay fixed while the block's operations are applied.
+func (x *executor) beginTrading() {
+	x.clearCause()
+	operationCount := x.events.Source.CountOperations()
+	x.reserveEvents(operationCount)
+	x.rules = x.selectRules(operationCount)
+	x.parameters = x.registry.Parameters()
+	for market := range protocol.MarketID(len(x.markets)) {
+		entry := &x.markets[market]
+		x.marketRules[market] = protocol.MarketRules{TickSize: entry.TickSize, LotSize: entry.LotSize, OrderValueMin: entry.OrderValueMin}
+	}
+	x.initialOrderCount = x.book.Len()
+	x.limit = x.computeLimit()
+	x.heldValueMax = x.limit.collateral
+}
+
+func (x *executor) clearCause() {
+	x.cause = event.NoCause
+	x.sender = trader{account: noAccount}
+}
+
 func (x *executor) applyTransactions(block PreparedBlock) {
-	x.reserveEvents()
 	decoder := instructionDecoder{
 		block: block, custody: x.custody, accounts: x.accounts,
 		accountCount: book.AccountID(x.accounts.count()),
@@ -88,16 +131,19 @@ func (x *executor) applyTransactions(block PreparedBlock) {
 
 // reserveEvents sizes the two long event lists for a typical mix of operations. Growing them by
 // appending would copy every event several times.
-func (x *executor) reserveEvents() {
-	operationCount := x.events.Source.CountOperations()
+func (x *executor) reserveEvents(operationCount int) {
 	x.events.Orders = make([]event.Order, 0, operationCount+operationCount/8)
 	x.events.Trades = make([]event.Trade, 0, operationCount/16)
 }
 
 func (x *executor) applyInstruction(current *instruction) {
-	if x.cause, x.sender = current.cause, current.sender; x.sender.account == noAccount {
+	x.cause = current.cause
+	x.sender = current.sender
+	if x.sender.account == noAccount {
 		x.sender.account = x.accounts.find(x.sender.owner)
 	}
+	x.work.renewAllowances()
+	x.triggerSwitchIfDue(x.sender.account)
 	reason := protocol.ReasonMalformedOperation
 	if current.deposit != nil {
 		reason = x.applyDeposit(current.deposit)
@@ -105,7 +151,8 @@ func (x *executor) applyInstruction(current *instruction) {
 		reason = x.applyOperation(current.operation)
 	}
 	if reason != protocol.ReasonNone {
-		x.events.Rejections = append(x.events.Rejections, event.Rejection{Cause: x.cause, Reason: reason})
+		x.events.Rejections = append(x.events.Rejections,
+			event.Rejection{Cause: x.cause, Account: x.sender.owner, Reason: reason})
 	}
 }
 
@@ -113,9 +160,9 @@ func (x *executor) applyInstruction(current *instruction) {
 func (x *executor) applyOperation(operation protocol.Operation) protocol.Reason {
 	switch operation := operation.(type) {
 	case protocol.PlaceOrder:
-		return x.placeOrder(&operation)
+		return x.placeOrder(&operation, 0)
 	case protocol.CancelOrder:
-		return x.cancelOrder(operation.ID, protocol.ReasonCancelled)
+		return x.cancelOrder(operation.ID)
 	case protocol.CancelAll:
 		return x.cancelAllOrders(operation.Market)
 	case protocol.ReplaceOrder:
@@ -124,6 +171,8 @@ func (x *executor) applyOperation(operation protocol.Operation) protocol.Reason 
 		return x.withdrawCoins(&operation)
 	case protocol.TransferToken:
 		return x.transferTokens(&operation)
+	case protocol.GrantTradeKey, protocol.RevokeTradeKey, protocol.ScheduleCancelAll, protocol.Delegated:
+		return x.applyControlOperation(operation)
 	case protocol.NoOp:
 		return protocol.ReasonNone
 	default:
@@ -132,10 +181,12 @@ func (x *executor) applyOperation(operation protocol.Operation) protocol.Reason 
 }
 
 // runAtomically calls apply and reverts its changes if it returns a reason. apply may fail only
-// before it has accepted an order or queued a payout.
+// before it has accepted an order, queued a payout or changed a control record.
 func (x *executor) runAtomically(apply func() protocol.Reason) protocol.Reason {
-	accountCount, balanceLogLength := x.accounts.count(), len(x.undo.balances)
-	orderLogLength, orderEventCount := x.undo.orders.Len(), len(x.events.Orders)
+	accountCount := x.accounts.count()
+	balanceLogLength := len(x.undo.balances)
+	orderLogLength := x.undo.orders.Len()
+	orderEventCount := len(x.events.Orders)
 	reason := apply()
 	if reason != protocol.ReasonNone {
 		x.book.Revert(&x.undo.orders, orderLogLength)

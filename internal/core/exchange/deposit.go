@@ -28,7 +28,7 @@ func (x *executor) applyDeposit(transfer *ledger.Transfer) protocol.Reason {
 	}
 	switch {
 	case reason == protocol.ReasonNone:
-	case isRepresentable && !x.hasPayoutCapacity(sender):
+	case isRepresentable && !x.hasPayoutCapacity(sender, asset, deposit.Amount) && x.computeOpeningFee(sender, asset) == 0:
 		// The queue is bounded, and a credit loses nothing: the sender can withdraw it later.
 		x.accounts.Credit(sender, deposit.Asset, deposit.Amount)
 	default:
@@ -44,7 +44,7 @@ func (x *executor) applyDeposit(transfer *ledger.Transfer) protocol.Reason {
 // applyMemo credits deposit and runs the command in its memo. Unless it returns ReasonNone,
 // nothing has changed.
 func (x *executor) applyMemo(deposit *event.Deposit, text string) protocol.Reason {
-	memo, err := protocol.ParseDepositMemoV1(&x.catalog, deposit.Asset, text)
+	memo, err := x.parseMemo(&x.catalog, deposit.Asset, text)
 	switch {
 	case err != nil:
 		return protocol.ReasonUnreadableMemo
@@ -53,12 +53,21 @@ func (x *executor) applyMemo(deposit *event.Deposit, text string) protocol.Reaso
 	case x.exceedsCustodyCap(deposit) && !isWithdrawnInFull(deposit, memo.Operation):
 		return protocol.ReasonCustodyCap
 	}
-	deposit.Beneficiary = cmp.Or(memo.Beneficiary, deposit.From)
-	return x.runAtomically(func() protocol.Reason {
-		x.accounts.Credit(deposit.Beneficiary, deposit.Asset, deposit.Amount)
+	beneficiary := cmp.Or(memo.Beneficiary, deposit.From)
+	fee := x.computeOpeningFee(beneficiary, deposit.Asset)
+	if fee >= deposit.Amount {
+		return protocol.ReasonStateFull
+	}
+	reason := x.runAtomically(func() protocol.Reason {
+		x.accounts.Credit(beneficiary, deposit.Asset, deposit.Amount-fee)
 		x.sender.account = x.accounts.find(x.sender.owner)
 		return x.applyMemoCommand(memo.Operation)
 	})
+	if reason == protocol.ReasonNone {
+		deposit.Beneficiary = beneficiary
+		x.collectOpeningFee(beneficiary, deposit.Asset, fee)
+	}
+	return reason
 }
 
 // isWithdrawnInFull reports whether command takes at least deposit out of custody again. The custody
@@ -103,12 +112,16 @@ func (x *executor) applyMemoCommand(command protocol.Operation) protocol.Reason 
 	}
 }
 
-// isOutOfBand reports whether the price of order is so far through the market that it is probably
-// a typo. The market is the best opposite order, or the reference price if there is none.
+// isOutOfBand reports whether the price of order is so far through the market that it is probably a typo.
 func (x *executor) isOutOfBand(order *protocol.PlaceOrder) bool {
-	marketPrice := x.registry.Prices()[order.Market]
-	if best := x.book.FindBest(order.Market, order.Side.Opposite()); best != book.NoSlot {
-		marketPrice = x.book.Get(best).Price
+	edge := x.computeBandEdge(order.Side, x.findMarketPrice(order.Market, order.Side))
+	return !isWithinLimitPrice(order.Side, edge, order.Price)
+}
+
+// findMarketPrice returns the price of the best order opposite side, or the reference price if there is none.
+func (x *executor) findMarketPrice(market protocol.MarketID, side protocol.Side) uint64 {
+	if best := x.book.FindBest(market, side.Opposite()); best != book.NoSlot {
+		return x.book.Get(best).Price
 	}
-	return !isWithinLimitPrice(order.Side, x.computeBandEdge(order.Side, marketPrice), order.Price)
+	return x.registry.Prices()[market]
 }

@@ -17,16 +17,22 @@ func (s *State) computeHash() ledger.Hash {
 func (s *State) listHashFields() [][]byte {
 	accountsRoot, ordersRoot := s.accounts.computeRoot(s.HasCheckpoints()), s.book.ComputeRoot()
 	outboxHash, registryHash := s.outbox.ComputeHash(), s.registry.ComputeHash()
-	return [][]byte{
+	fields := [][]byte{
 		s.genesisHash[:], codec.AppendUint(nil, s.checkpoint.Height), s.checkpoint.BlockHash[:], s.appendScalars(nil),
 		accountsRoot[:], ordersRoot[:], outboxHash[:], registryHash[:],
 	}
+	if s.hasExtendedEncoding() {
+		controlsRoot := s.controls.computeRoot()
+		fields = append(fields, codec.AppendUint(controlsRoot[:], s.congestionEndHeight))
+	}
+	return fields
 }
 
 // appendScalars appends the counters and the theft evidence.
 func (s *summary) appendScalars(buffer []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, s.orderCount), s.tradeCount), s.operationCount)
-	if buffer = codec.AppendBool(buffer, s.theft != nil); s.theft == nil {
+	buffer = codec.AppendBool(buffer, s.theft != nil)
+	if s.theft == nil {
 		return buffer
 	}
 	buffer = append(codec.AppendUint(buffer, s.theft.Height), s.theft.TransactionID[:]...)

@@ -91,7 +91,8 @@ func decodeChunks(block *ledger.Block, custody ledger.Address, chunkCapacity int
 			default:
 				continue
 			}
-			if chunk = append(chunk, decoded); len(chunk) == instructionsPerChunk {
+			chunk = append(chunk, decoded)
+			if len(chunk) == instructionsPerChunk {
 				consume(chunk)
 				chunk = make([]instruction, 0, chunkCapacity)
 			}
@@ -107,7 +108,8 @@ func (d instructionDecoder) resolveSenders(chunk []instruction) []instruction {
 	d.accounts.prefetchSenders(chunk)
 	for index := range chunk {
 		sender := &chunk[index].sender
-		if sender.account = d.accounts.find(sender.owner); sender.account >= d.accountCount {
+		sender.account = d.accounts.find(sender.owner)
+		if sender.account >= d.accountCount {
 			sender.account = noAccount
 		} else {
 			chunk[index].predictAccesses()

@@ -20,7 +20,8 @@ type coinPrice struct {
 }
 
 func (s *State) computeLimit() limit {
-	collateral, shareBasisPoints := s.registry.Collateral(), s.registry.Parameters()[protocol.AccountShareBasisPoints]
+	collateral := s.registry.Collateral()
+	shareBasisPoints := s.registry.Parameters()[protocol.AccountShareBasisPoints]
 	accountShare := protocol.MulDivFloor(collateral, shareBasisPoints, protocol.BasisPointsPerUnit)
 	result := limit{collateral: collateral, accountShare: accountShare}
 	prices := s.registry.Prices()
@@ -49,22 +50,49 @@ func (l *limit) computeValue(
 	return value
 }
 
+// coinAmounts is indexed by AssetID. The elements of tokens are ignored.
+type coinAmounts [protocol.AssetsMax]uint64
+
+func (l *limit) sumValues(amounts *coinAmounts) uint64 {
+	return l.computeValue(func(coin protocol.AssetID) uint64 { return amounts[coin] }, 0, 0)
+}
+
+// convert returns the value of amount of coin.
+func (l *limit) convert(coin protocol.AssetID, amount uint64) uint64 {
+	return l.computeValue(func(protocol.AssetID) uint64 { return 0 }, coin, amount)
+}
+
+func (t *accountTable) sumHeld() (held coinAmounts) {
+	for asset, total := range t.totals {
+		held[asset] = total.Held
+	}
+	return held
+}
+
 func (t *accountTable) getTotalHeld(asset protocol.AssetID) uint64 { return t.totals[asset].Held }
 
 func (l *limit) computeHeldValue(accounts *accountTable) uint64 {
 	return l.computeValue(accounts.getTotalHeld, 0, 0)
 }
 
-// checkAdmission returns why a bid of account that holds amount of coin cannot rest, or ReasonNone.
-// An admitted bid keeps the held value within the limit, so it never causes an eviction.
-func (x *executor) checkAdmission(account book.AccountID, coin protocol.AssetID, amount uint64) protocol.Reason {
-	getAccountHeld := func(asset protocol.AssetID) uint64 { return x.accounts.getBalance(account, asset).Held }
+// admitBid returns why bid, which holds amount of coin, cannot rest. Otherwise it displaces the bids that
+// have to close for it. An admitted bid keeps the held value within the limit, so it never causes an eviction.
+func (x *executor) admitBid(bid *book.Order, coin protocol.AssetID, amount uint64) protocol.Reason {
+	getAccountHeld := func(asset protocol.AssetID) uint64 { return x.accounts.getBalance(bid.Account, asset).Held }
+	isWithinShare := x.limit.computeValue(getAccountHeld, coin, amount) <= x.limit.accountShare
+	heldValue := x.limit.computeValue(x.accounts.getTotalHeld, coin, amount)
+	isWithinLimit := heldValue <= x.heldValueMax
+	if !isWithinLimit && isWithinShare && x.hasDisplacement {
+		isWithinLimit = x.tryDisplaceBids(bid, amount)
+	}
 	switch {
-	case x.limit.computeValue(x.accounts.getTotalHeld, coin, amount) > x.limit.collateral:
-		return protocol.ReasonCustodyLimit
-	case x.limit.computeValue(getAccountHeld, coin, amount) > x.limit.accountShare:
-		return protocol.ReasonAccountLimit
-	default:
+	case isWithinLimit && isWithinShare:
 		return protocol.ReasonNone
+	case isWithinLimit:
+		return protocol.ReasonAccountLimit
+	case heldValue > x.limit.collateral:
+		return protocol.ReasonCustodyLimit
+	default:
+		return protocol.ReasonPriceStale
 	}
 }

@@ -6,32 +6,53 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// matchOrder trades taker against the book in price-time priority and reports whether the book
-// changed. Every iteration but the last removes a resting order.
+// matchOrder trades taker against the book in price-time priority. It reports whether the book changed, and
+// why the remainder must be cancelled if it still crosses the book. Every iteration but the last removes a
+// resting order.
 //
-// Matching stops early only if the remainder of an ask is worth nothing at the best bid. It is then
-// worth nothing at its own, lower price too and does not rest, so the book is never crossed.
-func (x *executor) matchOrder(taker *book.Order) (hasMatched bool) {
+// Matching also stops if the remainder of an ask is worth nothing at the best bid. It is then worth
+// nothing at its own, lower price too and does not rest, so the book is never crossed.
+func (x *executor) matchOrder(taker *book.Order) (hasMatched bool, cancelReason protocol.Reason) {
 	market := &x.markets[taker.Market]
 	for ; taker.Remaining > 0; hasMatched = true {
 		slot := x.findMaker(taker)
 		if slot == book.NoSlot {
 			break
 		}
+		if taker.TimeInForce == protocol.PostOnly && x.hasTradableMaker(taker) { // Void orders preceded this maker.
+			return hasMatched, protocol.ReasonWouldTrade
+		}
+		x.prefetchRemoval(slot)
 		maker := *x.book.Get(slot)
-		if maker.Account == taker.Account {
-			x.closeOrder(slot, protocol.ReasonSelfTrade)
+		closeReason, isReserved := x.reserveMaker(taker, &maker)
+		if !isReserved {
+			return hasMatched, protocol.ReasonWorkLimit
+		}
+		if closeReason != protocol.ReasonNone {
+			x.closeOrder(slot, closeReason)
 			continue
 		}
 		quantity, value := market.computeFill(maker.Price, taker.Side, taker.Remaining, maker.Remaining)
 		if value == 0 {
 			break
 		}
-		taker.Remaining -= quantity
 		x.reduceMaker(slot, quantity)
 		x.settleTrade(taker, &maker, quantity, value)
+		taker.Remaining -= quantity
 	}
-	return hasMatched
+	return hasMatched, protocol.ReasonNone
+}
+
+// reserveMaker charges the meeting of taker and maker to its budget. closeReason is ReasonNone if they
+// trade, and otherwise says why maker is closed.
+func (x *executor) reserveMaker(taker, maker *book.Order) (closeReason protocol.Reason, isReserved bool) {
+	if reason := x.checkVoid(maker); reason != protocol.ReasonNone {
+		return reason, x.reserveRemoval(&x.work.cleanup, maker)
+	}
+	if maker.Account == taker.Account {
+		return protocol.ReasonSelfTrade, x.reserveRemoval(&x.work.closures, maker)
+	}
+	return protocol.ReasonNone, x.work.fills.spend(1)
 }
 
 // findMaker returns the best resting order whose price taker accepts, or NoSlot.
@@ -76,17 +97,26 @@ func (x *executor) settleTrade(taker, maker *book.Order, quantity, value uint64)
 	})
 }
 
-// settleParty applies one side of a trade. The fee is rounded down, so that the party receives
-// something from every fill and no counterparty can raise its fees by splitting an order.
+// settleParty applies one side of a trade. The party pays its fee out of what it receives.
 func (x *executor) settleParty(order *book.Order, quantity, value, feeBasisPoints uint64) event.TradeParty {
 	market := &x.markets[order.Market]
-	paidAsset, paid, receivedAsset, received := market.Coin, value, market.Token, quantity
+	paidAsset, receivedAsset := market.Coin, market.Token
+	paid, received := value, quantity
 	if order.Side == protocol.Sell {
-		paidAsset, paid, receivedAsset, received = receivedAsset, received, paidAsset, paid
+		paidAsset, receivedAsset = receivedAsset, paidAsset
+		paid, received = received, paid
 	}
-	fee := protocol.MulDivFloor(received, feeBasisPoints, protocol.BasisPointsPerUnit)
+	fee, remainder := x.computeFee(received, feeBasisPoints, x.accounts.getBalance(order.Account, receivedAsset).feeRemainder)
 	x.accounts.subtractAvailable(order.Account, paidAsset, paid)
-	x.accounts.addAvailable(order.Account, receivedAsset, received-fee)
+	x.accounts.creditProceeds(order.Account, receivedAsset, received-fee, remainder)
 	x.fees[receivedAsset] += fee
 	return event.TradeParty{Owner: x.getOwner(order.Account), OrderID: order.ID, OrderSequence: order.Sequence, Fee: fee}
+}
+
+// computeFee carries the fraction of a base unit from one fill of an account to its next. The sum of the
+// fees is then the exact fee rounded down once, however anyone splits the orders (journal/rounding.md).
+func computeFee(received, feeBasisPoints, carried uint64) (fee, remainder uint64) {
+	const denominator = protocol.BasisPointsPerUnit
+	owed := received%denominator*feeBasisPoints + carried
+	return received/denominator*feeBasisPoints + owed/denominator, owed % denominator
 }

@@ -71,8 +71,8 @@ func (n *testNetwork) applyBlock(transactions ...ledger.IncludedTransaction) *ev
 		if trade.TakerSide == protocol.Sell {
 			buyer, seller = seller, buyer
 		}
-		if trade.Quantity <= buyer.Fee || trade.Value <= seller.Fee || buyer.Owner == seller.Owner {
-			n.t.Fatalf("trade %+v is a self-trade or gives a party nothing", trade)
+		if trade.Value == 0 || buyer.Fee > trade.Quantity/10+1 || seller.Fee > trade.Value/10+1 || buyer.Owner == seller.Owner {
+			n.t.Fatalf("trade %+v is a self-trade, has no value, or has a fee above the highest rate", trade)
 		}
 	}
 	return events

@@ -15,53 +15,31 @@ func (x *executor) closeOrder(slot book.Slot, cancelReason protocol.Reason) (ass
 	return asset, released
 }
 
-func (x *executor) cancelOrder(id uint64, cancelReason protocol.Reason) protocol.Reason {
-	if x.sender.account == noAccount {
-		return protocol.ReasonUnknownOrder
-	}
+func (x *executor) cancelOrder(id uint64) protocol.Reason {
 	slot := x.book.Find(x.sender.account, id)
 	if slot == book.NoSlot {
 		return protocol.ReasonUnknownOrder
 	}
-	x.closeOrder(slot, cancelReason)
+	x.closeOrder(slot, protocol.ReasonCancelled)
 	return protocol.ReasonNone
 }
 
-// cancelAllOrders cancels market by market, newest first. It visits only the orders that it cancels.
-func (x *executor) cancelAllOrders(selected protocol.MarketID) protocol.Reason {
-	if selected != protocol.AllMarkets && int(selected) >= len(x.markets) {
-		return protocol.ReasonUnknownMarket
-	}
-	reason := protocol.ReasonUnknownOrder
-	account := x.sender.account
-	for market := range protocol.MarketID(len(x.markets)) {
-		if account == noAccount || (selected != protocol.AllMarkets && selected != market) {
-			continue
-		}
-		for slot := x.book.FindNewest(account, market); slot != book.NoSlot; slot = x.book.FindNewest(account, market) {
-			x.closeOrder(slot, protocol.ReasonCancelled)
-			reason = protocol.ReasonNone
-		}
-	}
-	return reason
-}
-
 func (x *executor) replaceOrder(request *protocol.ReplaceOrder) protocol.Reason {
-	return x.runAtomically(func() protocol.Reason {
-		if reason := x.cancelOrder(request.ID, protocol.ReasonReplaced); reason != protocol.ReasonNone {
-			return reason
-		}
-		order, replaced := &request.Order, &x.events.Orders[len(x.events.Orders)-1]
-		if order.Quantity == protocol.RemainingQuantity && order.Market == replaced.Market && order.Side == replaced.Side {
-			order.Quantity = replaced.Remaining
-		}
-		return x.placeOrder(order)
-	})
-}
-
-func (x *executor) expireOrders() {
-	height := x.checkpoint.Height
-	for slot := x.book.FindExpired(height); slot != book.NoSlot; slot = x.book.FindExpired(height) {
-		x.closeOrder(slot, protocol.ReasonExpired)
+	slot := x.book.Find(x.sender.account, request.ID)
+	replaced := x.book.Get(slot)
+	if slot == book.NoSlot || x.checkVoid(replaced) != protocol.ReasonNone {
+		return protocol.ReasonUnknownOrder
 	}
+	order := &request.Order
+	var replacedQuantity uint64
+	if order.Market == replaced.Market && order.Side == replaced.Side {
+		replacedQuantity = replaced.Remaining
+	}
+	if order.Quantity == protocol.RemainingQuantity {
+		order.Quantity = replacedQuantity
+	}
+	return x.runAtomically(func() protocol.Reason {
+		x.closeOrder(slot, protocol.ReasonReplaced)
+		return x.placeOrder(order, replacedQuantity)
+	})
 }

@@ -19,9 +19,10 @@ const (
 	FillOrKillOrdersMin = 16
 )
 
-// placeOrder matches request against the book and rests or cancels its remainder.
-func (x *executor) placeOrder(request *protocol.PlaceOrder) protocol.Reason {
-	if reason := x.validateOrder(request); reason != protocol.ReasonNone {
+// placeOrder matches request against the book and rests or cancels its remainder. replacedQuantity is
+// the remainder of the order that request replaces, or 0.
+func (x *executor) placeOrder(request *protocol.PlaceOrder, replacedQuantity uint64) protocol.Reason {
+	if reason := x.validateOrder(request, replacedQuantity); reason != protocol.ReasonNone {
 		return reason
 	}
 	if x.sender.account == noAccount {
@@ -41,9 +42,11 @@ func (x *executor) placeOrder(request *protocol.PlaceOrder) protocol.Reason {
 		return reason
 	}
 
-	hasMatched := x.matchOrder(&order)
-	cancelReason := x.restRemainder(&order)
-	if !hasMatched && (cancelReason == protocol.ReasonCustodyLimit || cancelReason == protocol.ReasonAccountLimit) {
+	hasMatched, cancelReason := x.matchOrder(&order)
+	if cancelReason == protocol.ReasonNone {
+		cancelReason = x.restRemainder(&order)
+	}
+	if !hasMatched && isRefusal(cancelReason) {
 		return cancelReason
 	}
 	x.orderCount++
@@ -52,14 +55,25 @@ func (x *executor) placeOrder(request *protocol.PlaceOrder) protocol.Reason {
 	return protocol.ReasonNone
 }
 
-// validateOrder makes the checks that depend on neither the account nor the book.
-func (x *executor) validateOrder(request *protocol.PlaceOrder) protocol.Reason {
+// isRefusal reports whether a bound of the exchange, and not the order's own terms, cancelled a remainder.
+func isRefusal(cancelReason protocol.Reason) bool {
+	return cancelReason == protocol.ReasonCustodyLimit || cancelReason == protocol.ReasonAccountLimit ||
+		cancelReason == protocol.ReasonPriceStale || cancelReason == protocol.ReasonStateFull ||
+		cancelReason == protocol.ReasonWorkLimit
+}
+
+// validateOrder makes the checks that depend on neither the account nor the book. replacedQuantity is
+// exempt from the lot size, so that an order can still be repriced after a vote has changed that.
+func (x *executor) validateOrder(request *protocol.PlaceOrder, replacedQuantity uint64) protocol.Reason {
 	if int(request.Market) >= len(x.markets) {
 		return protocol.ReasonUnknownMarket
 	}
-	market, isMarketOrder := &x.markets[request.Market], request.Type == protocol.MarketOrder
+	market := &x.marketRules[request.Market]
+	isMarketOrder := request.Type == protocol.MarketOrder
 	switch {
-	case !isValidAmount(request.Quantity) || request.Quantity%market.LotSize != 0:
+	case market.IsHalted:
+		return protocol.ReasonMarketHalted
+	case !isValidAmount(request.Quantity) || (request.Quantity%market.LotSize != 0 && request.Quantity != replacedQuantity):
 		return protocol.ReasonInvalidQuantity
 	case request.ExpiryHeight != 0 && request.ExpiryHeight < x.checkpoint.Height:
 		return protocol.ReasonExpired
@@ -70,15 +84,15 @@ func (x *executor) validateOrder(request *protocol.PlaceOrder) protocol.Reason {
 	case isMarketOrder || !isValidAmount(request.Price) || request.Price%market.TickSize != 0:
 		return protocol.ReasonInvalidPrice
 	default:
-		return market.validateOrderValue(request.Price, request.Quantity)
+		return x.validateOrderValue(request.Market, request.Price, request.Quantity)
 	}
 }
 
-func (m *market) validateOrderValue(price, quantity uint64) protocol.Reason {
-	switch value := m.computeValueFloor(price, quantity); {
+func (x *executor) validateOrderValue(market protocol.MarketID, price, quantity uint64) protocol.Reason {
+	switch value := x.markets[market].computeValueFloor(price, quantity); {
 	case value > protocol.AmountMax:
 		return protocol.ReasonInvalidAmount
-	case value < m.OrderValueMin:
+	case value < x.marketRules[market].OrderValueMin:
 		return protocol.ReasonBelowMinimum
 	default:
 		return protocol.ReasonNone
@@ -92,7 +106,8 @@ func (x *executor) convertMarketOrder(order *book.Order) protocol.Reason {
 	if best == book.NoSlot {
 		return protocol.ReasonNoLiquidity
 	}
-	market, bestPrice := &x.markets[order.Market], x.book.Get(best).Price
+	market := &x.markets[order.Market]
+	bestPrice := x.book.Get(best).Price
 	order.Price = x.computeBandEdge(order.Side, bestPrice)
 	if order.Side == protocol.Buy {
 		available := x.accounts.getBalance(order.Account, market.Coin).Available
@@ -102,7 +117,7 @@ func (x *executor) convertMarketOrder(order *book.Order) protocol.Reason {
 	if order.TimeInForce == protocol.GoodTillCancelled {
 		order.TimeInForce = protocol.ImmediateOrCancel
 	}
-	return market.validateOrderValue(bestPrice, order.Quantity)
+	return x.validateOrderValue(order.Market, bestPrice, order.Quantity)
 }
 
 // computeBandEdge returns the worst price for side that is within the price band around price.
@@ -122,8 +137,10 @@ func (x *executor) checkPreconditions(order *book.Order) protocol.Reason {
 		return protocol.ReasonDuplicateOrderID
 	case x.accounts.getBalance(order.Account, asset).Available < amount:
 		return protocol.ReasonInsufficientBalance
-	case order.TimeInForce == protocol.PostOnly && x.findMaker(order) != book.NoSlot:
+	case order.TimeInForce == protocol.PostOnly && x.hasTradableMaker(order):
 		return protocol.ReasonWouldTrade
+	case x.isMatchingStopped && x.findMaker(order) != book.NoSlot:
+		return protocol.ReasonCustodyFrozen
 	case order.TimeInForce == protocol.FillOrKill && !x.canFillCompletely(order):
 		return protocol.ReasonNotFilled
 	default:
@@ -131,28 +148,45 @@ func (x *executor) checkPreconditions(order *book.Order) protocol.Reason {
 	}
 }
 
+func (x *executor) hasTradableMaker(taker *book.Order) bool {
+	slot := x.findMaker(taker)
+	return slot != book.NoSlot && x.checkVoid(x.book.Get(slot)) == protocol.ReasonNone
+}
+
 // canFillCompletely reports whether matchOrder would complete taker within the bound for FOK orders.
 func (x *executor) canFillCompletely(taker *book.Order) bool {
 	visitedCountMax := max(FillOrKillOrdersMin, FillOrKillOrdersMax-x.failedVisitCounts[taker.Account])
-	market, remaining, visitedCount := &x.markets[taker.Market], taker.Remaining, 0
+	initialWork := x.work
+	isFilled, visitedCount := x.simulateMatching(taker, min(visitedCountMax, x.work.failedVisits.countAvailable()))
+	x.work = initialWork
+	if !isFilled {
+		x.failedVisitCounts[taker.Account] += visitedCount
+		x.work.failedVisits.spend(visitedCount)
+	}
+	return isFilled
+}
+
+// simulateMatching is matchOrder for at most visitedCountMax resting orders. It modifies only x.work.
+func (x *executor) simulateMatching(taker *book.Order, visitedCountMax int) (isFilled bool, visitedCount int) {
+	remaining := taker.Remaining
 	for maker := range x.book.ScanByPriority(taker.Market, taker.Side.Opposite()) {
 		if visitedCount == visitedCountMax || !isWithinLimitPrice(taker.Side, taker.Price, maker.Price) {
 			break
 		}
 		visitedCount++
-		if maker.Account == taker.Account {
-			continue
+		closeReason, isReserved := x.reserveMaker(taker, maker)
+		switch {
+		case !isReserved:
+			return false, visitedCount
+		case closeReason != protocol.ReasonNone:
+		case maker.Remaining >= remaining:
+			_, value := x.markets[taker.Market].computeFill(maker.Price, taker.Side, remaining, maker.Remaining)
+			return value > 0, visitedCount
+		default:
+			remaining -= maker.Remaining
 		}
-		if maker.Remaining >= remaining {
-			if _, value := market.computeFill(maker.Price, taker.Side, remaining, maker.Remaining); value > 0 {
-				return true
-			}
-			break
-		}
-		remaining -= maker.Remaining
 	}
-	x.failedVisitCounts[taker.Account] += visitedCount
-	return false
+	return false, visitedCount
 }
 
 // restRemainder inserts what is left of order after matching, or returns why that is cancelled.
@@ -164,10 +198,13 @@ func (x *executor) restRemainder(order *book.Order) protocol.Reason {
 		return protocol.ReasonNotFilled
 	case x.markets[order.Market].isUnfillable(order.Side, order.Price, order.Remaining):
 		return protocol.ReasonBelowMinimum
+	case !x.hasOrderCapacity(order):
+		return protocol.ReasonStateFull
 	}
 	asset, amount := x.computeOrderHold(order)
 	if order.Side == protocol.Buy {
-		if reason := x.checkAdmission(order.Account, asset, amount); reason != protocol.ReasonNone {
+		reason := x.admitBid(order, asset, amount)
+		if reason != protocol.ReasonNone {
 			return reason
 		}
 	}

@@ -25,9 +25,9 @@ func (s *State) prefetchAhead(chunk []instruction, index int) {
 	}
 }
 
-// prefetchEviction overlaps the cache misses of closing the order in slot. One of its neighbours is
-// the next bid to evict from its market.
-func (s *State) prefetchEviction(slot book.Slot) {
+// prefetchRemoval overlaps the cache misses of closing the order in slot. One of its neighbours is
+// usually the next order to close.
+func (s *State) prefetchRemoval(slot book.Slot) {
 	s.book.PrefetchRemoval(slot)
 	s.accounts.prefetchAccounts(int(s.book.Get(slot).Account), 1)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 	"math"
+	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/core/book"
 	"github.com/kaldera-market/kaldera/internal/core/event"
@@ -77,6 +78,18 @@ func (s *State) GetAccount(owner ledger.Address) Account {
 	return Account{Owner: owner}
 }
 
+// GetControls returns the dead-man switch of owner and its trade keys that are valid in the next block.
+func (s *State) GetControls(owner ledger.Address) Controls {
+	controls := s.controls.get(s.accounts.find(owner)).Controls
+	controls.TradeKeys = slices.DeleteFunc(slices.Clone(controls.TradeKeys), func(key TradeKey) bool {
+		return key.ExpiryHeight <= s.checkpoint.Height
+	})
+	if controls.isSwitchDue(s.checkpoint.Height) {
+		controls.CancelAllHeight = 0
+	}
+	return controls
+}
+
 // GetOrder returns owner's open order id.
 func (s *State) GetOrder(owner ledger.Address, id uint64) (Order, bool) {
 	if account := s.accounts.find(owner); account != noAccount {
@@ -109,6 +122,31 @@ func (s *State) GetDepth(market protocol.MarketID, side protocol.Side, levelCoun
 		return nil
 	}
 	return s.book.GetDepth(market, side, levelCountMax)
+}
+
+// GetTradableDepth is GetDepth without the orders that are void in the next block. While there may be
+// such orders, its cost is proportional to the orders that it passes.
+func (s *State) GetTradableDepth(market protocol.MarketID, side protocol.Side, levelCountMax int) []Level {
+	height := s.checkpoint.Height + 1
+	if int(market) >= len(s.markets) || !s.mayHaveVoidOrders(height) {
+		return s.GetDepth(market, side, levelCountMax)
+	}
+	var depth []Level
+	for order := range s.book.ScanByPriority(market, side) {
+		if s.findVoidReason(order, height) != protocol.ReasonNone {
+			continue
+		}
+		if len(depth) == 0 || depth[len(depth)-1].Price != order.Price {
+			if len(depth) >= levelCountMax {
+				break
+			}
+			depth = append(depth, Level{Price: order.Price})
+		}
+		level := &depth[len(depth)-1]
+		level.Quantity += min(order.Remaining, math.MaxUint64-level.Quantity)
+		level.OrderCount++
+	}
+	return depth
 }
 
 // GetExposure returns the limit and the funds that the exchange owes.
@@ -152,7 +190,7 @@ func (s *State) Orders() iter.Seq[Order] {
 func (s *State) describeAccount(id book.AccountID) Account {
 	account := Account{Owner: s.accounts.getOwner(id), OpenOrderCount: s.book.CountByAccount(id)}
 	for asset := range protocol.AssetID(s.accounts.assetCount) {
-		account.Balances[asset] = s.accounts.getBalance(id, asset)
+		account.Balances[asset] = s.accounts.getBalance(id, asset).Balance
 	}
 	return account
 }

@@ -20,6 +20,8 @@ type reference struct {
 	genesis   *protocol.Genesis
 	prices    [protocol.MarketsMax]uint64
 	available map[holding]uint64
+	// exactFees sums each holding's fees, in basis points of one base unit.
+	exactFees map[holding]uint64
 	// orders is oldest first.
 	orders       []exchange.Order
 	lastSequence uint64
@@ -37,7 +39,7 @@ type holding struct {
 type referenceTrade struct{ MakerSequence, TakerSequence, Price, Quantity, Value uint64 }
 
 func newReference(genesis *protocol.Genesis) reference {
-	r := reference{genesis: genesis, available: map[holding]uint64{}}
+	r := reference{genesis: genesis, available: map[holding]uint64{}, exactFees: map[holding]uint64{}}
 	for index, market := range genesis.Markets {
 		r.prices[index] = market.InitialPrice
 	}
@@ -51,7 +53,8 @@ func newReference(genesis *protocol.Genesis) reference {
 
 func (r *reference) clone() reference {
 	cloned := *r
-	cloned.available, cloned.orders, cloned.trades = maps.Clone(r.available), slices.Clone(r.orders), slices.Clone(r.trades)
+	cloned.available, cloned.exactFees = maps.Clone(r.available), maps.Clone(r.exactFees)
+	cloned.orders, cloned.trades = slices.Clone(r.orders), slices.Clone(r.trades)
 	return cloned
 }
 
@@ -184,11 +187,84 @@ func (r *reference) placeOrder(sender ledger.Address, request protocol.PlaceOrde
 	ownOrders := r.selectOrders(func(order exchange.Order) bool { return order.Owner == sender })
 	accountShare := r.getCollateral() * r.genesis.Parameters[protocol.AccountShareBasisPoints] / protocol.BasisPointsPerUnit
 	if taker.Side == protocol.Buy &&
-		(r.computeHeldValue(r.orders) > r.getCollateral() || r.computeHeldValue(ownOrders) > accountShare) {
+		(r.computeHeldValue(ownOrders) > accountShare || !r.displaceBids(taker)) {
 		r.removeOrder(taker)
 		return len(makers) > 0
 	}
 	return true
+}
+
+// displaceBids restores the limit after bid has rested, or changes nothing and returns false.
+func (r *reference) displaceBids(bid exchange.Order) bool {
+	before := r.clone()
+	for _, victim := range r.listDisplaceableBids(bid) {
+		if r.computeHeldValue(r.orders) > r.getCollateral() {
+			r.removeOrder(victim)
+		}
+	}
+	if r.computeHeldValue(r.orders) > r.getCollateral() {
+		*r = before
+		return false
+	}
+	return true
+}
+
+func (r *reference) listDisplaceableBids(bid exchange.Order) (victims []exchange.Order) {
+	bids := make([][]exchange.Order, len(r.genesis.Markets))
+	for market := range bids {
+		bids[market] = r.selectOrders(func(order exchange.Order) bool {
+			return int(order.Market) == market && order.Side == protocol.Buy && order.Sequence != bid.Sequence
+		})
+		slices.Reverse(bids[market])
+		slices.SortStableFunc(bids[market], comparePrices)
+	}
+	for _, order := range bids[bid.Market] {
+		if r.isBelowBand(order.Price, bid.Price) {
+			victims = append(victims, order)
+		}
+	}
+	share := r.getCollateral() / 12
+	fullest := slices.MaxFunc(bids, func(a, b []exchange.Order) int {
+		return cmp.Compare(r.computeMarketValue(a, 0), r.computeMarketValue(b, 0))
+	})
+	if r.computeMarketValue(bids[bid.Market], 0) >= share || r.computeMarketValue(fullest, 0) <= share {
+		return victims
+	}
+	_, amount := r.computeHold(bid)
+	isWithinShare := r.computeMarketValue(append(bids[bid.Market], exchange.Order{Market: bid.Market}), amount) <= share
+	for ; r.computeMarketValue(fullest, 0) >= share; fullest = fullest[1:] {
+		if r.isDistant(fullest[0]) || (isWithinShare && !r.isDistant(bid)) {
+			victims = append(victims, fullest[0])
+		}
+	}
+	return victims
+}
+
+func comparePrices(a, b exchange.Order) int { return cmp.Compare(a.Price, b.Price) }
+
+func (r *reference) isBelowBand(price, marketPrice uint64) bool {
+	return price < marketPrice-marketPrice*r.genesis.Parameters[protocol.PriceBandBasisPoints]/protocol.BasisPointsPerUnit
+}
+
+func (r *reference) isDistant(bid exchange.Order) bool {
+	asks := r.selectOrders(func(order exchange.Order) bool { return order.Market == bid.Market && order.Side == protocol.Sell })
+	if len(asks) == 0 {
+		return r.isBelowBand(bid.Price, r.prices[bid.Market])
+	}
+	return r.isBelowBand(bid.Price, slices.MinFunc(asks, comparePrices).Price)
+}
+
+// computeMarketValue values the bids of one market plus addedAmount of its coin.
+func (r *reference) computeMarketValue(bids []exchange.Order, addedAmount uint64) uint64 {
+	if len(bids) == 0 {
+		return 0
+	}
+	var sum uint64
+	for _, bid := range bids {
+		sum += bid.Price * bid.Remaining
+	}
+	bondMarket, _ := r.genesis.FindPair(r.genesis.BondAsset, r.genesis.Markets[bids[0].Market].Coin)
+	return divideCeil((sum/unit+addedAmount)*unit, r.prices[bondMarket])
 }
 
 func (r *reference) computeMarketOrderPrice(taker exchange.Order, bestPrice uint64) uint64 {
@@ -238,11 +314,17 @@ func (r *reference) fillOrder(order *exchange.Order, quantity, value, feeBasisPo
 	order.Remaining -= quantity
 	if order.Side == protocol.Buy {
 		r.available[coins] -= value
-		r.available[tokens] += quantity - quantity*feeBasisPoints/protocol.BasisPointsPerUnit
+		r.creditProceeds(tokens, quantity, feeBasisPoints)
 	} else {
 		r.available[tokens] -= quantity
-		r.available[coins] += value - value*feeBasisPoints/protocol.BasisPointsPerUnit
+		r.creditProceeds(coins, value, feeBasisPoints)
 	}
+}
+
+func (r *reference) creditProceeds(to holding, amount, feeBasisPoints uint64) {
+	paid := r.exactFees[to] / protocol.BasisPointsPerUnit
+	r.exactFees[to] += amount * feeBasisPoints
+	r.available[to] += amount - (r.exactFees[to]/protocol.BasisPointsPerUnit - paid)
 }
 
 // getCollateral assumes equal bonds.

@@ -20,8 +20,13 @@ func Restore(genesis *protocol.Genesis, encoded []byte) (*State, error) {
 	s.readScalars(reader)
 	s.registry = registry.ReadRegistry(reader, genesis)
 	s.outbox = payout.ReadOutbox(reader, genesis)
-	s.accounts.readFrom(reader)
+	isExtended := reader.Err() == nil && s.hasExtendedEncoding()
+	s.accounts.readFrom(reader, isExtended)
 	s.book = book.Read(reader, s.accounts.count(), len(s.markets))
+	if isExtended {
+		s.congestionEndHeight = reader.ReadUint()
+		s.controls.readFrom(reader, s.accounts.count(), len(s.markets))
+	}
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("decode snapshot: %w", err)
 	}
@@ -36,10 +41,11 @@ func Restore(genesis *protocol.Genesis, encoded []byte) (*State, error) {
 			"but its content has %s: it is corrupted or of another genesis",
 			s.checkpoint.Height, s.checkpoint.StateHash, actual)
 	}
+	s.initializeTotals()
 	return s, nil
 }
 
-func (t *accountTable) readFrom(reader *codec.Reader) {
+func (t *accountTable) readFrom(reader *codec.Reader, hasFeeRemainders bool) {
 	for range reader.ReadCount("accounts", reader.Len()/ledger.AddressSize) {
 		var owner ledger.Address
 		reader.ReadFixed(owner[:])
@@ -51,7 +57,12 @@ func (t *accountTable) readFrom(reader *codec.Reader) {
 		}
 		account := t.create(owner)
 		for asset := range protocol.AssetID(t.assetCount) {
-			t.store(account, asset, Balance{Available: reader.ReadUint()})
+			var balance storedBalance
+			balance.Available = reader.ReadUint()
+			if hasFeeRemainders {
+				balance.feeRemainder = reader.ReadUint()
+			}
+			t.store(account, asset, balance)
 		}
 	}
 }

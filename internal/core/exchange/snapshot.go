@@ -30,10 +30,14 @@ type Snapshot struct {
 	state *State
 	// prefix is the encoding of everything that precedes the accounts.
 	prefix []byte
+	// controlsPrefix is the encoding of what lies between the book and the control records.
+	controlsPrefix   []byte
+	hasFeeRemainders bool
 
-	mutex     sync.Mutex
-	available *dense.View[Balance, uint64]
-	book      book.Snapshot
+	mutex    sync.Mutex
+	balances *dense.View[storedBalance, storedBalance]
+	book     book.Snapshot
+	controls *dense.View[*controlRecord, *controlRecord]
 	// tracked holds Checkpoint and its descendants, on any branch, whose undo records the views have.
 	// On each branch the first modification of a record overwrites its value at Checkpoint, so a fork
 	// invalidates nothing.
@@ -46,14 +50,23 @@ type Snapshot struct {
 func (s *State) CaptureSnapshot() *Snapshot {
 	prefix := protocol.AppendCheckpoint([]byte{snapshotFormatVersion}, s.checkpoint)
 	prefix = s.outbox.AppendTo(s.registry.AppendTo(s.appendScalars(prefix)))
-	balances, getAvailable := &s.accounts.balances, func(balance *Balance) uint64 { return balance.Available }
+	var controlsPrefix []byte
+	if s.hasExtendedEncoding() {
+		controlsPrefix = codec.AppendCount(codec.AppendUint(nil, s.congestionEndHeight), s.controls.recordCount)
+	}
+	balances, records := &s.accounts.balances, &s.controls.records
+	getBalance := func(balance *storedBalance) storedBalance { return *balance }
+	getRecord := func(record **controlRecord) *controlRecord { return *record }
 	return &Snapshot{
-		Checkpoint: s.checkpoint,
-		state:      s,
-		prefix:     codec.AppendCount(prefix, s.accounts.count()),
-		available:  dense.NewView(balances, balances.Len(), recordsPerPart*s.accounts.assetCount, getAvailable),
-		book:       s.book.CaptureSnapshot(recordsPerPart),
-		tracked:    map[protocol.Checkpoint]bool{s.checkpoint: true},
+		Checkpoint:       s.checkpoint,
+		state:            s,
+		prefix:           codec.AppendCount(prefix, s.accounts.count()),
+		balances:         dense.NewView(balances, balances.Len(), recordsPerPart*s.accounts.assetCount, getBalance),
+		book:             s.book.CaptureSnapshot(recordsPerPart),
+		hasFeeRemainders: s.hasExtendedEncoding(),
+		controlsPrefix:   controlsPrefix,
+		controls:         dense.NewView(records, records.Len(), recordsPerPart, getRecord),
+		tracked:          map[protocol.Checkpoint]bool{s.checkpoint: true},
 	}
 }
 
@@ -76,11 +89,14 @@ func (s *Snapshot) TrackBlock() {
 		return
 	}
 	for _, entry := range record.balances {
-		s.available.RecordPrevious(int(entry.account)*s.state.accounts.assetCount+int(entry.asset), entry.previous.Available)
+		s.balances.RecordPrevious(int(entry.account)*s.state.accounts.assetCount+int(entry.asset), entry.previous)
+	}
+	for _, entry := range record.controls {
+		s.controls.RecordPrevious(int(entry.account), entry.previous)
 	}
 	s.book.TrackModifications(&record.orders)
 	s.tracked[s.state.checkpoint] = true
-	s.trackedEntryCount += 1 + len(record.balances) + record.orders.Len()
+	s.trackedEntryCount += 1 + len(record.balances) + len(record.controls) + record.orders.Len()
 }
 
 // EncodeTo writes what EncodeSnapshot returned at Checkpoint. stateLock must exclude Apply and Rollback;
@@ -109,28 +125,48 @@ func (s *Snapshot) appendTrackedPart(buffer []byte, part int) ([]byte, error) {
 	return s.appendPart(buffer, part), nil
 }
 
-func (s *Snapshot) countParts() int { return 1 + s.available.CountParts() + s.book.CountParts() }
+func (s *Snapshot) countParts() int {
+	return 1 + s.balances.CountParts() + s.book.CountParts() + 1 + s.controls.CountParts()
+}
 
 func (s *Snapshot) appendPart(buffer []byte, part int) []byte {
-	switch firstBookPart := 1 + s.available.CountParts(); {
+	firstBookPart := 1 + s.balances.CountParts()
+	controlsPrefixPart := firstBookPart + s.book.CountParts()
+	switch {
 	case part == 0:
 		return append(buffer, s.prefix...)
 	case part < firstBookPart:
 		return s.appendAccounts(buffer, part-1)
-	default:
+	case part < controlsPrefixPart:
 		return s.book.AppendPart(buffer, part-firstBookPart)
+	case part == controlsPrefixPart:
+		return append(buffer, s.controlsPrefix...)
+	default:
+		return s.appendControls(buffer, part-controlsPrefixPart-1)
 	}
 }
 
 // appendAccounts reads the owners without a view, since an account's owner never changes.
 func (s *Snapshot) appendAccounts(buffer []byte, part int) []byte {
 	accounts, index := s.state.accounts, part*recordsPerPart
-	for amounts := range slices.Chunk(s.available.ReadPart(part), accounts.assetCount) {
+	for balances := range slices.Chunk(s.balances.ReadPart(part), accounts.assetCount) {
 		buffer = append(buffer, accounts.owners.At(index)[:]...)
-		for _, amount := range amounts {
-			buffer = codec.AppendUint(buffer, amount)
+		for _, balance := range balances {
+			buffer = codec.AppendUint(buffer, balance.Available)
+			if s.hasFeeRemainders {
+				buffer = codec.AppendUint(buffer, balance.feeRemainder)
+			}
 		}
 		index++
+	}
+	return buffer
+}
+
+func (s *Snapshot) appendControls(buffer []byte, part int) []byte {
+	for offset, record := range s.controls.ReadPart(part) {
+		if record != nil {
+			buffer = record.appendTo(codec.AppendCount(buffer, part*recordsPerPart+offset))
+		}
 	}
 	return buffer
 }

@@ -20,6 +20,7 @@ type State struct {
 
 	summary
 	accounts *accountTable
+	controls *controlTable
 	book     *book.Book
 	outbox   *payout.Outbox
 	// undoRecords holds the record of each non-final height h at index h % FinalityDepth.
@@ -37,6 +38,9 @@ type summary struct {
 	operationCount uint64
 	registry       *registry.Registry
 	theft          *event.Theft
+	// congestionEndHeight is the last block in which congestedGrowth applies.
+	congestionEndHeight uint64
+	expectedTotals      ledgerTotals
 }
 
 // undoRecord reverses one block.
@@ -44,6 +48,7 @@ type undoRecord struct {
 	summary      summary
 	accountCount int
 	balances     balanceLog
+	controls     controlLog
 	orders       book.UndoLog
 	outbox       *payout.Undo
 }
@@ -58,9 +63,10 @@ func New(genesis *protocol.Genesis) *State {
 	for _, allocation := range genesis.Allocations {
 		account := s.accounts.create(allocation.Owner)
 		for asset, amount := range allocation.Balances {
-			s.accounts.store(account, protocol.AssetID(asset), Balance{Available: amount})
+			s.accounts.store(account, protocol.AssetID(asset), storedBalance{Balance: Balance{Available: amount}})
 		}
 	}
+	s.initializeTotals()
 	s.checkpoint.StateHash = s.computeHash()
 	return s
 }
@@ -72,6 +78,7 @@ func newEmptyState(genesis *protocol.Genesis) *State {
 		custody:     genesis.Custody.Address,
 		catalog:     genesis.Catalog,
 		markets:     newMarkets(&genesis.Catalog),
+		controls:    newControlTable(),
 		accounts:    newAccountTable(len(genesis.Assets)),
 	}
 }
@@ -84,7 +91,10 @@ func (s *State) getUndoRecord(height uint64) *undoRecord {
 // block the next one makes final.
 func (s *State) startUndoRecord() *undoRecord {
 	record := s.getUndoRecord(s.checkpoint.Height + 1)
-	record.summary, record.accountCount, record.outbox = s.summary, s.accounts.count(), s.outbox.BeginBlock()
+	record.summary = s.summary
+	record.accountCount = s.accounts.count()
+	record.outbox = s.outbox.BeginBlock()
+	s.controls.startUndoLog(&record.controls)
 	s.accounts.startUndoLog(&record.balances)
 	s.book.StartUndoLog(&record.orders)
 	s.undoDepth = min(s.undoDepth+1, ledger.FinalityDepth)
@@ -101,6 +111,7 @@ func (s *State) Rollback() {
 	s.book.Revert(&record.orders, 0)
 	s.book.DrainLevelChanges()
 	s.accounts.revert(&record.balances, 0, record.accountCount)
+	s.controls.revert(record.controls)
 	s.outbox.Rollback(record.outbox)
 	s.summary = record.summary
 }

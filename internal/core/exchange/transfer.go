@@ -24,10 +24,11 @@ func (x *executor) withdrawCoins(request *protocol.Withdraw) protocol.Reason {
 		return protocol.ReasonInvalidRecipient
 	case len(request.Memo) > protocol.WithdrawalMemoBytesMax:
 		return protocol.ReasonMemoTooLong
-	case !x.hasPayoutCapacity(sender):
+	case !x.hasPayoutCapacity(sender, request.Asset, request.Amount):
 		return protocol.ReasonPayoutQueueFull
 	}
-	if !x.accounts.Debit(sender, request.Asset, request.Amount) {
+	isDebited := x.accounts.Debit(sender, request.Asset, request.Amount)
+	if !isDebited {
 		return protocol.ReasonInsufficientBalance
 	}
 	x.queuePayout(payout.Payout{
@@ -49,10 +50,16 @@ func (x *executor) transferTokens(request *protocol.TransferToken) protocol.Reas
 	case !x.isValidRecipient(request.To) || request.To == sender:
 		return protocol.ReasonInvalidRecipient
 	}
-	if !x.accounts.Debit(sender, request.Asset, request.Amount) {
+	fee := x.computeOpeningFee(request.To, request.Asset)
+	if fee >= request.Amount {
+		return protocol.ReasonStateFull
+	}
+	isDebited := x.accounts.Debit(sender, request.Asset, request.Amount)
+	if !isDebited {
 		return protocol.ReasonInsufficientBalance
 	}
-	x.accounts.Credit(request.To, request.Asset, request.Amount)
+	x.accounts.Credit(request.To, request.Asset, request.Amount-fee)
+	x.collectOpeningFee(request.To, request.Asset, fee)
 	x.events.TokenTransfers = append(x.events.TokenTransfers, event.TokenTransfer{
 		Cause: x.cause, From: sender, To: request.To, Asset: request.Asset, Amount: request.Amount,
 	})
@@ -63,10 +70,6 @@ func isValidAmount(amount uint64) bool { return amount > 0 && amount <= protocol
 
 func (x *executor) isValidRecipient(address ledger.Address) bool {
 	return !address.IsZero() && address != x.custody
-}
-
-func (x *executor) hasPayoutCapacity(owner ledger.Address) bool {
-	return x.outbox.HasCapacity(owner, x.parameters[protocol.PayoutQueueMax])
 }
 
 // queuePayout queues the withdrawal or deposit refund that the current ledger operation causes.

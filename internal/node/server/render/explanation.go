@@ -67,6 +67,8 @@ var reasonExplanations = map[protocol.Reason]string{
 	protocol.ReasonNotAuthorized:    "The trade-only key is not granted, has expired or may not send this operation.",
 	protocol.ReasonTradeKeysFull:    "The account has the maximum number of trade-only keys. Revoke one first.",
 	protocol.ReasonUnknownTradeKey:  "The account has not granted this trade-only key.",
+	protocol.ReasonWorkLimit:        "The block had no capacity left to match the rest of the order. Send it again.",
+	protocol.ReasonStateFull:        "The exchange is nearly full, and the amount is too small for a new order or account.",
 	protocol.ReasonScheduledCancel:  "The account's dead-man switch was not renewed in time.",
 }
 

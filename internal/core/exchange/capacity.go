@@ -1,0 +1,117 @@
+package exchange
+
+import (
+	"github.com/kaldera-market/kaldera/internal/core/book"
+	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+const (
+	// doublingCount is the number of times that the price of an entry doubles before a table is full.
+	doublingCount = 32
+	// unaffordable exceeds every amount.
+	unaffordable = protocol.AmountMax + 1
+	// openingFeeDivisor makes the first opening fee this fraction of a minimum order.
+	openingFeeDivisor = 1024
+	// payoutOverflowMax is the number of payouts by which the queue can exceed PayoutQueueMax.
+	payoutOverflowMax = doublingCount * 2048
+	// congestionBlocks is how long congestedGrowth applies after a block has exhausted a budget of removals.
+	congestionBlocks = 100
+)
+
+// congestedGrowth bounds the orders that one block adds during congestion. It is well below the removals
+// of a block, so nobody can keep those budgets exhausted.
+var congestedGrowth = capacity{freeCount: 25_600, countMax: 25_600 + doublingCount*1024}
+
+// capacity bounds a table by price. Whoever reaches a plain maximum first locks everyone else out. Here,
+// raising the price of the next entry to p takes thousands of entries at p/2.
+type capacity struct {
+	// Entries are free below freeCount and unaffordable from countMax.
+	freeCount, countMax int
+}
+
+func newCapacity(countMax uint64) capacity {
+	return capacity{freeCount: int(countMax - countMax/4), countMax: int(countMax)}
+}
+
+func newPayoutCapacity(queueMax uint64) capacity {
+	return capacity{freeCount: int(queueMax), countMax: int(queueMax) + payoutOverflowMax}
+}
+
+// computePrice returns the amount that one more entry needs in a table of count entries. The first
+// price above 0 is basePrice.
+func (c capacity) computePrice(count int, basePrice uint64) uint64 {
+	switch {
+	case count < c.freeCount:
+		return 0
+	case count >= c.countMax:
+		return unaffordable
+	default:
+		exponent := (count - c.freeCount) * doublingCount / (c.countMax - c.freeCount)
+		return protocol.MulDivFloor(max(1, basePrice), 1<<exponent, 1)
+	}
+}
+
+// hasOrderCapacity reports whether the remainder of order is large enough to rest. An ask counts at no
+// more than the reference price, since its own price costs nothing.
+func (x *executor) hasOrderCapacity(order *book.Order) bool {
+	basePrice := x.marketRules[order.Market].OrderValueMin
+	valueMin := x.orderCapacity.computePrice(x.book.Len(), basePrice)
+	if x.checkpoint.Height <= x.congestionEndHeight {
+		growth := x.book.Len() + x.work.bulkRemovalCount - x.initialOrderCount
+		valueMin = max(valueMin, congestedGrowth.computePrice(growth, basePrice))
+	}
+	if valueMin == 0 {
+		return true
+	}
+	price := order.Price
+	if order.Side == protocol.Sell {
+		price = min(price, x.registry.Prices()[order.Market])
+	}
+	return x.markets[order.Market].computeValueFloor(price, order.Remaining) >= valueMin
+}
+
+// recordCongestion starts or extends congestion if the block has exhausted a budget of removals.
+func (x *executor) recordCongestion() {
+	if x.work.closures.shared == 0 || x.work.cleanup.shared == 0 {
+		x.congestionEndHeight = x.checkpoint.Height + congestionBlocks
+	}
+}
+
+// hasPayoutCapacity reports whether owner may queue a withdrawal or a deposit refund of amount.
+func (x *executor) hasPayoutCapacity(owner ledger.Address, coin protocol.AssetID, amount uint64) bool {
+	return x.outbox.HasCapacity(owner, x.parameters[protocol.PayoutQueueMax]) &&
+		amount >= x.payoutCapacity.computePrice(x.outbox.CountQueuedOthers(), x.catalog.Assets[coin].WithdrawalMin)
+}
+
+// computeOpeningFee returns the part of a credit of asset that pays for the account of owner, which is 0
+// if that exists. Accounts are permanent, so a minimum balance would not do: the same funds could open all.
+func (x *executor) computeOpeningFee(owner ledger.Address, asset protocol.AssetID) uint64 {
+	if x.accounts.count() < x.accountCapacity.freeCount || x.accounts.find(owner) != noAccount {
+		return 0
+	}
+	return x.accountCapacity.computePrice(x.accounts.count(), x.computeMinimumOrderFunds(asset)/openingFeeDivisor)
+}
+
+// computeMinimumOrderFunds returns the amount of asset in a minimum order of its first market, or 0.
+func (x *executor) computeMinimumOrderFunds(asset protocol.AssetID) uint64 {
+	for index, market := range x.markets {
+		switch valueMin := x.marketRules[index].OrderValueMin; asset {
+		case market.Coin:
+			return valueMin
+		case market.Token:
+			return protocol.MulDivFloor(valueMin, market.tokenScale, x.registry.Prices()[index])
+		}
+	}
+	return 0
+}
+
+// collectOpeningFee records a fee that the caller has withheld from the first credit of owner.
+func (x *executor) collectOpeningFee(owner ledger.Address, asset protocol.AssetID, fee uint64) {
+	if fee > 0 {
+		x.fees[asset] += fee
+		x.events.AccountFees = append(x.events.AccountFees,
+			event.AccountFee{Cause: x.cause, Owner: owner, Asset: asset, Amount: fee})
+	}
+}

@@ -1,0 +1,205 @@
+package exchange
+
+import (
+	"cmp"
+
+	"github.com/tidwall/btree"
+
+	"github.com/kaldera-market/kaldera/codec"
+	"github.com/kaldera-market/kaldera/internal/core/book"
+	"github.com/kaldera-market/kaldera/internal/core/dense"
+	"github.com/kaldera-market/kaldera/internal/core/merkle"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// TradeKey is a ledger account that may trade for an exchange account, up to and including block ExpiryHeight.
+type TradeKey struct {
+	Key          ledger.Address
+	ExpiryHeight uint64
+}
+
+// Controls are an account's trade-only keys and its dead-man switch.
+type Controls struct {
+	TradeKeys []TradeKey
+	// CancelAllHeight is the block before whose operations all orders are cancelled, or 0.
+	CancelAllHeight uint64
+}
+
+// controlRecord is the state of an account beside its balances and orders. Its slices are immutable.
+type controlRecord struct {
+	Controls
+	// deferred has at most one element for each market.
+	deferred []deferredCancel
+}
+
+// deferredCancel is a cancel-all whose orders, those up to lastSequence, are not all removed yet.
+type deferredCancel struct {
+	lastSequence uint64
+	market       protocol.MarketID
+	reason       protocol.Reason
+}
+
+func (r *controlRecord) isEmpty() bool {
+	return len(r.TradeKeys) == 0 && r.CancelAllHeight == 0 && len(r.deferred) == 0
+}
+
+// controlTable holds the controlRecord of each account. It has its own Merkle tree, so that trades do not
+// rehash keys.
+type controlTable struct {
+	// records is nil for an empty record. A stored record is immutable.
+	records     dense.Array[*controlRecord]
+	recordCount int
+	// switches indexes the accounts with a CancelAllHeight, and deferring those with a deferredCancel.
+	switches  *btree.BTreeG[switchEntry]
+	deferring btree.Set[book.AccountID]
+	tree      merkle.Tree
+	undoLog   *controlLog
+}
+
+type switchEntry struct {
+	height  uint64
+	account book.AccountID
+}
+
+// controlLog records the previous value of each modified record.
+type controlLog []controlLogEntry
+
+type controlLogEntry struct {
+	account  book.AccountID
+	previous *controlRecord
+}
+
+func newControlTable() *controlTable {
+	isLess := func(a, b switchEntry) bool {
+		return a.height < b.height || (a.height == b.height && a.account < b.account)
+	}
+	return &controlTable{switches: btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true})}
+}
+
+// get returns the record of account, which is empty for noAccount.
+func (t *controlTable) get(account book.AccountID) controlRecord {
+	if int(account) < t.records.Len() {
+		if record := *t.records.At(int(account)); record != nil {
+			return *record
+		}
+	}
+	return controlRecord{}
+}
+
+func (t *controlTable) set(account book.AccountID, record controlRecord) {
+	stored := &record
+	if record.isEmpty() {
+		stored = nil
+	}
+	*t.undoLog = append(*t.undoLog, controlLogEntry{account, t.swap(account, stored)})
+}
+
+// swap stores record without an undo log entry, and returns the previous one.
+func (t *controlTable) swap(account book.AccountID, record *controlRecord) *controlRecord {
+	t.records.Extend(int(account) + 1)
+	stored := t.records.At(int(account))
+	previous := *stored
+	*stored = record
+	if previous != nil {
+		t.recordCount--
+	}
+	if record != nil {
+		t.recordCount++
+	}
+	var empty controlRecord
+	t.updateIndexes(account, cmp.Or(previous, &empty), cmp.Or(record, &empty))
+	t.tree.MarkDirty(int(account))
+	return previous
+}
+
+func (t *controlTable) updateIndexes(account book.AccountID, previous, record *controlRecord) {
+	if previous.CancelAllHeight != record.CancelAllHeight {
+		t.switches.Delete(switchEntry{previous.CancelAllHeight, account})
+		if record.CancelAllHeight != 0 {
+			t.switches.Set(switchEntry{record.CancelAllHeight, account})
+		}
+	}
+	if len(record.deferred) > 0 {
+		t.deferring.Insert(account)
+	} else {
+		t.deferring.Delete(account)
+	}
+}
+
+// findDueSwitch returns the account with the earliest CancelAllHeight, if that is at most height.
+func (t *controlTable) findDueSwitch(height uint64) (book.AccountID, bool) {
+	first, found := t.switches.Min()
+	return first.account, found && first.height <= height
+}
+
+// startUndoLog empties log and records every later modification in it.
+func (t *controlTable) startUndoLog(log *controlLog) {
+	*log = nil
+	t.undoLog = log
+}
+
+func (t *controlTable) revert(log controlLog) {
+	for index := len(log) - 1; index >= 0; index-- {
+		t.swap(log[index].account, log[index].previous)
+	}
+}
+
+func (t *controlTable) computeRoot() ledger.Hash {
+	return t.tree.ComputeRoot(t.records.Len(), func(buffer []byte, index int) []byte {
+		if record := *t.records.At(index); record != nil {
+			return record.appendTo(buffer)
+		}
+		return buffer
+	})
+}
+
+func (r *controlRecord) appendTo(buffer []byte) []byte {
+	buffer = codec.AppendUint(buffer, r.CancelAllHeight)
+	buffer = codec.AppendCount(buffer, len(r.TradeKeys))
+	for _, key := range r.TradeKeys {
+		buffer = codec.AppendUint(append(buffer, key.Key[:]...), key.ExpiryHeight)
+	}
+	buffer = codec.AppendCount(buffer, len(r.deferred))
+	for _, cancel := range r.deferred {
+		buffer = append(codec.AppendUint(buffer, cancel.lastSequence), byte(cancel.market), byte(cancel.reason))
+	}
+	return buffer
+}
+
+func readControlRecord(reader *codec.Reader, marketCount int) *controlRecord {
+	record := new(controlRecord)
+	record.CancelAllHeight = reader.ReadUint()
+	record.TradeKeys = make([]TradeKey, reader.ReadCount("trade keys", protocol.TradeKeysMax))
+	for index := range record.TradeKeys {
+		reader.ReadFixed(record.TradeKeys[index].Key[:])
+		record.TradeKeys[index].ExpiryHeight = reader.ReadUint()
+	}
+	for range reader.ReadCount("deferred cancels", marketCount) {
+		cancel := deferredCancel{
+			lastSequence: reader.ReadUint(),
+			market:       protocol.MarketID(reader.ReadUint8()),
+			reason:       protocol.Reason(reader.ReadUint8()),
+		}
+		if int(cancel.market) >= marketCount {
+			reader.Failf("deferred cancel has market %d, expected less than %d", cancel.market, marketCount)
+		}
+		record.deferred = append(record.deferred, cancel)
+	}
+	return record
+}
+
+// readFrom reads a count, and that many accounts in ascending order, each with its record.
+func (t *controlTable) readFrom(reader *codec.Reader, accountCount, marketCount int) {
+	for range reader.ReadCount("control records", accountCount) {
+		account := reader.ReadCount("account of a control record", accountCount-1)
+		record := readControlRecord(reader, marketCount)
+		if account < t.records.Len() || record.isEmpty() {
+			reader.Failf("control record of account %d is out of order or empty", account)
+		}
+		if reader.Err() != nil {
+			return
+		}
+		t.swap(book.AccountID(account), record)
+	}
+}

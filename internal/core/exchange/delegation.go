@@ -1,0 +1,80 @@
+package exchange
+
+import (
+	"slices"
+
+	"github.com/kaldera-market/kaldera/internal/core/book"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// applyControlOperation executes an operation that concerns trade keys or the dead-man switch.
+func (x *executor) applyControlOperation(operation protocol.Operation) protocol.Reason {
+	if !x.hasControls {
+		return protocol.ReasonMalformedOperation
+	}
+	switch operation := operation.(type) {
+	case protocol.GrantTradeKey:
+		return x.grantTradeKey(TradeKey(operation))
+	case protocol.RevokeTradeKey:
+		return x.revokeTradeKey(operation.Key)
+	case protocol.ScheduleCancelAll:
+		return x.scheduleCancelAll(operation.Height)
+	case protocol.Delegated:
+		return x.applyDelegated(&operation)
+	default:
+		return protocol.ReasonMalformedOperation
+	}
+}
+
+// applyDelegated makes the account the sender for the rest of the instruction.
+func (x *executor) applyDelegated(request *protocol.Delegated) protocol.Reason {
+	account := x.accounts.find(request.Account)
+	if !protocol.IsDelegable(request.Operation) || !x.hasTradeKey(account, x.sender.owner) {
+		return protocol.ReasonNotAuthorized
+	}
+	x.sender = trader{owner: request.Account, account: account}
+	x.triggerSwitchIfDue(account)
+	return x.applyOperation(request.Operation)
+}
+
+func (x *executor) hasTradeKey(account book.AccountID, key ledger.Address) bool {
+	return slices.ContainsFunc(x.controls.get(account).TradeKeys, func(granted TradeKey) bool {
+		return granted.Key == key && granted.ExpiryHeight >= x.checkpoint.Height
+	})
+}
+
+func (x *executor) grantTradeKey(grant TradeKey) protocol.Reason {
+	switch {
+	case !x.isValidRecipient(grant.Key) || grant.Key == x.sender.owner:
+		return protocol.ReasonInvalidRecipient
+	case grant.ExpiryHeight < x.checkpoint.Height:
+		return protocol.ReasonExpired
+	case x.sender.account == noAccount:
+		return protocol.ReasonInsufficientBalance
+	}
+	record := x.controls.get(x.sender.account)
+	record.TradeKeys = append(x.listOtherKeys(record.TradeKeys, grant.Key), grant)
+	if len(record.TradeKeys) > protocol.TradeKeysMax {
+		return protocol.ReasonTradeKeysFull
+	}
+	x.controls.set(x.sender.account, record)
+	return protocol.ReasonNone
+}
+
+func (x *executor) revokeTradeKey(key ledger.Address) protocol.Reason {
+	if !x.hasTradeKey(x.sender.account, key) {
+		return protocol.ReasonUnknownTradeKey
+	}
+	record := x.controls.get(x.sender.account)
+	record.TradeKeys = x.listOtherKeys(record.TradeKeys, key)
+	x.controls.set(x.sender.account, record)
+	return protocol.ReasonNone
+}
+
+// listOtherKeys returns a copy of keys without excluded and without the expired ones.
+func (x *executor) listOtherKeys(keys []TradeKey, excluded ledger.Address) []TradeKey {
+	return slices.DeleteFunc(slices.Clone(keys), func(granted TradeKey) bool {
+		return granted.Key == excluded || granted.ExpiryHeight < x.checkpoint.Height
+	})
+}
