@@ -33,8 +33,8 @@ func addLedgerDirectoryFlag(command *cobra.Command, directory *string) {
 
 func addForkModeFlag(command *cobra.Command, name string, mode *ledgerapi.ForkMode) {
 	command.Flags().StringVar((*string)(mode), name, string(ledgerapi.ForkReorder),
-		"what a fork does with orphaned transactions: reorder, or drop a quarter of them as well")
-	modes := []string{string(ledgerapi.ForkReorder), string(ledgerapi.ForkDrop)}
+		"reorder the orphaned transactions, drop a quarter of them as well, or split the subscribers between both branches")
+	modes := []string{string(ledgerapi.ForkReorder), string(ledgerapi.ForkDrop), string(ledgerapi.ForkSplit)}
 	cobra.CheckErr(command.RegisterFlagCompletionFunc(name,
 		cobra.FixedCompletions(modes, cobra.ShellCompDirectiveNoFileComp)))
 }
@@ -57,7 +57,8 @@ func newLedgerStepCommand() *cobra.Command {
 			}
 			var head ledger.BlockRef
 			for range blockCount {
-				if head, err = ledgerClient.Step(command.Context()); err != nil {
+				head, err = ledgerClient.Step(command.Context())
+				if err != nil {
 					return err
 				}
 			}
@@ -84,6 +85,9 @@ func newLedgerForkCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if request.Mode == ledgerapi.ForkSplit {
+				return startSplit(command, ledgerClient, request)
+			}
 			fork, err := ledgerClient.Fork(command.Context(), request.Depth, request.Mode)
 			if err != nil {
 				return err
@@ -98,4 +102,13 @@ func newLedgerForkCommand() *cobra.Command {
 	command.Flags().IntVar(&request.Depth, "depth", 1, "number of blocks to replace: 1 or 2")
 	addForkModeFlag(command, "mode", &request.Mode)
 	return command
+}
+
+func startSplit(command *cobra.Command, ledgerClient *ledgerhttp.Client, request ledgerapi.ForkRequest) error {
+	if err := ledgerClient.StartSplit(command.Context(), request.Depth); err != nil {
+		return err
+	}
+	return printResult(command, request, func(output io.Writer) {
+		fmt.Fprintf(output, "A split of depth %d has started. It ends after %d blocks.\n", request.Depth, request.Depth+1)
+	})
 }

@@ -126,7 +126,8 @@ func (f *ledgerInitFlags) buildGenesis(producerKey ledger.PublicKey) (*ledgersim
 // parseFundedAccount parses ADDRESS[:COIN=AMOUNT,...].
 func parseFundedAccount(text string, coins []ledger.Coin) (account ledgersim.GenesisAccount, err error) {
 	addressText, balancesText, hasBalances := strings.Cut(text, ":")
-	if account.Address, err = ledger.ParseAddress(addressText); err != nil || !hasBalances {
+	account.Address, err = ledger.ParseAddress(addressText)
+	if err != nil || !hasBalances {
 		return account, err
 	}
 	account.Balances = make([]uint64, len(coins))

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,12 +13,11 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
 	"github.com/kaldera-market/kaldera/internal/util/httpserve"
 	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
 )
-
-const defaultForkProbability = 0.01
 
 // ledgerService is a producer or a mirror.
 type ledgerService interface {
@@ -62,17 +62,22 @@ func (f *ledgerServerFlags) runService(command *cobra.Command, running ledgerSer
 func newLedgerRunCommand() *cobra.Command {
 	var server ledgerServerFlags
 	var settings service.Config
+	var replicaListenAddress string
 	command := &cobra.Command{
 		Use:   "run",
 		Short: "Produce blocks and serve the ledger's HTTP API",
 		Example: `  kaldera ledger run --dir ledger
   kaldera ledger run --dir ledger --block-interval 500ms --fork-probability 0.1 --fork-mode drop
-  kaldera ledger run --dir ledger --manual`,
+  kaldera ledger run --dir ledger --manual
+  kaldera ledger run --dir ledger --replicas alpha:8610,beta:8610,gamma:8610 --replica-index 0`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			settings.EnableAdmin = settings.EnableAdmin || settings.IsManual
 			settings.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
-			producer, err := service.Open(server.directory, settings)
+			if err := bindReplicaAddress(command, &settings.Membership, replicaListenAddress); err != nil {
+				return err
+			}
+			producer, err := service.Open(command.Context(), server.directory, settings)
 			if err != nil {
 				return err
 			}
@@ -85,12 +90,37 @@ func newLedgerRunCommand() *cobra.Command {
 	flags.DurationVar(&settings.BlockInterval, "block-interval", service.DefaultBlockInterval, "time between blocks")
 	flags.BoolVar(&settings.IsManual, "manual", false, "produce blocks only on step and fork; implies --admin")
 	flags.BoolVar(&settings.EnableAdmin, "admin", false, "accept step, fork and hold from this machine")
-	flags.Float64Var(&settings.ForkProbability, "fork-probability", defaultForkProbability,
+	flags.Float64Var(&settings.ForkProbability, "fork-probability", 0,
 		"chance that a timed block is a fork")
 	flags.Uint64Var(&settings.Seed, "seed", 0, "seed of the forks")
 	flags.Uint64Var(&settings.FaucetAmount, "faucet-amount", service.DefaultFaucetAmount,
 		"whole units of each coin that the faucet pays")
+	flags.StringSliceVar(&settings.Membership.Addresses, "replicas", nil,
+		"`host:port` at which each of 3 or 5 replicas accepts the others; the same list on all (default: one replica)")
+	flags.IntVar(&settings.Membership.Index, "replica-index", 0, "`index` of this replica in --replicas, from 0")
+	flags.StringVar(&replicaListenAddress, "replica-listen", "",
+		"`host:port` to bind for the other replicas (default: this replica's entry in --replicas)")
+	command.MarkFlagsRequiredTogether("replicas", "replica-index")
 	return command
+}
+
+// bindReplicaAddress sets membership.Listener if the ledger has several replicas.
+func bindReplicaAddress(command *cobra.Command, membership *replication.Membership, listenAddress string) (err error) {
+	if membership.CountReplicas() == 1 {
+		// An empty shell variable must not start a second producer.
+		if command.Flags().Changed("replicas") || listenAddress != "" {
+			return fmt.Errorf("--replicas has %d addresses, expected 3 or 5", len(membership.Addresses))
+		}
+		return nil
+	}
+	if err := membership.Validate(); err != nil {
+		return err
+	}
+	membership.Listener, err = net.Listen("tcp", cmp.Or(listenAddress, membership.Addresses[membership.Index]))
+	if err != nil {
+		return fmt.Errorf("%w; check --replica-index, or choose another address with --replica-listen", err)
+	}
+	return nil
 }
 
 func newLedgerMirrorCommand() *cobra.Command {

@@ -77,10 +77,12 @@ func (e *entry) addTransfer(coins []ledger.Coin, transfer *ledger.Transfer) erro
 		e.spends = new(amounts)
 	}
 	var carry uint64
-	if e.spends[coinIndex], carry = bits.Add64(e.spends[coinIndex], transfer.Amount, 0); carry != 0 {
+	e.spends[coinIndex], carry = bits.Add64(e.spends[coinIndex], transfer.Amount, 0)
+	if carry != 0 {
 		return fmt.Errorf("transfers of %s overflow 64 bits", transfer.Coin)
 	}
-	if e.transferCount++; e.transferCount > ledger.TransfersPerBlockMax {
+	e.transferCount++
+	if e.transferCount > ledger.TransfersPerBlockMax {
 		return fmt.Errorf("a transaction may hold at most %d transfers", ledger.TransfersPerBlockMax)
 	}
 	e.memoryBytes += operationOverheadBytes + len(transfer.Memo)

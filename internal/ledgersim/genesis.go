@@ -85,7 +85,8 @@ func (g *Genesis) validateAccounts() error {
 		}
 		for coinIndex, balance := range account.Balances {
 			var carry uint64
-			if supplies[coinIndex], carry = bits.Add64(supplies[coinIndex], balance, 0); carry != 0 {
+			supplies[coinIndex], carry = bits.Add64(supplies[coinIndex], balance, 0)
+			if carry != 0 {
 				return fmt.Errorf("supply of %s overflows 64 bits", g.Coins[coinIndex].Symbol)
 			}
 		}

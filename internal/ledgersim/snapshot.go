@@ -105,7 +105,8 @@ func readState(reader *codec.Reader) *state {
 	decoded := newState(chainID, coins, accountCount)
 	for index := 0; index < accountCount && reader.Err() == nil; index++ {
 		var address ledger.Address
-		if reader.ReadFixed(address[:]); decoded.ensureAccount(address) != index {
+		reader.ReadFixed(address[:])
+		if decoded.ensureAccount(address) != index {
 			reader.Failf("account %s is listed twice", address)
 			break
 		}
@@ -113,7 +114,8 @@ func readState(reader *codec.Reader) *state {
 		stored.isPriority = reader.ReadBool()
 		copy(stored.balances[:], reader.ReadUints("balances", len(coins)))
 		copy(stored.sequences[:], reader.ReadUints("sequences", ledger.LaneCount))
-		if stored.authorityVersion = reader.ReadUint(); reader.ReadBool() {
+		stored.authorityVersion = reader.ReadUint()
+		if reader.ReadBool() {
 			stored.authority = ledger.ReadAuthority(reader)
 		}
 	}

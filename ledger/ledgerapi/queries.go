@@ -84,3 +84,15 @@ type Stats struct {
 	// ProductionMs is the time to build, sign and sync a block.
 	ProductionMs Percentiles `json:"production_ms"`
 }
+
+// ReplicaStatus describes one replica of a ledger.
+type ReplicaStatus struct {
+	Index        int    `json:"index"`
+	ReplicaCount int    `json:"replica_count"`
+	Height       uint64 `json:"height"`
+	// IsServing is false while the replica catches up or has no leader.
+	IsServing bool `json:"is_serving"`
+	IsLeader  bool `json:"is_leader"`
+	// Term rises with each election. It is 0 unless IsServing.
+	Term uint64 `json:"term"`
+}

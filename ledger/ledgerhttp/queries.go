@@ -63,7 +63,8 @@ func (c *Client) ListForks(ctx context.Context) ([]ledgerapi.Fork, error) {
 		if err != nil {
 			return nil, err
 		}
-		if forks = append(forks, page...); len(page) < ledgerapi.PageLengthMax {
+		forks = append(forks, page...)
+		if len(page) < ledgerapi.PageLengthMax {
 			return forks, nil
 		}
 		lastHeight := page[len(page)-1].TipHeight
@@ -82,4 +83,9 @@ func (c *Client) ListHolds(ctx context.Context) ([]ledgerapi.Hold, error) {
 // GetStats returns the load on the ledger.
 func (c *Client) GetStats(ctx context.Context) (ledgerapi.Stats, error) {
 	return getJSON[ledgerapi.Stats](ctx, c, "/v1/stats")
+}
+
+// GetReplicaStatus describes the replica at this endpoint, even while it refuses other requests.
+func (c *Client) GetReplicaStatus(ctx context.Context) (ledgerapi.ReplicaStatus, error) {
+	return getJSON[ledgerapi.ReplicaStatus](ctx, c, "/v1/replica")
 }

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"io"
 	"net/http"
 	"time"
 
+	"github.com/kaldera-market/kaldera/internal/util/httpclient"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
@@ -33,8 +33,9 @@ func (c *Client) FollowBlocks(ctx context.Context, fromHeight uint64, handle fun
 	}
 	defer stream.Close()
 	for {
-		update, err := ledgerapi.ReadFrame(timedReader{stream, idleTimer})
-		if err = cmp.Or(context.Cause(ctx), err); err != nil {
+		update, err := ledgerapi.ReadFrame(httpclient.NewTimedReader(stream, idleTimer, streamIdleTimeout))
+		err = cmp.Or(context.Cause(ctx), err)
+		if err != nil {
 			return fmt.Errorf("read the ledger's block stream: %w", err)
 		}
 		if len(update.Encoded) == 0 {
@@ -51,16 +52,4 @@ func (c *Client) FollowBlockRange(
 	ctx context.Context, firstHeight, lastHeight uint64, handle func(header *ledger.Header, encoded []byte) error,
 ) error {
 	return ledger.FollowBlockRange(ctx, c, firstHeight, lastHeight, handle)
-}
-
-// timedReader runs idleTimer during each read only.
-type timedReader struct {
-	input     io.Reader
-	idleTimer *time.Timer
-}
-
-func (r timedReader) Read(buffer []byte) (int, error) {
-	r.idleTimer.Reset(streamIdleTimeout)
-	defer r.idleTimer.Stop()
-	return r.input.Read(buffer)
 }

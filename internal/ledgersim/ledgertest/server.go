@@ -29,7 +29,7 @@ func Start(t testing.TB, genesis *ledgersim.Genesis, options service.InitOptions
 // Open serves the ledger in directory until the test ends. Close releases the directory earlier.
 func Open(t testing.TB, directory string, config service.Config) *Server {
 	t.Helper()
-	producer, err := service.Open(directory, config)
+	producer, err := service.Open(t.Context(), directory, config)
 	if err != nil {
 		t.Fatal(err)
 	}

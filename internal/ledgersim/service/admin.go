@@ -18,6 +18,7 @@ func (p *Producer) newAdminHandler() http.Handler {
 	routes := http.NewServeMux()
 	routes.Handle("POST /v1/admin/step", handleJSON(func(*http.Request) (ledger.BlockRef, error) { return p.Step() }))
 	routes.Handle("POST /v1/admin/fork", handleJSON(p.postFork))
+	routes.Handle("POST /v1/admin/split", handleJSON(p.postSplit))
 	routes.Handle("POST /v1/admin/hold", handleJSON(p.postHold))
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		peer, err := netip.ParseAddrPort(request.RemoteAddr)
@@ -36,6 +37,14 @@ func (p *Producer) postFork(request *http.Request) (ledgerapi.Fork, error) {
 		return ledgerapi.Fork{}, err
 	}
 	return p.Fork(body.Depth, body.Mode)
+}
+
+func (p *Producer) postSplit(request *http.Request) (struct{}, error) {
+	body, err := decodeJSONRequest[ledgerapi.SplitRequest](request)
+	if err != nil {
+		return struct{}{}, err
+	}
+	return struct{}{}, p.StartSplit(body.Depth)
 }
 
 func (p *Producer) postHold(request *http.Request) (struct{}, error) {

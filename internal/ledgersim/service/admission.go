@@ -35,7 +35,8 @@ func (p *Producer) submitEncoded(ctx context.Context, clientKey string, transact
 		// Without the copy, one small pending transaction would keep its whole request in memory.
 		candidates[index] = ledgersim.DecodeCandidate(p.genesis.ChainID, p.genesis.Coins, slices.Clone(encoded))
 		memoryBytes += candidates[index].GetMemoryBytes()
-		if memory.Resize(memoryBytes); ctx.Err() != nil {
+		memory.Resize(memoryBytes)
+		if ctx.Err() != nil {
 			return nil, &statusError{context.Cause(ctx), http.StatusServiceUnavailable}
 		}
 	}
@@ -50,11 +51,16 @@ func (p *Producer) submitEncoded(ctx context.Context, clientKey string, transact
 	if err := p.verifier.verifyCandidates(ctx, candidates); err != nil {
 		return nil, &statusError{err, http.StatusServiceUnavailable}
 	}
-	return readLedger(p, func(current *ledgersim.Ledger) []ledger.SubmitResult {
+	results, err := readLedger(p, func(current *ledgersim.Ledger) []ledger.SubmitResult {
 		results := current.AdmitCandidates(candidates)
 		p.stats.recordResults(candidates, results)
 		return results
 	})
+	if ctx.Err() != nil {
+		// If the leadership has ended, no block will come from this mempool.
+		return nil, &statusError{context.Cause(ctx), http.StatusServiceUnavailable}
+	}
+	return results, err
 }
 
 // verifier spreads signature verification over the cores. Requests take turns for its slots, one
@@ -75,7 +81,8 @@ func (v *verifier) verifyCandidates(ctx context.Context, candidates []ledgersim.
 			signatureCount += candidates[length].CountUnverifiedSignatures()
 		}
 		batch := candidates[:length]
-		if candidates = candidates[length:]; signatureCount == 0 {
+		candidates = candidates[length:]
+		if signatureCount == 0 {
 			break
 		}
 		select {

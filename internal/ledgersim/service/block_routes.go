@@ -54,7 +54,7 @@ func (r blockRoutes) serveStream(writer http.ResponseWriter, request *http.Reque
 		return
 	}
 	// A stream has no normal end, so the subscriber treats any end as an error and reconnects.
-	_ = r.feed.followBlocks(request.Context(), fromHeight, func(update ledger.BlockUpdate) error {
+	_ = r.feed.followBlocks(request.Context(), r.feed.assignView(), fromHeight, func(update ledger.BlockUpdate) error {
 		return r.writeBlock(writer, request, update.Encoded, func(output io.Writer) error {
 			return ledgerapi.WriteFrame(output, update)
 		})

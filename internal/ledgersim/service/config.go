@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 	"github.com/kaldera-market/kaldera/internal/util/httpserve"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
@@ -38,11 +39,13 @@ type Config struct {
 	ForkMode ledgerapi.ForkMode
 	// Seed determines the heights, depths and transaction order of forks.
 	Seed uint64
-	// EnableAdmin serves step, fork and hold to clients on the loopback interface.
+	// EnableAdmin serves step, fork, split and hold to clients on the loopback interface.
 	EnableAdmin bool
 	// FaucetAmount is the number of whole units of each coin in one faucet transfer.
 	FaucetAmount uint64
 	Limits       Limits
+	// Membership names the replicas; by default this is the only one.
+	Membership replication.Membership
 	// Logger is optional.
 	Logger *slog.Logger
 }
@@ -68,7 +71,7 @@ func (c *Config) applyDefaults() error {
 	case c.FaucetAmount > faucetAmountMax:
 		return fmt.Errorf("faucet amount is %d, the maximum is %d", c.FaucetAmount, faucetAmountMax)
 	}
-	return cmp.Or(c.ForkMode.Validate(), c.Limits.applyDefaults())
+	return cmp.Or(c.ForkMode.Validate(), c.Membership.Validate(), c.Limits.applyDefaults())
 }
 
 func (l *Limits) applyDefaults() error {

@@ -51,6 +51,6 @@ func TestManifestMayHaveAByteOrderMarkButNoMissingField(t *testing.T) {
 	f.restartServer()
 	require.NoError(t, f.Close())
 	require.NoError(t, os.WriteFile(path, []byte(strings.Replace(text, `"has_faucet": true,`, "", 1)), 0o600))
-	_, err := service.Open(f.directory, f.config)
+	_, err := service.Open(t.Context(), f.directory, f.config)
 	require.ErrorContains(t, err, "has_faucet")
 }

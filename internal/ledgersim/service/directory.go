@@ -19,19 +19,22 @@ import (
 
 const manifestFormatVersion = 1
 
-// The contents of a ledger directory.
+// ProducerKeyFileName is the only file that a new replica's directory needs.
+const ProducerKeyFileName = "producer.key"
+
+// The other contents of a ledger directory.
 const (
-	manifestFileName    = "ledger.json"
-	lockFileName        = "ledger.lock"
-	producerKeyFileName = "producer.key"
-	faucetKeyFileName   = "faucet.key"
-	attachmentFileName  = "attachment"
-	chainDirectoryName  = "chain"
-	indexDirectoryName  = "index"
+	manifestFileName   = "ledger.json"
+	lockFileName       = "ledger.lock"
+	faucetKeyFileName  = "faucet.key"
+	attachmentFileName = "attachment"
+	chainDirectoryName = "chain"
+	raftDirectoryName  = "raft"
+	indexDirectoryName = "index"
 )
 
 // manifest is the constant description of a ledger directory. It is written last, so its presence
-// means that the directory is complete. Version also covers the layout of both databases.
+// means that the directory is complete. Version also covers the layout of the databases.
 type manifest struct {
 	Version  int  `json:"version"`
 	IsMirror bool `json:"is_mirror"`

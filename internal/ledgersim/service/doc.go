@@ -1,6 +1,7 @@
-// Package service runs the simulated ledger as a durable process with an HTTP API. A Producer makes
-// the blocks; a Mirror verifies and serves them and relays everything else.
+// Package service runs the simulated ledger as durable processes with an HTTP API. A Producer is one of its
+// replicas, whose leader holds the mempool and makes the blocks. A Mirror verifies and serves the blocks and
+// relays everything else.
 //
-// Nothing is visible before it is on disk: the lock that guards the ledger is held from the start of
-// a block's production until the block is synced and published.
+// Nothing is visible before a majority has it on disk: the lock that guards the ledger is held from the
+// start of a block's production until the block is committed and published.
 package service

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
@@ -28,6 +29,15 @@ func (t chainTip) findBlock(height uint64) *ledgersim.Block {
 	return t[height-t[0].Height]
 }
 
+// attachBranch returns the tip whose head is the end of branch, which starts at a child of a block of t.
+func (t chainTip) attachBranch(branch []*ledgersim.Block) chainTip {
+	if len(branch) == 0 {
+		return t
+	}
+	kept := t[:branch[0].Height-t[0].Height]
+	return slices.Concat(kept[max(0, len(kept)+len(branch)-ledger.FinalityDepth-1):], branch)
+}
+
 // sharesMemory reports whether encoded is the very slice that a block of the tip holds.
 func (t chainTip) sharesMemory(encoded []byte) bool {
 	return len(encoded) > 0 &&
@@ -39,7 +49,10 @@ func (t chainTip) sharesMemory(encoded []byte) bool {
 type feed struct {
 	chainID ledger.ChainID
 	chain   *store.Chain
-	tip     watchedValue[chainTip]
+	tip     wait.Value[chainTip]
+	// rivalTip is what half of the subscribers see. It differs from tip only during a split.
+	rivalTip    wait.Value[chainTip]
+	streamCount atomic.Uint64
 	// commitMutex is read-locked by a reader of stored data that is not final, because Pebble shows
 	// a write to readers before its sync completes.
 	commitMutex sync.RWMutex
@@ -48,25 +61,37 @@ type feed struct {
 }
 
 func loadFeed(chain *store.Chain, chainID ledger.ChainID) (*feed, error) {
-	headHeight, err := chain.LoadHeadHeight()
+	loaded := &feed{chainID: chainID, chain: chain}
+	return loaded, loaded.reloadTip()
+}
+
+// reloadTip shows the stored head.
+func (f *feed) reloadTip() error {
+	headHeight, err := f.chain.LoadHeadHeight()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	var tip chainTip
 	for height := ledger.ComputeFinalHeight(headHeight); height <= headHeight; height++ {
-		encoded, err := chain.LoadBlock(height)
+		encoded, err := f.chain.LoadBlock(height)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		block, err := ledgersim.WrapBlock(chainID, encoded)
+		block, err := ledgersim.WrapBlock(f.chainID, encoded)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		tip = append(tip, block)
 	}
-	loaded := &feed{chainID: chainID, chain: chain}
-	loaded.tip.Store(tip)
-	return loaded, nil
+	f.tip.Store(tip)
+	f.rivalTip.Store(tip)
+	return nil
+}
+
+// assignView returns the two sides of a split in turn.
+func (f *feed) assignView() *wait.Value[chainTip] {
+	views := [...]*wait.Value[chainTip]{&f.rivalTip, &f.tip}
+	return views[f.streamCount.Add(1)%2]
 }
 
 func (f *feed) getTip() chainTip {
@@ -74,17 +99,16 @@ func (f *feed) getTip() chainTip {
 	return tip
 }
 
-// commitBranch syncs a branch and then shows all of it at once. The branch starts at a child of a
-// block of the tip and ends above the head.
-func (f *feed) commitBranch(branch []*ledgersim.Block, fork *ledgerapi.Fork) error {
+// commitUpdate syncs an update and then shows all of its blocks at once.
+func (f *feed) commitUpdate(update store.Update) error {
 	f.commitMutex.Lock()
 	defer f.commitMutex.Unlock()
-	if err := f.chain.SaveBranch(branch, fork); err != nil {
+	if err := f.chain.SaveUpdate(update); err != nil || len(update.Branch) == 0 {
 		return err
 	}
-	previous := f.getTip()
-	kept := previous[:branch[0].Height-previous[0].Height]
-	f.tip.Store(slices.Concat(kept[max(0, len(kept)+len(branch)-ledger.FinalityDepth-1):], branch))
+	tip := f.getTip().attachBranch(update.Branch)
+	f.tip.Store(tip)
+	f.rivalTip.Store(tip.attachBranch(update.Rival))
 	return nil
 }
 
@@ -108,9 +132,6 @@ func (f *feed) loadHeader(tip chainTip, height uint64) (ledger.Header, error) {
 
 // findCommonHeight returns the height of the newest block of older that is an ancestor of newer's head.
 func (f *feed) findCommonHeight(older, newer chainTip) (uint64, error) {
-	if older.getHead().Branch == newer.getHead().Branch {
-		return older.getHead().Height, nil
-	}
 	for _, block := range older[1:] {
 		if current, err := f.loadHeader(newer, block.Height); err != nil || current != block.Header {
 			return block.Height - 1, err
@@ -119,13 +140,15 @@ func (f *feed) findCommonHeight(older, newer chainTip) (uint64, error) {
 	return older.getHead().Height, nil
 }
 
-// followBlocks is ledger.Client's FollowBlocks on the stored chain. While no block arrives it also
+// followBlocks is ledger.Client's FollowBlocks on the chain that ends at view. While no block arrives it also
 // calls handle once every ledgerapi.KeepaliveInterval with an update that has no block.
-func (f *feed) followBlocks(ctx context.Context, nextHeight uint64, handle func(ledger.BlockUpdate) error) error {
+func (f *feed) followBlocks(
+	ctx context.Context, view *wait.Value[chainTip], nextHeight uint64, handle func(ledger.BlockUpdate) error,
+) error {
 	keepaliveTimer := time.NewTimer(0)
 	defer keepaliveTimer.Stop()
-	for previous := f.getTip(); ctx.Err() == nil; {
-		tip, replaced := f.tip.Load()
+	for previous, _ := view.Load(); ctx.Err() == nil; {
+		tip, replaced := view.Load()
 		commonHeight, err := f.findCommonHeight(previous, tip)
 		if err != nil {
 			return err
@@ -137,7 +160,8 @@ func (f *feed) followBlocks(ctx context.Context, nextHeight uint64, handle func(
 		previous = tip
 		update := ledger.BlockUpdate{HeadHeight: max(tip.getHead().Height, f.upstreamHeight.Load())}
 		if nextHeight <= tip.getHead().Height {
-			if update.Encoded, err = f.loadBlock(tip, nextHeight); err != nil {
+			update.Encoded, err = f.loadBlock(tip, nextHeight)
+			if err != nil {
 				return err
 			}
 			nextHeight++

@@ -49,6 +49,8 @@ func writeError(writer http.ResponseWriter, err error) {
 		statusCode = withStatus.statusCode
 	} else if errors.Is(err, store.ErrNotFound) {
 		statusCode = http.StatusNotFound
+	} else if isLeadershipError(err) {
+		statusCode = http.StatusServiceUnavailable
 	}
 	httpserve.WriteError(writer, statusCode, err.Error())
 }

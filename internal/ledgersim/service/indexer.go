@@ -30,7 +30,7 @@ type indexer struct {
 	// index is nil while none is open. feed.commitMutex guards the field.
 	index *store.Index
 	// indexedHeight is the height of the last indexed block. It falls during a fork or a rebuild.
-	indexedHeight watchedValue[uint64]
+	indexedHeight wait.Value[uint64]
 	cancel        context.CancelFunc
 	stopped       chan struct{}
 }
@@ -91,7 +91,7 @@ func (i *indexer) indexBlocks(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return i.feed.followBlocks(ctx, ledger.ComputeFinalHeight(lastHeight)+1, func(update ledger.BlockUpdate) error {
+	return i.feed.followBlocks(ctx, &i.feed.tip, ledger.ComputeFinalHeight(lastHeight)+1, func(update ledger.BlockUpdate) error {
 		if update.Encoded == nil {
 			return nil
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 	"github.com/kaldera-market/kaldera/keyfile"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
@@ -42,13 +43,17 @@ func Init(directory string, genesis *ledgersim.Genesis, options InitOptions) (er
 		return err
 	}
 	block, _ := initial.GetBlock(0)
-	if err := data.chain.SaveBranch([]*ledgersim.Block{block}, nil); err != nil {
+	if err := data.saveGenesisBlock(block); err != nil {
 		return err
 	}
 	if err := data.chain.SaveSnapshot(initial.EncodeSnapshot()); err != nil {
 		return err
 	}
 	return data.saveManifest(describeGenesis(genesis, block.Ref(), options), false)
+}
+
+func (d *dataDirectory) saveGenesisBlock(block *ledgersim.Block) error {
+	return d.chain.SaveUpdate(store.Update{Extension: ledgersim.Extension{Branch: []*ledgersim.Block{block}}})
 }
 
 // checkUnused returns an error unless the directory is new or an interrupted initialization left it.
@@ -60,7 +65,7 @@ func (d *dataDirectory) checkUnused() error {
 }
 
 func (d *dataDirectory) saveOptions(options InitOptions) error {
-	err := d.saveKey(producerKeyFileName, options.ProducerKey)
+	err := d.saveKey(ProducerKeyFileName, options.ProducerKey)
 	if err == nil && options.FaucetKey != nil {
 		err = d.saveKey(faucetKeyFileName, options.FaucetKey)
 	}

@@ -11,7 +11,6 @@ import (
 	"net/url"
 	"sync/atomic"
 
-	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
@@ -51,13 +50,16 @@ func OpenMirror(ctx context.Context, directory string, config MirrorConfig) (mir
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	mirror = &Mirror{config: config, requests: newRequestTracker()}
-	if mirror.upstream, err = ledgerhttp.NewClient(config.UpstreamURL); err != nil {
+	mirror.upstream, err = ledgerhttp.NewClient(config.UpstreamURL)
+	if err != nil {
 		return nil, err
 	}
-	if mirror.upstreamURL, err = url.Parse(config.UpstreamURL); err != nil {
+	mirror.upstreamURL, err = url.Parse(config.UpstreamURL)
+	if err != nil {
 		return nil, err
 	}
-	if mirror.directory, err = openDataDirectory(directory); err != nil {
+	mirror.directory, err = openDataDirectory(directory)
+	if err != nil {
 		return nil, err
 	}
 	if err := mirror.loadContents(ctx); err != nil {
@@ -103,7 +105,7 @@ func (m *Mirror) saveGenesis(ctx context.Context) error {
 	if block.Height != 0 {
 		return fmt.Errorf("the upstream returned block %d, expected block 0", block.Height)
 	}
-	if err := m.directory.chain.SaveBranch([]*ledgersim.Block{block}, nil); err != nil {
+	if err := m.directory.saveGenesisBlock(block); err != nil {
 		return err
 	}
 	m.genesis.Head = block.Ref()

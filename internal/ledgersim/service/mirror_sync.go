@@ -8,6 +8,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
@@ -41,7 +42,8 @@ func (m *Mirror) followUpstream(ctx context.Context) error {
 			return err
 		}
 		m.feed.upstreamHeight.Store(update.HeadHeight)
-		if branch, err = m.extendBranch(branch, block); err != nil {
+		branch, err = m.extendBranch(branch, block)
+		if err != nil {
 			return err
 		}
 		m.connection.Store(&connection)
@@ -73,8 +75,9 @@ func (m *Mirror) extendBranch(branch []*ledgersim.Block, block *ledgersim.Block)
 		return nil, fmt.Errorf("block %d with hash %s does not descend from final block %d",
 			block.Height, block.Hash, tip[0].Height)
 	}
-	if branch = append(branch, block); block.Height <= tip.getHead().Height {
+	branch = append(branch, block)
+	if block.Height <= tip.getHead().Height {
 		return branch, nil
 	}
-	return nil, m.feed.commitBranch(branch, nil)
+	return nil, m.feed.commitUpdate(store.Update{Extension: ledgersim.Extension{Branch: branch}})
 }

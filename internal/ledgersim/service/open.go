@@ -1,21 +1,34 @@
 package service
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 	"github.com/kaldera-market/kaldera/internal/util/httpserve"
 	"github.com/kaldera-market/kaldera/keyfile"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
-// Open locks a directory that Init created and recovers its ledger, with an empty mempool.
-func Open(directory string, config Config) (*Producer, error) {
+// Open locks a directory that Init created, recovers its ledger with an empty mempool, and starts to
+// replicate. One of several replicas needs only the producer key; it copies the rest unless ctx ends.
+func Open(ctx context.Context, directory string, config Config) (*Producer, error) {
 	if err := config.applyDefaults(); err != nil {
 		return nil, err
 	}
-	genesis, err := loadManifest(directory, false)
+	if IsInitialized(directory) || config.Membership.CountReplicas() == 1 {
+		if _, err := loadManifest(directory, false); err != nil {
+			return nil, err
+		}
+	}
+	producerKey, err := keyfile.Load(filepath.Join(directory, ProducerKeyFileName))
+	if err != nil {
+		return nil, fmt.Errorf("every replica needs a copy of the ledger's %s: %w", ProducerKeyFileName, err)
+	}
+	peers, err := replication.NewPeers(config.Membership, producerKey)
 	if err != nil {
 		return nil, err
 	}
@@ -23,55 +36,78 @@ func Open(directory string, config Config) (*Producer, error) {
 	if err != nil {
 		return nil, err
 	}
-	producer := &Producer{
-		config:    config,
-		genesis:   genesis,
-		directory: data,
-		verifier:  newVerifier(),
-		requests:  newRequestTracker(),
-		snapshots: snapshotWriter{chain: data.chain, logger: config.Logger},
+	p := &Producer{
+		config:      config,
+		producerKey: producerKey,
+		peers:       peers,
+		directory:   data,
+		verifier:    newVerifier(),
+		requests:    newRequestTracker(),
+		snapshots:   snapshotWriter{chain: data.chain, logger: config.Logger},
 
 		candidateMemory: httpserve.NewBudget(candidateBytesMax),
 	}
-	if err := producer.loadContents(); err != nil {
+	if !IsInitialized(directory) {
+		err = p.copyDirectory(ctx)
+	}
+	if err == nil {
+		err = p.loadContents()
+	}
+	if err == nil {
+		err = p.startReplication()
+	}
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open the ledger in %s: %w", directory, err), data.Close())
 	}
-	return producer, nil
+	return p, nil
 }
 
-func (p *Producer) loadContents() error {
-	producerKey, err := keyfile.Load(p.directory.joinPath(producerKeyFileName))
+func (p *Producer) loadContents() (err error) {
+	p.genesis, err = loadManifest(p.directory.path, false)
 	if err != nil {
 		return err
 	}
-	if producerKey.PublicKey() != p.genesis.ProducerKey {
-		return fmt.Errorf("%s holds key %s, expected %s",
-			producerKeyFileName, producerKey.PublicKey(), p.genesis.ProducerKey)
+	if actual := p.producerKey.PublicKey(); actual != p.genesis.ProducerKey {
+		return fmt.Errorf("%s holds key %s, expected %s", ProducerKeyFileName, actual, p.genesis.ProducerKey)
 	}
 	if p.genesis.HasFaucet {
-		if p.faucetKey, err = keyfile.Load(p.directory.joinPath(faucetKeyFileName)); err != nil {
+		p.faucetKey, err = keyfile.Load(p.directory.joinPath(faucetKeyFileName))
+		if err != nil {
 			return err
 		}
 	}
-	if p.feed, err = loadFeed(p.directory.chain, p.genesis.ChainID); err != nil {
+	p.feed, err = loadFeed(p.directory.chain, p.genesis.ChainID)
+	if err != nil {
 		return err
 	}
-	if err := p.recoverLedger(producerKey); err != nil {
+	return p.recoverLedger()
+}
+
+func (p *Producer) startReplication() (err error) {
+	p.group, err = replication.Open(replication.Config{
+		Directory: p.directory.joinPath(raftDirectoryName), Peers: p.peers, StateMachine: stateMachine{p},
+		Logger: p.config.Logger,
+	})
+	if err != nil {
 		return err
 	}
 	p.indexer = startIndexer(p.directory.joinPath(indexDirectoryName), p.feed, p.config.Logger)
+	forClients, forReplicas := p.newHandlers()
+	p.handler = forClients
+	p.group.Start(forReplicas)
 	return nil
 }
 
 // recoverLedger replays the blocks after the snapshot, which also rebuilds the undo records.
-func (p *Producer) recoverLedger(producerKey *ledger.PrivateKey) error {
+func (p *Producer) recoverLedger() error {
 	chain := p.directory.chain
 	snapshot, err := chain.LoadSnapshot()
 	if err != nil {
 		return err
 	}
 	options := ledgersim.Options{Seed: p.config.Seed, FindFinalHash: p.findFinalHash}
-	if p.ledger, err = ledgersim.DecodeSnapshot(snapshot, producerKey, options); err != nil {
+	p.ledger, err = ledgersim.DecodeSnapshot(snapshot, p.producerKey, options)
+	if err != nil {
 		return err
 	}
 	for height := p.ledger.Head().Height + 1; height <= p.feed.getTip().getHead().Height; height++ {

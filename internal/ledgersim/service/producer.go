@@ -3,28 +3,45 @@ package service
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
+	"net/http"
 	"sync"
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 	"github.com/kaldera-market/kaldera/internal/util/httpserve"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
-var errClosed = errors.New("the ledger is closed")
+var (
+	errClosed    = errors.New("the ledger is closed")
+	errNotLeader = errors.New("this replica is not the leader; retry")
+)
 
-// Producer is a ledger on disk and the only writer of its chain. It is safe for concurrent use.
+// isLeadershipError reports whether err is cured by an election or by asking another replica.
+func isLeadershipError(err error) bool {
+	return errors.Is(err, errNotLeader) || errors.Is(err, replication.ErrNoLeader) ||
+		errors.Is(err, replication.ErrLeadershipEnded)
+}
+
+// Producer is one replica of a ledger. It is safe for concurrent use. Step, Fork, StartSplit and SetHold need
+// the leader; the HTTP API of any replica forwards to it.
 type Producer struct {
-	config    Config
-	genesis   ledgerapi.Details
-	faucetKey *ledger.PrivateKey
-	directory *dataDirectory
-	feed      *feed
-	indexer   *indexer
-	verifier  *verifier
-	requests  *requestTracker
+	config      Config
+	genesis     ledgerapi.Details
+	producerKey *ledger.PrivateKey
+	faucetKey   *ledger.PrivateKey
+	directory   *dataDirectory
+	feed        *feed
+	indexer     *indexer
+	verifier    *verifier
+	requests    *requestTracker
+	peers       *replication.Peers
+	group       *replication.Group
+	handler     http.Handler
+	closeOnce   sync.Once
 
 	candidateMemory *httpserve.Budget
 
@@ -38,17 +55,18 @@ type Producer struct {
 }
 
 // Close ends the requests in progress and releases the directory. Closing again does nothing.
-func (p *Producer) Close() error {
-	p.requests.Close()
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if errors.Is(p.failure, errClosed) {
-		return nil
-	}
-	p.failure = errClosed
-	p.snapshots.waitUntilSaved()
-	p.indexer.Close()
-	return p.directory.Close()
+func (p *Producer) Close() (err error) {
+	p.closeOnce.Do(func() {
+		err = p.group.Close()
+		p.requests.Close()
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.failure = errClosed
+		p.snapshots.waitUntilSaved()
+		p.indexer.Close()
+		err = errors.Join(err, p.directory.Close())
+	})
+	return err
 }
 
 // useLedger calls use with the mutex held.
@@ -70,93 +88,91 @@ func readLedger[Result any](producer *Producer, read func(*ledgersim.Ledger) Res
 	return result, err
 }
 
-// Run produces a block every Config.BlockInterval, unless Config.IsManual is set. It returns nil
-// when ctx ends, or the error of a failed write.
-func (p *Producer) Run(ctx context.Context) error {
-	ticker := time.NewTicker(p.config.BlockInterval)
-	defer ticker.Stop()
-	if p.config.IsManual {
-		ticker.Stop()
+// useLedgerAsLeader is useLedger on the leader, whose ledger then has every committed command.
+func (p *Producer) useLedgerAsLeader(use func(*replication.Leadership) error) error {
+	leadership, err := p.group.WaitForLeadership(context.Background())
+	if err != nil {
+		return err
 	}
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-ticker.C:
+	return p.useLedger(func() error {
+		if !leadership.IsLocal || leadership.Lifetime.Err() != nil {
+			return errNotLeader
 		}
-		var err error
-		if depth := p.config.drawForkDepth(p.feed.getTip().getHead().Height); depth > 0 {
-			_, err = p.Fork(depth, p.config.ForkMode)
-		} else {
-			_, err = p.Step()
-		}
-		if err != nil {
-			return err
-		}
-	}
-}
-
-// drawForkDepth returns the depth of the fork that follows the block at headHeight, or 0 for none.
-// It depends only on the seed and the height, so a restart does not change it.
-func (c *Config) drawForkDepth(headHeight uint64) int {
-	random := rand.New(rand.NewPCG(c.Seed, headHeight))
-	if random.Float64() >= c.ForkProbability {
-		return 0
-	}
-	return int(min(1+random.Uint64N(ledger.FinalityDepth), headHeight))
-}
-
-// Step produces one block and returns it once it is synced and published.
-func (p *Producer) Step() (head ledger.BlockRef, err error) {
-	err = p.extendChain(func(timestampMs uint64) ([]*ledgersim.Block, *ledgerapi.Fork, error) {
-		block := p.ledger.ProduceBlock(timestampMs)
-		head = block.Ref()
-		return []*ledgersim.Block{block}, nil, nil
+		return use(leadership)
 	})
-	return head, err
+}
+
+// Step produces one block and returns it once a majority has synced it and it is published.
+func (p *Producer) Step() (ledger.BlockRef, error) {
+	extension, err := p.extendChain(func(timestampMs uint64) (ledgersim.Extension, error) {
+		return p.ledger.ExtendChain(timestampMs), nil
+	})
+	if err != nil {
+		return ledger.BlockRef{}, err
+	}
+	return chainTip(extension.Branch).getHead().Ref(), nil
 }
 
 // Fork replaces the top depth blocks by a branch of depth+1, atomically on disk and for subscribers.
-func (p *Producer) Fork(depth int, mode ledgerapi.ForkMode) (fork ledgerapi.Fork, err error) {
-	err = p.extendChain(func(timestampMs uint64) (branch []*ledgersim.Block, _ *ledgerapi.Fork, err error) {
-		if fork, branch, err = p.ledger.Fork(depth, mode, timestampMs); err != nil {
-			return nil, nil, newBadRequest(err)
-		}
-		return branch, &fork, nil
+func (p *Producer) Fork(depth int, mode ledgerapi.ForkMode) (ledgerapi.Fork, error) {
+	extension, err := p.extendChain(func(timestampMs uint64) (ledgersim.Extension, error) {
+		return p.forkLedger(depth, mode, timestampMs)
 	})
-	if err == nil {
-		p.config.Logger.Info("forked", "tip_height", fork.TipHeight, "depth", depth, "mode", mode,
-			"dropped_count", fork.DroppedCount)
+	if err != nil {
+		return ledgerapi.Fork{}, err
 	}
-	return fork, err
+	return *extension.Fork, nil
 }
 
-func (p *Producer) extendChain(produce func(timestampMs uint64) ([]*ledgersim.Block, *ledgerapi.Fork, error)) error {
-	return p.useLedger(func() error {
-		// Encoding a snapshot holds the mutex. Before a block, that postpones the block; after
-		// one, it would delay the admission of the transactions that answer the block.
-		p.snapshots.saveIfDue(p.ledger)
-		startTime := time.Now()
-		branch, fork, err := produce(uint64(startTime.UnixMilli()))
-		if err != nil {
-			return err
+func (p *Producer) forkLedger(depth int, mode ledgerapi.ForkMode, timestampMs uint64) (ledgersim.Extension, error) {
+	fork, branch, err := p.ledger.Fork(depth, mode, timestampMs)
+	if err != nil {
+		return ledgersim.Extension{}, newBadRequest(err)
+	}
+	return ledgersim.Extension{Branch: branch, Fork: &fork}, nil
+}
+
+// StartSplit is ledgersim.Ledger.StartSplit. A restart or a new leader ends the split, and its rival loses.
+func (p *Producer) StartSplit(depth int) error {
+	return p.useLedgerAsLeader(func(*replication.Leadership) error {
+		if err := p.ledger.StartSplit(depth); err != nil {
+			return newBadRequest(err)
 		}
-		if p.failure = p.feed.commitBranch(branch, fork); p.failure != nil {
-			return p.failure
-		}
-		p.stats.recordBranch(branch, startTime)
-		p.snapshots.countBlock(branch[len(branch)-1].Encoded)
 		return nil
 	})
 }
 
+func (p *Producer) extendChain(
+	produce func(timestampMs uint64) (ledgersim.Extension, error),
+) (extension ledgersim.Extension, err error) {
+	err = p.useLedgerAsLeader(func(leadership *replication.Leadership) (err error) {
+		// Encoding a snapshot holds the mutex. Before a block, that postpones the block; after
+		// one, it would delay the admission of the transactions that answer the block.
+		p.snapshots.saveIfDue(p.ledger)
+		startTime := time.Now()
+		extension, err = produce(uint64(startTime.UnixMilli()))
+		if err != nil {
+			return err
+		}
+		if err := p.commitUpdate(leadership, store.Update{Extension: extension}); err != nil {
+			return err
+		}
+		p.stats.production.addSample(time.Since(startTime))
+		return nil
+	})
+	if fork := extension.Fork; err == nil && fork != nil {
+		p.config.Logger.Info("forked", "tip_height", fork.TipHeight, "depth", fork.Depth, "mode", fork.Mode,
+			"dropped_count", fork.DroppedCount)
+	}
+	return extension, err
+}
+
 // SetHold starts or ends keeping address's transactions out of blocks. It survives a restart.
 func (p *Producer) SetHold(address ledger.Address, isHeld bool) error {
-	return p.useLedger(func() error {
+	return p.useLedgerAsLeader(func(leadership *replication.Leadership) error {
 		if err := p.ledger.SetHold(address, isHeld); err != nil {
 			return newBadRequest(err)
 		}
-		p.failure = p.directory.chain.SaveHolds(p.ledger.Holds())
-		return p.failure
+		return p.commitUpdate(leadership, store.Update{Holds: p.ledger.Holds()})
 	})
 }

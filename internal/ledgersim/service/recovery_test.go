@@ -29,7 +29,7 @@ func TestMain(m *testing.M) {
 		os.Exit(m.Run())
 	}
 	config := service.Config{BlockInterval: time.Millisecond, ForkProbability: 0.3, ForkMode: ledgerapi.ForkDrop}
-	producer := require.Value(service.Open(directory, config))
+	producer := require.Value(service.Open(context.Background(), directory, config))
 	fmt.Println(httptest.NewServer(producer.Handler()).URL)
 	ctx, cancel := context.WithTimeout(context.Background(), hangTimeout)
 	defer cancel()
@@ -119,12 +119,12 @@ func TestDirectoryIsNeverSharedOrOverwritten(t *testing.T) {
 			t.Errorf("error is %v, expected one that contains %q", err, expected)
 		}
 	}
-	_, err := service.Open(t.TempDir(), service.Config{})
+	_, err := service.Open(t.Context(), t.TempDir(), service.Config{})
 	expectError(err, "kaldera ledger init")
-	_, err = service.Open(f.directory, service.Config{})
+	_, err = service.Open(t.Context(), f.directory, service.Config{})
 	expectError(err, "is in use")
 	require.NoError(f.t, f.Close())
-	_, err = service.Open(f.directory, service.Config{ForkProbability: 2})
+	_, err = service.Open(t.Context(), f.directory, service.Config{ForkProbability: 2})
 	expectError(err, "fork probability is 2")
 	_, err = service.OpenMirror(t.Context(), f.directory, service.MirrorConfig{UpstreamURL: f.URL})
 	expectError(err, "their own directory")

@@ -43,8 +43,8 @@ func serveDuring(lifetime context.Context, next http.Handler, writer http.Respon
 		httpserve.WriteError(writer, http.StatusServiceUnavailable, cause.Error())
 		return
 	}
-	ctx, cancel := context.WithCancel(request.Context())
-	defer cancel()
-	defer context.AfterFunc(lifetime, cancel)()
+	ctx, cancel := context.WithCancelCause(request.Context())
+	defer cancel(nil)
+	defer context.AfterFunc(lifetime, func() { cancel(context.Cause(lifetime)) })()
 	next.ServeHTTP(writer, request.WithContext(ctx))
 }

@@ -8,30 +8,66 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 	"github.com/kaldera-market/kaldera/internal/util/httpserve"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
-// Handler returns the ledger's HTTP API. Each call has its own rate limits.
-func (p *Producer) Handler() http.Handler {
-	routes, blocks := http.NewServeMux(), newBlockRoutes(p.feed, p.config.Limits)
+// Handler returns the ledger's HTTP API.
+func (p *Producer) Handler() http.Handler { return p.handler }
+
+// newHandlers returns the HTTP API for clients and the one for the other replicas.
+func (p *Producer) newHandlers() (forClients, forReplicas http.Handler) {
+	blocks := newBlockRoutes(p.feed, p.config.Limits)
 	querySlots := semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2)))
+	leaderRoutes := p.newLeaderRoutes(querySlots)
+	chainRoutes := p.newChainRoutes(blocks, querySlots)
+
+	clientRoutes := http.NewServeMux()
+	clientRoutes.Handle("GET /v1/replica", handleJSON(p.getReplicaStatus))
+	clientRoutes.Handle("/", p.requireLeadership(func(leadership *replication.Leadership, request *http.Request) http.Handler {
+		switch _, pattern := leaderRoutes.Handler(request); {
+		case pattern == "":
+			return chainRoutes
+		case leadership.IsLocal:
+			return leaderRoutes
+		}
+		return p.newForwarder(leadership.LeaderIndex)
+	}))
+
+	replicaRoutes := http.NewServeMux()
+	replicaRoutes.HandleFunc(chainCopyPath, blocks.serveChainCopy)
+	replicaRoutes.Handle(filesCopyPath, handleJSON(p.getConstantFiles))
+	replicaRoutes.Handle("/", p.acceptForwarded(leaderRoutes))
+	return guardRoutes(clientRoutes, p.config.Limits, p.requests), p.requests.trackRequests(replicaRoutes)
+}
+
+// newChainRoutes returns the routes that every replica answers from its own chain.
+func (p *Producer) newChainRoutes(blocks blockRoutes, querySlots *semaphore.Weighted) *http.ServeMux {
+	routes := http.NewServeMux()
 	routes.Handle("GET /v1/info", handleJSON(p.getInfo))
 	routes.Handle("GET /v1/details", handleJSON(p.getDetails))
 	routes.HandleFunc("GET /v1/attachment", p.serveAttachment)
 	routes.HandleFunc("GET /v1/blocks", blocks.serveStream)
 	routes.HandleFunc("GET /v1/blocks/{height}", blocks.serveBlock)
-	routes.Handle("GET /v1/accounts/{address}", handleJSON(p.getAccount))
 	routes.Handle("GET /v1/accounts/{address}/at/{height}", handleJSON(p.getAccountAt))
 	routes.Handle("GET /v1/accounts/{address}/transfers", handleCostlyJSON(querySlots, p.listTransfers))
-	routes.Handle("GET /v1/transactions/{id}", handleJSON(p.getTransactionStatus))
 	routes.Handle("GET /v1/forks", handleCostlyJSON(querySlots, p.listForks))
 	routes.Handle("GET /v1/holds", handleJSON(p.listHolds))
+	return routes
+}
+
+// newLeaderRoutes returns the routes that need the mempool. Only these are forwarded, so that no client
+// reaches a route that is meant for replicas.
+func (p *Producer) newLeaderRoutes(querySlots *semaphore.Weighted) *http.ServeMux {
+	routes := http.NewServeMux()
+	routes.Handle("GET /v1/accounts/{address}", handleJSON(p.getAccount))
+	routes.Handle("GET /v1/transactions/{id}", handleJSON(p.getTransactionStatus))
 	routes.Handle("GET /v1/stats", handleCostlyJSON(querySlots, p.getStats))
 	routes.Handle("POST /v1/transactions", p.newSubmissionHandler())
 	routes.Handle("POST /v1/faucet", p.newFaucetHandler())
 	routes.Handle("/v1/admin/", p.newAdminHandler())
-	return guardRoutes(routes, p.config.Limits, p.requests)
+	return routes
 }
 
 // newRefusalHandler answers every request with the same error.

@@ -76,8 +76,8 @@ func TestAdminCallsNeedTheFlagAndADirectLocalClient(t *testing.T) {
 }
 
 func TestRateLimitsCountRequestsAndSubmittedBytes(t *testing.T) {
-	f := newFixture(t, 2, service.Config{Limits: service.Limits{RequestsPerSecond: 1}})
 	countAdmitted := func(target, body string) (count int) {
+		f := newFixture(t, 2, service.Config{Limits: service.Limits{RequestsPerSecond: 1}})
 		handler := f.Handler()
 		for count < 1000 && recordResponse(handler, newLocalRequest(target, body)).Code != http.StatusTooManyRequests {
 			count++

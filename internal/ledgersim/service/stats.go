@@ -48,9 +48,8 @@ type statsRecorder struct {
 	submitCounts      map[ledger.SubmitCode]uint64
 }
 
-func (s *statsRecorder) recordBranch(branch []*ledgersim.Block, startTime time.Time) {
+func (s *statsRecorder) recordPublication(branch []*ledgersim.Block) {
 	now := time.Now()
-	s.production.addSample(now.Sub(startTime))
 	for _, block := range branch {
 		s.publications[block.Height%sampleWindowLength] = publication{block.Height, now}
 	}

@@ -24,6 +24,9 @@ const (
 	prefixAuthority
 	prefixHolds
 	prefixSnapshot
+	prefixPosition
+	// prefixImport holds the height of the head while Import adds blocks above it.
+	prefixImport
 )
 
 // headerBytesMax is enough of an encoded block for ledger.DecodeHeader.
@@ -41,32 +44,49 @@ func OpenChain(fileSystem vfs.FS, directory string) (*Chain, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Chain{database: database}, nil
+	chain := &Chain{database: database}
+	if err := chain.discardImport(); err != nil {
+		return nil, errors.Join(err, database.Close())
+	}
+	return chain, nil
 }
 
 // Close releases the database.
 func (c *Chain) Close() error { return c.database.Close() }
 
-// SaveBranch stores consecutive blocks, and fork if it is not nil, in one synced write. The branch
-// must end above the stored head, so it overwrites every block that it replaces.
-func (c *Chain) SaveBranch(branch []*ledgersim.Block, fork *ledgerapi.Fork) error {
+// Update is one atomic change of a Chain. Every part is optional. The branch must end above the stored head,
+// so that it overwrites every block that it replaces. The rival branch is not stored.
+type Update struct {
+	ledgersim.Extension
+	Holds    []ledgerapi.Hold
+	Position Position
+}
+
+// SaveUpdate stores update in one synced write.
+func (c *Chain) SaveUpdate(update Update) error {
 	batch := c.database.NewIndexedBatch()
 	defer batch.Close()
 	var err error
-	for _, block := range branch {
+	for _, block := range update.Branch {
 		err = errors.Join(err,
 			batch.Set(buildKey(prefixBlock, nil, block.Height), block.Encoded, nil),
 			batch.Set(buildKey(prefixHeader, nil, block.Height), block.Encoded[:headerBytesMax], nil),
 			putAccounts(batch, block))
 	}
-	if fork != nil {
-		err = errors.Join(err, putJSON(batch, buildKey(prefixFork, nil, fork.TipHeight), fork))
+	if update.Fork != nil {
+		err = errors.Join(err, putJSON(batch, buildKey(prefixFork, nil, update.Fork.TipHeight), update.Fork))
+	}
+	if len(update.Holds) > 0 {
+		err = errors.Join(err, putJSON(batch, []byte{prefixHolds}, update.Holds))
+	}
+	if update.Position.Index > 0 {
+		err = errors.Join(err, putJSON(batch, []byte{prefixPosition}, update.Position))
 	}
 	if err == nil {
 		err = batch.Commit(pebble.Sync)
 	}
 	if err != nil {
-		return fmt.Errorf("save blocks from height %d: %w", branch[0].Height, err)
+		return fmt.Errorf("save the chain: %w", err)
 	}
 	return nil
 }
@@ -130,14 +150,21 @@ func (c *Chain) LoadForks(fromHeight uint64, countMax int) ([]ledgerapi.Fork, er
 	return forks, iterator.Error()
 }
 
-// SaveHolds replaces the stored holds.
-func (c *Chain) SaveHolds(holds []ledgerapi.Hold) error {
-	return putJSON(c.database, []byte{prefixHolds}, holds)
+// LoadPosition returns the position of the last Update. A chain that was written without a Raft log counts
+// as one entry for each block, so that the longer of two such chains is the newer.
+func (c *Chain) LoadPosition() (position Position, err error) {
+	err = loadJSON(c.database, []byte{prefixPosition}, &position)
+	if !errors.Is(err, ErrNotFound) {
+		return position, err
+	}
+	headHeight, err := c.LoadHeadHeight()
+	return Position{Index: headHeight + 1, Term: 1}, err
 }
 
-// LoadHolds returns the argument of the last SaveHolds, or nil.
+// LoadHolds returns the holds of the last Update that had any, or nil.
 func (c *Chain) LoadHolds() (holds []ledgerapi.Hold, err error) {
-	if err = loadJSON(c.database, []byte{prefixHolds}, &holds); errors.Is(err, ErrNotFound) {
+	err = loadJSON(c.database, []byte{prefixHolds}, &holds)
+	if errors.Is(err, ErrNotFound) {
 		return nil, nil
 	}
 	return holds, err

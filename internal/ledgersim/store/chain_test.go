@@ -86,11 +86,11 @@ func TestPowerLossLeavesTheOldOrTheNewBranch(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer chain.Close()
-	if err := chain.SaveBranch(before, nil); err != nil {
+	if err := chain.SaveUpdate(store.Update{Extension: ledgersim.Extension{Branch: before}}); err != nil {
 		t.Fatal(err)
 	}
 	takeDisks()
-	if err := chain.SaveBranch(after[fork.FirstHeight:], &fork); err != nil {
+	if err := chain.SaveUpdate(store.Update{Extension: ledgersim.Extension{Branch: after[fork.FirstHeight:], Fork: &fork}}); err != nil {
 		t.Fatal(err)
 	}
 

@@ -83,7 +83,8 @@ func (i *Index) Close() error { return i.database.Close() }
 
 // LoadHeight returns the height of the last block that SaveBlock stored, or 0.
 func (i *Index) LoadHeight() (height uint64, err error) {
-	if err = loadJSON(i.database, []byte{prefixIndexedHeight}, &height); errors.Is(err, ErrNotFound) {
+	err = loadJSON(i.database, []byte{prefixIndexedHeight}, &height)
+	if errors.Is(err, ErrNotFound) {
 		return 0, nil
 	}
 	return height, err

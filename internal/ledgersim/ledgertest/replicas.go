@@ -1,0 +1,136 @@
+package ledgertest
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
+	"github.com/kaldera-market/kaldera/keyfile"
+)
+
+// ReplicaSet is a replicated ledger in this process, whose replicas can be stopped and cut off.
+type ReplicaSet struct {
+	// Servers holds the latest server of each replica, which may be closed.
+	Servers     []*Server
+	Directories []string
+
+	t         testing.TB
+	config    service.Config
+	addresses []string
+	// listenAddresses changes with each start, so that no port has to stay free meanwhile.
+	listenAddresses []atomic.Pointer[string]
+	isIsolated      []atomic.Bool
+}
+
+// NewReplicaSet returns count stopped replicas. Replica 0 has the ledger in directory, and the others only its key.
+func NewReplicaSet(t testing.TB, directory string, count int, config service.Config) *ReplicaSet {
+	set := &ReplicaSet{
+		Servers: make([]*Server, count), Directories: make([]string, count), t: t, config: config,
+		listenAddresses: make([]atomic.Pointer[string], count), isIsolated: make([]atomic.Bool, count),
+	}
+	for index := range count {
+		set.addresses = append(set.addresses, fmt.Sprintf("replica%d.invalid:1", index))
+		set.Directories[index] = directory
+		if index > 0 {
+			set.ReplaceDisk(index)
+		}
+	}
+	return set
+}
+
+// ReplaceDisk gives a stopped replica a directory that holds only the producer key.
+func (s *ReplicaSet) ReplaceDisk(index int) {
+	key := require.Value(keyfile.Load(filepath.Join(s.Directories[index], service.ProducerKeyFileName)))
+	s.Directories[index] = s.t.TempDir()
+	require.NoError(s.t, keyfile.Save(filepath.Join(s.Directories[index], service.ProducerKeyFileName), key))
+}
+
+// Start starts the given replicas and does not wait for them.
+func (s *ReplicaSet) Start(indexes ...int) {
+	for _, index := range indexes {
+		config := s.config
+		config.Membership = replication.Membership{
+			Addresses: s.addresses, Index: index, Listener: require.Value(net.Listen("tcp", "127.0.0.1:0")),
+			DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+				return s.dialReplica(ctx, index, slices.Index(s.addresses, address))
+			},
+		}
+		config.Logger = slog.New(slog.NewTextHandler(s.t.Output(), nil)).With("replica", index)
+		s.Servers[index] = Open(s.t, s.Directories[index], config)
+		s.listenAddresses[index].Store(new(config.Membership.Listener.Addr().String()))
+		s.t.Cleanup(func() { s.listenAddresses[index].Store(nil) })
+	}
+}
+
+// Stop closes the given replicas.
+func (s *ReplicaSet) Stop(indexes ...int) {
+	for _, index := range indexes {
+		s.listenAddresses[index].Store(nil)
+		require.NoError(s.t, s.Servers[index].Close())
+	}
+}
+
+// SetIsolated starts or ends the silent loss of all traffic between a replica and the others.
+func (s *ReplicaSet) SetIsolated(index int, isIsolated bool) { s.isIsolated[index].Store(isIsolated) }
+
+// WaitForLeader returns the leader once it is among the given replicas and all of them follow it.
+func (s *ReplicaSet) WaitForLeader(indexes ...int) (leaderIndex int) {
+	s.t.Helper()
+	waittest.WaitUntil(s.t, fmt.Sprint("one of replicas ", indexes, " leads the others"), func() bool {
+		leaderIndex = -1
+		terms := map[uint64]bool{}
+		for _, index := range indexes {
+			status := require.Value(s.Servers[index].Client.GetReplicaStatus(s.t.Context()))
+			terms[status.Term] = true
+			if status.IsLeader {
+				leaderIndex = index
+			}
+		}
+		return leaderIndex >= 0 && len(terms) == 1
+	})
+	return leaderIndex
+}
+
+func (s *ReplicaSet) dialReplica(ctx context.Context, fromIndex, toIndex int) (net.Conn, error) {
+	isCut := func() bool { return s.isIsolated[fromIndex].Load() || s.isIsolated[toIndex].Load() }
+	address := s.listenAddresses[toIndex].Load()
+	if address == nil || isCut() {
+		return nil, fmt.Errorf("replica %d is unreachable", toIndex)
+	}
+	connection, err := new(net.Dialer).DialContext(ctx, "tcp", *address)
+	if err != nil {
+		return nil, err
+	}
+	return &lossyConnection{Conn: connection, isCut: isCut}, nil
+}
+
+// lossyConnection discards the bytes of both directions while isCut returns true.
+type lossyConnection struct {
+	net.Conn
+	isCut func() bool
+}
+
+func (c *lossyConnection) Write(content []byte) (int, error) {
+	if c.isCut() {
+		return len(content), nil
+	}
+	return c.Conn.Write(content)
+}
+
+func (c *lossyConnection) Read(buffer []byte) (int, error) {
+	for {
+		count, err := c.Conn.Read(buffer)
+		if err != nil || !c.isCut() {
+			return count, err
+		}
+	}
+}

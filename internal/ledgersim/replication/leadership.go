@@ -1,0 +1,123 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
+)
+
+// electionWaitTimeout covers an election with one split vote.
+const electionWaitTimeout = 3 * time.Second
+
+var (
+	// ErrNoLeader means that this replica cannot know the current state.
+	ErrNoLeader = errors.New("this replica is catching up or cannot reach a majority of the replicas; use another endpoint")
+	// ErrLeadershipEnded means that a command may or may not be committed later.
+	ErrLeadershipEnded = errors.New("the ledger's leader changed; the request may or may not have taken effect")
+)
+
+// Leadership is a period in which this replica is the leader or in contact with it. It begins only when
+// the replica has applied everything that was committed before.
+type Leadership struct {
+	// Lifetime ends with the period.
+	Lifetime    context.Context
+	LeaderIndex int
+	// IsLocal reports whether this replica is the leader.
+	IsLocal bool
+	Term    uint64
+}
+
+type leadershipState struct {
+	// current has been nil since lossTime, or is the Leadership in progress.
+	current  *Leadership
+	lossTime time.Time
+}
+
+// GetLeadership returns the Leadership in progress, or nil, and a channel that closes when that changes.
+func (g *Group) GetLeadership() (*Leadership, <-chan struct{}) {
+	state, replaced := g.leadership.Load()
+	return state.current, replaced
+}
+
+// WaitForLeadership waits for an election that has just begun. Once the replica has lacked a leader for
+// electionWaitTimeout, it returns ErrNoLeader at once.
+func (g *Group) WaitForLeadership(ctx context.Context) (*Leadership, error) {
+	for {
+		state, replaced := g.leadership.Load()
+		if state.current != nil {
+			return state.current, nil
+		}
+		var timeout <-chan time.Time // A single replica always wins, however slow its disk is.
+		if !g.isSingle() {
+			timeout = time.After(electionWaitTimeout - time.Since(state.lossTime))
+		}
+		select {
+		case <-replaced:
+		case <-timeout:
+			return nil, ErrNoLeader
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		case <-g.lifetime.Done():
+			return nil, fmt.Errorf("the ledger has stopped: %w", context.Cause(g.lifetime))
+		}
+	}
+}
+
+type proposal struct {
+	term      uint64
+	command   []byte
+	startTime time.Time
+	apply     func(store.Position) error
+	result    chan error
+}
+
+// Commit replicates command under a local Leadership. Once a majority has synced it, apply is called in
+// place of StateMachine.ApplyCommand, and Commit returns its result. After ErrLeadershipEnded, apply is
+// never called, and ApplyCommand receives the command if it is committed after all.
+func (g *Group) Commit(leadership *Leadership, command []byte, apply func(store.Position) error) error {
+	g.proposalMutex.Lock()
+	defer g.proposalMutex.Unlock()
+	// No proposal follows an abandoned one in its term. So the next entry of that term is the pending one.
+	if leadership.Lifetime.Err() != nil {
+		return ErrLeadershipEnded
+	}
+	proposed := &proposal{
+		term: leadership.Term, command: command, startTime: time.Now(), apply: apply, result: make(chan error, 1),
+	}
+	g.pendingProposal.Store(proposed)
+	select {
+	case g.proposals <- proposed:
+	case <-leadership.Lifetime.Done():
+	}
+	select {
+	case err := <-proposed.result:
+		return err
+	case <-leadership.Lifetime.Done():
+	}
+	isAbandoned := g.pendingProposal.CompareAndSwap(proposed, nil)
+	if isAbandoned {
+		return ErrLeadershipEnded
+	}
+	return <-proposed.result
+}
+
+// applyEntry applies a committed entry.
+func (g *Group) applyEntry(position store.Position, command []byte) (err error) {
+	pending := g.pendingProposal.Load()
+	isOwn := pending != nil && pending.term == position.Term && g.pendingProposal.CompareAndSwap(pending, nil)
+	if isOwn {
+		err = pending.apply(position)
+	} else {
+		err = g.StateMachine.ApplyCommand(position, command)
+	}
+	if err == nil {
+		g.applied.Store(position)
+	}
+	if isOwn {
+		pending.result <- err
+	}
+	return err
+}

@@ -1,0 +1,63 @@
+package replication
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// Membership names the replicas of a ledger. The zero value is a single replica that uses no network.
+type Membership struct {
+	// Addresses holds the host:port at which each replica accepts the others. All replicas have the same list.
+	Addresses []string
+	// Index is the index of this replica in Addresses.
+	Index int
+	// Listener accepts the other replicas. The default listens on Addresses[Index].
+	Listener net.Listener
+	// DialContext, if set, replaces TCP as the way to reach one of Addresses.
+	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
+}
+
+// CountReplicas returns 1, 3 or 5 for a valid Membership.
+func (m Membership) CountReplicas() int { return max(1, len(m.Addresses)) }
+
+// ValidateReplicaCount returns an error unless a ledger can have count replicas.
+func ValidateReplicaCount(count int) error {
+	if count != 1 && count != 3 && count != 5 {
+		return fmt.Errorf("the number of ledger replicas is %d, expected 1, 3 or 5", count)
+	}
+	return nil
+}
+
+// Validate returns an error that names the first invalid field of m.
+func (m Membership) Validate() error {
+	for index, address := range m.Addresses {
+		host, portText, _ := net.SplitHostPort(address) // After an error, host is empty.
+		port, err := strconv.ParseUint(portText, 10, 16)
+		if err != nil || port == 0 || host == "" || strings.ContainsAny(host, " /@") {
+			return fmt.Errorf("replica address %d is not a host and port such as alpha:8610", index)
+		}
+		if slices.Index(m.Addresses, address) != index {
+			return fmt.Errorf("replica address %.80q is listed twice", address)
+		}
+	}
+	if m.Index < 0 || m.Index >= m.CountReplicas() {
+		return fmt.Errorf("replica index is %d, expected 0 to %d", m.Index, m.CountReplicas()-1)
+	}
+	return ValidateReplicaCount(m.CountReplicas())
+}
+
+// ListOtherIndexes returns the index of every replica but this one.
+func (m Membership) ListOtherIndexes() (indexes []int) {
+	for index := range m.Addresses {
+		if index != m.Index {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+func (m Membership) getRaftID() uint64 { return uint64(m.Index) + 1 }

@@ -1,0 +1,133 @@
+package replication
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"io"
+	"math/big"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/kaldera-market/kaldera/internal/util/httpclient"
+	"github.com/kaldera-market/kaldera/internal/util/httpserve"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+const (
+	certificateName = "replica.kaldera.invalid"
+	// recipientHeader names the replica that the sender means to reach, which exposes differing Memberships.
+	recipientHeader = "Kaldera-Replica"
+	dialTimeout     = 2 * time.Second
+	// responseIdleTimeout is the longest pause in a response of any length.
+	responseIdleTimeout = 10 * time.Second
+	errorBytesMax       = 1 << 10
+)
+
+// Peers is the HTTP client with which one replica reaches the others. Both ends of each connection prove
+// that they hold the producer key.
+type Peers struct {
+	Membership
+	tlsConfig *tls.Config
+	transport *http.Transport
+}
+
+// NewPeers does not connect. Using producerKey for TLS is safe: a block's signature covers a 32-byte digest,
+// and every message that TLS or X.509 signs is longer.
+func NewPeers(membership Membership, producerKey *ledger.PrivateKey) (*Peers, error) {
+	seed := producerKey.Seed()
+	privateKey := ed25519.NewKeyFromSeed(seed[:])
+	template := &x509.Certificate{
+		SerialNumber: big.NewInt(1), DNSNames: []string{certificateName},
+		NotAfter: time.Date(9999, time.December, 31, 0, 0, 0, 0, time.UTC),
+	}
+	// Ed25519 is deterministic, so every replica derives the same certificate, and trusts only that one.
+	encoded, err := x509.CreateCertificate(rand.Reader, template, template, privateKey.Public(), privateKey)
+	if err != nil {
+		return nil, err
+	}
+	certificate, err := x509.ParseCertificate(encoded)
+	if err != nil {
+		return nil, err
+	}
+	trusted := x509.NewCertPool()
+	trusted.AddCert(certificate)
+	peers := &Peers{Membership: membership, transport: httpclient.NewTransport(), tlsConfig: &tls.Config{
+		MinVersion:   tls.VersionTLS13,
+		Certificates: []tls.Certificate{{Certificate: [][]byte{encoded}, PrivateKey: privateKey}},
+		ServerName:   certificateName,
+		RootCAs:      trusted,
+		ClientCAs:    trusted,
+		ClientAuth:   tls.RequireAndVerifyClientCert,
+	}}
+	peers.transport.TLSClientConfig = peers.tlsConfig.Clone()
+	peers.transport.Proxy = nil
+	// With a connection for each request, a payout never waits behind a large submission.
+	peers.transport.ForceAttemptHTTP2 = false
+	peers.transport.DialContext = (&net.Dialer{Timeout: dialTimeout}).DialContext
+	if membership.DialContext != nil {
+		peers.transport.DialContext = membership.DialContext
+	}
+	return peers, nil
+}
+
+// Close closes the idle connections.
+func (p *Peers) Close() { p.transport.CloseIdleConnections() }
+
+// GetURL returns the base URL of the replica at index, for use with RoundTrip.
+func (p *Peers) GetURL(index int) *url.URL {
+	return &url.URL{Scheme: "https", Host: p.Addresses[index]}
+}
+
+func (p *Peers) describeRecipient(address string) string {
+	return address + " of " + strings.Join(p.Addresses, ",")
+}
+
+// RoundTrip implements http.RoundTripper.
+func (p *Peers) RoundTrip(request *http.Request) (*http.Response, error) {
+	request = request.Clone(request.Context())
+	request.Header.Set(recipientHeader, p.describeRecipient(request.URL.Host))
+	return p.transport.RoundTrip(request)
+}
+
+// Fetch requests path from the replica at index and passes the body of a successful response to read.
+func (p *Peers) Fetch(ctx context.Context, index int, path string, read func(io.Reader) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	idleTimer := time.AfterFunc(responseIdleTimeout, cancel)
+	defer idleTimer.Stop()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, p.GetURL(index).String()+path, nil)
+	if err != nil {
+		return err
+	}
+	response, err := p.RoundTrip(request)
+	if err != nil {
+		return fmt.Errorf("reach replica %s: %w", p.Addresses[index], err)
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		message, _ := io.ReadAll(io.LimitReader(response.Body, errorBytesMax)) // A partial message is still useful.
+		return fmt.Errorf("replica %s answered %s", p.Addresses[index], bytes.TrimSpace(message))
+	}
+	return read(httpclient.NewTimedReader(response.Body, idleTimer, responseIdleTimeout))
+}
+
+// serveReplicas serves handler to the other replicas until ctx ends.
+func (p *Peers) serveReplicas(ctx context.Context, handler http.Handler) error {
+	actual := p.describeRecipient(p.Addresses[p.Index])
+	checkRecipient := func(writer http.ResponseWriter, request *http.Request) {
+		if expected := request.Header.Get(recipientHeader); expected != actual {
+			httpserve.WriteError(writer, http.StatusConflict, fmt.Sprintf("this replica is %s, not %s", actual, expected))
+			return
+		}
+		handler.ServeHTTP(writer, request)
+	}
+	return httpserve.Serve(ctx, tls.NewListener(p.Listener, p.tlsConfig), http.HandlerFunc(checkRecipient))
+}

@@ -1,0 +1,46 @@
+package replication
+
+import (
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+func TestOnlyAHolderOfTheProducerKeyWithTheSameMembershipIsServed(t *testing.T) {
+	listener := require.Value(net.Listen("tcp", "127.0.0.1:0"))
+	membership := Membership{Addresses: []string{listener.Addr().String(), "b.invalid:1", "c.invalid:1"}, Listener: listener}
+	producerKey, otherKey := ledger.NewPrivateKey(ledger.Seed{1}), ledger.NewPrivateKey(ledger.Seed{2})
+	var server sync.WaitGroup
+	t.Cleanup(server.Wait)
+	served := require.Value(NewPeers(membership, producerKey))
+	server.Go(func() {
+		_ = served.serveReplicas(t.Context(), http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	})
+	fetchRoot := func(peers *Peers) error {
+		return peers.Fetch(t.Context(), 0, "/", func(io.Reader) error { return nil })
+	}
+
+	require.NoError(t, fetchRoot(require.Value(NewPeers(membership, producerKey))))
+	require.ErrorContains(t, fetchRoot(require.Value(NewPeers(membership, otherKey))), "failed to verify certificate")
+	outsider := require.Value(NewPeers(membership, otherKey))
+	outsider.transport.TLSClientConfig.InsecureSkipVerify = true
+	require.ErrorContains(t, fetchRoot(outsider), "reach replica")
+	membership.Addresses = []string{membership.Addresses[0], "c.invalid:1", "b.invalid:1"}
+	require.ErrorContains(t, fetchRoot(require.Value(NewPeers(membership, producerKey))), "this replica is")
+}
+
+func TestInvalidMembershipIsRefused(t *testing.T) {
+	for expected, membership := range map[string]Membership{
+		"expected 1, 3 or 5":      {Addresses: []string{"a:1", "b:1"}},
+		"listed twice":            {Addresses: []string{"a:1", "b:1", "a:1"}},
+		"address 1 is not a host": {Addresses: []string{"a:1", "http://b:1", "c:1"}},
+		"index is 3":              {Addresses: []string{"a:1", "b:1", "c:1"}, Index: 3},
+	} {
+		require.ErrorContains(t, membership.Validate(), expected)
+	}
+}

@@ -1,0 +1,96 @@
+package service
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+
+	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+)
+
+// The routes with which a replica copies another's directory.
+const (
+	chainCopyPath = "/replica/chain"
+	filesCopyPath = "/replica/files"
+)
+
+// constantFiles is what Init wrote beside the chain and the producer key.
+type constantFiles struct {
+	Genesis    ledgerapi.Details `json:"genesis"`
+	FaucetSeed []byte            `json:"faucet_seed"`
+	Attachment []byte            `json:"attachment"`
+}
+
+// copyDirectory completes a directory that holds only the producer key, from the first replica that answers.
+func (p *Producer) copyDirectory(ctx context.Context) (err error) {
+	for _, index := range p.peers.ListOtherIndexes() {
+		p.config.Logger.Info("copying the ledger", "address", p.peers.Addresses[index])
+		copyErr := p.copyDirectoryFrom(ctx, index)
+		if copyErr == nil {
+			return nil
+		}
+		err = errors.Join(err, copyErr)
+	}
+	return fmt.Errorf("the directory holds no ledger, and no other replica supplied one: %w", err)
+}
+
+func (p *Producer) copyDirectoryFrom(ctx context.Context, index int) error {
+	var files constantFiles
+	err := p.peers.Fetch(ctx, index, filesCopyPath, func(body io.Reader) error { return json.NewDecoder(body).Decode(&files) })
+	if err != nil {
+		return err
+	}
+	options := InitOptions{ProducerKey: p.producerKey, Attachment: files.Attachment}
+	if len(files.FaucetSeed) == len(ledger.Seed{}) {
+		options.FaucetKey = ledger.NewPrivateKey(ledger.Seed(files.FaucetSeed))
+	}
+	if err := p.directory.saveOptions(options); err != nil {
+		return err
+	}
+	// A chain that exists already may be ahead of the other replica's, and catches up like any other.
+	_, err = p.directory.chain.LoadHeadHeight()
+	if errors.Is(err, store.ErrNotFound) {
+		err = p.peers.Fetch(ctx, index, chainCopyPath, p.directory.chain.Import)
+	}
+	if err != nil {
+		return err
+	}
+	return p.directory.saveManifest(files.Genesis, false)
+}
+
+func (p *Producer) getConstantFiles(*http.Request) (files constantFiles, err error) {
+	files.Genesis = p.genesis
+	if p.faucetKey != nil {
+		seed := p.faucetKey.Seed()
+		files.FaucetSeed = seed[:]
+	}
+	if p.genesis.HasAttachment {
+		files.Attachment, err = os.ReadFile(p.directory.joinPath(attachmentFileName))
+	}
+	return files, err
+}
+
+// serveChainCopy exports the chain from a height on, if the requester's block below it is on this chain.
+func (r blockRoutes) serveChainCopy(writer http.ResponseWriter, request *http.Request) {
+	fromHeight, err := parseUintParameter("from", request.URL.Query().Get("from"), 0)
+	if err == nil && fromHeight > 0 {
+		var parent ledger.Header
+		parent, err = r.feed.chain.LoadHeader(fromHeight - 1)
+		if err == nil && parent.ComputeHash(r.feed.chainID).String() != request.URL.Query().Get("parent") {
+			err = newStatusError(http.StatusConflict, "the replicas have different final blocks at height %d, "+
+				"so one directory belongs to another ledger", parent.Height)
+		}
+	}
+	if err != nil {
+		writeError(writer, err)
+		return
+	}
+	// After a failure the export lacks its last record, so the requester discards it.
+	_ = r.writeBlock(writer, request, nil, func(output io.Writer) error { return r.feed.chain.Export(output, fromHeight) })
+}

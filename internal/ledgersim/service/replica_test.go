@@ -1,0 +1,271 @@
+package service_test
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+)
+
+// replicaFixture is a replicated ledger. The Server of its fixture is the one that useReplica selected.
+type replicaFixture struct {
+	*fixture
+	*ledgertest.ReplicaSet
+	indexes []int
+}
+
+func startReplicas(t *testing.T, count int, config service.Config) *replicaFixture {
+	t.Parallel()
+	config.EnableAdmin = true
+	single := newFixture(t, 3, config)
+	require.NoError(t, single.Close())
+	f := &replicaFixture{single, ledgertest.NewReplicaSet(t, single.directory, count, config), []int{0, 1, 2, 3, 4}[:count]}
+	f.Start(f.indexes...)
+	return f
+}
+
+func (f *replicaFixture) useReplica(index int) { f.Server = f.Servers[index] }
+
+// waitForRoles returns the leader and the followers once every replica serves.
+func (f *replicaFixture) waitForRoles() (leader int, followers []int) {
+	leader = f.WaitForLeader(f.indexes...)
+	f.useReplica(leader)
+	return leader, slices.Delete(slices.Clone(f.indexes), leader, leader+1)
+}
+
+func (f *replicaFixture) expectHead(expected ledger.BlockRef, indexes ...int) {
+	f.t.Helper()
+	for _, index := range indexes {
+		require.Equal(f.t, expected, require.Value(f.Servers[index].Client.GetInfo(f.t.Context())).Head)
+	}
+}
+
+// expectNoService also covers an election, because a request waits for one.
+func (f *replicaFixture) expectNoService(indexes ...int) {
+	f.t.Helper()
+	for _, index := range indexes {
+		_, err := f.Servers[index].Client.GetInfo(f.t.Context())
+		expectStatusCode(f.t, err, http.StatusServiceUnavailable)
+	}
+}
+
+func copyDirectory(t testing.TB, source string) string {
+	copied := t.TempDir()
+	require.NoError(t, os.CopyFS(copied, os.DirFS(source)))
+	for _, path := range require.Value(filepath.Glob(filepath.Join(copied, "*.key"))) {
+		require.NoError(t, os.Chmod(path, 0o600))
+	}
+	return copied
+}
+
+func TestFollowerServesEveryCallAndReadsItsOwnWrites(t *testing.T) {
+	f := startReplicas(t, 3, service.Config{})
+	_, followers := f.waitForRoles()
+	f.useReplica(followers[0])
+	payment := f.signPayments(1)[0]
+	f.submitTransactions(f.Client, payment)
+	require.NoError(t, f.Client.SetHold(t.Context(), payment.Transaction.Sender, true))
+	f.expectHead(require.Value(f.Client.Step(t.Context())), followers[0])
+	f.expectStatus(payment, ledgerapi.StatePending, 0)
+	require.NoError(t, f.Client.SetHold(t.Context(), payment.Transaction.Sender, false))
+	require.Equal(t, ledger.SubmitAccepted, require.Value(f.Client.RequestFunds(t.Context(), recipient)).Code)
+	fork := require.Value(f.Client.Fork(t.Context(), 1, ledgerapi.ForkReorder))
+	require.Equal(t, []ledgerapi.Fork{fork}, require.Value(f.Client.ListForks(t.Context())))
+	require.Equal(t, 1, len(require.Value(f.Client.ListHolds(t.Context()))))
+	require.Equal(t, 1, require.Value(f.Client.GetAccountAt(t.Context(), payment.Transaction.Sender, 2)).Sequences[0])
+	require.Equal(t, 2, len(require.Value(f.Client.ListTransfers(t.Context(), recipient, "", 0)).Transfers))
+	require.Equal(t, "attached", string(require.Value(f.Servers[2].Client.GetAttachment(t.Context()))))
+	for _, path := range []string{"/replica/files", "/raft/status", "/v1/admin/../../replica/files", "/v1/admin/%2e%2e/%2e%2e/replica/files"} {
+		response := require.Value(http.Get(f.URL + path)) //nolint:bodyclose // The next line closes it.
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, http.StatusNotFound, response.StatusCode)
+	}
+}
+
+func TestDestroyedLeadersAreReplacedAndNothingPublishedIsLost(t *testing.T) {
+	for _, count := range []int{3, 5} {
+		t.Run(fmt.Sprint(count, " replicas"), func(t *testing.T) {
+			f := startReplicas(t, count, service.Config{})
+			for round, payment := range f.signPayments(2) {
+				leader, followers := f.waitForRoles()
+				f.submitTransactions(f.Client, payment)
+				published := f.produceBlocks(3)
+				survivors := followers[:count/2+1]
+				destroyed := append([]int{leader}, followers[count/2+1:]...)
+				stream := subscribeToBlocks(t, f.Servers[survivors[0]].Client, 0)
+				<-stream.updates
+				f.Stop(destroyed...)
+				f.useReplica(f.WaitForLeader(survivors...))
+				f.expectHead(published, survivors...)
+				head := f.produceBlocks(1)
+				for update := range stream.updates {
+					if update.HeadHeight > published.Height {
+						t.Fatal("a stream outlived the leader, so its subscriber would not resubmit")
+					}
+				}
+				for _, index := range destroyed {
+					f.ReplaceDisk(index)
+				}
+				f.Start(destroyed...)
+				f.waitForRoles()
+				f.expectHead(head, f.indexes...)
+				page := require.Value(f.Servers[leader].Client.ListTransfers(t.Context(), recipient, "", 0))
+				require.Equal(t, round+1, len(page.Transfers))
+			}
+		})
+	}
+}
+
+func TestIsolatedLeaderPublishesNothingAndDiscardsItsBlock(t *testing.T) {
+	f := startReplicas(t, 3, service.Config{})
+	leader, followers := f.waitForRoles()
+	f.produceBlocks(1)
+	stream := subscribeToBlocks(t, f.Client, 1)
+	stream.expectBlocks(0, 1, 1)
+	f.submitTransactions(f.Client, f.signPayments(1)...)
+	f.SetIsolated(leader, true)
+	_, err := f.Client.Step(t.Context())
+	expectStatusCode(t, err, http.StatusServiceUnavailable)
+	for range stream.updates {
+		t.Error("the isolated leader published a block")
+	}
+	f.expectNoService(leader)
+
+	f.useReplica(f.WaitForLeader(followers...))
+	head := f.produceBlocks(4)
+	f.SetIsolated(leader, false)
+	f.waitForRoles()
+	f.expectHead(head, f.indexes...)
+	custody := require.Value(f.Servers[leader].Client.GetAccountAt(t.Context(), f.keys[0].Address(), head.Height))
+	require.Equal(t, 0, custody.Sequences[0])
+}
+
+func TestReplicaWithAnEmptyOrOldDiskDoesNotElectALaggingOne(t *testing.T) {
+	for _, disk := range []string{"empty", "old"} {
+		t.Run(disk, func(t *testing.T) {
+			f := startReplicas(t, 3, service.Config{})
+			leader, followers := f.waitForRoles()
+			replaced, lagging := followers[0], followers[1]
+			f.Stop(replaced)
+			backup := copyDirectory(t, f.Directories[replaced])
+			f.Start(replaced)
+			f.waitForRoles()
+
+			f.Stop(lagging)
+			f.useReplica(f.WaitForLeader(leader, replaced))
+			published := f.produceBlocks(5)
+			f.Stop(leader, replaced)
+			f.Directories[replaced] = backup
+			if disk == "empty" {
+				f.ReplaceDisk(replaced)
+			}
+			f.Start(lagging, replaced)
+			f.expectNoService(lagging, replaced)
+
+			f.Start(leader)
+			f.waitForRoles()
+			f.expectHead(published, f.indexes...)
+		})
+	}
+}
+
+func TestRestartedMajorityResumesWithoutTheThirdReplica(t *testing.T) {
+	f := startReplicas(t, 3, service.Config{})
+	_, followers := f.waitForRoles()
+	published := f.produceBlocks(3)
+	f.Stop(f.indexes...)
+	f.Start(followers...)
+	f.WaitForLeader(followers...)
+	f.expectHead(published, followers...)
+}
+
+func TestMovedDirectoriesResumeTogetherButNeverAlone(t *testing.T) {
+	f := startReplicas(t, 3, service.Config{})
+	f.waitForRoles()
+	published := f.produceBlocks(3)
+	f.Stop(f.indexes...)
+	for index, directory := range f.Directories {
+		f.Directories[index] = copyDirectory(t, directory)
+	}
+	_, err := service.Open(t.Context(), f.Directories[0], service.Config{})
+	require.ErrorContains(t, err, "one of 3 replicas")
+	f.Start(f.indexes...)
+	f.waitForRoles()
+	f.expectHead(published, f.indexes...)
+}
+
+func TestLostMajorityResumesOnlyAfterTheSurvivorsLogIsDeleted(t *testing.T) {
+	f := startReplicas(t, 3, service.Config{})
+	survivor, lost := f.waitForRoles()
+	published := f.produceBlocks(3)
+	f.Stop(f.indexes...)
+	f.ReplaceDisk(lost[0])
+	f.ReplaceDisk(lost[1])
+	f.Start(survivor, lost[0], lost[1])
+	f.expectNoService(f.indexes...)
+
+	f.Stop(survivor)
+	require.NoError(t, os.RemoveAll(filepath.Join(f.Directories[survivor], "raft")))
+	f.Start(survivor)
+	f.waitForRoles()
+	f.expectHead(published, f.indexes...)
+}
+
+func TestFollowerBehindTheRetainedLogCopiesTheChain(t *testing.T) {
+	f := startReplicas(t, 3, service.Config{})
+	_, followers := f.waitForRoles()
+	require.Value(f.Servers[followers[0]].Client.Step(t.Context()))
+	f.SetIsolated(followers[0], true)
+	f.submitTransactions(f.Client, f.signPayments(1)...)
+	require.Value(f.Fork(1, ledgerapi.ForkReorder))
+	f.produceBlocks(270)
+	f.SetIsolated(followers[0], false)
+	f.waitForRoles()
+	f.useReplica(followers[0])
+	f.expectHead(require.Value(f.Client.Step(t.Context())), followers[0])
+	subscribeToBlocks(t, f.Client, 1).expectBlocks(1, 273, 1, 2, 3)
+	require.Equal(t, 1, len(require.Value(f.Client.ListTransfers(t.Context(), recipient, "", 0)).Transfers))
+}
+
+func TestSplitShowsEachBranchToHalfOfAFollowersStreams(t *testing.T) {
+	f := startReplicas(t, 3, service.Config{})
+	_, followers := f.waitForRoles()
+	f.useReplica(followers[0])
+	var streams [2]*subscription
+	for index := range streams {
+		streams[index] = subscribeToBlocks(t, f.Client, 0)
+		streams[index].expectBlocks(0, 0, 0)
+	}
+	require.NoError(t, f.Client.StartSplit(t.Context(), 2))
+	for range 2 {
+		height := require.Value(f.Client.Step(t.Context())).Height
+		streams[0].expectBlocks(0, height, height)
+		streams[1].expectBlocks(1, height, height)
+	}
+	require.Value(f.Client.Step(t.Context()))
+	streams[0].expectBlocks(1, 3, 1, 2, 3)
+	streams[1].expectBlocks(1, 3, 3)
+}
+
+// testdata/v1 was written by release 979d1d4: a faucet payment, 3 blocks and a fork of depth 1.
+func TestVersion1DirectoryBecomesAReplica(t *testing.T) {
+	t.Parallel()
+	set := ledgertest.NewReplicaSet(t, copyDirectory(t, "testdata/v1"), 3, service.Config{EnableAdmin: true})
+	set.Start(0, 1, 2)
+	set.WaitForLeader(0, 1, 2)
+	set.Stop(0)
+	client := set.Servers[set.WaitForLeader(1, 2)].Client
+	require.Equal(t, "d6e76c28d61353908b19a89c3af7827a3098c7ad28b89cc18c592ef3fe0a3238", require.Value(client.GetInfo(t.Context())).Head.Hash.String())
+	require.Value(client.Fork(t.Context(), 2, ledgerapi.ForkReorder))
+	require.Equal(t, 2, len(require.Value(client.ListForks(t.Context()))))
+	funded := require.Value(ledger.ParseAddress("kal1kurmddkl22ezqa5ksw0fxk5hpudyl2jcn966je"))
+	require.Equal(t, 1_000_000, require.Value(client.GetAccount(t.Context(), funded)).Balances["COIN"])
+}

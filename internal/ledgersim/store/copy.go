@@ -1,0 +1,155 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+const (
+	importBatchBytes = 8 << 20
+	// replayedBlocksMax is the distance up to which an importer replays from its own snapshot.
+	replayedBlocksMax = 1024
+	// recordBytesMax bounds one exported key and value. The largest is the snapshot.
+	recordBytesMax = 2 << 30
+)
+
+// parseKeyHeight returns the height of the block that a record of a Chain belongs to, if it has one.
+func parseKeyHeight(key []byte) (height uint64, found bool) {
+	if key[0] > prefixAccount || len(key) <= 8 {
+		return 0, false
+	}
+	return parseKeyNumber(key), true
+}
+
+// Export writes, from one consistent view, the records that a Chain with the same blocks below fromHeight
+// needs to become equal to c. Each has two lengths, a key and a value; an empty key ends them.
+func (c *Chain) Export(output io.Writer, fromHeight uint64) error {
+	view := c.database.NewSnapshot()
+	defer view.Close()
+	if _, err := loadBytes(view, []byte{prefixImport}); !errors.Is(err, ErrNotFound) {
+		return errors.Join(errors.New("cannot export a chain during an import"), err)
+	}
+	iterator, err := view.NewIter(nil)
+	if err != nil {
+		return err
+	}
+	defer iterator.Close()
+	var lastHeight uint64
+	for iterator.First(); iterator.Valid(); {
+		key := iterator.Key()
+		height, hasHeight := parseKeyHeight(key)
+		if hasHeight && height < fromHeight {
+			iterator.SeekGE(buildKey(key[0], key[1:len(key)-8], fromHeight))
+			continue
+		}
+		lastHeight = max(lastHeight, height)
+		if key[0] != prefixSnapshot || fromHeight == 0 || lastHeight > fromHeight+replayedBlocksMax {
+			if err := writeRecord(output, key, iterator.Value()); err != nil {
+				return err
+			}
+		}
+		iterator.Next()
+	}
+	if err := iterator.Error(); err != nil {
+		return err
+	}
+	return writeRecord(output, nil, nil)
+}
+
+func writeRecord(output io.Writer, key, value []byte) error {
+	header := binary.BigEndian.AppendUint32(nil, uint32(len(key)))
+	header = binary.BigEndian.AppendUint32(header, uint32(len(value)))
+	if _, err := output.Write(append(header, key...)); err != nil {
+		return err
+	}
+	_, err := output.Write(value)
+	return err
+}
+
+func readRecord(input io.Reader) (key, value []byte, err error) {
+	var lengths struct{ Key, Value uint32 }
+	if err := binary.Read(input, binary.BigEndian, &lengths); err != nil {
+		return nil, nil, err
+	}
+	size := int64(lengths.Key) + int64(lengths.Value)
+	if size > recordBytesMax {
+		return nil, nil, fmt.Errorf("record has %d bytes, the maximum is %d", size, recordBytesMax)
+	}
+	var record bytes.Buffer
+	if _, err := io.CopyN(&record, input, size); err != nil {
+		return nil, nil, err
+	}
+	return record.Bytes()[:lengths.Key], record.Bytes()[lengths.Key:], nil
+}
+
+// Import adds the output of Export. After an error or a crash, the chain is as it was before.
+func (c *Chain) Import(input io.Reader) error {
+	headHeight, err := c.LoadHeadHeight()
+	if err != nil && !errors.Is(err, ErrNotFound) {
+		return err
+	}
+	if err := putJSON(c.database, []byte{prefixImport}, headHeight); err != nil {
+		return err
+	}
+	if err := c.importRecords(input, headHeight); err != nil {
+		return errors.Join(fmt.Errorf("import a chain: %w", err), c.discardImport())
+	}
+	return nil
+}
+
+// importRecords stores the records above headHeight as they arrive, because a chain exceeds the memory.
+// Those that can overwrite something wait for the last write.
+func (c *Chain) importRecords(input io.Reader, headHeight uint64) error {
+	appended, overwritten := c.database.NewBatch(), c.database.NewBatch()
+	defer func() { _ = errors.Join(appended.Close(), overwritten.Close()) }() // They fail only if closed twice.
+	for {
+		key, value, err := readRecord(input)
+		if err != nil {
+			return err
+		}
+		if len(key) == 0 {
+			break
+		}
+		batch := overwritten
+		if height, _ := parseKeyHeight(key); height > headHeight {
+			batch = appended
+		}
+		if err := batch.Set(key, value, nil); err != nil {
+			return err
+		}
+		if appended.Len() > importBatchBytes {
+			if err := appended.Commit(pebble.NoSync); err != nil {
+				return err
+			}
+			appended.Reset()
+		}
+	}
+	if err := errors.Join(overwritten.Apply(appended, nil), overwritten.Delete([]byte{prefixImport}, nil)); err != nil {
+		return err
+	}
+	return overwritten.Commit(pebble.Sync)
+}
+
+// discardImport deletes the blocks and forks of an unfinished import. Its account records may stay:
+// they become visible only with the block that they describe.
+func (c *Chain) discardImport() error {
+	var headHeight uint64
+	err := loadJSON(c.database, []byte{prefixImport}, &headHeight)
+	if errors.Is(err, ErrNotFound) {
+		return nil
+	}
+	batch := c.database.NewBatch()
+	defer batch.Close()
+	for _, prefix := range []byte{prefixBlock, prefixHeader, prefixFork} {
+		err = errors.Join(err, batch.DeleteRange(buildKey(prefix, nil, headHeight+1), []byte{prefix + 1}, nil))
+	}
+	if err := errors.Join(err, batch.Delete([]byte{prefixImport}, nil)); err != nil {
+		return err
+	}
+	return batch.Commit(pebble.Sync)
+}

@@ -1,0 +1,212 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// The key prefixes of a RaftLog.
+const (
+	prefixRaftEntry byte = iota + 1
+	prefixRaftState
+)
+
+// Applied entries are kept up to these bounds. A replica that is further behind copies the Chain instead.
+const (
+	retainedEntriesMax = 256
+	retainedBytesMax   = 64 << 20
+)
+
+// Position identifies an entry of the Raft log.
+type Position struct {
+	Index uint64 `json:"index"`
+	Term  uint64 `json:"term"`
+}
+
+// RaftState is what a replica stores beside its entries.
+type RaftState struct {
+	Term uint64 `json:"term"`
+	Vote uint64 `json:"vote"`
+	// Compacted precedes the first stored entry.
+	Compacted    Position `json:"compacted"`
+	ReplicaCount int      `json:"replica_count"`
+	// HasHadLeader is set once the replica has followed or been a leader of several replicas.
+	HasHadLeader bool `json:"has_had_leader"`
+	// Fingerprint identifies the files in which this state was last known to be complete.
+	Fingerprint string `json:"fingerprint"`
+}
+
+// RaftLog is a raft.Storage that is read from memory and written through to disk. Raft may read it at any
+// time; the caller serializes the other methods. After a failed write it is unusable.
+type RaftLog struct {
+	*raft.MemoryStorage
+	// State is stored by SaveState and by every other write.
+	State      RaftState
+	database   *pebble.DB
+	entryBytes int
+}
+
+// OpenRaftLog opens or creates the log in directory.
+func OpenRaftLog(fileSystem vfs.FS, directory string) (*RaftLog, error) {
+	database, err := openDatabase(fileSystem, directory, nil)
+	if err != nil {
+		return nil, err
+	}
+	log := &RaftLog{database: database}
+	if err := log.loadContents(); err != nil {
+		return nil, errors.Join(fmt.Errorf("load the Raft log in %s: %w", directory, err), database.Close())
+	}
+	return log, nil
+}
+
+// Close releases the database.
+func (l *RaftLog) Close() error { return l.database.Close() }
+
+func (l *RaftLog) loadContents() error {
+	if err := loadJSON(l.database, []byte{prefixRaftState}, &l.State); err != nil && !errors.Is(err, ErrNotFound) {
+		return err
+	}
+	l.MemoryStorage = raft.NewMemoryStorage()
+	if err := l.ApplySnapshot(&raftpb.Snapshot{Metadata: l.describeSnapshot(l.State.Compacted)}); err != nil {
+		return err
+	}
+	iterator, err := l.database.NewIter(&pebble.IterOptions{UpperBound: []byte{prefixRaftEntry + 1}})
+	if err != nil {
+		return err
+	}
+	defer iterator.Close()
+	var entries []*raftpb.Entry
+	for iterator.First(); iterator.Valid(); iterator.Next() {
+		entry := new(raftpb.Entry)
+		if err := proto.Unmarshal(iterator.Value(), entry); err != nil {
+			return err
+		}
+		entries = append(entries, entry)
+	}
+	l.entryBytes = sumDataBytes(entries)
+	return errors.Join(iterator.Error(), l.Append(entries))
+}
+
+func sumDataBytes(entries []*raftpb.Entry) (sum int) {
+	for _, entry := range entries {
+		sum += len(entry.Data)
+	}
+	return sum
+}
+
+// describeMembers returns the constant membership: the Raft id of a replica is its index plus 1.
+func (l *RaftLog) describeMembers() *raftpb.ConfState {
+	members := raftpb.EnsureConfState(nil)
+	for index := range l.State.ReplicaCount {
+		members.Voters = append(members.Voters, uint64(index)+1)
+	}
+	return members
+}
+
+func (l *RaftLog) describeSnapshot(position Position) *raftpb.SnapshotMetadata {
+	return &raftpb.SnapshotMetadata{Index: &position.Index, Term: &position.Term, ConfState: l.describeMembers()}
+}
+
+// InitialState implements raft.Storage.
+func (l *RaftLog) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	hardState, _, err := l.MemoryStorage.InitialState()
+	return hardState, l.describeMembers(), err
+}
+
+// Snapshot implements raft.Storage. The result has no data; it tells its receiver to copy the Chain.
+func (l *RaftLog) Snapshot() (*raftpb.Snapshot, error) {
+	firstIndex, _ := l.FirstIndex() // A MemoryStorage returns no error.
+	term, err := l.Term(firstIndex - 1)
+	if err != nil {
+		return nil, raft.ErrSnapshotTemporarilyUnavailable
+	}
+	return &raftpb.Snapshot{Metadata: l.describeSnapshot(Position{Index: firstIndex - 1, Term: term})}, nil
+}
+
+// GetLastIndex is LastIndex, which cannot fail.
+func (l *RaftLog) GetLastIndex() uint64 {
+	lastIndex, _ := l.LastIndex()
+	return lastIndex
+}
+
+// SaveState syncs State.
+func (l *RaftLog) SaveState() error { return putJSON(l.database, []byte{prefixRaftState}, l.State) }
+
+// ResumeAt prepares the log for a Raft node that has applied the committed entry at applied. A log
+// without that entry is obsolete as a whole, and restarts there.
+func (l *RaftLog) ResumeAt(applied Position) error {
+	batch := l.database.NewBatch()
+	defer batch.Close()
+	var err error
+	if term, termErr := l.Term(applied.Index); termErr != nil || term != applied.Term {
+		l.State.Compacted = applied
+		err = batch.DeleteRange([]byte{prefixRaftEntry}, []byte{prefixRaftEntry + 1}, nil)
+	}
+	if err == nil {
+		err = l.commitBatch(batch)
+	}
+	if err == nil {
+		err = l.loadContents()
+	}
+	if err != nil {
+		return fmt.Errorf("resume the Raft log at entry %d: %w", applied.Index, err)
+	}
+	return l.SetHardState(&raftpb.HardState{Term: new(l.State.Term), Vote: new(l.State.Vote), Commit: &applied.Index})
+}
+
+// SaveEntries syncs State and entries, which replace those from their first index on. It also discards
+// old entries up to appliedIndex.
+func (l *RaftLog) SaveEntries(entries []*raftpb.Entry, appliedIndex uint64) error {
+	batch := l.database.NewBatch()
+	defer batch.Close()
+	err := l.deleteEntries(batch, entries[0].GetIndex(), appliedIndex)
+	for _, entry := range entries {
+		encoded, encodeErr := proto.Marshal(entry)
+		err = errors.Join(err, encodeErr, batch.Set(buildKey(prefixRaftEntry, nil, entry.GetIndex()), encoded, nil))
+	}
+	if err == nil {
+		err = l.commitBatch(batch)
+	}
+	if err != nil {
+		return fmt.Errorf("save Raft entries from index %d: %w", entries[0].GetIndex(), err)
+	}
+	l.entryBytes += sumDataBytes(entries)
+	return l.Append(entries)
+}
+
+// deleteEntries deletes the entries from replacedIndex on, and the applied ones that exceed the retention.
+func (l *RaftLog) deleteEntries(batch *pebble.Batch, replacedIndex, appliedIndex uint64) error {
+	previous := l.State.Compacted
+	if l.GetLastIndex() == previous.Index {
+		return nil
+	}
+	stored, err := l.Entries(previous.Index+1, l.GetLastIndex()+1, math.MaxUint64)
+	for offset, entry := range stored {
+		isExcess := len(stored)-offset > retainedEntriesMax || l.entryBytes > retainedBytesMax
+		if isExcess && entry.GetIndex() <= appliedIndex {
+			l.State.Compacted = Position{Index: entry.GetIndex(), Term: entry.GetTerm()}
+		} else if entry.GetIndex() < replacedIndex {
+			continue
+		}
+		l.entryBytes -= len(entry.Data)
+		err = errors.Join(err, batch.Delete(buildKey(prefixRaftEntry, nil, entry.GetIndex()), nil))
+	}
+	if err != nil || l.State.Compacted == previous {
+		return err
+	}
+	return l.Compact(l.State.Compacted.Index)
+}
+
+func (l *RaftLog) commitBatch(batch *pebble.Batch) error {
+	if err := putJSON(batch, []byte{prefixRaftState}, l.State); err != nil {
+		return err
+	}
+	return batch.Commit(pebble.Sync)
+}
