@@ -24,6 +24,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/node/server"
 	"github.com/kaldera-market/kaldera/internal/node/snapshot"
 	"github.com/kaldera-market/kaldera/internal/replica"
+	"github.com/kaldera-market/kaldera/internal/replica/relay"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -150,7 +151,7 @@ func (n *node) createServices() (err error) {
 	})
 	n.transport, err = n.Environment.NewPeerNetwork(n.keys[0], peer.Config{
 		GenesisHash:            n.genesisHash,
-		MessageBytesMax:        1 + replica.MessageBytesMax,
+		MessageBytesMax:        1 + max(replica.MessageBytesMax, relay.MessageBytesMax),
 		Logger:                 n.Logger,
 		HandleConnectionChange: n.handleConnectionChange,
 		HandleMessage:          n.handlePeerMessage,

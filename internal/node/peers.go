@@ -6,6 +6,7 @@ import (
 	"maps"
 
 	"github.com/kaldera-market/kaldera/internal/core/registry"
+	"github.com/kaldera-market/kaldera/internal/node/peer"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
@@ -13,12 +14,15 @@ import (
 const (
 	kindReplica byte = iota + 1
 	kindSnapshotAnnouncement
+	kindRelay
 )
 
 func (n *node) handlePeerMessage(sender ledger.PublicKey, message []byte) (err error) {
 	switch kind, payload := message[0], message[1:]; kind {
 	case kindReplica:
 		n.runStep(func() { err = n.replica.HandleMessage(sender, payload) })
+	case kindRelay:
+		n.runStep(func() { err = n.replica.HandleRelayMessage(sender, payload) })
 	case kindSnapshotAnnouncement:
 		err = n.snapshots.HandleAnnouncement(sender, payload)
 	default:
@@ -32,12 +36,16 @@ func (n *node) handlePeerMessage(sender ledger.PublicKey, message []byte) (err e
 
 func (n *node) handleConnectionChange(key ledger.PublicKey) {
 	n.runStep(func() {
-		if !n.transport.IsConnected(key) {
+		version := n.transport.GetProtocolVersion(key)
+		if version == 0 {
 			n.replica.HandlePeerDisconnect(key)
 			return
 		}
 		n.metrics.peerConnections.Inc()
 		n.replica.HandlePeerConnect(key)
+		if version < peer.RelayProtocolVersion {
+			n.replica.DisableRelay(key)
+		}
 		if n.snapshotAnnouncement != nil {
 			n.transport.Send(key, n.snapshotAnnouncement)
 		}

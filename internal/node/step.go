@@ -61,6 +61,12 @@ func (n *node) dispatchOutput(output replica.Output) {
 	for _, message := range output.Messages {
 		n.transport.Send(message.To, append([]byte{kindReplica}, message.Payload...))
 	}
+	for _, message := range output.RelayMessages {
+		n.transport.Send(message.To, append([]byte{kindRelay}, message.Payload...))
+	}
+	if len(output.RelayedBlocks) > 0 {
+		n.follower.AddRelayedBlocks(output.RelayedBlocks)
+	}
 	for _, address := range output.AccountQueries {
 		n.startTask(func(ctx context.Context) { n.queryAccount(ctx, address) })
 	}
@@ -74,7 +80,8 @@ func (n *node) scheduleWake(wakeAtMs uint64) {
 	if wakeAtMs == n.wakeAtMs {
 		return
 	}
-	if n.wakeAtMs = wakeAtMs; n.wakeTimer != nil {
+	n.wakeAtMs = wakeAtMs
+	if n.wakeTimer != nil {
 		n.wakeTimer.Stop()
 	}
 	if wakeAtMs != 0 {

@@ -27,11 +27,13 @@ func (r *Replica) ApplyBlock(verified *replay.VerifiedBlock) (*event.Block, erro
 	previousHeight := r.chain.Head().Height
 	block, err := r.chain.ApplyVerified(verified)
 	if err != nil {
-		return nil, r.handleApplyError(err)
+		return nil, r.handleApplyError(verified.Source(), err)
 	}
 	r.upgradeError = nil
 	r.unsampledBlock = block
-	r.ObserveLedgerHeight(block.Height)
+	r.headBranch = block.Source.Branch
+	r.raiseLedgerHeight(block.Height)
+	r.relay.AddBlock(ledger.BlockRef{Height: block.Height, Hash: block.BlockHash}, verified.Encoded())
 	r.checkpoints[block.Height] = block.Checkpoint
 	delete(r.checkpoints, block.Height-checkpointsMax)
 	r.updatePeerOwners()
@@ -66,10 +68,13 @@ func (r *Replica) recoverMissedBatch() {
 	}
 }
 
-func (r *Replica) handleApplyError(err error) error {
+func (r *Replica) handleApplyError(block *ledger.Block, err error) error {
 	switch {
 	case errors.Is(err, replay.ErrKnownBlock):
 		return nil
+	case errors.Is(err, replay.ErrFinalFork) && block.Branch < r.headBranch:
+		// An orphan that a stalled route delivers after its replacement has become final proves nothing.
+		return err
 	case errors.Is(err, replay.ErrFinalFork):
 		r.setHalt(&Halt{Reason: HaltFinalFork, Height: r.chain.Final().Height, Message: err.Error()})
 		return ErrHalted

@@ -55,7 +55,9 @@ func (r *Replica) startHeartbeat() {
 	}
 	if sender.isUnconfirmed && r.chain.Final().Height > sender.attemptHeight {
 		sender.isUnconfirmed = false
-		sender.isUrgent = sender.isUrgent || operator.HeartbeatHeight <= sender.attemptHeight
+		if operator.HeartbeatHeight <= sender.attemptHeight {
+			r.retryHeartbeat()
+		}
 	}
 	isScheduled := r.computeHeartbeatPeriod(key, r.ledgerHeight) > r.computeHeartbeatPeriod(key, sender.attemptHeight)
 	if isScheduled || sender.isUrgent || key != sender.key || r.getRegistry().AwaitsConfirmation() {
@@ -66,9 +68,12 @@ func (r *Replica) startHeartbeat() {
 
 // computeHeartbeatPeriod numbers the heartbeat intervals. The key shifts them, which staggers the nodes.
 func (r *Replica) computeHeartbeatPeriod(key *ledger.PrivateKey, height uint64) uint64 {
+	return (height + computeKeyOffset(key)) / r.getRegistry().Parameters()[protocol.HeartbeatIntervalBlocks]
+}
+
+func computeKeyOffset(key *ledger.PrivateKey) uint64 {
 	publicKey := key.PublicKey()
-	offset := uint64(binary.BigEndian.Uint32(publicKey[:]))
-	return (height + offset) / r.getRegistry().Parameters()[protocol.HeartbeatIntervalBlocks]
+	return uint64(binary.BigEndian.Uint32(publicKey[:]))
 }
 
 // submitHeartbeat builds the transaction once the ledger has answered the account query.
@@ -98,6 +103,13 @@ func (r *Replica) finishHeartbeat(isAccepted bool) {
 		r.counters.HeartbeatsSent++
 	} else {
 		r.counters.HeartbeatsRefused++
-		sender.isUrgent = true
+		r.retryHeartbeat()
+	}
+}
+
+func (r *Replica) retryHeartbeat() {
+	r.heartbeat.isUrgent = true
+	if r.relay.IsCutOff() {
+		r.relay.AbandonSource()
 	}
 }

@@ -1,8 +1,7 @@
 package replica
 
 import (
-	"slices"
-
+	"github.com/kaldera-market/kaldera/internal/replica/relay"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -12,8 +11,8 @@ const operationExpiryBlocks = 10
 
 // Submission is either batches in sequence order or one transaction of a signing key.
 type Submission struct {
-	Transactions  []*ledger.SignedTransaction
-	handleResults func([]ledger.SubmitResult)
+	Transactions []*ledger.SignedTransaction
+	call         *relay.Call
 }
 
 // HoldsBatches reports whether s holds custody's transactions.
@@ -21,34 +20,27 @@ func (s Submission) HoldsBatches() bool {
 	return s.Transactions[0].Transaction.Lane == protocol.LaneTransfer
 }
 
-type accountQuery struct {
-	address       ledger.Address
-	handleAccount func(*ledger.Account)
-}
-
 // HandleSubmitResults reports the ledger's answer to a submission. results is nil if there was none.
 func (r *Replica) HandleSubmitResults(submission Submission, results []ledger.SubmitResult) {
-	if len(results) != len(submission.Transactions) {
-		results = make([]ledger.SubmitResult, len(submission.Transactions))
-	}
-	submission.handleResults(results)
+	submission.call.HandleDirectReply(relay.Reply{Results: results})
 }
 
 // HandleAccount reports the ledger's answer to an account query. account is nil if there was none.
 func (r *Replica) HandleAccount(address ledger.Address, account *ledger.Account) {
-	index := slices.IndexFunc(r.accountQueries, func(query accountQuery) bool { return query.address == address })
-	query := r.accountQueries[index]
-	r.accountQueries = slices.Delete(r.accountQueries, index, index+1)
-	query.handleAccount(account)
+	r.relay.FindAccountQuery(address, account != nil).HandleDirectReply(relay.Reply{Account: account})
 }
 
 func (r *Replica) queryAccount(address ledger.Address, handleAccount func(*ledger.Account)) {
-	r.accountQueries = append(r.accountQueries, accountQuery{address, handleAccount})
-	r.output.AccountQueries = append(r.output.AccountQueries, address)
+	r.relay.StartCall(relay.Request{Address: address}, func(reply relay.Reply) { handleAccount(reply.Account) })
 }
 
+// submitTransactions passes one result for each transaction to handleResults. An empty code means no answer.
 func (r *Replica) submitTransactions(transactions []*ledger.SignedTransaction, handleResults func([]ledger.SubmitResult)) {
-	r.output.Submissions = append(r.output.Submissions, Submission{transactions, handleResults})
+	r.relay.StartCall(relay.Request{Transactions: transactions}, func(reply relay.Reply) {
+		results := make([]ledger.SubmitResult, len(transactions))
+		copy(results, reply.Results)
+		handleResults(results)
+	})
 }
 
 func (r *Replica) submitBatches() {

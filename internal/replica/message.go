@@ -30,10 +30,7 @@ type Content struct {
 // Encode returns the payload of a Message.
 func (c *Content) Encode() []byte {
 	buffer := make([]byte, 0, typicalSharesBytes+len(c.Attestations)*typicalAttestationBytes)
-	buffer = codec.AppendCount(append(buffer, messageFormatVersion), len(c.Shares))
-	for index := range c.Shares {
-		buffer = c.Shares[index].AppendTo(buffer)
-	}
+	buffer = cosign.AppendShares(append(buffer, messageFormatVersion), c.Shares)
 	buffer = codec.AppendCount(buffer, len(c.Attestations))
 	for _, attestation := range c.Attestations {
 		buffer = attestation.AppendTo(buffer)
@@ -45,10 +42,7 @@ func (c *Content) Encode() []byte {
 func DecodeContent(payload []byte) (*Content, error) {
 	reader := codec.NewReader(payload)
 	reader.ReadVersion("peer message", messageFormatVersion)
-	content := &Content{Shares: make([]cosign.Share, reader.ReadCount("shares", cosign.BatchesMax))}
-	for index := range content.Shares {
-		content.Shares[index] = cosign.ReadShare(reader)
-	}
+	content := &Content{Shares: cosign.ReadShares(reader)}
 	content.Attestations = make([]protocol.Attestation, reader.ReadCount("attestations", attestationsPerMessageMax))
 	for index := range content.Attestations {
 		content.Attestations[index] = protocol.ReadAttestation(reader)

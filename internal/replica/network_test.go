@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"testing"
@@ -21,13 +22,15 @@ const blockIntervalMs = 200
 // testNetwork joins replicas to a ledger with no delay, so that a test decides the order of events.
 type testNetwork struct {
 	*workload.Network
-	t          *testing.T
+	t          testing.TB
 	ledger     *ledgersim.Ledger
 	translator *workload.Translator
 	// blocks is the current chain, indexed by height.
 	blocks []*ledgersim.Block
 	nodes  []*testNode
 	nowMs  uint64
+	// isLinkSilent, unless nil, names the connections that stay open but lose every message.
+	isLinkSilent func(a, b *testNode) bool
 }
 
 type testNode struct {
@@ -42,7 +45,23 @@ type testNode struct {
 	areRepliesLost  bool
 	areRequestsLost bool
 	replayCount     int
+	// blockDelayMs is the processing time of a block, and readyAtMs, unless 0, when the current one is done.
+	blockDelayMs uint64
+	readyAtMs    uint64
+	wakeAtMs     uint64
+	// ledgerLink is the state of the node's own connection to the ledger.
+	ledgerLink linkState
+	// queuedBlocks are applied before those of the ledger's chain.
+	queuedBlocks [][]byte
 }
+
+type linkState uint8
+
+const (
+	linkWorking linkState = iota
+	linkRefusing
+	linkSilent
+)
 
 // newTestNetwork starts nodeCount equal signers and funds trader 0 in block 1.
 func newTestNetwork(t *testing.T, nodeCount int) *testNetwork {
@@ -50,7 +69,7 @@ func newTestNetwork(t *testing.T, nodeCount int) *testNetwork {
 	return startTestNetwork(t, workload.NewGenesis(2, 1_000*workload.Unit, nodeCount, 5_000*workload.Unit))
 }
 
-func startTestNetwork(t *testing.T, genesis workload.Genesis) *testNetwork {
+func startTestNetwork(t testing.TB, genesis workload.Genesis) *testNetwork {
 	n := &testNetwork{Network: require.Value(workload.NewNetwork(genesis, 1)), t: t}
 	n.translator = workload.NewTranslator(n.Network)
 	n.ledger = require.Value(ledgersim.New(n.Ledger, n.Producer, ledgersim.Options{}))
@@ -71,6 +90,8 @@ func startTestNetwork(t *testing.T, genesis workload.Genesis) *testNetwork {
 func (n *testNetwork) connectNode(node *testNode, genesis *protocol.Genesis) {
 	n.stopNodes(node)
 	node.Replica, node.nextHeight = replica.New(node.config, require.Value(replay.New(genesis))), 1
+	node.queuedBlocks = nil
+	node.readyAtMs = 0
 	node.key = node.config.Keys[0].PublicKey()
 	for _, peer := range n.listRunningNodes() {
 		if peer != node {
@@ -137,14 +158,14 @@ func (n *testNetwork) sealWithdrawals(count int) {
 
 func (n *testNetwork) produceBlocks(count int) {
 	for range count {
-		n.nowMs += blockIntervalMs
+		n.finishInterval()
 		n.blocks = append(n.blocks, n.ledger.ProduceBlock(n.nowMs))
 		n.deliverBlocks()
 	}
 }
 
 func (n *testNetwork) produceFork(depth int, mode ledgerapi.ForkMode) {
-	n.nowMs += blockIntervalMs
+	n.finishInterval()
 	fork, branch, err := n.ledger.Fork(depth, mode, n.nowMs)
 	n.blocks = append(n.blocks[:require.Value(fork, err).FirstHeight], branch...)
 	for _, node := range n.nodes {
@@ -153,37 +174,98 @@ func (n *testNetwork) produceFork(depth int, mode ledgerapi.ForkMode) {
 	n.deliverBlocks()
 }
 
+// finishInterval runs the nodes' timers up to the time of the next block.
+func (n *testNetwork) finishInterval() {
+	endMs := (n.nowMs/blockIntervalMs + 1) * blockIntervalMs
+	for {
+		nextMs := endMs
+		for _, node := range n.listRunningNodes() {
+			nextMs = min(nextMs, cmp.Or(node.wakeAtMs, endMs), cmp.Or(node.readyAtMs, endMs))
+		}
+		n.nowMs = max(n.nowMs, nextMs)
+		if n.nowMs == endMs {
+			return
+		}
+		n.deliverBlocks()
+	}
+}
+
 // deliverBlocks applies the blocks that each node is due, and carries out outputs until none remain.
 func (n *testNetwork) deliverBlocks() {
-	headHeight := n.ledger.Head().Height
-	for isBusy := true; isBusy; {
-		isBusy = false
-		for _, node := range n.listRunningNodes() {
-			node.AdvanceTime(n.nowMs)
-			node.ObserveLedgerHeight(headHeight)
-			if node.nextHeight+node.lagBlocks <= headHeight {
-				_, err := node.ApplyBlock(require.Value(node.Chain().Verifier().VerifyBlock(n.blocks[node.nextHeight].Encoded)))
-				if err != nil && !errors.Is(err, replica.ErrHalted) {
-					n.t.Fatal(err)
-				}
-				node.nextHeight++
-				isBusy = true
-			}
-			isBusy = n.dispatchOutput(node) || isBusy
+	nodes := n.listRunningNodes()
+	for _, node := range nodes {
+		node.AdvanceTime(n.nowMs)
+		if node.ledgerLink == linkWorking {
+			node.ObserveLedgerHeight(n.ledger.Head().Height)
 		}
 	}
+	for isBusy := true; isBusy; {
+		isBusy = false
+		for _, node := range nodes {
+			hasApplied := n.applyNextBlock(node)
+			hasOutput := n.dispatchOutput(node)
+			isBusy = isBusy || hasApplied || hasOutput
+		}
+	}
+}
+
+func (n *testNetwork) applyNextBlock(node *testNode) (hasApplied bool) {
+	if len(node.queuedBlocks) == 0 && node.ledgerLink == linkWorking && node.nextHeight+node.lagBlocks <= n.ledger.Head().Height {
+		node.queuedBlocks = append(node.queuedBlocks, n.blocks[node.nextHeight].Encoded)
+		node.nextHeight++
+	}
+	if len(node.queuedBlocks) == 0 {
+		return false
+	}
+	node.readyAtMs = cmp.Or(node.readyAtMs, n.nowMs+node.blockDelayMs)
+	if n.nowMs < node.readyAtMs {
+		return false
+	}
+	_, err := node.ApplyBlock(require.Value(node.Chain().Verifier().VerifyBlock(node.queuedBlocks[0])))
+	if err != nil && !errors.Is(err, replica.ErrHalted) {
+		n.t.Fatal(err)
+	}
+	node.queuedBlocks = node.queuedBlocks[1:]
+	node.readyAtMs = 0
+	return true
 }
 
 // dispatchOutput reports whether node had any output.
 func (n *testNetwork) dispatchOutput(node *testNode) bool {
 	output := faulty.FilterOutput(node.mode, node.Replica, node.TakeOutput())
-	for _, message := range output.Messages {
-		recipient := n.nodes[slices.IndexFunc(n.nodes, func(peer *testNode) bool { return peer.key == message.To })]
-		require.Value(message, recipient.HandleMessage(node.key, message.Payload))
+	n.deliverMessages(node, output.Messages, (*replica.Replica).HandleMessage)
+	n.deliverMessages(node, output.RelayMessages, (*replica.Replica).HandleRelayMessage)
+	for _, block := range output.RelayedBlocks {
+		node.queuedBlocks = append(node.queuedBlocks, block.Encoded())
 	}
+	if node.ledgerLink != linkSilent {
+		n.callLedger(node, output)
+	}
+	if output.ReplayRequired {
+		node.ReplaceChain(require.Value(replay.New(node.config.Genesis)))
+		node.nextHeight = 1
+		node.replayCount++
+	}
+	node.wakeAtMs = output.WakeAtMs
+	messageCount := len(output.Messages) + len(output.RelayMessages) + len(output.RelayedBlocks)
+	return messageCount+len(output.Submissions)+len(output.AccountQueries) > 0 || output.ReplayRequired
+}
+
+func (n *testNetwork) deliverMessages(
+	sender *testNode, messages []replica.Message, handleMessage func(*replica.Replica, ledger.PublicKey, []byte) error,
+) {
+	for _, message := range messages {
+		recipient := n.nodes[slices.IndexFunc(n.nodes, func(peer *testNode) bool { return peer.key == message.To })]
+		if recipient.Replica != nil && (n.isLinkSilent == nil || !n.isLinkSilent(sender, recipient)) {
+			require.NoError(n.t, handleMessage(recipient.Replica, sender.key, message.Payload))
+		}
+	}
+}
+
+func (n *testNetwork) callLedger(node *testNode, output replica.Output) {
 	for _, submission := range output.Submissions {
 		var results []ledger.SubmitResult
-		if !node.areRequestsLost {
+		if !node.areRequestsLost && node.ledgerLink == linkWorking {
 			results = n.ledger.Submit(submission.Transactions...)
 		}
 		if node.areRepliesLost {
@@ -192,14 +274,27 @@ func (n *testNetwork) dispatchOutput(node *testNode) bool {
 		node.HandleSubmitResults(submission, results)
 	}
 	for _, address := range output.AccountQueries {
-		node.HandleAccount(address, new(n.ledger.GetAccount(address)))
+		var account *ledger.Account
+		if node.ledgerLink == linkWorking {
+			account = new(n.ledger.GetAccount(address))
+		}
+		node.HandleAccount(address, account)
 	}
-	if output.ReplayRequired {
-		node.ReplaceChain(require.Value(replay.New(node.config.Genesis)))
-		node.nextHeight = 1
-		node.replayCount++
+}
+
+// cutLinks puts the link between each two nodes for whose indexes isCut holds, in either order, in state.
+func (n *testNetwork) cutLinks(state linkState, isCut func(a, b int) bool) {
+	n.isLinkSilent = func(a, b *testNode) bool {
+		first, second := slices.Index(n.nodes, a), slices.Index(n.nodes, b)
+		return isCut(first, second) || isCut(second, first)
 	}
-	return len(output.Messages)+len(output.Submissions)+len(output.AccountQueries) > 0 || output.ReplayRequired
+	for _, node := range n.listRunningNodes() {
+		for _, peer := range n.nodes {
+			if state == linkRefusing && n.isLinkSilent(node, peer) {
+				node.HandlePeerDisconnect(peer.key)
+			}
+		}
+	}
 }
 
 // listTransactions returns the transactions of sender in the block at height.

@@ -1,14 +1,21 @@
 package replica
 
 import (
+	"github.com/kaldera-market/kaldera/internal/core/replay"
+	"github.com/kaldera-market/kaldera/internal/replica/cosign"
+	"github.com/kaldera-market/kaldera/internal/replica/relay"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
 // Output is what the runtime must do after some inputs.
 type Output struct {
-	// Messages has at most one message for each peer, those with signatures first. Losing one is safe.
+	// Messages has at most one encoded Content for each peer, those with signatures first. Losing one is safe.
 	Messages []Message
+	// RelayMessages are for the peers' HandleRelayMessage. Losing one is safe.
+	RelayMessages []Message
+	// RelayedBlocks came from a peer. The runtime applies them in order, like those of the ledger's stream.
+	RelayedBlocks []*replay.VerifiedBlock
 	// Submissions are independent calls of ledger.Client.SubmitTransactions. Each needs exactly one
 	// call of HandleSubmitResults.
 	Submissions []Submission
@@ -22,11 +29,8 @@ type Output struct {
 	WakeAtMs uint64
 }
 
-// Message is an encoded Content for the peer that authenticated with the key To.
-type Message struct {
-	To      ledger.PublicKey
-	Payload []byte
-}
+// Message is a payload for one peer.
+type Message = relay.Message
 
 // TakeOutput returns the work that the inputs since the last call have caused. Signing and
 // verification happen here, so a runtime that handles many inputs first does less of both.
@@ -34,6 +38,7 @@ func (r *Replica) TakeOutput() Output {
 	if r.state == Syncing && r.suspectedHalt == nil && r.hasReachedStartHeight() {
 		r.state = Live
 	}
+	r.relay.ExpireCalls()
 	if r.state == Live && len(r.config.Keys) > 0 {
 		r.outputMessages()
 		r.submitBatches()
@@ -42,6 +47,7 @@ func (r *Replica) TakeOutput() Output {
 		r.startHeartbeat()
 		r.scheduleWake(r.pool.GetRetryTimeMs(r.nowMs), r.getAttestationTimeMs(), r.poster.checkAtMs, r.poster.retryAtMs)
 	}
+	r.takeRelayOutput()
 	if r.nowMs >= r.attestation.flushAtMs {
 		r.updateFeed()
 	}
@@ -52,12 +58,19 @@ func (r *Replica) TakeOutput() Output {
 
 func (r *Replica) outputMessages() {
 	var messages messageBuilder
+	var uncertain []cosign.Delivery
 	for _, delivery := range r.pool.TakeDeliveries() {
-		if collector := r.findConnectedPeer(delivery.To); collector != nil {
+		collector := r.findConnectedPeer(delivery.To)
+		if collector != nil {
 			content := messages.getContent(collector.Key)
 			content.Shares = append(content.Shares, delivery.Shares...)
 		}
+		// Whatever cuts a node off from the ledger may have silenced its peer links too.
+		if collector == nil || r.relay.IsCutOff() {
+			uncertain = append(uncertain, delivery)
+		}
 	}
+	r.relay.ForwardShares(uncertain)
 	r.addAttestations(&messages)
 	for _, key := range messages.recipients {
 		payload := messages.contents[key].Encode()

@@ -49,7 +49,10 @@ type peerSet struct {
 // may have restarted or missed messages, so it is sent its shares and the recent attestations again.
 func (r *Replica) HandlePeerConnect(key ledger.PublicKey) {
 	connected := r.getOrAddPeer(key)
-	connected.IsConnected, connected.attestedHeight, connected.uncompared = true, 0, nil
+	connected.IsConnected = true
+	connected.attestedHeight = 0
+	connected.uncompared = nil
+	r.relay.SetConnected(key, true)
 	registry := r.getRegistry()
 	for _, member := range slices.Concat(registry.Active().Members, registry.Sealing().Members) {
 		if member.Owner == connected.Owner {
@@ -62,6 +65,7 @@ func (r *Replica) HandlePeerConnect(key ledger.PublicKey) {
 func (r *Replica) HandlePeerDisconnect(key ledger.PublicKey) {
 	if known := r.peers.byKey[key]; known != nil {
 		known.IsConnected = false
+		r.relay.SetConnected(key, false)
 	}
 }
 
@@ -77,6 +81,9 @@ func (r *Replica) HandleMessage(from ledger.PublicKey, payload []byte) error {
 		r.pool.AddShare(from, share)
 	}
 	r.receiveAttestations(r.getOrAddPeer(from), content.Attestations)
+	if count := len(content.Attestations); count > 0 {
+		r.relay.ObservePeerHeight(from, content.Attestations[count-1].Height+ledger.FinalityDepth)
+	}
 	return nil
 }
 
@@ -118,6 +125,7 @@ func (r *Replica) updatePeerOwners() {
 		}
 		delete(r.peers.byKey, known.Key)
 		r.pool.RemovePeer(known.Key)
+		r.relay.RemovePeer(known.Key)
 		return true
 	})
 }

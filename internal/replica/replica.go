@@ -6,6 +6,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/replica/cosign"
 	"github.com/kaldera-market/kaldera/internal/replica/pricefeed"
+	"github.com/kaldera-market/kaldera/internal/replica/relay"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -32,15 +33,19 @@ type Replica struct {
 	chain  *replay.Chain
 	state  State
 	nowMs  uint64
-	// ledgerHeight is the highest head that the ledger has reported, once isLedgerHeightKnown.
+	// ledgerHeight is the highest head that any route has shown, once isLedgerHeightKnown.
 	ledgerHeight        uint64
 	isLedgerHeightKnown bool
+	// directHeight is the highest head that the own ledger connection has shown.
+	directHeight uint64
 	// ledgerHeightAtMs is when ledgerHeight last rose.
 	ledgerHeightAtMs uint64
 	// startHeight is ledgerHeight when the replica began to sync.
 	startHeight uint64
 	interval    intervalEstimator
 
+	// headBranch is the Branch of the last applied header.
+	headBranch uint64
 	// nonFinalBlocks holds the events of the applied blocks above the final height, ascending.
 	nonFinalBlocks []*event.Block
 	checkpoints    map[uint64]protocol.Checkpoint
@@ -60,15 +65,15 @@ type Replica struct {
 	// unsampledBlock is the head block until the price feed has it, or nil.
 	unsampledBlock *event.Block
 
-	pool           *cosign.Pool
-	feed           *pricefeed.Feed
-	peers          peerSet
-	attestation    attestationSender
-	heartbeat      heartbeatSender
-	poster         poster
-	accountQueries []accountQuery
-	output         Output
-	counters       Counters
+	pool        *cosign.Pool
+	relay       *relay.Relay
+	feed        *pricefeed.Feed
+	peers       peerSet
+	attestation attestationSender
+	heartbeat   heartbeatSender
+	poster      poster
+	output      Output
+	counters    Counters
 }
 
 // New returns a Syncing replica that owns chain.
@@ -79,6 +84,11 @@ func New(config Config, chain *replay.Chain) *Replica {
 		pool:   cosign.NewPool(config.Genesis.ChainID, config.Keys),
 		peers:  peerSet{byKey: map[ledger.PublicKey]*peer{}},
 	}
+	// Nodes connect in much the same order, so each starts its round robins at an index of its own.
+	if len(config.Keys) > 0 {
+		r.attestation.nextPeerIndex = int(computeKeyOffset(config.Keys[0]))
+	}
+	r.relay = relay.New(relayHost{r}, r.pool, r.attestation.nextPeerIndex)
 	r.ReplaceChain(chain)
 	return r
 }
@@ -103,9 +113,14 @@ func (r *Replica) Chain() *replay.Chain { return r.chain }
 // attestations; nothing that is signed depends on it.
 func (r *Replica) AdvanceTime(nowMs uint64) { r.nowMs = max(r.nowMs, nowMs) }
 
-// ObserveLedgerHeight reports the height of the ledger's head, which may be above the applied blocks.
+// ObserveLedgerHeight reports a head that the node's own ledger connection shows, applied or not.
 // It must come from a header that the producer signed: a false one would keep the replica syncing.
 func (r *Replica) ObserveLedgerHeight(height uint64) {
+	r.directHeight = max(r.directHeight, height)
+	r.raiseLedgerHeight(height)
+}
+
+func (r *Replica) raiseLedgerHeight(height uint64) {
 	if !r.isLedgerHeightKnown {
 		r.isLedgerHeightKnown = true
 		r.startHeight = height

@@ -129,7 +129,7 @@ func TestLostRequestIsRetriedBeforeTheNextBlock(t *testing.T) {
 	n.requirePayouts(1)
 }
 
-func TestLedgerRestartCostsNoBlockIfNodesReconnectAndOneIfNot(t *testing.T) {
+func TestLedgerRestartCostsNoBlockIfNodesNoticeItAndOneIfNot(t *testing.T) {
 	n := newTestNetwork(t, 12)
 	n.sealWithdrawals(1)
 	n.restartLedger()
@@ -140,6 +140,12 @@ func TestLedgerRestartCostsNoBlockIfNodesReconnectAndOneIfNot(t *testing.T) {
 	n.requirePayouts(1)
 
 	n.sealWithdrawals(1)
+	n.restartLedger()
+	n.requirePayouts(1)
+
+	n.sealWithdrawals(1)
+	n.nowMs += blockIntervalMs - 1
+	n.deliverBlocks()
 	n.restartLedger()
 	n.requirePayouts(0, 1)
 }

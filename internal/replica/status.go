@@ -2,6 +2,7 @@ package replica
 
 import (
 	"github.com/kaldera-market/kaldera/internal/replica/cosign"
+	"github.com/kaldera-market/kaldera/internal/replica/relay"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -22,6 +23,8 @@ type Status struct {
 	LedgerHeight uint64
 	// IsReplaying is set while a replay from genesis checks a mismatch. No snapshot may be loaded then.
 	IsReplaying bool
+	// IsCutOff is set while the node reaches the ledger only through its peers.
+	IsCutOff bool
 	// Halt is set when State is Halted. It is immutable.
 	Halt *Halt
 }
@@ -29,6 +32,7 @@ type Status struct {
 // Counters counts the work of a replica since its creation.
 type Counters struct {
 	cosign.Counters
+	Relay            relay.Counters
 	MessagesSent     uint64
 	BytesSent        uint64
 	MessagesReceived uint64
@@ -41,7 +45,7 @@ type Counters struct {
 func (r *Replica) GetStatus() Status {
 	return Status{
 		State: r.state, Head: r.chain.Head(), Final: r.chain.Final(), LedgerHeight: r.ledgerHeight,
-		IsReplaying: r.suspectedHalt != nil, Halt: r.halt,
+		IsReplaying: r.suspectedHalt != nil, IsCutOff: r.relay.IsCutOff(), Halt: r.halt,
 	}
 }
 
@@ -49,5 +53,6 @@ func (r *Replica) GetStatus() Status {
 func (r *Replica) GetCounters() Counters {
 	counters := r.counters
 	counters.Counters = r.pool.GetCounters()
+	counters.Relay = r.relay.GetCounters()
 	return counters
 }

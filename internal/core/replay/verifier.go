@@ -35,11 +35,15 @@ func NewVerifier(genesis *protocol.Genesis) (*Verifier, error) {
 // must not apply the same VerifiedBlock concurrently.
 type VerifiedBlock struct {
 	prepared  exchange.PreparedBlock
+	encoded   []byte
 	sizeBytes int
 }
 
 // Source returns the ledger's block, which the caller must not modify.
 func (b *VerifiedBlock) Source() *ledger.Block { return b.prepared.Source }
+
+// Encoded returns the input of VerifyBlock, which the caller must not modify.
+func (b *VerifiedBlock) Encoded() []byte { return b.encoded }
 
 // EstimateBytes returns the memory that b retains.
 func (b *VerifiedBlock) EstimateBytes() int { return b.sizeBytes }
@@ -60,5 +64,5 @@ func (v *Verifier) VerifyBlock(encoded []byte) (*VerifiedBlock, error) {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidBlock, err)
 	}
 	sizeBytes := len(encoded) + block.CountOperations()*decodedOperationBytes
-	return &VerifiedBlock{exchange.PrepareBlock(block, v.genesis.Custody.Address), sizeBytes}, nil
+	return &VerifiedBlock{exchange.PrepareBlock(block, v.genesis.Custody.Address), encoded, sizeBytes}, nil
 }

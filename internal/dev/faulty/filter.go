@@ -41,6 +41,7 @@ func FilterOutput(mode Mode, source *replica.Replica, output replica.Output) rep
 	}
 	if mode == Silent {
 		output.Messages = nil
+		output.RelayMessages = nil
 	}
 	for index, message := range output.Messages {
 		output.Messages[index].Payload = CorruptPayload(mode, source.Chain().Genesis().ChainID, source.GetIdentityKey(), message.Payload)

@@ -3,16 +3,23 @@ package ledgerclient
 import (
 	"context"
 	"errors"
-	"net/url"
+	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/kaldera-market/kaldera/internal/util/httpclient"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
-// callTimeout bounds one request to one endpoint.
-const callTimeout = 5 * time.Second
+const (
+	// callTimeout bounds one request to one endpoint.
+	callTimeout = 5 * time.Second
+	// silenceTimeout is how long a silent endpoint may delay a call that settlement waits for.
+	silenceTimeout = 250 * time.Millisecond
+	noHedging      = time.Duration(math.MaxInt64)
+)
 
 // Client is a list of ledger endpoints, one of which is active. It is safe for concurrent use.
 type Client struct {
@@ -29,15 +36,12 @@ type Client struct {
 func NewClient(urls []string, newEndpoint func(url string) (ledgerapi.Client, error)) (*Client, error) {
 	c := new(Client)
 	for _, text := range urls {
-		parsed, err := url.Parse(text)
-		if err != nil {
-			return nil, err
-		}
 		endpoint, err := newEndpoint(text)
 		if err != nil {
 			return nil, err
 		}
-		c.endpoints, c.hosts = append(c.endpoints, endpoint), append(c.hosts, parsed.Host)
+		c.endpoints = append(c.endpoints, endpoint)
+		c.hosts = append(c.hosts, httpclient.RedactURL(text))
 	}
 	return c, nil
 }
@@ -47,16 +51,38 @@ type Request[T any] func(ctx context.Context, endpoint ledgerapi.Client) (T, err
 
 // CallFirst tries request on the active endpoint and then on the others, until one succeeds.
 func CallFirst[T any](ctx context.Context, c *Client, request Request[T]) (T, error) {
-	return callInTurn(ctx, c, int(c.activeIndex.Load()), request)
+	return callInTurn(ctx, c, int(c.activeIndex.Load()), noHedging, request)
 }
 
-func callInTurn[T any](ctx context.Context, c *Client, firstIndex int, request Request[T]) (result T, err error) {
+type outcome[T any] struct {
+	result T
+	err    error
+}
+
+func startCall[T any](ctx context.Context, c *Client, index int, request Request[T], outcomes chan<- outcome[T]) {
+	go func() {
+		result, err := callEndpoint(ctx, c, index, request)
+		outcomes <- outcome[T]{result, err}
+	}()
+}
+
+// callInTurn returns the first success. It adds the next endpoint after each failure, and whenever
+// hedgeDelay passes without an answer.
+func callInTurn[T any](ctx context.Context, c *Client, firstIndex int, hedgeDelay time.Duration, request Request[T]) (result T, err error) {
+	outcomes := make(chan outcome[T], len(c.endpoints))
 	var failures []error
-	for offset := range c.endpoints {
-		if result, err = callEndpoint(ctx, c, (firstIndex+offset)%len(c.endpoints), request); err == nil {
-			return result, nil
+	for offset := 0; len(failures) < len(c.endpoints); offset++ {
+		if offset < len(c.endpoints) {
+			startCall(ctx, c, (firstIndex+offset)%len(c.endpoints), request, outcomes)
 		}
-		failures = append(failures, err)
+		select {
+		case finished := <-outcomes:
+			if finished.err == nil {
+				return finished.result, nil
+			}
+			failures = append(failures, finished.err)
+		case <-time.After(hedgeDelay):
+		}
 	}
 	return result, errors.Join(failures...)
 }
@@ -103,22 +129,49 @@ func callEndpoint[T any](ctx context.Context, c *Client, index int, request Requ
 }
 
 // BroadcastTransactions submits transactions to every endpoint at once. A transaction that any
-// endpoint accepted is reported as accepted.
+// endpoint accepted is reported as accepted. Slower calls continue after the return, so that an endpoint
+// that answers at once cannot abort the submission to the others.
 func (c *Client) BroadcastTransactions(ctx context.Context, signed []*ledger.SignedTransaction) ([]ledger.SubmitResult, error) {
 	submit := func(ctx context.Context, endpoint ledgerapi.Client) ([]ledger.SubmitResult, error) {
 		return endpoint.SubmitTransactions(ctx, signed...)
 	}
-	answers, err := CallAll(ctx, c, time.Second, submit)
-	if err != nil {
-		return nil, err
+	outcomes := make(chan outcome[[]ledger.SubmitResult], len(c.endpoints))
+	for index := range c.endpoints {
+		startCall(ctx, c, index, submit, outcomes)
 	}
-	merged := answers[0]
-	for _, results := range answers[1:] {
-		for index, result := range results {
-			if result.IsPending() {
-				merged[index] = result
-			}
+	var merged []ledger.SubmitResult
+	var failures []error
+	var deadline <-chan time.Time
+	for range c.endpoints {
+		select {
+		case <-deadline:
+			return merged, nil
+		case finished := <-outcomes:
+			failures = append(failures, finished.err)
+			merged = mergeResults(merged, finished.result)
 		}
+		if merged == nil {
+			continue
+		}
+		if !slices.ContainsFunc(merged, func(result ledger.SubmitResult) bool { return !result.IsPending() }) {
+			break
+		}
+		deadline = time.After(silenceTimeout)
+	}
+	if merged == nil {
+		return nil, errors.Join(failures...)
 	}
 	return merged, nil
+}
+
+func mergeResults(merged, results []ledger.SubmitResult) []ledger.SubmitResult {
+	if merged == nil {
+		return results
+	}
+	for index, result := range results {
+		if result.IsPending() {
+			merged[index] = result
+		}
+	}
+	return merged
 }

@@ -40,6 +40,8 @@ type FollowerConfig struct {
 type Follower struct {
 	client *Client
 	config FollowerConfig
+	// relayedBlocks holds the last result of the relay until the session queues it.
+	relayedBlocks chan []*replay.VerifiedBlock
 	// stallSignal wakes detectStalls when a probe is ahead of the stream.
 	stallSignal wait.Signal
 	// lastAnswerTime is when a probe or the stream last showed the ledger's height.
@@ -57,7 +59,7 @@ type Follower struct {
 // NewFollower returns a Follower that Run starts.
 func NewFollower(client *Client, config FollowerConfig) *Follower {
 	return &Follower{
-		client: client, config: config, stallSignal: wait.NewSignal(),
+		client: client, config: config, stallSignal: wait.NewSignal(), relayedBlocks: make(chan []*replay.VerifiedBlock, 1),
 		queue: newBlockQueue(0), endSession: func() {}, endStream: func(error) {},
 	}
 }
@@ -99,13 +101,15 @@ func (f *Follower) runSession(parent context.Context) {
 	f.mutex.Unlock()
 	queue := newBlockQueue(f.config.GetFinalHeight())
 	receiver.Go(func() { f.receiveBlocks(ctx, queue) })
+	receiver.Go(func() { f.queueRelayedBlocks(ctx, queue) })
 	var endpointIndex int
 	err := queue.blocks.Consume(ctx, func(block queuedBlock) error {
 		defer queue.releaseBlock(block)
 		endpointIndex = block.endpointIndex
 		return f.config.HandleBlock(ctx, block.VerifiedBlock, f.getHeadHeight())
 	})
-	if ctx.Err() == nil {
+	// A relayed block is refused when the stream has changed the chain meanwhile, which is nobody's fault.
+	if ctx.Err() == nil && endpointIndex != relayedIndex {
 		cancel()
 		f.config.Logger.Warn("refused a block", "ledger", f.client.hosts[endpointIndex], "error", err)
 		f.abandonEndpoint(endpointIndex)
@@ -113,22 +117,52 @@ func (f *Follower) runSession(parent context.Context) {
 	}
 }
 
+// AddRelayedBlocks passes consecutive blocks from a peer to HandleBlock. It never waits, and drops them
+// while earlier ones have not been queued.
+func (f *Follower) AddRelayedBlocks(blocks []*replay.VerifiedBlock) {
+	select {
+	case f.relayedBlocks <- blocks:
+	default:
+	}
+}
+
+func (f *Follower) queueRelayedBlocks(ctx context.Context, queue *blockQueue) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case blocks := <-f.relayedBlocks:
+			if blocks[len(blocks)-1].Source().Height <= queue.getHeight() {
+				continue
+			}
+			for _, block := range blocks {
+				_ = queue.pushBlock(ctx, queuedBlock{block, relayedIndex}) // It fails only once ctx has ended.
+			}
+		}
+	}
+}
+
 // receiveBlocks fills queue from one stream after another.
 func (f *Follower) receiveBlocks(ctx context.Context, queue *blockQueue) {
-	for consecutiveFailures := 0; ; {
+	consecutiveFailures := 0
+	for streamCount := 1; ; streamCount++ {
 		index := int(f.client.activeIndex.Load())
 		hadConnected, err := f.receiveStream(ctx, queue, index)
 		if ctx.Err() != nil {
 			return
 		}
-		if consecutiveFailures++; hadConnected {
-			consecutiveFailures = 1
+		if hadConnected {
+			consecutiveFailures = 0
 		}
+		consecutiveFailures++
 		if consecutiveFailures <= len(f.client.endpoints) {
 			f.config.Logger.Warn("block stream ended; reconnecting", "ledger", f.client.hosts[index], "error", err)
 		}
 		f.abandonEndpoint(index)
-		wait.Sleep(ctx, reconnectDelay)
+		// A working stream that ends is replaced at once, unless there is no other endpoint.
+		if !hadConnected || streamCount%len(f.client.endpoints) == 0 {
+			wait.Sleep(ctx, reconnectDelay)
+		}
 	}
 }
 
@@ -143,7 +177,7 @@ func (f *Follower) receiveStream(ctx context.Context, queue *blockQueue, index i
 			return err
 		}
 		header := &block.Source().Header
-		if expectedMax := queue.receivedHeight.Load() + 1; header.Height > expectedMax {
+		if expectedMax := queue.getHeight() + 1; header.Height > expectedMax {
 			return fmt.Errorf("stream has block %d, expected at most %d", header.Height, expectedMax)
 		}
 		if !hadConnected {

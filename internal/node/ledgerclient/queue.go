@@ -9,17 +9,21 @@ import (
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
+// relayedIndex is the endpointIndex of a block that came from a peer.
+const relayedIndex = -1
+
 type queuedBlock struct {
 	*replay.VerifiedBlock
 	endpointIndex int
 }
 
-// blockQueue holds the blocks between one receiver and one consumer. Reading ahead overlaps the
+// blockQueue holds the blocks between their receipt and the consumer. Reading ahead overlaps the
 // download and the verification with replay, and shows the ledger's head while the consumer lags.
 type blockQueue struct {
 	// startHeight is the consumer's final height when the queue was created.
 	startHeight uint64
-	// receivedHeight and releasedHeight are the highest heights pushed and released.
+	// receivedHeight and releasedHeight are the highest heights that a stream pushed and that were released.
+	// Relayed blocks do not raise receivedHeight, so they cannot hide a stalled stream.
 	receivedHeight, releasedHeight atomic.Uint64
 
 	blocks *pipeline.Queue[queuedBlock]
@@ -36,8 +40,10 @@ func newBlockQueue(finalHeight uint64) *blockQueue {
 
 // getResumeHeight returns the first height that a fork may have replaced while no stream was open.
 func (q *blockQueue) getResumeHeight() uint64 {
-	return max(q.startHeight, ledger.ComputeFinalHeight(q.receivedHeight.Load())) + 1
+	return max(q.startHeight, ledger.ComputeFinalHeight(q.getHeight())) + 1
 }
+
+func (q *blockQueue) getHeight() uint64 { return max(q.receivedHeight.Load(), q.releasedHeight.Load()) }
 
 func (q *blockQueue) isIdle() bool { return q.unreleasedCount.Load() == 0 }
 
@@ -46,7 +52,9 @@ func (q *blockQueue) pushBlock(ctx context.Context, block queuedBlock) error {
 		return err
 	}
 	q.unreleasedCount.Add(1)
-	q.receivedHeight.Store(max(block.Source().Height, q.receivedHeight.Load()))
+	if block.endpointIndex != relayedIndex {
+		q.receivedHeight.Store(max(block.Source().Height, q.receivedHeight.Load()))
+	}
 	return nil
 }
 

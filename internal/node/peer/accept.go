@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"slices"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -63,7 +64,7 @@ func (t *Transport) admitHandshake(hello *tls.ClientHelloInfo) (*tls.Config, err
 	if claimed, err := parseHint(hello.ServerName); err == nil && local.key.Compare(claimed.key) < 0 && t.hasDialed(claimed) {
 		return nil, errReplaced
 	}
-	return local.newTLSConfig(t.isPeer, local.messageProtocol, local.streamProtocol), nil
+	return local.newTLSConfig(t.isPeer, slices.Concat(local.messageProtocols, []string{local.streamProtocol})...), nil
 }
 
 // hasDialed reports whether a local dial to remote is in its handshake or has succeeded.
@@ -89,7 +90,7 @@ func (t *Transport) serveInbound(ctx context.Context, socket *tls.Conn, remote i
 		t.config.HandleStream(remote.key, socket)
 		return
 	}
-	inbound := newConnection(ctx, socket, remote, false)
+	inbound := t.newConnection(ctx, socket, remote, false)
 	inbound.enqueueKeepAlive() // dialPeer waits for it.
 	t.adoptConnection(inbound)
 }

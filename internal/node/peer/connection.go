@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/time/rate"
@@ -14,11 +15,12 @@ import (
 
 const (
 	queuedMessagesMax = 256
+	queuedBytesMax    = 4 << 20
 	writeBytesTarget  = 16 << 10
 
 	// A peer above these rates is read more slowly, which fills its own queue and nobody else's.
 	messagesPerSecondMax = 500
-	bytesPerSecondMax    = 1 << 20
+	bytesPerSecondMax    = 4 << 20
 
 	// Idle time is counted in maintenance ticks, not by the clock, so a process that was paused does
 	// not conclude on resuming that all its peers are dead.
@@ -27,7 +29,7 @@ const (
 )
 
 var (
-	errQueueFull   = fmt.Errorf("send queue exceeds %d messages", queuedMessagesMax)
+	errQueueFull   = fmt.Errorf("send queue exceeds %d messages or %d bytes", queuedMessagesMax, queuedBytesMax)
 	errIdleTimeout = fmt.Errorf("nothing received for %s", idleTimeoutTicks*maintenanceInterval)
 	errReplaced    = errors.New("replaced by another connection")
 	errKeyChanged  = errors.New("local signing key changed")
@@ -36,10 +38,12 @@ var (
 
 // connection is an authenticated message connection. An empty frame is a keep-alive.
 type connection struct {
-	socket     *tls.Conn
-	remote     identity
-	isOutbound bool
-	queue      chan []byte
+	socket          *tls.Conn
+	remote          identity
+	isOutbound      bool
+	protocolVersion int
+	queue           chan []byte
+	queuedBytes     atomic.Int64
 	// ctx ends when the connection closes, with the reason as its cause.
 	ctx   context.Context
 	close context.CancelCauseFunc
@@ -47,14 +51,20 @@ type connection struct {
 	ticksSinceRead, ticksSinceWrite atomic.Int32
 }
 
-func newConnection(ctx context.Context, socket *tls.Conn, remote identity, isOutbound bool) *connection {
+func (t *Transport) newConnection(ctx context.Context, socket *tls.Conn, remote identity, isOutbound bool) *connection {
 	c := &connection{socket: socket, remote: remote, isOutbound: isOutbound, queue: make(chan []byte, queuedMessagesMax)}
+	c.protocolVersion = messageProtocolVersionMax - slices.Index(t.credentials.Load().messageProtocols, socket.ConnectionState().NegotiatedProtocol)
 	c.ctx, c.close = context.WithCancelCause(ctx)
 	closeOnDone(c.ctx, socket.NetConn())
 	return c
 }
 
 func (c *connection) enqueueMessage(message []byte) {
+	queuedBytes := c.queuedBytes.Add(int64(len(message)))
+	if queuedBytes > queuedBytesMax {
+		c.close(errQueueFull)
+		return
+	}
 	select {
 	case c.queue <- message:
 	default:
@@ -76,16 +86,21 @@ func (c *connection) writeMessages() error {
 		case <-c.ctx.Done():
 			return nil
 		case message := <-c.queue:
-			buffer = AppendFrame(buffer[:0], message)
+			buffer = c.appendDequeued(buffer[:0], message)
 		}
 		for len(c.queue) > 0 && len(buffer) < writeBytesTarget {
-			buffer = AppendFrame(buffer, <-c.queue)
+			buffer = c.appendDequeued(buffer, <-c.queue)
 		}
 		if _, err := c.socket.Write(buffer); err != nil {
 			return err
 		}
 		c.ticksSinceWrite.Store(0)
 	}
+}
+
+func (c *connection) appendDequeued(buffer, message []byte) []byte {
+	c.queuedBytes.Add(-int64(len(message)))
+	return AppendFrame(buffer, message)
 }
 
 func (c *connection) readMessages(messageBytesMax int, handle func(ledger.PublicKey, []byte) error) error {

@@ -6,6 +6,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/kaldera-market/kaldera/internal/util/backoff"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
@@ -26,7 +27,7 @@ func (t *Transport) startDials(ctx context.Context) {
 		if peer.connection != nil || peer.isDialing || peer.endpoint == "" || now.Before(peer.nextDial) {
 			continue
 		}
-		peer.backoff = min(max(2*peer.backoff, backoffInitial), backoffMax)
+		peer.backoff = backoff.ComputeNext(peer.backoff, backoffInitial, backoffMax)
 		peer.isDialing, peer.nextDial = true, now.Add(peer.backoff)
 		endpoint := peer.endpoint
 		t.goroutines.Go(func() {
@@ -45,7 +46,7 @@ func (t *Transport) dialPeer(ctx context.Context, peer *peerState, key ledger.Pu
 	defer cancel()
 	isExpected := func(actual ledger.PublicKey) bool { return actual == key }
 	local := t.credentials.Load()
-	config := local.newTLSConfig(isExpected, local.messageProtocol)
+	config := local.newTLSConfig(isExpected, local.messageProtocols...)
 	config.ServerName = local.formatHint()
 	socket, err := dialTLS(handshakeCtx, endpoint, config)
 	if err != nil {
@@ -64,7 +65,7 @@ func (t *Transport) dialPeer(ctx context.Context, peer *peerState, key ledger.Pu
 		return err
 	}
 	keepOpen()
-	t.adoptConnection(newConnection(ctx, socket, remote, true))
+	t.adoptConnection(t.newConnection(ctx, socket, remote, true))
 	return nil
 }
 

@@ -15,7 +15,14 @@ import (
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
-const protocolVersion = 1
+// RelayProtocolVersion is the version of message connections that adds relay messages. A node of an
+// earlier version closes a connection that carries one.
+const RelayProtocolVersion = 2
+
+const (
+	messageProtocolVersionMax = RelayProtocolVersion
+	streamProtocolVersion     = 1
+)
 
 // identity is what a TLS handshake proves about the other side.
 type identity struct {
@@ -39,8 +46,9 @@ func parseHint(hint string) (claimed identity, err error) {
 type credentials struct {
 	identity
 	certificate tls.Certificate
-	// messageProtocol and streamProtocol are the ALPN names of the two kinds of connection.
-	messageProtocol, streamProtocol string
+	// messageProtocols, newest first, and streamProtocol are the ALPN names of the two kinds of connection.
+	messageProtocols []string
+	streamProtocol   string
 }
 
 // newCredentials wraps key in a self-signed certificate. Using the custody key for TLS is safe: the
@@ -54,11 +62,15 @@ func newCredentials(key *ledger.PrivateKey, genesisHash ledger.Hash) (*credentia
 	if err != nil {
 		return nil, fmt.Errorf("create TLS certificate: %w", err)
 	}
+	var messageProtocols []string
+	for version := messageProtocolVersionMax; version >= 1; version-- {
+		messageProtocols = append(messageProtocols, fmt.Sprintf("kaldera-messages/%d/%s", version, genesisHash))
+	}
 	return &credentials{
-		identity:        local,
-		certificate:     tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: privateKey},
-		messageProtocol: fmt.Sprintf("kaldera-messages/%d/%s", protocolVersion, genesisHash),
-		streamProtocol:  fmt.Sprintf("kaldera-stream/%d/%s", protocolVersion, genesisHash),
+		identity:         local,
+		certificate:      tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: privateKey},
+		messageProtocols: messageProtocols,
+		streamProtocol:   fmt.Sprintf("kaldera-stream/%d/%s", streamProtocolVersion, genesisHash),
 	}, nil
 }
 

@@ -12,7 +12,7 @@ type Network interface {
 	Run(ctx context.Context, listener net.Listener)
 	SetKey(key *ledger.PrivateKey) error
 	SetPeers(endpoints map[ledger.PublicKey]string)
-	IsConnected(key ledger.PublicKey) bool
+	GetProtocolVersion(key ledger.PublicKey) int
 	Send(key ledger.PublicKey, message []byte)
 	Broadcast(message []byte)
 	OpenStream(ctx context.Context, endpoint string) (net.Conn, error)

@@ -24,7 +24,7 @@ type Config struct {
 	Logger          *slog.Logger
 
 	// HandleConnectionChange reports that a connection opened or closed, so that earlier messages to
-	// that peer may have been lost. Calls can overlap: IsConnected has the current state.
+	// that peer may have been lost. Calls can overlap: GetProtocolVersion has the current state.
 	HandleConnectionChange func(peer ledger.PublicKey)
 	// HandleMessage receives a message, which it may keep. An error closes the connection.
 	HandleMessage func(peer ledger.PublicKey, message []byte) error
@@ -112,7 +112,9 @@ func (t *Transport) SetPeers(endpoints map[ledger.PublicKey]string) {
 			t.peers[key] = new(peerState)
 		}
 		if peer := t.peers[key]; peer.endpoint != endpoint {
-			peer.endpoint, peer.nextDial, peer.backoff = endpoint, time.Time{}, 0
+			peer.endpoint = endpoint
+			peer.nextDial = time.Time{}
+			peer.backoff = 0
 			t.dialSignal.Send()
 		}
 	}
@@ -133,11 +135,14 @@ func (t *Transport) Broadcast(message []byte) {
 	t.visitConnections(func(c *connection) { c.enqueueMessage(message) })
 }
 
-// IsConnected reports whether a connection to key is open.
-func (t *Transport) IsConnected(key ledger.PublicKey) bool {
+// GetProtocolVersion returns the version that the open connection to key uses, or 0 if none is open.
+func (t *Transport) GetProtocolVersion(key ledger.PublicKey) int {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.peers[key] != nil && t.peers[key].connection != nil
+	if peer := t.peers[key]; peer != nil && peer.connection != nil {
+		return peer.connection.protocolVersion
+	}
+	return 0
 }
 
 func (t *Transport) isPeer(key ledger.PublicKey) bool {

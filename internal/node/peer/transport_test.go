@@ -139,14 +139,14 @@ func TestHandshakeRequiresAuthorizedKeyGenesisAndProtocol(t *testing.T) {
 	for name, local := range map[string]*credentials{
 		"unknown key": unknown, "other genesis": otherNetwork, "certificate without its private key": &withoutPrivateKey,
 	} {
-		if _, err := dialRaw(t, acceptor, local, local.messageProtocol); err == nil {
+		if _, err := dialRaw(t, acceptor, local, local.messageProtocols[0]); err == nil {
 			t.Errorf("%s was accepted", name)
 		}
 	}
 	if _, err := dialRaw(t, acceptor, authorized); err == nil {
 		t.Error("a handshake without a protocol was accepted")
 	}
-	if _, err := dialRaw(t, acceptor, authorized, authorized.messageProtocol); err != nil {
+	if _, err := dialRaw(t, acceptor, authorized, authorized.messageProtocols[0]); err != nil {
 		t.Errorf("the authorized key was refused: %v", err)
 	}
 }
@@ -201,17 +201,17 @@ func TestRemovedPeerIsDisconnectedAndNewKeyConnects(t *testing.T) {
 	dialer, acceptor := startNode(t, 0), startNode(t, 1)
 	connectNodes(t, dialer, acceptor)
 	acceptor.SetPeers(map[ledger.PublicKey]string{deriveKey(2).PublicKey(): ""})
-	waittest.WaitUntil(t, "the dialer is disconnected", func() bool { return !dialer.IsConnected(acceptor.key) })
+	waittest.WaitUntil(t, "the dialer is disconnected", func() bool { return dialer.GetProtocolVersion(acceptor.key) == 0 })
 	if err := dialer.SetKey(deriveKey(2)); err != nil {
 		t.Fatal(err)
 	}
-	waittest.WaitUntil(t, "the new key is connected", func() bool { return acceptor.IsConnected(deriveKey(2).PublicKey()) })
+	waittest.WaitUntil(t, "the new key is connected", func() bool { return acceptor.GetProtocolVersion(deriveKey(2).PublicKey()) != 0 })
 }
 
 func TestSilentPeerGetsKeepAlivesAndThenTimesOut(t *testing.T) {
 	acceptor, local := startNode(t, 0), createCredentials(t, 1, ledger.Hash{})
 	acceptor.SetPeers(map[ledger.PublicKey]string{local.key: ""})
-	socket, err := dialRaw(t, acceptor, local, local.messageProtocol)
+	socket, err := dialRaw(t, acceptor, local, local.messageProtocols[0])
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -67,7 +67,12 @@ type sender struct {
 	early []earlyShare
 	// isSuspect is set once the peer has sent an invalid signature.
 	isSuspect bool
+	// forwarder is the same peer as the sender of other signers' shares, which it does not verify.
+	forwarder   *sender
+	isForwarder bool
 }
+
+func (s *sender) isTrusted() bool { return !s.isSuspect && !s.isForwarder }
 
 type earlyShare struct {
 	Share
@@ -104,12 +109,13 @@ func (p *Pool) SetBatches(batches []*payout.Batch, custodySequence uint64) {
 	p.entries = entries
 	for _, key := range slices.SortedFunc(maps.Keys(p.senders), ledger.PublicKey.Compare) {
 		p.matchEarlyShares(p.senders[key], custodySequence)
+		p.matchEarlyShares(p.senders[key].forwarder, custodySequence)
 	}
 }
 
 func (p *Pool) newEntry(batch *payout.Batch) *entry {
 	collectors := SelectCollectors(batch.Authority, batch.Transaction.Anchor.Hash)
-	created := &entry{tally: tally{batch: batch}, sealCollectors: collectors, unsent: collectors}
+	created := &entry{tally: tally{batch: batch, failedSenders: map[*sender]bool{}}, sealCollectors: collectors, unsent: collectors}
 	for _, key := range p.keys {
 		if index, found := batch.Authority.FindKey(key.PublicKey()); found {
 			created.ownKey, created.ownKeyIndex = key, index
@@ -151,20 +157,30 @@ func (p *Pool) matchEarlyShares(from *sender, custodySequence uint64) {
 
 func (p *Pool) getOrAddSender(key ledger.PublicKey) *sender {
 	if p.senders[key] == nil {
-		p.senders[key] = new(sender)
+		p.senders[key] = &sender{forwarder: &sender{isForwarder: true}}
 	}
 	return p.senders[key]
 }
 
 // AddShare stores an unverified share from an authenticated peer.
 func (p *Pool) AddShare(peer ledger.PublicKey, share Share) {
-	from := p.getOrAddSender(peer)
+	p.addShare(p.getOrAddSender(peer), share)
+}
+
+// AddForwardedShare stores an unverified share of any signer that an authenticated peer has passed on.
+func (p *Pool) AddForwardedShare(peer ledger.PublicKey, share Share) {
+	p.addShare(p.getOrAddSender(peer).forwarder, share)
+}
+
+func (p *Pool) addShare(from *sender, share Share) {
 	if found := p.findEntry(share.Sequence, share.BatchID); found != nil {
 		found.addCandidate(from, int(share.KeyIndex), share.Signature)
 		return
 	}
 	// Recovery rounds repeat shares, and the repetitions must not displace other shares.
-	from.early = slices.DeleteFunc(from.early, func(other earlyShare) bool { return other.BatchID == share.BatchID })
+	from.early = slices.DeleteFunc(from.early, func(other earlyShare) bool {
+		return other.BatchID == share.BatchID && other.KeyIndex == share.KeyIndex
+	})
 	if len(from.early) == earlySharesMax {
 		from.early = from.early[1:]
 	}

@@ -22,17 +22,25 @@ func (s *Share) RemoveKeyIndex() protocol.PostedSignature {
 	return protocol.PostedSignature{Sequence: s.Sequence, BatchID: s.BatchID, Signature: s.Signature}
 }
 
-// AppendTo appends the encoding of s to buffer.
-func (s *Share) AppendTo(buffer []byte) []byte {
-	buffer = append(codec.AppendUint(buffer, s.Sequence), s.BatchID[:]...)
-	return append(append(buffer, s.KeyIndex), s.Signature[:]...)
+// AppendShares appends the encoding of at most BatchesMax shares to buffer.
+func AppendShares(buffer []byte, shares []Share) []byte {
+	buffer = codec.AppendCount(buffer, len(shares))
+	for _, share := range shares {
+		buffer = append(codec.AppendUint(buffer, share.Sequence), share.BatchID[:]...)
+		buffer = append(append(buffer, share.KeyIndex), share.Signature[:]...)
+	}
+	return buffer
 }
 
-// ReadShare reads the result of Share.AppendTo.
-func ReadShare(reader *codec.Reader) Share {
-	share := Share{Sequence: reader.ReadUint()}
-	reader.ReadFixed(share.BatchID[:])
-	share.KeyIndex = reader.ReadUint8()
-	reader.ReadFixed(share.Signature[:])
-	return share
+// ReadShares reads the result of AppendShares.
+func ReadShares(reader *codec.Reader) []Share {
+	shares := make([]Share, reader.ReadCount("shares", BatchesMax))
+	for index := range shares {
+		share := &shares[index]
+		share.Sequence = reader.ReadUint()
+		reader.ReadFixed(share.BatchID[:])
+		share.KeyIndex = reader.ReadUint8()
+		reader.ReadFixed(share.Signature[:])
+	}
+	return shares
 }

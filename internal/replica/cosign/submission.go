@@ -82,10 +82,14 @@ func (p *Pool) GetRetryTimeMs(nowMs uint64) uint64 {
 	return earliestMs
 }
 
-// HandleLedgerConnect makes a collector check the mempool, which a ledger restart empties.
+// HandleLedgerConnect makes a collector check the mempool, which a ledger restart empties, and repeats
+// the posts that were in it.
 func (p *Pool) HandleLedgerConnect() {
 	for _, entry := range p.entries {
 		p.isMempoolQueryDue = p.isMempoolQueryDue || entry.isCollectedHere()
+		if entry.post.state == postSubmitted {
+			entry.post.state = postDue
+		}
 	}
 }
 

@@ -9,29 +9,23 @@ import (
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
-type verdict uint8
-
-const (
-	unverified verdict = iota
-	valid
-	invalid
-)
-
 // candidate is a signature as a peer sent it.
 type candidate struct {
-	sender    *sender
-	keyIndex  int
-	signature ledger.Signature
-	verdict   verdict
+	sender     *sender
+	keyIndex   int
+	signature  ledger.Signature
+	isVerified bool
 }
 
 // tally collects the signatures of one batch. It verifies nothing until the claimed weight reaches
 // the threshold, and then only as many signatures as the threshold needs.
 type tally struct {
 	batch *payout.Batch
-	// candidates has at most one entry for each sender, so a peer can neither displace another's
-	// signature nor cause more than one verification in a round.
-	candidates       []candidate
+	// candidates has at most one entry for each sender, or for each forwarder and key, so a peer cannot
+	// displace another's signature.
+	candidates []candidate
+	// failedSenders have sent an invalid signature, and cause no further verification in this round.
+	failedSenders    map[*sender]bool
 	hasNewSignatures bool
 
 	// signers, signatures and weight describe the valid signatures. A key is in them once.
@@ -43,19 +37,20 @@ type tally struct {
 func (t *tally) isComplete() bool { return t.weight >= t.batch.Authority.Threshold }
 
 func (t *tally) addCandidate(from *sender, keyIndex int, signature ledger.Signature) {
-	if t.acceptsCandidate(from) && keyIndex < len(t.batch.Authority.Keys) {
-		t.candidates = append(t.candidates, candidate{sender: from, keyIndex: keyIndex, signature: signature})
-		t.hasNewSignatures = true
+	isRepeated := func(other candidate) bool {
+		return other.sender == from && (!from.isForwarder || other.keyIndex == keyIndex)
 	}
-}
-
-func (t *tally) acceptsCandidate(from *sender) bool {
-	return !t.isComplete() && !slices.ContainsFunc(t.candidates, func(other candidate) bool { return other.sender == from })
+	if t.isComplete() || keyIndex >= len(t.batch.Authority.Keys) || slices.ContainsFunc(t.candidates, isRepeated) {
+		return
+	}
+	t.candidates = append(t.candidates, candidate{sender: from, keyIndex: keyIndex, signature: signature})
+	t.hasNewSignatures = true
 }
 
 // removeInvalidCandidates lets the senders of invalid signatures try again.
 func (t *tally) removeInvalidCandidates() {
-	t.candidates = slices.DeleteFunc(t.candidates, func(entry candidate) bool { return entry.verdict == invalid })
+	t.candidates = slices.DeleteFunc(t.candidates, func(entry candidate) bool { return t.failedSenders[entry.sender] })
+	clear(t.failedSenders)
 }
 
 func (t *tally) addValidSignature(keyIndex int, signature ledger.Signature) {
@@ -84,14 +79,14 @@ func (t *tally) verifyThreshold(counters *Counters) bool {
 }
 
 // selectCandidates returns unverified candidates that complete the threshold if all are valid, or
-// nil if there are too few. It uses suspect senders only when the others do not suffice.
+// nil if there are too few. It uses forwarders and suspects only when the others do not suffice.
 func (t *tally) selectCandidates() []*candidate {
 	var selected []*candidate
 	signers, weight := t.signers, t.weight
-	for _, isSuspect := range []bool{false, true} {
+	for _, isTrusted := range []bool{true, false} {
 		for index := range t.candidates {
 			entry := &t.candidates[index]
-			if entry.verdict != unverified || entry.sender.isSuspect != isSuspect || signers.Has(entry.keyIndex) {
+			if entry.isVerified || entry.sender.isTrusted() != isTrusted || signers.Has(entry.keyIndex) || t.failedSenders[entry.sender] {
 				continue
 			}
 			selected = append(selected, entry)
@@ -104,20 +99,20 @@ func (t *tally) selectCandidates() []*candidate {
 	return nil
 }
 
-// verifyCandidates gives each of selected a verdict. One invalid signature makes a batch
-// verification fall back to single verifications, so suspect senders stay out of it: a peer can
+// verifyCandidates verifies selected. One invalid signature makes a batch
+// verification fall back to single verifications, so untrusted senders stay out of it: a peer can
 // force the fallback only once.
 func (t *tally) verifyCandidates(selected []*candidate, counters *Counters) {
 	verifier := ed25519.NewBatchVerifierWithCapacity(len(selected))
 	var batched []*candidate
 	for _, entry := range selected {
 		key := &t.batch.Authority.Keys[entry.keyIndex].Key
-		if entry.sender.isSuspect {
+		if entry.sender.isTrusted() {
+			verifier.Add(key[:], t.batch.ID[:], entry.signature[:])
+			batched = append(batched, entry)
+		} else if !t.failedSenders[entry.sender] {
 			t.recordVerdict(entry, key.Verify(t.batch.ID, entry.signature), counters)
-			continue
 		}
-		verifier.Add(key[:], t.batch.ID[:], entry.signature[:])
-		batched = append(batched, entry)
 	}
 	_, results := verifier.Verify(nil)
 	for index, entry := range batched {
@@ -127,11 +122,12 @@ func (t *tally) verifyCandidates(selected []*candidate, counters *Counters) {
 
 func (t *tally) recordVerdict(entry *candidate, isValid bool, counters *Counters) {
 	counters.SignaturesVerified++
+	entry.isVerified = true
 	if !isValid {
 		counters.SignaturesInvalid++
-		entry.verdict, entry.sender.isSuspect = invalid, true
+		entry.sender.isSuspect = true
+		t.failedSenders[entry.sender] = true
 		return
 	}
-	entry.verdict = valid
 	t.addValidSignature(entry.keyIndex, entry.signature)
 }

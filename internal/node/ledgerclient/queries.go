@@ -26,7 +26,7 @@ func (c *Client) SampleAccount(ctx context.Context, address ledger.Address) (led
 }
 
 func (c *Client) getAccountInTurn(ctx context.Context, firstIndex int, address ledger.Address) (ledger.Account, error) {
-	return callInTurn(ctx, c, firstIndex, func(ctx context.Context, endpoint ledgerapi.Client) (ledger.Account, error) {
+	return callInTurn(ctx, c, firstIndex, silenceTimeout, func(ctx context.Context, endpoint ledgerapi.Client) (ledger.Account, error) {
 		return endpoint.GetAccount(ctx, address)
 	})
 }

@@ -1,0 +1,54 @@
+package node
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/dev/fault"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+func TestCutOffNodeSignsAndHeartbeatsThroughItsPeer(t *testing.T) {
+	network := startNetwork(t, 2) // Every batch needs both nodes.
+	cutOff := network.nodes[1]
+	cutOff.waitForMetric("kaldera_connected_weight_ratio", 1)
+	network.produceBlocks(ledger.FinalityDepth + 1)
+	network.waitForAgreement(network.nodes...)
+	cutOff.setFaults(fault.Settings{LedgerCutOff: true})
+
+	// The block of this withdrawal needs several chunks.
+	trader := replaytest.TraderKey(0)
+	filler := slices.Repeat([]ledger.Operation{{Data: make([]byte, ledger.DataBytesMax)}}, 60)
+	for range 10 {
+		network.submitTransaction(ledger.Transaction{Sender: trader.Address(), Operations: filler}, trader)
+	}
+	network.requestWithdrawal()
+	network.expectPaymentInNextBlock()
+
+	network.requestWithdrawal()
+	network.waitForAgreement(network.nodes...)
+	require.Value(network.ledger.Fork(1, ledgerapi.ForkReorder))
+	network.expectPaymentInNextBlock()
+
+	getSequence := func() uint64 {
+		return network.getAccount(replaytest.SigningKey(1).Address()).Sequences[protocol.LaneNode]
+	}
+	sequence := getSequence()
+	waittest.WaitUntil(t, "the cut-off node's heartbeat is in a block", func() bool {
+		network.produceBlocks(1)
+		network.waitForAgreement(network.nodes...)
+		return getSequence() > sequence
+	})
+	cutOff.waitForMetric("kaldera_ledger_relayed", 1)
+
+	cutOff.setFaults(fault.Settings{})
+	cutOff.waitForMetric("kaldera_ledger_relayed", 0)
+	network.nodes[0].stop()
+	network.produceBlocks(1)
+	network.waitForAgreement(cutOff)
+}

@@ -1,0 +1,151 @@
+package relay
+
+import (
+	"slices"
+
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+const (
+	// callTimeoutMs bounds the wait for a source's reply.
+	callTimeoutMs = 2_000
+	// hopsMax ends a call that circles among nodes that are each other's source.
+	hopsMax = 8
+)
+
+// Request is a submission of Transactions or, if there are none, a query for the account at Address.
+type Request struct {
+	Transactions []*ledger.SignedTransaction
+	Address      ledger.Address
+}
+
+// Reply is the ledger's answer to a Request. The zero value means that there was none.
+type Reply struct {
+	// Results, unless nil, has one entry for each transaction. From a peer, an entry has only its code.
+	Results []ledger.SubmitResult
+	// Account, from a peer, has only its sequence numbers and its authority version.
+	Account *ledger.Account
+}
+
+// Call is a Request on its way to the ledger, directly and perhaps also through a peer.
+type Call struct {
+	Request
+	id       uint64
+	hopCount uint8
+	// handleReply is nil once it has been called.
+	handleReply  func(Reply)
+	isDirectOpen bool
+	// via, unless nil, is the peer whose reply is awaited until deadlineMs.
+	via        *peer
+	deadlineMs uint64
+}
+
+// StartCall sends request to the ledger. handleReply is called once, with the first answer by any route.
+func (r *Relay) StartCall(request Request, handleReply func(Reply)) {
+	r.startCall(request, 0, handleReply)
+}
+
+func (r *Relay) startCall(request Request, hopCount uint8, handleReply func(Reply)) {
+	r.lastCallID++
+	call := &Call{Request: request, id: r.lastCallID, hopCount: hopCount, handleReply: handleReply, isDirectOpen: true}
+	r.calls = append(r.calls, call)
+	r.output.Calls = append(r.output.Calls, call)
+}
+
+// FindAccountQuery returns the query for address that an answer of the ledger, or else a failure, belongs
+// to. Queries for one account are interchangeable, so an answer goes to one that still needs it.
+func (r *Relay) FindAccountQuery(address ledger.Address, isAnswer bool) (found *Call) {
+	for _, call := range r.calls {
+		if !call.isDirectOpen || len(call.Transactions) > 0 || call.Address != address {
+			continue
+		}
+		if !isAnswer || call.handleReply != nil {
+			return call
+		}
+		found = call
+	}
+	return found
+}
+
+// HandleDirectReply reports the outcome of the direct route.
+func (c *Call) HandleDirectReply(reply Reply) {
+	c.isDirectOpen = false
+	if c.isAnsweredBy(reply) || c.via == nil {
+		c.finishCall(reply)
+	}
+}
+
+func (c *Call) isAnsweredBy(reply Reply) bool {
+	if len(c.Transactions) == 0 {
+		return reply.Account != nil
+	}
+	return len(reply.Results) == len(c.Transactions)
+}
+
+func (c *Call) finishCall(reply Reply) {
+	handleReply := c.handleReply
+	c.handleReply = nil
+	if !c.isAnsweredBy(reply) {
+		reply = Reply{}
+	}
+	if handleReply != nil {
+		handleReply(reply)
+	}
+}
+
+// ExpireCalls fails the calls whose source has not replied in time.
+func (r *Relay) ExpireCalls() {
+	for _, call := range r.calls {
+		if call.via != nil && r.host.GetTimeMs() >= call.deadlineMs {
+			call.finishCall(Reply{})
+		}
+	}
+}
+
+// updateCalls sends the unanswered calls of a node that is cut off to its source. That includes the
+// calls that were already waiting on a silent link.
+func (r *Relay) updateCalls() {
+	r.calls = slices.DeleteFunc(r.calls, func(call *Call) bool { return call.handleReply == nil && !call.isDirectOpen })
+	for _, call := range r.calls {
+		switch {
+		case call.handleReply == nil:
+		case call.via != nil:
+			r.scheduleWake(call.deadlineMs)
+		case !r.isSourceAhead() || r.fetch.source == nil || call.hopCount >= hopsMax:
+		case !r.IsCutOff():
+			r.scheduleWake(r.fetch.cutOffAtMs)
+		default:
+			call.via = r.fetch.source
+			call.deadlineMs = r.host.GetTimeMs() + callTimeoutMs
+			r.scheduleWake(call.deadlineMs)
+			r.counters.CallsRelayed++
+			r.sendMessage(call.via, &callRequest{Request: call.Request, id: call.id, hopCount: call.hopCount + 1})
+		}
+	}
+}
+
+func (r *Relay) receiveReply(from *peer, reply *callReply) {
+	index := slices.IndexFunc(r.calls, func(call *Call) bool { return call.id == reply.id && call.via == from })
+	if index >= 0 {
+		r.calls[index].finishCall(reply.Reply)
+	}
+}
+
+// serveCall makes a peer's call if it concerns settlement. The ledger verifies the signatures.
+func (r *Relay) serveCall(from *peer, request *callRequest, sizeBytes int) {
+	isAllowed := r.chargeBudget(from, callCostBytes+submissionCostFactor*sizeBytes)
+	if !isAllowed {
+		r.counters.RequestsDropped++
+		return
+	}
+	sendReply := func(reply Reply) { r.sendMessage(from, &callReply{Reply: reply, id: request.id}) }
+	isServed := len(request.Transactions) > 0 || r.host.IsServed(request.Address)
+	for _, signed := range request.Transactions {
+		isServed = isServed && r.host.IsServed(signed.Transaction.Sender)
+	}
+	if isServed {
+		r.startCall(request.Request, request.hopCount, sendReply)
+	} else {
+		sendReply(Reply{})
+	}
+}
