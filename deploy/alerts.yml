@@ -49,11 +49,25 @@ groups:
           action: Give custody priority on the ledger and turn wait_for_finality off, or silence this alert.
 
       - alert: KalderaPayoutsStalled
-        expr: kaldera_oldest_batch_age_blocks > 45
+        expr: kaldera_settlement_stalled == 1
         labels: {severity: critical}
         annotations:
-          summary: A sealed batch has waited for longer than a full refund backlog takes.
-          action: Check the threshold margin, the connected weight and the ledger.
+          summary: Custody does not pay.
+          action: Read the settlement field of /v1/status and follow "Payouts are late" in docs/runbook.md.
+
+      - alert: KalderaSignerWithholding
+        expr: kaldera_signature_missing{withholding="true"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: Operator {{ $labels.owner }} sends healthy heartbeats, but no valid signature of the stalled batch.
+          action: Contact that operator. If it does not sign, expel it.
+
+      - alert: KalderaCustodyFrozen
+        expr: kaldera_settlement_frozen == 1
+        labels: {severity: critical}
+        annotations:
+          summary: Matching has stopped because custody does not pay.
+          action: Bring back the missing signers in /v1/status, and tell traders not to deposit.
 
       - alert: KalderaHashMismatch
         expr: kaldera_hash_mismatch_weight_ratio > 0
@@ -101,7 +115,7 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: The node is behind the ledger and may be rotated out.
+          summary: The node is behind the ledger and may be suspended.
           action: Find the slow stage in kaldera_stage_duration_seconds.
 
       - alert: KalderaLedgerStalled
@@ -111,6 +125,22 @@ groups:
         annotations:
           summary: No ledger endpoint has a new block.
           action: Check the endpoints in ledger.urls.
+
+      - alert: KalderaLedgerRelayed
+        expr: kaldera_ledger_relayed == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The node reaches the ledger only through its peers, so its API cannot submit transactions.
+          action: Check the endpoints in ledger.urls.
+
+      - alert: KalderaSignaturesPosted
+        expr: increase(kaldera_signatures_posted_total[2m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The collectors keep missing the threshold, so payouts take 2 blocks or more.
+          action: Compare kaldera_connected_weight_ratio across nodes, and check the firewalls.
 
       - alert: KalderaPeersUnreachable
         expr: kaldera_connected_weight_ratio < kaldera_threshold_weight_ratio and kaldera_signing == 1

@@ -27,6 +27,8 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 	sink, status := metricSink(output), c.node.GetStatus()
 	sink.addStatus(&status)
 	sink.addCounters(c.node)
+	sink.addRouteCounters(c.node.counters.Load())
+	sink.addSettlement(&status.Settlement)
 	if status.State == api.StateSyncing {
 		return
 	}
@@ -67,6 +69,7 @@ func (s metricSink) addStatus(status *server.NodeStatus) {
 	addGauge(s, "kaldera_ledger_height", status.LedgerHeight, "Height of the ledger's head.")
 	addGauge(s, "kaldera_lag_blocks", max(status.LedgerHeight, status.Head.Height)-status.Head.Height,
 		"Ledger blocks that are not applied yet.")
+	addGauge(s, "kaldera_ledger_relayed", convertBool(status.IsRelayed), "1 while the node reaches the ledger only through peers.")
 	connectedCount := 0
 	for _, peer := range status.Peers {
 		if peer.Connected {

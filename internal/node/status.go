@@ -60,7 +60,10 @@ func (n *node) describeStatus(current replica.Status) *server.NodeStatus {
 	status.State = api.NodeState(current.State)
 	status.Signing = false
 	status.Settlement = n.replica.GetSettlement()
-	status.Head, status.Final, status.LedgerHeight = current.Head, current.Final, current.LedgerHeight
+	status.Head = current.Head
+	status.Final = current.Final
+	status.LedgerHeight = current.LedgerHeight
+	status.IsRelayed = current.IsCutOff
 	signers := n.replica.Chain().State().Signers()
 	switch {
 	case n.savedHalt != nil:

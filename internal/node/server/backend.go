@@ -36,6 +36,8 @@ type NodeStatus struct {
 	Peers        map[ledger.PublicKey]PeerStatus
 	// IsLedgerUnreachable is set while no ledger endpoint answers, so that LedgerHeight may be old.
 	IsLedgerUnreachable bool
+	// IsRelayed is set while the node gets its blocks from peers.
+	IsRelayed bool
 }
 
 // lagBlocksMax is how far a healthy node is behind while it applies the deepest fork.
