@@ -69,9 +69,10 @@ type Block struct {
 
 // Health is the body of the health and readiness probes.
 type Health struct {
-	State  NodeState `json:"state"`
-	Height uint64    `json:"height"`
-	Stale  bool      `json:"stale,omitempty"`
+	State      NodeState       `json:"state"`
+	Height     uint64          `json:"height"`
+	Stale      bool            `json:"stale,omitempty"`
+	Settlement SettlementState `json:"settlement,omitempty" enum:"paying,stalled,frozen"`
 }
 
 // LedgerAccount is an account on the base ledger, at the ledger's head.

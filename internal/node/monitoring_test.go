@@ -15,9 +15,13 @@ import (
 )
 
 func TestAlertRulesAndDocsNameOnlyMetricsThatExist(t *testing.T) {
-	network := startNetwork(t, 1)
+	network := startNetwork(t, 2)
 	network.requestWithdrawal()
 	network.expectPaymentInNextBlock()
+	network.nodes[1].stop()
+	network.requestWithdrawal()
+	network.produceBlocks(30)
+	network.waitForAgreement(network.nodes[0])
 	_, metrics := network.nodes[0].getResponse("/metrics")
 	namePattern := regexp.MustCompile(`\b(kaldera|process|go)_\w*[a-z]\b`)
 	exposedNames := namePattern.FindAllString(string(metrics), -1)

@@ -166,8 +166,8 @@ func (n *node) createServices() (err error) {
 	return err
 }
 
-// startReplica loads the state, waits until the ledger confirms the genesis and starts everything that
-// drives the replica. The API reports syncing meanwhile.
+// startReplica loads the state and starts everything that drives the replica. The ledger's endpoints are
+// used only once one confirms the genesis. Peers may relay blocks before that: they have the same genesis.
 func (n *node) startReplica(peerListener net.Listener) error {
 	chain, err := n.store.LoadChain(math.MaxUint64)
 	if err != nil {
@@ -185,9 +185,6 @@ func (n *node) startReplica(peerListener net.Listener) error {
 		n.replica.SetPrices(n.prices.mergePrices())
 		n.updatePeers()
 	})
-	if err := n.waitForLedger(); err != nil || n.ctx.Err() != nil {
-		return err
-	}
 	n.startTask(n.follower.Run)
 	n.startTask(func(ctx context.Context) { n.transport.Run(ctx, peerListener) })
 	n.startTask(n.snapshots.Run)
@@ -196,6 +193,10 @@ func (n *node) startReplica(peerListener net.Listener) error {
 	n.startTask(func(ctx context.Context) {
 		n.prices.watchFile(ctx, func(prices marketPrices) { n.runStep(func() { n.replica.SetPrices(prices) }) })
 	})
+	if err := n.waitForLedger(); err != nil || n.ctx.Err() != nil {
+		return err
+	}
+	n.startTask(n.follower.MonitorEndpoints)
 	return nil
 }
 

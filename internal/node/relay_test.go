@@ -46,6 +46,10 @@ func TestCutOffNodeSignsAndHeartbeatsThroughItsPeer(t *testing.T) {
 	})
 	cutOff.waitForMetric("kaldera_ledger_relayed", 1)
 
+	cutOff.start()
+	network.requestWithdrawal()
+	network.expectPaymentInNextBlock()
+
 	cutOff.setFaults(fault.Settings{})
 	cutOff.waitForMetric("kaldera_ledger_relayed", 0)
 	network.nodes[0].stop()

@@ -40,6 +40,8 @@ type FollowerConfig struct {
 type Follower struct {
 	client *Client
 	config FollowerConfig
+	// headKnown is closed once an endpoint has shown its head.
+	headKnown chan struct{}
 	// relayedBlocks holds the last result of the relay until the session queues it.
 	relayedBlocks chan []*replay.VerifiedBlock
 	// stallSignal wakes detectStalls when a probe is ahead of the stream.
@@ -60,26 +62,32 @@ type Follower struct {
 func NewFollower(client *Client, config FollowerConfig) *Follower {
 	return &Follower{
 		client: client, config: config, stallSignal: wait.NewSignal(), relayedBlocks: make(chan []*replay.VerifiedBlock, 1),
-		queue: newBlockQueue(0), endSession: func() {}, endStream: func(error) {},
+		headKnown: make(chan struct{}), queue: newBlockQueue(0), endSession: func() {}, endStream: func(error) {},
 	}
 }
 
-// Run follows the ledger until ctx ends. It learns the ledger's head before it delivers a block.
+// Run delivers blocks until ctx ends: relayed ones at once, and those of the endpoints after MonitorEndpoints
+// has learned the ledger's head.
 func (f *Follower) Run(ctx context.Context) {
+	for ctx.Err() == nil {
+		f.runSession(ctx)
+	}
+}
+
+// MonitorEndpoints starts the use of the endpoints, and probes them until ctx ends.
+func (f *Follower) MonitorEndpoints(ctx context.Context) {
 	for f.probeInitialHead(ctx) != nil {
 		if !wait.Sleep(ctx, reconnectDelay) {
 			return
 		}
 	}
-	var monitors sync.WaitGroup
-	defer monitors.Wait()
-	monitors.Go(func() { f.detectStalls(ctx) })
+	close(f.headKnown)
+	var probes sync.WaitGroup
+	defer probes.Wait()
 	for index := range f.client.endpoints {
-		monitors.Go(func() { f.probeEndpoint(ctx, index) })
+		probes.Go(func() { f.probeEndpoint(ctx, index) })
 	}
-	for ctx.Err() == nil {
-		f.runSession(ctx)
-	}
+	f.detectStalls(ctx)
 }
 
 // Restart discards the queued blocks and resumes after GetFinalHeight. It cancels the context that
@@ -144,6 +152,11 @@ func (f *Follower) queueRelayedBlocks(ctx context.Context, queue *blockQueue) {
 
 // receiveBlocks fills queue from one stream after another.
 func (f *Follower) receiveBlocks(ctx context.Context, queue *blockQueue) {
+	select {
+	case <-f.headKnown:
+	case <-ctx.Done():
+		return
+	}
 	consecutiveFailures := 0
 	for streamCount := 1; ; streamCount++ {
 		index := int(f.client.activeIndex.Load())

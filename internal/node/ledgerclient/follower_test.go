@@ -93,6 +93,7 @@ func startConsumer(t *testing.T, urls ...string) (*consumer, *Follower) {
 	})
 	var running sync.WaitGroup
 	running.Go(func() { follower.Run(t.Context()) })
+	running.Go(func() { follower.MonitorEndpoints(t.Context()) })
 	t.Cleanup(running.Wait)
 	return c, follower
 }

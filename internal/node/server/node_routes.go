@@ -29,8 +29,12 @@ func (s *Server) registerNodeRoutes() {
 
 	health := operation{pattern: "GET /healthz", id: "get-health", summary: "200 unless the node has halted, otherwise 503"}
 	s.registerProbe(tag, health, func(node api.Health) bool { return node.State != api.StateHalted })
-	readiness := operation{pattern: "GET /readyz", id: "get-readiness", summary: "200 if live and not stale, otherwise 503"}
-	s.registerProbe(tag, readiness, func(node api.Health) bool { return node.State == api.StateLive && !node.Stale })
+	isServing := func(node api.Health) bool { return node.State == api.StateLive && !node.Stale }
+	// Custody freezes on all nodes at once. A load balancer must keep them, so that traders can still cancel.
+	apiReadiness := operation{pattern: "GET /readyz/api", id: "get-api-readiness", summary: "200 if live and not stale, otherwise 503"}
+	s.registerProbe(tag, apiReadiness, isServing)
+	readiness := operation{pattern: "GET /readyz", id: "get-readiness", summary: "As /readyz/api, but 503 while custody is frozen"}
+	s.registerProbe(tag, readiness, func(node api.Health) bool { return isServing(node) && node.Settlement != api.SettlementFrozen })
 }
 
 // registerProbe adds a route that succeeds while isPassing does. It has no rate limit, so that a load
@@ -41,7 +45,7 @@ func (s *Server) registerProbe(tag string, route operation, isPassing func(api.H
 	s.api.OpenAPI().AddOperation(&description)
 	s.mux.HandleFunc(route.pattern, func(writer http.ResponseWriter, _ *http.Request) {
 		status, statusCode := s.options.Backend.GetStatus(), http.StatusServiceUnavailable
-		health := api.Health{State: status.State, Height: status.Head.Height, Stale: status.isStale()}
+		health := api.Health{State: status.State, Height: status.Head.Height, Stale: status.isStale(), Settlement: status.Settlement.State}
 		if isPassing(health) {
 			statusCode = http.StatusOK
 		}

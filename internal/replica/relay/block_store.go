@@ -1,13 +1,12 @@
 package relay
 
 import (
-	"slices"
-
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
 const (
-	storedBlocksMax    = 256
+	// storedBlocksMax covers the blocks since the last snapshot, so a node can restart while it is cut off.
+	storedBlocksMax    = 2048
 	storedBytesMax     = 16 << 20
 	budgetRetryDelayMs = 50
 )
@@ -28,18 +27,20 @@ func (r *Relay) AddBlock(block ledger.BlockRef, encoded []byte) {
 	store := &r.store
 	// A fork replaces the newest blocks, and a new chain all of them.
 	for len(store.blocks) > 0 && store.getHead().Height+1 != block.Height {
-		store.removeBlock(len(store.blocks) - 1)
+		store.releaseBlock(store.getHead())
+		store.blocks = store.blocks[:len(store.blocks)-1]
 	}
 	for len(store.blocks) == storedBlocksMax || (len(store.blocks) > 0 && store.sizeBytes+len(encoded) > storedBytesMax) {
-		store.removeBlock(0)
+		store.releaseBlock(&store.blocks[0])
+		store.blocks = store.blocks[1:]
 	}
 	store.blocks = append(store.blocks, storedBlock{block, encoded})
 	store.sizeBytes += len(encoded)
 }
 
-func (s *blockStore) removeBlock(index int) {
-	s.sizeBytes -= len(s.blocks[index].encoded)
-	s.blocks = slices.Delete(s.blocks, index, index+1)
+func (s *blockStore) releaseBlock(block *storedBlock) {
+	s.sizeBytes -= len(block.encoded)
+	block.encoded = nil
 }
 
 func (s *blockStore) getHead() *storedBlock { return &s.blocks[len(s.blocks)-1] }
@@ -49,11 +50,11 @@ func (s *blockStore) findChunk(request *blockRequest) *blockChunk {
 	if len(s.blocks) == 0 || s.getHead().Height <= request.headHeight {
 		return nil
 	}
-	index := slices.IndexFunc(s.blocks, func(block storedBlock) bool { return request.isMissing(block.BlockRef) })
-	if index < 0 || request.offset >= len(s.blocks[index].encoded) {
+	block := s.findMissingBlock(request)
+	if block == nil || request.offset >= len(block.encoded) {
 		return nil
 	}
-	block, head := s.blocks[index], s.getHead().encoded
+	head := s.getHead().encoded
 	end := min(request.offset+chunkBytesMax, len(block.encoded))
 	return &blockChunk{
 		signedHead: head[:min(len(head), signedHeaderBytesMax)],
@@ -61,10 +62,17 @@ func (s *blockStore) findChunk(request *blockRequest) *blockChunk {
 	}
 }
 
-func (q *blockRequest) isMissing(block ledger.BlockRef) bool {
-	index := block.Height - q.firstHeight // A lower height wraps out of range.
-	knownCount := uint64(len(q.knownHashes))
-	return index == knownCount || (index < knownCount && q.knownHashes[index] != block.Hash)
+func (s *blockStore) findMissingBlock(request *blockRequest) *storedBlock {
+	for offset := range len(request.knownHashes) + 1 {
+		index := request.firstHeight + uint64(offset) - s.blocks[0].Height // A lower height wraps out of range.
+		if index >= uint64(len(s.blocks)) {
+			continue
+		}
+		if offset == len(request.knownHashes) || request.knownHashes[offset] != s.blocks[index].Hash {
+			return &s.blocks[index]
+		}
+	}
+	return nil
 }
 
 // serveBlocks answers the open requests that the store and the budget allow.
