@@ -14,7 +14,7 @@ import (
 
 type simulateFlags struct {
 	firstSeed, seedCount uint64
-	nodeCount            int
+	options              simulation.Options
 	isVerbose            bool
 }
 
@@ -24,7 +24,8 @@ func newSimulateCommand() *cobra.Command {
 		Use:   "simulate",
 		Short: "Run whole networks with random faults in one process, from seeds",
 		Long: `Run the production replicas and the ledger on a simulated clock and network, inject forks, crashes,
-loss, lag, faulty signers and rotations, and audit each run. The same seed always gives the same run.`,
+loss, lag and rotations, let operators and traders attack, and audit each run.
+The same seed always gives the same run.`,
 		Example: "  kaldera simulate --seeds 300\n  kaldera simulate --seed 17 --verbose\n" +
 			"  kaldera simulate --seeds 10 --nodes 100",
 		Args: cobra.NoArgs,
@@ -32,20 +33,30 @@ loss, lag, faulty signers and rotations, and audit each run. The same seed alway
 	}
 	command.Flags().Uint64Var(&flags.firstSeed, "seed", 1, "the first seed")
 	command.Flags().Uint64Var(&flags.seedCount, "seeds", 1, "the number of consecutive seeds, which run on all cores")
-	command.Flags().IntVar(&flags.nodeCount, "nodes", 0, "the number of genesis signers (default: 4 to 25, by seed)")
+	command.Flags().IntVar(&flags.options.NodeCount, "nodes", 0, "the number of genesis signers (default: 4 to 25, by seed)")
+	command.Flags().Uint64Var(&flags.options.RulesVersion, "rules-version", 0,
+		"the rules `version`; version 1 fails against a coalition (default: the newest, by an upgrade for some seeds)")
+	command.Flags().Uint64Var(&flags.options.CoalitionPercent, "coalition-percent", 0,
+		"the largest `percent` of the weight that colludes (default: none, or 35 to 90, by seed)")
 	command.Flags().BoolVar(&flags.isVerbose, "verbose", false, "print every block and fault of one seed on standard error")
 	command.MarkFlagsMutuallyExclusive("seeds", "verbose")
 	return command
 }
 
 func runSimulation(command *cobra.Command, flags simulateFlags) error {
-	if flags.nodeCount != 0 && (flags.nodeCount < simulation.NodesMin || flags.nodeCount > protocol.SignersMax) {
-		return fmt.Errorf("--nodes is %d, expected %d to %d", flags.nodeCount, simulation.NodesMin, protocol.SignersMax)
+	options := flags.options
+	if options.NodeCount != 0 && (options.NodeCount < simulation.NodesMin || options.NodeCount > protocol.SignersMax) {
+		return fmt.Errorf("--nodes is %d, expected %d to %d", options.NodeCount, simulation.NodesMin, protocol.SignersMax)
 	}
 	if flags.seedCount == 0 {
 		return fmt.Errorf("--seeds is %d, expected at least 1", flags.seedCount)
 	}
-	options := simulation.Options{NodeCount: flags.nodeCount}
+	if options.RulesVersion > protocol.SupportedRulesVersion {
+		return fmt.Errorf("--rules-version is %d, expected 1 to %d", options.RulesVersion, protocol.SupportedRulesVersion)
+	}
+	if options.CoalitionPercent > 100 {
+		return fmt.Errorf("--coalition-percent is %d, expected at most 100", options.CoalitionPercent)
+	}
 	if flags.isVerbose {
 		options.Log = command.ErrOrStderr()
 	}
@@ -58,8 +69,8 @@ func runSimulation(command *cobra.Command, flags simulateFlags) error {
 	}
 	if summary.FailureCount > 0 {
 		return addHint(fmt.Errorf("%d of %d seeds failed", summary.FailureCount, summary.SeedCount),
-			fmt.Sprintf("`kaldera simulate --seed %d --nodes %d --verbose` repeats the first",
-				summary.Failures[0].Seed, flags.nodeCount))
+			fmt.Sprintf("`kaldera simulate --seed %d --nodes %d --rules-version %d --coalition-percent %d --verbose` repeats the first",
+				summary.Failures[0].Seed, options.NodeCount, options.RulesVersion, options.CoalitionPercent))
 	}
 	return err
 }

@@ -24,6 +24,7 @@ func newBaseLedger(network *workload.Network) (*baseLedger, error) {
 	l := &baseLedger{producer: network.Producer}
 	l.options = ledgersim.Options{
 		Seed:          network.Seed,
+		BlockBytesMax: blockBytesMax,
 		FindFinalHash: func(height uint64) (ledger.Hash, bool) { return l.blocks[height].Hash, true },
 	}
 	var err error
@@ -35,17 +36,27 @@ func newBaseLedger(network *workload.Network) (*baseLedger, error) {
 	return l, nil
 }
 
-// produceBlocks returns the new head, preceded by the rest of its branch after a fork.
-func (l *baseLedger) produceBlocks(timestampMs uint64) []*ledgersim.Block {
-	if l.nextFork.Depth == 0 {
-		block := l.ProduceBlock(timestampMs)
-		l.blocks = append(l.blocks, block)
-		return []*ledgersim.Block{block}
+// produceBlocks advances the head by one height.
+func (l *baseLedger) produceBlocks(timestampMs uint64) ledgersim.Extension {
+	extension := l.extendOrFork(l.nextFork, timestampMs)
+	l.nextFork = ledgerapi.Fork{}
+	if extension.Fork != nil {
+		l.forks = append(l.forks, *extension.Fork)
 	}
-	fork, branch, err := l.Fork(l.nextFork.Depth, l.nextFork.Mode, timestampMs)
-	l.forks, l.nextFork = append(l.forks, requireValue(fork, err)), ledgerapi.Fork{}
-	l.blocks = append(l.blocks[:fork.FirstHeight], branch...)
-	return branch
+	l.blocks = append(l.blocks[:extension.Branch[0].Height], extension.Branch...)
+	return extension
+}
+
+func (l *baseLedger) extendOrFork(request ledgerapi.Fork, timestampMs uint64) ledgersim.Extension {
+	switch {
+	case request.Depth == 0 || l.IsSplit():
+	case request.Mode == ledgerapi.ForkSplit:
+		requireValue(request, l.StartSplit(request.Depth))
+	default:
+		fork, branch, err := l.Fork(request.Depth, request.Mode, timestampMs)
+		return requireValue(ledgersim.Extension{Branch: branch, Fork: &fork}, err)
+	}
+	return l.ExtendChain(timestampMs)
 }
 
 // reloadChain restarts the ledger the way its process does, which empties the mempool.

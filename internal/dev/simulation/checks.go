@@ -1,7 +1,9 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
@@ -16,35 +18,74 @@ import (
 type checker struct {
 	*simulation
 	// auditor sees only final blocks, so it does not depend on rollback. reference follows the head.
-	auditor    *audit.Auditor
-	conditions audit.Conditions
-	reference  *replay.Chain
-	head       *event.Block
+	auditor       *audit.Auditor
+	auditedHeight uint64
+	conditions    audit.Conditions
+	reference     *replay.Chain
+	head          *event.Block
 	// sealedIDs holds the batches of every branch.
 	sealedIDs map[ledger.Hash]bool
 	// unpaidHeight is the last block after which a payout was unpaid.
 	unpaidHeight   uint64
 	isTheftAllowed bool
+	// verifiedBlocks saves each node from verifying the producer's signature again. The key is the encoding's address.
+	verifiedBlocks map[*byte]*replay.VerifiedBlock
 	progress
+	guarantees
 }
 
 func newChecker(s *simulation, lacksCustodyPriority bool) (c *checker, err error) {
 	c = &checker{
-		simulation: s, sealedIDs: map[ledger.Hash]bool{},
+		simulation: s, sealedIDs: map[ledger.Hash]bool{}, verifiedBlocks: map[*byte]*replay.VerifiedBlock{},
 		conditions: audit.Conditions{LacksCustodyPriority: lacksCustodyPriority, WaitsForFinality: s.waitForFinality},
 	}
 	if c.auditor, err = audit.New(s.network.Exchange); err != nil {
 		return nil, err
 	}
-	c.reference, err = replay.New(s.network.Exchange)
-	return c, err
+	if c.reference, err = replay.New(s.network.Exchange); err != nil {
+		return nil, err
+	}
+	state := c.reference.State()
+	c.observations = []observation{{Exposure: state.GetExposure(), registry: state.Signers(), authority: s.getAuthority()}}
+	return c, nil
+}
+
+func (c *checker) verifyBlock(encoded []byte) *replay.VerifiedBlock {
+	if c.verifiedBlocks[&encoded[0]] == nil {
+		c.verifiedBlocks[&encoded[0]] = requireValue(c.reference.Verifier().VerifyBlock(encoded))
+	}
+	return c.verifiedBlocks[&encoded[0]]
+}
+
+func (c *checker) replayBlock(block *ledgersim.Block) {
+	head, err := c.reference.ApplyVerified(c.verifyBlock(block.Encoded))
+	if errors.Is(err, replay.ErrUpgradeRequired) {
+		c.reportBrokenGuarantee(violationUnknownRules, "no node can record a theft any more: %v", err)
+		c.isAborted = true
+	}
+	if c.isAborted {
+		return
+	}
+	c.head = requireValue(head, err)
+	for _, batch := range c.head.Sealed {
+		c.sealedIDs[batch.ID] = true
+	}
+}
+
+// recordRivalBranch learns the batches of a split's second branch, and returns to the parent of the ledger's head.
+func (c *checker) recordRivalBranch(rival []*ledgersim.Block) {
+	if len(rival) == 0 {
+		return
+	}
+	for _, block := range slices.Concat(rival, c.ledger.blocks[rival[0].Height:c.ledger.Head().Height]) {
+		c.replayBlock(block)
+	}
 }
 
 func (c *checker) applyBlock(block *ledgersim.Block) {
-	auditedHeight := c.reference.Final().Height
-	c.head = requireValue(c.reference.Apply(block.Encoded))
-	for _, batch := range c.head.Sealed {
-		c.sealedIDs[batch.ID] = true
+	c.replayBlock(block)
+	if c.isAborted {
+		return
 	}
 	if c.head.Exposure.Unpaid != [protocol.AssetsMax]uint64{} {
 		c.unpaidHeight = c.head.Height
@@ -52,7 +93,9 @@ func (c *checker) applyBlock(block *ledgersim.Block) {
 	c.logEvent("block %d: %d batches sealed, %d executed, %d outstanding; %d signers",
 		block.Height, len(c.head.Sealed), len(c.head.Executed),
 		len(c.reference.State().Payouts().Outstanding()), len(c.reference.State().Signers().Active().Members))
-	for _, final := range c.ledger.blocks[auditedHeight+1 : c.reference.Final().Height+1] {
+	c.checkGuarantees(block.AuthorityAccounts)
+	for _, final := range c.ledger.blocks[c.auditedHeight+1 : c.reference.Final().Height+1] {
+		c.auditedHeight = final.Height
 		requireValue(final, c.auditor.ApplyBlock(final.Encoded))
 	}
 }
@@ -101,7 +144,7 @@ func (c *checker) checkFinalCheckpoint(p *process, checkpoint protocol.Checkpoin
 
 // checkEndState audits the final chain. A run that was not cut short must also have recovered fully.
 func (c *checker) checkEndState() {
-	isComplete := !c.hasFailed()
+	isComplete := !c.isAborted
 	c.conditions.Forks, c.conditions.ExpectsDrained = c.ledger.forks, isComplete
 	report := c.auditor.BuildReport(c.conditions)
 	for _, violation := range report.Violations {

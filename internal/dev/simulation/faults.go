@@ -51,6 +51,11 @@ var otherFaultKinds = []fault{
 			s.scheduleAfter(s.random.Uint64N(2*blockIntervalMs), func() { s.repairNode(n) })
 		}
 	}},
+	{"partition_many", 3, func(s *simulation, _ *node) {
+		for _, n := range s.nodes {
+			n.isPartitioned = s.drawPercent(50)
+		}
+	}},
 	{"repair_all", 4, func(s *simulation, _ *node) { s.repairEverything() }},
 	{"message_loss", 3, func(s *simulation, _ *node) {
 		s.lossPercent = 1 + s.random.IntN(100)
@@ -68,11 +73,19 @@ var otherFaultKinds = []fault{
 	{"fork_drop", 8, func(s *simulation, _ *node) { s.scheduleFork(ledgerapi.ForkDrop) }},
 	{"price_change", 6, (*simulation).changePrice},
 	{"payout_burst", 1, func(s *simulation, _ *node) { s.traffic.addPayoutBurst() }},
+	{"fork_split", 6, func(s *simulation, _ *node) { s.scheduleFork(ledgerapi.ForkSplit) }},
+	{"key_replacement", 4, (*simulation).replaceKey},
+}
+
+// membershipChanges occur only in a run without a coalition, whose share of the weight they could rightly raise.
+var membershipChanges = []fault{
 	{"bond", 8, func(s *simulation, n *node) {
 		s.addOperatorLine(workload.Line{Op: workload.OpBond, Node: n.index, Amount: s.network.Exchange.Operators[0].Bond})
 	}},
-	{"unbond", 4, func(s *simulation, n *node) { s.addOperatorLine(workload.Line{Op: workload.OpUnbond, Node: n.index}) }},
-	{"key_replacement", 4, (*simulation).replaceKey},
+	{"unbond", 4, func(s *simulation, n *node) {
+		n.mayLoseSeat = true
+		s.addOperatorLine(workload.Line{Op: workload.OpUnbond, Node: n.index})
+	}},
 }
 
 // injectToleratedFault fails or repairs one node, and keeps the working weight at the threshold.
@@ -90,7 +103,15 @@ func (s *simulation) injectToleratedFault() {
 // drawFaultMix returns the fault injector of the second phase. Each run disables some kinds and
 // doubles others, because a fault that is always present can mask the effect of another.
 func (s *simulation) drawFaultMix() func() {
-	mix := slices.Concat(nodeFaultKinds, otherFaultKinds)
+	var mix []fault
+	switch {
+	case !s.coalition.exists():
+		mix = slices.Concat(nodeFaultKinds, otherFaultKinds, traderAttacks, membershipChanges)
+	case s.drawPercent(50):
+		mix = slices.Concat(nodeFaultKinds, otherFaultKinds, traderAttacks, coalitionAttacks)
+	default:
+		mix = slices.Concat(traderAttacks, coalitionAttacks)
+	}
 	for index := range mix {
 		mix[index].percent *= s.random.IntN(3)
 	}
@@ -123,9 +144,11 @@ func (s *simulation) drawNode() *node { return s.nodes[s.random.IntN(len(s.nodes
 // half of the weight, and a majority with a wrong hash is meant to halt the others.
 func (s *simulation) getMinorityNode() *node { return s.nodes[0] }
 
-func (n *node) isWorking() bool {
-	return n.process != nil && !n.process.isPaused && !n.process.isCorrupt && n.nodeFaults == nodeFaults{}
+func (n *node) isRunning() bool {
+	return n.process != nil && !n.process.isPaused && !n.process.isCorrupt
 }
+
+func (n *node) isWorking() bool { return n.isRunning() && n.nodeFaults == nodeFaults{} }
 
 // findSigners returns the keys of authority that the selected nodes hold.
 func (s *simulation) findSigners(authority *ledger.Authority, isSelected func(*node) bool) (signers ledger.SignerBitmap) {
@@ -172,6 +195,13 @@ func (s *simulation) corruptState(*node) {
 }
 
 func (s *simulation) scheduleFork(mode ledgerapi.ForkMode) {
+	if s.ledger.IsSplit() {
+		return
+	}
+	rivalPercent := s.random.IntN(100)
+	for _, n := range s.nodes {
+		n.seesRivalBranch = s.drawPercent(rivalPercent)
+	}
 	s.ledger.nextFork = ledgerapi.Fork{Depth: 1 + s.random.IntN(ledger.FinalityDepth), Mode: mode}
 	s.addOperatorLine(workload.Line{Op: workload.OpFork, Control: &workload.Control{Depth: s.ledger.nextFork.Depth}})
 }
@@ -191,13 +221,24 @@ func (s *simulation) replaceKey(n *node) {
 	const signersMinForLostKey = 6
 	line := workload.Line{Block: s.ledger.Head().Height + 1, Op: workload.OpReplaceKey, Node: n.index}
 	s.addOperatorLine(line)
-	if !s.hasLostKey && s.network.Exchange.Parameters[protocol.SignersMin] >= signersMinForLostKey && s.drawPercent(50) {
+	hasSpareWeight := s.network.Exchange.Parameters[protocol.SignersMin] >= signersMinForLostKey &&
+		!s.hasSkewedBonds && !s.coalition.exists()
+	if hasSpareWeight && !s.hasLostKey && s.drawPercent(50) {
 		s.logEvent("lost_key (node %d)", n.index)
 		s.result.Counts["fault_lost_key"]++
-		s.hasLostKey, n.keys = true, nil
+		s.hasLostKey = true
+		n.keys = nil
 	}
 	n.keys = append([]*ledger.PrivateKey{s.network.DeriveReplacementKey(&line)}, n.keys...)
 	s.startProcess(n)
+}
+
+func (s *simulation) voteUpgrade() {
+	s.logEvent("upgrade vote")
+	s.result.Counts["upgrade_votes"]++
+	s.sendAsOwners(s.nodes, protocol.Vote{
+		Parameter: protocol.RulesVersion, Value: protocol.SupportedRulesVersion, ActivationHeight: s.ledger.Head().Height + 6,
+	})
 }
 
 func (s *simulation) addOperatorLine(line workload.Line) {

@@ -75,7 +75,10 @@ func (p *process) submitTransactions(submission replica.Submission) {
 		}
 	}
 	callLedger(p, func() []ledger.SubmitResult {
-		if submission.HoldsBatches() && p.drawPercent(p.lossPercent) {
+		if !submission.HoldsBatches() {
+			return p.ledger.SubmitTrusted(submission.Transactions...)
+		}
+		if p.drawPercent(p.lossPercent) {
 			// The answer of a mirror that has not seen the anchor.
 			return slices.Repeat([]ledger.SubmitResult{{Code: ledger.SubmitUnknownAnchor}}, len(submission.Transactions))
 		}

@@ -13,12 +13,17 @@ import (
 // node is one machine: what survives a crash of its process.
 type node struct {
 	index int
+	owner ledger.Address
 	keys  []*ledger.PrivateKey
 	// snapshots is the disk, oldest first.
 	snapshots []savedSnapshot
 	// process is nil after a crash.
 	process *process
 	nodeFaults
+	// seesRivalBranch selects the branch that the node's mirror follows while the ledger is split.
+	seesRivalBranch bool
+	// mayLoseSeat is set once the owner has asked to leave, or a threshold has voted to expel it.
+	mayLoseSeat bool
 }
 
 // nodeFaults is zero for a node that works.
@@ -32,6 +37,23 @@ type nodeFaults struct {
 type savedSnapshot struct {
 	protocol.Checkpoint
 	encoded []byte
+}
+
+func (s *simulation) addNode() *node {
+	index := len(s.nodes)
+	added := &node{index: index, owner: s.network.OwnerKey(index).Address(), keys: []*ledger.PrivateKey{s.network.SigningKey(index)}}
+	s.nodes = append(s.nodes, added)
+	return added
+}
+
+// getWeight returns the weight of n's keys in authority.
+func (n *node) getWeight(authority *ledger.Authority) (weight uint64) {
+	for _, key := range n.keys {
+		if index, found := authority.FindKey(key.PublicKey()); found {
+			weight += authority.Keys[index].Weight
+		}
+	}
+	return weight
 }
 
 // startProcess starts a node from its newest snapshot, or else from a peer's, or else from genesis.
@@ -49,7 +71,7 @@ func (s *simulation) startProcessWithChain(node *node, chain *replay.Chain) {
 	config := replica.Config{Genesis: s.network.Exchange, Keys: node.keys, WaitForFinality: s.waitForFinality}
 	node.process = &process{
 		simulation: s, node: node, replica: replica.New(config, chain),
-		connections: make([]connection, len(s.nodes)), submittedAtMs: map[uint64]uint64{},
+		connections: make([]connection, s.nodeCountMax), submittedAtMs: map[uint64]uint64{},
 	}
 	node.process.replica.SetPrices(s.traffic.prices)
 	node.process.updateIdentity()

@@ -100,7 +100,7 @@ func (p *process) replaceChain(chain *replay.Chain) {
 
 func (p *process) applyBlock(update ledger.BlockUpdate) {
 	p.replica.ObserveLedgerHeight(update.HeadHeight)
-	block, err := p.replica.ApplyBlock(requireValue(p.replica.Chain().Verifier().VerifyBlock(update.Encoded)))
+	block, err := p.replica.ApplyBlock(p.checker.verifyBlock(update.Encoded))
 	if err != nil && !errors.Is(err, replica.ErrHalted) {
 		p.reportViolation("node %d refused a block of the ledger: %v", p.node.index, err)
 	}

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/core/payout"
@@ -15,6 +16,9 @@ type progress struct {
 	// working holds the processes that were live at the ledger's head when the interval began, and
 	// that no fault has touched since.
 	working []*process
+	// connectedIntervals counts, for each process, the latest consecutive intervals that it began at the
+	// ledger's head and in which it could sign and reach the ledger. The current interval is included.
+	connectedIntervals map[*process]int
 	// unreliableUntilMs is when the last request that the network may have lost has timed out.
 	unreliableUntilMs uint64
 }
@@ -24,26 +28,53 @@ func (c *checker) recordFaults() {
 	if c.lossPercent > 0 {
 		c.unreliableUntilMs = c.nowMs + blockIntervalMs + requestTimeoutMs
 	}
-	c.working = slices.DeleteFunc(c.working, func(p *process) bool {
-		return p.node.process != p || !p.node.isWorking() || c.ledger.isStopped || c.nowMs < c.unreliableUntilMs
+	maps.DeleteFunc(c.connectedIntervals, func(p *process, _ int) bool {
+		return p.node.process != p || !c.isConnected(p.node) || c.ledger.isStopped || c.nowMs < c.unreliableUntilMs
 	})
+	c.working = slices.DeleteFunc(c.working, func(p *process) bool { return c.connectedIntervals[p] == 0 || !p.node.isWorking() })
+}
+
+// isConnected reports whether n has no fault but a partition, and follows the ledger's own branch.
+func (c *checker) isConnected(n *node) bool {
+	return n.isRunning() && n.nodeFaults == nodeFaults{isPartitioned: n.isPartitioned} && !(n.seesRivalBranch && c.ledger.IsSplit())
 }
 
 // checkProgress runs directly before a block is produced, and starts the next interval.
 func (c *checker) checkProgress() {
 	if batches := c.reference.State().Payouts().Outstanding(); len(batches) > 0 && !c.isTheftAllowed {
 		c.checkMempool(batches)
+		c.checkOtherRoutes(batches[0])
 	}
 	c.working = c.working[:0]
+	previousCounts := c.connectedIntervals
+	c.connectedIntervals = map[*process]int{}
 	for _, n := range c.nodes {
 		if n.process == nil || n.process.delayedUntilMs > c.nowMs {
 			continue
 		}
 		if status := n.process.replica.GetStatus(); status.State == replica.Live && status.Head == c.reference.Head() {
 			c.working = append(c.working, n.process)
+			c.connectedIntervals[n.process] = previousCounts[n.process] + 1
 		}
 	}
 	c.recordFaults()
+}
+
+// checkOtherRoutes checks G4: whatever the state of the peer links, the oldest batch is in the mempool
+// once a threshold has been connected to the ledger for two intervals in which it could sign the batch.
+func (c *checker) checkOtherRoutes(batch *payout.Batch) {
+	const intervalCount = 2
+	signers := c.findSigners(batch.Authority, func(n *node) bool { return c.connectedIntervals[n.process] >= intervalCount })
+	// A fork can drop the posted signatures.
+	isAfterFork := len(c.ledger.forks) > 0 && c.ledger.forks[len(c.ledger.forks)-1].TipHeight == c.head.Height
+	if isAfterFork || c.computeSigningHeight(batch) >= c.head.Height || batch.Authority.SumWeight(signers) < batch.Authority.Threshold {
+		return
+	}
+	c.result.Counts["batches_required_by_any_route"]++
+	if !c.ledger.IsPending(batch.ID) {
+		c.reportViolation("G4: batch %d of block %d is not pending before block %d although a threshold reaches the ledger",
+			batch.Transaction.Sequence, batch.Transaction.Anchor.Height, c.head.Height+1)
+	}
 }
 
 // checkMempool requires a batch to be in the mempool if a threshold worked for the whole interval and

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"hash"
@@ -8,9 +9,9 @@ import (
 	"math/rand/v2"
 	"runtime/debug"
 
+	"github.com/kaldera-market/kaldera/internal/core/registry"
 	"github.com/kaldera-market/kaldera/internal/dev/workload"
 	"github.com/kaldera-market/kaldera/ledger"
-	"github.com/kaldera-market/kaldera/protocol"
 )
 
 const (
@@ -20,6 +21,8 @@ const (
 	blockIntervalMs = 3_000
 	// candidateCount nodes run from the start without a bond, and may join.
 	candidateCount = 2
+	// newIdentitiesMax bounds the nodes that a coalition adds.
+	newIdentitiesMax = 6
 
 	toleratedFaultBlocks = 25
 	unlimitedFaultBlocks = 70
@@ -32,6 +35,11 @@ const (
 type Options struct {
 	// NodeCount, unless 0, is the number of genesis signers.
 	NodeCount int
+	// RulesVersion, unless 0, is the rules version of the whole run. By default it is the newest,
+	// which some runs reach by an upgrade.
+	RulesVersion uint64
+	// CoalitionPercent, unless 0, gives every run a coalition with at most that share of the weight.
+	CoalitionPercent uint64
 	// Log, unless nil, receives a line for every block and fault.
 	Log io.Writer
 }
@@ -39,7 +47,7 @@ type Options struct {
 // Result is the outcome of one run.
 type Result struct {
 	Seed uint64 `json:"seed"`
-	// Violations holds the violation that ended the run, if any, and then those of the audit.
+	// Violations holds the broken guarantees, the violation that ended the run, and those of the audit.
 	Violations []string `json:"violations"`
 	// TraceHash commits to every block and peer message of the run and to its time.
 	TraceHash ledger.Hash `json:"trace_hash"`
@@ -63,6 +71,14 @@ type simulation struct {
 	// lossPercent of the peer messages, ledger requests and ledger replies are lost.
 	lossPercent int
 	hasLostKey  bool
+	coalition   coalition
+	// nodeCountMax is the length to which nodes can grow.
+	nodeCountMax   int
+	hasSkewedBonds bool
+	// isUpgrading means that the run starts under rules version 1 and votes for the newest.
+	isUpgrading bool
+	// isAborted ends the run at the next block.
+	isAborted bool
 }
 
 // Run simulates the network that seed selects. A panic in any component is a violation.
@@ -84,6 +100,7 @@ func Run(seed uint64, options Options) (result Result) {
 }
 
 func (s *simulation) buildNetwork(seed uint64) (err error) {
+	s.isUpgrading = s.options.RulesVersion == 0 && s.options.CoalitionPercent == 0 && s.drawPercent(8)
 	genesis := s.drawGenesis()
 	s.waitForFinality = s.drawPercent(5)
 	if s.network, err = workload.NewNetwork(genesis, seed); err != nil {
@@ -96,62 +113,52 @@ func (s *simulation) buildNetwork(seed uint64) (err error) {
 		return err
 	}
 	s.traffic = newTraffic(s.network, s.random)
-	for index := range len(genesis.Bonds) + candidateCount {
-		s.nodes = append(s.nodes, &node{index: index, keys: []*ledger.PrivateKey{s.network.SigningKey(index)}})
-	}
-	for _, node := range s.nodes {
-		s.startProcess(node)
-	}
-	s.logEvent("%d signers, wait_for_finality %t, custody priority %t",
-		len(genesis.Bonds), s.waitForFinality, !genesis.NoCustodyPriority)
+	s.startNodes(len(genesis.Bonds))
+	s.logEvent("bonds %v, wait_for_finality %t, custody priority %t",
+		genesis.Bonds, s.waitForFinality, !genesis.NoCustodyPriority)
 	return nil
 }
 
-// drawGenesis shortens the periods, so that removals, returns and unbonding happen within a run.
-func (s *simulation) drawGenesis() workload.Genesis {
-	nodeCount := NodesMin + s.random.IntN(10)
-	if s.drawPercent(5) {
-		nodeCount = 25
+// startNodes starts the genesis signers and, unless some of them form a coalition, the candidates.
+func (s *simulation) startNodes(signerCount int) {
+	s.nodeCountMax = signerCount + max(candidateCount, newIdentitiesMax)
+	for range signerCount {
+		s.addNode()
 	}
-	if s.options.NodeCount != 0 {
-		nodeCount = s.options.NodeCount
+	if s.options.CoalitionPercent != 0 || (!s.isUpgrading && s.drawPercent(50)) {
+		s.drawCoalition(cmp.Or(s.options.CoalitionPercent, drawElement[uint64](s, 35, safePercent, safePercent, safeUnsuspendedPercent, 90)))
 	}
-	genesis := workload.NewGenesis(traderCount, traderBalance, nodeCount, initialCollateral/workload.Amount(nodeCount/2))
-	if s.drawPercent(50) {
-		for index, bond := range genesis.Bonds {
-			genesis.Bonds[index] += workload.Amount(s.random.Uint64N(uint64(bond)))
+	if !s.coalition.exists() {
+		for range candidateCount {
+			s.addNode()
 		}
 	}
-	genesis.NoCustodyPriority = s.drawPercent(10)
-	genesis.Parameters = map[string]uint64{
-		protocol.SignersMin.String():              uint64(max(nodeCount*2/3, NodesMin)),
-		protocol.HeartbeatIntervalBlocks.String(): 4,
-		protocol.SilenceBlocks.String():           10,
-		protocol.CooldownBlocks.String():          10,
-		protocol.ReweightIntervalBlocks.String():  15,
-		protocol.UnbondingBlocks.String():         10,
+	for _, n := range s.nodes {
+		s.startProcess(n)
 	}
-	return genesis
 }
 
 func (s *simulation) runPhases() {
+	if s.isUpgrading {
+		s.scheduleAfter(s.random.Uint64N(unlimitedFaultBlocks*blockIntervalMs), s.voteUpgrade)
+	}
 	s.runBlocks(toleratedFaultBlocks, s.injectToleratedFault)
 	s.runBlocks(unlimitedFaultBlocks, s.drawFaultMix())
 	s.repairEverything()
 	s.runBlocks(recoveryBlocks, func() {})
-	for blockCount := 0; blockCount < drainBlocksMax && !s.checker.isDrained() && !s.hasFailed(); blockCount++ {
+	for blockCount := 0; blockCount < drainBlocksMax && !s.checker.isDrained() && !s.isAborted; blockCount++ {
 		s.runBlockInterval()
 	}
 	s.runUntil(s.nowMs + blockIntervalMs)
 	s.checker.checkEndState()
-	if !s.hasFailed() && s.drawPercent(10) {
+	if !s.isAborted && s.drawPercent(10) {
 		s.checker.checkTheftHalt(s.injectTheft())
 	}
 }
 
 // runBlocks runs count block intervals with traffic, and calls injectFaults at a random time in each.
 func (s *simulation) runBlocks(count int, injectFaults func()) {
-	for blockCount := 0; blockCount < count && !s.hasFailed(); blockCount++ {
+	for blockCount := 0; blockCount < count && !s.isAborted; blockCount++ {
 		s.traffic.generateBlock(s.ledger.Head().Height + 1)
 		s.scheduleAfter(s.drawFaultTimeMs(), injectFaults)
 		s.runBlockInterval()
@@ -174,27 +181,35 @@ func (s *simulation) runBlockInterval() {
 	}
 	s.checker.checkProgress()
 	s.traffic.submitTransactions(s.ledger.Ledger)
-	blocks := s.ledger.produceBlocks(s.nowMs)
-	for _, block := range blocks {
+	extension := s.ledger.produceBlocks(s.nowMs)
+	s.checker.recordFaults()
+	s.checker.recordRivalBranch(extension.Rival)
+	for _, block := range extension.Branch {
 		s.trace.Write(block.Hash[:])
 		s.checker.applyBlock(block)
 	}
 	for _, node := range s.nodes {
-		if node.process != nil {
-			node.process.streamBlocks(blocks)
+		switch {
+		case node.process == nil:
+		case node.seesRivalBranch && len(extension.Rival) > 0:
+			node.process.streamBlocks(extension.Rival)
+		default:
+			node.process.streamBlocks(extension.Branch)
 		}
 	}
 }
 
 func (s *simulation) drawPercent(percent int) bool { return s.random.IntN(100) < percent }
 
-func (s *simulation) hasFailed() bool { return len(s.result.Violations) > 0 }
+// getRegistry returns the registry at the ledger's head, which anyone can compute.
+func (s *simulation) getRegistry() *registry.Registry { return s.checker.reference.State().Signers() }
 
 // reportViolation ends the run at the next block. Only the first is kept; the others follow from it.
 func (s *simulation) reportViolation(format string, arguments ...any) {
 	s.logEvent("VIOLATION "+format, arguments...)
-	if !s.hasFailed() {
-		s.result.Violations = []string{fmt.Sprintf(format, arguments...)}
+	if !s.isAborted {
+		s.isAborted = true
+		s.result.Violations = append(s.result.Violations, fmt.Sprintf(format, arguments...))
 	}
 }
 

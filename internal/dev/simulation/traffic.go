@@ -24,31 +24,38 @@ type traffic struct {
 	random     *rand.Rand
 	generator  *workload.Generator
 	translator *workload.Translator
-	// prices is what every operator reports.
+	// prices is what every operator reports. It is empty while they use the default feed.
 	prices map[protocol.MarketID]uint64
 	// transactions holds each sender's transactions by sequence number; senders orders its keys.
 	transactions map[ledger.Address][]*ledger.SignedTransaction
 	senders      []ledger.Address
+	// congestedBlockCount is the number of further blocks that attackers fill.
+	congestedBlockCount int
+	// selfTradePrice, unless 0, is the price at which attackers trade with each other in every block.
+	selfTradePrice uint64
 }
 
 func newTraffic(network *workload.Network, random *rand.Rand) *traffic {
 	shape := workload.NewSteadyShape()
 	shape.Traders, shape.RestingOrders, shape.ForkShare = traderCount, restingOrders, 0
 	shape.OperationsPerBlock, shape.TransfersPerBlock = 8, 0.5+4*random.Float64()
-	t := &traffic{
+	return &traffic{
 		network: network, random: random,
 		generator: workload.NewGenerator(shape, network.Seed, 1), translator: workload.NewTranslator(network),
 		prices: map[protocol.MarketID]uint64{}, transactions: map[ledger.Address][]*ledger.SignedTransaction{},
 	}
-	for index, market := range network.Exchange.Markets {
-		t.prices[protocol.MarketID(index)] = market.InitialPrice
-	}
-	return t
 }
 
 func (t *traffic) generateBlock(height uint64) {
 	for _, line := range t.generator.GenerateBlock(height).Lines {
 		t.addLine(line)
+	}
+	if t.selfTradePrice != 0 {
+		t.addSelfTrade(height)
+	}
+	if t.congestedBlockCount > 0 {
+		t.congestedBlockCount--
+		t.addFiller()
 	}
 }
 
@@ -66,26 +73,40 @@ func (t *traffic) addPayoutBurst() {
 
 // changePrice moves a price of the bond asset to between 5% and 150% of its initial value.
 func (t *traffic) changePrice() {
+	if len(t.prices) == 0 {
+		for index, market := range t.network.Exchange.Markets {
+			t.prices[protocol.MarketID(index)] = market.InitialPrice
+		}
+	}
 	market, _ := t.network.Exchange.FindPair(t.network.Exchange.BondAsset, protocol.AssetID(t.random.IntN(2)))
 	t.prices[market] = t.network.Exchange.Markets[market].InitialPrice * (5 + t.random.Uint64N(146)) / 100
 	t.addLine(workload.Line{Op: workload.OpPrice, Market: market, Price: t.prices[market]})
 }
 
-// addLine names the signing key but computes no signature: only the nodes' signatures are under test.
 func (t *traffic) addLine(line workload.Line) {
 	for _, request := range t.translator.AppendRequests(nil, &line) {
-		earlier := t.transactions[request.Sender]
-		if earlier == nil {
-			t.senders = append(t.senders, request.Sender)
-		}
-		t.transactions[request.Sender] = append(earlier, &ledger.SignedTransaction{
-			ChainID: t.network.ChainID,
-			Transaction: ledger.Transaction{
-				Sender: request.Sender, Lane: workload.Lane, Sequence: uint64(len(earlier)), Operations: request.Operations,
-			},
-			Signatures: []ledger.KeySignature{{Key: request.Key.PublicKey()}},
-		})
+		t.addTransaction(request.Key, request.Operations)
 	}
+}
+
+func (t *traffic) addOperations(key *ledger.PrivateKey, operations ...protocol.Operation) {
+	if len(operations) > 0 {
+		t.addTransaction(key, protocol.WrapOperations(operations...))
+	}
+}
+
+// addTransaction names the signing key but computes no signature: only custody's signatures are under test.
+func (t *traffic) addTransaction(key *ledger.PrivateKey, operations []ledger.Operation) {
+	sender := key.Address()
+	earlier := t.transactions[sender]
+	if earlier == nil {
+		t.senders = append(t.senders, sender)
+	}
+	t.transactions[sender] = append(earlier, &ledger.SignedTransaction{
+		ChainID:     t.network.ChainID,
+		Transaction: ledger.Transaction{Sender: sender, Lane: workload.Lane, Sequence: uint64(len(earlier)), Operations: operations},
+		Signatures:  []ledger.KeySignature{{Key: key.PublicKey()}},
+	})
 }
 
 // submitTransactions submits every transaction that is neither executed nor pending.
