@@ -166,7 +166,7 @@ func (c *checker) checkParameters(current protocol.Parameters) {
 func (c *checker) checkCollateral(previous, current *observation) {
 	hasSameSeats := true
 	for _, n := range c.nodes {
-		hadSeat, hasSeat := previous.registry.Sealing().HasMember(n.owner), current.registry.Sealing().HasMember(n.owner)
+		hadSeat, hasSeat := previous.registry.Sealing().Elected().HasMember(n.owner), current.registry.Sealing().Elected().HasMember(n.owner)
 		hasSameSeats = hasSameSeats && hadSeat == hasSeat
 		if hadSeat && !hasSeat && !n.mayLoseSeat {
 			c.reportBrokenGuarantee(violationLostCollateral,

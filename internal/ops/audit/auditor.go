@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/core/registry"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -22,12 +23,16 @@ type Auditor struct {
 // books is all that the audit has computed by itself. The exported fields of it and its parts are
 // the saved state; the others are rebuilt.
 type books struct {
-	Log       *violationLog
-	Balances  balanceSheet
-	Bids      bidBook
-	Custody   custodyAccount
-	Payouts   payoutRegister
-	Agreement agreementLog
+	Log        *violationLog
+	Balances   balanceSheet
+	Bids       bidBook
+	Custody    custodyAccount
+	Payouts    payoutRegister
+	Agreement  agreementLog
+	Governance ballotBook
+	Prices     bondPrices
+	// Parameters holds the parameters of the latest audited block.
+	Parameters protocol.Parameters
 
 	// Blocks has one entry for each height from the start block, or the last compacted one, to the head.
 	Blocks     []blockSummary
@@ -45,6 +50,7 @@ func newEmptyBooks(catalog *protocol.Catalog) books {
 		Bids:       bidBook{HeldBySequence: map[uint64]uint64{}},
 		Payouts:    payoutRegister{byID: map[protocol.PayoutID]*PayoutRecord{}},
 		Agreement:  newAgreementLog(),
+		Governance: newBallotBook(),
 		Rejections: map[string]int{},
 		Compacted:  newTotals(),
 	}
@@ -58,7 +64,9 @@ type blockSummary struct {
 	CustodyBalances  amounts
 	AuthorityVersion uint64
 	// NextBatch describes the oldest batch that an earlier block sealed and this one did not execute.
-	NextBatch sealedBatch
+	NextBatch batchSummary
+	// PostedWeight is the weight of the valid signatures of that batch on the ledger.
+	PostedWeight uint64
 	// PaidPriorityHeights has an entry for each payout that the block executed. The payout rightly goes
 	// before the refunds of every eviction above that height.
 	PaidPriorityHeights []uint64
@@ -74,7 +82,9 @@ func New(genesis *protocol.Genesis) (*Auditor, error) {
 	auditor.Balances.applyGenesis(genesis)
 	auditor.Custody = newCustodyAccount(genesis)
 	for _, market := range genesis.Markets {
-		auditor.Bids.Prices = append(auditor.Bids.Prices, market.InitialPrice)
+		if market.Token == genesis.BondAsset {
+			auditor.Prices.ByCoin[market.Coin] = market.InitialPrice
+		}
 	}
 	auditor.startBlock(chain.Head())
 	auditor.finishBlock()
@@ -108,15 +118,35 @@ func (a *Auditor) auditEvents(events *event.Block) {
 	a.startBlock(events.Checkpoint)
 	a.auditTransactions(events)
 	if !a.hasTheft() {
+		a.auditGovernance()
+		a.auditLimit(events)
 		a.Balances.applyTrades(events.Trades)
-		a.applyOrders(events.Orders)
-		a.recordSealedBatches(events.Sealed)
-		a.checkBondsLocked()
-		a.checkLimit()
 		a.checkChangedBalances()
 		a.checkConservation(&events.Exposure)
+		a.deleteFormerOperators()
 	}
 	a.finishBlock()
+}
+
+func (a *Auditor) auditGovernance() {
+	// A change that takes effect in this block was voted under the parent's rules.
+	if selectRules(a.Parameters).hasGuarantees {
+		a.checkParameters(a.Parameters)
+	}
+	a.tallyBallots()
+}
+
+func (a *Auditor) auditLimit(events *event.Block) {
+	previous := a.Prices
+	a.updatePrices()
+	a.applyOrders(events.Orders, a.Prices.ByCoin == previous.ByCoin)
+	a.recordSealedBatches(events.Sealed)
+	a.checkBondsLocked()
+	heldValue := a.checkLimit()
+	if a.getRules().hasGuarantees {
+		a.checkStake(heldValue)
+		a.recordControlEvidence()
+	}
 }
 
 func (a *Auditor) startBlock(checkpoint protocol.Checkpoint) {
@@ -129,11 +159,14 @@ func (a *Auditor) finishBlock() {
 	head.AuthorityVersion = a.Custody.AuthorityVersion
 	head.SignerCount = len(a.Custody.getAuthority().Keys)
 	a.Evidence.P6.UnpaidPayoutCountMax = max(a.Evidence.P6.UnpaidPayoutCountMax, a.Payouts.UnpaidCount)
+	a.Parameters = a.getRegistry().Parameters()
 	a.compareEarlyAttestations()
 }
 
 // hasTheft reports whether a theft has frozen the exchange, which then owes and credits nothing more.
 func (a *Auditor) hasTheft() bool { return a.chain.State().Theft() != nil }
+
+func (a *Auditor) getRegistry() *registry.Registry { return a.chain.State().Signers() }
 
 func (a *Auditor) getHead() *blockSummary { return &a.Blocks[len(a.Blocks)-1] }
 

@@ -7,11 +7,18 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// sealedBatch is a custody transaction that the replay sealed.
-type sealedBatch struct {
-	ID            ledger.Hash
+// batchSummary describes a custody transaction that the replay sealed.
+type batchSummary struct {
 	SealedHeight  uint64
 	TransferCount int
+}
+
+// outstandingBatch is a sealed batch that the ledger has not executed.
+type outstandingBatch struct {
+	ID      ledger.Hash
+	Summary batchSummary
+	// IsPostValid has an entry for each key that has posted a signature of the batch.
+	IsPostValid map[ledger.PublicKey]bool
 }
 
 // custodyAccount is the custody account as the ledger's blocks show it.
@@ -20,10 +27,10 @@ type custodyAccount struct {
 	AuthorityVersion uint64
 	// Authorities holds the authority of each retained block, by version.
 	Authorities map[uint64]*ledger.Authority
-	// PendingSet belongs to the sealed rotation, or is nil.
-	ActiveSet, PendingSet *signerSet
-	// Outstanding lists the batches that are sealed but not executed, oldest first.
-	Outstanding []sealedBatch
+	// Sets holds the set that is in force, and then that of each sealed rotation.
+	Sets []*signerSet
+	// Outstanding is in order of sequence.
+	Outstanding []outstandingBatch
 }
 
 func newCustodyAccount(genesis *protocol.Genesis) custodyAccount {
@@ -32,11 +39,7 @@ func newCustodyAccount(genesis *protocol.Genesis) custodyAccount {
 	custody := custodyAccount{
 		Authorities:      map[uint64]*ledger.Authority{genesis.Custody.AuthorityVersion: authority},
 		AuthorityVersion: genesis.Custody.AuthorityVersion,
-		ActiveSet:        new(signerSet),
-	}
-	for _, operator := range genesis.Operators {
-		custody.ActiveSet.Owners = append(custody.ActiveSet.Owners, operator.Owner)
-		custody.ActiveSet.Bonds = append(custody.ActiveSet.Bonds, operator.Bond)
+		Sets:             []*signerSet{newGenesisSet(genesis)},
 	}
 	copy(custody.Balances[:], genesis.ComputeSupplies())
 	return custody
@@ -44,16 +47,22 @@ func newCustodyAccount(genesis *protocol.Genesis) custodyAccount {
 
 func (c *custodyAccount) getAuthority() *ledger.Authority { return c.Authorities[c.AuthorityVersion] }
 
+func (c *custodyAccount) getActiveSet() *signerSet { return c.Sets[0] }
+
+func (c *custodyAccount) getNewestSet() *signerSet { return c.Sets[len(c.Sets)-1] }
+
+// computeCollateral returns the least collateral of the sets that control custody now or later.
 func (c *custodyAccount) computeCollateral() uint64 {
-	if c.PendingSet == nil {
-		return c.ActiveSet.computeCollateral()
+	collateral := c.getActiveSet().computeCollateral()
+	for _, set := range c.Sets[1:] {
+		collateral = min(collateral, set.computeCollateral())
 	}
-	return min(c.ActiveSet.computeCollateral(), c.PendingSet.computeCollateral())
+	return collateral
 }
 
 func (c *custodyAccount) countOutstandingTransfers() (count int) {
 	for _, batch := range c.Outstanding {
-		count += batch.TransferCount
+		count += batch.Summary.TransferCount
 	}
 	return count
 }
@@ -62,12 +71,12 @@ func (a *Auditor) recordSealedBatches(batches []*payout.Batch) {
 	head := a.getHead()
 	head.WaitingCount = a.Custody.countOutstandingTransfers()
 	if len(a.Custody.Outstanding) > 0 {
-		head.NextBatch = a.Custody.Outstanding[0]
+		head.NextBatch = a.Custody.Outstanding[0].Summary
+		head.PostedWeight = a.Custody.Outstanding[0].sumPostedWeight(a.Custody.getAuthority())
 	}
 	for _, batch := range batches {
 		if batch.IsRotation() {
-			a.Custody.PendingSet = a.buildSignerSet(batch.Transaction.Operations[0].Authority)
-			a.recordTransfersInFlight()
+			a.recordSealedRotation(batch.Transaction.Operations[0].Authority)
 		}
 		for _, sealed := range batch.Payouts {
 			if record := a.Payouts.byID[sealed.ID]; record != nil && record.SealedHeight == 0 {
@@ -76,11 +85,23 @@ func (a *Auditor) recordSealedBatches(batches []*payout.Batch) {
 				a.addViolation(PromiseCustody, "payout %s was sealed, but it is not owed or was sealed before", sealed.ID)
 			}
 		}
-		a.Custody.Outstanding = append(a.Custody.Outstanding, sealedBatch{batch.ID, head.Height, len(batch.Payouts)})
+		a.Custody.Outstanding = append(a.Custody.Outstanding,
+			outstandingBatch{ID: batch.ID, Summary: batchSummary{head.Height, len(batch.Payouts)}})
 	}
-	if a.chain.State().Signers().AwaitsConfirmation() {
+	if a.getRegistry().AwaitsConfirmation() {
 		a.recordTransfersInFlight()
 	}
+}
+
+func (a *Auditor) recordSealedRotation(authority *ledger.Authority) {
+	previous, next := a.Custody.getNewestSet(), a.buildSignerSet(authority)
+	a.checkAuthority(authority, next)
+	if a.getRules().hasGuarantees {
+		a.checkControl(previous, next)
+		a.checkSeats(previous, next)
+	}
+	a.Custody.Sets = append(a.Custody.Sets, next)
+	a.recordTransfersInFlight()
 }
 
 // recordTransfersInFlight counts the old set's unpaid transfers while a rotation is due or being sealed.
@@ -95,11 +116,7 @@ func (a *Auditor) auditCustodyTransaction(transaction *ledger.IncludedTransactio
 	a.checkSignedWeight(id, transaction)
 	isSealed := len(a.Custody.Outstanding) > 0 && a.Custody.Outstanding[0].ID == id
 	if isSealed {
-		sealing := a.findBlock(a.Custody.Outstanding[0].SealedHeight).Checkpoint
-		if transaction.Anchor != (ledger.BlockRef{Height: sealing.Height, Hash: sealing.BlockHash}) {
-			a.addViolation(PromiseCustody, "custody transaction %s is not anchored to block %d, which sealed it",
-				id, sealing.Height)
-		}
+		a.checkAnchor(id, transaction, a.Custody.Outstanding[0].Summary.SealedHeight)
 		a.Custody.Outstanding = a.Custody.Outstanding[1:]
 	} else {
 		a.addViolation(PromiseCustody, "custody transaction %s with sequence %d is not the next sealed batch",
@@ -114,8 +131,26 @@ func (a *Auditor) auditCustodyTransaction(transaction *ledger.IncludedTransactio
 			a.Custody.Authorities[a.Custody.AuthorityVersion] = operation.Authority
 			a.getHead().IsRotation = true
 			if isSealed {
-				a.Custody.ActiveSet, a.Custody.PendingSet = a.Custody.PendingSet, nil
+				a.Custody.Sets = a.Custody.Sets[1:]
 			}
+		}
+	}
+}
+
+// checkAnchor checks that a batch names the block that sealed it, and vouches only for the state of that block's parent.
+func (a *Auditor) checkAnchor(id ledger.Hash, transaction *ledger.IncludedTransaction, sealedHeight uint64) {
+	if transaction.Anchor != (ledger.BlockRef{Height: sealedHeight, Hash: a.findBlock(sealedHeight).Checkpoint.BlockHash}) {
+		a.addViolation(PromiseCustody, "custody transaction %s is not anchored to block %d, which sealed it", id, sealedHeight)
+	}
+	expected := a.findBlock(sealedHeight - 1).Checkpoint
+	for _, operation := range transaction.Operations {
+		if operation.Kind() != ledger.KindData {
+			continue
+		}
+		a.Evidence.P4.CheckpointCount++
+		if actual, err := protocol.DecodeCheckpointData(operation.Data); err != nil || actual != expected {
+			a.addViolation(PromiseCustody, "custody transaction %s publishes state hash %s of block %d, expected %s of block %d",
+				id, actual.StateHash, actual.Height, expected.StateHash, expected.Height)
 		}
 	}
 }

@@ -93,11 +93,11 @@ func TestEachLateBlockNeedsItsOwnCause(t *testing.T) {
 	f.produceEmptyBlocks(RefundDeadlineBlocks - 1)
 	f.drainBatches()
 	for cause, conditions := range map[DelayCause]Conditions{
-		CauseFork:        {Forks: []ledgerapi.Fork{{FirstHeight: 2, TipHeight: 4}}},
-		CauseHold:        {Holds: []ledgerapi.Hold{{Address: custody, FirstHeight: 9, LastHeight: 10}}},
-		CauseNoThreshold: {Outages: []HeightRange{{First: 42, Last: 43}}},
-		CauseFinality:    {WaitsForFinality: true},
-		CauseNoPriority:  {LacksCustodyPriority: true},
+		CauseFork:       {Forks: []ledgerapi.Fork{{FirstHeight: 2, TipHeight: 4}}},
+		CauseHold:       {Holds: []ledgerapi.Hold{{Address: custody, FirstHeight: 9, LastHeight: 10}}},
+		CauseOutage:     {Outages: []HeightRange{{First: 42, Last: 43}}},
+		CauseFinality:   {WaitsForFinality: true},
+		CauseNoPriority: {LacksCustodyPriority: true},
 	} {
 		f.expectLateBlocks(conditions, 42, map[DelayCause]int{cause: 2})
 	}
@@ -123,5 +123,5 @@ func TestMissingHeartbeatsExplainADelayOnlyBelowTheThreshold(t *testing.T) {
 		return f
 	}
 	runOutage(1).expectViolations(Conditions{}, lateViolation)
-	runOutage(2).expectLateBlocks(Conditions{}, 51, map[DelayCause]int{CauseNoThreshold: 11})
+	runOutage(2).expectLateBlocks(Conditions{}, 51, map[DelayCause]int{CauseOutage: 11})
 }

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/kaldera-market/kaldera/ledger"
@@ -31,6 +32,8 @@ type HeightRange struct {
 	Last  uint64 `json:"last"`
 }
 
+func (r HeightRange) String() string { return fmt.Sprintf("%d-%d", r.First, r.Last) }
+
 // DelayCause says why payouts took longer.
 type DelayCause string
 
@@ -44,8 +47,16 @@ const (
 	CauseHold             DelayCause = "ledger_hold"
 	CauseFinality         DelayCause = "waiting_for_finality"
 	CauseNoPriority       DelayCause = "no_custody_priority"
-	CauseNoThreshold      DelayCause = "no_live_threshold"
-	CauseUnexplained      DelayCause = "unexplained"
+	// CauseOutage is too little weight that runs and has the right state.
+	CauseOutage DelayCause = "outage"
+	// CauseLag is a threshold that runs, but only with nodes that are behind.
+	CauseLag DelayCause = "lag"
+	// CausePartition is a threshold whose signatures reached the ledger as posts, but no collector in time.
+	CausePartition DelayCause = "partition"
+	// CauseMissingSignatures is signers with current heartbeats who post no valid signature while others do.
+	// They withhold it, or are down between two heartbeats.
+	CauseMissingSignatures DelayCause = "missing_signatures"
+	CauseUnexplained       DelayCause = "unexplained"
 )
 
 // delayAnalysis explains the audited blocks by the conditions of the run.
@@ -72,7 +83,6 @@ func (d *delayAnalysis) explainBlock(block *blockSummary) DelayCause {
 	isHeld := func(hold ledgerapi.Hold) bool {
 		return hold.Address == d.genesis.Custody.Address && hold.Covers(height)
 	}
-	isInOutage := func(outage HeightRange) bool { return outage.First <= height && height <= outage.Last }
 	switch {
 	case slices.ContainsFunc(d.conditions.Holds, isHeld):
 		return CauseHold
@@ -80,8 +90,8 @@ func (d *delayAnalysis) explainBlock(block *blockSummary) DelayCause {
 		return CauseFork
 	case d.conditions.WaitsForFinality && height <= block.NextBatch.SealedHeight+ledger.FinalityDepth:
 		return CauseFinality
-	case slices.ContainsFunc(d.conditions.Outages, isInOutage) || !d.hasLiveThreshold(height):
-		return CauseNoThreshold
+	case d.isInDeclaredOutage(height) || !d.hasThreshold(height, nodeHealthy):
+		return d.diagnoseSigners(block)
 	case block.TransferCount+block.NextBatch.TransferCount <= ledger.TransfersPerBlockMax:
 		return CauseUnexplained
 	case block.PayoutCount+block.NextBatch.TransferCount > ledger.TransfersPerBlockMax:
@@ -93,7 +103,41 @@ func (d *delayAnalysis) explainBlock(block *blockSummary) DelayCause {
 	}
 }
 
-func (d *delayAnalysis) diagnoseBlock(block *blockSummary) DelayCause { return d.explainBlock(block) }
+// diagnoseBlock is explainBlock, but also names the causes that excuse no missed deadline: signers who were
+// healthy enough to pay and did not.
+func (d *delayAnalysis) diagnoseBlock(block *blockSummary) DelayCause {
+	if cause := d.explainBlock(block); cause != CauseUnexplained {
+		return cause
+	}
+	return d.diagnoseSigners(block)
+}
+
+// diagnoseSigners returns what the heartbeats and the posted signatures show about a batch that missed block.
+func (d *delayAnalysis) diagnoseSigners(block *blockSummary) DelayCause {
+	hasPostedThreshold := block.PostedWeight >= d.Custody.Authorities[block.AuthorityVersion].Threshold
+	switch {
+	case !d.hasThreshold(block.Height, nodeLagging):
+		return CauseOutage
+	case !d.hasThreshold(block.Height, nodeHealthy):
+		return CauseLag
+	case hasPostedThreshold && block.Height == block.NextBatch.SealedHeight+1:
+		return CausePartition
+	case !d.hasThreshold(block.Height, nodeCurrent):
+		return CauseLag
+	case d.isInDeclaredOutage(block.Height):
+		return CauseOutage
+	case block.PostedWeight > 0 && !hasPostedThreshold:
+		return CauseMissingSignatures
+	default:
+		return CauseUnexplained
+	}
+}
+
+func (d *delayAnalysis) isInDeclaredOutage(height uint64) bool {
+	return slices.ContainsFunc(d.conditions.Outages, func(outage HeightRange) bool {
+		return outage.First <= height && height <= outage.Last
+	})
+}
 
 // countUnusedSlots returns the free transfer slots of block if it left a sealed payout waiting. A batch
 // that a replacement branch sealed waits only once the branch is visible.

@@ -2,7 +2,6 @@ package audit
 
 import (
 	"math/big"
-	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -12,8 +11,6 @@ import (
 type bidBook struct {
 	HeldBySequence map[uint64]uint64
 	HeldTotals     amounts
-	// Prices holds the reference price of each market.
-	Prices []uint64
 }
 
 // computeHeldCoins returns price times quantity, rounded up to a base unit of the coin.
@@ -29,7 +26,7 @@ func multiplyExactly(a, b uint64) *big.Int {
 }
 
 // applyOrders updates the open bids, and owes each evicted bid's coins to its owner.
-func (a *Auditor) applyOrders(orders []event.Order) {
+func (a *Auditor) applyOrders(orders []event.Order, hasSamePrices bool) {
 	for index := range orders {
 		order := &orders[index]
 		if order.Side != protocol.Buy {
@@ -47,20 +44,25 @@ func (a *Auditor) applyOrders(orders []event.Order) {
 		if order.Reason == protocol.ReasonEvicted {
 			a.getHead().EvictedOrderCount++
 			a.Balances.debitAccount(order.Owner, coin, heldBefore)
-			a.addLimitRefund(order.Owner, coin, heldBefore)
+			refund := a.addLimitRefund(order.Owner, coin, heldBefore)
+			if hasSamePrices {
+				a.Payouts.addCoveredValue(refund, protocol.MulDivFloor(heldBefore, a.getBondScale(), a.Prices.ByCoin[coin]))
+			}
 		}
 	}
 }
 
-// checkLimit checks P1 in exact rational arithmetic.
-func (a *Auditor) checkLimit() {
-	bondScale := protocol.ComputeScale(a.genesis.Assets[a.genesis.BondAsset].Decimals)
+func (a *Auditor) getBondScale() uint64 {
+	return protocol.ComputeScale(a.genesis.Assets[a.genesis.BondAsset].Decimals)
+}
+
+// checkLimit checks P1 in exact rational arithmetic, and returns the value of the open bids, rounded down.
+func (a *Auditor) checkLimit() uint64 {
 	heldValue := new(big.Rat)
-	for index, market := range a.genesis.Markets {
-		if market.Token == a.genesis.BondAsset {
-			price := new(big.Int).SetUint64(a.updatePrice(protocol.MarketID(index)))
-			heldValue.Add(heldValue,
-				new(big.Rat).SetFrac(multiplyExactly(a.Bids.HeldTotals[market.Coin], bondScale), price))
+	for coin, price := range a.Prices.ByCoin {
+		if price != 0 {
+			scaledAmount := multiplyExactly(a.Bids.HeldTotals[coin], a.getBondScale())
+			heldValue.Add(heldValue, new(big.Rat).SetFrac(scaledAmount, new(big.Int).SetUint64(price)))
 		}
 	}
 	collateral := a.Custody.computeCollateral()
@@ -71,30 +73,10 @@ func (a *Auditor) checkLimit() {
 	}
 	a.Evidence.P1.CheckedBlockCount++
 	if collateral > 0 {
-		ratio, _ := heldValue.Quo(heldValue, limit).Float64()
+		ratio, _ := new(big.Rat).Quo(heldValue, limit).Float64()
 		a.Evidence.P1.HeldToLimitRatioMax = max(a.Evidence.P1.HeldToLimitRatioMax, ratio)
 	}
-}
-
-// updatePrice returns a market's reference price: the lower median of the signers' fresh feeds if
-// more than two thirds of them have one, and otherwise the previous price.
-func (a *Auditor) updatePrice(market protocol.MarketID) uint64 {
-	registry := a.chain.State().Signers()
-	parameters := registry.Parameters()
-	freshBlocks := max(parameters[protocol.FeedFreshBlocks], parameters[protocol.HeartbeatIntervalBlocks]*5/2)
-	var prices []uint64
-	for _, owner := range a.Custody.ActiveSet.Owners {
-		operator, found := registry.FindOperator(owner)
-		if found && len(operator.Feed) > 0 && operator.Feed[market] > 0 &&
-			a.getHead().Height < operator.FeedHeight+freshBlocks {
-			prices = append(prices, operator.Feed[market])
-		}
-	}
-	if 3*len(prices) > 2*len(a.Custody.ActiveSet.Owners) {
-		slices.Sort(prices)
-		a.Bids.Prices[market] = prices[(len(prices)-1)/2]
-	}
-	return a.Bids.Prices[market]
+	return new(big.Int).Quo(heldValue.Num(), heldValue.Denom()).Uint64()
 }
 
 // checkAllBids finds a bid that rests in the replayed book without an event, which checkLimit would miss.

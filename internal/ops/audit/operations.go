@@ -35,9 +35,13 @@ func (a *Auditor) auditTransactions(events *event.Block) {
 			a.auditCustodyTransaction(source.transaction)
 			continue
 		}
+		if source.transaction.Lane == protocol.LaneSignatures {
+			a.Custody.recordPosts(source.transaction)
+		}
 		for operationIndex, operation := range source.transaction.Operations {
 			cause := event.Cause{TransactionIndex: int32(transactionIndex), OperationIndex: int32(operationIndex)}
-			source.operationIndex, source.isRejected = operationIndex, isRejected[cause]
+			source.operationIndex = operationIndex
+			source.isRejected = isRejected[cause]
 			if transfer := operation.Transfer; transfer != nil && transfer.To == a.genesis.Custody.Address {
 				a.auditDeposit(&source, transfer, outcomes[cause])
 			} else if operation.Kind() == ledger.KindData && !source.isRejected && !a.hasTheft() {
@@ -69,7 +73,7 @@ func (a *Auditor) auditDeposit(source *operationContext, transfer *ledger.Transf
 		})
 	default:
 		a.Evidence.P3.CreditedCount++
-		memo, err := protocol.ParseDepositMemoV1(&a.genesis.Catalog, asset, transfer.Memo)
+		memo, err := a.getRules().parseMemo(&a.genesis.Catalog, asset, transfer.Memo)
 		if err != nil || source.isRejected {
 			memo = protocol.DepositMemo{}
 		}
@@ -93,6 +97,8 @@ func (a *Auditor) applyOperation(source *operationContext, operation protocol.Op
 		a.Balances.creditAccount(operation.To, operation.Asset, operation.Amount)
 	case protocol.Heartbeat:
 		a.auditHeartbeat(sender, operation)
+	default:
+		a.Governance.applyOperation(sender, operation)
 	}
 }
 

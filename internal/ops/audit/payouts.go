@@ -17,6 +17,8 @@ type payoutRegister struct {
 	Records     []*PayoutRecord
 	byID        map[protocol.PayoutID]*PayoutRecord
 	UnpaidCount int
+	// UnpaidCoveredValue sums the CoveredValue of the unpaid records.
+	UnpaidCoveredValue uint64
 }
 
 // listRecordsUpTo returns the payouts whose cause is at or below height.
@@ -61,13 +63,19 @@ func (a *Auditor) addPayout(record PayoutRecord) {
 }
 
 // addLimitRefund merges the refunds of one block to the same trader in the same coin.
-func (a *Auditor) addLimitRefund(owner ledger.Address, coin protocol.AssetID, amount uint64) {
+func (a *Auditor) addLimitRefund(owner ledger.Address, coin protocol.AssetID, amount uint64) *PayoutRecord {
 	id := protocol.ComputeLimitRefundID(a.genesis.ChainID, a.getHead().Height, owner, coin)
-	if record := a.Payouts.byID[id]; record != nil {
-		record.Amount += amount
-		return
+	if a.Payouts.byID[id] == nil {
+		a.addPayout(PayoutRecord{ID: id, Kind: protocol.LimitRefund, To: owner, Asset: coin})
 	}
-	a.addPayout(PayoutRecord{ID: id, Kind: protocol.LimitRefund, To: owner, Asset: coin, Amount: amount})
+	record := a.Payouts.byID[id]
+	record.Amount += amount
+	return record
+}
+
+func (r *payoutRegister) addCoveredValue(refund *PayoutRecord, value uint64) {
+	refund.CoveredValue += value
+	r.UnpaidCoveredValue += value
 }
 
 // auditPayment matches a transfer out of custody, by its memo, with a payout that is still owed.
@@ -95,6 +103,7 @@ func (a *Auditor) auditPayment(transfer *ledger.Transfer) {
 		record.PaidHeight = head.Height
 		head.PaidPriorityHeights = append(head.PaidPriorityHeights, record.getPriorityHeight())
 		a.Payouts.UnpaidCount--
+		a.Payouts.UnpaidCoveredValue -= record.CoveredValue
 	}
 }
 

@@ -61,6 +61,8 @@ type PayoutRecord struct {
 	// SealedHeight and PaidHeight are 0 until that has happened.
 	SealedHeight uint64
 	PaidHeight   uint64
+	// CoveredValue is what G2 covers: the value, in the bond asset, of a limit refund that no price change caused.
+	CoveredValue uint64
 	// IsForkAffected means that a block after the cause, up to the payment, is in a replacement branch.
 	IsForkAffected bool
 }
@@ -81,18 +83,25 @@ type BlockRecord struct {
 
 // Evidence says how hard the audited chain exercised each promise.
 type Evidence struct {
-	P1 LimitEvidence     `json:"P1"`
-	P2 RefundEvidence    `json:"P2"`
-	P3 DepositEvidence   `json:"P3"`
-	P4 CustodyEvidence   `json:"P4"`
-	P5 AgreementEvidence `json:"P5"`
-	P6 PayoutEvidence    `json:"P6"`
+	P1 LimitEvidence      `json:"P1"`
+	P2 RefundEvidence     `json:"P2"`
+	P3 DepositEvidence    `json:"P3"`
+	P4 CustodyEvidence    `json:"P4"`
+	P5 AgreementEvidence  `json:"P5"`
+	P6 PayoutEvidence     `json:"P6"`
+	G1 ControlEvidence    `json:"G1"`
+	G2 StakeEvidence      `json:"G2"`
+	G3 CollateralEvidence `json:"G3"`
 }
 
 // LimitEvidence is the evidence for P1.
 type LimitEvidence struct {
 	CheckedBlockCount   int     `json:"checked_block_count"`
 	HeldToLimitRatioMax float64 `json:"held_to_limit_ratio_max"`
+	// StalePriceBlockCount counts the blocks whose limit rests on an old price, and so may exceed the
+	// collateral's real value. StalePriceRanges lists the latest 100 runs of them.
+	StalePriceBlockCount int           `json:"stale_price_block_count"`
+	StalePriceRanges     []HeightRange `json:"stale_price_ranges,omitempty"`
 }
 
 // RefundEvidence is the evidence for P2.
@@ -117,6 +126,7 @@ type DepositEvidence struct {
 type CustodyEvidence struct {
 	CustodyTransactionCount   int     `json:"custody_transaction_count"`
 	TransferCount             int     `json:"transfer_count"`
+	CheckpointCount           int     `json:"checkpoint_count"`
 	WeightToThresholdRatioMin float64 `json:"weight_to_threshold_ratio_min"`
 }
 
@@ -140,4 +150,26 @@ type PayoutEvidence struct {
 	// TransfersInFlightAtRotationMax counts the old set's unexecuted transfers when a rotation was sealed.
 	TransfersInFlightAtRotationMax int                `json:"transfers_in_flight_at_rotation_max"`
 	UnusedSlotsByCause             map[DelayCause]int `json:"unused_slots_by_cause"`
+}
+
+// ControlEvidence is the evidence for G1.
+type ControlEvidence struct {
+	// CheckedBlockCount counts the blocks under rules that give the guarantees.
+	CheckedBlockCount int `json:"checked_block_count"`
+	// ThresholdToElectedRatioMin is the least share of the elected weight that could move coins.
+	ThresholdToElectedRatioMin float64 `json:"threshold_to_elected_ratio_min"`
+}
+
+// StakeEvidence is the evidence for G2.
+type StakeEvidence struct {
+	// ExposedToStakeRatioMax compares bids and covered refunds with the least bond that a theft would forfeit.
+	ExposedToStakeRatioMax float64 `json:"exposed_to_stake_ratio_max"`
+	ParameterChangeCount   int     `json:"parameter_change_count"`
+}
+
+// CollateralEvidence is the evidence for G3.
+type CollateralEvidence struct {
+	// SuspensionBlockCount counts the blocks after which a signer was suspended.
+	SuspensionBlockCount int `json:"suspension_block_count"`
+	EndedSeatCount       int `json:"ended_seat_count"`
 }

@@ -22,6 +22,7 @@ func (a *Auditor) BuildReport(conditions Conditions) *Report {
 		Rejections:        maps.Clone(a.Rejections),
 		Evidence:          a.Evidence,
 	}
+	report.Evidence.P1.StalePriceRanges = slices.Clone(a.Evidence.P1.StalePriceRanges)
 	log := a.Log.clone()
 	a.checkAllBalances(log)
 	a.checkAllBids(log)

@@ -17,6 +17,10 @@ func (r *Report) WriteText(output io.Writer) {
 	r.writeLatencies(output)
 	fmt.Fprintf(output, "\nUnused transfer slots: %s\n", formatCounts(r.Evidence.P6.UnusedSlotsByCause))
 	fmt.Fprintf(output, "Rejected operations: %s\n", formatCounts(r.Rejections))
+	if limit := r.Evidence.P1; limit.StalePriceBlockCount > 0 {
+		fmt.Fprintf(output, "The price was stale in %d blocks, whose limit may exceed the collateral's value: %v\n",
+			limit.StalePriceBlockCount, limit.StalePriceRanges)
+	}
 	for _, nodeURL := range slices.Sorted(maps.Keys(r.Evidence.P5.UnavailableNodes)) {
 		fmt.Fprintf(output, "Node %s was not checked: %q\n", nodeURL, r.Evidence.P5.UnavailableNodes[nodeURL])
 	}
@@ -32,11 +36,7 @@ func (r *Report) WriteText(output io.Writer) {
 
 func (r *Report) writePromises(output io.Writer) {
 	writePromise := func(promise Promise, title, format string, arguments ...any) {
-		verdict := "ok"
-		if slices.ContainsFunc(r.Violations, func(violation Violation) bool { return violation.Promise == promise }) {
-			verdict = "VIOLATED"
-		}
-		fmt.Fprintf(output, "%s %-16s %-9s %s\n", promise, title, verdict, fmt.Sprintf(format, arguments...))
+		fmt.Fprintf(output, "%s %-16s %-9s %s\n", promise, title, r.formatVerdict(promise), fmt.Sprintf(format, arguments...))
 	}
 	limit, refunds, deposits := r.Evidence.P1, r.Evidence.P2, r.Evidence.P3
 	custody, agreement, payouts := r.Evidence.P4, r.Evidence.P5, r.Evidence.P6
@@ -52,6 +52,27 @@ func (r *Report) writePromises(output io.Writer) {
 		agreement.HeartbeatCount, agreement.AttestationCount, agreement.AttestingNodeCount, agreement.ServedBlockCount)
 	writePromise(PromisePayouts, "payouts", "%d paid, %d unpaid; up to %d unpaid at once and %d in flight at a rotation",
 		r.PayoutCount, r.UnpaidPayoutCount, payouts.UnpaidPayoutCountMax, payouts.TransfersInFlightAtRotationMax)
+	control, stake, collateral := r.Evidence.G1, r.Evidence.G2, r.Evidence.G3
+	if control.CheckedBlockCount == 0 {
+		return
+	}
+	writePromise(GuaranteeControl, "control", "%d blocks; moving coins took at least %.2f%% of the elected weight",
+		control.CheckedBlockCount, 100*control.ThresholdToElectedRatioMin)
+	writePromise(GuaranteeStake, "stake", "bids and refunds were up to %.2f%% of the least forfeit; %d parameter changes",
+		100*stake.ExposedToStakeRatioMax, stake.ParameterChangeCount)
+	writePromise(GuaranteeCollateral, "collateral", "%d blocks with suspended signers; %d seats ended",
+		collateral.SuspensionBlockCount, collateral.EndedSeatCount)
+}
+
+func (r *Report) formatVerdict(promise Promise) string {
+	switch {
+	case slices.ContainsFunc(r.Violations, func(violation Violation) bool { return violation.Promise == promise }):
+		return "VIOLATED"
+	case promise == PromiseLimit && r.Evidence.P1.StalePriceBlockCount > 0:
+		return "UNCERTAIN"
+	default:
+		return "ok"
+	}
 }
 
 func (r *Report) writeLatencies(output io.Writer) {

@@ -1,67 +1,138 @@
 package audit
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// signerSet is the operators behind one custody authority, with their bonds at its election.
+// member is an elected operator, with the bond that counted at its election.
+type member struct {
+	Owner, SigningAddress ledger.Address
+	SigningKey            ledger.PublicKey
+	Bond, Weight          uint64
+	IsSuspended           bool
+}
+
+// signerSet is the elected operators behind one custody authority.
 type signerSet struct {
-	Owners []ledger.Address
-	Bonds  []uint64
+	// Members is in ascending order of Bond.
+	Members              []member
+	WeightMax            uint64
+	ThresholdBasisPoints uint64
+	// ActiveWeight is the part of ElectedWeight that is not suspended.
+	ElectedWeight, ActiveWeight uint64
+}
+
+func newGenesisSet(genesis *protocol.Genesis) *signerSet {
+	set := &signerSet{ThresholdBasisPoints: genesis.Parameters[protocol.ThresholdBasisPoints]}
+	for _, operator := range genesis.Operators {
+		set.addMember(member{Owner: operator.Owner, SigningKey: operator.SigningKey, Bond: operator.Bond})
+	}
+	set.assignWeights(cmp.Or(genesis.Parameters[protocol.WeightMax], set.computeInitialWeightMax()))
+	return set
+}
+
+func (s *signerSet) addMember(added member) {
+	added.SigningAddress = added.SigningKey.Address()
+	index, _ := slices.BinarySearchFunc(s.Members, added, func(a, b member) int { return cmp.Compare(a.Bond, b.Bond) })
+	s.Members = slices.Insert(s.Members, index, added)
+}
+
+func (s *signerSet) assignWeights(weightMax uint64) {
+	s.WeightMax = weightMax
+	for index := range s.Members {
+		signer := &s.Members[index]
+		signer.Weight = min(signer.Bond, weightMax)
+		s.ElectedWeight += signer.Weight
+		if !signer.IsSuspended {
+			s.ActiveWeight += signer.Weight
+		}
+	}
+}
+
+// findMember returns the zero member if owner is not elected.
+func (s *signerSet) findMember(owner ledger.Address) member {
+	for index := range s.Members {
+		if s.Members[index].Owner == owner {
+			return s.Members[index]
+		}
+	}
+	return member{}
+}
+
+func (s *signerSet) computeInitialWeightMax() uint64 { return 2 * s.Members[(len(s.Members)-1)/2].Bond }
+
+func (s *signerSet) computeThreshold(totalWeight uint64) uint64 {
+	return protocol.MulDivFloor(totalWeight, s.ThresholdBasisPoints, protocol.BasisPointsPerUnit) + 1
 }
 
 // computeCollateral returns the sum of the smallest half of the bonds.
 func (s *signerSet) computeCollateral() (collateral uint64) {
-	for _, bond := range slices.Sorted(slices.Values(s.Bonds))[:len(s.Bonds)/2] {
-		collateral += bond
+	for _, signer := range s.Members[:len(s.Members)/2] {
+		collateral += signer.Bond
 	}
 	return collateral
 }
 
+// computeStakeMin returns a lower bound on the bonds of any signers who reach the threshold. The
+// smallest bonds have the most weight for each unit of bond.
+func (s *signerSet) computeStakeMin() (stake uint64) {
+	missingWeight := s.computeThreshold(s.ActiveWeight)
+	for _, signer := range s.Members {
+		if !signer.IsSuspended {
+			usedWeight := min(signer.Weight, missingWeight)
+			stake += protocol.MulDivFloor(signer.Bond, usedWeight, signer.Weight)
+			missingWeight -= usedWeight
+		}
+	}
+	return stake
+}
+
+// buildSignerSet returns the set of the rotation to authority that the block has sealed. It takes from
+// the replay only who is elected with which bond, and whether the rotation is an election.
 func (a *Auditor) buildSignerSet(authority *ledger.Authority) *signerSet {
-	set := new(signerSet)
-	bondsByKey := make(map[ledger.PublicKey]uint64)
-	for _, member := range a.chain.State().Signers().Sealing().Elected().Members {
-		set.Owners = append(set.Owners, member.Owner)
-		set.Bonds = append(set.Bonds, member.Bond)
-		bondsByKey[member.SigningKey] = member.Bond
+	sealed, previous := a.getRegistry().Sealing(), a.Custody.getNewestSet()
+	set := &signerSet{ThresholdBasisPoints: previous.ThresholdBasisPoints}
+	for _, elected := range sealed.Elected().Members {
+		_, isActive := authority.FindKey(elected.SigningKey)
+		set.addMember(member{Owner: elected.Owner, SigningKey: elected.SigningKey, Bond: elected.Bond, IsSuspended: !isActive})
 	}
-	weightMax := a.chain.State().Signers().Sealing().WeightMax
-	if a.chain.State().Signers().Parameters()[protocol.RulesVersion] == 1 {
-		weightMax = 2 * slices.Sorted(slices.Values(set.Bonds))[(len(set.Bonds)-1)/2]
+	weightMax := previous.WeightMax
+	if sealed.ElectedHeight == a.getHead().Height {
+		parameters := a.getRegistry().Parameters()
+		set.ThresholdBasisPoints = parameters[protocol.ThresholdBasisPoints]
+		weightMax = a.getRules().computeWeightMax(previous, set, parameters)
 	}
-	a.checkAuthority(authority, bondsByKey, weightMax)
+	set.assignWeights(weightMax)
 	return set
 }
 
 // checkAuthority checks the weights and the threshold of a sealed rotation, since every later check
 // of P4 takes them from it.
-func (a *Auditor) checkAuthority(authority *ledger.Authority, bondsByKey map[ledger.PublicKey]uint64, weightMax uint64) {
+func (a *Auditor) checkAuthority(authority *ledger.Authority, set *signerSet) {
 	for _, key := range authority.Keys {
-		if expected := min(bondsByKey[key.Key], weightMax); key.Weight != expected {
+		index := slices.IndexFunc(set.Members, func(signer member) bool { return signer.SigningKey == key.Key })
+		if index < 0 {
+			a.addViolation(PromiseCustody, "a rotation was sealed to key %s, which has no bond", key.Key)
+		} else if expected := set.Members[index].Weight; key.Weight != expected {
 			a.addViolation(PromiseCustody, "a rotation gives key %s weight %d, expected %d", key.Key, key.Weight, expected)
 		}
 	}
-	basisPoints := a.chain.State().Signers().Parameters()[protocol.ThresholdBasisPoints]
-	expected := protocol.MulDivFloor(authority.ComputeTotalWeight(), basisPoints, protocol.BasisPointsPerUnit) + 1
-	if authority.Threshold != expected {
+	if expected := set.computeThreshold(authority.ComputeTotalWeight()); authority.Threshold != expected {
 		a.addViolation(PromiseCustody, "a rotation has threshold %d, expected %d", authority.Threshold, expected)
 	}
 }
 
 // checkBondsLocked checks that the bonds from which the limit derives are still at stake.
 func (a *Auditor) checkBondsLocked() {
-	for _, set := range []*signerSet{a.Custody.ActiveSet, a.Custody.PendingSet} {
-		if set == nil {
-			continue
-		}
-		for index, owner := range set.Owners {
-			if operator, found := a.chain.State().Signers().FindOperator(owner); !found || operator.Bond < set.Bonds[index] {
+	for _, set := range a.Custody.Sets {
+		for _, signer := range set.Members {
+			if operator, found := a.getRegistry().FindOperator(signer.Owner); !found || operator.Bond < signer.Bond {
 				a.addViolation(PromiseLimit, "signer %s no longer has the bond of %s with which it was elected",
-					owner, a.formatAmount(a.genesis.BondAsset, set.Bonds[index]))
+					signer.Owner, a.formatAmount(a.genesis.BondAsset, signer.Bond))
 			}
 		}
 	}

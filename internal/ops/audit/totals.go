@@ -74,6 +74,9 @@ func (a *Auditor) compactHistory(conditions Conditions) {
 	if index := slices.IndexFunc(a.Payouts.Records, isUnpaid); index >= 0 {
 		lastHeight = min(lastHeight, a.Payouts.Records[index].CauseHeight-1)
 	}
+	if len(a.Custody.Outstanding) > 0 {
+		lastHeight = min(lastHeight, a.Custody.Outstanding[0].Summary.SealedHeight-1)
+	}
 	newDelayAnalysis(a, conditions).addToTotals(&a.Compacted, a.Log, lastHeight)
 	a.Declared = conditions.selectDeclarations(headHeight)
 

@@ -9,7 +9,7 @@ import (
 // violationsPerPromiseMax bounds a report, since one fault can violate a promise in every later block.
 const violationsPerPromiseMax = 100
 
-// Promise names one of the six promises.
+// Promise names one of the six promises, or one of the three guarantees about custody.
 type Promise string
 
 // The promises.
@@ -26,6 +26,13 @@ const (
 	PromiseAgreement Promise = "P5"
 	// PromisePayouts says that payouts may be delayed, but are never duplicated or lost.
 	PromisePayouts Promise = "P6"
+
+	// GuaranteeControl says that a minority of the elected weight cannot come to control custody.
+	GuaranteeControl Promise = "G1"
+	// GuaranteeStake says that no change of membership or parameters leaves bids and their refunds uncovered by bonds.
+	GuaranteeStake Promise = "G2"
+	// GuaranteeCollateral says that slow, dead or unreachable nodes never lower the collateral.
+	GuaranteeCollateral Promise = "G3"
 )
 
 // Violation is a promise broken at one height.

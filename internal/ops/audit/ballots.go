@@ -1,0 +1,135 @@
+package audit
+
+import (
+	"maps"
+
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+type motionKind uint8
+
+const (
+	motionApproval motionKind = iota
+	motionExpulsion
+	motionParameter
+)
+
+// motion is a subject on which each signer's owner has one ballot.
+type motion struct {
+	Kind      motionKind
+	Owner     ledger.Address
+	Parameter protocol.Parameter
+}
+
+// ballot supports a bond of up to Value, an expulsion if Value is 1, or a parameter's Value from ActivationHeight on.
+type ballot struct{ Value, ActivationHeight uint64 }
+
+func (k motionKind) isSupportedBy(proposal, cast ballot) bool {
+	return cast == proposal || (k == motionApproval && cast.Value >= proposal.Value)
+}
+
+// decision is a ballot that reached the threshold of the elected weight in block Height.
+type decision struct {
+	Ballot ballot
+	Height uint64
+}
+
+// ballotBook is the audit's own tally of the owners' operations.
+type ballotBook struct {
+	Ballots   map[motion]map[ledger.Address]ballot
+	Decisions map[motion]decision
+	// Leavers holds the owners who have asked to leave and have not bonded since.
+	Leavers map[ledger.Address]bool
+	// changedMotions holds the motions that received a ballot in the current block.
+	changedMotions map[motion]bool
+}
+
+func newBallotBook() ballotBook {
+	return ballotBook{
+		Ballots:        map[motion]map[ledger.Address]ballot{},
+		Decisions:      map[motion]decision{},
+		Leavers:        map[ledger.Address]bool{},
+		changedMotions: map[motion]bool{},
+	}
+}
+
+func (b *ballotBook) applyOperation(sender ledger.Address, operation protocol.Operation) {
+	switch operation := operation.(type) {
+	case protocol.Unbond:
+		b.Leavers[sender] = true
+	case protocol.Bond:
+		delete(b.Leavers, sender)
+	case protocol.ApproveBond:
+		b.castBallot(sender, motion{Kind: motionApproval, Owner: operation.Owner}, ballot{Value: operation.Bond})
+	case protocol.Expel:
+		subject := motion{Kind: motionExpulsion, Owner: operation.Owner}
+		if operation.Revoke {
+			delete(b.Ballots[subject], sender)
+		} else {
+			b.castBallot(sender, subject, ballot{Value: 1})
+		}
+	case protocol.Vote:
+		b.castBallot(sender, motion{Kind: motionParameter, Parameter: operation.Parameter},
+			ballot{operation.Value, operation.ActivationHeight})
+	}
+}
+
+func (b *ballotBook) castBallot(voter ledger.Address, subject motion, cast ballot) {
+	if b.Ballots[subject] == nil {
+		b.Ballots[subject] = map[ledger.Address]ballot{}
+	}
+	b.Ballots[subject][voter] = cast
+	b.changedMotions[subject] = true
+}
+
+// tallyBallots records the decisions of the block. A rotation changes the weights, and so every tally.
+func (a *Auditor) tallyBallots() {
+	for subject := range a.Governance.Ballots {
+		if a.Governance.changedMotions[subject] || a.getHead().IsRotation {
+			a.Governance.tallyMotion(subject, a.Custody.getActiveSet(), a.getHead().Height)
+		}
+	}
+	clear(a.Governance.changedMotions)
+}
+
+func (b *ballotBook) tallyMotion(subject motion, set *signerSet, height uint64) {
+	weights := map[ballot]uint64{}
+	for voter, cast := range b.Ballots[subject] {
+		weights[cast] += set.findMember(voter).Weight
+	}
+	for proposal := range weights {
+		var support uint64
+		for cast, weight := range weights {
+			if subject.Kind.isSupportedBy(proposal, cast) {
+				support += weight
+			}
+		}
+		isDecided := subject.Kind.isSupportedBy(proposal, b.Decisions[subject].Ballot)
+		if support >= set.computeThreshold(set.ElectedWeight) && !isDecided {
+			b.Decisions[subject] = decision{proposal, height}
+		}
+	}
+}
+
+// deleteMotions forgets the approvals and the expulsion of an owner who has lost the seat or the bond.
+func (b *ballotBook) deleteMotions(owner ledger.Address) {
+	for _, kind := range []motionKind{motionApproval, motionExpulsion} {
+		delete(b.Ballots, motion{Kind: kind, Owner: owner})
+		delete(b.Decisions, motion{Kind: kind, Owner: owner})
+	}
+}
+
+// deleteFormerOperators bounds the book by the size of the registry.
+func (a *Auditor) deleteFormerOperators() {
+	isFormer := func(owner ledger.Address) bool {
+		_, found := a.getRegistry().FindOperator(owner)
+		return !found
+	}
+	maps.DeleteFunc(a.Governance.Leavers, func(owner ledger.Address, _ bool) bool { return isFormer(owner) })
+	for subject := range a.Governance.Ballots {
+		if subject.Kind != motionParameter && isFormer(subject.Owner) {
+			a.Governance.deleteMotions(subject.Owner)
+		}
+	}
+}

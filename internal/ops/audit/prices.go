@@ -1,0 +1,71 @@
+package audit
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// staleRangesMax bounds the list of stale periods in a report.
+const staleRangesMax = 100
+
+// bondPrices is the audit's own valuation of the bond asset.
+type bondPrices struct {
+	// ByCoin holds the reference price of the bond asset in each coin.
+	ByCoin amounts
+	// IsStale means that one of the prices lacks a quorum of fresh feeds, and so has its earlier value.
+	IsStale bool
+}
+
+func (a *Auditor) updatePrices() {
+	parameters := a.getRegistry().Parameters()
+	freshBlocks := max(parameters[protocol.FeedFreshBlocks], parameters[protocol.HeartbeatIntervalBlocks]*5/2)
+	isGenesisFresh := a.getHead().Height < a.genesis.Start.Height+freshBlocks
+	a.Prices.IsStale = false
+	for index, market := range a.genesis.Markets {
+		if market.Token != a.genesis.BondAsset {
+			continue
+		}
+		if price, found := a.findMedianPrice(protocol.MarketID(index), freshBlocks); found {
+			a.Prices.ByCoin[market.Coin] = price
+		} else if !isGenesisFresh {
+			a.Prices.IsStale = true
+		}
+	}
+	if a.Prices.IsStale {
+		a.Evidence.P1.addStaleBlock(a.getHead().Height)
+	}
+}
+
+// findMedianPrice returns the lower weighted median of the elected signers' fresh feeds, if they have a quorum.
+func (a *Auditor) findMedianPrice(market protocol.MarketID, freshBlocks uint64) (median uint64, found bool) {
+	set, current := a.Custody.getActiveSet(), a.getRules()
+	weightByPrice := map[uint64]uint64{}
+	var totalWeight, lowerWeight uint64
+	for index := range set.Members {
+		operator, isBonded := a.getRegistry().FindOperator(set.Members[index].Owner)
+		if isBonded && len(operator.Feed) > 0 && operator.Feed[market] > 0 && a.getHead().Height < operator.FeedHeight+freshBlocks {
+			weight := current.getFeedWeight(&set.Members[index])
+			weightByPrice[operator.Feed[market]] += weight
+			totalWeight += weight
+		}
+	}
+	for _, price := range slices.Sorted(maps.Keys(weightByPrice)) {
+		lowerWeight += weightByPrice[price]
+		if 2*lowerWeight >= totalWeight {
+			return price, totalWeight >= current.computeFeedQuorum(set)
+		}
+	}
+	return 0, false
+}
+
+func (e *LimitEvidence) addStaleBlock(height uint64) {
+	e.StalePriceBlockCount++
+	count := len(e.StalePriceRanges)
+	if count > 0 && e.StalePriceRanges[count-1].Last == height-1 {
+		e.StalePriceRanges[count-1].Last = height
+	} else {
+		e.StalePriceRanges = append(e.StalePriceRanges[max(0, count+1-staleRangesMax):], HeightRange{height, height})
+	}
+}

@@ -1,0 +1,40 @@
+package audit
+
+import (
+	"cmp"
+
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// rules is what the audit expects differently under each rules version.
+type rules struct {
+	// hasGuarantees says whether G1 to G3 apply.
+	hasGuarantees bool
+	parseMemo     func(catalog *protocol.Catalog, coin protocol.AssetID, memo string) (protocol.DepositMemo, error)
+	// computeWeightMax returns the weight cap of an election that replaces previous with next.
+	computeWeightMax func(previous, next *signerSet, parameters protocol.Parameters) uint64
+	// A price needs fresh feeds whose getFeedWeight sums to computeFeedQuorum.
+	getFeedWeight     func(*member) uint64
+	computeFeedQuorum func(*signerSet) uint64
+}
+
+var currentRules = rules{
+	hasGuarantees: true,
+	parseMemo:     protocol.ParseDepositMemo,
+	computeWeightMax: func(previous, _ *signerSet, parameters protocol.Parameters) uint64 {
+		return cmp.Or(parameters[protocol.WeightMax], previous.WeightMax)
+	},
+	getFeedWeight: func(signer *member) uint64 { return signer.Weight },
+	computeFeedQuorum: func(set *signerSet) uint64 {
+		return min(protocol.MulDivFloor(set.ElectedWeight, 2, 3)+1, set.computeThreshold(set.ActiveWeight))
+	},
+}
+
+func (a *Auditor) getRules() *rules { return selectRules(a.getRegistry().Parameters()) }
+
+func selectRules(parameters protocol.Parameters) *rules {
+	if parameters[protocol.RulesVersion] == 1 {
+		return &rulesV1
+	}
+	return &currentRules
+}
