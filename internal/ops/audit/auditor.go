@@ -121,6 +121,7 @@ func (a *Auditor) auditEvents(events *event.Block) {
 		a.auditGovernance()
 		a.auditLimit(events)
 		a.Balances.applyTrades(events.Trades)
+		a.Balances.applyAccountFees(events.AccountFees)
 		a.checkChangedBalances()
 		a.checkConservation(&events.Exposure)
 		a.deleteFormerOperators()

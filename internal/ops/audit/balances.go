@@ -74,6 +74,13 @@ func (s *balanceSheet) applyTrades(trades []event.Trade) {
 	}
 }
 
+func (s *balanceSheet) applyAccountFees(fees []event.AccountFee) {
+	for _, fee := range fees {
+		s.debitAccount(fee.Owner, fee.Asset, fee.Amount)
+		s.OperatorFunds[fee.Asset] += fee.Amount
+	}
+}
+
 func sumBalances(account exchange.Account) (totals amounts) {
 	for asset, balance := range account.Balances {
 		totals[asset] = balance.Available + balance.Held

@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"bytes"
+
 	"github.com/kaldera-market/kaldera/internal/core/payout"
 	"github.com/kaldera-market/kaldera/internal/core/registry"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -148,9 +150,9 @@ func (a *Auditor) checkAnchor(id ledger.Hash, transaction *ledger.IncludedTransa
 			continue
 		}
 		a.Evidence.P4.CheckpointCount++
-		if actual, err := protocol.DecodeCheckpointData(operation.Data); err != nil || actual != expected {
-			a.addViolation(PromiseCustody, "custody transaction %s publishes state hash %s of block %d, expected %s of block %d",
-				id, actual.StateHash, actual.Height, expected.StateHash, expected.Height)
+		if !bytes.Equal(operation.Data, protocol.EncodeCheckpointData(expected)) {
+			a.addViolation(PromiseCustody, "custody transaction %s publishes other data than the state hash %s of block %d",
+				id, expected.StateHash, expected.Height)
 		}
 	}
 }

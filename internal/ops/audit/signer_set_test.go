@@ -18,7 +18,9 @@ func TestRotationToAWrongAuthorityIsReported(t *testing.T) {
 			authority.Keys[0].Weight++
 			authority.Keys[1].Weight--
 		},
-		"P4 has no bond": func(authority *ledger.Authority) { authority.Keys[0].Key[0]++ },
+		"P4 has no bond": func(authority *ledger.Authority) {
+			authority.Keys = slices.Insert(authority.Keys, 0, ledger.WeightedKey{})
+		},
 	} {
 		f := newFixture(t)
 		f.produceBlock(f.NewOperations(replaytest.OwnerKey(0).Address(), protocol.Unbond{}))
@@ -36,7 +38,7 @@ func TestRotationToAWrongAuthorityIsReported(t *testing.T) {
 
 func TestSignerWithLessThanItsElectedBondIsReported(t *testing.T) {
 	f := newFixture(t)
-	f.Custody.ActiveSet.Bonds[0]++
+	f.Custody.getActiveSet().Members[operatorCount-1].Bond++
 	f.produceBlock()
 	f.expectViolations(Conditions{}, "P1 no longer has the bond of 5000.001 KAL")
 }
