@@ -67,6 +67,7 @@ const (
 	CodeInvalidRequest     = "invalid_request"
 	CodeNotFound           = "not_found"
 	CodeTooLarge           = "too_large"
+	CodeUpgradeRequired    = "upgrade_required"
 	CodeRateLimited        = "rate_limited"
 	CodeSyncing            = "syncing"
 	CodeOverloaded         = "overloaded"

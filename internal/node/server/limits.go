@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"math"
 	"net/http"
 	"net/netip"
 
@@ -18,24 +19,27 @@ const (
 	burstSeconds            = 2
 	// uploadBytesMax bounds the bodies of all requests in progress.
 	uploadBytesMax = 32 * requestBytesMax
-	// loopbackFactor multiplies the limits of the loopback address, which stands for many clients:
-	// the operator's own tools, or everybody behind a local proxy that is not configured as trusted.
-	loopbackFactor = 100
+	// sharedAddressFactor multiplies the limits of an address that stands for many clients: loopback, or a
+	// trusted proxy that does not name its client.
+	sharedAddressFactor = 100
 )
 
-// client identifies the sender of a request or connection.
+// client identifies the sender of a request.
 type client struct {
-	key        string
-	isLoopback bool
+	key      string
+	isShared bool
+	// proxyWarning says why the node cannot tell the clients of the request's proxy apart, or is empty.
+	proxyWarning string
 }
 
 // clientLimits enforces the limits on each client.
 type clientLimits struct {
-	trustedProxies           []netip.Prefix
-	remoteRate, loopbackRate *httpserve.RateLimiter
-	connections, subscribers clientCounter
-	allSubscribers           *semaphore.Weighted
-	uploads                  *httpserve.Budget
+	trustedProxies         []netip.Prefix
+	singleRate, sharedRate *httpserve.RateLimiter
+	// subscribers counts each client's stream connections, and never evicts one.
+	subscribers    *httpserve.Budget
+	allSubscribers *semaphore.Weighted
+	uploads        *httpserve.Budget
 }
 
 func newClientLimits(options Options) *clientLimits {
@@ -45,44 +49,77 @@ func newClientLimits(options Options) *clientLimits {
 	}
 	return &clientLimits{
 		trustedProxies: options.TrustedProxies,
-		remoteRate:     newLimiter(rate),
-		loopbackRate:   newLimiter(rate * loopbackFactor),
-		connections:    clientCounter{countMax: connectionsPerClientMax, counts: make(map[client]int)},
-		subscribers:    clientCounter{countMax: subscribersPerClientMax, counts: make(map[client]int)},
+		singleRate:     newLimiter(rate),
+		sharedRate:     newLimiter(rate * sharedAddressFactor),
+		subscribers:    httpserve.NewBudget(math.MaxInt),
 		uploads:        httpserve.NewBudget(uploadBytesMax),
 		allSubscribers: semaphore.NewWeighted(int64(cmp.Or(options.SubscribersMax, DefaultSubscribersMax))),
 	}
 }
 
+// getConnectionLimit implements httpserve.ConnectionLimit.
+func (l *clientLimits) getConnectionLimit(address netip.Addr) int {
+	if address.IsLoopback() || httpserve.IsTrustedProxy(address, l.trustedProxies) {
+		return connectionsPerClientMax * sharedAddressFactor
+	}
+	return connectionsPerClientMax
+}
+
 func (l *clientLimits) identifyClient(request *http.Request) client {
 	key := httpserve.GetClientKey(request, l.trustedProxies)
-	return client{key: key, isLoopback: key == "127.0.0.1" || key == "::/64"}
+	sender := client{key: key, isShared: key == "127.0.0.1" || key == "::/64"}
+	remote, _ := netip.ParseAddrPort(request.RemoteAddr) // No prefix contains the zero address.
+	peer := remote.Addr().Unmap()
+	isTrusted := httpserve.IsTrustedProxy(peer, l.trustedProxies)
+	isLocal := peer.IsLoopback() || peer.IsPrivate()
+	namesClient := request.Header.Get("X-Forwarded-For") != ""
+	switch {
+	case isTrusted && !namesClient:
+		sender.isShared = true
+		sender.proxyWarning = "the proxy sends no X-Forwarded-For header, so all of its clients share one rate limit"
+	// A bare proxy_pass of nginx adds no header, but speaks HTTP/1.0.
+	case !isTrusted && isLocal && (namesClient || !request.ProtoAtLeast(1, 1)):
+		sender.proxyWarning = "all clients of the proxy share one rate limit, " +
+			"unless it sends X-Forwarded-For and the node's api.trusted_proxies lists it"
+	}
+	return sender
+}
+
+func (c client) newRateLimitError(cause string) error {
+	if c.proxyWarning != "" {
+		cause += " (" + c.proxyWarning + ")"
+	}
+	return render.NewError(api.CodeRateLimited, "client %s %s", c.key, cause)
 }
 
 // chargeClient takes cost from the client's rate limit, or returns an error.
 func (l *clientLimits) chargeClient(sender client, cost int) error {
-	limiter := l.remoteRate
-	if sender.isLoopback {
-		limiter = l.loopbackRate
+	limiter := l.singleRate
+	if sender.isShared {
+		limiter = l.sharedRate
 	}
 	if !limiter.Allow(sender.key, min(cost, costMax)) {
-		return render.NewError(api.CodeRateLimited, "client %s exceeded its request rate; retry after 1 second", sender.key)
+		return sender.newRateLimitError("exceeded its request rate; retry after 1 second")
 	}
 	return nil
 }
 
 // admitSubscriber counts one stream connection until release is called.
 func (l *clientLimits) admitSubscriber(sender client) (release func(), err error) {
-	if !l.subscribers.tryIncrement(sender) {
-		return nil, render.NewError(api.CodeRateLimited,
-			"client %s has too many stream connections; one can carry many topics", sender.key)
+	countMax := subscribersPerClientMax
+	if sender.isShared {
+		countMax *= sharedAddressFactor
+	}
+	reservation := l.subscribers.TryReserve(sender.key, countMax, nil)
+	if reservation == nil {
+		return nil, sender.newRateLimitError("has too many stream connections; one can carry many topics")
 	}
 	if !l.allSubscribers.TryAcquire(1) {
-		l.subscribers.decrement(sender)
+		reservation.Release()
 		return nil, render.NewError(api.CodeOverloaded, "this node has its maximum of stream connections; use another node")
 	}
 	return func() {
 		l.allSubscribers.Release(1)
-		l.subscribers.decrement(sender)
+		reservation.Release()
 	}, nil
 }

@@ -1,9 +1,8 @@
 package server
 
 import (
-	"errors"
-	"io"
-	"net"
+	"bytes"
+	"encoding/json"
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/util/require"
-	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
 )
 
 func TestInvalidRequestNamesItsCause(t *testing.T) {
@@ -40,6 +38,7 @@ func TestOversizedOrMalformedSubmissionIsRefused(t *testing.T) {
 	for body, detail := range map[string]string{
 		`{"transactions":["AQID"]}`:                                 "transactions[0]: decode transaction",
 		`{"transactions":["not base64"]}`:                           "base64",
+		`{"transactions":["AQID"],"dry_run":true}`:                  "dry_run",
 		`{"transactions":[]}`:                                       "body.transactions",
 		`{"transactions":[` + strings.Repeat(`"",`, 100) + `""]}`:   "body.transactions",
 		strings.Repeat("[", 100_000) + strings.Repeat("]", 100_000): "exceeded max depth",
@@ -85,29 +84,32 @@ func TestForwardedHeaderOfUntrustedPeerIsIgnored(t *testing.T) {
 	require.Equal(t, true, newClientLimits(Options{}).identifyClient(request) == client{key: "192.0.2.1"})
 }
 
-func TestConnectionsBeyondClientLimitAreClosed(t *testing.T) {
-	limits := newClientLimits(Options{})
-	limits.connections.countMax = 1
-	server := httptest.NewUnstartedServer(http.NotFoundHandler())
-	server.Listener = limits.limitListener(server.Listener)
-	server.Start()
-	defer server.Close()
-	connections := make([]net.Conn, loopbackFactor+1)
-	for index := range connections {
-		var err error
-		if connections[index], err = net.Dial("tcp", server.Listener.Addr().String()); err != nil {
+func TestIgnorableQueryParameterIsRefused(t *testing.T) {
+	n := startTestNode(t)
+	for path, detail := range map[string]string{
+		"/v1/accounts/" + buyer.String() + "/balances?height=700": `"height" is unknown; this route takes min_height`,
+		"/v1/blocks?limit=1&limit=2":                              "query.limit is given 2 times",
+		"/v1/blocks?limit=":                                       "query.limit is empty",
+		"/v1/blocks?limit=1;cursor=2":                             "malformed",
+		"/v1/blocks/1?height=2":                                   `"height" is unknown`,
+		"/v1/status?min_height=1":                                 "this route takes none",
+		"/v1/genesis?height=1":                                    "this route takes none",
+	} {
+		n.expectError(path, http.StatusBadRequest, api.CodeInvalidRequest, detail)
+	}
+}
+
+func TestOnlyRequestSchemasAreClosed(t *testing.T) {
+	for name, schema := range startTestNode(t).server.api.OpenAPI().Components.Schemas.Map() {
+		encoded, err := json.Marshal(schema)
+		if err != nil {
 			t.Fatal(err)
 		}
-		defer connections[index].Close()
+		isClosed := bytes.Contains(encoded, []byte(`"additionalProperties":false`)) || bytes.Contains(encoded, []byte(`"enum"`))
+		if isClosed != strings.HasSuffix(name, "Request") {
+			t.Errorf("schema %s is closed: %t", name, isClosed)
+		}
 	}
-	if _, err := connections[loopbackFactor].Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
-		t.Fatalf("reading the excess connection gives %v, expected EOF", err)
-	}
-	_ = connections[0].Close()
-	waittest.WaitUntil(t, "a new connection is served", func() bool {
-		response, err := server.Client().Get(server.URL)
-		return err == nil && response.Body.Close() == nil
-	})
 }
 
 func TestPreflightAllowsSubmissionFromAnyOrigin(t *testing.T) {

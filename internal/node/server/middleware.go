@@ -40,6 +40,9 @@ func getClient(ctx context.Context) client { return ctx.Value(clientContextKey{}
 func (s *Server) registerHandler(pattern string, cost int, serve func(http.ResponseWriter, *http.Request) error) {
 	s.mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 		err := s.limits.chargeClient(getClient(request.Context()), cost)
+		if err == nil && strings.Contains(pattern, "/v1/") {
+			err = validateQuery(request.URL.RawQuery, nil)
+		}
 		if err == nil {
 			err = serve(writer, request)
 		}
@@ -59,6 +62,10 @@ func (s *Server) admitOperation(ctx huma.Context, next func(huma.Context)) {
 	}
 	sender := getClient(request.Context())
 	if err := s.limits.chargeClient(sender, costAdmission+int(bodyBytes)/bodyBytesPerCost); err != nil {
+		s.writeRefusal(writer, err)
+		return
+	}
+	if err := validateQuery(request.URL.RawQuery, ctx.Operation().Parameters); err != nil {
 		s.writeRefusal(writer, err)
 		return
 	}

@@ -30,9 +30,13 @@ func getSchemaName(t reflect.Type, hint string) string {
 	return name
 }
 
-// describeQuotedIntegers corrects the schema of each field with the JSON option "string", which huma ignores.
-func describeQuotedIntegers(schemas huma.Registry) {
+// correctSchemas opens each response to the fields of later releases, while a request with an unknown field
+// stays invalid. It also describes the fields with the JSON option "string", which huma ignores.
+func correctSchemas(schemas huma.Registry) {
 	for name, schema := range schemas.Map() {
+		if !strings.HasSuffix(name, "Request") {
+			openSchema(schema)
+		}
 		for _, field := range reflect.VisibleFields(schemas.TypeFromRef("#/components/schemas/" + name)) {
 			if property, isQuoted := strings.CutSuffix(field.Tag.Get("json"), ",string"); isQuoted {
 				schema.Properties[property] = &huma.Schema{
@@ -43,5 +47,18 @@ func describeQuotedIntegers(schemas huma.Registry) {
 			}
 		}
 		schema.PrecomputeMessages()
+	}
+}
+
+// openSchema makes a validator accept further fields and enumeration values.
+func openSchema(schema *huma.Schema) {
+	if schema.AdditionalProperties == any(false) {
+		schema.AdditionalProperties = nil
+	}
+	for _, property := range schema.Properties {
+		if property.Enum != nil {
+			property.Extensions = map[string]any{"x-extensible-enum": property.Enum}
+			property.Enum = nil
+		}
 	}
 }

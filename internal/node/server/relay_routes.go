@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/go-json-experiment/json"
+
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/node/server/render"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -91,7 +93,15 @@ func (s *Server) getLedgerSettings(ctx context.Context) (ledgerapi.Details, erro
 	return s.getLedgerDetails(ctx)
 }
 
-type submitInput struct{ Body api.SubmitRequest }
+type submitInput struct{ Body submitRequest }
+
+// submitRequest refuses unknown fields itself, because huma does not validate this body.
+type submitRequest api.SubmitRequest
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (r *submitRequest) UnmarshalJSON(encoded []byte) error {
+	return json.Unmarshal(encoded, (*api.SubmitRequest)(r), json.RejectUnknownMembers(true))
+}
 
 func (i *submitInput) getExtraCost() int { return max(0, len(i.Body.Transactions)-1) }
 

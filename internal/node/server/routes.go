@@ -5,11 +5,13 @@ import (
 	"errors"
 	"net/http"
 	"reflect"
+	"strings"
 	"sync"
 
 	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/node/server/render"
 	"github.com/kaldera-market/kaldera/internal/node/server/stream"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -29,7 +31,7 @@ func (s *Server) registerRoutes() {
 	s.registerRelayRoutes()
 	s.registerCoinGeckoRoutes()
 	s.registerStreamRoute()
-	describeQuotedIntegers(schemas)
+	correctSchemas(schemas)
 
 	encodeDocument := sync.OnceValues(func() ([]byte, error) { return json.Marshal(s.api.OpenAPI()) })
 	s.registerHandler("GET /openapi.json", costHistory, func(writer http.ResponseWriter, _ *http.Request) error {
@@ -66,6 +68,11 @@ func (s *Server) registerStreamRoute() {
 func (s *Server) serveStream(writer http.ResponseWriter, request *http.Request) error {
 	if _, err := s.getServingStatus(); err != nil {
 		return err
+	}
+	if !request.ProtoAtLeast(1, 1) || !strings.EqualFold(request.Header.Get("Upgrade"), "websocket") ||
+		!strings.Contains(strings.ToLower(strings.Join(request.Header.Values("Connection"), ",")), "upgrade") {
+		return render.NewError(api.CodeUpgradeRequired, "%s is a WebSocket, but the request asks for no upgrade; "+
+			"a reverse proxy must use HTTP/1.1 and forward the Upgrade and Connection headers", api.StreamPath)
 	}
 	sender := getClient(request.Context())
 	release, err := s.limits.admitSubscriber(sender)

@@ -128,7 +128,7 @@ func (s *Server) Run(ctx context.Context, listener net.Listener) error {
 	defer group.Wait()
 	defer cancel()
 	group.Go(func() { s.history.Run(ctx) })
-	return httpserve.Serve(ctx, s.limits.limitListener(listener), http.HandlerFunc(s.serveRequest))
+	return httpserve.ServeWithLimit(ctx, listener, http.HandlerFunc(s.serveRequest), s.limits.getConnectionLimit)
 }
 
 // PublishBlock must follow each block that the node applies, in order. It never blocks.

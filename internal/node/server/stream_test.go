@@ -161,7 +161,8 @@ func TestStreamsStayExactAcrossForksAndNodes(t *testing.T) {
 func TestInvalidStreamRequestKeepsConnection(t *testing.T) {
 	stream := startTestNode(t).openStream()
 	for request, detail := range map[any]string{
-		"text": "cannot unmarshal",
+		"text":                 "unmarshal JSON string",
+		struct{ Depth int }{5}: "Depth",
 		api.StreamRequest{Type: "follow", Topic: "blocks"}:                            "expected subscribe or unsubscribe",
 		api.StreamRequest{Type: api.RequestSubscribe, Topic: "candles"}:               "expected blocks, book:MARKET",
 		api.StreamRequest{Type: api.RequestSubscribe, Topic: "book:KAL/EUR"}:          "expected one of KAL/COIN",
@@ -182,5 +183,6 @@ func TestInvalidStreamRequestKeepsConnection(t *testing.T) {
 func TestSubscribersBeyondLimitAreRefused(t *testing.T) {
 	n := startTestNode(t, func(options *Options) { options.SubscribersMax = 1 })
 	n.openStream()
-	n.expectError(api.StreamPath, http.StatusServiceUnavailable, api.CodeOverloaded, "use another node")
+	response := n.sendRequest(http.MethodGet, api.StreamPath, "", "Upgrade", "websocket", "Connection", "Upgrade")
+	n.expectRefusal(response, http.StatusServiceUnavailable, api.CodeOverloaded, "use another node")
 }

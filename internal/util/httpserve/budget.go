@@ -43,6 +43,20 @@ func NewBudget(capacity int) *Budget {
 func (b *Budget) Reserve(clientKey string, size int, evict func()) *Reservation {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	return b.addReservation(clientKey, size, evict)
+}
+
+// TryReserve is Reserve of one unit, unless the client has countMax reservations. It then returns nil.
+func (b *Budget) TryReserve(clientKey string, countMax int, evict func()) *Reservation {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if current := b.holders[clientKey]; current != nil && current.reservations.Len() >= countMax {
+		return nil
+	}
+	return b.addReservation(clientKey, 1, evict)
+}
+
+func (b *Budget) addReservation(clientKey string, size int, evict func()) *Reservation {
 	if b.holders[clientKey] == nil {
 		b.holders[clientKey] = new(holder)
 	}
@@ -90,7 +104,8 @@ func (b *Budget) setSize(reservation *Reservation, size int) {
 func (b *Budget) removeReservation(reservation *Reservation) {
 	b.setSize(reservation, 0)
 	remaining := &b.holders[reservation.clientKey].reservations
-	if remaining.Remove(reservation.element); remaining.Len() == 0 {
+	remaining.Remove(reservation.element)
+	if remaining.Len() == 0 {
 		delete(b.holders, reservation.clientKey)
 	}
 	reservation.element = nil

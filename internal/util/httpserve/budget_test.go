@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"os"
 	"slices"
 	"strings"
@@ -71,7 +72,7 @@ func TestStalledConnectionsCannotLockOutANewOne(t *testing.T) {
 		"large headers": {requestStart + strings.Repeat("a:b\n", (capacity-1)*headerBytesPerConnection/4)},
 	} {
 		server := httptest.NewUnstartedServer(http.NotFoundHandler())
-		server.Listener = budgetedListener{server.Listener, NewBudget(capacity), t.Context()}
+		server.Listener = budgetedListener{server.Listener, NewBudget(capacity), func(netip.Addr) int { return connectionsMax }, t.Context()}
 		server.Config.ConnState = observeConnectionState
 		server.Start()
 		t.Cleanup(server.Close)

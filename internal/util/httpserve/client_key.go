@@ -20,7 +20,7 @@ func GetClientKey(request *http.Request, trustedProxies []netip.Prefix) string {
 	address := peer.Addr().Unmap()
 	hops := strings.Split(strings.Join(request.Header.Values("X-Forwarded-For"), ","), ",")
 	for _, hop := range slices.Backward(hops) {
-		if !slices.ContainsFunc(trustedProxies, func(proxy netip.Prefix) bool { return proxy.Contains(address) }) {
+		if !IsTrustedProxy(address, trustedProxies) {
 			break
 		}
 		forwarded, err := netip.ParseAddr(strings.TrimSpace(hop))
@@ -29,8 +29,17 @@ func GetClientKey(request *http.Request, trustedProxies []netip.Prefix) string {
 		}
 		address = forwarded.Unmap()
 	}
+	return formatClientKey(address)
+}
+
+func formatClientKey(address netip.Addr) string {
 	if address.Is6() {
 		return netip.PrefixFrom(address, ipv6ClientPrefixBits).Masked().String()
 	}
 	return address.String()
+}
+
+// IsTrustedProxy reports whether one of trustedProxies contains address.
+func IsTrustedProxy(address netip.Addr, trustedProxies []netip.Prefix) bool {
+	return slices.ContainsFunc(trustedProxies, func(proxy netip.Prefix) bool { return proxy.Contains(address) })
 }

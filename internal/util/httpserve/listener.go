@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"net/netip"
 	"sync/atomic"
 	"syscall"
 )
@@ -25,21 +26,35 @@ func computeConnectionCapacity() (int, error) {
 	return int(min(connectionsMax, descriptors.Cur/4*3)), err
 }
 
-// budgetedListener accepts every connection, and closes those that its Budget evicts.
+// ConnectionLimit returns how many connections the client at address may have at once.
+type ConnectionLimit func(address netip.Addr) int
+
+// budgetedListener closes a client's connections beyond its limit, and those that its Budget evicts.
 type budgetedListener struct {
 	net.Listener
 	connections *Budget
+	getLimit    ConnectionLimit
 	// ctx ends when the server shuts down.
 	ctx context.Context
 }
 
 func (l budgetedListener) Accept() (net.Conn, error) {
-	socket, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
+	for {
+		socket, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		remote, _ := netip.ParseAddrPort(socket.RemoteAddr().String()) // Clients without an IP address count as one.
+		address := remote.Addr().Unmap()
+		reservation := l.connections.TryReserve(formatClientKey(address), l.getLimit(address), func() { _ = socket.Close() })
+		if reservation != nil {
+			return l.newConnection(socket, reservation), nil
+		}
+		_ = socket.Close() // Nothing was written.
 	}
-	clientKey := GetClientKey(&http.Request{RemoteAddr: socket.RemoteAddr().String()}, nil)
-	reservation := l.connections.Reserve(clientKey, 1, func() { _ = socket.Close() })
+}
+
+func (l budgetedListener) newConnection(socket net.Conn, reservation *Reservation) net.Conn {
 	connection := &budgetedConnection{Conn: socket, reservation: reservation}
 	// http.Server.Shutdown would wait for a connection that a client has dialed and never used.
 	connection.cancelShutdownHook = context.AfterFunc(l.ctx, func() {
@@ -47,7 +62,7 @@ func (l budgetedListener) Accept() (net.Conn, error) {
 			_ = socket.Close()
 		}
 	})
-	return connection, nil
+	return connection
 }
 
 type budgetedConnection struct {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/netip"
 	"time"
 )
 
@@ -24,6 +25,11 @@ const (
 // finish, and returns nil. Request contexts end with ctx, which stops streams. A handler that streams
 // must extend its write deadline with http.ResponseController.
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
+	return ServeWithLimit(ctx, listener, handler, func(netip.Addr) int { return connectionsMax })
+}
+
+// ServeWithLimit is Serve with a limit on the connections of each client.
+func ServeWithLimit(ctx context.Context, listener net.Listener, handler http.Handler, getLimit ConnectionLimit) error {
 	connectionCapacity, err := computeConnectionCapacity()
 	if err != nil {
 		return fmt.Errorf("read the limit on file descriptors: %w", err)
@@ -40,7 +46,9 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler) err
 	}
 	defer server.Close()
 	serveErrors := make(chan error, 1)
-	go func() { serveErrors <- server.Serve(budgetedListener{listener, NewBudget(connectionCapacity), ctx}) }()
+	go func() {
+		serveErrors <- server.Serve(budgetedListener{listener, NewBudget(connectionCapacity), getLimit, ctx})
+	}()
 	select {
 	case err := <-serveErrors:
 		return fmt.Errorf("serve HTTP on %s: %w", listener.Addr(), err)

@@ -16,6 +16,8 @@ function narrowSchema(key, value) {
   if (key === "additionalProperties" && value === true) return undefined;
   // The server's OpenAPI library declares every Go slice nullable, but a node sends an empty list as [].
   if (key === "type" && Array.isArray(value) && value.includes("array")) return "array";
+  // The types name the values of this release. Later ones may add more.
+  if (value?.["x-extensible-enum"]) return { ...value, enum: value["x-extensible-enum"] };
   if (key === "format" && typeof value === "string") return undefined;
   return value;
 }

@@ -14,6 +14,7 @@ var statusByCode = map[string]int{
 	api.CodeNotFound:           http.StatusNotFound,
 	api.CodeCursorExpired:      http.StatusGone,
 	api.CodeTooLarge:           http.StatusRequestEntityTooLarge,
+	api.CodeUpgradeRequired:    http.StatusUpgradeRequired,
 	api.CodeRateLimited:        http.StatusTooManyRequests,
 	api.CodeInternal:           http.StatusInternalServerError,
 	api.CodeLedgerUnavailable:  http.StatusBadGateway,

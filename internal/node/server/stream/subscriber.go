@@ -3,7 +3,6 @@ package stream
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -11,6 +10,7 @@ import (
 	"time"
 
 	"github.com/coder/websocket"
+	"github.com/go-json-experiment/json"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/node/server/render"
@@ -91,8 +91,9 @@ func (s *subscriber) schedulePing(ctx context.Context, connection *websocket.Con
 // handleRequest executes one message from the client, or answers it with an error message.
 func (h *Hub) handleRequest(ctx context.Context, s *subscriber, encoded []byte, allowRequest RequestLimiter) {
 	var request api.StreamRequest
-	err := json.Unmarshal(encoded, &request)
-	if err = cmp.Or(allowRequest(request.Cursor != ""), err); err == nil {
+	err := json.Unmarshal(encoded, &request, json.RejectUnknownMembers(true))
+	err = cmp.Or(allowRequest(request.Cursor != ""), err)
+	if err == nil {
 		err = h.executeRequest(ctx, s, request)
 	}
 	if err == nil {
