@@ -78,6 +78,9 @@ func (r *Replica) handleApplyError(block *ledger.Block, err error) error {
 	case errors.Is(err, replay.ErrFinalFork):
 		r.setHalt(&Halt{Reason: HaltFinalFork, Height: r.chain.Final().Height, Message: err.Error()})
 		return ErrHalted
+	case errors.Is(err, replay.ErrInvariantViolated):
+		r.setHalt(&Halt{Reason: HaltInvariant, Height: r.chain.Head().Height + 1, Message: err.Error()})
+		return ErrHalted
 	case errors.Is(err, replay.ErrUpgradeRequired):
 		// A fork can still remove the vote. The child of the refused block makes the head final.
 		r.upgradeError = err

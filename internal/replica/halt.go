@@ -25,6 +25,8 @@ const (
 	HaltDivergence HaltReason = "divergence"
 	// HaltFinalFork is a validly signed block that replaces a final block.
 	HaltFinalFork HaltReason = "final_fork"
+	// HaltInvariant is a block after which this node's state breaks conservation, the limit or the batch sequence.
+	HaltInvariant HaltReason = "invariant_violated"
 	// HaltUpgradeRequired is a rules version that this software does not implement.
 	HaltUpgradeRequired HaltReason = "upgrade_required"
 )

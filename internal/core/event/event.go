@@ -13,13 +13,16 @@ type Block struct {
 	Source *ledger.Block
 	// OperationCount is the number of deposits and data operations, rejected ones included.
 	OperationCount int
+	// OrderCount is the number of orders accepted since genesis, which is also the latest Order.Sequence.
+	OrderCount uint64
 
-	Deposits       []Deposit
-	Orders         []Order
-	Trades         []Trade
-	TokenTransfers []TokenTransfer
-	AccountFees    []AccountFee
-	Rejections     []Rejection
+	Deposits        []Deposit
+	Orders          []Order
+	Trades          []Trade
+	TokenTransfers  []TokenTransfer
+	AccountFees     []AccountFee
+	OperatorChanges []OperatorChange
+	Rejections      []Rejection
 	// Levels has the quantity, after the block, of each price level that the block changed.
 	Levels []Level
 	Queued []QueuedPayout
@@ -126,6 +129,15 @@ type AccountFee struct {
 	Owner  ledger.Address
 	Asset  protocol.AssetID
 	Amount uint64
+}
+
+// OperatorChange is a bond that leaves an operator's balance, or a released bond or claimed fee that enters it.
+type OperatorChange struct {
+	Cause   Cause
+	Owner   ledger.Address
+	Asset   protocol.AssetID
+	Amount  uint64
+	IsDebit bool
 }
 
 // Rejection is a data operation or a deposit's memo that had no effect.

@@ -145,13 +145,13 @@ func (t *accountTable) releaseFunds(account book.AccountID, asset protocol.Asset
 	t.adjust(account, asset, Balance{Available: amount}, Balance{Held: amount})
 }
 
-// Credit implements registry.Balances.
-func (t *accountTable) Credit(owner ledger.Address, asset protocol.AssetID, amount uint64) {
+// creditOwner opens an account for owner if it has none.
+func (t *accountTable) creditOwner(owner ledger.Address, asset protocol.AssetID, amount uint64) {
 	t.addAvailable(t.findOrCreate(owner), asset, amount)
 }
 
-// Debit implements registry.Balances.
-func (t *accountTable) Debit(owner ledger.Address, asset protocol.AssetID, amount uint64) bool {
+// debitOwner subtracts amount and returns true, or changes nothing if the balance is smaller.
+func (t *accountTable) debitOwner(owner ledger.Address, asset protocol.AssetID, amount uint64) bool {
 	account := t.find(owner)
 	if account == noAccount || t.getBalance(account, asset).Available < amount {
 		return false

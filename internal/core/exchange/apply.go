@@ -67,6 +67,7 @@ func (s *State) Apply(prepared PreparedBlock, blockHash ledger.Hash) (*event.Blo
 	s.checkpoint.StateHash = s.computeHash()
 
 	x.events.Checkpoint = s.checkpoint
+	x.events.OrderCount = s.orderCount
 	x.events.Theft = s.theft
 	x.events.Levels = s.book.DrainLevelChanges()
 	x.events.Exposure = s.GetExposure()
@@ -87,7 +88,7 @@ func (x *executor) executeBlock(block PreparedBlock) {
 	x.removeVoidOrders()
 	x.recordCongestion()
 
-	isRotationDue := x.registry.EndBlock(x.fees, x.accounts)
+	isRotationDue := x.registry.EndBlock(x.fees, operatorBalances{x})
 	x.limit = x.computeLimit()
 	x.evictBids()
 	x.sealBatches(isRotationDue)
@@ -101,12 +102,15 @@ func (x *executor) beginTrading() {
 	x.rules = x.selectRules(operationCount)
 	x.parameters = x.registry.Parameters()
 	for market := range protocol.MarketID(len(x.markets)) {
-		entry := &x.markets[market]
-		x.marketRules[market] = protocol.MarketRules{TickSize: entry.TickSize, LotSize: entry.LotSize, OrderValueMin: entry.OrderValueMin}
+		x.marketRules[market] = x.registry.GetMarketRules(market)
 	}
+	x.isMatchingStopped = x.IsCustodyFrozen()
 	x.initialOrderCount = x.book.Len()
 	x.limit = x.computeLimit()
 	x.heldValueMax = x.limit.collateral
+	if x.registry.IsPriceStale() {
+		x.heldValueMax = min(x.heldValueMax, x.limit.computeHeldValue(x.accounts))
+	}
 }
 
 func (x *executor) clearCause() {
@@ -176,7 +180,7 @@ func (x *executor) applyOperation(operation protocol.Operation) protocol.Reason 
 	case protocol.NoOp:
 		return protocol.ReasonNone
 	default:
-		return x.registry.Apply(x.sender.owner, operation, x.accounts)
+		return x.registry.Apply(x.sender.owner, operation, operatorBalances{x})
 	}
 }
 

@@ -2,26 +2,32 @@ package exchange
 
 import "github.com/kaldera-market/kaldera/internal/core/book"
 
-// The ledger bounds the operations of a block. These constants bound the work that operations can
-// multiply. Each kind has its own budget, so that work that is free cannot use up the fills, which
-// cost fees (journal/bounded-work.md).
-const (
-	// FillsPerBlock is the shared budget of fills.
-	FillsPerBlock = 131_072
-	// ClosuresPerBlock is the shared budget of orders that cancel-all, the dead-man switch, self-trade
-	// prevention and displacement close.
-	ClosuresPerBlock = 102_400
-	// CleanupsPerBlock is the shared budget of expired orders and of orders whose closure was deferred.
-	CleanupsPerBlock = 102_400
-	// SwitchesPerBlock is the number of due dead-man switches that a block processes unprompted.
-	SwitchesPerBlock = 32_768
-	// failedVisitsPerBlock is the shared budget of resting orders that failed FOK orders and failed
-	// displacements reach.
-	failedVisitsPerBlock = 1 << 20
-	// allowancePerBlock more of each kind is divided equally among the block's operations, so that an
-	// ordinary operation does not depend on what earlier ones left.
-	allowancePerBlock = 16_384
-)
+// workLimits bounds the work of one block that an operation can multiply; the ledger bounds the operations.
+// Each kind has its own budget, so that work that is free cannot use up the fills, which cost fees
+// (journal/bounded-work.md).
+type workLimits struct {
+	fillCount int
+	// closureCount is for cancel-all, the dead-man switch, self-trade prevention and displacement.
+	closureCount int
+	// cleanupCount is for expired orders and for orders whose closure was deferred.
+	cleanupCount int
+	// switchCount is the number of due dead-man switches that a block triggers before its operations.
+	switchCount int
+	// failedVisitCount is for the resting orders that failed FOK orders and failed displacements reach.
+	failedVisitCount int
+	// allowanceCount more fills, closures and visits are divided equally among the block's operations, so
+	// that an ordinary operation does not depend on what earlier ones left.
+	allowanceCount int
+}
+
+var blockWorkLimits = workLimits{
+	fillCount:        131_072,
+	closureCount:     102_400,
+	cleanupCount:     102_400,
+	switchCount:      32_768,
+	failedVisitCount: 1_048_576,
+	allowanceCount:   16_384,
+}
 
 // budget counts one kind of work. An operation spends its own allowance first.
 type budget struct {
@@ -49,13 +55,13 @@ type workBudget struct {
 	bulkRemovalCount int
 }
 
-func newWorkBudget(operationCount int) workBudget {
-	allowance := max(1, allowancePerBlock/max(1, operationCount))
+func (l *workLimits) newBudget(operationCount int) workBudget {
+	allowance := max(1, l.allowanceCount/max(1, operationCount))
 	return workBudget{
-		fills:        budget{shared: FillsPerBlock, allowance: allowance},
-		closures:     budget{shared: ClosuresPerBlock, allowance: allowance},
-		cleanup:      budget{shared: CleanupsPerBlock},
-		failedVisits: budget{shared: failedVisitsPerBlock, allowance: max(allowance, FillOrKillOrdersMin)},
+		fills:        budget{shared: l.fillCount, allowance: allowance},
+		closures:     budget{shared: l.closureCount, allowance: allowance},
+		cleanup:      budget{shared: l.cleanupCount},
+		failedVisits: budget{shared: l.failedVisitCount, allowance: max(allowance, FillOrKillOrdersMin)},
 	}
 }
 

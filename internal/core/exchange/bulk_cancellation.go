@@ -65,7 +65,7 @@ func (x *executor) setSwitch(account book.AccountID, height uint64) {
 
 // triggerDueSwitches precedes the operations of the block.
 func (x *executor) triggerDueSwitches() {
-	for range SwitchesPerBlock {
+	for range x.workLimits.switchCount {
 		account, isDue := x.controls.findDueSwitch(x.checkpoint.Height)
 		if !isDue {
 			break
@@ -157,7 +157,7 @@ func (x *executor) removeVoidOrders() {
 			return
 		}
 	}
-	for range CleanupsPerBlock {
+	for range x.workLimits.cleanupCount {
 		account, found := x.controls.deferring.Min()
 		if !found || !x.tryCompleteCancels(account) {
 			return

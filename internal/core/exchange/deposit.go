@@ -30,7 +30,7 @@ func (x *executor) applyDeposit(transfer *ledger.Transfer) protocol.Reason {
 	case reason == protocol.ReasonNone:
 	case isRepresentable && !x.hasPayoutCapacity(sender, asset, deposit.Amount) && x.computeOpeningFee(sender, asset) == 0:
 		// The queue is bounded, and a credit loses nothing: the sender can withdraw it later.
-		x.accounts.Credit(sender, deposit.Asset, deposit.Amount)
+		x.accounts.creditOwner(sender, deposit.Asset, deposit.Amount)
 	default:
 		deposit.RefundReason = reason
 		x.queuePayout(payout.Payout{
@@ -59,7 +59,7 @@ func (x *executor) applyMemo(deposit *event.Deposit, text string) protocol.Reaso
 		return protocol.ReasonStateFull
 	}
 	reason := x.runAtomically(func() protocol.Reason {
-		x.accounts.Credit(beneficiary, deposit.Asset, deposit.Amount-fee)
+		x.accounts.creditOwner(beneficiary, deposit.Asset, deposit.Amount-fee)
 		x.sender.account = x.accounts.find(x.sender.owner)
 		return x.applyMemoCommand(memo.Operation)
 	})

@@ -12,6 +12,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/core/exchange"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -244,4 +245,41 @@ func (n *testNetwork) checkEarlierSnapshots() {
 				n.Height(), captured.Checkpoint.Height, err)
 		}
 	}
+}
+
+// applyUnchecked is applyBlock without the checks whose cost grows with the state.
+func (n *testNetwork) applyUnchecked(transactions ...ledger.IncludedTransaction) *event.Block {
+	return require.Value(n.chain.Apply(n.Produce(transactions...)))
+}
+
+// repeatOperations returns transactions in which sender sends newOperation(index) for count indexes.
+func (n *testNetwork) repeatOperations(
+	sender ledger.Address, count int, newOperation func(index uint64) protocol.Operation,
+) (transactions []ledger.IncludedTransaction) {
+	operations := make([]protocol.Operation, count)
+	for index := range operations {
+		operations[index] = newOperation(uint64(index))
+	}
+	for chunk := range slices.Chunk(operations, ledger.OperationsMax) {
+		transactions = append(transactions, n.NewOperations(sender, chunk...))
+	}
+	return transactions
+}
+
+// newFundedGenesis returns a genesis whose traders have TokenBalance of every asset.
+func newFundedGenesis(traderCount int, getAddress func(index int) ledger.Address) *protocol.Genesis {
+	genesis := replaytest.NewGenesis(3, 0)
+	genesis.Parameters[protocol.BondMin] = 1
+	balances := slices.Repeat([]uint64{replaytest.TokenBalance}, len(genesis.Assets))
+	for index := range traderCount {
+		genesis.Allocations = append(genesis.Allocations, protocol.Allocation{Owner: getAddress(index), Balances: balances})
+	}
+	return genesis
+}
+
+func setCollateral(genesis *protocol.Genesis, collateral uint64) *protocol.Genesis {
+	for index := range genesis.Operators {
+		genesis.Operators[index].Bond = collateral
+	}
+	return genesis
 }

@@ -39,7 +39,11 @@ func (s scenario) formatEvents(block *event.Block) string {
 		return formatAmount(amount) + " " + s.genesis.Assets[asset].Symbol
 	}
 	for _, rejection := range block.Rejections {
-		addLine(rejection.Cause, "rejected, %s", rejection.Reason)
+		if rejection.Account == block.Source.Transactions[rejection.Cause.TransactionIndex].Sender {
+			addLine(rejection.Cause, "rejected, %s", rejection.Reason)
+		} else {
+			addLine(rejection.Cause, "rejected for %s, %s", s.findName(rejection.Account), rejection.Reason)
+		}
 	}
 	for _, deposit := range block.Deposits {
 		if deposit.RefundReason == protocol.ReasonNone {
@@ -63,6 +67,9 @@ func (s scenario) formatEvents(block *event.Block) string {
 	for _, transfer := range block.TokenTransfers {
 		addLine(transfer.Cause, "transferred %s to %s",
 			formatFunds(transfer.Amount, transfer.Asset), s.findName(transfer.To))
+	}
+	for _, fee := range block.AccountFees {
+		addLine(fee.Cause, "%s paid an opening fee of %s", s.findName(fee.Owner), formatFunds(fee.Amount, fee.Asset))
 	}
 	for _, queued := range block.Queued {
 		addLine(queued.Cause, "queued %s of %s to %s",
@@ -112,6 +119,15 @@ func (s scenario) formatOrders() (output string) {
 	for _, order := range slices.SortedFunc(s.chain.State().Orders(), compareAge) {
 		output += fmt.Sprintf("%s#%d %s %s %s @ %s\n", s.findName(order.Owner), order.ID, order.Side,
 			formatAmount(order.Remaining), s.genesis.FormatMarket(order.Market), formatAmount(order.Price))
+	}
+	return output
+}
+
+func (s scenario) formatControls(name string) string {
+	controls := s.chain.State().GetControls(s.findAddress(name))
+	output := fmt.Sprintln("cancel all at", controls.CancelAllHeight)
+	for _, key := range controls.TradeKeys {
+		output += fmt.Sprintln("key", s.findName(key.Key), "until", key.ExpiryHeight)
 	}
 	return output
 }

@@ -23,7 +23,9 @@ var traderNames = []string{"alice", "bob", "carol", "dave"}
 //
 //	genesis [collateral=AMOUNT] [PARAMETER=VALUE]...   starts a chain
 //	block [replaces=DEPTH]                             applies one transaction for each line, prints the events
+//	skip COUNT                                         applies empty blocks
 //	accounts                                           prints the balances that differ from genesis
+//	controls TRADER                                    prints the trade keys and the dead-man switch
 //	orders                                             prints the open orders
 //
 // The lines of a block are:
@@ -34,7 +36,11 @@ var traderNames = []string{"alice", "bob", "carol", "dave"}
 //	TRADER cancel ID
 //	TRADER cancel-all [MARKET]
 //	TRADER withdraw|transfer AMOUNT ASSET RECIPIENT [MEMO]
+//	TRADER grant KEY EXPIRY_HEIGHT, TRADER revoke KEY
+//	TRADER schedule HEIGHT                             sets the dead-man switch
+//	TRADER for ACCOUNT ...                             sends a delegated operation
 //	TRADER data HEX
+//	operators market MARKET open|halted TICK LOT MINIMUM ACTIVATION_HEIGHT
 //	operators price MARKET PRICE
 //	custody execute                                    includes the outstanding batches
 //	custody steal AMOUNT COIN RECIPIENT
@@ -55,8 +61,15 @@ func TestScenarios(t *testing.T) {
 					transactions = append(transactions, s.parseLine(strings.Fields(line))...)
 				}
 				return s.formatEvents(s.applyBlock(transactions...))
+			case "skip":
+				for range parseInteger(data.CmdArgs[0].Key) {
+					s.applyBlock()
+				}
+				return ""
 			case "accounts":
 				return s.formatAccounts()
+			case "controls":
+				return s.formatControls(data.CmdArgs[0].Key)
 			case "orders":
 				return s.formatOrders()
 			default:
@@ -105,6 +118,8 @@ func (s scenario) parseLine(words []string) []ledger.IncludedTransaction {
 	switch sender, arguments := s.findAddress(words[0]), words[2:]; words[1] {
 	case "price":
 		return s.newPriceFeeds(require.Value(s.genesis.FindMarket(arguments[0])), parseAmount(arguments[1]))
+	case "market":
+		return s.parseMarketVotes(arguments)
 	case "execute":
 		return s.includeOutstandingBatches()
 	case "steal":
@@ -133,6 +148,16 @@ func (s scenario) parseOperation(words []string) protocol.Operation {
 			return protocol.CancelAll{Market: protocol.AllMarkets}
 		}
 		return protocol.CancelAll{Market: require.Value(s.genesis.FindMarket(words[1]))}
+	case "grant":
+		return protocol.GrantTradeKey{Key: s.findAddress(words[1]), ExpiryHeight: parseInteger(words[2])}
+	case "revoke":
+		return protocol.RevokeTradeKey{Key: s.findAddress(words[1])}
+	case "schedule":
+		return protocol.ScheduleCancelAll{Height: parseInteger(words[1])}
+	case "for":
+		return protocol.Delegated{Account: s.findAddress(words[1]), Operation: s.parseOperation(words[2:])}
+	case "bond":
+		return protocol.Bond{Amount: parseAmount(words[1])}
 	case "no-op":
 		return protocol.NoOp{}
 	case "replace":
@@ -163,4 +188,18 @@ func (s scenario) parseOrder(words []string) protocol.PlaceOrder {
 		order.ExpiryHeight = parseInteger(words[6])
 	}
 	return order
+}
+
+func (s scenario) parseMarketVotes(words []string) (transactions []ledger.IncludedTransaction) {
+	vote := protocol.MarketVote{
+		Market: require.Value(s.genesis.FindMarket(words[0])), ActivationHeight: parseInteger(words[5]),
+		Rules: protocol.MarketRules{
+			IsHalted: words[1] == "halted", TickSize: parseAmount(words[2]),
+			LotSize: parseAmount(words[3]), OrderValueMin: parseAmount(words[4]),
+		},
+	}
+	for _, operator := range s.genesis.Operators {
+		transactions = append(transactions, s.NewOperations(operator.Owner, vote))
+	}
+	return transactions
 }

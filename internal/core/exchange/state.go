@@ -17,6 +17,7 @@ type State struct {
 	custody     ledger.Address
 	catalog     protocol.Catalog
 	markets     []market
+	workLimits  workLimits
 
 	summary
 	accounts *accountTable
@@ -78,6 +79,7 @@ func newEmptyState(genesis *protocol.Genesis) *State {
 		custody:     genesis.Custody.Address,
 		catalog:     genesis.Catalog,
 		markets:     newMarkets(&genesis.Catalog),
+		workLimits:  blockWorkLimits,
 		controls:    newControlTable(),
 		accounts:    newAccountTable(len(genesis.Assets)),
 	}

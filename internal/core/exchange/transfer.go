@@ -27,7 +27,7 @@ func (x *executor) withdrawCoins(request *protocol.Withdraw) protocol.Reason {
 	case !x.hasPayoutCapacity(sender, request.Asset, request.Amount):
 		return protocol.ReasonPayoutQueueFull
 	}
-	isDebited := x.accounts.Debit(sender, request.Asset, request.Amount)
+	isDebited := x.accounts.debitOwner(sender, request.Asset, request.Amount)
 	if !isDebited {
 		return protocol.ReasonInsufficientBalance
 	}
@@ -54,11 +54,11 @@ func (x *executor) transferTokens(request *protocol.TransferToken) protocol.Reas
 	if fee >= request.Amount {
 		return protocol.ReasonStateFull
 	}
-	isDebited := x.accounts.Debit(sender, request.Asset, request.Amount)
+	isDebited := x.accounts.debitOwner(sender, request.Asset, request.Amount)
 	if !isDebited {
 		return protocol.ReasonInsufficientBalance
 	}
-	x.accounts.Credit(request.To, request.Asset, request.Amount-fee)
+	x.accounts.creditOwner(request.To, request.Asset, request.Amount-fee)
 	x.collectOpeningFee(request.To, request.Asset, fee)
 	x.events.TokenTransfers = append(x.events.TokenTransfers, event.TokenTransfer{
 		Cause: x.cause, From: sender, To: request.To, Asset: request.Asset, Amount: request.Amount,

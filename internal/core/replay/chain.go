@@ -26,6 +26,8 @@ var (
 	ErrFinalFork = errors.New("ledger forked a final block")
 	// ErrUpgradeRequired means that the block uses rules that this software does not implement.
 	ErrUpgradeRequired = registry.ErrUpgradeRequired
+	// ErrInvariantViolated means that the block led to an impossible state. The head is then its parent.
+	ErrInvariantViolated = exchange.ErrInvariantViolated
 )
 
 // Chain is the exchange state at the head of a verified chain of blocks. Apply and ApplyVerified need
@@ -88,14 +90,14 @@ func (c *Chain) Apply(encoded []byte) (*event.Block, error) {
 }
 
 // ApplyVerified makes a block the head, first rolling back the non-final blocks that it replaces. The
-// block must come from a Verifier of the same genesis. After an error nothing has changed.
+// block must come from a Verifier of the same genesis. No error but ErrInvariantViolated changes anything.
 func (c *Chain) ApplyVerified(verified *VerifiedBlock) (*event.Block, error) {
 	block := verified.Source()
 	hash := block.ComputeHash(c.genesis.ChainID)
 	if err := c.checkAncestry(&block.Header, hash); err != nil {
 		return nil, err
 	}
-	// State.Apply cannot fail after a rollback: whether a height needs an upgrade depends only on
+	// No upgrade can be required after a rollback: whether a height needs an upgrade depends only on
 	// the parent state, which has had a child applied before.
 	for c.Head().Height >= block.Height {
 		c.state.Rollback()

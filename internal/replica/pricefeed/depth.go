@@ -74,7 +74,7 @@ func (c *blockChanges) findStandingPrice(
 ) (price uint64, found bool) {
 	history := sideHistory{side: side, changes: c[market][side]}
 	for levelCount := levelCountMin; levelCount <= levelCountMax; levelCount *= levelCountFactor {
-		history.levels = state.GetDepth(market, side, levelCount)
+		history.levels = state.GetTradableDepth(market, side, levelCount)
 		if len(history.levels) < levelCount ||
 			history.hasStandingQuantity(computeRank(side, history.levels[levelCount-1].Price), quantity) {
 			break

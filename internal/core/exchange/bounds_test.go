@@ -1,0 +1,130 @@
+package exchange_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// newDefaultSizeNetwork has the default minimums of 1 coin, and the given parameter.
+func newDefaultSizeNetwork(t *testing.T, parameter protocol.Parameter, value uint64) *testNetwork {
+	t.Parallel()
+	genesis := newFundedGenesis(2, replaytest.TraderAddress)
+	genesis.Catalog = protocol.NewDefaultCatalog()
+	genesis.Parameters[parameter] = value
+	return newTestNetwork(t, genesis)
+}
+
+func newMinimumAsk(id uint64) protocol.Operation {
+	return protocol.PlaceOrder{ID: id, Side: protocol.Sell, Price: 4 * unit, Quantity: 250}
+}
+
+func requireRejections(t *testing.T, block *event.Block, reason protocol.Reason, expectedCount int) {
+	t.Helper()
+	isOther := func(rejection event.Rejection) bool { return rejection.Reason != reason }
+	if len(block.Rejections) != expectedCount || slices.ContainsFunc(block.Rejections, isOther) {
+		t.Fatalf("block %d has %d rejections such as %+v, expected %d with %s",
+			block.Height, len(block.Rejections), block.Rejections[:min(1, len(block.Rejections))], expectedCount, reason)
+	}
+}
+
+func TestSplittingAnOrderAvoidsNoFee(t *testing.T) {
+	for _, pieceCounts := range [][2]int{{1, 1}, {1, 2_000}, {4_000, 1}, {4_000, 2_000}} {
+		network := newTestNetwork(t, newFundedGenesis(2, replaytest.TraderAddress))
+		split := func(trader ledger.Address, side protocol.Side, count int) []ledger.IncludedTransaction {
+			return network.repeatOperations(trader, count, func(id uint64) protocol.Operation {
+				return protocol.PlaceOrder{ID: id, Side: side, Price: 4 * unit, Quantity: uint64(980 * unit / count)}
+			})
+		}
+		network.applyAccepted(split(alice, protocol.Sell, pieceCounts[0])...)
+		fees := network.applyAccepted(split(bob, protocol.Buy, pieceCounts[1])...).Exposure.Fees
+		if fees[replaytest.KAL] != 1_960 || fees[replaytest.Coin] != 3_920 {
+			t.Errorf("with %v asks and bids the fees are %v, expected 3,920 of COIN and 1,960 of KAL", pieceCounts, fees)
+		}
+	}
+}
+
+func TestOneOrderMakesOverHundredThousandFillsAndLeavesOthersTheirAllowance(t *testing.T) {
+	network := newDefaultSizeNetwork(t, protocol.BondMin, 1)
+	network.applyAccepted(network.repeatOperations(alice, 140_000, newMinimumAsk)...)
+	block := network.applyAccepted(network.NewOperations(bob,
+		protocol.PlaceOrder{Price: 4 * unit, Quantity: 250 * 140_000}, protocol.PlaceOrder{Price: 4 * unit, Quantity: 250 * 100}))
+	if expected := 131_072 + 16_384/2 + 100; len(block.Trades) != expected || countClosed(block, protocol.ReasonWorkLimit) != 1 {
+		t.Errorf("block has %d trades, expected %d and one cancelled remainder", len(block.Trades), expected)
+	}
+}
+
+func TestMassExpiryIsSpreadOverBlocksAndThenLimitsGrowth(t *testing.T) {
+	network := newDefaultSizeNetwork(t, protocol.BondMin, 1)
+	network.applyAccepted(network.repeatOperations(alice, 103_000, func(id uint64) protocol.Operation {
+		return protocol.PlaceOrder{ID: id, Side: protocol.Sell, Price: 4 * unit, Quantity: 250, ExpiryHeight: 2}
+	})...)
+	first := network.applyAccepted()
+	second := network.applyAccepted(network.NewOperations(bob,
+		protocol.PlaceOrder{TimeInForce: protocol.ImmediateOrCancel, Price: 4 * unit, Quantity: unit}))
+	if len(first.Orders) != 102_400 || countClosed(second, protocol.ReasonExpired) != 600 || len(second.Trades) > 0 {
+		t.Fatalf("blocks have %d and %d order events and %d trades, expected 102,400, 601 and 0",
+			len(first.Orders), len(second.Orders), len(second.Trades))
+	}
+	// Orders that the same block cancels do not count, so the same funds cannot raise the minimum twice.
+	flood := network.repeatOperations(alice, 27_000, newMinimumAsk)
+	block := network.applyUnchecked(slices.Concat(flood, []ledger.IncludedTransaction{
+		network.NewOperations(bob, protocol.PlaceOrder{ID: 1, Side: protocol.Sell, Price: 4 * unit, Quantity: 500}),
+		network.NewOperations(alice, protocol.CancelAll{}), network.NewOperations(bob, newMinimumAsk(2)),
+	})...)
+	requireRejections(t, block, protocol.ReasonStateFull, 27_000-25_600-1_024)
+}
+
+func TestWorthlessAsksCannotFillTheBook(t *testing.T) {
+	network := newDefaultSizeNetwork(t, protocol.OrdersMax, 1_280)
+	block := network.applyBlock(network.repeatOperations(alice, 2_000, func(id uint64) protocol.Operation {
+		return protocol.PlaceOrder{ID: id, Market: replaytest.ASHUSD, Side: protocol.Sell, Price: 100*unit + id, Quantity: 10}
+	})...)
+	requireRejections(t, block, protocol.ReasonStateFull, 2_000-960)
+	// The minimum doubles with every 10 orders.
+	block = network.applyBlock(network.repeatOperations(bob, 11, newMinimumAsk)...)
+	requireRejections(t, block, protocol.ReasonStateFull, 1)
+	network.applyAccepted(network.NewOperations(bob, protocol.PlaceOrder{ID: 11, Price: 2 * unit, Quantity: unit}))
+}
+
+func TestOpeningAccountsCostsMoreAsTheTableFills(t *testing.T) {
+	network := newDefaultSizeNetwork(t, protocol.AccountsMax, 1_280)
+	// The first fee is 0.001 ASH, and it doubles with every 10 accounts above 960.
+	for round, step := range []struct{ amount, accountCount, fees uint64 }{{1, 960, 0}, {unit, 1_060, 10 * 1_023}} {
+		block := network.applyBlock(network.repeatOperations(alice, 2_000, func(index uint64) protocol.Operation {
+			return protocol.TransferToken{Asset: replaytest.ASH, Amount: step.amount, To: newNumberedAddress(round<<16 + int(index))}
+		})...)
+		count, fees := network.chain.State().CountAccounts(), block.Exposure.Fees[replaytest.ASH]
+		if count != int(step.accountCount) || fees != step.fees {
+			t.Errorf("there are %d accounts for fees of %d, expected %+v", count, fees, step)
+		}
+	}
+	network.applyAccepted(network.NewDeposit(replaytest.TraderAddress(2), replaytest.USD, 2*unit, ""))
+}
+
+func TestFullPayoutQueueAdmitsOnlyLargerAmounts(t *testing.T) {
+	genesis := newFundedGenesis(3_000, newNumberedAddress)
+	genesis.Parameters[protocol.PayoutQueueMax] = 100
+	network := newTestNetwork(t, genesis)
+	var withdrawals []ledger.IncludedTransaction
+	for trader := range 3_000 {
+		withdrawals = append(withdrawals,
+			network.NewOperations(newNumberedAddress(trader), protocol.Withdraw{Amount: uint64(1 + trader/2_999), To: alice}))
+	}
+	requireRejections(t, network.applyBlock(withdrawals...), protocol.ReasonPayoutQueueFull, 2_999-100-2_048)
+}
+
+func TestExpiredTradeKeysDoNotCountTowardTheMaximum(t *testing.T) {
+	network := newTestNetwork(t, replaytest.NewGenesis(3, 1))
+	for round := range 2 {
+		block := network.applyBlock(network.repeatOperations(alice, protocol.TradeKeysMax+2, func(index uint64) protocol.Operation {
+			key := newNumberedAddress(round<<8 + int(index)%(protocol.TradeKeysMax+1)) // The last grant renews the first key.
+			return protocol.GrantTradeKey{Key: key, ExpiryHeight: network.Height() + 1}
+		})...)
+		requireRejections(t, block, protocol.ReasonTradeKeysFull, 1)
+	}
+}

@@ -1,0 +1,9 @@
+package exchange
+
+// SetWorkLimits sets every shared budget to count and each operation's allowance to its minimum, so that a
+// few orders exhaust them.
+func (s *State) SetWorkLimits(count int) {
+	s.workLimits = workLimits{
+		fillCount: count, closureCount: count, cleanupCount: count, switchCount: 1, failedVisitCount: count,
+	}
+}

@@ -1,0 +1,168 @@
+package exchange_test
+
+import (
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+func countClosed(block *event.Block, reason protocol.Reason) (count int) {
+	for _, order := range block.Orders {
+		if order.Reason == reason {
+			count++
+		}
+	}
+	return count
+}
+
+// newBid returns a transaction in which a numbered trader bids amount of the market's coin at price.
+func (n *testNetwork) newBid(trader int, market protocol.MarketID, price, amount uint64) ledger.IncludedTransaction {
+	return n.NewOperations(newNumberedAddress(trader), protocol.PlaceOrder{
+		ID: price<<8 | uint64(market), Market: market, Price: price, Quantity: amount * unit / price,
+	})
+}
+
+// applyAccepted applies a block of which no operation may be rejected.
+func (n *testNetwork) applyAccepted(transactions ...ledger.IncludedTransaction) *event.Block {
+	n.t.Helper()
+	block := n.applyUnchecked(transactions...)
+	if len(block.Rejections) > 0 {
+		n.t.Fatalf("block %d has %d rejections, the first is %+v", block.Height, len(block.Rejections), block.Rejections[0])
+	}
+	return block
+}
+
+func TestDistantBidsCannotKeepBetterOnesOut(t *testing.T) {
+	// Four accounts fill the limit of 60,000 KAL at 0.1% of the price, in the same market or in another.
+	for _, occupied := range []protocol.MarketID{replaytest.KALCoin, replaytest.ORECoin} {
+		network := newTestNetwork(t, setCollateral(newFundedGenesis(6, newNumberedAddress), 60_000*unit))
+		for trader := range 4 {
+			network.applyAccepted(network.newBid(trader, occupied, 4, 60_000*unit))
+		}
+		network.applyAccepted(network.newBid(4, replaytest.KALCoin, 4*unit, 40_000*unit))
+		block := network.applyAccepted(network.NewOperations(newNumberedAddress(5),
+			protocol.PlaceOrder{Side: protocol.Sell, Type: protocol.MarketOrder, Quantity: 1_000 * unit}))
+		if len(block.Trades) != 1 || block.Trades[0].Value != 4_000*unit || block.Exposure.Unpaid[replaytest.Coin] != 0 {
+			t.Errorf("market %d: trades are %+v, expected one for 4,000 COIN and no payout", occupied, block.Trades)
+		}
+	}
+}
+
+// Others' bids hold 20,000 of a limit of 60,000, in 200 equal orders at half of the price.
+func TestClearingDistantBidsTakesTheFreeRoomPlusTheirValue(t *testing.T) {
+	network := newTestNetwork(t, setCollateral(newFundedGenesis(206, newNumberedAddress), 60_000*unit))
+	var bids []ledger.IncludedTransaction
+	for trader := range 200 {
+		bids = append(bids, network.newBid(trader, replaytest.KALUSD, 500, 100*unit))
+	}
+	network.applyAccepted(bids...)
+	for index, expected := range []int{0, 0, 0, 0, 100, 100} {
+		block := network.applyAccepted(network.newBid(200+index, replaytest.KALUSD, 625, 10_000*unit))
+		if count := countClosed(block, protocol.ReasonDisplaced); count != expected {
+			t.Errorf("bid %d of 10,000 USD displaced %d orders, expected %d", index, count, expected)
+		}
+	}
+}
+
+func TestEvictionStopsExactlyAtTheLimit(t *testing.T) {
+	network := newTestNetwork(t, setCollateral(newFundedGenesis(200, newNumberedAddress), 100))
+	var bids []ledger.IncludedTransaction
+	for trader := range 200 {
+		bids = append(bids, network.newBid(trader, replaytest.OREUSD, 500, 1))
+	}
+	network.applyBlock(network.newPriceFeeds(replaytest.KALUSD, 2*unit)...)
+	network.applyBlock(bids...)
+	for _, step := range []struct{ price, evictedCount uint64 }{{2 * unit, 0}, {2*unit - 1, 1}, {unit, 99}} {
+		block := network.applyBlock(network.newPriceFeeds(replaytest.KALUSD, step.price)...)
+		if len(block.Queued) != int(step.evictedCount) || block.Exposure.HeldValue != 100 {
+			t.Errorf("%+v: %d refunds leave the held value %d, expected 100", step, len(block.Queued), block.Exposure.HeldValue)
+		}
+	}
+}
+
+// newStormNetwork has 40,000 traders with a near bid of 1 USD and a distant bid of 1 COIN, which fill the limit.
+func newStormNetwork(t *testing.T) *testNetwork {
+	t.Parallel()
+	const traderCount = 40_000
+	network := newTestNetwork(t, setCollateral(newFundedGenesis(traderCount, newNumberedAddress), 50_000*unit))
+	var bids []ledger.IncludedTransaction
+	for trader := range traderCount {
+		bids = append(bids, network.newBid(trader, replaytest.ASHUSD, 250, unit),
+			network.newBid(trader, replaytest.ORECoin, uint64(2*unit-unit*min(trader, 1)), unit))
+	}
+	network.applyAccepted(bids...)
+	return network
+}
+
+// payLimitRefunds fills each block with batches up to the ledger's cap, and returns the longest latency.
+func (n *testNetwork) payLimitRefunds() (latencyBlocks uint64) {
+	for n.chain.State().Payouts().GetStats().UnpaidLimitRefunds > 0 {
+		var transactions []ledger.IncludedTransaction
+		transferCount := 0
+		for _, batch := range n.chain.State().Payouts().Outstanding() {
+			transferCount += len(batch.Payouts)
+			if transferCount <= ledger.TransfersPerBlockMax {
+				transactions = append(transactions, replaytest.IncludeBatch(batch))
+			}
+		}
+		for _, batch := range n.applyAccepted(transactions...).Executed {
+			for _, paid := range batch.Payouts {
+				latencyBlocks = max(latencyBlocks, n.Height()-paid.CauseHeight)
+			}
+		}
+	}
+	return latencyBlocks
+}
+
+func TestEvictionFitsTheDeadlineWheneverAChoiceOfOrdersDoes(t *testing.T) {
+	// In plain eviction order, each of these prices but the first would refund all 39,999 distant bids.
+	for _, test := range []struct {
+		name                         string
+		usdPrice                     uint64
+		coinCount, usdCount, latency uint64
+	}{
+		{"eviction order fits", 900, 17_778, 0, 36},
+		{"smallest holdings are spared", 640, 6_666, 13_334, 40},
+		{"only the largest holdings fit", 500, 0, 20_000, 40},
+		{"no choice fits", 250, 0, 30_000, 60},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			network := newStormNetwork(t)
+			unpaid := network.applyAccepted(network.newPriceFeeds(replaytest.KALUSD, test.usdPrice)...).Exposure.Unpaid
+			coinCount, usdCount, latency := unpaid[replaytest.Coin]/unit, unpaid[replaytest.USD]/unit, network.payLimitRefunds()
+			if coinCount != test.coinCount || usdCount != test.usdCount || latency != test.latency {
+				t.Errorf("%d COIN refunds and %d USD refunds took %d blocks, expected %+v", coinCount, usdCount, latency, test)
+			}
+		})
+	}
+}
+
+func TestEvictionCountsTheRefundsAlreadyOwed(t *testing.T) {
+	network := newStormNetwork(t)
+	first := network.applyAccepted(network.newPriceFeeds(replaytest.KALUSD, 900)...)
+	feeds := network.newPriceFeeds(replaytest.KALUSD, 860)
+	second := network.applyAccepted(append(feeds, replaytest.IncludeBatch(first.Sealed[0]))...)
+	if latency := network.payLimitRefunds(); latency != 40 || len(first.Queued)+len(second.Queued) != 20_500 {
+		t.Errorf("%d and %d refunds took %d blocks, expected 20,500 in 40", len(first.Queued), len(second.Queued), latency)
+	}
+}
+
+func TestHeldFundsDoNotGrowWhileThePriceIsStale(t *testing.T) {
+	network := newTestNetwork(t, newFundedGenesis(2, newNumberedAddress))
+	bid := protocol.PlaceOrder{ID: 1, Price: 4 * unit, Quantity: 10 * unit}
+	network.applyBlock(network.NewOperations(newNumberedAddress(0), bid))
+	for !network.chain.State().Signers().IsPriceStale() {
+		network.applyBlock()
+	}
+	block := network.applyBlock(network.NewOperations(newNumberedAddress(0), protocol.ReplaceOrder{ID: 1, Order: bid}),
+		network.newBid(1, replaytest.KALCoin, 4*unit, 4),
+		network.NewOperations(newNumberedAddress(1), protocol.PlaceOrder{Side: protocol.Sell, Price: 4 * unit, Quantity: unit}))
+	if len(block.Rejections) != 1 || block.Rejections[0].Reason != protocol.ReasonPriceStale || block.Exposure.HeldValue != 9*unit {
+		t.Errorf("rejections are %+v at held value %d, expected price_stale at 9,000", block.Rejections, block.Exposure.HeldValue)
+	}
+	network.applyBlock(network.newPriceFeeds(replaytest.KALCoin, 4*unit)...)
+	network.applyAccepted(network.newBid(1, replaytest.KALCoin, 4*unit, 400*unit))
+}
