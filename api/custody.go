@@ -10,6 +10,7 @@ type Limit struct {
 	HeldValue    string            `json:"held_value" doc:"The value of the coins in open bids. Never above limit."`
 	AccountLimit string            `json:"account_limit" doc:"The value that one account's bids may hold."`
 	Prices       map[string]string `json:"prices" doc:"Reference prices by market symbol."`
+	PriceStale   bool              `json:"price_stale" doc:"Too little weight reports prices, so open bids may not grow."`
 	Assets       []AssetExposure   `json:"assets"`
 }
 

@@ -14,9 +14,10 @@ type Signers struct {
 	Operators        []Operator        `json:"operators"`
 	ScheduledChanges []ParameterChange `json:"scheduled_changes" doc:"Votes that have passed and are not yet active."`
 
-	SuspendedWeight        string         `json:"suspended_weight"`
-	SuspendedWeightMax     string         `json:"suspended_weight_max" doc:"The weight that may be suspended at once."`
-	ScheduledMarketChanges []MarketChange `json:"scheduled_market_changes"`
+	SuspendedWeight        string            `json:"suspended_weight"`
+	SuspendedWeightMax     string            `json:"suspended_weight_max" doc:"The weight that may be suspended at once."`
+	ScheduledMarketChanges []MarketChange    `json:"scheduled_market_changes"`
+	GenesisParameters      map[string]string `json:"genesis_parameters" doc:"The values that votes on safety cannot weaken."`
 }
 
 // SignerSet is one version of the custody authority.

@@ -2,17 +2,11 @@ package cli
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"io"
-	"strconv"
 
 	"github.com/spf13/cobra"
 
 	"github.com/kaldera-market/kaldera/client"
-	"github.com/kaldera-market/kaldera/internal/ops/admin"
 	"github.com/kaldera-market/kaldera/internal/ops/launch"
-	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -27,8 +21,8 @@ wherever the owner key is, and can use any node.`,
 		Example: "  kaldera operator status\n  kaldera operator claim-fees --key owner.key",
 	}
 	command.AddCommand(newKeyProofCommand(), newSetPriceCommand(), newOperatorStatusCommand(), newOperatorListCommand())
-	command.AddCommand(newBondCommand(), newReplaceKeyCommand(), newApproveCommand(), newVoteCommand())
-	command.AddCommand(newLeaveCommand(), newClaimFeesCommand())
+	command.AddCommand(newBondCommand(), newReplaceKeyCommand(), newApproveCommand(), newExpelCommand())
+	command.AddCommand(newVoteCommand(), newMarketVoteCommand(), newLeaveCommand(), newClaimFeesCommand())
 	return command
 }
 
@@ -72,80 +66,6 @@ has no ledger account, the owner pays it one base unit of a coin to create one.`
 		}
 		return launch.RegisterKey(ctx, owner, proof)
 	})
-}
-
-func newApproveCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:     "approve OWNER_ADDRESS",
-		Short:   "Approve a candidate",
-		Long:    "Approve a candidate. It is admitted for good once more than half of the signers' weight approves.",
-		Example: "  kaldera operator approve ADDRESS --key owner.key",
-		Args:    cobra.ExactArgs(1),
-	}
-	isRevocation := command.Flags().Bool("revoke", false, "take back the approval of a candidate that is not yet admitted")
-	return runTransaction(command, func(ctx context.Context, owner *client.Trader, arguments []string) (*receipt, error) {
-		candidate, err := ledger.ParseAddress(arguments[0])
-		if err != nil {
-			return nil, err
-		}
-		return owner.Execute(ctx, protocol.Approve{Candidate: candidate, Revoke: *isRevocation})
-	})
-}
-
-func newVoteCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "vote PARAMETER VALUE",
-		Short: "Vote to change a parameter or the rules version",
-		Long: `Vote to set PARAMETER to the integer VALUE from a future block on. The change passes if the signing
-threshold casts identical votes before that block. Without --activation-height, a vote joins the open
-proposal with the same PARAMETER and VALUE.`,
-		Example: `  kaldera operator vote taker_fee_basis_points 25 --activation-in 28800 --key owner.key
-  kaldera operator vote taker_fee_basis_points 25 --key owner.key`,
-		Args: cobra.ExactArgs(2),
-		ValidArgsFunction: completeArgument(0,
-			cobra.FixedCompletions(listParameterNames(), cobra.ShellCompDirectiveNoFileComp)),
-	}
-	var vote protocol.Vote
-	command.Flags().Uint64Var(&vote.ActivationHeight, "activation-height", 0,
-		"first `block` with the new value (default: the open proposal's)")
-	delayBlocks := command.Flags().Uint32("activation-in", 0,
-		"if no such proposal is open, open one that activates after this many `blocks`")
-	command.MarkFlagsMutuallyExclusive("activation-height", "activation-in")
-	return runWithTrader(command, func(ctx context.Context, owner *client.Trader, arguments []string) (err error) {
-		if vote.Parameter, vote.Value, err = parseParameterValue(arguments[0], arguments[1]); err != nil {
-			return err
-		}
-		outcome, err := admin.CastVote(ctx, owner, vote, uint64(*delayBlocks))
-		if err != nil {
-			return err
-		}
-		return printResult(command, outcome, func(output io.Writer) {
-			printOutcome(output, outcome)
-			// The vote is cast, so a failure to read the tally must not fail the command.
-			if governance, err := admin.GetGovernance(ctx, owner.Client()); err == nil {
-				printProposals(output, governance)
-			}
-		})
-	})
-}
-
-func listParameterNames() (names []string) {
-	for parameter := range protocol.ParameterCount {
-		names = append(names, parameter.String())
-	}
-	return names
-}
-
-func parseParameterValue(name, text string) (protocol.Parameter, uint64, error) {
-	parameter, err := protocol.ParseParameter(name)
-	if err != nil {
-		return 0, 0, err
-	}
-	value, err := strconv.ParseUint(text, 10, 64)
-	if err != nil {
-		return 0, 0, fmt.Errorf("value %.40q of %s is not an unsigned integer: %w", text, parameter, errors.Unwrap(err))
-	}
-	return parameter, value, parameter.ValidateValue(value)
 }
 
 // runOperation makes command send one operation that has no fields.

@@ -81,7 +81,7 @@ func printDiagnosis(output io.Writer, diagnosis *admin.Diagnosis) {
 func formatAmounts(amountsBySymbol map[string]string) string {
 	var items []string
 	for _, symbol := range slices.Sorted(maps.Keys(amountsBySymbol)) {
-		if amount := amountsBySymbol[symbol]; strings.Trim(amount, "0.") != "" {
+		if amount := amountsBySymbol[symbol]; !isZeroAmount(amount) {
 			items = append(items, amount+" "+symbol)
 		}
 	}
@@ -110,9 +110,11 @@ func printGovernance(output io.Writer, governance *admin.Governance) {
 		"Block %d, authority version %d: %d signers with weight %s, of which %s is healthy; the threshold is %s\n\n",
 		governance.Height, active.AuthorityVersion, active.SignerCount,
 		active.TotalWeight, governance.HealthyWeight, active.Threshold)
-	printTable(output, "OWNER\tSTANDING\tHEALTH\tBOND\tWEIGHT\tENDPOINT", governance.Operators, func(operator api.Operator) []any {
+	const header = "OWNER\tSTANDING\tHEALTH\tBOND\tWEIGHT\tENDPOINT\tAPPROVED\tRULES"
+	printTable(output, header, governance.Operators, func(operator api.Operator) []any {
 		return []any{
 			operator.Owner, operator.Standing.Code, operator.Health, operator.Bond, operator.Weight, operator.Endpoint,
+			operator.ApprovedBond, operator.SupportedRulesVersion,
 		}
 	})
 	fmt.Fprintln(output)
@@ -123,14 +125,44 @@ func printGovernance(output io.Writer, governance *admin.Governance) {
 }
 
 func printProposals(output io.Writer, governance *admin.Governance) {
-	if len(governance.Proposals)+len(governance.ScheduledChanges) > 0 {
-		fmt.Fprintln(output)
+	var lines []string
+	addOpen := func(subject, weight string) {
+		if !isZeroAmount(weight) {
+			lines = append(lines, fmt.Sprintf("Open: %s has weight %s of the %s required", subject, weight, governance.Elected.Threshold))
+		}
 	}
 	for _, proposal := range governance.Proposals {
-		fmt.Fprintf(output, "Open: %s = %d from block %d has weight %s of the %s required\n",
-			proposal.Parameter, proposal.Value, proposal.ActivationHeight, proposal.Weight, governance.Active.Threshold)
+		addOpen(describeParameterChange(proposal.ParameterChange), proposal.Weight)
+	}
+	for _, proposal := range governance.MarketProposals {
+		addOpen(describeMarketChange(proposal.MarketChange), proposal.Weight)
+	}
+	for _, operator := range governance.Operators {
+		addOpen(fmt.Sprintf("approval of %s with bond %s", operator.Owner, operator.Bond), operator.ApprovalWeight)
+		addOpen(fmt.Sprintf("expulsion of %s", operator.Owner), operator.ExpulsionWeight)
 	}
 	for _, change := range governance.ScheduledChanges {
-		fmt.Fprintf(output, "Passed: %s = %d from block %d\n", change.Parameter, change.Value, change.ActivationHeight)
+		lines = append(lines, "Passed: "+describeParameterChange(change))
 	}
+	for _, change := range governance.ScheduledMarketChanges {
+		lines = append(lines, "Passed: "+describeMarketChange(change))
+	}
+	if len(lines) > 0 {
+		fmt.Fprintf(output, "\n%s\n", strings.Join(lines, "\n"))
+	}
+}
+
+func isZeroAmount(amount string) bool { return strings.Trim(amount, "0.") == "" }
+
+func describeParameterChange(change api.ParameterChange) string {
+	return fmt.Sprintf("%s = %d from block %d", change.Parameter, change.Value, change.ActivationHeight)
+}
+
+func describeMarketChange(change api.MarketChange) string {
+	state := "open"
+	if change.Halted {
+		state = "halted"
+	}
+	return fmt.Sprintf("%s %s with tick %s, lot %s and minimum %s from block %d",
+		change.Market, state, change.TickSize, change.LotSize, change.OrderValueMin, change.ActivationHeight)
 }

@@ -121,6 +121,17 @@ func (r *Registry) GetMarketRules(market protocol.MarketID) protocol.MarketRules
 	return r.markets[market]
 }
 
+// BuildCatalog returns the genesis catalog with the market sizes that are in force at r's height.
+func (r *Registry) BuildCatalog() protocol.Catalog {
+	catalog := *r.catalog
+	catalog.Markets = slices.Clone(catalog.Markets)
+	for index := range catalog.Markets {
+		market, current := &catalog.Markets[index], r.markets[index]
+		market.TickSize, market.LotSize, market.OrderValueMin = current.TickSize, current.LotSize, current.OrderValueMin
+	}
+	return catalog
+}
+
 // ScheduledMarketChanges returns the passed market votes that are not yet active. The slice is immutable.
 func (r *Registry) ScheduledMarketChanges() []protocol.MarketVote { return r.scheduledMarkets }
 

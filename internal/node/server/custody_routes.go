@@ -12,7 +12,6 @@ import (
 	"github.com/kaldera-market/kaldera/internal/node/history"
 	"github.com/kaldera-market/kaldera/internal/node/server/render"
 	"github.com/kaldera-market/kaldera/ledger"
-	"github.com/kaldera-market/kaldera/protocol"
 )
 
 func (s *Server) registerCustodyRoutes() {
@@ -30,12 +29,15 @@ func (s *Server) registerCustodyRoutes() {
 }
 
 func (s *Server) getLimit(_ context.Context, input *HeightInput) (api.Limit, error) {
-	var parameters protocol.Parameters
+	var signers *registry.Registry
 	exposure, asOf, err := readState(s, input.MinHeight, func(state *exchange.State) event.Exposure {
-		parameters = state.Signers().Parameters()
+		signers = state.Signers()
 		return state.GetExposure()
 	})
-	return s.newRenderer(asOf).RenderLimit(asOf, exposure, parameters), err
+	if err != nil {
+		return api.Limit{}, err
+	}
+	return s.newRenderer(asOf).RenderLimit(asOf, exposure, signers), nil
 }
 
 type limitSamplesInput struct {

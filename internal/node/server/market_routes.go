@@ -33,8 +33,7 @@ func (s *Server) listMarkets(_ context.Context, input *HeightInput) (api.Page[ap
 		return page, err
 	}
 	for market := range protocol.MarketID(len(s.options.Genesis.Markets)) {
-		page.Items = append(page.Items,
-			s.newRenderer(asOf).RenderMarket(market, registry.Prices()[market], registry.Parameters()))
+		page.Items = append(page.Items, s.newRenderer(asOf).RenderMarket(market, registry))
 	}
 	return page, nil
 }

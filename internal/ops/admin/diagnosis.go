@@ -41,7 +41,8 @@ func Diagnose(ctx context.Context, nodes *client.Client, address ledger.Address)
 		return nil, err
 	}
 	d := &Diagnosis{Node: status, Findings: []Finding{}}
-	if d.examineNode(); status.State != api.StateLive {
+	d.examineNode()
+	if status.State != api.StateLive {
 		return d, nil
 	}
 	address = cmp.Or(address, status.SigningKey.Address())
@@ -138,6 +139,8 @@ func (d *Diagnosis) examineStanding() {
 	switch registry.Standing(operator.Standing.Code) {
 	case registry.StandingSigner:
 		return
+	case registry.StandingSuspended:
+		action = fmt.Sprintf("Keep the node running and on time. It returns by itself, from block %d on.", operator.ReturnHeight)
 	case registry.StandingUnbonding:
 		action = fmt.Sprintf("The node can be stopped. The bond returns in block %d.", operator.BondReleaseHeight)
 	case registry.StandingBondBelowMinimum:

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,86 +15,161 @@ import (
 // ErrActivationHeightRequired means that no single open proposal supplies a vote's activation height.
 var ErrActivationHeightRequired = errors.New("the vote needs an activation height")
 
-// Proposal is a parameter change that has votes but has not passed.
-type Proposal struct {
-	api.ParameterChange
-	// Weight is the decimal sum of the voters' weights.
-	Weight string `json:"weight"`
+// Activation says when a vote takes effect. Only identical votes add up, so a vote without Height joins
+// the open proposal for the same change. If there is none, a non-zero DelayBlocks opens one.
+type Activation struct {
+	Height      uint64
+	DelayBlocks uint32
 }
 
-// Governance is the operators, their open proposals and the parameters in force.
-type Governance struct {
-	*api.Signers
-	Proposals  []Proposal        `json:"proposals"`
-	Parameters map[string]string `json:"parameters"`
-}
-
-// GetGovernance reads the operators and sums their identical votes.
-func GetGovernance(ctx context.Context, nodes *client.Client) (*Governance, error) {
-	signers, err := nodes.GetSigners(ctx)
-	if err != nil {
-		return nil, err
-	}
-	network, err := nodes.GetNetwork(ctx)
-	if err != nil {
-		return nil, err
-	}
-	governance := &Governance{Signers: signers, Proposals: []Proposal{}, Parameters: network.Parameters}
-	catalog, weights := &network.Catalog, map[api.ParameterChange]uint64{}
-	for _, operator := range signers.Operators {
-		weight, err := catalog.ParseAmount(catalog.BondAsset, operator.Weight)
-		if err != nil {
-			return nil, fmt.Errorf("weight of operator %s: %w", operator.Owner, err)
-		}
-		for _, vote := range operator.Votes {
-			if _, isListed := weights[vote]; !isListed {
-				governance.Proposals = append(governance.Proposals, Proposal{ParameterChange: vote})
-			}
-			weights[vote] += weight
-		}
-	}
-	for index, proposal := range governance.Proposals {
-		governance.Proposals[index].Weight = catalog.FormatAmount(catalog.BondAsset, weights[proposal.ParameterChange])
-	}
-	return governance, nil
-}
-
-// CastVote sends owner's vote. Only identical votes add up, so a vote without an activation height
-// joins the open proposal with the same parameter and value. If there is none, a non-zero delayBlocks
-// opens one that activates that many blocks from now.
+// CastVote sends owner's vote to set parameter to value, unless the vote cannot pass or is premature.
 func CastVote(
-	ctx context.Context, owner *client.Trader, vote protocol.Vote, delayBlocks uint64,
+	ctx context.Context, owner *client.Trader, parameter protocol.Parameter, value uint64, activation Activation,
 ) (*api.TransactionLookup, error) {
-	governance, err := GetGovernance(ctx, owner.Client())
-	if err != nil {
-		return nil, err
-	}
-	if vote.ActivationHeight == 0 {
-		if vote.ActivationHeight, err = governance.findActivationHeight(vote, delayBlocks); err != nil {
-			return nil, err
-		}
-	}
-	if vote.ActivationHeight <= governance.Height+1 {
-		return nil, fmt.Errorf("activation height %d is not after block %d, the first that can include the vote",
-			vote.ActivationHeight, governance.Height+1)
-	}
-	return owner.Execute(ctx, vote)
+	return sendBallot(ctx, owner, func(g *Governance) (protocol.Operation, error) {
+		return g.buildVote(parameter, value, activation)
+	})
 }
 
-func (g *Governance) findActivationHeight(vote protocol.Vote, delayBlocks uint64) (uint64, error) {
+func (g *Governance) buildVote(parameter protocol.Parameter, value uint64, activation Activation) (protocol.Vote, error) {
+	vote := protocol.Vote{Parameter: parameter, Value: value}
+	if parameter == protocol.RulesVersion {
+		if err := g.checkSupport(value); err != nil {
+			return vote, err
+		}
+	}
+	noticeBlocks := uint64(1)
+	if !g.isVersion1() && parameter.NeedsNotice() {
+		noticeBlocks = g.parameters[protocol.NoticeBlocks]
+		if err := parameter.ValidateVotedValue(value, &g.genesisParameters); err != nil {
+			return vote, err
+		}
+	}
 	changes := slices.Clone(g.ScheduledChanges)
 	for _, proposal := range g.Proposals {
 		changes = append(changes, proposal.ParameterChange)
 	}
-	changes = slices.DeleteFunc(changes, func(change api.ParameterChange) bool {
-		return change.Parameter != vote.Parameter.String() || change.Value != vote.Value
+	var heights []uint64
+	for _, change := range changes {
+		if change.Parameter == parameter.String() && change.Value == value {
+			heights = append(heights, change.ActivationHeight)
+		}
+	}
+	var err error
+	vote.ActivationHeight, err = g.resolveActivation(activation, heights, noticeBlocks)
+	if err != nil {
+		return vote, fmt.Errorf("vote to set %s to %d: %w", parameter, value, err)
+	}
+	return vote, nil
+}
+
+// checkSupport refuses a rules version that the threshold plus the margin has not announced. Version
+// 1 would activate it regardless, and halt every node that lacks it.
+func (g *Governance) checkSupport(version uint64) error {
+	current := g.parameters[protocol.RulesVersion]
+	if version < current {
+		return fmt.Errorf("%s is %d and cannot fall to %d", protocol.RulesVersion, current, version)
+	}
+	totalWeight := g.sumWeight(func(*api.Operator) bool { return true })
+	basisPoints := g.parameters[protocol.ThresholdBasisPoints] + g.parameters[protocol.MarginBasisPoints]
+	required := protocol.MulDivFloor(totalWeight, basisPoints, protocol.BasisPointsPerUnit) + 1
+	supporting := g.sumWeight(func(operator *api.Operator) bool { return operator.SupportedRulesVersion >= version })
+	if version > current && supporting < required {
+		return fmt.Errorf("the vote is premature: nodes with weight %s have announced rules version %d, and %s is required; "+
+			"a node that is not upgraded itself sees no announcements", g.formatWeight(supporting), version, g.formatWeight(required))
+	}
+	return nil
+}
+
+// MarketChange names the rules of a market that a vote changes. The others keep their present values.
+type MarketChange struct {
+	Market   string
+	IsHalted *bool
+	// The sizes are decimal text, or empty.
+	TickSize, LotSize, OrderValueMin string
+}
+
+// CastMarketVote sends owner's vote for change.
+func CastMarketVote(
+	ctx context.Context, owner *client.Trader, change MarketChange, activation Activation,
+) (*api.TransactionLookup, error) {
+	return sendBallot(ctx, owner, func(g *Governance) (protocol.Operation, error) {
+		markets, err := owner.Client().ListMarkets(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return g.buildMarketVote(markets.Items, change, activation)
 	})
-	if len(changes) == 0 && delayBlocks > 0 {
-		return g.Height + delayBlocks, nil
+}
+
+func (g *Governance) buildMarketVote(markets []api.Market, change MarketChange, activation Activation) (protocol.MarketVote, error) {
+	id, err := g.catalog.FindMarket(change.Market)
+	vote := protocol.MarketVote{Market: id}
+	if err != nil {
+		return vote, err
 	}
-	if len(changes) != 1 {
-		return 0, fmt.Errorf("%d open proposals set %s to %d, so %w; the current height is %d",
-			len(changes), vote.Parameter, vote.Value, ErrActivationHeightRequired, g.Height)
+	if len(markets) != len(g.catalog.Markets) {
+		return vote, fmt.Errorf("the node lists %d markets, expected %d", len(markets), len(g.catalog.Markets))
 	}
-	return changes[0].ActivationHeight, nil
+	current := markets[id]
+	vote.Rules, err = g.parseMarketRules(id, api.MarketChange{
+		Halted: *cmp.Or(change.IsHalted, &current.Halted), TickSize: cmp.Or(change.TickSize, current.TickSize),
+		LotSize: cmp.Or(change.LotSize, current.LotSize), OrderValueMin: cmp.Or(change.OrderValueMin, current.OrderValueMin),
+	})
+	if err != nil {
+		return vote, err
+	}
+	changes := slices.Clone(g.ScheduledMarketChanges)
+	for _, proposal := range g.MarketProposals {
+		changes = append(changes, proposal.MarketChange)
+	}
+	var heights []uint64
+	for _, other := range changes {
+		if rules, _ := g.parseMarketRules(id, other); other.Market == current.Symbol && rules == vote.Rules {
+			heights = append(heights, other.ActivationHeight)
+		}
+	}
+	vote.ActivationHeight, err = g.resolveActivation(activation, heights, 1)
+	return vote, err
+}
+
+func (g *Governance) parseMarketRules(id protocol.MarketID, change api.MarketChange) (protocol.MarketRules, error) {
+	var errs []error
+	parseSize := func(name string, asset protocol.AssetID, text string) uint64 {
+		size, err := g.catalog.ParseAmount(asset, text)
+		if err != nil {
+			errs = append(errs, fmt.Errorf("%s: %w", name, err))
+		} else if size == 0 {
+			errs = append(errs, fmt.Errorf("%s is %s, expected more than 0", name, text))
+		}
+		return size
+	}
+	market := g.catalog.Markets[id]
+	rules := protocol.MarketRules{
+		IsHalted:      change.Halted,
+		TickSize:      parseSize("tick size", market.Coin, change.TickSize),
+		LotSize:       parseSize("lot size", market.Token, change.LotSize),
+		OrderValueMin: parseSize("minimum order value", market.Coin, change.OrderValueMin),
+	}
+	return rules, errors.Join(errs...)
+}
+
+// resolveActivation returns the activation height of a vote, given those of the identical proposals.
+func (g *Governance) resolveActivation(activation Activation, proposedHeights []uint64, noticeBlocks uint64) (uint64, error) {
+	height := activation.Height
+	switch {
+	case height != 0:
+	case len(proposedHeights) == 1:
+		height = proposedHeights[0]
+	case len(proposedHeights) == 0 && activation.DelayBlocks > 0:
+		height = g.Height + uint64(activation.DelayBlocks)
+	default:
+		return 0, fmt.Errorf("%d open proposals are identical, so %w; the current height is %d",
+			len(proposedHeights), ErrActivationHeightRequired, g.Height)
+	}
+	if heightMin := g.Height + 1 + noticeBlocks; height < heightMin {
+		return 0, fmt.Errorf("activation height %d is below %d: the last vote must precede it by %d blocks, and the next block is %d",
+			height, heightMin, noticeBlocks, g.Height+1)
+	}
+	return height, nil
 }

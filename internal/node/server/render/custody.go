@@ -4,6 +4,7 @@ import (
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/payout"
+	"github.com/kaldera-market/kaldera/internal/core/registry"
 	"github.com/kaldera-market/kaldera/internal/node/history"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -22,11 +23,11 @@ func (r Renderer) renderPrices(prices []uint64) map[string]string {
 }
 
 // RenderLimit converts an exposure.
-func (r Renderer) RenderLimit(asOf api.AsOf, exposure event.Exposure, parameters protocol.Parameters) api.Limit {
-	share := parameters[protocol.AccountShareBasisPoints]
+func (r Renderer) RenderLimit(asOf api.AsOf, exposure event.Exposure, signers *registry.Registry) api.Limit {
+	share := signers.Parameters()[protocol.AccountShareBasisPoints]
 	limit := api.Limit{
 		AsOf: asOf, BondAsset: r.Assets[r.BondAsset].Symbol, Prices: r.renderPrices(exposure.Prices[:]),
-		Limit: r.formatBond(exposure.Collateral), HeldValue: r.formatBond(exposure.HeldValue),
+		Limit: r.formatBond(exposure.Collateral), HeldValue: r.formatBond(exposure.HeldValue), PriceStale: signers.IsPriceStale(),
 		AccountLimit: r.formatBond(protocol.MulDivFloor(exposure.Collateral, share, protocol.BasisPointsPerUnit)),
 	}
 	for index, asset := range r.Assets {

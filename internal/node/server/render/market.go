@@ -3,6 +3,7 @@ package render
 import (
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/exchange"
+	"github.com/kaldera-market/kaldera/internal/core/registry"
 	"github.com/kaldera-market/kaldera/internal/node/history"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -51,12 +52,13 @@ func (r Renderer) RenderBlock(block history.Block) api.Block {
 }
 
 // RenderMarket describes a market.
-func (r Renderer) RenderMarket(id protocol.MarketID, referencePrice uint64, parameters protocol.Parameters) api.Market {
-	market := r.Markets[id]
+func (r Renderer) RenderMarket(id protocol.MarketID, signers *registry.Registry) api.Market {
+	market, rules := r.Markets[id], signers.GetMarketRules(id)
+	parameters := signers.Parameters()
 	return api.Market{
 		Symbol: r.FormatMarket(id), ID: uint8(id), Token: r.Assets[market.Token].Symbol, Coin: r.Assets[market.Coin].Symbol,
-		TickSize: r.FormatPrice(id, market.TickSize), LotSize: r.FormatQuantity(id, market.LotSize),
-		OrderValueMin: r.FormatPrice(id, market.OrderValueMin), ReferencePrice: r.FormatPrice(id, referencePrice),
+		TickSize: r.FormatPrice(id, rules.TickSize), LotSize: r.FormatQuantity(id, rules.LotSize), Halted: rules.IsHalted,
+		OrderValueMin: r.FormatPrice(id, rules.OrderValueMin), ReferencePrice: r.FormatPrice(id, signers.Prices()[id]),
 		MakerFeeBasisPoints: parameters[protocol.MakerFeeBasisPoints],
 		TakerFeeBasisPoints: parameters[protocol.TakerFeeBasisPoints],
 	}

@@ -1,6 +1,8 @@
 package render
 
 import (
+	"strconv"
+
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/registry"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -15,6 +17,7 @@ func (r Renderer) RenderSigners(asOf api.AsOf, signers *registry.Registry, opera
 		ScheduledChanges: MapList(signers.ScheduledChanges(), renderVote),
 
 		ScheduledMarketChanges: MapList(signers.ScheduledMarketChanges(), r.renderMarketVote),
+		GenesisParameters:      RenderParameters(signers.GenesisParameters()),
 		Elected:                r.renderSet(signers.Elected()),
 		SuspendedWeight:        r.formatBond(signers.Elected().TotalWeight - signers.Active().TotalWeight),
 		SuspendedWeightMax:     r.formatBond(signers.ComputeSuspensionBudget(signers.Elected())),
@@ -76,4 +79,13 @@ func (r Renderer) renderMarketVote(vote protocol.MarketVote) api.MarketChange {
 		TickSize: r.FormatAmount(market.Coin, vote.Rules.TickSize), LotSize: r.FormatAmount(market.Token, vote.Rules.LotSize),
 		OrderValueMin: r.FormatAmount(market.Coin, vote.Rules.OrderValueMin),
 	}
+}
+
+// RenderParameters returns each parameter's decimal value by name.
+func RenderParameters(parameters protocol.Parameters) map[string]string {
+	rendered := make(map[string]string, len(parameters))
+	for parameter, value := range parameters {
+		rendered[protocol.Parameter(parameter).String()] = strconv.FormatUint(value, 10)
+	}
+	return rendered
 }

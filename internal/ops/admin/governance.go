@@ -1,0 +1,122 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/client"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// Proposal is a parameter change that has votes but has not passed.
+type Proposal struct {
+	api.ParameterChange
+	// Weight is the decimal sum of the voters' elected weights.
+	Weight string `json:"weight"`
+}
+
+// MarketProposal is a change of a market's rules that has votes but has not passed.
+type MarketProposal struct {
+	api.MarketChange
+	Weight string `json:"weight"`
+}
+
+// Governance is the operators, their open proposals and the parameters in force.
+type Governance struct {
+	*api.Signers
+	Proposals       []Proposal        `json:"proposals"`
+	MarketProposals []MarketProposal  `json:"market_proposals"`
+	Parameters      map[string]string `json:"parameters"`
+
+	catalog *protocol.Catalog
+	// weights holds the elected weight of each of Operators.
+	weights                       []uint64
+	parameters, genesisParameters protocol.Parameters
+}
+
+// GetGovernance reads the operators and sums their identical votes.
+func GetGovernance(ctx context.Context, nodes *client.Client) (*Governance, error) {
+	signers, err := nodes.GetSigners(ctx)
+	if err != nil {
+		return nil, err
+	}
+	network, err := nodes.GetNetwork(ctx)
+	if err != nil {
+		return nil, err
+	}
+	completeSignersV1(signers)
+	g := &Governance{Signers: signers, Parameters: network.Parameters, catalog: &network.Catalog}
+	err = errors.Join(g.parseWeights(),
+		parseParameters(network.Parameters, &g.parameters), parseParameters(signers.GenesisParameters, &g.genesisParameters))
+	if err != nil {
+		return nil, err
+	}
+	g.Proposals = listProposals(g, func(voter *api.Operator) []api.ParameterChange { return voter.Votes },
+		func(change api.ParameterChange, weight string) Proposal { return Proposal{change, weight} })
+	g.MarketProposals = listProposals(g, func(voter *api.Operator) []api.MarketChange { return voter.MarketVotes },
+		func(change api.MarketChange, weight string) MarketProposal { return MarketProposal{change, weight} })
+	return g, nil
+}
+
+func (g *Governance) parseWeights() error {
+	for _, operator := range g.Operators {
+		weight, err := g.catalog.ParseAmount(g.catalog.BondAsset, operator.ElectedWeight)
+		if err != nil {
+			return fmt.Errorf("weight of operator %s: %w", operator.Owner, err)
+		}
+		g.weights = append(g.weights, weight)
+	}
+	return nil
+}
+
+// parseParameters sets the parameters that texts names. The node may run an older or a newer version.
+func parseParameters(texts map[string]string, parameters *protocol.Parameters) error {
+	for parameter := range protocol.ParameterCount {
+		text, found := texts[parameter.String()]
+		if !found {
+			continue
+		}
+		value, err := strconv.ParseUint(text, 10, 64)
+		if err != nil {
+			return fmt.Errorf("parameter %s: %w", parameter, err)
+		}
+		parameters[parameter] = value
+	}
+	return nil
+}
+
+// sumWeight returns the elected weight of the operators that match.
+func (g *Governance) sumWeight(matches func(*api.Operator) bool) (weight uint64) {
+	for index := range g.Operators {
+		if matches(&g.Operators[index]) {
+			weight += g.weights[index]
+		}
+	}
+	return weight
+}
+
+func (g *Governance) formatWeight(weight uint64) string {
+	return g.catalog.FormatAmount(g.catalog.BondAsset, weight)
+}
+
+// listProposals returns one proposal for each distinct vote.
+func listProposals[V comparable, P any](
+	g *Governance, listVotes func(*api.Operator) []V, newProposal func(vote V, weight string) P,
+) []P {
+	proposals, isListed := []P{}, map[V]bool{}
+	for index := range g.Operators {
+		for _, vote := range listVotes(&g.Operators[index]) {
+			if isListed[vote] {
+				continue
+			}
+			isListed[vote] = true
+			weight := g.sumWeight(func(voter *api.Operator) bool { return slices.Contains(listVotes(voter), vote) })
+			proposals = append(proposals, newProposal(vote, g.formatWeight(weight)))
+		}
+	}
+	return proposals
+}
