@@ -10,7 +10,6 @@ type Market struct {
 	LotSize             string `json:"lot_size"`
 	OrderValueMin       string `json:"order_value_min"`
 	Halted              bool   `json:"halted" doc:"Whether a vote has stopped new orders. Cancels still work."`
-	Halted              bool   `json:"halted" doc:"Whether a vote has stopped trading. Cancels go on."`
 	ReferencePrice      string `json:"reference_price" doc:"The median of the signers' price feeds."`
 	MakerFeeBasisPoints uint64 `json:"maker_fee_basis_points"`
 	TakerFeeBasisPoints uint64 `json:"taker_fee_basis_points"`

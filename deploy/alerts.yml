@@ -85,12 +85,27 @@ groups:
           action: If the node is live again, its state was corrupt. Test the machine's memory.
 
       - alert: KalderaStaleFeeds
-        expr: 3 * kaldera_fresh_feeds <= 2 * kaldera_signers
+        expr: kaldera_price_stale == 1
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: Too few price feeds are fresh, so the limit uses old prices.
+          summary: Too little weight reports prices, so the limit uses old prices and open bids may not grow.
           action: Contact the silent operators in /v1/signers.
+
+      - alert: KalderaSignerAbsent
+        expr: kaldera_signer_absent_blocks_max > 28800
+        labels: {severity: warning}
+        annotations:
+          summary: An elected signer has been silent or lagging for a day. Nothing unseats it automatically.
+          action: Find it by absent_blocks in /v1/signers, and follow "Absent signer" in docs/runbook.md.
+
+      - alert: KalderaSuspensionBudgetLow
+        expr: kaldera_suspended_weight_ratio > kaldera_suspension_budget_ratio / 2
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Over half of the suspension budget is in use. Beyond the budget, payouts wait for slow signers.
+          action: Follow "Absent signer" in docs/runbook.md.
 
   - name: kaldera-node
     rules:

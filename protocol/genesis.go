@@ -5,9 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/go-json-experiment/json"
-
 	"github.com/kaldera-market/kaldera/codec"
+	"github.com/kaldera-market/kaldera/internal/util/strictjson"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
@@ -47,7 +46,7 @@ type GenesisOperator struct {
 	SigningKey ledger.PublicKey `json:"signing_key"`
 	Bond       uint64           `json:"bond,string"`
 	// Endpoint is the host:port that peers dial. It may be empty until the node publishes one.
-	Endpoint string `json:"endpoint"`
+	Endpoint string `json:"endpoint" optional:"true"`
 }
 
 // Allocation is the initial exchange balances of one trader.
@@ -59,9 +58,17 @@ type Allocation struct {
 
 // DecodeGenesis parses and validates the JSON form of a genesis.
 func DecodeGenesis(encoded []byte) (*Genesis, error) {
+	genesis, err := decodeValidGenesis(encoded)
+	if err != nil {
+		return retryDecodeGenesisV1(encoded, err)
+	}
+	return genesis, nil
+}
+
+func decodeValidGenesis(encoded []byte) (*Genesis, error) {
 	// Every allocation has an owner. Growing the list instead would allocate five times its size.
 	genesis := &Genesis{Allocations: make([]Allocation, 0, bytes.Count(encoded, []byte(`"owner"`)))}
-	err := json.Unmarshal(encoded, genesis, json.RejectUnknownMembers(true), json.MatchCaseInsensitiveNames(true))
+	err := strictjson.Decode(encoded, genesis)
 	if err != nil {
 		return nil, fmt.Errorf("decode genesis: %w", err)
 	}

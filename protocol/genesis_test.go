@@ -3,9 +3,11 @@ package protocol_test
 import (
 	"encoding/json"
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 
+	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -64,6 +66,38 @@ func TestDecodeGenesisRefusesAmbiguousJSON(t *testing.T) {
 		if _, err := protocol.DecodeGenesis([]byte(encoded)); !strings.Contains(fmt.Sprint(err), expected) {
 			t.Errorf("error is %v, expected %q", err, expected)
 		}
+	}
+}
+
+func TestDecodeGenesisNamesAnOmittedField(t *testing.T) {
+	valid := string(encodeSampleGenesis(t, func(*protocol.Genesis) {}))
+	for _, field := range []string{"decimals", "is_coin", "height", "sequence", "token", "bond_asset", "notice_blocks"} {
+		encoded := regexp.MustCompile(`"`+field+`":\w+,`).ReplaceAllString(valid, "")
+		_, err := protocol.DecodeGenesis([]byte(encoded))
+		require.ErrorContains(t, err, field)
+		require.ErrorContains(t, err, "is missing")
+	}
+}
+
+func TestVersion1GenesisHasOnlyItsOwnParameters(t *testing.T) {
+	encoded := string(encodeSampleGenesis(t, func(g *protocol.Genesis) { g.Parameters[protocol.RulesVersion] = 1 }))
+	genesis := require.Value(protocol.DecodeGenesis([]byte(encoded)))
+	for parameter, expected := range map[protocol.Parameter]uint64{
+		protocol.SuspensionBasisPoints: 1_000, protocol.NoticeBlocks: 28_800, protocol.AdmissionBasisPoints: 1_000,
+		protocol.FreezeBlocks: 1_200, protocol.WeightMax: 0,
+	} {
+		require.Equal(t, expected, genesis.Parameters[parameter])
+	}
+	_, err := protocol.DecodeGenesis([]byte(strings.Replace(encoded, `"bond_min"`, `"notice_blocks":1,"bond_min"`, 1)))
+	require.ErrorContains(t, err, `"notice_blocks" is unknown in rules version 1`)
+}
+
+func TestOnlyAVersion1GenesisMayHoldBech32mAddresses(t *testing.T) {
+	const bech32mAddress = "kal1fnztqq8za6jtfxzkr4lt76dznvwtfgxlv3us4u"
+	for version, isAccepted := range map[uint64]bool{1: true, 2: false} {
+		encoded := string(encodeSampleGenesis(t, func(g *protocol.Genesis) { g.Parameters[protocol.RulesVersion] = version }))
+		_, err := protocol.DecodeGenesis([]byte(strings.Replace(encoded, ledger.Address{6}.String(), bech32mAddress, 1)))
+		require.Equal(t, isAccepted, err == nil)
 	}
 }
 

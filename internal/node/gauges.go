@@ -43,6 +43,7 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 		}
 	})
 	sink.addSigners(signers, &status)
+	sink.addMembership(signers)
 	sink.addPayouts(stats, signers.Height())
 	addGauge(sink, "kaldera_oldest_batch_age_blocks", batchAgeBlocks,
 		"Blocks since the oldest outstanding batch was sealed.")
@@ -106,6 +107,24 @@ func (s metricSink) addCounters(n *node) {
 		"Peers' snapshots that were incomplete or did not match the attested hash.")
 	addGauge(s, "kaldera_waits_for_finality", convertBool(n.Config.WaitForFinality),
 		"1 if the node signs only final batches.")
+}
+
+func (s metricSink) addMembership(signers *registry.Registry) {
+	elected := signers.Elected()
+	var absentBlocksMax uint64
+	for _, operator := range signers.Operators() {
+		if elected.HasMember(operator.Owner) {
+			absentBlocksMax = max(absentBlocksMax, signers.CountAbsentBlocks(operator))
+		}
+	}
+	computeRatio := func(weight uint64) float64 { return float64(weight) / float64(elected.TotalWeight) }
+	addGauge(s, "kaldera_elected_signers", len(elected.Members), "Elected signers, suspended ones included.")
+	addGauge(s, "kaldera_suspended_weight_ratio", computeRatio(elected.TotalWeight-signers.Active().TotalWeight),
+		"Share of the elected weight that is suspended.")
+	addGauge(s, "kaldera_suspension_budget_ratio", computeRatio(signers.ComputeSuspensionBudget(elected)),
+		"Share of the elected weight that may be suspended.")
+	addGauge(s, "kaldera_signer_absent_blocks_max", absentBlocksMax, "Longest time for which an elected signer has not been healthy.")
+	addGauge(s, "kaldera_price_stale", convertBool(signers.IsPriceStale()), "1 if too little weight reports the bond asset's price.")
 }
 
 func (s metricSink) addSigners(signers *registry.Registry, status *server.NodeStatus) {

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"context"
 	"net/http"
-	"strconv"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/exchange"
+	"github.com/kaldera-market/kaldera/internal/node/server/render"
 	"github.com/kaldera-market/kaldera/internal/util/httpserve"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -72,7 +72,9 @@ func (s *Server) getStatus(context.Context, *struct{}) (api.Status, error) {
 
 func (s *Server) getNetwork(ctx context.Context, input *HeightInput) (api.Network, error) {
 	genesis := s.options.Genesis
+	catalog := genesis.Catalog
 	parameters, asOf, err := readState(s, input.MinHeight, func(state *exchange.State) protocol.Parameters {
+		catalog = state.Signers().BuildCatalog()
 		return state.Signers().Parameters()
 	})
 	if hasCode(err, api.CodeSyncing) && input.MinHeight <= genesis.Start.Height {
@@ -84,10 +86,7 @@ func (s *Server) getNetwork(ctx context.Context, input *HeightInput) (api.Networ
 	}
 	network := api.Network{
 		AsOf: asOf, ChainID: genesis.ChainID, GenesisHash: s.genesisHash, StartHeight: genesis.Start.Height,
-		CustodyAddress: genesis.Custody.Address, Catalog: genesis.Catalog, Parameters: make(map[string]string, len(parameters)),
-	}
-	for parameter, value := range parameters {
-		network.Parameters[protocol.Parameter(parameter).String()] = strconv.FormatUint(value, 10)
+		CustodyAddress: genesis.Custody.Address, Catalog: catalog, Parameters: render.RenderParameters(parameters),
 	}
 	// Clients can still read the exchange while the ledger is unreachable.
 	if details, err := s.getLedgerSettings(ctx); err == nil {
