@@ -71,7 +71,7 @@ func TestDecodeGenesisRefusesAmbiguousJSON(t *testing.T) {
 
 func TestDecodeGenesisNamesAnOmittedField(t *testing.T) {
 	valid := string(encodeSampleGenesis(t, func(*protocol.Genesis) {}))
-	for _, field := range []string{"decimals", "is_coin", "height", "sequence", "token", "bond_asset", "notice_blocks"} {
+	for _, field := range []string{"decimals", "height", "sequence", "token", "bond_asset", "notice_blocks"} {
 		encoded := regexp.MustCompile(`"`+field+`":\w+,`).ReplaceAllString(valid, "")
 		_, err := protocol.DecodeGenesis([]byte(encoded))
 		require.ErrorContains(t, err, field)

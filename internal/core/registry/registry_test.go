@@ -191,13 +191,17 @@ func TestRandomOperationsKeepInvariants(t *testing.T) {
 
 // FuzzReadRegistry checks that no input panics, and that none has the seed's hash with other content.
 func FuzzReadRegistry(f *testing.F) {
-	n := newNetwork(f, 2)
+	n := newNetwork(f, 10)
 	n.holdsRotation = true
 	n.addCandidate(testBond, 1)
 	n.addCandidate(testBond, 2)
 	n.mustApply(n.nodes[0].owner, protocol.Vote{Parameter: protocol.BondMin, Value: 1, ActivationHeight: 99})
+	n.mustApply(n.nodes[0].owner, protocol.Expel{Owner: n.nodes[1].owner})
+	n.mustApply(n.nodes[0].owner, protocol.MarketVote{Rules: n.GetMarketRules(0), ActivationHeight: 99})
+	n.missTwoBlocks(n.nodes[3:])
 	n.advanceBlocks(10)
 	n.closeBlock()
+	f.Add(newNetworkV1(f, 2).AppendTo(nil))
 	seed := n.AppendTo(nil)
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, encoded []byte) {

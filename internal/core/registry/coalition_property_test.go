@@ -1,0 +1,73 @@
+package registry
+
+import (
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// applyCoalitionEvent lets the coalition act as owners, or make any node look failed.
+func applyCoalitionEvent(random *rapid.T, n *network, coalition []*testNode) {
+	member, victim := rapid.SampledFrom(coalition).Draw(random, "member"), rapid.SampledFrom(n.nodes).Draw(random, "victim")
+	applyAsCoalition := func(operation protocol.Operation) {
+		for _, node := range coalition {
+			n.Apply(node.owner, operation, n.balances)
+		}
+	}
+	switch rapid.SampledFrom([]string{"down", "lag", "repair", "stall", "leave", "raise", "expel", "key"}).Draw(random, "event") {
+	case "down":
+		victim.isDown = true
+	case "lag":
+		victim.lagBlocks = 9
+	case "repair":
+		*victim = testNode{owner: victim.owner, key: victim.key}
+	case "stall":
+		if len(n.unpaid) > 0 {
+			n.executeBatches()
+		}
+		n.postSignatures(rapid.Permutation(n.nodes).Draw(random, "posters")[len(n.nodes)/3:], n.sealUnpaidBatch(1))
+	case "leave":
+		n.Apply(member.owner, protocol.Unbond{}, n.balances)
+	case "raise":
+		n.Apply(member.owner, protocol.Bond{Amount: 1_000}, n.balances)
+		applyAsCoalition(n.newApproval(member, protocol.AmountMax))
+	case "expel":
+		applyAsCoalition(protocol.Expel{Owner: victim.owner})
+	case "key":
+		key := ledger.NewPrivateKey(ledger.Seed{9, 9, byte(n.height), byte(n.height >> 8)})
+		if n.Apply(member.owner, protocol.NewSetSigningKey(testChainID, member.owner, key), n.balances) == protocol.ReasonNone {
+			member.key = key
+		}
+	}
+}
+
+func TestCoalitionOfAtMost63PercentNeverGainsCustody(t *testing.T) {
+	rapid.Check(t, func(random *rapid.T) {
+		bonds := rapid.SliceOfN(rapid.SampledFrom([]uint64{1, 2, 30, 1_000}), 12, 30).Draw(random, "bonds")
+		n := newNetworkWith(t, bonds, parameterValues{
+			protocol.BondMin: 1, protocol.SignersMin: 8, protocol.ReweightIntervalBlocks: 1, protocol.CooldownBlocks: 20,
+		})
+		var coalition, others []*testNode
+		for _, node := range n.nodes {
+			if 100*(n.Active().SumWeight(listOwners(coalition))+n.Active().GetWeight(node.owner)) <= 63*n.Active().TotalWeight {
+				coalition = append(coalition, node)
+			} else {
+				others = append(others, node)
+			}
+		}
+		othersWeight := n.Active().SumWeight(listOwners(others))
+		for range 25 {
+			applyCoalitionEvent(random, n, coalition)
+			n.restoreSnapshot()
+			for range rapid.IntRange(1, 30).Draw(random, "blocks") {
+				if n.canMoveCoins(coalition) || n.Sealing().Elected().SumWeight(listOwners(others)) != othersWeight {
+					random.Fatalf("in block %d the coalition has the threshold, or has changed the others' weight", n.height)
+				}
+				n.advanceBlocks(1)
+			}
+		}
+	})
+}
