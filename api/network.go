@@ -41,6 +41,7 @@ type Halt struct {
 	Signers       []ledger.Address `json:"signers,omitempty" doc:"Owners of the keys that signed the transaction or the attestations."`
 	// Attestations are the signed statements of a state hash that differs from this node's.
 	Attestations []protocol.Attestation `json:"attestations,omitempty"`
+	Outflow      *Outflow               `json:"outflow,omitempty" doc:"What has left custody since a halt for an upgrade."`
 }
 
 // Network holds what a client needs to build transactions. It is available in every state.

@@ -72,7 +72,7 @@ func (n *testNetwork) produceUntil(height uint64) {
 func (n *testNetwork) requestProof(owner ledger.Address) testCase {
 	n.t.Helper()
 	state := n.balances.GetNewest()
-	index, _ := n.chain.State().FindAccountIndex(owner)
+	index := n.chain.State().FindAccountIndex(owner)
 	claim, found := state.BuildProof(owner, index)
 	require.Equal(n.t, true, found)
 	certificate, _ := state.FindCertificate(claim.Checkpoint.Height)

@@ -74,6 +74,8 @@ func newNodeInitCommand() *cobra.Command {
 	flags.StringVar(&genesisFile, "genesis", "", "the network's genesis `file` (default DIR/genesis.json)")
 	flags.StringArrayVar(&settings.Ledger.URLs, "ledger", settings.Ledger.URLs,
 		"`URL` of the ledger; repeat it in order of preference")
+	flags.StringArrayVar(&settings.Snapshot.URLs, "snapshot-url", nil,
+		"API `URL` of a node to start from, which needs no trust; repeat it for more")
 	flags.StringVar(&settings.API.Listen, "api-listen", settings.API.Listen,
 		"`host:port` of the API, the metrics and the web page")
 	flags.StringVar(&settings.Peer.Listen, "peer-listen", settings.Peer.Listen, "`host:port` on which other nodes connect")

@@ -16,6 +16,8 @@ func (n *node) createServer() (*server.Server, error) {
 		GenesisFile:          n.Config.GenesisFile,
 		Backend:              n,
 		Ledger:               n.ledger,
+		Balances:             &n.balances,
+		Snapshots:            n.snapshots,
 		Page:                 n.Page,
 		Metrics:              promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4}),
 		Registerer:           n.metrics.registry,
@@ -40,6 +42,9 @@ func (n *node) ReadChain(read func(chain *replay.Chain)) {
 func (n *node) GetStatus() server.NodeStatus {
 	status := *n.status.Load()
 	status.IsLedgerUnreachable = n.follower.IsLedgerUnreachable()
+	if halt := n.haltWithOutflow.Load(); halt != nil {
+		status.Halt, status.Detail = halt, halt.Detail
+	}
 	return status
 }
 

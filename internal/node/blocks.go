@@ -50,7 +50,7 @@ func (n *node) handleBlock(ctx context.Context, verified *replay.VerifiedBlock, 
 		"sealed", len(block.Sealed), "executed", len(block.Executed), "state_hash", block.StateHash)
 	n.server.PublishBlock(block)
 	defer n.metrics.observeStage(stageCapture, time.Now())
-	n.snapshots.ObserveBlock(chain, block, ledgerHeight)
+	n.observeCheckpoints(chain, block, ledgerHeight)
 	return nil
 }
 
@@ -87,15 +87,4 @@ func (n *node) replaceChain(chain *replay.Chain) {
 	n.chainMutex.Unlock()
 	n.follower.Restart()
 	n.updatePeers()
-}
-
-// replayFromGenesis recomputes the state without any snapshot, to tell a corrupt state from a real mismatch.
-func (n *node) replayFromGenesis() error {
-	n.metrics.replays.Inc()
-	n.Logger.Error("the state conflicts with the ledger or with a majority; signing stops for a replay from genesis")
-	chain, err := replay.New(n.genesis)
-	if err == nil {
-		n.runStep(func() { n.replaceChain(chain) })
-	}
-	return err
 }

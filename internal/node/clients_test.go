@@ -70,7 +70,7 @@ func TestPayoutsContinueWhileClientsStallOnEveryPort(t *testing.T) {
 func TestNodeThatLoadedASnapshotServesEveryBlock(t *testing.T) {
 	network := startNetwork(t, 3)
 	network.requestWithdrawal()
-	network.produceSnapshot(network.nodes...)
+	network.produceCertifiedSnapshot(network.nodes...)
 	empty := network.nodes[2]
 	empty.wipeData()
 	empty.setFaults(neverApplyBlocks)

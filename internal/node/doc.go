@@ -4,9 +4,12 @@
 // Every input reaches the replica through runStep, under one mutex, on the goroutine that received
 // it. A step performs no I/O: messages go to bounded queues, ledger calls to new goroutines and log
 // records to a buffer. The API reads the chain under a second lock that a step takes only to change the
-// chain, and snapshots and history work from immutable copies. Signing therefore never waits for a
-// peer, a client or the disk.
+// chain. Signing therefore never waits for a peer, a client or the disk.
 //
-// Nothing in the data directory is needed for safety. The ledger is the write-ahead log, and a node
-// with any subset of its files reaches the same state.
+// A snapshot is not a copy. Its writer reads the live state under that second lock, about 0.1 ms at a time, and
+// replaces what later blocks changed with their undo records. Balance proofs use a copy of the changed accounts.
+// Both are captured on the goroutine that applies blocks, after it has signed.
+//
+// Apart from the halt file, nothing in the data directory is needed for safety. The ledger is the write-ahead log,
+// and a node with any subset of its files reaches the same state.
 package node

@@ -6,16 +6,17 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"time"
-
-	"github.com/google/renameio/v2"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/registry"
 	"github.com/kaldera-market/kaldera/internal/node/server"
 	"github.com/kaldera-market/kaldera/internal/replica"
+	"github.com/kaldera-market/kaldera/internal/util/fileio"
+	"github.com/kaldera-market/kaldera/internal/util/strictjson"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 )
@@ -25,8 +26,8 @@ const (
 	haltSaveRetryInterval = 5 * time.Second
 )
 
-// haltFile keeps a restart from ending a halt. A theft would be found again on the ledger, but the
-// evidence of a divergence or of a forked final block exists nowhere else.
+// haltFile keeps a restart from ending a halt. A snapshot that thieves certified could skip their theft, and
+// the evidence of a divergence or of a forked final block exists nowhere else.
 type haltFile struct {
 	Version     int         `json:"version"`
 	GenesisHash ledger.Hash `json:"genesis_hash"`
@@ -50,6 +51,42 @@ func describeHalt(halt *replica.Halt, signers *registry.Registry) *api.Halt {
 
 func (n *node) getHaltPath() string { return filepath.Join(n.Config.DataDirectory, "halt.json") }
 
+// getHeightMax returns the last block that the node may apply.
+func (n *node) getHeightMax() uint64 {
+	if n.savedHalt == nil {
+		return math.MaxUint64
+	}
+	return n.savedHalt.HeadHeight
+}
+
+// replayMismatch recomputes the state, to tell a corrupt state from a real mismatch. It starts from the last state
+// before the mismatch on which this node and the ledger agreed, so its duration does not depend on the chain's age.
+func (n *node) replayMismatch() error {
+	n.metrics.replays.Inc()
+	n.stepMutex.Lock()
+	mismatchHeight := n.replica.GetMismatchHeight()
+	n.stepMutex.Unlock()
+	chain, err := n.store.LoadCertifiedChain(mismatchHeight - 1)
+	if err != nil {
+		return err
+	}
+	n.Logger.Error("the state conflicts with the ledger or with a majority; signing stops for a replay",
+		"height", mismatchHeight, "from_height", chain.Head().Height)
+	n.runStep(func() { n.replaceChain(chain) })
+	return nil
+}
+
+// handleHalt starts the work that follows a halt. The caller is a step.
+func (n *node) handleHalt(status *server.NodeStatus) {
+	switch chain := n.replica.Chain(); {
+	case n.savedHalt != nil:
+	case status.Halt.Cause == string(replica.HaltUpgradeRequired): // It must end with the start of a newer binary.
+		n.startTask(func(ctx context.Context) { n.watchCustody(ctx, chain, *status.Halt) })
+	default:
+		n.startTask(func(ctx context.Context) { n.saveHalt(ctx, status) })
+	}
+}
+
 // saveHalt retries until the file is written or ctx ends.
 func (n *node) saveHalt(ctx context.Context, status *server.NodeStatus) {
 	halt := haltFile{haltFormatVersion, n.genesisHash, status.Head.Height, *status.Halt}
@@ -68,15 +105,19 @@ func (n *node) saveHalt(ctx context.Context, status *server.NodeStatus) {
 // saveFile creates the directory too, which a node that started on a full disk lacks.
 func (h *haltFile) saveFile(path string) error {
 	encoded, err := json.MarshalIndent(h, "", "  ")
-	if err = errors.Join(err, os.MkdirAll(filepath.Dir(path), 0o700)); err != nil {
+	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(path, encoded, 0o600, renameio.WithTempDir(filepath.Dir(path)))
+	directory := filepath.Dir(path)
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	return errors.Join(fileio.Save(path, encoded, 0o600), fileio.SyncDirectory(filepath.Dir(directory)))
 }
 
 // loadHalt returns nil if there is no file, or if it belongs to a network that a new genesis has replaced.
 func loadHalt(path string, genesisHash ledger.Hash) (*haltFile, error) {
-	encoded, err := os.ReadFile(path)
+	encoded, err := fileio.ReadText(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
@@ -95,7 +136,7 @@ func loadHalt(path string, genesisHash ledger.Hash) (*haltFile, error) {
 
 func decodeHalt(encoded []byte) (*haltFile, error) {
 	halt := new(haltFile)
-	if err := json.Unmarshal(encoded, halt); err != nil {
+	if err := strictjson.Decode(encoded, halt); err != nil {
 		return nil, err
 	}
 	if halt.Version != haltFormatVersion {

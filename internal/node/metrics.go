@@ -22,7 +22,7 @@ const (
 	stageCollect = "collect"
 	// stageSubmit is the ledger call that submits batches.
 	stageSubmit = "submit"
-	// stageCapture records the block's changes for the unsaved snapshots. It follows stageSign.
+	// stageCapture records the block's changes for snapshots and balance proofs. It follows stageSign.
 	stageCapture = "capture"
 )
 

@@ -67,6 +67,7 @@ func listenOnLoopback(t *testing.T) net.Listener {
 func newNetwork(t *testing.T, nodeCount int) *testNetwork {
 	t.Helper()
 	genesis := replaytest.NewGenesis(nodeCount, 1)
+	genesis.Parameters[protocol.SnapshotIntervalBlocks] = snapshotIntervalBlocks
 	genesis.Allocations[0].Balances[replaytest.Coin] = traderCoinBalance
 	ledgerGenesis := &ledgersim.Genesis{
 		Version: ledgersim.GenesisFormatVersion, ChainID: genesis.ChainID, ProducerKey: genesis.ProducerKey,
@@ -87,7 +88,6 @@ func newNetwork(t *testing.T, nodeCount int) *testNetwork {
 	for index := range nodeCount {
 		directory, settings := t.TempDir(), config.NewDefault()
 		settings.Ledger.URLs = []string{network.ledger.URL}
-		settings.Snapshot.IntervalBlocks = snapshotIntervalBlocks
 		require.NoError(t, config.Save(directory, settings))
 		settings, err := config.Load(directory)
 		require.NoError(t, err)

@@ -6,9 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"math"
 	"net"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -17,10 +15,12 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/node/config"
 	"github.com/kaldera-market/kaldera/internal/node/ledgerclient"
 	"github.com/kaldera-market/kaldera/internal/node/peer"
+	"github.com/kaldera-market/kaldera/internal/node/prover"
 	"github.com/kaldera-market/kaldera/internal/node/server"
 	"github.com/kaldera-market/kaldera/internal/node/snapshot"
 	"github.com/kaldera-market/kaldera/internal/replica"
@@ -60,6 +60,8 @@ type node struct {
 	transport peer.Network
 	store     *snapshot.Store
 	snapshots *snapshot.Service
+	certifier prover.Certifier
+	balances  prover.Balances
 	prices    *priceSources
 	server    *server.Server
 	metrics   *metrics
@@ -68,6 +70,8 @@ type node struct {
 	status   atomic.Pointer[server.NodeStatus]
 	counters atomic.Pointer[replica.Counters]
 	attestor atomic.Pointer[replica.Attestor]
+	// haltWithOutflow replaces the halt in status once custody has sent something after a halt for an upgrade.
+	haltWithOutflow atomic.Pointer[api.Halt]
 	// lagSignal wakes fetchSnapshots.
 	lagSignal wait.Signal
 	// submitWarning limits the warnings about failed submissions, which the replica retries every block.
@@ -141,14 +145,7 @@ func (n *node) createServices() (err error) {
 	if n.prices, err = newPriceSources(n.Config.Price, &n.genesis.Catalog, n.Logger); err != nil {
 		return err
 	}
-	n.store = snapshot.OpenStore(filepath.Join(n.Config.DataDirectory, "snapshots"), n.genesis, n.Logger)
-	n.snapshots = snapshot.NewService(n.store, snapshot.Options{
-		IntervalBlocks:     n.Config.Snapshot.IntervalBlocks,
-		IntervalOperations: n.Config.Snapshot.IntervalOperations,
-		ChainLock:          n.chainMutex.RLocker(),
-		HandleSaved:        func() { n.runStep(n.announceSnapshots) },
-		FilterChunk:        func([]byte) {},
-	})
+	n.openSnapshots()
 	n.transport, err = n.Environment.NewPeerNetwork(n.keys[0], peer.Config{
 		GenesisHash:            n.genesisHash,
 		MessageBytesMax:        1 + max(replica.MessageBytesMax, relay.MessageBytesMax),
@@ -169,7 +166,7 @@ func (n *node) createServices() (err error) {
 // startReplica loads the state and starts everything that drives the replica. The ledger's endpoints are
 // used only once one confirms the genesis. Peers may relay blocks before that: they have the same genesis.
 func (n *node) startReplica(peerListener net.Listener) error {
-	chain, err := n.store.LoadChain(math.MaxUint64)
+	chain, err := n.loadInitialChain()
 	if err != nil {
 		return err
 	}
@@ -189,6 +186,7 @@ func (n *node) startReplica(peerListener net.Listener) error {
 	n.startTask(func(ctx context.Context) { n.transport.Run(ctx, peerListener) })
 	n.startTask(n.snapshots.Run)
 	n.startTask(n.fetchSnapshots)
+	n.startTask(n.verifySkippedBlocks)
 	n.startTask(n.prices.pollURL)
 	n.startTask(func(ctx context.Context) {
 		n.prices.watchFile(ctx, func(prices marketPrices) { n.runStep(func() { n.replica.SetPrices(prices) }) })

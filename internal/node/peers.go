@@ -13,7 +13,8 @@ import (
 // The first byte of a peer message names its recipient.
 const (
 	kindReplica byte = iota + 1
-	kindSnapshotAnnouncement
+	// kindObsolete is ignored. Nodes of the first release send it to announce their snapshots.
+	kindObsolete
 	kindRelay
 )
 
@@ -23,8 +24,7 @@ func (n *node) handlePeerMessage(sender ledger.PublicKey, message []byte) (err e
 		n.runStep(func() { err = n.replica.HandleMessage(sender, payload) })
 	case kindRelay:
 		n.runStep(func() { err = n.replica.HandleRelayMessage(sender, payload) })
-	case kindSnapshotAnnouncement:
-		err = n.snapshots.HandleAnnouncement(sender, payload)
+	case kindObsolete:
 	default:
 		err = fmt.Errorf("message kind %d is unknown", kind)
 	}
@@ -46,19 +46,7 @@ func (n *node) handleConnectionChange(key ledger.PublicKey) {
 		if version < peer.RelayProtocolVersion {
 			n.replica.DisableRelay(key)
 		}
-		if n.snapshotAnnouncement != nil {
-			n.transport.Send(key, n.snapshotAnnouncement)
-		}
 	})
-}
-
-// announceSnapshots attests the stored snapshots to every peer. The caller is a step.
-func (n *node) announceSnapshots() {
-	payload := n.snapshots.SignAnnouncement(n.identity)
-	if payload != nil {
-		n.snapshotAnnouncement = append([]byte{kindSnapshotAnnouncement}, payload...)
-		n.transport.Broadcast(n.snapshotAnnouncement)
-	}
 }
 
 // updatePeers makes the transport follow the registry. The caller is a step.
@@ -69,7 +57,6 @@ func (n *node) updatePeers() {
 		if err := n.transport.SetKey(identity); err != nil {
 			n.Logger.Error("changing the peer identity failed", "error", err)
 		}
-		n.announceSnapshots()
 	}
 	endpoints := listOperatorEndpoints(n.replica.Chain().State().Signers())
 	for _, key := range n.keys {

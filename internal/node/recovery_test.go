@@ -70,11 +70,11 @@ func TestWithdrawalIsPaidOnceWhenEveryNodeLosesItsDiskAfterSubmitting(t *testing
 func TestEmptyNodeRejectsBadSnapshotsUntilAPeerServesAValidOne(t *testing.T) {
 	network := startNetwork(t, 3)
 	empty := network.nodes[2]
-	empty.wipeData()
 	for _, peer := range network.nodes[:2] {
 		peer.setFaults(fault.Settings{BadSnapshots: true})
 	}
-	network.produceSnapshot(network.nodes[:2]...)
+	network.produceCertifiedSnapshot(network.nodes...)
+	empty.wipeData()
 	empty.setFaults(neverApplyBlocks)
 	empty.start()
 	waittest.WaitUntil(t, "both snapshots are rejected", func() bool {
@@ -93,14 +93,11 @@ func TestEmptyNodeRejectsBadSnapshotsUntilAPeerServesAValidOne(t *testing.T) {
 
 func TestEmptyNodeFindsASnapshotThroughASeedAfterAllEndpointsMoved(t *testing.T) {
 	network := startNetwork(t, 2)
-	network.produceSnapshot(network.nodes...)
+	network.produceCertifiedSnapshot(network.nodes...)
 	moved, empty := network.nodes[0], network.nodes[1]
 	moved.start()
 	network.requestWithdrawal()
 	network.expectPaymentInNextBlock()
-	waittest.WaitUntil(t, "a message that follows the announcement has arrived", func() bool {
-		return moved.getMetric("kaldera_peer_messages_received_total") > 0
-	})
 	empty.wipeData()
 	empty.config.Peer.Seeds = []string{moved.config.Peer.Listen}
 	empty.setFaults(neverApplyBlocks)
@@ -109,15 +106,18 @@ func TestEmptyNodeFindsASnapshotThroughASeedAfterAllEndpointsMoved(t *testing.T)
 }
 
 func TestSlowNodeKeepsSigningAfterItJumpsToASnapshot(t *testing.T) {
-	network := startNetwork(t, 3) // Two nodes are a majority, and a batch needs all three.
-	slow := network.nodes[2]
+	network := startNetwork(t, 4) // A batch needs three nodes.
+	slow := network.nodes[3]
 	slow.setFaults(neverApplyBlocks)
-	network.requestWithdrawal()
-	network.produceBlocks(snapshotIntervalBlocks + 1)
-	network.expectPaymentInNextBlock()
-	if status := slow.getStatus(); status.State != api.StateLive || status.Height != snapshotIntervalBlocks {
-		t.Errorf("the slow node is %s at height %d", status.State, status.Height)
+	network.produceCertifiedSnapshot(network.nodes[:3]...)
+	slow.waitForMetric("kaldera_height", snapshotIntervalBlocks)
+	if status := slow.getStatus(); status.State != api.StateLive {
+		t.Errorf("the slow node is %s", status.State)
 	}
+	network.nodes[0].stop()
+	slow.setFaults(fault.Settings{})
+	network.requestWithdrawal()
+	network.expectPaymentInNextBlock()
 }
 
 func TestNodeSignsWithoutADataDirectoryAndUsesItOnceItCanBeCreated(t *testing.T) {

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"context"
 	"fmt"
 	"time"
 
@@ -74,7 +73,7 @@ func (n *node) describeStatus(current replica.Status) *server.NodeStatus {
 	case current.Halt != nil:
 		status.Halt, status.Detail = describeHalt(current.Halt, signers), current.Halt.Message
 	case current.IsReplaying:
-		status.Detail = "replaying from genesis to check a mismatch"
+		status.Detail = "replaying to check a mismatch"
 	case current.State == replica.Syncing && current.LedgerHeight == 0:
 		status.Detail = "waiting for the ledger"
 	case current.State == replica.Syncing:
@@ -105,10 +104,7 @@ func (n *node) reportStateChange(status *server.NodeStatus) {
 		return
 	}
 	n.Logger.Error("halted", "cause", status.Halt.Cause, "height", status.Halt.Height, "detail", status.Halt.Detail)
-	// A halt for an upgrade must end with the restart of a newer binary.
-	if n.savedHalt == nil && status.Halt.Cause != string(replica.HaltUpgradeRequired) {
-		n.startTask(func(ctx context.Context) { n.saveHalt(ctx, status) })
-	}
+	n.handleHalt(status)
 }
 
 func (n *node) publishPeers() {

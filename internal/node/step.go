@@ -18,8 +18,6 @@ type stepState struct {
 	// identity is the key that the transport authenticates with, and peerEndpoints its peer set.
 	identity      *ledger.PrivateKey
 	peerEndpoints map[ledger.PublicKey]string
-	// snapshotAnnouncement is the message that attests the stored snapshots, or nil.
-	snapshotAnnouncement []byte
 
 	// publishedStatus is what node.status was derived from.
 	publishedStatus        replica.Status
@@ -71,7 +69,7 @@ func (n *node) dispatchOutput(output replica.Output) {
 		n.startTask(func(ctx context.Context) { n.queryAccount(ctx, address) })
 	}
 	if output.ReplayRequired {
-		n.tasks.Go(n.replayFromGenesis)
+		n.tasks.Go(n.replayMismatch)
 	}
 	n.scheduleWake(output.WakeAtMs)
 }

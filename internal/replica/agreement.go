@@ -74,8 +74,7 @@ func (r *Replica) checkDivergence(own, other protocol.Checkpoint) {
 }
 
 // VerifyMajority returns an error unless more than half of authority's weight attests checkpoint.
-// That is the rule for accepting a snapshot: any such coalition has more at stake than the limit.
-// The caller takes authority from the ledger, never from the snapshot or from a peer.
+// It checks the evidence of a divergence. A majority can stop a node, but cannot give it a state.
 func VerifyMajority(
 	chainID ledger.ChainID, checkpoint protocol.Checkpoint, authority *ledger.Authority, attestations []protocol.Attestation,
 ) error {

@@ -11,7 +11,7 @@ import (
 // The errors with which ApplyBlock refuses every block.
 var (
 	ErrHalted         = errors.New("the replica is halted")
-	ErrReplayRequired = errors.New("the replica requires a replay from genesis")
+	ErrReplayRequired = errors.New("the replica requires a replay")
 )
 
 // HaltReason says why a replica halted.
@@ -44,14 +44,38 @@ type Halt struct {
 	Attestations []protocol.Attestation
 }
 
-func (r *Replica) setHalt(halt *Halt) { r.state, r.halt, r.suspectedHalt = Halted, halt, nil }
+func (r *Replica) setHalt(halt *Halt) {
+	r.state = Halted
+	r.halt = halt
+	r.suspectedHalt = nil
+}
 
-// requestReplay stops signing until a replay from genesis has confirmed or refuted suspected. A
-// corrupt local state looks exactly like theft or like a wrong majority, and the replay repairs it.
-func (r *Replica) requestReplay(suspected *Halt) {
-	r.state, r.suspectedHalt, r.isChainObsolete = Syncing, suspected, true
+// suspectHalt stops signing until a replay has confirmed or refuted suspected.
+func (r *Replica) suspectHalt(suspected *Halt) {
+	r.state = Syncing
+	r.suspectedHalt = suspected
+	r.isChainObsolete = true
 	r.startHeight = r.ledgerHeight
+}
+
+// requestReplay asks for a chain from before suspected. A corrupt local state looks exactly like theft or like
+// a wrong majority, and the replay repairs it.
+func (r *Replica) requestReplay(suspected *Halt) {
+	r.suspectHalt(suspected)
 	r.output.ReplayRequired = true
+}
+
+// GetMismatchHeight returns the height that the chain for Output.ReplayRequired must be below.
+func (r *Replica) GetMismatchHeight() uint64 { return r.suspectedHalt.Height }
+
+// SuspectTheft reports that the chain descends from a false snapshot. It returns true, and ReplaceChain must
+// follow with a replayed chain, unless the replica has stopped signing already.
+func (r *Replica) SuspectTheft() bool {
+	if r.halt != nil || r.isChainObsolete {
+		return false
+	}
+	r.suspectHalt(&Halt{Reason: HaltTheft, Height: r.ledgerHeight})
+	return true
 }
 
 // checkFinalBlock looks for theft in a newly final block, and ends a replay that has reached its mismatch.

@@ -30,11 +30,8 @@ func (s *State) CaptureAccountProver(previous *merkle.Prover) *AccountProver {
 	}
 }
 
-// FindAccountIndex returns the index of owner's leaf in the account tree.
-func (s *State) FindAccountIndex(owner ledger.Address) (int, bool) {
-	account := s.accounts.find(owner)
-	return int(account), account != noAccount
-}
+// FindAccountIndex returns the index of owner's leaf in the account tree, or one beyond every tree.
+func (s *State) FindAccountIndex(owner ledger.Address) int { return int(s.accounts.find(owner)) }
 
 // computeRoot rehashes every account when hasLongLeaves changes.
 func (t *accountTable) computeRoot(hasLongLeaves bool) ledger.Hash {

@@ -24,8 +24,8 @@ func (x *executor) matchCustodyTransactions() {
 
 // listSigners returns the owners of the keys that signed the first unsealed custody transaction.
 // Only a sealed rotation can have changed the authority before it.
-func (x *executor) listSigners(transaction *ledger.IncludedTransaction) []ledger.Address {
-	set, found := x.registry.FindSet(transaction.AuthorityVersion)
+func (s *State) listSigners(transaction *ledger.IncludedTransaction) []ledger.Address {
+	set, found := s.registry.FindSet(transaction.AuthorityVersion)
 	if !found {
 		return nil
 	}

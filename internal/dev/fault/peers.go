@@ -2,7 +2,7 @@ package fault
 
 import (
 	"context"
-	"encoding/binary"
+	"encoding/json"
 	"maps"
 	"net"
 	"slices"
@@ -100,11 +100,11 @@ func (p *faultyPeers) Broadcast(message []byte) {
 	}
 }
 
-// corruptingStream flips one bit of each chunk of a snapshot. A whole frame, which holds the offers, stays valid.
+// corruptingStream flips one bit of each chunk of a snapshot's state. The offers, which are JSON, stay valid.
 type corruptingStream struct{ net.Conn }
 
 func (s corruptingStream) Write(chunk []byte) (int, error) {
-	if len(chunk) > 4 && int(binary.BigEndian.Uint32(chunk)) != len(chunk)-4 {
+	if !json.Valid(chunk) {
 		chunk = slices.Clone(chunk)
 		chunk[len(chunk)/2] ^= 1
 	}

@@ -32,7 +32,7 @@ type Genesis struct {
 	NoCustodyPriority bool `json:"no_custody_priority,omitzero"`
 	// OwnerFunds, if set, replaces defaultOwnerFunds.
 	OwnerFunds *Amount `json:"owner_funds,omitzero"`
-	// SnapshotIntervalBlocks, unless 0, overrides the nodes' default snapshot interval.
+	// SnapshotIntervalBlocks, unless 0, sets the snapshot interval under every rules version.
 	SnapshotIntervalBlocks uint64 `json:"snapshot_interval_blocks,omitzero"`
 }
 
@@ -137,6 +137,9 @@ func (g *Genesis) resolveParameters() (protocol.Parameters, error) {
 			return parameters, err
 		}
 		parameters[parameter] = g.Parameters[name]
+	}
+	if g.SnapshotIntervalBlocks > 0 && protocol.SnapshotIntervalBlocks < parameters.CountDefined() {
+		parameters[protocol.SnapshotIntervalBlocks] = g.SnapshotIntervalBlocks
 	}
 	return parameters, nil
 }

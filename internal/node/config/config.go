@@ -75,8 +75,10 @@ type Price struct {
 	File string `toml:"file"`
 }
 
-// Snapshot sets the heights at which the node writes a snapshot.
+// Snapshot lists the APIs that the node asks for a snapshot, besides its peers.
 type Snapshot struct {
+	URLs []string `toml:"urls"`
+	// The intervals apply under rules version 1 only.
 	IntervalBlocks     uint64 `toml:"interval_blocks"`
 	IntervalOperations uint64 `toml:"interval_operations"`
 }

@@ -71,6 +71,11 @@ func (c *Config) validate(lineNumbers map[string]int) error {
 	checkPositive(v, "api.history_mib_max", c.API.HistoryMiBMax)
 	v.checkPeer(&c.Peer)
 	v.checkOptionalText("price.url", c.Price.URL, isHTTPURL, expectedURL)
+	v.checkSetting("snapshot.urls", fmt.Sprintf("a list of %d", len(c.Snapshot.URLs)), len(c.Snapshot.URLs) <= seedsMax,
+		fmt.Sprintf("at most %d", seedsMax))
+	for _, nodeURL := range c.Snapshot.URLs {
+		v.checkText("snapshot.urls", nodeURL, isHTTPURL, expectedURL)
+	}
 	checkPositive(v, "snapshot.interval_blocks", c.Snapshot.IntervalBlocks)
 	checkPositive(v, "snapshot.interval_operations", c.Snapshot.IntervalOperations)
 	v.checkText("log.level", c.Log.Level, isOneOf("debug", "info", "warn", "error"), "debug, info, warn or error")

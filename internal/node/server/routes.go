@@ -28,6 +28,7 @@ func (s *Server) registerRoutes() {
 	s.registerAccountRoutes()
 	s.registerLookupRoutes()
 	s.registerCustodyRoutes()
+	s.registerCheckpointRoutes()
 	s.registerRelayRoutes()
 	s.registerCoinGeckoRoutes()
 	s.registerStreamRoute()

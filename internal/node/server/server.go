@@ -23,6 +23,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/node/history"
+	"github.com/kaldera-market/kaldera/internal/node/prover"
 	"github.com/kaldera-market/kaldera/internal/node/server/stream"
 	"github.com/kaldera-market/kaldera/internal/util/httpserve"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
@@ -49,6 +50,8 @@ type Options struct {
 	GenesisFile      string
 	Backend          Backend
 	Ledger           Ledger
+	Balances         *prover.Balances
+	Snapshots        SnapshotSource
 	HistoryDirectory string
 
 	// Page holds the web page, with index.html at its root.

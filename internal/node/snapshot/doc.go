@@ -3,9 +3,8 @@
 // A snapshot only saves replay time. One that is missing, corrupted or cannot be written is skipped,
 // and the node replays from an older one or from genesis.
 //
-// All nodes take snapshots at the same heights and announce an attestation of each to their peers,
-// so any one node can serve a snapshot together with the proof that a majority has the same state.
-// The receiver trusts neither that node nor its own, possibly very old, signer set: it checks the
-// attestations against the custody authority that the ledger has now, and recomputes the state hash
-// from the content. journal/snapshots.md has the measurements behind these choices.
+// Snapshots are taken at heights whose checkpoint custody publishes on the ledger, and are served with the
+// certificate of that checkpoint. The receiver verifies the certificate with the genesis alone and recomputes the
+// state hash from the content, so it trusts the signing threshold and neither the source nor a mirror. It then
+// replays the skipped blocks in the background, which ends that trust too. See journal/snapshots.md.
 package snapshot

@@ -1,17 +1,17 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
-	"net"
 	"os"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/core/replay"
-	"github.com/kaldera-market/kaldera/internal/node/peer"
+	"github.com/kaldera-market/kaldera/internal/node/prover"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -20,43 +20,38 @@ import (
 const downloadSetupTime = 3 * time.Second
 
 // downloadRatesMin are in bytes a second. Every candidate is tried at one rate before any is tried at the next, so
-// a peer that sends slowly delays a fetch by little more than an honest one would need.
+// a source that sends slowly delays a fetch by little more than an honest one would need.
 var downloadRatesMin = [...]uint64{8 << 20, 1 << 20, 128 << 10}
 
-// ErrUnavailable means that no endpoint served a snapshot that is high enough, attested and valid.
+// ErrUnavailable means that no source served a snapshot that is high enough, certified and valid.
 var ErrUnavailable = errors.New("no usable snapshot is available")
 
-// FetchRequest says where to look for a snapshot and which ones are acceptable.
+// FetchRequest says where to look for a snapshot and which ones are useful.
 type FetchRequest struct {
-	// Endpoints are all asked at once.
-	Endpoints []string
-	// OpenStream connects to an endpoint's ServeStream. The stream must close when ctx ends.
-	OpenStream func(ctx context.Context, endpoint string) (net.Conn, error)
+	// Sources are all asked at once.
+	Sources []Source
 	// GetHeightMin returns the lowest useful height, which rises while the caller replays.
 	GetHeightMin func() uint64
-	// VerifyAttestations returns nil if a majority of the weight signed checkpoint.
-	VerifyAttestations func(checkpoint protocol.Checkpoint, attestations []protocol.Attestation) error
-	// RestoreLock is held while a state is decoded and hashed, and never while waiting for a peer.
+	// RestoreLock is held while a state is decoded and hashed, and never while waiting for a source.
 	RestoreLock sync.Locker
 }
 
-// FetchChain downloads the newest acceptable snapshot, trying one endpoint after another until the
-// content matches the attested hash, and queues it to be saved locally.
+// FetchChain downloads the newest snapshot whose state hash custody has published, trying one source after
+// another. It queues the snapshot to be saved locally and to be verified by replay.
 func (s *Service) FetchChain(ctx context.Context, request FetchRequest) (*replay.Chain, error) {
 	candidates := selectCandidates(s.collectAnswers(ctx, &request))
 	for _, rateMin := range downloadRatesMin {
 		var slowCandidates []candidate
 		for _, candidate := range candidates {
-			if candidate.checkpoint.Height < request.GetHeightMin() {
+			if candidate.Height < request.GetHeightMin() {
 				break
 			}
-			chain, err := s.fetchCandidate(ctx, &request, candidate, rateMin)
+			chain, err := s.fetchCandidate(ctx, request.RestoreLock, candidate, rateMin)
 			if err == nil || ctx.Err() != nil {
 				return chain, err
 			}
 			s.Counters.FetchFailures.Add(1)
-			s.store.logger.Warn("rejected a peer's snapshot", "endpoint", candidate.endpoint,
-				"height", candidate.checkpoint.Height, "error", err)
+			s.store.logger.Warn("rejected a snapshot", "source", candidate.source.name, "height", candidate.Height, "error", err)
 			if errors.Is(err, os.ErrDeadlineExceeded) {
 				slowCandidates = append(slowCandidates, candidate)
 			}
@@ -66,63 +61,64 @@ func (s *Service) FetchChain(ctx context.Context, request FetchRequest) (*replay
 	return nil, ErrUnavailable
 }
 
-func (s *Service) fetchCandidate(
-	ctx context.Context, request *FetchRequest, candidate candidate, rateMin uint64,
-) (*replay.Chain, error) {
+func (s *Service) fetchCandidate(ctx context.Context, restoreLock sync.Locker, c candidate, rateMin uint64) (*replay.Chain, error) {
 	start := time.Now()
-	state, err := downloadState(ctx, request, candidate, rateMin)
+	certificate, err := c.source.downloadResource(ctx, Resource{PartCertificate, c.Height}, c.CertificateBytes, rateMin)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.store.verifyCertificate(c.Checkpoint, certificate); err != nil {
+		return nil, err
+	}
+	state, err := c.source.downloadResource(ctx, Resource{PartState, c.Height}, c.StateBytes, rateMin)
 	if err != nil {
 		return nil, err
 	}
 	downloadDuration := time.Since(start)
-	request.RestoreLock.Lock()
-	defer request.RestoreLock.Unlock()
-	chain, err := restoreChain(s.store.genesis, candidate.checkpoint, state)
+	restoreLock.Lock()
+	defer restoreLock.Unlock()
+	chain, err := restoreChain(s.store.genesis, c.Checkpoint, state)
 	if err != nil {
 		return nil, err
 	}
 	s.Counters.Fetched.Add(1)
-	s.store.logger.Info("fetched a snapshot", "endpoint", candidate.endpoint, "height", candidate.checkpoint.Height,
+	s.store.logger.Info("fetched a snapshot", "source", c.source.name, "height", c.Height,
 		"bytes", len(state), "download", downloadDuration, "duration", time.Since(start))
-	s.enqueueSave(candidate.checkpoint, func(output io.Writer) error {
-		_, err := output.Write(state)
-		return err
-	})
+	s.storeFetched(c.Checkpoint, state, certificate)
 	return chain, nil
 }
 
-// downloadState fails with os.ErrDeadlineExceeded as soon as the transfer falls behind rateMin.
-func downloadState(ctx context.Context, request *FetchRequest, candidate candidate, rateMin uint64) ([]byte, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	deadline := time.Now().Add(downloadSetupTime)
-	stream, err := sendRequest(ctx, request, candidate.endpoint, candidate.checkpoint.Height, deadline)
-	if err != nil {
-		return nil, err
-	}
-	state := make([]byte, candidate.stateBytes)
-	for chunk := range slices.Chunk(state, chunkBytes) {
-		deadline = deadline.Add(time.Duration(len(chunk)) * time.Second / time.Duration(rateMin))
-		if err := stream.SetDeadline(deadline); err != nil {
-			return nil, err
-		}
-		if _, err := io.ReadFull(stream, chunk); err != nil {
-			return nil, err
-		}
-	}
-	return state, nil
+func (s *Service) storeFetched(checkpoint protocol.Checkpoint, state, certificate []byte) {
+	s.store.verification.setTarget(checkpoint)
+	s.enqueueSave(checkpoint, func(output io.Writer) error {
+		_, err := output.Write(state)
+		return err
+	})
+	s.enqueueCertificate(prover.Certificate{
+		Checkpoints: []protocol.Checkpoint{checkpoint},
+		Encode:      func() ([]byte, error) { return certificate, nil },
+	})
 }
 
-// sendRequest sets deadline before the first write, which performs the handshake.
-func sendRequest(
-	ctx context.Context, request *FetchRequest, endpoint string, height uint64, deadline time.Time,
-) (net.Conn, error) {
-	stream, err := request.OpenStream(ctx, endpoint)
-	if err == nil {
-		err = stream.SetDeadline(deadline)
+// downloadResource fails with os.ErrDeadlineExceeded as soon as the transfer falls behind rateMin.
+func (s Source) downloadResource(ctx context.Context, resource Resource, sizeBytes, rateMin uint64) ([]byte, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	deadline := time.Now().Add(downloadSetupTime)
+	timer := time.AfterFunc(downloadSetupTime, func() { cancel(os.ErrDeadlineExceeded) })
+	defer timer.Stop()
+	input, err := s.open(ctx, resource)
+	if err != nil {
+		return nil, cmp.Or(context.Cause(ctx), err)
 	}
-	if err == nil {
-		_, err = stream.Write(peer.AppendFrame(nil, encodeRequest(height)))
+	defer input.Close()
+	content := make([]byte, sizeBytes)
+	for chunk := range slices.Chunk(content, ChunkBytes) {
+		deadline = deadline.Add(time.Duration(len(chunk)) * time.Second / time.Duration(rateMin))
+		timer.Reset(time.Until(deadline))
+		if _, err := io.ReadFull(input, chunk); err != nil {
+			return nil, cmp.Or(context.Cause(ctx), err)
+		}
 	}
-	return stream, err
+	return content, nil
 }

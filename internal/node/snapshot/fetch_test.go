@@ -1,166 +1,101 @@
 package snapshot
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
+	"io"
 	"net"
-	"strconv"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/kaldera-market/kaldera/internal/core/registry"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
-	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/node/peer"
-	"github.com/kaldera-market/kaldera/internal/replica"
+	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
-	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// startPeers returns one node for each key index. All have applied blocks and received each other's announcements.
-func startPeers(t *testing.T, blocks [][]byte, keyIndexes ...int) (peers []*testNode) {
-	t.Helper()
-	for range keyIndexes {
-		peers = append(peers, openNode(t, t.TempDir()))
-		peers[len(peers)-1].applyBlocks(blocks, 0)
-	}
-	for index, sender := range peers {
-		key := replaytest.SigningKey(keyIndexes[index])
-		for _, receiver := range peers {
-			if err := receiver.HandleAnnouncement(key.PublicKey(), sender.SignAnnouncement(key)); err != nil {
-				t.Fatal(err)
-			}
+// startPeer returns a node of the chain whose deposits have depositAmount.
+func startPeer(t *testing.T, blockCount, depositAmount uint64) *testNode {
+	node := openNode(t, t.TempDir())
+	node.applyBlocks(produceSettledBlocks(blockCount, blockCount, depositAmount), 0)
+	return node
+}
+
+// getSource serves n over in-memory connections.
+func (n *testNode) getSource() Source {
+	return NewPeerSource("peer", func(ctx context.Context, _ string) (net.Conn, error) {
+		client, server := net.Pipe()
+		context.AfterFunc(ctx, func() { _ = client.Close() })
+		go func() {
+			defer server.Close()
+			n.ServeStream(ledger.PublicKey{}, server)
+		}()
+		return client, nil
+	})
+}
+
+// replacePart returns a source that serves part with open, and the rest like s.
+func (s Source) replacePart(part Part, open func(context.Context, Resource) (io.ReadCloser, error)) Source {
+	return Source{open: func(ctx context.Context, resource Resource) (io.ReadCloser, error) {
+		if resource.Part == part {
+			return open(ctx, resource)
 		}
-	}
-	return peers
+		return s.open(ctx, resource)
+	}}
 }
 
-// fetchFrom runs FetchChain over in-memory connections. Tests call it under synctest's virtual clock.
-func (n *testNode) fetchFrom(heightMin uint64, peers ...*testNode) (*replay.Chain, error) {
-	var servers []streamServer
-	for _, peer := range peers {
-		servers = append(servers, peer.ServeStream)
-	}
-	return n.fetchFromServers(heightMin, servers...)
+// delayedReader waits before each read.
+type delayedReader struct {
+	io.ReadCloser
+	ctx   context.Context
+	delay time.Duration
 }
 
-type streamServer func(requester ledger.PublicKey, stream net.Conn)
+func (r delayedReader) Read(buffer []byte) (int, error) {
+	if !wait.Sleep(r.ctx, r.delay) {
+		return 0, r.ctx.Err()
+	}
+	return r.ReadCloser.Read(buffer)
+}
 
-func (n *testNode) fetchFromServers(heightMin uint64, peers ...streamServer) (*replay.Chain, error) {
-	request := FetchRequest{
-		RestoreLock:  new(sync.Mutex),
-		GetHeightMin: func() uint64 { return heightMin },
-		VerifyAttestations: func(checkpoint protocol.Checkpoint, attestations []protocol.Attestation) error {
-			return replica.VerifyMajority(testGenesis.ChainID, checkpoint, &registry.NewGenesisSet(testGenesis).Authority, attestations)
-		},
-		OpenStream: func(ctx context.Context, endpoint string) (net.Conn, error) {
-			index, err := strconv.Atoi(endpoint)
-			client, server := net.Pipe()
-			context.AfterFunc(ctx, func() { _ = client.Close() })
-			go func() {
-				defer server.Close()
-				peers[index](ledger.PublicKey{}, server)
-			}()
-			return client, err
-		},
-	}
-	for index := range peers {
-		request.Endpoints = append(request.Endpoints, strconv.Itoa(index))
-	}
+func (n *testNode) fetchFrom(heightMin uint64, sources ...Source) (*replay.Chain, error) {
+	request := FetchRequest{Sources: sources, RestoreLock: new(sync.Mutex), GetHeightMin: func() uint64 { return heightMin }}
 	return n.FetchChain(n.t.Context(), request)
 }
 
-func TestFetchPrefersTheNewestAttestedSnapshotAndSavesIt(t *testing.T) {
+func TestFetchPrefersTheNewestCertifiedSnapshotAndServesItAfterARestart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		blocks := produceBlocks(replaytest.NewProducer(testGenesis), 32, 1)
-		stale, current := startPeers(t, blocks[:12], 0, 1, 2)[0], startPeers(t, blocks[:22], 0, 1, 2)[0]
-		current.applyBlocks(blocks[22:], 0) // Nobody has attested height 30.
+		stale, current := startPeer(t, 14, 1), startPeer(t, 33, 1) // The checkpoint of height 30 is not final.
 		empty := openNode(t, t.TempDir())
-		if _, err := empty.fetchFrom(21, stale, current); !errors.Is(err, ErrUnavailable) {
-			t.Errorf("fetch above the attested height returned %v", err)
+		if _, err := empty.fetchFrom(21, stale.getSource(), current.getSource()); !errors.Is(err, ErrUnavailable) {
+			t.Errorf("fetch above the certified height returned %v", err)
 		}
-		chain, err := empty.fetchFrom(1, stale, current)
-		if expected, _ := current.chain.GetCheckpoint(20); err != nil || chain.Head() != expected {
-			t.Fatalf("fetch returned %v, expected the checkpoint %+v", err, expected)
-		}
-		empty.saveSnapshot(<-empty.unsaved)
-		openNode(t, empty.store.directory).expectHeights(20)
+		expected, _ := current.chain.GetCheckpoint(20)
+		require.Equal(t, expected, require.Value(empty.fetchFrom(1, stale.getSource(), current.getSource())).Head())
+		empty.saveQueued()
+		restarted := openNode(t, empty.store.directory)
+		require.Equal(t, expected, require.Value(openNode(t, t.TempDir()).fetchFrom(1, restarted.getSource())).Head())
 	})
 }
 
-func TestFetchRefusesAStateThatOnlyAMinorityAttests(t *testing.T) {
+func TestFetchRefusesAStateOrACertificateOfAnotherCheckpoint(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		minority := startPeers(t, produceBlocks(replaytest.NewProducer(testGenesis), 22, 3), 3, 4)
-		forged := minority[0].attestations.listAttestations()[0]
-		forged.Key = replaytest.SigningKey(0).PublicKey()
-		message := encodeAttestations([]protocol.Attestation{forged})
-		if err := minority[0].HandleAnnouncement(replaytest.SigningKey(4).PublicKey(), message); err == nil {
-			t.Error("an announcement in another key's name was accepted")
-		}
-		minority[0].attestations.addAttestations([]protocol.Attestation{forged})
-		if _, err := openNode(t, t.TempDir()).fetchFrom(1, minority...); !errors.Is(err, ErrUnavailable) {
-			t.Errorf("fetch returned %v, expected %v", err, ErrUnavailable)
-		}
-	})
-}
-
-func TestFetchTriesAnotherPeerAfterCorruptContentAndAfterAStall(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		peers := startPeers(t, produceBlocks(replaytest.NewProducer(testGenesis), 12, 1), 0, 1, 2)
-		var downloadCount atomic.Int32
-		for _, peer := range peers {
-			peer.options.FilterChunk = func(chunk []byte) {
-				switch downloadCount.Add(1) {
-				case 1:
-					chunk[len(chunk)/2] ^= 1
-				case 2:
-					<-t.Context().Done()
-				}
-			}
-		}
+		newer, other, honest := startPeer(t, 24, 1).getSource(), startPeer(t, 24, 2).getSource(), startPeer(t, 14, 1)
 		empty := openNode(t, t.TempDir())
-		chain, err := empty.fetchFrom(1, peers...)
-		if expected, _ := peers[0].chain.GetCheckpoint(10); err != nil || chain.Head() != expected {
-			t.Fatalf("fetch returned %v, expected the checkpoint %+v", err, expected)
-		}
-		if actual := empty.Counters.FetchFailures.Load(); actual != 2 {
-			t.Errorf("%d downloads were rejected, expected 2", actual)
-		}
+		chain, err := empty.fetchFrom(1,
+			newer.replacePart(PartState, other.open), newer.replacePart(PartCertificate, other.open), honest.getSource())
+		require.NoError(t, err)
+		require.Equal(t, honest.store.ListCheckpoints()[0], chain.Head())
+		require.Equal(t, 2, empty.Counters.FetchFailures.Load())
 	})
 }
 
-func TestOneRestartedPeerServesAllAttestations(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		survivor := startPeers(t, produceBlocks(replaytest.NewProducer(testGenesis), 12, 1), 0, 1, 2)[0]
-		ctx, cancel := context.WithCancel(t.Context())
-		cancel()
-		survivor.Run(ctx)
-		if _, err := openNode(t, t.TempDir()).fetchFrom(1, openNode(t, survivor.store.directory)); err != nil {
-			t.Error(err)
-		}
-	})
-}
-
-// forgeOffer returns a server that offers n's newest snapshot with stateBytes as its size, and passes the
-// streams of downloads to serveDownload without reading them.
-func (n *testNode) forgeOffer(stateBytes uint64, serveDownload func(net.Conn)) streamServer {
-	checkpoint := n.store.ListCheckpoints()[0]
-	offers := encodeOffers([]offer{{checkpoint, stateBytes, n.attestations.findAttestations(checkpoint)}})
-	var hasOffered atomic.Bool
-	return func(_ ledger.PublicKey, stream net.Conn) {
-		if hasOffered.Swap(true) {
-			serveDownload(stream)
-		} else if _, err := peer.ReadFrame(stream, requestBytesMax); err == nil {
-			_, _ = stream.Write(peer.AppendFrame(nil, offers))
-		}
-	}
-}
-
-func TestLyingPeerWithTheNewestOfferCostsLittleTimeAndMemory(t *testing.T) {
+func TestLyingSourceWithTheNewestOfferCostsLittleTimeAndMemory(t *testing.T) {
 	for name, test := range map[string]struct {
 		stateBytes               uint64
 		requestDelay, chunkDelay time.Duration
@@ -171,61 +106,64 @@ func TestLyingPeerWithTheNewestOfferCostsLittleTimeAndMemory(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				blocks := produceBlocks(replaytest.NewProducer(testGenesis), 22, 1)
-				var sentChunkCount atomic.Int32
-				liar := startPeers(t, blocks, 0, 1, 2)[0].forgeOffer(test.stateBytes, func(stream net.Conn) {
-					wait.Sleep(t.Context(), test.requestDelay)
-					_, err := peer.ReadFrame(stream, requestBytesMax)
-					for chunk := make([]byte, chunkBytes); err == nil && wait.Sleep(t.Context(), test.chunkDelay); {
-						_, err = stream.Write(chunk)
-						sentChunkCount.Add(1)
-					}
+				newer, honest := startPeer(t, 24, 1), startPeer(t, 14, 1).getSource()
+				offers, filler := newer.ListSnapshots(), bytes.NewReader(make([]byte, 2*ChunkBytes))
+				offers.Items[0].StateBytes = test.stateBytes
+				liar := newer.getSource().replacePart(partList, func(context.Context, Resource) (io.ReadCloser, error) {
+					return io.NopCloser(bytes.NewReader(require.Value(json.Marshal(offers)))), nil
+				}).replacePart(PartState, func(ctx context.Context, _ Resource) (io.ReadCloser, error) {
+					wait.Sleep(ctx, test.requestDelay)
+					return delayedReader{io.NopCloser(filler), ctx, test.chunkDelay}, ctx.Err()
 				})
-				honest, start := startPeers(t, blocks[:12], 0, 1, 2)[0], time.Now()
-				distant := func(requester ledger.PublicKey, stream net.Conn) {
+				distant := honest.replacePart(partList, func(ctx context.Context, resource Resource) (io.ReadCloser, error) {
 					time.Sleep(time.Second)
-					honest.ServeStream(requester, stream)
-				}
-				_, err := openNode(t, t.TempDir()).fetchFromServers(1, liar, distant)
-				if elapsed := time.Since(start); err != nil || elapsed > 6*time.Second || sentChunkCount.Load() > 1 {
-					t.Errorf("fetch returned %v after %s and %d chunks from the liar", err, elapsed, sentChunkCount.Load())
+					return honest.open(ctx, resource)
+				})
+				start := time.Now()
+				_, err := openNode(t, t.TempDir()).fetchFrom(1, liar, distant)
+				if elapsed := time.Since(start); err != nil || elapsed > 6*time.Second || filler.Len() < ChunkBytes {
+					t.Errorf("fetch returned %v after %s, and the liar has %d unsent bytes", err, elapsed, filler.Len())
 				}
 			})
 		})
 	}
 }
 
-func TestFetchAcceptsALowerRateWhenNoPeerIsFaster(t *testing.T) {
+func TestFetchAcceptsALowerRateWhenNoSourceIsFaster(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		slow := startPeers(t, produceBlocks(replaytest.NewProducer(testGenesis), 12, 1), 0, 1, 2)[0]
 		const bytesPerSecond = 200 << 10
-		transferTime := time.Duration(slow.store.listHeaders()[0].StateBytes) * time.Second / bytesPerSecond
-		server := slow.forgeOffer(slow.store.listHeaders()[0].StateBytes, func(stream net.Conn) {
+		server, empty := startPeer(t, 14, 1), openNode(t, t.TempDir())
+		transferTime := time.Duration(server.ListSnapshots().Items[0].StateBytes) * time.Second / bytesPerSecond
+		slow := server.getSource().replacePart(PartState, func(ctx context.Context, resource Resource) (io.ReadCloser, error) {
 			time.Sleep(downloadSetupTime - time.Nanosecond)
-			slow.ServeStream(ledger.PublicKey{}, stream)
+			input, err := server.getSource().open(ctx, resource)
+			return delayedReader{input, ctx, transferTime}, err
 		})
-		slow.options.FilterChunk = func([]byte) { time.Sleep(transferTime) }
-		empty := openNode(t, t.TempDir())
-		if _, err := empty.fetchFromServers(1, server); err != nil || empty.Counters.FetchFailures.Load() != 2 {
+		if _, err := empty.fetchFrom(1, slow); err != nil || empty.Counters.FetchFailures.Load() != 2 {
 			t.Errorf("fetch returned %v after %d failures, expected 2", err, empty.Counters.FetchFailures.Load())
 		}
 	})
 }
 
-func TestOneRequesterCannotTakeEveryDownloadSlot(t *testing.T) {
+func TestNeitherOnePeerNorThePublicCanTakeEveryDownloadSlot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		server := startPeers(t, produceBlocks(replaytest.NewProducer(testGenesis), 12, 1), 0, 1, 2)[0]
-		for range concurrentDownloadsMax {
+		server, state := startPeer(t, 14, 1), Resource{PartState, 10}
+		for index := range concurrentDownloadsMax {
 			client, stream := net.Pipe()
 			defer client.Close()
 			go server.ServeStream(ledger.PublicKey{1}, stream)
-			if _, err := client.Write(peer.AppendFrame(nil, encodeRequest(10))); err != nil {
-				t.Fatal(err)
-			}
+			require.Value(client.Write(peer.AppendFrame(nil, state.encodeRequest())))
+			go func() {
+				_ = server.ServePublic(string(rune(index)), state, func(io.Reader, uint64) error {
+					<-t.Context().Done()
+					return nil
+				})
+			}()
 		}
 		synctest.Wait()
-		if _, err := openNode(t, t.TempDir()).fetchFrom(1, server); err != nil {
-			t.Error(err)
+		if err := server.ServePublic("another client", state, nil); !errors.Is(err, ErrBusy) {
+			t.Errorf("a fifth public download returned %v", err)
 		}
+		require.Value(openNode(t, t.TempDir()).fetchFrom(1, server.getSource()))
 	})
 }

@@ -4,25 +4,18 @@ import (
 	"bytes"
 	"encoding/binary"
 	"testing"
-
-	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// FuzzDecodeMessages checks that whatever a decoder accepts is the only encoding of its result.
 func FuzzDecodeMessages(f *testing.F) {
-	attestations := make([]protocol.Attestation, 2)
-	f.Add(encodeRequest(1_000))
-	f.Add(encodeAttestations(attestations))
-	f.Add(encodeOffers([]offer{{stateBytes: 1, attestations: attestations}}))
+	f.Add(Resource{PartState, 1_000}.encodeRequest())
+	f.Add([]byte(`{"items":[{"height":1,"certificate_bytes":2,"state_bytes":3}]}`))
 	f.Fuzz(func(t *testing.T, input []byte) {
-		if height, err := decodeRequest(input); err == nil && !bytes.Equal(encodeRequest(height), input) {
+		if resource, err := decodeRequest(input); err == nil && !bytes.Equal(resource.encodeRequest(), input) {
 			t.Error("request does not round-trip")
 		}
-		if decoded, err := decodeAttestations(input, retainedCount); err == nil && !bytes.Equal(encodeAttestations(decoded), input) {
-			t.Error("attestations do not round-trip")
-		}
-		if offers, err := decodeOffers(input); err == nil && !bytes.Equal(encodeOffers(offers), input) {
-			t.Error("offers do not round-trip")
+		offer, _ := decodeNewestOffer(bytes.NewReader(input))
+		if offer.StateBytes > stateBytesMax || offer.CertificateBytes > certificateBytesMax {
+			t.Errorf("accepted the offer %+v", offer)
 		}
 	})
 }

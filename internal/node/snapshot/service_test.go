@@ -11,16 +11,26 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/node/prover"
+	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
-var testGenesis = replaytest.NewGenesis(5, 10)
+var testGenesis = func() *protocol.Genesis {
+	genesis := replaytest.NewGenesis(5, 10)
+	genesis.Parameters[protocol.SnapshotIntervalBlocks] = 10
+	genesis.Parameters[protocol.SnapshotIntervalOperations] = 100
+	genesis.Parameters[protocol.CheckpointIntervalBlocks] = 5
+	return genesis
+}()
 
 // testNode is a chain and a Service whose queued snapshots the test saves, in place of Run.
 type testNode struct {
 	*Service
-	t     *testing.T
-	chain *replay.Chain
+	t         *testing.T
+	chain     *replay.Chain
+	certifier prover.Certifier
 	// isDiskBusy leaves snapshots in the queue.
 	isDiskBusy bool
 }
@@ -32,10 +42,7 @@ func openNode(t *testing.T, directory string) *testNode {
 	if err != nil {
 		t.Fatal(err)
 	}
-	options := Options{
-		IntervalBlocks: 10, IntervalOperations: 100,
-		ChainLock: new(sync.Mutex), HandleSaved: func() {}, FilterChunk: func([]byte) {},
-	}
+	options := Options{IntervalsV1: Intervals{Blocks: 7, Operations: 1_000}, ChainLock: new(sync.Mutex)}
 	return &testNode{Service: NewService(store, options), t: t, chain: chain}
 }
 
@@ -57,10 +64,36 @@ func (n *testNode) applyBlocks(blocks [][]byte, ledgerHeight uint64) {
 		if err != nil {
 			n.t.Fatal(err)
 		}
-		if n.ObserveBlock(n.chain, block, max(ledgerHeight, block.Height)); len(n.unsaved) > 0 && !n.isDiskBusy {
-			n.saveSnapshot(<-n.unsaved)
+		n.ObserveBlock(n.chain, n.certifier.ObserveBlock(block), max(ledgerHeight, block.Height))
+		if !n.isDiskBusy {
+			n.saveQueued()
 		}
 	}
+}
+
+func (n *testNode) saveQueued() {
+	for len(n.unsavedCertificates) > 0 {
+		n.saveCertificate(<-n.unsavedCertificates)
+	}
+	if len(n.unsaved) > 0 {
+		n.saveSnapshot(<-n.unsaved)
+	}
+}
+
+// produceSettledBlocks returns a chain whose blocks up to settledHeight execute the outstanding batches.
+func produceSettledBlocks(blockCount, settledHeight, depositAmount uint64) (blocks [][]byte) {
+	producer, chain := replaytest.NewProducer(testGenesis), require.Value(replay.New(testGenesis))
+	for producer.Height() < blockCount {
+		transactions := []ledger.IncludedTransaction{producer.NewDeposit(replaytest.TraderAddress(0), replaytest.Coin, depositAmount, "")}
+		for _, batch := range chain.State().Payouts().Outstanding() {
+			if producer.Height() < settledHeight {
+				transactions = append(transactions, replaytest.IncludeBatch(batch))
+			}
+		}
+		blocks = append(blocks, producer.Produce(transactions...))
+		require.Value(chain.Apply(blocks[len(blocks)-1]))
+	}
+	return blocks
 }
 
 func (n *testNode) expectHeights(expected ...uint64) {
@@ -81,7 +114,8 @@ func TestSnapshotsAreSavedWhenDueAndFinalAndThenPruned(t *testing.T) {
 	node.expectHeights()
 	node.applyBlocks(produceBlocks(producer, 1, 1), 0)
 	node.expectHeights(10)
-	node.applyBlocks(produceBlocks(producer, 5, 30), 0) // Operation 100 is in block 15.
+	node.applyBlocks(produceBlocks(producer, 2, 50), 0) // Operation 100 is in block 14, and 15 is the next checkpoint.
+	node.applyBlocks(produceBlocks(producer, 3, 0), 0)
 	node.expectHeights(15, 10)
 	node.applyBlocks(produceBlocks(producer, 15, 0), 0)
 	node.expectHeights(30, 20, 15)
@@ -94,6 +128,36 @@ func TestCatchingUpTakesOnlyTheNewestSnapshot(t *testing.T) {
 	node := openNode(t, t.TempDir())
 	node.applyBlocks(produceBlocks(replaytest.NewProducer(testGenesis), 45, 1), 45)
 	node.expectHeights(40)
+}
+
+func TestLaggingNodeTakesNoSnapshotForItsOperationCount(t *testing.T) {
+	node := openNode(t, t.TempDir())
+	node.applyBlocks(produceBlocks(replaytest.NewProducer(testGenesis), 12, 30), 12)
+	node.expectHeights(10)
+}
+
+func TestVersion1UsesTheNodesIntervalsAndServesNothing(t *testing.T) {
+	genesis := replaytest.NewGenesis(5, 10)
+	genesis.Parameters[protocol.RulesVersion] = 1
+	genesis.Parameters.ResetUndefined()
+	node := openNode(t, t.TempDir())
+	node.chain = require.Value(replay.New(genesis))
+	node.applyBlocks(produceBlocks(replaytest.NewProducer(genesis), 20, 1), 0)
+	node.expectHeights(14, 7)
+	require.Equal(t, 0, len(node.ListSnapshots().Items))
+}
+
+func TestNewestCertifiedSnapshotOutlivesAStallAndARestart(t *testing.T) {
+	node := openNode(t, t.TempDir())
+	node.applyBlocks(produceSettledBlocks(72, 25, 1), 0)
+	restarted := openNode(t, node.store.directory)
+	restarted.expectHeights(70, 60, 50, 20)
+	require.Equal(t, 20, require.Value(restarted.store.LoadCertifiedChain(math.MaxUint64)).Head().Height)
+
+	certificate := require.Value(os.ReadFile(node.store.getCertificatePath(20)))
+	certificate[len(certificate)/3] ^= 1
+	writeFile(t, node.store.getCertificatePath(20), certificate)
+	require.Equal(t, 0, len(openNode(t, node.store.directory).ListSnapshots().Items))
 }
 
 func TestForkReplacesACapturedBlock(t *testing.T) {
@@ -139,7 +203,6 @@ func TestRestartSkipsAndRemovesADamagedSnapshot(t *testing.T) {
 			}
 			writeFile(t, node.store.getPath(20), damage(content))
 			writeFile(t, filepath.Join(node.store.directory, ".000000000030.snapshot123"), nil)
-			writeFile(t, node.getAttestationsPath(), []byte("damaged"))
 			restarted := openNode(t, node.store.directory)
 			restarted.expectHeights(10)
 			if restarted.applyBlocks(blocks[10:], 0); restarted.chain.Head() != node.chain.Head() {

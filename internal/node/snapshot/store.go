@@ -14,49 +14,58 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// retainedCount is the number of snapshots kept. The newest may not have a majority's attestations
-// yet, and the one before it may be damaged.
+// retainedCount is the number of snapshots kept, since any one may be damaged. The newest one with a
+// certificate is kept too.
 const retainedCount = 3
 
-// fileNamePattern matches snapshot files and the temporary files of interrupted writes.
-var fileNamePattern = regexp.MustCompile(`^\.?[0-9]+\.snapshot`)
+// fileNamePattern matches snapshots, certificates, the temporary files of interrupted writes, and the
+// attestations that earlier releases stored.
+var fileNamePattern = regexp.MustCompile(`^(\.?[0-9]+\.(snapshot|certificate)|\.` + progressFileName + `|\.?attestations)`)
 
-// Store is a directory of snapshots of final blocks. It is safe for concurrent use, and holds no lock
-// during I/O, so ListCheckpoints never waits for the disk.
+// Store is a directory of snapshots of final blocks. It is safe for concurrent use.
 type Store struct {
 	directory string
 	genesis   *protocol.Genesis
 	logger    *slog.Logger
 
-	mutex   sync.Mutex
-	headers map[uint64]fileHeader
+	// mutex guards snapshots and is never held during I/O, so ListCheckpoints never waits for the disk.
+	mutex     sync.Mutex
+	snapshots map[uint64]api.Snapshot
+
+	verification verification
 }
 
 // OpenStore indexes directory and removes incomplete files. A missing or unreadable directory gives an empty Store.
 func OpenStore(directory string, genesis *protocol.Genesis, logger *slog.Logger) *Store {
-	s := &Store{directory: directory, genesis: genesis, logger: logger, headers: map[uint64]fileHeader{}}
+	s := &Store{directory: directory, genesis: genesis, logger: logger, snapshots: map[uint64]api.Snapshot{}}
 	entries, err := os.ReadDir(directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		logger.Warn("listing snapshots failed", "error", err)
 	}
-	for _, entry := range entries {
+	// In descending order of names, a snapshot precedes its certificate.
+	for _, entry := range slices.Backward(entries) {
 		if !fileNamePattern.MatchString(entry.Name()) {
 			continue
 		}
 		path := filepath.Join(directory, entry.Name())
 		if err := s.indexFile(path); err != nil {
-			logger.Warn("removing an invalid snapshot", "path", path, "error", err)
+			logger.Warn("removing an invalid or obsolete file", "path", path, "error", err)
 			s.removeFile(path)
 		}
 	}
+	s.resumeVerification()
 	return s
 }
 
 func (s *Store) indexFile(path string) error {
+	if filepath.Ext(path) == certificateExtension {
+		return s.indexCertificate(path)
+	}
 	file, header, err := openFile(path)
 	if err != nil {
 		return err
@@ -65,23 +74,33 @@ func (s *Store) indexFile(path string) error {
 	if expected := s.getPath(header.Checkpoint.Height); path != expected {
 		return fmt.Errorf("file name is not %s", filepath.Base(expected))
 	}
-	s.headers[header.Checkpoint.Height] = header
+	s.addSnapshot(header)
 	return nil
 }
 
 // LoadChain returns the chain of the newest valid snapshot at or below heightMax, or else of genesis.
 // It removes each invalid snapshot that it finds.
 func (s *Store) LoadChain(heightMax uint64) (*replay.Chain, error) {
-	for _, checkpoint := range s.ListCheckpoints() {
-		if checkpoint.Height > heightMax {
+	return s.loadFirstValid(s.listSnapshots(), heightMax)
+}
+
+// LoadCertifiedChain is LoadChain for the snapshots whose state hash custody has published, which a local
+// corruption cannot have caused.
+func (s *Store) LoadCertifiedChain(heightMax uint64) (*replay.Chain, error) {
+	return s.loadFirstValid(s.listCertified(), heightMax)
+}
+
+func (s *Store) loadFirstValid(snapshots []api.Snapshot, heightMax uint64) (*replay.Chain, error) {
+	for _, stored := range snapshots {
+		if stored.Height > heightMax {
 			continue
 		}
-		chain, err := loadFile(s.getPath(checkpoint.Height), s.genesis)
+		chain, err := loadFile(s.getPath(stored.Height), s.genesis)
 		if err == nil {
 			return chain, nil
 		}
-		s.logger.Warn("removing an invalid snapshot", "height", checkpoint.Height, "error", err)
-		s.removeSnapshot(checkpoint.Height)
+		s.logger.Warn("removing an invalid snapshot", "height", stored.Height, "error", err)
+		s.removeSnapshot(stored.Height)
 	}
 	return replay.New(s.genesis)
 }
@@ -89,44 +108,59 @@ func (s *Store) LoadChain(heightMax uint64) (*replay.Chain, error) {
 // ListCheckpoints returns the checkpoint of each snapshot, newest first.
 func (s *Store) ListCheckpoints() []protocol.Checkpoint {
 	var checkpoints []protocol.Checkpoint
-	for _, header := range s.listHeaders() {
-		checkpoints = append(checkpoints, header.Checkpoint)
+	for _, stored := range s.listSnapshots() {
+		checkpoints = append(checkpoints, stored.Checkpoint)
 	}
 	return checkpoints
 }
 
-func (s *Store) listHeaders() []fileHeader {
+func (s *Store) listSnapshots() []api.Snapshot {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return slices.SortedFunc(maps.Values(s.headers), func(a, b fileHeader) int {
-		return cmp.Compare(b.Checkpoint.Height, a.Checkpoint.Height)
-	})
+	return slices.SortedFunc(maps.Values(s.snapshots), compareNewestFirst)
 }
 
-// saveSnapshot adds a snapshot and removes the oldest ones above retainedCount.
+func compareNewestFirst(a, b api.Snapshot) int { return cmp.Compare(b.Height, a.Height) }
+
 func (s *Store) saveSnapshot(checkpoint protocol.Checkpoint, encode func(io.Writer) error) (stateBytes uint64, err error) {
+	if err := s.createProgressFile(); err != nil {
+		return 0, err
+	}
 	header, err := saveFile(s.getPath(checkpoint.Height), checkpoint, encode)
 	if err != nil {
 		return 0, err
 	}
+	s.addSnapshot(header)
+	s.pruneSnapshots()
+	return header.StateBytes, nil
+}
+
+// addSnapshot keeps the certificate of a snapshot that a replay has saved again.
+func (s *Store) addSnapshot(header fileHeader) {
 	s.mutex.Lock()
-	s.headers[checkpoint.Height] = header
-	s.mutex.Unlock()
-	for index, stored := range s.ListCheckpoints() {
-		if index >= retainedCount {
+	defer s.mutex.Unlock()
+	if height := header.Checkpoint.Height; s.snapshots[height].Checkpoint != header.Checkpoint {
+		s.snapshots[height] = api.Snapshot{Checkpoint: header.Checkpoint, StateBytes: header.StateBytes}
+	}
+}
+
+func (s *Store) pruneSnapshots() {
+	snapshots := s.listSnapshots()
+	certifiedIndex := slices.IndexFunc(snapshots, isCertified)
+	for index, stored := range snapshots {
+		if index >= retainedCount && index != certifiedIndex {
 			s.removeSnapshot(stored.Height)
 		}
 	}
-	return header.StateBytes, nil
 }
 
 // removeConflicting removes a snapshot at final.Height that has other hashes. It was taken of a
 // corrupt state, and a restart would bring that state back.
 func (s *Store) removeConflicting(final protocol.Checkpoint) {
 	s.mutex.Lock()
-	header, found := s.headers[final.Height]
+	stored, found := s.snapshots[final.Height]
 	s.mutex.Unlock()
-	if found && header.Checkpoint != final {
+	if found && stored.Checkpoint != final {
 		s.logger.Warn("removing a snapshot that conflicts with the replayed state", "height", final.Height)
 		s.removeSnapshot(final.Height)
 	}
@@ -134,9 +168,10 @@ func (s *Store) removeConflicting(final protocol.Checkpoint) {
 
 func (s *Store) removeSnapshot(height uint64) {
 	s.mutex.Lock()
-	delete(s.headers, height)
+	delete(s.snapshots, height)
 	s.mutex.Unlock()
 	s.removeFile(s.getPath(height))
+	s.removeFile(s.getCertificatePath(height))
 }
 
 func (s *Store) removeFile(path string) {
@@ -147,4 +182,8 @@ func (s *Store) removeFile(path string) {
 
 func (s *Store) getPath(height uint64) string {
 	return filepath.Join(s.directory, fmt.Sprintf("%012d.snapshot", height))
+}
+
+func (s *Store) getCertificatePath(height uint64) string {
+	return filepath.Join(s.directory, fmt.Sprintf("%012d%s", height, certificateExtension))
 }

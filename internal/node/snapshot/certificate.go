@@ -1,0 +1,90 @@
+package snapshot
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/node/prover"
+	"github.com/kaldera-market/kaldera/internal/util/fileio"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/proof"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+const (
+	certificateExtension = ".certificate"
+	// certificateBytesMax holds the largest block in base64.
+	certificateBytesMax = ledger.BlockBytesMax * 3 / 2
+)
+
+func (s *Store) verifyCertificate(checkpoint protocol.Checkpoint, encoded []byte) error {
+	var certificate api.Certificate
+	if err := json.Unmarshal(encoded, &certificate); err != nil {
+		return fmt.Errorf("decode certificate: %w", err)
+	}
+	_, err := proof.NewVerifier(s.genesis).VerifyCheckpoint(checkpoint, &certificate)
+	return err
+}
+
+// indexCertificate fails unless the file at path certifies a stored snapshot.
+func (s *Store) indexCertificate(path string) error {
+	for _, checkpoint := range s.ListCheckpoints() {
+		if s.getCertificatePath(checkpoint.Height) != path {
+			continue
+		}
+		encoded, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		if err := s.verifyCertificate(checkpoint, encoded); err != nil {
+			return err
+		}
+		s.markCertified(checkpoint.Height, len(encoded))
+		return nil
+	}
+	return fmt.Errorf("its snapshot: %w", os.ErrNotExist)
+}
+
+// saveCertificate stores certificate beside each snapshot that it covers.
+func (s *Store) saveCertificate(certificate prover.Certificate) error {
+	defer s.pruneSnapshots()
+	for _, stored := range s.listSnapshots() {
+		if isCertified(stored) || !slices.Contains(certificate.Checkpoints, stored.Checkpoint) {
+			continue
+		}
+		encoded, err := certificate.Encode()
+		if err != nil {
+			return err
+		}
+		if err := fileio.Save(s.getCertificatePath(stored.Height), encoded, 0o600); err != nil {
+			return err
+		}
+		s.markCertified(stored.Height, len(encoded))
+	}
+	return nil
+}
+
+func (s *Store) markCertified(height uint64, certificateBytes int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if stored, found := s.snapshots[height]; found {
+		stored.CertificateBytes = uint64(certificateBytes)
+		s.snapshots[height] = stored
+	}
+}
+
+// listCertified returns the snapshots that have a certificate, newest first.
+func (s *Store) listCertified() []api.Snapshot {
+	certified := []api.Snapshot{}
+	for _, stored := range s.listSnapshots() {
+		if isCertified(stored) {
+			certified = append(certified, stored)
+		}
+	}
+	return certified
+}
+
+func isCertified(stored api.Snapshot) bool { return stored.CertificateBytes > 0 }
