@@ -30,6 +30,7 @@ type books struct {
 	Payouts    payoutRegister
 	Agreement  agreementLog
 	Governance ballotBook
+	TradeKeys  tradeKeyBook
 	Prices     bondPrices
 	// Parameters holds the parameters of the latest audited block.
 	Parameters protocol.Parameters
@@ -50,6 +51,7 @@ func newEmptyBooks(catalog *protocol.Catalog) books {
 		Bids:       bidBook{HeldBySequence: map[uint64]uint64{}},
 		Payouts:    payoutRegister{byID: map[protocol.PayoutID]*PayoutRecord{}},
 		Agreement:  newAgreementLog(),
+		TradeKeys:  tradeKeyBook{},
 		Governance: newBallotBook(),
 		Rejections: map[string]int{},
 		Compacted:  newTotals(),
@@ -120,6 +122,7 @@ func (a *Auditor) auditEvents(events *event.Block) {
 	if !a.hasTheft() {
 		a.auditGovernance()
 		a.auditLimit(events)
+		a.checkTrades(events.Trades)
 		a.Balances.applyTrades(events.Trades)
 		a.Balances.applyAccountFees(events.AccountFees)
 		a.checkChangedBalances()
@@ -138,13 +141,14 @@ func (a *Auditor) auditGovernance() {
 }
 
 func (a *Auditor) auditLimit(events *event.Block) {
-	previous := a.Prices
+	previous, previousHeld := a.Prices, a.Bids.HeldTotals
 	a.updatePrices()
 	a.applyOrders(events.Orders, a.Prices.ByCoin == previous.ByCoin)
 	a.recordSealedBatches(events.Sealed)
 	a.checkBondsLocked()
 	heldValue := a.checkLimit()
 	if a.getRules().hasGuarantees {
+		a.checkStaleGrowth(&previous, &previousHeld)
 		a.checkStake(heldValue)
 		a.recordControlEvidence()
 	}

@@ -101,7 +101,7 @@ func TestWrongBookkeepingIsReported(t *testing.T) {
 		},
 		"wrong trade value": {func(events *event.Block) { events.Trades[0].Value++ }, []string{"P3 USD, expected"}},
 		"lost fee": {func(events *event.Block) { events.Trades[0].Taker.Fee++ },
-			[]string{"P3 unclaimed fees", "P3 KAL, expected"}},
+			[]string{"P3 unclaimed fees", "P3 paid a fee of 11", "P3 KAL, expected"}},
 		"created coin": {func(events *event.Block) { events.Exposure.Idle[replaytest.USD]++ },
 			[]string{"P3 custody holds 9.000 USD"}},
 	} {

@@ -29,10 +29,15 @@ type fixture struct {
 	afterBlock   func(*fixture)
 	// silentNodeCount nodes send no heartbeats.
 	silentNodeCount int
+	// lagBlocks is the lag that the heartbeats report.
+	lagBlocks uint64
 }
 
 func newFixture(t testing.TB) *fixture {
-	genesis := replaytest.NewGenesis(operatorCount, 2)
+	return newFixtureAt(t, replaytest.NewGenesis(operatorCount, 2))
+}
+
+func newFixtureAt(t testing.TB, genesis *protocol.Genesis) *fixture {
 	auditor, err := New(genesis)
 	if err != nil {
 		t.Fatal(err)
@@ -44,7 +49,7 @@ func (f *fixture) produceBlock(transactions ...ledger.IncludedTransaction) {
 	f.t.Helper()
 	if f.Height()%f.genesis.Parameters[protocol.HeartbeatIntervalBlocks] == 0 ||
 		f.chain.State().Signers().AwaitsConfirmation() {
-		final := f.findBlock(ledger.ComputeFinalHeight(f.Height())).Checkpoint
+		final := f.findBlock(ledger.ComputeFinalHeight(f.Height() - f.lagBlocks)).Checkpoint
 		transactions = append(transactions, f.NewHeartbeats(final)[f.silentNodeCount:]...)
 	}
 	events, err := f.chain.Apply(f.Produce(transactions...))

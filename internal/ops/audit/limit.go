@@ -56,15 +56,32 @@ func (a *Auditor) getBondScale() uint64 {
 	return protocol.ComputeScale(a.genesis.Assets[a.genesis.BondAsset].Decimals)
 }
 
-// checkLimit checks P1 in exact rational arithmetic, and returns the value of the open bids, rounded down.
-func (a *Auditor) checkLimit() uint64 {
-	heldValue := new(big.Rat)
-	for coin, price := range a.Prices.ByCoin {
+// computeValue returns the exact value of coins in base units of the bond asset.
+func (a *Auditor) computeValue(coins *amounts, prices *bondPrices) *big.Rat {
+	value := new(big.Rat)
+	for coin, price := range prices.ByCoin {
 		if price != 0 {
-			scaledAmount := multiplyExactly(a.Bids.HeldTotals[coin], a.getBondScale())
-			heldValue.Add(heldValue, new(big.Rat).SetFrac(scaledAmount, new(big.Int).SetUint64(price)))
+			value.Add(value, new(big.Rat).SetFrac(multiplyExactly(coins[coin], a.getBondScale()), new(big.Int).SetUint64(price)))
 		}
 	}
+	return value
+}
+
+// checkStaleGrowth checks that the bids did not grow in a block that began with stale prices. The
+// arguments describe the parent block. The state machine rounds the value of each coin to a base unit.
+func (a *Auditor) checkStaleGrowth(prices *bondPrices, held *amounts) {
+	if !prices.IsStale {
+		return
+	}
+	growth := new(big.Rat).Sub(a.computeValue(&a.Bids.HeldTotals, prices), a.computeValue(held, prices))
+	if growth.Cmp(big.NewRat(protocol.AssetsMax, 1)) > 0 {
+		a.addViolation(PromiseLimit, "open bids grew by %s base units of the bond asset while the price was stale", growth.FloatString(0))
+	}
+}
+
+// checkLimit checks P1, and returns the value of the open bids, rounded down.
+func (a *Auditor) checkLimit() uint64 {
+	heldValue := a.computeValue(&a.Bids.HeldTotals, &a.Prices)
 	collateral := a.Custody.computeCollateral()
 	limit := new(big.Rat).SetUint64(collateral)
 	if heldValue.Cmp(limit) > 0 {

@@ -95,6 +95,12 @@ func (a *Auditor) applyOperation(source *operationContext, operation protocol.Op
 	case protocol.TransferToken:
 		a.Balances.debitAccount(sender, operation.Asset, operation.Amount)
 		a.Balances.creditAccount(operation.To, operation.Asset, operation.Amount)
+	case protocol.GrantTradeKey:
+		a.TradeKeys[tradeKey{sender, operation.Key}] = operation.ExpiryHeight
+	case protocol.RevokeTradeKey:
+		delete(a.TradeKeys, tradeKey{sender, operation.Key})
+	case protocol.Delegated:
+		a.checkDelegation(tradeKey{operation.Account, sender})
 	case protocol.Heartbeat:
 		a.auditHeartbeat(sender, operation)
 	default:

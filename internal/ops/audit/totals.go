@@ -81,6 +81,7 @@ func (a *Auditor) compactHistory(conditions Conditions) {
 	a.Declared = conditions.selectDeclarations(headHeight)
 
 	a.Payouts.deleteRecordsUpTo(lastHeight)
+	a.TradeKeys.deleteExpiredGrants(headHeight)
 	a.Agreement.deleteHeartbeatsBefore(lastHeight)
 	a.Blocks = slices.Delete(a.Blocks, 0, int(lastHeight-a.Blocks[0].Height))
 	maps.DeleteFunc(a.Custody.Authorities, func(version uint64, _ *ledger.Authority) bool {

@@ -74,6 +74,10 @@ func (f *Feed) AddBlock(block *event.Block, state *exchange.State) {
 }
 
 func (f *Feed) measureSpread(state *exchange.State, market protocol.MarketID, exposure *event.Exposure) priceRange {
+	// Nobody can take the quotes of a market that does not match.
+	if state.IsCustodyFrozen() || state.Signers().GetMarketRules(market).IsHalted {
+		return unbounded
+	}
 	spread := unbounded
 	bidQuantity := f.computeQuantity(market, bidDepthBasisPoints, exposure)
 	if price, found := f.changes.findStandingPrice(state, market, protocol.Buy, bidQuantity); found {

@@ -142,3 +142,32 @@ func TestEvictionDoesNotLowerThePrice(t *testing.T) {
 	}
 	n.expectPrices(2_000, 500)
 }
+
+func TestQuotesDoNotCountWhileMatchingIsStopped(t *testing.T) {
+	for name, stopMatching := range map[string]func(*testNetwork){
+		"halted market": func(n *testNetwork) {
+			halt := protocol.MarketVote{
+				Market: kalCoin, ActivationHeight: 5,
+				Rules: protocol.MarketRules{IsHalted: true, TickSize: 1, LotSize: 1, OrderValueMin: 1},
+			}
+			for _, operator := range n.chain.Genesis().Operators {
+				n.pending = append(n.pending, n.NewOperations(operator.Owner, halt))
+			}
+		},
+		"frozen custody": func(n *testNetwork) {
+			n.sendTransaction(0, protocol.Withdraw{Asset: replaytest.USD, Amount: 1, To: replaytest.TraderAddress(0)})
+			n.produceBlocks(int(n.chain.Genesis().Parameters[protocol.FreezeBlocks]))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := startFundedNetwork(t)
+			stopMatching(n)
+			n.replaceQuotes(kalCoin, 0, 1_000)
+			n.produceBlocks(2 * WindowBlocks)
+			if n.chain.State().CountOrders() != 1 {
+				t.Fatal("the ask does not rest")
+			}
+			n.expectPrices(4_000, 1_000)
+		})
+	}
+}

@@ -1,0 +1,195 @@
+package audit
+
+import (
+	"maps"
+	"strings"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// sendAsOwners produces a block in which the owners of the first ownerCount operators send operation.
+func (f *fixture) sendAsOwners(ownerCount int, operation protocol.Operation) {
+	var transactions []ledger.IncludedTransaction
+	for index := range ownerCount {
+		transactions = append(transactions, f.NewOperations(replaytest.OwnerKey(index).Address(), operation))
+	}
+	f.produceBlock(transactions...)
+}
+
+func (f *fixture) settleBlocks(count int) {
+	for range count {
+		// One batch a block leaves the others unpaid after a rotation.
+		batches := f.signBatches()
+		f.produceBlock(batches[:min(1, len(batches))]...)
+	}
+}
+
+func (f *fixture) raiseFirstBond() {
+	transfer := protocol.TransferToken{Asset: replaytest.KAL, Amount: 1_000, To: replaytest.OwnerKey(0).Address()}
+	f.produceBlock(f.NewOperations(alice, transfer))
+	f.sendAsOwners(1, protocol.Bond{Amount: 1_000})
+}
+
+// Rules version 1 stands in for a state machine that breaks the guarantees.
+func TestBrokenGuaranteeIsReported(t *testing.T) {
+	rulesV1.hasGuarantees = true
+	t.Cleanup(func() { rulesV1.hasGuarantees = false })
+	for expected, play := range map[string]func(*fixture){
+		"G1 a threshold approved only 5000.000 KAL": (*fixture).raiseFirstBond,
+		"G2 worth 10000.000 KAL, but a theft may forfeit only 7000.001": func(f *fixture) {
+			f.fillLimit()
+			f.sendAsOwners(2, protocol.Unbond{})
+		},
+		"G2 unbonding_blocks is 1": func(f *fixture) {
+			f.sendAsOwners(3, protocol.Vote{Parameter: protocol.UnbondingBlocks, Value: 1, ActivationHeight: 30})
+		},
+		"G2 after 4 blocks of notice": func(f *fixture) {
+			f.sendAsOwners(3, protocol.Vote{Parameter: protocol.BondMin, Value: 7, ActivationHeight: 5})
+		},
+		"G3 neither left nor was expelled": func(f *fixture) { f.silentNodeCount = 1 },
+	} {
+		t.Run(expected, func(t *testing.T) {
+			for version, violations := range map[uint64][]string{1: {expected}, 2: nil} {
+				genesis := replaytest.NewGenesis(operatorCount, 2)
+				genesis.Parameters[protocol.RulesVersion] = version
+				genesis.Parameters[protocol.SignersMin] = 2
+				genesis.Parameters[protocol.ReweightIntervalBlocks] = 10
+				genesis.Parameters[protocol.NoticeBlocks] = 20
+				genesis.Parameters.ResetUndefined()
+				f := newFixtureAt(t, genesis)
+				play(f)
+				f.settleBlocks(80)
+				f.expectViolations(Conditions{}, violations...)
+			}
+		})
+	}
+}
+
+func TestDecisionsOfAThresholdAndSuspensionBreakNoGuarantee(t *testing.T) {
+	f := newFixtureAt(t, replaytest.NewGenesis(12, 2))
+	f.raiseFirstBond()
+	f.sendAsOwners(9, protocol.ApproveBond{Owner: replaytest.OwnerKey(0).Address(), Bond: replaytest.Bond + 1_000})
+	f.sendAsOwners(9, protocol.Expel{Owner: replaytest.OwnerKey(11).Address()})
+	f.sendAsOwners(9, protocol.Vote{Parameter: protocol.BondMin, Value: 7, ActivationHeight: 20})
+	f.settleBlocks(5)
+	f.silentNodeCount = 3
+	f.settleBlocks(80)
+	evidence := f.expectViolations(Conditions{}).Evidence
+	if ratio := evidence.G1.ThresholdToElectedRatioMin; ratio < 0.63 || ratio > 0.64 || evidence.G2.ParameterChangeCount != 1 ||
+		evidence.G3.EndedSeatCount != 1 || evidence.G3.SuspensionBlockCount == 0 ||
+		f.Custody.getActiveSet().ElectedWeight != 11*replaytest.Bond+1_000 {
+		t.Errorf("evidence is %+v", evidence)
+	}
+	excessive := *f.Custody.getActiveSet()
+	excessive.ActiveWeight -= replaytest.Bond
+	f.checkControl(f.Custody.getActiveSet(), &excessive)
+	f.expectViolations(Conditions{}, "G1 suspends weight")
+}
+
+func TestParameterChangeWithoutAThresholdIsReported(t *testing.T) {
+	f := newFixture(t)
+	f.modifyEvents = func(events *event.Block) { events.Rejections = []event.Rejection{{Reason: protocol.ReasonInvalidVote}} }
+	f.sendAsOwners(3, protocol.Vote{Parameter: protocol.BondMin, Value: 7, ActivationHeight: 5})
+	f.produceEmptyBlocks(5)
+	f.expectViolations(Conditions{}, "G2 without the votes of a threshold")
+}
+
+func TestStalePriceIsReported(t *testing.T) {
+	genesis := replaytest.NewGenesis(operatorCount, 2)
+	genesis.Parameters[protocol.FeedFreshBlocks] = 40
+	f := newFixtureAt(t, genesis)
+	f.produceEmptyBlocks(44)
+	f.produceBlock(f.newPriceFeeds(1_000)...)
+	f.produceEmptyBlocks(41)
+	var text strings.Builder
+	f.expectViolations(Conditions{}).WriteText(&text)
+	for _, expected := range []string{"UNCERTAIN", "stale in 7 blocks", "[40-44 85-86]"} {
+		if !strings.Contains(text.String(), expected) {
+			t.Errorf("text lacks %q:\n%s", expected, &text)
+		}
+	}
+	f.modifyEvents = func(events *event.Block) {
+		events.Orders = []event.Order{{Market: replaytest.KALUSD, Side: protocol.Buy, Price: 1_000, Remaining: 1_000}}
+	}
+	f.produceBlock()
+	f.expectViolations(Conditions{}, "P1 while the price was stale", "P1 order events sum to")
+}
+
+func TestDelayIsAttributedToWhatTheSignersShow(t *testing.T) {
+	for _, test := range []struct {
+		expected                          DelayCause
+		silentCount, postCount, lagBlocks int
+		hasFalsePost                      bool
+	}{
+		{expected: CauseOutage, silentCount: 2, postCount: 2},
+		{expected: CauseLag, lagBlocks: 6, postCount: 2},
+		{expected: CauseLag, lagBlocks: 1, postCount: 2},
+		{expected: CausePartition, postCount: 3},
+		{expected: CauseMissingSignatures, postCount: 2},
+		{expected: CauseMissingSignatures, postCount: 3, hasFalsePost: true},
+		{expected: CauseUnexplained},
+	} {
+		f := newFixture(t)
+		f.requestWithdrawal()
+		f.silentNodeCount = test.silentCount
+		f.lagBlocks = uint64(test.lagBlocks)
+		var posts []ledger.IncludedTransaction
+		for index := range test.postCount {
+			key, id := replaytest.SigningKey(index), f.Custody.Outstanding[0].ID
+			posted := protocol.PostedSignature{BatchID: id, Signature: key.Sign(id)}
+			if test.hasFalsePost && index == 0 {
+				posted.Signature[0] ^= 1
+			}
+			post := f.NewOperations(key.Address(), protocol.PostSignatures{Signatures: []protocol.PostedSignature{posted}})
+			post.Lane = protocol.LaneSignatures
+			posts = append(posts, post)
+		}
+		f.produceBlock(posts...)
+		f.settleBlocks(20)
+		actual := f.expectViolations(Conditions{}).Evidence.P6.UnusedSlotsByCause
+		if !maps.Equal(actual, map[DelayCause]int{test.expected: ledger.TransfersPerBlockMax}) {
+			t.Errorf("%+v: the causes are %v", test, actual)
+		}
+	}
+}
+
+func TestFalseCheckpointIsReported(t *testing.T) {
+	f := newFixture(t)
+	f.produceBlock()
+	f.requestWithdrawal()
+	f.findBlock(1).Checkpoint.StateHash[0] ^= 1
+	f.drainBatches()
+	f.expectViolations(Conditions{}, "P4 other data than the state hash")
+}
+
+func TestDelegatedOperationNeedsAGrant(t *testing.T) {
+	ask := protocol.Delegated{Account: alice, Operation: protocol.PlaceOrder{Side: protocol.Sell, Price: 5_000, Quantity: 1_000}}
+	for _, end := range []protocol.Operation{protocol.RevokeTradeKey{Key: bob}, protocol.GrantTradeKey{Key: bob, ExpiryHeight: 1}} {
+		f := newFixture(t)
+		f.produceBlock(f.NewOperations(alice, protocol.GrantTradeKey{Key: bob, ExpiryHeight: 9}),
+			f.NewOperations(bob, ask), f.NewOperations(alice, end))
+		if f.expectViolations(Conditions{}); f.chain.State().CountOrders() != 1 {
+			t.Fatal("the delegated order does not rest")
+		}
+		f.modifyEvents = func(events *event.Block) { events.Rejections = nil }
+		f.produceBlock(f.NewOperations(bob, ask))
+		f.expectViolations(Conditions{}, "P3 without a valid trade key")
+	}
+}
+
+func TestTradeWhileCustodyIsFrozenIsReported(t *testing.T) {
+	genesis := replaytest.NewGenesis(operatorCount, 2)
+	genesis.Parameters[protocol.FreezeBlocks] = 10
+	f := newFixtureAt(t, genesis)
+	f.requestWithdrawal()
+	f.produceEmptyBlocks(8)
+	for _, expected := range [][]string{nil, {"P6 orders were matched"}} {
+		f.modifyEvents = func(events *event.Block) { events.Trades = make([]event.Trade, 1) }
+		f.produceBlock()
+		f.expectViolations(Conditions{}, expected...)
+	}
+}
