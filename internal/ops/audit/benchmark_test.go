@@ -1,9 +1,14 @@
 package audit
 
 import (
+	"bytes"
+	"encoding/gob"
+	"encoding/json"
 	"testing"
 
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/dev/bench"
+	"github.com/kaldera-market/kaldera/internal/dev/workload"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -34,5 +39,50 @@ func BenchmarkMillionOrders(b *testing.B) {
 		if expectViolations(b, auditor.BuildReport(Conditions{})); len(auditor.Bids.HeldBySequence) != 1_000_000 {
 			b.Fatalf("%d bids rest, expected a million", len(auditor.Bids.HeldBySequence))
 		}
+	}
+}
+
+// recordDay returns the genesis and the blocks of a day of Kaldera Market's load.
+func recordDay(b *testing.B) (*protocol.Genesis, [][]byte) {
+	var recording bytes.Buffer
+	require.Value(bench.Record(b.Context(), workload.GenerateTrading(workload.NewDayShape(), 1), &recording, func() {}))
+	decoder := gob.NewDecoder(&recording)
+	var header struct{ Genesis *protocol.Genesis }
+	require.Value(0, decoder.Decode(&header))
+	var blocks [][]byte
+	for recording.Len() > 0 {
+		var block struct{ Encoded []byte }
+		require.Value(0, decoder.Decode(&block))
+		blocks = append(blocks, block.Encoded)
+	}
+	return header.Genesis, blocks
+}
+
+// BenchmarkDay compares the audit of a whole day with one that resumes an hour before its end.
+func BenchmarkDay(b *testing.B) {
+	const hourBlocks = 1_200
+	genesis, blocks := recordDay(b)
+	auditBlocks := func(auditor *Auditor, blocks [][]byte) (state, report []byte) {
+		for _, encoded := range blocks {
+			require.Value(0, auditor.ApplyBlock(encoded))
+			auditor.compactHistory(Conditions{})
+		}
+		return encodeAuditor(auditor), require.Value(json.Marshal(expectViolations(b, auditor.BuildReport(Conditions{}))))
+	}
+	saved, _ := auditBlocks(require.Value(New(genesis)), blocks[:len(blocks)-hourBlocks])
+	var fullReport, resumedReport []byte
+	b.Run("full", func(b *testing.B) {
+		for b.Loop() {
+			_, fullReport = auditBlocks(require.Value(New(genesis)), blocks)
+		}
+	})
+	b.Run("resumed", func(b *testing.B) {
+		for b.Loop() {
+			_, resumedReport = auditBlocks(require.Value(decodeState(genesis, saved)), blocks[len(blocks)-hourBlocks:])
+		}
+		b.ReportMetric(float64(len(saved))/(1<<20), "state-MiB")
+	})
+	if !bytes.Equal(fullReport, resumedReport) {
+		b.Errorf("the resumed report is\n%s\nexpected\n%s", resumedReport, fullReport)
 	}
 }
