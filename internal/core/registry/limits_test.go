@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -79,6 +80,22 @@ func BenchmarkRepeatedOperation(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				n.Apply(request.sender, request.operation, n.balances)
+			}
+		})
+	}
+}
+
+// BenchmarkHealthyBlock measures the registry's share of every block, with a tenth of the signers reporting.
+func BenchmarkHealthyBlock(b *testing.B) {
+	for name, newNetwork := range map[string]networkFactory{"version_1": newNetworkV1, "current": newNetwork} {
+		b.Run(name, func(b *testing.B) {
+			n := newNetwork(b, protocol.SignersMax)
+			for b.Loop() {
+				price := 1_000 + n.height%7
+				n.applyAsOwners(n.nodes[n.height%10*10:][:10], protocol.PriceFeed{Prices: slices.Repeat([]uint64{price}, 6)})
+				n.closeBlock()
+				n.ComputeHash()
+				n.openBlock()
 			}
 		})
 	}

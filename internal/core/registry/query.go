@@ -35,7 +35,7 @@ func (r *Registry) GetStanding(operator *Operator) Standing {
 	switch {
 	case isSeated && !isElected:
 		return StandingRotatingOut
-	case isElected && operator.IsLeaving():
+	case isElected && (operator.IsLeaving() || operator.ApprovedBond == 0):
 		return StandingAwaitingReplacement
 	case r.IsSuspended(operator.Owner):
 		return StandingSuspended

@@ -5,14 +5,12 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
 // smallSignersMin is the minimum signer count of a network with fewer nodes than the default minimum.
 const smallSignersMin = 3
-
-// noticeBlocks replaces the day that votes and new seats wait, since a trace lasts minutes.
-const noticeBlocks = 1
 
 // Genesis is the first line of a trace.
 type Genesis struct {
@@ -100,14 +98,7 @@ func (g *Genesis) resolveBalances() ([]uint64, error) {
 }
 
 func (g *Genesis) resolveCatalog() (protocol.Catalog, error) {
-	resolved := protocol.NewDefaultCatalog()
-	for index := range resolved.Assets {
-		resolved.Assets[index].WithdrawalMin = min(resolved.Assets[index].WithdrawalMin, 1)
-	}
-	for index := range resolved.Markets {
-		market := &resolved.Markets[index]
-		market.TickSize, market.LotSize, market.OrderValueMin = 1, 1, 1
-	}
+	resolved := replaytest.NewCatalog()
 	for _, symbol := range slices.Sorted(maps.Keys(g.Prices)) {
 		market, err := resolved.FindMarket(symbol)
 		if err != nil {
@@ -122,9 +113,8 @@ func (g *Genesis) resolveCatalog() (protocol.Catalog, error) {
 }
 
 func (g *Genesis) resolveParameters() (protocol.Parameters, error) {
-	parameters := protocol.NewDefaultParameters()
+	parameters := replaytest.NewParameters()
 	parameters[protocol.BondMin] = 1
-	parameters[protocol.NoticeBlocks] = noticeBlocks
 	if nodeCount := uint64(len(g.Bonds)); nodeCount < parameters[protocol.SignersMin] {
 		parameters[protocol.SignersMin] = min(nodeCount, smallSignersMin)
 	}

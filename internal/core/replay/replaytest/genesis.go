@@ -65,8 +65,28 @@ func TraderKey(index int) *ledger.PrivateKey { return deriveKey("trader", index)
 // TraderAddress returns the address of trader index.
 func TraderAddress(index int) ledger.Address { return TraderKey(index).Address() }
 
-// NewGenesis returns a genesis at height 0 with the default catalog, in which every tick size, lot
-// size and minimum is one base unit. Traders start with tokens and no coins.
+// NewCatalog returns the default catalog with every tick size, lot size and minimum at one base unit.
+func NewCatalog() protocol.Catalog {
+	catalog := protocol.NewDefaultCatalog()
+	catalog.Assets[Coin].WithdrawalMin, catalog.Assets[USD].WithdrawalMin = 1, 1
+	for index := range catalog.Markets {
+		market := &catalog.Markets[index]
+		market.TickSize, market.LotSize, market.OrderValueMin = 1, 1, 1
+	}
+	return catalog
+}
+
+// NewParameters returns the default parameters without the day that votes and new seats wait, since
+// a test network runs for minutes.
+func NewParameters() protocol.Parameters {
+	parameters := protocol.NewDefaultParameters()
+	parameters[protocol.NoticeBlocks] = 1
+	parameters[protocol.AdmissionBasisPoints] = protocol.BasisPointsPerUnit
+	return parameters
+}
+
+// NewGenesis returns a genesis at height 0 with NewCatalog and NewParameters. Traders start with
+// tokens and no coins.
 func NewGenesis(operatorCount, traderCount int) *protocol.Genesis {
 	genesis := &protocol.Genesis{
 		Version:     protocol.GenesisFormatVersion,
@@ -74,18 +94,12 @@ func NewGenesis(operatorCount, traderCount int) *protocol.Genesis {
 		ProducerKey: ProducerKey().PublicKey(),
 		Start:       ledger.BlockRef{Hash: new(ledger.Header).ComputeHash(ChainID)},
 		Custody:     protocol.Custody{Address: deriveKey("custody", 0).Address()},
-		Catalog:     protocol.NewDefaultCatalog(),
-		Parameters:  protocol.NewDefaultParameters(),
+		Catalog:     NewCatalog(),
+		Parameters:  NewParameters(),
 	}
 	genesis.Parameters[protocol.SignersMin] = 1
 	// A test that counts batches meets none that carries only a checkpoint.
 	genesis.Parameters[protocol.CheckpointIntervalBlocks] = genesis.Parameters[protocol.SnapshotIntervalBlocks]
-	genesis.Parameters[protocol.NoticeBlocks] = 1
-	genesis.Assets[Coin].WithdrawalMin, genesis.Assets[USD].WithdrawalMin = 1, 1
-	for index := range genesis.Markets {
-		market := &genesis.Markets[index]
-		market.TickSize, market.LotSize, market.OrderValueMin = 1, 1, 1
-	}
 	for index := range operatorCount {
 		genesis.Operators = append(genesis.Operators, protocol.GenesisOperator{
 			Owner: OwnerKey(index).Address(), SigningKey: SigningKey(index).PublicKey(), Bond: Bond,
