@@ -15,15 +15,21 @@ func newBalanceCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "balance [ADDRESS]",
 		Short:   "Show balances on the exchange and on the ledger",
-		Example: "  kaldera balance\n  kaldera balance ADDRESS --json",
+		Example: "  kaldera balance\n  kaldera balance ADDRESS --json\n  kaldera balance --verify --genesis genesis.json",
 		Args:    cobra.MaximumNArgs(1),
 	}
 	var key keyFlag
 	key.register(command)
+	var verify verifyFlags
+	verify.register(command)
+	command.PreRunE = func(*cobra.Command, []string) error { return verify.validateFlags(command) }
 	return runWithClient(command, func(nodes *client.Client, arguments []string) error {
 		address, err := key.resolveAddress(arguments)
 		if err != nil {
 			return err
+		}
+		if verify.isEnabled {
+			return verify.printVerifiedBalances(command, nodes, address)
 		}
 		holdings, err := nodes.GetHoldings(command.Context(), address)
 		if err != nil {

@@ -145,6 +145,10 @@ func printRestitution(output io.Writer, report *launch.RestitutionReport, bondAs
 	for _, thief := range report.Thieves {
 		fmt.Fprintf(output, "  %s\n", thief)
 	}
+	if report.UnknownRulesHeight > 0 {
+		fmt.Fprintf(output, "This software lacks the rules of block %d and later, so it counts every later payout as theft.\n"+
+			"If the exchange went on under a newer release, discard this genesis and export with that release.\n", report.UnknownRulesHeight)
+	}
 	fmt.Fprintln(output)
 	printTable(output, "COIN\tOWED\tOWED LATE\tRESTORED\tLOST", report.Coins, func(coin launch.CoinReport) []any {
 		return []any{coin.Coin, coin.Owed, coin.OwedLate, coin.Restored, coin.Lost}

@@ -104,7 +104,8 @@ func (s metricSink) addCounters(n *node) {
 	addCounter(s, "kaldera_snapshots_served_total", snapshots.Served.Load(), "Snapshots sent to peers.")
 	addCounter(s, "kaldera_snapshots_fetched_total", snapshots.Fetched.Load(), "Peers' snapshots downloaded and verified.")
 	addCounter(s, "kaldera_snapshot_fetch_failures_total", snapshots.FetchFailures.Load(),
-		"Peers' snapshots that were incomplete or did not match the attested hash.")
+		"Offered snapshots that were incomplete or did not match a checkpoint on the ledger.")
+	addGauge(s, "kaldera_unverified_blocks", n.store.CountUnverifiedBlocks(), "Blocks that a snapshot skipped, until they are replayed.")
 	addGauge(s, "kaldera_waits_for_finality", convertBool(n.Config.WaitForFinality),
 		"1 if the node signs only final batches.")
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/exchange"
+	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
@@ -39,17 +40,16 @@ func (n *testNetwork) produceCertifiedSnapshot(nodes ...*testNode) {
 	}
 }
 
-// forgeState returns a state of the snapshot height in which custody owes all its coins to a thief.
-func (n *testNetwork) forgeState() *exchange.State {
+// forgeState returns a state of the snapshot height in which the trader has sent operation.
+func (n *testNetwork) forgeState(operation protocol.Operation) *exchange.State {
 	n.produceBlocks(snapshotIntervalBlocks)
 	header := require.Value(ledger.DecodeHeader(require.Value(n.ledger.Client.GetBlock(n.t.Context(), snapshotIntervalBlocks))))
 	forged := exchange.New(n.genesis)
 	for height := uint64(1); height <= snapshotIntervalBlocks; height++ {
 		block := &ledger.Block{Header: ledger.Header{Height: height}}
 		if height == snapshotIntervalBlocks {
-			withdrawal := protocol.Withdraw{Amount: traderCoinBalance, To: ledger.Address{9}}
 			block.Transactions = append(block.Transactions,
-				replaytest.NewProducer(n.genesis).NewOperations(replaytest.TraderAddress(0), withdrawal))
+				replaytest.NewProducer(n.genesis).NewOperations(replaytest.TraderAddress(0), operation))
 		}
 		require.Value(forged.Apply(exchange.PrepareBlock(block, n.genesis.Custody.Address), header.ComputeHash(n.genesis.ChainID)))
 	}
@@ -58,10 +58,11 @@ func (n *testNetwork) forgeState() *exchange.State {
 
 // startLyingSource serves forged with the next block, which it makes final, as the certificate.
 func (n *testNetwork) startLyingSource(forged *exchange.State) string {
+	firstHeight := n.getAccount(n.genesis.Custody.Address).Height + 1
 	n.produceBlocks(1 + ledger.FinalityDepth)
 	var blocks [][]byte
 	for offset := range uint64(1 + ledger.FinalityDepth) {
-		blocks = append(blocks, require.Value(n.ledger.Client.GetBlock(n.t.Context(), snapshotIntervalBlocks+1+offset)))
+		blocks = append(blocks, require.Value(n.ledger.Client.GetBlock(n.t.Context(), firstHeight+offset)))
 	}
 	certificate := require.Value(json.Marshal(api.Certificate{Block: blocks[0], Descendants: blocks[1:]}))
 	state := forged.EncodeSnapshot()
@@ -103,7 +104,8 @@ func TestLyingMirrorAndSignersBelowTheThresholdCannotInstallASnapshot(t *testing
 	for name, liarCount := range map[string]int{"one signer": 1, "13 of 25 signers": 13} {
 		t.Run(name, func(t *testing.T) {
 			network := newNetwork(t, 25)
-			forged, victim := network.forgeState(), network.nodes[24]
+			victim := network.nodes[24]
+			forged := network.forgeState(protocol.Withdraw{Amount: traderCoinBalance, To: ledger.Address{9}})
 			var keys []*ledger.PrivateKey
 			for index := range liarCount {
 				keys = append(keys, replaytest.SigningKey(index))
@@ -129,17 +131,27 @@ func TestLyingMirrorAndSignersBelowTheThresholdCannotInstallASnapshot(t *testing
 
 func TestFalseSnapshotOfTheThresholdEndsInAHaltThatNamesItsSigners(t *testing.T) {
 	network := newNetwork(t, 4)
-	forged, victim := network.forgeState(), network.nodes[0]
-	network.submitTransaction(newCheckpointTransaction(network.genesis.Custody.Address, forged),
-		replaytest.SigningKey(1), replaytest.SigningKey(2), replaytest.SigningKey(3))
+	victim := network.nodes[0]
+	forged := network.forgeState(protocol.TransferToken{Asset: replaytest.KAL, Amount: replaytest.TokenBalance, To: ledger.Address{9}})
+	// The signers send the very batch that the false state seals, so only a replay can find the theft.
+	network.produceBlocks(1)
+	nextBlock := require.Value(network.ledger.Client.GetBlock(t.Context(), snapshotIntervalBlocks+1))
+	events := require.Value(require.Value(replay.Restore(network.genesis, forged.EncodeSnapshot())).Apply(nextBlock))
+	network.submitTransaction(events.Sealed[0].Transaction, replaytest.SigningKey(1), replaytest.SigningKey(2), replaytest.SigningKey(3))
 	for _, node := range network.nodes[1:] {
 		require.NoError(t, node.peerListener.Close())
 	}
 	victim.config.Snapshot.URLs = []string{network.startLyingSource(forged)}
 	victim.config.Ledger.URLs = []string{network.startLyingMirror(ledger.PublicKey{})}
 	victim.start()
+	network.waitForAgreement(victim)
+	victim.waitForMetric("kaldera_snapshots_saved_total", 1)
+	victim.stop()
+	network.produceBlocks(1) // The replica halts at the first final block that it applies to the replayed chain.
+	victim.config.Ledger.URLs = []string{network.ledger.URL}
+	victim.start()
 	halt := victim.waitForHalt()
-	if halt.Cause != "theft" || halt.Height != snapshotIntervalBlocks+1 || len(halt.Signers) != 3 ||
+	if halt.Cause != "theft" || halt.Height != snapshotIntervalBlocks+2 || len(halt.Signers) != 3 ||
 		slices.Contains(halt.Signers, replaytest.OwnerKey(0).Address()) {
 		t.Errorf("the evidence is %+v", halt)
 	}

@@ -80,6 +80,9 @@ func (s *Server) getBalanceProof(_ context.Context, input *proofInput) (api.Bala
 }
 
 func (s *Server) getCertifiedState(minHeight uint64) (*prover.CertifiedState, error) {
+	if _, err := s.getServingStatus(); err != nil {
+		return nil, err
+	}
 	certified := s.options.Balances.GetNewest()
 	if certified == nil || certified.Checkpoint.Height < minHeight {
 		return nil, render.NewError(api.CodeBehind, "this node has no final checkpoint at or after block %d; "+
@@ -112,6 +115,9 @@ func (s *Server) getCertificate(_ context.Context, input *certificateInput) (enc
 }
 
 func (s *Server) listSnapshots(context.Context, *struct{}) (api.Snapshots, error) {
+	if _, err := s.getServingStatus(); err != nil {
+		return api.Snapshots{}, err
+	}
 	return s.options.Snapshots.ListSnapshots(), nil
 }
 
@@ -129,6 +135,9 @@ func (s *Server) registerSnapshotDownload(description huma.Operation, part snaps
 }
 
 func (s *Server) serveSnapshot(writer http.ResponseWriter, clientKey string, resource snapshot.Resource, contentType string) error {
+	if _, err := s.getServingStatus(); err != nil {
+		return err
+	}
 	hasResponded := false
 	err := s.options.Snapshots.ServePublic(clientKey, resource, func(content io.Reader, sizeBytes uint64) error {
 		hasResponded = true

@@ -84,9 +84,12 @@ func (s *Store) LoadChain(heightMax uint64) (*replay.Chain, error) {
 	return s.loadFirstValid(s.listSnapshots(), heightMax)
 }
 
-// LoadCertifiedChain is LoadChain for the snapshots whose state hash custody has published, which a local
-// corruption cannot have caused.
+// LoadCertifiedChain is LoadChain for the snapshots on which the node's own replay and custody's signers agree.
+// Neither a local corruption nor a lie of the signers can have caused those.
 func (s *Store) LoadCertifiedChain(heightMax uint64) (*replay.Chain, error) {
+	if s.CountUnverifiedBlocks() > 0 {
+		return replay.New(s.genesis)
+	}
 	return s.loadFirstValid(s.listCertified(), heightMax)
 }
 

@@ -16,6 +16,8 @@ import (
 // Export replays the exchange that began with halted until after the theft that froze it, and returns
 // the genesis of its successor, after handing a new custody account to the operators of the entries.
 // The successor keeps the catalog, parameters and reference prices; see restitution for its balances.
+//
+// It loads no snapshot, since the thieves can certify any state.
 func Export(ctx context.Context, options *Options, halted *protocol.Genesis) (*Summary, error) {
 	frozen, err := options.replayUntilFrozen(ctx, halted)
 	if err != nil {
@@ -34,6 +36,9 @@ func Export(ctx context.Context, options *Options, halted *protocol.Genesis) (*S
 		}
 		result := computeRestitution(frozen, paidIn, genesis.Operators)
 		report = result.buildReport()
+		if frozen.watch != nil {
+			report.UnknownRulesHeight = frozen.chain.Head().Height + 1
+		}
 		return result.balances, result.debitBonds(genesis.Operators)
 	}
 	summary, err := options.completeGenesis(ctx, genesis, allocate)
@@ -62,7 +67,7 @@ func (o *Options) replayUntilFrozen(ctx context.Context, halted *protocol.Genesi
 	if err := o.replayUntil(ctx, frozen, finalHeight); err != nil {
 		return nil, err
 	}
-	if frozen.chain.State().Theft() == nil {
+	if frozen.getTheft() == nil {
 		return nil, fmt.Errorf("no block up to the final height %d holds a theft, "+
 			"so the exchange is not frozen and cannot be exported",
 			finalHeight)
@@ -72,7 +77,7 @@ func (o *Options) replayUntilFrozen(ctx context.Context, halted *protocol.Genesi
 
 func (o *Options) replayUntil(ctx context.Context, frozen *frozenExchange, finalHeight uint64) error {
 	progress := rate.Sometimes{Interval: 2 * time.Second}
-	firstHeight := frozen.chain.Head().Height + 1
+	firstHeight := frozen.head.Height + 1
 	return ledger.FollowBlockRange(ctx, o.Ledger, firstHeight, finalHeight, func(header *ledger.Header, encoded []byte) error {
 		progress.Do(func() { o.ReportProgress(fmt.Sprintf("replaying block %d of %d", header.Height, finalHeight)) })
 		return frozen.applyFinalBlock(encoded)

@@ -1,8 +1,12 @@
 package launch
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 
+	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/core/exchange"
 	"github.com/kaldera-market/kaldera/internal/core/payout"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -10,10 +14,13 @@ import (
 )
 
 // frozenExchange replays an exchange, and records the custody transfers that its state ignores once a
-// theft has frozen it.
+// theft or an unknown rules version has frozen it.
 type frozenExchange struct {
 	chain *replay.Chain
-	// lateDeposits holds what each address sent to custody in or after the block of the theft.
+	// head is the last block. From an unknown rules version on, watch takes the blocks instead of chain.
+	head  ledger.BlockRef
+	watch *exchange.CustodyWatch
+	// lateDeposits holds what each address sent to custody since the exchange froze.
 	lateDeposits balanceSheet
 	// unsealedPayments holds what each address received from custody outside a sealed batch.
 	unsealedPayments balanceSheet
@@ -28,21 +35,54 @@ func newFrozenExchange(genesis *protocol.Genesis) (*frozenExchange, error) {
 		return nil, err
 	}
 	return &frozenExchange{
-		chain: chain, lateDeposits: newBalanceSheet(&genesis.Catalog), unsealedPayments: newBalanceSheet(&genesis.Catalog),
+		chain: chain, head: genesis.Start,
+		lateDeposits: newBalanceSheet(&genesis.Catalog), unsealedPayments: newBalanceSheet(&genesis.Catalog),
 	}, nil
 }
 
+// getTheft returns nil until custody sends a transaction that the replay has not sealed.
+func (f *frozenExchange) getTheft() *event.Theft {
+	if f.watch != nil {
+		return f.watch.FirstUnsealed
+	}
+	return f.chain.State().Theft()
+}
+
 func (f *frozenExchange) applyFinalBlock(encoded []byte) error {
-	events, err := f.chain.Apply(encoded)
-	if err != nil || events.Theft == nil {
+	verified, err := f.chain.Verifier().VerifyBlock(encoded)
+	if err != nil {
 		return err
 	}
+	block := verified.Source()
+	if block.Parent != f.head.Hash {
+		return fmt.Errorf("%w: block %d names %s, expected %s", replay.ErrUnknownParent, block.Height, block.Parent, f.head.Hash)
+	}
+	f.head = ledger.BlockRef{Height: block.Height, Hash: block.ComputeHash(f.chain.Genesis().ChainID)}
+	if f.watch == nil {
+		events, err := f.chain.ApplyVerified(verified)
+		if !errors.Is(err, replay.ErrUpgradeRequired) {
+			if err == nil && events.Theft != nil {
+				f.recordTransfers(block, events.Executed)
+			}
+			return err
+		}
+		f.watch = f.chain.State().WatchCustody()
+	}
+	executed := f.watch.ObserveFinalBlock(block)
+	for _, batch := range executed {
+		f.chain.State().Payouts().MatchExecuted(batch.ID) // The chain is the export's own and applies no further block.
+	}
+	f.recordTransfers(block, executed)
+	return nil
+}
+
+func (f *frozenExchange) recordTransfers(block *ledger.Block, executed []*payout.Batch) {
 	genesis := f.chain.Genesis()
-	for index := range events.Source.Transactions {
-		transaction := &events.Source.Transactions[index]
+	for index := range block.Transactions {
+		transaction := &block.Transactions[index]
 		if transaction.Sender == genesis.Custody.Address {
 			id := transaction.ComputeID(genesis.ChainID)
-			if slices.ContainsFunc(events.Executed, func(batch *payout.Batch) bool { return batch.ID == id }) {
+			if slices.ContainsFunc(executed, func(batch *payout.Batch) bool { return batch.ID == id }) {
 				continue
 			}
 		}
@@ -52,7 +92,6 @@ func (f *frozenExchange) applyFinalBlock(encoded []byte) error {
 			}
 		}
 	}
-	return nil
 }
 
 func (f *frozenExchange) recordTransfer(sender ledger.Address, transfer *ledger.Transfer) {

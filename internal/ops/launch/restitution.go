@@ -5,6 +5,7 @@ import (
 	"math/big"
 	"slices"
 
+	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/exchange"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -21,6 +22,8 @@ type RestitutionReport struct {
 	LostValue        string `json:"lost_value"`
 	ForfeitedBonds   string `json:"forfeited_bonds"`
 	CompensatedCount int    `json:"compensated_count"`
+	// UnknownRulesHeight, unless 0, is the block from which the exchange had rules that this software lacks.
+	UnknownRulesHeight uint64 `json:"unknown_rules_height,omitzero"`
 }
 
 // CoinReport accounts for one coin: Owed + OwedLate = Restored + Lost.
@@ -42,6 +45,7 @@ type CoinReport struct {
 // and has no share in the surplus.
 type restitution struct {
 	state    *exchange.State
+	theft    *event.Theft
 	balances balanceSheet
 	coins    []CoinReport
 	// Values are exact, in base units of the bond asset times priceProduct. Rounded ones would favour
@@ -63,7 +67,7 @@ const (
 
 func computeRestitution(frozen *frozenExchange, paidIn balanceSheet, successors []protocol.GenesisOperator) *restitution {
 	r := &restitution{
-		state: frozen.chain.State(), balances: frozen.sumHoldings(),
+		state: frozen.chain.State(), theft: frozen.getTheft(), balances: frozen.sumHoldings(),
 		priceProduct: big.NewInt(1), claimValues: weights{}, lossValues: [trancheCount]weights{{}, {}},
 	}
 	var coins []protocol.AssetID
@@ -88,14 +92,14 @@ func computeRestitution(frozen *frozenExchange, paidIn balanceSheet, successors 
 }
 
 func (r *restitution) isThief(owner ledger.Address) bool {
-	return slices.Contains(r.state.Theft().Signers, owner)
+	return slices.Contains(r.theft.Signers, owner)
 }
 
 // collectClaims voids the thieves' claims, and reduces the others by what the theft paid their owners.
 func (r *restitution) collectClaims(frozen *frozenExchange, coin protocol.AssetID) [trancheCount]amounts {
 	frozenClaims, lateClaims := r.balances[coin], amounts{}
 	lateClaims.addAll(frozen.lateDeposits[coin])
-	for _, thief := range r.state.Theft().Signers {
+	for _, thief := range r.theft.Signers {
 		delete(frozenClaims, thief)
 		delete(lateClaims, thief)
 	}
@@ -185,7 +189,7 @@ func (r *restitution) debitBonds(successors []protocol.GenesisOperator) error {
 }
 
 func (r *restitution) buildReport() *RestitutionReport {
-	catalog, theft := r.state.Catalog(), r.state.Theft()
+	catalog, theft := r.state.Catalog(), r.theft
 	return &RestitutionReport{
 		TheftHeight: theft.Height, TheftTransactionID: theft.TransactionID, Thieves: theft.Signers, Coins: r.coins,
 		LostValue: catalog.FormatAmount(catalog.BondAsset,

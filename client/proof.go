@@ -1,0 +1,69 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/proof"
+)
+
+// A certificate holds one block in base64.
+const (
+	certificateBytesMax = ledger.BlockBytesMax * 3 / 2
+	certificateTimeout  = time.Minute
+)
+
+// GetVerifiedBalances returns the exchange balances of address at a recent checkpoint, which is normally 4 to 14
+// blocks old. It trusts no node: after a refusal or a bad proof it asks the next one. With WithMinHeight, the
+// checkpoint must be at least at that height.
+//
+// Its error wraps ErrUnavailable and the last node's failure, such as proof.ErrInvalid or proof.ErrStale.
+func (c *Client) GetVerifiedBalances(ctx context.Context, verifier *proof.Verifier, address ledger.Address) (*proof.Balances, error) {
+	var lastFailure error
+	balances, err := tryEachNode(ctx, c, func(index int64) (*proof.Balances, error) {
+		balances, err := c.verifyNodeBalances(ctx, index, verifier, address)
+		if err != nil {
+			lastFailure = err
+			return nil, fmt.Errorf("%v", err) //nolint:errorlint // Even not_found is unproved, so it must count as the node's failure.
+		}
+		return balances, nil
+	})
+	if err != nil {
+		return nil, proofError{err, lastFailure}
+	}
+	return balances, nil
+}
+
+// proofError has the message of all failures, and also wraps the last one.
+type proofError struct {
+	error
+	lastFailure error
+}
+
+func (e proofError) Unwrap() []error { return []error{e.error, e.lastFailure} }
+
+func (c *Client) verifyNodeBalances(
+	ctx context.Context, index int64, verifier *proof.Verifier, address ledger.Address,
+) (*proof.Balances, error) {
+	var claim api.BalanceProof
+	target := fmt.Sprintf("/v1/accounts/%s/proof?min_height=%d", address, c.heightMin)
+	if err := c.callNode(ctx, index, call{method: http.MethodGet, target: target, response: &claim}); err != nil {
+		return nil, err
+	}
+	if claim.Checkpoint.Height < c.heightMin {
+		return nil, fmt.Errorf("%w: checkpoint height is %d, expected at least %d", proof.ErrStale, claim.Checkpoint.Height, c.heightMin)
+	}
+	var certificate api.Certificate
+	view := *c
+	view.bodyBytesMax = certificateBytesMax
+	view.timeout = certificateTimeout
+	target = fmt.Sprintf("/v1/checkpoints/%d/certificate", claim.Checkpoint.Height)
+	if err := view.callNode(ctx, index, call{method: http.MethodGet, target: target, response: &certificate}); err != nil {
+		return nil, err
+	}
+	return verifier.VerifyBalances(address, &claim, &certificate, time.Now())
+}

@@ -1,0 +1,122 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/client"
+	"github.com/kaldera-market/kaldera/internal/node/config"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/proof"
+)
+
+const (
+	// defaultCheckpointWait exceeds the 14 blocks of 3 seconds after which any change is in a final checkpoint.
+	defaultCheckpointWait  = time.Minute
+	checkpointPollInterval = 200 * time.Millisecond
+)
+
+// verifyFlags are the flags of `balance --verify`.
+type verifyFlags struct {
+	isEnabled      bool
+	genesisPath    string
+	checkpointWait time.Duration
+}
+
+func (f *verifyFlags) register(command *cobra.Command) {
+	flags := command.Flags()
+	flags.BoolVar(&f.isEnabled, "verify", false, "trust no node: print only exchange balances that a checkpoint on the ledger proves")
+	flags.StringVar(&f.genesisPath, "genesis", "", "with --verify, the network's genesis `file`, from a source that you trust")
+	flags.DurationVar(&f.checkpointWait, "wait", defaultCheckpointWait,
+		"with --verify, how long to wait for a checkpoint that includes the latest change of the balances")
+}
+
+func (f *verifyFlags) validateFlags(command *cobra.Command) error {
+	switch {
+	case f.isEnabled && f.genesisPath == "":
+		return errors.New("--verify needs --genesis FILE")
+	case !f.isEnabled && (command.Flags().Changed("genesis") || command.Flags().Changed("wait")):
+		return errors.New("--genesis and --wait need --verify")
+	case f.checkpointWait < 0:
+		return fmt.Errorf("--wait is %s, expected at least 0s", f.checkpointWait)
+	default:
+		return nil
+	}
+}
+
+func (f *verifyFlags) printVerifiedBalances(command *cobra.Command, nodes *client.Client, address ledger.Address) error {
+	genesis, err := config.LoadGenesis(f.genesisPath)
+	if err != nil {
+		return err
+	}
+	balances, err := f.verifyLatestBalances(command, nodes, proof.NewVerifier(genesis), address)
+	if err != nil {
+		return fmt.Errorf("no balance is proved: %v", err) //nolint:errorlint // The hint for an unreachable node would mislead.
+	}
+	return printResult(command, balances, func(output io.Writer) {
+		certifiedTime := time.UnixMilli(int64(balances.CertifiedTimestampMs)).UTC().Format(time.DateTime)
+		fmt.Fprintf(output, "%s at block %d\nProved by custody's checkpoint in block %d, %s UTC\n",
+			address, balances.Height, balances.CertifiedHeight, certifiedTime)
+		printTable(output, "ASSET\tAVAILABLE\tIN ORDERS", balances.Balances, func(balance api.Balance) []any {
+			return []any{balance.Asset, balance.Available, balance.Held}
+		})
+	})
+}
+
+// verifyLatestBalances uses the node's unproved balances only to decide whether to wait for the next checkpoint.
+func (f *verifyFlags) verifyLatestBalances(
+	command *cobra.Command, nodes *client.Client, verifier *proof.Verifier, address ledger.Address,
+) (*proof.Balances, error) {
+	proved, err := nodes.GetVerifiedBalances(command.Context(), verifier, address)
+	if err != nil && !isBehind(err) && !client.IsNotFound(err) {
+		return nil, err
+	}
+	claimed, claimErr := nodes.GetBalances(command.Context(), address)
+	if claimErr != nil || (!isBehind(err) && !hasChanged(claimed.Balances, proved)) {
+		return proved, err
+	}
+	if f.checkpointWait > 0 {
+		printNotice(command, "Waiting up to %s for a checkpoint at or after block %d.", f.checkpointWait, claimed.Height)
+		ctx, cancel := context.WithTimeout(command.Context(), f.checkpointWait)
+		defer cancel()
+		latest, waitErr := waitForProof(ctx, nodes.WithMinHeight(claimed.Height), verifier, address)
+		if ctx.Err() == nil || command.Context().Err() != nil {
+			return latest, waitErr
+		}
+	}
+	if err == nil {
+		printNotice(command, "The node reports other balances at block %d, which no checkpoint proves yet.", claimed.Height)
+	}
+	return proved, err
+}
+
+func waitForProof(ctx context.Context, nodes *client.Client, verifier *proof.Verifier, address ledger.Address) (*proof.Balances, error) {
+	for {
+		balances, err := nodes.GetVerifiedBalances(ctx, verifier, address)
+		if !isBehind(err) || !wait.Sleep(ctx, checkpointPollInterval) {
+			return balances, err
+		}
+	}
+}
+
+func isBehind(err error) bool {
+	answer, isAnswer := errors.AsType[*api.Error](err)
+	return isAnswer && answer.Code == api.CodeBehind
+}
+
+// hasChanged takes nil for an address that had no account at the checkpoint.
+func hasChanged(claimed []api.Balance, proved *proof.Balances) bool {
+	if proved != nil {
+		return !slices.Equal(claimed, proved.Balances)
+	}
+	return slices.ContainsFunc(claimed, func(balance api.Balance) bool { return strings.Trim(balance.Total, "0.") != "" })
+}
