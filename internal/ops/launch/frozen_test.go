@@ -19,7 +19,7 @@ func TestTheftAfterAVoteForUnknownRulesIsExported(t *testing.T) {
 	}
 	f.applyBlock(votes...)
 	f.applyBlock(f.NewDeposit(alice, replaytest.Coin, 10_000, ""))
-	f.applyBlock(f.NewOperations(alice, protocol.Withdraw{Asset: replaytest.Coin, Amount: 3_000}))
+	f.applyBlock(f.NewOperations(alice, protocol.Withdraw{Asset: replaytest.Coin, Amount: 3_000, To: alice}))
 	batch := f.frozen.chain.State().Payouts().Outstanding()[0]
 	f.applyBlock(replaytest.IncludeBatch(batch), f.NewDeposit(bob, replaytest.Coin, 2_000, ""))
 	if f.frozen.getTheft() != nil {
