@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -53,6 +54,8 @@ type testNode struct {
 	// peerListener is the listener for the next start. A restarted node gets a new one, as after a move.
 	peerListener net.Listener
 	stop         func()
+	// environment, if set, replaces the fault injector.
+	environment Environment
 }
 
 func listenOnLoopback(t *testing.T) net.Listener {
@@ -198,7 +201,7 @@ func (n *testNode) start() {
 	n.config.API.Listen, n.config.Peer.Listen = apiListener.Addr().String(), n.peerListener.Addr().String()
 	ctx, cancel := context.WithCancel(n.t.Context())
 	injector := fault.NewInjector(n.getFaultsPath(), replaytest.ChainID, n.logger)
-	options := Options{Config: n.config, Logger: n.logger, Environment: injector}
+	options := Options{Config: n.config, Logger: n.logger, Environment: cmp.Or[Environment](n.environment, injector)}
 	var running sync.WaitGroup
 	running.Go(func() {
 		if err := runWithListeners(ctx, options, apiListener, n.peerListener); err != nil {

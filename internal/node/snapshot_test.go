@@ -1,7 +1,6 @@
 package node
 
 import (
-	"bytes"
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
@@ -33,10 +32,7 @@ func (n *testNetwork) produceCertifiedSnapshot(nodes ...*testNode) {
 	waittest.WaitUntil(n.t, "the checkpoint is in the mempool", n.hasPendingBatch)
 	n.produceBlocks(1 + ledger.FinalityDepth)
 	for _, node := range nodes {
-		waittest.WaitUntil(n.t, "the node serves the snapshot", func() bool {
-			_, body := node.getResponse("/v1/snapshots")
-			return bytes.Contains(body, []byte("state_hash"))
-		})
+		node.waitForResponse("/v1/snapshots", "state_hash")
 	}
 }
 

@@ -1,0 +1,123 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/dev/workload"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/internal/node/config"
+	"github.com/kaldera-market/kaldera/internal/node/peer"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// The first release wrote testdata/network-v1.tar.gz: it ran the trace beside it with storedSeed, and then its nodes
+// on the resulting chain. It reported storedStateHash for storedHeight. Never regenerate the archive.
+const (
+	storedSeed      = 1
+	storedHeight    = 21
+	storedStateHash = "03ffb92fe2c0f1b8b34305c1251e5c2dd2ba252020fb92d607fba8d231a2bdd6"
+)
+
+// relocatedEnvironment never dials the endpoints in a stored genesis, whose ports the test does not own.
+type relocatedEnvironment struct {
+	DefaultEnvironment
+	peer.Network
+	genesis *protocol.Genesis
+}
+
+func (e relocatedEnvironment) NewPeerNetwork(key *ledger.PrivateKey, config peer.Config) (_ peer.Network, err error) {
+	e.Network, err = e.DefaultEnvironment.NewPeerNetwork(key, config)
+	return e, err
+}
+
+func (e relocatedEnvironment) SetPeers(endpoints map[ledger.PublicKey]string) {
+	endpoints = maps.Clone(endpoints)
+	for _, operator := range e.genesis.Operators {
+		if endpoints[operator.SigningKey] == operator.Endpoint {
+			endpoints[operator.SigningKey] = ""
+		}
+	}
+	e.Network.SetPeers(endpoints)
+}
+
+func (relocatedEnvironment) OpenStream(context.Context, string) (net.Conn, error) {
+	return nil, errors.ErrUnsupported
+}
+
+func openStoredNetwork(t *testing.T) *testNetwork {
+	directory := t.TempDir()
+	require.NoError(t, exec.Command("tar", "--no-same-owner", "-xzf", "testdata/network-v1.tar.gz", "-C", directory).Run())
+	network := &testNetwork{t: t, genesis: require.Value(config.LoadGenesis(filepath.Join(directory, "genesis.json")))}
+	network.ledger = ledgertest.Open(t, filepath.Join(directory, "ledger"), service.Config{IsManual: true, EnableAdmin: true})
+	for index := range network.genesis.Operators {
+		settings := require.Value(config.Load(filepath.Join(directory, "nodes", fmt.Sprint(index))))
+		settings.Ledger.URLs = []string{network.ledger.URL}
+		network.nodes = append(network.nodes, &testNode{
+			t: t, config: settings, logger: slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", index),
+			peerListener: listenOnLoopback(t), environment: relocatedEnvironment{genesis: network.genesis},
+		})
+	}
+	return network
+}
+
+func (n *testNode) waitForResponse(path, expected string) {
+	n.t.Helper()
+	waittest.WaitUntil(n.t, path+" contains "+expected, func() bool {
+		_, body := n.getResponse(path)
+		return bytes.Contains(body, []byte(expected))
+	})
+}
+
+func TestDataOfTheFirstReleaseOpensWithoutAReplayFromGenesis(t *testing.T) {
+	network := openStoredNetwork(t)
+	node := network.nodes[0]
+	node.config.Ledger.URLs = []string{network.startLyingMirror(ledger.PublicKey{})}
+	node.start()
+	network.waitForAgreement(node)
+	node.waitForResponse(fmt.Sprint("/v1/blocks/", storedHeight), storedStateHash)
+	trader := workload.DeriveKey(storedSeed, workload.RoleTrader, 0).Address()
+	node.waitForResponse(fmt.Sprintf("/v1/accounts/%s/fills", trader), `"quantity":"10.000"`)
+}
+
+func TestStoredNetworkActivatesVersion2AndPaysEveryWithdrawalInOneBlock(t *testing.T) {
+	network := openStoredNetwork(t)
+	network.startNodes()
+	waittest.WaitUntil(t, "the nodes have published their new endpoints", func() bool {
+		network.produceBlocks(1)
+		network.waitForAgreement(network.nodes...)
+		return !slices.ContainsFunc(network.nodes, func(node *testNode) bool { return node.getStatus().PeerCount < 3 })
+	})
+	trader := workload.DeriveKey(storedSeed, workload.RoleTrader, 0)
+	vote := protocol.Vote{Parameter: protocol.RulesVersion, Value: 2, ActivationHeight: network.nodes[0].getStatus().Height + 5}
+	for index := range network.nodes {
+		owner := workload.DeriveKey(storedSeed, workload.RoleOwner, index)
+		network.submitTransaction(ledger.Transaction{Sender: owner.Address(), Operations: protocol.WrapOperations(vote)}, owner)
+	}
+	initialBalance := network.getAccount(trader.Address()).Balances["COIN"]
+	for paidCount := range uint64(20) {
+		network.includeOperations(trader, protocol.Withdraw{Amount: withdrawalAmount, To: trader.Address()})
+		require.Equal(t, initialBalance+paidCount*withdrawalAmount, network.getAccount(trader.Address()).Balances["COIN"])
+		waittest.WaitUntil(t, "a batch is in the mempool", network.hasPendingBatch)
+	}
+	network.nodes[0].waitForResponse(fmt.Sprintf("/v1/accounts/%s/proof", trader.Address()), "siblings")
+
+	replayed := network.nodes[3]
+	replayed.wipeData()
+	replayed.start()
+	network.waitForAgreement(network.nodes...)
+	replayed.waitForResponse(fmt.Sprint("/v1/blocks/", storedHeight), storedStateHash)
+}
