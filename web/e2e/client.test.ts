@@ -1,6 +1,19 @@
-import { buildOrder, generateKey, InsufficientFunds, OrderNotFound, type Trade } from "@kaldera/client";
+import { readFile, writeFile } from "node:fs/promises";
+import { join } from "node:path";
+import {
+  buildWithdrawal,
+  decodeGenesis,
+  OfflineClient,
+  parseAmount,
+  PermissionDenied,
+  buildOrder,
+  generateKey,
+  InsufficientFunds,
+  OrderNotFound,
+  type Trade,
+} from "@kaldera/client";
 import { expect, test } from "vitest";
-import { registerDevnet } from "./devnet.js";
+import { registerDevnet, runCommand } from "./devnet.js";
 
 const devnet = registerDevnet();
 
@@ -86,7 +99,9 @@ test("orders and market data have CCXT's structures", async () => {
   );
   expect(await seller.fetchOrder(last.id)).toMatchObject({ status: "canceled" });
   expect(await devnet.stepUntilSettled(seller.cancelAllOrders(symbol))).toHaveProperty("height");
-  expect((await seller.fetchClosedOrders()).map(({ price }) => price)).toEqual(["4.200", "4.000", "9.000"]);
+  expect(await seller.fetchClosedOrders()).toEqual([]);
+  expect(await buyer.fetchClosedOrders(null, null, null)).toMatchObject([{ id: clientOrderId }]);
+  expect((await seller.fetchCanceledOrders()).map(({ price }) => price)).toEqual(["4.200", "4.000", "9.000"]);
   await expect(seller.fetchOrder("1")).rejects.toThrow(OrderNotFound);
   await expect(devnet.stepUntilSettled(seller.cancelOrder(ask.id))).rejects.toThrow(OrderNotFound);
   await expect(devnet.stepUntilSettled(buyer.createOrder(symbol, "limit", "buy", "100", "1"))).rejects.toThrow(
@@ -121,6 +136,96 @@ test("deposits, withdrawals and transfers have CCXT's structures", async () => {
   ]);
   expect((await client.fetchBalance()).total).toMatchObject({ USD: "5.000", ORE: "1.005" });
   expect((await client.api.getLedgerAccount(recipient)).balances.USD).toBe("2.000");
+});
+
+test("of equal withdrawals by two clients with one key, each reported success is paid", async () => {
+  const { key, client } = await devnet.createFundedAccount();
+  const calls = [devnet.createClient(key), devnet.createClient(key)].map((caller) => caller.withdraw("COIN", "5"));
+  const results = (await devnet.stepUntilSettled(Promise.allSettled(calls))).filter((result) => "value" in result);
+  for (const { value } of results) await devnet.stepUntilSettled(client.waitForWithdrawal(value.id));
+  expect(results.length).toBeGreaterThan(0);
+  expect((await client.api.getLedgerAccount(key.address)).balances.COIN).toBe(`${900 + 5 * results.length}.000`);
+  expect((await client.api.listAccountRecords(key.address, "rejections")).items).toEqual([]);
+});
+
+test("batches report each order, history pages by whole blocks, and the ledger adds up to the proved balance", async () => {
+  const symbol = "ASH/COIN";
+  const seller = devnet.createClient(devnet.deriveTraderKey(3));
+  const { client: buyer } = await devnet.createFundedAccount();
+  const tickers = collectStream(buyer.watchTicker(symbol));
+  const ask = { symbol, type: "limit", side: "sell", amount: "1", price: "1" } as const;
+  const orders = await devnet.stepUntilSettled(
+    seller.createOrders([...Array(102).fill(ask), { ...ask, amount: "999999999" }]),
+  );
+  expect(orders.map(({ status }) => status)).toEqual([...Array(102).fill("open"), "rejected"]);
+  await devnet.stepUntilSettled(buyer.deposit("COIN", "10"));
+  await devnet.stepUntilSettled(buyer.createOrder(symbol, "limit", "buy", "101", "1"));
+  await expect(seller.cancelOrder(orders[101].id, "KAL/COIN")).rejects.toThrow(OrderNotFound);
+  expect(await devnet.stepUntilSettled(seller.cancelOrders([orders[0].id, orders[101].id], symbol))).toMatchObject([
+    { id: orders[0].id, status: "rejected" },
+    { id: orders[101].id, status: "canceled" },
+  ]);
+  await expect.poll(() => tickers.at(-1)?.baseVolume).toBe("101.000");
+
+  const trades = await buyer.fetchMyTrades(symbol, 1, 100);
+  expect(trades).toHaveLength(101);
+  expect(await buyer.fetchMyTrades(symbol, null, null, { until: trades[0].timestamp })).toHaveLength(101);
+  expect(await buyer.fetchMyTrades(symbol, null, null, { until: trades[0].timestamp - 1 })).toEqual([]);
+
+  await devnet.stepUntilSettled(buyer.withdraw("COIN", "2"));
+  await devnet.stepUntilSettled(buyer.transfer("ASH", "3", buyer.address, seller.address));
+  const { total, height } = await buyer.fetchBalance();
+  for (const code of ["COIN", "ASH"]) {
+    let sum = 0n;
+    for (const { direction, amount, fee } of await buyer.fetchLedger(code, 1, 1000)) {
+      sum += (direction === "in" ? 1n : -1n) * parseAmount(amount, 3) - parseAmount(fee?.cost ?? "0", 3);
+    }
+    expect(sum).toBe(parseAmount(total[code], 3));
+  }
+  const genesis = decodeGenesis(await (await fetch(`${devnet.nodeUrl}/v1/genesis`)).text());
+  await devnet.stepUntil(() =>
+    buyer.fetchVerifiedBalance(genesis).then(
+      (proved) => proved.height >= height,
+      () => false,
+    ),
+  );
+  expect((await buyer.fetchVerifiedBalance(genesis)).total).toEqual(total);
+});
+
+test("a trade-only key trades and sets the dead-man switch until it is revoked", async () => {
+  const { client: owner } = await devnet.createFundedAccount();
+  // With every coin on the exchange, the owner has none with which to create the key's ledger account.
+  const { balances } = await owner.api.getLedgerAccount(owner.address);
+  for (const [code, amount] of Object.entries(balances)) await devnet.stepUntilSettled(owner.deposit(code, amount));
+  const key = generateKey();
+  const bot = devnet.createClient(key, owner.address);
+  await devnet.stepUntilSettled(owner.grantTradeKey(key.address, 86_400_000));
+  const { id } = await devnet.stepUntilSettled(bot.createOrder("KAL/COIN", "limit", "buy", "1", "3"));
+  await devnet.stepUntilSettled(bot.cancelAllOrdersAfter(60_000));
+  expect(await owner.fetchControls()).toMatchObject({
+    trade_keys: [{ key: key.address }],
+    cancel_all_height: expect.any(Number),
+  });
+  await devnet.stepUntil(async () => (await owner.fetchOrder(id)).info.reason?.code === "scheduled_cancel");
+  await devnet.stepUntilSettled(owner.revokeTradeKey(key.address));
+  await expect(devnet.stepUntilSettled(bot.cancelAllOrders())).rejects.toThrow(PermissionDenied);
+});
+
+test("a withdrawal that the command line signed offline is paid once", async () => {
+  const { key } = await devnet.createFundedAccount();
+  const client = new OfflineClient({ urls: [devnet.nodeUrl], address: key.address, pollIntervalMs: 20 });
+  const { catalog, custodyAddress } = await client.loadNetwork();
+  const withdrawal = buildWithdrawal(custodyAddress, { asset: catalog.getAsset("COIN"), amount: "7", to: key.address });
+  const unsignedText = await client.buildTransactionFile(withdrawal);
+  await expect(client.submitTransactionFile(unsignedText)).rejects.toThrow("no signature");
+  const [filePath, keyPath] = ["tx.json", "offline.key"].map((name) => join(devnet.directory, name));
+  await writeFile(filePath, unsignedText);
+  await writeFile(keyPath, key.encodeKeyFile(), { mode: 0o600 });
+  await runCommand("tx", "sign", filePath, `--key=${keyPath}`);
+  const signedText = await readFile(filePath, "utf8");
+  await devnet.stepUntilSettled((await client.submitTransactionFile(signedText)).waitUntilFinal());
+  await expect(client.submitTransactionFile(signedText)).rejects.toThrow("already submitted");
+  await devnet.stepUntil(async () => (await client.api.getLedgerAccount(key.address)).balances.COIN === "907.000");
 });
 
 test("through forks and the loss of a node, each order executes once and the streams match the node", async () => {

@@ -112,11 +112,12 @@ export class Devnet {
     return promise;
   }
 
-  createClient(signer: PrivateKey): TradingClient {
+  createClient(signer: PrivateKey, account?: string): TradingClient {
     const urls = this.manifest.nodes.map((node) => node.api_url);
     const client = new TradingClient({
       urls,
       signer,
+      account,
       custodyAddress: this.manifest.custody_address,
       pollIntervalMs: 20,
     });

@@ -1,11 +1,14 @@
-// Command openapi prints the OpenAPI document of a node, from which the TypeScript wire types are generated.
+// Command openapi prints what the TypeScript wire types are generated from: the OpenAPI document of a node, and
+// the parameter names in the order in which the genesis hash covers them.
 package main
 
 import (
-	"fmt"
+	"encoding/json"
 	"log"
+	"os"
 
 	"github.com/kaldera-market/kaldera/internal/node/server"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 func main() {
@@ -13,5 +16,12 @@ func main() {
 	if err != nil {
 		log.Fatal(err)
 	}
-	fmt.Printf("%s\n", document)
+	var parameterNames []string
+	for parameter := range protocol.ParameterCount {
+		parameterNames = append(parameterNames, parameter.String())
+	}
+	output := map[string]any{"openapi": json.RawMessage(document), "parameter_names": parameterNames}
+	if err := json.NewEncoder(os.Stdout).Encode(output); err != nil {
+		log.Fatal(err)
+	}
 }

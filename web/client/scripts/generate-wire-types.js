@@ -23,10 +23,12 @@ function narrowSchema(key, value) {
 }
 
 const encoded = execFileSync("go", ["run", "./internal/dev/openapi"], { cwd: REPOSITORY_DIRECTORY, encoding: "utf8" });
-const { paths, ...document } = JSON.parse(encoded, narrowSchema);
+const { openapi, parameter_names: parameterNames } = JSON.parse(encoded, narrowSchema);
+const { paths, ...document } = openapi;
 document.components.schemas.StreamRequest = paths["/v1/stream"].get["x-client-message"];
 const options = { rootTypes: true, rootTypesNoSchemaPrefix: true, rootTypesKeepCasing: true, arrayLength: true };
-const source = HEADER + astToString(await generateTypes(document, options));
+const constants = `\nexport const PARAMETER_NAMES = ${JSON.stringify(parameterNames)};\n`;
+const source = HEADER + astToString(await generateTypes(document, options)) + constants;
 const expected = await prettier.format(source, {
   ...(await prettier.resolveConfig(OUTPUT_PATH)),
   filepath: OUTPUT_PATH,

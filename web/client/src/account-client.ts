@@ -1,6 +1,7 @@
 import type { HistoryArguments, NoParams, Optional } from "./ccxt/arguments.js";
 import {
   isPresent,
+  parseFlag,
   parseHistoryRange,
   parseInteger,
   parseParams,
@@ -27,11 +28,13 @@ import type {
   StreamEvent,
   Transaction,
 } from "./ccxt/structures.js";
-import { NotSupported, OrderNotFound } from "./errors.js";
+import { NotSupported, OrderNotFound, TransactionFailed } from "./errors.js";
 import { parseAddress } from "./ledger/address.js";
 import type { AccountLists, AccountQuery } from "./node/api.js";
 import { describeSettlement } from "./node/status.js";
 import type { ResumeOptions, WatchOptions } from "./node/stream.js";
+import { type VerifiedBalances, verifyBalances } from "./proof/balance.js";
+import type { Genesis } from "./proof/genesis.js";
 import { parseOrderId } from "./protocol/order.js";
 import { requireCoin } from "./protocol/payment.js";
 import { PublicClient, type PublicClientOptions } from "./public-client.js";
@@ -39,6 +42,11 @@ import type * as wire from "./wire/index.js";
 
 export interface AccountClientOptions extends PublicClientOptions {
   address: string;
+}
+
+export interface DepositParams {
+  /** Deposits although payouts are stalled or the price is stale. */
+  allowStalled?: boolean;
 }
 
 export interface WithdrawalWaitOptions {
@@ -63,6 +71,22 @@ export class AccountClient extends PublicClient {
   async fetchBalance(params?: NoParams): Promise<Balances> {
     parseParams(params);
     return convertBalances(await this.api.getBalances(this.address));
+  }
+
+  /**
+   * Returns the balances at a recent checkpoint, proved from genesis, the result of decodeGenesis. It trusts no node,
+   * and tries each until one has a valid proof.
+   */
+  async fetchVerifiedBalance(genesis: Genesis): Promise<Balances & { info: VerifiedBalances }> {
+    const verified = await this.pool.readFromOneNode(async (get) => {
+      const proof = await get<wire.BalanceProof>(`/v1/accounts/${this.address}/proof`);
+      const certificate = await get<wire.Certificate>(
+        `/v1/checkpoints/${Number(proof.checkpoint?.height)}/certificate`,
+      );
+      return verifyBalances(genesis, this.address, proof, certificate, Date.now());
+    });
+    const info = { ...verified, final: true, final_height: verified.height };
+    return { ...convertBalances(info), info };
   }
 
   async fetchOrder(id: string, symbol?: Optional<string>, params?: NoParams): Promise<Order> {
@@ -226,6 +250,23 @@ export class AccountClient extends PublicClient {
     yield* convertMessages(this.stream.resumeTopic(this.#topic, parseResumeOptions(options, extra)), (message) =>
       message.account?.fills?.filter(matchesMarket).map(convertFill),
     );
+  }
+
+  protected async checkDeposit(params: Optional<DepositParams>): Promise<void> {
+    const allowStalled = parseFlag("allowStalled", parseParams(params, ["allowStalled"]).allowStalled);
+    // The ledger accepts a transfer to a halted exchange, which neither credits nor refunds it. A syncing
+    // or stale node cannot tell whether the exchange has halted, so the next call asks another node.
+    const { state, stale, settlement } = await this.api.getStatus();
+    if (state !== "live" || stale) {
+      const code = state === "live" ? "stale" : state;
+      if (state === "syncing") this.pool.reportFailure(this.pool.currentUrl);
+      throw new TransactionFailed(`the node is ${code}, so the deposit was not sent`, code);
+    }
+    const problem = describeSettlement(settlement);
+    if (problem && !allowStalled) {
+      const message = `the deposit was not sent, because ${problem}; params.allowStalled overrides this`;
+      throw new TransactionFailed(message, "settlement_stalled");
+    }
   }
 
   /** It never throws, because its callers have a result to return. */

@@ -110,6 +110,21 @@ export class HistoryIncomplete extends NetworkError {
   override name = "HistoryIncomplete";
 }
 
+/** A node's response is unusable. */
+export class BadResponse extends OperationFailed {
+  override name = "BadResponse";
+}
+
+/** A proof does not prove its claim. */
+export class InvalidProof extends BadResponse {
+  override name = "InvalidProof";
+}
+
+/** A proof is valid, but for a state that is not recent. */
+export class StaleProof extends BadResponse {
+  override name = "StaleProof";
+}
+
 /** Returns the message of any thrown value. */
 export function getErrorMessage(error: unknown): string {
   return error instanceof Error ? error.message : String(error);

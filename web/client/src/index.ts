@@ -9,12 +9,15 @@ export type { AccountLists, AccountQuery, CandleQuery, NodeApi, PageQuery } from
 export { describeSettlement } from "./node/status.js";
 export type * from "./node/stream.js";
 export type * from "./node/submission.js";
+export * from "./offline-client.js";
+export * from "./proof/balance.js";
+export * from "./proof/genesis.js";
 export * from "./protocol/amount.js";
 export * from "./protocol/catalog.js";
 export * from "./protocol/operation.js";
 export * from "./protocol/order.js";
 export * from "./protocol/payment.js";
 export * from "./public-client.js";
-export type { DepositParams, TradingClientOptions } from "./signing-client.js";
+export type { TradingClientOptions } from "./signing-client.js";
 export * from "./trading-client.js";
 export type * as wire from "./wire/index.js";

@@ -1,10 +1,9 @@
-import { AccountClient, type AccountClientOptions } from "./account-client.js";
-import { type Optional, parseFlag, parseParams } from "./ccxt/arguments.js";
-import { BadRequest, KalderaError, PermissionDenied, TransactionFailed } from "./errors.js";
+import { AccountClient, type AccountClientOptions, type DepositParams } from "./account-client.js";
+import type { Optional } from "./ccxt/arguments.js";
+import { BadRequest, KalderaError, PermissionDenied } from "./errors.js";
 import type { Signer } from "./ledger/key.js";
 import type { LedgerOperation } from "./ledger/transaction.js";
 import { TransactionSender } from "./node/sender.js";
-import { describeSettlement } from "./node/status.js";
 import type { Submission, SubmissionRecord } from "./node/submission.js";
 import { FINALITY_DEPTH, SubmissionTracker } from "./node/tracker.js";
 import type { Decimal } from "./protocol/amount.js";
@@ -17,11 +16,6 @@ export interface TradingClientOptions extends Omit<AccountClientOptions, "addres
   signer: Signer;
   /** The account that granted signer as a trade-only key, and for which the client trades. */
   account?: string;
-}
-
-export interface DepositParams {
-  /** Deposits although payouts are stalled or the price is stale. */
-  allowStalled?: boolean;
 }
 
 /** Checks the arguments of a call and returns what it sends. */
@@ -59,7 +53,7 @@ export class SigningClient extends AccountClient {
     return this.submitTransaction(async ({ catalog, custodyAddress }) => {
       this.requireOwnKey();
       const transfer = buildDeposit(custodyAddress, catalog.getAsset(code), amount, memo ?? undefined);
-      await this.#checkCustody(parseFlag("allowStalled", parseParams(params, ["allowStalled"]).allowStalled));
+      await this.checkDeposit(params);
       return [transfer];
     });
   }
@@ -124,21 +118,5 @@ export class SigningClient extends AccountClient {
   #delegateOperation(operation: Operation): Operation {
     if (!isDelegable(operation)) this.requireOwnKey();
     return this.#isDelegated ? { kind: "delegated", account: this.address, operation } : operation;
-  }
-
-  async #checkCustody(allowStalled: boolean): Promise<void> {
-    // The ledger accepts a transfer to a halted exchange, which neither credits nor refunds it. A syncing
-    // or stale node cannot tell whether the exchange has halted, so the next call asks another node.
-    const { state, stale, settlement } = await this.api.getStatus();
-    if (state !== "live" || stale) {
-      const code = state === "live" ? "stale" : state;
-      if (state === "syncing") this.pool.reportFailure(this.pool.currentUrl);
-      throw new TransactionFailed(`the node is ${code}, so the deposit was not sent`, code);
-    }
-    const problem = describeSettlement(settlement);
-    if (problem && !allowStalled) {
-      const message = `the deposit was not sent, because ${problem}; params.allowStalled overrides this`;
-      throw new TransactionFailed(message, "settlement_stalled");
-    }
   }
 }

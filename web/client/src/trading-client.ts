@@ -1,3 +1,4 @@
+import type { DepositParams } from "./account-client.js";
 import type { NoParams, Optional, OrderParams, WithdrawParams } from "./ccxt/arguments.js";
 import { parseOrderParams, parseParams, parseWithdrawalTag, requireInteger } from "./ccxt/arguments.js";
 import { convertDeposit, convertOrder, convertPayout, convertTokenTransfer } from "./ccxt/convert.js";
@@ -25,7 +26,7 @@ import {
 } from "./protocol/operation.js";
 import { buildOrder, parseOrderId } from "./protocol/order.js";
 import { buildTokenTransfer, buildWithdrawal, validateRecipient } from "./protocol/payment.js";
-import { type Builder, type DepositParams, type OutcomeConverter, SigningClient } from "./signing-client.js";
+import { type Builder, type OutcomeConverter, SigningClient } from "./signing-client.js";
 import type * as wire from "./wire/index.js";
 
 /** The first rules version with trade-only keys and the dead-man switch. */

@@ -38,3 +38,44 @@ export function validateTextSize(field: string, text: string, sizeMax: number): 
 export function computeDigest(kind: string, chainId: string, ...fields: Uint8Array[]): Uint8Array {
   return sha256(concatBytes(...[kind, chainId, ...fields].map(encodeBytes)));
 }
+
+export function isEqualBytes(left: Uint8Array, right: Uint8Array): boolean {
+  return left.length === right.length && left.every((byte, index) => byte === right[index]);
+}
+
+/** Reads what the functions above encode. Every method throws a RangeError for malformed input. */
+export class ByteReader {
+  offset = 0;
+
+  constructor(readonly input: Uint8Array) {}
+
+  readFixed(size: number): Uint8Array {
+    if (size > this.input.length - this.offset) {
+      throw new RangeError(`input ends in the field at offset ${this.offset}`);
+    }
+    this.offset += size;
+    return this.input.subarray(this.offset - size, this.offset);
+  }
+
+  readByte(): number {
+    return this.readFixed(1)[0] as number;
+  }
+
+  readUint(): bigint {
+    let value = 0n;
+    for (let shift = 0n; shift < 64n; shift += 7n) {
+      const byte = this.readByte();
+      value |= BigInt(byte & 0x7f) << shift;
+      if (byte < 0x80) return value;
+    }
+    throw new RangeError(`the varint before offset ${this.offset} is too long`);
+  }
+
+  readNumber(): number {
+    return Number(this.readUint());
+  }
+
+  readBytes(): Uint8Array {
+    return this.readFixed(this.readNumber());
+  }
+}

@@ -44,6 +44,10 @@ export class PrivateKey implements Signer {
   }
 }
 
+export function verifySignature(publicKey: Uint8Array, digest: Uint8Array, signature: Uint8Array): boolean {
+  return ed25519.verify(signature, digest, publicKey);
+}
+
 /** Returns a new random key. */
 export function generateKey(): PrivateKey {
   return new PrivateKey(randomBytes(SEED_BYTES));

@@ -5,8 +5,8 @@ import { computeDigest, encodeBytes, encodeUint, validateTextSize } from "./code
 import type { Signer } from "./key.js";
 
 const FORMAT_VERSION = 1;
-const KIND_TRANSFER = 1;
-const KIND_DATA = 2;
+export const KIND_TRANSFER = 1;
+export const KIND_DATA = 2;
 const NO_ANCHOR = 0;
 const MEMO_BYTES_MAX = 2048;
 
@@ -41,12 +41,23 @@ export async function signTransaction(
   signer: Signer,
 ): Promise<SignedTransaction> {
   const body = encodeTransaction(transaction);
-  const id = computeDigest("ledger/transaction", chainId, body);
+  const id = computeTransactionId(chainId, body);
   const signatures = concatBytes(encodeUint(1), signer.publicKey, await signer.signDigest(id));
-  return {
-    id: hex.encode(id),
-    encoded: concatBytes(Uint8Array.of(FORMAT_VERSION), encodeBytes(chainId), body, signatures),
-  };
+  return { id: hex.encode(id), encoded: encodeEnvelope(chainId, body, signatures) };
+}
+
+/** Returns the bytes of a transaction that has no signature yet. */
+export function encodeUnsignedTransaction(chainId: string, transaction: LedgerTransaction): Uint8Array {
+  return encodeEnvelope(chainId, encodeTransaction(transaction), encodeUint(0));
+}
+
+/** Returns the digest that identifies the encoded transaction body, and that its signers sign. */
+export function computeTransactionId(chainId: string, body: Uint8Array): Uint8Array {
+  return computeDigest("ledger/transaction", chainId, body);
+}
+
+function encodeEnvelope(chainId: string, body: Uint8Array, signatures: Uint8Array): Uint8Array {
+  return concatBytes(Uint8Array.of(FORMAT_VERSION), encodeBytes(chainId), body, signatures);
 }
 
 function encodeTransaction(transaction: LedgerTransaction): Uint8Array {

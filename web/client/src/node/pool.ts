@@ -1,4 +1,4 @@
-import { BadRequest, ClientClosed, ExchangeError, getErrorMessage, NetworkError } from "../errors.js";
+import { BadRequest, BadResponse, ClientClosed, ExchangeError, getErrorMessage, NetworkError } from "../errors.js";
 import type * as wire from "../wire/index.js";
 import { isSelectable } from "./status.js";
 
@@ -75,6 +75,20 @@ export class NodePool {
     }
     if (staleResponse) return staleResponse;
     throw new NetworkError(failures.join("; "));
+  }
+
+  /** Calls read for one node after another until it succeeds, for responses that must come from the same node. */
+  async readFromOneNode<T>(read: (get: <Body>(path: string) => Promise<Body>) => Promise<T>): Promise<T> {
+    const failures: unknown[] = [];
+    for (const url of this.#iterateNodes()) {
+      try {
+        return await read((path) => this.#sendRequest(url, path, {}));
+      } catch (error) {
+        if (error instanceof BadResponse) this.reportFailure(url);
+        failures.push(error);
+      }
+    }
+    throw failures.find((error) => error instanceof BadResponse) ?? failures[0];
   }
 
   /** Tries one node only: after a NetworkError the caller must assume that the request may have taken effect. */

@@ -4,6 +4,7 @@ import { BadRequest, NetworkError, TransactionFailed } from "../errors.js";
 import type { Signer } from "../ledger/key.js";
 import { type LedgerOperation, signTransaction } from "../ledger/transaction.js";
 import { wrapOperation } from "../protocol/operation.js";
+import type * as wire from "../wire/index.js";
 import type { Submission, SubmissionRecord } from "./submission.js";
 import type { LedgerRelay, SubmissionTracker } from "./tracker.js";
 
@@ -39,7 +40,7 @@ export class TransactionSender {
   sendTransaction(request: Promise<TransactionRequest>): Promise<Submission> {
     const send = Promise.allSettled([this.#previousSend, request]).then(async () => {
       const record = await this.#signRecord(await request);
-      await this.#submitRecord(record);
+      await submitRecord(this.relay, record);
       return this.tracker.trackRecord(record);
     });
     this.#previousSend = send;
@@ -57,13 +58,7 @@ export class TransactionSender {
     // The ledger counts transactions that other programs sent with this key. The tracker adds
     // those that a fork dropped or that never arrived.
     const sender = this.signer.address;
-    const account = await this.relay.getLedgerAccount(sender);
-    if (!account.exists) {
-      const message =
-        `${sender} has no ledger account, which it needs to send any operation; its exchange balances are ` +
-        "unaffected. Have anyone transfer or withdraw any amount of a coin to it once";
-      throw new TransactionFailed(message, "unknown_account");
-    }
+    const account = await fetchSenderAccount(this.relay, sender);
     const reserved = new Set(tracked.filter((record) => record.lane === lane).map((record) => record.sequence));
     let sequence = account.pending_sequences[lane] ?? 0;
     while (reserved.has(sequence)) sequence++;
@@ -81,24 +76,33 @@ export class TransactionSender {
     const { id, encoded } = await signTransaction(chainId, transaction, this.signer);
     return { version: 1, id, lane, sequence, expiryHeight, encoded: base64.encode(encoded) };
   }
-
-  /** Throws only if the ledger certainly lacks the transaction. */
-  async #submitRecord(record: SubmissionRecord): Promise<void> {
-    try {
-      const [result] = (await this.relay.submitTransactions([record.encoded])).results;
-      if (result && !MAY_EXECUTE_CODES.includes(result.code)) {
-        throw new TransactionFailed(
-          `the ledger refused the transaction: ${result.message ?? result.code}`,
-          result.code,
-        );
-      }
-    } catch (error) {
-      if (!(error instanceof NetworkError)) throw error;
-    }
-  }
 }
 
 /** Without it, equal calls of two clients with one key would share an id, and both would report one execution. */
 function generateNonce(): LedgerOperation {
   return wrapOperation({ kind: "nonce", nonce: BigInt(`0x${hex.encode(randomBytes(NONCE_BYTES))}`) + 1n });
+}
+
+/** Throws only if the ledger certainly lacks the transaction. */
+export async function submitRecord(relay: LedgerRelay, record: SubmissionRecord): Promise<void> {
+  try {
+    const [result] = (await relay.submitTransactions([record.encoded])).results;
+    if (result && !MAY_EXECUTE_CODES.includes(result.code)) {
+      throw new TransactionFailed(`the ledger refused the transaction: ${result.message ?? result.code}`, result.code);
+    }
+  } catch (error) {
+    if (!(error instanceof NetworkError)) throw error;
+  }
+}
+
+/** Tokens exist only on the exchange, so their holder may lack the ledger account that sending needs. */
+export async function fetchSenderAccount(relay: LedgerRelay, sender: string): Promise<wire.LedgerAccount> {
+  const account = await relay.getLedgerAccount(sender);
+  if (!account.exists) {
+    const message =
+      `${sender} has no ledger account, which it needs to send any operation; its exchange balances are ` +
+      "unaffected. Have anyone transfer or withdraw any amount of a coin to it once";
+    throw new TransactionFailed(message, "unknown_account");
+  }
+  return account;
 }

@@ -48,6 +48,18 @@ export interface components {
       held: string;
       total: string;
     };
+    BalanceProof: {
+      bucket_index: number;
+      checkpoint: components["schemas"]["Checkpoint"];
+      /** @description The four accounts of the bucket. An unused slot is empty. */
+      leaves: string[];
+      /** @description The field of the state hash that precedes the root of the accounts. */
+      scalars: string;
+      /** @description The three other children at each level, from the bucket upward. */
+      siblings: string[][];
+      /** @description The fields of the state hash that follow that root. */
+      trailing_fields: string[];
+    };
     Balances: {
       address: string;
       balances: components["schemas"]["Balance"][];
@@ -124,6 +136,17 @@ export interface components {
       order_value_min: string;
       tick_size: string;
       token: number;
+    };
+    Certificate: {
+      /** @description The encoded block that holds the custody transaction. */
+      block: string;
+      /** @description The signed headers of the next two blocks. */
+      descendants: string[];
+    };
+    Checkpoint: {
+      block_hash: string;
+      height: number;
+      state_hash: string;
     };
     CoinGeckoBook: {
       /** @description [price, quantity] pairs, lowest price first. */
@@ -283,6 +306,8 @@ export interface components {
       cause: string;
       detail: string;
       height: number;
+      /** @description What has left custody since a halt for an upgrade. */
+      outflow?: components["schemas"]["Outflow"];
       /** @description Owners of the keys that signed the transaction or the attestations. */
       signers?: string[];
       /** @description The custody transaction that matches no sealed batch. */
@@ -290,6 +315,8 @@ export interface components {
     };
     Health: {
       height: number;
+      /** @enum {string} */
+      settlement?: "paying" | "stalled" | "frozen";
       stale?: boolean;
       state: string;
     };
@@ -352,6 +379,8 @@ export interface components {
       held_value: string;
       /** @description The sum of the smallest half of the signers' bonds. */
       limit: string;
+      /** @description Too little weight reports prices, so open bids may not grow. */
+      price_stale: boolean;
       /** @description Reference prices by market symbol. */
       prices: {
         [key: string]: string;
@@ -383,6 +412,15 @@ export interface components {
       taker_fee_basis_points: number;
       tick_size: string;
       token: string;
+    };
+    MarketChange: {
+      activation_height: number;
+      halted: boolean;
+      lot_size: string;
+      /** @example KAL/COIN */
+      market: string;
+      order_value_min: string;
+      tick_size: string;
     };
     Network: {
       block_hash: string;
@@ -421,15 +459,23 @@ export interface components {
       token_transfer?: components["schemas"]["TokenTransfer"];
     };
     Operator: {
-      /** @description For a candidate: the weight that approves it. */
+      /** @description How long it has not been healthy. */
+      absent_blocks: number;
+      /** @description The weight that approves a bond above approved_bond. */
       approval_weight?: string;
+      /** @description The part of the bond that an election counts. */
+      approved_bond: string;
       /** @description The height of the attestation behind hash_agreement. */
       attested_height: number;
       bond: string;
       bond_release_height?: number;
       /** @description Whether the operator's node is the answering node or its peer. */
       connected: boolean;
+      /** @description The weight in votes, which a suspended signer keeps. */
+      elected_weight: string;
       endpoint: string;
+      /** @description The weight that supports its expulsion. */
+      expulsion_weight?: string;
       feed_height: number;
       /** @description The last price feed, by market symbol. */
       feed_prices: {
@@ -449,10 +495,15 @@ export interface components {
       is_signer: boolean;
       /** @description The lag that the last heartbeat showed. */
       lag_blocks: number;
+      market_votes: components["schemas"]["MarketChange"][];
       owner: string;
+      /** @description The end of a suspended signer's cooldown. */
+      return_height?: number;
       signing_key?: string;
       /** @description Why the operator is or is not elected. */
       standing: components["schemas"]["Reason"];
+      /** @description What its node announced last; 0 if unknown. */
+      supported_rules_version: number;
       votes: components["schemas"]["ParameterChange"][];
       /** @description The weight in the active set. */
       weight: string;
@@ -507,6 +558,17 @@ export interface components {
       stale?: boolean;
       /** @description The answer in one or two sentences. */
       summary: string;
+    };
+    Outflow: {
+      /** @description By coin symbol. */
+      amounts: {
+        [key: string]: string;
+      };
+      first_height: number;
+      /** @description Owners of the keys that signed the first transaction. */
+      first_signers: string[];
+      first_transaction_id: string;
+      transaction_count: number;
     };
     PageAttestation: {
       block_hash: string;
@@ -822,26 +884,48 @@ export interface components {
       signer_count: number;
       threshold: string;
       total_weight: string;
+      /** @description The cap on one signer's weight. */
+      weight_max: string;
     };
     Signers: {
       active: components["schemas"]["SignerSet"];
       block_hash: string;
+      /** @description The active set with its suspended members. Votes need its threshold. */
+      elected: components["schemas"]["SignerSet"];
       /** @description Whether the block at height is final. */
       final: boolean;
       /** @description No fork can change a block at or below this height. */
       final_height: number;
       fresh_feed_count: number;
+      /** @description The values that votes on safety cannot weaken. */
+      genesis_parameters: {
+        [key: string]: string;
+      };
       /** @description The weight of the active signers with a healthy heartbeat. */
       healthy_weight: string;
       /** @description The last block that this response reflects. */
       height: number;
       operators: components["schemas"]["Operator"][];
-      /** @description The set that an outstanding rotation installs. */
+      /** @description The set that the newest outstanding rotation installs. */
       pending?: components["schemas"]["SignerSet"];
       /** @description Votes that have passed and are not yet active. */
       scheduled_changes: components["schemas"]["ParameterChange"][];
+      scheduled_market_changes: components["schemas"]["MarketChange"][];
       /** @description Later blocks may exist: the node lags or cannot reach the ledger. */
       stale?: boolean;
+      suspended_weight: string;
+      /** @description The weight that may be suspended at once. */
+      suspended_weight_max: string;
+    };
+    Snapshot: {
+      block_hash: string;
+      certificate_bytes: number;
+      height: number;
+      state_bytes: number;
+      state_hash: string;
+    };
+    Snapshots: {
+      items: components["schemas"]["Snapshot"][];
     };
     Status: {
       block_hash: string;
@@ -975,6 +1059,7 @@ export type Asset = components["schemas"]["Asset"];
 export type AssetExposure = components["schemas"]["AssetExposure"];
 export type Attestation = components["schemas"]["Attestation"];
 export type Balance = components["schemas"]["Balance"];
+export type BalanceProof = components["schemas"]["BalanceProof"];
 export type Balances = components["schemas"]["Balances"];
 export type Batch = components["schemas"]["Batch"];
 export type Block = components["schemas"]["Block"];
@@ -983,6 +1068,8 @@ export type Book = components["schemas"]["Book"];
 export type Candle = components["schemas"]["Candle"];
 export type Catalog = components["schemas"]["Catalog"];
 export type CatalogMarket = components["schemas"]["CatalogMarket"];
+export type Certificate = components["schemas"]["Certificate"];
+export type Checkpoint = components["schemas"]["Checkpoint"];
 export type CoinGeckoBook = components["schemas"]["CoinGeckoBook"];
 export type CoinGeckoPair = components["schemas"]["CoinGeckoPair"];
 export type CoinGeckoTicker = components["schemas"]["CoinGeckoTicker"];
@@ -1006,12 +1093,14 @@ export type Levels = components["schemas"]["Levels"];
 export type Limit = components["schemas"]["Limit"];
 export type LimitSample = components["schemas"]["LimitSample"];
 export type Market = components["schemas"]["Market"];
+export type MarketChange = components["schemas"]["MarketChange"];
 export type Network = components["schemas"]["Network"];
 export type OperationOutcome = components["schemas"]["OperationOutcome"];
 export type Operator = components["schemas"]["Operator"];
 export type OperatorLookup = components["schemas"]["OperatorLookup"];
 export type Order = components["schemas"]["Order"];
 export type OrderLookup = components["schemas"]["OrderLookup"];
+export type Outflow = components["schemas"]["Outflow"];
 export type PageAttestation = components["schemas"]["PageAttestation"];
 export type PageBlock = components["schemas"]["PageBlock"];
 export type PageCandle = components["schemas"]["PageCandle"];
@@ -1034,6 +1123,8 @@ export type Rejection = components["schemas"]["Rejection"];
 export type Settlement = components["schemas"]["Settlement"];
 export type SignerSet = components["schemas"]["SignerSet"];
 export type Signers = components["schemas"]["Signers"];
+export type Snapshot = components["schemas"]["Snapshot"];
+export type Snapshots = components["schemas"]["Snapshots"];
 export type Status = components["schemas"]["Status"];
 export type StreamMessage = components["schemas"]["StreamMessage"];
 export type SubmitRequest = components["schemas"]["SubmitRequest"];
@@ -1046,3 +1137,34 @@ export type TransactionLookup = components["schemas"]["TransactionLookup"];
 export type StreamRequest = components["schemas"]["StreamRequest"];
 export type $defs = Record<string, never>;
 export type operations = Record<string, never>;
+
+export const PARAMETER_NAMES = [
+  "rules_version",
+  "maker_fee_basis_points",
+  "taker_fee_basis_points",
+  "account_share_basis_points",
+  "price_band_basis_points",
+  "custody_cap",
+  "payout_queue_max",
+  "threshold_basis_points",
+  "margin_basis_points",
+  "bond_min",
+  "signers_min",
+  "heartbeat_interval_blocks",
+  "lag_blocks_max",
+  "silence_blocks",
+  "cooldown_blocks",
+  "reweight_interval_blocks",
+  "unbonding_blocks",
+  "feed_fresh_blocks",
+  "suspension_basis_points",
+  "notice_blocks",
+  "admission_basis_points",
+  "freeze_blocks",
+  "accounts_max",
+  "orders_max",
+  "snapshot_interval_blocks",
+  "snapshot_interval_operations",
+  "checkpoint_interval_blocks",
+  "weight_max",
+];

@@ -1,0 +1,86 @@
+import { base64, hex } from "@scure/base";
+import { AccountClient, type DepositParams } from "./account-client.js";
+import { BadRequest, getErrorMessage, KalderaError } from "./errors.js";
+import { parseAddress } from "./ledger/address.js";
+import { ByteReader, isEqualBytes } from "./ledger/codec.js";
+import { computeTransactionId, encodeUnsignedTransaction } from "./ledger/transaction.js";
+import { readTransaction, type TransactionSummary } from "./ledger/transaction-reader.js";
+import { fetchSenderAccount, submitRecord } from "./node/sender.js";
+import type { Submission } from "./node/submission.js";
+import { SubmissionTracker } from "./node/tracker.js";
+import { LANE_DATA, type Operation, wrapOperation } from "./protocol/operation.js";
+
+const FILE_VERSION = 1;
+const FILE_LENGTH_MAX = 512 * 1024;
+/** A day of 3-second blocks. Whoever has a signed file can submit it, so it must not stay valid for ever. */
+const EXPIRY_BLOCKS = 28_800;
+
+interface SignedFile extends TransactionSummary {
+  id: string;
+  encoded: string;
+}
+
+/** The online side of a key that stays offline. "kaldera tx show" and "kaldera tx sign" are the other side. */
+export class OfflineClient extends AccountClient {
+  readonly #tracker = new SubmissionTracker(this.api, this.address, this.pollIntervalMs, this.pool.closeSignal);
+
+  /** Returns the text of an unsigned transaction file. */
+  async buildTransactionFile(...operations: Operation[]): Promise<string> {
+    const { custody_address, catalog } = await this.api.getNetwork();
+    const account = await fetchSenderAccount(this.api, this.address);
+    const encoded = encodeUnsignedTransaction((await this.loadNetwork()).chainId, {
+      sender: this.address,
+      lane: LANE_DATA,
+      sequence: account.pending_sequences[LANE_DATA],
+      authorityVersion: account.authority_version,
+      expiryHeight: account.height + EXPIRY_BLOCKS,
+      operations: operations.map(wrapOperation),
+    });
+    return JSON.stringify({ version: FILE_VERSION, transaction: base64.encode(encoded), custody_address, catalog });
+  }
+
+  /** Submits the text of a signed transaction file, and resubmits it until it is final or the client is closed. */
+  async submitTransactionFile(text: string, params?: DepositParams): Promise<Submission> {
+    const { id, encoded, sender, lane, sequence, expiryHeight, operations } = decodeSignedFile(text);
+    if (!isEqualBytes(sender, parseAddress(this.address))) {
+      throw new BadRequest(`the sender of transaction ${id} is not ${this.address}`);
+    }
+    const custody = parseAddress((await this.loadNetwork()).custodyAddress);
+    if (operations.some(({ recipient }) => recipient && isEqualBytes(recipient, custody))) {
+      await this.checkDeposit(params);
+    }
+    if ((await this.api.getLedgerTransaction(id)).status !== "unknown") {
+      throw new KalderaError(`transaction ${id} was already submitted, and executes only once; look it up`);
+    }
+    const record = {
+      version: 1,
+      id,
+      encoded,
+      lane,
+      sequence,
+      expiryHeight: expiryHeight || Number.MAX_SAFE_INTEGER,
+    } as const;
+    await submitRecord(this.api, record);
+    return this.#tracker.trackRecord(record);
+  }
+}
+
+/** The ledger checks the chain id, the sizes and the signature. */
+function decodeSignedFile(text: string): SignedFile {
+  try {
+    if (text.length > FILE_LENGTH_MAX) throw new Error(`it has more than ${FILE_LENGTH_MAX} characters`);
+    const { version, transaction: encoded } = JSON.parse(text.trim()) as Record<string, unknown>;
+    if (version !== FILE_VERSION) throw new Error(`field version is ${String(version)}, expected ${FILE_VERSION}`);
+    if (typeof encoded !== "string") throw new Error("field transaction is missing");
+    const reader = new ByteReader(base64.decode(encoded));
+    reader.readByte(); // The format version.
+    const chainId = new TextDecoder().decode(reader.readBytes());
+    const bodyOffset = reader.offset;
+    const summary = readTransaction(reader);
+    const id = hex.encode(computeTransactionId(chainId, reader.input.subarray(bodyOffset, reader.offset)));
+    if (reader.readNumber() === 0) throw new Error('it has no signature; run "kaldera tx sign"');
+    return { ...summary, id, encoded };
+  } catch (error) {
+    throw new BadRequest(`transaction file: ${getErrorMessage(error)}`);
+  }
+}

@@ -1,0 +1,132 @@
+// Mirrors balance.go and merkle.go of the Go package proof, whose test vectors it shares.
+
+import { sha256 } from "@noble/hashes/sha2.js";
+import { concatBytes } from "@noble/hashes/utils.js";
+import { base64 } from "@scure/base";
+import { getErrorMessage, InvalidProof, StaleProof } from "../errors.js";
+import { parseAddress } from "../ledger/address.js";
+import { ByteReader, computeDigest, encodeBytes, encodeUint, isEqualBytes } from "../ledger/codec.js";
+import { formatAmount } from "../protocol/amount.js";
+import type * as wire from "../wire/index.js";
+import { decodeHash, verifyCheckpoint } from "./certificate.js";
+import type { Genesis } from "./genesis.js";
+
+/** The greatest age of the block that holds a checkpoint, and the most blocks between the two. */
+const AGE_MS_MAX = 180_000;
+const DELAY_BLOCKS_MAX = 42;
+/** The number of leaves in a bucket, and of children of a node. */
+const ARITY = 4;
+const DEPTH_MAX = 15;
+const PREFIX_BUCKET = 0;
+const PREFIX_NODE = 1;
+const PREFIX_ROOT = 2;
+
+/** What an account held after the block of a checkpoint. */
+export interface VerifiedBalances extends wire.Checkpoint {
+  /** The block in which custody published the checkpoint. */
+  certified_height: number;
+  certified_timestamp_ms: number;
+  address: string;
+  balances: wire.Balance[];
+}
+
+/** Returns the balances of address, or throws InvalidProof, or StaleProof if the checkpoint is not recent at nowMs. */
+export function verifyBalances(
+  genesis: Genesis,
+  address: string,
+  proof: wire.BalanceProof,
+  certificate: wire.Certificate,
+  nowMs: number,
+): VerifiedBalances {
+  const owner = parseAddress(address);
+  let verified: VerifiedBalances;
+  try {
+    const { height, block_hash, state_hash } = proof.checkpoint;
+    if (!Number.isSafeInteger(height)) throw new Error("checkpoint height is not an integer");
+    const header = verifyCheckpoint(genesis, proof.checkpoint, certificate);
+    const leaves = proof.leaves.map(decodeField);
+    verifyStateHash(genesis, proof, computeAccountsRoot(proof, leaves));
+    const certification = { certified_height: header.height, certified_timestamp_ms: header.timestampMs };
+    verified = {
+      height,
+      block_hash,
+      state_hash,
+      ...certification,
+      address,
+      balances: decodeBalances(genesis, owner, leaves),
+    };
+  } catch (error) {
+    throw new InvalidProof(`invalid proof: ${getErrorMessage(error)}`, { cause: error });
+  }
+  verifyRecency(verified, nowMs);
+  return verified;
+}
+
+/** Go encodes an empty field as null. */
+function decodeField(encoded: string | null): Uint8Array {
+  return base64.decode(encoded ?? "");
+}
+
+function verifyRecency({ height, certified_height, certified_timestamp_ms }: VerifiedBalances, nowMs: number): void {
+  const ageMs = nowMs - certified_timestamp_ms;
+  if (Number.isNaN(ageMs) || ageMs > AGE_MS_MAX) {
+    throw new StaleProof(`block ${certified_height} is ${ageMs} ms old by this clock; the maximum is ${AGE_MS_MAX}`);
+  }
+  const delayBlocks = certified_height - height;
+  if (delayBlocks > DELAY_BLOCKS_MAX) {
+    throw new StaleProof(
+      `the checkpoint reached the ledger after ${delayBlocks} blocks; the maximum is ${DELAY_BLOCKS_MAX}`,
+    );
+  }
+}
+
+function computeAccountsRoot(proof: wire.BalanceProof, leaves: Uint8Array[]): Uint8Array {
+  const levels = proof.siblings ?? [];
+  if (leaves.length !== ARITY || levels.length > DEPTH_MAX || levels.some(({ length }) => length !== ARITY - 1)) {
+    throw new Error(`expected ${ARITY} leaves and at most ${DEPTH_MAX} levels of ${ARITY - 1} siblings`);
+  }
+  let index = proof.bucket_index;
+  if (!Number.isInteger(index) || index < 0 || index >= ARITY ** levels.length) {
+    throw new Error(`bucket_index ${index} is outside a tree of ${levels.length} levels`);
+  }
+  let hash = sha256(concatBytes(Uint8Array.of(PREFIX_BUCKET), ...leaves.map(encodeBytes)));
+  for (const siblings of levels) {
+    hash = sha256(
+      concatBytes(Uint8Array.of(PREFIX_NODE), ...siblings.map(decodeHash).toSpliced(index % ARITY, 0, hash)),
+    );
+    index = Math.floor(index / ARITY);
+  }
+  return sha256(concatBytes(Uint8Array.of(PREFIX_ROOT, levels.length), hash));
+}
+
+function verifyStateHash(genesis: Genesis, proof: wire.BalanceProof, accountsRoot: Uint8Array): void {
+  const { height, block_hash, state_hash } = proof.checkpoint;
+  const fields = [
+    decodeHash(genesis.hash),
+    encodeUint(height),
+    decodeHash(block_hash),
+    decodeField(proof.scalars),
+    accountsRoot,
+  ];
+  const actual = computeDigest("kaldera/state", genesis.chainId, ...fields, ...proof.trailing_fields.map(decodeField));
+  if (!isEqualBytes(actual, decodeHash(state_hash))) {
+    throw new Error(`the path does not lead to state hash ${state_hash}: it is altered or of another genesis`);
+  }
+}
+
+/** A leaf holds the address, the available amount of each asset, and then the held amount of each. */
+function decodeBalances({ assets }: Genesis, owner: Uint8Array, leaves: Uint8Array[]): wire.Balance[] {
+  const leaf = leaves.find((candidate) => isEqualBytes(candidate.subarray(0, owner.length), owner));
+  if (!leaf) throw new Error("no leaf belongs to the address");
+  const reader = new ByteReader(leaf.subarray(owner.length));
+  const holdings = assets.map((asset) => ({ ...asset, available: reader.readUint() }));
+  return holdings.map(({ symbol, decimals, available }) => {
+    const held = reader.readUint();
+    return {
+      asset: symbol,
+      available: formatAmount(available, decimals),
+      held: formatAmount(held, decimals),
+      total: formatAmount(available + held, decimals),
+    };
+  });
+}

@@ -1,0 +1,82 @@
+// Checks the client against the vectors of the Go package proof.
+
+import { readFileSync } from "node:fs";
+import fc from "fast-check";
+import { expect, onTestFinished, test, vi } from "vitest";
+import {
+  BadResponse,
+  decodeGenesis,
+  InvalidProof,
+  StaleProof,
+  type VerifiedBalances,
+  verifyBalances,
+  type wire,
+} from "../src/index.js";
+import { createClient, startFakeNode } from "./fake-node.js";
+
+interface ProofCase {
+  name: string;
+  address: string;
+  proof: wire.BalanceProof;
+  certificate: wire.Certificate;
+  now_ms: number;
+  error?: "invalid" | "stale";
+  expected?: VerifiedBalances;
+}
+
+const vectors: { genesis: object; genesis_hash: string; cases: ProofCase[] } = JSON.parse(
+  readFileSync(new URL("../../../proof/testdata/vectors.json", import.meta.url), "utf8"),
+);
+const genesisText = JSON.stringify(vectors.genesis);
+const genesis = decodeGenesis(genesisText);
+const [validCase] = vectors.cases;
+
+function verifyCase({ address, proof, certificate, now_ms }: ProofCase): VerifiedBalances {
+  return verifyBalances(genesis, address, proof, certificate, now_ms);
+}
+
+test("a genesis has the hash that Go computes, also after a byte order mark", () => {
+  expect(decodeGenesis(`\ufeff${genesisText}`).hash).toBe(vectors.genesis_hash);
+});
+
+test("a genesis keeps integers above 2^53 exact, and names a missing field", () => {
+  const computeHash = (cap: bigint): string =>
+    decodeGenesis(genesisText.replace('"custody_cap":0', `"custody_cap":${cap}`)).hash;
+  expect(computeHash(2n ** 53n + 1n)).not.toBe(computeHash(2n ** 53n));
+  expect(() => decodeGenesis(genesisText.replace('"lot_size"', '"lot"'))).toThrow("/markets/0/lot_size is missing");
+});
+
+test.each(vectors.cases)("proof: $name", (proofCase) => {
+  if (proofCase.error) {
+    expect(() => verifyCase(proofCase)).toThrow(proofCase.error === "stale" ? StaleProof : InvalidProof);
+  } else {
+    expect(verifyCase(proofCase)).toEqual(proofCase.expected);
+  }
+});
+
+test("no changed character of a proof yields other balances", () => {
+  const text = JSON.stringify({ proof: validCase.proof, certificate: validCase.certificate });
+  const indexes = [...text.matchAll(/\w/g)].map(({ index }) => index);
+  const property = fc.property(fc.constantFrom(...indexes), fc.integer({ min: 1, max: 9 }), (index, digit) => {
+    let verified = validCase.expected;
+    try {
+      verified = verifyCase({ ...validCase, ...JSON.parse(text.slice(0, index) + digit + text.slice(index + 1)) });
+    } catch (error) {
+      if (!(error instanceof BadResponse || error instanceof SyntaxError)) throw error;
+    }
+    expect(verified).toEqual(validCase.expected);
+  });
+  fc.assert(property, { seed: 1, numRuns: 200 });
+});
+
+test("a verified balance skips a node that lies, and fails if every node does", async () => {
+  const clock = vi.spyOn(Date, "now").mockReturnValue(validCase.now_ms);
+  onTestFinished(() => clock.mockRestore());
+  const startNode = (proof: wire.BalanceProof) =>
+    startFakeNode(({ pathname }) => (pathname.endsWith("/proof") ? proof : validCase.certificate));
+  const lyingNode = await startNode({ ...validCase.proof, leaves: validCase.proof.leaves.toReversed() });
+  const options = { account: validCase.address };
+  await expect(createClient([lyingNode], options).fetchVerifiedBalance(genesis)).rejects.toThrow(InvalidProof);
+  const client = createClient([lyingNode, await startNode(validCase.proof)], options);
+  expect((await client.fetchVerifiedBalance(genesis)).info.balances).toEqual(validCase.expected?.balances);
+});
