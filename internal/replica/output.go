@@ -23,7 +23,7 @@ type Output struct {
 	AccountQueries []ledger.Address
 	// Finalized lists the newly final blocks in ascending order.
 	Finalized []protocol.Checkpoint
-	// ReplayRequired asks for ReplaceChain with a chain at the genesis.
+	// ReplayRequired asks for ReplaceChain with a trusted chain below GetMismatchHeight.
 	ReplayRequired bool
 	// WakeAtMs, unless 0, is the time at which to call AdvanceTime and TakeOutput if no input arrives.
 	WakeAtMs uint64

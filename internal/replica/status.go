@@ -21,7 +21,7 @@ type Status struct {
 	State        State
 	Head, Final  protocol.Checkpoint
 	LedgerHeight uint64
-	// IsReplaying is set while a replay from genesis checks a mismatch. No snapshot may be loaded then.
+	// IsReplaying is set while a replay checks a mismatch. No snapshot may be fetched then.
 	IsReplaying bool
 	// IsCutOff is set while the node reaches the ledger only through its peers.
 	IsCutOff bool

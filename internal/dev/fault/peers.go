@@ -94,12 +94,6 @@ func (p *faultyPeers) Send(recipient ledger.PublicKey, message []byte) {
 	p.Network.Send(recipient, message)
 }
 
-func (p *faultyPeers) Broadcast(message []byte) {
-	if !p.injector.settings.Load().Silent {
-		p.Network.Broadcast(message)
-	}
-}
-
 // corruptingStream flips one bit of each chunk of a snapshot's state. The offers, which are JSON, stay valid.
 type corruptingStream struct{ net.Conn }
 

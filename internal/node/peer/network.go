@@ -14,6 +14,5 @@ type Network interface {
 	SetPeers(endpoints map[ledger.PublicKey]string)
 	GetProtocolVersion(key ledger.PublicKey) int
 	Send(key ledger.PublicKey, message []byte)
-	Broadcast(message []byte)
 	OpenStream(ctx context.Context, endpoint string) (net.Conn, error)
 }

@@ -130,11 +130,6 @@ func (t *Transport) Send(key ledger.PublicKey, message []byte) {
 	}
 }
 
-// Broadcast is Send to every peer.
-func (t *Transport) Broadcast(message []byte) {
-	t.visitConnections(func(c *connection) { c.enqueueMessage(message) })
-}
-
 // GetProtocolVersion returns the version that the open connection to key uses, or 0 if none is open.
 func (t *Transport) GetProtocolVersion(key ledger.PublicKey) int {
 	t.mutex.Lock()

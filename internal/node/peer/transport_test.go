@@ -119,7 +119,7 @@ func TestCrossingDialsLeaveOneConnectionThatDeliversInOrder(t *testing.T) {
 		second.SetPeers(map[ledger.PublicKey]string{first.key: first.endpoint})
 		waittest.WaitUntil(t, "one connection remains", func() bool { return shareConnection(first, second) })
 		for value := range 100 {
-			first.Broadcast([]byte{byte(value)})
+			first.Send(second.key, []byte{byte(value)})
 		}
 		for value := range 100 {
 			if actual := <-second.messages; actual[0] != byte(value) {
