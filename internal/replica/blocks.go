@@ -39,7 +39,7 @@ func (r *Replica) ApplyBlock(verified *replay.VerifiedBlock) (*event.Block, erro
 	r.updatePeerOwners()
 	r.updatePool()
 	r.interval.addTimestamp(block.Source.TimestampMs)
-	r.updateExcusedHeight(block, previousHeight)
+	r.updateMissedBlocks(block, previousHeight)
 	r.collectPostedSignatures(block.Source)
 	r.scheduleMempoolCheck()
 	// A replica that is catching up applies many old blocks at once. Acting on one of them for each new
@@ -47,24 +47,22 @@ func (r *Replica) ApplyBlock(verified *replay.VerifiedBlock) (*event.Block, erro
 	if r.isCaughtUp() || r.ledgerHeight > r.pacedLedgerHeight {
 		r.pacedLedgerHeight = r.ledgerHeight
 		r.attestation.hasNewBlock = true
-		r.recoverMissedBatch()
+		if r.hasMissedBatch(block) {
+			r.recoverMissedBatch()
+		}
 	}
 	r.finalizeBlocks(block)
 	return block, nil
 }
 
-// recoverMissedBatch takes every route again if the head block could have included the oldest batch.
+// recoverMissedBatch takes every route again.
 func (r *Replica) recoverMissedBatch() {
-	missedBlocks := r.countMissedBlocks()
-	if missedBlocks == 0 {
-		return
-	}
 	r.pool.OpenRecoveryRound(r.chain.Head().BlockHash)
 	// For a lagging replica the miss may be long over, so it posts only if its mempool check says so.
-	if r.isCaughtUp() {
+	if r.isCaughtUp() && r.missedBlocks > 0 {
 		r.pool.RequestPosts()
 		// A heartbeat without a post then tells a signer that withholds from one that is down.
-		r.heartbeat.isUrgent = r.heartbeat.isUrgent || missedBlocks == 1
+		r.heartbeat.isUrgent = r.heartbeat.isUrgent || r.missedBlocks == 1
 	}
 }
 

@@ -44,9 +44,10 @@ func (r *Replica) findOwnOperator() (*registry.Operator, *ledger.PrivateKey) {
 }
 
 // startHeartbeat queries the sender's account if a heartbeat is due, at most once for each ledger height.
+// It waits for a post in progress, because a heartbeat without the post is evidence of withholding.
 func (r *Replica) startHeartbeat() {
 	sender := &r.heartbeat
-	if sender.isInProgress || (sender.key != nil && sender.attemptHeight == r.ledgerHeight) {
+	if sender.isInProgress || r.poster.key != nil || (sender.key != nil && sender.attemptHeight == r.ledgerHeight) {
 		return
 	}
 	operator, key := r.findOwnOperator()

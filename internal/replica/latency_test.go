@@ -2,11 +2,21 @@ package replica_test
 
 import (
 	"flag"
+	"fmt"
+	"reflect"
 	"slices"
 	"testing"
 
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/core/exchange"
+	"github.com/kaldera-market/kaldera/internal/dev/faulty"
 	"github.com/kaldera-market/kaldera/internal/dev/workload"
 	"github.com/kaldera-market/kaldera/internal/replica"
+	"github.com/kaldera-market/kaldera/internal/replica/cosign"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 // networkSize is the number of nodes in the tests of this file that state their faults in percent.
@@ -120,4 +130,149 @@ func TestOneNodeWithALedgerLinkIsEnough(t *testing.T) {
 		node.ledgerLink = linkSilent
 	}
 	n.requireLatency(12, 2, 1)
+}
+
+func TestSlowSignersAreSuspended(t *testing.T) {
+	for _, test := range []struct {
+		nodeCount, slowPercent      int
+		intervalPercent, latencyMax uint64
+	}{
+		{*networkSize, 30, 150, 4}, {*networkSize, 36, 150, 4}, {25, 32, 150, 4}, {*networkSize, 30, 300, 10}, {*networkSize, 30, 1_000, 32},
+	} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			n := newWarmNetwork(t, test.nodeCount)
+			collateral := n.getLastState().Signers().Collateral()
+			setBlockDelay(n.selectPercent(test.slowPercent), test.intervalPercent)
+			n.requireLatency(int(test.latencyMax)+14, test.latencyMax, 1)
+			refusedCount := n.sumCounter(func(c replica.Counters) uint64 { return c.BatchesRefused })
+			if refusedMax := 16 * cosign.CollectorCount * test.latencyMax; refusedCount > refusedMax {
+				t.Errorf("the ledger refused %d batches behind the rotation, expected at most %d", refusedCount, refusedMax)
+			}
+			if actual := n.getLastState().Signers().Collateral(); actual != collateral {
+				t.Errorf("the collateral is %d, expected %d as before", actual, collateral)
+			}
+		})
+	}
+}
+
+// getLastState returns the state of the last node, which no test slows down.
+func (n *testNetwork) getLastState() *exchange.State { return n.nodes[len(n.nodes)-1].Chain().State() }
+
+func TestSlowSignersThatRestartSignAgain(t *testing.T) {
+	n := newWarmNetwork(t, *networkSize)
+	setBlockDelay(n.selectPercent(30), 110)
+	n.restartNodes(n.selectPercent(30)...)
+	n.requireLatency(24, 10, 1)
+}
+
+func TestLeavesNeverHandTheThresholdToLaggingSigners(t *testing.T) {
+	genesis := workload.NewGenesis(2, 1_000*workload.Unit, max(40, *networkSize), 5_000*workload.Unit)
+	t.Parallel()
+	n := startTestNetwork(t, genesis)
+	setBlockDelay(n.selectPercent(25), 150)
+	for index := len(n.nodes) * 3 / 4; index < len(n.nodes); index++ {
+		n.submitLine(workload.Line{Op: workload.OpUnbond, Node: index})
+	}
+	n.requireLatency(50, 1, 1)
+}
+
+func TestJoinerWithoutPeersCostsOneBlock(t *testing.T) {
+	n := newWarmNetwork(t, 25)
+	n.stopNodes(n.nodes[:7]...)
+	joiner := &testNode{config: replica.Config{Genesis: n.Exchange, Keys: []*ledger.PrivateKey{n.SigningKey(25)}}}
+	n.nodes = append(n.nodes, joiner)
+	n.restartNodes(joiner)
+	n.cutLinks(linkRefusing, func(a, _ int) bool { return a == 25 })
+	n.submitLine(workload.Line{Op: workload.OpBond, Node: 25, Amount: 5_000 * workload.Unit})
+	n.requireLatency(16, 2, 2)
+	if _, found := n.ledger.GetAccount(n.Custody).Authority.FindKey(joiner.key); !found {
+		t.Error("the joiner is not in the custody authority")
+	}
+}
+
+func TestNodesOnDifferentTipsPayOneBlockAfterTheForkEnds(t *testing.T) {
+	for depth := 1; depth <= ledger.FinalityDepth; depth++ {
+		t.Run(fmt.Sprint("depth ", depth), func(t *testing.T) {
+			n := newWarmNetwork(t, *networkSize)
+			n.submitLine(workload.Line{Op: workload.OpWithdraw, Amount: 1})
+			require.NoError(t, n.ledger.StartSplit(depth))
+			for range depth + 1 {
+				n.finishInterval()
+				extension := n.ledger.ExtendChain(n.nowMs)
+				n.blocks = append(n.blocks[:extension.Branch[0].Height], extension.Branch...)
+				for index, node := range n.nodes {
+					visible := extension.Branch
+					if index%2 == 1 && extension.Rival != nil {
+						visible = extension.Rival
+					}
+					for _, block := range visible {
+						node.queuedBlocks = append(node.queuedBlocks, block.Encoded)
+					}
+					node.nextHeight = uint64(len(n.blocks))
+				}
+				n.deliverBlocks()
+			}
+			n.requirePayouts(1, 0, 0)
+			if count, version := n.countPayouts(1), n.ledger.GetAccount(n.Custody).AuthorityVersion; count != 1 || version != n.Exchange.Custody.AuthorityVersion {
+				t.Errorf("the chain has %d payouts and authority version %d, expected 1 payout and no rotation", count, version)
+			}
+		})
+	}
+}
+
+func TestSignersThatHeartbeatButDoNotSignAreNamedWithinThreeBlocks(t *testing.T) {
+	n := newWarmNetwork(t, 10)
+	n.nodes[0].mode = faulty.Silent
+	n.nodes[1].mode = faulty.WrongSignatures
+	n.nodes[2].lagBlocks = 3
+	n.stopNodes(n.nodes[3])
+	n.sealWithdrawals(1)
+	n.requirePayouts(0, 0)
+	listOwners := func(count int) (owners []ledger.Address) {
+		for index := range count {
+			owners = append(owners, n.OwnerKey(index).Address())
+		}
+		return slices.SortedFunc(slices.Values(owners), ledger.Address.Compare)
+	}
+	expected := api.Settlement{
+		State: api.SettlementStalled, Detail: "60% of the weight signs, over 70% is needed", OldestBatchAgeBlocks: 2,
+		SignedBasisPoints: 6_000, ThresholdBasisPoints: 7_000, MissingSigners: listOwners(4), WithholdingSigners: listOwners(2),
+	}
+	if actual := n.nodes[9].GetSettlement(); !reflect.DeepEqual(actual, expected) {
+		t.Errorf("the settlement is %+v, expected %+v", actual, expected)
+	}
+	n.produceFork(1, ledgerapi.ForkReorder)
+	n.requireSettlementState(api.SettlementStalled)
+
+	n.restartNodes(n.nodes[3])
+	n.nodes[0].mode = faulty.None
+	n.produceBlocks(2)
+	n.requireSettlementState(api.SettlementPaying)
+}
+
+func (n *testNetwork) requireSettlementState(expected api.SettlementState) {
+	n.t.Helper()
+	if actual := n.nodes[len(n.nodes)-1].GetSettlement(); actual.State != expected {
+		n.t.Fatalf("the settlement is %+v, expected %s", actual, expected)
+	}
+}
+
+func TestSettlementIsStalledWithoutWithdrawalsAndThenFrozen(t *testing.T) {
+	n := newWarmNetwork(t, 2)
+	n.sealWithdrawals(1)
+	n.produceBlocks(1)
+	n.produceFork(2, ledgerapi.ForkReorder)
+	n.requireSettlementState(api.SettlementPaying)
+
+	n.stopNodes(n.nodes[0])
+	n.produceBlocks(30)
+	n.requireSettlementState(api.SettlementStalled)
+	n.produceBlocks(int(n.Exchange.Parameters[protocol.FreezeBlocks]))
+	n.requireSettlementState(api.SettlementFrozen)
+	if !n.nodes[1].GetSettlement().PriceStale {
+		t.Error("the price is not reported as stale")
+	}
+	n.restartNodes(n.nodes[0])
+	n.produceBlocks(1)
+	n.requireSettlementState(api.SettlementPaying)
 }

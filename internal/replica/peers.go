@@ -53,9 +53,8 @@ func (r *Replica) HandlePeerConnect(key ledger.PublicKey) {
 	connected.attestedHeight = 0
 	connected.uncompared = nil
 	r.relay.SetConnected(key, true)
-	registry := r.getRegistry()
-	for _, member := range slices.Concat(registry.Active().Members, registry.Sealing().Members) {
-		if member.Owner == connected.Owner {
+	for _, set := range r.getRegistry().Sets() {
+		if member, found := set.FindMember(connected.Owner); found {
 			r.pool.ResendShares(member.SigningKey)
 		}
 	}

@@ -51,8 +51,10 @@ type Replica struct {
 	checkpoints    map[uint64]protocol.Checkpoint
 	// pacedLedgerHeight is ledgerHeight at the last block that could open a recovery round.
 	pacedLedgerHeight uint64
-	// excusedHeight is the last block that could not have included the oldest outstanding batch.
+	// excusedHeight is the last block that could not have included the oldest outstanding batch, and
+	// missedBlocks the number of blocks after it.
 	excusedHeight uint64
+	missedBlocks  uint64
 
 	// suspectedHalt is the mismatch that a local replay is checking, and halt the confirmed one.
 	suspectedHalt *Halt

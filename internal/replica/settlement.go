@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/event"
@@ -13,30 +14,31 @@ import (
 // stallMissedBlocks is the number of missed blocks that make a stall. Posted signatures repair the first.
 const stallMissedBlocks = 2
 
-// updateExcusedHeight excuses the new head if it had no room for the oldest batch, and every block of a
-// fork, because they appear at once.
-func (r *Replica) updateExcusedHeight(head *event.Block, previousHeight uint64) {
-	if head.Height <= previousHeight {
-		r.excusedHeight = previousHeight + 1
+// hasMissedBatch reports whether the head block could have included the oldest outstanding batch.
+func (r *Replica) hasMissedBatch(head *event.Block) bool {
+	batches := r.listSignableBatches()
+	if len(batches) == 0 || r.computeSigningHeight(batches[0]) >= head.Height {
+		return false
 	}
-	transferCount := 0
+	transferCount := len(batches[0].Payouts)
 	for _, executed := range head.Executed {
 		transferCount += len(executed.Payouts)
 	}
-	batches := r.listSignableBatches()
-	if len(batches) > 0 && transferCount+len(batches[0].Payouts) > ledger.TransfersPerBlockMax {
-		r.excusedHeight = max(r.excusedHeight, head.Height)
-	}
+	return transferCount <= ledger.TransfersPerBlockMax
 }
 
-// countMissedBlocks returns how many blocks in a row, up to the head, could have included the oldest batch.
-func (r *Replica) countMissedBlocks() uint64 {
-	batches := r.listSignableBatches()
-	if len(batches) == 0 {
-		return 0
+// updateMissedBlocks counts the blocks in a row, up to the new head, that missed the oldest batch. The
+// blocks of a fork appear at once, so they count only toward a stall that has already begun.
+func (r *Replica) updateMissedBlocks(head *event.Block, previousHeight uint64) {
+	excusedHeight := head.Height
+	switch {
+	case head.Height <= previousHeight && r.missedBlocks < stallMissedBlocks:
+		excusedHeight = previousHeight + 1
+	case r.hasMissedBatch(head):
+		excusedHeight = r.computeSigningHeight(r.listSignableBatches()[0])
 	}
-	headHeight := r.chain.Head().Height
-	return headHeight - min(headHeight, max(r.excusedHeight, r.computeSigningHeight(batches[0])))
+	r.excusedHeight = max(r.excusedHeight, excusedHeight)
+	r.missedBlocks = head.Height - min(head.Height, r.excusedHeight)
 }
 
 // GetSettlement reports whether custody pays as of the head block. It returns the zero value when this
@@ -49,27 +51,68 @@ func (r *Replica) GetSettlement() api.Settlement {
 	if r.state != Live {
 		return api.Settlement{}
 	}
-	signers := state.Signers()
-	active := signers.Active()
+	signers, evidence := state.Signers(), r.collectEvidence()
 	settlement := api.Settlement{
 		State:                api.SettlementPaying,
+		SignedBasisPoints:    protocol.MulDivFloor(evidence.weight, protocol.BasisPointsPerUnit, signers.Active().TotalWeight),
 		ThresholdBasisPoints: signers.Parameters()[protocol.ThresholdBasisPoints],
+		PriceStale:           signers.IsPriceStale(),
 	}
 	if batches := state.Payouts().Outstanding(); len(batches) > 0 {
 		settlement.OldestBatchAgeBlocks = r.chain.Head().Height - batches[0].Transaction.Anchor.Height
 	}
-	liveWeight, healthyWeight := signers.SumWeights(active)
-	settlement.SignedBasisPoints = protocol.MulDivFloor(healthyWeight, protocol.BasisPointsPerUnit, active.TotalWeight)
-	if r.countMissedBlocks() < stallMissedBlocks && liveWeight >= active.Authority.Threshold {
+	lacksThreshold := evidence.weight < signers.Active().Authority.Threshold
+	switch {
+	case state.IsCustodyFrozen():
+		settlement.State = api.SettlementFrozen
+	case lacksThreshold || r.missedBlocks >= stallMissedBlocks:
+		settlement.State = api.SettlementStalled
+	default:
 		return settlement
 	}
-	settlement.State = api.SettlementStalled
-	settlement.Detail = fmt.Sprintf("the oldest batch has missed %d blocks; %d%% of the weight sends healthy heartbeats",
-		r.countMissedBlocks(), settlement.SignedBasisPoints/100)
+	settlement.Detail = fmt.Sprintf("%s of the weight %s, ", formatPercent(settlement.SignedBasisPoints), evidence.predicate)
+	if !lacksThreshold {
+		settlement.Detail += "but the ledger has not executed the oldest batch"
+		return settlement
+	}
+	settlement.Detail += fmt.Sprintf("over %s is needed", formatPercent(settlement.ThresholdBasisPoints))
+	settlement.MissingSigners = evidence.missing
+	settlement.WithholdingSigners = evidence.withholding
+	return settlement
+}
+
+// signingEvidence is what the chain shows of the active set's signing.
+type signingEvidence struct {
+	// predicate says what the signers with weight do, and the missing ones do not.
+	predicate            string
+	weight               uint64
+	missing, withholding []ledger.Address
+}
+
+// collectEvidence uses the posts during a stall, if the rules record them, and otherwise the heartbeats.
+func (r *Replica) collectEvidence() signingEvidence {
+	signers := r.getRegistry()
+	hasPosts := min(r.missedBlocks, signers.CountMissedBlocks()) >= stallMissedBlocks
+	evidence := signingEvidence{predicate: "sends heartbeats"}
+	if hasPosts {
+		evidence.predicate = "signs"
+	}
 	for _, operator := range signers.Operators() {
-		if active.HasMember(operator.Owner) && signers.GetHealth(operator) != registry.Healthy {
-			settlement.MissingSigners = append(settlement.MissingSigners, operator.Owner)
+		weight, health := signers.Active().GetWeight(operator.Owner), signers.GetHealth(operator)
+		if weight == 0 || signers.HasPosted(operator.Owner) || (!hasPosts && health != registry.Silent) {
+			evidence.weight += weight
+			continue
+		}
+		evidence.missing = append(evidence.missing, operator.Owner)
+		// A correct node posts once it has applied the first missed block, before it sends another heartbeat.
+		hasSeenMiss := operator.HeartbeatHeight-operator.LagBlocks > r.excusedHeight+1
+		if health == registry.Healthy && hasSeenMiss {
+			evidence.withholding = append(evidence.withholding, operator.Owner)
 		}
 	}
-	return settlement
+	return evidence
+}
+
+func formatPercent(basisPoints uint64) string {
+	return strings.TrimSuffix(fmt.Sprintf("%d.%02d", basisPoints/100, basisPoints%100), ".00") + "%"
 }

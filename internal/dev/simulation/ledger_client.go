@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
@@ -15,7 +16,8 @@ const requestTimeoutMs = 5_000
 type stream struct {
 	channel
 	// queue holds the received blocks that are not yet applied. Those of an orphaned branch stay in it.
-	queue []ledger.BlockUpdate
+	queue            []ledger.BlockUpdate
+	hasRelayedBlocks bool
 }
 
 func (p *process) canReachLedger() bool { return !p.ledger.isStopped && !p.node.isLedgerCutOff }
@@ -30,6 +32,7 @@ func (p *process) updateStream() {
 		return
 	}
 	p.stream = new(stream)
+	p.relayStream = new(stream)
 	p.stream.deliverInput(p, p.replica.HandleLedgerConnect)
 	p.streamBlocks(p.ledger.blocks[p.replica.Chain().Final().Height+1:])
 }
@@ -57,7 +60,7 @@ func (p *process) scheduleNextBlock(current *stream) {
 		return
 	}
 	applyNextBlock := func() {
-		if p.stream == current {
+		if cmp.Or(p.stream, p.relayStream) == current {
 			update := current.queue[0]
 			current.queue = current.queue[1:]
 			p.applyBlock(update)

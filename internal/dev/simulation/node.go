@@ -71,7 +71,7 @@ func (s *simulation) startProcessWithChain(node *node, chain *replay.Chain) {
 	config := replica.Config{Genesis: s.network.Exchange, Keys: node.keys, WaitForFinality: s.waitForFinality}
 	node.process = &process{
 		simulation: s, node: node, replica: replica.New(config, chain),
-		connections: make([]connection, s.nodeCountMax), submittedAtMs: map[uint64]uint64{},
+		relayStream: new(stream), connections: make([]connection, s.nodeCountMax), submittedAtMs: map[uint64]uint64{},
 	}
 	node.process.replica.SetPrices(s.traffic.prices)
 	node.process.updateIdentity()

@@ -77,7 +77,7 @@ func (p *process) updateConnection(remote *node) {
 	}
 }
 
-func (p *process) sendMessage(message replica.Message) {
+func (p *process) sendMessage(message replica.Message, handleMessage func(*replica.Replica, ledger.PublicKey, []byte) error) {
 	p.trace.Write(codec.AppendUint(message.To[:], p.nowMs))
 	p.trace.Write(message.Payload)
 	for _, link := range p.connections {
@@ -87,7 +87,7 @@ func (p *process) sendMessage(message replica.Message) {
 		remoteEnd := &link.peer.connections[p.node.index]
 		senderKey := remoteEnd.peerKey
 		remoteEnd.inbound.deliverInput(link.peer, func() {
-			if err := link.peer.replica.HandleMessage(senderKey, message.Payload); err != nil {
+			if err := handleMessage(link.peer.replica, senderKey, message.Payload); err != nil {
 				p.reportViolation("node %d sent a malformed message: %v", p.node.index, err)
 			}
 		})

@@ -28,6 +28,8 @@ type process struct {
 	// connections is indexed by the peer's node index. stream is nil while the ledger is unreachable.
 	connections []connection
 	stream      *stream
+	// relayStream queues the relayed blocks while stream is nil.
+	relayStream *stream
 	identityKey ledger.PublicKey
 	wakeAtMs    uint64
 	// delayedUntilMs ends the delay of the block in progress, which a repair does not shorten.
@@ -68,8 +70,12 @@ func (p *process) resumeInputs() {
 func (p *process) dispatchOutput(output replica.Output) {
 	p.checker.checkOutput(p, &output)
 	for _, message := range output.Messages {
-		p.sendMessage(message)
+		p.sendMessage(message, (*replica.Replica).HandleMessage)
 	}
+	for _, message := range output.RelayMessages {
+		p.sendMessage(message, (*replica.Replica).HandleRelayMessage)
+	}
+	p.queueRelayedBlocks(output.RelayedBlocks)
 	for _, submission := range output.Submissions {
 		p.submitTransactions(submission)
 	}
@@ -94,15 +100,14 @@ func (p *process) dispatchOutput(output replica.Output) {
 
 func (p *process) replaceChain(chain *replay.Chain) {
 	p.replica.ReplaceChain(chain)
-	p.stream = nil
-	p.updateStream()
+	p.restartStream()
 }
 
 func (p *process) applyBlock(update ledger.BlockUpdate) {
 	p.replica.ObserveLedgerHeight(update.HeadHeight)
 	block, err := p.replica.ApplyBlock(p.checker.verifyBlock(update.Encoded))
 	if err != nil && !errors.Is(err, replica.ErrHalted) {
-		p.reportViolation("node %d refused a block of the ledger: %v", p.node.index, err)
+		p.handleRefusedBlock(err)
 	}
 	p.updateIdentity()
 	if p.nonFinalSnapshot != nil {

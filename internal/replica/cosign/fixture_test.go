@@ -38,6 +38,7 @@ func (s signerSet) sealBatches(count int) []*payout.Batch {
 	payouts := make([]payout.Payout, ledger.TransfersPerBlockMax)
 	for sequence := range batches {
 		transaction := ledger.Transaction{Sequence: uint64(sequence), Anchor: ledger.BlockRef{Height: 1, Hash: computeBlockHash(1)}}
+		transaction.Operations = []ledger.Operation{{Transfer: new(ledger.Transfer)}}
 		batches[sequence] = &payout.Batch{
 			ID: transaction.ComputeID(replaytest.ChainID), Transaction: transaction, Authority: s.authority, Payouts: payouts,
 		}

@@ -56,6 +56,8 @@ type entry struct {
 	sealCollectors     ledger.SignerBitmap
 	recoveryCollectors ledger.SignerBitmap
 	unsent             ledger.SignerBitmap
+	// isMissingRotation is set for a rotation that the mempool lacked at the last query.
+	isMissingRotation bool
 	// isOverdue makes this node a collector until the next block.
 	isOverdue bool
 	post      post
@@ -232,9 +234,9 @@ func (e *entry) hasCollector(keyIndex int) bool {
 	return e.sealCollectors.Has(keyIndex) || e.recoveryCollectors.Has(keyIndex)
 }
 
-func (e *entry) isCollectedHere() bool {
-	return e.ownKey != nil && (e.isOverdue || e.hasCollector(e.ownKeyIndex))
-}
+func (e *entry) isDrawnHere() bool { return e.ownKey != nil && e.hasCollector(e.ownKeyIndex) }
+
+func (e *entry) isCollectedHere() bool { return e.isOverdue || e.isDrawnHere() }
 
 // TakeDeliveries signs the batches that are not yet signed and returns the shares to send.
 func (p *Pool) TakeDeliveries() []Delivery {

@@ -35,12 +35,13 @@ type submission struct {
 // their ids. The caller reports each outcome to HandleSubmitResult.
 func (p *Pool) TakeTransactions(nowMs uint64) (transactions []*ledger.SignedTransaction, batchIDs []ledger.Hash) {
 	transferCount := 0
+	// The ledger refuses every batch behind a rotation that it lacks, but only after verifying it. So just
+	// the first such batch is tried, and just by its drawn collectors.
+	isBehindMissingRotation := false
 	for _, entry := range p.entries {
-		if transferCount >= transfersInFlightMax {
-			break
-		}
-		isDue := entry.state == unsubmitted && entry.retryAtMs <= nowMs && entry.isCollectedHere()
-		if isDue && entry.verifyThreshold(&p.counters) {
+		isSubmitter := entry.isDrawnHere() || (entry.isCollectedHere() && !isBehindMissingRotation)
+		isDue := entry.state == unsubmitted && (entry.retryAtMs <= nowMs || len(transactions) > 0)
+		if isSubmitter && isDue && entry.verifyThreshold(&p.counters) {
 			p.counters.BatchesSubmitted++
 			entry.state = inFlight
 			transactions = append(transactions, &ledger.SignedTransaction{
@@ -51,6 +52,10 @@ func (p *Pool) TakeTransactions(nowMs uint64) (transactions []*ledger.SignedTran
 		if entry.state == inFlight {
 			transferCount += len(entry.batch.Payouts)
 		}
+		if transferCount >= transfersInFlightMax || (isBehindMissingRotation && entry.state != inMempool) {
+			break
+		}
+		isBehindMissingRotation = entry.isMissingRotation && entry.state == unsubmitted
 	}
 	return transactions, batchIDs
 }
@@ -105,7 +110,9 @@ func (p *Pool) TakeMempoolQuery() bool {
 // the mempool, or 0 if the query failed. The batches from it on are submitted again without delay.
 func (p *Pool) HandlePendingSequence(pendingSequence uint64) {
 	for _, entry := range p.entries {
-		if entry.batch.Transaction.Sequence >= pendingSequence && entry.state != inFlight {
+		isMissing := entry.batch.Transaction.Sequence >= pendingSequence
+		entry.isMissingRotation = isMissing && entry.batch.IsRotation()
+		if isMissing && entry.state != inFlight {
 			entry.submission = submission{state: unsubmitted}
 		}
 	}

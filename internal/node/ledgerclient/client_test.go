@@ -1,0 +1,78 @@
+package ledgerclient
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+)
+
+// mockEndpoint answers at once, or never if isSilent.
+type mockEndpoint struct {
+	ledgerapi.Client
+	isSilent bool
+	code     ledger.SubmitCode
+}
+
+func (e mockEndpoint) waitForAnswer(ctx context.Context) error {
+	if e.isSilent {
+		<-ctx.Done()
+	}
+	return ctx.Err()
+}
+
+func (e mockEndpoint) GetAccount(ctx context.Context, _ ledger.Address) (ledger.Account, error) {
+	return ledger.Account{}, e.waitForAnswer(ctx)
+}
+
+func (e mockEndpoint) SubmitTransactions(ctx context.Context, _ ...*ledger.SignedTransaction) ([]ledger.SubmitResult, error) {
+	if err := e.waitForAnswer(ctx); err != nil {
+		return nil, err
+	}
+	return []ledger.SubmitResult{{Code: e.code}}, nil
+}
+
+// The clock is simulated, so the durations are exact.
+func TestSilentEndpointDelaysACallByAtMostTheSilenceTimeout(t *testing.T) {
+	for code, expected := range map[ledger.SubmitCode]time.Duration{ledger.SubmitAccepted: 0, ledger.SubmitUnknownAnchor: silenceTimeout} {
+		synctest.Test(t, func(t *testing.T) {
+			client := &Client{endpoints: []ledgerapi.Client{mockEndpoint{isSilent: true}, mockEndpoint{code: code}}}
+			start := time.Now()
+			results := require.Value(client.BroadcastTransactions(t.Context(), make([]*ledger.SignedTransaction, 1)))
+			if duration := time.Since(start); duration != expected || results[0].Code != code {
+				t.Errorf("the submission returned %s after %s, expected %s after %s", results[0].Code, duration, code, expected)
+			}
+			start = time.Now()
+			require.Value(client.GetAccount(t.Context(), senderKey.Address()))
+			if duration := time.Since(start); duration != silenceTimeout {
+				t.Errorf("the account query took %s, expected %s", duration, silenceTimeout)
+			}
+		})
+	}
+}
+
+func TestNoErrorOrLogRecordHoldsTheSecretsOfAURL(t *testing.T) {
+	refusing := httptest.NewServer(http.HandlerFunc(failRequest))
+	defer refusing.Close()
+	aborting := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
+	defer aborting.Close()
+	addSecrets := func(server *httptest.Server) string {
+		return "http://secret:secret@" + server.Listener.Addr().String() + "/secret"
+	}
+	client := require.Value(NewClient([]string{addSecrets(refusing), addSecrets(aborting)}, newHTTPEndpoint))
+	_, callError := client.GetDetails(t.Context())
+	_, parseError := NewClient([]string{addSecrets(refusing) + "%zz"}, newHTTPEndpoint)
+	streamError := client.FollowBlocks(t.Context(), 1, nil)
+	for _, text := range append(client.hosts, callError.Error(), parseError.Error(), streamError.Error()) {
+		if strings.Contains(text, "secret") {
+			t.Errorf("found a secret in %q", text)
+		}
+	}
+}
