@@ -92,7 +92,7 @@ type signingEvidence struct {
 // collectEvidence uses the posts during a stall, if the rules record them, and otherwise the heartbeats.
 func (r *Replica) collectEvidence() signingEvidence {
 	signers := r.getRegistry()
-	hasPosts := min(r.missedBlocks, signers.CountMissedBlocks()) >= stallMissedBlocks
+	hasPosts := signers.RecordsPosts() && r.missedBlocks >= stallMissedBlocks
 	evidence := signingEvidence{predicate: "sends heartbeats"}
 	if hasPosts {
 		evidence.predicate = "signs"

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"flag"
 	"fmt"
 	"testing"
 
@@ -9,21 +10,22 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-const stormRefundCount = 40 * ledger.TransfersPerBlockMax
+var stormBatchCount = flag.Int("storm-batches", 3, "number of full batches in the storm with slow signers")
 
-// newStormNetwork returns a network of 10 nodes in which each of stormRefundCount traders has a bid.
-func newStormNetwork(t *testing.T) *testNetwork {
+// newStormNetwork returns a network of 10 nodes in which the refunds of all bids would fill batchCount batches.
+func newStormNetwork(t *testing.T, batchCount int) *testNetwork {
 	t.Parallel()
-	n := startTestNetwork(t, workload.NewGenesis(stormRefundCount, 1_000*workload.Unit, 10, 20_000*workload.Unit))
-	for trader := range stormRefundCount {
+	traderCount := batchCount * ledger.TransfersPerBlockMax
+	n := startTestNetwork(t, workload.NewGenesis(traderCount, 1_000*workload.Unit, 10, 20_000*workload.Unit))
+	for trader := range traderCount {
 		n.submitLine(workload.Line{Op: workload.OpRawDeposit, Trader: trader, Amount: 12 * workload.Unit, Memo: "buy 3 KAL @ 4"})
 	}
-	n.produceBlocks(stormRefundCount / ledger.TransfersPerBlockMax)
+	n.produceBlocks(batchCount)
 	return n
 }
 
 // requireStormLatency evicts nearly all bids in the next block, and checks the latency of the last refund.
-func (n *testNetwork) requireStormLatency(latencyMax int) {
+func (n *testNetwork) requireStormLatency(batchCount, latencyMax int) {
 	n.t.Helper()
 	// The owners report the price, as a slow node would only after the block that it is processing.
 	for index := range n.nodes {
@@ -32,8 +34,8 @@ func (n *testNetwork) requireStormLatency(latencyMax int) {
 	}
 	n.produceBlocks(1)
 	countUnpaid := func() int { return n.getLastState().Payouts().GetStats().UnpaidLimitRefunds }
-	if count := countUnpaid(); count <= stormRefundCount-ledger.TransfersPerBlockMax {
-		n.t.Fatalf("the price drop caused %d refunds, expected 40 blocks of them", count)
+	if count := countUnpaid(); count <= (batchCount-1)*ledger.TransfersPerBlockMax {
+		n.t.Fatalf("the price drop caused %d refunds, expected %d batches", count, batchCount)
 	}
 	latency := 0
 	for ; countUnpaid() > 0 && latency <= latencyMax; latency++ {
@@ -45,21 +47,22 @@ func (n *testNetwork) requireStormLatency(latencyMax int) {
 	}
 }
 
-func TestStormWhileSignersBecomeSlow(t *testing.T) {
-	for slowBlockCount, latencyMax := range map[int]int{0: 42, 1: 42, 2: 42, 3: 42, 4: 42, 5: 42, 10: 40} {
+// The delay does not depend on the size of the storm, so a small one covers every phase of the suspension.
+func TestStormWhileSignersBecomeSlowCostsTwoBlocks(t *testing.T) {
+	for slowBlockCount, delayMax := range []int{2, 2, 2, 2, 2, 0} {
 		t.Run(fmt.Sprint("after ", slowBlockCount, " slow blocks"), func(t *testing.T) {
-			n := newStormNetwork(t)
+			n := newStormNetwork(t, *stormBatchCount)
 			setBlockDelay(n.selectPercent(30), 150)
 			for range slowBlockCount {
 				n.sealWithdrawals(1)
 			}
-			n.requireStormLatency(latencyMax)
+			n.requireStormLatency(*stormBatchCount, *stormBatchCount+delayMax)
 		})
 	}
 }
 
 func TestStormWithoutPeerLinksCostsOneBlock(t *testing.T) {
-	n := newStormNetwork(t)
+	n := newStormNetwork(t, 40)
 	n.cutLinks(linkSilent, func(int, int) bool { return true })
-	n.requireStormLatency(41)
+	n.requireStormLatency(40, 41)
 }

@@ -17,6 +17,7 @@ func (currentRules) appendExtension(buffer []byte, r *Registry) []byte {
 
 func (r *Registry) appendExtensionWith(buffer []byte, appendSet func(*Set, []byte) []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(buffer, r.dueHeight), r.missedBlocks)
+	buffer = codec.AppendUint(buffer, r.shortfallBlocks)
 	buffer = codec.AppendUints(codec.AppendBool(buffer, r.isPriceStale), r.admissionHeights)
 	for _, market := range r.markets[:len(r.catalog.Markets)] {
 		buffer = market.AppendTo(buffer)
@@ -31,6 +32,7 @@ func (r *Registry) appendExtensionWith(buffer []byte, appendSet func(*Set, []byt
 func (currentRules) readExtension(reader *codec.Reader, r *Registry) {
 	r.dueHeight = reader.ReadUint()
 	r.missedBlocks = reader.ReadUint()
+	r.shortfallBlocks = reader.ReadUint()
 	r.isPriceStale = reader.ReadBool()
 	r.admissionHeights = reader.ReadUints("admission heights", protocol.SignersMax)
 	for market := range r.catalog.Markets {

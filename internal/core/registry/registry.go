@@ -55,6 +55,8 @@ type Registry struct {
 	admissionHeights []uint64
 	// missedBlocks counts the consecutive blocks that had room for the oldest batch and did not execute it.
 	missedBlocks uint64
+	// shortfallBlocks counts the consecutive blocks that missed a batch whose posts were below the threshold.
+	shortfallBlocks uint64
 
 	// ownersBySigningAddress is an immutable index of operators.
 	ownersBySigningAddress map[ledger.Address]ledger.Address
@@ -220,6 +222,7 @@ func (r *Registry) EndBlock(fees [protocol.AssetsMax]uint64, balances Balances) 
 	r.releaseBonds(balances)
 	r.getRules().updatePrices(r)
 	r.verifyPosts()
+	r.countShortfall()
 	if liveWeight, _ := r.SumWeights(r.active); liveWeight < r.active.Authority.Threshold {
 		r.outageHeight = r.height
 	}

@@ -16,6 +16,7 @@ type rules interface {
 	canPass(r *Registry, vote protocol.Vote) bool
 	canActivateVersion(r *Registry, version uint64) bool
 	canFreeze() bool
+	recordsPosts() bool
 	rotatesBehindRefunds() bool
 	// reserveBallot reports whether owner may send one more approval, expulsion or vote in this block.
 	reserveBallot(r *Registry, owner ledger.Address) bool
@@ -58,6 +59,7 @@ func (currentRules) initialize(r *Registry) {
 		operator.SupportedRulesVersion = 0
 	}
 	r.missedBlocks = 0
+	r.shortfallBlocks = 0
 }
 
 func (currentRules) screenOperation(_ *Registry, _ ledger.Address, operation protocol.Operation) protocol.Reason {

@@ -51,6 +51,8 @@ func (rulesV1) canActivateVersion(*Registry, uint64) bool { return true }
 
 func (rulesV1) canFreeze() bool { return false }
 
+func (rulesV1) recordsPosts() bool { return false }
+
 func (r *Registry) applyApproveV1(approver *Operator, operation protocol.Approve) protocol.Reason {
 	if !operation.Revoke {
 		return r.applyApproveBond(approver, protocol.ApproveBond{Owner: operation.Candidate, Bond: approvedBondV1})

@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// suspensionMissedBlocks is the number of blocks that the oldest batch must miss. One miss is
-	// ordinary: it is what assembling posted signatures costs.
-	suspensionMissedBlocks = 2
+	// suspensionShortfallBlocks is the number of blocks in a row that must miss a batch for lack of
+	// signatures. A passing delay explains one.
+	suspensionShortfallBlocks = 2
 	// outstandingRotationsMax bounds the suspensions that queue behind one another.
 	outstandingRotationsMax = 16
 	// Each suspension within relapseBlocks of the end of the last cooldown doubles the cooldown, at
@@ -78,7 +78,7 @@ func (r *Registry) suspendLateSigners() *Set {
 // slow signer's late post does not make the suspension too small. If those are too few, as after
 // congestion, it relies on all posts.
 func (r *Registry) planSuspensionByPosts() (suspended []ledger.Address, isDue bool) {
-	if !r.lacksPostedThreshold() {
+	if r.shortfallBlocks < suspensionShortfallBlocks {
 		return nil, false
 	}
 	suspended, isDue = r.planSuspension(r.newPostClassifier(r.outstanding[0].Transaction.Anchor.Height+1), coversThreshold)
@@ -88,18 +88,20 @@ func (r *Registry) planSuspensionByPosts() (suspended []ledger.Address, isDue bo
 	return r.planSuspension(r.newPostClassifier(r.height), coversThreshold)
 }
 
-// lacksPostedThreshold reports whether the oldest batch is overdue and its posts cannot execute it.
-func (r *Registry) lacksPostedThreshold() bool {
-	if r.missedBlocks < suspensionMissedBlocks {
-		return false
-	}
+// countShortfall continues across batches, because signers that are only a little slow complete the first
+// batch before it misses a second block.
+func (r *Registry) countShortfall() {
 	var weight uint64
 	for _, operator := range r.operators {
 		if operator.hasPostedBy(r.height) {
 			weight += r.active.GetWeight(operator.Owner)
 		}
 	}
-	return weight < r.active.Authority.Threshold
+	if r.missedBlocks > 0 && weight < r.active.Authority.Threshold {
+		r.shortfallBlocks++
+	} else {
+		r.shortfallBlocks = 0
+	}
 }
 
 func (r *Registry) newPostClassifier(deadlineHeight uint64) func(*Operator) timeliness {

@@ -38,7 +38,7 @@ type Pool struct {
 	keys    []*ledger.PrivateKey
 	// entries is in ascending order of consecutive sequence numbers.
 	entries           []*entry
-	senders           map[ledger.PublicKey]*sender
+	senders           map[ledger.PublicKey]*[routeCount]sender
 	isMempoolQueryDue bool
 	counters          Counters
 }
@@ -63,18 +63,28 @@ type entry struct {
 	post      post
 }
 
-// sender is what a Pool remembers about one peer.
+// route is the way by which a signature arrives.
+type route uint8
+
+const (
+	direct route = iota
+	// forwarded signatures are those of other signers, which the peer has not verified.
+	forwarded
+	onLedger
+	routeCount
+)
+
+// sender is what a Pool remembers about one peer and route. The routes are kept apart, so that an invalid
+// share cannot hide the valid post that the state credits the same signer with.
 type sender struct {
+	route route
 	// early holds shares of batches that are not in the pool, oldest first.
 	early []earlyShare
 	// isSuspect is set once the peer has sent an invalid signature.
 	isSuspect bool
-	// forwarder is the same peer as the sender of other signers' shares, which it does not verify.
-	forwarder   *sender
-	isForwarder bool
 }
 
-func (s *sender) isTrusted() bool { return !s.isSuspect && !s.isForwarder }
+func (s *sender) isTrusted() bool { return !s.isSuspect && s.route != forwarded }
 
 type earlyShare struct {
 	Share
@@ -90,7 +100,7 @@ type Delivery struct {
 
 // NewPool returns an empty pool that signs each batch with the first of keys that is in its authority.
 func NewPool(chainID ledger.ChainID, keys []*ledger.PrivateKey) *Pool {
-	return &Pool{chainID: chainID, keys: keys, senders: map[ledger.PublicKey]*sender{}}
+	return &Pool{chainID: chainID, keys: keys, senders: map[ledger.PublicKey]*[routeCount]sender{}}
 }
 
 // GetCounters returns the counters.
@@ -110,8 +120,9 @@ func (p *Pool) SetBatches(batches []*payout.Batch, custodySequence uint64) {
 	}
 	p.entries = entries
 	for _, key := range slices.SortedFunc(maps.Keys(p.senders), ledger.PublicKey.Compare) {
-		p.matchEarlyShares(p.senders[key], custodySequence)
-		p.matchEarlyShares(p.senders[key].forwarder, custodySequence)
+		for via := range routeCount {
+			p.matchEarlyShares(&p.senders[key][via], custodySequence)
+		}
 	}
 }
 
@@ -157,21 +168,21 @@ func (p *Pool) matchEarlyShares(from *sender, custodySequence uint64) {
 	from.early = remaining
 }
 
-func (p *Pool) getOrAddSender(key ledger.PublicKey) *sender {
+func (p *Pool) getOrAddSender(key ledger.PublicKey, via route) *sender {
 	if p.senders[key] == nil {
-		p.senders[key] = &sender{forwarder: &sender{isForwarder: true}}
+		p.senders[key] = &[routeCount]sender{{route: direct}, {route: forwarded}, {route: onLedger}}
 	}
-	return p.senders[key]
+	return &p.senders[key][via]
 }
 
 // AddShare stores an unverified share from an authenticated peer.
 func (p *Pool) AddShare(peer ledger.PublicKey, share Share) {
-	p.addShare(p.getOrAddSender(peer), share)
+	p.addShare(p.getOrAddSender(peer, direct), share)
 }
 
 // AddForwardedShare stores an unverified share of any signer that an authenticated peer has passed on.
 func (p *Pool) AddForwardedShare(peer ledger.PublicKey, share Share) {
-	p.addShare(p.getOrAddSender(peer).forwarder, share)
+	p.addShare(p.getOrAddSender(peer, forwarded), share)
 }
 
 func (p *Pool) addShare(from *sender, share Share) {

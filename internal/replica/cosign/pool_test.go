@@ -55,7 +55,7 @@ func TestEarlySharesAreBoundedForEachPeer(t *testing.T) {
 	for sequence := range uint64(3 * earlySharesMax) {
 		pool.AddShare(flooder, Share{Sequence: sequence, BatchID: computeBlockHash(sequence)})
 	}
-	if count := len(pool.senders[flooder].early); count != earlySharesMax {
+	if count := len(pool.senders[flooder][direct].early); count != earlySharesMax {
 		t.Errorf("the pool keeps %d shares of one peer, expected %d", count, earlySharesMax)
 	}
 	pool.SetBatches(batches, 0)
@@ -69,7 +69,7 @@ func TestLateSharesAreDroppedOnceTheExecutionIsFinal(t *testing.T) {
 	set.addShares(pool, []int{1}, set.sealBatches(1)...)
 	for blockCount, expected := range []int{1, 1, 0} {
 		pool.SetBatches(nil, 1)
-		if count := len(pool.senders[set.keys[1].PublicKey()].early); count != expected {
+		if count := len(pool.senders[set.keys[1].PublicKey()][direct].early); count != expected {
 			t.Errorf("after %d blocks the pool keeps %d shares, expected %d", blockCount+1, count, expected)
 		}
 	}

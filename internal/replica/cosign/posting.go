@@ -110,7 +110,7 @@ func (p *Pool) AddPostedSignature(signer ledger.PublicKey, posted protocol.Poste
 	switch {
 	case !isMember:
 	case entry.ownKey == nil || keyIndex != entry.ownKeyIndex:
-		entry.addCandidate(p.getOrAddSender(signer), keyIndex, posted.Signature)
+		entry.addCandidate(p.getOrAddSender(signer, onLedger), keyIndex, posted.Signature)
 	case entry.post.state == postSubmitted:
 		entry.post = post{state: postIncluded, height: height}
 	}

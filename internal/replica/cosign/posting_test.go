@@ -85,3 +85,14 @@ func TestForwarderOfForgedSharesCostsOneVerification(t *testing.T) {
 		t.Errorf("verified %d invalid signatures, expected 1", count)
 	}
 }
+
+func TestInvalidSharesDoNotHideTheSendersValidPost(t *testing.T) {
+	set := newSignerSet(4)
+	batches := set.sealBatches(1)
+	pool := set.newPool(0, batches)
+	set.addInvalidShares(pool, []int{1, 2}, batches[0])
+	pool.AddPostedSignature(set.keys[1].PublicKey(), new(set.signShare(1, batches[0])).RemoveKeyIndex(), 2)
+	set.addInvalidShares(pool, []int{1}, batches[0])
+	set.addShares(pool, []int{2}, batches[0])
+	set.requireSubmission(t, pool, 0, 0)
+}

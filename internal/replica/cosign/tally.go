@@ -37,13 +37,21 @@ type tally struct {
 func (t *tally) isComplete() bool { return t.weight >= t.batch.Authority.Threshold }
 
 func (t *tally) addCandidate(from *sender, keyIndex int, signature ledger.Signature) {
-	isRepeated := func(other candidate) bool {
-		return other.sender == from && (!from.isForwarder || other.keyIndex == keyIndex)
-	}
-	if t.isComplete() || keyIndex >= len(t.batch.Authority.Keys) || slices.ContainsFunc(t.candidates, isRepeated) {
+	if t.isComplete() || keyIndex >= len(t.batch.Authority.Keys) {
 		return
 	}
-	t.candidates = append(t.candidates, candidate{sender: from, keyIndex: keyIndex, signature: signature})
+	added := candidate{sender: from, keyIndex: keyIndex, signature: signature}
+	index := slices.IndexFunc(t.candidates, func(other candidate) bool {
+		return other.sender == from && (from.route != forwarded || other.keyIndex == keyIndex)
+	})
+	switch {
+	case index < 0:
+		t.candidates = append(t.candidates, added)
+	case from.route == direct && !t.candidates[index].isVerified:
+		t.candidates[index] = added // A repaired peer's share must not wait behind its invalid one.
+	default:
+		return
+	}
 	t.hasNewSignatures = true
 }
 

@@ -114,7 +114,7 @@ func BenchmarkCollectBatch(b *testing.B) {
 				for position, share := range shares {
 					key := set.keys[share.KeyIndex].PublicKey()
 					pool.AddShare(key, share)
-					pool.senders[key].isSuspect = position < variant.suspectCount
+					pool.senders[key][direct].isSuspect = position < variant.suspectCount
 					pool.TakeTransactions(0)
 				}
 				if pool.GetCounters().BatchesSubmitted != 1 {
