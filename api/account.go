@@ -45,6 +45,13 @@ type Order struct {
 	Closed       *Inclusion `json:"closed,omitempty" doc:"Where the order was filled, cancelled or rejected."`
 	// RefundID names the payout that returns the coins of an evicted bid.
 	RefundID protocol.PayoutID `json:"refund_id,omitzero"`
+
+	// The other fields need details=true, and are absent if the node's history lacks the block or a fill.
+	Placed       *Inclusion `json:"placed,omitempty" doc:"The block that accepted or rejected the order."`
+	FilledValue  string     `json:"filled_value,omitempty" doc:"The coins of all fills, before fees."`
+	AveragePrice string     `json:"average_price,omitempty" doc:"filled_value over filled, rounded to the coin's decimals."`
+	Fee          string     `json:"fee,omitempty"`
+	FeeAsset     string     `json:"fee_asset,omitempty"`
 }
 
 // Fill is one account's side of a trade.
@@ -109,4 +116,11 @@ type Payout struct {
 	QueuePosition int               `json:"queue_position,omitempty" doc:"Position among the unpaid payouts, from 1."`
 	BatchID       ledger.Hash       `json:"batch_id,omitzero" doc:"The ledger transaction that pays or will pay."`
 	Payment       *Inclusion        `json:"payment,omitempty" doc:"Where the payout was paid."`
+}
+
+// StatementProgress answers, with status 202, the request for a statement that needs a replay of the
+// ledger. Repeat the same request at once, or the node abandons the replay.
+type StatementProgress struct {
+	ReplayedHeight uint64 `json:"replayed_height"`
+	FinalHeight    uint64 `json:"final_height" doc:"The replay ends here at the latest."`
 }

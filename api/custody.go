@@ -27,8 +27,35 @@ type AssetExposure struct {
 // LimitSample is the limit and the funds held after one block, in the bond asset.
 type LimitSample struct {
 	Inclusion
-	Limit     string `json:"limit"`
-	HeldValue string `json:"held_value"`
+	Limit     string            `json:"limit"`
+	HeldValue string            `json:"held_value"`
+	Prices    map[string]string `json:"prices" doc:"Reference prices by market symbol."`
+}
+
+// Eviction says why a block evicted bids.
+type Eviction struct {
+	Cause  string      `json:"cause" example:"The reference price of KAL/COIN fell from 4.000 to 1.000."`
+	Before LimitSample `json:"before"`
+	After  LimitSample `json:"after"`
+}
+
+// Reserves compares custody's coins with its debts, and with the bonds that a theft would cost.
+type Reserves struct {
+	AsOf
+	Coins              []CoinReserve `json:"coins"`
+	IsBacked           bool          `json:"is_backed" doc:"Whether custody has all that it owes of every coin."`
+	BondAsset          string        `json:"bond_asset" doc:"The unit of owed_value and forfeit_min."`
+	OwedValue          string        `json:"owed_value" doc:"The value of all coins owed, at the reference prices."`
+	ForfeitMin         string        `json:"forfeit_min" doc:"Any signers that can move the coins have at least this much bonded."`
+	CoveredBasisPoints uint64        `json:"covered_basis_points" doc:"forfeit_min as a share of owed_value, at most 10000."`
+}
+
+// CoinReserve is custody's position in one coin.
+type CoinReserve struct {
+	Asset     string `json:"asset"`
+	InCustody string `json:"in_custody" doc:"The custody account's balance, as the ledger reports it."`
+	Owed      string `json:"owed" doc:"Balances, open bids, unpaid payouts and unclaimed fees."`
+	Shortfall string `json:"shortfall"`
 }
 
 // Queue describes the payouts that custody owes.

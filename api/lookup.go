@@ -12,14 +12,16 @@ type Lookup struct {
 // OrderLookup is the current state of an account's newest order with a given id.
 type OrderLookup struct {
 	Lookup
-	Order  Order   `json:"order"`
-	Refund *Payout `json:"refund,omitempty" doc:"Set for an evicted bid."`
+	Order    Order     `json:"order"`
+	Refund   *Payout   `json:"refund,omitempty" doc:"Set for an evicted bid."`
+	Eviction *Eviction `json:"eviction,omitempty" doc:"Set for an evicted bid."`
 }
 
 // PayoutLookup is the current state of a payout.
 type PayoutLookup struct {
 	Lookup
-	Payout Payout `json:"payout"`
+	Payout   Payout    `json:"payout"`
+	Eviction *Eviction `json:"eviction,omitempty" doc:"Set for a limit refund."`
 }
 
 // TransactionLookup says what a ledger transaction did on the exchange.
@@ -27,10 +29,19 @@ type TransactionLookup struct {
 	Lookup
 	ID ledger.Hash `json:"id"`
 	// Status is TransactionPending until this node has applied the including block.
-	Status     string             `json:"status" enum:"pending,included"`
-	Inclusion  *Inclusion         `json:"inclusion,omitempty"`
-	Sender     ledger.Address     `json:"sender,omitzero"`
-	Operations []OperationOutcome `json:"operations"`
+	Status          string             `json:"status" enum:"pending,included"`
+	Inclusion       *Inclusion         `json:"inclusion,omitempty"`
+	Sender          ledger.Address     `json:"sender,omitzero"`
+	Operations      []OperationOutcome `json:"operations"`
+	WalletTransfers []WalletTransfer   `json:"wallet_transfers,omitempty" doc:"Its transfers to accounts other than custody."`
+}
+
+// WalletTransfer is a ledger transfer that did not reach the exchange.
+type WalletTransfer struct {
+	OperationIndex int            `json:"operation_index"`
+	To             ledger.Address `json:"to"`
+	Asset          string         `json:"asset"`
+	Amount         string         `json:"amount"`
 }
 
 // The values of OperationOutcome.Status.
@@ -46,6 +57,7 @@ type OperationOutcome struct {
 	// Kind is deposit, payout, rotation, malformed, or the operation's name in snake case: place_order,
 	// cancel_order, cancel_all, replace_order, withdraw, transfer_token, bond, vote and so on.
 	Kind          string         `json:"kind" example:"place_order"`
+	Account       ledger.Address `json:"account,omitzero" doc:"The account that a trade-only key named."`
 	Status        string         `json:"status" enum:"applied,rejected"`
 	Reason        *Reason        `json:"reason,omitempty"`
 	Summary       string         `json:"summary"`
@@ -58,7 +70,8 @@ type OperationOutcome struct {
 // Rejection is an operation that had no effect.
 type Rejection struct {
 	Inclusion
-	OperationIndex int    `json:"operation_index"`
-	Kind           string `json:"kind"`
-	Reason         Reason `json:"reason"`
+	OperationIndex int            `json:"operation_index"`
+	Kind           string         `json:"kind"`
+	Reason         Reason         `json:"reason"`
+	TradeKey       ledger.Address `json:"trade_key,omitzero" doc:"The trade-only key that sent the operation."`
 }

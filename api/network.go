@@ -29,6 +29,7 @@ type Status struct {
 	HistoryHeight uint64           `json:"history_height"`
 	History       Coverage         `json:"history"`
 	Halt          *Halt            `json:"halt,omitempty"`
+	ProxyWarning  string           `json:"proxy_warning,omitempty" doc:"What the reverse proxy that sent this request lacks."`
 	Version       string           `json:"version"`
 }
 

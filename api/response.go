@@ -27,10 +27,12 @@ type HeightRange struct {
 
 // Coverage says which blocks a response from the history store could draw on.
 type Coverage struct {
-	Complete     bool          `json:"complete" doc:"False while the node backfills the missing ranges."`
-	Missing      []HeightRange `json:"missing,omitempty"`
-	Pruned       bool          `json:"pruned" doc:"Whether retention has deleted records below retained_from."`
-	RetainedFrom uint64        `json:"retained_from" doc:"The first height whose records the node keeps."`
+	Complete      bool          `json:"complete" doc:"False while the node backfills the missing ranges."`
+	Missing       []HeightRange `json:"missing,omitempty"`
+	Pruned        bool          `json:"pruned" doc:"Whether retention has deleted records below retained_from."`
+	RetainedFrom  uint64        `json:"retained_from" doc:"The first height whose records the node keeps."`
+	PrunedUntilMs uint64        `json:"pruned_until_ms,omitempty" doc:"The time of the last deleted block."`
+	RetainedDays  *uint64       `json:"retained_days,omitempty" doc:"The whole days of records that are left, if pruned."`
 }
 
 // HasHeight reports whether the records of an existing block are neither missing nor deleted.
@@ -44,6 +46,7 @@ type Page[T any] struct {
 	AsOf
 	Items      []T       `json:"items"`
 	NextCursor string    `json:"next_cursor,omitempty" doc:"Pass as cursor to get the next page. Absent on the last page."`
+	TotalCount *int      `json:"total_count,omitempty" doc:"For open orders, the number on all pages."`
 	History    *Coverage `json:"history,omitempty" doc:"Absent if the list comes from the current state."`
 }
 

@@ -144,6 +144,10 @@ func (c *Client) roundTrip(ctx context.Context, nodeURL string, request call) er
 
 func decodeResponse(statusCode int, encoded []byte, response any) error {
 	if statusCode < http.StatusMultipleChoices {
+		if raw, isRaw := response.(*rawBody); isRaw {
+			*raw = rawBody{statusCode, encoded}
+			return nil
+		}
 		if err := json.Unmarshal(encoded, response); err != nil {
 			return fmt.Errorf("decode response: %w", err)
 		}

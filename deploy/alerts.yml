@@ -185,3 +185,19 @@ groups:
         annotations:
           summary: A snapshot could not be written, so the next restart will be slower.
           action: Free space in the data directory.
+
+      - alert: KalderaCustodyExceedsBonds
+        expr: kaldera_reserves_covered_ratio < 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: Custody's coins are worth more than the bonds that a theft would forfeit.
+          action: See `kaldera reserves`. Raise the bonds, or vote a lower custody cap.
+
+      - alert: KalderaNodeStarved
+        expr: kaldera_starved == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The node lacks processor time, and has stopped its history, its streams and most of its API.
+          action: Remove the CPU quota or the competing load.

@@ -58,8 +58,8 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newBenchCommand())
 	root.AddCommand(newKeyCommand(), newFaucetCommand(), newDepositCommand(), newWithdrawCommand(), newTransferCommand())
 	root.AddCommand(newOrderCommand(), newCancelCommand(), newOrdersCommand(), newBalanceCommand(), newLookupCommand())
-	root.AddCommand(newTradeKeyCommand(), newCancelAfterCommand(), newOfflineCommand())
-	root.AddCommand(newMarketsCommand(), newBookCommand(), newTradesCommand(), newLimitCommand())
+	root.AddCommand(newTradeKeyCommand(), newCancelAfterCommand(), newOfflineCommand(), newStatementCommand())
+	root.AddCommand(newMarketsCommand(), newBookCommand(), newTradesCommand(), newLimitCommand(), newReservesCommand())
 	root.AddCommand(newGenesisCommand(), newOperatorCommand(), newVersionCommand())
 
 	root.AddCommand(newSimulateCommand())

@@ -18,6 +18,7 @@ func (n *node) createServer() (*server.Server, error) {
 		Ledger:               n.ledger,
 		Balances:             &n.balances,
 		Snapshots:            n.snapshots,
+		Gate:                 &n.gate,
 		Page:                 n.Page,
 		Metrics:              promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4}),
 		Registerer:           n.metrics.registry,

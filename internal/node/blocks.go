@@ -31,6 +31,9 @@ func (n *node) handleBlock(ctx context.Context, verified *replay.VerifiedBlock, 
 	if n.GetStatus().State == api.StateSyncing {
 		n.catchUpMutex.Lock()
 		defer n.catchUpMutex.Unlock()
+	} else { // A syncing node sheds nothing, since its history would then need a second replay.
+		n.gate.BeginBlock()
+		defer func() { n.gate.EndBlock(verified.Source().Height < n.GetStatus().LedgerHeight) }()
 	}
 	var block *event.Block
 	var chain *replay.Chain
@@ -62,9 +65,7 @@ func (n *node) applyBlock(verified *replay.VerifiedBlock, ledgerHeight uint64) (
 		return nil, nil
 	}
 	start := time.Now()
-	n.chainMutex.Lock()
-	block, err := n.replica.ApplyBlock(verified)
-	n.chainMutex.Unlock()
+	block, err := n.applyExclusively(verified)
 	if errors.Is(err, replica.ErrHalted) || errors.Is(err, replica.ErrReplayRequired) {
 		return nil, nil
 	}

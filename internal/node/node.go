@@ -20,6 +20,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/node/config"
 	"github.com/kaldera-market/kaldera/internal/node/ledgerclient"
 	"github.com/kaldera-market/kaldera/internal/node/peer"
+	"github.com/kaldera-market/kaldera/internal/node/priority"
 	"github.com/kaldera-market/kaldera/internal/node/prover"
 	"github.com/kaldera-market/kaldera/internal/node/server"
 	"github.com/kaldera-market/kaldera/internal/node/snapshot"
@@ -80,6 +81,10 @@ type node struct {
 	// catchUpMutex keeps a syncing node from replaying while it restores a peer's snapshot, which would
 	// take the restore's processor time for blocks that it skips. A live node never waits for it.
 	catchUpMutex sync.Mutex
+	// gate holds back other work while settlement needs the processor.
+	gate priority.Gate
+	// interleavedReads is nil unless a block is being applied.
+	interleavedReads atomic.Pointer[interleavedReads]
 	// chainMutex is write-locked, inside a step, while the chain changes.
 	chainMutex sync.RWMutex
 	// stepMutex guards stepState.

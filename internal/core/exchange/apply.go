@@ -16,6 +16,7 @@ type executor struct {
 	rules
 	events *event.Block
 	undo   *undoRecord
+	parent parentReader
 	// cause is the ledger operation being applied, and sender the trader for whom it acts.
 	cause       event.Cause
 	sender      trader
@@ -52,10 +53,12 @@ func (s *State) Apply(prepared PreparedBlock, blockHash ledger.Hash) (*event.Blo
 			return nil, err
 		}
 	}
+	finalHeight := s.FinalHeight()
 	x := &executor{
 		State: s, events: &event.Block{Source: block}, undo: s.startUndoRecord(),
 		failedVisitCounts: map[book.AccountID]int{},
 	}
+	x.parent = parentReader{s, x.undo, finalHeight}
 	s.checkpoint = protocol.Checkpoint{Height: block.Height, BlockHash: blockHash}
 
 	x.matchCustodyTransactions()
@@ -129,6 +132,9 @@ func (x *executor) applyTransactions(block PreparedBlock) {
 			x.applyInstruction(&chunk[index])
 		}
 		x.events.OperationCount += len(chunk)
+		if x.serveReads != nil {
+			x.serveReads(&x.parent)
+		}
 	})
 	x.operationCount += uint64(x.events.OperationCount)
 }

@@ -27,6 +27,8 @@ type State struct {
 	// undoRecords holds the record of each non-final height h at index h % FinalityDepth.
 	undoRecords [ledger.FinalityDepth]undoRecord
 	undoDepth   int
+	// serveReads is the argument of InterleaveReads, or nil.
+	serveReads func(AccountReader)
 }
 
 // summary is the part of the state that an undoRecord copies whole. Its pointees are immutable

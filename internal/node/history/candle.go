@@ -2,13 +2,10 @@ package history
 
 import (
 	"encoding/binary"
-	"errors"
 	"maps"
 	"math/big"
 	"math/bits"
 	"slices"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -17,16 +14,21 @@ import (
 // Interval is the length of a candle in milliseconds.
 type Interval uint64
 
-// Minute is the shortest Interval.
-const Minute Interval = 60_000
+// The shortest and the longest Interval.
+const (
+	Minute Interval = 60_000
+	Day             = 1440 * Minute
+)
 
 // candlesRetained is the number of past intervals of each length whose candles the store keeps.
 const candlesRetained = 100_000
 
 // Intervals holds the stored intervals by name.
 var Intervals = map[string]Interval{
-	"1m": Minute, "5m": 5 * Minute, "15m": 15 * Minute, "1h": 60 * Minute, "4h": 240 * Minute, "1d": 1440 * Minute,
+	"1m": Minute, "5m": 5 * Minute, "15m": 15 * Minute, "1h": 60 * Minute, "4h": 240 * Minute, "1d": Day,
 }
+
+var intervalLengths = slices.Sorted(maps.Values(Intervals))
 
 // GetOpenTimeMs returns the start of the interval that holds timestampMs.
 func (i Interval) GetOpenTimeMs(timestampMs uint64) uint64 {
@@ -97,108 +99,20 @@ func summarizeTrades(trades []Trade) (candles []Candle) {
 	return candles
 }
 
-func encodeCandleKey(market protocol.MarketID, interval Interval, openTimeMs uint64) []byte {
-	key := binary.BigEndian.AppendUint64([]byte{candleKeyPrefix, byte(market)}, uint64(interval))
-	return binary.BigEndian.AppendUint64(key, openTimeMs)
-}
-
-// writeCandles merges the trades of block into the stored candles. A block is written exactly once.
-func writeCandles(stored pebble.Reader, batch *pebble.Batch, block *indexedBlock) error {
-	for market, addition := range block.candles {
-		if addition.TradeCount == 0 {
-			continue
-		}
-		for _, interval := range Intervals {
-			addition.OpenTimeMs = interval.GetOpenTimeMs(block.TimestampMs)
-			if err := writeCandle(stored, batch, protocol.MarketID(market), interval, addition); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-func writeCandle(stored pebble.Reader, batch *pebble.Batch, market protocol.MarketID, interval Interval, addition Candle) error {
-	key := encodeCandleKey(market, interval, addition.OpenTimeMs)
-	candle := Candle{OpenTimeMs: addition.OpenTimeMs}
-	found, err := loadRecord(stored, key, &candle)
-	if err != nil {
-		return err
-	}
-	if retainedMs := candlesRetained * uint64(interval); !found && candle.OpenTimeMs > retainedMs {
-		// Each new candle evicts the newest expired one, which bounds their number without range tombstones.
-		query := CandleQuery{Market: market, Interval: interval, BeforeMs: candle.OpenTimeMs - retainedMs, CountMax: 1}
-		expired, err := loadCandles(stored, query)
-		for openTimeMs := range expired {
-			err = errors.Join(err, batch.Delete(encodeCandleKey(market, interval, openTimeMs), nil))
-		}
-		if err != nil {
-			return err
-		}
-	}
-	candle.Merge(addition)
-	return batch.Set(key, encodeRecord(&candle), nil)
-}
-
-// CandleQuery selects the newest CountMax candles with FromMs <= OpenTimeMs < BeforeMs.
+// CandleQuery selects the newest, or the oldest, CountMax candles with FromMs <= OpenTimeMs < BeforeMs.
 type CandleQuery struct {
 	Market           protocol.MarketID
 	Interval         Interval
 	FromMs, BeforeMs uint64
 	CountMax         int
-}
-
-// loadCandles returns the stored candles that query selects, by open time.
-func loadCandles(stored pebble.Reader, query CandleQuery) (map[uint64]*Candle, error) {
-	candles := make(map[uint64]*Candle)
-	if stored == nil || query.FromMs >= query.BeforeMs {
-		return candles, nil
-	}
-	iterator, err := stored.NewIter(&pebble.IterOptions{
-		LowerBound: encodeCandleKey(query.Market, query.Interval, query.FromMs),
-		UpperBound: encodeCandleKey(query.Market, query.Interval, query.BeforeMs),
-	})
-	if err != nil {
-		return nil, err
-	}
-	for iterator.Last(); iterator.Valid() && len(candles) < query.CountMax && err == nil; iterator.Prev() {
-		candle := new(Candle)
-		err = decodeRecord(iterator.Value(), candle)
-		candles[candle.OpenTimeMs] = candle
-	}
-	return candles, errors.Join(err, iterator.Close())
-}
-
-// ListCandles returns the candles that query selects, newest first.
-func (v *View) ListCandles(query CandleQuery) []Candle {
-	candles, err := loadCandles(v.stored, query)
-	if err != nil {
-		v.recordError(err)
-		return nil
-	}
-	for _, block := range v.recent.blocks {
-		openTimeMs := query.Interval.GetOpenTimeMs(block.TimestampMs)
-		hasTrades := int(query.Market) < len(block.candles) && block.candles[query.Market].TradeCount > 0
-		if !hasTrades || openTimeMs < query.FromMs || openTimeMs >= query.BeforeMs || v.manifest.saved.contains(block.Height) {
-			continue
-		}
-		if candles[openTimeMs] == nil {
-			candles[openTimeMs] = &Candle{OpenTimeMs: openTimeMs}
-		}
-		candles[openTimeMs].Merge(block.candles[query.Market])
-	}
-	list := make([]Candle, 0, len(candles))
-	for _, openTimeMs := range slices.Backward(slices.Sorted(maps.Keys(candles))) {
-		list = append(list, *candles[openTimeMs])
-	}
-	return list[:min(len(list), query.CountMax)]
+	IsAscending      bool
 }
 
 // GetCandleCoverage says for which blocks the view has the candles of interval.
 func (v *View) GetCandleCoverage(interval Interval) api.Coverage {
 	coverage := v.GetCoverage()
 	if nowMs, retainedMs := v.Head().TimestampMs, candlesRetained*uint64(interval); nowMs > retainedMs {
-		if height := v.FindFirstHeightAt(nowMs - retainedMs); height > coverage.RetainedFrom {
+		if height := v.FindFirstHeightAt(ClassBlocks, nowMs-retainedMs); height > coverage.RetainedFrom {
 			coverage.Pruned, coverage.RetainedFrom = true, height
 		}
 	}

@@ -18,9 +18,11 @@ func TestVolumeExceeds64Bits(t *testing.T) {
 
 func TestExpiredCandlesAreDeletedAndDisclosed(t *testing.T) {
 	h := newHarness(t, 0)
+	h.options.BytesMax = 16 << 10 // Each block seals a segment.
 	h.startStore()
 	var openTimesMs []uint64
-	for _, minute := range []uint64{1, 2, 50, candlesRetained + 10, candlesRetained + 11, candlesRetained + 12, candlesRetained + 13} {
+	const later = candlesRetained + 3*candlesPerFile
+	for _, minute := range []uint64{1, 2, 4 * candlesPerFile, later, later + 1, later + 2, later + 3} {
 		block := h.ApplyBlock()
 		block.Source.TimestampMs, block.Trades = minute*uint64(Minute), []event.Trade{{Cause: event.NoCause, Sequence: minute}}
 		h.store.Publish(block)

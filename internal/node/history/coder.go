@@ -21,12 +21,6 @@ type coder struct {
 	buffer []byte
 }
 
-func encodeRecord(source record) []byte {
-	var encoder coder
-	source.codeFields(&encoder)
-	return encoder.buffer
-}
-
 // decodeRecord fills destination, which then shares no memory with encoded.
 func decodeRecord(encoded []byte, destination record) error {
 	decoder := coder{reader: codec.NewReader(encoded)}
@@ -101,7 +95,8 @@ func codeLength[T any](c *coder, list *[]T, lengthMax int) {
 
 func codeOptional[T any, P recordPointer[T]](c *coder, field **T) {
 	isPresent := *field != nil
-	if c.codeBool(&isPresent); !isPresent {
+	c.codeBool(&isPresent)
+	if !isPresent {
 		return
 	}
 	if c.reader != nil {

@@ -1,157 +1,222 @@
 package history
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
-	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
 
-	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/util/fileio"
 )
 
 const (
-	// cacheBytes includes the memtables, which Pebble reserves from the block cache.
-	cacheBytes    = 16 << 20
-	memtableBytes = 4 << 20
+	// segmentsPerShare trades the granularity of retention against the reads of a lookup by id.
+	segmentsPerShare = 16
+	// segmentBytesMax bounds the memory of an open segment's index, and the log that a restart reads.
+	segmentBytesMax = 64 << 20
 )
 
-// database holds the final blocks on disk. It is not safe for concurrent use.
+// database holds the final blocks on disk. It is not safe for concurrent use. After an error of the
+// environment, such as a full disk, it stays valid and the call may be repeated.
 type database struct {
-	pebble   *pebble.DB
+	options  *Options
 	manifest *manifest
-	bytesMax uint64
+	// expiredPaths holds the files that have left the manifest and that a view may still read.
+	expiredPaths []string
 }
 
-// openDatabase opens or creates the database. Pebble's goroutines call reportFailure on corruption.
-func openDatabase(options *Options, genesisHash ledger.Hash, reportFailure func(error)) (*database, error) {
-	opened, err := pebble.Open(options.Directory, &pebble.Options{
-		FS:                 retryingFS{FS: options.fileSystem, logger: options.Logger},
-		FormatMajorVersion: pebble.FormatVirtualSSTables,
-		CacheSize:          cacheBytes,
-		MemTableSize:       memtableBytes,
-		MaxOpenFiles:       256,
-		Logger:             pebbleLogger{options.Logger},
-		EventListener: &pebble.EventListener{
-			DataCorruption: func(info pebble.DataCorruptionInfo) { reportFailure(info.Details) },
-		},
-	})
+// openDatabase opens or creates the directory.
+func openDatabase(options *Options) (*database, error) {
+	if err := os.MkdirAll(options.Directory, 0o700); err != nil {
+		return nil, err
+	}
+	files, err := os.ReadDir(options.Directory)
 	if err != nil {
 		return nil, err
 	}
-	stored := &manifest{genesisHash: genesisHash}
-	if _, err = loadRecord(opened, []byte(manifestKey), stored); err == nil && stored.genesisHash != genesisHash {
-		err = fmt.Errorf("the database has genesis hash %s, expected %s", stored.genesisHash, genesisHash)
+	genesisHash := options.Genesis.ComputeHash()
+	d := &database{options: options, manifest: &manifest{
+		genesisHash: genesisHash, candleFiles: make([][]uint64, len(options.Genesis.Markets)*len(intervalLengths)),
+	}}
+	if len(files) == 0 {
+		return d, d.saveManifest(d.manifest)
 	}
-	if err == nil {
-		err = verifyWriteMarkers(opened, stored.saved.countHeights())
+	if err := loadFile(filepath.Join(options.Directory, manifestFileName), d.manifest); err != nil {
+		return nil, fmt.Errorf("the directory is damaged or has an older format: %w", err)
 	}
-	if err != nil {
-		return nil, errors.Join(err, opened.Close())
+	if d.manifest.genesisHash != genesisHash {
+		return nil, fmt.Errorf("the directory has genesis hash %s, expected %s", d.manifest.genesisHash, genesisHash)
 	}
-	return &database{pebble: opened, manifest: stored, bytesMax: options.BytesMax}, nil
-}
-
-func loadRecord(stored pebble.Reader, key []byte, destination record) (found bool, err error) {
-	value, closer, err := stored.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return false, nil
-	} else if err != nil {
-		return false, err
-	}
-	return true, errors.Join(decodeRecord(value, destination), closer.Close())
-}
-
-// saveBlock atomically writes a final block and applies retention. It does not sync: a crash loses
-// whole blocks together with their manifest, and the backfill restores them.
-func (d *database) saveBlock(block *indexedBlock) error {
-	if d.manifest.saved.contains(block.Height) {
-		return d.verifyBlock(block.Block)
-	}
-	next := *d.manifest
-	next.saved = next.saved.add(block.Height)
-	batch := d.pebble.NewBatchWithSize(len(block.arena) + 16*len(block.entries) + 8192)
-	defer batch.Close()
-	for class := range classCount {
-		if err := writeClass(batch, block, class, &next.classes[class], d.bytesMax/100*classSharePercent[class]); err != nil {
-			return err
+	for _, class := range d.manifest.classes {
+		for _, sealed := range class.segments {
+			err = cmp.Or(err, sealed.loadIndex(options.Directory))
 		}
 	}
-	if err := writeCandles(d.pebble, batch, block); err != nil {
-		return err
+	for _, file := range files {
+		err = cmp.Or(err, d.recoverFile(file.Name()))
 	}
-	if err := batch.Set([]byte(manifestKey), encodeRecord(&next), nil); err != nil {
-		return err
-	}
-	if err := advanceWriteMarker(batch, next.saved.countHeights()); err != nil {
-		return err
-	}
-	if err := batch.Commit(pebble.NoSync); err != nil {
-		return err
-	}
-	d.manifest = &next
-	return nil
+	d.manifest.saved = d.manifest.computeSaved()
+	return d, cmp.Or(err, d.removeExpired())
 }
 
-// writeClass adds the block's records of one class to batch, deletes what exceeds budgetBytes, and updates layout.
-func writeClass(batch *pebble.Batch, block *indexedBlock, class Class, layout *classManifest, budgetBytes uint64) error {
-	if block.Height < layout.prunedBelow {
+// recoverFile adds the log of an open segment to the manifest, or removes what a crash has left behind.
+func (d *database) recoverFile(name string) error {
+	if strings.HasPrefix(name, ".") {
+		return os.RemoveAll(filepath.Join(d.options.Directory, name))
+	}
+	className, heightText, _ := strings.Cut(strings.TrimSuffix(name, logExtension), "-")
+	class := slices.Index(classNames[:], className)
+	firstHeight, parseErr := strconv.ParseUint(heightText, 10, 64)
+	if class < 0 || parseErr != nil {
+		return nil //nolint:nilerr // The file is not a log.
+	}
+	layout := &d.manifest.classes[class]
+	open := &segment{class: Class(class), firstHeight: firstHeight}
+	if layout.pruned.contains(firstHeight) {
+		d.expireFiles(open)
 		return nil
 	}
-	entries := block.findEntries([]byte{byte(class) << 4}, []byte{byte(class+1) << 4})
-	var sizeBytes uint64
-	for _, entry := range entries {
-		sizeBytes += uint64(entry.endOffset - entry.keyOffset)
+	if layout.hasWritten(firstHeight) {
+		return nil
 	}
-	key := encodeSegmentPrefix(class, layout.addBlock(block.Height, sizeBytes, budgetBytes).firstHeight)
-	prefixLength := len(key)
-	for _, entry := range entries {
-		key = append(key[:prefixLength], block.getKey(entry)...)
-		if err := batch.Set(key, block.getValue(entry), nil); err != nil {
-			return err
-		}
+	if err := open.recoverLog(d.options.Directory); err != nil {
+		return err
 	}
-	for _, pruned := range layout.pruneSegments(budgetBytes) {
-		start, end := encodeSegmentPrefix(class, pruned.firstHeight), encodeSegmentPrefix(class, pruned.firstHeight+1)
-		if err := batch.DeleteRange(start, end, nil); err != nil {
-			return err
-		}
+	if open.logBytes == 0 {
+		d.expireFiles(open)
+		return nil
 	}
+	layout.putSegment(open)
 	return nil
+}
+
+func (d *database) expireFiles(expired *segment) {
+	d.expiredPaths = append(d.expiredPaths,
+		expired.getPath(d.options.Directory, indexExtension), expired.getPath(d.options.Directory, logExtension))
+}
+
+func (d *database) saveManifest(next *manifest) error {
+	err := fileio.Save(filepath.Join(d.options.Directory, manifestFileName), encodeFile(next), filePermissions)
+	if err == nil {
+		d.manifest = next
+	}
+	return err
+}
+
+// saveBlock writes a final block and applies retention.
+func (d *database) saveBlock(block *indexedBlock) error {
+	if err := d.verifyBlock(&block.Block); err != nil {
+		return err
+	}
+	for class := range classCount {
+		if err := d.sealDueSegments(class); err != nil {
+			return err
+		}
+		if err := d.appendFrame(class, block); err != nil {
+			return err
+		}
+	}
+	next := *d.manifest
+	next.saved = next.saved.add(api.HeightRange{From: block.Height, To: block.Height})
+	d.manifest = &next
+	return d.applyRetention()
 }
 
 // verifyBlock returns an error if the stored block at that height differs, which happens when the
 // node replays after its state was corrupt.
-func (d *database) verifyBlock(block Block) error {
-	layout := &d.manifest.classes[ClassBlocks]
-	index := layout.findSegment(block.Height)
-	if index < 0 {
+func (d *database) verifyBlock(block *Block) error {
+	if !d.manifest.classes[ClassBlocks].hasWritten(block.Height) {
 		return nil
 	}
-	var stored Block
-	prefix := encodeSegmentPrefix(ClassBlocks, layout.segments[index].firstHeight)
-	if _, err := loadRecord(d.pebble, appendKey(prefix, tableBlocks, nil, Position{Height: block.Height}), &stored); err != nil {
-		return err
-	}
-	if stored != block {
+	view := View{options: d.options, manifest: d.manifest, recent: &recentBlocks{head: *block}}
+	defer view.closeFiles()
+	if stored, found := view.FindBlock(block.Height); found && stored != *block {
 		return fmt.Errorf("block %d has state hash %s in the database and %s in the replay",
 			block.Height, stored.StateHash, block.StateHash)
+	}
+	return view.err
+}
+
+// appendFrame extends the open segment that ends below block, or starts one.
+func (d *database) appendFrame(class Class, block *indexedBlock) error {
+	next := *d.manifest
+	layout := &next.classes[class]
+	if layout.hasWritten(block.Height) {
+		return nil
+	}
+	target := &segment{class: class, firstHeight: block.Height}
+	if index := layout.findSegment(block.Height) - 1; index >= 0 {
+		if previous := layout.segments[index]; previous.lastHeight == block.Height-1 && !previous.isSealed() {
+			target = previous
+		}
+	}
+	extended, err := target.appendBlock(d.options, block)
+	if err != nil {
+		return err
+	}
+	layout.putSegment(extended)
+	d.manifest = &next
+	return nil
+}
+
+// sealDueSegments seals each open segment that is full, or that a backfill has joined to the next one.
+func (d *database) sealDueSegments(class Class) error {
+	layout := d.manifest.classes[class]
+	sizeBytesMax := min(class.computeShare(d.options.BytesMax)/segmentsPerShare, segmentBytesMax)
+	for _, open := range layout.segments {
+		if !open.isSealed() && (open.isSealing || open.getSizeBytes() >= sizeBytesMax || layout.hasWritten(open.lastHeight+1)) {
+			if err := d.sealSegment(open); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }
 
-// pebbleLogger adapts slog to pebble.Logger.
-type pebbleLogger struct{ logger *slog.Logger }
-
-func (l pebbleLogger) Infof(format string, arguments ...any) {
-	l.logger.Debug("pebble", "message", fmt.Sprintf(format, arguments...))
+// sealSegment writes the index, which fixes the segment's end, then its candles, and last the manifest.
+// Each step is idempotent.
+func (d *database) sealSegment(open *segment) error {
+	sealed, err := open.saveIndex(d.options.Directory)
+	if err != nil {
+		return err
+	}
+	next := *d.manifest
+	next.classes[open.class].putSegment(sealed)
+	expiredPaths, err := saveCandles(d.options.Directory, open, &next)
+	if err != nil {
+		return err
+	}
+	if err := d.saveManifest(&next); err != nil {
+		return err
+	}
+	d.expiredPaths = append(d.expiredPaths, expiredPaths...)
+	return nil
 }
 
-func (l pebbleLogger) Errorf(format string, arguments ...any) {
-	l.logger.Error("pebble", "message", fmt.Sprintf(format, arguments...))
+func (d *database) applyRetention() error {
+	for {
+		expired := d.manifest.selectExpired(d.options.BytesMax)
+		if expired == nil {
+			return nil
+		}
+		next := *d.manifest
+		next.classes[expired.class].pruneSegment(expired)
+		if err := d.saveManifest(&next); err != nil {
+			return err
+		}
+		d.expireFiles(expired)
+	}
 }
 
-// Fatalf must not return. With retryingFS only a violated invariant of Pebble reaches it.
-func (l pebbleLogger) Fatalf(format string, arguments ...any) {
-	panic(fmt.Sprintf(format, arguments...))
+// removeExpired deletes the files that retention has dropped. No view may have an older manifest.
+func (d *database) removeExpired() (err error) {
+	for _, path := range d.expiredPaths {
+		err = cmp.Or(err, os.RemoveAll(path))
+	}
+	d.expiredPaths = nil
+	return err
 }

@@ -5,6 +5,7 @@
 //	Publish -> queue -> indexer -> recent blocks (memory) -> writer -> database (final blocks only)
 //	                                          ledger -> private replay ---^
 //
-// Only final blocks reach the disk, each in one atomic write, so neither a fork nor a crash ever
-// needs an undo. Records are immutable and keyed by height, so blocks may be saved in any order.
+// Only final blocks reach the disk, so neither a fork nor a crash ever needs an undo. The database is a
+// set of append-only logs, each with a hash index. A record is written once and never moved, and retention
+// deletes whole files. See journal/history-store.md.
 package history

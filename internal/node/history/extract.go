@@ -22,12 +22,18 @@ type Records struct {
 	Queued         []Payout
 	Paid           []Payout
 	Rejections     []Rejection
+	Adjustments    []Adjustment
 }
 
 // Count returns the number of records, the block's own included.
 func (r *Records) Count() int {
 	return 1 + len(r.Trades) + len(r.Fills) + len(r.Orders) + len(r.Deposits) + len(r.TokenTransfers) +
 		len(r.Queued) + len(r.Paid) + len(r.Rejections)
+}
+
+// ExtractRecords returns the records of block.
+func ExtractRecords(genesis *protocol.Genesis, block *event.Block) *Records {
+	return newExtractor(genesis, block).extractRecords()
 }
 
 // extractor derives the records of one block.
@@ -58,6 +64,7 @@ func (e extractor) extractRecords() *Records {
 	records.Queued = make([]Payout, 0, len(e.Queued))
 	e.extractRejections(records)
 	e.extractTrades(records)
+	e.extractAdjustments(records)
 	for _, order := range e.Orders {
 		records.Orders = append(records.Orders, Order{Origin: e.getOrigin(order.Cause), Order: order})
 	}
@@ -78,7 +85,7 @@ func (e extractor) extractRecords() *Records {
 	records.Block = Block{
 		Checkpoint: e.Checkpoint, TimestampMs: e.Source.TimestampMs,
 		OperationCount: e.OperationCount, TradeCount: len(e.Trades), PaidCount: len(records.Paid),
-		Collateral: e.Exposure.Collateral, HeldValue: e.Exposure.HeldValue,
+		Collateral: e.Exposure.Collateral, HeldValue: e.Exposure.HeldValue, Prices: e.Exposure.Prices, OrderCount: e.OrderCount,
 	}
 	return records
 }
@@ -91,9 +98,30 @@ func (e extractor) extractTrades(records *Records) {
 			Sequence: match.Sequence, Price: match.Price, Quantity: match.Quantity, Value: match.Value,
 		}
 		records.Trades = append(records.Trades, trade)
-		records.Fills = append(records.Fills,
-			Fill{Trade: trade, Owner: match.Maker.Owner, IsMaker: true, OrderID: match.Maker.OrderID, Fee: match.Maker.Fee},
-			Fill{Trade: trade, Owner: match.Taker.Owner, OrderID: match.Taker.OrderID, Fee: match.Taker.Fee})
+		records.Fills = append(records.Fills, newFill(trade, match.Maker, true), newFill(trade, match.Taker, false))
+	}
+}
+
+func newFill(trade Trade, party event.TradeParty, isMaker bool) Fill {
+	return Fill{
+		Trade: trade, Owner: party.Owner, IsMaker: isMaker, OrderID: party.OrderID, OrderSequence: party.OrderSequence, Fee: party.Fee,
+	}
+}
+
+func (e extractor) extractAdjustments(records *Records) {
+	for _, fee := range e.AccountFees {
+		records.Adjustments = append(records.Adjustments,
+			Adjustment{e.getOrigin(fee.Cause), fee.Owner, AdjustmentAccountFee, fee.Asset, fee.Amount})
+	}
+	for _, change := range e.OperatorChanges {
+		kind := AdjustmentFeeClaim
+		if change.IsDebit {
+			kind = AdjustmentBond
+		} else if change.Cause == event.NoCause {
+			kind = AdjustmentBondRelease
+		}
+		records.Adjustments = append(records.Adjustments,
+			Adjustment{e.getOrigin(change.Cause), change.Owner, kind, change.Asset, change.Amount})
 	}
 }
 
@@ -102,7 +130,7 @@ func (e extractor) extractRejections(records *Records) {
 		transaction := &e.Source.Transactions[rejected.Cause.TransactionIndex]
 		request := newRequest(&transaction.Operations[rejected.Cause.OperationIndex], rejected.Reason)
 		request.Payload = bytes.Clone(request.Payload)
-		rejection := Rejection{Origin: e.getOrigin(rejected.Cause), Sender: transaction.Sender, Request: request}
+		rejection := Rejection{e.getOrigin(rejected.Cause), transaction.Sender, rejected.Account, request}
 		records.Rejections = append(records.Rejections, rejection)
 		if order, found := rejection.GetOrder(e.marketCount); found {
 			records.Orders = append(records.Orders, order)
@@ -119,20 +147,22 @@ func newRequest(operation *ledger.Operation, reason protocol.Reason) Request {
 }
 
 // GetOrder returns the order that the rejected operation tried to place. It finds none if the market
-// does not exist, or if the id belongs to an accepted order, whose status the rejection must not hide.
+// does not exist, if the sender had no right to the account, or if the id belongs to an accepted order,
+// whose status the rejection must not hide.
 func (r *Rejection) GetOrder(marketCount int) (order Order, found bool) {
 	var placement protocol.PlaceOrder
-	switch operation, _ := protocol.DecodeOperation(r.Payload); operation := operation.(type) {
+	switch operation, _ := r.DecodeOperation(r.Sender); operation := operation.(type) {
 	case protocol.PlaceOrder:
 		placement, found = operation, true
 	case protocol.ReplaceOrder:
 		placement, found = operation.Order, operation.Order.ID != operation.ID
 	}
-	if !found || int(placement.Market) >= marketCount || r.Reason == protocol.ReasonDuplicateOrderID {
+	if !found || int(placement.Market) >= marketCount ||
+		r.Reason == protocol.ReasonDuplicateOrderID || r.Reason == protocol.ReasonNotAuthorized {
 		return Order{}, false
 	}
 	return Order{Origin: r.Origin, IsRejected: true, Order: event.Order{
-		Owner: r.Sender, Market: placement.Market, Side: placement.Side, Type: placement.Type,
+		Owner: r.Account, Market: placement.Market, Side: placement.Side, Type: placement.Type,
 		TimeInForce: placement.TimeInForce, Status: event.OrderCancelled, Reason: r.Reason, ID: placement.ID,
 		Price: placement.Price, Quantity: placement.Quantity, Remaining: placement.Quantity,
 		ExpiryHeight: placement.ExpiryHeight,
@@ -153,7 +183,8 @@ func (e extractor) extractTransactions(records *Records, visit func(index int, t
 		} else if e.Theft != nil {
 			continue // The exchange is frozen and executes nothing else.
 		}
-		transaction.Sender, transaction.Operations = source.Sender, transaction.Operations[:0]
+		transaction.Sender = source.Sender
+		transaction.Operations, transaction.WalletTransfers = transaction.Operations[:0], nil
 		for index, effect := range effects[transactionIndex] {
 			operation := Operation{
 				Index: index, Request: newRequest(&source.Operations[index], effect.reason),
@@ -166,11 +197,17 @@ func (e extractor) extractTransactions(records *Records, visit func(index int, t
 			if isBatch && operation.Kind == ledger.KindTransfer {
 				operation.Payout, paid = &paid[0], paid[1:]
 			}
+			if isBatch && operation.Kind == ledger.KindData {
+				continue // A batch's checkpoint requests nothing.
+			}
 			if isBatch || operation.Kind == ledger.KindData || effect != (operationEffect{}) {
 				transaction.Operations = append(transaction.Operations, operation)
+			} else if transfer := source.Operations[index].Transfer; transfer != nil {
+				transaction.WalletTransfers = append(transaction.WalletTransfers,
+					WalletTransfer{Index: index, To: transfer.To, Coin: transfer.Coin, Amount: transfer.Amount})
 			}
 		}
-		if len(transaction.Operations) > 0 {
+		if isBatch || len(transaction.Operations)+len(transaction.WalletTransfers) > 0 {
 			visit(transactionIndex, &transaction)
 		}
 	}
@@ -197,8 +234,10 @@ func (e extractor) isOnlyOrderOfCause(index int) bool {
 // indexEffects returns the effects by transaction index and operation index.
 func (e extractor) indexEffects() [][]operationEffect {
 	effects := make([][]operationEffect, len(e.Source.Transactions))
+	unassigned := make([]operationEffect, e.Source.CountOperations())
 	for index := range effects {
-		effects[index] = make([]operationEffect, len(e.Source.Transactions[index].Operations))
+		operationCount := len(e.Source.Transactions[index].Operations)
+		effects[index], unassigned = unassigned[:operationCount], unassigned[operationCount:]
 	}
 	getEffect := func(cause event.Cause) *operationEffect {
 		return &effects[cause.TransactionIndex][cause.OperationIndex]

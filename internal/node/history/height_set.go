@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/kaldera-market/kaldera/api"
@@ -23,24 +24,21 @@ func (s heightSet) contains(height uint64) bool {
 	return index < len(s) && s[index].From <= height
 }
 
-func (s heightSet) countHeights() (count uint64) {
-	for _, heights := range s {
-		count += heights.To - heights.From + 1
+func (s *heightSet) codeFields(c *coder) {
+	codeLength(c, (*[]api.HeightRange)(s), math.MaxInt32)
+	for index := range *s {
+		c.codeUints(&(*s)[index].From, &(*s)[index].To)
 	}
-	return count
 }
 
-// add returns s with height, which s does not contain.
-func (s heightSet) add(height uint64) heightSet {
-	index := s.findRange(height)
-	below, merged, above := s[:index], api.HeightRange{From: height, To: height}, s[index:]
-	if index > 0 && below[index-1].To == height-1 {
-		merged.From, below = below[index-1].From, below[:index-1]
+// add returns the union of s and added, which ends below the highest uint64.
+func (s heightSet) add(added api.HeightRange) heightSet {
+	start := s.findRange(max(added.From, 1) - 1)
+	end := start
+	for ; end < len(s) && s[end].From <= added.To+1; end++ {
+		added = api.HeightRange{From: min(added.From, s[end].From), To: max(added.To, s[end].To)}
 	}
-	if len(above) > 0 && above[0].From == height+1 {
-		merged.To, above = above[0].To, above[1:]
-	}
-	return slices.Concat(below, heightSet{merged}, above)
+	return slices.Concat(s[:start], heightSet{added}, s[end:])
 }
 
 // findMissing returns the heights from firstHeight up to but excluding endHeight that s lacks.

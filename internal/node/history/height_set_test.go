@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/kaldera-market/kaldera/api"
 )
 
 func TestHeightSetMatchesMap(t *testing.T) {
@@ -12,7 +14,7 @@ func TestHeightSetMatchesMap(t *testing.T) {
 		var set heightSet
 		model := make(map[uint64]bool)
 		for _, height := range rapid.SliceOfDistinct(heights, rapid.ID).Draw(t, "heights") {
-			set, model[height] = set.add(height), true
+			set, model[height] = set.add(api.HeightRange{From: height, To: height}), true
 		}
 		firstHeight, endHeight := heights.Draw(t, "first"), heights.Draw(t, "end")
 		missing, rangeCount := set.findMissing(firstHeight, endHeight), 0

@@ -5,104 +5,143 @@ import (
 	"math"
 	"slices"
 
-	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
 const (
-	// formatVersion covers keys, records and the manifest. A database of another version is rebuilt.
-	formatVersion = 1
-	// segmentsPerBudget trades the granularity of retention against the seeks of a lookup by id.
-	segmentsPerBudget = 16
-	// segmentGapBlocksMax bounds what a backfill can add to a segment that is already full.
-	segmentGapBlocksMax = 64
+	// formatVersion covers every file of the directory. A directory of another version is rebuilt.
+	formatVersion    = 2
+	manifestFileName = "manifest"
 )
 
-// manifest describes the content of the database and is written in the same batch as each block.
-// A published manifest is immutable.
+// manifest describes the content of the directory. A published manifest is immutable. Its file omits the
+// open segments, so it is written only when a segment is sealed or pruned.
 type manifest struct {
 	genesisHash ledger.Hash
-	// saved holds every height that has been written, including those that retention has deleted.
-	saved   heightSet
-	classes [classCount]classManifest
+	classes     [classCount]classManifest
+	// candleFiles holds the ascending numbers of the candle files of each series.
+	candleFiles [][]uint64
+	// saved holds the heights that every class has had, including those that retention has deleted.
+	saved heightSet
 }
 
 type classManifest struct {
-	// prunedBelow is 0 until retention deletes a segment.
-	prunedBelow uint64
+	// pruned holds the heights that retention has deleted, and prunedUntilMs the time of the last.
+	pruned        heightSet
+	prunedUntilMs uint64
 	// segments is in ascending order of height.
-	segments []segment
-}
-
-// segment holds a class's records of a range of heights.
-type segment struct {
-	firstHeight, lastHeight uint64
-	// sizeBytes counts keys and values before compression.
-	sizeBytes uint64
+	segments []*segment
 }
 
 func (m *manifest) codeFields(c *coder) {
 	version := uint8(formatVersion)
-	if c.codeUint8s(&version); version != formatVersion {
+	c.codeUint8s(&version)
+	if version != formatVersion {
 		c.reader.Failf("history format version %d is not supported, expected %d", version, formatVersion)
 	}
 	c.codeFixed(m.genesisHash[:])
-	codeLength(c, (*[]api.HeightRange)(&m.saved), math.MaxInt32)
-	for index := range m.saved {
-		c.codeUints(&m.saved[index].From, &m.saved[index].To)
+	for class := range m.classes {
+		m.classes[class].codeFields(c)
 	}
-	for classIndex := range m.classes {
-		class := &m.classes[classIndex]
-		c.codeUints(&class.prunedBelow)
-		codeLength(c, &class.segments, math.MaxInt32)
-		for index := range class.segments {
-			segment := &class.segments[index]
-			c.codeUints(&segment.firstHeight, &segment.lastHeight, &segment.sizeBytes)
+	codeLength(c, &m.candleFiles, math.MaxInt32)
+	for series := range m.candleFiles {
+		codeLength(c, &m.candleFiles[series], math.MaxInt32)
+		for index := range m.candleFiles[series] {
+			c.codeUints(&m.candleFiles[series][index])
 		}
 	}
 }
 
-// findSegment returns the index of the last segment that starts at or below height, or -1.
-func (c *classManifest) findSegment(height uint64) int {
-	index, _ := slices.BinarySearchFunc(c.segments, height+1, func(s segment, target uint64) int {
-		return cmp.Compare(s.firstHeight, target)
+func (m *classManifest) codeFields(c *coder) {
+	m.pruned.codeFields(c)
+	c.codeUints(&m.prunedUntilMs)
+	sealed := &m.segments
+	if c.reader == nil {
+		sealed = new(slices.DeleteFunc(slices.Clone(m.segments), func(s *segment) bool { return !s.isSealed() }))
+	}
+	codeLength(c, sealed, math.MaxInt32)
+	for index, listed := range *sealed {
+		(*sealed)[index] = cmp.Or(listed, new(segment))
+		(*sealed)[index].codeFields(c)
+	}
+}
+
+// computeSaved returns the value of m.saved. A crash can leave a block in some classes only.
+func (m *manifest) computeSaved() heightSet {
+	var lacking heightSet
+	for _, class := range m.classes {
+		written := class.pruned
+		for _, segment := range class.segments {
+			written = written.add(segment.getHeights())
+		}
+		for _, heights := range written.findMissing(0, math.MaxUint64) {
+			lacking = lacking.add(heights)
+		}
+	}
+	return lacking.findMissing(0, math.MaxUint64)
+}
+
+func (m *manifest) sumBytes() (sizeBytes uint64) {
+	for _, class := range m.classes {
+		sizeBytes += class.sumBytes()
+	}
+	return sizeBytes
+}
+
+// selectExpired returns the segment that retention deletes next, or nil. While the total exceeds bytesMax,
+// that is the oldest sealed one of the class that is furthest above its share. A class always keeps half of
+// its share, so a large segment from before bytesMax was lowered stays until newer records can replace it.
+func (m *manifest) selectExpired(bytesMax uint64) (expired *segment) {
+	if m.sumBytes() <= bytesMax {
+		return nil
+	}
+	highestUsage := 1.0
+	for class, layout := range m.classes {
+		sizeBytes, shareBytes := layout.sumBytes(), Class(class).computeShare(bytesMax)
+		usage := float64(sizeBytes) / float64(shareBytes)
+		index := slices.IndexFunc(layout.segments, (*segment).isSealed)
+		if index >= 0 && usage > highestUsage && sizeBytes-layout.segments[index].getSizeBytes() >= shareBytes/2 {
+			expired, highestUsage = layout.segments[index], usage
+		}
+	}
+	return expired
+}
+
+// findSegment returns the index of the first segment that ends at or above height.
+func (m *classManifest) findSegment(height uint64) int {
+	index, _ := slices.BinarySearchFunc(m.segments, height, func(s *segment, target uint64) int {
+		return cmp.Compare(s.lastHeight, target)
 	})
-	return index - 1
+	return index
 }
 
-// addBlock accounts for sizeBytes of records at height and returns their segment. It does not modify
-// memory that c shares with a published manifest.
-func (c *classManifest) addBlock(height, sizeBytes, budgetBytes uint64) segment {
-	c.segments = slices.Clone(c.segments)
-	index := c.findSegment(height)
-	if index < 0 || !c.segments[index].acceptsBlock(height, budgetBytes/segmentsPerBudget) {
-		index++
-		c.segments = slices.Insert(c.segments, index, segment{firstHeight: height})
+// hasWritten reports whether the class has the block at height, or retention has deleted it.
+func (m *classManifest) hasWritten(height uint64) bool {
+	index := m.findSegment(height)
+	return (index < len(m.segments) && m.segments[index].firstHeight <= height) || m.pruned.contains(height)
+}
+
+// putSegment inserts added, or replaces its earlier version. It modifies no memory of a published manifest.
+func (m *classManifest) putSegment(added *segment) {
+	start := m.findSegment(added.firstHeight)
+	end := start
+	if start < len(m.segments) && m.segments[start].firstHeight == added.firstHeight {
+		end++
 	}
-	target := &c.segments[index]
-	target.lastHeight = max(target.lastHeight, height)
-	target.sizeBytes += sizeBytes
-	return *target
+	m.segments = slices.Concat(m.segments[:start], []*segment{added}, m.segments[end:])
 }
 
-func (s segment) acceptsBlock(height, sizeBytesMax uint64) bool {
-	return height < s.lastHeight || (s.sizeBytes < sizeBytesMax && height-s.lastHeight <= segmentGapBlocksMax)
+// pruneSegment records the deletion of expired. It modifies no memory of a published manifest.
+func (m *classManifest) pruneSegment(expired *segment) {
+	index := m.findSegment(expired.firstHeight)
+	m.segments = slices.Concat(m.segments[:index], m.segments[index+1:])
+	m.pruned = m.pruned.add(expired.getHeights())
+	m.prunedUntilMs = max(m.prunedUntilMs, expired.lastTimestampMs)
 }
 
-// pruneSegments removes and returns the oldest segments until the rest fit in budgetBytes. The
-// newest segment always stays.
-func (c *classManifest) pruneSegments(budgetBytes uint64) (pruned []segment) {
-	for sizeBytes := c.sumBytes(); sizeBytes > budgetBytes && len(c.segments) > 1; c.segments = c.segments[1:] {
-		pruned = append(pruned, c.segments[0])
-		sizeBytes -= c.segments[0].sizeBytes
-		c.prunedBelow = c.segments[0].lastHeight + 1
-	}
-	return pruned
-}
-
-func (c *classManifest) sumBytes() (sizeBytes uint64) {
-	for _, segment := range c.segments {
-		sizeBytes += segment.sizeBytes
+func (m *classManifest) sumBytes() (sizeBytes uint64) {
+	for _, segment := range m.segments {
+		sizeBytes += segment.getSizeBytes()
 	}
 	return sizeBytes
 }

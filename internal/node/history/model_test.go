@@ -169,8 +169,12 @@ func expectLookups(t *testing.T, view *View, blocks []*event.Block) {
 	for _, block := range blocks {
 		for _, source := range block.Source.Transactions {
 			transaction, _ := view.FindTransaction(source.ComputeID(replaytest.ChainID))
+			expectedCount := len(source.Operations)
+			if source.Sender == view.options.Genesis.Custody.Address {
+				expectedCount = source.CountTransfers() // A batch's checkpoint has no outcome.
+			}
 			if transaction.Height != block.Height || transaction.Sender != source.Sender ||
-				len(transaction.Operations) != len(source.Operations) {
+				len(transaction.Operations) != expectedCount {
 				t.Fatalf("transaction is %+v, expected %+v in block %d", transaction, source, block.Height)
 			}
 		}

@@ -1,8 +1,6 @@
 package history
 
 import (
-	"sort"
-
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -10,16 +8,28 @@ import (
 // scannedRecordsMax bounds the cost of a page whose filter matches few records.
 const scannedRecordsMax = 5_000
 
-// PageQuery selects the newest CountMax records below the position Before.
+// PageQuery selects the newest CountMax records with From <= position < Before, or the oldest if IsAscending.
 type PageQuery struct {
-	Before   Position
-	CountMax int
+	From, Before Position
+	IsAscending  bool
+	CountMax     int
 }
 
-// Page is a part of a list, newest first.
+// getStart returns the bound at which the list starts.
+func (q *PageQuery) getStart() *Position {
+	if q.IsAscending {
+		return &q.From
+	}
+	return &q.Before
+}
+
+// Advance restricts q to what follows the page whose Next is next.
+func (q *PageQuery) Advance(next Position) { *q.getStart() = next.Max(q.From).Min(q.Before) }
+
+// Page is a part of a list.
 type Page[T any] struct {
 	Records []T
-	// Next is PageQuery.Before for the next page, or nil on the last page.
+	// Next is the input of PageQuery.Advance, or nil on the last page.
 	Next *Position
 }
 
@@ -31,10 +41,14 @@ func listPage[T any, P recordPointer[T]](
 	query PageQuery,
 	isMatch func(*T) bool,
 ) (page Page[T]) {
-	scannedCount, last := 0, query.Before
-	for position, value := range v.scanSpan(span{table: t, subject: subject, upper: query.Before}) {
+	scannedCount := 0
+	last := query.Before
+	for position, value := range v.scanSpan(span{t, subject, query.From, query.Before, query.IsAscending}) {
 		if len(page.Records) == query.CountMax || scannedCount == scannedRecordsMax {
 			page.Next = &last
+			if query.IsAscending {
+				page.Next = new(position)
+			}
 			break
 		}
 		var decoded T
@@ -44,7 +58,8 @@ func listPage[T any, P recordPointer[T]](
 		if isMatch == nil || isMatch(&decoded) {
 			page.Records = append(page.Records, decoded)
 		}
-		scannedCount, last = scannedCount+1, position
+		scannedCount++
+		last = position
 	}
 	return page
 }
@@ -56,57 +71,6 @@ func findFirst[T any, P recordPointer[T]](v *View, selected span) (decoded T, fo
 		break
 	}
 	return decoded, found
-}
-
-// ListBlocks returns block summaries.
-func (v *View) ListBlocks(query PageQuery) Page[Block] {
-	return listPage[Block](v, tableBlocks, nil, query, nil)
-}
-
-// ListFinalBlocks returns up to countMax final blocks from fromHeight on, oldest first.
-func (v *View) ListFinalBlocks(fromHeight uint64, countMax int) (blocks []Block) {
-	end := Position{Height: v.FinalHeight() + 1}
-	start := Position{Height: min(fromHeight, end.Height)}
-	for _, value := range v.scanSpan(span{table: tableBlocks, lower: start, upper: end, isAscending: true}) {
-		var block Block
-		if len(blocks) == countMax || !v.decodeValue(value, &block) {
-			break
-		}
-		blocks = append(blocks, block)
-	}
-	return blocks
-}
-
-// FindBlock returns the block at height.
-func (v *View) FindBlock(height uint64) (Block, bool) {
-	return findFirst[Block](v,
-		span{table: tableBlocks, lower: Position{Height: height}, upper: Position{Height: height, Index: 1}})
-}
-
-// SampleBlocks returns the head and the blocks whose height is a multiple of step. Where such a block
-// is missing, the next older one stands in.
-func (v *View) SampleBlocks(step uint64, query PageQuery) (page Page[Block]) {
-	for before := query.Before; ; {
-		block, found := findFirst[Block](v, span{table: tableBlocks, upper: before})
-		if !found {
-			return page
-		}
-		if len(page.Records) == query.CountMax {
-			page.Next = &before
-			return page
-		}
-		page.Records = append(page.Records, block)
-		before = Position{Height: (block.Height-1)/step*step + 1}
-	}
-}
-
-// FindFirstHeightAt returns a height that separates the blocks before timestampMs from the others.
-func (v *View) FindFirstHeightAt(timestampMs uint64) uint64 {
-	return uint64(sort.Search(int(v.Head().Height+1), func(height int) bool {
-		start := Position{Height: uint64(height)}
-		block, found := findFirst[Block](v, span{table: tableBlocks, lower: start, upper: Newest, isAscending: true})
-		return !found || block.TimestampMs >= timestampMs
-	}))
 }
 
 // ListTrades returns the trades of market that isMatch accepts. A nil isMatch accepts all.
@@ -143,7 +107,22 @@ func (v *View) ListQueuedPayouts(owner ledger.Address, query PageQuery) Page[Pay
 	return listPage[Payout](v, tableQueuedByOwner, owner[:], query, nil)
 }
 
-// ListRejections returns the rejected operations that owner sent.
+// ListReceivedPayouts returns the payouts that other accounts ever queued for recipient, paid or not.
+func (v *View) ListReceivedPayouts(recipient ledger.Address, query PageQuery) Page[Payout] {
+	return listPage[Payout](v, tableQueuedByRecipient, recipient[:], query, nil)
+}
+
+// ListAdjustments returns the adjustments of owner's balances.
+func (v *View) ListAdjustments(owner ledger.Address, query PageQuery) Page[Adjustment] {
+	return listPage[Adjustment](v, tableAdjustmentsByOwner, owner[:], query, nil)
+}
+
+// ListOrderFills returns the fills of owner's order with that sequence number.
+func (v *View) ListOrderFills(owner ledger.Address, sequence uint64, query PageQuery) Page[Fill] {
+	return listPage[Fill](v, tableFillsByOwner, encodeOrderSubject(owner, sequence), query, nil)
+}
+
+// ListRejections returns the rejected operations that owner or one of its trade keys sent.
 func (v *View) ListRejections(owner ledger.Address, query PageQuery) Page[Rejection] {
 	return listPage[Rejection](v, tableRejectionsByOwner, owner[:], query, nil)
 }
@@ -176,29 +155,20 @@ func (v *View) FindTransaction(id ledger.Hash) (Transaction, bool) {
 
 // FindLastClosedOrder returns the order of owner with that id that closed last. Traders may reuse ids.
 func (v *View) FindLastClosedOrder(owner ledger.Address, id uint64) (Order, bool) {
-	for position := range v.scanSpan(span{
-		table: tableOrderPositionsByID, subject: encodeOrderSubject(owner, id), upper: Newest,
-	}) {
-		return v.findOrderAt(owner, position)
-	}
-	return Order{}, false
+	return findFirst[Order](v, span{table: tableOrdersByOwner, subject: encodeOrderSubject(owner, id), upper: Newest})
 }
 
 // FindClosedOrder returns the order that owner placed at placedHeight with that id and sequence number.
 func (v *View) FindClosedOrder(owner ledger.Address, id, sequence, placedHeight uint64) (Order, bool) {
-	for position := range v.scanSpan(span{
-		table: tableOrderPositionsByID, subject: encodeOrderSubject(owner, id),
+	for _, value := range v.scanSpan(span{
+		table: tableOrdersByOwner, subject: encodeOrderSubject(owner, id),
 		lower: Position{Height: placedHeight}, upper: Newest, isAscending: true,
 	}) {
 		// Orders with one id are open one at a time, so they close in the order of their sequence numbers.
-		if order, found := v.findOrderAt(owner, position); !found || (!order.IsRejected && order.Sequence >= sequence) {
-			return order, found && order.Sequence == sequence
+		var order Order
+		if v.decodeValue(value, &order) && !order.IsRejected && order.Sequence >= sequence {
+			return order, order.Sequence == sequence
 		}
 	}
 	return Order{}, false
-}
-
-func (v *View) findOrderAt(owner ledger.Address, position Position) (Order, bool) {
-	end := Position{Height: position.Height, Index: position.Index + 1}
-	return findFirst[Order](v, span{table: tableOrdersByOwner, subject: owner[:], lower: position, upper: end})
 }

@@ -23,7 +23,9 @@ type blockQueue struct {
 	weight int
 }
 
-// computeWeight estimates the memory of block in units of about 150 bytes.
+const weightBytes = 150
+
+// computeWeight estimates the memory of block in units of weightBytes.
 func computeWeight(block *event.Block) int {
 	return 16 + len(block.Source.Transactions) + block.OperationCount + len(block.Orders)
 }

@@ -18,7 +18,8 @@ type Origin struct {
 func (o *Origin) codeFields(c *coder) {
 	c.codeUints(&o.Height, &o.TimestampMs)
 	hasTransaction := !o.TransactionID.IsZero()
-	if c.codeBool(&hasTransaction); hasTransaction {
+	c.codeBool(&hasTransaction)
+	if hasTransaction {
 		c.codeFixed(o.TransactionID[:])
 		c.codeCounts(&o.OperationIndex)
 	}
@@ -33,13 +34,29 @@ type Block struct {
 	PaidCount      int
 	Collateral     uint64
 	HeldValue      uint64
+	// Prices holds the reference price of each market.
+	Prices [protocol.MarketsMax]uint64
+	// OrderCount is the sequence number of the last order that was accepted up to this block.
+	OrderCount uint64
 }
 
 func (b *Block) codeFields(c *coder) {
 	c.codeFixed(b.BlockHash[:], b.StateHash[:])
-	c.codeUints(&b.Height, &b.TimestampMs, &b.Collateral, &b.HeldValue)
-	c.codeCounts(&b.OperationCount, &b.TradeCount, &b.PaidCount)
+	c.codeUints(&b.Height, &b.TimestampMs, &b.Collateral, &b.HeldValue, &b.OrderCount)
+	priceCount := len(b.Prices)
+	for priceCount > 0 && b.Prices[priceCount-1] == 0 {
+		priceCount--
+	}
+	c.codeCounts(&b.OperationCount, &b.TradeCount, &b.PaidCount, &priceCount)
+	for market := range min(priceCount, len(b.Prices)) {
+		c.codeUints(&b.Prices[market])
+	}
 }
+
+// commit ends a frame.
+type commit struct{ timestampMs uint64 }
+
+func (e *commit) codeFields(c *coder) { c.codeUints(&e.timestampMs) }
 
 // Trade is the public part of a match.
 type Trade struct {
@@ -61,17 +78,26 @@ func (t *Trade) codeFields(c *coder) {
 // Fill is one party's side of a Trade.
 type Fill struct {
 	Trade
-	Owner   ledger.Address
-	IsMaker bool
-	OrderID uint64
-	Fee     uint64
+	Owner         ledger.Address
+	IsMaker       bool
+	OrderID       uint64
+	OrderSequence uint64
+	Fee           uint64
+}
+
+// GetSide returns the side of the owner's order.
+func (f *Fill) GetSide() protocol.Side {
+	if f.IsMaker {
+		return f.TakerSide.Opposite()
+	}
+	return f.TakerSide
 }
 
 func (f *Fill) codeFields(c *coder) {
 	f.Trade.codeFields(c)
 	c.codeFixed(f.Owner[:])
 	c.codeBool(&f.IsMaker)
-	c.codeUints(&f.OrderID, &f.Fee)
+	c.codeUints(&f.OrderID, &f.OrderSequence, &f.Fee)
 }
 
 // Order is the state of an order after an event. Only the event that closes an order is stored.
@@ -118,6 +144,33 @@ func (t *TokenTransfer) codeFields(c *coder) {
 	c.codeUints(&t.Amount)
 }
 
+// AdjustmentKind says why an Adjustment changed a balance.
+type AdjustmentKind uint8
+
+// The kinds of adjustment. The first two are debits.
+const (
+	AdjustmentAccountFee AdjustmentKind = iota
+	AdjustmentBond
+	AdjustmentBondRelease
+	AdjustmentFeeClaim
+)
+
+// Adjustment is a change of a balance that is neither a trade nor a transfer.
+type Adjustment struct {
+	Origin
+	Owner  ledger.Address
+	Kind   AdjustmentKind
+	Asset  protocol.AssetID
+	Amount uint64
+}
+
+func (a *Adjustment) codeFields(c *coder) {
+	a.Origin.codeFields(c)
+	c.codeFixed(a.Owner[:])
+	c.codeUint8s((*uint8)(&a.Kind), (*uint8)(&a.Asset))
+	c.codeUints(&a.Amount)
+}
+
 // Payout is a payout that was queued or paid at Origin.
 type Payout struct {
 	Origin
@@ -136,12 +189,14 @@ func (p *Payout) codeFields(c *coder) {
 type Rejection struct {
 	Origin
 	Sender ledger.Address
+	// Account is Sender, or the account for which it acted with a valid trade key.
+	Account ledger.Address
 	Request
 }
 
 func (r *Rejection) codeFields(c *coder) {
 	r.Origin.codeFields(c)
-	c.codeFixed(r.Sender[:])
+	c.codeFixed(r.Sender[:], r.Account[:])
 	r.Request.codeFields(c)
 }
 
@@ -154,17 +209,43 @@ type Request struct {
 	Reason protocol.Reason
 }
 
+// DecodeOperation returns the operation of r and the account that it names, which is sender unless the
+// operation is delegated. operation is nil for anything but a valid data operation.
+func (r *Request) DecodeOperation(sender ledger.Address) (operation protocol.Operation, account ledger.Address) {
+	operation, _ = protocol.DecodeOperation(r.Payload)
+	if delegated, isDelegated := operation.(protocol.Delegated); isDelegated {
+		return delegated.Operation, delegated.Account
+	}
+	return operation, sender
+}
+
 func (r *Request) codeFields(c *coder) {
 	c.codeUint8s((*uint8)(&r.Kind), (*uint8)(&r.Reason))
 	codeBytes(c, &r.Payload)
 }
 
-// Transaction lists the operations of a ledger transaction that concern the exchange.
+// Transaction lists the operations of a ledger transaction that concern the exchange, and its other transfers.
 type Transaction struct {
-	Height      uint64
-	TimestampMs uint64
-	Sender      ledger.Address
-	Operations  []Operation
+	Height          uint64
+	TimestampMs     uint64
+	Sender          ledger.Address
+	Operations      []Operation
+	WalletTransfers []WalletTransfer
+}
+
+// WalletTransfer is a ledger transfer that neither enters nor leaves custody, such as a misaddressed deposit.
+type WalletTransfer struct {
+	Index  int
+	To     ledger.Address
+	Coin   string
+	Amount uint64
+}
+
+func (w *WalletTransfer) codeFields(c *coder) {
+	c.codeCounts(&w.Index)
+	c.codeFixed(w.To[:])
+	codeBytes(c, &w.Coin)
+	c.codeUints(&w.Amount)
 }
 
 // GetOrigin returns the origin of one operation of t, whose id is id.
@@ -178,6 +259,10 @@ func (t *Transaction) codeFields(c *coder) {
 	codeLength(c, &t.Operations, ledger.OperationsMax)
 	for index := range t.Operations {
 		t.Operations[index].codeFields(c)
+	}
+	codeLength(c, &t.WalletTransfers, ledger.TransfersPerBlockMax)
+	for index := range t.WalletTransfers {
+		t.WalletTransfers[index].codeFields(c)
 	}
 }
 
@@ -197,7 +282,8 @@ type Operation struct {
 func (o *Operation) codeFields(c *coder) {
 	c.codeCounts(&o.Index)
 	o.Request.codeFields(c)
-	if c.codeBool(&o.HasOrder); o.HasOrder {
+	c.codeBool(&o.HasOrder)
+	if o.HasOrder {
 		c.codeUints(&o.OrderID, &o.OrderSequence)
 	}
 	codeOptional(c, &o.Deposit)

@@ -3,16 +3,18 @@ package history
 import (
 	"bytes"
 	"errors"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
 )
 
@@ -25,23 +27,33 @@ func TestDamagedDatabaseIsRebuilt(t *testing.T) {
 		_, err = file.Write(bytes.Repeat([]byte{0xab}, 64))
 		return errors.Join(err, file.Close())
 	}
+	flipLastBit := func(path string) error {
+		content := require.Value(os.ReadFile(path))
+		content[len(content)-1] ^= 1
+		return os.WriteFile(path, content, filePermissions)
+	}
 	truncateFile := func(path string) error { return os.Truncate(path, 10) }
 	for name, testCase := range map[string]struct {
 		pattern    string
 		damageFile func(path string) error
 	}{
-		"table data":      {"*.sst", overwriteStart},
-		"truncated table": {"*.sst", truncateFile},
-		"missing table":   {"*.sst", os.Remove},
-		"manifest":        {"MANIFEST-*", overwriteStart},
-		"write-ahead log": {"*.log", overwriteStart},
+		"damaged log":     {"*.entries", overwriteStart},
+		"truncated log":   {"*.entries", truncateFile},
+		"missing log":     {"trades-*.entries", os.Remove},
+		"damaged index":   {"*.index", overwriteStart},
+		"index page":      {"*.index", flipLastBit},
+		"missing index":   {"*.index", os.Remove},
+		"damaged candles": {"candles-*", flipLastBit},
+		"missing candles": {"candles-*", os.Remove},
+		"manifest":        {manifestFileName, overwriteStart},
 		"every file":      {"*", overwriteStart},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t, 7)
-			for range 2 { // Opening turns the previous run's log into a table.
+			h.options.BytesMax = 1 << 20 // Sealed segments, and nothing to prune.
+			for range 2 {
 				h.startStore()
-				h.publishBlocks(10)
+				h.publishBlocks(18)
 				h.waitUntilSaved()
 				h.stop()
 			}
@@ -59,6 +71,7 @@ func TestDamagedDatabaseIsRebuilt(t *testing.T) {
 			waittest.WaitUntil(t, "a complete history is readable", func() (isComplete bool) {
 				err := h.store.Read(func(view *View) {
 					listView(view)
+					view.ListCandles(CandleQuery{Interval: Minute, BeforeMs: math.MaxUint64, CountMax: 1000})
 					isComplete = view.GetCoverage().Complete
 				})
 				return err == nil && isComplete
@@ -71,12 +84,12 @@ func TestDamagedDatabaseIsRebuilt(t *testing.T) {
 func TestFullDiskStallsOnlyWrites(t *testing.T) {
 	h := newHarness(t, 8)
 	var isFull atomic.Bool
-	h.options.fileSystem = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if isFull.Load() && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
-			return syscall.ENOSPC
+	h.options.openFile = func(path string, flags int, permissions os.FileMode) (*os.File, error) {
+		if isFull.Load() {
+			return nil, syscall.ENOSPC
 		}
-		return nil
-	}))
+		return os.OpenFile(path, flags, permissions)
+	}
 	h.options.unsavedBytesMax = 64 << 10
 	h.startStore()
 	h.publishBlocks(5)
@@ -100,18 +113,48 @@ func TestFullDiskStallsOnlyWrites(t *testing.T) {
 	h.expectCompleteHistory()
 }
 
+// A power loss may keep any of an unsynced log's pages. Every other file is synced before it gets its name.
 func TestPowerLossIsBackfilled(t *testing.T) {
 	h := newHarness(t, 9)
-	disk := vfs.NewCrashableMem()
-	for _, keptPercent := range []int{0, 50, 90} {
-		h.options.fileSystem = disk
+	h.options.BytesMax = 2 << 20
+	for _, keptPercent := range []int{0, 50, 90, 100} {
 		h.startStore()
 		h.publishBlocks(15)
 		h.waitUntilSaved()
 		h.expectCompleteHistory()
-		disk = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: keptPercent, RNG: h.random})
 		h.stop()
+		for _, path := range require.Value(filepath.Glob(filepath.Join(h.options.Directory, "*"+logExtension))) {
+			if _, err := os.Stat(strings.TrimSuffix(path, logExtension) + indexExtension); err == nil {
+				continue
+			}
+			content := require.Value(os.ReadFile(path))
+			for page := range slices.Chunk(content, 512) {
+				if h.random.IntN(100) >= keptPercent {
+					clear(page)
+				}
+			}
+			require.NoError(t, os.WriteFile(path, content, filePermissions))
+		}
 	}
+}
+
+func TestCrashBeforeManifestCountsEachTradeOnce(t *testing.T) {
+	h := newHarness(t, 14)
+	h.options.BytesMax = 1 << 20
+	h.startStore()
+	h.publishBlocks(3)
+	h.waitUntilSaved()
+	path := filepath.Join(h.options.Directory, manifestFileName)
+	earlier := require.Value(os.ReadFile(path))
+	h.publishBlocks(30)
+	h.waitUntilSaved()
+	require.Equal(t, true, h.store.manifest.Load().classes[ClassTrades].segments[0].isSealed())
+	h.stop()
+	require.NoError(t, os.WriteFile(path, earlier, filePermissions))
+	h.startStore()
+	h.publishBlocks(5)
+	h.waitUntilSaved()
+	h.expectCompleteHistory()
 }
 
 func TestHistoryOfDivergedStateIsRebuiltOnReplay(t *testing.T) {
@@ -158,28 +201,13 @@ func TestHistoryOfAnotherGenesisIsRebuilt(t *testing.T) {
 	h.expectCompleteHistory()
 }
 
-// Pebble takes a damaged last record of its MANIFEST for a torn write, and opens without that record's table.
-func TestLostTableIsRebuilt(t *testing.T) {
-	for name, runCount := range map[string]int{"first table": 2, "later table": 3} {
-		t.Run(name, func(t *testing.T) {
-			h := newHarness(t, 13)
-			for range runCount {
-				h.startStore()
-				h.publishBlocks(5)
-				h.waitUntilSaved()
-				h.stop()
-			}
-			paths, _ := filepath.Glob(filepath.Join(h.options.Directory, "MANIFEST-*"))
-			info, err := os.Stat(slices.Max(paths))
-			if err != nil {
-				t.Fatal(err)
-			}
-			if err := os.Truncate(slices.Max(paths), info.Size()-1); err != nil {
-				t.Fatal(err)
-			}
-			h.startStore()
-			h.publishBlocks(3)
-			h.expectCompleteHistory()
-		})
-	}
+func TestDirectoryOfFormatVersion1IsRebuilt(t *testing.T) {
+	h := newHarness(t, 13)
+	previous := require.Value(pebble.Open(h.options.Directory, &pebble.Options{FormatMajorVersion: pebble.FormatVirtualSSTables}))
+	require.NoError(t, errors.Join(previous.Set([]byte("\xf1manifest"), []byte{1}, nil), previous.Flush(), previous.Close()))
+	h.skipBlocks(20)
+	h.startStore()
+	h.publishBlocks(3)
+	h.expectCompleteHistory()
+	require.Equal(t, 0, len(require.Value(filepath.Glob(filepath.Join(h.options.Directory, "*.sst")))))
 }

@@ -4,15 +4,14 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
+	"github.com/kaldera-market/kaldera/internal/node/priority"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -23,13 +22,13 @@ const (
 	DefaultBytesMax = 32 << 30
 
 	// publishedWeightMax bounds the blocks that wait for the indexer, as the sum of computeWeight.
-	publishedWeightMax     = 1 << 18
+	publishedWeightMax     = 1 << 19
 	defaultUnsavedBytesMax = 24 << 20
 	// A mass refund is costly to index, and its first batch has no block to spare. Its indexing waits for
 	// the next block or massRefundDelay, which leaves every core to the signature exchange.
 	massRefundBatchCount = 8
 	massRefundDelay      = time.Second
-	// closeTimeout bounds the wait for a database that a full disk has stalled.
+	// closeTimeout bounds the wait for a database whose disk has stalled.
 	closeTimeout = 3 * time.Second
 )
 
@@ -37,7 +36,7 @@ const (
 type Options struct {
 	// Directory belongs to the store, which deletes it to rebuild.
 	Directory string
-	// BytesMax bounds the stored records, measured before compression.
+	// BytesMax bounds the stored records and their indexes.
 	BytesMax uint64
 	Genesis  *protocol.Genesis
 	// LoadChain returns a new chain whose head is final and at or below heightMax, for a backfill.
@@ -46,9 +45,12 @@ type Options struct {
 	FollowBlocks func(ctx context.Context, fromHeight uint64, handle func(ledger.BlockUpdate) error) error
 	// HandleRecords is called on one goroutine with each published block that was not dropped.
 	HandleRecords func(*Records)
-	Logger        *slog.Logger
+	// Gate pauses indexing and backfills in favour of settlement. It may be nil.
+	Gate   *priority.Gate
+	Logger *slog.Logger
 
-	fileSystem vfs.FS
+	// openFile opens a log for appending.
+	openFile func(path string, flags int, permissions os.FileMode) (*os.File, error)
 	// unsavedBytesMax bounds the final blocks that wait for the disk.
 	unsavedBytesMax int
 }
@@ -61,18 +63,20 @@ type Store struct {
 	failures chan error
 
 	recent atomic.Pointer[recentBlocks]
-	// storedMutex is held for reading during a View and for writing while stored and manifest are
-	// replaced. Nobody writes to disk while holding it.
-	storedMutex sync.RWMutex
-	// stored is the snapshot of the database that manifest describes, or nil while none is open.
-	stored   pebble.Reader
+	// manifest is closedManifest while no database is open.
 	manifest atomic.Pointer[manifest]
+	// filesMutex is held for reading during a View, so that a deletion can wait for the views of older manifests.
+	filesMutex sync.RWMutex
 }
+
+var closedManifest = new(manifest)
 
 // New returns a Store. It performs no I/O until Run.
 func New(options Options) *Store {
 	options.BytesMax = cmp.Or(options.BytesMax, DefaultBytesMax)
-	options.fileSystem = cmp.Or(options.fileSystem, vfs.Default)
+	if options.openFile == nil {
+		options.openFile = os.OpenFile
+	}
 	options.unsavedBytesMax = cmp.Or(options.unsavedBytesMax, defaultUnsavedBytesMax)
 	store := &Store{
 		options:   options,
@@ -81,7 +85,7 @@ func New(options Options) *Store {
 	}
 	start := protocol.Checkpoint{Height: options.Genesis.Start.Height, BlockHash: options.Genesis.Start.Hash}
 	store.recent.Store(&recentBlocks{head: Block{Checkpoint: start}, finalHeight: start.Height, replaced: make(chan struct{})})
-	store.manifest.Store(new(manifest))
+	store.manifest.Store(closedManifest)
 	return store
 }
 
@@ -106,7 +110,7 @@ func (s *Store) Run(ctx context.Context) {
 
 // runIndexer makes published blocks readable. It never touches the disk.
 func (s *Store) runIndexer(ctx context.Context) {
-	for ctx.Err() == nil {
+	for s.options.Gate.Wait(ctx) == nil {
 		block := s.published.pop()
 		if block == nil {
 			s.published.pushed.Receive(ctx)
@@ -134,9 +138,4 @@ func (s *Store) GetHead() (head Block, replaced <-chan struct{}) {
 }
 
 // GetStoredBytes returns the size that Options.BytesMax bounds.
-func (s *Store) GetStoredBytes() (sizeBytes uint64) {
-	for _, class := range s.manifest.Load().classes {
-		sizeBytes += class.sumBytes()
-	}
-	return sizeBytes
-}
+func (s *Store) GetStoredBytes() uint64 { return s.manifest.Load().sumBytes() }

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"testing"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -126,7 +128,7 @@ func TestRetentionDeletesOldestRecordsAndSaysSo(t *testing.T) {
 	h.options.BytesMax = 300 << 10
 	h.startStore()
 	h.publishBlocks(60)
-	h.skipBlocks(segmentGapBlocksMax + 10)
+	h.skipBlocks(74)
 	h.publishBlocks(10)
 	h.waitUntilSaved()
 	h.expectCompleteHistory()
@@ -134,25 +136,32 @@ func TestRetentionDeletesOldestRecordsAndSaysSo(t *testing.T) {
 		t.Errorf("store has %d bytes, the maximum is %d", sizeBytes, h.options.BytesMax)
 	}
 	h.readView(func(view *View) {
-		if orders, funds := view.GetCoverage(
-			ClassOrders,
-		), view.GetCoverage(
-			ClassFunds,
-		); !orders.Pruned ||
-			funds.RetainedFrom >= orders.RetainedFrom {
+		orders, funds := view.GetCoverage(ClassOrders), view.GetCoverage(ClassFunds)
+		if !orders.Pruned || funds.RetainedFrom >= orders.RetainedFrom {
 			t.Errorf("orders have coverage %+v and funds %+v, expected funds to be kept longer", orders, funds)
 		}
-		iterator, err := view.stored.NewIter(nil)
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer iterator.Close()
-		for iterator.First(); iterator.Valid() && Class(iterator.Key()[0]) < classCount; iterator.Next() {
-			if key := iterator.Key(); decodePosition(key).Height < view.GetCoverage(Class(key[0])).RetainedFrom {
-				t.Fatalf("key %x is below the retained heights", key)
-			}
-		}
+		paths := require.Value(filepath.Glob(filepath.Join(h.options.Directory, "orders-*"+logExtension)))
+		require.Equal(t, len(view.manifest.classes[ClassOrders].segments), len(paths))
 	})
+}
+
+func TestLowerBudgetDeletesOnlyOldestRecords(t *testing.T) {
+	h := newHarness(t, 15)
+	h.startStore()
+	h.publishBlocks(40) // One segment of each class holds them all.
+	h.waitUntilSaved()
+	h.options.BytesMax = h.store.GetStoredBytes() * 320 / 364
+	h.stop()
+	h.startStore()
+	for range 8 {
+		h.publishBlocks(5)
+		h.waitUntilSaved()
+		if coverage := h.store.GetCoverage(); h.Height()-coverage.RetainedFrom < 8 {
+			t.Fatalf("at block %d, history starts at block %d", h.Height(), coverage.RetainedFrom)
+		}
+	}
+	h.expectCompleteHistory()
+	require.Equal(t, true, h.store.GetStoredBytes() <= h.options.BytesMax)
 }
 
 func TestOperationsAfterTheftHaveNoOutcome(t *testing.T) {

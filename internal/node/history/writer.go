@@ -5,28 +5,33 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"sync"
 	"syscall"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
+	"github.com/kaldera-market/kaldera/internal/util/backoff"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 )
 
 const (
-	initialRetryDelay = 100 * time.Millisecond
-	retryDelayMax     = 30 * time.Second
+	initialRetryDelay  = 100 * time.Millisecond
+	retryDelayMax      = 30 * time.Second
+	writeRetryInterval = 250 * time.Millisecond
 )
+
+func computeRetryDelay(previous time.Duration) time.Duration {
+	return backoff.ComputeNext(previous, initialRetryDelay, retryDelayMax)
+}
 
 // superviseDatabase keeps a database open until ctx ends, and deletes one that is invalid.
 func (s *Store) superviseDatabase(ctx context.Context) {
-	for delay := initialRetryDelay; ; delay = min(2*delay, retryDelayMax) {
+	for delay := initialRetryDelay; ; delay = computeRetryDelay(delay) {
 		err := s.runDatabase(ctx)
 		if err != nil && !isEnvironmentError(err) {
 			s.options.Logger.Error("history is invalid and will be rebuilt from the ledger",
 				"directory", s.options.Directory, "error", err)
-			err = s.options.fileSystem.RemoveAll(s.options.Directory)
+			err = os.RemoveAll(s.options.Directory)
 		}
 		if err != nil {
 			s.options.Logger.Error("history cannot use its directory and will try again",
@@ -39,7 +44,7 @@ func (s *Store) superviseDatabase(ctx context.Context) {
 }
 
 // isEnvironmentError reports whether err says nothing about the stored data, such as a lack of file
-// descriptors, of permission or of the directory's lock. A rebuild is slow and would not cure it.
+// descriptors, of permission or of disk space. A rebuild is slow and would not cure it.
 func isEnvironmentError(err error) bool {
 	errno, isErrno := errors.AsType[syscall.Errno](err)
 	return isErrno && errno != syscall.EIO && !errors.Is(errno, fs.ErrNotExist)
@@ -52,12 +57,12 @@ func (s *Store) runDatabase(ctx context.Context) error {
 		s.options.Logger.Debug("history ignores a further failure of the previous database", "error", stale)
 	default:
 	}
-	database, err := openDatabase(&s.options, s.options.Genesis.ComputeHash(), s.reportFailure)
+	database, err := openDatabase(&s.options)
 	if err != nil {
 		return fmt.Errorf("open database: %w", err)
 	}
 	writer := &writer{Store: s, database: database}
-	s.replaceStored(database.pebble.NewSnapshot(), database.manifest)
+	s.manifest.Store(database.manifest)
 
 	backfillCtx, stopBackfill := context.WithCancel(ctx)
 	var backfill sync.WaitGroup
@@ -65,8 +70,9 @@ func (s *Store) runDatabase(ctx context.Context) error {
 	err = writer.runSaving(ctx)
 	stopBackfill()
 	backfill.Wait()
-	s.replaceStored(nil, new(manifest))
-	return errors.Join(err, database.pebble.Close())
+	s.manifest.Store(closedManifest)
+	s.waitForViews()
+	return err
 }
 
 // reportFailure makes runDatabase return err, unless it already has a failure to return.
@@ -77,16 +83,10 @@ func (s *Store) reportFailure(err error) {
 	}
 }
 
-// replaceStored publishes a snapshot and its manifest, and closes the previous snapshot.
-func (s *Store) replaceStored(snapshot pebble.Reader, manifest *manifest) {
-	s.storedMutex.Lock()
-	previous := s.stored
-	s.stored = snapshot
-	s.manifest.Store(manifest)
-	s.storedMutex.Unlock()
-	if previous != nil {
-		_ = previous.Close() // Closing a snapshot cannot fail.
-	}
+// waitForViews returns once no view has an older manifest than the published one.
+func (s *Store) waitForViews() {
+	s.filesMutex.Lock()
+	defer s.filesMutex.Unlock()
 }
 
 // writer serializes the writes of live and of backfilled blocks to one open database.
@@ -100,34 +100,51 @@ type writer struct {
 func (w *writer) runSaving(ctx context.Context) error {
 	for {
 		recent := w.recent.Load()
-		w.saveFinalBlocks(recent)
+		w.saveFinalBlocks(ctx, recent)
 		select {
 		case err := <-w.failures:
 			return err
 		case <-recent.replaced:
 		case <-ctx.Done():
-			w.saveFinalBlocks(w.recent.Load())
+			w.saveFinalBlocks(ctx, w.recent.Load())
 			return nil
 		}
 	}
 }
 
-func (w *writer) saveFinalBlocks(recent *recentBlocks) {
+func (w *writer) saveFinalBlocks(ctx context.Context, recent *recentBlocks) {
 	for _, block := range recent.getFinalBlocks() {
 		// A block that was saved before a rebuild is not in the manifest.
 		if !block.isSaved.Load() || !w.manifest.Load().saved.contains(block.Height) {
-			w.saveBlock(block)
+			w.saveBlock(ctx, block)
 		}
 	}
 }
 
-func (w *writer) saveBlock(block *indexedBlock) {
+// saveBlock repeats a write that the environment refuses until ctx ends, so a full disk stalls only its caller.
+func (w *writer) saveBlock(ctx context.Context, block *indexedBlock) {
 	w.databaseMutex.Lock()
 	defer w.databaseMutex.Unlock()
-	if err := w.database.saveBlock(block); err != nil {
+	err := w.database.saveBlock(block)
+	if isEnvironmentError(err) {
+		w.options.Logger.Error("history cannot write to disk and waits; signing is not affected", "error", err)
+		for isEnvironmentError(err) && wait.Sleep(ctx, writeRetryInterval) {
+			err = w.database.saveBlock(block)
+		}
+		if err == nil {
+			w.options.Logger.Info("history writes to disk again")
+		}
+	}
+	if err != nil {
 		w.reportFailure(fmt.Errorf("save block %d: %w", block.Height, err))
 		return
 	}
-	w.replaceStored(w.database.pebble.NewSnapshot(), w.database.manifest)
+	w.manifest.Store(w.database.manifest)
 	block.isSaved.Store(true)
+	if len(w.database.expiredPaths) > 0 {
+		w.waitForViews()
+		if err := w.database.removeExpired(); err != nil {
+			w.options.Logger.Warn("history cannot remove an expired file", "error", err)
+		}
+	}
 }

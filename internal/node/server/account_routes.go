@@ -14,6 +14,9 @@ func (s *Server) registerAccountRoutes() {
 	const tag, prefix = "Accounts", "GET /v1/accounts/{address}/"
 	registerOperation(s, tag, s.getBalances,
 		operation{fromState, prefix + "balances", "get-balances", "Exchange balances"})
+	registerOperation(s, tag, s.getControls,
+		operation{fromState, prefix + "controls", "get-controls", "Trade-only keys and the dead-man switch"})
+	s.registerStatementRoute(tag)
 	registerOperation(s, tag, s.listOrders,
 		operation{fromState, prefix + "orders", "list-orders", "Open or closed orders, newest first"})
 	registerOperation(s, tag, s.listFills,
@@ -34,24 +37,37 @@ type accountInput struct {
 }
 
 func (s *Server) getBalances(_ context.Context, input *accountInput) (api.Balances, error) {
-	account, asOf, err := readState(s, input.MinHeight, func(state *exchange.State) exchange.Account {
-		return state.GetAccount(input.Address)
+	account, asOf, err := readAccounts(s, input.MinHeight, func(state exchange.AccountReader) exchange.Account {
+		return exchange.Account{Balances: state.GetBalances(input.Address)}
 	})
 	return api.Balances{AsOf: asOf, Address: input.Address, Balances: s.newRenderer(asOf).RenderBalances(account)}, err
 }
 
+func (s *Server) getControls(_ context.Context, input *accountInput) (api.Controls, error) {
+	controls, asOf, err := readState(s, input.MinHeight, func(state *exchange.State) exchange.Controls {
+		return state.GetControls(input.Address)
+	})
+	keys := render.MapList(controls.TradeKeys, func(key exchange.TradeKey) api.TradeKey { return api.TradeKey(key) })
+	return api.Controls{AsOf: asOf, Address: input.Address, TradeKeys: keys, CancelAllHeight: controls.CancelAllHeight}, err
+}
+
 type ordersInput struct {
-	PageInput
+	ListInput
 	AddressInput
+	DetailsInput
 	Market string `query:"market" doc:"Only this market. A page of closed orders may then be short without being the last."`
 	Status string `query:"status" default:"open" enum:"open,closed" doc:"Closed means filled, cancelled or rejected."`
 }
 
 func (o *ordersInput) getExtraCost() int {
-	if o.Status == api.OrderOpen {
+	switch {
+	case o.Details:
+		return o.Limit/detailsPerCost + inlineCostMax
+	case o.Status == api.OrderOpen:
 		return o.PageInput.getExtraCost()
+	default:
+		return o.PageInput.getExtraCost() + inlineCostMax
 	}
-	return o.PageInput.getExtraCost() + inlineCostMax
 }
 
 func (s *Server) listOrders(_ context.Context, input *ordersInput) (api.Page[api.Order], error) {
@@ -62,27 +78,44 @@ func (s *Server) listOrders(_ context.Context, input *ordersInput) (api.Page[api
 	if input.Status == api.OrderOpen {
 		return s.listOpenOrders(input, market)
 	}
-	return listHistory(s, &input.PageInput, history.ClassOrders, render.Renderer.RenderOrder,
-		func(view *history.View, query history.PageQuery) history.Page[history.Order] {
-			return view.ListClosedOrders(input.Address, market, query)
-		})
+	return readHistory(s, input.MinHeight, func(r *historyReader) (api.Page[api.Order], error) {
+		page := r.view.ListClosedOrders(input.Address, market, input.buildQuery(r.view, history.ClassOrders))
+		items := render.MapList(page.Records, func(order history.Order) api.Order { return r.renderOrder(order, input.DetailsInput) })
+		return newHistoryPage(r, history.ClassOrders, items, page.Next), nil
+	})
 }
 
 func (s *Server) listOpenOrders(input *ordersInput, market protocol.MarketID) (api.Page[api.Order], error) {
-	orders, asOf, err := readState(s, input.MinHeight, func(state *exchange.State) []exchange.Order {
+	if input.FromMs > 0 || input.ToMs < timeMsMax || input.isAscending() {
+		return api.Page[api.Order]{}, render.NewError(api.CodeInvalidRequest, "from_ms, to_ms and sort=oldest need status=closed")
+	}
+	var totalCount int
+	orders, asOf, err := readAccounts(s, input.MinHeight, func(state exchange.AccountReader) []exchange.Order {
+		totalCount = state.CountAccountOrders(input.Address, market)
 		return state.ListOrders(input.Address, market, input.Cursor.key, input.Limit+1)
 	})
-	page := api.Page[api.Order]{AsOf: asOf}
+	page := api.Page[api.Order]{AsOf: asOf, TotalCount: &totalCount}
 	if len(orders) > input.Limit {
 		orders = orders[:input.Limit]
 		page.NextCursor = formatCursor(orders[input.Limit-1].Sequence, 0)
 	}
-	page.Items = render.MapList(orders, s.newRenderer(asOf).RenderOpenOrder)
-	return page, err
+	if err != nil || !input.Details {
+		page.Items = render.MapList(orders, s.newRenderer(asOf).RenderOpenOrder)
+		return page, err
+	}
+	return readHistory(s, asOf.Height, func(r *historyReader) (api.Page[api.Order], error) {
+		if r.asOf.BlockHash != asOf.BlockHash {
+			return page, newBehindError(asOf.Height, r.asOf.Height)
+		}
+		page.Items = render.MapList(orders, func(order exchange.Order) api.Order {
+			return r.renderOrder(render.ConvertOpenOrder(order), input.DetailsInput)
+		})
+		return page, nil
+	})
 }
 
 type fillsInput struct {
-	PageInput
+	ListInput
 	AddressInput
 	Market string `query:"market" doc:"Only this market. A page may then be short without being the last."`
 }
@@ -92,41 +125,51 @@ func (s *Server) listFills(_ context.Context, input *fillsInput) (api.Page[api.F
 	if err != nil {
 		return api.Page[api.Fill]{}, err
 	}
-	return listHistory(s, &input.PageInput, history.ClassTrades, render.Renderer.RenderFill,
+	return listHistory(s, &input.ListInput, history.ClassTrades, render.Renderer.RenderFill,
 		func(view *history.View, query history.PageQuery) history.Page[history.Fill] {
 			return view.ListFills(input.Address, market, query)
 		})
 }
 
 type accountPageInput struct {
-	PageInput
+	ListInput
 	AddressInput
 }
 
 func (s *Server) listDeposits(_ context.Context, input *accountPageInput) (api.Page[api.Deposit], error) {
-	return listHistory(s, &input.PageInput, history.ClassFunds, render.Renderer.RenderDeposit,
+	return listHistory(s, &input.ListInput, history.ClassFunds, render.Renderer.RenderDeposit,
 		func(view *history.View, query history.PageQuery) history.Page[history.Deposit] {
 			return view.ListDeposits(input.Address, query)
 		})
 }
 
 func (s *Server) listTransfers(_ context.Context, input *accountPageInput) (api.Page[api.TokenTransfer], error) {
-	return listHistory(s, &input.PageInput, history.ClassFunds, render.Renderer.RenderTokenTransfer,
+	return listHistory(s, &input.ListInput, history.ClassFunds, render.Renderer.RenderTokenTransfer,
 		func(view *history.View, query history.PageQuery) history.Page[history.TokenTransfer] {
 			return view.ListTokenTransfers(input.Address, query)
 		})
 }
 
 func (s *Server) listRejections(_ context.Context, input *accountPageInput) (api.Page[api.Rejection], error) {
-	return listHistory(s, &input.PageInput, history.ClassOrders, render.Renderer.RenderRejection,
+	return listHistory(s, &input.ListInput, history.ClassOrders, render.Renderer.RenderRejection,
 		func(view *history.View, query history.PageQuery) history.Page[history.Rejection] {
 			return view.ListRejections(input.Address, query)
 		})
 }
 
-func (s *Server) listPayouts(_ context.Context, input *accountPageInput) (api.Page[api.Payout], error) {
+type payoutsInput struct {
+	ListInput
+	AddressInput
+	Role string `query:"role" default:"owner" enum:"owner,recipient" doc:"Recipient lists what other accounts withdrew to the address."`
+}
+
+func (s *Server) listPayouts(_ context.Context, input *payoutsInput) (api.Page[api.Payout], error) {
 	return readHistory(s, input.MinHeight, func(r *historyReader) (api.Page[api.Payout], error) {
-		page := r.view.ListQueuedPayouts(input.Address, input.getQuery())
+		list := r.view.ListQueuedPayouts
+		if input.Role == "recipient" {
+			list = r.view.ListReceivedPayouts
+		}
+		page := list(input.Address, input.buildQuery(r.view, history.ClassFunds))
 		return newHistoryPage(r, history.ClassFunds, render.MapList(page.Records, r.resolveQueuedPayout), page.Next), nil
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/core/exchange"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
@@ -17,6 +18,8 @@ type Backend interface {
 	GetStatus() NodeStatus
 	// ReadChain calls read while no block is being applied.
 	ReadChain(read func(chain *replay.Chain))
+	// ReadAccounts calls read with the last applied block, without waiting for the next.
+	ReadAccounts(read func(exchange.AccountReader))
 	// SignCheckpoint attests a final checkpoint of the node's own replay. It fails without a key.
 	SignCheckpoint(checkpoint protocol.Checkpoint) (protocol.Attestation, bool)
 	// LoadChain returns a new chain from the newest snapshot at or below heightMax, or from genesis.
@@ -36,6 +39,8 @@ type NodeStatus struct {
 	Peers        map[ledger.PublicKey]PeerStatus
 	// IsLedgerUnreachable is set while no ledger endpoint answers, so that LedgerHeight may be old.
 	IsLedgerUnreachable bool
+	// hasResumed is set from a pause of the process until the node has compared its height with the ledger's.
+	hasResumed bool
 	// IsRelayed is set while the node gets its blocks from peers.
 	IsRelayed bool
 }
@@ -50,6 +55,8 @@ func (s *NodeStatus) describeStaleness() string {
 		return ""
 	case s.IsLedgerUnreachable:
 		return "no ledger endpoint answers, so later blocks may exist"
+	case s.hasResumed:
+		return "the node was paused, so later blocks may exist"
 	case s.LedgerHeight > s.Head.Height+lagBlocksMax:
 		return fmt.Sprintf("the ledger is %d blocks ahead", s.LedgerHeight-s.Head.Height)
 	default:
@@ -79,6 +86,8 @@ type PeerStatus struct {
 type Ledger interface {
 	GetDetails(ctx context.Context) (ledgerapi.Details, error)
 	GetAccount(ctx context.Context, address ledger.Address) (ledger.Account, error)
+	GetAccountAt(ctx context.Context, address ledger.Address, height uint64) (ledger.Account, error)
+	GetBlock(ctx context.Context, height uint64) ([]byte, error)
 	GetTransactionStatus(ctx context.Context, id ledger.Hash) (ledgerapi.TransactionStatus, error)
 	SubmitTransactions(ctx context.Context, transactions ...*ledger.SignedTransaction) ([]ledger.SubmitResult, error)
 	RequestFunds(ctx context.Context, address ledger.Address) (ledger.SubmitResult, error)

@@ -23,7 +23,7 @@ func (s *Server) registerBlockRoutes() {
 		operation{fromHistory, "GET /v1/attestations", "list-attestations", "This node's signed state hashes, oldest first"})
 }
 
-func (s *Server) listBlocks(_ context.Context, input *PageInput) (api.Page[api.Block], error) {
+func (s *Server) listBlocks(_ context.Context, input *ListInput) (api.Page[api.Block], error) {
 	return listHistory(s, input, history.ClassBlocks, render.Renderer.RenderBlock, (*history.View).ListBlocks)
 }
 
@@ -103,11 +103,12 @@ func (a *attestationsInput) getExtraCost() int { return a.Limit / signaturesPerC
 func (s *Server) listAttestations(_ context.Context, input *attestationsInput) (api.Page[protocol.Attestation], error) {
 	var blocks []history.Block
 	page, err := readHistory(s, input.MinHeight, func(r *historyReader) (api.Page[protocol.Attestation], error) {
-		var next *history.Position
-		if blocks = r.view.ListFinalBlocks(max(input.FromHeight, input.Cursor.key), input.Limit+1); len(blocks) > input.Limit {
-			next, blocks = &history.Position{Height: blocks[input.Limit].Height}, blocks[:input.Limit]
-		}
-		return newHistoryPage(r, history.ClassBlocks, []protocol.Attestation{}, next), nil
+		found := r.view.ListBlocks(history.PageQuery{
+			From:   history.Position{Height: max(input.FromHeight, input.Cursor.key)},
+			Before: history.Position{Height: r.asOf.FinalHeight + 1}, IsAscending: true, CountMax: input.Limit,
+		})
+		blocks = found.Records
+		return newHistoryPage(r, history.ClassBlocks, []protocol.Attestation{}, found.Next), nil
 	})
 	if err != nil {
 		return page, err

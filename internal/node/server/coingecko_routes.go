@@ -109,7 +109,7 @@ func (s *Server) listCoinGeckoTrades(_ context.Context, input *coinGeckoTradesIn
 	return readHistory(s, input.MinHeight, func(r *historyReader) (api.CoinGeckoTrades, error) {
 		query := history.PageQuery{Before: history.Newest, CountMax: cmp.Or(input.Limit, coinGeckoTradesMax)}
 		if input.EndTime > 0 {
-			query.Before = history.Position{Height: r.view.FindFirstHeightAt((input.EndTime + 1) * msPerSecond)}
+			query.Before = history.Position{Height: r.view.FindFirstHeightAt(history.ClassTrades, (input.EndTime+1)*msPerSecond)}
 		}
 		page := r.view.ListTrades(market, query, func(trade *history.Trade) bool {
 			return trade.TimestampMs >= input.StartTime*msPerSecond &&

@@ -20,6 +20,8 @@ func (s *Server) registerCustodyRoutes() {
 		operation{fromState, "GET /v1/limit", "get-limit", "The limit and the funds that it covers or does not"})
 	registerOperation(s, tag, s.listLimitSamples,
 		operation{fromHistory, "GET /v1/limit/history", "list-limit-samples", "The limit and the funds held over time"})
+	registerOperation(s, tag, s.getReserves,
+		operation{fromLedger, "GET /v1/reserves", "get-reserves", "Custody's coins, its debts and the bonds that secure them"})
 	registerOperation(s, tag, s.getQueue,
 		operation{fromHistory, "GET /v1/queue", "get-queue", "Unpaid refunds and withdrawals"})
 	registerOperation(s, tag, s.getSigners,
@@ -41,12 +43,12 @@ func (s *Server) getLimit(_ context.Context, input *HeightInput) (api.Limit, err
 }
 
 type limitSamplesInput struct {
-	PageInput
+	ListInput
 	Step uint64 `query:"step" default:"1" minimum:"1" maximum:"1000000" doc:"The blocks between samples."`
 }
 
 func (s *Server) listLimitSamples(_ context.Context, input *limitSamplesInput) (api.Page[api.LimitSample], error) {
-	return listHistory(s, &input.PageInput, history.ClassBlocks, render.Renderer.RenderLimitSample,
+	return listHistory(s, &input.ListInput, history.ClassBlocks, render.Renderer.RenderLimitSample,
 		func(view *history.View, query history.PageQuery) history.Page[history.Block] {
 			return view.SampleBlocks(input.Step, query)
 		})
@@ -72,7 +74,7 @@ func (s *Server) getQueue(_ context.Context, input *queueInput) (api.Queue, erro
 		return api.Queue{
 			AsOf: r.asOf, LimitRefundCount: stats.QueuedLimitRefunds, WithdrawalCount: stats.QueuedOthers,
 			SealedCount: stats.OutstandingTransfers, Batches: render.MapList(batches, r.RenderBatch),
-			Settlement:  s.options.Backend.GetStatus().Settlement,
+			Settlement:  s.getNodeStatus().Settlement,
 			History:     r.view.GetCoverage(history.ClassFunds),
 			DrainBlocks: (unpaidCount + ledger.TransfersPerBlockMax - 1) / ledger.TransfersPerBlockMax,
 			Next: render.MapList(locations, func(location payout.Location) api.Payout {
@@ -108,7 +110,7 @@ func (s *Server) getSigners(_ context.Context, input *signersInput) (api.Signers
 	if err != nil {
 		return api.Signers{}, err
 	}
-	renderer, status := s.newRenderer(asOf), s.options.Backend.GetStatus()
+	renderer, status := s.newRenderer(asOf), s.getNodeStatus()
 	operators := render.MapList(signers.Operators(), func(operator *registry.Operator) api.Operator {
 		return addPeerStatus(renderer.RenderOperator(signers, operator), &status)
 	})
@@ -129,7 +131,7 @@ func (s *Server) getOperator(_ context.Context, input *accountInput) (api.Operat
 			"no operator has the owner or signing address %s as of block %d", input.Address, asOf.Height)
 	}
 	operator := s.newRenderer(asOf).RenderOperator(signers, signers.Operators()[index])
-	return api.OperatorLookup{AsOf: asOf, Operator: addPeerStatus(operator, new(s.options.Backend.GetStatus()))}, nil
+	return api.OperatorLookup{AsOf: asOf, Operator: addPeerStatus(operator, new(s.getNodeStatus()))}, nil
 }
 
 // addPeerStatus adds what this node, rather than the ledger, knows of operator.

@@ -5,6 +5,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/danielgtaylor/huma/v2"
+
 	"github.com/kaldera-market/kaldera/internal/node/history"
 	"github.com/kaldera-market/kaldera/internal/node/server/render"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -27,11 +29,45 @@ type PageInput struct {
 
 func (p *PageInput) getExtraCost() int { return p.Limit / itemsPerCost }
 
-func (p *PageInput) getQuery() history.PageQuery {
-	if !p.Cursor.isSet {
-		return history.PageQuery{Before: history.Newest, CountMax: p.Limit}
+// timeMsMax is the end of the year 9999, as in the tags of TimeInput.
+const timeMsMax = 253402300799999
+
+// TimeInput selects a period.
+type TimeInput struct {
+	FromMs uint64 `query:"from_ms" maximum:"253402300799999" doc:"The earliest time, inclusive."`
+	ToMs   uint64 `query:"to_ms" maximum:"253402300799999" default:"253402300799999" doc:"The latest time, inclusive."`
+}
+
+// Resolve implements huma.Resolver.
+func (t *TimeInput) Resolve(huma.Context) []error {
+	if t.FromMs > t.ToMs {
+		return []error{&huma.ErrorDetail{Location: "query.from_ms", Message: "expected at most to_ms"}}
 	}
-	return history.PageQuery{Before: history.Position{Height: p.Cursor.key, Index: p.Cursor.index}, CountMax: p.Limit}
+	return nil
+}
+
+// ListInput selects a page of a list that is ordered by time.
+type ListInput struct {
+	PageInput
+	TimeInput
+	Sort string `query:"sort" default:"newest" enum:"newest,oldest" doc:"Which items come first. Keep it for every page."`
+}
+
+func (l *ListInput) isAscending() bool { return l.Sort == "oldest" }
+
+// buildQuery returns the query for records of class.
+func (l *ListInput) buildQuery(view *history.View, class history.Class) history.PageQuery {
+	query := history.PageQuery{Before: history.Newest, IsAscending: l.isAscending(), CountMax: l.Limit}
+	if l.FromMs > 0 {
+		query.From = history.Position{Height: view.FindFirstHeightAt(class, l.FromMs)}
+	}
+	if l.ToMs < timeMsMax {
+		query.Before = history.Position{Height: view.FindFirstHeightAt(class, l.ToMs+1)}
+	}
+	if l.Cursor.isSet {
+		query.Advance(history.Position{Height: l.Cursor.key, Index: l.Cursor.index})
+	}
+	return query
 }
 
 // Cursor is a position in a list. Its text form is "KEY.INDEX", which clients treat as opaque.

@@ -147,3 +147,19 @@ func FuzzRequest(f *testing.F) {
 		}
 	})
 }
+
+func TestIncompleteProxyIsToldWhatIsMissing(t *testing.T) {
+	getWarning := func(n *testNode, header ...string) string {
+		return decodeResponse[api.Status](n, n.sendRequest(http.MethodGet, "/v1/status", "", header...), http.StatusOK).ProxyWarning
+	}
+	direct := startTestNode(t)
+	require.Equal(t, "", getWarning(direct))
+	require.Equal(t, true, strings.Contains(getWarning(direct, "X-Forwarded-For", "192.0.2.1"), "trusted_proxies"))
+	direct.expectError(api.StreamPath, http.StatusUpgradeRequired, api.CodeUpgradeRequired, "forward the Upgrade")
+
+	proxied := startTestNode(t, func(options *Options) {
+		options.TrustedProxies = []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}
+	})
+	require.Equal(t, "", getWarning(proxied, "X-Forwarded-For", "192.0.2.1"))
+	require.Equal(t, true, strings.Contains(getWarning(proxied), "no X-Forwarded-For"))
+}

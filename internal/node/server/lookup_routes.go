@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/exchange"
@@ -42,6 +43,7 @@ func newAbsenceError(subject string, lookup api.Lookup) error {
 type orderInput struct {
 	HeightInput
 	AddressInput
+	DetailsInput
 	ID uint64 `path:"id"`
 }
 
@@ -50,11 +52,11 @@ func (*orderInput) getExtraCost() int { return costHistory - costState }
 // getOrder answers for an open order from the state alone, without waiting for history or a worker.
 func (s *Server) getOrder(ctx context.Context, input *orderInput) (lookup api.OrderLookup, err error) {
 	var open exchange.Order
-	isOpen, asOf, err := readState(s, input.MinHeight, func(state *exchange.State) (found bool) {
+	isOpen, asOf, err := readAccounts(s, input.MinHeight, func(state exchange.AccountReader) (found bool) {
 		open, found = state.GetOrder(input.Address, input.ID)
 		return found
 	})
-	if isOpen {
+	if isOpen && !input.Details {
 		lookup.Order = s.newRenderer(asOf).RenderOpenOrder(open)
 		lookup.Lookup = api.Lookup{
 			AsOf:    asOf,
@@ -73,11 +75,13 @@ func (s *Server) getOrder(ctx context.Context, input *orderInput) (lookup api.Or
 func (s *Server) getOrderFromHistory(input *orderInput) (api.OrderLookup, error) {
 	return readHistory(s, input.MinHeight, func(r *historyReader) (api.OrderLookup, error) {
 		lookup := api.OrderLookup{Lookup: api.Lookup{AsOf: r.asOf, History: r.view.GetCoverage(history.ClassOrders)}}
-		order := r.findLastOrder(input.Address, input.ID)
-		if order == nil {
+		order, found := r.findLastOrder(input.Address, input.ID)
+		if !found {
 			return lookup, newAbsenceError(fmt.Sprintf("order %d of %s", input.ID, input.Address), lookup.Lookup)
 		}
-		lookup.Order, lookup.Refund = *order, r.findRefund(order)
+		lookup.Order = r.renderOrder(order, input.DetailsInput)
+		lookup.Refund = r.findRefund(&lookup.Order)
+		lookup.Eviction = r.findEviction(lookup.Refund)
 		lookup.Summary = render.SummarizeOrder(lookup.Order, lookup.Refund)
 		return lookup, nil
 	})
@@ -96,19 +100,21 @@ func (s *Server) getPayout(_ context.Context, input *payoutInput) (api.PayoutLoo
 			return lookup, newAbsenceError("payout "+input.ID.String(), lookup.Lookup)
 		}
 		lookup.Payout, lookup.Summary = *found, render.SummarizePayout(*found)
+		lookup.Eviction = r.findEviction(found)
 		return lookup, nil
 	})
 }
 
 type transactionInput struct {
 	HeightInput
-	ID ledger.Hash `path:"id"`
+	ID       ledger.Hash       `path:"id"`
+	PayoutID protocol.PayoutID `query:"payout_id" doc:"List only the operation that queued or paid this payout."`
 }
 
 func (s *Server) getTransaction(ctx context.Context, input *transactionInput) (lookup api.TransactionLookup, err error) {
 	err = s.runOnWorker(ctx, func(ctx context.Context) error {
 		lookup, err = readHistory(s, input.MinHeight, func(r *historyReader) (api.TransactionLookup, error) {
-			return r.findTransaction(getClient(ctx), input.ID)
+			return r.findTransaction(getClient(ctx), input.ID, input.PayoutID)
 		})
 		return err
 	})
@@ -118,8 +124,9 @@ func (s *Server) getTransaction(ctx context.Context, input *transactionInput) (l
 	return lookup, err
 }
 
-// findTransaction leaves Inclusion nil if history does not have the transaction.
-func (r *historyReader) findTransaction(sender client, id ledger.Hash) (api.TransactionLookup, error) {
+// findTransaction leaves Inclusion nil if history does not have the transaction. A payoutID other than
+// zero selects one operation.
+func (r *historyReader) findTransaction(sender client, id ledger.Hash, payoutID protocol.PayoutID) (api.TransactionLookup, error) {
 	coverage := r.view.GetCoverage(history.ClassFunds, history.ClassOrders)
 	lookup := api.TransactionLookup{
 		Lookup:     api.Lookup{AsOf: r.asOf, History: coverage},
@@ -130,6 +137,14 @@ func (r *historyReader) findTransaction(sender client, id ledger.Hash) (api.Tran
 	if !found {
 		return lookup, nil
 	}
+	if payoutID != (protocol.PayoutID{}) {
+		transaction.Operations = slices.DeleteFunc(transaction.Operations, func(operation history.Operation) bool {
+			return operation.Payout == nil || operation.Payout.ID != payoutID
+		})
+		if len(transaction.Operations) == 0 {
+			return lookup, render.NewError(api.CodeNotFound, "transaction %s neither queues nor pays payout %s", id, payoutID)
+		}
+	}
 	if err := r.server.limits.chargeClient(sender, len(transaction.Operations)/outcomesPerCost); err != nil {
 		return lookup, err
 	}
@@ -138,7 +153,8 @@ func (r *historyReader) findTransaction(sender client, id ledger.Hash) (api.Tran
 	for _, operation := range transaction.Operations {
 		lookup.Operations = append(lookup.Operations, r.resolveOperation(id, &transaction, operation))
 	}
-	lookup.Summary = render.SummarizeTransaction(*lookup.Inclusion, lookup.Operations)
+	lookup.WalletTransfers = render.MapList(transaction.WalletTransfers, r.RenderWalletTransfer)
+	lookup.Summary = render.SummarizeTransaction(lookup)
 	return lookup, nil
 }
 

@@ -96,6 +96,7 @@ func TestEvictedOrderNamesItsRefund(t *testing.T) {
 
 		[]string{api.OrderCancelled, "evicted", "limit_refund", api.PayoutSealed, "4000.000"}, []string{lookup.Order.Status, lookup.Order.Reason.Code, lookup.Refund.Kind, lookup.Refund.Status, lookup.Refund.Amount})
 
+	require.Equal(t, "The reference price of KAL/COIN fell from 4.000 to 0.100.", lookup.Eviction.Cause)
 	require.Equal(t, lookup.Refund, n.getOutcomes(placement)[0].Payout)
 	samples := getJSON[api.Page[api.LimitSample]](n, "/v1/limit/history").Items
 	require.Equal(t, []string{"0.000", "1000.000"}, []string{samples[0].HeldValue, samples[1].HeldValue})
@@ -178,8 +179,8 @@ func TestLedgerExplainsTransactionThatHistoryLacks(t *testing.T) {
 	n.publishBlock(wallet)
 	n.publishBlock()
 	n.publishBlock()
-	require.Equal(t, "The transaction is in block 1 (final) and had no effect on the exchange.", getJSON[api.TransactionLookup](n, "/v1/transactions/%s", id).Summary)
-
+	require.Equal(t, "The transaction is in block 1 (final) and had no effect on the exchange. It sent 0.001 COIN to "+seller.String()+
+		", which is not the custody account.", getJSON[api.TransactionLookup](n, "/v1/transactions/%s", id).Summary)
 }
 
 func TestAbsenceIsNotClaimedDuringBackfill(t *testing.T) {
@@ -204,4 +205,14 @@ func TestAbsenceIsNotClaimedDuringBackfill(t *testing.T) {
 	n.backfillMutex.Unlock()
 	n.waitForCompleteHistory()
 	require.Equal(t, "5.000", n.getOutcomes(deposit)[0].Deposit.Amount)
+}
+
+func TestBatchLookupSelectsOnePayout(t *testing.T) {
+	n := startTestNode(t)
+	withdrawal := protocol.Withdraw{Asset: replaytest.Coin, Amount: 1000, To: buyer}
+	batch := n.publishBlock(n.NewDeposit(buyer, replaytest.Coin, 5000, ""), n.NewOperations(buyer, withdrawal, withdrawal, withdrawal)).Sealed[0]
+	n.publishBlock(n.GetOutstandingBatches()...)
+	require.Equal(t, 3, len(getJSON[api.TransactionLookup](n, "/v1/transactions/%s", batch.ID).Operations))
+	outcomes := getJSON[api.TransactionLookup](n, "/v1/transactions/%s?payout_id=%s", batch.ID, batch.Payouts[2].ID).Operations
+	require.Equal(t, []any{1, 2, batch.Payouts[2].ID}, []any{len(outcomes), outcomes[0].Index, outcomes[0].Payout.ID})
 }

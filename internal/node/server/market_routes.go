@@ -1,9 +1,7 @@
 package server
 
 import (
-	"cmp"
 	"context"
-	"math"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/exchange"
@@ -39,7 +37,7 @@ func (s *Server) listMarkets(_ context.Context, input *HeightInput) (api.Page[ap
 }
 
 type tradesInput struct {
-	PageInput
+	ListInput
 	MarketInput
 }
 
@@ -48,18 +46,16 @@ func (s *Server) listTrades(_ context.Context, input *tradesInput) (api.Page[api
 	if err != nil {
 		return api.Page[api.Trade]{}, err
 	}
-	return listHistory(s, &input.PageInput, history.ClassTrades, render.Renderer.RenderTrade,
+	return listHistory(s, &input.ListInput, history.ClassTrades, render.Renderer.RenderTrade,
 		func(view *history.View, query history.PageQuery) history.Page[history.Trade] {
 			return view.ListTrades(market, query, nil)
 		})
 }
 
 type candlesInput struct {
-	PageInput
+	ListInput
 	MarketInput
 	Interval string `query:"interval" default:"1m" enum:"1m,5m,15m,1h,4h,1d"`
-	FromMs   uint64 `query:"from_ms" doc:"The earliest open time."`
-	ToMs     uint64 `query:"to_ms" doc:"The latest open time."`
 }
 
 func (s *Server) listCandles(_ context.Context, input *candlesInput) (api.Page[api.Candle], error) {
@@ -67,18 +63,17 @@ func (s *Server) listCandles(_ context.Context, input *candlesInput) (api.Page[a
 	if err != nil {
 		return api.Page[api.Candle]{}, err
 	}
-	toMs := min(cmp.Or(input.ToMs, math.MaxInt64), math.MaxInt64)
-	if input.Cursor.isSet {
-		toMs = min(toMs, input.Cursor.key)
+	query := history.CandleQuery{
+		Market: market, Interval: history.Intervals[input.Interval], FromMs: input.FromMs, BeforeMs: input.ToMs + 1,
+		CountMax: input.Limit + 1, IsAscending: input.isAscending(),
+	}
+	if query.IsAscending {
+		query.FromMs = max(query.FromMs, input.Cursor.key)
+	} else if input.Cursor.isSet {
+		query.BeforeMs = min(query.BeforeMs, input.Cursor.key+1)
 	}
 	return readHistory(s, input.MinHeight, func(r *historyReader) (api.Page[api.Candle], error) {
-		candles := r.view.ListCandles(history.CandleQuery{
-			Market:   market,
-			Interval: history.Intervals[input.Interval],
-			FromMs:   input.FromMs,
-			BeforeMs: toMs + 1,
-			CountMax: input.Limit + 1,
-		})
+		candles := r.view.ListCandles(query)
 		page := api.Page[api.Candle]{AsOf: r.asOf, History: new(r.view.GetCoverage())}
 		if len(candles) > input.Limit {
 			page.NextCursor, candles = formatCursor(candles[input.Limit].OpenTimeMs, 0), candles[:input.Limit]

@@ -44,7 +44,16 @@ func (s *Server) registerMetrics() (*metrics, error) {
 		m.requests, m.errors, m.requestSeconds, m.subscribers, m.slowSubscribers,
 		newGauge("kaldera_history_height", "The last block that history has indexed.", s.getHistoryHeight),
 		newGauge("kaldera_history_missing_blocks", "Blocks that history has yet to backfill.", s.countMissingBlocks),
-		newGauge("kaldera_history_bytes", "Size of the stored history before compression.", s.history.GetStoredBytes),
+		newGauge("kaldera_history_bytes", "Size of the stored history.", s.history.GetStoredBytes),
+		newGauge("kaldera_starved", "1 while the node lacks processor time and sheds all but signing.", func() uint64 {
+			if s.options.Gate.IsStarved() {
+				return 1
+			}
+			return 0
+		}),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "kaldera_reserves_covered_ratio", Help: "The least bond that a theft would forfeit, over the value of custody's coins.",
+		}, s.computeCoveredRatio),
 	} {
 		if err := s.options.Registerer.Register(collector); err != nil {
 			return nil, fmt.Errorf("register API metrics: %w", err)

@@ -61,15 +61,18 @@ func (s *Server) admitOperation(ctx huma.Context, next func(huma.Context)) {
 		bodyBytes = requestBytesMax
 	}
 	sender := getClient(request.Context())
-	if err := s.limits.chargeClient(sender, costAdmission+int(bodyBytes)/bodyBytesPerCost); err != nil {
+	err := s.limits.chargeClient(sender, costAdmission+int(bodyBytes)/bodyBytesPerCost)
+	if err == nil && request.URL.Path != "/v1/status" {
+		err = s.shedRequest(false)
+	}
+	if err == nil {
+		err = validateQuery(request.URL.RawQuery, ctx.Operation().Parameters)
+	}
+	if err != nil {
 		s.writeRefusal(writer, err)
 		return
 	}
-	if err := validateQuery(request.URL.RawQuery, ctx.Operation().Parameters); err != nil {
-		s.writeRefusal(writer, err)
-		return
-	}
-	err := s.limits.uploads.ServeUpload(writer, request, sender.key, ctx.Operation().MaxBodyBytes, func(buffered *http.Request) {
+	err = s.limits.uploads.ServeUpload(writer, request, sender.key, ctx.Operation().MaxBodyBytes, func(buffered *http.Request) {
 		request.Body = buffered.Body
 		next(huma.WithContext(ctx, buffered.Context()))
 	})

@@ -44,7 +44,7 @@ func (s *Server) registerProbe(tag string, route operation, isPassing func(api.H
 	description.Responses["503"] = description.Responses["200"]
 	s.api.OpenAPI().AddOperation(&description)
 	s.mux.HandleFunc(route.pattern, func(writer http.ResponseWriter, _ *http.Request) {
-		status, statusCode := s.options.Backend.GetStatus(), http.StatusServiceUnavailable
+		status, statusCode := s.getNodeStatus(), http.StatusServiceUnavailable
 		health := api.Health{State: status.State, Height: status.Head.Height, Stale: status.isStale(), Settlement: status.Settlement.State}
 		if isPassing(health) {
 			statusCode = http.StatusOK
@@ -53,12 +53,12 @@ func (s *Server) registerProbe(tag string, route operation, isPassing func(api.H
 	})
 }
 
-func (s *Server) getStatus(context.Context, *struct{}) (api.Status, error) {
-	node := s.options.Backend.GetStatus()
+func (s *Server) getStatus(ctx context.Context, _ *struct{}) (api.Status, error) {
+	node := s.getNodeStatus()
 	status := api.Status{
 		State: node.State, AsOf: node.newAsOf(node.Head, node.Final.Height), StateHash: node.Head.StateHash,
 		LedgerHeight: node.LedgerHeight, SigningKey: node.SigningKey, Signing: node.Signing,
-		Settlement:    node.Settlement,
+		Settlement: node.Settlement, ProxyWarning: getClient(ctx).proxyWarning,
 		Detail:        cmp.Or(node.describeStaleness(), node.Detail),
 		HistoryHeight: s.getHistoryHeight(), History: s.history.GetCoverage(), Halt: node.Halt, Version: s.options.Version,
 	}

@@ -24,8 +24,9 @@ const (
 	costHistory   = 3
 	costRelay     = 3
 	// costResume is the cost of a subscription with a cursor, which may replay many updates.
-	costResume = 10
-	costMax    = 200
+	costResume    = 10
+	costStatement = 50
+	costMax       = 200
 
 	itemsPerCost     = 50
 	bodyBytesPerCost = 4 << 10
@@ -148,6 +149,9 @@ func (s *Server) executeOperation(ctx context.Context, from source, cost int, at
 }
 
 func (s *Server) runOnWorker(ctx context.Context, work func(context.Context) error) error {
+	if err := s.shedRequest(true); err != nil {
+		return err
+	}
 	if s.workers.Acquire(ctx, 1) != nil {
 		return render.NewError(api.CodeOverloaded,
 			"no worker became free within %s; retry or use another node", s.options.waitTimeout)

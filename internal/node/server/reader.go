@@ -21,7 +21,7 @@ func (s *Server) newRenderer(asOf api.AsOf) render.Renderer {
 
 // getServingStatus returns an error while the node is syncing: its state is then valid but old.
 func (s *Server) getServingStatus() (NodeStatus, error) {
-	status := s.options.Backend.GetStatus()
+	status := s.getNodeStatus()
 	if status.State == api.StateSyncing {
 		return status, render.NewError(api.CodeSyncing,
 			"this node is syncing, at block %d of %d; retry or use another node", status.Head.Height, status.LedgerHeight)
@@ -31,18 +31,33 @@ func (s *Server) getServingStatus() (NodeStatus, error) {
 
 // readState returns what copyValue takes from the state at the head, which must have reached minHeight.
 // copyValue delays the next block, so it does nothing but copy.
-func readState[T any](s *Server, minHeight uint64, copyValue func(*exchange.State) T) (value T, asOf api.AsOf, err error) {
+func readState[T any](s *Server, minHeight uint64, copyValue func(*exchange.State) T) (T, api.AsOf, error) {
+	access := func(read func(*exchange.State)) {
+		s.options.Backend.ReadChain(func(chain *replay.Chain) { read(chain.State()) })
+	}
+	return readHead(s, minHeight, access, copyValue)
+}
+
+// readAccounts is readState for the queries that need not wait while a block is applied.
+func readAccounts[T any](s *Server, minHeight uint64, copyValue func(exchange.AccountReader) T) (T, api.AsOf, error) {
+	return readHead(s, minHeight, s.options.Backend.ReadAccounts, copyValue)
+}
+
+func readHead[S exchange.AccountReader, T any](
+	s *Server, minHeight uint64, access func(read func(S)), copyValue func(S) T,
+) (value T, asOf api.AsOf, err error) {
 	status, err := s.getServingStatus()
 	if err != nil {
 		return value, asOf, err
 	}
 	// The node may have started a replay from genesis since it reported status.
 	minHeight = max(minHeight, status.Final.Height)
-	s.options.Backend.ReadChain(func(chain *replay.Chain) {
-		if asOf = status.newAsOf(chain.Head(), chain.Final().Height); asOf.Height < minHeight {
+	access(func(state S) {
+		asOf = status.newAsOf(state.Checkpoint(), state.FinalHeight())
+		if asOf.Height < minHeight {
 			err = newBehindError(asOf.Height, minHeight)
 		} else {
-			value = copyValue(chain.State())
+			value = copyValue(state)
 		}
 	})
 	return value, asOf, err
@@ -56,6 +71,8 @@ type historyReader struct {
 	server *Server
 	// stateErr is set once the state has been at another block than the view.
 	stateErr error
+	// detailFillCount counts the fills that the details of orders have read.
+	detailFillCount int
 }
 
 // readHistory calls read once the history has reached minHeight and the node's head, so that it
@@ -107,11 +124,11 @@ func newHistoryPage[T any](r *historyReader, class history.Class, items []T, nex
 
 // listHistory answers with one page of records of class.
 func listHistory[T, R any](
-	s *Server, input *PageInput, class history.Class, convert func(render.Renderer, T) R,
+	s *Server, input *ListInput, class history.Class, convert func(render.Renderer, T) R,
 	list func(*history.View, history.PageQuery) history.Page[T],
 ) (api.Page[R], error) {
 	return readHistory(s, input.MinHeight, func(r *historyReader) (api.Page[R], error) {
-		page := list(r.view, input.getQuery())
+		page := list(r.view, input.buildQuery(r.view, class))
 		items := render.MapList(page.Records, func(record T) R { return convert(r.Renderer, record) })
 		return newHistoryPage(r, class, items, page.Next), nil
 	})

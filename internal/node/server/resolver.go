@@ -58,15 +58,12 @@ func (r *historyReader) findPayout(id protocol.PayoutID) *api.Payout {
 	return nil
 }
 
-// findLastOrder returns owner's open order with that id, or else the one that closed last, or nil.
-func (r *historyReader) findLastOrder(owner ledger.Address, id uint64) *api.Order {
+// findLastOrder returns owner's open order with that id, or else the one that closed last.
+func (r *historyReader) findLastOrder(owner ledger.Address, id uint64) (history.Order, bool) {
 	if open, found := r.findOpenOrder(owner, id); found {
-		return new(r.RenderOpenOrder(open))
+		return render.ConvertOpenOrder(open), true
 	}
-	if closed, found := r.view.FindLastClosedOrder(owner, id); found {
-		return new(r.RenderOrder(closed))
-	}
-	return nil
+	return r.view.FindLastClosedOrder(owner, id)
 }
 
 // findPlacedOrder returns the order that operation placed at height, or nil if history lacks its close.
@@ -100,10 +97,13 @@ func (r *historyReader) resolveOperation(
 		Kind:   render.GetRequestKind(operation.Request),
 		Status: api.OperationApplied,
 	}
-	decoded, _ := protocol.DecodeOperation(operation.Payload) // Nil for anything but a valid data operation.
+	decoded, account := operation.DecodeOperation(transaction.Sender)
+	if account != transaction.Sender {
+		outcome.Account = account
+	}
 	if operation.Reason != protocol.ReasonNone {
 		outcome.Status, outcome.Reason = api.OperationRejected, render.ExplainReason(operation.Reason)
-		rejection := history.Rejection{Origin: origin, Sender: transaction.Sender, Request: operation.Request}
+		rejection := history.Rejection{Origin: origin, Sender: transaction.Sender, Account: account, Request: operation.Request}
 		if order, found := rejection.GetOrder(len(r.Markets)); found {
 			outcome.Order = new(r.RenderOrder(order))
 		}
@@ -116,7 +116,7 @@ func (r *historyReader) resolveOperation(
 	}
 	switch {
 	case operation.HasOrder:
-		outcome.Order = r.findPlacedOrder(transaction.Sender, operation, transaction.Height)
+		outcome.Order = r.findPlacedOrder(account, operation, transaction.Height)
 		outcome.Payout = r.findRefund(outcome.Order)
 	case operation.Payout != nil && transaction.Sender == r.server.options.Genesis.Custody.Address:
 		outcome.Kind, outcome.Payout = "payout", new(r.RenderPaidPayout(r.findCause(operation.Payout.Payout), &origin))

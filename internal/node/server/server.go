@@ -23,6 +23,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/node/history"
+	"github.com/kaldera-market/kaldera/internal/node/priority"
 	"github.com/kaldera-market/kaldera/internal/node/prover"
 	"github.com/kaldera-market/kaldera/internal/node/server/stream"
 	"github.com/kaldera-market/kaldera/internal/util/httpserve"
@@ -56,6 +57,8 @@ type Options struct {
 
 	// Page holds the web page, with index.html at its root.
 	Page fs.FS
+	// Gate says when settlement needs the processor. Run runs it.
+	Gate *priority.Gate
 	// Metrics serves /metrics, and Registerer receives the server's own metrics.
 	Metrics    http.Handler
 	Registerer prometheus.Registerer
@@ -89,6 +92,15 @@ type Server struct {
 	// relayLimitedTime is when the ledger last refused a relayed call for its rate.
 	relayLimitedTime atomic.Pointer[time.Time]
 
+	// lifetime ends when Run returns.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+	starvedRate *rate.Limiter
+	// resumed wakes confirmHeights, which counts the pauses that it has handled.
+	resumed             wait.Signal
+	confirmedPauseCount atomic.Uint64
+
+	reserves           atomic.Pointer[api.Reserves]
 	getStartCheckpoint func() (protocol.Checkpoint, error)
 	ledgerDetails      atomic.Pointer[ledgerapi.Details]
 	books              *lru.Cache[bookKey, encodedBook]
@@ -99,7 +111,10 @@ type Server struct {
 func New(options Options) (*Server, error) {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.waitTimeout = cmp.Or(options.waitTimeout, defaultWaitTimeout)
+	options.Gate = cmp.Or(options.Gate, new(priority.Gate))
 	s := &Server{
+		starvedRate: rate.NewLimiter(starvedRequestsPerSecondMax, costMax),
+		resumed:     wait.NewSignal(),
 		options:     options,
 		genesisHash: options.Genesis.ComputeHash(),
 		limits:      newClientLimits(options),
@@ -108,13 +123,14 @@ func New(options Options) (*Server, error) {
 		relays:      semaphore.NewWeighted(concurrentRelaysMax),
 		relayRate:   rate.NewLimiter(relaysPerSecondMax, relaysPerSecondMax),
 	}
+	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	s.getStartCheckpoint = sync.OnceValues(s.computeStartCheckpoint)
 	s.books, _ = lru.New[bookKey, encodedBook](cachedBooksMax) // It fails only for a size below 1.
-	s.hub = stream.NewHub(options.Genesis, s.readDepth)
+	s.hub = stream.NewHub(options.Genesis, s.readDepth, s.replayRecords)
 	s.history = history.New(history.Options{
 		Directory: options.HistoryDirectory, BytesMax: options.HistoryBytesMax, Genesis: options.Genesis,
 		LoadChain: s.loadBackfillChain, FollowBlocks: options.Ledger.FollowBlocks,
-		HandleRecords: s.hub.PublishRecords, Logger: options.Logger,
+		HandleRecords: s.hub.PublishRecords, Gate: options.Gate, Logger: options.Logger,
 	})
 	var err error
 	if s.metrics, err = s.registerMetrics(); err != nil {
@@ -130,6 +146,9 @@ func (s *Server) Run(ctx context.Context, listener net.Listener) error {
 	var group sync.WaitGroup
 	defer group.Wait()
 	defer cancel()
+	defer s.endLifetime()
+	group.Go(func() { s.options.Gate.Run(ctx, s.resumed.Send) })
+	group.Go(func() { s.confirmHeights(ctx) })
 	group.Go(func() { s.history.Run(ctx) })
 	return httpserve.ServeWithLimit(ctx, listener, http.HandlerFunc(s.serveRequest), s.limits.getConnectionLimit)
 }
@@ -139,10 +158,13 @@ func (s *Server) PublishBlock(block *event.Block) { s.history.Publish(block) }
 
 // loadBackfillChain waits until the node has caught up, so that a backfill never competes with that.
 func (s *Server) loadBackfillChain(ctx context.Context, heightMax uint64) (*replay.Chain, error) {
-	for s.options.Backend.GetStatus().State == api.StateSyncing {
+	for s.getNodeStatus().State == api.StateSyncing {
 		if !wait.Sleep(ctx, syncPollInterval) {
 			return nil, ctx.Err()
 		}
+	}
+	if err := s.options.Gate.Wait(ctx); err != nil {
+		return nil, err
 	}
 	return s.options.Backend.LoadChain(heightMax)
 }

@@ -1,6 +1,8 @@
 package render
 
 import (
+	"strconv"
+
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/exchange"
@@ -28,11 +30,16 @@ func (r Renderer) RenderBalances(account exchange.Account) []api.Balance {
 
 // RenderOpenOrder converts a resting order.
 func (r Renderer) RenderOpenOrder(order exchange.Order) api.Order {
-	return r.RenderOrder(history.Order{Order: event.Order{
+	return r.RenderOrder(ConvertOpenOrder(order))
+}
+
+// ConvertOpenOrder returns a resting order as a record without an origin.
+func ConvertOpenOrder(order exchange.Order) history.Order {
+	return history.Order{Order: event.Order{
 		ID: order.ID, Market: order.Market, Side: order.Side, Type: protocol.LimitOrder, TimeInForce: order.TimeInForce,
 		Status: event.OrderOpen, Price: order.Price, Quantity: order.Quantity, Remaining: order.Remaining,
-		ExpiryHeight: order.ExpiryHeight,
-	}})
+		ExpiryHeight: order.ExpiryHeight, Owner: order.Owner, Sequence: order.Sequence,
+	}}
 }
 
 // RenderOrder converts an order event.
@@ -57,16 +64,30 @@ func (r Renderer) RenderOrder(order history.Order) api.Order {
 	return rendered
 }
 
+// AddFillTotals adds the value and the fee of all of order's fills, of which it has at least one, to rendered.
+func (r Renderer) AddFillTotals(rendered *api.Order, order history.Order, value, fee uint64) {
+	tokenScale := protocol.ComputeScale(r.Assets[r.Markets[order.Market].Token].Decimals)
+	rendered.FilledValue = r.FormatPrice(order.Market, value)
+	rendered.AveragePrice = r.FormatPrice(order.Market, (protocol.MulDivFloor(value, 2*tokenScale, order.Quantity-order.Remaining)+1)/2)
+	feeAsset := r.getFeeAsset(order.Market, order.Side)
+	rendered.Fee, rendered.FeeAsset = r.FormatAmount(feeAsset, fee), r.Assets[feeAsset].Symbol
+}
+
+func (r Renderer) getFeeAsset(market protocol.MarketID, side protocol.Side) protocol.AssetID {
+	if side == protocol.Buy {
+		return r.Markets[market].Token
+	}
+	return r.Markets[market].Coin
+}
+
 // RenderFill converts a fill.
 func (r Renderer) RenderFill(fill history.Fill) api.Fill {
-	side, role := fill.TakerSide, "taker"
+	role := "taker"
 	if fill.IsMaker {
-		side, role = side.Opposite(), "maker"
+		role = "maker"
 	}
-	feeAsset := r.Markets[fill.Market].Coin
-	if side == protocol.Buy {
-		feeAsset = r.Markets[fill.Market].Token
-	}
+	side := fill.GetSide()
+	feeAsset := r.getFeeAsset(fill.Market, side)
 	return api.Fill{
 		Trade: r.RenderTrade(fill.Trade), OrderID: fill.OrderID, Side: side.String(), Role: role,
 		Fee: r.FormatAmount(feeAsset, fill.Fee), FeeAsset: r.Assets[feeAsset].Symbol,
@@ -98,10 +119,25 @@ func (r Renderer) RenderTokenTransfer(transfer history.TokenTransfer) api.TokenT
 
 // RenderRejection converts a rejection.
 func (r Renderer) RenderRejection(rejection history.Rejection) api.Rejection {
-	return api.Rejection{
+	rendered := api.Rejection{
 		Inclusion: r.RenderInclusion(rejection.Origin), OperationIndex: rejection.OperationIndex,
 		Kind: GetRequestKind(rejection.Request), Reason: *ExplainReason(rejection.Reason),
 	}
+	if rejection.Account != rejection.Sender {
+		rendered.TradeKey = rejection.Sender
+	}
+	return rendered
+}
+
+// RenderWalletTransfer converts a transfer that did not reach custody.
+func (r Renderer) RenderWalletTransfer(transfer history.WalletTransfer) api.WalletTransfer {
+	rendered := api.WalletTransfer{
+		OperationIndex: transfer.Index, To: transfer.To, Asset: transfer.Coin, Amount: strconv.FormatUint(transfer.Amount, 10),
+	}
+	if coin, isListed := r.FindCoin(transfer.Coin); isListed {
+		rendered.Amount = r.FormatAmount(coin, transfer.Amount)
+	}
+	return rendered
 }
 
 // RenderQueuedPayout converts a payout as it was when its origin queued it.

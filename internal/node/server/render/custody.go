@@ -1,6 +1,9 @@
 package render
 
 import (
+	"fmt"
+	"strings"
+
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/payout"
@@ -45,8 +48,24 @@ func (r Renderer) RenderLimit(asOf api.AsOf, exposure event.Exposure, signers *r
 func (r Renderer) RenderLimitSample(block history.Block) api.LimitSample {
 	return api.LimitSample{
 		Inclusion: r.RenderInclusion(history.Origin{Height: block.Height, TimestampMs: block.TimestampMs}),
-		Limit:     r.formatBond(block.Collateral), HeldValue: r.formatBond(block.HeldValue),
+		Limit:     r.formatBond(block.Collateral), HeldValue: r.formatBond(block.HeldValue), Prices: r.renderPrices(block.Prices[:]),
 	}
+}
+
+// RenderEviction explains why the block after evicted bids. before is its parent.
+func (r Renderer) RenderEviction(before, after history.Block) api.Eviction {
+	var causes []string
+	for index, market := range r.Markets {
+		if id := protocol.MarketID(index); market.Token == r.BondAsset && after.Prices[id] < before.Prices[id] {
+			causes = append(causes, fmt.Sprintf("The reference price of %s fell from %s to %s.",
+				r.FormatMarket(id), r.FormatPrice(id, before.Prices[id]), r.FormatPrice(id, after.Prices[id])))
+		}
+	}
+	if after.Collateral < before.Collateral {
+		causes = append(causes, fmt.Sprintf("The collateral fell from %s to %s %s.",
+			r.formatBond(before.Collateral), r.formatBond(after.Collateral), r.Assets[r.BondAsset].Symbol))
+	}
+	return api.Eviction{Cause: strings.Join(causes, " "), Before: r.RenderLimitSample(before), After: r.RenderLimitSample(after)}
 }
 
 // RenderBatch converts an outstanding batch.

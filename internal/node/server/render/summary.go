@@ -21,8 +21,8 @@ func GetRequestKind(request history.Request) string {
 	case ledger.KindSetAuthority:
 		return "rotation"
 	default:
-		operation, err := protocol.DecodeOperation(request.Payload)
-		if err != nil {
+		operation, _ := request.DecodeOperation(ledger.Address{})
+		if operation == nil {
 			return "malformed"
 		}
 		return casing.Snake(reflect.TypeOf(operation).Name())
@@ -115,6 +115,15 @@ func (r Renderer) describeApplied(kind string, operation protocol.Operation) str
 			return "All open orders were cancelled."
 		}
 		return fmt.Sprintf("All open orders in %s were cancelled.", r.FormatMarket(operation.Market))
+	case protocol.GrantTradeKey:
+		return fmt.Sprintf("%s may trade for the account until block %d.", operation.Key, operation.ExpiryHeight)
+	case protocol.RevokeTradeKey:
+		return fmt.Sprintf("%s may no longer trade for the account.", operation.Key)
+	case protocol.ScheduleCancelAll:
+		if operation.Height == 0 {
+			return "The scheduled cancellation of all orders was removed."
+		}
+		return fmt.Sprintf("The cancellation of all orders was scheduled for block %d.", operation.Height)
 	case protocol.Bond:
 		return fmt.Sprintf("%s %s was added to the bond.", r.formatBond(operation.Amount), r.Assets[r.BondAsset].Symbol)
 	case protocol.Unbond:
@@ -143,10 +152,25 @@ func (r Renderer) describeApplied(kind string, operation protocol.Operation) str
 }
 
 // SummarizeTransaction combines the outcomes of a transaction's operations.
-func SummarizeTransaction(inclusion api.Inclusion, outcomes []api.OperationOutcome) string {
-	summary := fmt.Sprintf("The transaction is in %s. ", describeBlock(inclusion))
+func SummarizeTransaction(lookup api.TransactionLookup) string {
+	summary := "The transaction is in " + describeBlock(*lookup.Inclusion)
+	if len(lookup.Operations) > 0 {
+		summary += ". " + summarizeOutcomes(lookup.Operations)
+	} else {
+		summary += " and had no effect on the exchange."
+	}
+	if transfers := lookup.WalletTransfers; len(transfers) == 1 {
+		summary += fmt.Sprintf(" It sent %s %s to %s, which is not the custody account.",
+			transfers[0].Amount, transfers[0].Asset, transfers[0].To)
+	} else if len(transfers) > 1 {
+		summary += fmt.Sprintf(" It made %d transfers to accounts other than custody.", len(transfers))
+	}
+	return summary
+}
+
+func summarizeOutcomes(outcomes []api.OperationOutcome) string {
 	if len(outcomes) == 1 {
-		return summary + outcomes[0].Summary
+		return outcomes[0].Summary
 	}
 	rejectedCount := 0
 	for _, outcome := range outcomes {
@@ -154,5 +178,5 @@ func SummarizeTransaction(inclusion api.Inclusion, outcomes []api.OperationOutco
 			rejectedCount++
 		}
 	}
-	return summary + fmt.Sprintf("Operations applied: %d, rejected: %d.", len(outcomes)-rejectedCount, rejectedCount)
+	return fmt.Sprintf("Operations applied: %d, rejected: %d.", len(outcomes)-rejectedCount, rejectedCount)
 }

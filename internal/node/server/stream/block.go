@@ -86,7 +86,7 @@ func newAccountIndex(records *history.Records) *accountIndex {
 		transfers:  indexByOwner(records.TokenTransfers, func(t *history.TokenTransfer) (_, _ address) { return t.From, t.To }),
 		paid:       indexByOwner(records.Paid, getPayoutOwner),
 		queued:     indexByOwner(records.Queued, getPayoutOwner),
-		rejections: indexByOwner(records.Rejections, func(r *history.Rejection) (_, _ address) { return r.Sender, r.Sender }),
+		rejections: indexByOwner(records.Rejections, func(r *history.Rejection) (_, _ address) { return r.Sender, r.Account }),
 	}
 }
 

@@ -19,12 +19,15 @@ type DepthReader func(minHeight uint64, market protocol.MarketID, levelCountMax 
 // Hub turns blocks into messages and queues them for subscribers. It is safe for concurrent use.
 type Hub struct {
 	readDepth   DepthReader
+	replay      Replayer
 	catalog     *protocol.Catalog
 	startHeight uint64
 
 	mutex    sync.Mutex
 	renderer render.Renderer
 	window   window
+	// restored is closed when the running restoreWindow ends. It is nil if none runs.
+	restored chan struct{}
 	// advanced is closed and replaced after each block.
 	advanced chan struct{}
 	// channels holds the topics that have subscribers, by name.
@@ -44,8 +47,9 @@ type channel struct {
 }
 
 // NewHub returns a hub at the start block of genesis.
-func NewHub(genesis *protocol.Genesis, readDepth DepthReader) *Hub {
+func NewHub(genesis *protocol.Genesis, readDepth DepthReader, replay Replayer) *Hub {
 	return &Hub{
+		replay:      replay,
 		readDepth:   readDepth,
 		catalog:     &genesis.Catalog,
 		startHeight: genesis.Start.Height,
@@ -104,7 +108,8 @@ func (h *Hub) rewindTo(parent ledger.BlockRef) {
 			h.removeSubscription(subscriber, channel.name)
 		}
 	}
-	h.window, h.renderer.FinalHeight = window{base: parent}, 0
+	h.window = window{base: parent, followsGap: true}
+	h.renderer.FinalHeight = 0
 }
 
 // isAheadOfWindow reports whether c has sent the book of a block that the window has yet to reach.

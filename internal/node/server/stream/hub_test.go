@@ -26,7 +26,7 @@ func newTestHub() *Hub {
 	genesis.Start = newBlockRef(0)
 	return NewHub(genesis, func(uint64, protocol.MarketID, int) (render.Depth, api.AsOf, error) {
 		return render.Depth{}, api.AsOf{}, nil
-	})
+	}, func(uint64, uint64, func(*history.Records)) {})
 }
 
 func publishEmptyBlocks(hub *Hub, firstHeight, lastHeight uint64) {
@@ -247,7 +247,7 @@ func TestRequestsAboveTheRateLimitAreReadSlowly(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 3*rateLimitDelay-1)
 		defer cancel()
-		hub, s := NewHub(replaytest.NewGenesis(1, 0), nil), newSubscriber(func(error) {}, func([][]byte) error { return nil })
+		hub, s := NewHub(replaytest.NewGenesis(1, 0), nil, nil), newSubscriber(func(error) {}, func([][]byte) error { return nil })
 		requestCount := 0
 		for ; ctx.Err() == nil && requestCount < 100; requestCount++ {
 			hub.handleRequest(ctx, s, nil, func(bool) error { return render.NewError(api.CodeRateLimited, "rate exceeded") })

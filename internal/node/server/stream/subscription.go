@@ -24,6 +24,9 @@ func (h *Hub) subscribe(ctx context.Context, s *subscriber, t topic, cursor stri
 			return err
 		}
 		h.waitForHeight(ctx, parsed.Height)
+		if err := h.waitForPast(ctx, parsed); err != nil {
+			return err
+		}
 		seen = &parsed
 	}
 	h.mutex.Lock()

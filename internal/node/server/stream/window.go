@@ -19,6 +19,8 @@ type window struct {
 	base        ledger.BlockRef
 	blocks      []*block
 	recordCount int
+	// followsGap is set while the window is short only because the node skipped the blocks up to base.
+	followsGap bool
 }
 
 func (w *window) getHead() ledger.BlockRef {
@@ -51,6 +53,7 @@ func (w *window) addBlock(next *block) {
 	w.recordCount += next.Count()
 	for len(w.blocks) > windowBlocksMax || (len(w.blocks) > windowBlocksMin && w.recordCount > windowRecordsMax) {
 		w.base = w.blocks[0].getRef()
+		w.followsGap = false
 		w.recordCount -= w.blocks[0].Count()
 		w.blocks = slices.Delete(w.blocks, 0, 1)
 	}

@@ -7,23 +7,10 @@ import (
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
-// The database has four kinds of key. Integers are big-endian.
-//
-//	class, segment's first height, table, subject, height, index    a record
-//	candleKeyPrefix, market, interval, open time                    a candle
-//	manifestKey                                                     the manifest
-//	writeMarkerPrefix, count of saved blocks                        a write marker
-//
-// Leading with the segment confines compaction to the newest segments and makes retention one range
-// deletion. Blocks in memory use the same keys from the table byte on.
 const (
-	candleKeyPrefix   = 0xf0
-	manifestKey       = "\xf1manifest"
-	writeMarkerPrefix = 0xf2
-
-	positionSize = 12
 	// transactionSubjectSize truncates a transaction id to the collision resistance of an address.
 	transactionSubjectSize = ledger.AddressSize
+	subjectBytesMax        = ledger.AddressSize + 8
 )
 
 // Class is a group of records that share a retention budget, so that a flood of orders cannot push
@@ -44,6 +31,14 @@ const (
 
 var classSharePercent = [classCount]uint64{ClassBlocks: 10, ClassFunds: 45, ClassTrades: 20, ClassOrders: 25}
 
+var classNames = [classCount]string{ClassBlocks: "blocks", ClassFunds: "funds", ClassTrades: "trades", ClassOrders: "orders"}
+
+// computeShare returns the part of bytesMax that other classes cannot take from c.
+func (c Class) computeShare(bytesMax uint64) uint64 { return bytesMax / 100 * classSharePercent[c] }
+
+// getCommitTable returns the table of the commit that ends each frame of c.
+func (c Class) getCommitTable() table { return table(c<<4 | 0xf) }
+
 // table is a list of records for each subject. Its high four bits are its Class.
 type table uint8
 
@@ -55,10 +50,11 @@ const (
 	tableQueuedByID            table = 0x13
 	tablePaidByID              table = 0x14
 	tableFundsTransactionsByID table = 0x15
+	tableQueuedByRecipient     table = 0x16
+	tableAdjustmentsByOwner    table = 0x17
 	tableTradesByMarket        table = 0x20
 	tableFillsByOwner          table = 0x21
 	tableOrdersByOwner         table = 0x30
-	tableOrderPositionsByID    table = 0x31
 	tableRejectionsByOwner     table = 0x32
 	tableOtherTransactionsByID table = 0x33
 )
@@ -74,20 +70,32 @@ type Position struct {
 // Newest is above the position of every record.
 var Newest = Position{Height: math.MaxUint64}
 
-func appendKey(buffer []byte, t table, subject []byte, position Position) []byte {
-	buffer = append(append(buffer, byte(t)), subject...)
-	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(buffer, position.Height), position.Index)
+func (p Position) isBelow(other Position) bool {
+	return p.Height < other.Height || (p.Height == other.Height && p.Index < other.Index)
 }
 
-func decodePosition(key []byte) Position {
-	suffix := key[len(key)-positionSize:]
-	return Position{Height: binary.BigEndian.Uint64(suffix), Index: binary.BigEndian.Uint32(suffix[8:])}
+// Min returns the lower of two positions.
+func (p Position) Min(other Position) Position {
+	if p.isBelow(other) {
+		return p
+	}
+	return other
 }
 
-func encodeSegmentPrefix(class Class, firstHeight uint64) []byte {
-	return binary.BigEndian.AppendUint64([]byte{byte(class)}, firstHeight)
+// Max returns the higher of two positions.
+func (p Position) Max(other Position) Position {
+	if p.isBelow(other) {
+		return other
+	}
+	return p
 }
 
-func encodeOrderSubject(owner ledger.Address, id uint64) []byte {
-	return binary.BigEndian.AppendUint64(append(make([]byte, 0, ledger.AddressSize+8), owner[:]...), id)
+// roundUp returns the lowest height whose first record is not below p.
+func (p Position) roundUp() uint64 { return p.Height + uint64(min(p.Index, 1)) }
+
+func encodeHeightSubject(height uint64) []byte { return binary.AppendUvarint(nil, height) }
+
+// encodeOrderSubject returns the subject of a closed order, by its id, or of a fill, by its order's sequence number.
+func encodeOrderSubject(owner ledger.Address, number uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(make([]byte, 0, subjectBytesMax), owner[:]...), number)
 }

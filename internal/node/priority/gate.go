@@ -1,0 +1,78 @@
+package priority
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// backlogLinger keeps a Gate closed from one block to the next while the node is behind. It ends by itself,
+// so a node that lacks blocks, and not processor time, sheds nothing.
+const backlogLinger = 100 * time.Millisecond
+
+// Gate is closed while settlement needs the processor: during a block, between the blocks of a backlog, and
+// while the process is starved. It is safe for concurrent use. The zero value is open, and a nil Gate never closes.
+type Gate struct {
+	// isStarved is written under mutex, and read without it for every request.
+	isStarved atomic.Bool
+	lastProbe atomic.Pointer[probe]
+
+	mutex      sync.Mutex
+	isSettling bool
+	blockCount uint64
+	// opened is nil while the gate is open, and is closed when it opens.
+	opened chan struct{}
+}
+
+// BeginBlock closes the gate until EndBlock.
+func (g *Gate) BeginBlock() {
+	g.update(func() {
+		g.isSettling = true
+		g.blockCount++
+	})
+}
+
+// EndBlock ends BeginBlock. hasBacklog says that the ledger has later blocks.
+func (g *Gate) EndBlock(hasBacklog bool) {
+	g.update(func() {
+		g.isSettling = hasBacklog
+		if !hasBacklog {
+			return
+		}
+		blockCount := g.blockCount
+		time.AfterFunc(backlogLinger, func() {
+			g.update(func() { g.isSettling = g.isSettling && g.blockCount != blockCount })
+		})
+	})
+}
+
+func (g *Gate) update(change func()) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	change()
+	switch isClosed := g.isSettling || g.isStarved.Load(); {
+	case isClosed && g.opened == nil:
+		g.opened = make(chan struct{})
+	case !isClosed && g.opened != nil:
+		close(g.opened)
+		g.opened = nil
+	}
+}
+
+// Wait returns once the gate has been open. Its only error is that of ctx.
+func (g *Gate) Wait(ctx context.Context) error {
+	if g == nil {
+		return ctx.Err()
+	}
+	g.mutex.Lock()
+	opened := g.opened
+	g.mutex.Unlock()
+	if opened != nil {
+		select {
+		case <-opened:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,53 @@
+package priority
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kaldera-market/kaldera/internal/util/require"
+)
+
+func isOpen(gate *Gate) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Millisecond)
+	defer cancel()
+	return gate.Wait(ctx) == nil
+}
+
+func TestGateStaysClosedThroughBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := new(Gate)
+		gate.BeginBlock()
+		gate.EndBlock(true)
+		require.Equal(t, false, isOpen(gate))
+		gate.BeginBlock()
+		time.Sleep(2 * backlogLinger)
+		require.Equal(t, false, isOpen(gate))
+		gate.EndBlock(false)
+		require.Equal(t, true, isOpen(gate))
+
+		gate.BeginBlock()
+		gate.EndBlock(true) // The next block never arrives.
+		time.Sleep(2 * backlogLinger)
+		require.Equal(t, true, isOpen(gate))
+	})
+}
+
+func TestOnlyRepeatedDenialIsStarvation(t *testing.T) {
+	// Each letter is one probe: on time, denied the processor, or late because the process itself was busy.
+	for probes, isStarved := range map[string]bool{
+		"ooodooo": false, "bbbbbbbb": false, "dddd": true, "dododod": true, "ddddddddooo": true, "ddddddddoooo": false,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			gate, deniedProbes := new(Gate), uint8(0)
+			for _, probe := range probes {
+				elapsed := map[rune]time.Duration{'o': probeInterval, 'd': time.Second, 'b': time.Second}[probe]
+				deniedProbes = gate.judgeSleep(deniedProbes, probeInterval, elapsed, map[rune]time.Duration{'b': elapsed}[probe])
+			}
+			if gate.IsStarved() != isStarved || isOpen(gate) == isStarved {
+				t.Errorf("after probes %s, starved is %t", probes, gate.IsStarved())
+			}
+		})
+	}
+}

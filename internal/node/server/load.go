@@ -1,0 +1,80 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/node/history"
+	"github.com/kaldera-market/kaldera/internal/node/server/render"
+	"github.com/kaldera-market/kaldera/internal/util/backoff"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
+)
+
+const (
+	// starvedRequestsPerSecondMax is what all clients together get from a starved node, besides its status and probes.
+	starvedRequestsPerSecondMax = 10
+
+	// restoredBlocksMax and restoreTimeout bound the replay that lets streams resume from before a restart.
+	restoredBlocksMax = 4096
+	restoreTimeout    = time.Minute
+)
+
+func (s *Server) getNodeStatus() NodeStatus {
+	confirmedPauseCount := s.confirmedPauseCount.Load()
+	status := s.options.Backend.GetStatus()
+	status.hasResumed = s.options.Gate.CountPauses(time.Now()) > confirmedPauseCount
+	return status
+}
+
+// confirmHeights ends the staleness that follows each pause. Only a query made after the pause shows the
+// ledger's height: what the node receives first has waited in its sockets.
+func (s *Server) confirmHeights(ctx context.Context) {
+	for s.resumed.Receive(ctx) {
+		pauseCount := s.options.Gate.CountPauses(time.Now())
+		for delay := syncPollInterval; !s.isNearLedgerHead(ctx) && wait.Sleep(ctx, delay); {
+			delay = backoff.ComputeNext(delay, syncPollInterval, time.Second)
+		}
+		s.confirmedPauseCount.Store(pauseCount)
+	}
+}
+
+func (s *Server) isNearLedgerHead(ctx context.Context) bool {
+	details, err := s.options.Ledger.GetDetails(ctx)
+	status := s.options.Backend.GetStatus()
+	return status.State == api.StateHalted || (err == nil && details.Head.Height <= status.Head.Height+lagBlocksMax)
+}
+
+// shedRequest refuses a request whose processor time a starved node needs for signing.
+func (s *Server) shedRequest(isCostly bool) error {
+	if s.options.Gate.IsStarved() && (isCostly || !s.starvedRate.Allow()) {
+		return render.NewError(api.CodeOverloaded, "this node lacks processor time and keeps it for signing; use another node")
+	}
+	return nil
+}
+
+// newReplayer returns a replay from the newest snapshot at or below heightMax, or from genesis.
+func (s *Server) newReplayer(heightMax uint64) (*history.Replayer, error) {
+	chain, err := s.options.Backend.LoadChain(heightMax)
+	return &history.Replayer{
+		Chain: chain, FollowBlocks: s.options.Ledger.FollowBlocks, Gate: s.options.Gate, Logger: s.options.Logger,
+	}, err
+}
+
+// replayRecords implements stream.Replayer.
+func (s *Server) replayRecords(parentHeight, lastHeight uint64, handle func(*history.Records)) {
+	ctx, cancel := context.WithTimeout(s.lifetime, restoreTimeout)
+	defer cancel()
+	replayer, err := s.newReplayer(parentHeight)
+	if err != nil || lastHeight-replayer.Chain.Head().Height > restoredBlocksMax {
+		return
+	}
+	_ = replayer.Run(ctx, func(block *event.Block) error {
+		handle(history.ExtractRecords(s.options.Genesis, block))
+		if block.Height == lastHeight {
+			cancel()
+		}
+		return ctx.Err()
+	}) // The hub sees whether the replay reached lastHeight.
+}

@@ -1,0 +1,68 @@
+package server
+
+import (
+	"cmp"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/node/history"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+const (
+	// detailsPerCost prices the details of an order, which take a search for its block and one for its fills.
+	detailsPerCost = 5
+	// detailFillsMax bounds the fills that the details of one response read.
+	detailFillsMax = 20_000
+)
+
+// DetailsInput asks for the fields of an order that come from the history of other blocks.
+type DetailsInput struct {
+	Details bool `query:"details" doc:"Add placed, filled_value, average_price, fee and fee_asset."`
+}
+
+// renderOrder converts order. It adds the details that input asks for if history has the order's block and all of its fills.
+func (r *historyReader) renderOrder(order history.Order, input DetailsInput) api.Order {
+	rendered := r.RenderOrder(order)
+	if !input.Details {
+		return rendered
+	}
+	if order.IsRejected {
+		rendered.Placed = rendered.Closed
+		return rendered
+	}
+	block, found := r.view.FindPlacementBlock(order.Sequence)
+	if found {
+		rendered.Placed = new(r.RenderInclusion(history.Origin{Height: block.Height, TimestampMs: block.TimestampMs}))
+	}
+	var quantity, value, fee uint64
+	filled := order.Quantity - order.Remaining
+	next := &history.Position{Height: cmp.Or(order.Height, r.asOf.Height) + 1}
+	for next != nil && quantity < filled && r.detailFillCount < detailFillsMax {
+		query := history.PageQuery{From: history.Position{Height: block.Height}, Before: *next, CountMax: 1000}
+		page := r.view.ListOrderFills(order.Owner, order.Sequence, query)
+		for _, fill := range page.Records {
+			quantity += fill.Quantity
+			value += fill.Value
+			fee += fill.Fee
+		}
+		r.detailFillCount += len(page.Records)
+		next = page.Next
+	}
+	if filled > 0 && quantity == filled {
+		r.AddFillTotals(&rendered, order, value, fee)
+	}
+	return rendered
+}
+
+// findEviction returns the limit before and after the block that caused a limit refund, and nil for any other payout.
+func (r *historyReader) findEviction(refund *api.Payout) *api.Eviction {
+	if refund == nil || refund.Kind != protocol.LimitRefund.String() {
+		return nil
+	}
+	before, hasBefore := r.view.FindBlock(refund.Cause.Height - 1)
+	after, hasAfter := r.view.FindBlock(refund.Cause.Height)
+	if !hasBefore || !hasAfter {
+		return nil
+	}
+	return new(r.RenderEviction(before, after))
+}

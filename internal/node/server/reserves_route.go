@@ -1,0 +1,75 @@
+package server
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/core/exchange"
+	"github.com/kaldera-market/kaldera/internal/core/registry"
+	"github.com/kaldera-market/kaldera/internal/node/server/render"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+func (s *Server) readReserves(minHeight uint64) (render.Reserves, api.AsOf, error) {
+	var signers *registry.Registry
+	exposure, asOf, err := readState(s, minHeight, func(state *exchange.State) event.Exposure {
+		signers = state.Signers()
+		return state.GetExposure()
+	})
+	if err != nil {
+		return render.Reserves{}, asOf, err
+	}
+	return render.ComputeReserves(&s.options.Genesis.Catalog, exposure, signers.Active()), asOf, nil
+}
+
+// getReserves takes the debts from the replay and custody's coins from the ledger, so that the two are independent.
+func (s *Server) getReserves(ctx context.Context, input *HeightInput) (api.Reserves, error) {
+	reserves, asOf, err := s.readReserves(input.MinHeight)
+	if err != nil {
+		return api.Reserves{}, err
+	}
+	if cached := s.reserves.Load(); cached != nil && cached.AsOf == asOf {
+		return *cached, nil
+	}
+	custody, err := relayCall(ctx, s, func() (ledger.Account, error) {
+		return s.options.Ledger.GetAccountAt(ctx, s.options.Genesis.Custody.Address, asOf.Height)
+	})
+	if err != nil {
+		return api.Reserves{}, err
+	}
+	report := s.newRenderer(asOf).RenderReserves(asOf, reserves, custody)
+	if slices.ContainsFunc(report.Coins, func(coin api.CoinReserve) bool { return coin.InCustody != coin.Owed }) {
+		if err := s.checkLedgerBranch(ctx, asOf); err != nil {
+			return api.Reserves{}, err
+		}
+	}
+	s.reserves.Store(&report)
+	return report, nil
+}
+
+// checkLedgerBranch fails with api.CodeBehind if a fork has replaced the block of asOf.
+func (s *Server) checkLedgerBranch(ctx context.Context, asOf api.AsOf) error {
+	header, err := relayCall(ctx, s, func() (ledger.Header, error) {
+		encoded, err := s.options.Ledger.GetBlock(ctx, asOf.Height)
+		if err != nil {
+			return ledger.Header{}, err
+		}
+		return ledger.DecodeHeader(encoded)
+	})
+	if err == nil && header.ComputeHash(s.options.Genesis.ChainID) != asOf.BlockHash {
+		return newBehindError(asOf.Height, asOf.Height+1)
+	}
+	return err
+}
+
+// computeCoveredRatio returns NaN while the node is syncing, and infinity while custody owes nothing.
+func (s *Server) computeCoveredRatio() float64 {
+	reserves, _, err := s.readReserves(0)
+	if err != nil {
+		return math.NaN()
+	}
+	return float64(reserves.ForfeitMin) / float64(reserves.OwedValue)
+}

@@ -1,0 +1,51 @@
+package server
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/core/replay"
+	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/node/history/historytest"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// custodyLedger reports one balance of custody's coin at every height.
+type custodyLedger struct {
+	Ledger
+	network *historytest.Network
+	balance atomic.Uint64
+}
+
+func (l *custodyLedger) GetAccountAt(context.Context, ledger.Address, uint64) (ledger.Account, error) {
+	return ledger.Account{Balances: map[string]uint64{"COIN": l.balance.Load()}}, nil
+}
+
+func (l *custodyLedger) GetBlock(_ context.Context, height uint64) (encoded []byte, _ error) {
+	l.network.ReadChain(func(*replay.Chain) { encoded = l.network.Events[height-1].Source.Encode() })
+	return encoded, nil
+}
+
+func TestReservesCompareLedgerWithDebts(t *testing.T) {
+	n := newTestNode(t, historytest.NewNetwork(t))
+	custody := &custodyLedger{Ledger: n.ledger, network: n.Network}
+	n.options.Ledger = custody
+	n.startServer()
+	custody.balance.Store(240_000_000)
+	n.publishBlock(n.NewDeposit(buyer, replaytest.Coin, 240_000_000, ""), n.NewOperations(buyer,
+		newOrder(1, protocol.Buy, 4_000, 1_000), protocol.Withdraw{Asset: replaytest.Coin, Amount: 9_000, To: buyer}))
+	reserves := getJSON[api.Reserves](n, "/v1/reserves")
+	require.Equal(t, api.CoinReserve{Asset: "COIN", InCustody: "240000.000", Owed: "240000.000", Shortfall: "0.000"}, reserves.Coins[0])
+	require.Equal(t, []any{true, "60000.000", "15000.000", uint64(2500)},
+		[]any{reserves.IsBacked, reserves.OwedValue, reserves.ForfeitMin, reserves.CoveredBasisPoints})
+	require.Equal(t, 0.25, n.server.computeCoveredRatio())
+
+	custody.balance.Store(239_999_999)
+	n.publishBlock()
+	reserves = getJSON[api.Reserves](n, "/v1/reserves")
+	require.Equal(t, []any{false, "0.001"}, []any{reserves.IsBacked, reserves.Coins[0].Shortfall})
+}

@@ -1,0 +1,72 @@
+package statement
+
+import (
+	"bytes"
+	"encoding/csv"
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+var columnNames = []string{
+	"time", "height", "type", "asset", "amount", "balance", "market", "price", "counterparty", "reference", "transaction_id", "memo",
+}
+
+// EncodeCSV returns the opening balance of each asset, the movements and the closing balances.
+func (s *Statement) EncodeCSV(catalog *protocol.Catalog) []byte {
+	var encoded bytes.Buffer
+	writer := csv.NewWriter(&encoded)
+	writeRow := func(cells ...string) {
+		_ = writer.Write(append(cells, make([]string, len(columnNames)-len(cells))...)) // A bytes.Buffer cannot fail.
+	}
+	writeBalances := func(kind string, timeMs, height uint64, totals Totals) {
+		for asset := range protocol.AssetID(len(catalog.Assets)) {
+			writeRow(formatTime(timeMs), strconv.FormatUint(height, 10), kind, catalog.Assets[asset].Symbol, "",
+				catalog.FormatAmount(asset, totals[asset]))
+		}
+	}
+	writeRow(columnNames...)
+	writeBalances("opening_balance", s.FromMs, s.openingHeight, s.opening)
+	for index := range s.movements {
+		writeRow(s.movements[index].formatCells(catalog)...)
+	}
+	writeBalances("closing_balance", s.ToMs, s.closingHeight, s.closing)
+	writer.Flush()
+	return encoded.Bytes()
+}
+
+func (m *movement) formatCells(catalog *protocol.Catalog) []string {
+	amount := catalog.FormatAmount(m.asset, m.amount)
+	if m.isDebit {
+		amount = "-" + amount
+	}
+	var market, price, counterparty, reference, transactionID, memo string
+	if m.fill != nil {
+		market = catalog.FormatMarket(m.fill.Market)
+		price = catalog.FormatAmount(catalog.Markets[m.fill.Market].Coin, m.fill.Price)
+		// A spreadsheet would round a bare id of more than 15 digits.
+		reference = fmt.Sprintf("trade %d order %d", m.fill.Sequence, m.fill.OrderID)
+	}
+	if m.payout != nil {
+		reference = "payout " + m.payout.ID.String()
+	}
+	if m.payout != nil && m.payout.Memo != "" {
+		memo = "'" + m.payout.Memo // Without the apostrophe a spreadsheet could read a formula, a number or a date.
+	}
+	if !m.counterparty.IsZero() {
+		counterparty = m.counterparty.String()
+	}
+	if !m.TransactionID.IsZero() {
+		transactionID = m.TransactionID.String()
+	}
+	return []string{
+		formatTime(m.TimestampMs), strconv.FormatUint(m.Height, 10), m.kind, catalog.Assets[m.asset].Symbol, amount, "",
+		market, price, counterparty, reference, transactionID, memo,
+	}
+}
+
+func formatTime(timeMs uint64) string {
+	return time.UnixMilli(int64(timeMs)).UTC().Format("2006-01-02T15:04:05.000Z")
+}

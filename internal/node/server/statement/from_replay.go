@@ -1,0 +1,70 @@
+package statement
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/node/history"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+var errPeriodEnded = errors.New("the period has ended")
+
+// Replay produces a statement from replayer, whose chain precedes the period. It reads both balances from the
+// replayed state and checks that they reconcile. It ends at finalHeight at the latest, and calls observeHeight
+// after each block.
+func Replay(
+	ctx context.Context, replayer *history.Replayer, request Request, finalHeight uint64, observeHeight func(uint64),
+) (*Statement, error) {
+	chain := replayer.Chain
+	genesis := chain.Genesis()
+	readTotals := func() Totals { return SumBalances(chain.State().GetAccount(request.Owner)) }
+	s := &Statement{Request: request}
+	s.setOpening(chain.Head().Height, readTotals())
+	// totalsByHeight passes the totals from the goroutine that applies the blocks. A fork overwrites them.
+	var totalsByHeight sync.Map
+	replayer.ObserveHead = func(block *event.Block) { totalsByHeight.Store(block.Height, readTotals()) }
+	err := replayer.Run(ctx, func(block *event.Block) error {
+		observeHeight(block.Height)
+		totals, _ := totalsByHeight.LoadAndDelete(block.Height)
+		err := s.addBlock(genesis, block, totals.(Totals))
+		if err == nil && block.Height >= finalHeight {
+			return errPeriodEnded
+		}
+		return err
+	})
+	if errors.Is(err, errPeriodEnded) {
+		return s, nil
+	}
+	return nil, err
+}
+
+func (s *Statement) setOpening(height uint64, totals Totals) {
+	s.openingHeight, s.closingHeight = height, height
+	s.opening, s.closing = totals, totals
+}
+
+func (s *Statement) addBlock(genesis *protocol.Genesis, block *event.Block, totals Totals) error {
+	switch timeMs := block.Source.TimestampMs; {
+	case timeMs > s.ToMs:
+		return errPeriodEnded
+	case timeMs < s.FromMs:
+		s.setOpening(block.Height, totals)
+		return nil
+	}
+	s.closingHeight = block.Height
+	for _, moved := range listMovements(&genesis.Catalog, s.Owner, history.ExtractRecords(genesis, block)) {
+		s.closing[moved.asset] += moved.getChange()
+		s.movements = append(s.movements, moved)
+	}
+	if s.closing != totals {
+		return fmt.Errorf("the movements of %s give totals %v after block %d, but the state has %v", s.Owner, s.closing, block.Height, totals)
+	}
+	if len(s.movements) > MovementsMax {
+		return ErrTooLarge
+	}
+	return nil
+}

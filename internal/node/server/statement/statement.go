@@ -1,0 +1,136 @@
+package statement
+
+import (
+	"fmt"
+
+	"github.com/kaldera-market/kaldera/internal/core/exchange"
+	"github.com/kaldera-market/kaldera/internal/node/history"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// MovementsMax bounds the memory of a statement, whose CSV takes about 200 bytes for each movement.
+const MovementsMax = 150_000
+
+// ErrTooLarge means that the period has more than MovementsMax movements.
+var ErrTooLarge = fmt.Errorf("the statement has more than %d rows; ask for shorter periods", MovementsMax)
+
+// Request names an account and the final blocks whose time is from FromMs to ToMs, inclusive.
+type Request struct {
+	Owner        ledger.Address
+	FromMs, ToMs uint64
+}
+
+// Totals holds an account's available plus held amount of each asset.
+type Totals [protocol.AssetsMax]uint64
+
+// SumBalances returns the totals of account.
+func SumBalances(account exchange.Account) (totals Totals) {
+	for asset, balance := range account.Balances {
+		totals[asset] = balance.Available + balance.Held
+	}
+	return totals
+}
+
+// Statement satisfies: opening plus the movements equals closing.
+type Statement struct {
+	Request
+	// openingHeight and closingHeight are the blocks after which the balances were opening and closing.
+	openingHeight, closingHeight uint64
+	opening, closing             Totals
+	// movements is in ascending order of height.
+	movements []movement
+}
+
+// movement is one change of a total.
+type movement struct {
+	history.Origin
+	kind    string
+	asset   protocol.AssetID
+	amount  uint64
+	isDebit bool
+	// The other fields are optional.
+	fill         *history.Fill
+	payout       *history.Payout
+	counterparty ledger.Address
+}
+
+// getChange returns what m adds to a total, modulo 2^64.
+func (m *movement) getChange() uint64 {
+	if m.isDebit {
+		return -m.amount
+	}
+	return m.amount
+}
+
+// listMovements returns what records do to owner's totals.
+func listMovements(catalog *protocol.Catalog, owner ledger.Address, records *history.Records) (movements []movement) {
+	for _, deposit := range records.Deposits {
+		if deposit.Beneficiary == owner {
+			movements = append(movements, movement{
+				Origin: deposit.Origin, kind: "deposit", asset: deposit.Asset, amount: deposit.Amount, counterparty: deposit.From,
+			})
+		}
+	}
+	for _, transfer := range records.TokenTransfers {
+		moved := movement{Origin: transfer.Origin, kind: "transfer", asset: transfer.Asset, amount: transfer.Amount}
+		switch owner {
+		case transfer.To:
+			moved.counterparty = transfer.From
+		case transfer.From:
+			moved.counterparty = transfer.To
+			moved.isDebit = true
+		default:
+			continue
+		}
+		movements = append(movements, moved)
+	}
+	for index := range records.Fills {
+		if records.Fills[index].Owner == owner {
+			movements = appendFill(movements, catalog, records.Fills[index])
+		}
+	}
+	for _, adjustment := range records.Adjustments {
+		if effect := adjustmentEffects[adjustment.Kind]; adjustment.Owner == owner {
+			movements = append(movements, movement{
+				Origin: adjustment.Origin, kind: effect.kind, asset: adjustment.Asset, amount: adjustment.Amount, isDebit: effect.isDebit,
+			})
+		}
+	}
+	// A refunded deposit is listed twice: as it arrived, and as this payout.
+	for _, queued := range records.Queued {
+		if queued.Owner == owner {
+			movements = append(movements, movement{
+				Origin: queued.Origin, kind: queued.Kind.String(), asset: queued.Asset, amount: queued.Amount, isDebit: true,
+				payout: new(queued), counterparty: queued.To,
+			})
+		}
+	}
+	return movements
+}
+
+var adjustmentEffects = map[history.AdjustmentKind]struct {
+	kind    string
+	isDebit bool
+}{
+	history.AdjustmentAccountFee:  {"account_fee", true},
+	history.AdjustmentBond:        {"bond", true},
+	history.AdjustmentBondRelease: {"bond_release", false},
+	history.AdjustmentFeeClaim:    {"fee_claim", false},
+}
+
+// appendFill appends what the owner of fill paid, what it received, and the fee on that.
+func appendFill(movements []movement, catalog *protocol.Catalog, fill history.Fill) []movement {
+	side, market := fill.GetSide(), catalog.Markets[fill.Market]
+	paid := movement{Origin: fill.Origin, kind: side.String(), asset: market.Coin, amount: fill.Value, fill: &fill}
+	received := movement{Origin: fill.Origin, kind: side.String(), asset: market.Token, amount: fill.Quantity, fill: &fill}
+	if side == protocol.Sell {
+		paid, received = received, paid
+	}
+	paid.isDebit = true
+	movements = append(movements, paid, received)
+	if fill.Fee == 0 {
+		return movements
+	}
+	return append(movements, movement{Origin: fill.Origin, kind: "fee", asset: received.asset, amount: fill.Fee, isDebit: true, fill: &fill})
+}

@@ -1,0 +1,215 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/core/exchange"
+	"github.com/kaldera-market/kaldera/internal/node/server/render"
+	"github.com/kaldera-market/kaldera/internal/node/server/statement"
+	"github.com/kaldera-market/kaldera/internal/util/httpserve"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+const (
+	// statementBytesMax bounds the statements that wait for their clients to read them.
+	statementBytesMax = 96 << 20
+	// replayPollTimeout ends a replay that nobody asks for any more, and frees its result.
+	replayPollTimeout = 30 * time.Second
+)
+
+// statements bounds the work on statements. However many clients ask, a node reads one from its history and
+// replays one, and both wait for settlement.
+type statements struct {
+	reading   *semaphore.Weighted
+	downloads *httpserve.Budget
+
+	mutex sync.Mutex
+	// replay is nil while none runs or awaits its client.
+	replay *statementReplay
+}
+
+type statementReplay struct {
+	request     statement.Request
+	pollTimer   *time.Timer
+	height      atomic.Uint64
+	finalHeight uint64
+	// finished is closed once result and err are set.
+	finished chan struct{}
+	result   []byte
+	err      error
+}
+
+type statementInput struct {
+	HeightInput
+	AddressInput
+	TimeInput
+}
+
+func (s *Server) registerStatementRoute(tag string) {
+	work := &statements{reading: semaphore.NewWeighted(1), downloads: httpserve.NewBudget(statementBytesMax)}
+	description := describeOperation[api.StatementProgress](s, tag, operation{
+		pattern: "GET /v1/accounts/{address}/statement", id: "get-statement", summary: "Every change of the balances in a period, as CSV",
+	})
+	description.Responses["202"] = description.Responses["200"]
+	description.Responses["200"] = &huma.Response{Description: "OK", Content: map[string]*huma.MediaType{
+		"text/csv": {Schema: &huma.Schema{Type: huma.TypeString}},
+	}}
+	huma.Register(s.api, description, func(_ context.Context, input *statementInput) (*huma.StreamResponse, error) {
+		return &huma.StreamResponse{Body: func(ctx huma.Context) {
+			s.metrics.requests.WithLabelValues(description.OperationID).Inc()
+			_, writer := humago.Unwrap(ctx)
+			if err := s.serveStatement(ctx.Context(), writer, work, input); err != nil {
+				s.writeRefusal(writer, convertStatementError(err))
+			}
+		}}, nil
+	})
+}
+
+func convertStatementError(err error) error {
+	switch {
+	case errors.Is(err, statement.ErrTooLarge):
+		return render.NewError(api.CodeTooLarge, "%v", err)
+	case errors.Is(err, statement.ErrUnavailable), errors.Is(err, context.Canceled):
+		return render.NewError(api.CodeHistoryUnavailable, "%v; retry or use another node", err)
+	default:
+		return err
+	}
+}
+
+func (s *Server) serveStatement(ctx context.Context, writer http.ResponseWriter, work *statements, input *statementInput) error {
+	var period statementPeriod
+	err := s.executeOperation(ctx, fromHistory, costStatement, func(context.Context) (err error) {
+		period, err = readHistory(s, input.MinHeight, input.resolvePeriod)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	encoded, err := s.readStatement(ctx, work, period)
+	if errors.Is(err, statement.ErrPruned) {
+		replay, startErr := s.joinReplay(work, input.getRequest(), period)
+		if startErr != nil {
+			return startErr
+		}
+		select {
+		case <-replay.finished:
+			encoded, err = replay.result, replay.err
+			work.releaseReplay(replay)
+		case <-time.After(s.options.waitTimeout):
+			httpserve.WriteJSON(writer, http.StatusAccepted,
+				api.StatementProgress{ReplayedHeight: replay.height.Load(), FinalHeight: replay.finalHeight})
+			return nil
+		}
+	}
+	if err != nil {
+		return err
+	}
+	writer.Header().Set("Content-Type", "text/csv; charset=utf-8")
+	writer.Header().Set("Content-Length", strconv.Itoa(len(encoded)))
+	writer.Header().Set("Content-Disposition", `attachment; filename="statement.csv"`)
+	_ = work.downloads.WriteDownload(writer, getClient(ctx).key, len(encoded), func(output io.Writer) error {
+		_, err := output.Write(encoded)
+		return err
+	}) // A write fails only if the client is gone or too slow.
+	return nil
+}
+
+// statementPeriod is a request that ends at or before the last final block, and the account's current totals.
+type statementPeriod struct {
+	statement.Request
+	finalHeight uint64
+	anchor      statement.Anchor
+}
+
+func (i *statementInput) getRequest() statement.Request {
+	return statement.Request{Owner: i.Address, FromMs: i.FromMs, ToMs: i.ToMs}
+}
+
+func (i *statementInput) resolvePeriod(r *historyReader) (statementPeriod, error) {
+	period := statementPeriod{Request: i.getRequest(), finalHeight: r.asOf.FinalHeight}
+	final, found := r.view.FindBlock(period.finalHeight)
+	if !found {
+		return period, newBehindError(r.asOf.Height, r.asOf.Height+1)
+	}
+	if i.FromMs > final.TimestampMs {
+		return period, render.NewError(api.CodeInvalidRequest,
+			"query.from_ms is %d, but the last final block has the time %d", i.FromMs, final.TimestampMs)
+	}
+	period.ToMs = min(i.ToMs, final.TimestampMs)
+	period.anchor.Block = ledger.BlockRef{Height: r.asOf.Height, Hash: r.asOf.BlockHash}
+	r.readState(func(state *exchange.State) { period.anchor.Totals = statement.SumBalances(state.GetAccount(i.Address)) })
+	return period, nil
+}
+
+func (s *Server) readStatement(ctx context.Context, work *statements, period statementPeriod) ([]byte, error) {
+	waitCtx, cancel := context.WithTimeout(ctx, s.options.waitTimeout)
+	defer cancel()
+	if work.reading.Acquire(waitCtx, 1) != nil {
+		return nil, render.NewError(api.CodeOverloaded, "this node is busy with other statements; retry or use another node")
+	}
+	defer work.reading.Release(1)
+	result, err := statement.ReadHistory(ctx, s.history, s.options.Gate, &s.options.Genesis.Catalog, period.Request, period.anchor)
+	if err != nil {
+		return nil, err
+	}
+	return result.EncodeCSV(&s.options.Genesis.Catalog), nil
+}
+
+// joinReplay returns the replay for request, and starts it if none runs.
+func (s *Server) joinReplay(work *statements, request statement.Request, period statementPeriod) (*statementReplay, error) {
+	work.mutex.Lock()
+	defer work.mutex.Unlock()
+	if work.replay != nil && work.replay.request != request {
+		return nil, render.NewError(api.CodeOverloaded,
+			"this period needs a replay of the ledger, and this node is running another; retry or use another node")
+	}
+	if work.replay == nil {
+		ctx, cancel := context.WithCancel(s.lifetime)
+		replay := &statementReplay{
+			request: request, finalHeight: period.finalHeight, finished: make(chan struct{}),
+			pollTimer: time.AfterFunc(replayPollTimeout, cancel),
+		}
+		work.replay = replay
+		go func() {
+			replay.result, replay.err = s.replayStatement(ctx, period, replay.height.Store)
+			close(replay.finished)
+			<-ctx.Done()
+			work.releaseReplay(replay)
+		}()
+	}
+	work.replay.pollTimer.Reset(replayPollTimeout + s.options.waitTimeout)
+	return work.replay, nil
+}
+
+func (w *statements) releaseReplay(finished *statementReplay) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.replay == finished {
+		w.replay = nil
+		finished.pollTimer.Reset(0)
+	}
+}
+
+func (s *Server) replayStatement(ctx context.Context, period statementPeriod, observeHeight func(uint64)) ([]byte, error) {
+	replayer, err := s.newReplayer(s.options.Genesis.Start.Height)
+	if err != nil {
+		return nil, err
+	}
+	result, err := statement.Replay(ctx, replayer, period.Request, period.finalHeight, observeHeight)
+	if err != nil {
+		return nil, err
+	}
+	return result.EncodeCSV(&s.options.Genesis.Catalog), nil
+}

@@ -1,0 +1,103 @@
+package server
+
+import (
+	"bytes"
+	"encoding/csv"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/node/history"
+	"github.com/kaldera-market/kaldera/internal/node/history/historytest"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+func (n *testNode) getStatement(owner ledger.Address, query string) [][]string {
+	n.t.Helper()
+	response := n.sendRequest(http.MethodGet, "/v1/accounts/"+owner.String()+"/statement?"+query, "")
+	if response.statusCode != http.StatusOK {
+		n.t.Fatalf("response is %d %s", response.statusCode, response.body)
+	}
+	return require.Value(csv.NewReader(bytes.NewReader(response.body)).ReadAll())
+}
+
+func (n *testNode) formatPeriod(firstHeight, lastHeight int) string {
+	return fmt.Sprintf("from_ms=%d&to_ms=%d", n.Events[firstHeight-1].Source.TimestampMs, n.Events[lastHeight-1].Source.TimestampMs)
+}
+
+func startPrunedNode(t *testing.T, network *historytest.Network, configure func(*Options)) *testNode {
+	n := newTestNode(t, network)
+	n.options.HistoryBytesMax = 60 << 10
+	configure(&n.options)
+	n.startServer()
+	for _, block := range network.Events {
+		n.server.PublishBlock(block)
+	}
+	waittest.WaitUntil(t, "deposits are pruned", func() (isPruned bool) {
+		err := n.server.history.Read(func(view *history.View) { isPruned = view.GetCoverage(history.ClassFunds).RetainedFrom > 10 })
+		return err == nil && isPruned
+	})
+	return n
+}
+
+// A replay takes both balances from the state, so equality also checks the balances that the history derives.
+func TestStatementFromHistoryEqualsStatementByReplay(t *testing.T) {
+	complete, operator := startTestNode(t), replaytest.OwnerKey(0).Address()
+	random := rand.New(rand.NewPCG(5, 0))
+	complete.publishRandomBlocks(random, 30)
+	complete.publishBlock(
+		complete.NewOperations(buyer, protocol.TransferToken{Asset: replaytest.KAL, Amount: 7000, To: operator},
+			protocol.Withdraw{Asset: replaytest.Coin, Amount: 1000, To: seller, Memo: `=1+1,"a"`}),
+		complete.NewOperations(operator, protocol.Bond{Amount: 5000}, protocol.ClaimFees{}))
+	complete.publishBlock()
+	complete.publishBlock()
+	complete.publishRandomBlocks(random, 20)
+	pruned := startPrunedNode(t, complete.Network, func(*Options) {})
+
+	types, memos := map[string]bool{}, map[string]bool{}
+	for _, owner := range []ledger.Address{buyer, seller, operator} {
+		for _, query := range []string{"", complete.formatPeriod(8, 40), complete.formatPeriod(5, 5)} {
+			rows := complete.getStatement(owner, query)
+			require.Equal(t, rows, pruned.getStatement(owner, query))
+			sums := map[string]int{}
+			for _, row := range rows[1:] {
+				kind, asset := row[2], row[3]
+				units := require.Value(strconv.Atoi(strings.Replace(row[4]+row[5], ".", "", 1)))
+				if kind == "closing_balance" {
+					require.Equal(t, sums[asset], units)
+				}
+				sums[asset] += units
+				types[kind], memos[row[11]] = true, true
+			}
+		}
+	}
+	require.Equal(t, strings.Fields("bond buy closing_balance deposit deposit_refund fee fee_claim opening_balance sell transfer withdrawal"),
+		slices.Sorted(maps.Keys(types)))
+	require.Equal(t, []string{"", `'=1+1,"a"`, "'rent"}, slices.Sorted(maps.Keys(memos)))
+}
+
+func TestNodeReplaysOneStatementAtATime(t *testing.T) {
+	source := startTestNode(t)
+	source.publishRandomBlocks(rand.New(rand.NewPCG(6, 0)), 50)
+	n := startPrunedNode(t, source.Network, withShortWaitTimeout)
+	n.waitForCompleteHistory()
+	path := "/v1/accounts/" + buyer.String() + "/statement"
+	n.backfillMutex.Lock()
+	progress := decodeResponse[api.StatementProgress](n, n.sendRequest(http.MethodGet, path, ""), http.StatusAccepted)
+	require.Equal(t, api.StatementProgress{FinalHeight: 48}, progress)
+	n.expectError("/v1/accounts/"+seller.String()+"/statement", http.StatusServiceUnavailable, api.CodeOverloaded, "running another")
+	n.expectError(path+"?from_ms=253402300799999", http.StatusBadRequest, api.CodeInvalidRequest, "last final block")
+	n.backfillMutex.Unlock()
+	expected := source.sendRequest(http.MethodGet, path, "").body
+	waittest.WaitUntil(t, "the replay ends", func() bool { return bytes.Equal(expected, n.sendRequest(http.MethodGet, path, "").body) })
+}

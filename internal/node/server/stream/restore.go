@@ -1,0 +1,68 @@
+package stream
+
+import (
+	"context"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/node/history"
+	"github.com/kaldera-market/kaldera/internal/node/server/render"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+// Replayer calls handle with the records of each block up to lastHeight, starting at or below parentHeight+1.
+// It may give up.
+type Replayer func(parentHeight, lastHeight uint64, handle func(*history.Records))
+
+// waitForPast lets a cursor resume from below the snapshot at which the node started. The first such cursor
+// starts a replay that extends the window backwards; nodes that restart together would all refuse it otherwise.
+func (h *Hub) waitForPast(ctx context.Context, seen ledger.BlockRef) error {
+	restored := h.startRestore(seen)
+	if restored == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, cursorTimeout)
+	defer cancel()
+	select {
+	case <-restored:
+		return nil
+	case <-ctx.Done():
+		return render.NewError(api.CodeBehind, "this node is restoring the blocks after the cursor; retry or use another node")
+	}
+}
+
+// startRestore returns nil unless a replay can make the window reach seen.
+func (h *Hub) startRestore(seen ledger.BlockRef) <-chan struct{} {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if _, err := h.findStart(&seen); err == nil || seen.Height+windowBlocksMax < h.window.getHead().Height {
+		return nil
+	}
+	if h.restored == nil && h.window.followsGap && h.window.base.Height > h.startHeight {
+		h.window.followsGap = false
+		h.restored = make(chan struct{})
+		go h.restoreWindow(max(ledger.ComputeFinalHeight(min(seen.Height, h.window.base.Height)), h.startHeight), h.window.base.Height)
+	}
+	return h.restored
+}
+
+func (h *Hub) restoreWindow(parentHeight, baseHeight uint64) {
+	var past window
+	h.replay(parentHeight, baseHeight, func(records *history.Records) {
+		if len(past.blocks) == 0 {
+			past.base = ledger.BlockRef{Height: records.Block.Height - 1, Hash: records.Parent}
+		}
+		finalHeight := max(ledger.ComputeFinalHeight(records.Block.Height), h.startHeight)
+		renderer := render.Renderer{Catalog: h.catalog, ChainID: h.renderer.ChainID, FinalHeight: finalHeight}
+		past.addBlock(&block{Records: records, renderer: renderer, updates: make(map[string][]byte)})
+	})
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if past.getHead() == h.window.base {
+		for _, later := range h.window.blocks {
+			past.addBlock(later)
+		}
+		h.window = past
+	}
+	close(h.restored)
+	h.restored = nil
+}
