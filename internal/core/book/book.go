@@ -15,9 +15,10 @@ type Book struct {
 	slotByID  dense.Index[orderKey]
 	levels    *levelTable
 	accounts  accountIndex
-	expiries  expiryIndex
-	tree      merkle.Tree
-	undoLog   *UndoLog
+	// expiries is indexed by slot.
+	expiries dense.Deadlines
+	tree     merkle.Tree
+	undoLog  *UndoLog
 }
 
 // node is the content of one slot and its position in the indexes.
@@ -41,7 +42,6 @@ func New(marketCount int) *Book {
 	book := &Book{
 		levels:   newLevelTable(marketCount),
 		accounts: newAccountIndex(marketCount),
-		expiries: newExpiryIndex(),
 	}
 	book.slotByID = dense.NewIndex(func(slot uint32) orderKey { return book.Get(Slot(slot)).getKey() })
 	book.tree.PrefetchLeaves = book.nodes.PrefetchRange
@@ -61,6 +61,13 @@ func (b *Book) getNode(slot Slot) *node { return b.nodes.At(int(slot)) }
 // Find returns the slot of account's order id, or NoSlot.
 func (b *Book) Find(account AccountID, id uint64) Slot {
 	slot, _ := b.slotByID.Find(orderKey{uint64(account), id})
+	return Slot(slot)
+}
+
+// FindExpired returns the first order, by expiry height and then by age, that cannot trade after
+// block height, or NoSlot.
+func (b *Book) FindExpired(height uint64) Slot {
+	slot, _ := b.expiries.FindDue(height)
 	return Slot(slot)
 }
 
@@ -112,7 +119,9 @@ func (b *Book) attach(slot Slot) {
 	b.slotByID.Insert(node.getKey(), uint32(slot))
 	b.linkToLevel(slot, node)
 	b.linkToAccount(slot, node)
-	b.expiries.insert(slot, &node.Order)
+	if node.ExpiryHeight != 0 {
+		b.expiries.Set(int(slot), dense.Deadline{Height: node.ExpiryHeight, Sequence: node.Sequence})
+	}
 	b.allocator.markOccupied(slot)
 	b.tree.MarkDirty(int(slot))
 }
@@ -122,7 +131,9 @@ func (b *Book) detach(slot Slot) {
 	b.slotByID.Delete(detached.getKey(), uint32(slot))
 	b.unlinkFromLevel(detached)
 	b.unlinkFromAccount(detached)
-	b.expiries.remove(&detached.Order)
+	if detached.ExpiryHeight != 0 {
+		b.expiries.Set(int(slot), dense.Deadline{})
+	}
 	b.allocator.markEmpty(slot)
 	b.tree.MarkDirty(int(slot))
 	*detached = node{}

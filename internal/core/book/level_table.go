@@ -1,6 +1,8 @@
 package book
 
 import (
+	"slices"
+
 	"github.com/tidwall/btree"
 
 	"github.com/kaldera-market/kaldera/internal/core/dense"
@@ -29,8 +31,7 @@ type level struct {
 	quantity       wideSum
 	oldest, newest Slot
 	orderCount     uint32
-	// changeNumber is 1 plus the level's index in levelTable.changes, or 0 if it has not changed.
-	changeNumber uint32
+	isChanged      bool
 }
 
 // levelTable holds the price levels of all markets and tracks which of them change.
@@ -42,16 +43,13 @@ type levelTable struct {
 	ladders [][2]btree.Map[uint64, levelID]
 	// bidValues sums price times remainder over the bids of each market.
 	bidValues [protocol.MarketsMax]wideSum
-	changes   []event.Level
-	// changedIDs lists the levels whose changeNumber may be set.
+	// changedIDs lists the levels whose isChanged is set. An emptied level leaves its ladder at once, but keeps
+	// its id until DrainLevelChanges, so that a level that is filled again is reported once.
 	changedIDs []levelID
-	// deleted keeps the changeNumber of each deleted level, so that a level that is created again
-	// at the same price is reported once.
-	deleted map[levelKey]uint32
 }
 
 func newLevelTable(marketCount int) *levelTable {
-	table := &levelTable{ladders: make([][2]btree.Map[uint64, levelID], marketCount), deleted: map[levelKey]uint32{}}
+	table := &levelTable{ladders: make([][2]btree.Map[uint64, levelID], marketCount)}
 	table.idByKey = dense.NewIndex(func(id uint32) levelKey { return table.get(levelID(id)).levelKey })
 	return table
 }
@@ -66,31 +64,29 @@ func computeRank(side protocol.Side, price uint64) uint64 {
 
 func (t *levelTable) get(id levelID) *level { return t.levels.At(int(id)) }
 
+// findOrCreate returns the level for order, which the caller must link to it.
 func (t *levelTable) findOrCreate(order *Order) levelID {
-	key := order.getLevelKey()
-	if id, found := t.idByKey.Find(key); found {
-		return levelID(id)
+	position, found := t.idByKey.Find(order.getLevelKey())
+	id := levelID(position)
+	if !found {
+		id = t.allocate(order.getLevelKey())
 	}
+	if t.get(id).orderCount == 0 {
+		t.ladders[order.Market][order.Side].Set(computeRank(order.Side, order.Price), id)
+	}
+	return id
+}
+
+func (t *levelTable) allocate(key levelKey) levelID {
 	id := levelID(t.levels.Len())
 	if last := len(t.freeIDs) - 1; last >= 0 {
 		id = t.freeIDs[last]
 		t.freeIDs = t.freeIDs[:last]
 	}
 	t.levels.Extend(int(id) + 1)
-	*t.get(id) = level{levelKey: key, changeNumber: t.deleted[key]}
-	t.changedIDs = append(t.changedIDs, id)
+	*t.get(id) = level{levelKey: key}
 	t.idByKey.Insert(key, uint32(id))
-	t.ladders[order.Market][order.Side].Set(computeRank(order.Side, order.Price), id)
 	return id
-}
-
-// deleteLevel removes the level whose last order was lastNode.
-func (t *levelTable) deleteLevel(lastNode *node) {
-	id, key := lastNode.level, lastNode.getLevelKey()
-	t.ladders[lastNode.Market][lastNode.Side].Delete(computeRank(lastNode.Side, lastNode.Price))
-	t.idByKey.Delete(key, uint32(id))
-	t.deleted[key] = t.get(id).changeNumber
-	t.freeIDs = append(t.freeIDs, id)
 }
 
 // adjustQuantity changes the total quantity of the level of node and records the change.
@@ -100,23 +96,38 @@ func (t *levelTable) adjustQuantity(node *node, added, subtracted uint64) {
 	if node.Side == protocol.Buy {
 		t.bidValues[node.Market].adjust(node.Price, added, subtracted)
 	}
-	if level.changeNumber == 0 {
-		t.changes = append(t.changes, event.Level{Market: node.Market, Side: node.Side, Price: node.Price})
+	if !level.isChanged {
+		level.isChanged = true
 		t.changedIDs = append(t.changedIDs, node.level)
-		level.changeNumber = uint32(len(t.changes))
 	}
-	t.changes[level.changeNumber-1].Quantity = level.quantity.saturate()
 }
 
 // DrainLevelChanges returns the current quantity of each level that was modified since the
 // previous call, in the order of their first modification.
 func (b *Book) DrainLevelChanges() []event.Level {
+	const levelsPerPrefetch = 16
 	table := b.levels
-	for _, id := range table.changedIDs {
-		table.get(id).changeNumber = 0
+	changes := slices.Grow([]event.Level(nil), len(table.changedIDs))
+	for ids := range slices.Chunk(table.changedIDs, levelsPerPrefetch) {
+		table.prefetchLevels(ids)
+		for _, id := range ids {
+			changes = append(changes, table.takeChange(id))
+		}
 	}
-	changes := append([]event.Level(nil), table.changes...)
-	table.changes, table.changedIDs = table.changes[:0], table.changedIDs[:0]
-	clear(table.deleted)
+	table.changedIDs = table.changedIDs[:0]
 	return changes
+}
+
+// takeChange describes a changed level, and frees it if it is empty.
+func (t *levelTable) takeChange(id levelID) event.Level {
+	level := t.get(id)
+	level.isChanged = false
+	if level.orderCount == 0 {
+		t.idByKey.Delete(level.levelKey, uint32(id))
+		t.freeIDs = append(t.freeIDs, id)
+	}
+	return event.Level{
+		Market: protocol.MarketID(level.ladder >> 8), Side: protocol.Side(level.ladder),
+		Price: level.price, Quantity: level.quantity.saturate(),
+	}
 }

@@ -68,6 +68,9 @@ func (b *Book) PrefetchNeighbours(p *Prediction) {
 		dense.Prefetch(&b.getNode(removed.inAccount.newer).inAccount)
 		dense.Prefetch(b.levels.get(removed.level))
 		b.accounts.lists.PrefetchRange(b.accounts.computeListIndex(removed.Account, removed.Market), 1)
+		if removed.ExpiryHeight != 0 {
+			b.expiries.Prefetch(int(p.removedSlot))
+		}
 	}
 	if p.insertedHash != 0 {
 		dense.Prefetch(&b.getNode(b.FindNewest(p.account, p.market)).inAccount)
@@ -81,4 +84,16 @@ func (b *Book) PrefetchNeighbours(p *Prediction) {
 func (b *Book) PrefetchRemoval(slot Slot) {
 	b.slotByID.Prefetch(dense.ComputeHash(b.Get(slot).getKey()))
 	b.PrefetchNeighbours(&Prediction{removedSlot: slot})
+}
+
+// prefetchLevels loads what takeChange reads for each of ids.
+func (t *levelTable) prefetchLevels(ids []levelID) {
+	for _, id := range ids {
+		dense.Prefetch(t.get(id))
+	}
+	for _, id := range ids {
+		if level := t.get(id); level.orderCount == 0 {
+			t.idByKey.Prefetch(dense.ComputeHash(level.levelKey))
+		}
+	}
 }

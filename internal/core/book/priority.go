@@ -43,6 +43,9 @@ func (b *Book) FindNextBetter(slot Slot) Slot {
 	return next
 }
 
+// FindNextAtPrice returns the next newer order of the price level of the one in slot, or NoSlot.
+func (b *Book) FindNextAtPrice(slot Slot) Slot { return b.getNode(slot).inLevel.newer }
+
 // SumBidValues returns the sum of price times remainder over the bids of market, divided by tokenScale
 // and saturated at 2^64-1.
 func (b *Book) SumBidValues(market protocol.MarketID, tokenScale uint64) uint64 {
@@ -89,7 +92,7 @@ func (b *Book) unlinkFromLevel(node *node) {
 	b.levels.adjustQuantity(node, 0, node.Remaining)
 	level.orderCount--
 	if level.orderCount == 0 {
-		b.levels.deleteLevel(node)
+		b.levels.ladders[node.Market][node.Side].Delete(computeRank(node.Side, node.Price))
 	}
 }
 

@@ -1,5 +1,7 @@
 package book
 
+import "github.com/kaldera-market/kaldera/internal/core/dense"
+
 // UndoLog records the modifications of a Book so that they can be reverted. The zero value is empty.
 type UndoLog struct {
 	entries []undoEntry
@@ -16,7 +18,7 @@ type undoEntry struct {
 func (l *UndoLog) Len() int { return len(l.entries) }
 
 func (l *UndoLog) record(slot Slot, previous *node) {
-	l.entries = append(l.entries, undoEntry{*previous, slot})
+	l.entries = append(dense.Reserve(l.entries), undoEntry{*previous, slot})
 }
 
 // StartUndoLog empties log and records every later modification in it. It must be called before

@@ -1,5 +1,7 @@
 package dense
 
+import "slices"
+
 const chunkLength = 1 << 11
 
 // Array is a growable array that never moves its elements: growth copies nothing, and a pointer to
@@ -33,4 +35,13 @@ func (a *Array[T]) Truncate(length int) {
 	for ; a.length > length; a.length-- {
 		*a.At(a.length - 1) = zero
 	}
+}
+
+// Reserve returns list with capacity for one more element. It doubles a full list, where append adds only a
+// quarter to a long one and so copies five times as much.
+func Reserve[List ~[]T, T any](list List) List {
+	if len(list) == cap(list) {
+		return slices.Grow(list, len(list)+1)
+	}
+	return list
 }

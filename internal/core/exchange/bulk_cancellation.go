@@ -39,7 +39,8 @@ func (x *executor) checkVoid(order *book.Order) protocol.Reason {
 // mayHaveVoidOrders returns false only if no order is void in block height.
 func (s *State) mayHaveVoidOrders(height uint64) bool {
 	_, hasDueSwitch := s.controls.findDueSwitch(height)
-	return hasDueSwitch || s.controls.deferring.Len() > 0 || s.book.FindExpired(height-1) != book.NoSlot
+	_, hasDeferredCancel := s.controls.findDeferring()
+	return hasDueSwitch || hasDeferredCancel || s.book.FindExpired(height-1) != book.NoSlot
 }
 
 func (c *Controls) isSwitchDue(height uint64) bool {
@@ -158,7 +159,7 @@ func (x *executor) removeVoidOrders() {
 		}
 	}
 	for range x.workLimits.cleanupCount {
-		account, found := x.controls.deferring.Min()
+		account, found := x.controls.findDeferring()
 		if !found || !x.tryCompleteCancels(account) {
 			return
 		}

@@ -3,8 +3,6 @@ package exchange
 import (
 	"cmp"
 
-	"github.com/tidwall/btree"
-
 	"github.com/kaldera-market/kaldera/codec"
 	"github.com/kaldera-market/kaldera/internal/core/book"
 	"github.com/kaldera-market/kaldera/internal/core/dense"
@@ -51,15 +49,10 @@ type controlTable struct {
 	records     dense.Array[*controlRecord]
 	recordCount int
 	// switches indexes the accounts with a CancelAllHeight, and deferring those with a deferredCancel.
-	switches  *btree.BTreeG[switchEntry]
-	deferring btree.Set[book.AccountID]
+	switches  dense.Deadlines
+	deferring dense.Deadlines
 	tree      merkle.Tree
 	undoLog   *controlLog
-}
-
-type switchEntry struct {
-	height  uint64
-	account book.AccountID
 }
 
 // controlLog records the previous value of each modified record.
@@ -68,13 +61,6 @@ type controlLog []controlLogEntry
 type controlLogEntry struct {
 	account  book.AccountID
 	previous *controlRecord
-}
-
-func newControlTable() *controlTable {
-	isLess := func(a, b switchEntry) bool {
-		return a.height < b.height || (a.height == b.height && a.account < b.account)
-	}
-	return &controlTable{switches: btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true})}
 }
 
 // get returns the record of account, which is empty for noAccount.
@@ -115,22 +101,26 @@ func (t *controlTable) swap(account book.AccountID, record *controlRecord) *cont
 
 func (t *controlTable) updateIndexes(account book.AccountID, previous, record *controlRecord) {
 	if previous.CancelAllHeight != record.CancelAllHeight {
-		t.switches.Delete(switchEntry{previous.CancelAllHeight, account})
-		if record.CancelAllHeight != 0 {
-			t.switches.Set(switchEntry{record.CancelAllHeight, account})
-		}
+		t.switches.Set(int(account), dense.Deadline{Height: record.CancelAllHeight})
 	}
-	if len(record.deferred) > 0 {
-		t.deferring.Insert(account)
-	} else {
-		t.deferring.Delete(account)
+	switch {
+	case len(record.deferred) > 0 && len(previous.deferred) == 0:
+		t.deferring.Set(int(account), dense.Deadline{Height: 1})
+	case len(record.deferred) == 0 && len(previous.deferred) > 0:
+		t.deferring.Set(int(account), dense.Deadline{})
 	}
+}
+
+// findDeferring returns the lowest account that has a deferredCancel.
+func (t *controlTable) findDeferring() (book.AccountID, bool) {
+	account, found := t.deferring.FindDue(1)
+	return book.AccountID(account), found
 }
 
 // findDueSwitch returns the account with the earliest CancelAllHeight, if that is at most height.
 func (t *controlTable) findDueSwitch(height uint64) (book.AccountID, bool) {
-	first, found := t.switches.Min()
-	return first.account, found && first.height <= height
+	account, isDue := t.switches.FindDue(height)
+	return book.AccountID(account), isDue
 }
 
 // startUndoLog empties log and records every later modification in it.

@@ -2,6 +2,7 @@ package exchange
 
 import (
 	"github.com/kaldera-market/kaldera/internal/core/book"
+	"github.com/kaldera-market/kaldera/internal/core/dense"
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -22,8 +23,10 @@ func (x *executor) matchOrder(taker *book.Order) (hasMatched bool, cancelReason 
 		if taker.TimeInForce == protocol.PostOnly && x.hasTradableMaker(taker) { // Void orders preceded this maker.
 			return hasMatched, protocol.ReasonWouldTrade
 		}
-		x.prefetchRemoval(slot)
 		maker := *x.book.Get(slot)
+		if taker.Remaining > maker.Remaining {
+			x.prefetchRemoval(x.book.FindNextAtPrice(slot))
+		}
 		closeReason, isReserved := x.reserveMaker(taker, &maker)
 		if !isReserved {
 			return hasMatched, protocol.ReasonWorkLimit
@@ -89,7 +92,7 @@ func (x *executor) reduceMaker(slot book.Slot, quantity uint64) {
 // settleTrade exchanges quantity tokens for value coins between the available balances of two accounts.
 func (x *executor) settleTrade(taker, maker *book.Order, quantity, value uint64) {
 	x.tradeCount++
-	x.events.Trades = append(x.events.Trades, event.Trade{
+	x.events.Trades = append(dense.Reserve(x.events.Trades), event.Trade{
 		Cause: x.cause, Market: taker.Market, TakerSide: taker.Side, Sequence: x.tradeCount,
 		Price: maker.Price, Quantity: quantity, Value: value,
 		Maker: x.settleParty(maker, quantity, value, x.parameters[protocol.MakerFeeBasisPoints]),

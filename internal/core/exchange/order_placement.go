@@ -1,9 +1,8 @@
 package exchange
 
 import (
-	"slices"
-
 	"github.com/kaldera-market/kaldera/internal/core/book"
+	"github.com/kaldera-market/kaldera/internal/core/dense"
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -226,11 +225,7 @@ func (x *executor) emitOrder(order *book.Order, cancelReason protocol.Reason) *e
 	} else if cancelReason != protocol.ReasonNone {
 		status = event.OrderCancelled
 	}
-	if count := len(x.events.Orders); count == cap(x.events.Orders) {
-		// This doubles the capacity. In an eviction, append would copy five times as much.
-		x.events.Orders = slices.Grow(x.events.Orders, count+1)
-	}
-	x.events.Orders = append(x.events.Orders, event.Order{
+	x.events.Orders = append(dense.Reserve(x.events.Orders), event.Order{
 		Cause: x.cause, Owner: x.getOwner(order.Account), ID: order.ID, Sequence: order.Sequence,
 		Market: order.Market, Side: order.Side, TimeInForce: order.TimeInForce, Status: status, Reason: cancelReason,
 		Price: order.Price, Quantity: order.Quantity, Remaining: order.Remaining, ExpiryHeight: order.ExpiryHeight,

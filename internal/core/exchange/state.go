@@ -82,7 +82,7 @@ func newEmptyState(genesis *protocol.Genesis) *State {
 		catalog:     genesis.Catalog,
 		markets:     newMarkets(&genesis.Catalog),
 		workLimits:  blockWorkLimits,
-		controls:    newControlTable(),
+		controls:    new(controlTable),
 		accounts:    newAccountTable(len(genesis.Assets)),
 	}
 }

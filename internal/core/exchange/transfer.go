@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"github.com/kaldera-market/kaldera/internal/core/dense"
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/payout"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -60,7 +61,7 @@ func (x *executor) transferTokens(request *protocol.TransferToken) protocol.Reas
 	}
 	x.accounts.creditOwner(request.To, request.Asset, request.Amount-fee)
 	x.collectOpeningFee(request.To, request.Asset, fee)
-	x.events.TokenTransfers = append(x.events.TokenTransfers, event.TokenTransfer{
+	x.events.TokenTransfers = append(dense.Reserve(x.events.TokenTransfers), event.TokenTransfer{
 		Cause: x.cause, From: sender, To: request.To, Asset: request.Asset, Amount: request.Amount,
 	})
 	return protocol.ReasonNone
@@ -77,5 +78,5 @@ func (x *executor) queuePayout(queued payout.Payout) {
 	queued.ID = protocol.ComputePayoutID(x.chainID, x.computeTransactionID(), int(x.cause.OperationIndex))
 	queued.CauseHeight = x.checkpoint.Height
 	x.outbox.Enqueue(queued)
-	x.events.Queued = append(x.events.Queued, event.QueuedPayout{Cause: x.cause, Payout: queued})
+	x.events.Queued = append(dense.Reserve(x.events.Queued), event.QueuedPayout{Cause: x.cause, Payout: queued})
 }

@@ -100,7 +100,9 @@ func (r *recorder) startRecording(network *workload.Network) (err error) {
 	for network.SigningKey(node).PublicKey() != network.Exchange.Operators[0].SigningKey {
 		node++
 	}
-	return r.encoder.Encode(recordingHeader{recordingFormatVersion, network.Exchange, network.SigningKey(node).Seed()})
+	return r.encoder.Encode(recordingHeader{
+		Version: recordingFormatVersion, Exchange: network.Exchange, SigningSeed: network.SigningKey(node).Seed(),
+	})
 }
 
 // recordLines submits the lines of one trace block and produces a ledger block.

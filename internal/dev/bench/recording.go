@@ -9,8 +9,10 @@ const recordingFormatVersion = 2
 
 // recordingHeader starts a recording, which is a gob stream. One recordedBlock follows for each height.
 type recordingHeader struct {
-	Version int
-	Genesis *protocol.Genesis
+	Version  int
+	Exchange *protocol.Genesis
+	// Genesis replaces Exchange in older recordings.
+	Genesis *genesisV1
 	// SigningSeed is the test key of one genesis signer.
 	SigningSeed ledger.Seed
 }

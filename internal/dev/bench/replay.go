@@ -121,17 +121,20 @@ func startReplica(decoder *gob.Decoder) (*replica.Replica, error) {
 	if err := decoder.Decode(&header); err != nil {
 		return nil, fmt.Errorf("input is not a recording made by kaldera bench record: %w", err)
 	}
-	if header.Version != recordingFormatVersion || header.Genesis == nil {
+	if header.Genesis != nil {
+		header.Exchange = header.Genesis.convert()
+	}
+	if header.Version != recordingFormatVersion || header.Exchange == nil {
 		return nil, fmt.Errorf("recording has no genesis or has format version %d, expected %d",
 			header.Version, recordingFormatVersion)
 	}
-	chain, err := replay.New(header.Genesis)
+	chain, err := replay.New(header.Exchange)
 	if err != nil {
 		return nil, err
 	}
 	key := ledger.NewPrivateKey(header.SigningSeed)
-	node := replica.New(replica.Config{Genesis: header.Genesis, Keys: []*ledger.PrivateKey{key}}, chain)
-	for _, operator := range header.Genesis.Operators {
+	node := replica.New(replica.Config{Genesis: header.Exchange, Keys: []*ledger.PrivateKey{key}}, chain)
+	for _, operator := range header.Exchange.Operators {
 		if operator.SigningKey != key.PublicKey() {
 			node.HandlePeerConnect(operator.SigningKey)
 		}

@@ -85,7 +85,7 @@ func (g *Generator) addRestingOrder(order openOrder) openOrder {
 func (g *Generator) addTakerOrder() {
 	switch order := g.drawOrder(); {
 	case g.drawBool(g.shape.SweepShare):
-		g.addOrder(order, -sweepDistance, sweepQuantityMean, protocol.ImmediateOrCancel)
+		g.addSweep(order)
 	case g.drawBool(fillOrKillShare):
 		g.addOrder(order, -quoteDistanceMax, takerQuantityMean, protocol.FillOrKill)
 	default:
@@ -93,12 +93,37 @@ func (g *Generator) addTakerOrder() {
 	}
 }
 
+func (g *Generator) addSweep(order openOrder) {
+	if g.shape.SweepOrderCount == 0 {
+		g.addOrder(order, -sweepDistance, sweepQuantityMean, protocol.ImmediateOrCancel)
+		return
+	}
+	for range g.shape.SweepOrderCount {
+		g.addOrder(g.drawTrader(order.market, order.side.Opposite()), 0, restingQuantityMean, protocol.GoodTillCancelled)
+	}
+	g.addOrder(order, -sweepDistance, float64(g.shape.SweepOrderCount*restingQuantityMean), protocol.ImmediateOrCancel)
+}
+
+// drawPrice returns the price at distance from the mid price. With a PriceLevelCount, distance 0 selects the
+// best level and a positive distance any level.
+func (g *Generator) drawPrice(order openOrder, distance float64) float64 {
+	var tickCount float64
+	if g.shape.PriceLevelCount > 0 && distance >= 0 {
+		tickCount = 1
+		if distance > 0 {
+			tickCount += float64(g.random.IntN(g.shape.PriceLevelCount))
+		}
+		distance = 0
+	}
+	if order.side == protocol.Buy {
+		return math.Floor(g.midPrices[order.market]/(1+distance)) - tickCount
+	}
+	return math.Ceil(g.midPrices[order.market]*(1+distance)) + tickCount
+}
+
 // addOrder places order with a new id at distance from the mid price; a negative distance crosses it.
 func (g *Generator) addOrder(order openOrder, distance, quantityMean float64, timeInForce protocol.TimeInForce) openOrder {
-	price := math.Ceil(g.midPrices[order.market] * (1 + distance))
-	if order.side == protocol.Buy {
-		price = math.Floor(g.midPrices[order.market] / (1 + distance))
-	}
+	price := g.drawPrice(order, distance)
 	quantity := quantityMean * (0.25 + 0.75*g.random.ExpFloat64())
 	order.id = g.nextOrderID
 	g.nextOrderID++
@@ -109,12 +134,18 @@ func (g *Generator) addOrder(order openOrder, distance, quantityMean float64, ti
 	return order
 }
 
-// drawOrder draws a market, a side and a trader who holds the asset that the order spends.
+// drawOrder draws a market, a side and a trader.
 func (g *Generator) drawOrder() openOrder {
 	order := openOrder{side: protocol.Side(g.random.IntN(2))}
 	if !g.drawBool(g.shape.HotMarketShare) {
 		order.market = protocol.MarketID(1 + g.random.IntN(len(catalog.Markets)-1))
 	}
+	return g.drawTrader(order.market, order.side)
+}
+
+// drawTrader returns an order of a trader who holds the asset that it spends.
+func (g *Generator) drawTrader(market protocol.MarketID, side protocol.Side) openOrder {
+	order := openOrder{market: market, side: side}
 	if order.side == protocol.Buy {
 		order.trader = int32(g.drawDepositor(catalog.Markets[order.market].Coin))
 	} else {

@@ -29,6 +29,10 @@ type Shape struct {
 	// MarketMakerShare of the other orders replace a market maker's quote near the spread; the rest
 	// replace an order anywhere in the book.
 	MarketMakerShare float64
+	// PriceLevelCount, unless 0, concentrates the resting orders in that many ticks on each side of the mid price.
+	PriceLevelCount int
+	// SweepOrderCount, unless 0, is the mean number of orders that a sweep fills. As many new ones precede it.
+	SweepOrderCount int
 	// Volatility bounds the natural logarithm of a mid price relative to the genesis price.
 	Volatility float64
 	// ForkShare of the blocks replace the one or two blocks before them.
@@ -62,6 +66,21 @@ func NewLargeShape() Shape {
 	return shape
 }
 
+// NewDeepShape is the large shape with long queues at few prices, cancels anywhere in them, and sweeps that
+// make about one fill for every three operations.
+func NewDeepShape() Shape {
+	shape := NewLargeShape()
+	shape.Blocks = 100
+	shape.PriceLevelCount = 10
+	shape.SweepOrderCount = 1_000
+	shape.TakerShare = 0.001
+	shape.SweepShare = 1
+	shape.MarketMakerShare = 0.1
+	shape.ZipfExponent = 1.001
+	shape.Volatility = 0
+	return shape
+}
+
 // CountSetupBlocks returns the number of blocks that place the resting orders.
 func (s Shape) CountSetupBlocks() int {
 	return (s.RestingOrders + setupOrdersPerBlock - 1) / setupOrdersPerBlock
@@ -84,6 +103,8 @@ func (s Shape) Validate() error {
 		validateRange("taker share", s.TakerShare, 0, 1),
 		validateRange("sweep share", s.SweepShare, 0, 1),
 		validateRange("market maker share", s.MarketMakerShare, 0, 1),
+		validateRange("price level count", s.PriceLevelCount, 0, 50),
+		validateRange("sweep order count", s.SweepOrderCount, 0, 50_000),
 		validateRange("volatility", s.Volatility, 0, 1),
 		validateRange("fork share", s.ForkShare, 0, 1),
 	)
