@@ -31,3 +31,30 @@ say which blocks lacked a cause, so the logs had to be searched; it names them n
 
 The state machine's own view of liveness takes 25 blocks to notice a silent node, which would leave the start of every outage
 unexplained. The audit has hindsight, so it counts a node as live only between two healthy heartbeats of which the second was on time.
+
+## Naming the cause of a delay
+
+`no_live_threshold` covered dead, slow and partitioned nodes alike. Heartbeats tell the first two apart: a slow node still sends them on
+time, with an old height. Posted signatures, which the audit verifies itself, show the third. Naming a cause and excusing a deadline are
+separate: an overloaded test machine also posts, so `partition` and `missing_signatures` excuse nothing, and P2 is as strict as before.
+
+## The guarantees
+
+The audit tallies approvals, expulsions and votes from the ledger's operations. Its tests use rules version 1 as the faulty state machine.
+
+G2 says "at unchanged prices". Valuing every unpaid refund would fail after any large fall, so only the refunds of blocks without a price
+change count. The stake is a fractional knapsack over the bonds: a lower bound, which version 2 meets with the default account share.
+
+## Resuming
+
+| Option | Result |
+|---|---|
+| Save every block's and payout's record | Not built. The file and the memory grow with the chain, by an estimated several GiB a year. |
+| Compact when saving | Not built. A resumed audit would remember less than a full one, and could word a violation differently. |
+| Compact at multiples of 4,096 blocks, in every audit | Chosen. |
+
+A payout that is paid again after its record is compacted is reported as one that is not owed (P4), and not as a duplicate (P6). A ledger
+that executes one request twice, more than 4,096 blocks apart, is no longer noticed; each execution debits the trader.
+
+`BenchmarkDay` at `1385608`, two cores of a quiet EPYC, three runs, without HTTP: a whole day takes 11.3, 11.0 and 12.4 s. Loading the
+state, auditing the last hour, saving and reporting takes 0.63, 0.67 and 0.75 s, with an identical report. The state is 5.8 MiB.

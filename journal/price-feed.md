@@ -1,5 +1,47 @@
 # The default price feed
 
+The feed now follows quotes. The second half of this file records the trade-based feed that it replaced.
+
+## Why trades failed
+
+Self-trades in an empty KAL/USD evicted 99.5% of the KAL/COIN bids for 22 KAL, or raised the limit 50-fold for 35 USD. A real 90% fall
+in KAL/COIN left the idle market's price, and so the USD bids, at ten times their cover. The last section below had predicted the first.
+
+## What counts as a quote
+
+| Option | Result |
+|---|---|
+| The book after each block | Not built. Cancel first and place last in every block: the quote is in every state, and nobody can take it. |
+| Orders older than the block | Not built. It ignores a maker who requotes in every block. |
+| Pair each maker's cancels with its new orders | Not built. It counts the first pattern as a replacement. |
+| The worst depth price over all transaction boundaries of the block | Chosen. It is what a taker could have got, and needs no notion of a maker. |
+
+The feed walks back from the book through the block's events, with a binary search over the price. A replacement in one transaction
+counts at its worse price. A sole maker who cancels and places in separate transactions does not count.
+
+**A counterexample to the design.** "Copy the other market's proportional move" loses moves below one base unit. KAL/COIN falling by
+0.001 a step is 0.00025 in KAL/USD, which rounds to nothing in every step; rounding down instead would drift to zero on noise. The feed
+keeps the cross rate for as long as it explains the reference prices (`TestEmptyMarketFollowsMovesBelowItsPrecision`).
+
+The step bound starts from the price at the last multiple of 10 blocks, since staggered reports would otherwise compound it. Quotes in a
+halted market, or while custody is frozen, cannot be taken and do not count. Blocks that a node has not seen count as empty books, so a
+restart needs no special case.
+
+| Move, with staggered reports through the real state machine | Blocks until the reference price arrives |
+|---|---|
+| Halving | 34 |
+| 90% fall, with the other market empty or with no bids at all | 84 |
+| 5% rise | 65 |
+| 90% fall under the `steady` generator, whose sellers must first fill the old bids | 154 |
+
+`BenchmarkLargeBlock`, 30,000 operations, one run on a loaded EPYC: 1.1 ms to add a block, in the pause after signing, and 1.8 µs to
+compute the prices.
+
+**Limits.** An ask of 0.25% of the collateral that nobody takes for 21 blocks lowers the price. A market without bids copies the other
+market's fall even if it has already fallen by itself, so it can end too low until bids return.
+
+# The trade-based feed of 979d1d4
+
 ## Problem
 
 A node with no price URL reports prices from the exchange's own trades. All such nodes compute nearly the same value, so the median

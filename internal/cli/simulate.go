@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"runtime/debug"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -11,6 +12,8 @@ import (
 	"github.com/kaldera-market/kaldera/internal/dev/simulation"
 	"github.com/kaldera-market/kaldera/protocol"
 )
+
+const simulationGCPercent = 400
 
 type simulateFlags struct {
 	firstSeed, seedCount uint64
@@ -60,9 +63,11 @@ func runSimulation(command *cobra.Command, flags simulateFlags) error {
 	if flags.isVerbose {
 		options.Log = command.ErrOrStderr()
 	}
+	// The live heap is a few MiB for each core, so by default the collector would run almost continuously.
+	defer debug.SetGCPercent(debug.SetGCPercent(simulationGCPercent))
 	progress := newProgressBar(command, int64(flags.seedCount), "simulating")
 	summary, err := simulation.RunSeeds(command.Context(), flags.firstSeed,
-		flags.seedCount, options, func() { _ = progress.Add(1) })
+		flags.seedCount, options, func(simulation.Result) { _ = progress.Add(1) })
 	_ = progress.Finish()
 	if err := printResult(command, summary, func(output io.Writer) { printSimulationSummary(output, summary) }); err != nil {
 		return err

@@ -145,7 +145,8 @@ func (c *checker) checkFinalCheckpoint(p *process, checkpoint protocol.Checkpoin
 // checkEndState audits the final chain. A run that was not cut short must also have recovered fully.
 func (c *checker) checkEndState() {
 	isComplete := !c.isAborted
-	c.conditions.Forks, c.conditions.ExpectsDrained = c.ledger.forks, isComplete
+	c.conditions.Forks = c.ledger.forks
+	c.conditions.ExpectsDrained = isComplete
 	report := c.auditor.BuildReport(c.conditions)
 	for _, violation := range report.Violations {
 		c.result.Violations = append(c.result.Violations,
@@ -155,6 +156,12 @@ func (c *checker) checkEndState() {
 	c.result.Counts["payouts"] += uint64(report.PayoutCount)
 	c.result.Counts["rotations"] += uint64(report.RotationCount)
 	c.result.Counts["evicted_orders"] += uint64(report.EvictedOrderCount)
+	c.result.Counts["blocks_with_suspension"] += uint64(report.Evidence.G3.SuspensionBlockCount)
+	c.result.Counts["blocks_with_stale_price"] += uint64(report.Evidence.P1.StalePriceBlockCount)
+	c.result.Counts["parameter_changes"] += uint64(report.Evidence.G2.ParameterChangeCount)
+	if c.isUpgrading && report.Evidence.G1.CheckedBlockCount > 0 {
+		c.result.Counts["upgrades"]++
+	}
 	if !isComplete {
 		return
 	}

@@ -20,6 +20,8 @@ type coalition struct {
 	percentMax uint64
 	// founders are the genesis signers among members. The others are their additional identities.
 	founders, members []*node
+	// falseSnapshot, once it exists, is what the members offer to the other nodes.
+	falseSnapshot savedSnapshot
 }
 
 // coalitionAttacks can occur only in a run with a coalition.
@@ -27,6 +29,9 @@ var coalitionAttacks = []fault{
 	{"attack_lag", 6, (*simulation).degradeHonestNodes},
 	{"attack_withhold", 3, (*simulation).withholdSignatures},
 	{"attack_congestion", 3, func(s *simulation, _ *node) { s.traffic.congestedBlockCount = 1 + s.random.IntN(20) }},
+	{"attack_false_snapshot", 4, (*simulation).offerFalseSnapshot},
+	// A full book makes a theft worth the most.
+	{"attack_occupy_limit", 6, (*simulation).occupyLimit},
 	{"attack_new_identities", 6, (*simulation).bondNewIdentities},
 	{"attack_larger_bonds", 3, (*simulation).raiseCoalitionBonds},
 	{"attack_approve", 10, (*simulation).approveCoalition},
@@ -60,12 +65,10 @@ func (s *simulation) sendAsOwners(senders []*node, operations ...protocol.Operat
 	}
 }
 
-// degradeHonestNodes slows down or disconnects a random share of the other nodes.
+// degradeHonestNodes slows down, disconnects or lies to a random share of the other nodes.
 func (s *simulation) degradeHonestNodes(*node) {
-	faults := nodeFaults{blockDelayMs: blockIntervalMs + s.random.Uint64N(2*blockIntervalMs)}
-	if s.drawPercent(30) {
-		faults = nodeFaults{isPartitioned: true, isLedgerCutOff: true}
-	}
+	slow := nodeFaults{blockDelayMs: blockIntervalMs + s.random.Uint64N(2*blockIntervalMs)}
+	faults := drawElement(s, slow, slow, slow, nodeFaults{isPartitioned: true, isLedgerCutOff: true}, nodeFaults{hasLyingMirror: true})
 	percent := 30 + s.random.IntN(100)
 	s.applyTemporaryFaults(faults, func(n *node) bool { return !s.coalition.hasMember(n) && s.drawPercent(percent) })
 }

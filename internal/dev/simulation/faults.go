@@ -38,6 +38,7 @@ var nodeFaultKinds = []fault{
 	{"slow", 5, func(s *simulation, n *node) { n.blockDelayMs = 1 + s.random.Uint64N(2*blockIntervalMs) }},
 	{"partition", 5, func(_ *simulation, n *node) { n.isPartitioned = true }},
 	{"ledger_cut_off", 3, func(_ *simulation, n *node) { n.isLedgerCutOff = true }},
+	{"lying_mirror", 2, func(_ *simulation, n *node) { n.hasLyingMirror = true }},
 	{"wrong_signatures", 3, func(_ *simulation, n *node) { n.mode = faulty.WrongSignatures }},
 	{"silent", 3, func(_ *simulation, n *node) { n.mode = faulty.Silent }},
 }
@@ -235,7 +236,6 @@ func (s *simulation) replaceKey(n *node) {
 
 func (s *simulation) voteUpgrade() {
 	s.logEvent("upgrade vote")
-	s.result.Counts["upgrade_votes"]++
 	s.sendAsOwners(s.nodes, protocol.Vote{
 		Parameter: protocol.RulesVersion, Value: protocol.SupportedRulesVersion, ActivationHeight: s.ledger.Head().Height + 6,
 	})

@@ -86,7 +86,6 @@ func (c *checker) checkMinorityControl(authority *ledger.Authority) {
 		return !c.coalition.hasMember(n) && n.getWeight(authority) == 0
 	}) {
 		limitPercent = safePercent
-		c.result.Counts["blocks_with_honest_node_excluded"]++
 	}
 	weight := authority.SumWeight(c.findSigners(authority, c.coalition.hasMember))
 	if c.coalition.percentMax <= limitPercent && weight >= authority.Threshold {

@@ -4,9 +4,12 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/kaldera-market/kaldera/internal/dev/faulty"
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/replica"
+	"github.com/kaldera-market/kaldera/internal/replica/cosign"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 // requestTimeoutMs is the time after which a node gives up on a request to the ledger.
@@ -49,7 +52,8 @@ func (p *process) streamBlocks(blocks []*ledgersim.Block) {
 	current.deliverInput(p, func() {
 		p.replica.ObserveLedgerHeight(headHeight)
 		isIdle := len(current.queue) == 0
-		if current.queue = append(current.queue, updates...); isIdle {
+		current.queue = append(current.queue, updates...)
+		if isIdle {
 			p.scheduleNextBlock(current)
 		}
 	})
@@ -78,6 +82,9 @@ func (p *process) submitTransactions(submission replica.Submission) {
 		}
 	}
 	callLedger(p, func() []ledger.SubmitResult {
+		if p.node.hasLyingMirror {
+			return faulty.ReportAccepted(submission.Transactions)
+		}
 		if !submission.HoldsBatches() {
 			return p.ledger.SubmitTrusted(submission.Transactions...)
 		}
@@ -90,8 +97,13 @@ func (p *process) submitTransactions(submission replica.Submission) {
 }
 
 func (p *process) queryAccount(address ledger.Address) {
-	callLedger(p, func() *ledger.Account { return new(p.ledger.GetAccount(address)) },
-		func(account *ledger.Account) { p.replica.HandleAccount(address, account) })
+	callLedger(p, func() *ledger.Account {
+		account := p.ledger.GetAccount(address)
+		if p.node.hasLyingMirror {
+			account.PendingSequences[protocol.LaneTransfer] += cosign.BatchesMax
+		}
+		return &account
+	}, func(account *ledger.Account) { p.replica.HandleAccount(address, account) })
 }
 
 // callLedger runs serveRequest on the ledger and passes its reply to handleReply. If the request or

@@ -1,8 +1,6 @@
 package simulation
 
 import (
-	"slices"
-
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/dev/faulty"
 	"github.com/kaldera-market/kaldera/internal/replica"
@@ -32,6 +30,8 @@ type nodeFaults struct {
 	blockDelayMs   uint64
 	isPartitioned  bool
 	isLedgerCutOff bool
+	// hasLyingMirror means that the mirror drops submissions, and reports them and every batch as pending.
+	hasLyingMirror bool
 }
 
 type savedSnapshot struct {
@@ -58,13 +58,17 @@ func (n *node) getWeight(authority *ledger.Authority) (weight uint64) {
 
 // startProcess starts a node from its newest snapshot, or else from a peer's, or else from genesis.
 func (s *simulation) startProcess(node *node) {
-	var chain *replay.Chain
+	s.startProcessWithChain(node, s.loadChain(node))
+}
+
+func (s *simulation) loadChain(node *node) *replay.Chain {
 	if len(node.snapshots) > 0 {
-		chain = requireValue(replay.Restore(s.network.Exchange, node.snapshots[len(node.snapshots)-1].encoded))
-	} else if chain = s.loadPeerSnapshot(node); chain == nil {
-		chain = requireValue(replay.New(s.network.Exchange))
+		return requireValue(replay.Restore(s.network.Exchange, node.snapshots[len(node.snapshots)-1].encoded))
 	}
-	s.startProcessWithChain(node, chain)
+	if chain := s.loadPeerSnapshot(node); chain != nil {
+		return chain
+	}
+	return requireValue(replay.New(s.network.Exchange))
 }
 
 func (s *simulation) startProcessWithChain(node *node, chain *replay.Chain) {
@@ -80,31 +84,4 @@ func (s *simulation) startProcessWithChain(node *node, chain *replay.Chain) {
 func (s *simulation) stopProcess(node *node) {
 	node.process = nil
 	s.updateConnections()
-}
-
-// loadPeerSnapshot returns a random reachable peer's newest snapshot if a majority attests it, or nil.
-func (s *simulation) loadPeerSnapshot(loader *node) *replay.Chain {
-	peers := slices.DeleteFunc(slices.Clone(s.nodes), func(peer *node) bool {
-		return peer.process == nil || peer.process.isPaused || peer.isPartitioned != loader.isPartitioned
-	})
-	if len(peers) == 0 {
-		return nil
-	}
-	offered := peers[s.random.IntN(len(peers))].snapshots
-	if len(offered) == 0 {
-		return nil
-	}
-	chain := requireValue(replay.Restore(s.network.Exchange, offered[len(offered)-1].encoded))
-	var attestations []protocol.Attestation
-	for _, peer := range peers {
-		checkpoint, _ := peer.process.replica.GetCheckpoint(chain.Head().Height)
-		attestation, _ := peer.process.replica.GetAttestor().SignCheckpoint(checkpoint)
-		attestations = append(attestations, attestation)
-	}
-	authority := s.ledger.GetAccount(s.network.Custody).Authority
-	if replica.VerifyMajority(s.network.ChainID, chain.Head(), authority, attestations) != nil {
-		return nil
-	}
-	s.result.Counts["peer_snapshots_loaded"]++
-	return chain
 }

@@ -3,16 +3,19 @@
 package simulation
 
 import (
+	"context"
 	"encoding/json"
+	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
 
-// edit replaces text that occurs exactly once in a file below internal/.
+// edit replaces text that occurs exactly once in a file of the module.
 type edit struct{ path, original, replacement string }
 
 // plantedBugs exist only in a compiler overlay, so the production code has no switch for them. The
@@ -24,41 +27,103 @@ var plantedBugs = []struct {
 	edits    []edit
 }{
 	{"no_anchor_check", `P4: height`, []edit{
-		{"ledgersim/admission.go", "!offered.Anchor.Hash.IsZero() && !l.hasBlock(offered.Anchor)", "false"},
+		{"internal/ledgersim/admission.go", "!offered.Anchor.Hash.IsZero() && !l.hasBlock(offered.Anchor)", "false"},
 	}},
 	{"no_sequence_check", `P[346]: height`, []edit{
-		{"ledgersim/admission.go", "\tswitch {\n\tcase offered.Sequence < next:",
+		{"internal/ledgersim/admission.go", "\tswitch {\n\tcase offered.Sequence < next:",
 			"\tswitch {\n\tcase offered.Sequence < next && l.hasBlock(offered.Anchor):\n\tcase offered.Sequence < next:"},
-		{"ledgersim/production.go", "pending.Sequence != stored.sequences[pending.Lane]", "pending.Sequence > stored.sequences[pending.Lane]"},
+		{"internal/ledgersim/production.go", "pending.Sequence != stored.sequences[pending.Lane]", "pending.Sequence > stored.sequences[pending.Lane]"},
 	}},
 	{"no_outbox_rollback", `P5`, []edit{
-		{"payout/outbox.go", "func (o *Outbox) Rollback(undo *Undo) {", "func (o *Outbox) Rollback(*Undo) {}\nfunc (o *Outbox) _(undo *Undo) {"},
+		{"internal/core/payout/outbox.go", "func (o *Outbox) Rollback(undo *Undo) {", "func (o *Outbox) Rollback(*Undo) {}\nfunc (o *Outbox) _(undo *Undo) {"},
 	}},
 	{"no_rollback_on_nodes", `refused a block`, []edit{
-		{"replica/blocks.go", "\tblock, err := r.chain.ApplyVerified(",
+		{"internal/replica/blocks.go", "\tblock, err := r.chain.ApplyVerified(",
 			"\tif verified.Source().Height <= r.chain.Head().Height { return nil, nil }\n" +
 				"\tblock, err := r.chain.ApplyVerified("},
 	}},
-	{"no_recovery_round", `liveness: batch`, []edit{{"replica/blocks.go", "r.pool.OpenRecoveryRound(block.BlockHash)", ""}}},
+	{"no_recovery_round", `liveness: batch`, []edit{{"internal/replica/blocks.go", "r.pool.OpenRecoveryRound(block.BlockHash)", ""}}},
 	{"no_early_shares", `liveness`, []edit{
-		{"cosign/pool.go", "from.early = append(from.early, earlyShare{Share: share})", ""},
+		{"internal/replica/cosign/pool.go", "from.early = append(from.early, earlyShare{Share: share})", ""},
 	}},
-	{"no_signature_verification", `liveness`, []edit{{"cosign/tally.go", "if !isValid {", "if false {"}}},
+	{"no_signature_verification", `liveness`, []edit{{"internal/replica/cosign/tally.go", "if !isValid {", "if false {"}}},
 	{"signing_while_syncing", `signs while syncing`, []edit{
-		{"replica/output.go", "r.state == Live &&", "r.state != Halted &&"},
+		{"internal/replica/output.go", "r.state == Live &&", "r.state != Halted &&"},
 	}},
+	{"no_posted_signatures", `G4`, []edit{{"internal/replica/blocks.go", "r.collectPostedSignatures(block.Source)", ""}}},
+	{"unbounded_suspension", violationMinorityControl, []edit{
+		{"internal/core/registry/suspension.go", "plan.activeWeight-weight >= activeWeightMin", "activeWeightMin > 0"},
+	}},
+	{"majority_approves_bonds", violationMinorityControl, []edit{
+		{"internal/core/registry/approval.go", "r.Elected().Authority.Threshold", "r.Elected().TotalWeight/2"},
+	}},
+	{"rotation_before_refunds", violationLowStake, []edit{
+		{"internal/core/registry/rules.go", "rotatesBehindRefunds() bool { return true }", "rotatesBehindRefunds() bool { return false }"},
+	}},
+	{"no_vote_floors", violationWeakerParameter, []edit{
+		{"protocol/parameters.go", "rule == notBelowGenesis && value < genesis[p]", "false"},
+	}},
+	{"no_notice", violationWeakerParameter, []edit{{"internal/core/registry/vote.go", "vote.Parameter.NeedsNotice()", "false"}}},
+	{"suspension_lowers_collateral", violationLostCollateral, []edit{
+		{"internal/core/registry/set.go", "Collateral: s.Collateral,", "Collateral: s.Collateral - uint64(len(owners)),"},
+	}},
+	{"checkpoint_from_any_sender", `P[45]: node|suspects theft`, []edit{
+		{"proof/certificate.go", "transaction.Sender == v.genesis.Custody.Address &&", ""},
+	}},
+	{"feed_follows_fills", violationMovedPrice, []edit{
+		{"internal/replica/pricefeed/feed.go", "	f.window[block.Height%WindowBlocks] = added",
+			"for _, trade := range block.Trades { added.spreads[trade.Market] = priceRange{trade.Price, trade.Price} }\n" +
+				"f.window[block.Height%WindowBlocks] = added"},
+	}},
+}
+
+// seedsMax bounds a search, which ends at its first match.
+const seedsMax = 1_000
+
+var expectedViolation = flag.String("violation", "", "the pattern that TestSearch must find")
+
+// TestSearch runs in the binaries that TestPlantedBugsAreFound compiles.
+func TestSearch(t *testing.T) {
+	if *expectedViolation == "" {
+		t.Skip("-violation is not set")
+	}
+	searchSeeds(t, Options{}, *expectedViolation)
+}
+
+func searchSeeds(t *testing.T, options Options, expected string) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	pattern := regexp.MustCompile(expected)
+	summary, err := RunSeeds(ctx, 1, seedsMax, options, func(result Result) {
+		if index := slices.IndexFunc(result.Violations, pattern.MatchString); index >= 0 && ctx.Err() == nil {
+			t.Logf("seed %d: %.200s", result.Seed, result.Violations[index])
+			cancel()
+		}
+	})
+	if err == nil {
+		t.Errorf("no violation of %d seeds matches %q; the failures are %v", seedsMax, expected, summary.Failures)
+	}
+}
+
+// Rules version 1 has real bugs, which need no overlay.
+func TestVersion1BugsAreFoundWithNothingPlanted(t *testing.T) {
+	for kind, coalitionPercent := range map[string]uint64{
+		violationMinorityControl: safePercent, violationLostCollateral: safePercent, violationLowStake: safePercent,
+		violationWeakerParameter: 90, violationUnknownRules: 90,
+	} {
+		t.Run(kind, func(t *testing.T) { searchSeeds(t, Options{RulesVersion: 1, CoalitionPercent: coalitionPercent}, kind) })
+	}
 }
 
 func TestPlantedBugsAreFound(t *testing.T) {
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
-			output, err := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", writeOverlay(t, bug.edits),
-				"-run", "^TestSeedsKeepEveryPromise$", ".", "-seeds", "20").CombinedOutput()
-			violation := regexp.MustCompile(`.*` + bug.expected + `.*`).Find(output)
-			if err == nil || violation == nil {
-				t.Fatalf("no violation matches %q:\n%s", bug.expected, output)
+			output, err := exec.CommandContext(t.Context(), "go", "test", "-v", "-vet=off", "-overlay", writeOverlay(t, bug.edits),
+				"-tags", "plantedbugs", "-run", "^TestSearch$", ".", "-violation", bug.expected).CombinedOutput()
+			if err != nil {
+				t.Fatalf("%v:\n%s", err, output)
 			}
-			t.Logf("%s: %s", regexp.MustCompile(`\d+ of \d+ seeds failed`).Find(output), violation)
+			t.Logf("%s", regexp.MustCompile(`seed \d+: .*`).Find(output))
 		})
 	}
 }
@@ -71,7 +136,7 @@ func writeOverlay(t *testing.T, edits []edit) string {
 	}
 	replacements := map[string]string{}
 	for _, change := range edits {
-		path := requireValue(filepath.Abs(filepath.Join("..", change.path)))
+		path := requireValue(filepath.Abs(filepath.Join("../../..", change.path)))
 		source := string(requireValue(os.ReadFile(path)))
 		if count := strings.Count(source, change.original); count != 1 {
 			t.Fatalf("%s has %d occurrences of %q, expected 1; update the planted bug", change.path, count, change.original)

@@ -61,7 +61,8 @@ func (p *process) handleInput(input func()) {
 
 func (p *process) resumeInputs() {
 	inputs := p.deferredInputs
-	p.isPaused, p.deferredInputs = false, nil
+	p.isPaused = false
+	p.deferredInputs = nil
 	for _, input := range inputs {
 		p.handleInput(input)
 	}

@@ -26,9 +26,9 @@ type Summary struct {
 	Counts map[string]uint64 `json:"counts"`
 }
 
-// RunSeeds runs seedCount seeds from firstSeed on, one on each core, and calls reportProgress after
+// RunSeeds runs seedCount seeds from firstSeed on, one on each core, and calls handleResult after
 // each. If ctx ends, it returns the summary of the finished runs with the context's error.
-func RunSeeds(ctx context.Context, firstSeed, seedCount uint64, options Options, reportProgress func()) (*Summary, error) {
+func RunSeeds(ctx context.Context, firstSeed, seedCount uint64, options Options, handleResult func(Result)) (*Summary, error) {
 	summary := &Summary{Failures: []Result{}, Counts: map[string]uint64{}}
 	var mutex sync.Mutex
 	var workers errgroup.Group
@@ -39,7 +39,7 @@ func RunSeeds(ctx context.Context, firstSeed, seedCount uint64, options Options,
 			mutex.Lock()
 			defer mutex.Unlock()
 			summary.addResult(result)
-			reportProgress()
+			handleResult(result)
 			return nil
 		})
 	}

@@ -12,7 +12,7 @@ import (
 var seedCount = flag.Uint64("seeds", 4, "the number of seeds that TestSeedsKeepEveryPromise runs")
 
 func TestSeedsKeepEveryPromise(t *testing.T) {
-	summary, err := RunSeeds(t.Context(), 1, *seedCount, Options{}, func() {})
+	summary, err := RunSeeds(t.Context(), 1, *seedCount, Options{}, func(Result) {})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -46,7 +46,7 @@ func TestSameSeedGivesTheSameRun(t *testing.T) {
 func TestRunSeedsStopsWithItsContext(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	if summary, err := RunSeeds(ctx, 1, 1_000_000, Options{}, func() {}); !errors.Is(err, context.Canceled) ||
+	if summary, err := RunSeeds(ctx, 1, 1_000_000, Options{}, func(Result) {}); !errors.Is(err, context.Canceled) ||
 		summary.SeedCount != 0 {
 		t.Errorf("RunSeeds ran %d seeds and returned %v", summary.SeedCount, err)
 	}

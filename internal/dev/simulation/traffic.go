@@ -37,8 +37,11 @@ type traffic struct {
 
 func newTraffic(network *workload.Network, random *rand.Rand) *traffic {
 	shape := workload.NewSteadyShape()
-	shape.Traders, shape.RestingOrders, shape.ForkShare = traderCount, restingOrders, 0
-	shape.OperationsPerBlock, shape.TransfersPerBlock = 8, 0.5+4*random.Float64()
+	shape.Traders = traderCount
+	shape.RestingOrders = restingOrders
+	shape.ForkShare = 0
+	shape.OperationsPerBlock = 8
+	shape.TransfersPerBlock = 0.5 + 4*random.Float64()
 	return &traffic{
 		network: network, random: random,
 		generator: workload.NewGenerator(shape, network.Seed, 1), translator: workload.NewTranslator(network),
