@@ -67,17 +67,24 @@ func (a *availability) isOnSide(node *devnet.Node, side int) bool {
 	return a.sideByNode[node.Index] == side || a.sideByNode[node.Index] == noSide
 }
 
-// hasThreshold reports whether available nodes that all reach each other hold the threshold weight
-// of each of authorities. Nodes do not relay signatures, so one that reaches two sides does not join them.
+// hasThreshold reports whether the available nodes hold the threshold weight of each of authorities. A
+// partition does not matter, because signatures can take the ledger.
 func (a *availability) hasThreshold(authorities ...*ledger.Authority) bool {
+	return a.hasThresholdAmong(authorities, func(*devnet.Node) bool { return true })
+}
+
+// hasConnectedThreshold is hasThreshold for nodes that all reach each other.
+func (a *availability) hasConnectedThreshold(authorities ...*ledger.Authority) bool {
 	sides := append(slices.Compact(slices.Sorted(maps.Values(a.sideByNode))), noSide)
 	return slices.ContainsFunc(sides, func(side int) bool {
-		return !slices.ContainsFunc(authorities, func(authority *ledger.Authority) bool {
-			weight, _ := a.sumHealthySigners(authority, func(node *devnet.Node) bool {
-				return !a.isUnavailable[node] && a.isOnSide(node, side)
-			})
-			return weight < authority.Threshold
-		})
+		return a.hasThresholdAmong(authorities, func(node *devnet.Node) bool { return a.isOnSide(node, side) })
+	})
+}
+
+func (a *availability) hasThresholdAmong(authorities []*ledger.Authority, isIncluded func(*devnet.Node) bool) bool {
+	return !slices.ContainsFunc(authorities, func(authority *ledger.Authority) bool {
+		weight, _ := a.sumHealthySigners(authority, func(node *devnet.Node) bool { return !a.isUnavailable[node] && isIncluded(node) })
+		return weight < authority.Threshold
 	})
 }
 

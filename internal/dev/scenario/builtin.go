@@ -47,6 +47,7 @@ var builtins = []Builtin{
 	{"peer-partition", "The peer links split in two, then in three, then all fail", newLoadShape(70), addPeerPartitions},
 	{"joiner-without-peers", "The threshold needs a new signer that has no peer", newLoadShape(45), addJoinerWithoutPeers},
 	{"ledger-cut-off", "35 nodes reach the ledger only through their peers", newLoadShape(60), addLedgerCutOff},
+	{"withheld-signatures", "30 nodes send heartbeats but no signatures", newLoadShape(50), addWithheldSignatures},
 
 	{"signer-rotation", "F3: a node leaves and dies with 2,000 signed transfers in flight", rotationShape, addSignerRotation},
 	{"signer-rotation-forks", "F3 with forks across the rotation", rotationShape, addForkedRotation},

@@ -50,6 +50,7 @@ var metrics = map[string]metric{
 	metricCurrentNodeCount:    {probe: (*runner).countCurrentNodes},
 	metricSyncingNodeCount:    {probe: (*runner).countSyncingNodes},
 	metricHaltedNodeCount:     {probe: (*runner).countHaltedNodes},
+	metricWithholdingSigners:  {probe: (*runner).countWithholdingSigners},
 
 	metricInvalidSignatureNodes: newPrometheusMetric("kaldera_signatures_invalid_total"),
 	metricHashMismatchNodes:     newPrometheusMetric("kaldera_hash_mismatch_weight_ratio"),

@@ -96,3 +96,10 @@ func (o *observer) listAuthorities() []*ledger.Authority {
 	signers := o.chain.State().Signers()
 	return []*ledger.Authority{&signers.Active().Authority, &signers.Sealing().Authority}
 }
+
+// hasRecentBatch reports whether a block that is not final has sealed a batch that is still outstanding.
+func (o *observer) hasRecentBatch() bool {
+	return slices.ContainsFunc(o.chain.State().Payouts().Outstanding(), func(batch *payout.Batch) bool {
+		return batch.Transaction.Anchor.Height > o.chain.Final().Height
+	})
+}

@@ -22,7 +22,13 @@ const (
 // late block never shortens the time that the nodes get for it.
 func (r *runner) waitForNextBlock(ctx context.Context) error {
 	if r.options.IsLockstep {
-		return r.waitForHealthyNodes(ctx)
+		err := r.waitForHealthyNodes(ctx)
+		// Otherwise the nodes need their timers, which post and relay signatures part-way through the interval.
+		if err != nil || !r.observer.hasRecentBatch() || r.availability.hasConnectedThreshold(r.observer.listAuthorities()...) {
+			return err
+		}
+		wait.Sleep(ctx, r.options.BlockInterval)
+		return ctx.Err()
 	}
 	wait.Sleep(ctx, time.Until(r.producedAt.Add(r.options.BlockInterval)))
 	return ctx.Err()
@@ -67,7 +73,7 @@ func (r *runner) waitForHealthyNodes(ctx context.Context) error {
 		}
 	}
 	r.pollReturningNodes(ctx)
-	if !r.availability.hasThreshold(r.observer.listAuthorities()...) || r.observer.chain.State().Theft() != nil {
+	if !r.availability.hasConnectedThreshold(r.observer.listAuthorities()...) || r.observer.chain.State().Theft() != nil {
 		return nil
 	}
 	signedHeight := r.getHeadHeight()

@@ -5,12 +5,14 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/dev/devnet"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -70,6 +72,23 @@ func (r *runner) countHaltedNodes(ctx context.Context) (int, error) {
 		return status.State == api.StateHalted && !status.Signing && theft != nil && halt != nil &&
 			halt.Height == theft.Height && halt.TransactionID == r.theftID && len(halt.Signers) == len(theft.Signers)
 	})
+}
+
+// countWithholdingSigners counts the signers that every healthy node's status names as withholding.
+func (r *runner) countWithholdingSigners(ctx context.Context) (count int, err error) {
+	healthy := slices.DeleteFunc(slices.Clone(r.cluster.Nodes()), func(node *devnet.Node) bool {
+		return !r.availability.isHealthy(node)
+	})
+	mentionCounts := make(map[ledger.Address]int)
+	for _, status := range collectStatuses(ctx, healthy) {
+		for _, owner := range status.Settlement.WithholdingSigners {
+			mentionCounts[owner]++
+			if mentionCounts[owner] == len(healthy) {
+				count++
+			}
+		}
+	}
+	return count, ctx.Err()
 }
 
 // countSignedTransfers counts the payouts whose batch is in the mempool with a threshold of signatures.
