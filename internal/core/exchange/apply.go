@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/kaldera-market/kaldera/internal/core/book"
+	"github.com/kaldera-market/kaldera/internal/core/dense"
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/registry"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -84,7 +85,7 @@ func (s *State) Apply(prepared PreparedBlock, blockHash ledger.Hash) (*event.Blo
 
 func (x *executor) executeBlock(block PreparedBlock) {
 	x.recordSettlement()
-	x.beginTrading()
+	x.beginTrading(block.operationCount)
 	x.triggerDueSwitches()
 	x.applyTransactions(block)
 	x.clearCause()
@@ -98,9 +99,8 @@ func (x *executor) executeBlock(block PreparedBlock) {
 }
 
 // beginTrading reads the conditions that stay fixed while the block's operations are applied.
-func (x *executor) beginTrading() {
+func (x *executor) beginTrading(operationCount int) {
 	x.clearCause()
-	operationCount := x.events.Source.CountOperations()
 	x.reserveEvents(operationCount)
 	x.rules = x.selectRules(operationCount)
 	x.parameters = x.registry.Parameters()
@@ -139,11 +139,13 @@ func (x *executor) applyTransactions(block PreparedBlock) {
 	x.operationCount += uint64(x.events.OperationCount)
 }
 
-// reserveEvents sizes the two long event lists for a typical mix of operations. Growing them by
-// appending would copy every event several times.
+// reserveEvents sizes the two long event lists for somewhat more trades than the previous block had.
+// Growing them by appending would copy every event.
 func (x *executor) reserveEvents(operationCount int) {
-	x.events.Orders = make([]event.Order, 0, operationCount+operationCount/8)
-	x.events.Trades = make([]event.Trade, 0, operationCount/16)
+	previousTradeCount := x.tradeCount - x.getUndoRecord(x.checkpoint.Height-1).summary.tradeCount
+	tradeCount := max(operationCount/16, int(min(uint64(operationCount), previousTradeCount+previousTradeCount/2)))
+	x.events.Orders = make([]event.Order, 0, operationCount+operationCount/16+tradeCount)
+	x.events.Trades = make([]event.Trade, 0, tradeCount)
 }
 
 func (x *executor) applyInstruction(current *instruction) {
@@ -161,7 +163,7 @@ func (x *executor) applyInstruction(current *instruction) {
 		reason = x.applyOperation(current.operation)
 	}
 	if reason != protocol.ReasonNone {
-		x.events.Rejections = append(x.events.Rejections,
+		x.events.Rejections = append(dense.Reserve(x.events.Rejections),
 			event.Rejection{Cause: x.cause, Account: x.sender.owner, Reason: reason})
 	}
 }

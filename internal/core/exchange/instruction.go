@@ -1,6 +1,8 @@
 package exchange
 
 import (
+	"sync"
+
 	"github.com/kaldera-market/kaldera/internal/core/book"
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -33,6 +35,8 @@ type trader struct {
 // PreparedBlock is a ledger block and the results of the decoding that can precede Apply.
 type PreparedBlock struct {
 	Source *ledger.Block
+	// operationCount counts the ledger operations of Source.
+	operationCount int
 	// instructions is nil for a large block, which Apply decodes on another core while it matches.
 	instructions []instruction
 }
@@ -40,12 +44,17 @@ type PreparedBlock struct {
 // PrepareBlock needs no State, so it can run while an earlier block is applied. Apply writes to the
 // result, so two States must not apply it concurrently.
 func PrepareBlock(block *ledger.Block, custody ledger.Address) PreparedBlock {
-	prepared := PreparedBlock{Source: block}
-	if operationCount := block.CountOperations(); operationCount < instructionsPerChunk {
-		decodeChunks(block, custody, operationCount, func(chunk []instruction) { prepared.instructions = chunk })
+	prepared := PreparedBlock{Source: block, operationCount: block.CountOperations()}
+	if prepared.operationCount < instructionsPerChunk {
+		prepared.instructions = decodeChunks(block, custody, make([]instruction, 0, prepared.operationCount), nil)
 	}
 	return prepared
 }
+
+// chunkPool recycles the chunks of large blocks, which would otherwise be a fifth of their garbage.
+var chunkPool = sync.Pool{New: func() any { return new([instructionsPerChunk]instruction) }}
+
+func takeChunk() []instruction { return chunkPool.Get().(*[instructionsPerChunk]instruction)[:0] }
 
 // instructionDecoder does the work on a block's operations that does not depend on their effects.
 type instructionDecoder struct {
@@ -67,17 +76,23 @@ func (d instructionDecoder) decodeConcurrently(consume func([]instruction)) {
 	chunks := make(chan []instruction, chunksAheadMax)
 	go func() {
 		defer close(chunks)
-		decodeChunks(d.block.Source, d.custody, instructionsPerChunk, func(chunk []instruction) {
-			chunks <- d.resolveSenders(chunk)
+		last := decodeChunks(d.block.Source, d.custody, takeChunk(), func(full []instruction) []instruction {
+			chunks <- d.resolveSenders(full)
+			return takeChunk()
 		})
+		chunks <- d.resolveSenders(last)
 	}()
 	for chunk := range chunks {
 		consume(chunk)
+		chunkPool.Put((*[instructionsPerChunk]instruction)(chunk[:instructionsPerChunk]))
 	}
 }
 
-func decodeChunks(block *ledger.Block, custody ledger.Address, chunkCapacity int, consume func([]instruction)) {
-	chunk := make([]instruction, 0, chunkCapacity)
+// decodeChunks appends the instructions of block to chunk, calls replaceChunk whenever that is full, and
+// returns the last one.
+func decodeChunks(
+	block *ledger.Block, custody ledger.Address, chunk []instruction, replaceChunk func([]instruction) []instruction,
+) []instruction {
 	for transactionIndex := range block.Transactions {
 		transaction := &block.Transactions[transactionIndex]
 		for operationIndex := range transaction.Operations {
@@ -93,12 +108,11 @@ func decodeChunks(block *ledger.Block, custody ledger.Address, chunkCapacity int
 			}
 			chunk = append(chunk, decoded)
 			if len(chunk) == instructionsPerChunk {
-				consume(chunk)
-				chunk = make([]instruction, 0, chunkCapacity)
+				chunk = replaceChunk(chunk)
 			}
 		}
 	}
-	consume(chunk)
+	return chunk
 }
 
 // resolveSenders sets the account and the prediction of each instruction in chunk, and returns chunk.

@@ -39,7 +39,7 @@ func (g *Generator) addSetupOrders(count int) {
 	for range count {
 		order := g.drawOrder()
 		if len(g.quotes) < quoteCount {
-			order.trader = g.random.Int32N(int32(min(marketMakerCount, g.shape.Traders)))
+			order.trader = g.drawMarketMaker()
 			g.quotes = append(g.quotes, g.addQuote(order))
 		} else {
 			g.orders = append(g.orders, g.addRestingOrder(order))
@@ -101,6 +101,7 @@ func (g *Generator) addSweep(order openOrder) {
 	for range g.shape.SweepOrderCount {
 		g.addOrder(g.drawTrader(order.market, order.side.Opposite()), 0, restingQuantityMean, protocol.GoodTillCancelled)
 	}
+	order.trader = g.drawMarketMaker() // No other trader has the coins.
 	g.addOrder(order, -sweepDistance, float64(g.shape.SweepOrderCount*restingQuantityMean), protocol.ImmediateOrCancel)
 }
 
@@ -152,4 +153,8 @@ func (g *Generator) drawTrader(market protocol.MarketID, side protocol.Side) ope
 		order.trader = int32(g.zipf.Uint64())
 	}
 	return order
+}
+
+func (g *Generator) drawMarketMaker() int32 {
+	return g.random.Int32N(int32(min(marketMakerCount, g.shape.Traders)))
 }
