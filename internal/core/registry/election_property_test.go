@@ -85,9 +85,13 @@ func (m *electionModel) checkBondLocked(owner ledger.Address) {
 	}
 }
 
-func TestVersion1ElectionIsSafeUnderFailuresAndSettlesAfterThem(t *testing.T) {
+func TestElectionIsSafeUnderFailuresAndSettlesAfterThem(t *testing.T) {
+	runWithEachVersion(t, checkElectionModel)
+}
+
+func checkElectionModel(t *testing.T, newNetwork networkFactory) {
 	rapid.Check(t, func(random *rapid.T) {
-		m := &electionModel{network: newNetworkV1(t, 10), random: random, lastSignerHeights: map[ledger.Address]uint64{}}
+		m := &electionModel{network: newNetwork(t, 10), random: random, lastSignerHeights: map[ledger.Address]uint64{}}
 		m.parameters[protocol.SignersMin], m.parameters[protocol.CooldownBlocks] = 7, 40
 		m.addCandidate(testBond, 8)
 		m.addCandidate(3*testBond, 8)
@@ -101,6 +105,11 @@ func TestVersion1ElectionIsSafeUnderFailuresAndSettlesAfterThem(t *testing.T) {
 		for _, node := range m.nodes {
 			*node = testNode{owner: node.owner, key: node.key}
 		}
+		for _, operator := range m.Operators() {
+			if operator.SuspensionCount > 1 && operator.CooldownEndHeight > m.height {
+				m.checkBlocks(int(operator.CooldownEndHeight - m.height))
+			}
+		}
 		m.checkBlocks(120)
 		set := m.Active()
 		if m.checkBlocks(30); m.Sealing() != set {
@@ -108,7 +117,7 @@ func TestVersion1ElectionIsSafeUnderFailuresAndSettlesAfterThem(t *testing.T) {
 		}
 		for _, operator := range m.Operators() {
 			_, isElected := set.Authority.FindKey(operator.SigningKey)
-			isEligible := operator.IsApproved && !operator.IsLeaving()
+			isEligible := operator.ApprovedBond > 0 && !operator.IsLeaving()
 			if isElected != isEligible && (isEligible || uint64(len(set.Members)) > m.parameters[protocol.SignersMin]) {
 				random.Fatalf("an operator stays %s in a set of %d", m.GetStanding(operator), len(set.Members))
 			}

@@ -16,14 +16,14 @@ func (r *Registry) proposeSetV1() (set *Set, removed []*Operator) {
 	for ; retainedCount <= len(leavers) && len(nominees)+retainedCount <= protocol.SignersMax; retainedCount++ {
 		operators := slices.Concat(nominees, leavers[:retainedCount])
 		isDue := r.isRotationDueV1(operators)
-		if !isDue && r.rateSet(r.active) == healthyMargin {
+		if !isDue && r.rateSetV1(r.active) == healthyMargin {
 			return nil, nil
 		}
-		set, removed = r.removeUnhealthy(operators)
-		if r.rateSet(set) == belowThreshold {
+		set, removed = r.removeUnhealthyV1(operators)
+		if r.rateSetV1(set) == belowThreshold {
 			continue
 		}
-		if !isDue && r.rateSet(set) <= r.rateSet(r.active) {
+		if !isDue && r.rateSetV1(set) <= r.rateSetV1(r.active) {
 			return nil, nil
 		}
 		return set, removed
@@ -59,24 +59,24 @@ func (r *Registry) nominateOperatorsV1() (nominees, leavers []*Operator) {
 
 // isRotationDueV1 reports whether operators differ from the active set enough to rotate.
 func (r *Registry) isRotationDueV1(operators []*Operator) bool {
-	sameKeys, sameBonds := r.active.compareMembers(operators)
+	sameKeys, sameBonds := r.active.compareMembersV1(operators)
 	return !sameKeys || r.active.thresholdBasisPoints != r.parameters[protocol.ThresholdBasisPoints] ||
 		(!sameBonds && r.height-r.active.ElectedHeight >= r.parameters[protocol.ReweightIntervalBlocks])
 }
 
-// removeUnhealthy returns the set of operators with the best rating that removals can reach, and
+// removeUnhealthyV1 returns the set of operators with the best rating that removals can reach, and
 // the removed operators. Each removal lowers the limit, so it removes as few as it can: largest
 // bond first, and only as far as the rating improves.
-func (r *Registry) removeUnhealthy(operators []*Operator) (best *Set, removed []*Operator) {
+func (r *Registry) removeUnhealthyV1(operators []*Operator) (best *Set, removed []*Operator) {
 	removable := cloneWithout(operators, func(operator *Operator) bool { return !r.isPersistentlyUnhealthy(operator) })
 	slices.SortStableFunc(removable, compareBondsDescending)
 	best = r.buildSetV1(operators)
 	for index, operator := range removable {
-		if r.rateSet(best) == healthyMargin || uint64(len(operators)) <= r.parameters[protocol.SignersMin] {
+		if r.rateSetV1(best) == healthyMargin || uint64(len(operators)) <= r.parameters[protocol.SignersMin] {
 			break
 		}
 		operators = cloneWithout(operators, func(other *Operator) bool { return other == operator })
-		if set := r.buildSetV1(operators); r.rateSet(set) > r.rateSet(best) {
+		if set := r.buildSetV1(operators); r.rateSetV1(set) > r.rateSetV1(best) {
 			best, removed = set, removable[:index+1]
 		}
 	}
@@ -102,7 +102,7 @@ const (
 	healthyMargin
 )
 
-func (r *Registry) rateSet(set *Set) rating {
+func (r *Registry) rateSetV1(set *Set) rating {
 	switch weights := r.sumWeightsByHealth(set); {
 	case weights[Healthy] >= r.ComputeMarginWeight(set):
 		return healthyMargin
@@ -128,7 +128,7 @@ func (r *Registry) electSetV1() *Set {
 		r.dueHeight = 0
 	case r.dueHeight == 0:
 		r.dueHeight = r.height
-	case r.sumConfirmedWeight(set) >= set.Authority.Threshold:
+	case r.sumConfirmedWeightV1(set) >= set.Authority.Threshold:
 		for _, operator := range removed {
 			r.modifyOperator(operator).CooldownEndHeight = r.height + r.parameters[protocol.CooldownBlocks]
 		}
@@ -138,9 +138,9 @@ func (r *Registry) electSetV1() *Set {
 	return nil
 }
 
-// sumConfirmedWeight accepts an older heartbeat from a lagging member, which learns late that a
+// sumConfirmedWeightV1 accepts an older heartbeat from a lagging member, which learns late that a
 // rotation is due and until then keeps its usual interval.
-func (r *Registry) sumConfirmedWeight(set *Set) (weight uint64) {
+func (r *Registry) sumConfirmedWeightV1(set *Set) (weight uint64) {
 	for _, operator := range r.operators {
 		health, isRecent := r.GetHealth(operator), r.height-operator.HeartbeatHeight < confirmationBlocks
 		if operator.HeartbeatHeight > r.dueHeight && (health == Lagging || (health == Healthy && isRecent)) {
@@ -150,9 +150,9 @@ func (r *Registry) sumConfirmedWeight(set *Set) (weight uint64) {
 	return weight
 }
 
-// compareMembers reports whether operators are exactly the members with their elected keys, and
+// compareMembersV1 reports whether operators are exactly the members with their elected keys, and
 // whether their bonds are unchanged too.
-func (s *Set) compareMembers(operators []*Operator) (sameKeys, sameBonds bool) {
+func (s *Set) compareMembersV1(operators []*Operator) (sameKeys, sameBonds bool) {
 	if len(operators) != len(s.Members) {
 		return false, false
 	}
