@@ -218,3 +218,34 @@ func TestLeaversDoNotMakeTheThresholdNeedSlowerNodes(t *testing.T) {
 		n.expectSignerCount(7) // 5 of 7 reach the threshold; 4 of 6 would not.
 	}
 }
+
+func TestLeavesDoNotRaiseTheSuspendedShareAboveTheBudget(t *testing.T) {
+	n := newNetwork(t, 100)
+	n.missTwoBlocks(n.nodes[36:])
+	n.executeBatches()
+	n.applyAsOwners(n.nodes[50:], protocol.Unbond{})
+	n.advanceBlocks(3)
+	n.expectSignerCount(45)
+}
+
+func TestSuspendedLeaverKeepsItsBondWhileItIsElected(t *testing.T) {
+	n := newNetwork(t, 25)
+	n.missTwoBlocks(n.nodes[8:])
+	n.executeBatches()
+	owner := n.Active().Suspended[0]
+	n.mustApply(owner, protocol.Unbond{})
+	n.advanceBlocks(5)
+	operator, _ := n.FindOperator(owner)
+	require.Equal(t, 0, operator.ReleaseHeight)
+}
+
+func TestOutstandingRotationsAreBounded(t *testing.T) {
+	n := newNetworkWith(t, repeatBond(100, testBond), parameterValues{protocol.SuspensionBasisPoints: 2_500})
+	n.holdsRotation = true
+	for _, node := range n.nodes[:45] {
+		node.lagBlocks = 9
+		n.advanceBlocks(25)
+	}
+	n.restoreSnapshot()
+	require.Equal(t, 1+outstandingRotationsMax, len(n.Sets()))
+}

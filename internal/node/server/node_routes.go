@@ -86,7 +86,7 @@ func (s *Server) getNetwork(ctx context.Context, input *HeightInput) (api.Networ
 	}
 	network := api.Network{
 		AsOf: asOf, ChainID: genesis.ChainID, GenesisHash: s.genesisHash, StartHeight: genesis.Start.Height,
-		CustodyAddress: genesis.Custody.Address, Catalog: catalog, Parameters: render.RenderParameters(parameters),
+		CustodyAddress: genesis.Custody.Address, Catalog: catalog, Parameters: render.FormatParameters(parameters),
 	}
 	// Clients can still read the exchange while the ledger is unreachable.
 	if details, err := s.getLedgerSettings(ctx); err == nil {

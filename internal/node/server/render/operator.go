@@ -17,7 +17,7 @@ func (r Renderer) RenderSigners(asOf api.AsOf, signers *registry.Registry, opera
 		ScheduledChanges: MapList(signers.ScheduledChanges(), renderVote),
 
 		ScheduledMarketChanges: MapList(signers.ScheduledMarketChanges(), r.renderMarketVote),
-		GenesisParameters:      RenderParameters(signers.GenesisParameters()),
+		GenesisParameters:      FormatParameters(signers.GenesisParameters()),
 		Elected:                r.renderSet(signers.Elected()),
 		SuspendedWeight:        r.formatBond(signers.Elected().TotalWeight - signers.Active().TotalWeight),
 		SuspendedWeightMax:     r.formatBond(signers.ComputeSuspensionBudget(signers.Elected())),
@@ -81,8 +81,8 @@ func (r Renderer) renderMarketVote(vote protocol.MarketVote) api.MarketChange {
 	}
 }
 
-// RenderParameters returns each parameter's decimal value by name.
-func RenderParameters(parameters protocol.Parameters) map[string]string {
+// FormatParameters returns each parameter's decimal value by name.
+func FormatParameters(parameters protocol.Parameters) map[string]string {
 	rendered := make(map[string]string, len(parameters))
 	for parameter, value := range parameters {
 		rendered[protocol.Parameter(parameter).String()] = strconv.FormatUint(value, 10)

@@ -141,6 +141,14 @@ func (r Renderer) describeApplied(kind string, operation protocol.Operation) str
 		}
 		return fmt.Sprintf("The approval of operator %s with a bond of up to %s %s was recorded.",
 			operation.Owner, r.formatBond(operation.Bond), r.Assets[r.BondAsset].Symbol)
+	case protocol.Expel:
+		if operation.Revoke {
+			return fmt.Sprintf("The vote to expel operator %s was revoked.", operation.Owner)
+		}
+		return fmt.Sprintf("The vote to expel operator %s was recorded.", operation.Owner)
+	case protocol.MarketVote:
+		return fmt.Sprintf("The vote on the rules of %s from block %d was recorded.",
+			r.FormatMarket(operation.Market), operation.ActivationHeight)
 	case protocol.Vote:
 		return fmt.Sprintf("The vote to set %s to %d from block %d was recorded.",
 			operation.Parameter, operation.Value, operation.ActivationHeight)
