@@ -1,6 +1,7 @@
 package node
 
 import (
+	"math"
 	"path/filepath"
 
 	"github.com/kaldera-market/kaldera/internal/core/event"
@@ -12,8 +13,18 @@ import (
 func (n *node) openSnapshots() {
 	n.store = snapshot.OpenStore(filepath.Join(n.Config.DataDirectory, "snapshots"), n.genesis, n.Logger)
 	intervals := snapshot.Intervals{Blocks: n.Config.Snapshot.IntervalBlocks, Operations: n.Config.Snapshot.IntervalOperations}
-	n.snapshots = snapshot.NewService(n.store, snapshot.Options{IntervalsV1: intervals, ChainLock: n.chainMutex.RLocker()})
+	n.snapshots = snapshot.NewService(n.store, snapshot.Options{IntervalsV1: intervals, ChainLock: backgroundChainLock{n}})
 }
+
+// backgroundChainLock is the chain's read lock for work that waits while settlement needs the processor.
+type backgroundChainLock struct{ node *node }
+
+func (l backgroundChainLock) Lock() {
+	_ = l.node.gate.Wait(l.node.ctx) // A node that stops finishes the work.
+	l.node.chainMutex.RLock()
+}
+
+func (l backgroundChainLock) Unlock() { l.node.chainMutex.RUnlock() }
 
 // loadInitialChain returns the chain of the newest local snapshot.
 func (n *node) loadInitialChain() (*replay.Chain, error) {
@@ -32,6 +43,9 @@ func (n *node) loadInitialChain() (*replay.Chain, error) {
 
 // observeCheckpoints passes block, the head of chain, to the balance proofs and the snapshots.
 func (n *node) observeCheckpoints(chain *replay.Chain, block *event.Block, ledgerHeight uint64) {
+	if n.gate.IsStarved() {
+		ledgerHeight = math.MaxUint64 // A starved node skips the same copies as one that is far behind.
+	}
 	certificate := n.certifier.ObserveBlock(block)
 	n.balances.ObserveBlock(chain.State(), block, certificate, ledgerHeight)
 	n.snapshots.ObserveBlock(chain, certificate, ledgerHeight)

@@ -49,7 +49,7 @@ func (w *writer) fillGaps(ctx context.Context, firstHeight uint64) {
 func (w *writer) restoreBlock(ctx context.Context, block *event.Block) error {
 	if !w.manifest.Load().saved.contains(block.Height) {
 		extractor := newExtractor(w.options.Genesis, block)
-		w.saveBlock(ctx, indexBlock(extractor, extractor.extractRecords()))
+		w.saveBlock(ctx, w.backfillBuilder.indexBlock(extractor, extractor.extractRecords()))
 	}
 	if gaps := w.findGaps(w.recent.Load()); len(gaps) == 0 || gaps[len(gaps)-1].To <= block.Height {
 		return errBackfillComplete

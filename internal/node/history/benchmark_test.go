@@ -130,9 +130,10 @@ func BenchmarkIndexBlock(b *testing.B) {
 	replacement, genesis := newReplacementBlock(rand.New(random), 1, 30_000), replaytest.NewGenesis(1, 0)
 	for name, block := range map[string]*event.Block{"eviction": eviction, "replacement": replacement} {
 		b.Run(name, func(b *testing.B) {
+			var builder indexBuilder
 			for b.Loop() {
 				extractor := newExtractor(genesis, block)
-				indexBlock(extractor, extractor.extractRecords())
+				builder.indexBlock(extractor, extractor.extractRecords())
 			}
 		})
 	}

@@ -22,6 +22,8 @@ const (
 	entryHeaderBytes = 8
 	// entryBytesMax exceeds the entry of the largest transaction.
 	entryBytesMax = 4 << 20
+	// keptBufferBytesMax keeps one huge block from enlarging a frameBuilder for good.
+	keptBufferBytesMax = 32 << 20
 )
 
 var (
@@ -86,6 +88,9 @@ func (b *frameBuilder) addEntry(t table, subject []byte, position Position, valu
 func (b *frameBuilder) takeFrame() frame {
 	taken := frame{entries: slices.Clone(b.buffer), keys: sortKeys(b.keys)}
 	b.buffer, b.keys = b.buffer[:0], b.keys[:0]
+	if cap(b.buffer) > keptBufferBytesMax {
+		*b = frameBuilder{}
+	}
 	return taken
 }
 

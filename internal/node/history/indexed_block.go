@@ -2,7 +2,6 @@ package history
 
 import (
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"github.com/kaldera-market/kaldera/internal/core/event"
@@ -30,26 +29,22 @@ func (b *indexedBlock) getSize() int {
 }
 
 // indexBlock encodes records, which are the result of e.extractRecords.
-func indexBlock(e extractor, records *Records) *indexedBlock {
-	builder := indexBuilders.Get().(*indexBuilder)
-	defer indexBuilders.Put(builder)
+func (b *indexBuilder) indexBlock(e extractor, records *Records) *indexedBlock {
 	subject := encodeHeightSubject(e.Height)
-	builder.addEntry(tableBlocks, subject, Position{Height: e.Height}, &records.Block)
-	builder.addTrading(records)
-	builder.addFunds(records)
-	builder.addTransactions(e, records)
+	b.addEntry(tableBlocks, subject, Position{Height: e.Height}, &records.Block)
+	b.addTrading(records)
+	b.addFunds(records)
+	b.addTransactions(e, records)
 	block := &indexedBlock{Block: records.Block, parent: records.Parent, candles: summarizeTrades(records.Trades)}
 	for class := range classCount {
-		builder.addEntry(class.getCommitTable(), subject, Position{Height: e.Height}, &commit{block.TimestampMs})
-		block.frames[class] = builder[class].takeFrame()
+		b.addEntry(class.getCommitTable(), subject, Position{Height: e.Height}, &commit{block.TimestampMs})
+		block.frames[class] = b[class].takeFrame()
 	}
 	return block
 }
 
+// indexBuilder keeps its buffers from block to block, so that a frame is allocated once and at its exact size.
 type indexBuilder [classCount]frameBuilder
-
-// indexBuilders reuses buffers, so that a frame is allocated once and at its exact size.
-var indexBuilders = sync.Pool{New: func() any { return new(indexBuilder) }}
 
 func (b *indexBuilder) addEntry(t table, subject []byte, position Position, value record) {
 	b[t.getClass()].addEntry(t, subject, position, value)

@@ -110,6 +110,7 @@ func (s *Store) Run(ctx context.Context) {
 
 // runIndexer makes published blocks readable. It never touches the disk.
 func (s *Store) runIndexer(ctx context.Context) {
+	var builder indexBuilder
 	for s.options.Gate.Wait(ctx) == nil {
 		block := s.published.pop()
 		if block == nil {
@@ -124,7 +125,7 @@ func (s *Store) runIndexer(ctx context.Context) {
 		s.options.HandleRecords(records)
 
 		previous := s.recent.Load()
-		next := previous.addBlock(indexBlock(extractor, records))
+		next := previous.addBlock(builder.indexBlock(extractor, records))
 		next.trimBlocks(s.options.unsavedBytesMax)
 		s.recent.Store(next)
 		close(previous.replaced)

@@ -92,8 +92,9 @@ func (s *Store) waitForViews() {
 // writer serializes the writes of live and of backfilled blocks to one open database.
 type writer struct {
 	*Store
-	databaseMutex sync.Mutex
-	database      *database
+	databaseMutex   sync.Mutex
+	database        *database
+	backfillBuilder indexBuilder
 }
 
 // runSaving saves each block that becomes final, until ctx ends or a failure is reported.
