@@ -10,6 +10,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/client"
 	"github.com/kaldera-market/kaldera/internal/dev/devnet"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 )
 
 func newDevnetCommand() *cobra.Command {
@@ -28,6 +29,7 @@ and the same directory resumes the same chain.`,
 	}
 	flags := command.Flags()
 	flags.IntVar(&options.NodeCount, "nodes", devnet.DefaultNodeCount, "number of nodes of a new devnet")
+	flags.IntVar(&options.LedgerReplicaCount, "ledger-replicas", 1, "number of ledger replicas of a new devnet: 1, 3 or 5")
 	flags.StringVar(&options.Directory, "dir", "devnet", "directory of the chain, keys and logs")
 	flags.DurationVar(&options.BlockInterval, "block-interval", devnet.DefaultBlockInterval, "time between blocks")
 	flags.Float64Var(&options.ForkProbability, "fork-probability", 0.01, "share of blocks that fork, from 0 to 1")
@@ -43,6 +45,12 @@ func runDevnet(command *cobra.Command, options devnet.RunOptions) (err error) {
 	}
 	if isInRange := options.ForkProbability >= 0 && options.ForkProbability <= 1; !isInRange {
 		return fmt.Errorf("--fork-probability is %g, expected 0 to 1", options.ForkProbability)
+	}
+	if err := replication.ValidateReplicaCount(options.LedgerReplicaCount); err != nil {
+		return fmt.Errorf("--ledger-replicas: %w", err)
+	}
+	if !command.Flags().Changed("ledger-replicas") {
+		options.LedgerReplicaCount = 0
 	}
 	if !command.Flags().Changed("nodes") {
 		options.NodeCount = 0

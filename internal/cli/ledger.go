@@ -25,6 +25,10 @@ func addLedgerURLFlag(command *cobra.Command, ledgerURL *string) {
 	command.Flags().StringVar(ledgerURL, "ledger", ledgerhttp.DefaultURL, "`URL` of the ledger")
 }
 
+func addLedgerURLsFlag(command *cobra.Command, ledgerURLs *[]string) {
+	command.Flags().StringSliceVar(ledgerURLs, "ledger", []string{ledgerhttp.DefaultURL}, "`URL` of the ledger, or of each of its replicas")
+}
+
 func addLedgerDirectoryFlag(command *cobra.Command, directory *string) {
 	command.Flags().StringVar(directory, "dir", "", "data `directory` (required)")
 	cobra.CheckErr(command.MarkFlagRequired("dir"))
@@ -40,7 +44,7 @@ func addForkModeFlag(command *cobra.Command, name string, mode *ledgerapi.ForkMo
 }
 
 func newLedgerStepCommand() *cobra.Command {
-	var ledgerURL string
+	var ledgerURLs []string
 	var blockCount int
 	command := &cobra.Command{
 		Use:     "step",
@@ -51,7 +55,7 @@ func newLedgerStepCommand() *cobra.Command {
 			if blockCount < 1 {
 				return fmt.Errorf("--count is %d, expected at least 1", blockCount)
 			}
-			ledgerClient, err := ledgerhttp.NewClient(ledgerURL)
+			ledgerClient, err := ledgerhttp.NewFailoverClient(ledgerURLs...)
 			if err != nil {
 				return err
 			}
@@ -67,13 +71,13 @@ func newLedgerStepCommand() *cobra.Command {
 			})
 		},
 	}
-	addLedgerURLFlag(command, &ledgerURL)
+	addLedgerURLsFlag(command, &ledgerURLs)
 	command.Flags().IntVar(&blockCount, "count", 1, "number of blocks")
 	return command
 }
 
 func newLedgerForkCommand() *cobra.Command {
-	var ledgerURL string
+	var ledgerURLs []string
 	var request ledgerapi.ForkRequest
 	command := &cobra.Command{
 		Use:     "fork",
@@ -81,7 +85,7 @@ func newLedgerForkCommand() *cobra.Command {
 		Example: "  kaldera ledger fork --depth 2 --mode drop",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			ledgerClient, err := ledgerhttp.NewClient(ledgerURL)
+			ledgerClient, err := ledgerhttp.NewFailoverClient(ledgerURLs...)
 			if err != nil {
 				return err
 			}
@@ -98,7 +102,7 @@ func newLedgerForkCommand() *cobra.Command {
 			})
 		},
 	}
-	addLedgerURLFlag(command, &ledgerURL)
+	addLedgerURLsFlag(command, &ledgerURLs)
 	command.Flags().IntVar(&request.Depth, "depth", 1, "number of blocks to replace: 1 or 2")
 	addForkModeFlag(command, "mode", &request.Mode)
 	return command

@@ -141,7 +141,7 @@ func newLedgerMirrorCommand() *cobra.Command {
 		},
 	}
 	server.addTo(command, &settings.Limits, "127.0.0.1:8601")
-	addLedgerURLFlag(command, &settings.UpstreamURL)
+	addLedgerURLsFlag(command, &settings.UpstreamURLs)
 	command.Flags().Func("producer-key",
 		"public `key` that must sign the blocks (default: the one that the ledger names on the first run)",
 		func(text string) error { return settings.ProducerKey.UnmarshalText([]byte(text)) })

@@ -5,6 +5,7 @@ import (
 	"io"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -13,9 +14,9 @@ import (
 )
 
 type prepareOptions struct {
-	directory, ledgerURL, listenAddress string
-	hostNames, mirrorURLs               []string
-	waitForFinality                     bool
+	directory, listenAddress          string
+	hostNames, ledgerURLs, mirrorURLs []string
+	waitForFinality                   bool
 }
 
 func newScenarioPrepareCommand() *cobra.Command {
@@ -36,9 +37,9 @@ Every key derives from the seed. Never put real funds on such a network.`,
 	flags := command.Flags()
 	flags.StringVar(&options.directory, "dir", "", "output directory")
 	flags.StringSliceVar(&options.hostNames, "hosts", nil, "host name or IP address of each node")
-	flags.StringVar(&options.ledgerURL, "ledger", "", "URL of the ledger")
+	flags.StringSliceVar(&options.ledgerURLs, "ledger", nil, "URL of the ledger, or of each of its replicas")
 	flags.StringSliceVar(&options.mirrorURLs, "mirrors", nil,
-		"for each host, the URL of the mirror that it prefers to the ledger")
+		"for each host, the URL of the mirror or replica that it prefers")
 	flags.StringVar(&options.listenAddress, "listen", "", "IP address that the nodes bind (default: each node's host)")
 	flags.BoolVar(&options.waitForFinality, "wait-for-finality", false, "make the nodes sign only final blocks")
 	for _, name := range []string{"dir", "hosts", "ledger"} {
@@ -68,10 +69,10 @@ func prepareHosts(command *cobra.Command, source *traceSource, argument string, 
 	return printResult(command, result, func(output io.Writer) {
 		fmt.Fprintf(output, `Wrote %d nodes with genesis hash %s. Next:
 
-  kaldera ledger run --dir %[3]s/ledger --listen HOST:PORT   # on the ledger's machine
+  kaldera ledger run --dir %[3]s/ledger --listen HOST:PORT   # on the ledger's machine; replicas add --replicas and --replica-index
   kaldera node run --dir %[3]s/nodes/INDEX                   # on each host
   kaldera scenario play %s --ledger %s   # with the same seed and shape flags
-`, len(hosts), genesisHash, options.directory, argument, options.ledgerURL)
+`, len(hosts), genesisHash, options.directory, argument, strings.Join(options.ledgerURLs, ","))
 	})
 }
 
@@ -82,9 +83,11 @@ func (o *prepareOptions) listHosts() ([]devnet.Host, error) {
 	}
 	hosts := make([]devnet.Host, len(o.hostNames))
 	for index, name := range o.hostNames {
-		hosts[index] = devnet.Host{Name: name, ListenAddress: o.listenAddress, LedgerURLs: []string{o.ledgerURL}}
+		hosts[index] = devnet.Host{Name: name, ListenAddress: o.listenAddress, LedgerURLs: o.ledgerURLs}
 		if len(o.mirrorURLs) > 0 {
-			hosts[index].LedgerURLs = slices.Compact([]string{o.mirrorURLs[index], o.ledgerURL})
+			preferredURL := o.mirrorURLs[index]
+			otherURLs := slices.DeleteFunc(slices.Clone(o.ledgerURLs), func(url string) bool { return url == preferredURL })
+			hosts[index].LedgerURLs = append([]string{preferredURL}, otherURLs...)
 		}
 	}
 	return hosts, nil
@@ -123,7 +126,7 @@ Faults are skipped. Check the result with kaldera audit.`,
 	command.Flags().Uint64Var(&options.FirstHeight, "first-height", 0, "ledger block for the trace's first block (default: soon)")
 	command.Flags().IntVar(&options.ShardCount, "shards", 1, "number of players that share the traders; needs the same --first-height")
 	command.Flags().IntVar(&options.ShardIndex, "shard", 0, "index of this player")
-	command.Flags().StringVar(&options.LedgerURL, "ledger", "", "URL of the ledger")
+	command.Flags().StringSliceVar(&options.LedgerURLs, "ledger", nil, "URL of the ledger, or of each of its replicas")
 	cobra.CheckErr(command.MarkFlagRequired("ledger"))
 	return command
 }

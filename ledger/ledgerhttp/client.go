@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/util/httpclient"
@@ -46,33 +48,45 @@ func (e *StatusError) Is(target error) bool {
 	return target == ErrNotFound && e.StatusCode == http.StatusNotFound
 }
 
-// Client reaches one ledger endpoint. It is safe for concurrent use and never retries.
+// Client reaches a ledger. It is safe for concurrent use and never sends a request twice to one endpoint.
 type Client struct {
-	baseURL    string
+	baseURLs   []string
+	active     atomic.Pointer[endpoint]
 	httpClient *http.Client
 }
 
 var _ ledgerapi.Client = (*Client)(nil)
 
 // NewClient returns a client of the ledger at baseURL. It does not connect.
-func NewClient(baseURL string) (*Client, error) {
-	parsed, err := url.Parse(baseURL)
-	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" ||
-		strings.ContainsAny(baseURL, "?#") {
-		return nil, fmt.Errorf("ledger URL %.200q is not an http or https URL without a query, such as %s",
-			httpclient.RedactURL(baseURL), DefaultURL)
+func NewClient(baseURL string) (*Client, error) { return NewFailoverClient(baseURL) }
+
+// NewFailoverClient returns a client of the replicas or mirrors at baseURLs. It uses one until that is
+// unreachable, silent or unavailable, and then the next, where it repeats a query or a submission.
+func NewFailoverClient(baseURLs ...string) (*Client, error) {
+	if len(baseURLs) == 0 {
+		return nil, errors.New("ledger URL is missing")
 	}
-	httpClient := httpclient.New()
-	httpClient.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-	return &Client{baseURL: strings.TrimRight(baseURL, "/"), httpClient: httpClient}, nil
+	client := &Client{httpClient: httpclient.New()}
+	client.httpClient.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	for _, baseURL := range baseURLs {
+		parsed, err := url.Parse(baseURL)
+		if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" ||
+			strings.ContainsAny(baseURL, "?#") {
+			return nil, fmt.Errorf("ledger URL %.200q is not an http or https URL without a query, such as %s",
+				httpclient.RedactURL(baseURL), DefaultURL)
+		}
+		client.baseURLs = append(client.baseURLs, strings.TrimRight(baseURL, "/"))
+	}
+	client.active.Store(client.newEndpoint(0))
+	return client, nil
 }
 
 // Transport returns the client's connection pool.
 func (c *Client) Transport() http.RoundTripper { return c.httpClient.Transport }
 
-// openResponse sends a request and returns the body of a successful response.
-func (c *Client) openResponse(ctx context.Context, method, path string, body []byte) (io.ReadCloser, error) {
-	request, err := http.NewRequestWithContext(ctx, method, c.baseURL+path, bytes.NewReader(body))
+// sendRequest returns the body of a successful response.
+func (c *Client) sendRequest(ctx context.Context, baseURL, method, path string, body []byte) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, method, baseURL+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, httpclient.RedactError(err)
 	}
@@ -85,7 +99,7 @@ func (c *Client) openResponse(ctx context.Context, method, path string, body []b
 	}
 	defer response.Body.Close()
 	// A body that is not the ledger's JSON, such as a proxy's page, leaves this message in place.
-	statusError := &StatusError{StatusCode: response.StatusCode, Message: method + " " + path + " at " + httpclient.RedactURL(c.baseURL)}
+	statusError := &StatusError{StatusCode: response.StatusCode, Message: method + " " + path + " at " + httpclient.RedactURL(baseURL)}
 	_ = json.NewDecoder(io.LimitReader(response.Body, errorBytesMax)).Decode(statusError)
 	return nil, statusError
 }

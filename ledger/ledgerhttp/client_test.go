@@ -7,11 +7,13 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
@@ -74,7 +76,9 @@ func TestStreamEndsOnSilenceButNotOnSlowHandlerOrKeepalives(t *testing.T) {
 				_ = ledgerapi.WriteFrame(output, update)
 			}
 		})
-		client, blockCount := &Client{"http://ledger.invalid", &http.Client{Transport: transport}}, 0
+		client := require.Value(NewClient("http://ledger.invalid"))
+		client.httpClient.Transport = transport
+		blockCount := 0
 		err := client.FollowBlocks(t.Context(), 0, func(ledger.BlockUpdate) error {
 			blockCount++
 			time.Sleep(2 * streamIdleTimeout)
@@ -102,4 +106,38 @@ func TestErrorsOmitThePathQueryAndCredentialsOfTheURL(t *testing.T) {
 			}
 		}
 	}
+}
+
+// statusTransport records each request's host, and answers with the status that the host names. Host 0 is silent.
+type statusTransport struct{ hosts chan string }
+
+func (s statusTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	name := strings.TrimSuffix(request.Host, ".invalid")
+	s.hosts <- name
+	if name == "0" {
+		<-request.Context().Done()
+		return nil, context.Cause(request.Context())
+	}
+	return &http.Response{StatusCode: require.Value(strconv.Atoi(name)), Body: io.NopCloser(strings.NewReader("{}"))}, nil
+}
+
+func TestFailoverRepeatsOnlyIdempotentRequestsAndKeepsAnEndpointThatAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := require.Value(NewFailoverClient(
+			"http://503.invalid", "http://0.invalid", "http://502.invalid", "http://404.invalid", "http://200.invalid"))
+		hosts := make(chan string, 10)
+		client.httpClient.Transport = statusTransport{hosts}
+		_, err := client.Step(t.Context())
+		require.ErrorContains(t, err, "503")
+		startTime := time.Now()
+		go client.FollowBlocks(t.Context(), 0, nil) //nolint:errcheck // Its idle timeout must release the query below.
+		for range 2 {
+			_, err = client.GetInfo(t.Context())
+			require.ErrorContains(t, err, "404")
+		}
+		require.Equal(t, streamIdleTimeout, time.Since(startTime))
+		for _, expected := range []string{"503", "0", "0", "502", "404", "404"} {
+			require.Equal(t, expected, <-hosts)
+		}
+	})
 }

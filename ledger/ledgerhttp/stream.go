@@ -36,6 +36,7 @@ func (c *Client) FollowBlocks(ctx context.Context, fromHeight uint64, handle fun
 		update, err := ledgerapi.ReadFrame(httpclient.NewTimedReader(stream, idleTimer, streamIdleTimeout))
 		err = cmp.Or(context.Cause(ctx), err)
 		if err != nil {
+			stream.recordFailure(err) // A stream has no normal end.
 			return fmt.Errorf("read the ledger's block stream: %w", err)
 		}
 		if len(update.Encoded) == 0 {

@@ -9,6 +9,8 @@ import (
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
+const submissionPath = "/v1/transactions"
+
 // SubmitTransactions implements ledger.Client. It splits any number of transactions into requests
 // and sends one after the other, which keeps their order. After an error, some may be pending.
 func (c *Client) SubmitTransactions(
@@ -24,7 +26,7 @@ func (c *Client) SubmitTransactions(
 				ledger.SubmitResult{ID: remaining[0].ComputeID(), Code: ledger.SubmitMalformed, Message: message})
 			continue
 		}
-		response, err := c.fetchBytes(ctx, http.MethodPost, "/v1/transactions", body, responseBytesMax)
+		response, err := c.fetchBytes(ctx, http.MethodPost, submissionPath, body, responseBytesMax)
 		if err != nil {
 			return nil, err
 		}

@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os/exec"
-	"strconv"
 	"sync"
 	"syscall"
 	"time"
@@ -43,12 +41,13 @@ type Cluster struct {
 	Network *workload.Network
 	Ledger  *ledgerhttp.Client
 
-	options       Options
-	directory     *directory
-	ports         portClaims
-	group         *processGroup
-	ledgerProcess *process
-	nodes         []*Node
+	options     Options
+	directory   *directory
+	ports       portClaims
+	group       *processGroup
+	replicas    []*ledgerReplica
+	ledgerProxy *proxy
+	nodes       []*Node
 }
 
 // Open creates or resumes the network in options.Directory. It starts no ledger and no node.
@@ -80,6 +79,9 @@ func (c *Cluster) initialize() (err error) {
 		return err
 	}
 	if err := c.claimPorts(); err != nil {
+		return err
+	}
+	if err := c.prepareReplicas(); err != nil {
 		return err
 	}
 	if c.Ledger, err = ledgerhttp.NewClient(c.LedgerURL()); err != nil {
@@ -158,34 +160,6 @@ func (c *Cluster) Start(ctx context.Context) error {
 	return c.waitUntilReady(ctx)
 }
 
-// StartLedger starts the stopped ledger and waits until it answers.
-func (c *Cluster) StartLedger(ctx context.Context) (err error) {
-	command := exec.Command(c.options.Executable, "ledger", "run",
-		"--dir", c.directory.joinPath(ledgerDirectoryName),
-		"--listen", formatAddress(loopbackHost, c.directory.definition.LedgerPort),
-		"--block-interval", c.options.BlockInterval.String(),
-		"--seed", strconv.FormatUint(c.Network.Seed, 10))
-	if c.options.Purpose == PurposeScenario {
-		command.Args = append(command.Args, "--manual")
-	} else {
-		command.Args = append(command.Args, "--fork-probability", fmt.Sprint(c.options.ForkProbability))
-	}
-	logPath := c.directory.joinPath(ledgerDirectoryName, "ledger.log")
-	if c.ledgerProcess, err = c.group.startProcess("the ledger", logPath, command, c.options.OnCrash); err != nil {
-		return err
-	}
-	return c.ledgerProcess.waitUntil(ctx, func(ctx context.Context) error {
-		_, err := c.Ledger.GetInfo(ctx)
-		return err
-	})
-}
-
-// KillLedger sends the ledger SIGKILL, which loses its mempool.
-func (c *Cluster) KillLedger() { c.ledgerProcess.stop(syscall.SIGKILL) }
-
-// LedgerURL returns the base URL of the ledger.
-func (c *Cluster) LedgerURL() string { return formatURL(c.directory.definition.LedgerPort) }
-
 // Nodes returns the nodes by index. The caller must not modify the slice.
 func (c *Cluster) Nodes() []*Node { return c.nodes }
 
@@ -227,7 +201,7 @@ func (c *Cluster) Close() error {
 	for _, node := range c.nodes {
 		stops.Go(func() { node.process.stop(syscall.SIGTERM) })
 	}
-	c.ledgerProcess.stop(syscall.SIGTERM)
+	c.stopReplicas(syscall.SIGTERM)
 	stops.Wait()
-	return errors.Join(c.group.Close(), c.ports.releaseAll(), c.directory.lock.Close())
+	return errors.Join(c.ledgerProxy.Close(), c.group.Close(), c.ports.releaseAll(), c.directory.lock.Close())
 }

@@ -61,6 +61,8 @@ type definition struct {
 	IsInitialized bool        `json:"is_initialized"`
 	LedgerPort    int         `json:"ledger_port"`
 	Nodes         []nodePorts `json:"nodes"`
+	// Replicas is empty for a ledger with one replica.
+	Replicas []replicaPorts `json:"replicas,omitempty"`
 }
 
 type nodePorts struct {

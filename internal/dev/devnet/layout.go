@@ -35,7 +35,7 @@ func (d *directory) saveNetwork(network *workload.Network, endpoints []string) e
 	if err != nil {
 		return err
 	}
-	err = service.Init(d.joinPath(ledgerDirectoryName), network.Ledger, service.InitOptions{
+	err = service.Init(d.joinReplicaPath(0), network.Ledger, service.InitOptions{
 		ProducerKey: network.Producer, FaucetKey: workload.DeriveKey(network.Seed, workload.RoleFaucet, 0),
 		Attachment: attachment,
 	})

@@ -10,12 +10,14 @@ type Manifest struct {
 	LedgerURL      string         `json:"ledger_url"`
 	LedgerPID      int            `json:"ledger_pid"`
 	CustodyAddress ledger.Address `json:"custody_address"`
+	// LedgerReplicas lists the running replicas. LedgerPID is that of the last.
+	LedgerReplicas []ManifestNode `json:"ledger_replicas"`
 	// Nodes lists the nodes that have been started.
 	Nodes   []ManifestNode   `json:"nodes"`
 	Traders []ledger.Address `json:"traders"`
 }
 
-// ManifestNode describes a node and its latest process.
+// ManifestNode describes a node or a ledger replica, and its latest process.
 type ManifestNode struct {
 	Index     int    `json:"index"`
 	APIURL    string `json:"api_url"`
@@ -26,8 +28,14 @@ type ManifestNode struct {
 // SaveManifest writes devnet.json for a started cluster.
 func (c *Cluster) SaveManifest() (*Manifest, error) {
 	manifest := &Manifest{
-		Version: manifestVersion, LedgerURL: c.LedgerURL(), LedgerPID: c.ledgerProcess.command.Process.Pid,
+		Version: manifestVersion, LedgerURL: c.LedgerURL(),
 		CustodyAddress: c.Network.Custody, Traders: c.Network.Traders,
+	}
+	for _, replica := range c.listRunningReplicas() {
+		manifest.LedgerPID = replica.process.command.Process.Pid
+		manifest.LedgerReplicas = append(manifest.LedgerReplicas, ManifestNode{
+			Index: replica.index, APIURL: formatURL(replica.port), PID: manifest.LedgerPID, Directory: replica.directory,
+		})
 	}
 	for _, node := range c.nodes {
 		if node.HasStarted() {

@@ -22,9 +22,11 @@ type RunOptions struct {
 	Directory  string
 	Executable string
 	// NodeCount of 0 selects the count of the devnet in Directory, or DefaultNodeCount for a new one.
-	NodeCount     int
-	BlockInterval time.Duration
-	HasTraffic    bool
+	NodeCount int
+	// LedgerReplicaCount of 0 likewise selects the stored count, or 1.
+	LedgerReplicaCount int
+	BlockInterval      time.Duration
+	HasTraffic         bool
 	// ForkProbability, LedgerPort and APIPort are as in Options.
 	ForkProbability     float64
 	LedgerPort, APIPort int
@@ -41,10 +43,12 @@ func Run(ctx context.Context, options RunOptions) error {
 	if err := shape.Validate(); err != nil {
 		return err
 	}
+	genesis := newDemoGenesis(shape.Nodes)
+	genesis.LedgerReplicas = options.LedgerReplicaCount
 	// A random seed gives each devnet its own keys and chain id.
 	cluster, err := Open(Options{
 		Directory: options.Directory, Executable: options.Executable, Purpose: PurposeDevnet,
-		Genesis: newDemoGenesis(shape.Nodes), Seed: rand.Uint64(),
+		Genesis: genesis, Seed: rand.Uint64(),
 		BlockInterval: options.BlockInterval, OnCrash: options.OnCrash,
 		ForkProbability: options.ForkProbability, LedgerPort: options.LedgerPort, APIPort: options.APIPort,
 	})
@@ -62,6 +66,10 @@ func (c *Cluster) serve(ctx context.Context, options RunOptions) error {
 	if options.NodeCount != 0 && options.NodeCount != len(c.nodes) {
 		return fmt.Errorf("the devnet in %s has %d nodes, not %d; omit --nodes to resume it, or choose another --dir",
 			c.directory.path, len(c.nodes), options.NodeCount)
+	}
+	if options.LedgerReplicaCount != 0 && options.LedgerReplicaCount != len(c.replicas) {
+		return fmt.Errorf("the devnet in %s has %d ledger replicas, not %d; omit --ledger-replicas to resume it, or choose another --dir",
+			c.directory.path, len(c.replicas), options.LedgerReplicaCount)
 	}
 	if err := c.Start(ctx); err != nil {
 		return err

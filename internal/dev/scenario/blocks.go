@@ -14,7 +14,7 @@ import (
 const drainBlocksMax = 200
 
 var forkModes = map[string]ledgerapi.ForkMode{
-	"": ledgerapi.ForkReorder, "reorder": ledgerapi.ForkReorder, "drop": ledgerapi.ForkDrop,
+	"": ledgerapi.ForkReorder, "reorder": ledgerapi.ForkReorder, "drop": ledgerapi.ForkDrop, "split": ledgerapi.ForkSplit,
 }
 
 func (r *runner) playTrace(ctx context.Context, trace *workload.Trace) error {
@@ -102,14 +102,9 @@ func (r *runner) setPrices(height uint64) error {
 }
 
 // produceBlock extends the chain by one height, with a fork if lines has one, and replays the result.
-func (r *runner) produceBlock(ctx context.Context, lines []workload.Line, record blockRecord) (err error) {
+func (r *runner) produceBlock(ctx context.Context, lines []workload.Line, record blockRecord) error {
 	depth, mode := r.selectFork(lines)
-	if depth > 0 {
-		_, err = r.cluster.Ledger.Fork(ctx, int(depth), mode)
-	} else {
-		_, err = r.cluster.Ledger.Step(ctx)
-	}
-	if err != nil {
+	if err := r.extendLedger(ctx, depth, mode); err != nil {
 		return err
 	}
 	r.report.Timing.addInterval(time.Since(r.producedAt))

@@ -47,6 +47,8 @@ var builtins = []Builtin{
 	{"peer-partition", "The peer links split in two, then in three, then all fail", newLoadShape(70), addPeerPartitions},
 	{"joiner-without-peers", "The threshold needs a new signer that has no peer", newLoadShape(45), addJoinerWithoutPeers},
 	{"ledger-cut-off", "35 nodes reach the ledger only through their peers", newLoadShape(60), addLedgerCutOff},
+	{"ledger-failover", "The leader of three ledger replicas is destroyed, four times", newLoadShape(45), addLedgerFailovers},
+	{"split-forks", "Forks during which half of the nodes see each branch", newLoadShape(55), addSplitForks},
 	{"withheld-signatures", "30 nodes send heartbeats but no signatures", newLoadShape(50), addWithheldSignatures},
 
 	{"signer-rotation", "F3: a node leaves and dies with 2,000 signed transfers in flight", rotationShape, addSignerRotation},

@@ -46,6 +46,8 @@ func (r *runner) applyLine(ctx context.Context, line *workload.Line, record *blo
 		return r.setPartition(line.Sides)
 	case workload.OpRestartLedger:
 		return r.restartLedger(ctx, r.scaleDelay(line.DelayMs), record)
+	case workload.OpDestroyLedgerLeader:
+		return r.destroyLedgerLeader(ctx)
 	case workload.OpHoldCustody, workload.OpReleaseCustody:
 		return r.cluster.Ledger.SetHold(ctx, r.cluster.Network.Custody, line.Op == workload.OpHoldCustody)
 	case workload.OpReplayCustody:

@@ -76,6 +76,9 @@ func (r *runner) waitForHealthyNodes(ctx context.Context) error {
 	if !r.availability.hasConnectedThreshold(r.observer.listAuthorities()...) || r.observer.chain.State().Theft() != nil {
 		return nil
 	}
+	if r.plan.hasRival(r.getHeadHeight()) && !r.options.WaitForFinality {
+		return nil
+	}
 	signedHeight := r.getHeadHeight()
 	if r.options.WaitForFinality {
 		signedHeight = ledger.ComputeFinalHeight(signedHeight)

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -17,11 +18,19 @@ type plan struct {
 	wrongHashNodes []int
 	// pricesByHeight holds the prices that change in each block.
 	pricesByHeight map[uint64]map[protocol.MarketID]uint64
+	// splitDepthByHeight holds each fork of mode split under its first block.
+	splitDepthByHeight map[uint64]int
+
+	hasLedgerReplicas    bool
+	lastLedgerLineHeight uint64
+	lastSplitHeight      uint64
 }
 
 // buildPlan reads the whole trace, so that a malformed line fails before any process starts.
 func buildPlan(trace *workload.Trace) (*plan, error) {
 	p := &plan{pricesByHeight: make(map[uint64]map[protocol.MarketID]uint64)}
+	p.splitDepthByHeight = make(map[uint64]int)
+	p.hasLedgerReplicas = trace.Genesis.LedgerReplicas > 1
 	for block, err := range trace.Blocks {
 		if err != nil {
 			return nil, err
@@ -46,7 +55,9 @@ func (p *plan) addLine(line *workload.Line) error {
 	case line.Op == workload.OpBond, line.Op == workload.OpReplaceKey:
 		p.lastBondHeight = line.Block
 	case line.Op == workload.OpFork:
-		return validateName("mode", line.Mode, forkModes)
+		return cmp.Or(validateName("mode", line.Mode, forkModes), p.addLedgerLine(line))
+	case line.Op == workload.OpRestartLedger, line.Op == workload.OpDestroyLedgerLeader:
+		return p.addLedgerLine(line)
 	case line.Op == workload.OpMisbehave:
 		if line.Mode == modeWrongHashes {
 			p.wrongHashNodes = append(p.wrongHashNodes, line.Nodes...)

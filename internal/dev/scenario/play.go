@@ -14,8 +14,8 @@ import (
 
 // PlayOptions configures Play.
 type PlayOptions struct {
-	LedgerURL string
-	Seed      uint64
+	LedgerURLs []string
+	Seed       uint64
 	// FirstHeight is the ledger block for the trace's first block. 0 selects the block after the next.
 	FirstHeight uint64
 	// A player submits the lines of the traders whose index modulo ShardCount is ShardIndex.
@@ -44,7 +44,7 @@ type PlayReport struct {
 // trace block for each, and waits until they are final. It skips faults. The ledger must have the
 // genesis of this trace and seed, and no trader may have used it yet.
 func Play(ctx context.Context, trace *workload.Trace, options PlayOptions) (*PlayReport, error) {
-	ledgerClient, err := ledgerhttp.NewClient(options.LedgerURL)
+	ledgerClient, err := ledgerhttp.NewFailoverClient(options.LedgerURLs...)
 	if err != nil {
 		return nil, err
 	}

@@ -48,7 +48,7 @@ func TestPlaySubmitsEveryTransactionOnce(t *testing.T) {
 	var reports [2]*PlayReport
 	var players errgroup.Group
 	for index := range reports {
-		options := PlayOptions{LedgerURL: server.URL, Seed: 7, FirstHeight: 1, ShardIndex: index, ShardCount: len(reports)}
+		options := PlayOptions{LedgerURLs: []string{server.URL}, Seed: 7, FirstHeight: 1, ShardIndex: index, ShardCount: len(reports)}
 		options.OnProgress = func(height, _ uint64) {
 			if height == 1 {
 				started.Done()
@@ -69,7 +69,7 @@ func TestPlaySubmitsEveryTransactionOnce(t *testing.T) {
 		t.Errorf("%s, but the set has 1 signer", expectation)
 	}
 	for seed, expected := range map[uint64]string{7: "custody already holds", 8: "pass the --seed"} {
-		if _, err := Play(ctx, trace, PlayOptions{ShardCount: 1, LedgerURL: server.URL, Seed: seed}); err == nil ||
+		if _, err := Play(ctx, trace, PlayOptions{ShardCount: 1, LedgerURLs: []string{server.URL}, Seed: seed}); err == nil ||
 			!strings.Contains(err.Error(), expected) {
 			t.Errorf("second play with seed %d: error is %v, expected %q", seed, err, expected)
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -28,6 +29,8 @@ type Genesis struct {
 	TradeFeed bool `json:"trade_feed,omitzero"`
 	// NoCustodyPriority makes custody's transfers wait in arrival order like any others.
 	NoCustodyPriority bool `json:"no_custody_priority,omitzero"`
+	// LedgerReplicas is 1, 3 or 5. 0 stands for 1.
+	LedgerReplicas int `json:"ledger_replicas,omitzero"`
 	// OwnerFunds, if set, replaces defaultOwnerFunds.
 	OwnerFunds *Amount `json:"owner_funds,omitzero"`
 	// SnapshotIntervalBlocks, unless 0, sets the snapshot interval under every rules version.
@@ -66,6 +69,11 @@ func (g *Genesis) resolveRules() (resolved rules, err error) {
 	}
 	if len(g.Bonds) == 0 || len(g.Bonds) > NodesMax {
 		return rules{}, fmt.Errorf("bonds has %d entries, expected 1 to %d", len(g.Bonds), NodesMax)
+	}
+	if g.LedgerReplicas != 0 {
+		if err := replication.ValidateReplicaCount(g.LedgerReplicas); err != nil {
+			return rules{}, fmt.Errorf("ledger_replicas: %w", err)
+		}
 	}
 	for node, bond := range g.Bonds {
 		if err := validateAmount(fmt.Sprintf("bond of node %d", node), bond, 1); err != nil {

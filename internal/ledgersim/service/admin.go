@@ -3,14 +3,14 @@ package service
 import (
 	"net/http"
 	"net/netip"
+	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/util/httpserve"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
-// newAdminHandler serves the calls that control block production. They carry no credentials, so only
-// a direct connection from this machine may make them.
+// newAdminHandler serves the calls that control block production.
 func (p *Producer) newAdminHandler() http.Handler {
 	if !p.config.EnableAdmin {
 		return newRefusalHandler(http.StatusNotFound, "the admin API is disabled; run the ledger with --admin or --manual")
@@ -20,15 +20,22 @@ func (p *Producer) newAdminHandler() http.Handler {
 	routes.Handle("POST /v1/admin/fork", handleJSON(p.postFork))
 	routes.Handle("POST /v1/admin/split", handleJSON(p.postSplit))
 	routes.Handle("POST /v1/admin/hold", handleJSON(p.postHold))
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	return routes
+}
+
+// requireLocalAdmin guards the admin calls. They carry no credentials, so only a direct connection from
+// this machine may make them. A bare proxy_pass of nginx adds no header, but it speaks HTTP/1.0.
+func requireLocalAdmin(next http.Handler) http.HandlerFunc {
+	proxyHeaders := []string{"X-Forwarded-For", "X-Real-Ip", "Forwarded", "Via"}
+	return func(writer http.ResponseWriter, request *http.Request) {
+		hasHeader := func(name string) bool { return request.Header.Get(name) != "" }
 		peer, err := netip.ParseAddrPort(request.RemoteAddr)
-		if err != nil || !peer.Addr().IsLoopback() || request.Header.Get("X-Forwarded-For") != "" {
-			httpserve.WriteError(writer, http.StatusForbidden,
-				"the admin API accepts only direct connections over loopback")
+		if err != nil || !peer.Addr().IsLoopback() || !request.ProtoAtLeast(1, 1) || slices.ContainsFunc(proxyHeaders, hasHeader) {
+			httpserve.WriteError(writer, http.StatusForbidden, "the admin API accepts only direct connections over loopback")
 			return
 		}
-		routes.ServeHTTP(writer, request)
-	})
+		next.ServeHTTP(writer, request)
+	}
 }
 
 func (p *Producer) postFork(request *http.Request) (ledgerapi.Fork, error) {

@@ -20,8 +20,8 @@ var errUpstreamUnreachable = errors.New("this mirror cannot reach the ledger tha
 
 // MirrorConfig holds the settings of a Mirror.
 type MirrorConfig struct {
-	// UpstreamURL is the producer or another mirror.
-	UpstreamURL string
+	// UpstreamURLs lists replicas or other mirrors, which are used in turn as they fail.
+	UpstreamURLs []string
 	// ProducerKey, if set, must be the key that signs the blocks. Otherwise the mirror keeps the
 	// key that the upstream names on the first run.
 	ProducerKey ledger.PublicKey
@@ -32,13 +32,12 @@ type MirrorConfig struct {
 
 // Mirror keeps a verified copy of a ledger's blocks, serves them, and relays all other requests.
 type Mirror struct {
-	config      MirrorConfig
-	upstream    *ledgerhttp.Client
-	upstreamURL *url.URL
-	genesis     ledgerapi.Details
-	directory   *dataDirectory
-	feed        *feed
-	requests    *requestTracker
+	config    MirrorConfig
+	upstream  *ledgerhttp.Client
+	genesis   ledgerapi.Details
+	directory *dataDirectory
+	feed      *feed
+	requests  *requestTracker
 	// connection ends when the mirror stops receiving the upstream's blocks.
 	connection atomic.Pointer[context.Context]
 }
@@ -50,11 +49,7 @@ func OpenMirror(ctx context.Context, directory string, config MirrorConfig) (mir
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	mirror = &Mirror{config: config, requests: newRequestTracker()}
-	mirror.upstream, err = ledgerhttp.NewClient(config.UpstreamURL)
-	if err != nil {
-		return nil, err
-	}
-	mirror.upstreamURL, err = url.Parse(config.UpstreamURL)
+	mirror.upstream, err = ledgerhttp.NewFailoverClient(config.UpstreamURLs...)
 	if err != nil {
 		return nil, err
 	}
@@ -127,7 +122,12 @@ func (m *Mirror) Handler() http.Handler {
 	routes.Handle("/v1/", &httputil.ReverseProxy{
 		Transport: m.upstream.Transport(),
 		Rewrite: func(relayed *httputil.ProxyRequest) {
-			relayed.SetURL(m.upstreamURL)
+			upstreamURL, _ := url.Parse(m.upstream.GetActiveURL()) // The client has validated it.
+			relayed.SetURL(upstreamURL)
+			if user := upstreamURL.User; user != nil {
+				password, _ := user.Password()
+				relayed.Out.SetBasicAuth(user.Username(), password)
+			}
 			relayed.Out.Header["X-Forwarded-For"] = append([]string{}, relayed.In.Header["X-Forwarded-For"]...)
 			relayed.SetXForwarded()
 		},

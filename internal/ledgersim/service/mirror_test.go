@@ -28,7 +28,7 @@ type runningMirror struct {
 
 func (f *fixture) startMirror(directory, upstreamURL string) *runningMirror {
 	ctx, cancel := context.WithCancel(f.t.Context())
-	mirror := require.Value(service.OpenMirror(ctx, directory, service.MirrorConfig{UpstreamURL: upstreamURL}))
+	mirror := require.Value(service.OpenMirror(ctx, directory, service.MirrorConfig{UpstreamURLs: []string{upstreamURL}}))
 	server, runErrors := httptest.NewServer(mirror.Handler()), make(chan error, 1)
 	go func() { runErrors <- mirror.Run(ctx) }()
 	stop := sync.OnceFunc(func() {
@@ -133,7 +133,7 @@ func TestMirrorStoresNoInvalidBlock(t *testing.T) {
 func TestMirrorRefusesAnotherProducerKey(t *testing.T) {
 	f := newFixture(t, 2, service.Config{})
 	_, err := service.OpenMirror(t.Context(), t.TempDir(),
-		service.MirrorConfig{UpstreamURL: f.URL, ProducerKey: f.keys[0].PublicKey()})
+		service.MirrorConfig{UpstreamURLs: []string{f.URL}, ProducerKey: f.keys[0].PublicKey()})
 	if err == nil || !strings.Contains(err.Error(), "producer key") {
 		t.Errorf("error is %v, expected one about the producer key", err)
 	}

@@ -126,7 +126,7 @@ func TestDirectoryIsNeverSharedOrOverwritten(t *testing.T) {
 	require.NoError(f.t, f.Close())
 	_, err = service.Open(t.Context(), f.directory, service.Config{ForkProbability: 2})
 	expectError(err, "fork probability is 2")
-	_, err = service.OpenMirror(t.Context(), f.directory, service.MirrorConfig{UpstreamURL: f.URL})
+	_, err = service.OpenMirror(t.Context(), f.directory, service.MirrorConfig{UpstreamURLs: []string{f.URL}})
 	expectError(err, "their own directory")
 	genesis, _ := ledgertest.NewGenesis(1)
 	expectError(service.Init(f.directory, genesis, service.InitOptions{ProducerKey: ledgertest.NewProducerKey()}),

@@ -11,6 +11,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
 	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
@@ -227,6 +228,9 @@ func TestFollowerBehindTheRetainedLogCopiesTheChain(t *testing.T) {
 	f.submitTransactions(f.Client, f.signPayments(1)...)
 	require.Value(f.Fork(1, ledgerapi.ForkReorder))
 	f.produceBlocks(270)
+	waittest.WaitUntil(t, "the isolated follower stops serving", func() bool {
+		return !require.Value(f.Servers[followers[0]].Client.GetReplicaStatus(t.Context())).IsServing
+	})
 	f.SetIsolated(followers[0], false)
 	f.waitForRoles()
 	f.useReplica(followers[0])

@@ -23,9 +23,7 @@ func (p *Producer) newHandlers() (forClients, forReplicas http.Handler) {
 	leaderRoutes := p.newLeaderRoutes(querySlots)
 	chainRoutes := p.newChainRoutes(blocks, querySlots)
 
-	clientRoutes := http.NewServeMux()
-	clientRoutes.Handle("GET /v1/replica", handleJSON(p.getReplicaStatus))
-	clientRoutes.Handle("/", p.requireLeadership(func(leadership *replication.Leadership, request *http.Request) http.Handler {
+	dispatcher := p.requireLeadership(func(leadership *replication.Leadership, request *http.Request) http.Handler {
 		switch _, pattern := leaderRoutes.Handler(request); {
 		case pattern == "":
 			return chainRoutes
@@ -33,7 +31,12 @@ func (p *Producer) newHandlers() (forClients, forReplicas http.Handler) {
 			return leaderRoutes
 		}
 		return p.newForwarder(leadership.LeaderIndex)
-	}))
+	})
+
+	clientRoutes := http.NewServeMux()
+	clientRoutes.Handle("GET /v1/replica", handleJSON(p.getReplicaStatus))
+	clientRoutes.Handle("/v1/admin/", requireLocalAdmin(dispatcher))
+	clientRoutes.Handle("/", dispatcher)
 
 	replicaRoutes := http.NewServeMux()
 	replicaRoutes.HandleFunc(chainCopyPath, blocks.serveChainCopy)

@@ -10,9 +10,9 @@ import (
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
-// resubmissionDelay is the time that a new leader leaves submitters to fill its mempool again: they
+// ResubmissionDelay is the time that a new leader leaves submitters to fill its mempool again: they
 // reconnect, and submit through another region.
-const resubmissionDelay = 800 * time.Millisecond
+const ResubmissionDelay = 800 * time.Millisecond
 
 // Run produces a block every Config.BlockInterval while this replica leads, unless Config.IsManual is set.
 // It returns nil when ctx ends, or the error of a failed write.
@@ -33,7 +33,7 @@ func (p *Producer) Run(ctx context.Context) error {
 		case <-changed:
 			// The head's timestamp is from another machine's clock, so the delay is bounded both ways.
 			headAge := time.Since(time.UnixMilli(int64(p.feed.getTip().getHead().TimestampMs)))
-			dueTime = time.Now().Add(min(max(interval-headAge, resubmissionDelay, time.Until(dueTime)), interval))
+			dueTime = time.Now().Add(min(max(interval-headAge, ResubmissionDelay, time.Until(dueTime)), interval))
 		case <-due:
 			if err := p.produceTimedBlock(); err != nil && !isLeadershipError(err) {
 				return err

@@ -1,0 +1,101 @@
+package ledgerhttp
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+)
+
+// endpoint is the URL that a Client uses until it fails.
+type endpoint struct {
+	index   int
+	baseURL string
+	// lifetime ends when the Client moves on, which interrupts the requests that still wait for this URL.
+	lifetime context.Context
+	cancel   context.CancelFunc
+}
+
+func (c *Client) newEndpoint(index int) *endpoint {
+	lifetime, cancel := context.WithCancel(context.Background())
+	return &endpoint{index: index, baseURL: c.baseURLs[index], lifetime: lifetime, cancel: cancel}
+}
+
+// GetActiveURL returns the base URL that the next request tries first.
+func (c *Client) GetActiveURL() string { return c.active.Load().baseURL }
+
+// abandonEndpoint activates the URL after failed, unless another request has done so.
+func (c *Client) abandonEndpoint(failed *endpoint) {
+	if len(c.baseURLs) > 1 {
+		c.active.CompareAndSwap(failed, c.newEndpoint((failed.index+1)%len(c.baseURLs)))
+		failed.cancel()
+	}
+}
+
+// openResponse sends a request and returns the body of a successful response. It tries each URL at most once.
+func (c *Client) openResponse(ctx context.Context, method, path string, body []byte) (*attempt, error) {
+	isIdempotent := method == http.MethodGet || path == submissionPath
+	for attemptCount := 1; ; attemptCount++ {
+		attempt := c.startAttempt(ctx)
+		var err error
+		attempt.body, err = c.sendRequest(attempt.ctx, attempt.endpoint.baseURL, method, path, body)
+		if err == nil {
+			return attempt, nil
+		}
+		isEndpointFault := attempt.recordFailure(err)
+		attempt.release()
+		if !isEndpointFault || ctx.Err() != nil || attemptCount == len(c.baseURLs) || (!isIdempotent && !isDialError(err)) {
+			return nil, err
+		}
+	}
+}
+
+func isDialError(err error) bool {
+	failure, found := errors.AsType[*net.OpError](err)
+	return found && failure.Op == "dial"
+}
+
+// attempt is one request to one endpoint, and the body of its response.
+type attempt struct {
+	client   *Client
+	endpoint *endpoint
+	ctx      context.Context
+	release  func()
+	body     io.ReadCloser
+}
+
+var errEndpointAbandoned = errors.New("another request to this endpoint has failed")
+
+func (c *Client) startAttempt(ctx context.Context) *attempt {
+	active := c.active.Load()
+	ctx, cancel := context.WithCancelCause(ctx)
+	stop := context.AfterFunc(active.lifetime, func() { cancel(errEndpointAbandoned) })
+	return &attempt{client: c, endpoint: active, ctx: ctx, release: func() {
+		stop()
+		cancel(nil)
+	}}
+}
+
+// recordFailure abandons the endpoint unless the caller canceled the request or the ledger refused it.
+func (a *attempt) recordFailure(err error) (isEndpointFault bool) {
+	refusal, isRefused := errors.AsType[*StatusError](err)
+	if (isRefused && refusal.StatusCode < http.StatusInternalServerError) || errors.Is(context.Cause(a.ctx), context.Canceled) {
+		return false
+	}
+	a.client.abandonEndpoint(a.endpoint)
+	return true
+}
+
+func (a *attempt) Read(buffer []byte) (int, error) {
+	count, err := a.body.Read(buffer)
+	if err != nil && !errors.Is(err, io.EOF) {
+		a.recordFailure(err)
+	}
+	return count, err
+}
+
+func (a *attempt) Close() error {
+	defer a.release()
+	return a.body.Close()
+}
