@@ -43,9 +43,13 @@ var nodeFaultKinds = []fault{
 	{"silent", 3, func(_ *simulation, n *node) { n.mode = faulty.Silent }},
 }
 
+// wrongHashFaults occur only in runs in which the minority node cannot come to hold half of the weight.
+var wrongHashFaults = []fault{
+	{"wrong_hashes", 4, func(s *simulation, _ *node) { s.getMinorityNode().mode = faulty.WrongHashes }},
+	{"corrupt_state", 4, (*simulation).corruptState},
+}
+
 var otherFaultKinds = []fault{
-	{"wrong_hashes", 2, func(s *simulation, _ *node) { s.getMinorityNode().mode = faulty.WrongHashes }},
-	{"corrupt_state", 2, (*simulation).corruptState},
 	{"crash_all", 1, func(s *simulation, _ *node) {
 		for _, n := range s.nodes {
 			s.stopProcess(n)
@@ -55,6 +59,11 @@ var otherFaultKinds = []fault{
 	{"partition_many", 3, func(s *simulation, _ *node) {
 		for _, n := range s.nodes {
 			n.isPartitioned = s.drawPercent(50)
+		}
+	}},
+	{"ledger_cut_off_many", 3, func(s *simulation, _ *node) {
+		for _, n := range s.nodes {
+			n.isLedgerCutOff = s.drawPercent(50)
 		}
 	}},
 	{"repair_all", 4, func(s *simulation, _ *node) { s.repairEverything() }},
@@ -81,7 +90,9 @@ var otherFaultKinds = []fault{
 // membershipChanges occur only in a run without a coalition, whose share of the weight they could rightly raise.
 var membershipChanges = []fault{
 	{"bond", 8, func(s *simulation, n *node) {
-		s.addOperatorLine(workload.Line{Op: workload.OpBond, Node: n.index, Amount: s.network.Exchange.Operators[0].Bond})
+		if n != s.getMinorityNode() {
+			s.addOperatorLine(workload.Line{Op: workload.OpBond, Node: n.index, Amount: s.network.Exchange.Operators[0].Bond})
+		}
 	}},
 	{"unbond", 4, func(s *simulation, n *node) {
 		n.mayLoseSeat = true
@@ -113,6 +124,9 @@ func (s *simulation) drawFaultMix() func() {
 	default:
 		mix = slices.Concat(traderAttacks, coalitionAttacks)
 	}
+	if !s.hasSkewedBonds && !s.coalition.exists() {
+		mix = append(mix, wrongHashFaults...)
+	}
 	for index := range mix {
 		mix[index].percent *= s.random.IntN(3)
 	}
@@ -141,8 +155,8 @@ func (s *simulation) injectFault(kind fault, target *node) {
 
 func (s *simulation) drawNode() *node { return s.nodes[s.random.IntN(len(s.nodes))] }
 
-// getMinorityNode returns the only node that ever attests a wrong hash. One node never has more than
-// half of the weight, and a majority with a wrong hash is meant to halt the others.
+// getMinorityNode returns the only node that ever attests a wrong hash. A majority
+// with a wrong hash is meant to halt the others.
 func (s *simulation) getMinorityNode() *node { return s.nodes[0] }
 
 func (n *node) isRunning() bool {

@@ -27,6 +27,7 @@ func (s *simulation) drawGenesis() workload.Genesis {
 		protocol.SignersMin.String():              uint64(max(nodeCount*drawElement(s, 1, 2)/3, NodesMin)),
 		protocol.BondMin.String():                 uint64(min(slices.Min(genesis.Bonds), initialCollateral/500)),
 		protocol.HeartbeatIntervalBlocks.String(): 4,
+		protocol.FeedFreshBlocks.String():         10,
 		protocol.SilenceBlocks.String():           10,
 		protocol.CooldownBlocks.String():          10,
 		protocol.ReweightIntervalBlocks.String():  15,

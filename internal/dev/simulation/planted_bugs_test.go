@@ -51,6 +51,9 @@ var plantedBugs = []struct {
 		{"internal/replica/output.go", "r.state == Live &&", "r.state != Halted &&"},
 	}},
 	{"no_posted_signatures", `G4`, []edit{{"internal/replica/blocks.go", "r.collectPostedSignatures(block.Source)", ""}}},
+	{"no_relayed_blocks", `G4.*relay`, []edit{
+		{"internal/replica/output.go", "\toutput := r.output\n", "\toutput := r.output\noutput.RelayedBlocks = nil\n"},
+	}},
 	{"unbounded_suspension", violationMinorityControl, []edit{
 		{"internal/core/registry/suspension.go", "plan.activeWeight-weight >= activeWeightMin", "activeWeightMin > 0"},
 	}},

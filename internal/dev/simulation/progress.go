@@ -11,6 +11,13 @@ import (
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
+// The intervals that a threshold may need to submit a batch by posting its signatures, and when its nodes
+// must first find a peer that relays.
+const (
+	postIntervalsMax  = 2
+	relayIntervalsMax = 4
+)
+
 // progress tracks which nodes must have done their work in the current block interval.
 type progress struct {
 	// working holds the processes that were live at the ledger's head when the interval began, and
@@ -19,6 +26,8 @@ type progress struct {
 	// connectedIntervals counts, for each process, the latest consecutive intervals that it began at the
 	// ledger's head and in which it could sign and reach the ledger. The current interval is included.
 	connectedIntervals map[*process]int
+	// reachableIntervals is the same for processes that reach the ledger at least through a peer, at any height.
+	reachableIntervals map[*process]int
 	// unreliableUntilMs is when the last request that the network may have lost has timed out.
 	unreliableUntilMs uint64
 }
@@ -28,9 +37,10 @@ func (c *checker) recordFaults() {
 	if c.lossPercent > 0 {
 		c.unreliableUntilMs = c.nowMs + blockIntervalMs + requestTimeoutMs
 	}
-	maps.DeleteFunc(c.connectedIntervals, func(p *process, _ int) bool {
-		return p.node.process != p || !c.isConnected(p.node) || c.ledger.isStopped || c.nowMs < c.unreliableUntilMs
+	maps.DeleteFunc(c.reachableIntervals, func(p *process, _ int) bool {
+		return p.node.process != p || !c.isReachable(p.node) || c.ledger.isStopped || c.nowMs < c.unreliableUntilMs
 	})
+	maps.DeleteFunc(c.connectedIntervals, func(p *process, _ int) bool { return c.reachableIntervals[p] == 0 || !c.isConnected(p.node) })
 	c.working = slices.DeleteFunc(c.working, func(p *process) bool { return c.connectedIntervals[p] == 0 || !p.node.isWorking() })
 }
 
@@ -39,41 +49,51 @@ func (c *checker) isConnected(n *node) bool {
 	return n.isRunning() && n.nodeFaults == nodeFaults{isPartitioned: n.isPartitioned} && !(n.seesRivalBranch && c.ledger.IsSplit())
 }
 
+// isReachable is isConnected, but also accepts a node that is cut off from the ledger and has a connected signer as a peer.
+func (c *checker) isReachable(n *node) bool {
+	isOnlyCutOff := n.isRunning() && n.nodeFaults == nodeFaults{isPartitioned: n.isPartitioned, isLedgerCutOff: true}
+	return c.isConnected(n) || (isOnlyCutOff && !c.ledger.IsSplit() && slices.ContainsFunc(c.nodes, func(peer *node) bool {
+		return peer.isPartitioned == n.isPartitioned && c.isConnected(peer) && c.getRegistry().Active().HasMember(peer.owner)
+	}))
+}
+
 // checkProgress runs directly before a block is produced, and starts the next interval.
 func (c *checker) checkProgress() {
 	if batches := c.reference.State().Payouts().Outstanding(); len(batches) > 0 && !c.isTheftAllowed {
 		c.checkMempool(batches)
-		c.checkOtherRoutes(batches[0])
+		c.checkRoute("posts", batches[0], c.connectedIntervals, postIntervalsMax)
+		c.checkRoute("relay", batches[0], c.reachableIntervals, relayIntervalsMax)
 	}
 	c.working = c.working[:0]
-	previousCounts := c.connectedIntervals
+	previousConnected, previousReachable := c.connectedIntervals, c.reachableIntervals
+	c.reachableIntervals = map[*process]int{}
 	c.connectedIntervals = map[*process]int{}
 	for _, n := range c.nodes {
 		if n.process == nil || n.process.delayedUntilMs > c.nowMs {
 			continue
 		}
+		c.reachableIntervals[n.process] = previousReachable[n.process] + 1
 		if status := n.process.replica.GetStatus(); status.State == replica.Live && status.Head == c.reference.Head() {
 			c.working = append(c.working, n.process)
-			c.connectedIntervals[n.process] = previousCounts[n.process] + 1
+			c.connectedIntervals[n.process] = previousConnected[n.process] + 1
 		}
 	}
 	c.recordFaults()
 }
 
-// checkOtherRoutes checks G4: whatever the state of the peer links, the oldest batch is in the mempool
-// once a threshold has been connected to the ledger for two intervals in which it could sign the batch.
-func (c *checker) checkOtherRoutes(batch *payout.Batch) {
-	const intervalCount = 2
-	signers := c.findSigners(batch.Authority, func(n *node) bool { return c.connectedIntervals[n.process] >= intervalCount })
+// checkRoute checks G4: whatever the state of the peer links, the oldest batch is in the mempool once a
+// threshold has reached the ledger for intervalsMax intervals and the batch has missed a block.
+func (c *checker) checkRoute(name string, batch *payout.Batch, intervalCounts map[*process]int, intervalsMax int) {
+	signers := c.findSigners(batch.Authority, func(n *node) bool { return intervalCounts[n.process] >= intervalsMax })
 	// A fork can drop the posted signatures.
 	isAfterFork := len(c.ledger.forks) > 0 && c.ledger.forks[len(c.ledger.forks)-1].TipHeight == c.head.Height
 	if isAfterFork || c.computeSigningHeight(batch) >= c.head.Height || batch.Authority.SumWeight(signers) < batch.Authority.Threshold {
 		return
 	}
-	c.result.Counts["batches_required_by_any_route"]++
+	c.result.Counts["batches_required_by_"+name]++
 	if !c.ledger.IsPending(batch.ID) {
-		c.reportViolation("G4: batch %d of block %d is not pending before block %d although a threshold reaches the ledger",
-			batch.Transaction.Sequence, batch.Transaction.Anchor.Height, c.head.Height+1)
+		c.reportViolation("G4: batch %d of block %d is not pending before block %d although a threshold can use the %s",
+			batch.Transaction.Sequence, batch.Transaction.Anchor.Height, c.head.Height+1, name)
 	}
 }
 
