@@ -121,6 +121,7 @@ func (d instructionDecoder) resolveSenders(chunk []instruction) []instruction {
 	defer d.accounts.ownersMutex.RUnlock()
 	d.accounts.prefetchSenders(chunk)
 	for index := range chunk {
+		chunk[index].prediction = book.Prediction{} // Another state may have applied the same prepared block.
 		sender := &chunk[index].sender
 		sender.account = d.accounts.find(sender.owner)
 		if sender.account >= d.accountCount {
