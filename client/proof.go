@@ -17,7 +17,7 @@ const (
 	certificateTimeout  = time.Minute
 )
 
-// GetVerifiedBalances returns the exchange balances of address at a recent checkpoint, which is normally 4 to 14
+// GetVerifiedBalances returns the exchange balances of address at a recent checkpoint, which is normally 4 to 13
 // blocks old. It trusts no node: after a refusal or a bad proof it asks the next one. With WithMinHeight, the
 // checkpoint must be at least at that height.
 //

@@ -179,6 +179,14 @@ groups:
           summary: The price file or URL cannot be read.
           action: The node's log names the cause.
 
+      - alert: KalderaSnapshotUnverified
+        expr: kaldera_unverified_blocks > 0 and changes(kaldera_unverified_blocks[1h]) == 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: The node makes no progress in replaying the blocks that its snapshot skipped.
+          action: Give the node a ledger endpoint that serves old blocks.
+
       - alert: KalderaSnapshotsFailing
         expr: increase(kaldera_snapshot_save_failures_total[2h]) > 0
         labels: {severity: warning}

@@ -214,3 +214,29 @@ and 6.2 s at 86147c6.
 
 We had hoped that cheaper captures would also shorten the tail of block to mempool. It did not show: the second run had nine forks
 instead of two, and a power loss. No payout outside a fork was late in either.
+
+## Certificates in place of attestations
+
+"Whose word to take" was wrong. One mirror that named a peer's key as custody's authority, or 13 of 25 keys, could give a
+starting node a false state, and the node then signed custody away. Rules version 2 puts the state hash into custody's
+transactions, and a snapshot is served with the final block that holds it. The stored attestations, the announcements and the
+authority query are gone.
+
+| Question | Options | Choice |
+|---|---|---|
+| Who supplies the certificate | The receiver's mirror, or the source | The source stores it beside the snapshot. The file also marks which snapshot to keep, and which is safe for the replay before a halt. |
+| Snapshots due by operation count | Force a batch in the next block, or wait for the next checkpoint height | Wait. A state restored at that height does not know that the count just passed a multiple, so forcing needs another hashed field. It costs up to 9 more blocks of replay. |
+| Transport | HTTP only, or the peer port too | Both, behind one `Source`. The chain lists only peer endpoints, and an API may be private. |
+| Verifying skipped blocks | Reuse the history backfill, or a replay of its own | Its own. The backfill stops at the retention limit and may start from the very snapshot in question. The price is one more copy of the state while both run. |
+
+A wrong guess: I first let the replay before a halt start from any certified snapshot. On a false snapshot that the threshold
+certified, an honest batch looks like a theft, and the halt would have named honest signers. The replay now starts from
+genesis until the node has verified its snapshot.
+
+A slow node can no longer jump ahead while payouts wait for it, because a certificate needs the threshold, where an attestation
+needed a majority.
+
+`scripts/bench-proofs` at e1df730, one run with the large workload on two cores of a busy machine: a trader's empty node was
+live after 15 s. The 51 MB snapshot took 0.25 s to download and 3.0 s to restore, and the 70 skipped blocks were verified 14 s later.
+
+Four slow clients can occupy a node's public download slots. Operators have their own four.

@@ -95,7 +95,7 @@ func New(config Config, chain *replay.Chain) *Replica {
 	return r
 }
 
-// ReplaceChain continues from another chain: a loaded snapshot, or the genesis after
+// ReplaceChain continues from another chain: a fetched snapshot, or an earlier state after
 // Output.ReplayRequired. A Live replica stays Live.
 func (r *Replica) ReplaceChain(chain *replay.Chain) {
 	r.chain = chain
