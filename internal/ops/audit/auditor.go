@@ -162,7 +162,8 @@ func (a *Auditor) finishBlock() {
 	head := a.getHead()
 	head.CustodyBalances = a.Custody.Balances
 	head.AuthorityVersion = a.Custody.AuthorityVersion
-	head.SignerCount = len(a.Custody.getAuthority().Keys)
+	head.SignerCount = len(a.Custody.getActiveSet().Members)
+	head.SuspendedCount = a.Custody.getActiveSet().countSuspended()
 	a.Evidence.P6.UnpaidPayoutCountMax = max(a.Evidence.P6.UnpaidPayoutCountMax, a.Payouts.UnpaidCount)
 	a.Parameters = a.getRegistry().Parameters()
 	a.compareEarlyAttestations()

@@ -78,7 +78,11 @@ func TestDecisionsOfAThresholdAndSuspensionBreakNoGuarantee(t *testing.T) {
 	f.settleBlocks(5)
 	f.silentNodeCount = 3
 	f.settleBlocks(80)
-	evidence := f.expectViolations(Conditions{}).Evidence
+	report := f.expectViolations(Conditions{})
+	if report.SignerCount != 11 || report.SuspendedCount != 1 {
+		t.Errorf("%d of %d signers are suspended, expected 1 of 11", report.SuspendedCount, report.SignerCount)
+	}
+	evidence := report.Evidence
 	if ratio := evidence.G1.ThresholdToElectedRatioMin; ratio < 0.63 || ratio > 0.64 || evidence.G2.ParameterChangeCount != 1 ||
 		evidence.G3.EndedSeatCount != 1 || evidence.G3.SuspensionBlockCount == 0 ||
 		f.Custody.getActiveSet().ElectedWeight != 11*replaytest.Bond+1_000 {

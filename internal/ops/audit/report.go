@@ -18,7 +18,9 @@ type Report struct {
 	StateHash     ledger.Hash `json:"state_hash"`
 	ForkCount     int         `json:"fork_count"`
 	RotationCount int         `json:"rotation_count"`
-	SignerCount   int         `json:"signer_count"`
+	// SignerCount counts the elected signers, and SuspendedCount those of them who are suspended.
+	SignerCount    int `json:"signer_count"`
+	SuspendedCount int `json:"suspended_count"`
 	// PayoutCount counts the payouts that final blocks paid.
 	PayoutCount       int `json:"payout_count"`
 	UnpaidPayoutCount int `json:"unpaid_payout_count"`
@@ -74,8 +76,10 @@ type BlockRecord struct {
 	TransferCount int
 	PayoutCount   int
 	// WaitingCount counts the payouts that earlier blocks sealed and that are unpaid after this one.
-	WaitingCount      int
+	WaitingCount int
+	// SignerCount and SuspendedCount are as in Report.
 	SignerCount       int
+	SuspendedCount    int
 	EvictedOrderCount int
 	// IsRotation means that the block changed custody's authority.
 	IsRotation bool

@@ -18,6 +18,7 @@ func (a *Auditor) BuildReport(conditions Conditions) *Report {
 		StateHash:         head.Checkpoint.StateHash,
 		RotationCount:     int(a.Custody.AuthorityVersion - a.genesis.Custody.AuthorityVersion),
 		SignerCount:       head.SignerCount,
+		SuspendedCount:    head.SuspendedCount,
 		UnpaidPayoutCount: a.Payouts.UnpaidCount,
 		Rejections:        maps.Clone(a.Rejections),
 		Evidence:          a.Evidence,

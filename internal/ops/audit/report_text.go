@@ -10,8 +10,8 @@ import (
 
 // WriteText writes the report for a person to read.
 func (r *Report) WriteText(output io.Writer) {
-	fmt.Fprintf(output, "Final height %d; signers %d, rotations %d, forks %d\n",
-		r.FinalHeight, r.SignerCount, r.RotationCount, r.ForkCount)
+	fmt.Fprintf(output, "Final height %d; signers %d, suspended %d, rotations %d, forks %d\n",
+		r.FinalHeight, r.SignerCount, r.SuspendedCount, r.RotationCount, r.ForkCount)
 	fmt.Fprintf(output, "Genesis hash %s\nState hash   %s\n\n", r.GenesisHash, r.StateHash)
 	r.writePromises(output)
 	r.writeLatencies(output)

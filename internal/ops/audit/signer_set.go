@@ -63,6 +63,15 @@ func (s *signerSet) findMember(owner ledger.Address) member {
 	return member{}
 }
 
+func (s *signerSet) countSuspended() (count int) {
+	for index := range s.Members {
+		if s.Members[index].IsSuspended {
+			count++
+		}
+	}
+	return count
+}
+
 func (s *signerSet) computeInitialWeightMax() uint64 { return 2 * s.Members[(len(s.Members)-1)/2].Bond }
 
 func (s *signerSet) computeThreshold(totalWeight uint64) uint64 {
