@@ -116,6 +116,7 @@ func TestRejectionsCountOnlyTheLinesOfTheTrace(t *testing.T) {
 }
 
 func TestTracesMeetTheirExpectations(t *testing.T) {
+	t.Parallel()
 	for _, arguments := range [][]string{
 		{"testdata/faults.jsonl"},
 		{"testdata/membership.jsonl"},
@@ -130,6 +131,7 @@ func TestTracesMeetTheirExpectations(t *testing.T) {
 }
 
 func TestFailedExpectationIsAViolationButADelayedPayoutIsNot(t *testing.T) {
+	t.Parallel()
 	report, _ := runScenario(t, 1, saveTrace(t, `{"block":1,"op":"deposit","trader":0,"asset":"COIN","amount":"5"}
 {"block":1,"op":"kill","nodes":[0]}
 {"block":1,"op":"withdraw","trader":0,"asset":"COIN","amount":"5"}
