@@ -13,13 +13,13 @@ import (
 const (
 	// probeInterval is the mean time between two probes. Each is random, so that it cannot keep step with a throttle.
 	probeInterval = 150 * time.Millisecond
-	// A probe is denied if it wakes deniedDelayMin late although the process has used under a quarter of a core.
-	deniedDelayMin = 30 * time.Millisecond
+	// A probe is denied if it wakes denialThreshold late although the process has used under a quarter of a core.
+	denialThreshold = 30 * time.Millisecond
 	// The process is starved from starvedProbesMin denied probes among the last 8, until 4 in a row succeed.
 	starvedProbesMin = 4
 	recoveryMask     = 0b1111
-	// pauseDurationMin without a probe counts as a pause of the process or of its machine.
-	pauseDurationMin = 750 * time.Millisecond
+	// pauseThreshold without a probe counts as a pause of the process or of its machine.
+	pauseThreshold = 750 * time.Millisecond
 )
 
 // Run probes whether the process gets the processor when it asks for it, until ctx ends. It calls handleResume
@@ -56,7 +56,7 @@ func (g *Gate) RecordProbe(now time.Time) {
 // judgeSleep returns deniedProbes with a sleep of interval that took elapsed, in which the process used cpuTime.
 func (g *Gate) judgeSleep(deniedProbes uint8, interval, elapsed, cpuTime time.Duration) uint8 {
 	deniedProbes <<= 1
-	if elapsed-interval >= deniedDelayMin && cpuTime < elapsed/4 {
+	if elapsed-interval >= denialThreshold && cpuTime < elapsed/4 {
 		deniedProbes |= 1
 	}
 	g.update(func() {
@@ -74,7 +74,7 @@ func (g *Gate) CountPauses(now time.Time) uint64 {
 	switch last := g.lastProbe.Load(); {
 	case last == nil:
 		return 0
-	case now.UnixMilli()-last.timeMs >= pauseDurationMin.Milliseconds():
+	case now.UnixMilli()-last.timeMs >= pauseThreshold.Milliseconds():
 		return last.pauseCount + 1
 	default:
 		return last.pauseCount
