@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/node/snapshot"
 	"github.com/kaldera-market/kaldera/internal/replica"
 	"github.com/kaldera-market/kaldera/internal/util/backoff"
@@ -60,14 +61,19 @@ func (n *node) fetchSnapshot(ctx context.Context, httpClient *http.Client) error
 	if err != nil {
 		return err
 	}
+	n.skipToChain(chain, "a fetched snapshot")
+	return nil
+}
+
+// skipToChain continues from chain, which origin names, if that is still ahead of the replay.
+func (n *node) skipToChain(chain *replay.Chain, origin string) {
 	n.balances.CaptureState(chain.State())
 	n.runStep(func() {
 		if status := n.replica.GetStatus(); n.mayLoadSnapshot(status) && chain.Head().Height > status.Head.Height {
-			n.Logger.Info("continuing from a fetched snapshot", "from_height", status.Head.Height, "height", chain.Head().Height)
+			n.Logger.Info("continuing from "+origin, "from_height", status.Head.Height, "height", chain.Head().Height)
 			n.replaceChain(chain)
 		}
 	})
-	return nil
 }
 
 func (n *node) drawSnapshotSources(httpClient *http.Client) (sources []snapshot.Source) {

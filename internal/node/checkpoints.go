@@ -4,6 +4,7 @@ import (
 	"math"
 	"path/filepath"
 
+	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/node/config"
@@ -14,6 +15,7 @@ func (n *node) openSnapshots() {
 	n.store = snapshot.OpenStore(filepath.Join(n.Config.DataDirectory, "snapshots"), n.genesis, n.Logger)
 	intervals := snapshot.Intervals{Blocks: n.Config.Snapshot.IntervalBlocks, Operations: n.Config.Snapshot.IntervalOperations}
 	n.snapshots = snapshot.NewService(n.store, snapshot.Options{IntervalsV1: intervals, ChainLock: backgroundChainLock{n}})
+	n.resumePoints = snapshot.NewResumePoints(filepath.Join(n.Config.DataDirectory, "resume"), n.store, backgroundChainLock{n})
 }
 
 // backgroundChainLock is the chain's read lock for work that waits while settlement needs the processor.
@@ -49,4 +51,5 @@ func (n *node) observeCheckpoints(chain *replay.Chain, block *event.Block, ledge
 	certificate := n.certifier.ObserveBlock(block)
 	n.balances.ObserveBlock(chain.State(), block, certificate, ledgerHeight)
 	n.snapshots.ObserveBlock(chain, certificate, ledgerHeight)
+	n.resumePoints.ObserveBlock(chain, block, n.status.Load().State == api.StateLive)
 }

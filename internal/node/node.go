@@ -56,16 +56,17 @@ type node struct {
 	ctx   context.Context
 	tasks *errgroup.Group
 
-	ledger    *ledgerclient.Client
-	follower  *ledgerclient.Follower
-	transport peer.Network
-	store     *snapshot.Store
-	snapshots *snapshot.Service
-	certifier prover.Certifier
-	balances  prover.Balances
-	prices    *priceSources
-	server    *server.Server
-	metrics   *metrics
+	ledger       *ledgerclient.Client
+	follower     *ledgerclient.Follower
+	transport    peer.Network
+	store        *snapshot.Store
+	snapshots    *snapshot.Service
+	certifier    prover.Certifier
+	balances     prover.Balances
+	resumePoints *snapshot.ResumePoints
+	prices       *priceSources
+	server       *server.Server
+	metrics      *metrics
 
 	// status, counters and attestor are copies that the API and the metrics read without a lock.
 	status   atomic.Pointer[server.NodeStatus]
@@ -175,7 +176,8 @@ func (n *node) startReplica(peerListener net.Listener) error {
 	if err != nil {
 		return err
 	}
-	n.Logger.Info("loaded the state", "height", chain.Head().Height, "duration", time.Since(n.startTime))
+	loadedHeight := chain.Head().Height
+	n.Logger.Info("loaded the state", "height", loadedHeight, "duration", time.Since(n.startTime))
 	replicaConfig := replica.Config{
 		Genesis: n.genesis, Keys: n.keys, Endpoint: n.Config.Peer.GetEndpoint(), WaitForFinality: n.Config.WaitForFinality,
 	}
@@ -200,6 +202,7 @@ func (n *node) startReplica(peerListener net.Listener) error {
 		return err
 	}
 	n.startTask(n.follower.MonitorEndpoints)
+	n.startTask(func(ctx context.Context) { n.runResumePoints(ctx, loadedHeight) })
 	return nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"slices"
 
+	"github.com/kaldera-market/kaldera/internal/util/httpclient"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -46,6 +47,11 @@ func (v *validator) checkOptionalText(key, value string, isValid func(string) bo
 	}
 }
 
+// checkURL quotes no path, query or credential, any of which may hold a secret.
+func (v *validator) checkURL(key, value string) {
+	v.checkSetting(key, fmt.Sprintf("%.120q", httpclient.RedactURL(value)), isHTTPURL(value), expectedURL)
+}
+
 func checkPositive[Number int | uint32 | uint64](v *validator, key string, value Number) {
 	v.checkSetting(key, value, value > 0, "at least 1")
 }
@@ -62,7 +68,7 @@ func (c *Config) validate(lineNumbers map[string]int) error {
 	v.checkSetting("ledger.urls", fmt.Sprintf("a list of %d", urlCount), urlCount > 0 && urlCount <= ledgerURLsMax,
 		fmt.Sprintf("1 to %d URLs", ledgerURLsMax))
 	for _, ledgerURL := range c.Ledger.URLs {
-		v.checkText("ledger.urls", ledgerURL, isHTTPURL, expectedURL)
+		v.checkURL("ledger.urls", ledgerURL)
 	}
 
 	v.checkText("api.listen", c.API.Listen, isHostPort, expectedHostPort)
@@ -70,7 +76,9 @@ func (c *Config) validate(lineNumbers map[string]int) error {
 	checkPositive(v, "api.subscribers_max", c.API.SubscribersMax)
 	checkPositive(v, "api.history_mib_max", c.API.HistoryMiBMax)
 	v.checkPeer(&c.Peer)
-	v.checkOptionalText("price.url", c.Price.URL, isHTTPURL, expectedURL)
+	if c.Price.URL != "" {
+		v.checkURL("price.url", c.Price.URL)
+	}
 	v.checkSetting("snapshot.urls", fmt.Sprintf("a list of %d", len(c.Snapshot.URLs)), len(c.Snapshot.URLs) <= seedsMax,
 		fmt.Sprintf("at most %d", seedsMax))
 	for _, nodeURL := range c.Snapshot.URLs {

@@ -99,15 +99,24 @@ func restoreChain(genesis *protocol.Genesis, expected protocol.Checkpoint, state
 
 // saveFile writes a snapshot file that appears complete or not at all, with the state that encode writes.
 func saveFile(path string, checkpoint protocol.Checkpoint, encode func(io.Writer) error) (fileHeader, error) {
-	header := fileHeader{Magic: fileMagic, Version: formatVersion, Checkpoint: checkpoint}
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-		return header, err
+		return fileHeader{}, err
 	}
 	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)))
 	if err != nil {
-		return header, err
+		return fileHeader{}, err
 	}
 	defer file.Cleanup() //nolint:errcheck // OpenStore removes a temporary file that remains.
+	header, err := writeSnapshot(file, checkpoint, encode)
+	if err != nil {
+		return fileHeader{}, err
+	}
+	return header, file.CloseAtomicallyReplace()
+}
+
+// writeSnapshot writes the header last, so an interrupted write leaves an invalid file.
+func writeSnapshot(file io.WriterAt, checkpoint protocol.Checkpoint, encode func(io.Writer) error) (fileHeader, error) {
+	header := fileHeader{Magic: fileMagic, Version: formatVersion, Checkpoint: checkpoint}
 	state, checksum := io.NewOffsetWriter(file, int64(binary.Size(header))), crc32.New(castagnoli)
 	if err := encode(io.MultiWriter(state, checksum)); err != nil {
 		return header, err
@@ -117,8 +126,5 @@ func saveFile(path string, checkpoint protocol.Checkpoint, encode func(io.Writer
 		return header, err
 	}
 	header.StateBytes, header.Checksum = uint64(stateBytes), checksum.Sum32()
-	if err := binary.Write(file, binary.BigEndian, header); err != nil {
-		return header, err
-	}
-	return header, file.CloseAtomicallyReplace()
+	return header, binary.Write(io.NewOffsetWriter(file, 0), binary.BigEndian, header)
 }

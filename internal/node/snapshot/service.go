@@ -2,13 +2,11 @@ package snapshot
 
 import (
 	"context"
-	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/kaldera-market/kaldera/internal/core/exchange"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/node/prover"
 	"github.com/kaldera-market/kaldera/internal/util/httpserve"
@@ -34,41 +32,23 @@ type Service struct {
 	Counters Counters
 
 	store          *Store
-	chainLock      sync.Locker
 	requestLimiter *httpserve.RateLimiter
 	// The public has its own slots, so it cannot keep an operator from recovering.
 	peerSlots, publicSlots downloadSlots
 
-	// Only ObserveBlock uses schedule and captures, the snapshots of the local chain that are not saved yet.
-	schedule schedule
-	captures []*capture
-	// unsaved holds at most one final snapshot. A newer one replaces it, so a slow disk builds no backlog.
-	unsaved             chan *saveRequest
-	unsavedMutex        sync.Mutex
+	*captureQueue
+	// Only ObserveBlock uses schedule.
+	schedule            schedule
 	unsavedCertificates chan prover.Certificate
-}
-
-type capture struct {
-	*exchange.Snapshot
-	// request is nil until the block is final.
-	request *saveRequest
-}
-
-type saveRequest struct {
-	checkpoint protocol.Checkpoint
-	encode     func(io.Writer) error
-	// isFinished is set when the request has succeeded, has failed or has been replaced.
-	isFinished atomic.Bool
 }
 
 // NewService returns a Service over store.
 func NewService(store *Store, options Options) *Service {
 	return &Service{
 		store:               store,
-		chainLock:           options.ChainLock,
+		captureQueue:        newCaptureQueue(options.ChainLock),
 		requestLimiter:      httpserve.NewRateLimiter(requestsPerSecondMax, requestBurstMax),
 		schedule:            schedule{intervalsV1: options.IntervalsV1},
-		unsaved:             make(chan *saveRequest, 1),
 		unsavedCertificates: make(chan prover.Certificate, retainedCount),
 	}
 }
@@ -77,48 +57,19 @@ func NewService(store *Store, options Options) *Service {
 // Run, and certificate too if it covers a snapshot. It only reads chain.
 func (s *Service) ObserveBlock(chain *replay.Chain, certificate prover.Certificate, ledgerHeight uint64) {
 	s.store.removeConflicting(chain.Final())
-	s.captures = slices.DeleteFunc(s.captures, func(captured *capture) bool { return captured.isObsolete(chain) })
-	for _, captured := range s.captures {
-		captured.TrackBlock()
-		if captured.request == nil && captured.Checkpoint.Height <= chain.Final().Height {
-			encode := func(output io.Writer) error { return captured.EncodeTo(output, s.chainLock) }
-			captured.request = s.enqueueSave(captured.Checkpoint, encode)
-		}
-	}
+	s.trackBlock(chain)
 	if slices.ContainsFunc(certificate.Checkpoints, s.hasSnapshot) {
 		s.enqueueCertificate(certificate)
 	}
 	isDue := s.schedule.advanceTo(chain.State(), ledgerHeight)
 	if isDue && chain.State().Theft() == nil {
-		s.captures = append(s.captures, &capture{Snapshot: chain.State().CaptureSnapshot()})
+		s.captureHead(chain)
 	}
 }
 
 func (s *Service) hasSnapshot(checkpoint protocol.Checkpoint) bool {
 	return slices.ContainsFunc(s.captures, func(captured *capture) bool { return captured.Checkpoint == checkpoint }) ||
 		slices.Contains(s.store.ListCheckpoints(), checkpoint)
-}
-
-// isObsolete reports whether c's save is over, or its block is no longer part of chain.
-func (c *capture) isObsolete(chain *replay.Chain) bool {
-	if c.request != nil {
-		return c.request.isFinished.Load()
-	}
-	current, _ := chain.GetCheckpoint(c.Checkpoint.Height)
-	return current != c.Checkpoint
-}
-
-func (s *Service) enqueueSave(checkpoint protocol.Checkpoint, encode func(io.Writer) error) *saveRequest {
-	s.unsavedMutex.Lock()
-	defer s.unsavedMutex.Unlock()
-	select {
-	case replaced := <-s.unsaved:
-		replaced.isFinished.Store(true)
-	default:
-	}
-	request := &saveRequest{checkpoint: checkpoint, encode: encode}
-	s.unsaved <- request
-	return request
 }
 
 func (s *Service) enqueueCertificate(certificate prover.Certificate) {

@@ -1,0 +1,77 @@
+package snapshot
+
+import (
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/kaldera-market/kaldera/internal/core/exchange"
+	"github.com/kaldera-market/kaldera/internal/core/replay"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// captureQueue holds the snapshots of the local chain that are not saved yet.
+type captureQueue struct {
+	chainLock sync.Locker
+	// Only the goroutine that applies the blocks uses captures.
+	captures []*capture
+	// unsaved holds at most one final snapshot. A newer one replaces it, so a slow disk builds no backlog.
+	unsaved      chan *saveRequest
+	unsavedMutex sync.Mutex
+}
+
+type capture struct {
+	*exchange.Snapshot
+	// request is nil until the block is final.
+	request *saveRequest
+}
+
+type saveRequest struct {
+	checkpoint protocol.Checkpoint
+	encode     func(io.Writer) error
+	// isFinished is set when the request has succeeded, has failed or has been replaced.
+	isFinished atomic.Bool
+}
+
+func newCaptureQueue(chainLock sync.Locker) *captureQueue {
+	return &captureQueue{chainLock: chainLock, unsaved: make(chan *saveRequest, 1)}
+}
+
+func (q *captureQueue) captureHead(chain *replay.Chain) {
+	q.captures = append(q.captures, &capture{Snapshot: chain.State().CaptureSnapshot()})
+}
+
+// trackBlock must follow each block. It passes the captures that became final to unsaved.
+func (q *captureQueue) trackBlock(chain *replay.Chain) {
+	q.captures = slices.DeleteFunc(q.captures, func(captured *capture) bool { return captured.isObsolete(chain) })
+	for _, captured := range q.captures {
+		captured.TrackBlock()
+		if captured.request == nil && captured.Checkpoint.Height <= chain.Final().Height {
+			encode := func(output io.Writer) error { return captured.EncodeTo(output, q.chainLock) }
+			captured.request = q.enqueueSave(captured.Checkpoint, encode)
+		}
+	}
+}
+
+// isObsolete reports whether c's save is over, or its block is no longer part of chain.
+func (c *capture) isObsolete(chain *replay.Chain) bool {
+	if c.request != nil {
+		return c.request.isFinished.Load()
+	}
+	current, _ := chain.GetCheckpoint(c.Checkpoint.Height)
+	return current != c.Checkpoint
+}
+
+func (q *captureQueue) enqueueSave(checkpoint protocol.Checkpoint, encode func(io.Writer) error) *saveRequest {
+	q.unsavedMutex.Lock()
+	defer q.unsavedMutex.Unlock()
+	select {
+	case replaced := <-q.unsaved:
+		replaced.isFinished.Store(true)
+	default:
+	}
+	request := &saveRequest{checkpoint: checkpoint, encode: encode}
+	q.unsaved <- request
+	return request
+}
