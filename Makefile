@@ -3,7 +3,7 @@
 NPM := npm --prefix web
 WEB_DEPENDENCIES := web/node_modules/.package-lock.json
 
-.PHONY: build page devnet wire-types lint-web test test-go test-web test-browser
+.PHONY: build page devnet wire-types lint-web test test-go test-web test-browser test-nginx
 
 build: page
 	go build -o bin/kaldera ./cmd/kaldera
@@ -37,3 +37,7 @@ test-browser: build
 
 $(WEB_DEPENDENCIES): web/package-lock.json
 	$(NPM) ci --no-audit --no-fund
+
+# Needs nginx on PATH.
+test-nginx: page
+	go test -count 1 -tags nginx ./internal/dev/nginxtest

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"iter"
+	"net/http"
 	"strings"
 	"time"
 
@@ -42,7 +44,7 @@ func (c *Client) Subscribe(ctx context.Context, subscriptions ...Subscription) i
 		for _, subscription := range subscriptions {
 			cursors[normalizeTopic(subscription.Topic)] = subscription.Cursor
 		}
-		expiredCount := 0
+		refusalCount := 0
 		for delay := reconnectDelayInitial; ; delay = backoff.ComputeNext(delay, reconnectDelayInitial, reconnectDelayMax) {
 			index := c.nodes.currentIndex.Load()
 			subscribedCount := 0
@@ -57,10 +59,11 @@ func (c *Client) Subscribe(ctx context.Context, subscriptions ...Subscription) i
 				return
 			}
 			if subscribedCount == len(cursors) {
-				expiredCount = 0
+				refusalCount = 0
 			}
-			if hasErrorCode(err, api.CodeCursorExpired) && expiredCount+1 < len(c.nodes.urls) {
-				expiredCount++
+			isNodeSpecific := hasErrorCode(err, api.CodeCursorExpired) || hasErrorCode(err, api.CodeUpgradeRequired)
+			if isNodeSpecific && refusalCount+1 < len(c.nodes.urls) {
+				refusalCount++
 				err = nil
 			} else if isNodeFailure(err) {
 				err = sleep(ctx, delay)
@@ -116,7 +119,11 @@ func (c *Client) dialStream(ctx context.Context, nodeURL string) (*websocket.Con
 	ctx, cancel := context.WithTimeout(ctx, nodeRequestTimeout)
 	defer cancel()
 	options := &websocket.DialOptions{HTTPClient: c.httpClient}
-	connection, _, err := websocket.Dial(ctx, nodeURL+api.StreamPath, options) //nolint:bodyclose // Dial closes it.
+	connection, response, err := websocket.Dial(ctx, nodeURL+api.StreamPath, options) //nolint:bodyclose // Dial closes it.
+	if response != nil && response.StatusCode == http.StatusUpgradeRequired {
+		encoded, _ := io.ReadAll(response.Body) // Dial has copied the body into memory.
+		return nil, decodeResponse(response.StatusCode, encoded, nil)
+	}
 	if err != nil {
 		return nil, err
 	}
