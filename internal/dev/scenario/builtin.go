@@ -25,6 +25,7 @@ var builtins = []Builtin{
 	{"steady", "Kaldera's load: 40,000 Zipf traders, market makers, bursts and forks", workload.NewSteadyShape(), nil},
 	{"day", "A whole day of Kaldera's load: 28,800 blocks", workload.NewDayShape(), nil},
 	{"large", "A million traders and resting orders, 30,000 operations a block", workload.NewLargeShape(), nil},
+	{"deep", "The large load with deep price levels, random cancels and large sweeps", workload.NewDeepShape(), nil},
 
 	{"refund-storm", "F1: a price drop evicts 20,000 traders' bids while 29 nodes are killed", stormShape, addRefundStorm},
 	{"refund-storm-zipf", "F1 with Zipf-distributed owners, whose refunds merge", stormShape, addZipfRefundStorm},
