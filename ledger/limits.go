@@ -26,11 +26,11 @@ const (
 	TransactionBytesMax = 256 << 10
 	// BlockBytesMax caps an encoded block body.
 	BlockBytesMax = 32 << 20
-	// OperationBytesMin is the least that an operation counts toward BlockBytesMax. Every follower
-	// decodes each operation, so a block must not hold millions of two-byte ones.
-	OperationBytesMin = 64
-	// OperationsPerBlockMax caps the operations in one block.
-	OperationsPerBlockMax = BlockBytesMax / OperationBytesMin
+	// OperationBytesMin is the least that the producer counts for an operation toward BlockBytesMax. It keeps
+	// a block to 131,072 operations, which a follower with two cores can apply within the interval.
+	OperationBytesMin = 256
+	// OperationsPerBlockMax caps the operations of a decodable block. Earlier producers counted 64 bytes.
+	OperationsPerBlockMax = BlockBytesMax / 64
 )
 
 // ComputeFinalHeight returns the highest final height of a chain whose head is at headHeight.

@@ -93,8 +93,8 @@ func TestScarceBytesAreSharedFairly(t *testing.T) {
 	}
 }
 
-func TestTinyOperationsCountAs64Bytes(t *testing.T) {
-	f := newFixture(t, 2, ledgersim.Options{BlockBytesMax: 64 * 1500})
+func TestTinyOperationsCountAs256Bytes(t *testing.T) {
+	f := newFixture(t, 2, ledgersim.Options{BlockBytesMax: 256 * 1500})
 	operations := make([]ledger.Operation, 1000)
 	first, second := signOperations(f.keys[1], 0, 0, operations), signOperations(f.keys[1], 0, 1, operations)
 	f.expectAccepted(first, second)

@@ -1,7 +1,6 @@
 package replay_test
 
 import (
-	"fmt"
 	"runtime"
 	"slices"
 	"testing"
@@ -102,21 +101,12 @@ func (c *fullChain) applyOperations(b *testing.B, count int, source operationSou
 	}
 }
 
-// produceBlock returns a block with as many of the operations from first to end as the ledger's size limit allows.
+// produceBlock returns a block with one transaction for each of the operations from first to end.
 func (c *fullChain) produceBlock(first, end int, source operationSource) []byte {
-	const transactionBytes, operationBytes = 34, 2
-	var transactions []ledger.IncludedTransaction
-	for index, size := first, 1_024; index < end && size < ledger.BlockBytesMax; index++ {
+	transactions := make([]ledger.IncludedTransaction, 0, end-first)
+	for index := first; index < end; index++ {
 		trader, operation := source(index)
-		sender, last := computeTraderAddress(trader), len(transactions)-1
-		if last < 0 || transactions[last].Sender != sender || len(transactions[last].Operations) == ledger.OperationsMax/2 {
-			transactions = append(transactions, c.producer.NewTransaction(sender))
-			size += transactionBytes
-			last++
-		}
-		data := protocol.EncodeOperation(operation)
-		transactions[last].Operations = append(transactions[last].Operations, ledger.Operation{Data: data})
-		size += operationBytes + len(data)
+		transactions = append(transactions, c.producer.NewOperations(computeTraderAddress(trader), operation))
 	}
 	return c.producer.Produce(transactions...)
 }
@@ -191,11 +181,9 @@ func BenchmarkFullState(b *testing.B) {
 		b.ReportMetric(float64(memory.HeapAlloc>>20), "live-MiB")
 	})
 	timeOperations := func(name string, source operationSource) {
-		for _, operationCount := range []int{ledger.OperationsPerBlockMax / 4, ledger.OperationsPerBlockMax} {
-			b.Run(fmt.Sprint(name, "/", operationCount), func(b *testing.B) {
-				c.timeBlock(b, 1, func() []byte { return c.produceBlock(0, operationCount, source) })
-			})
-		}
+		b.Run(name, func(b *testing.B) {
+			c.timeBlock(b, 1, func() []byte { return c.produceBlock(0, ledger.BlockBytesMax/ledger.OperationBytesMin, source) })
+		})
 	}
 	for _, kind := range c.listBlockKinds() {
 		timeOperations(kind.name, func(index int) (int, protocol.Operation) {
