@@ -82,13 +82,19 @@ func (n *testNode) waitForResponse(path, expected string) {
 	})
 }
 
-func TestDataOfTheFirstReleaseOpensWithoutAReplayFromGenesis(t *testing.T) {
+func TestDataOfTheFirstReleaseStartsWithoutAReplayAndRebuildsItsHistory(t *testing.T) {
 	network := openStoredNetwork(t)
 	node := network.nodes[0]
 	node.config.Ledger.URLs = []string{network.startLyingMirror(ledger.PublicKey{})}
 	node.start()
 	network.waitForAgreement(node)
 	node.waitForResponse(fmt.Sprint("/v1/blocks/", storedHeight), storedStateHash)
+	node.waitForResponse("/v1/status", `"complete":false`)
+
+	// The history has a new format, and its rebuild needs the first blocks, which that mirror refuses.
+	node.stop()
+	node.config.Ledger.URLs = []string{network.ledger.URL}
+	node.start()
 	trader := workload.DeriveKey(storedSeed, workload.RoleTrader, 0).Address()
 	node.waitForResponse(fmt.Sprintf("/v1/accounts/%s/fills", trader), `"quantity":"10.000"`)
 }
