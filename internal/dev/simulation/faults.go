@@ -149,6 +149,7 @@ func (s *simulation) injectFault(kind fault, target *node) {
 	s.logEvent("%s (node %d)", kind.name, target.index)
 	s.result.Counts["fault_"+kind.name]++
 	kind.inject(s, target)
+	s.checker.lastFaultHeight = s.ledger.Head().Height
 	s.updateConnections()
 	s.checker.recordFaults()
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/core/payout"
 	"github.com/kaldera-market/kaldera/internal/core/registry"
 	"github.com/kaldera-market/kaldera/internal/dev/workload"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -59,7 +60,7 @@ func (c *checker) checkGuarantees(changedAccounts []ledger.Account) {
 	c.checkDefaultPrices()
 	// A run that upgrades is promised nothing by its version 1 blocks.
 	if !c.isUpgrading {
-		c.checkStake(&current)
+		c.checkStake(&previous, &current)
 		c.checkParameters(current.registry.Parameters())
 		c.checkCollateral(&previous, &current)
 	}
@@ -95,10 +96,24 @@ func (c *checker) checkMinorityControl(authority *ledger.Authority) {
 	}
 }
 
-// checkStake checks G2.
-func (c *checker) checkStake(current *observation) {
-	exposed := current.HeldValue
-	for unpaid := range c.reference.State().Payouts().All() {
+// checkStake checks G2 after the block, and also directly after a rotation inside it: the new signers
+// could have replaced the batches that followed it with a theft.
+func (c *checker) checkStake(previous, current *observation) {
+	unpaid := slices.Collect(c.reference.State().Payouts().All())
+	c.checkExposure(current, current.HeldValue, unpaid)
+	unpaid = slices.DeleteFunc(unpaid, func(owed payout.Payout) bool { return owed.CauseHeight == c.head.Height })
+	for _, batch := range slices.Backward(c.head.Executed) {
+		if batch.IsRotation() {
+			c.checkExposure(current, previous.HeldValue, unpaid)
+			return
+		}
+		unpaid = append(unpaid, batch.Payouts...)
+	}
+}
+
+func (c *checker) checkExposure(current *observation, heldValue uint64, unpaidPayouts []payout.Payout) {
+	exposed := heldValue
+	for _, unpaid := range unpaidPayouts {
 		if unpaid.Kind != protocol.LimitRefund {
 			continue
 		}
@@ -108,7 +123,7 @@ func (c *checker) checkStake(current *observation) {
 			exposed += unpaid.Amount * workload.Unit / prices[market]
 		}
 	}
-	if exposed > current.HeldValue {
+	if exposed > heldValue {
 		c.result.Counts["blocks_with_unpaid_membership_refunds"]++
 	}
 	if stake := c.findCheapTheft(current); stake < exposed {

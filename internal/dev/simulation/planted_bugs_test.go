@@ -27,7 +27,7 @@ var plantedBugs = []struct {
 	edits    []edit
 }{
 	{"no_anchor_check", `P4: height`, []edit{
-		{"internal/ledgersim/admission.go", "!offered.Anchor.Hash.IsZero() && !l.hasBlock(offered.Anchor)", "false"},
+		{"internal/ledgersim/admission.go", "!l.hasBlock(offered.Anchor)", "false"},
 	}},
 	{"no_sequence_check", `P[346]: height`, []edit{
 		{"internal/ledgersim/admission.go", "\tswitch {\n\tcase offered.Sequence < next:",
@@ -42,7 +42,7 @@ var plantedBugs = []struct {
 			"\tif verified.Source().Height <= r.chain.Head().Height { return nil, nil }\n" +
 				"\tblock, err := r.chain.ApplyVerified("},
 	}},
-	{"no_recovery_round", `liveness: batch`, []edit{{"internal/replica/blocks.go", "r.pool.OpenRecoveryRound(block.BlockHash)", ""}}},
+	{"no_recovery_round", `liveness: batch`, []edit{{"internal/replica/blocks.go", "r.pool.OpenRecoveryRound(r.chain.Head().BlockHash)", ""}}},
 	{"no_early_shares", `liveness`, []edit{
 		{"internal/replica/cosign/pool.go", "from.early = append(from.early, earlyShare{Share: share})", ""},
 	}},
@@ -90,7 +90,11 @@ func TestSearch(t *testing.T) {
 	if *expectedViolation == "" {
 		t.Skip("-violation is not set")
 	}
-	searchSeeds(t, Options{}, *expectedViolation)
+	var options Options
+	if strings.HasPrefix(*expectedViolation, "violation_G2") {
+		options.CoalitionPercent = 90 // Only a threshold can vote and expel.
+	}
+	searchSeeds(t, options, *expectedViolation)
 }
 
 func searchSeeds(t *testing.T, options Options, expected string) {

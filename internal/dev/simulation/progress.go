@@ -28,6 +28,8 @@ type progress struct {
 	connectedIntervals map[*process]int
 	// reachableIntervals is the same for processes that reach the ledger at least through a peer, at any height.
 	reachableIntervals map[*process]int
+	// lastFaultHeight is the ledger's head at the latest injected fault.
+	lastFaultHeight uint64
 	// unreliableUntilMs is when the last request that the network may have lost has timed out.
 	unreliableUntilMs uint64
 }
@@ -82,12 +84,18 @@ func (c *checker) checkProgress() {
 }
 
 // checkRoute checks G4: whatever the state of the peer links, the oldest batch is in the mempool once a
-// threshold has reached the ledger for intervalsMax intervals and the batch has missed a block.
+// threshold has reached the ledger for intervalsMax intervals and the batch is due.
 func (c *checker) checkRoute(name string, batch *payout.Batch, intervalCounts map[*process]int, intervalsMax int) {
 	signers := c.findSigners(batch.Authority, func(n *node) bool { return intervalCounts[n.process] >= intervalsMax })
 	// A fork can drop the posted signatures.
 	isAfterFork := len(c.ledger.forks) > 0 && c.ledger.forks[len(c.ledger.forks)-1].TipHeight == c.head.Height
-	if isAfterFork || c.computeSigningHeight(batch) >= c.head.Height || batch.Authority.SumWeight(signers) < batch.Authority.Threshold {
+	// A recent fault can have taken a node's route, which it then has to find again.
+	requiredIntervals := uint64(postIntervalsMax)
+	if c.lastFaultHeight+uint64(intervalsMax) > c.head.Height {
+		requiredIntervals = uint64(intervalsMax)
+	}
+	isDue := c.computeSigningHeight(batch)+requiredIntervals <= c.head.Height+1
+	if isAfterFork || !isDue || batch.Authority.SumWeight(signers) < batch.Authority.Threshold {
 		return
 	}
 	c.result.Counts["batches_required_by_"+name]++

@@ -5,30 +5,29 @@ import (
 	"errors"
 	"flag"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 )
 
-var seedCount = flag.Uint64("seeds", 4, "the number of seeds that TestSeedsKeepEveryPromise runs")
+var seedCount = flag.Uint64("seeds", 4, "the number of seeds in each round of TestSeedsKeepEveryPromise")
 
+// Each seed disables some faults, so the test adds rounds until every situation has occurred.
 func TestSeedsKeepEveryPromise(t *testing.T) {
-	summary, err := RunSeeds(t.Context(), 1, *seedCount, Options{}, func(Result) {})
-	if err != nil {
-		t.Fatal(err)
-	}
-	if summary.FailureCount > 0 {
-		t.Errorf("%d of %d seeds failed", summary.FailureCount, summary.SeedCount)
-	}
-	for _, failure := range summary.Failures {
-		t.Errorf("seed %d: %s", failure.Seed, strings.Join(failure.Violations, "\n"))
-	}
-	for _, name := range []string{
+	const roundsMax = 10
+	missing := []string{
 		"payouts", "rotations", "fault_fork_drop", "outage_blocks",
-		"batches_required_in_next_block", "batches_required_after_outage",
-	} {
-		if summary.Counts[name] == 0 {
-			t.Errorf("the count of %s is 0, so the seeds did not exercise it", name)
+		"batches_required_in_next_block", "batches_required_after_outage", "batches_required_by_posts",
+	}
+	for round := uint64(0); round < roundsMax && len(missing) > 0; round++ {
+		summary := requireValue(RunSeeds(t.Context(), 1+round*(*seedCount), *seedCount, Options{}, func(Result) {}))
+		for _, failure := range summary.Failures {
+			t.Errorf("seed %d: %s", failure.Seed, strings.Join(failure.Violations, "\n"))
 		}
+		missing = slices.DeleteFunc(missing, func(name string) bool { return summary.Counts[name] > 0 })
+	}
+	if len(missing) > 0 {
+		t.Errorf("the seeds did not exercise %v", missing)
 	}
 }
 

@@ -143,13 +143,13 @@ func (a *Auditor) auditGovernance() {
 func (a *Auditor) auditLimit(events *event.Block) {
 	previous, previousHeld := a.Prices, a.Bids.HeldTotals
 	a.updatePrices()
-	a.applyOrders(events.Orders, a.Prices.ByCoin == previous.ByCoin)
+	a.applyOrders(events.Orders, a.Prices.ByCoin == previous.ByCoin && a.getRules().hasGuarantees)
 	a.recordSealedBatches(events.Sealed)
 	a.checkBondsLocked()
-	heldValue := a.checkLimit()
+	a.checkLimit()
+	a.checkStake()
 	if a.getRules().hasGuarantees {
 		a.checkStaleGrowth(&previous, &previousHeld)
-		a.checkStake(heldValue)
 		a.recordControlEvidence()
 	}
 }

@@ -134,6 +134,7 @@ func (a *Auditor) auditCustodyTransaction(transaction *ledger.IncludedTransactio
 			a.getHead().IsRotation = true
 			if isSealed {
 				a.Custody.Sets = a.Custody.Sets[1:]
+				a.checkStake() // The new set controls whatever the block pays after this transaction.
 			}
 		}
 	}

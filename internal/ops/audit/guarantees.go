@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"math/big"
+
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -64,8 +66,13 @@ func (a *Auditor) checkParameters(previous protocol.Parameters) {
 	}
 }
 
-// checkStake checks G2 after a block. heldValue is the value of the open bids in the bond asset.
-func (a *Auditor) checkStake(heldValue uint64) {
+// checkStake checks G2 for the set that is in force.
+func (a *Auditor) checkStake() {
+	if !a.getRules().hasGuarantees {
+		return
+	}
+	exactValue := a.computeValue(&a.Bids.HeldTotals, &a.Prices)
+	heldValue := new(big.Int).Quo(exactValue.Num(), exactValue.Denom()).Uint64()
 	stake, exposed := a.Custody.getActiveSet().computeStakeMin(), heldValue+a.Payouts.UnpaidCoveredValue
 	if exposed > stake {
 		a.addViolation(GuaranteeStake, "open bids and unpaid limit refunds are worth %s, but a theft may forfeit only %s",

@@ -26,7 +26,7 @@ func multiplyExactly(a, b uint64) *big.Int {
 }
 
 // applyOrders updates the open bids, and owes each evicted bid's coins to its owner.
-func (a *Auditor) applyOrders(orders []event.Order, hasSamePrices bool) {
+func (a *Auditor) applyOrders(orders []event.Order, areRefundsCovered bool) {
 	for index := range orders {
 		order := &orders[index]
 		if order.Side != protocol.Buy {
@@ -45,7 +45,7 @@ func (a *Auditor) applyOrders(orders []event.Order, hasSamePrices bool) {
 			a.getHead().EvictedOrderCount++
 			a.Balances.debitAccount(order.Owner, coin, heldBefore)
 			refund := a.addLimitRefund(order.Owner, coin, heldBefore)
-			if hasSamePrices {
+			if areRefundsCovered {
 				a.Payouts.addCoveredValue(refund, protocol.MulDivFloor(heldBefore, a.getBondScale(), a.Prices.ByCoin[coin]))
 			}
 		}
@@ -79,8 +79,8 @@ func (a *Auditor) checkStaleGrowth(prices *bondPrices, held *amounts) {
 	}
 }
 
-// checkLimit checks P1, and returns the value of the open bids, rounded down.
-func (a *Auditor) checkLimit() uint64 {
+// checkLimit checks P1.
+func (a *Auditor) checkLimit() {
 	heldValue := a.computeValue(&a.Bids.HeldTotals, &a.Prices)
 	collateral := a.Custody.computeCollateral()
 	limit := new(big.Rat).SetUint64(collateral)
@@ -93,7 +93,6 @@ func (a *Auditor) checkLimit() uint64 {
 		ratio, _ := new(big.Rat).Quo(heldValue, limit).Float64()
 		a.Evidence.P1.HeldToLimitRatioMax = max(a.Evidence.P1.HeldToLimitRatioMax, ratio)
 	}
-	return new(big.Int).Quo(heldValue.Num(), heldValue.Denom()).Uint64()
 }
 
 // checkAllBids finds a bid that rests in the replayed book without an event, which checkLimit would miss.
