@@ -9,8 +9,8 @@ import (
 const (
 	// attackerCount accounts follow the traderCount ordinary ones. Together they may hold the whole limit.
 	attackerCount = 4
-	// blockBytesMax is a ledger capacity that is cheap to exhaust, and that still holds two full batches.
-	blockBytesMax = 128 << 10
+	// blockBytesMax is a ledger capacity that is cheap to exhaust, and that still holds a full batch and a burst.
+	blockBytesMax = 4 * ledger.TransfersPerBlockMax * ledger.OperationBytesMin
 )
 
 var traderAttacks = []fault{
@@ -71,7 +71,7 @@ func (s *simulation) floodState(*node) {
 
 // addFiller offers the ledger more than a block of data, in sizes that leave no gap for a heartbeat.
 func (t *traffic) addFiller() {
-	const largeBytes, smallBytes = 4_000, 40
+	const largeBytes, smallBytes = 4_000, 200
 	sender := t.network.TraderKey(traderCount + attackerCount - 1)
 	for range blockBytesMax / largeBytes {
 		t.addTransaction(sender, []ledger.Operation{{Data: make([]byte, largeBytes)}})
