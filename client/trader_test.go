@@ -6,6 +6,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/kaldera-market/kaldera/client"
 	"github.com/kaldera-market/kaldera/internal/cli/clitest"
 	"github.com/kaldera-market/kaldera/internal/dev/devnet/devnettest"
+	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
@@ -179,5 +181,27 @@ func TestRelayDeliversMoreThanOneRequestHolds(t *testing.T) {
 		sender.GetStats().FinalCount != 2 {
 		t.Fatalf("the oversized transaction has refusal %v and the counters are %+v; expected the two others to be final",
 			refusal, sender.GetStats())
+	}
+}
+
+func TestEqualCallsOfTradersWithOneKeySucceedOnlyIfExecuted(t *testing.T) {
+	network := devnettest.Start(t, 1)
+	var successCount atomic.Uint64
+	var calls sync.WaitGroup
+	start := make(chan struct{})
+	for range 6 {
+		trader := network.NewTrader(0, client.TraderOptions{})
+		calls.Go(func() {
+			<-start
+			if _, err := depositCoins(t.Context())(trader); err == nil {
+				successCount.Add(1)
+			}
+		})
+	}
+	close(start)
+	network.StepDuring(calls.Wait)
+	custody := require.Value(network.Ledger.GetAccount(t.Context(), network.Network.Custody))
+	if count := successCount.Load(); count == 0 || custody.Balances["COIN"] != count*100_000 {
+		t.Fatalf("%d deposits of 100 COIN succeeded, and custody has %d base units", count, custody.Balances["COIN"])
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 const (
@@ -31,6 +32,10 @@ func newMaker(trader *client.Trader, settings strategy, logger *slog.Logger) (*m
 
 // quoteUntilDone quotes until ctx ends, and then cancels the account's orders in the market.
 func (m *maker) quoteUntilDone(ctx context.Context) error {
+	// Setting the switch first also stops a maker whose key has no grant.
+	if err := m.setSwitch(ctx, m.cancelAfterBlocks); err != nil {
+		return err
+	}
 	var err error
 	for isCursorExpired := true; isCursorExpired; {
 		err = m.followBlocks(ctx)
@@ -62,30 +67,66 @@ func (m *maker) followBlocks(ctx context.Context) error {
 
 func (m *maker) updateQuotes(ctx context.Context) error {
 	nodes := m.trader.Client().WithMinHeight(m.height)
-	limit, err := nodes.GetLimit(ctx)
+	controls, err := nodes.GetControls(ctx, m.trader.Address())
 	if err != nil {
 		return err
 	}
-	referencePrice, err := m.catalog.ParseAmount(m.catalog.Markets[m.marketID].Coin, limit.Prices[m.market])
+	updates, err := m.listUpdates(ctx, nodes)
 	if err != nil {
 		return err
 	}
-	open, err := client.CollectPages(openOrdersMax, func(page client.PageRequest) (*api.Page[api.Order], error) {
-		return nodes.ListOrders(ctx, m.trader.Address(), client.OrderFilter{Market: m.market}, page)
-	})
-	if err != nil {
-		return err
-	}
-	operations := m.planUpdates(open, referencePrice)
+	operations := append(m.planRenewal(controls), updates...)
 	if len(operations) == 0 {
 		return nil
 	}
 	outcome, err := m.trader.Execute(ctx, operations...)
 	if outcome != nil {
 		m.height = max(m.height, outcome.Height)
-		m.logger.Info("updated quotes", "height", m.height, "reference_price", limit.Prices[m.market],
-			"operation_count", len(operations))
+		m.logger.Info("sent an update", "height", m.height, "operation_count", len(operations))
 	}
+	return err
+}
+
+func (m *maker) listUpdates(ctx context.Context, nodes *client.Client) ([]protocol.Operation, error) {
+	rules, err := m.trader.GetMarketRules(ctx, m.marketID)
+	if err != nil {
+		return nil, err
+	}
+	fairPrice, err := m.getFairPrice(ctx, nodes)
+	if err != nil {
+		return nil, err
+	}
+	open, err := client.CollectPages(openOrdersMax, func(page client.PageRequest) (*api.Page[api.Order], error) {
+		return nodes.ListOrders(ctx, m.trader.Address(), client.OrderFilter{Market: m.market}, page)
+	})
+	switch {
+	case err != nil:
+		return nil, err
+	case !rules.IsHalted:
+		return m.planUpdates(open, fairPrice, rules.TickSize), nil
+	case len(open.Items) > 0:
+		// Quotes that rest through a halt would be stale when it ends.
+		return []protocol.Operation{protocol.CancelAll{Market: m.marketID}}, nil
+	default:
+		return nil, nil
+	}
+}
+
+// getFairPrice returns the price to quote around, in base units of the coin.
+func (m *maker) getFairPrice(ctx context.Context, nodes *client.Client) (uint64, error) {
+	limit, err := nodes.GetLimit(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return m.catalog.ParseAmount(m.catalog.Markets[m.marketID].Coin, limit.Prices[m.market])
+}
+
+// setSwitch leaves the account's dead-man switch alone if the maker runs without one.
+func (m *maker) setSwitch(ctx context.Context, blockCount uint64) error {
+	if m.cancelAfterBlocks == 0 {
+		return nil
+	}
+	_, err := m.trader.CancelAllAfter(ctx, uint32(blockCount))
 	return err
 }
 
@@ -93,6 +134,9 @@ func (m *maker) cancelQuotes(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, shutdownTimeout)
 	defer cancel()
 	if _, err := m.trader.CancelAll(ctx, m.market); err != nil {
+		return err
+	}
+	if err := m.setSwitch(ctx, 0); err != nil {
 		return err
 	}
 	return m.trader.WaitAllFinal(ctx)

@@ -8,13 +8,10 @@ import (
 	"testing"
 
 	"github.com/kaldera-market/kaldera/client"
-	"github.com/kaldera-market/kaldera/internal/cli/clitest"
 	"github.com/kaldera-market/kaldera/internal/dev/devnet/devnettest"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/protocol"
 )
-
-func TestMain(m *testing.M) { clitest.RunMain(m) }
 
 func TestMakerSurvivesForksAndNodeFailure(t *testing.T) {
 	network := devnettest.Start(t, 4)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -9,7 +10,9 @@ import (
 
 const (
 	levelCountMax = 50
-	// Quotes expire, so that a maker that crashes or loses every node leaves no stale prices behind.
+	// cancelAfterBlocksMin leaves a renewal, which is sent at half of the period, time to survive a fork.
+	cancelAfterBlocksMin = 10
+	// Quotes also expire, because another program of the account may keep renewing its switch.
 	quoteLifetimeBlocks = 40
 )
 
@@ -19,6 +22,8 @@ type strategy struct {
 	quantity        string
 	levelCount      uint64
 	stepBasisPoints uint64
+	// cancelAfterBlocks is the period of the dead-man switch, or 0 for none.
+	cancelAfterBlocks uint64
 }
 
 // quoter decides which orders should be open. It performs no I/O and keeps no state, so there is
@@ -38,6 +43,9 @@ func newQuoter(catalog *protocol.Catalog, settings strategy) (*quoter, error) {
 		settings.stepBasisPoints > stepMax {
 		return nil, fmt.Errorf("step is %d, expected 1 to %d", settings.stepBasisPoints, stepMax)
 	}
+	if period := settings.cancelAfterBlocks; period != 0 && (period < cancelAfterBlocksMin || period > math.MaxUint32) {
+		return nil, fmt.Errorf("cancel-after is %d, expected 0, or %d to %d", period, cancelAfterBlocksMin, uint32(math.MaxUint32))
+	}
 	marketID, err := catalog.FindMarket(settings.market)
 	if err != nil {
 		return nil, err
@@ -47,17 +55,17 @@ func newQuoter(catalog *protocol.Catalog, settings strategy) (*quoter, error) {
 	return &quoter{strategy: settings, catalog: catalog, marketID: marketID, quantityUnits: quantityUnits}, err
 }
 
-// newQuote returns the order for one side and level, with its price rounded away from the reference.
+// newQuote returns the order for one side and level, with its price rounded away from fairPrice.
 //
 // The id depends only on the market, side and level. If a fork drops a quote, both its resubmission
 // and the maker's next update place it; the exchange rejects the second as a duplicate, so the
 // position is never doubled.
-func (q *quoter) newQuote(side protocol.Side, level, referencePrice, height uint64) protocol.PlaceOrder {
-	tickSize, offset := q.catalog.Markets[q.marketID].TickSize, level*q.stepBasisPoints
-	tickCount := protocol.MulDivCeil(referencePrice, protocol.BasisPointsPerUnit+offset,
+func (q *quoter) newQuote(side protocol.Side, level, fairPrice, tickSize, height uint64) protocol.PlaceOrder {
+	offset := level * q.stepBasisPoints
+	tickCount := protocol.MulDivCeil(fairPrice, protocol.BasisPointsPerUnit+offset,
 		protocol.BasisPointsPerUnit*tickSize)
 	if side == protocol.Buy {
-		tickCount = protocol.MulDivFloor(referencePrice, protocol.BasisPointsPerUnit-offset,
+		tickCount = protocol.MulDivFloor(fairPrice, protocol.BasisPointsPerUnit-offset,
 			protocol.BasisPointsPerUnit*tickSize)
 	}
 	return protocol.PlaceOrder{
@@ -68,7 +76,7 @@ func (q *quoter) newQuote(side protocol.Side, level, referencePrice, height uint
 }
 
 // planUpdates returns the operations that turn the open orders into the expected quotes.
-func (q *quoter) planUpdates(open *api.Page[api.Order], referencePrice uint64) (operations []protocol.Operation) {
+func (q *quoter) planUpdates(open *api.Page[api.Order], fairPrice, tickSize uint64) (operations []protocol.Operation) {
 	ordersByID := map[uint64]api.Order{}
 	for _, order := range open.Items {
 		ordersByID[order.ID] = order
@@ -76,7 +84,7 @@ func (q *quoter) planUpdates(open *api.Page[api.Order], referencePrice uint64) (
 	market := q.catalog.Markets[q.marketID]
 	for level := uint64(1); level <= q.levelCount; level++ {
 		for _, side := range []protocol.Side{protocol.Buy, protocol.Sell} {
-			quote := q.newQuote(side, level, referencePrice, open.Height)
+			quote := q.newQuote(side, level, fairPrice, tickSize, open.Height)
 			switch order, isOpen := ordersByID[quote.ID]; {
 			case !isOpen:
 				operations = append(operations, quote)
@@ -90,4 +98,12 @@ func (q *quoter) planUpdates(open *api.Page[api.Order], referencePrice uint64) (
 		}
 	}
 	return operations
+}
+
+// planRenewal returns the operation that sets the dead-man switch, unless over half of its period remains.
+func (q *quoter) planRenewal(controls *api.Controls) []protocol.Operation {
+	if q.cancelAfterBlocks == 0 || controls.CancelAllHeight > controls.Height+q.cancelAfterBlocks/2 {
+		return nil
+	}
+	return []protocol.Operation{protocol.ScheduleCancelAll{Height: controls.Height + q.cancelAfterBlocks}}
 }

@@ -68,6 +68,7 @@ func (r *lookupRunner) showTransaction(id ledger.Hash) error {
 	}
 	return printResult(r.command, outcome, func(output io.Writer) {
 		printOutcome(output, outcome)
+		printWalletTransfers(output, outcome.WalletTransfers)
 		printDate(output, "Included", outcome.Inclusion)
 		for _, operation := range outcome.Operations {
 			if operation.Payout != nil && operation.Payout.BatchID != id {
@@ -102,6 +103,14 @@ func (r *lookupRunner) showOrder(id uint64) error {
 		fmt.Fprintln(output, lookup.Summary)
 		printDate(output, "Closed", lookup.Order.Closed)
 	})
+}
+
+func printWalletTransfers(output io.Writer, transfers []api.WalletTransfer) {
+	if len(transfers) > 0 {
+		printTable(output, "NOT DEPOSITED\tRECIPIENT", transfers, func(transfer api.WalletTransfer) []any {
+			return []any{transfer.Amount + " " + transfer.Asset, transfer.To}
+		})
+	}
 }
 
 func printDate(output io.Writer, event string, inclusion *api.Inclusion) {

@@ -108,6 +108,7 @@ PERIOD is ` + periodSyntax + ".",
 		Example: "  kaldera cancel-after 60s\n  kaldera cancel-after off",
 		Args:    cobra.ExactArgs(1),
 	}
+	allowTradeKeys(command)
 	return runTransaction(command, func(ctx context.Context, trader *client.Trader, arguments []string) (*receipt, error) {
 		if arguments[0] == "off" {
 			return trader.CancelAllAfter(ctx, 0)

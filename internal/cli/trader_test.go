@@ -93,7 +93,8 @@ func TestNewUserDepositsTradesAndWithdraws(t *testing.T) {
 	s.requireOutput(1, "deposit 5 COIN --memo cancel~7", "deposit refund of 5.000 COIN .* was paid.*unknown_order")
 	s.requireOutput(0, "lookup 7", "was cancelled.* 10.000 filled")
 	s.requireOutput(0, "transfer 5 KAL $OTHER", "5.000 KAL was transferred")
-	s.requireOutput(0, "transfer 2 USD $OTHER", "transferred on the ledger")
+	transferID := s.requireOutput(0, "transfer 2 USD $OTHER", `transferred on the ledger.*Transaction (\w+)`)[1]
+	s.requireOutput(0, "lookup "+transferID, "2.000 USD +"+os.Getenv("OTHER")+`\nIncluded at \d{4}-`)
 	s.requireOutput(0, "balance $OTHER", `USD +0.000 +0.000 +1002.000\nKAL +1005.000`)
 
 	ids := s.requireOutput(0, "withdraw 20 COIN --to $OTHER --key $NEW_KEY",

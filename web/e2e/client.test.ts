@@ -190,6 +190,9 @@ test("batches report each order, history pages by whole blocks, and the ledger a
     ),
   );
   expect((await buyer.fetchVerifiedBalance(genesis)).total).toEqual(total);
+  expect(await buyer.fetchStatement()).toContain(`closing_balance,ASH,,${total.ASH},`);
+  expect(await buyer.fetchStatement(null, trades[0].timestamp - 1)).toContain("closing_balance,ASH,,0.000,");
+  expect(await buyer.fetchReserves()).toMatchObject({ is_backed: true });
 });
 
 test("a trade-only key trades and sets the dead-man switch until it is revoked", async () => {

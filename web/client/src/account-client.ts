@@ -49,6 +49,12 @@ export interface DepositParams {
   allowStalled?: boolean;
 }
 
+export interface StatementOptions {
+  signal?: AbortSignal;
+  /** Called while the node replays blocks that its history has pruned. */
+  onProgress?: (progress: wire.StatementProgress) => void;
+}
+
 export interface WithdrawalWaitOptions {
   /** Aborting it rejects the wait. The payout remains owed. */
   signal?: AbortSignal;
@@ -87,6 +93,27 @@ export class AccountClient extends PublicClient {
     });
     const info = { ...verified, final: true, final_height: verified.height };
     return { ...convertBalances(info), info };
+  }
+
+  /** Returns the trade-only keys that have not expired, and the height of the dead-man switch. */
+  fetchControls(): Promise<wire.Controls> {
+    return this.api.getControls(this.address);
+  }
+
+  /** Returns CSV of every final balance change from since to until, between the opening and closing balances. */
+  async fetchStatement(
+    since?: Optional<number>,
+    until?: Optional<number>,
+    options?: StatementOptions,
+  ): Promise<string> {
+    const { signal, onProgress } = parseParams(options, ["signal", "onProgress"]);
+    const period = { from_ms: parseInteger("since", since, 0), to_ms: parseInteger("until", until, 0) };
+    for (;;) {
+      signal?.throwIfAborted();
+      const response = await this.api.getStatement(this.address, period);
+      if (typeof response === "string") return response;
+      onProgress?.(response);
+    }
   }
 
   async fetchOrder(id: string, symbol?: Optional<string>, params?: NoParams): Promise<Order> {

@@ -104,6 +104,11 @@ export class PublicClient {
     return convertStatus(await this.api.getStatus());
   }
 
+  /** Compares custody's coins with what it owes, and with the least bond that a theft would forfeit. */
+  fetchReserves(): Promise<wire.Reserves> {
+    return this.api.getReserves();
+  }
+
   /** Also updates the rules in the catalog of loadNetwork, which votes can change. */
   async fetchMarkets(params?: NoParams): Promise<Market[]> {
     parseParams(params);

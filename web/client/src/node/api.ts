@@ -5,12 +5,15 @@ import type { NodePool } from "./pool.js";
 /** The number of transactions that one submission may hold. */
 export const SUBMIT_TRANSACTIONS_MAX = 100;
 
+const STATEMENT_TIMEOUT_MS = 300_000;
+
 export interface PageQuery {
   limit?: number;
   cursor?: string;
-  /** Lists from history take a range of Unix milliseconds. */
+  /** Lists from history take an inclusive range of Unix milliseconds, and an order. */
   from_ms?: number;
   to_ms?: number;
+  sort?: "newest" | "oldest";
 }
 
 export interface CandleQuery extends PageQuery {
@@ -22,6 +25,10 @@ export interface AccountQuery extends PageQuery {
   market?: string;
   /** Applies to orders. */
   status?: "open" | "closed";
+  /** Adds the placement, average price and fee of each order. */
+  details?: boolean;
+  /** Selects the payouts to the account in place of those that it owns. */
+  role?: "recipient";
 }
 
 /** The item type of each list of an account. */
@@ -76,6 +83,18 @@ export class NodeApi {
     return this.#read(formatPath("accounts", address, "balances"));
   }
 
+  getControls(address: string): Promise<wire.Controls> {
+    return this.#read(formatPath("accounts", address, "controls"));
+  }
+
+  /** Returns CSV, or the progress of a replay, after which the caller repeats the request at once. */
+  getStatement(
+    address: string,
+    period: Pick<PageQuery, "from_ms" | "to_ms">,
+  ): Promise<string | wire.StatementProgress> {
+    return this.#read(formatPath("accounts", address, "statement"), period, STATEMENT_TIMEOUT_MS);
+  }
+
   listAccountRecords<List extends keyof AccountLists>(
     address: string,
     list: List,
@@ -108,6 +127,10 @@ export class NodeApi {
     return this.#read("/v1/queue", { limit });
   }
 
+  getReserves(): Promise<wire.Reserves> {
+    return this.#read("/v1/reserves");
+  }
+
   getSigners(): Promise<wire.Signers> {
     return this.#read("/v1/signers");
   }
@@ -130,10 +153,10 @@ export class NodeApi {
     return this.#pool.post("/v1/ledger/faucet", { address });
   }
 
-  #read<T>(path: string, query: object = {}): Promise<T> {
+  #read<T>(path: string, query: object = {}, timeoutMs?: number): Promise<T> {
     const entries = Object.entries({ ...query, min_height: this.heightMin }).filter(([, value]) => value !== undefined);
     const search = new URLSearchParams(entries.map(([name, value]) => [name, String(value)]));
-    return this.#pool.get(`${path}?${search.toString()}`);
+    return this.#pool.get(`${path}?${search.toString()}`, timeoutMs);
   }
 
   async #find<T>(path: string): Promise<T | undefined> {

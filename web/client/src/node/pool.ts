@@ -59,12 +59,12 @@ export class NodePool {
   }
 
   /** Tries each node at most once. Returns a stale response only if no node gives a current one. */
-  async get<T>(path: string): Promise<T> {
+  async get<T>(path: string, timeoutMs?: number): Promise<T> {
     const failures: string[] = [];
     let staleResponse: T | undefined;
     for (const url of this.#iterateNodes()) {
       try {
-        const response = await this.#sendRequest<T & { stale?: boolean }>(url, path, {});
+        const response = await this.#sendRequest<T & { stale?: boolean }>(url, path, {}, timeoutMs);
         if (!response.stale) return response;
         staleResponse ??= response;
         this.reportFailure(url);
@@ -118,18 +118,19 @@ export class NodePool {
     this.#closeController.abort(new ClientClosed("the client is closed"));
   }
 
-  async #sendRequest<T>(url: string, path: string, init: RequestInit): Promise<T> {
+  async #sendRequest<T>(url: string, path: string, init: RequestInit, timeoutMs = this.#timeoutMs): Promise<T> {
     this.closeSignal.throwIfAborted();
     const controller = new AbortController();
     const abortRequest = (cause: string): void => controller.abort(new Error(cause));
-    const timer = setTimeout(() => abortRequest(`no response within ${this.#timeoutMs} ms`), this.#timeoutMs);
+    const timer = setTimeout(() => abortRequest(`no response within ${timeoutMs} ms`), timeoutMs);
     this.watchNode(url, REQUEST_PROBE_INTERVAL_MS, controller.signal, () =>
       abortRequest("it is unresponsive or stale, and another node is live"),
     );
     try {
       const response = await fetch(url + path, { ...init, signal: controller.signal });
       if (!response.ok) throw await decodeError(response);
-      return (await response.json()) as T;
+      const isCsv = response.headers.get("Content-Type")?.startsWith("text/csv");
+      return (await (isCsv ? response.text() : response.json())) as T;
     } catch (error) {
       if (error instanceof ExchangeError && !isRetryableStatus(error.status)) throw error;
       this.reportFailure(url);

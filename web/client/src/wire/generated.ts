@@ -218,12 +218,40 @@ export interface components {
       /** @description Later blocks may exist: the node lags or cannot reach the ledger. */
       stale?: boolean;
     };
+    CoinReserve: {
+      asset: string;
+      /** @description The custody account's balance, as the ledger reports it. */
+      in_custody: string;
+      /** @description Balances, open bids, unpaid payouts and unclaimed fees. */
+      owed: string;
+      shortfall: string;
+    };
+    Controls: {
+      address: string;
+      block_hash: string;
+      /** @description The block that cancels all orders, if one is scheduled. */
+      cancel_all_height?: number;
+      /** @description Whether the block at height is final. */
+      final: boolean;
+      /** @description No fork can change a block at or below this height. */
+      final_height: number;
+      /** @description The last block that this response reflects. */
+      height: number;
+      /** @description Later blocks may exist: the node lags or cannot reach the ledger. */
+      stale?: boolean;
+      /** @description The grants that have not expired. */
+      trade_keys: components["schemas"]["TradeKey"][];
+    };
     Coverage: {
       /** @description False while the node backfills the missing ranges. */
       complete: boolean;
       missing?: components["schemas"]["HeightRange"][];
       /** @description Whether retention has deleted records below retained_from. */
       pruned: boolean;
+      /** @description The time of the last deleted block. */
+      pruned_until_ms?: number;
+      /** @description The whole days of records that are left, if pruned. */
+      retained_days?: number;
       /** @description The first height whose records the node keeps. */
       retained_from: number;
     };
@@ -254,6 +282,12 @@ export interface components {
       detail: string;
       status: number;
       title: string;
+    };
+    Eviction: {
+      after: components["schemas"]["LimitSample"];
+      before: components["schemas"]["LimitSample"];
+      /** @example The reference price of KAL/COIN fell from 4.000 to 1.000. */
+      cause: string;
     };
     FaucetRequest: {
       address: string;
@@ -393,6 +427,10 @@ export interface components {
       height: number;
       held_value: string;
       limit: string;
+      /** @description Reference prices by market symbol. */
+      prices: {
+        [key: string]: string;
+      };
       timestamp_ms: number;
       transaction_id?: string;
     };
@@ -446,6 +484,8 @@ export interface components {
       start_height: number;
     };
     OperationOutcome: {
+      /** @description The account that a trade-only key named. */
+      account?: string;
       deposit?: components["schemas"]["Deposit"];
       index: number;
       /** @example place_order */
@@ -521,13 +561,21 @@ export interface components {
       stale?: boolean;
     };
     Order: {
+      /** @description filled_value over filled, rounded to the coin's decimals. */
+      average_price?: string;
       /** @description Where the order was filled, cancelled or rejected. */
       closed?: components["schemas"]["Inclusion"];
       expiry_height?: number;
+      fee?: string;
+      fee_asset?: string;
       filled: string;
+      /** @description The coins of all fills, before fees. */
+      filled_value?: string;
       /** @description The id that the trader chose. */
       id: string;
       market: string;
+      /** @description The block that accepted or rejected the order. */
+      placed?: components["schemas"]["Inclusion"];
       price: string;
       quantity: string;
       reason?: components["schemas"]["Reason"];
@@ -544,6 +592,8 @@ export interface components {
     };
     OrderLookup: {
       block_hash: string;
+      /** @description Set for an evicted bid. */
+      eviction?: components["schemas"]["Eviction"];
       /** @description Whether the block at height is final. */
       final: boolean;
       /** @description No fork can change a block at or below this height. */
@@ -585,6 +635,8 @@ export interface components {
       next_cursor?: string;
       /** @description Later blocks may exist: the node lags or cannot reach the ledger. */
       stale?: boolean;
+      /** @description For open orders, the number on all pages. */
+      total_count?: number;
     };
     PageBlock: {
       block_hash: string;
@@ -601,6 +653,8 @@ export interface components {
       next_cursor?: string;
       /** @description Later blocks may exist: the node lags or cannot reach the ledger. */
       stale?: boolean;
+      /** @description For open orders, the number on all pages. */
+      total_count?: number;
     };
     PageCandle: {
       block_hash: string;
@@ -617,6 +671,8 @@ export interface components {
       next_cursor?: string;
       /** @description Later blocks may exist: the node lags or cannot reach the ledger. */
       stale?: boolean;
+      /** @description For open orders, the number on all pages. */
+      total_count?: number;
     };
     PageDeposit: {
       block_hash: string;
@@ -633,6 +689,8 @@ export interface components {
       next_cursor?: string;
       /** @description Later blocks may exist: the node lags or cannot reach the ledger. */
       stale?: boolean;
+      /** @description For open orders, the number on all pages. */
+      total_count?: number;
     };
     PageFill: {
       block_hash: string;
@@ -649,6 +707,8 @@ export interface components {
       next_cursor?: string;
       /** @description Later blocks may exist: the node lags or cannot reach the ledger. */
       stale?: boolean;
+      /** @description For open orders, the number on all pages. */
+      total_count?: number;
     };
     PageLimitSample: {
       block_hash: string;
@@ -665,6 +725,8 @@ export interface components {
       next_cursor?: string;
       /** @description Later blocks may exist: the node lags or cannot reach the ledger. */
       stale?: boolean;
+      /** @description For open orders, the number on all pages. */
+      total_count?: number;
     };
     PageMarket: {
       block_hash: string;
@@ -681,6 +743,8 @@ export interface components {
       next_cursor?: string;
       /** @description Later blocks may exist: the node lags or cannot reach the ledger. */
       stale?: boolean;
+      /** @description For open orders, the number on all pages. */
+      total_count?: number;
     };
     PageOrder: {
       block_hash: string;
@@ -697,6 +761,8 @@ export interface components {
       next_cursor?: string;
       /** @description Later blocks may exist: the node lags or cannot reach the ledger. */
       stale?: boolean;
+      /** @description For open orders, the number on all pages. */
+      total_count?: number;
     };
     PagePayout: {
       block_hash: string;
@@ -713,6 +779,8 @@ export interface components {
       next_cursor?: string;
       /** @description Later blocks may exist: the node lags or cannot reach the ledger. */
       stale?: boolean;
+      /** @description For open orders, the number on all pages. */
+      total_count?: number;
     };
     PageRejection: {
       block_hash: string;
@@ -729,6 +797,8 @@ export interface components {
       next_cursor?: string;
       /** @description Later blocks may exist: the node lags or cannot reach the ledger. */
       stale?: boolean;
+      /** @description For open orders, the number on all pages. */
+      total_count?: number;
     };
     PageTicker: {
       block_hash: string;
@@ -745,6 +815,8 @@ export interface components {
       next_cursor?: string;
       /** @description Later blocks may exist: the node lags or cannot reach the ledger. */
       stale?: boolean;
+      /** @description For open orders, the number on all pages. */
+      total_count?: number;
     };
     PageTokenTransfer: {
       block_hash: string;
@@ -761,6 +833,8 @@ export interface components {
       next_cursor?: string;
       /** @description Later blocks may exist: the node lags or cannot reach the ledger. */
       stale?: boolean;
+      /** @description For open orders, the number on all pages. */
+      total_count?: number;
     };
     PageTrade: {
       block_hash: string;
@@ -777,6 +851,8 @@ export interface components {
       next_cursor?: string;
       /** @description Later blocks may exist: the node lags or cannot reach the ledger. */
       stale?: boolean;
+      /** @description For open orders, the number on all pages. */
+      total_count?: number;
     };
     ParameterChange: {
       activation_height: number;
@@ -805,6 +881,8 @@ export interface components {
     };
     PayoutLookup: {
       block_hash: string;
+      /** @description Set for a limit refund. */
+      eviction?: components["schemas"]["Eviction"];
       /** @description Whether the block at height is final. */
       final: boolean;
       /** @description No fork can change a block at or below this height. */
@@ -857,7 +935,31 @@ export interface components {
       operation_index: number;
       reason: components["schemas"]["Reason"];
       timestamp_ms: number;
+      /** @description The trade-only key that sent the operation. */
+      trade_key?: string;
       transaction_id?: string;
+    };
+    Reserves: {
+      block_hash: string;
+      /** @description The unit of owed_value and forfeit_min. */
+      bond_asset: string;
+      coins: components["schemas"]["CoinReserve"][];
+      /** @description forfeit_min as a share of owed_value, at most 10000. */
+      covered_basis_points: number;
+      /** @description Whether the block at height is final. */
+      final: boolean;
+      /** @description No fork can change a block at or below this height. */
+      final_height: number;
+      /** @description Any signers that can move the coins have at least this much bonded. */
+      forfeit_min: string;
+      /** @description The last block that this response reflects. */
+      height: number;
+      /** @description Whether custody has all that it owes of every coin. */
+      is_backed: boolean;
+      /** @description The value of all coins owed, at the reference prices. */
+      owed_value: string;
+      /** @description Later blocks may exist: the node lags or cannot reach the ledger. */
+      stale?: boolean;
     };
     Settlement: {
       /** @example 60% of the weight signs, over 70% is needed */
@@ -927,6 +1029,11 @@ export interface components {
     Snapshots: {
       items: components["schemas"]["Snapshot"][];
     };
+    StatementProgress: {
+      /** @description The replay ends here at the latest. */
+      final_height: number;
+      replayed_height: number;
+    };
     Status: {
       block_hash: string;
       /** @description Why the node is not live, is stale or is not signing. */
@@ -943,6 +1050,8 @@ export interface components {
       /** @description The ledger's head, as last reported to this node. */
       ledger_height: number;
       peer_count: number;
+      /** @description What the reverse proxy that sent this request lacks. */
+      proxy_warning?: string;
       /** @description Absent while the node cannot tell, as when it syncs. */
       settlement?: components["schemas"]["Settlement"];
       /** @description Whether the node signs batches now. */
@@ -1020,6 +1129,11 @@ export interface components {
       /** @description The coins that the buyer paid. */
       value: string;
     };
+    TradeKey: {
+      /** @description The last block in which the key may trade. */
+      expiry_height: number;
+      key: string;
+    };
     TransactionLookup: {
       block_hash: string;
       /** @description Whether the block at height is final. */
@@ -1039,6 +1153,14 @@ export interface components {
       status: "pending" | "included";
       /** @description The answer in one or two sentences. */
       summary: string;
+      /** @description Its transfers to accounts other than custody. */
+      wallet_transfers?: components["schemas"]["WalletTransfer"][];
+    };
+    WalletTransfer: {
+      amount: string;
+      asset: string;
+      operation_index: number;
+      to: string;
     };
     StreamRequest: {
       cursor?: string;
@@ -1075,10 +1197,13 @@ export type CoinGeckoPair = components["schemas"]["CoinGeckoPair"];
 export type CoinGeckoTicker = components["schemas"]["CoinGeckoTicker"];
 export type CoinGeckoTrade = components["schemas"]["CoinGeckoTrade"];
 export type CoinGeckoTrades = components["schemas"]["CoinGeckoTrades"];
+export type CoinReserve = components["schemas"]["CoinReserve"];
+export type Controls = components["schemas"]["Controls"];
 export type Coverage = components["schemas"]["Coverage"];
 export type Custody = components["schemas"]["Custody"];
 export type Deposit = components["schemas"]["Deposit"];
 export type Error = components["schemas"]["Error"];
+export type Eviction = components["schemas"]["Eviction"];
 export type FaucetRequest = components["schemas"]["FaucetRequest"];
 export type Fill = components["schemas"]["Fill"];
 export type Genesis = components["schemas"]["Genesis"];
@@ -1120,11 +1245,13 @@ export type PayoutLookup = components["schemas"]["PayoutLookup"];
 export type Queue = components["schemas"]["Queue"];
 export type Reason = components["schemas"]["Reason"];
 export type Rejection = components["schemas"]["Rejection"];
+export type Reserves = components["schemas"]["Reserves"];
 export type Settlement = components["schemas"]["Settlement"];
 export type SignerSet = components["schemas"]["SignerSet"];
 export type Signers = components["schemas"]["Signers"];
 export type Snapshot = components["schemas"]["Snapshot"];
 export type Snapshots = components["schemas"]["Snapshots"];
+export type StatementProgress = components["schemas"]["StatementProgress"];
 export type Status = components["schemas"]["Status"];
 export type StreamMessage = components["schemas"]["StreamMessage"];
 export type SubmitRequest = components["schemas"]["SubmitRequest"];
@@ -1133,7 +1260,9 @@ export type SubmitResult = components["schemas"]["SubmitResult"];
 export type Ticker = components["schemas"]["Ticker"];
 export type TokenTransfer = components["schemas"]["TokenTransfer"];
 export type Trade = components["schemas"]["Trade"];
+export type TradeKey = components["schemas"]["TradeKey"];
 export type TransactionLookup = components["schemas"]["TransactionLookup"];
+export type WalletTransfer = components["schemas"]["WalletTransfer"];
 export type StreamRequest = components["schemas"]["StreamRequest"];
 export type $defs = Record<string, never>;
 export type operations = Record<string, never>;
