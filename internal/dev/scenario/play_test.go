@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"context"
+	"encoding/json"
 	"strings"
 	"sync"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/dev/workload"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 )
 
@@ -28,7 +30,8 @@ func TestPlaySubmitsEveryTransactionOnce(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	server := ledgertest.Start(t, network.Ledger, service.InitOptions{ProducerKey: network.Producer})
+	attachment := require.Value(json.Marshal(network.Exchange))
+	server := ledgertest.Start(t, network.Ledger, service.InitOptions{ProducerKey: network.Producer, Attachment: attachment})
 	ctx, cancel := context.WithCancel(t.Context())
 	var producer sync.WaitGroup
 	defer producer.Wait()
