@@ -109,7 +109,7 @@ func canFormGroup(statuses []replicaStatus, replicaCount int) bool {
 func (g *Group) copyAfterBarrier(ctx context.Context, leaderIndex int) error {
 	// Of three replicas, both others acknowledge the entry, so neither is a candidate with a forgotten vote.
 	// Of five, one can be, until its election times out.
-	if g.Peers.CountReplicas() > 3 && !wait.Sleep(ctx, 3*electionTimeout) {
+	if g.Peers.CountReplicas() > 3 && !wait.Sleep(ctx, candidacyDurationMax) {
 		return ctx.Err()
 	}
 	if err := g.Peers.Fetch(ctx, leaderIndex, barrierPath, func(io.Reader) error { return nil }); err != nil {

@@ -19,10 +19,6 @@ import (
 const (
 	tickInterval   = 50 * time.Millisecond
 	heartbeatTicks = 2
-	// A follower campaigns after one to two times electionTicks without a heartbeat: at least five round
-	// trips between continents.
-	electionTicks   = 15
-	electionTimeout = electionTicks * tickInterval
 	// commitTimeout ends the session of a leader whose disk hangs, since it would still send heartbeats.
 	commitTimeout = 30 * time.Second
 
@@ -38,12 +34,12 @@ var errSessionEnded = errors.New("the Raft session ended")
 // or the network, so that a large block delays no heartbeat.
 type session struct {
 	*Group
-	node         *raft.RawNode
-	appender     *storageWorker
-	applier      *storageWorker
-	responses    chan []*raftpb.Message
-	contact      leaderContact
-	lastTickTime time.Time
+	node      *raft.RawNode
+	appender  *storageWorker
+	applier   *storageWorker
+	responses chan []*raftpb.Message
+	contact   leaderContact
+	election  electionTimer
 	// compactableIndex is the last entry that node knows to be applied. It may still read later ones.
 	compactableIndex atomic.Uint64
 }
@@ -148,28 +144,18 @@ func (s *session) routeMessages(messages []*raftpb.Message) {
 	}
 }
 
-// checkCandidacy ends a candidacy that a pause of the process has prolonged. Its votes may come from a
-// replica that has since lost its disk and can vote again (see copyAfterBarrier).
-func (s *session) checkCandidacy() error {
-	if time.Since(s.lastTickTime) > electionTimeout && s.node.BasicStatus().RaftState == raft.StateCandidate {
-		return fmt.Errorf("%w: the process was paused during an election", errSessionEnded)
-	}
-	return nil
-}
-
 func (s *session) handleTick() error {
 	if s.isSingle() {
 		return nil // It has no election to repeat and no heartbeat to send.
 	}
-	if err := s.checkCandidacy(); err != nil {
-		return err
+	if s.node.BasicStatus().RaftState != raft.StateLeader {
+		s.requestCommitIndex()
+		return s.tickElection()
 	}
 	if pending := s.pendingProposal.Load(); pending != nil && time.Since(pending.startTime) > commitTimeout {
 		return fmt.Errorf("%w: a command was not applied within %s", errSessionEnded, commitTimeout)
 	}
-	s.lastTickTime = time.Now()
 	s.node.Tick()
-	s.requestCommitIndex()
 	return nil
 }
 
@@ -187,6 +173,7 @@ func (s *session) handleMessage(message *raftpb.Message) error {
 		return fmt.Errorf("%w: the directory lacks entry %d, which it has acknowledged", errSessionEnded, message.GetCommit())
 	}
 	_ = s.node.Step(message) // It refuses only a message from outside the membership.
+	s.election.observeMessage(message, s.node.BasicStatus())
 	return nil
 }
 

@@ -46,12 +46,16 @@ func (m stateMachine) replayCommand(replayed command) (update store.Update, err 
 	if len(replayed.Holds) > 0 {
 		m.ledger.RestoreHolds(replayed.Holds)
 	}
+	expectedHeight := m.ledger.Head().Height + 1
 	for _, encoded := range replayed.Branch {
 		if err := m.ledger.ReplayBlock(encoded); err != nil {
 			return update, err
 		}
 		block, _ := m.ledger.GetBlock(m.ledger.Head().Height)
 		update.Branch = append(update.Branch, block)
+	}
+	if actualHeight := m.ledger.Head().Height; len(replayed.Branch) > 0 && actualHeight != expectedHeight {
+		return update, fmt.Errorf("the branch ends at height %d, expected %d", actualHeight, expectedHeight)
 	}
 	for _, encoded := range replayed.Rival {
 		block, err := ledgersim.WrapBlock(m.genesis.ChainID, encoded)
