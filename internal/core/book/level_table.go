@@ -3,8 +3,6 @@ package book
 import (
 	"slices"
 
-	"github.com/tidwall/btree"
-
 	"github.com/kaldera-market/kaldera/internal/core/dense"
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -40,7 +38,7 @@ type levelTable struct {
 	freeIDs []levelID
 	idByKey dense.Index[levelKey]
 	// ladders maps computeRank(price) to the level, for each market and side.
-	ladders [][2]btree.Map[uint64, levelID]
+	ladders [][2]ladder
 	// bidValues sums price times remainder over the bids of each market.
 	bidValues [protocol.MarketsMax]wideSum
 	// changedIDs lists the levels whose isChanged is set. An emptied level leaves its ladder at once, but keeps
@@ -49,7 +47,7 @@ type levelTable struct {
 }
 
 func newLevelTable(marketCount int) *levelTable {
-	table := &levelTable{ladders: make([][2]btree.Map[uint64, levelID], marketCount)}
+	table := &levelTable{ladders: make([][2]ladder, marketCount)}
 	table.idByKey = dense.NewIndex(func(id uint32) levelKey { return table.get(levelID(id)).levelKey })
 	return table
 }
@@ -72,7 +70,7 @@ func (t *levelTable) findOrCreate(order *Order) levelID {
 		id = t.allocate(order.getLevelKey())
 	}
 	if t.get(id).orderCount == 0 {
-		t.ladders[order.Market][order.Side].Set(computeRank(order.Side, order.Price), id)
+		t.ladders[order.Market][order.Side].insert(computeRank(order.Side, order.Price), id)
 	}
 	return id
 }

@@ -2,6 +2,7 @@ package book
 
 import (
 	"iter"
+	"math"
 
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -16,7 +17,7 @@ type Level struct {
 
 // FindBest returns the oldest order at the best price of one side of a market, or NoSlot.
 func (b *Book) FindBest(market protocol.MarketID, side protocol.Side) Slot {
-	if _, id, found := b.levels.ladders[market][side].Min(); found {
+	if id, found := b.levels.ladders[market][side].findFirst(); found {
 		return b.levels.get(id).oldest
 	}
 	return NoSlot
@@ -24,7 +25,7 @@ func (b *Book) FindBest(market protocol.MarketID, side protocol.Side) Slot {
 
 // FindWorst returns the newest order at the worst price of one side of a market, or NoSlot.
 func (b *Book) FindWorst(market protocol.MarketID, side protocol.Side) Slot {
-	if _, id, found := b.levels.ladders[market][side].Max(); found {
+	if id, found := b.levels.ladders[market][side].findBelow(math.MaxUint64); found {
 		return b.levels.get(id).newest
 	}
 	return NoSlot
@@ -33,14 +34,13 @@ func (b *Book) FindWorst(market protocol.MarketID, side protocol.Side) Slot {
 // FindNextBetter returns the order that trades immediately before the one in slot, or NoSlot.
 func (b *Book) FindNextBetter(slot Slot) Slot {
 	node := b.getNode(slot)
-	next := node.inLevel.older
-	if next == NoSlot {
-		b.levels.ladders[node.Market][node.Side].Descend(computeRank(node.Side, node.Price)-1, func(_ uint64, id levelID) bool {
-			next = b.levels.get(id).newest
-			return false
-		})
+	if node.inLevel.older != NoSlot {
+		return node.inLevel.older
 	}
-	return next
+	if id, found := b.levels.ladders[node.Market][node.Side].findBelow(computeRank(node.Side, node.Price)); found {
+		return b.levels.get(id).newest
+	}
+	return NoSlot
 }
 
 // FindNextAtPrice returns the next newer order of the price level of the one in slot, or NoSlot.
@@ -56,29 +56,27 @@ func (b *Book) SumBidValues(market protocol.MarketID, tokenScale uint64) uint64 
 // must not be modified meanwhile.
 func (b *Book) ScanByPriority(market protocol.MarketID, side protocol.Side) iter.Seq[*Order] {
 	return func(yield func(*Order) bool) {
-		b.levels.ladders[market][side].Scan(func(_ uint64, id levelID) bool {
+		for id := range b.levels.ladders[market][side].all() {
 			for slot := b.levels.get(id).oldest; slot != NoSlot; slot = b.getNode(slot).inLevel.newer {
 				if !yield(b.Get(slot)) {
-					return false
+					return
 				}
 			}
-			return true
-		})
+		}
 	}
 }
 
 // GetDepth returns the best levelCountMax levels of one side of a market, best first.
 func (b *Book) GetDepth(market protocol.MarketID, side protocol.Side, levelCountMax int) []Level {
 	ladder := &b.levels.ladders[market][side]
-	depth := make([]Level, 0, max(0, min(levelCountMax, ladder.Len())))
-	ladder.Scan(func(_ uint64, id levelID) bool {
+	depth := make([]Level, 0, max(0, min(levelCountMax, len(ladder.pages)*ladderPageLength)))
+	for id := range ladder.all() {
 		if len(depth) >= levelCountMax {
-			return false
+			break
 		}
 		level := b.levels.get(id)
 		depth = append(depth, Level{Price: level.price, Quantity: level.quantity.saturate(), OrderCount: int(level.orderCount)})
-		return true
-	})
+	}
 	return depth
 }
 
@@ -92,7 +90,7 @@ func (b *Book) unlinkFromLevel(node *node) {
 	b.levels.adjustQuantity(node, 0, node.Remaining)
 	level.orderCount--
 	if level.orderCount == 0 {
-		b.levels.ladders[node.Market][node.Side].Delete(computeRank(node.Side, node.Price))
+		b.levels.ladders[node.Market][node.Side].remove(computeRank(node.Side, node.Price))
 	}
 }
 

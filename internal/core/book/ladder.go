@@ -1,0 +1,124 @@
+package book
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/kaldera-market/kaldera/internal/core/dense"
+)
+
+const ladderPageLength = 128
+
+// ladder sorts the price levels of one side of a market by rank. The zero value is empty.
+//
+// It is a B+ tree of two levels. The upper one stays in the CPU cache and a page is loaded in one burst,
+// where a general B-tree of a million levels waits for a dozen cache misses in turn (journal/bounded-work.md).
+type ladder struct {
+	// pages are not empty, and two adjacent ones together are more than half of ladderPageLength long.
+	pages []*ladderPage
+	// separators[i] exceeds every rank in pages[i] and none in pages[i+1].
+	separators []uint64
+}
+
+type ladderPage struct {
+	length int
+	ranks  [ladderPageLength]uint64
+	ids    [ladderPageLength]levelID
+}
+
+// copyTail replaces the entries of p from offset on with those of source from sourceOffset on.
+func (p *ladderPage) copyTail(offset int, source *ladderPage, sourceOffset int) {
+	copy(p.ranks[offset:], source.ranks[sourceOffset:source.length])
+	copy(p.ids[offset:], source.ids[sourceOffset:source.length])
+	p.length = offset + source.length - sourceOffset
+}
+
+// searchRank returns where rank is or belongs in a ladder that has a page.
+func (l *ladder) searchRank(rank uint64) (pageIndex, offset int) {
+	pageIndex, isSeparator := slices.BinarySearch(l.separators, rank)
+	if isSeparator {
+		pageIndex++
+	}
+	page := l.pages[pageIndex]
+	dense.Prefetch(page)
+	offset, _ = slices.BinarySearch(page.ranks[:page.length], rank)
+	return pageIndex, offset
+}
+
+// insert adds rank, which must be absent.
+func (l *ladder) insert(rank uint64, id levelID) {
+	if len(l.pages) == 0 {
+		l.pages = append(l.pages, new(ladderPage))
+	}
+	pageIndex, offset := l.searchRank(rank)
+	page := l.pages[pageIndex]
+	page.copyTail(offset+1, page, offset)
+	page.ranks[offset], page.ids[offset] = rank, id
+	if page.length == ladderPageLength {
+		next := new(ladderPage)
+		next.copyTail(0, page, ladderPageLength/2)
+		page.length = ladderPageLength / 2
+		l.pages = slices.Insert(l.pages, pageIndex+1, next)
+		l.separators = slices.Insert(l.separators, pageIndex, next.ranks[0])
+	}
+}
+
+// remove deletes rank, which must be present.
+func (l *ladder) remove(rank uint64) {
+	pageIndex, offset := l.searchRank(rank)
+	page := l.pages[pageIndex]
+	page.copyTail(offset, page, offset+1)
+	if page.length <= ladderPageLength/2 {
+		l.mergeIfSparse(pageIndex)
+		l.mergeIfSparse(pageIndex - 1)
+	}
+	if l.pages[0].length == 0 {
+		l.pages = nil
+	}
+}
+
+// mergeIfSparse restores the invariant of pages for the page at pageIndex and the next, if both exist.
+func (l *ladder) mergeIfSparse(pageIndex int) {
+	if pageIndex < 0 || pageIndex+1 >= len(l.pages) {
+		return
+	}
+	page, next := l.pages[pageIndex], l.pages[pageIndex+1]
+	if page.length == 0 || next.length == 0 || page.length+next.length <= ladderPageLength/2 {
+		page.copyTail(page.length, next, 0)
+		l.pages = slices.Delete(l.pages, pageIndex+1, pageIndex+2)
+		l.separators = slices.Delete(l.separators, pageIndex, pageIndex+1)
+	}
+}
+
+func (l *ladder) findFirst() (id levelID, found bool) {
+	if len(l.pages) == 0 {
+		return 0, false
+	}
+	return l.pages[0].ids[0], true
+}
+
+// findBelow returns the level with the greatest rank that is less than rank.
+func (l *ladder) findBelow(rank uint64) (id levelID, found bool) {
+	if len(l.pages) == 0 || rank <= l.pages[0].ranks[0] {
+		return 0, false
+	}
+	pageIndex, offset := l.searchRank(rank)
+	if offset == 0 {
+		pageIndex--
+		offset = l.pages[pageIndex].length
+	}
+	return l.pages[pageIndex].ids[offset-1], true
+}
+
+// all iterates in ascending order of rank.
+func (l *ladder) all() iter.Seq[levelID] {
+	return func(yield func(levelID) bool) {
+		for _, page := range l.pages {
+			for _, id := range page.ids[:page.length] {
+				if !yield(id) {
+					return
+				}
+			}
+		}
+	}
+}
