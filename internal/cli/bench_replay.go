@@ -16,6 +16,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/dev/bench"
 	"github.com/kaldera-market/kaldera/internal/dev/workload"
+	"github.com/kaldera-market/kaldera/internal/util/hugepage"
 )
 
 // recordingGCPercent trades time for memory, because recording holds a ledger, a node and every key.
@@ -96,6 +97,7 @@ func replayRecording(command *cobra.Command, recordingPath, profilePath string) 
 		}
 		defer pprof.StopCPUProfile()
 	}
+	hugepage.AdviseHeap() // As in a node.
 	result, err := bench.Replay(command.Context(), recording)
 	if err != nil {
 		return err

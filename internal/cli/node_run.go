@@ -12,6 +12,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/node"
 	"github.com/kaldera-market/kaldera/internal/node/config"
+	"github.com/kaldera-market/kaldera/internal/util/hugepage"
 	"github.com/kaldera-market/kaldera/web"
 )
 
@@ -53,6 +54,7 @@ func runNode(
 	if os.Getenv("GOGC") == "" {
 		defer debug.SetGCPercent(debug.SetGCPercent(nodeGCPercent))
 	}
+	hugepage.AdviseHeap()
 	logger, flushLog := node.NewLogger(settings.Log, command.ErrOrStderr())
 	defer flushLog()
 	environment, err := newEnvironment(settings, logger)

@@ -1,0 +1,47 @@
+package hugepage
+
+import (
+	"bytes"
+	"math"
+	"os"
+	"runtime/debug"
+	"sync"
+	"syscall"
+)
+
+// The range is allocated in pieces, because Linux refuses one mapping that exceeds the machine's memory.
+const (
+	pieceBytes = 64 << 20
+	pieceCount = 48
+)
+
+// AdviseHeap requests huge pages for the next 3 GiB of the heap, once for the process. It allocates that
+// range without touching it, marks it and frees it, and the runtime reuses it for later allocations.
+var AdviseHeap = sync.OnceFunc(func() {
+	if !hasSetting("/sys/kernel/mm/transparent_hugepage/enabled", "[madvise]") || !isAddressSpaceFree() {
+		return
+	}
+	pieces := make([][]byte, pieceCount)
+	for index := range pieces {
+		pieces[index] = make([]byte, pieceBytes)
+		_ = syscall.Madvise(pieces[index], syscall.MADV_HUGEPAGE) // A failure costs only speed.
+	}
+	clear(pieces)
+	debug.FreeOSMemory()
+})
+
+// isAddressSpaceFree reports whether untouched memory counts toward no limit.
+func isAddressSpaceFree() bool {
+	for _, resource := range []int{syscall.RLIMIT_AS, syscall.RLIMIT_DATA} {
+		var limit syscall.Rlimit
+		if err := syscall.Getrlimit(resource, &limit); err != nil || limit.Cur != math.MaxUint64 {
+			return false
+		}
+	}
+	return !hasSetting("/proc/sys/vm/overcommit_memory", "2")
+}
+
+func hasSetting(path, value string) bool {
+	content, err := os.ReadFile(path)
+	return err == nil && bytes.Contains(content, []byte(value))
+}
