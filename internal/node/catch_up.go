@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/node/snapshot"
@@ -32,11 +34,14 @@ const (
 func (n *node) fetchSnapshots(ctx context.Context) {
 	httpClient := httpclient.New()
 	defer httpClient.CloseIdleConnections()
+	notice := rate.Sometimes{Interval: time.Hour}
 	for n.lagSignal.Receive(ctx) {
 		var delay time.Duration
 		for wait.Sleep(ctx, delay) && n.isFarBehind(n.getReplicaStatus()) {
 			if err := n.fetchSnapshot(ctx, httpClient); err != nil {
-				n.Logger.Debug("fetching a snapshot failed", "error", err)
+				notice.Do(func() {
+					n.Logger.Info("replaying without a snapshot; level debug shows each source's answer", "error", err)
+				})
 			}
 			delay = backoff.ComputeNext(delay, fetchBackoffInitial, fetchBackoffMax)
 		}
