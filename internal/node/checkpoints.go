@@ -51,5 +51,5 @@ func (n *node) observeCheckpoints(chain *replay.Chain, block *event.Block, ledge
 	certificate := n.certifier.ObserveBlock(block)
 	n.balances.ObserveBlock(chain.State(), block, certificate, ledgerHeight)
 	n.snapshots.ObserveBlock(chain, certificate, ledgerHeight)
-	n.resumePoints.ObserveBlock(chain, block, n.status.Load().State == api.StateLive)
+	n.resumePoints.ObserveBlock(chain, block, n.status.Load().State == api.StateLive && !n.gate.IsStarved())
 }

@@ -57,16 +57,15 @@ func (p *pacer) serveStream(writer http.ResponseWriter, request *http.Request) {
 	height, err := strconv.ParseUint(request.FormValue("from"), 10, 64)
 	for err == nil {
 		headHeight, delay := p.getHead()
-		update := ledger.BlockUpdate{HeadHeight: headHeight}
 		if height > headHeight {
 			wait.Sleep(request.Context(), min(delay, ledgerapi.KeepaliveInterval))
-		} else {
-			update.Encoded, err = p.upstream.GetBlock(request.Context(), height)
-			height++
+			err = writeFrame(ledger.BlockUpdate{HeadHeight: headHeight})
+			continue
 		}
-		if err == nil {
-			err = writeFrame(update)
-		}
+		err = p.upstream.FollowBlockRange(request.Context(), height, headHeight, func(_ *ledger.Header, encoded []byte) error {
+			return writeFrame(ledger.BlockUpdate{HeadHeight: headHeight, Encoded: encoded})
+		})
+		height = headHeight + 1
 	}
 }
 

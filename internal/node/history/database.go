@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -19,6 +20,8 @@ const (
 	// segmentBytesMax bounds the memory of an open segment's index, and the log that a restart reads.
 	segmentBytesMax = 64 << 20
 )
+
+var errOlderFormat = errors.New("the directory is a Pebble database of format version 1")
 
 // database holds the final blocks on disk. It is not safe for concurrent use. After an error of the
 // environment, such as a full disk, it stays valid and the call may be repeated.
@@ -42,11 +45,14 @@ func openDatabase(options *Options) (*database, error) {
 	d := &database{options: options, manifest: &manifest{
 		genesisHash: genesisHash, candleFiles: make([][]uint64, len(options.Genesis.Markets)*len(intervalLengths)),
 	}}
+	if slices.ContainsFunc(files, func(file os.DirEntry) bool { return strings.HasPrefix(file.Name(), "MANIFEST-") }) {
+		return nil, errOlderFormat
+	}
 	if len(files) == 0 {
 		return d, d.saveManifest(d.manifest)
 	}
 	if err := loadFile(filepath.Join(options.Directory, manifestFileName), d.manifest); err != nil {
-		return nil, fmt.Errorf("the directory is damaged or has an older format: %w", err)
+		return nil, err
 	}
 	if d.manifest.genesisHash != genesisHash {
 		return nil, fmt.Errorf("the directory has genesis hash %s, expected %s", d.manifest.genesisHash, genesisHash)

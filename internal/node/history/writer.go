@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"sync"
 	"syscall"
@@ -29,7 +30,11 @@ func (s *Store) superviseDatabase(ctx context.Context) {
 	for delay := initialRetryDelay; ; delay = computeRetryDelay(delay) {
 		err := s.runDatabase(ctx)
 		if err != nil && !isEnvironmentError(err) {
-			s.options.Logger.Error("history is invalid and will be rebuilt from the ledger",
+			level := slog.LevelError
+			if errors.Is(err, errOlderFormat) {
+				level = slog.LevelWarn
+			}
+			s.options.Logger.Log(ctx, level, "history cannot be read and will be rebuilt from the ledger",
 				"directory", s.options.Directory, "error", err)
 			err = os.RemoveAll(s.options.Directory)
 		}
