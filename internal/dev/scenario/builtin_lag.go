@@ -18,7 +18,7 @@ func (b *builder) addSlowNodes(block int, nodes []int, delayMs uint64) {
 	b.addControl(block, workload.OpSlow, workload.Control{Nodes: nodes, DelayMs: delayMs})
 }
 
-// addLagRound slows one group for 30 blocks. The state machine removes some of it to restore a
+// addLagRound slows one group for 30 blocks. The state machine suspends some of it to restore a
 // margin, so the round ends only when they have returned and the next one meets the full set again.
 func (b *builder) addLagRound(round int) {
 	// The default cooldown would only add idle blocks between the rounds.
@@ -29,6 +29,7 @@ func (b *builder) addLagRound(round int) {
 	b.expectAt(metricCurrentNodeCount, first+29, b.shape.Nodes-len(group))
 	b.expect(metricLateWithdrawalCount, first, (round+1)*lagRoundBlocks, 0)
 	b.expectAt(metricSignerCount, (round+1)*lagRoundBlocks, b.shape.Nodes)
+	b.expectAt(metricSuspendedCount, (round+1)*lagRoundBlocks, 0)
 }
 
 func addLaggingNodes(b *builder) {
@@ -56,6 +57,11 @@ func addQuorumLoss(b *builder) {
 	b.expectAtMost(metricResumeBlocks, first, end, 2)
 	b.expect(metricUnfilledBlockCount, first+1, end, 0)
 	b.expect(metricLateWithdrawalCount, end-40, end, 0)
-	b.expect(metricRotationCount, 1, end, 0)
+	// Dead nodes cannot be told from slow ones, so a few are suspended once and return. None loses its seat.
+	b.expectAtMost(metricRotationCount, 1, end, 2)
+	b.expectAt(metricSignerCount, last+5, b.shape.Nodes)
+	b.expectAt(metricSignerCount, end, b.shape.Nodes)
+	b.expectAt(metricSuspendedCount, end, 0)
+	b.expect(metricEvictedOrderCount, 1, end, 0)
 	b.expectAt(metricCurrentNodeCount, end, b.shape.Nodes)
 }

@@ -28,6 +28,7 @@ func addCrashRecovery(b *builder) {
 	b.expect(metricLateWithdrawalCount, first, last, 0)
 	b.expectAt(metricCurrentNodeCount, last, b.shape.Nodes)
 	b.expectAt(metricSignerCount, last, b.shape.Nodes)
+	b.expectAt(metricSuspendedCount, last, 0)
 }
 
 // addThresholdOutages adds three faults that stop payouts, each followed by a full recovery.

@@ -19,6 +19,7 @@ const (
 	metricPayoutCount         = "payout_count"
 	metricRotationCount       = "rotation_count"
 	metricSignerCount         = "signer_count"
+	metricSuspendedCount      = "suspended_count"
 	metricUnusedSlots         = "unused_transfer_slots"
 	metricStallBlocks         = "stall_blocks_max"
 	metricResumeBlocks        = "resume_blocks"
@@ -63,7 +64,8 @@ var metrics = map[string]metric{
 	metricWithdrawalLatency:   {measure: func(w window) (int, bool) { return w.findLatencyMax(protocol.Withdrawal) }},
 	metricRefundLatency:       {measure: func(w window) (int, bool) { return w.findLatencyMax(protocol.LimitRefund) }},
 	metricLateWithdrawalCount: {measure: window.countLateWithdrawals},
-	metricSignerCount:         {measure: window.getSignerCount},
+	metricSignerCount:         newLastBlockMetric(func(b finalBlock) int { return b.SignerCount }),
+	metricSuspendedCount:      newLastBlockMetric(func(b finalBlock) int { return b.SuspendedCount }),
 	metricStallBlocks:         {measure: window.findStallMax},
 	metricResumeBlocks:        {measure: window.countResumeBlocks},
 	metricUnfilledBlockCount:  {measure: window.countUnfilledBlocks},
@@ -159,11 +161,13 @@ func (w window) countLateWithdrawals() (count int, isDefined bool) {
 	return count, isDefined
 }
 
-func (w window) getSignerCount() (int, bool) {
-	if len(w.blocks) == 0 {
-		return 0, false
-	}
-	return w.blocks[len(w.blocks)-1].SignerCount, true
+func newLastBlockMetric(getValue func(finalBlock) int) metric {
+	return metric{measure: func(w window) (int, bool) {
+		if len(w.blocks) == 0 {
+			return 0, false
+		}
+		return getValue(w.blocks[len(w.blocks)-1]), true
+	}}
 }
 
 // findStallMax returns the longest run of blocks that paid nothing while sealed payouts waited.
