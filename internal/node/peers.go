@@ -77,7 +77,7 @@ func listOperatorEndpoints(signers *registry.Registry) map[ledger.PublicKey]stri
 			endpoints[operator.SigningKey] = operator.Endpoint
 		}
 	}
-	for _, set := range []*registry.Set{signers.Active(), signers.Sealing()} {
+	for _, set := range signers.Sets() {
 		for _, member := range set.Members {
 			if _, isCurrent := endpoints[member.SigningKey]; isCurrent {
 				continue

@@ -1,7 +1,12 @@
 package node
 
 import (
+	"context"
+	"io"
+	"net"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
@@ -55,4 +60,56 @@ func TestCutOffNodeSignsAndHeartbeatsThroughItsPeer(t *testing.T) {
 	network.nodes[0].stop()
 	network.produceBlocks(1)
 	network.waitForAgreement(cutOff)
+}
+
+// silencingWriter discards what is written while isSilent is set.
+type silencingWriter struct {
+	io.Writer
+	isSilent *atomic.Bool
+}
+
+func (w silencingWriter) Write(content []byte) (int, error) {
+	if w.isSilent.Load() {
+		return len(content), nil
+	}
+	return w.Writer.Write(content)
+}
+
+// startSilencingProxy returns the URL of a TCP proxy of the ledger, whose connections stay open when silent.
+func (n *testNetwork) startSilencingProxy(isSilent *atomic.Bool) string {
+	listener := listenOnLoopback(n.t)
+	copyBytes := func(destination, source net.Conn) {
+		context.AfterFunc(n.t.Context(), func() { _ = source.Close() })
+		_, _ = io.Copy(silencingWriter{destination, isSilent}, source)
+	}
+	go func() {
+		for {
+			inbound, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			outbound, err := net.Dial("tcp", strings.TrimPrefix(n.ledger.URL, "http://"))
+			if err != nil {
+				return
+			}
+			go copyBytes(inbound, outbound)
+			go copyBytes(outbound, inbound)
+		}
+	}()
+	return "http://" + listener.Addr().String()
+}
+
+func TestPayoutsContinueWhenALedgerLinkGoesSilent(t *testing.T) {
+	network := newNetwork(t, 2)
+	var isSilent atomic.Bool
+	network.nodes[1].config.Ledger.URLs = []string{network.startSilencingProxy(&isSilent)}
+	network.startNodes()
+	network.produceBlocks(ledger.FinalityDepth + 1)
+	network.waitForAgreement(network.nodes...)
+	isSilent.Store(true)
+	for range 2 {
+		network.requestWithdrawal()
+		network.expectPaymentInNextBlock()
+	}
+	network.nodes[1].waitForMetric("kaldera_ledger_relayed", 1)
 }

@@ -86,14 +86,14 @@ func (n *node) describeStatus(current replica.Status) *server.NodeStatus {
 
 func (n *node) describeMembership(signers *registry.Registry) (isSigning bool, detail string) {
 	for _, key := range n.keys {
-		_, isActive := signers.Active().Authority.FindKey(key.PublicKey())
-		_, isPending := signers.Sealing().Authority.FindKey(key.PublicKey())
-		if isActive || isPending {
-			return true, ""
+		for _, set := range signers.Sets() {
+			if _, isMember := set.Authority.FindKey(key.PublicKey()); isMember {
+				return true, ""
+			}
 		}
 	}
 	if operator, found := signers.FindOperatorByKey(n.identity.PublicKey()); found {
-		return false, fmt.Sprintf("the signing key is not elected; its operator's standing is %s", signers.GetStanding(operator))
+		return false, fmt.Sprintf("the signing key is not in the custody authority; its operator's standing is %s", signers.GetStanding(operator))
 	}
 	return false, "no operator has registered the signing key"
 }

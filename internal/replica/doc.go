@@ -4,7 +4,7 @@
 // TakeOutput and carries out what it returns. The same inputs always give the same outputs, so the
 // deterministic simulation runs exactly the code that a node runs.
 //
-//	Syncing --caught up--> Live --theft or divergence--> Syncing (replaying) --same mismatch--> Halted
+//	Syncing --start height--> Live --theft or divergence--> Syncing (replaying) --same mismatch--> Halted
 //
 // A fork of a final block and a rules version that this software lacks halt a replica directly. Only
 // a Live replica signs anything, and it stays Live when it falls behind.

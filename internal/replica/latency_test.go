@@ -291,3 +291,9 @@ func TestRulesVersion1PaysThroughAPartitionAndAccusesNobody(t *testing.T) {
 		t.Errorf("the settlement is %+v, expected a stall that names nobody, because older nodes never post", settlement)
 	}
 }
+
+func TestPeersForwardSignaturesWhenNoNodeReachesAThreshold(t *testing.T) {
+	n := newWarmNetwork(t, *networkSize)
+	n.cutLinks(linkRefusing, func(a, b int) bool { return (a+b)%5 < 2 })
+	n.requireLatency(8, 1, 1)
+}

@@ -1,12 +1,15 @@
 package replica_test
 
 import (
+	"errors"
 	"testing"
 
+	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/dev/faulty"
 	"github.com/kaldera-market/kaldera/internal/dev/workload"
 	"github.com/kaldera-market/kaldera/internal/replica"
 	"github.com/kaldera-market/kaldera/internal/replica/cosign"
+	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -230,4 +233,17 @@ func TestPreviousKeySignsForTheOldAuthority(t *testing.T) {
 		n.nodes[0].GetIdentityKey() != newKey {
 		t.Error("the new key is not both in the custody authority and the identity key")
 	}
+}
+
+func TestOrphanThatArrivesAfterItsReplacementIsFinalHaltsNobody(t *testing.T) {
+	n := newWarmNetwork(t, 1)
+	node := n.nodes[0]
+	orphan := require.Value(node.Chain().Verifier().VerifyBlock(n.blocks[len(n.blocks)-1].Encoded))
+	n.produceFork(1, ledgerapi.ForkReorder)
+	n.produceBlocks(ledger.FinalityDepth)
+	if _, err := node.ApplyBlock(orphan); !errors.Is(err, replay.ErrFinalFork) {
+		t.Fatalf("ApplyBlock returned %v, expected ErrFinalFork", err)
+	}
+	n.sealWithdrawals(1)
+	n.requirePayouts(1)
 }

@@ -87,39 +87,39 @@ func callInTurn[T any](ctx context.Context, c *Client, firstIndex int, hedgeDela
 	return result, errors.Join(failures...)
 }
 
-// CallAll runs request on every endpoint at once and returns the successful results that arrive
-// within gracePeriod of the first. It returns an error only if there is none. Slower calls continue
-// until callTimeout, so that an endpoint that answers at once cannot abort a submission to the others.
-func CallAll[T any](ctx context.Context, c *Client, gracePeriod time.Duration, request Request[T]) ([]T, error) {
-	successes, failures := make(chan T, len(c.endpoints)), make(chan error, len(c.endpoints))
+// callAll runs request on every endpoint at once and passes each success to addResult, until that returns
+// true or gracePeriod has passed since the first. It returns an error only if there is no success. Slower
+// calls continue until callTimeout, so that an endpoint that answers at once cannot abort a submission to
+// the others.
+func callAll[T any](ctx context.Context, c *Client, gracePeriod time.Duration, request Request[T], addResult func(T) (isComplete bool)) error {
+	outcomes := make(chan outcome[T], len(c.endpoints))
 	for index := range c.endpoints {
-		go func() {
-			if result, err := callEndpoint(ctx, c, index, request); err != nil {
-				failures <- err
-			} else {
-				successes <- result
-			}
-		}()
+		startCall(ctx, c, index, request, outcomes)
 	}
-	var results []T
-	var err error
+	var failures []error
 	var graceEnd <-chan time.Time
 	for range c.endpoints {
 		select {
-		case result := <-successes:
-			if results = append(results, result); graceEnd == nil {
+		case <-graceEnd:
+			return nil
+		case finished := <-outcomes:
+			if finished.err != nil {
+				failures = append(failures, finished.err)
+				continue
+			}
+			isComplete := addResult(finished.result)
+			if isComplete {
+				return nil
+			}
+			if graceEnd == nil {
 				graceEnd = time.After(gracePeriod)
 			}
-		case failure := <-failures:
-			err = errors.Join(err, failure)
-		case <-graceEnd:
-			return results, nil
 		}
 	}
-	if len(results) == 0 {
-		return nil, err
+	if graceEnd != nil {
+		return nil
 	}
-	return results, nil
+	return errors.Join(failures...)
 }
 
 func callEndpoint[T any](ctx context.Context, c *Client, index int, request Request[T]) (result T, err error) {
@@ -129,39 +129,17 @@ func callEndpoint[T any](ctx context.Context, c *Client, index int, request Requ
 }
 
 // BroadcastTransactions submits transactions to every endpoint at once. A transaction that any
-// endpoint accepted is reported as accepted. Slower calls continue after the return, so that an endpoint
-// that answers at once cannot abort the submission to the others.
+// endpoint accepted is reported as accepted.
 func (c *Client) BroadcastTransactions(ctx context.Context, signed []*ledger.SignedTransaction) ([]ledger.SubmitResult, error) {
 	submit := func(ctx context.Context, endpoint ledgerapi.Client) ([]ledger.SubmitResult, error) {
 		return endpoint.SubmitTransactions(ctx, signed...)
 	}
-	outcomes := make(chan outcome[[]ledger.SubmitResult], len(c.endpoints))
-	for index := range c.endpoints {
-		startCall(ctx, c, index, submit, outcomes)
-	}
 	var merged []ledger.SubmitResult
-	var failures []error
-	var deadline <-chan time.Time
-	for range c.endpoints {
-		select {
-		case <-deadline:
-			return merged, nil
-		case finished := <-outcomes:
-			failures = append(failures, finished.err)
-			merged = mergeResults(merged, finished.result)
-		}
-		if merged == nil {
-			continue
-		}
-		if !slices.ContainsFunc(merged, func(result ledger.SubmitResult) bool { return !result.IsPending() }) {
-			break
-		}
-		deadline = time.After(silenceTimeout)
-	}
-	if merged == nil {
-		return nil, errors.Join(failures...)
-	}
-	return merged, nil
+	err := callAll(ctx, c, silenceTimeout, submit, func(results []ledger.SubmitResult) bool {
+		merged = mergeResults(merged, results)
+		return !slices.ContainsFunc(merged, func(result ledger.SubmitResult) bool { return !result.IsPending() })
+	})
+	return merged, err
 }
 
 func mergeResults(merged, results []ledger.SubmitResult) []ledger.SubmitResult {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/util/wait"
@@ -24,9 +23,11 @@ const (
 var errFailback = errors.New("a preferred endpoint is available again")
 
 func (f *Follower) probeInitialHead(ctx context.Context) error {
-	heights, err := CallAll(ctx, f.client, f.config.ProbeInterval, f.queryHeadHeight)
+	err := callAll(ctx, f.client, f.config.ProbeInterval, f.queryHeadHeight, func(height uint64) bool {
+		f.raiseHeadHeight(height)
+		return false
+	})
 	if err == nil {
-		f.raiseHeadHeight(slices.Max(heights))
 		f.config.HandleHead(f.getHeadHeight())
 	}
 	return err

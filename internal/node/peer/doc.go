@@ -1,7 +1,7 @@
 // Package peer carries messages between nodes over mutually authenticated TLS 1.3.
 //
-// A node's identity is its Ed25519 signing key. The handshake also binds the genesis hash and the
-// protocol version, so nodes of different networks or versions never exchange a message.
+// A node's identity is its Ed25519 signing key. The handshake also binds the genesis hash, so nodes of
+// different networks never exchange a message, and selects the newest protocol version that both know.
 //
 // Two nodes share one connection, which either may dial. A Transport gives one guarantee: a message
 // is delivered in order, or else its connection closes and Config.HandleConnectionChange is called,
