@@ -180,18 +180,11 @@ func mergeNumbers(numbers []uint64, added ...uint64) []uint64 {
 // ListCandles returns the candles that query selects.
 func (v *View) ListCandles(query CandleQuery) (candles []Candle) {
 	s := findSeries(query.Market, query.Interval)
-	var unsaved openCandles
-	layout := &v.manifest.classes[ClassTrades]
-	for _, block := range v.recent.blocks {
-		if !layout.hasWritten(block.Height) {
-			unsaved = unsaved.addBlock(block.TimestampMs, block.candles)
-		}
-	}
-	for _, number := range iterateInOrder(v.listCandleFiles(s, unsaved), query.IsAscending) {
+	for _, number := range iterateInOrder(v.listCandleFiles(s), query.IsAscending) {
 		if number < s.getFileNumber(query.FromMs) || number > s.getFileNumber(query.BeforeMs) || len(candles) == query.CountMax {
 			continue
 		}
-		for _, candle := range iterateInOrder(v.loadCandles(s, number, unsaved), query.IsAscending) {
+		for _, candle := range iterateInOrder(v.loadCandles(s, number), query.IsAscending) {
 			if query.FromMs <= candle.OpenTimeMs && candle.OpenTimeMs < query.BeforeMs && len(candles) < query.CountMax {
 				candles = append(candles, candle)
 			}
@@ -200,8 +193,19 @@ func (v *View) ListCandles(query CandleQuery) (candles []Candle) {
 	return candles
 }
 
-func (v *View) listCandleFiles(s series, unsaved openCandles) []uint64 {
-	numbers := unsaved.listFileNumbers(s)
+// summarizeUnsaved returns the candles of the recent blocks that neither the view's segments nor merged has.
+// A candle file can be newer than the view's manifest.
+func (v *View) summarizeUnsaved(merged heightSet) (unsaved openCandles) {
+	for _, block := range v.recent.blocks {
+		if !v.manifest.classes[ClassTrades].hasWritten(block.Height) && !merged.contains(block.Height) {
+			unsaved = unsaved.addBlock(block.TimestampMs, block.candles)
+		}
+	}
+	return unsaved
+}
+
+func (v *View) listCandleFiles(s series) []uint64 {
+	numbers := v.summarizeUnsaved(nil).listFileNumbers(s)
 	if v.manifest == closedManifest {
 		return numbers
 	}
@@ -212,7 +216,7 @@ func (v *View) listCandleFiles(s series, unsaved openCandles) []uint64 {
 }
 
 // loadCandles returns the candles of one file, merged with those that are still in memory.
-func (v *View) loadCandles(s series, number uint64, unsaved openCandles) []Candle {
+func (v *View) loadCandles(s series, number uint64) []Candle {
 	file := &candleFile{series: s, number: number}
 	if v.manifest != closedManifest {
 		var err error
@@ -222,7 +226,7 @@ func (v *View) loadCandles(s series, number uint64, unsaved openCandles) []Candl
 	for _, open := range v.manifest.classes[ClassTrades].segments {
 		file.addSegment(open)
 	}
-	for candle := range unsaved.listCandles(s) {
+	for candle := range v.summarizeUnsaved(file.merged).listCandles(s) {
 		file.addCandle(candle)
 	}
 	return file.candles

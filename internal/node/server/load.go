@@ -46,9 +46,15 @@ func (s *Server) isNearLedgerHead(ctx context.Context) bool {
 	return status.State == api.StateHalted || (err == nil && details.Head.Height <= status.Head.Height+lagBlocksMax)
 }
 
-// shedRequest refuses a request whose processor time a starved node needs for signing.
-func (s *Server) shedRequest(isCostly bool) error {
-	if s.options.Gate.IsStarved() && (isCostly || !s.starvedRate.Allow()) {
+// shedRequest refuses a request whose processor time a starved node needs for signing. It first waits, which
+// costs nothing, because starvation on a busy machine is often brief.
+func (s *Server) shedRequest(ctx context.Context, isCostly bool) error {
+	if !s.options.Gate.IsStarved() || (!isCostly && s.starvedRate.Allow()) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.options.waitTimeout/2)
+	defer cancel()
+	if s.options.Gate.Wait(ctx) != nil {
 		return render.NewError(api.CodeOverloaded, "this node lacks processor time and keeps it for signing; use another node")
 	}
 	return nil

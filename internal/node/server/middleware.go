@@ -63,7 +63,7 @@ func (s *Server) admitOperation(ctx huma.Context, next func(huma.Context)) {
 	sender := getClient(request.Context())
 	err := s.limits.chargeClient(sender, costAdmission+int(bodyBytes)/bodyBytesPerCost)
 	if err == nil && request.URL.Path != "/v1/status" {
-		err = s.shedRequest(false)
+		err = s.shedRequest(request.Context(), false)
 	}
 	if err == nil {
 		err = validateQuery(request.URL.RawQuery, ctx.Operation().Parameters)

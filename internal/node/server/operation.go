@@ -149,7 +149,7 @@ func (s *Server) executeOperation(ctx context.Context, from source, cost int, at
 }
 
 func (s *Server) runOnWorker(ctx context.Context, work func(context.Context) error) error {
-	if err := s.shedRequest(true); err != nil {
+	if err := s.shedRequest(ctx, true); err != nil {
 		return err
 	}
 	if s.workers.Acquire(ctx, 1) != nil {
