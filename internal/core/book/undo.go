@@ -1,6 +1,10 @@
 package book
 
-import "github.com/kaldera-market/kaldera/internal/core/dense"
+import (
+	"slices"
+
+	"github.com/kaldera-market/kaldera/internal/core/dense"
+)
 
 // UndoLog records the modifications of a Book so that they can be reverted. The zero value is empty.
 type UndoLog struct {
@@ -17,6 +21,9 @@ type undoEntry struct {
 // Len returns the number of recorded modifications.
 func (l *UndoLog) Len() int { return len(l.entries) }
 
+// Grow reserves memory for count more modifications.
+func (l *UndoLog) Grow(count int) { l.entries = slices.Grow(l.entries, count) }
+
 func (l *UndoLog) record(slot Slot, previous *node) {
 	l.entries = append(dense.Reserve(l.entries), undoEntry{*previous, slot})
 }
@@ -24,7 +31,7 @@ func (l *UndoLog) record(slot Slot, previous *node) {
 // StartUndoLog empties log and records every later modification in it. It must be called before
 // the first modification.
 func (b *Book) StartUndoLog(log *UndoLog) {
-	log.entries = log.entries[:0]
+	log.entries = dense.Recycle(log.entries)
 	b.undoLog = log
 }
 

@@ -162,7 +162,7 @@ func (t *accountTable) debitOwner(owner ledger.Address, asset protocol.AssetID, 
 
 // startUndoLog empties log and records every later adjustment in it.
 func (t *accountTable) startUndoLog(log *balanceLog) {
-	*log = (*log)[:0]
+	*log = dense.Recycle(*log)
 	t.undoLog = log
 }
 

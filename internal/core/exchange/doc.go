@@ -1,6 +1,6 @@
 // Package exchange is the state machine: state(h) = apply(state(h-1), block h).
 //
-// It holds the traders' balances and the order books, and composes the payout outbox and the signer
+// It holds the traders' balances, trade keys and orders, and composes the payout outbox and the signer
 // registry. No I/O, clock, goroutine timing or map order affects a result. An invalid operation
 // yields a rejection event and changes nothing. docs/exchange-rules.md states the rules.
 //

@@ -24,6 +24,9 @@ func (x *executor) evictBids() {
 	}
 	plan := x.newEvictionPlan()
 	bids := plan.chooseBids(x.refundTransfersMax - x.outbox.CountSlotsBeforeNewRefund())
+	x.events.Orders = slices.Grow(x.events.Orders, len(bids))
+	x.undo.balances = slices.Grow(x.undo.balances, 2*len(bids))
+	x.undo.orders.Grow(len(bids))
 	refunds := make([]holding, len(plan.holdings))
 	for _, bid := range bids {
 		refund := &refunds[bid.holdingIndex]

@@ -111,6 +111,13 @@ func (c *fullChain) produceBlock(first, end int, source operationSource) []byte 
 	return c.producer.Produce(transactions...)
 }
 
+// newTaker returns an ask that can fill orderCount bids.
+func newTaker(timeInForce protocol.TimeInForce, orderCount uint64) protocol.PlaceOrder {
+	return protocol.PlaceOrder{
+		ID: 1 << 23, Side: protocol.Sell, TimeInForce: timeInForce, Price: 1, Quantity: orderCount * orderQuantity,
+	}
+}
+
 type blockKind struct {
 	name string
 	// newOperation returns the operation of one of the block's senders, which are all different.
@@ -121,11 +128,6 @@ func (c *fullChain) listBlockKinds() []blockKind {
 	newOrder := func(trader int) protocol.PlaceOrder { return c.newScatteredOrder(1<<23 + 2*trader + 1) }
 	repeat := func(operation protocol.Operation) func(int) protocol.Operation {
 		return func(int) protocol.Operation { return operation }
-	}
-	newTaker := func(timeInForce protocol.TimeInForce, orderCount uint64) protocol.PlaceOrder {
-		return protocol.PlaceOrder{
-			ID: 1 << 23, Side: protocol.Sell, TimeInForce: timeInForce, Price: 1, Quantity: orderCount * orderQuantity,
-		}
 	}
 	return []blockKind{
 		{"place", func(trader int) protocol.Operation { return newOrder(trader) }},
@@ -192,6 +194,13 @@ func BenchmarkFullState(b *testing.B) {
 	}
 	timeOperations("cancel_all_of_makers", func(index int) (int, protocol.Operation) {
 		return index % makerCount, protocol.CancelAll{Market: protocol.AllMarkets}
+	})
+	timeOperations("every_budget", func(index int) (int, protocol.Operation) {
+		if index < makerCount {
+			return index, protocol.CancelAll{Market: protocol.AllMarkets}
+		}
+		trader := c.scatterTrader(index)
+		return trader, protocol.ReplaceOrder{ID: uint64(trader), Order: newTaker(protocol.GoodTillCancelled, 2)}
 	})
 	timeOperations("operator_vote", func(index int) (int, protocol.Operation) {
 		return 0, protocol.Vote{Parameter: protocol.CustodyCap, Value: uint64(index), ActivationHeight: 2 * c.height}
