@@ -40,7 +40,7 @@ first block after a failover was empty; a full one adds up to the commit time.
 
 We had guessed that Raft's random timeout of 0.75 to 1.5 s (24979ef) would do. Its medians were close, but followers lose a leader
 at the same moment, and a round trip is a fifth of that range, so votes split repeatedly. Now the replica after the last leader
-campaigns at 0.8 s, and each further one 0.2 s later. The 35 failovers whose next term we recorded each took one.
+campaigns at 0.8 s, and each further one 0.2 s later. The 39 failovers whose next term we recorded each took one.
 
 ## Mistakes
 
