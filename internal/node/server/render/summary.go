@@ -1,6 +1,7 @@
 package render
 
 import (
+	"cmp"
 	"fmt"
 	"reflect"
 	"strings"
@@ -27,6 +28,24 @@ func GetRequestKind(request history.Request) string {
 		}
 		return casing.Snake(reflect.TypeOf(operation).Name())
 	}
+}
+
+// kindNouns names the requests that a trader sends, by api.OperationOutcome.Kind.
+var kindNouns = map[string]string{
+	"deposit":             "deposit",
+	"place_order":         "order",
+	"replace_order":       "replacement",
+	"cancel_order":        "cancellation",
+	"cancel_all":          "cancellation",
+	"withdraw":            "withdrawal",
+	"transfer_token":      "transfer",
+	"grant_trade_key":     "grant",
+	"revoke_trade_key":    "revocation",
+	"schedule_cancel_all": "dead-man switch",
+}
+
+func describeKind(kind string) string {
+	return cmp.Or(kindNouns[kind], strings.ReplaceAll(kind, "_", " ")+" operation")
 }
 
 func describeBlock(inclusion api.Inclusion) string {
@@ -90,7 +109,7 @@ func (r Renderer) SummarizeOutcome(outcome api.OperationOutcome, operation proto
 			sentences = append(sentences, appendReason("Its memo had no effect.", outcome.Reason))
 		}
 	} else if outcome.Reason != nil {
-		sentences = append(sentences, appendReason(fmt.Sprintf("The %s operation was rejected.", outcome.Kind), outcome.Reason))
+		sentences = append(sentences, appendReason(fmt.Sprintf("The %s was rejected.", describeKind(outcome.Kind)), outcome.Reason))
 	}
 	if order := outcome.Order; order != nil && order.Status != api.OrderRejected {
 		sentences = append(sentences, SummarizeOrder(*order, nil))
@@ -155,7 +174,7 @@ func (r Renderer) describeApplied(kind string, operation protocol.Operation) str
 	case protocol.ClaimFees:
 		return "The operator's fees were moved to its exchange balance."
 	default:
-		return fmt.Sprintf("The %s operation was applied.", kind)
+		return fmt.Sprintf("The %s was applied.", describeKind(kind))
 	}
 }
 
