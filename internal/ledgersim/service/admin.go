@@ -16,7 +16,7 @@ func (p *Producer) newAdminHandler() http.Handler {
 		return newRefusalHandler(http.StatusNotFound, "the admin API is disabled; run the ledger with --admin or --manual")
 	}
 	routes := http.NewServeMux()
-	routes.Handle("POST /v1/admin/step", handleJSON(func(*http.Request) (ledger.BlockRef, error) { return p.Step() }))
+	routes.Handle("POST /v1/admin/step", handleJSON(p.postStep))
 	routes.Handle("POST /v1/admin/fork", handleJSON(p.postFork))
 	routes.Handle("POST /v1/admin/split", handleJSON(p.postSplit))
 	routes.Handle("POST /v1/admin/hold", handleJSON(p.postHold))
@@ -36,6 +36,18 @@ func requireLocalAdmin(next http.Handler) http.HandlerFunc {
 		}
 		next.ServeHTTP(writer, request)
 	}
+}
+
+func (p *Producer) postStep(request *http.Request) (ledger.BlockRef, error) {
+	timestampMsMin, err := parseUintParameter("timestamp_ms_min", request.URL.Query().Get("timestamp_ms_min"), 0)
+	if err != nil {
+		return ledger.BlockRef{}, err
+	}
+	if timestampMsMin > 0 && !p.config.IsManual {
+		// Timestamps never decrease, so a future one would stop the ledger's clock until then.
+		return ledger.BlockRef{}, newStatusError(http.StatusBadRequest, "timestamp_ms_min needs a ledger with --manual")
+	}
+	return p.stepAtTime(timestampMsMin)
 }
 
 func (p *Producer) postFork(request *http.Request) (ledgerapi.Fork, error) {

@@ -103,9 +103,12 @@ func (p *Producer) useLedgerAsLeader(use func(*replication.Leadership) error) er
 }
 
 // Step produces one block and returns it once a majority has synced it and it is published.
-func (p *Producer) Step() (ledger.BlockRef, error) {
+func (p *Producer) Step() (ledger.BlockRef, error) { return p.stepAtTime(0) }
+
+// stepAtTime is Step with a timestamp of at least timestampMsMin, so that a test can cross midnight.
+func (p *Producer) stepAtTime(timestampMsMin uint64) (ledger.BlockRef, error) {
 	extension, err := p.extendChain(func(timestampMs uint64) (ledgersim.Extension, error) {
-		return p.ledger.ExtendChain(timestampMs), nil
+		return p.ledger.ExtendChain(max(timestampMs, timestampMsMin)), nil
 	})
 	if err != nil {
 		return ledger.BlockRef{}, err
