@@ -141,16 +141,20 @@ export class TradingClient extends SigningClient {
   async grantTradeKey(key: string, durationMs: number): Promise<Finality> {
     this.requireOwnKey();
     requireInteger("durationMs", durationMs, 1);
+    const expiryHeight = computeHeightAfter(await this.#fetchControlsNetwork(), durationMs);
+    return this.#waitForResult(await this.submitTradeKeyGrant(key, expiryHeight), extractInclusion);
+  }
+
+  /** Like grantTradeKey, for a grant that ends after block expiryHeight, without waiting for the grant's block. */
+  async submitTradeKeyGrant(key: string, expiryHeight: number): Promise<Submission> {
+    this.requireOwnKey();
+    requireInteger("expiryHeight", expiryHeight, 1);
     validateRecipient((await this.#fetchControlsNetwork()).custody_address, key);
     const { exists } = await this.api.getLedgerAccount(key);
     const creation: LedgerOperation[] = exists
       ? []
       : [{ kind: "transfer", to: key, coin: await this.#obtainLedgerCoin(), amount: 1n, memo: "" }];
-    const submission = await this.submitTransaction(async () => {
-      const expiryHeight = computeHeightAfter(await this.api.getNetwork(), durationMs);
-      return [wrapOperation({ kind: "grant_trade_key", key, expiryHeight }), ...creation];
-    });
-    return this.#waitForResult(submission, extractInclusion);
+    return this.submitTransaction(() => [wrapOperation({ kind: "grant_trade_key", key, expiryHeight }), ...creation]);
   }
 
   /** Ends the grant to the key with the given address. The account's open orders stay. */

@@ -103,12 +103,13 @@ export class NodeApi {
     return this.#read(formatPath("accounts", address, list), query);
   }
 
-  findOrder(address: string, id: string): Promise<wire.OrderLookup | undefined> {
-    return this.#find(formatPath("accounts", address, "orders", id));
+  findOrder(address: string, id: string, query?: Pick<AccountQuery, "details">): Promise<wire.OrderLookup | undefined> {
+    return this.#find(formatPath("accounts", address, "orders", id), query);
   }
 
-  findTransaction(id: string): Promise<wire.TransactionLookup | undefined> {
-    return this.#find(formatPath("transactions", id));
+  /** With payoutId, it lists only the operation that queued or paid that payout. */
+  findTransaction(id: string, payoutId?: string): Promise<wire.TransactionLookup | undefined> {
+    return this.#find(formatPath("transactions", id), { payout_id: payoutId });
   }
 
   findPayout(id: string): Promise<wire.PayoutLookup | undefined> {
@@ -159,9 +160,9 @@ export class NodeApi {
     return this.#pool.get(`${path}?${search.toString()}`, timeoutMs);
   }
 
-  async #find<T>(path: string): Promise<T | undefined> {
+  async #find<T>(path: string, query?: object): Promise<T | undefined> {
     try {
-      return await this.#read<T>(path);
+      return await this.#read<T>(path, query);
     } catch (error) {
       if (error instanceof ExchangeError && error.code === "not_found") return undefined;
       throw error;
