@@ -32,7 +32,7 @@ func (p *player) auditDrainedChain(ctx context.Context) (*audit.Report, error) {
 		if err := p.waitForHeight(ctx, p.height+auditIntervalBlocks); err != nil {
 			return nil, err
 		}
-		audited, err := audit.AuditNetwork(ctx, audit.Network{LedgerURL: p.ledger.GetActiveURL()})
+		audited, err := audit.AuditNetwork(ctx, audit.Network{LedgerURL: p.ledger.GetActiveURL(), KeepsAllRecords: true})
 		if err != nil || !slices.ContainsFunc(audited.Payouts, isUnpaid) || p.height > p.report.LastHeight+drainBlocksMax {
 			return audited, err
 		}
