@@ -26,6 +26,8 @@ type executor struct {
 	limit       limit
 	// heldValueMax is the held value up to which bids are admitted.
 	heldValueMax uint64
+	// standingHeld is what orders held before the block, less what it has cancelled of them.
+	standingHeld coinAmounts
 	// isMatchingStopped is set while custody is frozen.
 	isMatchingStopped bool
 	// hasBacklog is false only if no resting order is void.
@@ -110,10 +112,8 @@ func (x *executor) beginTrading(operationCount int) {
 	x.isMatchingStopped = x.IsCustodyFrozen()
 	x.initialOrderCount = x.book.Len()
 	x.limit = x.computeLimit()
-	x.heldValueMax = x.limit.collateral
-	if x.registry.IsPriceStale() {
-		x.heldValueMax = min(x.heldValueMax, x.limit.computeHeldValue(x.accounts))
-	}
+	x.standingHeld = x.accounts.sumHeld()
+	x.updateHeldValueMax()
 }
 
 func (x *executor) clearCause() {
@@ -199,11 +199,13 @@ func (x *executor) runAtomically(apply func() protocol.Reason) protocol.Reason {
 	balanceLogLength := len(x.undo.balances)
 	orderLogLength := x.undo.orders.Len()
 	orderEventCount := len(x.events.Orders)
+	standingHeld := x.standingHeld
 	reason := apply()
 	if reason != protocol.ReasonNone {
 		x.book.Revert(&x.undo.orders, orderLogLength)
 		x.accounts.revert(&x.undo.balances, balanceLogLength, accountCount)
 		x.events.Orders = x.events.Orders[:orderEventCount]
+		x.standingHeld = standingHeld
 	}
 	return reason
 }

@@ -71,12 +71,12 @@ func TestMassExpiryIsSpreadOverBlocksAndThenLimitsGrowth(t *testing.T) {
 			len(first.Orders), len(second.Orders), len(second.Trades))
 	}
 	// Orders that the same block cancels do not count, so the same funds cannot raise the minimum twice.
-	flood := network.repeatOperations(alice, 27_000, newMinimumAsk)
+	flood := network.repeatOperations(alice, 42_000, newMinimumAsk)
 	block := network.applyUnchecked(slices.Concat(flood, []ledger.IncludedTransaction{
 		network.NewOperations(bob, protocol.PlaceOrder{ID: 1, Side: protocol.Sell, Price: 4 * unit, Quantity: 500}),
 		network.NewOperations(alice, protocol.CancelAll{}), network.NewOperations(bob, newMinimumAsk(2)),
 	})...)
-	requireRejections(t, block, protocol.ReasonStateFull, 27_000-25_600-1_024)
+	requireRejections(t, block, protocol.ReasonStateFull, 42_000-25_600-16_384)
 }
 
 func TestWorthlessAsksCannotFillTheBook(t *testing.T) {
@@ -107,15 +107,15 @@ func TestOpeningAccountsCostsMoreAsTheTableFills(t *testing.T) {
 }
 
 func TestFullPayoutQueueAdmitsOnlyLargerAmounts(t *testing.T) {
-	genesis := newFundedGenesis(3_000, newNumberedAddress)
+	genesis := newFundedGenesis(9_000, newNumberedAddress)
 	genesis.Parameters[protocol.PayoutQueueMax] = 100
 	network := newTestNetwork(t, genesis)
 	var withdrawals []ledger.IncludedTransaction
-	for trader := range 3_000 {
+	for trader := range 9_000 {
 		withdrawals = append(withdrawals,
-			network.NewOperations(newNumberedAddress(trader), protocol.Withdraw{Amount: uint64(1 + trader/2_999), To: alice}))
+			network.NewOperations(newNumberedAddress(trader), protocol.Withdraw{Amount: uint64(1 + trader/8_999), To: alice}))
 	}
-	requireRejections(t, network.applyBlock(withdrawals...), protocol.ReasonPayoutQueueFull, 2_999-100-2_048)
+	requireRejections(t, network.applyBlock(withdrawals...), protocol.ReasonPayoutQueueFull, 8_999-100-8_192)
 }
 
 func TestExpiredTradeKeysDoNotCountTowardTheMaximum(t *testing.T) {
@@ -127,4 +127,23 @@ func TestExpiredTradeKeysDoNotCountTowardTheMaximum(t *testing.T) {
 		})...)
 		requireRejections(t, block, protocol.ReasonTradeKeysFull, 1)
 	}
+}
+
+func TestFailedFillOrKillOrdersOfAllTradersShareOneBudget(t *testing.T) {
+	network := newTestNetwork(t, newFundedGenesis(3, replaytest.TraderAddress))
+	network.applyAccepted(network.repeatOperations(alice, 40, newMinimumAsk)...)
+	network.chain.State().SetWorkLimits(10)
+	newBid := func(orderCount uint64) protocol.Operation {
+		return protocol.PlaceOrder{TimeInForce: protocol.FillOrKill, Price: 4 * unit, Quantity: 250 * orderCount}
+	}
+	// An order of the same block needs no budget to be closed, so only the visits limit this trader.
+	selfTrade := append(network.repeatOperations(bob, 20, func(id uint64) protocol.Operation {
+		return protocol.PlaceOrder{ID: 1 + id, Side: protocol.Sell, Price: 3 * unit, Quantity: 250}
+	}), network.NewOperations(bob, newBid(1)))
+	network.applyAccepted(selfTrade...)
+	other := replaytest.TraderAddress(2)
+	failing := append(network.repeatOperations(other, 30, func(id uint64) protocol.Operation {
+		return protocol.PlaceOrder{ID: 1 + id, Side: protocol.Sell, Price: 3*unit + 1, Quantity: 250}
+	}), network.NewOperations(other, newBid(1)))
+	requireRejections(t, network.applyUnchecked(append(failing, selfTrade...)...), protocol.ReasonNotFilled, 2)
 }

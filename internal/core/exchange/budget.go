@@ -1,6 +1,9 @@
 package exchange
 
-import "github.com/kaldera-market/kaldera/internal/core/book"
+import (
+	"github.com/kaldera-market/kaldera/internal/core/book"
+	"github.com/kaldera-market/kaldera/protocol"
+)
 
 // workLimits bounds the work of one block that an operation can multiply; the ledger bounds the operations.
 // Each kind has its own budget, so that work that is free cannot use up the fills, which cost fees
@@ -50,18 +53,37 @@ func (b *budget) spend(count int) bool {
 
 // workBudget holds the budgets of one block. A dry run spends from a copy.
 type workBudget struct {
-	fills, closures, cleanup, failedVisits budget
+	fills, closures, failedVisits budget
+	// Takers spend the cleanup budget by market and side, so that void orders obstruct no other book.
+	// cleanup takes what they left at the end of the block.
+	cleanupBySide [protocol.MarketsMax][2]budget
+	cleanup       budget
 	// bulkRemovalCount is the number of removals that closures and cleanup have paid for.
 	bulkRemovalCount int
 }
 
-func (l *workLimits) newBudget(operationCount int) workBudget {
+func (l *workLimits) newBudget(operationCount, marketCount int) workBudget {
 	allowance := max(1, l.allowanceCount/max(1, operationCount))
-	return workBudget{
+	work := workBudget{
 		fills:        budget{shared: l.fillCount, allowance: allowance},
 		closures:     budget{shared: l.closureCount, allowance: allowance},
-		cleanup:      budget{shared: l.cleanupCount},
 		failedVisits: budget{shared: l.failedVisitCount, allowance: max(allowance, FillOrKillOrdersMin)},
+	}
+	share := budget{shared: l.countCleanupsPerSide(marketCount)}
+	for market := range marketCount {
+		work.cleanupBySide[market] = [2]budget{share, share}
+	}
+	work.cleanup.shared = max(0, l.cleanupCount-2*marketCount*share.shared)
+	return work
+}
+
+func (l *workLimits) countCleanupsPerSide(marketCount int) int {
+	return max(1, l.cleanupCount/(2*marketCount))
+}
+
+func (w *workBudget) poolCleanups() {
+	for _, sides := range w.cleanupBySide {
+		w.cleanup.shared += sides[protocol.Buy].shared + sides[protocol.Sell].shared
 	}
 }
 
@@ -74,7 +96,7 @@ func (w *workBudget) renewAllowances() {
 // reserveRemoval charges the removal of order to source, a budget of x.work, and reports whether it may
 // happen. The removal of an order of this block is free, since each such order took an operation.
 func (x *executor) reserveRemoval(source *budget, order *book.Order) bool {
-	if order.Sequence > x.undo.summary.orderCount {
+	if x.isOfThisBlock(order) {
 		return true
 	}
 	if !source.spend(1) {
@@ -82,4 +104,8 @@ func (x *executor) reserveRemoval(source *budget, order *book.Order) bool {
 	}
 	x.work.bulkRemovalCount++
 	return true
+}
+
+func (x *executor) isOfThisBlock(order *book.Order) bool {
+	return order.Sequence > x.undo.summary.orderCount
 }

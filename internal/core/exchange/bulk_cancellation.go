@@ -152,6 +152,7 @@ func (x *executor) deferCancels(account book.AccountID, deferred []deferredCance
 // removeVoidOrders ends the trading of a block. While the budget lasts, it closes the orders that have
 // expired and then those of deferred cancels.
 func (x *executor) removeVoidOrders() {
+	x.work.poolCleanups()
 	height := x.checkpoint.Height
 	for slot := x.book.FindExpired(height); slot != book.NoSlot; slot = x.book.FindExpired(height) {
 		if !x.tryCloseOrder(&x.work.cleanup, slot, protocol.ReasonExpired) {

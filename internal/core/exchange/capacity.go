@@ -15,14 +15,14 @@ const (
 	// openingFeeDivisor makes the first opening fee this fraction of a minimum order.
 	openingFeeDivisor = 1024
 	// payoutOverflowMax is the number of payouts by which the queue can exceed PayoutQueueMax.
-	payoutOverflowMax = doublingCount * 2048
+	payoutOverflowMax = doublingCount * 8_192
 	// congestionBlocks is how long congestedGrowth applies after a block has exhausted a budget of removals.
 	congestionBlocks = 100
 )
 
-// congestedGrowth bounds the orders that one block adds during congestion. It is well below the removals
-// of a block, so nobody can keep those budgets exhausted.
-var congestedGrowth = capacity{freeCount: 25_600, countMax: 25_600 + doublingCount*1024}
+// congestedGrowth prices the orders that one block adds during congestion. Keeping a budget of removals
+// exhausted then takes the funds of 400,000 minimum orders, and raises the minimum only 16-fold.
+var congestedGrowth = capacity{freeCount: 25_600, countMax: 25_600 + doublingCount*16_384}
 
 // capacity bounds a table by price. Whoever reaches a plain maximum first locks everyone else out. Here,
 // raising the price of the next entry to p takes thousands of entries at p/2.
@@ -58,7 +58,7 @@ func (c capacity) computePrice(count int, basePrice uint64) uint64 {
 func (x *executor) hasOrderCapacity(order *book.Order) bool {
 	basePrice := x.marketRules[order.Market].OrderValueMin
 	valueMin := x.orderCapacity.computePrice(x.book.Len(), basePrice)
-	if x.checkpoint.Height <= x.congestionEndHeight {
+	if x.checkpoint.Height <= x.restrictions.congestionEndHeight {
 		growth := x.book.Len() + x.work.bulkRemovalCount - x.initialOrderCount
 		valueMin = max(valueMin, congestedGrowth.computePrice(growth, basePrice))
 	}
@@ -75,7 +75,7 @@ func (x *executor) hasOrderCapacity(order *book.Order) bool {
 // recordCongestion starts or extends congestion if the block has exhausted a budget of removals.
 func (x *executor) recordCongestion() {
 	if x.work.closures.shared == 0 || x.work.cleanup.shared == 0 {
-		x.congestionEndHeight = x.checkpoint.Height + congestionBlocks
+		x.restrictions.congestionEndHeight = x.checkpoint.Height + congestionBlocks
 	}
 }
 

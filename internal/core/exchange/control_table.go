@@ -182,10 +182,10 @@ func readControlRecord(reader *codec.Reader, marketCount int) *controlRecord {
 // readFrom reads a count, and that many accounts in ascending order, each with its record.
 func (t *controlTable) readFrom(reader *codec.Reader, accountCount, marketCount int) {
 	for range reader.ReadCount("control records", accountCount) {
-		account := reader.ReadCount("account of a control record", accountCount-1)
+		account := reader.ReadUint()
 		record := readControlRecord(reader, marketCount)
-		if account < t.records.Len() || record.isEmpty() {
-			reader.Failf("control record of account %d is out of order or empty", account)
+		if account < uint64(t.records.Len()) || account >= uint64(accountCount) || record.isEmpty() {
+			reader.Failf("control record of account %d is out of order, out of range or empty", account)
 		}
 		if reader.Err() != nil {
 			return

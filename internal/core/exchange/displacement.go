@@ -5,25 +5,34 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// displacement collects the resting bids that have to close so that one new bid fits under the limit.
+// displacement collects the resting bids that have to close so that one new bid fits under the limit. A bid
+// is distant if it is more than the price band below its market, and otherwise near (journal/displacement.md).
 type displacement struct {
 	*executor
 	slots []book.Slot
 	// held is what bids would hold with the new bid and without those in slots.
 	held coinAmounts
+	// cursors has each market's lowest bid that is not in slots, and marketAmounts the coins from there up.
+	cursors       [protocol.MarketsMax]book.Slot
+	marketAmounts [protocol.MarketsMax]uint64
 }
 
-// tryDisplaceBids closes worse bids until bid, which holds amount, fits under the limit. If it cannot, it
-// closes none. The coins return to their owners' balances.
+// tryDisplaceBids closes worse bids until bid, which holds amount, fits under the limit, and reports whether
+// it does. The coins return to their owners' balances.
+//
+// A failure closes nothing while the block can pay for its visits. After that it closes what it visited, so
+// that failures can neither repeat the work nor obstruct a later bid.
 func (x *executor) tryDisplaceBids(bid *book.Order, amount uint64) bool {
 	plan := displacement{executor: x, held: x.accounts.sumHeld()}
 	plan.held[x.markets[bid.Market].Coin] += amount
-	initialWork := x.work
-	plan.addBidsBelow(bid.Market, x.computeBandEdge(protocol.Sell, bid.Price), 0)
-	if !plan.isSufficient() {
-		plan.addBidsOfFullestMarket(bid, amount)
+	for market := range protocol.MarketID(len(x.markets)) {
+		plan.cursors[market] = x.book.FindWorst(market, protocol.Buy)
+		plan.marketAmounts[market] = x.book.SumBidValues(market, x.markets[market].tokenScale)
 	}
-	if !plan.isSufficient() {
+	initialWork := x.work
+	plan.addDisplaceableBids(bid, amount)
+	isSufficient := plan.isSufficient()
+	if !isSufficient && len(plan.slots) <= x.work.failedVisits.countAvailable() {
 		x.work = initialWork
 		x.work.failedVisits.spend(len(plan.slots))
 		return false
@@ -32,70 +41,75 @@ func (x *executor) tryDisplaceBids(bid *book.Order, amount uint64) bool {
 		x.prefetchRemoval(slot)
 		x.closeOrder(slot, protocol.ReasonDisplaced)
 	}
-	return true
+	return isSufficient
 }
 
 func (d *displacement) isSufficient() bool { return d.limit.sumValues(&d.held) <= d.heldValueMax }
 
-// addBidsBelow adds the bids of market below priceEnd, lowest first, while the market holds more than
-// the value valueMin.
+// addDisplaceableBids adds distant bids before near ones. Half of the limit is divided equally among the
+// markets, and a market below that share may take from the others.
+func (d *displacement) addDisplaceableBids(bid *book.Order, amount uint64) {
+	share := d.heldValueMax / uint64(2*len(d.markets))
+	nearPriceMin := d.computeNearPriceMin(bid.Market)
+	isNear := bid.Price >= nearPriceMin
+	isBelowShare := d.computeMarketValue(bid.Market, 0) < share
+	staysWithinShare := d.computeMarketValue(bid.Market, amount) <= share
+	bandEdge := d.computeBandEdge(protocol.Sell, bid.Price)
+
+	d.addBidsBelow(bid.Market, min(bandEdge, nearPriceMin), 0)
+	for market := range protocol.MarketID(len(d.markets)) {
+		if market != bid.Market && (isNear || isBelowShare) {
+			d.addBidsBelow(market, d.computeNearPriceMin(market), 0)
+		}
+	}
+	// Bids of this block may be cancelled before anyone can take them. If they counted, one transaction
+	// could fill the limit and clear every near bid at no risk.
+	getStanding := func(coin protocol.AssetID) uint64 { return d.standingHeld[coin] }
+	if d.limit.computeValue(getStanding, d.markets[bid.Market].Coin, amount) <= d.heldValueMax {
+		return
+	}
+	d.addBidsBelow(bid.Market, bandEdge, 0)
+	if isNear && staysWithinShare {
+		d.addBidsBelow(d.findFullestMarket(), unaffordable, share)
+	}
+}
+
+// addBidsBelow adds the bids of market below priceEnd, lowest first, while more are needed and the market
+// holds at least the value valueMin.
 func (d *displacement) addBidsBelow(market protocol.MarketID, priceEnd, valueMin uint64) {
-	marketHeld := d.sumMarketBids(market)
-	for slot := d.book.FindWorst(market, protocol.Buy); slot != book.NoSlot; slot = d.book.FindNextBetter(slot) {
+	for slot := d.cursors[market]; slot != book.NoSlot; slot = d.cursors[market] {
 		order := d.book.Get(slot)
-		coin, amount := d.computeOrderHold(order)
-		if order.Price >= priceEnd || d.limit.convert(coin, marketHeld) < valueMin ||
-			len(d.slots) == d.work.failedVisits.countAvailable() {
+		if order.Price >= priceEnd || d.isSufficient() || d.computeMarketValue(market, 0) < valueMin {
 			return
 		}
 		isReserved := d.reserveRemoval(&d.work.closures, order)
 		if !isReserved {
 			return
 		}
+		coin, amount := d.computeOrderHold(order)
 		d.slots = append(d.slots, slot)
 		d.held[coin] -= amount
-		marketHeld -= min(marketHeld, amount)
-		if d.isSufficient() {
-			return
-		}
+		d.marketAmounts[market] -= min(d.marketAmounts[market], amount)
+		d.cursors[market] = d.book.FindNextBetter(slot)
 	}
 }
 
-// addBidsOfFullestMarket keeps one market from shutting out the others. Half of the limit is divided
-// equally among the markets, and a market below that share may take from the fullest. It takes bids near
-// their market only for a bid that is near its own and stays within the share.
-func (d *displacement) addBidsOfFullestMarket(bid *book.Order, amount uint64) {
-	share := d.heldValueMax / uint64(2*len(d.markets))
-	if d.computeMarketValue(bid.Market, 0) >= share {
-		return
-	}
-	fullest, fullestValue := bid.Market, share
+func (d *displacement) findFullestMarket() (fullest protocol.MarketID) {
 	for market := range protocol.MarketID(len(d.markets)) {
-		if value := d.computeMarketValue(market, 0); value > fullestValue {
-			fullest, fullestValue = market, value
+		if d.computeMarketValue(market, 0) > d.computeMarketValue(fullest, 0) {
+			fullest = market
 		}
 	}
-	if fullest == bid.Market {
-		return
-	}
-	priceEnd := d.computeNearBidPriceMin(fullest)
-	if bid.Price >= d.computeNearBidPriceMin(bid.Market) && d.computeMarketValue(bid.Market, amount) <= share {
-		priceEnd = unaffordable
-	}
-	d.addBidsBelow(fullest, priceEnd, share)
+	return fullest
 }
 
-// computeNearBidPriceMin returns the lowest bid price that is within the price band of market.
-func (x *executor) computeNearBidPriceMin(market protocol.MarketID) uint64 {
-	return x.computeBandEdge(protocol.Sell, x.findMarketPrice(market, protocol.Buy))
+// computeMarketValue returns the value of the coins in the remaining bids of market plus addedAmount.
+func (d *displacement) computeMarketValue(market protocol.MarketID, addedAmount uint64) uint64 {
+	return d.limit.convert(d.markets[market].Coin, d.marketAmounts[market]+addedAmount)
 }
 
-// sumMarketBids returns the coins that the bids of market hold, apart from rounding.
-func (x *executor) sumMarketBids(market protocol.MarketID) uint64 {
-	return x.book.SumBidValues(market, x.markets[market].tokenScale)
-}
-
-// computeMarketValue returns the value of the coins in the bids of market plus addedAmount.
-func (x *executor) computeMarketValue(market protocol.MarketID, addedAmount uint64) uint64 {
-	return x.limit.convert(x.markets[market].Coin, x.sumMarketBids(market)+addedAmount)
+// computeNearPriceMin returns the lowest price of a near bid. The best ask covers a reference price that lags a
+// fall, and the reference price a thin market in which one trader sets the best ask.
+func (x *executor) computeNearPriceMin(market protocol.MarketID) uint64 {
+	return x.computeBandEdge(protocol.Sell, min(x.findMarketPrice(market, protocol.Buy), x.registry.Prices()[market]))
 }

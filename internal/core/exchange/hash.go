@@ -23,7 +23,7 @@ func (s *State) listHashFields() [][]byte {
 	}
 	if s.hasExtendedEncoding() {
 		controlsRoot := s.controls.computeRoot()
-		fields = append(fields, codec.AppendUint(controlsRoot[:], s.congestionEndHeight))
+		fields = append(fields, s.restrictions.appendTo(controlsRoot[:]))
 	}
 	return fields
 }

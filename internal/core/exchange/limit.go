@@ -75,6 +75,20 @@ func (l *limit) computeHeldValue(accounts *accountTable) uint64 {
 	return l.computeValue(accounts.getTotalHeld, 0, 0)
 }
 
+// updateHeldValueMax caps admission at the value that was held when the price became stale. The value held
+// at each block would not do: it could only fall, until no bid could rest.
+func (x *executor) updateHeldValueMax() {
+	x.heldValueMax = x.limit.collateral
+	if !x.registry.IsPriceStale() {
+		x.restrictions.staleValueEnd = 0
+		return
+	}
+	if x.restrictions.staleValueEnd == 0 {
+		x.restrictions.staleValueEnd = x.limit.computeHeldValue(x.accounts) + 1
+	}
+	x.heldValueMax = min(x.heldValueMax, x.restrictions.staleValueEnd-1)
+}
+
 // admitBid returns why bid, which holds amount of coin, cannot rest. Otherwise it displaces the bids that
 // have to close for it. An admitted bid keeps the held value within the limit, so it never causes an eviction.
 func (x *executor) admitBid(bid *book.Order, coin protocol.AssetID, amount uint64) protocol.Reason {

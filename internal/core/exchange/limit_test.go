@@ -38,11 +38,12 @@ func (n *testNetwork) applyAccepted(transactions ...ledger.IncludedTransaction) 
 func TestDistantBidsCannotKeepBetterOnesOut(t *testing.T) {
 	// Four accounts fill the limit of 60,000 KAL at 0.1% of the price, in the same market or in another.
 	for _, occupied := range []protocol.MarketID{replaytest.KALCoin, replaytest.ORECoin} {
-		network := newTestNetwork(t, setCollateral(newFundedGenesis(6, newNumberedAddress), 60_000*unit))
+		network := newTestNetwork(t, setCollateral(newFundedGenesis(7, newNumberedAddress), 60_000*unit))
 		for trader := range 4 {
 			network.applyAccepted(network.newBid(trader, occupied, 4, 60_000*unit))
 		}
-		network.applyAccepted(network.newBid(4, replaytest.KALCoin, 4*unit, 40_000*unit))
+		network.applyAccepted(network.newBid(4, replaytest.KALCoin, 4*unit, 40_000*unit),
+			network.newBid(6, replaytest.KALCoin, 4*unit, 40_000*unit))
 		block := network.applyAccepted(network.NewOperations(newNumberedAddress(5),
 			protocol.PlaceOrder{Side: protocol.Sell, Type: protocol.MarketOrder, Quantity: 1_000 * unit}))
 		if len(block.Trades) != 1 || block.Trades[0].Value != 4_000*unit || block.Exposure.Unpaid[replaytest.Coin] != 0 {
@@ -163,6 +164,43 @@ func TestHeldFundsDoNotGrowWhileThePriceIsStale(t *testing.T) {
 	if len(block.Rejections) != 1 || block.Rejections[0].Reason != protocol.ReasonPriceStale || block.Exposure.HeldValue != 9*unit {
 		t.Errorf("rejections are %+v at held value %d, expected price_stale at 9,000", block.Rejections, block.Exposure.HeldValue)
 	}
-	network.applyBlock(network.newPriceFeeds(replaytest.KALCoin, 4*unit)...)
+	network.applyBlock()
+	network.applyAccepted(network.newBid(1, replaytest.KALCoin, 2*unit, 4*unit)) // The fill's room remains.
+	network.applyAccepted(network.newPriceFeeds(replaytest.KALCoin, 4*unit)...)
 	network.applyAccepted(network.newBid(1, replaytest.KALCoin, 4*unit, 400*unit))
+}
+
+func TestBidsThatStoodForNoBlockCannotClearNearBids(t *testing.T) {
+	network := newTestNetwork(t, setCollateral(newFundedGenesis(6, newNumberedAddress), 60_000*unit))
+	network.applyAccepted(network.newBid(0, replaytest.KALUSD, 960, 15_000*unit))
+	var fillers []ledger.IncludedTransaction
+	for trader := 1; trader <= 3; trader++ {
+		fillers = append(fillers, network.newBid(trader, replaytest.KALUSD, unit, 15_000*unit))
+	}
+	failingReplace := protocol.ReplaceOrder{ID: 960<<8 | uint64(replaytest.KALUSD)}
+	block := network.applyUnchecked(append(fillers, network.NewOperations(newNumberedAddress(0), failingReplace, failingReplace),
+		network.newBid(4, replaytest.ASHUSD, 250, unit), network.newBid(4, replaytest.KALUSD, 2*unit, unit))...)
+	if count := countClosed(block, protocol.ReasonDisplaced); count > 0 || len(block.Rejections) != 4 {
+		t.Fatalf("%d bids were displaced with rejections %+v, expected none and four", count, block.Rejections)
+	}
+	refill := network.NewOperations(newNumberedAddress(1), protocol.CancelAll{Market: protocol.AllMarkets})
+	block = network.applyUnchecked(refill, fillers[0], network.newBid(4, replaytest.ASHUSD, 250, unit))
+	requireRejections(t, block, protocol.ReasonCustodyLimit, 1)
+	network.applyAccepted(network.newBid(4, replaytest.ASHUSD, 250, unit))
+}
+
+func TestFailedDisplacementsDoNotKeepABetterBidOut(t *testing.T) {
+	network := newTestNetwork(t, setCollateral(newFundedGenesis(2_000, newNumberedAddress), 20_000*unit))
+	var bids []ledger.IncludedTransaction
+	for trader := range 2_000 {
+		bids = append(bids, network.newBid(trader, replaytest.KALUSD, 1, unit), network.newBid(trader, replaytest.KALUSD, unit, 9*unit))
+	}
+	network.applyAccepted(bids...)
+	failing := network.repeatOperations(newNumberedAddress(0), 1_000, func(uint64) protocol.Operation {
+		return protocol.PlaceOrder{Market: replaytest.KALUSD, Price: unit, Quantity: 2_001 * unit}
+	})
+	network.applyUnchecked(append(failing, network.newBid(1, replaytest.KALUSD, 999, 999*unit))...)
+	if held := network.chain.State().GetAccount(newNumberedAddress(1)).Balances[replaytest.USD].Held; held != 1_008*unit {
+		t.Errorf("the trader holds %d, expected its near bid and its new bid", held)
+	}
 }

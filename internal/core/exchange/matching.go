@@ -7,21 +7,20 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// matchOrder trades taker against the book in price-time priority. It reports whether the book changed, and
-// why the remainder must be cancelled if it still crosses the book. Every iteration but the last removes a
-// resting order.
+// matchOrder trades taker against the book in price-time priority. If the remainder still crosses the book,
+// it returns why that must be cancelled. Every iteration but the last removes a resting order.
 //
 // Matching also stops if the remainder of an ask is worth nothing at the best bid. It is then worth
 // nothing at its own, lower price too and does not rest, so the book is never crossed.
-func (x *executor) matchOrder(taker *book.Order) (hasMatched bool, cancelReason protocol.Reason) {
+func (x *executor) matchOrder(taker *book.Order) protocol.Reason {
 	market := &x.markets[taker.Market]
-	for ; taker.Remaining > 0; hasMatched = true {
+	for taker.Remaining > 0 {
 		slot := x.findMaker(taker)
 		if slot == book.NoSlot {
 			break
 		}
 		if taker.TimeInForce == protocol.PostOnly && x.hasTradableMaker(taker) { // Void orders preceded this maker.
-			return hasMatched, protocol.ReasonWouldTrade
+			return protocol.ReasonWouldTrade
 		}
 		maker := *x.book.Get(slot)
 		if taker.Remaining > maker.Remaining {
@@ -29,7 +28,7 @@ func (x *executor) matchOrder(taker *book.Order) (hasMatched bool, cancelReason 
 		}
 		closeReason, isReserved := x.reserveMaker(taker, &maker)
 		if !isReserved {
-			return hasMatched, protocol.ReasonWorkLimit
+			return protocol.ReasonWorkLimit
 		}
 		if closeReason != protocol.ReasonNone {
 			x.closeOrder(slot, closeReason)
@@ -43,14 +42,14 @@ func (x *executor) matchOrder(taker *book.Order) (hasMatched bool, cancelReason 
 		x.settleTrade(taker, &maker, quantity, value)
 		taker.Remaining -= quantity
 	}
-	return hasMatched, protocol.ReasonNone
+	return protocol.ReasonNone
 }
 
 // reserveMaker charges the meeting of taker and maker to its budget. closeReason is ReasonNone if they
 // trade, and otherwise says why maker is closed.
 func (x *executor) reserveMaker(taker, maker *book.Order) (closeReason protocol.Reason, isReserved bool) {
 	if reason := x.checkVoid(maker); reason != protocol.ReasonNone {
-		return reason, x.reserveRemoval(&x.work.cleanup, maker)
+		return reason, x.reserveRemoval(&x.work.cleanupBySide[maker.Market][maker.Side], maker)
 	}
 	if maker.Account == taker.Account {
 		return protocol.ReasonSelfTrade, x.reserveRemoval(&x.work.closures, maker)

@@ -10,6 +10,9 @@ func (x *executor) closeOrder(slot book.Slot, cancelReason protocol.Reason) (ass
 	order := x.book.Get(slot)
 	asset, released = x.computeOrderHold(order)
 	x.accounts.releaseFunds(order.Account, asset, released)
+	if !x.isOfThisBlock(order) {
+		x.standingHeld[asset] -= released
+	}
 	x.emitOrder(order, cancelReason)
 	x.book.Remove(slot)
 	return asset, released

@@ -41,11 +41,12 @@ func (x *executor) placeOrder(request *protocol.PlaceOrder, replacedQuantity uin
 		return reason
 	}
 
-	hasMatched, cancelReason := x.matchOrder(&order)
+	eventCount := len(x.events.Orders)
+	cancelReason := x.matchOrder(&order)
 	if cancelReason == protocol.ReasonNone {
 		cancelReason = x.restRemainder(&order)
 	}
-	if !hasMatched && isRefusal(cancelReason) {
+	if hasEffect := len(x.events.Orders) > eventCount; !hasEffect && isRefusal(cancelReason) {
 		return cancelReason
 	}
 	x.orderCount++

@@ -86,6 +86,7 @@ func drawFork(t *rapid.T, network *testNetwork) bool {
 }
 
 func TestStateMachineAgreesWithTheReference(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		genesis := replaytest.NewGenesis(3, allocatedTraderCount)
 		genesis.Parameters[protocol.BondMin], genesis.Parameters[protocol.AccountShareBasisPoints] = 1, 7_000
@@ -198,6 +199,7 @@ func checkOtherNodesAgree(t *rapid.T, network *testNetwork) {
 }
 
 func TestInvariantsHoldForExtremeAmountsAndMemos(t *testing.T) {
+	t.Parallel()
 	const amountMax = protocol.AmountMax
 	rapid.Check(t, func(t *rapid.T) {
 		genesis := replaytest.NewGenesis(3, allocatedTraderCount)

@@ -124,16 +124,21 @@ func (s *State) GetDepth(market protocol.MarketID, side protocol.Side, levelCoun
 	return s.book.GetDepth(market, side, levelCountMax)
 }
 
-// GetTradableDepth is GetDepth without the orders that are void in the next block. While there may be
-// such orders, its cost is proportional to the orders that it passes.
+// GetTradableDepth is GetDepth without the orders that are void in the next block, and without those behind
+// more void orders than its takers can remove. While there may be void orders, it visits orders, not levels.
 func (s *State) GetTradableDepth(market protocol.MarketID, side protocol.Side, levelCountMax int) []Level {
 	height := s.checkpoint.Height + 1
 	if int(market) >= len(s.markets) || !s.mayHaveVoidOrders(height) {
 		return s.GetDepth(market, side, levelCountMax)
 	}
 	var depth []Level
+	cleanupCount := s.workLimits.countCleanupsPerSide(len(s.markets))
 	for order := range s.book.ScanByPriority(market, side) {
 		if s.findVoidReason(order, height) != protocol.ReasonNone {
+			if cleanupCount == 0 {
+				break
+			}
+			cleanupCount--
 			continue
 		}
 		if len(depth) == 0 || depth[len(depth)-1].Price != order.Price {

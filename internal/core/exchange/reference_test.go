@@ -26,6 +26,9 @@ type reference struct {
 	orders       []exchange.Order
 	lastSequence uint64
 	height       uint64
+	// standing is what the orders before firstSequence held before the block, less what it has cancelled.
+	standing      [protocol.AssetsMax]uint64
+	firstSequence uint64
 	// trades and limitRefunds are those of the current block.
 	trades       []referenceTrade
 	limitRefunds map[holding]uint64
@@ -60,6 +63,8 @@ func (r *reference) clone() reference {
 
 func (r *reference) beginBlock() {
 	r.height++
+	r.standing = r.sumHeld(r.orders)
+	r.firstSequence = r.lastSequence + 1
 	r.trades, r.limitRefunds = nil, map[holding]uint64{}
 }
 
@@ -119,6 +124,9 @@ func (r *reference) cancelOrders(isSelected func(exchange.Order) bool) bool {
 	for _, order := range selected {
 		from, amount := r.computeHold(order)
 		r.available[from] += amount
+		if order.Sequence < r.firstSequence {
+			r.standing[from.Asset] -= amount
+		}
 	}
 	r.orders = slices.DeleteFunc(r.orders, isSelected)
 	return len(selected) > 0
@@ -194,79 +202,6 @@ func (r *reference) placeOrder(sender ledger.Address, request protocol.PlaceOrde
 	return true
 }
 
-// displaceBids restores the limit after bid has rested, or changes nothing and returns false.
-func (r *reference) displaceBids(bid exchange.Order) bool {
-	before := r.clone()
-	for _, victim := range r.listDisplaceableBids(bid) {
-		if r.computeHeldValue(r.orders) > r.getCollateral() {
-			r.removeOrder(victim)
-		}
-	}
-	if r.computeHeldValue(r.orders) > r.getCollateral() {
-		*r = before
-		return false
-	}
-	return true
-}
-
-func (r *reference) listDisplaceableBids(bid exchange.Order) (victims []exchange.Order) {
-	bids := make([][]exchange.Order, len(r.genesis.Markets))
-	for market := range bids {
-		bids[market] = r.selectOrders(func(order exchange.Order) bool {
-			return int(order.Market) == market && order.Side == protocol.Buy && order.Sequence != bid.Sequence
-		})
-		slices.Reverse(bids[market])
-		slices.SortStableFunc(bids[market], comparePrices)
-	}
-	for _, order := range bids[bid.Market] {
-		if r.isBelowBand(order.Price, bid.Price) {
-			victims = append(victims, order)
-		}
-	}
-	share := r.getCollateral() / 12
-	fullest := slices.MaxFunc(bids, func(a, b []exchange.Order) int {
-		return cmp.Compare(r.computeMarketValue(a, 0), r.computeMarketValue(b, 0))
-	})
-	if r.computeMarketValue(bids[bid.Market], 0) >= share || r.computeMarketValue(fullest, 0) <= share {
-		return victims
-	}
-	_, amount := r.computeHold(bid)
-	isWithinShare := r.computeMarketValue(append(bids[bid.Market], exchange.Order{Market: bid.Market}), amount) <= share
-	for ; r.computeMarketValue(fullest, 0) >= share; fullest = fullest[1:] {
-		if r.isDistant(fullest[0]) || (isWithinShare && !r.isDistant(bid)) {
-			victims = append(victims, fullest[0])
-		}
-	}
-	return victims
-}
-
-func comparePrices(a, b exchange.Order) int { return cmp.Compare(a.Price, b.Price) }
-
-func (r *reference) isBelowBand(price, marketPrice uint64) bool {
-	return price < marketPrice-marketPrice*r.genesis.Parameters[protocol.PriceBandBasisPoints]/protocol.BasisPointsPerUnit
-}
-
-func (r *reference) isDistant(bid exchange.Order) bool {
-	asks := r.selectOrders(func(order exchange.Order) bool { return order.Market == bid.Market && order.Side == protocol.Sell })
-	if len(asks) == 0 {
-		return r.isBelowBand(bid.Price, r.prices[bid.Market])
-	}
-	return r.isBelowBand(bid.Price, slices.MinFunc(asks, comparePrices).Price)
-}
-
-// computeMarketValue values the bids of one market plus addedAmount of its coin.
-func (r *reference) computeMarketValue(bids []exchange.Order, addedAmount uint64) uint64 {
-	if len(bids) == 0 {
-		return 0
-	}
-	var sum uint64
-	for _, bid := range bids {
-		sum += bid.Price * bid.Remaining
-	}
-	bondMarket, _ := r.genesis.FindPair(r.genesis.BondAsset, r.genesis.Markets[bids[0].Market].Coin)
-	return divideCeil((sum/unit+addedAmount)*unit, r.prices[bondMarket])
-}
-
 func (r *reference) computeMarketOrderPrice(taker exchange.Order, bestPrice uint64) uint64 {
 	width := bestPrice * r.genesis.Parameters[protocol.PriceBandBasisPoints] / protocol.BasisPointsPerUnit
 	if taker.Side == protocol.Sell {
@@ -300,7 +235,9 @@ func (r *reference) matchOrder(taker *exchange.Order, makers []exchange.Order) {
 		if value == 0 {
 			return
 		}
+		standing := r.standing
 		r.removeOrder(maker)
+		r.standing = standing
 		r.fillOrder(&maker, quantity, value, r.genesis.Parameters[protocol.MakerFeeBasisPoints])
 		r.fillOrder(taker, quantity, value, r.genesis.Parameters[protocol.TakerFeeBasisPoints])
 		r.restOrder(maker)
@@ -332,12 +269,19 @@ func (r *reference) getCollateral() uint64 {
 	return uint64(len(r.genesis.Operators)/2) * r.genesis.Operators[0].Bond
 }
 
-func (r *reference) computeHeldValue(orders []exchange.Order) uint64 {
-	var held [protocol.AssetsMax]uint64
+func (r *reference) sumHeld(orders []exchange.Order) (held [protocol.AssetsMax]uint64) {
 	for _, order := range orders {
 		from, amount := r.computeHold(order)
 		held[from.Asset] += amount
 	}
+	return held
+}
+
+func (r *reference) computeHeldValue(orders []exchange.Order) uint64 {
+	return r.sumValues(r.sumHeld(orders))
+}
+
+func (r *reference) sumValues(held [protocol.AssetsMax]uint64) uint64 {
 	return divideCeil(held[replaytest.Coin]*unit, r.prices[replaytest.KALCoin]) +
 		divideCeil(held[replaytest.USD]*unit, r.prices[replaytest.KALUSD])
 }

@@ -24,7 +24,7 @@ func Restore(genesis *protocol.Genesis, encoded []byte) (*State, error) {
 	s.accounts.readFrom(reader, isExtended)
 	s.book = book.Read(reader, s.accounts.count(), len(s.markets))
 	if isExtended {
-		s.congestionEndHeight = reader.ReadUint()
+		s.restrictions = readRestrictions(reader)
 		s.controls.readFrom(reader, s.accounts.count(), len(s.markets))
 	}
 	if err := reader.Finish(); err != nil {

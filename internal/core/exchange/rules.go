@@ -31,7 +31,7 @@ func (s *State) selectRules(operationCount int) rules {
 		computeFee:         computeFee,
 		hasControls:        true,
 		hasDisplacement:    true,
-		work:               s.workLimits.newBudget(operationCount),
+		work:               s.workLimits.newBudget(operationCount, len(s.markets)),
 		accountCapacity:    newCapacity(parameters[protocol.AccountsMax]),
 		orderCapacity:      newCapacity(parameters[protocol.OrdersMax]),
 		payoutCapacity:     newPayoutCapacity(parameters[protocol.PayoutQueueMax]),

@@ -23,6 +23,7 @@ var traderNames = []string{"alice", "bob", "carol", "dave"}
 //
 //	genesis [collateral=AMOUNT] [PARAMETER=VALUE]...   starts a chain
 //	block [replaces=DEPTH]                             applies one transaction for each line, prints the events
+//	work-limit COUNT                                   sets each budget of a block
 //	skip COUNT                                         applies empty blocks
 //	accounts                                           prints the balances that differ from genesis
 //	controls TRADER                                    prints the trade keys and the dead-man switch
@@ -61,6 +62,9 @@ func TestScenarios(t *testing.T) {
 					transactions = append(transactions, s.parseLine(strings.Fields(line))...)
 				}
 				return s.formatEvents(s.applyBlock(transactions...))
+			case "work-limit":
+				s.chain.State().SetWorkLimits(int(parseInteger(data.CmdArgs[0].Key)))
+				return ""
 			case "skip":
 				for range parseInteger(data.CmdArgs[0].Key) {
 					s.applyBlock()

@@ -10,14 +10,15 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/core/exchange"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
 var alice, bob = replaytest.TraderAddress(0), replaytest.TraderAddress(1)
 
-// newPopulatedNetwork returns a network with orders on both sides, an empty order slot, fees and an
-// outstanding batch.
+// newPopulatedNetwork returns a network with orders on both sides, an empty order slot, fees, controls
+// and an outstanding batch.
 func newPopulatedNetwork(t testingT) *testNetwork {
 	network := newTestNetwork(t, replaytest.NewGenesis(2, 2))
 	network.applyBlock(
@@ -29,11 +30,13 @@ func newPopulatedNetwork(t testingT) *testNetwork {
 		network.NewOperations(bob,
 			protocol.PlaceOrder{ID: 1, Side: protocol.Sell, Price: 5 * unit, Quantity: unit, TimeInForce: protocol.PostOnly},
 			protocol.PlaceOrder{ID: 2, Side: protocol.Sell, Price: 4 * unit, Quantity: 2 * unit}),
-		network.NewOperations(alice, protocol.CancelOrder{ID: 1}))
+		network.NewOperations(alice, protocol.CancelOrder{ID: 1},
+			protocol.GrantTradeKey{Key: bob, ExpiryHeight: 9}, protocol.ScheduleCancelAll{Height: 9}))
 	return network
 }
 
 func TestStateHashCoversEveryBitOfASnapshot(t *testing.T) {
+	t.Parallel()
 	network := newPopulatedNetwork(t)
 	network.applyBlock(network.NewTransaction(network.genesis.Custody.Address, ledger.Operation{})) // Adds theft evidence.
 	encoded := network.chain.State().EncodeSnapshot()
@@ -136,4 +139,18 @@ func FuzzApplyOperationAndMemo(f *testing.F) {
 			network.NewDeposit(bob, replaytest.Coin, uint64(amount), memo),
 			network.NewTransaction(bob, ledger.Operation{Data: payload}))
 	})
+}
+
+func TestControlsOfAnyAccountSurviveASnapshot(t *testing.T) {
+	const accountCount = 5_000
+	network := newTestNetwork(t, newFundedGenesis(accountCount, newNumberedAddress))
+	for _, index := range []int{accountCount - 1, 2_048, 2_047, 0} {
+		owner := newNumberedAddress(index)
+		network.applyBlock(network.NewOperations(owner,
+			protocol.GrantTradeKey{Key: bob, ExpiryHeight: 99}, protocol.ScheduleCancelAll{Height: 50}))
+		controls := require.Value(exchange.Restore(network.genesis, network.chain.State().EncodeSnapshot())).GetControls(owner)
+		if controls.CancelAllHeight != 50 || !slices.Equal(controls.TradeKeys, []exchange.TradeKey{{Key: bob, ExpiryHeight: 99}}) {
+			t.Errorf("account %d was restored with controls %+v", index, controls)
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"github.com/kaldera-market/kaldera/codec"
 	"github.com/kaldera-market/kaldera/internal/core/book"
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/payout"
@@ -41,9 +42,24 @@ type summary struct {
 	operationCount uint64
 	registry       *registry.Registry
 	theft          *event.Theft
+	restrictions   restrictions
+	expectedTotals ledgerTotals
+}
+
+// restrictions are the temporary conditions of admission.
+type restrictions struct {
 	// congestionEndHeight is the last block in which congestedGrowth applies.
 	congestionEndHeight uint64
-	expectedTotals      ledgerTotals
+	// staleValueEnd is the least held value that is refused while the price is stale, and otherwise 0.
+	staleValueEnd uint64
+}
+
+func (r restrictions) appendTo(buffer []byte) []byte {
+	return codec.AppendUint(codec.AppendUint(buffer, r.congestionEndHeight), r.staleValueEnd)
+}
+
+func readRestrictions(reader *codec.Reader) restrictions {
+	return restrictions{congestionEndHeight: reader.ReadUint(), staleValueEnd: reader.ReadUint()}
 }
 
 // undoRecord reverses one block.

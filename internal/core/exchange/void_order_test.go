@@ -3,6 +3,7 @@ package exchange_test
 import (
 	"maps"
 	"math"
+	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -69,6 +70,7 @@ func (m cancellationModel) checkOrderEvent(t *rapid.T, order event.Order) {
 
 // checkDepth compares the tradable depth with the orders that can trade in the next block.
 func (m cancellationModel) checkDepth(t *rapid.T, state *exchange.State) {
+	state.SetWorkLimits(math.MaxInt32)
 	expected, actual := map[event.Level]uint64{}, map[event.Level]uint64{}
 	for _, order := range m.tradable {
 		expected[event.Level{Market: order.Market, Side: order.Side, Price: order.Price}] += order.Remaining
@@ -99,12 +101,15 @@ func (g operationGenerator) drawCancellingOperation(height uint64) protocol.Oper
 func TestCancelsTakeEffectAtOnceWhenBudgetsAreExhausted(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
-		network := newTestNetwork(t, newFundedGenesis(allocatedTraderCount+1, replaytest.TraderAddress))
+		genesis := newFundedGenesis(allocatedTraderCount+1, replaytest.TraderAddress)
+		genesis.Markets = genesis.Markets[:3] // Each market adds to the cleanup budget.
+		network := newTestNetwork(t, genesis)
 		state := network.chain.State()
-		state.SetWorkLimits(rapid.IntRange(1, 3).Draw(t, "work limit"))
+		workLimit := rapid.IntRange(1, 3).Draw(t, "work limit")
 		generator := operationGenerator{t, rapid.Uint64Range(995, 1_005), rapid.Uint64Range(2, 900), rapid.Just[uint64](1)}
 		models := []cancellationModel{{map[uint64]event.Order{}, map[ledger.Address]uint64{}}}
 		for range 6 {
+			state.SetWorkLimits(workLimit)
 			drawFork(t, network)
 			model := models[network.Height()].clone()
 			var transactions []ledger.IncludedTransaction
@@ -122,6 +127,7 @@ func TestCancelsTakeEffectAtOnceWhenBudgetsAreExhausted(t *testing.T) {
 			models = append(models[:block.Height], model)
 		}
 		model := models[network.Height()]
+		state.SetWorkLimits(workLimit)
 		for range state.CountOrders() + 2*allocatedTraderCount {
 			model.beginBlock(network.applyUnchecked().Height + 1)
 		}
@@ -129,4 +135,30 @@ func TestCancelsTakeEffectAtOnceWhenBudgetsAreExhausted(t *testing.T) {
 			t.Fatalf("%d orders remain after the backlog, expected %d", state.CountOrders(), len(model.tradable))
 		}
 	})
+}
+
+func TestVoidOrdersObstructOnlyTheirOwnSideAndHideTheQuotesBehindThem(t *testing.T) {
+	network := newTestNetwork(t, newFundedGenesis(2, replaytest.TraderAddress))
+	state := network.chain.State()
+	state.SetWorkLimits(24) // Two for each side.
+	newAsks := func(market protocol.MarketID, expiringCount int) []ledger.IncludedTransaction {
+		return network.repeatOperations(alice, expiringCount+1, func(index uint64) protocol.Operation {
+			return protocol.PlaceOrder{
+				ID: index<<8 | uint64(market), Market: market, Side: protocol.Sell, Price: unit, Quantity: unit,
+				ExpiryHeight: 2 + 9*(index/uint64(expiringCount)),
+			}
+		})
+	}
+	network.applyBlock(slices.Concat(newAsks(replaytest.ASHUSD, 100), newAsks(replaytest.KALUSD, 2))...)
+	network.applyBlock()
+	if len(state.GetTradableDepth(replaytest.ASHUSD, protocol.Sell, 1)) != 0 ||
+		len(state.GetTradableDepth(replaytest.KALUSD, protocol.Sell, 1)) != 1 {
+		t.Error("the tradable depth does not consist of the one ask that a taker can reach")
+	}
+	block := network.applyBlock(network.NewOperations(bob,
+		protocol.PlaceOrder{Market: replaytest.ASHUSD, Price: unit, Quantity: unit},
+		protocol.PlaceOrder{Market: replaytest.KALUSD, Price: unit, Quantity: unit}))
+	if len(block.Trades) != 1 || block.Trades[0].Market != replaytest.KALUSD {
+		t.Errorf("trades are %+v, expected one in KAL/USD", block.Trades)
+	}
 }

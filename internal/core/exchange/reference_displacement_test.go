@@ -1,0 +1,81 @@
+package exchange_test
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kaldera-market/kaldera/internal/core/exchange"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// displaceBids restores the limit after bid has rested, or changes nothing and returns false.
+func (r *reference) displaceBids(bid exchange.Order) bool {
+	before := r.clone()
+	from, amount := r.computeHold(bid)
+	amounts := make([]uint64, len(r.genesis.Markets))
+	for _, order := range r.listOtherBids(bid) {
+		amounts[order.Market] += order.Price * order.Remaining
+	}
+	getValue := func(market protocol.MarketID, addedAmount uint64) uint64 {
+		var held [protocol.AssetsMax]uint64
+		held[r.genesis.Markets[market].Coin] = amounts[market]/unit + addedAmount
+		return r.sumValues(held)
+	}
+	displace := func(isSelected func(exchange.Order) bool) {
+		for _, order := range r.listOtherBids(bid) {
+			if r.computeHeldValue(r.orders) > r.getCollateral() && isSelected(order) {
+				r.removeOrder(order)
+				amounts[order.Market] -= min(amounts[order.Market], order.Held*unit)
+			}
+		}
+	}
+	share := r.getCollateral() / 12
+	takesDistant := !r.isDistant(bid) || getValue(bid.Market, 0) < share
+	takesNear := !r.isDistant(bid) && getValue(bid.Market, amount) <= share
+	isOutbid := func(order exchange.Order) bool {
+		return order.Market == bid.Market && r.isBelowBand(order.Price, bid.Price)
+	}
+	displace(func(order exchange.Order) bool { return isOutbid(order) && r.isDistant(order) })
+	displace(func(order exchange.Order) bool {
+		return takesDistant && order.Market != bid.Market && r.isDistant(order)
+	})
+	standing := before.standing
+	standing[from.Asset] += amount
+	if r.sumValues(standing) > r.getCollateral() {
+		displace(isOutbid)
+		fullest := slices.MaxFunc([]protocol.MarketID{0, 1, 2, 3, 4, 5}, func(a, b protocol.MarketID) int {
+			return cmp.Compare(getValue(a, 0), getValue(b, 0))
+		})
+		displace(func(order exchange.Order) bool {
+			return takesNear && order.Market == fullest && getValue(fullest, 0) >= share
+		})
+	}
+	if r.computeHeldValue(r.orders) > r.getCollateral() {
+		*r = before
+		return false
+	}
+	return true
+}
+
+// listOtherBids sorts by market, then from the lowest price, then from the newest.
+func (r *reference) listOtherBids(bid exchange.Order) []exchange.Order {
+	bids := r.selectOrders(func(order exchange.Order) bool { return order.Side == protocol.Buy && order.Sequence != bid.Sequence })
+	slices.SortFunc(bids, func(a, b exchange.Order) int {
+		return cmp.Or(cmp.Compare(a.Market, b.Market), cmp.Compare(a.Price, b.Price), cmp.Compare(b.Sequence, a.Sequence))
+	})
+	return bids
+}
+
+func (r *reference) isBelowBand(price, marketPrice uint64) bool {
+	return price < marketPrice-marketPrice*r.genesis.Parameters[protocol.PriceBandBasisPoints]/protocol.BasisPointsPerUnit
+}
+
+func (r *reference) isDistant(bid exchange.Order) bool {
+	marketPrice := r.prices[bid.Market]
+	for _, order := range r.orders {
+		if order.Market == bid.Market && order.Side == protocol.Sell {
+			marketPrice = min(marketPrice, order.Price)
+		}
+	}
+	return r.isBelowBand(bid.Price, marketPrice)
+}
