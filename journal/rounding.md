@@ -55,3 +55,14 @@ review asked for the worst block instead, and `BenchmarkSpamBlock` fills a block
 formatted only on demand. The last column adds the ledger's cap of 524,288 operations a block; before it, 32 MiB held up
 to 16.5 million. Checking level totals first would not have bounded a FOK order, since a sender can spread its own
 orders over 1,000 levels. The budget did not change the state hash of the large workload (seed 1).
+
+## Version 2: fees that splitting cannot avoid
+
+Buying 980 KAL in pieces of 0.49 paid no taker fee instead of 1.96 KAL.
+
+We first rounded each order's running fee up, which needs no state. The property test with extreme amounts showed the fault at once:
+the buyer of one indivisible token pays all of it as the fee.
+
+Now each account carries the fraction of a base unit, for each asset, to its next fill. Its fees sum to the exact fee rounded down once, so
+the pieces pay 1.96 KAL too. A new account saves under one base unit. The cost is 8 bytes for each balance, and a fill of a single base
+unit can be the one that pays what earlier fills owed.

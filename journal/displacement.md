@@ -1,0 +1,57 @@
+# Displacement, and eviction that fits the deadline
+
+## Problem
+
+Under version 1, four accounts filled the limit at 0.1% of the price, and a market sale of 1,000 KAL received 4 COIN. And
+when 40,000 traders bid in both coins, a price fall needed 56,000 refunds, or 112 blocks.
+
+## Displacement
+
+The first build (6c79315) followed the design: a bid displaces bids of its market that are more than the band below it, and a
+market with under a twelfth of the limit takes from the fullest. A model that had written none of it broke it four ways.
+
+| Attack | Result | Rule now (dc6deda) |
+|---|---|---|
+| Fill the limit one tick above the best bid, displace from another market, and cancel everything, in one transaction | All 100 near bids gone, at no risk | Near bids go only if bids of earlier blocks fill the limit. |
+| Occupy the limit in another market | The best bid is refused once its market has a twelfth | A near bid displaces distant bids anywhere. |
+| Spend the block's visits on 1,024 failing displacements | No better bid rests | A failure that the block cannot pay for closes what it visited. |
+| Displace and cancel while the price is stale | 7,600 COIN emptied 98,762, since the cap followed the held value down | The cap is stored at the onset. |
+
+Not built:
+
+- **Displacing at the end of the block**, so that the new bid must stand. A bid 12% above a distant one is itself distant and risks nothing.
+- **A fee on the displaced value.** The honest bidder would pay it, as often as the occupier chooses.
+- **Never displacing near bids across markets.** Bids 9% below the price of an idle market would shut out the other five.
+
+### What it costs to clear others' distant bids
+
+With a limit of 60,000, of which 200 distant bids hold 20,000 (`TestClearingDistantBidsTakesTheFreeRoomPlusTheirValue`):
+
+| Attacker's bids | Cleared |
+|---|---|
+| 40,000 | 0 |
+| 50,000 | 10,000 |
+| 60,000 | 20,000 |
+
+So it takes the free room plus the cleared value, in at least four accounts. **That is capital, not cost**: there is no fee, and the bids
+can be cancelled in the same block. The victims lose their time priority and keep their coins.
+
+Two more limits. An ask just above distant bids makes them near, though anyone can take that ask; other markets then keep only their
+twelfth. And quotes that makers replaced earlier in a block do not count as standing, which can refuse a small market's near bid in that block.
+
+## Eviction
+
+A refund is one transfer for a trader and coin, a holding. With N slots left in 40 blocks, some choice fits exactly when the N largest
+holdings cover the excess, apart from one base unit of rounding. Evicting only from those would fit, but would take near bids that the usual order
+leaves. So a binary search finds how many of the largest holdings can stay eligible, and the usual order runs over them.
+
+40,000 traders hold a near bid of 1 USD and a distant bid of 1 COIN:
+
+| KAL/USD falls from 1 to | Refunds in the usual order (computed) | Refunds now | Blocks now |
+|---|---|---|---|
+| 0.90 | 17,778 | 17,778 | 36 |
+| 0.64 | 48,000 | 20,000 | 40 |
+| 0.50 | 55,000 | 20,000 | 40 |
+| 0.25 | 67,500 | 30,000, the fewest possible | 60 |
+
+The search reads every bid. It runs only when the usual order does not fit, which includes each further eviction during a full backlog.

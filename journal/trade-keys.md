@@ -1,0 +1,16 @@
+# What a stolen trade key can do
+
+A trade key cannot name a recipient, but its holder can be the counterparty. In
+`testdata/scenarios/trade_key_loses_funds_by_trading.txt`, 100 KAL worth 400 COIN go for 0.1 COIN. We compared limits on paper:
+
+| Limit | Why it fails |
+|---|---|
+| A price band around the best opposite order | The thief's bid is the best in a thin market. |
+| A 10% band around the reference price | A round trip loses 18%, so 24 of them in one block take 99%. That price also lags, and would stop an honest maker in a fast market. |
+| Post-only orders | The thief takes them inside the spread, or in an empty market. |
+| A budget of turnover | It works only if it is below a maker's ordinary turnover. |
+
+None bounds the loss, and each would suggest that it did. We built none, and the manual states the risk. The key still protects the
+ledger account, the bond and the right to revoke. A bot should trade an account that holds only its working capital.
+
+A rejection is attributed to the account only if the key was valid. Otherwise anyone could write to anyone's history.
