@@ -1,7 +1,7 @@
 package main
 
 import (
-	"slices"
+	"iter"
 
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -14,6 +14,8 @@ type finalChain struct {
 	hashes       []ledger.Hash
 	authorities  []*ledger.Authority
 	transactions map[ledger.Hash]finalTransaction
+	// batches holds custody's transactions in sequence.
+	batches []finalTransaction
 	// payments holds the transfers out of custody. An unreadable memo has the zero id.
 	payments map[protocol.PayoutID][]payment
 	// paymentCounts[h] is the number of payments in block h.
@@ -43,9 +45,11 @@ func indexChain(source *record) finalChain {
 		for index := range block.Transactions {
 			transaction := finalTransaction{&block.Transactions[index], block.Height}
 			id := transaction.ComputeID(source.Genesis.ChainID)
-			if chain.transactions[id] = transaction; transaction.Sender != source.Genesis.Custody.Address {
+			chain.transactions[id] = transaction
+			if transaction.Sender != source.Genesis.Custody.Address {
 				continue
 			}
+			chain.batches = append(chain.batches, transaction)
 			for _, operation := range transaction.Operations {
 				if operation.Authority != nil {
 					authority = operation.Authority
@@ -71,16 +75,16 @@ func (c *finalChain) isOrphan(height uint64, hash ledger.Hash) bool {
 	return height <= c.lastHeight && c.hashes[height] != hash
 }
 
-// computeCollateral sums the smallest half of the weights. They equal the bonds, because only a bond
-// above the median is capped.
-func (c *finalChain) computeCollateral(height uint64) (collateral int64) {
-	var weights []int64
-	for _, key := range c.authorities[height].Keys {
-		weights = append(weights, int64(key.Weight))
+// decodeOperations yields the exchange operations of type T in the final blocks, in no particular order.
+func decodeOperations[T protocol.Operation](c *checker) iter.Seq2[finalTransaction, T] {
+	return func(yield func(finalTransaction, T) bool) {
+		for _, final := range c.transactions {
+			for _, operation := range final.Operations {
+				decoded, _ := protocol.DecodeOperation(operation.Data)
+				if typed, isMatch := decoded.(T); isMatch && !yield(final, typed) {
+					return
+				}
+			}
+		}
 	}
-	slices.Sort(weights)
-	for _, weight := range weights[:len(weights)/2] {
-		collateral += weight
-	}
-	return collateral
 }

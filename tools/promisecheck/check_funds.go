@@ -145,14 +145,14 @@ func (c *checker) computeHeld(bid api.Order) (coin string, amount int64) {
 	return coin, divideCeil(parseUnits(bid.Remaining)*parseUnits(bid.Price), c.getScale(token))
 }
 
-// checkLimit values the open bids that the traders saw, and compares them with the collateral on the ledger.
+// checkLimit values the open bids that the traders saw, and compares them with the collateral of the elected set.
 func (c *checker) checkLimit(r *result) {
 	limits, openBids := c.collectLimits(), map[orderKey]api.Order{}
 	for height := range c.lastHeight + 1 {
 		for owner, events := range c.accountEvents[height] {
 			for _, order := range events.Orders {
-				if delete(openBids, orderKey{owner, order.ID}); order.Status == api.OrderOpen &&
-					order.Side == protocol.Buy.String() {
+				delete(openBids, orderKey{owner, order.ID})
+				if order.Status == api.OrderOpen && order.Side == protocol.Buy.String() {
 					openBids[orderKey{owner, order.ID}] = order
 				}
 			}
@@ -161,7 +161,8 @@ func (c *checker) checkLimit(r *result) {
 		if limit == nil {
 			continue
 		}
-		held, heldValue, collateral := map[string]int64{}, int64(0), c.computeCollateral(height)
+		collateral := computeCollateral(c.listElectedWeights(height))
+		held, heldValue := map[string]int64{}, int64(0)
 		for _, bid := range openBids {
 			coin, amount := c.computeHeld(bid)
 			held[coin] += amount

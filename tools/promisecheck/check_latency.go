@@ -16,16 +16,15 @@ const (
 
 // findPayingHeights returns the blocks that must pay whatever was owed before them: no fork published
 // them, the ledger stayed connected, and a threshold was signing at their parent with enough peers.
-func (c *checker) findPayingHeights() map[uint64]bool {
-	publishedMs, isInterrupted := map[uint64]int64{}, map[uint64]bool{}
-	for _, block := range slices.Backward(c.publications) {
+func (c *checker) findPayingHeights(hasEnoughPeers func(*api.Status) bool) map[uint64]bool {
+	isInterrupted := map[uint64]bool{}
+	for _, block := range c.publications {
 		if block.IsDisconnect {
 			isInterrupted[block.Height] = true
-		} else {
-			publishedMs[block.Height] = block.ReceivedMs
 		}
 	}
-	signers, mustPay := c.findAvailableSigners(publishedMs), map[uint64]bool{}
+	signers := c.findAvailableSigners(hasEnoughPeers)
+	mustPay := map[uint64]bool{}
 	for height := range c.lastHeight {
 		// A rotation in the next block can make either authority the one that signs.
 		hasThreshold := true
@@ -43,6 +42,24 @@ func (c *checker) findPayingHeights() map[uint64]bool {
 	return mustPay
 }
 
+// findPublicationTimes returns when the first replica delivered each height.
+func (c *checker) findPublicationTimes() map[uint64]int64 {
+	publishedMs := map[uint64]int64{}
+	for _, block := range slices.Backward(c.publications) {
+		if !block.IsDisconnect {
+			publishedMs[block.Height] = block.ReceivedMs
+		}
+	}
+	return publishedMs
+}
+
+// hasThresholdOfPeers assumes that every operator outside the authority is among the node's peers.
+func (c *checker) hasThresholdOfPeers(status *api.Status) bool {
+	signerCount := len(c.authorities[status.Height].Keys)
+	connectedCount := status.PeerCount + 1 - (len(c.Genesis.Operators) - signerCount)
+	return connectedCount*protocol.BasisPointsPerUnit > signerCount*int(c.Genesis.Parameters[protocol.ThresholdBasisPoints])
+}
+
 type signerAtHeight struct {
 	key    ledger.PublicKey
 	height uint64
@@ -50,15 +67,15 @@ type signerAtHeight struct {
 
 // findAvailableSigners returns the nodes that were signing at a block in the first three quarters of
 // its interval, and did not report a lack of peers within partitionDetectionMs.
-func (c *checker) findAvailableSigners(publishedMs map[uint64]int64) map[signerAtHeight]bool {
+func (c *checker) findAvailableSigners(hasEnoughPeers func(*api.Status) bool) map[signerAtHeight]bool {
+	publishedMs := c.findPublicationTimes()
 	isAvailable := map[signerAtHeight]bool{}
 	for received, status := range decodeResponses[api.Status](c.record, statusPath) {
 		height := status.Height
 		if !status.Signing || !c.hasBlock(height, status.BlockHash) {
 			continue
 		}
-		peerShare := uint64((status.PeerCount + 1) * protocol.BasisPointsPerUnit / len(c.authorities[height].Keys))
-		if peerShare <= c.Genesis.Parameters[protocol.ThresholdBasisPoints] {
+		if !hasEnoughPeers(status) {
 			for ; height > 0 && publishedMs[height+1] > received.ReceivedMs-partitionDetectionMs; height-- {
 				delete(isAvailable, signerAtHeight{status.SigningKey, height})
 			}
@@ -72,31 +89,41 @@ func (c *checker) findAvailableSigners(publishedMs map[uint64]int64) map[signerA
 // checkLatency requires that no payout waits through a block that had to pay and had a free slot.
 func (c *checker) checkLatency(r *result) {
 	var latencies []int
-	skippedCounts := make([]int, c.lastHeight+1)
 	for id, owed := range c.debts {
 		for _, paid := range c.payments[id] {
 			latencies = append(latencies, int(paid.height-owed.height))
 			if c.mustPay[owed.height+1] {
 				r.evidence["payouts_due_in_next_block"]++
 			}
-			for height := owed.height + 1; height < paid.height; height++ {
+		}
+	}
+	c.checkOverduePayouts(r, 1, c.mustPay)
+	slices.Sort(latencies)
+	if len(latencies) > 0 {
+		r.evidence["blocks_p50"] = latencies[len(latencies)/2]
+		r.evidence["blocks_p99"] = latencies[len(latencies)*99/100]
+		r.evidence["blocks_max"] = latencies[len(latencies)-1]
+	}
+}
+
+// checkOverduePayouts requires that each block in mustPay is full or leaves no payout that is ageBlocks old.
+func (c *checker) checkOverduePayouts(r *result, ageBlocks uint64, mustPay map[uint64]bool) {
+	skippedCounts := make([]int, c.lastHeight+1)
+	for id, owed := range c.debts {
+		for _, paid := range c.payments[id] {
+			for height := owed.height + ageBlocks; height < paid.height; height++ {
 				skippedCounts[height]++
 			}
 		}
 	}
 	for height := range c.lastHeight + 1 {
-		if !c.mustPay[height] || skippedCounts[height] == 0 || c.paymentCounts[height] == ledger.TransfersPerBlockMax {
+		if !mustPay[height] || skippedCounts[height] == 0 || c.paymentCounts[height] == ledger.TransfersPerBlockMax {
 			continue
 		}
 		r.evidence["unfilled_blocks"]++
 		r.require(c.isMisalignedByFault(height),
 			"block %d paid %d payouts and left %d, with a threshold signing",
 			height, c.paymentCounts[height], skippedCounts[height])
-	}
-	if slices.Sort(latencies); len(latencies) > 0 {
-		r.evidence["blocks_p50"] = latencies[len(latencies)/2]
-		r.evidence["blocks_p99"] = latencies[len(latencies)*99/100]
-		r.evidence["blocks_max"] = latencies[len(latencies)-1]
 	}
 }
 

@@ -14,14 +14,29 @@ func (c *checker) checkPublications(r *result) {
 	for height := uint64(1); height <= c.lastHeight; height++ {
 		r.require(c.blocks[height].Parent == c.hashes[height-1], "block %d is not the child of block %d", height, height-1)
 	}
-	var headHeight uint64
-	latest, wasConnected := map[uint64]*publication{}, true
+	for _, stream := range c.splitPublications() {
+		c.checkBlockStream(r, stream)
+	}
+}
+
+// splitPublications groups the publications by replica.
+func (c *checker) splitPublications() map[int][]*publication {
+	streams := map[int][]*publication{}
 	for _, block := range c.publications {
-		if !block.IsDisconnect && !wasConnected {
-			r.evidence["reconnections"]++
-		}
-		if wasConnected = !block.IsDisconnect; block.IsDisconnect {
+		streams[block.ReplicaIndex] = append(streams[block.ReplicaIndex], block)
+	}
+	return streams
+}
+
+func (c *checker) checkBlockStream(r *result, stream []*publication) {
+	var headHeight uint64
+	latest := map[uint64]*publication{}
+	for index, block := range stream {
+		if block.IsDisconnect {
 			continue
+		}
+		if index > 0 && stream[index-1].IsDisconnect {
+			r.evidence["reconnections"]++
 		}
 		r.evidence["published_blocks"]++
 		if previous := latest[block.Height]; previous != nil && previous.Hash != block.Hash {
@@ -32,7 +47,8 @@ func (c *checker) checkPublications(r *result) {
 			r.require(c.isForked(block.Height) && c.blocks[block.Height].Branch > block.Branch,
 				"published block %d (%s) was lost without a fork", block.Height, block.Hash)
 		}
-		latest[block.Height], headHeight = block, max(headHeight, block.Height)
+		latest[block.Height] = block
+		headHeight = max(headHeight, block.Height)
 	}
 }
 

@@ -107,7 +107,7 @@ func (c *checker) checkEqualResponses(r *result) {
 	for received, body := range decodeResponses[api.Page[struct{}]](c.record, "") {
 		key := question{received.Path, body.BlockHash}
 		switch expected := first[key]; {
-		case received.Path == statusPath || strings.HasPrefix(received.Path, blockPathPrefix):
+		case received.Path == statusPath || received.Path == signersPath || strings.HasPrefix(received.Path, blockPathPrefix):
 		case body.History != nil && !body.History.Complete:
 			r.evidence["flagged_incomplete"]++
 		case expected == nil:

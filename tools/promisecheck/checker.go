@@ -23,7 +23,7 @@ type check struct {
 	run  func(*checker, *result)
 }
 
-var allChecks = []check{
+var commonChecks = []check{
 	{"ledger-durability", (*checker).checkPublications},
 	{"client-outcomes", (*checker).checkRequests},
 	{"P1-limit", (*checker).checkLimit},
@@ -43,6 +43,25 @@ var allChecks = []check{
 	{"book-streams", (*checker).checkBookStreams},
 }
 
+// version2Checks cover the guarantees that rules version 1 does not give.
+var version2Checks = []check{
+	{"suspension", (*checker).checkSuspension},
+	{"posted-signatures", (*checker).checkPostedSignatures},
+	{"stall-reports", (*checker).checkStallReports},
+	{"checkpoints", (*checker).checkCheckpoints},
+	{"balance-proofs", (*checker).checkProofs},
+	{"snapshot-sources", (*checker).checkSnapshotTrials},
+	{"ledger-replicas", (*checker).checkReplicas},
+	{"ledger-failover", (*checker).checkFailover},
+}
+
+func selectChecks(source *record) []check {
+	if source.Genesis.Parameters[protocol.RulesVersion] == 1 {
+		return commonChecks
+	}
+	return slices.Concat(commonChecks, version2Checks)
+}
+
 // checker holds a record and what several checks derive from it.
 type checker struct {
 	*record
@@ -51,7 +70,8 @@ type checker struct {
 	accountEvents []map[ledger.Address]*api.AccountEvents
 	debts         map[protocol.PayoutID]debt
 	// mustPay holds the heights at which the conditions for a payment were observed.
-	mustPay map[uint64]bool
+	mustPay    map[uint64]bool
+	departures map[ledger.Address]departure
 }
 
 // result is the outcome of one check. Its evidence says how much the record exercised the promise.
@@ -74,7 +94,8 @@ func runChecks(source *record, checks []check) (results []*result) {
 	c := &checker{record: source, finalChain: indexChain(source)}
 	c.accountEvents = c.collectAccountEvents()
 	c.debts = c.collectDebts()
-	c.mustPay = c.findPayingHeights()
+	c.mustPay = c.findPayingHeights(c.hasThresholdOfPeers)
+	c.departures = c.collectDepartures()
 	for _, check := range checks {
 		outcome := &result{name: check.name, evidence: map[string]int{}}
 		check.run(c, outcome)

@@ -14,10 +14,12 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// loadFixture returns a real record, made by `NODES=4 TRADERS=6 DURATION_S=45 run-local DIRECTORY`.
-// To keep it small, nodes 0 and 3 have only their statuses, and node 2 its statuses and deposits.
-func loadFixture(t *testing.T) *record {
-	loaded, err := loadRecord("testdata/record.jsonl.gz")
+// version1Fixture is a real record of rules version 1, with 4 nodes, 6 traders and one ledger. To keep it small,
+// nodes 0 and 3 have only their statuses, and node 2 its statuses and deposits.
+const version1Fixture = "testdata/record.jsonl.gz"
+
+func loadFixture(t *testing.T, path string) *record {
+	loaded, err := loadRecord(path)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -93,21 +95,22 @@ func editFills(edit func(*api.Fill)) func(*record) {
 }
 
 func TestRecordOfCorrectNetworkPasses(t *testing.T) {
-	if err := writeResults(t.Output(), runChecks(loadFixture(t), allChecks)); err != nil {
-		t.Error(err)
+	for _, path := range []string{version1Fixture, version2Fixture} {
+		loaded := loadFixture(t, path)
+		if err := writeResults(t.Output(), runChecks(loaded, selectChecks(loaded))); err != nil {
+			t.Error(path, err)
+		}
 	}
+}
+
+type corruption struct {
+	check, expectedViolation string
+	corruptRecord            func(*record)
 }
 
 func TestEachCheckFailsOnACorruptedRecord(t *testing.T) {
 	type batch = ledger.IncludedTransaction
-	untested := map[string]bool{}
-	for _, check := range allChecks {
-		untested[check.name] = true
-	}
-	for _, test := range []struct {
-		check, expectedViolation string
-		corruptRecord            func(*record)
-	}{
+	runCorruptions(t, version1Fixture, commonChecks, []corruption{
 		{"ledger-durability", "lost without a fork", func(f *record) { f.Forks = nil }},
 		{"ledger-durability", "final block 9 was replaced", func(f *record) {
 			f.publications = append(f.publications, &publication{BlockRef: ledger.BlockRef{Height: 9}})
@@ -143,14 +146,23 @@ func TestEachCheckFailsOnACorruptedRecord(t *testing.T) {
 		{"streams", "sent block", dropMessages(api.MessageUpdate, api.TopicBlocks, 10)},
 		{"streams", "never revoked", dropMessages(api.MessageRollback, "", 1)},
 		{"book-streams", "differs", dropMessages(api.MessageUpdate, api.TopicBookPrefix, 2)},
-	} {
+	})
+}
+
+// runCorruptions requires the expected violation from each corruption, and a corruption for each of checks.
+func runCorruptions(t *testing.T, fixturePath string, checks []check, corruptions []corruption) {
+	untested := map[string]bool{}
+	for _, check := range checks {
+		untested[check.name] = true
+	}
+	for _, test := range corruptions {
 		delete(untested, test.check)
 		t.Run(test.check+"/"+test.expectedViolation, func(t *testing.T) {
 			t.Parallel()
-			corrupted := loadFixture(t)
+			corrupted := loadFixture(t, fixturePath)
 			test.corruptRecord(corrupted)
-			index := slices.IndexFunc(allChecks, func(candidate check) bool { return candidate.name == test.check })
-			results := runChecks(corrupted, allChecks[index:index+1])
+			index := slices.IndexFunc(checks, func(candidate check) bool { return candidate.name == test.check })
+			results := runChecks(corrupted, checks[index:index+1])
 			if !strings.Contains(strings.Join(results[0].violations, "\n"), test.expectedViolation) {
 				t.Errorf("violations are %q", results[0].violations)
 			}
@@ -160,7 +172,7 @@ func TestEachCheckFailsOnACorruptedRecord(t *testing.T) {
 		})
 	}
 	if len(untested) > 0 {
-		t.Errorf("checks without a corrupted: %v", untested)
+		t.Errorf("checks without a corruption: %v", untested)
 	}
 }
 

@@ -27,7 +27,8 @@ func newRecordCommand() *cobra.Command {
 		},
 	}
 	flags := command.Flags()
-	flags.StringVar(&options.ledgerURL, "ledger", "", "URL of the ledger")
+	flags.StringSliceVar(&options.ledgerURLs, "ledger", nil, "URL of every ledger replica")
+	flags.StringVar(&options.kalderaPath, "kaldera", "", "kaldera binary for the snapshot trials; without it they are skipped")
 	flags.StringSliceVar(&options.nodeURLs, "nodes", nil, "API URL of every node")
 	flags.Uint64Var(&options.seed, "seed", 1, "seed with which the network was prepared")
 	flags.IntVar(&options.traderCount, "traders", 600, "number of traders; at most the number in the genesis")
@@ -46,7 +47,7 @@ func newCheckCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return writeResults(command.OutOrStdout(), runChecks(loaded, allChecks))
+			return writeResults(command.OutOrStdout(), runChecks(loaded, selectChecks(loaded)))
 		},
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -24,15 +25,23 @@ const (
 	responseTimeout     = 5 * time.Second
 	statusPath          = "/v1/status"
 	limitPath           = "/v1/limit"
+	signersPath         = "/v1/signers"
 	blockPathPrefix     = "/v1/blocks/"
 	lookupPathPrefix    = "/v1/transactions/"
+	// sampleIntervalBlocks is the period of a node's large responses: the signers and a balance proof.
+	sampleIntervalBlocks = 5
+	responseBytesMax     = 256 << 20
 )
 
 func (r *recorder) startObservers(ctx context.Context) *sync.WaitGroup {
 	observers := new(sync.WaitGroup)
-	observers.Go(func() { r.followLedger(ctx) })
-	for index := range r.nodeURLs {
-		observers.Go(func() { r.pollNode(ctx, index) })
+	for index := range r.replicas {
+		observers.Go(func() { r.followReplica(ctx, index) })
+		observers.Go(func() { r.pollReplica(ctx, index) })
+	}
+	for index, nodeURL := range r.nodeURLs {
+		observers.Go(func() { r.pollNode(ctx, index, nodeURL) })
+		observers.Go(func() { r.runProofTrials(ctx, index) })
 	}
 	topics := []string{api.TopicBlocks}
 	for market := range r.genesis.Markets {
@@ -45,26 +54,6 @@ func (r *recorder) startObservers(ctx context.Context) *sync.WaitGroup {
 		observers.Go(func() { r.followTopics(ctx, r.clients[index%len(r.clients)], group) })
 	}
 	return observers
-}
-
-func (r *recorder) followLedger(ctx context.Context) {
-	handleBlock := func(update ledger.BlockUpdate) error {
-		header, err := ledger.VerifyHeader(update.Encoded, r.genesis.ChainID, r.genesis.ProducerKey)
-		if err != nil {
-			return err
-		}
-		block := ledger.BlockRef{Height: header.Height, Hash: header.ComputeHash(r.genesis.ChainID)}
-		r.writeEntry(entry{Publication: &publication{BlockRef: block, Branch: header.Branch, ReceivedMs: r.getElapsedMs()}})
-		r.ledgerHeight.Store(max(header.Height, r.ledgerHeight.Load()))
-		return nil
-	}
-	for r.waitForPoll(ctx) {
-		// FollowBlocks always ends with an error, and the next entry records that.
-		_ = r.ledger.FollowBlocks(ctx, ledger.ComputeFinalHeight(r.ledgerHeight.Load()), handleBlock)
-		r.writeEntry(entry{
-			Publication: &publication{BlockRef: ledger.BlockRef{Height: r.ledgerHeight.Load()}, IsDisconnect: true},
-		})
-	}
 }
 
 func (r *recorder) followTopics(ctx context.Context, nodes *client.Client, topics []string) {
@@ -84,16 +73,20 @@ func (r *recorder) followTopics(ctx context.Context, nodes *client.Client, topic
 }
 
 // pollNode reads the status several times a block and the state once, whatever the status says.
-func (r *recorder) pollNode(ctx context.Context, nodeIndex int) {
+func (r *recorder) pollNode(ctx context.Context, nodeIndex int, nodeURL string) {
 	var polledHeight uint64
 	for r.waitForPoll(ctx) {
 		height := r.ledgerHeight.Load()
-		if !r.recordResponse(ctx, nodeIndex, statusPath) || height == polledHeight {
+		if !r.recordResponse(ctx, nodeIndex, nodeURL, statusPath) || height == polledHeight {
 			continue
 		}
 		polledHeight = height
-		for _, path := range append(r.selectPaths(height), statusPath) {
-			if !r.recordResponse(ctx, nodeIndex, path) {
+		paths := r.selectPaths(height)
+		if (height+uint64(nodeIndex))%sampleIntervalBlocks == 0 {
+			paths = append(paths, signersPath)
+		}
+		for _, path := range append(paths, statusPath) {
+			if !r.recordResponse(ctx, nodeIndex, nodeURL, path) {
 				break
 			}
 		}
@@ -123,16 +116,43 @@ func (r *recorder) selectPaths(height uint64) []string {
 }
 
 // recordResponse reports whether the node answered.
-func (r *recorder) recordResponse(ctx context.Context, nodeIndex int, path string) bool {
+func (r *recorder) recordResponse(ctx context.Context, nodeIndex int, nodeURL, path string) bool {
 	result := &response{NodeIndex: nodeIndex, Path: path, LedgerHeight: r.ledgerHeight.Load()}
 	var err error
-	result.StatusCode, result.Body, err = getJSON(ctx, r.nodeURLs[nodeIndex]+path)
-	result.ReceivedMs, result.IsRefused = r.getElapsedMs(), errors.Is(err, syscall.ECONNREFUSED)
+	result.StatusCode, result.Body, err = getJSON(ctx, nodeURL+path)
+	result.ReceivedMs = r.getElapsedMs()
+	result.IsRefused = errors.Is(err, syscall.ECONNREFUSED)
 	r.writeEntry(entry{Response: result})
 	return err == nil
 }
 
 func getJSON(ctx context.Context, url string) (statusCode int, body json.RawMessage, err error) {
+	statusCode, content, err := getBytes(ctx, url)
+	if err == nil {
+		err = json.Unmarshal(content, &body)
+	}
+	if err != nil {
+		return 0, nil, err
+	}
+	return statusCode, body, nil
+}
+
+// fetchValue reports whether url answered with status 200 and a body that decodes into value.
+func fetchValue(ctx context.Context, url string, value any) bool {
+	content := fetchContent(ctx, url)
+	return json.Unmarshal(content, value) == nil
+}
+
+// fetchContent returns nil unless url answers with status 200.
+func fetchContent(ctx context.Context, url string) []byte {
+	statusCode, content, err := getBytes(ctx, url)
+	if err != nil || statusCode != http.StatusOK {
+		return nil
+	}
+	return content
+}
+
+func getBytes(ctx context.Context, url string) (statusCode int, body []byte, err error) {
 	ctx, cancel := context.WithTimeout(ctx, responseTimeout)
 	defer cancel()
 	httpRequest, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
@@ -144,8 +164,6 @@ func getJSON(ctx context.Context, url string) (statusCode int, body json.RawMess
 		return 0, nil, err
 	}
 	defer httpResponse.Body.Close()
-	if err := json.NewDecoder(httpResponse.Body).Decode(&body); err != nil {
-		return 0, nil, err
-	}
-	return httpResponse.StatusCode, body, nil
+	body, err = io.ReadAll(io.LimitReader(httpResponse.Body, responseBytesMax))
+	return httpResponse.StatusCode, body, err
 }

@@ -23,6 +23,9 @@ type entry struct {
 	Response    *response          `json:"response,omitempty"`
 	Message     *api.StreamMessage `json:"message,omitempty"`
 	Publication *publication       `json:"publication,omitempty"`
+	Replica     *response          `json:"replica,omitempty"`
+	Proof       *proofTrial        `json:"proof,omitempty"`
+	Snapshot    *snapshotTrial     `json:"snapshot,omitempty"`
 	Trailer     *trailer           `json:"trailer,omitempty"`
 }
 
@@ -51,9 +54,10 @@ type response struct {
 	Body       json.RawMessage `json:"body,omitempty"`
 }
 
-// publication is a block that the ledger streamed, or with IsDisconnect the loss of the stream after Height.
+// publication is a block that a ledger replica streamed, or with IsDisconnect the loss of the stream after Height.
 type publication struct {
 	ledger.BlockRef
+	ReplicaIndex int    `json:"replica_index,omitempty"`
 	Branch       uint64 `json:"branch"`
 	ReceivedMs   int64  `json:"received_ms"`
 	IsDisconnect bool   `json:"is_disconnect,omitempty"`
@@ -61,10 +65,13 @@ type publication struct {
 
 // trailer is the last entry. It holds what the ledger served after the run.
 type trailer struct {
-	Version   int               `json:"version"`
-	Genesis   *protocol.Genesis `json:"genesis"`
-	Authority *ledger.Authority `json:"authority"`
-	Forks     []ledgerapi.Fork  `json:"forks"`
+	Version         int               `json:"version"`
+	Genesis         *protocol.Genesis `json:"genesis"`
+	Authority       *ledger.Authority `json:"authority"`
+	Forks           []ledgerapi.Fork  `json:"forks"`
+	BlockIntervalMs int64             `json:"block_interval_ms,omitempty"`
+	// ReplicaHashes holds each replica's hash of the last final block, or zero if it served none.
+	ReplicaHashes []ledger.Hash `json:"replica_hashes,omitempty"`
 	// EncodedBlocks holds the final blocks from height 0.
 	EncodedBlocks [][]byte `json:"encoded_blocks"`
 }
@@ -77,6 +84,10 @@ type record struct {
 	responses    []*response
 	messages     []*api.StreamMessage
 	publications []*publication
+	// In replicaResponses, NodeIndex is the index of a ledger replica.
+	replicaResponses []*response
+	proofTrials      []*proofTrial
+	snapshotTrials   []*snapshotTrial
 }
 
 // recordWriter is safe for concurrent use. Close reports the first failed write.
@@ -133,6 +144,12 @@ func decodeRecord(lines io.Reader) (*record, error) {
 			decoded.messages = append(decoded.messages, line.Message)
 		case line.Publication != nil:
 			decoded.publications = append(decoded.publications, line.Publication)
+		case line.Replica != nil:
+			decoded.replicaResponses = append(decoded.replicaResponses, line.Replica)
+		case line.Proof != nil:
+			decoded.proofTrials = append(decoded.proofTrials, line.Proof)
+		case line.Snapshot != nil:
+			decoded.snapshotTrials = append(decoded.snapshotTrials, line.Snapshot)
 		case line.Trailer != nil:
 			decoded.trailer = *line.Trailer
 			return decoded, decoded.decodeTrailer()

@@ -24,7 +24,8 @@ import (
 const trailingBlockCount = 10
 
 type recordOptions struct {
-	ledgerURL              string
+	kalderaPath            string
+	ledgerURLs             []string
 	nodeURLs               []string
 	seed                   uint64
 	traderCount            int
@@ -35,6 +36,7 @@ type recorder struct {
 	recordOptions
 	*recordWriter
 	ledger        *ledgerhttp.Client
+	replicas      []*ledgerhttp.Client
 	genesis       *protocol.Genesis
 	keys          []*ledger.PrivateKey
 	blockInterval time.Duration
@@ -57,7 +59,8 @@ func recordNetwork(ctx context.Context, options recordOptions, path string) (err
 	if err := r.deriveKeys(); err != nil {
 		return err
 	}
-	if r.recordWriter, err = createRecord(path); err != nil {
+	r.recordWriter, err = createRecord(path)
+	if err != nil {
 		return err
 	}
 	lastHeight, err := r.recordTraffic(ctx)
@@ -68,8 +71,8 @@ func recordNetwork(ctx context.Context, options recordOptions, path string) (err
 }
 
 func (r *recorder) connect(ctx context.Context) (err error) {
-	if len(r.nodeURLs) == 0 || r.traderCount < 1 {
-		return errors.New("--nodes needs at least one URL, and --traders must be at least 1")
+	if len(r.nodeURLs) == 0 || len(r.ledgerURLs) == 0 || r.traderCount < 1 {
+		return errors.New("--nodes and --ledger need at least one URL, and --traders must be at least 1")
 	}
 	for index := range r.nodeURLs {
 		nodes, err := client.New(slices.Concat(r.nodeURLs[index:], r.nodeURLs[:index])...)
@@ -78,7 +81,15 @@ func (r *recorder) connect(ctx context.Context) (err error) {
 		}
 		r.clients = append(r.clients, nodes)
 	}
-	if r.ledger, err = ledgerhttp.NewClient(r.ledgerURL); err != nil {
+	for _, ledgerURL := range r.ledgerURLs {
+		replica, err := ledgerhttp.NewClient(ledgerURL)
+		if err != nil {
+			return err
+		}
+		r.replicas = append(r.replicas, replica)
+	}
+	r.ledger, err = ledgerhttp.NewFailoverClient(r.ledgerURLs...)
+	if err != nil {
 		return err
 	}
 	info, err := r.ledger.GetInfo(ctx)
@@ -88,7 +99,8 @@ func (r *recorder) connect(ctx context.Context) (err error) {
 	if info.BlockIntervalMs == 0 {
 		return errors.New("the ledger is stepped manually, expected timed blocks")
 	}
-	r.blockInterval, r.startCursor = time.Duration(info.BlockIntervalMs)*time.Millisecond, api.FormatStreamCursor(info.Head)
+	r.blockInterval = time.Duration(info.BlockIntervalMs) * time.Millisecond
+	r.startCursor = api.FormatStreamCursor(info.Head)
 	r.ledgerHeight.Store(info.Head.Height)
 	r.genesis, err = r.clients[0].GetGenesis(ctx)
 	return err
@@ -121,6 +133,9 @@ func (r *recorder) recordTraffic(ctx context.Context) (lastHeight uint64, err er
 	for index := range r.keys {
 		traders.Go(func() error { return r.runTrader(traderCtx, index) })
 	}
+	if r.kalderaPath != "" {
+		traders.Go(func() error { return r.runSnapshotTrials(traderCtx) })
+	}
 	if err := traders.Wait(); err != nil {
 		return 0, err
 	}
@@ -140,7 +155,10 @@ func (r *recorder) writeTrailer(ctx context.Context, lastHeight uint64) error {
 		return err
 	}
 	last := &trailer{Version: recordFormatVersion, Genesis: r.genesis, Authority: custody.Authority}
-	if last.Forks, err = r.ledger.ListForks(ctx); err != nil {
+	last.BlockIntervalMs = r.blockInterval.Milliseconds()
+	last.ReplicaHashes = r.fetchReplicaHashes(ctx, lastHeight)
+	last.Forks, err = r.ledger.ListForks(ctx)
+	if err != nil {
 		return err
 	}
 	for height := range lastHeight + 1 {
@@ -159,10 +177,14 @@ func (r *recorder) getElapsedMs() int64 { return time.Since(r.startTime).Millise
 
 func (r *recorder) getPollInterval() time.Duration { return r.blockInterval / 4 }
 
-// waitForPoll sleeps for the poll interval, and returns false if ctx ends first.
 func (r *recorder) waitForPoll(ctx context.Context) bool {
+	return waitForDelay(ctx, r.getPollInterval())
+}
+
+// waitForDelay sleeps for delay, and returns false if ctx ends first.
+func waitForDelay(ctx context.Context, delay time.Duration) bool {
 	select {
-	case <-time.After(r.getPollInterval()):
+	case <-time.After(delay):
 		return true
 	case <-ctx.Done():
 		return false

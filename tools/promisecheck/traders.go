@@ -28,6 +28,7 @@ const (
 // runTrader sends deposits and data operations concurrently, each after the previous one is final.
 func (r *recorder) runTrader(ctx context.Context, index int) error {
 	options := client.TraderOptions{SenderOptions: client.SenderOptions{PollInterval: 2 * r.getPollInterval()}}
+	options.AllowStalledDeposits = index%2 == 0 // Exercises both a deposit during a stall and its refusal.
 	trader, err := r.clients[index%len(r.clients)].NewTrader(ctx, r.keys[index], options)
 	if err != nil {
 		return fmt.Errorf("connect trader %d: %w", index, err)

@@ -1,0 +1,106 @@
+package main
+
+import (
+	"encoding/json"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+)
+
+const (
+	failoverMsMax = 6000
+	// replicaSilenceMs is the time without a response after which a replica counts as down.
+	replicaSilenceMs = 1000
+)
+
+// checkReplicas requires that a block that was final on any replica is in the final chain, and that all replicas
+// end with that chain.
+func (c *checker) checkReplicas(r *result) {
+	for index, hash := range c.ReplicaHashes {
+		r.evidence["replicas"]++
+		r.require(c.hasBlock(c.lastHeight, hash), "replica %d ends with hash %s (zero if it did not answer) for block %d, expected %s",
+			index, hash, c.lastHeight, c.hashes[c.lastHeight])
+	}
+	for index, stream := range c.splitPublications() {
+		latest := map[uint64]*publication{}
+		for _, block := range stream {
+			if block.IsDisconnect {
+				continue
+			}
+			latest[block.Height] = block
+			if final := latest[ledger.ComputeFinalHeight(block.Height)]; final != nil {
+				r.evidence["final_blocks"]++
+				r.require(!c.isOrphan(final.Height, final.Hash), "block %d (%s) was final on replica %d, but is not in the chain",
+					final.Height, final.Hash, index)
+			}
+		}
+	}
+}
+
+// checkFailover requires the next block within failoverMsMax of the previous block, of the loss of the leader, or of
+// the return of a majority, whichever is last.
+func (c *checker) checkFailover(r *result) {
+	publishedMs := c.findPublicationTimes()
+	lossTimesMs := c.findLeaderLosses()
+	for height, previousMs := range publishedMs {
+		nextMs, found := publishedMs[height+1]
+		if !found {
+			continue
+		}
+		startMs := previousMs
+		// A leader may publish a block between its last status and its failure.
+		lossIndex := slices.IndexFunc(lossTimesMs, func(lossMs int64) bool {
+			return previousMs-2*replicaPollInterval.Milliseconds() <= lossMs && lossMs < nextMs
+		})
+		if lossIndex >= 0 {
+			startMs = min(max(lossTimesMs[lossIndex], previousMs), previousMs+c.BlockIntervalMs)
+		}
+		delayMs := nextMs - max(startMs, c.findMajorityReturn(previousMs, nextMs))
+		if lossIndex >= 0 {
+			r.evidence["leader_changes"] = len(lossTimesMs)
+			r.recordMax("failover_ms_max", int(delayMs))
+		}
+		r.require(delayMs <= failoverMsMax, "block %d took %d ms with a majority of the replicas running, expected at most %d",
+			height+1, delayMs, failoverMsMax)
+	}
+}
+
+// findLeaderLosses returns, for each term but the last, when its leader last reported that it leads.
+func (c *checker) findLeaderLosses() []int64 {
+	lastSeenMs := map[uint64]int64{}
+	var lastTerm uint64
+	for _, received := range c.replicaResponses {
+		var status ledgerapi.ReplicaStatus
+		if json.Unmarshal(received.Body, &status) == nil && status.IsLeader && status.IsServing && status.Term >= lastTerm {
+			lastSeenMs[status.Term] = received.ReceivedMs
+			lastTerm = status.Term
+		}
+	}
+	delete(lastSeenMs, lastTerm)
+	return slices.Sorted(maps.Values(lastSeenMs))
+}
+
+// findMajorityReturn returns the time from which a majority of the replicas answered without interruption until
+// endMs. It is 0 if they already did at startMs.
+func (c *checker) findMajorityReturn(startMs, endMs int64) int64 {
+	answeredMs, returnedMs := map[int]int64{}, map[int]int64{}
+	for _, received := range c.replicaResponses {
+		previousMs := answeredMs[received.NodeIndex]
+		if previousMs < endMs-replicaSilenceMs && received.ReceivedMs > max(startMs, previousMs+replicaSilenceMs) {
+			returnedMs[received.NodeIndex] = received.ReceivedMs
+		}
+		answeredMs[received.NodeIndex] = received.ReceivedMs
+	}
+	returnTimesMs := make([]int64, max(1, len(c.ReplicaHashes)))
+	for index := range returnTimesMs {
+		returnTimesMs[index] = returnedMs[index]
+		if answeredMs[index] < endMs-replicaSilenceMs {
+			returnTimesMs[index] = math.MaxInt64
+		}
+	}
+	slices.Sort(returnTimesMs)
+	return returnTimesMs[len(returnTimesMs)/2]
+}

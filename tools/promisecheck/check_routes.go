@@ -1,0 +1,76 @@
+package main
+
+import (
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+const (
+	postedLatencyBlocksMax = 2
+	stallReportBlocksMax   = 3
+)
+
+// checkPostedSignatures requires valid posts, and payment within two blocks at which a threshold was signing,
+// however few peers each node had.
+func (c *checker) checkPostedSignatures(r *result) {
+	signingKeys := map[ledger.Address]ledger.PublicKey{}
+	for _, operator := range c.Genesis.Operators {
+		signingKeys[operator.SigningKey.Address()] = operator.SigningKey
+	}
+	for final, post := range decodeOperations[protocol.PostSignatures](c) {
+		for _, posted := range post.Signatures {
+			r.evidence["posts"]++
+			r.require(signingKeys[final.Sender].Verify(posted.BatchID, posted.Signature),
+				"block %d: %s posted an invalid signature of batch %d", final.height, final.Sender, posted.Sequence)
+		}
+	}
+	hasThreshold := c.findPayingHeights(func(*api.Status) bool { return true })
+	mustPay := map[uint64]bool{}
+	for height := range hasThreshold {
+		mustPay[height] = hasThreshold[height-1] && hasThreshold[height]
+		if mustPay[height] && !c.mustPay[height] {
+			r.evidence["partitioned_blocks"]++
+			r.evidence["partitioned_payouts"] += c.paymentCounts[height]
+		}
+	}
+	c.checkOverduePayouts(r, postedLatencyBlocksMax, mustPay)
+}
+
+// countMissedBlocks returns, for each height, how many consecutive blocks had no custody transaction although a
+// batch was outstanding. Custody has priority, so they had room. Nobody can sign within a fork, so it resets the count.
+func (c *checker) countMissedBlocks() map[uint64]int {
+	missedCounts := map[uint64]int{}
+	var previousHeight uint64
+	for _, batch := range c.batches {
+		for height := max(batch.Anchor.Height, previousHeight) + 1; height < batch.height; height++ {
+			if !c.isForked(height) {
+				missedCounts[height] = missedCounts[height-1] + 1
+			}
+		}
+		previousHeight = batch.height
+	}
+	return missedCounts
+}
+
+// checkStallReports requires that each live node reports a stall and its cause, and none at the end of the run.
+func (c *checker) checkStallReports(r *result) {
+	missedCounts := c.countMissedBlocks()
+	for received, status := range decodeResponses[api.Status](c.record, statusPath) {
+		if status.State != api.StateLive {
+			continue
+		}
+		settlement := status.Settlement
+		if status.Height >= c.lastHeight+trailingBlockCount-1 {
+			r.require(settlement.State == api.SettlementPaying, "%s: settlement is %q after every payout was paid", received, settlement.State)
+		}
+		if missedCounts[status.Height] < stallReportBlocksMax || !c.hasBlock(status.Height, status.BlockHash) {
+			continue
+		}
+		r.evidence["statuses_in_stalls"]++
+		r.recordMax("missed_blocks_max", missedCounts[status.Height])
+		isReported := settlement.State == api.SettlementStalled || settlement.State == api.SettlementFrozen
+		r.require(isReported && settlement.Detail != "", "%s: settlement is %q with detail %q at block %d, after %d missed blocks",
+			received, settlement.State, settlement.Detail, status.Height, missedCounts[status.Height])
+	}
+}

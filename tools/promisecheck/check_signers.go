@@ -1,0 +1,136 @@
+package main
+
+import (
+	"math"
+	"slices"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// The guarantees under default parameters.
+const (
+	suspendedPercentMax     = 10
+	activeThresholdPercent  = 70
+	electedThresholdPercent = 63
+)
+
+// departure is the voluntary exit of a genesis operator.
+type departure struct {
+	// requestHeight is the block with the owner's request. unseatedHeight is the first at which a node served
+	// no elected weight for it; the ledger does not distinguish that from a suspension.
+	requestHeight, unseatedHeight uint64
+}
+
+func (c *checker) collectDepartures() map[ledger.Address]departure {
+	departures := map[ledger.Address]departure{}
+	for _, operator := range c.Genesis.Operators {
+		departures[operator.Owner] = departure{math.MaxUint64, math.MaxUint64}
+	}
+	for final := range decodeOperations[protocol.Unbond](c) {
+		exit := departures[final.Sender]
+		exit.requestHeight = min(exit.requestHeight, final.height)
+		departures[final.Sender] = exit
+	}
+	for _, signers := range decodeResponses[api.Signers](c.record, signersPath) {
+		for owner, exit := range departures {
+			if c.hasBlock(signers.Height, signers.BlockHash) && signers.Height >= exit.requestHeight && getElectedWeight(signers, owner) == 0 {
+				exit.unseatedHeight = min(exit.unseatedHeight, signers.Height)
+				departures[owner] = exit
+			}
+		}
+	}
+	return departures
+}
+
+func getElectedWeight(signers *api.Signers, owner ledger.Address) int64 {
+	for _, operator := range signers.Operators {
+		if operator.Owner == owner {
+			return parseUnits(operator.ElectedWeight)
+		}
+	}
+	return 0
+}
+
+// listSuspendedWeights returns the bonds of the genesis operators that are outside the authority without having left.
+func (c *checker) listSuspendedWeights(authority *ledger.Authority, height uint64) (weights []uint64) {
+	if c.Genesis.Parameters[protocol.RulesVersion] == 1 {
+		return nil // Version 1 removes a signer instead.
+	}
+	for _, operator := range c.Genesis.Operators {
+		_, isActive := authority.FindKey(operator.SigningKey)
+		if !isActive && height < c.departures[operator.Owner].unseatedHeight {
+			weights = append(weights, operator.Bond)
+		}
+	}
+	return weights
+}
+
+func (c *checker) listElectedWeights(height uint64) []uint64 {
+	weights := c.listSuspendedWeights(c.authorities[height], height)
+	for _, key := range c.authorities[height].Keys {
+		weights = append(weights, key.Weight)
+	}
+	return weights
+}
+
+// computeCollateral sums the smallest half of weights. They equal the bonds, because only a bond above the median is capped.
+func computeCollateral(weights []uint64) int64 {
+	return int64(sumWeights(slices.Sorted(slices.Values(weights))[:len(weights)/2]))
+}
+
+func sumWeights(weights []uint64) (total uint64) {
+	for _, weight := range weights {
+		total += weight
+	}
+	return total
+}
+
+// checkSuspension bounds the suspended weight and the threshold of every authority on the ledger.
+func (c *checker) checkSuspension(r *result) {
+	previousCount := 0
+	for _, batch := range c.batches {
+		authority := batch.Operations[0].Authority
+		if authority == nil {
+			continue
+		}
+		suspendedWeights := c.listSuspendedWeights(authority, batch.height)
+		r.evidence["authorities"]++
+		r.evidence["suspensions"] += max(0, len(suspendedWeights)-previousCount)
+		r.evidence["returns"] += max(0, previousCount-len(suspendedWeights))
+		previousCount = len(suspendedWeights)
+		suspended := sumWeights(suspendedWeights)
+		active := authority.ComputeTotalWeight()
+		elected := active + suspended
+		r.recordMax("suspended_percent_max", int(100*suspended/max(elected, 1)))
+		r.require(100*suspended <= suspendedPercentMax*elected, "block %d suspends weight %d of %d", batch.height, suspended, elected)
+		r.require(100*authority.Threshold > max(activeThresholdPercent*active, electedThresholdPercent*elected),
+			"block %d sets threshold %d for active weight %d and elected weight %d", batch.height, authority.Threshold, active, elected)
+	}
+	c.checkSeatsAndLimit(r)
+}
+
+// checkSeatsAndLimit requires that only a request to leave unseats an operator or lowers the limit.
+func (c *checker) checkSeatsAndLimit(r *result) {
+	for received, signers := range decodeResponses[api.Signers](c.record, signersPath) {
+		for _, operator := range c.Genesis.Operators {
+			if c.hasBlock(signers.Height, signers.BlockHash) && signers.Height < c.departures[operator.Owner].requestHeight {
+				r.require(getElectedWeight(signers, operator.Owner) > 0, "%s: %s was unseated without leaving", received, operator.Owner)
+			}
+		}
+	}
+	for height, limit := range c.collectLimits() {
+		var bonds []uint64
+		for _, operator := range c.Genesis.Operators {
+			if height < c.departures[operator.Owner].requestHeight {
+				bonds = append(bonds, operator.Bond)
+			}
+		}
+		if len(c.listSuspendedWeights(c.authorities[height], height)) > 0 {
+			r.evidence["limits_while_suspended"]++
+		}
+		r.require(parseUnits(limit.Limit) >= computeCollateral(bonds), "block %d: the limit fell to %q, expected %d units",
+			height, limit.Limit, computeCollateral(bonds))
+	}
+}

@@ -1,0 +1,77 @@
+package main
+
+import (
+	"context"
+	"time"
+
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+const (
+	replicaPath         = "/v1/replica"
+	replicaPollInterval = 100 * time.Millisecond
+)
+
+// followReplica records one replica's blocks, and the end of each stream that delivered any.
+func (r *recorder) followReplica(ctx context.Context, replicaIndex int) {
+	headHeight := r.ledgerHeight.Load()
+	isConnected := false
+	handleBlock := func(update ledger.BlockUpdate) error {
+		header, err := ledger.VerifyHeader(update.Encoded, r.genesis.ChainID, r.genesis.ProducerKey)
+		if err != nil {
+			return err
+		}
+		block := ledger.BlockRef{Height: header.Height, Hash: header.ComputeHash(r.genesis.ChainID)}
+		r.writeEntry(entry{Publication: &publication{
+			BlockRef: block, ReplicaIndex: replicaIndex, Branch: header.Branch, ReceivedMs: r.getElapsedMs(),
+		}})
+		isConnected = true
+		headHeight = max(headHeight, header.Height)
+		r.raiseLedgerHeight(header.Height)
+		return nil
+	}
+	for waitForDelay(ctx, replicaPollInterval) {
+		// FollowBlocks always ends with an error, and the next entry records that.
+		_ = r.replicas[replicaIndex].FollowBlocks(ctx, ledger.ComputeFinalHeight(headHeight), handleBlock)
+		if isConnected {
+			r.writeEntry(entry{Publication: &publication{
+				BlockRef:     ledger.BlockRef{Height: r.ledgerHeight.Load()},
+				ReplicaIndex: replicaIndex, ReceivedMs: r.getElapsedMs(), IsDisconnect: true,
+			}})
+		}
+		isConnected = false
+	}
+}
+
+func (r *recorder) raiseLedgerHeight(height uint64) {
+	for current := r.ledgerHeight.Load(); current < height; current = r.ledgerHeight.Load() {
+		r.ledgerHeight.CompareAndSwap(current, height)
+	}
+}
+
+// pollReplica records the statuses from which the checker infers outages and changes of leader.
+func (r *recorder) pollReplica(ctx context.Context, replicaIndex int) {
+	for waitForDelay(ctx, replicaPollInterval) {
+		statusCode, body, err := getJSON(ctx, r.ledgerURLs[replicaIndex]+replicaPath)
+		if err == nil {
+			r.writeEntry(entry{Replica: &response{
+				NodeIndex: replicaIndex, Path: replicaPath, ReceivedMs: r.getElapsedMs(), StatusCode: statusCode, Body: body,
+			}})
+		}
+	}
+}
+
+// fetchReplicaHashes leaves zero for a replica that serves no valid block at height.
+func (r *recorder) fetchReplicaHashes(ctx context.Context, height uint64) []ledger.Hash {
+	hashes := make([]ledger.Hash, len(r.replicas))
+	for index, replica := range r.replicas {
+		encoded, err := replica.GetBlock(ctx, height)
+		if err != nil {
+			continue
+		}
+		if block, err := ledger.DecodeBlock(encoded); err == nil {
+			hashes[index] = block.ComputeHash(r.genesis.ChainID)
+		}
+	}
+	return hashes
+}
