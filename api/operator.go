@@ -55,7 +55,7 @@ type Operator struct {
 	AttestedHeight    uint64            `json:"attested_height" doc:"The height of the attestation behind hash_agreement."`
 	ApprovalWeight    string            `json:"approval_weight,omitempty" doc:"The weight that approves a bond above approved_bond."`
 	BondReleaseHeight uint64            `json:"bond_release_height,omitempty"`
-	Votes             []ParameterChange `json:"votes"`
+	Votes             []ParameterChange `json:"votes" doc:"The open votes. Each expires a day after it was cast."`
 	Fees              map[string]string `json:"fees" doc:"Unclaimed fees by asset symbol."`
 	FeedPrices        map[string]string `json:"feed_prices" doc:"The last price feed, by market symbol."`
 	FeedHeight        uint64            `json:"feed_height"`
@@ -63,6 +63,8 @@ type Operator struct {
 	ElectedWeight         string         `json:"elected_weight" doc:"The weight in votes, which a suspended signer keeps."`
 	ApprovedBond          string         `json:"approved_bond" doc:"The part of the bond that an election counts."`
 	ExpulsionWeight       string         `json:"expulsion_weight,omitempty" doc:"The weight that supports its expulsion."`
+	ExpulsionHeight       uint64         `json:"expulsion_height,omitempty" doc:"The block in which its last expulsion passed."`
+	ApprovalHeight        uint64         `json:"approval_height,omitempty" doc:"The block in which its last approval passed."`
 	AbsentBlocks          uint64         `json:"absent_blocks" doc:"How long it has not been healthy."`
 	ReturnHeight          uint64         `json:"return_height,omitempty" doc:"The end of a suspended signer's cooldown."`
 	SupportedRulesVersion uint64         `json:"supported_rules_version" doc:"What its node announced last; 0 if unknown."`

@@ -31,7 +31,7 @@ restart needs no special case.
 |---|---|
 | Halving | 34 |
 | 90% fall, with the other market empty or with no bids at all | 84 |
-| 5% rise | 65 |
+| 5% rise | 65; 66 since [a rise needs a quorum](ballots.md) |
 | 90% fall under the `steady` generator, whose sellers must first fill the old bids | 154 |
 
 `BenchmarkLargeBlock`, 30,000 operations, one run on a loaded EPYC: 1.1 ms to add a block, in the pause after signing, and 1.8 µs to

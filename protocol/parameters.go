@@ -86,16 +86,6 @@ const (
 	ParameterCount
 )
 
-// voteRule restricts the votes on a parameter. Every rule but anyVote needs NoticeBlocks of notice.
-type voteRule uint8
-
-const (
-	anyVote voteRule = iota
-	withNotice
-	notBelowGenesis
-	notAboveGenesis
-)
-
 // A chain that starts under rules version 1 takes the default of each later parameter when it
 // activates version 2. Those defaults are therefore part of the rules and must never change.
 var parameterSpecs = [ParameterCount]struct {
@@ -104,21 +94,21 @@ var parameterSpecs = [ParameterCount]struct {
 	voteRule                         voteRule
 }{
 	RulesVersion:               {"rules_version", SupportedRulesVersion, 1, 1 << 16, withNotice},
-	MakerFeeBasisPoints:        {"maker_fee_basis_points", 10, 0, 1_000, anyVote},
-	TakerFeeBasisPoints:        {"taker_fee_basis_points", 20, 0, 1_000, anyVote},
-	AccountShareBasisPoints:    {"account_share_basis_points", 2_500, 1, BasisPointsPerUnit, anyVote},
-	PriceBandBasisPoints:       {"price_band_basis_points", 1_000, 1, BasisPointsPerUnit, anyVote},
-	CustodyCap:                 {"custody_cap", 0, 0, AmountMax, anyVote},
-	PayoutQueueMax:             {"payout_queue_max", 200_000, 1, 10_000_000, anyVote},
+	MakerFeeBasisPoints:        {"maker_fee_basis_points", 10, 0, 1_000, noticeForLargeRise},
+	TakerFeeBasisPoints:        {"taker_fee_basis_points", 20, 0, 1_000, noticeForLargeRise},
+	AccountShareBasisPoints:    {"account_share_basis_points", 2_500, 1, BasisPointsPerUnit, noticeForLargeChange},
+	PriceBandBasisPoints:       {"price_band_basis_points", 1_000, 1, BasisPointsPerUnit, noticeForLargeChange},
+	CustodyCap:                 {"custody_cap", 0, 0, AmountMax, withoutNotice},
+	PayoutQueueMax:             {"payout_queue_max", 200_000, 1, 10_000_000, notAboveGenesis},
 	ThresholdBasisPoints:       {"threshold_basis_points", 7_000, 5_000, 9_000, notBelowGenesis},
 	MarginBasisPoints:          {"margin_basis_points", 500, 0, 900, notBelowGenesis},
 	BondMin:                    {"bond_min", 1_000_000, 1, AmountMax, withNotice},
 	SignersMin:                 {"signers_min", 25, 1, SignersMax, notBelowGenesis},
-	HeartbeatIntervalBlocks:    {"heartbeat_interval_blocks", 10, 2, 100, anyVote},
-	LagBlocksMax:               {"lag_blocks_max", 3, 2, LagBlocksLimit, anyVote},
-	SilenceBlocks:              {"silence_blocks", 60, 10, blocksMax, anyVote},
-	CooldownBlocks:             {"cooldown_blocks", 200, 1, blocksMax, anyVote},
-	ReweightIntervalBlocks:     {"reweight_interval_blocks", 1_200, 1, blocksMax, anyVote},
+	HeartbeatIntervalBlocks:    {"heartbeat_interval_blocks", 10, 2, 100, notAboveGenesis},
+	LagBlocksMax:               {"lag_blocks_max", 3, 2, LagBlocksLimit, withoutNotice},
+	SilenceBlocks:              {"silence_blocks", 60, 10, blocksMax, noticeForLargeChange},
+	CooldownBlocks:             {"cooldown_blocks", 200, 1, blocksMax, noticeForLargeChange},
+	ReweightIntervalBlocks:     {"reweight_interval_blocks", 1_200, 1, blocksMax, noticeForLargeChange},
 	UnbondingBlocks:            {"unbonding_blocks", 201_600, 1, blocksMax, notBelowGenesis},
 	FeedFreshBlocks:            {"feed_fresh_blocks", 40, 2, blocksMax, notAboveGenesis},
 	SuspensionBasisPoints:      {"suspension_basis_points", 1_000, 0, 2_500, notAboveGenesis},
@@ -127,9 +117,9 @@ var parameterSpecs = [ParameterCount]struct {
 	FreezeBlocks:               {"freeze_blocks", 1_200, 10, blocksMax, notAboveGenesis},
 	AccountsMax:                {"accounts_max", 2_000_000, 1, 1 << 30, notAboveGenesis},
 	OrdersMax:                  {"orders_max", 3_000_000, 1, 1 << 30, notAboveGenesis},
-	SnapshotIntervalBlocks:     {"snapshot_interval_blocks", 1_000, 1, blocksMax, anyVote},
-	SnapshotIntervalOperations: {"snapshot_interval_operations", 500_000, 1, 1 << 40, anyVote},
-	CheckpointIntervalBlocks:   {"checkpoint_interval_blocks", 10, 1, blocksMax, anyVote},
+	SnapshotIntervalBlocks:     {"snapshot_interval_blocks", 1_000, 1, blocksMax, notAboveGenesis},
+	SnapshotIntervalOperations: {"snapshot_interval_operations", 500_000, 1, 1 << 40, notAboveGenesis},
+	CheckpointIntervalBlocks:   {"checkpoint_interval_blocks", 10, 1, blocksMax, notAboveGenesis},
 	WeightMax:                  {"weight_max", 0, 0, AmountMax, withNotice},
 }
 
@@ -154,26 +144,6 @@ func (p Parameter) ValidateValue(value uint64) error {
 		return fmt.Errorf("parameter %s is %d, expected %d to %d", p, value, spec.valueMin, spec.valueMax)
 	}
 	return nil
-}
-
-// NeedsNotice reports whether a vote on the existing parameter p must pass NoticeBlocks before it
-// takes effect.
-func (p Parameter) NeedsNotice() bool { return parameterSpecs[p].voteRule != anyVote }
-
-// ValidateVotedValue is ValidateValue, and also refuses a value that protects traders less than
-// the one in genesis.
-func (p Parameter) ValidateVotedValue(value uint64, genesis *Parameters) error {
-	if err := p.ValidateValue(value); err != nil {
-		return err
-	}
-	switch rule := parameterSpecs[p].voteRule; {
-	case rule == notBelowGenesis && value < genesis[p]:
-		return fmt.Errorf("parameter %s is %d, expected at least its genesis value %d", p, value, genesis[p])
-	case rule == notAboveGenesis && value > genesis[p]:
-		return fmt.Errorf("parameter %s is %d, expected at most its genesis value %d", p, value, genesis[p])
-	default:
-		return nil
-	}
 }
 
 // Parameters holds the value of each Parameter. Its JSON form is an object keyed by name.

@@ -15,12 +15,15 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
+const ballotExpiryHelp = "The ballot expires after a day, or when another approval or expulsion passes; then send it again."
+
 func newApproveCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "approve OWNER_ADDRESS",
 		Short: "Approve a candidate or a larger bond",
 		Long: `Approve an operator for a total bond. Elections count the bond up to the amount that the threshold
-of the elected weight has approved. An operator who leaves needs a new approval.`,
+of the elected weight has approved. An operator who leaves needs a new approval.
+` + ballotExpiryHelp,
 		Example: "  kaldera operator approve ADDRESS --bond 5000 --key owner.key",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -47,7 +50,8 @@ func newExpelCommand() *cobra.Command {
 		Use:   "expel OWNER_ADDRESS",
 		Short: "Vote to unseat an operator",
 		Long: `Support the expulsion of an operator. With the threshold of the elected weight, it leaves as if it had
-asked to, and gets its bond back after the unbonding period. That can lower the limit and evict bids.`,
+asked to, and gets its bond back after the unbonding period. That can lower the limit and evict bids.
+` + ballotExpiryHelp,
 		Example: "  kaldera operator expel ADDRESS --key owner.key",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -66,7 +70,8 @@ func newVoteCommand() *cobra.Command {
 		Use:   "vote PARAMETER VALUE",
 		Short: "Vote to change a parameter or the rules version",
 		Long: `Vote to set PARAMETER to the integer VALUE from a future block on. The change passes if the threshold
-casts identical votes before that block; one that concerns traders' safety, notice_blocks before it.
+casts identical votes within a day, and before that block. A large change, or one that concerns traders'
+safety, must pass notice_blocks before it.
 Without --activation-height, a vote joins the open proposal with the same PARAMETER and VALUE.`,
 		Example: `  kaldera operator vote taker_fee_basis_points 25 --activation-in 28800 --key owner.key
   kaldera operator vote taker_fee_basis_points 25 --key owner.key`,
@@ -89,7 +94,7 @@ func newMarketVoteCommand() *cobra.Command {
 		Use:   "vote-market MARKET",
 		Short: "Vote to halt or resume a market, or to change its sizes",
 		Long: `Vote on the rules of MARKET from a future block on. Rules without a flag keep their present values. The
-change passes if the threshold casts identical votes before that block.`,
+change passes if the threshold casts identical votes within a day, and before that block.`,
 		Example: `  kaldera operator vote-market ORE/USD --halt --activation-in 100 --key owner.key
   kaldera operator vote-market ORE/USD --resume --tick-size 0.01 --key owner.key`,
 		Args: cobra.ExactArgs(1),

@@ -8,13 +8,15 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// Approval is one signer's consent to counting an operator's bond up to an amount.
-type Approval struct {
-	Approver ledger.Address
-	Bond     uint64
+// Ballot is one signer's support, cast in block Height, for a membership decision: an operator's
+// expulsion, or counting its bond up to Bond.
+type Ballot struct {
+	Voter  ledger.Address
+	Bond   uint64
+	Height uint64
 }
 
-func (r *Registry) applyApproveBond(approver *Operator, operation protocol.ApproveBond) protocol.Reason {
+func (r *Registry) applyApproveBond(voter *Operator, operation protocol.ApproveBond) protocol.Reason {
 	operator, found := r.FindOperator(operation.Owner)
 	if !found {
 		return protocol.ReasonUnknownCandidate
@@ -22,17 +24,11 @@ func (r *Registry) applyApproveBond(approver *Operator, operation protocol.Appro
 	if operation.Bond > protocol.AmountMax {
 		return protocol.ReasonInvalidAmount
 	}
-	// Dropping former signers bounds the list by the size of the set.
-	approvals := cloneWithout(operator.Approvals, func(approval Approval) bool {
-		return approval.Approver == approver.Owner || !r.Elected().HasMember(approval.Approver)
-	})
+	ballots := r.removeBallot(operator.Approvals, voter.Owner)
 	if operation.Bond > operator.ApprovedBond {
-		index, _ := slices.BinarySearchFunc(approvals, approver.Owner, func(approval Approval, owner ledger.Address) int {
-			return approval.Approver.Compare(owner)
-		})
-		approvals = slices.Insert(approvals, index, Approval{Approver: approver.Owner, Bond: operation.Bond})
+		ballots = insertBallot(ballots, Ballot{Voter: voter.Owner, Bond: operation.Bond, Height: r.height})
 	}
-	r.modifyOperator(operator).Approvals = approvals
+	r.modifyOperator(operator).Approvals = ballots
 	return protocol.ReasonNone
 }
 
@@ -41,58 +37,143 @@ func (r *Registry) applyExpel(voter *Operator, operation protocol.Expel) protoco
 	if !found {
 		return protocol.ReasonUnknownCandidate
 	}
-	expellers := cloneWithout(operator.Expellers, func(owner ledger.Address) bool {
-		return owner == voter.Owner || !r.Elected().HasMember(owner)
-	})
+	ballots := r.removeBallot(operator.Expulsions, voter.Owner)
 	// Support that arrives after the expulsion must not count against a later admission.
 	if !operation.Revoke && operator.ApprovedBond > 0 {
-		expellers = append(expellers, voter.Owner)
+		ballots = insertBallot(ballots, Ballot{Voter: voter.Owner, Height: r.height})
 	}
-	r.modifyOperator(operator).Expellers = expellers
+	r.modifyOperator(operator).Expulsions = ballots
 	return protocol.ReasonNone
 }
 
-// SumApprovalWeight returns the elected weight whose open approval of operator covers bond.
-func (r *Registry) SumApprovalWeight(operator *Operator, bond uint64) (weight uint64) {
-	for _, approval := range operator.Approvals {
-		if approval.Bond >= bond {
-			weight += r.Elected().GetWeight(approval.Approver)
+// removeBallot returns a copy of ballots without voter's. It also drops those of former signers, which
+// bounds the list by the size of the set.
+func (r *Registry) removeBallot(ballots []Ballot, voter ledger.Address) []Ballot {
+	return cloneWithout(ballots, func(ballot Ballot) bool { return ballot.Voter == voter || !r.Elected().HasMember(ballot.Voter) })
+}
+
+func insertBallot(ballots []Ballot, ballot Ballot) []Ballot {
+	index, _ := searchBallots(ballots, ballot.Voter)
+	return slices.Insert(ballots, index, ballot)
+}
+
+func searchBallots(ballots []Ballot, voter ledger.Address) (index int, found bool) {
+	return slices.BinarySearchFunc(ballots, voter, func(ballot Ballot, target ledger.Address) int { return ballot.Voter.Compare(target) })
+}
+
+// SumBallotWeight returns the elected weight of the ballots that cover bond, which is 0 for an expulsion.
+// Suspended signers count, so that suspending the objectors passes nothing.
+func (r *Registry) SumBallotWeight(ballots []Ballot, bond uint64) (weight uint64) {
+	for _, ballot := range ballots {
+		if ballot.Bond >= bond {
+			weight += r.Elected().GetWeight(ballot.Voter)
 		}
 	}
 	return weight
 }
 
-// tallyApprovals counts the elected weight, so that suspending the objectors passes nothing.
-func (currentRules) tallyApprovals(r *Registry) {
-	elected := r.Elected()
+func (currentRules) isExpired(r *Registry, castHeight uint64) bool {
+	return r.height-castHeight >= protocol.BallotLifetimeBlocks
+}
+
+func (rules currentRules) tallyApprovals(r *Registry) {
+	r.dropBallots(func(ballot Ballot) bool { return rules.isExpired(r, ballot.Height) })
+	// Only the block's first decision voids ballots, which bounds the work. It leaves each voter those of one earlier block.
+	isFirst := true
+	for _, owner := range r.listBallotSubjects() {
+		operator, _ := r.FindOperator(owner)
+		decided := r.decideMembership(operator)
+		if decided != nil && isFirst {
+			r.voidEarlierBallots(decided)
+			isFirst = false
+		}
+	}
 	for _, operator := range r.operators {
-		if elected.SumWeight(operator.Expellers) >= elected.Authority.Threshold {
-			r.revokeApproval(operator)
-			r.modifyOperator(operator).LeaveHeight = cmp.Or(operator.LeaveHeight, r.height)
-		} else if bond := r.findApprovedBond(operator); bond > 0 {
-			r.approveBond(operator, bond)
+		if rules.isExpired(r, operator.ApprovalHeight) && r.hasUnusedApproval(operator) {
+			r.modifyOperator(operator).ApprovedBond = 0
+			r.modifyOperator(operator).Expulsions = nil
+		}
+	}
+}
+
+// hasUnusedApproval reports whether operator is approved, but neither has a seat nor is ready to take one.
+func (r *Registry) hasUnusedApproval(operator *Operator) bool {
+	return operator.ApprovedBond > 0 && !r.Sealing().Elected().HasMember(operator.Owner) && r.GetStanding(operator) != StandingEligible
+}
+
+// listBallotSubjects returns the owners of the operators on which ballots are open. The oldest ballot
+// comes first, so that a decision that needs only this block's ballots does not void an older one.
+func (r *Registry) listBallotSubjects() (owners []ledger.Address) {
+	oldestHeights := make(map[ledger.Address]uint64)
+	for _, operator := range r.operators {
+		if ballots := slices.Concat(operator.Approvals, operator.Expulsions); len(ballots) > 0 {
+			owners = append(owners, operator.Owner)
+			oldestHeights[operator.Owner] = slices.MinFunc(ballots, func(a, b Ballot) int { return cmp.Compare(a.Height, b.Height) }).Height
+		}
+	}
+	slices.SortStableFunc(owners, func(a, b ledger.Address) int { return cmp.Compare(oldestHeights[a], oldestHeights[b]) })
+	return owners
+}
+
+// decideMembership passes operator's expulsion or approval and returns its ballots, or returns nil. It
+// approves no more than the present bond, so that the operator cannot add weight at will later.
+func (r *Registry) decideMembership(operator *Operator) (decided []Ballot) {
+	if r.SumBallotWeight(operator.Expulsions, 0) >= r.Elected().Authority.Threshold {
+		decided = operator.Expulsions
+		operator = r.modifyOperator(operator)
+		operator.ExpulsionHeight = r.height
+		operator.LeaveHeight = cmp.Or(operator.LeaveHeight, r.height)
+		r.revokeApproval(operator)
+	} else if bond := min(r.findApprovedBond(operator), operator.Bond); bond > operator.ApprovedBond {
+		decided = operator.Approvals
+		r.modifyOperator(operator).ApprovalHeight = r.height
+		r.approveBond(operator, bond)
+	}
+	return decided
+}
+
+// voidEarlierBallots drops the ballots of earlier blocks when the decision of the ballots decided
+// passes. Their voters consented to one change of the weights, not to its sum with this one. A voter
+// who cast both in one block did consent to the sum, and keeps its ballot (journal/ballots.md).
+func (r *Registry) voidEarlierBallots(decided []Ballot) {
+	r.dropBallots(func(ballot Ballot) bool {
+		if ballot.Height == r.height {
+			return false
+		}
+		index, found := searchBallots(decided, ballot.Voter)
+		return !found || decided[index].Height != ballot.Height
+	})
+}
+
+func (r *Registry) dropBallots(isVoid func(Ballot) bool) {
+	for _, operator := range r.operators {
+		if slices.ContainsFunc(operator.Approvals, isVoid) || slices.ContainsFunc(operator.Expulsions, isVoid) {
+			operator = r.modifyOperator(operator)
+			operator.Approvals = cloneWithout(operator.Approvals, isVoid)
+			operator.Expulsions = cloneWithout(operator.Expulsions, isVoid)
 		}
 	}
 }
 
 // findApprovedBond returns the largest bond that open approvals with the threshold weight cover, or 0.
 func (r *Registry) findApprovedBond(operator *Operator) uint64 {
-	weight, threshold := r.SumApprovalWeight(operator, 0), r.Elected().Authority.Threshold
+	weight, threshold := r.SumBallotWeight(operator.Approvals, 0), r.Elected().Authority.Threshold
 	if weight < threshold {
 		return 0
 	}
 	bonds := make([]weightedValue, len(operator.Approvals))
 	for index, approval := range operator.Approvals {
-		bonds[index] = weightedValue{approval.Bond, r.Elected().GetWeight(approval.Approver)}
+		bonds[index] = weightedValue{approval.Bond, r.Elected().GetWeight(approval.Voter)}
 	}
 	return findQuantile(bonds, weight-threshold+1)
 }
 
+// approveBond keeps open only the approvals that cover more of the present bond.
 func (r *Registry) approveBond(operator *Operator, bond uint64) {
 	operator = r.modifyOperator(operator)
 	operator.IsApproved = true
 	operator.ApprovedBond = bond
-	operator.Approvals = cloneWithout(operator.Approvals, func(approval Approval) bool { return approval.Bond <= bond })
+	operator.Approvals = cloneWithout(operator.Approvals, func(approval Ballot) bool { return min(approval.Bond, operator.Bond) <= bond })
 }
 
 // revokeApproval makes operator's next election need a new approval. Otherwise a coalition could
@@ -101,5 +182,5 @@ func (r *Registry) revokeApproval(operator *Operator) {
 	operator = r.modifyOperator(operator)
 	operator.ApprovedBond = 0
 	operator.Approvals = nil
-	operator.Expellers = nil
+	operator.Expulsions = nil
 }

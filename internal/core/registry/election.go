@@ -74,7 +74,12 @@ func (r *Registry) nominateMembers() (nominees, leavers []Member) {
 	nominees = make([]Member, 0, len(r.operators))
 	for _, operator := range r.operators {
 		member := Member{Owner: operator.Owner, SigningKey: operator.SigningKey, Bond: operator.GetCountedBond()}
-		switch seated, isSeated := r.Elected().FindMember(operator.Owner); {
+		seated, isSeated := r.Elected().FindMember(operator.Owner)
+		// A new key replaces the seated one only once a healthy node holds it.
+		if isSeated && r.GetHealth(operator) != Healthy {
+			member.SigningKey = seated.SigningKey
+		}
+		switch {
 		case !isSeated:
 			if r.GetStanding(operator) == StandingEligible {
 				candidates = append(candidates, member)

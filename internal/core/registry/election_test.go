@@ -156,6 +156,8 @@ func TestKeyReplacement(t *testing.T) {
 			protocol.ReasonKeyInUse)
 		n.expectReason(n.nodes[3].owner, protocol.NewSetSigningKey(testChainID, n.nodes[3].owner, oldKey),
 			protocol.ReasonKeyInUse)
+		node.key = newKey
+		n.sendHeartbeat(node)
 		n.advanceBlocks(2)
 		if !slices.Contains(n.Active().Members, Member{Owner: node.owner, SigningKey: newKey.PublicKey(), Bond: testBond}) {
 			t.Error("the new key is not elected after its confirmation")

@@ -94,9 +94,9 @@ func (r *Registry) appendOperator(buffer []byte, o *Operator) []byte {
 	buffer = codec.AppendBytes(appendFields(buffer, o.listIntegerFields()), o.Endpoint)
 	buffer = codec.AppendCount(o.appendAdmission(buffer), len(o.Approvals))
 	for _, approval := range o.Approvals {
-		buffer = append(buffer, approval.Approver[:]...)
+		buffer = append(buffer, approval.Voter[:]...)
 	}
-	buffer = appendVotes(codec.AppendUints(buffer, o.Feed), o.Votes)
+	buffer = appendVotes(codec.AppendUints(buffer, o.Feed), ListVotes(o.Votes))
 	return r.getRules().appendOperatorExtension(buffer, o)
 }
 
@@ -122,12 +122,12 @@ func (r *Registry) readOperator(reader *codec.Reader) *Operator {
 	if admission := reader.ReadUint(); admission > 0 {
 		o.IsApproved, o.rateLimitHeight = true, admission-1
 	}
-	o.Approvals = make([]Approval, reader.ReadCount("approvers", protocol.SignersMax))
+	o.Approvals = make([]Ballot, reader.ReadCount("approvers", protocol.SignersMax))
 	for index := range o.Approvals {
-		reader.ReadFixed(o.Approvals[index].Approver[:])
+		reader.ReadFixed(o.Approvals[index].Voter[:])
 	}
 	o.Feed = reader.ReadUints("feed", protocol.MarketsMax)
-	o.Votes = readVotes(reader)
+	o.Votes = newOpenVotes(readVotes(reader))
 	r.getRules().readOperatorExtension(reader, o)
 	return o
 }

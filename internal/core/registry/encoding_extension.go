@@ -52,8 +52,12 @@ func (currentRules) readExtension(reader *codec.Reader, r *Registry) {
 }
 
 func (currentRules) appendOperatorExtension(buffer []byte, o *Operator) []byte {
+	buffer = codec.AppendCount(buffer, len(o.Expulsions))
+	for _, ballot := range o.Expulsions {
+		buffer = append(buffer, ballot.Voter[:]...)
+	}
+	buffer = appendMarketVotes(buffer, ListVotes(o.MarketVotes))
 	buffer = appendFields(buffer, o.listExtensionFields())
-	buffer = appendMarketVotes(appendAddresses(buffer, o.Expellers), o.MarketVotes)
 	buffer = codec.AppendCount(buffer, len(o.posts))
 	for _, post := range o.posts {
 		buffer = codec.AppendUint(codec.AppendUint(buffer, post.sequence), post.height)
@@ -63,9 +67,11 @@ func (currentRules) appendOperatorExtension(buffer []byte, o *Operator) []byte {
 }
 
 func (currentRules) readOperatorExtension(reader *codec.Reader, o *Operator) {
+	for _, voter := range readAddresses(reader, "expulsion ballots") {
+		o.Expulsions = append(o.Expulsions, Ballot{Voter: voter})
+	}
+	o.MarketVotes = newOpenVotes(readMarketVotes(reader))
 	readFields(reader, o.listExtensionFields())
-	o.Expellers = readAddresses(reader, "expellers")
-	o.MarketVotes = readMarketVotes(reader)
 	o.posts = make([]post, reader.ReadCount("posts", postsMax))
 	for index := range o.posts {
 		o.posts[index] = post{sequence: reader.ReadUint(), height: reader.ReadUint(), validity: validity(reader.ReadUint8())}
@@ -74,11 +80,29 @@ func (currentRules) readOperatorExtension(reader *codec.Reader, o *Operator) {
 }
 
 func (o *Operator) listExtensionFields() []*uint64 {
-	fields := []*uint64{&o.ApprovedBond, &o.SuspensionCount, &o.SupportedRulesVersion}
+	fields := []*uint64{&o.ApprovedBond, &o.ApprovalHeight, &o.ExpulsionHeight, &o.SuspensionCount, &o.SupportedRulesVersion}
 	for index := range o.Approvals {
-		fields = append(fields, &o.Approvals[index].Bond)
+		fields = append(fields, &o.Approvals[index].Bond, &o.Approvals[index].Height)
+	}
+	for index := range o.Expulsions {
+		fields = append(fields, &o.Expulsions[index].Height)
+	}
+	for index := range o.Votes {
+		fields = append(fields, &o.Votes[index].Height)
+	}
+	for index := range o.MarketVotes {
+		fields = append(fields, &o.MarketVotes[index].Height)
 	}
 	return fields
+}
+
+// newOpenVotes leaves the heights 0; they are among the extension fields.
+func newOpenVotes[V comparable](votes []V) []OpenVote[V] {
+	open := make([]OpenVote[V], len(votes))
+	for index, vote := range votes {
+		open[index].Vote = vote
+	}
+	return open
 }
 
 func appendMarketVotes(buffer []byte, votes []protocol.MarketVote) []byte {

@@ -19,7 +19,8 @@ func TestOneOperatorCannotRotateTheSetWithoutBound(t *testing.T) {
 	runWithEachVersion(t, func(t *testing.T, newNetwork networkFactory) {
 		for name, newRequest := range map[string]func(node *testNode, index int) protocol.Operation{
 			"key replacements": func(node *testNode, index int) protocol.Operation {
-				return protocol.NewSetSigningKey(testChainID, node.owner, ledger.NewPrivateKey(ledger.Seed{9, 9, byte(index)}))
+				node.key = ledger.NewPrivateKey(ledger.Seed{9, 9, byte(index)})
+				return protocol.NewSetSigningKey(testChainID, node.owner, node.key)
 			},
 			"leaving and returning": func(_ *testNode, index int) protocol.Operation {
 				return []protocol.Operation{protocol.Unbond{}, protocol.Bond{Amount: 1}}[index%2]
@@ -31,6 +32,7 @@ func TestOneOperatorCannotRotateTheSetWithoutBound(t *testing.T) {
 				node := n.nodes[0]
 				for index := range 46 {
 					n.Apply(node.owner, newRequest(node, index), n.balances)
+					n.sendHeartbeat(node)
 					n.applyAsOwners(n.nodes[1:], n.newApproval(node, testBond))
 					n.advanceBlocks(2)
 				}

@@ -17,12 +17,14 @@ type Operator struct {
 	// bond returns only after the unbonding period.
 	IsApproved bool
 	// ApprovedBond is the largest bond that an election counts. Leaving the elected set or an
-	// expulsion resets it to 0.
+	// expulsion resets it to 0, and so does a candidate's failure to use it.
 	ApprovedBond uint64
-	// Approvals holds the open approvals of a larger bond, in ascending order of approver.
-	Approvals []Approval
-	// Expellers lists the owners who support this operator's expulsion.
-	Expellers []ledger.Address
+	// ApprovalHeight and ExpulsionHeight are the blocks in which the last such decision passed, or 0.
+	ApprovalHeight  uint64
+	ExpulsionHeight uint64
+	// Approvals and Expulsions hold the open ballots on this operator, in ascending order of voter.
+	Approvals  []Ballot
+	Expulsions []Ballot
 	// LeaveHeight is the block of the request to leave, and ReleaseHeight the block that returns the
 	// bond. Each is 0 until it is known.
 	LeaveHeight   uint64
@@ -47,9 +49,9 @@ type Operator struct {
 	Feed       []uint64
 	FeedHeight uint64
 	// Votes holds at most one open vote for each parameter.
-	Votes []protocol.Vote
+	Votes []OpenVote[protocol.Vote]
 	// MarketVotes holds at most one open vote for each market.
-	MarketVotes []protocol.MarketVote
+	MarketVotes []OpenVote[protocol.MarketVote]
 	// SupportedRulesVersion is the version that the signing key announced last, or 0.
 	SupportedRulesVersion uint64
 	// posts holds the signatures of outstanding batches that the operator has posted.

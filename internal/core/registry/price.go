@@ -21,6 +21,7 @@ func (r *Registry) applyPriceFeed(operator *Operator, feed protocol.PriceFeed) p
 // updatePrices sets each price to the weighted median of the elected signers' fresh feeds, if those
 // have a quorum: two thirds of the elected weight, or the weight that signs payouts if that is less.
 // Less than half of a quorum cannot move the median outside the range that the others report.
+// A rise raises the limit, so it goes only as far as the price that a whole quorum reaches.
 func (currentRules) updatePrices(r *Registry) {
 	feeds := r.collectFreshFeeds()
 	quorum := min(protocol.MulDivFloor(r.Elected().TotalWeight, 2, 3)+1, r.active.Authority.Threshold)
@@ -38,7 +39,9 @@ func (currentRules) updatePrices(r *Registry) {
 			}
 		}
 		if weight >= quorum {
-			r.prices[index] = findQuantile(prices, (weight+1)/2)
+			median := findQuantile(prices, (weight+1)/2)
+			quorumPrice := findQuantile(prices, weight-quorum+1)
+			r.prices[index] = min(median, max(r.prices[index], quorumPrice))
 		} else if market.Token == r.catalog.BondAsset && !isGenesisFresh {
 			r.isPriceStale = true
 		}

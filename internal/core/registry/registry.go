@@ -196,9 +196,9 @@ func (r *Registry) applyBallot(voter *Operator, operation protocol.Operation) pr
 	case protocol.Expel:
 		return r.applyExpel(voter, operation)
 	case protocol.Vote:
-		return r.applyVote(voter, operation)
+		return parameterVotes.applyVote(r, voter, operation)
 	case protocol.MarketVote:
-		return r.applyMarketVote(voter, operation)
+		return marketVotes.applyVote(r, voter, operation)
 	default:
 		return protocol.ReasonMalformedOperation
 	}

@@ -34,7 +34,7 @@ func TestPriceIsMedianOfMoreThanTwoThirds(t *testing.T) {
 func TestFeedStaysFreshUntilTheNextHeartbeat(t *testing.T) {
 	runWithEachVersion(t, func(t *testing.T, newNetwork networkFactory) {
 		n := newNetwork(t, 10)
-		n.applyAsOwners(n.nodes, protocol.Vote{Parameter: protocol.HeartbeatIntervalBlocks, Value: 100, ActivationHeight: 2})
+		n.parameters[protocol.HeartbeatIntervalBlocks] = 100
 		for _, node := range n.nodes {
 			n.mustApply(node.key.Address(), protocol.PriceFeed{Prices: []uint64{3000, 0, 0, 0, 0, 0}})
 			n.advanceBlocks(10)

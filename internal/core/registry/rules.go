@@ -20,6 +20,8 @@ type rules interface {
 	rotatesBehindRefunds() bool
 	// reserveBallot reports whether owner may send one more approval, expulsion or vote in this block.
 	reserveBallot(r *Registry, owner ledger.Address) bool
+	// isExpired reports whether a ballot of block castHeight no longer counts.
+	isExpired(r *Registry, castHeight uint64) bool
 	tallyApprovals(r *Registry)
 	updatePrices(r *Registry)
 	// selectNextSet returns the set to rotate to, or nil.
@@ -46,7 +48,13 @@ func (r *Registry) getRules() rules {
 
 // initialize keeps the elected bonds and drops every other decision, since earlier rules made it with
 // a smaller quorum or without notice. An outstanding rotation is on its way to the ledger and stays.
+// A parameter that those rules let fall outside its genesis bound returns to the genesis value.
 func (currentRules) initialize(r *Registry) {
+	for parameter := range protocol.ParameterCount {
+		if parameter.ValidateVotedValue(r.parameters[parameter], r.genesisParameters) != nil {
+			r.parameters[parameter] = r.genesisParameters[parameter]
+		}
+	}
 	r.scheduled = nil
 	r.dueHeight = 0
 	for _, operator := range r.operators {

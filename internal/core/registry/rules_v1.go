@@ -49,6 +49,9 @@ func (rulesV1) canPass(r *Registry, vote protocol.Vote) bool {
 
 func (rulesV1) canActivateVersion(*Registry, uint64) bool { return true }
 
+// isExpired ignores the height of a ballot, which version 1 does not encode.
+func (rulesV1) isExpired(*Registry, uint64) bool { return false }
+
 func (rulesV1) canFreeze() bool { return false }
 
 func (rulesV1) recordsPosts() bool { return false }
@@ -66,7 +69,7 @@ func (r *Registry) applyApproveV1(approver *Operator, operation protocol.Approve
 
 func (rulesV1) tallyApprovals(r *Registry) {
 	for _, candidate := range r.operators {
-		if r.SumApprovalWeight(candidate, approvedBondV1) > r.active.TotalWeight/2 {
+		if r.SumBallotWeight(candidate.Approvals, approvedBondV1) > r.active.TotalWeight/2 {
 			r.approveBond(candidate, approvedBondV1)
 		}
 	}

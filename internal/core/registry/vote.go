@@ -7,20 +7,19 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-func (r *Registry) applyVote(voter *Operator, vote protocol.Vote) protocol.Reason {
-	if !r.canVotePass(vote) {
-		return protocol.ReasonInvalidVote
-	}
-	r.modifyOperator(voter).Votes = replaceVote(voter.Votes, vote)
-	return protocol.ReasonNone
+// OpenVote is a vote that was cast in block Height and has not passed.
+type OpenVote[V comparable] struct {
+	Vote   V
+	Height uint64
 }
 
-func (r *Registry) applyMarketVote(voter *Operator, vote protocol.MarketVote) protocol.Reason {
-	if !r.canMarketVotePass(vote) {
-		return protocol.ReasonInvalidVote
+// ListVotes returns the votes without their heights.
+func ListVotes[V comparable](open []OpenVote[V]) []V {
+	votes := make([]V, len(open))
+	for index, entry := range open {
+		votes[index] = entry.Vote
 	}
-	r.modifyOperator(voter).MarketVotes = replaceMarketVote(voter.MarketVotes, vote)
-	return protocol.ReasonNone
+	return votes
 }
 
 func (r *Registry) canVotePass(vote protocol.Vote) bool { return r.getRules().canPass(r, vote) }
@@ -30,7 +29,7 @@ func (currentRules) canPass(r *Registry, vote protocol.Vote) bool {
 	if vote.Parameter.ValidateVotedValue(vote.Value, r.genesisParameters) != nil || r.lowersRulesVersion(vote) {
 		return false
 	}
-	if vote.Parameter.NeedsNotice() {
+	if vote.Parameter.NeedsNotice(vote.Value, &r.parameters, r.genesisParameters) {
 		return vote.ActivationHeight >= r.height+r.parameters[protocol.NoticeBlocks]
 	}
 	return vote.ActivationHeight > r.height
@@ -51,40 +50,64 @@ func hasValidSizes(market protocol.MarketRules) bool {
 
 // voteKind describes the votes on parameters, or those on markets.
 type voteKind[V comparable] struct {
-	selectVotes func(*Operator) *[]V
-	canPass     func(V) bool
-	replaceVote func([]V, V) []V
+	selectVotes    func(*Operator) *[]OpenVote[V]
+	canPass        func(*Registry, V) bool
+	hasSameSubject func(a, b V) bool
+}
+
+var (
+	parameterVotes = voteKind[protocol.Vote]{
+		selectVotes:    func(voter *Operator) *[]OpenVote[protocol.Vote] { return &voter.Votes },
+		canPass:        (*Registry).canVotePass,
+		hasSameSubject: func(a, b protocol.Vote) bool { return a.Parameter == b.Parameter },
+	}
+	marketVotes = voteKind[protocol.MarketVote]{
+		selectVotes:    func(voter *Operator) *[]OpenVote[protocol.MarketVote] { return &voter.MarketVotes },
+		canPass:        (*Registry).canMarketVotePass,
+		hasSameSubject: func(a, b protocol.MarketVote) bool { return a.Market == b.Market },
+	}
+)
+
+// applyVote replaces voter's earlier vote on the same subject.
+func (k voteKind[V]) applyVote(r *Registry, voter *Operator, vote V) protocol.Reason {
+	if !k.canPass(r, vote) {
+		return protocol.ReasonInvalidVote
+	}
+	votes := k.selectVotes(r.modifyOperator(voter))
+	*votes = cloneWithout(*votes, func(open OpenVote[V]) bool { return k.hasSameSubject(open.Vote, vote) })
+	*votes = append(*votes, OpenVote[V]{Vote: vote, Height: r.height})
+	return protocol.ReasonNone
 }
 
 func (r *Registry) tallyVotes() {
-	r.scheduled = voteKind[protocol.Vote]{
-		func(voter *Operator) *[]protocol.Vote { return &voter.Votes }, r.canVotePass, replaceVote,
-	}.tallyVotes(r, r.scheduled)
-	r.scheduledMarkets = voteKind[protocol.MarketVote]{
-		func(voter *Operator) *[]protocol.MarketVote { return &voter.MarketVotes }, r.canMarketVotePass, replaceMarketVote,
-	}.tallyVotes(r, r.scheduledMarkets)
+	r.scheduled = parameterVotes.tallyVotes(r, r.scheduled)
+	r.scheduledMarkets = marketVotes.tallyVotes(r, r.scheduledMarkets)
 }
 
 // tallyVotes returns scheduled with each vote that has the threshold of the elected weight, and drops
 // the votes that have passed or no longer can. The threshold is a majority, so at most one vote on a
 // subject passes in a block.
 func (k voteKind[V]) tallyVotes(r *Registry, scheduled []V) []V {
+	k.dropVotes(r, func(open OpenVote[V]) bool { return r.getRules().isExpired(r, open.Height) || !k.canPass(r, open.Vote) })
 	weights := make(map[V]uint64)
 	for _, voter := range r.operators {
-		for _, vote := range *k.selectVotes(voter) {
-			weights[vote] += r.Elected().GetWeight(voter.Owner)
-			if weights[vote] >= r.Elected().Authority.Threshold && k.canPass(vote) {
-				scheduled = k.replaceVote(scheduled, vote)
+		for _, open := range *k.selectVotes(voter) {
+			weights[open.Vote] += r.Elected().GetWeight(voter.Owner)
+			if weights[open.Vote] >= r.Elected().Authority.Threshold {
+				scheduled = append(cloneWithout(scheduled, func(other V) bool { return k.hasSameSubject(other, open.Vote) }), open.Vote)
 			}
 		}
 	}
-	isClosed := func(vote V) bool { return !k.canPass(vote) || slices.Contains(scheduled, vote) }
+	k.dropVotes(r, func(open OpenVote[V]) bool { return slices.Contains(scheduled, open.Vote) })
+	return scheduled
+}
+
+func (k voteKind[V]) dropVotes(r *Registry, isClosed func(OpenVote[V]) bool) {
 	for _, voter := range r.operators {
 		if votes := *k.selectVotes(voter); slices.ContainsFunc(votes, isClosed) {
 			*k.selectVotes(r.modifyOperator(voter)) = cloneWithout(votes, isClosed)
 		}
 	}
-	return scheduled
 }
 
 // activateScheduledChanges applies the changes of this height. A rules version without support
@@ -118,14 +141,4 @@ func (currentRules) canActivateVersion(r *Registry, version uint64) bool {
 	return !slices.ContainsFunc(append(r.Sets(), r.Elected()), func(set *Set) bool {
 		return set.SumWeight(supporters) < r.ComputeMarginWeight(set)
 	})
-}
-
-// replaceVote returns a copy of votes in which vote is the only one on its parameter.
-func replaceVote(votes []protocol.Vote, vote protocol.Vote) []protocol.Vote {
-	return append(cloneWithout(votes, func(other protocol.Vote) bool { return other.Parameter == vote.Parameter }), vote)
-}
-
-// replaceMarketVote returns a copy of votes in which vote is the only one on its market.
-func replaceMarketVote(votes []protocol.MarketVote, vote protocol.MarketVote) []protocol.MarketVote {
-	return append(cloneWithout(votes, func(other protocol.MarketVote) bool { return other.Market == vote.Market }), vote)
 }

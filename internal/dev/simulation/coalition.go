@@ -38,6 +38,8 @@ var coalitionAttacks = []fault{
 	{"attack_leave", 4, (*simulation).unbondFounders},
 	{"attack_expel", 4, (*simulation).expelNode},
 	{"attack_vote", 8, (*simulation).voteWeakerParameter},
+	{"attack_old_ballots", 3, (*simulation).completeOldBallots},
+	{"attack_high_price", 3, (*simulation).reportHighPrices},
 }
 
 // drawCoalition adds genesis signers in random order as long as their weight stays within percentMax.
@@ -132,6 +134,36 @@ func (s *simulation) expelNode(target *node) {
 	s.sendAsOwners(s.coalition.members, protocol.Expel{Owner: target.owner})
 }
 
+// completeOldBallots has the other owners approve two raises in different blocks, and the coalition
+// complete both at once. Each raise gives a non-member one base unit; the audit checks which may pass.
+func (s *simulation) completeOldBallots(*node) {
+	others := slices.DeleteFunc(slices.Clone(s.nodes), s.coalition.hasMember)
+	var approvals []protocol.Operation
+	for index, raiser := range others[:min(2, len(others))] {
+		if operator, found := s.getRegistry().FindOperator(raiser.owner); found {
+			approval := protocol.ApproveBond{Owner: raiser.owner, Bond: operator.Bond + 1}
+			approvals = append(approvals, approval)
+			s.sendAsOwners([]*node{raiser}, protocol.Bond{Amount: 1})
+			s.scheduleAfter(uint64(index)*2*blockIntervalMs, func() { s.sendAsOwners(others, approval) })
+		}
+	}
+	if len(approvals) > 0 {
+		s.scheduleAfter(4*blockIntervalMs, func() { s.sendAsOwners(s.coalition.members, approvals...) })
+	}
+}
+
+// reportHighPrices tries to raise the limit. A coalition that can be a quorum, or a version 1 majority, may do so.
+func (s *simulation) reportHighPrices(*node) {
+	if s.coalition.percentMax > safePercent || s.isUpgrading {
+		return
+	}
+	var feed protocol.PriceFeed
+	for _, market := range s.network.Exchange.Markets {
+		feed.Prices = append(feed.Prices, 1_000*market.InitialPrice)
+	}
+	s.sendAsOwners(s.coalition.members, feed)
+}
+
 func (s *simulation) voteWeakerParameter(*node) {
 	vote := drawElement(s,
 		protocol.Vote{Parameter: protocol.BondMin, Value: 1},
@@ -141,6 +173,9 @@ func (s *simulation) voteWeakerParameter(*node) {
 		protocol.Vote{Parameter: protocol.SuspensionBasisPoints, Value: 2_500},
 		protocol.Vote{Parameter: protocol.NoticeBlocks, Value: 1},
 		protocol.Vote{Parameter: protocol.AdmissionBasisPoints, Value: protocol.BasisPointsPerUnit},
+		protocol.Vote{Parameter: protocol.HeartbeatIntervalBlocks, Value: 100},
+		protocol.Vote{Parameter: protocol.CheckpointIntervalBlocks, Value: 1 << 20},
+		protocol.Vote{Parameter: protocol.MakerFeeBasisPoints, Value: 1_000},
 		protocol.Vote{Parameter: protocol.CooldownBlocks, Value: 1 << 20},
 		protocol.Vote{Parameter: protocol.RulesVersion, Value: protocol.SupportedRulesVersion + 1},
 	)

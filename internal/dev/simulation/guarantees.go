@@ -154,7 +154,7 @@ func (c *checker) findCheapTheft(current *observation) (stake uint64) {
 	return stake
 }
 
-// checkParameters checks that no vote frees the bonds or lowers the threshold, and that traders get notice of cheaper bonds.
+// checkParameters checks that no vote frees the bonds or lowers the threshold, and that traders get notice of large changes.
 func (c *checker) checkParameters(current protocol.Parameters) {
 	genesis := c.network.Exchange.Parameters
 	for parameter, value := range current {
@@ -162,9 +162,10 @@ func (c *checker) checkParameters(current protocol.Parameters) {
 		switch protocol.Parameter(parameter) {
 		case protocol.ThresholdBasisPoints, protocol.SignersMin, protocol.UnbondingBlocks, protocol.NoticeBlocks:
 			isAllowed = value >= genesis[parameter]
-		case protocol.SuspensionBasisPoints, protocol.AdmissionBasisPoints:
+		case protocol.SuspensionBasisPoints, protocol.AdmissionBasisPoints, protocol.HeartbeatIntervalBlocks,
+			protocol.CheckpointIntervalBlocks:
 			isAllowed = value <= genesis[parameter]
-		case protocol.BondMin:
+		case protocol.BondMin, protocol.MakerFeeBasisPoints, protocol.CooldownBlocks:
 			isAllowed = value == genesis[parameter] || c.head.Height >= c.firstVoteHeights[parameter]+noticeBlocks
 		default:
 			isAllowed = true

@@ -60,13 +60,21 @@ var plantedBugs = []struct {
 	{"majority_approves_bonds", violationMinorityControl, []edit{
 		{"internal/core/registry/approval.go", "r.Elected().Authority.Threshold", "r.Elected().TotalWeight/2"},
 	}},
+	{"ballots_outlast_decisions", `threshold of valid ballots`, []edit{
+		{"internal/core/registry/approval.go", "r.voidEarlierBallots(decided)", ""},
+	}},
+	{"median_raises_price", violationMovedPrice, []edit{
+		{"internal/core/registry/price.go", "weight-quorum+1", "weight"},
+	}},
 	{"rotation_before_refunds", violationLowStake, []edit{
 		{"internal/core/registry/rules.go", "rotatesBehindRefunds() bool { return true }", "rotatesBehindRefunds() bool { return false }"},
 	}},
 	{"no_vote_floors", violationWeakerParameter, []edit{
-		{"protocol/parameters.go", "rule == notBelowGenesis && value < genesis[p]", "false"},
+		{"protocol/parameters_votes.go", "rule == notBelowGenesis && value < genesis[p]", "false"},
 	}},
-	{"no_notice", violationWeakerParameter, []edit{{"internal/core/registry/vote.go", "vote.Parameter.NeedsNotice()", "false"}}},
+	{"no_notice", violationWeakerParameter, []edit{{
+		"internal/core/registry/vote.go", "vote.Parameter.NeedsNotice(vote.Value, &r.parameters, r.genesisParameters)", "false",
+	}}},
 	{"suspension_lowers_collateral", violationLostCollateral, []edit{
 		{"internal/core/registry/set.go", "Collateral: s.Collateral,", "Collateral: s.Collateral - uint64(len(owners)),"},
 	}},

@@ -29,6 +29,12 @@ func (k motionKind) isSupportedBy(proposal, cast ballot) bool {
 	return cast == proposal || (k == motionApproval && cast.Value >= proposal.Value)
 }
 
+// castBallot is a ballot that block Height included.
+type castBallot struct {
+	Ballot ballot
+	Height uint64
+}
+
 // decision is a ballot that reached the threshold of the elected weight in block Height.
 type decision struct {
 	Ballot ballot
@@ -37,7 +43,7 @@ type decision struct {
 
 // ballotBook is the audit's own tally of the owners' operations.
 type ballotBook struct {
-	Ballots   map[motion]map[ledger.Address]ballot
+	Ballots   map[motion]map[ledger.Address]castBallot
 	Decisions map[motion]decision
 	// Leavers holds the owners who have asked to leave and have not bonded since.
 	Leavers map[ledger.Address]bool
@@ -47,56 +53,58 @@ type ballotBook struct {
 
 func newBallotBook() ballotBook {
 	return ballotBook{
-		Ballots:        map[motion]map[ledger.Address]ballot{},
+		Ballots:        map[motion]map[ledger.Address]castBallot{},
 		Decisions:      map[motion]decision{},
 		Leavers:        map[ledger.Address]bool{},
 		changedMotions: map[motion]bool{},
 	}
 }
 
-func (b *ballotBook) applyOperation(sender ledger.Address, operation protocol.Operation) {
+func (b *ballotBook) applyOperation(height uint64, sender ledger.Address, operation protocol.Operation) {
 	switch operation := operation.(type) {
 	case protocol.Unbond:
 		b.Leavers[sender] = true
 	case protocol.Bond:
 		delete(b.Leavers, sender)
 	case protocol.ApproveBond:
-		b.castBallot(sender, motion{Kind: motionApproval, Owner: operation.Owner}, ballot{Value: operation.Bond})
+		b.recordBallot(height, sender, motion{Kind: motionApproval, Owner: operation.Owner}, ballot{Value: operation.Bond})
 	case protocol.Expel:
 		subject := motion{Kind: motionExpulsion, Owner: operation.Owner}
 		if operation.Revoke {
 			delete(b.Ballots[subject], sender)
 		} else {
-			b.castBallot(sender, subject, ballot{Value: 1})
+			b.recordBallot(height, sender, subject, ballot{Value: 1})
 		}
 	case protocol.Vote:
-		b.castBallot(sender, motion{Kind: motionParameter, Parameter: operation.Parameter},
+		b.recordBallot(height, sender, motion{Kind: motionParameter, Parameter: operation.Parameter},
 			ballot{operation.Value, operation.ActivationHeight})
 	}
 }
 
-func (b *ballotBook) castBallot(voter ledger.Address, subject motion, cast ballot) {
+func (b *ballotBook) recordBallot(height uint64, voter ledger.Address, subject motion, cast ballot) {
 	if b.Ballots[subject] == nil {
-		b.Ballots[subject] = map[ledger.Address]ballot{}
+		b.Ballots[subject] = map[ledger.Address]castBallot{}
 	}
-	b.Ballots[subject][voter] = cast
+	b.Ballots[subject][voter] = castBallot{cast, height}
 	b.changedMotions[subject] = true
 }
 
 // tallyBallots records the decisions of the block. A rotation changes the weights, and so every tally.
 func (a *Auditor) tallyBallots() {
+	a.Governance.deleteExpiredBallots(a.getHead().Height)
 	for subject := range a.Governance.Ballots {
 		if a.Governance.changedMotions[subject] || a.getHead().IsRotation {
 			a.Governance.tallyMotion(subject, a.Custody.getActiveSet(), a.getHead().Height)
 		}
 	}
 	clear(a.Governance.changedMotions)
+	a.checkConsent()
 }
 
 func (b *ballotBook) tallyMotion(subject motion, set *signerSet, height uint64) {
 	weights := map[ballot]uint64{}
 	for voter, cast := range b.Ballots[subject] {
-		weights[cast] += set.findMember(voter).Weight
+		weights[cast.Ballot] += set.findMember(voter).Weight
 	}
 	for proposal := range weights {
 		var support uint64

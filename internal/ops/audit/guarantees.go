@@ -59,7 +59,7 @@ func (a *Auditor) checkParameters(previous protocol.Parameters) {
 			a.addViolation(GuaranteeStake, "%v", err)
 		case passed.Ballot != ballot{value, height}:
 			a.addViolation(GuaranteeStake, "parameter %s became %d without the votes of a threshold", parameter, value)
-		case parameter.NeedsNotice() && height-passed.Height < previous[protocol.NoticeBlocks]:
+		case parameter.NeedsNotice(value, &previous, &bounds) && height-passed.Height < previous[protocol.NoticeBlocks]:
 			a.addViolation(GuaranteeStake, "parameter %s changed after %d blocks of notice, expected %d",
 				parameter, height-passed.Height, previous[protocol.NoticeBlocks])
 		}

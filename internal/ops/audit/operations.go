@@ -104,7 +104,7 @@ func (a *Auditor) applyOperation(source *operationContext, operation protocol.Op
 	case protocol.Heartbeat:
 		a.auditHeartbeat(sender, operation)
 	default:
-		a.Governance.applyOperation(sender, operation)
+		a.Governance.applyOperation(a.getHead().Height, sender, operation)
 	}
 }
 

@@ -27,7 +27,7 @@ func (a *Auditor) updatePrices() {
 		if market.Token != a.genesis.BondAsset {
 			continue
 		}
-		if price, found := a.findMedianPrice(protocol.MarketID(index), freshBlocks); found {
+		if price, found := a.findPrice(protocol.MarketID(index), freshBlocks); found {
 			a.Prices.ByCoin[market.Coin] = price
 		} else if !isGenesisFresh {
 			a.Prices.IsStale = true
@@ -38,8 +38,9 @@ func (a *Auditor) updatePrices() {
 	}
 }
 
-// findMedianPrice returns the lower weighted median of the elected signers' fresh feeds, if they have a quorum.
-func (a *Auditor) findMedianPrice(market protocol.MarketID, freshBlocks uint64) (median uint64, found bool) {
+// findPrice returns the lower weighted median of the elected signers' fresh feeds, if they have a quorum.
+// A rise stops at the highest price that a quorum reaches.
+func (a *Auditor) findPrice(market protocol.MarketID, freshBlocks uint64) (uint64, bool) {
 	set, current := a.Custody.getActiveSet(), a.getRules()
 	weightByPrice := map[uint64]uint64{}
 	var totalWeight, lowerWeight uint64
@@ -51,10 +52,15 @@ func (a *Auditor) findMedianPrice(market protocol.MarketID, freshBlocks uint64) 
 			totalWeight += weight
 		}
 	}
+	quorum := current.computeFeedQuorum(set)
+	priceMax := a.Prices.ByCoin[a.genesis.Markets[market].Coin]
 	for _, price := range slices.Sorted(maps.Keys(weightByPrice)) {
+		if totalWeight-lowerWeight >= quorum || !current.riseNeedsQuorum {
+			priceMax = max(priceMax, price)
+		}
 		lowerWeight += weightByPrice[price]
 		if 2*lowerWeight >= totalWeight {
-			return price, totalWeight >= current.computeFeedQuorum(set)
+			return min(price, priceMax), totalWeight >= quorum
 		}
 	}
 	return 0, false

@@ -16,11 +16,14 @@ type rules struct {
 	// A price needs fresh feeds whose getFeedWeight sums to computeFeedQuorum.
 	getFeedWeight     func(*member) uint64
 	computeFeedQuorum func(*signerSet) uint64
+	// riseNeedsQuorum says whether a price rises only as far as the feeds of a whole quorum reach.
+	riseNeedsQuorum bool
 }
 
 var currentRules = rules{
-	hasGuarantees: true,
-	parseMemo:     protocol.ParseDepositMemo,
+	hasGuarantees:   true,
+	riseNeedsQuorum: true,
+	parseMemo:       protocol.ParseDepositMemo,
 	computeWeightMax: func(previous, _ *signerSet, parameters protocol.Parameters) uint64 {
 		return cmp.Or(parameters[protocol.WeightMax], previous.WeightMax)
 	},

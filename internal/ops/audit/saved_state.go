@@ -15,7 +15,7 @@ import (
 
 // stateHeader starts a saved state. Its version must change with the fields of books or with any check,
 // because a resumed audit does not check the earlier blocks again.
-const stateHeader = "kaldera audit state 1\n"
+const stateHeader = "kaldera audit state 2\n"
 
 type savedState struct {
 	Books    books

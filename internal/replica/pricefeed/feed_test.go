@@ -18,7 +18,7 @@ func TestStandingQuotesMoveThePrice(t *testing.T) {
 		{"90% fall, other market empty", priceRange{390, 400}, priceRange{}, [2]uint64{400, 100}, 84},
 		{"90% fall without bids", priceRange{0, 400}, priceRange{0, 110}, [2]uint64{400, 100}, 84},
 		{"fall in one of two quoted markets", priceRange{3_990, 4_010}, priceRange{495, 500}, [2]uint64{4_000, 500}, 34},
-		{"5% rise", priceRange{4_200, 4_210}, priceRange{}, [2]uint64{4_200, 1_050}, 65},
+		{"5% rise", priceRange{4_200, 4_210}, priceRange{}, [2]uint64{4_200, 1_050}, 66},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			n := startFundedNetwork(t)

@@ -47,20 +47,22 @@ func (r Renderer) RenderOperator(signers *registry.Registry, operator *registry.
 		Standing: api.Reason{Code: string(standing), Explanation: standingExplanations[standing]},
 		Health:   signers.GetHealth(operator).String(), HeartbeatHeight: operator.HeartbeatHeight,
 		LagBlocks: operator.LagBlocks, HashAgreement: api.HashUnknown, BondReleaseHeight: operator.ReleaseHeight,
-		Votes: MapList(operator.Votes, renderVote), Fees: make(map[string]string, len(r.Assets)),
+		Votes: MapList(registry.ListVotes(operator.Votes), renderVote), Fees: make(map[string]string, len(r.Assets)),
 		FeedPrices: r.renderPrices(operator.Feed), FeedHeight: operator.FeedHeight,
 		ElectedWeight: r.formatBond(signers.Elected().GetWeight(operator.Owner)),
 		ApprovedBond:  r.formatBond(operator.GetCountedBond()), AbsentBlocks: signers.CountAbsentBlocks(operator),
-		SupportedRulesVersion: operator.SupportedRulesVersion, MarketVotes: MapList(operator.MarketVotes, r.renderMarketVote),
+		ApprovalHeight: operator.ApprovalHeight, ExpulsionHeight: operator.ExpulsionHeight,
+		SupportedRulesVersion: operator.SupportedRulesVersion,
+		MarketVotes:           MapList(registry.ListVotes(operator.MarketVotes), r.renderMarketVote),
 	}
 	if signers.IsSuspended(operator.Owner) {
 		rendered.ReturnHeight = operator.CooldownEndHeight
 	}
-	if len(operator.Expellers) > 0 {
-		rendered.ExpulsionWeight = r.formatBond(signers.Elected().SumWeight(operator.Expellers))
+	if len(operator.Expulsions) > 0 {
+		rendered.ExpulsionWeight = r.formatBond(signers.SumBallotWeight(operator.Expulsions, 0))
 	}
 	if operator.Bond > operator.ApprovedBond {
-		rendered.ApprovalWeight = r.formatBond(signers.SumApprovalWeight(operator, operator.Bond))
+		rendered.ApprovalWeight = r.formatBond(signers.SumBallotWeight(operator.Approvals, operator.Bond))
 	}
 	for index, asset := range r.Assets {
 		rendered.Fees[asset.Symbol] = protocol.FormatAmount(operator.Fees[index], asset.Decimals)

@@ -501,6 +501,8 @@ export interface components {
     Operator: {
       /** @description How long it has not been healthy. */
       absent_blocks: number;
+      /** @description The block in which its last approval passed. */
+      approval_height?: number;
       /** @description The weight that approves a bond above approved_bond. */
       approval_weight?: string;
       /** @description The part of the bond that an election counts. */
@@ -514,6 +516,8 @@ export interface components {
       /** @description The weight in votes, which a suspended signer keeps. */
       elected_weight: string;
       endpoint: string;
+      /** @description The block in which its last expulsion passed. */
+      expulsion_height?: number;
       /** @description The weight that supports its expulsion. */
       expulsion_weight?: string;
       feed_height: number;
@@ -544,6 +548,7 @@ export interface components {
       standing: components["schemas"]["Reason"];
       /** @description What its node announced last; 0 if unknown. */
       supported_rules_version: number;
+      /** @description The open votes. Each expires a day after it was cast. */
       votes: components["schemas"]["ParameterChange"][];
       /** @description The weight in the active set. */
       weight: string;
