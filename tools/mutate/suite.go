@@ -57,11 +57,12 @@ func buildTests(patterns []string, overlayPath string, workerCount int) ([]*test
 	return slices.Concat(tests...), err
 }
 
-// newCommand limits CPU time and not elapsed time, so that a loaded machine kills no mutant.
+// newCommand limits CPU time, so that a loaded machine kills no mutant. The much longer timeout is for deadlocks.
 // Property tests get a fixed seed, because the trace is valid only for the same inputs.
 func (t *testCase) newCommand(cpuTimeMax time.Duration, variable, value string) *exec.Cmd {
 	script := fmt.Sprintf(`ulimit -t %d && ulimit -d %d && exec "$@"`, cpuTimeMax/time.Second, memoryKiBMax)
-	command := exec.Command("sh", "-c", script, "sh", t.binaryPath, "-test.failfast", "-test.timeout=5m", "-test.run=^"+t.name+"$")
+	command := exec.Command("sh", "-c", script, "sh", t.binaryPath,
+		"-test.failfast", fmt.Sprint("-test.timeout=", 15*cpuTimeMax), "-test.run=^"+t.name+"$")
 	command.Dir = t.directory
 	command.Env = append(command.Environ(), variable+"="+value, "GOMAXPROCS=2", "TMPDIR="+filepath.Dir(t.binaryPath),
 		"RAPID_SEED=1", "RAPID_NOFAILFILE=true", "RAPID_SHRINKTIME=1ms")

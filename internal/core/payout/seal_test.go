@@ -1,0 +1,120 @@
+package payout
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/codec"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// sealBlock applies a block that executes nothing, and returns the payout count of each new batch.
+func (h *harness) sealBlock(request SealRequest, refundCount, withdrawalCount int) []int {
+	h.BeginBlock()
+	for _, withdrawal := range h.newPayouts(protocol.Withdrawal, withdrawalCount, 0, 1, 1) {
+		h.Enqueue(withdrawal)
+	}
+	h.EnqueueLimitRefunds(h.newPayouts(protocol.LimitRefund, refundCount, 0, 1, 1))
+	h.height++
+	request.Authority = testAuthority
+	counts := []int{}
+	for _, batch := range h.Seal(request) {
+		counts = append(counts, len(batch.Payouts))
+	}
+	return counts
+}
+
+// newSaturatedHarness has 32 outstanding batches of one payout, so that only a full batch is sealed.
+func newSaturatedHarness() *harness {
+	h := newHarness()
+	for range 32 {
+		h.sealBlock(SealRequest{}, 0, 1)
+	}
+	return h
+}
+
+func TestOnlyFullBatchesFollowThirtyTwoOutstandingOnes(t *testing.T) {
+	h := newSaturatedHarness()
+	require.Equal(t, []int{}, h.sealBlock(SealRequest{}, 3, 464))
+	require.Equal(t, []int{468}, h.sealBlock(SealRequest{}, 0, 1))
+}
+
+func TestOnlyFullBatchesOfLimitRefundsFollowTwoThousandOutstandingTransfers(t *testing.T) {
+	h := newHarness()
+	h.sealBlock(SealRequest{}, 2_000, 0)
+	require.Equal(t, []int{}, h.sealBlock(SealRequest{}, 499, 500))
+	require.Equal(t, Stats{
+		QueuedLimitRefunds: 499, QueuedOthers: 500, OutstandingBatches: 4, OutstandingTransfers: 2_000,
+		UnpaidLimitRefunds: 2_499, OldestLimitRefundHeight: 1,
+	}, h.GetStats())
+	require.Equal(t, []int{500}, h.sealBlock(SealRequest{}, 1, 0))
+}
+
+// Once the batch of 200 has executed, that of 400 no longer fits in the block of its predecessor.
+func TestUnusableSlotsOfALedgerBlockAreSkipped(t *testing.T) {
+	h := newHarness()
+	for _, count := range []int{200, 300, 400} {
+		h.sealBlock(SealRequest{}, 0, count)
+	}
+	require.Equal(t, 900, h.CountSlotsBeforeNewRefund())
+	h.MatchExecuted(h.Outstanding()[0].ID)
+	require.Equal(t, 900, h.CountSlotsBeforeNewRefund())
+	require.Equal(t, []int{100, 50}, h.sealBlock(SealRequest{}, 0, 150))
+}
+
+func TestRoundRobinTakesTheFirstSlotAfterTheLimitRefunds(t *testing.T) {
+	h := newHarness()
+	payouts := append(h.newPayouts(protocol.LimitRefund, 1, 0, 1, 1), h.newPayouts(protocol.Withdrawal, 2, 0, 2, 1)...)
+	payouts[2].Amount = 9
+	h.applyBlock(blockInput{payouts: payouts})
+	require.Equal(t, payouts, h.Outstanding()[0].Payouts)
+}
+
+func TestDueCheckpointGetsItsOwnBatchOnlyIfTheBlockSealsNoOther(t *testing.T) {
+	h, request := newHarness(), SealRequest{Checkpoint: protocol.Checkpoint{StateHash: ledger.Hash{1}}, IsCheckpointDue: true}
+	require.Equal(t, []int{1}, h.sealBlock(request, 0, 1))
+	for _, expected := range [][]int{{0}, {0}, {}} {
+		require.Equal(t, expected, h.sealBlock(request, 0, 0))
+	}
+}
+
+func TestFindAndAllAgreeOnThePositionOfEveryPayout(t *testing.T) {
+	h := newSaturatedHarness()
+	h.sealBlock(SealRequest{}, 3, 3)
+	for position, expected := range slices.Collect(h.All()) {
+		aheadCount := 0
+		for payout := range h.All() {
+			if payout == expected {
+				break
+			}
+			aheadCount++
+		}
+		location, _ := h.Find(expected.ID)
+		require.Equal(t, aheadCount, location.TransfersAhead)
+		require.Equal(t, position < 32, location.Batch != nil)
+	}
+}
+
+func TestReadOutboxNamesTheInvalidField(t *testing.T) {
+	for _, test := range []struct {
+		expected string
+		corrupt  func(batch *Batch, first, second *entry)
+	}{
+		{"duplicated", func(_ *Batch, first, second *entry) { second.ID = first.ID }},
+		{"duplicated", func(_ *Batch, first, second *entry) { second.sequence = first.sequence }},
+		{"not a coin", func(_ *Batch, first, _ *entry) { first.Asset = 2 }},
+		{"501 payouts", func(batch *Batch, _, _ *entry) { batch.Payouts = make([]Payout, 501) }},
+		{"invalid checkpoint", func(batch *Batch, _, _ *entry) { batch.Transaction.Operations[0] = ledger.Operation{Data: []byte{1}} }},
+	} {
+		h := newSaturatedHarness()
+		h.sealBlock(SealRequest{}, 0, 2)
+		batch, entries := h.Outstanding()[0], slices.Collect(h.queue.scanEntries)
+		batch.Checkpoint.StateHash[0] = 1
+		test.corrupt(batch, entries[0], entries[1])
+		reader := codec.NewReader(h.AppendTo(nil))
+		ReadOutbox(reader, testGenesis)
+		require.ErrorContains(t, reader.Finish(), test.expected)
+	}
+}
