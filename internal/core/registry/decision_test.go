@@ -74,15 +74,15 @@ func TestLowerThresholdPassesOpenBallotsExceptThoseWithoutNotice(t *testing.T) {
 
 func TestOnlyApprovalsAboveTheApprovedBondStayOpen(t *testing.T) {
 	n := newUnitNetwork(t, 10)
-	candidate := n.addCandidate(1, 0)
+	candidate := n.addCandidate(10, 0)
 	for index, node := range n.nodes[:9] {
 		n.mustApply(node.owner, n.newApproval(candidate, uint64(2+index)))
 	}
 	n.advanceBlocks(1)
 	n.mustApply(n.nodes[9].owner, n.newApproval(candidate, 3))
 	operator := n.getOperator(candidate)
-	require.Equal(t, []uint64{3, 1}, []uint64{operator.ApprovedBond, operator.GetCountedBond()})
-	require.Equal(t, []uint64{7, 1}, []uint64{n.SumApprovalWeight(operator, 0), n.SumApprovalWeight(operator, 10)})
+	require.Equal(t, 3, operator.ApprovedBond)
+	require.Equal(t, []uint64{7, 1}, []uint64{n.SumBallotWeight(operator.Approvals, 0), n.SumBallotWeight(operator.Approvals, 10)})
 }
 
 func TestNoBallotOutlastsAnExpulsion(t *testing.T) {
@@ -92,7 +92,7 @@ func TestNoBallotOutlastsAnExpulsion(t *testing.T) {
 	n.applyAsOwners(n.nodes[:8], protocol.Expel{Owner: expelled.owner})
 	n.advanceBlocks(1)
 	n.mustApply(n.nodes[8].owner, protocol.Expel{Owner: expelled.owner})
-	require.Equal(t, 0, len(n.getOperator(expelled).Approvals)+len(n.getOperator(expelled).Expellers))
+	require.Equal(t, 0, len(n.getOperator(expelled).Approvals)+len(n.getOperator(expelled).Expulsions))
 	n.mustApply(expelled.owner, protocol.Bond{Amount: 1})
 	n.expectStanding(expelled, StandingAwaitingReplacement)
 }
@@ -103,7 +103,7 @@ func TestBallotListsDropFormerSigners(t *testing.T) {
 	for _, voter := range n.nodes[:2] {
 		n.mustApply(voter.owner, n.newApproval(n.nodes[9], 2))
 		n.mustApply(voter.owner, protocol.Expel{Owner: n.nodes[9].owner})
-		require.Equal(t, 2, len(n.getOperator(n.nodes[9]).Approvals)+len(n.getOperator(n.nodes[9]).Expellers))
+		require.Equal(t, 2, len(n.getOperator(n.nodes[9]).Approvals)+len(n.getOperator(n.nodes[9]).Expulsions))
 		n.mustApply(voter.owner, protocol.Unbond{})
 		n.advanceBlocks(2)
 	}

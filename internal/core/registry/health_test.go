@@ -9,13 +9,9 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-func (n *network) sendHeartbeat(node *testNode, lagBlocks uint64) {
-	height := n.height - heartbeatDelayBlocks - lagBlocks
-	heartbeat := protocol.Heartbeat{FinalHeight: height, StateHash: computeTestHash(height)}
-	if node.hasWrongHash {
-		heartbeat.StateHash[9]++
-	}
-	n.mustApply(node.key.Address(), heartbeat)
+func (n *network) reportLag(node *testNode, lagBlocks uint64) {
+	node.lagBlocks = lagBlocks
+	n.sendHeartbeat(node)
 }
 
 func TestHealthAndAbsenceFollowTheHeartbeats(t *testing.T) {
@@ -28,17 +24,17 @@ func TestHealthAndAbsenceFollowTheHeartbeats(t *testing.T) {
 		require.Equal(t, absentBlocks, n.CountAbsentBlocks(n.getOperator(node)))
 	}
 	n.advanceBlocks(10)
-	n.sendHeartbeat(node, 3)
+	n.reportLag(node, 3)
 	n.advanceBlocks(25)
 	expectHealth(Healthy, 0)
 	n.advanceBlocks(1)
 	expectHealth(Silent, 26)
-	n.sendHeartbeat(node, 4)
+	n.reportLag(node, 4)
 	n.advanceBlocks(2)
-	n.sendHeartbeat(node, 4)
+	n.reportLag(node, 4)
 	expectHealth(Lagging, 2)
 	node.hasWrongHash = true
-	n.sendHeartbeat(node, 0)
+	n.reportLag(node, 0)
 	n.restoreSnapshot()
 	expectHealth(Diverged, 3)
 	liveWeight, healthyWeight := n.SumWeights(n.Active())
@@ -65,7 +61,7 @@ func TestLagSuspendsTheSlowestAfterHalfAnInterval(t *testing.T) {
 	for range 6 {
 		n.expectSignerCount(20)
 		for index, node := range n.nodes[:5] {
-			n.sendHeartbeat(node, uint64(4+index))
+			n.reportLag(node, uint64(4+index))
 		}
 		n.advanceBlocks(1)
 	}

@@ -156,7 +156,7 @@ func TestRetainedLeaverCountsTowardTheMaximumOfSigners(t *testing.T) {
 		n.applyAsOwners(n.nodes[:5], protocol.Unbond{})
 		for range 5 {
 			candidate := n.addCandidate(n.parameters[protocol.BondMin], 71)
-			n.sendHeartbeat(candidate, 0)
+			n.sendHeartbeat(candidate)
 		}
 		n.advanceBlocks(3)
 		n.expectSignerCount(protocol.SignersMax)
@@ -165,7 +165,7 @@ func TestRetainedLeaverCountsTowardTheMaximumOfSigners(t *testing.T) {
 
 func TestAdmissionCountsForExactlyTheNoticePeriod(t *testing.T) {
 	n := newUnitNetwork(t, 20)
-	addHealthyCandidate := func() { n.sendHeartbeat(n.addCandidate(1, 20), 0) }
+	addHealthyCandidate := func() { n.sendHeartbeat(n.addCandidate(1, 20)) }
 	n.advanceBlocks(10)
 	addHealthyCandidate()
 	n.advanceBlocks(2)
@@ -182,8 +182,8 @@ func TestReweightIntervalStartsAtTheLastElection(t *testing.T) {
 	runWithEachVersion(t, func(t *testing.T, newNetwork networkFactory) {
 		n := newNetwork(t, 3)
 		n.setParameter(protocol.ReweightIntervalBlocks, 10)
-		n.applyAsOwners(n.nodes, n.newApproval(n.nodes[0], 2*testBond))
 		for range 30 {
+			n.applyAsOwners(n.nodes, n.newApproval(n.nodes[0], 2*testBond))
 			n.mustApply(n.nodes[0].owner, protocol.Bond{Amount: 1})
 			n.advanceBlocks(1)
 		}
