@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"reflect"
+	"slices"
 	"strings"
 
 	"github.com/danielgtaylor/huma/v2/casing"
@@ -181,8 +182,12 @@ func (r Renderer) describeApplied(kind string, operation protocol.Operation) str
 // SummarizeTransaction combines the outcomes of a transaction's operations.
 func SummarizeTransaction(lookup api.TransactionLookup) string {
 	summary := "The transaction is in " + describeBlock(*lookup.Inclusion)
-	if len(lookup.Operations) > 0 {
-		summary += ". " + summarizeOutcomes(lookup.Operations)
+	// A no-op, such as a nonce, only makes the id of its transaction unique.
+	outcomes := slices.DeleteFunc(slices.Clone(lookup.Operations), func(outcome api.OperationOutcome) bool {
+		return outcome.Kind == "no_op"
+	})
+	if len(outcomes) > 0 {
+		summary += ". " + summarizeOutcomes(outcomes)
 	} else {
 		summary += " and had no effect on the exchange."
 	}
