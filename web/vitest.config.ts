@@ -1,5 +1,8 @@
+import { availableParallelism } from "node:os";
 import { defaultServerConditions } from "vite";
 import { defineConfig } from "vitest/config";
+
+const CORES_PER_DEVNET = 4;
 
 export default defineConfig({
   ssr: { resolve: { conditions: ["kaldera-source", ...defaultServerConditions] } },
@@ -13,7 +16,8 @@ export default defineConfig({
           name: "e2e",
           include: ["e2e/*.test.ts"],
           // Each file runs a devnet. The timeouts only guard against a hang.
-          fileParallelism: false,
+          maxWorkers: Math.ceil(availableParallelism() / CORES_PER_DEVNET),
+          sequence: { groupOrder: 1 },
           testTimeout: 180_000,
           hookTimeout: 180_000,
           expect: { poll: { timeout: 60_000, interval: 50 } },

@@ -1,3 +1,4 @@
+import { readFile } from "node:fs/promises";
 import { join } from "node:path";
 import type { PrivateKey } from "@kaldera/client";
 import { type BrowserContextOptions, chromium, type Locator, type Page } from "playwright-core";
@@ -6,6 +7,7 @@ import which from "which";
 import { WAIT_OPTIONS } from "./devnet.js";
 
 export const PASSPHRASE = "correct horse battery";
+export const PHONE_OPTIONS = { viewport: { width: 360, height: 740 }, hasTouch: true, isMobile: true };
 
 /** The page in a browser. Elements are found by role and label, as assistive technology finds them. */
 export class TradingPage {
@@ -29,7 +31,7 @@ export class TradingPage {
     await expect.poll(() => this.page.title()).toContain(name);
   }
 
-  async selectOption(name: string): Promise<void> {
+  async selectOption(name: string | RegExp): Promise<void> {
     await this.page.getByRole("radio", { name, exact: true }).check();
   }
 
@@ -41,10 +43,45 @@ export class TradingPage {
     await this.page.getByText(text).first().waitFor();
   }
 
-  /** Returns each non-empty body row of a table as the texts of its cells, joined by " | ". */
+  /** Returns each body row of a table as the texts of its cells, joined by " | ". */
   async readRows(tableName: string): Promise<string[]> {
-    const rows = await this.page.getByRole("table", { name: tableName }).locator("tbody tr").allInnerTexts();
-    return rows.filter(Boolean).map((row) => row.replace(/\s*\t\s*/g, " | "));
+    const rows = this.page.getByRole("table", { name: tableName }).locator("tbody tr");
+    return rows.evaluateAll((elements) =>
+      elements.map((row) => [...row.children].map((cell) => cell.textContent.trim()).join(" | ")),
+    );
+  }
+
+  readNodeStatus(): Promise<string> {
+    return this.page.getByRole("group", { name: "Node status" }).locator("strong").innerText();
+  }
+
+  readDialog(): Promise<string> {
+    return this.page.getByRole("dialog").innerText();
+  }
+
+  async openMarket(symbol: string): Promise<void> {
+    await this.page.getByRole("navigation", { name: "Markets" }).getByRole("link", { name: symbol }).click();
+    await this.page.getByRole("heading", { name: symbol }).waitFor();
+  }
+
+  /** Fills the order form, and submits it once the page has the data to check it. */
+  async submitOrder(buttonName: string, valuesByLabel: Record<string, string>): Promise<void> {
+    await this.fillFields(valuesByLabel);
+    await this.findButton(buttonName).click({ trial: true });
+    await this.page.getByText("cannot fully check").waitFor({ state: "detached" });
+    await this.findButton(buttonName).click();
+  }
+
+  /** Waits until the page has submitted the transaction with this title, and returns its id. */
+  async waitForSubmission(title: string): Promise<string> {
+    const url = await this.findActivity(title).getByRole("link").getAttribute("href");
+    return url?.split("/").at(-1) ?? "";
+  }
+
+  /** Presses a button and returns the text of the file that it downloads. */
+  async downloadFile(buttonName: string): Promise<string> {
+    const [download] = await Promise.all([this.page.waitForEvent("download"), this.findButton(buttonName).click()]);
+    return readFile(await download.path(), "utf8");
   }
 
   async selectKeyFile(text: string): Promise<void> {
@@ -72,8 +109,7 @@ export class TradingPage {
     await this.fillFields({ Amount: amount, Memo: memo });
     await this.findButton("Review withdrawal").click();
     await this.findButton(title).click();
-    const url = await this.findActivity(title).getByRole("link").getAttribute("href");
-    return url?.split("/").at(-1) ?? "";
+    return this.waitForSubmission(title);
   }
 
   /** Saves a screenshot for people to review. No test compares it. */
@@ -100,5 +136,16 @@ export async function openPage(url: string, options?: BrowserContextOptions): Pr
   });
   const response = await app.page.goto(url, { waitUntil: "commit" });
   expect(response?.headers()["content-security-policy"]).toContain("default-src 'none'");
+  return app;
+}
+
+/** Opens the page in a new browser with key unlocked. */
+export async function openPageWithKey(
+  url: string,
+  key: PrivateKey,
+  options?: BrowserContextOptions,
+): Promise<TradingPage> {
+  const app = await openPage(url, options);
+  await app.importKey(key);
   return app;
 }

@@ -1,10 +1,12 @@
 import { type ChildProcess, execFile, spawn } from "node:child_process";
+import { randomInt } from "node:crypto";
 import { once } from "node:events";
 import { mkdtemp, readFile, rm } from "node:fs/promises";
+import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { promisify } from "node:util";
-import { generateKey, PrivateKey, TradingClient } from "@kaldera/client";
+import { generateKey, type OrderArguments, PrivateKey, TradingClient, type wire } from "@kaldera/client";
 import { afterAll, beforeAll, expect, vi } from "vitest";
 import { computeDigest, encodeUint } from "../client/src/ledger/codec.js";
 
@@ -27,10 +29,21 @@ export async function runCommand(...commandArguments: string[]): Promise<Record<
   return JSON.parse((await promisify(execFile)(EXECUTABLE, [...commandArguments, "--json"])).stdout);
 }
 
+/** Returns count asks of 10 tokens, one tick apart. */
+export function buildAsks(symbol: string, count: number, lowestPrice: number): OrderArguments[] {
+  return Array.from({ length: count }, (_, index) => ({
+    symbol,
+    type: "limit",
+    side: "sell",
+    amount: "10",
+    price: (lowestPrice + index / 1000).toFixed(3),
+  }));
+}
+
 /** Returns a devnet that runs for the duration of the test file. */
-export function registerDevnet(): Devnet {
+export function registerDevnet(nodeCount = SIGNER_COUNT): Devnet {
   const devnet = new Devnet();
-  beforeAll(() => devnet.startProcesses());
+  beforeAll(() => devnet.startProcesses(nodeCount));
   afterAll(() => devnet.stopProcesses());
   return devnet;
 }
@@ -48,10 +61,11 @@ export class Devnet {
     return this.manifest.nodes[0].api_url;
   }
 
-  async startProcesses(): Promise<void> {
+  async startProcesses(nodeCount: number): Promise<void> {
     this.directory = await mkdtemp(join(tmpdir(), "kaldera-e2e-"));
     const readJson = async (name: string) => JSON.parse(await readFile(join(this.directory, name), "utf8"));
-    this.#spawnCommand("devnet", `--nodes=${SIGNER_COUNT}`, `--dir=${this.directory}`, "--traffic=false");
+    const ports = [`--api-port=${await findFreePort()}`, `--ledger-port=${await findFreePort()}`];
+    this.#spawnCommand("devnet", `--nodes=${nodeCount}`, `--dir=${this.directory}`, "--traffic=false", ...ports);
     this.manifest = await vi.waitFor(() => readJson("devnet.json"), WAIT_OPTIONS);
     this.#seed = BigInt((await readJson("kaldera-network.json")).seed);
     await this.killLedger();
@@ -85,18 +99,25 @@ export class Devnet {
     node.pid = this.#spawnCommand("node", "run", `--dir=${node.directory}`);
   }
 
-  produceBlock(): Promise<void> {
-    return this.#callAdmin("step", {});
+  /** Produces a block with a timestamp of at least timestampMsMin, and waits until every live node has applied it. */
+  async produceBlock(timestampMsMin = 0): Promise<void> {
+    await this.#callAdmin(`step?timestamp_ms_min=${timestampMsMin}`, {});
+    await this.#waitForNodes();
+  }
+
+  async produceBlocks(count: number): Promise<void> {
+    for (let index = 0; index < count; index++) await this.produceBlock();
   }
 
   /** Replaces the top depth blocks. The ledger drops a random share of their transactions. */
-  forkChain(depth: number): Promise<void> {
-    return this.#callAdmin("fork", { depth, mode: "drop" });
+  async forkChain(depth: number): Promise<void> {
+    await this.#callAdmin("fork", { depth, mode: "drop" });
+    await this.#waitForNodes();
   }
 
-  /** While custody is held, the ledger includes none of its batches. */
-  setCustodyHold(isHeld: boolean): Promise<void> {
-    return this.#callAdmin("hold", { address: this.manifest.custody_address, is_held: isHeld });
+  /** While an address is held, the ledger includes none of its transactions. */
+  setHold(address: string, isHeld: boolean): Promise<void> {
+    return this.#callAdmin("hold", { address, is_held: isHeld });
   }
 
   /** Produces blocks until isSatisfied returns true. */
@@ -137,8 +158,23 @@ export class Devnet {
     const client = this.createClient(key);
     await client.api.requestFunds(key.address);
     await this.produceBlock();
-    await this.stepUntilSettled(client.deposit("COIN", "100").then(() => client.waitUntilFinal()));
+    await this.stepUntilSettled(
+      client.deposit("COIN", "100", null, { allowStalled: true }).then(() => client.waitUntilFinal()),
+    );
     return { key, client };
+  }
+
+  async #waitForNodes(): Promise<void> {
+    const { head } = await (await fetch(`${this.manifest.ledger_url}/v1/info`)).json();
+    const isBehind = async (url: string): Promise<boolean> => {
+      const status: wire.Status | undefined = await fetch(`${url}/v1/status`)
+        .then((response) => response.json())
+        .catch(() => undefined);
+      return status?.state === "live" && status.height < head.height;
+    };
+    for (const { api_url: url } of this.manifest.nodes) {
+      await vi.waitUntil(async () => !(await isBehind(url)), { ...WAIT_OPTIONS, interval: 10 });
+    }
   }
 
   async #callAdmin(action: string, body: object): Promise<void> {
@@ -153,6 +189,17 @@ export class Devnet {
     this.#children.push({ child, exit: once(child, "exit") });
     return child.pid;
   }
+}
+
+/** Returns a port below the ephemeral range, so that no connection takes it while its server restarts. */
+export async function findFreePort(): Promise<number> {
+  return vi.waitFor(async () => {
+    const port = randomInt(20_000, 32_000);
+    const server = createServer().listen(port, "127.0.0.1");
+    await once(server, "listening");
+    await once(server.close(), "close");
+    return port;
+  }, WAIT_OPTIONS);
 }
 
 async function killServer(pid: number, url: string): Promise<void> {

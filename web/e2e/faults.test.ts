@@ -30,17 +30,43 @@ test("a withdrawal that a fork drops is rolled back, resubmitted and paid once",
   for (let isDropped = false; !isDropped; withdrawalCount++) {
     const transactionId = await app.submitWithdrawal("1.000");
     await devnet.produceBlock();
-    await app.waitForText("Included, not yet final");
+    await app.waitForText("Not yet paid");
     for (const depth of [1, 2]) {
       if (!isDropped) await devnet.forkChain(depth);
       isDropped = (await client.api.getLedgerTransaction(transactionId)).status !== "included";
     }
-    if (!isDropped) await app.findActivity("Withdraw").waitFor({ state: "detached" });
+    if (!isDropped) await devnet.stepUntilSettled(app.findActivity("Withdraw").waitFor({ state: "detached" }));
   }
   await app.waitForText("A fork removed it from its block");
   await app.waitForText(`Max ${101 - withdrawalCount}.000`);
   await app.saveScreenshot("fork");
   await expectPayouts(app, withdrawalCount, withdrawalCount);
+});
+
+test("a fork that removes the user's order also removes its fill, and the order executes once", async () => {
+  const maker = devnet.createClient(devnet.deriveTraderKey(0));
+  await devnet.stepUntilSettled(maker.createOrder("ORE/COIN", "limit", "sell", "4", "2"));
+  const { app, client } = await openFundsView();
+  await app.openView("Trade");
+  await app.openMarket("ORE/COIN");
+  await app.submitOrder("Buy ORE", { Price: "2", Amount: "10" });
+  await app.waitForSubmission("Buy 10.000 ORE");
+  await devnet.produceBlock();
+  await app.waitForText("Included, not yet final");
+  await expect.poll(() => app.readRows("Order book")).toEqual(["No asks", "2.000 | 6.000 | 6.000"]);
+
+  await devnet.setHold(client.address, true);
+  await devnet.forkChain(1);
+  await app.waitForText("A fork removed it from its block");
+  await app.waitForText("No open orders.");
+  await expect.poll(() => app.readRows("Order book")).toEqual(["2.000 | 4.000 | 4.000", "No bids"]);
+  await expect.poll(() => app.readRows("Recent trades")).toEqual([]);
+  await expect.poll(() => app.readRows("Exchange balances")).toContain("COIN | 100.000 | 0.000");
+
+  await devnet.setHold(client.address, false);
+  await devnet.stepUntilSettled(app.findActivity("Buy 10.000 ORE").waitFor({ state: "detached" }));
+  await expect.poll(() => app.readRows("Exchange balances")).toContain("COIN | 80.000 | 12.000");
+  expect(await client.fetchMyTrades()).toHaveLength(1);
 });
 
 test("a withdrawal whose reply is lost is paid once", async () => {
@@ -54,18 +80,22 @@ test("a withdrawal that never reached the node is resubmitted after a reload, wi
   const { app } = await openFundsView();
   await app.page.route("**/v1/transactions", (route) => route.abort());
   await app.submitWithdrawal("5.000");
+  await app.waitForText("Outcome unknown; do not repeat");
   await app.page.reload();
   await app.page.unrouteAll();
   await app.waitForText("Locked");
   await expectPayouts(app, 1, 5);
 });
 
-test("while the node restarts the page says so and refuses to sign, and then it recovers", async () => {
+test("while the node restarts the page claims no outcome and refuses to sign, and then it recovers", async () => {
   const { app, client } = await openFundsView();
   await app.openView("Trade");
+  await app.submitOrder("Buy KAL", { Price: "2", Amount: "1" });
+  await app.waitForText("Waiting for a block");
   await app.fillFields({ Price: "3", Amount: "1" });
   await devnet.killNode(0);
   await app.waitForText("Disconnected from the node.");
+  expect(await app.findActivity("Buy 1.000 KAL").innerText()).toContain("Outcome unknown; do not repeat");
   expect(await app.findButton("The node is not live").isDisabled()).toBe(true);
   await app.saveScreenshot("disconnected");
   await devnet.stepUntilSettled(client.createOrder("KAL/COIN", "limit", "buy", "2", "3.5"));
@@ -74,14 +104,33 @@ test("while the node restarts the page says so and refuses to sign, and then it 
   await devnet.killLedger();
   devnet.startNode(0);
   await app.waitForText("This node is syncing.");
+  expect(await app.readNodeStatus()).toBe("Syncing");
+  expect(await app.findButton("The node is not live").isDisabled()).toBe(true);
   await app.saveScreenshot("syncing");
   await devnet.startLedger();
 
-  await devnet.stepUntilSettled(app.findButton("Buy KAL").click());
-  await devnet.stepUntil(async () => (await app.readRows("Open orders")).length === 2);
+  await devnet.stepUntilSettled(app.submitOrder("Buy KAL", {}));
+  await devnet.stepUntil(async () => (await app.readRows("Open orders")).length === 3);
   await expect
     .poll(() => app.readRows("Order book"))
-    .toEqual(["No asks", "3.500 | 2.000 | 2.000", "3.000 | 1.000 | 3.000"]);
+    .toEqual(["No asks", "3.500 | 2.000 | 2.000", "3.000 | 1.000 | 3.000", "2.000 | 1.000 | 4.000"]);
+});
+
+test("the page is not live while its node is paused, or while the ledger produces no block", async () => {
+  const app = await openPage(devnet.nodeUrl);
+  const waitUntilLive = (): Promise<void> => devnet.stepUntil(async () => (await app.readNodeStatus()) === "Live");
+  const { pid } = devnet.manifest.nodes[0];
+  await waitUntilLive();
+  process.kill(pid, "SIGSTOP");
+  try {
+    await expect.poll(() => app.readNodeStatus()).toBe("No answer");
+  } finally {
+    process.kill(pid, "SIGCONT");
+  }
+  await waitUntilLive();
+  await app.page.clock.install();
+  await expect.poll(() => app.page.clock.fastForward(5000).then(() => app.readNodeStatus())).toBe("No blocks");
+  await waitUntilLive();
 });
 
 // A devnet this small backfills too fast to observe, so the test edits the node's responses.
@@ -108,6 +157,7 @@ test("after an unsealed custody transfer the page shows the halt and offers no d
   await app.waitForText(`Transaction: ${transactionId}`);
   expect(await app.findButton("The node is not live").isDisabled()).toBe(true);
   expect(await app.page.getByText("Custody address").count()).toBe(0);
+  expect(await app.readNodeStatus()).toBe("Halted");
   await app.saveScreenshot("halted");
 });
 

@@ -2,18 +2,10 @@ import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { decodeKeyFile, generateKey } from "@kaldera/client";
 import { expect, test } from "vitest";
-import { openPage, PASSPHRASE, type TradingPage } from "./browser.js";
+import { openPage, PASSPHRASE, openPageWithKey, TradingPage } from "./browser.js";
 import { registerDevnet, runCommand } from "./devnet.js";
 
 const devnet = registerDevnet();
-
-async function downloadKeyFile(app: TradingPage): Promise<string> {
-  const [download] = await Promise.all([
-    app.page.waitForEvent("download"),
-    app.findButton("Download key file").click(),
-  ]);
-  return readFile(await download.path(), "utf8");
-}
 
 function readStorage(app: TradingPage): Promise<string> {
   return app.page.evaluate(() => JSON.stringify({ ...localStorage, ...sessionStorage }));
@@ -23,7 +15,7 @@ test("a new key is stored only after its file is read back, and the CLI reads th
   const app = await openPage(devnet.nodeUrl);
   await app.findButton("Add a key").click();
   await app.findButton("Create a new key").click();
-  const keyFile = await downloadKeyFile(app);
+  const keyFile = await app.downloadFile("Download key file");
   await app.fillFields({ Passphrase: PASSPHRASE, "Repeat passphrase": PASSPHRASE });
   for (const [text, error] of [
     [keyFile.slice(0, 90), "Key file is not JSON"],
@@ -72,7 +64,7 @@ test("a key from the CLI survives adding and removing another key, and exports u
   await app.findField("Passphrase").pressSequentially("wrong\n");
   await app.waitForText("The passphrase is incorrect");
   await app.fillFields({ Passphrase: PASSPHRASE });
-  expect(await downloadKeyFile(app)).toBe(keyFile);
+  expect(await app.downloadFile("Download key file")).toBe(keyFile);
 });
 
 test("the key locks when idle, and declining to unlock it signs nothing", async () => {
@@ -91,4 +83,33 @@ test("the key locks when idle, and declining to unlock it signs nothing", async 
   await expect.poll(() => app.findButton("Deposit COIN").isEnabled()).toBe(true);
   expect(await app.findField("Amount").inputValue()).toBe("1");
   expect((await devnet.createClient(key).api.getLedgerAccount(key.address)).pending_sequences).toEqual([0, 0, 0, 0]);
+});
+
+test("locking or removing a key in one tab does so in the others", async () => {
+  const key = devnet.deriveTraderKey(1);
+  const app = await openPageWithKey(`${devnet.nodeUrl}/#/funds`, key);
+  const otherTab = new TradingPage(await app.page.context().newPage());
+  await otherTab.page.goto(devnet.nodeUrl);
+  const unlockKey = async (tab: TradingPage): Promise<void> => {
+    await tab.findButton(/^kal1/).click();
+    await tab.findButton("Unlock").click();
+    await tab.findField("Passphrase").pressSequentially(`${PASSPHRASE}\n`);
+    await tab.page.getByRole("dialog").waitFor({ state: "detached" });
+  };
+  await unlockKey(otherTab);
+  await otherTab.findButton(/^kal1/).click();
+  await otherTab.findButton("Lock").click();
+  await app.waitForText("Locked");
+
+  await unlockKey(app);
+  await app.selectOption("Send tokens");
+  await app.fillFields({ Amount: "1", Recipient: generateKey().address });
+  await app.findButton("Review transfer").click();
+  await otherTab.findButton("Remove key").click();
+  await otherTab.page
+    .getByRole("dialog")
+    .getByRole("textbox")
+    .pressSequentially(`${key.address.slice(-6)}\n`);
+  await app.findButton("Add a key to continue").waitFor();
+  expect(await app.page.getByRole("dialog").count()).toBe(0);
 });

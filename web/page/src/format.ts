@@ -1,6 +1,9 @@
 import { type AssetRules, type Decimal, formatAmount, getErrorMessage } from "@kaldera/client";
 
 export const MISSING_VALUE = "—";
+export const UNIT_DURATIONS_MS = { minute: 60_000, hour: 3_600_000, day: 86_400_000 };
+
+const MONTH_DAY_FORMAT = new Intl.DateTimeFormat("en-US", { month: "short", day: "numeric", timeZone: "UTC" });
 
 /** Adds thousands separators to a decimal string without converting it to a float. */
 export function formatDecimal(text: Decimal | undefined): string {
@@ -34,8 +37,21 @@ export function formatDateTime(timestampMs: number): string {
   return new Date(timestampMs).toISOString().slice(0, 19).replace("T", " ");
 }
 
-export function formatTime(timestampMs: number): string {
-  return formatDateTime(timestampMs).slice(11);
+export function formatDate(timestampMs: number): string {
+  return formatDateTime(timestampMs).slice(0, 10);
+}
+
+/** Returns a form such as "Jan 8 23:59", or the date if its year is not that of nowMs. */
+export function formatShortDateTime(timestampMs: number, nowMs: number): string {
+  if (new Date(timestampMs).getUTCFullYear() !== new Date(nowMs).getUTCFullYear()) return formatDate(timestampMs);
+  return `${MONTH_DAY_FORMAT.format(timestampMs)} ${formatDateTime(timestampMs).slice(11, 16)}`;
+}
+
+/** Returns the time alone only on the UTC day of nowMs. */
+export function formatRecentTime(timestampMs: number, nowMs: number): string {
+  return formatDate(timestampMs) === formatDate(nowMs)
+    ? formatDateTime(timestampMs).slice(11)
+    : formatShortDateTime(timestampMs, nowMs);
 }
 
 export function abbreviateId(id: string): string {
@@ -65,4 +81,17 @@ export function escapeControlCharacters(text: string): string {
     /[\p{Cc}\p{Bidi_Control}\p{Zl}\p{Zp}]/gu,
     (character) => `\\u${character.charCodeAt(0).toString(16).padStart(4, "0")}`,
   );
+}
+
+export function formatBasisPoints(basisPoints: bigint | number): string {
+  return `${formatAmount(BigInt(basisPoints), 2)}%`;
+}
+
+/** Returns a duration in its largest unit that it holds at least twice, such as "36 hours". */
+export function formatDuration(durationMs: number): string {
+  const [unit, unitMs] = Object.entries(UNIT_DURATIONS_MS).findLast(([, ms]) => durationMs >= 2 * ms) ?? [
+    "second",
+    1000,
+  ];
+  return formatCount(Math.round(durationMs / unitMs), unit);
 }

@@ -1,5 +1,5 @@
 import { BadRequest, InvalidOrder } from "@kaldera/client";
-import { formatError } from "./format";
+import { formatError, formatInteger } from "./format";
 
 /** The result of parsing a form field. An empty field has neither a value nor an error. */
 export interface Parsed<T> {
@@ -16,4 +16,28 @@ export function parseField<T>(text: string, parseText: (text: string) => T): Par
     if (!(error instanceof BadRequest || error instanceof InvalidOrder)) throw error;
     return { error: formatError(error) };
   }
+}
+
+/** Like parseField, for a number that may have a decimal comma or thousands separators. */
+export function parseDecimalField<T>(text: string, parseText: (text: string) => T): Parsed<T> {
+  const usesDecimalComma = (0.5).toLocaleString().includes(",");
+  return parseField(text, (trimmed) => parseText(normalizeDecimal(trimmed, usesDecimalComma)));
+}
+
+/** Removes or converts commas. "1,250" can mean two numbers, so only a locale with a decimal comma may use it. */
+export function normalizeDecimal(text: string, usesDecimalComma: boolean): string {
+  if (/^[1-9]\d{0,2},\d{3}$/.test(text) && !usesDecimalComma) {
+    throw new BadRequest(
+      `${text} is ambiguous: enter ${text.replace(",", "")}, or ${text}0 for ${text.replace(",", ".")}`,
+    );
+  }
+  if (/^\d*,\d*$/.test(text)) return text.replace(",", ".");
+  return /^[1-9]\d{0,2}(,\d{3})+(\.\d*)?$/.test(text) ? text.replaceAll(",", "") : text;
+}
+
+export function parseCount(text: string, countMax: number, unit: string): number {
+  if (!/^[1-9]\d*$/.test(text) || Number(text) > countMax) {
+    throw new BadRequest(`expected 1 to ${formatInteger(countMax)} ${unit}`);
+  }
+  return Number(text);
 }

@@ -1,9 +1,11 @@
-import { Catalog } from "@kaldera/client";
+import { Catalog, type wire } from "@kaldera/client";
 import fc from "fast-check";
 import { expect, test } from "vitest";
 import { CATALOG } from "../../client/test/fake-node";
+import { groupLevels } from "../src/trade/book-levels";
 import { EMPTY_ORDER_INPUT, type OrderInput, type ParsedOrder, parseOrderInput } from "../src/trade/order-input";
 import { computeQuantityMax, type PreviewContext, previewOrder } from "../src/trade/order-preview";
+import { listBenchmarks } from "../src/trade/order-risks";
 
 // COIN has 3 decimals and KAL has 2, so that confusing them fails.
 const context: PreviewContext = {
@@ -16,6 +18,9 @@ const context: PreviewContext = {
       ["5.000", "10.00"],
     ],
   },
+  ownOrders: [],
+  benchmarks: [],
+  isComplete: true,
   available: 1_000_000n,
   makerFeeBasisPoints: 10n,
   takerFeeBasisPoints: 20n,
@@ -54,8 +59,6 @@ test("a market bid stops at the price band, or at the price that the balance cov
 test.each<[string, Partial<OrderInput>]>([
   ["post-only order would be rejected", { timeInForce: "POST_ONLY", priceText: "4" }],
   ["may be rejected", { timeInForce: "FOK", priceText: "4" }],
-  ["far above the market", { priceText: "40" }],
-  ["far below the market", { side: "sell", priceText: "0.39" }],
 ])("an order is allowed with the warning: %s", (warning, input) => {
   expect(parseInput({ amountText: "11", ...input })).toMatchObject({
     isValid: true,
@@ -66,7 +69,7 @@ test.each<[string, Partial<OrderInput>]>([
 test.each<[string, keyof ParsedOrder, Partial<OrderInput>]>([
   ["needs 1,000.400 COIN", "quantity", { amountText: "250.1" }],
   ["below the minimum of 1.000 COIN", "quantity", { amountText: "0.2" }],
-  ["not a decimal number", "quantity", { amountText: "1,000" }],
+  ["is ambiguous", "quantity", { amountText: "1,000" }],
   ["no order to trade against", "quantity", MARKET_ORDER],
   ["not a positive multiple", "price", { priceText: "0" }],
   ["Expected 1 to", "lifetimeBlocks", { lifetimeText: "1e3" }],
@@ -99,4 +102,51 @@ test("the maximum quantity of a market bid fills completely", () => {
     expect(preview.required).toBeLessThanOrEqual(available);
   });
   fc.assert(property, { seed: 1, numRuns: 1000 });
+});
+
+const NO_LEVELS = { bids: [], asks: [] };
+const benchmarks = listBenchmarks([], 0, "4.000");
+const ownAsk = { side: "sell", price: "4.000", remaining: "4.00" } as wire.Order;
+
+test.each<[string, Partial<OrderInput>, Partial<PreviewContext>]>([
+  ["900% above the best ask", { priceText: "40" }, {}],
+  ["90% below the best bid", { side: "sell", priceText: "0.39" }, {}],
+  ["900% above the reference price", { priceText: "40" }, { book: NO_LEVELS, benchmarks }],
+  ["90% below the reference price", { priceText: "0.4" }, { book: NO_LEVELS, benchmarks }],
+  ["900% above the reference price", MARKET_ORDER, { book: { bids: [], asks: [["40.000", "20.00"]] }, benchmarks }],
+  ["cannot fully check", { priceText: "4" }, { isComplete: false }],
+  ["crosses 1 order of your own, for 4.00 KAL", { priceText: "4" }, { ownOrders: [ownAsk] }],
+])("order %# needs a confirmation: %s", (risk, input, changes) => {
+  expect(parseInput({ amountText: "11", ...input }, changes)).toMatchObject({
+    isValid: true,
+    risks: [expect.stringContaining(risk)],
+  });
+});
+
+test("an order at most 5% from the benchmarks needs no confirmation", () => {
+  expect(parseInput({ priceText: "4.2", amountText: "11" }, { benchmarks }).risks).toEqual([]);
+});
+
+test("the account's own orders do not count as fills", () => {
+  expect(parseInput({ priceText: "4", amountText: "10" }, { ownOrders: [ownAsk] }).preview?.takerQuantity).toBe(600n);
+});
+
+test("neither a stray trade nor trades older than a day set the benchmark", () => {
+  const trades = ["40.000", "4.100", "4.000", "3.900", "4.000"].map((price) => ({ price, timestamp_ms: 0 }));
+  expect(listBenchmarks(trades, 86_399_999, "9.000")).toMatchObject([{ price: 4000n }]);
+  expect(listBenchmarks(trades, 86_400_000, "9.000")).toMatchObject([{ price: 9000n }]);
+});
+
+test("a market order's limit is a multiple of a tick that a vote has raised", () => {
+  const market = { ...context.market, tickSize: 300n };
+  expect(parseInput({ ...MARKET_ORDER, amountText: "1" }, { market }).preview?.limitPrice).toBe(4200n);
+  expect(parseInput({ ...MARKET_ORDER, side: "sell", amountText: "1" }, { market }).preview?.limitPrice).toBe(3600n);
+});
+
+test("grouping rounds asks up and bids down, and marks the account's share", () => {
+  expect(groupLevels(context.book.asks, "sell", 1000n, [ownAsk])).toEqual([
+    { price: 4000n, quantity: 1000n, depth: 1000n, ownQuantity: 400n },
+    { price: 5000n, quantity: 2000n, depth: 3000n, ownQuantity: 0n },
+  ]);
+  expect(groupLevels(context.book.bids, "buy", 1000n, [])).toMatchObject([{ price: 3000n }]);
 });

@@ -1,122 +1,141 @@
-import { ALL_MARKETS, type Operation, type wire } from "@kaldera/client";
+import type { wire } from "@kaldera/client";
 import type { VNode } from "preact";
 import { useState } from "preact/hooks";
-import { OutcomeBadge } from "../components/Badge";
+import { CompactSelect } from "../components/Field";
+import { Notice } from "../components/Notice";
+import { OperationButton } from "../components/OperationButton";
 import { Panel } from "../components/Panel";
 import { RadioGroup } from "../components/RadioGroup";
 import type { Column } from "../components/Table";
-import { Amount, LookupLink, SideLabel } from "../components/Text";
-import { capitalizeText, formatDateTime, formatDecimal } from "../format";
+import { FutureBlock } from "../components/Text";
+import { formatInteger } from "../format";
 import { selectedAddress } from "../keys/session";
-import { activities, submitActivity } from "../state/activity";
-import { isLive } from "../state/node";
+import { client, getCatalog, isLive } from "../state/node";
+import { useQuery } from "../state/query";
+import { useRetainedState } from "../state/retained";
+import { ChangePriceDialog } from "../trade/ChangePriceDialog";
+import { CancelAllDialog, countOpenOrders } from "./CancelAllDialog";
+import { buildClosedOrderColumns, buildOpenOrderColumns, FILL_COLUMNS } from "./order-columns";
 import { type AccountProps, RecordTable } from "./RecordTable";
-import { OrderStatus } from "./StatusBadges";
 
-const TAB_LABELS = { open: "Open orders", fills: "Fills", closed: "Closed orders" };
 const TAB_CONTENTS = { open: OpenOrders, fills: Fills, closed: ClosedOrders };
 
-const FILL_COLUMNS: Column<wire.Fill>[] = [
-  { header: "Time", renderCell: (fill) => <span class="muted">{formatDateTime(fill.timestamp_ms)}</span> },
-  { header: "Market", renderCell: (fill) => fill.market },
-  { header: "Side", renderCell: (fill) => <SideLabel side={fill.side} /> },
-  { header: "Price", isNumeric: true, renderCell: (fill) => formatDecimal(fill.price) },
-  { header: "Amount", isNumeric: true, renderCell: (fill) => formatDecimal(fill.quantity) },
-  { header: "Value", isNumeric: true, renderCell: (fill) => formatDecimal(fill.value) },
-  { header: "Fee", isNumeric: true, renderCell: (fill) => <Amount value={fill.fee} asset={fill.fee_asset} /> },
-  { header: "Role", renderCell: (fill) => capitalizeText(fill.role) },
-  {
-    header: "Status",
-    renderCell: (fill) => (
-      <OutcomeBadge tone="positive" inclusion={fill}>
-        Filled
-      </OutcomeBadge>
-    ),
-  },
-];
+interface ListProps extends AccountProps {
+  /** Undefined selects every market. */
+  market?: string;
+}
 
-export function OrdersPanel({ address }: Partial<AccountProps>): VNode {
-  const [tab, setTab] = useState<keyof typeof TAB_LABELS>("open");
+/** viewedMarket is the market beside which the panel is shown. */
+export function OrdersPanel({ address, viewedMarket }: { address?: string; viewedMarket?: string }): VNode {
+  if (address) return <AccountOrders key={address} address={address} viewedMarket={viewedMarket} />;
+  return (
+    <Panel title="Orders" class="orders-panel">
+      <p class="placeholder">Add a key to see your orders.</p>
+    </Panel>
+  );
+}
+
+function AccountOrders({ address, viewedMarket }: AccountProps & { viewedMarket?: string }): VNode {
+  const [tab, setTab] = useRetainedState<keyof typeof TAB_CONTENTS>("order tab", "open");
+  const [filter, setFilter] = useRetainedState<string>(`order filter ${address}`, "");
+  const [isCancelling, setIsCancelling] = useState(false);
+  const openCount = useQuery(() => countOpenOrders(address), [address]).data;
+  const cancelHeight = useQuery(() => client.api.getControls(address), [address]).data?.cancel_all_height;
+  const tabLabels = {
+    open: `Open orders${openCount ? ` (${formatInteger(openCount)})` : ""}`,
+    fills: "Fills",
+    closed: "Closed orders",
+  };
+  const filterLabels: Record<string, string> = { "": "All markets" };
+  for (const { symbol } of getCatalog().markets) filterLabels[symbol] = symbol;
   const Content = TAB_CONTENTS[tab];
   return (
     <Panel
       title="Orders"
       class="orders-panel"
-      header={<RadioGroup label="Order list" appearance="tabs" options={TAB_LABELS} value={tab} onChange={setTab} />}
+      header={<RadioGroup label="Order list" appearance="tabs" options={tabLabels} value={tab} onChange={setTab} />}
+      aside={
+        <div class="inline toolbar">
+          <CompactSelect label="Market filter" options={filterLabels} value={filter} onChange={setFilter} />
+          {address === selectedAddress.value && tab === "open" && (
+            <button
+              class="button small negative"
+              disabled={!openCount || !isLive.value}
+              onClick={() => setIsCancelling(true)}
+            >
+              Cancel all…
+            </button>
+          )}
+        </div>
+      }
     >
-      {address ? <Content key={address} address={address} /> : <p class="placeholder">Add a key to see your orders.</p>}
+      {cancelHeight && (
+        <Notice tone="warning">
+          The dead-man switch cancels all orders at <FutureBlock height={cancelHeight} />.
+        </Notice>
+      )}
+      <Content address={address} market={filter || undefined} />
+      {isCancelling && (
+        <CancelAllDialog
+          address={address}
+          initialMarket={filter || viewedMarket}
+          onClose={() => setIsCancelling(false)}
+        />
+      )}
     </Panel>
   );
 }
 
-function OpenOrders({ address }: AccountProps): VNode {
-  const isOwner = address === selectedAddress.value;
-  const cancelColumn: Column<wire.Order> = {
+function OpenOrders(props: ListProps): VNode {
+  const [changedOrder, setChangedOrder] = useState<wire.Order>();
+  const actionColumn: Column<wire.Order> = {
     header: "Action",
     isNumeric: true,
-    renderCell: ({ id }) => (
-      <CancelButton label="Cancel" title={`Cancel order ${id}`} operation={{ kind: "cancel_order", id: BigInt(id) }} />
+    isPinned: true,
+    renderCell: (order) => (
+      <div class="row-actions">
+        <button
+          class="button small"
+          aria-label={`Change order ${order.id}`}
+          disabled={!isLive.value}
+          onClick={() => setChangedOrder(order)}
+        >
+          Change
+        </button>
+        <OperationButton
+          label="Cancel"
+          title={`Cancel order ${order.id}`}
+          operation={{ kind: "cancel_order", id: BigInt(order.id) }}
+        />
+      </div>
     ),
   };
+  const columns = buildOpenOrderColumns(props.address).concat(
+    props.address === selectedAddress.value ? actionColumn : [],
+  );
   return (
-    <RecordTable
-      label="Open orders"
-      address={address}
-      list="orders"
-      status="open"
-      getRowKey={(order) => order.id}
-      columns={buildOrderColumns(address).concat(isOwner ? cancelColumn : [])}
-      action={
-        isOwner && (
-          <CancelButton
-            label="Cancel all"
-            title="Cancel all orders in every market"
-            operation={{ kind: "cancel_all", market: ALL_MARKETS }}
-          />
-        )
-      }
-    />
+    <>
+      <RecordTable
+        {...props}
+        label="Open orders"
+        list="orders"
+        status="open"
+        details
+        getRowKey={(order) => order.id}
+        columns={columns}
+      />
+      {changedOrder && (
+        <ChangePriceDialog address={props.address} order={changedOrder} onClose={() => setChangedOrder(undefined)} />
+      )}
+    </>
   );
 }
 
-function Fills({ address }: AccountProps): VNode {
-  return <RecordTable label="Fills" address={address} list="fills" columns={FILL_COLUMNS} />;
+function Fills(props: ListProps): VNode {
+  return <RecordTable {...props} label="Fills" list="fills" columns={FILL_COLUMNS} />;
 }
 
-function ClosedOrders({ address }: AccountProps): VNode {
-  const columns = buildOrderColumns(address).concat({
-    header: "Status",
-    renderCell: (order) => <OrderStatus order={order} />,
-  });
-  return <RecordTable label="Closed orders" address={address} list="orders" status="closed" columns={columns} />;
-}
-
-function CancelButton({ label, title, operation }: { label: string; title: string; operation: Operation }): VNode {
-  const isPending = activities.value.some((activity) => activity.title === title && activity.stage === "pending");
-  return (
-    <button
-      class="button small"
-      aria-label={title}
-      disabled={isPending || !isLive.value}
-      onClick={() => void submitActivity(title, (trader) => trader.submitOperations(operation))}
-    >
-      {label}
-    </button>
-  );
-}
-
-function buildOrderColumns(address: string): Column<wire.Order>[] {
-  return [
-    { header: "Market", renderCell: (order) => order.market },
-    { header: "Side", renderCell: (order) => <SideLabel side={order.side} /> },
-    {
-      header: "Price",
-      isNumeric: true,
-      renderCell: (order) => (order.type === "market" ? "Market" : formatDecimal(order.price)),
-    },
-    { header: "Amount", isNumeric: true, renderCell: (order) => formatDecimal(order.quantity) },
-    { header: "Filled", isNumeric: true, renderCell: (order) => formatDecimal(order.filled) },
-    { header: "Time in force", renderCell: (order) => order.time_in_force.replace("POST_ONLY", "Post only") },
-    { header: "Order", renderCell: (order) => <LookupLink id={order.id} owner={address} /> },
-  ];
+function ClosedOrders(props: ListProps): VNode {
+  const columns = buildClosedOrderColumns(props.address);
+  return <RecordTable {...props} label="Closed orders" list="orders" status="closed" details columns={columns} />;
 }

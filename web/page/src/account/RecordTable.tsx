@@ -1,10 +1,12 @@
 import type { AccountLists, AccountQuery } from "@kaldera/client";
-import type { ComponentChildren, VNode } from "preact";
-import { useState } from "preact/hooks";
+import type { VNode } from "preact";
+import { useEffect } from "preact/hooks";
 import { CoverageNotice, QueryResult } from "../components/QueryResult";
 import { Table, type TableProps } from "../components/Table";
+import { formatInteger } from "../format";
 import { client } from "../state/node";
 import { useQuery } from "../state/query";
+import { useRetainedState } from "../state/retained";
 
 const PAGE_SIZE = 25;
 
@@ -13,50 +15,67 @@ export interface AccountProps {
 }
 
 interface RecordTableProps<List extends keyof AccountLists>
-  extends AccountProps, Pick<TableProps<AccountLists[List]>, "label" | "columns" | "getRowKey"> {
+  extends
+    AccountProps,
+    Pick<AccountQuery, "status" | "market" | "role" | "details">,
+    Pick<TableProps<AccountLists[List]>, "label" | "columns" | "getRowKey"> {
   list: List;
-  status?: AccountQuery["status"];
-  /** A control that is shown below a table with rows. */
-  action?: ComponentChildren;
 }
 
-/** One of an account's lists, a page at a time. An ancestor must be keyed by the address, which resets the page. */
+/** One of an account's lists, a page at a time. */
 export function RecordTable<List extends keyof AccountLists>({
   address,
   list,
   status,
-  action,
+  market,
+  role,
+  details,
   ...tableProps
 }: RecordTableProps<List>): VNode {
-  const [cursors, setCursors] = useState<string[]>([]);
+  const [cursors, setCursors] = useRetainedState<string[]>(["cursors", address, list, status, market, role].join(), []);
   const cursor = cursors.at(-1);
   const query = useQuery(
-    () => client.api.listAccountRecords(address, list, { status, cursor, limit: PAGE_SIZE }),
-    [address, list, status, cursor],
+    () => client.api.listAccountRecords(address, list, { status, market, role, details, cursor, limit: PAGE_SIZE }),
+    [address, list, status, market, role, details, cursor],
   );
+  // A later page that has become empty says nothing about the earlier ones.
+  const isPastEnd = cursor !== undefined && query.data?.items.length === 0 && !query.data.next_cursor;
+  useEffect(() => {
+    if (isPastEnd) setCursors(cursors.slice(0, -1));
+  });
+  const emptyText = `No ${tableProps.label.toLowerCase()}${market ? ` in ${market}` : ""}`;
   return (
-    <QueryResult query={query}>
-      {({ items, history, next_cursor: nextCursor }) => (
+    <QueryResult query={isPastEnd ? {} : query}>
+      {({ items, history, next_cursor: nextCursor, total_count: totalCount }) => (
         <>
           <CoverageNotice coverage={history} />
-          <Table {...tableProps} rows={items} emptyText={`No ${tableProps.label.toLowerCase()}.`} />
-          <footer class="table-footer">
-            {(cursor || nextCursor) && (
-              <>
-                <button class="button small" disabled={!cursor} onClick={() => setCursors(cursors.slice(0, -1))}>
-                  Previous
-                </button>
-                <button
-                  class="button small"
-                  disabled={!nextCursor}
-                  onClick={() => setCursors(cursors.concat(nextCursor ?? []))}
-                >
-                  Next
-                </button>
-              </>
-            )}
-            {items.length > 0 && action}
-          </footer>
+          <Table
+            key={cursor}
+            {...tableProps}
+            rows={items}
+            emptyText={`${emptyText}${nextCursor ? " on this page" : ""}.`}
+          />
+          {Boolean(cursor || nextCursor || totalCount) && (
+            <footer class="table-footer">
+              <span class="hint">
+                {totalCount !== undefined && `${items.length} of ${formatInteger(totalCount)} · `}Page{" "}
+                {cursors.length + 1}
+              </span>
+              <button class="button small" disabled={!cursor} onClick={() => setCursors([])}>
+                Newest
+              </button>
+              <button class="button small" disabled={!cursor} onClick={() => setCursors(cursors.slice(0, -1))}>
+                Previous
+              </button>
+              <button
+                class="button small"
+                disabled={!nextCursor}
+                onClick={() => setCursors(cursors.concat(nextCursor ?? []))}
+              >
+                Next
+              </button>
+            </footer>
+          )}
         </>
       )}
     </QueryResult>

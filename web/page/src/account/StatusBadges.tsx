@@ -1,23 +1,42 @@
 import type { wire } from "@kaldera/client";
 import type { VNode } from "preact";
 import { Badge, OutcomeBadge } from "../components/Badge";
-import { capitalizeText, formatInteger } from "../format";
+import { capitalizeText, decodeUnits, formatInteger } from "../format";
+import { stallReason } from "../state/settlement";
 
 const ORDER_TONES = { open: "neutral", filled: "positive", cancelled: "neutral", rejected: "negative" } as const;
 
-export function OrderStatus({ order: { status, reason, closed } }: { order: wire.Order }): VNode {
+/** These reasons are a status by themselves. */
+const STATUS_REASONS = ["cancelled", "replaced", "expired", "evicted", "displaced"];
+const REASON_LABELS: Record<string, string> = {
+  not_filled: "too little liquidity",
+  self_trade: "crossed your own order",
+  would_trade: "post-only would trade",
+  scheduled_cancel: "dead-man switch",
+  work_limit: "block was full",
+  state_full: "exchange is full",
+};
+
+export function OrderStatus({ order }: { order: wire.Order }): VNode {
   return (
-    <OutcomeBadge tone={ORDER_TONES[status]} inclusion={closed}>
-      {capitalizeText(status)}
-      {reason && reason.code !== status && `: ${reason.code.replaceAll("_", " ")}`}
+    <OutcomeBadge tone={ORDER_TONES[order.status]} inclusion={order.closed ?? order.placed}>
+      {capitalizeText(describeOrderStatus(order))}
     </OutcomeBadge>
   );
+}
+
+function describeOrderStatus({ status, reason, filled }: wire.Order): string {
+  if (status === "filled") return status;
+  const prefix = decodeUnits(filled) > 0n ? "partly filled, rest " : "";
+  if (!reason || (prefix && reason.code === "not_filled")) return prefix + status;
+  if (STATUS_REASONS.includes(reason.code)) return prefix + reason.code;
+  return `${prefix}${status}: ${REASON_LABELS[reason.code] ?? reason.code.replaceAll("_", " ")}`;
 }
 
 export function DepositStatus({ deposit }: { deposit: wire.Deposit }): VNode {
   return (
     <OutcomeBadge tone={deposit.status === "credited" ? "positive" : "negative"} inclusion={deposit}>
-      {capitalizeText(deposit.status)}
+      {deposit.status === "credited" ? "Credited" : "Not credited, see refunds"}
     </OutcomeBadge>
   );
 }
@@ -32,8 +51,8 @@ export function PayoutStatus({ payout }: { payout: wire.Payout }): VNode {
   }
   const position = payout.queue_position && `, position ${formatInteger(payout.queue_position)}`;
   return (
-    <Badge tone="neutral">
-      {payout.status === "sealed" ? "In a batch" : "Queued"}
+    <Badge tone={stallReason.value ? "negative" : "neutral"} title={stallReason.value}>
+      {stallReason.value ? "Stalled" : payout.status === "sealed" ? "In a batch" : "Queued"}
       {position}
     </Badge>
   );

@@ -1,25 +1,30 @@
 import type { AccountLists, wire } from "@kaldera/client";
 import type { VNode } from "preact";
-import { useState } from "preact/hooks";
 import { OutcomeBadge } from "../components/Badge";
 import { Panel } from "../components/Panel";
 import { RadioGroup } from "../components/RadioGroup";
 import type { Column } from "../components/Table";
 import { Amount, LookupLink, UntrustedText } from "../components/Text";
-import { formatCode, formatDateTime } from "../format";
+import { formatCode, formatDateTime, formatInteger } from "../format";
+import { useRetainedState } from "../state/retained";
 import { type AccountProps, RecordTable } from "./RecordTable";
 import { DepositStatus, PayoutStatus } from "./StatusBadges";
 
 const TAB_LABELS = {
   deposits: "Deposits",
   payouts: "Withdrawals and refunds",
+  received: "Payments received",
   transfers: "Token transfers",
   rejections: "Rejections",
 };
 
 const TIME_COLUMN: Column<wire.Inclusion> = {
   header: "Time",
-  renderCell: (record) => <span class="muted">{formatDateTime(record.timestamp_ms)}</span>,
+  renderCell: (record) => (
+    <span class="muted">
+      {record.timestamp_ms > 0 ? formatDateTime(record.timestamp_ms) : `Block ${formatInteger(record.height)}`}
+    </span>
+  ),
 };
 const TRANSACTION_COLUMN: Column<wire.Inclusion> = {
   header: "Transaction",
@@ -33,32 +38,46 @@ const TO_COLUMN: Column<{ to: string }> = { header: "To", renderCell: (record) =
 const AMOUNT_COLUMN: Column<{ amount: string; asset: string }> = {
   header: "Amount",
   isNumeric: true,
+  isTitle: true,
   renderCell: (record) => <Amount value={record.amount} asset={record.asset} />,
+};
+const MEMO_COLUMN: Column<wire.Payout> = {
+  header: "Memo",
+  renderCell: (payout) => <UntrustedText text={payout.memo} />,
 };
 
 export const PAYOUT_COLUMNS: Column<wire.Payout>[] = [
   { header: "Requested", renderCell: (payout) => TIME_COLUMN.renderCell(payout.cause) },
   AMOUNT_COLUMN,
-  { header: "Status", renderCell: (payout) => <PayoutStatus payout={payout} /> },
+  { header: "Status", isTitle: true, renderCell: (payout) => <PayoutStatus payout={payout} /> },
   { header: "Kind", renderCell: (payout) => formatCode(payout.kind) },
   TO_COLUMN,
   { header: "Payout", renderCell: (payout) => <LookupLink id={payout.id} /> },
 ];
 
-const COLUMNS: { [List in keyof typeof TAB_LABELS]: Column<AccountLists[List]>[] } = {
+const RECEIVED_COLUMNS: Column<wire.Payout>[] = [
+  ...PAYOUT_COLUMNS.filter(({ header }) => header !== "Kind" && header !== "To"),
+  { header: "From", renderCell: (payout) => <LookupLink id={payout.owner} /> },
+  MEMO_COLUMN,
+];
+
+type TransferList = Exclude<keyof typeof TAB_LABELS, "received">;
+
+const COLUMNS: { [List in TransferList]: Column<AccountLists[List]>[] } = {
   deposits: [
     TIME_COLUMN,
     AMOUNT_COLUMN,
-    { header: "Status", renderCell: (deposit) => <DepositStatus deposit={deposit} /> },
+    { header: "Status", isTitle: true, renderCell: (deposit) => <DepositStatus deposit={deposit} /> },
     FROM_COLUMN,
     TRANSACTION_COLUMN,
   ],
-  payouts: [...PAYOUT_COLUMNS, { header: "Memo", renderCell: (payout) => <UntrustedText text={payout.memo} /> }],
+  payouts: [...PAYOUT_COLUMNS, MEMO_COLUMN],
   transfers: [
     TIME_COLUMN,
     AMOUNT_COLUMN,
     {
       header: "Status",
+      isTitle: true,
       renderCell: (transfer) => (
         <OutcomeBadge tone="positive" inclusion={transfer}>
           Transferred
@@ -71,9 +90,10 @@ const COLUMNS: { [List in keyof typeof TAB_LABELS]: Column<AccountLists[List]>[]
   ],
   rejections: [
     TIME_COLUMN,
-    { header: "Operation", renderCell: (rejection) => formatCode(rejection.kind) },
+    { header: "Operation", isTitle: true, renderCell: (rejection) => formatCode(rejection.kind) },
     {
       header: "Reason",
+      isTitle: true,
       renderCell: (rejection) => (
         <OutcomeBadge tone="negative" inclusion={rejection}>
           {formatCode(rejection.reason.code)}
@@ -85,7 +105,7 @@ const COLUMNS: { [List in keyof typeof TAB_LABELS]: Column<AccountLists[List]>[]
 };
 
 export function TransfersPanel({ address }: AccountProps): VNode {
-  const [list, setList] = useState<keyof typeof TAB_LABELS>("deposits");
+  const [list, setList] = useRetainedState<keyof typeof TAB_LABELS>("transfer tab", "deposits");
   return (
     <Panel
       title="Transfer history"
@@ -93,11 +113,21 @@ export function TransfersPanel({ address }: AccountProps): VNode {
         <RadioGroup label="Transfer list" appearance="tabs" options={TAB_LABELS} value={list} onChange={setList} />
       }
     >
-      <TransferTable key={`${address}/${list}`} address={address} list={list} />
+      {list === "received" ? (
+        <RecordTable
+          label={TAB_LABELS.received}
+          address={address}
+          list="payouts"
+          role="recipient"
+          columns={RECEIVED_COLUMNS}
+        />
+      ) : (
+        <TransferTable address={address} list={list} />
+      )}
     </Panel>
   );
 }
 
-function TransferTable<List extends keyof typeof TAB_LABELS>({ address, list }: AccountProps & { list: List }): VNode {
+function TransferTable<List extends TransferList>({ address, list }: AccountProps & { list: List }): VNode {
   return <RecordTable<List> label={TAB_LABELS[list]} address={address} list={list} columns={COLUMNS[list]} />;
 }

@@ -3,12 +3,13 @@ import { useLayoutEffect, useRef } from "preact/hooks";
 
 interface DialogProps {
   title: string;
+  ignoresPointer?: boolean;
   onClose: () => void;
   children: ComponentChildren;
 }
 
 /** A modal dialog. The native element traps and restores the focus and handles Escape. */
-export function Dialog({ title, onClose, children }: DialogProps): VNode {
+export function Dialog({ title, ignoresPointer, onClose, children }: DialogProps): VNode {
   const dialogRef = useRef<HTMLDialogElement>(null);
   useLayoutEffect(() => {
     const dialog = dialogRef.current;
@@ -19,7 +20,7 @@ export function Dialog({ title, onClose, children }: DialogProps): VNode {
   return (
     <dialog
       ref={dialogRef}
-      class="dialog"
+      class={ignoresPointer ? "dialog ignores-pointer" : "dialog"}
       aria-label={title}
       onCancel={(event) => event.target === dialogRef.current && onClose()}
     >

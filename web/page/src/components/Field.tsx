@@ -6,7 +6,7 @@ type InputAttribute =
 
 interface FieldProps extends Pick<InputHTMLAttributes, InputAttribute> {
   label: string;
-  type?: "text" | "password" | "file";
+  type?: "text" | "password" | "file" | "date";
   unit?: string;
   /** A control at the end of the label's line. */
   action?: ComponentChildren;
@@ -63,13 +63,46 @@ export function SelectField<T extends string>({ label, options, value, onChange 
       </label>
       <div class="field-control">
         <select id={id} value={value} onChange={(event) => onChange(event.currentTarget.value as T)}>
-          {(Object.keys(options) as T[]).map((option) => (
-            <option key={option} value={option}>
-              {options[option]}
-            </option>
-          ))}
+          {renderOptions(options)}
         </select>
       </div>
     </div>
   );
+}
+
+/** A selector for a panel's header. Its label is not visible. */
+export function CompactSelect<T extends string>({ label, options, value, onChange }: ChoiceProps<T>): VNode {
+  return (
+    <select
+      class="button small"
+      aria-label={label}
+      value={value}
+      onChange={(event) => onChange(event.currentTarget.value as T)}
+    >
+      {renderOptions(options)}
+    </select>
+  );
+}
+
+interface CheckboxProps {
+  label: string;
+  isChecked: boolean;
+  onChange: (isChecked: boolean) => void;
+}
+
+export function Checkbox({ label, isChecked, onChange }: CheckboxProps): VNode {
+  return (
+    <label class="checkbox">
+      <input type="checkbox" checked={isChecked} onChange={(event) => onChange(event.currentTarget.checked)} />
+      {label}
+    </label>
+  );
+}
+
+function renderOptions(options: Partial<Record<string, string>>): VNode[] {
+  return Object.entries(options).map(([value, label]) => (
+    <option key={value} value={value}>
+      {label}
+    </option>
+  ));
 }

@@ -7,10 +7,30 @@ export interface ToneProps {
   children: ComponentChildren;
 }
 
-export function Notice({ tone, children }: ToneProps): VNode {
+export function Notice({ tone, onDismiss, children }: ToneProps & { onDismiss?: () => void }): VNode {
   return (
     <div class="notice" data-tone={tone} role={tone === "negative" ? "alert" : "status"}>
+      {onDismiss && (
+        <button class="icon-button" aria-label="Dismiss notice" onClick={onDismiss}>
+          ×
+        </button>
+      )}
       {children}
     </div>
+  );
+}
+
+export function WarningList({ warnings }: { warnings: (string | undefined)[] }): VNode {
+  return (
+    <>
+      {warnings.map(
+        (warning) =>
+          warning && (
+            <Notice key={warning} tone="warning">
+              {warning}
+            </Notice>
+          ),
+      )}
+    </>
   );
 }

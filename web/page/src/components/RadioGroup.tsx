@@ -3,7 +3,7 @@ import { useId } from "preact/hooks";
 import type { ChoiceProps } from "./Field";
 
 interface RadioGroupProps<T extends string> extends ChoiceProps<T> {
-  appearance: "segments" | "tabs";
+  appearance: "segments" | "tabs" | "choices";
 }
 
 /** Native radio buttons, so that arrow keys and screen readers work without scripts. */

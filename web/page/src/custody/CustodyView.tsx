@@ -10,6 +10,7 @@ import { client } from "../state/node";
 import { useQuery } from "../state/query";
 import { LimitChart } from "./LimitChart";
 import { QueuePanel } from "./QueuePanel";
+import { ReservesPanel } from "./ReservesPanel";
 
 const EXPOSURE_COLUMNS: Column<wire.AssetExposure>[] = [
   {
@@ -38,6 +39,7 @@ export function CustodyView(): VNode {
       description="Operators’ bonds limit the coins that open bids may hold. If the limit falls below the funds held, the bids furthest from the market are refunded on the ledger."
     >
       <QueryResult query={query}>{(limit) => <LimitMetrics limit={limit} />}</QueryResult>
+      <ReservesPanel />
       <LimitChart />
       <QueuePanel />
       {query.data && (
@@ -61,7 +63,7 @@ function LimitMetrics({ limit }: { limit: wire.Limit }): VNode {
         The smallest half of the signers’ bonds
       </Metric>
       <Metric label="Funds held" value={<Amount value={limit.held_value} asset={limit.bond_asset} />}>
-        Coins in open bids, at reference prices
+        Coins in open bids, at {limit.price_stale && "stale"} reference prices
       </Metric>
       <Metric label="Limit used" value={`${usage.toFixed(2)}%`}>
         <progress aria-label="Limit used" max={100} value={usage} />

@@ -1,3 +1,4 @@
+import type { MarketRules } from "@kaldera/client";
 import { AreaSeries, type IChartApi, type ISeriesApi, LineSeries, LineType } from "lightweight-charts";
 import type { VNode } from "preact";
 import { useEffect, useState } from "preact/hooks";
@@ -5,9 +6,10 @@ import { convertToChartTime, createPriceFormat, getThemeColor, useChart } from "
 import { Panel } from "../components/Panel";
 import { CoverageNotice, QueryResult } from "../components/QueryResult";
 import { RadioGroup } from "../components/RadioGroup";
-import { client } from "../state/node";
+import { client, getCatalog } from "../state/node";
 import { useQuery } from "../state/query";
 
+const PRICE_PANE_INDEX = 1;
 const SAMPLE_COUNT = 300;
 /** The keys are the number of blocks between samples. */
 const RANGE_LABELS = { "1": "300 blocks", "10": "3,000", "100": "30,000" };
@@ -24,12 +26,15 @@ export function LimitChart(): VNode {
     ];
     series?.limit.setData(samples.map(([time, sample]) => ({ time, value: Number(sample.limit) })));
     series?.held.setData(samples.map(([time, sample]) => ({ time, value: Number(sample.held_value) })));
+    for (const [symbol, prices] of series?.prices ?? []) {
+      prices.setData(samples.map(([time, sample]) => ({ time, value: Number(sample.prices[symbol]) })));
+    }
     series?.chart.timeScale().fitContent();
   }, [series, query.data]);
 
   return (
     <Panel
-      title="Limit and funds held"
+      title="Limit, funds held and prices"
       aside={
         <RadioGroup label="Range in blocks" appearance="tabs" options={RANGE_LABELS} value={step} onChange={setStep} />
       }
@@ -39,18 +44,31 @@ export function LimitChart(): VNode {
           ref={containerRef}
           class="chart-canvas"
           role="img"
-          aria-label="Chart of the limit and the funds held over time"
+          aria-label="Chart of the limit, the funds held and the reference prices over time"
         />
         <div class="chart-overlay">
           <QueryResult query={query}>{(page) => <CoverageNotice coverage={page.history} />}</QueryResult>
         </div>
       </div>
+      <p class="panel-note">
+        The limit is an amount of {getCatalog().bondAsset.symbol}. When its price falls, the same coins use more of the
+        limit.
+      </p>
     </Panel>
   );
 }
 
-function addSeries(chart: IChartApi): { chart: IChartApi; limit: ISeriesApi<"Line">; held: ISeriesApi<"Area"> } {
+interface LimitSeries {
+  chart: IChartApi;
+  limit: ISeriesApi<"Line">;
+  held: ISeriesApi<"Area">;
+  /** The reference prices of the bond asset, by market symbol. */
+  prices: Map<string, ISeriesApi<"Line">>;
+}
+
+function addSeries(chart: IChartApi): LimitSeries {
   chart.applyOptions({
+    layout: { panes: { separatorColor: getThemeColor("border"), enableResize: false } },
     handleScroll: false,
     handleScale: false,
     rightPriceScale: { scaleMargins: { top: 0.12, bottom: 0.04 } },
@@ -63,6 +81,16 @@ function addSeries(chart: IChartApi): { chart: IChartApi; limit: ISeriesApi<"Lin
     lineWidth: 2,
   } as const;
   const accent = getThemeColor("accent");
+  const { markets, bondAsset } = getCatalog();
+  const addPriceSeries = ({ symbol, coin }: MarketRules): [string, ISeriesApi<"Line">] => {
+    const options = {
+      ...common,
+      title: symbol,
+      color: getThemeColor("text-muted"),
+      priceFormat: createPriceFormat(coin.decimals),
+    };
+    return [symbol, chart.addSeries(LineSeries, options, PRICE_PANE_INDEX)];
+  };
   return {
     chart,
     held: chart.addSeries(AreaSeries, {
@@ -75,5 +103,6 @@ function addSeries(chart: IChartApi): { chart: IChartApi; limit: ISeriesApi<"Lin
       autoscaleInfoProvider: () => ({ priceRange: { minValue: 0, maxValue: 0 } }),
     }),
     limit: chart.addSeries(LineSeries, { ...common, title: "Limit", color: getThemeColor("warning") }),
+    prices: new Map(markets.filter(({ token }) => token === bondAsset).map(addPriceSeries)),
   };
 }

@@ -5,8 +5,9 @@ import { Panel } from "../components/Panel";
 import { QueryResult } from "../components/QueryResult";
 import { Table } from "../components/Table";
 import { formatCount, formatInteger, MISSING_VALUE } from "../format";
-import { client } from "../state/node";
+import { client, isCurrent, isLedgerIdle } from "../state/node";
 import { useQuery } from "../state/query";
+import { stallReason } from "../state/settlement";
 
 const PAYOUTS_SHOWN_MAX = 10;
 
@@ -24,7 +25,7 @@ export function QueuePanel(): VNode {
               <Detail label="Age of oldest batch">
                 {oldestBatch ? formatCount(queue.height - oldestBatch.sealed_height, "block") : MISSING_VALUE}
               </Detail>
-              <Detail label="Time to pay all">{formatCount(queue.drain_blocks, "block")}</Detail>
+              <Detail label="Time to pay all">{describeDrainTime(queue.drain_blocks)}</Detail>
             </dl>
             <Table
               label="Next payouts"
@@ -37,4 +38,9 @@ export function QueuePanel(): VNode {
       </QueryResult>
     </Panel>
   );
+}
+
+function describeDrainTime(blockCount: number): string {
+  if (stallReason.value) return "Unknown: stalled";
+  return isCurrent.value && !isLedgerIdle.value ? formatCount(blockCount, "block") : "Unknown";
 }

@@ -2,7 +2,7 @@ import { type AssetRules, BadRequest, type Decimal, parsePaymentAmount } from "@
 import type { VNode } from "preact";
 import { Field, SelectField } from "../components/Field";
 import { decodeUnits, formatDecimal } from "../format";
-import { type Parsed, parseField } from "../validation";
+import { type Parsed, parseDecimalField } from "../validation";
 
 /** The contents of an asset selector and its amount field. */
 export interface AmountInput {
@@ -58,7 +58,7 @@ export function parseAmountInput(
   available: Decimal | undefined,
   amountMin?: bigint,
 ): Parsed<bigint> {
-  return parseField(text, (trimmed) => {
+  return parseDecimalField(text, (trimmed) => {
     const amount = parsePaymentAmount(asset, trimmed, amountMin);
     if (available !== undefined && amount > decodeUnits(available)) {
       throw new BadRequest(`only ${formatDecimal(available)} ${asset.symbol} is available`);

@@ -1,5 +1,4 @@
 import type { VNode } from "preact";
-import { useState } from "preact/hooks";
 import { BalancesPanel } from "../account/BalancesPanel";
 import { useHoldings } from "../account/holdings";
 import { TransfersPanel } from "../account/TransfersPanel";
@@ -7,6 +6,7 @@ import { View } from "../components/Layout";
 import { Panel } from "../components/Panel";
 import { RadioGroup } from "../components/RadioGroup";
 import { selectedAddress } from "../keys/session";
+import { useRetainedState } from "../state/retained";
 import { DepositForm } from "./DepositForm";
 import { PaymentForm } from "./PaymentForm";
 import { WalletPanel } from "./WalletPanel";
@@ -16,7 +16,7 @@ const ACTION_LABELS = { deposit: "Deposit", withdraw: "Withdraw", transfer: "Sen
 export function FundsView(): VNode {
   const address = selectedAddress.value;
   const holdings = useHoldings(address);
-  const [action, setAction] = useState<keyof typeof ACTION_LABELS>("deposit");
+  const [action, setAction] = useRetainedState<keyof typeof ACTION_LABELS>("funds tab", "deposit");
   return (
     <View
       title="Funds"

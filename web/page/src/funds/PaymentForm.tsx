@@ -1,14 +1,25 @@
-import { buildTokenTransfer, buildWithdrawal, validateRecipient, validateWithdrawalMemo } from "@kaldera/client";
+import {
+  buildTokenTransfer,
+  buildWithdrawal,
+  formatAmount,
+  validateRecipient,
+  validateWithdrawalMemo,
+} from "@kaldera/client";
 import type { VNode } from "preact";
 import { useState } from "preact/hooks";
 import { findAvailable, type Holdings } from "../account/holdings";
-import { Dialog } from "../components/Dialog";
+import { ConfirmDialog } from "../components/ConfirmDialog";
 import { Field } from "../components/Field";
 import { Detail } from "../components/Layout";
+import { Notice } from "../components/Notice";
 import { SignButton } from "../components/SignButton";
 import { UntrustedText } from "../components/Text";
 import { formatUnits } from "../format";
-import { getCatalog, getNetwork, isLive } from "../state/node";
+import { activities } from "../state/activity";
+import { getCatalog, getNetwork } from "../state/node";
+import { isFinished } from "../state/progress";
+import { useRetainedFields } from "../state/retained";
+import { stallReason } from "../state/settlement";
 import { useActivitySubmitter } from "../state/submitter";
 import { parseField } from "../validation";
 import { AmountFields, createEmptyInput, parseAmountInput } from "./AmountFields";
@@ -23,19 +34,25 @@ interface PaymentFormProps {
 export function PaymentForm({ isWithdrawal, address = "", holdings }: PaymentFormProps): VNode {
   const custodyAddress = getNetwork().custody_address;
   const assets = getCatalog().assets.filter((asset) => asset.isCoin === isWithdrawal);
-  const [input, setInput] = useState(() => createEmptyInput(assets));
-  const [recipientText, setRecipientText] = useState(isWithdrawal ? address : "");
-  const [memoText, setMemoText] = useState("");
+  const formName = `${isWithdrawal ? "withdrawal" : "transfer"} form ${address}`;
+  const [input, setInput] = useRetainedFields(formName, {
+    ...createEmptyInput(assets),
+    recipientText: isWithdrawal ? address : "",
+    memoText: "",
+  });
+  const { recipientText, memoText } = input;
   const [isReviewing, setIsReviewing] = useState(false);
-  const { isSubmitting, submitTransaction } = useActivitySubmitter(() => setInput({ ...input, text: "" }));
+  const { isSubmitting, submitTransaction } = useActivitySubmitter(formName, () => setInput({ text: "" }));
 
-  const [to, memo] = [recipientText.trim(), memoText.trim()];
+  const to = recipientText.trim();
+  const memo = memoText.trim();
   const available = findAvailable(holdings, input.asset.symbol);
   const amount = parseAmountInput(input, available, isWithdrawal ? input.asset.withdrawalMin : undefined);
   const recipientError = parseField(to, (text) => validateRecipient(custodyAddress, text)).error;
   const memoError = parseField(memo, validateWithdrawalMemo).error;
   const isValid = amount.value !== undefined && to !== "" && !recipientError && !memoError;
   const title = `${isWithdrawal ? "Withdraw" : "Send"} ${formatUnits(amount.value ?? 0n, input.asset)}`;
+  const isRepeated = activities.value.some((activity) => activity.title === title && !isFinished(activity));
   const reviewLabel = isWithdrawal ? "Review withdrawal" : "Review transfer";
 
   function openReview(event: SubmitEvent): void {
@@ -44,11 +61,10 @@ export function PaymentForm({ isWithdrawal, address = "", holdings }: PaymentFor
   }
 
   function confirmPayment(): void {
-    const request = { asset: input.asset, amount: input.text.trim(), to };
+    const request = { asset: input.asset, amount: formatAmount(amount.value ?? 0n, input.asset.decimals), to };
     const operation = isWithdrawal
       ? buildWithdrawal(custodyAddress, request, memo)
       : buildTokenTransfer(custodyAddress, request);
-    setIsReviewing(false);
     submitTransaction(title, (trader) => trader.submitOperations(operation));
   }
 
@@ -62,7 +78,7 @@ export function PaymentForm({ isWithdrawal, address = "", holdings }: PaymentFor
           value={recipientText}
           error={recipientError}
           hint={to && to === address ? "Your own address." : undefined}
-          onChange={setRecipientText}
+          onChange={(text) => setInput({ recipientText: text })}
         />
         {isWithdrawal && (
           <Field
@@ -71,34 +87,45 @@ export function PaymentForm({ isWithdrawal, address = "", holdings }: PaymentFor
             hint="A memo is public on the ledger."
             value={memoText}
             error={memoError}
-            onChange={setMemoText}
+            onChange={(text) => setInput({ memoText: text })}
           />
         )}
         <SignButton label={reviewLabel} isEnabled={isValid && !isSubmitting} />
       </form>
       {isReviewing && (
-        <Dialog title={reviewLabel} onClose={() => setIsReviewing(false)}>
-          <div class="form">
-            <dl class="details">
-              <Detail label="Amount">
-                <strong>{formatUnits(amount.value ?? 0n, input.asset)}</strong>
+        <ConfirmDialog
+          title={reviewLabel}
+          confirmLabel={title}
+          isEnabled={isValid}
+          onConfirm={confirmPayment}
+          onClose={() => setIsReviewing(false)}
+        >
+          <dl class="details">
+            <Detail label="Amount">
+              <strong>{formatUnits(amount.value ?? 0n, input.asset)}</strong>
+            </Detail>
+            <Detail label="Fee">None</Detail>
+            <Detail label="Recipient">
+              <code>{to}</code>
+            </Detail>
+            {memo && (
+              <Detail label="Memo">
+                <UntrustedText text={memo} />
               </Detail>
-              <Detail label="Fee">None</Detail>
-              <Detail label="Recipient">
-                <code>{to}</code>
-              </Detail>
-              {memo && (
-                <Detail label="Memo">
-                  <UntrustedText text={memo} />
-                </Detail>
-              )}
-            </dl>
-            <p class="hint">Check the recipient. A transfer cannot be reversed.</p>
-            <button class="button large primary" disabled={!isValid || !isLive.value} onClick={confirmPayment}>
-              {title}
-            </button>
-          </div>
-        </Dialog>
+            )}
+          </dl>
+          <p class="hint">Check the recipient. A transfer cannot be reversed.</p>
+          {isWithdrawal && stallReason.value && (
+            <Notice tone="warning">
+              The coins leave your balance now, and wait until payouts resume: {stallReason.value}.
+            </Notice>
+          )}
+          {isRepeated && (
+            <Notice tone="warning">
+              A payment of the same amount is still in progress. This would be a second one.
+            </Notice>
+          )}
+        </ConfirmDialog>
       )}
     </>
   );

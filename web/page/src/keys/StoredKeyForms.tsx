@@ -8,7 +8,7 @@ import { KeyForm } from "./KeyForm";
 import {
   IDLE_LOCK_MINUTES,
   isUnlocked,
-  lockKey,
+  lockKeyInAllTabs,
   openKeyDialog,
   removeAccount,
   selectAccount,
@@ -36,7 +36,7 @@ export function AccountMenu({ address }: AccountProps): VNode {
       </p>
       <div class="field-row">
         {isUnlocked.value ? (
-          <button class="button" onClick={lockKey}>
+          <button class="button" onClick={lockKeyInAllTabs}>
             Lock
           </button>
         ) : (

@@ -1,13 +1,8 @@
 import { decodeKeyFile, KEY_FILE_BYTES_MAX, type PrivateKey } from "@kaldera/client";
-
-const OBJECT_URL_LIFETIME_MS = 60_000;
+import { downloadFile } from "../download";
 
 export function downloadKeyFile(key: PrivateKey): void {
-  const link = document.createElement("a");
-  link.href = URL.createObjectURL(new Blob([key.encodeKeyFile()], { type: "application/json" }));
-  link.download = `kaldera-key-${key.address.slice(-6)}.json`;
-  link.click();
-  setTimeout(() => URL.revokeObjectURL(link.href), OBJECT_URL_LIFETIME_MS);
+  downloadFile(`kaldera-key-${key.address.slice(-6)}.json`, "application/json", key.encodeKeyFile());
 }
 
 export async function readKeyFile(file: File): Promise<PrivateKey> {

@@ -12,6 +12,7 @@ export type KeyDialogName = "connect" | "create" | "import" | "unlock" | "accoun
 
 const unlockedKey = signal<PrivateKey>();
 const tradingClients = new Map<string, TradingClient>();
+const lockChannel = new BroadcastChannel("kaldera.lock");
 let lastInputMs = Date.now();
 
 export const storedAddresses = signal<string[]>([]);
@@ -21,7 +22,8 @@ export const keyDialog = signal<KeyDialogName>();
 
 export function startSession(): void {
   selectAccount(localStorage.getItem(SELECTED_ADDRESS_STORAGE_KEY) ?? undefined);
-  addEventListener("storage", () => (storedAddresses.value = listAddresses(localStorage)));
+  addEventListener("storage", applyStorageChange);
+  lockChannel.addEventListener("message", lockKey);
   setInterval(lockKeyIfIdle, 10_000);
   for (const type of ["pointerdown", "keydown"]) {
     addEventListener(type, () => {
@@ -58,7 +60,12 @@ export async function unlockKey(address: string, passphrase: string): Promise<vo
   if (selectedAddress.value === address) unlockedKey.value = key;
 }
 
-export function lockKey(): void {
+export function lockKeyInAllTabs(): void {
+  lockKey();
+  lockChannel.postMessage("lock");
+}
+
+function lockKey(): void {
   unlockedKey.value = undefined;
 }
 
@@ -93,6 +100,7 @@ export function getTradingClient(address: string): TradingClient {
 /** The signer holds no reference to the key, so locking revokes it. */
 function createSigner(address: string): Signer {
   const getKey = (): PrivateKey => {
+    applyStorageChange(); // A suspended tab may have missed the event.
     if (unlockedKey.value?.address !== address) throw new Error(`the key of ${address} is locked`);
     return unlockedKey.value;
   };
@@ -103,6 +111,15 @@ function createSigner(address: string): Signer {
     },
     signDigest: (digest) => getKey().signDigest(digest),
   };
+}
+
+/** Drops the selected key if another tab has removed it. */
+function applyStorageChange(): void {
+  storedAddresses.value = listAddresses(localStorage);
+  if (selectedAddress.value && !storedAddresses.value.includes(selectedAddress.value)) {
+    selectAccount(undefined);
+    closeKeyDialog();
+  }
 }
 
 function lockKeyIfIdle(): void {

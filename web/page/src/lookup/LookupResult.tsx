@@ -1,14 +1,16 @@
 import type { wire } from "@kaldera/client";
 import type { VNode } from "preact";
+import { useState } from "preact/hooks";
 import { Panel } from "../components/Panel";
 import { CoverageNotice, QueryResult } from "../components/QueryResult";
 import { formatInteger } from "../format";
 import { client, status } from "../state/node";
 import { useQuery } from "../state/query";
-import { OrderDetails, OutcomeDetails, PayoutDetails, TransactionDetails } from "./RecordDetails";
+import { formatLookupUrl } from "../state/route";
+import { OrderDetails, OutcomeDetails, PayoutDetails, TransactionDetails, WalletTransfers } from "./RecordDetails";
 
 /** A batch pays up to 500 payouts, each of which has its own lookup. */
-const OPERATIONS_SHOWN_MAX = 20;
+const OPERATION_COUNT_STEP = 20;
 
 type RecordLookup = wire.TransactionLookup | wire.PayoutLookup | wire.OrderLookup;
 
@@ -16,10 +18,15 @@ interface LookupResultProps {
   kind: "transaction" | "payout" | "order";
   id: string;
   owner?: string;
+  /** Selects one payout of a transaction. */
+  payoutId?: string;
 }
 
-export function LookupResult({ kind, id, owner = "" }: LookupResultProps): VNode {
-  const query = useQuery(async () => ({ lookup: await findRecord(kind, id, owner) }), [kind, id, owner]);
+export function LookupResult({ kind, id, owner, payoutId }: LookupResultProps): VNode {
+  const query = useQuery(
+    async () => ({ lookup: await findRecord({ kind, id, owner, payoutId }) }),
+    [kind, id, owner, payoutId],
+  );
   return (
     <QueryResult query={query}>
       {({ lookup }) => (
@@ -29,6 +36,11 @@ export function LookupResult({ kind, id, owner = "" }: LookupResultProps): VNode
             <p class="lookup-summary">
               {lookup?.summary ?? `This node knows no ${kind} with this id. The answer is refreshed after every block.`}
             </p>
+            {payoutId && (
+              <p class="panel-note">
+                This is one payout of the transaction. <a href={formatLookupUrl(id)}>Show all</a>
+              </p>
+            )}
           </Panel>
           {lookup && <LookupDetails lookup={lookup} />}
         </>
@@ -38,38 +50,41 @@ export function LookupResult({ kind, id, owner = "" }: LookupResultProps): VNode
 }
 
 function LookupDetails({ lookup }: { lookup: RecordLookup }): VNode {
-  if ("payout" in lookup) return <PayoutDetails payout={lookup.payout} />;
+  const [shownCount, setShownCount] = useState(OPERATION_COUNT_STEP);
+  if ("payout" in lookup) return <PayoutDetails payout={lookup.payout} eviction={lookup.eviction} />;
   if ("order" in lookup) {
     return (
       <>
         <OrderDetails order={lookup.order} />
-        {lookup.refund && <PayoutDetails payout={lookup.refund} />}
+        {lookup.refund && <PayoutDetails payout={lookup.refund} eviction={lookup.eviction} />}
       </>
     );
   }
+  // A nonce only makes the id of its transaction unique.
+  const operations = lookup.operations.filter(({ kind }) => kind !== "nonce");
   return (
     <>
-      {lookup.operations.slice(0, OPERATIONS_SHOWN_MAX).map((outcome) => (
+      {operations.slice(0, shownCount).map((outcome) => (
         <OutcomeDetails key={outcome.index} outcome={outcome} />
       ))}
-      {lookup.operations.length > OPERATIONS_SHOWN_MAX && (
-        <p class="hint">
-          These are the first {OPERATIONS_SHOWN_MAX} of{" "}
-          <a href={`/v1/transactions/${lookup.id}`}>{formatInteger(lookup.operations.length)} operations</a>.
-        </p>
+      {operations.length > shownCount && (
+        <button class="button" onClick={() => setShownCount(shownCount + OPERATION_COUNT_STEP)}>
+          Show more of {formatInteger(operations.length)} operations
+        </button>
       )}
+      {lookup.wallet_transfers && <WalletTransfers transfers={lookup.wallet_transfers} />}
       <TransactionDetails lookup={lookup} />
     </>
   );
 }
 
-function findRecord(kind: LookupResultProps["kind"], id: string, owner: string): Promise<RecordLookup | undefined> {
+function findRecord({ kind, id, owner = "", payoutId }: LookupResultProps): Promise<RecordLookup | undefined> {
   switch (kind) {
     case "transaction":
-      return client.api.findTransaction(id);
+      return client.api.findTransaction(id, payoutId);
     case "payout":
       return client.api.findPayout(id);
     case "order":
-      return client.api.findOrder(owner, id);
+      return client.api.findOrder(owner, id, { details: true });
   }
 }

@@ -21,7 +21,11 @@ export function LookupView({ argument }: { argument: string }): VNode {
       description="Follow any deposit, order, withdrawal or refund from its request to the ledger transaction that settled it."
     >
       <SearchForm key={text} initialText={text} />
-      {query?.kind === "account" ? <AccountSummary address={query.address} /> : query && <LookupResult {...query} />}
+      {query?.kind === "account" ? (
+        <AccountSummary address={query.address} />
+      ) : (
+        query && <LookupResult key={`result ${text}`} {...query} />
+      )}
     </View>
   );
 }

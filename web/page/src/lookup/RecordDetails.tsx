@@ -4,8 +4,30 @@ import { DepositStatus, OrderStatus, PayoutStatus } from "../account/StatusBadge
 import { OutcomeBadge } from "../components/Badge";
 import { Detail } from "../components/Layout";
 import { Panel } from "../components/Panel";
-import { Amount, LookupLink, SideLabel, UntrustedText } from "../components/Text";
-import { formatCode, formatDateTime, formatDecimal, formatInteger, formatSentence } from "../format";
+import { type Column, Table } from "../components/Table";
+import { Amount, FutureBlock, LookupLink, PastBlock, SideLabel, UntrustedText } from "../components/Text";
+import { formatCode, formatDecimal, formatInteger, formatSentence } from "../format";
+import { stallReason } from "../state/settlement";
+import { TIME_IN_FORCE_LABELS } from "../trade/order-input";
+
+const WALLET_TRANSFER_COLUMNS: Column<wire.WalletTransfer>[] = [
+  { header: "Recipient", renderCell: ({ to }) => <code>{to}</code> },
+  {
+    header: "Amount",
+    isNumeric: true,
+    isPinned: true,
+    renderCell: ({ amount, asset }) => <Amount value={amount} asset={asset} />,
+  },
+];
+
+export function WalletTransfers({ transfers }: { transfers: wire.WalletTransfer[] }): VNode {
+  return (
+    <Panel title="Transfers that missed custody">
+      <Table label="Transfers that missed custody" columns={WALLET_TRANSFER_COLUMNS} rows={transfers} />
+      <p class="panel-note">These coins went to another wallet. The exchange can neither credit nor refund them.</p>
+    </Panel>
+  );
+}
 
 export function TransactionDetails({
   lookup: { id, status, sender, inclusion },
@@ -30,12 +52,7 @@ export function TransactionDetails({
             <LookupLink id={sender} />
           </Detail>
         )}
-        {inclusion && (
-          <Detail label="Block">
-            {formatInteger(inclusion.height)}
-            {inclusion.timestamp_ms > 0 && ` at ${formatDateTime(inclusion.timestamp_ms)}`}
-          </Detail>
-        )}
+        <BlockDetail label="Included" inclusion={inclusion} />
       </dl>
     </Panel>
   );
@@ -74,14 +91,28 @@ export function OrderDetails({ order }: { order: wire.Order }): VNode {
         <Detail label="Filled">
           {formatDecimal(order.filled)} of {formatDecimal(order.quantity)}
         </Detail>
-        {order.expiry_height && <Detail label="Expiry">After block {formatInteger(order.expiry_height)}</Detail>}
+        {order.status === "open" && <Detail label="Remaining">{formatDecimal(order.remaining)}</Detail>}
+        {order.average_price && <Detail label="Average price">{formatDecimal(order.average_price)}</Detail>}
+        {order.fee_asset && (
+          <Detail label="Fee">
+            <Amount value={order.fee} asset={order.fee_asset} />
+          </Detail>
+        )}
+        <Detail label="Time in force">{TIME_IN_FORCE_LABELS.limit[order.time_in_force]}</Detail>
+        {order.expiry_height && (
+          <Detail label="Expiry">
+            After <FutureBlock height={order.expiry_height} />
+          </Detail>
+        )}
+        <BlockDetail label="Placed" inclusion={order.placed} />
+        <BlockDetail label="Closed" inclusion={order.closed} />
         <ReasonDetail reason={order.reason} />
       </dl>
     </Panel>
   );
 }
 
-export function PayoutDetails({ payout }: { payout: wire.Payout }): VNode {
+export function PayoutDetails({ payout, eviction }: { payout: wire.Payout; eviction?: wire.Eviction }): VNode {
   const { cause, payment, queue_position: position } = payout;
   const steps = [
     { label: "Queued", isDone: true, note: `Block ${formatInteger(cause.height)}` },
@@ -115,17 +146,23 @@ export function PayoutDetails({ payout }: { payout: wire.Payout }): VNode {
             <UntrustedText text={payout.memo} />
           </Detail>
         )}
+        {eviction && <Detail label="Cause">{eviction.cause}</Detail>}
+        <BlockDetail label="Requested" inclusion={cause} />
+        <BlockDetail label="Payment" inclusion={payment} />
+        {payout.status !== "paid" && stallReason.value && (
+          <Detail label="Waiting">{formatSentence(stallReason.value)}</Detail>
+        )}
         <Detail label="Payout id">
           <code>{payout.id}</code>
         </Detail>
         {cause.transaction_id && (
           <Detail label="Caused by">
-            <LookupLink id={cause.transaction_id} />
+            <LookupLink id={cause.transaction_id} payoutId={payout.id} />
           </Detail>
         )}
         {payment && (
           <Detail label="Paid by">
-            <LookupLink id={payment.transaction_id} />
+            <LookupLink id={payment.transaction_id} payoutId={payout.id} />
           </Detail>
         )}
       </dl>
@@ -140,9 +177,10 @@ function DepositDetails({ deposit }: { deposit: wire.Deposit }): VNode {
         <Detail label="Amount">
           <Amount value={deposit.amount} asset={deposit.asset} />
         </Detail>
-        <Detail label={deposit.status === "credited" ? "Credited to" : "Refunded to"}>
+        <Detail label={deposit.status === "credited" ? "Credited to" : "Refund goes to"}>
           <code>{deposit.beneficiary}</code>
         </Detail>
+        <BlockDetail label="Received" inclusion={deposit} />
         <ReasonDetail reason={deposit.reason} />
       </dl>
     </Panel>
@@ -151,4 +189,12 @@ function DepositDetails({ deposit }: { deposit: wire.Deposit }): VNode {
 
 function ReasonDetail({ reason }: { reason?: wire.Reason }): VNode | null {
   return reason ? <Detail label="Reason">{formatSentence(reason.explanation)}</Detail> : null;
+}
+
+function BlockDetail({ label, inclusion }: { label: string; inclusion?: wire.Inclusion }): VNode | null {
+  return inclusion ? (
+    <Detail label={label}>
+      <PastBlock inclusion={inclusion} />
+    </Detail>
+  ) : null;
 }

@@ -1,14 +1,15 @@
 import { BadRequest, parseAddress, parseOrderId } from "@kaldera/client";
 
 export type LookupQuery =
-  | { kind: "transaction" | "payout"; id: string }
+  | { kind: "transaction" | "payout"; id: string; payoutId?: string }
   | { kind: "order"; owner: string; id: string }
   | { kind: "account"; address: string };
 
 /** Classifies text by its syntax. An order id without an address belongs to defaultOwner. */
 export function parseLookupQuery(text: string, defaultOwner: string | undefined): LookupQuery {
   const query = text.toLowerCase();
-  if (/^[0-9a-f]{64}$/.test(query)) return { kind: "transaction", id: query };
+  const [, transactionId, payoutId] = /^([0-9a-f]{64})(?:\/([0-9a-f]{32}))?$/.exec(query) ?? [];
+  if (transactionId) return { kind: "transaction", id: transactionId, payoutId };
   if (/^[0-9a-f]{32}$/.test(query)) return { kind: "payout", id: query };
   if (/^\d{1,20}$/.test(query)) {
     if (!defaultOwner) throw new BadRequest(`an order id needs its owner: enter ADDRESS/${query}`);

@@ -2,14 +2,15 @@ import type { wire } from "@kaldera/client";
 import type { VNode } from "preact";
 import { Badge } from "../components/Badge";
 import { Metric, View } from "../components/Layout";
-import { Notice } from "../components/Notice";
+import { Notice, type Tone } from "../components/Notice";
 import { Panel } from "../components/Panel";
 import { QueryResult } from "../components/QueryResult";
 import { type Column, Table } from "../components/Table";
-import { Amount, LookupLink, UntrustedText } from "../components/Text";
+import { Amount, FutureBlock, LookupLink, UntrustedText } from "../components/Text";
 import { computePercentage, decodeUnits, formatCode, formatCount, formatInteger, MISSING_VALUE } from "../format";
-import { client, getCatalog, status } from "../state/node";
+import { client, getCatalog, getNetwork, status } from "../state/node";
 import { useQuery } from "../state/query";
+import { isPriceStale } from "../state/settlement";
 
 const AGREEMENT_TONES = { agrees: "positive", differs: "negative", unknown: "neutral" } as const;
 
@@ -45,7 +46,7 @@ export function OperatorsView(): VNode {
 function SignerNotices({ signers }: { signers: wire.Signers }): VNode {
   return (
     <>
-      {decodeUnits(signers.healthy_weight) < decodeUnits(signers.active.threshold) && (
+      {sumHealthyWeight(signers) < decodeUnits(signers.active.threshold) && (
         <Notice tone="warning">
           The healthy weight is below the signing threshold. Payouts may be delayed, but they stay queued and are not
           lost.
@@ -58,7 +59,14 @@ function SignerNotices({ signers }: { signers: wire.Signers }): VNode {
       )}
       {signers.scheduled_changes.map(({ parameter, value, activation_height: height }) => (
         <Notice key={`${parameter}/${height}`} tone="neutral">
-          A vote sets <code>{parameter}</code> to {value} at block {formatInteger(height)}.
+          A vote sets “{formatCode(parameter)}” to {value} at <FutureBlock height={height} />.
+        </Notice>
+      ))}
+      {signers.scheduled_market_changes.map((change) => (
+        <Notice key={`${change.market}/${change.activation_height}`} tone="neutral">
+          By a vote, {change.market} is {change.halted ? "halted" : "open"} from{" "}
+          <FutureBlock height={change.activation_height} />, with a tick of {change.tick_size}, a lot of{" "}
+          {change.lot_size} and a minimum value of {change.order_value_min}.
         </Notice>
       ))}
     </>
@@ -68,20 +76,22 @@ function SignerNotices({ signers }: { signers: wire.Signers }): VNode {
 function SignerMetrics({ signers }: { signers: wire.Signers }): VNode {
   const { active } = signers;
   const countSigners = (agreement: wire.Operator["hash_agreement"]): number =>
-    signers.operators.filter((operator) => operator.is_signer && operator.hash_agreement === agreement).length;
+    signers.operators.filter(
+      (operator) => operator.is_signer && getRecentAgreement(operator, signers.height) === agreement,
+    ).length;
   return (
     <dl class="metrics">
       <Metric label="Signers" value={active.signer_count}>
-        Elected at block {formatInteger(active.elected_height)}
+        {signers.elected.signer_count} elected, {signers.operators.filter(isSuspended).length} suspended
       </Metric>
-      <Metric label="Healthy weight" value={formatShare(signers.healthy_weight, active)}>
-        The signing threshold is {formatShare(active.threshold, active)}
+      <Metric label="Healthy weight" value={formatShare(sumHealthyWeight(signers), active)}>
+        The signing threshold is {formatShare(decodeUnits(active.threshold), active)}
       </Metric>
       <Metric label="Same state hash" value={`${countSigners("agrees")} of ${active.signer_count}`}>
         {countSigners("differs")} different, {countSigners("unknown")} unknown
       </Metric>
-      <Metric label="Fresh price feeds" value={`${signers.fresh_feed_count} of ${active.signer_count}`}>
-        Prices update above two thirds
+      <Metric label="Fresh price feeds" value={`${signers.fresh_feed_count} of ${signers.elected.signer_count}`}>
+        {isPriceStale.value ? "Too little weight to update prices" : "Their weighted median values the bonds"}
       </Metric>
     </dl>
   );
@@ -91,6 +101,7 @@ function buildColumns({ active, height }: wire.Signers): Column<wire.Operator>[]
   return [
     {
       header: "Operator",
+      isTitle: true,
       renderCell: (operator) => (
         <>
           <LookupLink id={operator.owner} />{" "}
@@ -103,7 +114,8 @@ function buildColumns({ active, height }: wire.Signers): Column<wire.Operator>[]
     {
       header: "Weight",
       isNumeric: true,
-      renderCell: (operator) => (operator.is_signer ? formatShare(operator.weight, active) : MISSING_VALUE),
+      renderCell: (operator) =>
+        operator.is_signer ? formatShare(decodeUnits(operator.weight), active) : MISSING_VALUE,
     },
     {
       header: "Bond",
@@ -112,13 +124,24 @@ function buildColumns({ active, height }: wire.Signers): Column<wire.Operator>[]
     },
     {
       header: "Health",
-      renderCell: ({ health }) => (
-        <Badge tone={health === "healthy" ? "positive" : health === "lagging" ? "warning" : "negative"}>
-          {formatCode(health)}
-        </Badge>
-      ),
+      isTitle: true,
+      renderCell: (operator) => {
+        const [label, tone] = describeHealth(operator);
+        const lacksPrices = height - operator.feed_height > Number(getNetwork().parameters.feed_fresh_blocks);
+        return (
+          <>
+            <Badge tone={tone}>{label}</Badge>{" "}
+            {operator.is_signer && lacksPrices && <Badge tone="warning">No prices</Badge>}
+          </>
+        );
+      },
     },
-    { header: "Lag", isNumeric: true, renderCell: (operator) => formatCount(operator.lag_blocks, "block") },
+    {
+      header: "Lag",
+      isNumeric: true,
+      renderCell: (operator) =>
+        isRecent(operator.heartbeat_height, height) ? formatCount(operator.lag_blocks, "block") : undefined,
+    },
     {
       header: "Last heartbeat",
       isNumeric: true,
@@ -129,28 +152,64 @@ function buildColumns({ active, height }: wire.Signers): Column<wire.Operator>[]
     },
     {
       header: "State hash",
-      renderCell: ({ hash_agreement: agreement, attested_height: attestedHeight }) => (
-        <Badge tone={AGREEMENT_TONES[agreement]}>
-          {formatCode(agreement)}
-          {agreement !== "unknown" && ` at ${formatInteger(attestedHeight)}`}
+      renderCell: (operator) => (
+        <Badge tone={AGREEMENT_TONES[getRecentAgreement(operator, height)]}>
+          {formatCode(operator.hash_agreement)}
+          {operator.hash_agreement !== "unknown" && ` at ${formatInteger(operator.attested_height)}`}
         </Badge>
       ),
     },
     {
       header: "Standing",
-      renderCell: ({ standing }) => <span title={standing.explanation}>{formatCode(standing.code)}</span>,
+      renderCell: ({ standing, return_height: returnHeight = 0 }) => (
+        <span title={standing.explanation}>
+          {formatCode(standing.code)}
+          {returnHeight > height && ` until block ${formatInteger(returnHeight)} or later`}
+        </span>
+      ),
     },
     {
       header: "Endpoint",
-      renderCell: ({ endpoint, connected }) => (
-        <>
-          <UntrustedText text={endpoint} /> {!connected && <Badge tone="warning">Not connected</Badge>}
-        </>
-      ),
+      renderCell: ({ endpoint }) => <UntrustedText text={endpoint} />,
     },
   ];
 }
 
-function formatShare(weight: string, set: wire.SignerSet): string {
-  return `${computePercentage(decodeUnits(weight), decodeUnits(set.total_weight)).toFixed(2)}%`;
+/** Heartbeats take many blocks to show a failure, so missing signatures and lost connections come first. */
+function describeHealth(operator: wire.Operator): [label: string, tone: Tone] {
+  const settlement = status.value?.settlement;
+  if (settlement?.withholding_signers?.includes(operator.owner)) return ["Withholding", "negative"];
+  if (settlement?.missing_signers?.includes(operator.owner)) return ["Not signing", "negative"];
+  if (isSuspended(operator)) return ["Suspended", "warning"];
+  if (operator.health !== "healthy") {
+    return [formatCode(operator.health), operator.health === "lagging" ? "warning" : "negative"];
+  }
+  // Only an operator's node has peers.
+  return status.value?.signing_key && !operator.connected ? ["Not connected", "warning"] : ["Healthy", "positive"];
+}
+
+/** A node that agreed long ago says nothing about the current state. */
+function getRecentAgreement(
+  { hash_agreement: agreement, attested_height: attestedHeight }: wire.Operator,
+  height: number,
+): wire.Operator["hash_agreement"] {
+  return agreement === "agrees" && !isRecent(attestedHeight, height) ? "unknown" : agreement;
+}
+
+function isRecent(reportHeight: number, height: number): boolean {
+  return height - reportHeight <= 2 * Number(getNetwork().parameters.heartbeat_interval_blocks);
+}
+
+function isSuspended(operator: wire.Operator): boolean {
+  return operator.standing.code === "suspended";
+}
+
+function sumHealthyWeight({ operators }: wire.Signers): bigint {
+  return operators
+    .filter((operator) => describeHealth(operator)[1] === "positive")
+    .reduce((sum, operator) => sum + decodeUnits(operator.weight), 0n);
+}
+
+function formatShare(weight: bigint, set: wire.SignerSet): string {
+  return `${computePercentage(weight, decodeUnits(set.total_weight)).toFixed(2)}%`;
 }

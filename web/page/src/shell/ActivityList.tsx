@@ -1,48 +1,83 @@
-import type { VNode } from "preact";
+import type { ComponentChildren, VNode } from "preact";
 import { Badge } from "../components/Badge";
-import { activities, type Activity, dismissActivity, needsAttention } from "../state/activity";
+import type { Tone } from "../components/Notice";
+import { activities, type Activity, dismissActivity } from "../state/activity";
+import { isCurrent } from "../state/node";
+import { isFinished, needsAttention } from "../state/progress";
 import { formatLookupUrl } from "../state/route";
+import { stallReason } from "../state/settlement";
 
-export function ActivityList(): VNode {
+const UNKNOWN_OUTCOME = {
+  tone: "warning",
+  label: "Unknown",
+  text: "Outcome unknown; do not repeat it. The page keeps checking and resubmitting, and it can execute only once.",
+} as const;
+
+export function ActivityList({ children }: { children: ComponentChildren }): VNode {
   return (
     <aside class="activities" aria-label="Your transactions" aria-live="polite">
+      {children}
       {activities.value.toReversed().map((activity) => (
-        <article key={activity.id} aria-label={activity.title}>
-          <StageBadge {...activity} />
-          <strong>{activity.title}</strong>
-          <p class="hint">{describeProgress(activity)}</p>
-          <div class="inline">
-            {activity.transactionId && activity.stage !== "failed" && (
-              <a href={formatLookupUrl(activity.transactionId)}>Details</a>
-            )}
-            {(activity.stage === "final" || activity.stage === "failed") && (
-              <button class="icon-button" aria-label="Dismiss" onClick={() => dismissActivity(activity.id)}>
-                ×
-              </button>
-            )}
-          </div>
-        </article>
+        <ActivityItem key={activity.id} {...activity} />
       ))}
     </aside>
   );
 }
 
-function StageBadge({ stage, outcome }: Activity): VNode {
-  const isRejected = outcome?.status === "rejected";
-  switch (stage) {
-    case "pending":
-      return <Badge tone="neutral">Pending</Badge>;
-    case "included":
-      return <Badge tone="warning">{isRejected ? "Rejected" : "Included"}, not yet final</Badge>;
-    case "final":
-      if (isRejected) return <Badge tone="negative">Rejected</Badge>;
-      return <Badge tone={needsAttention(outcome) ? "warning" : "positive"}>Final</Badge>;
-    case "failed":
-      return <Badge tone="negative">Not executed</Badge>;
-  }
+function ActivityItem(activity: Activity): VNode {
+  const { tone, label, text = activity.summary } = describeActivity(activity);
+  return (
+    <article aria-label={activity.title}>
+      <Badge tone={tone}>{label}</Badge>
+      <strong>{activity.title}</strong>
+      <p class="hint">{text}</p>
+      <div class="inline">
+        {activity.transactionId && activity.stage !== "failed" && (
+          <a href={formatLookupUrl(activity.transactionId)}>Details</a>
+        )}
+        {isFinished(activity) && (
+          <button class="icon-button" aria-label="Dismiss" onClick={() => dismissActivity(activity.id)}>
+            ×
+          </button>
+        )}
+      </div>
+    </article>
+  );
 }
 
-function describeProgress({ summary, wasRolledBack }: Activity): string {
-  if (wasRolledBack) return "A fork removed it from its block. It is resubmitted and can execute only once.";
-  return summary ?? "Waiting for the next block.";
+function describeActivity(activity: Activity): { tone: Tone; label: string; text?: string } {
+  const { stage, outcome, wasRolledBack } = activity;
+  const isRejected = outcome?.status === "rejected";
+  if (!isFinished(activity) && !isCurrent.value) return UNKNOWN_OUTCOME;
+  if (wasRolledBack) {
+    return {
+      tone: "warning",
+      label: "Pending",
+      text: "A fork removed it from its block. It is resubmitted and can execute only once.",
+    };
+  }
+  switch (stage) {
+    case "sending":
+      return { tone: "neutral", label: "Sending" };
+    case "unknown":
+      return UNKNOWN_OUTCOME;
+    case "pending":
+      return { tone: "neutral", label: "Pending", text: "The ledger has it. Waiting for a block." };
+    case "unpaid":
+      return {
+        tone: "warning",
+        label: "Not yet paid",
+        text: `Waiting: ${stallReason.value ?? "it is in the payout queue"}.`,
+      };
+    case "included":
+      return {
+        tone: "warning",
+        label: `${isRejected ? "Rejected" : outcome?.payout ? "Paid" : "Included"}, not yet final`,
+      };
+    case "final":
+      if (isRejected) return { tone: "negative", label: "Rejected" };
+      return { tone: needsAttention(outcome) ? "warning" : "positive", label: "Final" };
+    case "failed":
+      return { tone: "negative", label: "Not executed" };
+  }
 }

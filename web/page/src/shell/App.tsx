@@ -1,6 +1,8 @@
 import type { FunctionComponent, VNode } from "preact";
 import { useEffect, useErrorBoundary } from "preact/hooks";
+import { ClosureNotice } from "../account/ClosureNotice";
 import { Notice } from "../components/Notice";
+import { AccountView } from "../controls/AccountView";
 import { CustodyView } from "../custody/CustodyView";
 import { abbreviateId, formatError } from "../format";
 import { FundsView } from "../funds/FundsView";
@@ -9,14 +11,16 @@ import { isUnlocked, openKeyDialog, selectedAddress } from "../keys/session";
 import { LookupView } from "../lookup/LookupView";
 import { OperatorsView } from "../operators/OperatorsView";
 import { network, status } from "../state/node";
-import { route } from "../state/route";
+import { formatViewUrl, route } from "../state/route";
 import { TradeView } from "../trade/TradeView";
 import { ActivityList } from "./ActivityList";
-import { NodeBanner, NodeIndicator } from "./NodeStatus";
+import { NodeBanner, NodeIndicator, ProxyNotice } from "./NodeStatus";
+import { SettlementBanner } from "./SettlementBanner";
 
 const VIEWS: { name: string; label: string; Content: FunctionComponent<{ argument: string }> }[] = [
   { name: "trade", label: "Trade", Content: TradeView },
   { name: "funds", label: "Funds", Content: FundsView },
+  { name: "account", label: "Account", Content: AccountView },
   { name: "lookup", label: "Lookup", Content: LookupView },
   { name: "custody", label: "Custody", Content: CustodyView },
   { name: "operators", label: "Operators", Content: OperatorsView },
@@ -26,13 +30,13 @@ export function App(): VNode {
   return (
     <>
       <header class="app-header">
-        <a class="brand" href="#/trade">
+        <a class="brand" href={formatViewUrl("trade")}>
           <img src="/favicon.svg" alt="" width={24} height={24} />
           Kaldera
         </a>
         <nav aria-label="Main">
           {VIEWS.map(({ name, label }) => (
-            <a key={name} href={`#/${name}`} aria-current={name === route.value.view ? "page" : undefined}>
+            <a key={name} href={formatViewUrl(name)} aria-current={name === route.value.view ? "page" : undefined}>
               {label}
             </a>
           ))}
@@ -41,10 +45,18 @@ export function App(): VNode {
         <AccountButton />
       </header>
       <main>
-        <NodeBanner />
+        <div class="banners">
+          <NodeBanner />
+          <SettlementBanner />
+        </div>
+        <ProxyNotice />
         <CurrentView key={route.value.view} />
       </main>
-      <ActivityList />
+      <ActivityList>
+        {network.value && selectedAddress.value && (
+          <ClosureNotice key={selectedAddress.value} address={selectedAddress.value} />
+        )}
+      </ActivityList>
       <Footer />
       <KeyDialog />
     </>

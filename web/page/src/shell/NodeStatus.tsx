@@ -1,24 +1,30 @@
 import type { wire } from "@kaldera/client";
 import type { VNode } from "preact";
 import { Notice, type Tone } from "../components/Notice";
-import { capitalizeText, formatInteger, formatSentence } from "../format";
-import { isDisconnected, status } from "../state/node";
+import { formatInteger, formatSentence } from "../format";
+import { isDisconnected, isLedgerIdle, isPolling, isUnresponsive, status } from "../state/node";
+import { isCustodyFrozen, isPriceStale, stallReason } from "../state/settlement";
 
-const STATE_TONES = {
-  connecting: "neutral",
-  disconnected: "negative",
-  syncing: "warning",
-  stale: "warning",
-  live: "positive",
-  halted: "negative",
-} satisfies Record<string, Tone>;
+/** Returns the most serious condition. "Live" means that there is none. */
+function describeCondition(): [label: string, tone: Tone] {
+  if (isDisconnected.value) return ["Disconnected", "negative"];
+  if (!status.value) return ["Connecting", "neutral"];
+  if (status.value.state === "halted") return ["Halted", "negative"];
+  if (status.value.state !== "live") return ["Syncing", "warning"];
+  if (status.value.stale) return ["Stale", "warning"];
+  if (isCustodyFrozen.value) return ["Frozen", "negative"];
+  if (stallReason.value) return ["Stalled", "negative"];
+  if (isUnresponsive.value) return ["No answer", "warning"];
+  if (isLedgerIdle.value) return ["No blocks", "warning"];
+  if (isPriceStale.value) return ["Stale price", "warning"];
+  return isPolling.value ? ["Polling", "warning"] : ["Live", "positive"];
+}
 
 export function NodeIndicator(): VNode {
-  const reportedState = status.value?.stale ? "stale" : status.value?.state;
-  const state = isDisconnected.value ? "disconnected" : (reportedState ?? "connecting");
+  const [label, tone] = describeCondition();
   return (
-    <div class="node-indicator" data-tone={STATE_TONES[state]} role="group" aria-label="Node status">
-      <strong>{capitalizeText(state)}</strong>
+    <div class="node-indicator" data-tone={tone} role="group" aria-label="Node status">
+      <strong>{label}</strong>
       {status.value && (
         <span>
           Block {formatInteger(status.value.height)} · Final {formatInteger(status.value.final_height)}
@@ -45,7 +51,7 @@ export function NodeBanner(): VNode | null {
     return (
       <Notice tone="warning">
         <strong>This node is syncing.</strong> It is at block {formatInteger(current.height)}
-        {current.ledger_height > current.height && ` of ${formatInteger(current.ledger_height)}`} . Any data shown is
+        {current.ledger_height > current.height && ` of ${formatInteger(current.ledger_height)}`}. Any data shown is
         outdated until it has caught up. {current.detail && formatSentence(current.detail)}
       </Notice>
     );
@@ -58,6 +64,13 @@ export function NodeBanner(): VNode | null {
       </Notice>
     );
   }
+  if (isLedgerIdle.value) {
+    return (
+      <Notice tone="warning">
+        <strong>No new block has arrived.</strong> Orders, cancels and payouts wait until the ledger continues.
+      </Notice>
+    );
+  }
   if (current?.history.complete === false) {
     return (
       <Notice tone="warning">
@@ -67,6 +80,19 @@ export function NodeBanner(): VNode | null {
     );
   }
   return null;
+}
+
+/** Says what the reverse proxy in front of the node lacks. The page works without either. */
+export function ProxyNotice(): VNode | null {
+  const warning = status.value?.proxy_warning;
+  if (!isPolling.value && !warning) return null;
+  return (
+    <Notice tone="neutral">
+      {isPolling.value &&
+        "No updates arrive over WebSocket, so the page polls every 2 seconds. A proxy must forward the Upgrade header. "}
+      {warning && formatSentence(warning)}
+    </Notice>
+  );
 }
 
 function HaltNotice({ status: { halt, height, detail } }: { status: wire.Status }): VNode {

@@ -1,25 +1,21 @@
-// The user's transactions, from signing until they are final.
+// The user's transactions, from signing until they and their payouts are final.
 
-import { NetworkError, type Submission, type SubmissionRecord, type TradingClient, type wire } from "@kaldera/client";
+import { KalderaError, type Submission, type SubmissionRecord, type TradingClient } from "@kaldera/client";
 import { signal } from "@preact/signals";
 import { formatError } from "../format";
 import { getTradingClient, requestUnlock } from "../keys/session";
-import { client, getNetwork } from "./node";
+import { client, getNetwork, revision } from "./node";
+import { convertLookup, isFinished, needsAttention, type Progress } from "./progress";
 
 const POLL_INTERVAL_MS = 500;
 const SUCCESS_DISPLAY_MS = 4000;
 
-export interface Activity {
+export interface Activity extends Progress {
   id: number;
   title: string;
-  stage: "pending" | "included" | "final" | "failed";
   transactionId?: string;
-  /** Set while a block includes the transaction. */
-  outcome?: wire.OperationOutcome;
   /** Whether a fork has removed the transaction from a block. */
   wasRolledBack?: boolean;
-  /** The outcome or the error, as a sentence. */
-  summary?: string;
 }
 
 interface StoredActivity {
@@ -54,8 +50,13 @@ export async function submitActivity(
 export function resumeStoredActivities(): void {
   for (const [storageKey, text] of Object.entries<string>(localStorage)) {
     if (!storageKey.startsWith(formatStorageKey(""))) continue;
-    const { title, address, record } = JSON.parse(text) as StoredActivity;
-    void followSubmission(addActivity(title), getTradingClient(address).resumeSubmission(record));
+    try {
+      const { title, address, record } = JSON.parse(text) as StoredActivity;
+      const submission = getTradingClient(address).resumeSubmission(record);
+      void followSubmission(addActivity(title), submission);
+    } catch (error) {
+      console.warn(`the stored transaction ${storageKey} is unreadable`, error);
+    }
   }
 }
 
@@ -63,40 +64,45 @@ export function dismissActivity(id: number): void {
   activities.value = activities.value.filter((activity) => activity.id !== id);
 }
 
+/** Reports whether a transaction with this title may still execute. */
+export function isAwaitingBlock(title: string): boolean {
+  return activities.value.some((activity) => activity.title === title && !activity.outcome && !isFinished(activity));
+}
+
 async function followSubmission(id: number, submission: Submission): Promise<void> {
+  let progress: Progress = { stage: "sending" };
   let wasIncluded = false;
-  let progress: Partial<Activity> = {};
+  let answeredVersion = "";
   updateActivity(id, { transactionId: submission.id });
-  while (progress.stage !== "final" && progress.stage !== "failed") {
+  while (!isFinished(progress)) {
     await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
-    progress = (await fetchProgress(submission)) ?? progress;
-    wasIncluded ||= progress.stage === "included";
-    const wasRolledBack = wasIncluded && progress.stage === "pending";
+    // Once the ledger has the transaction, the answer changes only with a block.
+    const version = `${revision.value}/${submission.state.status}`;
+    if (version === answeredVersion && progress.stage !== "unknown") continue;
+    answeredVersion = version;
+    const answer = await fetchProgress(submission);
+    // A failed request does not revoke an inclusion.
+    progress = answer ?? (progress.outcome ? progress : { stage: "unknown" });
+    if (!answer) answeredVersion = "";
+    wasIncluded ||= progress.outcome !== undefined;
+    const wasRolledBack = wasIncluded && !progress.outcome && !isFinished(progress);
     updateActivity(id, { outcome: undefined, summary: undefined, ...progress, wasRolledBack });
   }
   localStorage.removeItem(formatStorageKey(submission.id));
   if (!needsAttention(progress.outcome)) setTimeout(() => dismissActivity(id), SUCCESS_DISPLAY_MS);
 }
 
-/** Reports whether an operation did less than the user asked for. Such a notice stays until it is dismissed. */
-export function needsAttention(outcome: wire.OperationOutcome | undefined): boolean {
-  if (!outcome) return true;
-  const { status, deposit, order } = outcome;
-  const isClosedByExchange = order?.status === "cancelled" && order.reason?.code !== "cancelled";
-  return status === "rejected" || deposit?.status === "refunded" || isClosedByExchange;
-}
-
-/** Returns undefined while the node cannot tell the outcome. */
-async function fetchProgress({ id, state }: Submission): Promise<Partial<Activity> | undefined> {
-  if (state.status === "pending") return { stage: "pending" };
+/** Returns undefined if the node gives no answer. */
+async function fetchProgress({ id, state }: Submission): Promise<Progress | undefined> {
   if (state.status === "failed") return { stage: "failed", summary: formatError(state.error) };
   try {
     const lookup = await client.api.findTransaction(id);
-    if (!lookup?.inclusion) return undefined;
-    const [outcome] = lookup.operations;
-    return { stage: lookup.inclusion.final ? "final" : "included", outcome, summary: (outcome ?? lookup).summary };
+    if (!lookup && state.status === "final") {
+      return { stage: "final", summary: `It is in block ${state.height}, but this node has deleted its outcome.` };
+    }
+    return convertLookup(lookup);
   } catch (error) {
-    if (error instanceof NetworkError) return undefined;
+    if (error instanceof KalderaError) return undefined;
     throw error;
   }
 }
@@ -115,7 +121,7 @@ function formatStorageKey(transactionId: string): string {
 }
 
 function addActivity(title: string): number {
-  activities.value = [...activities.value, { id: nextActivityId, title, stage: "pending" }];
+  activities.value = [...activities.value, { id: nextActivityId, title, stage: "sending" }];
   return nextActivityId++;
 }
 

@@ -1,7 +1,9 @@
 import { useCallback, useEffect, useState } from "preact/hooks";
 import { formatError } from "../format";
 import { createCoalescedTask } from "./coalesce";
-import { revision } from "./node";
+import { isLive, revision } from "./node";
+
+const RETRY_DELAY_MS = 2000;
 
 /** After a failed refresh both fields are set: data is then the last successful result. */
 export interface Query<T> {
@@ -19,16 +21,23 @@ export function useQuery<T>(loadData: () => Promise<T>, dependencies: unknown[])
   const [state, setState] = useState<Query<T> & { loader?: unknown }>({});
   useEffect(() => {
     let isCurrent = true;
+    let retryTimer: number | undefined;
     const reloadData = async (): Promise<void> => {
+      clearTimeout(retryTimer);
       const result = await loader().then(
         (data) => ({ data, error: undefined }),
         (error: unknown) => ({ error: formatError(error) }),
       );
-      if (isCurrent) setState((previous) => ({ ...(previous.loader === loader && previous), ...result, loader }));
+      if (!isCurrent) return;
+      // A node that becomes live again raises the revision.
+      if (result.error && isLive.value) retryTimer = window.setTimeout(requestReload, RETRY_DELAY_MS);
+      setState((previous) => ({ ...(previous.loader === loader && previous), ...result, loader }));
     };
-    const unsubscribe = revision.subscribe(createCoalescedTask(reloadData));
+    const requestReload = createCoalescedTask(reloadData);
+    const unsubscribe = revision.subscribe(requestReload);
     return () => {
       isCurrent = false;
+      clearTimeout(retryTimer);
       unsubscribe();
     };
   }, [loader]);

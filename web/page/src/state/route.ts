@@ -9,6 +9,15 @@ export interface Route {
 export const route = signal(parseRoute());
 addEventListener("hashchange", () => (route.value = parseRoute()));
 
+const lastArguments = new Map<string, string>();
+route.subscribe(({ view, argument }) => lastArguments.set(view, argument));
+
+/** Returns to where the user left view, such as a market. From a lookup, it leads to the user's own account. */
+export function formatViewUrl(view: string): string {
+  const argument = view === "lookup" && route.value.view === view ? "" : lastArguments.get(view);
+  return argument ? `#/${view}/${argument}` : `#/${view}`;
+}
+
 export function formatLookupUrl(query: string): string {
   return `#/lookup/${encodeURI(query)}`;
 }

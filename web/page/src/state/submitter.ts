@@ -1,5 +1,5 @@
-import { useSignal } from "@preact/signals";
 import { submitActivity } from "./activity";
+import { getRetainedSignal } from "./retained";
 
 export interface ActivitySubmitter {
   isSubmitting: boolean;
@@ -7,8 +7,8 @@ export interface ActivitySubmitter {
 }
 
 /** Submits a form's transactions one at a time, so that a double click cannot sign twice. */
-export function useActivitySubmitter(onSubmitted: () => void): ActivitySubmitter {
-  const isSubmitting = useSignal(false);
+export function useActivitySubmitter(formName: string, onSubmitted: () => void): ActivitySubmitter {
+  const isSubmitting = getRetainedSignal(`submitting ${formName}`, false);
   return {
     isSubmitting: isSubmitting.value,
     submitTransaction: (title, submit) => {

@@ -1,51 +1,56 @@
-import { formatAmount, type MarketRules, type wire } from "@kaldera/client";
+import { formatAmount, type MarketRules, type Side, type wire } from "@kaldera/client";
 import type { VNode } from "preact";
+import { useState } from "preact/hooks";
+import { CompactSelect } from "../components/Field";
 import { Panel } from "../components/Panel";
 import { QueryResult } from "../components/QueryResult";
-import { computePercentage, decodeUnits, formatDecimal } from "../format";
-import type { Query } from "../state/query";
+import { computePercentage, decodeUnits, formatDecimal, formatInteger, formatUnits } from "../format";
+import { useRetainedState } from "../state/retained";
+import { type BookRow, groupLevels } from "./book-levels";
+import { BOOK_DEPTH, type MarketData } from "./market-data";
 
-const LEVELS_SHOWN = 11;
+const ROW_COUNT_STEP = 40;
+const TICKS_PER_GROUP = [1n, 10n, 100n, 1000n];
 
 interface BookPanelProps {
-  market: MarketRules;
-  query: Query<wire.Levels>;
+  data: MarketData;
   onSelectPrice: (price: string) => void;
 }
 
-interface DepthLevel {
-  price: string;
-  quantity: string;
-  /** The quantity at this price or better. */
-  depth: bigint;
-}
-
-export function BookPanel({ market, query, onSelectPrice }: BookPanelProps): VNode {
-  const [asks, bids] = [accumulateDepth(query.data?.asks), accumulateDepth(query.data?.bids)];
-  const depthMax = [...asks, ...bids].reduce((maximum, { depth }) => (depth > maximum ? depth : maximum), 0n);
-
-  // Empty rows keep the spread in the middle. The price field is the keyboard's equivalent of a click.
-  const renderRows = (levels: DepthLevel[]): VNode[] =>
-    Array.from({ length: LEVELS_SHOWN }, (_, index) => {
-      const level = levels[index];
-      if (!level) return <tr key={index} aria-hidden />;
-      return (
-        <tr
-          key={index}
-          style={{ "--depth": `${computePercentage(level.depth, depthMax)}%` }}
-          onClick={() => onSelectPrice(level.price)}
-        >
-          <td>{formatDecimal(level.price)}</td>
-          <td class="numeric">{formatDecimal(level.quantity)}</td>
-          <td class="numeric muted">{formatDecimal(formatAmount(level.depth, market.token.decimals))}</td>
-        </tr>
-      );
-    });
+export function BookPanel({ data: { market, book, ownOrders }, onSelectPrice }: BookPanelProps): VNode {
+  const [tickCount, setTickCount] = useRetainedState<string>(`book grouping ${market.symbol}`, "1");
+  const [rowCountMax, setRowCountMax] = useState(ROW_COUNT_STEP);
+  const stepLabels = Object.fromEntries(
+    TICKS_PER_GROUP.map((count) => [String(count), formatAmount(count * market.tickSize, market.coin.decimals)]),
+  );
+  const buildSide = (side: Side, levels: wire.Level[] = []): Pick<BookSideProps, "side" | "rows" | "footer"> => {
+    const rows = groupLevels(levels, side, BigInt(tickCount) * market.tickSize, ownOrders.data?.items ?? []);
+    const showMoreButton = (
+      <button class="link-button" onClick={() => setRowCountMax(rowCountMax + ROW_COUNT_STEP)}>
+        Show more
+      </button>
+    );
+    const truncationNote =
+      levels.length === BOOK_DEPTH && `Only the best ${formatInteger(BOOK_DEPTH)} prices are counted`;
+    return {
+      side,
+      rows: rows.slice(0, rowCountMax),
+      footer: rows.length > rowCountMax ? showMoreButton : truncationNote,
+    };
+  };
+  const asks = buildSide("sell", book.data?.asks);
+  const bids = buildSide("buy", book.data?.bids);
+  const depthMax = [...asks.rows, ...bids.rows].reduce((maximum, { depth }) => (depth > maximum ? depth : maximum), 0n);
+  const common = { market, depthMax, onSelectPrice };
 
   return (
-    <Panel title="Order book" class="book-panel dense">
-      <QueryResult query={query}>
-        {() => (
+    <Panel
+      title="Order book"
+      class="book-panel dense"
+      aside={<CompactSelect label="Price grouping" options={stepLabels} value={tickCount} onChange={setTickCount} />}
+    >
+      <QueryResult query={book}>
+        {(levels) => (
           <table aria-label="Order book">
             <thead>
               <tr>
@@ -58,17 +63,13 @@ export function BookPanel({ market, query, onSelectPrice }: BookPanelProps): VNo
                 </th>
               </tr>
             </thead>
-            <tbody data-tone="negative" aria-label="Asks">
-              {renderRows(asks).reverse()}
-            </tbody>
+            <BookSide {...common} {...asks} />
             <tbody class="spread">
               <tr>
-                <td colSpan={3}>{describeSpread(market, bids[0], asks[0])}</td>
+                <td colSpan={3}>{describeSpread(market, levels)}</td>
               </tr>
             </tbody>
-            <tbody data-tone="positive" aria-label="Bids">
-              {renderRows(bids)}
-            </tbody>
+            <BookSide {...common} {...bids} />
           </table>
         )}
       </QueryResult>
@@ -76,16 +77,50 @@ export function BookPanel({ market, query, onSelectPrice }: BookPanelProps): VNo
   );
 }
 
-function accumulateDepth(levels: wire.Level[] = []): DepthLevel[] {
-  let depth = 0n;
-  return levels
-    .slice(0, LEVELS_SHOWN)
-    .map(([price, quantity]) => ({ price, quantity, depth: (depth += decodeUnits(quantity)) }));
+interface BookSideProps extends Pick<BookPanelProps, "onSelectPrice"> {
+  market: MarketRules;
+  side: Side;
+  rows: BookRow[];
+  depthMax: bigint;
+  footer: VNode | string | false;
 }
 
-function describeSpread(market: MarketRules, bid: DepthLevel | undefined, ask: DepthLevel | undefined): string {
+/** The price field is the keyboard's equivalent of a click on a row. */
+function BookSide({ market: { coin, token }, side, rows, depthMax, footer, onSelectPrice }: BookSideProps): VNode {
+  return (
+    <tbody
+      data-tone={side === "buy" ? "positive" : "negative"}
+      aria-label={side === "buy" ? "Bids" : "Asks"}
+      tabIndex={0}
+    >
+      {rows.map(({ price, quantity, depth, ownQuantity }, index) => (
+        <tr
+          key={index}
+          style={{ "--depth": `${computePercentage(depth, depthMax)}%` }}
+          onClick={() => onSelectPrice(formatAmount(price, coin.decimals))}
+        >
+          <td>
+            {formatDecimal(formatAmount(price, coin.decimals))}
+            {ownQuantity > 0n && (
+              <span class="own-level" role="img" title={`Yours: ${formatUnits(ownQuantity, token)}`} />
+            )}
+          </td>
+          <td class="numeric">{formatDecimal(formatAmount(quantity, token.decimals))}</td>
+          <td class="numeric muted">{formatDecimal(formatAmount(depth, token.decimals))}</td>
+        </tr>
+      ))}
+      {footer && (
+        <tr>
+          <td colSpan={3}>{footer}</td>
+        </tr>
+      )}
+    </tbody>
+  );
+}
+
+function describeSpread(market: MarketRules, { bids: [bid], asks: [ask] }: wire.Levels): string {
   if (!bid || !ask) return bid ? "No asks" : ask ? "No bids" : "The book is empty";
-  const spread = decodeUnits(ask.price) - decodeUnits(bid.price);
-  const percentage = computePercentage(spread, decodeUnits(ask.price));
+  const spread = decodeUnits(ask[0]) - decodeUnits(bid[0]);
+  const percentage = computePercentage(spread, decodeUnits(ask[0]));
   return `Spread ${formatDecimal(formatAmount(spread, market.coin.decimals))} (${percentage.toFixed(2)}%)`;
 }

@@ -1,9 +1,11 @@
 import type { MarketRules, Ticker } from "@kaldera/client";
 import type { VNode } from "preact";
+import { Badge } from "../components/Badge";
 import { Detail } from "../components/Layout";
 import { Amount } from "../components/Text";
 import { decodeUnits, formatDecimal } from "../format";
 import { getCatalog } from "../state/node";
+import { isPriceStale } from "../state/settlement";
 
 export function MarketSelector({
   selected,
@@ -14,7 +16,7 @@ export function MarketSelector({
 }): VNode {
   return (
     <nav class="market-selector" aria-label="Markets">
-      {getCatalog().markets.map(({ symbol }) => (
+      {getCatalog().markets.map(({ symbol, isHalted }) => (
         <a
           key={symbol}
           href={`#/trade/${symbol.replace("/", "-")}`}
@@ -22,7 +24,11 @@ export function MarketSelector({
         >
           <strong>{symbol}</strong>
           <span>{formatDecimal(tickers?.[symbol]?.last)}</span>
-          <PriceChange percentage={tickers?.[symbol]?.percentage} />
+          {isHalted ? (
+            <Badge tone="negative">Halted</Badge>
+          ) : (
+            <PriceChange percentage={tickers?.[symbol]?.percentage} />
+          )}
         </a>
       ))}
     </nav>
@@ -42,7 +48,9 @@ export function MarketStatistics({ market, ticker }: { market: MarketRules; tick
         <Detail label="24h volume">
           <Amount value={ticker?.baseVolume} asset={market.token.symbol} />
         </Detail>
-        <Detail label="Reference">{formatDecimal(ticker?.indexPrice)}</Detail>
+        <Detail label="Reference">
+          {formatDecimal(ticker?.indexPrice)} {isPriceStale.value && <Badge tone="warning">Stale</Badge>}
+        </Detail>
       </dl>
     </header>
   );

@@ -1,34 +1,37 @@
-import { buildOrder, formatAmount, type MarketRules, type OrderType, type wire } from "@kaldera/client";
-import type { Signal } from "@preact/signals";
+import { buildOrder, formatAmount, type MarketRules, type OrderFields, type OrderType } from "@kaldera/client";
 import type { VNode } from "preact";
+import { useState } from "preact/hooks";
 import { findAvailable, type Holdings } from "../account/holdings";
+import { ConfirmDialog } from "../components/ConfirmDialog";
 import { Field, SelectField } from "../components/Field";
 import { Detail } from "../components/Layout";
-import { Notice } from "../components/Notice";
+import { WarningList } from "../components/Notice";
 import { Panel } from "../components/Panel";
 import { RadioGroup } from "../components/RadioGroup";
 import { SignButton } from "../components/SignButton";
 import { Amount } from "../components/Text";
-import { decodeUnits, formatUnits } from "../format";
+import { formatBasisPoints, formatUnits } from "../format";
 import { getNetwork } from "../state/node";
+import { isCustodyFrozen } from "../state/settlement";
 import { useActivitySubmitter } from "../state/submitter";
-import { type OrderInput, type ParsedOrder, parseOrderInput } from "./order-input";
+import { buildPreviewContext, type MarketData } from "./market-data";
+import { type OrderInput, type ParsedOrder, parseOrderInput, TIME_IN_FORCE_LABELS } from "./order-input";
 import { canRest, computeQuantityMax, type PreviewContext } from "./order-preview";
 
 const SIDE_LABELS = { buy: "Buy", sell: "Sell" };
 const TYPE_LABELS = { limit: "Limit", market: "Market" };
-const IMMEDIATE_LABELS = { IOC: "Immediate or cancel", FOK: "Fill or kill" };
-const TIME_IN_FORCE_LABELS = {
-  limit: { GTC: "Good till cancelled", POST_ONLY: "Post only", ...IMMEDIATE_LABELS },
-  market: IMMEDIATE_LABELS,
-};
 const BALANCE_PERCENTAGES = [25n, 50n, 100n];
 
-interface OrderFormProps {
-  market: MarketRules;
-  book: wire.Levels | undefined;
+interface OrderFormProps extends Pick<SectionProps, "input" | "updateInput"> {
+  data: MarketData;
   holdings: Holdings | undefined;
-  inputSignal: Signal<OrderInput>;
+}
+
+/** An order as it was when the form was submitted, so that a block cannot change it during its review. */
+interface OrderDraft {
+  order: OrderFields;
+  title: string;
+  risks: string[];
 }
 
 interface SectionProps {
@@ -38,30 +41,27 @@ interface SectionProps {
   updateInput: (changes: Partial<OrderInput>) => void;
 }
 
-export function OrderForm({ market, book, holdings, inputSignal }: OrderFormProps): VNode {
-  const input = inputSignal.value;
-  const updateInput = (changes: Partial<OrderInput>): void =>
-    void (inputSignal.value = { ...inputSignal.value, ...changes });
+export function OrderForm({ data, holdings, input, updateInput }: OrderFormProps): VNode {
+  const { market } = data;
+  const [reviewedDraft, setReviewedDraft] = useState<OrderDraft>();
   const selectType = (type: OrderType): void => updateInput({ type, timeInForce: type === "market" ? "IOC" : "GTC" });
-  const { isSubmitting, submitTransaction } = useActivitySubmitter(() => updateInput({ amountText: "" }));
-  const context = buildContext(
-    market,
-    book,
+  const { isSubmitting, submitTransaction } = useActivitySubmitter("order", () => updateInput({ amountText: "" }));
+  const context = buildPreviewContext(
+    data,
     findAvailable(holdings, (input.side === "buy" ? market.coin : market.token).symbol),
   );
   const parsed = parseOrderInput(input, context);
   const section = { input, parsed, context, updateInput };
+  const refusal = findRefusal(market, parsed);
+  const submitDraft = ({ title, order }: OrderDraft): void =>
+    submitTransaction(title, (trader) => trader.submitOperations({ kind: "place_order", order }));
 
   function submitForm(event: SubmitEvent): void {
     event.preventDefault();
     if (!parsed.isValid) return;
-    const { side, type, timeInForce } = input;
-    const price = type === "limit" ? input.priceText.trim() : undefined;
-    const expiryHeight = parsed.lifetimeBlocks.value && getNetwork().height + parsed.lifetimeBlocks.value;
-    const order = buildOrder(market, { side, type, timeInForce, price, amount: input.amountText.trim(), expiryHeight });
-    const priceLabel = price ? formatUnits(order.price, market.coin) : "market";
-    const title = `${SIDE_LABELS[side]} ${formatUnits(order.quantity, market.token)} at ${priceLabel}`;
-    submitTransaction(title, (trader) => trader.submitOperations({ kind: "place_order", order }));
+    const draft = buildDraft(section);
+    if (draft.risks.length > 0) setReviewedDraft(draft);
+    else submitDraft(draft);
   }
 
   return (
@@ -86,20 +86,51 @@ export function OrderForm({ market, book, holdings, inputSignal }: OrderFormProp
           value={input.side}
           onChange={(side) => updateInput({ side })}
         />
-        <OrderFields {...section} />
+        <TermFields {...section} />
         <OrderSummary {...section} />
-        {parsed.preview?.warning && <Notice tone="warning">{parsed.preview.warning}</Notice>}
         <SignButton
-          label={`${SIDE_LABELS[input.side]} ${market.token.symbol}`}
+          label={refusal ?? `${SIDE_LABELS[input.side]} ${market.token.symbol}`}
           appearance={input.side}
-          isEnabled={parsed.isValid && !isSubmitting}
+          isEnabled={parsed.isValid && !refusal && !isSubmitting}
         />
+        <WarningList warnings={[...parsed.risks, parsed.preview?.warning]} />
       </form>
+      {reviewedDraft && (
+        <ConfirmDialog
+          title="Check this order"
+          confirmLabel={reviewedDraft.title}
+          isDestructive
+          onConfirm={() => submitDraft(reviewedDraft)}
+          onClose={() => setReviewedDraft(undefined)}
+        >
+          <WarningList warnings={reviewedDraft.risks} />
+        </ConfirmDialog>
+      )}
     </Panel>
   );
 }
 
-function OrderFields(section: SectionProps): VNode {
+function findRefusal(market: MarketRules, { preview }: ParsedOrder): string | undefined {
+  if (market.isHalted) return "This market is halted";
+  return isCustodyFrozen.value && preview?.takerQuantity ? "Trading has stopped" : undefined;
+}
+
+/** A market order is sent with its worst price as a limit, because the book may change before its block. */
+function buildDraft({ input, parsed, context: { market } }: SectionProps): OrderDraft {
+  const order = buildOrder(market, {
+    side: input.side,
+    type: "limit",
+    timeInForce: input.timeInForce,
+    price: formatAmount(parsed.preview?.limitPrice ?? 0n, market.coin.decimals),
+    amount: formatAmount(parsed.quantity.value ?? 0n, market.token.decimals),
+    expiryHeight: parsed.lifetimeBlocks.value && getNetwork().height + parsed.lifetimeBlocks.value,
+  });
+  const priceLabel = input.type === "limit" ? formatUnits(order.price, market.coin) : "market";
+  const title = `${SIDE_LABELS[input.side]} ${formatUnits(order.quantity, market.token)} at ${priceLabel}`;
+  return { order, title, risks: parsed.risks };
+}
+
+function TermFields(section: SectionProps): VNode {
   const { input, parsed, context, updateInput } = section;
   const isLimit = input.type === "limit";
   const hasLifetime = canRest(input.timeInForce);
@@ -111,7 +142,7 @@ function OrderFields(section: SectionProps): VNode {
         unit={context.market.coin.symbol}
         disabled={!isLimit}
         value={isLimit ? input.priceText : ""}
-        placeholder={isLimit ? undefined : `Within ${formatBasisPoints(context.priceBandBasisPoints)} of the best`}
+        placeholder={isLimit ? undefined : describeWorstPrice(section)}
         error={parsed.price.error}
         onChange={(priceText) => updateInput({ priceText })}
       />
@@ -165,9 +196,14 @@ function BalanceShortcuts({ input, parsed, context, updateInput }: SectionProps)
 }
 
 function OrderSummary({ input, parsed: { preview }, context }: SectionProps): VNode {
-  const { coin, token } = context.market;
+  const { coin, token, tickSize, lotSize, orderValueMin } = context.market;
   const [paidAsset, receivedAsset] = input.side === "buy" ? [coin, token] : [token, coin];
   const feeRates = `${formatBasisPoints(context.makerFeeBasisPoints)} / ${formatBasisPoints(context.takerFeeBasisPoints)}`;
+  const sizes = [
+    formatAmount(tickSize, coin.decimals),
+    formatAmount(lotSize, token.decimals),
+    formatAmount(orderValueMin, coin.decimals),
+  ];
   const rows = [
     { label: "Available", units: context.available, asset: paidAsset },
     input.type === "market"
@@ -185,26 +221,12 @@ function OrderSummary({ input, parsed: { preview }, context }: SectionProps): VN
         </Detail>
       ))}
       <Detail label="Maker / taker rate">{feeRates}</Detail>
+      <Detail label="Tick / lot / min. value">{sizes.join(" / ")}</Detail>
     </dl>
   );
 }
 
-function buildContext(
-  market: MarketRules,
-  book: wire.Levels | undefined,
-  available: string | undefined,
-): PreviewContext {
-  const getParameter = (name: string): bigint => BigInt(getNetwork().parameters[name] ?? 0);
-  return {
-    market,
-    book: book ?? { bids: [], asks: [] },
-    available: available === undefined ? undefined : decodeUnits(available),
-    makerFeeBasisPoints: getParameter("maker_fee_basis_points"),
-    takerFeeBasisPoints: getParameter("taker_fee_basis_points"),
-    priceBandBasisPoints: getParameter("price_band_basis_points"),
-  };
-}
-
-function formatBasisPoints(basisPoints: bigint): string {
-  return `${formatAmount(basisPoints, 2)}%`;
+function describeWorstPrice({ input, parsed: { preview }, context }: SectionProps): string {
+  if (!preview?.limitPrice) return `Within ${formatBasisPoints(context.priceBandBasisPoints)} of the best`;
+  return `${input.side === "buy" ? "At most" : "At least"} ${formatAmount(preview.limitPrice, context.market.coin.decimals)}`;
 }

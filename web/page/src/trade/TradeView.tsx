@@ -1,16 +1,16 @@
-import type { MarketRules, OrderBook } from "@kaldera/client";
-import { useSignal } from "@preact/signals";
+import type { MarketRules } from "@kaldera/client";
 import type { VNode } from "preact";
-import { useEffect, useState } from "preact/hooks";
 import { BalancesPanel } from "../account/BalancesPanel";
 import { useHoldings } from "../account/holdings";
 import { OrdersPanel } from "../account/OrdersPanel";
-import { formatError } from "../format";
+import { Notice } from "../components/Notice";
 import { selectedAddress } from "../keys/session";
 import { client, getCatalog } from "../state/node";
-import { type Query, useQuery } from "../state/query";
+import { useQuery } from "../state/query";
+import { useRetainedFields } from "../state/retained";
 import { BookPanel } from "./BookPanel";
 import { CandleChart } from "./CandleChart";
+import { useMarketData } from "./market-data";
 import { MarketSelector, MarketStatistics } from "./MarketHeader";
 import { EMPTY_ORDER_INPUT } from "./order-input";
 import { OrderForm } from "./OrderForm";
@@ -25,6 +25,12 @@ export function TradeView({ argument }: { argument: string }): VNode {
   return (
     <div class="trade-view">
       <MarketSelector selected={market} tickers={tickers} />
+      {market?.isHalted && (
+        <Notice tone="negative">
+          <strong>The operators have halted {market.symbol}.</strong> No order can be placed or filled. You can still
+          cancel.
+        </Notice>
+      )}
       {market ? (
         <div class="trade-layout" key={market.symbol}>
           <MarketStatistics market={market} ticker={tickers?.[market.symbol]} />
@@ -38,34 +44,18 @@ export function TradeView({ argument }: { argument: string }): VNode {
 }
 
 function MarketPanels({ market }: { market: MarketRules }): VNode {
-  const book = useOrderBook(market.symbol);
-  const holdings = useHoldings(selectedAddress.value);
-  const orderInput = useSignal(EMPTY_ORDER_INPUT);
+  const address = selectedAddress.value;
+  const data = useMarketData(market, address);
+  const holdings = useHoldings(address);
+  const [input, updateInput] = useRetainedFields(`order form ${market.symbol}`, EMPTY_ORDER_INPUT);
   return (
     <>
       <CandleChart market={market} />
-      <BookPanel
-        market={market}
-        query={book}
-        onSelectPrice={(priceText) => (orderInput.value = { ...orderInput.value, priceText })}
-      />
-      <OrderForm market={market} book={book.data} holdings={holdings.data} inputSignal={orderInput} />
-      <OrdersPanel address={selectedAddress.value} />
-      <TradesPanel market={market} />
+      <BookPanel data={data} onSelectPrice={(priceText) => updateInput({ priceText })} />
+      <OrderForm key={address} data={data} holdings={holdings.data} input={input} updateInput={updateInput} />
+      <OrdersPanel address={address} viewedMarket={market.symbol} />
       <BalancesPanel query={holdings} isCompact aside={<a href="#/funds">Deposit</a>} />
+      <TradesPanel data={data} />
     </>
   );
-}
-
-function useOrderBook(symbol: string): Query<OrderBook> {
-  const [query, setQuery] = useState<Query<OrderBook>>({});
-  useEffect(() => {
-    const controller = new AbortController();
-    const followBook = async (): Promise<void> => {
-      for await (const data of client.watchOrderBook(symbol, { signal: controller.signal })) setQuery({ data });
-    };
-    followBook().catch((error: unknown) => setQuery({ error: formatError(error) }));
-    return () => controller.abort();
-  }, [symbol]);
-  return query;
 }

@@ -1,16 +1,13 @@
-import type { MarketRules, wire } from "@kaldera/client";
+import type { wire } from "@kaldera/client";
 import type { VNode } from "preact";
 import { Panel } from "../components/Panel";
 import { QueryResult } from "../components/QueryResult";
 import { type Column, Table } from "../components/Table";
-import { formatDateTime, formatDecimal, formatTime } from "../format";
-import { client } from "../state/node";
-import { useQuery } from "../state/query";
+import { formatDateTime, formatDecimal, formatRecentTime } from "../format";
+import type { MarketData } from "./market-data";
 
-const TRADES_SHOWN_MAX = 40;
-
-export function TradesPanel({ market: { symbol, coin, token } }: { market: MarketRules }): VNode {
-  const query = useQuery(() => client.api.listTrades(symbol, { limit: TRADES_SHOWN_MAX }), [symbol]);
+export function TradesPanel({ data: { market, trades: query } }: { data: MarketData }): VNode {
+  const { coin, token } = market;
   const columns: Column<wire.Trade>[] = [
     {
       header: `Price (${coin.symbol})`,
@@ -26,7 +23,7 @@ export function TradesPanel({ market: { symbol, coin, token } }: { market: Marke
       isNumeric: true,
       renderCell: (trade) => (
         <span class={trade.final ? "muted" : "muted not-final"} title={formatDateTime(trade.timestamp_ms)}>
-          {formatTime(trade.timestamp_ms)}
+          {formatRecentTime(trade.timestamp_ms, query.data?.nowMs ?? 0)}
         </span>
       ),
     },

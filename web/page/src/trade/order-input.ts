@@ -7,11 +7,18 @@ import {
   type TimeInForce,
   validateOrderValue,
 } from "@kaldera/client";
-import { formatInteger, formatUnits } from "../format";
-import { type Parsed, parseField } from "../validation";
+import { formatUnits } from "../format";
+import { parseCount, type Parsed, parseDecimalField, parseField } from "../validation";
 import { canRest, type OrderPreview, type PreviewContext, previewOrder } from "./order-preview";
+import { listRisks } from "./order-risks";
 
 const LIFETIME_BLOCKS_MAX = 99_999_999;
+const IMMEDIATE_LABELS = { IOC: "Immediate or cancel", FOK: "Fill or kill" };
+
+export const TIME_IN_FORCE_LABELS = {
+  limit: { GTC: "Good till cancelled", POST_ONLY: "Post only", ...IMMEDIATE_LABELS },
+  market: IMMEDIATE_LABELS,
+};
 
 /** The contents of the order form. */
 export interface OrderInput {
@@ -28,6 +35,8 @@ export interface ParsedOrder {
   quantity: Parsed<bigint>;
   lifetimeBlocks: Parsed<number>;
   preview?: OrderPreview;
+  /** The order needs a confirmation unless this is empty. */
+  risks: string[];
   isValid: boolean;
 }
 
@@ -43,16 +52,17 @@ export const EMPTY_ORDER_INPUT: OrderInput = {
 export function parseOrderInput(input: OrderInput, context: PreviewContext): ParsedOrder {
   const { market, available } = context;
   const price: Parsed<bigint> =
-    input.type === "market" ? { value: 0n } : parseField(input.priceText, (text) => parsePrice(market, text));
+    input.type === "market" ? { value: 0n } : parseDecimalField(input.priceText, (text) => parsePrice(market, text));
   const lifetimeBlocks = canRest(input.timeInForce) ? parseField(input.lifetimeText, parseLifetime) : {};
   let preview: OrderPreview | undefined;
-  const quantity = parseField(input.amountText, (text) => {
+  const quantity = parseDecimalField(input.amountText, (text) => {
     const units = parseQuantity(market, text);
     if (price.value === undefined) return units;
     preview = previewOrder({ ...input, price: price.value, quantity: units }, context);
-    const expectedPrice = input.type === "market" ? preview.averagePrice : price.value;
-    if (expectedPrice === undefined) throw new BadRequest("the book has no order to trade against");
-    validateOrderValue(market, expectedPrice, units);
+    if (input.type === "market" && preview.takerQuantity === 0n) {
+      throw new BadRequest(context.isComplete ? "the book has no order to trade against" : "the book has not loaded");
+    }
+    validateOrderValue(market, preview.limitPrice, units);
     if (available !== undefined && preview.required > available) {
       const paidAsset = input.side === "buy" ? market.coin : market.token;
       throw new BadRequest(`this order needs ${formatUnits(preview.required, paidAsset)}, more than is available`);
@@ -60,12 +70,10 @@ export function parseOrderInput(input: OrderInput, context: PreviewContext): Par
     return units;
   });
   const isValid = price.value !== undefined && quantity.value !== undefined && !lifetimeBlocks.error;
-  return { price, quantity, lifetimeBlocks, preview, isValid };
+  const risks = preview && isValid ? listRisks(input, preview, context) : [];
+  return { price, quantity, lifetimeBlocks, preview, risks, isValid };
 }
 
 function parseLifetime(text: string): number {
-  if (!/^[1-9]\d*$/.test(text) || Number(text) > LIFETIME_BLOCKS_MAX) {
-    throw new BadRequest(`expected 1 to ${formatInteger(LIFETIME_BLOCKS_MAX)} blocks`);
-  }
-  return Number(text);
+  return parseCount(text, LIFETIME_BLOCKS_MAX, "blocks");
 }

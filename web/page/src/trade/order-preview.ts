@@ -6,9 +6,20 @@ import { decodeUnits } from "../format";
 
 export type OrderTerms = Pick<OrderFields, "side" | "type" | "timeInForce" | "price" | "quantity">;
 
+/** A price with which an order's price is compared. */
+export interface Benchmark {
+  name: string;
+  price: bigint;
+}
+
 export interface PreviewContext {
   market: MarketRules;
   book: wire.Levels;
+  /** The account's open orders in the market. The book includes them. */
+  ownOrders: wire.Order[];
+  benchmarks: Benchmark[];
+  /** Whether book, ownOrders and benchmarks are loaded and current. */
+  isComplete: boolean;
   /** The available balance of the asset that the order pays, if it is known. */
   available?: bigint;
   makerFeeBasisPoints: bigint;
@@ -22,6 +33,12 @@ export interface OrderPreview {
   /** The quantity that would trade at once, and its average price. */
   takerQuantity: bigint;
   averagePrice?: bigint;
+  /** The worst price that the order accepts, the best of the other side, and the worst at which it would trade. */
+  limitPrice: bigint;
+  bestPrice?: bigint;
+  lastFillPrice?: bigint;
+  /** The account's orders at the prices that the order reaches. */
+  crossedOrders: wire.Order[];
   /** Totals that assume that the resting part also fills. The fee is already subtracted from received. */
   paid: bigint;
   received: bigint;
@@ -38,16 +55,7 @@ export function previewOrder(order: OrderTerms, context: PreviewContext): OrderP
   const { market } = context;
   const scale = computeScale(market.token.decimals);
   const price = order.type === "market" ? computeMarketOrderPrice(order, context) : order.price;
-  const taker = { quantity: 0n, value: 0n };
-  for (const level of listOppositeLevels(order.side, context.book)) {
-    if (!acceptsPrice(order.side, price, level.price)) break;
-    const remaining = order.quantity - taker.quantity;
-    const quantity = selectMinimum(level.quantity, remaining);
-    // The exchange rounds the value of a fill up if the fill completes the bid, and otherwise down.
-    const completesBid = quantity === (order.side === "buy" ? remaining : level.quantity);
-    taker.quantity += quantity;
-    taker.value += completesBid ? divideCeil(level.price * quantity, scale) : (level.price * quantity) / scale;
-  }
+  const taker = matchOrder({ ...order, price }, context);
   const restingQuantity = canRest(order.timeInForce) ? order.quantity - taker.quantity : 0n;
   const maker = { quantity: restingQuantity, value: computeOrderValue(market, price, restingQuantity) };
   const [paidField, receivedField] =
@@ -58,12 +66,45 @@ export function previewOrder(order: OrderTerms, context: PreviewContext): OrderP
   return {
     required: order.side === "buy" ? divideCeil(price * order.quantity, scale) : order.quantity,
     takerQuantity: taker.quantity,
+    limitPrice: price,
+    bestPrice: findBestPrice(order.side, context.book),
+    lastFillPrice: taker.lastPrice,
+    crossedOrders: order.timeInForce === "POST_ONLY" ? [] : taker.crossedOrders,
     averagePrice: taker.quantity > 0n ? (taker.value * scale + taker.quantity / 2n) / taker.quantity : undefined,
     paid: taker[paidField] + maker[paidField],
     received: taker[receivedField] + maker[receivedField] - fee,
     fee,
-    warning: findWarning(order, context, taker.quantity),
+    warning: findWarning(order, taker),
   };
+}
+
+interface Match {
+  quantity: bigint;
+  value: bigint;
+  lastPrice?: bigint;
+  crossedOrders: wire.Order[];
+}
+
+function matchOrder(order: OrderTerms, { market, book, ownOrders }: PreviewContext): Match {
+  const scale = computeScale(market.token.decimals);
+  const match: Match = { quantity: 0n, value: 0n, crossedOrders: [] };
+  for (const [priceText, quantityText] of order.side === "buy" ? book.asks : book.bids) {
+    const price = decodeUnits(priceText);
+    const remaining = order.quantity - match.quantity;
+    if (remaining === 0n || !acceptsPrice(order.side, order.price, price)) break;
+    // An order never trades with its own account.
+    const crossedOrders = ownOrders.filter((own) => own.side !== order.side && own.price === priceText);
+    match.crossedOrders.push(...crossedOrders);
+    const offered = crossedOrders.reduce((rest, own) => rest - decodeUnits(own.remaining), decodeUnits(quantityText));
+    if (offered <= 0n) continue;
+    const quantity = selectMinimum(offered, remaining);
+    // The exchange rounds the value of a fill up if the fill completes the bid, and otherwise down.
+    const completesBid = quantity === (order.side === "buy" ? remaining : offered);
+    match.quantity += quantity;
+    match.value += completesBid ? divideCeil(price * quantity, scale) : (price * quantity) / scale;
+    match.lastPrice = price;
+  }
+  return match;
 }
 
 export function canRest(timeInForce: TimeInForce): boolean {
@@ -95,29 +136,30 @@ export function computeQuantityMax(
   return quantity - (quantity % context.market.lotSize);
 }
 
-/** Returns the worst price that the exchange gives a market order: the price band's edge, or what a buyer can pay. */
+/** Returns the worst price of a market order: the last tick in the price band that a buyer can pay. */
 function computeMarketOrderPrice(order: OrderTerms, context: PreviewContext): bigint {
-  const [best] = listOppositeLevels(order.side, context.book);
-  if (!best) return 0n;
-  const edge = computeBandEdge(order.side, best.price, context);
-  if (order.side === "sell" || context.available === undefined) return edge;
-  const affordablePrice = (context.available * computeScale(context.market.token.decimals)) / order.quantity;
-  return selectMaximum(best.price, selectMinimum(edge, affordablePrice));
+  const { tickSize, token } = context.market;
+  const roundDown = (price: bigint): bigint => price - (price % tickSize);
+  const roundUp = (price: bigint): bigint => divideCeil(price, tickSize) * tickSize;
+  const best = findBestPrice(order.side, context.book) ?? 0n;
+  const edge = computeBandEdge(order.side, best, context);
+  // After a vote on the tick size, the best price need not be a multiple of it.
+  if (order.side === "sell") return selectMinimum(roundDown(best), roundUp(edge));
+  const affordable =
+    context.available === undefined ? edge : (context.available * computeScale(token.decimals)) / order.quantity;
+  return selectMaximum(roundUp(best), roundDown(selectMinimum(edge, affordable)));
 }
 
-function findWarning(order: OrderTerms, context: PreviewContext, takerQuantity: bigint): string | undefined {
-  const [best] = listOppositeLevels(order.side, context.book);
-  if (order.timeInForce === "POST_ONLY" && takerQuantity > 0n) {
-    return "This price would trade at once, so a post-only order would be rejected.";
+function findBestPrice(side: Side, book: wire.Levels): bigint | undefined {
+  const [best] = side === "buy" ? book.asks : book.bids;
+  return best && decodeUnits(best[0]);
+}
+
+function findWarning(order: OrderTerms, match: Match): string | undefined {
+  if (order.timeInForce === "POST_ONLY" && (match.quantity > 0n || match.crossedOrders.length > 0)) {
+    return "This price crosses the book, so a post-only order would be rejected.";
   }
-  if (
-    best &&
-    order.type === "limit" &&
-    !acceptsPrice(order.side, computeBandEdge(order.side, best.price, context), order.price)
-  ) {
-    return `This price is far ${order.side === "buy" ? "above" : "below"} the market. Check it for a typing error.`;
-  }
-  if (takerQuantity === order.quantity) return undefined;
+  if (match.quantity === order.quantity) return undefined;
   if (order.timeInForce === "FOK") return "The visible book cannot fill this amount, so the order may be rejected.";
   if (order.timeInForce === "IOC") return "The visible book cannot fill this amount. The remainder would be cancelled.";
   return undefined;

@@ -1,0 +1,147 @@
+import { join } from "node:path";
+import { decodeKeyFile, generateKey, type Operation, PermissionDenied } from "@kaldera/client";
+import { expect, test } from "vitest";
+import { openPage, openPageWithKey } from "./browser.js";
+import { registerDevnet } from "./devnet.js";
+
+const devnet = registerDevnet();
+
+test("balances are proved from a genesis, and an altered balance or proof is exposed", async () => {
+  const { key } = await devnet.createFundedAccount();
+  const app = await openPageWithKey(`${devnet.nodeUrl}/#/account`, key);
+  await devnet.produceBlocks(13); // Custody publishes a checkpoint every 10 blocks.
+  await app.waitForText("a dishonest node could fake it");
+  await devnet.stepUntil(async () => {
+    await app.findButton("Verify balances").click();
+    await app.findButton("Verify balances").waitFor();
+    return (await app.readRows("Proved balances")).some((row) => row.startsWith("COIN | 100.000"));
+  });
+  await app.waitForText("Compare that hash");
+
+  await app.page.route("**/balances?*", async (route) => {
+    const body = (await (await route.fetch()).text()).replaceAll('"100.000"', '"999999.000"');
+    await route.fulfill({ body });
+  });
+  await app.findField("Genesis file").setInputFiles(join(devnet.directory, "genesis.json"));
+  await app.findButton("Verify balances").click();
+  await app.waitForText("under your genesis");
+  await expect.poll(() => app.readRows("Proved balances")).toContain("COIN | 100.000 | 999,999.000, not proved");
+  await app.saveScreenshot("proof");
+
+  await app.page.route("**/proof", async (route) => {
+    const proof = await (await route.fetch()).json();
+    await route.fulfill({ json: { ...proof, leaves: proof.leaves.reverse() } });
+  });
+  await app.findButton("Verify balances").click();
+  await app.waitForText("Not verified. Invalid proof");
+  expect(await app.readRows("Proved balances")).toEqual([]);
+  await app.page.unrouteAll({ behavior: "wait" });
+});
+
+test("a trade-only key is created, granted, listed and revoked", async () => {
+  const { key } = await devnet.createFundedAccount();
+  const app = await openPageWithKey(`${devnet.nodeUrl}/#/account`, key);
+  const tradeKey = decodeKeyFile(await app.downloadFile("Create a key file"));
+  await app.fillFields({ Validity: "5000" });
+  await app.findButton("Review grant").click();
+  await app.findButton("Let this key trade").click();
+  const transactionId = await app.waitForSubmission("Let kal1");
+  await devnet.stepUntilSettled(app.findButton(/^Revoke/).waitFor());
+  const bot = devnet.createClient(tradeKey, key.address);
+  const placeOrder = () => devnet.stepUntilSettled(bot.createOrder("KAL/COIN", "limit", "buy", "1", "3"));
+  expect(await placeOrder()).toMatchObject({ status: "open" });
+  await app.saveScreenshot("trade-key");
+  await app.findButton(/^Revoke/).click();
+  await devnet.stepUntilSettled(app.waitForText("No other key can trade"));
+  await expect(placeOrder()).rejects.toThrow(PermissionDenied);
+
+  // The grant's transaction also created the key's ledger account, by a transfer between wallets.
+  await app.page.goto(`${devnet.nodeUrl}/#/lookup/${transactionId}`);
+  await expect.poll(() => app.readRows("Transfers that missed custody")).toEqual([`${tradeKey.address} | 0.001 COIN`]);
+  await app.waitForText(/\d{4}-\d\d-\d\d \d\d:\d\d:\d\d · Block \d+/);
+  expect(await app.page.getByRole("region", { name: "Answer" }).innerText()).toContain("may trade for the account");
+  await app.saveScreenshot("lookup-wallet-transfer");
+});
+
+test("the dead-man switch can be turned off, and says so when it has cancelled orders", async () => {
+  const { key, client } = await devnet.createFundedAccount();
+  await devnet.stepUntilSettled(client.createOrder("KAL/COIN", "limit", "buy", "1", "3"));
+  const app = await openPageWithKey(`${devnet.nodeUrl}/#/account`, key);
+  const setSwitch = async (): Promise<void> => {
+    await app.findField("Timeout unit").selectOption("block");
+    await app.fillFields({ Timeout: "8" });
+    await app.findButton("Review switch").click();
+    await app.findButton("Set the switch").click();
+    await app.findActivity("Set the dead-man switch").getByText("Waiting for a block").waitFor();
+    await devnet.produceBlock();
+    await app.waitForText("All your orders are cancelled at block");
+  };
+  await setSwitch();
+  await app.findButton("Turn off the dead-man switch").click();
+  await app.waitForSubmission("Turn off");
+  await devnet.produceBlock();
+  await app.waitForText("Off. Once set");
+
+  await setSwitch();
+  await app.openView("Trade");
+  await app.waitForText("The dead-man switch cancels all orders at block");
+  await devnet.produceBlocks(7);
+  expect(await client.fetchOpenOrders()).toHaveLength(1);
+  await devnet.produceBlock();
+  await app.waitForText(/1 order cancelled in KAL\/COIN.* dead-man switch was not renewed/);
+});
+
+test("a received payment in a large batch leads to that payout alone", async () => {
+  const { client } = await devnet.createFundedAccount();
+  const recipients = Array.from({ length: 30 }, () => generateKey().address);
+  await client.submitOperations(
+    ...recipients.map((to): Operation => ({ kind: "withdraw", asset: 0, amount: 1000n, to, memo: "" })),
+  );
+  const app = await openPage(`${devnet.nodeUrl}/#/lookup/${recipients[29]}`);
+  await app.selectOption("Payments received");
+  await devnet.stepUntil(async () =>
+    (await app.readRows("Payments received")).some((row) => row.includes("1.000 COIN | Paid |")),
+  );
+  await app.page.getByRole("table", { name: "Payments received" }).getByRole("link").first().click();
+  await app.page.getByText("Paid by", { exact: true }).locator("..").getByRole("link").click();
+  await app.waitForText("This is one payout of the transaction");
+  const payouts = app.page.getByRole("region", { name: "Withdrawal" });
+  expect(await payouts.allInnerTexts()).toEqual([expect.stringContaining(recipients[29])]);
+  await app.page.getByRole("link", { name: "Show all" }).click();
+  await app.findButton(/^Show more/).click();
+  await expect.poll(() => payouts.count()).toBe(30);
+});
+
+// This test moves the ledger's clock, so it is the last one.
+test("midnight separates dates and statements, and a trade leaves the statistics after 24 hours", async () => {
+  const [minuteMs, dayMs] = [60_000, 86_400_000];
+  const year = new Date().getUTCFullYear() + 1;
+  const midnightMs = Date.UTC(year, 5, 2);
+  const { key, client } = await devnet.createFundedAccount();
+  const maker = devnet.createClient(devnet.deriveTraderKey(0));
+  const tradeAt = async (timestampMs: number, amount: string, price: string): Promise<void> => {
+    await devnet.produceBlock(timestampMs);
+    await devnet.stepUntilSettled(maker.createOrder("ORE/COIN", "limit", "sell", amount, price));
+    await devnet.stepUntilSettled(
+      client.createOrder("ORE/COIN", "limit", "buy", amount, price).then(() => client.waitUntilFinal()),
+    );
+  };
+  const app = await openPageWithKey(`${devnet.nodeUrl}/#/trade/ORE-COIN`, key, { timezoneId: "Pacific/Auckland" });
+  await tradeAt(midnightMs - 2 * minuteMs, "7", "2.5");
+  await expect.poll(() => app.readRows("Recent trades")).toEqual(["2.500 | 7.000 | 23:58:00"]);
+  await tradeAt(midnightMs, "3", "2");
+  await expect
+    .poll(() => app.readRows("Recent trades"))
+    .toEqual(["2.000 | 3.000 | 00:00:00", "2.500 | 7.000 | Jun 1 23:58"]);
+  await app.waitForText("-20.00%24h high2.50024h low2.00024h volume10.000 ORE");
+  await devnet.produceBlock(midnightMs + dayMs - minuteMs);
+  await app.waitForText("24h high2.00024h low2.00024h volume3.000 ORE");
+  await devnet.produceBlock(midnightMs + dayMs);
+  await app.waitForText("2.000 24h high—24h low—24h volume0.000 ORE");
+
+  await app.openView("Account");
+  await app.fillFields({ "First day": `${year}-06-01`, "Last day": `${year}-06-01` });
+  const statement = await app.downloadFile("Download statement");
+  expect(statement).toMatch(/opening.*COIN.*100\.000/);
+  expect(statement).toMatch(/closing.*COIN.*82\.500/);
+});

@@ -1,0 +1,156 @@
+import type { OrderArguments, TradingClient } from "@kaldera/client";
+import { expect, test } from "vitest";
+import { openPageWithKey, type TradingPage } from "./browser.js";
+import { buildAsks, registerDevnet } from "./devnet.js";
+
+const devnet = registerDevnet();
+
+async function openWithOrders(
+  traderIndex: number,
+  orders: OrderArguments[],
+): Promise<{ app: TradingPage; client: TradingClient }> {
+  const key = devnet.deriveTraderKey(traderIndex);
+  const client = devnet.createClient(key);
+  await devnet.stepUntilSettled(
+    Promise.all([client.createOrders(orders), client.deposit("COIN", "1000", null, { allowStalled: true })]),
+  );
+  const app = await openPageWithKey(devnet.nodeUrl, key);
+  await app.openMarket(orders[0].symbol);
+  return { app, client };
+}
+
+test("a distant price needs a confirmation without a book, without asks, and against a stray ask", async () => {
+  const { key, client } = await devnet.createFundedAccount();
+  const app = await openPageWithKey(devnet.nodeUrl, key);
+  const declineOrder = async (): Promise<void> => {
+    expect(await app.readDialog()).toContain("10.000 COIN, which is 900% above the reference price, 1.000 COIN");
+    await app.findButton("Close").click();
+  };
+  await app.page.route("**/book?*", (route) => route.abort());
+  await app.openMarket("ASH/COIN");
+  await app.fillFields({ Price: "10", Amount: "2" });
+  await app.findButton("Buy ASH").click();
+  await app.saveScreenshot("distant-price");
+  await declineOrder();
+  await app.page.unrouteAll();
+  await app.submitOrder("Buy ASH", {});
+  await declineOrder();
+
+  const maker = devnet.createClient(devnet.deriveTraderKey(0));
+  await devnet.stepUntilSettled(maker.createOrder("ASH/COIN", "limit", "sell", "5", "10"));
+  await app.selectOption("Market");
+  await app.submitOrder("Buy ASH", {});
+  await declineOrder();
+  expect((await client.api.getLedgerAccount(key.address)).pending_sequences).toEqual([1, 0, 0, 0]);
+});
+
+test("a market order does not follow the book to a stray ask after it was sent", async () => {
+  const { key, client } = await devnet.createFundedAccount();
+  const maker = devnet.createClient(devnet.deriveTraderKey(1));
+  const [fairAsk] = await devnet.stepUntilSettled(
+    maker.createOrders([...buildAsks("KAL/COIN", 1, 4), ...buildAsks("KAL/COIN", 1, 40)]),
+  );
+  const app = await openPageWithKey(devnet.nodeUrl, key);
+  await devnet.setHold(key.address, true);
+  await app.selectOption("Market");
+  await app.submitOrder("Buy KAL", { Amount: "2" });
+  await app.waitForSubmission("Buy 2.000 KAL at market");
+  await devnet.stepUntilSettled(maker.cancelOrder(fairAsk.id));
+  await devnet.setHold(key.address, false);
+  await devnet.stepUntilSettled(app.waitForText("with 0.000 filled"));
+  expect((await client.fetchBalance()).total.COIN).toBe("100.000");
+});
+
+test("crossing an own order needs a confirmation, and cancels that order", async () => {
+  const { app } = await openWithOrders(2, buildAsks("KAL/COIN", 1, 4));
+  await app.submitOrder("Buy KAL", { Price: "4", Amount: "3" });
+  expect(await app.readDialog()).toContain("crosses 1 order of your own, for 10.000 KAL. The exchange cancels");
+  await app.waitForText("Fills at once0.000 KAL");
+  await app.findButton("Buy 3.000 KAL at 4.000 COIN").click();
+  await app.selectOption("Closed orders");
+  await devnet.stepUntilSettled(app.waitForText("Cancelled: crossed your own order"));
+});
+
+test("changing a price keeps only the remainder, and partial fills show their average price and fee", async () => {
+  const { key, client: taker } = await devnet.createFundedAccount();
+  const { app } = await openWithOrders(3, [{ ...buildAsks("ORE/COIN", 1, 2)[0], params: { expiryHeight: 9000 } }]);
+  await devnet.stepUntilSettled(taker.createOrder("ORE/COIN", "limit", "buy", "4", "2"));
+  await expect
+    .poll(() => app.readRows("Open orders"))
+    .toEqual([
+      expect.stringMatching(
+        /^\w{3} \d+ \d\d:\d\d \| ORE\/COIN \| Sell \| 2.000 \| 10.000 \| 6.000 \| 2.000 \| 0.008 COIN \| Block 9,000/,
+      ),
+    ]);
+  await app.findButton(/^Change order/).click();
+  await app.fillFields({ "New price": "0.21" });
+  await app.waitForText("89.5% below");
+  await app.saveScreenshot("change-price");
+  await app.findField("Use this price anyway").click({ trial: true });
+  expect(await app.findButton("Change price").isDisabled()).toBe(true);
+  await app.fillFields({ "New price": "2,1" });
+  await devnet.stepUntilSettled(taker.createOrder("ORE/COIN", "limit", "buy", "1", "2"));
+  await app.findButton("Change price").click();
+  await app.waitForSubmission("Change order");
+  await devnet.produceBlock();
+  await expect
+    .poll(() => app.readRows("Open orders"))
+    .toEqual([expect.stringMatching(/Sell \| 2.100 \| 5.000 \| 5.000 .* Block 9,000/)]);
+
+  await devnet.stepUntilSettled(taker.createOrder("ORE/COIN", "limit", "buy", "8", "2.2", { timeInForce: "IOC" }));
+  await app.page.goto(`${devnet.nodeUrl}/#/lookup/${key.address}`);
+  await app.page.getByRole("search").waitFor();
+  await app.selectOption("Closed orders");
+  await expect
+    .poll(() => app.readRows("Closed orders"))
+    .toContainEqual(expect.stringContaining("8.000 | 5.000 | 2.100 | 0.010 ORE | Partly filled, rest cancelled"));
+});
+
+test("an emptied page of open orders gives way to the previous one, which lists a new order", async () => {
+  const { app } = await openWithOrders(4, buildAsks("ASH/USD", 26, 0.3));
+  await app.findButton("Next").click();
+  await app.waitForText("1 of 26 · Page 2");
+  await app.findButton(/^Cancel order/).click();
+  await devnet.stepUntilSettled(app.waitForText("25 of 25 · Page 1"));
+  await app.selectOption("Sell");
+  await app.submitOrder("Sell ASH", { Price: "0.29", Amount: "7" });
+  await devnet.stepUntil(async () => (await app.readRows("Open orders"))[0].includes("Sell | 0.290 | 7.000"));
+});
+
+test("hundreds of orders can be filtered, found in the book, left and cancelled by market", async () => {
+  const { app, client } = await openWithOrders(5, [
+    ...buildAsks("ORE/USD", 300, 0.501),
+    ...buildAsks("KAL/USD", 100, 1.1),
+  ]);
+  await app.waitForText("Open orders (400)");
+  const ownLevels = app.page.getByRole("img", { name: /^Yours/ });
+  await app.findButton("Show more").click();
+  await expect.poll(() => ownLevels.count()).toBe(80);
+  await app.findField("Price grouping").selectOption({ label: "0.100" });
+  await expect
+    .poll(() => app.readRows("Order book"))
+    .toEqual([
+      "0.600 | 1,000.000 | 1,000.000",
+      "0.700 | 1,000.000 | 2,000.000",
+      "0.800 | 1,000.000 | 3,000.000",
+      "No bids",
+    ]);
+
+  await app.findField("Market filter").selectOption("ORE/USD");
+  await app.waitForText("25 of 300");
+  await app.findButton("Next").click();
+  await app.fillFields({ Price: "0.4", Amount: "12" });
+  await app.openView("Funds");
+  await app.openView("Trade");
+  await app.page.getByRole("heading", { name: "ORE/USD" }).waitFor();
+  await app.waitForText("25 of 300 · Page 2");
+  expect(await app.findField("Amount").inputValue()).toBe("12");
+
+  await app.findField("Market filter").selectOption("");
+  await app.findButton("Cancel all…").dblclick();
+  await app.waitForText("All markets: 400 orders");
+  await app.saveScreenshot("cancel-all");
+  await app.findButton("Cancel 300 orders in ORE/USD").click();
+  await devnet.stepUntilSettled(app.waitForText("Open orders (100)"));
+  expect(await client.fetchOpenOrders("KAL/USD")).toHaveLength(100);
+});

@@ -1,0 +1,25 @@
+import type { Operation } from "@kaldera/client";
+import type { VNode } from "preact";
+import { isAwaitingBlock, submitActivity } from "../state/activity";
+import { isLive } from "../state/node";
+
+interface OperationButtonProps {
+  label: string;
+  /** The accessible name, and the title of the transaction. */
+  title: string;
+  operation: Operation;
+}
+
+/** Submits an operation that needs no review. */
+export function OperationButton({ label, title, operation }: OperationButtonProps): VNode {
+  return (
+    <button
+      class="button small"
+      aria-label={title}
+      disabled={isAwaitingBlock(title) || !isLive.value}
+      onClick={() => void submitActivity(title, (trader) => trader.submitOperations(operation))}
+    >
+      {label}
+    </button>
+  );
+}

@@ -1,0 +1,52 @@
+import type { VNode } from "preact";
+import { View } from "../components/Layout";
+import { Notice } from "../components/Notice";
+import { selectedAddress } from "../keys/session";
+import { client, getNetwork } from "../state/node";
+import { useQuery } from "../state/query";
+import { DeadManSwitchPanel } from "./DeadManSwitchPanel";
+import { ProofPanel } from "./ProofPanel";
+import { StatementPanel } from "./StatementPanel";
+import { TradeKeysPanel } from "./TradeKeysPanel";
+
+export function AccountView(): VNode {
+  const address = selectedAddress.value;
+  return (
+    <View
+      title="Account"
+      description="Check your balances against the ledger, download statements, and limit what a bot can do."
+    >
+      {address ? (
+        <AccountPanels key={address} address={address} />
+      ) : (
+        <p class="panel placeholder">Add a key to manage its account.</p>
+      )}
+    </View>
+  );
+}
+
+function AccountPanels({ address }: { address: string }): VNode {
+  const controls = useQuery(() => client.api.getControls(address), [address]);
+  if (getNetwork().parameters.rules_version === "1") {
+    return (
+      <>
+        <Notice tone="neutral">
+          Balance proofs, trade-only keys and the dead-man switch start with rules version 2.
+        </Notice>
+        <StatementPanel address={address} />
+      </>
+    );
+  }
+  return (
+    <div class="account-layout">
+      <div class="stack">
+        <ProofPanel address={address} />
+        <StatementPanel address={address} />
+      </div>
+      <div class="stack">
+        <TradeKeysPanel address={address} query={controls} />
+        <DeadManSwitchPanel query={controls} />
+      </div>
+    </div>
+  );
+}

@@ -1,0 +1,79 @@
+import type { wire } from "@kaldera/client";
+import type { VNode } from "preact";
+import { useState } from "preact/hooks";
+import { ConfirmDialog } from "../components/ConfirmDialog";
+import { Notice } from "../components/Notice";
+import { OperationButton } from "../components/OperationButton";
+import { Panel } from "../components/Panel";
+import { QueryResult } from "../components/QueryResult";
+import { SignButton } from "../components/SignButton";
+import { FutureBlock } from "../components/Text";
+import { submitActivity } from "../state/activity";
+import { getNetwork } from "../state/node";
+import type { Query } from "../state/query";
+import { DurationFields, useDuration } from "./DurationFields";
+
+export function DeadManSwitchPanel({ query }: { query: Query<wire.Controls> }): VNode {
+  const timeout = useDuration("dead-man switch form", { text: "60", unit: "minute" });
+  const [isReviewing, setIsReviewing] = useState(false);
+  const scheduledHeight = query.data?.cancel_all_height;
+  // The switch triggers before the operations of its block.
+  const computeHeight = (): number => getNetwork().height + (timeout.blockCount.value ?? 0) + 1;
+
+  function openReview(event: SubmitEvent): void {
+    event.preventDefault();
+    setIsReviewing(true);
+  }
+
+  const scheduleCancel = (): void =>
+    void submitActivity("Set the dead-man switch", (trader) =>
+      trader.submitOperations({ kind: "schedule_cancel_all", height: computeHeight() }),
+    );
+
+  return (
+    <Panel
+      title="Dead-man switch"
+      aside={
+        scheduledHeight && (
+          <OperationButton
+            label="Turn off"
+            title="Turn off the dead-man switch"
+            operation={{ kind: "schedule_cancel_all", height: 0 }}
+          />
+        )
+      }
+    >
+      <form class="form" onSubmit={openReview}>
+        <QueryResult query={query}>
+          {() =>
+            scheduledHeight ? (
+              <Notice tone="warning">
+                <strong>On.</strong> All your orders are cancelled at <FutureBlock height={scheduledHeight} />.
+              </Notice>
+            ) : (
+              <p class="muted">Off. Once set, it cancels all your orders unless you renew it before the timeout.</p>
+            )
+          }
+        </QueryResult>
+        <DurationFields label="Timeout" duration={timeout} />
+        <SignButton
+          label={scheduledHeight ? "Review renewal" : "Review switch"}
+          isEnabled={timeout.blockCount.value !== undefined}
+        />
+      </form>
+      {isReviewing && (
+        <ConfirmDialog
+          title="Review switch"
+          confirmLabel="Set the switch"
+          onConfirm={scheduleCancel}
+          onClose={() => setIsReviewing(false)}
+        >
+          <p>
+            Your orders in every market will be cancelled at <FutureBlock height={computeHeight()} />.
+          </p>
+          <p class="hint">This page does not renew the switch by itself, even while it is open.</p>
+        </ConfirmDialog>
+      )}
+    </Panel>
+  );
+}

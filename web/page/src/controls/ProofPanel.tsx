@@ -1,0 +1,109 @@
+import { decodeGenesis, type Genesis, type VerifiedBalances, type wire } from "@kaldera/client";
+import type { VNode } from "preact";
+import { useHoldings } from "../account/holdings";
+import { Badge } from "../components/Badge";
+import { Field } from "../components/Field";
+import { Notice } from "../components/Notice";
+import { Panel } from "../components/Panel";
+import { type Column, Table } from "../components/Table";
+import { formatDateTime, formatDecimal, formatInteger } from "../format";
+import { getTradingClient } from "../keys/session";
+import { getNetwork } from "../state/node";
+import { useTask } from "./task";
+
+const GENESIS_BYTES_MAX = 256 * 2 ** 20;
+
+interface Verification {
+  verified: VerifiedBalances;
+  genesis: Genesis;
+  isOwnGenesis: boolean;
+}
+
+export function ProofPanel({ address }: { address: string }): VNode {
+  const [{ isRunning, result, error }, startTask] = useTask<Verification>();
+
+  function submitForm(event: SubmitEvent): void {
+    event.preventDefault();
+    const file = new FormData(event.target as HTMLFormElement).get("genesis") as File;
+    startTask((signal) => verifyAccount(address, file.name ? file : undefined, signal));
+  }
+
+  return (
+    <Panel title="Balance proof">
+      <form class="form" onSubmit={submitForm}>
+        <p class="muted">
+          Checks in this browser that your balances are part of a recent state that the operators signed on the ledger.
+        </p>
+        <Field
+          label="Genesis file"
+          name="genesis"
+          type="file"
+          hint="Use a copy from a source that you trust. Without one, the page takes this node’s."
+        />
+        <button class="button large primary" disabled={isRunning}>
+          {isRunning ? "Verifying…" : "Verify balances"}
+        </button>
+        {error && (
+          <Notice tone="negative">
+            <strong>Not verified.</strong> {error}
+          </Notice>
+        )}
+      </form>
+      {result && <VerificationResult {...result} />}
+      <p class="panel-note">
+        {location.host} serves both the proof and the code that checks it. The check exposes wrong data, but a dishonest
+        node could fake it. To trust no node, run <code>kaldera balance --verify</code> on your own machine. A proof
+        shows what you are owed, not that custody holds it.
+      </p>
+    </Panel>
+  );
+}
+
+function VerificationResult({ verified, genesis, isOwnGenesis }: Verification): VNode {
+  const current = useHoldings(verified.address).data?.balances;
+  const columns: Column<wire.Balance>[] = [
+    { header: "Asset", renderCell: ({ asset }) => <strong>{asset}</strong> },
+    { header: "Proved total", isNumeric: true, renderCell: ({ total }) => formatDecimal(total) },
+    {
+      header: "Reported now",
+      isNumeric: true,
+      renderCell: ({ asset, total }) => {
+        const reported = current?.find((balance) => balance.asset === asset)?.total;
+        return reported === total
+          ? "Same"
+          : reported && <Badge tone="warning">{formatDecimal(reported)}, not proved</Badge>;
+      },
+    },
+  ];
+  return (
+    <>
+      <div class="form">
+        <Notice tone={isOwnGenesis ? "positive" : "neutral"}>
+          <strong>The proof holds for block {formatInteger(verified.height)}</strong>, certified at{" "}
+          {formatDateTime(verified.certified_timestamp_ms)}, under {isOwnGenesis ? "your" : "this node’s"} genesis{" "}
+          <code>{genesis.hash}</code>.{!isOwnGenesis && " Compare that hash with the one that the venue has published."}
+        </Notice>
+      </div>
+      <Table label="Proved balances" columns={columns} rows={verified.balances} />
+    </>
+  );
+}
+
+async function verifyAccount(address: string, file: File | undefined, signal: AbortSignal): Promise<Verification> {
+  const source = file ?? (await fetchNodeGenesis(signal));
+  if (source.size > GENESIS_BYTES_MAX) {
+    throw new Error(`the genesis has ${source.size} bytes, but the page reads at most ${GENESIS_BYTES_MAX}`);
+  }
+  const genesis = decodeGenesis(await source.text());
+  if (genesis.hash !== getNetwork().genesis_hash) {
+    throw new Error(`the genesis has hash ${genesis.hash}, but this node follows ${getNetwork().genesis_hash}`);
+  }
+  const { info } = await getTradingClient(address).fetchVerifiedBalance(genesis);
+  return { verified: info, genesis, isOwnGenesis: file !== undefined };
+}
+
+async function fetchNodeGenesis(signal: AbortSignal): Promise<Blob> {
+  const response = await fetch("/v1/genesis", { signal });
+  if (!response.ok) throw new Error(`the node refused its genesis with HTTP status ${response.status}; try again`);
+  return response.blob();
+}

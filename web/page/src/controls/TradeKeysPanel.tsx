@@ -1,0 +1,136 @@
+import { BadRequest, generateKey, validateRecipient, type wire } from "@kaldera/client";
+import type { VNode } from "preact";
+import { useState } from "preact/hooks";
+import { ConfirmDialog } from "../components/ConfirmDialog";
+import { Field } from "../components/Field";
+import { Detail } from "../components/Layout";
+import { Notice } from "../components/Notice";
+import { OperationButton } from "../components/OperationButton";
+import { Panel } from "../components/Panel";
+import { QueryResult } from "../components/QueryResult";
+import { SignButton } from "../components/SignButton";
+import { type Column, Table } from "../components/Table";
+import { FutureBlock, LookupLink } from "../components/Text";
+import { abbreviateId } from "../format";
+import { downloadKeyFile } from "../keys/key-file";
+import { getNetwork } from "../state/node";
+import type { Query } from "../state/query";
+import { useRetainedState } from "../state/retained";
+import { useActivitySubmitter } from "../state/submitter";
+import { parseField } from "../validation";
+import { DurationFields, useDuration } from "./DurationFields";
+
+const COLUMNS: Column<wire.TradeKey>[] = [
+  { header: "Key", renderCell: ({ key }) => <LookupLink id={key} /> },
+  { header: "Expires after", renderCell: (grant) => <FutureBlock height={grant.expiry_height} /> },
+  {
+    header: "Action",
+    isNumeric: true,
+    isPinned: true,
+    renderCell: ({ key }) => (
+      <OperationButton
+        label="Revoke"
+        title={`Revoke ${abbreviateId(key)}`}
+        operation={{ kind: "revoke_trade_key", key }}
+      />
+    ),
+  },
+];
+
+export function TradeKeysPanel({ address, query }: { address: string; query: Query<wire.Controls> }): VNode {
+  return (
+    <Panel title="Trade-only keys">
+      <QueryResult query={query}>
+        {(controls) => (
+          <Table
+            label="Trade-only keys"
+            columns={COLUMNS}
+            rows={controls.trade_keys}
+            getRowKey={({ key }) => key}
+            emptyText="No other key can trade for this account."
+          />
+        )}
+      </QueryResult>
+      <GrantForm address={address} />
+    </Panel>
+  );
+}
+
+function GrantForm({ address }: { address: string }): VNode {
+  const [keyText, setKeyText] = useRetainedState<string>(`grant form ${address}`, "");
+  const validity = useDuration("grant validity", { text: "30", unit: "day" });
+  const [isReviewing, setIsReviewing] = useState(false);
+  const { isSubmitting, submitTransaction } = useActivitySubmitter("grant", () => setKeyText(""));
+  const expiryHeight = getNetwork().height + (validity.blockCount.value ?? 0);
+  const { value: key, error } = parseField(keyText, (text) => {
+    validateRecipient(getNetwork().custody_address, text);
+    if (text.toLowerCase() === address) {
+      throw new BadRequest("this is the account’s own key; enter the address of another");
+    }
+    return text.toLowerCase();
+  });
+
+  function createKey(): void {
+    const created = generateKey();
+    downloadKeyFile(created);
+    setKeyText(created.address);
+  }
+
+  function openReview(event: SubmitEvent): void {
+    event.preventDefault();
+    setIsReviewing(true);
+  }
+
+  return (
+    <>
+      <form class="form" onSubmit={openReview}>
+        <Field
+          label="Key address"
+          placeholder="kal1…"
+          hint="The key can place and cancel your orders. It cannot withdraw or transfer."
+          action={
+            <button type="button" class="link-button" onClick={createKey}>
+              Create a key file
+            </button>
+          }
+          value={keyText}
+          error={error}
+          onChange={setKeyText}
+        />
+        <DurationFields label="Validity" duration={validity} />
+        <SignButton
+          label="Review grant"
+          isEnabled={key !== undefined && validity.blockCount.value !== undefined && !isSubmitting}
+        />
+      </form>
+      {isReviewing && key && (
+        <ConfirmDialog
+          title="Review grant"
+          confirmLabel="Let this key trade"
+          onConfirm={() =>
+            submitTransaction(`Let ${abbreviateId(key)} trade`, (trader) =>
+              trader.submitTradeKeyGrant(key, expiryHeight),
+            )
+          }
+          onClose={() => setIsReviewing(false)}
+        >
+          <dl class="details">
+            <Detail label="Key">
+              <code>{key}</code>
+            </Detail>
+            <Detail label="Expires after">
+              <FutureBlock height={expiryHeight} />
+            </Detail>
+          </dl>
+          <Notice tone="warning">
+            Whoever holds this key can still take your whole balance, by trading with you at bad prices.
+          </Notice>
+          <p class="hint">
+            A new key receives the smallest unit of a coin from your ledger wallet, which lets it send. If that wallet
+            is empty, the minimum withdrawal comes first.
+          </p>
+        </ConfirmDialog>
+      )}
+    </>
+  );
+}

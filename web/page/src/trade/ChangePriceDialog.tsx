@@ -1,0 +1,93 @@
+import { type OrderFields, parsePrice, type wire } from "@kaldera/client";
+import type { VNode } from "preact";
+import { useState } from "preact/hooks";
+import { ConfirmDialog } from "../components/ConfirmDialog";
+import { Checkbox, Field } from "../components/Field";
+import { Detail } from "../components/Layout";
+import { WarningList } from "../components/Notice";
+import { SideLabel } from "../components/Text";
+import { decodeUnits, formatUnits } from "../format";
+import { submitActivity } from "../state/activity";
+import { getCatalog } from "../state/node";
+import { parseDecimalField } from "../validation";
+import { buildPreviewContext, useMarketData } from "./market-data";
+import { previewOrder } from "./order-preview";
+import { listRisks } from "./order-risks";
+
+/** A replacement with this quantity keeps the remainder, so a fill in the meantime is not traded again. */
+const KEEP_REMAINDER = 0n;
+
+interface ChangePriceDialogProps {
+  address: string;
+  order: wire.Order;
+  onClose: () => void;
+}
+
+export function ChangePriceDialog({ address, order, onClose }: ChangePriceDialogProps): VNode {
+  const market = getCatalog().getMarket(order.market);
+  const context = buildPreviewContext(useMarketData(market, address));
+  const [priceText, setPriceText] = useState(order.price);
+  const [acceptedPrice, setAcceptedPrice] = useState<bigint>();
+  const oldPrice = decodeUnits(order.price);
+  const { value: price = oldPrice, error } = parseDecimalField(priceText, (text) => parsePrice(market, text));
+  const current = context.ownOrders.find(({ id, side }) => id === order.id && side === order.side);
+  const refusal = market.isHalted
+    ? "This market is halted"
+    : context.isComplete && !current && "This order is no longer open";
+  const quantity = decodeUnits((current ?? order).remaining);
+  const terms = { side: order.side, type: order.type, timeInForce: order.time_in_force, price, quantity };
+  const preview = price === oldPrice ? undefined : previewOrder(terms, context);
+  const risks = preview ? listRisks(terms, preview, context) : [];
+
+  function replaceOrder(): void {
+    const id = BigInt(order.id);
+    const replacement: OrderFields = {
+      ...terms,
+      id,
+      market: market.id,
+      quantity: KEEP_REMAINDER,
+      expiryHeight: order.expiry_height ?? 0,
+    };
+    void submitActivity(`Change order ${id} to ${formatUnits(price, market.coin)}`, (trader) =>
+      trader.submitOperations({ kind: "replace_order", id, order: replacement }),
+    );
+  }
+
+  return (
+    <ConfirmDialog
+      title="Change price"
+      confirmLabel={refusal || "Change price"}
+      isEnabled={preview !== undefined && !refusal && (risks.length === 0 || acceptedPrice === price)}
+      onConfirm={replaceOrder}
+      onClose={onClose}
+    >
+      <Field
+        label="New price"
+        inputMode="decimal"
+        autofocus
+        unit={market.coin.symbol}
+        value={priceText}
+        error={error}
+        onChange={setPriceText}
+      />
+      <dl class="order-summary">
+        <Detail label="Now">
+          <SideLabel side={order.side} /> {formatUnits(quantity, market.token)} at {formatUnits(oldPrice, market.coin)}
+        </Detail>
+        <Detail label="Fills at once">{formatUnits(preview?.takerQuantity ?? 0n, market.token)}</Detail>
+      </dl>
+      <p class="hint">
+        The order keeps its unfilled amount and its expiry, and loses its time priority. If the change is rejected, the
+        order stays as it is.
+      </p>
+      <WarningList warnings={[...risks, preview?.warning]} />
+      {risks.length > 0 && (
+        <Checkbox
+          label="Use this price anyway"
+          isChecked={acceptedPrice === price}
+          onChange={(isChecked) => setAcceptedPrice(isChecked ? price : undefined)}
+        />
+      )}
+    </ConfirmDialog>
+  );
+}
