@@ -1,20 +1,53 @@
-// Times the page of a running node: KALDERA_NODE=http://127.0.0.1:8700 npm run bench
-// Set KALDERA_ADDRESS to include the balances and orders of that account.
+// Times the page for a trader with 600 open orders, one of which fills in each block: npm run bench
+// To time a running node instead, set KALDERA_NODE, and KALDERA_ADDRESS to include that account's orders.
 
-import { generateKey } from "@kaldera/client";
-import type { Page } from "playwright-core";
-import { test } from "vitest";
+import { setTimeout } from "node:timers/promises";
+import { buildOrder, generateKey } from "@kaldera/client";
+import type { BrowserContextOptions, Page } from "playwright-core";
+import { beforeAll, test } from "vitest";
 import { openPage, PASSPHRASE } from "./browser.js";
+import { buildAsks, Devnet } from "./devnet.js";
 
-const NODE_URL = process.env.KALDERA_NODE ?? "http://127.0.0.1:8700";
 const REPEAT_COUNT = 5;
 const BLOCK_COUNT = 20;
+const ORDER_COUNT = 600;
+const BLOCK_INTERVAL_MS = 1000;
+
+let nodeUrl = process.env.KALDERA_NODE ?? "";
+let address = process.env.KALDERA_ADDRESS;
+
+if (!nodeUrl) beforeAll(startMarket, 180_000);
+
+/** Returns the function that stops the market. */
+async function startMarket(): Promise<() => Promise<void>> {
+  const devnet = new Devnet();
+  await devnet.startProcesses(1);
+  const [maker, taker] = [0, 1].map((index) => devnet.createClient(devnet.deriveTraderKey(index)));
+  await devnet.stepUntilSettled(maker.createOrders(buildAsks("KAL/COIN", ORDER_COUNT, 4).reverse()));
+  await devnet.stepUntilSettled(taker.deposit("COIN", "10000"));
+  nodeUrl = devnet.nodeUrl;
+  address = maker.address;
+  let isRunning = true;
+  const produceTrades = async (): Promise<void> => {
+    const market = (await taker.loadNetwork()).catalog.getMarket("KAL/COIN");
+    while (isRunning) {
+      const order = buildOrder(market, { side: "buy", type: "market", amount: "1" });
+      await taker.submitOperations({ kind: "place_order", order });
+      await Promise.all([devnet.produceBlock(), setTimeout(BLOCK_INTERVAL_MS)]);
+    }
+  };
+  const production = produceTrades();
+  return () => {
+    isRunning = false;
+    return production.finally(() => devnet.stopProcesses());
+  };
+}
 
 /** Viewing an account needs only the name of its storage entry. */
-const localStorage = process.env.KALDERA_ADDRESS
-  ? [{ name: `kaldera.key.${process.env.KALDERA_ADDRESS}`, value: "" }]
-  : [];
-const storageState = { cookies: [], origins: [{ origin: NODE_URL, localStorage }] };
+function buildAccountOptions(): BrowserContextOptions {
+  const localStorage = address ? [{ name: `kaldera.key.${address}`, value: "" }] : [];
+  return { storageState: { cookies: [], origins: [{ origin: nodeUrl, localStorage }] } };
+}
 
 function printSamples(name: string, samples: number[]): void {
   const sorted = samples.toSorted((left, right) => left - right).map(Math.round);
@@ -34,7 +67,7 @@ async function measureLoad(page: Page): Promise<number> {
 test.each(["trade", "custody", "operators"])("load of the %s view", async (view) => {
   const samples = { cold: [] as number[], cached: [] as number[] };
   for (let index = 0; index < REPEAT_COUNT; index++) {
-    const { page } = await openPage(`${NODE_URL}/#/${view}`, { storageState });
+    const { page } = await openPage(`${nodeUrl}/#/${view}`, buildAccountOptions());
     samples.cold.push(await measureLoad(page));
     await page.reload({ waitUntil: "commit" });
     samples.cached.push(await measureLoad(page));
@@ -45,9 +78,9 @@ test.each(["trade", "custody", "operators"])("load of the %s view", async (view)
 });
 
 test("update of the trade view", async () => {
-  const { page } = await openPage(NODE_URL, { storageState });
+  const { page } = await openPage(nodeUrl, buildAccountOptions());
   await page.addInitScript(instrumentWebSocket);
-  await page.goto(NODE_URL);
+  await page.goto(nodeUrl);
   await measureLoad(page);
   const session = await page.context().newCDPSession(page);
   await session.send("Performance.enable");
@@ -62,7 +95,7 @@ test("update of the trade view", async () => {
 });
 
 test("unlocking a key", async () => {
-  const app = await openPage(NODE_URL);
+  const app = await openPage(nodeUrl);
   await app.importKey(generateKey());
   const samples: number[] = [];
   for (let index = 0; index < REPEAT_COUNT; index++) {

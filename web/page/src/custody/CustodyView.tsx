@@ -15,6 +15,7 @@ import { ReservesPanel } from "./ReservesPanel";
 const EXPOSURE_COLUMNS: Column<wire.AssetExposure>[] = [
   {
     header: "Asset",
+    isTitle: true,
     renderCell: (row) => (
       <>
         <strong>{row.asset}</strong> <span class="unit">{row.is_coin ? "coin" : "token"}</span>
@@ -26,7 +27,7 @@ const EXPOSURE_COLUMNS: Column<wire.AssetExposure>[] = [
   {
     header: "Unpaid payouts",
     isNumeric: true,
-    renderCell: (row) => formatDecimal(row.is_coin ? row.unpaid : undefined),
+    renderCell: (row) => (row.is_coin ? formatDecimal(row.unpaid) : undefined),
   },
   { header: "Unclaimed fees", isNumeric: true, renderCell: (row) => formatDecimal(row.fees) },
 ];

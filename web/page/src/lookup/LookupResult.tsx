@@ -60,8 +60,8 @@ function LookupDetails({ lookup }: { lookup: RecordLookup }): VNode {
       </>
     );
   }
-  // A nonce only makes the id of its transaction unique.
-  const operations = lookup.operations.filter(({ kind }) => kind !== "nonce");
+  // A no-op, such as a nonce, only makes the id of its transaction unique.
+  const operations = lookup.operations.filter(({ kind }) => kind !== "no_op");
   return (
     <>
       {operations.slice(0, shownCount).map((outcome) => (

@@ -1,5 +1,6 @@
 import type { MarketRules, Ticker } from "@kaldera/client";
 import type { VNode } from "preact";
+import { useEffect, useRef } from "preact/hooks";
 import { Badge } from "../components/Badge";
 import { Detail } from "../components/Layout";
 import { Amount } from "../components/Text";
@@ -14,8 +15,12 @@ export function MarketSelector({
   selected?: MarketRules;
   tickers?: Record<string, Ticker>;
 }): VNode {
+  const navigationRef = useRef<HTMLElement>(null);
+  useEffect(() => {
+    navigationRef.current?.querySelector("[aria-current]")?.scrollIntoView({ block: "nearest", inline: "center" });
+  }, [selected?.symbol]);
   return (
-    <nav class="market-selector" aria-label="Markets">
+    <nav ref={navigationRef} class="market-selector" aria-label="Markets">
       {getCatalog().markets.map(({ symbol, isHalted }) => (
         <a
           key={symbol}
