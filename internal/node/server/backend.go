@@ -41,6 +41,7 @@ type NodeStatus struct {
 	IsLedgerUnreachable bool
 	// hasResumed is set from a pause of the process until the node has compared its height with the ledger's.
 	hasResumed bool
+	isStarved  bool
 	// IsRelayed is set while the node gets its blocks from peers.
 	IsRelayed bool
 }
@@ -55,6 +56,8 @@ func (s *NodeStatus) describeStaleness() string {
 		return ""
 	case s.IsLedgerUnreachable:
 		return "no ledger endpoint answers, so later blocks may exist"
+	case s.isStarved:
+		return "the node lacks processor time, so its history and streams wait"
 	case s.hasResumed:
 		return "the node was paused, so later blocks may exist"
 	case s.LedgerHeight > s.Head.Height+lagBlocksMax:

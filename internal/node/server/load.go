@@ -25,6 +25,7 @@ func (s *Server) getNodeStatus() NodeStatus {
 	confirmedPauseCount := s.confirmedPauseCount.Load()
 	status := s.options.Backend.GetStatus()
 	status.hasResumed = s.options.Gate.CountPauses(time.Now()) > confirmedPauseCount
+	status.isStarved = s.options.Gate.IsStarved()
 	return status
 }
 
