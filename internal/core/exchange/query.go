@@ -124,23 +124,15 @@ func (s *State) GetDepth(market protocol.MarketID, side protocol.Side, levelCoun
 	return s.book.GetDepth(market, side, levelCountMax)
 }
 
-// GetTradableDepth is GetDepth without the orders that are void in the next block, and without those behind
-// more void orders than its takers can remove. While there may be void orders, it visits orders, not levels.
+// GetTradableDepth is GetDepth unless an order may be void in the next block. Then it visits the orders
+// that the takers of that block could reach within its budgets, and sums those that are not void.
 func (s *State) GetTradableDepth(market protocol.MarketID, side protocol.Side, levelCountMax int) []Level {
 	height := s.checkpoint.Height + 1
 	if int(market) >= len(s.markets) || !s.mayHaveVoidOrders(height) {
 		return s.GetDepth(market, side, levelCountMax)
 	}
 	var depth []Level
-	cleanupCount := s.workLimits.countCleanupsPerSide(len(s.markets))
-	for order := range s.book.ScanByPriority(market, side) {
-		if s.findVoidReason(order, height) != protocol.ReasonNone {
-			if cleanupCount == 0 {
-				break
-			}
-			cleanupCount--
-			continue
-		}
+	for order := range s.scanReachableOrders(market, side, height) {
 		if len(depth) == 0 || depth[len(depth)-1].Price != order.Price {
 			if len(depth) >= levelCountMax {
 				break
@@ -152,6 +144,25 @@ func (s *State) GetTradableDepth(market protocol.MarketID, side protocol.Side, l
 		level.OrderCount++
 	}
 	return depth
+}
+
+// scanReachableOrders iterates over the orders that block height could fill, best first.
+func (s *State) scanReachableOrders(market protocol.MarketID, side protocol.Side, height uint64) iter.Seq[*book.Order] {
+	return func(yield func(*book.Order) bool) {
+		fillCount := s.workLimits.fillCount
+		cleanupCount := s.workLimits.countCleanupsPerSide(len(s.markets))
+		for order := range s.book.ScanByPriority(market, side) {
+			isVoid := s.findVoidReason(order, height) != protocol.ReasonNone
+			if isVoid {
+				cleanupCount--
+			} else {
+				fillCount--
+			}
+			if min(fillCount, cleanupCount) < 0 || (!isVoid && !yield(order)) {
+				return
+			}
+		}
+	}
 }
 
 // GetExposure returns the limit and the funds that the exchange owes.
