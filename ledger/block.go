@@ -107,6 +107,12 @@ func DecodeHeader(encoded []byte) (Header, error) {
 	return header, nil
 }
 
+// SignedHeaderBytesMax covers the header and the signature at the start of an encoded block.
+const SignedHeaderBytesMax = 192
+
+// CutSignedHeader returns a short prefix of an encoded block that VerifyHeader accepts.
+func CutSignedHeader(encoded []byte) []byte { return encoded[:min(len(encoded), SignedHeaderBytesMax)] }
+
 // VerifyHeader is DecodeHeader, and also checks that producer signed the header.
 func VerifyHeader(encoded []byte, chainID ChainID, producer SignatureChecker) (Header, error) {
 	var block Block

@@ -40,6 +40,8 @@ type Info struct {
 	Coins           []Coin    `json:"coins"`
 	BlockIntervalMs uint64    `json:"block_interval_ms"`
 	Head            BlockRef  `json:"head"`
+	// SignedHead is CutSignedHeader of the head block. Without it, a client must download the block to verify Head.
+	SignedHead []byte `json:"signed_head,omitempty"`
 }
 
 // Account is the state of one address after block Height.

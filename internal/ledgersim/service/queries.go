@@ -20,7 +20,9 @@ func (p *Producer) getInfo(request *http.Request) (ledger.Info, error) {
 
 func (p *Producer) getDetails(*http.Request) (ledgerapi.Details, error) {
 	details := p.genesis
-	details.Head = p.feed.getTip().getHead().Ref()
+	head := p.feed.getTip().getHead()
+	details.Head = head.Ref()
+	details.SignedHead = ledger.CutSignedHeader(head.Encoded)
 	details.BlockIntervalMs, details.HasAdmin = uint64(p.config.BlockInterval.Milliseconds()), p.config.EnableAdmin
 	return details, nil
 }

@@ -48,6 +48,7 @@ type Follower struct {
 	stallSignal wait.Signal
 	// lastAnswerTime is when a probe or the stream last showed the ledger's height.
 	lastAnswerTime atomic.Pointer[time.Time]
+	lastBlockBytes atomic.Int64
 
 	mutex sync.Mutex
 	// headHeight is the highest height of a header that the producer signed.
@@ -193,6 +194,7 @@ func (f *Follower) receiveStream(ctx context.Context, queue *blockQueue, index i
 		if expectedMax := queue.getHeight() + 1; header.Height > expectedMax {
 			return fmt.Errorf("stream has block %d, expected at most %d", header.Height, expectedMax)
 		}
+		f.lastBlockBytes.Store(int64(len(update.Encoded)))
 		if !hadConnected {
 			hadConnected = true
 			f.config.Logger.Info("following the ledger", "ledger", f.client.hosts[index], "height", header.Height)

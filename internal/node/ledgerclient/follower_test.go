@@ -166,6 +166,12 @@ func TestFollowerReachesTheHeadDespiteABadPreferredEndpoint(t *testing.T) {
 	}
 }
 
+func TestProbeVerifiesTheHeadWithoutDownloadingItsBlock(t *testing.T) {
+	origin := startLedger(t, producerKey, 5)
+	consumer, _ := startConsumer(t, startMirror(t, origin, "/v1/blocks/{height}", failRequest))
+	consumer.waitForHead(t, origin)
+}
+
 func TestFollowerResumesAcrossAForkThatItMissed(t *testing.T) {
 	origin := startLedger(t, producerKey, 5)
 	consumer, follower := startConsumer(t, origin.URL)

@@ -11,11 +11,13 @@ import (
 )
 
 const (
-	// A stream has stalled when it delivers nothing for a timeout although a later block exists. The
-	// timeout can be short, because it starts when a probe has already downloaded that block. It doubles
-	// with each stall in a row, so a large block still gets through a slow link.
+	// A stream has stalled when it delivers nothing for a timeout although a later block exists.
+	// The timeout doubles with each stall in a row, so a large block still gets through a slow link.
 	stallTimeoutInitial = 500 * time.Millisecond
 	stallTimeoutMax     = time.Minute
+	// streamBytesPerMsMin is a subscriber's share of an endpoint's busy link. Leaving a stream that is merely
+	// slow would download three blocks again, and so congest the next endpoint too.
+	streamBytesPerMsMin = 200
 	// failbackDelay is how long a preferred endpoint stays out of use after a failure.
 	failbackDelay = 10 * time.Minute
 )
@@ -39,7 +41,10 @@ func (f *Follower) queryHeadHeight(ctx context.Context, endpoint ledgerapi.Clien
 	if err != nil || info.Head.Height <= f.getHeadHeight() {
 		return info.Head.Height, err
 	}
-	encoded, err := endpoint.GetBlock(ctx, info.Head.Height)
+	encoded := info.SignedHead
+	if len(encoded) == 0 {
+		encoded, err = endpoint.GetBlock(ctx, info.Head.Height)
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -86,11 +91,26 @@ func (f *Follower) detectStalls(ctx context.Context) {
 			timeout = stallTimeoutInitial
 		}
 		wait.Sleep(ctx, timeout)
+		if queue.receivedHeight.Load() == receivedHeight {
+			f.waitForTransfer(ctx, headHeight)
+		}
 		f.mutex.Lock()
 		if f.queue == queue && queue.receivedHeight.Load() == receivedHeight {
 			f.endStream(fmt.Errorf("stream stalled at height %d, the ledger has %d", receivedHeight, headHeight))
 			stalledHeight, timeout = receivedHeight, min(2*timeout, stallTimeoutMax)
 		}
 		f.mutex.Unlock()
+	}
+}
+
+// waitForTransfer allows the time of a block as large as the last one, if the active endpoint has headHeight.
+func (f *Follower) waitForTransfer(ctx context.Context, headHeight uint64) {
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(f.lastBlockBytes.Load()/streamBytesPerMsMin)*time.Millisecond)
+	defer cancel()
+	probeCtx, cancelProbe := context.WithTimeout(ctx, f.config.ProbeInterval)
+	defer cancelProbe()
+	height, err := callEndpoint(probeCtx, f.client, int(f.client.activeIndex.Load()), f.queryHeadHeight)
+	if err == nil && height >= headHeight {
+		<-ctx.Done()
 	}
 }

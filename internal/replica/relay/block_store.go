@@ -54,10 +54,9 @@ func (s *blockStore) findChunk(request *blockRequest) *blockChunk {
 	if block == nil || request.offset >= len(block.encoded) {
 		return nil
 	}
-	head := s.getHead().encoded
 	end := min(request.offset+chunkBytesMax, len(block.encoded))
 	return &blockChunk{
-		signedHead: head[:min(len(head), signedHeaderBytesMax)],
+		signedHead: ledger.CutSignedHeader(s.getHead().encoded),
 		blockHash:  block.Hash, offset: request.offset, isLast: end == len(block.encoded), data: block.encoded[request.offset:end],
 	}
 }

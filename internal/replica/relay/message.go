@@ -12,11 +12,9 @@ const (
 	// MessageBytesMax bounds the payload of a Message.
 	MessageBytesMax = chunkBytesMax + 1<<10
 
-	chunkBytesMax = 1 << 20
-	// signedHeaderBytesMax covers the header and the signature at the start of an encoded block.
-	signedHeaderBytesMax = 192
-	recipientsMax        = 2 * cosign.CollectorCount
-	submitCodeBytesMax   = 64
+	chunkBytesMax      = 1 << 20
+	recipientsMax      = 2 * cosign.CollectorCount
+	submitCodeBytesMax = 64
 )
 
 // The first byte of a payload.
@@ -126,7 +124,7 @@ func (c *blockChunk) appendTo(buffer []byte) []byte {
 }
 
 func readBlockChunk(reader *codec.Reader) *blockChunk {
-	chunk := &blockChunk{signedHead: reader.ReadBytes("signed head", signedHeaderBytesMax)}
+	chunk := &blockChunk{signedHead: reader.ReadBytes("signed head", ledger.SignedHeaderBytesMax)}
 	reader.ReadFixed(chunk.blockHash[:])
 	chunk.offset = readOffset(reader)
 	chunk.isLast = reader.ReadBool()
