@@ -118,3 +118,14 @@ func TestReadOutboxNamesTheInvalidField(t *testing.T) {
 		require.ErrorContains(t, reader.Finish(), test.expected)
 	}
 }
+
+func TestQueuedLimitRefundsCanExceedTheFreeSlots(t *testing.T) {
+	h := newHarness()
+	for _, count := range append([]int{100, 400}, slices.Repeat([]int{1}, 31)...) {
+		h.sealBlock(SealRequest{NextAuthority: nextAuthority, RotatesBehindRefunds: true}, count, 0)
+	}
+	h.EnqueueLimitRefunds(h.newPayouts(protocol.LimitRefund, 50, 0, 1, 1))
+	require.Equal(t, []int{}, h.sealBlock(SealRequest{}, 50, 0))
+	h.MatchExecuted(h.Outstanding()[0].ID)
+	require.Equal(t, []int{69}, h.sealBlock(SealRequest{}, 0, 0))
+}

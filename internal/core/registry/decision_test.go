@@ -163,3 +163,25 @@ func TestVotedMarketRulesLeaveTheGenesisUnchanged(t *testing.T) {
 	require.Equal(t, 7, n.BuildCatalog().Markets[0].TickSize)
 	require.Equal(t, protocol.NewDefaultCatalog(), n.genesis.Catalog)
 }
+
+func TestOnlyTheFirstDecisionOfABlockVoidsEarlierBallots(t *testing.T) {
+	n := newUnitNetwork(t, 10)
+	undecided, expulsion := n.addCandidate(1, 6), protocol.Expel{Owner: n.nodes[9].owner}
+	n.mustApply(n.nodes[8].owner, n.newApproval(undecided, 1)) // This voter does not support the expulsion.
+	n.applyAsOwners(n.nodes[:7], expulsion)
+	n.advanceBlocks(1)
+	n.mustApply(n.nodes[7].owner, expulsion)
+	n.addCandidate(1, 8)
+	n.advanceBlocks(1)
+	require.Equal(t, 2, n.getOperator(n.nodes[9]).ExpulsionHeight)
+	require.Equal(t, 6, len(n.getOperator(undecided).Approvals))
+}
+
+func TestPriceRisesToTheHighestThatAQuorumReaches(t *testing.T) {
+	n := newUnitNetwork(t, 10)
+	for index, node := range n.nodes[:8] {
+		n.mustApply(node.owner, protocol.PriceFeed{Prices: []uint64{uint64(5_001 + index), 0, 0, 0, 0, 0}})
+	}
+	n.advanceBlocks(1)
+	require.Equal(t, 5_002, n.Prices()[0])
+}

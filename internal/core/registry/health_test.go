@@ -72,10 +72,11 @@ func TestLagSuspendsTheSlowestAfterHalfAnInterval(t *testing.T) {
 func TestThresholdOfPostsEndsAShortfall(t *testing.T) {
 	n := newUnitNetwork(t, 10)
 	n.postSignatures(n.nodes[:8], n.sealUnpaidBatch(1))
-	n.postSignatures(n.nodes[:7], n.sealUnpaidBatch(1))
+	n.postSignatures(n.nodes[:4], n.sealUnpaidBatch(1))
 	n.advanceBlocks(2)
 	n.RecordSettlement(n.unpaid[:1], n.unpaid[1:])
 	n.unpaid = n.unpaid[1:]
+	n.postSignatures(n.nodes[4:7], n.unpaid[0])
 	for _, expected := range []int{10, 9} {
 		n.advanceBlocks(1)
 		n.expectSignerCount(expected)
@@ -141,10 +142,57 @@ func TestSuspendedLeaverIsNotSuspendedInTheNextSet(t *testing.T) {
 
 // The joiner cannot sign the old set's batch, so its heartbeats count in place of a post.
 func TestHealthyJoinerMakesASuspensionUnnecessary(t *testing.T) {
-	n := newUnitNetwork(t, 10)
+	n := newUnitNetwork(t, 20)
 	n.holdsRotation = true
-	n.addCandidate(1, 10)
+	n.addCandidate(1, 20)
 	n.advanceBlocks(12)
-	n.missTwoBlocks(n.nodes[3:10])
-	n.expectSignerCount(11)
+	n.missTwoBlocks(n.nodes[6:20])
+	n.expectSignerCount(21)
+}
+
+func TestLatePosterIsNotSuspended(t *testing.T) {
+	n := newUnitNetwork(t, 100)
+	batch := n.sealUnpaidBatch(1)
+	n.postSignatures(n.nodes[36:], batch)
+	n.advanceBlocks(1)
+	n.postSignatures(n.nodes[:1], batch)
+	n.advanceBlocks(1)
+	require.Equal(t, listOwners(n.nodes[1:11]), n.Sealing().Suspended)
+}
+
+func TestCooldownEndsEarlyOnlyForAHealthySignerWhoseShareOfTheBudgetIsNeeded(t *testing.T) {
+	for posterCount, isNeeded := range map[int]bool{65: false, 60: true} {
+		n := newUnitNetwork(t, 100)
+		n.missTwoBlocks(n.nodes[30:])
+		n.executeBatches()
+		n.nodes[0].isDown = true
+		n.advanceBlocks(30)
+		n.missTwoBlocks(n.nodes[100-posterCount:])
+		require.Equal(t, []bool{false, isNeeded}, []bool{n.Pending().HasMember(n.nodes[0].owner), n.Pending().HasMember(n.nodes[1].owner)})
+	}
+}
+
+func TestOutstandingSuspensionIsNotReversed(t *testing.T) {
+	n := newUnitNetwork(t, 100)
+	n.missTwoBlocks(n.nodes[36:])
+	setLag(n.nodes[10:41], 9)
+	n.advanceBlocks(40)
+	require.Equal(t, 2, len(n.Sets()))
+}
+
+func TestHeartbeatsInTheBlockOfALeaveDoNotConfirmIt(t *testing.T) {
+	n := newUnitNetwork(t, 3)
+	setDown(n.nodes, true)
+	n.mustApply(n.nodes[0].owner, protocol.Unbond{})
+	for _, node := range n.nodes {
+		n.sendHeartbeat(node)
+	}
+	n.advanceBlocks(3)
+	n.expectSignerCount(3)
+}
+
+func TestVersion1NeverFreezesCustody(t *testing.T) {
+	n := newNetworkV1(t, 1)
+	n.height = 1 << 30
+	require.Equal(t, false, n.IsFrozenSince(1))
 }

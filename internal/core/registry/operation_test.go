@@ -190,3 +190,24 @@ func TestReweightIntervalStartsAtTheLastElection(t *testing.T) {
 		require.Equal(t, []uint64{3, 33}, []uint64{n.Active().Version, n.Active().ElectedHeight})
 	})
 }
+
+func TestSetThatShrinksBelowItsRecentAdmissionsAdmitsNobody(t *testing.T) {
+	n := newNetworkWith(t, repeatBond(20, testBond), parameterValues{protocol.SignersMin: 1, protocol.NoticeBlocks: 100})
+	n.addCandidate(testBond, 20)
+	last := n.addCandidate(testBond, 20)
+	n.advanceBlocks(15)
+	n.applyAsOwners(n.nodes[:21], protocol.Unbond{})
+	n.advanceBlocks(3)
+	candidate := n.addCandidate(testBond, 0)
+	n.mustApply(last.owner, n.newApproval(candidate, testBond))
+	n.advanceBlocks(15)
+	n.expectStanding(candidate, StandingEligible)
+}
+
+func TestOwnerKeyCannotAnnounceSupport(t *testing.T) {
+	runWithEachVersion(t, func(t *testing.T, newNetwork networkFactory) {
+		n := newNetwork(t, 1)
+		n.Apply(n.nodes[0].owner, protocol.AnnounceSupport{RulesVersion: 2}, n.balances)
+		require.Equal(t, 0, n.getOperator(n.nodes[0]).SupportedRulesVersion)
+	})
+}

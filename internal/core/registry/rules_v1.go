@@ -44,7 +44,7 @@ func (rulesV1) rotatesBehindRefunds() bool { return false }
 
 func (rulesV1) canPass(r *Registry, vote protocol.Vote) bool {
 	return vote.Parameter < r.parameters.CountDefined() && vote.Parameter.ValidateValue(vote.Value) == nil &&
-		vote.ActivationHeight > r.height && !r.lowersRulesVersion(vote)
+		vote.ActivationHeight > r.height
 }
 
 func (rulesV1) canActivateVersion(*Registry, uint64) bool { return true }
