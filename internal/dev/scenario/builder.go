@@ -11,7 +11,6 @@ import (
 // Ids in protocol.NewDefaultCatalog.
 const (
 	assetCoin protocol.AssetID = 0
-	assetUSD  protocol.AssetID = 1
 
 	marketKALCoin protocol.MarketID = 0
 	marketKALUSD  protocol.MarketID = 1

@@ -148,18 +148,14 @@ func addSellOffRefundStorm(b *builder) {
 	s := b.addStormBook(selectDistinctOwner)
 	buyer, seller, quantity := b.shape.Traders, b.shape.Traders+1, uint64(b.shape.Traders)*10
 	b.addTransfer(1, workload.OpDeposit, buyer, 4*quantity*uint64(sellOffBlocks))
-	b.addLine(1, workload.Line{
-		Op: workload.OpDeposit, Trader: buyer, Asset: assetUSD, Amount: quantity * uint64(sellOffBlocks),
-	})
 	for offset := range sellOffBlocks {
-		priceUSD := uint64(unit - (unit-unit/priceDropDivisor)*min(offset, fallBlocks)/fallBlocks)
+		price := 4 * uint64(unit-(unit-unit/priceDropDivisor)*min(offset, fallBlocks)/fallBlocks)
 		if offset <= fallBlocks {
-			b.addOrder(s.readyBlock+offset, seller, marketKALCoin, protocol.Sell, 4*priceUSD, 10*quantity)
+			b.addOrder(s.readyBlock+offset, seller, marketKALCoin, protocol.Sell, price, 10*quantity)
 		}
-		for market, price := range []uint64{marketKALCoin: 4 * priceUSD, marketKALUSD: priceUSD} {
-			b.addOrder(s.readyBlock+offset, buyer, protocol.MarketID(market), protocol.Buy, price, quantity)
-			b.addOrder(s.readyBlock+offset, seller, protocol.MarketID(market), protocol.Sell, price, quantity)
-		}
+		// The bid crosses the large ask. One that rested at the limit would displace small bids before their eviction.
+		b.addOrder(s.readyBlock+offset, buyer, marketKALCoin, protocol.Buy, price, quantity)
+		b.addOrder(s.readyBlock+offset, seller, marketKALCoin, protocol.Sell, price, quantity)
 	}
 	b.expectAtLeast(metricEvictedOrderCount, s.readyBlock,
 		s.readyBlock+reportedBlocks+followBlocks/2, b.shape.Traders/2)
