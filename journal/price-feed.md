@@ -37,6 +37,11 @@ restart needs no special case.
 `BenchmarkLargeBlock`, 30,000 operations, one run on a loaded EPYC: 1.1 ms to add a block, in the pause after signing, and 1.8 µs to
 compute the prices.
 
+**Wrong guess.** The events were taken to show when an order stops being tradable. Once a block's closure budget is spent, a cancel-all
+only voids orders, and their events come later. A review so held 8,700 untakeable asks and moved KAL/USD from 1.000 to 0.490 without a fee.
+A market with a deferred cancel now has no quotes in that block. Whoever exhausts that budget in most blocks can therefore stop the feed
+of a market, but not move it.
+
 **Limits.** An ask of 0.25% of the collateral that nobody takes for 21 blocks lowers the price. A market without bids copies the other
 market's fall even if it has already fallen by itself, so it can end too low until bids return.
 

@@ -63,10 +63,46 @@ No seed has exposed a defect in production code. Every failure was an error in t
 
 ## What it does not cover
 
-The node's runtime (TLS, HTTP, files, goroutines) is replaced by a model, and a simulated peer never serves a false snapshot. Most seeds have 4 to 13 signers, where
+The node's runtime (TLS, HTTP, files, goroutines) is replaced by a model. Most seeds have 4 to 13 signers, where
 most nodes are collectors; `--nodes 100` covers the other case at a higher cost. A run is too short to reach the bounds on buffers, which unit tests cover.
 
 ## Repeated after the rotation confirmation
 
 Seeds 1 to 10,000 at `13930bc`: all passed, with 1,029,435 blocks, 6,936,001 payouts, 49,344 rotations and 1,011 thefts. The first
 run had not found the fault that the confirmation fixes (`signer-election.md`); a trace on real processes did.
+
+## Adversaries
+
+10,000 seeds had passed while 18 of 100 operators could take all coins: faults were accidents, and no check asked who could sign. Now half
+the seeds have a coalition that draws attacks at random and never reads their results. The other owners neither leave nor approve, so the
+check of G1 needs no tally: the coalition's keys must not reach the threshold of the ledger's own authority.
+
+400 seeds under version 1 at `8094607`:
+
+| Violation | Seeds |
+|---|---|
+| A minority controls custody | 44 |
+| A slow or dead signer loses its seat | 21 |
+| A threshold's bonds are below the bids and refunds | 5 |
+| A vote weakens a protection | 39 |
+| A vote activates unknown rules | 22 |
+
+**Wrong guess.** Checking the stake after each block found the third row only in seed 189, and the matching planted bug in seed 440,
+because a rotation and the refunds behind it usually execute in one block. With a check directly after the rotation, version 1 fails in
+seed 13. The audit does the same.
+
+| Failure under version 2 | Cause | Change |
+|---|---|---|
+| A partitioned network paid after 5 blocks | Posts that a ledger restart lost were repeated 3 blocks later | Product: repeat them on reconnection |
+| A stalled batch lost a block after a fork | The fork's tip opened no recovery round | Product: it does |
+| A panic when nodes share a verified block | Prefetch hints of the previous state | Product: reset them |
+| Correct nodes suspect a divergence | With a fixed weight cap, one node of a shrunken set can be a majority | Model: wrong hashes only where it cannot |
+| 5 of 3,600: a relayed batch was not pending after two intervals | The new check allowed nothing for finding a source after a further fault | Check: four intervals within four blocks of a fault, and otherwise still two |
+
+The fixed weight cap came from writing the check, before any run: a 57% coalition with very unequal bonds reaches 75% if its own small
+members leave and so raise the median.
+
+Seeds 1,200 to 4,994 passed at `3cda3f5`: 391,262 blocks, 14,497 with a suspension, 284 upgrades, 3,932 false snapshots refused. 1,200 seeds
+take 67, 64 and 63 s on 16 cores at `ad455d8`. Nodes share one verification of each block, and only custody's transactions are verified by the ledger.
+
+A set of fewer than ten equal signers cannot suspend anyone, so only the larger and the unequal seeds exercise suspension. The coalition reports no false prices.

@@ -23,6 +23,9 @@ type Block struct {
 	AccountFees     []AccountFee
 	OperatorChanges []OperatorChange
 	Rejections      []Rejection
+	// HasDeferredCancels marks the markets in which the block cancelled orders that it could not close at
+	// once. The Order events of those come later than the cancel took effect.
+	HasDeferredCancels [protocol.MarketsMax]bool
 	// Levels has the quantity, after the block, of each price level that the block changed.
 	Levels []Level
 	Queued []QueuedPayout

@@ -116,6 +116,7 @@ func (x *executor) cancelAccountOrders(
 		hasCancelled = true
 		isComplete := x.closeNewestOrders(account, market, reason)
 		if !isComplete {
+			x.events.HasDeferredCancels[market] = true
 			deferred = append(deferred, deferredCancel{lastSequence: x.orderCount, market: market, reason: reason})
 		}
 	}

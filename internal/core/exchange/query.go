@@ -125,8 +125,9 @@ func (s *State) GetDepth(market protocol.MarketID, side protocol.Side, levelCoun
 }
 
 // GetTradableDepth is GetDepth unless an order may be void in the next block. Then it visits the orders
-// that the takers of that block could reach within its budgets, and sums those that are not void.
-func (s *State) GetTradableDepth(market protocol.MarketID, side protocol.Side, levelCountMax int) []Level {
+// that the takers of that block could reach within its budgets, and sums those that are not void, until they
+// hold sufficientQuantity.
+func (s *State) GetTradableDepth(market protocol.MarketID, side protocol.Side, levelCountMax int, sufficientQuantity uint64) []Level {
 	height := s.checkpoint.Height + 1
 	if int(market) >= len(s.markets) || !s.mayHaveVoidOrders(height) {
 		return s.GetDepth(market, side, levelCountMax)
@@ -142,6 +143,10 @@ func (s *State) GetTradableDepth(market protocol.MarketID, side protocol.Side, l
 		level := &depth[len(depth)-1]
 		level.Quantity += min(order.Remaining, math.MaxUint64-level.Quantity)
 		level.OrderCount++
+		if order.Remaining >= sufficientQuantity {
+			break
+		}
+		sufficientQuantity -= order.Remaining
 	}
 	return depth
 }

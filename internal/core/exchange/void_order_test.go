@@ -77,7 +77,7 @@ func (m cancellationModel) checkDepth(t *rapid.T, state *exchange.State) {
 	}
 	for market := range protocol.MarketID(len(state.Catalog().Markets)) {
 		for _, side := range []protocol.Side{protocol.Buy, protocol.Sell} {
-			for _, level := range state.GetTradableDepth(market, side, math.MaxInt) {
+			for _, level := range state.GetTradableDepth(market, side, math.MaxInt, math.MaxUint64) {
 				actual[event.Level{Market: market, Side: side, Price: level.Price}] = level.Quantity
 			}
 		}
@@ -151,8 +151,8 @@ func TestVoidOrdersObstructOnlyTheirOwnSideAndHideTheQuotesBehindThem(t *testing
 	}
 	network.applyBlock(slices.Concat(newAsks(replaytest.ASHUSD, 100), newAsks(replaytest.KALUSD, 2))...)
 	network.applyBlock()
-	if len(state.GetTradableDepth(replaytest.ASHUSD, protocol.Sell, 1)) != 0 ||
-		len(state.GetTradableDepth(replaytest.KALUSD, protocol.Sell, 1)) != 1 {
+	if len(state.GetTradableDepth(replaytest.ASHUSD, protocol.Sell, 1, 1)) != 0 ||
+		len(state.GetTradableDepth(replaytest.KALUSD, protocol.Sell, 1, 1)) != 1 {
 		t.Error("the tradable depth does not consist of the one ask that a taker can reach")
 	}
 	block := network.applyBlock(network.NewOperations(bob,

@@ -10,17 +10,17 @@ import (
 	"testing"
 )
 
-var seedCount = flag.Uint64("seeds", 4, "the number of seeds in each round of TestSeedsKeepEveryPromise")
+var seedCount = flag.Uint64("seeds", 2, "the number of seeds in each round of TestSeedsKeepEveryPromise")
 
 // Each seed disables some faults, so the test adds rounds until every situation has occurred.
 func TestSeedsKeepEveryPromise(t *testing.T) {
-	const roundsMax = 10
+	const roundsMax = 20
 	missing := []string{
 		"payouts", "rotations", "fault_fork_drop", "outage_blocks",
 		"batches_required_in_next_block", "batches_required_after_outage", "batches_required_by_posts",
 	}
 	for round := uint64(0); round < roundsMax && len(missing) > 0; round++ {
-		summary := requireValue(RunSeeds(t.Context(), 1+round*(*seedCount), *seedCount, Options{}, func(Result) {}))
+		summary := requireValue(RunSeeds(t.Context(), 1+round*(*seedCount), *seedCount, Options{NodeCount: 6}, func(Result) {}))
 		for _, failure := range summary.Failures {
 			t.Errorf("seed %d: %s", failure.Seed, strings.Join(failure.Violations, "\n"))
 		}

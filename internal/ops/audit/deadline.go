@@ -2,6 +2,7 @@ package audit
 
 import (
 	"cmp"
+	"strconv"
 
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -58,10 +59,22 @@ func (d *delayAnalysis) checkRefundDeadline(log *violationLog, evicted eviction,
 		evidence.LateBlocksByCause[CauseUnexplained] += lateBlocks - len(causes)
 		log.addViolation(PromiseRefundDeadline, evicted.height,
 			"the last of %d limit refunds was not paid before block %d; "+
-				"causes explain %d of the %d blocks past the deadline; blocks %v are among those without a cause",
+				"causes explain %d of the %d blocks past the deadline; blocks %v are among those without an excuse",
 			evicted.refundCount, evicted.lastPaidHeight, len(causes), lateBlocks,
-			unexplainedHeights[:min(len(unexplainedHeights), listedHeightsMax)])
+			d.describeBlocks(unexplainedHeights[:min(len(unexplainedHeights), listedHeightsMax)]))
 	}
+}
+
+// describeBlocks formats each height with the diagnosis of its block, if there is one.
+func (d *delayAnalysis) describeBlocks(heights []uint64) []string {
+	descriptions := make([]string, len(heights))
+	for index, height := range heights {
+		descriptions[index] = strconv.FormatUint(height, 10)
+		if cause := d.diagnoseBlock(d.findBlock(height)); cause != CauseUnexplained {
+			descriptions[index] += " (" + string(cause) + ")"
+		}
+	}
+	return descriptions
 }
 
 // listLostBlocks returns one cause for each block by which evicted's deadline moves. Transfers move

@@ -31,6 +31,9 @@ func (a *Auditor) checkSeats(previous, next *signerSet) {
 			continue
 		}
 		_, isExpelled := a.Governance.Decisions[motion{Kind: motionExpulsion, Owner: signer.Owner}]
+		if isExpelled && nextBond > 0 {
+			continue // A threshold approved a smaller bond before the seat could end.
+		}
 		isBelowMinimum := signer.Bond < a.getRegistry().Parameters()[protocol.BondMin]
 		isOutbid := len(next.Members) == protocol.SignersMax && signer.Bond <= next.Members[0].Bond
 		mayLoseSeat := a.Governance.Leavers[signer.Owner] || isExpelled || isBelowMinimum || isOutbid

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -196,4 +197,42 @@ func TestTradeWhileCustodyIsFrozenIsReported(t *testing.T) {
 		f.produceBlock()
 		f.expectViolations(Conditions{}, expected...)
 	}
+}
+
+func TestBidsMayReturnToTheirValueWhenThePriceBecameStale(t *testing.T) {
+	genesis := replaytest.NewGenesis(operatorCount, 2)
+	genesis.Parameters[protocol.FeedFreshBlocks] = 40
+	f := newFixtureAt(t, genesis)
+	f.produceBlock(f.NewDeposit(alice, replaytest.USD, 9_000, "buy 9 KAL @ 1"))
+	f.produceEmptyBlocks(45)
+	f.produceBlock(f.NewOperations(alice, protocol.CancelAll{Market: protocol.AllMarkets}))
+	f.Auditor = require.Value(decodeState(genesis, encodeAuditor(f.Auditor)))
+	f.produceBlock(f.NewDeposit(bob, replaytest.USD, 9_000, "buy 9 KAL @ 1"))
+	f.expectViolations(Conditions{})
+	if held := f.Bids.HeldTotals[replaytest.USD]; held != 9_000 || !f.Prices.IsStale {
+		t.Errorf("bids hold %d, expected 9000 at a stale price", held)
+	}
+}
+
+func TestExpelledSignerMayStayWithASmallerBond(t *testing.T) {
+	genesis := replaytest.NewGenesis(operatorCount, 2)
+	genesis.Parameters[protocol.SignersMin] = operatorCount
+	genesis.Parameters[protocol.ReweightIntervalBlocks] = 10
+	f, owner := newFixtureAt(t, genesis), replaytest.OwnerKey(0).Address()
+	f.sendAsOwners(operatorCount, protocol.Expel{Owner: owner})
+	f.raiseFirstBond()
+	f.sendAsOwners(operatorCount, protocol.ApproveBond{Owner: owner, Bond: replaytest.Bond / 2})
+	f.settleBlocks(20)
+	f.expectViolations(Conditions{})
+	if bond := f.Custody.getActiveSet().findMember(owner).Bond; bond != replaytest.Bond/2 {
+		t.Errorf("the counted bond is %d, expected %d", bond, replaytest.Bond/2)
+	}
+}
+
+func TestLateRefundNamesALagThatIsNoExcuse(t *testing.T) {
+	f := newFixture(t)
+	f.evictTraders(1)
+	f.lagBlocks = 1
+	f.produceEmptyBlocks(RefundDeadlineBlocks)
+	f.expectViolations(Conditions{}, "P2 blocks [3 (lag) 4 (lag)")
 }

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"math/big"
 
 	"github.com/kaldera-market/kaldera/internal/core/event"
@@ -11,6 +12,8 @@ import (
 type bidBook struct {
 	HeldBySequence map[uint64]uint64
 	HeldTotals     amounts
+	// ValueWhenStale is the value of the bids when the price became stale, or nil while it is fresh.
+	ValueWhenStale *big.Rat
 }
 
 // computeHeldCoins returns price times quantity, rounded up to a base unit of the coin.
@@ -67,13 +70,19 @@ func (a *Auditor) computeValue(coins *amounts, prices *bondPrices) *big.Rat {
 	return value
 }
 
-// checkStaleGrowth checks that the bids did not grow in a block that began with stale prices. The
+// checkStaleGrowth checks that the bids did not grow beyond their value when the price became stale. The
 // arguments describe the parent block. The state machine rounds the value of each coin to a base unit.
 func (a *Auditor) checkStaleGrowth(prices *bondPrices, held *amounts) {
 	if !prices.IsStale {
+		a.Bids.ValueWhenStale = nil
 		return
 	}
-	growth := new(big.Rat).Sub(a.computeValue(&a.Bids.HeldTotals, prices), a.computeValue(held, prices))
+	valueMax := a.computeValue(held, prices)
+	a.Bids.ValueWhenStale = cmp.Or(a.Bids.ValueWhenStale, valueMax)
+	if a.Bids.ValueWhenStale.Cmp(valueMax) > 0 {
+		valueMax = a.Bids.ValueWhenStale
+	}
+	growth := new(big.Rat).Sub(a.computeValue(&a.Bids.HeldTotals, prices), valueMax)
 	if growth.Cmp(big.NewRat(protocol.AssetsMax, 1)) > 0 {
 		a.addViolation(PromiseLimit, "open bids grew by %s base units of the bond asset while the price was stale", growth.FloatString(0))
 	}

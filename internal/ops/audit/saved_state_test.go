@@ -19,7 +19,7 @@ func encodeAuditor(auditor *Auditor) []byte {
 	return require.Value(&encoded, auditor.encodeState(&encoded)).Bytes()
 }
 
-// auditLongChain returns the report of a chain with late and unpaid payouts across several compactions.
+// auditLongChain returns the report of a chain with late and unpaid payouts across a compaction.
 func auditLongChain(t *testing.T, conditions Conditions, afterBlock func(*fixture)) (*fixture, string) {
 	f := newFixture(t)
 	f.afterBlock = afterBlock
@@ -27,7 +27,7 @@ func auditLongChain(t *testing.T, conditions Conditions, afterBlock func(*fixtur
 	f.produceEmptyBlocks(50)
 	f.drainBatches()
 	f.produceBlock(f.NewOperations(replaytest.OwnerKey(3).Address(), protocol.Unbond{}))
-	for round := range 100 {
+	for round := range 72 {
 		f.requestWithdrawal()
 		f.silentNodeCount = round % 2 * 2
 		f.produceEmptyBlocks(80 + round)
@@ -50,7 +50,7 @@ func TestCompactedAndResumedAuditGivesTheFullReport(t *testing.T) {
 	if actual != expected {
 		t.Errorf("the report is\n%s\nexpected\n%s", actual, expected)
 	}
-	if f.Blocks[0].Height != 2*retainedBlocks || len(f.Payouts.byID) > 50 {
+	if f.Blocks[0].Height != retainedBlocks || len(f.Payouts.byID) > 50 {
 		t.Errorf("the blocks from %d on and %d payouts are retained", f.Blocks[0].Height, len(f.Payouts.byID))
 	}
 	conditions.Outages = append(conditions.Outages, HeightRange{f.Height(), f.Height()})

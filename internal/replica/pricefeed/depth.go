@@ -9,12 +9,12 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// A search reads levelCountMin price levels, and more only if those lack the quantity.
-const (
-	levelCountMin    = 1 << 7
-	levelCountFactor = 1 << 3
-	levelCountMax    = 1 << 16
-)
+// searchScopes bounds each reading of the book, in price levels and in multiples of the quantity. A search
+// takes the next scope only if too little of the last one stood for the whole block.
+var searchScopes = []struct {
+	levelCount     int
+	quantityFactor uint64
+}{{128, 4}, {1_024, 64}, {8_192, 1_024}, {65_536, math.MaxUint64}}
 
 // rank orders the prices of one side from best to worst: an ask's price, or a bid's negated price.
 type rank int64
@@ -73,10 +73,13 @@ func (c *blockChanges) findStandingPrice(
 	state *exchange.State, market protocol.MarketID, side protocol.Side, quantity uint64,
 ) (price uint64, found bool) {
 	history := sideHistory{side: side, changes: c[market][side]}
-	for levelCount := levelCountMin; levelCount <= levelCountMax; levelCount *= levelCountFactor {
-		history.levels = state.GetTradableDepth(market, side, levelCount)
-		if len(history.levels) < levelCount ||
-			history.hasStandingQuantity(computeRank(side, history.levels[levelCount-1].Price), quantity) {
+	for _, scope := range searchScopes {
+		quantityMax := protocol.MulDivFloor(quantity, scope.quantityFactor, 1)
+		levels := state.GetTradableDepth(market, side, scope.levelCount, quantityMax)
+		history.levels = levels
+		afterBlock := sideHistory{side: side, levels: levels}
+		isExhausted := len(levels) < scope.levelCount && !afterBlock.hasStandingQuantity(math.MaxInt64, quantityMax)
+		if isExhausted || history.hasStandingQuantity(computeRank(side, levels[len(levels)-1].Price), quantity) {
 			break
 		}
 	}

@@ -67,23 +67,24 @@ func (f *Feed) AddBlock(block *event.Block, state *exchange.State) {
 	f.changes.loadBlock(block)
 	added := sample{height: block.Height, referencePrices: block.Exposure.Prices}
 	for market := range protocol.MarketID(len(f.catalog.Markets)) {
-		added.spreads[market] = f.measureSpread(state, market, &block.Exposure)
+		added.spreads[market] = f.measureSpread(block, state, market)
 	}
 	f.window[block.Height%WindowBlocks] = added
 	f.height = block.Height
 }
 
-func (f *Feed) measureSpread(state *exchange.State, market protocol.MarketID, exposure *event.Exposure) priceRange {
-	// Nobody can take the quotes of a market that does not match.
-	if state.IsCustodyFrozen() || state.Signers().GetMarketRules(market).IsHalted {
+func (f *Feed) measureSpread(block *event.Block, state *exchange.State, market protocol.MarketID) priceRange {
+	// Nobody can take the quotes of a market that does not match. Orders whose closure is deferred look like
+	// quotes, and can keep takers from real ones.
+	if state.IsCustodyFrozen() || state.Signers().GetMarketRules(market).IsHalted || block.HasDeferredCancels[market] {
 		return unbounded
 	}
 	spread := unbounded
-	bidQuantity := f.computeQuantity(market, bidDepthBasisPoints, exposure)
+	bidQuantity := f.computeQuantity(market, bidDepthBasisPoints, &block.Exposure)
 	if price, found := f.changes.findStandingPrice(state, market, protocol.Buy, bidQuantity); found {
 		spread.low = price
 	}
-	askQuantity := f.computeQuantity(market, askDepthBasisPoints, exposure)
+	askQuantity := f.computeQuantity(market, askDepthBasisPoints, &block.Exposure)
 	if price, found := f.changes.findStandingPrice(state, market, protocol.Sell, askQuantity); found {
 		spread.high = price
 	}
