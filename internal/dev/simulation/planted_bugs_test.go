@@ -58,7 +58,7 @@ var plantedBugs = []struct {
 		{"internal/core/registry/suspension.go", "plan.activeWeight-weight >= activeWeightMin", "activeWeightMin > 0"},
 	}},
 	{"majority_approves_bonds", violationMinorityControl, []edit{
-		{"internal/core/registry/approval.go", "r.Elected().Authority.Threshold", "r.Elected().TotalWeight/2"},
+		{"internal/core/registry/approval.go", ", r.Elected().Authority.Threshold", ", r.Elected().TotalWeight/2"},
 	}},
 	{"ballots_outlast_decisions", `threshold of valid ballots`, []edit{
 		{"internal/core/registry/approval.go", "r.voidEarlierBallots(decided)", ""},
