@@ -66,16 +66,20 @@ type signerAtHeight struct {
 }
 
 // findAvailableSigners returns the nodes that were signing at a block in the first three quarters of
-// its interval, and did not report a lack of peers within partitionDetectionMs.
+// its interval, and within partitionDetectionMs reported neither a lack of peers nor a new loss of the ledger.
+// The change to the relay may cost a block.
 func (c *checker) findAvailableSigners(hasEnoughPeers func(*api.Status) bool) map[signerAtHeight]bool {
 	publishedMs := c.findPublicationTimes()
 	isAvailable := map[signerAtHeight]bool{}
+	wasStale := map[int]bool{}
 	for received, status := range decodeResponses[api.Status](c.record, statusPath) {
 		height := status.Height
 		if !status.Signing || !c.hasBlock(height, status.BlockHash) {
 			continue
 		}
-		if !hasEnoughPeers(status) {
+		hasLostLedger := status.Stale && !wasStale[received.NodeIndex] && height+1 >= received.LedgerHeight
+		wasStale[received.NodeIndex] = status.Stale
+		if !hasEnoughPeers(status) || hasLostLedger {
 			for ; height > 0 && publishedMs[height+1] > received.ReceivedMs-partitionDetectionMs; height-- {
 				delete(isAvailable, signerAtHeight{status.SigningKey, height})
 			}

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"encoding/json"
+
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -8,6 +10,7 @@ import (
 
 const (
 	postedLatencyBlocksMax = 2
+	progressBlocksMax      = 10
 	stallReportBlocksMax   = 3
 )
 
@@ -26,15 +29,48 @@ func (c *checker) checkPostedSignatures(r *result) {
 		}
 	}
 	hasThreshold := c.findPayingHeights(func(*api.Status) bool { return true })
+	hasDirectThreshold := c.findPayingHeights(func(status *api.Status) bool { return !status.Stale })
 	mustPay := map[uint64]bool{}
 	for height := range hasThreshold {
 		mustPay[height] = hasThreshold[height-1] && hasThreshold[height]
+		if mustPay[height] && !hasDirectThreshold[height] {
+			r.evidence["relayed_payouts"] += c.paymentCounts[height]
+		}
 		if mustPay[height] && !c.mustPay[height] {
 			r.evidence["partitioned_blocks"]++
 			r.evidence["partitioned_payouts"] += c.paymentCounts[height]
 		}
 	}
 	c.checkOverduePayouts(r, postedLatencyBlocksMax, mustPay)
+}
+
+// checkProgress requires that a node connected to every operator does not stay at one block, or unable to sign as a
+// member of the authority, while its peers advance by progressBlocksMax. The latency checks would take it for failed.
+func (c *checker) checkProgress(r *result) {
+	type progress struct{ height, networkHeight uint64 }
+	var networkHeight uint64
+	lastProgress := map[int]progress{}
+	for _, received := range c.responses {
+		if received.Path != statusPath {
+			continue
+		}
+		var status api.Status
+		if json.Unmarshal(received.Body, &status) != nil || status.PeerCount+1 < len(c.Genesis.Operators) {
+			delete(lastProgress, received.NodeIndex)
+			continue
+		}
+		networkHeight = max(networkHeight, status.Height)
+		wasPaused := networkHeight > received.LedgerHeight+1
+		_, isMember := c.authorities[min(status.Height, c.lastHeight)].FindKey(status.SigningKey)
+		last, found := lastProgress[received.NodeIndex]
+		if !found || (status.Height != last.height && (status.Signing || !isMember)) || wasPaused {
+			lastProgress[received.NodeIndex] = progress{status.Height, networkHeight}
+			continue
+		}
+		r.evidence["statuses"]++
+		r.require(networkHeight <= last.networkHeight+progressBlocksMax, "%s: signed no block after %d, while its peers went from %d to %d",
+			received, last.height, last.networkHeight, networkHeight)
+	}
 }
 
 // countMissedBlocks returns, for each height, how many consecutive blocks had no custody transaction although a

@@ -47,6 +47,7 @@ var commonChecks = []check{
 var version2Checks = []check{
 	{"suspension", (*checker).checkSuspension},
 	{"posted-signatures", (*checker).checkPostedSignatures},
+	{"node-progress", (*checker).checkProgress},
 	{"stall-reports", (*checker).checkStallReports},
 	{"checkpoints", (*checker).checkCheckpoints},
 	{"balance-proofs", (*checker).checkProofs},

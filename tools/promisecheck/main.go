@@ -32,7 +32,7 @@ func newRecordCommand() *cobra.Command {
 	flags.StringSliceVar(&options.nodeURLs, "nodes", nil, "API URL of every node")
 	flags.Uint64Var(&options.seed, "seed", 1, "seed with which the network was prepared")
 	flags.IntVar(&options.traderCount, "traders", 600, "number of traders; at most the number in the genesis")
-	flags.DurationVar(&options.duration, "duration", 5*time.Minute, "time during which traders send requests")
+	flags.DurationVar(&options.duration, "duration", 5*time.Minute, "time during which traders send requests; SIGINT ends it early")
 	flags.DurationVar(&options.drainTimeout, "drain-timeout", 3*time.Minute, "further time for requests to become final")
 	return command
 }

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
+	"os/signal"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -43,6 +45,8 @@ type recorder struct {
 	startTime     time.Time
 	startCursor   string
 	ledgerHeight  atomic.Uint64
+	// isDraining is set after the duration or the first SIGINT. No request starts afterwards.
+	isDraining atomic.Bool
 	// clients[i] prefers node i and fails over to the others.
 	clients []*client.Client
 	// finalTransactions maps a height to the id of one trader's transaction in that final block.
@@ -130,6 +134,13 @@ func (r *recorder) recordTraffic(ctx context.Context) (lastHeight uint64, err er
 	traderCtx, cancel := context.WithTimeout(ctx, r.duration+r.drainTimeout)
 	defer cancel()
 	traders, traderCtx := errgroup.WithContext(traderCtx)
+	durationCtx, cancelDuration := context.WithTimeout(traderCtx, r.duration)
+	defer cancelDuration()
+	loadCtx, stopSignals := signal.NotifyContext(durationCtx, os.Interrupt)
+	context.AfterFunc(loadCtx, func() {
+		r.isDraining.Store(true)
+		stopSignals()
+	})
 	for index := range r.keys {
 		traders.Go(func() error { return r.runTrader(traderCtx, index) })
 	}

@@ -47,7 +47,7 @@ type snapshotTrial struct {
 
 func (r *recorder) runSnapshotTrials(ctx context.Context) error {
 	trialCount := 0
-	for time.Since(r.startTime) < r.duration && r.waitForPoll(ctx) {
+	for !r.isDraining.Load() && r.waitForPoll(ctx) {
 		sources := fetchSnapshots(ctx, r.nodeURLs[rand.IntN(len(r.nodeURLs))])
 		if sources == nil {
 			continue

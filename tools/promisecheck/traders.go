@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
-	"time"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client"
@@ -41,7 +40,7 @@ func (r *recorder) runTrader(ctx context.Context, index int) error {
 	} {
 		source := &generator{genesis: r.genesis, keys: r.keys, random: rand.New(rand.NewPCG(r.seed+uint64(lane), uint64(index)))}
 		lanes.Go(func() {
-			for time.Since(r.startTime) < r.duration && r.waitForPoll(ctx) {
+			for !r.isDraining.Load() && r.waitForPoll(ctx) {
 				r.executeRequest(ctx, trader, lane, generateRequest(source))
 			}
 		})

@@ -73,6 +73,8 @@ func TestEachVersion2CheckFailsOnACorruptedRecord(t *testing.T) {
 		{"suspension", "unseated", editResponses(signersPath, func(_ *response, s *api.Signers) { s.Operators[0].ElectedWeight = "0" })},
 		{"posted-signatures", "with a threshold signing", delayPartitionedBatches},
 		{"posted-signatures", "invalid signature", func(f *record) { f.Genesis.Operators[5].SigningKey[0]++ }},
+		{"node-progress", "signed no block after 1,", editResponses(statusPath, func(_ *response, s *api.Status) { s.Height = 1 })},
+		{"node-progress", "signed no block", editResponses(statusPath, func(_ *response, s *api.Status) { s.Signing = false })},
 		{"stall-reports", "after 3 missed", editSettlement(func(s *api.Settlement) { s.State = api.SettlementPaying })},
 		{"stall-reports", `detail ""`, editSettlement(func(s *api.Settlement) { s.Detail = "" })},
 		{"stall-reports", "after every payout", editSettlement(func(s *api.Settlement) { s.State = api.SettlementStalled })},
