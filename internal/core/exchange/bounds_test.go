@@ -147,3 +147,24 @@ func TestFailedFillOrKillOrdersOfAllTradersShareOneBudget(t *testing.T) {
 	}), network.NewOperations(other, newBid(1)))
 	requireRejections(t, network.applyUnchecked(append(failing, selfTrade...)...), protocol.ReasonNotFilled, 2)
 }
+
+func TestExhaustedClosuresStopNeitherDisplacementNorTakers(t *testing.T) {
+	t.Parallel()
+	genesis := setCollateral(newFundedGenesis(2, replaytest.TraderAddress), 10*unit)
+	genesis.Parameters[protocol.AccountShareBasisPoints] = protocol.BasisPointsPerUnit
+	network := newTestNetwork(t, genesis)
+	placeOrders := func(market protocol.MarketID, side protocol.Side, count int) {
+		network.applyAccepted(network.repeatOperations(alice, count, func(index uint64) protocol.Operation {
+			return protocol.PlaceOrder{ID: index<<8 | uint64(market), Market: market, Side: side, Price: 1, Quantity: unit}
+		})...)
+	}
+	placeOrders(replaytest.KALUSD, protocol.Buy, 10_000)
+	placeOrders(replaytest.ASHUSD, protocol.Sell, 112_000)
+	// The no-ops reduce each operation's allowance to 16.
+	noOps := network.repeatOperations(alice, 1_000, func(uint64) protocol.Operation { return protocol.NoOp{} })
+	block := network.applyAccepted(append(noOps, network.NewOperations(alice, protocol.CancelAll{Market: replaytest.ASHUSD}),
+		network.NewOperations(bob, protocol.PlaceOrder{Market: replaytest.ASHUSD, Price: 250, Quantity: unit}))...)
+	if _, isOpen := network.chain.State().GetOrder(bob, 0); !isOpen || countClosed(block, protocol.ReasonDisplaced) != 250 {
+		t.Errorf("the bid is open: %t, after %d displacements; expected 250", isOpen, countClosed(block, protocol.ReasonDisplaced))
+	}
+}

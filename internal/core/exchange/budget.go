@@ -12,6 +12,8 @@ type workLimits struct {
 	fillCount int
 	// closureCount is for cancel-all, the dead-man switch, self-trade prevention and displacement.
 	closureCount int
+	// displacementCount more closures are reserved for displacement.
+	displacementCount int
 	// cleanupCount is for expired orders and for orders whose closure was deferred.
 	cleanupCount int
 	// switchCount is the number of due dead-man switches that a block triggers before its operations.
@@ -24,12 +26,13 @@ type workLimits struct {
 }
 
 var blockWorkLimits = workLimits{
-	fillCount:        131_072,
-	closureCount:     102_400,
-	cleanupCount:     102_400,
-	switchCount:      32_768,
-	failedVisitCount: 1_048_576,
-	allowanceCount:   16_384,
+	fillCount:         131_072,
+	closureCount:      102_400,
+	displacementCount: 32_768,
+	cleanupCount:      102_400,
+	switchCount:       32_768,
+	failedVisitCount:  1_048_576,
+	allowanceCount:    16_384,
 }
 
 // budget counts one kind of work. An operation spends its own allowance first.
@@ -53,9 +56,9 @@ func (b *budget) spend(count int) bool {
 
 // workBudget holds the budgets of one block. A dry run spends from a copy.
 type workBudget struct {
-	fills, closures, failedVisits budget
-	// Takers spend the cleanup budget by market and side, so that void orders obstruct no other book.
-	// cleanup takes what they left at the end of the block.
+	fills, closures, displacements, failedVisits budget
+	// Half of cleanupCount is reserved for takers by market and side, so that void orders obstruct no other
+	// book. What they leave returns to cleanup at the end of the block.
 	cleanupBySide [protocol.MarketsMax][2]budget
 	cleanup       budget
 	// bulkRemovalCount is the number of removals that closures and cleanup have paid for.
@@ -65,9 +68,10 @@ type workBudget struct {
 func (l *workLimits) newBudget(operationCount, marketCount int) workBudget {
 	allowance := max(1, l.allowanceCount/max(1, operationCount))
 	work := workBudget{
-		fills:        budget{shared: l.fillCount, allowance: allowance},
-		closures:     budget{shared: l.closureCount, allowance: allowance},
-		failedVisits: budget{shared: l.failedVisitCount, allowance: max(allowance, FillOrKillOrdersMin)},
+		fills:         budget{shared: l.fillCount, allowance: allowance},
+		closures:      budget{shared: l.closureCount, allowance: allowance},
+		displacements: budget{shared: l.displacementCount},
+		failedVisits:  budget{shared: l.failedVisitCount, allowance: max(allowance, FillOrKillOrdersMin)},
 	}
 	share := budget{shared: l.countCleanupsPerSide(marketCount)}
 	for market := range marketCount {
@@ -78,7 +82,7 @@ func (l *workLimits) newBudget(operationCount, marketCount int) workBudget {
 }
 
 func (l *workLimits) countCleanupsPerSide(marketCount int) int {
-	return max(1, l.cleanupCount/(2*marketCount))
+	return max(1, l.cleanupCount/2/(2*marketCount))
 }
 
 func (w *workBudget) poolCleanups() {

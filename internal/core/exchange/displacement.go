@@ -82,7 +82,7 @@ func (d *displacement) addBidsBelow(market protocol.MarketID, priceEnd, valueMin
 		if order.Price >= priceEnd || d.isSufficient() || d.computeMarketValue(market, 0) < valueMin {
 			return
 		}
-		isReserved := d.reserveRemoval(&d.work.closures, order)
+		isReserved := d.reserveRemoval(&d.work.displacements, order) || d.reserveRemoval(&d.work.closures, order)
 		if !isReserved {
 			return
 		}

@@ -49,7 +49,8 @@ func (x *executor) matchOrder(taker *book.Order) protocol.Reason {
 // trade, and otherwise says why maker is closed.
 func (x *executor) reserveMaker(taker, maker *book.Order) (closeReason protocol.Reason, isReserved bool) {
 	if reason := x.checkVoid(maker); reason != protocol.ReasonNone {
-		return reason, x.reserveRemoval(&x.work.cleanupBySide[maker.Market][maker.Side], maker)
+		reserved := &x.work.cleanupBySide[maker.Market][maker.Side]
+		return reason, x.reserveRemoval(reserved, maker) || x.reserveRemoval(&x.work.cleanup, maker)
 	}
 	if maker.Account == taker.Account {
 		return protocol.ReasonSelfTrade, x.reserveRemoval(&x.work.closures, maker)

@@ -42,6 +42,7 @@ func TestQueriesIgnoreASwitchThatIsDueButNotYetTriggered(t *testing.T) {
 	network.applyBlock(network.NewOperations(alice, schedule), network.NewOperations(bob, schedule))
 	network.applyBlock()
 	require.Equal(t, 0, state.GetControls(bob).CancelAllHeight)
+	state.SetWorkLimits(3) // The depth ends with the budget of fills.
 	require.Equal(t, []exchange.Level{{Price: unit, Quantity: 10, OrderCount: 2}}, state.GetTradableDepth(replaytest.KALCoin, protocol.Buy, 1, protocol.AmountMax))
 	require.Equal(t, 0, len(state.GetTradableDepth(replaytest.ASHUSD+1, protocol.Buy, 1, protocol.AmountMax)))
 }

@@ -140,7 +140,7 @@ func TestCancelsTakeEffectAtOnceWhenBudgetsAreExhausted(t *testing.T) {
 func TestVoidOrdersObstructOnlyTheirOwnSideAndHideTheQuotesBehindThem(t *testing.T) {
 	network := newTestNetwork(t, newFundedGenesis(2, replaytest.TraderAddress))
 	state := network.chain.State()
-	state.SetWorkLimits(24) // Two for each side.
+	state.SetWorkLimits(48) // Two for each side.
 	newAsks := func(market protocol.MarketID, expiringCount int) []ledger.IncludedTransaction {
 		return network.repeatOperations(alice, expiringCount+1, func(index uint64) protocol.Operation {
 			return protocol.PlaceOrder{

@@ -51,12 +51,13 @@ func newFullChain(b *testing.B) *fullChain {
 	genesis.Parameters[protocol.OrdersMax] *= 2 // No balance could pay the minimums of the last entries.
 	genesis.Parameters[protocol.AccountsMax] *= 2
 	genesis.Parameters[protocol.FeedFreshBlocks] = 2 * c.height
+	genesis.Markets[replaytest.KALCoin].InitialPrice = midPrice
 	var bidValue uint64
 	for id := 0; id < orderCount; id += 2 {
 		bidValue += c.newScatteredOrder(id).Price
 	}
 	for index := range genesis.Operators {
-		genesis.Operators[index].Bond = bidValue/4/(protocol.SignersMax/2) + 1
+		genesis.Operators[index].Bond = bidValue*orderQuantity/midPrice/(protocol.SignersMax/2) + 1
 	}
 	balances, makerBalances := slices.Repeat([]uint64{1 << 36}, 5), slices.Repeat([]uint64{1 << 52}, 5)
 	for trader := range c.accountCount {
@@ -196,7 +197,7 @@ func BenchmarkFullState(b *testing.B) {
 		return index % makerCount, protocol.CancelAll{Market: protocol.AllMarkets}
 	})
 	timeOperations("every_budget", func(index int) (int, protocol.Operation) {
-		if index < makerCount {
+		if index < makerCount && index%2 == 1 { // These makers have asks, so no void order stops the sweeps.
 			return index, protocol.CancelAll{Market: protocol.AllMarkets}
 		}
 		trader := c.scatterTrader(index)
@@ -209,7 +210,7 @@ func BenchmarkFullState(b *testing.B) {
 	b.Run("eviction", func(b *testing.B) {
 		var feeds []ledger.IncludedTransaction
 		for _, operator := range c.Genesis().Operators {
-			feeds = append(feeds, c.producer.NewOperations(operator.Owner, protocol.PriceFeed{Prices: []uint64{4, 1, 0, 0, 0, 0}}))
+			feeds = append(feeds, c.producer.NewOperations(operator.Owner, protocol.PriceFeed{Prices: []uint64{midPrice / 1_000, 1, 0, 0, 0, 0}}))
 		}
 		c.timeBlock(b, 1, func() []byte { return c.producer.Produce(feeds...) })
 	})
