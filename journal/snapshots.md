@@ -75,7 +75,7 @@ The largest part, 8 to 10 s, is not the snapshot. It is loading a genesis of 108
 A running node that needs 1.5 intervals for each block never reaches the head. If loading a snapshot made it `syncing`, it
 would never sign again, and 30 such nodes would stop all payouts. The replica's first interface did that. Now a live node
 stays live across a jump, signs the batches that the snapshot holds, and never waits for a restore.
-`TestSlowNodeKeepsSigningAfterItJumpsToASnapshot` gets a payout signed by a node that applies no block at all.
+`TestSlowNodeKeepsSigningAfterItJumpsToASnapshot` gets a payout signed by a node that has jumped and still lags by three blocks.
 
 ## Bounds over a long run
 

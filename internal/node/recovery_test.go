@@ -105,21 +105,6 @@ func TestEmptyNodeFindsASnapshotThroughASeedAfterAllEndpointsMoved(t *testing.T)
 	empty.waitForMetric("kaldera_height", snapshotIntervalBlocks)
 }
 
-func TestSlowNodeKeepsSigningAfterItJumpsToASnapshot(t *testing.T) {
-	network := startNetwork(t, 4) // A batch needs three nodes.
-	slow := network.nodes[3]
-	slow.setFaults(neverApplyBlocks)
-	network.produceCertifiedSnapshot(network.nodes[:3]...)
-	slow.waitForMetric("kaldera_height", snapshotIntervalBlocks)
-	if status := slow.getStatus(); status.State != api.StateLive {
-		t.Errorf("the slow node is %s", status.State)
-	}
-	network.nodes[0].stop()
-	slow.setFaults(fault.Settings{})
-	network.requestWithdrawal()
-	network.expectPaymentInNextBlock()
-}
-
 func TestNodeSignsWithoutADataDirectoryAndUsesItOnceItCanBeCreated(t *testing.T) {
 	network := newNetwork(t, 1)
 	node := network.nodes[0]

@@ -15,6 +15,22 @@ type electionModel struct {
 	random *rapid.T
 	// lastSignerHeights holds the last block after which each owner was in a set.
 	lastSignerHeights map[ledger.Address]uint64
+	suspensionCounts  map[ledger.Address]int
+	// relapseEndHeight is the end of the last doubled cooldown, computed without the registry's own record.
+	relapseEndHeight uint64
+}
+
+func (m *electionModel) recordSuspensions(previous *Set) {
+	for _, owner := range m.Sealing().Suspended {
+		if !previous.HasMember(owner) {
+			continue
+		}
+		if relapseCount := m.suspensionCounts[owner]; relapseCount > 0 {
+			cooldownBlocks := m.parameters[protocol.CooldownBlocks] << min(relapseCount, 7)
+			m.relapseEndHeight = max(m.relapseEndHeight, m.height+cooldownBlocks)
+		}
+		m.suspensionCounts[owner]++
+	}
 }
 
 func (m *electionModel) injectEvent(eventIndex int) {
@@ -42,7 +58,9 @@ func (m *electionModel) injectEvent(eventIndex int) {
 
 func (m *electionModel) checkBlocks(count int) {
 	for range count {
+		previous := m.Sealing()
 		m.closeBlock()
+		m.recordSuspensions(previous)
 		if set := m.Pending(); set != nil && set.ElectedHeight == m.height {
 			m.checkRunningWeight(set)
 			weights := m.sumWeightsByHealth(set)
@@ -91,7 +109,10 @@ func TestElectionIsSafeUnderFailuresAndSettlesAfterThem(t *testing.T) {
 
 func checkElectionModel(t *testing.T, newNetwork networkFactory) {
 	rapid.Check(t, func(random *rapid.T) {
-		m := &electionModel{network: newNetwork(t, 10), random: random, lastSignerHeights: map[ledger.Address]uint64{}}
+		m := &electionModel{
+			network: newNetwork(t, 10), random: random,
+			lastSignerHeights: map[ledger.Address]uint64{}, suspensionCounts: map[ledger.Address]int{},
+		}
 		m.parameters[protocol.SignersMin], m.parameters[protocol.CooldownBlocks] = 7, 40
 		m.addCandidate(testBond, 8)
 		m.addCandidate(3*testBond, 8)
@@ -105,11 +126,7 @@ func checkElectionModel(t *testing.T, newNetwork networkFactory) {
 		for _, node := range m.nodes {
 			*node = testNode{owner: node.owner, key: node.key}
 		}
-		for _, operator := range m.Operators() {
-			if operator.SuspensionCount > 1 && operator.CooldownEndHeight > m.height {
-				m.checkBlocks(int(operator.CooldownEndHeight - m.height))
-			}
-		}
+		m.checkBlocks(int(max(m.relapseEndHeight, m.height) - m.height))
 		m.checkBlocks(120)
 		set := m.Active()
 		if m.checkBlocks(30); m.Sealing() != set {

@@ -249,3 +249,38 @@ func TestOutstandingRotationsAreBounded(t *testing.T) {
 	n.restoreSnapshot()
 	require.Equal(t, 1+outstandingRotationsMax, len(n.Sets()))
 }
+
+func setWrongHash(nodes []*testNode) {
+	for _, node := range nodes {
+		node.hasWrongHash = true
+	}
+}
+
+func TestSilentAndDivergedSignersAreSuspendedOnlyNearTheThreshold(t *testing.T) {
+	for _, silentCount := range []int{9, 0} {
+		n := newNetwork(t, 40)
+		setDown(n.nodes[:silentCount], true)
+		setWrongHash(n.nodes[silentCount:9])
+		n.advanceBlocks(100)
+		n.expectSignerCount(40)
+		setWrongHash(n.nodes[9:11])
+		n.advanceBlocks(25)
+		n.expectSignerCount(38)
+		require.Equal(t, 7*testBond, n.Active().SumWeight(listOwners(n.nodes[:9])))
+		require.Equal(t, 40, len(n.Elected().Members))
+	}
+}
+
+func TestLeaversDoNotHandCustodyToDivergedSigners(t *testing.T) {
+	n := newNetwork(t, 30)
+	setWrongHash(n.nodes[:8])
+	n.advanceBlocks(10)
+	n.applyAsOwners(n.nodes[25:], protocol.Unbond{})
+	for range 25 {
+		n.advanceBlocks(1)
+		if weight := n.Active().SumWeight(listOwners(n.nodes[8:])); weight < n.Active().Authority.Threshold {
+			t.Fatalf("in block %d the signers with the right state have weight %d, below the threshold", n.height, weight)
+		}
+	}
+	n.expectStanding(n.nodes[29], StandingUnbonding)
+}

@@ -18,6 +18,9 @@ import (
 )
 
 // ReplicaSet is a replicated ledger in this process, whose replicas can be stopped and cut off.
+//
+// Timeouts apply only from a fault until WaitForLeader returns, so a slow machine cannot cause an election
+// that the test does not expect.
 type ReplicaSet struct {
 	// Servers holds the latest server of each replica, which may be closed.
 	Servers     []*Server
@@ -27,8 +30,9 @@ type ReplicaSet struct {
 	config    service.Config
 	addresses []string
 	// listenAddresses changes with each start, so that no port has to stay free meanwhile.
-	listenAddresses []atomic.Pointer[string]
-	isIsolated      []atomic.Bool
+	listenAddresses      []atomic.Pointer[string]
+	isIsolated           []atomic.Bool
+	areTimeoutsSuspended atomic.Bool
 }
 
 // NewReplicaSet returns count stopped replicas. Replica 0 has the ledger in directory, and the others only its key.
@@ -56,10 +60,12 @@ func (s *ReplicaSet) ReplaceDisk(index int) {
 
 // Start starts the given replicas and does not wait for them.
 func (s *ReplicaSet) Start(indexes ...int) {
+	s.areTimeoutsSuspended.Store(false)
 	for _, index := range indexes {
 		config := s.config
 		config.Membership = replication.Membership{
 			Addresses: s.addresses, Index: index, Listener: require.Value(net.Listen("tcp", "127.0.0.1:0")),
+			AreTimeoutsSuspended: &s.areTimeoutsSuspended,
 			DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
 				return s.dialReplica(ctx, index, slices.Index(s.addresses, address))
 			},
@@ -73,6 +79,7 @@ func (s *ReplicaSet) Start(indexes ...int) {
 
 // Stop closes the given replicas.
 func (s *ReplicaSet) Stop(indexes ...int) {
+	s.areTimeoutsSuspended.Store(false)
 	for _, index := range indexes {
 		s.listenAddresses[index].Store(nil)
 		require.NoError(s.t, s.Servers[index].Close())
@@ -80,23 +87,37 @@ func (s *ReplicaSet) Stop(indexes ...int) {
 }
 
 // SetIsolated starts or ends the silent loss of all traffic between a replica and the others.
-func (s *ReplicaSet) SetIsolated(index int, isIsolated bool) { s.isIsolated[index].Store(isIsolated) }
+func (s *ReplicaSet) SetIsolated(index int, isIsolated bool) {
+	s.areTimeoutsSuspended.Store(false)
+	s.isIsolated[index].Store(isIsolated)
+}
 
 // WaitForLeader returns the leader once it is among the given replicas and all of them follow it.
 func (s *ReplicaSet) WaitForLeader(indexes ...int) (leaderIndex int) {
 	s.t.Helper()
 	waittest.WaitUntil(s.t, fmt.Sprint("one of replicas ", indexes, " leads the others"), func() bool {
-		leaderIndex = -1
-		terms := map[uint64]bool{}
-		for _, index := range indexes {
-			status := require.Value(s.Servers[index].Client.GetReplicaStatus(s.t.Context()))
-			terms[status.Term] = true
-			if status.IsLeader {
-				leaderIndex = index
-			}
-		}
-		return leaderIndex >= 0 && len(terms) == 1
+		hasLeader := s.findLeader(indexes) >= 0
+		s.areTimeoutsSuspended.Store(hasLeader)
+		leaderIndex = s.findLeader(indexes) // A timeout may have preceded the suspension.
+		return hasLeader && leaderIndex >= 0
 	})
+	return leaderIndex
+}
+
+// findLeader returns the one of indexes that the others follow, or -1.
+func (s *ReplicaSet) findLeader(indexes []int) int {
+	leaderIndex := -1
+	terms := map[uint64]bool{}
+	for _, index := range indexes {
+		status := require.Value(s.Servers[index].Client.GetReplicaStatus(s.t.Context()))
+		terms[status.Term] = true
+		if status.IsLeader {
+			leaderIndex = index
+		}
+	}
+	if len(terms) > 1 {
+		return -1
+	}
 	return leaderIndex
 }
 

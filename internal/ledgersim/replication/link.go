@@ -94,7 +94,7 @@ func (l *link) runConnections(ctx context.Context) error {
 	tasks, ctx := errgroup.WithContext(controls.CloseRead(appends.CloseRead(ctx)))
 	tasks.Go(func() error { return writeMessages(ctx, appends, l.appends) })
 	tasks.Go(func() error { return writeMessages(ctx, controls, l.controls) })
-	tasks.Go(func() error { return sendPings(ctx, controls) })
+	tasks.Go(func() error { return l.sendPings(ctx, controls) })
 	return cmp.Or(tasks.Wait(), net.ErrClosed)
 }
 
@@ -107,8 +107,11 @@ func (l *link) dialConnection(ctx context.Context) (*websocket.Conn, error) {
 	return connection, err
 }
 
-func sendPings(ctx context.Context, connection *websocket.Conn) (err error) {
+func (l *link) sendPings(ctx context.Context, connection *websocket.Conn) (err error) {
 	for err == nil && wait.Sleep(ctx, pingInterval) {
+		if !l.peers.hasTimeouts() {
+			continue
+		}
 		pingCtx, cancel := context.WithTimeout(ctx, pingTimeout)
 		err = connection.Ping(pingCtx)
 		cancel()

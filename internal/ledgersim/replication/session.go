@@ -148,6 +148,11 @@ func (s *session) handleTick() error {
 	if s.isSingle() {
 		return nil // It has no election to repeat and no heartbeat to send.
 	}
+	if !s.Peers.hasTimeouts() {
+		// The request makes the leader send heartbeats, and unlike a tick it advances no timer.
+		s.node.ReadIndex([]byte(s.contact.requestID))
+		return nil
+	}
 	if s.node.BasicStatus().RaftState != raft.StateLeader {
 		s.requestCommitIndex()
 		return s.tickElection()

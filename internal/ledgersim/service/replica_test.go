@@ -221,20 +221,32 @@ func TestLostMajorityResumesOnlyAfterTheSurvivorsLogIsDeleted(t *testing.T) {
 }
 
 func TestFollowerBehindTheRetainedLogCopiesTheChain(t *testing.T) {
+	t.Run("healed at once", func(t *testing.T) { checkFollowerCopiesTheChain(t, false) })
+	t.Run("healed after its timeout", func(t *testing.T) { checkFollowerCopiesTheChain(t, true) })
+}
+
+func checkFollowerCopiesTheChain(t *testing.T, waitsForTimeout bool) {
 	f := startReplicas(t, 3, service.Config{})
-	_, followers := f.waitForRoles()
-	require.Value(f.Servers[followers[0]].Client.Step(t.Context()))
-	f.SetIsolated(followers[0], true)
+	leader, followers := f.waitForRoles()
+	isolated := followers[0]
+	getStatus := func() ledgerapi.ReplicaStatus {
+		return require.Value(f.Servers[isolated].Client.GetReplicaStatus(t.Context()))
+	}
+	require.Value(f.Servers[isolated].Client.Step(t.Context()))
+	f.SetIsolated(isolated, true)
+	if waitsForTimeout {
+		waittest.WaitUntil(t, "the isolated follower stops serving", func() bool { return !getStatus().IsServing })
+	}
+	f.useReplica(f.WaitForLeader(leader, followers[1]))
 	f.submitTransactions(f.Client, f.signPayments(1)...)
 	require.Value(f.Fork(1, ledgerapi.ForkReorder))
-	f.produceBlocks(270)
-	waittest.WaitUntil(t, "the isolated follower stops serving", func() bool {
-		return !require.Value(f.Servers[followers[0]].Client.GetReplicaStatus(t.Context())).IsServing
-	})
-	f.SetIsolated(followers[0], false)
+	published := f.produceBlocks(270)
+	f.SetIsolated(isolated, false)
+	waittest.WaitUntil(t, "the follower has the leader's head", func() bool { return getStatus().Height == published.Height })
 	f.waitForRoles()
-	f.useReplica(followers[0])
-	f.expectHead(require.Value(f.Client.Step(t.Context())), followers[0])
+	f.expectHead(published, isolated)
+	f.useReplica(isolated)
+	f.expectHead(require.Value(f.Client.Step(t.Context())), isolated)
 	subscribeToBlocks(t, f.Client, 1).expectBlocks(1, 273, 1, 2, 3)
 	require.Equal(t, 1, len(require.Value(f.Client.ListTransfers(t.Context(), recipient, "", 0)).Transfers))
 }

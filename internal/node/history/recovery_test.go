@@ -82,11 +82,31 @@ func TestDamagedDatabaseIsRebuilt(t *testing.T) {
 }
 
 func TestFullDiskStallsOnlyWrites(t *testing.T) {
+	t.Run("open fails", func(t *testing.T) {
+		checkFullDisk(t, func(string) (*os.File, error) { return nil, syscall.ENOSPC })
+	})
+	t.Run("write fails", func(t *testing.T) { checkFullDisk(t, openWithPartialWrite) })
+}
+
+// openWithPartialWrite appends an incomplete frame to the log at path, and returns a file whose writes fail.
+func openWithPartialWrite(path string) (*os.File, error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, filePermissions)
+	if err != nil {
+		return nil, err
+	}
+	_, writeErr := file.Write(bytes.Repeat([]byte{0xab}, 20))
+	if err := errors.Join(writeErr, file.Close()); err != nil {
+		return nil, err
+	}
+	return os.Open(path)
+}
+
+func checkFullDisk(t *testing.T, openOnFullDisk func(path string) (*os.File, error)) {
 	h := newHarness(t, 8)
 	var isFull atomic.Bool
 	h.options.openFile = func(path string, flags int, permissions os.FileMode) (*os.File, error) {
 		if isFull.Load() {
-			return nil, syscall.ENOSPC
+			return openOnFullDisk(path)
 		}
 		return os.OpenFile(path, flags, permissions)
 	}
@@ -110,6 +130,10 @@ func TestFullDiskStallsOnlyWrites(t *testing.T) {
 	isFull.Store(false)
 	h.publishBlocks(3)
 	h.waitUntilSaved()
+	h.expectCompleteHistory()
+	h.stop()
+	h.startStore()
+	h.publishBlocks(3)
 	h.expectCompleteHistory()
 }
 
