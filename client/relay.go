@@ -38,7 +38,8 @@ func (r relay) GetAccount(ctx context.Context, address ledger.Address) (ledger.A
 	balances := map[string]uint64{}
 	for _, asset := range r.network.Catalog.Assets {
 		if text, found := account.Balances[asset.Symbol]; found {
-			if balances[asset.Symbol], err = protocol.ParseAmount(text, asset.Decimals); err != nil {
+			balances[asset.Symbol], err = protocol.ParseAmount(text, asset.Decimals)
+			if err != nil {
 				return ledger.Account{}, fmt.Errorf("ledger balance of %s: %w", asset.Symbol, err)
 			}
 		}
@@ -78,7 +79,8 @@ func (r relay) submitInBatches(
 	var results []ledger.SubmitResult
 	for batch := range slices.Chunk(transactions, batchSize) {
 		batchResults, err := r.submitBatch(ctx, batch)
-		if results = append(results, batchResults...); err != nil {
+		results = append(results, batchResults...)
+		if err != nil {
 			return results, err
 		}
 	}

@@ -95,7 +95,8 @@ func TestReplacementKeepsOnlyWhatAnEarlierFillLeaves(t *testing.T) {
 	replacement := startCall(t, network, func(trader *client.Trader) (*api.TransactionLookup, error) {
 		return trader.ReplaceOrder(t.Context(), 7, client.OrderChange{Price: "4.1"})
 	})
-	if network.StepUntil("the replacement is final", replacement.isDone.Load); replacement.err != nil {
+	network.StepUntil("the replacement is final", replacement.isDone.Load)
+	if replacement.err != nil {
 		t.Fatal(replacement.err)
 	}
 	if order := replacement.outcome.Operations[0].Order; order.Price != "4.100" || order.Remaining != "4.000" {

@@ -51,7 +51,8 @@ func Save(path string, key *ledger.PrivateKey) error {
 	err = json.NewEncoder(file).Encode(keyFile{
 		Version: formatVersion, Address: key.Address(), Seed: hex.EncodeToString(seed[:]),
 	})
-	if err = errors.Join(err, file.Sync(), file.Close(), directory.Sync()); err != nil {
+	err = errors.Join(err, file.Sync(), file.Close(), directory.Sync())
+	if err != nil {
 		return fmt.Errorf("save key: %w", errors.Join(err, os.Remove(path)))
 	}
 	return nil

@@ -36,7 +36,8 @@ func (a *Authority) Validate() error {
 		if key.Weight == 0 {
 			return fmt.Errorf("authority key %s has weight 0", key.Key)
 		}
-		if totalWeight, carry = bits.Add64(totalWeight, key.Weight, 0); carry != 0 {
+		totalWeight, carry = bits.Add64(totalWeight, key.Weight, 0)
+		if carry != 0 {
 			return errors.New("authority weights overflow 64 bits")
 		}
 	}

@@ -101,7 +101,8 @@ func (b *Block) encodeBody() []byte {
 func DecodeHeader(encoded []byte) (Header, error) {
 	var header Header
 	reader := codec.NewReader(encoded)
-	if header.readFrom(reader); reader.Err() != nil {
+	header.readFrom(reader)
+	if reader.Err() != nil {
 		return Header{}, fmt.Errorf("decode block header: %w", reader.Err())
 	}
 	return header, nil
@@ -118,7 +119,8 @@ func VerifyHeader(encoded []byte, chainID ChainID, producer SignatureChecker) (H
 	var block Block
 	reader := codec.NewReader(encoded)
 	block.readFrom(reader)
-	if reader.ReadFixed(block.Signature[:]); reader.Err() != nil {
+	reader.ReadFixed(block.Signature[:])
+	if reader.Err() != nil {
 		return Header{}, fmt.Errorf("decode block header: %w", reader.Err())
 	}
 	if !producer.Verify(block.ComputeHash(chainID), block.Signature) {
@@ -153,7 +155,8 @@ func (b *Block) decodeBody(body []byte) error {
 		hashBody()
 	}
 	err := b.decodeTransactions(body)
-	if hashing.Wait(); actual != b.BodyHash {
+	hashing.Wait()
+	if actual != b.BodyHash {
 		return fmt.Errorf("%w: body has hash %s, but the header names %s", codec.ErrMalformed, actual, b.BodyHash)
 	}
 	return err
@@ -168,7 +171,8 @@ func (b *Block) decodeTransactions(body []byte) error {
 	for index := 0; index < count && reader.Err() == nil; index++ {
 		b.Transactions[index].readFrom(reader, &arena)
 		b.Transactions[index].Signers.readFrom(reader)
-		if operationCount += len(b.Transactions[index].Operations); operationCount > OperationsPerBlockMax {
+		operationCount += len(b.Transactions[index].Operations)
+		if operationCount > OperationsPerBlockMax {
 			reader.Failf("block has more than %d operations", OperationsPerBlockMax)
 		}
 	}

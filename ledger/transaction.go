@@ -64,7 +64,8 @@ func (t *Transaction) AppendTo(buffer []byte) []byte {
 func (t *Transaction) readFrom(reader *codec.Reader, arena *operationArena) {
 	lengthBefore := reader.Len()
 	reader.ReadFixed(t.Sender[:])
-	if t.Lane = reader.ReadUint8(); t.Lane >= LaneCount {
+	t.Lane = reader.ReadUint8()
+	if t.Lane >= LaneCount {
 		reader.Failf("lane is %d, expected less than %d", t.Lane, LaneCount)
 	}
 	t.Sequence = reader.ReadUint()
@@ -72,7 +73,8 @@ func (t *Transaction) readFrom(reader *codec.Reader, arena *operationArena) {
 	t.ExpiryHeight = reader.ReadUint()
 	if reader.ReadBool() {
 		t.Anchor.Height = reader.ReadUint()
-		if reader.ReadFixed(t.Anchor.Hash[:]); t.Anchor.Hash.IsZero() {
+		reader.ReadFixed(t.Anchor.Hash[:])
+		if t.Anchor.Hash.IsZero() {
 			reader.Failf("anchor hash is zero")
 		}
 	}

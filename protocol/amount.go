@@ -71,7 +71,8 @@ func MulDivCeil(a, b, divisor uint64) uint64 { return mulAddDiv(a, b, divisor-1,
 func mulAddDiv(a, b, addend, divisor uint64) uint64 {
 	high, low := bits.Mul64(a, b)
 	low, carry := bits.Add64(low, addend, 0)
-	if high += carry; high >= divisor {
+	high += carry
+	if high >= divisor {
 		return AmountMax + 1
 	}
 	quotient, _ := bits.Div64(high, low, divisor)

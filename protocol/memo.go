@@ -43,7 +43,8 @@ func FormatDepositMemo(catalog *Catalog, memo DepositMemo) (string, error) {
 func formatMemoText(catalog *Catalog, memo DepositMemo) (text string, coin AssetID) {
 	switch operation := memo.Operation.(type) {
 	case nil:
-		if text = "deposit"; !memo.Beneficiary.IsZero() {
+		text = "deposit"
+		if !memo.Beneficiary.IsZero() {
 			text += " " + memo.Beneficiary.String()
 		}
 	case PlaceOrder:

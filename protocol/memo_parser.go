@@ -90,7 +90,8 @@ func parseMemoAmount(catalog *Catalog, words []string) (asset AssetID, amount ui
 	if symbol == "" && len(rest) > 0 {
 		symbol, rest = rest[0], rest[1:]
 	}
-	if asset, err = catalog.FindAsset(symbol); err != nil {
+	asset, err = catalog.FindAsset(symbol)
+	if err != nil {
 		return 0, 0, nil, fmt.Errorf("expected a decimal amount and an asset: %w", err)
 	}
 	amount, err = catalog.ParseAmount(asset, number)

@@ -22,7 +22,8 @@ func TestMakerSurvivesForksAndNodeFailure(t *testing.T) {
 		t.Fatal(err)
 	}
 	network.StepDuring(func() {
-		if _, err = trader.Deposit(t.Context(), client.Funds{Amount: "500", Asset: "COIN"}, ""); err == nil {
+		_, err = trader.Deposit(t.Context(), client.Funds{Amount: "500", Asset: "COIN"}, "")
+		if err == nil {
 			err = trader.WaitAllFinal(t.Context())
 		}
 	})

@@ -16,8 +16,9 @@ func TestQuickstartLeavesTheRestOfItsDepositInCustody(t *testing.T) {
 	seller := network.NewTrader(0, client.TraderOptions{})
 	var err error
 	network.StepDuring(func() {
-		if _, err = seller.PlaceOrder(t.Context(), client.Order{Market: "KAL/COIN", Side: protocol.Sell, Price: "4",
-			Quantity: "5"}); err == nil {
+		_, err = seller.PlaceOrder(t.Context(), client.Order{Market: "KAL/COIN", Side: protocol.Sell, Price: "4",
+			Quantity: "5"})
+		if err == nil {
 			err = run(t.Context(), network.Nodes()[0].URL)
 		}
 	})

@@ -79,7 +79,8 @@ func parseHeightRange(text string) (audit.HeightRange, error) {
 
 func (f *auditFlags) auditNetwork(command *cobra.Command) (report *audit.Report, err error) {
 	if f.genesisPath != "" {
-		if f.network.Genesis, err = config.LoadGenesis(f.genesisPath); err != nil {
+		f.network.Genesis, err = config.LoadGenesis(f.genesisPath)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -67,7 +67,8 @@ func recordInChildProcess(command *cobra.Command, tracePath, recordingPath strin
 		bench.RecordResult
 		Error *errorReport
 	}
-	if err = cmp.Or(err, json.Unmarshal(output, &result)); result.Error != nil {
+	err = cmp.Or(err, json.Unmarshal(output, &result))
+	if result.Error != nil {
 		err = errors.New(result.Error.Message)
 	}
 	if err != nil {
@@ -145,7 +146,8 @@ func recordTrace(command *cobra.Command, tracePath, recordingPath string) (bench
 	progress := newProgressBar(command, -1, "building blocks")
 	result, err := bench.Record(command.Context(), trace, recording, func() { _ = progress.Add(1) })
 	_ = progress.Finish()
-	if err = errors.Join(err, recording.Close()); err != nil {
+	err = errors.Join(err, recording.Close())
+	if err != nil {
 		return bench.RecordResult{}, errors.Join(err, os.Remove(recordingPath))
 	}
 	return result, nil

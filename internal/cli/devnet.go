@@ -55,7 +55,8 @@ func runDevnet(command *cobra.Command, options devnet.RunOptions) (err error) {
 	if !command.Flags().Changed("nodes") {
 		options.NodeCount = 0
 	}
-	if options.Executable, err = os.Executable(); err != nil {
+	options.Executable, err = os.Executable()
+	if err != nil {
 		return err
 	}
 	options.OnCrash = func(err error) { fmt.Fprintln(command.ErrOrStderr(), "warning:", err) }

@@ -44,13 +44,16 @@ func (f *launchFlags) loadOptions(command *cobra.Command, entryPaths []string) (
 		}
 		options.Parameters[parameter] = value
 	}
-	if options.Entries, err = loadEntries(entryPaths); err != nil {
+	options.Entries, err = loadEntries(entryPaths)
+	if err != nil {
 		return nil, err
 	}
-	if options.CustodyKey, err = loadOptionalKey(f.custodyKeyPath); err != nil {
+	options.CustodyKey, err = loadOptionalKey(f.custodyKeyPath)
+	if err != nil {
 		return nil, err
 	}
-	if options.FundingKey, err = loadOptionalKey(f.fundingKeyPath); err != nil {
+	options.FundingKey, err = loadOptionalKey(f.fundingKeyPath)
+	if err != nil {
 		return nil, err
 	}
 	options.Ledger, err = ledgerhttp.NewClient(f.ledgerURL)
@@ -77,7 +80,8 @@ func (f *launchFlags) runLaunch(
 		summary, err = build(options)
 	} else {
 		_, err = launch.SaveNewJSON(f.outputPath, func() (*protocol.Genesis, error) {
-			if summary, err = build(options); err != nil {
+			summary, err = build(options)
+			if err != nil {
 				return nil, err
 			}
 			return summary.Genesis, nil
@@ -107,7 +111,8 @@ with the same entries, after an interruption or to correct the allocations.`,
 		RunE: func(command *cobra.Command, entryPaths []string) (err error) {
 			catalog := new(protocol.NewDefaultCatalog())
 			if catalogPath != "" {
-				if catalog, err = launch.LoadCatalog(catalogPath); err != nil {
+				catalog, err = launch.LoadCatalog(catalogPath)
+				if err != nil {
 					return err
 				}
 			}

@@ -137,8 +137,9 @@ func parseFundedAccount(text string, coins []ledger.Coin) (account ledgersim.Gen
 		if coinIndex < 0 || account.Balances[coinIndex] != 0 {
 			return account, fmt.Errorf("balance %.40q is not COIN=AMOUNT, or its coin is unknown or repeated", balanceText)
 		}
-		if account.Balances[coinIndex], err = protocol.ParseAmount(strings.TrimSpace(amountText),
-			coins[coinIndex].Decimals); err != nil {
+		account.Balances[coinIndex], err = protocol.ParseAmount(strings.TrimSpace(amountText),
+			coins[coinIndex].Decimals)
+		if err != nil {
 			return account, err
 		}
 	}

@@ -42,7 +42,8 @@ func newNodeInitCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if genesisFile != "" {
-				if settings.GenesisFile, err = filepath.Abs(genesisFile); err != nil {
+				settings.GenesisFile, err = filepath.Abs(genesisFile)
+				if err != nil {
 					return err
 				}
 			}

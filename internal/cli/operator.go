@@ -40,7 +40,8 @@ registers the node of --proof. A bond withdraws an earlier request to leave.`,
 	return runTransaction(command, func(ctx context.Context, owner *client.Trader, arguments []string) (_ *receipt, err error) {
 		var proof *launch.KeyProof
 		if *proofPath != "" {
-			if proof, err = launch.LoadKeyProof(*proofPath); err != nil {
+			proof, err = launch.LoadKeyProof(*proofPath)
+			if err != nil {
 				return nil, err
 			}
 		}

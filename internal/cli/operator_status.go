@@ -34,7 +34,8 @@ address, and say what to do about each problem.`,
 	return runWithClient(command, func(nodes *client.Client, arguments []string) (err error) {
 		var address ledger.Address
 		if len(arguments) > 0 {
-			if address, err = ledger.ParseAddress(arguments[0]); err != nil {
+			address, err = ledger.ParseAddress(arguments[0])
+			if err != nil {
 				return err
 			}
 		}

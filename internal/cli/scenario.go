@@ -115,7 +115,8 @@ func newShapeFlags(shape *workload.Shape) *pflag.FlagSet {
 func (s *traceSource) loadTrace(argument string) (trace *workload.Trace, err error) {
 	builtin, isBuiltin := scenario.FindBuiltin(argument)
 	if !isBuiltin {
-		if trace, err = workload.LoadTrace(argument); errors.Is(err, fs.ErrNotExist) {
+		trace, err = workload.LoadTrace(argument)
+		if errors.Is(err, fs.ErrNotExist) {
 			return nil, fmt.Errorf("%q is neither a file nor a built-in scenario; see kaldera scenario list", argument)
 		}
 	}

@@ -33,7 +33,8 @@ earlier scenario in DIR.`,
 		if err != nil {
 			return err
 		}
-		if options.Executable, err = os.Executable(); err != nil {
+		options.Executable, err = os.Executable()
+		if err != nil {
 			return err
 		}
 		options.Seed, options.OnProgress = source.seed, newBlockProgress(command)
@@ -65,7 +66,8 @@ another, in about 15 minutes. The exit code is 1 if there is a violation.`,
   kaldera scenario verify --nodes 25 --block-interval 500ms`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			if options.Executable, err = os.Executable(); err != nil {
+			options.Executable, err = os.Executable()
+			if err != nil {
 				return err
 			}
 			options.OnProgress = newBlockProgress(command)

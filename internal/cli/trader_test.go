@@ -57,8 +57,9 @@ func (s *traderSession) requireOutput(expectedExitCode int, line, pattern string
 	var exitCode int
 	var outputs [2]string
 	s.StepDuring(func() { exitCode, outputs[0], outputs[1] = runLine(line) })
-	if submatches = regexp.MustCompile("(?s)" +
-		pattern).FindStringSubmatch(outputs[expectedExitCode]); exitCode != expectedExitCode || submatches == nil {
+	submatches = regexp.MustCompile("(?s)" +
+		pattern).FindStringSubmatch(outputs[expectedExitCode])
+	if exitCode != expectedExitCode || submatches == nil {
 		s.t.Fatalf("kaldera %s: exit code %d, expected %d and %q\nstdout: %s\nstderr: %s", line, exitCode, expectedExitCode,
 			pattern, outputs[0], outputs[1])
 	}

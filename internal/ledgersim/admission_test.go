@@ -173,7 +173,8 @@ func TestMultisigNeedsDistinctKeysOfThresholdWeight(t *testing.T) {
 	duplicates := []ledgersim.Candidate{
 		ledgersim.DecodeCandidate(ledgertest.ChainID, []ledger.Coin{{Symbol: ledgertest.Coin}}, otherSubset.Encode()),
 	}
-	if f.ScreenCandidates(duplicates); duplicates[0].CountUnverifiedSignatures() != 0 {
+	f.ScreenCandidates(duplicates)
+	if duplicates[0].CountUnverifiedSignatures() != 0 {
 		t.Error("a duplicate with other signatures would be verified")
 	}
 	f.expectCode(ledger.SubmitAlreadyPending, otherSubset)
@@ -220,7 +221,8 @@ func TestRotationRemovesOldSetsTransactionsFromOtherLanes(t *testing.T) {
 		Sequence: 1, AuthorityVersion: 1, Operations: newAuthorityChange(1, f.keys[4]),
 	}, f.keys[1:3]...)
 	f.expectAccepted(rotation, f.signAsAccountZero(ledger.Transaction{Lane: 1, AuthorityVersion: 1}, f.keys[1:3]...))
-	if f.expectNextBlock(rotation); f.CountPending() != 0 {
+	f.expectNextBlock(rotation)
+	if f.CountPending() != 0 {
 		t.Error("a transaction of the replaced authority is still pending")
 	}
 }

@@ -124,7 +124,8 @@ func TestDropModeTreatsAPriorityTransactionLikeAnyOther(t *testing.T) {
 		f := newFixture(t, len(keys), ledgersim.Options{Seed: seed})
 		f.SubmitTrusted(transactions...)
 		f.expectNextBlock(transactions...)
-		if f.forkChain(1, ledgerapi.ForkDrop); f.GetAccount(keys[0].Address()).Sequences[0] == 0 {
+		f.forkChain(1, ledgerapi.ForkDrop)
+		if f.GetAccount(keys[0].Address()).Sequences[0] == 0 {
 			droppedCount++
 		}
 	}

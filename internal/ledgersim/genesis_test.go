@@ -39,7 +39,8 @@ func TestBlockZeroCommitsToTheGenesis(t *testing.T) {
 	if genesis.ComputeBlockRef() != head || head.Hash.String() != pinnedHash {
 		t.Errorf("block 0 is %v and ComputeBlockRef is %v, expected hash %s", head, genesis.ComputeBlockRef(), pinnedHash)
 	}
-	if genesis.Accounts[1].IsPriority = true; genesis.ComputeBlockRef() == head {
+	genesis.Accounts[1].IsPriority = true
+	if genesis.ComputeBlockRef() == head {
 		t.Error("a change of priority kept the hash")
 	}
 }

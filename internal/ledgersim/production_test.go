@@ -111,7 +111,8 @@ func TestTransactionLargerThanFairShareDoesNotStarve(t *testing.T) {
 			f.expectAccepted(signOperations(key, 0, sequence, newData(strings.Repeat("x", 250))))
 		}
 	}
-	if f.ProduceBlock(0); f.IsPending(large.ComputeID()) || f.CountPending() == 0 {
+	f.ProduceBlock(0)
+	if f.IsPending(large.ComputeID()) || f.CountPending() == 0 {
 		t.Error("expected a congested block that includes the oldest transaction")
 	}
 }

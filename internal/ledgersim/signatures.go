@@ -45,7 +45,8 @@ func VerifyPriorityCandidates(candidates []Candidate) {
 			if !proof.Key.Verify(candidates[index].entry.id, proof.Signature) {
 				return
 			}
-			if VerifyCandidates(candidates[index : index+1]); candidates[index].refusal != nil {
+			VerifyCandidates(candidates[index : index+1])
+			if candidates[index].refusal != nil {
 				return
 			}
 		}

@@ -36,7 +36,8 @@ func (n *node) loadFiles() (err error) {
 		}
 		n.keys = append(n.keys, key)
 	}
-	if n.genesis, err = config.LoadGenesis(n.Config.GenesisFile); err != nil {
+	n.genesis, err = config.LoadGenesis(n.Config.GenesisFile)
+	if err != nil {
 		return fmt.Errorf("%w; genesis_file must hold the network's genesis", err)
 	}
 	n.genesisHash = n.genesis.ComputeHash()

@@ -140,7 +140,8 @@ func runWithListeners(ctx context.Context, options Options, apiListener, peerLis
 
 // createServices connects the parts to each other. None of them runs yet.
 func (n *node) createServices() (err error) {
-	if n.ledger, err = ledgerclient.NewClient(n.Config.Ledger.URLs, n.Environment.NewLedgerClient); err != nil {
+	n.ledger, err = ledgerclient.NewClient(n.Config.Ledger.URLs, n.Environment.NewLedgerClient)
+	if err != nil {
 		return err
 	}
 	verifier, err := replay.NewVerifier(n.genesis)
@@ -148,7 +149,8 @@ func (n *node) createServices() (err error) {
 		return err
 	}
 	n.follower = n.createFollower(verifier)
-	if n.prices, err = newPriceSources(n.Config.Price, &n.genesis.Catalog, n.Logger); err != nil {
+	n.prices, err = newPriceSources(n.Config.Price, &n.genesis.Catalog, n.Logger)
+	if err != nil {
 		return err
 	}
 	n.openSnapshots()

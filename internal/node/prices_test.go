@@ -49,7 +49,8 @@ func TestFileOverridesURLAndAFailingURLExpires(t *testing.T) {
 	require.NoError(t, err)
 	expected := marketPrices{replaytest.KALCoin: 3_000, replaytest.KALUSD: 1_005}
 	for failureCount := 0; failureCount <= pricePollFailuresMax; isFailing.Store(true) {
-		if failureCount = sources.updateFromURL(t.Context(), failureCount); failureCount > pricePollFailuresMax {
+		failureCount = sources.updateFromURL(t.Context(), failureCount)
+		if failureCount > pricePollFailuresMax {
 			delete(expected, replaytest.KALUSD)
 		}
 		if actual := sources.mergePrices(); !maps.Equal(actual, expected) {

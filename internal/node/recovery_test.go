@@ -48,7 +48,8 @@ func TestRestartedNodeNeitherSignsNorServesStateUntilItHasCaughtUp(t *testing.T)
 			t.Fatalf("the node is %s and answers %d", state, statusCode)
 		}
 	}
-	if node.stop(); network.hasPendingBatch() {
+	node.stop()
+	if network.hasPendingBatch() {
 		t.Fatal("the syncing node submitted a batch")
 	}
 	node.setFaults(fault.Settings{})

@@ -96,7 +96,8 @@ func TestHaltForAForkedFinalBlockLastsUntilItsFileIsRemoved(t *testing.T) {
 	for _, ledgerURL := range []string{otherBranch.ledger.URL, network.ledger.URL} {
 		node.stop()
 		node.config.Ledger.URLs = []string{ledgerURL}
-		if node.start(); node.waitForHalt().Cause != "final_fork" {
+		node.start()
+		if node.waitForHalt().Cause != "final_fork" {
 			t.Fatalf("the status is %+v", node.getStatus())
 		}
 	}
@@ -126,7 +127,8 @@ func TestNodeThatAMajorityContradictsReplaysAndThenHaltsAcrossARestart(t *testin
 	for _, peer := range network.nodes[1:] {
 		peer.stop()
 	}
-	if node.start(); !reflect.DeepEqual(node.waitForHalt(), halt) {
+	node.start()
+	if !reflect.DeepEqual(node.waitForHalt(), halt) {
 		t.Errorf("the halt after a restart is %+v, expected %+v", node.getStatus().Halt, halt)
 	}
 }

@@ -31,7 +31,8 @@ func TestEveryPeerIsSentEveryAttestationOnce(t *testing.T) {
 			output := node.TakeOutput()
 			for _, message := range output.Messages {
 				for _, attestation := range require.Value(replica.DecodeContent(message.Payload)).Attestations {
-					if attestedHeights[message.To]++; attestation.Height != attestedHeights[message.To] {
+					attestedHeights[message.To]++
+					if attestation.Height != attestedHeights[message.To] {
 						t.Fatalf("a peer is sent height %d, expected %d", attestation.Height, attestedHeights[message.To])
 					}
 				}
@@ -84,7 +85,8 @@ func TestSlowNodeSendsNoAttestationsBetweenFastBlocks(t *testing.T) {
 	slow := n.nodes[0]
 	slow.lagBlocks = 20
 	countBefore := slow.GetCounters().MessagesSent
-	if n.produceBlocks(20); slow.GetCounters().MessagesSent != countBefore {
+	n.produceBlocks(20)
+	if slow.GetCounters().MessagesSent != countBefore {
 		t.Errorf("the node sent %d messages while it applied no block", slow.GetCounters().MessagesSent-countBefore)
 	}
 }

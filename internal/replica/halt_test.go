@@ -132,7 +132,8 @@ func TestUnknownRulesVersionHaltsBeforeItsFirstBlock(t *testing.T) {
 func TestUpgradeVoteThatAForkRemovesHaltsNobody(t *testing.T) {
 	n := newTestNetwork(t, 1)
 	n.voteForUpgrade(3)
-	if n.produceBlocks(2); n.nodes[0].GetStatus().Head.Height != 2 {
+	n.produceBlocks(2)
+	if n.nodes[0].GetStatus().Head.Height != 2 {
 		t.Fatal("the node applied a block of the unknown rules version")
 	}
 	n.discardBlocks(2)

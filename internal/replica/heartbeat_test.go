@@ -63,12 +63,14 @@ func TestChangedPricesAndEndpointArePublishedInTheNextBlock(t *testing.T) {
 	n := newTestNetwork(t, 1)
 	n.nodes[0].config.Endpoint = "node.example:8900"
 	n.restartNodes(n.nodes[0])
-	if n.produceBlocks(1); n.getOperator(0).Endpoint != "node.example:8900" {
+	n.produceBlocks(1)
+	if n.getOperator(0).Endpoint != "node.example:8900" {
 		t.Errorf("the endpoint is %q", n.getOperator(0).Endpoint)
 	}
 	n.nodes[0].SetPrices(map[protocol.MarketID]uint64{0: 3_500, 1: 0})
 	n.deliverBlocks()
-	if n.produceBlocks(1); !slices.Equal(n.getOperator(0).Feed, []uint64{3_500, 0, 2_000, 500, 1_000, 250}) {
+	n.produceBlocks(1)
+	if !slices.Equal(n.getOperator(0).Feed, []uint64{3_500, 0, 2_000, 500, 1_000, 250}) {
 		t.Errorf("the feed is %v", n.getOperator(0).Feed)
 	}
 }
@@ -79,11 +81,13 @@ func TestCandidateHeartbeatsOnceBondedAndIsElected(t *testing.T) {
 	candidate.config.Keys = []*ledger.PrivateKey{n.SigningKey(3)}
 	n.nodes = append(n.nodes, candidate)
 	n.restartNodes(candidate)
-	if n.produceBlocks(12); n.listHeartbeatHeights(candidate) != nil {
+	n.produceBlocks(12)
+	if n.listHeartbeatHeights(candidate) != nil {
 		t.Error("a node without a bond sent a heartbeat")
 	}
 	n.submitLine(workload.Line{Op: workload.OpBond, Node: 3, Amount: 5_000 * workload.Unit})
-	if n.produceBlocks(4); len(n.ledger.GetAccount(n.Custody).Authority.Keys) != 4 {
+	n.produceBlocks(4)
+	if len(n.ledger.GetAccount(n.Custody).Authority.Keys) != 4 {
 		t.Error("the candidate is not in the custody authority 3 blocks after its bond")
 	}
 }

@@ -19,7 +19,8 @@ func TestPayoutsTakeOneBlockWhile29Of100NodesFail(t *testing.T) {
 	n := newTestNetwork(t, 100)
 	n.stopNodes(n.nodes[:7]...)
 	for index, node := range n.nodes[7:29] {
-		if node.mode = []faulty.Mode{faulty.None, faulty.Silent, faulty.WrongSignatures}[index%3]; node.mode == faulty.None {
+		node.mode = []faulty.Mode{faulty.None, faulty.Silent, faulty.WrongSignatures}[index%3]
+		if node.mode == faulty.None {
 			node.lagBlocks = 2
 		}
 	}
@@ -90,7 +91,8 @@ func TestBatchesOfOneEvictionDrainAtOneABlockThroughRestarts(t *testing.T) {
 		n.restartNodes(n.nodes[index%len(n.nodes)])
 		n.requirePayouts(ledger.TransfersPerBlockMax)
 	}
-	if n.requirePayouts(0); n.countPayouts(1) != traderCount {
+	n.requirePayouts(0)
+	if n.countPayouts(1) != traderCount {
 		t.Errorf("%d refunds were paid, expected %d", n.countPayouts(1), traderCount)
 	}
 }
@@ -225,7 +227,8 @@ func TestPreviousKeySignsForTheOldAuthority(t *testing.T) {
 	}
 	n.submitLine(line)
 	for paidCount := range 5 {
-		if n.sealWithdrawals(1); n.countPayouts(1) != paidCount {
+		n.sealWithdrawals(1)
+		if n.countPayouts(1) != paidCount {
 			t.Fatalf("%d payouts after %d blocks", n.countPayouts(1), paidCount)
 		}
 	}

@@ -90,7 +90,8 @@ type depth map[levelKey]string
 func (d depth) applyLevels(levels *api.Levels) depth {
 	for isBid, side := range map[bool][]api.Level{true: levels.Bids, false: levels.Asks} {
 		for _, level := range side {
-			if d[levelKey{isBid, level.Price()}] = level.Quantity(); parseUnits(level.Quantity()) == 0 {
+			d[levelKey{isBid, level.Price()}] = level.Quantity()
+			if parseUnits(level.Quantity()) == 0 {
 				delete(d, levelKey{isBid, level.Price()})
 			}
 		}

@@ -137,7 +137,8 @@ func (g *generator) generateOrder() protocol.PlaceOrder {
 	}
 	basePrice := g.genesis.Markets[order.Market].InitialPrice
 	offset := g.random.Uint64N(1 + basePrice*(priceSpreadPercent+crossingPercent)/100)
-	if order.Price = basePrice*(100+crossingPercent)/100 - offset; order.Side == protocol.Sell {
+	order.Price = basePrice*(100+crossingPercent)/100 - offset
+	if order.Side == protocol.Sell {
 		order.Price = basePrice*(100-crossingPercent)/100 + offset
 	}
 	switch g.random.IntN(10) {

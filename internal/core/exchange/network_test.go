@@ -102,7 +102,8 @@ func (n *testNetwork) observeBlock(encoded []byte, events *event.Block) observat
 	observed.encodedBlock, observed.levels = encoded, maps.Clone(observed.levels)
 	for _, level := range events.Levels {
 		key := event.Level{Market: level.Market, Side: level.Side, Price: level.Price}
-		if observed.levels[key] = level.Quantity; level.Quantity == 0 {
+		observed.levels[key] = level.Quantity
+		if level.Quantity == 0 {
 			delete(observed.levels, key)
 		}
 	}

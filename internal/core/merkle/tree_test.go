@@ -34,7 +34,8 @@ func TestRootIsAnInjectiveFunctionOfTheNonEmptySlots(t *testing.T) {
 		array := sparseArray{}
 		for range 30 {
 			for _, index := range indexes.Draw(t, "indexes") {
-				if array[index] = leaves.Draw(t, "leaf"); array[index] == "" {
+				array[index] = leaves.Draw(t, "leaf")
+				if array[index] == "" {
 					delete(array, index)
 				}
 				tree.MarkDirty(index)

@@ -95,7 +95,8 @@ func (o *Outbox) countCheckpointBatches() int {
 func (o *Outbox) countFreeSlots() int {
 	usedSlots := 0
 	for _, batch := range o.outstanding {
-		if usedSlots += len(batch.Payouts); usedSlots > ledger.TransfersPerBlockMax {
+		usedSlots += len(batch.Payouts)
+		if usedSlots > ledger.TransfersPerBlockMax {
 			usedSlots = len(batch.Payouts)
 		}
 	}
@@ -114,7 +115,8 @@ func (o *Outbox) countOutstandingTransfers() int {
 func (o *Outbox) takeLimitRefunds(count int) []Payout {
 	queued := o.dequeuePayouts(min(count, o.queue.limitRefunds.Len()))
 	taken := slices.Clip(o.newRefunds[:count-len(queued)])
-	if o.newRefunds = o.newRefunds[len(taken):]; len(queued) == 0 {
+	o.newRefunds = o.newRefunds[len(taken):]
+	if len(queued) == 0 {
 		return taken
 	}
 	return append(queued, taken...)

@@ -41,11 +41,13 @@ func TestRevokedLeaveEndsTheConfirmation(t *testing.T) {
 	runWithEachVersion(t, func(t *testing.T, newNetwork networkFactory) {
 		n := newNetwork(t, 26)
 		n.mustApply(n.nodes[0].owner, protocol.Unbond{})
-		if n.advanceBlocks(1); !n.AwaitsConfirmation() {
+		n.advanceBlocks(1)
+		if !n.AwaitsConfirmation() {
 			t.Fatal("the leave awaits no confirmation")
 		}
 		n.mustApply(n.nodes[0].owner, protocol.Bond{Amount: 1})
-		if n.advanceBlocks(1); n.AwaitsConfirmation() || n.Sealing().Version != 0 {
+		n.advanceBlocks(1)
+		if n.AwaitsConfirmation() || n.Sealing().Version != 0 {
 			t.Errorf("awaits confirmation: %t, authority version %d", n.AwaitsConfirmation(), n.Sealing().Version)
 		}
 	})

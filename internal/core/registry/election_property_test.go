@@ -129,7 +129,8 @@ func checkElectionModel(t *testing.T, newNetwork networkFactory) {
 		m.checkBlocks(int(max(m.relapseEndHeight, m.height) - m.height))
 		m.checkBlocks(120)
 		set := m.Active()
-		if m.checkBlocks(30); m.Sealing() != set {
+		m.checkBlocks(30)
+		if m.Sealing() != set {
 			random.Fatal("the set still rotates 120 blocks after the last failure")
 		}
 		for _, operator := range m.Operators() {

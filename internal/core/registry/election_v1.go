@@ -49,7 +49,8 @@ func (r *Registry) nominateOperatorsV1() (nominees, leavers []*Operator) {
 		}
 	}
 	// The sorts are stable, so a tie goes to a signer before a candidate, and then to the lower address.
-	if nominees = append(nominees, candidates...); len(nominees) > protocol.SignersMax {
+	nominees = append(nominees, candidates...)
+	if len(nominees) > protocol.SignersMax {
 		slices.SortStableFunc(nominees, compareBondsDescending)
 		nominees = nominees[:protocol.SignersMax]
 	}

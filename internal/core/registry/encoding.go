@@ -114,7 +114,8 @@ func (r *Registry) readOperator(reader *codec.Reader) *Operator {
 	reader.ReadFixed(o.Owner[:])
 	reader.ReadFixed(o.SigningKey[:])
 	o.setSigningKey(o.SigningKey)
-	if o.ReportedHealth = Health(reader.ReadUint8()); o.ReportedHealth > Diverged {
+	o.ReportedHealth = Health(reader.ReadUint8())
+	if o.ReportedHealth > Diverged {
 		reader.Failf("operator %s has health %d", o.Owner, uint8(o.ReportedHealth))
 	}
 	readFields(reader, o.listIntegerFields())

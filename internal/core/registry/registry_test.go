@@ -17,7 +17,8 @@ func TestPriceIsMedianOfMoreThanTwoThirds(t *testing.T) {
 		reportPrice := func(nodes []*testNode, price, expected uint64) {
 			t.Helper()
 			n.applyAsOwners(nodes, protocol.PriceFeed{Prices: []uint64{price, 0, 0, 0, 0, 0}})
-			if n.advanceBlocks(1); n.Prices()[0] != expected || n.Prices()[1] != 1000 {
+			n.advanceBlocks(1)
+			if n.Prices()[0] != expected || n.Prices()[1] != 1000 {
 				t.Fatalf("prices are %v, expected %d and 1000", n.Prices(), expected)
 			}
 		}

@@ -81,7 +81,8 @@ func Record(ctx context.Context, trace *workload.Trace, output io.Writer, onBloc
 }
 
 func (r *recorder) startRecording(network *workload.Network) (err error) {
-	if r.chain, err = replay.New(network.Exchange); err != nil {
+	r.chain, err = replay.New(network.Exchange)
+	if err != nil {
 		return err
 	}
 	r.ledger, err = ledgersim.New(network.Ledger, network.Producer, ledgersim.Options{

@@ -75,7 +75,8 @@ func Open(options Options) (*Cluster, error) {
 
 func (c *Cluster) initialize() (err error) {
 	stored := &c.directory.definition
-	if c.Network, err = workload.NewNetwork(stored.Genesis, stored.Seed); err != nil {
+	c.Network, err = workload.NewNetwork(stored.Genesis, stored.Seed)
+	if err != nil {
 		return err
 	}
 	if err := c.claimPorts(); err != nil {
@@ -84,7 +85,8 @@ func (c *Cluster) initialize() (err error) {
 	if err := c.prepareReplicas(); err != nil {
 		return err
 	}
-	if c.Ledger, err = ledgerhttp.NewClient(c.LedgerURL()); err != nil {
+	c.Ledger, err = ledgerhttp.NewClient(c.LedgerURL())
+	if err != nil {
 		return err
 	}
 	if !stored.IsInitialized {
@@ -110,7 +112,8 @@ func (c *Cluster) claimPorts() (err error) {
 	if c.options.Purpose == PurposeDevnet {
 		ledgerPort = cmp.Or(c.options.LedgerPort, preferredLedgerPort)
 	}
-	if stored.LedgerPort, err = c.ports.claimPort(ledgerPort, stored.LedgerPort); err != nil {
+	stored.LedgerPort, err = c.ports.claimPort(ledgerPort, stored.LedgerPort)
+	if err != nil {
 		return err
 	}
 	if stored.LedgerPort == preferredLedgerPort {
@@ -137,10 +140,12 @@ func checkPort(flagName string, requested, claimed int) error {
 func (c *Cluster) appendNode(apiPort int) (err error) {
 	index := len(c.nodes)
 	ports := &c.directory.definition.Nodes[index]
-	if ports.API, err = c.ports.claimPort(apiPort, ports.API); err != nil {
+	ports.API, err = c.ports.claimPort(apiPort, ports.API)
+	if err != nil {
 		return err
 	}
-	if ports.Peer, err = c.ports.claimPort(ports.Peer); err != nil {
+	ports.Peer, err = c.ports.claimPort(ports.Peer)
+	if err != nil {
 		return err
 	}
 	node := &Node{Index: index, URL: formatURL(ports.API), SigningKey: c.Network.SigningKey(index), cluster: c}

@@ -50,7 +50,8 @@ func (c *portClaims) claimPort(preferred ...int) (int, error) {
 	for _, isEphemeralAllowed := range []bool{false, true} {
 		for range portCount {
 			if port := portMin + rand.IntN(portCount); isEphemeralAllowed || port < first || port > last {
-				if err = c.tryPort(port); err == nil {
+				err = c.tryPort(port)
+				if err == nil {
 					return port, nil
 				}
 			}

@@ -55,7 +55,8 @@ func Run(ctx context.Context, options RunOptions) error {
 	if err != nil {
 		return err
 	}
-	if err = cluster.serve(ctx, options); ctx.Err() != nil {
+	err = cluster.serve(ctx, options)
+	if ctx.Err() != nil {
 		err = nil
 	}
 	// The manifest exists exactly while the devnet is ready.

@@ -84,7 +84,8 @@ func setDiskFull(isFull bool) error {
 	if err := syscall.Getrlimit(syscall.RLIMIT_FSIZE, &limit); err != nil {
 		return err
 	}
-	if limit.Cur = limit.Max; isFull {
+	limit.Cur = limit.Max
+	if isFull {
 		limit.Cur = 0
 	}
 	return syscall.Setrlimit(syscall.RLIMIT_FSIZE, &limit)

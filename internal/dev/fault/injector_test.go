@@ -31,12 +31,14 @@ func TestClearingTheDelayEndsARunningOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		injector, start := NewInjector("", "test", nil), time.Now()
 		injector.settings.Store(&Settings{BlockDelayMs: 4_600})
-		if injector.delayBlock(t.Context()); time.Since(start) != 4_600*time.Millisecond {
+		injector.delayBlock(t.Context())
+		if time.Since(start) != 4_600*time.Millisecond {
 			t.Errorf("the delay took %s of virtual time, expected 4.6s", time.Since(start))
 		}
 		start = time.Now()
 		time.AfterFunc(time.Millisecond, func() { injector.settings.Store(new(Settings)) })
-		if injector.delayBlock(t.Context()); time.Since(start) > pollInterval {
+		injector.delayBlock(t.Context())
+		if time.Since(start) > pollInterval {
 			t.Errorf("the cleared delay took %s of virtual time", time.Since(start))
 		}
 	})

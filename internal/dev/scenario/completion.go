@@ -22,7 +22,8 @@ func (r *runner) completeReport(ctx context.Context) error {
 		KeepsAllRecords: true,
 	}
 	var err error
-	if network.NodeURLs, err = r.recoverRunningNodes(ctx); err != nil {
+	network.NodeURLs, err = r.recoverRunningNodes(ctx)
+	if err != nil {
 		return err
 	}
 	audited, err := r.auditNetwork(ctx, network)

@@ -154,7 +154,8 @@ func (w window) countLateWithdrawals() (count int, isDefined bool) {
 		if payout.Kind != protocol.Withdrawal || payout.IsForkAffected {
 			continue
 		}
-		if isDefined = true; payout.PaidHeight == 0 || payout.PaidHeight > payout.CauseHeight+w.promptLatencyBlocks {
+		isDefined = true
+		if payout.PaidHeight == 0 || payout.PaidHeight > payout.CauseHeight+w.promptLatencyBlocks {
 			count++
 		}
 	}
@@ -174,7 +175,8 @@ func newLastBlockMetric(getValue func(finalBlock) int) metric {
 func (w window) findStallMax() (lengthMax int, isDefined bool) {
 	length := 0
 	for _, block := range w.blocks {
-		if length++; block.PayoutCount > 0 || block.WaitingCount == 0 {
+		length++
+		if block.PayoutCount > 0 || block.WaitingCount == 0 {
 			length = 0
 		}
 		lengthMax = max(lengthMax, length)

@@ -68,7 +68,8 @@ func Play(ctx context.Context, trace *workload.Trace, options PlayOptions) (*Pla
 	if p.report.FirstHeight <= height {
 		return nil, fmt.Errorf("first height is %d, but the ledger is already at %d", p.report.FirstHeight, height)
 	}
-	if p.submitter, err = newSubmitter(ctx, ledgerClient, network); err != nil {
+	p.submitter, err = newSubmitter(ctx, ledgerClient, network)
+	if err != nil {
 		return nil, err
 	}
 	defer p.sender.Close()

@@ -25,7 +25,8 @@ func (r *runner) separateAdmissionRejections() {
 		for _, reason := range reasons {
 			code := reason.String()
 			r.report.AdmissionRejections[code]++
-			if r.report.Rejections[code]--; r.report.Rejections[code] == 0 {
+			r.report.Rejections[code]--
+			if r.report.Rejections[code] == 0 {
 				delete(r.report.Rejections, code)
 			}
 		}

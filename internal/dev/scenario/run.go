@@ -66,7 +66,8 @@ type blockRecord struct {
 // chain and stops the network. An error means that the run did not finish; violations are in the report.
 func Run(ctx context.Context, trace *workload.Trace, options Options) (_ *Report, err error) {
 	r := &runner{options: options, blocks: make([]blockRecord, 1), report: newReport(options)}
-	if r.plan, err = buildPlan(trace.WithContext(ctx)); err != nil {
+	r.plan, err = buildPlan(trace.WithContext(ctx))
+	if err != nil {
 		return nil, err
 	}
 	r.cluster, err = devnet.Open(devnet.Options{
@@ -81,7 +82,8 @@ func Run(ctx context.Context, trace *workload.Trace, options Options) (_ *Report
 	if err := r.startNetwork(ctx); err != nil {
 		return nil, err
 	}
-	if r.submitter, err = newSubmitter(ctx, r.cluster.Ledger, r.cluster.Network); err != nil {
+	r.submitter, err = newSubmitter(ctx, r.cluster.Ledger, r.cluster.Network)
+	if err != nil {
 		return nil, err
 	}
 	defer r.submitter.sender.Close()
@@ -100,7 +102,8 @@ func Run(ctx context.Context, trace *workload.Trace, options Options) (_ *Report
 }
 
 func (r *runner) startNetwork(ctx context.Context) (err error) {
-	if r.observer, err = newObserver(r.cluster.Network.Exchange, r.cluster.Ledger); err != nil {
+	r.observer, err = newObserver(r.cluster.Network.Exchange, r.cluster.Ledger)
+	if err != nil {
 		return err
 	}
 	r.availability = newAvailability(r.cluster, r.options.BlockInterval)

@@ -45,7 +45,8 @@ func loadPayouts(t *testing.T, directory string) (payouts []string) {
 			From, To      ledger.Address
 			Asset, Amount string
 		}
-		if decodeJSON(t, line, &transfer); transfer.From == manifest.CustodyAddress {
+		decodeJSON(t, line, &transfer)
+		if transfer.From == manifest.CustodyAddress {
 			payouts = append(payouts, fmt.Sprintf("block %d: %s %s to trader %d",
 				transfer.Height, transfer.Amount, transfer.Asset, slices.Index(manifest.Traders, transfer.To)))
 		}

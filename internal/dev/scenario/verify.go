@@ -79,7 +79,8 @@ var claims = []Claim{
 func Verify(ctx context.Context, options VerifyOptions) (result *Verification, err error) {
 	result = &Verification{Directory: options.Directory, Claims: slices.Clone(claims)}
 	if options.Directory == "" {
-		if result.Directory, err = os.MkdirTemp("", "kaldera-verify-"); err != nil {
+		result.Directory, err = os.MkdirTemp("", "kaldera-verify-")
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -100,7 +101,8 @@ func Verify(ctx context.Context, options VerifyOptions) (result *Verification, e
 
 func (v *Verification) addRun(ctx context.Context, name string, options VerifyOptions) error {
 	builtin, _ := FindBuiltin(name)
-	if builtin.Shape.Nodes = options.NodeCount; builtin.addLines == nil {
+	builtin.Shape.Nodes = options.NodeCount
+	if builtin.addLines == nil {
 		builtin.Shape.Blocks = verifySteadyBlocks
 	}
 	trace, err := builtin.Generate(options.Seed)

@@ -28,7 +28,8 @@ func newBaseLedger(network *workload.Network) (*baseLedger, error) {
 		FindFinalHash: func(height uint64) (ledger.Hash, bool) { return l.blocks[height].Hash, true },
 	}
 	var err error
-	if l.Ledger, err = ledgersim.New(network.Ledger, l.producer, l.options); err != nil {
+	l.Ledger, err = ledgersim.New(network.Ledger, l.producer, l.options)
+	if err != nil {
 		return nil, err
 	}
 	genesisBlock, _ := l.GetBlock(0)

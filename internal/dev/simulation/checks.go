@@ -39,10 +39,12 @@ func newChecker(s *simulation, lacksCustodyPriority bool) (c *checker, err error
 		simulation: s, sealedIDs: map[ledger.Hash]bool{}, verifiedBlocks: map[*byte]*replay.VerifiedBlock{},
 		conditions: audit.Conditions{LacksCustodyPriority: lacksCustodyPriority, WaitsForFinality: s.waitForFinality},
 	}
-	if c.auditor, err = audit.New(s.network.Exchange); err != nil {
+	c.auditor, err = audit.New(s.network.Exchange)
+	if err != nil {
 		return nil, err
 	}
-	if c.reference, err = replay.New(s.network.Exchange); err != nil {
+	c.reference, err = replay.New(s.network.Exchange)
+	if err != nil {
 		return nil, err
 	}
 	state := c.reference.State()

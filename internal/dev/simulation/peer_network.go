@@ -70,7 +70,8 @@ func (p *process) updateConnection(remote *node) {
 	if oldKey := link.peerKey; link.peer != nil {
 		link.inbound.deliverInput(p, func() { p.replica.HandlePeerDisconnect(oldKey) })
 	}
-	if link.peer = peer; peer != nil {
+	link.peer = peer
+	if peer != nil {
 		key := peer.identityKey
 		link.peerKey = key
 		link.inbound.deliverInput(p, func() { p.replica.HandlePeerConnect(key) })

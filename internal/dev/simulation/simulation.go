@@ -103,13 +103,16 @@ func (s *simulation) buildNetwork(seed uint64) (err error) {
 	s.isUpgrading = s.options.RulesVersion == 0 && s.options.CoalitionPercent == 0 && s.drawPercent(8)
 	genesis := s.drawGenesis()
 	s.waitForFinality = s.drawPercent(5)
-	if s.network, err = workload.NewNetwork(genesis, seed); err != nil {
+	s.network, err = workload.NewNetwork(genesis, seed)
+	if err != nil {
 		return err
 	}
-	if s.ledger, err = newBaseLedger(s.network); err != nil {
+	s.ledger, err = newBaseLedger(s.network)
+	if err != nil {
 		return err
 	}
-	if s.checker, err = newChecker(s, genesis.NoCustodyPriority); err != nil {
+	s.checker, err = newChecker(s, genesis.NoCustodyPriority)
+	if err != nil {
 		return err
 	}
 	s.traffic = newTraffic(s.network, s.random)

@@ -114,7 +114,8 @@ func (s *schedule) advance(random *rand.Rand) bool {
 		return false
 	}
 	period := int(math.Round(min(float64(s.length)/s.share, HeightMax)))
-	if s.position %= period; s.position == 0 {
+	s.position %= period
+	if s.position == 0 {
 		s.start = random.IntN(period - s.length + 1)
 	}
 	s.position++

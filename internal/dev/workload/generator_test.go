@@ -48,7 +48,8 @@ func replayTrace(t *testing.T, trace *Trace, inspect func(*event.Block)) (*Netwo
 				},
 				Signatures: []ledger.KeySignature{{Key: request.Key.PublicKey()}},
 			})[0]
-			if sequences[sender]++; !result.IsPending() {
+			sequences[sender]++
+			if !result.IsPending() {
 				t.Fatalf("block %d: the ledger refused a transaction: %+v", block.Height, result)
 			}
 		}

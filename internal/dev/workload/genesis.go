@@ -80,10 +80,12 @@ func (g *Genesis) resolveRules() (resolved rules, err error) {
 			return rules{}, err
 		}
 	}
-	if resolved.balances, err = g.resolveBalances(); err != nil {
+	resolved.balances, err = g.resolveBalances()
+	if err != nil {
 		return rules{}, err
 	}
-	if resolved.catalog, err = g.resolveCatalog(); err != nil {
+	resolved.catalog, err = g.resolveCatalog()
+	if err != nil {
 		return rules{}, err
 	}
 	resolved.parameters, err = g.resolveParameters()

@@ -142,7 +142,8 @@ func decodeLine(encoded []byte) (Line, error) {
 		return Line{}, fmt.Errorf("op %s does not take the field %q", op, reader.unexpected.getFirstName())
 	}
 	if op.has(fieldID) {
-		if line.ID, err = parseID(strings.Trim(string(r.ID), `"`)); err != nil {
+		line.ID, err = parseID(strings.Trim(string(r.ID), `"`))
+		if err != nil {
 			return Line{}, err
 		}
 	}

@@ -104,7 +104,8 @@ func (t *Trace) WithLines(lines []Line) *Trace {
 func (t *Trace) WithContext(ctx context.Context) *Trace {
 	return &Trace{Genesis: t.Genesis, Blocks: func(yield func(Block, error) bool) {
 		for block, err := range t.Blocks {
-			if err = cmp.Or(err, context.Cause(ctx)); !yield(block, err) || err != nil {
+			err = cmp.Or(err, context.Cause(ctx))
+			if !yield(block, err) || err != nil {
 				return
 			}
 		}

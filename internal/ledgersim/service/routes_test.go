@@ -69,7 +69,8 @@ func TestAdminCallsNeedTheFlagAndADirectLocalClient(t *testing.T) {
 		"cross-origin": func(request *http.Request) { request.Header.Set("Sec-Fetch-Site", "cross-site") },
 	} {
 		request := newLocalRequest("POST /v1/admin/step", "")
-		if modify(request); recordResponse(handler, request).Code != http.StatusForbidden {
+		modify(request)
+		if recordResponse(handler, request).Code != http.StatusForbidden {
 			t.Errorf("a %s request was not refused", name)
 		}
 	}

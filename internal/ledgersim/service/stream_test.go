@@ -28,7 +28,8 @@ func (s *subscription) followChain(lastHeight uint64) ledger.Hash {
 			s.t.Fatalf("block %d replaces final block %d or does not follow its parent", block.Height, finalHeight)
 		}
 		hashes = append(hashes[:block.Height], block.ComputeHash(ledgertest.ChainID))
-		if finalHeight = max(finalHeight, ledger.ComputeFinalHeight(block.Height)); block.Height == lastHeight {
+		finalHeight = max(finalHeight, ledger.ComputeFinalHeight(block.Height))
+		if block.Height == lastHeight {
 			return hashes[lastHeight]
 		}
 	}
@@ -59,7 +60,8 @@ func TestStalledSubscriberDelaysNoBlockAndLosesNone(t *testing.T) {
 	operations := slices.Repeat(ledgertest.NewData(strings.Repeat("x", ledger.DataBytesMax)), 60)
 	for sequence := range uint64(48) {
 		f.submitTransactions(f.Client, ledgertest.SignOperations(f.keys[1], 0, sequence, operations))
-		if f.produceBlocks(1); sequence%4 == 3 {
+		f.produceBlocks(1)
+		if sequence%4 == 3 {
 			require.Value(f.Fork(2, ledgerapi.ForkReorder))
 		}
 	}

@@ -124,7 +124,8 @@ func FuzzDecodeConfig(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if text, err = expected.encode(); err != nil {
+		text, err = expected.encode()
+		if err != nil {
 			t.Fatal(err)
 		}
 		if actual, err := decodeConfig(text); err != nil || !cmp.Equal(expected, actual, configComparison) {

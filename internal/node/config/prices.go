@@ -66,7 +66,8 @@ func ParsePrices(catalog *protocol.Catalog, texts map[string]string) (map[protoc
 		if _, isDuplicate := prices[market]; isDuplicate {
 			return nil, fmt.Errorf("market %s has two prices", catalog.FormatMarket(market))
 		}
-		if prices[market], err = catalog.ParseAmount(catalog.Markets[market].Coin, text); err != nil {
+		prices[market], err = catalog.ParseAmount(catalog.Markets[market].Coin, text)
+		if err != nil {
 			return nil, fmt.Errorf("price of %s: %w", catalog.FormatMarket(market), err)
 		}
 	}

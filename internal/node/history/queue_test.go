@@ -17,7 +17,8 @@ func TestWaitForBlockEndsWithNextBlockOrTimeout(t *testing.T) {
 		queue.pop() // The signal of this block remains and must not end the wait.
 		time.AfterFunc(90*time.Second, func() { queue.push(block) })
 		for _, expected := range []time.Duration{time.Minute, 90 * time.Second} {
-			if queue.waitForBlock(t.Context(), time.Minute); time.Since(startTime) != expected {
+			queue.waitForBlock(t.Context(), time.Minute)
+			if time.Since(startTime) != expected {
 				t.Errorf("the wait ended at %s of simulated time, expected %s", time.Since(startTime), expected)
 			}
 		}

@@ -182,7 +182,8 @@ func TestFollowerResumesAcrossAForkThatItMissed(t *testing.T) {
 	}
 	waittest.WaitUntil(t, "the stream fails", func() bool { return follower.client.StreamFailures.Load() > 0 })
 	consumer.isCutOff.Store(false)
-	if consumer.waitForHead(t, origin); consumer.connectCount.Load() < 2 {
+	consumer.waitForHead(t, origin)
+	if consumer.connectCount.Load() < 2 {
 		t.Error("the new stream was not reported")
 	}
 }
@@ -231,7 +232,8 @@ func TestBroadcastReachesTheOriginWhenThePreferredEndpointKeepsTheTransaction(t 
 	slowURL := startMirror(t, origin, "POST /", func(writer http.ResponseWriter, request *http.Request) {
 		body, _ := io.ReadAll(request.Body)
 		request.Body = io.NopCloser(bytes.NewReader(body))
-		if <-broadcastDone; wait.Sleep(request.Context(), 100*time.Millisecond) { // An aborted request is dropped.
+		<-broadcastDone
+		if wait.Sleep(request.Context(), 100*time.Millisecond) { // An aborted request is dropped.
 			origin.Handler().ServeHTTP(writer, request)
 		}
 	})

@@ -29,7 +29,8 @@ func BenchmarkRoutes(b *testing.B) {
 			request := httptest.NewRequest(http.MethodGet, "/v1/"+fillParameters.Replace(route), nil)
 			for b.Loop() {
 				recorder := httptest.NewRecorder()
-				if n.server.serveRequest(recorder, request); recorder.Code != http.StatusOK {
+				n.server.serveRequest(recorder, request)
+				if recorder.Code != http.StatusOK {
 					b.Fatal(recorder.Body)
 				}
 			}

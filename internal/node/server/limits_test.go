@@ -44,7 +44,8 @@ func TestOversizedOrMalformedSubmissionIsRefused(t *testing.T) {
 		strings.Repeat("[", 100_000) + strings.Repeat("]", 100_000): "exceeded max depth",
 	} {
 		response := n.sendRequest(http.MethodPost, "/v1/transactions", body)
-		if n.expectRefusal(response, http.StatusBadRequest, api.CodeInvalidRequest, detail); len(response.body) > 2048 {
+		n.expectRefusal(response, http.StatusBadRequest, api.CodeInvalidRequest, detail)
+		if len(response.body) > 2048 {
 			t.Errorf("error has %d bytes, so it repeats the request", len(response.body))
 		}
 	}
@@ -139,10 +140,12 @@ func FuzzRequest(f *testing.F) {
 			return
 		}
 		request, recorder := httptest.NewRequest(http.MethodGet, "/", strings.NewReader(body)), httptest.NewRecorder()
-		if request.URL, request.RemoteAddr = parsed, "127.0.0.1:1"; body != "" {
+		request.URL, request.RemoteAddr = parsed, "127.0.0.1:1"
+		if body != "" {
 			request.Method = http.MethodPost
 		}
-		if n.server.serveRequest(recorder, request); recorder.Code == http.StatusInternalServerError {
+		n.server.serveRequest(recorder, request)
+		if recorder.Code == http.StatusInternalServerError {
 			t.Errorf("response is %s", recorder.Body)
 		}
 	})

@@ -57,7 +57,8 @@ func relayCall[T any](ctx context.Context, s *Server, call func() (T, error)) (r
 	if limitedTime := s.relayLimitedTime.Load(); limitedTime != nil && time.Since(*limitedTime) < relayPause {
 		return result, newRelayOverloadError()
 	}
-	if result, err = call(); err == nil {
+	result, err = call()
+	if err == nil {
 		return result, nil
 	}
 	if hasCode(err, api.CodeRateLimited) {
@@ -113,7 +114,8 @@ func (s *Server) submitTransactions(ctx context.Context, input *submitInput) (ap
 	transactions := make([]*ledger.SignedTransaction, len(input.Body.Transactions))
 	for index, encoded := range input.Body.Transactions {
 		var err error
-		if transactions[index], err = ledger.DecodeSignedTransaction(encoded); err != nil {
+		transactions[index], err = ledger.DecodeSignedTransaction(encoded)
+		if err != nil {
 			return api.SubmitResponse{}, render.NewError(api.CodeInvalidRequest,
 				"transactions[%d]: %v; nothing was submitted", index, err)
 		}

@@ -133,7 +133,8 @@ func New(options Options) (*Server, error) {
 		HandleRecords: s.hub.PublishRecords, Gate: options.Gate, Logger: options.Logger,
 	})
 	var err error
-	if s.metrics, err = s.registerMetrics(); err != nil {
+	s.metrics, err = s.registerMetrics()
+	if err != nil {
 		return nil, err
 	}
 	s.registerRoutes()

@@ -205,7 +205,8 @@ func TestRestartSkipsAndRemovesADamagedSnapshot(t *testing.T) {
 			writeFile(t, filepath.Join(node.store.directory, ".000000000030.snapshot123"), nil)
 			restarted := openNode(t, node.store.directory)
 			restarted.expectHeights(10)
-			if restarted.applyBlocks(blocks[10:], 0); restarted.chain.Head() != node.chain.Head() {
+			restarted.applyBlocks(blocks[10:], 0)
+			if restarted.chain.Head() != node.chain.Head() {
 				t.Errorf("replay gives %+v, expected %+v", restarted.chain.Head(), node.chain.Head())
 			}
 		})

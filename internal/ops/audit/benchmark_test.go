@@ -36,7 +36,8 @@ func BenchmarkMillionOrders(b *testing.B) {
 				b.Fatal(err)
 			}
 		}
-		if expectViolations(b, auditor.BuildReport(Conditions{})); len(auditor.Bids.HeldBySequence) != 1_000_000 {
+		expectViolations(b, auditor.BuildReport(Conditions{}))
+		if len(auditor.Bids.HeldBySequence) != 1_000_000 {
 			b.Fatalf("%d bids rest, expected a million", len(auditor.Bids.HeldBySequence))
 		}
 	}

@@ -132,7 +132,8 @@ func TestReplacementBlockIsRefused(t *testing.T) {
 	if err := f.ApplyBlock(f.Produce()); err != nil {
 		t.Fatal(err)
 	}
-	if f.Fork(1); f.ApplyBlock(f.Produce()) == nil {
+	f.Fork(1)
+	if f.ApplyBlock(f.Produce()) == nil {
 		t.Error("the audit accepted a second block 1")
 	}
 }

@@ -76,7 +76,8 @@ func (f *fixture) produceEmptyBlocks(count int) {
 func (f *fixture) signBatches() (transactions []ledger.IncludedTransaction) {
 	transferCount := 0
 	for _, batch := range f.chain.State().Payouts().Outstanding() {
-		if transferCount += len(batch.Payouts); transferCount > ledger.TransfersPerBlockMax {
+		transferCount += len(batch.Payouts)
+		if transferCount > ledger.TransfersPerBlockMax {
 			break
 		}
 		transactions = append(transactions, replaytest.IncludeBatch(batch))

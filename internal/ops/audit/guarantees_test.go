@@ -177,7 +177,8 @@ func TestDelegatedOperationNeedsAGrant(t *testing.T) {
 		f := newFixture(t)
 		f.produceBlock(f.NewOperations(alice, protocol.GrantTradeKey{Key: bob, ExpiryHeight: 9}),
 			f.NewOperations(bob, ask), f.NewOperations(alice, end))
-		if f.expectViolations(Conditions{}); f.chain.State().CountOrders() != 1 {
+		f.expectViolations(Conditions{})
+		if f.chain.State().CountOrders() != 1 {
 			t.Fatal("the delegated order does not rest")
 		}
 		f.modifyEvents = func(events *event.Block) { events.Rejections = nil }

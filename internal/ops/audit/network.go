@@ -80,19 +80,23 @@ func AuditNetwork(ctx context.Context, network Network) (*Report, error) { //nol
 
 func startNetworkAudit(ctx context.Context, network Network) (run *networkAudit, err error) {
 	run = &networkAudit{Network: network}
-	if run.ledger, err = ledgerhttp.NewClient(run.LedgerURL); err != nil {
+	run.ledger, err = ledgerhttp.NewClient(run.LedgerURL)
+	if err != nil {
 		return nil, err
 	}
 	if len(run.NodeURLs) > 0 {
-		if run.nodes, err = client.New(run.NodeURLs...); err != nil {
+		run.nodes, err = client.New(run.NodeURLs...)
+		if err != nil {
 			return nil, err
 		}
 	}
-	if run.details, err = run.ledger.GetDetails(ctx); err != nil {
+	run.details, err = run.ledger.GetDetails(ctx)
+	if err != nil {
 		return nil, err
 	}
 	if run.Genesis == nil {
-		if run.Genesis, err = run.fetchGenesis(ctx); err != nil {
+		run.Genesis, err = run.fetchGenesis(ctx)
+		if err != nil {
 			return nil, fmt.Errorf("get the exchange's genesis: %w", err)
 		}
 	}
@@ -227,7 +231,8 @@ func (n *networkAudit) checkCustodyAccount(ctx context.Context) error {
 
 func (n *networkAudit) fetchConditions(ctx context.Context) (err error) {
 	n.Conditions.LacksCustodyPriority = !slices.Contains(n.details.PriorityAccounts, n.Genesis.Custody.Address)
-	if n.Conditions.Forks, err = n.ledger.ListForks(ctx); err != nil {
+	n.Conditions.Forks, err = n.ledger.ListForks(ctx)
+	if err != nil {
 		return err
 	}
 	n.Conditions.Holds, err = n.ledger.ListHolds(ctx)

@@ -175,7 +175,8 @@ func (t *allocationTable) parseBalances(r row) ([]uint64, error) {
 				t.header.cells[column.index], text, t.format.decimalSeparator)
 		}
 		var err error
-		if balances[column.asset], err = t.catalog.ParseAmount(column.asset, normalized); err != nil {
+		balances[column.asset], err = t.catalog.ParseAmount(column.asset, normalized)
+		if err != nil {
 			return nil, fmt.Errorf("%s: %w", t.header.cells[column.index], err)
 		}
 	}

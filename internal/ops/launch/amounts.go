@@ -33,7 +33,8 @@ func (a amounts) addAll(other amounts) {
 // subtract takes up to amount from owner and returns the part that owner did not have.
 func (a amounts) subtract(owner ledger.Address, amount uint64) (shortfall uint64) {
 	taken := min(a[owner], amount)
-	if a[owner] -= taken; a[owner] == 0 {
+	a[owner] -= taken
+	if a[owner] == 0 {
 		delete(a, owner)
 	}
 	return amount - taken
@@ -55,7 +56,8 @@ func (w weights) add(owner ledger.Address, amount uint64, factor *big.Int) {
 		return
 	}
 	product := new(big.Int).SetUint64(amount)
-	if product.Mul(product, factor); w[owner] != nil {
+	product.Mul(product, factor)
+	if w[owner] != nil {
 		product.Add(product, w[owner])
 	}
 	w[owner] = product

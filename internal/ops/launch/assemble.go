@@ -71,10 +71,12 @@ func (o *Options) completeGenesis(ctx context.Context, genesis *protocol.Genesis
 	if o.IsDryRun {
 		return summarizeGenesis(genesis, &details), nil
 	}
-	if genesis.Start, err = o.handOverCustody(ctx, genesis, &custody); err != nil {
+	genesis.Start, err = o.handOverCustody(ctx, genesis, &custody)
+	if err != nil {
 		return nil, err
 	}
-	if custody, err = o.Ledger.GetAccountAt(ctx, custody.Address, genesis.Start.Height); err != nil {
+	custody, err = o.Ledger.GetAccountAt(ctx, custody.Address, genesis.Start.Height)
+	if err != nil {
 		return nil, err
 	}
 	if err := o.allocateBalances(ctx, genesis, &custody, genesis.Start.Height, allocate); err != nil {

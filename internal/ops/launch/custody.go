@@ -65,7 +65,8 @@ func (o *Options) handOverCustody(
 	startHeight := custody.Height
 	if handover != nil {
 		o.ReportProgress(fmt.Sprintf("handing custody account %s to %d operators", custody.Address, len(genesis.Operators)))
-		if startHeight, err = o.sendUntilFinal(ctx, *handover); err != nil {
+		startHeight, err = o.sendUntilFinal(ctx, *handover)
+		if err != nil {
 			return ledger.BlockRef{}, fmt.Errorf("hand over custody: %w", err)
 		}
 	}

@@ -51,7 +51,8 @@ func TestEntrySignaturesCoverEveryField(t *testing.T) {
 		},
 	} {
 		entry := newTestEntry(t, 0)
-		if tamper(entry); entry.Validate() == nil {
+		tamper(entry)
+		if entry.Validate() == nil {
 			t.Errorf("an entry is valid after a change: %s", name)
 		}
 	}

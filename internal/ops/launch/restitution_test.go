@@ -72,7 +72,8 @@ func (f *theftFixture) export(coinsPaidIn uint64) *restitution {
 	result := computeRestitution(f.frozen, paidIn, successor.Operators)
 	err := result.debitBonds(successor.Operators)
 	successor.Allocations = result.balances.listAllocations()
-	if err = errors.Join(err, checkTokensConserved(f.genesis, successor)); err != nil {
+	err = errors.Join(err, checkTokensConserved(f.genesis, successor))
+	if err != nil {
 		f.t.Fatal(err)
 	}
 	if supplies := successor.ComputeSupplies(); supplies[replaytest.Coin] != coinsPaidIn || supplies[replaytest.USD] != 0 {

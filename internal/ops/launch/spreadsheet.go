@@ -50,7 +50,8 @@ func readSpreadsheet(input io.Reader, isHeader func(cells []string) bool) (title
 		reader.Comma, reader.FieldsPerRecord = separator, -1
 		// With tabs, trimming leading space would swallow empty cells.
 		reader.TrimLeadingSpace = separator != '\t'
-		if titles, header, err = findHeader(reader, isHeader); err == nil {
+		titles, header, err = findHeader(reader, isHeader)
+		if err == nil {
 			rows, err = readRemainingRows(reader)
 			return titles, header, rows, err
 		}
@@ -63,7 +64,8 @@ func findHeader(reader *csv.Reader, isHeader func(cells []string) bool) (titles 
 	reader.LazyQuotes = true
 	defer func() { reader.LazyQuotes = false }()
 	for range titleLinesMax {
-		if header, err = readRow(reader); err != nil || isHeader(header.cells) {
+		header, err = readRow(reader)
+		if err != nil || isHeader(header.cells) {
 			return titles, header, err
 		}
 		titles = append(titles, header)
@@ -92,7 +94,8 @@ func readRow(reader *csv.Reader) (row, error) {
 		}
 		cellCount := 0
 		for index, cell := range cells {
-			if cells[index] = strings.TrimFunc(cell, isInvisible); cells[index] != "" {
+			cells[index] = strings.TrimFunc(cell, isInvisible)
+			if cells[index] != "" {
 				cellCount = index + 1
 			}
 		}

@@ -164,7 +164,8 @@ func openTerminal(t *testing.T) *terminal {
 	t.Cleanup(func() {
 		_ = syscall.Kill(-shell.Process.Pid, syscall.SIGKILL) // The group is empty if the shell has exited.
 		_ = shell.Wait()
-		if term.check(transcript.Close()); t.Failed() {
+		term.check(transcript.Close())
+		if t.Failed() {
 			t.Logf("%s", require.Value(os.ReadFile(transcript.Name())))
 		}
 	})

@@ -115,12 +115,14 @@ func TestRecoveryCollectorSubmitsOnlyWhatTheMempoolLacks(t *testing.T) {
 	pool := set.newPool(collector, batches)
 	set.addShares(pool, set.listOthers(collector), batches...)
 	pool.HandleLedgerConnect()
-	if set.requireSubmission(t, pool, 0); pool.TakeMempoolQuery() {
+	set.requireSubmission(t, pool, 0)
+	if pool.TakeMempoolQuery() {
 		t.Fatal("a node that collects nothing queried the mempool")
 	}
 
 	pool.OpenRecoveryRound(computeBlockHash(2))
-	if set.requireSubmission(t, pool, 0); !pool.TakeMempoolQuery() {
+	set.requireSubmission(t, pool, 0)
+	if !pool.TakeMempoolQuery() {
 		t.Fatal("the recovery collector did not query the mempool")
 	}
 	pool.HandlePendingSequence(2)

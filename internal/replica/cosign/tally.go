@@ -99,7 +99,8 @@ func (t *tally) selectCandidates() []*candidate {
 			}
 			selected = append(selected, entry)
 			signers.Add(entry.keyIndex)
-			if weight += t.batch.Authority.Keys[entry.keyIndex].Weight; weight >= t.batch.Authority.Threshold {
+			weight += t.batch.Authority.Keys[entry.keyIndex].Weight
+			if weight >= t.batch.Authority.Threshold {
 				return selected
 			}
 		}

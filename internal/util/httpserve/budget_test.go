@@ -45,7 +45,8 @@ func sendText(t *testing.T, server *httptest.Server, text string) *bufio.Reader 
 	}
 	t.Cleanup(func() { _ = socket.Close() })
 	_, err = io.WriteString(socket, text)
-	if err = errors.Join(err, socket.SetDeadline(time.Now().Add(time.Minute))); err != nil {
+	err = errors.Join(err, socket.SetDeadline(time.Now().Add(time.Minute)))
+	if err != nil {
 		t.Fatal(err)
 	}
 	return bufio.NewReader(socket)

@@ -39,7 +39,8 @@ func (b *streamedBook) applyAndVerify(ctx context.Context, node *target, message
 		return err
 	}
 	expected := streamedBook{quantities: make(map[string]string)}
-	if expected.applyLevels(response.Levels); !maps.Equal(b.quantities, expected.quantities) {
+	expected.applyLevels(response.Levels)
+	if !maps.Equal(b.quantities, expected.quantities) {
 		return fmt.Errorf("the streamed book differs from the HTTP response at block %d", response.Height)
 	}
 	b.checkCount++

@@ -74,7 +74,8 @@ func startSubscribers(ctx context.Context, node *target, subjects subjects, coun
 func (p *subscriberPool) connectSubscriber(ctx context.Context, s *subscriber, topics []string) (err error) {
 	options := &websocket.DialOptions{HTTPClient: p.node.client}
 	//nolint:bodyclose // Dial closes the body.
-	if s.connection, _, err = websocket.Dial(ctx, p.node.url+api.StreamPath, options); err != nil {
+	s.connection, _, err = websocket.Dial(ctx, p.node.url+api.StreamPath, options)
+	if err != nil {
 		return err
 	}
 	s.connection.SetReadLimit(responseBytesMax)

@@ -42,7 +42,8 @@ func newTarget(url string) *target {
 func (t *target) recordFailure(err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.failureCount++; len(t.failures) < reportedFailuresMax {
+	t.failureCount++
+	if len(t.failures) < reportedFailuresMax {
 		t.failures = append(t.failures, err.Error())
 	}
 }

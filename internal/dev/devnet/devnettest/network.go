@@ -104,7 +104,8 @@ func (n *Network) DropTransactions(sender ledger.Address, depth int) {
 	n.check(n.StartLedger(n.t.Context()))
 	n.check(n.Ledger.SetHold(n.t.Context(), sender, false))
 	after, err := n.Ledger.GetAccount(n.t.Context(), sender)
-	if n.check(err); after.Sequences == before.Sequences {
+	n.check(err)
+	if after.Sequences == before.Sequences {
 		n.t.Fatalf("the top %d blocks held no transaction of %s", depth, sender)
 	}
 }

@@ -31,13 +31,15 @@ func (b *block) getUpdate(t topic) []byte {
 	case api.TopicBlocks:
 		content.Block = new(b.renderer.RenderBlock(b.Block))
 	case api.TopicTradesPrefix:
-		if content.Trades = b.renderTrades(t); content.Trades == nil {
+		content.Trades = b.renderTrades(t)
+		if content.Trades == nil {
 			b.updates[t.name] = nil
 			return nil
 		}
 	default:
 		// A miss is not cached: subscribers choose the addresses, so their number has no bound.
-		if content.Account = b.renderAccountEvents(t.owner); content.Account == nil {
+		content.Account = b.renderAccountEvents(t.owner)
+		if content.Account == nil {
 			return nil
 		}
 	}

@@ -54,7 +54,8 @@ type corkingHijacker struct {
 
 // Hijack implements http.Hijacker.
 func (h corkingHijacker) Hijack() (_ net.Conn, buffered *bufio.ReadWriter, err error) {
-	if h.socket.Conn, buffered, err = http.NewResponseController(h.ResponseWriter).Hijack(); err != nil {
+	h.socket.Conn, buffered, err = http.NewResponseController(h.ResponseWriter).Hijack()
+	if err != nil {
 		return nil, nil, err
 	}
 	buffered.Writer.Reset(h.socket) // Hijack has flushed it.

@@ -19,18 +19,21 @@ var ErrSlowSubscriber = errors.New("subscriber does not read its messages")
 
 // queueMessage never blocks. If the queue is full, it ends the connection. The caller holds h.mutex.
 func (h *Hub) queueMessage(s *subscriber, message []byte) {
-	if s.hasOverflowed = s.hasOverflowed || len(s.queue) == queuedMessagesMax; s.hasOverflowed {
+	s.hasOverflowed = s.hasOverflowed || len(s.queue) == queuedMessagesMax
+	if s.hasOverflowed {
 		s.disconnect(ErrSlowSubscriber)
 		return
 	}
-	if s.queue = append(s.queue, message); !s.isScheduled {
+	s.queue = append(s.queue, message)
+	if !s.isScheduled {
 		h.scheduleDelivery(s)
 	}
 }
 
 func (h *Hub) scheduleDelivery(s *subscriber) {
 	s.isScheduled = true
-	if h.scheduled = append(h.scheduled, s); len(h.scheduled) == 1 {
+	h.scheduled = append(h.scheduled, s)
+	if len(h.scheduled) == 1 {
 		go h.deliverNext()
 	}
 }
@@ -50,13 +53,15 @@ func (h *Hub) deliverNext() {
 	}
 	timeout := time.AfterFunc(writeTimeout, func() { s.disconnect(ErrSlowSubscriber) })
 	err := s.writeMessages(messages)
-	if timeout.Stop(); err != nil {
+	timeout.Stop()
+	if err != nil {
 		s.disconnect(err)
 		return
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if s.isScheduled = false; len(s.queue) > 0 {
+	s.isScheduled = false
+	if len(s.queue) > 0 {
 		h.scheduleDelivery(s)
 	}
 }

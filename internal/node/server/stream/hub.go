@@ -69,7 +69,8 @@ func (h *Hub) PublishRecords(records *history.Records) {
 	head := &block{Records: records, renderer: h.renderer, updates: make(map[string][]byte)}
 	h.window.addBlock(head)
 	for _, channel := range h.channels {
-		if channel.quietBlocks++; channel.prefix == api.TopicBookPrefix {
+		channel.quietBlocks++
+		if channel.prefix == api.TopicBookPrefix {
 			h.refreshBook(channel)
 		} else {
 			h.broadcastMessage(channel, head.getUpdate(channel.topic))

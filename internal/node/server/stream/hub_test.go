@@ -81,7 +81,8 @@ func (c *testClient) expectMessages(t *testing.T, expected ...string) {
 		if err := json.Unmarshal(c.received[0], &message); err != nil {
 			t.Fatal(err)
 		}
-		if actual = append(actual, fmt.Sprint(message.Type, " ", message.Height)); message.Error != nil {
+		actual = append(actual, fmt.Sprint(message.Type, " ", message.Height))
+		if message.Error != nil {
 			actual[len(actual)-1] = message.Error.Code
 		}
 	}
@@ -96,7 +97,8 @@ func TestSubscribersShareOneEncoding(t *testing.T) {
 		live := newTestClient(t, hub).subscribeTo("blocks", "")
 		publishEmptyBlocks(hub, 1, 1)
 		resumed := newTestClient(t, hub).subscribeTo("blocks", api.FormatStreamCursor(newBlockRef(0)))
-		if synctest.Wait(); &live.received[1][0] != &resumed.received[1][0] {
+		synctest.Wait()
+		if &live.received[1][0] != &resumed.received[1][0] {
 			t.Error("the update was encoded twice")
 		}
 	})
@@ -121,7 +123,8 @@ func TestSlowSubscriberIsDisconnectedAndOthersContinue(t *testing.T) {
 func TestStalledWriteTimesOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		stalled := newStalledClient(t, newTestHub())
-		if <-stalled.ctx.Done(); !errors.Is(context.Cause(stalled.ctx), ErrSlowSubscriber) {
+		<-stalled.ctx.Done()
+		if !errors.Is(context.Cause(stalled.ctx), ErrSlowSubscriber) {
 			t.Errorf("the subscriber ended with %v, expected ErrSlowSubscriber", context.Cause(stalled.ctx))
 		}
 	})
@@ -220,7 +223,8 @@ func TestTopicsAreBoundedAndReleased(t *testing.T) {
 			client.subscribeTo("account:"+ledger.Address{byte(index)}.String(), "")
 		}
 		client.expectMessages(t, append(slices.Repeat([]string{"subscribed 0"}, topicsPerSubscriberMax), api.CodeTooLarge)...)
-		if hub.removeSubscriber(client.subscriber); len(hub.channels) > 0 {
+		hub.removeSubscriber(client.subscriber)
+		if len(hub.channels) > 0 {
 			t.Errorf("%d topics remain without subscribers", len(hub.channels))
 		}
 	})
@@ -236,7 +240,8 @@ func FuzzHandleRequest(f *testing.F) {
 			publishEmptyBlocks(hub, 1, 4)
 			client := newTestClient(t, hub)
 			hub.handleRequest(client.ctx, client.subscriber, encoded, func(bool) error { return nil })
-			if synctest.Wait(); len(client.received) == 0 || !json.Valid(client.received[0]) {
+			synctest.Wait()
+			if len(client.received) == 0 || !json.Valid(client.received[0]) {
 				t.Errorf("replies are %q, expected at least one in JSON", client.received)
 			}
 		})

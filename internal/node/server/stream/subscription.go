@@ -116,7 +116,8 @@ func (h *Hub) removeSubscription(s *subscriber, topicName string) {
 		return
 	}
 	delete(s.channels, topicName)
-	if delete(target.subscribers, s); len(target.subscribers) == 0 {
+	delete(target.subscribers, s)
+	if len(target.subscribers) == 0 {
 		delete(h.channels, topicName)
 	}
 }
