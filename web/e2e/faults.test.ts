@@ -23,6 +23,12 @@ async function expectPayouts(app: TradingPage, count: number, totalCoins: number
   expect(await app.readRows("Withdrawals and refunds")).toHaveLength(count);
 }
 
+/** Returns whether no transaction is left in the list. */
+async function dismissFinalActivities(app: TradingPage): Promise<boolean> {
+  await app.findButton("Dismiss").evaluateAll((buttons: HTMLElement[]) => buttons.forEach((button) => button.click()));
+  return (await app.page.getByRole("article").count()) === 0;
+}
+
 test("a withdrawal that a fork drops is rolled back, resubmitted and paid once", async () => {
   const { app, client } = await openFundsView();
   // A fork drops each transaction at random, so the test withdraws until one is dropped.
@@ -35,7 +41,7 @@ test("a withdrawal that a fork drops is rolled back, resubmitted and paid once",
       if (!isDropped) await devnet.forkChain(depth);
       isDropped = (await client.api.getLedgerTransaction(transactionId)).status !== "included";
     }
-    if (!isDropped) await devnet.stepUntilSettled(app.findActivity("Withdraw").waitFor({ state: "detached" }));
+    if (!isDropped) await devnet.stepUntil(() => dismissFinalActivities(app));
   }
   await app.waitForText("A fork removed it from its block");
   await app.waitForText(`Max ${101 - withdrawalCount}.000`);

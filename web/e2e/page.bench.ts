@@ -83,7 +83,7 @@ test("update of the trade view", async () => {
   await page.goto(nodeUrl);
   await measureLoad(page);
   const session = await page.context().newCDPSession(page);
-  await session.send("Performance.enable");
+  await session.send("Performance.enable", { timeDomain: "threadTicks" });
   const readMetric = async (name: string): Promise<number> =>
     (await session.send("Performance.getMetrics")).metrics.find((metric) => metric.name === name)?.value ?? NaN;
   const taskSecondsBefore = await readMetric("TaskDuration");
@@ -91,7 +91,7 @@ test("update of the trade view", async () => {
   const taskMs = ((await readMetric("TaskDuration")) - taskSecondsBefore) * 1000;
   await session.send("HeapProfiler.collectGarbage");
   const heapMiB = (await readMetric("JSHeapUsedSize")) / 2 ** 20;
-  console.log(`main thread: ${(taskMs / BLOCK_COUNT).toFixed(1)} ms a block; heap: ${heapMiB.toFixed(1)} MiB`);
+  console.log(`main thread: ${(taskMs / BLOCK_COUNT).toFixed(1)} ms of CPU a block; heap: ${heapMiB.toFixed(1)} MiB`);
 });
 
 test("unlocking a key", async () => {

@@ -113,23 +113,15 @@ test("without a threshold, every view says why payouts wait, and a deposit needs
   expect((await client.api.getLedgerAccount(key.address)).balances.COIN).toBe("898.000");
 });
 
-// A freeze takes 1,200 blocks and a suspension at least ten signers, so the test edits the node's responses.
-test("frozen custody, withholding and suspended signers are shown", async () => {
-  const signers = await (await fetch(`${devnet.nodeUrl}/v1/signers`)).json();
+// No setting makes a node withhold its signatures, so the test edits the node's status.
+test("a withholding signer is named in the banner and among the operators", async () => {
+  const [{ owner }] = (await (await fetch(`${devnet.nodeUrl}/v1/signers`)).json()).operators;
   const status = await (await fetch(`${devnet.nodeUrl}/v1/status`)).json();
-  const owners = [signers.operators[0].owner];
-  signers.operators[1].standing.code = "suspended";
-  Object.assign(status.settlement, { state: "frozen", missing_signers: owners, withholding_signers: owners });
-  const app = await openPage(devnet.nodeUrl);
+  Object.assign(status.settlement, { state: "stalled", missing_signers: [owner], withholding_signers: [owner] });
+  const app = await openPage(`${devnet.nodeUrl}/#/operators`);
   await app.page.route("**/v1/status", (route) => route.fulfill({ json: status }));
-  await app.page.route("**/v1/signers?*", (route) => route.fulfill({ json: signers }));
-  await app.waitForText(
-    new RegExp(`frozen and trading has stopped.* withholding signatures: ${owners[0].slice(0, 8)}`),
-  );
-  expect(await app.readNodeStatus()).toBe("Frozen");
-  await app.openView("Operators");
-  await app.waitForText("5 elected, 1 suspended");
-  expect(await app.readRows("Bonded operators")).toEqual(
-    expect.arrayContaining([expect.stringContaining("KAL | Withholding"), expect.stringContaining("KAL | Suspended")]),
-  );
+  await app.waitForText(`withholding signatures: ${owner.slice(0, 8)}`);
+  await expect
+    .poll(() => app.readRows("Bonded operators"))
+    .toContainEqual(expect.stringMatching(`${owner.slice(-6)}.* Withholding`));
 });

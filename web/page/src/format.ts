@@ -7,7 +7,7 @@ const MONTH_DAY_FORMAT = new Intl.DateTimeFormat("en-US", { month: "short", day:
 
 /** Adds thousands separators to a decimal string without converting it to a float. */
 export function formatDecimal(text: Decimal | undefined): string {
-  return text?.replace(/\d+/, (whole) => BigInt(whole).toLocaleString("en-US")) ?? MISSING_VALUE;
+  return text?.replace(/\d+/, (whole) => whole.replace(/\B(?=(\d{3})+$)/g, ",")) ?? MISSING_VALUE;
 }
 
 export function formatInteger(value: number): string {

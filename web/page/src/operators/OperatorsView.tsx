@@ -164,7 +164,7 @@ function buildColumns({ active, height }: wire.Signers): Column<wire.Operator>[]
       renderCell: ({ standing, return_height: returnHeight = 0 }) => (
         <span title={standing.explanation}>
           {formatCode(standing.code)}
-          {returnHeight > height && ` until block ${formatInteger(returnHeight)} or later`}
+          {returnHeight > height && <p class="hint">until {formatInteger(returnHeight)} or later</p>}
         </span>
       ),
     },

@@ -1,7 +1,7 @@
 import type { AccountQuery, wire } from "@kaldera/client";
 import { client } from "./node";
 
-/** Joins up to pageCountMax pages of orders. The result has the heights of the first page and the cursor of the last. */
+/** Joins up to pageCountMax pages of orders. The result has the block and the cursor of the last page. */
 export async function listOrderPages(
   address: string,
   query: AccountQuery,
@@ -10,5 +10,5 @@ export async function listOrderPages(
   const page = await client.api.listAccountRecords(address, "orders", query);
   if (!page.next_cursor || pageCountMax === 1) return page;
   const rest = await listOrderPages(address, { ...query, cursor: page.next_cursor }, pageCountMax - 1);
-  return { ...page, items: [...page.items, ...rest.items], next_cursor: rest.next_cursor };
+  return { ...rest, items: [...page.items, ...rest.items] };
 }

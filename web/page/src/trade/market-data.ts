@@ -1,16 +1,15 @@
 import type { MarketRules, wire } from "@kaldera/client";
+import { useMemo } from "preact/hooks";
 import { decodeUnits } from "../format";
 import { client, getNetwork, isCurrent, markets } from "../state/node";
-import { listOrderPages } from "../state/pages";
 import { type Query, useQuery } from "../state/query";
 import type { PreviewContext } from "./order-preview";
 import { listBenchmarks } from "./order-risks";
+import { createOwnOrdersLoader } from "./own-orders";
 
 /** The most levels of a side that a node returns. */
 export const BOOK_DEPTH = 1000;
 const TRADE_COUNT = 40;
-const OWN_ORDERS_PAGE_SIZE = 500;
-const OWN_ORDERS_PAGE_COUNT_MAX = 6;
 
 /** What the page knows of one market. It comes over HTTP, so that it needs no WebSocket. */
 export interface MarketData {
@@ -24,21 +23,17 @@ export interface MarketData {
 
 export function useMarketData(market: MarketRules, address: string | undefined): MarketData {
   const { symbol } = market;
-  return {
-    market,
-    book: useQuery(() => client.api.getBook(symbol, BOOK_DEPTH), [symbol]),
-    ownOrders: useQuery(async () => {
-      if (!address) return { items: [] };
-      return listOrderPages(address, { market: symbol, limit: OWN_ORDERS_PAGE_SIZE }, OWN_ORDERS_PAGE_COUNT_MAX);
-    }, [symbol, address]),
-    trades: useQuery(async () => {
-      const [{ items }, tickers] = await Promise.all([
-        client.api.listTrades(symbol, { limit: TRADE_COUNT }),
-        client.api.listTickers(),
-      ]);
-      return { items, nowMs: tickers.items[0]?.timestamp_ms ?? 0 };
-    }, [symbol]),
-  };
+  const loadOwnOrders = useMemo(() => address && createOwnOrdersLoader(address, symbol), [address, symbol]);
+  const book = useQuery(() => client.api.getBook(symbol, BOOK_DEPTH), [symbol]);
+  const ownOrders = useQuery(async () => (loadOwnOrders ? loadOwnOrders() : { items: [] }), [loadOwnOrders]);
+  const trades = useQuery(async () => {
+    const [{ items }, tickers] = await Promise.all([
+      client.api.listTrades(symbol, { limit: TRADE_COUNT }),
+      client.api.listTickers(),
+    ]);
+    return { items, nowMs: tickers.items[0]?.timestamp_ms ?? 0 };
+  }, [symbol]);
+  return { market, book, ownOrders, trades };
 }
 
 export function buildPreviewContext(
