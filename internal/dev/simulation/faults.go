@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/core/replay"
@@ -43,10 +44,10 @@ var nodeFaultKinds = []fault{
 	{"silent", 3, func(_ *simulation, n *node) { n.mode = faulty.Silent }},
 }
 
-// wrongHashFaults occur only in runs in which the minority node cannot come to hold half of the weight.
+// wrongHashFaults do not occur beside a coalition that can seat minimum bonds, and so make any node a majority.
 var wrongHashFaults = []fault{
-	{"wrong_hashes", 4, func(s *simulation, _ *node) { s.getMinorityNode().mode = faulty.WrongHashes }},
-	{"corrupt_state", 4, (*simulation).corruptState},
+	{"wrong_hashes", 2, func(s *simulation, _ *node) { s.getMinorityNode().mode = faulty.WrongHashes }},
+	{"corrupt_state", 2, (*simulation).corruptState},
 }
 
 var otherFaultKinds = []fault{
@@ -124,7 +125,7 @@ func (s *simulation) drawFaultMix() func() {
 	default:
 		mix = slices.Concat(traderAttacks, coalitionAttacks)
 	}
-	if !s.hasSkewedBonds && !s.coalition.exists() {
+	if s.coalition.percentMax <= safeUnsuspendedPercent {
 		mix = append(mix, wrongHashFaults...)
 	}
 	for index := range mix {
@@ -148,17 +149,38 @@ func (s *simulation) drawFaultMix() func() {
 func (s *simulation) injectFault(kind fault, target *node) {
 	s.logEvent("%s (node %d)", kind.name, target.index)
 	s.result.Counts["fault_"+kind.name]++
+	linksBefore := s.listLinkStates()
 	kind.inject(s, target)
-	s.checker.lastFaultHeight = s.ledger.Head().Height
+	if !slices.Equal(linksBefore, s.listLinkStates()) {
+		s.checker.lastFaultHeight = s.ledger.Head().Height
+	}
 	s.updateConnections()
 	s.checker.recordFaults()
 }
 
+// linkState is what decides whether a node can use or offer a route.
+type linkState struct {
+	nodeFaults
+	process   *process
+	isRunning bool
+}
+
+func (s *simulation) listLinkStates() (states []linkState) {
+	for _, n := range s.nodes {
+		states = append(states, linkState{n.nodeFaults, n.process, n.isRunning()})
+	}
+	return states
+}
+
 func (s *simulation) drawNode() *node { return s.nodes[s.random.IntN(len(s.nodes))] }
 
-// getMinorityNode returns the only node that ever attests a wrong hash. A majority
+// getMinorityNode returns the smallest genesis signer, which alone ever attests a wrong hash. A majority
 // with a wrong hash is meant to halt the others.
-func (s *simulation) getMinorityNode() *node { return s.nodes[0] }
+func (s *simulation) getMinorityNode() *node {
+	return slices.MinFunc(s.nodes[:len(s.network.Exchange.Operators)], func(a, b *node) int {
+		return cmp.Compare(s.network.FindGenesisOperator(a.index).Bond, s.network.FindGenesisOperator(b.index).Bond)
+	})
+}
 
 func (n *node) isRunning() bool {
 	return n.process != nil && !n.process.isPaused && !n.process.isCorrupt

@@ -88,8 +88,8 @@ var plantedBugs = []struct {
 	}},
 }
 
-// seedsMax bounds a search, which ends at its first match.
-const seedsMax = 1_000
+// seedsMax bounds a search, which ends at its first match. CI simulates as many seeds.
+const seedsMax = 200
 
 var expectedViolation = flag.String("violation", "", "the pattern that TestSearch must find")
 
@@ -98,11 +98,7 @@ func TestSearch(t *testing.T) {
 	if *expectedViolation == "" {
 		t.Skip("-violation is not set")
 	}
-	var options Options
-	if strings.HasPrefix(*expectedViolation, "violation_G2") {
-		options.CoalitionPercent = 90 // Only a threshold can vote and expel.
-	}
-	searchSeeds(t, options, *expectedViolation)
+	searchSeeds(t, Options{}, *expectedViolation)
 }
 
 func searchSeeds(t *testing.T, options Options, expected string) {

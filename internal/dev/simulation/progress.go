@@ -28,7 +28,7 @@ type progress struct {
 	connectedIntervals map[*process]int
 	// reachableIntervals is the same for processes that reach the ledger at least through a peer, at any height.
 	reachableIntervals map[*process]int
-	// lastFaultHeight is the ledger's head at the latest injected fault.
+	// lastFaultHeight is the ledger's head at the latest fault of a node's links or process.
 	lastFaultHeight uint64
 	// unreliableUntilMs is when the last request that the network may have lost has timed out.
 	unreliableUntilMs uint64
