@@ -97,7 +97,8 @@ seed 13. The audit does the same.
 | A stalled batch lost a block after a fork | The fork's tip opened no recovery round | Product: it does |
 | A panic when nodes share a verified block | Prefetch hints of the previous state | Product: reset them |
 | Correct nodes suspect a divergence | With a fixed weight cap, one node of a shrunken set can be a majority | Model: wrong hashes only where it cannot |
-| 5 of 3,600: a relayed batch was not pending after two intervals | The new check allowed nothing for finding a source after a further fault | Check: four intervals within four blocks of a fault, and otherwise still two |
+| 5 of 3,600: a relayed batch was not pending after two intervals | The new check allowed nothing for finding a source after a further fault | Check: four intervals within four blocks of a fault of links or processes, and otherwise still two |
+| 1 of 1,649: the same | A cut-off node was replaying from genesis through the relay, at one block a round trip | Check: a syncing node counts only if its head stops advancing |
 
 The fixed weight cap came from writing the check, before any run: a 57% coalition with very unequal bonds reaches 75% if its own small
 members leave and so raise the median.

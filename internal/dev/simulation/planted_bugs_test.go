@@ -98,7 +98,11 @@ func TestSearch(t *testing.T) {
 	if *expectedViolation == "" {
 		t.Skip("-violation is not set")
 	}
-	searchSeeds(t, Options{}, *expectedViolation)
+	var options Options
+	if *expectedViolation == violationLowStake {
+		options.CoalitionPercent = 90 // Few seeds of the default mix lose enough collateral in one rotation.
+	}
+	searchSeeds(t, options, *expectedViolation)
 }
 
 func searchSeeds(t *testing.T, options Options, expected string) {

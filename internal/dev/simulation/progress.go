@@ -74,8 +74,13 @@ func (c *checker) checkProgress() {
 		if n.process == nil || n.process.delayedUntilMs > c.nowMs {
 			continue
 		}
-		c.reachableIntervals[n.process] = previousReachable[n.process] + 1
-		if status := n.process.replica.GetStatus(); status.State == replica.Live && status.Head == c.reference.Head() {
+		status := n.process.replica.GetStatus()
+		// A restarted node may not sign before it has caught up, but it must keep advancing.
+		if status.State != replica.Syncing || status.Head.Height == n.process.checkedHeight {
+			c.reachableIntervals[n.process] = previousReachable[n.process] + 1
+		}
+		n.process.checkedHeight = status.Head.Height
+		if status.State == replica.Live && status.Head == c.reference.Head() {
 			c.working = append(c.working, n.process)
 			c.connectedIntervals[n.process] = previousConnected[n.process] + 1
 		}
