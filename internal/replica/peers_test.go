@@ -116,3 +116,22 @@ func TestFourPeersGetAttestationsWithABlockAndTheOthersAfterADelay(t *testing.T)
 		require.Equal(t, step.messageCount, uint64(len(n.TakeOutput().Messages)))
 	}
 }
+
+func TestPeerKeepsItsOwnerAfterAKeyReplacementUntilItDisconnects(t *testing.T) {
+	n := newLiveNode(t, 0)
+	n.replaceKey(1, 20)
+	n.HandlePeerConnect(getSignerKey(20))
+	n.replaceKey(1, 21)
+	require.Equal(t, n.genesis.Operators[1].Owner, n.ListPeers()[0].Owner)
+	n.HandlePeerDisconnect(getSignerKey(20))
+	n.applyBlock()
+	require.Equal(t, 0, len(n.ListPeers()))
+}
+
+func TestReconnectionDiscardsUncomparedAttestations(t *testing.T) {
+	n := newLiveNode(t, 0)
+	n.receiveAttestations(conflictingCheckpoint, 1)
+	n.HandlePeerConnect(getSignerKey(1))
+	n.applyEmptyBlocks(3)
+	require.Equal(t, replica.AgreementUnknown, n.ListPeers()[0].Agreement)
+}

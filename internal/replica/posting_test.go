@@ -3,6 +3,8 @@ package replica_test
 import (
 	"testing"
 
+	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/replica"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -122,8 +124,6 @@ func TestOnlyAChangedPriceOrARefusalCausesAnEarlyHeartbeat(t *testing.T) {
 		n.runAt(0)
 	}
 	require.Equal(t, []uint64{2, 1}, []uint64{n.GetCounters().HeartbeatsSent, n.GetCounters().HeartbeatsRefused})
-	operator, _ := n.Chain().State().Signers().FindOperatorByKey(getSignerKey(0))
-	require.Equal(t, "node.example:1", operator.Endpoint) // The node has no configured endpoint.
 }
 
 func TestUnansweredHeartbeatIsNotStartedAgain(t *testing.T) {
@@ -133,4 +133,34 @@ func TestUnansweredHeartbeatIsNotStartedAgain(t *testing.T) {
 		n.SetPrices(map[protocol.MarketID]uint64{0: uint64(price)})
 		require.Equal(t, expectedCount, len(n.TakeOutput().AccountQueries))
 	}
+}
+
+func TestHeartbeatCarriesOnlyAConfiguredEndpointThatDiffers(t *testing.T) {
+	for endpoint, operationCount := range map[string]int{"": 3, "node.example:1": 3, "node.example:99": 4} {
+		n := newSyncingNode(t)
+		n.Replica = replica.New(replica.Config{Genesis: n.genesis, Keys: []*ledger.PrivateKey{replaytest.SigningKey(0)}, Endpoint: endpoint}, n.Chain())
+		n.applyBlock()
+		n.runAt(0)
+		require.Equal(t, operationCount, len(n.mempool[0].Operations))
+	}
+}
+
+func TestDroppedHeartbeatIsRepeatedAlthoughThePreviousOneWasIncluded(t *testing.T) {
+	n := newLiveNode(t, 0)
+	n.applyBlock()
+	n.SetPrices(map[protocol.MarketID]uint64{0: 1})
+	n.runAt(0)
+	n.mempool = nil
+	n.applyEmptyBlocks(1 + ledger.FinalityDepth)
+	n.runAt(0)
+	require.Equal(t, 1, len(n.mempool))
+}
+
+func TestNodeThatAppliesTwoMissesAtOnceStillSendsAHeartbeat(t *testing.T) {
+	n := newLiveNode(t, 0)
+	n.sealRefunds(1)
+	n.applyEmptyBlocks(2)
+	n.areSubmissionsLost = true
+	require.Equal(t, 1_200, n.runAt(1_190)) // The mempool check precedes the retry of the post.
+	require.Equal(t, 1, n.GetCounters().HeartbeatsRefused)
 }

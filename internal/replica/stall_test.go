@@ -59,3 +59,25 @@ func TestOnlyAHealthySignerThatHasAppliedTheMissIsWithholding(t *testing.T) {
 	n.applyBlock()
 	require.Equal(t, []ledger.Address{n.genesis.Operators[0].Owner}, n.GetSettlement().WithholdingSigners)
 }
+
+func TestReplacementOfTheHeadCausesNeitherAPostNorAStall(t *testing.T) {
+	n := newLiveNode(t, 0)
+	n.sealRefunds(1)
+	n.executeOldestBatch()
+	n.producer.Fork(1)
+	n.applyEmptyBlocks(2)
+	n.runAt(0)
+	require.Equal(t, []uint64{2, 0}, []uint64{n.GetCounters().RecoveryRounds, n.GetCounters().SignaturesPosted})
+	require.Equal(t, api.SettlementPaying, n.GetSettlement().State)
+}
+
+func TestCandidateIsNoMissingSignerAndALocalHaltReportsNoSettlement(t *testing.T) {
+	n := newLiveNode(t)
+	n.sealRefunds(1)
+	n.applyBlock(n.producer.NewOperations(replaytest.TraderAddress(0), protocol.Bond{Amount: 1}))
+	n.applyBlock()
+	require.Equal(t, 10, len(n.GetSettlement().MissingSigners))
+	n.producer.Fork(3)
+	require.ErrorContains(t, n.applyEncoded(n.producer.Produce()), "halted")
+	require.Equal(t, api.Settlement{}, n.GetSettlement())
+}

@@ -30,6 +30,9 @@ func TestBidValueSaturatesAndRecovers(t *testing.T) {
 	require.Equal(t, 1<<63, b.SumBidValues(0, 2))
 	b.Remove(1)
 	require.Equal(t, 1<<63, b.SumBidValues(0, 1))
+	b = newBidBook(1<<60, 32)
+	b.Remove(1)
+	require.Equal(t, 0, b.SumBidValues(0, 1))
 }
 
 func TestEmptiedLevelsDoNotAccumulate(t *testing.T) {

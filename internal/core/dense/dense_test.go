@@ -44,7 +44,7 @@ func TestArrayKeepsPointersAndClearsTruncatedElements(t *testing.T) {
 	first := array.At(0)
 	array.Extend(2*chunkLength + 1)
 	*first, *array.At(chunkLength), *array.At(2 * chunkLength) = 1, 2, 3
-	array.Truncate(chunkLength + 1)
+	array.Truncate(2 * chunkLength)
 	array.Extend(2*chunkLength + 1)
 	if actual := [3]int{*array.At(0), *array.At(chunkLength), *array.At(2 * chunkLength)}; actual != [3]int{1, 2, 0} {
 		t.Errorf("first elements of the chunks are %v, expected 1, 2 and 0", actual)

@@ -211,3 +211,13 @@ func TestLastKeyOfUnitWeightCanBeDrawn(t *testing.T) {
 	}
 	require.Equal(t, true, drawCount > 10)
 }
+
+func TestRemovedPeerLeavesNoEarlyShares(t *testing.T) {
+	set := newSignerSet(2)
+	batches, pool := set.sealBatches(1), set.newPool(0, nil)
+	set.addShares(pool, []int{1}, batches...)
+	pool.RemovePeer(set.keys[1].PublicKey())
+	pool.SetBatches(batches, 0)
+	pool.TakeDeliveries()
+	set.requireSubmission(t, pool, 0)
+}

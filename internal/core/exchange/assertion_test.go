@@ -1,0 +1,45 @@
+package exchange
+
+import (
+	"io"
+	"sync"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+func TestBrokenPreconditionsPanic(t *testing.T) {
+	for name, misuse := range map[string]func(*State){
+		"overdraft":                 func(s *State) { s.accounts.subtractAvailable(0, replaytest.USD, 1) },
+		"release without a hold":    func(s *State) { s.accounts.releaseFunds(0, replaytest.USD, 1) },
+		"rollback of a final block": func(s *State) { s.undoDepth = 0; s.Rollback() },
+	} {
+		state := newStateWithBatch(1)
+		t.Run(name, func(t *testing.T) {
+			defer func() { require.Equal(t, true, recover() != nil) }()
+			misuse(state)
+		})
+	}
+}
+
+func TestStalledSnapshotFailsBeyondItsMemoryBound(t *testing.T) {
+	genesis, trader := replaytest.NewGenesis(1, 1), replaytest.TraderAddress(0)
+	state := New(genesis)
+	snapshot := state.CaptureSnapshot()
+	// Each block counts 4: itself, a balance, an order and a control record.
+	snapshot.trackedEntryCount = trackedEntriesMax - 4
+	for height := uint64(1); height <= 3; height++ {
+		transaction := replaytest.NewProducer(genesis).NewOperations(trader,
+			protocol.PlaceOrder{ID: height, Side: protocol.Sell, Price: 1_000, Quantity: 1}, protocol.ScheduleCancelAll{Height: 9})
+		state.applyTransactionsAt(height, transaction)
+		require.Equal(t, height == 3, snapshot.EncodeTo(io.Discard, new(sync.Mutex)) != nil)
+	}
+}
+
+func (s *State) applyTransactionsAt(height uint64, transactions ...ledger.IncludedTransaction) {
+	block := &ledger.Block{Header: ledger.Header{Height: height}, Transactions: transactions}
+	require.Value(s.Apply(PrepareBlock(block, s.custody), ledger.Hash{1}))
+}
