@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/kaldera-market/kaldera/internal/node/config"
+	"github.com/kaldera-market/kaldera/internal/util/fileio"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -29,7 +30,7 @@ func OpenPriceFile(directory string) (*PriceFile, error) {
 		return nil, fmt.Errorf("genesis_file: %w", err)
 	}
 	defer genesisFile.Close()
-	catalog, err := decodeGenesisCatalog(json.NewDecoder(genesisFile))
+	catalog, err := decodeGenesisCatalog(json.NewDecoder(fileio.DecodeText(genesisFile)))
 	if err != nil {
 		return nil, fmt.Errorf("read the catalog of %s: %w", settings.GenesisFile, err)
 	}

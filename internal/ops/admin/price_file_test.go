@@ -3,6 +3,7 @@ package admin
 import (
 	"bytes"
 	"encoding/json"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -44,4 +45,16 @@ func FuzzDecodeGenesisCatalog(f *testing.F) {
 			t.Fatalf("the symbol of market 0 selects %d, %v", market, err)
 		}
 	})
+}
+
+func TestPriceFileOpensWithAGenesisThatHasAByteOrderMark(t *testing.T) {
+	directory, settings := t.TempDir(), config.NewDefault()
+	settings.Ledger.URLs = []string{"http://ledger.invalid"}
+	require.NoError(t, config.Save(directory, settings))
+	genesis := replaytest.NewGenesis(1, 1)
+	encoded := append([]byte("\ufeff"), require.Value(json.Marshal(genesis))...)
+	require.NoError(t, os.WriteFile(require.Value(config.Load(directory)).GenesisFile, encoded, 0o600))
+	file, err := OpenPriceFile(directory)
+	require.NoError(t, err)
+	require.Equal(t, genesis.Catalog, *file.Catalog)
 }
