@@ -45,11 +45,18 @@ func (n *node) loadInitialChain() (*replay.Chain, error) {
 
 // observeCheckpoints passes block, the head of chain, to the balance proofs and the snapshots.
 func (n *node) observeCheckpoints(chain *replay.Chain, block *event.Block, ledgerHeight uint64) {
+	// A starved node skips the same copies as one that is far behind.
+	const farAhead = math.MaxUint64
+	heightForProofs, heightForSnapshots := ledgerHeight, ledgerHeight
 	if n.gate.IsStarved() {
-		ledgerHeight = math.MaxUint64 // A starved node skips the same copies as one that is far behind.
+		heightForProofs = farAhead
+		// A brief starvation must not cost a whole interval's snapshot if tracking it is cheap. Its encoding waits at the gate.
+		if block.OperationCount > snapshot.SmallBlockOperationsMax {
+			heightForSnapshots = farAhead
+		}
 	}
 	certificate := n.certifier.ObserveBlock(block)
-	n.balances.ObserveBlock(chain.State(), block, certificate, ledgerHeight)
-	n.snapshots.ObserveBlock(chain, certificate, ledgerHeight)
+	n.balances.ObserveBlock(chain.State(), block, certificate, heightForProofs)
+	n.snapshots.ObserveBlock(chain, certificate, heightForSnapshots)
 	n.resumePoints.ObserveBlock(chain, block, n.status.Load().State == api.StateLive && !n.gate.IsStarved())
 }

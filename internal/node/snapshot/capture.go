@@ -11,6 +11,10 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
+// SmallBlockOperationsMax is the load up to which tracking a capture through later blocks is cheap. Higher loads
+// make the regular snapshots frequent.
+const SmallBlockOperationsMax = 5_000
+
 // captureQueue holds the snapshots of the local chain that are not saved yet.
 type captureQueue struct {
 	chainLock sync.Locker

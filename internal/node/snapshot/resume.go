@@ -18,8 +18,6 @@ const (
 	resumePauseFactor = 50
 	// resumePauseMax matters after a save that has waited for settlement.
 	resumePauseMax = 2 * time.Minute
-	// resumeOperationsMax spares the processor at loads that make the regular snapshots frequent.
-	resumeOperationsMax = 5_000
 )
 
 // ResumePoints keeps a private snapshot of a very recent block, so that a node that replays slowly does not
@@ -44,7 +42,7 @@ func NewResumePoints(directory string, store *Store, chainLock sync.Locker) *Res
 // a fetched snapshot is captured only once it is verified.
 func (p *ResumePoints) ObserveBlock(chain *replay.Chain, block *event.Block, isLive bool) {
 	p.trackBlock(chain)
-	isDue := isLive && block.Height%resumeIntervalBlocks == 0 && block.OperationCount <= resumeOperationsMax
+	isDue := isLive && block.Height%resumeIntervalBlocks == 0 && block.OperationCount <= SmallBlockOperationsMax
 	if isDue && block.Theft == nil && p.store.CountUnverifiedBlocks() == 0 {
 		p.captureHead(chain)
 	}
