@@ -127,6 +127,53 @@ for a restarted node's old state. The `stale` flag itself answers an early obser
 2. P2 needs a threshold. In run 10 an outage during an eviction made 172 refunds take up to 53 blocks of 150 ms. The check makes
    no allowance for outages, and was left so.
 
+## Rules version 2
+
+Another model that wrote none of the product extended the tool. The sections above describe version 1.
+
+| # | Promise | Source | Checked by |
+|---|---|---|---|
+| 32 | At most 10% is suspended; moving coins takes over 70% of the active and 63% of the elected weight | G1, signers.md | `suspension`, on each authority on the ledger. Under failures only: no operator colludes here. |
+| 33 | Failures never unseat a signer or lower the limit | G3 | `suspension` |
+| 34 | No membership change leaves less bond than the open bids | G2 | `P1-limit`, for one leaver. Admissions, expulsions and votes are not exercised. |
+| 35 | Payouts continue while a threshold runs: 2 blocks without peers, 1 through the relay | G4, signature-exchange.md | `posted-signatures`, `payout-latency`, `node-progress` |
+| 36 | A stall and its cause are reported within 3 blocks | runbook.md | `stall-reports`, in the status only. `equal-responses` compares the queue's copy between nodes. |
+| 37 | Each batch publishes the replayed state of its anchor's parent | checkpoints.md | `checkpoints` |
+| 38 | A verified balance is right; altered and stale proofs are refused | checkpoints.md | `balance-proofs`, with the Go verifier only |
+| 39 | A node loads only a certified snapshot, and catches up without one | checkpoints.md | `snapshot-sources`, over HTTP. Not a lying peer or threshold. |
+| 40 | Replicas lose or contradict no published block | ledger.md | `ledger-durability` for each replica, `ledger-replicas`. Not with split forks. |
+| 41 | A block follows within 6 s of the leader's loss | Failover target | `ledger-failover` |
+| 42 | The price resists manipulation; work and memory are bounded; latency with slow nodes | G5, G6, signers.md | Not checked: they need adversarial or slowed workloads |
+| 43 | Frozen custody, trade-only keys, the dead-man switch, market halts, statements, reserves, the upgrade | Various | Not checked |
+
+The checker takes no list of faults, which would need synchronized clocks and could excuse anything. It infers outages and
+elections from statuses. The cost is that the latency checks excuse a node that wrongly stops signing; `node-progress` bounds
+that at 10 blocks for a node with all its peers. The elected set is the genesis less those who asked to leave, so a wrongful
+removal counts as a suspension. `payout-latency` now excuses the 12 s before a node first reports a lost ledger, since the
+relay's target is 2 blocks at the onset. That was added before any run had that fault.
+
+The recorder holds back a trial node's block stream until it has loaded or rejected the snapshot, so that the replay of a short
+chain cannot overtake the download. Tests corrupt a real record in 23 more ways. As a test of the recorder itself, a binary built
+without the snapshot certificate check failed `snapshot-sources` on both certificate alterations.
+
+`run-local` with three replicas, on a heavily shared machine:
+
+| Run | Seed | Nodes | Block | Requests | Proofs | Altered snapshots | Leader changes | Failover, max | Result |
+|---|---|---|---|---|---|---|---|---|---|
+| 15 | 1 | 20 | 1 s | 29,921 | 540 | 20 | 2 | 1.6 s | Pass; stall reports untested, so the first pause is now longer |
+| 16 | 1 | 10 | 1 s | 235 | 139 | 7 | 2 | 1.6 s | Pass; the test fixture |
+| 17 | 2 | 20 | 1 s | | | | | | Never started: fault 7 |
+| 18 | 3 | 10 | 3 s | 14,223 | 158 | 10 | 6 | 2.6 s | Pass; stall reports untested |
+| 19 | 4 | 14 | 1 s | | | | | | Never started: fault 7 |
+| 20 | 2 | 20 | 1 s | 39,101 | 620 | 24 | 4 | 1.7 s | Pass at 1c71a5a, all 26 checks exercised |
+| 21 | 4 | 14 | 1 s | 29,942 | 410 | 18 | 8 | 2.0 s | The same |
+| 22 | 9 | 12 | 600 ms | 50,037 | 772 | 51 | 8 | 1.5 s | Failed at 1c71a5a: fault 8 |
+
+| # | Fault | How it showed | State |
+|---|---|---|---|
+| 7 | A replica without a chain exits if no other replica listens yet | `run-host` started all at once, against the documented order | The script keeps the order. Reported, since a wiped replica meets the same exit after a common outage. |
+| 8 | A node that never saw a fork's orphaned blocks counts the replacement blocks as missed. For one block it reported a stall, 0% signing, and an honest signer as withholding. | 7 of 25,606 comparisons in run 22 | Reported; the check is unchanged |
+
 ## Review of changed fault tests
 
 | Commit | Change | As strict as before? |
