@@ -1,2 +1,2 @@
-// Package ledgertest gives tests a real, manually stepped ledger server, a genesis and transactions.
+// Package ledgertest gives tests a real, manually stepped ledger server or replica set, a genesis and transactions.
 package ledgertest

@@ -25,6 +25,8 @@ type ReplicaSet struct {
 	// Servers holds the latest server of each replica, which may be closed.
 	Servers     []*Server
 	Directories []string
+	// FailedDialCount counts the dials to a stopped or isolated replica.
+	FailedDialCount atomic.Int64
 
 	t         testing.TB
 	config    service.Config
@@ -125,6 +127,7 @@ func (s *ReplicaSet) dialReplica(ctx context.Context, fromIndex, toIndex int) (n
 	isCut := func() bool { return s.isIsolated[fromIndex].Load() || s.isIsolated[toIndex].Load() }
 	address := s.listenAddresses[toIndex].Load()
 	if address == nil || isCut() {
+		s.FailedDialCount.Add(1)
 		return nil, fmt.Errorf("replica %d is unreachable", toIndex)
 	}
 	connection, err := new(net.Dialer).DialContext(ctx, "tcp", *address)

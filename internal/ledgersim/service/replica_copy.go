@@ -8,8 +8,11 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"time"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
+	"github.com/kaldera-market/kaldera/internal/util/backoff"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
@@ -20,6 +23,11 @@ const (
 	filesCopyPath = "/replica/files"
 )
 
+const (
+	copyRetryDelayInitial = 250 * time.Millisecond
+	copyRetryDelayMax     = 5 * time.Second
+)
+
 // constantFiles is what Init wrote beside the chain and the producer key.
 type constantFiles struct {
 	Genesis    ledgerapi.Details `json:"genesis"`
@@ -27,8 +35,24 @@ type constantFiles struct {
 	Attachment []byte            `json:"attachment"`
 }
 
-// copyDirectory completes a directory that holds only the producer key, from the first replica that answers.
-func (p *Producer) copyDirectory(ctx context.Context) (err error) {
+// copyDirectory completes a directory that holds only the producer key. It retries until ctx ends, so that
+// the replicas may start in any order.
+func (p *Producer) copyDirectory(ctx context.Context) error {
+	var delay time.Duration
+	for {
+		err := p.copyDirectoryFromAny(ctx)
+		if err == nil {
+			return nil
+		}
+		p.config.Logger.Warn("waiting for another replica", "error", err)
+		delay = backoff.ComputeNext(delay, copyRetryDelayInitial, copyRetryDelayMax)
+		if !wait.Sleep(ctx, delay) {
+			return err
+		}
+	}
+}
+
+func (p *Producer) copyDirectoryFromAny(ctx context.Context) (err error) {
 	for _, index := range p.peers.ListOtherIndexes() {
 		p.config.Logger.Info("copying the ledger", "address", p.peers.Addresses[index])
 		copyErr := p.copyDirectoryFrom(ctx, index)

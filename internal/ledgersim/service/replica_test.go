@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
@@ -284,4 +285,15 @@ func TestVersion1DirectoryBecomesAReplica(t *testing.T) {
 	require.Equal(t, 2, len(require.Value(client.ListForks(t.Context()))))
 	funded := require.Value(ledger.ParseAddress("kal1kurmddkl22ezqa5ksw0fxk5hpudyl2jcn966je"))
 	require.Equal(t, 1_000_000, require.Value(client.GetAccount(t.Context(), funded)).Balances["COIN"])
+}
+
+func TestEmptyReplicaRetriesUntilAnotherOneListens(t *testing.T) {
+	t.Parallel()
+	set := ledgertest.NewReplicaSet(t, copyDirectory(t, "testdata/v1"), 3, service.Config{})
+	var starting sync.WaitGroup
+	starting.Go(func() { set.Start(1) })
+	waittest.WaitUntil(t, "both other replicas were unreachable", func() bool { return set.FailedDialCount.Load() >= 2 })
+	set.Start(0, 2)
+	starting.Wait()
+	set.WaitForLeader(0, 1, 2)
 }
