@@ -7,14 +7,12 @@ import (
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
-	"github.com/kaldera-market/kaldera/internal/node/config"
 	"github.com/kaldera-market/kaldera/internal/node/snapshot"
 )
 
 func (n *node) openSnapshots() {
 	n.store = snapshot.OpenStore(filepath.Join(n.Config.DataDirectory, "snapshots"), n.genesis, n.Logger)
-	intervals := snapshot.Intervals{Blocks: n.Config.Snapshot.IntervalBlocks, Operations: n.Config.Snapshot.IntervalOperations}
-	n.snapshots = snapshot.NewService(n.store, snapshot.Options{IntervalsV1: intervals, ChainLock: backgroundChainLock{n}})
+	n.snapshots = snapshot.NewService(n.store, snapshot.Options{IntervalsV1: getIntervalsV1(n.Config), ChainLock: backgroundChainLock{n}})
 	n.resumePoints = snapshot.NewResumePoints(filepath.Join(n.Config.DataDirectory, "resume"), n.store, backgroundChainLock{n})
 }
 
@@ -34,11 +32,7 @@ func (n *node) loadInitialChain() (*replay.Chain, error) {
 	if err != nil {
 		return nil, err
 	}
-	settings, defaults := n.Config.Snapshot, config.NewDefault().Snapshot
-	hasOwnIntervals := settings.IntervalBlocks != defaults.IntervalBlocks || settings.IntervalOperations != defaults.IntervalOperations
-	if hasOwnIntervals && chain.State().HasCheckpoints() {
-		n.Logger.Warn("the network's parameters have replaced snapshot.interval_blocks and snapshot.interval_operations; remove them")
-	}
+	n.warnOfIgnoredIntervals(chain.State())
 	n.balances.CaptureState(chain.State())
 	return chain, nil
 }
