@@ -5,6 +5,9 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
+// CertificateBytesMax bounds the JSON form of a Certificate, which holds one block in base64.
+const CertificateBytesMax = ledger.BlockBytesMax * 3 / 2
+
 // Certificate shows that custody published a checkpoint in a final block. Package proof verifies it.
 type Certificate struct {
 	Block       []byte   `json:"block" doc:"The encoded block that holds the custody transaction."`

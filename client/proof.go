@@ -11,11 +11,7 @@ import (
 	"github.com/kaldera-market/kaldera/proof"
 )
 
-// A certificate holds one block in base64.
-const (
-	certificateBytesMax = ledger.BlockBytesMax * 3 / 2
-	certificateTimeout  = time.Minute
-)
+const certificateTimeout = time.Minute
 
 // GetVerifiedBalances returns the exchange balances of address at a recent checkpoint, which is normally 4 to 13
 // blocks old. It trusts no node: after a refusal or a bad proof it asks the next one. With WithMinHeight, the
@@ -59,7 +55,7 @@ func (c *Client) verifyNodeBalances(
 	}
 	var certificate api.Certificate
 	view := *c
-	view.bodyBytesMax = certificateBytesMax
+	view.bodyBytesMax = api.CertificateBytesMax
 	view.timeout = certificateTimeout
 	target = fmt.Sprintf("/v1/checkpoints/%d/certificate", claim.Checkpoint.Height)
 	if err := view.callNode(ctx, index, call{method: http.MethodGet, target: target, response: &certificate}); err != nil {

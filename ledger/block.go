@@ -72,15 +72,20 @@ func (b *Block) CountOperations() int {
 	return count
 }
 
-// Seal sets BodyHash and Signature and returns the wire form of b.
-func (b *Block) Seal(chainID ChainID, producer *PrivateKey) []byte {
+// Sign sets BodyHash and Signature and returns the wire form of b.
+func (b *Block) Sign(chainID ChainID, producer *PrivateKey) []byte {
 	body := b.encodeBody()
 	b.BodyHash = sha256.Sum256(body)
 	b.Signature = producer.Sign(b.ComputeHash(chainID))
 	return b.encodeWithBody(body)
 }
 
-// Encode returns the wire form of a sealed or decoded block.
+// Seal is the former name of Sign.
+//
+// Deprecated: Use Sign.
+func (b *Block) Seal(chainID ChainID, producer *PrivateKey) []byte { return b.Sign(chainID, producer) }
+
+// Encode returns the wire form of a signed or decoded block.
 func (b *Block) Encode() []byte { return b.encodeWithBody(b.encodeBody()) }
 
 func (b *Block) encodeWithBody(body []byte) []byte {

@@ -67,7 +67,7 @@ func TestDigestSeparatesFields(t *testing.T) {
 
 func TestEveryByteOfBlockIsAuthenticated(t *testing.T) {
 	block := newBlock()
-	encoded := block.Seal(chainID, testKey)
+	encoded := block.Sign(chainID, testKey)
 	if decoded, err := ledger.DecodeBlock(encoded); err != nil || !cmp.Equal(block, decoded) {
 		t.Fatalf("round trip: error %v, difference %s", err, cmp.Diff(block, decoded))
 	}
@@ -165,7 +165,7 @@ func FuzzDecodeSignedTransaction(f *testing.F) {
 // takes it past the body hash check.
 func FuzzDecodeBlock(f *testing.F) {
 	transaction := newTransaction()
-	f.Add(newBlock().Seal(chainID, testKey))
+	f.Add(newBlock().Sign(chainID, testKey))
 	f.Add(append(transaction.AppendTo([]byte{1}), 1, 1))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		empty := (&ledger.Block{Header: ledger.Header{BodyHash: sha256.Sum256(input)}}).Encode()

@@ -2,7 +2,7 @@ package ledgersim
 
 import "github.com/kaldera-market/kaldera/ledger"
 
-// Block is a sealed block. It is immutable.
+// Block is a signed block. It is immutable.
 type Block struct {
 	ledger.Header
 	Hash ledger.Hash
@@ -40,11 +40,11 @@ func VerifyBlock(
 // Ref returns the height and hash of b.
 func (b *Block) Ref() ledger.BlockRef { return ledger.BlockRef{Height: b.Height, Hash: b.Hash} }
 
-func sealBlock(chainID ledger.ChainID, producer *ledger.PrivateKey, header ledger.Header, entries []*entry) *Block {
+func signBlock(chainID ledger.ChainID, producer *ledger.PrivateKey, header ledger.Header, entries []*entry) *Block {
 	block := ledger.Block{Header: header, Transactions: make([]ledger.IncludedTransaction, len(entries))}
 	for index, included := range entries {
 		block.Transactions[index] = included.IncludedTransaction
 	}
-	encoded := block.Seal(chainID, producer)
+	encoded := block.Sign(chainID, producer)
 	return &Block{Header: block.Header, Hash: block.ComputeHash(chainID), Encoded: encoded}
 }

@@ -108,7 +108,7 @@ func (g *Genesis) validateAccounts() error {
 // ComputeBlockRef returns the height and hash of block 0.
 func (g *Genesis) ComputeBlockRef() ledger.BlockRef {
 	// The signature is outside the block hash, so any key yields the same hash.
-	return g.sealBlock(g.buildState(), ledger.NewPrivateKey(ledger.Seed{})).Ref()
+	return g.signBlock(g.buildState(), ledger.NewPrivateKey(ledger.Seed{})).Ref()
 }
 
 func (g *Genesis) buildState() *state {
@@ -122,8 +122,8 @@ func (g *Genesis) buildState() *state {
 	return built
 }
 
-// sealBlock returns block 0, whose parent hash is a digest of the genesis state.
-func (g *Genesis) sealBlock(initial *state, producer *ledger.PrivateKey) *Block {
+// signBlock returns block 0, whose parent hash is a digest of the genesis state.
+func (g *Genesis) signBlock(initial *state, producer *ledger.PrivateKey) *Block {
 	parent := ledger.ComputeDigest("ledger/genesis", g.ChainID, g.ProducerKey[:], initial.appendTo(nil))
-	return sealBlock(g.ChainID, producer, ledger.Header{Parent: parent, TimestampMs: g.TimestampMs}, nil)
+	return signBlock(g.ChainID, producer, ledger.Header{Parent: parent, TimestampMs: g.TimestampMs}, nil)
 }

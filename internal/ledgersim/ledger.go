@@ -56,7 +56,7 @@ func New(genesis *Genesis, producer *ledger.PrivateKey, options Options) (*Ledge
 		return nil, fmt.Errorf("producer key is %s, but the genesis names %s", producer.PublicKey(), genesis.ProducerKey)
 	}
 	initial := genesis.buildState()
-	block := genesis.sealBlock(initial, producer)
+	block := genesis.signBlock(initial, producer)
 	for _, listed := range genesis.Accounts {
 		if listed.Authority != nil {
 			block.AuthorityAccounts = append(block.AuthorityAccounts, initial.describeAccount(listed.Address, 0))

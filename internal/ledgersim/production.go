@@ -33,7 +33,7 @@ func (l *Ledger) produceBlock(timestampMs, branch uint64) *Block {
 		TimestampMs: max(timestampMs, parent.TimestampMs),
 		Branch:      branch,
 	}
-	block := sealBlock(l.state.chainID, l.producer, header, record.entries)
+	block := signBlock(l.state.chainID, l.producer, header, record.entries)
 	l.appendBlock(block, record)
 	l.mempool.sweepEntries(l.isObsolete)
 	return block

@@ -41,7 +41,7 @@ func DecodeSnapshot(snapshot []byte, producer *ledger.PrivateKey, options Option
 	return newLedger(decoded, final, producer, options), nil
 }
 
-// ReplayBlock executes a block that was sealed with this ledger's producer key, in place of any blocks
+// ReplayBlock executes a block that was signed with this ledger's producer key, in place of any blocks
 // from its height on. It empties the mempool and ends a split. After an error the Ledger is unusable.
 func (l *Ledger) ReplayBlock(encoded []byte) error {
 	block, transactions, err := VerifyBlock(l.state.chainID, l.producer.PublicKey(), encoded)

@@ -5,15 +5,13 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/core/exchange"
 	"github.com/kaldera-market/kaldera/internal/core/payout"
 	"github.com/kaldera-market/kaldera/internal/core/registry"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/node/server"
 	"github.com/kaldera-market/kaldera/ledger"
 )
-
-// refundDeadlineBlocks is the time that promise P2 allows from an eviction to its last refund.
-const refundDeadlineBlocks = 40
 
 // stateCollector reads metrics from the node at each scrape, so they cost nothing between scrapes.
 type stateCollector struct{ node *node }
@@ -158,11 +156,11 @@ func (s metricSink) addSigners(signers *registry.Registry, status *server.NodeSt
 
 func computeRefundSlackBlocks(stats payout.Stats, height uint64) int {
 	if stats.UnpaidLimitRefunds == 0 {
-		return refundDeadlineBlocks
+		return exchange.RefundDeadlineBlocks
 	}
 	transferCount := stats.OutstandingTransfers + stats.QueuedLimitRefunds
 	drainBlocks := (transferCount + ledger.TransfersPerBlockMax - 1) / ledger.TransfersPerBlockMax
-	return refundDeadlineBlocks - int(height-stats.OldestLimitRefundHeight) - drainBlocks
+	return exchange.RefundDeadlineBlocks - int(height-stats.OldestLimitRefundHeight) - drainBlocks
 }
 
 func (s metricSink) addPayouts(stats payout.Stats, height uint64) {

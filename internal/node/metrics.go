@@ -54,7 +54,7 @@ func newMetrics(n *node) *metrics {
 		}, []string{"stage"}),
 		operations:        newCounter("kaldera_operations_total", "Deposits and data operations replayed."),
 		forks:             newCounter("kaldera_forks_total", "Forks rolled back."),
-		replays:           newCounter("kaldera_mismatch_replays_total", "Replays from genesis after a mismatch."),
+		replays:           newCounter("kaldera_mismatch_replays_total", "Replays after a mismatch."),
 		peerConnections:   newCounter("kaldera_peer_connections_total", "Peer connections opened."),
 		malformedMessages: newCounter("kaldera_peer_messages_malformed_total", "Peer messages that could not be decoded."),
 		custodyPriority: factory.NewGauge(prometheus.GaugeOpts{

@@ -2,12 +2,10 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
 	"net/http"
-	"net/url"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -121,19 +119,12 @@ func (s *priceSources) updateFromURL(ctx context.Context, failureCount int) int 
 func (s *priceSources) queryURL(ctx context.Context) (marketPrices, error) {
 	ctx, cancel := context.WithTimeout(ctx, pricePollInterval)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, s.config.URL, nil)
+	body, err := httpclient.OpenURL(ctx, s.httpClient, s.config.URL)
 	if err != nil {
 		return nil, err
 	}
-	response, err := s.httpClient.Do(request)
-	if urlError, found := errors.AsType[*url.Error](err); found {
-		return nil, urlError.Err // Do wraps every error with the URL, which may hold an API key.
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("response has status %d, expected 200", response.StatusCode)
-	}
-	return decodePriceResponse(s.catalog, response.Body)
+	defer body.Close()
+	return decodePriceResponse(s.catalog, body)
 }
 
 func (s *priceSources) reportFailure(err error) {

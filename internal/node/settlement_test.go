@@ -11,7 +11,6 @@ import (
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/dev/fault"
-	"github.com/kaldera-market/kaldera/internal/replica"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
 	"github.com/kaldera-market/kaldera/keyfile"
@@ -123,7 +122,7 @@ func TestNodeThatAMajorityContradictsReplaysAndThenHaltsAcrossARestart(t *testin
 	}
 	authority := network.getAccount(network.genesis.Custody.Address).Authority
 	evidence := halt.Attestations
-	require.NoError(t, replica.VerifyMajority(network.genesis.ChainID, evidence[0].Checkpoint, authority, evidence))
+	require.Equal(t, true, replaytest.IsMajority(network.genesis.ChainID, authority, evidence))
 	for _, peer := range network.nodes[1:] {
 		peer.stop()
 	}

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/kaldera-market/kaldera/ledger"
@@ -59,7 +58,8 @@ func (r *Replica) checkDivergence(own, other protocol.Checkpoint) {
 			return conflict.Checkpoint == other
 		})
 		if index >= 0 && !slices.Contains(senders, known.Owner) {
-			attestations, senders = append(attestations, known.conflicts[index]), append(senders, known.Owner)
+			attestations = append(attestations, known.conflicts[index])
+			senders = append(senders, known.Owner)
 			senderWeight += active.GetWeight(known.Owner)
 		}
 	}
@@ -71,19 +71,6 @@ func (r *Replica) checkDivergence(own, other protocol.Checkpoint) {
 	if weight > active.TotalWeight/2 {
 		r.requestReplay(newDivergenceHalt(own, verified))
 	}
-}
-
-// VerifyMajority returns an error unless more than half of authority's weight attests checkpoint.
-// It checks the evidence of a divergence. A majority can stop a node, but cannot give it a state.
-func VerifyMajority(
-	chainID ledger.ChainID, checkpoint protocol.Checkpoint, authority *ledger.Authority, attestations []protocol.Attestation,
-) error {
-	totalWeight := authority.ComputeTotalWeight()
-	if _, weight := verifyAttestations(chainID, checkpoint, authority, attestations); weight <= totalWeight/2 {
-		return fmt.Errorf("state hash %s at height %d is attested by weight %d of %d, expected more than half",
-			checkpoint.StateHash, checkpoint.Height, weight, totalWeight)
-	}
-	return nil
 }
 
 // verifyAttestations returns one valid attestation of checkpoint for each key of authority that has

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/kaldera-market/kaldera/internal/core/registry"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/replica"
@@ -88,28 +87,6 @@ func TestSlowNodeSendsNoAttestationsBetweenFastBlocks(t *testing.T) {
 	n.produceBlocks(20)
 	if slow.GetCounters().MessagesSent != countBefore {
 		t.Errorf("the node sent %d messages while it applied no block", slow.GetCounters().MessagesSent-countBefore)
-	}
-}
-
-func TestVerifyMajority(t *testing.T) {
-	genesis := replaytest.NewGenesis(4, 0)
-	checkpoint := protocol.Checkpoint{Height: 7, StateHash: ledger.Hash{1}}
-	sign := func(index int) protocol.Attestation {
-		return protocol.SignCheckpoint(genesis.ChainID, checkpoint, replaytest.SigningKey(index))
-	}
-	forged := sign(1)
-	forged.Key = replaytest.SigningKey(2).PublicKey()
-	half := []protocol.Attestation{
-		sign(0), sign(1), sign(1), sign(4), forged,
-		protocol.SignCheckpoint(genesis.ChainID, protocol.Checkpoint{Height: 7}, replaytest.SigningKey(2)),
-		protocol.SignCheckpoint("another-chain", checkpoint, replaytest.SigningKey(3)),
-	}
-	authority := &registry.NewGenesisSet(genesis).Authority
-	if replica.VerifyMajority(genesis.ChainID, checkpoint, authority, half) == nil {
-		t.Error("half of the weight was accepted")
-	}
-	if err := replica.VerifyMajority(genesis.ChainID, checkpoint, authority, append(half, sign(2))); err != nil {
-		t.Errorf("three quarters of the weight were refused: %v", err)
 	}
 }
 

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/payout"
@@ -118,11 +117,7 @@ func (r *Replica) updatePool() {
 
 // finalizeBlocks records the new head and processes the blocks that it makes final.
 func (r *Replica) finalizeBlocks(head *event.Block) {
-	isReplaced := func(block *event.Block) bool { return block.Height >= head.Height }
-	r.nonFinalBlocks = append(slices.DeleteFunc(r.nonFinalBlocks, isReplaced), head)
-	for len(r.nonFinalBlocks) > 0 && r.nonFinalBlocks[0].Height <= r.chain.Final().Height {
-		block := r.nonFinalBlocks[0]
-		r.nonFinalBlocks = slices.Delete(r.nonFinalBlocks, 0, 1)
+	for _, block := range r.nonFinalBlocks.AddHead(head, r.chain.Final().Height) {
 		r.output.Finalized = append(r.output.Finalized, block.Checkpoint)
 		r.attestation.flushAtMs = r.nowMs + attestationDelayMs
 		r.checkFinalBlock(block)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/dev/faulty"
 	"github.com/kaldera-market/kaldera/internal/replica"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -104,8 +105,8 @@ func TestDivergenceNeedsMoreThanHalfOfTheWeight(t *testing.T) {
 	n.produceBlocks(1)
 	halt := requireHalt(t, node, replica.HaltDivergence)
 	authority := n.ledger.GetAccount(n.Custody).Authority
-	if err := replica.VerifyMajority(n.ChainID, halt.Attestations[0].Checkpoint, authority, halt.Attestations); err != nil {
-		t.Errorf("the evidence is invalid: %v", err)
+	if !replaytest.IsMajority(n.ChainID, authority, halt.Attestations) {
+		t.Errorf("the evidence lacks a valid majority: %+v", halt.Attestations)
 	}
 	if _, isSigned := node.GetAttestor().SignCheckpoint(node.GetStatus().Final); isSigned || node.replayCount != 1 {
 		t.Errorf("the node replayed %d times, expected once; it attests: %t", node.replayCount, isSigned)

@@ -28,7 +28,8 @@ type heartbeatSender struct {
 // reported at the next opportunity.
 func (r *Replica) SetPrices(overrides map[protocol.MarketID]uint64) {
 	if !maps.Equal(overrides, r.heartbeat.priceOverrides) {
-		r.heartbeat.priceOverrides, r.heartbeat.isUrgent = maps.Clone(overrides), true
+		r.heartbeat.priceOverrides = maps.Clone(overrides)
+		r.heartbeat.isUrgent = true
 	}
 }
 

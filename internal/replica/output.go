@@ -100,7 +100,8 @@ func (b *messageBuilder) getContent(recipient ledger.PublicKey) *Content {
 		b.contents = map[ledger.PublicKey]*Content{}
 	}
 	if b.contents[recipient] == nil {
-		b.contents[recipient], b.recipients = new(Content), append(b.recipients, recipient)
+		b.contents[recipient] = new(Content)
+		b.recipients = append(b.recipients, recipient)
 	}
 	return b.contents[recipient]
 }

@@ -99,7 +99,8 @@ func (r *Replica) getOrAddPeer(key ledger.PublicKey) *peer {
 	known := r.peers.byKey[key]
 	if known == nil {
 		known = &peer{PeerStatus: PeerStatus{Key: key, Owner: r.findOwner(key), Agreement: AgreementUnknown}}
-		r.peers.byKey[key], r.peers.ordered = known, append(r.peers.ordered, known)
+		r.peers.byKey[key] = known
+		r.peers.ordered = append(r.peers.ordered, known)
 	}
 	return known
 }

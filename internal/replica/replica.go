@@ -45,9 +45,8 @@ type Replica struct {
 	interval    intervalEstimator
 
 	// headBranch is the Branch of the last applied header.
-	headBranch uint64
-	// nonFinalBlocks holds the events of the applied blocks above the final height, ascending.
-	nonFinalBlocks []*event.Block
+	headBranch     uint64
+	nonFinalBlocks replay.FinalityQueue
 	checkpoints    map[uint64]protocol.Checkpoint
 	// pacedLedgerHeight is ledgerHeight at the last block that could open a recovery round.
 	pacedLedgerHeight uint64
@@ -100,10 +99,11 @@ func New(config Config, chain *replay.Chain) *Replica {
 func (r *Replica) ReplaceChain(chain *replay.Chain) {
 	r.chain = chain
 	r.isChainObsolete = false
-	r.nonFinalBlocks = nil
+	r.nonFinalBlocks = replay.FinalityQueue{}
 	r.excusedHeight = chain.Head().Height
 	r.checkpoints = map[uint64]protocol.Checkpoint{chain.Head().Height: chain.Head()}
-	r.feed, r.unsampledBlock = pricefeed.New(&r.config.Genesis.Catalog), nil
+	r.feed = pricefeed.New(&r.config.Genesis.Catalog)
+	r.unsampledBlock = nil
 	r.updatePeerOwners()
 	r.updatePool()
 }

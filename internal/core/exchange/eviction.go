@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// refundDeadlineBlocks is the number of blocks within which an excess over the limit is to be refunded.
-	refundDeadlineBlocks = 40
-	refundTransfersMax   = refundDeadlineBlocks * ledger.TransfersPerBlockMax
+	// RefundDeadlineBlocks is the number of blocks within which an excess over the limit is to be refunded.
+	RefundDeadlineBlocks = 40
+	refundTransfersMax   = RefundDeadlineBlocks * ledger.TransfersPerBlockMax
 )
 
 // evictBids closes bids until the held value is within the limit, and queues their refunds. An

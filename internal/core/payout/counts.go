@@ -8,12 +8,46 @@ func (o *Outbox) CountQueuedOthers() int { return o.queue.byRound.Len() }
 // CountSlotsBeforeNewRefund returns the number of the ledger's transfer slots that pass before a new limit
 // refund: those of the outstanding batches, those that they leave unusable, and the queued limit refunds.
 func (o *Outbox) CountSlotsBeforeNewRefund() int {
+	return o.countPassedSlots() + o.queue.limitRefunds.Len()
+}
+
+// countFreeSlots returns the size, 1 to TransfersPerBlockMax, of the next batch that ends at a block boundary.
+func (o *Outbox) countFreeSlots() int { return countSlotsToBoundary(o.countPassedSlots()) }
+
+func countSlotsToBoundary(slotCount int) int {
+	return ledger.TransfersPerBlockMax - slotCount%ledger.TransfersPerBlockMax
+}
+
+// countPassedSlots returns the transfer slots, used or not, that pass while the ledger fills blocks with the
+// outstanding batches in order.
+func (o *Outbox) countPassedSlots() int {
 	slotCount := 0
 	for _, batch := range o.outstanding {
-		if freeCount := ledger.TransfersPerBlockMax - slotCount%ledger.TransfersPerBlockMax; len(batch.Payouts) > freeCount {
+		if freeCount := countSlotsToBoundary(slotCount); len(batch.Payouts) > freeCount {
 			slotCount += freeCount
 		}
 		slotCount += len(batch.Payouts)
 	}
-	return slotCount + o.queue.limitRefunds.Len()
+	return slotCount
+}
+
+// countLimitRefunds returns the number of unsealed limit refunds.
+func (o *Outbox) countLimitRefunds() int { return o.queue.limitRefunds.Len() + len(o.newRefunds) }
+
+func (o *Outbox) countCheckpointBatches() int {
+	count := 0
+	for _, batch := range o.outstanding {
+		if batch.IsCheckpointOnly() {
+			count++
+		}
+	}
+	return count
+}
+
+func (o *Outbox) countOutstandingTransfers() int {
+	count := 0
+	for _, batch := range o.outstanding {
+		count += len(batch.Payouts)
+	}
+	return count
 }

@@ -77,40 +77,6 @@ func (o *Outbox) sealAllLimitRefunds(request SealRequest) {
 	}
 }
 
-// countLimitRefunds returns the number of unsealed limit refunds.
-func (o *Outbox) countLimitRefunds() int { return o.queue.limitRefunds.Len() + len(o.newRefunds) }
-
-func (o *Outbox) countCheckpointBatches() int {
-	count := 0
-	for _, batch := range o.outstanding {
-		if batch.IsCheckpointOnly() {
-			count++
-		}
-	}
-	return count
-}
-
-// countFreeSlots returns the size of the batch that ends at a block boundary, 1 to
-// TransfersPerBlockMax, if the ledger fills blocks with the outstanding batches in order.
-func (o *Outbox) countFreeSlots() int {
-	usedSlots := 0
-	for _, batch := range o.outstanding {
-		usedSlots += len(batch.Payouts)
-		if usedSlots > ledger.TransfersPerBlockMax {
-			usedSlots = len(batch.Payouts)
-		}
-	}
-	return ledger.TransfersPerBlockMax - usedSlots%ledger.TransfersPerBlockMax
-}
-
-func (o *Outbox) countOutstandingTransfers() int {
-	count := 0
-	for _, batch := range o.outstanding {
-		count += len(batch.Payouts)
-	}
-	return count
-}
-
 // takeLimitRefunds removes count limit refunds: the queued ones, and then those of this block.
 func (o *Outbox) takeLimitRefunds(count int) []Payout {
 	queued := o.dequeuePayouts(min(count, o.queue.limitRefunds.Len()))

@@ -43,8 +43,8 @@ func TestApplyRefusesEveryCorruptionOfABlock(t *testing.T) {
 		checkApply(t, chain, encoded[:index], replay.ErrInvalidBlock)
 	}
 	unsigned := ledger.Block{Header: ledger.Header{Height: 1, Parent: chain.Head().BlockHash}}
-	checkApply(t, chain, unsigned.Seal(replaytest.ChainID, replaytest.TraderKey(0)), replay.ErrInvalidBlock)
-	checkApply(t, chain, unsigned.Seal("another-chain", replaytest.ProducerKey()), replay.ErrInvalidBlock)
+	checkApply(t, chain, unsigned.Sign(replaytest.ChainID, replaytest.TraderKey(0)), replay.ErrInvalidBlock)
+	checkApply(t, chain, unsigned.Sign("another-chain", replaytest.ProducerKey()), replay.ErrInvalidBlock)
 	checkApply(t, chain, encoded, nil)
 }
 

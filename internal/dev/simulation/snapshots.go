@@ -110,10 +110,10 @@ func (s *simulation) forgeCertificate(checkpoint protocol.Checkpoint, key *ledge
 		certificate.Block = block.Encode()
 		return certificate
 	}
-	certificate.Block = block.Seal(s.network.ChainID, key)
+	certificate.Block = block.Sign(s.network.ChainID, key)
 	for index := range certificate.Descendants {
 		block = &ledger.Block{Header: ledger.Header{Height: block.Height + 1, Parent: block.ComputeHash(s.network.ChainID)}}
-		certificate.Descendants[index] = block.Seal(s.network.ChainID, key)
+		certificate.Descendants[index] = block.Sign(s.network.ChainID, key)
 	}
 	return certificate
 }

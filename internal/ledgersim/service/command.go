@@ -12,7 +12,7 @@ import (
 const commandFormatVersion = 1
 
 // command is one entry of the Raft log: an extension of the chain, or a new list of holds. It carries
-// sealed blocks and not their inputs, because only the leader has the mempool.
+// signed blocks and not their inputs, because only the leader has the mempool.
 type command struct {
 	Branch [][]byte         `json:"-"`
 	Rival  [][]byte         `json:"-"`

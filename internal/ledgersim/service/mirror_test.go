@@ -92,10 +92,10 @@ func TestMirrorWithoutUpstreamEndsItsStreams(t *testing.T) {
 func TestMirrorStoresNoInvalidBlock(t *testing.T) {
 	f := newFixture(t, 2, service.Config{})
 	genesisHash := require.Value(f.Client.GetInfo(t.Context())).Head.Hash
-	sealBlock := func(height uint64, parent ledger.Hash, key *ledger.PrivateKey) []byte {
-		return (&ledger.Block{Header: ledger.Header{Height: height, Parent: parent}}).Seal(ledgertest.ChainID, key)
+	signBlock := func(height uint64, parent ledger.Hash, key *ledger.PrivateKey) []byte {
+		return (&ledger.Block{Header: ledger.Header{Height: height, Parent: parent}}).Sign(ledgertest.ChainID, key)
 	}
-	valid := sealBlock(1, genesisHash, ledgertest.NewProducerKey())
+	valid := signBlock(1, genesisHash, ledgertest.NewProducerKey())
 	blocks := make(chan []byte)
 	routes := http.NewServeMux()
 	routes.Handle("/", f.Handler())
@@ -116,9 +116,9 @@ func TestMirrorStoresNoInvalidBlock(t *testing.T) {
 		return err == nil
 	}
 	for name, encoded := range map[string][]byte{
-		"another signer": sealBlock(1, genesisHash, f.keys[0]),
-		"another parent": sealBlock(1, ledger.Hash{1}, ledgertest.NewProducerKey()),
-		"a height gap":   sealBlock(2, genesisHash, ledgertest.NewProducerKey()),
+		"another signer": signBlock(1, genesisHash, f.keys[0]),
+		"another parent": signBlock(1, ledger.Hash{1}, ledgertest.NewProducerKey()),
+		"a height gap":   signBlock(2, genesisHash, ledgertest.NewProducerKey()),
 		"another body":   append(slices.Clone(valid[:len(valid)-1]), 1),
 	} {
 		if isStored(encoded) {

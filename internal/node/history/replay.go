@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
@@ -25,8 +24,7 @@ type Replayer struct {
 	// ObserveHead, unless nil, is called with each block while it is the head of Chain, final or not.
 	ObserveHead func(*event.Block)
 
-	// nonFinal holds the events of the chain's blocks above its final height.
-	nonFinal []*event.Block
+	nonFinal replay.FinalityQueue
 }
 
 type replayedBlock struct{ *event.Block }
@@ -71,13 +69,10 @@ func (r *Replayer) applyBlock(ctx context.Context, encoded []byte, final *pipeli
 	if r.ObserveHead != nil {
 		r.ObserveHead(block)
 	}
-	isReplaced := func(earlier *event.Block) bool { return earlier.Height >= block.Height }
-	r.nonFinal = append(slices.DeleteFunc(r.nonFinal, isReplaced), block)
-	for r.nonFinal[0].Height <= r.Chain.Final().Height {
-		if err := final.Push(ctx, replayedBlock{r.nonFinal[0]}); err != nil {
+	for _, finalized := range r.nonFinal.AddHead(block, r.Chain.Final().Height) {
+		if err := final.Push(ctx, replayedBlock{finalized}); err != nil {
 			return err
 		}
-		r.nonFinal = slices.Delete(r.nonFinal, 0, 1)
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/kaldera-market/kaldera/internal/util/backoff"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
@@ -97,7 +98,8 @@ func (f *Follower) detectStalls(ctx context.Context) {
 		f.mutex.Lock()
 		if f.queue == queue && queue.receivedHeight.Load() == receivedHeight {
 			f.endStream(fmt.Errorf("stream stalled at height %d, the ledger has %d", receivedHeight, headHeight))
-			stalledHeight, timeout = receivedHeight, min(2*timeout, stallTimeoutMax)
+			stalledHeight = receivedHeight
+			timeout = backoff.ComputeNext(timeout, stallTimeoutInitial, stallTimeoutMax)
 		}
 		f.mutex.Unlock()
 	}

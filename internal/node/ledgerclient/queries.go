@@ -56,3 +56,17 @@ func (c *Client) RequestFunds(ctx context.Context, address ledger.Address) (ledg
 func (c *Client) FollowBlocks(ctx context.Context, fromHeight uint64, handle func(ledger.BlockUpdate) error) error {
 	return c.endpoints[c.activeIndex.Load()].FollowBlocks(ctx, fromHeight, handle)
 }
+
+// GetAccountAt is ledger.Client.GetAccountAt on the first endpoint that answers.
+func (c *Client) GetAccountAt(ctx context.Context, address ledger.Address, height uint64) (ledger.Account, error) {
+	return CallFirst(ctx, c, func(ctx context.Context, endpoint ledgerapi.Client) (ledger.Account, error) {
+		return endpoint.GetAccountAt(ctx, address, height)
+	})
+}
+
+// GetBlock is ledger.Client.GetBlock on the first endpoint that answers.
+func (c *Client) GetBlock(ctx context.Context, height uint64) ([]byte, error) {
+	return CallFirst(ctx, c, func(ctx context.Context, endpoint ledgerapi.Client) ([]byte, error) {
+		return endpoint.GetBlock(ctx, height)
+	})
+}

@@ -9,16 +9,11 @@ import (
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/node/prover"
 	"github.com/kaldera-market/kaldera/internal/util/fileio"
-	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/proof"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-const (
-	certificateExtension = ".certificate"
-	// certificateBytesMax holds the largest block in base64.
-	certificateBytesMax = ledger.BlockBytesMax * 3 / 2
-)
+const certificateExtension = ".certificate"
 
 func (s *Store) verifyCertificate(checkpoint protocol.Checkpoint, encoded []byte) error {
 	var certificate api.Certificate

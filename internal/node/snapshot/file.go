@@ -8,9 +8,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
-
 	"github.com/kaldera-market/kaldera/internal/core/replay"
+	"github.com/kaldera-market/kaldera/internal/util/fileio"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -102,16 +101,12 @@ func saveFile(path string, checkpoint protocol.Checkpoint, encode func(io.Writer
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return fileHeader{}, err
 	}
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)))
-	if err != nil {
-		return fileHeader{}, err
-	}
-	defer file.Cleanup() //nolint:errcheck // OpenStore removes a temporary file that remains.
-	header, err := writeSnapshot(file, checkpoint, encode)
-	if err != nil {
-		return fileHeader{}, err
-	}
-	return header, file.CloseAtomicallyReplace()
+	var header fileHeader
+	err := fileio.SaveFile(path, 0o600, func(file *os.File) (err error) {
+		header, err = writeSnapshot(file, checkpoint, encode)
+		return err
+	})
+	return header, err
 }
 
 // writeSnapshot writes the header last, so an interrupted write leaves an invalid file.

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"testing"
+
+	"github.com/kaldera-market/kaldera/api"
 )
 
 func FuzzDecodeMessages(f *testing.F) {
@@ -14,7 +16,7 @@ func FuzzDecodeMessages(f *testing.F) {
 			t.Error("request does not round-trip")
 		}
 		offer, _ := decodeNewestOffer(bytes.NewReader(input))
-		if offer.StateBytes > stateBytesMax || offer.CertificateBytes > certificateBytesMax {
+		if offer.StateBytes > stateBytesMax || offer.CertificateBytes > api.CertificateBytesMax {
 			t.Errorf("accepted the offer %+v", offer)
 		}
 	})

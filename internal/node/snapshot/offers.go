@@ -71,9 +71,9 @@ func decodeNewestOffer(input io.Reader) (api.Snapshot, error) {
 		return api.Snapshot{}, err
 	}
 	newest := offers.Items[0]
-	if newest.StateBytes > stateBytesMax || newest.CertificateBytes > certificateBytesMax {
+	if newest.StateBytes > stateBytesMax || newest.CertificateBytes > api.CertificateBytesMax {
 		return api.Snapshot{}, fmt.Errorf("state_bytes is %d and certificate_bytes %d, the maxima are %d and %d",
-			newest.StateBytes, newest.CertificateBytes, uint64(stateBytesMax), certificateBytesMax)
+			newest.StateBytes, newest.CertificateBytes, uint64(stateBytesMax), api.CertificateBytesMax)
 	}
 	return newest, nil
 }

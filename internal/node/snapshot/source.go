@@ -2,7 +2,6 @@ package snapshot
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -84,18 +83,6 @@ func NewHTTPSource(nodeURL string, client *http.Client) Source {
 		if err != nil {
 			return nil, httpclient.RedactError(err)
 		}
-		request, err := http.NewRequestWithContext(ctx, http.MethodGet, target, nil)
-		if err != nil {
-			return nil, httpclient.RedactError(err)
-		}
-		response, err := client.Do(request)
-		if err != nil {
-			return nil, httpclient.RedactError(err)
-		}
-		if response.StatusCode != http.StatusOK {
-			defer response.Body.Close()
-			return nil, fmt.Errorf("HTTP status is %d, expected %d", response.StatusCode, http.StatusOK)
-		}
-		return response.Body, nil
+		return httpclient.OpenURL(ctx, client, target)
 	}}
 }

@@ -20,6 +20,11 @@ func Save(path string, content []byte, permissions os.FileMode) error {
 
 // SaveStream is Save for the content that write produces. If write fails, the file at path is unchanged.
 func SaveStream(path string, permissions os.FileMode, write func(output io.Writer) error) error {
+	return SaveFile(path, permissions, func(file *os.File) error { return write(file) })
+}
+
+// SaveFile is SaveStream for content that is not written in order. write must not close file.
+func SaveFile(path string, permissions os.FileMode, write func(file *os.File) error) error {
 	directory := filepath.Dir(path)
 	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(directory), renameio.WithPermissions(permissions),
 		renameio.WithExistingPermissions())
@@ -27,7 +32,7 @@ func SaveStream(path string, permissions os.FileMode, write func(output io.Write
 		return err
 	}
 	defer file.Cleanup() //nolint:errcheck // A leftover temporary file loses no data.
-	if err := write(file); err != nil {
+	if err := write(file.File); err != nil {
 		return err
 	}
 	if err := file.CloseAtomicallyReplace(); err != nil {

@@ -1,7 +1,10 @@
 package httpclient
 
 import (
+	"context"
 	"errors"
+	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"time"
@@ -26,6 +29,23 @@ func NewTransport() *http.Transport {
 
 // New returns a client with its own NewTransport.
 func New() *http.Client { return &http.Client{Transport: NewTransport()} }
+
+// OpenURL sends a GET request and returns the body of a response with status 200. Its errors are redacted.
+func OpenURL(ctx context.Context, client *http.Client, rawURL string) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, rawURL, nil)
+	if err != nil {
+		return nil, RedactError(err)
+	}
+	response, err := client.Do(request)
+	if err != nil {
+		return nil, RedactError(err)
+	}
+	if response.StatusCode != http.StatusOK {
+		defer response.Body.Close()
+		return nil, fmt.Errorf("response has status %d, expected %d", response.StatusCode, http.StatusOK)
+	}
+	return response.Body, nil
+}
 
 // RedactURL returns the scheme, host and port of rawURL. Any other part may hold a credential.
 func RedactURL(rawURL string) string {

@@ -1,3 +1,3 @@
-// Package wait holds the two ways in which a background goroutine waits until its context ends: for a
-// duration, or for a signal from a goroutine that must not block.
+// Package wait holds the ways in which a background goroutine waits until its context ends: for a
+// duration, for a new value, or for a signal from a goroutine that must not block.
 package wait

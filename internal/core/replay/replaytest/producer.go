@@ -36,7 +36,7 @@ func (p *Producer) Produce(transactions ...ledger.IncludedTransaction) []byte {
 		Height: height, Parent: p.hashes[len(p.hashes)-1],
 		TimestampMs: startTimestampMs + height*blockIntervalMs, Branch: p.forkCount,
 	}}
-	encoded := block.Seal(p.genesis.ChainID, ProducerKey())
+	encoded := block.Sign(p.genesis.ChainID, ProducerKey())
 	p.hashes = append(p.hashes, block.ComputeHash(p.genesis.ChainID))
 	return encoded
 }
