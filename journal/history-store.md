@@ -21,7 +21,7 @@ moved. Only an 8-byte key is sorted: 32 bits of a keyed hash of the subject, and
 | **Logs for everything** (3b7ec20) | Chosen. The retrying file system and the write markers went with Pebble |
 
 Candles are the only values that change. An open segment keeps its own in memory, a restart recomputes them from its trades,
-and sealing merges them into files that name the heights that they include, so a repeated merge counts nothing twice.
+and closing merges them into files that name the heights that they include, so a repeated merge counts nothing twice.
 
 `scripts/bench-node`, alternating on two cores of a shared 32-core machine at a load average of 28 to 77:
 
@@ -55,7 +55,7 @@ starts only above the total, takes from the class furthest above its share, and 
 
 - A backfill needs a second copy of the state, and after a snapshot load on an empty disk it replays from genesis.
 - A lookup that misses reads one index page in each segment: about 360 at the full 32 GiB, which has not been timed.
-- One damaged sealed file rebuilds everything.
+- One damaged closed file rebuilds everything.
 
 ## The first store, on Pebble
 

@@ -89,7 +89,7 @@ func (o openCandles) listFileNumbers(s series) (numbers []uint64) {
 	return numbers
 }
 
-// candleFile holds the candles of the sealed segments in one range of time.
+// candleFile holds the candles of the closed segments in one range of time.
 type candleFile struct {
 	series series
 	number uint64
@@ -131,7 +131,7 @@ func (f *candleFile) addCandle(addition *Candle) {
 	f.candles[index].Merge(*addition)
 }
 
-// addSegment merges the candles of an open segment, unless its sealing has done that.
+// addSegment merges the candles of an open segment, unless its closing has done that.
 func (f *candleFile) addSegment(open *segment) {
 	if len(open.candles) == 0 || f.merged.contains(open.firstHeight) {
 		return

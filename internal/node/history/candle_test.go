@@ -18,7 +18,7 @@ func TestVolumeExceeds64Bits(t *testing.T) {
 
 func TestExpiredCandlesAreDeletedAndDisclosed(t *testing.T) {
 	h := newHarness(t, 0)
-	h.options.BytesMax = 16 << 10 // Each block seals a segment.
+	h.options.BytesMax = 16 << 10 // Each block closes a segment.
 	h.startStore()
 	var openTimesMs []uint64
 	const later = candlesRetained + 3*candlesPerFile

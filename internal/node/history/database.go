@@ -58,8 +58,8 @@ func openDatabase(options *Options) (*database, error) {
 		return nil, fmt.Errorf("the directory has genesis hash %s, expected %s", d.manifest.genesisHash, genesisHash)
 	}
 	for _, class := range d.manifest.classes {
-		for _, sealed := range class.segments {
-			err = cmp.Or(err, sealed.loadIndex(options.Directory))
+		for _, closed := range class.segments {
+			err = cmp.Or(err, closed.loadIndex(options.Directory))
 		}
 	}
 	for _, file := range files {
@@ -119,7 +119,7 @@ func (d *database) saveBlock(block *indexedBlock) error {
 		return err
 	}
 	for class := range classCount {
-		if err := d.sealDueSegments(class); err != nil {
+		if err := d.closeDueSegments(class); err != nil {
 			return err
 		}
 		if err := d.appendFrame(class, block); err != nil {
@@ -156,7 +156,7 @@ func (d *database) appendFrame(class Class, block *indexedBlock) error {
 	}
 	target := &segment{class: class, firstHeight: block.Height}
 	if index := layout.findSegment(block.Height) - 1; index >= 0 {
-		if previous := layout.segments[index]; previous.lastHeight == block.Height-1 && !previous.isSealed() {
+		if previous := layout.segments[index]; previous.lastHeight == block.Height-1 && !previous.isClosed() {
 			target = previous
 		}
 	}
@@ -169,13 +169,13 @@ func (d *database) appendFrame(class Class, block *indexedBlock) error {
 	return nil
 }
 
-// sealDueSegments seals each open segment that is full, or that a backfill has joined to the next one.
-func (d *database) sealDueSegments(class Class) error {
+// closeDueSegments closes each open segment that is full, or that a backfill has joined to the next one.
+func (d *database) closeDueSegments(class Class) error {
 	layout := d.manifest.classes[class]
 	sizeBytesMax := min(class.computeShare(d.options.BytesMax)/segmentsPerShare, segmentBytesMax)
 	for _, open := range layout.segments {
-		if !open.isSealed() && (open.isSealing || open.getSizeBytes() >= sizeBytesMax || layout.hasWritten(open.lastHeight+1)) {
-			if err := d.sealSegment(open); err != nil {
+		if !open.isClosed() && (open.isClosing || open.getSizeBytes() >= sizeBytesMax || layout.hasWritten(open.lastHeight+1)) {
+			if err := d.closeSegment(open); err != nil {
 				return err
 			}
 		}
@@ -183,15 +183,15 @@ func (d *database) sealDueSegments(class Class) error {
 	return nil
 }
 
-// sealSegment writes the index, which fixes the segment's end, then its candles, and last the manifest.
+// closeSegment writes the index, which fixes the segment's end, then its candles, and last the manifest.
 // Each step is idempotent.
-func (d *database) sealSegment(open *segment) error {
-	sealed, err := open.saveIndex(d.options.Directory)
+func (d *database) closeSegment(open *segment) error {
+	closed, err := open.saveIndex(d.options.Directory)
 	if err != nil {
 		return err
 	}
 	next := *d.manifest
-	next.classes[open.class].putSegment(sealed)
+	next.classes[open.class].putSegment(closed)
 	expiredPaths, err := saveCandles(d.options.Directory, open, &next)
 	if err != nil {
 		return err

@@ -30,7 +30,7 @@ var (
 	errDamagedEntry = errors.New("entry is truncated or has a wrong checksum")
 	castagnoli      = crc32.MakeTable(crc32.Castagnoli)
 	// processSeed keys the hashes that this process computes, so that no trader can choose order ids that
-	// collide with another account's list. A sealed index stores its seed.
+	// collide with another account's list. A closed index stores its seed.
 	processSeed = rand.Uint64()
 )
 

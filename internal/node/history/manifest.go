@@ -15,7 +15,7 @@ const (
 )
 
 // manifest describes the content of the directory. A published manifest is immutable. Its file omits the
-// open segments, so it is written only when a segment is sealed or pruned.
+// open segments, so it is written only when a segment is closed or pruned.
 type manifest struct {
 	genesisHash ledger.Hash
 	classes     [classCount]classManifest
@@ -55,14 +55,14 @@ func (m *manifest) codeFields(c *coder) {
 func (m *classManifest) codeFields(c *coder) {
 	m.pruned.codeFields(c)
 	c.codeUints(&m.prunedUntilMs)
-	sealed := &m.segments
+	closed := &m.segments
 	if c.reader == nil {
-		sealed = new(slices.DeleteFunc(slices.Clone(m.segments), func(s *segment) bool { return !s.isSealed() }))
+		closed = new(slices.DeleteFunc(slices.Clone(m.segments), func(s *segment) bool { return !s.isClosed() }))
 	}
-	codeLength(c, sealed, math.MaxInt32)
-	for index, listed := range *sealed {
-		(*sealed)[index] = cmp.Or(listed, new(segment))
-		(*sealed)[index].codeFields(c)
+	codeLength(c, closed, math.MaxInt32)
+	for index, listed := range *closed {
+		(*closed)[index] = cmp.Or(listed, new(segment))
+		(*closed)[index].codeFields(c)
 	}
 }
 
@@ -89,7 +89,7 @@ func (m *manifest) sumBytes() (sizeBytes uint64) {
 }
 
 // selectExpired returns the segment that retention deletes next, or nil. While the total exceeds bytesMax,
-// that is the oldest sealed one of the class that is furthest above its share. A class always keeps half of
+// that is the oldest closed one of the class that is furthest above its share. A class always keeps half of
 // its share, so a large segment from before bytesMax was lowered stays until newer records can replace it.
 func (m *manifest) selectExpired(bytesMax uint64) (expired *segment) {
 	if m.sumBytes() <= bytesMax {
@@ -99,7 +99,7 @@ func (m *manifest) selectExpired(bytesMax uint64) (expired *segment) {
 	for class, layout := range m.classes {
 		sizeBytes, shareBytes := layout.sumBytes(), Class(class).computeShare(bytesMax)
 		usage := float64(sizeBytes) / float64(shareBytes)
-		index := slices.IndexFunc(layout.segments, (*segment).isSealed)
+		index := slices.IndexFunc(layout.segments, (*segment).isClosed)
 		if index >= 0 && usage > highestUsage && sizeBytes-layout.segments[index].getSizeBytes() >= shareBytes/2 {
 			expired, highestUsage = layout.segments[index], usage
 		}

@@ -50,7 +50,7 @@ func TestDamagedDatabaseIsRebuilt(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t, 7)
-			h.options.BytesMax = 1 << 20 // Sealed segments, and nothing to prune.
+			h.options.BytesMax = 1 << 20 // Closed segments, and nothing to prune.
 			for range 2 {
 				h.startStore()
 				h.publishBlocks(18)
@@ -172,7 +172,7 @@ func TestCrashBeforeManifestCountsEachTradeOnce(t *testing.T) {
 	earlier := require.Value(os.ReadFile(path))
 	h.publishBlocks(30)
 	h.waitUntilSaved()
-	require.Equal(t, true, h.store.manifest.Load().classes[ClassTrades].segments[0].isSealed())
+	require.Equal(t, true, h.store.manifest.Load().classes[ClassTrades].segments[0].isClosed())
 	h.stop()
 	require.NoError(t, os.WriteFile(path, earlier, filePermissions))
 	h.startStore()

@@ -162,7 +162,7 @@ func (s scanner) scanStored() bool {
 
 func (s scanner) scanSegment(selected *segment) bool {
 	files := s.selectSegment(selected)
-	if selected.isSealed() {
+	if selected.isClosed() {
 		continues := s.scanRun(&files.run, selected.index.seed, &files.log)
 		s.err = cmp.Or(files.run.err, s.err) // A failed index read causes the other errors.
 		return s.err == nil && continues

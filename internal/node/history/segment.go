@@ -18,7 +18,7 @@ const (
 )
 
 // segment is the log of one class's frames of consecutive heights. While it is open its index is in memory,
-// and sealing moves that to a file. A published segment is immutable.
+// and closing moves that to a file. A published segment is immutable.
 type segment struct {
 	class                   Class
 	firstHeight, lastHeight uint64
@@ -27,20 +27,20 @@ type segment struct {
 
 	// index is nil while the segment is open.
 	index *indexHeader
-	// runs, oldest first, and candles are empty once it is sealed.
+	// runs, oldest first, and candles are empty once it is closed.
 	runs    []memoryRun
 	candles openCandles
-	// isSealing is set if an earlier process began to seal the segment, which therefore may not grow.
-	isSealing bool
+	// isClosing is set if an earlier process began to close the segment, which therefore may not grow.
+	isClosing bool
 }
 
-// codeFields codes what the manifest says of a sealed segment.
+// codeFields codes what the manifest says of a closed segment.
 func (s *segment) codeFields(c *coder) {
 	c.codeUint8s((*uint8)(&s.class))
 	c.codeUints(&s.firstHeight, &s.lastHeight, &s.lastTimestampMs, &s.logBytes, &s.keyCount)
 }
 
-func (s *segment) isSealed() bool       { return s.index != nil }
+func (s *segment) isClosed() bool       { return s.index != nil }
 func (s *segment) getSizeBytes() uint64 { return s.logBytes + 8*s.keyCount }
 
 func (s *segment) getHeights() api.HeightRange {
@@ -74,7 +74,7 @@ func (s *segment) appendBlock(options *Options, block *indexedBlock) (*segment, 
 	return &next, nil
 }
 
-// saveIndex makes the log durable, writes its index and returns the sealed segment.
+// saveIndex makes the log durable, writes its index and returns the closed segment.
 func (s *segment) saveIndex(directory string) (*segment, error) {
 	file, err := os.OpenFile(s.getPath(directory, logExtension), os.O_WRONLY, 0)
 	if err != nil {
@@ -83,10 +83,10 @@ func (s *segment) saveIndex(directory string) (*segment, error) {
 	if err := cmp.Or(file.Sync(), file.Close()); err != nil {
 		return nil, err
 	}
-	sealed := *s
-	sealed.runs, sealed.candles = nil, nil
-	sealed.index, err = saveIndex(s.getPath(directory, indexExtension), s.runs)
-	return &sealed, err
+	closed := *s
+	closed.runs, closed.candles = nil, nil
+	closed.index, err = saveIndex(s.getPath(directory, indexExtension), s.runs)
+	return &closed, err
 }
 
 // loadIndex completes a segment that the manifest lists.
@@ -111,7 +111,7 @@ func (s *segment) recoverLog(directory string) error {
 	}
 	s.indexLog(log)
 	_, err = os.Stat(s.getPath(directory, indexExtension))
-	s.isSealing = err == nil
+	s.isClosing = err == nil
 	return os.Truncate(path, int64(s.logBytes))
 }
 
