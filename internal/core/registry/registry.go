@@ -189,8 +189,6 @@ func (r *Registry) applyBallot(voter *Operator, operation protocol.Operation) pr
 		return protocol.ReasonRateLimited
 	}
 	switch operation := operation.(type) {
-	case protocol.Approve:
-		return r.applyApproveV1(voter, operation)
 	case protocol.ApproveBond:
 		return r.applyApproveBond(voter, operation)
 	case protocol.Expel:
@@ -200,7 +198,7 @@ func (r *Registry) applyBallot(voter *Operator, operation protocol.Operation) pr
 	case protocol.MarketVote:
 		return marketVotes.applyVote(r, voter, operation)
 	default:
-		return protocol.ReasonMalformedOperation
+		return r.getRules().applyOtherBallot(r, voter, operation)
 	}
 }
 

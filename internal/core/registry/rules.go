@@ -20,6 +20,8 @@ type rules interface {
 	rotatesBehindRefunds() bool
 	// reserveBallot reports whether owner may send one more approval, expulsion or vote in this block.
 	reserveBallot(r *Registry, owner ledger.Address) bool
+	// applyOtherBallot executes a ballot that Registry.applyBallot does not know.
+	applyOtherBallot(r *Registry, voter *Operator, operation protocol.Operation) protocol.Reason
 	// isExpired reports whether a ballot of block castHeight no longer counts.
 	isExpired(r *Registry, castHeight uint64) bool
 	tallyApprovals(r *Registry)
@@ -78,3 +80,7 @@ func (currentRules) screenOperation(_ *Registry, _ ledger.Address, operation pro
 }
 
 func (currentRules) rotatesBehindRefunds() bool { return true }
+
+func (currentRules) applyOtherBallot(*Registry, *Operator, protocol.Operation) protocol.Reason {
+	return protocol.ReasonMalformedOperation
+}

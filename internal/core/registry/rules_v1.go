@@ -56,7 +56,11 @@ func (rulesV1) canFreeze() bool { return false }
 
 func (rulesV1) recordsPosts() bool { return false }
 
-func (r *Registry) applyApproveV1(approver *Operator, operation protocol.Approve) protocol.Reason {
+func (rulesV1) applyOtherBallot(r *Registry, approver *Operator, ballot protocol.Operation) protocol.Reason {
+	operation, isApproval := ballot.(protocol.Approve)
+	if !isApproval {
+		return protocol.ReasonMalformedOperation
+	}
 	if !operation.Revoke {
 		return r.applyApproveBond(approver, protocol.ApproveBond{Owner: operation.Candidate, Bond: approvedBondV1})
 	}

@@ -38,6 +38,19 @@ type Governance struct {
 	parameters, genesisParameters protocol.Parameters
 }
 
+// rules is what the chain's rules version accepts in a ballot.
+type rules struct {
+	approvesAmounts bool
+	hasNotice       bool
+	adaptOperation  func(*Governance, protocol.Operation) (protocol.Operation, error)
+}
+
+var currentRules = rules{
+	approvesAmounts: true,
+	hasNotice:       true,
+	adaptOperation:  func(_ *Governance, operation protocol.Operation) (protocol.Operation, error) { return operation, nil },
+}
+
 // GetGovernance reads the operators and sums their identical votes.
 func GetGovernance(ctx context.Context, nodes *client.Client) (*Governance, error) {
 	signers, err := nodes.GetSigners(ctx)

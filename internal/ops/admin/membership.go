@@ -18,7 +18,7 @@ func ApproveBond(
 	ctx context.Context, owner *client.Trader, operator ledger.Address, bondText string,
 ) (*api.TransactionLookup, error) {
 	return sendBallot(ctx, owner, func(g *Governance) (protocol.Operation, error) {
-		if bondText != "" && g.isVersion1() {
+		if bondText != "" && !g.getRules().approvesAmounts {
 			return nil, fmt.Errorf("approval of an amount: %w", errVersion2Required)
 		}
 		index := slices.IndexFunc(g.Operators, func(entry api.Operator) bool { return entry.Owner == operator })
@@ -49,8 +49,8 @@ func sendBallot(
 		return nil, err
 	}
 	operation, err := buildOperation(governance)
-	if err == nil && governance.isVersion1() {
-		operation, err = governance.adaptToV1(operation)
+	if err == nil {
+		operation, err = governance.getRules().adaptOperation(governance, operation)
 	}
 	if err != nil {
 		return nil, err

@@ -39,7 +39,7 @@ func (g *Governance) buildVote(parameter protocol.Parameter, value uint64, activ
 		}
 	}
 	noticeBlocks := uint64(1)
-	if !g.isVersion1() && parameter.NeedsNotice(value, &g.parameters, &g.genesisParameters) {
+	if g.getRules().hasNotice && parameter.NeedsNotice(value, &g.parameters, &g.genesisParameters) {
 		noticeBlocks = g.parameters[protocol.NoticeBlocks]
 		if err := parameter.ValidateVotedValue(value, &g.genesisParameters); err != nil {
 			return vote, err
