@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
-	"github.com/kaldera-market/kaldera/internal/core/event"
-	"github.com/kaldera-market/kaldera/internal/node/history"
 	"github.com/kaldera-market/kaldera/internal/node/server/render"
 	"github.com/kaldera-market/kaldera/internal/util/backoff"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
@@ -15,10 +13,6 @@ import (
 const (
 	// starvedRequestsPerSecondMax is what all clients together get from a starved node, besides its status and probes.
 	starvedRequestsPerSecondMax = 10
-
-	// restoredBlocksMax and restoreTimeout bound the replay that lets streams resume from before a restart.
-	restoredBlocksMax = 4096
-	restoreTimeout    = time.Minute
 )
 
 func (s *Server) getNodeStatus() NodeStatus {
@@ -59,29 +53,4 @@ func (s *Server) shedRequest(ctx context.Context, isCostly bool) error {
 		return render.NewError(api.CodeOverloaded, "this node lacks processor time and keeps it for signing; use another node")
 	}
 	return nil
-}
-
-// newReplayer returns a replay from the newest snapshot at or below heightMax, or from genesis.
-func (s *Server) newReplayer(heightMax uint64) (*history.Replayer, error) {
-	chain, err := s.options.Backend.LoadChain(heightMax)
-	return &history.Replayer{
-		Chain: chain, FollowBlocks: s.options.Ledger.FollowBlocks, Gate: s.options.Gate, Logger: s.options.Logger,
-	}, err
-}
-
-// replayRecords implements stream.Replayer.
-func (s *Server) replayRecords(parentHeight, lastHeight uint64, handle func(*history.Records)) {
-	ctx, cancel := context.WithTimeout(s.lifetime, restoreTimeout)
-	defer cancel()
-	replayer, err := s.newReplayer(parentHeight)
-	if err != nil || lastHeight-replayer.Chain.Head().Height > restoredBlocksMax {
-		return
-	}
-	_ = replayer.Run(ctx, func(block *event.Block) error {
-		handle(history.ExtractRecords(s.options.Genesis, block))
-		if block.Height == lastHeight {
-			cancel()
-		}
-		return ctx.Err()
-	}) // The hub sees whether the replay reached lastHeight.
 }

@@ -1,4 +1,4 @@
-// Package audit checks the exchange's six promises against the final blocks of a ledger.
+// Package audit checks the exchange's six promises and guarantees G1 to G3 against the final blocks of a ledger.
 //
 // It replays the state machine only to learn what that alone decides: which operations were rejected,
 // how orders matched, and the operators' bonds and feeds. It computes the limit, every balance and

@@ -91,17 +91,6 @@ func (r *Report) addTotals(sum *totals) {
 	r.DepositRefundLatencyBlocks = summarizeKind(protocol.DepositRefund, true)
 }
 
-// SummarizeLatency returns the latency of the paid payouts for which isSelected returns true.
-func (r *Report) SummarizeLatency(isSelected func(PayoutRecord) bool) Latency {
-	var latencies []uint64
-	for _, record := range r.Payouts {
-		if record.PaidHeight != 0 && isSelected(record) {
-			latencies = append(latencies, record.PaidHeight-record.CauseHeight)
-		}
-	}
-	return summarizeLatencies(latencies)
-}
-
 func summarizeLatencies(latencies []uint64) Latency {
 	slices.Sort(latencies)
 	findLatency := func(percent int) uint64 { return percentile.FindNearestRank(latencies, percent) }
