@@ -28,14 +28,16 @@ func TestBrokenPreconditionsPanic(t *testing.T) {
 func TestStalledSnapshotFailsBeyondItsMemoryBound(t *testing.T) {
 	genesis, trader := replaytest.NewGenesis(1, 1), replaytest.TraderAddress(0)
 	state := New(genesis)
-	snapshot := state.CaptureSnapshot()
+	snapshot, fuller := state.CaptureSnapshot(), state.CaptureSnapshot()
 	// Each block counts 4: itself, a balance, an order and a control record.
 	snapshot.trackedEntryCount = trackedEntriesMax - 4
+	fuller.trackedEntryCount = trackedEntriesMax - 3
 	for height := uint64(1); height <= 3; height++ {
 		transaction := replaytest.NewProducer(genesis).NewOperations(trader,
 			protocol.PlaceOrder{ID: height, Side: protocol.Sell, Price: 1_000, Quantity: 1}, protocol.ScheduleCancelAll{Height: 9})
 		state.applyTransactionsAt(height, transaction)
 		require.Equal(t, height == 3, snapshot.EncodeTo(io.Discard, new(sync.Mutex)) != nil)
+		require.Equal(t, height >= 2, fuller.EncodeTo(io.Discard, new(sync.Mutex)) != nil)
 	}
 }
 

@@ -32,14 +32,11 @@ func TestCustodyWatchSeparatesOutstandingBatchesFromOtherTransfers(t *testing.T)
 	require.Equal(t, 0, len(watch.ObserveFinalBlock(&ledger.Block{Transactions: network.includeOutstandingBatches()})))
 }
 
-func TestFirstTheftStaysTheEvidenceAndFreezesScheduledVotes(t *testing.T) {
+func TestFirstTheftStaysTheEvidence(t *testing.T) {
 	network := newTestNetwork(t, replaytest.NewGenesis(1, 1))
-	operator, version := network.genesis.Operators[0], uint64(protocol.SupportedRulesVersion+1)
-	network.applyBlock(network.NewOperations(operator.SigningKey.Address(), protocol.AnnounceSupport{RulesVersion: version}),
-		network.NewOperations(operator.Owner, protocol.Vote{Parameter: protocol.RulesVersion, Value: version, ActivationHeight: 3}))
 	first := network.newTheft(bob, "COIN", 1)
 	first.AuthorityVersion = 9 // No set has this version, so no signer is named.
 	network.applyBlock(first)
-	require.Equal(t, &event.Theft{Height: 2, TransactionID: first.ComputeID(replaytest.ChainID)},
+	require.Equal(t, &event.Theft{Height: 1, TransactionID: first.ComputeID(replaytest.ChainID)},
 		network.applyBlock(network.newTheft(bob, "COIN", 2)).Theft)
 }

@@ -1,6 +1,7 @@
 package exchange_test
 
 import (
+	"math"
 	"testing"
 
 	"github.com/kaldera-market/kaldera/internal/core/event"
@@ -60,8 +61,7 @@ func TestReadsDuringABlockDescribeItsParent(t *testing.T) {
 	var actual []any
 	expected := describeAccount(network.chain.State())
 	network.chain.State().InterleaveReads(func(parent exchange.AccountReader) { actual = describeAccount(parent) })
-	network.applyBlock(network.NewOperations(alice, protocol.CancelOrder{ID: 2}, newMinimumAsk(3)), network.NewDeposit(bob, replaytest.USD, 1, ""),
-		network.NewOperations(bob, protocol.TransferToken{Asset: replaytest.ORE, Amount: 1, To: ledger.Address{1}}))
+	network.applyBlock(network.NewDeposit(bob, replaytest.Coin, 1, ""), network.NewOperations(alice, protocol.CancelOrder{ID: 2}, newMinimumAsk(3)))
 	require.Equal(t, expected, actual)
 }
 
@@ -91,5 +91,34 @@ func TestCheckpointHeightsAreTheMultiplesOfEitherInterval(t *testing.T) {
 			}
 		}
 		require.Equal(t, expected, heights)
+	}
+}
+
+// newBacklogNetwork has one expired ask ahead of askCount asks of bob, and budgets of workLimit.
+func newBacklogNetwork(t *testing.T, askCount, workLimit int) *testNetwork {
+	network := newTestNetwork(t, newFundedGenesis(2, replaytest.TraderAddress))
+	network.chain.State().SetWorkLimits(1) // The next block removes 12 orders.
+	network.applyBlock(append(network.repeatOperations(alice, 13, func(id uint64) protocol.Operation {
+		return protocol.PlaceOrder{ID: id, Side: protocol.Sell, Price: unit, Quantity: unit, ExpiryHeight: 2}
+	}), network.repeatOperations(bob, askCount, newMinimumAsk)...)...)
+	network.applyBlock()
+	network.chain.State().SetWorkLimits(workLimit)
+	return network
+}
+
+func TestTradableDepthSkipsVoidOrdersAndEndsAtTheFillBudgetOrASufficientQuantity(t *testing.T) {
+	state := newBacklogNetwork(t, 4, 3).chain.State()
+	for sufficientQuantity, count := range map[uint64]int{500: 2, math.MaxUint64: 3} {
+		require.Equal(t, []exchange.Level{{Price: 4 * unit, Quantity: 250 * uint64(count), OrderCount: count}},
+			state.GetTradableDepth(replaytest.KALCoin, protocol.Sell, 9, sufficientQuantity))
+	}
+}
+
+func TestBlockMarksNewOrdersAndOnlyTheMarketsWithDeferredCancels(t *testing.T) {
+	for orderCount, expected := range map[int]bool{2: false, 3: true} {
+		network := newTestNetwork(t, newFundedGenesis(1, replaytest.TraderAddress))
+		network.chain.State().SetWorkLimits(1)
+		require.Equal(t, true, network.applyBlock(network.repeatOperations(alice, orderCount, newMinimumAsk)...).Orders[0].IsNew)
+		require.Equal(t, expected, network.applyBlock(network.NewOperations(alice, protocol.CancelAll{})).HasDeferredCancels[replaytest.KALCoin])
 	}
 }

@@ -185,3 +185,14 @@ func TestPriceRisesToTheHighestThatAQuorumReaches(t *testing.T) {
 	n.advanceBlocks(1)
 	require.Equal(t, 5_002, n.Prices()[0])
 }
+
+func TestLapsedApprovalDropsTheExpulsionBallots(t *testing.T) {
+	n := newUnitNetwork(t, 3)
+	candidate := n.addCandidate(1, 3)
+	candidate.isDown = true
+	n.advanceBlocks(1)
+	n.height += protocol.BallotLifetimeBlocks
+	n.mustApply(n.nodes[0].owner, protocol.Expel{Owner: candidate.owner})
+	n.advanceBlocks(1)
+	require.Equal(t, 0, len(n.getOperator(candidate).Expulsions))
+}

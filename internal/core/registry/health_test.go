@@ -86,6 +86,7 @@ func TestThresholdOfPostsEndsAShortfall(t *testing.T) {
 func TestPostCountsOnlyOnceAndForABatchOfTheSendersSet(t *testing.T) {
 	n := newUnitNetwork(t, 10)
 	n.mustApply(n.nodes[0].owner, protocol.Unbond{})
+	n.postSignatures(n.nodes[:2], new(payout.Batch)) // Nothing is outstanding yet.
 	first := n.sealUnpaidBatch(1)
 	n.advanceBlocks(1)
 	unsealed := &payout.Batch{Transaction: ledger.Transaction{Sequence: 2}}
@@ -94,6 +95,10 @@ func TestPostCountsOnlyOnceAndForABatchOfTheSendersSet(t *testing.T) {
 	}
 	require.Equal(t, []int{1, 2}, []int{len(n.getOperator(n.nodes[0]).posts), len(n.getOperator(n.nodes[1]).posts)})
 	require.Equal(t, false, n.HasPosted(ledger.Address{}))
+
+	n.mustApply(n.nodes[2].key.Address(), newPost(first, ledger.Signature{1}))
+	n.advanceBlocks(1)
+	require.Equal(t, invalid, n.getOperator(n.nodes[2]).posts[0].validity) // No later block verifies it again.
 }
 
 func TestBlockWithoutRoomRestartsTheCountOfMisses(t *testing.T) {
