@@ -12,8 +12,8 @@ var commandGroups = []struct {
 	title string
 	names []string
 }{
-	{"Account", []string{"key", "faucet", "deposit", "withdraw", "transfer", "balance", "lookup", "tx"}},
-	{"Trading", []string{"order", "cancel", "cancel-after", "trade-key", "orders", "markets", "book", "trades", "limit"}},
+	{"Account", []string{"key", "faucet", "deposit", "withdraw", "transfer", "balance", "lookup", "statement", "tx"}},
+	{"Trading", []string{"order", "cancel", "cancel-after", "trade-key", "orders", "markets", "book", "trades", "limit", "reserves"}},
 	{"Operating", []string{"node", "operator", "genesis", "audit"}},
 	{"Development", []string{"devnet", "ledger", "scenario", "simulate", "bench"}},
 }

@@ -91,7 +91,7 @@ exchange uses the median of all signers' feeds.`,
 			}
 			return printResult(command, map[string]any{"price_file": file.Path, "prices": prices}, func(output io.Writer) {
 				printTable(output, "MARKET\tPRICE", listMarketSymbols(file.Catalog), func(market string) []any {
-					return []any{market, cmp.Or(prices[market], "(price.url or recent trades)")}
+					return []any{market, cmp.Or(prices[market], "(price.url or standing quotes)")}
 				})
 			})
 		},
