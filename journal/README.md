@@ -1,0 +1,64 @@
+# Design journal
+
+One file for each design decision: the problem, every option tried with its numbers, and what failed. An entry describes the
+code of its time. The [manual](../README.md#documentation) describes the present.
+
+## Custody and governance
+
+- [signer-election.md](signer-election.md): health, election and the automatic removal that suspension replaced
+- [suspension.md](suspension.md): why late signers are suspended, and at most 10% of them
+- [weight-cap.md](weight-cap.md): why the weight cap does not follow the median bond
+- [ballots.md](ballots.md): expiry of ballots, each parameter's vote rule, and the quorum for a price rise
+- [price-feed.md](price-feed.md): a default feed that resists the exchange's own traders
+- [launch.md](launch.md): launching without shared keys, and the export after a theft
+
+## Settlement
+
+- [settlement.md](settlement.md): signing at the head or at finality
+- [batch-packing.md](batch-packing.md): batch sizes and the order of the withdrawal queue
+- [signature-exchange.md](signature-exchange.md): all-to-all against collectors
+- [signature-routes.md](signature-routes.md): paying through partitions and lag, and a fixed 64% threshold as the alternative
+- [restart.md](restart.md): restarting a slow signer
+- [block-distribution.md](block-distribution.md): mirrors against peer relay for 100 nodes
+- [peer-transport.md](peer-transport.md): connections to peers and to the ledger
+- [other-sidechains.md](other-sidechains.md): settlement and rotation in HoneyComb, VSC and Capitalisk DEX
+
+## Exchange and state
+
+- [book-layout.md](book-layout.md): the order book's data structures
+- [displacement.md](displacement.md): displacement, and eviction that fits the refund deadline
+- [rounding.md](rounding.md): rounding, fees, and operations that cost nothing to send
+- [trade-keys.md](trade-keys.md): what a stolen trade-only key can do
+- [replay-pipeline.md](replay-pipeline.md): replay speed and its roofline
+- [state-hash.md](state-hash.md): hashing the state in time proportional to its changes
+- [snapshots.md](snapshots.md): snapshots, their certificates, and rejoining
+- [balance-proofs.md](balance-proofs.md): proving a balance from the genesis alone
+
+## API and clients
+
+- [api-reads.md](api-reads.md): serving reads beside the replay
+- [history-store.md](history-store.md): the history's storage and retention
+- [streams.md](streams.md): streams that stay exact across forks and nodes
+- [statements.md](statements.md): statements and the reserves report
+- [request-limits.md](request-limits.md): limits on concurrent requests
+- [client-resubmission.md](client-resubmission.md): executing a request at most once
+- [client-failover.md](client-failover.md): leaving a paused node
+- [client-nonce-and-paging.md](client-nonce-and-paging.md): two wrong answers of the TypeScript client
+- [offline-signing.md](offline-signing.md): the transaction file
+- [browser-keys.md](browser-keys.md): keeping keys in the browser
+- [page-safeguards.md](page-safeguards.md): what the page confirms, and what it may claim
+
+## Base ledger
+
+- [ledger-storage.md](ledger-storage.md): storage, mempool and block stream
+- [ledger-admission.md](ledger-admission.md): the speed of admission, production and distribution
+- [ledger-fair-share.md](ledger-fair-share.md): keeping filler from delaying signers
+- [ledger-replication.md](ledger-replication.md): Raft replicas and failover
+- [split-forks.md](split-forks.md): forks with two visible tips
+
+## Verification
+
+- [audit.md](audit.md): what the audit trusts, and how it judges a late refund
+- [scenarios.md](scenarios.md): scenarios on real processes
+- [simulation.md](simulation.md): the deterministic simulation, its adversaries and planted bugs
+- [independent-check.md](independent-check.md): the black-box check of the promises, and its runs
