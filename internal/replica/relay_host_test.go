@@ -25,3 +25,8 @@ func TestOnlyALiveNodeRelaysAndOnlyForCustodyAndSigningKeys(t *testing.T) {
 		require.Equal(t, expected, relayHost{node}.IsServed(address))
 	}
 }
+
+func TestSubmissionInTheTransferLaneHoldsBatches(t *testing.T) {
+	signed := &ledger.SignedTransaction{Transaction: ledger.Transaction{Lane: protocol.LaneTransfer}}
+	require.Equal(t, true, Submission{Transactions: []*ledger.SignedTransaction{signed}}.HoldsBatches())
+}

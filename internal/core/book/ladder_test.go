@@ -43,3 +43,17 @@ func TestLadderAgreesWithASortedList(t *testing.T) {
 		checkLadder(t, &actual, expected)
 	}
 }
+
+func TestEmptyPageIsRemovedBesideAPageThatIsMoreThanHalfFull(t *testing.T) {
+	const rankCount = ladderPageLength + 2
+	for _, rankMask := range []uint64{0, 0xff} { // The second mask reverses the order.
+		var actual ladder
+		for rank := range uint64(rankCount) {
+			actual.insert(rank^rankMask, 0)
+		}
+		for rank := range uint64(ladderPageLength / 2) {
+			actual.remove(rank ^ rankMask)
+		}
+		checkLadder(t, &actual, make([]levelID, rankCount-ladderPageLength/2))
+	}
+}

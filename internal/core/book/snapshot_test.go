@@ -25,3 +25,9 @@ func TestReadRefusesInvalidOrders(t *testing.T) {
 		require.ErrorContains(t, reader.Finish(), expected)
 	}
 }
+
+func TestReadRefusesAnEmptySlotWhoseAccountOverflowsToZero(t *testing.T) {
+	reader := codec.NewReader(append(codec.AppendUint(make([]byte, 6), 1<<32), 0, 0, 0))
+	readOrder(reader, testAccountCount, testMarketCount)
+	require.ErrorContains(t, reader.Finish(), "invalid")
+}
