@@ -23,13 +23,13 @@ func (r *Replica) ApplyBlock(verified *replay.VerifiedBlock) (*event.Block, erro
 		return nil, ErrReplayRequired
 	}
 	r.updateFeed()
-	previousHeight := r.chain.Head().Height
 	block, err := r.chain.ApplyVerified(verified)
 	if err != nil {
 		return nil, r.handleApplyError(verified.Source(), err)
 	}
 	r.upgradeError = nil
 	r.unsampledBlock = block
+	startsBranch := block.Source.Branch != r.headBranch
 	r.headBranch = block.Source.Branch
 	r.raiseLedgerHeight(block.Height)
 	r.relay.AddBlock(ledger.BlockRef{Height: block.Height, Hash: block.BlockHash}, verified.Encoded())
@@ -38,7 +38,7 @@ func (r *Replica) ApplyBlock(verified *replay.VerifiedBlock) (*event.Block, erro
 	r.updatePeerOwners()
 	r.updatePool()
 	r.interval.addTimestamp(block.Source.TimestampMs)
-	r.updateMissedBlocks(block, previousHeight)
+	r.updateMissedBlocks(block, startsBranch)
 	r.collectPostedSignatures(block.Source)
 	r.scheduleMempoolCheck()
 	// A replica that is catching up applies many old blocks at once. Acting on one of them for each new

@@ -28,12 +28,13 @@ func (r *Replica) hasMissedBatch(head *event.Block) bool {
 }
 
 // updateMissedBlocks counts the blocks in a row, up to the new head, that missed the oldest batch. The
-// blocks of a fork appear at once, so they count only toward a stall that has already begun.
-func (r *Replica) updateMissedBlocks(head *event.Block, previousHeight uint64) {
+// blocks of a fork appear at once, so they count only toward a stall that has already begun. A
+// node may not have seen the orphaned blocks, so every node assumes the deepest fork.
+func (r *Replica) updateMissedBlocks(head *event.Block, startsBranch bool) {
 	excusedHeight := head.Height
 	switch {
-	case head.Height <= previousHeight && r.missedBlocks < stallMissedBlocks:
-		excusedHeight = previousHeight + 1
+	case startsBranch && r.missedBlocks < stallMissedBlocks:
+		excusedHeight = head.Height + ledger.FinalityDepth
 	case r.hasMissedBatch(head):
 		excusedHeight = r.computeSigningHeight(r.listSignableBatches()[0])
 	}

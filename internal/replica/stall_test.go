@@ -71,6 +71,18 @@ func TestReplacementOfTheHeadCausesNeitherAPostNorAStall(t *testing.T) {
 	require.Equal(t, api.SettlementPaying, n.GetSettlement().State)
 }
 
+func TestForkIsNoStallForANodeThatNeverSawTheOrphanedBlocks(t *testing.T) {
+	n := newLiveNode(t, 0)
+	n.sealRefunds(1)
+	n.producer.Produce()
+	n.producer.Produce()
+	n.producer.Fork(2)
+	n.applyEmptyBlocks(3)
+	require.Equal(t, api.SettlementPaying, n.GetSettlement().State)
+	n.applyEmptyBlocks(2)
+	require.Equal(t, api.SettlementStalled, n.GetSettlement().State)
+}
+
 func TestCandidateIsNoMissingSignerAndALocalHaltReportsNoSettlement(t *testing.T) {
 	n := newLiveNode(t)
 	n.sealRefunds(1)
