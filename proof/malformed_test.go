@@ -35,3 +35,9 @@ func TestCheckpointLiesFromTheStartBlockToBelowItsOwnBlock(t *testing.T) {
 		require.Equal(t, isValid, err == nil)
 	}
 }
+
+func TestTruncatedLeafProvesNoBalance(t *testing.T) {
+	owner := getAddress(0)
+	_, err := NewVerifier(newNetwork(t, 1).chain.Genesis()).decodeBalances(owner, [][]byte{owner[:]})
+	require.ErrorContains(t, err, "decode the leaf")
+}

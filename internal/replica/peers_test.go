@@ -135,3 +135,13 @@ func TestReconnectionDiscardsUncomparedAttestations(t *testing.T) {
 	n.applyEmptyBlocks(3)
 	require.Equal(t, replica.AgreementUnknown, n.ListPeers()[0].Agreement)
 }
+
+func TestSnapshotThatReplacesAPeersKeyForgetsThePeer(t *testing.T) {
+	source, n := newLiveNode(t), newLiveNode(t, 0)
+	n.replaceKey(1, 20)
+	n.HandlePeerConnect(getSignerKey(20))
+	n.HandlePeerDisconnect(getSignerKey(20))
+	source.replaceKey(1, 21)
+	n.ReplaceChain(source.Chain())
+	require.Equal(t, 0, len(n.ListPeers()))
+}

@@ -45,3 +45,21 @@ func (s *State) applyTransactionsAt(height uint64, transactions ...ledger.Includ
 	block := &ledger.Block{Header: ledger.Header{Height: height}, Transactions: transactions}
 	require.Value(s.Apply(PrepareBlock(block, s.custody), ledger.Hash{1}))
 }
+
+// The decoder runs ahead of matching, which may still revert a new account and reuse its id.
+func TestDecoderResolvesNoAccountOfTheCurrentBlock(t *testing.T) {
+	accounts := newAccountTable(1)
+	accounts.create(ledger.Address{1})
+	chunk := instructionDecoder{accounts: accounts}.resolveSenders([]instruction{{sender: trader{owner: ledger.Address{1}}}})
+	require.Equal(t, noAccount, chunk[0].sender.account)
+	accounts.revert(new(balanceLog), 0, 0)
+	require.Equal(t, 0, accounts.idByOwner.Len())
+}
+
+func TestOperationSpendsItsAllowanceBeforeTheSharedBudget(t *testing.T) {
+	visits := blockWorkLimits.newBudget(2, 1).failedVisits
+	visits.spend(8_191)
+	require.Equal(t, blockWorkLimits.failedVisitCount, visits.shared)
+	visits.spend(2)
+	require.Equal(t, blockWorkLimits.failedVisitCount-1, visits.shared)
+}

@@ -1,6 +1,7 @@
 package payout
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 
@@ -128,4 +129,12 @@ func TestQueuedLimitRefundsCanExceedTheFreeSlots(t *testing.T) {
 	require.Equal(t, []int{}, h.sealBlock(SealRequest{}, 50, 0))
 	h.MatchExecuted(h.Outstanding()[0].ID)
 	require.Equal(t, []int{69}, h.sealBlock(SealRequest{}, 0, 0))
+}
+
+func TestReadOutboxRefusesAMarkedCheckpointThatIsZero(t *testing.T) {
+	h, stateHash := newHarness(), ledger.Hash{7, 7, 7}
+	h.sealBlock(SealRequest{Checkpoint: protocol.Checkpoint{StateHash: stateHash}, IsCheckpointDue: true}, 0, 0)
+	reader := codec.NewReader(bytes.ReplaceAll(h.AppendTo(nil), stateHash[:], make([]byte, len(stateHash))))
+	ReadOutbox(reader, testGenesis)
+	require.ErrorContains(t, reader.Finish(), "invalid checkpoint")
 }

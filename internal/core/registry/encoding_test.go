@@ -59,3 +59,8 @@ func TestActivationDiscardsTheEvidenceOfVersion1(t *testing.T) {
 	require.Equal(t, false, slices.Contains(listEvidence(n.Registry), 0))
 	require.Equal(t, make([]uint64, 4), listEvidence(require.Value(n.BeginBlock(computeTestHash(n.height)))))
 }
+
+func TestVersion1CountsWholeBondsAndIgnoresWeightMax(t *testing.T) {
+	n := newNetworkWith(t, repeatBond(1, testBond), parameterValues{protocol.RulesVersion: 1, protocol.WeightMax: 1})
+	require.Equal(t, repeatBond(2, testBond), []uint64{n.Active().TotalWeight, n.getOperator(n.nodes[0]).GetCountedBond()})
+}
