@@ -2,7 +2,7 @@ import { availableParallelism } from "node:os";
 import { defaultServerConditions } from "vite";
 import { defineConfig } from "vitest/config";
 
-const CORES_PER_DEVNET = 4;
+const DEVNET_COUNT_MAX = 8;
 
 export default defineConfig({
   ssr: { resolve: { conditions: ["kaldera-source", ...defaultServerConditions] } },
@@ -16,9 +16,9 @@ export default defineConfig({
           name: "e2e",
           include: ["e2e/*.test.ts"],
           // Each file runs a devnet. The timeouts only guard against a hang.
-          maxWorkers: Math.ceil(availableParallelism() / CORES_PER_DEVNET),
+          maxWorkers: Math.min(availableParallelism(), DEVNET_COUNT_MAX),
           sequence: { groupOrder: 1 },
-          testTimeout: 180_000,
+          testTimeout: 600_000,
           hookTimeout: 180_000,
           expect: { poll: { timeout: 60_000, interval: 50 } },
         },
