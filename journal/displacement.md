@@ -39,6 +39,9 @@ can be cancelled in the same block. The victims lose their time priority and kee
 Two more limits. An ask just above distant bids makes them near, though anyone can take that ask; other markets then keep only their
 twelfth. And quotes that makers replaced earlier in a block do not count as standing, which can refuse a small market's near bid in that block.
 
+One attack remains. Top bids that are placed last in one block and cancelled first in the next count as standing. With coins for the whole
+limit, that cleared all near bids in 9 blocks, at the risk of buying at the best bid. Only giving up the twelfth would prevent it.
+
 ## Eviction
 
 A refund is one transfer for a trader and coin, a holding. With N slots left in 40 blocks, some choice fits exactly when the N largest

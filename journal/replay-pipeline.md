@@ -193,3 +193,39 @@ Both ran alternately on the same two cores of the busy development machine, so b
 | `TradeEngine`, matching only | 58,700; 56,000; 58,300 | 3,095 to 3,098 |
 
 That is 10 to 12 times.
+
+## Third round: deep price levels
+
+`deep` has 10 prices on each side, cancels anywhere in their queues, and sweeps of 1,000 orders. The first build of rules version 2 replayed an early
+form of it 6% slower than 979d1d4 (one run). Prefetch instructions took 17% of the profile, and the first write to newly decoded blocks 5%. We took
+those for page walks and page faults.
+
+**Huge pages** worked at the third attempt, by advising the whole heap before anything is allocated. Side by side on a busy machine, in thousands of
+operations a second: 378, 406 and 373 with them, against 349, 329 and 305. A small node uses 6 MiB more. Not timed by themselves: recycling
+instruction chunks, sizing event lists by the previous block, and prefetching the next maker of a sweep.
+
+Two cores of an idle machine, alternating, in thousands of operations a second. Both versions made the same numbers of trades and rejections.
+
+| Workload | Version | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|---|
+| `deep --seed 7` | 979d1d4 | 562 | 660 | 659 |
+| | dc6deda | 658 | 923 | 745 |
+| `large --seed 51` | 979d1d4 | 880 | 901 | 997 |
+| | dc6deda | 1,070 | 1,232 | 917 |
+
+Peak memory on `large` rose from 944 to 974 MiB to 1,079 to 1,162 MiB.
+
+Capitalisk 18.3.4 could run only on the development machine, at a load average of 23 to 137 on 32 cores. The three programs alternated on
+`deep --seed 7`, limited to two threads but not pinned. Capitalisk made 1,075,385 fills and Kaldera 1,059,889.
+
+| Round | Capitalisk | 979d1d4 | dc6deda | dc6deda over Capitalisk |
+|---|---|---|---|---|
+| 1 | 48.8 | 363 | 420 | 8.6 |
+| 2 | 49.3 | 333 | 457 | 9.3 |
+| 3 | 39.2 | 334 | 391 | 10.0 |
+| 4 | 54.4 | 362 | 446 | 8.2 |
+| 5 | 55.4 | 339 | 396 | 7.1 |
+| 6 | 46.8 | 340 | 392 | 8.4 |
+
+The median rose from 7.0 to 8.5 times, which **misses 10 times**. The busy machine cost Kaldera 45% of its idle speed; we do not know what it
+cost Capitalisk. A quarter of the remaining serial time is the state hash, and the rest is spread evenly over matching.
