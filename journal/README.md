@@ -27,6 +27,7 @@ code of its time. The [manual](../README.md#documentation) describes the present
 
 - [book-layout.md](book-layout.md): the order book's data structures
 - [displacement.md](displacement.md): displacement, and eviction that fits the refund deadline
+- [bounded-work.md](bounded-work.md): bounds on a block's work and on the state, and what exhausting them costs
 - [rounding.md](rounding.md): rounding, fees, and operations that cost nothing to send
 - [trade-keys.md](trade-keys.md): what a stolen trade-only key can do
 - [replay-pipeline.md](replay-pipeline.md): replay speed and its roofline
