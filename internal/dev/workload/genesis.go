@@ -25,7 +25,7 @@ type Genesis struct {
 
 	// Parameters overrides exchange parameters by name.
 	Parameters map[string]uint64 `json:"parameters,omitzero"`
-	// TradeFeed makes nodes derive their price feeds from trades instead of from price lines.
+	// TradeFeed makes nodes derive their price feeds from standing quotes instead of from price lines.
 	TradeFeed bool `json:"trade_feed,omitzero"`
 	// NoCustodyPriority makes custody's transfers wait in arrival order like any others.
 	NoCustodyPriority bool `json:"no_custody_priority,omitzero"`
