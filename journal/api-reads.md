@@ -58,6 +58,24 @@ or a versioned one, which puts a cost on every operation before the signature. N
 A later profile at that load put the streams' delay at about 70 ms for the ledger to produce and deliver the block, 65 ms to apply it, and 40 ms to render the
 updates, nearly all for the few busiest accounts. None of the three was changed.
 
+## Reads from the undo log
+
+The state was versioned all along: a block's undo log has every balance and order that it has overwritten. Since 3b7ec20 the goroutine that applies
+a block answers the waiting account reads after each 512 operations, as of the parent block. It starts no further read after 0.1 ms. Handing over the
+lock instead would make the block wait for readers that have no core.
+
+`scripts/bench-node DIRECTORY BINARY reads`: 5,000 requests a second for 21 s during `large --seed 46`, alternating on two cores of a quiet machine.
+
+| p99, ms | 979d1d4 | 89ee9bb |
+|---|---|---|
+| Balances | 25.9, 22.6, 14.5 | 8.5, 5.0, 7.0 |
+| Open orders | 26.0, 22.5, 14.5 | 8.3, 4.9, 6.9 |
+| One order | 28.7, 24.1, 15.9 | 9.5, 6.2, 8.0 |
+| Book, which never waited | 6.3, 5.3, 5.5 | 3.1, 2.6, 3.1 |
+
+The book's 3 ms show roughly what the cheaper history gave every route; this change was not measured alone. The slowest requests still take 28 to 94 ms.
+Reads wait while the state is hashed, other state routes for the whole block, and history routes until it is indexed.
+
 ## Memory
 
 Of a live heap of about 520 MB with 1,000,000 orders, the state takes 280, the genesis's allocations 107 and recent history 65. Go's collector doubles that.
