@@ -27,6 +27,9 @@ func (k PublicKey) Address() Address {
 
 // ParseAddress decodes the text form of an address and verifies its checksum.
 func ParseAddress(text string) (Address, error) {
+	if address, isValid := decodeLowerCaseAddress(text); isValid {
+		return address, nil
+	}
 	if len(text) != addressTextLength {
 		return Address{}, fmt.Errorf("address %.64q has %d characters, expected %d", text, len(text), addressTextLength)
 	}

@@ -2,6 +2,7 @@ package strictjson
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"reflect"
 	"slices"
@@ -15,11 +16,14 @@ import (
 // and a struct field that is missing or null, unless the field is a pointer, has the option omitempty or
 // omitzero, or has the tag optional:"true". Names match in any letter case. A null list or map is empty.
 func Decode(text []byte, destination any) error {
-	if err := json.Unmarshal(text, destination, json.RejectUnknownMembers(true), json.MatchCaseInsensitiveNames(true)); err != nil {
-		return err
-	}
-	checker := checker{decoder: jsontext.NewDecoder(bytes.NewBuffer(text)), fieldsByType: map[reflect.Type][]field{}}
-	return checker.checkValue(reflect.TypeOf(destination).Elem())
+	// The two passes run concurrently, because a genesis can have 100 MB.
+	checkResult := make(chan error, 1)
+	go func() {
+		checker := checker{decoder: jsontext.NewDecoder(bytes.NewBuffer(text)), fieldsByType: map[reflect.Type][]field{}}
+		checkResult <- checker.checkValue(reflect.TypeOf(destination).Elem())
+	}()
+	err := json.Unmarshal(text, destination, json.RejectUnknownMembers(true), json.MatchCaseInsensitiveNames(true))
+	return cmp.Or(err, <-checkResult)
 }
 
 type field struct {
@@ -28,7 +32,7 @@ type field struct {
 	isRequired bool
 }
 
-// checker looks for missing fields in a document that json.Unmarshal has accepted.
+// checker looks for missing fields. Its result counts only if json.Unmarshal accepts the document.
 type checker struct {
 	decoder      *jsontext.Decoder
 	fieldsByType map[reflect.Type][]field
