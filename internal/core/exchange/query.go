@@ -151,6 +151,19 @@ func (s *State) GetTradableDepth(market protocol.MarketID, side protocol.Side, l
 	return depth
 }
 
+// MayHideQuotes returns false only if void orders keep the next block's takers from no order of side.
+func (s *State) MayHideQuotes(market protocol.MarketID, side protocol.Side) bool {
+	if !s.mayHaveVoidOrders(s.checkpoint.Height + 1) {
+		return false
+	}
+	cleanupCount := s.workLimits.countCleanupsPerSide(len(s.markets))
+	orderCount := 0
+	for _, level := range s.GetDepth(market, side, cleanupCount+1) {
+		orderCount += level.OrderCount
+	}
+	return orderCount > cleanupCount
+}
+
 // scanReachableOrders iterates over the orders that block height could fill, best first.
 func (s *State) scanReachableOrders(market protocol.MarketID, side protocol.Side, height uint64) iter.Seq[*book.Order] {
 	return func(yield func(*book.Order) bool) {

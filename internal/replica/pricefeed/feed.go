@@ -42,6 +42,8 @@ type sample struct {
 	referencePrices marketPrices
 	// spreads holds each market's standing bid and ask prices.
 	spreads [protocol.MarketsMax]priceRange
+	// isObstructed marks the markets in which void orders may have hidden a standing ask.
+	isObstructed [protocol.MarketsMax]bool
 }
 
 // Feed computes prices from the last WindowBlocks blocks. It is not thread-safe.
@@ -68,6 +70,9 @@ func (f *Feed) AddBlock(block *event.Block, state *exchange.State) {
 	added := sample{height: block.Height, referencePrices: block.Exposure.Prices}
 	for market := range protocol.MarketID(len(f.catalog.Markets)) {
 		added.spreads[market] = f.measureSpread(block, state, market)
+		if added.spreads[market].high == unbounded.high {
+			added.isObstructed[market] = block.HasDeferredCancels[market] || state.MayHideQuotes(market, protocol.Sell)
+		}
 	}
 	f.window[block.Height%WindowBlocks] = added
 	f.height = block.Height
@@ -108,7 +113,8 @@ func (f *Feed) computeScale(asset protocol.AssetID) uint64 {
 	return protocol.ComputeScale(f.catalog.Assets[asset].Decimals)
 }
 
-// ComputePrices returns one price for each market, given the current reference prices.
+// ComputePrices returns one price for each market, given the current reference prices. The price is 0, an
+// abstention, if void orders may hide a fall. Without a quorum of prices, the registry reports a stale price.
 func (f *Feed) ComputePrices(references marketPrices) []uint64 {
 	var spreads, steps [protocol.MarketsMax]priceRange
 	var quotedPrices marketPrices
@@ -123,8 +129,28 @@ func (f *Feed) ComputePrices(references marketPrices) []uint64 {
 			price := f.copyMove(market, &references, &quotedPrices)
 			prices[market] = steps[market].clampPrice(spreads[market].clampPrice(price))
 		}
+		if f.mayHideFall(market, references[market]) {
+			prices[market] = 0
+		}
 	}
 	return prices
+}
+
+// mayHideFall reports whether the blocks with an ask below reference are a majority of the window only
+// together with the obstructed blocks.
+func (f *Feed) mayHideFall(market int, reference uint64) bool {
+	var lowerCount, obstructedCount int
+	for age := range min(WindowBlocks, f.height) {
+		stored, found := f.findSample(f.height - age)
+		switch {
+		case !found:
+		case stored.isObstructed[market]:
+			obstructedCount++
+		case stored.spreads[market].high < reference:
+			lowerCount++
+		}
+	}
+	return lowerCount <= WindowBlocks/2 && lowerCount+obstructedCount > WindowBlocks/2
 }
 
 func (f *Feed) findSample(height uint64) (*sample, bool) {

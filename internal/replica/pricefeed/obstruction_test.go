@@ -1,0 +1,70 @@
+package pricefeed
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// produceObstructedBlocks samples each block as if it had deferred a cancel in market, which would take
+// over 100,000 orders for each block.
+func (n *testNetwork) produceObstructedBlocks(market protocol.MarketID, count int) {
+	for range count {
+		n.produceBlocks(1)
+		n.head.HasDeferredCancels[market] = true
+		n.feed.AddBlock(n.head, n.chain.State())
+	}
+}
+
+func TestSustainedObstructionMakesThePriceStaleUntilItEnds(t *testing.T) {
+	n := startFundedNetwork(t)
+	n.produceBlocks(100)
+	n.replaceQuotes(kalCoin, 1_990, 2_000)
+	n.produceObstructedBlocks(kalCoin, 24)
+	require.Equal(t, false, n.chain.State().Signers().IsPriceStale())
+	n.produceObstructedBlocks(kalCoin, 1)
+	require.Equal(t, true, n.chain.State().Signers().IsPriceStale())
+	n.expectPrices(4_000, 1_000)
+	n.produceBlocks(WindowBlocks + stepBlocks)
+	require.Equal(t, false, n.chain.State().Signers().IsPriceStale())
+	n.expectPrices(2_000, 500)
+}
+
+func TestFeedAbstainsOnlyIfObstructedBlocksCouldDecideAFall(t *testing.T) {
+	for _, test := range []struct {
+		obstructedCount, quotedCount int
+		askPrice, expectedPrice      uint64
+	}{
+		{20, 21, 4_000, 4_000}, {21, 20, 4_000, 0}, {10, 10, 3_000, 4_000}, {10, 11, 3_000, 0}, {20, 20, 3_000, 0}, {20, 21, 3_000, 3_000},
+	} {
+		n := startFundedNetwork(t)
+		n.replaceQuotes(kalCoin, 0, test.askPrice)
+		n.produceObstructedBlocks(kalCoin, test.obstructedCount)
+		n.produceBlocks(test.quotedCount)
+		if price := n.feed.ComputePrices(n.head.Exposure.Prices)[kalCoin]; price != test.expectedPrice {
+			t.Errorf("%+v: the feed reports %d", test, price)
+		}
+	}
+}
+
+func TestExpiredOrdersThatHideAnAskObstructOnlyTheirMarket(t *testing.T) {
+	const expiringCount = 110_000 // More than one block and the next block's takers remove.
+	n := startFundedNetwork(t)
+	n.replaceQuotes(kalUSD, 0, 2_000*unit)
+	expiring := make([]protocol.Operation, expiringCount)
+	for index := range expiring {
+		order := n.newOrder(kalUSD, protocol.Sell, 1_000*unit, 1)
+		order.ExpiryHeight = n.Height() + 2
+		expiring[index] = order
+	}
+	for operations := range slices.Chunk(expiring, 500) {
+		n.sendTransaction(1, operations...)
+	}
+	for _, expected := range []bool{false, true, false} {
+		n.produceBlocks(1)
+		stored, _ := n.feed.findSample(n.Height())
+		require.Equal(t, [protocol.MarketsMax]bool{kalUSD: expected}, stored.isObstructed)
+	}
+}
