@@ -28,6 +28,8 @@ type executor struct {
 	heldValueMax uint64
 	// standingHeld is what orders held before the block, less what it has cancelled of them.
 	standingHeld coinAmounts
+	// agedBids rested during the whole previous block, so any of its transactions could have taken them.
+	agedBids bidCohort
 	// isMatchingStopped is set while custody is frozen.
 	isMatchingStopped bool
 	// hasBacklog is false only if no resting order is void.
@@ -113,6 +115,10 @@ func (x *executor) beginTrading(operationCount int) {
 	x.initialOrderCount = x.book.Len()
 	x.limit = x.computeLimit()
 	x.standingHeld = x.accounts.sumHeld()
+	if x.hasDisplacement {
+		x.agedBids = x.restrictions.earlierBids
+		x.restrictions.earlierBids = x.captureBidCohort()
+	}
 	x.updateHeldValueMax()
 }
 
@@ -200,12 +206,14 @@ func (x *executor) runAtomically(apply func() protocol.Reason) protocol.Reason {
 	orderLogLength := x.undo.orders.Len()
 	orderEventCount := len(x.events.Orders)
 	standingHeld := x.standingHeld
+	agedBids, earlierBids := x.agedBids, x.restrictions.earlierBids
 	reason := apply()
 	if reason != protocol.ReasonNone {
 		x.book.Revert(&x.undo.orders, orderLogLength)
 		x.accounts.revert(&x.undo.balances, balanceLogLength, accountCount)
 		x.events.Orders = x.events.Orders[:orderEventCount]
 		x.standingHeld = standingHeld
+		x.agedBids, x.restrictions.earlierBids = agedBids, earlierBids
 	}
 	return reason
 }

@@ -18,7 +18,8 @@ type workLimits struct {
 	cleanupCount int
 	// switchCount is the number of due dead-man switches that a block triggers before its operations.
 	switchCount int
-	// failedVisitCount is for the resting orders that failed FOK orders and failed displacements reach.
+	// failedVisitCount is for the resting orders that failed FOK orders and failed displacements reach, and
+	// for those that any displacement skips.
 	failedVisitCount int
 	// allowanceCount more fills, closures and visits are divided equally among the block's operations, so
 	// that an ordinary operation does not depend on what earlier ones left.

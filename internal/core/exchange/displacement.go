@@ -12,9 +12,13 @@ type displacement struct {
 	slots []book.Slot
 	// held is what bids would hold with the new bid and without those in slots.
 	held coinAmounts
-	// cursors has each market's lowest bid that is not in slots, and marketAmounts the coins from there up.
+	// cursors has each market's lowest bid that was not visited, and marketAmounts the coins from there up.
 	cursors       [protocol.MarketsMax]book.Slot
 	marketAmounts [protocol.MarketsMax]uint64
+	// remainingAgedBids is agedBids without those in slots.
+	remainingAgedBids bidCohort
+	// skippedCount is the number of visited bids that are not in slots.
+	skippedCount int
 }
 
 // tryDisplaceBids closes worse bids until bid, which holds amount, fits under the limit, and reports whether
@@ -23,18 +27,18 @@ type displacement struct {
 // A failure closes nothing while the block can pay for its visits. After that it closes what it visited, so
 // that failures can neither repeat the work nor obstruct a later bid.
 func (x *executor) tryDisplaceBids(bid *book.Order, amount uint64) bool {
-	plan := displacement{executor: x, held: x.accounts.sumHeld()}
+	plan := displacement{executor: x, held: x.accounts.sumHeld(), marketAmounts: x.captureBidCohort().amounts, remainingAgedBids: x.agedBids}
 	plan.held[x.markets[bid.Market].Coin] += amount
 	for market := range protocol.MarketID(len(x.markets)) {
 		plan.cursors[market] = x.book.FindWorst(market, protocol.Buy)
-		plan.marketAmounts[market] = x.book.SumBidValues(market, x.markets[market].tokenScale)
 	}
 	initialWork := x.work
 	plan.addDisplaceableBids(bid, amount)
 	isSufficient := plan.isSufficient()
+	x.work.failedVisits.spend(plan.skippedCount)
 	if !isSufficient && len(plan.slots) <= x.work.failedVisits.countAvailable() {
 		x.work = initialWork
-		x.work.failedVisits.spend(len(plan.slots))
+		x.work.failedVisits.spend(plan.skippedCount + len(plan.slots))
 		return false
 	}
 	for _, slot := range plan.slots {
@@ -55,6 +59,7 @@ func (d *displacement) addDisplaceableBids(bid *book.Order, amount uint64) {
 	isBelowShare := d.computeMarketValue(bid.Market, 0) < share
 	staysWithinShare := d.computeMarketValue(bid.Market, amount) <= share
 	bandEdge := d.computeBandEdge(protocol.Sell, bid.Price)
+	placedAmount := d.marketAmounts[bid.Market] - min(d.marketAmounts[bid.Market], d.restrictions.earlierBids.amounts[bid.Market])
 
 	d.addBidsBelow(bid.Market, min(bandEdge, nearPriceMin), 0)
 	for market := range protocol.MarketID(len(d.markets)) {
@@ -64,31 +69,46 @@ func (d *displacement) addDisplaceableBids(bid *book.Order, amount uint64) {
 	}
 	// Bids of this block may be cancelled before anyone can take them. If they counted, one transaction
 	// could fill the limit and clear every near bid at no risk.
-	getStanding := func(coin protocol.AssetID) uint64 { return d.standingHeld[coin] }
-	if d.limit.computeValue(getStanding, d.markets[bid.Market].Coin, amount) <= d.heldValueMax {
-		return
+	if !d.fitsWithStandingBids(bid.Market, amount) {
+		d.addBidsBelow(bid.Market, bandEdge, 0)
 	}
-	d.addBidsBelow(bid.Market, bandEdge, 0)
-	if isNear && staysWithinShare {
+	// Within its share, a market's bids of this block count as one bid, so the first does not exclude the others.
+	if isNear && staysWithinShare && !d.fitsWithStandingBids(bid.Market, placedAmount+amount) {
 		d.addBidsBelow(d.findFullestMarket(), unaffordable, share)
 	}
 }
 
+func (d *displacement) fitsWithStandingBids(market protocol.MarketID, amount uint64) bool {
+	getStanding := func(coin protocol.AssetID) uint64 { return d.standingHeld[coin] }
+	return d.limit.computeValue(getStanding, d.markets[market].Coin, amount) <= d.heldValueMax
+}
+
 // addBidsBelow adds the bids of market below priceEnd, lowest first, while more are needed and the market
 // holds at least the value valueMin.
+//
+// It skips aged bids once those alone hold less than valueMin. Otherwise higher bids that rest only across a
+// block boundary, where nobody can take them, could supply valueMin and expose every other bid.
 func (d *displacement) addBidsBelow(market protocol.MarketID, priceEnd, valueMin uint64) {
 	for slot := d.cursors[market]; slot != book.NoSlot; slot = d.cursors[market] {
 		order := d.book.Get(slot)
 		if order.Price >= priceEnd || d.isSufficient() || d.computeMarketValue(market, 0) < valueMin {
 			return
 		}
-		isReserved := d.reserveRemoval(&d.work.displacements, order) || d.reserveRemoval(&d.work.closures, order)
-		if !isReserved {
-			return
-		}
 		coin, amount := d.computeOrderHold(order)
-		d.slots = append(d.slots, slot)
-		d.held[coin] -= amount
+		if d.agedBids.containsOrder(order) && d.limit.convert(coin, d.remainingAgedBids.amounts[market]) < valueMin {
+			if d.skippedCount == d.work.failedVisits.countAvailable() {
+				return
+			}
+			d.skippedCount++
+		} else {
+			isReserved := d.reserveRemoval(&d.work.displacements, order) || d.reserveRemoval(&d.work.closures, order)
+			if !isReserved {
+				return
+			}
+			d.slots = append(d.slots, slot)
+			d.held[coin] -= amount
+			d.remainingAgedBids.recordRelease(order, amount)
+		}
 		d.marketAmounts[market] -= min(d.marketAmounts[market], amount)
 		d.cursors[market] = d.book.FindNextBetter(slot)
 	}

@@ -189,6 +189,62 @@ func TestBidsThatStoodForNoBlockCannotClearNearBids(t *testing.T) {
 	network.applyAccepted(network.newBid(4, replaytest.ASHUSD, 250, unit))
 }
 
+// Others' near bids hold 24,000 of a limit of 60,000, in 96 orders. In each round, a trader fills the limit
+// above them, displaces a twelfth from another market, and cancels everything.
+func TestClearingTheBestTwelfthTakesHigherBidsThatRestForAWholeBlock(t *testing.T) {
+	for wholeBlockCount, expectedHeld := range []uint64{4_750 * unit, 0} {
+		network := newTestNetwork(t, setCollateral(newFundedGenesis(101, newNumberedAddress), 60_000*unit))
+		cancelAll := func(trader int) ledger.IncludedTransaction {
+			return network.NewOperations(newNumberedAddress(trader), protocol.CancelAll{Market: protocol.AllMarkets})
+		}
+		var bids []ledger.IncludedTransaction
+		for trader := 5; trader <= 100; trader++ {
+			bids = append(bids, network.newBid(trader, replaytest.KALUSD, unit, 250*unit))
+		}
+		block := network.applyAccepted(bids...)
+		for range 9 {
+			fillers := network.newPriceFeeds(replaytest.KALUSD, unit)
+			for trader := range 4 {
+				fillers = append(fillers, network.repeatOperations(newNumberedAddress(trader), 60, func(id uint64) protocol.Operation {
+					return protocol.PlaceOrder{ID: id, Market: replaytest.KALUSD, Price: 1_001, Quantity: 249_750}
+				})...)
+			}
+			network.applyUnchecked(fillers...)
+			for range wholeBlockCount {
+				network.applyUnchecked()
+			}
+			block = network.applyUnchecked(network.newBid(4, replaytest.ASHUSD, 250, 5_000*unit),
+				cancelAll(4), cancelAll(3), cancelAll(2), cancelAll(1), cancelAll(0))
+			if count := countClosed(block, protocol.ReasonDisplaced); count != 20 {
+				t.Fatalf("the empty market displaced %d bids in block %d, expected 20", count, block.Height)
+			}
+		}
+		if held := block.Exposure.HeldValue; held != expectedHeld {
+			t.Errorf("bids that rest for %d whole blocks leave the held value %d, expected %d", wholeBlockCount, held, expectedHeld)
+		}
+	}
+}
+
+func TestBidsOfOneBlockDisplaceUntilSkippedBidsExhaustTheVisitBudget(t *testing.T) {
+	const agedCount, bidCount = 4_096, 300
+	network := newTestNetwork(t, setCollateral(newFundedGenesis(6, newNumberedAddress), 60_000*unit))
+	repeatBid := func(trader, count int, market protocol.MarketID) []ledger.IncludedTransaction {
+		return network.repeatOperations(newNumberedAddress(trader), count, func(id uint64) protocol.Operation {
+			return protocol.PlaceOrder{ID: id, Market: market, Price: unit, Quantity: unit}
+		})
+	}
+	network.applyAccepted(repeatBid(4, agedCount, replaytest.KALUSD)...)
+	var fillers []ledger.IncludedTransaction
+	for trader := range 4 {
+		fillers = append(fillers, network.repeatOperations(newNumberedAddress(trader), (60_000-agedCount)/4, func(id uint64) protocol.Operation {
+			return protocol.PlaceOrder{ID: id, Market: replaytest.KALUSD, Price: 1_250, Quantity: 800}
+		})...)
+	}
+	network.applyAccepted(fillers...)
+	// Each bid has an allowance of 54 visits, so the shared 1,048,576 pay for 259 bids.
+	requireRejections(t, network.applyUnchecked(repeatBid(5, bidCount, replaytest.ASHUSD)...), protocol.ReasonCustodyLimit, bidCount-259)
+}
+
 func TestFailedDisplacementsDoNotKeepABetterBidOut(t *testing.T) {
 	network := newTestNetwork(t, setCollateral(newFundedGenesis(2_000, newNumberedAddress), 20_000*unit))
 	var bids []ledger.IncludedTransaction

@@ -85,7 +85,7 @@ func (x *executor) reduceMaker(slot book.Slot, quantity uint64) {
 		_, stillHeld := x.computeOrderHold(&maker)
 		released -= stillHeld
 	}
-	x.accounts.releaseFunds(maker.Account, asset, released)
+	x.releaseOrderFunds(&maker, asset, released)
 	x.emitOrder(&maker, cancelReason)
 }
 

@@ -9,13 +9,19 @@ import (
 func (x *executor) closeOrder(slot book.Slot, cancelReason protocol.Reason) (asset protocol.AssetID, released uint64) {
 	order := x.book.Get(slot)
 	asset, released = x.computeOrderHold(order)
-	x.accounts.releaseFunds(order.Account, asset, released)
+	x.releaseOrderFunds(order, asset, released)
 	if !x.isOfThisBlock(order) {
 		x.standingHeld[asset] -= released
 	}
 	x.emitOrder(order, cancelReason)
 	x.book.Remove(slot)
 	return asset, released
+}
+
+func (x *executor) releaseOrderFunds(order *book.Order, asset protocol.AssetID, amount uint64) {
+	x.accounts.releaseFunds(order.Account, asset, amount)
+	x.agedBids.recordRelease(order, amount)
+	x.restrictions.earlierBids.recordRelease(order, amount)
 }
 
 func (x *executor) cancelOrder(id uint64) protocol.Reason {

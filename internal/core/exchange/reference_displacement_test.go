@@ -8,6 +8,30 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
+type referenceCohort struct {
+	lastSequence uint64
+	amounts      [protocol.MarketsMax]uint64
+}
+
+func (r *reference) captureCohort() referenceCohort {
+	cohort := referenceCohort{lastSequence: r.lastSequence}
+	for _, order := range r.listOtherBids(exchange.Order{}) {
+		cohort.amounts[order.Market] += order.Price * order.Remaining
+	}
+	for market := range cohort.amounts {
+		cohort.amounts[market] /= unit
+	}
+	return cohort
+}
+
+func (r *reference) recordRelease(order exchange.Order, amount uint64) {
+	for index, cohort := range r.cohorts {
+		if order.Side == protocol.Buy && order.Sequence <= cohort.lastSequence {
+			r.cohorts[index].amounts[order.Market] -= min(cohort.amounts[order.Market], amount)
+		}
+	}
+}
+
 // displaceBids restores the limit after bid has rested, or changes nothing and returns false.
 func (r *reference) displaceBids(bid exchange.Order) bool {
 	before := r.clone()
@@ -29,6 +53,7 @@ func (r *reference) displaceBids(bid exchange.Order) bool {
 			}
 		}
 	}
+	placedAmount := amounts[bid.Market] - min(amounts[bid.Market], r.cohorts[1].amounts[bid.Market])
 	share := r.getCollateral() / 12
 	takesDistant := !r.isDistant(bid) || getValue(bid.Market, 0) < share
 	takesNear := !r.isDistant(bid) && getValue(bid.Market, amount) <= share
@@ -43,11 +68,23 @@ func (r *reference) displaceBids(bid exchange.Order) bool {
 	standing[from.Asset] += amount
 	if r.sumValues(standing) > r.getCollateral() {
 		displace(isOutbid)
+	}
+	standing[from.Asset] += placedAmount
+	if r.sumValues(standing) > r.getCollateral() {
 		fullest := slices.MaxFunc([]protocol.MarketID{0, 1, 2, 3, 4, 5}, func(a, b protocol.MarketID) int {
 			return cmp.Compare(getValue(a, 0), getValue(b, 0))
 		})
 		displace(func(order exchange.Order) bool {
-			return takesNear && order.Market == fullest && getValue(fullest, 0) >= share
+			if !takesNear || order.Market != fullest || getValue(fullest, 0) < share {
+				return false
+			}
+			var aged [protocol.AssetsMax]uint64
+			aged[r.genesis.Markets[fullest].Coin] = r.cohorts[0].amounts[fullest]
+			isSkipped := order.Sequence <= r.cohorts[0].lastSequence && r.sumValues(aged) < share
+			if isSkipped {
+				amounts[fullest] -= min(amounts[fullest], order.Held*unit)
+			}
+			return !isSkipped
 		})
 	}
 	if r.computeHeldValue(r.orders) > r.getCollateral() {

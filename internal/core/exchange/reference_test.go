@@ -29,6 +29,8 @@ type reference struct {
 	// standing is what the orders before firstSequence held before the block, less what it has cancelled.
 	standing      [protocol.AssetsMax]uint64
 	firstSequence uint64
+	// cohorts has the bids from before the previous block and those from before this one.
+	cohorts [2]referenceCohort
 	// trades and limitRefunds are those of the current block.
 	trades       []referenceTrade
 	limitRefunds map[holding]uint64
@@ -65,6 +67,7 @@ func (r *reference) beginBlock() {
 	r.height++
 	r.standing = r.sumHeld(r.orders)
 	r.firstSequence = r.lastSequence + 1
+	r.cohorts = [2]referenceCohort{r.cohorts[1], r.captureCohort()}
 	r.trades, r.limitRefunds = nil, map[holding]uint64{}
 }
 
@@ -124,6 +127,7 @@ func (r *reference) cancelOrders(isSelected func(exchange.Order) bool) bool {
 	for _, order := range selected {
 		from, amount := r.computeHold(order)
 		r.available[from] += amount
+		r.recordRelease(order, amount)
 		if order.Sequence < r.firstSequence {
 			r.standing[from.Asset] -= amount
 		}
@@ -235,12 +239,15 @@ func (r *reference) matchOrder(taker *exchange.Order, makers []exchange.Order) {
 		if value == 0 {
 			return
 		}
-		standing := r.standing
+		standing, cohorts := r.standing, r.cohorts
+		from, _ := r.computeHold(maker)
+		heldBefore := r.sumHeld(r.orders)[from.Asset]
 		r.removeOrder(maker)
-		r.standing = standing
+		r.standing, r.cohorts = standing, cohorts
 		r.fillOrder(&maker, quantity, value, r.genesis.Parameters[protocol.MakerFeeBasisPoints])
 		r.fillOrder(taker, quantity, value, r.genesis.Parameters[protocol.TakerFeeBasisPoints])
 		r.restOrder(maker)
+		r.recordRelease(maker, heldBefore-r.sumHeld(r.orders)[from.Asset])
 		r.trades = append(r.trades, referenceTrade{maker.Sequence, taker.Sequence, maker.Price, quantity, value})
 	}
 }

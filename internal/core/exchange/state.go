@@ -52,14 +52,17 @@ type restrictions struct {
 	congestionEndHeight uint64
 	// staleValueEnd is the least held value that is refused while the price is stale, and otherwise 0.
 	staleValueEnd uint64
+	// earlierBids are the bids that were placed before the latest block.
+	earlierBids bidCohort
 }
 
 func (r restrictions) appendTo(buffer []byte) []byte {
-	return codec.AppendUint(codec.AppendUint(buffer, r.congestionEndHeight), r.staleValueEnd)
+	buffer = codec.AppendUint(codec.AppendUint(buffer, r.congestionEndHeight), r.staleValueEnd)
+	return r.earlierBids.appendTo(buffer)
 }
 
 func readRestrictions(reader *codec.Reader) restrictions {
-	return restrictions{congestionEndHeight: reader.ReadUint(), staleValueEnd: reader.ReadUint()}
+	return restrictions{congestionEndHeight: reader.ReadUint(), staleValueEnd: reader.ReadUint(), earlierBids: readBidCohort(reader)}
 }
 
 // undoRecord reverses one block.
