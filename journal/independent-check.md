@@ -168,11 +168,12 @@ without the snapshot certificate check failed `snapshot-sources` on both certifi
 | 20 | 2 | 20 | 1 s | 39,101 | 620 | 24 | 4 | 1.7 s | Pass at 1c71a5a, all 26 checks exercised |
 | 21 | 4 | 14 | 1 s | 29,942 | 410 | 18 | 8 | 2.0 s | The same |
 | 22 | 9 | 12 | 600 ms | 50,037 | 772 | 51 | 8 | 1.5 s | Failed at 1c71a5a: fault 8 |
+| 23 | 9 | 12 | 600 ms | 48,278 | 756 | 43 | 8 | 1.5 s | Pass: run 22 at d4ae132, after both fixes |
 
-| # | Fault | How it showed | State |
+| # | Fault | How it showed | Fix |
 |---|---|---|---|
-| 7 | A replica without a chain exits if no other replica listens yet | `run-host` started all at once, against the documented order | The script keeps the order. Reported, since a wiped replica meets the same exit after a common outage. |
-| 8 | A node that never saw a fork's orphaned blocks counts the replacement blocks as missed. For one block it reported a stall, 0% signing, and an honest signer as withholding. | 7 of 25,606 comparisons in run 22 | Reported; the check is unchanged |
+| 7 | A replica without a chain exits if no other replica listens yet | `run-host` started all at once, against the documented order | It waits (6292a5e). Confirmed by starting two empty replicas 3 s before the first. |
+| 8 | A node that never saw a fork's orphaned blocks counts the replacement blocks as missed. For one block it reported a stall, 0% signing, and an honest signer as withholding. | 7 of 25,606 comparisons in run 22 | It reads the fork from the block's branch (d4ae132). Live nodes' statuses disagreed on settlement at 10 blocks of run 22 and at none of run 23. The check is unchanged. |
 
 ## Review of changed fault tests
 
