@@ -19,6 +19,7 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [signature-exchange.md](signature-exchange.md): all-to-all against collectors
 - [signature-routes.md](signature-routes.md): paying through partitions and lag, and a fixed 64% threshold as the alternative
 - [restart.md](restart.md): restarting a slow signer
+- [load-shedding.md](load-shedding.md): putting settlement first on a starved node
 - [block-distribution.md](block-distribution.md): mirrors against peer relay for 100 nodes
 - [peer-transport.md](peer-transport.md): connections to peers and to the ledger
 - [other-sidechains.md](other-sidechains.md): settlement and rotation in HoneyComb, VSC and Capitalisk DEX
@@ -62,4 +63,5 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [audit.md](audit.md): what the audit trusts, and how it judges a late refund
 - [scenarios.md](scenarios.md): scenarios on real processes
 - [simulation.md](simulation.md): the deterministic simulation, its adversaries and planted bugs
+- [mutation-testing.md](mutation-testing.md): finding the safety checks that no test covered
 - [independent-check.md](independent-check.md): the black-box check of the promises, and its runs
