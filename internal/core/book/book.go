@@ -87,6 +87,7 @@ func (b *Book) Insert(order *Order) {
 	slot := b.allocator.findLowestEmpty()
 	b.undoLog.record(slot, &node{})
 	b.attachNewest(slot, order)
+	b.nodes.PrefetchRange(int(b.allocator.findLowestEmpty()), 1)
 }
 
 // Reduce subtracts quantity, which must be less than the remainder, from the order in slot.

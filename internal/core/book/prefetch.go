@@ -86,6 +86,25 @@ func (b *Book) PrefetchRemoval(slot Slot) {
 	b.PrefetchNeighbours(&Prediction{removedSlot: slot})
 }
 
+// PredictMakers returns the two orders that trade after the best one of side, or NoSlot, and loads the third
+// and the level after its own. If it precedes each removal of the best order, it reads only loaded memory.
+func (b *Book) PredictMakers(market protocol.MarketID, side protocol.Side) (next, afterNext Slot) {
+	var slots [4]Slot
+	count := 0
+	for id := range b.levels.ladders[market][side].all() {
+		if count == len(slots) {
+			dense.Prefetch(b.levels.get(id))
+			break
+		}
+		slots[count] = b.levels.get(id).oldest
+		for count++; count < len(slots) && b.getNode(slots[count-1]).inLevel.newer != NoSlot; count++ {
+			slots[count] = b.getNode(slots[count-1]).inLevel.newer
+		}
+	}
+	dense.Prefetch(b.getNode(slots[3]))
+	return slots[1], slots[2]
+}
+
 // prefetchLevels loads what takeChange reads for each of ids.
 func (t *levelTable) prefetchLevels(ids []levelID) {
 	for _, id := range ids {

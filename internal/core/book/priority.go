@@ -43,9 +43,6 @@ func (b *Book) FindNextBetter(slot Slot) Slot {
 	return NoSlot
 }
 
-// FindNextAtPrice returns the next newer order of the price level of the one in slot, or NoSlot.
-func (b *Book) FindNextAtPrice(slot Slot) Slot { return b.getNode(slot).inLevel.newer }
-
 // SumBidValues returns the sum of price times remainder over the bids of market, divided by tokenScale
 // and saturated at 2^64-1.
 func (b *Book) SumBidValues(market protocol.MarketID, tokenScale uint64) uint64 {

@@ -10,6 +10,12 @@ func Prefetch[T any](value *T) {
 	prefetchLines(unsafe.Pointer(value), unsafe.Sizeof(*value))
 }
 
+// PrefetchBoxed prefetches the first 64 bytes of the value in an interface, whose second word is its address.
+// A prefetch of an invalid address has no effect.
+func PrefetchBoxed(value any) {
+	prefetchLines((*[2]unsafe.Pointer)(unsafe.Pointer(&value))[1], 64)
+}
+
 // PrefetchSlice is Prefetch for every element of values.
 func PrefetchSlice[T any](values []T) {
 	prefetchLines(unsafe.Pointer(unsafe.SliceData(values)), unsafe.Sizeof(values[0])*uintptr(len(values)))

@@ -65,12 +65,18 @@ type controlLogEntry struct {
 
 // get returns the record of account, which is empty for noAccount.
 func (t *controlTable) get(account book.AccountID) controlRecord {
-	if int(account) < t.records.Len() {
-		if record := *t.records.At(int(account)); record != nil {
-			return *record
-		}
+	if record := t.findRecord(account); record != nil {
+		return *record
 	}
 	return controlRecord{}
+}
+
+// findRecord returns nil for an empty record.
+func (t *controlTable) findRecord(account book.AccountID) *controlRecord {
+	if int(account) < t.records.Len() {
+		return *t.records.At(int(account))
+	}
+	return nil
 }
 
 func (t *controlTable) set(account book.AccountID, record controlRecord) {

@@ -23,12 +23,12 @@ func (x *executor) matchOrder(taker *book.Order) protocol.Reason {
 			return protocol.ReasonWouldTrade
 		}
 		maker := *x.book.Get(slot)
-		if taker.Remaining > maker.Remaining {
-			x.prefetchRemoval(x.book.FindNextAtPrice(slot))
-		}
 		closeReason, isReserved := x.reserveMaker(taker, &maker)
 		if !isReserved {
 			return protocol.ReasonWorkLimit
+		}
+		if closeReason != protocol.ReasonNone || taker.Remaining >= maker.Remaining {
+			x.prefetchMakers(maker.Market, maker.Side)
 		}
 		if closeReason != protocol.ReasonNone {
 			x.closeOrder(slot, closeReason)

@@ -3,6 +3,7 @@ package exchange
 import (
 	"github.com/kaldera-market/kaldera/internal/core/book"
 	"github.com/kaldera-market/kaldera/internal/core/dense"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 // prefetchDistance is the number of instructions that take longer to apply than one cache miss.
@@ -10,18 +11,48 @@ const prefetchDistance = 4
 
 // prefetchAhead runs one stage of book.Prediction for each of three instructions after index, so
 // that their cache misses overlap with matching. It modifies no state.
-func (s *State) prefetchAhead(chunk []instruction, index int) {
+func (x *executor) prefetchAhead(chunk []instruction, index int) {
+	if ahead := index + 4*prefetchDistance; ahead < len(chunk) {
+		dense.Prefetch(&chunk[ahead]) // Another core wrote it.
+	}
 	if ahead := index + 3*prefetchDistance; ahead < len(chunk) {
-		s.book.PrefetchEntries(&chunk[ahead].prediction)
+		dense.PrefetchBoxed(chunk[ahead].operation)
+		x.book.PrefetchEntries(&chunk[ahead].prediction)
 		if account := chunk[ahead].sender.account; account != noAccount {
-			s.accounts.prefetchBalances(int(account), 1)
+			x.accounts.prefetchBalances(int(account), 1)
+			x.prefetchControlPointer(account)
 		}
 	}
 	if ahead := index + 2*prefetchDistance; ahead < len(chunk) {
-		s.book.PrefetchRecords(&chunk[ahead].prediction)
+		x.book.PrefetchRecords(&chunk[ahead].prediction)
+		x.prefetchControlRecord(chunk[ahead].sender.account)
 	}
 	if ahead := index + prefetchDistance; ahead < len(chunk) {
-		s.book.PrefetchNeighbours(&chunk[ahead].prediction)
+		x.book.PrefetchNeighbours(&chunk[ahead].prediction)
+	}
+}
+
+// prefetchMakers precedes the removal of the best order of side. It runs one stage for each of the next ones.
+func (x *executor) prefetchMakers(market protocol.MarketID, side protocol.Side) {
+	next, afterNext := x.book.PredictMakers(market, side)
+	x.prefetchRemoval(afterNext)
+	x.prefetchControlPointer(x.book.Get(afterNext).Account)
+	x.prefetchControlRecord(x.book.Get(next).Account)
+}
+
+// prefetchControlPointer and prefetchControlRecord are the two stages of loading what checkVoid reads.
+func (x *executor) prefetchControlPointer(account book.AccountID) {
+	if x.hasBacklog {
+		x.controls.records.PrefetchRange(int(account), 1)
+	}
+}
+
+func (x *executor) prefetchControlRecord(account book.AccountID) {
+	if !x.hasBacklog {
+		return
+	}
+	if record := x.controls.findRecord(account); record != nil {
+		dense.Prefetch(record)
 	}
 }
 

@@ -82,6 +82,7 @@ func (t *Tree) hashBuckets(buckets []uint32, leafCount int, appendLeaf AppendLea
 	for position, bucket := range buckets {
 		if ahead := position + prefetchDistance; ahead < len(buckets) && t.PrefetchLeaves != nil {
 			t.PrefetchLeaves(int(buckets[ahead])*leavesPerBucket, leavesPerBucket)
+			dense.Prefetch(&t.levels[0].hashes[buckets[ahead]])
 		}
 		preimage = append(preimage[:0], prefixBucket)
 		preimage = appendLeaves(preimage, int(bucket)*leavesPerBucket, leavesPerBucket, leafCount, appendLeaf)
@@ -119,6 +120,7 @@ func (t *Tree) hashNodes(nodes []uint32, depth int) {
 	for position, node := range nodes {
 		if ahead := position + prefetchDistance; ahead < len(nodes) {
 			dense.PrefetchSlice(below.getChildren(nodes[ahead]))
+			dense.Prefetch(&t.levels[depth].hashes[nodes[ahead]])
 		}
 		var hash ledger.Hash
 		if children := below.getChildren(node); !areAllZero(children) {
