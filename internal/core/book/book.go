@@ -105,12 +105,11 @@ func (b *Book) Remove(slot Slot) {
 func (b *Book) attachNewest(slot Slot, order *Order) {
 	level := b.levels.findOrCreate(order)
 	b.nodes.Extend(int(slot) + 1)
-	*b.getNode(slot) = node{
-		Order:     *order,
-		level:     level,
-		inLevel:   links{older: b.levels.get(level).newest},
-		inAccount: links{older: b.FindNewest(order.Account, order.Market)},
-	}
+	attached := b.getNode(slot)
+	attached.Order = *order
+	attached.level = level
+	attached.inLevel = links{older: b.levels.get(level).newest}
+	attached.inAccount = links{older: b.FindNewest(order.Account, order.Market)}
 	b.attach(slot)
 }
 

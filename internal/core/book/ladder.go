@@ -35,6 +35,9 @@ func (p *ladderPage) copyTail(offset int, source *ladderPage, sourceOffset int) 
 
 // searchRank returns where rank is or belongs in a ladder that has a page.
 func (l *ladder) searchRank(rank uint64) (pageIndex, offset int) {
+	if rank <= l.pages[0].ranks[0] { // A sweep removes only first levels.
+		return 0, 0
+	}
 	pageIndex, isSeparator := slices.BinarySearch(l.separators, rank)
 	if isSeparator {
 		pageIndex++

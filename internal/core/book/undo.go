@@ -25,7 +25,9 @@ func (l *UndoLog) Len() int { return len(l.entries) }
 func (l *UndoLog) Grow(count int) { l.entries = slices.Grow(l.entries, count) }
 
 func (l *UndoLog) record(slot Slot, previous *node) {
-	l.entries = append(dense.Reserve(l.entries), undoEntry{*previous, slot})
+	entry := dense.AppendElement(&l.entries)
+	entry.previous = *previous
+	entry.slot = slot
 }
 
 // StartUndoLog empties log and records every later modification in it. It must be called before

@@ -46,6 +46,23 @@ func Reserve[List ~[]T, T any](list List) List {
 	return list
 }
 
+// AppendElement extends list by one element and returns it. The caller must set all of its fields.
+//
+// Appending a composite literal builds it on the stack and copies it with wider loads, which wait until all
+// earlier stores have reached the cache. Later elements are prefetched so that those stores do not miss.
+func AppendElement[List ~[]T, T any](list *List) *T {
+	const prefetchDistance = 8
+	index := len(*list)
+	if index == cap(*list) {
+		*list = Reserve(*list)
+	}
+	if elements := (*list)[:cap(*list)]; index+prefetchDistance < len(elements) {
+		Prefetch(&elements[index+prefetchDistance])
+	}
+	*list = (*list)[:index+1]
+	return &(*list)[index]
+}
+
 // Recycle returns an empty list. It reuses the memory of list unless that is so large that only an
 // exceptional block can have needed it.
 func Recycle[List ~[]T, T any](list List) List {

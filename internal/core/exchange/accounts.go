@@ -119,7 +119,7 @@ func (t *accountTable) adjust(account book.AccountID, asset protocol.AssetID, ad
 	balance := previous
 	balance.Available += added.Available - subtracted.Available
 	balance.Held += added.Held - subtracted.Held
-	*t.undoLog = append(dense.Reserve(*t.undoLog), balanceLogEntry{account, asset, previous})
+	*dense.AppendElement(t.undoLog) = balanceLogEntry{account, asset, previous}
 	t.store(account, asset, balance)
 }
 

@@ -226,12 +226,15 @@ func (x *executor) emitOrder(order *book.Order, cancelReason protocol.Reason) *e
 	} else if cancelReason != protocol.ReasonNone {
 		status = event.OrderCancelled
 	}
-	x.events.Orders = append(dense.Reserve(x.events.Orders), event.Order{
-		Cause: x.cause, Owner: x.getOwner(order.Account), ID: order.ID, Sequence: order.Sequence,
-		Market: order.Market, Side: order.Side, TimeInForce: order.TimeInForce, Status: status, Reason: cancelReason,
-		Price: order.Price, Quantity: order.Quantity, Remaining: order.Remaining, ExpiryHeight: order.ExpiryHeight,
-	})
-	return &x.events.Orders[len(x.events.Orders)-1]
+	emitted := dense.AppendElement(&x.events.Orders)
+	*emitted = event.Order{Status: status, Reason: cancelReason}
+	emitted.Cause = x.cause
+	emitted.Owner = x.getOwner(order.Account)
+	emitted.ID, emitted.Sequence = order.ID, order.Sequence
+	emitted.Market, emitted.Side, emitted.Price = order.Market, order.Side, order.Price
+	emitted.Quantity, emitted.Remaining = order.Quantity, order.Remaining
+	emitted.TimeInForce, emitted.ExpiryHeight = order.TimeInForce, order.ExpiryHeight
+	return emitted
 }
 
 // getOwner returns the owner of account. For the sender's account it avoids a cache miss.
