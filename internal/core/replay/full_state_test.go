@@ -7,6 +7,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/util/hugepage"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -176,6 +177,7 @@ func (c *fullChain) timeBlock(b *testing.B, depth int, produce func() []byte) {
 
 // BenchmarkFullState times the most expensive blocks of each kind, from bytes to state hash, on a full state.
 func BenchmarkFullState(b *testing.B) {
+	hugepage.AdviseHeap() // As in a node.
 	c := newFullChain(b)
 	b.Run("empty", func(b *testing.B) {
 		c.timeBlock(b, 1, func() []byte { return c.producer.Produce() })
