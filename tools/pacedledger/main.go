@@ -44,7 +44,7 @@ func (p *pacer) serveDetails(writer http.ResponseWriter, request *http.Request) 
 		return
 	}
 	details.Head.Height, _ = p.getHead()
-	details.SignedHead = nil // It would reveal the end of the chain.
+	details.SignedHead = nil                    // It would reveal the end of the chain.
 	_ = json.NewEncoder(writer).Encode(details) // A write fails only if the node is gone.
 }
 

@@ -13,8 +13,16 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// fixtureDirectory holds files written by format version 1, which every later version must open.
-const fixtureDirectory = "testdata/v1"
+// fixture is a directory of files that one rules version wrote, and that every later version must open.
+type fixture string
+
+func TestStoredFilesOfEveryVersionOpen(t *testing.T) {
+	for _, directory := range []fixture{"testdata/v1", "testdata/v2"} {
+		t.Run(string(directory)+"/chain", directory.checkChain)
+		t.Run(string(directory)+"/snapshot", directory.checkSnapshot)
+		t.Run(string(directory)+"/key", directory.checkKeyFile)
+	}
+}
 
 // recordedChain is the content of chain.json.
 type recordedChain struct {
@@ -27,22 +35,22 @@ type recordedBlock struct {
 	Encoded []byte `json:"encoded"`
 }
 
-func loadFixture(t *testing.T, name string) []byte {
+func (f fixture) loadFile(t *testing.T, name string) []byte {
 	t.Helper()
-	content, err := os.ReadFile(filepath.Join(fixtureDirectory, name))
+	content, err := os.ReadFile(filepath.Join(string(f), name))
 	if err != nil {
 		t.Fatal(err)
 	}
 	return content
 }
 
-func loadRecordedChain(t *testing.T) (*protocol.Genesis, []recordedBlock) {
+func (f fixture) loadChain(t *testing.T) (*protocol.Genesis, []recordedBlock) {
 	t.Helper()
 	var recorded recordedChain
-	if err := json.Unmarshal(loadFixture(t, "chain.json"), &recorded); err != nil {
+	if err := json.Unmarshal(f.loadFile(t, "chain.json"), &recorded); err != nil {
 		t.Fatal(err)
 	}
-	genesis, err := protocol.DecodeGenesis(loadFixture(t, "genesis.json"))
+	genesis, err := protocol.DecodeGenesis(f.loadFile(t, "genesis.json"))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -63,8 +71,8 @@ func checkPinnedHashes(t *testing.T, chain *replay.Chain, blocks []recordedBlock
 
 // Another process, with other map orders and hash seeds, pinned the hashes. The chain has a block in
 // which many orders expire and several operations fail.
-func TestRecordedChainHasTheSameHashesInSeparateProcesses(t *testing.T) {
-	genesis, blocks := loadRecordedChain(t)
+func (f fixture) checkChain(t *testing.T) {
+	genesis, blocks := f.loadChain(t)
 	chain, err := replay.New(genesis)
 	if err != nil {
 		t.Fatal(err)
@@ -72,9 +80,9 @@ func TestRecordedChainHasTheSameHashesInSeparateProcesses(t *testing.T) {
 	checkPinnedHashes(t, chain, blocks)
 }
 
-func TestRecordedSnapshotContinuesTheRecordedChain(t *testing.T) {
-	genesis, blocks := loadRecordedChain(t)
-	chain, err := replay.Restore(genesis, loadFixture(t, "snapshot.bin"))
+func (f fixture) checkSnapshot(t *testing.T) {
+	genesis, blocks := f.loadChain(t)
+	chain, err := replay.Restore(genesis, f.loadFile(t, "snapshot.bin"))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -85,13 +93,13 @@ func TestRecordedSnapshotContinuesTheRecordedChain(t *testing.T) {
 	checkPinnedHashes(t, chain, blocks[index+1:])
 }
 
-func TestRecordedKeyFileHoldsAGenesisSigningKey(t *testing.T) {
+func (f fixture) checkKeyFile(t *testing.T) {
 	// Git does not keep mode 0600, which Load requires.
 	path := filepath.Join(t.TempDir(), "signing.key")
-	if err := os.WriteFile(path, loadFixture(t, "signing-key.json"), 0o600); err != nil {
+	if err := os.WriteFile(path, f.loadFile(t, "signing-key.json"), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	genesis, _ := loadRecordedChain(t)
+	genesis, _ := f.loadChain(t)
 	if key, err := keyfile.Load(path); err != nil || key.PublicKey() != genesis.Operators[0].SigningKey {
 		t.Errorf("Load returned %v and error %v, expected key %s", key, err, genesis.Operators[0].SigningKey)
 	}

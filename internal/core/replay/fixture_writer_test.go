@@ -8,8 +8,10 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/keyfile"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -22,15 +24,17 @@ func TestWriteFixtures(t *testing.T) {
 	if *fixtureOutputDirectory == "" {
 		t.Skip("set -write-fixtures to record the fixtures of a new format version")
 	}
-	genesis := replaytest.NewGenesis(5, 12)
+	genesis := replaytest.NewGenesis(11, 12)
 	chain, err := replay.New(genesis)
 	if err != nil {
 		t.Fatal(err)
 	}
 	writer := &fixtureWriter{Producer: replaytest.NewProducer(genesis), t: t, chain: chain}
 	writer.recordTrading()
+	writer.recordControls()
 	snapshot := chain.State().EncodeSnapshot()
 	writer.recordFailures()
+	writer.recordSuspension()
 
 	if err := keyfile.Save(filepath.Join(*fixtureOutputDirectory, "signing-key.json"), replaytest.SigningKey(0)); err != nil {
 		t.Fatal(err)
@@ -54,12 +58,12 @@ type fixtureWriter struct {
 	blocks []recordedBlock
 }
 
-func (w *fixtureWriter) recordBlock(transactions ...ledger.IncludedTransaction) {
+func (w *fixtureWriter) recordBlock(transactions ...ledger.IncludedTransaction) *event.Block {
 	encoded := w.Produce(transactions...)
-	if _, err := w.chain.Apply(encoded); err != nil {
-		w.t.Fatal(err)
-	}
+	events, err := w.chain.Apply(encoded)
+	require.NoError(w.t, err)
 	w.blocks = append(w.blocks, recordedBlock{w.chain.Head(), encoded})
+	return events
 }
 
 // recordNodeBlock records the outstanding batches and every node's heartbeat and price feed.
@@ -130,4 +134,39 @@ func (w *fixtureWriter) recordFailures() {
 	}
 	w.recordBlock(w.NewOperations(replaytest.OwnerKey(0).Address(), protocol.ClaimFees{}),
 		w.NewOperations(trader, protocol.PlaceOrder{ID: 9, Type: protocol.MarketOrder, Quantity: 20_000}))
+}
+
+// recordControls records a trade-only key, a dead-man switch, a passed market vote and open ballots.
+func (w *fixtureWriter) recordControls() {
+	account, tradeKey := replaytest.TraderAddress(11), replaytest.TraderAddress(50)
+	order := protocol.PlaceOrder{ID: 20, Market: replaytest.ORECoin, Price: 300, Quantity: 2_000}
+	transactions := []ledger.IncludedTransaction{
+		w.NewOperations(account, protocol.GrantTradeKey{Key: tradeKey, ExpiryHeight: 100}, protocol.ScheduleCancelAll{Height: 15}),
+		w.NewOperations(tradeKey, protocol.Delegated{Account: account, Operation: order}),
+		w.NewOperations(replaytest.OwnerKey(0).Address(), protocol.Expel{Owner: replaytest.OwnerKey(1).Address()}),
+	}
+	rules := protocol.MarketRules{IsHalted: true, TickSize: 5, LotSize: 10, OrderValueMin: 1}
+	for _, operator := range w.chain.Genesis().Operators {
+		vote := protocol.MarketVote{Market: replaytest.ASHUSD, Rules: rules, ActivationHeight: 12}
+		transactions = append(transactions, w.NewOperations(operator.Owner, vote))
+	}
+	require.Equal(w.t, 0, len(w.recordBlock(transactions...).Rejections))
+}
+
+// recordSuspension records a withdrawal for which only 7 of the remaining 10 signers post a signature.
+func (w *fixtureWriter) recordSuspension() {
+	w.recordNodeBlock(200)
+	trader := replaytest.TraderAddress(3)
+	batch := w.recordBlock(w.NewOperations(trader, protocol.Withdraw{Amount: 1_000, To: trader})).Sealed[0]
+	var posts []ledger.IncludedTransaction
+	for _, index := range []int{0, 1, 2, 3, 5, 6, 7} {
+		key := replaytest.SigningKey(index)
+		posts = append(posts, w.NewOperations(key.Address(), protocol.PostSignatures{Signatures: []protocol.PostedSignature{
+			{Sequence: batch.Transaction.Sequence, BatchID: batch.ID, Signature: key.Sign(batch.ID)},
+		}}))
+	}
+	w.recordBlock(posts...)
+	w.recordBlock()
+	w.recordNodeBlock(200)
+	require.Equal(w.t, 1, len(w.chain.State().Signers().Active().Suspended))
 }
