@@ -22,7 +22,7 @@ func TestConnectedTraderFollowsVotedMarketRules(t *testing.T) {
 		network.StepUntil("the rules are in force", func() bool { return require.Value(trader.GetMarketRules(t.Context(), 0)) == rules })
 	}
 	placeAsk := func(price string) (err error) {
-		order := client.Order{Market: "KAL/COIN", Side: protocol.Sell, Price: price, Quantity: "1"}
+		order := client.Order{ID: 1, Market: "KAL/COIN", Side: protocol.Sell, Price: price, Quantity: "1"}
 		network.StepDuring(func() { _, err = trader.PlaceOrder(t.Context(), order) })
 		return err
 	}
@@ -31,4 +31,13 @@ func TestConnectedTraderFollowsVotedMarketRules(t *testing.T) {
 	activateRules(protocol.MarketRules{TickSize: 100, LotSize: 1, OrderValueMin: 1})
 	require.ErrorContains(t, placeAsk("4.15"), "not a positive multiple of 0.100 COIN")
 	require.NoError(t, placeAsk("4.1"))
+
+	// The remainder of 1 KAL is not a multiple of the new lot size.
+	activateRules(protocol.MarketRules{TickSize: 100, LotSize: 300, OrderValueMin: 1})
+	replaceAsk := func(change client.OrderChange) (err error) {
+		network.StepDuring(func() { _, err = trader.ReplaceOrder(t.Context(), 1, change) })
+		return err
+	}
+	require.NoError(t, replaceAsk(client.OrderChange{Price: "4.2"}))
+	require.ErrorContains(t, replaceAsk(client.OrderChange{Quantity: "2"}), "not a positive multiple of 0.300 KAL")
 }

@@ -14,7 +14,8 @@ import (
 // ErrFarPrice means that a limit price lies so far through the market that it is probably a typo.
 var ErrFarPrice = errors.New("price is far through the market")
 
-func (t *Trader) buildOrder(ctx context.Context, order Order) (protocol.PlaceOrder, protocol.MarketRules, error) {
+// buildOrder exempts the quantity from the lot size if isRemainder, as the exchange does for a replaced order.
+func (t *Trader) buildOrder(ctx context.Context, order Order, isRemainder bool) (protocol.PlaceOrder, protocol.MarketRules, error) {
 	marketID, err := t.network.Catalog.FindMarket(normalizeMarket(order.Market))
 	if err != nil {
 		return protocol.PlaceOrder{}, protocol.MarketRules{}, err
@@ -22,6 +23,9 @@ func (t *Trader) buildOrder(ctx context.Context, order Order) (protocol.PlaceOrd
 	rules, err := t.GetMarketRules(ctx, marketID)
 	if err != nil {
 		return protocol.PlaceOrder{}, rules, err
+	}
+	if isRemainder {
+		rules.LotSize = 1
 	}
 	operation, err := t.parseOrder(order, marketID, rules)
 	if err == nil && order.Type == protocol.LimitOrder && !order.AllowFarPrice {

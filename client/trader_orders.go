@@ -49,7 +49,7 @@ type OrderChange struct {
 // PlaceOrder checks order against the market's rules, its prices and the balance, and places it.
 func (t *Trader) PlaceOrder(ctx context.Context, order Order) (*api.TransactionLookup, error) {
 	order.ID = cmp.Or(order.ID, generatedOrderIDMin+rand.Uint64N(9*generatedOrderIDMin))
-	operation, rules, err := t.buildOrder(ctx, order)
+	operation, rules, err := t.buildOrder(ctx, order, false)
 	if err != nil {
 		return nil, err
 	}
@@ -80,7 +80,7 @@ func (t *Trader) ReplaceOrder(ctx context.Context, id uint64, change OrderChange
 		ID: id, Market: current.Market, Side: side, TimeInForce: timeInForce, ExpiryHeight: current.ExpiryHeight,
 		Price: cmp.Or(change.Price, current.Price), Quantity: cmp.Or(change.Quantity, current.Remaining),
 		AllowFarPrice: change.AllowFarPrice || change.Price == "",
-	})
+	}, change.Quantity == "")
 	if err != nil {
 		return nil, err
 	}

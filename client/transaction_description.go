@@ -64,8 +64,7 @@ func (f *TransactionFile) describeOperation(operation protocol.Operation) string
 	case protocol.Bond:
 		return "Bond " + f.describeAmount(f.Catalog.BondAsset, operation.Amount)
 	case protocol.MarketVote:
-		return fmt.Sprintf("Vote for the rules %+v (base units) of %s from block %d",
-			operation.Rules, f.describeMarket(operation.Market), operation.ActivationHeight)
+		return fmt.Sprintf("Vote for %s from block %d", f.describeMarketRules(operation.Market, operation.Rules), operation.ActivationHeight)
 	default:
 		return strings.TrimPrefix(fmt.Sprintf("%T %+v", operation, operation), "protocol.")
 	}
@@ -79,6 +78,20 @@ func (f *TransactionFile) describeOrder(order protocol.PlaceOrder) string {
 	return fmt.Sprintf("%s order %d to %s %s at %s, %s, expiry height %d", order.Type, order.ID, order.Side,
 		f.describeAmount(market.Token, order.Quantity), f.describeAmount(market.Coin, order.Price),
 		order.TimeInForce, order.ExpiryHeight)
+}
+
+func (f *TransactionFile) describeMarketRules(id protocol.MarketID, rules protocol.MarketRules) string {
+	if int(id) >= len(f.Catalog.Markets) {
+		return fmt.Sprintf("the rules %+v of unknown market %d", rules, id)
+	}
+	state := "open"
+	if rules.IsHalted {
+		state = "halted"
+	}
+	market := f.Catalog.Markets[id]
+	return fmt.Sprintf("%s %s with tick %s, lot %s and minimum %s", f.Catalog.FormatMarket(id), state,
+		f.describeAmount(market.Coin, rules.TickSize), f.describeAmount(market.Token, rules.LotSize),
+		f.describeAmount(market.Coin, rules.OrderValueMin))
 }
 
 func (f *TransactionFile) describeMarket(market protocol.MarketID) string {

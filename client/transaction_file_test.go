@@ -16,6 +16,7 @@ func newSignedFile(t testing.TB) *TransactionFile {
 		protocol.Withdraw{Asset: 1, Amount: 2500, To: ledger.Address{1}, Memo: "a\n2. b"},
 		protocol.Vote{Parameter: protocol.BondMin, Value: 5, ActivationHeight: 9},
 		protocol.PlaceOrder{Market: 99},
+		protocol.MarketVote{Rules: protocol.MarketRules{IsHalted: true, TickSize: 1, LotSize: 20, OrderValueMin: 300}},
 	)
 	file := &TransactionFile{
 		SignedTransaction: &ledger.SignedTransaction{ChainID: "test", Transaction: ledger.Transaction{
@@ -33,7 +34,9 @@ func TestTransactionFileDescribesWhatIsSigned(t *testing.T) {
 	lines := require.Value(DecodeTransactionFile(strings.NewReader(encoded))).DescribeOperations()
 	for index, expected := range []string{
 		"Withdraw 2.500 USD (2500 base units) to " + ledger.Address{1}.String() + ` with memo "a\n2. b"`,
-		"Vote {Parameter:bond_min Value:5 ActivationHeight:9}", "unknown market", "UNKNOWN OPERATION ff",
+		"Vote {Parameter:bond_min Value:5 ActivationHeight:9}", "unknown market",
+		"KAL/COIN halted with tick 0.001 COIN (1 base units), lot 0.020 KAL (20 base units) and minimum 0.300 COIN",
+		"UNKNOWN OPERATION ff",
 	} {
 		if !strings.Contains(lines[index], expected) {
 			t.Errorf("operation %d is described as %q, expected %q", index, lines[index], expected)
