@@ -164,7 +164,7 @@ var rejectionHints = func() map[string]string {
 	add("use a longer period, such as a larger --expires-in", protocol.ReasonExpired)
 	add("check that --key names the owner key; `kaldera operator list` shows every operator",
 		protocol.ReasonNotOperator, protocol.ReasonNotSigner)
-	add("`kaldera operator list` shows the candidates' owner addresses", protocol.ReasonUnknownCandidate)
+	add("`kaldera operator list` shows the operators' owner addresses", protocol.ReasonUnknownCandidate)
 	add("create a new signing key and run `kaldera operator key-proof` for it", protocol.ReasonKeyInUse,
 		protocol.ReasonInvalidKeyProof)
 	return hints

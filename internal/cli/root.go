@@ -65,5 +65,6 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newSimulateCommand())
 	groupCommands(root)
 	explainUsageErrors(root)
+	restrictFlagValues(root)
 	return root
 }

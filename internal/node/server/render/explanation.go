@@ -50,7 +50,7 @@ var reasonExplanations = map[protocol.Reason]string{
 	protocol.ReasonPayoutQueueFull:  "The payout queue is full. Try again after this account's queued payouts are paid.",
 	protocol.ReasonNotOperator:      "The sender is not the owner or the signing key of a bonded operator.",
 	protocol.ReasonNotSigner:        "Only the owner of an active signer may send this operation.",
-	protocol.ReasonUnknownCandidate: "No candidate with this owner address awaits approval.",
+	protocol.ReasonUnknownCandidate: "No operator with this owner address can be approved or expelled.",
 	protocol.ReasonOperatorsFull:    "The maximum number of bonded operators has been reached.",
 	protocol.ReasonInvalidKeyProof:  "The proof is not the signing key's signature for this owner and chain.",
 	protocol.ReasonKeyInUse:         "An operator already uses this key.",
