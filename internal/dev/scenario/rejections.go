@@ -7,10 +7,15 @@ import (
 
 // listAdmissionRejections returns the reasons for the rejected approvals and key registrations of a block.
 // The runner adds those to a bond line without knowing who signs by then, or how a fork will order them.
+// It includes what nodes send by themselves, such as a post that arrives after its signer was suspended.
 func listAdmissionRejections(events *event.Block) (reasons []protocol.Reason) {
 	for _, rejection := range events.Rejections {
-		operations := events.Source.Transactions[rejection.Cause.TransactionIndex].Operations
-		switch decoded, _ := protocol.DecodeOperation(operations[rejection.Cause.OperationIndex].Data); decoded.(type) {
+		transaction := &events.Source.Transactions[rejection.Cause.TransactionIndex]
+		if transaction.Lane == protocol.LaneNode || transaction.Lane == protocol.LaneSignatures {
+			reasons = append(reasons, rejection.Reason)
+			continue
+		}
+		switch decoded, _ := protocol.DecodeOperation(transaction.Operations[rejection.Cause.OperationIndex].Data); decoded.(type) {
 		case protocol.Approve, protocol.ApproveBond, protocol.SetSigningKey:
 			reasons = append(reasons, rejection.Reason)
 		}

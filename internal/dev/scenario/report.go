@@ -22,7 +22,7 @@ type Report struct {
 	Outages []audit.HeightRange `json:"outages,omitempty"`
 	// InjectedViolations holds what the audit found about the transaction of a steal line.
 	InjectedViolations []audit.Violation `json:"injected_violations,omitempty"`
-	// AdmissionRejections counts, by reason code, the rejected approvals and key registrations of operators.
+	// AdmissionRejections counts, by reason code, the rejected approvals, key registrations and node operations.
 	AdmissionRejections map[string]int `json:"admission_rejections,omitempty"`
 	// SkippedLines explains the first of the skipped lines.
 	SkippedLines []string `json:"skipped_lines,omitempty"`
