@@ -115,13 +115,20 @@ func (r *lineReader) readGenesis() (Genesis, error) {
 	} else if err != nil {
 		return Genesis{}, err
 	}
-	first := genesisRecord{Genesis: Genesis{Traders: -1}} // An absent count must not read as 0.
+	var first struct {
+		genesisRecord
+		TraderCount *int `json:"traders"` // An absent or null count must not read as 0.
+	}
 	if op, found := peekOp(encoded); found && !strings.EqualFold(op, genesisOp) {
 		return Genesis{}, fmt.Errorf("op of the first line is %.40q, expected %q", op, genesisOp)
 	}
 	if err := json.Unmarshal(encoded, &first, decodeOptions); err != nil {
 		return Genesis{}, fmt.Errorf("expected the genesis as one JSON object on one line: %w", err)
 	}
+	if first.TraderCount == nil {
+		return Genesis{}, errors.New("traders is missing")
+	}
+	first.Traders = *first.TraderCount
 	_, err = first.resolveRules()
 	return first.Genesis, err
 }

@@ -94,13 +94,14 @@ func TestReaderKeepsInvalidOperations(t *testing.T) {
 func TestReaderErrorsNameTheLine(t *testing.T) {
 	const heal = `{"block":2,"op":"heal"}` + "\n"
 	for text, expected := range map[string]string{
-		"":                              "line 1: trace is empty",
-		heal:                            `line 1: op of the first line is "heal"`,
-		`{"op":"genesis"}`:              "line 1: traders is missing",
-		`{"op":"genesis","traders":1}`:  "line 1: bonds has 0 entries",
-		genesisLine + "\n" + heal + "{": "line 4: jsontext: unexpected EOF",
-		genesisLine + genesisLine:       `line 2: op "genesis" is unknown`,
-		genesisLine + `{"op":"heal"}`:   `line 2: field "block" is missing`,
+		"":                                "line 1: trace is empty",
+		heal:                              `line 1: op of the first line is "heal"`,
+		`{"op":"genesis"}`:                "line 1: traders is missing",
+		`{"op":"genesis","traders":null}`: "line 1: traders is missing",
+		`{"op":"genesis","traders":1}`:    "line 1: bonds has 0 entries",
+		genesisLine + "\n" + heal + "{":   "line 4: jsontext: unexpected EOF",
+		genesisLine + genesisLine:         `line 2: op "genesis" is unknown`,
+		genesisLine + `{"op":"heal"}`:     `line 2: field "block" is missing`,
 
 		`{"op":"genesis","traders":1,"bonds":["0.0001"]}`:                           "line 1: bond of node 0 must be",
 		`{"op":"genesis","traders":1,"bonds":["1"],"balances":{"EUR":"1"}}`:         `asset "EUR" is unknown`,

@@ -20,6 +20,8 @@ var (
 	labelHeaderPattern = regexp.MustCompile(`(?i)^(#|no\.?|id|row|index|unnamed: 0)$`)
 	leadingZeroPattern = regexp.MustCompile(`^0\d`)
 	totalLabelPattern  = regexp.MustCompile(`(?i)^(totals?|sum|grand total):?$`)
+	// enclosedRowPattern matches an address and a number with only a cell separator between them.
+	enclosedRowPattern = regexp.MustCompile(`(?i)kal1\w{38}[,;\t|]+\d|\d[,;\t|]+kal1\w{38}`)
 )
 
 // LoadAllocations reads token balances from a CSV file with a column "address" and one column for
@@ -184,7 +186,8 @@ func (t *allocationTable) parseBalances(r row) ([]uint64, error) {
 }
 
 // checkIgnoredCells refuses a number outside the tokens' columns. It is probably an amount under a
-// misspelled symbol, or the rest of a number that an unquoted comma split.
+// misspelled symbol, or the rest of a number that an unquoted comma split. It also refuses a cell in which
+// two stray quotation marks enclose other rows.
 func (t *allocationTable) checkIgnoredCells(r row) error {
 	if len(r.cells) > len(t.header.cells) {
 		return fmt.Errorf("cell %.40q is beyond the header's %d columns; "+
@@ -196,12 +199,25 @@ func (t *allocationTable) checkIgnoredCells(r row) error {
 		isKnown := index == t.addressColumn || (index == 0 && name == "") ||
 			slices.ContainsFunc(t.tokenColumns, func(c tokenColumn) bool { return c.index == index }) ||
 			labelHeaderPattern.MatchString(name)
-		if !isKnown && pointFormat.normalize(text)+commaFormat.normalize(text) != "" {
+		if !isKnown && t.isAmount(text) {
 			return fmt.Errorf("column %.40q holds the number %.40q but is not a token; correct its name or remove it",
 				name, text)
 		}
+		if enclosedRowPattern.MatchString(text) {
+			return fmt.Errorf("the quoted cell in column %.40q contains another row; close or remove its quotation mark", name)
+		}
 	}
 	return nil
+}
+
+// isAmount reports whether text is a number, alone or followed by an asset's symbol.
+func (t *allocationTable) isAmount(text string) bool {
+	if index := strings.LastIndexByte(text, ' '); index > 0 {
+		if _, err := t.catalog.FindAsset(text[index+1:]); err == nil {
+			text = text[:index]
+		}
+	}
+	return pointFormat.normalize(text)+commaFormat.normalize(text) != ""
 }
 
 // checkSplitNumbers refuses adjacent cells that are probably one number with an unquoted comma: they form

@@ -70,6 +70,8 @@ func TestAllocationErrorsNameTheLineAndValue(t *testing.T) {
 		"address;KAL\n$alice;1.5\n$bob;2,5":            `"1.5" on line 2 and "2,5" on line 3 use different decimal separators`,
 		"address,KAL\n$alice,1,000":                    `line 2: cell "000" is beyond the header's 2 columns`,
 		"address,KAL,note\n$alice,1,000":               `line 2: column "note" holds the number "000"`,
+		"address,KAL,bonus\n$alice,1,5 ORE":            `line 2: column "bonus" holds the number "5 ORE"`,
+		"address,KAL,note\n$alice,1,\"\n$bob,2,\"":     `line 2: the quoted cell in column "note" contains another row`,
 		"address,KAL,OER\n$alice,1,2":                  `line 2: column "OER" holds the number "2"`,
 		"address,KAL\n$alice,1.23E+11":                 `line 2: KAL is "1.23E+11"`,
 		"address,KAL\n$alice,-5":                       `line 2: KAL is "-5"`,
