@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -15,6 +16,9 @@ import (
 )
 
 const fileBytesMax = 64 << 10
+
+// urlTailPattern matches a line from the "=" of a URL setting, or from the "//" of a URL, to its end.
+var urlTailPattern = regexp.MustCompile(`(?i)(urls?\s*=|//).*`)
 
 // loadText reads a text file as UTF-8, or in the encoding that its byte order mark names.
 func loadText(path string) ([]byte, error) {
@@ -38,7 +42,8 @@ func saveText(path string, text []byte) error {
 	return fileio.Save(path, text, 0o600)
 }
 
-// decodeTOML decodes text into destination. Its error quotes the offending line.
+// decodeTOML decodes text into destination. Its error quotes the offending line up to
+// its first URL, which may hold credentials.
 func decodeTOML(text []byte, destination any) error {
 	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(destination)
 	decodeError, found := errors.AsType[*toml.DecodeError](err)
@@ -51,7 +56,8 @@ func decodeTOML(text []byte, destination any) error {
 	}
 	lines := bytes.Split(text, []byte("\n"))
 	lineNumber, _ := decodeError.Position()
-	return fmt.Errorf("line %d: %#.120q: %s", lineNumber, bytes.TrimSpace(lines[lineNumber-1]), problem)
+	line := urlTailPattern.ReplaceAll(bytes.TrimSpace(lines[lineNumber-1]), []byte("$1..."))
+	return fmt.Errorf("line %d: %#.120q: %s", lineNumber, line, problem)
 }
 
 // findKeyLines returns the line number of each dotted, lowercase key of a valid TOML document.

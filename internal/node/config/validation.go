@@ -82,7 +82,7 @@ func (c *Config) validate(lineNumbers map[string]int) error {
 	v.checkSetting("snapshot.urls", fmt.Sprintf("a list of %d", len(c.Snapshot.URLs)), len(c.Snapshot.URLs) <= seedsMax,
 		fmt.Sprintf("at most %d", seedsMax))
 	for _, nodeURL := range c.Snapshot.URLs {
-		v.checkText("snapshot.urls", nodeURL, isHTTPURL, expectedURL)
+		v.checkURL("snapshot.urls", nodeURL)
 	}
 	checkPositive(v, "snapshot.interval_blocks", c.Snapshot.IntervalBlocks)
 	checkPositive(v, "snapshot.interval_operations", c.Snapshot.IntervalOperations)
