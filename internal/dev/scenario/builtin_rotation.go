@@ -15,7 +15,11 @@ func (b *builder) addLeave(block, node int) {
 	b.addLine(block, workload.Line{Op: workload.OpUnbond, Node: node})
 }
 
+// addLeaveAndKill also lowers signers_min if the set has exactly that size, because it would keep the leaver.
 func (b *builder) addLeaveAndKill(block, node int) {
+	if nodeCount := uint64(b.shape.Nodes); nodeCount == protocol.NewDefaultParameters()[protocol.SignersMin] {
+		b.base.Genesis.Parameters = map[string]uint64{protocol.SignersMin.String(): nodeCount - 1}
+	}
 	b.addLeave(block, node)
 	b.addFault(block, workload.OpKill, node)
 }

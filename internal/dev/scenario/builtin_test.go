@@ -3,10 +3,12 @@ package scenario
 import (
 	"bytes"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/kaldera-market/kaldera/internal/dev/workload"
+	"github.com/kaldera-market/kaldera/internal/util/require"
 )
 
 func TestBuiltinsAreValidTraces(t *testing.T) {
@@ -55,5 +57,17 @@ func TestDocumentationListsEveryScenarioAndMetric(t *testing.T) {
 	}
 	for name := range metrics {
 		requireName(name)
+	}
+}
+
+// The default signers_min is 25, which is also the node count of "scenario verify" on two cores.
+func TestRotationScenariosLetOneOf25SignersLeave(t *testing.T) {
+	for _, builtin := range ListBuiltins() {
+		if !slices.Contains([]string{"signer-rotation", "signer-rotation-forks", "all-failures"}, builtin.Name) {
+			continue
+		}
+		builtin.Shape.Nodes = 25
+		genesis := require.Value(builtin.Generate(1)).Genesis
+		require.Equal(t, 24, genesis.Parameters["signers_min"])
 	}
 }
