@@ -11,5 +11,6 @@ import (
 func newProgressBar(command *cobra.Command, total int64, description string) *progressbar.ProgressBar {
 	return progressbar.NewOptions64(total, progressbar.OptionSetWriter(command.ErrOrStderr()),
 		progressbar.OptionShowCount(), progressbar.OptionSetDescription(description),
-		progressbar.OptionThrottle(time.Second), progressbar.OptionClearOnFinish())
+		progressbar.OptionThrottle(time.Second), progressbar.OptionClearOnFinish(),
+		progressbar.OptionSetSpinnerChangeInterval(0)) // The goroutine of a timed spinner has a data race.
 }
