@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"time"
 
@@ -32,8 +33,11 @@ func (c *Client) FollowBlocks(ctx context.Context, fromHeight uint64, handle fun
 		return err
 	}
 	defer stream.Close()
+	frameBytes := getFrameCounter(ctx)
+	input := io.TeeReader(httpclient.NewTimedReader(stream, idleTimer, streamIdleTimeout), frameBytes)
 	for {
-		update, err := ledgerapi.ReadFrame(httpclient.NewTimedReader(stream, idleTimer, streamIdleTimeout))
+		update, err := ledgerapi.ReadFrame(input)
+		frameBytes.Store(0)
 		err = cmp.Or(context.Cause(ctx), err)
 		if err != nil {
 			stream.recordFailure(err) // A stream has no normal end.

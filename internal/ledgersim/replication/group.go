@@ -46,8 +46,9 @@ type Group struct {
 	Config
 	log *store.RaftLog
 	// links is indexed like Membership.Addresses, and nil at this replica's index.
-	links []*link
-	inbox chan *raftpb.Message
+	links  []*link
+	inbox  chan *raftpb.Message
+	window *sendWindow
 
 	applied    wait.Value[store.Position]
 	leadership wait.Value[leadershipState]
@@ -73,7 +74,7 @@ func Open(config Config) (*Group, error) {
 		return nil, err
 	}
 	g := &Group{
-		Config: config, log: log, links: make([]*link, config.Peers.CountReplicas()),
+		Config: config, log: log, links: make([]*link, config.Peers.CountReplicas()), window: newSendWindow(time.Now()),
 		inbox: make(chan *raftpb.Message, queuedMessagesMax), proposals: make(chan *proposal),
 	}
 	err = g.loadState()
@@ -111,7 +112,7 @@ func (g *Group) loadState() error {
 // Start replicates until Close. The other replicas reach handler through their Peers.
 func (g *Group) Start(handler http.Handler) {
 	for _, index := range g.Peers.ListOtherIndexes() {
-		g.links[index] = newLink(g.Peers, index)
+		g.links[index] = newLink(g.Peers, g.window, index)
 		g.tasks.Go(func() error {
 			g.links[index].maintainConnections(g.lifetime, g.Logger)
 			return nil

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,7 +26,7 @@ const (
 	messageBytesMax     = 4 * ledger.BlockBytesMax
 	queuedMessagesMax   = 256
 	redialDelay         = 100 * time.Millisecond
-	pingInterval        = 500 * time.Millisecond
+	pingInterval        = 50 * time.Millisecond
 	pingTimeout         = 3 * time.Second
 	retransmissionDelay = time.Second
 	writeTimeout        = time.Minute
@@ -35,15 +36,16 @@ const (
 // their own connection, because a block can occupy it for longer than the election timeout.
 type link struct {
 	peers       *Peers
+	window      *sendWindow
 	index       int
 	appends     chan *raftpb.Message
 	controls    chan *raftpb.Message
 	isConnected atomic.Bool
 }
 
-func newLink(peers *Peers, index int) *link {
+func newLink(peers *Peers, window *sendWindow, index int) *link {
 	return &link{
-		peers: peers, index: index,
+		peers: peers, window: window, index: index,
 		appends: make(chan *raftpb.Message, queuedMessagesMax), controls: make(chan *raftpb.Message, queuedMessagesMax),
 	}
 }
@@ -94,7 +96,7 @@ func (l *link) runConnections(ctx context.Context) error {
 	tasks, ctx := errgroup.WithContext(controls.CloseRead(appends.CloseRead(ctx)))
 	tasks.Go(func() error { return writeMessages(ctx, appends, l.appends) })
 	tasks.Go(func() error { return writeMessages(ctx, controls, l.controls) })
-	tasks.Go(func() error { return l.sendPings(ctx, controls) })
+	l.sendPings(ctx, controls, tasks)
 	return cmp.Or(tasks.Wait(), net.ErrClosed)
 }
 
@@ -107,16 +109,31 @@ func (l *link) dialConnection(ctx context.Context) (*websocket.Conn, error) {
 	return connection, err
 }
 
-func (l *link) sendPings(ctx context.Context, connection *websocket.Conn) (err error) {
-	for err == nil && wait.Sleep(ctx, pingInterval) {
-		if !l.peers.hasTimeouts() {
-			continue
+// sendPings does not wait for a pong before the next ping, because the pongs advance the sendWindow.
+// At most pingTimeout / pingInterval pings are outstanding in tasks.
+func (l *link) sendPings(ctx context.Context, connection *websocket.Conn, tasks *errgroup.Group) {
+	var mutex sync.Mutex
+	roundTripMin := pingTimeout
+	sendPing := func() error {
+		ctx, cancel := context.WithTimeout(ctx, pingTimeout)
+		defer cancel()
+		ping := l.window.recordPing(time.Now())
+		err := connection.Ping(ctx)
+		if err == nil {
+			roundTrip := time.Since(ping.written.time)
+			mutex.Lock()
+			defer mutex.Unlock()
+			roundTripMin = min(roundTripMin, roundTrip)
+			l.window.recordPong(ping, roundTrip, roundTripMin)
 		}
-		pingCtx, cancel := context.WithTimeout(ctx, pingTimeout)
-		err = connection.Ping(pingCtx)
-		cancel()
+		if !l.peers.hasTimeouts() {
+			return nil
+		}
+		return err
 	}
-	return err
+	for wait.Sleep(ctx, pingInterval) {
+		tasks.Go(sendPing)
+	}
 }
 
 // repetitionFilter limits retransmissions. While Raft probes a follower, it sends the same entries again

@@ -1,8 +1,10 @@
 package service
 
 import (
+	"context"
 	"io"
 	"net/http"
+	"strconv"
 
 	"github.com/kaldera-market/kaldera/internal/util/httpserve"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -18,6 +20,8 @@ type blockRoutes struct {
 	feed      *feed
 	limits    Limits
 	downloads *httpserve.Budget
+	// paceWriter is nil on a mirror, which sends no heartbeats.
+	paceWriter func(context.Context, io.Writer) io.Writer
 }
 
 func newBlockRoutes(blocks *feed, limits Limits) blockRoutes {
@@ -35,6 +39,8 @@ func (r blockRoutes) serveBlock(writer http.ResponseWriter, request *http.Reques
 		return
 	}
 	setBinaryContentType(writer)
+	writer.Header().Set("Content-Length", strconv.Itoa(len(encoded))) // A paced write can end early.
+
 	_ = r.writeBlock(writer, request, encoded, func(output io.Writer) error { // A failure closes the connection.
 		_, err := output.Write(encoded)
 		return err
@@ -68,5 +74,10 @@ func (r blockRoutes) writeBlock(
 	if r.feed.getTip().sharesMemory(encoded) {
 		privateBytes = 0
 	}
-	return r.downloads.WriteDownload(writer, r.limits.getClientKey(request), privateBytes, write)
+	return r.downloads.WriteDownload(writer, r.limits.getClientKey(request), privateBytes, func(output io.Writer) error {
+		if r.paceWriter != nil && len(encoded) > 0 {
+			output = r.paceWriter(request.Context(), output)
+		}
+		return write(output)
+	})
 }

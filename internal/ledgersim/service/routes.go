@@ -19,6 +19,7 @@ func (p *Producer) Handler() http.Handler { return p.handler }
 // newHandlers returns the HTTP API for clients and the one for the other replicas.
 func (p *Producer) newHandlers() (forClients, forReplicas http.Handler) {
 	blocks := newBlockRoutes(p.feed, p.config.Limits)
+	blocks.paceWriter = p.group.PaceWriter
 	querySlots := semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2)))
 	leaderRoutes := p.newLeaderRoutes(querySlots)
 	chainRoutes := p.newChainRoutes(blocks, querySlots)

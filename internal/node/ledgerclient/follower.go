@@ -11,6 +11,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
 )
 
 // reconnectDelay is short and constant, so that a restarted ledger has its signers back within a block.
@@ -49,6 +50,7 @@ type Follower struct {
 	// lastAnswerTime is when a probe or the stream last showed the ledger's height.
 	lastAnswerTime atomic.Pointer[time.Time]
 	lastBlockBytes atomic.Int64
+	frameProgress  ledgerhttp.FrameProgress
 
 	mutex sync.Mutex
 	// headHeight is the highest height of a header that the producer signed.
@@ -181,7 +183,7 @@ func (f *Follower) receiveBlocks(ctx context.Context, queue *blockQueue) {
 }
 
 func (f *Follower) receiveStream(ctx context.Context, queue *blockQueue, index int) (hadConnected bool, err error) {
-	ctx, cancel := context.WithCancelCause(ctx)
+	ctx, cancel := context.WithCancelCause(ledgerhttp.WithFrameProgress(ctx, &f.frameProgress))
 	f.mutex.Lock()
 	f.queue, f.endStream = queue, cancel
 	f.mutex.Unlock()

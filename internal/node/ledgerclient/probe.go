@@ -19,6 +19,13 @@ const (
 	// streamBytesPerMsMin is a subscriber's share of an endpoint's busy link. Leaving a stream that is merely
 	// slow would download three blocks again, and so congest the next endpoint too.
 	streamBytesPerMsMin = 200
+	// replicationLagMax is how much later than a busy leader a distant replica may publish a block. Leaving
+	// it sooner would double the subscribers of the next endpoint for failbackDelay.
+	replicationLagMax = 1500 * time.Millisecond
+	// A frame is arriving while it grows by frameProgressBytesMin in each stallTimeoutInitial, for at most
+	// frameProgressChecksMax such periods: its sender may have padded it.
+	frameProgressBytesMin  = 25 << 10
+	frameProgressChecksMax = 10
 	// failbackDelay is how long a preferred endpoint stays out of use after a failure.
 	failbackDelay = 10 * time.Minute
 )
@@ -91,9 +98,12 @@ func (f *Follower) detectStalls(ctx context.Context) {
 		if receivedHeight != stalledHeight {
 			timeout = stallTimeoutInitial
 		}
-		wait.Sleep(ctx, timeout)
+		f.waitForReplication(ctx, headHeight, timeout)
 		if queue.receivedHeight.Load() == receivedHeight {
 			f.waitForTransfer(ctx, headHeight)
+		}
+		if queue.receivedHeight.Load() == receivedHeight {
+			f.waitForFrame(ctx)
 		}
 		f.mutex.Lock()
 		if f.queue == queue && queue.receivedHeight.Load() == receivedHeight {
@@ -102,6 +112,18 @@ func (f *Follower) detectStalls(ctx context.Context) {
 			timeout = backoff.ComputeNext(timeout, stallTimeoutInitial, stallTimeoutMax)
 		}
 		f.mutex.Unlock()
+	}
+}
+
+// waitForReplication waits for timeout, and for replicationLagMax more if the active endpoint answers
+// and lacks only the block at headHeight.
+func (f *Follower) waitForReplication(ctx context.Context, headHeight uint64, timeout time.Duration) {
+	probeCtx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	height, err := callEndpoint(probeCtx, f.client, int(f.client.activeIndex.Load()), f.queryHeadHeight)
+	<-probeCtx.Done()
+	if err == nil && height+1 == headHeight && f.getQueue().receivedHeight.Load() == height {
+		wait.Sleep(ctx, replicationLagMax)
 	}
 }
 
@@ -114,5 +136,17 @@ func (f *Follower) waitForTransfer(ctx context.Context, headHeight uint64) {
 	height, err := callEndpoint(probeCtx, f.client, int(f.client.activeIndex.Load()), f.queryHeadHeight)
 	if err == nil && height >= headHeight {
 		<-ctx.Done()
+	}
+}
+
+// waitForFrame waits while a frame is arriving, since it may be far larger than the last block.
+func (f *Follower) waitForFrame(ctx context.Context) {
+	expectedBytesMin := int64(1)
+	for range frameProgressChecksMax {
+		receivedBytes := f.frameProgress.GetReceivedBytes()
+		if receivedBytes < expectedBytesMin || !wait.Sleep(ctx, stallTimeoutInitial) {
+			return
+		}
+		expectedBytesMin = receivedBytes + frameProgressBytesMin
 	}
 }
