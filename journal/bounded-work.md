@@ -71,10 +71,28 @@ price level. A block has 131,072 operations, from as many accounts unless stated
 | **Fills, closures and cleanups all exhausted, with replaces** | 1,539 | 1,912 | 1,710 |
 | Evicting 1,461,276 bids | 6,406 | 5,945 | 5,594 |
 
-The combined block **misses 1.5 s**. In two earlier series the eviction took up to 9.5 s. Self-trade has no row; it spends the budget of cancel-all.
+The combined block missed 1.5 s; see the next section. In two earlier series the eviction took up to 9.5 s. Self-trade has no row; it spends the budget of cancel-all.
 
 The live heap is 2,170 MiB. The process peaked at 3,985 to 4,021 MiB with the eviction, and at 3,372 MiB in an earlier run without it. That is the state
 machine alone: with history and streams, such an eviction needs more than 4 GiB. Checking the invariants takes 114 to 176 ns; an empty block takes 0.2 ms.
+
+### The combined block
+
+It removes about 580,000 orders. At an estimated 20 random cache lines each and 14.5 ns a line, that is 0.17 s; SHA-256 adds about as much on two
+cores. The roofline is therefore near 0.35 s. In the profile, each maker waited in turn for its level, its order, its control pointer, its control
+record and its balance, since prefetching did not cross price levels.
+
+Nine runs each of `FullState/every_budget`, in ms, on two cores of a machine that ran only these benchmarks, two or three at a time.
+
+| Variant | Least | Median | Most |
+|---|---|---|---|
+| Before (1c1e0f9) | 1,497 | 1,747 | 2,063 |
+| Prefetching three makers ahead and the control records, no search for the first level, events written in place | 1,299 | 1,489 | 1,590 |
+| **That, with huge pages** (3e8c685) | 1,138 | 1,208 | 1,339 |
+
+The code gains 15%; its prefetching alone took 2,711 ms to 2,438 ms on the busy machine (means of five). **The last row corrects the benchmark, not
+the product:** a node already had huge pages. Without them, four of nine runs still exceed 1.5 s. The block is 3.5 times from the roofline. The
+prefetch instructions themselves took over a third of the profile with small pages, which we take for page walks.
 
 ## What it costs to exhaust a bound
 
@@ -84,7 +102,7 @@ Computed for the default minimum of 1 coin. Each figure scales with that minimum
 |---|---|---|
 | Fills | 393 coins of fees for each block | Later orders get only their allowance. |
 | Closures, once | 102,400 dust asks: 1,024 tokens held | Later cancel-alls release their funds at the end of the block. |
-| Closures, in every block | 425,000 coins' worth held | The same; the feed ignores a market with a deferred cancel. |
+| Closures, in every block | 425,000 coins' worth held | The same; the price becomes stale. |
 | Displacements | 135,168 orders for each block, more than a block can add | A bid displaces only its allowance. |
 | Cleanups of one side | 157,866 orders for each block, of which 4,266 lead that side | That side's takers stop for the block. |
 | Failed visits | Nothing | A FOK order reaches only its allowance, at least 16 orders. |

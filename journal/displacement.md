@@ -39,8 +39,34 @@ can be cancelled in the same block. The victims lose their time priority and kee
 Two more limits. An ask just above distant bids makes them near, though anyone can take that ask; other markets then keep only their
 twelfth. And quotes that makers replaced earlier in a block do not count as standing, which can refuse a small market's near bid in that block.
 
-One attack remains. Top bids that are placed last in one block and cancelled first in the next count as standing. With coins for the whole
-limit, that cleared all near bids in 9 blocks, at the risk of buying at the best bid. Only giving up the twelfth would prevent it.
+### Bids across a block boundary
+
+Top bids that are placed last in one block and cancelled first in the next counted as standing, though nobody could take them. They supplied
+the twelfth that the fullest market keeps, and a bid in another market displaced the rest: all near bids in 9 blocks.
+
+Only the last option was built. The others failed on paper.
+
+| Option | Result |
+|---|---|
+| A quota for each market and period | Five markets clear 5/12 of the limit, more than the 40% of the attack. Displacing one's own bids spends an honest bidder's quota. |
+| One quota for all markets | Slower, but still free, and the same lockout. |
+| Require that aged bids, which rested during the whole previous block, fill the limit | Any maker who requotes in every block denies the twelfth. |
+| Displace the newest bids first | Aged bids 9% below the price would clear the makers' fresh quotes. |
+| **Skip aged bids once they alone hold less than a twelfth** (1c1e0f9) | The small market still gets its twelfth, from the newer bids. |
+
+With 24,000 of a limit of 60,000 in others' near bids, nine rounds leave 4,750, and without the rule nothing
+(`TestClearingTheBestTwelfthTakesHigherBidsThatRestForAWholeBlock`). Clearing those takes a twelfth of the limit in better bids that anyone could
+take for a whole block. The rule stores one sequence number and one sum for each market.
+
+Its test found another fault: only the first of 300 equal bids of a small market rested in a block, since its displacement lowered the standing
+value. A market's bids of one block now count together.
+
+What remains:
+
+- **Bids below a market's best twelfth can still be displaced with capital and no fee.** A real bidder of another market does the same.
+- The order that crosses the twelfth is displaced whole, even if it is the only one. Quotes that are replaced in every block never age.
+- Skips spend the budget of failed visits, which costs nothing to exhaust. That can refuse a small market's bid in that block.
+- Within one market, a bid more than the band above near bids displaces them without this floor, if no ask is that low.
 
 ## Eviction
 

@@ -39,8 +39,18 @@ compute the prices.
 
 **Wrong guess.** The events were taken to show when an order stops being tradable. Once a block's closure budget is spent, a cancel-all
 only voids orders, and their events come later. A review so held 8,700 untakeable asks and moved KAL/USD from 1.000 to 0.490 without a fee.
-A market with a deferred cancel now has no quotes in that block. Whoever exhausts that budget in most blocks can therefore stop the feed
-of a market, but not move it.
+A market with a deferred cancel now has no quotes in that block. That let a trader stop a market's feed while it still
+reported the old price. A backlog of expired orders can hide asks in the same way.
+
+| Option | Result |
+|---|---|
+| The median of the unobstructed blocks | Not built. Obstructing 40 blocks would let one block's quote set the price. |
+| Track when each order became void | Not built. Void orders really keep takers from the quotes behind them. |
+| Abstain when 21 blocks are obstructed | Not built. 20 of them and one block without an ask hide a fall. |
+| Abstain when obstructed blocks and lower asks together are a majority, and the asks alone are not | Chosen. The price is stale after 25 obstructed blocks. |
+
+The held funds then cannot grow, but the limit follows the fall only after the obstruction, or with the operators' own prices. The same trader
+can now make the price stale without any fall.
 
 **Limits.** An ask of 0.25% of the collateral that nobody takes for 21 blocks lowers the price. A market without bids copies the other
 market's fall even if it has already fallen by itself, so it can end too low until bids return.
