@@ -25,8 +25,6 @@ func (r *Registry) applyPriceFeed(operator *Operator, feed protocol.PriceFeed) p
 func (currentRules) updatePrices(r *Registry) {
 	feeds := r.collectFreshFeeds()
 	quorum := min(protocol.MulDivFloor(r.Elected().TotalWeight, 2, 3)+1, r.active.Authority.Threshold)
-	// The genesis prices count as a feed of the start block.
-	isGenesisFresh := r.height-r.startHeight < r.computeFreshBlocks()
 	prices := make([]weightedValue, 0, protocol.SignersMax)
 	r.isPriceStale = false
 	for index, market := range r.catalog.Markets {
@@ -42,11 +40,16 @@ func (currentRules) updatePrices(r *Registry) {
 			median := findQuantile(prices, (weight+1)/2)
 			quorumPrice := findQuantile(prices, weight-quorum+1)
 			r.prices[index] = min(median, max(r.prices[index], quorumPrice))
-		} else if market.Token == r.catalog.BondAsset && !isGenesisFresh {
+		} else if market.Token == r.catalog.BondAsset && !r.isGenesisPriceFresh() {
 			r.isPriceStale = true
 		}
 	}
 }
+
+func (currentRules) lacksPriceQuorum(r *Registry) bool { return r.isPriceStale }
+
+// isGenesisPriceFresh treats the genesis prices as a feed of the start block.
+func (r *Registry) isGenesisPriceFresh() bool { return r.height-r.startHeight < r.computeFreshBlocks() }
 
 // IsPriceStale reports whether a price that values the collateral lacked a quorum at the end of the
 // last complete block.

@@ -122,6 +122,7 @@ func (r *Registry) BeginBlock(parentStateHash ledger.Hash) (*Registry, error) {
 	}
 	if next.getRules() != r.getRules() {
 		next.getRules().initialize(&next)
+		next.isPriceStale = r.getRules().lacksPriceQuorum(r)
 	}
 	return &next, nil
 }

@@ -26,6 +26,8 @@ type rules interface {
 	isExpired(r *Registry, castHeight uint64) bool
 	tallyApprovals(r *Registry)
 	updatePrices(r *Registry)
+	// lacksPriceQuorum reports whether the price is stale after r's block. The next rules version starts with that.
+	lacksPriceQuorum(r *Registry) bool
 	// selectNextSet returns the set to rotate to, or nil.
 	selectNextSet(r *Registry) *Set
 

@@ -83,18 +83,32 @@ func (rulesV1) tallyApprovals(r *Registry) {
 // the signers have one.
 func (rulesV1) updatePrices(r *Registry) {
 	feeds := r.collectFreshFeeds()
-	prices := make([]uint64, 0, protocol.SignersMax)
 	for market := range r.catalog.Markets {
-		prices = prices[:0]
-		for _, feed := range feeds {
-			if feed.prices[market] != 0 {
-				prices = append(prices, feed.prices[market])
-			}
-		}
-		if 3*len(prices) > 2*len(r.active.Members) {
+		if prices, hasQuorum := r.collectPricesV1(feeds, market); hasQuorum {
 			r.prices[market] = sortAndFindMedian(prices)
 		}
 	}
+}
+
+// lacksPriceQuorum counts the feeds again, because a version 1 state does not record a stale price.
+func (rulesV1) lacksPriceQuorum(r *Registry) bool {
+	feeds := r.collectFreshFeeds()
+	for index, market := range r.catalog.Markets {
+		if _, hasQuorum := r.collectPricesV1(feeds, index); !hasQuorum && market.Token == r.catalog.BondAsset {
+			return !r.isGenesisPriceFresh()
+		}
+	}
+	return false
+}
+
+func (r *Registry) collectPricesV1(feeds []weightedFeed, market int) (prices []uint64, hasQuorum bool) {
+	prices = make([]uint64, 0, len(feeds))
+	for _, feed := range feeds {
+		if feed.prices[market] != 0 {
+			prices = append(prices, feed.prices[market])
+		}
+	}
+	return prices, 3*len(prices) > 2*len(r.active.Members)
 }
 
 func (rulesV1) selectNextSet(r *Registry) *Set {

@@ -237,3 +237,29 @@ func TestLateRefundNamesALagThatIsNoExcuse(t *testing.T) {
 	f.produceEmptyBlocks(RefundDeadlineBlocks)
 	f.expectViolations(Conditions{}, "P2 blocks [3 (lag) 4 (lag)")
 }
+
+func TestStalePriceCapsBidsInTheBlockThatActivatesVersion2(t *testing.T) {
+	for _, test := range []struct {
+		activationHeight, expectedHeld uint64
+		feedCount                      int
+	}{
+		{activationHeight: 40, expectedHeld: 9_000},
+		{activationHeight: 41},
+		{activationHeight: 41, feedCount: 2},
+		{activationHeight: 41, feedCount: 3, expectedHeld: 9_000},
+	} {
+		genesis := replaytest.NewGenesis(operatorCount, 2)
+		genesis.Parameters[protocol.RulesVersion] = 1
+		genesis.Parameters[protocol.FeedFreshBlocks] = 40
+		genesis.Parameters.ResetUndefined()
+		f := newFixtureAt(t, genesis)
+		f.sendAsOwners(operatorCount, protocol.Vote{Parameter: protocol.RulesVersion, Value: 2, ActivationHeight: test.activationHeight})
+		f.produceEmptyBlocks(int(test.activationHeight) - 3)
+		f.produceBlock(f.newPriceFeeds(1_000)[:test.feedCount]...)
+		f.produceBlock(f.NewDeposit(alice, replaytest.USD, 9_000, "buy 9 KAL @ 1"))
+		f.expectViolations(Conditions{})
+		if held := f.Bids.HeldTotals[replaytest.USD]; held != test.expectedHeld {
+			t.Errorf("%+v: bids hold %d", test, held)
+		}
+	}
+}
