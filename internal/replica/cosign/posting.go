@@ -110,9 +110,14 @@ func (p *Pool) AddPostedSignature(signer ledger.PublicKey, posted protocol.Poste
 	switch {
 	case !isMember:
 	case entry.ownKey == nil || keyIndex != entry.ownKeyIndex:
-		entry.addCandidate(p.getOrAddSender(signer, onLedger), keyIndex, posted.Signature)
-	case entry.post.state == postSubmitted:
+		from := p.getOrAddSender(signer, onLedger)
+		entry.removeEarlierPost(from, posted.Signature, &p.counters)
+		entry.addCandidate(from, keyIndex, posted.Signature)
+	case entry.post.state != postSubmitted:
+	case posted.Signature == entry.ownShare.Signature:
 		entry.post = post{state: postIncluded, height: height}
+	default:
+		entry.post = post{} // The block holds another signature from this key, so the valid one is still needed.
 	}
 }
 

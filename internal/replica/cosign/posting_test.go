@@ -96,3 +96,30 @@ func TestInvalidSharesDoNotHideTheSendersValidPost(t *testing.T) {
 	set.addShares(pool, []int{2}, batches[0])
 	set.requireSubmission(t, pool, 0, 0)
 }
+
+func TestPostIsRepeatedIfTheBlockHoldsAnotherSignatureOfTheOwnKey(t *testing.T) {
+	set := newSignerSet(4)
+	pool := set.newPool(0, set.sealBatches(1))
+	pool.RequestPosts()
+	posted := set.requirePost(t, pool, 2, 0).Signatures[0]
+	posted.Signature[32] ^= 1
+	pool.AddPostedSignature(set.keys[0].PublicKey(), posted, 3)
+	pool.RequestPosts()
+	set.requirePost(t, pool, 3, 0)
+}
+
+func TestInvalidPostDoesNotHideTheSignersValidPost(t *testing.T) {
+	for _, bitMasks := range [][]byte{{1, 0}, {0, 1}} {
+		set := newSignerSet(4)
+		batches := set.sealBatches(1)
+		pool := set.newPool(0, batches)
+		for index, bitMask := range bitMasks {
+			posted := new(set.signShare(1, batches[0])).RemoveKeyIndex()
+			posted.Signature[32] ^= bitMask
+			pool.AddPostedSignature(set.keys[1].PublicKey(), posted, uint64(2+index))
+			pool.OpenRecoveryRound(batches[0].ID)
+		}
+		set.addShares(pool, []int{2}, batches[0])
+		set.requireSubmission(t, pool, 0, 0)
+	}
+}

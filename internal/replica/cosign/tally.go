@@ -55,9 +55,26 @@ func (t *tally) addCandidate(from *sender, keyIndex int, signature ledger.Signat
 	t.hasNewSignatures = true
 }
 
-// removeInvalidCandidates lets the senders of invalid signatures try again.
+// removeEarlierPost lets signature replace a different one that from has posted. The earlier one is
+// verified first, so that an invalid post does not displace a valid one.
+func (t *tally) removeEarlierPost(from *sender, signature ledger.Signature, counters *Counters) {
+	index := slices.IndexFunc(t.candidates, func(other candidate) bool { return other.sender == from && other.signature != signature })
+	if index < 0 || t.isComplete() || t.signers.Has(t.candidates[index].keyIndex) {
+		return
+	}
+	if earlier := &t.candidates[index]; !earlier.isVerified && !t.failedSenders[from] {
+		t.verifyCandidates([]*candidate{earlier}, counters)
+	}
+	t.candidates = slices.Delete(t.candidates, index, index+1)
+}
+
+// removeInvalidCandidates lets the senders of invalid signatures try again. An unverified post stays,
+// because a recovery round does not repeat it.
 func (t *tally) removeInvalidCandidates() {
-	t.candidates = slices.DeleteFunc(t.candidates, func(entry candidate) bool { return t.failedSenders[entry.sender] })
+	t.candidates = slices.DeleteFunc(t.candidates, func(entry candidate) bool {
+		return t.failedSenders[entry.sender] && (entry.isVerified || entry.sender.route != onLedger)
+	})
+	t.hasNewSignatures = t.hasNewSignatures || len(t.failedSenders) > 0
 	clear(t.failedSenders)
 }
 
