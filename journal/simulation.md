@@ -107,3 +107,21 @@ Seeds 1,200 to 4,994 passed at `3cda3f5`: 391,262 blocks, 14,497 with a suspensi
 take 67, 64 and 63 s on 16 cores at `ad455d8`. Nodes share one verification of each block, and only custody's transactions are verified by the ledger.
 
 A set of fewer than ten equal signers cannot suspend anyone, so only the larger and the unequal seeds exercise suspension. The coalition reports no false prices.
+
+## Five failures in 10,008 seeds
+
+Found at `9769210`. Each fix is in the product and has a regression test that fails without it. No check changed.
+
+| Seeds | Symptom | Cause | Change |
+|---|---|---|---|
+| 4314, 5911, 5956 | P1: bids grew at a stale price | The block that activates version 2 trades under version 2, but its version 1 parent records no stale flag, so it had no cap | Activation computes the flag from the parent's feeds with version 1's quorum |
+| 2647 | G4, posts | A node posted a wrong signature, and was then repaired and partitioned. It counted any included post of its key as its valid one, and never posted again. Receivers could also drop a second post | A node compares the included signature with its own. A later post replaces an earlier one, which is verified first |
+| 3226 | G4, relay | Two cut-off signers relayed through a peer whose mirror reported their posts as accepted and dropped them. Their partition had a correct peer too | A cut-off node also sends each post to two other peers, taken in turn, which do not forward it |
+
+**Wrong guess.** One market's price moving while the other is stale: no price moved in the three failing blocks.
+
+A fix that sends more messages changes the random draws, so a passing seed alone shows little. Seed 2647 keeps its faults, and the batch now executes in
+block 42. For 3226, a temporary overlay enabled the copies only after block 84: the source still dropped the posts, and the batch executed in block 86.
+
+Abandoning the source after a missed block was not built: a node selects a source only when a peer is ahead, so it would have no route until the next block.
+The copies cost two more ledger submissions for each post of a cut-off node. If the source and both peers fail, the post is still repeated only after three blocks.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 const (
@@ -120,7 +121,19 @@ func (r *Relay) updateCalls() {
 			r.scheduleWake(call.deadlineMs)
 			r.counters.CallsRelayed++
 			r.sendMessage(call.via, &callRequest{Request: call.Request, id: call.id, hopCount: call.hopCount + 1})
+			r.copyPost(call)
 		}
+	}
+}
+
+// copyPost also sends a call that posts the node's own signatures to the intermediaries, because a source
+// can report a submission as accepted and drop it. They do not forward the copy, and their replies are ignored.
+func (r *Relay) copyPost(call *Call) {
+	if call.hopCount > 0 || len(call.Transactions) == 0 || call.Transactions[0].Transaction.Lane != protocol.LaneSignatures {
+		return
+	}
+	for _, intermediary := range r.selectIntermediaries(call.via) {
+		r.sendMessage(intermediary, &callRequest{Request: call.Request, id: call.id, hopCount: hopsMax})
 	}
 }
 

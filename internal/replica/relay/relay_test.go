@@ -276,3 +276,16 @@ func FuzzHandleMessage(f *testing.F) {
 		n.requireLocalHead(n.second.chain.Head())
 	})
 }
+
+func TestOnlyAPostAlsoReachesTheLedgerThroughAPeerOtherThanTheSource(t *testing.T) {
+	for lane, expectedCount := range map[uint8]int{protocol.LaneSignatures: 1, protocol.LaneNode: 0} {
+		n := newTestNetwork(t)
+		n.produceBlock(n.hosts[1:])
+		n.advanceTime(3 * testTimeoutMs)
+		transaction := ledger.Transaction{Sender: n.custody, Lane: lane, Operations: []ledger.Operation{{Data: []byte{1}}}}
+		signed := ledger.SignTransaction(replaytest.ChainID, transaction, replaytest.SigningKey(0))
+		n.local.StartCall(Request{Transactions: []*ledger.SignedTransaction{signed}}, func(Reply) {})
+		n.advanceTime(5)
+		require.Equal(t, []int{1, expectedCount}, []int{len(n.first.directCalls), len(n.second.directCalls)})
+	}
+}

@@ -24,21 +24,23 @@ func (r *Relay) ForwardShares(deliveries []cosign.Delivery) {
 	if len(forwarded.shares) == 0 {
 		return
 	}
-	for _, intermediary := range r.selectIntermediaries() {
+	intermediaries := r.selectIntermediaries(nil)
+	// The link to the source of a node that is cut off is known to work.
+	if source := r.fetch.source; source != nil && r.IsCutOff() && !slices.Contains(intermediaries, source) {
+		intermediaries = append(intermediaries, source)
+	}
+	for _, intermediary := range intermediaries {
 		r.sendMessage(intermediary, forwarded)
 	}
 }
 
-// selectIntermediaries adds the source of a node that is cut off, whose link is known to work.
-func (r *Relay) selectIntermediaries() (selected []*peer) {
+// selectIntermediaries returns the next connected peers in turn, other than excluded.
+func (r *Relay) selectIntermediaries(excluded *peer) (selected []*peer) {
 	for visitCount := 0; visitCount < len(r.peers) && len(selected) < intermediaryCount; visitCount++ {
 		r.nextPeerIndex = (r.nextPeerIndex + 1) % len(r.peers)
-		if candidate := r.peers[r.nextPeerIndex]; candidate.isConnected {
+		if candidate := r.peers[r.nextPeerIndex]; candidate.isConnected && candidate != excluded {
 			selected = append(selected, candidate)
 		}
-	}
-	if source := r.fetch.source; source != nil && r.IsCutOff() && !slices.Contains(selected, source) {
-		selected = append(selected, source)
 	}
 	return selected
 }
