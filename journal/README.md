@@ -56,6 +56,7 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [ledger-admission.md](ledger-admission.md): the speed of admission, production and distribution
 - [ledger-fair-share.md](ledger-fair-share.md): keeping filler from delaying signers
 - [ledger-replication.md](ledger-replication.md): Raft replicas and failover
+- [ledger-congestion.md](ledger-congestion.md): pacing the block fan-out on a busy link
 - [split-forks.md](split-forks.md): forks with two visible tips
 
 ## Verification
