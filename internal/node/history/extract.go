@@ -239,7 +239,11 @@ func (e extractor) indexEffects() [][]operationEffect {
 		operationCount := len(e.Source.Transactions[index].Operations)
 		effects[index], unassigned = unassigned[:operationCount], unassigned[operationCount:]
 	}
+	var unattributed operationEffect
 	getEffect := func(cause event.Cause) *operationEffect {
+		if cause == event.NoCause {
+			return &unattributed
+		}
 		return &effects[cause.TransactionIndex][cause.OperationIndex]
 	}
 	for index := range e.Orders {
@@ -251,9 +255,7 @@ func (e extractor) indexEffects() [][]operationEffect {
 		getEffect(deposit.Cause).depositNumber = int32(index + 1)
 	}
 	for index, queued := range e.Queued {
-		if queued.Cause != event.NoCause {
-			getEffect(queued.Cause).payoutNumber = int32(index + 1)
-		}
+		getEffect(queued.Cause).payoutNumber = int32(index + 1)
 	}
 	for _, rejection := range e.Rejections {
 		getEffect(rejection.Cause).reason = rejection.Reason
