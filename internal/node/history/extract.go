@@ -247,11 +247,7 @@ func (e extractor) indexEffects() [][]operationEffect {
 		return &effects[cause.TransactionIndex][cause.OperationIndex]
 	}
 	for index := range e.Orders {
-		order := &e.Orders[index]
-		if order.Cause == event.NoCause { // The end of a block closes the orders of deferred cancels.
-			continue
-		}
-		if order.IsNew || (order.Reason == protocol.ReasonCancelled && e.isOnlyOrderOfCause(index)) {
+		if order := &e.Orders[index]; order.IsNew || (order.Reason == protocol.ReasonCancelled && e.isOnlyOrderOfCause(index)) {
 			getEffect(order.Cause).orderNumber = int32(index + 1)
 		}
 	}
