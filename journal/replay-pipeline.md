@@ -229,3 +229,27 @@ Capitalisk 18.3.4 could run only on the development machine, at a load average o
 
 The median rose from 7.0 to 8.5 times, which **misses 10 times**. The busy machine cost Kaldera 45% of its idle speed; we do not know what it
 cost Capitalisk. A quarter of the remaining serial time is the state hash, and the rest is spread evenly over matching.
+
+## Fourth round: stalls in matching
+
+The profile of `deep` showed matching waiting for the instructions that the other core had decoded, and for copies of events from the stack.
+594bb89 prefetches instructions, makers, the next free slot and the hashes to be written. 3e8c685 also writes events and undo entries in place.
+
+`deep --seed 7` in thousands of operations a second. All four programs alternated on the same two cores of the development machine, at a load
+average of 14 to 84. The driver of Capitalisk was rewritten, and made 1,075,422 fills.
+
+| Round | Capitalisk | Before (1c1e0f9) | 594bb89 | 3e8c685 | 3e8c685 over Capitalisk |
+|---|---|---|---|---|---|
+| 1 | 44.9 | 405 | 408 | 489 | 10.9 |
+| 2 | 43.8 | 369 | 472 | 501 | 11.4 |
+| 3 | 53.6 | 389 | 460 | 502 | 9.4 |
+| 4 | 50.0 | 392 | 437 | 458 | 9.2 |
+
+There the prefetching gains 15% and writing in place 10%, and the median ratio rises from 8.1 to 10.1. Three earlier rounds with the variants
+running simultaneously gave 8% and 4%. **Two of four rounds miss 10 times, so the target is not shown.**
+
+On an idle machine the gain is not proven either. Eight alternating runs of `deep --seed 8` gave 675 to 944 before (median 847) and 671 to 983
+after (median 889). An earlier series gave medians of 848 and 732, but our script ran one other benchmark beside the old code and two beside the new.
+
+With the estimate of 380 ns for the large workload, `deep` is about 3 times from the roofline. Not tried: interleaved SHA-256, for the reason
+above. Hashing is a fifth of the time, and the compression function 40% of that.
