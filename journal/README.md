@@ -18,6 +18,7 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [batch-packing.md](batch-packing.md): batch sizes and the order of the withdrawal queue
 - [signature-exchange.md](signature-exchange.md): all-to-all against collectors
 - [signature-routes.md](signature-routes.md): paying through partitions and lag, and a fixed 64% threshold as the alternative
+- [three-regions.md](three-regions.md): lag, partitions and the breaking load on 100 machines
 - [restart.md](restart.md): restarting a slow signer
 - [load-shedding.md](load-shedding.md): putting settlement first on a starved node
 - [block-distribution.md](block-distribution.md): mirrors against peer relay for 100 nodes
@@ -64,5 +65,6 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [audit.md](audit.md): what the audit trusts, and how it judges a late refund
 - [scenarios.md](scenarios.md): scenarios on real processes
 - [simulation.md](simulation.md): the deterministic simulation, its adversaries and planted bugs
+- [rules-review.md](rules-review.md): the independent reviews of rules version 2, and of changed fault tests
 - [mutation-testing.md](mutation-testing.md): finding the safety checks that no test covered
 - [independent-check.md](independent-check.md): the black-box check of the promises, and its runs

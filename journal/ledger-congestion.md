@@ -85,6 +85,7 @@ election move to the next endpoint, which can be the silent leader. Retrying the
 
 ## Limits
 
+- On 100 machines the gain was smaller: see [three-regions.md](three-regions.md#where-1-block-settlement-breaks).
 - If a link becomes much slower right after heavy load, the window is too large for one block, which can cause an election. An unused
   window halves every 10 s.
 - The smallest window takes a whole election timeout at about 22 Mbit/s.
