@@ -79,9 +79,17 @@ func TestExportedGenesisLaunches(t *testing.T) {
 			{Transfer: &ledger.Transfer{To: keyfile.Generate().Address(), Coin: "COIN", Amount: 440_000}},
 		},
 	}
-	require.Value(base.SubmitTransactions(t.Context(), ledger.SignTransaction(require.Value(base.GetInfo(t.Context())).ChainID,
-		theft,
-		term.loadKey("node1/signing.key"), term.loadKey("node2/signing.key"), term.loadKey("node3/signing.key"))))
+	chainID := require.Value(base.GetInfo(t.Context())).ChainID
+	keys := []*ledger.PrivateKey{term.loadKey("node1/signing.key"), term.loadKey("node2/signing.key"), term.loadKey("node3/signing.key")}
+	submitTheft := func() ledger.SubmitCode {
+		return require.Value(base.SubmitTransactions(t.Context(), ledger.SignTransaction(chainID, theft, keys...)))[0].Code
+	}
+	code := submitTheft()
+	for code == ledger.SubmitSequenceConflict { // The nodes' checkpoint batch holds that sequence number.
+		theft.Sequence++
+		code = submitTheft()
+	}
+	require.Equal(t, ledger.SubmitAccepted, code)
 	for range 1 + ledger.FinalityDepth {
 		term.check(term.stepLedger(t.Context()))
 	}
