@@ -1,4 +1,4 @@
-import { generateKey } from "@kaldera/client";
+import { generateKey, type wire } from "@kaldera/client";
 import { beforeAll, expect, test } from "vitest";
 import { openPage, PASSPHRASE } from "./browser.js";
 import { SIGNER_COUNT, registerDevnet, runCommand } from "./devnet.js";
@@ -14,6 +14,16 @@ beforeAll(async () => {
     ]),
   );
 });
+
+async function fetchSettlement(): Promise<wire.Settlement | undefined> {
+  return (await (await fetch(`${devnet.nodeUrl}/v1/status`)).json()).settlement;
+}
+
+/** A heartbeat expires after 25 blocks, so an age of at most 20 excludes a stall by silence in the next 5. */
+async function hasRecentHeartbeats(): Promise<boolean> {
+  const { height, operators }: wire.Signers = await (await fetch(`${devnet.nodeUrl}/v1/signers`)).json();
+  return operators.every((operator) => height - operator.heartbeat_height <= 20);
+}
 
 test("a trader deposits, trades and withdraws", async () => {
   const app = await openPage(devnet.nodeUrl);
@@ -51,13 +61,22 @@ test("a trader deposits, trades and withdraws", async () => {
   await app.saveScreenshot("filled");
 
   await app.openView("Funds");
+  await devnet.stepUntil(async () => (await hasRecentHeartbeats()) && (await fetchSettlement())?.state === "paying");
   await devnet.setHold(devnet.manifest.custody_address, true);
   const transactionId = await app.submitWithdrawal("20.000");
   await devnet.produceBlock();
   await app.openView("Custody");
-  await expect
-    .poll(() => app.readRows("Next payouts"))
-    .toEqual([expect.stringMatching(/20.000 COIN \| (In a batch|Stalled), position 1/)]);
+  for (const [missedBlockCount, state, label] of [
+    [0, "paying", "In a batch"],
+    [1, "paying", "In a batch"],
+    [2, "stalled", "Stalled"],
+  ] as const) {
+    if (missedBlockCount > 0) await devnet.produceBlock();
+    await expect.poll(fetchSettlement).toMatchObject({ state, oldest_batch_age_blocks: missedBlockCount });
+    await expect
+      .poll(() => app.readRows("Next payouts"))
+      .toEqual([expect.stringContaining(`20.000 COIN | ${label}, position 1`)]);
+  }
   await app.openView("Lookup");
   await app.page.getByRole("search").getByRole("textbox").fill(` ${transactionId.toUpperCase()} `);
   await app.findButton("Look up").click();
