@@ -1,0 +1,149 @@
+package replication
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+// The election and ping timeouts are enabled. They run on synctest's clock, so CPU load cannot expire them.
+func TestHealthyReplicasKeepTheirTermAndConnections(t *testing.T) {
+	for _, replicaCount := range []int{3, 5} {
+		t.Run(fmt.Sprintf("%d replicas", replicaCount), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) { checkStableLeadership(t, replicaCount) })
+		})
+	}
+}
+
+func checkStableLeadership(t *testing.T, replicaCount int) {
+	network := &pipeNetwork{listeners: map[string]*pipeListener{}}
+	groups := startGroups(t, network, replicaCount)
+	// A replica that starts after a majority has formed waits for candidacyDurationMax in copyAfterBarrier.
+	time.Sleep(electionWaitTimeout + candidacyDurationMax)
+	var leaderships []*Leadership
+	for _, group := range groups {
+		leaderships = append(leaderships, require.Value(group.WaitForLeadership(t.Context())))
+	}
+	leaderIndex, expectedDialCount := leaderships[0].LeaderIndex, network.dialCount.Load()
+	leader := groups[leaderIndex]
+
+	// The idle period after the last commit exceeds commitTimeout.
+	const commitCount, idleTimeoutCount = 10, int(commitTimeout/electionTimeout) + 1
+	for timeoutCount := 1; timeoutCount <= commitCount+idleTimeoutCount; timeoutCount++ {
+		if timeoutCount <= commitCount {
+			require.NoError(t, leader.Commit(leaderships[leaderIndex], []byte("command"), func(position store.Position) error {
+				return leader.StateMachine.ApplyCommand(position, nil)
+			}))
+		}
+		time.Sleep(electionTimeout)
+		for index, group := range groups {
+			// A new term, or even a temporary loss of the leader, replaces the pointer.
+			if actual, _ := group.GetLeadership(); actual != leaderships[index] {
+				t.Fatalf("replica %d has leadership %+v after %d election timeouts, expected the initial one of term %d",
+					index, actual, timeoutCount, leaderships[index].Term)
+			}
+		}
+	}
+	if dialCount := network.dialCount.Load(); dialCount != expectedDialCount {
+		t.Errorf("dialCount is %d, expected %d: a healthy link reconnected", dialCount, expectedDialCount)
+	}
+}
+
+func startGroups(t *testing.T, network *pipeNetwork, replicaCount int) (groups []*Group) {
+	addresses := make([]string, replicaCount)
+	for index := range addresses {
+		addresses[index] = fmt.Sprintf("replica%d.invalid:1", index)
+		ctx, cancel := context.WithCancel(context.Background())
+		t.Cleanup(cancel)
+		network.listeners[addresses[index]] = &pipeListener{connections: make(chan net.Conn), closed: ctx.Done(), cancel: cancel}
+	}
+	positions := make([]wait.Value[store.Position], replicaCount)
+	for index, address := range addresses {
+		positions[index].Store(store.Position{})
+		membership := Membership{
+			Addresses: addresses, Index: index, Listener: network.listeners[address], DialContext: network.dialListener,
+		}
+		group := require.Value(Open(Config{
+			Directory: t.TempDir(), Peers: require.Value(NewPeers(membership, ledger.NewPrivateKey(ledger.Seed{1}))),
+			StateMachine: &positionStateMachine{positions, index}, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+		}))
+		group.Start(http.NotFoundHandler())
+		t.Cleanup(func() { require.NoError(t, group.Close()) })
+		groups = append(groups, group)
+	}
+	return groups
+}
+
+// positionStateMachine stores only the position of the last applied command.
+type positionStateMachine struct {
+	// positions is shared by all replicas, and index selects the element of this one.
+	positions []wait.Value[store.Position]
+	index     int
+}
+
+func (m *positionStateMachine) LoadPosition() (store.Position, error) {
+	position, _ := m.positions[m.index].Load()
+	return position, nil
+}
+
+func (m *positionStateMachine) ApplyCommand(position store.Position, _ []byte) error {
+	m.positions[m.index].Store(position)
+	return nil
+}
+
+func (m *positionStateMachine) CopyState(_ context.Context, index int) error {
+	position, _ := m.positions[index].Load()
+	return m.ApplyCommand(position, nil)
+}
+
+// pipeNetwork connects replicas with net.Pipe, because a read from a socket stops synctest's clock.
+type pipeNetwork struct {
+	listeners map[string]*pipeListener
+	dialCount atomic.Int64
+}
+
+func (n *pipeNetwork) dialListener(ctx context.Context, _, address string) (net.Conn, error) {
+	n.dialCount.Add(1)
+	client, server := net.Pipe()
+	select {
+	case n.listeners[address].connections <- server:
+		return client, nil
+	case <-n.listeners[address].closed:
+		return nil, net.ErrClosed
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+type pipeListener struct {
+	connections chan net.Conn
+	closed      <-chan struct{}
+	cancel      context.CancelFunc
+}
+
+func (l *pipeListener) Accept() (net.Conn, error) {
+	select {
+	case connection := <-l.connections:
+		return connection, nil
+	case <-l.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *pipeListener) Close() error {
+	l.cancel()
+	return nil
+}
+
+func (*pipeListener) Addr() net.Addr { return &net.TCPAddr{} }
