@@ -27,26 +27,36 @@ func (a *Auditor) listMembershipDecisions() (decisions []membershipDecision) {
 	return decisions
 }
 
+type ballotPredicate func(voter ledger.Address, cast castBallot) bool
+
 // checkConsent checks the part of G1 that concerns old ballots: whichever of the block's decisions
 // passed first, each must have a threshold among the ballots that outlast that one.
 func (a *Auditor) checkConsent() {
 	decisions := a.listMembershipDecisions()
+	if len(decisions) == 0 {
+		return
+	}
+	// voidPredicates has an entry for each decision that can have been the first.
+	var voidPredicates []ballotPredicate
 	for _, first := range decisions {
 		firstBallots := maps.Clone(a.Governance.Ballots[first.subject])
 		isVoid := func(voter ledger.Address, cast castBallot) bool {
 			return cast.Height != a.getHead().Height && cast.Height != firstBallots[voter].Height
 		}
 		if !slices.ContainsFunc(decisions, func(other membershipDecision) bool { return !a.hasValidSupport(other, isVoid) }) {
-			a.Governance.deleteBallots(isVoid)
-			return
+			voidPredicates = append(voidPredicates, isVoid)
 		}
 	}
-	if len(decisions) > 0 {
+	if len(voidPredicates) == 0 {
 		a.addViolation(GuaranteeControl, "%d approvals or expulsions passed, but not all have a threshold of valid ballots", len(decisions))
+		return
 	}
+	a.Governance.deleteBallots(func(voter ledger.Address, cast castBallot) bool {
+		return !slices.ContainsFunc(voidPredicates, func(isVoid ballotPredicate) bool { return !isVoid(voter, cast) })
+	})
 }
 
-func (a *Auditor) hasValidSupport(passed membershipDecision, isVoid func(ledger.Address, castBallot) bool) bool {
+func (a *Auditor) hasValidSupport(passed membershipDecision, isVoid ballotPredicate) bool {
 	set := a.Custody.getActiveSet()
 	var support uint64
 	for voter, cast := range a.Governance.Ballots[passed.subject] {
@@ -63,7 +73,7 @@ func (b *ballotBook) deleteExpiredBallots(height uint64) {
 	})
 }
 
-func (b *ballotBook) deleteBallots(isVoid func(ledger.Address, castBallot) bool) {
+func (b *ballotBook) deleteBallots(isVoid ballotPredicate) {
 	for _, ballots := range b.Ballots {
 		maps.DeleteFunc(ballots, isVoid)
 	}
