@@ -125,3 +125,16 @@ block 42. For 3226, a temporary overlay enabled the copies only after block 84: 
 
 Abandoning the source after a missed block was not built: a node selects a source only when a peer is ahead, so it would have no route until the next block.
 The copies cost two more ledger submissions for each post of a cut-off node. If the source and both peers fail, the post is still repeated only after three blocks.
+
+## Seed 2601 still fails
+
+Found at `f7072b3`; not fixed. G4 requires batch 64 to be pending before block 72. It executes in block 73, one block late. With that violation only
+logged (a temporary overlay), the run finishes with no other.
+
+A fork replaces block 68, the batch's anchor, so every signer must sign again after block 70. Six signers lose the ledger 72 ms later, five of them before
+they apply the new branch. Their connection has already reported height 70, and the relay treats a reported height as received blocks (`updateFetch`,
+`isSourceAhead`). So they fetch nothing until a peer shows block 71. A partition keeps the collectors below the threshold, and the missing posts reach only block 72.
+
+Two experiments still failed the check. One ignored the reported height in `updateFetch`. The other suppressed the report: the five nodes then had block 70
+after 1.4 to 2.7 s, but no post of theirs reached block 71, because the fetch timeout and the cut-off timeout (750 ms each) run in sequence.
+A fix must probably change both the height rule and these timeouts, which also decide when a merely overloaded node uses its peers. That needs load tests.
