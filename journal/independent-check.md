@@ -175,6 +175,18 @@ without the snapshot certificate check failed `snapshot-sources` on both certifi
 | 7 | A replica without a chain exits if no other replica listens yet | `run-host` started all at once, against the documented order | It waits (6292a5e). Confirmed by starting two empty replicas 3 s before the first. |
 | 8 | A node that never saw a fork's orphaned blocks counts the replacement blocks as missed. For one block it reported a stall, 0% signing, and an honest signer as withholding. | 7 of 25,606 comparisons in run 22 | It reads the fork from the block's branch (d4ae132). Live nodes' statuses disagreed on settlement at 10 blocks of run 22 and at none of run 23. The check is unchanged. |
 
+### On separate machines
+
+30 nodes, three ledger replicas and 1,000 traders, with round trips of 80 ms, 2% packet loss and clocks off by up to an hour. The faults
+were pauses, partitions, slow disks, 25% loss, a leave, two price falls, power loss of every machine, empty disks and a destroyed leader.
+
+| Commit | Operations | Payouts | Slowest payout, blocks | Slowest failover | Result |
+|---|---|---|---|---|---|
+| 9769210 | 173,101 | 33,345 | 7 | 4.7 s | Pass, all 26 checks exercised |
+| f7072b3 | 135,805 | 26,040 | 7 | 4.4 s | The same, after the last change to the node and the ledger |
+
+Two more local runs used the defaults: one failed at 2bf9d9f with the symptom of fault 8, and one passed at ac1f492, after its fix.
+
 ## Review of changed fault tests
 
 | Commit | Change | As strict as before? |

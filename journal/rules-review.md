@@ -16,7 +16,7 @@ ledger in one process. The simulation, with its new adversaries, had found none 
 | G1 | Weakened version 1 parameters survived activation | Fixed |
 | G5 | 52% of the weight multiplied the limit by 1,000 through its feeds | Fixed: a rise needs the quorum |
 | Votes | A 10% fee, feeds that stay fresh for 250 blocks and a queue of 10 million needed no notice | Fixed |
-| G5 | Void orders shielded a false ask, in two ways; the price fell by 51 to 66% | Fixed. Obstruction can now make the price stale: [price-feed.md](price-feed.md) |
+| G5 | Void orders shielded a false ask, in two ways; the price fell by 51 to 66% | Fixed. Obstruction can still keep the limit from following a fall, which now shows as a stale price: [price-feed.md](price-feed.md) |
 | G5 | One free transaction displaced every bid, and so did bids across a block boundary | The first is fixed. The second now spares a market's best twelfth only: [displacement.md](displacement.md) |
 | G5 | At a stale price, 7,600 COIN emptied the book | Fixed |
 | G5 | Distant bids kept better ones out from another market, or by exhausting either of two budgets | Fixed |
@@ -27,8 +27,9 @@ ledger in one process. The simulation, with its new adversaries, had found none 
 | G4 | With 6 suspended, 71 running nodes of 100 can fail to pay | G4 now names the active threshold |
 
 The fixes of the first round caused or left four of these. No counterexample to G2, G3 or the proofs was found, mostly by reading.
-The first review left out Raft replication, co-signing, the snapshot download and HTTP. The second reran its reproductions, but
-reported nothing on those parts.
+The first review left out Raft replication, co-signing, the snapshot download and HTTP. The second reran its reproductions and
+read most of those parts once, without fault runs. It left two concerns unconfirmed: one false small offer may exclude an honest
+snapshot above 64 MiB, and one polling client can occupy the only slot for statements by replay.
 
 ## Changed fault tests
 
@@ -65,3 +66,7 @@ A model that did not write a change read it.
 | `TestFollowerBehindTheRetainedLogCopiesTheChain` (3531706) | Incomplete. It healed the partition only after the follower's timeout. | Stricter. It also heals without waiting, and checks the copied head. |
 | Ledger replica tests suspend election and ping timeouts between faults (3531706) | Partly. They assumed a stable leader, but a starved core may cause a valid election. | **No.** Timeouts now apply only from a fault until a leader is found, and no replacement test runs them on a healthy set to detect a needless election or ping failure. |
 | Rotation scenarios set `signers_min` to 24 with 25 nodes (aed395f) | Yes. It expected a departure that `signers_min` of 25 forbids. | Yes. No expectation changes, and other node counts are unaffected. |
+| The audit keeps a ballot unless every valid order of a block's decisions voids it (4a60b8a) | Yes. It assumed an order that the rules do not use. | Yes with one possible order. With several, it can miss a later use of a void ballot. |
+
+The three rows marked **No** were then made strict again: the history's saves in 5d9e627, which fails them at the rename; held custody in
+4e9d2b2; and a healthy set's term in 3677436.

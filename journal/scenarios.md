@@ -106,3 +106,12 @@ At 13930bc, on the 32-core machine, up to eight networks at a time. Every run ha
 no extended block. `steady` also passed with 25 nodes, and `verify` in 13 min 45 s. Blocks took 3 s, except in `lagging-nodes` (2 s),
 `lagging-nodes-groups` (1 s) and `quorum-loss` (0.5 s). `docs/performance.md` has the latencies. The three runs that failed on 2 and 8
 cores were not repeated on such machines.
+
+## Rules version 2
+
+The extension of busy blocks (4210f54) is removed, and a partition no longer counts as an outage. Faults now wrap the node's connections
+from outside, in `kaldera scenario node`. A delay in the ledger client would have looked like a stalled stream, so `slow` wraps the block handler.
+
+At f7072b3, `steady` and all 32 fault scenarios passed once, each on its own 8-core machine. Blocks were 2 s apart, or 0.2 to 1.2 s in
+the seven longest. The refund storms and five others had 40 nodes, and `quorum-loss` had 30. The last refund took 46 blocks with forks
+(43 in an earlier run), 43 without priority and 12 with Zipf owners. 23 fuzz targets ran for one to three minutes each without a failing input.

@@ -126,6 +126,14 @@ block 42. For 3226, a temporary overlay enabled the copies only after block 84: 
 Abandoning the source after a missed block was not built: a node selects a source only when a peer is ahead, so it would have no route until the next block.
 The copies cost two more ledger submissions for each post of a cut-off node. If the source and both peers fail, the post is still repeated only after three blocks.
 
+## Runs of seeds 1 to 10,008
+
+| Commit | Failed seeds |
+|---|---|
+| 9769210 | The five above |
+| f7072b3 | 2601, and 8582: the audit misjudged which of a block's two decisions came first (fixed in 4a60b8a) |
+| 392af98 | 2601 |
+
 ## Seed 2601 still fails
 
 Found at `f7072b3`; not fixed. G4 requires batch 64 to be pending before block 72. It executes in block 73, one block late. With that violation only
