@@ -49,13 +49,13 @@ func (t *accountTable) computeRoot(hasLongLeaves bool) ledger.Hash {
 func (t *accountTable) appendLeaf(buffer []byte, index int) []byte {
 	buffer = append(buffer, t.owners.At(index)[:]...)
 	for asset := range t.assetCount {
-		buffer = codec.AppendUint(buffer, t.balances.At(index*t.assetCount+asset).Available)
+		buffer = codec.AppendUint(buffer, t.locateBalance(index, asset).Available)
 	}
 	for asset := 0; asset < t.assetCount && t.hasLongLeaves; asset++ {
-		buffer = codec.AppendUint(buffer, t.balances.At(index*t.assetCount+asset).Held)
+		buffer = codec.AppendUint(buffer, t.locateBalance(index, asset).Held)
 	}
 	for asset := 0; asset < t.assetCount && t.hasLongLeaves; asset++ {
-		buffer = codec.AppendUint(buffer, t.balances.At(index*t.assetCount+asset).feeRemainder)
+		buffer = codec.AppendUint(buffer, t.locateBalance(index, asset).feeRemainder)
 	}
 	return buffer
 }

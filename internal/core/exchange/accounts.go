@@ -95,13 +95,17 @@ func (t *accountTable) getOwner(account book.AccountID) ledger.Address {
 	return *t.owners.At(int(account))
 }
 
+func (t *accountTable) locateBalance(accountIndex, assetIndex int) *storedBalance {
+	return t.balances.At(accountIndex*t.assetCount + assetIndex)
+}
+
 func (t *accountTable) getBalance(account book.AccountID, asset protocol.AssetID) storedBalance {
-	return *t.balances.At(int(account)*t.assetCount + int(asset))
+	return *t.locateBalance(int(account), int(asset))
 }
 
 // store sets a balance without recording it in the undo log.
 func (t *accountTable) store(account book.AccountID, asset protocol.AssetID, balance storedBalance) {
-	stored := t.balances.At(int(account)*t.assetCount + int(asset))
+	stored := t.locateBalance(int(account), int(asset))
 	total := &t.totals[asset]
 	total.Available += balance.Available - stored.Available
 	total.Held += balance.Held - stored.Held
@@ -126,7 +130,7 @@ func (t *accountTable) adjust(account book.AccountID, asset protocol.AssetID, ad
 // creditProceeds adds amount to the available balance and sets the fee remainder, in one undo log entry.
 func (t *accountTable) creditProceeds(account book.AccountID, asset protocol.AssetID, amount, feeRemainder uint64) {
 	t.addAvailable(account, asset, amount)
-	t.balances.At(int(account)*t.assetCount + int(asset)).feeRemainder = feeRemainder
+	t.locateBalance(int(account), int(asset)).feeRemainder = feeRemainder
 }
 
 func (t *accountTable) addAvailable(account book.AccountID, asset protocol.AssetID, amount uint64) {

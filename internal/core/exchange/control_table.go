@@ -143,7 +143,7 @@ func (t *controlTable) revert(log controlLog) {
 
 func (t *controlTable) computeRoot() ledger.Hash {
 	return t.tree.ComputeRoot(t.records.Len(), func(buffer []byte, index int) []byte {
-		if record := *t.records.At(index); record != nil {
+		if record := t.findRecord(book.AccountID(index)); record != nil {
 			return record.appendTo(buffer)
 		}
 		return buffer

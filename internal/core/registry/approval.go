@@ -90,8 +90,9 @@ func (rules currentRules) tallyApprovals(r *Registry) {
 	}
 	for _, operator := range r.operators {
 		if rules.isExpired(r, operator.ApprovalHeight) && r.hasUnusedApproval(operator) {
-			r.modifyOperator(operator).ApprovedBond = 0
-			r.modifyOperator(operator).Expulsions = nil
+			operator = r.modifyOperator(operator)
+			operator.ApprovedBond = 0
+			operator.Expulsions = nil
 		}
 	}
 }
