@@ -41,7 +41,7 @@ linters:
         no-clock-or-io:
           files:
             - "**/{codec,ledger,protocol}/*.go"
-            - "**/internal/{core,replica}/**"
+            - "**/internal/{core,controller}/**"
             - "!**/*test/*.go"
             - "!$test"
           deny:
@@ -72,8 +72,8 @@ linters:
             - github.com/kaldera-market/kaldera/ledger$
             - github.com/kaldera-market/kaldera/protocol
             - github.com/kaldera-market/kaldera/internal/core
-        replica-layer:
-          files: ["**/internal/replica/**", "!**/*test/*.go", "!$test"]
+        controller-layer:
+          files: ["**/internal/controller/**", "!**/*test/*.go", "!$test"]
           list-mode: strict
           allow:
             - $gostd
@@ -83,7 +83,7 @@ linters:
             - github.com/kaldera-market/kaldera/ledger$
             - github.com/kaldera-market/kaldera/protocol
             - github.com/kaldera-market/kaldera/internal/core
-            - github.com/kaldera-market/kaldera/internal/replica
+            - github.com/kaldera-market/kaldera/internal/controller
             - github.com/kaldera-market/kaldera/internal/util/backoff
         utility-layer:
           files: ["**/internal/util/**", "!$test"]
@@ -119,7 +119,7 @@ linters:
       - node_modules
     rules:
       - linters: [forbidigo]
-        path-except: ^((codec|ledger|protocol)/[^/]+|internal/(core|replica)/.+)\.go$
+        path-except: ^((codec|ledger|protocol)/[^/]+|internal/(core|controller)/.+)\.go$
       - linters: [forbidigo, funlen]
         path: _test\.go$
       # A deferred Close releases a reader. Writers check Close or Sync explicitly.

@@ -38,8 +38,8 @@ func (n *node) applyExclusively(verified *replay.VerifiedBlock) (*event.Block, e
 	defer n.interleavedReads.Store(nil)
 	n.chainMutex.Lock()
 	defer n.chainMutex.Unlock()
-	n.replica.Chain().State().InterleaveReads(reads.serveReads)
-	return n.replica.ApplyBlock(verified)
+	n.controller.Chain().State().InterleaveReads(reads.serveReads)
+	return n.controller.ApplyBlock(verified)
 }
 
 // ReadAccounts implements server.Backend.

@@ -36,7 +36,7 @@ func (n *node) createServer() (*server.Server, error) {
 func (n *node) ReadChain(read func(chain *replay.Chain)) {
 	n.chainMutex.RLock()
 	defer n.chainMutex.RUnlock()
-	read(n.replica.Chain())
+	read(n.controller.Chain())
 }
 
 // GetStatus implements server.Backend.

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/controller"
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/node/ledgerclient"
-	"github.com/kaldera-market/kaldera/internal/replica"
 )
 
 func (n *node) createFollower(verifier *replay.Verifier) *ledgerclient.Follower {
@@ -17,10 +17,10 @@ func (n *node) createFollower(verifier *replay.Verifier) *ledgerclient.Follower 
 		Verifier:       verifier,
 		ProbeInterval:  time.Second,
 		Logger:         n.Logger,
-		GetFinalHeight: func() uint64 { return n.getReplicaStatus().Final.Height },
+		GetFinalHeight: func() uint64 { return n.getControllerStatus().Final.Height },
 		HandleBlock:    n.handleBlock,
-		HandleHead:     func(height uint64) { n.runStep(func() { n.replica.ObserveLedgerHeight(height) }) },
-		HandleConnect:  func() { n.runStep(n.replica.HandleLedgerConnect) },
+		HandleHead:     func(height uint64) { n.runStep(func() { n.controller.ObserveLedgerHeight(height) }) },
+		HandleConnect:  func() { n.runStep(n.controller.HandleLedgerConnect) },
 	})
 }
 
@@ -41,7 +41,7 @@ func (n *node) handleBlock(ctx context.Context, verified *replay.VerifiedBlock, 
 	n.runStep(func() {
 		if ctx.Err() == nil { // Otherwise the block was meant for a chain that has been replaced.
 			block, err = n.applyBlock(verified, ledgerHeight)
-			chain, n.headReceiveTime, appliedTime = n.replica.Chain(), receiveTime, time.Now()
+			chain, n.headReceiveTime, appliedTime = n.controller.Chain(), receiveTime, time.Now()
 		}
 	})
 	if block == nil {
@@ -57,16 +57,16 @@ func (n *node) handleBlock(ctx context.Context, verified *replay.VerifiedBlock, 
 	return nil
 }
 
-// applyBlock returns no event and no error for a block that the replica ignores.
+// applyBlock returns no event and no error for a block that the controller ignores.
 func (n *node) applyBlock(verified *replay.VerifiedBlock, ledgerHeight uint64) (*event.Block, error) {
-	n.replica.ObserveLedgerHeight(ledgerHeight)
-	previousHeight := n.replica.Chain().Head().Height
+	n.controller.ObserveLedgerHeight(ledgerHeight)
+	previousHeight := n.controller.Chain().Head().Height
 	if n.savedHalt != nil && previousHeight >= n.savedHalt.HeadHeight {
 		return nil, nil
 	}
 	start := time.Now()
 	block, err := n.applyExclusively(verified)
-	if errors.Is(err, replica.ErrHalted) || errors.Is(err, replica.ErrReplayRequired) {
+	if errors.Is(err, controller.ErrHalted) || errors.Is(err, controller.ErrReplayRequired) {
 		return nil, nil
 	}
 	if block == nil {
@@ -84,7 +84,7 @@ func (n *node) applyBlock(verified *replay.VerifiedBlock, ledgerHeight uint64) (
 // replaceChain continues from chain. The caller is a step.
 func (n *node) replaceChain(chain *replay.Chain) {
 	n.chainMutex.Lock()
-	n.replica.ReplaceChain(chain)
+	n.controller.ReplaceChain(chain)
 	n.chainMutex.Unlock()
 	n.follower.Restart()
 	n.updatePeers()

@@ -11,9 +11,9 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/controller"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/node/snapshot"
-	"github.com/kaldera-market/kaldera/internal/replica"
 	"github.com/kaldera-market/kaldera/internal/util/backoff"
 	"github.com/kaldera-market/kaldera/internal/util/httpclient"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
@@ -37,7 +37,7 @@ func (n *node) fetchSnapshots(ctx context.Context) {
 	notice := rate.Sometimes{Interval: time.Hour}
 	for n.lagSignal.Receive(ctx) {
 		var delay time.Duration
-		for wait.Sleep(ctx, delay) && n.isFarBehind(n.getReplicaStatus()) {
+		for wait.Sleep(ctx, delay) && n.isFarBehind(n.getControllerStatus()) {
 			if err := n.fetchSnapshot(ctx, httpClient); err != nil {
 				notice.Do(func() {
 					n.Logger.Info("replaying without a snapshot; level debug shows each source's answer", "error", err)
@@ -48,12 +48,12 @@ func (n *node) fetchSnapshots(ctx context.Context) {
 	}
 }
 
-func (n *node) isFarBehind(status replica.Status) bool {
+func (n *node) isFarBehind(status controller.Status) bool {
 	return n.mayLoadSnapshot(status) && ledger.ComputeFinalHeight(status.LedgerHeight) >= status.Head.Height+snapshotGainBlocksMin
 }
 
 // mayLoadSnapshot is false after a mismatch: only the node's own replay can say who is right.
-func (n *node) mayLoadSnapshot(status replica.Status) bool {
+func (n *node) mayLoadSnapshot(status controller.Status) bool {
 	return !status.IsReplaying && status.Halt == nil && n.savedHalt == nil
 }
 
@@ -74,7 +74,7 @@ func (n *node) fetchSnapshot(ctx context.Context, httpClient *http.Client) error
 func (n *node) skipToChain(chain *replay.Chain, origin string) {
 	n.balances.CaptureState(chain.State())
 	n.runStep(func() {
-		if status := n.replica.GetStatus(); n.mayLoadSnapshot(status) && chain.Head().Height > status.Head.Height {
+		if status := n.controller.GetStatus(); n.mayLoadSnapshot(status) && chain.Head().Height > status.Head.Height {
 			n.Logger.Info("continuing from "+origin, "from_height", status.Head.Height, "height", chain.Head().Height)
 			n.replaceChain(chain)
 		}
@@ -97,7 +97,7 @@ func (n *node) drawSnapshotSources(httpClient *http.Client) (sources []snapshot.
 }
 
 // verifySkippedBlocks continues from the node's own replay if that contradicts a fetched snapshot. The
-// transaction that published the false checkpoint is then a theft, at which the replica halts.
+// transaction that published the false checkpoint is then a theft, at which the controller halts.
 func (n *node) verifySkippedBlocks(ctx context.Context) {
 	chain := n.store.VerifySkippedBlocks(ctx, snapshot.VerificationConfig{
 		FollowBlocks: n.ledger.FollowBlocks,
@@ -111,7 +111,7 @@ func (n *node) verifySkippedBlocks(ctx context.Context) {
 	}
 	n.Logger.Error("the replay contradicts a snapshot that custody's signers certified; signing stops", "height", chain.Head().Height)
 	n.runStep(func() {
-		if n.replica.SuspectTheft() {
+		if n.controller.SuspectTheft() {
 			n.replaceChain(chain)
 		}
 	})

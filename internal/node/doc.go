@@ -1,7 +1,7 @@
-// Package node is the runtime around a replica: it supplies the network, the disk and the clock, and
+// Package node is the runtime around a controller: it supplies the network, the disk and the clock, and
 // makes no protocol decision of its own.
 //
-// Every input reaches the replica through runStep, under one mutex, on the goroutine that received
+// Every input reaches the controller through runStep, under one mutex, on the goroutine that received
 // it. A step performs no I/O: messages go to bounded queues, ledger calls to new goroutines and log
 // records to a buffer. The API reads the chain under a second lock that a step takes only to change the
 // chain. Signing therefore never waits for a peer, a client or the disk.

@@ -79,19 +79,19 @@ func (s metricSink) addStatus(status *server.NodeStatus) {
 }
 
 func (s metricSink) addCounters(n *node) {
-	replica, snapshots := n.counters.Load(), &n.snapshots.Counters
-	addCounter(s, "kaldera_batches_signed_total", replica.BatchesSigned, "Batches signed.")
-	addCounter(s, "kaldera_batches_submitted_total", replica.BatchesSubmitted, "Batches submitted to the ledger.")
-	addCounter(s, "kaldera_batches_refused_total", replica.BatchesRefused, "Batch submissions that failed.")
-	addCounter(s, "kaldera_signatures_verified_total", replica.SignaturesVerified, "Peers' batch signatures verified.")
-	addCounter(s, "kaldera_signatures_invalid_total", replica.SignaturesInvalid,
+	controller, snapshots := n.counters.Load(), &n.snapshots.Counters
+	addCounter(s, "kaldera_batches_signed_total", controller.BatchesSigned, "Batches signed.")
+	addCounter(s, "kaldera_batches_submitted_total", controller.BatchesSubmitted, "Batches submitted to the ledger.")
+	addCounter(s, "kaldera_batches_refused_total", controller.BatchesRefused, "Batch submissions that failed.")
+	addCounter(s, "kaldera_signatures_verified_total", controller.SignaturesVerified, "Peers' batch signatures verified.")
+	addCounter(s, "kaldera_signatures_invalid_total", controller.SignaturesInvalid,
 		"Peers' batch signatures that were invalid.")
-	addCounter(s, "kaldera_heartbeats_sent_total", replica.HeartbeatsSent, "Heartbeats that the ledger accepted.")
-	addCounter(s, "kaldera_heartbeats_refused_total", replica.HeartbeatsRefused, "Heartbeats that failed.")
-	addCounter(s, "kaldera_peer_messages_sent_total", replica.MessagesSent, "Signature and attestation messages sent.")
-	addCounter(s, "kaldera_peer_messages_received_total", replica.MessagesReceived,
+	addCounter(s, "kaldera_heartbeats_sent_total", controller.HeartbeatsSent, "Heartbeats that the ledger accepted.")
+	addCounter(s, "kaldera_heartbeats_refused_total", controller.HeartbeatsRefused, "Heartbeats that failed.")
+	addCounter(s, "kaldera_peer_messages_sent_total", controller.MessagesSent, "Signature and attestation messages sent.")
+	addCounter(s, "kaldera_peer_messages_received_total", controller.MessagesReceived,
 		"Signature and attestation messages received.")
-	addCounter(s, "kaldera_peer_sent_bytes_total", replica.BytesSent, "Payload bytes of the messages sent.")
+	addCounter(s, "kaldera_peer_sent_bytes_total", controller.BytesSent, "Payload bytes of the messages sent.")
 	addCounter(s, "kaldera_ledger_stream_failures_total", n.ledger.StreamFailures.Load(),
 		"Block streams that failed, stalled or carried an invalid block.")
 	addCounter(s, "kaldera_price_source_failures_total", n.prices.failureCount.Load(),

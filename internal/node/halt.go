@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/controller"
 	"github.com/kaldera-market/kaldera/internal/core/registry"
 	"github.com/kaldera-market/kaldera/internal/node/server"
-	"github.com/kaldera-market/kaldera/internal/replica"
 	"github.com/kaldera-market/kaldera/internal/util/fileio"
 	"github.com/kaldera-market/kaldera/internal/util/strictjson"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
@@ -36,7 +36,7 @@ type haltFile struct {
 	Halt       api.Halt `json:"halt"`
 }
 
-func describeHalt(halt *replica.Halt, signers *registry.Registry) *api.Halt {
+func describeHalt(halt *controller.Halt, signers *registry.Registry) *api.Halt {
 	evidence := &api.Halt{Cause: string(halt.Reason), Detail: halt.Message, Height: halt.Height, Attestations: halt.Attestations}
 	if halt.Theft != nil {
 		evidence.TransactionID, evidence.Signers = halt.Theft.TransactionID, halt.Theft.Signers
@@ -64,7 +64,7 @@ func (n *node) getHeightMax() uint64 {
 func (n *node) replayMismatch() error {
 	n.metrics.replays.Inc()
 	n.stepMutex.Lock()
-	mismatchHeight := n.replica.GetMismatchHeight()
+	mismatchHeight := n.controller.GetMismatchHeight()
 	n.stepMutex.Unlock()
 	chain, err := n.store.LoadCertifiedChain(mismatchHeight - 1)
 	if err != nil {
@@ -78,9 +78,9 @@ func (n *node) replayMismatch() error {
 
 // handleHalt starts the work that follows a halt. The caller is a step.
 func (n *node) handleHalt(status *server.NodeStatus) {
-	switch chain := n.replica.Chain(); {
+	switch chain := n.controller.Chain(); {
 	case n.savedHalt != nil:
-	case status.Halt.Cause == string(replica.HaltUpgradeRequired): // It must end with the start of a newer binary.
+	case status.Halt.Cause == string(controller.HaltUpgradeRequired): // It must end with the start of a newer binary.
 		n.startTask(func(ctx context.Context) { n.watchCustody(ctx, chain, *status.Halt) })
 	default:
 		n.startTask(func(ctx context.Context) { n.saveHalt(ctx, status) })

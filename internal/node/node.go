@@ -16,6 +16,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/controller"
+	"github.com/kaldera-market/kaldera/internal/controller/relay"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/node/config"
 	"github.com/kaldera-market/kaldera/internal/node/ledgerclient"
@@ -24,8 +26,6 @@ import (
 	"github.com/kaldera-market/kaldera/internal/node/prover"
 	"github.com/kaldera-market/kaldera/internal/node/server"
 	"github.com/kaldera-market/kaldera/internal/node/snapshot"
-	"github.com/kaldera-market/kaldera/internal/replica"
-	"github.com/kaldera-market/kaldera/internal/replica/relay"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -70,13 +70,13 @@ type node struct {
 
 	// status, counters and attestor are copies that the API and the metrics read without a lock.
 	status   atomic.Pointer[server.NodeStatus]
-	counters atomic.Pointer[replica.Counters]
-	attestor atomic.Pointer[replica.Attestor]
+	counters atomic.Pointer[controller.Counters]
+	attestor atomic.Pointer[controller.Attestor]
 	// haltWithOutflow replaces the halt in status once custody has sent something after a halt for an upgrade.
 	haltWithOutflow atomic.Pointer[api.Halt]
 	// lagSignal wakes fetchSnapshots.
 	lagSignal wait.Signal
-	// submitWarning limits the warnings about failed submissions, which the replica retries every block.
+	// submitWarning limits the warnings about failed submissions, which the controller retries every block.
 	submitWarning rate.Sometimes
 
 	// catchUpMutex keeps a syncing node from replaying while it restores a peer's snapshot, which would
@@ -134,7 +134,7 @@ func runWithListeners(ctx context.Context, options Options, apiListener, peerLis
 	defer n.Logger.Info("node stopped")
 	n.startTask(n.waitForLastStep)
 	n.tasks.Go(func() error { return n.server.Run(n.ctx, apiListener) })
-	n.tasks.Go(func() error { return n.startReplica(peerListener) })
+	n.tasks.Go(func() error { return n.startController(peerListener) })
 	return n.tasks.Wait()
 }
 
@@ -156,7 +156,7 @@ func (n *node) createServices() (err error) {
 	n.openSnapshots()
 	n.transport, err = n.Environment.NewPeerNetwork(n.keys[0], peer.Config{
 		GenesisHash:            n.genesisHash,
-		MessageBytesMax:        1 + max(replica.MessageBytesMax, relay.MessageBytesMax),
+		MessageBytesMax:        1 + max(controller.MessageBytesMax, relay.MessageBytesMax),
 		Logger:                 n.Logger,
 		HandleConnectionChange: n.handleConnectionChange,
 		HandleMessage:          n.handlePeerMessage,
@@ -171,24 +171,24 @@ func (n *node) createServices() (err error) {
 	return err
 }
 
-// startReplica loads the state and starts everything that drives the replica. The ledger's endpoints are
+// startController loads the state and starts everything that drives the controller. The ledger's endpoints are
 // used only once one confirms the genesis. Peers may relay blocks before that: they have the same genesis.
-func (n *node) startReplica(peerListener net.Listener) error {
+func (n *node) startController(peerListener net.Listener) error {
 	chain, err := n.loadInitialChain()
 	if err != nil {
 		return err
 	}
 	loadedHeight := chain.Head().Height
 	n.Logger.Info("loaded the state", "height", loadedHeight, "duration", time.Since(n.startTime))
-	replicaConfig := replica.Config{
+	controllerConfig := controller.Config{
 		Genesis: n.genesis, Keys: n.keys, Endpoint: n.Config.Peer.GetEndpoint(), WaitForFinality: n.Config.WaitForFinality,
 	}
 	if n.savedHalt != nil {
-		replicaConfig.Keys = nil
+		controllerConfig.Keys = nil
 	}
-	n.replica = replica.New(replicaConfig, chain)
+	n.controller = controller.New(controllerConfig, chain)
 	n.runStep(func() {
-		n.replica.SetPrices(n.prices.mergePrices())
+		n.controller.SetPrices(n.prices.mergePrices())
 		n.updatePeers()
 	})
 	n.startTask(n.follower.Run)
@@ -198,7 +198,7 @@ func (n *node) startReplica(peerListener net.Listener) error {
 	n.startTask(n.verifySkippedBlocks)
 	n.startTask(n.prices.pollURL)
 	n.startTask(func(ctx context.Context) {
-		n.prices.watchFile(ctx, func(prices marketPrices) { n.runStep(func() { n.replica.SetPrices(prices) }) })
+		n.prices.watchFile(ctx, func(prices marketPrices) { n.runStep(func() { n.controller.SetPrices(prices) }) })
 	})
 	if err := n.waitForLedger(); err != nil || n.ctx.Err() != nil {
 		return err

@@ -12,7 +12,7 @@ import (
 
 // The first byte of a peer message names its recipient.
 const (
-	kindReplica byte = iota + 1
+	kindController byte = iota + 1
 	// kindObsolete is ignored. Nodes of the first release send it to announce their snapshots.
 	kindObsolete
 	kindRelay
@@ -20,10 +20,10 @@ const (
 
 func (n *node) handlePeerMessage(sender ledger.PublicKey, message []byte) (err error) {
 	switch kind, payload := message[0], message[1:]; kind {
-	case kindReplica:
-		n.runStep(func() { err = n.replica.HandleMessage(sender, payload) })
+	case kindController:
+		n.runStep(func() { err = n.controller.HandleMessage(sender, payload) })
 	case kindRelay:
-		n.runStep(func() { err = n.replica.HandleRelayMessage(sender, payload) })
+		n.runStep(func() { err = n.controller.HandleRelayMessage(sender, payload) })
 	case kindObsolete:
 	default:
 		err = fmt.Errorf("message kind %d is unknown", kind)
@@ -38,27 +38,27 @@ func (n *node) handleConnectionChange(key ledger.PublicKey) {
 	n.runStep(func() {
 		version := n.transport.GetProtocolVersion(key)
 		if version == 0 {
-			n.replica.HandlePeerDisconnect(key)
+			n.controller.HandlePeerDisconnect(key)
 			return
 		}
 		n.metrics.peerConnections.Inc()
-		n.replica.HandlePeerConnect(key)
+		n.controller.HandlePeerConnect(key)
 		if version < peer.RelayProtocolVersion {
-			n.replica.DisableRelay(key)
+			n.controller.DisableRelay(key)
 		}
 	})
 }
 
 // updatePeers makes the transport follow the registry. The caller is a step.
 func (n *node) updatePeers() {
-	// A replica that was given no keys has no identity.
-	if identity := cmp.Or(n.replica.GetIdentityKey(), n.keys[0]); identity != n.identity {
+	// A controller that was given no keys has no identity.
+	if identity := cmp.Or(n.controller.GetIdentityKey(), n.keys[0]); identity != n.identity {
 		n.identity = identity
 		if err := n.transport.SetKey(identity); err != nil {
 			n.Logger.Error("changing the peer identity failed", "error", err)
 		}
 	}
-	endpoints := listOperatorEndpoints(n.replica.Chain().State().Signers())
+	endpoints := listOperatorEndpoints(n.controller.Chain().State().Signers())
 	for _, key := range n.keys {
 		delete(endpoints, key.PublicKey())
 	}

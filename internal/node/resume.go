@@ -19,7 +19,7 @@ func (n *node) runResumePoints(ctx context.Context, loadedHeight uint64) {
 	resumeHeight, path := n.resumePoints.FindNewest()
 	if resumeHeight > loadedHeight {
 		wait.Sleep(ctx, replaySampleDuration)
-		if n.getReplicaStatus().Head.Height <= loadedHeight+(resumeHeight-loadedHeight)/replaySamplesMax {
+		if n.getControllerStatus().Head.Height <= loadedHeight+(resumeHeight-loadedHeight)/replaySamplesMax {
 			n.loadResumePoint(path)
 		}
 	}

@@ -7,7 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kaldera-market/kaldera/api"
-	"github.com/kaldera-market/kaldera/internal/replica"
+	"github.com/kaldera-market/kaldera/internal/controller"
 )
 
 func (s metricSink) addSettlement(settlement *api.Settlement) {
@@ -24,7 +24,7 @@ func (s metricSink) addSettlement(settlement *api.Settlement) {
 	}
 }
 
-func (s metricSink) addRouteCounters(counters *replica.Counters) {
+func (s metricSink) addRouteCounters(counters *controller.Counters) {
 	addCounter(s, "kaldera_signatures_posted_total", counters.SignaturesPosted, "Own batch signatures posted on the ledger.")
 	addCounter(s, "kaldera_relay_blocks_total", counters.Relay.BlocksFetched, "Blocks fetched from peers.")
 	addCounter(s, "kaldera_relay_calls_total", counters.Relay.CallsRelayed, "Ledger calls sent through a peer.")

@@ -143,7 +143,7 @@ func TestFalseSnapshotOfTheThresholdEndsInAHaltThatNamesItsSigners(t *testing.T)
 	network.waitForAgreement(victim)
 	victim.waitForMetric("kaldera_snapshots_saved_total", 1)
 	victim.stop()
-	network.produceBlocks(1) // The replica halts at the first final block that it applies to the replayed chain.
+	network.produceBlocks(1) // The controller halts at the first final block that it applies to the replayed chain.
 	victim.config.Ledger.URLs = []string{network.ledger.URL}
 	victim.start()
 	halt := victim.waitForHalt()

@@ -5,24 +5,24 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/controller"
 	"github.com/kaldera-market/kaldera/internal/core/registry"
 	"github.com/kaldera-market/kaldera/internal/node/server"
-	"github.com/kaldera-market/kaldera/internal/replica"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
 // peerRefreshDelay lets the messages of one block share one copy of the peers' statuses.
 const peerRefreshDelay = 250 * time.Millisecond
 
-func (n *node) getReplicaStatus() replica.Status {
+func (n *node) getControllerStatus() controller.Status {
 	n.stepMutex.Lock()
 	defer n.stepMutex.Unlock()
-	return n.replica.GetStatus()
+	return n.controller.GetStatus()
 }
 
 func (n *node) publishInitialStatus() {
-	n.counters.Store(new(replica.Counters))
-	n.attestor.Store(new(replica.Attestor))
+	n.counters.Store(new(controller.Counters))
+	n.attestor.Store(new(controller.Attestor))
 	status := server.NodeStatus{State: api.StateSyncing, SigningKey: n.keys[0].PublicKey(), Detail: "loading the state"}
 	if n.savedHalt != nil {
 		status.Halt = &n.savedHalt.Halt
@@ -36,12 +36,12 @@ func (n *node) publishStatus() {
 		n.isPeerRefreshScheduled = true
 		time.AfterFunc(peerRefreshDelay, n.publishPeers)
 	}
-	previous, current := n.publishedStatus, n.replica.GetStatus()
+	previous, current := n.publishedStatus, n.controller.GetStatus()
 	if current == previous {
 		return
 	}
 	n.publishedStatus = current
-	n.attestor.Store(new(n.replica.GetAttestor()))
+	n.attestor.Store(new(n.controller.GetAttestor()))
 	status := n.describeStatus(current)
 	if n.status.Swap(status).State != status.State {
 		n.reportStateChange(status)
@@ -54,16 +54,16 @@ func (n *node) publishStatus() {
 	}
 }
 
-func (n *node) describeStatus(current replica.Status) *server.NodeStatus {
+func (n *node) describeStatus(current controller.Status) *server.NodeStatus {
 	status := n.GetStatus()
 	status.State = api.NodeState(current.State)
 	status.Signing = false
-	status.Settlement = n.replica.GetSettlement()
+	status.Settlement = n.controller.GetSettlement()
 	status.Head = current.Head
 	status.Final = current.Final
 	status.LedgerHeight = current.LedgerHeight
 	status.IsRelayed = current.IsCutOff
-	signers := n.replica.Chain().State().Signers()
+	signers := n.controller.Chain().State().Signers()
 	switch {
 	case n.savedHalt != nil:
 		status.State, status.Halt, status.Detail = api.StateHalted, &n.savedHalt.Halt, n.savedHalt.Halt.Detail
@@ -74,9 +74,9 @@ func (n *node) describeStatus(current replica.Status) *server.NodeStatus {
 		status.Halt, status.Detail = describeHalt(current.Halt, signers), current.Halt.Message
 	case current.IsReplaying:
 		status.Detail = "replaying to check a mismatch"
-	case current.State == replica.Syncing && current.LedgerHeight == 0:
+	case current.State == controller.Syncing && current.LedgerHeight == 0:
 		status.Detail = "waiting for the ledger"
-	case current.State == replica.Syncing:
+	case current.State == controller.Syncing:
 		status.Detail = fmt.Sprintf("catching up with the ledger at height %d", current.LedgerHeight)
 	default:
 		status.Signing, status.Detail = n.describeMembership(signers)
@@ -111,13 +111,13 @@ func (n *node) publishPeers() {
 	n.stepMutex.Lock()
 	defer n.stepMutex.Unlock()
 	n.isPeerRefreshScheduled = false
-	peers, status := n.replica.ListPeers(), n.GetStatus()
+	peers, status := n.controller.ListPeers(), n.GetStatus()
 	status.Peers = make(map[ledger.PublicKey]server.PeerStatus, len(peers))
 	for _, peer := range peers {
 		status.Peers[peer.Key] = server.PeerStatus{
-			Connected: peer.IsConnected, AttestedHeight: peer.ComparedHeight, Agrees: peer.Agreement != replica.Disagrees,
+			Connected: peer.IsConnected, AttestedHeight: peer.ComparedHeight, Agrees: peer.Agreement != controller.Disagrees,
 		}
 	}
 	n.status.Store(&status)
-	n.counters.Store(new(n.replica.GetCounters()))
+	n.counters.Store(new(n.controller.GetCounters()))
 }

@@ -4,14 +4,14 @@ import (
 	"context"
 	"time"
 
-	"github.com/kaldera-market/kaldera/internal/replica"
+	"github.com/kaldera-market/kaldera/internal/controller"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
 // stepState is the part of a node that only a step may use.
 type stepState struct {
-	replica *replica.Replica
-	// wakeTimer runs an empty step at wakeAtMs on the replica's clock.
+	controller *controller.Controller
+	// wakeTimer runs an empty step at wakeAtMs on the controller's clock.
 	wakeTimer *time.Timer
 	wakeAtMs  uint64
 
@@ -20,13 +20,13 @@ type stepState struct {
 	peerEndpoints map[ledger.PublicKey]string
 
 	// publishedStatus is what node.status was derived from.
-	publishedStatus        replica.Status
+	publishedStatus        controller.Status
 	isPeerRefreshScheduled bool
 	// headReceiveTime is when the head block arrived, until the first batch submission after it.
 	headReceiveTime time.Time
 }
 
-// runStep gives the replica one input and starts the work that results. After the node has stopped it
+// runStep gives the controller one input and starts the work that results. After the node has stopped it
 // does nothing, so a late timer starts no goroutine.
 func (n *node) runStep(input func()) {
 	n.stepMutex.Lock()
@@ -34,9 +34,9 @@ func (n *node) runStep(input func()) {
 	if n.ctx.Err() != nil {
 		return
 	}
-	n.replica.AdvanceTime(uint64(time.Since(n.startTime).Milliseconds()))
+	n.controller.AdvanceTime(uint64(time.Since(n.startTime).Milliseconds()))
 	input()
-	n.dispatchOutput(n.replica.TakeOutput())
+	n.dispatchOutput(n.controller.TakeOutput())
 	n.publishStatus()
 }
 
@@ -48,7 +48,7 @@ func (n *node) waitForLastStep(ctx context.Context) {
 	n.scheduleWake(0)
 }
 
-func (n *node) dispatchOutput(output replica.Output) {
+func (n *node) dispatchOutput(output controller.Output) {
 	for _, submission := range output.Submissions {
 		if submission.HoldsBatches() && !n.headReceiveTime.IsZero() {
 			n.metrics.observeStage(stageCollect, n.headReceiveTime)
@@ -57,7 +57,7 @@ func (n *node) dispatchOutput(output replica.Output) {
 		n.startTask(func(ctx context.Context) { n.submitTransactions(ctx, submission) })
 	}
 	for _, message := range output.Messages {
-		n.transport.Send(message.To, append([]byte{kindReplica}, message.Payload...))
+		n.transport.Send(message.To, append([]byte{kindController}, message.Payload...))
 	}
 	for _, message := range output.RelayMessages {
 		n.transport.Send(message.To, append([]byte{kindRelay}, message.Payload...))
@@ -88,7 +88,7 @@ func (n *node) scheduleWake(wakeAtMs uint64) {
 	}
 }
 
-func (n *node) submitTransactions(ctx context.Context, submission replica.Submission) {
+func (n *node) submitTransactions(ctx context.Context, submission controller.Submission) {
 	start := time.Now()
 	results, err := n.ledger.BroadcastTransactions(ctx, submission.Transactions)
 	switch {
@@ -105,7 +105,7 @@ func (n *node) submitTransactions(ctx context.Context, submission replica.Submis
 				"address", submission.Transactions[0].Transaction.Sender)
 		})
 	}
-	n.runStep(func() { n.replica.HandleSubmitResults(submission, results) })
+	n.runStep(func() { n.controller.HandleSubmitResults(submission, results) })
 }
 
 func (n *node) queryAccount(ctx context.Context, address ledger.Address) {
@@ -119,5 +119,5 @@ func (n *node) queryAccount(ctx context.Context, address ledger.Address) {
 	if account, err := getAccount(ctx, address); err == nil {
 		answer = &account
 	}
-	n.runStep(func() { n.replica.HandleAccount(address, answer) })
+	n.runStep(func() { n.controller.HandleAccount(address, answer) })
 }

@@ -9,9 +9,9 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/kaldera-market/kaldera/internal/controller"
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
-	"github.com/kaldera-market/kaldera/internal/replica"
 	"github.com/kaldera-market/kaldera/internal/util/pipeline"
 	"github.com/kaldera-market/kaldera/ledger"
 )
@@ -46,7 +46,7 @@ type ReplayResult struct {
 // A state hash that differs from the recorded one is an error.
 func Replay(ctx context.Context, recording io.Reader) (ReplayResult, error) {
 	decoder := gob.NewDecoder(recording)
-	node, err := startReplica(decoder)
+	node, err := startController(decoder)
 	if err != nil {
 		return ReplayResult{}, err
 	}
@@ -69,7 +69,7 @@ type replayRun struct {
 	decoder  *gob.Decoder
 	verifier *replay.Verifier
 
-	node           *replica.Replica
+	node           *controller.Controller
 	result         ReplayResult
 	blockDurations []time.Duration
 }
@@ -116,7 +116,7 @@ func (r *replayRun) applyBlock(block queuedBlock) error {
 	return nil
 }
 
-func startReplica(decoder *gob.Decoder) (*replica.Replica, error) {
+func startController(decoder *gob.Decoder) (*controller.Controller, error) {
 	var header recordingHeader
 	if err := decoder.Decode(&header); err != nil {
 		return nil, fmt.Errorf("input is not a recording made by kaldera bench record: %w", err)
@@ -133,7 +133,7 @@ func startReplica(decoder *gob.Decoder) (*replica.Replica, error) {
 		return nil, err
 	}
 	key := ledger.NewPrivateKey(header.SigningSeed)
-	node := replica.New(replica.Config{Genesis: header.Exchange, Keys: []*ledger.PrivateKey{key}}, chain)
+	node := controller.New(controller.Config{Genesis: header.Exchange, Keys: []*ledger.PrivateKey{key}}, chain)
 	for _, operator := range header.Exchange.Operators {
 		if operator.SigningKey != key.PublicKey() {
 			node.HandlePeerConnect(operator.SigningKey)

@@ -3,7 +3,7 @@ package faulty
 import (
 	"slices"
 
-	"github.com/kaldera-market/kaldera/internal/replica"
+	"github.com/kaldera-market/kaldera/internal/controller"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -24,7 +24,7 @@ const (
 )
 
 // FilterOutput returns what a node in mode does instead of output, which it has just taken from source.
-func FilterOutput(mode Mode, source *replica.Replica, output replica.Output) replica.Output {
+func FilterOutput(mode Mode, source *controller.Controller, output controller.Output) controller.Output {
 	if mode == None {
 		return output
 	}
@@ -81,9 +81,9 @@ func ReportAccepted(submission []*ledger.SignedTransaction) []ledger.SubmitResul
 	return slices.Repeat([]ledger.SubmitResult{{Code: ledger.SubmitAccepted}}, len(submission))
 }
 
-// CorruptPayload falsifies a message between replicas as mode says. It returns any other payload unchanged.
+// CorruptPayload falsifies a message between controllers as mode says. It returns any other payload unchanged.
 func CorruptPayload(mode Mode, chainID ledger.ChainID, key *ledger.PrivateKey, payload []byte) []byte {
-	content, err := replica.DecodeContent(payload)
+	content, err := controller.DecodeContent(payload)
 	if err != nil {
 		return payload
 	}

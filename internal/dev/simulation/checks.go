@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/kaldera-market/kaldera/internal/controller"
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ops/audit"
-	"github.com/kaldera-market/kaldera/internal/replica"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -105,9 +105,9 @@ func (c *checker) applyBlock(block *ledgersim.Block) {
 func (c *checker) isDrained() bool { return c.reference.Final().Height > c.unpaidHeight }
 
 // checkOutput checks what a node is about to do.
-func (c *checker) checkOutput(p *process, output *replica.Output) {
-	if len(output.Messages)+len(output.Submissions) > 0 && p.replica.GetStatus().State != replica.Live {
-		c.reportViolation("node %d signs while %s", p.node.index, p.replica.GetStatus().State)
+func (c *checker) checkOutput(p *process, output *controller.Output) {
+	if len(output.Messages)+len(output.Submissions) > 0 && p.controller.GetStatus().State != controller.Live {
+		c.reportViolation("node %d signs while %s", p.node.index, p.controller.GetStatus().State)
 	}
 	if output.WakeAtMs != 0 && output.WakeAtMs <= c.nowMs {
 		c.reportViolation("node %d sets a timer that has already expired", p.node.index)
@@ -117,10 +117,10 @@ func (c *checker) checkOutput(p *process, output *replica.Output) {
 	}
 	if output.ReplayRequired && !c.isTheftAllowed {
 		c.reportViolation("node %d suspects theft or divergence at height %d",
-			p.node.index, p.replica.Chain().Final().Height)
+			p.node.index, p.controller.Chain().Final().Height)
 	}
 	for _, message := range output.Messages {
-		for _, share := range requireValue(replica.DecodeContent(message.Payload)).Shares {
+		for _, share := range requireValue(controller.DecodeContent(message.Payload)).Shares {
 			if !c.sealedIDs[share.BatchID] {
 				c.reportViolation("P4: node %d signs batch %s, which no block sealed", p.node.index, share.BatchID)
 			}
@@ -138,7 +138,7 @@ func (c *checker) checkFinalCheckpoint(p *process, checkpoint protocol.Checkpoin
 	}
 	// All nodes equal the reference, so one node's attestation of each block is enough for the auditor.
 	if checkpoint.Height%uint64(len(c.nodes)) == uint64(p.node.index) {
-		if attestation, isSigned := p.replica.GetAttestor().SignCheckpoint(checkpoint); isSigned {
+		if attestation, isSigned := p.controller.GetAttestor().SignCheckpoint(checkpoint); isSigned {
 			c.auditor.RecordAttestation(attestation)
 		}
 	}
@@ -168,7 +168,7 @@ func (c *checker) checkEndState() {
 		return
 	}
 	for _, n := range c.nodes {
-		if status := n.process.replica.GetStatus(); status.State != replica.Live || status.Head != c.reference.Head() {
+		if status := n.process.controller.GetStatus(); status.State != controller.Live || status.Head != c.reference.Head() {
 			c.reportViolation("liveness: node %d ends %s at height %d with state hash %s, expected live at %d with %s",
 				n.index, status.State, status.Head.Height, status.Head.StateHash, c.head.Height, c.head.StateHash)
 		}
@@ -177,8 +177,8 @@ func (c *checker) checkEndState() {
 
 func (c *checker) checkTheftHalt(theftHeight uint64) {
 	for _, n := range c.nodes {
-		halt := n.process.replica.GetStatus().Halt
-		if halt == nil || halt.Reason != replica.HaltTheft || halt.Height != theftHeight || len(halt.Theft.Signers) == 0 {
+		halt := n.process.controller.GetStatus().Halt
+		if halt == nil || halt.Reason != controller.HaltTheft || halt.Height != theftHeight || len(halt.Theft.Signers) == 0 {
 			c.reportViolation("P4: node %d has halt %+v, expected a theft at height %d with its signers",
 				n.index, halt, theftHeight)
 		}

@@ -1,4 +1,4 @@
-// Package simulation runs a whole network in one goroutine from a seed: the production replicas, the
+// Package simulation runs a whole network in one goroutine from a seed: the production controllers, the
 // simulated ledger and the auditor, joined by a simulated clock, network and disks.
 //
 // A run has three phases. In the first, faults stay below the weight that the threshold tolerates.

@@ -200,7 +200,7 @@ func (s *simulation) findSigners(authority *ledger.Authority, isSelected func(*n
 	return signers
 }
 
-// repairNode leaves a corrupt state as it is: the replica must detect and repair that itself.
+// repairNode leaves a corrupt state as it is: the controller must detect and repair that itself.
 func (s *simulation) repairNode(n *node) {
 	s.logEvent("repair (node %d)", n.index)
 	n.nodeFaults = nodeFaults{}
@@ -248,7 +248,7 @@ func (s *simulation) changePrice(*node) {
 	s.traffic.changePrice()
 	for _, n := range s.nodes {
 		if running := n.process; running != nil {
-			running.handleInput(func() { running.replica.SetPrices(s.traffic.prices) })
+			running.handleInput(func() { running.controller.SetPrices(s.traffic.prices) })
 		}
 	}
 }

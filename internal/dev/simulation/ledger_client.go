@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/kaldera-market/kaldera/internal/controller"
+	"github.com/kaldera-market/kaldera/internal/controller/cosign"
 	"github.com/kaldera-market/kaldera/internal/dev/faulty"
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
-	"github.com/kaldera-market/kaldera/internal/replica"
-	"github.com/kaldera-market/kaldera/internal/replica/cosign"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -25,7 +25,7 @@ type stream struct {
 
 func (p *process) canReachLedger() bool { return !p.ledger.isStopped && !p.node.isLedgerCutOff }
 
-// updateStream closes the block stream, or opens one from the replica's final block.
+// updateStream closes the block stream, or opens one from the controller's final block.
 func (p *process) updateStream() {
 	if !p.canReachLedger() {
 		p.stream = nil
@@ -36,8 +36,8 @@ func (p *process) updateStream() {
 	}
 	p.stream = new(stream)
 	p.relayStream = new(stream)
-	p.stream.deliverInput(p, p.replica.HandleLedgerConnect)
-	p.streamBlocks(p.ledger.blocks[p.replica.Chain().Final().Height+1:])
+	p.stream.deliverInput(p, p.controller.HandleLedgerConnect)
+	p.streamBlocks(p.ledger.blocks[p.controller.Chain().Final().Height+1:])
 }
 
 func (p *process) streamBlocks(blocks []*ledgersim.Block) {
@@ -50,7 +50,7 @@ func (p *process) streamBlocks(blocks []*ledgersim.Block) {
 		updates[index] = ledger.BlockUpdate{HeadHeight: headHeight, Encoded: block.Encoded}
 	}
 	current.deliverInput(p, func() {
-		p.replica.ObserveLedgerHeight(headHeight)
+		p.controller.ObserveLedgerHeight(headHeight)
 		isIdle := len(current.queue) == 0
 		current.queue = append(current.queue, updates...)
 		if isIdle {
@@ -75,7 +75,7 @@ func (p *process) scheduleNextBlock(current *stream) {
 	p.scheduleAt(p.delayedUntilMs+1, func() { p.handleInput(applyNextBlock) })
 }
 
-func (p *process) submitTransactions(submission replica.Submission) {
+func (p *process) submitTransactions(submission controller.Submission) {
 	if submission.HoldsBatches() {
 		for _, signed := range submission.Transactions {
 			p.submittedAtMs[signed.Transaction.Sequence] = p.nowMs
@@ -93,7 +93,7 @@ func (p *process) submitTransactions(submission replica.Submission) {
 			return slices.Repeat([]ledger.SubmitResult{{Code: ledger.SubmitUnknownAnchor}}, len(submission.Transactions))
 		}
 		return p.ledger.Submit(submission.Transactions...)
-	}, func(results []ledger.SubmitResult) { p.replica.HandleSubmitResults(submission, results) })
+	}, func(results []ledger.SubmitResult) { p.controller.HandleSubmitResults(submission, results) })
 }
 
 func (p *process) queryAccount(address ledger.Address) {
@@ -103,7 +103,7 @@ func (p *process) queryAccount(address ledger.Address) {
 			account.PendingSequences[protocol.LaneTransfer] += cosign.BatchesMax
 		}
 		return &account
-	}, func(account *ledger.Account) { p.replica.HandleAccount(address, account) })
+	}, func(account *ledger.Account) { p.controller.HandleAccount(address, account) })
 }
 
 // callLedger runs serveRequest on the ledger and passes its reply to handleReply. If the request or

@@ -1,9 +1,9 @@
 package simulation
 
 import (
+	"github.com/kaldera-market/kaldera/internal/controller"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/dev/faulty"
-	"github.com/kaldera-market/kaldera/internal/replica"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -72,12 +72,12 @@ func (s *simulation) loadChain(node *node) *replay.Chain {
 }
 
 func (s *simulation) startProcessWithChain(node *node, chain *replay.Chain) {
-	config := replica.Config{Genesis: s.network.Exchange, Keys: node.keys, WaitForFinality: s.waitForFinality}
+	config := controller.Config{Genesis: s.network.Exchange, Keys: node.keys, WaitForFinality: s.waitForFinality}
 	node.process = &process{
-		simulation: s, node: node, replica: replica.New(config, chain),
+		simulation: s, node: node, controller: controller.New(config, chain),
 		relayStream: new(stream), connections: make([]connection, s.nodeCountMax), submittedAtMs: map[uint64]uint64{},
 	}
-	node.process.replica.SetPrices(s.traffic.prices)
+	node.process.controller.SetPrices(s.traffic.prices)
 	node.process.updateIdentity()
 }
 

@@ -2,7 +2,7 @@ package simulation
 
 import (
 	"github.com/kaldera-market/kaldera/codec"
-	"github.com/kaldera-market/kaldera/internal/replica"
+	"github.com/kaldera-market/kaldera/internal/controller"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
@@ -50,9 +50,9 @@ func (s *simulation) updateConnections() {
 	}
 }
 
-// updateIdentity authenticates every connection again if the replica now prefers another key.
+// updateIdentity authenticates every connection again if the controller now prefers another key.
 func (p *process) updateIdentity() {
-	if key := p.replica.GetIdentityKey().PublicKey(); key != p.identityKey {
+	if key := p.controller.GetIdentityKey().PublicKey(); key != p.identityKey {
 		p.identityKey = key
 		p.updateConnections()
 	}
@@ -68,17 +68,17 @@ func (p *process) updateConnection(remote *node) {
 		return
 	}
 	if oldKey := link.peerKey; link.peer != nil {
-		link.inbound.deliverInput(p, func() { p.replica.HandlePeerDisconnect(oldKey) })
+		link.inbound.deliverInput(p, func() { p.controller.HandlePeerDisconnect(oldKey) })
 	}
 	link.peer = peer
 	if peer != nil {
 		key := peer.identityKey
 		link.peerKey = key
-		link.inbound.deliverInput(p, func() { p.replica.HandlePeerConnect(key) })
+		link.inbound.deliverInput(p, func() { p.controller.HandlePeerConnect(key) })
 	}
 }
 
-func (p *process) sendMessage(message replica.Message, handleMessage func(*replica.Replica, ledger.PublicKey, []byte) error) {
+func (p *process) sendMessage(message controller.Message, handleMessage func(*controller.Controller, ledger.PublicKey, []byte) error) {
 	p.trace.Write(codec.AppendUint(message.To[:], p.nowMs))
 	p.trace.Write(message.Payload)
 	for _, link := range p.connections {
@@ -88,7 +88,7 @@ func (p *process) sendMessage(message replica.Message, handleMessage func(*repli
 		remoteEnd := &link.peer.connections[p.node.index]
 		senderKey := remoteEnd.peerKey
 		remoteEnd.inbound.deliverInput(link.peer, func() {
-			if err := handleMessage(link.peer.replica, senderKey, message.Payload); err != nil {
+			if err := handleMessage(link.peer.controller, senderKey, message.Payload); err != nil {
 				p.reportViolation("node %d sent a malformed message: %v", p.node.index, err)
 			}
 		})

@@ -38,21 +38,21 @@ var plantedBugs = []struct {
 		{"internal/core/payout/outbox.go", "func (o *Outbox) Rollback(undo *Undo) {", "func (o *Outbox) Rollback(*Undo) {}\nfunc (o *Outbox) _(undo *Undo) {"},
 	}},
 	{"no_rollback_on_nodes", `refused a block`, []edit{
-		{"internal/replica/blocks.go", "\tblock, err := r.chain.ApplyVerified(",
-			"\tif verified.Source().Height <= r.chain.Head().Height { return nil, nil }\n" +
-				"\tblock, err := r.chain.ApplyVerified("},
+		{"internal/controller/blocks.go", "\tblock, err := c.chain.ApplyVerified(",
+			"\tif verified.Source().Height <= c.chain.Head().Height { return nil, nil }\n" +
+				"\tblock, err := c.chain.ApplyVerified("},
 	}},
-	{"no_recovery_round", `liveness: batch`, []edit{{"internal/replica/blocks.go", "r.pool.OpenRecoveryRound(r.chain.Head().BlockHash)", ""}}},
+	{"no_recovery_round", `liveness: batch`, []edit{{"internal/controller/blocks.go", "c.pool.OpenRecoveryRound(c.chain.Head().BlockHash)", ""}}},
 	{"no_early_shares", `liveness`, []edit{
-		{"internal/replica/cosign/pool.go", "from.early = append(from.early, earlyShare{Share: share})", ""},
+		{"internal/controller/cosign/pool.go", "from.early = append(from.early, earlyShare{Share: share})", ""},
 	}},
-	{"no_signature_verification", `liveness`, []edit{{"internal/replica/cosign/tally.go", "if !isValid {", "if false {"}}},
+	{"no_signature_verification", `liveness`, []edit{{"internal/controller/cosign/tally.go", "if !isValid {", "if false {"}}},
 	{"signing_while_syncing", `signs while syncing`, []edit{
-		{"internal/replica/output.go", "r.state == Live &&", "r.state != Halted &&"},
+		{"internal/controller/output.go", "c.state == Live &&", "c.state != Halted &&"},
 	}},
-	{"no_posted_signatures", `G4`, []edit{{"internal/replica/blocks.go", "r.collectPostedSignatures(block.Source)", ""}}},
+	{"no_posted_signatures", `G4`, []edit{{"internal/controller/blocks.go", "c.collectPostedSignatures(block.Source)", ""}}},
 	{"no_relayed_blocks", `G4.*relay`, []edit{
-		{"internal/replica/output.go", "\toutput := r.output\n", "\toutput := r.output\noutput.RelayedBlocks = nil\n"},
+		{"internal/controller/output.go", "\toutput := c.output\n", "\toutput := c.output\noutput.RelayedBlocks = nil\n"},
 	}},
 	{"unbounded_suspension", violationMinorityControl, []edit{
 		{"internal/core/registry/suspension.go", "plan.activeWeight-weight >= activeWeightMin", "activeWeightMin > 0"},
@@ -82,7 +82,7 @@ var plantedBugs = []struct {
 		{"proof/certificate.go", "transaction.Sender == v.genesis.Custody.Address &&", ""},
 	}},
 	{"feed_follows_fills", violationMovedPrice, []edit{
-		{"internal/replica/pricefeed/feed.go", "	f.window[block.Height%WindowBlocks] = added",
+		{"internal/controller/pricefeed/feed.go", "	f.window[block.Height%WindowBlocks] = added",
 			"for _, trade := range block.Trades { added.spreads[trade.Market] = priceRange{trade.Price, trade.Price} }\n" +
 				"f.window[block.Height%WindowBlocks] = added"},
 	}},

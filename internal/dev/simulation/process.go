@@ -6,10 +6,10 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/kaldera-market/kaldera/internal/controller"
 	"github.com/kaldera-market/kaldera/internal/core/exchange"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/dev/faulty"
-	"github.com/kaldera-market/kaldera/internal/replica"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -20,11 +20,11 @@ const (
 	snapshotLagBlocks = 2 * snapshotIntervalBlocks
 )
 
-// process is the runtime around one replica, from a start to a crash.
+// process is the runtime around one controller, from a start to a crash.
 type process struct {
 	*simulation
-	node    *node
-	replica *replica.Replica
+	node       *node
+	controller *controller.Controller
 	// connections is indexed by the peer's node index. stream is nil while the ledger is unreachable.
 	connections []connection
 	stream      *stream
@@ -41,23 +41,23 @@ type process struct {
 
 	// nonFinalSnapshot is saved once its block is final.
 	nonFinalSnapshot *exchange.Snapshot
-	// isCorrupt is set while the replica has a state that the chain does not lead to.
+	// isCorrupt is set while the controller has a state that the chain does not lead to.
 	isCorrupt bool
 	isPaused  bool
 	// deferredInputs holds what arrived during a pause.
 	deferredInputs []func()
 }
 
-// handleInput gives the replica one input and carries out its output.
+// handleInput gives the controller one input and carries out its output.
 func (p *process) handleInput(input func()) {
 	switch {
 	case p.node.process != p:
 	case p.isPaused:
 		p.deferredInputs = append(p.deferredInputs, input)
 	default:
-		p.replica.AdvanceTime(p.nowMs)
+		p.controller.AdvanceTime(p.nowMs)
 		input()
-		p.dispatchOutput(faulty.FilterOutput(p.node.mode, p.replica, p.replica.TakeOutput()))
+		p.dispatchOutput(faulty.FilterOutput(p.node.mode, p.controller, p.controller.TakeOutput()))
 	}
 }
 
@@ -70,13 +70,13 @@ func (p *process) resumeInputs() {
 	}
 }
 
-func (p *process) dispatchOutput(output replica.Output) {
+func (p *process) dispatchOutput(output controller.Output) {
 	p.checker.checkOutput(p, &output)
 	for _, message := range output.Messages {
-		p.sendMessage(message, (*replica.Replica).HandleMessage)
+		p.sendMessage(message, (*controller.Controller).HandleMessage)
 	}
 	for _, message := range output.RelayMessages {
-		p.sendMessage(message, (*replica.Replica).HandleRelayMessage)
+		p.sendMessage(message, (*controller.Controller).HandleRelayMessage)
 	}
 	p.queueRelayedBlocks(output.RelayedBlocks)
 	for _, submission := range output.Submissions {
@@ -102,14 +102,14 @@ func (p *process) dispatchOutput(output replica.Output) {
 }
 
 func (p *process) replaceChain(chain *replay.Chain) {
-	p.replica.ReplaceChain(chain)
+	p.controller.ReplaceChain(chain)
 	p.restartStream()
 }
 
 func (p *process) applyBlock(update ledger.BlockUpdate) {
-	p.replica.ObserveLedgerHeight(update.HeadHeight)
-	block, err := p.replica.ApplyBlock(p.checker.verifyBlock(update.Encoded))
-	if err != nil && !errors.Is(err, replica.ErrHalted) {
+	p.controller.ObserveLedgerHeight(update.HeadHeight)
+	block, err := p.controller.ApplyBlock(p.checker.verifyBlock(update.Encoded))
+	if err != nil && !errors.Is(err, controller.ErrHalted) {
 		p.handleRefusedBlock(err)
 	}
 	p.updateIdentity()
@@ -119,8 +119,8 @@ func (p *process) applyBlock(update ledger.BlockUpdate) {
 	if block == nil || block.Height%snapshotIntervalBlocks != 0 || p.isCorrupt {
 		return
 	}
-	p.nonFinalSnapshot = p.replica.Chain().State().CaptureSnapshot()
-	if status := p.replica.GetStatus(); status.State == replica.Live &&
+	p.nonFinalSnapshot = p.controller.Chain().State().CaptureSnapshot()
+	if status := p.controller.GetStatus(); status.State == controller.Live &&
 		status.LedgerHeight >= block.Height+snapshotLagBlocks {
 		if chain := p.loadPeerSnapshot(p.node); chain != nil && chain.Head().Height > block.Height {
 			p.replaceChain(chain)

@@ -4,10 +4,10 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/kaldera-market/kaldera/internal/controller"
+	"github.com/kaldera-market/kaldera/internal/controller/cosign"
 	"github.com/kaldera-market/kaldera/internal/core/payout"
 	"github.com/kaldera-market/kaldera/internal/ops/audit"
-	"github.com/kaldera-market/kaldera/internal/replica"
-	"github.com/kaldera-market/kaldera/internal/replica/cosign"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
@@ -74,13 +74,13 @@ func (c *checker) checkProgress() {
 		if n.process == nil || n.process.delayedUntilMs > c.nowMs {
 			continue
 		}
-		status := n.process.replica.GetStatus()
+		status := n.process.controller.GetStatus()
 		// A restarted node may not sign before it has caught up, but it must keep advancing.
-		if status.State != replica.Syncing || status.Head.Height == n.process.checkedHeight {
+		if status.State != controller.Syncing || status.Head.Height == n.process.checkedHeight {
 			c.reachableIntervals[n.process] = previousReachable[n.process] + 1
 		}
 		n.process.checkedHeight = status.Head.Height
-		if status.State == replica.Live && status.Head == c.reference.Head() {
+		if status.State == controller.Live && status.Head == c.reference.Head() {
 			c.working = append(c.working, n.process)
 			c.connectedIntervals[n.process] = previousConnected[n.process] + 1
 		}

@@ -1,0 +1,138 @@
+package controller
+
+import (
+	"errors"
+
+	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/core/payout"
+	"github.com/kaldera-market/kaldera/internal/core/replay"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// checkpointsMax is the number of recent blocks that a controller can attest and compare.
+const checkpointsMax = 4096
+
+// ApplyBlock applies the next block of the ledger's stream, after a rollback if it
+// replaces applied blocks. It returns no event and no error for a block that changes nothing.
+func (c *Controller) ApplyBlock(verified *replay.VerifiedBlock) (*event.Block, error) {
+	switch {
+	case c.state == Halted:
+		return nil, ErrHalted
+	case c.isChainObsolete:
+		return nil, ErrReplayRequired
+	}
+	c.updateFeed()
+	block, err := c.chain.ApplyVerified(verified)
+	if err != nil {
+		return nil, c.handleApplyError(verified.Source(), err)
+	}
+	c.upgradeError = nil
+	c.unsampledBlock = block
+	startsBranch := block.Source.Branch != c.headBranch
+	c.headBranch = block.Source.Branch
+	c.raiseLedgerHeight(block.Height)
+	c.relay.AddBlock(ledger.BlockRef{Height: block.Height, Hash: block.BlockHash}, verified.Encoded())
+	c.checkpoints[block.Height] = block.Checkpoint
+	delete(c.checkpoints, block.Height-checkpointsMax)
+	c.updatePeerOwners()
+	c.updatePool()
+	c.interval.addTimestamp(block.Source.TimestampMs)
+	c.updateMissedBlocks(block, startsBranch)
+	c.collectPostedSignatures(block.Source)
+	c.scheduleMempoolCheck()
+	// A controller that is catching up applies many old blocks at once. Acting on one of them for each new
+	// ledger block keeps its traffic at the usual rate.
+	if c.isCaughtUp() || c.ledgerHeight > c.pacedLedgerHeight {
+		c.pacedLedgerHeight = c.ledgerHeight
+		c.attestation.hasNewBlock = true
+		if c.hasMissedBatch(block) {
+			c.recoverMissedBatch()
+		}
+	}
+	c.finalizeBlocks(block)
+	return block, nil
+}
+
+// recoverMissedBatch takes every route again.
+func (c *Controller) recoverMissedBatch() {
+	c.pool.OpenRecoveryRound(c.chain.Head().BlockHash)
+	// For a lagging controller the miss may be long over, so it posts only if its mempool check says so.
+	if c.isCaughtUp() && c.missedBlocks > 0 {
+		c.pool.RequestPosts()
+		// A heartbeat without a post then tells a signer that withholds from one that is down.
+		c.heartbeat.isUrgent = c.heartbeat.isUrgent || c.missedBlocks == 1
+	}
+}
+
+func (c *Controller) handleApplyError(block *ledger.Block, err error) error {
+	switch {
+	case errors.Is(err, replay.ErrKnownBlock):
+		return nil
+	case errors.Is(err, replay.ErrFinalFork) && block.Branch < c.headBranch:
+		// An orphan that a stalled route delivers after its replacement has become final proves nothing.
+		return err
+	case errors.Is(err, replay.ErrFinalFork):
+		c.setHalt(&Halt{Reason: HaltFinalFork, Height: c.chain.Final().Height, Message: err.Error()})
+		return ErrHalted
+	case errors.Is(err, replay.ErrInvariantViolated):
+		c.setHalt(&Halt{Reason: HaltInvariant, Height: c.chain.Head().Height + 1, Message: err.Error()})
+		return ErrHalted
+	case errors.Is(err, replay.ErrUpgradeRequired):
+		// A fork can still remove the vote. The child of the refused block makes the head final.
+		c.upgradeError = err
+		return nil
+	case errors.Is(err, replay.ErrGap) && c.upgradeError != nil:
+		c.setHalt(&Halt{Reason: HaltUpgradeRequired, Height: c.chain.Head().Height + 1, Message: c.upgradeError.Error()})
+		return ErrHalted
+	default:
+		return err
+	}
+}
+
+// listSignableBatches returns the outstanding batches that this node may sign, oldest first.
+func (c *Controller) listSignableBatches() []*payout.Batch {
+	if c.chain.State().Theft() != nil {
+		return nil
+	}
+	batches := c.chain.State().Payouts().Outstanding()
+	for len(batches) > 0 && c.computeSigningHeight(batches[len(batches)-1]) > c.chain.Head().Height {
+		batches = batches[:len(batches)-1]
+	}
+	return batches
+}
+
+// computeSigningHeight returns the head height from which batch is signed.
+func (c *Controller) computeSigningHeight(batch *payout.Batch) uint64 {
+	if c.config.WaitForFinality {
+		return batch.Transaction.Anchor.Height + ledger.FinalityDepth
+	}
+	return batch.Transaction.Anchor.Height
+}
+
+func (c *Controller) updatePool() {
+	outbox := c.chain.State().Payouts()
+	c.pool.SetBatches(c.listSignableBatches(), outbox.NextSequence()-uint64(len(outbox.Outstanding())))
+}
+
+// finalizeBlocks records the new head and processes the blocks that it makes final.
+func (c *Controller) finalizeBlocks(head *event.Block) {
+	for _, block := range c.nonFinalBlocks.AddHead(head, c.chain.Final().Height) {
+		c.output.Finalized = append(c.output.Finalized, block.Checkpoint)
+		c.attestation.flushAtMs = c.nowMs + attestationDelayMs
+		c.checkFinalBlock(block)
+	}
+	for _, peer := range c.peers.ordered {
+		c.compareAttestations(peer)
+	}
+}
+
+// GetCheckpoint returns the checkpoint of one of the last 4,096 blocks that this controller applied.
+// The block may not be final.
+func (c *Controller) GetCheckpoint(height uint64) (protocol.Checkpoint, bool) {
+	if height > c.chain.Head().Height {
+		return protocol.Checkpoint{}, false
+	}
+	checkpoint, found := c.checkpoints[height]
+	return checkpoint, found
+}

@@ -1,0 +1,164 @@
+package controller
+
+import (
+	"github.com/kaldera-market/kaldera/internal/controller/cosign"
+	"github.com/kaldera-market/kaldera/internal/controller/pricefeed"
+	"github.com/kaldera-market/kaldera/internal/controller/relay"
+	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/core/registry"
+	"github.com/kaldera-market/kaldera/internal/core/replay"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// Config is the fixed input of a Controller.
+type Config struct {
+	Genesis *protocol.Genesis
+	// Keys are the node's signing keys, newest first. During a key replacement the previous key signs
+	// the batches of the old authority. A controller without keys only observes.
+	Keys []*ledger.PrivateKey
+	// Endpoint, unless empty, is published whenever the chain has another one for this operator.
+	Endpoint string
+	// WaitForFinality delays each signature until the sealing block is final. Turn it on for a ledger
+	// that does not enforce anchors, where it is the only protection against paying for an orphaned
+	// cause. It is off because it adds 2 blocks to every payout, which breaks the 40-block refund
+	// deadline. See journal/simulation.md.
+	WaitForFinality bool
+}
+
+// Controller is the state of one node. Methods named Get, List, Sign or Chain change nothing and may
+// run concurrently with each other; every other method needs exclusive access.
+type Controller struct {
+	config Config
+	chain  *replay.Chain
+	state  State
+	nowMs  uint64
+	// ledgerHeight is the highest head that any route has shown, once isLedgerHeightKnown.
+	ledgerHeight        uint64
+	isLedgerHeightKnown bool
+	// directHeight is the highest head that the own ledger connection has shown.
+	directHeight uint64
+	// ledgerHeightAtMs is when ledgerHeight last rose.
+	ledgerHeightAtMs uint64
+	// startHeight is ledgerHeight when the controller began to sync.
+	startHeight uint64
+	interval    intervalEstimator
+
+	// headBranch is the Branch of the last applied header.
+	headBranch     uint64
+	nonFinalBlocks replay.FinalityQueue
+	checkpoints    map[uint64]protocol.Checkpoint
+	// pacedLedgerHeight is ledgerHeight at the last block that could open a recovery round.
+	pacedLedgerHeight uint64
+	// excusedHeight is the last block that could not have included the oldest outstanding batch, and
+	// missedBlocks the number of blocks after it.
+	excusedHeight uint64
+	missedBlocks  uint64
+
+	// suspectedHalt is the mismatch that a local replay is checking, and halt the confirmed one.
+	suspectedHalt *Halt
+	halt          *Halt
+	// isChainObsolete is set from the request for that replay until ReplaceChain.
+	isChainObsolete bool
+	// upgradeError is set while the child of the head needs rules that this software lacks.
+	upgradeError error
+
+	// unsampledBlock is the head block until the price feed has it, or nil.
+	unsampledBlock *event.Block
+
+	pool        *cosign.Pool
+	relay       *relay.Relay
+	feed        *pricefeed.Feed
+	peers       peerSet
+	attestation attestationSender
+	heartbeat   heartbeatSender
+	poster      poster
+	output      Output
+	counters    Counters
+}
+
+// New returns a Syncing controller that owns chain.
+func New(config Config, chain *replay.Chain) *Controller {
+	r := &Controller{
+		config: config,
+		state:  Syncing,
+		pool:   cosign.NewPool(config.Genesis.ChainID, config.Keys),
+		peers:  peerSet{byKey: map[ledger.PublicKey]*peer{}},
+	}
+	// Nodes connect in much the same order, so each starts its round robins at an index of its own.
+	if len(config.Keys) > 0 {
+		r.attestation.nextPeerIndex = int(computeKeyOffset(config.Keys[0]))
+	}
+	r.relay = relay.New(relayHost{r}, r.pool, r.attestation.nextPeerIndex)
+	r.ReplaceChain(chain)
+	return r
+}
+
+// ReplaceChain continues from another chain: a fetched snapshot, or an earlier state after
+// Output.ReplayRequired. A Live controller stays Live.
+func (c *Controller) ReplaceChain(chain *replay.Chain) {
+	c.chain = chain
+	c.isChainObsolete = false
+	c.nonFinalBlocks = replay.FinalityQueue{}
+	c.excusedHeight = chain.Head().Height
+	c.checkpoints = map[uint64]protocol.Checkpoint{chain.Head().Height: chain.Head()}
+	c.feed = pricefeed.New(&c.config.Genesis.Catalog)
+	c.unsampledBlock = nil
+	c.updatePeerOwners()
+	c.updatePool()
+}
+
+// Chain returns the chain, which the caller must only read.
+func (c *Controller) Chain() *replay.Chain { return c.chain }
+
+// AdvanceTime sets the time, in milliseconds of any monotonic clock. Time only paces retries and
+// attestations; nothing that is signed depends on it.
+func (c *Controller) AdvanceTime(nowMs uint64) { c.nowMs = max(c.nowMs, nowMs) }
+
+// ObserveLedgerHeight reports a head that the node's own ledger connection shows, applied or not.
+// It must come from a header that the producer signed: a false one would keep the controller syncing.
+func (c *Controller) ObserveLedgerHeight(height uint64) {
+	c.directHeight = max(c.directHeight, height)
+	c.raiseLedgerHeight(height)
+}
+
+func (c *Controller) raiseLedgerHeight(height uint64) {
+	if !c.isLedgerHeightKnown {
+		c.isLedgerHeightKnown = true
+		c.startHeight = height
+	}
+	if height > c.ledgerHeight {
+		c.ledgerHeight = height
+		c.ledgerHeightAtMs = c.nowMs
+		c.attestation.flushAtMs = c.nowMs + attestationDelayMs
+	}
+}
+
+// HandleLedgerConnect reports a new connection to the ledger, which may have lost its mempool.
+func (c *Controller) HandleLedgerConnect() { c.pool.HandleLedgerConnect() }
+
+// GetIdentityKey returns the key to authenticate with: the newest that the chain knows, or else the
+// newest. It returns nil for an observer.
+func (c *Controller) GetIdentityKey() *ledger.PrivateKey {
+	for _, key := range c.config.Keys {
+		if _, found := c.getRegistry().FindOperatorByKey(key.PublicKey()); found {
+			return key
+		}
+	}
+	if len(c.config.Keys) == 0 {
+		return nil
+	}
+	return c.config.Keys[0]
+}
+
+func (c *Controller) getRegistry() *registry.Registry { return c.chain.State().Signers() }
+
+// hasReachedStartHeight is the condition for signing. The target is fixed, so a controller that is slower
+// than the ledger reaches it too, and then signs like any live controller that lags.
+func (c *Controller) hasReachedStartHeight() bool {
+	return c.isLedgerHeightKnown && c.chain.Head().Height >= c.startHeight
+}
+
+func (c *Controller) isCaughtUp() bool {
+	return c.isLedgerHeightKnown && c.chain.Head().Height >= c.ledgerHeight
+}

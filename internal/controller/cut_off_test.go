@@ -1,0 +1,51 @@
+package controller_test
+
+import (
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// newCutOffNetwork returns a network whose node 0 has reached the ledger through node 1 for some blocks.
+func newCutOffNetwork(t *testing.T) (*testNetwork, *testNode) {
+	n := newWarmNetwork(t, 3)
+	node := n.nodes[0]
+	require.Equal(t, false, node.GetStatus().IsCutOff)
+	node.ledgerLink = linkSilent
+	n.produceBlocks(3)
+	require.Equal(t, true, node.GetStatus().IsCutOff)
+	return n, node
+}
+
+func TestCutOffNodeReplacesASourceThatDropsItsHeartbeats(t *testing.T) {
+	n, node := newCutOffNetwork(t)
+	n.nodes[1].areRequestsLost = true
+	node.SetPrices(map[protocol.MarketID]uint64{0: 7})
+	n.produceBlocks(6)
+	require.Equal(t, 7, n.getOperator(0).Feed[0])
+}
+
+func TestCallThroughASilentSourceTimesOut(t *testing.T) {
+	n, node := newCutOffNetwork(t)
+	n.cutLinks(linkSilent, func(a, b int) bool { return a == 0 && b == 1 })
+	node.SetPrices(map[protocol.MarketID]uint64{0: 7})
+	n.deliverBlocks()
+	n.produceBlocks(15)
+	require.Equal(t, 7, n.getOperator(0).Feed[0])
+}
+
+func TestCutOffNodeLearnsTheLedgerHeightBeforeItAppliesTheBlock(t *testing.T) {
+	n := newWarmNetwork(t, 2)
+	node := n.nodes[0]
+	node.ledgerLink = linkSilent
+	node.blockDelayMs = 2 * blockIntervalMs
+	n.produceBlocks(1)
+	n.finishInterval()
+	require.Equal(t, n.ledger.Head().Height, node.GetStatus().LedgerHeight)
+
+	node.AdvanceTime(n.nowMs)
+	node.ObserveLedgerHeight(n.ledger.Head().Height)
+	node.ObserveLedgerHeight(1) // A mirror that lags.
+	require.Equal(t, false, node.GetStatus().IsCutOff)
+}

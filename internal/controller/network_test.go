@@ -1,0 +1,333 @@
+package controller_test
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/controller"
+	"github.com/kaldera-market/kaldera/internal/core/replay"
+	"github.com/kaldera-market/kaldera/internal/dev/faulty"
+	"github.com/kaldera-market/kaldera/internal/dev/workload"
+	"github.com/kaldera-market/kaldera/internal/ledgersim"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+const blockIntervalMs = 200
+
+// testNetwork joins controllers to a ledger with no delay, so that a test decides the order of events.
+type testNetwork struct {
+	*workload.Network
+	t          testing.TB
+	ledger     *ledgersim.Ledger
+	translator *workload.Translator
+	// blocks is the current chain, indexed by height.
+	blocks []*ledgersim.Block
+	nodes  []*testNode
+	nowMs  uint64
+	// isLinkSilent, unless nil, names the connections that stay open but lose every message.
+	isLinkSilent func(a, b *testNode) bool
+}
+
+type testNode struct {
+	// Controller is nil while the node is stopped.
+	*controller.Controller
+	config controller.Config
+	key    ledger.PublicKey
+	mode   faulty.Mode
+	// lagBlocks is how far the node stays behind the ledger.
+	lagBlocks       uint64
+	nextHeight      uint64
+	areRepliesLost  bool
+	areRequestsLost bool
+	replayCount     int
+	// blockDelayMs is the processing time of a block, and readyAtMs, unless 0, when the current one is done.
+	blockDelayMs uint64
+	readyAtMs    uint64
+	wakeAtMs     uint64
+	// ledgerLink is the state of the node's own connection to the ledger.
+	ledgerLink linkState
+	// queuedBlocks are applied before those of the ledger's chain.
+	queuedBlocks [][]byte
+}
+
+type linkState uint8
+
+const (
+	linkWorking linkState = iota
+	linkRefusing
+	linkSilent
+)
+
+// newTestNetwork starts nodeCount equal signers and funds trader 0 in block 1.
+func newTestNetwork(t *testing.T, nodeCount int) *testNetwork {
+	t.Parallel()
+	return startTestNetwork(t, workload.NewGenesis(2, 1_000*workload.Unit, nodeCount, 5_000*workload.Unit))
+}
+
+func startTestNetwork(t testing.TB, genesis workload.Genesis) *testNetwork {
+	n := &testNetwork{Network: require.Value(workload.NewNetwork(genesis, 1)), t: t}
+	n.translator = workload.NewTranslator(n.Network)
+	n.ledger = require.Value(ledgersim.New(n.Ledger, n.Producer, ledgersim.Options{}))
+	genesisBlock, _ := n.ledger.GetBlock(0)
+	n.blocks = append(n.blocks, genesisBlock)
+	for index := range genesis.Bonds {
+		config := controller.Config{Genesis: n.Exchange, Keys: []*ledger.PrivateKey{n.SigningKey(index)}}
+		n.nodes = append(n.nodes, &testNode{config: config})
+		n.connectNode(n.nodes[index], n.Exchange)
+	}
+	n.deliverBlocks()
+	n.submitLine(workload.Line{Op: workload.OpDeposit, Amount: 100 * workload.Unit})
+	n.produceBlocks(1)
+	return n
+}
+
+// connectNode gives node a new controller at genesis and connects it to the running nodes.
+func (n *testNetwork) connectNode(node *testNode, genesis *protocol.Genesis) {
+	n.stopNodes(node)
+	node.Controller, node.nextHeight = controller.New(node.config, require.Value(replay.New(genesis))), 1
+	node.queuedBlocks = nil
+	node.readyAtMs = 0
+	node.key = node.config.Keys[0].PublicKey()
+	for _, peer := range n.listRunningNodes() {
+		if peer != node {
+			peer.HandlePeerConnect(node.key)
+			node.HandlePeerConnect(peer.key)
+		}
+	}
+}
+
+// restartNodes restarts nodes with empty disks and lets them catch up.
+func (n *testNetwork) restartNodes(nodes ...*testNode) {
+	for _, node := range nodes {
+		n.connectNode(node, n.Exchange)
+	}
+	n.deliverBlocks()
+}
+
+func (n *testNetwork) stopNodes(nodes ...*testNode) {
+	for _, node := range nodes {
+		node.Controller = nil
+		for _, peer := range n.listRunningNodes() {
+			peer.HandlePeerDisconnect(node.key)
+		}
+	}
+}
+
+func (n *testNetwork) listRunningNodes() []*testNode {
+	return slices.DeleteFunc(slices.Clone(n.nodes), func(node *testNode) bool { return node.Controller == nil })
+}
+
+// restartLedger empties the mempool without telling any node.
+func (n *testNetwork) restartLedger() {
+	n.ledger = require.Value(ledgersim.New(n.Ledger, n.Producer, ledgersim.Options{}))
+	for _, block := range n.blocks[1:] {
+		require.Value(block, n.ledger.ReplayBlock(block.Encoded))
+	}
+}
+
+func (n *testNetwork) submitLine(line workload.Line) {
+	for _, request := range n.translator.AppendRequests(nil, &line) {
+		n.submitOperations(request.Key, request.Operations)
+	}
+}
+
+func (n *testNetwork) submitOperations(key *ledger.PrivateKey, operations []ledger.Operation) {
+	sequence := n.ledger.GetAccount(key.Address()).PendingSequences[workload.Lane]
+	result := n.ledger.SubmitTrusted(&ledger.SignedTransaction{
+		ChainID:     n.ChainID,
+		Transaction: ledger.Transaction{Sender: key.Address(), Lane: workload.Lane, Sequence: sequence, Operations: operations},
+		Signatures:  []ledger.KeySignature{{Key: key.PublicKey()}},
+	})[0]
+	if !result.IsPending() {
+		n.t.Fatalf("the ledger refused a test transaction: %+v", result)
+	}
+}
+
+// sealWithdrawals produces a block in which trader 0 makes count withdrawals.
+func (n *testNetwork) sealWithdrawals(count int) {
+	for range count {
+		n.submitLine(workload.Line{Op: workload.OpWithdraw, Amount: 1})
+	}
+	n.produceBlocks(1)
+}
+
+func (n *testNetwork) produceBlocks(count int) {
+	for range count {
+		n.finishInterval()
+		n.blocks = append(n.blocks, n.ledger.ProduceBlock(n.nowMs))
+		n.deliverBlocks()
+	}
+}
+
+func (n *testNetwork) produceFork(depth int, mode ledgerapi.ForkMode) {
+	n.finishInterval()
+	fork, branch, err := n.ledger.Fork(depth, mode, n.nowMs)
+	n.blocks = append(n.blocks[:require.Value(fork, err).FirstHeight], branch...)
+	for _, node := range n.nodes {
+		node.nextHeight = min(node.nextHeight, fork.FirstHeight)
+	}
+	n.deliverBlocks()
+}
+
+// finishInterval runs the nodes' timers up to the time of the next block.
+func (n *testNetwork) finishInterval() {
+	endMs := (n.nowMs/blockIntervalMs + 1) * blockIntervalMs
+	for {
+		nextMs := endMs
+		for _, node := range n.listRunningNodes() {
+			nextMs = min(nextMs, cmp.Or(node.wakeAtMs, endMs), cmp.Or(node.readyAtMs, endMs))
+		}
+		n.nowMs = max(n.nowMs, nextMs)
+		if n.nowMs == endMs {
+			return
+		}
+		n.deliverBlocks()
+	}
+}
+
+// deliverBlocks applies the blocks that each node is due, and carries out outputs until none remain.
+func (n *testNetwork) deliverBlocks() {
+	nodes := n.listRunningNodes()
+	for _, node := range nodes {
+		node.AdvanceTime(n.nowMs)
+		if node.ledgerLink == linkWorking {
+			node.ObserveLedgerHeight(n.ledger.Head().Height)
+		}
+	}
+	for isBusy := true; isBusy; {
+		isBusy = false
+		for _, node := range nodes {
+			hasApplied := n.applyNextBlock(node)
+			hasOutput := n.dispatchOutput(node)
+			isBusy = isBusy || hasApplied || hasOutput
+		}
+	}
+}
+
+func (n *testNetwork) applyNextBlock(node *testNode) (hasApplied bool) {
+	if len(node.queuedBlocks) == 0 && node.ledgerLink == linkWorking && node.nextHeight+node.lagBlocks <= n.ledger.Head().Height {
+		node.queuedBlocks = append(node.queuedBlocks, n.blocks[node.nextHeight].Encoded)
+		node.nextHeight++
+	}
+	if len(node.queuedBlocks) == 0 {
+		return false
+	}
+	node.readyAtMs = cmp.Or(node.readyAtMs, n.nowMs+node.blockDelayMs)
+	if n.nowMs < node.readyAtMs {
+		return false
+	}
+	_, err := node.ApplyBlock(require.Value(node.Chain().Verifier().VerifyBlock(node.queuedBlocks[0])))
+	if err != nil && !errors.Is(err, controller.ErrHalted) {
+		n.t.Fatal(err)
+	}
+	node.queuedBlocks = node.queuedBlocks[1:]
+	node.readyAtMs = 0
+	return true
+}
+
+// dispatchOutput reports whether node had any output.
+func (n *testNetwork) dispatchOutput(node *testNode) bool {
+	output := faulty.FilterOutput(node.mode, node.Controller, node.TakeOutput())
+	n.deliverMessages(node, output.Messages, (*controller.Controller).HandleMessage)
+	n.deliverMessages(node, output.RelayMessages, (*controller.Controller).HandleRelayMessage)
+	for _, block := range output.RelayedBlocks {
+		node.queuedBlocks = append(node.queuedBlocks, block.Encoded())
+	}
+	if node.ledgerLink != linkSilent {
+		n.callLedger(node, output)
+	}
+	if output.ReplayRequired {
+		node.ReplaceChain(require.Value(replay.New(node.config.Genesis)))
+		node.nextHeight = 1
+		node.replayCount++
+	}
+	node.wakeAtMs = output.WakeAtMs
+	messageCount := len(output.Messages) + len(output.RelayMessages) + len(output.RelayedBlocks)
+	return messageCount+len(output.Submissions)+len(output.AccountQueries) > 0 || output.ReplayRequired
+}
+
+func (n *testNetwork) deliverMessages(
+	sender *testNode, messages []controller.Message, handleMessage func(*controller.Controller, ledger.PublicKey, []byte) error,
+) {
+	for _, message := range messages {
+		recipient := n.nodes[slices.IndexFunc(n.nodes, func(peer *testNode) bool { return peer.key == message.To })]
+		if recipient.Controller != nil && (n.isLinkSilent == nil || !n.isLinkSilent(sender, recipient)) {
+			require.NoError(n.t, handleMessage(recipient.Controller, sender.key, message.Payload))
+		}
+	}
+}
+
+func (n *testNetwork) callLedger(node *testNode, output controller.Output) {
+	for _, submission := range output.Submissions {
+		var results []ledger.SubmitResult
+		if !node.areRequestsLost && node.ledgerLink == linkWorking {
+			results = n.ledger.Submit(submission.Transactions...)
+		}
+		if node.areRepliesLost {
+			results = nil
+		}
+		node.HandleSubmitResults(submission, results)
+	}
+	for _, address := range output.AccountQueries {
+		var account *ledger.Account
+		if node.ledgerLink == linkWorking {
+			account = new(n.ledger.GetAccount(address))
+		}
+		node.HandleAccount(address, account)
+	}
+}
+
+// cutLinks puts the link between each two nodes for whose indexes isCut holds, in either order, in state.
+func (n *testNetwork) cutLinks(state linkState, isCut func(a, b int) bool) {
+	n.isLinkSilent = func(a, b *testNode) bool {
+		first, second := slices.Index(n.nodes, a), slices.Index(n.nodes, b)
+		return isCut(first, second) || isCut(second, first)
+	}
+	for _, node := range n.listRunningNodes() {
+		for _, peer := range n.nodes {
+			if state == linkRefusing && n.isLinkSilent(node, peer) {
+				node.HandlePeerDisconnect(peer.key)
+			}
+		}
+	}
+}
+
+// listTransactions returns the transactions of sender in the block at height.
+func (n *testNetwork) listTransactions(height uint64, sender ledger.Address) []ledger.IncludedTransaction {
+	return slices.DeleteFunc(require.Value(ledger.DecodeBlock(n.blocks[height].Encoded)).Transactions,
+		func(included ledger.IncludedTransaction) bool { return included.Sender != sender })
+}
+
+// countPayouts returns the number of transfers out of custody in the blocks from fromHeight on.
+func (n *testNetwork) countPayouts(fromHeight uint64) (count int) {
+	for height := fromHeight; height < uint64(len(n.blocks)); height++ {
+		for _, included := range n.listTransactions(height, n.Custody) {
+			count += included.CountTransfers()
+		}
+	}
+	return count
+}
+
+// requirePayouts produces one block for each of expectedCounts and compares its number of payouts.
+func (n *testNetwork) requirePayouts(expectedCounts ...int) {
+	n.t.Helper()
+	for index, expected := range expectedCounts {
+		n.produceBlocks(1)
+		if count := n.countPayouts(n.ledger.Head().Height); count != expected {
+			n.t.Fatalf("block %d of %d has %d payouts, expected %d", index+1, len(expectedCounts), count, expected)
+		}
+	}
+}
+
+// sumCounter sums one counter over the running nodes.
+func (n *testNetwork) sumCounter(getValue func(controller.Counters) uint64) (sum uint64) {
+	for _, node := range n.listRunningNodes() {
+		sum += getValue(node.GetCounters())
+	}
+	return sum
+}

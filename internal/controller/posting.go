@@ -1,0 +1,134 @@
+package controller
+
+import (
+	"github.com/kaldera-market/kaldera/internal/util/backoff"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+const (
+	// The mempool is checked at this share of the block interval after a block arrives. That is long after
+	// healthy collectors have submitted, and leaves time for three round trips to the ledger.
+	mempoolCheckPercent = 40
+	// A node that signs later than that gives the collectors this share of the interval first.
+	collectionPercent = 10
+
+	postRetryDelayMsMin = 20
+	postRetryDelayMsMax = 3_000
+)
+
+// poster publishes the node's signatures on the ledger when the collectors fail to submit a batch.
+// While they succeed, it costs one account query for each block with an outstanding batch.
+type poster struct {
+	// checkAtMs, unless 0, is when to ask whether the mempool holds the outstanding batches.
+	checkAtMs uint64
+
+	// key is the sender, from its account query to the result of the submission.
+	key          *ledger.PrivateKey
+	retryDelayMs uint64
+	retryAtMs    uint64
+}
+
+// scheduleMempoolCheck follows each block. A lagging node keeps an earlier deadline, which its
+// back-to-back blocks would otherwise postpone forever.
+func (c *Controller) scheduleMempoolCheck() {
+	earliestMs := c.nowMs + c.interval.computeShareMs(collectionPercent)
+	switch {
+	case len(c.listSignableBatches()) == 0:
+		c.poster.checkAtMs = 0
+	case c.isCaughtUp():
+		c.poster.checkAtMs = max(earliestMs, c.ledgerHeightAtMs+c.interval.computeShareMs(mempoolCheckPercent))
+	case c.poster.checkAtMs == 0:
+		c.poster.checkAtMs = earliestMs
+	}
+}
+
+// queryMempool asks for custody's pending sequence number if a collector needs it or the check is due.
+func (c *Controller) queryMempool() {
+	isCheck := c.poster.checkAtMs != 0 && c.poster.checkAtMs <= c.nowMs
+	isRequestedByPool := c.pool.TakeMempoolQuery()
+	if !isCheck && !isRequestedByPool {
+		return
+	}
+	if isCheck {
+		c.poster.checkAtMs = 0
+	}
+	endSequence := c.chain.State().Payouts().NextSequence()
+	c.queryAccount(c.config.Genesis.Custody.Address, func(custody *ledger.Account) {
+		if custody == nil {
+			custody = new(ledger.Account)
+		}
+		pendingSequence := custody.PendingSequences[protocol.LaneTransfer]
+		c.pool.HandlePendingSequence(pendingSequence)
+		// A batch that was sealed after the query is not overdue.
+		if isCheck && pendingSequence < endSequence {
+			c.pool.HandleOverdueBatches(custody.Sequences[protocol.LaneTransfer], pendingSequence)
+		}
+	})
+}
+
+// startPost queries the sender's sequence number if a post is due. One post is in progress at a time.
+func (c *Controller) startPost() {
+	if c.poster.key != nil || c.nowMs < c.poster.retryAtMs {
+		return
+	}
+	c.poster.key = c.pool.GetPostingKey()
+	if c.poster.key != nil {
+		c.queryAccount(c.poster.key.Address(), c.submitPost)
+	}
+}
+
+func (c *Controller) submitPost(account *ledger.Account) {
+	if account == nil || c.state != Live {
+		c.finishPost(false)
+		return
+	}
+	operation := c.pool.TakePost(c.poster.key, c.ledgerHeight)
+	if len(operation.Signatures) == 0 {
+		c.finishPost(true)
+		return
+	}
+	c.submitOperations(c.poster.key, account, protocol.LaneSignatures, []protocol.Operation{operation}, func(isAccepted bool) {
+		if !isAccepted {
+			c.pool.HandlePostFailure(operation)
+		}
+		c.finishPost(isAccepted)
+	})
+}
+
+func (c *Controller) finishPost(isSuccessful bool) {
+	c.poster.key = nil
+	if isSuccessful {
+		c.poster.retryDelayMs = 0
+		return
+	}
+	c.poster.retryDelayMs = backoff.ComputeNext(c.poster.retryDelayMs, postRetryDelayMsMin, postRetryDelayMsMax)
+	c.poster.retryAtMs = c.nowMs + c.poster.retryDelayMs
+}
+
+// collectPostedSignatures passes the posts of a new head block to the pool. It reads the block and not
+// the state, so the route works under every rules version.
+func (c *Controller) collectPostedSignatures(block *ledger.Block) {
+	c.pool.ForgetLostPosts(block.Height)
+	batches := c.listSignableBatches()
+	if len(batches) == 0 || batches[0].Transaction.Anchor.Height == block.Height {
+		return
+	}
+	signers := c.pool.IndexSigners()
+	for index := range block.Transactions {
+		transaction := &block.Transactions[index]
+		if transaction.Lane != protocol.LaneSignatures {
+			continue
+		}
+		signer, isSigner := signers[transaction.Sender]
+		if !isSigner {
+			continue
+		}
+		// Anything but a post yields no signatures.
+		operation, _ := protocol.DecodeOperation(transaction.Operations[0].Data)
+		post, _ := operation.(protocol.PostSignatures)
+		for _, posted := range post.Signatures {
+			c.pool.AddPostedSignature(signer, posted, block.Height)
+		}
+	}
+}

@@ -1,0 +1,26 @@
+package controller
+
+import (
+	"github.com/kaldera-market/kaldera/internal/controller/pricefeed"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// updateFeed gives the price feed the head block, and must precede the next block. To stay off the
+// signing path, it normally runs in the pause after the signature exchange.
+func (c *Controller) updateFeed() {
+	block := c.unsampledBlock
+	c.unsampledBlock = nil
+	if block != nil && (c.state == Live || block.Height+pricefeed.WindowBlocks > c.ledgerHeight) {
+		c.feed.AddBlock(block, c.chain.State())
+	}
+}
+
+func (c *Controller) computePrices() []uint64 {
+	prices := c.feed.ComputePrices(c.getRegistry().Prices())
+	for market := range prices {
+		if price, found := c.heartbeat.priceOverrides[protocol.MarketID(market)]; found {
+			prices[market] = price
+		}
+	}
+	return prices
+}

@@ -1,0 +1,212 @@
+package relay
+
+import (
+	"fmt"
+
+	"github.com/kaldera-market/kaldera/codec"
+	"github.com/kaldera-market/kaldera/internal/controller/cosign"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+const (
+	// MessageBytesMax bounds the payload of a Message.
+	MessageBytesMax = chunkBytesMax + 1<<10
+
+	chunkBytesMax      = 1 << 20
+	recipientsMax      = 2 * cosign.CollectorCount
+	submitCodeBytesMax = 64
+)
+
+// The first byte of a payload.
+const (
+	kindBlockRequest byte = iota + 1
+	kindBlockChunk
+	kindCallRequest
+	kindCallReply
+	kindForwardedShares
+)
+
+type message interface {
+	appendTo(buffer []byte) []byte
+}
+
+// blockRequest asks for the first block from firstHeight on that is not in knownHashes, from byte offset.
+// The peer answers once its head is above headHeight. A request replaces the previous one.
+type blockRequest struct {
+	headHeight  uint64
+	firstHeight uint64
+	knownHashes []ledger.Hash
+	offset      int
+}
+
+// blockChunk answers a blockRequest. Every chunk but the last has chunkBytesMax bytes.
+type blockChunk struct {
+	// signedHead is the start of the sender's head block, which proves the ledger's height.
+	signedHead []byte
+	blockHash  ledger.Hash
+	offset     int
+	isLast     bool
+	data       []byte
+}
+
+type callRequest struct {
+	Request
+	id       uint64
+	hopCount uint8
+}
+
+type callReply struct {
+	Reply
+	id uint64
+}
+
+// forwardedShares are for the collectors in recipients or, if there are none, for the receiver.
+type forwardedShares struct {
+	recipients []ledger.PublicKey
+	shares     []cosign.Share
+}
+
+// decodeMessage checks sizes, not signatures. The result aliases payload.
+func decodeMessage(payload []byte) (decoded message, err error) {
+	reader := codec.NewReader(payload)
+	switch kind := reader.ReadUint8(); kind {
+	case kindBlockRequest:
+		decoded = readBlockRequest(reader)
+	case kindBlockChunk:
+		decoded = readBlockChunk(reader)
+	case kindCallRequest:
+		decoded = readCallRequest(reader)
+	case kindCallReply:
+		decoded = readCallReply(reader)
+	case kindForwardedShares:
+		decoded = readForwardedShares(reader)
+	default:
+		reader.Failf("kind %d is unknown", kind)
+	}
+	if err := reader.Finish(); err != nil {
+		return nil, fmt.Errorf("decode relay message: %w", err)
+	}
+	return decoded, nil
+}
+
+func (q *blockRequest) appendTo(buffer []byte) []byte {
+	buffer = codec.AppendUint(append(buffer, kindBlockRequest), q.headHeight)
+	buffer = codec.AppendUint(buffer, q.firstHeight)
+	buffer = codec.AppendCount(buffer, len(q.knownHashes))
+	for _, hash := range q.knownHashes {
+		buffer = append(buffer, hash[:]...)
+	}
+	return codec.AppendCount(buffer, q.offset)
+}
+
+func readBlockRequest(reader *codec.Reader) *blockRequest {
+	request := &blockRequest{headHeight: reader.ReadUint(), firstHeight: reader.ReadUint()}
+	request.knownHashes = make([]ledger.Hash, reader.ReadCount("known hashes", ledger.FinalityDepth))
+	for index := range request.knownHashes {
+		reader.ReadFixed(request.knownHashes[index][:])
+	}
+	request.offset = readOffset(reader)
+	return request
+}
+
+func readOffset(reader *codec.Reader) int {
+	offset := reader.ReadUint()
+	if offset > ledger.BlockBytesMax {
+		reader.Failf("offset is %d, the maximum is %d", offset, ledger.BlockBytesMax)
+	}
+	return int(offset)
+}
+
+func (c *blockChunk) appendTo(buffer []byte) []byte {
+	buffer = codec.AppendBytes(append(buffer, kindBlockChunk), c.signedHead)
+	buffer = codec.AppendCount(append(buffer, c.blockHash[:]...), c.offset)
+	return codec.AppendBytes(codec.AppendBool(buffer, c.isLast), c.data)
+}
+
+func readBlockChunk(reader *codec.Reader) *blockChunk {
+	chunk := &blockChunk{signedHead: reader.ReadBytes("signed head", ledger.SignedHeaderBytesMax)}
+	reader.ReadFixed(chunk.blockHash[:])
+	chunk.offset = readOffset(reader)
+	chunk.isLast = reader.ReadBool()
+	chunk.data = reader.ReadBytes("chunk", chunkBytesMax)
+	if !chunk.isLast && len(chunk.data) != chunkBytesMax {
+		reader.Failf("a chunk before the last has %d bytes, expected %d", len(chunk.data), chunkBytesMax)
+	}
+	return chunk
+}
+
+func (q *callRequest) appendTo(buffer []byte) []byte {
+	buffer = codec.AppendUint(append(buffer, kindCallRequest, q.hopCount), q.id)
+	buffer = codec.AppendCount(append(buffer, q.Address[:]...), len(q.Transactions))
+	for _, signed := range q.Transactions {
+		buffer = codec.AppendBytes(buffer, signed.Encode())
+	}
+	return buffer
+}
+
+func readCallRequest(reader *codec.Reader) *callRequest {
+	request := &callRequest{hopCount: reader.ReadUint8(), id: reader.ReadUint()}
+	reader.ReadFixed(request.Address[:])
+	for range reader.ReadCount("transactions", cosign.BatchesMax) {
+		signed, err := ledger.DecodeSignedTransaction(reader.ReadBytes("transaction", MessageBytesMax))
+		if err != nil {
+			reader.Failf("%v", err)
+			break
+		}
+		request.Transactions = append(request.Transactions, signed)
+	}
+	return request
+}
+
+func (c *callReply) appendTo(buffer []byte) []byte {
+	buffer = codec.AppendUint(append(buffer, kindCallReply), c.id)
+	buffer = codec.AppendCount(buffer, len(c.Results))
+	for _, result := range c.Results {
+		buffer = codec.AppendBytes(buffer, result.Code[:min(len(result.Code), submitCodeBytesMax)])
+	}
+	buffer = codec.AppendBool(buffer, c.Account != nil)
+	if c.Account == nil {
+		return buffer
+	}
+	for lane := range ledger.LaneCount {
+		buffer = codec.AppendUint(buffer, c.Account.Sequences[lane])
+		buffer = codec.AppendUint(buffer, c.Account.PendingSequences[lane])
+	}
+	return codec.AppendUint(buffer, c.Account.AuthorityVersion)
+}
+
+func readCallReply(reader *codec.Reader) *callReply {
+	reply := &callReply{id: reader.ReadUint()}
+	for range reader.ReadCount("results", cosign.BatchesMax) {
+		code := reader.ReadString("code", submitCodeBytesMax)
+		reply.Results = append(reply.Results, ledger.SubmitResult{Code: ledger.SubmitCode(code)})
+	}
+	hasAccount := reader.ReadBool()
+	if !hasAccount {
+		return reply
+	}
+	reply.Account = new(ledger.Account)
+	for lane := range ledger.LaneCount {
+		reply.Account.Sequences[lane] = reader.ReadUint()
+		reply.Account.PendingSequences[lane] = reader.ReadUint()
+	}
+	reply.Account.AuthorityVersion = reader.ReadUint()
+	return reply
+}
+
+func (f *forwardedShares) appendTo(buffer []byte) []byte {
+	buffer = codec.AppendCount(append(buffer, kindForwardedShares), len(f.recipients))
+	for _, key := range f.recipients {
+		buffer = append(buffer, key[:]...)
+	}
+	return cosign.AppendShares(buffer, f.shares)
+}
+
+func readForwardedShares(reader *codec.Reader) *forwardedShares {
+	forwarded := &forwardedShares{recipients: make([]ledger.PublicKey, reader.ReadCount("recipients", recipientsMax))}
+	for index := range forwarded.recipients {
+		reader.ReadFixed(forwarded.recipients[index][:])
+	}
+	forwarded.shares = cosign.ReadShares(reader)
+	return forwarded
+}

@@ -1,0 +1,119 @@
+package controller
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/core/registry"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// stallMissedBlocks is the number of missed blocks that make a stall. Posted signatures repair the first.
+const stallMissedBlocks = 2
+
+// hasMissedBatch reports whether the head block could have included the oldest outstanding batch.
+func (c *Controller) hasMissedBatch(head *event.Block) bool {
+	batches := c.listSignableBatches()
+	if len(batches) == 0 || c.computeSigningHeight(batches[0]) >= head.Height {
+		return false
+	}
+	transferCount := len(batches[0].Payouts)
+	for _, executed := range head.Executed {
+		transferCount += len(executed.Payouts)
+	}
+	return transferCount <= ledger.TransfersPerBlockMax
+}
+
+// updateMissedBlocks counts the blocks in a row, up to the new head, that missed the oldest batch. The
+// blocks of a fork appear at once, so they count only toward a stall that has already begun. A
+// node may not have seen the orphaned blocks, so every node assumes the deepest fork.
+func (c *Controller) updateMissedBlocks(head *event.Block, startsBranch bool) {
+	excusedHeight := head.Height
+	switch {
+	case startsBranch && c.missedBlocks < stallMissedBlocks:
+		excusedHeight = head.Height + ledger.FinalityDepth
+	case c.hasMissedBatch(head):
+		excusedHeight = c.computeSigningHeight(c.listSignableBatches()[0])
+	}
+	c.excusedHeight = max(c.excusedHeight, excusedHeight)
+	c.missedBlocks = head.Height - min(head.Height, c.excusedHeight)
+}
+
+// GetSettlement reports whether custody pays as of the head block. It returns the zero value when this
+// controller cannot tell: while it syncs, and after a halt that other nodes may not share.
+func (c *Controller) GetSettlement() api.Settlement {
+	state := c.chain.State()
+	if c.state == Halted && state.Theft() != nil {
+		return api.Settlement{State: api.SettlementFrozen, Detail: "the exchange has halted after a theft from custody"}
+	}
+	if c.state != Live {
+		return api.Settlement{}
+	}
+	signers, evidence := state.Signers(), c.collectEvidence()
+	settlement := api.Settlement{
+		State:                api.SettlementPaying,
+		SignedBasisPoints:    protocol.MulDivFloor(evidence.weight, protocol.BasisPointsPerUnit, signers.Active().TotalWeight),
+		ThresholdBasisPoints: signers.Parameters()[protocol.ThresholdBasisPoints],
+		PriceStale:           signers.IsPriceStale(),
+	}
+	if batches := state.Payouts().Outstanding(); len(batches) > 0 {
+		settlement.OldestBatchAgeBlocks = c.chain.Head().Height - batches[0].Transaction.Anchor.Height
+	}
+	lacksThreshold := evidence.weight < signers.Active().Authority.Threshold
+	switch {
+	case state.IsCustodyFrozen():
+		settlement.State = api.SettlementFrozen
+	case lacksThreshold || c.missedBlocks >= stallMissedBlocks:
+		settlement.State = api.SettlementStalled
+	default:
+		return settlement
+	}
+	settlement.Detail = fmt.Sprintf("%s of the weight %s, ", formatPercent(settlement.SignedBasisPoints), evidence.predicate)
+	if !lacksThreshold {
+		settlement.Detail += "but the ledger has not executed the oldest batch"
+		return settlement
+	}
+	settlement.Detail += fmt.Sprintf("over %s is needed", formatPercent(settlement.ThresholdBasisPoints))
+	settlement.MissingSigners = evidence.missing
+	settlement.WithholdingSigners = evidence.withholding
+	return settlement
+}
+
+// signingEvidence is what the chain shows of the active set's signing.
+type signingEvidence struct {
+	// predicate says what the signers with weight do, and the missing ones do not.
+	predicate            string
+	weight               uint64
+	missing, withholding []ledger.Address
+}
+
+// collectEvidence uses the posts during a stall, if the rules record them, and otherwise the heartbeats.
+func (c *Controller) collectEvidence() signingEvidence {
+	signers := c.getRegistry()
+	hasPosts := signers.RecordsPosts() && c.missedBlocks >= stallMissedBlocks
+	evidence := signingEvidence{predicate: "sends heartbeats"}
+	if hasPosts {
+		evidence.predicate = "signs"
+	}
+	for _, operator := range signers.Operators() {
+		weight, health := signers.Active().GetWeight(operator.Owner), signers.GetHealth(operator)
+		if weight == 0 || signers.HasPosted(operator.Owner) || (!hasPosts && health != registry.Silent) {
+			evidence.weight += weight
+			continue
+		}
+		evidence.missing = append(evidence.missing, operator.Owner)
+		// A correct node posts once it has applied the first missed block, before it sends another heartbeat.
+		hasSeenMiss := operator.HeartbeatHeight-operator.LagBlocks > c.excusedHeight+1
+		if health == registry.Healthy && hasSeenMiss {
+			evidence.withholding = append(evidence.withholding, operator.Owner)
+		}
+	}
+	return evidence
+}
+
+func formatPercent(basisPoints uint64) string {
+	return strings.TrimSuffix(fmt.Sprintf("%d.%02d", basisPoints/100, basisPoints%100), ".00") + "%"
+}

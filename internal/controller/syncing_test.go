@@ -1,0 +1,145 @@
+package controller_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/controller"
+	"github.com/kaldera-market/kaldera/internal/core/replay"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+var conflictingCheckpoint = protocol.Checkpoint{Height: 1, StateHash: ledger.Hash{1}}
+
+func TestNodeWithoutALedgerHeightNeitherSignsNorReplays(t *testing.T) {
+	n := newSyncingNode(t, 0)
+	n.receiveAttestations(protocol.Checkpoint{}, 1, 2, 3, 4, 5, 6)
+	n.requireState(controller.Syncing)
+	require.Equal(t, false, n.GetStatus().IsReplaying)
+	require.Equal(t, api.Settlement{}, n.GetSettlement())
+}
+
+func TestObserverSendsNothing(t *testing.T) {
+	n := newLiveNode(t)
+	n.HandlePeerConnect(getSignerKey(1))
+	n.sealRefunds(1)
+	n.applyEmptyBlocks(ledger.FinalityDepth)
+	require.Equal(t, controller.Output{Finalized: []protocol.Checkpoint{n.Chain().Final()}}, n.TakeOutput())
+	require.Equal(t, true, n.GetIdentityKey() == nil)
+	require.Equal(t, getSignerKey(20), newSyncingNode(t, 20).GetIdentityKey().PublicKey())
+}
+
+func TestReplayingNodeSignsNothingUntilItIsBackAtTheLedgerHeight(t *testing.T) {
+	n := newLiveNode(t, 0)
+	blocks := n.applyEmptyBlocks(5)
+	correct, _ := n.GetCheckpoint(1)
+	corrupt := *n.genesis
+	corrupt.Allocations = nil
+	n.ReplaceChain(require.Value(replay.New(&corrupt)))
+	n.receiveAttestations(correct, 1, 2, 3, 4, 5, 6)
+	for _, block := range blocks[:3] {
+		n.requireState(controller.Live) // Only a final block is compared.
+		require.NoError(t, n.applyEncoded(block))
+	}
+	require.Equal(t, true, errors.Is(n.applyEncoded(blocks[3]), controller.ErrReplayRequired))
+	require.Equal(t, true, n.GetStatus().IsReplaying)
+	n.ReplaceChain(require.Value(replay.New(n.genesis)))
+	for _, block := range blocks {
+		n.requireState(controller.Syncing)
+		require.NoError(t, n.applyEncoded(block))
+	}
+	n.requireState(controller.Live)
+	require.Equal(t, controller.AgreementUnknown, n.ListPeers()[0].Agreement)
+}
+
+func TestSuspectedTheftStopsThePostAndTheHeartbeatInProgress(t *testing.T) {
+	n := newLiveNode(t, 0)
+	n.sealRefunds(1)
+	n.SetPrices(map[protocol.MarketID]uint64{0: 1})
+	heartbeatQuery := n.TakeOutput()
+	n.applyBlock()
+	postQuery := n.TakeOutput()
+	require.Equal(t, []bool{true, false}, []bool{n.SuspectTheft(), n.SuspectTheft()})
+	n.answerCalls(heartbeatQuery)
+	n.answerCalls(postQuery)
+	n.requireState(controller.Syncing)
+	require.Equal(t, 0, len(n.mempool))
+
+	n.ReplaceChain(n.Chain())
+	n.applyEmptyBlocks(1 + ledger.FinalityDepth)
+	require.Equal(t, []protocol.Checkpoint{n.Chain().Final()}, n.TakeOutput().Finalized)
+	n.requireState(controller.Live)
+}
+
+func TestNodeHaltedForTheftAttestsAndReportsFrozenCustody(t *testing.T) {
+	n := newLiveNode(t, 0)
+	blocks := [][]byte{n.applyBlock(n.producer.NewOperations(n.genesis.Custody.Address, protocol.NoOp{}))}
+	require.Equal(t, false, n.GetSettlement().State == api.SettlementFrozen)
+	blocks = append(blocks, n.applyEmptyBlocks(ledger.FinalityDepth)...)
+	n.ReplaceChain(require.Value(replay.New(n.genesis)))
+	for _, block := range blocks {
+		require.NoError(t, n.applyEncoded(block))
+	}
+	_, isSigned := n.GetAttestor().SignCheckpoint(n.Chain().Final())
+	require.Equal(t, []bool{true, false, false}, []bool{isSigned, n.SuspectTheft(), n.GetStatus().IsReplaying})
+	require.Equal(t, api.SettlementFrozen, n.GetSettlement().State)
+}
+
+func TestOrphanedBlocksAreNeitherFinalizedNorKnown(t *testing.T) {
+	n := newLiveNode(t, 0)
+	n.applyEmptyBlocks(2)
+	n.producer.Fork(2)
+	n.applyBlock()
+	_, isHeadKnown := n.GetCheckpoint(1)
+	_, isOrphanKnown := n.GetCheckpoint(2)
+	require.Equal(t, []bool{true, false}, []bool{isHeadKnown, isOrphanKnown})
+	n.applyEmptyBlocks(2)
+	require.Equal(t, []protocol.Checkpoint{n.Chain().Final()}, n.TakeOutput().Finalized)
+}
+
+func TestGapHaltsNobodyAfterAForkHasRemovedTheUpgrade(t *testing.T) {
+	n := newLiveNode(t)
+	vote := protocol.Vote{Parameter: protocol.RulesVersion, Value: protocol.SupportedRulesVersion + 1, ActivationHeight: 2}
+	for _, operator := range n.genesis.Operators {
+		n.mempool = append(n.mempool, n.producer.NewOperations(operator.Owner, vote),
+			n.producer.NewOperations(operator.SigningKey.Address(), protocol.AnnounceSupport{RulesVersion: vote.Value}))
+	}
+	n.applyEmptyBlocks(2)
+	n.producer.Fork(2)
+	first, second, third := n.producer.Produce(), n.producer.Produce(), n.producer.Produce()
+	require.Equal(t, true, errors.Is(n.applyEncoded(second), replay.ErrUnknownParent))
+	require.NoError(t, n.applyEncoded(first))
+	require.Equal(t, true, errors.Is(n.applyEncoded(third), replay.ErrGap))
+}
+
+func TestAttestationsOfAForgottenBlockProveNothing(t *testing.T) {
+	n := newLiveNode(t, 0)
+	n.applyEmptyBlocks(4_097)
+	n.receiveAttestations(conflictingCheckpoint, 1, 2, 3, 4, 5, 6)
+	n.requireState(controller.Live)
+}
+
+func TestOnlyTheOldest64EarlyAttestationsAreCompared(t *testing.T) {
+	n := newLiveNode(t, 0)
+	for height := range uint64(70) {
+		n.receiveAttestations(protocol.Checkpoint{Height: 1 + height}, 1)
+	}
+	n.applyEmptyBlocks(80)
+	require.Equal(t, 64, n.ListPeers()[0].ComparedHeight)
+	require.Equal(t, 70, n.GetCounters().MessagesReceived)
+}
+
+func TestOnlyTheLatest64ConflictsOfAPeerCount(t *testing.T) {
+	for laterCount, expected := range map[int]controller.State{63: controller.Syncing, 64: controller.Live} {
+		n := newLiveNode(t, 0)
+		n.applyEmptyBlocks(4)
+		n.receiveAttestations(conflictingCheckpoint, 1)
+		n.receiveAttestations(protocol.Checkpoint{Height: 2}, slices.Repeat([]int{1}, laterCount)...)
+		n.receiveAttestations(conflictingCheckpoint, 2, 3, 4, 5, 6)
+		n.requireState(expected)
+	}
+}
