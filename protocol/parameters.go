@@ -9,7 +9,7 @@ import (
 
 const (
 	// SupportedRulesVersion is the newest rules version that this software implements.
-	SupportedRulesVersion = 2
+	SupportedRulesVersion = 3
 	// SignersMax is the largest signer set.
 	SignersMax = 100
 	// LagBlocksLimit is the largest value of the LagBlocksMax parameter.
@@ -86,8 +86,7 @@ const (
 	ParameterCount
 )
 
-// A chain that starts under rules version 1 takes the default of each later parameter when it
-// activates version 2. Those defaults are therefore part of the rules and must never change.
+// parameterSpecs holds each parameter's range and vote rule, and its default in a new genesis.
 var parameterSpecs = [ParameterCount]struct {
 	name                             string
 	defaultValue, valueMin, valueMax uint64
@@ -116,7 +115,7 @@ var parameterSpecs = [ParameterCount]struct {
 	AdmissionBasisPoints:       {"admission_basis_points", 1_000, 0, BasisPointsPerUnit, notAboveGenesis},
 	FreezeBlocks:               {"freeze_blocks", 1_200, 10, blocksMax, notAboveGenesis},
 	AccountsMax:                {"accounts_max", 2_000_000, 1, 1 << 30, notAboveGenesis},
-	OrdersMax:                  {"orders_max", 3_000_000, 1, 1 << 30, notAboveGenesis},
+	OrdersMax:                  {"orders_max", 250_000, 1, 1 << 30, notAboveGenesis},
 	SnapshotIntervalBlocks:     {"snapshot_interval_blocks", 1_000, 1, blocksMax, notAboveGenesis},
 	SnapshotIntervalOperations: {"snapshot_interval_operations", 500_000, 1, 1 << 40, notAboveGenesis},
 	CheckpointIntervalBlocks:   {"checkpoint_interval_blocks", 10, 1, blocksMax, notAboveGenesis},
@@ -186,5 +185,6 @@ func (p *Parameters) UnmarshalJSON(encoded []byte) error {
 	if len(values) > 0 {
 		return fmt.Errorf("parameter %.40q is unknown in rules version %d", slices.Sorted(maps.Keys(values))[0], p[RulesVersion])
 	}
+	p.ResetUndefined()
 	return nil
 }

@@ -12,8 +12,22 @@ func (p *Parameters) CountDefined() Parameter {
 	return ParameterCount
 }
 
-// ResetUndefined gives each parameter that p's rules version does not define its default value.
+// upgradeValuesV1 holds the value that each later parameter takes when a chain leaves rules version 1.
+// These values are part of the rules and must never change.
+var upgradeValuesV1 = Parameters{
+	SuspensionBasisPoints:      1_000,
+	NoticeBlocks:               28_800,
+	AdmissionBasisPoints:       1_000,
+	FreezeBlocks:               1_200,
+	AccountsMax:                2_000_000,
+	OrdersMax:                  3_000_000,
+	SnapshotIntervalBlocks:     1_000,
+	SnapshotIntervalOperations: 500_000,
+	CheckpointIntervalBlocks:   10,
+	WeightMax:                  0,
+}
+
+// ResetUndefined gives each parameter that p's rules version does not define the value that an upgrade gives it.
 func (p *Parameters) ResetUndefined() {
-	defaults := NewDefaultParameters()
-	copy(p[p.CountDefined():], defaults[p.CountDefined():])
+	copy(p[p.CountDefined():], upgradeValuesV1[p.CountDefined():])
 }

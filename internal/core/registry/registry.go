@@ -121,15 +121,14 @@ func (r *Registry) BeginBlock(parentStateHash ledger.Hash) (*Registry, error) {
 			ErrUpgradeRequired, next.height, version, protocol.SupportedRulesVersion)
 	}
 	if next.getRules() != r.getRules() {
-		next.getRules().initialize(&next)
-		next.isPriceStale = r.getRules().lacksPriceQuorum(r)
+		r.getRules().migrateState(r, &next)
 	}
 	return &next, nil
 }
 
 // Apply executes an operator operation. Unless it returns ReasonNone, nothing has changed.
 func (r *Registry) Apply(sender ledger.Address, operation protocol.Operation, balances Balances) protocol.Reason {
-	reason := r.getRules().screenOperation(r, sender, operation)
+	reason := r.getRules().validateOperation(r, sender, operation)
 	if reason != protocol.ReasonNone {
 		return reason
 	}

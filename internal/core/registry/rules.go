@@ -10,8 +10,10 @@ import (
 type rules interface {
 	// initialize derives the version's own state, at the genesis or at the version's activation.
 	initialize(r *Registry)
-	// screenOperation sees every operation first, and returns a reason if the version does not define it.
-	screenOperation(r *Registry, sender ledger.Address, operation protocol.Operation) protocol.Reason
+	// migrateState prepares next, the first block of a later rules version. previous is its parent.
+	migrateState(previous, next *Registry)
+	// validateOperation sees every operation first, and returns a reason if the version does not define it.
+	validateOperation(r *Registry, sender ledger.Address, operation protocol.Operation) protocol.Reason
 	// canPass reports whether a vote on a parameter is valid, and may still pass in this block.
 	canPass(r *Registry, vote protocol.Vote) bool
 	canActivateVersion(r *Registry, version uint64) bool
@@ -44,11 +46,17 @@ type rules interface {
 type currentRules struct{}
 
 func (r *Registry) getRules() rules {
-	if r.parameters[protocol.RulesVersion] == 1 {
+	switch r.parameters[protocol.RulesVersion] {
+	case 1:
 		return rulesV1{}
+	case 2:
+		return rulesV2{}
+	default:
+		return currentRules{}
 	}
-	return currentRules{}
 }
+
+func (currentRules) migrateState(_, _ *Registry) {}
 
 // initialize keeps the elected bonds and drops every other decision, since earlier rules made it with
 // a smaller quorum or without notice. An outstanding rotation is on its way to the ledger and stays.
@@ -74,7 +82,7 @@ func (currentRules) initialize(r *Registry) {
 	r.shortfallBlocks = 0
 }
 
-func (currentRules) screenOperation(_ *Registry, _ ledger.Address, operation protocol.Operation) protocol.Reason {
+func (currentRules) validateOperation(_ *Registry, _ ledger.Address, operation protocol.Operation) protocol.Reason {
 	if _, lacksAmount := operation.(protocol.Approve); lacksAmount {
 		return protocol.ReasonInvalidAmount
 	}

@@ -17,7 +17,12 @@ func (rulesV1) initialize(r *Registry) {
 	}
 }
 
-func (rulesV1) screenOperation(r *Registry, sender ledger.Address, operation protocol.Operation) protocol.Reason {
+func (v rulesV1) migrateState(previous, next *Registry) {
+	next.getRules().initialize(next)
+	next.isPriceStale = v.lacksPriceQuorum(previous)
+}
+
+func (rulesV1) validateOperation(r *Registry, sender ledger.Address, operation protocol.Operation) protocol.Reason {
 	switch operation := operation.(type) {
 	case protocol.Bond, protocol.Unbond, protocol.SetSigningKey, protocol.Approve, protocol.Vote,
 		protocol.ClaimFees, protocol.SetEndpoint, protocol.PriceFeed:
