@@ -88,6 +88,8 @@ type Error struct {
 	Title  string `json:"title"`
 	Code   string `json:"code" example:"not_found"`
 	Detail string `json:"detail"`
+	// RetryAfterMs is random within a range, so that refused clients do not return together.
+	RetryAfterMs uint64 `json:"retry_after_ms,omitempty" doc:"With status 429 or 503: the Retry-After header before it is rounded up."`
 }
 
 func (e *Error) Error() string { return e.Detail }

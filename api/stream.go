@@ -21,6 +21,9 @@ const (
 	TopicBookPrefix    = "book:"
 	TopicTradesPrefix  = "trades:"
 	TopicAccountPrefix = "account:"
+	// TopicTransactionPrefix precedes a transaction id. Each update is the whole state, so the topic has neither
+	// cursors nor rollbacks. The first update follows the subscription at once.
+	TopicTransactionPrefix = "transaction:"
 )
 
 // The values of StreamRequest.Type.
@@ -65,10 +68,11 @@ type StreamMessage struct {
 
 	Block *Block `json:"block,omitempty"`
 	// Book holds, in an update, only the changed levels. A quantity of zero removes a level.
-	Book    *Levels        `json:"book,omitempty"`
-	Trades  []Trade        `json:"trades,omitempty"`
-	Account *AccountEvents `json:"account,omitempty"`
-	Error   *Error         `json:"error,omitempty"`
+	Book        *Levels              `json:"book,omitempty"`
+	Trades      []Trade              `json:"trades,omitempty"`
+	Account     *AccountEvents       `json:"account,omitempty"`
+	Transaction *TransactionProgress `json:"transaction,omitempty"`
+	Error       *Error               `json:"error,omitempty"`
 }
 
 // AccountEvents is what one block did to one account. Each list is in execution order.
