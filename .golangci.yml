@@ -40,7 +40,7 @@ linters:
       rules:
         no-clock-or-io:
           files:
-            - "**/{codec,ledger,protocol}/*.go"
+            - "**/{codec,ledger,ledger/shard,protocol}/*.go"
             - "**/internal/{core,controller}/**"
             - "!**/*test/*.go"
             - "!$test"
@@ -54,7 +54,7 @@ linters:
             - { pkg: crypto/rand, desc: the deterministic core has no randomness }
         public-layer:
           files:
-            - "**/{api,client,codec,keyfile,ledger,ledger/ledgerapi,ledger/ledgerhttp,protocol}/*.go"
+            - "**/{api,client,codec,keyfile,ledger,ledger/ledgerapi,ledger/ledgerhttp,ledger/shard,protocol}/*.go"
             - "**/{examples,tools}/**/*.go"
             - "!$test"
           list-mode: lax
@@ -85,6 +85,7 @@ linters:
             - github.com/kaldera-market/kaldera/internal/core
             - github.com/kaldera-market/kaldera/internal/controller
             - github.com/kaldera-market/kaldera/internal/util/backoff
+            - github.com/kaldera-market/kaldera/ledger/shard
         utility-layer:
           files: ["**/internal/util/**", "!$test"]
           list-mode: lax

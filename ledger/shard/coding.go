@@ -1,0 +1,112 @@
+package shard
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/klauspost/compress/zstd"
+	"github.com/klauspost/reedsolomon"
+
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+// dataBytesTarget is the shard size above which each owner gets several shards, so that it forwards
+// the first while it receives the next.
+const dataBytesTarget = 16 << 10
+
+// The constructors fail only for an invalid option.
+var (
+	compressor, _   = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(2))
+	decompressor, _ = zstd.NewReader(nil, zstd.WithDecodeAllCapLimit(true))
+)
+
+// Set holds all shards of one block. It is immutable, and takes about twice the compressed block's size.
+type Set struct {
+	Manifest *Manifest
+	data     [][]byte
+	tree     merkleTree
+}
+
+// EncodeBlock splits an encoded block, which producer signed, among the keys of owners.
+func EncodeBlock(chainID ledger.ChainID, producer *ledger.PrivateKey, encoded []byte, owners *ledger.Authority) (*Set, error) {
+	if err := owners.Validate(); err != nil {
+		return nil, fmt.Errorf("shard owners: %w", err)
+	}
+	payload := compressor.EncodeAll(encoded, nil)
+	ownerCount := len(owners.Keys)
+	shardsPerOwner := min(divideRoundingUp(2*len(payload), ownerCount*dataBytesTarget), CountMax/ownerCount)
+	manifest := &Manifest{
+		SignedHeader: bytes.Clone(ledger.CutSignedHeader(encoded)),
+		BlockBytes:   len(encoded), PayloadBytes: len(payload), ShardCount: max(2, ownerCount*shardsPerOwner),
+	}
+	for _, owner := range owners.Keys {
+		manifest.Owners = append(manifest.Owners, ComputeOwnerID(owner.Key))
+	}
+	set, err := encodePayload(manifest, payload)
+	if err != nil {
+		return nil, err
+	}
+	manifest.Root = set.tree[1]
+	manifest.Signature = producer.Sign(manifest.computeDigest(chainID))
+	return set, nil
+}
+
+// RebuildSet returns the shards of an encoded block under its existing manifest. It fails if the
+// producer's compressor gave other output than the local one.
+func RebuildSet(manifest *Manifest, encoded []byte) (*Set, error) {
+	set, err := encodePayload(manifest, compressor.EncodeAll(encoded, nil))
+	if err == nil && set.tree[1] != manifest.Root {
+		return nil, fmt.Errorf("the block's shards have root %s, but the manifest names %s", set.tree[1], manifest.Root)
+	}
+	return set, err
+}
+
+func encodePayload(manifest *Manifest, payload []byte) (*Set, error) {
+	coder, err := newCoder(manifest)
+	if err != nil {
+		return nil, err
+	}
+	data, err := coder.Split(payload)
+	if err != nil {
+		return nil, err
+	}
+	if err := coder.Encode(data); err != nil {
+		return nil, err
+	}
+	return &Set{Manifest: manifest, data: data, tree: buildTree(data)}, nil
+}
+
+func newCoder(manifest *Manifest) (reedsolomon.Encoder, error) {
+	requiredCount := manifest.CountRequiredShards()
+	return reedsolomon.New(requiredCount, manifest.ShardCount-requiredCount, reedsolomon.WithCauchyMatrix(), reedsolomon.WithInversionCache(false))
+}
+
+// GetUpdate returns the shard at index with its manifest. index must be below Manifest.ShardCount.
+func (s *Set) GetUpdate(index int) Update {
+	return Update{Manifest: s.Manifest, Shard: &Shard{Index: index, Data: s.data[index], Proof: s.tree.buildProof(index)}}
+}
+
+// AssembleBlock returns the encoded block from at least CountRequiredShards distinct shards that passed
+// VerifyShard. It skips nil entries. The caller verifies the result like any other block.
+func (m *Manifest) AssembleBlock(shards []*Shard) ([]byte, error) {
+	coder, err := newCoder(m)
+	if err != nil {
+		return nil, err
+	}
+	data := make([][]byte, m.ShardCount)
+	for _, shard := range shards {
+		if shard != nil {
+			data[shard.Index] = shard.Data
+		}
+	}
+	if err := coder.ReconstructData(data); err != nil {
+		return nil, fmt.Errorf("reconstruct the shards of root %s: %w", m.Root, err)
+	}
+	payload := slices.Concat(data[:m.CountRequiredShards()]...)[:m.PayloadBytes]
+	encoded, err := decompressor.DecodeAll(payload, make([]byte, 0, m.BlockBytes))
+	if err != nil {
+		return nil, fmt.Errorf("decompress the payload of root %s into %d bytes: %w", m.Root, m.BlockBytes, err)
+	}
+	return encoded, nil
+}

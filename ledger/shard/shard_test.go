@@ -1,0 +1,111 @@
+package shard_test
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/shard"
+)
+
+const chainID = "shard-test"
+
+var producer = ledger.NewPrivateKey([32]byte{1})
+
+// encodeRandomBlock returns a signed header followed by sizeBytes of incompressible data, and its shards.
+func encodeRandomBlock(t testing.TB, sizeBytes, ownerCount int) ([]byte, *shard.Set) {
+	body := make([]byte, sizeBytes)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(body)
+	encoded := append((&ledger.Block{Header: ledger.Header{Height: 7}}).Sign(chainID, producer), body...)
+	owners := &ledger.Authority{Threshold: 1}
+	for index := range ownerCount {
+		owners.Keys = append(owners.Keys, ledger.WeightedKey{Key: ledger.PublicKey{byte(index)}, Weight: uint64(1 + index*index)})
+	}
+	set, err := shard.EncodeBlock(chainID, producer, encoded, owners)
+	require.NoError(t, err)
+	return encoded, set
+}
+
+func TestAnyHalfOfTheShardsRebuildsTheBlock(t *testing.T) {
+	for _, size := range []struct{ blockBytes, ownerCount int }{
+		{0, 1}, {0, 128}, {shard.BlockBytesMin, 25}, {1 << 20, 3}, {4 << 20, 100}, {ledger.BlockBytesMax, 86},
+	} {
+		encoded, set := encodeRandomBlock(t, size.blockBytes, size.ownerCount)
+		manifest := set.Manifest
+		var shards []*shard.Shard
+		for _, index := range rand.New(rand.NewPCG(1, 2)).Perm(manifest.ShardCount)[:manifest.CountRequiredShards()] {
+			update, err := shard.DecodeUpdate(set.GetUpdate(index).AppendTo(nil))
+			require.NoError(t, err)
+			require.Equal(t, update.Manifest.Equal(manifest), true)
+			require.NoError(t, manifest.VerifyShard(update.Shard))
+			shards = append(shards, update.Shard)
+		}
+		if _, err := manifest.AssembleBlock(shards[1:]); err == nil {
+			t.Errorf("%+v: AssembleBlock accepted %d of %d shards", size, len(shards)-1, manifest.ShardCount)
+		}
+		assembled, err := manifest.AssembleBlock(shards)
+		require.NoError(t, err)
+		require.Equal(t, bytes.Equal(assembled, encoded), true)
+	}
+}
+
+func TestEncodingIsDeterministicAndIgnoresWeights(t *testing.T) {
+	encoded, first := encodeRandomBlock(t, 1<<20, 25)
+	_, second := encodeRandomBlock(t, 1<<20, 25)
+	require.Equal(t, first.Manifest.Equal(second.Manifest), true)
+	for index := range byte(25) {
+		require.Equal(t, len(first.Manifest.ListOwnedIndexes(ledger.PublicKey{index})), first.Manifest.ShardCount/25)
+	}
+	_, err := shard.RebuildSet(first.Manifest, encoded)
+	require.NoError(t, err)
+	if _, err := shard.RebuildSet(first.Manifest, encoded[1:]); err == nil {
+		t.Error("RebuildSet accepted another block")
+	}
+}
+
+func verifyEncodedShard(encoded []byte) bool {
+	update, err := shard.DecodeUpdate(encoded)
+	if err != nil || update.Shard == nil || update.Manifest.VerifyShard(update.Shard) != nil {
+		return false
+	}
+	_, err = update.Manifest.Verify(chainID, producer.PublicKey())
+	return err == nil
+}
+
+func TestEveryByteOfAShardIsAuthenticated(t *testing.T) {
+	_, set := encodeRandomBlock(t, 100, 5)
+	encoded := set.GetUpdate(2).AppendTo(nil)
+	require.Equal(t, verifyEncodedShard(encoded), true)
+	for offset := range encoded {
+		corrupted := slices.Clone(encoded)
+		corrupted[offset] ^= 1
+		if verifyEncodedShard(corrupted) {
+			t.Errorf("a shard with a flipped bit at offset %d passed verification", offset)
+		}
+	}
+}
+
+func TestDecompressionStopsAtTheManifestBlockSize(t *testing.T) {
+	_, set := encodeRandomBlock(t, 1000, 2)
+	manifest := *set.Manifest
+	manifest.BlockBytes--
+	if _, err := manifest.AssembleBlock([]*shard.Shard{set.GetUpdate(1).Shard}); err == nil {
+		t.Errorf("AssembleBlock returned more than %d bytes", manifest.BlockBytes)
+	}
+}
+
+func FuzzDecodeUpdate(f *testing.F) {
+	encoded, set := encodeRandomBlock(f, 100, 5)
+	for _, update := range []shard.Update{{Block: encoded}, {Manifest: set.Manifest}, set.GetUpdate(4)} {
+		f.Add(update.AppendTo(nil))
+	}
+	f.Fuzz(func(t *testing.T, input []byte) {
+		verifyEncodedShard(input)
+		if update, err := shard.DecodeUpdate(input); err == nil && !bytes.Equal(update.AppendTo(nil), input) {
+			t.Errorf("input %x has a second encoding", input)
+		}
+	})
+}
