@@ -13,6 +13,8 @@ const (
 	StreamPath = "/v1/stream"
 	// StreamBookDepth is the number of levels on each side that a book topic maintains.
 	StreamBookDepth = 50
+	// OverviewTradeCount caps Overview.Trades.
+	OverviewTradeCount = 20
 )
 
 // The topics. A market symbol or an address follows a prefix, as in "book:KAL/COIN".
@@ -24,6 +26,13 @@ const (
 	// TopicTransactionPrefix precedes a transaction id. Each update is the whole state, so the topic has neither
 	// cursors nor rollbacks. The first update follows the subscription at once.
 	TopicTransactionPrefix = "transaction:"
+)
+
+// The value topics. Each sends a MessageSnapshot after subscribing and whenever its content changes, and ignores a cursor.
+const (
+	TopicStatus         = "status"
+	TopicRules          = "rules"
+	TopicOverviewPrefix = "overview:"
 )
 
 // The values of StreamRequest.Type.
@@ -46,7 +55,7 @@ const (
 	MessageSubscribed   = "subscribed"
 	MessageUnsubscribed = "unsubscribed"
 	// MessageSnapshot replaces the client's book. One precedes the first update of a book topic,
-	// also after a rollback.
+	// also after a rollback. In a value topic, it replaces the previous value.
 	MessageSnapshot = "snapshot"
 	// MessageUpdate holds all that block Height changed in the topic.
 	MessageUpdate = "update"
@@ -73,6 +82,23 @@ type StreamMessage struct {
 	Account     *AccountEvents       `json:"account,omitempty"`
 	Transaction *TransactionProgress `json:"transaction,omitempty"`
 	Error       *Error               `json:"error,omitempty"`
+
+	Status   *Status   `json:"status,omitempty"`
+	Rules    *Rules    `json:"rules,omitempty"`
+	Overview *Overview `json:"overview,omitempty"`
+}
+
+// Rules holds what votes and price feeds change.
+type Rules struct {
+	Parameters map[string]string `json:"parameters" doc:"The current integer value of each parameter, by name."`
+	Markets    []Market          `json:"markets"`
+}
+
+// Overview is what a trading screen shows beside a market's book. Its size does not depend on the traffic.
+type Overview struct {
+	Tickers []Ticker          `json:"tickers" doc:"One for every market."`
+	Trades  []Trade           `json:"trades" doc:"The market's last 20 trades, newest first."`
+	Candles map[string]Candle `json:"candles" doc:"The market's newest candle of each interval."`
 }
 
 // AccountEvents is what one block did to one account. Each list is in execution order.

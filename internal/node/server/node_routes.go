@@ -54,11 +54,17 @@ func (s *Server) registerProbe(tag string, route operation, isPassing func(api.H
 }
 
 func (s *Server) getStatus(ctx context.Context, _ *struct{}) (api.Status, error) {
+	status := s.renderStatus()
+	status.ProxyWarning = getClient(ctx).proxyWarning
+	return status, nil
+}
+
+func (s *Server) renderStatus() api.Status {
 	node := s.getNodeStatus()
 	status := api.Status{
 		State: node.State, AsOf: node.newAsOf(node.Head, node.Final.Height), StateHash: node.Head.StateHash,
 		LedgerHeight: node.LedgerHeight, SigningKey: node.SigningKey, Signing: node.Signing,
-		Settlement: node.Settlement, ProxyWarning: getClient(ctx).proxyWarning,
+		Settlement:    node.Settlement,
 		Detail:        cmp.Or(node.describeStaleness(), node.Detail),
 		HistoryHeight: s.getHistoryHeight(), History: s.history.GetCoverage(), Halt: node.Halt, Version: s.options.Version,
 	}
@@ -67,7 +73,7 @@ func (s *Server) getStatus(ctx context.Context, _ *struct{}) (api.Status, error)
 			status.PeerCount++
 		}
 	}
-	return status, nil
+	return status
 }
 
 func (s *Server) getNetwork(ctx context.Context, input *HeightInput) (api.Network, error) {

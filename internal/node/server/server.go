@@ -151,6 +151,7 @@ func (s *Server) Run(ctx context.Context, listener net.Listener) error {
 	group.Go(func() { s.options.Gate.Run(ctx, s.resumed.Send) })
 	group.Go(func() { s.confirmHeights(ctx) })
 	group.Go(func() { s.history.Run(ctx) })
+	group.Go(func() { s.hub.PublishValues(ctx, s.readStreamValue) })
 	return httpserve.ServeWithLimit(ctx, listener, http.HandlerFunc(s.serveRequest), s.limits.getConnectionLimit)
 }
 

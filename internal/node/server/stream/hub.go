@@ -6,6 +6,7 @@ import (
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/node/history"
 	"github.com/kaldera-market/kaldera/internal/node/server/render"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -30,6 +31,8 @@ type Hub struct {
 	restored chan struct{}
 	// advanced is closed and replaced after each block.
 	advanced chan struct{}
+	// valuesOutdated wakes PublishValues.
+	valuesOutdated wait.Signal
 	// channels holds the topics that have subscribers, by name.
 	channels map[string]*channel
 	// scheduled holds the subscribers whose queues wait for deliverNext.
@@ -43,20 +46,22 @@ type channel struct {
 	// quietBlocks counts the blocks since the last message.
 	quietBlocks int
 	// book is nil while the subscribers of a book topic need a snapshot.
-	book *book
+	book  *book
+	value value
 }
 
 // NewHub returns a hub at the start block of genesis.
 func NewHub(genesis *protocol.Genesis, readDepth DepthReader, replay Replayer) *Hub {
 	return &Hub{
-		replay:      replay,
-		readDepth:   readDepth,
-		catalog:     &genesis.Catalog,
-		startHeight: genesis.Start.Height,
-		renderer:    render.Renderer{Catalog: &genesis.Catalog, ChainID: genesis.ChainID, FinalHeight: genesis.Start.Height},
-		window:      window{base: genesis.Start},
-		advanced:    make(chan struct{}),
-		channels:    make(map[string]*channel),
+		replay:         replay,
+		readDepth:      readDepth,
+		catalog:        &genesis.Catalog,
+		startHeight:    genesis.Start.Height,
+		renderer:       render.Renderer{Catalog: &genesis.Catalog, ChainID: genesis.ChainID, FinalHeight: genesis.Start.Height},
+		window:         window{base: genesis.Start},
+		advanced:       make(chan struct{}),
+		valuesOutdated: wait.NewSignal(),
+		channels:       make(map[string]*channel),
 	}
 }
 
@@ -69,6 +74,9 @@ func (h *Hub) PublishRecords(records *history.Records) {
 	head := &block{Records: records, renderer: h.renderer, updates: make(map[string][]byte)}
 	h.window.addBlock(head)
 	for _, channel := range h.channels {
+		if channel.isValue() {
+			continue
+		}
 		channel.quietBlocks++
 		if channel.prefix == api.TopicBookPrefix {
 			h.refreshBook(channel)
@@ -80,6 +88,7 @@ func (h *Hub) PublishRecords(records *history.Records) {
 				encodeMessage(channel.newMessage(api.MessageProgress, head.getRef(), h.renderer.FinalHeight)))
 		}
 	}
+	h.valuesOutdated.Send()
 	close(h.advanced)
 	h.advanced = make(chan struct{})
 }
@@ -91,7 +100,7 @@ func (h *Hub) rewindTo(parent ledger.BlockRef) {
 	}
 	if known, _ := h.window.findRef(parent.Height); known == parent && parent.Height >= h.renderer.FinalHeight {
 		for _, channel := range h.channels {
-			if h.isAheadOfWindow(channel) {
+			if channel.isValue() || h.isAheadOfWindow(channel) {
 				continue
 			}
 			h.broadcastMessage(channel, encodeMessage(channel.newMessage(api.MessageRollback, parent, h.renderer.FinalHeight)))

@@ -18,7 +18,7 @@ const (
 // subscribe adds a subscription that starts after cursor or, if cursor is empty, after the head.
 func (h *Hub) subscribe(ctx context.Context, s *subscriber, t topic, cursor string) error {
 	var seen *ledger.BlockRef
-	if cursor != "" && t.prefix != api.TopicBookPrefix {
+	if cursor != "" && t.prefix != api.TopicBookPrefix && !t.isValue() {
 		parsed, err := api.ParseStreamCursor(cursor)
 		if err != nil {
 			return err
@@ -103,10 +103,15 @@ func (h *Hub) addSubscription(s *subscriber, t topic) {
 		h.channels[t.name] = target
 	}
 	target.subscribers[s], s.channels[t.name] = struct{}{}, target
-	if target.book != nil {
+	switch {
+	case target.book != nil:
 		h.queueMessage(s, target.book.getSnapshot(h.renderer, t))
-	} else if t.prefix == api.TopicBookPrefix {
+	case t.prefix == api.TopicBookPrefix:
 		h.refreshBook(target)
+	case target.value.snapshot != nil:
+		h.queueMessage(s, target.value.snapshot)
+	case t.isValue():
+		h.valuesOutdated.Send()
 	}
 }
 

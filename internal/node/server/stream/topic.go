@@ -22,18 +22,22 @@ type topic struct {
 func parseTopic(catalog *protocol.Catalog, text string) (topic, error) {
 	split := strings.IndexByte(text, ':') + 1
 	switch prefix, subject := text[:split], text[split:]; {
-	case text == api.TopicBlocks:
+	case text == api.TopicBlocks || text == api.TopicStatus || text == api.TopicRules:
 		return topic{name: text, prefix: text}, nil
-	case prefix == api.TopicBookPrefix || prefix == api.TopicTradesPrefix:
+	case prefix == api.TopicBookPrefix || prefix == api.TopicTradesPrefix || prefix == api.TopicOverviewPrefix:
 		market, err := render.ParseMarket(catalog, subject)
 		return topic{name: prefix + catalog.FormatMarket(market), prefix: prefix, market: market}, err
 	case prefix == api.TopicAccountPrefix:
 		owner, err := ledger.ParseAddress(subject)
 		return topic{name: strings.ToLower(text), prefix: prefix, owner: owner}, err
 	default:
-		return topic{}, fmt.Errorf("topic %.80q is unknown, expected blocks, book:MARKET, trades:MARKET or account:ADDRESS",
-			text)
+		return topic{}, fmt.Errorf(
+			"topic %.80q is unknown, expected blocks, book:MARKET, trades:MARKET, overview:MARKET, account:ADDRESS, status or rules", text)
 	}
+}
+
+func (t topic) isValue() bool {
+	return t.prefix == api.TopicStatus || t.prefix == api.TopicRules || t.prefix == api.TopicOverviewPrefix
 }
 
 // newMessage returns a message of t whose cursor resumes after block.

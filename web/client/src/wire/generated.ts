@@ -625,6 +625,16 @@ export interface components {
       first_transaction_id: string;
       transaction_count: number;
     };
+    Overview: {
+      /** @description The market's newest candle of each interval. */
+      candles: {
+        [key: string]: components["schemas"]["Candle"];
+      };
+      /** @description One for every market. */
+      tickers: components["schemas"]["Ticker"][];
+      /** @description The market's last 20 trades, newest first. */
+      trades: components["schemas"]["Trade"][];
+    };
     PageAttestation: {
       block_hash: string;
       /** @description Whether the block at height is final. */
@@ -966,6 +976,13 @@ export interface components {
       /** @description Later blocks may exist: the node lags or cannot reach the ledger. */
       stale?: boolean;
     };
+    Rules: {
+      markets: components["schemas"]["Market"][];
+      /** @description The current integer value of each parameter, by name. */
+      parameters: {
+        [key: string]: string;
+      };
+    };
     Settlement: {
       /** @example 60% of the weight signs, over 70% is needed */
       detail?: string;
@@ -1077,6 +1094,9 @@ export interface components {
       error?: components["schemas"]["Error"];
       final_height: number;
       height: number;
+      overview?: components["schemas"]["Overview"];
+      rules?: components["schemas"]["Rules"];
+      status?: components["schemas"]["Status"];
       topic: string;
       trades?: components["schemas"]["Trade"][];
       /** @enum {string} */
@@ -1231,6 +1251,7 @@ export type OperatorLookup = components["schemas"]["OperatorLookup"];
 export type Order = components["schemas"]["Order"];
 export type OrderLookup = components["schemas"]["OrderLookup"];
 export type Outflow = components["schemas"]["Outflow"];
+export type Overview = components["schemas"]["Overview"];
 export type PageAttestation = components["schemas"]["PageAttestation"];
 export type PageBlock = components["schemas"]["PageBlock"];
 export type PageCandle = components["schemas"]["PageCandle"];
@@ -1251,6 +1272,7 @@ export type Queue = components["schemas"]["Queue"];
 export type Reason = components["schemas"]["Reason"];
 export type Rejection = components["schemas"]["Rejection"];
 export type Reserves = components["schemas"]["Reserves"];
+export type Rules = components["schemas"]["Rules"];
 export type Settlement = components["schemas"]["Settlement"];
 export type SignerSet = components["schemas"]["SignerSet"];
 export type Signers = components["schemas"]["Signers"];
