@@ -280,6 +280,8 @@ export interface components {
       /** @example not_found */
       code: string;
       detail: string;
+      /** @description With status 429 or 503: the Retry-After header before it is rounded up. */
+      retry_after_ms?: number;
       status: number;
       title: string;
     };
@@ -943,6 +945,11 @@ export interface components {
       code: string;
       explanation: string;
     };
+    Refusal: {
+      /** @example insufficient_funds */
+      code: string;
+      message: string;
+    };
     Rejection: {
       final: boolean;
       height: number;
@@ -1099,6 +1106,7 @@ export interface components {
       status?: components["schemas"]["Status"];
       topic: string;
       trades?: components["schemas"]["Trade"][];
+      transaction?: components["schemas"]["TransactionProgress"];
       /** @enum {string} */
       type: "subscribed" | "unsubscribed" | "snapshot" | "update" | "rollback" | "progress" | "error";
     };
@@ -1180,6 +1188,17 @@ export interface components {
       summary: string;
       /** @description Its transfers to accounts other than custody. */
       wallet_transfers?: components["schemas"]["WalletTransfer"][];
+    };
+    TransactionProgress: {
+      /** @description The wait is over: the transaction has reached the requested stage or is refused. */
+      done?: boolean;
+      id: string;
+      /** @description Set in stages included, paid and final. */
+      outcome?: components["schemas"]["TransactionLookup"];
+      /** @description Set in stage refused. */
+      refusal?: components["schemas"]["Refusal"];
+      /** @enum {string} */
+      stage: "unknown" | "queued" | "mempool" | "included" | "paid" | "final" | "refused";
     };
     WalletTransfer: {
       amount: string;
@@ -1270,6 +1289,7 @@ export type Payout = components["schemas"]["Payout"];
 export type PayoutLookup = components["schemas"]["PayoutLookup"];
 export type Queue = components["schemas"]["Queue"];
 export type Reason = components["schemas"]["Reason"];
+export type Refusal = components["schemas"]["Refusal"];
 export type Rejection = components["schemas"]["Rejection"];
 export type Reserves = components["schemas"]["Reserves"];
 export type Rules = components["schemas"]["Rules"];
@@ -1289,6 +1309,7 @@ export type TokenTransfer = components["schemas"]["TokenTransfer"];
 export type Trade = components["schemas"]["Trade"];
 export type TradeKey = components["schemas"]["TradeKey"];
 export type TransactionLookup = components["schemas"]["TransactionLookup"];
+export type TransactionProgress = components["schemas"]["TransactionProgress"];
 export type WalletTransfer = components["schemas"]["WalletTransfer"];
 export type StreamRequest = components["schemas"]["StreamRequest"];
 export type $defs = Record<string, never>;
