@@ -5,19 +5,24 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/node/server"
-	"github.com/kaldera-market/kaldera/protocol"
 )
+
+// apiBackend is all that the API can reach of a node. None of it waits for a step.
+type apiBackend struct {
+	*chainGuard
+	*statusPublisher
+	*checkpointRecorder
+}
 
 func (n *node) createServer() (*server.Server, error) {
 	return server.New(server.Options{
 		Genesis:              n.genesis,
 		GenesisFile:          n.Config.GenesisFile,
-		Backend:              n,
+		Backend:              apiBackend{&n.chain, n.status, n.checkpoints},
 		Ledger:               n.ledger,
-		Balances:             &n.balances,
-		Snapshots:            n.snapshots,
+		Balances:             &n.checkpoints.balances,
+		Snapshots:            n.checkpoints.snapshots,
 		Gate:                 &n.gate,
 		Page:                 n.Page,
 		Metrics:              promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4}),
@@ -30,31 +35,4 @@ func (n *node) createServer() (*server.Server, error) {
 		TrustedProxies:       n.Config.API.TrustedProxies,
 		SubscribersMax:       n.Config.API.SubscribersMax,
 	})
-}
-
-// ReadChain implements server.Backend.
-func (n *node) ReadChain(read func(chain *replay.Chain)) {
-	n.chainMutex.RLock()
-	defer n.chainMutex.RUnlock()
-	read(n.controller.Chain())
-}
-
-// GetStatus implements server.Backend.
-func (n *node) GetStatus() server.NodeStatus {
-	status := *n.status.Load()
-	status.IsLedgerUnreachable = n.follower.IsLedgerUnreachable()
-	if halt := n.haltWithOutflow.Load(); halt != nil {
-		status.Halt, status.Detail = halt, halt.Detail
-	}
-	return status
-}
-
-// SignCheckpoint implements server.Backend.
-func (n *node) SignCheckpoint(checkpoint protocol.Checkpoint) (protocol.Attestation, bool) {
-	return n.attestor.Load().SignCheckpoint(checkpoint)
-}
-
-// LoadChain implements server.Backend.
-func (n *node) LoadChain(heightMax uint64) (*replay.Chain, error) {
-	return n.store.LoadChain(heightMax)
 }

@@ -3,54 +3,78 @@ package node
 import (
 	"math"
 	"path/filepath"
+	"time"
 
-	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
+	"github.com/kaldera-market/kaldera/internal/node/prover"
 	"github.com/kaldera-market/kaldera/internal/node/snapshot"
 )
 
-func (n *node) openSnapshots() {
-	n.store = snapshot.OpenStore(filepath.Join(n.Config.DataDirectory, "snapshots"), n.genesis, n.Logger)
-	n.snapshots = snapshot.NewService(n.store, snapshot.Options{IntervalsV1: getIntervalsV1(n.Config), ChainLock: backgroundChainLock{n}})
-	n.resumePoints = snapshot.NewResumePoints(filepath.Join(n.Config.DataDirectory, "resume"), n.store, backgroundChainLock{n})
+// checkpointRecorder keeps past states: snapshots, resume points and the data of balance proofs.
+type checkpointRecorder struct {
+	*process
+	store        *snapshot.Store
+	snapshots    *snapshot.Service
+	certifier    prover.Certifier
+	balances     prover.Balances
+	resumePoints *snapshot.ResumePoints
+}
+
+func newCheckpointRecorder(p *process, chain *chainGuard) *checkpointRecorder {
+	store := snapshot.OpenStore(filepath.Join(p.Config.DataDirectory, "snapshots"), p.genesis, p.Logger)
+	lock := backgroundChainLock{p, chain}
+	return &checkpointRecorder{
+		process: p, store: store,
+		snapshots:    snapshot.NewService(store, snapshot.Options{IntervalsV1: getIntervalsV1(p.Config), ChainLock: lock}),
+		resumePoints: snapshot.NewResumePoints(filepath.Join(p.Config.DataDirectory, "resume"), store, lock),
+	}
 }
 
 // backgroundChainLock is the chain's read lock for work that waits while settlement needs the processor.
-type backgroundChainLock struct{ node *node }
-
-func (l backgroundChainLock) Lock() {
-	_ = l.node.gate.Wait(l.node.ctx) // A node that stops finishes the work.
-	l.node.chainMutex.RLock()
+type backgroundChainLock struct {
+	*process
+	chain *chainGuard
 }
 
-func (l backgroundChainLock) Unlock() { l.node.chainMutex.RUnlock() }
+func (l backgroundChainLock) Lock() {
+	_ = l.gate.Wait(l.ctx) // A node that stops finishes the work.
+	l.chain.mutex.RLock()
+}
+
+func (l backgroundChainLock) Unlock() { l.chain.mutex.RUnlock() }
 
 // loadInitialChain returns the chain of the newest local snapshot.
-func (n *node) loadInitialChain() (*replay.Chain, error) {
-	chain, err := n.store.LoadChain(n.getHeightMax())
+func (r *checkpointRecorder) loadInitialChain() (*replay.Chain, error) {
+	chain, err := r.store.LoadChain(r.getHeightMax())
 	if err != nil {
 		return nil, err
 	}
-	n.warnOfIgnoredIntervals(chain.State())
-	n.balances.CaptureState(chain.State())
+	r.warnOfIgnoredIntervals(chain.State())
+	r.balances.CaptureState(chain.State())
 	return chain, nil
 }
 
-// observeCheckpoints passes block, the head of chain, to the balance proofs and the snapshots.
-func (n *node) observeCheckpoints(chain *replay.Chain, block *event.Block, ledgerHeight uint64) {
+// observeBlock passes block, the head of chain, to the balance proofs and the snapshots.
+func (r *checkpointRecorder) observeBlock(chain *replay.Chain, block *event.Block, ledgerHeight uint64, isLive bool) {
+	defer r.metrics.observeStage(stageCapture, time.Now())
 	// A starved node skips the same copies as one that is far behind.
 	const farAhead = math.MaxUint64
 	heightForProofs, heightForSnapshots := ledgerHeight, ledgerHeight
-	if n.gate.IsStarved() {
+	if r.gate.IsStarved() {
 		heightForProofs = farAhead
 		// A brief starvation must not cost a whole interval's snapshot if tracking it is cheap. Its encoding waits at the gate.
 		if block.OperationCount > snapshot.SmallBlockOperationsMax {
 			heightForSnapshots = farAhead
 		}
 	}
-	certificate := n.certifier.ObserveBlock(block)
-	n.balances.ObserveBlock(chain.State(), block, certificate, heightForProofs)
-	n.snapshots.ObserveBlock(chain, certificate, heightForSnapshots)
-	n.resumePoints.ObserveBlock(chain, block, n.status.Load().State == api.StateLive && !n.gate.IsStarved())
+	certificate := r.certifier.ObserveBlock(block)
+	r.balances.ObserveBlock(chain.State(), block, certificate, heightForProofs)
+	r.snapshots.ObserveBlock(chain, certificate, heightForSnapshots)
+	r.resumePoints.ObserveBlock(chain, block, isLive && !r.gate.IsStarved())
+}
+
+// LoadChain implements server.Backend.
+func (r *checkpointRecorder) LoadChain(heightMax uint64) (*replay.Chain, error) {
+	return r.store.LoadChain(heightMax)
 }

@@ -12,12 +12,12 @@ func getIntervalsV1(settings *config.Config) snapshot.Intervals {
 }
 
 // warnOfIgnoredIntervals reports a setting of rules version 1 that differs from the parameter that has replaced it.
-func (n *node) warnOfIgnoredIntervals(state *exchange.State) {
-	own, defaults := getIntervalsV1(n.Config), getIntervalsV1(config.NewDefault())
+func (r *checkpointRecorder) warnOfIgnoredIntervals(state *exchange.State) {
+	own, defaults := getIntervalsV1(r.Config), getIntervalsV1(config.NewDefault())
 	parameters := state.Signers().Parameters()
 	ignoresBlocks := own.Blocks != defaults.Blocks && own.Blocks != parameters[protocol.SnapshotIntervalBlocks]
 	ignoresOperations := own.Operations != defaults.Operations && own.Operations != parameters[protocol.SnapshotIntervalOperations]
 	if state.HasCheckpoints() && (ignoresBlocks || ignoresOperations) {
-		n.Logger.Warn("the network's parameters have replaced snapshot.interval_blocks and snapshot.interval_operations; remove them")
+		r.Logger.Warn("the network's parameters have replaced snapshot.interval_blocks and snapshot.interval_operations; remove them")
 	}
 }

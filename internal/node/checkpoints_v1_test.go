@@ -17,9 +17,9 @@ func TestOnlyAnIgnoredSnapshotIntervalCausesAWarning(t *testing.T) {
 	genesis.Parameters[protocol.SnapshotIntervalBlocks] = 40
 	for intervalBlocks, expectsWarning := range map[uint64]bool{config.NewDefault().Snapshot.IntervalBlocks: false, 40: false, 41: true} {
 		var output bytes.Buffer
-		n := &node{Options: Options{Config: config.NewDefault(), Logger: slog.New(slog.NewTextHandler(&output, nil))}}
-		n.Config.Snapshot.IntervalBlocks = intervalBlocks
-		n.warnOfIgnoredIntervals(exchange.New(genesis))
+		recorder := &checkpointRecorder{process: &process{Options: Options{Config: config.NewDefault(), Logger: slog.New(slog.NewTextHandler(&output, nil))}}}
+		recorder.Config.Snapshot.IntervalBlocks = intervalBlocks
+		recorder.warnOfIgnoredIntervals(exchange.New(genesis))
 		require.Equal(t, expectsWarning, output.Len() > 0)
 	}
 }

@@ -19,9 +19,9 @@ const watchRetryInterval = time.Second
 
 // watchCustody adds what leaves custody to halt, which is a halt for an upgrade, until ctx ends. Without it, a vote
 // for an unknown rules version would hide a theft.
-func (n *node) watchCustody(ctx context.Context, chain *replay.Chain, halt api.Halt) {
+func (h *haltHandler) watchCustody(ctx context.Context, chain *replay.Chain, halt api.Halt) {
 	watch := chain.State().WatchCustody()
-	blocks := finalityWindow{chainID: n.genesis.ChainID, finalHeight: chain.Head().Height, finalHash: chain.Head().BlockHash}
+	blocks := finalityWindow{chainID: h.genesis.ChainID, finalHeight: chain.Head().Height, finalHash: chain.Head().BlockHash}
 	observeBlock := func(update ledger.BlockUpdate) error {
 		verified, err := chain.Verifier().VerifyBlock(update.Encoded)
 		if err != nil {
@@ -34,15 +34,15 @@ func (n *node) watchCustody(ctx context.Context, chain *replay.Chain, halt api.H
 		previousCount := watch.UnsealedCount
 		watch.ObserveFinalBlock(final)
 		if watch.UnsealedCount > previousCount {
-			updated := addOutflow(halt, watch, &n.genesis.Catalog)
-			n.haltWithOutflow.Store(updated)
-			n.Logger.Error("custody sent a transaction after the halt", "height", final.Height, "detail", updated.Detail)
+			updated := addOutflow(halt, watch, &h.genesis.Catalog)
+			h.status.haltWithOutflow.Store(updated)
+			h.Logger.Error("custody sent a transaction after the halt", "height", final.Height, "detail", updated.Detail)
 		}
 		return nil
 	}
 	for ctx.Err() == nil {
-		err := n.ledger.FollowBlocks(ctx, blocks.finalHeight+1, observeBlock)
-		n.Logger.Debug("watching custody was interrupted", "error", err)
+		err := h.ledger.FollowBlocks(ctx, blocks.finalHeight+1, observeBlock)
+		h.Logger.Debug("watching custody was interrupted", "error", err)
 		wait.Sleep(ctx, watchRetryInterval)
 	}
 }

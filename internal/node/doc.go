@@ -1,6 +1,14 @@
 // Package node is the runtime around a controller: it supplies the network, the disk and the clock, and
 // makes no protocol decision of its own.
 //
+// A node has one type for each job, and node.go connects them:
+//
+//	stepRunner          the signing path: step.go, blocks.go, peers.go, ledger_calls.go
+//	apiBackend          what the API reads: backend.go, chain_guard.go, status.go
+//	checkpointRecorder  snapshots, resume points and proofs: checkpoints.go
+//	recovery            replacing the chain: recovery.go, catch_up.go, resume.go
+//	haltHandler         the work after a halt: halt.go, custody_watch.go
+//
 // Every input reaches the controller through runStep, under one mutex, on the goroutine that received
 // it. A step performs no I/O: messages go to bounded queues, ledger calls to new goroutines and log
 // records to a buffer. The API reads the chain under a second lock that a step takes only to change the

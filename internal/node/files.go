@@ -2,7 +2,9 @@ package node
 
 import (
 	"fmt"
+	"math"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/gofrs/flock"
@@ -28,22 +30,32 @@ func lockDataDirectory(directory string) (*flock.Flock, error) {
 	return lock, nil
 }
 
-func (n *node) loadFiles() (err error) {
-	for _, path := range append([]string{n.Config.KeyFile}, n.Config.PreviousKeyFiles...) {
+func (p *process) loadFiles() (err error) {
+	for _, path := range append([]string{p.Config.KeyFile}, p.Config.PreviousKeyFiles...) {
 		key, err := keyfile.Load(path)
 		if err != nil {
 			return err
 		}
-		n.keys = append(n.keys, key)
+		p.keys = append(p.keys, key)
 	}
-	n.genesis, err = config.LoadGenesis(n.Config.GenesisFile)
+	p.genesis, err = config.LoadGenesis(p.Config.GenesisFile)
 	if err != nil {
 		return fmt.Errorf("%w; genesis_file must hold the network's genesis", err)
 	}
-	n.genesisHash = n.genesis.ComputeHash()
-	if expected := n.Config.GenesisHash; expected != "" && !strings.EqualFold(expected, n.genesisHash.String()) {
-		return fmt.Errorf("%s has hash %s, but genesis_hash is %s", n.Config.GenesisFile, n.genesisHash, expected)
+	p.genesisHash = p.genesis.ComputeHash()
+	if expected := p.Config.GenesisHash; expected != "" && !strings.EqualFold(expected, p.genesisHash.String()) {
+		return fmt.Errorf("%s has hash %s, but genesis_hash is %s", p.Config.GenesisFile, p.genesisHash, expected)
 	}
-	n.savedHalt, err = loadHalt(n.getHaltPath(), n.genesisHash)
+	p.savedHalt, err = loadHalt(p.getHaltPath(), p.genesisHash)
 	return err
+}
+
+func (p *process) getHaltPath() string { return filepath.Join(p.Config.DataDirectory, "halt.json") }
+
+// getHeightMax returns the last block that the node may apply.
+func (p *process) getHeightMax() uint64 {
+	if p.savedHalt == nil {
+		return math.MaxUint64
+	}
+	return p.savedHalt.HeadHeight
 }

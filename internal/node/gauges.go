@@ -22,10 +22,10 @@ func (stateCollector) Describe(chan<- *prometheus.Desc) {}
 
 // Collect implements prometheus.Collector.
 func (c stateCollector) Collect(output chan<- prometheus.Metric) {
-	sink, status := metricSink(output), c.node.GetStatus()
+	sink, status := metricSink(output), c.node.status.GetStatus()
 	sink.addStatus(&status)
 	sink.addCounters(c.node)
-	sink.addRouteCounters(c.node.counters.Load())
+	sink.addRouteCounters(c.node.status.counters.Load())
 	sink.addSettlement(&status.Settlement)
 	if status.State == api.StateSyncing {
 		return
@@ -34,7 +34,7 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 	var stats payout.Stats
 	var exposure event.Exposure
 	var batchAgeBlocks uint64
-	c.node.ReadChain(func(chain *replay.Chain) {
+	c.node.chain.ReadChain(func(chain *replay.Chain) {
 		signers, stats, exposure = chain.State().Signers(), chain.State().Payouts().GetStats(), chain.State().GetExposure()
 		if batches := chain.State().Payouts().Outstanding(); len(batches) > 0 {
 			batchAgeBlocks = chain.Head().Height - batches[0].Transaction.Anchor.Height
@@ -79,7 +79,7 @@ func (s metricSink) addStatus(status *server.NodeStatus) {
 }
 
 func (s metricSink) addCounters(n *node) {
-	controller, snapshots := n.counters.Load(), &n.snapshots.Counters
+	controller, snapshots := n.status.counters.Load(), &n.checkpoints.snapshots.Counters
 	addCounter(s, "kaldera_batches_signed_total", controller.BatchesSigned, "Batches signed.")
 	addCounter(s, "kaldera_batches_submitted_total", controller.BatchesSubmitted, "Batches submitted to the ledger.")
 	addCounter(s, "kaldera_batches_refused_total", controller.BatchesRefused, "Batch submissions that failed.")
@@ -103,7 +103,7 @@ func (s metricSink) addCounters(n *node) {
 	addCounter(s, "kaldera_snapshots_fetched_total", snapshots.Fetched.Load(), "Peers' snapshots downloaded and verified.")
 	addCounter(s, "kaldera_snapshot_fetch_failures_total", snapshots.FetchFailures.Load(),
 		"Offered snapshots that were incomplete or did not match a checkpoint on the ledger.")
-	addGauge(s, "kaldera_unverified_blocks", n.store.CountUnverifiedBlocks(), "Blocks that a snapshot skipped, until they are replayed.")
+	addGauge(s, "kaldera_unverified_blocks", n.checkpoints.store.CountUnverifiedBlocks(), "Blocks that a snapshot skipped, until they are replayed.")
 	addGauge(s, "kaldera_waits_for_finality", convertBool(n.Config.WaitForFinality),
 		"1 if the node signs only final batches.")
 }

@@ -22,12 +22,12 @@ var errGenesisMismatch = errors.New("the genesis does not match the ledger")
 
 // waitForLedger returns once an endpoint confirms the genesis or the node stops. It fails only if every
 // endpoint contradicts the genesis, so one that lies cannot keep the node from starting.
-func (n *node) waitForLedger() error {
+func (p *process) waitForLedger() error {
 	for attempt := 0; ; attempt++ {
 		mismatchCount := 0
-		details, err := ledgerclient.CallFirst(n.ctx, n.ledger,
+		details, err := ledgerclient.CallFirst(p.ctx, p.ledger,
 			func(ctx context.Context, endpoint ledgerapi.Client) (ledgerapi.Details, error) {
-				details, err := CheckGenesis(ctx, endpoint, n.genesis)
+				details, err := CheckGenesis(ctx, endpoint, p.genesis)
 				if errors.Is(err, errGenesisMismatch) {
 					mismatchCount++
 				}
@@ -35,14 +35,14 @@ func (n *node) waitForLedger() error {
 			})
 		switch {
 		case err == nil:
-			n.metrics.custodyPriority.Set(convertBool(slices.Contains(details.PriorityAccounts, n.genesis.Custody.Address)))
+			p.metrics.custodyPriority.Set(convertBool(slices.Contains(details.PriorityAccounts, p.genesis.Custody.Address)))
 			return nil
-		case mismatchCount == len(n.Config.Ledger.URLs):
+		case mismatchCount == len(p.Config.Ledger.URLs):
 			return fmt.Errorf("%w; check genesis_file and ledger.urls", err)
 		case attempt == 0:
-			n.Logger.Warn("waiting for the ledger", "error", err)
+			p.Logger.Warn("waiting for the ledger", "error", err)
 		}
-		if !wait.Sleep(n.ctx, ledgerRetryInterval) {
+		if !wait.Sleep(p.ctx, ledgerRetryInterval) {
 			return nil
 		}
 	}

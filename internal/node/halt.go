@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
 	"os"
 	"path/filepath"
 	"time"
@@ -14,6 +13,7 @@ import (
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/controller"
 	"github.com/kaldera-market/kaldera/internal/core/registry"
+	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/node/server"
 	"github.com/kaldera-market/kaldera/internal/util/fileio"
 	"github.com/kaldera-market/kaldera/internal/util/strictjson"
@@ -49,53 +49,32 @@ func describeHalt(halt *controller.Halt, signers *registry.Registry) *api.Halt {
 	return evidence
 }
 
-func (n *node) getHaltPath() string { return filepath.Join(n.Config.DataDirectory, "halt.json") }
-
-// getHeightMax returns the last block that the node may apply.
-func (n *node) getHeightMax() uint64 {
-	if n.savedHalt == nil {
-		return math.MaxUint64
-	}
-	return n.savedHalt.HeadHeight
-}
-
-// replayMismatch recomputes the state, to tell a corrupt state from a real mismatch. It starts from the last state
-// before the mismatch on which this node and the ledger agreed, so its duration does not depend on the chain's age.
-func (n *node) replayMismatch() error {
-	n.metrics.replays.Inc()
-	n.stepMutex.Lock()
-	mismatchHeight := n.controller.GetMismatchHeight()
-	n.stepMutex.Unlock()
-	chain, err := n.store.LoadCertifiedChain(mismatchHeight - 1)
-	if err != nil {
-		return err
-	}
-	n.Logger.Error("the state conflicts with the ledger or with a majority; signing stops for a replay",
-		"height", mismatchHeight, "from_height", chain.Head().Height)
-	n.runStep(func() { n.replaceChain(chain) })
-	return nil
+// haltHandler does what remains to do after the controller has halted.
+type haltHandler struct {
+	*process
+	status *statusPublisher
 }
 
 // handleHalt starts the work that follows a halt. The caller is a step.
-func (n *node) handleHalt(status *server.NodeStatus) {
-	switch chain := n.controller.Chain(); {
-	case n.savedHalt != nil:
+func (h *haltHandler) handleHalt(status *server.NodeStatus, chain *replay.Chain) {
+	switch {
+	case h.savedHalt != nil:
 	case status.Halt.Cause == string(controller.HaltUpgradeRequired): // It must end with the start of a newer binary.
-		n.startTask(func(ctx context.Context) { n.watchCustody(ctx, chain, *status.Halt) })
+		h.startTask(func(ctx context.Context) { h.watchCustody(ctx, chain, *status.Halt) })
 	default:
-		n.startTask(func(ctx context.Context) { n.saveHalt(ctx, status) })
+		h.startTask(func(ctx context.Context) { h.saveHalt(ctx, status) })
 	}
 }
 
 // saveHalt retries until the file is written or ctx ends.
-func (n *node) saveHalt(ctx context.Context, status *server.NodeStatus) {
-	halt := haltFile{haltFormatVersion, n.genesisHash, status.Head.Height, *status.Halt}
+func (h *haltHandler) saveHalt(ctx context.Context, status *server.NodeStatus) {
+	halt := haltFile{haltFormatVersion, h.genesisHash, status.Head.Height, *status.Halt}
 	for {
-		err := halt.saveFile(n.getHaltPath())
+		err := halt.saveFile(h.getHaltPath())
 		if err == nil {
 			return
 		}
-		n.Logger.Error("saving the halt failed", "error", err)
+		h.Logger.Error("saving the halt failed", "error", err)
 		if !wait.Sleep(ctx, haltSaveRetryInterval) {
 			return
 		}

@@ -36,10 +36,10 @@ type metrics struct {
 	custodyPriority                    prometheus.Gauge
 }
 
-func newMetrics(n *node) *metrics {
+func newMetrics() *metrics {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(
-		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), stateCollector{n},
+		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 	)
 	factory := promauto.With(registry)
 	newCounter := func(name, help string) prometheus.Counter {

@@ -4,7 +4,11 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"net"
+	"slices"
 
+	"github.com/kaldera-market/kaldera/internal/controller"
+	"github.com/kaldera-market/kaldera/internal/controller/relay"
 	"github.com/kaldera-market/kaldera/internal/core/registry"
 	"github.com/kaldera-market/kaldera/internal/node/peer"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -18,53 +22,53 @@ const (
 	kindRelay
 )
 
-func (n *node) handlePeerMessage(sender ledger.PublicKey, message []byte) (err error) {
+func (r *stepRunner) handlePeerMessage(sender ledger.PublicKey, message []byte) (err error) {
 	switch kind, payload := message[0], message[1:]; kind {
 	case kindController:
-		n.runStep(func() { err = n.controller.HandleMessage(sender, payload) })
+		r.runStep(func() { err = r.controller.HandleMessage(sender, payload) })
 	case kindRelay:
-		n.runStep(func() { err = n.controller.HandleRelayMessage(sender, payload) })
+		r.runStep(func() { err = r.controller.HandleRelayMessage(sender, payload) })
 	case kindObsolete:
 	default:
 		err = fmt.Errorf("message kind %d is unknown", kind)
 	}
 	if err != nil {
-		n.metrics.malformedMessages.Inc()
+		r.metrics.malformedMessages.Inc()
 	}
 	return err
 }
 
-func (n *node) handleConnectionChange(key ledger.PublicKey) {
-	n.runStep(func() {
-		version := n.transport.GetProtocolVersion(key)
+func (r *stepRunner) handleConnectionChange(key ledger.PublicKey) {
+	r.runStep(func() {
+		version := r.transport.GetProtocolVersion(key)
 		if version == 0 {
-			n.controller.HandlePeerDisconnect(key)
+			r.controller.HandlePeerDisconnect(key)
 			return
 		}
-		n.metrics.peerConnections.Inc()
-		n.controller.HandlePeerConnect(key)
+		r.metrics.peerConnections.Inc()
+		r.controller.HandlePeerConnect(key)
 		if version < peer.RelayProtocolVersion {
-			n.controller.DisableRelay(key)
+			r.controller.DisableRelay(key)
 		}
 	})
 }
 
 // updatePeers makes the transport follow the registry. The caller is a step.
-func (n *node) updatePeers() {
+func (r *stepRunner) updatePeers() {
 	// A controller that was given no keys has no identity.
-	if identity := cmp.Or(n.controller.GetIdentityKey(), n.keys[0]); identity != n.identity {
-		n.identity = identity
-		if err := n.transport.SetKey(identity); err != nil {
-			n.Logger.Error("changing the peer identity failed", "error", err)
+	if identity := cmp.Or(r.controller.GetIdentityKey(), r.keys[0]); identity != r.identity {
+		r.identity = identity
+		if err := r.transport.SetKey(identity); err != nil {
+			r.Logger.Error("changing the peer identity failed", "error", err)
 		}
 	}
-	endpoints := listOperatorEndpoints(n.controller.Chain().State().Signers())
-	for _, key := range n.keys {
+	endpoints := listOperatorEndpoints(r.controller.Chain().State().Signers())
+	for _, key := range r.keys {
 		delete(endpoints, key.PublicKey())
 	}
-	if !maps.Equal(endpoints, n.peerEndpoints) {
-		n.peerEndpoints = endpoints
-		n.transport.SetPeers(endpoints)
+	if !maps.Equal(endpoints, r.peerEndpoints) {
+		r.peerEndpoints = endpoints
+		r.transport.SetPeers(endpoints)
 	}
 }
 
@@ -88,4 +92,21 @@ func listOperatorEndpoints(signers *registry.Registry) map[ledger.PublicKey]stri
 		}
 	}
 	return endpoints
+}
+
+func (r *stepRunner) createTransport(serveStream func(ledger.PublicKey, net.Conn)) (peer.Network, error) {
+	return r.Environment.NewPeerNetwork(r.keys[0], peer.Config{
+		GenesisHash:            r.genesisHash,
+		MessageBytesMax:        1 + max(controller.MessageBytesMax, relay.MessageBytesMax),
+		Logger:                 r.Logger,
+		HandleConnectionChange: r.handleConnectionChange,
+		HandleMessage:          r.handlePeerMessage,
+		HandleStream:           serveStream,
+	})
+}
+
+func (r *stepRunner) listPeerEndpoints() []string {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.Collect(maps.Values(r.peerEndpoints))
 }

@@ -15,22 +15,22 @@ const (
 
 // runResumePoints skips to the last run's resume point if the replay is slow, and then saves new ones. A
 // fast replay is preferred, because it also restores the history, the streams and the price feed.
-func (n *node) runResumePoints(ctx context.Context, loadedHeight uint64) {
-	resumeHeight, path := n.resumePoints.FindNewest()
+func (r *recovery) runResumePoints(ctx context.Context, loadedHeight uint64) {
+	resumeHeight, path := r.checkpoints.resumePoints.FindNewest()
 	if resumeHeight > loadedHeight {
 		wait.Sleep(ctx, replaySampleDuration)
-		if n.getControllerStatus().Head.Height <= loadedHeight+(resumeHeight-loadedHeight)/replaySamplesMax {
-			n.loadResumePoint(path)
+		if r.steps.getControllerStatus().Head.Height <= loadedHeight+(resumeHeight-loadedHeight)/replaySamplesMax {
+			r.loadResumePoint(path)
 		}
 	}
-	n.resumePoints.Run(ctx)
+	r.checkpoints.resumePoints.Run(ctx)
 }
 
-func (n *node) loadResumePoint(path string) {
-	chain, err := n.resumePoints.LoadChain(path)
+func (r *recovery) loadResumePoint(path string) {
+	chain, err := r.checkpoints.resumePoints.LoadChain(path)
 	if err != nil {
-		n.Logger.Warn("loading the resume point failed; the replay continues", "error", err)
+		r.Logger.Warn("loading the resume point failed; the replay continues", "error", err)
 		return
 	}
-	n.skipToChain(chain, "the resume point")
+	r.skipToChain(chain, "the resume point")
 }

@@ -2,72 +2,80 @@ package node
 
 import (
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/controller"
 	"github.com/kaldera-market/kaldera/internal/core/registry"
+	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/node/server"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
 )
+
+// statusPublisher keeps copies of the controller's status that the API and the metrics read without a lock.
+// Only a step may call its publish methods.
+type statusPublisher struct {
+	*process
+	isLedgerUnreachable func() bool
+	// handleLedgerHeight and handleHalt run inside a step, so they must not wait.
+	handleLedgerHeight func(controller.Status)
+	handleHalt         func(*server.NodeStatus, *replay.Chain)
+
+	status   atomic.Pointer[server.NodeStatus]
+	counters atomic.Pointer[controller.Counters]
+	attestor atomic.Pointer[controller.Attestor]
+	// haltWithOutflow replaces the halt in status once custody has sent something after a halt for an upgrade.
+	haltWithOutflow atomic.Pointer[api.Halt]
+	// publishedStatus is what status was derived from.
+	publishedStatus controller.Status
+}
 
 // peerRefreshDelay lets the messages of one block share one copy of the peers' statuses.
 const peerRefreshDelay = 250 * time.Millisecond
 
-func (n *node) getControllerStatus() controller.Status {
-	n.stepMutex.Lock()
-	defer n.stepMutex.Unlock()
-	return n.controller.GetStatus()
-}
-
-func (n *node) publishInitialStatus() {
-	n.counters.Store(new(controller.Counters))
-	n.attestor.Store(new(controller.Attestor))
-	status := server.NodeStatus{State: api.StateSyncing, SigningKey: n.keys[0].PublicKey(), Detail: "loading the state"}
-	if n.savedHalt != nil {
-		status.Halt = &n.savedHalt.Halt
+func (p *statusPublisher) publishInitialStatus() {
+	p.counters.Store(new(controller.Counters))
+	p.attestor.Store(new(controller.Attestor))
+	status := server.NodeStatus{State: api.StateSyncing, SigningKey: p.keys[0].PublicKey(), Detail: "loading the state"}
+	if p.savedHalt != nil {
+		status.Halt = &p.savedHalt.Halt
 	}
-	n.status.Store(&status)
+	p.status.Store(&status)
 }
 
 // publishStatus makes the result of a step visible, and wakes the tasks that depend on it.
-func (n *node) publishStatus() {
-	if !n.isPeerRefreshScheduled {
-		n.isPeerRefreshScheduled = true
-		time.AfterFunc(peerRefreshDelay, n.publishPeers)
-	}
-	previous, current := n.publishedStatus, n.controller.GetStatus()
+func (p *statusPublisher) publishStatus(source *controller.Controller, identity *ledger.PrivateKey) {
+	previous, current := p.publishedStatus, source.GetStatus()
 	if current == previous {
 		return
 	}
-	n.publishedStatus = current
-	n.attestor.Store(new(n.controller.GetAttestor()))
-	status := n.describeStatus(current)
-	if n.status.Swap(status).State != status.State {
-		n.reportStateChange(status)
+	p.publishedStatus = current
+	p.attestor.Store(new(source.GetAttestor()))
+	status := p.describeStatus(source, identity)
+	if p.status.Swap(status).State != status.State {
+		p.reportStateChange(status, source.Chain())
 	}
 	if current.LedgerHeight != previous.LedgerHeight {
-		n.prices.reloadSignal.Send()
-		if n.isFarBehind(current) {
-			n.lagSignal.Send()
-		}
+		p.handleLedgerHeight(current)
 	}
 }
 
-func (n *node) describeStatus(current controller.Status) *server.NodeStatus {
-	status := n.GetStatus()
+func (p *statusPublisher) describeStatus(source *controller.Controller, identity *ledger.PrivateKey) *server.NodeStatus {
+	status, current := p.GetStatus(), p.publishedStatus
 	status.State = api.NodeState(current.State)
 	status.Signing = false
-	status.Settlement = n.controller.GetSettlement()
+	status.Settlement = source.GetSettlement()
 	status.Head = current.Head
 	status.Final = current.Final
 	status.LedgerHeight = current.LedgerHeight
 	status.IsRelayed = current.IsCutOff
-	signers := n.controller.Chain().State().Signers()
+	signers := source.Chain().State().Signers()
 	switch {
-	case n.savedHalt != nil:
-		status.State, status.Halt, status.Detail = api.StateHalted, &n.savedHalt.Halt, n.savedHalt.Halt.Detail
-		if current.Halt == nil && (current.IsReplaying || current.Head.Height < n.savedHalt.HeadHeight) {
+	case p.savedHalt != nil:
+		status.State, status.Halt, status.Detail = api.StateHalted, &p.savedHalt.Halt, p.savedHalt.Halt.Detail
+		if current.Halt == nil && (current.IsReplaying || current.Head.Height < p.savedHalt.HeadHeight) {
 			status.State, status.Detail = api.StateSyncing, "replaying to the height at which the node halted"
 		}
 	case current.Halt != nil:
@@ -79,45 +87,57 @@ func (n *node) describeStatus(current controller.Status) *server.NodeStatus {
 	case current.State == controller.Syncing:
 		status.Detail = fmt.Sprintf("catching up with the ledger at height %d", current.LedgerHeight)
 	default:
-		status.Signing, status.Detail = n.describeMembership(signers)
+		status.Signing, status.Detail = p.describeMembership(signers, identity)
 	}
 	return &status
 }
 
-func (n *node) describeMembership(signers *registry.Registry) (isSigning bool, detail string) {
-	for _, key := range n.keys {
+func (p *statusPublisher) describeMembership(signers *registry.Registry, identity *ledger.PrivateKey) (isSigning bool, detail string) {
+	for _, key := range p.keys {
 		for _, set := range signers.Sets() {
 			if _, isMember := set.Authority.FindKey(key.PublicKey()); isMember {
 				return true, ""
 			}
 		}
 	}
-	if operator, found := signers.FindOperatorByKey(n.identity.PublicKey()); found {
+	if operator, found := signers.FindOperatorByKey(identity.PublicKey()); found {
 		return false, fmt.Sprintf("the signing key is not in the custody authority; its operator's standing is %s", signers.GetStanding(operator))
 	}
 	return false, "no operator has registered the signing key"
 }
 
-func (n *node) reportStateChange(status *server.NodeStatus) {
+func (p *statusPublisher) reportStateChange(status *server.NodeStatus, chain *replay.Chain) {
 	if status.State != api.StateHalted {
-		n.Logger.Info("state changed", "state", status.State, "height", status.Head.Height, "signing", status.Signing)
+		p.Logger.Info("state changed", "state", status.State, "height", status.Head.Height, "signing", status.Signing)
 		return
 	}
-	n.Logger.Error("halted", "cause", status.Halt.Cause, "height", status.Halt.Height, "detail", status.Halt.Detail)
-	n.handleHalt(status)
+	p.Logger.Error("halted", "cause", status.Halt.Cause, "height", status.Halt.Height, "detail", status.Halt.Detail)
+	p.handleHalt(status, chain)
 }
 
-func (n *node) publishPeers() {
-	n.stepMutex.Lock()
-	defer n.stepMutex.Unlock()
-	n.isPeerRefreshScheduled = false
-	peers, status := n.controller.ListPeers(), n.GetStatus()
+func (p *statusPublisher) publishPeers(source *controller.Controller) {
+	peers, status := source.ListPeers(), p.GetStatus()
 	status.Peers = make(map[ledger.PublicKey]server.PeerStatus, len(peers))
 	for _, peer := range peers {
 		status.Peers[peer.Key] = server.PeerStatus{
 			Connected: peer.IsConnected, AttestedHeight: peer.ComparedHeight, Agrees: peer.Agreement != controller.Disagrees,
 		}
 	}
-	n.status.Store(&status)
-	n.counters.Store(new(n.controller.GetCounters()))
+	p.status.Store(&status)
+	p.counters.Store(new(source.GetCounters()))
+}
+
+// GetStatus implements server.Backend.
+func (p *statusPublisher) GetStatus() server.NodeStatus {
+	status := *p.status.Load()
+	status.IsLedgerUnreachable = p.isLedgerUnreachable()
+	if halt := p.haltWithOutflow.Load(); halt != nil {
+		status.Halt, status.Detail = halt, halt.Detail
+	}
+	return status
+}
+
+// SignCheckpoint implements server.Backend.
+func (p *statusPublisher) SignCheckpoint(checkpoint protocol.Checkpoint) (protocol.Attestation, bool) {
+	return p.attestor.Load().SignCheckpoint(checkpoint)
 }

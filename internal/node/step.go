@@ -2,122 +2,150 @@ package node
 
 import (
 	"context"
+	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/kaldera-market/kaldera/internal/controller"
+	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/core/replay"
+	"github.com/kaldera-market/kaldera/internal/node/ledgerclient"
+	"github.com/kaldera-market/kaldera/internal/node/peer"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
-// stepState is the part of a node that only a step may use.
-type stepState struct {
+// stepRunner is the signing path. It passes blocks, peer messages and the ledger's answers to the controller,
+// one step at a time, and carries out the controller's output.
+type stepRunner struct {
+	*process
+	chain     *chainGuard
+	status    *statusPublisher
+	follower  *ledgerclient.Follower
+	transport peer.Network
+	// afterBlock receives each applied block, the head of chain, once it is signed.
+	afterBlock func(chain *replay.Chain, block *event.Block, ledgerHeight uint64)
+	// replayMismatch runs on a new goroutine when the controller doubts its state at mismatchHeight.
+	replayMismatch func(mismatchHeight uint64) error
+	// submitWarning limits the warnings about failed submissions, which the controller retries every block.
+	submitWarning rate.Sometimes
+	// catchUpMutex keeps a syncing node from replaying while it restores a peer's snapshot, which would
+	// take the restore's processor time for blocks that it skips. A live node never waits for it.
+	catchUpMutex sync.Mutex
+
+	// mutex is held during a step, and guards the fields below.
+	mutex      sync.Mutex
 	controller *controller.Controller
 	// wakeTimer runs an empty step at wakeAtMs on the controller's clock.
 	wakeTimer *time.Timer
 	wakeAtMs  uint64
-
 	// identity is the key that the transport authenticates with, and peerEndpoints its peer set.
-	identity      *ledger.PrivateKey
-	peerEndpoints map[ledger.PublicKey]string
-
-	// publishedStatus is what node.status was derived from.
-	publishedStatus        controller.Status
+	identity               *ledger.PrivateKey
+	peerEndpoints          map[ledger.PublicKey]string
 	isPeerRefreshScheduled bool
 	// headReceiveTime is when the head block arrived, until the first batch submission after it.
 	headReceiveTime time.Time
 }
 
+// startController creates the controller on chain. It precedes every step.
+func (r *stepRunner) startController(chain *replay.Chain, prices marketPrices) {
+	settings := controller.Config{
+		Genesis: r.genesis, Keys: r.keys, Endpoint: r.Config.Peer.GetEndpoint(), WaitForFinality: r.Config.WaitForFinality,
+	}
+	if r.savedHalt != nil {
+		settings.Keys = nil
+	}
+	r.controller = controller.New(settings, chain)
+	r.chain.setChain(chain)
+	r.runStep(func() {
+		r.controller.SetPrices(prices)
+		r.updatePeers()
+	})
+}
+
+func (r *stepRunner) setPrices(prices marketPrices) {
+	r.runStep(func() { r.controller.SetPrices(prices) })
+}
+
 // runStep gives the controller one input and starts the work that results. After the node has stopped it
 // does nothing, so a late timer starts no goroutine.
-func (n *node) runStep(input func()) {
-	n.stepMutex.Lock()
-	defer n.stepMutex.Unlock()
-	if n.ctx.Err() != nil {
+func (r *stepRunner) runStep(input func()) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.ctx.Err() != nil {
 		return
 	}
-	n.controller.AdvanceTime(uint64(time.Since(n.startTime).Milliseconds()))
+	r.controller.AdvanceTime(uint64(time.Since(r.startTime).Milliseconds()))
 	input()
-	n.dispatchOutput(n.controller.TakeOutput())
-	n.publishStatus()
+	r.dispatchOutput(r.controller.TakeOutput())
+	r.publishStatus()
 }
 
-// waitForLastStep keeps node.tasks from finishing while a step that a timer started can still add a task.
-func (n *node) waitForLastStep(ctx context.Context) {
+// waitForLastStep keeps process.tasks from finishing while a step that a timer started can still add a task.
+func (r *stepRunner) waitForLastStep(ctx context.Context) {
 	<-ctx.Done()
-	n.stepMutex.Lock()
-	defer n.stepMutex.Unlock()
-	n.scheduleWake(0)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.scheduleWake(0)
 }
 
-func (n *node) dispatchOutput(output controller.Output) {
+func (r *stepRunner) dispatchOutput(output controller.Output) {
 	for _, submission := range output.Submissions {
-		if submission.HoldsBatches() && !n.headReceiveTime.IsZero() {
-			n.metrics.observeStage(stageCollect, n.headReceiveTime)
-			n.headReceiveTime = time.Time{}
+		if submission.HoldsBatches() && !r.headReceiveTime.IsZero() {
+			r.metrics.observeStage(stageCollect, r.headReceiveTime)
+			r.headReceiveTime = time.Time{}
 		}
-		n.startTask(func(ctx context.Context) { n.submitTransactions(ctx, submission) })
+		r.startTask(func(ctx context.Context) { r.submitTransactions(ctx, submission) })
 	}
 	for _, message := range output.Messages {
-		n.transport.Send(message.To, append([]byte{kindController}, message.Payload...))
+		r.transport.Send(message.To, append([]byte{kindController}, message.Payload...))
 	}
 	for _, message := range output.RelayMessages {
-		n.transport.Send(message.To, append([]byte{kindRelay}, message.Payload...))
+		r.transport.Send(message.To, append([]byte{kindRelay}, message.Payload...))
 	}
 	if len(output.RelayedBlocks) > 0 {
-		n.follower.AddRelayedBlocks(output.RelayedBlocks)
+		r.follower.AddRelayedBlocks(output.RelayedBlocks)
 	}
 	for _, address := range output.AccountQueries {
-		n.startTask(func(ctx context.Context) { n.queryAccount(ctx, address) })
+		r.startTask(func(ctx context.Context) { r.queryAccount(ctx, address) })
 	}
 	if output.ReplayRequired {
-		n.tasks.Go(n.replayMismatch)
+		mismatchHeight := r.controller.GetMismatchHeight()
+		r.tasks.Go(func() error { return r.replayMismatch(mismatchHeight) })
 	}
-	n.scheduleWake(output.WakeAtMs)
+	r.scheduleWake(output.WakeAtMs)
 }
 
-func (n *node) scheduleWake(wakeAtMs uint64) {
-	if wakeAtMs == n.wakeAtMs {
+func (r *stepRunner) scheduleWake(wakeAtMs uint64) {
+	if wakeAtMs == r.wakeAtMs {
 		return
 	}
-	n.wakeAtMs = wakeAtMs
-	if n.wakeTimer != nil {
-		n.wakeTimer.Stop()
+	r.wakeAtMs = wakeAtMs
+	if r.wakeTimer != nil {
+		r.wakeTimer.Stop()
 	}
 	if wakeAtMs != 0 {
-		delay := time.Duration(wakeAtMs)*time.Millisecond - time.Since(n.startTime)
-		n.wakeTimer = time.AfterFunc(delay, func() { n.runStep(func() { n.wakeAtMs = 0 }) })
+		delay := time.Duration(wakeAtMs)*time.Millisecond - time.Since(r.startTime)
+		r.wakeTimer = time.AfterFunc(delay, func() { r.runStep(func() { r.wakeAtMs = 0 }) })
 	}
 }
 
-func (n *node) submitTransactions(ctx context.Context, submission controller.Submission) {
-	start := time.Now()
-	results, err := n.ledger.BroadcastTransactions(ctx, submission.Transactions)
-	switch {
-	case ctx.Err() != nil:
-	case err != nil:
-		n.submitWarning.Do(func() { n.Logger.Warn("submitting to the ledger failed", "error", err) })
-	case submission.HoldsBatches():
-		n.metrics.observeStage(stageSubmit, start)
-		n.Logger.Debug("submitted batches", "first_sequence", submission.Transactions[0].Transaction.Sequence,
-			"count", len(results), "first_code", results[0].Code)
-	case results[0].Code == ledger.SubmitUnknownAccount:
-		n.submitWarning.Do(func() {
-			n.Logger.Warn("the signing key has no ledger account, so heartbeats are refused; transfer any amount to it",
-				"address", submission.Transactions[0].Transaction.Sender)
-		})
-	}
-	n.runStep(func() { n.controller.HandleSubmitResults(submission, results) })
+func (r *stepRunner) getControllerStatus() controller.Status {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.controller.GetStatus()
 }
 
-func (n *node) queryAccount(ctx context.Context, address ledger.Address) {
-	// Nothing proves the sequence number that a heartbeat needs, so no single endpoint may supply them
-	// all. A query about custody is urgent instead, and goes to the endpoint that is known to answer.
-	getAccount := n.ledger.SampleAccount
-	if address == n.genesis.Custody.Address {
-		getAccount = n.ledger.GetAccount
+func (r *stepRunner) publishStatus() {
+	r.status.publishStatus(r.controller, r.identity)
+	if r.isPeerRefreshScheduled {
+		return
 	}
-	var answer *ledger.Account
-	if account, err := getAccount(ctx, address); err == nil {
-		answer = &account
-	}
-	n.runStep(func() { n.controller.HandleAccount(address, answer) })
+	r.isPeerRefreshScheduled = true
+	time.AfterFunc(peerRefreshDelay, func() {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.isPeerRefreshScheduled = false
+		r.status.publishPeers(r.controller)
+	})
 }

@@ -1,12 +1,36 @@
 package node
 
 import (
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/exchange"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 )
+
+// chainGuard shares the controller's chain between the signing path, which changes it, and everything that reads it.
+type chainGuard struct {
+	// mutex is write-locked, inside a step, while the chain changes.
+	mutex sync.RWMutex
+	chain *replay.Chain
+	// interleavedReads is nil unless a block is being applied.
+	interleavedReads atomic.Pointer[interleavedReads]
+}
+
+// ReadChain implements server.Backend.
+func (g *chainGuard) ReadChain(read func(chain *replay.Chain)) {
+	g.mutex.RLock()
+	defer g.mutex.RUnlock()
+	read(g.chain)
+}
+
+func (g *chainGuard) setChain(chain *replay.Chain) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.chain = chain
+}
 
 // interleavedReadsDurationMax bounds the time for which reads delay each chunk of a block. A chunk takes about 0.4 ms.
 const interleavedReadsDurationMax = 100 * time.Microsecond
@@ -30,21 +54,21 @@ func (r *interleavedReads) serveReads(parent exchange.AccountReader) {
 	}
 }
 
-// applyExclusively applies a block under chainMutex, and meanwhile answers ReadAccounts from its parent.
-func (n *node) applyExclusively(verified *replay.VerifiedBlock) (*event.Block, error) {
+// applyExclusively calls apply under the write lock, and meanwhile answers ReadAccounts from its parent.
+func (g *chainGuard) applyExclusively(apply func() (*event.Block, error)) (*event.Block, error) {
 	reads := &interleavedReads{requests: make(chan func(exchange.AccountReader)), applied: make(chan struct{})}
-	n.interleavedReads.Store(reads)
+	g.interleavedReads.Store(reads)
 	defer close(reads.applied)
-	defer n.interleavedReads.Store(nil)
-	n.chainMutex.Lock()
-	defer n.chainMutex.Unlock()
-	n.controller.Chain().State().InterleaveReads(reads.serveReads)
-	return n.controller.ApplyBlock(verified)
+	defer g.interleavedReads.Store(nil)
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.chain.State().InterleaveReads(reads.serveReads)
+	return apply()
 }
 
 // ReadAccounts implements server.Backend.
-func (n *node) ReadAccounts(read func(exchange.AccountReader)) {
-	if reads := n.interleavedReads.Load(); reads != nil {
+func (g *chainGuard) ReadAccounts(read func(exchange.AccountReader)) {
+	if reads := g.interleavedReads.Load(); reads != nil {
 		served := make(chan struct{})
 		request := func(parent exchange.AccountReader) {
 			read(parent)
@@ -57,5 +81,5 @@ func (n *node) ReadAccounts(read func(exchange.AccountReader)) {
 		case <-reads.applied:
 		}
 	}
-	n.ReadChain(func(chain *replay.Chain) { read(chain.State()) })
+	g.ReadChain(func(chain *replay.Chain) { read(chain.State()) })
 }

@@ -1,0 +1,53 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kaldera-market/kaldera/internal/node/ledgerclient"
+	"github.com/kaldera-market/kaldera/internal/node/priority"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// process is what all parts of a node share. Its fields do not change after newProcess.
+type process struct {
+	Options
+	genesis     *protocol.Genesis
+	genesisHash ledger.Hash
+	// keys are the signing keys, newest first.
+	keys []*ledger.PrivateKey
+	// savedHalt is the halt of an earlier run, or nil. With it the node only replays up to the halt.
+	savedHalt *haltFile
+	startTime time.Time
+
+	// ctx ends when the node stops, and tasks waits for every goroutine that it started.
+	ctx   context.Context
+	tasks *errgroup.Group
+
+	ledger  *ledgerclient.Client
+	metrics *metrics
+	// gate holds back other work while settlement needs the processor.
+	gate priority.Gate
+}
+
+func newProcess(ctx context.Context, options Options) (*process, error) {
+	p := &process{Options: options, startTime: time.Now(), metrics: newMetrics()}
+	p.tasks, p.ctx = errgroup.WithContext(ctx)
+	err := p.loadFiles()
+	if err != nil {
+		return nil, err
+	}
+	p.ledger, err = ledgerclient.NewClient(p.Config.Ledger.URLs, p.Environment.NewLedgerClient)
+	return p, err
+}
+
+// startTask runs a task that cannot fail on a goroutine that Run waits for.
+func (p *process) startTask(task func(ctx context.Context)) {
+	p.tasks.Go(func() error {
+		task(p.ctx)
+		return nil
+	})
+}
