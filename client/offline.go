@@ -25,7 +25,7 @@ func (e *SignatureRequiredError) Error() string {
 }
 
 // NewOfflineTrader returns a Trader for a key that is on another machine. Its methods make their usual checks
-// and then return a *SignatureRequiredError. Sign its file there, and pass the result to Submit.
+// and then return a *SignatureRequiredError. Sign its file there, and pass it to SubmitFile.
 func (c *Client) NewOfflineTrader(ctx context.Context, keyAddress ledger.Address, options TraderOptions) (*Trader, error) {
 	network, err := c.GetNetwork(ctx)
 	if err != nil {
@@ -56,11 +56,39 @@ func (t *Trader) requestSignature(ctx context.Context, request Request) error {
 		SignedTransaction: &ledger.SignedTransaction{ChainID: t.network.ChainID, Transaction: transaction},
 		Catalog:           t.network.Catalog,
 		CustodyAddress:    t.network.CustodyAddress,
+		isVerified:        true,
 	}}
 }
 
-// Submit sends a transaction that any key signed elsewhere, and waits for the outcome like the other methods.
+// SubmitFile sends a transaction file that any key signed elsewhere, and waits for the outcome like the other methods.
+// It returns ErrOtherExchange for a file that was built before a relaunch.
+func (t *Trader) SubmitFile(ctx context.Context, file *TransactionFile) (*api.TransactionLookup, error) {
+	if err := file.VerifyExchange(t.network.ChainID, t.network.CustodyAddress, &t.network.Catalog); err != nil {
+		return nil, err
+	}
+	return t.submitSigned(ctx, file.SignedTransaction)
+}
+
+// Submit is SubmitFile for a bare transaction, which does not name its exchange. It therefore refuses a transfer
+// to any multisig other than custody, which could be a deposit into the custody account before a relaunch.
 func (t *Trader) Submit(ctx context.Context, signed *ledger.SignedTransaction) (*api.TransactionLookup, error) {
+	for _, operation := range signed.Transaction.Operations {
+		if operation.Transfer == nil || operation.Transfer.To == t.network.CustodyAddress {
+			continue
+		}
+		recipient, err := t.client.GetLedgerAccount(ctx, operation.Transfer.To)
+		if err != nil {
+			return nil, err
+		}
+		if recipient.AuthorityVersion > 0 {
+			return nil, fmt.Errorf("recipient %s may be a former custody account, since custody is %s; use SubmitFile",
+				operation.Transfer.To, t.network.CustodyAddress)
+		}
+	}
+	return t.submitSigned(ctx, signed)
+}
+
+func (t *Trader) submitSigned(ctx context.Context, signed *ledger.SignedTransaction) (*api.TransactionLookup, error) {
 	if err := t.checkSubmittable(ctx, signed); err != nil {
 		return nil, err
 	}

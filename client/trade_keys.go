@@ -16,6 +16,26 @@ const controlsRulesVersion = 2
 // ErrTradeOnlyKey means that a Trader with TraderOptions.Account was asked for more than a trade-only key may do.
 var ErrTradeOnlyKey = errors.New("a trade-only key can only place, replace and cancel orders")
 
+// ErrUnusedAccount means that an operation was rejected for an address that has never held funds on the exchange.
+// The usual cause is a trade-only key without TraderOptions.Account.
+var ErrUnusedAccount = errors.New("the key's own address has never held funds on the exchange")
+
+// explainUnusedAccount adds ErrUnusedAccount to the failure of an order, a cancel or the dead-man switch, if it applies.
+func (t *Trader) explainUnusedAccount(ctx context.Context, failure error) error {
+	if isUnused, _ := t.isAccountUnused(ctx); isUnused { // If the read fails, failure is still true.
+		return fmt.Errorf("%w; %w", failure, ErrUnusedAccount)
+	}
+	return failure
+}
+
+func (t *Trader) isAccountUnused(ctx context.Context) (bool, error) {
+	if t.isDelegated() {
+		return false, nil
+	}
+	controls, err := t.Client().GetControls(ctx, t.keyAddress)
+	return err == nil && controls.IsUnused, err
+}
+
 func (t *Trader) isDelegated() bool { return t.Address() != t.keyAddress }
 
 func (t *Trader) delegateOperations(operations []protocol.Operation) ([]protocol.Operation, error) {
@@ -121,7 +141,16 @@ func (t *Trader) CancelAllAfter(ctx context.Context, blockCount uint32) (*api.Tr
 	if blockCount > 0 {
 		schedule.Height = height + uint64(blockCount) + 1
 	}
-	return t.Execute(ctx, schedule)
+	return t.executeDelegable(ctx, schedule)
+}
+
+// executeDelegable is Execute for an unchecked operation that a trade-only key may send.
+func (t *Trader) executeDelegable(ctx context.Context, operation protocol.Operation) (*api.TransactionLookup, error) {
+	outcome, err := t.Execute(ctx, operation)
+	if _, isRejected := errors.AsType[*RejectedError](err); isRejected {
+		err = t.explainUnusedAccount(ctx, err)
+	}
+	return outcome, err
 }
 
 // getControlsHeight returns the current height, or an error if the rules in force lack this file's operations.

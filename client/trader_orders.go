@@ -59,7 +59,7 @@ func (t *Trader) PlaceOrder(ctx context.Context, order Order) (*api.TransactionL
 		asset, required = market.Coin, max(t.computeValue(operation), rules.OrderValueMin)
 	}
 	if err := t.CheckAvailable(ctx, asset, required); err != nil {
-		return nil, err
+		return nil, t.explainUnusedAccount(ctx, err)
 	}
 	return t.Execute(ctx, operation)
 }
@@ -94,11 +94,12 @@ func (t *Trader) ReplaceOrder(ctx context.Context, id uint64, change OrderChange
 // CancelOrder cancels an order. It makes no check first, so it also cancels an order that is still
 // in the ledger's mempool.
 func (t *Trader) CancelOrder(ctx context.Context, id uint64) (*api.TransactionLookup, error) {
-	return t.Execute(ctx, protocol.CancelOrder{ID: id})
+	return t.executeDelegable(ctx, protocol.CancelOrder{ID: id})
 }
 
 // CancelAll cancels the open orders in market, or in all markets if market is empty. The exchange
-// rejects the operation if no order is open, which is no error here: none is open afterwards.
+// rejects the operation if no order is open, which is no error here: none is open afterwards. It returns
+// ErrUnusedAccount for an address that never had an order to cancel, because the intended ones then stay open.
 func (t *Trader) CancelAll(ctx context.Context, market string) (outcome *api.TransactionLookup, err error) {
 	operation := protocol.CancelAll{Market: protocol.AllMarkets}
 	if market != "" {
@@ -110,7 +111,13 @@ func (t *Trader) CancelAll(ctx context.Context, market string) (outcome *api.Tra
 	outcome, err = t.Execute(ctx, operation)
 	if rejection, found := errors.AsType[*RejectedError](err); found &&
 		rejection.Reason.Code == protocol.ReasonUnknownOrder.String() {
-		outcome.Summary = "No order was open."
+		switch isUnused, err := t.isAccountUnused(ctx); {
+		case err != nil:
+			return outcome, fmt.Errorf("no order of %s was cancelled; check whether it is a trade-only key: %w", t.Address(), err)
+		case isUnused:
+			return outcome, fmt.Errorf("no order was cancelled: %w", ErrUnusedAccount)
+		}
+		outcome.Summary = fmt.Sprintf("No order was open in account %s.", t.Address())
 		outcome.Operations[0].Summary = outcome.Summary
 		return outcome, nil
 	}

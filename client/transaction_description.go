@@ -9,7 +9,8 @@ import (
 )
 
 // DescribeOperations returns one line for each operation, decoded from the bytes that a signature covers.
-// Every field appears, so that a signer approves nothing unseen.
+// Every field appears, so that a signer approves nothing unseen. Until VerifyExchange has succeeded, no transfer is
+// called a deposit, and the text that depends on the file's catalog is marked as unverified.
 func (f *TransactionFile) DescribeOperations() []string {
 	lines := make([]string, len(f.Transaction.Operations))
 	for index, operation := range f.Transaction.Operations {
@@ -23,7 +24,7 @@ func (f *TransactionFile) describeLedgerOperation(operation ledger.Operation) st
 	case ledger.KindTransfer:
 		return f.describeTransfer(operation.Transfer)
 	case ledger.KindSetAuthority:
-		return fmt.Sprintf("GIVE CONTROL OF THE ACCOUNT to the authority %+v", *operation.Authority)
+		return describeAuthority(operation.Authority)
 	}
 	decoded, err := protocol.DecodeOperation(operation.Data)
 	if err != nil {
@@ -32,12 +33,20 @@ func (f *TransactionFile) describeLedgerOperation(operation ledger.Operation) st
 	return f.describeOperation(decoded)
 }
 
+func describeAuthority(authority *ledger.Authority) string {
+	keys := make([]string, len(authority.Keys))
+	for index, key := range authority.Keys {
+		keys[index] = fmt.Sprintf("%s with weight %d", key.Key, key.Weight)
+	}
+	return fmt.Sprintf("GIVE CONTROL OF THE ACCOUNT, with threshold %d, to the keys %s", authority.Threshold, strings.Join(keys, ", "))
+}
+
 func (f *TransactionFile) describeTransfer(transfer *ledger.Transfer) string {
 	amount := fmt.Sprintf("%d base units of %q", transfer.Amount, transfer.Coin)
 	if coin, found := f.Catalog.FindCoin(transfer.Coin); found {
-		amount = f.describeAmount(coin, transfer.Amount)
+		amount = f.selectText(amount, f.formatAmount(coin, transfer.Amount))
 	}
-	if transfer.To == f.CustodyAddress {
+	if f.isVerified && transfer.To == f.CustodyAddress {
 		return fmt.Sprintf("Deposit %s into custody %s with memo %q", amount, transfer.To, transfer.Memo)
 	}
 	return fmt.Sprintf("Transfer %s on the ledger to %s with memo %q", amount, transfer.To, transfer.Memo)
@@ -55,19 +64,67 @@ func (f *TransactionFile) describeOperation(operation protocol.Operation) string
 	case protocol.ReplaceOrder:
 		return fmt.Sprintf("Replace order %d by %s (a quantity of 0 keeps the remainder)",
 			operation.ID, f.describeOrder(operation.Order))
+	case protocol.CancelOrder:
+		return fmt.Sprint("Cancel order ", operation.ID)
+	case protocol.ScheduleCancelAll:
+		if operation.Height == 0 {
+			return "Turn the dead-man switch off"
+		}
+		return fmt.Sprint("Cancel all orders at block ", operation.Height)
+	case protocol.RevokeTradeKey:
+		return fmt.Sprint("Revoke the trade-only key ", operation.Key)
+	case protocol.NoOp:
+		return fmt.Sprint("Do nothing, with nonce ", operation.Nonce)
 	case protocol.CancelAll:
 		return "Cancel the orders in " + f.describeMarket(operation.Market)
 	case protocol.GrantTradeKey:
 		return fmt.Sprintf("Let %s trade for the account up to block %d", operation.Key, operation.ExpiryHeight)
 	case protocol.Delegated:
 		return fmt.Sprintf("For account %s: %s", operation.Account, f.describeOperation(operation.Operation))
+	default:
+		return f.describeOperatorOperation(operation)
+	}
+}
+
+func (f *TransactionFile) describeOperatorOperation(operation protocol.Operation) string {
+	switch operation := operation.(type) {
 	case protocol.Bond:
-		return "Bond " + f.describeAmount(f.Catalog.BondAsset, operation.Amount)
+		return "Bond " + f.describeBond(operation.Amount)
+	case protocol.Unbond:
+		return "Ask to leave the signer set"
+	case protocol.ClaimFees:
+		return "Claim the operator's fees"
+	case protocol.SetSigningKey:
+		return fmt.Sprintf("Set the node's signing key to %s, with proof %s", operation.Key, operation.Proof)
+	case protocol.SetEndpoint:
+		return fmt.Sprintf("Set the node's endpoint to %q", operation.Endpoint)
+	case protocol.Approve:
+		return describeBallot(fmt.Sprint("approve candidate ", operation.Candidate), operation.Revoke)
+	case protocol.ApproveBond:
+		if operation.Bond == 0 {
+			return describeBallot(fmt.Sprint("approve operator ", operation.Owner), true)
+		}
+		return fmt.Sprintf("Vote to approve operator %s for a bond of up to %s", operation.Owner, f.describeBond(operation.Bond))
+	case protocol.Expel:
+		return describeBallot(fmt.Sprint("expel operator ", operation.Owner), operation.Revoke)
+	case protocol.Vote:
+		value := fmt.Sprint(operation.Value)
+		if operation.Parameter.IsBondAmount() {
+			value = f.describeBond(operation.Value)
+		}
+		return fmt.Sprintf("Vote to set %s to %s from block %d", operation.Parameter, value, operation.ActivationHeight)
 	case protocol.MarketVote:
 		return fmt.Sprintf("Vote for %s from block %d", f.describeMarketRules(operation.Market, operation.Rules), operation.ActivationHeight)
 	default:
-		return strings.TrimPrefix(fmt.Sprintf("%T %+v", operation, operation), "protocol.")
+		return fmt.Sprintf("AN OPERATION THAT ONLY A NODE SENDS: %T %+v", operation, operation)
 	}
+}
+
+func describeBallot(action string, isRevocation bool) string {
+	if isRevocation {
+		return "Revoke the vote to " + action
+	}
+	return "Vote to " + action
 }
 
 func (f *TransactionFile) describeOrder(order protocol.PlaceOrder) string {
@@ -75,8 +132,8 @@ func (f *TransactionFile) describeOrder(order protocol.PlaceOrder) string {
 		return fmt.Sprintf("order %+v in an unknown market", order)
 	}
 	market := f.Catalog.Markets[order.Market]
-	return fmt.Sprintf("%s order %d to %s %s at %s, %s, expiry height %d", order.Type, order.ID, order.Side,
-		f.describeAmount(market.Token, order.Quantity), f.describeAmount(market.Coin, order.Price),
+	return fmt.Sprintf("%s order %d in %s to %s %s at %s, %s, expiry height %d", order.Type, order.ID, f.describeMarket(order.Market),
+		order.Side, f.describeUnits(market.Token, order.Quantity), f.describeUnits(market.Coin, order.Price),
 		order.TimeInForce, order.ExpiryHeight)
 }
 
@@ -89,9 +146,9 @@ func (f *TransactionFile) describeMarketRules(id protocol.MarketID, rules protoc
 		state = "halted"
 	}
 	market := f.Catalog.Markets[id]
-	return fmt.Sprintf("%s %s with tick %s, lot %s and minimum %s", f.Catalog.FormatMarket(id), state,
-		f.describeAmount(market.Coin, rules.TickSize), f.describeAmount(market.Token, rules.LotSize),
-		f.describeAmount(market.Coin, rules.OrderValueMin))
+	return fmt.Sprintf("%s %s with tick %s, lot %s and minimum %s", f.describeMarket(id), state,
+		f.describeUnits(market.Coin, rules.TickSize), f.describeUnits(market.Token, rules.LotSize),
+		f.describeUnits(market.Coin, rules.OrderValueMin))
 }
 
 func (f *TransactionFile) describeMarket(market protocol.MarketID) string {
@@ -101,7 +158,7 @@ func (f *TransactionFile) describeMarket(market protocol.MarketID) string {
 	case int(market) >= len(f.Catalog.Markets):
 		return fmt.Sprintf("unknown market %d", market)
 	default:
-		return f.Catalog.FormatMarket(market)
+		return f.selectText(fmt.Sprint("market ", market), f.Catalog.FormatMarket(market))
 	}
 }
 
@@ -109,5 +166,30 @@ func (f *TransactionFile) describeAmount(asset protocol.AssetID, amount uint64) 
 	if int(asset) >= len(f.Catalog.Assets) {
 		return fmt.Sprintf("%d base units of unknown asset %d", amount, asset)
 	}
-	return fmt.Sprintf("%s %s (%d base units)", f.Catalog.FormatAmount(asset, amount), f.Catalog.Assets[asset].Symbol, amount)
+	return f.selectText(fmt.Sprintf("%d base units of asset %d", amount, asset), f.formatAmount(asset, amount))
+}
+
+// describeUnits is describeAmount for an asset that the catalog implies, and the signed bytes do not name.
+func (f *TransactionFile) describeUnits(asset protocol.AssetID, amount uint64) string {
+	return f.selectText(fmt.Sprint(amount, " base units"), f.formatAmount(asset, amount))
+}
+
+func (f *TransactionFile) describeBond(amount uint64) string {
+	return f.describeUnits(f.Catalog.BondAsset, amount)
+}
+
+func (f *TransactionFile) formatAmount(asset protocol.AssetID, amount uint64) string {
+	text := f.Catalog.FormatAmount(asset, amount) + " " + f.Catalog.Assets[asset].Symbol
+	if f.isVerified {
+		text += fmt.Sprintf(" (%d base units)", amount)
+	}
+	return text
+}
+
+// selectText takes two descriptions of one value: from the signed bytes alone, and with the file's catalog.
+func (f *TransactionFile) selectText(signedText, catalogText string) string {
+	if f.isVerified {
+		return catalogText
+	}
+	return fmt.Sprintf("%s (unverified: %s)", signedText, catalogText)
 }

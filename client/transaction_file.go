@@ -2,8 +2,10 @@ package client
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"reflect"
 
 	"github.com/kaldera-market/kaldera/internal/util/fileio"
 	"github.com/kaldera-market/kaldera/internal/util/strictjson"
@@ -20,9 +22,30 @@ const (
 // TransactionFile carries a transaction to a machine without a network, and its signature back.
 type TransactionFile struct {
 	*ledger.SignedTransaction
-	// Catalog and CustodyAddress only let that machine describe the transaction. No signature covers them.
+	// Catalog and CustodyAddress name the exchange for which the transaction was built. No signature covers them,
+	// so DescribeOperations relies on them only after VerifyExchange.
 	Catalog        protocol.Catalog
 	CustodyAddress ledger.Address
+
+	isVerified bool
+}
+
+// ErrOtherExchange means that a transaction file was altered, or built for another exchange, such as the one
+// before a relaunch.
+var ErrOtherExchange = errors.New("the transaction file is not for this exchange")
+
+// VerifyExchange returns ErrOtherExchange unless f was built for the exchange with these trusted values.
+func (f *TransactionFile) VerifyExchange(chainID ledger.ChainID, custody ledger.Address, catalog *protocol.Catalog) error {
+	switch {
+	case f.ChainID != chainID:
+		return fmt.Errorf("%w: its chain id is %q, expected %q", ErrOtherExchange, f.ChainID, chainID)
+	case f.CustodyAddress != custody:
+		return fmt.Errorf("%w: its custody address is %s, expected %s", ErrOtherExchange, f.CustodyAddress, custody)
+	case !reflect.DeepEqual(&f.Catalog, catalog):
+		return fmt.Errorf("%w: its catalog differs", ErrOtherExchange)
+	}
+	f.isVerified = true
+	return nil
 }
 
 // encodedTransactionFile is the JSON form. It has no readable copy of the operations, which could differ from

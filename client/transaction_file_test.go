@@ -31,15 +31,32 @@ func newSignedFile(t testing.TB) *TransactionFile {
 
 func TestTransactionFileDescribesWhatIsSigned(t *testing.T) {
 	encoded := "\ufeff" + strings.ReplaceAll(string(require.Value(newSignedFile(t).Encode())), "\n", "\r\n")
-	lines := require.Value(DecodeTransactionFile(strings.NewReader(encoded))).DescribeOperations()
+	file := require.Value(DecodeTransactionFile(strings.NewReader(encoded)))
+	require.Equal(t, "Vote to set bond_min to 5 base units (unverified: 0.005 KAL) from block 9", file.DescribeOperations()[1])
+	require.NoError(t, file.VerifyExchange("test", ledger.Address{}, new(protocol.NewDefaultCatalog())))
+	lines := file.DescribeOperations()
 	for index, expected := range []string{
 		"Withdraw 2.500 USD (2500 base units) to " + ledger.Address{1}.String() + ` with memo "a\n2. b"`,
-		"Vote {Parameter:bond_min Value:5 ActivationHeight:9}", "unknown market",
+		"Vote to set bond_min to 0.005 KAL (5 base units) from block 9", "unknown market",
 		"KAL/COIN halted with tick 0.001 COIN (1 base units), lot 0.020 KAL (20 base units) and minimum 0.300 COIN",
 		"UNKNOWN OPERATION ff",
 	} {
 		if !strings.Contains(lines[index], expected) {
 			t.Errorf("operation %d is described as %q, expected %q", index, lines[index], expected)
+		}
+	}
+}
+
+func TestOwnerOperationsAreDescribedAsSentences(t *testing.T) {
+	file := newSignedFile(t)
+	file.Transaction.Operations = append(protocol.WrapOperations(
+		protocol.CancelOrder{}, protocol.ScheduleCancelAll{}, protocol.RevokeTradeKey{}, protocol.NoOp{}, protocol.Unbond{},
+		protocol.ClaimFees{}, protocol.SetSigningKey{}, protocol.SetEndpoint{}, protocol.Approve{}, protocol.ApproveBond{Bond: 1},
+		protocol.Expel{},
+	), ledger.Operation{Authority: &ledger.Authority{}})
+	for _, line := range file.DescribeOperations() {
+		if strings.Contains(line, "{") || strings.Contains(line, "UNKNOWN") {
+			t.Errorf("an operation is described as %q, expected a sentence", line)
 		}
 	}
 }

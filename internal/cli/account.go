@@ -20,6 +20,7 @@ func newBalanceCommand() *cobra.Command {
 	}
 	var key keyFlag
 	key.register(command)
+	key.registerAccount(command)
 	var verify verifyFlags
 	verify.register(command)
 	command.PreRunE = func(*cobra.Command, []string) error { return verify.validateFlags(command) }
@@ -56,6 +57,7 @@ func newOrdersCommand() *cobra.Command {
 	var key keyFlag
 	var filter client.OrderFilter
 	key.register(command)
+	key.registerAccount(command)
 	command.Flags().StringVar(&filter.Market, "market", "", "list only this `market`")
 	command.Flags().BoolVar(&filter.IsClosed, "closed", false, "list filled, cancelled and rejected orders, newest first")
 	orderCountMax := command.Flags().Int("limit", 100, "list at most this `number` of orders")
@@ -73,6 +75,9 @@ func newOrdersCommand() *cobra.Command {
 		}
 		return printResult(command, orders, func(output io.Writer) {
 			printOrders(output, orders.Items)
+			if len(orders.Items) == 0 {
+				fmt.Fprintf(output, "Account %s has no such order.\n", address)
+			}
 			if orders.NextCursor != "" {
 				fmt.Fprintln(output, "More orders follow; raise --limit to list them.")
 			}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -46,6 +47,9 @@ type errorReport struct {
 func printError(command *cobra.Command, err error) {
 	report := classifyError(err)
 	report.Message = err.Error()
+	if errors.Is(err, client.ErrUnusedAccount) && report.Hint != unusedAccountHint {
+		report.Hint = strings.TrimPrefix(report.Hint+"; "+unusedAccountHint, "; ")
+	}
 	if hinted, hasHint := errors.AsType[*hintedError](err); hasHint {
 		report.Hint = hinted.hint
 	}
@@ -94,6 +98,8 @@ var sentinelErrors = []struct {
 	{client.ErrSettlementStalled, "settlement_stalled", "you may be unable to withdraw; wait, or add --" + allowStalledFlag},
 	{client.ErrMarketHalted, protocol.ReasonMarketHalted.String(), haltedMarketHint},
 	{client.ErrTradeOnlyKey, protocol.ReasonNotAuthorized.String(), "use the account's own key"},
+	{client.ErrUnusedAccount, "unused_account", unusedAccountHint},
+	{client.ErrOtherExchange, "other_exchange", "nothing was sent; build a new file with --unsigned"},
 	{client.ErrAlreadySubmitted, "already_submitted", "`kaldera lookup ID` shows its outcome"},
 	{client.ErrUnavailable, "unavailable", "name a live node with --node or " +
 		nodeURLVariable + ", or start one with `kaldera devnet`"},
@@ -119,8 +125,9 @@ func suggestFunding(shortage *client.InsufficientFundsError) string {
 }
 
 const (
-	sharedKeyHint    = "another program used this key at the same time; nothing was executed, so run the command again"
-	haltedMarketHint = "you can still cancel; `kaldera markets` shows which markets are open"
+	sharedKeyHint     = "another program used this key at the same time; nothing was executed, so run the command again"
+	unusedAccountHint = "if --key is a trade-only key, add --account with the address that granted it"
+	haltedMarketHint  = "you can still cancel; `kaldera markets` shows which markets are open"
 )
 
 // addResigningHint replaces the hint of a refusal that submitting the same file again cannot overcome.

@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/util/require"
 )
 
 func TestEveryFailureWithJSONPrintsOneObjectThatNamesTheCause(t *testing.T) {
@@ -34,5 +36,14 @@ func TestBenchReplayWarnsOfLinesThatTheLedgerRefused(t *testing.T) {
 	}
 	if exitCode, _, stderr := runLine("bench replay " + path); exitCode != 0 || !strings.Contains(stderr, "refused 1 ") {
 		t.Errorf("exit code %d and standard error %q, expected 0 and a warning", exitCode, stderr)
+	}
+}
+
+func TestOversizedGenesisIsRefusedWithoutReadingIt(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "genesis.json")
+	require.NoError(t, os.WriteFile(path, nil, 0o600))
+	require.NoError(t, os.Truncate(path, 3<<30))
+	if exitCode, _, stderr := runLine("genesis verify " + path); exitCode != 1 || !strings.Contains(stderr, "has 3221225472 bytes") {
+		t.Errorf("exit code %d and standard error %q, expected 1 and the file's size", exitCode, stderr)
 	}
 }

@@ -83,7 +83,7 @@ func newGenesisVerifyCommand() *cobra.Command {
 	var ledgerURL string
 	command := &cobra.Command{
 		Use:   "verify GENESIS [ENTRY...]",
-		Short: "Check a genesis against the ledger and print its hash and supplies",
+		Short: "Check a genesis against the ledger and print its hash, supplies and catalog",
 		Long: `Check that the ledger's custody account has the authority and balances that GENESIS states, and
 that GENESIS holds each ENTRY unchanged.`,
 		Example: "  kaldera genesis verify genesis.json entry.json",
@@ -132,12 +132,27 @@ func printGenesisSummary(output io.Writer, summary *launch.Summary) {
 	printTable(output, "ASSET\tALLOCATED\tBONDED\tSUPPLY", summary.Supplies, func(supply launch.Supply) []any {
 		return []any{supply.Asset, supply.Allocated, supply.Bonded, supply.Total}
 	})
+	printCatalog(output, summary)
 	if !summary.HasCustodyPriority {
 		fmt.Fprintln(output, "\nThe ledger gives custody no priority, so deposits can delay limit refunds beyond 40 blocks.")
 	}
 	if report := summary.Restitution; report != nil {
 		printRestitution(output, report, summary.BondAsset)
 	}
+}
+
+func printCatalog(output io.Writer, summary *launch.Summary) {
+	fmt.Fprintln(output)
+	printTable(output, "ASSET\tKIND\tDECIMALS\tMINIMUM WITHDRAWAL", summary.Assets, func(asset launch.AssetSummary) []any {
+		if asset.IsCoin {
+			return []any{asset.Symbol, "coin", asset.Decimals, asset.WithdrawalMin}
+		}
+		return []any{asset.Symbol, "token", asset.Decimals, "-"}
+	})
+	fmt.Fprintln(output)
+	printTable(output, "MARKET\tINITIAL PRICE\tTICK\tLOT\tMINIMUM ORDER", summary.Markets, func(market launch.MarketSummary) []any {
+		return []any{market.Symbol, market.InitialPrice, market.TickSize, market.LotSize, market.OrderValueMin}
+	})
 }
 
 func printRestitution(output io.Writer, report *launch.RestitutionReport, bondAsset string) {

@@ -40,6 +40,10 @@ func printLimit(output io.Writer, limit *api.Limit, queue *api.Queue) {
 	fmt.Fprintf(output, "Limit          %s %s at block %d\n", limit.Limit, limit.BondAsset, limit.Height)
 	fmt.Fprintf(output, "In open bids   %s %s\n", limit.HeldValue, limit.BondAsset)
 	fmt.Fprintf(output, "Account limit  %s %s\n", limit.AccountLimit, limit.BondAsset)
+	fmt.Fprintf(output, "In custody     %s %s\n", limit.CustodyValue, limit.BondAsset)
+	if limit.CustodyCap != "" {
+		fmt.Fprintf(output, "Custody cap    %s %s; a deposit that would exceed it is refunded\n", limit.CustodyCap, limit.BondAsset)
+	}
 	fmt.Fprintf(output, "Payouts        %d limit refunds and %d withdrawals queued, %d sealed\n\n",
 		queue.LimitRefundCount, queue.WithdrawalCount, queue.SealedCount)
 	printTable(output, "ASSET\tIN ORDERS\tIDLE\tUNPAID\tFEES", limit.Assets, func(asset api.AssetExposure) []any {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"reflect"
 
 	"github.com/spf13/cobra"
 
@@ -50,8 +49,8 @@ func newOfflineCommand() *cobra.Command {
 		Long: `Every command that sends a transaction takes --unsigned FILE --from ADDRESS. It then makes its
 checks and writes the transaction to FILE. show and sign use no network.`,
 		Example: `  kaldera withdraw 20 COIN --from ADDRESS --unsigned tx.json
-  kaldera tx show tx.json --genesis genesis.json     # on the offline machine
-  kaldera tx sign tx.json --key owner.key            # on the offline machine
+  kaldera tx show tx.json --genesis genesis.json                   # on the offline machine
+  kaldera tx sign tx.json --genesis genesis.json --key owner.key   # on the offline machine
   kaldera tx submit tx.json`,
 	}
 	command.AddCommand(newShowTransactionCommand(), newSignTransactionCommand(), newSubmitTransactionCommand())
@@ -73,7 +72,7 @@ func newSignTransactionCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "sign FILE",
 		Short:   "Add the signature to a transaction file, with no network",
-		Example: "  kaldera tx sign tx.json --key owner.key",
+		Example: "  kaldera tx sign tx.json --genesis genesis.json --key owner.key",
 	}
 	var flag keyFlag
 	flag.register(command)
@@ -111,7 +110,7 @@ func newSubmitTransactionCommand() *cobra.Command {
 				return err
 			}
 			defer trader.Close()
-			outcome, err := trader.Submit(ctx, file.SignedTransaction)
+			outcome, err := trader.SubmitFile(ctx, file)
 			return printReceipt(command, outcome, addResigningHint(err))
 		})
 }
@@ -123,10 +122,12 @@ func runWithTransactionFile(command *cobra.Command, run func(path string, file *
 	command.Args = cobra.ExactArgs(1)
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		file, err := loadTransactionFile(arguments[0])
-		if err == nil && command.Flags().Changed("genesis") {
-			err = checkFileNetwork(file, *genesisPath)
-		}
 		if err != nil {
+			return err
+		}
+		if *genesisPath == "" {
+			printNotice(command, "warning: without --genesis, nothing verifies the file's symbols, decimals and custody address")
+		} else if err := checkFileNetwork(file, *genesisPath); err != nil {
 			return err
 		}
 		return run(arguments[0], file)
@@ -139,10 +140,8 @@ func checkFileNetwork(file *client.TransactionFile, genesisPath string) error {
 	if err != nil {
 		return err
 	}
-	if file.ChainID != genesis.ChainID || file.CustodyAddress != genesis.Custody.Address ||
-		!reflect.DeepEqual(file.Catalog, genesis.Catalog) {
-		return fmt.Errorf("the transaction file's chain id, custody address or catalog differs from %s; do not sign it",
-			genesisPath)
+	if err := file.VerifyExchange(genesis.ChainID, genesis.Custody.Address, &genesis.Catalog); err != nil {
+		return fmt.Errorf("according to %s, %w; do not sign it", genesisPath, err)
 	}
 	return nil
 }

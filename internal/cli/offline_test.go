@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/kaldera-market/kaldera/internal/util/require"
@@ -23,7 +24,7 @@ func TestOfflineKeyDepositsAndWithdraws(t *testing.T) {
 
 	s.requireOutput(0, "deposit 50 COIN --from $OWNER --unsigned deposit.json", "Signed +false.*Deposit 50.000 COIN")
 	s.requireOutput(0, "transfer 2 USD $OTHER --from $OWNER --unsigned transfer.json --sequence 1", "Sequence +1 ")
-	s.requireOutput(0, "operator claim-fees --from $OWNER --unsigned claim.json --json", "ClaimFees")
+	s.requireOutput(0, "operator claim-fees --from $OWNER --unsigned claim.json --json", "Claim the operator's fees")
 	s.requireOutput(1, "deposit 5 COIN --from $OWNER --unsigned $OWNER_KEY", "which exists")
 	s.requireOutput(1, "deposit 5 COIN --from $OWNER", "unsigned")
 	s.requireOutput(1, "tx submit deposit.json", "has no signature")
@@ -37,6 +38,13 @@ func TestOfflineKeyDepositsAndWithdraws(t *testing.T) {
 		s.requireOutput(0, "tx sign --key $OWNER_KEY --genesis genesis.json "+path, "Signed +true")
 	}
 	t.Setenv("KALDERA_NODE", nodeURLs)
+
+	// A transfer whose recipient the file calls custody is also what a deposit from before a relaunch looks like.
+	relabelled := strings.Replace(string(require.Value(os.ReadFile("transfer.json"))), os.Getenv("CUSTODY"), os.Getenv("OTHER"), 1)
+	require.NoError(t, os.WriteFile("relabelled.json", []byte(relabelled), 0o600))
+	s.requireOutput(0, "tx show relabelled.json", `1. Transfer 2000 base units of "USD" \(unverified: 2.000 USD\) on the ledger to`)
+	s.requireOutput(0, "tx sign relabelled.json --key $OWNER_KEY", "1. Transfer ")
+	s.requireOutput(1, "tx submit relabelled.json", "not for this exchange: its custody address")
 
 	s.requireOutput(1, "tx submit transfer.json", "submit the one with 0 first")
 	exitCodes := make(chan int, 1)

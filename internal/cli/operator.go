@@ -82,7 +82,8 @@ func newLeaveCommand() *cobra.Command {
 		Use:   "leave",
 		Short: "Leave the signer set and unbond",
 		Long: `Ask to leave. Keep the node running until operator status reports "unbonding". The bond and the
-unclaimed fees return to the owner's balance after the unbonding period.`,
+unclaimed fees return to the owner's balance after the unbonding period, which starts then. The set never
+shrinks below signers_min, so at that size the bond stays locked until a replacement joins.`,
 		Example: "  kaldera operator leave --key owner.key",
 	})
 }

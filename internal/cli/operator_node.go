@@ -23,7 +23,7 @@ func newKeyProofCommand() *cobra.Command {
 		Long: `Write a key proof for the owner's machine, which passes it to genesis entry, operator bond or
 operator replace-key. The file holds no secret.`,
 		Example: `  kaldera operator key-proof --dir node --owner ADDRESS
-  kaldera operator key-proof --dir node --owner ADDRESS --signing-key node/signing-2.key --output key-proof-2.json`,
+  kaldera operator key-proof --dir node --owner ADDRESS --output key-proof-2.json`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			settings, err := config.Load(directory)
@@ -39,7 +39,7 @@ operator replace-key. The file holds no secret.`,
 			}
 			return printResult(command, proof, func(output io.Writer) {
 				printKeyProof(output, proof)
-				fmt.Fprintf(output, "\nCopy %s to the machine that has the owner key.\n", outputPath)
+				fmt.Fprintf(output, "\nBack up %s. Copy %s to the machine that has the owner key.\n", settings.KeyFile, outputPath)
 			})
 		},
 	}

@@ -120,7 +120,7 @@ func printGovernance(output io.Writer, governance *admin.Governance) {
 	})
 	fmt.Fprintln(output)
 	printTable(output, "PARAMETER\tVALUE", slices.Sorted(maps.Keys(governance.Parameters)), func(name string) []any {
-		return []any{name, governance.Parameters[name]}
+		return []any{name, governance.FormatParameter(name, governance.Parameters[name])}
 	})
 	printProposals(output, governance)
 }
@@ -133,7 +133,7 @@ func printProposals(output io.Writer, governance *admin.Governance) {
 		}
 	}
 	for _, proposal := range governance.Proposals {
-		addOpen(describeParameterChange(proposal.ParameterChange), proposal.Weight)
+		addOpen(describeParameterChange(governance, proposal.ParameterChange), proposal.Weight)
 	}
 	for _, proposal := range governance.MarketProposals {
 		addOpen(describeMarketChange(proposal.MarketChange), proposal.Weight)
@@ -143,7 +143,7 @@ func printProposals(output io.Writer, governance *admin.Governance) {
 		addOpen(fmt.Sprintf("expulsion of %s", operator.Owner), operator.ExpulsionWeight)
 	}
 	for _, change := range governance.ScheduledChanges {
-		lines = append(lines, "Passed: "+describeParameterChange(change))
+		lines = append(lines, "Passed: "+describeParameterChange(governance, change))
 	}
 	for _, change := range governance.ScheduledMarketChanges {
 		lines = append(lines, "Passed: "+describeMarketChange(change))
@@ -155,8 +155,9 @@ func printProposals(output io.Writer, governance *admin.Governance) {
 
 func isZeroAmount(amount string) bool { return strings.Trim(amount, "0.") == "" }
 
-func describeParameterChange(change api.ParameterChange) string {
-	return fmt.Sprintf("%s = %d from block %d", change.Parameter, change.Value, change.ActivationHeight)
+func describeParameterChange(governance *admin.Governance, change api.ParameterChange) string {
+	value := governance.FormatParameter(change.Parameter, fmt.Sprint(change.Value))
+	return fmt.Sprintf("%s = %s from block %d", change.Parameter, value, change.ActivationHeight)
 }
 
 func describeMarketChange(change api.MarketChange) string {

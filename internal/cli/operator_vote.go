@@ -50,7 +50,7 @@ func newExpelCommand() *cobra.Command {
 		Use:   "expel OWNER_ADDRESS",
 		Short: "Vote to unseat an operator",
 		Long: `Support the expulsion of an operator. With the threshold of the elected weight, it leaves as if it had
-asked to, and gets its bond back after the unbonding period. That can lower the limit and evict bids.
+asked to: at signers_min, only once a replacement joins. It forfeits nothing. That can lower the limit and evict bids.
 ` + ballotExpiryHelp,
 		Example: "  kaldera operator expel ADDRESS --key owner.key",
 		Args:    cobra.ExactArgs(1),
@@ -71,7 +71,8 @@ func newVoteCommand() *cobra.Command {
 		Short: "Vote to change a parameter or the rules version",
 		Long: `Vote to set PARAMETER to the integer VALUE from a future block on. The change passes if the threshold
 casts identical votes within a day, and before that block. A large change, or one that concerns traders'
-safety, must pass notice_blocks before it.
+safety, must pass notice_blocks before it. bond_min, custody_cap and weight_max are in base units of the
+bond asset: with 3 decimals, 5000000 means 5000.
 Without --activation-height, a vote joins the open proposal with the same PARAMETER and VALUE.`,
 		Example: `  kaldera operator vote taker_fee_basis_points 25 --activation-in 28800 --key owner.key
   kaldera operator vote taker_fee_basis_points 25 --key owner.key`,

@@ -26,6 +26,7 @@ ends just before --to. If the node has pruned the period, it replays the ledger,
 	}
 	var key keyFlag
 	key.register(command)
+	key.registerAccount(command)
 	start := addDateFlag(command, "from", "first `date` of the period", 0)
 	end := addDateFlag(command, "to", "last `date` of the period", 24*time.Hour)
 	requireFlags(command, "from", "to")

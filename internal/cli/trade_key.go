@@ -74,6 +74,7 @@ func newListTradeKeysCommand() *cobra.Command {
 	}
 	var key keyFlag
 	key.register(command)
+	key.registerAccount(command)
 	return runWithClient(command, func(nodes *client.Client, arguments []string) error {
 		address, err := key.resolveAddress(arguments)
 		if err != nil {

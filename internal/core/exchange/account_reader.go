@@ -79,3 +79,6 @@ func (p *parentReader) ListOrders(owner ledger.Address, market protocol.MarketID
 func (p *parentReader) CountAccountOrders(owner ledger.Address, market protocol.MarketID) int {
 	return p.getBook().CountInMarket(p.state.accounts.find(owner), market)
 }
+
+// HasAccount reports whether owner has ever held funds on the exchange.
+func (s *State) HasAccount(owner ledger.Address) bool { return s.accounts.find(owner) != noAccount }

@@ -44,11 +44,15 @@ func (s *Server) getBalances(_ context.Context, input *accountInput) (api.Balanc
 }
 
 func (s *Server) getControls(_ context.Context, input *accountInput) (api.Controls, error) {
+	var isUnused bool
 	controls, asOf, err := readState(s, input.MinHeight, func(state *exchange.State) exchange.Controls {
+		isUnused = !state.HasAccount(input.Address)
 		return state.GetControls(input.Address)
 	})
 	keys := render.MapList(controls.TradeKeys, func(key exchange.TradeKey) api.TradeKey { return api.TradeKey(key) })
-	return api.Controls{AsOf: asOf, Address: input.Address, TradeKeys: keys, CancelAllHeight: controls.CancelAllHeight}, err
+	return api.Controls{
+		AsOf: asOf, Address: input.Address, TradeKeys: keys, CancelAllHeight: controls.CancelAllHeight, IsUnused: isUnused,
+	}, err
 }
 
 type ordersInput struct {

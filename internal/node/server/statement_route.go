@@ -160,7 +160,7 @@ func (s *Server) readStatement(ctx context.Context, work *statements, period sta
 		return nil, render.NewError(api.CodeOverloaded, "this node is busy with other statements; retry or use another node")
 	}
 	defer work.reading.Release(1)
-	result, err := statement.ReadHistory(ctx, s.history, s.options.Gate, &s.options.Genesis.Catalog, period.Request, period.anchor)
+	result, err := statement.ReadHistory(ctx, s.history, s.options.Gate, s.options.Genesis, period.Request, period.anchor)
 	if err != nil {
 		return nil, err
 	}

@@ -66,7 +66,7 @@ func TestStatementFromHistoryEqualsStatementByReplay(t *testing.T) {
 
 	types, memos := map[string]bool{}, map[string]bool{}
 	for _, owner := range []ledger.Address{buyer, seller, operator} {
-		for _, query := range []string{"", complete.formatPeriod(8, 40), complete.formatPeriod(5, 5)} {
+		for _, query := range []string{"", "to_ms=1", complete.formatPeriod(1, 1), complete.formatPeriod(8, 40), complete.formatPeriod(5, 5)} {
 			rows := complete.getStatement(owner, query)
 			require.Equal(t, rows, pruned.getStatement(owner, query))
 			sums := map[string]int{}
@@ -81,7 +81,8 @@ func TestStatementFromHistoryEqualsStatementByReplay(t *testing.T) {
 			}
 		}
 	}
-	require.Equal(t, strings.Fields("bond buy closing_balance deposit deposit_refund fee fee_claim opening_balance sell transfer withdrawal"),
+	require.Equal(t,
+		strings.Fields("allocation bond buy closing_balance deposit deposit_refund fee fee_claim opening_balance sell transfer withdrawal"),
 		slices.Sorted(maps.Keys(types)))
 	require.Equal(t, []string{"", `'=1+1,"a"`, "'rent"}, slices.Sorted(maps.Keys(memos)))
 }
@@ -100,4 +101,27 @@ func TestNodeReplaysOneStatementAtATime(t *testing.T) {
 	n.backfillMutex.Unlock()
 	expected := source.sendRequest(http.MethodGet, path, "").body
 	waittest.WaitUntil(t, "the replay ends", func() bool { return bytes.Equal(expected, n.sendRequest(http.MethodGet, path, "").body) })
+}
+
+func TestStatementBeforeTheLaunchHasZeroBalances(t *testing.T) {
+	n := startTestNode(t)
+	n.publishRandomBlocks(rand.New(rand.NewPCG(7, 0)), 5)
+	rows := n.getStatement(seller, fmt.Sprint("to_ms=", n.Events[0].Source.TimestampMs-1))
+	require.Equal(t, 1+2*len(n.options.Genesis.Assets), len(rows))
+	for _, row := range rows[1:] {
+		require.Equal(t, "0.000", row[5])
+	}
+}
+
+func TestStatementMemoIsNoFormulaWithAnySeparator(t *testing.T) {
+	n := startTestNode(t)
+	n.publishRandomBlocks(rand.New(rand.NewPCG(5, 0)), 30)
+	const memo = "rent;=1+1;May\t@A1| -2\n+3"
+	n.publishBlock(n.NewOperations(buyer, protocol.Withdraw{Asset: replaytest.Coin, Amount: 1000, To: seller, Memo: memo}))
+	n.publishBlock()
+	n.publishBlock()
+	encoded := string(n.sendRequest(http.MethodGet, "/v1/accounts/"+buyer.String()+"/statement", "").body)
+	if expected := ",\"'rent;'=1+1;May\t'@A1|' -2\n'+3\"\n"; !strings.Contains(encoded, expected) {
+		t.Errorf("the statement lacks the cell %q:\n%s", expected, encoded)
+	}
 }

@@ -93,6 +93,9 @@ func TestAssembleHandsOverCustodyDespiteDust(t *testing.T) {
 		{Owner: bob, Balances: []uint64{3, 0, 9_000, 0, 0}},
 	}, summary.Genesis.Allocations)
 	require.Equal(t, Supply{Asset: "KAL", Allocated: "9.000", Bonded: "10000.000", Total: "10009.000"}, summary.Supplies[2])
+	require.Equal(t, AssetSummary{Symbol: "COIN", IsCoin: true, Decimals: 3, WithdrawalMin: "1.000"}, summary.Assets[0])
+	require.Equal(t, MarketSummary{Symbol: "KAL/COIN", InitialPrice: "4.000", TickSize: "0.001", LotSize: "0.010", OrderValueMin: "1.000"},
+		summary.Markets[0])
 	require.Equal(t, ledger.SubmitUnauthorized, f.submitPayment(custodyKey.Address(), alice, custodyKey))
 
 	_, err = Verify(t.Context(), f.Client, summary.Genesis, []*Entry{newTestEntry(t, 2)})

@@ -23,11 +23,13 @@ type Summary struct {
 	OperatorCount int            `json:"operator_count"`
 	AccountCount  int            `json:"account_count"`
 	// BondAsset is the unit of TotalWeight, Threshold and Limit.
-	BondAsset   string   `json:"bond_asset"`
-	TotalWeight string   `json:"total_weight"`
-	Threshold   string   `json:"threshold"`
-	Limit       string   `json:"limit"`
-	Supplies    []Supply `json:"supplies"`
+	BondAsset   string          `json:"bond_asset"`
+	TotalWeight string          `json:"total_weight"`
+	Threshold   string          `json:"threshold"`
+	Limit       string          `json:"limit"`
+	Supplies    []Supply        `json:"supplies"`
+	Assets      []AssetSummary  `json:"assets"`
+	Markets     []MarketSummary `json:"markets"`
 	// ChangedParameters holds the parameters that differ from their defaults.
 	ChangedParameters map[string]uint64 `json:"changed_parameters"`
 	// HasCustodyPriority is a condition of the refund deadline: custody's transactions go first.
@@ -41,6 +43,23 @@ type Supply struct {
 	Allocated string `json:"allocated"`
 	Bonded    string `json:"bonded"`
 	Total     string `json:"total"`
+}
+
+// AssetSummary is an asset of the catalog.
+type AssetSummary struct {
+	Symbol        string `json:"symbol"`
+	IsCoin        bool   `json:"is_coin"`
+	Decimals      uint8  `json:"decimals"`
+	WithdrawalMin string `json:"withdrawal_min"`
+}
+
+// MarketSummary is a market of the catalog. The initial prices of the bond asset value the first limit.
+type MarketSummary struct {
+	Symbol        string `json:"symbol"`
+	InitialPrice  string `json:"initial_price"`
+	TickSize      string `json:"tick_size"`
+	LotSize       string `json:"lot_size"`
+	OrderValueMin string `json:"order_value_min"`
 }
 
 // Verify returns an error unless a node would accept genesis on this ledger, and genesis holds each
@@ -92,5 +111,22 @@ func summarizeGenesis(genesis *protocol.Genesis, details *ledgerapi.Details) *Su
 			summary.ChangedParameters[protocol.Parameter(index).String()] = value
 		}
 	}
+	summary.addCatalog(&genesis.Catalog)
 	return summary
+}
+
+func (s *Summary) addCatalog(catalog *protocol.Catalog) {
+	for index, asset := range catalog.Assets {
+		s.Assets = append(s.Assets, AssetSummary{
+			Symbol: asset.Symbol, IsCoin: asset.IsCoin, Decimals: asset.Decimals,
+			WithdrawalMin: catalog.FormatAmount(protocol.AssetID(index), asset.WithdrawalMin),
+		})
+	}
+	for index, market := range catalog.Markets {
+		s.Markets = append(s.Markets, MarketSummary{
+			Symbol: catalog.FormatMarket(protocol.MarketID(index)), InitialPrice: catalog.FormatAmount(market.Coin, market.InitialPrice),
+			TickSize: catalog.FormatAmount(market.Coin, market.TickSize), LotSize: catalog.FormatAmount(market.Token, market.LotSize),
+			OrderValueMin: catalog.FormatAmount(market.Coin, market.OrderValueMin),
+		})
+	}
 }

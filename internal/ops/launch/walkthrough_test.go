@@ -57,7 +57,7 @@ func TestDocsLaunchAndOperateANetwork(t *testing.T) {
 		t.Errorf("operator 0 reports the price %s, expected 4.250", price)
 	}
 	authority := require.Value(term.newLedgerClient().GetAccount(t.Context(), term.loadKey("coordinator/custody.key").Address())).Authority
-	for _, path := range []string{"node0/signing.key", "node1/signing-2.key", "node2/signing.key", "node4/signing.key"} {
+	for _, path := range []string{"node0/signing.key", "node1/signing.key", "node2/signing.key", "node4/signing.key"} {
 		if _, found := authority.FindKey(term.loadKey(path).PublicKey()); !found || len(authority.Keys) != 4 {
 			t.Errorf("the custody authority has %d keys, expected 4 that include %s", len(authority.Keys), path)
 		}

@@ -32,6 +32,10 @@ func (r Renderer) RenderLimit(asOf api.AsOf, exposure event.Exposure, signers *r
 		AsOf: asOf, BondAsset: r.Assets[r.BondAsset].Symbol, Prices: r.renderPrices(exposure.Prices[:]),
 		Limit: r.formatBond(exposure.Collateral), HeldValue: r.formatBond(exposure.HeldValue), PriceStale: signers.IsPriceStale(),
 		AccountLimit: r.formatBond(protocol.MulDivFloor(exposure.Collateral, share, protocol.BasisPointsPerUnit)),
+		CustodyValue: r.formatBond(computeOwed(r.Catalog, exposure).OwedValue),
+	}
+	if custodyCap := signers.Parameters()[protocol.CustodyCap]; custodyCap > 0 {
+		limit.CustodyCap = r.formatBond(custodyCap)
 	}
 	for index, asset := range r.Assets {
 		id := protocol.AssetID(index)

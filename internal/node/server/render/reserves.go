@@ -20,7 +20,12 @@ type Reserves struct {
 
 // ComputeReserves values the coins of exposure at its reference prices. signers is custody's authority.
 func ComputeReserves(catalog *protocol.Catalog, exposure event.Exposure, signers *registry.Set) Reserves {
-	reserves := Reserves{ForfeitMin: computeForfeitMin(signers)}
+	reserves := computeOwed(catalog, exposure)
+	reserves.ForfeitMin = computeForfeitMin(signers)
+	return reserves
+}
+
+func computeOwed(catalog *protocol.Catalog, exposure event.Exposure) (reserves Reserves) {
 	bondScale := protocol.ComputeScale(catalog.Assets[catalog.BondAsset].Decimals)
 	for asset := range catalog.Assets {
 		reserves.Owed[asset] = exposure.Held[asset] + exposure.Idle[asset] + exposure.Unpaid[asset] + exposure.Fees[asset]

@@ -147,7 +147,8 @@ func (r Renderer) describeApplied(kind string, operation protocol.Operation) str
 	case protocol.Bond:
 		return fmt.Sprintf("%s %s was added to the bond.", r.formatBond(operation.Amount), r.Assets[r.BondAsset].Symbol)
 	case protocol.Unbond:
-		return "The operator asked to leave. Its bond returns after the unbonding period."
+		return "The operator asked to leave. Its unbonding period starts once it is out of the signer set; " +
+			"at signers_min, the bond stays locked until a replacement joins."
 	case protocol.SetSigningKey:
 		return fmt.Sprintf("The operator's signing key was set to %s.", operation.Key)
 	case protocol.Approve:
@@ -170,8 +171,8 @@ func (r Renderer) describeApplied(kind string, operation protocol.Operation) str
 		return fmt.Sprintf("The vote on the rules of %s from block %d was recorded.",
 			r.FormatMarket(operation.Market), operation.ActivationHeight)
 	case protocol.Vote:
-		return fmt.Sprintf("The vote to set %s to %d from block %d was recorded.",
-			operation.Parameter, operation.Value, operation.ActivationHeight)
+		return fmt.Sprintf("The vote to set %s to %s from block %d was recorded.",
+			operation.Parameter, r.FormatParameter(operation.Parameter, operation.Value), operation.ActivationHeight)
 	case protocol.ClaimFees:
 		return "The operator's fees were moved to its exchange balance."
 	default:

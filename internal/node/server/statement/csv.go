@@ -2,9 +2,10 @@ package statement
 
 import (
 	"bytes"
-	"encoding/csv"
 	"fmt"
+	"regexp"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/kaldera-market/kaldera/protocol"
@@ -17,9 +18,8 @@ var columnNames = []string{
 // EncodeCSV returns the opening balance of each asset, the movements and the closing balances.
 func (s *Statement) EncodeCSV(catalog *protocol.Catalog) []byte {
 	var encoded bytes.Buffer
-	writer := csv.NewWriter(&encoded)
 	writeRow := func(cells ...string) {
-		_ = writer.Write(append(cells, make([]string, len(columnNames)-len(cells))...)) // A bytes.Buffer cannot fail.
+		encoded.WriteString(strings.Join(cells, ",") + strings.Repeat(",", len(columnNames)-len(cells)) + "\n")
 	}
 	writeBalances := func(kind string, timeMs, height uint64, totals Totals) {
 		for asset := range protocol.AssetID(len(catalog.Assets)) {
@@ -33,7 +33,6 @@ func (s *Statement) EncodeCSV(catalog *protocol.Catalog) []byte {
 		writeRow(s.movements[index].formatCells(catalog)...)
 	}
 	writeBalances("closing_balance", s.ToMs, s.closingHeight, s.closing)
-	writer.Flush()
 	return encoded.Bytes()
 }
 
@@ -53,7 +52,7 @@ func (m *movement) formatCells(catalog *protocol.Catalog) []string {
 		reference = "payout " + m.payout.ID.String()
 	}
 	if m.payout != nil && m.payout.Memo != "" {
-		memo = "'" + m.payout.Memo // Without the apostrophe a spreadsheet could read a formula, a number or a date.
+		memo = encodeTextCell(m.payout.Memo)
 	}
 	if !m.counterparty.IsZero() {
 		counterparty = m.counterparty.String()
@@ -69,4 +68,14 @@ func (m *movement) formatCells(catalog *protocol.Catalog) []string {
 
 func formatTime(timeMs uint64) string {
 	return time.UnixMilli(int64(timeMs)).UTC().Format("2006-01-02T15:04:05.000Z")
+}
+
+// formulaAfterSeparator matches where an import that splits on another separator than the comma would start a formula.
+var formulaAfterSeparator = regexp.MustCompile(`([;|\t\r\n])([ "]*[-+=@])`)
+
+// encodeTextCell encodes the only cell that holds a user's text. The leading apostrophe keeps a spreadsheet from reading
+// a formula, a number or a date. encoding/csv would quote neither semicolons nor tabs, on which many imports also split.
+// An import that splits only on those ignores the quotes, so a formula after one gets an apostrophe too.
+func encodeTextCell(text string) string {
+	return `"'` + strings.ReplaceAll(formulaAfterSeparator.ReplaceAllString(text, "$1'$2"), `"`, `""`) + `"`
 }

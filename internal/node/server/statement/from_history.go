@@ -32,7 +32,7 @@ type Anchor struct {
 // ReadHistory derives a statement from the movements between the start of the period and anchor, which is not
 // below its end. It holds no view for longer than one page, and waits at gate before each.
 func ReadHistory(
-	ctx context.Context, store *history.Store, gate *priority.Gate, catalog *protocol.Catalog, request Request, anchor Anchor,
+	ctx context.Context, store *history.Store, gate *priority.Gate, genesis *protocol.Genesis, request Request, anchor Anchor,
 ) (*Statement, error) {
 	s := &Statement{Request: request, opening: anchor.Totals, closing: anchor.Totals}
 	readView := func(read func(*history.View)) error {
@@ -43,7 +43,10 @@ func ReadHistory(
 		})
 		return cmp.Or(storeErr, err)
 	}
+	var firstBlock history.Block
+	var hasFirstBlock bool
 	err := readView(func(view *history.View) {
+		firstBlock, hasFirstBlock = view.FindBlock(genesis.Start.Height + 1)
 		firstHeight := view.GetCoverage(history.ClassFunds).RetainedFrom
 		s.openingHeight = max(view.FindFirstHeightAt(history.ClassFunds, request.FromMs), firstHeight) - 1
 		s.closingHeight = max(view.FindFirstHeightAt(history.ClassFunds, request.ToMs+1), firstHeight) - 1
@@ -56,11 +59,18 @@ func ReadHistory(
 			}
 			var records history.Records
 			err = readView(func(view *history.View) { next = readPage(view, request.Owner, query, &records) })
-			err = cmp.Or(err, s.revertMovements(listMovements(catalog, request.Owner, &records)))
+			err = cmp.Or(err, s.revertMovements(listMovements(&genesis.Catalog, request.Owner, &records)))
 		}
 	}
 	slices.SortStableFunc(s.movements, func(a, b movement) int { return cmp.Compare(a.Height, b.Height) })
-	return s, err
+	if err != nil || s.openingHeight > genesis.Start.Height {
+		return s, err
+	}
+	if !hasFirstBlock {
+		return nil, ErrPruned
+	}
+	s.separateAllocations(history.Origin{Height: firstBlock.Height, TimestampMs: firstBlock.TimestampMs})
+	return s, nil
 }
 
 func (s *Statement) checkCoverage(view *history.View, anchor ledger.BlockRef) error {

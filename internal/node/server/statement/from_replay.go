@@ -27,7 +27,11 @@ func Replay(
 	// totalsByHeight passes the totals from the goroutine that applies the blocks. A fork overwrites them.
 	var totalsByHeight sync.Map
 	replayer.ObserveHead = func(block *event.Block) { totalsByHeight.Store(block.Height, readTotals()) }
+	firstBlock := history.Origin{Height: genesis.Start.Height + 1}
 	err := replayer.Run(ctx, func(block *event.Block) error {
+		if block.Height == firstBlock.Height {
+			firstBlock.TimestampMs = block.Source.TimestampMs
+		}
 		observeHeight(block.Height)
 		totals, _ := totalsByHeight.LoadAndDelete(block.Height)
 		err := s.addBlock(genesis, block, totals.(Totals))
@@ -36,10 +40,13 @@ func Replay(
 		}
 		return err
 	})
-	if errors.Is(err, errPeriodEnded) {
-		return s, nil
+	if !errors.Is(err, errPeriodEnded) {
+		return nil, err
 	}
-	return nil, err
+	if s.openingHeight == genesis.Start.Height {
+		s.separateAllocations(firstBlock)
+	}
+	return s, nil
 }
 
 func (s *Statement) setOpening(height uint64, totals Totals) {

@@ -42,6 +42,20 @@ type Statement struct {
 	movements []movement
 }
 
+// separateAllocations corrects a statement that opens with the genesis state. No balance existed before the launch,
+// so the allocations become movements of the exchange's first block, and an earlier period has none.
+func (s *Statement) separateAllocations(firstBlock history.Origin) {
+	var allocations []movement
+	for asset, amount := range s.opening {
+		if s.closingHeight < firstBlock.Height {
+			s.closing[asset] = 0
+		} else if amount > 0 {
+			allocations = append(allocations, movement{Origin: firstBlock, kind: "allocation", asset: protocol.AssetID(asset), amount: amount})
+		}
+	}
+	s.opening, s.movements = Totals{}, append(allocations, s.movements...)
+}
+
 // movement is one change of a total.
 type movement struct {
 	history.Origin

@@ -237,6 +237,8 @@ export interface components {
       final_height: number;
       /** @description The last block that this response reflects. */
       height: number;
+      /** @description The address has never held funds on the exchange, like a trade-only key. */
+      is_unused?: boolean;
       /** @description Later blocks may exist: the node lags or cannot reach the ledger. */
       stale?: boolean;
       /** @description The grants that have not expired. */
@@ -403,8 +405,12 @@ export interface components {
       account_limit: string;
       assets: components["schemas"]["AssetExposure"][];
       block_hash: string;
-      /** @description The unit of limit, held_value and account_limit. */
+      /** @description The unit of the limits, the values and the cap. */
       bond_asset: string;
+      /** @description A deposit that would raise custody_value above it is refunded. */
+      custody_cap?: string;
+      /** @description The value of all coins that custody owes. */
+      custody_value: string;
       /** @description Whether the block at height is final. */
       final: boolean;
       /** @description No fork can change a block at or below this height. */
