@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"iter"
+	"maps"
 	"path/filepath"
 	"slices"
 
@@ -89,10 +90,14 @@ func (o openCandles) listFileNumbers(s series) (numbers []uint64) {
 	return numbers
 }
 
-// candleFile holds the candles of the closed segments in one range of time.
-type candleFile struct {
+type candleFileID struct {
 	series series
 	number uint64
+}
+
+// candleFile holds the candles of the closed segments in one range of time.
+type candleFile struct {
+	candleFileID
 	// merged holds the heights whose trades the candles include, so that none is counted twice.
 	merged heightSet
 	// candles is in ascending order of time.
@@ -109,10 +114,13 @@ func (f *candleFile) codeFields(c *coder) {
 
 // loadCandleFile returns an empty file if none exists and layout lists none.
 func loadCandleFile(directory string, layout *manifest, s series, number uint64) (*candleFile, error) {
-	file := &candleFile{series: s, number: number}
+	file := &candleFile{candleFileID: candleFileID{s, number}}
 	err := loadFile(s.getPath(directory, number), file)
 	if errors.Is(err, fs.ErrNotExist) && !slices.Contains(layout.candleFiles[s], number) {
 		return file, nil
+	}
+	if count, expected := file.merged.countHeights(), layout.mergedCounts[file.candleFileID]; err == nil && count < expected {
+		err = fmt.Errorf("%s has the trades of %d blocks, expected at least %d", s.getPath(directory, number), count, expected)
 	}
 	return file, err
 }
@@ -131,37 +139,44 @@ func (f *candleFile) addCandle(addition *Candle) {
 	f.candles[index].Merge(*addition)
 }
 
-// addSegment merges the candles of an open segment, unless its closing has done that.
-func (f *candleFile) addSegment(open *segment) {
-	if len(open.candles) == 0 || f.merged.contains(open.firstHeight) {
-		return
+// addSegment merges the candles of an open segment, unless its closing has done that. It fails for a file
+// that was copied later than the segment, if the segment has since grown past its original end.
+func (f *candleFile) addSegment(open *segment) error {
+	missing := f.merged.findMissing(open.firstHeight, open.lastHeight+1)
+	if len(open.candles) == 0 || len(missing) == 0 {
+		return nil
+	}
+	if missing[0] != open.getHeights() {
+		return fmt.Errorf("%s has only some of blocks %d to %d", f.series.getPath("", f.number), open.firstHeight, open.lastHeight)
 	}
 	for candle := range open.candles.listCandles(f.series) {
 		f.addCandle(candle)
 	}
 	f.merged = f.merged.add(open.getHeights())
+	return nil
 }
 
 // saveCandles merges the candles of open into their files and lists those in next. It returns the files
 // that have expired and that next no longer lists.
 func saveCandles(directory string, open *segment, next *manifest) (expiredPaths []string, err error) {
-	next.candleFiles = slices.Clone(next.candleFiles)
+	next.candleFiles, next.mergedCounts = slices.Clone(next.candleFiles), maps.Clone(next.mergedCounts)
 	for s := range series(len(open.candles)) {
 		for _, number := range open.candles.listFileNumbers(s) {
 			file, err := loadCandleFile(directory, next, s, number)
 			if err != nil {
 				return nil, err
 			}
-			file.addSegment(open)
-			if !file.merged.contains(open.lastHeight) {
-				return nil, fmt.Errorf("%s has only some of blocks %d to %d", s.getPath(directory, number), open.firstHeight, open.lastHeight)
+			if err := file.addSegment(open); err != nil {
+				return nil, err
 			}
 			if err := fileio.Save(s.getPath(directory, number), encodeFile(file), filePermissions); err != nil {
 				return nil, err
 			}
+			next.mergedCounts[file.candleFileID] = file.merged.countHeights()
 			numbers := mergeNumbers(next.candleFiles[s], number)
 			for numbers[0]+candlesRetained/candlesPerFile+1 < number {
 				expiredPaths = append(expiredPaths, s.getPath(directory, numbers[0]))
+				delete(next.mergedCounts, candleFileID{s, numbers[0]})
 				numbers = numbers[1:]
 			}
 			next.candleFiles[s] = numbers
@@ -217,14 +232,14 @@ func (v *View) listCandleFiles(s series) []uint64 {
 
 // loadCandles returns the candles of one file, merged with those that are still in memory.
 func (v *View) loadCandles(s series, number uint64) []Candle {
-	file := &candleFile{series: s, number: number}
+	file := &candleFile{candleFileID: candleFileID{s, number}}
 	if v.manifest != closedManifest {
 		var err error
 		file, err = loadCandleFile(v.options.Directory, v.manifest, s, number)
 		v.checkRead(err)
 	}
 	for _, open := range v.manifest.classes[ClassTrades].segments {
-		file.addSegment(open)
+		v.checkRead(file.addSegment(open))
 	}
 	for candle := range v.summarizeUnsaved(file.merged).listCandles(s) {
 		file.addCandle(candle)

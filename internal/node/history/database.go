@@ -44,6 +44,7 @@ func openDatabase(options *Options) (*database, error) {
 	genesisHash := options.Genesis.ComputeHash()
 	d := &database{options: options, manifest: &manifest{
 		genesisHash: genesisHash, candleFiles: make([][]uint64, len(options.Genesis.Markets)*len(intervalLengths)),
+		mergedCounts: map[candleFileID]uint64{},
 	}}
 	if slices.ContainsFunc(files, func(file os.DirEntry) bool { return strings.HasPrefix(file.Name(), "MANIFEST-") }) {
 		return nil, errOlderFormat

@@ -57,3 +57,10 @@ func (s heightSet) findMissing(firstHeight, endHeight uint64) (missing heightSet
 	}
 	return missing
 }
+
+func (s heightSet) countHeights() (count uint64) {
+	for _, heights := range s {
+		count += heights.To - heights.From + 1
+	}
+	return count
+}

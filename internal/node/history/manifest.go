@@ -9,8 +9,10 @@ import (
 )
 
 const (
-	// formatVersion covers every file of the directory. A directory of another version is rebuilt.
-	formatVersion    = 2
+	// formatVersion covers every file of the directory. Version 2 lacks only manifest.mergedCounts, and a
+	// directory of any other version is rebuilt.
+	formatVersion    = 3
+	formatVersionMin = 2
 	manifestFileName = "manifest"
 )
 
@@ -21,6 +23,9 @@ type manifest struct {
 	classes     [classCount]classManifest
 	// candleFiles holds the ascending numbers of the candle files of each series.
 	candleFiles [][]uint64
+	// mergedCounts holds the number of heights that each candle file had merged at its last save. A crash leaves
+	// a file with more. One with fewer was copied earlier than the manifest, and lacks trades.
+	mergedCounts map[candleFileID]uint64
 	// saved holds the heights that every class has had, including those that retention has deleted.
 	saved heightSet
 }
@@ -33,10 +38,12 @@ type classManifest struct {
 	segments []*segment
 }
 
-func (m *manifest) codeFields(c *coder) {
-	version := uint8(formatVersion)
+func (m *manifest) codeFields(c *coder) { m.codeVersion(c, formatVersion) }
+
+// codeVersion encodes version, or decodes any supported one.
+func (m *manifest) codeVersion(c *coder, version uint8) {
 	c.codeUint8s(&version)
-	if version != formatVersion {
+	if version < formatVersionMin || version > formatVersion {
 		c.reader.Failf("history format version %d is not supported, expected %d", version, formatVersion)
 	}
 	c.codeFixed(m.genesisHash[:])
@@ -44,10 +51,25 @@ func (m *manifest) codeFields(c *coder) {
 		m.classes[class].codeFields(c)
 	}
 	codeLength(c, &m.candleFiles, math.MaxInt32)
-	for series := range m.candleFiles {
-		codeLength(c, &m.candleFiles[series], math.MaxInt32)
-		for index := range m.candleFiles[series] {
-			c.codeUints(&m.candleFiles[series][index])
+	for s := range series(len(m.candleFiles)) {
+		codeLength(c, &m.candleFiles[s], math.MaxInt32)
+		for index := range m.candleFiles[s] {
+			c.codeUints(&m.candleFiles[s][index])
+		}
+	}
+	if version > formatVersionMin {
+		m.codeMergedCounts(c)
+	}
+}
+
+func (m *manifest) codeMergedCounts(c *coder) {
+	for s, numbers := range m.candleFiles {
+		for _, number := range numbers {
+			id := candleFileID{series(s), number}
+			count := m.mergedCounts[id]
+			if c.codeUints(&count); c.reader != nil {
+				m.mergedCounts[id] = count
+			}
 		}
 	}
 }

@@ -68,18 +68,77 @@ func TestDamagedDatabaseIsRebuilt(t *testing.T) {
 			}
 			h.startStore()
 			h.publishBlocks(3)
-			waittest.WaitUntil(t, "a complete history is readable", func() (isComplete bool) {
-				err := h.store.Read(func(view *View) {
-					listView(view)
-					view.ListCandles(CandleQuery{Interval: Minute, BeforeMs: math.MaxUint64, CountMax: 1000})
-					isComplete = view.GetCoverage().Complete
-				})
-				return err == nil && isComplete
-			})
-			h.expectCompleteHistory()
+			h.expectCorrectOnceReadable()
 		})
 	}
 }
+
+func (h *harness) expectCorrectOnceReadable() {
+	waittest.WaitUntil(h.t, "a complete history is readable", func() (isComplete bool) {
+		err := h.store.Read(func(view *View) {
+			listView(view)
+			view.ListCandles(CandleQuery{Interval: Minute, BeforeMs: math.MaxUint64, CountMax: 1000})
+			isComplete = view.GetCoverage().Complete
+		})
+		return err == nil && isComplete
+	})
+	h.expectCompleteHistory()
+}
+
+// A copy of a running node's directory has files from different times.
+func TestCopyOfARunningStoreIsCorrectOrRebuilt(t *testing.T) {
+	for name, areCandlesFirst := range map[string]bool{"candles first": true, "candles last": false} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, 14)
+			h.options.BytesMax = 1 << 20
+			h.startStore()
+			h.publishBlocks(40)
+			h.waitUntilSaved()
+			h.stop()
+			copied := t.TempDir()
+			for _, isEarlier := range []bool{true, false} {
+				h.startStore()
+				h.publishBlocks(18)
+				h.waitUntilSaved()
+				h.stop()
+				for _, file := range require.Value(os.ReadDir(h.options.Directory)) {
+					isCandleFile := strings.HasPrefix(file.Name(), "candles-")
+					_, statErr := os.Stat(filepath.Join(copied, file.Name()))
+					if statErr != nil && (isCandleFile && !isEarlier || isEarlier == (isCandleFile == areCandlesFirst)) {
+						content := require.Value(os.ReadFile(filepath.Join(h.options.Directory, file.Name())))
+						require.NoError(t, os.WriteFile(filepath.Join(copied, file.Name()), content, filePermissions))
+					}
+				}
+			}
+			h.options.Directory, h.options.BytesMax = copied, 1<<30 // No further segment closes.
+			h.startStore()
+			h.publishBlocks(5)
+			h.waitUntilSaved()
+			h.expectCorrectOnceReadable()
+		})
+	}
+}
+
+func TestManifestOfFormatVersion2OpensWhole(t *testing.T) {
+	h := newHarness(t, 14)
+	h.options.BytesMax = 1 << 20
+	h.startStore()
+	h.publishBlocks(30)
+	h.waitUntilSaved()
+	saved := h.store.manifest.Load()
+	h.stop()
+	encoded := encodeFile(manifestV2{saved})
+	require.NoError(t, os.WriteFile(filepath.Join(h.options.Directory, manifestFileName), encoded, filePermissions))
+	opened := require.Value(openDatabase(&h.options)).manifest
+	require.Equal(t, true, slices.Equal(saved.saved, opened.saved))
+	h.startStore()
+	h.publishBlocks(3)
+	h.expectCompleteHistory()
+}
+
+type manifestV2 struct{ *manifest }
+
+func (m manifestV2) codeFields(c *coder) { m.codeVersion(c, 2) }
 
 func TestFullDiskStallsOnlyWrites(t *testing.T) {
 	t.Run("open fails", func(t *testing.T) {
