@@ -5,6 +5,7 @@ import (
 	"math"
 	"os"
 	"runtime/debug"
+	"strings"
 	"sync"
 	"syscall"
 )
@@ -18,7 +19,7 @@ const (
 // AdviseHeap requests huge pages for the next 3 GiB of the heap, once for the process. It allocates that
 // range without touching it, marks it and frees it, and the runtime reuses it for later allocations.
 var AdviseHeap = sync.OnceFunc(func() {
-	if !hasSetting("/sys/kernel/mm/transparent_hugepage/enabled", "[madvise]") || !isAddressSpaceFree() {
+	if isDisabled(os.Getenv("GODEBUG")) || !hasSetting("/sys/kernel/mm/transparent_hugepage/enabled", "[madvise]") || !isAddressSpaceFree() {
 		return
 	}
 	pieces := make([][]byte, pieceCount)
@@ -29,6 +30,16 @@ var AdviseHeap = sync.OnceFunc(func() {
 	clear(pieces)
 	debug.FreeOSMemory()
 })
+
+// isDisabled reports whether goDebug turns off huge pages for the heap. As in the runtime, the last setting wins.
+func isDisabled(goDebug string) (isOff bool) {
+	for setting := range strings.SplitSeq(goDebug, ",") {
+		if value, found := strings.CutPrefix(setting, "disablethp="); found {
+			isOff = value != "0"
+		}
+	}
+	return isOff
+}
 
 // isAddressSpaceFree reports whether untouched memory counts toward no limit.
 func isAddressSpaceFree() bool {

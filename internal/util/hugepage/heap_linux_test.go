@@ -16,3 +16,13 @@ func TestAdvisedRangeIsMarkedAndFree(t *testing.T) {
 		t.Errorf("a range is marked: %t, and %d bytes remain allocated", isMarked, memory.HeapAlloc)
 	}
 }
+
+func TestGoDebugDisablesTheAdvice(t *testing.T) {
+	for goDebug, expected := range map[string]bool{
+		"": false, "disablethp=1": true, "gctrace=1,disablethp=1": true, "disablethp=1,disablethp=0": false,
+	} {
+		if isDisabled(goDebug) != expected {
+			t.Errorf("GODEBUG=%s disables the advice: %t, expected %t", goDebug, !expected, expected)
+		}
+	}
+}
