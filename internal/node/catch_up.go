@@ -10,6 +10,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/kaldera-market/kaldera/internal/controller"
+	"github.com/kaldera-market/kaldera/internal/core/registry"
+	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/node/snapshot"
 	"github.com/kaldera-market/kaldera/internal/util/backoff"
 	"github.com/kaldera-market/kaldera/internal/util/httpclient"
@@ -20,7 +22,7 @@ import (
 const (
 	// snapshotGainBlocksMin is the number of blocks that a snapshot must skip to be worth its transfer.
 	snapshotGainBlocksMin = 32
-	// snapshotPeersPerAttempt operators, drawn at random, are asked in each attempt, and all seeds and URLs.
+	// snapshotPeersPerAttempt signers, drawn at random, are asked in each attempt, and all seeds and URLs.
 	snapshotPeersPerAttempt = 8
 	fetchBackoffInitial     = 100 * time.Millisecond
 	fetchBackoffMax         = 10 * time.Second
@@ -63,8 +65,9 @@ func (r *recovery) fetchSnapshot(ctx context.Context, httpClient *http.Client) e
 }
 
 func (r *recovery) drawSnapshotSources(httpClient *http.Client) (sources []snapshot.Source) {
-	endpoints := r.steps.listPeerEndpoints()
-	endpoints = slices.DeleteFunc(endpoints, func(endpoint string) bool { return endpoint == "" })
+	var endpoints []string
+	r.steps.chain.ReadChain(func(chain *replay.Chain) { endpoints = listElectedEndpoints(chain.State().Signers()) })
+	endpoints = slices.DeleteFunc(endpoints, func(endpoint string) bool { return endpoint == r.Config.Peer.GetEndpoint() })
 	rand.Shuffle(len(endpoints), func(i, j int) { endpoints[i], endpoints[j] = endpoints[j], endpoints[i] })
 	for _, endpoint := range append(endpoints[:min(len(endpoints), snapshotPeersPerAttempt)], r.Config.Peer.Seeds...) {
 		sources = append(sources, snapshot.NewPeerSource(endpoint, r.steps.transport.OpenStream))
@@ -73,6 +76,16 @@ func (r *recovery) drawSnapshotSources(httpClient *http.Client) (sources []snaps
 		sources = append(sources, snapshot.NewHTTPSource(nodeURL, httpClient))
 	}
 	return sources
+}
+
+// listElectedEndpoints omits the candidates, because anyone with a bond can become one.
+func listElectedEndpoints(signers *registry.Registry) (endpoints []string) {
+	for _, operator := range signers.Operators() {
+		if operator.Endpoint != "" && signers.Elected().HasMember(operator.Owner) {
+			endpoints = append(endpoints, operator.Endpoint)
+		}
+	}
+	return endpoints
 }
 
 // observeLag wakes fetchSnapshots if a snapshot is worth its transfer.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"net"
-	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/controller"
 	"github.com/kaldera-market/kaldera/internal/controller/relay"
@@ -103,10 +102,4 @@ func (r *stepRunner) createTransport(serveStream func(ledger.PublicKey, net.Conn
 		HandleMessage:          r.handlePeerMessage,
 		HandleStream:           serveStream,
 	})
-}
-
-func (r *stepRunner) listPeerEndpoints() []string {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return slices.Collect(maps.Values(r.peerEndpoints))
 }

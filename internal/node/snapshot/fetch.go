@@ -39,7 +39,15 @@ type FetchRequest struct {
 // FetchChain downloads the newest snapshot whose state hash custody has published, trying one source after
 // another. It queues the snapshot to be saved locally and to be verified by replay.
 func (s *Service) FetchChain(ctx context.Context, request FetchRequest) (*replay.Chain, error) {
-	candidates := selectCandidates(s.collectAnswers(ctx, &request))
+	plausible, oversized := rankCandidates(s.collectAnswers(ctx, &request))
+	chain, err := s.fetchFirstValid(ctx, &request, plausible)
+	if errors.Is(err, ErrUnavailable) {
+		return s.fetchFirstValid(ctx, &request, oversized)
+	}
+	return chain, err
+}
+
+func (s *Service) fetchFirstValid(ctx context.Context, request *FetchRequest, candidates []candidate) (*replay.Chain, error) {
 	for _, rateMin := range downloadRatesMin {
 		var slowCandidates []candidate
 		for _, candidate := range candidates {

@@ -167,3 +167,21 @@ func TestNeitherOnePeerNorThePublicCanTakeEveryDownloadSlot(t *testing.T) {
 		require.Value(openNode(t, t.TempDir()).fetchFrom(1, server.getSource()))
 	})
 }
+
+func TestHonestOfferIsTriedAfterAMajorityOfSmallFalseOnes(t *testing.T) {
+	defer func(original uint64) { stateGrowthBytesMax = original }(stateGrowthBytesMax)
+	stateGrowthBytesMax = 16
+	synctest.Test(t, func(t *testing.T) {
+		honest := startPeer(t, 14, 1)
+		offers := honest.ListSnapshots()
+		offers.Items[0].StateBytes = 1
+		liar := honest.getSource().replacePart(partList, func(context.Context, Resource) (io.ReadCloser, error) {
+			return io.NopCloser(bytes.NewReader(require.Value(json.Marshal(offers)))), nil
+		})
+		empty := openNode(t, t.TempDir())
+		chain, err := empty.fetchFrom(1, liar, liar, honest.getSource())
+		require.NoError(t, err)
+		require.Equal(t, honest.store.ListCheckpoints()[0], chain.Head())
+		require.Equal(t, 2, empty.Counters.FetchFailures.Load())
+	})
+}

@@ -17,9 +17,11 @@ const (
 	offersTimeout  = 3 * time.Second
 	// offersGracePeriod is how long the slower half of the sources may take once there is a usable offer.
 	offersGracePeriod = 300 * time.Millisecond
-	// stateGrowthBytesMax is about three times what a state can grow between snapshots at the default intervals.
-	stateGrowthBytesMax = 64 << 20
 )
+
+// stateGrowthBytesMax is about three times what a state can grow between snapshots at the default intervals.
+// A test lowers it instead of building a state of that size.
+var stateGrowthBytesMax uint64 = 64 << 20
 
 // candidate is the newest snapshot that a source offers. Its Height is 0 if there is none.
 type candidate struct {
@@ -78,18 +80,24 @@ func decodeNewestOffer(input io.Reader) (api.Snapshot, error) {
 	return newest, nil
 }
 
-// selectCandidates returns the answers with a plausible size, newest first. Sizes are not certified, but honest
-// nodes have the same states and so offer the same sizes: the median is honest unless half of the answers lie.
-func selectCandidates(answers []candidate) []candidate {
+// rankCandidates separates the answers that are far larger than the median, and sorts both groups newest first. Sizes
+// are not certified, but honest nodes offer the same ones, so the median is honest unless half of the answers lie.
+func rankCandidates(answers []candidate) (plausible, oversized []candidate) {
 	if len(answers) == 0 {
-		return nil
+		return nil, nil
 	}
 	bySize := slices.SortedFunc(slices.Values(answers), func(a, b candidate) int { return cmp.Compare(a.StateBytes, b.StateBytes) })
 	medianBytes := bySize[(len(bySize)-1)/2].StateBytes
-	candidates := slices.DeleteFunc(answers, func(c candidate) bool { return c.StateBytes > medianBytes+stateGrowthBytesMax })
 	computeDeviation := func(c candidate) uint64 { return max(c.StateBytes, medianBytes) - min(c.StateBytes, medianBytes) }
-	slices.SortStableFunc(candidates, func(a, b candidate) int {
+	slices.SortStableFunc(answers, func(a, b candidate) int {
 		return cmp.Or(compareNewestFirst(a.Snapshot, b.Snapshot), cmp.Compare(computeDeviation(a), computeDeviation(b)))
 	})
-	return candidates
+	for _, answer := range answers {
+		if answer.StateBytes > medianBytes+stateGrowthBytesMax {
+			oversized = append(oversized, answer)
+		} else {
+			plausible = append(plausible, answer)
+		}
+	}
+	return plausible, oversized
 }
