@@ -30,6 +30,7 @@ type statusPublisher struct {
 	haltWithOutflow atomic.Pointer[api.Halt]
 	// publishedStatus is what status was derived from.
 	publishedStatus controller.Status
+	conditions      conditionLog
 }
 
 // peerRefreshDelay lets the messages of one block share one copy of the peers' statuses.
@@ -56,6 +57,9 @@ func (p *statusPublisher) publishStatus(source *controller.Controller, identity 
 	status := p.describeStatus(source, identity)
 	if p.status.Swap(status).State != status.State {
 		p.reportStateChange(status, source.Chain())
+	}
+	if status.State == api.StateLive {
+		p.conditions.logChanges(p.Logger.With("height", current.Head.Height), status.Settlement, source.Chain().State().Signers().Active())
 	}
 	if current.LedgerHeight != previous.LedgerHeight {
 		p.handleLedgerHeight(current)
