@@ -10,16 +10,18 @@ import (
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
-// newAdminHandler serves the calls that control block production.
-func (p *Producer) newAdminHandler() http.Handler {
-	if !p.config.EnableAdmin {
+// adminRoutes serves the calls that control block production.
+type adminRoutes struct{ blocks *blockProducer }
+
+func (a adminRoutes) newHandler() http.Handler {
+	if !a.blocks.replica.config.EnableAdmin {
 		return newRefusalHandler(http.StatusNotFound, "the admin API is disabled; run the ledger with --admin or --manual")
 	}
 	routes := http.NewServeMux()
-	routes.Handle("POST /v1/admin/step", handleJSON(p.postStep))
-	routes.Handle("POST /v1/admin/fork", handleJSON(p.postFork))
-	routes.Handle("POST /v1/admin/split", handleJSON(p.postSplit))
-	routes.Handle("POST /v1/admin/hold", handleJSON(p.postHold))
+	routes.Handle("POST /v1/admin/step", handleJSON(a.postStep))
+	routes.Handle("POST /v1/admin/fork", handleJSON(a.postFork))
+	routes.Handle("POST /v1/admin/split", handleJSON(a.postSplit))
+	routes.Handle("POST /v1/admin/hold", handleJSON(a.postHold))
 	return routes
 }
 
@@ -38,38 +40,38 @@ func requireLocalAdmin(next http.Handler) http.HandlerFunc {
 	}
 }
 
-func (p *Producer) postStep(request *http.Request) (ledger.BlockRef, error) {
+func (a adminRoutes) postStep(request *http.Request) (ledger.BlockRef, error) {
 	timestampMsMin, err := parseUintParameter("timestamp_ms_min", request.URL.Query().Get("timestamp_ms_min"), 0)
 	if err != nil {
 		return ledger.BlockRef{}, err
 	}
-	if timestampMsMin > 0 && !p.config.IsManual {
+	if timestampMsMin > 0 && !a.blocks.replica.config.IsManual {
 		// Timestamps never decrease, so a future one would stop the ledger's clock until then.
 		return ledger.BlockRef{}, newStatusError(http.StatusBadRequest, "timestamp_ms_min needs a ledger with --manual")
 	}
-	return p.stepAtTime(timestampMsMin)
+	return a.blocks.stepAtTime(timestampMsMin)
 }
 
-func (p *Producer) postFork(request *http.Request) (ledgerapi.Fork, error) {
+func (a adminRoutes) postFork(request *http.Request) (ledgerapi.Fork, error) {
 	body, err := decodeJSONRequest[ledgerapi.ForkRequest](request)
 	if err != nil {
 		return ledgerapi.Fork{}, err
 	}
-	return p.Fork(body.Depth, body.Mode)
+	return a.blocks.Fork(body.Depth, body.Mode)
 }
 
-func (p *Producer) postSplit(request *http.Request) (struct{}, error) {
+func (a adminRoutes) postSplit(request *http.Request) (struct{}, error) {
 	body, err := decodeJSONRequest[ledgerapi.SplitRequest](request)
 	if err != nil {
 		return struct{}{}, err
 	}
-	return struct{}{}, p.StartSplit(body.Depth)
+	return struct{}{}, a.blocks.StartSplit(body.Depth)
 }
 
-func (p *Producer) postHold(request *http.Request) (struct{}, error) {
+func (a adminRoutes) postHold(request *http.Request) (struct{}, error) {
 	body, err := decodeJSONRequest[ledgerapi.HoldRequest](request)
 	if err != nil {
 		return struct{}{}, err
 	}
-	return struct{}{}, p.SetHold(body.Address, body.IsHeld)
+	return struct{}{}, a.blocks.SetHold(body.Address, body.IsHeld)
 }

@@ -1,7 +1,10 @@
 package service
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"io"
 	"net/http"
 	"runtime"
 	"slices"
@@ -10,6 +13,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/util/httpserve"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
 // A larger batch costs less for each signature, but leaves cores idle and keeps other requests
@@ -23,44 +27,86 @@ const (
 // operations grows twentyfold when it is decoded, so the bound on uploads is not enough.
 const candidateBytesMax = 160 << 20
 
+// admission takes submitted transactions into the leader's mempool. It is safe for concurrent use.
+type admission struct {
+	replica         *replica
+	limiter         *httpserve.RateLimiter
+	candidateMemory *httpserve.Budget
+	verifier        *verifier
+}
+
+func newAdmission(local *replica) *admission {
+	return &admission{
+		replica: local, limiter: local.config.Limits.newSubmissionLimiter(),
+		candidateMemory: httpserve.NewBudget(candidateBytesMax), verifier: newVerifier(),
+	}
+}
+
+func (a *admission) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	body, err := io.ReadAll(request.Body)
+	if err != nil {
+		writeError(writer, newBadRequest(fmt.Errorf("read the request body: %w", err)))
+		return
+	}
+	if !a.limiter.ChargeRequest(writer, request, len(body)) {
+		return
+	}
+	transactions, err := ledgerapi.SplitSubmission(body)
+	if err != nil {
+		writeError(writer, newBadRequest(err))
+		return
+	}
+	results, err := a.submitEncoded(request.Context(), a.replica.config.Limits.getClientKey(request), transactions)
+	writeBytes(writer, ledgerapi.EncodeResults(results), err)
+}
+
 // submitEncoded offers a client's encoded signed transactions to the mempool in order. It holds the
 // mutex only to screen and to admit them.
-func (p *Producer) submitEncoded(ctx context.Context, clientKey string, transactions [][]byte) ([]ledger.SubmitResult, error) {
+func (a *admission) submitEncoded(ctx context.Context, clientKey string, transactions [][]byte) ([]ledger.SubmitResult, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	memory := p.candidateMemory.Reserve(clientKey, 0, func() { cancel(httpserve.ErrEvicted) })
+	memory := a.candidateMemory.Reserve(clientKey, 0, func() { cancel(httpserve.ErrEvicted) })
 	defer memory.Release()
 	candidates, memoryBytes := make([]ledgersim.Candidate, len(transactions)), 0
 	for index, encoded := range transactions {
 		// Without the copy, one small pending transaction would keep its whole request in memory.
-		candidates[index] = ledgersim.DecodeCandidate(p.genesis.ChainID, p.genesis.Coins, slices.Clone(encoded))
+		candidates[index] = ledgersim.DecodeCandidate(a.replica.genesis.ChainID, a.replica.genesis.Coins, slices.Clone(encoded))
 		memoryBytes += candidates[index].GetMemoryBytes()
 		memory.Resize(memoryBytes)
 		if ctx.Err() != nil {
 			return nil, &statusError{context.Cause(ctx), http.StatusServiceUnavailable}
 		}
 	}
-	err := p.useLedger(func() error {
-		p.ledger.ScreenCandidates(candidates)
-		return nil
+	_, uncommittedAtScreening, err := readLedger(&a.replica.state, func(current *ledgersim.Ledger) struct{} {
+		current.ScreenCandidates(candidates)
+		return struct{}{}
 	})
 	if err != nil {
 		return nil, err
 	}
 	ledgersim.VerifyPriorityCandidates(candidates)
-	if err := p.verifier.verifyCandidates(ctx, candidates); err != nil {
+	if err := a.verifier.verifyCandidates(ctx, candidates); err != nil {
 		return nil, &statusError{err, http.StatusServiceUnavailable}
 	}
-	results, err := readLedger(p, func(current *ledgersim.Ledger) []ledger.SubmitResult {
-		results := current.AdmitCandidates(candidates)
-		p.stats.recordResults(candidates, results)
-		return results
+	results, uncommitted, err := readLedger(&a.replica.state, func(current *ledgersim.Ledger) []ledger.SubmitResult {
+		return current.AdmitCandidates(candidates)
 	})
+	a.replica.stats.recordResults(candidates, results)
+	if slices.ContainsFunc(results, mayDependOnHead) {
+		err = cmp.Or(uncommittedAtScreening.waitForCommit(ctx), uncommitted.waitForCommit(ctx))
+	}
 	if ctx.Err() != nil {
 		// If the leadership has ended, no block will come from this mempool.
 		return nil, &statusError{context.Cause(ctx), http.StatusServiceUnavailable}
 	}
 	return results, err
+}
+
+// mayDependOnHead reports whether result is a refusal that could be false if the head is not committed. An
+// acceptance never is: it describes only the mempool, which is lost with an uncommitted block.
+func mayDependOnHead(result ledger.SubmitResult) bool {
+	return !result.IsPending() && result.Code != ledger.SubmitMempoolFull && result.Code != ledger.SubmitMalformed &&
+		result.Code != ledger.SubmitWrongChain
 }
 
 // verifier spreads signature verification over the cores. Requests take turns for its slots, one

@@ -4,7 +4,6 @@ import (
 	"math"
 	"net/http"
 
-	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/util/httpserve"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
@@ -18,11 +17,14 @@ const (
 	faucetClientBurst            = 300
 )
 
-func (p *Producer) newFaucetHandler() http.Handler {
-	if p.faucetKey == nil {
+// faucet pays any address on a development ledger.
+type faucet struct{ *replica }
+
+func (f faucet) newHandler() http.Handler {
+	if f.faucetKey == nil {
 		return newRefusalHandler(http.StatusNotFound, "this ledger has no faucet")
 	}
-	clients := httpserve.NewRateLimiter(faucetClientRatePerSecond, faucetClientBurst, p.config.Limits.TrustedProxies...)
+	clients := httpserve.NewRateLimiter(faucetClientRatePerSecond, faucetClientBurst, f.config.Limits.TrustedProxies...)
 	recipients := httpserve.NewRateLimiter(faucetRecipientRatePerSecond, faucetRecipientBurst)
 	return clients.Wrap(handleJSON(func(request *http.Request) (result ledger.SubmitResult, err error) {
 		body, err := decodeJSONRequest[ledgerapi.FaucetRequest](request)
@@ -35,21 +37,24 @@ func (p *Producer) newFaucetHandler() http.Handler {
 			return result, newStatusError(http.StatusTooManyRequests, "the faucet has just paid %s; retry in a minute",
 				body.Address)
 		}
-		return readLedger(p, func(current *ledgersim.Ledger) ledger.SubmitResult {
-			return current.Submit(p.signFaucetTransfer(current.GetAccount(p.faucetKey.Address()), body.Address))[0]
+		err = f.state.useLedger(func() error {
+			current := f.state.ledger
+			result = current.Submit(f.signTransfer(current.GetAccount(f.faucetKey.Address()), body.Address))[0]
+			return nil
 		})
+		return result, err
 	}))
 }
 
-// signFaucetTransfer returns an ordinary transaction that pays Config.FaucetAmount of every coin.
-func (p *Producer) signFaucetTransfer(faucet ledger.Account, recipient ledger.Address) *ledger.SignedTransaction {
+// signTransfer returns an ordinary transaction that pays Config.FaucetAmount of every coin.
+func (f faucet) signTransfer(sender ledger.Account, recipient ledger.Address) *ledger.SignedTransaction {
 	transaction := ledger.Transaction{
-		Sender: faucet.Address, Sequence: faucet.PendingSequences[0], AuthorityVersion: faucet.AuthorityVersion,
+		Sender: sender.Address, Sequence: sender.PendingSequences[0], AuthorityVersion: sender.AuthorityVersion,
 	}
-	for _, coin := range p.genesis.Coins {
-		amount := p.config.FaucetAmount * uint64(math.Pow10(int(coin.Decimals)))
+	for _, coin := range f.genesis.Coins {
+		amount := f.config.FaucetAmount * uint64(math.Pow10(int(coin.Decimals)))
 		transfer := &ledger.Transfer{To: recipient, Coin: coin.Symbol, Amount: amount, Memo: "faucet"}
 		transaction.Operations = append(transaction.Operations, ledger.Operation{Transfer: transfer})
 	}
-	return ledger.SignTransaction(p.genesis.ChainID, transaction, p.faucetKey)
+	return ledger.SignTransaction(f.genesis.ChainID, transaction, f.faucetKey)
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
-	"github.com/kaldera-market/kaldera/internal/util/httpserve"
 	"github.com/kaldera-market/kaldera/keyfile"
 	"github.com/kaldera-market/kaldera/ledger"
 )
@@ -36,100 +35,86 @@ func Open(ctx context.Context, directory string, config Config) (*Producer, erro
 	if err != nil {
 		return nil, err
 	}
-	p := &Producer{
-		config:      config,
-		producerKey: producerKey,
-		peers:       peers,
-		directory:   data,
-		verifier:    newVerifier(),
-		requests:    newRequestTracker(),
-		snapshots:   snapshotWriter{chain: data.chain, logger: config.Logger},
-
-		candidateMemory: httpserve.NewBudget(candidateBytesMax),
+	opened := &replica{
+		config: config, producerKey: producerKey, peers: peers, directory: data,
+		snapshots: snapshotWriter{chain: data.chain, logger: config.Logger},
 	}
 	if !IsInitialized(directory) {
-		err = p.copyDirectory(ctx)
+		err = opened.copyDirectory(ctx)
 	}
 	if err == nil {
-		err = p.loadContents()
+		err = opened.loadContents()
 	}
 	if err == nil {
-		err = p.startReplication()
+		err = opened.openGroup()
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open the ledger in %s: %w", directory, err), data.Close())
 	}
-	return p, nil
+	return startProducer(opened), nil
 }
 
-func (p *Producer) loadContents() (err error) {
-	p.genesis, err = loadManifest(p.directory.path, false)
+func (r *replica) loadContents() (err error) {
+	r.genesis, err = loadManifest(r.directory.path, false)
 	if err != nil {
 		return err
 	}
-	if actual := p.producerKey.PublicKey(); actual != p.genesis.ProducerKey {
-		return fmt.Errorf("%s holds key %s, expected %s", ProducerKeyFileName, actual, p.genesis.ProducerKey)
+	if actual := r.producerKey.PublicKey(); actual != r.genesis.ProducerKey {
+		return fmt.Errorf("%s holds key %s, expected %s", ProducerKeyFileName, actual, r.genesis.ProducerKey)
 	}
-	if p.genesis.HasFaucet {
-		p.faucetKey, err = keyfile.Load(p.directory.joinPath(faucetKeyFileName))
+	if r.genesis.HasFaucet {
+		r.faucetKey, err = keyfile.Load(r.directory.joinPath(faucetKeyFileName))
 		if err != nil {
 			return err
 		}
 	}
-	p.feed, err = loadFeed(p.directory.chain, p.genesis.ChainID)
+	r.feed, err = loadFeed(r.directory.chain, r.genesis.ChainID)
 	if err != nil {
 		return err
 	}
-	return p.recoverLedger()
+	return r.recoverLedger()
 }
 
-func (p *Producer) startReplication() (err error) {
-	p.group, err = replication.Open(replication.Config{
-		Directory: p.directory.joinPath(raftDirectoryName), Peers: p.peers, StateMachine: stateMachine{p},
-		Logger: p.config.Logger,
+func (r *replica) openGroup() (err error) {
+	r.group, err = replication.Open(replication.Config{
+		Directory: r.directory.joinPath(raftDirectoryName), Peers: r.peers, StateMachine: stateMachine{r},
+		Logger: r.config.Logger,
 	})
-	if err != nil {
-		return err
-	}
-	p.indexer = startIndexer(p.directory.joinPath(indexDirectoryName), p.feed, p.config.Logger)
-	forClients, forReplicas := p.newHandlers()
-	p.handler = forClients
-	p.group.Start(forReplicas)
-	return nil
+	return err
 }
 
 // recoverLedger replays the blocks after the snapshot, which also rebuilds the undo records.
-func (p *Producer) recoverLedger() error {
-	chain := p.directory.chain
+func (r *replica) recoverLedger() error {
+	chain := r.directory.chain
 	snapshot, err := chain.LoadSnapshot()
 	if err != nil {
 		return err
 	}
-	options := ledgersim.Options{Seed: p.config.Seed, FindFinalHash: p.findFinalHash}
-	p.ledger, err = ledgersim.DecodeSnapshot(snapshot, p.producerKey, options)
+	options := ledgersim.Options{Seed: r.config.Seed, FindFinalHash: r.findFinalHash}
+	r.state.ledger, err = ledgersim.DecodeSnapshot(snapshot, r.producerKey, options)
 	if err != nil {
 		return err
 	}
-	for height := p.ledger.Head().Height + 1; height <= p.feed.getTip().getHead().Height; height++ {
+	for height := r.state.ledger.Head().Height + 1; height <= r.feed.getTip().getHead().Height; height++ {
 		encoded, err := chain.LoadBlock(height)
 		if err != nil {
 			return err
 		}
-		if err := p.ledger.ReplayBlock(encoded); err != nil {
+		if err := r.state.ledger.ReplayBlock(encoded); err != nil {
 			return err
 		}
-		p.snapshots.countBlock(encoded)
+		r.snapshots.countBlock(encoded)
 	}
 	holds, err := chain.LoadHolds()
-	p.ledger.RestoreHolds(holds)
+	r.state.ledger.RestoreHolds(holds)
 	return err
 }
 
-func (p *Producer) findFinalHash(height uint64) (ledger.Hash, bool) {
-	header, err := p.directory.chain.LoadHeader(height)
+func (r *replica) findFinalHash(height uint64) (ledger.Hash, bool) {
+	header, err := r.directory.chain.LoadHeader(height)
 	if err != nil {
-		p.config.Logger.Error("cannot check an anchor", "error", err)
+		r.config.Logger.Error("cannot check an anchor", "error", err)
 		return ledger.Hash{}, false
 	}
-	return header.ComputeHash(p.genesis.ChainID), true
+	return header.ComputeHash(r.genesis.ChainID), true
 }

@@ -7,23 +7,30 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
+	"github.com/kaldera-market/kaldera/internal/util/httpserve"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
 const defaultTransferPageLength = 100
 
-func (p *Producer) getInfo(request *http.Request) (ledger.Info, error) {
-	details, err := p.getDetails(request)
+// queryRoutes answers the requests that change nothing.
+type queryRoutes struct {
+	*replica
+	indexer *indexer
+}
+
+func (q queryRoutes) getInfo(request *http.Request) (ledger.Info, error) {
+	details, err := q.getDetails(request)
 	return details.Info, err
 }
 
-func (p *Producer) getDetails(*http.Request) (ledgerapi.Details, error) {
-	details := p.genesis
-	head := p.feed.getTip().getHead()
+func (q queryRoutes) getDetails(*http.Request) (ledgerapi.Details, error) {
+	details := q.genesis
+	head := q.feed.getTip().getHead()
 	details.Head = head.Ref()
 	details.SignedHead = ledger.CutSignedHeader(head.Encoded)
-	details.BlockIntervalMs, details.HasAdmin = uint64(p.config.BlockInterval.Milliseconds()), p.config.EnableAdmin
+	details.BlockIntervalMs, details.HasAdmin = uint64(q.config.BlockInterval.Milliseconds()), q.config.EnableAdmin
 	return details, nil
 }
 
@@ -35,26 +42,36 @@ func parseAddressParameter(request *http.Request) (ledger.Address, error) {
 	return address, nil
 }
 
-func (p *Producer) getAccount(request *http.Request) (ledger.Account, error) {
+func (q queryRoutes) getAccount(request *http.Request) (ledger.Account, error) {
 	address, err := parseAddressParameter(request)
 	if err != nil {
 		return ledger.Account{}, err
 	}
-	return readLedger(p, func(current *ledgersim.Ledger) ledger.Account { return current.GetAccount(address) })
+	account, uncommitted, err := readLedger(&q.state, func(current *ledgersim.Ledger) ledger.Account {
+		return current.GetAccount(address)
+	})
+	switch {
+	case uncommitted == nil:
+	case uncommitted.mayChangeAccount(q.genesis.ChainID, address):
+		err = uncommitted.waitForCommit(request.Context())
+	default:
+		account.Height = uncommitted.committedHeight
+	}
+	return account, err
 }
 
-func (p *Producer) getAccountAt(request *http.Request) (ledger.Account, error) {
+func (q queryRoutes) getAccountAt(request *http.Request) (ledger.Account, error) {
 	address, addressErr := parseAddressParameter(request)
 	height, heightErr := parseUintParameter("height", request.PathValue("height"), 0)
 	if err := cmp.Or(addressErr, heightErr); err != nil {
 		return ledger.Account{}, err
 	}
-	p.feed.commitMutex.RLock()
-	defer p.feed.commitMutex.RUnlock()
-	return p.directory.chain.LoadAccountAt(address, height)
+	q.feed.commitMutex.RLock()
+	defer q.feed.commitMutex.RUnlock()
+	return q.directory.chain.LoadAccountAt(address, height)
 }
 
-func (p *Producer) listTransfers(request *http.Request) (page ledgerapi.TransferPage, err error) {
+func (q queryRoutes) listTransfers(request *http.Request) (page ledgerapi.TransferPage, err error) {
 	address, addressErr := parseAddressParameter(request)
 	endPosition, cursorErr := parseUintParameter("cursor", request.URL.Query().Get("cursor"), math.MaxUint64)
 	limit, limitErr := parseUintParameter("limit", request.URL.Query().Get("limit"), 0)
@@ -64,7 +81,7 @@ func (p *Producer) listTransfers(request *http.Request) (page ledgerapi.Transfer
 	if limit > ledgerapi.PageLengthMax {
 		return page, newStatusError(http.StatusBadRequest, "limit is %d, the maximum is %d", limit, ledgerapi.PageLengthMax)
 	}
-	err = p.indexer.readIndex(request.Context(), func(index *store.Index, finalHeight uint64) (err error) {
+	err = q.indexer.readIndex(request.Context(), func(index *store.Index, finalHeight uint64) (err error) {
 		page, err = index.LoadTransfers(address, endPosition, int(cmp.Or(limit, defaultTransferPageLength)))
 		for transferIndex, transfer := range page.Transfers {
 			page.Transfers[transferIndex].IsFinal = transfer.Height <= finalHeight
@@ -76,16 +93,16 @@ func (p *Producer) listTransfers(request *http.Request) (page ledgerapi.Transfer
 
 // getTransactionStatus looks in the mempool first, so it cannot miss a transaction that a block
 // takes from the mempool meanwhile.
-func (p *Producer) getTransactionStatus(request *http.Request) (ledgerapi.TransactionStatus, error) {
+func (q queryRoutes) getTransactionStatus(request *http.Request) (ledgerapi.TransactionStatus, error) {
 	status := ledgerapi.TransactionStatus{State: ledgerapi.StatePending}
 	if err := ledger.DecodeHex("transaction id", status.ID[:], []byte(request.PathValue("id"))); err != nil {
 		return status, newBadRequest(err)
 	}
-	isPending, err := readLedger(p, func(current *ledgersim.Ledger) bool { return current.IsPending(status.ID) })
-	if isPending || err != nil {
+	isPending, uncommitted, err := readLedger(&q.state, func(current *ledgersim.Ledger) bool { return current.IsPending(status.ID) })
+	if isPending || err != nil || (uncommitted != nil && uncommitted.includesTransaction(q.genesis.ChainID, status.ID)) {
 		return status, err
 	}
-	err = p.indexer.readIndex(request.Context(), func(index *store.Index, finalHeight uint64) error {
+	err = q.indexer.readIndex(request.Context(), func(index *store.Index, finalHeight uint64) error {
 		height, found, err := index.FindTransaction(status.ID)
 		switch {
 		case !found:
@@ -100,16 +117,51 @@ func (p *Producer) getTransactionStatus(request *http.Request) (ledgerapi.Transa
 	return status, err
 }
 
-func (p *Producer) listForks(request *http.Request) ([]ledgerapi.Fork, error) {
+func (q queryRoutes) listForks(request *http.Request) ([]ledgerapi.Fork, error) {
 	fromHeight, err := parseUintParameter("from", request.URL.Query().Get("from"), 0)
 	if err != nil {
 		return nil, err
 	}
-	p.feed.commitMutex.RLock()
-	defer p.feed.commitMutex.RUnlock()
-	return p.directory.chain.LoadForks(fromHeight, ledgerapi.PageLengthMax)
+	q.feed.commitMutex.RLock()
+	defer q.feed.commitMutex.RUnlock()
+	return q.directory.chain.LoadForks(fromHeight, ledgerapi.PageLengthMax)
 }
 
-func (p *Producer) listHolds(*http.Request) ([]ledgerapi.Hold, error) {
-	return readLedger(p, (*ledgersim.Ledger).Holds)
+func (q queryRoutes) listHolds(request *http.Request) ([]ledgerapi.Hold, error) {
+	holds, uncommitted, err := readLedger(&q.state, (*ledgersim.Ledger).Holds)
+	if uncommitted != nil && len(uncommitted.Holds) > 0 {
+		err = uncommitted.waitForCommit(request.Context())
+	}
+	return holds, err
+}
+
+func (q queryRoutes) getReplicaStatus(*http.Request) (ledgerapi.ReplicaStatus, error) {
+	status := ledgerapi.ReplicaStatus{
+		Index: q.peers.Index, ReplicaCount: q.peers.CountReplicas(), Height: q.feed.getTip().getHead().Height,
+	}
+	if leadership, _ := q.group.GetLeadership(); leadership != nil {
+		status.IsServing = true
+		status.IsLeader = leadership.IsLocal
+		status.Term = leadership.Term
+	}
+	return status, nil
+}
+
+func (q queryRoutes) getStats(*http.Request) (ledgerapi.Stats, error) {
+	stats := q.stats.computeStats()
+	stats.Height = q.feed.getTip().getHead().Height
+	err := q.state.useLedger(func() error {
+		stats.PendingCount, stats.PendingBytes = q.state.ledger.CountPending(), q.state.ledger.CountPendingBytes()
+		return nil
+	})
+	return stats, err
+}
+
+func (q queryRoutes) serveAttachment(writer http.ResponseWriter, request *http.Request) {
+	if !q.genesis.HasAttachment {
+		httpserve.WriteError(writer, http.StatusNotFound, "this ledger has no attachment")
+		return
+	}
+	setBinaryContentType(writer)
+	http.ServeFile(writer, request, q.directory.joinPath(attachmentFileName))
 }

@@ -37,14 +37,14 @@ type constantFiles struct {
 
 // copyDirectory completes a directory that holds only the producer key. It retries until ctx ends, so that
 // the replicas may start in any order.
-func (p *Producer) copyDirectory(ctx context.Context) error {
+func (r *replica) copyDirectory(ctx context.Context) error {
 	var delay time.Duration
 	for {
-		err := p.copyDirectoryFromAny(ctx)
+		err := r.copyDirectoryFromAny(ctx)
 		if err == nil {
 			return nil
 		}
-		p.config.Logger.Warn("waiting for another replica", "error", err)
+		r.config.Logger.Warn("waiting for another replica", "error", err)
 		delay = backoff.ComputeNext(delay, copyRetryDelayInitial, copyRetryDelayMax)
 		if !wait.Sleep(ctx, delay) {
 			return err
@@ -52,10 +52,10 @@ func (p *Producer) copyDirectory(ctx context.Context) error {
 	}
 }
 
-func (p *Producer) copyDirectoryFromAny(ctx context.Context) (err error) {
-	for _, index := range p.peers.ListOtherIndexes() {
-		p.config.Logger.Info("copying the ledger", "address", p.peers.Addresses[index])
-		copyErr := p.copyDirectoryFrom(ctx, index)
+func (r *replica) copyDirectoryFromAny(ctx context.Context) (err error) {
+	for _, index := range r.peers.ListOtherIndexes() {
+		r.config.Logger.Info("copying the ledger", "address", r.peers.Addresses[index])
+		copyErr := r.copyDirectoryFrom(ctx, index)
 		if copyErr == nil {
 			return nil
 		}
@@ -64,38 +64,38 @@ func (p *Producer) copyDirectoryFromAny(ctx context.Context) (err error) {
 	return fmt.Errorf("the directory holds no ledger, and no other replica supplied one: %w", err)
 }
 
-func (p *Producer) copyDirectoryFrom(ctx context.Context, index int) error {
+func (r *replica) copyDirectoryFrom(ctx context.Context, index int) error {
 	var files constantFiles
-	err := p.peers.Fetch(ctx, index, filesCopyPath, func(body io.Reader) error { return json.NewDecoder(body).Decode(&files) })
+	err := r.peers.Fetch(ctx, index, filesCopyPath, func(body io.Reader) error { return json.NewDecoder(body).Decode(&files) })
 	if err != nil {
 		return err
 	}
-	options := InitOptions{ProducerKey: p.producerKey, Attachment: files.Attachment}
+	options := InitOptions{ProducerKey: r.producerKey, Attachment: files.Attachment}
 	if len(files.FaucetSeed) == len(ledger.Seed{}) {
 		options.FaucetKey = ledger.NewPrivateKey(ledger.Seed(files.FaucetSeed))
 	}
-	if err := p.directory.saveOptions(options); err != nil {
+	if err := r.directory.saveOptions(options); err != nil {
 		return err
 	}
 	// A chain that exists already may be ahead of the other replica's, and catches up like any other.
-	_, err = p.directory.chain.LoadHeadHeight()
+	_, err = r.directory.chain.LoadHeadHeight()
 	if errors.Is(err, store.ErrNotFound) {
-		err = p.peers.Fetch(ctx, index, chainCopyPath, p.directory.chain.Import)
+		err = r.peers.Fetch(ctx, index, chainCopyPath, r.directory.chain.Import)
 	}
 	if err != nil {
 		return err
 	}
-	return p.directory.saveManifest(files.Genesis, false)
+	return r.directory.saveManifest(files.Genesis, false)
 }
 
-func (p *Producer) getConstantFiles(*http.Request) (files constantFiles, err error) {
-	files.Genesis = p.genesis
-	if p.faucetKey != nil {
-		seed := p.faucetKey.Seed()
+func (r *replica) getConstantFiles(*http.Request) (files constantFiles, err error) {
+	files.Genesis = r.genesis
+	if r.faucetKey != nil {
+		seed := r.faucetKey.Seed()
 		files.FaucetSeed = seed[:]
 	}
-	if p.genesis.HasAttachment {
-		files.Attachment, err = os.ReadFile(p.directory.joinPath(attachmentFileName))
+	if r.genesis.HasAttachment {
+		files.Attachment, err = os.ReadFile(r.directory.joinPath(attachmentFileName))
 	}
 	return files, err
 }

@@ -16,47 +16,47 @@ const ResubmissionDelay = 800 * time.Millisecond
 
 // Run produces a block every Config.BlockInterval while this replica leads, unless Config.IsManual is set.
 // It returns nil when ctx ends, or the error of a failed write.
-func (p *Producer) Run(ctx context.Context) error {
-	interval := p.config.BlockInterval
+func (b *blockProducer) Run(ctx context.Context) error {
+	interval := b.replica.config.BlockInterval
 	dueTime := time.Now().Add(interval)
 	for {
 		var due <-chan time.Time
-		leadership, changed := p.group.GetLeadership()
-		if leadership != nil && leadership.IsLocal && !p.config.IsManual {
+		leadership, changed := b.replica.group.GetLeadership()
+		if leadership != nil && leadership.IsLocal && !b.replica.config.IsManual {
 			due = time.After(time.Until(dueTime))
 		}
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-p.group.Lifetime().Done():
-			return context.Cause(p.group.Lifetime())
+		case <-b.replica.group.Lifetime().Done():
+			return context.Cause(b.replica.group.Lifetime())
 		case <-changed:
 			// The head's timestamp is from another machine's clock, so the delay is bounded both ways.
-			headAge := time.Since(time.UnixMilli(int64(p.feed.getTip().getHead().TimestampMs)))
+			headAge := time.Since(time.UnixMilli(int64(b.replica.feed.getTip().getHead().TimestampMs)))
 			dueTime = time.Now().Add(min(max(interval-headAge, ResubmissionDelay, time.Until(dueTime)), interval))
 		case <-due:
-			if err := p.produceTimedBlock(); err != nil && !isLeadershipError(err) {
+			if err := b.produceTimedBlock(); err != nil && !isLeadershipError(err) {
 				return err
 			}
-			// Admission waits during a commit, so it gets a part of the interval even after a slow one.
+			// The transactions that answer a block get a part of the interval even after a slow commit.
 			dueTime = time.Now().Add(max(time.Until(dueTime.Add(interval)), interval/2))
 		}
 	}
 }
 
-func (p *Producer) produceTimedBlock() error {
-	_, err := p.extendChain(func(timestampMs uint64) (ledgersim.Extension, error) {
-		depth := p.config.drawForkDepth(p.ledger.Head().Height)
+func (b *blockProducer) produceTimedBlock() error {
+	_, err := b.extendChain(func(current *ledgersim.Ledger, timestampMs uint64) (ledgersim.Extension, error) {
+		depth := b.replica.config.drawForkDepth(current.Head().Height)
 		switch {
-		case depth == 0 || p.ledger.IsSplit():
-		case p.config.ForkMode != ledgerapi.ForkSplit:
-			return p.forkLedger(depth, p.config.ForkMode, timestampMs)
+		case depth == 0 || current.IsSplit():
+		case b.replica.config.ForkMode != ledgerapi.ForkSplit:
+			return forkLedger(current, depth, b.replica.config.ForkMode, timestampMs)
 		default:
-			if err := p.ledger.StartSplit(depth); err != nil {
+			if err := current.StartSplit(depth); err != nil {
 				return ledgersim.Extension{}, err
 			}
 		}
-		return p.ledger.ExtendChain(timestampMs), nil
+		return current.ExtendChain(timestampMs), nil
 	})
 	return err
 }

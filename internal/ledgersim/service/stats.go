@@ -2,8 +2,8 @@ package service
 
 import (
 	"maps"
-	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
@@ -40,15 +40,24 @@ type publication struct {
 	time   time.Time
 }
 
-// statsRecorder collects ledgerapi.Stats. Its caller serializes the calls.
+// statsRecorder collects ledgerapi.Stats. It is safe for concurrent use.
 type statsRecorder struct {
+	mutex             sync.Mutex
 	publications      [sampleWindowLength]publication
 	production        sampleWindow
 	anchorToAdmission sampleWindow
 	submitCounts      map[ledger.SubmitCode]uint64
 }
 
+func (s *statsRecorder) recordProduction(duration time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.production.addSample(duration)
+}
+
 func (s *statsRecorder) recordPublication(branch []*ledgersim.Block) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	now := time.Now()
 	for _, block := range branch {
 		s.publications[block.Height%sampleWindowLength] = publication{block.Height, now}
@@ -56,6 +65,8 @@ func (s *statsRecorder) recordPublication(branch []*ledgersim.Block) {
 }
 
 func (s *statsRecorder) recordResults(candidates []ledgersim.Candidate, results []ledger.SubmitResult) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if s.submitCounts == nil {
 		s.submitCounts = map[ledger.SubmitCode]uint64{}
 	}
@@ -72,17 +83,13 @@ func (s *statsRecorder) recordResults(candidates []ledgersim.Candidate, results 
 	}
 }
 
-// getStats sorts copies of the samples outside the mutex, so that polling does not delay admission.
-func (p *Producer) getStats(*http.Request) (ledgerapi.Stats, error) {
-	var production, anchorToAdmission sampleWindow
+// computeStats sorts copies of the samples outside the mutex, so that polling does not delay admission.
+func (s *statsRecorder) computeStats() ledgerapi.Stats {
 	stats := ledgerapi.Stats{SubmitCounts: map[ledger.SubmitCode]uint64{}}
-	err := p.useLedger(func() error {
-		stats.Height = p.ledger.Head().Height
-		stats.PendingCount, stats.PendingBytes = p.ledger.CountPending(), p.ledger.CountPendingBytes()
-		production, anchorToAdmission = p.stats.production, p.stats.anchorToAdmission
-		maps.Copy(stats.SubmitCounts, p.stats.submitCounts)
-		return nil
-	})
+	s.mutex.Lock()
+	production, anchorToAdmission := s.production, s.anchorToAdmission
+	maps.Copy(stats.SubmitCounts, s.submitCounts)
+	s.mutex.Unlock()
 	stats.ProductionMs, stats.AnchorToAdmissionMs = production.computePercentiles(), anchorToAdmission.computePercentiles()
-	return stats, err
+	return stats
 }

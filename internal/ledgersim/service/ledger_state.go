@@ -1,0 +1,94 @@
+package service
+
+import (
+	"errors"
+	"sync"
+
+	"github.com/kaldera-market/kaldera/internal/ledgersim"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
+)
+
+var errClosed = errors.New("the ledger is closed")
+
+// ledgerState guards the ledger in memory. It is safe for concurrent use.
+type ledgerState struct {
+	// chainMutex serializes the changes of the chain. On the leader it is held through a commit.
+	chainMutex sync.Mutex
+
+	// mutex guards the fields below. It is taken after chainMutex, and is not held during a commit.
+	mutex  sync.Mutex
+	ledger *ledgersim.Ledger
+	// uncommitted is set while ledger has an update that a majority may lack.
+	uncommitted *uncommittedUpdate
+	// failure is set when ledger must no longer be read: it differs from the disk, or is closed.
+	failure error
+}
+
+// Close waits for the change in progress and makes every later call fail.
+func (s *ledgerState) Close() {
+	_ = s.changeChain(func() error { // After a failure, every call fails already.
+		s.failure = errClosed
+		return nil
+	})
+}
+
+// useLedger calls use with the mutex held. use may change the mempool, but not the chain. It must not reveal
+// the effects of s.uncommitted.
+func (s *ledgerState) useLedger(use func() error) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.failure != nil {
+		return s.failure
+	}
+	return use()
+}
+
+// readLedger returns the result of calling read with the mutex held, and the update that was then uncommitted.
+func readLedger[Result any](
+	state *ledgerState, read func(*ledgersim.Ledger) Result,
+) (result Result, uncommitted *uncommittedUpdate, err error) {
+	err = state.useLedger(func() error {
+		result, uncommitted = read(state.ledger), state.uncommitted
+		return nil
+	})
+	return result, uncommitted, err
+}
+
+// changeChain is useLedger for a caller that applies committed blocks. It waits for proposeUpdate to return.
+func (s *ledgerState) changeChain(change func() error) error {
+	s.chainMutex.Lock()
+	defer s.chainMutex.Unlock()
+	return s.useLedger(change)
+}
+
+// proposeUpdate calls build with the mutex held, and then commit without it, so that admission and queries
+// continue meanwhile. If commit fails, it calls restore with the mutex held, and that result becomes s.failure.
+func (s *ledgerState) proposeUpdate(
+	build func(*ledgersim.Ledger) (store.Update, error), commit func(store.Update) error, restore func(commitErr error) error,
+) error {
+	s.chainMutex.Lock()
+	defer s.chainMutex.Unlock()
+	var update store.Update
+	err := s.useLedger(func() (err error) {
+		committedHeight := s.ledger.Head().Height
+		if update, err = build(s.ledger); err == nil {
+			s.uncommitted = &uncommittedUpdate{Update: update, committedHeight: committedHeight, ended: make(chan struct{})}
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	err = commit(update)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err != nil {
+		if s.failure = restore(err); s.failure != nil {
+			err = s.failure
+		}
+	}
+	s.uncommitted.commitErr = err
+	close(s.uncommitted.ended)
+	s.uncommitted = nil
+	return err
+}

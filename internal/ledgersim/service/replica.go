@@ -1,0 +1,33 @@
+package service
+
+import (
+	"errors"
+
+	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+)
+
+var errNotLeader = errors.New("this replica is not the leader; retry")
+
+// isLeadershipError reports whether err is cured by an election or by asking another replica.
+func isLeadershipError(err error) bool {
+	return errors.Is(err, errNotLeader) || errors.Is(err, replication.ErrNoLeader) ||
+		errors.Is(err, replication.ErrLeadershipEnded)
+}
+
+// replica is one Raft member's copy of the ledger, on disk and in memory. It makes no blocks and serves no client.
+type replica struct {
+	config      Config
+	genesis     ledgerapi.Details
+	producerKey *ledger.PrivateKey
+	faucetKey   *ledger.PrivateKey
+	directory   *dataDirectory
+	feed        *feed
+	peers       *replication.Peers
+	group       *replication.Group
+	stats       statsRecorder
+	state       ledgerState
+	// snapshots is guarded by state.chainMutex.
+	snapshots snapshotWriter
+}
