@@ -68,6 +68,7 @@ linters:
           allow:
             - $gostd
             - github.com/tidwall/btree
+            - github.com/kaldera-market/kaldera/ledger/shard
             - github.com/kaldera-market/kaldera/codec
             - github.com/kaldera-market/kaldera/ledger$
             - github.com/kaldera-market/kaldera/protocol

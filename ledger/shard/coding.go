@@ -52,16 +52,6 @@ func EncodeBlock(chainID ledger.ChainID, producer *ledger.PrivateKey, encoded []
 	return set, nil
 }
 
-// RebuildSet returns the shards of an encoded block under its existing manifest. It fails if the
-// producer's compressor gave other output than the local one.
-func RebuildSet(manifest *Manifest, encoded []byte) (*Set, error) {
-	set, err := encodePayload(manifest, compressor.EncodeAll(encoded, nil))
-	if err == nil && set.tree[1] != manifest.Root {
-		return nil, fmt.Errorf("the block's shards have root %s, but the manifest names %s", set.tree[1], manifest.Root)
-	}
-	return set, err
-}
-
 func encodePayload(manifest *Manifest, payload []byte) (*Set, error) {
 	coder, err := newCoder(manifest)
 	if err != nil {
@@ -87,9 +77,16 @@ func (s *Set) GetUpdate(index int) Update {
 	return Update{Manifest: s.Manifest, Shard: &Shard{Index: index, Data: s.data[index], Proof: s.tree.buildProof(index)}}
 }
 
-// AssembleBlock returns the encoded block from at least CountRequiredShards distinct shards that passed
-// VerifyShard. It skips nil entries. The caller verifies the result like any other block.
-func (m *Manifest) AssembleBlock(shards []*Shard) ([]byte, error) {
+// RebuildSet returns all shards, from the same input as AssembleBlock.
+func (m *Manifest) RebuildSet(shards []*Shard) (*Set, error) {
+	payload, err := m.decodePayload(shards)
+	if err != nil {
+		return nil, err
+	}
+	return encodePayload(m, payload)
+}
+
+func (m *Manifest) decodePayload(shards []*Shard) ([]byte, error) {
 	coder, err := newCoder(m)
 	if err != nil {
 		return nil, err
@@ -103,7 +100,16 @@ func (m *Manifest) AssembleBlock(shards []*Shard) ([]byte, error) {
 	if err := coder.ReconstructData(data); err != nil {
 		return nil, fmt.Errorf("reconstruct the shards of root %s: %w", m.Root, err)
 	}
-	payload := slices.Concat(data[:m.CountRequiredShards()]...)[:m.PayloadBytes]
+	return slices.Concat(data[:m.CountRequiredShards()]...)[:m.PayloadBytes], nil
+}
+
+// AssembleBlock returns the encoded block from at least CountRequiredShards distinct shards that passed
+// VerifyShard. It skips nil entries. The caller verifies the result like any other block.
+func (m *Manifest) AssembleBlock(shards []*Shard) ([]byte, error) {
+	payload, err := m.decodePayload(shards)
+	if err != nil {
+		return nil, err
+	}
 	encoded, err := decompressor.DecodeAll(payload, make([]byte, 0, m.BlockBytes))
 	if err != nil {
 		return nil, fmt.Errorf("decompress the payload of root %s into %d bytes: %w", m.Root, m.BlockBytes, err)

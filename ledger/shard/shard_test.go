@@ -39,7 +39,7 @@ func TestAnyHalfOfTheShardsRebuildsTheBlock(t *testing.T) {
 		for _, index := range rand.New(rand.NewPCG(1, 2)).Perm(manifest.ShardCount)[:manifest.CountRequiredShards()] {
 			update, err := shard.DecodeUpdate(set.GetUpdate(index).AppendTo(nil))
 			require.NoError(t, err)
-			require.Equal(t, update.Manifest.Equal(manifest), true)
+			require.Equal(t, true, update.Manifest.Equal(manifest))
 			require.NoError(t, manifest.VerifyShard(update.Shard))
 			shards = append(shards, update.Shard)
 		}
@@ -48,21 +48,17 @@ func TestAnyHalfOfTheShardsRebuildsTheBlock(t *testing.T) {
 		}
 		assembled, err := manifest.AssembleBlock(shards)
 		require.NoError(t, err)
-		require.Equal(t, bytes.Equal(assembled, encoded), true)
+		require.Equal(t, true, bytes.Equal(assembled, encoded))
+		require.Equal(t, set.GetUpdate(1).Shard.Proof, require.Value(manifest.RebuildSet(shards)).GetUpdate(1).Shard.Proof)
 	}
 }
 
 func TestEncodingIsDeterministicAndIgnoresWeights(t *testing.T) {
-	encoded, first := encodeRandomBlock(t, 1<<20, 25)
+	_, first := encodeRandomBlock(t, 1<<20, 25)
 	_, second := encodeRandomBlock(t, 1<<20, 25)
-	require.Equal(t, first.Manifest.Equal(second.Manifest), true)
+	require.Equal(t, true, first.Manifest.Equal(second.Manifest))
 	for index := range byte(25) {
 		require.Equal(t, len(first.Manifest.ListOwnedIndexes(ledger.PublicKey{index})), first.Manifest.ShardCount/25)
-	}
-	_, err := shard.RebuildSet(first.Manifest, encoded)
-	require.NoError(t, err)
-	if _, err := shard.RebuildSet(first.Manifest, encoded[1:]); err == nil {
-		t.Error("RebuildSet accepted another block")
 	}
 }
 
@@ -78,7 +74,7 @@ func verifyEncodedShard(encoded []byte) bool {
 func TestEveryByteOfAShardIsAuthenticated(t *testing.T) {
 	_, set := encodeRandomBlock(t, 100, 5)
 	encoded := set.GetUpdate(2).AppendTo(nil)
-	require.Equal(t, verifyEncodedShard(encoded), true)
+	require.Equal(t, true, verifyEncodedShard(encoded))
 	for offset := range encoded {
 		corrupted := slices.Clone(encoded)
 		corrupted[offset] ^= 1

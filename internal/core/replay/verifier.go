@@ -6,6 +6,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/core/exchange"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/shard"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -51,6 +52,11 @@ func (b *VerifiedBlock) EstimateBytes() int { return b.sizeBytes }
 // VerifyHeader is ledger.VerifyHeader with the chain id and the producer of the genesis.
 func (v *Verifier) VerifyHeader(encoded []byte) (ledger.Header, error) {
 	return ledger.VerifyHeader(encoded, v.genesis.ChainID, v.producer)
+}
+
+// VerifyManifest is manifest.Verify with the chain id and the producer of the genesis.
+func (v *Verifier) VerifyManifest(manifest *shard.Manifest) (ledger.Header, error) {
+	return manifest.Verify(v.genesis.ChainID, v.producer)
 }
 
 // VerifyBlock decodes a block, or returns an error that wraps ErrInvalidBlock. It checks the signature
