@@ -24,12 +24,17 @@ const (
 	DataBytesMax = 4096
 	// TransactionBytesMax caps an encoded transaction, without its signatures.
 	TransactionBytesMax = 256 << 10
-	// BlockBytesMax caps an encoded block body.
+	// BlockBytesMax caps the encoded body of a decodable block.
 	BlockBytesMax = 32 << 20
-	// OperationBytesMin is the least that the producer counts for an operation toward BlockBytesMax. It keeps
-	// a block to 131,072 operations, which a follower with two cores can apply within the interval.
-	OperationBytesMin = 256
-	// OperationsPerBlockMax caps the operations of a decodable block. Earlier producers counted 64 bytes.
+	// DefaultBlockBytesMax is the producer's cap on a block body, unless its operator sets another. Such a block
+	// reaches 100 nodes on 100 Mbit/s links within the interval.
+	DefaultBlockBytesMax = 4 << 20
+	// OperationBytesMin is the least that the producer counts for an operation toward its cap. It keeps a block
+	// of the default size to 87,381 operations, which a follower with two cores can apply within the interval.
+	OperationBytesMin = 48
+	// ProducedBlockBytesMax is the highest cap that a producer may use: more could exceed OperationsPerBlockMax.
+	ProducedBlockBytesMax = OperationsPerBlockMax * OperationBytesMin
+	// OperationsPerBlockMax caps the operations of a decodable block.
 	OperationsPerBlockMax = BlockBytesMax / 64
 )
 

@@ -16,6 +16,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
 	"github.com/kaldera-market/kaldera/internal/util/httpserve"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
 )
 
@@ -88,6 +89,8 @@ func newLedgerRunCommand() *cobra.Command {
 	addForkModeFlag(command, "fork-mode", &settings.ForkMode)
 	flags := command.Flags()
 	flags.DurationVar(&settings.BlockInterval, "block-interval", service.DefaultBlockInterval, "time between blocks")
+	flags.IntVar(&settings.BlockBytesMax, "block-bytes-max", ledger.DefaultBlockBytesMax,
+		"cap on a block in `bytes`; a larger block needs faster links and nodes")
 	flags.BoolVar(&settings.IsManual, "manual", false, "produce blocks only on step and fork; implies --admin")
 	flags.BoolVar(&settings.EnableAdmin, "admin", false, "accept step, fork and hold from this machine")
 	flags.Float64Var(&settings.ForkProbability, "fork-probability", 0,

@@ -1,8 +1,6 @@
 package ledgersim
 
 import (
-	"slices"
-
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
@@ -11,12 +9,8 @@ const (
 	SequenceWindow = 1 << 16
 	// gapBlocksMax is how long a transaction waits in the mempool for a missing predecessor.
 	gapBlocksMax = 1200
-	// guaranteedMemoryBytes is the mempool memory that every account may use even when the shared
-	// memory is exhausted: about five small transactions. Nobody can lock out a heartbeat or a
-	// cancel, and no admitted transaction is ever evicted.
-	guaranteedMemoryBytes = 4 << 10
-	// accountMemoryDivisor limits one account to this fraction of Options.MempoolBytesMax.
-	accountMemoryDivisor = 4
+	// accountCapacityDivisor limits an ordinary account to this fraction of Options.MempoolBytesMax.
+	accountCapacityDivisor = 4
 )
 
 var alreadyPending = &refusal{code: ledger.SubmitAlreadyPending}
@@ -66,11 +60,14 @@ func (l *Ledger) admitCandidate(candidate *Candidate) (refused *refusal) {
 	if refused != nil {
 		return refused
 	}
-	if refused := l.checkCapacity(offered, sender); refused != nil {
+	if refused := l.checkAccountCapacity(offered, sender); refused != nil {
 		return refused
 	}
 	offered.admittedHeight = l.getHeadBlock().Height
-	return l.insertEntry(offered, sender)
+	if refused := l.insertEntry(offered, sender); refused != nil || sender.isPriority {
+		return refused
+	}
+	return l.evictExcess(offered)
 }
 
 // readmitEntry returns an entry to the mempool after a rollback, if it is still valid.
@@ -88,8 +85,7 @@ func (l *Ledger) getPendingSender(accountIndex int) *pendingSender {
 	if sender := l.mempool.senders[accountIndex]; sender != nil {
 		return sender
 	}
-	stored := &l.state.accounts[accountIndex]
-	return &pendingSender{isPriority: stored.isPriority, hasReserve: slices.Contains(l.reserveHolders, stored.address)}
+	return &pendingSender{accountIndex: accountIndex, isPriority: l.state.accounts[accountIndex].isPriority}
 }
 
 // screenEntry checks the rules that earlier submissions cannot turn in offered's favour, and sets
@@ -106,7 +102,7 @@ func (l *Ledger) screenEntry(offered *entry) *refusal {
 	offered.senderIndex = senderIndex
 	next := l.state.accounts[senderIndex].sequences[offered.Lane]
 	headHeight := l.getHeadBlock().Height
-	offered.isAnchoredToRival = l.split.hasBlock(offered.Anchor)
+	offered.isAnchoredToCompetingBranch = l.split.hasBlock(offered.Anchor)
 	switch {
 	case offered.Sequence < next:
 		return newRefusal(ledger.SubmitSequenceConsumed, "sequence is %d, but lane %d is at %d",
@@ -117,7 +113,7 @@ func (l *Ledger) screenEntry(offered *entry) *refusal {
 	case offered.isExpiredAfter(headHeight):
 		return newRefusal(ledger.SubmitExpired, "expiry height is %d, but the next block is %d",
 			offered.ExpiryHeight, headHeight+1)
-	case !offered.Anchor.Hash.IsZero() && !offered.isAnchoredToRival && !l.hasBlock(offered.Anchor):
+	case !offered.Anchor.Hash.IsZero() && !offered.isAnchoredToCompetingBranch && !l.hasBlock(offered.Anchor):
 		return newRefusal(ledger.SubmitUnknownAnchor, "block %d with hash %s is not on the chain",
 			offered.Anchor.Height, offered.Anchor.Hash)
 	}
@@ -150,19 +146,22 @@ func (l *Ledger) hasValidAuthority(pending *entry, sender *pendingSender) bool {
 	return refused == nil && pending.isSignedUnder(authority)
 }
 
-// checkCapacity bounds the mempool. A priority account does not depend on the shared memory.
-func (l *Ledger) checkCapacity(offered *entry, sender *pendingSender) *refusal {
-	senderBytes, senderBytesMax := sender.memoryBytes+offered.memoryBytes, l.options.MempoolBytesMax/accountMemoryDivisor
-	switch {
-	case senderBytes <= guaranteedMemoryBytes, sender.hasReserve && senderBytes <= reservedMemoryBytes:
-	case senderBytes > senderBytesMax:
+// checkAccountCapacity bounds one account's part of the mempool. The next transaction of a lane is exempt, because
+// the later ones cannot leave without it.
+func (l *Ledger) checkAccountCapacity(offered *entry, sender *pendingSender) *refusal {
+	senderBytesMax := l.options.MempoolBytesMax
+	if !sender.isPriority {
+		senderBytesMax /= accountCapacityDivisor
+	}
+	if sender.mempoolBytes+offered.computeMempoolBytes() > senderBytesMax && !l.isNextInLane(offered) {
 		return newRefusal(ledger.SubmitMempoolFull,
 			"the account's pending transactions exceed %d bytes; retry after a block", senderBytesMax)
-	case !sender.isPriority && l.mempool.memoryBytes+offered.memoryBytes > l.options.MempoolBytesMax:
-		return newRefusal(ledger.SubmitMempoolFull, "the mempool exceeds %d bytes; retry after a block",
-			l.options.MempoolBytesMax)
 	}
 	return nil
+}
+
+func (l *Ledger) isNextInLane(pending *entry) bool {
+	return pending.Sequence == l.state.accounts[pending.senderIndex].sequences[pending.Lane]
 }
 
 // insertEntry adds an authorized entry if its slot is free and its transfers are funded.
@@ -188,7 +187,7 @@ func (l *Ledger) insertEntry(offered *entry, sender *pendingSender) *refusal {
 			}
 		}
 	}
-	l.mempool.addEntry(offered, sender)
+	l.mempool.addEntry(offered, sender, l.isNextInLane(offered))
 	return nil
 }
 
@@ -198,7 +197,6 @@ func (l *Ledger) isObsolete(pending *entry) bool {
 	if pending.isExpiredAfter(headHeight) || !l.hasValidAuthority(pending, pending.sender) {
 		return true
 	}
-	return headHeight >= pending.admittedHeight+gapBlocksMax &&
-		pending.Sequence != l.state.accounts[pending.senderIndex].sequences[pending.Lane] &&
+	return headHeight >= pending.admittedHeight+gapBlocksMax && !l.isNextInLane(pending) &&
 		l.mempool.bySlot[slot{pending.senderIndex, pending.Lane, pending.Sequence - 1}] == nil
 }

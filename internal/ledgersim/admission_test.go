@@ -245,17 +245,28 @@ func TestFullMempoolStillAdmitsPriorityAndSmallSenders(t *testing.T) {
 	const mempoolBytesMax = 1 << 20
 	f := newFixture(t, 12, ledgersim.Options{MempoolBytesMax: mempoolBytesMax})
 	filler := slices.Repeat(newData(strings.Repeat("x", ledger.DataBytesMax)), 8)
+	var submitted []*ledger.SignedTransaction
+	submitFiller := func(signed *ledger.SignedTransaction) bool {
+		submitted = append(submitted, signed)
+		return f.Submit(signed)[0].IsPending()
+	}
 	for _, spammer := range f.keys[2:] {
 		sequence := uint64(1)
 		for _, operations := range [][]ledger.Operation{filler, newData("")} {
-			for f.Submit(signOperations(spammer, 0, sequence, operations))[0].IsPending() {
+			for submitFiller(signOperations(spammer, 0, sequence, operations)) {
 				sequence++
 			}
 		}
 		f.expectCode(ledger.SubmitMempoolFull, signOperations(spammer, 0, sequence, newData("")))
 	}
-	if actual := f.CountPendingBytes(); actual < mempoolBytesMax || actual > mempoolBytesMax*105/100 {
-		t.Fatalf("mempool has %d bytes, expected slightly more than %d", actual, mempoolBytesMax)
+	pendingBytes := 0
+	for _, signed := range submitted {
+		if f.IsPending(signed.ComputeID()) {
+			pendingBytes += len(signed.Transaction.AppendTo(nil))
+		}
+	}
+	if pendingBytes > mempoolBytesMax || pendingBytes < mempoolBytesMax*95/100 {
+		t.Fatalf("mempool has %d bytes, expected slightly less than %d", pendingBytes, mempoolBytesMax)
 	}
 	batch := signOperations(f.keys[0], 0, 0, newTransfers(ledger.TransfersPerBlockMax, recipient, 1))
 	heartbeat := signOperations(f.keys[1], 2, 0, newData("heartbeat"))

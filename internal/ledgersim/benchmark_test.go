@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
@@ -30,5 +31,52 @@ func BenchmarkVerifyCandidates(b *testing.B) {
 				b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*len(candidates)), "us/signature")
 			})
 		}
+	}
+}
+
+// BenchmarkMempool measures admission without signatures, and block production, with 100,000 senders of uneven
+// balances. Between two blocks they offer one block of single-operation transactions, or twice that to a full mempool.
+func BenchmarkMempool(b *testing.B) {
+	const senderCount, blockTransactionCount = 100_000, 65_000
+	for _, load := range []struct {
+		name                       string
+		backlogCount, offeredCount int
+	}{{"full_block", 0, blockTransactionCount}, {"full_mempool", 4 * blockTransactionCount, 2 * blockTransactionCount}} {
+		b.Run(load.name, func(b *testing.B) {
+			random, balances := rand.New(rand.NewPCG(1, 1)), make([]uint64, 1+senderCount)
+			for index := range balances {
+				balances[index] = 1 << random.IntN(24)
+			}
+			f := newUnsignedFixture(b, balances, ledgersim.Options{})
+			var admission, slowestAdmission, production time.Duration
+			offerTransactions := func(count int) {
+				for senders := range slices.Chunk(slices.Concat(random.Perm(senderCount), random.Perm(senderCount),
+					random.Perm(senderCount))[:count], 1_000) {
+					var candidates []ledgersim.Candidate
+					for _, index := range senders {
+						sequence := f.GetAccount(f.addresses[1+index]).PendingSequences[0]
+						encoded := f.newTransaction(1+index, sequence, newFiller(18)).Encode()
+						candidates = append(candidates, ledgersim.DecodeCandidate(ledgertest.ChainID, nil, encoded))
+					}
+					start := time.Now()
+					ledgersim.AdmitTrusted(f.Ledger, candidates)
+					admission, slowestAdmission = admission+time.Since(start), max(slowestAdmission, time.Since(start))
+				}
+			}
+			offerTransactions(load.backlogCount)
+			admission, slowestAdmission = 0, 0
+			includedCount := 0
+			for b.Loop() {
+				offerTransactions(load.offeredCount)
+				pendingCount, start := f.CountPending(), time.Now()
+				f.ProduceBlock(0)
+				production += time.Since(start)
+				includedCount += pendingCount - f.CountPending()
+			}
+			b.ReportMetric(float64(admission.Nanoseconds())/float64(b.N*load.offeredCount), "ns/admission")
+			b.ReportMetric(float64(slowestAdmission.Microseconds())/1e3, "ms/slowest-1000-admissions")
+			b.ReportMetric(float64(production.Microseconds())/1e3/float64(b.N), "ms/block")
+			b.ReportMetric(float64(includedCount)/float64(b.N), "transactions/block")
+		})
 	}
 }

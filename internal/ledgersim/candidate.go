@@ -87,7 +87,10 @@ func (l *Ledger) Submit(transactions ...*ledger.SignedTransaction) []ledger.Subm
 // SubmitTrusted is Submit without the Ed25519 check; the signatures' keys must still carry the
 // threshold weight. It is for building a chain from transactions that the caller has just made.
 func (l *Ledger) SubmitTrusted(transactions ...*ledger.SignedTransaction) []ledger.SubmitResult {
-	candidates := l.copyCandidates(transactions)
+	return l.admitTrusted(l.copyCandidates(transactions))
+}
+
+func (l *Ledger) admitTrusted(candidates []Candidate) []ledger.SubmitResult {
 	for index := range candidates {
 		candidates[index].isVerified = true
 	}

@@ -15,6 +15,9 @@ const (
 	operationOverheadBytes = 64
 )
 
+// memoryPerMempoolByteMax bounds the mempool's memory to this multiple of its capacity.
+const memoryPerMempoolByteMax = 16
+
 // entry is a transaction in the mempool or in a block that is not final.
 type entry struct {
 	ledger.IncludedTransaction
@@ -32,12 +35,13 @@ type entry struct {
 	senderIndex int
 
 	// sender is nil once the entry has left the mempool.
-	sender         *pendingSender
+	sender *pendingSender
+	// previous and next link the sender's entries.
+	previous, next *entry
+	arrivalIndex   int
 	admittedHeight uint64
-	// isAnchoredToRival is set while the anchor is on the rival branch of a split.
-	isAnchoredToRival bool
-	// visitedPass is the last selection pass that reached the entry's position in arrival order.
-	visitedPass uint64
+	// isAnchoredToCompetingBranch is set while the anchor is on the competing branch of a split.
+	isAnchoredToCompetingBranch bool
 }
 
 // newEntry checks the rules that depend on neither signatures nor accounts. The entry has its id
@@ -95,6 +99,12 @@ func (e *entry) setNextAuthority(authority *ledger.Authority) error {
 	}
 	e.nextAuthority = authority
 	return validateAuthority(authority)
+}
+
+// computeMempoolBytes returns what e counts toward the mempool's capacity. That is its size in a block,
+// unless it has many signatures, which only the mempool stores.
+func (e *entry) computeMempoolBytes() int {
+	return max(e.blockBytes, e.memoryBytes/memoryPerMempoolByteMax)
 }
 
 func (e *entry) getSlot() slot { return slot{e.senderIndex, e.Lane, e.Sequence} }

@@ -9,15 +9,18 @@ import (
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
-const defaultMempoolBytesMax = 512 << 20
+// mempoolBlockCount is the mempool's default capacity in blocks.
+const mempoolBlockCount = 4
 
 // Options holds the settings that are not part of the genesis. The zero value selects the defaults.
 type Options struct {
 	// Seed determines how forks reorder and drop transactions.
 	Seed uint64
-	// BlockBytesMax lowers the byte capacity of a block from ledger.BlockBytesMax.
+	// BlockBytesMax is the byte capacity of a block, at most ledger.ProducedBlockBytesMax.
+	// The default is ledger.DefaultBlockBytesMax.
 	BlockBytesMax int
-	// MempoolBytesMax is the memory that ordinary accounts' pending transactions share; default 512 MiB.
+	// MempoolBytesMax is the capacity that ordinary accounts' pending transactions share, counted as in a block.
+	// The default is four blocks, and at least 16 MiB.
 	MempoolBytesMax int
 	// FindFinalHash, if set, returns the hash of a final block that the caller has stored. The
 	// Ledger then discards old blocks, so its memory does not grow with the chain.
@@ -43,8 +46,8 @@ type Ledger struct {
 	holds          []ledgerapi.Hold
 	reserveHolders reserveHolders
 	split          split
-	// passCount numbers the selection passes over the mempool, so that marks on entries need no clearing.
-	passCount uint64
+	// scheduleGeneration numbers the schedules, so that the senders' cursors need no clearing.
+	scheduleGeneration uint64
 }
 
 // New returns a ledger whose head is block 0 of genesis.
@@ -66,11 +69,11 @@ func New(genesis *Genesis, producer *ledger.PrivateKey, options Options) (*Ledge
 }
 
 func newLedger(initial *state, final *Block, producer *ledger.PrivateKey, options Options) *Ledger {
-	options.BlockBytesMax = min(cmp.Or(options.BlockBytesMax, ledger.BlockBytesMax), ledger.BlockBytesMax)
-	options.MempoolBytesMax = cmp.Or(options.MempoolBytesMax, defaultMempoolBytesMax)
+	options.BlockBytesMax = min(cmp.Or(options.BlockBytesMax, ledger.DefaultBlockBytesMax), ledger.ProducedBlockBytesMax)
+	options.MempoolBytesMax = cmp.Or(options.MempoolBytesMax, mempoolBlockCount*max(options.BlockBytesMax, ledger.DefaultBlockBytesMax))
 	created := &Ledger{options: options, producer: producer, state: initial, mempool: newMempool(), blocks: []*Block{final}}
 	for index := range initial.accounts {
-		created.reserveHolders.addKeysOf(&initial.accounts[index], initial.accounts[index].authority)
+		created.reserveHolders.addKeysOf(initial, index, initial.accounts[index].authority)
 	}
 	return created
 }
@@ -123,7 +126,7 @@ func (l *Ledger) appendBlock(block *Block, record *undoRecord) {
 	block.AuthorityAccounts = l.state.describeAuthorityAccounts(record.entries, block.Height)
 	for _, executed := range record.entries {
 		if executed.nextAuthority != nil {
-			l.reserveHolders.addKeysOf(&l.state.accounts[executed.senderIndex], executed.nextAuthority)
+			l.reserveHolders.addKeysOf(l.state, executed.senderIndex, executed.nextAuthority)
 		}
 	}
 	l.undoRecords = keepLast(append(l.undoRecords, record), ledger.FinalityDepth)

@@ -1,6 +1,7 @@
 package ledgersim
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/kaldera-market/kaldera/ledger"
@@ -15,16 +16,13 @@ type slot struct {
 
 // pendingSender sums one account's pending transactions.
 type pendingSender struct {
-	isPriority  bool
-	hasReserve  bool
-	blockBytes  int
-	memoryBytes int
-	// includedBytes counts toward the fair share of the block under construction.
-	includedBytes int
-	// blockedPass is the last selection pass in which a transaction did not fit, and skippedPass the
-	// last in which one had arrived before its predecessor.
-	blockedPass uint64
-	skippedPass uint64
+	accountIndex int
+	isPriority   bool
+	mempoolBytes int
+	cursor       scheduleCursor
+	eviction     evictionState
+	// firstEntry and lastEntry are the ends of the list of the sender's entries. Eviction takes the last.
+	firstEntry, lastEntry *entry
 	// consecutiveEnds caches findFreeSequence, so that repeated queries do not walk a long lane
 	// again. Every unexecuted sequence number below a lane's value is pending.
 	consecutiveEnds [ledger.LaneCount]uint64
@@ -37,13 +35,16 @@ type pendingSender struct {
 
 // mempool indexes the pending transactions. The rules for entering it are in admission.go.
 type mempool struct {
-	// arrivals is in arrival order. Removed entries stay in it until the next sweep.
-	arrivals    []*entry
-	byID        map[ledger.Hash]*entry
-	bySlot      map[slot]*entry
-	senders     map[int]*pendingSender
-	blockBytes  int
-	memoryBytes int
+	// arrivals is in arrival order. A removed entry leaves nil until the next compaction.
+	arrivals []*entry
+	byID     map[ledger.Hash]*entry
+	bySlot   map[slot]*entry
+	senders  map[int]*pendingSender
+	// ordinaryBytes sums the mempoolBytes of the senders without priority.
+	ordinaryBytes int
+	memoryBytes   int
+	// evictionIndex is nil unless the mempool has been full since the last block.
+	evictionIndex *evictionIndex
 }
 
 func newMempool() *mempool {
@@ -51,18 +52,20 @@ func newMempool() *mempool {
 }
 
 // addEntry appends an entry whose id and slot are free.
-func (m *mempool) addEntry(added *entry, sender *pendingSender) {
-	if sender.memoryBytes == 0 {
+func (m *mempool) addEntry(added *entry, sender *pendingSender, isNextInLane bool) {
+	if sender.mempoolBytes == 0 {
 		m.senders[added.senderIndex] = sender
 	}
-	added.sender = sender
+	if len(m.arrivals) > 2*len(m.byID) {
+		m.sweepEntries(func(*entry) bool { return false })
+	}
+	added.sender, added.arrivalIndex = sender, len(m.arrivals)
+	m.linkEntry(added, isNextInLane)
 	m.arrivals = append(m.arrivals, added)
 	m.byID[added.id] = added
 	m.bySlot[added.getSlot()] = added
 	m.memoryBytes += added.memoryBytes
-	m.blockBytes += added.blockBytes
-	sender.memoryBytes += added.memoryBytes
-	sender.blockBytes += added.blockBytes
+	m.resizeSender(sender, added.computeMempoolBytes())
 	if added.spends != nil {
 		for coinIndex, amount := range added.spends {
 			sender.spends[coinIndex] += amount
@@ -76,16 +79,52 @@ func (m *mempool) addEntry(added *entry, sender *pendingSender) {
 	}
 }
 
+// linkEntry inserts added into its sender's list. It follows its predecessor in the lane, and goes last if that is
+// missing. So eviction takes the entries behind a gap first, and then shortens a lane from its end.
+func (m *mempool) linkEntry(added *entry, isNextInLane bool) {
+	sender := added.sender
+	var previous *entry
+	next := sender.firstEntry
+	if !isNextInLane && next != nil {
+		previous = cmp.Or(m.bySlot[slot{added.senderIndex, added.Lane, added.Sequence - 1}], sender.lastEntry)
+		next = previous.next
+	}
+	sender.joinEntries(previous, added)
+	sender.joinEntries(added, next)
+}
+
+// joinEntries makes previous and next adjacent in s's list. Nil stands for an end of the list.
+func (s *pendingSender) joinEntries(previous, next *entry) {
+	if previous == nil {
+		s.firstEntry = next
+	} else {
+		previous.next = next
+	}
+	if next == nil {
+		s.lastEntry = previous
+	} else {
+		next.previous = previous
+	}
+}
+
+func (m *mempool) resizeSender(sender *pendingSender, deltaBytes int) {
+	sender.mempoolBytes += deltaBytes
+	if !sender.isPriority {
+		m.ordinaryBytes += deltaBytes
+	}
+	m.evictionIndex.updateSender(sender)
+}
+
 func (m *mempool) removeEntry(removed *entry) {
 	sender := removed.sender
-	removed.sender = nil
+	sender.joinEntries(removed.previous, removed.next)
+	removed.sender, removed.previous, removed.next = nil, nil, nil
+	m.arrivals[removed.arrivalIndex] = nil
 	sender.consecutiveEnds[removed.Lane] = min(sender.consecutiveEnds[removed.Lane], removed.Sequence)
 	delete(m.byID, removed.id)
 	delete(m.bySlot, removed.getSlot())
 	m.memoryBytes -= removed.memoryBytes
-	m.blockBytes -= removed.blockBytes
-	sender.memoryBytes -= removed.memoryBytes
-	sender.blockBytes -= removed.blockBytes
+	m.resizeSender(sender, -removed.computeMempoolBytes())
 	if removed.spends != nil {
 		for coinIndex, amount := range removed.spends {
 			sender.spends[coinIndex] -= amount
@@ -94,19 +133,25 @@ func (m *mempool) removeEntry(removed *entry) {
 	if removed.nextAuthority != nil {
 		delete(sender.authorityChanges, removed.AuthorityVersion)
 	}
-	if sender.memoryBytes == 0 {
+	if sender.mempoolBytes == 0 {
 		delete(m.senders, removed.senderIndex)
 	}
 }
 
 // sweepEntries removes the entries for which isObsolete returns true, in arrival order.
 func (m *mempool) sweepEntries(isObsolete func(*entry) bool) {
-	m.arrivals = slices.DeleteFunc(m.arrivals, func(pending *entry) bool {
-		if pending.sender != nil && isObsolete(pending) {
+	keptCount := 0
+	for _, pending := range m.arrivals {
+		switch {
+		case pending == nil:
+		case isObsolete(pending):
 			m.removeEntry(pending)
+		default:
+			pending.arrivalIndex, m.arrivals[keptCount] = keptCount, pending
+			keptCount++
 		}
-		return pending.sender == nil
-	})
+	}
+	m.arrivals = slices.Delete(m.arrivals, keptCount, len(m.arrivals))
 }
 
 // findFreeSequence returns the first sequence number that no pending transaction has, from the
@@ -126,5 +171,5 @@ func (m *mempool) findFreeSequence(next slot) uint64 {
 
 // listEntries returns the pending entries in arrival order.
 func (m *mempool) listEntries() []*entry {
-	return slices.DeleteFunc(slices.Clone(m.arrivals), func(listed *entry) bool { return listed.sender == nil })
+	return slices.DeleteFunc(slices.Clone(m.arrivals), func(listed *entry) bool { return listed == nil })
 }

@@ -42,27 +42,29 @@ func TestFutureSequencesExecuteOnceTheGapIsFilled(t *testing.T) {
 	f.expectNextBlock(transactions...)
 }
 
-func TestTransfersWaitForTheCapAndAreNotOvertaken(t *testing.T) {
+func TestTransactionWhoseTransfersDoNotFitDelaysOnlyItsLane(t *testing.T) {
 	f := newFixture(t, 4, ledgersim.Options{})
 	first := signOperations(f.keys[1], 0, 0, newTransfers(1, recipient, 1))
 	full := signOperations(f.keys[2], 0, 0, newTransfers(ledger.TransfersPerBlockMax, recipient, 1))
 	deposit := signOperations(f.keys[3], 0, 0, newTransfers(1, recipient, 1))
-	sameLane := signOperations(f.keys[3], 0, 1, newData("order"))
-	otherLane := signOperations(f.keys[3], 1, 0, newData("cancel"))
+	sameLane := signOperations(f.keys[2], 0, 1, newData("order"))
+	otherLane := signOperations(f.keys[2], 1, 0, newData("cancel"))
 	f.expectAccepted(first, full, deposit, sameLane, otherLane)
-	f.expectNextBlock(first, otherLane)
-	f.expectNextBlock(full)
-	f.expectNextBlock(deposit, sameLane)
+	f.expectNextBlock(first, deposit, otherLane)
+	f.expectNextBlock(full, sameLane)
 }
 
 func TestPriorityAccountGoesFirst(t *testing.T) {
 	f := newFixture(t, 2, ledgersim.Options{})
 	deposit := signOperations(f.keys[1], 0, 0, newTransfers(1, recipient, 1))
 	firstBatch := signOperations(f.keys[0], 0, 0, newTransfers(300, recipient, 1))
-	secondBatch := signOperations(f.keys[0], 0, 1, newTransfers(499, recipient, 1))
+	secondBatch := signOperations(f.keys[0], 0, 1, newTransfers(500, recipient, 1))
 	f.expectAccepted(deposit, firstBatch, secondBatch)
-	f.expectNextBlock(firstBatch)
-	f.expectNextBlock(secondBatch, deposit)
+	f.expectNextBlock(firstBatch, deposit)
+	laterDeposit := signOperations(f.keys[1], 0, 1, newTransfers(1, recipient, 1))
+	f.expectAccepted(laterDeposit)
+	f.expectNextBlock(secondBatch)
+	f.expectNextBlock(laterDeposit)
 }
 
 func TestTransferToOneselfKeepsTheBalance(t *testing.T) {
@@ -73,7 +75,7 @@ func TestTransferToOneselfKeepsTheBalance(t *testing.T) {
 	f.expectBalance(f.keys[0].Address(), ledgertest.InitialBalance)
 }
 
-func TestScarceBytesAreSharedFairly(t *testing.T) {
+func TestEqualBalancesShareThreeQuartersOfScarceBytesEqually(t *testing.T) {
 	const blockBytesMax = 64 << 10
 	f := newFixture(t, 5, ledgersim.Options{BlockBytesMax: blockBytesMax})
 	for _, spammer := range f.keys[1:4] {
@@ -86,15 +88,15 @@ func TestScarceBytesAreSharedFairly(t *testing.T) {
 	if size := len(block.Encoded); size > blockBytesMax || size < blockBytesMax*9/10 {
 		t.Errorf("block has %d bytes, expected nearly %d", size, blockBytesMax)
 	}
-	for index, countMin := range []uint64{0, 18, 18, 18, 1} {
+	for index, countMin := range []uint64{0, 30, 15, 15, 1} {
 		if sequences := f.GetAccount(f.keys[index].Address()).Sequences; sequences[0]+sequences[2] < countMin {
 			t.Errorf("account %d executed %v transactions by lane, expected at least %d", index, sequences, countMin)
 		}
 	}
 }
 
-func TestTinyOperationsCountAs256Bytes(t *testing.T) {
-	f := newFixture(t, 2, ledgersim.Options{BlockBytesMax: 256 * 1500})
+func TestTinyOperationsCountAs48Bytes(t *testing.T) {
+	f := newFixture(t, 2, ledgersim.Options{BlockBytesMax: 48 * 2000})
 	operations := make([]ledger.Operation, 1000)
 	first, second := signOperations(f.keys[1], 0, 0, operations), signOperations(f.keys[1], 0, 1, operations)
 	f.expectAccepted(first, second)

@@ -136,8 +136,12 @@ func (f *randomRun) advanceChain(random *rand.Rand) {
 
 func TestRandomChainsSatisfyTheReferenceLedger(t *testing.T) {
 	const fundedCount = 3
-	for seed := range uint64(25) {
-		random, f := rand.New(rand.NewPCG(seed, 0)), newFixture(t, fundedCount, ledgersim.Options{Seed: seed})
+	for seed := range uint64(50) {
+		options := ledgersim.Options{Seed: seed}
+		if isCongested := seed >= 25; isCongested {
+			options.BlockBytesMax, options.MempoolBytesMax = 25_000, 50_000
+		}
+		random, f := rand.New(rand.NewPCG(seed, 0)), newFixture(t, fundedCount, options)
 		f.keys = append(f.keys, ledgertest.NewKey(100), ledgertest.NewKey(101))
 		reference := referenceLedger{
 			accounts: map[ledger.Address]*ledger.Account{},

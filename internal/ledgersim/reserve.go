@@ -6,29 +6,52 @@ import (
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
-// Accounts and transactions are free, so enough filler accounts make any fair share too small. The keys
-// that control a priority account coordinate through the ledger, so their own accounts have a reserve.
+// The keys that control a priority account coordinate through the ledger, and their own accounts may be new and
+// nearly empty. So those accounts have a reserve.
 const (
-	// reservedBlockBytes is what such an account may put in a congested block ahead of the fair shares.
-	reservedBlockBytes = 16 << 10
-	// reservedMemoryBytes replaces guaranteedMemoryBytes for it.
-	reservedMemoryBytes = 64 << 10
+	// reserveBytesMax is the most that such an account gets of a congested block's reserve. A full mempool
+	// keeps as many of its bytes.
+	reserveBytesMax = 16 << 10
 	// reserveHoldersMax exceeds one authority, so that a key that was removed can still ask to return.
 	reserveHoldersMax = 2 * ledger.AuthorityKeysMax
 )
 
-// reserveHolders lists the addresses of the keys that controlled a priority account most recently,
-// oldest first. It is mempool policy and not state: a restart keeps only the keys since the snapshot.
-type reserveHolders []ledger.Address
+type reserveHolder struct {
+	key             ledger.PublicKey
+	address         ledger.Address
+	controlledIndex int
+}
 
-// addKeysOf records the keys of authority, if controlled is a priority account.
-func (h *reserveHolders) addKeysOf(controlled *account, authority *ledger.Authority) {
-	if !controlled.isPriority || authority == nil {
+// reserveHolders lists the keys that controlled a priority account most recently, oldest first.
+// It is mempool policy and not state: a restart keeps only the keys since the snapshot.
+type reserveHolders []reserveHolder
+
+// addKeysOf records the keys of authority, if the account at controlledIndex has priority.
+func (h *reserveHolders) addKeysOf(current *state, controlledIndex int, authority *ledger.Authority) {
+	if !current.accounts[controlledIndex].isPriority || authority == nil {
 		return
 	}
 	for _, weighted := range authority.Keys {
-		address := weighted.Key.Address()
-		others := slices.DeleteFunc(*h, func(holder ledger.Address) bool { return holder == address })
-		*h = keepLast(append(others, address), reserveHoldersMax)
+		added := reserveHolder{weighted.Key, weighted.Key.Address(), controlledIndex}
+		others := slices.DeleteFunc(*h, func(holder reserveHolder) bool { return holder == added })
+		*h = keepLast(append(others, added), reserveHoldersMax)
 	}
+}
+
+// listReserveAccounts returns two sets of account indexes: those of the current keys, and those of the former ones.
+func (l *Ledger) listReserveAccounts() []map[int]bool {
+	current, former := map[int]bool{}, map[int]bool{}
+	for _, holder := range l.reserveHolders {
+		accountIndex, exists := l.state.indexes[holder.address]
+		if !exists {
+			continue
+		}
+		controlled := &l.state.accounts[holder.controlledIndex]
+		if _, isCurrent := findKeyIndex(controlled.address, controlled.authority, holder.key); isCurrent {
+			current[accountIndex] = true
+		} else {
+			former[accountIndex] = true
+		}
+	}
+	return []map[int]bool{current, former}
 }

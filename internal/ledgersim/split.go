@@ -102,7 +102,7 @@ func (l *Ledger) adoptRival(timestampMs uint64) Extension {
 func (l *Ledger) abandonSplit() {
 	if l.IsSplit() {
 		l.split = split{}
-		l.mempool.sweepEntries(func(pending *entry) bool { return pending.isAnchoredToRival })
+		l.mempool.sweepEntries(func(pending *entry) bool { return pending.isAnchoredToCompetingBranch })
 	}
 }
 

@@ -1,6 +1,7 @@
 package ledgersim
 
 import (
+	"math"
 	"slices"
 
 	"github.com/kaldera-market/kaldera/ledger"
@@ -51,6 +52,18 @@ func (s *state) ensureAccount(address ledger.Address) int {
 		s.accounts = append(s.accounts, account{address: address})
 	}
 	return index
+}
+
+// computeWeight returns the sum of an account's balances in thousandths of a coin. The ledger knows no prices, so all
+// coins count alike. The cap lets the weights of a mempool's senders be added without overflow.
+func (s *state) computeWeight(accountIndex int) uint64 {
+	const weightDecimals, coinWeightMax = 3, 1 << 38
+	var weight uint64
+	for coinIndex, coin := range s.coins {
+		balance := float64(s.accounts[accountIndex].balances[coinIndex])
+		weight += uint64(min(balance*math.Pow10(weightDecimals-int(coin.Decimals)), coinWeightMax))
+	}
+	return weight
 }
 
 // executeEntry applies a transaction whose sequence number, authority and funds have been checked.

@@ -187,7 +187,7 @@ func BenchmarkFullState(b *testing.B) {
 	})
 	timeOperations := func(name string, source operationSource) {
 		b.Run(name, func(b *testing.B) {
-			c.timeBlock(b, 1, func() []byte { return c.produceBlock(0, ledger.BlockBytesMax/ledger.OperationBytesMin, source) })
+			c.timeBlock(b, 1, func() []byte { return c.produceBlock(0, ledger.DefaultBlockBytesMax/ledger.OperationBytesMin, source) })
 		})
 	}
 	for _, kind := range c.listBlockKinds() {

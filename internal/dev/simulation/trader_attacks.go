@@ -10,7 +10,7 @@ const (
 	// attackerCount accounts follow the traderCount ordinary ones. Together they may hold the whole limit.
 	attackerCount = 4
 	// blockBytesMax is a ledger capacity that is cheap to exhaust, and that still holds a full batch and a burst.
-	blockBytesMax = 4 * ledger.TransfersPerBlockMax * ledger.OperationBytesMin
+	blockBytesMax = 512_000
 )
 
 var traderAttacks = []fault{

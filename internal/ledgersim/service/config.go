@@ -10,6 +10,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 	"github.com/kaldera-market/kaldera/internal/util/httpserve"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
@@ -24,6 +25,8 @@ const (
 const (
 	faucetAmountMax = 1_000_000_000
 	burstSeconds    = 5
+	// blockCapBytesMin leaves room for the largest transaction beside a full batch.
+	blockCapBytesMin = 2 * ledger.TransactionBytesMax
 	// submissionBytesPerRequest sets a client's rate of submitted bytes from its rate of requests.
 	submissionBytesPerRequest = 4 << 10
 )
@@ -31,6 +34,8 @@ const (
 // Config holds the settings of a Producer, which may differ from one run to the next.
 type Config struct {
 	BlockInterval time.Duration
+	// BlockBytesMax caps the body of a block that this replica produces; default ledger.DefaultBlockBytesMax.
+	BlockBytesMax int
 	// IsManual leaves block production to Step and Fork.
 	IsManual bool
 	// ForkProbability is the chance that a timed block is a fork of depth 1 or 2.
@@ -60,12 +65,15 @@ type Limits struct {
 // applyDefaults fills the zero fields of c and validates it.
 func (c *Config) applyDefaults() error {
 	c.BlockInterval = cmp.Or(c.BlockInterval, DefaultBlockInterval)
+	c.BlockBytesMax = cmp.Or(c.BlockBytesMax, ledger.DefaultBlockBytesMax)
 	c.ForkMode = cmp.Or(c.ForkMode, ledgerapi.ForkReorder)
 	c.FaucetAmount = cmp.Or(c.FaucetAmount, DefaultFaucetAmount)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	switch {
 	case c.BlockInterval < time.Millisecond:
 		return fmt.Errorf("block interval is %s, expected at least 1ms", c.BlockInterval)
+	case c.BlockBytesMax < blockCapBytesMin || c.BlockBytesMax > ledger.ProducedBlockBytesMax:
+		return fmt.Errorf("block cap is %d bytes, expected %d to %d", c.BlockBytesMax, blockCapBytesMin, ledger.ProducedBlockBytesMax)
 	case !(c.ForkProbability >= 0 && c.ForkProbability <= 1):
 		return fmt.Errorf("fork probability is %g, expected 0 to 1", c.ForkProbability)
 	case c.FaucetAmount > faucetAmountMax:

@@ -1,0 +1,3 @@
+package ledgersim
+
+var AdmitTrusted = (*Ledger).admitTrusted

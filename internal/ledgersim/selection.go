@@ -1,0 +1,141 @@
+package ledgersim
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+const (
+	// A congested block is divided into eighths: six go by balance, one in small shares by account age, and
+	// the rest by account age alone (journal/ledger-fair-share.md).
+	blockFractionDivisor = 8
+	// smallShareBytes holds a few cancels or withdrawals.
+	smallShareBytes = 512
+)
+
+// capacity is an amount of a block's two scarce resources.
+type capacity struct{ bytes, transfers int }
+
+var (
+	unlimitedShare = capacity{math.MaxInt, math.MaxInt}
+	smallShare     = capacity{bytes: smallShareBytes, transfers: 1}
+)
+
+func (c capacity) add(other capacity) capacity {
+	return capacity{c.bytes + other.bytes, c.transfers + other.transfers}
+}
+
+func (c capacity) subtract(other capacity) capacity {
+	return capacity{c.bytes - other.bytes, c.transfers - other.transfers}
+}
+
+// canHold reports whether size fits in c. A transaction without transfers needs no slot, even if c.transfers is negative.
+func (c capacity) canHold(size capacity) bool {
+	return size.bytes <= c.bytes && size.transfers <= max(c.transfers, 0)
+}
+
+// selection decides which of the executable transactions the next block holds. It does not change their
+// order, so a balance buys inclusion but no earlier execution.
+type selection struct {
+	*schedule
+	remaining capacity
+}
+
+// selectEntries returns the transactions of the next block: those of priority accounts, then the others,
+// each in arrival order.
+func (l *Ledger) selectEntries() []*entry {
+	s := selection{
+		schedule:  l.buildSchedule(),
+		remaining: capacity{l.options.BlockBytesMax - binary.MaxVarintLen32, ledger.TransfersPerBlockMax},
+	}
+	s.selectInOrder(s.priority, unlimitedShare, capacity{})
+	if s.remaining.canHold(s.ordinarySize) {
+		s.selectInOrder(s.ordinary, unlimitedShare, capacity{})
+	} else {
+		s.selectReserves(l.listReserveAccounts(), l.options.BlockBytesMax/blockFractionDivisor)
+		s.selectByBalanceAndAge(l.options.BlockBytesMax / ledger.TransfersPerBlockMax)
+	}
+	var entries []*entry
+	for _, index := range slices.Concat(s.priority, s.ordinary) {
+		if s.items[index].isSelected {
+			entries = append(entries, s.items[index].entry)
+		}
+	}
+	return entries
+}
+
+// selectReserves divides reserveBytes equally among the senders of the first group of account indexes,
+// and what they leave among those of the next.
+func (s *selection) selectReserves(groups []map[int]bool, reserveBytes int) {
+	withheld := capacity{bytes: max(0, s.remaining.bytes-reserveBytes)}
+	for _, accountIndexes := range groups {
+		isMember, memberCount := make([]bool, len(s.senders)), 0
+		for index := range s.senders {
+			if accountIndexes[s.senders[index].accountIndex] {
+				isMember[index] = true
+				memberCount++
+			}
+		}
+		if memberCount > 0 {
+			order := slices.DeleteFunc(slices.Clone(s.ordinary), func(index uint32) bool { return !isMember[s.items[index].sender] })
+			s.selectInOrder(order, capacity{bytes: min(reserveBytesMax, (s.remaining.bytes-withheld.bytes)/memberCount)}, withheld)
+		}
+	}
+}
+
+// selectByBalanceAndAge fills a congested block. Accounts are free, so equal shares would reward whoever creates
+// the most. Dividing coins among accounts gains no share by balance, and a new account gains none by age.
+func (s *selection) selectByBalanceAndAge(bytesPerTransfer int) {
+	eighthBytes := s.remaining.bytes / blockFractionDivisor
+	uses := make([]int, len(s.senders))
+	byBalance := s.sortUnselected(func(item *scheduleItem) uint32 {
+		uses[item.sender] += max(item.size.bytes, item.size.transfers*bytesPerTransfer)
+		// Positive floats sort like their bits. Adding a half keeps the ratio of an empty account finite.
+		return math.Float32bits(float32(uses[item.sender]) / (float32(s.senders[item.sender].weight) + 0.5))
+	})
+	s.selectInOrder(byBalance, unlimitedShare, capacity{2 * eighthBytes, 2 * s.remaining.transfers / blockFractionDivisor})
+
+	byAge := s.sortUnselected(func(item *scheduleItem) uint32 { return uint32(s.senders[item.sender].accountIndex) })
+	s.selectInOrder(byAge, smallShare, capacity{bytes: eighthBytes})
+	s.selectInOrder(byAge, unlimitedShare, capacity{})
+}
+
+// sortUnselected returns the ordinary items that are not selected, by ascending rank and then in arrival order.
+// It calls computeRank once for each, in arrival order.
+func (s *selection) sortUnselected(computeRank func(*scheduleItem) uint32) []uint32 {
+	keys := make([]uint64, 0, len(s.ordinary))
+	for _, index := range s.ordinary {
+		if item := &s.items[index]; !item.isSelected {
+			keys = append(keys, uint64(computeRank(item))<<32|uint64(index))
+		}
+	}
+	slices.Sort(keys)
+	order := make([]uint32, len(keys))
+	for position, key := range keys {
+		order[position] = uint32(key)
+	}
+	return order
+}
+
+// selectInOrder selects each item of order whose dependencies are selected, that keeps its sender's total within
+// share, and that leaves withheld for later passes. An item that does not fit delays only those that depend on it.
+func (s *selection) selectInOrder(order []uint32, share, withheld capacity) {
+	for _, index := range order {
+		item, available := &s.items[index], s.remaining.subtract(withheld)
+		if available.bytes < ledger.OperationBytesMin {
+			return
+		}
+		if item.isSelected || !available.canHold(item.size) ||
+			!s.items[item.lanePredecessor].isSelected || !s.items[item.authorityChange].isSelected {
+			continue
+		}
+		if sender := &s.senders[item.sender]; share.subtract(sender.selected).canHold(item.size) {
+			item.isSelected = true
+			sender.selected = sender.selected.add(item.size)
+			s.remaining = s.remaining.subtract(item.size)
+		}
+	}
+}
