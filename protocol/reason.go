@@ -58,6 +58,7 @@ const (
 	ReasonScheduledCancel
 	ReasonWorkLimit
 	ReasonStateFull
+	ReasonBookFull
 )
 
 var reasonNames = enumNames[Reason]{
@@ -113,6 +114,7 @@ var reasonNames = enumNames[Reason]{
 	ReasonScheduledCancel:     "scheduled_cancel",
 	ReasonWorkLimit:           "work_limit",
 	ReasonStateFull:           "state_full",
+	ReasonBookFull:            "book_full",
 }
 
 func (r Reason) String() string { return reasonNames.format(r) }

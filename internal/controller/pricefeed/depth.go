@@ -9,15 +9,28 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// searchScopes bounds each reading of the book, in price levels and in multiples of the quantity. A search
-// takes the next scope only if too little of the last one stood for the whole block.
-var searchScopes = []struct {
-	levelCount     int
-	quantityFactor uint64
-}{{128, 4}, {1_024, 64}, {8_192, 1_024}, {65_536, math.MaxUint64}}
+// searchLevelCounts bounds each reading of the book. A search takes the next count only if too little of the
+// last reading stood for the whole block.
+var searchLevelCounts = []int{128, 1_024, 8_192, math.MaxInt}
+
+// depthReader returns at most levelCountMax price levels of one side, best first, and whether those are all.
+type depthReader func(levelCountMax int) (levels []exchange.Level, isComplete bool)
+
+func newDepthReader(state *exchange.State, market protocol.MarketID, side protocol.Side, quantity uint64) depthReader {
+	if readDepth := newDepthReaderV2(state, market, side, quantity); readDepth != nil {
+		return readDepth
+	}
+	return func(levelCountMax int) ([]exchange.Level, bool) {
+		levels := state.GetDepth(market, side, levelCountMax)
+		return levels, len(levels) < levelCountMax
+	}
+}
 
 // rank orders the prices of one side from best to worst: an ask's price, or a bid's negated price.
 type rank int64
+
+// worstPrices is indexed by side.
+var worstPrices = [2]uint64{protocol.Buy: 1, protocol.Sell: protocol.AmountMax}
 
 func computeRank(side protocol.Side, price uint64) rank {
 	if side == protocol.Buy {
@@ -72,18 +85,24 @@ func (c *blockChanges) addChange(cause event.Cause, market protocol.MarketID, si
 func (c *blockChanges) findStandingPrice(
 	state *exchange.State, market protocol.MarketID, side protocol.Side, quantity uint64,
 ) (price uint64, found bool) {
-	history := sideHistory{side: side, changes: c[market][side]}
-	for _, scope := range searchScopes {
-		quantityMax := protocol.MulDivFloor(quantity, scope.quantityFactor, 1)
-		levels := state.GetTradableDepth(market, side, scope.levelCount, quantityMax)
-		history.levels = levels
-		afterBlock := sideHistory{side: side, levels: levels}
-		isExhausted := len(levels) < scope.levelCount && !afterBlock.hasStandingQuantity(math.MaxInt64, quantityMax)
-		if isExhausted || history.hasStandingQuantity(computeRank(side, levels[len(levels)-1].Price), quantity) {
+	readDepth := newDepthReader(state, market, side, quantity)
+	for _, levelCountMax := range searchLevelCounts {
+		levels, isComplete := readDepth(levelCountMax)
+		history := sideHistory{side: side, levels: levels, changes: c[market][side]}
+		// The search must end at the last level that was read. It would revert a placement beyond that level
+		// without having counted the order, and so subtract it from the better quotes.
+		worst := computeRank(side, worstPrices[side])
+		if !isComplete {
+			worst = computeRank(side, levels[len(levels)-1].Price)
+		}
+		if history.hasStandingQuantity(worst, quantity) {
+			return history.searchPrice(worst, quantity), true
+		}
+		if isComplete {
 			break
 		}
 	}
-	return history.searchPrice(quantity)
+	return 0, false
 }
 
 // sideHistory is one side of a market during one block.
@@ -94,19 +113,18 @@ type sideHistory struct {
 	changes []bookChange
 }
 
-func (h *sideHistory) searchPrice(quantity uint64) (price uint64, found bool) {
-	if !h.hasStandingQuantity(math.MaxInt64, quantity) {
-		return 0, false
-	}
+// searchPrice returns the best price up to which quantity stood, given that it stood up to worst.
+func (h *sideHistory) searchPrice(worst rank, quantity uint64) uint64 {
 	best := computeRank(h.side, h.levels[0].Price)
-	worst := computeRank(h.side, h.levels[len(h.levels)-1].Price)
-	for _, change := range h.changes {
-		worst = max(worst, change.rank)
+	// The result is usually within a few ticks of best, and each probe reads every change.
+	width := rank(1)
+	for best+width < worst && !h.hasStandingQuantity(best+width, quantity) {
+		width *= 16
 	}
-	limit := best + rank(sort.Search(int(worst-best), func(offset int) bool {
+	limit := best + rank(sort.Search(int(min(width, worst-best)), func(offset int) bool {
 		return h.hasStandingQuantity(best+rank(offset), quantity)
 	}))
-	return uint64(max(limit, -limit)), true
+	return uint64(max(limit, -limit))
 }
 
 // hasStandingQuantity reports whether the levels up to limit held a positive quantity at every

@@ -3,7 +3,6 @@
 // The feed repeats the reference price while that lies between the prices at which a token can be sold
 // and bought in size, and otherwise moves toward them. It ignores fills, which cost a self-trader only
 // fees. To move it, a quote must be available to every transaction of most of the last WindowBlocks blocks.
-// If void orders may hide a fall, the feed abstains, which makes the price stale.
 //
 // Only asks lower a price, so an eviction, which removes bids, cannot cause another one. The package has
 // no I/O and no clock. journal/price-feed.md has the measurements behind the rules.

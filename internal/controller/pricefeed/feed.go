@@ -42,8 +42,7 @@ type sample struct {
 	referencePrices marketPrices
 	// spreads holds each market's standing bid and ask prices.
 	spreads [protocol.MarketsMax]priceRange
-	// isObstructed marks the markets in which void orders may have hidden a standing ask.
-	isObstructed [protocol.MarketsMax]bool
+	sampleV2
 }
 
 // Feed computes prices from the last WindowBlocks blocks. It is not thread-safe.
@@ -66,22 +65,19 @@ func New(catalog *protocol.Catalog) *Feed { return &Feed{catalog: catalog} }
 
 // AddBlock samples block, which must be the latest block of state.
 func (f *Feed) AddBlock(block *event.Block, state *exchange.State) {
-	f.changes.loadBlock(block)
+	f.changes.loadBlock(adaptBlockV2(block, state))
 	added := sample{height: block.Height, referencePrices: block.Exposure.Prices}
 	for market := range protocol.MarketID(len(f.catalog.Markets)) {
 		added.spreads[market] = f.measureSpread(block, state, market)
-		if added.spreads[market].high == unbounded.high {
-			added.isObstructed[market] = block.HasDeferredCancels[market] || state.MayHideQuotes(market, protocol.Sell)
-		}
 	}
+	added.markObstructionsV2(block, state)
 	f.window[block.Height%WindowBlocks] = added
 	f.height = block.Height
 }
 
 func (f *Feed) measureSpread(block *event.Block, state *exchange.State, market protocol.MarketID) priceRange {
-	// Nobody can take the quotes of a market that does not match. Orders whose closure is deferred look like
-	// quotes, and can keep takers from real ones.
-	if state.IsCustodyFrozen() || state.Signers().GetMarketRules(market).IsHalted || block.HasDeferredCancels[market] {
+	// Nobody can take the quotes of a market that does not match.
+	if state.IsCustodyFrozen() || state.Signers().GetMarketRules(market).IsHalted {
 		return unbounded
 	}
 	spread := unbounded
@@ -113,8 +109,7 @@ func (f *Feed) computeScale(asset protocol.AssetID) uint64 {
 	return protocol.ComputeScale(f.catalog.Assets[asset].Decimals)
 }
 
-// ComputePrices returns one price for each market, given the current reference prices. The price is 0, an
-// abstention, if void orders may hide a fall. Without a quorum of prices, the registry reports a stale price.
+// ComputePrices returns one price for each market, given the current reference prices.
 func (f *Feed) ComputePrices(references marketPrices) []uint64 {
 	var spreads, steps [protocol.MarketsMax]priceRange
 	var quotedPrices marketPrices
@@ -129,28 +124,9 @@ func (f *Feed) ComputePrices(references marketPrices) []uint64 {
 			price := f.copyMove(market, &references, &quotedPrices)
 			prices[market] = steps[market].clampPrice(spreads[market].clampPrice(price))
 		}
-		if f.mayHideFall(market, references[market]) {
-			prices[market] = 0
-		}
 	}
+	f.abstainV2(prices, &references)
 	return prices
-}
-
-// mayHideFall reports whether the blocks with an ask below reference are a majority of the window only
-// together with the obstructed blocks.
-func (f *Feed) mayHideFall(market int, reference uint64) bool {
-	var lowerCount, obstructedCount int
-	for age := range min(WindowBlocks, f.height) {
-		stored, found := f.findSample(f.height - age)
-		switch {
-		case !found:
-		case stored.isObstructed[market]:
-			obstructedCount++
-		case stored.spreads[market].high < reference:
-			lowerCount++
-		}
-	}
-	return lowerCount <= WindowBlocks/2 && lowerCount+obstructedCount > WindowBlocks/2
 }
 
 func (f *Feed) findSample(height uint64) (*sample, bool) {

@@ -1,7 +1,6 @@
 package pricefeed
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
@@ -170,27 +169,5 @@ func TestQuotesDoNotCountWhileMatchingIsStopped(t *testing.T) {
 			}
 			n.expectPrices(4_000, 1_000)
 		})
-	}
-}
-
-func TestCancelledQuoteDoesNotStandUntilItsDeferredClosure(t *testing.T) {
-	const fillerCount = 120_000 // More than one block closes by cancel-all.
-	n := startFundedNetwork(t)
-	n.replaceQuotes(kalUSD, 0, 250)
-	filler := make([]protocol.Operation, fillerCount)
-	for index := range filler {
-		filler[index] = n.newOrder(kalUSD, protocol.Sell, 1_000*unit, 1)
-	}
-	for operations := range slices.Chunk(filler, 500) {
-		n.sendTransaction(0, operations...)
-	}
-	n.produceBlocks(2)
-	n.sendTransaction(0, protocol.CancelAll{Market: kalUSD})
-	n.sendTransaction(0, n.newOrder(kalUSD, protocol.Sell, 250, askDepth))
-	n.produceBlocks(1)
-	for height, expected := range map[uint64]uint64{n.Height() - 1: 250, n.Height(): unbounded.high} {
-		if stored, _ := n.feed.findSample(height); stored.spreads[kalUSD].high != expected {
-			t.Errorf("the standing ask of block %d is %d, expected %d", height, stored.spreads[kalUSD].high, expected)
-		}
 	}
 }

@@ -1,6 +1,7 @@
 package pricefeed
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/kaldera-market/kaldera/internal/core/event"
@@ -42,7 +43,13 @@ func startNetwork(t testing.TB, genesis *protocol.Genesis) *testNetwork {
 }
 
 func startFundedNetwork(t testing.TB) *testNetwork {
-	n := startNetwork(t, replaytest.NewGenesis(operatorCount, traderCount))
+	return startVersionedNetwork(t, protocol.SupportedRulesVersion)
+}
+
+func startVersionedNetwork(t testing.TB, rulesVersion uint64) *testNetwork {
+	genesis := replaytest.NewGenesis(operatorCount, traderCount)
+	genesis.Parameters[protocol.RulesVersion] = rulesVersion
+	n := startNetwork(t, genesis)
 	for trader := range traderCount {
 		for _, coin := range []protocol.AssetID{replaytest.Coin, replaytest.USD} {
 			n.pending = append(n.pending, n.NewDeposit(replaytest.TraderAddress(trader), coin, 10_000_000*unit, ""))
@@ -52,8 +59,11 @@ func startFundedNetwork(t testing.TB) *testNetwork {
 	return n
 }
 
+// sendTransaction uses several transactions only if operations do not fit in one.
 func (n *testNetwork) sendTransaction(trader int, operations ...protocol.Operation) {
-	n.pending = append(n.pending, n.NewOperations(replaytest.TraderAddress(trader), operations...))
+	for chunk := range slices.Chunk(operations, ledger.OperationsMax) {
+		n.pending = append(n.pending, n.NewOperations(replaytest.TraderAddress(trader), chunk...))
+	}
 }
 
 func (n *testNetwork) newOrder(market protocol.MarketID, side protocol.Side, price, quantity uint64) protocol.PlaceOrder {

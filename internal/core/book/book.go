@@ -71,11 +71,11 @@ func (b *Book) FindExpired(height uint64) Slot {
 	return Slot(slot)
 }
 
-// All iterates over the resting orders in slot order.
-func (b *Book) All() iter.Seq[*Order] {
-	return func(yield func(*Order) bool) {
-		for index := range b.nodes.Len() {
-			if order := b.Get(Slot(index)); !order.isEmpty() && !yield(order) {
+// All iterates over the resting orders in slot order. The caller may remove orders meanwhile.
+func (b *Book) All() iter.Seq2[Slot, *Order] {
+	return func(yield func(Slot, *Order) bool) {
+		for slot := range Slot(b.nodes.Len()) {
+			if order := b.Get(slot); !order.isEmpty() && !yield(slot, order) {
 				return
 			}
 		}

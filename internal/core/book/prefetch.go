@@ -86,9 +86,9 @@ func (b *Book) PrefetchRemoval(slot Slot) {
 	b.PrefetchNeighbours(&Prediction{removedSlot: slot})
 }
 
-// PredictMakers returns the two orders that trade after the best one of side, or NoSlot, and loads the third
+// PredictMaker returns the second order that trades after the best one of side, or NoSlot, and loads the third
 // and the level after its own. If it precedes each removal of the best order, it reads only loaded memory.
-func (b *Book) PredictMakers(market protocol.MarketID, side protocol.Side) (next, afterNext Slot) {
+func (b *Book) PredictMaker(market protocol.MarketID, side protocol.Side) Slot {
 	var slots [4]Slot
 	count := 0
 	for id := range b.levels.ladders[market][side].all() {
@@ -102,7 +102,7 @@ func (b *Book) PredictMakers(market protocol.MarketID, side protocol.Side) (next
 		}
 	}
 	dense.Prefetch(b.getNode(slots[3]))
-	return slots[1], slots[2]
+	return slots[2]
 }
 
 // prefetchLevels loads what takeChange reads for each of ids.

@@ -13,9 +13,8 @@ func TestPredictedMakersFollowPriorityAcrossLevels(t *testing.T) {
 	for index, price := range []uint64{7, 5, 6, 6, 6, 6, 8} {
 		book.Insert(&Order{ID: uint64(index), Sequence: uint64(index + 1), Side: protocol.Sell, Price: price, Remaining: 1})
 	}
-	for _, expected := range [][2]Slot{{3, 4}, {4, 5}, {5, 6}, {6, 1}, {1, 7}, {7, NoSlot}, {NoSlot, NoSlot}} {
-		next, afterNext := book.PredictMakers(0, protocol.Sell)
-		require.Equal(t, expected, [2]Slot{next, afterNext})
+	for _, expected := range []Slot{4, 5, 6, 1, 7, NoSlot, NoSlot} {
+		require.Equal(t, expected, book.PredictMaker(0, protocol.Sell))
 		book.Remove(book.FindBest(0, protocol.Sell))
 	}
 }

@@ -23,9 +23,6 @@ type Block struct {
 	AccountFees     []AccountFee
 	OperatorChanges []OperatorChange
 	Rejections      []Rejection
-	// HasDeferredCancels marks the markets in which the block cancelled orders that it could not close at
-	// once. The Order events of those come later than the cancel took effect.
-	HasDeferredCancels [protocol.MarketsMax]bool
 	// Levels has the quantity, after the block, of each price level that the block changed.
 	Levels []Level
 	Queued []QueuedPayout
@@ -36,6 +33,7 @@ type Block struct {
 	Exposure Exposure
 	// Theft is set in the block that holds an unsealed custody transaction and in all later ones.
 	Theft *Theft
+	BlockV2
 }
 
 // Cause locates a ledger operation in Block.Source.

@@ -32,8 +32,10 @@ type executor struct {
 	agedBids bidCohort
 	// isMatchingStopped is set while custody is frozen.
 	isMatchingStopped bool
-	// hasBacklog is false only if no resting order is void.
-	hasBacklog bool
+	// hasDueSwitches is set if triggerDueSwitches has left a due switch.
+	hasDueSwitches bool
+	// taker is the order being placed. As a local variable it would escape to the heap through bookRules.
+	taker book.Order
 	// initialOrderCount is the number of resting orders before the block.
 	initialOrderCount int
 	// fees sums this block's trading fees by asset, until the registry takes them.
@@ -90,11 +92,10 @@ func (s *State) Apply(prepared PreparedBlock, blockHash ledger.Hash) (*event.Blo
 func (x *executor) executeBlock(block PreparedBlock) {
 	x.recordSettlement()
 	x.beginTrading(block.operationCount)
-	x.triggerDueSwitches()
+	x.bookRules.triggerDueSwitches()
 	x.applyTransactions(block)
 	x.clearCause()
-	x.removeVoidOrders()
-	x.recordCongestion()
+	x.bookRules.endTrading()
 
 	isRotationDue := x.registry.EndBlock(x.fees, operatorBalances{x})
 	x.limit = x.computeLimit()
@@ -106,8 +107,8 @@ func (x *executor) executeBlock(block PreparedBlock) {
 func (x *executor) beginTrading(operationCount int) {
 	x.clearCause()
 	x.reserveEvents(operationCount)
-	x.rules = x.selectRules(operationCount)
 	x.parameters = x.registry.Parameters()
+	x.selectRules(operationCount)
 	for market := range protocol.MarketID(len(x.markets)) {
 		x.marketRules[market] = x.registry.GetMarketRules(market)
 	}
@@ -120,6 +121,11 @@ func (x *executor) beginTrading(operationCount int) {
 		x.restrictions.earlierBids = x.captureBidCohort()
 	}
 	x.updateHeldValueMax()
+}
+
+func (x *executor) endTrading() {
+	x.closeExpiredOrders(x.checkpoint.Height)
+	x.trimOrders()
 }
 
 func (x *executor) clearCause() {
@@ -160,8 +166,7 @@ func (x *executor) applyInstruction(current *instruction) {
 	if x.sender.account == noAccount {
 		x.sender.account = x.accounts.find(x.sender.owner)
 	}
-	x.work.renewAllowances()
-	x.triggerSwitchIfDue(x.sender.account)
+	x.bookRules.beginOperation()
 	reason := protocol.ReasonMalformedOperation
 	if current.deposit != nil {
 		reason = x.applyDeposit(current.deposit)
@@ -172,6 +177,11 @@ func (x *executor) applyInstruction(current *instruction) {
 		x.events.Rejections = append(dense.Reserve(x.events.Rejections),
 			event.Rejection{Cause: x.cause, Account: x.sender.owner, Reason: reason})
 	}
+}
+
+func (x *executor) beginOperation() {
+	x.failedVisits.allowanceUsed = 0
+	x.triggerSwitchIfDue(x.sender.account)
 }
 
 // applyOperation executes operation. Unless it returns ReasonNone, nothing has changed.

@@ -57,7 +57,7 @@ func TestDecoderResolvesNoAccountOfTheCurrentBlock(t *testing.T) {
 }
 
 func TestOperationSpendsItsAllowanceBeforeTheSharedBudget(t *testing.T) {
-	visits := blockWorkLimits.newBudget(2, 1).failedVisits
+	visits := blockWorkLimits.newVisitBudget(2)
 	visits.spend(8_191)
 	require.Equal(t, blockWorkLimits.failedVisitCount, visits.shared)
 	visits.spend(2)

@@ -10,13 +10,17 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// newDefaultSizeNetwork has the default minimums of 1 coin, and the given parameter.
-func newDefaultSizeNetwork(t *testing.T, parameter protocol.Parameter, value uint64) *testNetwork {
-	t.Parallel()
+// newDefaultSizeGenesis has the default minimums of 1 coin, and the given parameter.
+func newDefaultSizeGenesis(parameter protocol.Parameter, value uint64) *protocol.Genesis {
 	genesis := newFundedGenesis(2, replaytest.TraderAddress)
 	genesis.Catalog = protocol.NewDefaultCatalog()
 	genesis.Parameters[parameter] = value
-	return newTestNetwork(t, genesis)
+	return genesis
+}
+
+func newDefaultSizeNetwork(t *testing.T, parameter protocol.Parameter, value uint64) *testNetwork {
+	t.Parallel()
+	return newTestNetwork(t, newDefaultSizeGenesis(parameter, value))
 }
 
 func newMinimumAsk(id uint64) protocol.Operation {
@@ -46,49 +50,6 @@ func TestSplittingAnOrderAvoidsNoFee(t *testing.T) {
 			t.Errorf("with %v asks and bids the fees are %v, expected 3,920 of COIN and 1,960 of KAL", pieceCounts, fees)
 		}
 	}
-}
-
-func TestOneOrderMakesOverHundredThousandFillsAndLeavesOthersTheirAllowance(t *testing.T) {
-	network := newDefaultSizeNetwork(t, protocol.BondMin, 1)
-	network.applyAccepted(network.repeatOperations(alice, 140_000, newMinimumAsk)...)
-	block := network.applyAccepted(network.NewOperations(bob,
-		protocol.PlaceOrder{Price: 4 * unit, Quantity: 250 * 140_000}, protocol.PlaceOrder{Price: 4 * unit, Quantity: 250 * 100}))
-	if expected := 131_072 + 16_384/2 + 100; len(block.Trades) != expected || countClosed(block, protocol.ReasonWorkLimit) != 1 {
-		t.Errorf("block has %d trades, expected %d and one cancelled remainder", len(block.Trades), expected)
-	}
-}
-
-func TestMassExpiryIsSpreadOverBlocksAndThenLimitsGrowth(t *testing.T) {
-	network := newDefaultSizeNetwork(t, protocol.BondMin, 1)
-	network.applyAccepted(network.repeatOperations(alice, 103_000, func(id uint64) protocol.Operation {
-		return protocol.PlaceOrder{ID: id, Side: protocol.Sell, Price: 4 * unit, Quantity: 250, ExpiryHeight: 2}
-	})...)
-	first := network.applyAccepted()
-	second := network.applyAccepted(network.NewOperations(bob,
-		protocol.PlaceOrder{TimeInForce: protocol.ImmediateOrCancel, Price: 4 * unit, Quantity: unit}))
-	if len(first.Orders) != 102_400 || countClosed(second, protocol.ReasonExpired) != 600 || len(second.Trades) > 0 {
-		t.Fatalf("blocks have %d and %d order events and %d trades, expected 102,400, 601 and 0",
-			len(first.Orders), len(second.Orders), len(second.Trades))
-	}
-	// Orders that the same block cancels do not count, so the same funds cannot raise the minimum twice.
-	flood := network.repeatOperations(alice, 42_000, newMinimumAsk)
-	block := network.applyUnchecked(slices.Concat(flood, []ledger.IncludedTransaction{
-		network.NewOperations(bob, protocol.PlaceOrder{ID: 1, Side: protocol.Sell, Price: 4 * unit, Quantity: 500}),
-		network.NewOperations(alice, protocol.CancelAll{}), network.NewOperations(bob, newMinimumAsk(2)),
-	})...)
-	requireRejections(t, block, protocol.ReasonStateFull, 42_000-25_600-16_384)
-}
-
-func TestWorthlessAsksCannotFillTheBook(t *testing.T) {
-	network := newDefaultSizeNetwork(t, protocol.OrdersMax, 1_280)
-	block := network.applyBlock(network.repeatOperations(alice, 2_000, func(id uint64) protocol.Operation {
-		return protocol.PlaceOrder{ID: id, Market: replaytest.ASHUSD, Side: protocol.Sell, Price: 100*unit + id, Quantity: 10}
-	})...)
-	requireRejections(t, block, protocol.ReasonStateFull, 2_000-960)
-	// The minimum doubles with every 10 orders.
-	block = network.applyBlock(network.repeatOperations(bob, 11, newMinimumAsk)...)
-	requireRejections(t, block, protocol.ReasonStateFull, 1)
-	network.applyAccepted(network.NewOperations(bob, protocol.PlaceOrder{ID: 11, Price: 2 * unit, Quantity: unit}))
 }
 
 func TestOpeningAccountsCostsMoreAsTheTableFills(t *testing.T) {
@@ -146,25 +107,4 @@ func TestFailedFillOrKillOrdersOfAllTradersShareOneBudget(t *testing.T) {
 		return protocol.PlaceOrder{ID: 1 + id, Side: protocol.Sell, Price: 3*unit + 1, Quantity: 250}
 	}), network.NewOperations(other, newBid(1)))
 	requireRejections(t, network.applyUnchecked(append(failing, selfTrade...)...), protocol.ReasonNotFilled, 2)
-}
-
-func TestExhaustedClosuresStopNeitherDisplacementNorTakers(t *testing.T) {
-	t.Parallel()
-	genesis := setCollateral(newFundedGenesis(2, replaytest.TraderAddress), 10*unit)
-	genesis.Parameters[protocol.AccountShareBasisPoints] = protocol.BasisPointsPerUnit
-	network := newTestNetwork(t, genesis)
-	placeOrders := func(market protocol.MarketID, side protocol.Side, count int) {
-		network.applyAccepted(network.repeatOperations(alice, count, func(index uint64) protocol.Operation {
-			return protocol.PlaceOrder{ID: index<<8 | uint64(market), Market: market, Side: side, Price: 1, Quantity: unit}
-		})...)
-	}
-	placeOrders(replaytest.KALUSD, protocol.Buy, 10_000)
-	placeOrders(replaytest.ASHUSD, protocol.Sell, 112_000)
-	// The no-ops reduce each operation's allowance to 16.
-	noOps := network.repeatOperations(alice, 1_000, func(uint64) protocol.Operation { return protocol.NoOp{} })
-	block := network.applyAccepted(append(noOps, network.NewOperations(alice, protocol.CancelAll{Market: replaytest.ASHUSD}),
-		network.NewOperations(bob, protocol.PlaceOrder{Market: replaytest.ASHUSD, Price: 250, Quantity: unit}))...)
-	if _, isOpen := network.chain.State().GetOrder(bob, 0); !isOpen || countClosed(block, protocol.ReasonDisplaced) != 250 {
-		t.Errorf("the bid is open: %t, after %d displacements; expected 250", isOpen, countClosed(block, protocol.ReasonDisplaced))
-	}
 }

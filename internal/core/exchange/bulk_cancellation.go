@@ -1,47 +1,9 @@
 package exchange
 
 import (
-	"slices"
-
 	"github.com/kaldera-market/kaldera/internal/core/book"
 	"github.com/kaldera-market/kaldera/protocol"
 )
-
-// Cancel-all, the dead-man switch and expiry can end more orders than one block can remove. They take
-// effect at once all the same: the excess orders become void. A void order never trades, and stays in
-// the book, holding its funds, until a taker reaches it or removeVoidOrders does.
-
-// findVoidReason returns why order cannot trade in block height, or ReasonNone.
-func (s *State) findVoidReason(order *book.Order, height uint64) protocol.Reason {
-	if order.ExpiryHeight != 0 && order.ExpiryHeight < height {
-		return protocol.ReasonExpired
-	}
-	record := s.controls.get(order.Account)
-	for _, cancel := range record.deferred {
-		if cancel.market == order.Market && order.Sequence <= cancel.lastSequence {
-			return cancel.reason
-		}
-	}
-	if record.isSwitchDue(height) {
-		return protocol.ReasonScheduledCancel
-	}
-	return protocol.ReasonNone
-}
-
-// checkVoid is findVoidReason for the current block. It reads no memory unless there is a backlog.
-func (x *executor) checkVoid(order *book.Order) protocol.Reason {
-	if !x.hasBacklog {
-		return protocol.ReasonNone
-	}
-	return x.findVoidReason(order, x.checkpoint.Height)
-}
-
-// mayHaveVoidOrders returns false only if no order is void in block height.
-func (s *State) mayHaveVoidOrders(height uint64) bool {
-	_, hasDueSwitch := s.controls.findDueSwitch(height)
-	_, hasDeferredCancel := s.controls.findDeferring()
-	return hasDueSwitch || hasDeferredCancel || s.book.FindExpired(height-1) != book.NoSlot
-}
 
 func (c *Controls) isSwitchDue(height uint64) bool {
 	return c.CancelAllHeight != 0 && c.CancelAllHeight <= height
@@ -64,8 +26,20 @@ func (x *executor) setSwitch(account book.AccountID, height uint64) {
 	x.controls.set(account, record)
 }
 
-// triggerDueSwitches precedes the operations of the block.
+// triggerDueSwitches precedes the operations of the block. Afterwards no account with a due switch has an order.
+//
+// Every account can have a switch for the same block, and there are far more accounts than orders. So beyond
+// switchCount the switches are found through the book, and those that would cancel nothing wait.
 func (x *executor) triggerDueSwitches() {
+	x.triggerEarliestSwitches()
+	if x.hasDueSwitches {
+		for _, order := range x.book.All() {
+			x.triggerSwitchIfDue(order.Account)
+		}
+	}
+}
+
+func (x *executor) triggerEarliestSwitches() {
 	for range x.workLimits.switchCount {
 		account, isDue := x.controls.findDueSwitch(x.checkpoint.Height)
 		if !isDue {
@@ -73,13 +47,13 @@ func (x *executor) triggerDueSwitches() {
 		}
 		x.triggerSwitch(account)
 	}
-	x.hasBacklog = x.mayHaveVoidOrders(x.checkpoint.Height)
+	_, x.hasDueSwitches = x.controls.findDueSwitch(x.checkpoint.Height)
 }
 
 // triggerSwitchIfDue precedes each operation of account. A switch that triggerDueSwitches has not reached
-// would otherwise void later orders too, and its renewal would restore the earlier ones.
+// would otherwise cancel orders that were placed after its height.
 func (x *executor) triggerSwitchIfDue(account book.AccountID) {
-	if !x.hasBacklog {
+	if !x.hasDueSwitches {
 		return
 	}
 	if record := x.controls.get(account); record.isSwitchDue(x.checkpoint.Height) {
@@ -89,108 +63,37 @@ func (x *executor) triggerSwitchIfDue(account book.AccountID) {
 
 func (x *executor) triggerSwitch(account book.AccountID) {
 	x.setSwitch(account, 0)
-	x.cancelAccountOrders(account, protocol.AllMarkets, protocol.ReasonScheduledCancel)
+	x.bookRules.cancelAccountOrders(account, protocol.AllMarkets, protocol.ReasonScheduledCancel)
 }
 
 func (x *executor) cancelAllOrders(selected protocol.MarketID) protocol.Reason {
 	if selected != protocol.AllMarkets && int(selected) >= len(x.markets) {
 		return protocol.ReasonUnknownMarket
 	}
-	hasCancelled := x.cancelAccountOrders(x.sender.account, selected, protocol.ReasonCancelled)
+	hasCancelled := x.bookRules.cancelAccountOrders(x.sender.account, selected, protocol.ReasonCancelled)
 	if !hasCancelled {
 		return protocol.ReasonUnknownOrder
 	}
 	return protocol.ReasonNone
 }
 
-// cancelAccountOrders closes or voids the orders of account in the selected markets, and reports whether
-// there were any.
-func (x *executor) cancelAccountOrders(
-	account book.AccountID, selected protocol.MarketID, reason protocol.Reason,
-) (hasCancelled bool) {
-	var deferred []deferredCancel
+// cancelAccountOrders closes the orders of account in the selected markets, and reports whether there were any.
+func (x *executor) cancelAccountOrders(account book.AccountID, selected protocol.MarketID, reason protocol.Reason) bool {
+	initialCount := x.book.Len()
 	for market := range protocol.MarketID(len(x.markets)) {
-		if (selected != protocol.AllMarkets && selected != market) || x.book.FindNewest(account, market) == book.NoSlot {
+		if selected != protocol.AllMarkets && selected != market {
 			continue
 		}
-		hasCancelled = true
-		isComplete := x.closeNewestOrders(account, market, reason)
-		if !isComplete {
-			x.events.HasDeferredCancels[market] = true
-			deferred = append(deferred, deferredCancel{lastSequence: x.orderCount, market: market, reason: reason})
+		for slot := x.book.FindNewest(account, market); slot != book.NoSlot; slot = x.book.FindNewest(account, market) {
+			x.prefetchAndClose(slot, reason)
 		}
 	}
-	if len(deferred) > 0 {
-		x.deferCancels(account, deferred)
-	}
-	return hasCancelled
+	return x.book.Len() < initialCount
 }
 
-// closeNewestOrders closes the orders of account in market while the budget lasts, and reports whether
-// none remains.
-func (x *executor) closeNewestOrders(account book.AccountID, market protocol.MarketID, reason protocol.Reason) bool {
-	for slot := x.book.FindNewest(account, market); slot != book.NoSlot; slot = x.book.FindNewest(account, market) {
-		if !x.tryCloseOrder(&x.work.closures, slot, reason) {
-			return false
-		}
-	}
-	return true
-}
-
-// deferCancels stores deferred, which supersedes the account's earlier cancels of the same markets.
-func (x *executor) deferCancels(account book.AccountID, deferred []deferredCancel) {
-	record := x.controls.get(account)
-	for _, earlier := range record.deferred {
-		if !slices.ContainsFunc(deferred, func(cancel deferredCancel) bool { return cancel.market == earlier.market }) {
-			deferred = append(deferred, earlier)
-		}
-	}
-	record.deferred = deferred
-	x.controls.set(account, record)
-	x.hasBacklog = true
-}
-
-// removeVoidOrders ends the trading of a block. While the budget lasts, it closes the orders that have
-// expired and then those of deferred cancels.
-func (x *executor) removeVoidOrders() {
-	x.work.poolCleanups()
-	height := x.checkpoint.Height
+// closeExpiredOrders closes the orders that cannot trade after block height.
+func (x *executor) closeExpiredOrders(height uint64) {
 	for slot := x.book.FindExpired(height); slot != book.NoSlot; slot = x.book.FindExpired(height) {
-		if !x.tryCloseOrder(&x.work.cleanup, slot, protocol.ReasonExpired) {
-			return
-		}
+		x.prefetchAndClose(slot, protocol.ReasonExpired)
 	}
-	for range x.workLimits.cleanupCount {
-		account, found := x.controls.findDeferring()
-		if !found || !x.tryCompleteCancels(account) {
-			return
-		}
-	}
-}
-
-// tryCompleteCancels closes the orders of the deferred cancels of account, and reports whether the budget lasted.
-func (x *executor) tryCompleteCancels(account book.AccountID) bool {
-	record := x.controls.get(account)
-	for _, cancel := range record.deferred {
-		slot := x.book.FindOldest(account, cancel.market)
-		for slot != book.NoSlot && x.book.Get(slot).Sequence <= cancel.lastSequence {
-			if !x.tryCloseOrder(&x.work.cleanup, slot, cancel.reason) {
-				return false
-			}
-			slot = x.book.FindOldest(account, cancel.market)
-		}
-	}
-	record.deferred = nil
-	x.controls.set(account, record)
-	return true
-}
-
-// tryCloseOrder closes the order in slot if source pays for it.
-func (x *executor) tryCloseOrder(source *budget, slot book.Slot, reason protocol.Reason) bool {
-	isReserved := x.reserveRemoval(source, x.book.Get(slot))
-	if isReserved {
-		x.prefetchRemoval(slot)
-		x.closeOrder(slot, reason)
-	}
-	return isReserved
 }

@@ -1,7 +1,6 @@
 package exchange
 
 import (
-	"github.com/kaldera-market/kaldera/internal/core/book"
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -16,13 +15,7 @@ const (
 	openingFeeDivisor = 1024
 	// payoutOverflowMax is the number of payouts by which the queue can exceed PayoutQueueMax.
 	payoutOverflowMax = doublingCount * 8_192
-	// congestionBlocks is how long congestedGrowth applies after a block has exhausted a budget of removals.
-	congestionBlocks = 100
 )
-
-// congestedGrowth prices the orders that one block adds during congestion. Keeping a budget of removals
-// exhausted then takes the funds of 400,000 minimum orders, and raises the minimum only 16-fold.
-var congestedGrowth = capacity{freeCount: 25_600, countMax: 25_600 + doublingCount*16_384}
 
 // capacity bounds a table by price. Whoever reaches a plain maximum first locks everyone else out. Here,
 // raising the price of the next entry to p takes thousands of entries at p/2.
@@ -50,32 +43,6 @@ func (c capacity) computePrice(count int, basePrice uint64) uint64 {
 	default:
 		exponent := (count - c.freeCount) * doublingCount / (c.countMax - c.freeCount)
 		return protocol.MulDivFloor(max(1, basePrice), 1<<exponent, 1)
-	}
-}
-
-// hasOrderCapacity reports whether the remainder of order is large enough to rest. An ask counts at no
-// more than the reference price, since its own price costs nothing.
-func (x *executor) hasOrderCapacity(order *book.Order) bool {
-	basePrice := x.marketRules[order.Market].OrderValueMin
-	valueMin := x.orderCapacity.computePrice(x.book.Len(), basePrice)
-	if x.checkpoint.Height <= x.restrictions.congestionEndHeight {
-		growth := x.book.Len() + x.work.bulkRemovalCount - x.initialOrderCount
-		valueMin = max(valueMin, congestedGrowth.computePrice(growth, basePrice))
-	}
-	if valueMin == 0 {
-		return true
-	}
-	price := order.Price
-	if order.Side == protocol.Sell {
-		price = min(price, x.registry.Prices()[order.Market])
-	}
-	return x.markets[order.Market].computeValueFloor(price, order.Remaining) >= valueMin
-}
-
-// recordCongestion starts or extends congestion if the block has exhausted a budget of removals.
-func (x *executor) recordCongestion() {
-	if x.work.closures.shared == 0 || x.work.cleanup.shared == 0 {
-		x.restrictions.congestionEndHeight = x.checkpoint.Height + congestionBlocks
 	}
 }
 

@@ -27,19 +27,11 @@ type Controls struct {
 // controlRecord is the state of an account beside its balances and orders. Its slices are immutable.
 type controlRecord struct {
 	Controls
-	// deferred has at most one element for each market.
-	deferred []deferredCancel
-}
-
-// deferredCancel is a cancel-all whose orders, those up to lastSequence, are not all removed yet.
-type deferredCancel struct {
-	lastSequence uint64
-	market       protocol.MarketID
-	reason       protocol.Reason
+	controlRecordV2
 }
 
 func (r *controlRecord) isEmpty() bool {
-	return len(r.TradeKeys) == 0 && r.CancelAllHeight == 0 && len(r.deferred) == 0
+	return len(r.TradeKeys) == 0 && r.CancelAllHeight == 0 && r.controlRecordV2.isEmpty()
 }
 
 // controlTable holds the controlRecord of each account. It has its own Merkle tree, so that trades do not
@@ -48,11 +40,11 @@ type controlTable struct {
 	// records is nil for an empty record. A stored record is immutable.
 	records     dense.Array[*controlRecord]
 	recordCount int
-	// switches indexes the accounts with a CancelAllHeight, and deferring those with a deferredCancel.
-	switches  dense.Deadlines
-	deferring dense.Deadlines
-	tree      merkle.Tree
-	undoLog   *controlLog
+	// switches indexes the accounts with a CancelAllHeight.
+	switches dense.Deadlines
+	tree     merkle.Tree
+	undoLog  *controlLog
+	controlIndexV2
 }
 
 // controlLog records the previous value of each modified record.
@@ -109,18 +101,7 @@ func (t *controlTable) updateIndexes(account book.AccountID, previous, record *c
 	if previous.CancelAllHeight != record.CancelAllHeight {
 		t.switches.Set(int(account), dense.Deadline{Height: record.CancelAllHeight})
 	}
-	switch {
-	case len(record.deferred) > 0 && len(previous.deferred) == 0:
-		t.deferring.Set(int(account), dense.Deadline{Height: 1})
-	case len(record.deferred) == 0 && len(previous.deferred) > 0:
-		t.deferring.Set(int(account), dense.Deadline{})
-	}
-}
-
-// findDeferring returns the lowest account that has a deferredCancel.
-func (t *controlTable) findDeferring() (book.AccountID, bool) {
-	account, found := t.deferring.FindDue(1)
-	return book.AccountID(account), found
+	t.updateIndexV2(account, previous, record)
 }
 
 // findDueSwitch returns the account with the earliest CancelAllHeight, if that is at most height.
@@ -156,11 +137,7 @@ func (r *controlRecord) appendTo(buffer []byte) []byte {
 	for _, key := range r.TradeKeys {
 		buffer = codec.AppendUint(append(buffer, key.Key[:]...), key.ExpiryHeight)
 	}
-	buffer = codec.AppendCount(buffer, len(r.deferred))
-	for _, cancel := range r.deferred {
-		buffer = append(codec.AppendUint(buffer, cancel.lastSequence), byte(cancel.market), byte(cancel.reason))
-	}
-	return buffer
+	return r.controlRecordV2.appendTo(buffer)
 }
 
 func readControlRecord(reader *codec.Reader, marketCount int) *controlRecord {
@@ -171,17 +148,7 @@ func readControlRecord(reader *codec.Reader, marketCount int) *controlRecord {
 		reader.ReadFixed(record.TradeKeys[index].Key[:])
 		record.TradeKeys[index].ExpiryHeight = reader.ReadUint()
 	}
-	for range reader.ReadCount("deferred cancels", marketCount) {
-		cancel := deferredCancel{
-			lastSequence: reader.ReadUint(),
-			market:       protocol.MarketID(reader.ReadUint8()),
-			reason:       protocol.Reason(reader.ReadUint8()),
-		}
-		if int(cancel.market) >= marketCount {
-			reader.Failf("deferred cancel has market %d, expected less than %d", cancel.market, marketCount)
-		}
-		record.deferred = append(record.deferred, cancel)
-	}
+	record.controlRecordV2 = readControlRecordV2(reader, marketCount)
 	return record
 }
 

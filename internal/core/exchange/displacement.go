@@ -32,18 +32,14 @@ func (x *executor) tryDisplaceBids(bid *book.Order, amount uint64) bool {
 	for market := range protocol.MarketID(len(x.markets)) {
 		plan.cursors[market] = x.book.FindWorst(market, protocol.Buy)
 	}
-	initialWork := x.work
 	plan.addDisplaceableBids(bid, amount)
 	isSufficient := plan.isSufficient()
-	x.work.failedVisits.spend(plan.skippedCount)
-	if !isSufficient && len(plan.slots) <= x.work.failedVisits.countAvailable() {
-		x.work = initialWork
-		x.work.failedVisits.spend(plan.skippedCount + len(plan.slots))
+	x.failedVisits.spend(plan.skippedCount)
+	if !isSufficient && x.failedVisits.spend(len(plan.slots)) {
 		return false
 	}
 	for _, slot := range plan.slots {
-		x.prefetchRemoval(slot)
-		x.closeOrder(slot, protocol.ReasonDisplaced)
+		x.prefetchAndClose(slot, protocol.ReasonDisplaced)
 	}
 	return isSufficient
 }
@@ -96,12 +92,12 @@ func (d *displacement) addBidsBelow(market protocol.MarketID, priceEnd, valueMin
 		}
 		coin, amount := d.computeOrderHold(order)
 		if d.agedBids.containsOrder(order) && d.limit.convert(coin, d.remainingAgedBids.amounts[market]) < valueMin {
-			if d.skippedCount == d.work.failedVisits.countAvailable() {
+			if d.skippedCount == d.failedVisits.countAvailable() {
 				return
 			}
 			d.skippedCount++
 		} else {
-			isReserved := d.reserveRemoval(&d.work.displacements, order) || d.reserveRemoval(&d.work.closures, order)
+			isReserved := d.bookRules.reserveDisplacement(order)
 			if !isReserved {
 				return
 			}
@@ -113,6 +109,9 @@ func (d *displacement) addBidsBelow(market protocol.MarketID, priceEnd, valueMin
 		d.cursors[market] = d.book.FindNextBetter(slot)
 	}
 }
+
+// reserveDisplacement reports whether the block may displace one more bid. It always may.
+func (x *executor) reserveDisplacement(*book.Order) bool { return true }
 
 func (d *displacement) findFullestMarket() (fullest protocol.MarketID) {
 	for market := range protocol.MarketID(len(d.markets)) {

@@ -31,8 +31,7 @@ func (x *executor) evictBids() {
 	for _, bid := range bids {
 		refund := &refunds[bid.holdingIndex]
 		refund.holdingKey = plan.holdings[bid.holdingIndex].holdingKey
-		x.prefetchRemoval(bid.slot)
-		coin, amount := x.closeOrder(bid.slot, protocol.ReasonEvicted)
+		coin, amount := x.prefetchAndClose(bid.slot, protocol.ReasonEvicted)
 		x.accounts.subtractAvailable(refund.account, coin, amount)
 		refund.amount += amount
 	}

@@ -39,17 +39,34 @@ type evictionPlan struct {
 	holdings       []holding
 	holdingIndexes map[holdingKey]uint32
 	// cursors has each market's lowest bid that is not a candidate yet.
-	cursors    [protocol.MarketsMax]book.Slot
-	bestPrices [protocol.MarketsMax]uint64
+	cursors [protocol.MarketsMax]book.Slot
+	// basePrices has each market's result of computeEvictionBase.
+	basePrices [protocol.MarketsMax]uint64
 }
 
 func (x *executor) newEvictionPlan() *evictionPlan {
 	plan := &evictionPlan{executor: x, holdingIndexes: map[holdingKey]uint32{}}
 	for market := range protocol.MarketID(len(x.markets)) {
 		plan.cursors[market] = x.book.FindWorst(market, protocol.Buy)
-		plan.bestPrices[market] = x.book.Get(x.book.FindBest(market, protocol.Buy)).Price
+		plan.basePrices[market] = x.bookRules.computeEvictionBase(market)
 	}
 	return plan
+}
+
+// computeEvictionBase returns the price against which the bids of market are ranked. The best bid alone would
+// rank any bid of an idle market highest, and the reference price alone can be lowered by one ask. An eviction
+// follows a fall of the bond asset, whose reference price still lags then, so its best ask caps that.
+func (x *executor) computeEvictionBase(market protocol.MarketID) uint64 {
+	referencePrice := x.registry.Prices()[market]
+	if x.markets[market].Token == x.catalog.BondAsset {
+		referencePrice = min(referencePrice, x.findMarketPrice(market, protocol.Buy))
+	}
+	return max(x.findBestBidPrice(market), referencePrice)
+}
+
+// findBestBidPrice returns 0 if market has no bid.
+func (x *executor) findBestBidPrice(market protocol.MarketID) uint64 {
+	return x.book.Get(x.book.FindBest(market, protocol.Buy)).Price
 }
 
 // chooseBids returns the first bids in eviction order that restore the limit. If those need more than
@@ -90,7 +107,7 @@ func (p *evictionPlan) addCandidates(held *coinAmounts, valueMax uint64) {
 	}
 }
 
-// takeNextBid returns the remaining bid at the lowest fraction of its market's best bid, the newest on a tie.
+// takeNextBid returns the remaining bid at the lowest fraction of its market's base price, the newest on a tie.
 func (p *evictionPlan) takeNextBid() book.Slot {
 	selected := book.NoSlot
 	for _, slot := range p.cursors[:len(p.markets)] {
@@ -103,7 +120,7 @@ func (p *evictionPlan) takeNextBid() book.Slot {
 }
 
 func (p *evictionPlan) isEvictedBefore(a, b *book.Order) bool {
-	byFraction := compareFractions(a.Price, p.bestPrices[a.Market], b.Price, p.bestPrices[b.Market])
+	byFraction := compareFractions(a.Price, p.basePrices[a.Market], b.Price, p.basePrices[b.Market])
 	return cmp.Or(byFraction, cmp.Compare(b.Sequence, a.Sequence)) < 0
 }
 
@@ -117,10 +134,7 @@ func compareFractions(numeratorA, denominatorA, numeratorB, denominatorB uint64)
 // rankHoldings ranks by value, and by eviction order on a tie. It returns the fewest holdings whose
 // refunds restore the limit.
 func (p *evictionPlan) rankHoldings() (countMin int) {
-	var prices coinAmounts
-	for _, entry := range p.limit.bondPrices {
-		prices[entry.coin] = entry.price
-	}
+	prices := p.limit.indexBondPrices()
 	for index := range p.holdings {
 		p.holdings[index].rank = index
 	}

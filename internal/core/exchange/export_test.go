@@ -4,6 +4,7 @@ package exchange
 // few orders exhaust them.
 func (s *State) SetWorkLimits(count int) {
 	s.workLimits = workLimits{
-		fillCount: count, closureCount: count, cleanupCount: count, switchCount: 1, failedVisitCount: count,
+		switchCount: 1, failedVisitCount: count, trimCount: count,
+		workLimitsV2: workLimitsV2{fillCount: count, closureCount: count, cleanupCount: count},
 	}
 }

@@ -53,6 +53,13 @@ func (l *limit) computeValue(
 // coinAmounts is indexed by AssetID. The elements of tokens are ignored.
 type coinAmounts [protocol.AssetsMax]uint64
 
+func (l *limit) indexBondPrices() (prices coinAmounts) {
+	for _, entry := range l.bondPrices {
+		prices[entry.coin] = entry.price
+	}
+	return prices
+}
+
 func (l *limit) sumValues(amounts *coinAmounts) uint64 {
 	return l.computeValue(func(coin protocol.AssetID) uint64 { return amounts[coin] }, 0, 0)
 }

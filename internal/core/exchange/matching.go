@@ -7,55 +7,40 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// matchOrder trades taker against the book in price-time priority. If the remainder still crosses the book,
-// it returns why that must be cancelled. Every iteration but the last removes a resting order.
-//
-// Matching also stops if the remainder of an ask is worth nothing at the best bid. It is then worth
-// nothing at its own, lower price too and does not rest, so the book is never crossed.
+// matchOrder trades taker against the book in price-time priority. It rests the remainder, or returns why
+// that is cancelled. Every iteration but the last removes a resting order.
 func (x *executor) matchOrder(taker *book.Order) protocol.Reason {
-	market := &x.markets[taker.Market]
 	for taker.Remaining > 0 {
 		slot := x.findMaker(taker)
-		if slot == book.NoSlot {
+		if slot == book.NoSlot || !x.tryMatchMaker(taker, slot) {
 			break
 		}
-		if taker.TimeInForce == protocol.PostOnly && x.hasTradableMaker(taker) { // Void orders preceded this maker.
-			return protocol.ReasonWouldTrade
-		}
-		maker := *x.book.Get(slot)
-		closeReason, isReserved := x.reserveMaker(taker, &maker)
-		if !isReserved {
-			return protocol.ReasonWorkLimit
-		}
-		if closeReason != protocol.ReasonNone || taker.Remaining >= maker.Remaining {
-			x.prefetchMakers(maker.Market, maker.Side)
-		}
-		if closeReason != protocol.ReasonNone {
-			x.closeOrder(slot, closeReason)
-			continue
-		}
-		quantity, value := market.computeFill(maker.Price, taker.Side, taker.Remaining, maker.Remaining)
-		if value == 0 {
-			break
-		}
-		x.reduceMaker(slot, quantity)
-		x.settleTrade(taker, &maker, quantity, value)
-		taker.Remaining -= quantity
 	}
-	return protocol.ReasonNone
+	return x.restRemainder(taker)
 }
 
-// reserveMaker charges the meeting of taker and maker to its budget. closeReason is ReasonNone if they
-// trade, and otherwise says why maker is closed.
-func (x *executor) reserveMaker(taker, maker *book.Order) (closeReason protocol.Reason, isReserved bool) {
-	if reason := x.checkVoid(maker); reason != protocol.ReasonNone {
-		reserved := &x.work.cleanupBySide[maker.Market][maker.Side]
-		return reason, x.reserveRemoval(reserved, maker) || x.reserveRemoval(&x.work.cleanup, maker)
+// tryMatchMaker trades taker with the order in slot, or closes that order if both have the same account.
+//
+// It returns false if the remainder of an ask is worth nothing at the best bid. The ask is then worth
+// nothing at its own, lower price too and does not rest, so the book is never crossed.
+func (x *executor) tryMatchMaker(taker *book.Order, slot book.Slot) bool {
+	maker := *x.book.Get(slot)
+	isSelfTrade := maker.Account == taker.Account
+	if isSelfTrade || taker.Remaining >= maker.Remaining {
+		x.prefetchMakers(maker.Market, maker.Side)
 	}
-	if maker.Account == taker.Account {
-		return protocol.ReasonSelfTrade, x.reserveRemoval(&x.work.closures, maker)
+	if isSelfTrade {
+		x.closeOrder(slot, protocol.ReasonSelfTrade)
+		return true
 	}
-	return protocol.ReasonNone, x.work.fills.spend(1)
+	quantity, value := x.markets[taker.Market].computeFill(maker.Price, taker.Side, taker.Remaining, maker.Remaining)
+	if value == 0 {
+		return false
+	}
+	x.reduceMaker(slot, quantity)
+	x.settleTrade(taker, &maker, quantity, value)
+	taker.Remaining -= quantity
+	return true
 }
 
 // findMaker returns the best resting order whose price taker accepts, or NoSlot.

@@ -90,6 +90,24 @@ func (n *testNetwork) newPriceFeeds(market protocol.MarketID, price uint64) (tra
 	return transactions
 }
 
+// newVotes returns vote from every operator.
+func (n *testNetwork) newVotes(vote protocol.Operation) (transactions []ledger.IncludedTransaction) {
+	for _, operator := range n.genesis.Operators {
+		transactions = append(transactions, n.NewOperations(operator.Owner, vote))
+	}
+	return transactions
+}
+
+// newUpgradeVotes returns the transactions that activate the newest rules version in block activationHeight.
+func (n *testNetwork) newUpgradeVotes(activationHeight uint64) []ledger.IncludedTransaction {
+	const version = protocol.SupportedRulesVersion
+	transactions := n.newVotes(protocol.Vote{Parameter: protocol.RulesVersion, Value: version, ActivationHeight: activationHeight})
+	for _, operator := range n.genesis.Operators {
+		transactions = append(transactions, n.NewOperations(operator.SigningKey.Address(), protocol.AnnounceSupport{RulesVersion: version}))
+	}
+	return transactions
+}
+
 func (n *testNetwork) includeOutstandingBatches() (transactions []ledger.IncludedTransaction) {
 	for _, batch := range n.chain.State().Payouts().Outstanding() {
 		transactions = append(transactions, replaytest.IncludeBatch(batch))

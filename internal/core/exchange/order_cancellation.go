@@ -18,6 +18,16 @@ func (x *executor) closeOrder(slot book.Slot, cancelReason protocol.Reason) (ass
 	return asset, released
 }
 
+// prefetchAndClose is closeOrder for each of many orders, whose memory no prediction has loaded.
+func (x *executor) prefetchAndClose(slot book.Slot, cancelReason protocol.Reason) (asset protocol.AssetID, released uint64) {
+	x.prefetchRemoval(slot)
+	return x.closeOrder(slot, cancelReason)
+}
+
+func (x *executor) isOfThisBlock(order *book.Order) bool {
+	return order.Sequence > x.undo.summary.orderCount
+}
+
 func (x *executor) releaseOrderFunds(order *book.Order, asset protocol.AssetID, amount uint64) {
 	x.accounts.releaseFunds(order.Account, asset, amount)
 	x.agedBids.recordRelease(order, amount)
@@ -33,12 +43,14 @@ func (x *executor) cancelOrder(id uint64) protocol.Reason {
 	return protocol.ReasonNone
 }
 
+func (x *executor) findReplacedOrder(id uint64) book.Slot { return x.book.Find(x.sender.account, id) }
+
 func (x *executor) replaceOrder(request *protocol.ReplaceOrder) protocol.Reason {
-	slot := x.book.Find(x.sender.account, request.ID)
-	replaced := x.book.Get(slot)
-	if slot == book.NoSlot || x.checkVoid(replaced) != protocol.ReasonNone {
+	slot := x.bookRules.findReplacedOrder(request.ID)
+	if slot == book.NoSlot {
 		return protocol.ReasonUnknownOrder
 	}
+	replaced := x.book.Get(slot)
 	order := &request.Order
 	var replacedQuantity uint64
 	if order.Market == replaced.Market && order.Side == replaced.Side {

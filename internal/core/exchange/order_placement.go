@@ -27,30 +27,28 @@ func (x *executor) placeOrder(request *protocol.PlaceOrder, replacedQuantity uin
 	if x.sender.account == noAccount {
 		return protocol.ReasonInsufficientBalance
 	}
-	order := book.Order{
+	order := &x.taker
+	*order = book.Order{
 		ID: request.ID, Sequence: x.orderCount + 1, Account: x.sender.account,
 		Market: request.Market, Side: request.Side, TimeInForce: request.TimeInForce,
 		Price: request.Price, Quantity: request.Quantity, Remaining: request.Quantity, ExpiryHeight: request.ExpiryHeight,
 	}
 	if request.Type == protocol.MarketOrder {
-		if reason := x.convertMarketOrder(&order); reason != protocol.ReasonNone {
+		if reason := x.convertMarketOrder(order); reason != protocol.ReasonNone {
 			return reason
 		}
 	}
-	if reason := x.checkPreconditions(&order); reason != protocol.ReasonNone {
+	if reason := x.checkPreconditions(order); reason != protocol.ReasonNone {
 		return reason
 	}
 
 	eventCount := len(x.events.Orders)
-	cancelReason := x.matchOrder(&order)
-	if cancelReason == protocol.ReasonNone {
-		cancelReason = x.restRemainder(&order)
-	}
+	cancelReason := x.bookRules.matchOrder(order)
 	if hasEffect := len(x.events.Orders) > eventCount; !hasEffect && isRefusal(cancelReason) {
 		return cancelReason
 	}
 	x.orderCount++
-	accepted := x.emitOrder(&order, cancelReason)
+	accepted := x.emitOrder(order, cancelReason)
 	accepted.IsNew, accepted.Type, accepted.Price = true, request.Type, request.Price
 	return protocol.ReasonNone
 }
@@ -58,8 +56,7 @@ func (x *executor) placeOrder(request *protocol.PlaceOrder, replacedQuantity uin
 // isRefusal reports whether a bound of the exchange, and not the order's own terms, cancelled a remainder.
 func isRefusal(cancelReason protocol.Reason) bool {
 	return cancelReason == protocol.ReasonCustodyLimit || cancelReason == protocol.ReasonAccountLimit ||
-		cancelReason == protocol.ReasonPriceStale || cancelReason == protocol.ReasonStateFull ||
-		cancelReason == protocol.ReasonWorkLimit
+		cancelReason == protocol.ReasonPriceStale || isRefusalV2(cancelReason)
 }
 
 // validateOrder makes the checks that depend on neither the account nor the book. replacedQuantity is
@@ -137,7 +134,7 @@ func (x *executor) checkPreconditions(order *book.Order) protocol.Reason {
 		return protocol.ReasonDuplicateOrderID
 	case x.accounts.getBalance(order.Account, asset).Available < amount:
 		return protocol.ReasonInsufficientBalance
-	case order.TimeInForce == protocol.PostOnly && x.hasTradableMaker(order):
+	case order.TimeInForce == protocol.PostOnly && x.bookRules.wouldTrade(order):
 		return protocol.ReasonWouldTrade
 	case x.isMatchingStopped && x.findMaker(order) != book.NoSlot:
 		return protocol.ReasonCustodyFrozen
@@ -148,45 +145,44 @@ func (x *executor) checkPreconditions(order *book.Order) protocol.Reason {
 	}
 }
 
-func (x *executor) hasTradableMaker(taker *book.Order) bool {
-	slot := x.findMaker(taker)
-	return slot != book.NoSlot && x.checkVoid(x.book.Get(slot)) == protocol.ReasonNone
-}
+func (x *executor) wouldTrade(taker *book.Order) bool { return x.findMaker(taker) != book.NoSlot }
 
 // canFillCompletely reports whether matchOrder would complete taker within the bound for FOK orders.
 func (x *executor) canFillCompletely(taker *book.Order) bool {
 	visitedCountMax := max(FillOrKillOrdersMin, FillOrKillOrdersMax-x.failedVisitCounts[taker.Account])
-	initialWork := x.work
-	isFilled, visitedCount := x.simulateMatching(taker, min(visitedCountMax, x.work.failedVisits.countAvailable()))
-	x.work = initialWork
+	isFilled, visitedCount := x.bookRules.simulateMatching(taker, min(visitedCountMax, x.failedVisits.countAvailable()))
 	if !isFilled {
 		x.failedVisitCounts[taker.Account] += visitedCount
-		x.work.failedVisits.spend(visitedCount)
+		x.failedVisits.spend(visitedCount)
 	}
 	return isFilled
 }
 
-// simulateMatching is matchOrder for at most visitedCountMax resting orders. It modifies only x.work.
+// simulateMatching is matchOrder for at most visitedCountMax resting orders. It modifies nothing.
 func (x *executor) simulateMatching(taker *book.Order, visitedCountMax int) (isFilled bool, visitedCount int) {
-	remaining := taker.Remaining
+	remainder := *taker
 	for maker := range x.book.ScanByPriority(taker.Market, taker.Side.Opposite()) {
 		if visitedCount == visitedCountMax || !isWithinLimitPrice(taker.Side, taker.Price, maker.Price) {
 			break
 		}
 		visitedCount++
-		closeReason, isReserved := x.reserveMaker(taker, maker)
-		switch {
-		case !isReserved:
-			return false, visitedCount
-		case closeReason != protocol.ReasonNone:
-		case maker.Remaining >= remaining:
-			_, value := x.markets[taker.Market].computeFill(maker.Price, taker.Side, remaining, maker.Remaining)
-			return value > 0, visitedCount
-		default:
-			remaining -= maker.Remaining
+		if maker.Account != taker.Account && x.simulateFill(&remainder, maker) {
+			break
 		}
 	}
-	return false, visitedCount
+	return remainder.Remaining == 0, visitedCount
+}
+
+// simulateFill subtracts from taker what it would trade with maker, and reports whether matching ends there.
+func (x *executor) simulateFill(taker, maker *book.Order) (isLast bool) {
+	if maker.Remaining < taker.Remaining {
+		taker.Remaining -= maker.Remaining
+		return false
+	}
+	if _, value := x.markets[taker.Market].computeFill(maker.Price, taker.Side, taker.Remaining, maker.Remaining); value > 0 {
+		taker.Remaining = 0
+	}
+	return true
 }
 
 // restRemainder inserts what is left of order after matching, or returns why that is cancelled.
@@ -198,19 +194,22 @@ func (x *executor) restRemainder(order *book.Order) protocol.Reason {
 		return protocol.ReasonNotFilled
 	case x.markets[order.Market].isUnfillable(order.Side, order.Price, order.Remaining):
 		return protocol.ReasonBelowMinimum
-	case !x.hasOrderCapacity(order):
-		return protocol.ReasonStateFull
 	}
 	asset, amount := x.computeOrderHold(order)
-	if order.Side == protocol.Buy {
-		reason := x.admitBid(order, asset, amount)
-		if reason != protocol.ReasonNone {
-			return reason
-		}
+	if reason := x.bookRules.admitOrder(order, asset, amount); reason != protocol.ReasonNone {
+		return reason
 	}
 	x.accounts.holdFunds(order.Account, asset, amount)
 	x.book.Insert(order)
 	return protocol.ReasonNone
+}
+
+// admitOrder returns why order, which holds amount of asset, cannot rest. Only bids count toward the limit.
+func (x *executor) admitOrder(order *book.Order, asset protocol.AssetID, amount uint64) protocol.Reason {
+	if order.Side == protocol.Sell {
+		return protocol.ReasonNone
+	}
+	return x.admitBid(order, asset, amount)
 }
 
 func (s *State) computeOrderHold(order *book.Order) (protocol.AssetID, uint64) {

@@ -34,21 +34,18 @@ func (x *executor) prefetchAhead(chunk []instruction, index int) {
 
 // prefetchMakers precedes the removal of the best order of side. It runs one stage for each of the next ones.
 func (x *executor) prefetchMakers(market protocol.MarketID, side protocol.Side) {
-	next, afterNext := x.book.PredictMakers(market, side)
-	x.prefetchRemoval(afterNext)
-	x.prefetchControlPointer(x.book.Get(afterNext).Account)
-	x.prefetchControlRecord(x.book.Get(next).Account)
+	x.prefetchRemoval(x.book.PredictMaker(market, side))
 }
 
-// prefetchControlPointer and prefetchControlRecord are the two stages of loading what checkVoid reads.
+// prefetchControlPointer and prefetchControlRecord are the two stages of loading what triggerSwitchIfDue reads.
 func (x *executor) prefetchControlPointer(account book.AccountID) {
-	if x.hasBacklog {
+	if x.hasDueSwitches {
 		x.controls.records.PrefetchRange(int(account), 1)
 	}
 }
 
 func (x *executor) prefetchControlRecord(account book.AccountID) {
-	if !x.hasBacklog {
+	if !x.hasDueSwitches {
 		return
 	}
 	if record := x.controls.findRecord(account); record != nil {

@@ -90,6 +90,7 @@ func TestStateMachineAgreesWithTheReference(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		genesis := replaytest.NewGenesis(3, allocatedTraderCount)
 		genesis.Parameters[protocol.BondMin], genesis.Parameters[protocol.AccountShareBasisPoints] = 1, 7_000
+		genesis.Parameters[protocol.OrdersMax] = drawFrom[uint64](t, "orders_max", 250_000, 250_000, 24, 8, 3)
 		for index := range genesis.Operators {
 			genesis.Operators[index].Bond = 2 * unit
 		}

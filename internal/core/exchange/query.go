@@ -124,65 +124,6 @@ func (s *State) GetDepth(market protocol.MarketID, side protocol.Side, levelCoun
 	return s.book.GetDepth(market, side, levelCountMax)
 }
 
-// GetTradableDepth is GetDepth unless an order may be void in the next block. Then it visits the orders
-// that the takers of that block could reach within its budgets, and sums those that are not void, until they
-// hold sufficientQuantity.
-func (s *State) GetTradableDepth(market protocol.MarketID, side protocol.Side, levelCountMax int, sufficientQuantity uint64) []Level {
-	height := s.checkpoint.Height + 1
-	if int(market) >= len(s.markets) || !s.mayHaveVoidOrders(height) {
-		return s.GetDepth(market, side, levelCountMax)
-	}
-	var depth []Level
-	for order := range s.scanReachableOrders(market, side, height) {
-		if len(depth) == 0 || depth[len(depth)-1].Price != order.Price {
-			if len(depth) >= levelCountMax {
-				break
-			}
-			depth = append(depth, Level{Price: order.Price})
-		}
-		level := &depth[len(depth)-1]
-		level.Quantity += min(order.Remaining, math.MaxUint64-level.Quantity)
-		level.OrderCount++
-		if order.Remaining >= sufficientQuantity {
-			break
-		}
-		sufficientQuantity -= order.Remaining
-	}
-	return depth
-}
-
-// MayHideQuotes returns false only if void orders keep the next block's takers from no order of side.
-func (s *State) MayHideQuotes(market protocol.MarketID, side protocol.Side) bool {
-	if !s.mayHaveVoidOrders(s.checkpoint.Height + 1) {
-		return false
-	}
-	cleanupCount := s.workLimits.countCleanupsPerSide(len(s.markets))
-	orderCount := 0
-	for _, level := range s.GetDepth(market, side, cleanupCount+1) {
-		orderCount += level.OrderCount
-	}
-	return orderCount > cleanupCount
-}
-
-// scanReachableOrders iterates over the orders that block height could fill, best first.
-func (s *State) scanReachableOrders(market protocol.MarketID, side protocol.Side, height uint64) iter.Seq[*book.Order] {
-	return func(yield func(*book.Order) bool) {
-		fillCount := s.workLimits.fillCount
-		cleanupCount := s.workLimits.countCleanupsPerSide(len(s.markets))
-		for order := range s.book.ScanByPriority(market, side) {
-			isVoid := s.findVoidReason(order, height) != protocol.ReasonNone
-			if isVoid {
-				cleanupCount--
-			} else {
-				fillCount--
-			}
-			if min(fillCount, cleanupCount) < 0 || (!isVoid && !yield(order)) {
-				return
-			}
-		}
-	}
-}
-
 // GetExposure returns the limit and the funds that the exchange owes.
 func (s *State) GetExposure() event.Exposure {
 	limit := s.computeLimit()
@@ -213,7 +154,7 @@ func (s *State) Accounts() iter.Seq[Account] {
 // Orders iterates over all open orders, in an order that is the same on every node.
 func (s *State) Orders() iter.Seq[Order] {
 	return func(yield func(Order) bool) {
-		for order := range s.book.All() {
+		for _, order := range s.book.All() {
 			if !yield(s.describeOrder(order)) {
 				return
 			}

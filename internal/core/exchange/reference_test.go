@@ -293,16 +293,44 @@ func (r *reference) sumValues(held [protocol.AssetsMax]uint64) uint64 {
 		divideCeil(held[replaytest.USD]*unit, r.prices[replaytest.KALUSD])
 }
 
-// endBlock expires orders, adopts the new reference prices and evicts bids.
+// trimOrders closes the smallest order of a side above its share, until at most orders_max rest.
+func (r *reference) trimOrders() {
+	ordersMax := int(r.genesis.Parameters[protocol.OrdersMax])
+	computeSize := func(order exchange.Order) float64 {
+		coinAmount := order.Held
+		if order.Side == protocol.Sell {
+			coinAmount = min(order.Price, r.prices[order.Market]) * order.Remaining / unit
+		}
+		bondMarket, _ := r.genesis.FindPair(replaytest.KAL, r.genesis.Markets[order.Market].Coin)
+		return float64(coinAmount) / float64(r.prices[bondMarket])
+	}
+	for len(r.orders) > ordersMax {
+		closable := r.selectOrders(func(order exchange.Order) bool {
+			return len(r.selectOrders(func(other exchange.Order) bool {
+				return other.Market == order.Market && other.Side == order.Side
+			})) > ordersMax/24
+		})
+		slices.Reverse(closable)
+		r.removeOrder(slices.MinFunc(closable, func(a, b exchange.Order) int { return cmp.Compare(computeSize(a), computeSize(b)) }))
+	}
+}
+
+// endBlock expires and trims orders, adopts the new reference prices and evicts bids.
 func (r *reference) endBlock(prices [protocol.MarketsMax]uint64) {
 	r.cancelOrders(func(order exchange.Order) bool { return order.ExpiryHeight == r.height })
+	r.trimOrders()
 	r.prices = prices
 	bids := r.selectOrders(func(order exchange.Order) bool { return order.Side == protocol.Buy })
-	var bestPrices [protocol.MarketsMax]uint64
-	for _, bid := range bids {
-		bestPrices[bid.Market] = max(bestPrices[bid.Market], bid.Price)
+	basePrices := prices
+	for _, order := range r.orders {
+		if order.Side == protocol.Sell && r.genesis.Markets[order.Market].Token == replaytest.KAL {
+			basePrices[order.Market] = min(basePrices[order.Market], order.Price)
+		}
 	}
-	computeFraction := func(bid exchange.Order) float64 { return float64(bid.Price) / float64(bestPrices[bid.Market]) }
+	for _, bid := range bids {
+		basePrices[bid.Market] = max(basePrices[bid.Market], bid.Price)
+	}
+	computeFraction := func(bid exchange.Order) float64 { return float64(bid.Price) / float64(basePrices[bid.Market]) }
 	slices.Reverse(bids)
 	slices.SortStableFunc(bids, func(a, b exchange.Order) int { return cmp.Compare(computeFraction(a), computeFraction(b)) })
 	for ; r.computeHeldValue(r.orders) > r.getCollateral(); bids = bids[1:] {

@@ -30,7 +30,7 @@ func Restore(genesis *protocol.Genesis, encoded []byte) (*State, error) {
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("decode snapshot: %w", err)
 	}
-	for order := range s.book.All() {
+	for _, order := range s.book.All() {
 		asset, amount := s.computeOrderHold(order)
 		balance := s.accounts.getBalance(order.Account, asset)
 		balance.Held += amount

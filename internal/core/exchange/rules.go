@@ -1,40 +1,61 @@
 package exchange
 
 import (
+	"github.com/kaldera-market/kaldera/internal/core/book"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
 // rules holds everything about one block that depends on the rules version.
 type rules struct {
+	bookRules  bookRules
 	parseMemo  func(catalog *protocol.Catalog, coin protocol.AssetID, text string) (protocol.DepositMemo, error)
 	computeFee func(received, feeBasisPoints, carried uint64) (fee, remainder uint64)
 	// hasControls enables trade keys and the dead-man switch, and hasDisplacement displacement.
 	hasControls     bool
 	hasDisplacement bool
-	// work is what remains of the block's budgets.
-	work workBudget
+	// failedVisits is what remains of workLimits.failedVisitCount.
+	failedVisits budget
 	// The bounds of the state, and of the transfers that fit in the refund deadline.
 	accountCapacity    capacity
-	orderCapacity      capacity
 	payoutCapacity     capacity
 	refundTransfersMax int
 }
 
-// selectRules returns the rules of the current height, for a block of operationCount ledger operations.
-func (s *State) selectRules(operationCount int) rules {
-	if s.isVersion1() {
-		return rulesV1
-	}
-	parameters := s.registry.Parameters()
-	return rules{
+// bookRules lists the methods of executor that an earlier rules version overrides. Call them through
+// rules.bookRules, which under the current rules is the executor itself.
+type bookRules interface {
+	triggerDueSwitches()
+	beginOperation()
+	findReplacedOrder(id uint64) book.Slot
+	wouldTrade(taker *book.Order) bool
+	simulateMatching(taker *book.Order, visitedCountMax int) (isFilled bool, visitedCount int)
+	matchOrder(taker *book.Order) protocol.Reason
+	admitOrder(order *book.Order, asset protocol.AssetID, amount uint64) protocol.Reason
+	reserveDisplacement(bid *book.Order) bool
+	cancelAccountOrders(account book.AccountID, selected protocol.MarketID, reason protocol.Reason) bool
+	endTrading()
+	computeEvictionBase(market protocol.MarketID) uint64
+}
+
+// selectRules sets the rules of the current height, for a block of operationCount ledger operations.
+func (x *executor) selectRules(operationCount int) {
+	x.rules = rules{
+		bookRules:          x,
 		parseMemo:          protocol.ParseDepositMemo,
 		computeFee:         computeFee,
 		hasControls:        true,
 		hasDisplacement:    true,
-		work:               s.workLimits.newBudget(operationCount, len(s.markets)),
-		accountCapacity:    newCapacity(parameters[protocol.AccountsMax]),
-		orderCapacity:      newCapacity(parameters[protocol.OrdersMax]),
-		payoutCapacity:     newPayoutCapacity(parameters[protocol.PayoutQueueMax]),
+		failedVisits:       x.workLimits.newVisitBudget(operationCount),
+		accountCapacity:    newCapacity(x.parameters[protocol.AccountsMax]),
+		payoutCapacity:     newPayoutCapacity(x.parameters[protocol.PayoutQueueMax]),
 		refundTransfersMax: refundTransfersMax,
+	}
+	switch {
+	case x.isVersion1():
+		x.rules = newRulesV1(x)
+	case x.isVersion2():
+		x.bookRules = newExecutorV2(x, operationCount)
+	case x.undo.summary.isVersion2():
+		x.bookRules = upgradeFromV2{x}
 	}
 }

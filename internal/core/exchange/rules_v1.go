@@ -6,21 +6,28 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// rulesV1 replays the blocks of rules version 1, which bounds neither work nor state and rounds the fee
-// of each fill down.
-var rulesV1 = func() rules {
+// newRulesV1 returns rules version 1, which bounds neither work nor state and rounds the fee of each fill down.
+func newRulesV1(x *executor) rules {
 	const unbounded = math.MaxInt / 2
-	work, size := budget{shared: unbounded}, capacity{freeCount: unbounded, countMax: unbounded}
+	size := capacity{freeCount: unbounded, countMax: unbounded}
 	return rules{
+		bookRules:          executorV1{x},
 		parseMemo:          protocol.ParseDepositMemoV1,
 		computeFee:         computeFeeV1,
-		work:               workBudget{fills: work, closures: work, cleanup: work, failedVisits: work},
+		failedVisits:       budget{shared: unbounded},
 		accountCapacity:    size,
-		orderCapacity:      size,
 		payoutCapacity:     size,
 		refundTransfersMax: unbounded,
 	}
-}()
+}
+
+type executorV1 struct{ *executor }
+
+func (x executorV1) endTrading() { x.closeExpiredOrders(x.checkpoint.Height) }
+
+func (x executorV1) computeEvictionBase(market protocol.MarketID) uint64 {
+	return x.findBestBidPrice(market)
+}
 
 func computeFeeV1(received, feeBasisPoints, _ uint64) (fee, remainder uint64) {
 	return protocol.MulDivFloor(received, feeBasisPoints, protocol.BasisPointsPerUnit), 0

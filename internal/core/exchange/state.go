@@ -48,8 +48,7 @@ type summary struct {
 
 // restrictions are the temporary conditions of admission.
 type restrictions struct {
-	// congestionEndHeight is the last block in which congestedGrowth applies.
-	congestionEndHeight uint64
+	restrictionsV2
 	// staleValueEnd is the least held value that is refused while the price is stale, and otherwise 0.
 	staleValueEnd uint64
 	// earlierBids are the bids that were placed before the latest block.
@@ -57,12 +56,12 @@ type restrictions struct {
 }
 
 func (r restrictions) appendTo(buffer []byte) []byte {
-	buffer = codec.AppendUint(codec.AppendUint(buffer, r.congestionEndHeight), r.staleValueEnd)
+	buffer = codec.AppendUint(r.restrictionsV2.appendTo(buffer), r.staleValueEnd)
 	return r.earlierBids.appendTo(buffer)
 }
 
 func readRestrictions(reader *codec.Reader) restrictions {
-	return restrictions{congestionEndHeight: reader.ReadUint(), staleValueEnd: reader.ReadUint(), earlierBids: readBidCohort(reader)}
+	return restrictions{restrictionsV2: readRestrictionsV2(reader), staleValueEnd: reader.ReadUint(), earlierBids: readBidCohort(reader)}
 }
 
 // undoRecord reverses one block.

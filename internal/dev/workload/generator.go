@@ -19,12 +19,17 @@ const (
 	// collateralPerOrder keeps the generated bids at about half of the limit.
 	collateralPerOrder = 20 * Unit
 	generatedBondMin   = 5_000 * Unit
+	// ordersMaxFactor leaves room for the remainders of takers, which rest beyond Shape.RestingOrders.
+	ordersMaxFactor = 3
 )
 
 // GenerateTrading returns the trace that seed selects for a valid shape.
 func GenerateTrading(shape Shape, seed uint64) *Trace {
 	bond := max(generatedBondMin, Amount(shape.RestingOrders*collateralPerOrder/max(shape.Nodes/2, 1)))
 	genesis := NewGenesis(shape.Traders, generatedBalance, shape.Nodes, bond)
+	if ordersMax := uint64(ordersMaxFactor * shape.RestingOrders); ordersMax > protocol.NewDefaultParameters()[protocol.OrdersMax] {
+		genesis.Parameters = map[string]uint64{protocol.OrdersMax.String(): ordersMax}
+	}
 	return &Trace{Genesis: genesis, Blocks: func(yield func(Block, error) bool) {
 		generator := NewGenerator(shape, seed, 1)
 		for height := range uint64(shape.CountSetupBlocks() + shape.Blocks) {

@@ -1,7 +1,6 @@
 package pricefeed
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/kaldera-market/kaldera/internal/util/require"
@@ -19,7 +18,7 @@ func (n *testNetwork) produceObstructedBlocks(market protocol.MarketID, count in
 }
 
 func TestSustainedObstructionMakesThePriceStaleUntilItEnds(t *testing.T) {
-	n := startFundedNetwork(t)
+	n := startVersionedNetwork(t, 2)
 	n.produceBlocks(100)
 	n.replaceQuotes(kalCoin, 1_990, 2_000)
 	n.produceObstructedBlocks(kalCoin, 24)
@@ -39,7 +38,7 @@ func TestFeedAbstainsOnlyIfObstructedBlocksCouldDecideAFall(t *testing.T) {
 	}{
 		{20, 21, 4_000, 4_000}, {21, 20, 4_000, 0}, {10, 10, 3_000, 4_000}, {10, 11, 3_000, 0}, {20, 20, 3_000, 0}, {20, 21, 3_000, 3_000},
 	} {
-		n := startFundedNetwork(t)
+		n := startVersionedNetwork(t, 2)
 		n.replaceQuotes(kalCoin, 0, test.askPrice)
 		n.produceObstructedBlocks(kalCoin, test.obstructedCount)
 		n.produceBlocks(test.quotedCount)
@@ -51,7 +50,7 @@ func TestFeedAbstainsOnlyIfObstructedBlocksCouldDecideAFall(t *testing.T) {
 
 func TestExpiredOrdersThatHideAnAskObstructOnlyTheirMarket(t *testing.T) {
 	const expiringCount = 110_000 // More than one block and the next block's takers remove.
-	n := startFundedNetwork(t)
+	n := startVersionedNetwork(t, 2)
 	n.replaceQuotes(kalUSD, 0, 2_000*unit)
 	expiring := make([]protocol.Operation, expiringCount)
 	for index := range expiring {
@@ -59,12 +58,39 @@ func TestExpiredOrdersThatHideAnAskObstructOnlyTheirMarket(t *testing.T) {
 		order.ExpiryHeight = n.Height() + 2
 		expiring[index] = order
 	}
-	for operations := range slices.Chunk(expiring, 500) {
-		n.sendTransaction(1, operations...)
-	}
+	n.sendTransaction(1, expiring...)
 	for _, expected := range []bool{false, true, false} {
 		n.produceBlocks(1)
 		stored, _ := n.feed.findSample(n.Height())
 		require.Equal(t, [protocol.MarketsMax]bool{kalUSD: expected}, stored.isObstructed)
+	}
+}
+
+func TestCancelledQuoteDoesNotStandUntilItsDeferredClosure(t *testing.T) {
+	const fillerCount = 120_000 // More than one block closes by cancel-all.
+	n := startVersionedNetwork(t, 2)
+	n.replaceQuotes(kalUSD, 0, 250)
+	filler := make([]protocol.Operation, fillerCount)
+	for index := range filler {
+		filler[index] = n.newOrder(kalUSD, protocol.Sell, 1_000*unit, 1)
+	}
+	n.sendTransaction(0, filler...)
+	n.produceBlocks(2)
+	n.sendTransaction(0, protocol.CancelAll{Market: kalUSD})
+	n.sendTransaction(0, n.newOrder(kalUSD, protocol.Sell, 250, askDepth))
+	n.produceBlocks(1)
+	for height, expected := range map[uint64]uint64{n.Height() - 1: 250, n.Height(): unbounded.high} {
+		if stored, _ := n.feed.findSample(height); stored.spreads[kalUSD].high != expected {
+			t.Errorf("the standing ask of block %d is %d, expected %d", height, stored.spreads[kalUSD].high, expected)
+		}
+	}
+}
+
+func TestVoidOrdersKeepTakersFromAQuote(t *testing.T) {
+	for name, obstruct := range obstructions {
+		t.Run(name, func(t *testing.T) {
+			fillCount, _ := startVersionedNetwork(t, 2).takeObstructedAsk(obstruct)
+			require.Equal(t, 0, fillCount)
+		})
 	}
 }

@@ -1,0 +1,51 @@
+package exchange
+
+import (
+	"math"
+
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+func (s *summary) isVersion2() bool { return s.registry.Parameters()[protocol.RulesVersion] == 2 }
+
+// executorV2 replays a block of rules version 2, in which budgets bound the removal of orders. Its behaviour
+// must never change.
+type executorV2 struct {
+	*executor
+	// work is what remains of the block's budgets.
+	work workBudget
+	// hasBacklog is false only if no resting order is void.
+	hasBacklog bool
+}
+
+func newExecutorV2(x *executor, operationCount int) *executorV2 {
+	return &executorV2{executor: x, work: x.workLimits.newBudgetV2(operationCount, len(x.markets))}
+}
+
+func (x *executorV2) beginOperation() {
+	x.work.renewAllowances()
+	x.executor.beginOperation()
+}
+
+func (x *executorV2) endTrading() {
+	x.removeVoidOrders()
+	x.recordCongestion()
+}
+
+func (x *executorV2) computeEvictionBase(market protocol.MarketID) uint64 {
+	return x.findBestBidPrice(market)
+}
+
+// upgradeFromV2 applies the first block after rules version 2.
+type upgradeFromV2 struct{ *executor }
+
+// triggerDueSwitches first closes the expired and the cancelled orders that version 2 has left void.
+func (x upgradeFromV2) triggerDueSwitches() {
+	x.closeExpiredOrders(x.checkpoint.Height - 1)
+	unbounded := executorV2{executor: x.executor, work: workBudget{cleanup: budget{shared: math.MaxInt}}}
+	for account, found := x.controls.findDeferring(); found; account, found = x.controls.findDeferring() {
+		unbounded.tryCompleteCancels(account)
+	}
+	x.restrictions.restrictionsV2 = restrictionsV2{}
+	x.executor.triggerDueSwitches()
+}
