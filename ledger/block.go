@@ -80,11 +80,6 @@ func (b *Block) Sign(chainID ChainID, producer *PrivateKey) []byte {
 	return b.encodeWithBody(body)
 }
 
-// Seal is the former name of Sign.
-//
-// Deprecated: Use Sign.
-func (b *Block) Seal(chainID ChainID, producer *PrivateKey) []byte { return b.Sign(chainID, producer) }
-
 // Encode returns the wire form of a signed or decoded block.
 func (b *Block) Encode() []byte { return b.encodeWithBody(b.encodeBody()) }
 

@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/core/testnet"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -108,7 +108,7 @@ func (g *Genesis) resolveBalances() ([]uint64, error) {
 }
 
 func (g *Genesis) resolveCatalog() (protocol.Catalog, error) {
-	resolved := replaytest.NewCatalog()
+	resolved := testnet.NewCatalog()
 	for _, symbol := range slices.Sorted(maps.Keys(g.Prices)) {
 		market, err := resolved.FindMarket(symbol)
 		if err != nil {
@@ -123,7 +123,7 @@ func (g *Genesis) resolveCatalog() (protocol.Catalog, error) {
 }
 
 func (g *Genesis) resolveParameters() (protocol.Parameters, error) {
-	parameters := replaytest.NewParameters()
+	parameters := testnet.NewParameters()
 	parameters[protocol.BondMin] = 1
 	if nodeCount := uint64(len(g.Bonds)); nodeCount < parameters[protocol.SignersMin] {
 		parameters[protocol.SignersMin] = min(nodeCount, smallSignersMin)

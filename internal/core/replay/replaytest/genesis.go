@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/kaldera-market/kaldera/internal/core/testnet"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -65,26 +66,6 @@ func TraderKey(index int) *ledger.PrivateKey { return deriveKey("trader", index)
 // TraderAddress returns the address of trader index.
 func TraderAddress(index int) ledger.Address { return TraderKey(index).Address() }
 
-// NewCatalog returns the default catalog with every tick size, lot size and minimum at one base unit.
-func NewCatalog() protocol.Catalog {
-	catalog := protocol.NewDefaultCatalog()
-	catalog.Assets[Coin].WithdrawalMin, catalog.Assets[USD].WithdrawalMin = 1, 1
-	for index := range catalog.Markets {
-		market := &catalog.Markets[index]
-		market.TickSize, market.LotSize, market.OrderValueMin = 1, 1, 1
-	}
-	return catalog
-}
-
-// NewParameters returns the default parameters without the day that votes and new seats wait, since
-// a test network runs for minutes.
-func NewParameters() protocol.Parameters {
-	parameters := protocol.NewDefaultParameters()
-	parameters[protocol.NoticeBlocks] = 1
-	parameters[protocol.AdmissionBasisPoints] = protocol.BasisPointsPerUnit
-	return parameters
-}
-
 // NewGenesis returns a genesis at height 0 with NewCatalog and NewParameters. Traders start with
 // tokens and no coins.
 func NewGenesis(operatorCount, traderCount int) *protocol.Genesis {
@@ -94,8 +75,8 @@ func NewGenesis(operatorCount, traderCount int) *protocol.Genesis {
 		ProducerKey: ProducerKey().PublicKey(),
 		Start:       ledger.BlockRef{Hash: new(ledger.Header).ComputeHash(ChainID)},
 		Custody:     protocol.Custody{Address: deriveKey("custody", 0).Address()},
-		Catalog:     NewCatalog(),
-		Parameters:  NewParameters(),
+		Catalog:     testnet.NewCatalog(),
+		Parameters:  testnet.NewParameters(),
 	}
 	genesis.Parameters[protocol.SignersMin] = 1
 	// A test that counts batches meets none that carries only a checkpoint.

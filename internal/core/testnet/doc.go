@@ -1,0 +1,2 @@
+// Package testnet holds the catalog and the parameters that devnets, scenarios and tests start from.
+package testnet
