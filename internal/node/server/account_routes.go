@@ -16,6 +16,8 @@ func (s *Server) registerAccountRoutes() {
 		operation{fromState, prefix + "balances", "get-balances", "Exchange balances"})
 	registerOperation(s, tag, s.getControls,
 		operation{fromState, prefix + "controls", "get-controls", "Trade-only keys and the dead-man switch"})
+	registerOperation(s, tag, (&preflightRoute{Server: s}).getPreflight,
+		operation{fromState, prefix + "preflight", "get-preflight", "What a client checks before it signs"})
 	s.registerStatementRoute(tag)
 	registerOperation(s, tag, s.listOrders,
 		operation{fromState, prefix + "orders", "list-orders", "Open or closed orders, newest first"})

@@ -468,6 +468,26 @@ export interface components {
       order_value_min: string;
       tick_size: string;
     };
+    MarketQuote: {
+      ask?: string;
+      bid?: string;
+      coin: string;
+      /** @description Whether a vote has stopped new orders. Cancels still work. */
+      halted: boolean;
+      /** @description The market id in an operation. */
+      id: number;
+      lot_size: string;
+      maker_fee_basis_points: number;
+      order_value_min: string;
+      price_band_basis_points: number;
+      /** @description The median of the signers' price feeds. */
+      reference_price: string;
+      /** @example KAL/COIN */
+      symbol: string;
+      taker_fee_basis_points: number;
+      tick_size: string;
+      token: string;
+    };
     Network: {
       block_hash: string;
       /** @description 0 if unknown, or if the ledger is stepped manually. */
@@ -919,6 +939,33 @@ export interface components {
       /** @description The answer in one or two sentences. */
       summary: string;
     };
+    Preflight: {
+      /** @description The available exchange balances, by asset symbol. */
+      available: {
+        [key: string]: string;
+      };
+      block_hash: string;
+      /** @description As in the status. */
+      detail?: string;
+      /** @description Whether the block at height is final. */
+      final: boolean;
+      /** @description No fork can change a block at or below this height. */
+      final_height: number;
+      /** @description As in the status. */
+      halt?: components["schemas"]["Halt"];
+      /** @description The last block that this response reflects. */
+      height: number;
+      /** @description Set with ledger_account=true. */
+      ledger_account?: components["schemas"]["LedgerAccount"];
+      /** @description Set if the request names a market. */
+      market?: components["schemas"]["MarketQuote"];
+      /** @description As in the status. */
+      settlement?: components["schemas"]["Settlement"];
+      /** @description Later blocks may exist: the node lags or cannot reach the ledger. */
+      stale?: boolean;
+      /** @enum {string} */
+      state: "live" | "halted";
+    };
     Queue: {
       /** @description Outstanding batches, in sequence. */
       batches: components["schemas"]["Batch"][];
@@ -1269,6 +1316,7 @@ export type Limit = components["schemas"]["Limit"];
 export type LimitSample = components["schemas"]["LimitSample"];
 export type Market = components["schemas"]["Market"];
 export type MarketChange = components["schemas"]["MarketChange"];
+export type MarketQuote = components["schemas"]["MarketQuote"];
 export type Network = components["schemas"]["Network"];
 export type OperationOutcome = components["schemas"]["OperationOutcome"];
 export type Operator = components["schemas"]["Operator"];
@@ -1293,6 +1341,7 @@ export type PageTrade = components["schemas"]["PageTrade"];
 export type ParameterChange = components["schemas"]["ParameterChange"];
 export type Payout = components["schemas"]["Payout"];
 export type PayoutLookup = components["schemas"]["PayoutLookup"];
+export type Preflight = components["schemas"]["Preflight"];
 export type Queue = components["schemas"]["Queue"];
 export type Reason = components["schemas"]["Reason"];
 export type Refusal = components["schemas"]["Refusal"];
