@@ -3,6 +3,7 @@ package bench
 import (
 	"bytes"
 	"encoding/gob"
+	"io"
 	"strings"
 	"testing"
 
@@ -75,6 +76,16 @@ func TestLaterLinesWaitForABacklogOfTransfers(t *testing.T) {
 	result := replayLines(t, strings.Repeat(deposit, depositCount)+`{"block":30,"op":"cancel","trader":0,"id":1}`)
 	if result.BlockCount != 32 || result.OperationCount != depositCount+1 {
 		t.Errorf("result is %+v, expected %d operations in 32 blocks", result, depositCount+1)
+	}
+}
+
+func TestBurstBeyondTheDefaultBlockCapStaysOneBlock(t *testing.T) {
+	shape := workload.NewSteadyShape()
+	shape.Nodes, shape.Traders, shape.RestingOrders, shape.Blocks = 3, 2_000, 2_000, 1
+	shape.OperationsPerBlock, shape.BurstShare, shape.MarketMakerShare = ledger.DefaultBlockBytesMax/ledger.OperationBytesMin+1, 0, 0
+	recorded, err := Record(t.Context(), workload.GenerateTrading(shape, 7), io.Discard, func() {})
+	if err != nil || recorded.BlockCount != 2 || recorded.RefusedCount != 0 {
+		t.Errorf("recorded %+v with error %v, expected the setup block and one more", recorded, err)
 	}
 }
 

@@ -96,6 +96,7 @@ func (c *checker) applyBlock(block *ledgersim.Block) {
 		block.Height, len(c.head.Sealed), len(c.head.Executed),
 		len(c.reference.State().Payouts().Outstanding()), len(c.reference.State().Signers().Active().Members))
 	c.checkGuarantees(block.AuthorityAccounts)
+	c.checkBook()
 	for _, final := range c.ledger.blocks[c.auditedHeight+1 : c.reference.Final().Height+1] {
 		c.auditedHeight = final.Height
 		requireValue(final, c.auditor.ApplyBlock(final.Encoded))
@@ -161,7 +162,7 @@ func (c *checker) checkEndState() {
 	c.result.Counts["blocks_with_suspension"] += uint64(report.Evidence.G3.SuspensionBlockCount)
 	c.result.Counts["blocks_with_stale_price"] += uint64(report.Evidence.P1.StalePriceBlockCount)
 	c.result.Counts["parameter_changes"] += uint64(report.Evidence.G2.ParameterChangeCount)
-	if c.isUpgrading && report.Evidence.G1.CheckedBlockCount > 0 {
+	if c.isUpgrading && c.getRegistry().Parameters()[protocol.RulesVersion] == protocol.SupportedRulesVersion {
 		c.result.Counts["upgrades"]++
 	}
 	if !isComplete {

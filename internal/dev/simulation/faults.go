@@ -273,8 +273,12 @@ func (s *simulation) replaceKey(n *node) {
 
 func (s *simulation) voteUpgrade() {
 	s.logEvent("upgrade vote")
+	activationHeight := s.ledger.Head().Height + 6
+	if parameters := s.getRegistry().Parameters(); protocol.NoticeBlocks < parameters.CountDefined() {
+		activationHeight += parameters[protocol.NoticeBlocks]
+	}
 	s.sendAsOwners(s.nodes, protocol.Vote{
-		Parameter: protocol.RulesVersion, Value: protocol.SupportedRulesVersion, ActivationHeight: s.ledger.Head().Height + 6,
+		Parameter: protocol.RulesVersion, Value: protocol.SupportedRulesVersion, ActivationHeight: activationHeight,
 	})
 }
 

@@ -18,6 +18,9 @@ func (s *simulation) drawGenesis() workload.Genesis {
 	if s.drawPercent(4) {
 		nodeCount = 25
 	}
+	if s.hasLargeBook() {
+		nodeCount = NodesMin
+	}
 	nodeCount = cmp.Or(s.options.NodeCount, nodeCount)
 	genesis := workload.NewGenesis(traderCount+attackerCount, traderBalance, 0, 0)
 	genesis.Bonds = s.drawBonds(nodeCount)
@@ -33,15 +36,17 @@ func (s *simulation) drawGenesis() workload.Genesis {
 		protocol.ReweightIntervalBlocks.String():  15,
 		protocol.UnbondingBlocks.String():         10,
 	}
-	if s.isUpgrading || s.options.RulesVersion == 1 {
-		genesis.Parameters[protocol.RulesVersion.String()] = 1
+	if s.isUpgrading {
+		genesis.Parameters[protocol.RulesVersion.String()] = 1 + s.random.Uint64N(protocol.SupportedRulesVersion-1)
+	}
+	if genesis.Parameters[protocol.RulesVersion.String()] == 1 {
 		return genesis
 	}
 	genesis.Parameters[protocol.NoticeBlocks.String()] = noticeBlocks
 	genesis.Parameters[protocol.FreezeBlocks.String()] = 20
 	genesis.Parameters[protocol.SnapshotIntervalBlocks.String()] = snapshotIntervalBlocks
 	// One flood fills the state.
-	genesis.Parameters[protocol.OrdersMax.String()] = restingOrders + 150
+	genesis.Parameters[protocol.OrdersMax.String()] = s.selectOrdersMax()
 	genesis.Parameters[protocol.AccountsMax.String()] = 2 * workload.NodesMax * 3 / 4
 	return genesis
 }

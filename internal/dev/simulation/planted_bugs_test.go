@@ -130,6 +130,10 @@ func TestVersion1BugsAreFoundWithNothingPlanted(t *testing.T) {
 	}
 }
 
+func TestVersion2ObstructionIsFoundWithNothingPlanted(t *testing.T) {
+	searchSeeds(t, Options{RulesVersion: 2}, violationObstructedTaker)
+}
+
 func TestPlantedBugsAreFound(t *testing.T) {
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {

@@ -75,7 +75,7 @@ type simulation struct {
 	// nodeCountMax is the length to which nodes can grow.
 	nodeCountMax   int
 	hasSkewedBonds bool
-	// isUpgrading means that the run starts under rules version 1 and votes for the newest.
+	// isUpgrading means that the run starts under an earlier rules version and votes for the newest.
 	isUpgrading bool
 	// isAborted ends the run at the next block.
 	isAborted bool

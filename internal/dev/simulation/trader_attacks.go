@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"github.com/kaldera-market/kaldera/internal/controller/pricefeed"
 	"github.com/kaldera-market/kaldera/internal/dev/workload"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -17,6 +18,8 @@ var traderAttacks = []fault{
 	{"attack_self_trade", 2, func(s *simulation, _ *node) { s.traffic.selfTradePrice = drawElement[uint64](s, 10, 20_000) }},
 	{"attack_occupy_limit", 2, (*simulation).occupyLimit},
 	{"attack_flood", 1, (*simulation).floodState},
+	{"attack_obstruct_taker", 2, (*simulation).obstructTaker},
+	{"attack_switched_asks", 1, (*simulation).sendSwitchedAsks},
 }
 
 func (t *traffic) sendAsAttacker(attacker int, operations ...protocol.Operation) {
@@ -47,12 +50,25 @@ func (t *traffic) addSelfTrade(height uint64) {
 	t.sendFundedBid(1, bid)
 }
 
-// occupyLimit fills what is left of the limit with bids at a hundredth of the price, in ever smaller pieces.
+// occupyLimit fills what is left of the limit with bids at a hundredth of one market's price, in ever smaller pieces.
 func (s *simulation) occupyLimit(*node) {
+	catalog, prices := &s.network.Exchange.Catalog, s.getRegistry().Prices()
+	market := protocol.MarketID(s.random.IntN(len(catalog.Markets)))
+	bondMarket, _ := catalog.FindPair(catalog.BondAsset, catalog.Markets[market].Coin)
+	price := max(1, prices[market]/100)
 	for piece := range 4 * attackerCount {
-		bid := s.traffic.newAttackOrder(0, protocol.Buy, 0, 100*s.getRegistry().Collateral()>>(2+piece/2))
-		bid.Price = s.getRegistry().Prices()[bid.Market] / 100
-		s.traffic.sendFundedBid(piece%attackerCount, bid)
+		quantity := protocol.MulDivFloor(s.getRegistry().Collateral(), prices[bondMarket], price) >> (2 + piece/2)
+		s.traffic.sendFundedBid(piece%attackerCount, protocol.PlaceOrder{ID: s.random.Uint64(), Market: market, Price: price, Quantity: quantity})
+	}
+}
+
+// sendSwitchedAsks places, in each of many blocks, a large ask that a dead-man switch cancels before the next block.
+func (s *simulation) sendSwitchedAsks(*node) {
+	for offset := range s.random.Uint64N(pricefeed.WindowBlocks) {
+		s.scheduleAfter(offset*blockIntervalMs, func() {
+			ask := s.traffic.newAttackOrder(0, protocol.Sell, 1_000*workload.Unit, initialCollateral)
+			s.traffic.sendAsAttacker(2, ask, protocol.ScheduleCancelAll{Height: s.ledger.Head().Height + 2})
+		})
 	}
 }
 

@@ -33,6 +33,8 @@ type traffic struct {
 	congestedBlockCount int
 	// selfTradePrice, unless 0, is the price at which attackers trade with each other in every block.
 	selfTradePrice uint64
+	// obstructionEndHeight is the block in which the latest obstructTaker ends.
+	obstructionEndHeight uint64
 }
 
 func newTraffic(network *workload.Network, random *rand.Rand) *traffic {
