@@ -20,7 +20,10 @@ func (r *stepRunner) createFollower(verifier *replay.Verifier) *ledgerclient.Fol
 		GetFinalHeight: func() uint64 { return r.getControllerStatus().Final.Height },
 		HandleBlock:    r.handleBlock,
 		HandleHead:     func(height uint64) { r.runStep(func() { r.controller.ObserveLedgerHeight(height) }) },
-		HandleConnect:  func() { r.runStep(r.controller.HandleLedgerConnect) },
+		HandleConnect: func() {
+			r.runStep(r.controller.HandleLedgerConnect)
+			r.afterLedgerConnect()
+		},
 	})
 }
 

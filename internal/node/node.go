@@ -91,7 +91,8 @@ func (n *node) createParts() error {
 	n.status = &statusPublisher{process: n.process, handleLedgerHeight: n.handleLedgerHeight}
 	n.steps = &stepRunner{
 		process: n.process, chain: &n.chain, status: n.status, afterBlock: n.publishBlock,
-		submitWarning: rate.Sometimes{Interval: time.Minute},
+		afterLedgerConnect: func() { n.server.HandleLedgerConnect() },
+		submitWarning:      rate.Sometimes{Interval: time.Minute},
 	}
 	n.recovery = &recovery{process: n.process, steps: n.steps, status: n.status, checkpoints: n.checkpoints, lagSignal: wait.NewSignal()}
 	n.steps.replayMismatch = n.recovery.replayMismatch

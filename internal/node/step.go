@@ -25,6 +25,8 @@ type stepRunner struct {
 	transport peer.Network
 	// afterBlock receives each applied block, the head of chain, once it is signed.
 	afterBlock func(chain *replay.Chain, block *event.Block, ledgerHeight uint64)
+	// afterLedgerConnect follows each new connection to the ledger's block stream.
+	afterLedgerConnect func()
 	// replayMismatch runs on a new goroutine when the controller doubts its state at mismatchHeight.
 	replayMismatch func(mismatchHeight uint64) error
 	// submitWarning limits the warnings about failed submissions, which the controller retries every block.

@@ -14,6 +14,8 @@ type Client interface {
 	GetDetails(ctx context.Context) (Details, error)
 	// GetAttachment returns the document that was stored with the ledger's genesis, or ledger.ErrNotFound.
 	GetAttachment(ctx context.Context) ([]byte, error)
+	// GetAccountTable returns the accounts at a recent block, from which a follower can continue.
+	GetAccountTable(ctx context.Context) (*AccountTable, error)
 	// GetTransactionStatus locates a transaction. One that the ledger does not have is in StateUnknown.
 	GetTransactionStatus(ctx context.Context, id ledger.Hash) (TransactionStatus, error)
 	// ListTransfers returns up to limit transfers from or to address, newest first.

@@ -50,6 +50,7 @@ func newChainRoutes(blocks blockRoutes, queries queryRoutes, querySlots *semapho
 	routes.HandleFunc("GET /v1/attachment", queries.serveAttachment)
 	routes.HandleFunc("GET /v1/blocks", blocks.serveStream)
 	routes.HandleFunc("GET /v1/blocks/{height}", blocks.serveBlock)
+	routes.Handle("GET /v1/accounts", queries.newAccountTableHandler(blocks))
 	routes.Handle("GET /v1/accounts/{address}/at/{height}", handleJSON(queries.getAccountAt))
 	routes.Handle("GET /v1/accounts/{address}/transfers", handleCostlyJSON(querySlots, queries.listTransfers))
 	routes.Handle("GET /v1/forks", handleCostlyJSON(querySlots, queries.listForks))

@@ -88,7 +88,7 @@ func BenchmarkStore(b *testing.B) {
 			store := New(Options{
 				Directory:       directory,
 				Genesis:         replaytest.NewGenesis(1, 0),
-				HandleRecords:   func(*Records) {},
+				HandleBlock:     func(Extraction) {},
 				Logger:          slog.New(slog.DiscardHandler),
 				unsavedBytesMax: math.MaxInt,
 			})

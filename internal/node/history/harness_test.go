@@ -31,7 +31,7 @@ func newHarness(t *testing.T, seed uint64) *harness {
 	h := &harness{Network: historytest.NewNetwork(t), t: t, random: rand.New(rand.NewPCG(seed, 0))}
 	h.options = Options{
 		Directory: t.TempDir(), Genesis: h.Genesis, FollowBlocks: h.FollowBlocks,
-		HandleRecords: func(*Records) {}, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+		HandleBlock: func(Extraction) {}, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 		LoadChain: func(context.Context, uint64) (*replay.Chain, error) {
 			h.backfillMutex.Lock()
 			defer h.backfillMutex.Unlock()

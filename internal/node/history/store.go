@@ -43,8 +43,8 @@ type Options struct {
 	LoadChain func(ctx context.Context, heightMax uint64) (*replay.Chain, error)
 	// FollowBlocks is the method of ledger.Client.
 	FollowBlocks func(ctx context.Context, fromHeight uint64, handle func(ledger.BlockUpdate) error) error
-	// HandleRecords is called on one goroutine with each published block that was not dropped.
-	HandleRecords func(*Records)
+	// HandleBlock is called on one goroutine with each published block that was not dropped, before it is indexed.
+	HandleBlock func(Extraction)
 	// Gate pauses indexing and backfills in favour of settlement. It may be nil.
 	Gate   *priority.Gate
 	Logger *slog.Logger
@@ -120,12 +120,11 @@ func (s *Store) runIndexer(ctx context.Context) {
 		if len(block.Sealed) >= massRefundBatchCount {
 			s.published.waitForBlock(ctx, massRefundDelay)
 		}
-		extractor := newExtractor(s.options.Genesis, block)
-		records := extractor.extractRecords()
-		s.options.HandleRecords(records)
+		extraction := ExtractBlock(s.options.Genesis, block)
+		s.options.HandleBlock(extraction)
 
 		previous := s.recent.Load()
-		next := previous.addBlock(builder.indexBlock(extractor, records))
+		next := previous.addBlock(builder.indexBlock(extraction.extractor, extraction.Records))
 		next.trimBlocks(s.options.unsavedBytesMax)
 		s.recent.Store(next)
 		close(previous.replaced)

@@ -107,7 +107,7 @@ func TestHistoryIsIncompleteUntilBackfilled(t *testing.T) {
 func TestQueueOverflowIsBackfilled(t *testing.T) {
 	h := newHarness(t, 4)
 	resume := make(chan struct{})
-	h.options.HandleRecords = func(*Records) { <-resume }
+	h.options.HandleBlock = func(Extraction) { <-resume }
 	h.startStore()
 	h.store.published.weightMax = 0
 	for range 30 {

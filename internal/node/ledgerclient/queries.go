@@ -3,6 +3,7 @@ package ledgerclient
 import (
 	"context"
 	"math/rand/v2"
+	"time"
 
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
@@ -38,11 +39,20 @@ func (c *Client) GetTransactionStatus(ctx context.Context, id ledger.Hash) (ledg
 	})
 }
 
+// GetAccountTable is ledgerapi.Client.GetAccountTable on the active endpoint. The download may exceed callTimeout.
+func (c *Client) GetAccountTable(ctx context.Context) (*ledgerapi.AccountTable, error) {
+	return c.endpoints[c.activeIndex.Load()].GetAccountTable(ctx)
+}
+
+// submissionHedgeDelay exceeds a loaded round trip to the leader, so that a batch is rarely sent twice.
+const submissionHedgeDelay = 1500 * time.Millisecond
+
 // SubmitTransactions is ledgerapi.Client.SubmitTransactions on the first endpoint that answers.
 func (c *Client) SubmitTransactions(ctx context.Context, signed ...*ledger.SignedTransaction) ([]ledger.SubmitResult, error) {
-	return CallFirst(ctx, c, func(ctx context.Context, endpoint ledgerapi.Client) ([]ledger.SubmitResult, error) {
+	submit := func(ctx context.Context, endpoint ledgerapi.Client) ([]ledger.SubmitResult, error) {
 		return endpoint.SubmitTransactions(ctx, signed...)
-	})
+	}
+	return callInTurn(ctx, c, int(c.activeIndex.Load()), submissionHedgeDelay, submit)
 }
 
 // RequestFunds is ledgerapi.Client.RequestFunds on the first endpoint that answers.

@@ -7,6 +7,7 @@ import (
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/exchange"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
+	"github.com/kaldera-market/kaldera/internal/node/gateway"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -67,6 +68,9 @@ func (s *NodeStatus) describeStaleness() string {
 	}
 }
 
+// isCurrent reports whether the node's own blocks can stand in for the ledger.
+func (s *NodeStatus) isCurrent() bool { return s.State == api.StateLive && !s.isStale() }
+
 func (s *NodeStatus) isStale() bool { return s.describeStaleness() != "" }
 
 // newAsOf describes a response that reflects head.
@@ -85,14 +89,13 @@ type PeerStatus struct {
 	Agrees         bool
 }
 
-// Ledger is the base ledger to which a Server relays, so that a client needs only the node's URL.
+// Ledger is the base ledger that a Server reaches for its clients, so that they need only the node's URL.
 type Ledger interface {
+	gateway.Ledger
 	GetDetails(ctx context.Context) (ledgerapi.Details, error)
 	GetAccount(ctx context.Context, address ledger.Address) (ledger.Account, error)
 	GetAccountAt(ctx context.Context, address ledger.Address, height uint64) (ledger.Account, error)
 	GetBlock(ctx context.Context, height uint64) ([]byte, error)
-	GetTransactionStatus(ctx context.Context, id ledger.Hash) (ledgerapi.TransactionStatus, error)
-	SubmitTransactions(ctx context.Context, transactions ...*ledger.SignedTransaction) ([]ledger.SubmitResult, error)
 	RequestFunds(ctx context.Context, address ledger.Address) (ledger.SubmitResult, error)
 	// FollowBlocks feeds the backfill of the history.
 	FollowBlocks(ctx context.Context, fromHeight uint64, handle func(ledger.BlockUpdate) error) error

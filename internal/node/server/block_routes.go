@@ -38,7 +38,7 @@ func (s *Server) getBlock(ctx context.Context, input *blockInput) (block api.Blo
 	if input.Height == s.options.Genesis.Start.Height {
 		return s.getStartBlock()
 	}
-	err = s.runOnWorker(ctx, func(context.Context) error {
+	err = s.runOnWorker(ctx, s.workers, func(context.Context) error {
 		block, err = readHistory(s, input.MinHeight, func(r *historyReader) (api.Block, error) { return r.findBlock(input.Height) })
 		return err
 	})

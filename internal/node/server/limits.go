@@ -14,7 +14,9 @@ import (
 )
 
 const (
-	connectionsPerClientMax = 256
+	// waitsPerClientMax lets a client that sends 100 requests a second wait for the finality of each.
+	waitsPerClientMax       = 1024
+	connectionsPerClientMax = waitsPerClientMax
 	subscribersPerClientMax = 100
 	burstSeconds            = 2
 	// uploadBytesMax bounds the bodies of all requests in progress.
@@ -36,10 +38,10 @@ type client struct {
 type clientLimits struct {
 	trustedProxies         []netip.Prefix
 	singleRate, sharedRate *httpserve.RateLimiter
-	// subscribers counts each client's stream connections, and never evicts one.
-	subscribers    *httpserve.Budget
-	allSubscribers *semaphore.Weighted
-	uploads        *httpserve.Budget
+	// subscribers and waits count each client's stream connections and waiting requests, and never evict one.
+	subscribers, waits *httpserve.Budget
+	allSubscribers     *semaphore.Weighted
+	uploads            *httpserve.Budget
 }
 
 func newClientLimits(options Options) *clientLimits {
@@ -52,6 +54,7 @@ func newClientLimits(options Options) *clientLimits {
 		singleRate:     newLimiter(rate),
 		sharedRate:     newLimiter(rate * sharedAddressFactor),
 		subscribers:    httpserve.NewBudget(math.MaxInt),
+		waits:          httpserve.NewBudget(math.MaxInt),
 		uploads:        httpserve.NewBudget(uploadBytesMax),
 		allSubscribers: semaphore.NewWeighted(int64(cmp.Or(options.SubscribersMax, DefaultSubscribersMax))),
 	}
@@ -99,18 +102,30 @@ func (l *clientLimits) chargeClient(sender client, cost int) error {
 		limiter = l.sharedRate
 	}
 	if !limiter.Allow(sender.key, min(cost, costMax)) {
-		return sender.newRateLimitError("exceeded its request rate; retry after 1 second")
+		return sender.newRateLimitError("exceeded its request rate; retry after the time in Retry-After")
 	}
 	return nil
 }
 
+func (c client) scaleLimit(limit int) int {
+	if c.isShared {
+		return limit * sharedAddressFactor
+	}
+	return limit
+}
+
+// admitWait counts one request that waits for transactions until release is called.
+func (l *clientLimits) admitWait(sender client) (release func(), err error) {
+	reservation := l.waits.TryReserve(sender.key, sender.scaleLimit(waitsPerClientMax), nil)
+	if reservation == nil {
+		return nil, sender.newRateLimitError("has too many waiting requests; one can carry many transactions")
+	}
+	return reservation.Release, nil
+}
+
 // admitSubscriber counts one stream connection until release is called.
 func (l *clientLimits) admitSubscriber(sender client) (release func(), err error) {
-	countMax := subscribersPerClientMax
-	if sender.isShared {
-		countMax *= sharedAddressFactor
-	}
-	reservation := l.subscribers.TryReserve(sender.key, countMax, nil)
+	reservation := l.subscribers.TryReserve(sender.key, sender.scaleLimit(subscribersPerClientMax), nil)
 	if reservation == nil {
 		return nil, sender.newRateLimitError("has too many stream connections; one can carry many topics")
 	}

@@ -3,6 +3,7 @@ package server
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
@@ -59,7 +60,9 @@ func (n *testNode) countAdmitted(path, forwardedFor string) (count int) {
 		response := n.sendRequest(http.MethodGet, path, "", "X-Forwarded-For", forwardedFor)
 		if response.statusCode == http.StatusTooManyRequests {
 			n.expectRefusal(response, http.StatusTooManyRequests, api.CodeRateLimited, "retry after")
-			require.Equal(n.t, "1", response.header.Get("Retry-After"))
+			retryAfterMs := decodeResponse[api.Error](n, response, http.StatusTooManyRequests).RetryAfterMs
+			require.Equal(n.t, true, retryAfterMsMin <= retryAfterMs && retryAfterMs < retryAfterMsMax)
+			require.Equal(n.t, fmt.Sprint((retryAfterMs+999)/1000), response.header.Get("Retry-After"))
 			break
 		}
 	}

@@ -64,7 +64,7 @@ func (s *Server) getOrder(ctx context.Context, input *orderInput) (lookup api.Or
 			History: s.history.GetCoverage(),
 		}
 	} else if err == nil {
-		err = s.runOnWorker(ctx, func(context.Context) error {
+		err = s.runOnWorker(ctx, s.workers, func(context.Context) error {
 			lookup, err = s.getOrderFromHistory(input)
 			return err
 		})
@@ -111,16 +111,35 @@ type transactionInput struct {
 	PayoutID protocol.PayoutID `query:"payout_id" doc:"List only the operation that queued or paid this payout."`
 }
 
-func (s *Server) getTransaction(ctx context.Context, input *transactionInput) (lookup api.TransactionLookup, err error) {
-	err = s.runOnWorker(ctx, func(ctx context.Context) error {
+const mempoolSummary = "The transaction waits in the ledger's mempool."
+
+func (s *Server) getTransaction(ctx context.Context, input *transactionInput) (api.TransactionLookup, error) {
+	// Most polls ask for a transaction that waits for its block, and they need no search of the history.
+	head, _ := s.history.GetHead()
+	status, stage := s.getNodeStatus(), s.gateway.Forwarder.FindState(input.ID).Stage
+	if (stage == api.StageQueued || stage == api.StageMempool) &&
+		status.State == api.StateLive && head.Checkpoint == status.Head && head.Height >= input.MinHeight {
+		lookup := api.Lookup{AsOf: status.newAsOf(status.Head, status.Final.Height), Summary: mempoolSummary, History: s.history.GetCoverage()}
+		if stage == api.StageQueued {
+			lookup.Summary = "This node has queued the transaction for the ledger."
+		}
+		return api.TransactionLookup{Lookup: lookup, ID: input.ID, Status: api.TransactionPending, Operations: []api.OperationOutcome{}}, nil
+	}
+	lookup, err := s.readTransaction(ctx, input)
+	if err == nil && lookup.Inclusion == nil {
+		err = s.completeFromLedger(ctx, &lookup)
+	}
+	return lookup, err
+}
+
+// readTransaction is findTransaction on a worker.
+func (s *Server) readTransaction(ctx context.Context, input *transactionInput) (lookup api.TransactionLookup, err error) {
+	err = s.runOnWorker(ctx, s.lookupWorkers, func(ctx context.Context) error {
 		lookup, err = readHistory(s, input.MinHeight, func(r *historyReader) (api.TransactionLookup, error) {
 			return r.findTransaction(getClient(ctx), input.ID, input.PayoutID)
 		})
 		return err
 	})
-	if err == nil && lookup.Inclusion == nil {
-		err = s.completeFromLedger(ctx, &lookup)
-	}
 	return lookup, err
 }
 
@@ -148,13 +167,9 @@ func (r *historyReader) findTransaction(sender client, id ledger.Hash, payoutID 
 	if err := r.server.limits.chargeClient(sender, len(transaction.Operations)/outcomesPerCost); err != nil {
 		return lookup, err
 	}
-	lookup.Status, lookup.Sender = api.TransactionIncluded, transaction.Sender
-	lookup.Inclusion = new(r.RenderInclusion(transaction.GetOrigin(id, 0)))
-	for _, operation := range transaction.Operations {
-		lookup.Operations = append(lookup.Operations, r.resolveOperation(id, &transaction, operation))
-	}
-	lookup.WalletTransfers = render.MapList(transaction.WalletTransfers, r.RenderWalletTransfer)
-	lookup.Summary = render.SummarizeTransaction(lookup)
+	r.RenderTransaction(&lookup, &transaction, func(index int, account ledger.Address) (*api.Order, *api.Payout) {
+		return r.resolveEffect(id, &transaction, transaction.Operations[index], account)
+	})
 	return lookup, nil
 }
 
@@ -167,7 +182,7 @@ func (s *Server) completeFromLedger(ctx context.Context, lookup *api.Transaction
 	case status.Status == api.TransactionUnknown:
 		return newAbsenceError("transaction "+lookup.ID.String(), lookup.Lookup)
 	case status.Status == api.TransactionPending:
-		lookup.Status, lookup.Summary = api.TransactionPending, "The transaction waits in the ledger's mempool."
+		lookup.Status, lookup.Summary = api.TransactionPending, mempoolSummary
 	case height > lookup.FinalHeight:
 		// Up to the node's head it may be in a branch that the node has yet to switch to.
 		lookup.Status = api.TransactionPending

@@ -40,7 +40,7 @@ func (s *Server) registerMetrics() (*metrics, error) {
 			return float64(getValue())
 		})
 	}
-	for _, collector := range []prometheus.Collector{
+	for _, collector := range append(s.newGatewayCollectors(),
 		m.requests, m.errors, m.requestSeconds, m.subscribers, m.slowSubscribers,
 		newGauge("kaldera_history_height", "The last block that history has indexed.", s.getHistoryHeight),
 		newGauge("kaldera_history_missing_blocks", "Blocks that history has yet to backfill.", s.countMissingBlocks),
@@ -54,12 +54,36 @@ func (s *Server) registerMetrics() (*metrics, error) {
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "kaldera_reserves_covered_ratio", Help: "The least bond that a theft would forfeit, over the value of custody's coins.",
 		}, s.computeCoveredRatio),
-	} {
+	) {
 		if err := s.options.Registerer.Register(collector); err != nil {
 			return nil, fmt.Errorf("register API metrics: %w", err)
 		}
 	}
 	return m, nil
+}
+
+func (s *Server) newGatewayCollectors() []prometheus.Collector {
+	getStats := s.gateway.Forwarder.GetStats
+	return []prometheus.Collector{
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "kaldera_gateway_transactions", Help: "Clients' transactions that the node holds until they are final.",
+		}, func() float64 { return float64(getStats().HeldCount) }),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "kaldera_gateway_queue_seconds", Help: "How long the oldest queued transaction has waited to be sent to the ledger.",
+		}, func() float64 { return getStats().QueueDelay.Seconds() }),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "kaldera_gateway_ledger_silence_seconds", Help: "How long the ledger has left every forwarded batch unanswered.",
+		}, func() float64 { return getStats().LedgerSilence.Seconds() }),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "kaldera_gateway_waits", Help: "Transactions for which a request or a stream waits.",
+		}, func() float64 { return float64(s.gateway.Watchers.Count()) }),
+		prometheus.NewCounterFunc(prometheus.CounterOpts{
+			Name: "kaldera_gateway_resubmissions_total", Help: "Transactions sent again after a fork, a failover or an omission.",
+		}, func() float64 { return float64(getStats().ResubmissionCount) }),
+		prometheus.NewCounterFunc(prometheus.CounterOpts{
+			Name: "kaldera_gateway_ledger_reads_total", Help: "Reads of clients that the node had to pass to the ledger.",
+		}, func() float64 { return float64(s.ledgerProxy.callCount.Load()) }),
+	}
 }
 
 func (s *Server) getHistoryHeight() uint64 {

@@ -37,11 +37,11 @@ func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request)
 func getClient(ctx context.Context) client { return ctx.Value(clientContextKey{}).(client) }
 
 // registerHandler adds a route that huma does not serve.
-func (s *Server) registerHandler(pattern string, cost int, serve func(http.ResponseWriter, *http.Request) error) {
+func (s *Server) registerHandler(pattern string, cost int, serve func(http.ResponseWriter, *http.Request) error, parameters ...*huma.Param) {
 	s.mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 		err := s.limits.chargeClient(getClient(request.Context()), cost)
 		if err == nil && strings.Contains(pattern, "/v1/") {
-			err = validateQuery(request.URL.RawQuery, nil)
+			err = validateQuery(request.URL.RawQuery, parameters)
 		}
 		if err == nil {
 			err = serve(writer, request)
@@ -56,12 +56,8 @@ func (s *Server) registerHandler(pattern string, cost int, serve func(http.Respo
 // parsed, so that invalid requests count too.
 func (s *Server) admitOperation(ctx huma.Context, next func(huma.Context)) {
 	request, writer := humago.Unwrap(ctx)
-	bodyBytes := request.ContentLength
-	if bodyBytes < 0 || bodyBytes > requestBytesMax {
-		bodyBytes = requestBytesMax
-	}
 	sender := getClient(request.Context())
-	err := s.limits.chargeClient(sender, costAdmission+int(bodyBytes)/bodyBytesPerCost)
+	err := s.limits.chargeClient(sender, costAdmission+computeBodyCost(request))
 	if err == nil && request.URL.Path != "/v1/status" {
 		err = s.shedRequest(request.Context(), false)
 	}
@@ -79,4 +75,11 @@ func (s *Server) admitOperation(ctx huma.Context, next func(huma.Context)) {
 	if err != nil {
 		s.writeRefusal(writer, convertUploadError(err))
 	}
+}
+
+func computeBodyCost(request *http.Request) int {
+	if request.ContentLength < 0 || request.ContentLength > requestBytesMax {
+		return requestBytesMax / bodyBytesPerCost
+	}
+	return int(request.ContentLength) / bodyBytesPerCost
 }

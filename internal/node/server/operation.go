@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/node/server/render"
@@ -22,7 +23,7 @@ const (
 	costAdmission = 1
 	costState     = 1
 	costHistory   = 3
-	costRelay     = 3
+	costLedger    = 3
 	// costResume is the cost of a subscription with a cursor, which may replay many updates.
 	costResume    = 10
 	costStatement = 50
@@ -46,7 +47,7 @@ const (
 	fromLedger
 )
 
-var costBySource = [...]int{fromState: costState, fromHistory: costHistory, fromLedger: costRelay}
+var costBySource = [...]int{fromState: costState, fromHistory: costHistory, fromLedger: costLedger}
 
 // operation describes a route of the OpenAPI document.
 type operation struct {
@@ -133,7 +134,7 @@ func (s *Server) executeOperation(ctx context.Context, from source, cost int, at
 		_, headReplaced := s.history.GetHead()
 		var err error
 		if needsWorker {
-			err = s.runOnWorker(ctx, attempt)
+			err = s.runOnWorker(ctx, s.workers, attempt)
 		} else {
 			err = attempt(ctx)
 		}
@@ -148,15 +149,15 @@ func (s *Server) executeOperation(ctx context.Context, from source, cost int, at
 	}
 }
 
-func (s *Server) runOnWorker(ctx context.Context, work func(context.Context) error) error {
+func (s *Server) runOnWorker(ctx context.Context, workers *semaphore.Weighted, work func(context.Context) error) error {
 	if err := s.shedRequest(ctx, true); err != nil {
 		return err
 	}
-	if s.workers.Acquire(ctx, 1) != nil {
+	if workers.Acquire(ctx, 1) != nil {
 		return render.NewError(api.CodeOverloaded,
 			"no worker became free within %s; retry or use another node", s.options.waitTimeout)
 	}
-	defer s.workers.Release(1)
+	defer workers.Release(1)
 	return work(ctx)
 }
 

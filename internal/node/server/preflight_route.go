@@ -53,7 +53,7 @@ func (r *preflightRoute) getPreflight(ctx context.Context, input *preflightInput
 	}
 	if err == nil && input.HasLedgerAccount {
 		preflight.LedgerAccount = new(api.LedgerAccount)
-		*preflight.LedgerAccount, err = r.getLedgerAccount(ctx, &input.AddressInput)
+		*preflight.LedgerAccount, err = r.getLedgerAccount(ctx, &ledgerAccountInput{AddressInput: input.AddressInput})
 	}
 	return preflight, err
 }

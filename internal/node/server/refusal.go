@@ -4,7 +4,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
+	"strconv"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -13,7 +15,11 @@ import (
 	"github.com/kaldera-market/kaldera/internal/util/httpserve"
 )
 
-const validationErrorsReportedMax = 4
+const (
+	validationErrorsReportedMax = 4
+	retryAfterMsMin             = 500
+	retryAfterMsMax             = 2000
+)
 
 func convertUploadError(err error) error {
 	if tooLarge, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
@@ -40,7 +46,8 @@ func (s *Server) recordRefusal(err error, header http.Header) *api.Error {
 		refusal = render.NewError(api.CodeInternal, "the request failed; the node's log has the cause")
 	}
 	if refusal.Status == http.StatusTooManyRequests || refusal.Status == http.StatusServiceUnavailable {
-		header.Set("Retry-After", "1")
+		refusal.RetryAfterMs = retryAfterMsMin + rand.Uint64N(retryAfterMsMax-retryAfterMsMin)
+		header.Set("Retry-After", strconv.FormatUint((refusal.RetryAfterMs+999)/1000, 10))
 	}
 	s.metrics.errors.WithLabelValues(refusal.Code).Inc()
 	return refusal

@@ -34,7 +34,7 @@ func (s *Server) getReserves(ctx context.Context, input *HeightInput) (api.Reser
 	if cached := s.reserves.Load(); cached != nil && cached.AsOf == asOf {
 		return *cached, nil
 	}
-	custody, err := relayCall(ctx, s, func() (ledger.Account, error) {
+	custody, err := callLedger(ctx, s.ledgerProxy, func() (ledger.Account, error) {
 		return s.options.Ledger.GetAccountAt(ctx, s.options.Genesis.Custody.Address, asOf.Height)
 	})
 	if err != nil {
@@ -52,7 +52,7 @@ func (s *Server) getReserves(ctx context.Context, input *HeightInput) (api.Reser
 
 // checkLedgerBranch fails with api.CodeBehind if a fork has replaced the block of asOf.
 func (s *Server) checkLedgerBranch(ctx context.Context, asOf api.AsOf) error {
-	header, err := relayCall(ctx, s, func() (ledger.Header, error) {
+	header, err := callLedger(ctx, s.ledgerProxy, func() (ledger.Header, error) {
 		encoded, err := s.options.Ledger.GetBlock(ctx, asOf.Height)
 		if err != nil {
 			return ledger.Header{}, err

@@ -2,7 +2,6 @@ package server
 
 import (
 	"github.com/kaldera-market/kaldera/api"
-	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/exchange"
 	"github.com/kaldera-market/kaldera/internal/core/payout"
 	"github.com/kaldera-market/kaldera/internal/node/history"
@@ -85,44 +84,19 @@ func (r *historyReader) findRefund(order *api.Order) *api.Payout {
 	return r.findPayout(order.RefundID)
 }
 
-// resolveOperation returns the outcome of one operation of the transaction with that id.
-func (r *historyReader) resolveOperation(
-	id ledger.Hash,
-	transaction *history.Transaction,
-	operation history.Operation,
-) api.OperationOutcome {
-	origin := transaction.GetOrigin(id, operation.Index)
-	outcome := api.OperationOutcome{
-		Index:  operation.Index,
-		Kind:   render.GetRequestKind(operation.Request),
-		Status: api.OperationApplied,
-	}
-	decoded, account := operation.DecodeOperation(transaction.Sender)
-	if account != transaction.Sender {
-		outcome.Account = account
-	}
-	if operation.Reason != protocol.ReasonNone {
-		outcome.Status, outcome.Reason = api.OperationRejected, render.ExplainReason(operation.Reason)
-		rejection := history.Rejection{Origin: origin, Sender: transaction.Sender, Account: account, Request: operation.Request}
-		if order, found := rejection.GetOrder(len(r.Markets)); found {
-			outcome.Order = new(r.RenderOrder(order))
-		}
-	} else if transfer, isTransfer := decoded.(protocol.TransferToken); isTransfer {
-		moved := event.TokenTransfer{From: transaction.Sender, To: transfer.To, Asset: transfer.Asset, Amount: transfer.Amount}
-		outcome.TokenTransfer = new(r.RenderTokenTransfer(history.TokenTransfer{Origin: origin, TokenTransfer: moved}))
-	}
-	if operation.Deposit != nil {
-		outcome.Deposit = new(r.RenderDeposit(*operation.Deposit))
-	}
+// resolveEffect returns the current state of the order and the payout that an operation of transaction created.
+func (r *historyReader) resolveEffect(
+	id ledger.Hash, transaction *history.Transaction, operation history.Operation, account ledger.Address,
+) (*api.Order, *api.Payout) {
 	switch {
 	case operation.HasOrder:
-		outcome.Order = r.findPlacedOrder(account, operation, transaction.Height)
-		outcome.Payout = r.findRefund(outcome.Order)
-	case operation.Payout != nil && transaction.Sender == r.server.options.Genesis.Custody.Address:
-		outcome.Kind, outcome.Payout = "payout", new(r.RenderPaidPayout(r.findCause(operation.Payout.Payout), &origin))
-	case operation.Payout != nil:
-		outcome.Payout = new(r.resolveQueuedPayout(*operation.Payout))
+		order := r.findPlacedOrder(account, operation, transaction.Height)
+		return order, r.findRefund(order)
+	case operation.Payout == nil:
+		return nil, nil
+	case transaction.Sender == r.server.options.Genesis.Custody.Address:
+		return nil, new(r.RenderPaidPayout(r.findCause(operation.Payout.Payout), new(transaction.GetOrigin(id, operation.Index))))
+	default:
+		return nil, new(r.resolveQueuedPayout(*operation.Payout))
 	}
-	outcome.Summary = r.SummarizeOutcome(outcome, decoded)
-	return outcome
 }

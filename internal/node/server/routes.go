@@ -29,7 +29,8 @@ func (s *Server) registerRoutes() {
 	s.registerLookupRoutes()
 	s.registerCustodyRoutes()
 	s.registerCheckpointRoutes()
-	s.registerRelayRoutes()
+	s.registerLedgerRoutes()
+	s.registerSubmissionRoutes()
 	s.registerCoinGeckoRoutes()
 	s.registerStreamRoute()
 	correctSchemas(schemas)
@@ -88,7 +89,7 @@ func (s *Server) serveStream(writer http.ResponseWriter, request *http.Request) 
 			return s.limits.chargeClient(sender, costResume)
 		}
 		return s.limits.chargeClient(sender, costState)
-	})
+	}, s.watchTransaction)
 	if errors.Is(cause, stream.ErrSlowSubscriber) {
 		s.metrics.slowSubscribers.Inc()
 	}

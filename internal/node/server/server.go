@@ -17,11 +17,13 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
+	"github.com/kaldera-market/kaldera/internal/node/gateway"
 	"github.com/kaldera-market/kaldera/internal/node/history"
 	"github.com/kaldera-market/kaldera/internal/node/priority"
 	"github.com/kaldera-market/kaldera/internal/node/prover"
@@ -86,11 +88,11 @@ type Server struct {
 	metrics     *metrics
 	mux         *http.ServeMux
 	api         huma.API
-	// workers bounds the costly reads that run at once, and relays the calls to the ledger.
-	workers, relays *semaphore.Weighted
-	relayRate       *rate.Limiter
-	// relayLimitedTime is when the ledger last refused a relayed call for its rate.
-	relayLimitedTime atomic.Pointer[time.Time]
+	gateway     *gateway.Gateway
+	ledgerProxy *ledgerProxy
+	// workers bounds the costly reads that run at once. Lookups of transactions have lookupWorkers, so that
+	// readers of lists do not delay a confirmation.
+	workers, lookupWorkers *semaphore.Weighted
 
 	// lifetime ends when Run returns.
 	lifetime    context.Context
@@ -103,6 +105,7 @@ type Server struct {
 	reserves           atomic.Pointer[api.Reserves]
 	getStartCheckpoint func() (protocol.Checkpoint, error)
 	ledgerDetails      atomic.Pointer[ledgerapi.Details]
+	ledgerDetailsCall  singleflight.Group
 	books              *lru.Cache[bookKey, encodedBook]
 	tickers            atomic.Pointer[api.Page[api.Ticker]]
 }
@@ -112,16 +115,18 @@ func New(options Options) (*Server, error) {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.waitTimeout = cmp.Or(options.waitTimeout, defaultWaitTimeout)
 	options.Gate = cmp.Or(options.Gate, new(priority.Gate))
+	workerCount := int64(max(1, runtime.GOMAXPROCS(0)/2))
 	s := &Server{
-		starvedRate: rate.NewLimiter(starvedRequestsPerSecondMax, costMax),
-		resumed:     wait.NewSignal(),
-		options:     options,
-		genesisHash: options.Genesis.ComputeHash(),
-		limits:      newClientLimits(options),
-		mux:         http.NewServeMux(),
-		workers:     semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2))),
-		relays:      semaphore.NewWeighted(concurrentRelaysMax),
-		relayRate:   rate.NewLimiter(relaysPerSecondMax, relaysPerSecondMax),
+		starvedRate:   rate.NewLimiter(starvedRequestsPerSecondMax, costMax),
+		resumed:       wait.NewSignal(),
+		options:       options,
+		genesisHash:   options.Genesis.ComputeHash(),
+		limits:        newClientLimits(options),
+		mux:           http.NewServeMux(),
+		workers:       semaphore.NewWeighted(workerCount),
+		lookupWorkers: semaphore.NewWeighted(workerCount),
+		gateway:       gateway.New(options.Genesis, options.Ledger, options.Logger),
+		ledgerProxy:   newLedgerProxy(options.Logger),
 	}
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	s.getStartCheckpoint = sync.OnceValues(s.computeStartCheckpoint)
@@ -130,7 +135,7 @@ func New(options Options) (*Server, error) {
 	s.history = history.New(history.Options{
 		Directory: options.HistoryDirectory, BytesMax: options.HistoryBytesMax, Genesis: options.Genesis,
 		LoadChain: s.loadBackfillChain, FollowBlocks: options.Ledger.FollowBlocks,
-		HandleRecords: s.hub.PublishRecords, Gate: options.Gate, Logger: options.Logger,
+		HandleBlock: s.handleExtraction, Gate: options.Gate, Logger: options.Logger,
 	})
 	var err error
 	s.metrics, err = s.registerMetrics()
@@ -151,12 +156,22 @@ func (s *Server) Run(ctx context.Context, listener net.Listener) error {
 	group.Go(func() { s.options.Gate.Run(ctx, s.resumed.Send) })
 	group.Go(func() { s.confirmHeights(ctx) })
 	group.Go(func() { s.history.Run(ctx) })
+	group.Go(func() { s.gateway.Run(ctx) })
 	group.Go(func() { s.hub.PublishValues(ctx, s.readStreamValue) })
 	return httpserve.ServeWithLimit(ctx, listener, http.HandlerFunc(s.serveRequest), s.limits.getConnectionLimit)
 }
 
 // PublishBlock must follow each block that the node applies, in order. It never blocks.
 func (s *Server) PublishBlock(block *event.Block) { s.history.Publish(block) }
+
+// HandleLedgerConnect must follow each new connection to the ledger's block stream.
+func (s *Server) HandleLedgerConnect() { s.gateway.Forwarder.HandleLedgerConnect() }
+
+// handleExtraction passes a published block to the waiting requests and the streams, before the history indexes it.
+func (s *Server) handleExtraction(extraction history.Extraction) {
+	s.gateway.AddBlock(extraction)
+	s.hub.PublishRecords(extraction.Records)
+}
 
 // loadBackfillChain waits until the node has caught up, so that a backfill never competes with that.
 func (s *Server) loadBackfillChain(ctx context.Context, heightMax uint64) (*replay.Chain, error) {

@@ -76,6 +76,8 @@ func SummarizePayout(payout api.Payout) string {
 	case payout.Status == api.PayoutSealed:
 		return fmt.Sprintf("%s is at position %d, in a sealed batch that waits for signatures or a block.",
 			subject, payout.QueuePosition)
+	case payout.QueuePosition == 0:
+		return subject + " is in the payout queue."
 	default:
 		return fmt.Sprintf("%s is at position %d in the payout queue.", subject, payout.QueuePosition)
 	}

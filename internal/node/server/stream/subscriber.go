@@ -27,12 +27,15 @@ const (
 // subscriber is one connection.
 type subscriber struct {
 	// writeMessages may block. It is never called concurrently.
-	writeMessages func(messages [][]byte) error
-	disconnect    context.CancelCauseFunc
+	writeMessages    func(messages [][]byte) error
+	disconnect       context.CancelCauseFunc
+	watchTransaction TransactionWatcher
 
 	// Hub.mutex guards the other fields. channels holds the subscriptions by topic name.
 	channels map[string]*channel
-	queue    [][]byte
+	// watches holds the function that ends each subscription to a transaction, by topic name.
+	watches map[string]context.CancelFunc
+	queue   [][]byte
 	// isScheduled is set while the subscriber is in Hub.scheduled or its messages are being written.
 	isScheduled bool
 	// hasOverflowed stays set, so that no message follows a dropped one.
@@ -40,14 +43,19 @@ type subscriber struct {
 }
 
 func newSubscriber(disconnect context.CancelCauseFunc, writeMessages func([][]byte) error) *subscriber {
-	return &subscriber{writeMessages: writeMessages, disconnect: disconnect, channels: make(map[string]*channel)}
+	return &subscriber{
+		writeMessages: writeMessages, disconnect: disconnect,
+		channels: make(map[string]*channel), watches: make(map[string]context.CancelFunc),
+	}
 }
 
 // RequestLimiter is called for each message from the client, and returns an error to refuse it.
 type RequestLimiter func(hasCursor bool) error
 
 // ServeConnection upgrades request to a WebSocket, serves it, and returns why it ended.
-func (h *Hub) ServeConnection(writer http.ResponseWriter, request *http.Request, allowRequest RequestLimiter) error {
+func (h *Hub) ServeConnection(
+	writer http.ResponseWriter, request *http.Request, allowRequest RequestLimiter, watchTransaction TransactionWatcher,
+) error {
 	socket := new(corkedConnection)
 	connection, err := websocket.Accept(corkingHijacker{writer, socket}, request, &websocket.AcceptOptions{
 		// Any origin may connect: every topic is public, and no request carries ambient credentials.
@@ -62,6 +70,7 @@ func (h *Hub) ServeConnection(writer http.ResponseWriter, request *http.Request,
 	// Ending ctx ends Read, which closes the connection and so ends a blocked write.
 	ctx, disconnect := context.WithCancelCause(request.Context())
 	s := newSubscriber(disconnect, func(messages [][]byte) error { return writeFrames(connection, socket, messages) })
+	s.watchTransaction = watchTransaction
 	defer h.removeSubscriber(s)
 	s.schedulePing(ctx, connection)
 	for ctx.Err() == nil {
@@ -99,10 +108,7 @@ func (h *Hub) handleRequest(ctx context.Context, s *subscriber, encoded []byte, 
 	if err == nil {
 		return
 	}
-	refusal, isRefusal := errors.AsType[*api.Error](err)
-	if !isRefusal {
-		refusal = render.NewError(api.CodeInvalidRequest, "%v", err)
-	}
+	refusal := convertError(err)
 	message := encodeMessage(api.StreamMessage{
 		Type: api.MessageError, Topic: fmt.Sprintf("%.80s", request.Topic), Error: refusal,
 	})
@@ -127,4 +133,12 @@ func (h *Hub) executeRequest(ctx context.Context, s *subscriber, request api.Str
 	default:
 		return fmt.Errorf("request type %.40q is unknown, expected subscribe or unsubscribe", request.Type)
 	}
+}
+
+func convertError(err error) *api.Error {
+	refusal, isRefusal := errors.AsType[*api.Error](err)
+	if !isRefusal {
+		refusal = render.NewError(api.CodeInvalidRequest, "%v", err)
+	}
+	return refusal
 }

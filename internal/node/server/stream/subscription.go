@@ -17,6 +17,9 @@ const (
 
 // subscribe adds a subscription that starts after cursor or, if cursor is empty, after the head.
 func (h *Hub) subscribe(ctx context.Context, s *subscriber, t topic, cursor string) error {
+	if t.prefix == api.TopicTransactionPrefix {
+		return h.subscribeToTransaction(ctx, s, t)
+	}
 	var seen *ledger.BlockRef
 	if cursor != "" && t.prefix != api.TopicBookPrefix && !t.isValue() {
 		parsed, err := api.ParseStreamCursor(cursor)
@@ -31,9 +34,8 @@ func (h *Hub) subscribe(ctx context.Context, s *subscriber, t topic, cursor stri
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.removeSubscription(s, t.name)
-	if len(s.channels) == topicsPerSubscriberMax {
-		return render.NewError(api.CodeTooLarge, "a connection may subscribe to at most %d topics", topicsPerSubscriberMax)
+	if err := h.prepareSubscription(s, t); err != nil {
+		return err
 	}
 	start, err := h.findStart(seen)
 	if err != nil {
@@ -52,6 +54,15 @@ func (h *Hub) subscribe(ctx context.Context, s *subscriber, t topic, cursor stri
 		}
 	}
 	h.addSubscription(s, t)
+	return nil
+}
+
+// prepareSubscription ends an earlier subscription to t, and returns an error if s has no room for a new one.
+func (h *Hub) prepareSubscription(s *subscriber, t topic) error {
+	h.removeSubscription(s, t.name)
+	if len(s.channels)+len(s.watches) == topicsPerSubscriberMax {
+		return render.NewError(api.CodeTooLarge, "a connection may subscribe to at most %d topics", topicsPerSubscriberMax)
+	}
 	return nil
 }
 
@@ -116,6 +127,10 @@ func (h *Hub) addSubscription(s *subscriber, t topic) {
 }
 
 func (h *Hub) removeSubscription(s *subscriber, topicName string) {
+	if stopWatch, found := s.watches[topicName]; found {
+		stopWatch()
+		delete(s.watches, topicName)
+	}
 	target, found := s.channels[topicName]
 	if !found {
 		return

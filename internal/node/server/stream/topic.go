@@ -14,9 +14,10 @@ import (
 // topic identifies a sequence of messages.
 type topic struct {
 	// name is the canonical text, and prefix the api constant that it starts with.
-	name, prefix string
-	market       protocol.MarketID
-	owner        ledger.Address
+	name, prefix  string
+	market        protocol.MarketID
+	owner         ledger.Address
+	transactionID ledger.Hash
 }
 
 func parseTopic(catalog *protocol.Catalog, text string) (topic, error) {
@@ -30,9 +31,14 @@ func parseTopic(catalog *protocol.Catalog, text string) (topic, error) {
 	case prefix == api.TopicAccountPrefix:
 		owner, err := ledger.ParseAddress(subject)
 		return topic{name: strings.ToLower(text), prefix: prefix, owner: owner}, err
+	case prefix == api.TopicTransactionPrefix:
+		parsed := topic{name: strings.ToLower(text), prefix: prefix}
+		err := ledger.DecodeHex("transaction id", parsed.transactionID[:], []byte(subject))
+		return parsed, err
 	default:
 		return topic{}, fmt.Errorf(
-			"topic %.80q is unknown, expected blocks, book:MARKET, trades:MARKET, overview:MARKET, account:ADDRESS, status or rules", text)
+			"topic %.80q is unknown, expected blocks, book:MARKET, trades:MARKET, overview:MARKET, account:ADDRESS, "+
+				"transaction:ID, status or rules", text)
 	}
 }
 

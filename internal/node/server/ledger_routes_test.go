@@ -39,8 +39,9 @@ func (n *testNode) postJSON(path string, body any) testResponse {
 	return n.sendRequest(http.MethodPost, path, string(encoded), "Content-Type", "application/json")
 }
 
-func TestNodeURLIsEnoughToFundSubmitAndTrack(t *testing.T) {
+func TestSyncingNodeURLIsEnoughToFundSubmitAndTrack(t *testing.T) {
 	n := startTestNode(t, withRealLedger(t, replaytest.TraderKey(1)))
+	n.status.Store(&NodeStatus{State: api.StateSyncing})
 	stepLedger := func(count int) {
 		for range count {
 			if _, err := n.options.Ledger.(*ledgerhttp.Client).Step(t.Context()); err != nil {
@@ -109,7 +110,7 @@ func (l *rateLimitedLedger) GetAccount(context.Context, ledger.Address) (ledger.
 	return ledger.Account{}, &ledgerhttp.StatusError{StatusCode: http.StatusTooManyRequests}
 }
 
-func TestRelayLeavesTheLedgersRateLimitToTheNode(t *testing.T) {
+func TestLedgerProxyLeavesTheLedgersRateLimitToTheNode(t *testing.T) {
 	n := newTestNode(t, historytest.NewNetwork(t))
 	limited := &rateLimitedLedger{Ledger: n.ledger}
 	n.options.Ledger = limited
@@ -119,9 +120,9 @@ func TestRelayLeavesTheLedgersRateLimitToTheNode(t *testing.T) {
 			t.Fatal(err)
 		}
 		for range 30 {
-			_, err := server.getLedgerAccount(t.Context(), new(AddressInput))
+			_, err := server.getLedgerAccount(t.Context(), new(ledgerAccountInput))
 			require.Equal(t, true, hasCode(err, api.CodeOverloaded))
-			time.Sleep(relayPause / 10)
+			time.Sleep(proxyPause / 10)
 		}
 	})
 	require.Equal(t, 3, limited.callCount.Load())

@@ -1,0 +1,63 @@
+package forwarder
+
+import (
+	"errors"
+	"time"
+)
+
+const (
+	// memoryBytesMax bounds the held transactions: about 200,000 orders.
+	memoryBytesMax = 256 << 20
+	// A client may hold up to the unused memory divided by one of these. So n clients take at most n/(n+8) of the
+	// memory with orders, and a client that holds little always has room.
+	deferrableShareDivisor = 8
+	urgentShareDivisor     = 4
+	// Once a lane has waited fairShareDelay to be sent, clients that hold more than twice the mean are refused.
+	// From queueDelayMax on, the others may send only urgent transactions.
+	fairShareDelay = 250 * time.Millisecond
+	queueDelayMax  = 750 * time.Millisecond
+)
+
+// The causes for which Submit refuses a request. The same request may succeed later or on another node.
+var (
+	ErrClientShare = errors.New("the client has too many transactions that are not final")
+	ErrQueueDelay  = errors.New("transactions arrive faster than the ledger admits them")
+	ErrLaneOverdue = errors.New("two blocks have omitted an earlier transaction of the lane")
+)
+
+// checkCapacity returns an error unless the pool has room for the transactions that a request adds.
+func (p *pool) checkCapacity(clientKey string, added []*Transaction, isUrgent bool) error {
+	if len(added) == 0 {
+		return nil
+	}
+	heldBytes, addedBytes, shareDivisor := p.clientBytes[clientKey], 0, deferrableShareDivisor
+	for _, transaction := range added {
+		addedBytes += transaction.getMemoryBytes()
+	}
+	if isUrgent {
+		shareDivisor = urgentShareDivisor
+	}
+	// The delay does not grow while the ledger is silent, so an election is a wait and not an overload.
+	delay := p.queue.getDelay(p.lastAnswerTime)
+	// Only the first is checked, because a request may start with the transaction that unblocks its lane.
+	overdueSequence, isOverdue := p.overdueSequences[added[0].getLaneKey()]
+	switch {
+	case heldBytes+addedBytes > (memoryBytesMax-p.memoryBytes)/shareDivisor:
+		return ErrClientShare
+	case delay >= fairShareDelay && heldBytes*len(p.clientBytes) > 2*p.memoryBytes && (!isUrgent || p.isUrgentQueueDelayed()):
+		return ErrQueueDelay
+	case isUrgent:
+		return nil
+	case delay >= queueDelayMax:
+		return ErrQueueDelay
+	case isOverdue && added[0].getSlot().sequence > overdueSequence:
+		return ErrLaneOverdue
+	default:
+		return nil
+	}
+}
+
+func (p *pool) isUrgentQueueDelayed() bool {
+	oldest := p.queue.urgentLanes.Front()
+	return oldest != nil && p.lastAnswerTime.Sub(oldest.Value.(*lane).readyTime) >= fairShareDelay
+}

@@ -1,0 +1,199 @@
+package forwarder
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+)
+
+// Ledger is what a Forwarder needs from the base ledger.
+type Ledger interface {
+	SubmitTransactions(ctx context.Context, transactions ...*ledger.SignedTransaction) ([]ledger.SubmitResult, error)
+	GetTransactionStatus(ctx context.Context, id ledger.Hash) (ledgerapi.TransactionStatus, error)
+}
+
+// Options configures a Forwarder. Its functions are called under the Forwarder's lock.
+type Options struct {
+	ChainID ledger.ChainID
+	Ledger  Ledger
+	// FindHeight returns the height of the node's recent block that includes a transaction, or 0.
+	FindHeight func(id ledger.Hash) uint64
+	// HandleChange is called after the State of a transaction has changed.
+	HandleChange func(id ledger.Hash)
+	Logger       *slog.Logger
+}
+
+// Forwarder delivers transactions. It is safe for concurrent use.
+type Forwarder struct {
+	options Options
+	// queued wakes sendBatches, and consumed wakes confirmEntries.
+	queued, consumed wait.Signal
+
+	mutex sync.Mutex
+	pool  *pool
+}
+
+// New returns a Forwarder. It sends nothing until Run.
+func New(options Options) *Forwarder {
+	return &Forwarder{
+		options: options, queued: wait.NewSignal(), consumed: wait.NewSignal(), pool: newPool(options.FindHeight, options.HandleChange),
+	}
+}
+
+// Request is the transactions of one call by a client, in order.
+type Request struct {
+	ClientKey    string
+	Transactions []*Transaction
+	// WaitsForMempool makes the Forwarder retry while the mempool is full, instead of reporting that refusal.
+	WaitsForMempool bool
+	// ReplacesHeld sends even the transactions that the Forwarder holds. A node that does not apply the current
+	// blocks sets it, because it does not know what became of them.
+	ReplacesHeld bool
+}
+
+// IsUrgent reports whether the last transaction is urgent. The others may be its predecessors.
+func (r Request) IsUrgent() bool { return r.Transactions[len(r.Transactions)-1].IsUrgent }
+
+// Receipt refers to one submitted transaction, also after the Forwarder has dropped it.
+type Receipt struct {
+	forwarder *Forwarder
+	entry     *entry
+	// stageAtSubmission is the stage in which Submit left the entry.
+	stageAtSubmission api.Stage
+}
+
+// GetTransaction returns the transaction.
+func (r Receipt) GetTransaction() *Transaction { return r.entry.Transaction }
+
+// GetState returns the current state of the transaction.
+func (r Receipt) GetState() State {
+	r.forwarder.mutex.Lock()
+	defer r.forwarder.mutex.Unlock()
+	return r.entry.State
+}
+
+// GetResult returns the ledger's answer to this submission, or one with an empty Code if there is none yet.
+// For a transaction that the node already knew, it returns what the ledger would have answered.
+func (r Receipt) GetResult() ledger.SubmitResult {
+	switch state, id := r.GetState(), r.entry.ID; {
+	case r.stageAtSubmission == api.StageMempool:
+		return ledger.SubmitResult{ID: id, Code: ledger.SubmitAlreadyPending}
+	case r.stageAtSubmission == api.StageIncluded:
+		return ledger.SubmitResult{ID: id, Code: ledger.SubmitSequenceConsumed, Message: "a block includes this transaction"}
+	case state.Stage == api.StageIncluded && state.Result.Code == "":
+		return ledger.SubmitResult{ID: id, Code: ledger.SubmitAccepted} // The block arrived before the answer.
+	default:
+		return state.Result
+	}
+}
+
+// Submit verifies the signatures of a request's transactions, queues those that it does not hold yet, and returns a
+// receipt for each. After an error, which says why there is no room, it has queued none.
+func (f *Forwarder) Submit(request Request) ([]Receipt, error) {
+	receipts := make([]Receipt, len(request.Transactions))
+	for index, transaction := range request.Transactions {
+		if f.IsHeld(transaction) {
+			continue
+		}
+		if refusal := transaction.verifySignatures(f.options.ChainID); refusal.Code != "" {
+			receipts[index].entry = &entry{Transaction: transaction, State: State{Stage: api.StageRefused, Result: refusal}}
+		}
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	var added []*Transaction
+	for index, transaction := range request.Transactions {
+		if receipts[index].entry == nil && f.pool.entries[transaction.digest] == nil {
+			added = append(added, transaction)
+		}
+	}
+	if err := f.pool.checkCapacity(request.ClientKey, added, request.IsUrgent()); err != nil {
+		return nil, err
+	}
+	for index, transaction := range request.Transactions {
+		held := receipts[index].entry
+		if held == nil {
+			if replaced := f.pool.entries[transaction.digest]; replaced != nil && request.ReplacesHeld && !replaced.isBusy {
+				f.pool.removeEntry(replaced)
+			}
+			held = f.pool.addEntry(transaction, request.ClientKey, time.Now())
+			held.isRetried = held.isRetried || request.WaitsForMempool
+		}
+		receipts[index] = Receipt{forwarder: f, entry: held, stageAtSubmission: held.Stage}
+	}
+	f.queued.Send()
+	return receipts, nil
+}
+
+// IsHeld reports whether the Forwarder has exactly this transaction, signatures included.
+func (f *Forwarder) IsHeld(transaction *Transaction) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.pool.entries[transaction.digest] != nil
+}
+
+// FindState returns the state of the transaction with that id, whichever client submitted it.
+func (f *Forwarder) FindState(id ledger.Hash) State {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.pool.findState(id)
+}
+
+// AdvancePendingSequences moves account.PendingSequences past the consecutive transactions that the ledger
+// has admitted from this Forwarder.
+func (f *Forwarder) AdvancePendingSequences(account *ledger.Account) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for lane, sequence := range account.PendingSequences {
+		account.PendingSequences[lane] = f.pool.findFreeSequence(slot{account.Address, uint8(lane), sequence})
+	}
+}
+
+// HandleBlock must follow each new head, once Options.FindHeight reflects it.
+func (f *Forwarder) HandleBlock(height uint64) {
+	f.updatePool(func(now time.Time) { f.pool.handleBlock(height, now) })
+}
+
+// HandleLedgerConnect must follow each new connection to the ledger's block stream. The ledger ends its streams
+// whenever it may have lost its mempool.
+func (f *Forwarder) HandleLedgerConnect() { f.updatePool(f.pool.resubmitAll) }
+
+func (f *Forwarder) updatePool(update func(now time.Time)) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	update(time.Now())
+	f.queued.Send()
+	if len(f.pool.unconfirmed) > 0 {
+		f.consumed.Send()
+	}
+}
+
+// Stats describes the load on a Forwarder.
+type Stats struct {
+	HeldCount, QueuedCount, MemoryBytes int
+	ResubmissionCount                   uint64
+	// QueueDelay is for how long the oldest lane has been ready to be sent.
+	QueueDelay time.Duration
+	// LedgerSilence is for how long the ledger has left every batch unanswered.
+	LedgerSilence time.Duration
+}
+
+// GetStats returns the current load.
+func (f *Forwarder) GetStats() Stats {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	stats := Stats{
+		HeldCount: len(f.pool.entries), QueuedCount: f.pool.queue.entryCount, MemoryBytes: f.pool.memoryBytes,
+		ResubmissionCount: f.pool.resubmissionCount, QueueDelay: f.pool.queue.getDelay(time.Now()),
+	}
+	if !f.pool.silenceStartTime.IsZero() {
+		stats.LedgerSilence = time.Since(f.pool.silenceStartTime)
+	}
+	return stats
+}

@@ -1,0 +1,109 @@
+package forwarder
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/kaldera-market/kaldera/internal/util/wait"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+)
+
+const (
+	// batchInterval is the least time between two batches. A transaction that finds the Forwarder idle is sent at once.
+	batchInterval        = 20 * time.Millisecond
+	batchTransactionsMax = 1024
+	batchBytesMax        = 128 << 10
+	// inFlightBytesMax carries 12,000 orders a second over a round trip of 220 ms. A larger window would move the
+	// queue to the ledger, where urgent transactions cannot pass it.
+	inFlightBytesMax   = 512 << 10
+	inFlightBatchesMax = 16
+	statusQueriesMax   = 16
+	// failureDelay is how long the entries of a failed batch wait. They keep their part of the window meanwhile.
+	failureDelay   = 200 * time.Millisecond
+	callTimeout    = 5 * time.Second
+	expiryInterval = time.Minute
+)
+
+// Run calls the ledger until ctx ends.
+func (f *Forwarder) Run(ctx context.Context) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(func() { f.sendBatches(ctx) })
+	group.Go(func() { f.confirmEntries(ctx) })
+	for wait.Sleep(ctx, expiryInterval) {
+		f.updatePool(f.pool.removeExpired)
+	}
+}
+
+func (f *Forwarder) sendBatches(ctx context.Context) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	window, failureWarning := semaphore.NewWeighted(inFlightBytesMax), rate.Sometimes{Interval: time.Minute}
+	// The batch is chosen only once the window has room, so that it has the urgent entries that arrived meanwhile.
+	for f.queued.Receive(ctx) && window.Acquire(ctx, batchBytesMax) == nil {
+		f.mutex.Lock()
+		taken := f.pool.takeBatch(batchTransactionsMax, batchBytesMax, time.Now())
+		f.mutex.Unlock()
+		if taken == nil {
+			window.Release(batchBytesMax)
+			continue
+		}
+		windowBytes := int64(min(max(taken.encodedBytes, inFlightBytesMax/inFlightBatchesMax), batchBytesMax))
+		window.Release(batchBytesMax - windowBytes)
+		calls.Go(func() {
+			defer window.Release(windowBytes)
+			results, err := f.submitBatch(ctx, taken)
+			if err != nil && wait.Sleep(ctx, failureDelay) {
+				failureWarning.Do(func() { f.options.Logger.Warn("forwarding transactions to the ledger failed; retrying", "error", err) })
+			}
+			f.updatePool(func(now time.Time) { f.pool.recordResults(taken, results, now) })
+		})
+		wait.Sleep(ctx, batchInterval)
+		f.queued.Send()
+	}
+}
+
+func (f *Forwarder) submitBatch(ctx context.Context, taken *batch) ([]ledger.SubmitResult, error) {
+	transactions := make([]*ledger.SignedTransaction, len(taken.entries))
+	for index, submitted := range taken.entries {
+		transactions[index] = submitted.Signed
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	results, err := f.options.Ledger.SubmitTransactions(ctx, transactions...)
+	if err != nil {
+		return nil, err
+	}
+	return results, nil
+}
+
+// confirmEntries asks the ledger about each entry that it refused for a consumed sequence number, since that is
+// also its answer to a transaction that it has included.
+func (f *Forwarder) confirmEntries(ctx context.Context) {
+	var queries errgroup.Group
+	queries.SetLimit(statusQueriesMax)
+	for f.consumed.Receive(ctx) {
+		var queried *entry
+		f.updatePool(func(time.Time) { queried = f.pool.takeUnconfirmed() })
+		if queried == nil {
+			continue
+		}
+		queries.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, callTimeout)
+			defer cancel()
+			status, err := f.options.Ledger.GetTransactionStatus(ctx, queried.ID)
+			if err != nil {
+				status = ledgerapi.TransactionStatus{}
+			}
+			f.updatePool(func(time.Time) { f.pool.recordStatus(queried, status) })
+			return nil
+		})
+	}
+	_ = queries.Wait() // No query returns an error.
+}

@@ -1,0 +1,174 @@
+package forwarder
+
+import (
+	"time"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+// State is what the node knows about the delivery of one transaction.
+type State struct {
+	// Stage is unknown, queued, mempool, included or refused.
+	Stage api.Stage
+	// Result is the ledger's last answer. Its Code is empty before the first.
+	Result ledger.SubmitResult
+	// IncludedHeight is set in stage included. The block may be one that the node has yet to apply.
+	IncludedHeight uint64
+}
+
+// entry is a transaction that the pool holds or has held.
+type entry struct {
+	*Transaction
+	State
+	clientKey    string
+	admittedTime time.Time
+	// isHeld is set while the entry is in pool.entries.
+	isHeld bool
+	// isBusy is set while the entry is in the queue, in a batch, or in a status query.
+	isBusy bool
+	// unconfirmedResult is the refusal that a status query is checking.
+	unconfirmedResult ledger.SubmitResult
+	// isRetried is unset while a refusal must be the ledger's last word, because the client receives it as such.
+	isRetried bool
+	// wasAdmitted is set once a mempool or a block has held the id, and isAuthentic once the ledger has
+	// accepted these very signatures.
+	wasAdmitted, isAuthentic bool
+	// waitedBlocks counts the blocks that have omitted the entry. It is submitted again at retryWaitedBlocks.
+	waitedBlocks, retryWaitedBlocks int
+	// refusedBlocks counts the blocks since the ledger began to refuse the entry.
+	refusedBlocks int
+}
+
+// pool is the state of a Forwarder. It is not safe for concurrent use.
+type pool struct {
+	// findHeight returns the height of the node's recent block that includes a transaction, or 0.
+	findHeight func(ledger.Hash) uint64
+	// handleChange is called after the State of a transaction has changed.
+	handleChange func(ledger.Hash)
+
+	// entries is indexed by Transaction.digest.
+	entries map[ledger.Hash]*entry
+	// entriesByID holds, of the entries with one id, the one that has come furthest.
+	entriesByID map[ledger.Hash]*entry
+	// refusals holds by id the refusals of authentic entries since the last block, and in the block before.
+	refusals [2]map[ledger.Hash]State
+	// admittedSlots counts the held entries that have wasAdmitted set.
+	admittedSlots map[slot]int
+	// overdueSequences holds the lowest sequence number of each lane that blocks have omitted for lack of space.
+	overdueSequences map[laneKey]uint64
+	memoryBytes      int
+	clientBytes      map[string]int
+
+	queue queue
+	// unconfirmed holds the entries whose sequence number is consumed, perhaps by themselves.
+	unconfirmed []*entry
+	// lastAnswerTime is when the ledger last answered a batch. silenceStartTime is when the first batch after
+	// that was sent, or zero.
+	lastAnswerTime, silenceStartTime time.Time
+	// connectionCount counts the calls of resubmitAll.
+	connectionCount   int
+	headHeight        uint64
+	resubmissionCount uint64
+}
+
+func newPool(findHeight func(ledger.Hash) uint64, handleChange func(ledger.Hash)) *pool {
+	return &pool{
+		findHeight: findHeight, handleChange: handleChange,
+		entries: make(map[ledger.Hash]*entry), entriesByID: make(map[ledger.Hash]*entry),
+		refusals:      [2]map[ledger.Hash]State{{}, {}},
+		admittedSlots: make(map[slot]int), overdueSequences: make(map[laneKey]uint64), clientBytes: make(map[string]int),
+		queue: queue{lanes: make(map[laneKey]*lane)},
+	}
+}
+
+// addEntry returns the entry of a transaction with valid signatures, which it creates unless the pool holds one.
+func (p *pool) addEntry(transaction *Transaction, clientKey string, now time.Time) *entry {
+	if held := p.entries[transaction.digest]; held != nil {
+		return held
+	}
+	added := &entry{Transaction: transaction, State: State{Stage: api.StageQueued}, clientKey: clientKey, admittedTime: now, isHeld: true}
+	p.entries[added.digest] = added
+	if p.entriesByID[added.ID] == nil {
+		p.entriesByID[added.ID] = added
+	}
+	p.memoryBytes += added.getMemoryBytes()
+	p.clientBytes[clientKey] += added.getMemoryBytes()
+	if height := p.findHeight(added.ID); height != 0 {
+		p.markIncluded(added, height)
+	} else {
+		p.queueEntry(added, now)
+	}
+	return added
+}
+
+func (p *pool) removeEntry(removed *entry) {
+	removed.isHeld = false
+	delete(p.entries, removed.digest)
+	if p.entriesByID[removed.ID] == removed {
+		delete(p.entriesByID, removed.ID)
+	}
+	if removed.wasAdmitted {
+		subtractCount(p.admittedSlots, removed.getSlot(), 1)
+	}
+	p.memoryBytes -= removed.getMemoryBytes()
+	subtractCount(p.clientBytes, removed.clientKey, removed.getMemoryBytes())
+}
+
+func subtractCount[K comparable](counts map[K]int, key K, amount int) {
+	counts[key] -= amount
+	if counts[key] == 0 {
+		delete(counts, key)
+	}
+}
+
+// isUnresolved reports whether the pool still has to get e into a block.
+func (e *entry) isUnresolved() bool { return e.isHeld && e.Stage != api.StageIncluded }
+
+func (p *pool) queueEntry(queued *entry, now time.Time) {
+	if queued.isBusy || !queued.isUnresolved() {
+		return
+	}
+	if queued.Result.Code != "" {
+		p.resubmissionCount++
+	}
+	queued.isBusy = true
+	p.queue.pushEntry(queued, now)
+}
+
+func (p *pool) setState(changed *entry, state State) {
+	if !changed.wasAdmitted && (state.Stage == api.StageMempool || state.Stage == api.StageIncluded) {
+		changed.wasAdmitted = true
+		p.admittedSlots[changed.getSlot()]++
+	}
+	if changed.State != state {
+		changed.State = state
+		p.handleChange(changed.ID)
+	}
+}
+
+func (p *pool) markIncluded(included *entry, height uint64) {
+	included.waitedBlocks, included.retryWaitedBlocks, included.refusedBlocks = 0, 0, 0
+	p.setState(included, State{Stage: api.StageIncluded, Result: included.Result, IncludedHeight: height})
+}
+
+// findState returns the state of the transaction with that id. The refusal of a forgery says nothing about it.
+func (p *pool) findState(id ledger.Hash) State {
+	if held := p.entriesByID[id]; held != nil {
+		return held.State
+	}
+	for _, refusals := range p.refusals {
+		if refused, found := refusals[id]; found {
+			return refused
+		}
+	}
+	return State{Stage: api.StageUnknown}
+}
+
+// findFreeSequence returns the first sequence number from next on that no admitted entry has.
+func (p *pool) findFreeSequence(next slot) uint64 {
+	for p.admittedSlots[next] > 0 {
+		next.sequence++
+	}
+	return next.sequence
+}

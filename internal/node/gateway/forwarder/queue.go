@@ -1,0 +1,119 @@
+package forwarder
+
+import (
+	"cmp"
+	"container/list"
+	"slices"
+	"time"
+)
+
+// lane is the entries of one laneKey that wait to be sent.
+type lane struct {
+	key laneKey
+	// waiting is in ascending order of sequence numbers.
+	waiting     []*entry
+	urgentCount int
+	// isInFlight holds the lane back until the ledger has answered, because concurrent batches can arrive in any order.
+	isInFlight bool
+	// position is the lane's element of readyList. Both are nil while it is in flight.
+	position  *list.Element
+	readyList *list.List
+	readyTime time.Time
+}
+
+// batch is the entries of one call to the ledger.
+type batch struct {
+	entries      []*entry
+	lanes        []*lane
+	encodedBytes int
+	// connectionCount is that of the pool when the batch was taken.
+	connectionCount int
+}
+
+// queue orders the lanes: first those with an urgent entry, which promotes its predecessors, and then by arrival.
+type queue struct {
+	lanes                        map[laneKey]*lane
+	urgentLanes, deferrableLanes list.List
+	entryCount                   int
+}
+
+func (q *queue) pushEntry(added *entry, now time.Time) {
+	key := added.getLaneKey()
+	target := q.lanes[key]
+	if target == nil {
+		target = &lane{key: key}
+		q.lanes[key] = target
+	}
+	// Among equal sequence numbers the first to arrive stays first, as it would at the ledger.
+	index, _ := slices.BinarySearchFunc(target.waiting, added, func(waiting, added *entry) int {
+		return cmp.Or(cmp.Compare(waiting.getSlot().sequence, added.getSlot().sequence), -1)
+	})
+	target.waiting = slices.Insert(target.waiting, index, added)
+	if added.IsUrgent {
+		target.urgentCount++
+	}
+	q.entryCount++
+	q.scheduleLane(target, now)
+}
+
+func (q *queue) scheduleLane(target *lane, now time.Time) {
+	readyList := &q.deferrableLanes
+	if target.urgentCount > 0 {
+		readyList = &q.urgentLanes
+	}
+	if target.isInFlight || target.readyList == readyList {
+		return
+	}
+	if target.readyList != nil {
+		target.readyList.Remove(target.position)
+	}
+	target.position, target.readyList, target.readyTime = readyList.PushBack(target), readyList, now
+}
+
+// takeBatch removes entries until it has countMax or at least bytesMax. It returns nil if no lane is ready.
+func (q *queue) takeBatch(countMax, bytesMax int) *batch {
+	taken := new(batch)
+	hasRoom := func() bool { return len(taken.entries) < countMax && taken.encodedBytes < bytesMax }
+	for _, readyList := range []*list.List{&q.urgentLanes, &q.deferrableLanes} {
+		for readyList.Len() > 0 && hasRoom() {
+			source := readyList.Remove(readyList.Front()).(*lane)
+			source.position, source.readyList, source.isInFlight = nil, nil, true
+			taken.lanes = append(taken.lanes, source)
+			for ; len(source.waiting) > 0 && hasRoom(); source.waiting = source.waiting[1:] {
+				first := source.waiting[0]
+				taken.entries = append(taken.entries, first)
+				taken.encodedBytes += first.encodedBytes
+				if first.IsUrgent {
+					source.urgentCount--
+				}
+			}
+		}
+	}
+	q.entryCount -= len(taken.entries)
+	if len(taken.entries) == 0 {
+		return nil
+	}
+	return taken
+}
+
+// releaseLanes makes the lanes of a finished batch ready again.
+func (q *queue) releaseLanes(finished *batch, now time.Time) {
+	for _, released := range finished.lanes {
+		released.isInFlight = false
+		if len(released.waiting) == 0 {
+			delete(q.lanes, released.key)
+		} else {
+			q.scheduleLane(released, now)
+		}
+	}
+}
+
+// getDelay returns for how long the oldest ready lane had waited at the given time.
+func (q *queue) getDelay(at time.Time) (delay time.Duration) {
+	for _, oldest := range []*list.Element{q.urgentLanes.Front(), q.deferrableLanes.Front()} {
+		if oldest != nil {
+			delay = max(delay, at.Sub(oldest.Value.(*lane).readyTime))
+		}
+	}
+	return delay
+}

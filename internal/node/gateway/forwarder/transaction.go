@@ -1,0 +1,100 @@
+package forwarder
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// The memory of a held transaction, besides its encoding.
+const (
+	entryOverheadBytes     = 768
+	operationOverheadBytes = 128
+)
+
+// Transaction is a decoded submission. It is immutable.
+type Transaction struct {
+	ID     ledger.Hash
+	Signed *ledger.SignedTransaction
+	// IsUrgent is set if the transaction only cancels, withdraws or fills a sequence number.
+	IsUrgent bool
+	// digest covers the signatures too.
+	digest       ledger.Hash
+	encodedBytes int
+}
+
+// DecodeTransaction decodes the result of ledger.SignedTransaction.Encode, which it keeps.
+func DecodeTransaction(encoded []byte) (*Transaction, error) {
+	signed, err := ledger.DecodeSignedTransaction(encoded)
+	if err != nil {
+		return nil, err
+	}
+	return &Transaction{
+		ID: signed.ComputeID(), Signed: signed, IsUrgent: !slices.ContainsFunc(signed.Transaction.Operations, isDeferrable),
+		digest: sha256.Sum256(encoded), encodedBytes: len(encoded),
+	}, nil
+}
+
+// isDeferrable reports whether a trader's risk stays the same while operation is refused.
+func isDeferrable(operation ledger.Operation) bool {
+	decoded, _ := protocol.DecodeOperation(operation.Data)
+	if delegated, isDelegated := decoded.(protocol.Delegated); isDelegated {
+		decoded = delegated.Operation
+	}
+	switch decoded.(type) {
+	case protocol.CancelOrder, protocol.CancelAll, protocol.ScheduleCancelAll, protocol.RevokeTradeKey, protocol.Withdraw, protocol.NoOp:
+		return false
+	default:
+		return true
+	}
+}
+
+func (t *Transaction) getMemoryBytes() int {
+	return entryOverheadBytes + 2*t.encodedBytes + operationOverheadBytes*len(t.Signed.Transaction.Operations)
+}
+
+// verifySignatures returns the refusal that the ledger would give whatever its state, or the zero value.
+// One invalid signature would make the ledger's leader verify its whole batch a second time.
+func (t *Transaction) verifySignatures(chainID ledger.ChainID) ledger.SubmitResult {
+	refuse := func(code ledger.SubmitCode, format string, arguments ...any) ledger.SubmitResult {
+		return ledger.SubmitResult{ID: t.ID, Code: code, Message: fmt.Sprintf(format, arguments...)}
+	}
+	if t.Signed.ChainID != chainID {
+		return refuse(ledger.SubmitWrongChain, "transaction is for chain %q, expected %q", t.Signed.ChainID, chainID)
+	}
+	if len(t.Signed.Signatures) == 0 {
+		return refuse(ledger.SubmitUnauthorized, "transaction has no signatures")
+	}
+	for _, signature := range t.Signed.Signatures {
+		if !signature.Key.Verify(t.ID, signature.Signature) {
+			return refuse(ledger.SubmitUnauthorized, "signature of key %s is invalid", signature.Key)
+		}
+	}
+	return ledger.SubmitResult{}
+}
+
+// slot is a position that at most one transaction can take on the ledger.
+type slot struct {
+	sender   ledger.Address
+	lane     uint8
+	sequence uint64
+}
+
+func (t *Transaction) getSlot() slot {
+	return slot{t.Signed.Transaction.Sender, t.Signed.Transaction.Lane, t.Signed.Transaction.Sequence}
+}
+
+// laneKey identifies the transactions that one key signed for one lane of an account.
+type laneKey struct {
+	sender ledger.Address
+	lane   uint8
+	signer ledger.PublicKey
+}
+
+// getLaneKey requires that verifySignatures has accepted t.
+func (t *Transaction) getLaneKey() laneKey {
+	return laneKey{t.Signed.Transaction.Sender, t.Signed.Transaction.Lane, t.Signed.Signatures[0].Key}
+}

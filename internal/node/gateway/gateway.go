@@ -1,0 +1,101 @@
+package gateway
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kaldera-market/kaldera/internal/node/gateway/accounts"
+	"github.com/kaldera-market/kaldera/internal/node/gateway/forwarder"
+	"github.com/kaldera-market/kaldera/internal/node/gateway/outcomes"
+	"github.com/kaldera-market/kaldera/internal/node/history"
+	"github.com/kaldera-market/kaldera/internal/util/backoff"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// The delay after a download of the ledger's accounts that failed, or that the node's chain does not connect to.
+const (
+	loadDelayMin = time.Second
+	loadDelayMax = time.Minute
+)
+
+// Ledger is what a Gateway needs from the base ledger.
+type Ledger interface {
+	forwarder.Ledger
+	GetAccountTable(ctx context.Context) (*ledgerapi.AccountTable, error)
+}
+
+// Gateway connects the parts. It is safe for concurrent use.
+type Gateway struct {
+	Forwarder *forwarder.Forwarder
+	Outcomes  *outcomes.Index
+	Accounts  accounts.Table
+	Watchers  Watchers
+
+	ledger   Ledger
+	logger   *slog.Logger
+	isActive atomic.Bool
+	// unloaded wakes loadAccounts.
+	unloaded wait.Signal
+}
+
+// New returns a Gateway that ignores blocks until Activate.
+func New(genesis *protocol.Genesis, base Ledger, logger *slog.Logger) *Gateway {
+	g := &Gateway{Outcomes: outcomes.NewIndex(genesis), ledger: base, logger: logger, unloaded: wait.NewSignal()}
+	g.Forwarder = forwarder.New(forwarder.Options{
+		ChainID: genesis.ChainID, Ledger: base, FindHeight: g.Outcomes.FindHeight, HandleChange: g.Watchers.wakeOne, Logger: logger,
+	})
+	return g
+}
+
+// Activate must precede the first use of a part. Until then a signer without clients spends nothing on them.
+func (g *Gateway) Activate() {
+	if !g.isActive.Load() && !g.isActive.Swap(true) {
+		g.unloaded.Send()
+	}
+}
+
+// AddBlock must follow each block that the node applies, in order. Forks, gaps and repeats are all allowed.
+func (g *Gateway) AddBlock(extraction history.Extraction) {
+	if !g.isActive.Load() {
+		return
+	}
+	// The accounts come first, so that a client which sees an outcome also reads its effect on the wallet.
+	g.Accounts.AddBlock(extraction.GetSource(), extraction.Block.BlockHash)
+	changedIDs, isContinuous := g.Outcomes.AddBlock(extraction)
+	g.Forwarder.HandleBlock(extraction.Block.Height)
+	if isContinuous {
+		g.Watchers.wakeEach(changedIDs)
+	} else {
+		g.Watchers.wakeAll()
+	}
+	if !g.Accounts.IsLoaded() {
+		g.unloaded.Send()
+	}
+}
+
+// Run calls the ledger until ctx ends.
+func (g *Gateway) Run(ctx context.Context) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(func() { g.loadAccounts(ctx) })
+	g.Forwarder.Run(ctx)
+}
+
+func (g *Gateway) loadAccounts(ctx context.Context) {
+	for g.unloaded.Receive(ctx) {
+		for delay := time.Duration(0); !g.Accounts.IsLoaded() && wait.Sleep(ctx, delay); {
+			table, err := g.ledger.GetAccountTable(ctx)
+			if err == nil {
+				g.Accounts.Load(table)
+			} else if delay == 0 && ctx.Err() == nil {
+				g.logger.Warn("loading the ledger's accounts failed; each wallet read asks the ledger meanwhile", "error", err)
+			}
+			delay = backoff.ComputeNext(delay, loadDelayMin, loadDelayMax)
+		}
+	}
+}

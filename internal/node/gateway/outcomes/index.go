@@ -1,0 +1,198 @@
+package outcomes
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/kaldera-market/kaldera/internal/node/history"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// Bounds on an Index. What it lacks, the history store has.
+const (
+	// blocksMin keeps a block until two blocks after it became final.
+	blocksMin  = ledger.FinalityDepth + 2
+	blocksMax  = 32
+	recordsMax = 200_000
+	// retainedOperationsMax bounds the operations of the transactions that wait for a payment.
+	retainedOperationsMax = 1 << 17
+)
+
+// Index holds the outcomes. It is safe for concurrent use.
+type Index struct {
+	genesis *protocol.Genesis
+
+	mutex       sync.RWMutex
+	finalHeight uint64
+	// blocks ends with the head, and each is the parent of the next.
+	blocks []*block
+	// retained holds the transactions that queued a payout, until all of their payments have left blocks.
+	retained               map[ledger.Hash]*retainedOutcome
+	retainedOperationCount int
+	// causes holds, for each payout of a retained transaction, the operations that queued it. A limit refund
+	// can have several.
+	causes map[protocol.PayoutID][]cause
+}
+
+type retainedOutcome struct {
+	Outcome
+	id ledger.Hash
+	// causeCount counts its entries in Index.causes.
+	causeCount int
+}
+
+type cause struct {
+	outcome     *retainedOutcome
+	effectIndex int
+}
+
+// NewIndex returns an empty index.
+func NewIndex(genesis *protocol.Genesis) *Index {
+	return &Index{genesis: genesis, retained: make(map[ledger.Hash]*retainedOutcome), causes: make(map[protocol.PayoutID][]cause)}
+}
+
+// Find returns the outcome of the transaction with that id.
+func (x *Index) Find(id ledger.Hash) (outcome Outcome, found bool) {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	if retained := x.retained[id]; retained != nil {
+		outcome = Outcome{Transaction: retained.Transaction, Effects: slices.Clone(retained.Effects)}
+	} else {
+		including, transaction := x.findInBlocks(id)
+		// The payments of a transaction that exceeded retainedOperationsMax are not tracked.
+		if including == nil || including.hasQueuedPayout(x.genesis, transaction) {
+			return Outcome{}, false
+		}
+		outcome = including.buildOutcome(x.genesis, transaction)
+	}
+	outcome.Head, outcome.FinalHeight = x.blocks[len(x.blocks)-1].Block.Checkpoint, x.finalHeight
+	return outcome, true
+}
+
+// FindHeight returns the height of the block that includes the transaction with that id, or 0.
+func (x *Index) FindHeight(id ledger.Hash) uint64 {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	if retained := x.retained[id]; retained != nil {
+		return retained.Height
+	}
+	if including, _ := x.findInBlocks(id); including != nil {
+		return including.Block.Height
+	}
+	return 0
+}
+
+// GetFinalHeight returns the height up to which no later result of FindHeight can change.
+func (x *Index) GetFinalHeight() uint64 {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	return x.finalHeight
+}
+
+func (x *Index) findInBlocks(id ledger.Hash) (*block, *history.Transaction) {
+	for _, candidate := range slices.Backward(x.blocks) {
+		if index, found := candidate.indexes[id]; found {
+			return candidate, &candidate.transactions[index]
+		}
+	}
+	return nil, nil
+}
+
+// AddBlock makes a block the head, and returns the transactions whose outcome or finality may have changed.
+// If the index lacks the block's parent, it forgets everything else, and isContinuous is false.
+func (x *Index) AddBlock(extraction history.Extraction) (changedIDs []ledger.Hash, isContinuous bool) {
+	added := newBlock(extraction)
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	keptCount := 1 + slices.IndexFunc(x.blocks, func(kept *block) bool { return kept.Block.BlockHash == added.Parent })
+	if keptCount == 0 {
+		x.blocks, x.finalHeight, x.retainedOperationCount = nil, 0, 0
+		clear(x.retained)
+		clear(x.causes)
+	}
+	for _, replaced := range slices.Backward(x.blocks[keptCount:]) {
+		changedIDs = x.appendAffectedIDs(changedIDs, replaced)
+		x.setPayments(replaced, false)
+		x.forgetPayouts(replaced.Queued)
+	}
+	x.blocks = append(slices.Delete(x.blocks, keptCount, len(x.blocks)), added)
+	x.retainTransactions(added)
+	x.setPayments(added, true)
+	finalHeight := max(x.finalHeight, ledger.ComputeFinalHeight(added.Block.Height))
+	for _, candidate := range x.blocks {
+		if height := candidate.Block.Height; candidate == added || (x.finalHeight < height && height <= finalHeight) {
+			changedIDs = x.appendAffectedIDs(changedIDs, candidate)
+		}
+	}
+	x.finalHeight = finalHeight
+	x.trimBlocks()
+	return changedIDs, keptCount > 0
+}
+
+// appendAffectedIDs appends the transactions that b includes or pays.
+func (x *Index) appendAffectedIDs(ids []ledger.Hash, b *block) []ledger.Hash {
+	for index := range b.Paid {
+		for _, paid := range x.causes[b.Paid[index].ID] {
+			ids = append(ids, paid.outcome.id)
+		}
+	}
+	return append(ids, b.ids...)
+}
+
+func (x *Index) retainTransactions(b *block) {
+	for index := range b.transactions {
+		transaction := &b.transactions[index]
+		if x.retainedOperationCount+len(transaction.Operations) > retainedOperationsMax || !b.hasQueuedPayout(x.genesis, transaction) {
+			continue
+		}
+		retained := &retainedOutcome{Outcome: b.buildOutcome(x.genesis, transaction), id: b.ids[index]}
+		retained.detachFromBlock()
+		for effectIndex, effect := range retained.Effects {
+			if effect.Queued != nil {
+				x.causes[effect.Queued.ID] = append(x.causes[effect.Queued.ID], cause{retained, effectIndex})
+				retained.causeCount++
+			}
+		}
+		x.retained[retained.id] = retained
+		x.retainedOperationCount += len(retained.Operations)
+	}
+}
+
+func (x *Index) setPayments(b *block, isPaid bool) {
+	for index := range b.Paid {
+		var payment *history.Origin
+		if isPaid {
+			payment = new(b.Paid[index].Origin)
+		}
+		for _, paid := range x.causes[b.Paid[index].ID] {
+			paid.outcome.Effects[paid.effectIndex].Payment = payment
+		}
+	}
+}
+
+// forgetPayouts stops tracking payouts, and drops each transaction that has no other.
+func (x *Index) forgetPayouts(payouts []history.Payout) {
+	for index := range payouts {
+		for _, forgotten := range x.causes[payouts[index].ID] {
+			forgotten.outcome.causeCount--
+			if forgotten.outcome.causeCount == 0 {
+				delete(x.retained, forgotten.outcome.id)
+				x.retainedOperationCount -= len(forgotten.outcome.Operations)
+			}
+		}
+		delete(x.causes, payouts[index].ID)
+	}
+}
+
+func (x *Index) trimBlocks() {
+	recordCount := 0
+	for _, kept := range x.blocks {
+		recordCount += kept.recordCount
+	}
+	for len(x.blocks) > blocksMax || (len(x.blocks) > blocksMin && recordCount > recordsMax) {
+		recordCount -= x.blocks[0].recordCount
+		x.forgetPayouts(x.blocks[0].Paid)
+		x.blocks = slices.Delete(x.blocks, 0, 1)
+	}
+}

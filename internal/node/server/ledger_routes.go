@@ -1,0 +1,156 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/node/server/render"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+const ledgerTag = "Ledger"
+
+func (s *Server) registerLedgerRoutes() {
+	registerOperation(s, ledgerTag, s.getLedgerAccount,
+		operation{fromState, "GET /v1/ledger/accounts/{address}", "get-ledger-account", "Wallet balances and sequence numbers"})
+	registerOperation(s, ledgerTag, s.getLedgerTransaction,
+		operation{fromLedger, "GET /v1/ledger/transactions/{id}", "get-ledger-transaction", "Whether the ledger has a transaction"})
+	registerOperation(s, ledgerTag, s.requestFunds,
+		operation{fromLedger, "POST /v1/ledger/faucet", "request-funds", "Get coins on a development ledger"})
+}
+
+// getLedgerSettings is getLedgerDetails for callers that do not need the current head.
+func (s *Server) getLedgerSettings(ctx context.Context) (ledgerapi.Details, error) {
+	if cached := s.ledgerDetails.Load(); cached != nil {
+		return *cached, nil
+	}
+	// Thousands of clients may ask a node that has just started.
+	details, err, _ := s.ledgerDetailsCall.Do("", func() (any, error) { return s.getLedgerDetails(context.WithoutCancel(ctx)) })
+	return details.(ledgerapi.Details), err
+}
+
+func (s *Server) getLedgerDetails(ctx context.Context) (ledgerapi.Details, error) {
+	details, err := callLedger(ctx, s.ledgerProxy, func() (ledgerapi.Details, error) { return s.options.Ledger.GetDetails(ctx) })
+	if err == nil {
+		s.ledgerDetails.Store(&details)
+	}
+	return details, err
+}
+
+type ledgerAccountInput struct {
+	HeightInput
+	AddressInput
+	Fresh bool `query:"fresh" doc:"Ask the ledger, which also knows the transactions that other nodes forwarded."`
+}
+
+func (i *ledgerAccountInput) getExtraCost() int {
+	if i.Fresh {
+		return costLedger - costState
+	}
+	return 0
+}
+
+func (s *Server) getLedgerAccount(ctx context.Context, input *ledgerAccountInput) (api.LedgerAccount, error) {
+	account, err := s.readLedgerAccount(ctx, input)
+	if err != nil {
+		return api.LedgerAccount{}, err
+	}
+	if account.Height < input.MinHeight {
+		return api.LedgerAccount{}, newBehindError(account.Height, input.MinHeight)
+	}
+	s.gateway.Forwarder.AdvancePendingSequences(&account)
+	rendered := api.LedgerAccount{
+		Address: input.Address, Height: account.Height, Exists: account.Exists, Balances: make(map[string]string),
+		Sequences: account.Sequences, PendingSequences: account.PendingSequences, AuthorityVersion: account.AuthorityVersion,
+	}
+	for _, asset := range s.options.Genesis.Assets {
+		if asset.IsCoin {
+			rendered.Balances[asset.Symbol] = protocol.FormatAmount(account.Balances[asset.Symbol], asset.Decimals)
+		}
+	}
+	return rendered, nil
+}
+
+func (s *Server) readLedgerAccount(ctx context.Context, input *ledgerAccountInput) (ledger.Account, error) {
+	s.gateway.Activate()
+	status, historyHeight := s.getNodeStatus(), s.getHistoryHeight()
+	if account, isKnown := s.gateway.Accounts.GetAccount(input.Address); isKnown && status.isCurrent() && !input.Fresh {
+		if account.Height >= status.Head.Height {
+			return account, nil
+		}
+		// The table gets each block just before the history does. If it is behind that, it came from a lagging replica.
+		if account.Height >= historyHeight {
+			return account, newBehindError(account.Height, status.Head.Height)
+		}
+	}
+	return callLedger(ctx, s.ledgerProxy, func() (ledger.Account, error) { return s.options.Ledger.GetAccount(ctx, input.Address) })
+}
+
+type ledgerTransactionInput struct {
+	ID ledger.Hash `path:"id"`
+}
+
+// getLedgerTransaction asks the ledger only about a transaction that the node neither delivers nor has in a recent block.
+func (s *Server) getLedgerTransaction(ctx context.Context, input *ledgerTransactionInput) (api.LedgerTransaction, error) {
+	s.gateway.Activate()
+	node, finalHeight := s.getNodeStatus(), s.gateway.Outcomes.GetFinalHeight()
+	if !node.isCurrent() {
+		// The head is read first, so that the status is at least as new as the height that the response names.
+		details, err := s.getLedgerDetails(ctx)
+		if err != nil {
+			return api.LedgerTransaction{}, err
+		}
+		return s.queryLedgerTransaction(ctx, input.ID, details.Head.Height)
+	}
+	pending := api.LedgerTransaction{ID: input.ID, Status: api.TransactionPending, Height: max(node.LedgerHeight, node.Head.Height)}
+	if stage := s.gateway.Forwarder.FindState(input.ID).Stage; stage == api.StageQueued || stage == api.StageMempool {
+		return pending, nil
+	}
+	if height := s.gateway.Outcomes.FindHeight(input.ID); height != 0 {
+		return api.LedgerTransaction{
+			ID: input.ID, Status: api.TransactionIncluded, IncludedHeight: height, Final: height <= finalHeight, Height: max(pending.Height, height),
+		}, nil
+	}
+	transaction, err := s.queryLedgerTransaction(ctx, input.ID, pending.Height)
+	// A client that is told of an inclusion must find its effect in the wallet that this node reports.
+	if transaction.IncludedHeight > node.Head.Height {
+		return pending, nil
+	}
+	return transaction, err
+}
+
+func (s *Server) queryLedgerTransaction(ctx context.Context, id ledger.Hash, headHeight uint64) (api.LedgerTransaction, error) {
+	status, err := callLedger(ctx, s.ledgerProxy, func() (ledgerapi.TransactionStatus, error) {
+		return s.options.Ledger.GetTransactionStatus(ctx, id)
+	})
+	transaction := api.LedgerTransaction{ID: id, Status: string(status.State), IncludedHeight: status.Height, Height: max(headHeight, status.Height)}
+	if status.State == ledgerapi.StateFinal {
+		transaction.Status, transaction.Final = api.TransactionIncluded, true
+	}
+	return transaction, err
+}
+
+func (s *Server) requestFunds(ctx context.Context, input *struct{ Body api.FaucetRequest }) (ledger.SubmitResult, error) {
+	details, err := s.getLedgerSettings(ctx)
+	if err != nil {
+		return ledger.SubmitResult{}, err
+	}
+	if !details.HasFaucet {
+		return ledger.SubmitResult{}, render.NewError(api.CodeNotFound,
+			"this ledger has no faucet; only development networks do")
+	}
+	return callLedger(ctx, s.ledgerProxy, func() (ledger.SubmitResult, error) {
+		result, err := s.options.Ledger.RequestFunds(ctx, input.Body.Address)
+		if refusal, isRefusal := errors.AsType[*ledgerhttp.StatusError](err); isRefusal &&
+			refusal.StatusCode == http.StatusTooManyRequests {
+			// The faucet's limit for one recipient must not pause the calls of other clients.
+			err = render.NewError(api.CodeRateLimited, "the ledger refused: %s", refusal.Message)
+		}
+		return result, err
+	})
+}

@@ -1,0 +1,161 @@
+package server
+
+import (
+	"context"
+	"slices"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/core/exchange"
+	"github.com/kaldera-market/kaldera/internal/core/payout"
+	"github.com/kaldera-market/kaldera/internal/node/gateway/forwarder"
+	"github.com/kaldera-market/kaldera/internal/node/gateway/outcomes"
+	"github.com/kaldera-market/kaldera/internal/node/server/render"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+// findProgress returns the state of the transaction of current, and sets current.isPolled. It returns nil if the
+// state that it returned last has to stand for now.
+func (s *Server) findProgress(ctx context.Context, current *transactionWait) (*api.TransactionProgress, error) {
+	// The forwarder learns of a block after the index, so it is read first.
+	var state forwarder.State
+	if current.receipt != nil {
+		state = current.receipt.GetState()
+	} else {
+		state = s.gateway.Forwarder.FindState(current.id)
+	}
+	current.isPolled = false
+	if state.Stage != api.StageRefused && s.isTransferOnHaltedNode(current) {
+		current.isPolled = true
+		return s.findProgressOnLedger(ctx, current.id, state.Stage), nil
+	}
+	if outcome, found := s.gateway.Outcomes.Find(current.id); found {
+		return newIncludedProgress(s.renderOutcome(current.id, &outcome)), nil
+	}
+	progress := &api.TransactionProgress{ID: current.id, Stage: state.Stage}
+	switch state.Stage {
+	case api.StageQueued, api.StageMempool:
+		return progress, nil
+	case api.StageRefused:
+		progress.Refusal = &api.Refusal{Code: state.Result.Code, Message: state.Result.Message}
+		return progress, nil
+	default:
+		return s.findProgressInHistory(ctx, current, state.IncludedHeight)
+	}
+}
+
+// findProgressInHistory is findProgress for a transaction that is neither being delivered nor in the index.
+// includedHeight is where the ledger has it, or 0 if that is unknown.
+func (s *Server) findProgressInHistory(ctx context.Context, current *transactionWait, includedHeight uint64) (*api.TransactionProgress, error) {
+	current.isPolled = true
+	inMempool := &api.TransactionProgress{ID: current.id, Stage: api.StageMempool}
+	if includedHeight > s.getHistoryHeight() {
+		return inMempool, nil
+	}
+	// Only a submission makes the node ask the ledger why the history lacks the transaction.
+	read := s.readTransaction
+	if current.receipt != nil {
+		read = s.getTransaction
+	}
+	var lookup api.TransactionLookup
+	err := s.executeOperation(ctx, fromLedger, costHistory, func(ctx context.Context) (err error) {
+		lookup, err = read(ctx, &transactionInput{ID: current.id})
+		return err
+	})
+	switch {
+	case err != nil && current.stage != "" && (hasCode(err, api.CodeOverloaded) || hasCode(err, api.CodeRateLimited)):
+		return nil, nil
+	case hasCode(err, api.CodeNotFound):
+		return nil, render.NewError(api.CodeHistoryUnavailable, "%v; retry or use another node", err)
+	case err != nil:
+		return nil, err
+	case lookup.Inclusion != nil:
+		return newIncludedProgress(&lookup), nil
+	case lookup.Status == api.TransactionPending:
+		return inMempool, nil
+	default:
+		current.isPolled = !lookup.History.Complete
+		return &api.TransactionProgress{ID: current.id, Stage: api.StageUnknown}, nil
+	}
+}
+
+// isTransferOnHaltedNode reports whether current waits for transfers between wallets on a node that applies no more
+// blocks. The ledger still executes them, and traders need them to move their coins.
+func (s *Server) isTransferOnHaltedNode(current *transactionWait) bool {
+	concernsExchange := func(operation ledger.Operation) bool {
+		return operation.Transfer == nil || operation.Transfer.To == s.options.Genesis.Custody.Address
+	}
+	return current.receipt != nil &&
+		!slices.ContainsFunc(current.receipt.GetTransaction().Signed.Transaction.Operations, concernsExchange) &&
+		s.getNodeStatus().State == api.StateHalted
+}
+
+func (s *Server) findProgressOnLedger(ctx context.Context, id ledger.Hash, stage api.Stage) *api.TransactionProgress {
+	if stage == api.StageQueued {
+		return &api.TransactionProgress{ID: id, Stage: stage}
+	}
+	status, err := s.getLedgerTransaction(ctx, &ledgerTransactionInput{ID: id})
+	if err != nil || status.Status != api.TransactionIncluded {
+		return &api.TransactionProgress{ID: id, Stage: api.StageMempool}
+	}
+	asOf := api.AsOf{Height: status.Height, FinalHeight: ledger.ComputeFinalHeight(status.Height)}
+	return newIncludedProgress(&api.TransactionLookup{
+		Lookup: api.Lookup{AsOf: asOf, Summary: "The coins were transferred on the ledger."},
+		ID:     id, Status: api.TransactionIncluded, Operations: []api.OperationOutcome{},
+		Inclusion: &api.Inclusion{Height: status.IncludedHeight, Final: status.Final, TransactionID: id},
+	})
+}
+
+func newIncludedProgress(lookup *api.TransactionLookup) *api.TransactionProgress {
+	progress := &api.TransactionProgress{ID: lookup.ID, Stage: api.StageIncluded, Outcome: lookup}
+	isFinal := lookup.Inclusion.Final
+	for _, operation := range lookup.Operations {
+		switch owed := operation.Payout; {
+		case owed == nil:
+		case owed.Status != api.PayoutPaid:
+			progress.Stage = api.StageIncluded
+			return progress
+		default:
+			// A payment that the history lacks is in an old block, which is final.
+			progress.Stage, isFinal = api.StagePaid, isFinal && (owed.Payment == nil || owed.Payment.Final)
+		}
+	}
+	if isFinal {
+		progress.Stage = api.StageFinal
+	}
+	return progress
+}
+
+func (s *Server) renderOutcome(id ledger.Hash, outcome *outcomes.Outcome) *api.TransactionLookup {
+	asOf := api.AsOf{Height: outcome.Head.Height, BlockHash: outcome.Head.BlockHash, FinalHeight: outcome.FinalHeight}
+	renderer := s.newRenderer(asOf)
+	lookup := &api.TransactionLookup{Lookup: api.Lookup{AsOf: asOf, History: s.history.GetCoverage()}, ID: id}
+	renderer.RenderTransaction(lookup, &outcome.Transaction, func(index int, _ ledger.Address) (order *api.Order, owed *api.Payout) {
+		effect, paid := outcome.Effects[index], outcome.Operations[index].Payout
+		if effect.Order != nil {
+			order = new(renderer.RenderOrder(*effect.Order))
+		}
+		switch {
+		case effect.Payment != nil:
+			owed = new(renderer.RenderPaidPayout(*effect.Queued, effect.Payment))
+		case effect.Queued != nil:
+			owed = new(s.renderUnpaidPayout(renderer, effect))
+		case paid != nil: // The transaction is a custody batch.
+			owed = new(renderer.RenderPaidPayout(render.AttachCauseHeight(paid.Payout), &paid.Origin))
+		}
+		return order, owed
+	})
+	return lookup
+}
+
+// renderUnpaidPayout omits the position if the state has moved on and no longer has the payout.
+func (s *Server) renderUnpaidPayout(renderer render.Renderer, effect outcomes.Effect) api.Payout {
+	var location payout.Location
+	found, _, _ := readState(s, 0, func(state *exchange.State) (found bool) {
+		location, found = state.Payouts().Find(effect.Queued.ID)
+		return found
+	})
+	if !found {
+		return renderer.RenderQueuedPayout(*effect.Queued)
+	}
+	return renderer.RenderUnpaidPayout(*effect.Queued, location)
+}

@@ -1,0 +1,58 @@
+package render
+
+import (
+	"cmp"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/node/history"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// EffectResolver returns the order and the payout that the entry of history.Transaction.Operations at index
+// created for account. Either may be nil.
+type EffectResolver func(index int, account ledger.Address) (*api.Order, *api.Payout)
+
+// RenderTransaction completes lookup, whose ID is set, with an included transaction.
+func (r Renderer) RenderTransaction(lookup *api.TransactionLookup, transaction *history.Transaction, resolveEffect EffectResolver) {
+	lookup.Status, lookup.Sender = api.TransactionIncluded, transaction.Sender
+	lookup.Inclusion = new(r.RenderInclusion(transaction.GetOrigin(lookup.ID, 0)))
+	lookup.Operations = make([]api.OperationOutcome, len(transaction.Operations))
+	for index := range transaction.Operations {
+		lookup.Operations[index] = r.renderOperation(lookup.ID, transaction, index, resolveEffect)
+	}
+	lookup.WalletTransfers = MapList(transaction.WalletTransfers, r.RenderWalletTransfer)
+	lookup.Summary = SummarizeTransaction(*lookup)
+}
+
+func (r Renderer) renderOperation(
+	id ledger.Hash, transaction *history.Transaction, index int, resolveEffect EffectResolver,
+) api.OperationOutcome {
+	operation := &transaction.Operations[index]
+	origin := transaction.GetOrigin(id, operation.Index)
+	outcome := api.OperationOutcome{Index: operation.Index, Kind: GetRequestKind(operation.Request), Status: api.OperationApplied}
+	if operation.Kind == ledger.KindTransfer && operation.Deposit == nil && operation.Payout != nil {
+		outcome.Kind = "payout"
+	}
+	decoded, account := operation.DecodeOperation(transaction.Sender)
+	if account != transaction.Sender {
+		outcome.Account = account
+	}
+	outcome.Order, outcome.Payout = resolveEffect(index, account)
+	if operation.Reason != protocol.ReasonNone {
+		outcome.Status, outcome.Reason = api.OperationRejected, ExplainReason(operation.Reason)
+		rejection := history.Rejection{Origin: origin, Sender: transaction.Sender, Account: account, Request: operation.Request}
+		if order, found := rejection.GetOrder(len(r.Markets)); found {
+			outcome.Order = cmp.Or(outcome.Order, new(r.RenderOrder(order)))
+		}
+	} else if transfer, isTransfer := decoded.(protocol.TransferToken); isTransfer {
+		moved := event.TokenTransfer{From: transaction.Sender, To: transfer.To, Asset: transfer.Asset, Amount: transfer.Amount}
+		outcome.TokenTransfer = new(r.RenderTokenTransfer(history.TokenTransfer{Origin: origin, TokenTransfer: moved}))
+	}
+	if operation.Deposit != nil {
+		outcome.Deposit = new(r.RenderDeposit(*operation.Deposit))
+	}
+	outcome.Summary = r.SummarizeOutcome(outcome, decoded)
+	return outcome
+}

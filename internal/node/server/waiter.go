@@ -1,0 +1,186 @@
+package server
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/node/gateway/forwarder"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+const (
+	// firstUpdateDelay is how long the first update waits for the ledger's answer, which saves one write.
+	firstUpdateDelay = api.FirstUpdateMsMax * time.Millisecond / 2
+	// The time between two updates is an eighth of the time waited so far, within these bounds.
+	updateIntervalMin     = 2 * time.Second
+	updateIntervalMax     = 20 * time.Second
+	updateIntervalDivisor = 8
+	// updateMargin is how much earlier than promised a heartbeat is due, since a busy node's timers are late.
+	updateMargin       = 200 * time.Millisecond
+	updateWriteTimeout = 15 * time.Second
+	// ledgerSilenceMax exceeds an election of the ledger's leader. After it, clients should try another node.
+	ledgerSilenceMax = 3 * time.Second
+)
+
+// transactionWait is the wait of one request for one transaction.
+type transactionWait struct {
+	id ledger.Hash
+	// receipt is nil if the request names only the id.
+	receipt *forwarder.Receipt
+	// mayHaveChanged is the only field that other goroutines use.
+	mayHaveChanged atomic.Bool
+	// isPolled is set while the gateway cannot announce the changes, because only the history has the transaction.
+	isPolled bool
+	stage    api.Stage
+	isDone   bool
+	// unsent is the progress that the next update reports, or nil.
+	unsent *api.TransactionProgress
+}
+
+// waiter produces the updates of one request.
+type waiter struct {
+	server *Server
+	waits  []transactionWait
+	until  api.Stage
+	// hasSent is set after the first update.
+	hasSent bool
+}
+
+// run calls send with each update until every wait is done. It returns the error of ctx, of send or of a lookup.
+func (w *waiter) run(ctx context.Context, send func(*api.SubmissionUpdate) error) error {
+	w.server.gateway.Activate()
+	changed := wait.NewSignal()
+	for index := range w.waits {
+		mayHaveChanged := &w.waits[index].mayHaveChanged
+		mayHaveChanged.Store(true)
+		defer w.server.gateway.Watchers.Watch(w.waits[index].id, func() {
+			mayHaveChanged.Store(true)
+			changed.Send()
+		})()
+	}
+	startTime, heartbeat := time.Now(), time.NewTimer(firstUpdateDelay)
+	defer heartbeat.Stop()
+	for isDue := false; ; {
+		_, headReplaced := w.server.history.GetHead()
+		summary, err := w.refreshWaits(ctx)
+		if err != nil {
+			return err
+		}
+		if summary.isDone {
+			return send(w.takeUpdate(0))
+		}
+		if isDue || (summary.hasUnsent && (w.hasSent || !summary.hasQueued)) {
+			interval := min(max(time.Since(startTime)/updateIntervalDivisor, updateIntervalMin), updateIntervalMax)
+			if err := send(w.takeUpdate(interval)); err != nil {
+				return err
+			}
+			heartbeat.Reset(interval - updateMargin)
+			isDue = false
+		}
+		if !summary.hasPolled {
+			headReplaced = nil
+		}
+		select {
+		case <-changed:
+		case <-headReplaced:
+		case <-heartbeat.C:
+			isDue = true
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// waitSummary describes all waits of a waiter together.
+type waitSummary struct{ isDone, hasUnsent, hasQueued, hasPolled bool }
+
+func (w *waiter) refreshWaits(ctx context.Context) (waitSummary, error) {
+	summary := waitSummary{isDone: true}
+	for index := range w.waits {
+		current := &w.waits[index]
+		if !current.isDone && (current.mayHaveChanged.Swap(false) || current.isPolled) {
+			progress, err := w.server.findProgress(ctx, current)
+			if err != nil {
+				return summary, err
+			}
+			if progress != nil && (progress.Stage != current.stage || progress.Outcome != nil) {
+				progress.Done = hasReached(progress, w.until)
+				current.stage, current.isDone, current.unsent = progress.Stage, progress.Done, progress
+			}
+		}
+		summary.isDone = summary.isDone && current.isDone
+		summary.hasUnsent = summary.hasUnsent || current.unsent != nil
+		summary.hasQueued = summary.hasQueued || current.stage == api.StageQueued
+		summary.hasPolled = summary.hasPolled || (current.isPolled && !current.isDone)
+	}
+	return summary, nil
+}
+
+func hasReached(progress *api.TransactionProgress, until api.Stage) bool {
+	if progress.Stage == api.StageIncluded && until == api.StagePaid {
+		return !slices.ContainsFunc(progress.Outcome.Operations, func(outcome api.OperationOutcome) bool { return outcome.Payout != nil })
+	}
+	return progress.Stage == api.StageRefused || slices.Index(awaitableStages, progress.Stage) >= slices.Index(awaitableStages, until)
+}
+
+// takeUpdate returns the unsent changes, with the promise of another update within interval.
+func (w *waiter) takeUpdate(interval time.Duration) *api.SubmissionUpdate {
+	status := w.server.getNodeStatus()
+	update := &api.SubmissionUpdate{AsOf: status.newAsOf(status.Head, status.Final.Height), NextUpdateMs: uint64(interval.Milliseconds())}
+	update.Stale = update.Stale || status.State != api.StateLive || w.server.gateway.Forwarder.GetStats().LedgerSilence > ledgerSilenceMax
+	if status.Settlement.State != api.SettlementPaying {
+		update.Settlement = status.Settlement
+	}
+	for index := range w.waits {
+		if current := &w.waits[index]; current.unsent != nil {
+			update.Transactions, current.unsent = append(update.Transactions, *current.unsent), nil
+		}
+	}
+	w.hasSent = true
+	return update
+}
+
+// streamUpdates answers request with one update on each line. It returns an error only if it has written nothing.
+// A later failure ends the response early, and the client repeats the request.
+func (s *Server) streamUpdates(writer http.ResponseWriter, request *http.Request, waits []transactionWait, until api.Stage) error {
+	controller, w := http.NewResponseController(writer), waiter{server: s, waits: waits, until: until}
+	writer.Header().Set("Content-Type", api.SubmissionContentType)
+	// By default nginx holds a response back until its buffer is full.
+	writer.Header().Set("X-Accel-Buffering", "no")
+	err := w.run(request.Context(), func(update *api.SubmissionUpdate) error {
+		_ = controller.SetWriteDeadline(time.Now().Add(updateWriteTimeout)) // It fails only if no write can block.
+		if err := json.NewEncoder(writer).Encode(update); err != nil || update.NextUpdateMs == 0 {
+			return err
+		}
+		return controller.Flush()
+	})
+	if w.hasSent {
+		return nil
+	}
+	if request.Context().Err() != nil {
+		return newLedgerUnavailableError() // The node is stopping, or the client is gone.
+	}
+	return err
+}
+
+// watchTransaction implements stream.TransactionWatcher.
+func (s *Server) watchTransaction(ctx context.Context, id ledger.Hash, send func(api.TransactionProgress, api.AsOf)) error {
+	release, err := s.limits.admitWait(getClient(ctx))
+	if err != nil {
+		return err
+	}
+	defer release()
+	w := waiter{server: s, waits: []transactionWait{{id: id}}, until: api.StageFinal}
+	return w.run(ctx, func(update *api.SubmissionUpdate) error {
+		for _, progress := range update.Transactions {
+			send(progress, update.AsOf)
+		}
+		return nil
+	})
+}
