@@ -17,7 +17,7 @@ func newLedgerCommand() *cobra.Command {
 		Short: "Create, run, mirror and control the simulated base ledger",
 	}
 	command.AddCommand(newLedgerInitCommand(), newLedgerRunCommand(), newLedgerMirrorCommand(),
-		newLedgerStepCommand(), newLedgerForkCommand())
+		newLedgerRecoverCommand(), newLedgerStepCommand(), newLedgerForkCommand())
 	return command
 }
 

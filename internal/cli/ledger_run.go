@@ -86,6 +86,7 @@ func newLedgerRunCommand() *cobra.Command {
 		},
 	}
 	server.addTo(command, &settings.Limits, ledgerhttp.DefaultAddress)
+	addWatermarkDirectoryFlag(command, &settings.WatermarkDirectory)
 	addForkModeFlag(command, "fork-mode", &settings.ForkMode)
 	flags := command.Flags()
 	flags.DurationVar(&settings.BlockInterval, "block-interval", service.DefaultBlockInterval, "time between blocks")

@@ -18,7 +18,9 @@ import (
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/node/config"
 	"github.com/kaldera-market/kaldera/internal/node/server"
+	"github.com/kaldera-market/kaldera/internal/node/witness"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
+	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
 )
 
 // Options is what the command line passes to a node.
@@ -41,6 +43,7 @@ type node struct {
 	recovery    *recovery
 	prices      *priceSources
 	server      *server.Server
+	witness     *witness.Witness
 }
 
 // Run runs a node until ctx ends. It returns an error only for a problem that waiting cannot solve,
@@ -112,6 +115,12 @@ func (n *node) createParts() error {
 	if err != nil {
 		return err
 	}
+	ledgerClient, err := ledgerhttp.NewFailoverClient(n.Config.Ledger.URLs...)
+	if err != nil {
+		return err
+	}
+	headsFile := witness.File{DataDirectory: n.Config.DataDirectory, ChainID: n.genesis.ChainID, ProducerKey: n.genesis.ProducerKey}
+	n.witness = witness.Open(headsFile, ledgerClient.ShowHeads, n.Logger)
 	n.metrics.registry.MustRegister(stateCollector{n})
 	n.server, err = n.createServer()
 	return err
@@ -120,6 +129,7 @@ func (n *node) createParts() error {
 // publishBlock passes a signed block, the head of chain, to everything that is not on the signing path.
 func (n *node) publishBlock(chain *replay.Chain, block *event.Block, ledgerHeight uint64) {
 	n.server.PublishBlock(block)
+	n.witness.ObserveBlock(block.Source)
 	n.checkpoints.observeBlock(chain, block, ledgerHeight, n.status.GetStatus().State == api.StateLive)
 }
 
@@ -144,6 +154,7 @@ func (n *node) startParts(peerListener net.Listener) error {
 	n.startTask(n.recovery.fetchSnapshots)
 	n.startTask(n.recovery.verifySkippedBlocks)
 	n.startTask(n.prices.pollURL)
+	n.startTask(n.witness.Run)
 	n.startTask(func(ctx context.Context) { n.prices.watchFile(ctx, n.steps.setPrices) })
 	if err := n.waitForLedger(); err != nil || n.ctx.Err() != nil {
 		return err

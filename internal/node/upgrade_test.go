@@ -62,7 +62,9 @@ func openStoredNetwork(t *testing.T) *testNetwork {
 	directory := t.TempDir()
 	require.NoError(t, exec.Command("tar", "--no-same-owner", "-xzf", "testdata/network-v1.tar.gz", "-C", directory).Run())
 	network := &testNetwork{t: t, genesis: require.Value(config.LoadGenesis(filepath.Join(directory, "genesis.json")))}
-	network.ledger = ledgertest.Open(t, filepath.Join(directory, "ledger"), service.Config{IsManual: true, EnableAdmin: true})
+	ledgerDirectory := filepath.Join(directory, "ledger")
+	require.Value(service.Recover(ledgerDirectory, service.RecoverOptions{WatermarkDirectory: ledgertest.GetWatermarkDirectory(ledgerDirectory)}))
+	network.ledger = ledgertest.Open(t, ledgerDirectory, service.Config{IsManual: true, EnableAdmin: true})
 	for index := range network.genesis.Operators {
 		settings := require.Value(config.Load(filepath.Join(directory, "nodes", fmt.Sprint(index))))
 		settings.Ledger.URLs = []string{network.ledger.URL}

@@ -97,6 +97,8 @@ func (c *Cluster) initialize() (err error) {
 		if err := c.directory.saveNetwork(c.Network, endpoints); err != nil {
 			return err
 		}
+	} else if err := c.recoverLedger(); err != nil {
+		return err
 	}
 	if err := RunOnNodes(c.nodes, (*Node).saveConfig); err != nil {
 		return err

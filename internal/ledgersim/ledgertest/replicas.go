@@ -9,22 +9,26 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
 	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
 	"github.com/kaldera-market/kaldera/keyfile"
 )
 
 // ReplicaSet is a replicated ledger in this process, whose replicas can be stopped and cut off.
 //
-// Timeouts apply only from a fault until WaitForLeader returns, so a slow machine cannot cause an election
+// Raft's clock runs only from a fault until WaitForLeader returns, so a slow machine cannot cause an election
 // that the test does not expect.
 type ReplicaSet struct {
 	// Servers holds the latest server of each replica, which may be closed.
 	Servers     []*Server
 	Directories []string
+	// WatermarkDirectories holds the memory-backed storage of each machine.
+	WatermarkDirectories []string
 	// FailedDialCount counts the dials to a stopped or isolated replica.
 	FailedDialCount atomic.Int64
 
@@ -32,9 +36,9 @@ type ReplicaSet struct {
 	config    service.Config
 	addresses []string
 	// listenAddresses changes with each start, so that no port has to stay free meanwhile.
-	listenAddresses      []atomic.Pointer[string]
-	isIsolated           []atomic.Bool
-	areTimeoutsSuspended atomic.Bool
+	listenAddresses []atomic.Pointer[string]
+	isIsolated      []atomic.Bool
+	isClockStopped  atomic.Bool
 }
 
 // NewReplicaSet returns count stopped replicas. Replica 0 has the ledger in directory, and the others only its key.
@@ -46,6 +50,7 @@ func NewReplicaSet(t testing.TB, directory string, count int, config service.Con
 	for index := range count {
 		set.addresses = append(set.addresses, fmt.Sprintf("replica%d.invalid:1", index))
 		set.Directories[index] = directory
+		set.WatermarkDirectories = append(set.WatermarkDirectories, t.TempDir())
 		if index > 0 {
 			set.ReplaceDisk(index)
 		}
@@ -62,12 +67,13 @@ func (s *ReplicaSet) ReplaceDisk(index int) {
 
 // Start starts the given replicas and does not wait for them.
 func (s *ReplicaSet) Start(indexes ...int) {
-	s.areTimeoutsSuspended.Store(false)
+	s.isClockStopped.Store(false)
 	for _, index := range indexes {
 		config := s.config
+		config.WatermarkDirectory = s.WatermarkDirectories[index]
 		config.Membership = replication.Membership{
 			Addresses: s.addresses, Index: index, Listener: require.Value(net.Listen("tcp", "127.0.0.1:0")),
-			AreTimeoutsSuspended: &s.areTimeoutsSuspended,
+			Ticks: s.startTicker(),
 			DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
 				return s.dialReplica(ctx, index, slices.Index(s.addresses, address))
 			},
@@ -79,9 +85,28 @@ func (s *ReplicaSet) Start(indexes ...int) {
 	}
 }
 
+func (s *ReplicaSet) startTicker() <-chan time.Time {
+	ticks, ctx := make(chan time.Time, 1), s.t.Context()
+	go func() {
+		for wait.Sleep(ctx, replication.TickInterval) {
+			if !s.isClockStopped.Load() && len(ticks) == 0 {
+				ticks <- time.Now()
+			}
+		}
+	}()
+	return ticks
+}
+
+// Reboot clears the memory-backed storage of the given stopped replicas.
+func (s *ReplicaSet) Reboot(indexes ...int) {
+	for _, index := range indexes {
+		s.WatermarkDirectories[index] = s.t.TempDir()
+	}
+}
+
 // Stop closes the given replicas.
 func (s *ReplicaSet) Stop(indexes ...int) {
-	s.areTimeoutsSuspended.Store(false)
+	s.isClockStopped.Store(false)
 	for _, index := range indexes {
 		s.listenAddresses[index].Store(nil)
 		require.NoError(s.t, s.Servers[index].Close())
@@ -90,7 +115,7 @@ func (s *ReplicaSet) Stop(indexes ...int) {
 
 // SetIsolated starts or ends the silent loss of all traffic between a replica and the others.
 func (s *ReplicaSet) SetIsolated(index int, isIsolated bool) {
-	s.areTimeoutsSuspended.Store(false)
+	s.isClockStopped.Store(false)
 	s.isIsolated[index].Store(isIsolated)
 }
 
@@ -99,7 +124,7 @@ func (s *ReplicaSet) WaitForLeader(indexes ...int) (leaderIndex int) {
 	s.t.Helper()
 	waittest.WaitUntil(s.t, fmt.Sprint("one of replicas ", indexes, " leads the others"), func() bool {
 		hasLeader := s.findLeader(indexes) >= 0
-		s.areTimeoutsSuspended.Store(hasLeader)
+		s.isClockStopped.Store(hasLeader)
 		leaderIndex = s.findLeader(indexes) // A timeout may have preceded the suspension.
 		return hasLeader && leaderIndex >= 0
 	})

@@ -1,6 +1,7 @@
 package ledgertest
 
 import (
+	"cmp"
 	"net/http/httptest"
 	"testing"
 
@@ -26,9 +27,13 @@ func Start(t testing.TB, genesis *ledgersim.Genesis, options service.InitOptions
 	return Open(t, directory, service.Config{IsManual: true, EnableAdmin: true})
 }
 
+// GetWatermarkDirectory returns the default of Open, which is deleted together with a directory from TempDir.
+func GetWatermarkDirectory(directory string) string { return directory + ".watermarks" }
+
 // Open serves the ledger in directory until the test ends. Close releases the directory earlier.
 func Open(t testing.TB, directory string, config service.Config) *Server {
 	t.Helper()
+	config.WatermarkDirectory = cmp.Or(config.WatermarkDirectory, GetWatermarkDirectory(directory))
 	producer, err := service.Open(t.Context(), directory, config)
 	if err != nil {
 		t.Fatal(err)

@@ -29,8 +29,7 @@ func TestHealthyReplicasKeepTheirTermAndConnections(t *testing.T) {
 func checkStableLeadership(t *testing.T, replicaCount int) {
 	network := &pipeNetwork{listeners: map[string]*pipeListener{}}
 	groups := startGroups(t, network, replicaCount)
-	// A replica that starts after a majority has formed waits for candidacyDurationMax in copyAfterBarrier.
-	time.Sleep(electionWaitTimeout + candidacyDurationMax)
+	time.Sleep(2 * electionWaitTimeout)
 	var leaderships []*Leadership
 	for _, group := range groups {
 		leaderships = append(leaderships, require.Value(group.WaitForLeadership(t.Context())))
@@ -38,7 +37,8 @@ func checkStableLeadership(t *testing.T, replicaCount int) {
 	leaderIndex, expectedDialCount := leaderships[0].LeaderIndex, network.dialCount.Load()
 	leader := groups[leaderIndex]
 
-	// The idle period after the last commit exceeds commitTimeout.
+	// The idle period after the last commit exceeds the timeout of a commit.
+	const commitTimeout = 30 * time.Second
 	const commitCount, idleTimeoutCount = 10, int(commitTimeout/electionTimeout) + 1
 	for timeoutCount := 1; timeoutCount <= commitCount+idleTimeoutCount; timeoutCount++ {
 		if timeoutCount <= commitCount {
@@ -75,7 +75,8 @@ func startGroups(t *testing.T, network *pipeNetwork, replicaCount int) (groups [
 			Addresses: addresses, Index: index, Listener: network.listeners[address], DialContext: network.dialListener,
 		}
 		group := require.Value(Open(Config{
-			Directory: t.TempDir(), Peers: require.Value(NewPeers(membership, ledger.NewPrivateKey(ledger.Seed{1}))),
+			Watermarks: require.Value(NewWatermarkFile(t.TempDir(), "replica", ".")),
+			Directory:  t.TempDir(), Peers: require.Value(NewPeers(membership, ledger.NewPrivateKey(ledger.Seed{1}))),
 			StateMachine: &positionStateMachine{positions, index}, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 		}))
 		group.Start(http.NotFoundHandler())

@@ -14,47 +14,47 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
+	"github.com/kaldera-market/kaldera/internal/ledgersim/replication/consensus"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 )
 
-const logInterval = 10 * time.Second
-
-// StateMachine is the durable state that a Group replicates.
-type StateMachine interface {
-	// LoadPosition returns the last entry that the state includes.
-	LoadPosition() (store.Position, error)
-	// ApplyCommand syncs the effect of a committed command together with its position. An empty command
-	// has no other effect. An error stops the Group.
-	ApplyCommand(position store.Position, command []byte) error
-	// CopyState advances the state to that of the replica at index, or leaves it unchanged.
-	CopyState(ctx context.Context, index int) error
-}
+const (
+	logInterval    = 10 * time.Second
+	joinRetryDelay = 100 * time.Millisecond
+)
 
 // Config holds the parts of a Group.
 type Config struct {
 	// Directory holds the Raft log.
 	Directory    string
 	Peers        *Peers
-	StateMachine StateMachine
+	StateMachine consensus.StateMachine
+	Watermarks   consensus.WatermarkStore
+	// IsFirstStart is set if the ledger was initialized and has never been run.
+	IsFirstStart bool
 	Logger       *slog.Logger
 }
 
 // Group is one replica's part in replication. It is safe for concurrent use.
 type Group struct {
 	Config
-	log *store.RaftLog
+	log       *store.RaftLog
+	storage   *consensus.Storage
+	reads     *readScheduler
+	startTime time.Time
+	clock     *agreedClock
 	// links is indexed like Membership.Addresses, and nil at this replica's index.
 	links  []*link
 	inbox  chan *raftpb.Message
 	window *sendWindow
 
-	applied    wait.Value[store.Position]
-	leadership wait.Value[leadershipState]
-	// isVoter is set while the directory is taken to hold every entry and vote that it has acknowledged.
-	isVoter      atomic.Bool
-	hasHadLeader atomic.Bool
+	appliedIndex wait.Value[uint64]
+	leadership   wait.Value[leadershipState]
+	// isVoting is set while a session runs.
+	isVoting atomic.Bool
 
 	// proposalMutex admits one proposal at a time, which is in pendingProposal until it is applied or abandoned.
 	proposalMutex   sync.Mutex
@@ -63,7 +63,7 @@ type Group struct {
 
 	// lifetime ends with Close or with the first failure of one of tasks.
 	lifetime context.Context
-	cancel   context.CancelFunc
+	cancel   context.CancelCauseFunc
 	tasks    *errgroup.Group
 }
 
@@ -75,9 +75,10 @@ func Open(config Config) (*Group, error) {
 	}
 	g := &Group{
 		Config: config, log: log, links: make([]*link, config.Peers.CountReplicas()), window: newSendWindow(time.Now()),
-		inbox: make(chan *raftpb.Message, queuedMessagesMax), proposals: make(chan *proposal),
+		inbox: make(chan *raftpb.Message, queuedMessagesMax), proposals: make(chan *proposal), reads: newReadScheduler(),
+		startTime: time.Now(), clock: newAgreedClock(time.Now()),
 	}
-	err = g.loadState()
+	err = g.openStorage()
 	if err == nil && !g.isSingle() && g.Peers.Listener == nil {
 		g.Peers.Listener, err = net.Listen("tcp", g.Peers.Addresses[g.Peers.Index])
 	}
@@ -85,28 +86,27 @@ func Open(config Config) (*Group, error) {
 		return nil, errors.Join(err, log.Close())
 	}
 	g.leadership.Store(leadershipState{lossTime: time.Now()})
-	g.lifetime, g.cancel = context.WithCancel(context.Background())
+	g.lifetime, g.cancel = context.WithCancelCause(context.Background())
 	g.tasks, g.lifetime = errgroup.WithContext(g.lifetime)
 	return g, nil
 }
 
 func (g *Group) isSingle() bool { return g.Peers.CountReplicas() == 1 }
 
-func (g *Group) loadState() error {
-	state := &g.log.State
-	if state.ReplicaCount > 1 && state.ReplicaCount != g.Peers.CountReplicas() {
-		return fmt.Errorf("the directory belongs to one of %d replicas, and as one of %d it could sign a second "+
-			"history; pass the same --replicas as before", state.ReplicaCount, g.Peers.CountReplicas())
-	}
-	state.ReplicaCount = g.Peers.CountReplicas()
-	applied, err := g.StateMachine.LoadPosition()
+func (g *Group) openStorage() (err error) {
+	g.storage, err = consensus.OpenStorage(consensus.Config{
+		Index: g.Peers.Index, ReplicaCount: g.Peers.CountReplicas(), Log: g.log, Watermarks: g.Watermarks,
+		StateMachine: proposalApplier{g.StateMachine, g}, IsFirstStart: g.IsFirstStart,
+	})
 	if err != nil {
 		return err
 	}
-	g.applied.Store(applied)
-	g.hasHadLeader.Store(state.HasHadLeader)
-	g.isVoter.Store(g.isSingle() || (g.hasOriginalFiles() && applied.Index >= state.Compacted.Index))
-	return g.log.SaveState()
+	g.appliedIndex.Store(g.storage.GetStatus().AppliedIndex)
+	if cause := g.storage.CheckConfirmed(); cause != nil && g.isSingle() {
+		return fmt.Errorf("%w. A single replica that starts from an old directory would replace final blocks; "+
+			"make sure that this one is the newest, and run kaldera ledger recover", cause)
+	}
+	return nil
 }
 
 // Start replicates until Close. The other replicas reach handler through their Peers.
@@ -123,34 +123,60 @@ func (g *Group) Start(handler http.Handler) {
 		routes.HandleFunc(messagesPath, g.receiveMessages)
 		routes.HandleFunc(statusPath, g.serveStatus)
 		routes.HandleFunc(barrierPath, g.serveBarrier)
+		routes.HandleFunc(tailPath, g.serveTail)
 		routes.Handle("/", handler)
+		g.tasks.Go(func() error { return g.reads.requestReads(g.lifetime) })
 		g.tasks.Go(func() error { return g.Peers.serveReplicas(g.lifetime, routes) })
 	}
+	g.tasks.Go(func() error { return g.runClockSampling(g.lifetime) })
 	g.tasks.Go(g.runSessions)
 }
 
 func (g *Group) runSessions() error {
+	var rejoin *consensus.RejoinError
 	for {
-		err := g.joinGroup(g.lifetime)
+		err := g.joinGroup(g.lifetime, rejoin)
 		if err == nil {
 			err = g.runSession(g.lifetime)
 		}
 		switch {
 		case g.lifetime.Err() != nil:
 			return nil
-		case !errors.Is(err, errSessionEnded):
+		case !errors.As(err, &rejoin):
 			return err
 		}
 		g.Logger.Warn("joining the other replicas again", "reason", err)
 	}
 }
 
+// joinGroup returns when the replica may take part in Raft.
+func (g *Group) joinGroup(ctx context.Context, rejoin *consensus.RejoinError) error {
+	logSampler := rate.Sometimes{Interval: logInterval}
+	for {
+		err := g.storage.Join(ctx, remoteReplicas{g}, rejoin)
+		g.appliedIndex.Store(g.storage.GetStatus().AppliedIndex)
+		if !errors.Is(err, consensus.ErrNotJoined) || !wait.Sleep(ctx, joinRetryDelay) {
+			return err
+		}
+		logSampler.Do(func() { g.Logger.Warn("waiting to join the other replicas", "reason", err) })
+	}
+}
+
 // Lifetime ends when the Group stops. Its cause is the failure, if there was one.
 func (g *Group) Lifetime() context.Context { return g.lifetime }
 
+// Fail stops replication, and makes cause the cause of Lifetime.
+func (g *Group) Fail(cause error) { g.cancel(cause) }
+
+// IsVoting reports whether this replica takes part in Raft.
+func (g *Group) IsVoting() bool { return g.isVoting.Load() }
+
+// IsConnected reports whether the other replica at index answers. It must follow Start.
+func (g *Group) IsConnected(index int) bool { return g.links[index].isConnected.Load() }
+
 // Close stops replication and releases the log. It must be called once.
 func (g *Group) Close() error {
-	g.cancel()
+	g.cancel(nil)
 	_ = g.tasks.Wait() // Lifetime reports a failure.
 	g.Peers.Close()
 	return g.log.Close()
@@ -158,15 +184,15 @@ func (g *Group) Close() error {
 
 // GetAppliedIndex returns the index of the last entry that this replica has applied.
 func (g *Group) GetAppliedIndex() uint64 {
-	applied, _ := g.applied.Load()
-	return applied.Index
+	appliedIndex, _ := g.appliedIndex.Load()
+	return appliedIndex
 }
 
 // WaitUntilApplied returns once this replica has applied the entry at index.
 func (g *Group) WaitUntilApplied(ctx context.Context, index uint64) error {
 	for {
-		applied, advanced := g.applied.Load()
-		if applied.Index >= index {
+		appliedIndex, advanced := g.appliedIndex.Load()
+		if appliedIndex >= index {
 			return nil
 		}
 		select {

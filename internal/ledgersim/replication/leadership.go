@@ -6,11 +6,12 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/kaldera-market/kaldera/internal/ledgersim/replication/consensus"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 )
 
-// electionWaitTimeout covers an election with one split vote.
-const electionWaitTimeout = 3 * time.Second
+// electionWaitTimeout covers an election between continents that starts at the longest timeout.
+const electionWaitTimeout = 4 * electionTimeout
 
 var (
 	// ErrNoLeader means that this replica cannot know the current state.
@@ -67,11 +68,10 @@ func (g *Group) WaitForLeadership(ctx context.Context) (*Leadership, error) {
 }
 
 type proposal struct {
-	term      uint64
-	command   []byte
-	startTime time.Time
-	apply     func(store.Position) error
-	result    chan error
+	term    uint64
+	command []byte
+	apply   func(store.Position) error
+	result  chan error
 }
 
 // Commit replicates command under a local Leadership. Once a majority has synced it, apply is called in
@@ -84,9 +84,7 @@ func (g *Group) Commit(leadership *Leadership, command []byte, apply func(store.
 	if leadership.Lifetime.Err() != nil {
 		return ErrLeadershipEnded
 	}
-	proposed := &proposal{
-		term: leadership.Term, command: command, startTime: time.Now(), apply: apply, result: make(chan error, 1),
-	}
+	proposed := &proposal{term: leadership.Term, command: command, apply: apply, result: make(chan error, 1)}
 	g.pendingProposal.Store(proposed)
 	select {
 	case g.proposals <- proposed:
@@ -104,8 +102,14 @@ func (g *Group) Commit(leadership *Leadership, command []byte, apply func(store.
 	return <-proposed.result
 }
 
-// applyEntry applies a committed entry.
-func (g *Group) applyEntry(position store.Position, command []byte) (err error) {
+// proposalApplier is the StateMachine, except that the pending proposal is applied by its own function.
+type proposalApplier struct {
+	consensus.StateMachine
+	group *Group
+}
+
+func (a proposalApplier) ApplyCommand(position store.Position, command []byte) (err error) {
+	g := a.group
 	pending := g.pendingProposal.Load()
 	isOwn := pending != nil && pending.term == position.Term && g.pendingProposal.CompareAndSwap(pending, nil)
 	if isOwn {
@@ -114,7 +118,7 @@ func (g *Group) applyEntry(position store.Position, command []byte) (err error) 
 		err = g.StateMachine.ApplyCommand(position, command)
 	}
 	if err == nil {
-		g.applied.Store(position)
+		g.appliedIndex.Store(position.Index)
 	}
 	if isOwn {
 		pending.result <- err

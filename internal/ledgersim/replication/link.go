@@ -126,9 +126,6 @@ func (l *link) sendPings(ctx context.Context, connection *websocket.Conn, tasks 
 			roundTripMin = min(roundTripMin, roundTrip)
 			l.window.recordPong(ping, roundTrip, roundTripMin)
 		}
-		if !l.peers.hasTimeouts() {
-			return nil
-		}
 		return err
 	}
 	for wait.Sleep(ctx, pingInterval) {
@@ -190,7 +187,7 @@ func (g *Group) receiveMessages(writer http.ResponseWriter, request *http.Reques
 	defer connection.CloseNow()
 	connection.SetReadLimit(messageBytesMax)
 	for {
-		_, encoded, err := connection.Read(request.Context())
+		_, encoded, err := connection.Read(g.lifetime)
 		message := new(raftpb.Message)
 		if err != nil || proto.Unmarshal(encoded, message) != nil {
 			return

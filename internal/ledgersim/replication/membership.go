@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync/atomic"
+	"time"
 )
 
 // Membership names the replicas of a ledger. The zero value is a single replica that uses no network.
@@ -20,12 +20,8 @@ type Membership struct {
 	Listener net.Listener
 	// DialContext, if set, replaces TCP as the way to reach one of Addresses.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
-	// AreTimeoutsSuspended, while it holds true, keeps silence from ending a Leadership. Only tests set it.
-	AreTimeoutsSuspended *atomic.Bool
-}
-
-func (m Membership) hasTimeouts() bool {
-	return m.AreTimeoutsSuspended == nil || !m.AreTimeoutsSuspended.Load()
+	// Ticks, if set, replaces a ticker of TickInterval as Raft's clock.
+	Ticks <-chan time.Time
 }
 
 // CountReplicas returns 1, 3 or 5 for a valid Membership.
@@ -66,5 +62,3 @@ func (m Membership) ListOtherIndexes() (indexes []int) {
 	}
 	return indexes
 }
-
-func (m Membership) getRaftID() uint64 { return uint64(m.Index) + 1 }

@@ -17,7 +17,7 @@ const (
 	// windowBytesMin takes 170 ms at 100 Mbit/s.
 	windowBytesMin = 2 << 20
 	// queueDelayTarget leaves most of electionTimeout to the traffic that no window limits.
-	queueDelayTarget = electionTimeout / 3
+	queueDelayTarget = electionTimeout / 4
 	// windowHalfLife expires a size that no traffic confirms, since the link may have become slower.
 	windowHalfLife = 10 * time.Second
 	// windowChunkBytes is the unit in which writers alternate, so that no stream appears idle.

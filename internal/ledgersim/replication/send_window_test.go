@@ -76,7 +76,7 @@ func (l *simulatedLink) sendBlocks(blockCount, operationCount int) (queueDelayMa
 
 func expectTimelyHeartbeats(t *testing.T, queueDelay time.Duration) {
 	t.Helper()
-	if limit := electionTimeout - heartbeatTicks*tickInterval; queueDelay >= limit {
+	if limit := electionTimeout - 2*TickInterval; queueDelay >= limit {
 		t.Errorf("the queue delay is %s, expected less than %s", queueDelay, limit)
 	}
 }

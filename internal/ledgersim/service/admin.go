@@ -4,11 +4,15 @@ import (
 	"net/http"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/kaldera-market/kaldera/internal/util/httpserve"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
+
+// timestampLeadMax lets a test cross midnight twice. Every later block has at least the requested timestamp.
+const timestampLeadMax = 72 * time.Hour
 
 // adminRoutes serves the calls that control block production.
 type adminRoutes struct{ blocks *blockProducer }
@@ -48,6 +52,10 @@ func (a adminRoutes) postStep(request *http.Request) (ledger.BlockRef, error) {
 	if timestampMsMin > 0 && !a.blocks.replica.config.IsManual {
 		// Timestamps never decrease, so a future one would stop the ledger's clock until then.
 		return ledger.BlockRef{}, newStatusError(http.StatusBadRequest, "timestamp_ms_min needs a ledger with --manual")
+	}
+	if timestampMsMax := uint64(time.Now().Add(timestampLeadMax).UnixMilli()); timestampMsMin > timestampMsMax {
+		return ledger.BlockRef{}, newStatusError(http.StatusBadRequest,
+			"timestamp_ms_min is %d, the maximum is %d, which is %s ahead", timestampMsMin, timestampMsMax, timestampLeadMax)
 	}
 	return a.blocks.stepAtTime(timestampMsMin)
 }

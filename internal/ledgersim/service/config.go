@@ -51,6 +51,8 @@ type Config struct {
 	Limits       Limits
 	// Membership names the replicas; by default this is the only one.
 	Membership replication.Membership
+	// WatermarkDirectory must be cleared by a reboot; default replication.GetDefaultWatermarkDirectory.
+	WatermarkDirectory string
 	// Logger is optional.
 	Logger *slog.Logger
 }

@@ -28,6 +28,8 @@ const (
 	lockFileName       = "ledger.lock"
 	faucetKeyFileName  = "faucet.key"
 	attachmentFileName = "attachment"
+	instanceFileName   = "instance"
+	lostHeadsFileName  = "lost-heads.json"
 	chainDirectoryName = "chain"
 	raftDirectoryName  = "raft"
 	indexDirectoryName = "index"
@@ -77,6 +79,11 @@ func openDataDirectory(path string) (*dataDirectory, error) {
 func (d *dataDirectory) Close() error { return errors.Join(d.chain.Close(), d.lock.Close()) }
 
 func (d *dataDirectory) joinPath(name string) string { return filepath.Join(d.path, name) }
+
+func (d *dataDirectory) hasEntry(name string) bool {
+	_, err := os.Stat(d.joinPath(name))
+	return !errors.Is(err, fs.ErrNotExist)
+}
 
 func (d *dataDirectory) saveFile(name string, content []byte) error {
 	return fileio.Save(d.joinPath(name), content, 0o644)

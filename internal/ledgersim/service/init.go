@@ -39,7 +39,7 @@ func Init(directory string, genesis *ledgersim.Genesis, options InitOptions) (er
 	if err := data.checkUnused(); err != nil {
 		return err
 	}
-	if err := data.saveOptions(options); err != nil {
+	if err := errors.Join(data.saveOptions(options), data.renewInstanceID()); err != nil {
 		return err
 	}
 	block, _ := initial.GetBlock(0)

@@ -75,9 +75,18 @@ func (r *replica) loadContents() (err error) {
 	return r.recoverLedger()
 }
 
-func (r *replica) openGroup() (err error) {
+func (r *replica) openGroup() error {
+	if r.directory.hasEntry(lostHeadsFileName) {
+		return fmt.Errorf("%w, as %s proves; restore a newer directory", errLostBlocks, lostHeadsFileName)
+	}
+	watermark, err := r.locateWatermark(r.peers.Index)
+	if err != nil {
+		return err
+	}
+	watermark.RemoveOrphans()
 	r.group, err = replication.Open(replication.Config{
 		Directory: r.directory.joinPath(raftDirectoryName), Peers: r.peers, StateMachine: stateMachine{r},
+		Watermarks: watermark, IsFirstStart: r.feed.getTip().getHead().Height == 0 && !r.directory.hasEntry(raftDirectoryName),
 		Logger: r.config.Logger,
 	})
 	return err

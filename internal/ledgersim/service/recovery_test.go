@@ -29,6 +29,7 @@ func TestMain(m *testing.M) {
 		os.Exit(m.Run())
 	}
 	config := service.Config{BlockInterval: time.Millisecond, ForkProbability: 0.3, ForkMode: ledgerapi.ForkDrop}
+	config.WatermarkDirectory = ledgertest.GetWatermarkDirectory(directory)
 	producer := require.Value(service.Open(context.Background(), directory, config))
 	fmt.Println(httptest.NewServer(producer.Handler()).URL)
 	ctx, cancel := context.WithTimeout(context.Background(), hangTimeout)

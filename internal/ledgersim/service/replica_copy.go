@@ -33,6 +33,7 @@ type constantFiles struct {
 	Genesis    ledgerapi.Details `json:"genesis"`
 	FaucetSeed []byte            `json:"faucet_seed"`
 	Attachment []byte            `json:"attachment"`
+	InstanceID []byte            `json:"instance_id"`
 }
 
 // copyDirectory completes a directory that holds only the producer key. It retries until ctx ends, so that
@@ -74,7 +75,7 @@ func (r *replica) copyDirectoryFrom(ctx context.Context, index int) error {
 	if len(files.FaucetSeed) == len(ledger.Seed{}) {
 		options.FaucetKey = ledger.NewPrivateKey(ledger.Seed(files.FaucetSeed))
 	}
-	if err := r.directory.saveOptions(options); err != nil {
+	if err := errors.Join(r.directory.saveOptions(options), r.directory.saveFile(instanceFileName, files.InstanceID)); err != nil {
 		return err
 	}
 	// A chain that exists already may be ahead of the other replica's, and catches up like any other.
@@ -94,7 +95,8 @@ func (r *replica) getConstantFiles(*http.Request) (files constantFiles, err erro
 		seed := r.faucetKey.Seed()
 		files.FaucetSeed = seed[:]
 	}
-	if r.genesis.HasAttachment {
+	files.InstanceID, err = r.directory.loadInstanceID()
+	if err == nil && r.genesis.HasAttachment {
 		files.Attachment, err = os.ReadFile(r.directory.joinPath(attachmentFileName))
 	}
 	return files, err

@@ -59,6 +59,11 @@ func (f *replicaFixture) expectNoService(indexes ...int) {
 	}
 }
 
+func (f *replicaFixture) recoverReplica(index int, heads ...ledgerapi.SignedHeads) (service.Recovery, error) {
+	return service.Recover(f.Directories[index],
+		service.RecoverOptions{ReplicaIndex: &index, WatermarkDirectory: f.WatermarkDirectories[index], Heads: heads})
+}
+
 func copyDirectory(t testing.TB, source string) string {
 	copied := t.TempDir()
 	require.NoError(t, os.CopyFS(copied, os.DirFS(source)))
@@ -204,7 +209,7 @@ func TestMovedDirectoriesResumeTogetherButNeverAlone(t *testing.T) {
 	f.expectHead(published, f.indexes...)
 }
 
-func TestLostMajorityResumesOnlyAfterTheSurvivorsLogIsDeleted(t *testing.T) {
+func TestLostMajorityResumesOnlyAfterTheSurvivorIsRecovered(t *testing.T) {
 	f := startReplicas(t, 3, service.Config{})
 	survivor, lost := f.waitForRoles()
 	published := f.produceBlocks(3)
@@ -215,7 +220,7 @@ func TestLostMajorityResumesOnlyAfterTheSurvivorsLogIsDeleted(t *testing.T) {
 	f.expectNoService(f.indexes...)
 
 	f.Stop(survivor)
-	require.NoError(t, os.RemoveAll(filepath.Join(f.Directories[survivor], "raft")))
+	require.Equal(t, published, require.Value(f.recoverReplica(survivor)).Head)
 	f.Start(survivor)
 	f.waitForRoles()
 	f.expectHead(published, f.indexes...)

@@ -23,22 +23,23 @@ func (p *Producer) newHandlers() (forClients, forReplicas http.Handler) {
 	dispatcher := leader.requireLeadership(func(leadership *replication.Leadership, request *http.Request) http.Handler {
 		switch _, pattern := leaderRoutes.Handler(request); {
 		case pattern == "":
-			return chainRoutes
+			return p.replica.confirmReads(chainRoutes)
 		case leadership.IsLocal:
-			return leaderRoutes
+			return p.replica.confirmReads(leaderRoutes)
 		}
 		return leader.newProxy(leadership.LeaderIndex)
 	})
 
 	clientRoutes := http.NewServeMux()
 	clientRoutes.Handle("GET /v1/replica", handleJSON(queries.getReplicaStatus))
+	clientRoutes.Handle("GET /metrics", p.replica.newMetricsHandler())
 	clientRoutes.Handle("/v1/admin/", requireLocalAdmin(dispatcher))
 	clientRoutes.Handle("/", dispatcher)
 
 	replicaRoutes := http.NewServeMux()
 	replicaRoutes.HandleFunc(chainCopyPath, blocks.serveChainCopy)
 	replicaRoutes.Handle(filesCopyPath, handleJSON(p.replica.getConstantFiles))
-	replicaRoutes.Handle("/", leader.acceptForwarded(leaderRoutes))
+	replicaRoutes.Handle("/", leader.acceptForwarded(p.replica.confirmReads(leaderRoutes)))
 	return guardRoutes(clientRoutes, p.replica.config.Limits, p.requests), p.requests.trackRequests(replicaRoutes)
 }
 
@@ -66,6 +67,7 @@ func (p *Producer) newLeaderRoutes(queries queryRoutes, querySlots *semaphore.We
 	routes.Handle("GET /v1/transactions/{id}", handleJSON(queries.getTransactionStatus))
 	routes.Handle("GET /v1/stats", handleCostlyJSON(querySlots, queries.getStats))
 	routes.Handle("POST /v1/transactions", newAdmission(p.replica))
+	routes.Handle("POST /v1/heads", handleJSON(p.replica.postHeads))
 	routes.Handle("POST /v1/faucet", faucet{p.replica}.newHandler())
 	routes.Handle("/v1/admin/", adminRoutes{p.blockProducer}.newHandler())
 	return routes

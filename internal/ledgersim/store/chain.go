@@ -158,8 +158,10 @@ func (c *Chain) LoadPosition() (position Position, err error) {
 		return position, err
 	}
 	headHeight, err := c.LoadHeadHeight()
-	return Position{Index: headHeight + 1, Term: 1}, err
+	return derivePosition(headHeight), err
 }
+
+func derivePosition(headHeight uint64) Position { return Position{Index: headHeight + 1, Term: 1} }
 
 // LoadHolds returns the holds of the last Update that had any, or nil.
 func (c *Chain) LoadHolds() (holds []ledgerapi.Hold, err error) {

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -87,16 +88,21 @@ func readRecord(input io.Reader) (key, value []byte, err error) {
 	return record.Bytes()[:lengths.Key], record.Bytes()[lengths.Key:], nil
 }
 
-// Import adds the output of Export. After an error or a crash, the chain is as it was before.
+// Import adds the output of Export, unless that is from an older chain.
+// After an error or a crash, the chain is as it was before.
 func (c *Chain) Import(input io.Reader) error {
 	headHeight, err := c.LoadHeadHeight()
+	if err != nil && !errors.Is(err, ErrNotFound) {
+		return err
+	}
+	position, err := c.LoadPosition()
 	if err != nil && !errors.Is(err, ErrNotFound) {
 		return err
 	}
 	if err := putJSON(c.database, []byte{prefixImport}, headHeight); err != nil {
 		return err
 	}
-	if err := c.importRecords(input, headHeight); err != nil {
+	if err := c.importRecords(input, headHeight, position); err != nil {
 		return errors.Join(fmt.Errorf("import a chain: %w", err), c.discardImport())
 	}
 	return nil
@@ -104,8 +110,9 @@ func (c *Chain) Import(input io.Reader) error {
 
 // importRecords stores the records above headHeight as they arrive, because a chain exceeds the memory.
 // Those that can overwrite something wait for the last write.
-func (c *Chain) importRecords(input io.Reader, headHeight uint64) error {
+func (c *Chain) importRecords(input io.Reader, headHeight uint64, positionMin Position) error {
 	appended, overwritten := c.database.NewBatch(), c.database.NewBatch()
+	var imported Position
 	defer func() { _ = errors.Join(appended.Close(), overwritten.Close()) }() // They fail only if closed twice.
 	for {
 		key, value, err := readRecord(input)
@@ -114,6 +121,9 @@ func (c *Chain) importRecords(input io.Reader, headHeight uint64) error {
 		}
 		if len(key) == 0 {
 			break
+		}
+		if err := updatePosition(&imported, key, value); err != nil {
+			return err
 		}
 		batch := overwritten
 		if height, _ := parseKeyHeight(key); height > headHeight {
@@ -129,10 +139,24 @@ func (c *Chain) importRecords(input io.Reader, headHeight uint64) error {
 			appended.Reset()
 		}
 	}
+	if imported.Index < positionMin.Index {
+		return fmt.Errorf("the source ends at Raft entry %d, and this chain at %d", imported.Index, positionMin.Index)
+	}
 	if err := errors.Join(overwritten.Apply(appended, nil), overwritten.Delete([]byte{prefixImport}, nil)); err != nil {
 		return err
 	}
 	return overwritten.Commit(pebble.Sync)
+}
+
+// updatePosition computes LoadPosition of an exported chain from its records, which arrive in the order of their keys.
+func updatePosition(position *Position, key, value []byte) error {
+	if key[0] == prefixPosition {
+		return json.Unmarshal(value, position)
+	}
+	if height, found := parseKeyHeight(key); found && key[0] == prefixHeader {
+		*position = derivePosition(height)
+	}
+	return nil
 }
 
 // discardImport deletes the blocks and forks of an unfinished import. Its account records may stay:

@@ -74,7 +74,7 @@ func TestRaftLogKeepsItsVoteAndUnappliedEntriesAcrossAPowerLoss(t *testing.T) {
 	fileSystem := vfs.NewCrashableMem()
 	log := require.Value(store.OpenRaftLog(fileSystem, "raft"))
 	defer log.Close()
-	require.NoError(t, log.ResumeAt(store.Position{Index: 1, Term: 1}))
+	require.NoError(t, log.ResumeAt(store.Position{Index: 1, Term: 1}, nil))
 	saveEntry := func(index, term, appliedIndex uint64) {
 		require.NoError(t, log.SaveEntries([]*raftpb.Entry{{Index: &index, Term: &term}}, appliedIndex))
 	}
@@ -87,9 +87,9 @@ func TestRaftLogKeepsItsVoteAndUnappliedEntriesAcrossAPowerLoss(t *testing.T) {
 	recovered := require.Value(store.OpenRaftLog(fileSystem.CrashClone(vfs.CrashCloneCfg{}), "raft"))
 	defer recovered.Close()
 	require.Equal(t, store.RaftState{Term: 3, Vote: 2, Compacted: store.Position{Index: 10, Term: 2}}, recovered.State)
-	require.NoError(t, recovered.ResumeAt(store.Position{Index: 20, Term: 2}))
+	require.NoError(t, recovered.ResumeAt(store.Position{Index: 20, Term: 2}, nil))
 	require.Equal(t, 390, recovered.GetLastIndex())
 	require.Equal(t, 3, require.Value(recovered.Term(390)))
-	require.NoError(t, recovered.ResumeAt(store.Position{Index: 30, Term: 4}))
+	require.NoError(t, recovered.ResumeAt(store.Position{Index: 30, Term: 4}, nil))
 	require.Equal(t, 30, recovered.GetLastIndex())
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,10 +17,21 @@ const memTableBytes = 32 << 20
 // ErrNotFound is wrapped by the error of a lookup that finds nothing.
 var ErrNotFound = errors.New("not found")
 
+var diskErrors = []syscall.Errno{syscall.ENOSPC, syscall.EDQUOT, syscall.EFBIG, syscall.EROFS, syscall.EIO}
+
 // quietLogger drops Pebble's informational messages.
 type quietLogger struct{ pebble.Logger }
 
 func (quietLogger) Infof(string, ...any) {}
+
+// handleBackgroundError ends the process if the disk refuses a flush or a compaction. Pebble does that itself for
+// its log, but repeats these writes without delay and without end, even inside Open.
+func handleBackgroundError(err error) {
+	if errno, found := errors.AsType[syscall.Errno](err); found && slices.Contains(diskErrors, errno) {
+		pebble.DefaultLogger.Fatalf("cannot write the ledger's database: %v", err)
+	}
+	pebble.DefaultLogger.Errorf("background error in the ledger's database: %v", err)
+}
 
 // openDatabase calls onCorruption whenever a read finds corrupt data. If it is nil, Pebble ends the process.
 func openDatabase(fileSystem vfs.FS, directory string, onCorruption func(pebble.DataCorruptionInfo)) (*pebble.DB, error) {
@@ -29,7 +41,7 @@ func openDatabase(fileSystem vfs.FS, directory string, onCorruption func(pebble.
 		FormatMajorVersion: pebble.FormatWALSyncChunks,
 		MemTableSize:       memTableBytes,
 		CacheSize:          3 * memTableBytes, // Pebble charges its two memtables to the cache.
-		EventListener:      &pebble.EventListener{DataCorruption: onCorruption},
+		EventListener:      &pebble.EventListener{DataCorruption: onCorruption, BackgroundError: handleBackgroundError},
 		Logger:             quietLogger{pebble.DefaultLogger},
 	})
 	if err != nil {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -30,6 +31,16 @@ type Position struct {
 	Term  uint64 `json:"term"`
 }
 
+// GetPosition returns the position of entry.
+func GetPosition(entry *raftpb.Entry) Position {
+	return Position{Index: entry.GetIndex(), Term: entry.GetTerm()}
+}
+
+// Compare orders the last entries of two logs as Raft does: by term, then by index.
+func (p Position) Compare(other Position) int {
+	return cmp.Or(cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index))
+}
+
 // RaftState is what a replica stores beside its entries.
 type RaftState struct {
 	Term uint64 `json:"term"`
@@ -39,8 +50,6 @@ type RaftState struct {
 	ReplicaCount int      `json:"replica_count"`
 	// HasHadLeader is set once the replica has followed or been a leader of several replicas.
 	HasHadLeader bool `json:"has_had_leader"`
-	// Fingerprint identifies the files in which this state was last known to be complete.
-	Fingerprint string `json:"fingerprint"`
 }
 
 // RaftLog is a raft.Storage that is read from memory and written through to disk. Raft may read it at any
@@ -136,18 +145,39 @@ func (l *RaftLog) GetLastIndex() uint64 {
 	return lastIndex
 }
 
+// GetLastPosition returns the position of the last entry, or State.Compacted.
+func (l *RaftLog) GetLastPosition() Position {
+	lastIndex := l.GetLastIndex()
+	term, _ := l.Term(lastIndex) // It is 0 if a concurrent write has removed the entry.
+	return Position{Index: lastIndex, Term: term}
+}
+
+// HasEntry reports whether position is that of a stored entry or State.Compacted.
+func (l *RaftLog) HasEntry(position Position) bool {
+	term, err := l.Term(position.Index)
+	return err == nil && term == position.Term
+}
+
+// ListEntriesAfter returns the entries above index, which is at least State.Compacted.Index.
+func (l *RaftLog) ListEntriesAfter(index uint64) ([]*raftpb.Entry, error) {
+	if index >= l.GetLastIndex() {
+		return nil, nil
+	}
+	return l.Entries(index+1, l.GetLastIndex()+1, math.MaxUint64)
+}
+
 // SaveState syncs State.
 func (l *RaftLog) SaveState() error { return putJSON(l.database, []byte{prefixRaftState}, l.State) }
 
 // ResumeAt prepares the log for a Raft node that has applied the committed entry at applied. A log
-// without that entry is obsolete as a whole, and restarts there.
-func (l *RaftLog) ResumeAt(applied Position) error {
+// without that entry is obsolete as a whole, and restarts there. So does one that receives a tail.
+func (l *RaftLog) ResumeAt(applied Position, tail []*raftpb.Entry) error {
 	batch := l.database.NewBatch()
 	defer batch.Close()
 	var err error
-	if term, termErr := l.Term(applied.Index); termErr != nil || term != applied.Term {
+	if !l.HasEntry(applied) || len(tail) > 0 {
 		l.State.Compacted = applied
-		err = batch.DeleteRange([]byte{prefixRaftEntry}, []byte{prefixRaftEntry + 1}, nil)
+		err = errors.Join(batch.DeleteRange([]byte{prefixRaftEntry}, []byte{prefixRaftEntry + 1}, nil), putEntries(batch, tail))
 	}
 	if err == nil {
 		err = l.commitBatch(batch)
@@ -166,11 +196,7 @@ func (l *RaftLog) ResumeAt(applied Position) error {
 func (l *RaftLog) SaveEntries(entries []*raftpb.Entry, appliedIndex uint64) error {
 	batch := l.database.NewBatch()
 	defer batch.Close()
-	err := l.deleteEntries(batch, entries[0].GetIndex(), appliedIndex)
-	for _, entry := range entries {
-		encoded, encodeErr := proto.Marshal(entry)
-		err = errors.Join(err, encodeErr, batch.Set(buildKey(prefixRaftEntry, nil, entry.GetIndex()), encoded, nil))
-	}
+	err := errors.Join(l.deleteEntries(batch, entries[0].GetIndex(), appliedIndex), putEntries(batch, entries))
 	if err == nil {
 		err = l.commitBatch(batch)
 	}
@@ -181,17 +207,22 @@ func (l *RaftLog) SaveEntries(entries []*raftpb.Entry, appliedIndex uint64) erro
 	return l.Append(entries)
 }
 
+func putEntries(batch *pebble.Batch, entries []*raftpb.Entry) (err error) {
+	for _, entry := range entries {
+		encoded, encodeErr := proto.Marshal(entry)
+		err = errors.Join(err, encodeErr, batch.Set(buildKey(prefixRaftEntry, nil, entry.GetIndex()), encoded, nil))
+	}
+	return err
+}
+
 // deleteEntries deletes the entries from replacedIndex on, and the applied ones that exceed the retention.
 func (l *RaftLog) deleteEntries(batch *pebble.Batch, replacedIndex, appliedIndex uint64) error {
 	previous := l.State.Compacted
-	if l.GetLastIndex() == previous.Index {
-		return nil
-	}
-	stored, err := l.Entries(previous.Index+1, l.GetLastIndex()+1, math.MaxUint64)
+	stored, err := l.ListEntriesAfter(previous.Index)
 	for offset, entry := range stored {
 		isExcess := len(stored)-offset > retainedEntriesMax || l.entryBytes > retainedBytesMax
 		if isExcess && entry.GetIndex() <= appliedIndex {
-			l.State.Compacted = Position{Index: entry.GetIndex(), Term: entry.GetTerm()}
+			l.State.Compacted = GetPosition(entry)
 		} else if entry.GetIndex() < replacedIndex {
 			continue
 		}

@@ -1,0 +1,33 @@
+package devnet
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/internal/node/witness"
+)
+
+// recoverLedger acts as the operator of a resumed ledger that cannot confirm its own directories: it has a single
+// replica or a destroyed one. Every process is stopped, and the nodes' files show how far it has published. They
+// replace the watermark, so that a copy of the whole network resumes too.
+func (c *Cluster) recoverLedger() error {
+	used := slices.DeleteFunc(slices.Clone(c.replicas), func(replica *ledgerReplica) bool { return !service.IsInitialized(replica.directory) })
+	if len(c.replicas) > 1 && len(used) == len(c.replicas) {
+		return nil
+	}
+	options := service.RecoverOptions{DiscardsWatermark: true}
+	for _, node := range c.nodes {
+		file := witness.File{DataDirectory: node.getDataPath(), ChainID: c.Network.Exchange.ChainID, ProducerKey: c.Network.Producer.PublicKey()}
+		if heads := file.Load(); heads != nil {
+			options.Heads = append(options.Heads, heads.SignedHeads)
+		}
+	}
+	for _, replica := range used {
+		options.ReplicaIndex = &replica.index
+		if _, err := service.Recover(replica.directory, options); err != nil {
+			return fmt.Errorf("recover the ledger in %s: %w", replica.directory, err)
+		}
+	}
+	return nil
+}

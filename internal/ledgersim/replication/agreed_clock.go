@@ -1,0 +1,71 @@
+package replication
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kaldera-market/kaldera/internal/util/wait"
+)
+
+const (
+	clockSampleInterval = 5 * time.Second
+	// ownSamplesMax makes a forward jump of the local clock count only after it has lasted for 5 minutes.
+	ownSamplesMax = 60
+)
+
+// agreedClock keeps one wrong clock from dating a block in the future, which would fix the time of every later
+// block, since timestamps never decrease. Each sample is the Unix time at which, by some wall clock, the local
+// monotonic clock read 0.
+type agreedClock struct {
+	mutex         sync.Mutex
+	ownOriginsMs  []int64
+	peerOriginsMs map[int]int64
+}
+
+func newAgreedClock(now time.Time) *agreedClock {
+	return &agreedClock{ownOriginsMs: []int64{now.UnixMilli()}, peerOriginsMs: map[int]int64{}}
+}
+
+func (c *agreedClock) recordOwnTime(timeMs int64, uptime time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.ownOriginsMs = append(c.ownOriginsMs[max(0, len(c.ownOriginsMs)+1-ownSamplesMax):], timeMs-uptime.Milliseconds())
+}
+
+func (c *agreedClock) recordPeerTime(index int, timeMs int64, uptime time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.peerOriginsMs[index] = timeMs - uptime.Milliseconds()
+}
+
+// computeTime returns the local time unless it is further from the median of all clocks than a sample's error.
+// Of two middle values the earlier counts, because the next block corrects an early timestamp.
+func (c *agreedClock) computeTime(uptime time.Duration) time.Time {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	originMs := slices.Min(c.ownOriginsMs)
+	originsMs := slices.AppendSeq([]int64{originMs}, maps.Values(c.peerOriginsMs))
+	slices.Sort(originsMs)
+	if medianMs := originsMs[(len(originsMs)-1)/2]; max(medianMs-originMs, originMs-medianMs) > statusTimeout.Milliseconds() {
+		originMs = medianMs
+	}
+	return time.UnixMilli(originMs).Add(uptime)
+}
+
+func (g *Group) sampleClocks(ctx context.Context) {
+	g.clock.recordOwnTime(time.Now().UnixMilli(), time.Since(g.startTime))
+	_, _ = remoteReplicas{g}.QueryStatuses(ctx) // A replica that does not answer keeps its last sample.
+}
+
+func (g *Group) runClockSampling(ctx context.Context) error {
+	for g.sampleClocks(ctx); wait.Sleep(ctx, clockSampleInterval); {
+		g.sampleClocks(ctx)
+	}
+	return nil
+}
+
+// GetAgreedTime returns the time for a new block.
+func (g *Group) GetAgreedTime() time.Time { return g.clock.computeTime(time.Since(g.startTime)) }

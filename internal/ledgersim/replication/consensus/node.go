@@ -1,0 +1,180 @@
+package consensus
+
+import (
+	"fmt"
+	"io"
+	"log"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
+)
+
+const (
+	// ElectionTicks is the least silence after which a follower campaigns. Raft draws up to twice as much.
+	ElectionTicks  = 20
+	heartbeatTicks = 2
+	// commitTicksMax ends the Node of a leader whose disk hangs, since it would still send heartbeats.
+	commitTicksMax = 600
+
+	appendBytesMax      = 1 << 20
+	inflightMessagesMax = 64
+	inflightBytesMax    = 64 << 20
+)
+
+// RejoinError ends a Node. The replica continues with Storage.Join and a new Node.
+type RejoinError struct {
+	reason string
+	// sourceID, unless 0, is the Raft id of a replica whose state must be copied.
+	sourceID     uint64
+	isRolledBack bool
+}
+
+func (e *RejoinError) Error() string { return e.reason }
+
+// Ready is the work that a Node asks of its driver.
+type Ready struct {
+	// Messages go to other replicas, and may be lost or reordered. They share no mutable memory with the log.
+	Messages []*raftpb.Message
+	// Appends go to Storage.SaveLog and Applies to Storage.ApplyEntries, each in order.
+	Appends, Applies []*raftpb.Message
+}
+
+// Node is one run of Raft on a confirmed Storage. It never waits for the disk or the network, so a large block
+// delays no heartbeat. It is not safe for concurrent use.
+type Node struct {
+	storage    *Storage
+	raft       *raft.RawNode
+	ready      Ready
+	applied    store.Position
+	reads      readTracker
+	tieBreaker tieBreaker
+	// isCommitting is set while this leader has an unapplied entry, and commitTicks is that entry's age.
+	isCommitting bool
+	commitTicks  int
+}
+
+// NewNode must follow a successful Storage.Join. nonce differs from that of every earlier Node of the ledger.
+func NewNode(storage *Storage, nonce uint64) (*Node, error) {
+	node, err := raft.NewRawNode(&raft.Config{
+		ID: storage.config.getRaftID(), Storage: storage.config.Log, Applied: storage.applied.Index,
+		ElectionTick: ElectionTicks, HeartbeatTick: heartbeatTicks,
+		MaxSizePerMsg: appendBytesMax, MaxInflightMsgs: inflightMessagesMax, MaxInflightBytes: inflightBytesMax,
+		AsyncStorageWrites: true, CheckQuorum: true, PreVote: true, DisableProposalForwarding: true,
+		Logger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}, // A broken invariant still panics.
+	})
+	if err == nil && storage.config.ReplicaCount == 1 {
+		err = node.Campaign()
+	}
+	return &Node{storage: storage, raft: node, applied: storage.applied, reads: readTracker{nonce: nonce}}, err
+}
+
+// Stop ends the use of n.
+func (n *Node) Stop() { n.storage.role.Store(&role{term: n.storage.role.Load().term}) }
+
+// Tick advances the Node's only clock.
+func (n *Node) Tick() error {
+	if n.storage.config.ReplicaCount == 1 {
+		return nil // It has no election to repeat and no heartbeat to send.
+	}
+	n.tieBreaker.advanceClock()
+	n.commitTicks++
+	if n.isCommitting && n.commitTicks > commitTicksMax {
+		return &RejoinError{reason: fmt.Sprintf("an entry was not applied within %d ticks", commitTicksMax)}
+	}
+	n.raft.Tick()
+	return nil
+}
+
+// Step handles a message from another replica.
+func (n *Node) Step(message *raftpb.Message) error {
+	status := n.raft.BasicStatus()
+	switch kind := message.GetType(); {
+	case message.GetTerm() < status.GetTerm():
+	case kind == raftpb.MsgSnap && message.GetSnapshot().GetMetadata().GetIndex() > status.GetCommit():
+		return &RejoinError{reason: fmt.Sprintf("the leader has discarded entry %d", status.GetCommit()+1), sourceID: message.GetFrom()}
+	case kind == raftpb.MsgHeartbeat && message.GetCommit() > n.storage.config.Log.GetLastIndex():
+		// The Watermark is outdated too: the replica has run on another machine meanwhile.
+		reason := fmt.Sprintf("the directory lacks entry %d, which the replica has acknowledged", message.GetCommit())
+		return &RejoinError{reason: reason, isRolledBack: true}
+	case !n.tieBreaker.admitsIncoming(message):
+		return nil
+	}
+	_ = n.raft.Step(message) // It refuses only a message from outside the membership.
+	return nil
+}
+
+// Propose appends command if this replica leads in term, and otherwise ignores it. The caller waits until a
+// command is applied before it proposes the next.
+func (n *Node) Propose(term uint64, command []byte) error {
+	if status := n.raft.BasicStatus(); status.RaftState != raft.StateLeader || status.GetTerm() != term {
+		return nil
+	}
+	n.isCommitting, n.commitTicks = true, 0
+	return n.raft.Propose(command)
+}
+
+// CompleteWrite handles the result of Storage.SaveLog or Storage.ApplyEntries.
+func (n *Node) CompleteWrite(responses []*raftpb.Message) { n.routeMessages(responses) }
+
+// TakeReady returns the work that the calls since the last TakeReady have caused.
+func (n *Node) TakeReady() Ready {
+	for n.observeLeader(); n.raft.HasReady(); n.observeLeader() {
+		output := n.raft.Ready()
+		n.reads.recordAnswers(output.ReadStates)
+		n.routeMessages(output.Messages)
+	}
+	n.reads.confirmApplied(n.applied.Index)
+	ready := n.ready
+	n.ready = Ready{}
+	return ready
+}
+
+// observeLeader shows a new term or role in the Status before any message reveals it.
+func (n *Node) observeLeader() {
+	status := n.raft.BasicStatus()
+	n.storage.compactableIndex.Store(status.Applied)
+	if status.Lead == n.reads.leaderID && status.GetTerm() == n.reads.term {
+		return
+	}
+	isLeader := status.RaftState == raft.StateLeader
+	n.storage.role.Store(&role{term: status.GetTerm(), isLeader: isLeader})
+	n.isCommitting, n.commitTicks = isLeader, 0 // A new leader appends an empty entry.
+	n.reads.setLeader(status.GetTerm(), status.Lead)
+	n.RequestRead(n.reads.requestedID)
+}
+
+func (n *Node) routeMessages(messages []*raftpb.Message) {
+	for _, message := range messages {
+		switch recipientID := message.GetTo(); recipientID {
+		case raft.LocalAppendThread:
+			n.ready.Appends = append(n.ready.Appends, message)
+		case raft.LocalApplyThread:
+			n.ready.Applies = append(n.ready.Applies, message)
+		case n.storage.config.getRaftID():
+			if message.GetType() == raftpb.MsgStorageApplyResp {
+				n.applied, n.isCommitting = store.GetPosition(message.Entries[len(message.Entries)-1]), false
+			}
+			_ = n.raft.Step(message) // It refuses only a message from outside the membership.
+		default:
+			if n.tieBreaker.admitsOutgoing(message) {
+				message.Entries = cloneEntries(message.Entries)
+				n.ready.Messages = append(n.ready.Messages, message)
+			}
+			if message.GetType() == raftpb.MsgSnap {
+				// The follower copies the state by itself. Raft repeats the message until it has.
+				n.raft.ReportSnapshot(recipientID, raft.SnapshotFailure)
+			}
+		}
+	}
+}
+
+// cloneEntries shares only the immutable commands. The library forbids encoding its own entries while others
+// are being stored.
+func cloneEntries(entries []*raftpb.Entry) (clones []*raftpb.Entry) {
+	for _, entry := range entries {
+		clones = append(clones, &raftpb.Entry{Term: new(entry.GetTerm()), Index: new(entry.GetIndex()), Data: entry.Data})
+	}
+	return clones
+}

@@ -1,0 +1,47 @@
+package consensus
+
+import "go.etcd.io/raft/v3/raftpb"
+
+// tieBreakTicks exceeds a round trip between continents.
+const tieBreakTicks = 6
+
+// tieBreaker lets only one of two simultaneous pre-candidates go on. Between continents a round trip is a large part
+// of Raft's random timeout, and each split vote costs another timeout (journal/ledger-replication.md). It only drops
+// pre-vote messages, and only briefly, so Raft's safety and its random timing are unaffected.
+type tieBreaker struct {
+	tickCount uint64
+	// ownRequest is the last MsgPreVote that this replica sent. It outranks others until requestEndTick.
+	ownRequest     *raftpb.Message
+	requestEndTick uint64
+	// grantEndTick ends the period after a granted pre-vote in which this replica does not compete.
+	grantEndTick uint64
+}
+
+func (b *tieBreaker) advanceClock() { b.tickCount++ }
+
+func isGrantedPreVote(message *raftpb.Message) bool {
+	return message.GetType() == raftpb.MsgPreVoteResp && !message.GetReject()
+}
+
+func (b *tieBreaker) admitsOutgoing(message *raftpb.Message) bool {
+	switch {
+	case isGrantedPreVote(message):
+		b.grantEndTick = b.tickCount + tieBreakTicks
+	case message.GetType() != raftpb.MsgPreVote:
+	case b.tickCount < b.grantEndTick:
+		return false
+	default:
+		b.ownRequest, b.requestEndTick = message, b.tickCount+tieBreakTicks
+	}
+	return true
+}
+
+func (b *tieBreaker) admitsIncoming(message *raftpb.Message) bool {
+	if message.GetType() != raftpb.MsgPreVote {
+		return !isGrantedPreVote(message) || b.tickCount >= b.grantEndTick
+	}
+	own := b.ownRequest
+	isTie := b.tickCount < b.requestEndTick &&
+		message.GetTerm() == own.GetTerm() && message.GetLogTerm() == own.GetLogTerm() && message.GetIndex() == own.GetIndex()
+	return !isTie || message.GetFrom() < own.GetFrom()
+}

@@ -1,0 +1,3 @@
+package replication
+
+func getVolatilePathPrefix() string { return "/dev/shm/kaldera-ledger-" }

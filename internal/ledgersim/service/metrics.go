@@ -1,0 +1,50 @@
+package service
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+)
+
+func convertToGauge(isSet bool) float64 {
+	if isSet {
+		return 1
+	}
+	return 0
+}
+
+// newMetricsHandler needs no leader and takes no lock, so it answers during every fault.
+func (r *replica) newMetricsHandler() http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	addGauge := func(name, help string, labels prometheus.Labels, read func() float64) {
+		options := prometheus.GaugeOpts{Name: "kaldera_replica_" + name, Help: help, ConstLabels: labels}
+		registry.MustRegister(prometheus.NewGaugeFunc(options, read))
+	}
+	addGauge("voting", "1 while this replica takes part in Raft, and 0 while it waits for confirmation or copies the chain.", nil,
+		func() float64 { return convertToGauge(r.group.IsVoting()) })
+	addGauge("leader", "1 while this replica leads.", nil, func() float64 {
+		leadership, _ := r.group.GetLeadership()
+		return convertToGauge(leadership != nil && leadership.IsLocal)
+	})
+	addGauge("term", "The Raft term, or 0 while this replica has no leader and refuses clients.", nil, func() float64 {
+		if leadership, _ := r.group.GetLeadership(); leadership != nil {
+			return float64(leadership.Term)
+		}
+		return 0
+	})
+	addGauge("height", "The height of this replica's head.", nil, func() float64 { return float64(r.feed.getTip().getHead().Height) })
+	addGauge("head_age_seconds", "This machine's time less the head's timestamp.", nil, func() float64 {
+		return time.Since(time.UnixMilli(int64(r.feed.getTip().getHead().TimestampMs))).Seconds()
+	})
+	addGauge("clock_offset_seconds", "This machine's time less the time that it would give a block.", nil,
+		func() float64 { return time.Since(r.group.GetAgreedTime()).Seconds() })
+	for _, index := range r.peers.ListOtherIndexes() {
+		addGauge("peer_connected", "1 while the other replica at address answers this one.",
+			prometheus.Labels{"address": r.peers.Addresses[index]}, func() float64 { return convertToGauge(r.group.IsConnected(index)) })
+	}
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
+}

@@ -1,0 +1,63 @@
+package service
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/kaldera-market/kaldera/internal/util/fileio"
+	"github.com/kaldera-market/kaldera/internal/util/strictjson"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+)
+
+var errLostBlocks = errors.New("the ledger's directory lacks published blocks")
+
+// LoadSignedHeads reads a file that holds a ledgerapi.SignedHeads as JSON.
+func LoadSignedHeads(path string) (heads ledgerapi.SignedHeads, err error) {
+	encoded, err := fileio.ReadText(path)
+	if err == nil {
+		err = strictjson.Decode(encoded, &heads)
+	}
+	if err != nil {
+		return heads, fmt.Errorf("load the signed heads in %s: %w", path, err)
+	}
+	return heads, nil
+}
+
+// checkHeads wraps errLostBlocks if verified headers prove that the chain that ends with tip has lost a block.
+// Fewer than ledgerapi.SignedHeadsMax differing headers are an ordinary fork.
+func (f *feed) checkHeads(tip chainTip, headers []ledger.Header) error {
+	if height := headers[len(headers)-1].Height; height > tip.getHead().Height {
+		return fmt.Errorf("%w: block %d is signed, and the chain ends at %d", errLostBlocks, height, tip.getHead().Height)
+	}
+	own, err := f.loadHeader(tip, headers[0].Height)
+	if err == nil && own != headers[0] && len(headers) == ledgerapi.SignedHeadsMax {
+		return fmt.Errorf("%w: another block %d is signed and final", errLostBlocks, own.Height)
+	}
+	return err
+}
+
+// postHeads stops the leader, also across restarts, if the request proves that the ledger has lost a block.
+func (r *replica) postHeads(request *http.Request) (none struct{}, err error) {
+	heads, err := decodeJSONRequest[ledgerapi.SignedHeads](request)
+	if err != nil {
+		return none, err
+	}
+	headers, err := heads.Verify(r.genesis.ChainID, r.genesis.ProducerKey)
+	if err != nil {
+		return none, newBadRequest(err)
+	}
+	// A deposed leader merely lags.
+	if err := r.group.ConfirmRead(request.Context(), 0); err != nil {
+		return none, err
+	}
+	loss := r.feed.checkHeads(r.feed.getTip(), headers)
+	if !errors.Is(loss, errLostBlocks) {
+		return none, loss
+	}
+	encoded, _ := json.Marshal(heads) // No field can fail to encode.
+	r.group.Fail(errors.Join(loss, r.directory.saveFile(lostHeadsFileName, encoded)))
+	return none, &statusError{loss, http.StatusConflict}
+}

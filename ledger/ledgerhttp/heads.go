@@ -1,0 +1,14 @@
+package ledgerhttp
+
+import (
+	"context"
+
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+)
+
+// ShowHeads has the leader compare heads with its chain. If they prove that the ledger has lost a published
+// block, the leader stops, and the error has status 409 unless the connection ends first.
+func (c *Client) ShowHeads(ctx context.Context, heads ledgerapi.SignedHeads) error {
+	_, err := postJSON[struct{}](ctx, c, "/v1/heads", heads)
+	return err
+}
