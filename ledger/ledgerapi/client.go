@@ -4,12 +4,14 @@ import (
 	"context"
 
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/shard"
 )
 
-// Client is ledger.Client and the queries of a block explorer. Settlement depends on none of those: they
-// serve traders through a node's API, find a launch's deposits and explain delays in an audit.
+// Client is ledger.Client, shard.Source and the queries of a block explorer. Settlement depends on none of those
+// queries: they serve traders through a node's API, find a launch's deposits and explain delays in an audit.
 type Client interface {
 	ledger.Client
+	shard.Source
 	// GetDetails returns the ledger's identity, head, special accounts and optional features.
 	GetDetails(ctx context.Context) (Details, error)
 	// GetAttachment returns the document that was stored with the ledger's genesis, or ledger.ErrNotFound.

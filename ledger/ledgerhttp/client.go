@@ -84,18 +84,19 @@ func NewFailoverClient(baseURLs ...string) (*Client, error) {
 // Transport returns the client's connection pool.
 func (c *Client) Transport() http.RoundTripper { return c.httpClient.Transport }
 
-// sendRequest returns the body of a successful response.
-func (c *Client) sendRequest(ctx context.Context, baseURL, method, path string, body []byte) (io.ReadCloser, error) {
+// sendRequest returns a successful response.
+func (c *Client) sendRequest(ctx context.Context, baseURL, method, path string, body []byte) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, method, baseURL+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, httpclient.RedactError(err)
 	}
+	addCredential(request)
 	response, err := c.httpClient.Do(request)
 	if err != nil {
 		return nil, fmt.Errorf("reach the ledger: %w", httpclient.RedactError(err))
 	}
 	if response.StatusCode == http.StatusOK {
-		return response.Body, nil
+		return response, nil
 	}
 	defer response.Body.Close()
 	// A body that is not the ledger's JSON, such as a proxy's page, leaves this message in place.

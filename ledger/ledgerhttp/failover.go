@@ -39,7 +39,7 @@ func (c *Client) openResponse(ctx context.Context, method, path string, body []b
 	for attemptCount := 1; ; attemptCount++ {
 		attempt := c.startAttempt(ctx)
 		var err error
-		attempt.body, err = c.sendRequest(attempt.ctx, attempt.endpoint.baseURL, method, path, body)
+		attempt.Response, err = c.sendRequest(attempt.ctx, attempt.endpoint.baseURL, method, path, body) //nolint:bodyclose // attempt.Close does.
 		if err == nil {
 			return attempt, nil
 		}
@@ -56,13 +56,13 @@ func isDialError(err error) bool {
 	return found && failure.Op == "dial"
 }
 
-// attempt is one request to one endpoint, and the body of its response.
+// attempt is one request to one endpoint, and its response.
 type attempt struct {
+	*http.Response
 	client   *Client
 	endpoint *endpoint
 	ctx      context.Context
 	release  func()
-	body     io.ReadCloser
 }
 
 var errEndpointAbandoned = errors.New("another request to this endpoint has failed")
@@ -88,7 +88,7 @@ func (a *attempt) recordFailure(err error) (isEndpointFault bool) {
 }
 
 func (a *attempt) Read(buffer []byte) (int, error) {
-	count, err := a.body.Read(buffer)
+	count, err := a.Body.Read(buffer)
 	if err != nil && !errors.Is(err, io.EOF) {
 		a.recordFailure(err)
 	}
@@ -97,5 +97,5 @@ func (a *attempt) Read(buffer []byte) (int, error) {
 
 func (a *attempt) Close() error {
 	defer a.release()
-	return a.body.Close()
+	return a.Body.Close()
 }

@@ -45,11 +45,6 @@ func (c *Client) ListTransfers(
 	return getJSON[ledgerapi.TransferPage](ctx, c, path)
 }
 
-// GetBlock returns the encoded block at height, or ErrNotFound.
-func (c *Client) GetBlock(ctx context.Context, height uint64) ([]byte, error) {
-	return c.fetchBytes(ctx, http.MethodGet, fmt.Sprintf("/v1/blocks/%d", height), nil, ledgerapi.EncodedBlockBytesMax)
-}
-
 // GetTransactionStatus locates a transaction. One that the ledger does not have is in StateUnknown.
 func (c *Client) GetTransactionStatus(ctx context.Context, id ledger.Hash) (ledgerapi.TransactionStatus, error) {
 	return getJSON[ledgerapi.TransactionStatus](ctx, c, "/v1/transactions/"+id.String())

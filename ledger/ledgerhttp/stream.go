@@ -3,47 +3,70 @@ package ledgerhttp
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/util/httpclient"
-	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
 const streamIdleTimeout = 5 * ledgerapi.KeepaliveInterval
 
-// ErrStreamIdle is wrapped by the error of FollowBlocks when even the keepalives stop.
+// ErrStreamIdle is wrapped by the error of a block download when even the keepalives stop.
 var ErrStreamIdle = fmt.Errorf("no data for %s", streamIdleTimeout)
 
-// FollowBlocks implements ledger.Client. The time that handle takes does not count as idle time.
-func (c *Client) FollowBlocks(ctx context.Context, fromHeight uint64, handle func(ledger.BlockUpdate) error) error {
+// download is a response that may take any time, as long as it is never silent for streamIdleTimeout. The time
+// between two reads does not count.
+type download struct {
+	ctx      context.Context
+	response *attempt
+	input    io.Reader
+	// frameBytes counts the bytes of the incomplete frame.
+	frameBytes *byteCounter
+}
+
+// runDownload requests path and passes a successful response to read.
+func (c *Client) runDownload(ctx context.Context, path string, read func(*download) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	idleTimer := time.AfterFunc(streamIdleTimeout, func() {
-		// The pooled connections probably died with the stream's, and each would cost a request its timeout.
+		// The pooled connections probably died with this one, and each would cost a request its timeout.
 		c.httpClient.CloseIdleConnections()
 		cancel(ErrStreamIdle)
 	})
 	defer idleTimer.Stop()
-	stream, err := c.openResponse(ctx, http.MethodGet, fmt.Sprintf("/v1/blocks?from=%d", fromHeight), nil)
+	response, err := c.openResponse(ctx, http.MethodGet, path, nil)
 	if err != nil {
 		return err
 	}
-	defer stream.Close()
+	defer response.Close()
 	frameBytes := getFrameCounter(ctx)
-	input := io.TeeReader(httpclient.NewTimedReader(stream, idleTimer, streamIdleTimeout), frameBytes)
+	defer frameBytes.Store(0)
+	input := io.TeeReader(httpclient.NewTimedReader(response, idleTimer, streamIdleTimeout), frameBytes)
+	return read(&download{ctx: ctx, response: response, input: input, frameBytes: frameBytes})
+}
+
+// readFrames calls handle with each decoded frame that is not a keepalive. It returns nil if the response ends
+// between two frames.
+func readFrames[Update any](source *download, decode func(ledgerapi.Frame) (Update, error), handle func(Update) error) error {
 	for {
-		update, err := ledgerapi.ReadFrame(input)
-		frameBytes.Store(0)
-		err = cmp.Or(context.Cause(ctx), err)
-		if err != nil {
-			stream.recordFailure(err) // A stream has no normal end.
+		var update Update
+		frame, err := ledgerapi.DecodeFrame(source.input)
+		if errors.Is(err, io.EOF) {
+			return context.Cause(source.ctx)
+		}
+		if err == nil {
+			update, err = decode(frame)
+		}
+		source.frameBytes.Store(0)
+		if err := cmp.Or(context.Cause(source.ctx), err); err != nil {
+			source.response.recordFailure(err)
 			return fmt.Errorf("read the ledger's block stream: %w", err)
 		}
-		if len(update.Encoded) == 0 {
+		if len(frame.Payload) == 0 {
 			continue
 		}
 		if err := handle(update); err != nil {
@@ -52,9 +75,23 @@ func (c *Client) FollowBlocks(ctx context.Context, fromHeight uint64, handle fun
 	}
 }
 
-// FollowBlockRange is ledger.FollowBlockRange on c.
-func (c *Client) FollowBlockRange(
-	ctx context.Context, firstHeight, lastHeight uint64, handle func(header *ledger.Header, encoded []byte) error,
+// followStream is readFrames on a block stream, which has no normal end.
+func followStream[Update any](
+	ctx context.Context, client *Client, path string, decode func(ledgerapi.Frame) (Update, error), handle func(Update) error,
 ) error {
-	return ledger.FollowBlockRange(ctx, c, firstHeight, lastHeight, handle)
+	return client.runDownload(ctx, path, func(source *download) error {
+		if err := readFrames(source, decode, handle); err != nil {
+			return err
+		}
+		// After an election the same replica is still the nearest, and the next one may be the lost leader.
+		if source.response.Trailer.Get(ledgerapi.LeaderChangedTrailer) == "" {
+			source.response.recordFailure(io.EOF)
+			return fmt.Errorf("read the ledger's block stream: %w", io.EOF)
+		}
+		return ErrLeaderChanged
+	})
 }
+
+// ErrLeaderChanged is the error of a block stream that a working replica ended because its leader changed. The
+// caller follows the same endpoint again, and resubmits its pending transactions.
+var ErrLeaderChanged = errors.New("the ledger's leader changed, which ends every block stream")

@@ -9,7 +9,7 @@ import (
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
-const submissionPath = "/v1/transactions"
+const submissionPath = "/v1/transactions?results=" + ledgerapi.CompactResults
 
 // SubmitTransactions implements ledger.Client. It splits any number of transactions into requests
 // and sends one after the other, which keeps their order. After an error, some may be pending.
@@ -36,6 +36,9 @@ func (c *Client) SubmitTransactions(
 		}
 		if len(received) != count {
 			return nil, fmt.Errorf("the ledger returned %d results for %d transactions", len(received), count)
+		}
+		for index := range received {
+			received[index].ID = remaining[index].ComputeID()
 		}
 		results = append(results, received...)
 	}

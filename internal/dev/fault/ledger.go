@@ -8,6 +8,7 @@ import (
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
+	"github.com/kaldera-market/kaldera/ledger/shard"
 )
 
 var errLedgerCutOff = errors.New("injected fault: the ledger is unreachable")
@@ -59,13 +60,26 @@ func (l faultyLedger) GetTransactionStatus(ctx context.Context, id ledger.Hash) 
 	return callIfReachable(l, func() (ledgerapi.TransactionStatus, error) { return l.Client.GetTransactionStatus(ctx, id) })
 }
 
-func (l faultyLedger) FollowBlocks(ctx context.Context, fromHeight uint64, handle func(ledger.BlockUpdate) error) error {
-	return l.Client.FollowBlocks(ctx, fromHeight, func(update ledger.BlockUpdate) error {
+// handleIfReachable returns a handler that fails instead of calling handle while the ledger is cut off.
+func handleIfReachable[Update any](l faultyLedger, handle func(Update) error) func(Update) error {
+	return func(update Update) error {
 		if err := l.injector.checkLedgerReachable(); err != nil {
 			return err
 		}
 		return handle(update)
-	})
+	}
+}
+
+func (l faultyLedger) FollowBlocks(ctx context.Context, fromHeight uint64, handle func(ledger.BlockUpdate) error) error {
+	return l.Client.FollowBlocks(ctx, fromHeight, handleIfReachable(l, handle))
+}
+
+func (l faultyLedger) FollowShards(ctx context.Context, fromHeight uint64, keys []*ledger.PrivateKey, handle func(shard.Update) error) error {
+	return l.Client.FollowShards(ctx, fromHeight, keys, handleIfReachable(l, handle))
+}
+
+func (l faultyLedger) FetchShards(ctx context.Context, request shard.Request, keys []*ledger.PrivateKey, handle func(shard.Update) error) error {
+	return l.Client.FetchShards(ctx, request, keys, handleIfReachable(l, handle))
 }
 
 func (l faultyLedger) SubmitTransactions(ctx context.Context, signed ...*ledger.SignedTransaction) ([]ledger.SubmitResult, error) {

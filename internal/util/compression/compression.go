@@ -1,0 +1,32 @@
+package compression
+
+import (
+	"fmt"
+
+	"github.com/klauspost/compress/zstd"
+)
+
+// The constructors fail only for an invalid option. A single-segment frame always declares its content size.
+var (
+	encoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithSingleSegment(true), zstd.WithZeroFrames(true))
+	decoder, _ = zstd.NewReader(nil, zstd.WithDecodeAllCapLimit(true))
+)
+
+// Compress returns content as one Zstandard frame that declares its size.
+func Compress(content []byte) []byte { return encoder.EncodeAll(content, make([]byte, 0, len(content))) }
+
+// Decompress returns the content of the result of Compress, or an error if that exceeds contentBytesMax.
+func Decompress(compressed []byte, contentBytesMax int) ([]byte, error) {
+	var header zstd.Header
+	if err := header.Decode(compressed); err != nil {
+		return nil, fmt.Errorf("decode the Zstandard header: %w", err)
+	}
+	if header.FrameContentSize > uint64(contentBytesMax) {
+		return nil, fmt.Errorf("compressed content has %d bytes, the maximum is %d", header.FrameContentSize, contentBytesMax)
+	}
+	content, err := decoder.DecodeAll(compressed, make([]byte, 0, header.FrameContentSize))
+	if err != nil {
+		return nil, fmt.Errorf("decompress %d bytes: %w", len(compressed), err)
+	}
+	return content, nil
+}

@@ -1,0 +1,72 @@
+package ledgerapi
+
+import (
+	"cmp"
+	"encoding/base64"
+	"fmt"
+	"time"
+
+	"github.com/kaldera-market/kaldera/codec"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+const (
+	// CredentialHeader is the request header that carries Credential.Encode.
+	CredentialHeader = "Kaldera-Signer"
+	// CredentialKeysMax caps the keys of a Credential.
+	CredentialKeysMax = 16
+	// CredentialLifetime is how far the time of a Credential may be from the server's clock.
+	CredentialLifetime = 10 * time.Minute
+)
+
+// Credential proves that a client holds keys, whatever its network address. It gives a key of a priority account
+// precedence on a replica's link, and no other right.
+type Credential struct {
+	UnixSeconds uint64
+	Signatures  []ledger.KeySignature
+}
+
+// SignCredential signs now with each of the first CredentialKeysMax keys.
+func SignCredential(now time.Time, keys []*ledger.PrivateKey) Credential {
+	credential := Credential{UnixSeconds: uint64(now.Unix())}
+	for _, key := range keys[:min(len(keys), CredentialKeysMax)] {
+		credential.Signatures = append(credential.Signatures,
+			ledger.KeySignature{Key: key.PublicKey(), Signature: key.Sign(credential.ComputeDigest())})
+	}
+	return credential
+}
+
+// ComputeDigest returns what each key signs. It names no chain, because holding a key does not depend on one.
+func (c Credential) ComputeDigest() ledger.Hash {
+	return ledger.ComputeDigest("ledger/client-credential", "", codec.AppendUint(nil, c.UnixSeconds))
+}
+
+// IsCurrent reports whether c's time is within CredentialLifetime of now.
+func (c Credential) IsCurrent(now time.Time) bool {
+	return now.Sub(time.Unix(int64(c.UnixSeconds), 0)).Abs() <= CredentialLifetime
+}
+
+// Encode returns the value of CredentialHeader.
+func (c Credential) Encode() string {
+	encoded := codec.AppendCount(codec.AppendUint(nil, c.UnixSeconds), len(c.Signatures))
+	for _, signature := range c.Signatures {
+		encoded = append(append(encoded, signature.Key[:]...), signature.Signature[:]...)
+	}
+	return base64.StdEncoding.EncodeToString(encoded)
+}
+
+// DecodeCredential decodes the result of Encode. It verifies no signature.
+func DecodeCredential(text string) (Credential, error) {
+	encoded, base64Err := base64.StdEncoding.DecodeString(text)
+	reader := codec.NewReader(encoded)
+	credential := Credential{UnixSeconds: reader.ReadUint()}
+	credential.Signatures = make([]ledger.KeySignature, reader.ReadCount("signatures", CredentialKeysMax))
+	for index := range credential.Signatures {
+		reader.ReadFixed(credential.Signatures[index].Key[:])
+		reader.ReadFixed(credential.Signatures[index].Signature[:])
+	}
+	if err := cmp.Or(base64Err, reader.Finish()); err != nil {
+		return Credential{}, fmt.Errorf("decode header %s: %w", CredentialHeader, err)
+	}
+	return credential, nil
+}

@@ -1,0 +1,24 @@
+package ledgerhttp
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+)
+
+type signingKeysKey struct{}
+
+// WithSigningKeys returns a context whose requests carry a ledgerapi.Credential of keys. A signer uses it for
+// custody's transactions and its own, and never for those that it forwards for traders.
+func WithSigningKeys(ctx context.Context, keys []*ledger.PrivateKey) context.Context {
+	return context.WithValue(ctx, signingKeysKey{}, keys)
+}
+
+func addCredential(request *http.Request) {
+	if keys, _ := request.Context().Value(signingKeysKey{}).([]*ledger.PrivateKey); len(keys) > 0 {
+		request.Header.Set(ledgerapi.CredentialHeader, ledgerapi.SignCredential(time.Now(), keys).Encode())
+	}
+}
