@@ -40,11 +40,17 @@ func (f *ledgerServerFlags) addTo(command *cobra.Command, limits *service.Limits
 	flags.IntVar(&limits.RequestsPerSecond, "rate-limit", service.DefaultRequestsPerSecond,
 		"requests a second for each client address")
 	flags.Func("trusted-proxy", "`CIDR` of mirrors or proxies whose X-Forwarded-For names the client (repeatable)",
-		func(text string) error {
-			prefix, err := netip.ParsePrefix(text)
-			limits.TrustedProxies = append(limits.TrustedProxies, prefix)
-			return err
-		})
+		newPrefixAppender(&limits.TrustedProxies))
+	flags.Func("listed-client", "`CIDR` of mirrors, gateways or old signers that go before other clients on the link (repeatable)",
+		newPrefixAppender(&limits.ListedClients))
+}
+
+func newPrefixAppender(prefixes *[]netip.Prefix) func(text string) error {
+	return func(text string) error {
+		prefix, err := netip.ParsePrefix(text)
+		*prefixes = append(*prefixes, prefix)
+		return err
+	}
 }
 
 // runService serves until the command's context ends, and then closes running.

@@ -86,6 +86,16 @@ func (m *Manifest) RebuildSet(shards []*Shard) (*Set, error) {
 	return encodePayload(m, payload)
 }
 
+// RecomputeSet returns all shards, from the encoded block. It fails if the producer's compressor gave other
+// output than the local one.
+func (m *Manifest) RecomputeSet(encoded []byte) (*Set, error) {
+	set, err := encodePayload(m, compressor.EncodeAll(encoded, nil))
+	if err == nil && set.tree[1] != m.Root {
+		return nil, fmt.Errorf("the block's shards have root %s, but the manifest names %s", set.tree[1], m.Root)
+	}
+	return set, err
+}
+
 func (m *Manifest) decodePayload(shards []*Shard) ([]byte, error) {
 	coder, err := newCoder(m)
 	if err != nil {

@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/kaldera-market/kaldera/internal/ledgersim/egress"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
@@ -75,6 +76,7 @@ func startGroups(t *testing.T, network *pipeNetwork, replicaCount int) (groups [
 			Addresses: addresses, Index: index, Listener: network.listeners[address], DialContext: network.dialListener,
 		}
 		group := require.Value(Open(Config{
+			Egress:     egress.NewScheduler(true),
 			Watermarks: require.Value(NewWatermarkFile(t.TempDir(), "replica", ".")),
 			Directory:  t.TempDir(), Peers: require.Value(NewPeers(membership, ledger.NewPrivateKey(ledger.Seed{1}))),
 			StateMachine: &positionStateMachine{positions, index}, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),

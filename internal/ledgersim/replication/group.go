@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"github.com/kaldera-market/kaldera/internal/ledgersim/egress"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication/consensus"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
@@ -35,7 +36,9 @@ type Config struct {
 	Watermarks   consensus.WatermarkStore
 	// IsFirstStart is set if the ledger was initialized and has never been run.
 	IsFirstStart bool
-	Logger       *slog.Logger
+	// Egress learns the state of the network link from the pings to the other replicas.
+	Egress *egress.Scheduler
+	Logger *slog.Logger
 }
 
 // Group is one replica's part in replication. It is safe for concurrent use.
@@ -47,9 +50,8 @@ type Group struct {
 	startTime time.Time
 	clock     *agreedClock
 	// links is indexed like Membership.Addresses, and nil at this replica's index.
-	links  []*link
-	inbox  chan *raftpb.Message
-	window *sendWindow
+	links []*link
+	inbox chan *raftpb.Message
 
 	appliedIndex wait.Value[uint64]
 	leadership   wait.Value[leadershipState]
@@ -74,7 +76,7 @@ func Open(config Config) (*Group, error) {
 		return nil, err
 	}
 	g := &Group{
-		Config: config, log: log, links: make([]*link, config.Peers.CountReplicas()), window: newSendWindow(time.Now()),
+		Config: config, log: log, links: make([]*link, config.Peers.CountReplicas()),
 		inbox: make(chan *raftpb.Message, queuedMessagesMax), proposals: make(chan *proposal), reads: newReadScheduler(),
 		startTime: time.Now(), clock: newAgreedClock(time.Now()),
 	}
@@ -112,7 +114,7 @@ func (g *Group) openStorage() (err error) {
 // Start replicates until Close. The other replicas reach handler through their Peers.
 func (g *Group) Start(handler http.Handler) {
 	for _, index := range g.Peers.ListOtherIndexes() {
-		g.links[index] = newLink(g.Peers, g.window, index)
+		g.links[index] = newLink(g.Peers, g.Egress, index)
 		g.tasks.Go(func() error {
 			g.links[index].maintainConnections(g.lifetime, g.Logger)
 			return nil

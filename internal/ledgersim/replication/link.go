@@ -16,17 +16,20 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/kaldera-market/kaldera/internal/ledgersim/egress"
+	"github.com/kaldera-market/kaldera/internal/util/compression"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
 const (
 	messagesPath = "/raft/messages"
+	// compressedProtocol compresses each message. A replica of an earlier release does not select it.
+	compressedProtocol = "kaldera-raft-zstd"
 	// messageBytesMax fits a command with the three blocks of the deepest fork.
 	messageBytesMax     = 4 * ledger.BlockBytesMax
 	queuedMessagesMax   = 256
 	redialDelay         = 100 * time.Millisecond
-	pingInterval        = 50 * time.Millisecond
 	pingTimeout         = 3 * time.Second
 	retransmissionDelay = time.Second
 	writeTimeout        = time.Minute
@@ -36,16 +39,16 @@ const (
 // their own connection, because a block can occupy it for longer than the election timeout.
 type link struct {
 	peers       *Peers
-	window      *sendWindow
+	scheduler   *egress.Scheduler
 	index       int
 	appends     chan *raftpb.Message
 	controls    chan *raftpb.Message
 	isConnected atomic.Bool
 }
 
-func newLink(peers *Peers, window *sendWindow, index int) *link {
+func newLink(peers *Peers, scheduler *egress.Scheduler, index int) *link {
 	return &link{
-		peers: peers, window: window, index: index,
+		peers: peers, scheduler: scheduler, index: index,
 		appends: make(chan *raftpb.Message, queuedMessagesMax), controls: make(chan *raftpb.Message, queuedMessagesMax),
 	}
 }
@@ -81,7 +84,7 @@ func (l *link) maintainConnections(ctx context.Context, logger *slog.Logger) {
 
 // runConnections uses both connections until either fails.
 func (l *link) runConnections(ctx context.Context) error {
-	appends, err := l.dialConnection(ctx)
+	appends, err := l.dialConnection(ctx, compressedProtocol)
 	if err != nil {
 		return err
 	}
@@ -100,35 +103,35 @@ func (l *link) runConnections(ctx context.Context) error {
 	return cmp.Or(tasks.Wait(), net.ErrClosed)
 }
 
-func (l *link) dialConnection(ctx context.Context) (*websocket.Conn, error) {
+func (l *link) dialConnection(ctx context.Context, subprotocols ...string) (*websocket.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
 	defer cancel()
-	options := &websocket.DialOptions{HTTPClient: &http.Client{Transport: l.peers}}
+	options := &websocket.DialOptions{HTTPClient: &http.Client{Transport: l.peers}, Subprotocols: subprotocols}
 	//nolint:bodyclose // The library closes the response.
 	connection, _, err := websocket.Dial(ctx, l.peers.GetURL(l.index).String()+messagesPath, options)
 	return connection, err
 }
 
-// sendPings does not wait for a pong before the next ping, because the pongs advance the sendWindow.
-// At most pingTimeout / pingInterval pings are outstanding in tasks.
+// sendPings does not wait for a pong before the next ping, because the pongs advance the egress.Scheduler.
+// At most pingTimeout / egress.PingInterval pings are outstanding in tasks.
 func (l *link) sendPings(ctx context.Context, connection *websocket.Conn, tasks *errgroup.Group) {
 	var mutex sync.Mutex
 	roundTripMin := pingTimeout
 	sendPing := func() error {
 		ctx, cancel := context.WithTimeout(ctx, pingTimeout)
 		defer cancel()
-		ping := l.window.recordPing(time.Now())
+		recordPong, startTime := l.scheduler.RecordPing(), time.Now()
 		err := connection.Ping(ctx)
 		if err == nil {
-			roundTrip := time.Since(ping.written.time)
+			roundTrip := time.Since(startTime)
 			mutex.Lock()
 			defer mutex.Unlock()
 			roundTripMin = min(roundTripMin, roundTrip)
-			l.window.recordPong(ping, roundTrip, roundTripMin)
+			recordPong(roundTrip, roundTripMin)
 		}
 		return err
 	}
-	for wait.Sleep(ctx, pingInterval) {
+	for wait.Sleep(ctx, egress.PingInterval) {
 		tasks.Go(sendPing)
 	}
 }
@@ -168,6 +171,9 @@ func writeMessages(ctx context.Context, connection *websocket.Conn, queue <-chan
 		if err != nil {
 			return err
 		}
+		if connection.Subprotocol() == compressedProtocol {
+			encoded = compression.Compress(encoded)
+		}
 		writeCtx, cancel := context.WithTimeout(ctx, writeTimeout)
 		err = connection.Write(writeCtx, websocket.MessageBinary, encoded)
 		cancel()
@@ -180,7 +186,7 @@ func writeMessages(ctx context.Context, connection *websocket.Conn, queue <-chan
 
 // receiveMessages is the other end of a link's connection.
 func (g *Group) receiveMessages(writer http.ResponseWriter, request *http.Request) {
-	connection, err := websocket.Accept(writer, request, nil)
+	connection, err := websocket.Accept(writer, request, &websocket.AcceptOptions{Subprotocols: []string{compressedProtocol}})
 	if err != nil {
 		return // Accept has answered.
 	}
@@ -188,6 +194,9 @@ func (g *Group) receiveMessages(writer http.ResponseWriter, request *http.Reques
 	connection.SetReadLimit(messageBytesMax)
 	for {
 		_, encoded, err := connection.Read(g.lifetime)
+		if err == nil && connection.Subprotocol() == compressedProtocol {
+			encoded, err = compression.Decompress(encoded, messageBytesMax)
+		}
 		message := new(raftpb.Message)
 		if err != nil || proto.Unmarshal(encoded, message) != nil {
 			return

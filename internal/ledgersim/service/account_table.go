@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/egress"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
@@ -38,9 +39,10 @@ func (q queryRoutes) newAccountTableHandler(blocks blockRoutes) http.HandlerFunc
 			writeError(writer, err)
 			return
 		}
-		setBinaryContentType(writer)
+		response := blocks.newResponse(writer, request, blockQuery{})
+		defer response.scheduled.Close()
 		writer.Header().Set("Content-Length", strconv.Itoa(len(encoded)))
-		_ = blocks.writeBlock(writer, request, encoded, func(output io.Writer) error { // A failure closes the connection.
+		_ = response.writeDownload(max(response.client.class, egress.ClassListed), len(encoded), func(output io.Writer) error { // A failure closes the connection.
 			_, err := output.Write(encoded)
 			return err
 		})

@@ -30,15 +30,13 @@ const candidateBytesMax = 160 << 20
 // admission takes submitted transactions into the leader's mempool. It is safe for concurrent use.
 type admission struct {
 	replica         *replica
-	limiter         *httpserve.RateLimiter
 	candidateMemory *httpserve.Budget
 	verifier        *verifier
 }
 
 func newAdmission(local *replica) *admission {
 	return &admission{
-		replica: local, limiter: local.config.Limits.newSubmissionLimiter(),
-		candidateMemory: httpserve.NewBudget(candidateBytesMax), verifier: newVerifier(),
+		replica: local, candidateMemory: httpserve.NewBudget(candidateBytesMax), verifier: newVerifier(),
 	}
 }
 
@@ -48,16 +46,17 @@ func (a *admission) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 		writeError(writer, newBadRequest(fmt.Errorf("read the request body: %w", err)))
 		return
 	}
-	if !a.limiter.ChargeRequest(writer, request, len(body)) {
-		return
-	}
 	transactions, err := ledgerapi.SplitSubmission(body)
 	if err != nil {
 		writeError(writer, newBadRequest(err))
 		return
 	}
-	results, err := a.submitEncoded(request.Context(), a.replica.config.Limits.getClientKey(request), transactions)
-	writeBytes(writer, ledgerapi.EncodeResults(results), err)
+	results, err := a.submitEncoded(request.Context(), getClient(request).key, transactions)
+	encodeResults := ledgerapi.EncodeResults
+	if request.URL.Query().Get("results") == ledgerapi.CompactResults {
+		encodeResults = ledgerapi.EncodeCompactResults
+	}
+	writeBytes(writer, encodeResults(results), err)
 }
 
 // submitEncoded offers a client's encoded signed transactions to the mempool in order. It holds the
@@ -94,10 +93,6 @@ func (a *admission) submitEncoded(ctx context.Context, clientKey string, transac
 	a.replica.stats.recordResults(candidates, results)
 	if slices.ContainsFunc(results, mayDependOnHead) {
 		err = cmp.Or(uncommittedAtScreening.waitForCommit(ctx), uncommitted.waitForCommit(ctx))
-	}
-	if ctx.Err() != nil {
-		// If the leadership has ended, no block will come from this mempool.
-		return nil, &statusError{context.Cause(ctx), http.StatusServiceUnavailable}
 	}
 	return results, err
 }

@@ -3,13 +3,16 @@ package service
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/egress"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+	"github.com/kaldera-market/kaldera/ledger/shard"
 )
 
 // blockProducer makes and commits the blocks, forks and holds while its replica leads.
@@ -110,7 +113,13 @@ func (b *blockProducer) proposeUpdate(build func(*ledgersim.Ledger) (store.Updat
 		}
 		return build(current)
 	}
-	commitUpdate := func(update store.Update) error { return b.replica.commitUpdate(leadership, update) }
+	commitUpdate := func(update store.Update) error {
+		if slices.ContainsFunc(update.Branch, func(block *ledgersim.Block) bool { return len(block.Encoded) >= shard.BlockBytesMin }) {
+			// The block's copies have the link to themselves, except for the signers that still lack the block before it.
+			defer b.replica.egress.SuspendBelow(egress.ClassSigner)()
+		}
+		return b.replica.encoder.prepareShards(update.Branch, func() error { return b.replica.commitUpdate(leadership, update) })
+	}
 	restoreLedger := func(commitErr error) error {
 		if errors.Is(commitErr, replication.ErrLeadershipEnded) {
 			return b.replica.recoverLedger()

@@ -1,11 +1,17 @@
 package service
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"strconv"
 
+	"github.com/kaldera-market/kaldera/internal/ledgersim"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/egress"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 	"github.com/kaldera-market/kaldera/internal/util/httpserve"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
@@ -15,69 +21,164 @@ import (
 // subscriber loses nothing, because it resumes from a height.
 const downloadBytesMax = 8 * ledgerapi.EncodedBlockBytesMax
 
-// blockRoutes serves the blocks of a feed.
+// blockRoutes serves the blocks of a feed, whole or as shards.
 type blockRoutes struct {
 	feed      *feed
-	limits    Limits
+	encoder   *blockEncoder
+	egress    *egress.Scheduler
 	downloads *httpserve.Budget
-	// paceWriter is nil on a mirror, which sends no heartbeats.
-	paceWriter func(context.Context, io.Writer) io.Writer
 }
 
-func newBlockRoutes(blocks *feed, limits Limits) blockRoutes {
-	return blockRoutes{feed: blocks, limits: limits, downloads: httpserve.NewBudget(downloadBytesMax)}
+func newBlockRoutes(blocks *feed, encoder *blockEncoder, scheduler *egress.Scheduler) blockRoutes {
+	return blockRoutes{feed: blocks, encoder: encoder, egress: scheduler, downloads: httpserve.NewBudget(downloadBytesMax)}
 }
 
 func (r blockRoutes) serveBlock(writer http.ResponseWriter, request *http.Request) {
-	var encoded []byte
-	height, err := parseUintParameter("height", request.PathValue("height"), 0)
-	if err == nil {
-		encoded, err = r.feed.loadBlock(r.feed.getTip(), height)
+	var block *ledgersim.Block
+	height, heightErr := parseUintParameter("height", request.PathValue("height"), 0)
+	query, err := parseBlockQuery(request)
+	if err = cmp.Or(heightErr, err); err == nil {
+		block, err = r.loadBlock(ledger.BlockRef{Height: height, Hash: query.hash})
 	}
 	if err != nil {
 		writeError(writer, err)
 		return
 	}
-	setBinaryContentType(writer)
-	writer.Header().Set("Content-Length", strconv.Itoa(len(encoded))) // A paced write can end early.
+	response := r.newResponse(writer, request, query)
+	defer response.scheduled.Close()
+	if query.format == "" {
+		writer.Header().Set("Content-Length", strconv.Itoa(len(block.Encoded)))
+		err = response.writeScheduled(block, func(output io.Writer) error {
+			_, err := output.Write(block.Encoded)
+			return err
+		})
+	} else {
+		writer.Header().Set("Content-Type", ledgerapi.FramesContentType)
+		err = response.writeFrames(block, r.feed.getTip().getHead().Height)
+	}
+	if err != nil {
+		panic(http.ErrAbortHandler) // The response must not look complete.
+	}
+}
 
-	_ = r.writeBlock(writer, request, encoded, func(output io.Writer) error { // A failure closes the connection.
-		_, err := output.Write(encoded)
-		return err
-	})
+// loadBlock returns the block of either branch that ref names. A zero hash selects the stored branch.
+func (r blockRoutes) loadBlock(ref ledger.BlockRef) (*ledgersim.Block, error) {
+	for _, block := range r.feed.listRecentBlocks(ref.Height) {
+		if block.Hash == ref.Hash {
+			return block, nil
+		}
+	}
+	encoded, err := r.feed.loadBlock(r.feed.getTip(), ref.Height)
+	if err != nil {
+		return nil, err
+	}
+	block, err := ledgersim.WrapBlock(r.feed.chainID, encoded)
+	if err == nil && !ref.Hash.IsZero() && block.Hash != ref.Hash {
+		return nil, fmt.Errorf("block %d with hash %s: %w", ref.Height, ref.Hash, store.ErrNotFound)
+	}
+	return block, err
 }
 
 func (r blockRoutes) serveStream(writer http.ResponseWriter, request *http.Request) {
-	fromHeight, err := parseUintParameter("from", request.URL.Query().Get("from"), 0)
-	if err != nil {
+	fromHeight, heightErr := parseUintParameter("from", request.URL.Query().Get("from"), 0)
+	query, queryErr := parseBlockQuery(request)
+	if err := cmp.Or(heightErr, queryErr); err != nil {
 		writeError(writer, err)
 		return
 	}
-	setBinaryContentType(writer)
+	response := r.newResponse(writer, request, query)
+	defer response.scheduled.Close()
 	// By default nginx holds a response back until its buffer is full, which takes many blocks.
 	writer.Header().Set("X-Accel-Buffering", "no")
 	if request.Method == http.MethodHead {
 		return
 	}
 	// A stream has no normal end, so the subscriber treats any end as an error and reconnects.
-	_ = r.feed.followBlocks(request.Context(), r.feed.assignView(), fromHeight, func(update ledger.BlockUpdate) error {
-		return r.writeBlock(writer, request, update.Encoded, func(output io.Writer) error {
+	_ = r.feed.followBlocks(request.Context(), r.feed.assignView(), fromHeight, response.writeUpdate)
+	if errors.Is(context.Cause(request.Context()), errLeaderLost) {
+		writer.Header().Set(http.TrailerPrefix+ledgerapi.LeaderChangedTrailer, "true")
+	}
+}
+
+// blockResponse writes blocks to one client, in its format and its class.
+type blockResponse struct {
+	blockRoutes
+	writer    http.ResponseWriter
+	scheduled *egress.Writer
+	client    clientIdentity
+	query     blockQuery
+}
+
+func (r blockRoutes) newResponse(writer http.ResponseWriter, request *http.Request, query blockQuery) blockResponse {
+	setBinaryContentType(writer)
+	httpserve.LimitUnsentBytes(request)
+	// Each block has its own class, which replaces that of the whole response.
+	writer = writer.(scheduledResponse).ResponseWriter
+	scheduled := r.egress.NewWriter(request.Context(), http.NewResponseController(writer).Flush)
+	return blockResponse{blockRoutes: r, writer: writer, scheduled: scheduled, client: getClient(request), query: query}
+}
+
+func (r blockResponse) writeUpdate(update ledger.BlockUpdate) error {
+	if update.Encoded == nil {
+		return r.downloads.WriteDownload(r.writer, r.client.key, 0, func(output io.Writer) error {
 			return ledgerapi.WriteFrame(output, update)
 		})
+	}
+	block, err := ledgersim.WrapBlock(r.feed.chainID, update.Encoded)
+	if err != nil {
+		return err
+	}
+	if err := r.writeFrames(block, update.HeadHeight); err != nil || r.query.format != ledgerapi.FormatShards {
+		return err
+	}
+	// The subscribers that follow the other branch of a split need the shards of all owners too.
+	for _, other := range r.feed.listRecentBlocks(block.Height) {
+		if other.Hash != block.Hash && r.encoder.getEncodings(other, false).getShards() != nil {
+			return r.writeFrames(other, update.HeadHeight)
+		}
+	}
+	return nil
+}
+
+// writeFrames sends block in the most compact form that the client accepts.
+func (r blockResponse) writeFrames(block *ledgersim.Block, headHeight uint64) error {
+	return r.writeScheduled(block, func(output io.Writer) error {
+		if r.query.format == "" || len(block.Encoded) < compressionBytesMin {
+			return ledgerapi.WriteFrame(output, ledger.BlockUpdate{HeadHeight: headHeight, Encoded: block.Encoded})
+		}
+		encodings := r.encoder.getEncodings(block, r.countLagBlocks(block) > ledger.FinalityDepth)
+		if r.query.format == ledgerapi.FormatCompressed || encodings.getShards() == nil {
+			frame := encodings.getCompressed()
+			frame.HeadHeight = headHeight
+			return frame.Encode(output)
+		}
+		frame := ledgerapi.Frame{Kind: ledgerapi.FrameShard, HeadHeight: headHeight}
+		for _, update := range r.query.listShardUpdates(encodings.getShards(), r.client.claimedKeys) {
+			frame.Payload = update.AppendTo(frame.Payload[:0])
+			// The owner forwards each shard while it receives the next.
+			if err := cmp.Or(frame.Encode(output), http.NewResponseController(r.writer).Flush()); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 }
 
-func (r blockRoutes) writeBlock(
-	writer http.ResponseWriter, request *http.Request, encoded []byte, write func(io.Writer) error,
-) error {
-	privateBytes := len(encoded)
-	if r.feed.getTip().sharesMemory(encoded) {
-		privateBytes = 0
+// writeScheduled calls write with an output in the class of block, and counts an old block toward downloadBytesMax.
+func (r blockResponse) writeScheduled(block *ledgersim.Block, write func(io.Writer) error) error {
+	lagBlocks, privateBytes := r.countLagBlocks(block), 0
+	if lagBlocks > ledger.FinalityDepth {
+		privateBytes = len(block.Encoded)
 	}
-	return r.downloads.WriteDownload(writer, r.limits.getClientKey(request), privateBytes, func(output io.Writer) error {
-		if r.paceWriter != nil && len(encoded) > 0 {
-			output = r.paceWriter(request.Context(), output)
-		}
-		return write(output)
+	return r.writeDownload(r.client.selectBlockClass(lagBlocks), privateBytes, write)
+}
+
+func (r blockResponse) writeDownload(class egress.Class, privateBytes int, write func(io.Writer) error) error {
+	return r.downloads.WriteDownload(r.writer, r.client.key, privateBytes, func(output io.Writer) error {
+		return write(r.scheduled.WrapOutput(class, output))
 	})
+}
+
+func (r blockResponse) countLagBlocks(block *ledgersim.Block) uint64 {
+	return max(r.feed.getTip().getHead().Height, block.Height) - block.Height
 }

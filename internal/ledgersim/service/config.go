@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
-	"net/http"
 	"net/netip"
 	"time"
 
@@ -29,6 +28,10 @@ const (
 	blockCapBytesMin = 2 * ledger.TransactionBytesMax
 	// submissionBytesPerRequest sets a client's rate of submitted bytes from its rate of requests.
 	submissionBytesPerRequest = 4 << 10
+	// uploadBytesPerBlockByte lets submissions fill every block: with its signature, a transaction of one
+	// operation is about 3.3 times as large as in a block. With the defaults it admits 45 Mbit/s.
+	uploadBytesPerBlockByte = 4
+	uploadBytesPerSecondMin = 1 << 20
 )
 
 // Config holds the settings of a Producer, which may differ from one run to the next.
@@ -62,6 +65,8 @@ type Limits struct {
 	RequestsPerSecond int
 	// TrustedProxies lists the mirrors and reverse proxies whose X-Forwarded-For names the client.
 	TrustedProxies []netip.Prefix
+	// ListedClients lists the mirrors, gateways and old signers that go before other clients on the link.
+	ListedClients []netip.Prefix
 }
 
 // applyDefaults fills the zero fields of c and validates it.
@@ -93,17 +98,18 @@ func (l *Limits) applyDefaults() error {
 	return nil
 }
 
-func (l *Limits) getClientKey(request *http.Request) string {
-	return httpserve.GetClientKey(request, l.TrustedProxies)
+// computeUploadRate returns the bytes of submissions that the leader receives in a second.
+func (c *Config) computeUploadRate() int {
+	return max(uploadBytesPerSecondMin, int(uploadBytesPerBlockByte*float64(c.BlockBytesMax)/c.BlockInterval.Seconds()))
 }
 
 func (l *Limits) newRequestLimiter() *httpserve.RateLimiter {
-	return httpserve.NewRateLimiter(float64(l.RequestsPerSecond), burstSeconds*l.RequestsPerSecond, l.TrustedProxies...)
+	return httpserve.NewRateLimiter(float64(l.RequestsPerSecond), burstSeconds*l.RequestsPerSecond)
 }
 
 // newSubmissionLimiter counts bytes, which bound the signatures to verify as well as the memory.
 func (l *Limits) newSubmissionLimiter() *httpserve.RateLimiter {
 	bytesPerSecond := submissionBytesPerRequest * l.RequestsPerSecond
 	burstBytes := max(burstSeconds*bytesPerSecond, ledgerapi.SubmissionBytesMax)
-	return httpserve.NewRateLimiter(float64(bytesPerSecond), burstBytes, l.TrustedProxies...)
+	return httpserve.NewRateLimiter(float64(bytesPerSecond), burstBytes)
 }

@@ -38,12 +38,6 @@ func (t chainTip) attachBranch(branch []*ledgersim.Block) chainTip {
 	return slices.Concat(kept[max(0, len(kept)+len(branch)-ledger.FinalityDepth-1):], branch)
 }
 
-// sharesMemory reports whether encoded is the very slice that a block of the tip holds.
-func (t chainTip) sharesMemory(encoded []byte) bool {
-	return len(encoded) > 0 &&
-		slices.ContainsFunc(t, func(block *ledgersim.Block) bool { return &block.Encoded[0] == &encoded[0] })
-}
-
 // feed publishes a stored chain. A subscriber is a cursor and not a queue: it costs the writer
 // nothing and holds no more memory when it falls behind.
 type feed struct {
@@ -51,7 +45,9 @@ type feed struct {
 	chain   *store.Chain
 	tip     wait.Value[chainTip]
 	// rivalTip is what half of the subscribers see. It differs from tip only during a split.
-	rivalTip    wait.Value[chainTip]
+	rivalTip wait.Value[chainTip]
+	// bothTips is stored before tip and rivalTip, so a subscriber of either finds the other branch in it.
+	bothTips    atomic.Pointer[[2]chainTip]
 	streamCount atomic.Uint64
 	// commitMutex is read-locked by a reader of stored data that is not final, because Pebble shows
 	// a write to readers before its sync completes.
@@ -83,8 +79,7 @@ func (f *feed) reloadTip() error {
 		}
 		tip = append(tip, block)
 	}
-	f.tip.Store(tip)
-	f.rivalTip.Store(tip)
+	f.storeTips(tip, tip)
 	return nil
 }
 
@@ -106,10 +101,30 @@ func (f *feed) commitUpdate(update store.Update) error {
 	if err := f.chain.SaveUpdate(update); err != nil || len(update.Branch) == 0 {
 		return err
 	}
-	tip := f.getTip().attachBranch(update.Branch)
-	f.tip.Store(tip)
-	f.rivalTip.Store(tip.attachBranch(update.Rival))
+	f.showExtension(update.Extension)
 	return nil
+}
+
+// showExtension wakes the subscribers. Every block before extension.Branch must be stored.
+func (f *feed) showExtension(extension ledgersim.Extension) {
+	tip := f.getTip().attachBranch(extension.Branch)
+	f.storeTips(tip, tip.attachBranch(extension.Rival))
+}
+
+func (f *feed) storeTips(tip, rivalTip chainTip) {
+	f.bothTips.Store(&[...]chainTip{tip, rivalTip})
+	f.tip.Store(tip)
+	f.rivalTip.Store(rivalTip)
+}
+
+// listRecentBlocks returns the block at height of each tip that has one.
+func (f *feed) listRecentBlocks(height uint64) (blocks []*ledgersim.Block) {
+	for _, tip := range f.bothTips.Load() {
+		if block := tip.findBlock(height); block != nil {
+			blocks = append(blocks, block)
+		}
+	}
+	return blocks
 }
 
 // loadBlock returns the encoded block at height on the chain that ends with tip.

@@ -1,88 +1,176 @@
 package service
 
 import (
-	"log/slog"
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
 	"net/http"
-	"net/http/httputil"
 	"strconv"
+	"time"
 
+	"github.com/kaldera-market/kaldera/internal/ledgersim/egress"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/ingress"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
 // The headers of a forwarded request and its response. Only authenticated replicas exchange them.
 const (
 	clientAddressHeader = "Kaldera-Client-Address"
+	replicaIndexHeader  = "Kaldera-Replica-Index"
 	appliedIndexHeader  = "Kaldera-Applied-Index"
+	uploadRateHeader    = "Kaldera-Upload-Rate"
 )
 
-// forwarder connects a replica's clients with the leader.
+const (
+	// A request is repeated for forwardingTimeout, which covers the detection of a lost leader and an election.
+	forwardingTimeout    = 5 * time.Second
+	forwardingRetryDelay = 250 * time.Millisecond
+)
+
+// errLeaderLost is the cause with which a follower ends its requests when its Leadership ends.
+var errLeaderLost = fmt.Errorf("%w", replication.ErrLeadershipEnded)
+
+// forwarder connects a replica's clients with the leader. It is safe for concurrent use.
 type forwarder struct {
-	peers  *replication.Peers
-	group  *replication.Group
-	logger *slog.Logger
+	replica *replica
+	// leaderRoutes needs the mempool.
+	leaderRoutes http.Handler
+	// uploads admits this replica's share, which the leader's uploadShares assigns.
+	uploads      *ingress.Queue
+	uploadShares *ingress.Shares
 }
 
-// requireLeadership serves a request with the handler that selectHandler returns, and only for as long as
-// the Leadership lasts. So the clients of a replica that is cut off leave it, and the end of every block
-// stream tells the submitters that the mempool may be lost.
-func (f *forwarder) requireLeadership(selectHandler func(*replication.Leadership, *http.Request) http.Handler) http.HandlerFunc {
+func newForwarder(local *replica, leaderRoutes http.Handler) *forwarder {
+	bytesPerSecond := local.config.computeUploadRate()
+	return &forwarder{
+		replica: local, leaderRoutes: leaderRoutes,
+		uploads: ingress.NewQueue(bytesPerSecond), uploadShares: ingress.NewShares(bytesPerSecond, local.peers.CountReplicas()),
+	}
+}
+
+// requireLeadership serves a request only for as long as the Leadership lasts. So the clients of a replica that is
+// cut off leave it, and the end of every block stream tells the submitters that the mempool may be lost.
+func (f *forwarder) requireLeadership(next http.Handler) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
-		leadership, err := f.group.WaitForLeadership(request.Context())
+		leadership, err := f.replica.group.WaitForLeadership(request.Context())
 		if err != nil {
 			writeError(writer, &statusError{err, http.StatusServiceUnavailable})
 			return
 		}
-		serveDuring(leadership.Lifetime, selectHandler(leadership, request), writer, request)
+		ctx, release := limitToLeadership(request.Context(), leadership)
+		defer release()
+		next.ServeHTTP(writer, request.WithContext(ctx))
 	}
 }
 
-// newProxy forwards a request to the leader. It answers once this replica has every block that the
-// answer reflects, so that a client of one replica reads its own writes.
-func (f *forwarder) newProxy(leaderIndex int) http.Handler {
-	return &httputil.ReverseProxy{
-		Transport: f.peers,
-		ErrorLog:  slog.NewLogLogger(f.logger.Handler(), slog.LevelDebug),
-		Rewrite: func(forwarded *httputil.ProxyRequest) {
-			forwarded.SetURL(f.peers.GetURL(leaderIndex))
-			forwarded.Out.Header["X-Forwarded-For"] = forwarded.In.Header["X-Forwarded-For"]
-			forwarded.Out.Header.Set(clientAddressHeader, forwarded.In.RemoteAddr)
-		},
-		ModifyResponse: func(response *http.Response) error {
-			appliedIndex, err := parseUintParameter(appliedIndexHeader, response.Header.Get(appliedIndexHeader), 0)
-			if err != nil {
-				return err
-			}
-			response.Header.Del(appliedIndexHeader)
-			return f.group.WaitUntilApplied(response.Request.Context(), appliedIndex)
-		},
-		ErrorHandler: func(writer http.ResponseWriter, _ *http.Request, _ error) {
-			writeError(writer, replication.ErrLeadershipEnded)
-		},
+// limitToLeadership returns a context that also ends with leadership.
+func limitToLeadership(ctx context.Context, leadership *replication.Leadership) (_ context.Context, release func()) {
+	cause := errLeaderLost
+	if leadership.IsLocal {
+		cause = replication.ErrLeadershipEnded
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	stop := context.AfterFunc(leadership.Lifetime, func() { cancel(cause) })
+	return ctx, func() {
+		stop()
+		cancel(nil)
 	}
 }
 
-// acceptForwarded serves a request of newProxy as if its client had connected directly.
-func (f *forwarder) acceptForwarded(leaderRoutes http.Handler) http.Handler {
-	serveForwarded := func(writer http.ResponseWriter, request *http.Request) {
-		request.RemoteAddr = request.Header.Get(clientAddressHeader)
-		leaderRoutes.ServeHTTP(appliedIndexWriter{writer, f.group}, request)
-	}
-	return f.requireLeadership(func(leadership *replication.Leadership, _ *http.Request) http.Handler {
-		if !leadership.IsLocal {
-			return newRefusalHandler(http.StatusServiceUnavailable, errNotLeader.Error())
+// serveAtLeader answers with the response of leaderRoutes on the leader. It repeats a query or a submission that a
+// change of leader interrupts, so that an election is a short wait for the client.
+func (f *forwarder) serveAtLeader(writer http.ResponseWriter, request *http.Request) {
+	body, _ := io.ReadAll(request.Body) // The guard has buffered it.
+	isIdempotent := request.Method == http.MethodGet || request.URL.Path == submissionPath
+	for deadline := time.Now().Add(forwardingTimeout); ; {
+		leadership, err := f.replica.group.WaitForLeadership(request.Context())
+		if err != nil {
+			writeError(writer, &statusError{err, http.StatusServiceUnavailable})
+			return
 		}
-		return http.HandlerFunc(serveForwarded)
-	})
+		response, err := f.callLeader(leadership, request, body)
+		if err == nil {
+			response.copyTo(writer)
+			return
+		}
+		if !isIdempotent || time.Now().After(deadline) || request.Context().Err() != nil {
+			writeError(writer, replication.ErrLeadershipEnded)
+			return
+		}
+		wait.Sleep(leadership.Lifetime, forwardingRetryDelay)
+	}
 }
 
-// appliedIndexWriter adds appliedIndexHeader to each JSON response. The results of a submission are written
-// without WriteHeader; they name no block and need not wait for one.
-type appliedIndexWriter struct {
-	http.ResponseWriter
-	group *replication.Group
+func (f *forwarder) callLeader(leadership *replication.Leadership, request *http.Request, body []byte) (*bufferedResponse, error) {
+	ctx, release := limitToLeadership(request.Context(), leadership)
+	defer release()
+	request = request.WithContext(ctx)
+	if !leadership.IsLocal {
+		return f.forwardRequest(leadership.LeaderIndex, request, body)
+	}
+	f.uploads.SetRate(f.uploadShares.RecordUpload(f.replica.peers.Index, len(body)))
+	request.Body = io.NopCloser(bytes.NewReader(body))
+	response := bufferResponse(f.leaderRoutes, request)
+	// If the leadership has ended, no block will come from this mempool.
+	return response, context.Cause(leadership.Lifetime)
 }
 
-func (w appliedIndexWriter) WriteHeader(statusCode int) {
-	w.Header().Set(appliedIndexHeader, strconv.FormatUint(w.group.GetAppliedIndex(), 10))
-	w.ResponseWriter.WriteHeader(statusCode)
+// forwardRequest returns once this replica has every block that the response reflects, so that a client of one
+// replica reads its own writes.
+func (f *forwarder) forwardRequest(leaderIndex int, request *http.Request, body []byte) (*bufferedResponse, error) {
+	ctx, peers := request.Context(), f.replica.peers
+	if err := f.replica.egress.ReserveBytes(ctx, min(getClient(request).class, egress.ClassListed), len(body)); err != nil {
+		return nil, err
+	}
+	forwarded, err := http.NewRequestWithContext(ctx, request.Method, peers.GetURL(leaderIndex).String()+request.URL.RequestURI(),
+		bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range []string{"X-Forwarded-For", ledgerapi.CredentialHeader} {
+		forwarded.Header[name] = request.Header[name]
+	}
+	forwarded.Header.Set(clientAddressHeader, request.RemoteAddr)
+	forwarded.Header.Set(replicaIndexHeader, strconv.Itoa(peers.Index))
+	response, err := fetchResponse(peers, forwarded)
+	// A replica that no longer leads, or is closing, assigns no rate.
+	if err != nil || (response.statusCode == http.StatusServiceUnavailable && response.header.Get(uploadRateHeader) == "") {
+		return nil, cmp.Or(err, errNotLeader)
+	}
+	if bytesPerSecond := response.takeUintHeader(uploadRateHeader); bytesPerSecond > 0 {
+		f.uploads.SetRate(int(bytesPerSecond))
+	}
+	return response, f.replica.group.WaitUntilApplied(ctx, response.takeUintHeader(appliedIndexHeader))
+}
+
+// acceptForwarded is the other end of forwardRequest. identified is leaderRoutes after withClient.
+func (f *forwarder) acceptForwarded(identified http.Handler) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		leadership, err := f.replica.group.WaitForLeadership(request.Context())
+		if err != nil || !leadership.IsLocal {
+			writeError(writer, errNotLeader)
+			return
+		}
+		ctx, release := limitToLeadership(request.Context(), leadership)
+		defer release()
+		request.RemoteAddr = request.Header.Get(clientAddressHeader)
+		response := bufferResponse(identified, request.WithContext(ctx))
+		if leadership.Lifetime.Err() != nil {
+			writeError(writer, replication.ErrLeadershipEnded)
+			return
+		}
+		// The results of a submission name no block, and need not wait for one.
+		if request.URL.Path != submissionPath {
+			response.header.Set(appliedIndexHeader, strconv.FormatUint(f.replica.group.GetAppliedIndex(), 10))
+		}
+		// A replica of an earlier release names no index.
+		if index, err := strconv.Atoi(request.Header.Get(replicaIndexHeader)); err == nil {
+			response.header.Set(uploadRateHeader, strconv.Itoa(f.uploadShares.RecordUpload(index, int(request.ContentLength))))
+		}
+		response.copyTo(writer)
+	}
 }

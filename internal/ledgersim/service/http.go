@@ -9,18 +9,11 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/kaldera-market/kaldera/ledger"
-
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 	"github.com/kaldera-market/kaldera/internal/util/httpserve"
-	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
-const (
-	jsonRequestBytesMax = 4 << 10
-	// uploadBytesMax bounds the request bodies that are being received or processed: those of a full block.
-	uploadBytesMax = ledger.BlockBytesMax
-)
+const jsonRequestBytesMax = 4 << 10
 
 // statusError is an error with the HTTP status that reports it.
 type statusError struct {
@@ -112,23 +105,4 @@ func parseUintParameter(name, text string, defaultValue uint64) (uint64, error) 
 		return 0, newStatusError(http.StatusBadRequest, "%s is %.40q, expected an unsigned 64-bit integer", name, text)
 	}
 	return value, nil
-}
-
-// guardRoutes applies the limits that hold for every route. It refuses a browser's cross-origin
-// POST, so that a web page cannot use the faucet or the admin API of a ledger on loopback.
-func guardRoutes(routes http.Handler, limits Limits, requests *requestTracker) http.Handler {
-	routes = limitUploads(requests.trackRequests(routes), limits)
-	return limits.newRequestLimiter().Wrap(http.NewCrossOriginProtection().Handler(routes))
-}
-
-// limitUploads passes on only complete bodies, so a slow client of a mirror holds nothing at the upstream.
-func limitUploads(next http.Handler, limits Limits) http.HandlerFunc {
-	uploads := httpserve.NewBudget(uploadBytesMax)
-	return func(writer http.ResponseWriter, request *http.Request) {
-		err := uploads.ServeUpload(writer, request, limits.getClientKey(request), ledgerapi.SubmissionBytesMax,
-			func(buffered *http.Request) { next.ServeHTTP(writer, buffered) })
-		if err != nil {
-			writeError(writer, newBadRequest(err))
-		}
-	}
 }

@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"sync/atomic"
 
+	"github.com/kaldera-market/kaldera/internal/ledgersim/egress"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
@@ -30,7 +31,7 @@ type MirrorConfig struct {
 	Logger *slog.Logger
 }
 
-// Mirror keeps a verified copy of a ledger's blocks, serves them, and relays all other requests.
+// Mirror keeps a verified copy of a ledger's blocks, serves them, and forwards all other requests.
 type Mirror struct {
 	config    MirrorConfig
 	upstream  *ledgerhttp.Client
@@ -115,28 +116,31 @@ func (m *Mirror) Close() error {
 
 // Handler returns the same HTTP API as a Producer's, without the admin calls.
 func (m *Mirror) Handler() http.Handler {
-	routes, blocks := http.NewServeMux(), newBlockRoutes(m.feed, m.config.Limits)
+	routes, scheduler := http.NewServeMux(), egress.NewScheduler(false)
+	blocks := newBlockRoutes(m.feed, newBlockEncoder(m.rebuildShards, m.config.Logger), scheduler)
 	routes.HandleFunc("GET /v1/blocks", m.requireUpstream(blocks.serveStream))
 	routes.HandleFunc("GET /v1/blocks/{height}", blocks.serveBlock)
 	routes.Handle("/v1/admin/", newRefusalHandler(http.StatusNotFound, "a mirror has no admin API; use the producer's URL"))
 	routes.Handle("/v1/", &httputil.ReverseProxy{
 		Transport: m.upstream.Transport(),
-		Rewrite: func(relayed *httputil.ProxyRequest) {
+		Rewrite: func(forwarded *httputil.ProxyRequest) {
 			upstreamURL, _ := url.Parse(m.upstream.GetActiveURL()) // The client has validated it.
-			relayed.SetURL(upstreamURL)
+			forwarded.SetURL(upstreamURL)
 			if user := upstreamURL.User; user != nil {
 				password, _ := user.Password()
-				relayed.Out.SetBasicAuth(user.Username(), password)
+				forwarded.Out.SetBasicAuth(user.Username(), password)
 			}
-			relayed.Out.Header["X-Forwarded-For"] = append([]string{}, relayed.In.Header["X-Forwarded-For"]...)
-			relayed.SetXForwarded()
+			forwarded.Out.Header["X-Forwarded-For"] = append([]string{}, forwarded.In.Header["X-Forwarded-For"]...)
+			forwarded.SetXForwarded()
 		},
 		ErrorHandler: func(writer http.ResponseWriter, request *http.Request, _ error) {
 			cause := cmp.Or(context.Cause(request.Context()), errUpstreamUnreachable)
 			writeError(writer, &statusError{cause, http.StatusBadGateway})
 		},
 	})
-	return guardRoutes(routes, m.config.Limits, m.requests)
+	// A mirror executes no transaction, so it does not know the signers.
+	listSignerKeys := func() []ledger.PublicKey { return nil }
+	return guard{limits: m.config.Limits, requests: m.requests, egress: scheduler, listSignerKeys: listSignerKeys}.wrapRoutes(routes)
 }
 
 // requireUpstream serves subscribers only while the upstream's blocks arrive. Keepalives from a mirror

@@ -10,10 +10,12 @@ import (
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/shard"
 )
 
 const (
 	reconnectDelay       = 200 * time.Millisecond
+	manifestTimeout      = 2 * time.Second
 	reconnectLogInterval = 10 * time.Second
 )
 
@@ -79,5 +81,29 @@ func (m *Mirror) extendBranch(branch []*ledgersim.Block, block *ledgersim.Block)
 	if block.Height <= tip.getHead().Height {
 		return branch, nil
 	}
-	return nil, m.feed.commitUpdate(store.Update{Extension: ledgersim.Extension{Branch: branch}})
+	// The replicas have synced the blocks, so the subscribers need not wait for the mirror's disk.
+	extension := ledgersim.Extension{Branch: branch}
+	m.feed.showExtension(extension)
+	if err := m.directory.chain.SaveUpdate(store.Update{Extension: extension}); err != nil {
+		m.feed.storeTips(tip, tip)
+		return nil, err
+	}
+	return nil, nil
+}
+
+// rebuildShards returns the shards of block under the upstream's manifest, since a mirror cannot sign one. It
+// returns nil if the upstream has no shards.
+func (m *Mirror) rebuildShards(block *ledgersim.Block) (set *shard.Set, _ error) {
+	ctx, cancel := context.WithTimeout(m.requests.ctx, manifestTimeout)
+	defer cancel()
+	err := m.upstream.FetchShards(ctx, shard.Request{Block: block.Ref(), Indexes: []int{0}}, nil, func(update shard.Update) (err error) {
+		if update.Manifest == nil {
+			return nil
+		}
+		if _, err = update.Manifest.Verify(m.genesis.ChainID, m.genesis.ProducerKey); err == nil {
+			set, err = update.Manifest.RecomputeSet(block.Encoded)
+		}
+		return err
+	})
+	return set, err
 }

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/egress"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 	"github.com/kaldera-market/kaldera/keyfile"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -39,6 +40,8 @@ func Open(ctx context.Context, directory string, config Config) (*Producer, erro
 		config: config, producerKey: producerKey, peers: peers, directory: data,
 		snapshots: snapshotWriter{chain: data.chain, logger: config.Logger},
 	}
+	opened.egress, opened.signers = egress.NewScheduler(peers.CountReplicas() > 1), &signerKeys{replica: opened}
+	opened.encoder = newBlockEncoder(opened.signers.encodeShards, config.Logger)
 	if !IsInitialized(directory) {
 		err = opened.copyDirectory(ctx)
 	}
@@ -87,7 +90,7 @@ func (r *replica) openGroup() error {
 	r.group, err = replication.Open(replication.Config{
 		Directory: r.directory.joinPath(raftDirectoryName), Peers: r.peers, StateMachine: stateMachine{r},
 		Watermarks: watermark, IsFirstStart: r.feed.getTip().getHead().Height == 0 && !r.directory.hasEntry(raftDirectoryName),
-		Logger: r.config.Logger,
+		Egress: r.egress, Logger: r.config.Logger,
 	})
 	return err
 }

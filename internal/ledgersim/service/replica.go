@@ -3,6 +3,7 @@ package service
 import (
 	"errors"
 
+	"github.com/kaldera-market/kaldera/internal/ledgersim/egress"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
@@ -26,6 +27,9 @@ type replica struct {
 	feed        *feed
 	peers       *replication.Peers
 	group       *replication.Group
+	egress      *egress.Scheduler
+	signers     *signerKeys
+	encoder     *blockEncoder
 	stats       statsRecorder
 	state       ledgerState
 	// snapshots is guarded by state.chainMutex.

@@ -118,5 +118,5 @@ func (r blockRoutes) serveChainCopy(writer http.ResponseWriter, request *http.Re
 		return
 	}
 	// After a failure the export lacks its last record, so the requester discards it.
-	_ = r.writeBlock(writer, request, nil, func(output io.Writer) error { return r.feed.chain.Export(output, fromHeight) })
+	_ = r.downloads.WriteDownload(writer, "", 0, func(output io.Writer) error { return r.feed.chain.Export(output, fromHeight) })
 }

@@ -6,28 +6,26 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 	"github.com/kaldera-market/kaldera/internal/util/httpserve"
 )
 
+const submissionPath = "/v1/transactions"
+
 // newHandlers returns the HTTP API for clients and the one for the other replicas.
 func (p *Producer) newHandlers() (forClients, forReplicas http.Handler) {
-	blocks := newBlockRoutes(p.replica.feed, p.replica.config.Limits)
-	blocks.paceWriter = p.replica.group.PaceWriter
+	blocks := newBlockRoutes(p.replica.feed, p.replica.encoder, p.replica.egress)
 	queries := queryRoutes{p.replica, p.indexer}
-	leader := &forwarder{peers: p.replica.peers, group: p.replica.group, logger: p.replica.config.Logger}
 	querySlots := semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2)))
 	leaderRoutes := p.newLeaderRoutes(queries, querySlots)
-	chainRoutes := newChainRoutes(blocks, queries, querySlots)
+	leader := newForwarder(p.replica, p.replica.confirmReads(leaderRoutes))
+	chainRoutes := leader.requireLeadership(p.replica.confirmReads(newChainRoutes(blocks, queries, querySlots)))
 
-	dispatcher := leader.requireLeadership(func(leadership *replication.Leadership, request *http.Request) http.Handler {
-		switch _, pattern := leaderRoutes.Handler(request); {
-		case pattern == "":
-			return p.replica.confirmReads(chainRoutes)
-		case leadership.IsLocal:
-			return p.replica.confirmReads(leaderRoutes)
+	dispatcher := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if _, pattern := leaderRoutes.Handler(request); pattern == "" {
+			chainRoutes(writer, request)
+		} else {
+			leader.serveAtLeader(writer, request)
 		}
-		return leader.newProxy(leadership.LeaderIndex)
 	})
 
 	clientRoutes := http.NewServeMux()
@@ -39,8 +37,12 @@ func (p *Producer) newHandlers() (forClients, forReplicas http.Handler) {
 	replicaRoutes := http.NewServeMux()
 	replicaRoutes.HandleFunc(chainCopyPath, blocks.serveChainCopy)
 	replicaRoutes.Handle(filesCopyPath, handleJSON(p.replica.getConstantFiles))
-	replicaRoutes.Handle("/", leader.acceptForwarded(p.replica.confirmReads(leaderRoutes)))
-	return guardRoutes(clientRoutes, p.replica.config.Limits, p.requests), p.requests.trackRequests(replicaRoutes)
+	limits, listSignerKeys := p.replica.config.Limits, p.replica.signers.listCurrent
+	replicaRoutes.Handle("/", leader.acceptForwarded(withClient(leader.leaderRoutes, limits, listSignerKeys)))
+	clientGuard := guard{
+		limits: limits, requests: p.requests, egress: p.replica.egress, ingress: leader.uploads, listSignerKeys: listSignerKeys,
+	}
+	return clientGuard.wrapRoutes(clientRoutes), p.requests.trackRequests(replicaRoutes)
 }
 
 // newChainRoutes returns the routes that every replica answers from its own chain.
@@ -66,7 +68,7 @@ func (p *Producer) newLeaderRoutes(queries queryRoutes, querySlots *semaphore.We
 	routes.Handle("GET /v1/accounts/{address}", handleJSON(queries.getAccount))
 	routes.Handle("GET /v1/transactions/{id}", handleJSON(queries.getTransactionStatus))
 	routes.Handle("GET /v1/stats", handleCostlyJSON(querySlots, queries.getStats))
-	routes.Handle("POST /v1/transactions", newAdmission(p.replica))
+	routes.Handle("POST "+submissionPath, newAdmission(p.replica))
 	routes.Handle("POST /v1/heads", handleJSON(p.replica.postHeads))
 	routes.Handle("POST /v1/faucet", faucet{p.replica}.newHandler())
 	routes.Handle("/v1/admin/", adminRoutes{p.blockProducer}.newHandler())

@@ -6,14 +6,16 @@ import (
 	"github.com/klauspost/compress/zstd"
 )
 
-// The constructors fail only for an invalid option. A single-segment frame always declares its content size.
-var (
-	encoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithSingleSegment(true), zstd.WithZeroFrames(true))
-	decoder, _ = zstd.NewReader(nil, zstd.WithDecodeAllCapLimit(true))
-)
+// The constructors fail only for an invalid option.
+var decoder, _ = zstd.NewReader(nil, zstd.WithDecodeAllCapLimit(true))
 
-// Compress returns content as one Zstandard frame that declares its size.
-func Compress(content []byte) []byte { return encoder.EncodeAll(content, make([]byte, 0, len(content))) }
+// Compress returns content as one single-segment Zstandard frame, which always declares its size. Each call has
+// its own encoder, so that none waits for another.
+func Compress(content []byte) []byte {
+	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+		zstd.WithSingleSegment(true), zstd.WithZeroFrames(true))
+	return encoder.EncodeAll(content, make([]byte, 0, len(content)))
+}
 
 // Decompress returns the content of the result of Compress, or an error if that exceeds contentBytesMax.
 func Decompress(compressed []byte, contentBytesMax int) ([]byte, error) {

@@ -57,14 +57,28 @@ func (b *Budget) TryReserve(clientKey string, countMax int, evict func()) *Reser
 }
 
 func (b *Budget) addReservation(clientKey string, size int, evict func()) *Reservation {
+	reservation := &Reservation{budget: b, evict: evict}
+	b.attachReservation(reservation, clientKey, size)
+	b.evictExcess()
+	return reservation
+}
+
+func (b *Budget) attachReservation(reservation *Reservation, clientKey string, size int) {
 	if b.holders[clientKey] == nil {
 		b.holders[clientKey] = new(holder)
 	}
-	reservation := &Reservation{budget: b, clientKey: clientKey, evict: evict}
-	reservation.element = b.holders[clientKey].reservations.PushBack(reservation)
+	reservation.clientKey, reservation.element = clientKey, b.holders[clientKey].reservations.PushBack(reservation)
 	b.setSize(reservation, size)
-	b.evictExcess()
-	return reservation
+}
+
+// Reassign makes r the newest reservation of another client, unless it has ended.
+func (r *Reservation) Reassign(clientKey string) {
+	r.budget.mutex.Lock()
+	defer r.budget.mutex.Unlock()
+	if size := r.size; r.element != nil {
+		r.budget.removeReservation(r)
+		r.budget.attachReservation(r, clientKey, size)
+	}
 }
 
 // Resize changes the size of r, unless it has ended.

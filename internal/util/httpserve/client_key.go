@@ -10,12 +10,20 @@ import (
 // ipv6ClientPrefixBits is the size of the network that one IPv6 subscriber usually controls.
 const ipv6ClientPrefixBits = 64
 
-// GetClientKey returns the IPv4 address or IPv6 network of request's client. A client can forge
-// X-Forwarded-For, so an entry counts only if one of trustedProxies appended it.
+// GetClientKey returns the IPv4 address or IPv6 network of request's client.
 func GetClientKey(request *http.Request, trustedProxies []netip.Prefix) string {
+	if address := GetClientAddress(request, trustedProxies); address.IsValid() {
+		return formatClientKey(address)
+	}
+	return request.RemoteAddr
+}
+
+// GetClientAddress returns the address of request's client, or the zero value if it has none. A client can forge
+// X-Forwarded-For, so an entry counts only if one of trustedProxies appended it.
+func GetClientAddress(request *http.Request, trustedProxies []netip.Prefix) netip.Addr {
 	peer, err := netip.ParseAddrPort(request.RemoteAddr)
 	if err != nil {
-		return request.RemoteAddr
+		return netip.Addr{}
 	}
 	address := peer.Addr().Unmap()
 	hops := strings.Split(strings.Join(request.Header.Values("X-Forwarded-For"), ","), ",")
@@ -29,7 +37,7 @@ func GetClientKey(request *http.Request, trustedProxies []netip.Prefix) string {
 		}
 		address = forwarded.Unmap()
 	}
-	return formatClientKey(address)
+	return address
 }
 
 func formatClientKey(address netip.Addr) string {

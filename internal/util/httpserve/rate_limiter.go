@@ -48,7 +48,12 @@ func (l *RateLimiter) Allow(key string, cost int) bool {
 // ChargeRequest takes cost tokens from the bucket of request's client. If they are not there, it
 // answers 429 and returns false.
 func (l *RateLimiter) ChargeRequest(writer http.ResponseWriter, request *http.Request, cost int) bool {
-	if l.Allow(GetClientKey(request, l.trustedProxies), cost) {
+	return l.ChargeClient(writer, GetClientKey(request, l.trustedProxies), cost)
+}
+
+// ChargeClient is ChargeRequest for a client that the caller has identified.
+func (l *RateLimiter) ChargeClient(writer http.ResponseWriter, clientKey string, cost int) bool {
+	if l.Allow(clientKey, cost) {
 		return true
 	}
 	retrySeconds := int(math.Ceil(float64(cost) / l.ratePerSecond))

@@ -37,6 +37,7 @@ func ServeWithLimit(ctx context.Context, listener net.Listener, handler http.Han
 	server := &http.Server{
 		Handler:           handler,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ConnContext:       attachConnection,
 		ConnState:         observeConnectionState,
 		MaxHeaderBytes:    headerBytesMax,
 		ReadHeaderTimeout: readHeaderTimeout,

@@ -1,15 +1,9 @@
-package replication
+package egress
 
 import (
-	"bytes"
-	"context"
-	"errors"
 	"fmt"
 	"testing"
-	"testing/synctest"
 	"time"
-
-	"github.com/kaldera-market/kaldera/internal/util/require"
 )
 
 const (
@@ -47,12 +41,12 @@ func (l *simulatedLink) advanceOneMillisecond() (queueDelay time.Duration) {
 		l.window.recordPong(l.pongs[0].ping, l.pongs[0].roundTrip, l.roundTrip)
 		l.pongs = l.pongs[1:]
 	}
-	for l.unsentBytes > 0 && l.window.tryReserveBytes(windowChunkBytes) {
-		l.unsentBytes -= windowChunkBytes
-		l.queuedBytes += windowChunkBytes
+	for l.unsentBytes > 0 && l.window.tryReserveBytes(chunkBytes, ClassPublic) {
+		l.unsentBytes -= chunkBytes
+		l.queuedBytes += chunkBytes
 	}
 	queueDelay = time.Duration(l.queuedBytes/l.bytesPerMs) * time.Millisecond
-	if l.now.UnixMilli()%pingInterval.Milliseconds() == 0 {
+	if l.now.UnixMilli()%PingInterval.Milliseconds() == 0 {
 		l.pongs = append(l.pongs, simulatedPong{l.window.recordPing(l.now), l.roundTrip + queueDelay})
 	}
 	l.queuedBytes = max(0, l.queuedBytes-l.bytesPerMs)
@@ -76,7 +70,7 @@ func (l *simulatedLink) sendBlocks(blockCount, operationCount int) (queueDelayMa
 
 func expectTimelyHeartbeats(t *testing.T, queueDelay time.Duration) {
 	t.Helper()
-	if limit := electionTimeout - 2*TickInterval; queueDelay >= limit {
+	if limit := 650 * time.Millisecond; queueDelay >= limit {
 		t.Errorf("the queue delay is %s, expected less than %s", queueDelay, limit)
 	}
 }
@@ -88,8 +82,8 @@ func TestSendWindowFillsTheLinkWithoutCausingAnElection(t *testing.T) {
 				t.Run(fmt.Sprintf("%d bytes per ms, %s, %d operations", bytesPerMs, roundTrip, operationCount), func(t *testing.T) {
 					queueDelay, idleTime := newSimulatedLink(bytesPerMs, roundTrip).sendBlocks(10, operationCount)
 					expectTimelyHeartbeats(t, queueDelay)
-					if idleTime > pingInterval {
-						t.Errorf("the window kept the link idle for %s of a block interval, expected at most %s", idleTime, pingInterval)
+					if idleTime > PingInterval {
+						t.Errorf("the window kept the link idle for %s of a block interval, expected at most %s", idleTime, PingInterval)
 					}
 				})
 			}
@@ -111,16 +105,4 @@ func TestSendWindowShrinksAfterTheLinkBecomesSlower(t *testing.T) {
 			expectTimelyHeartbeats(t, queueDelay)
 		})
 	}
-}
-
-func TestPacedWriterWaitsAfterOneBurstUntilItsContextEnds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		ctx, cancel := context.WithTimeoutCause(t.Context(), time.Minute, ErrLeadershipEnded)
-		defer cancel()
-		var output bytes.Buffer
-		count, err := pacedWriter{ctx, newSendWindow(time.Now()), &output}.Write(make([]byte, 2*windowBytesMin))
-		require.Equal(t, true, errors.Is(err, ErrLeadershipEnded))
-		require.Equal(t, output.Len(), count)
-		require.Equal(t, (windowBytesMin/burstsPerWindow/windowChunkBytes+1)*windowChunkBytes, count)
-	})
 }

@@ -1,0 +1,143 @@
+package egress
+
+import (
+	"container/list"
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// Class is the precedence of a response. A lower value goes first.
+type Class int
+
+// The classes. Raft's own messages never wait.
+const (
+	// ClassSigner is for the signers' current blocks, and answers to signers.
+	ClassSigner Class = iota
+	// ClassListed is for submissions, and for the clients that the operator has listed.
+	ClassListed
+	// ClassPublic is for everything else.
+	ClassPublic
+	// ClassHistory is ClassPublic for a download of old blocks, of which historySlotCount proceed at once.
+	ClassHistory
+)
+
+const (
+	// A transfer suspends the lower classes for at most suspensionTimeout, so a stalled client cannot idle the link.
+	suspensionTimeout = time.Second
+	// A bottleneck that divides its rate between connections, such as a proxy, is invisible to the window.
+	// There, few connections mean a small share.
+	historySlotCount    = 4
+	historySlotDuration = time.Second
+	// Small writes bypass the queues at a rate of 2% of 100 Mbit/s, so that a query does not wait for a block.
+	bypassBytesPerSecond = 256 << 10
+	bypassBytesMax       = 16 << 10
+)
+
+// Scheduler admits the writes of all responses of one server. It is safe for concurrent use.
+type Scheduler struct {
+	bypass *rate.Limiter
+
+	mutex sync.Mutex
+	// window is nil if no other replica acknowledges what this server sends.
+	window *sendWindow
+	// queues holds a *waiter for each blocked Writer, so the server's limit on connections bounds them. The
+	// waiters of ClassHistory need a slot, and the others space in the window.
+	queues [ClassHistory + 1]list.List
+	// suspensionCounts holds, for each class, the number of its transfers that suspend the lower classes.
+	suspensionCounts [ClassHistory]int
+	usedSlotCount    int
+}
+
+type waiter struct {
+	byteCount int
+	granted   chan struct{}
+}
+
+// NewScheduler returns a Scheduler. With hasPings, writes proceed only while RecordPing reports pongs.
+func NewScheduler(hasPings bool) *Scheduler {
+	scheduler := &Scheduler{bypass: rate.NewLimiter(bypassBytesPerSecond, bypassBytesPerSecond)}
+	if hasPings {
+		scheduler.window = newSendWindow(time.Now())
+	}
+	return scheduler
+}
+
+// RecordPing must be called every PingInterval, just before a ping to another replica is written. The caller then
+// reports the pong with its round trip, and with the round trip to the same replica when all queues are empty.
+func (s *Scheduler) RecordPing() (recordPong func(roundTrip, roundTripMin time.Duration)) {
+	var ping pingRecord
+	s.updateState(func() { ping = s.window.recordPing(time.Now()) })
+	return func(roundTrip, roundTripMin time.Duration) {
+		s.updateState(func() { s.window.recordPong(ping, roundTrip, roundTripMin) })
+	}
+}
+
+// SuspendBelow stops the writes of the classes below class, until resume is called or suspensionTimeout passes.
+func (s *Scheduler) SuspendBelow(class Class) (resume func()) {
+	if class >= ClassPublic {
+		return func() {}
+	}
+	s.updateState(func() { s.suspensionCounts[class]++ })
+	return s.scheduleUpdate(suspensionTimeout, func() { s.suspensionCounts[class]-- })
+}
+
+// scheduleUpdate calls updateState with update once: after delay, or when updateNow is called before that.
+func (s *Scheduler) scheduleUpdate(delay time.Duration, update func()) (updateNow func()) {
+	timer := time.AfterFunc(delay, func() { s.updateState(update) })
+	return func() {
+		if timer.Stop() {
+			s.updateState(update)
+		}
+	}
+}
+
+// updateState calls update with the mutex held, and then wakes every waiter that may proceed.
+func (s *Scheduler) updateState(update func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	update()
+	for queue := &s.queues[ClassHistory]; queue.Len() > 0 && s.usedSlotCount < historySlotCount; s.usedSlotCount++ {
+		grantFirst(queue)
+	}
+	for class := range ClassHistory {
+		queue := &s.queues[class]
+		for queue.Len() > 0 && (s.window == nil || s.window.tryReserveBytes(queue.Front().Value.(*waiter).byteCount, class)) {
+			grantFirst(queue)
+		}
+		if queue.Len() > 0 || s.suspensionCounts[class] > 0 {
+			return
+		}
+	}
+}
+
+func grantFirst(queue *list.List) { close(queue.Remove(queue.Front()).(*waiter).granted) }
+
+// enqueueWaiter returns a channel that closes with the grant. After dequeue, no grant follows.
+func (s *Scheduler) enqueueWaiter(class Class, byteCount int) (granted <-chan struct{}, dequeue func()) {
+	added := &waiter{byteCount: byteCount, granted: make(chan struct{})}
+	var element *list.Element
+	s.updateState(func() { element = s.queues[class].PushBack(added) })
+	return added.granted, func() { s.updateState(func() { s.queues[class].Remove(element) }) }
+}
+
+// ReserveBytes waits until class may send byteCount bytes, for a caller that cannot send them through a Writer.
+func (s *Scheduler) ReserveBytes(ctx context.Context, class Class, byteCount int) error {
+	if s.tryBypass(byteCount) {
+		return nil
+	}
+	granted, dequeue := s.enqueueWaiter(class, byteCount)
+	select {
+	case <-granted:
+		return nil
+	case <-ctx.Done():
+		dequeue()
+		return context.Cause(ctx)
+	}
+}
+
+func (s *Scheduler) tryBypass(byteCount int) bool {
+	return byteCount <= bypassBytesMax && s.bypass.AllowN(time.Now(), byteCount)
+}

@@ -1,0 +1,104 @@
+package egress
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"time"
+)
+
+const (
+	// chunkBytes is the unit in which the writers of a class alternate.
+	chunkBytes = 56 << 10
+	// A waiting Writer sends keepaliveBytes of its content every keepaliveInterval. Otherwise its client would take
+	// the connection for dead and start the download again.
+	keepaliveBytes    = 64
+	keepaliveInterval = time.Second
+)
+
+// Writer writes one response as its Scheduler admits it. One goroutine uses it.
+type Writer struct {
+	ctx       context.Context
+	scheduler *Scheduler
+	flush     func() error
+	// The Writer holds a slot of ClassHistory until slotEndTime.
+	slotEndTime time.Time
+	releaseSlot func()
+}
+
+// NewWriter returns a Writer whose waits end with ctx. flush sends what the response has buffered. The caller
+// must call Close.
+func (s *Scheduler) NewWriter(ctx context.Context, flush func() error) *Writer {
+	return &Writer{ctx: ctx, scheduler: s, flush: flush, releaseSlot: func() {}}
+}
+
+// Close releases what the Writer holds. It may be used again.
+func (w *Writer) Close() {
+	w.releaseSlot()
+	w.slotEndTime = time.Time{}
+}
+
+// WrapOutput returns a writer to output whose writes have the given class.
+func (w *Writer) WrapOutput(class Class, output io.Writer) io.Writer {
+	return classWriter{w, class, output}
+}
+
+type classWriter struct {
+	*Writer
+	class  Class
+	output io.Writer
+}
+
+func (w classWriter) Write(content []byte) (_ int, err error) {
+	if w.class != ClassHistory {
+		w.Close()
+		if w.scheduler.tryBypass(len(content)) {
+			return w.output.Write(content)
+		}
+	}
+	defer w.scheduler.SuspendBelow(w.class)()
+	unsent := bytes.NewBuffer(content)
+	for unsent.Len() > 0 && err == nil {
+		if w.class == ClassHistory && !time.Now().Before(w.slotEndTime) {
+			err = w.acquireSlot(unsent)
+		} else if _, err = w.waitForGrant(min(w.class, ClassPublic), unsent); err == nil {
+			_, err = w.output.Write(unsent.Next(chunkBytes))
+		}
+	}
+	return len(content) - unsent.Len(), err
+}
+
+func (w classWriter) acquireSlot(unsent *bytes.Buffer) error {
+	w.Close()
+	isGranted, err := w.waitForGrant(ClassHistory, unsent)
+	if isGranted {
+		w.slotEndTime = time.Now().Add(historySlotDuration)
+		w.releaseSlot = w.scheduler.scheduleUpdate(historySlotDuration, func() { w.scheduler.usedSlotCount-- })
+	}
+	return err
+}
+
+// waitForGrant waits in the queue of class. It returns without a grant after an error, or if the keepalives have
+// emptied unsent.
+func (w classWriter) waitForGrant(class Class, unsent *bytes.Buffer) (isGranted bool, err error) {
+	granted, dequeue := w.scheduler.enqueueWaiter(class, min(unsent.Len(), chunkBytes))
+	for unsent.Len() > 0 && err == nil {
+		select {
+		case <-granted:
+			return true, nil
+		case <-w.ctx.Done():
+			err = context.Cause(w.ctx)
+		case <-time.After(keepaliveInterval):
+			if _, err = w.output.Write(unsent.Next(keepaliveBytes)); err == nil {
+				err = w.flush()
+			}
+		}
+	}
+	dequeue()
+	select {
+	case <-granted:
+		return true, err
+	default:
+		return false, err
+	}
+}

@@ -1,0 +1,89 @@
+package service
+
+import (
+	"log/slog"
+	"sync"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/kaldera-market/kaldera/internal/ledgersim"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+	"github.com/kaldera-market/kaldera/ledger/shard"
+)
+
+const (
+	// recentEncodingCount covers both branches of a split, and the block that is being committed.
+	recentEncodingCount = 2 * (ledger.FinalityDepth + 2)
+	// oldEncodingCount lets the signers that catch up together share the work. An entry takes at most four
+	// times the size of its block.
+	oldEncodingCount = 24
+	// compressionBytesMin is the size below which a block fits a few packets anyway.
+	compressionBytesMin = 4 << 10
+)
+
+// blockEncodings holds the wire forms of one block. The first caller that needs one computes it.
+type blockEncodings struct {
+	getCompressed func() ledgerapi.Frame
+	// getShards returns nil if the block travels whole.
+	getShards func() *shard.Set
+}
+
+// blockEncoder caches blockEncodings. Old blocks have their own cache and one core, so that downloads of them
+// cannot delay a current block. It is safe for concurrent use.
+type blockEncoder struct {
+	encodeShards func(*ledgersim.Block) (*shard.Set, error)
+	logger       *slog.Logger
+	recent, old  *lru.Cache[ledger.Hash, *blockEncodings]
+	oldMutex     sync.Mutex
+}
+
+func newBlockEncoder(encodeShards func(*ledgersim.Block) (*shard.Set, error), logger *slog.Logger) *blockEncoder {
+	encoder := &blockEncoder{encodeShards: encodeShards, logger: logger}
+	encoder.recent, _ = lru.New[ledger.Hash, *blockEncodings](recentEncodingCount) // It fails only for a size below 1.
+	encoder.old, _ = lru.New[ledger.Hash, *blockEncodings](oldEncodingCount)
+	return encoder
+}
+
+func (e *blockEncoder) getEncodings(block *ledgersim.Block, isOld bool) *blockEncodings {
+	cache, acquireCore := e.recent, func() (release func()) { return func() {} }
+	if isOld {
+		cache, acquireCore = e.old, func() (release func()) {
+			e.oldMutex.Lock()
+			return e.oldMutex.Unlock
+		}
+	}
+	created := &blockEncodings{
+		getCompressed: sync.OnceValue(func() ledgerapi.Frame {
+			defer acquireCore()()
+			return ledgerapi.CompressBlock(block.Encoded)
+		}),
+		getShards: sync.OnceValue(func() *shard.Set {
+			if len(block.Encoded) < shard.BlockBytesMin {
+				return nil
+			}
+			defer acquireCore()()
+			set, err := e.encodeShards(block)
+			if err != nil {
+				e.logger.Warn("sending a block whole, because its shards are unavailable", "height", block.Height, "error", err)
+				return nil
+			}
+			return set
+		}),
+	}
+	if cached, found, _ := cache.PeekOrAdd(block.Hash, created); found {
+		return cached
+	}
+	return created
+}
+
+// prepareShards calls commit, and meanwhile encodes the shards of branch, so that they can leave as soon as it is
+// published. It skips a fork, whose owners are not stored yet.
+func (e *blockEncoder) prepareShards(branch []*ledgersim.Block, commit func() error) error {
+	var encoding sync.WaitGroup
+	defer encoding.Wait()
+	if len(branch) == 1 {
+		encoding.Go(func() { e.getEncodings(branch[0], false).getShards() })
+	}
+	return commit()
+}

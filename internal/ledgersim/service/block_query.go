@@ -1,0 +1,59 @@
+package service
+
+import (
+	"net/http"
+	"slices"
+
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+	"github.com/kaldera-market/kaldera/ledger/shard"
+)
+
+// blockQuery holds the query parameters of the block routes.
+type blockQuery struct {
+	format string
+	// hash, unless zero, selects a block of either branch of a split.
+	hash ledger.Hash
+	// indexes, unless empty, selects shards in place of those that the client owns.
+	indexes []int
+}
+
+func parseBlockQuery(request *http.Request) (blockQuery, error) {
+	values := request.URL.Query()
+	query := blockQuery{format: values.Get("format")}
+	if query.format != "" && query.format != ledgerapi.FormatCompressed && query.format != ledgerapi.FormatShards {
+		return query, newStatusError(http.StatusBadRequest, "format is %.40q, expected %q or %q",
+			query.format, ledgerapi.FormatCompressed, ledgerapi.FormatShards)
+	}
+	if values.Has("hash") {
+		if err := ledger.DecodeHex("hash", query.hash[:], []byte(values.Get("hash"))); err != nil {
+			return query, newBadRequest(err)
+		}
+	}
+	for _, text := range values["index"] {
+		index, err := parseUintParameter("index", text, shard.CountMax)
+		if err != nil || index >= shard.CountMax || slices.Contains(query.indexes, int(index)) {
+			return query, newStatusError(http.StatusBadRequest, "index is %.40q, expected distinct values below %d", text, shard.CountMax)
+		}
+		query.indexes = append(query.indexes, int(index))
+	}
+	return query, nil
+}
+
+// listShardUpdates returns the shards of set that query selects, or else those of ownerKeys. If there are
+// none, it returns the manifest alone.
+func (q blockQuery) listShardUpdates(set *shard.Set, ownerKeys []ledger.PublicKey) (updates []shard.Update) {
+	indexes := q.indexes
+	if len(indexes) == 0 {
+		indexes = set.Manifest.ListOwnedIndexes(ownerKeys...)
+	}
+	for _, index := range indexes {
+		if index < set.Manifest.ShardCount {
+			updates = append(updates, set.GetUpdate(index))
+		}
+	}
+	if len(updates) == 0 {
+		return []shard.Update{{Manifest: set.Manifest}}
+	}
+	return updates
+}

@@ -1,0 +1,84 @@
+package service
+
+import (
+	"context"
+	"net/http"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/kaldera-market/kaldera/internal/ledgersim/egress"
+	"github.com/kaldera-market/kaldera/internal/util/httpserve"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+)
+
+// listedLagBlocksMax is how far behind the head a listed client keeps its class, so that it can catch up after an
+// outage. A download of the whole chain would suspend every public client for its duration.
+const listedLagBlocksMax = 40
+
+// clientIdentity is what a server knows about the sender of a request.
+type clientIdentity struct {
+	// key names the client in rate limits and budgets: a signer's public key, or else a network address.
+	key   string
+	class egress.Class
+	// claimedKeys selects the client's shards. Shards are public, so the claim needs no proof.
+	claimedKeys []ledger.PublicKey
+}
+
+// identifyClient verifies at most one signature. listSignerKeys is called only for a request with a credential.
+func identifyClient(request *http.Request, limits Limits, listSignerKeys func() []ledger.PublicKey) (clientIdentity, error) {
+	client := clientIdentity{key: httpserve.GetClientKey(request, limits.TrustedProxies), class: egress.ClassPublic}
+	address := httpserve.GetClientAddress(request, limits.TrustedProxies)
+	if slices.ContainsFunc(limits.ListedClients, func(listed netip.Prefix) bool { return listed.Contains(address) }) {
+		client.class = egress.ClassListed
+	}
+	text := request.Header.Get(ledgerapi.CredentialHeader)
+	if text == "" {
+		return client, nil
+	}
+	credential, err := ledgerapi.DecodeCredential(text)
+	if err != nil {
+		return client, newBadRequest(err)
+	}
+	for _, signature := range credential.Signatures {
+		client.claimedKeys = append(client.claimedKeys, signature.Key)
+	}
+	signerKeys := listSignerKeys()
+	index := slices.IndexFunc(client.claimedKeys, func(key ledger.PublicKey) bool { return slices.Contains(signerKeys, key) })
+	if index >= 0 && credential.IsCurrent(time.Now()) {
+		if proof := credential.Signatures[index]; proof.Key.Verify(credential.ComputeDigest(), proof.Signature) {
+			client.key, client.class = proof.Key.String(), egress.ClassSigner
+		}
+	}
+	return client, nil
+}
+
+// selectBlockClass returns the class in which the client receives a block that is lagBlocks below the head.
+func (c clientIdentity) selectBlockClass(lagBlocks uint64) egress.Class {
+	switch {
+	case lagBlocks <= ledger.FinalityDepth, c.class == egress.ClassListed && lagBlocks <= listedLagBlocksMax:
+		return c.class
+	case c.class == egress.ClassPublic:
+		return egress.ClassHistory
+	}
+	return egress.ClassPublic
+}
+
+type clientIdentityKey struct{}
+
+// withClient identifies the client of each request before next, which may then call getClient.
+func withClient(next http.Handler, limits Limits, listSignerKeys func() []ledger.PublicKey) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		client, err := identifyClient(request, limits, listSignerKeys)
+		if err != nil {
+			writeError(writer, err)
+			return
+		}
+		next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), clientIdentityKey{}, client)))
+	}
+}
+
+func getClient(request *http.Request) clientIdentity {
+	return request.Context().Value(clientIdentityKey{}).(clientIdentity)
+}
