@@ -8,6 +8,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/exchange"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
+	"github.com/kaldera-market/kaldera/internal/util/panics"
 )
 
 // chainGuard shares the controller's chain between the signing path, which changes it, and everything that reads it.
@@ -69,14 +70,19 @@ func (g *chainGuard) applyExclusively(apply func() (*event.Block, error)) (*even
 // ReadAccounts implements server.Backend.
 func (g *chainGuard) ReadAccounts(read func(exchange.AccountReader)) {
 	if reads := g.interleavedReads.Load(); reads != nil {
-		served := make(chan struct{})
+		served := make(chan error, 1)
 		request := func(parent exchange.AccountReader) {
-			read(parent)
-			close(served)
+			served <- panics.Catch(func() error {
+				read(parent)
+				return nil
+			})
 		}
 		select {
 		case reads.requests <- request:
-			<-served
+			// A panic of read belongs to its caller, not to the goroutine that applies the block.
+			if err := <-served; err != nil {
+				panic(err)
+			}
 			return
 		case <-reads.applied:
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/util/panics"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 )
 
@@ -17,7 +18,9 @@ func (w *writer) runBackfill(ctx context.Context) {
 		if gaps := w.findGaps(recent); len(gaps) > 0 {
 			w.options.Logger.Info("history backfills from the ledger",
 				"from_height", gaps[0].From, "to_height", gaps[len(gaps)-1].To)
-			w.fillGaps(ctx, gaps[0].From)
+			if !panics.CatchAndLog(w.options.Logger, "backfill the history", func() { w.fillGaps(ctx, gaps[0].From) }) {
+				wait.Sleep(ctx, retryDelayMax)
+			}
 			continue
 		}
 		select {

@@ -8,6 +8,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/node/priority"
+	"github.com/kaldera-market/kaldera/internal/util/panics"
 	"github.com/kaldera-market/kaldera/internal/util/pipeline"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -33,13 +34,16 @@ type replayedBlock struct{ *event.Block }
 func (b replayedBlock) EstimateBytes() int { return computeWeight(b.Block) * weightBytes / 4 }
 
 // Run calls handle with the events of each final block, while it applies later ones on another goroutine.
-// It returns the error of handle or ctx, and resumes after one of the ledger.
+// It returns the error of handle or ctx, and resumes after one of the ledger. A panic becomes an error.
 func (r *Replayer) Run(ctx context.Context, handle func(*event.Block) error) error {
-	return pipeline.Run(ctx, r.applyBlocks, func(block replayedBlock) error {
+	applyBlocks := func(ctx context.Context, final *pipeline.Queue[replayedBlock]) error {
+		return panics.Catch(func() error { return r.applyBlocks(ctx, final) })
+	}
+	return pipeline.Run(ctx, applyBlocks, func(block replayedBlock) error {
 		if err := r.Gate.Wait(ctx); err != nil {
 			return err
 		}
-		return handle(block.Block)
+		return panics.Catch(func() error { return handle(block.Block) })
 	})
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/node/priority"
+	"github.com/kaldera-market/kaldera/internal/util/panics"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -46,8 +47,10 @@ type Options struct {
 	// HandleBlock is called on one goroutine with each published block that was not dropped, before it is indexed.
 	HandleBlock func(Extraction)
 	// Gate pauses indexing and backfills in favour of settlement. It may be nil.
-	Gate   *priority.Gate
-	Logger *slog.Logger
+	Gate *priority.Gate
+	// IndexesMassRefundsAtOnce omits massRefundDelay, on a node that signs nothing.
+	IndexesMassRefundsAtOnce bool
+	Logger                   *slog.Logger
 
 	// openFile opens a log for appending.
 	openFile func(path string, flags int, permissions os.FileMode) (*os.File, error)
@@ -117,18 +120,25 @@ func (s *Store) runIndexer(ctx context.Context) {
 			s.published.pushed.Receive(ctx)
 			continue
 		}
-		if len(block.Sealed) >= massRefundBatchCount {
+		if len(block.Sealed) >= massRefundBatchCount && !s.options.IndexesMassRefundsAtOnce {
 			s.published.waitForBlock(ctx, massRefundDelay)
 		}
-		extraction := ExtractBlock(s.options.Genesis, block)
-		s.options.HandleBlock(extraction)
-
-		previous := s.recent.Load()
-		next := previous.addBlock(builder.indexBlock(extraction.extractor, extraction.Records))
-		next.trimBlocks(s.options.unsavedBytesMax)
-		s.recent.Store(next)
-		close(previous.replaced)
+		// A block that fails is a gap, which the coverage reports and a backfill tries again.
+		if !panics.CatchAndLog(s.options.Logger, "index a block", func() { s.indexBlock(&builder, block) }) {
+			builder = indexBuilder{}
+		}
 	}
+}
+
+func (s *Store) indexBlock(builder *indexBuilder, block *event.Block) {
+	extraction := ExtractBlock(s.options.Genesis, block)
+	s.options.HandleBlock(extraction)
+
+	previous := s.recent.Load()
+	next := previous.addBlock(builder.indexBlock(extraction.extractor, extraction.Records))
+	next.trimBlocks(s.options.unsavedBytesMax)
+	s.recent.Store(next)
+	close(previous.replaced)
 }
 
 // GetHead returns the last indexed block, and a channel that is closed when another replaces it.

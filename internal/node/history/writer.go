@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/util/backoff"
+	"github.com/kaldera-market/kaldera/internal/util/panics"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 )
 
@@ -28,7 +29,7 @@ func computeRetryDelay(previous time.Duration) time.Duration {
 // superviseDatabase keeps a database open until ctx ends, and deletes one that is invalid.
 func (s *Store) superviseDatabase(ctx context.Context) {
 	for delay := initialRetryDelay; ; delay = computeRetryDelay(delay) {
-		err := s.runDatabase(ctx)
+		err := panics.Catch(func() error { return s.runDatabase(ctx) })
 		if err != nil && !isEnvironmentError(err) {
 			level := slog.LevelError
 			if errors.Is(err, errOlderFormat) {
@@ -72,7 +73,7 @@ func (s *Store) runDatabase(ctx context.Context) error {
 	backfillCtx, stopBackfill := context.WithCancel(ctx)
 	var backfill sync.WaitGroup
 	backfill.Go(func() { writer.runBackfill(backfillCtx) })
-	err = writer.runSaving(ctx)
+	err = panics.Catch(func() error { return writer.runSaving(ctx) })
 	stopBackfill()
 	backfill.Wait()
 	s.manifest.Store(closedManifest)

@@ -19,6 +19,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/node/server/render"
 	"github.com/kaldera-market/kaldera/internal/node/server/statement"
 	"github.com/kaldera-market/kaldera/internal/util/httpserve"
+	"github.com/kaldera-market/kaldera/internal/util/panics"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
@@ -183,7 +184,10 @@ func (s *Server) joinReplay(work *statements, request statement.Request, period 
 		}
 		work.replay = replay
 		go func() {
-			replay.result, replay.err = s.replayStatement(ctx, period, replay.height.Store)
+			replay.err = panics.Catch(func() (err error) {
+				replay.result, err = s.replayStatement(ctx, period, replay.height.Store)
+				return err
+			})
 			close(replay.finished)
 			<-ctx.Done()
 			work.releaseReplay(replay)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/util/panics"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
@@ -167,7 +168,7 @@ func (f *Forwarder) HandleLedgerConnect() { f.updatePool(f.pool.resubmitAll) }
 func (f *Forwarder) updatePool(update func(now time.Time)) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	update(time.Now())
+	panics.CatchAndLog(f.options.Logger, "forward transactions", func() { update(time.Now()) })
 	f.queued.Send()
 	if len(f.pool.unconfirmed) > 0 {
 		f.consumed.Send()
