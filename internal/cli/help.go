@@ -14,7 +14,7 @@ var commandGroups = []struct {
 }{
 	{"Account", []string{"key", "faucet", "deposit", "withdraw", "transfer", "balance", "lookup", "statement", "tx"}},
 	{"Trading", []string{"order", "cancel", "cancel-after", "trade-key", "orders", "markets", "book", "trades", "limit", "reserves"}},
-	{"Operating", []string{"node", "operator", "genesis", "audit"}},
+	{"Operating", []string{"node", "gateway", "operator", "genesis", "audit"}},
 	{"Development", []string{"devnet", "ledger", "scenario", "simulate", "bench"}},
 }
 

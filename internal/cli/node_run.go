@@ -32,18 +32,20 @@ ledger. It logs to standard error.`,
 		Example: "  kaldera node run --dir /var/lib/kaldera",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return runNode(command, directory, func(*config.Config, *slog.Logger) (node.Environment, error) {
-				return node.DefaultEnvironment{}, nil
-			})
+			return runNode(command, directory, newDefaultEnvironment)
 		},
 	}
 	addNodeDirectoryFlag(command, &directory)
 	return command
 }
 
-func runNode(
-	command *cobra.Command, directory string, newEnvironment func(*config.Config, *slog.Logger) (node.Environment, error),
-) error {
+type environmentFactory func(*config.Config, *slog.Logger) (node.Environment, error)
+
+func newDefaultEnvironment(*config.Config, *slog.Logger) (node.Environment, error) {
+	return node.DefaultEnvironment{}, nil
+}
+
+func runNode(command *cobra.Command, directory string, newEnvironment environmentFactory) error {
 	settings, err := config.Load(directory)
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w; create it with `kaldera node init`, or name its directory with --dir", err)
@@ -51,6 +53,10 @@ func runNode(
 	if err != nil {
 		return err
 	}
+	return runConfiguredNode(command, settings, newEnvironment)
+}
+
+func runConfiguredNode(command *cobra.Command, settings *config.Config, newEnvironment environmentFactory) error {
 	if os.Getenv("GOGC") == "" {
 		defer debug.SetGCPercent(debug.SetGCPercent(nodeGCPercent))
 	}

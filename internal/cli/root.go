@@ -53,7 +53,7 @@ func newRootCommand() *cobra.Command {
 	}
 	root.PersistentFlags().Bool(jsonFlag, false, "print one JSON object on standard output")
 	root.AddCommand(newLedgerCommand(), newAuditCommand())
-	root.AddCommand(newNodeCommand())
+	root.AddCommand(newNodeCommand(), newGatewayCommand())
 	root.AddCommand(newDevnetCommand(), newScenarioCommand())
 	root.AddCommand(newBenchCommand())
 	root.AddCommand(newKeyCommand(), newFaucetCommand(), newDepositCommand(), newWithdrawCommand(), newTransferCommand())

@@ -23,6 +23,7 @@ func (n *node) createServer() (*server.Server, error) {
 		Ledger:               n.ledger,
 		Balances:             &n.checkpoints.balances,
 		Snapshots:            n.checkpoints.snapshots,
+		IsGateway:            n.Config.IsGateway,
 		Gate:                 &n.gate,
 		Page:                 n.Page,
 		Metrics:              promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4}),

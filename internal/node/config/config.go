@@ -31,6 +31,8 @@ type Config struct {
 	WaitForFinality  bool     `toml:"wait_for_finality"`
 	// FaultsFile has no effect. It is accepted so that the node directories of version 1 scenarios open.
 	FaultsFile string `toml:"faults_file"`
+	// IsGateway marks a node whose only job is to serve traders.
+	IsGateway bool `toml:"-"`
 
 	Ledger   Ledger   `toml:"ledger"`
 	API      API      `toml:"api"`

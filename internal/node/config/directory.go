@@ -21,13 +21,19 @@ func InitDirectory(directory string, config *Config) (*ledger.PrivateKey, error)
 	if _, err := os.Lstat(configPath); err == nil {
 		return nil, fmt.Errorf("%s already exists; edit it, or choose another directory", configPath)
 	}
-	key, err := keyfile.Load(keyPath)
-	if errors.Is(err, fs.ErrNotExist) {
-		key = keyfile.Generate()
-		err = keyfile.Save(keyPath, key)
-	}
+	key, err := ensureKey(keyPath)
 	if err != nil {
 		return nil, err
 	}
 	return key, Save(directory, config)
+}
+
+// ensureKey loads the key at path, which it first generates if the file does not exist.
+func ensureKey(path string) (*ledger.PrivateKey, error) {
+	key, err := keyfile.Load(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		key = keyfile.Generate()
+		err = keyfile.Save(path, key)
+	}
+	return key, err
 }

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/exchange"
@@ -43,6 +44,9 @@ type NodeStatus struct {
 	// hasResumed is set from a pause of the process until the node has compared its height with the ledger's.
 	hasResumed bool
 	isStarved  bool
+	// reportedHeight is the watermark's value when the status was read.
+	reportedHeight uint64
+	watermark      *heightWatermark
 	// IsRelayed is set while the node gets its blocks from peers.
 	IsRelayed bool
 }
@@ -73,11 +77,22 @@ func (s *NodeStatus) isCurrent() bool { return s.State == api.StateLive && !s.is
 
 func (s *NodeStatus) isStale() bool { return s.describeStaleness() != "" }
 
-// newAsOf describes a response that reflects head.
+// heightWatermark is the greatest height that the node has applied or named in a response.
+type heightWatermark struct{ atomic.Uint64 }
+
+func (w *heightWatermark) raise(height uint64) {
+	for current := w.Load(); current < height && !w.CompareAndSwap(current, height); {
+		current = w.Load()
+	}
+}
+
+// newAsOf describes a response that reflects head. The node applies a fork one block at a time, so its height can
+// fall. Such a response is stale, and so the height of the others never falls.
 func (s *NodeStatus) newAsOf(head protocol.Checkpoint, finalHeight uint64) api.AsOf {
+	s.watermark.raise(head.Height)
 	return api.AsOf{
 		Height: head.Height, BlockHash: head.BlockHash, FinalHeight: finalHeight, Final: head.Height <= finalHeight,
-		Stale: s.isStale(),
+		Stale: s.isStale() || head.Height < s.reportedHeight,
 	}
 }
 

@@ -77,6 +77,9 @@ func (s *Server) newGatewayCollectors() []prometheus.Collector {
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "kaldera_gateway_waits", Help: "Transactions for which a request or a stream waits.",
 		}, func() float64 { return float64(s.gateway.Watchers.Count()) }),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "kaldera_api_input_delay_seconds", Help: "How long a request waits in its socket for processor time.",
+		}, func() float64 { return s.delayProbe.GetDelay().Seconds() }),
 		prometheus.NewCounterFunc(prometheus.CounterOpts{
 			Name: "kaldera_gateway_resubmissions_total", Help: "Transactions sent again after a fork, a failover or an omission.",
 		}, func() float64 { return float64(getStats().ResubmissionCount) }),

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"strings"
@@ -19,6 +20,9 @@ type clientContextKey struct{}
 func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request) {
 	header := writer.Header()
 	header.Set("X-Content-Type-Options", "nosniff")
+	if s.overload.isSignerFlooded() {
+		header.Set("Connection", "close")
+	}
 	// Any origin may call the API: its data is public, and a transaction carries its own signature.
 	if strings.HasPrefix(request.URL.Path, "/v1/") || request.URL.Path == "/openapi.json" {
 		header.Set("Access-Control-Allow-Origin", "*")
@@ -59,7 +63,7 @@ func (s *Server) admitOperation(ctx huma.Context, next func(huma.Context)) {
 	sender := getClient(request.Context())
 	err := s.limits.chargeClient(sender, costAdmission+computeBodyCost(request))
 	if err == nil && request.URL.Path != "/v1/status" {
-		err = s.shedRequest(request.Context(), false)
+		err = cmp.Or(s.overload.admitRequest(classUrgent, 1), s.shedRequest(request.Context(), false))
 	}
 	if err == nil {
 		err = validateQuery(request.URL.RawQuery, ctx.Operation().Parameters)

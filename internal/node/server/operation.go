@@ -34,6 +34,9 @@ const (
 	// inlineCostMax is the cost above which a read of the state needs a worker.
 	inlineCostMax = costState + 100/itemsPerCost
 
+	// workerTimeoutDivisor is the part of the wait timeout that a request may spend in the queue for a worker.
+	workerTimeoutDivisor = 5
+
 	// requestBytesMax holds the largest ledger transaction in base64.
 	requestBytesMax = 512 << 10
 )
@@ -153,9 +156,16 @@ func (s *Server) runOnWorker(ctx context.Context, workers *semaphore.Weighted, w
 	if err := s.shedRequest(ctx, true); err != nil {
 		return err
 	}
-	if workers.Acquire(ctx, 1) != nil {
-		return render.NewError(api.CodeOverloaded,
-			"no worker became free within %s; retry or use another node", s.options.waitTimeout)
+	if workers == s.workers {
+		if err := s.overload.admitRequest(classBulk, 1); err != nil {
+			return err
+		}
+	}
+	queueTimeout := s.options.waitTimeout / workerTimeoutDivisor
+	queueCtx, cancel := context.WithTimeout(ctx, queueTimeout)
+	defer cancel()
+	if !workers.TryAcquire(1) && workers.Acquire(queueCtx, 1) != nil {
+		return render.NewError(api.CodeOverloaded, "no worker became free within %s; retry or use another node", queueTimeout)
 	}
 	defer workers.Release(1)
 	return work(ctx)

@@ -29,6 +29,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/node/prover"
 	"github.com/kaldera-market/kaldera/internal/node/server/stream"
 	"github.com/kaldera-market/kaldera/internal/util/httpserve"
+	"github.com/kaldera-market/kaldera/internal/util/panics"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
@@ -59,6 +60,8 @@ type Options struct {
 
 	// Page holds the web page, with index.html at its root.
 	Page fs.FS
+	// IsGateway says that no payout waits for this node, so it serves its clients first.
+	IsGateway bool
 	// Gate says when settlement needs the processor. Run runs it.
 	Gate *priority.Gate
 	// Metrics serves /metrics, and Registerer receives the server's own metrics.
@@ -85,6 +88,8 @@ type Server struct {
 	history     *history.Store
 	hub         *stream.Hub
 	limits      *clientLimits
+	overload    *overloadControl
+	delayProbe  priority.DelayProbe
 	metrics     *metrics
 	mux         *http.ServeMux
 	api         huma.API
@@ -101,6 +106,7 @@ type Server struct {
 	// resumed wakes confirmHeights, which counts the pauses that it has handled.
 	resumed             wait.Signal
 	confirmedPauseCount atomic.Uint64
+	reportedHeight      heightWatermark
 
 	reserves           atomic.Pointer[api.Reserves]
 	getStartCheckpoint func() (protocol.Checkpoint, error)
@@ -129,13 +135,16 @@ func New(options Options) (*Server, error) {
 		ledgerProxy:   newLedgerProxy(options.Logger),
 	}
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
+	s.overload = newOverloadControl(s.delayProbe.GetDelay, func() bool { return !options.IsGateway && options.Backend.GetStatus().Signing })
 	s.getStartCheckpoint = sync.OnceValues(s.computeStartCheckpoint)
 	s.books, _ = lru.New[bookKey, encodedBook](cachedBooksMax) // It fails only for a size below 1.
-	s.hub = stream.NewHub(options.Genesis, s.readDepth, s.replayRecords)
+	s.hub = stream.NewHub(options.Genesis, s.readDepth, func(parentHeight, lastHeight uint64, handle func(*history.Records)) {
+		panics.CatchAndLog(options.Logger, "restore stream updates", func() { s.replayRecords(parentHeight, lastHeight, handle) })
+	})
 	s.history = history.New(history.Options{
 		Directory: options.HistoryDirectory, BytesMax: options.HistoryBytesMax, Genesis: options.Genesis,
 		LoadChain: s.loadBackfillChain, FollowBlocks: options.Ledger.FollowBlocks,
-		HandleBlock: s.handleExtraction, Gate: options.Gate, Logger: options.Logger,
+		HandleBlock: s.handleExtraction, Gate: options.Gate, IndexesMassRefundsAtOnce: options.IsGateway, Logger: options.Logger,
 	})
 	var err error
 	s.metrics, err = s.registerMetrics()
@@ -154,23 +163,40 @@ func (s *Server) Run(ctx context.Context, listener net.Listener) error {
 	defer cancel()
 	defer s.endLifetime()
 	group.Go(func() { s.options.Gate.Run(ctx, s.resumed.Send) })
+	group.Go(func() {
+		if err := s.delayProbe.Run(ctx); err != nil {
+			s.options.Logger.Error("the API cannot detect overload", "error", err)
+		}
+	})
 	group.Go(func() { s.confirmHeights(ctx) })
 	group.Go(func() { s.history.Run(ctx) })
 	group.Go(func() { s.gateway.Run(ctx) })
-	group.Go(func() { s.hub.PublishValues(ctx, s.readStreamValue) })
+	group.Go(func() {
+		publish := func() { s.hub.PublishValues(ctx, s.readStreamValue) }
+		for !panics.CatchAndLog(s.options.Logger, "publish stream values", publish) {
+			wait.Sleep(ctx, defaultWaitTimeout)
+		}
+	})
+	listener = &pacedListener{Listener: listener, control: s.overload}
 	return httpserve.ServeWithLimit(ctx, listener, http.HandlerFunc(s.serveRequest), s.limits.getConnectionLimit)
 }
 
 // PublishBlock must follow each block that the node applies, in order. It never blocks.
-func (s *Server) PublishBlock(block *event.Block) { s.history.Publish(block) }
+func (s *Server) PublishBlock(block *event.Block) {
+	s.reportedHeight.raise(block.Height)
+	s.history.Publish(block)
+}
 
 // HandleLedgerConnect must follow each new connection to the ledger's block stream.
 func (s *Server) HandleLedgerConnect() { s.gateway.Forwarder.HandleLedgerConnect() }
 
 // handleExtraction passes a published block to the waiting requests and the streams, before the history indexes it.
 func (s *Server) handleExtraction(extraction history.Extraction) {
-	s.gateway.AddBlock(extraction)
-	s.hub.PublishRecords(extraction.Records)
+	if s.options.IsGateway && s.options.Backend.GetStatus().State == api.StateLive {
+		s.gateway.Activate()
+	}
+	panics.CatchAndLog(s.options.Logger, "track transactions", func() { s.gateway.AddBlock(extraction) })
+	panics.CatchAndLog(s.options.Logger, "publish stream updates", func() { s.hub.PublishRecords(extraction.Records) })
 }
 
 // loadBackfillChain waits until the node has caught up, so that a backfill never competes with that.

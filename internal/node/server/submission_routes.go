@@ -59,6 +59,9 @@ func (s *Server) registerWaitRoute(
 		if _, err := s.getServingStatus(); err != nil {
 			return err
 		}
+		if err := s.shedRequest(request.Context(), false); err != nil {
+			return err
+		}
 		release, err := s.limits.admitWait(getClient(request.Context()))
 		if err != nil {
 			return err
@@ -129,7 +132,7 @@ func (s *Server) forwardTransactions(ctx context.Context, encoded [][]byte, wait
 		return nil, render.NewError(api.CodeInvalidRequest,
 			"body.transactions has %d entries, expected 1 to %d", len(encoded), api.SubmitTransactionsMax)
 	}
-	sender, status, signatureCount := getClient(ctx), s.getNodeStatus(), 0
+	sender, status, signatureCount, newCount := getClient(ctx), s.getNodeStatus(), 0, 0
 	request := forwarder.Request{ClientKey: sender.key, WaitsForMempool: waitsForMempool, ReplacesHeld: status.State != api.StateLive}
 	for index := range encoded {
 		transaction, err := forwarder.DecodeTransaction(encoded[index])
@@ -138,11 +141,21 @@ func (s *Server) forwardTransactions(ctx context.Context, encoded [][]byte, wait
 		}
 		request.Transactions = append(request.Transactions, transaction)
 		signatureCount += max(1, len(transaction.Signed.Signatures))
+		if !s.gateway.Forwarder.IsHeld(transaction) {
+			newCount++
+		}
 	}
 	if signatureCount > requestSignaturesMax {
 		return nil, render.NewError(api.CodeTooLarge, "the transactions have %d signatures, the maximum is %d", signatureCount, requestSignaturesMax)
 	}
 	if err := s.limits.chargeClient(sender, signatureCount); err != nil {
+		return nil, err
+	}
+	class := classOrder
+	if request.IsUrgent() {
+		class = classUrgent
+	}
+	if err := s.overload.admitRequest(class, newCount); err != nil {
 		return nil, err
 	}
 	s.gateway.Activate()

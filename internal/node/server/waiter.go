@@ -10,6 +10,8 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/node/gateway/forwarder"
+	"github.com/kaldera-market/kaldera/internal/node/server/render"
+	"github.com/kaldera-market/kaldera/internal/util/panics"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 )
@@ -133,7 +135,8 @@ func hasReached(progress *api.TransactionProgress, until api.Stage) bool {
 func (w *waiter) takeUpdate(interval time.Duration) *api.SubmissionUpdate {
 	status := w.server.getNodeStatus()
 	update := &api.SubmissionUpdate{AsOf: status.newAsOf(status.Head, status.Final.Height), NextUpdateMs: uint64(interval.Milliseconds())}
-	update.Stale = update.Stale || status.State != api.StateLive || w.server.gateway.Forwarder.GetStats().LedgerSilence > ledgerSilenceMax
+	// A fork in progress is no reason to leave the node.
+	update.Stale = !status.isCurrent() || w.server.gateway.Forwarder.GetStats().LedgerSilence > ledgerSilenceMax
 	if status.Settlement.State != api.SettlementPaying {
 		update.Settlement = status.Settlement
 	}
@@ -177,10 +180,14 @@ func (s *Server) watchTransaction(ctx context.Context, id ledger.Hash, send func
 	}
 	defer release()
 	w := waiter{server: s, waits: []transactionWait{{id: id}}, until: api.StageFinal}
-	return w.run(ctx, func(update *api.SubmissionUpdate) error {
-		for _, progress := range update.Transactions {
-			send(progress, update.AsOf)
-		}
-		return nil
+	err = render.NewError(api.CodeInternal, "the subscription failed; the node's log has the cause")
+	panics.CatchAndLog(s.options.Logger, "watch a transaction", func() {
+		err = w.run(ctx, func(update *api.SubmissionUpdate) error {
+			for _, progress := range update.Transactions {
+				send(progress, update.AsOf)
+			}
+			return nil
+		})
 	})
+	return err
 }

@@ -1,0 +1,23 @@
+package config
+
+import "path/filepath"
+
+// NewGatewayDefault returns the default settings of a gateway, which has flags instead of a node.toml.
+func NewGatewayDefault() *Config {
+	config := NewDefault()
+	config.IsGateway, config.Price.File = true, ""
+	config.API.SubscribersMax = 30_000
+	return config
+}
+
+// PrepareGatewayDirectory validates config and points it at directory. It creates the key with which the gateway
+// attests its state hashes, unless that exists.
+func PrepareGatewayDirectory(directory string, config *Config) error {
+	config.KeyFile, config.DataDirectory = filepath.Join(directory, "gateway.key"), filepath.Join(directory, "data")
+	if err := config.validate(nil); err != nil {
+		return err
+	}
+	config.Peer.Listen = "127.0.0.1:0" // No node dials a gateway.
+	_, err := ensureKey(config.KeyFile)
+	return err
+}
