@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
@@ -49,6 +50,17 @@ type Client struct {
 	// bodyBytesMax and timeout bound each request.
 	bodyBytesMax int64
 	timeout      time.Duration
+	readPolicy
+}
+
+// readPolicy adapts a view of a Client to the reads that precede a Trader's transaction.
+type readPolicy struct {
+	// retryBudget is how long a read that fails on every node is repeated.
+	retryBudget time.Duration
+	// shedsLoad returns ErrOverloaded instead of waiting for an overloaded node.
+	shedsLoad bool
+	// refusesStale makes a stale answer a failure of its node, and needsRoute a not_found.
+	refusesStale, needsRoute bool
 }
 
 // New returns a client of the nodes at nodeURLs, in order of preference. It performs no I/O.
@@ -56,7 +68,7 @@ func New(nodeURLs ...string) (*Client, error) {
 	if len(nodeURLs) == 0 {
 		return nil, errors.New("nodeURLs is empty, expected at least one URL")
 	}
-	nodes := new(nodePool)
+	nodes := &nodePool{overloads: make([]atomic.Pointer[overload], len(nodeURLs))}
 	for index, nodeURL := range nodeURLs {
 		parsed, err := url.Parse(nodeURL)
 		if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" ||
@@ -76,6 +88,13 @@ func New(nodeURLs ...string) (*Client, error) {
 func (c *Client) WithMinHeight(height uint64) *Client {
 	view := *c
 	view.heightMin = height
+	return &view
+}
+
+// WithHTTPClient returns a view of c that sends its requests through httpClient, which must set no Timeout.
+func (c *Client) WithHTTPClient(httpClient *http.Client) *Client {
+	view := *c
+	view.httpClient = httpClient
 	return &view
 }
 
@@ -109,9 +128,12 @@ func (c *Client) post(ctx context.Context, path string, body, response any) erro
 func (c *Client) callNode(ctx context.Context, index int64, request call) error {
 	requestCtx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
-	requestCtx, stopWatching := c.watchNode(requestCtx, index, requestProbeInterval)
+	requestCtx, stopWatching := c.watchNode(requestCtx, index, requestProbeInterval, nil)
 	defer stopWatching()
 	err := c.roundTrip(requestCtx, c.nodes.urls[index], request)
+	if c.needsRoute {
+		err = checkRouteExists(err)
+	}
 	if err != nil && ctx.Err() == nil && isNodeFailure(err) {
 		c.nodes.skipNode(index)
 	}
@@ -119,27 +141,40 @@ func (c *Client) callNode(ctx context.Context, index int64, request call) error 
 }
 
 func (c *Client) roundTrip(ctx context.Context, nodeURL string, request call) error {
+	response, err := c.sendRequest(ctx, nodeURL, request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	return c.readResponse(response, request.response)
+}
+
+func (c *Client) sendRequest(ctx context.Context, nodeURL string, request call) (*http.Response, error) {
 	var body bytes.Buffer
 	if request.body != nil {
 		if err := json.NewEncoder(&body).Encode(request.body); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	httpRequest, err := http.NewRequestWithContext(ctx, request.method, nodeURL+request.target, &body)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	httpRequest.Header.Set("Content-Type", "application/json")
 	response, err := c.httpClient.Do(httpRequest)
-	if err != nil {
-		return errors.Unwrap(err) // Do returns a *url.Error, which would repeat the URL.
-	}
-	defer response.Body.Close()
+	return response, errors.Unwrap(err) // Do returns a *url.Error, which would repeat the URL.
+}
+
+func (c *Client) readResponse(response *http.Response, destination any) error {
 	encoded, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, c.bodyBytesMax))
 	if err != nil {
 		return fmt.Errorf("read response: %w", err)
 	}
-	return decodeResponse(response.StatusCode, encoded, request.response)
+	err = decodeResponse(response.StatusCode, encoded, destination)
+	if _, isAnswer := errors.AsType[*api.Error](err); isAnswer || err == nil {
+		c.nodes.hasAnswered.Store(true)
+	}
+	return err
 }
 
 func decodeResponse(statusCode int, encoded []byte, response any) error {

@@ -1,14 +1,24 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io"
+	"net/http"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
-const faucetAttemptsMax = 3
+const (
+	faucetAttemptsMax = 3
+	// faucetBlocksMax is how many blocks may omit the faucet's transfer before it counts as dropped.
+	faucetBlocksMax = 6
+)
+
+var errFaucetTransferDropped = errors.New("the ledger dropped the faucet's transfer")
 
 // RequestFunds asks a development ledger's faucet for coins and waits for its transfer. The faucet
 // does not resubmit, so if a fork drops the transfer, RequestFunds asks again.
@@ -25,16 +35,39 @@ func (t *Trader) RequestFunds(ctx context.Context) (*api.TransactionLookup, erro
 		if !result.IsPending() {
 			return nil, &RefusedError{Code: result.Code, Message: result.Message}
 		}
-		poll := func() (*api.TransactionLookup, error) { return t.client.lookupOnLedger(ctx, result.ID) }
-		outcome, err := t.pollUntilSettled(ctx, result.ID, poll, func(pollErr error) error {
-			if IsNotFound(pollErr) {
-				return pollErr
-			}
-			return nil
+		if t.options.Confirmation == ConfirmSubmitted {
+			return newPendingOutcome(api.TransactionProgress{ID: result.ID, Stage: api.StageMempool}, t.network.AsOf), nil
+		}
+		outcome, err := tryEachNode(ctx, t.getRetryingClient(), func(index int64) (*api.TransactionLookup, error) {
+			return t.waitForFaucet(ctx, index, result.ID)
 		})
-		if !IsNotFound(err) {
+		if err != nil || outcome != nil {
 			return outcome, err
 		}
 	}
-	return nil, fmt.Errorf("the ledger dropped the faucet's transfer %d times", faucetAttemptsMax)
+	return nil, fmt.Errorf("%w %d times", errFaucetTransferDropped, faucetAttemptsMax)
+}
+
+// waitForFaucet waits on the node at index. It returns no outcome if the transfer was dropped.
+func (t *Trader) waitForFaucet(ctx context.Context, index int64, id ledger.Hash) (*api.TransactionLookup, error) {
+	var progress api.TransactionProgress
+	var deadlineHeight uint64
+	target := fmt.Sprintf("%s/%s?until=%s", api.SubmissionsPath, id, t.options.Confirmation.getStage())
+	err := t.client.streamUpdates(ctx, index, call{method: http.MethodGet, target: target}, func(update *api.SubmissionUpdate) error {
+		if len(update.Transactions) > 0 {
+			progress, deadlineHeight = update.Transactions[0], update.Height+faucetBlocksMax
+		}
+		if progress.Outcome == nil && update.Height > deadlineHeight {
+			return errFaucetTransferDropped
+		}
+		return nil
+	})
+	switch {
+	case errors.Is(err, errFaucetTransferDropped):
+		return nil, nil
+	case err != nil || !progress.Done || progress.Outcome == nil:
+		return nil, cmp.Or(err, io.ErrUnexpectedEOF)
+	}
+	t.observeHeight(progress.Outcome.Height)
+	return progress.Outcome, nil
 }

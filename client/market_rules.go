@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
+	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -14,21 +16,24 @@ var ErrMarketHalted = errors.New("the operators have halted the market")
 // GetMarketRules returns the rules in force in an existing market. Votes change them, whereas the catalog keeps
 // the values of the genesis.
 func (t *Trader) GetMarketRules(ctx context.Context, id protocol.MarketID) (protocol.MarketRules, error) {
-	markets, err := t.Client().ListMarkets(ctx)
+	markets, err := t.getRetryingClient().ListMarkets(ctx)
 	if err != nil {
 		return protocol.MarketRules{}, err
 	}
-	catalog := &t.network.Catalog
-	for _, market := range markets.Items {
-		if protocol.MarketID(market.ID) != id {
-			continue
-		}
-		tickSize, tickErr := catalog.ParseAmount(catalog.Markets[id].Coin, market.TickSize)
-		lotSize, lotErr := catalog.ParseAmount(catalog.Markets[id].Token, market.LotSize)
-		valueMin, valueErr := catalog.ParseAmount(catalog.Markets[id].Coin, market.OrderValueMin)
-		if errors.Join(tickErr, lotErr, valueErr) == nil && tickSize > 0 && lotSize > 0 {
-			return protocol.MarketRules{IsHalted: market.Halted, TickSize: tickSize, LotSize: lotSize, OrderValueMin: valueMin}, nil
-		}
+	index := slices.IndexFunc(markets.Items, func(market api.Market) bool { return protocol.MarketID(market.ID) == id })
+	if index < 0 || int(id) >= len(t.network.Catalog.Markets) {
+		return protocol.MarketRules{}, fmt.Errorf("node returned no rules of market %d", id)
 	}
-	return protocol.MarketRules{}, fmt.Errorf("node returned no valid rules of market %d", id)
+	return t.parseMarketRules(id, &markets.Items[index])
+}
+
+func (t *Trader) parseMarketRules(id protocol.MarketID, market *api.Market) (protocol.MarketRules, error) {
+	catalog := &t.network.Catalog
+	tickSize, tickErr := catalog.ParseAmount(catalog.Markets[id].Coin, market.TickSize)
+	lotSize, lotErr := catalog.ParseAmount(catalog.Markets[id].Token, market.LotSize)
+	valueMin, valueErr := catalog.ParseAmount(catalog.Markets[id].Coin, market.OrderValueMin)
+	if errors.Join(tickErr, lotErr, valueErr) != nil || tickSize == 0 || lotSize == 0 {
+		return protocol.MarketRules{}, fmt.Errorf("node returned no valid rules of market %d", id)
+	}
+	return protocol.MarketRules{IsHalted: market.Halted, TickSize: tickSize, LotSize: lotSize, OrderValueMin: valueMin}, nil
 }

@@ -28,8 +28,7 @@ func newTestKey(index int) *ledger.PrivateKey {
 	return ledger.NewPrivateKey(ledger.Seed{1, byte(index)})
 }
 
-// memoryLedger is the real simulated ledger behind an unreliable connection. It offers no block
-// stream, so a Sender polls it.
+// memoryLedger is the real simulated ledger behind an unreliable connection.
 type memoryLedger struct {
 	t       *testing.T
 	genesis *ledgersim.Genesis
@@ -50,11 +49,13 @@ type memoryLedger struct {
 // followedLedger adds the block stream.
 type followedLedger struct{ *memoryLedger }
 
-// runWithEachObserver runs test on a fake clock, once with a Sender that polls and once with one that
+// runWithEachTransport runs test on a fake clock, once with a Sender that uses nodes and once with one that
 // follows blocks.
-func runWithEachObserver(t *testing.T, test func(t *testing.T, base *memoryLedger, newSender func() *Sender)) {
+func runWithEachTransport(t *testing.T, test func(t *testing.T, base *memoryLedger, newSender func() *Sender)) {
 	for name, wrap := range map[string]func(*memoryLedger) Ledger{
-		"polling":   func(base *memoryLedger) Ledger { return base },
+		"nodes": func(base *memoryLedger) Ledger {
+			return newMemoryNodes(base, honest, honest).newClient().NewRelay(newTestNetwork())
+		},
 		"following": func(base *memoryLedger) Ledger { return followedLedger{base} },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -109,7 +110,7 @@ func (l *memoryLedger) update(change func() error) {
 	if err != nil {
 		l.t.Fatal(err)
 	}
-	time.Sleep((pollsPerBlock + 2) * testPollInterval)
+	time.Sleep((retriesPerBlock + 2) * testPollInterval)
 	synctest.Wait()
 }
 

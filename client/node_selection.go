@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/kaldera-market/kaldera/api"
 )
@@ -17,6 +17,47 @@ type nodePool struct {
 	// redactedURLs holds the same URLs without passwords, for error messages.
 	redactedURLs []string
 	currentIndex atomic.Int64
+	// overloads holds each node's last refusal of a submission for load.
+	overloads   []atomic.Pointer[overload]
+	hasAnswered atomic.Bool
+}
+
+// overload is a node's refusal, and the time until which it gets no orders.
+type overload struct {
+	err     error
+	endTime time.Time
+}
+
+var (
+	errNotPreferred = errors.New("another node may have a better answer")
+	errStale        = errors.New("the node is stale, so later blocks may exist")
+)
+
+// recordFailure moves on from a node on which a submission failed.
+func (p *nodePool) recordFailure(index int64, err error) {
+	if isOverloaded(err) {
+		p.overloads[index].Store(&overload{err, time.Now().Add(getRetryAfter(err))})
+	}
+	p.skipNode(index)
+}
+
+// getOverload returns nil if the node at index may have capacity for an order.
+func (p *nodePool) getOverload(index int) *overload {
+	if known := p.overloads[index].Load(); known != nil && time.Now().Before(known.endTime) {
+		return known
+	}
+	return nil
+}
+
+// checkOverload returns ErrOverloaded while every node has asked for no orders, so that none is signed or sent.
+func (p *nodePool) checkOverload() error {
+	var known *overload
+	for index := range p.urls {
+		if known = p.getOverload(index); known == nil {
+			return nil
+		}
+	}
+	return newOverloadError(known.err)
 }
 
 // skipNode moves on from the node at index, unless a concurrent request already has.
@@ -50,11 +91,14 @@ func readPreferred[T any](ctx context.Context, c *Client, target string, isPrefe
 		if err != nil || isPreferred(response) {
 			return response, err
 		}
+		c.nodes.skipNode(index)
+		if c.refusesStale && getAsOf(response).Stale {
+			return nil, errStale
+		}
 		if fallback == nil || getAsOf(response).Height > getAsOf(fallback).Height {
 			fallback, fallbackIndex = response, index
 		}
-		c.nodes.skipNode(index)
-		return nil, ErrUnavailable
+		return nil, errNotPreferred
 	})
 	if errors.Is(err, ErrUnavailable) && fallback != nil {
 		c.nodes.currentIndex.Store(fallbackIndex)
@@ -76,9 +120,9 @@ func (c *Client) getNodeStatus(ctx context.Context, index int64) (*api.Status, e
 	return status, c.callNode(ctx, index, call{method: http.MethodGet, target: statusPath, response: status})
 }
 
-// tryEachNode returns the first answer of attempt that is not a node's failure, starting at the current node.
-func tryEachNode[T any](ctx context.Context, c *Client, attempt func(index int64) (*T, error)) (*T, error) {
-	var failures []string
+// tryEachNodeOnce returns the first answer of attempt that is not a node's failure, starting at the current node.
+func tryEachNodeOnce[T any](ctx context.Context, c *Client, attempt func(index int64) (*T, error)) (*T, error) {
+	var unavailable unavailableError
 	isTried := make([]bool, len(c.nodes.urls))
 	for range c.nodes.urls {
 		// A failure has selected the next node, or one that is known to be live.
@@ -95,8 +139,9 @@ func tryEachNode[T any](ctx context.Context, c *Client, attempt func(index int64
 		case !isNodeFailure(err):
 			return nil, err
 		default:
-			failures = append(failures, fmt.Sprintf("%s: %v", c.nodes.redactedURLs[index], err))
+			unavailable.failures = append(unavailable.failures, err)
+			unavailable.messages = append(unavailable.messages, fmt.Sprintf("%s: %v", c.nodes.redactedURLs[index], err))
 		}
 	}
-	return nil, fmt.Errorf("%w: %s", ErrUnavailable, strings.Join(failures, "; "))
+	return nil, new(unavailable)
 }

@@ -13,28 +13,33 @@ import (
 // A paused node accepts connections and never answers. A short timeout would also fail slow links and long
 // requests, so the client leaves a silent node early only for one that has answered the same probe.
 const (
-	requestProbeInterval = 400 * time.Millisecond
+	requestProbeInterval = 700 * time.Millisecond
 	streamProbeInterval  = time.Second
 	probeTimeout         = 500 * time.Millisecond
-	probedNodesMax       = 8
+	// candidateProbeTimeout also covers the handshakes of a new connection to another region.
+	candidateProbeTimeout = 1500 * time.Millisecond
+	probedNodesMax        = 8
 )
 
 var errUnresponsive = errors.New("the node is unresponsive or stale, and another node is live")
 
 // watchNode returns a context that ends with errUnresponsive once another node has replaced the node at index.
-// The first probe follows probeInterval.
-func (c *Client) watchNode(ctx context.Context, index int64, probeInterval time.Duration) (context.Context, func()) {
+// The first probe follows probeInterval. isKnownLive, unless nil, can make a probe unnecessary.
+func (c *Client) watchNode(
+	ctx context.Context, index int64, probeInterval time.Duration, isKnownLive func(context.Context) bool,
+) (context.Context, func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	if len(c.nodes.urls) > 1 {
-		go func() {
-			for wait.Sleep(ctx, probeInterval) {
-				if !c.probeNode(ctx, index) && c.replaceNode(ctx, index) {
-					cancel(errUnresponsive)
-				}
-			}
-		}()
+	if len(c.nodes.urls) == 1 {
+		return ctx, func() { cancel(nil) }
 	}
-	return ctx, func() { cancel(nil) }
+	timer := time.AfterFunc(probeInterval, func() {
+		for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, probeInterval) {
+			if (isKnownLive == nil || !isKnownLive(ctx)) && !c.probeNode(ctx, index, probeTimeout) && c.replaceNode(ctx, index) {
+				cancel(errUnresponsive)
+			}
+		}
+	})
+	return ctx, func() { timer.Stop(); cancel(nil) }
 }
 
 // replaceNode probes the nodes after index concurrently. It selects the first that is live, if there is one.
@@ -44,7 +49,7 @@ func (c *Client) replaceNode(ctx context.Context, index int64) bool {
 	for offset := range min(nodeCount-1, probedNodesMax) {
 		candidate := (index + 1 + offset) % nodeCount
 		go func() {
-			if c.probeNode(ctx, candidate) {
+			if c.probeNode(ctx, candidate, candidateProbeTimeout) {
 				liveIndexes <- candidate
 			}
 		}()
@@ -53,14 +58,14 @@ func (c *Client) replaceNode(ctx context.Context, index int64) bool {
 	case liveIndex := <-liveIndexes:
 		c.nodes.currentIndex.CompareAndSwap(index, liveIndex)
 		return true
-	case <-time.After(probeTimeout):
+	case <-time.After(candidateProbeTimeout):
 		return false
 	}
 }
 
-// probeNode reports whether the node at index answers within probeTimeout with a status that isSelectable.
-func (c *Client) probeNode(ctx context.Context, index int64) bool {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+// probeNode reports whether the node at index answers within timeout with a status that isSelectable.
+func (c *Client) probeNode(ctx context.Context, index int64, timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	status := new(api.Status)
 	err := c.roundTrip(ctx, c.nodes.urls[index], call{method: http.MethodGet, target: statusPath, response: status})

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -27,20 +26,32 @@ func (e *SignatureRequiredError) Error() string {
 // NewOfflineTrader returns a Trader for a key that is on another machine. Its methods make their usual checks
 // and then return a *SignatureRequiredError. Sign its file there, and pass it to SubmitFile.
 func (c *Client) NewOfflineTrader(ctx context.Context, keyAddress ledger.Address, options TraderOptions) (*Trader, error) {
-	network, err := c.GetNetwork(ctx)
+	if options.Confirmation > ConfirmSubmitted {
+		return nil, fmt.Errorf("options.Confirmation is %d, expected ConfirmFinal, ConfirmIncluded or ConfirmSubmitted", options.Confirmation)
+	}
+	t := &Trader{client: c, keyAddress: keyAddress, options: options, observedHeight: c.heightMin, preflightsByMarket: map[string]preflight{}}
+	nodes := t.getRetryingClient()
+	var err error
+	t.network, err = nodes.GetNetwork(ctx)
 	if err != nil {
 		return nil, err
 	}
-	sender, err := NewSender(ctx, c.NewRelay(network), options.SenderOptions)
+	info := ledger.Info{ChainID: t.network.ChainID, BlockIntervalMs: t.network.BlockIntervalMs}
+	t.sender, err = newSender(ctx, nodes.NewRelay(t.network), info, options.SenderOptions)
 	if err != nil {
 		return nil, err
 	}
-	return &Trader{client: c, sender: sender, keyAddress: keyAddress, network: network, options: options}, nil
+	return t, nil
+}
+
+// readFreshAccount reads an account whose key another process holds.
+func (t *Trader) readFreshAccount(ctx context.Context, address ledger.Address) (*api.LedgerAccount, error) {
+	return t.getRetryingClient().readLedgerAccount(ctx, address, true)
 }
 
 // requestSignature returns the *SignatureRequiredError of request, or the error that prevents building it.
 func (t *Trader) requestSignature(ctx context.Context, request Request) error {
-	account, err := t.Ledger().GetAccount(ctx, t.keyAddress)
+	account, err := t.readFreshAccount(ctx, t.keyAddress)
 	if err != nil {
 		return err
 	}
@@ -76,7 +87,7 @@ func (t *Trader) Submit(ctx context.Context, signed *ledger.SignedTransaction) (
 		if operation.Transfer == nil || operation.Transfer.To == t.network.CustodyAddress {
 			continue
 		}
-		recipient, err := t.client.GetLedgerAccount(ctx, operation.Transfer.To)
+		recipient, err := t.getRetryingClient().GetLedgerAccount(ctx, operation.Transfer.To)
 		if err != nil {
 			return nil, err
 		}
@@ -92,21 +103,16 @@ func (t *Trader) submitSigned(ctx context.Context, signed *ledger.SignedTransact
 	if err := t.checkSubmittable(ctx, signed); err != nil {
 		return nil, err
 	}
-	lookup := (*Client).lookupOnLedger
-	concernsExchange := slices.ContainsFunc(signed.Transaction.Operations, func(operation ledger.Operation) bool {
-		return operation.Kind() == ledger.KindData || isDepositTo(t.network.CustodyAddress, operation)
-	})
-	if concernsExchange {
-		lookup = (*Client).lookupOnExchange
+	if t.concernsExchange(signed.Transaction.Operations) {
 		if err := t.checkExchange(ctx, signed.Transaction.Operations); err != nil {
 			return nil, err
 		}
 	}
-	submission, err := t.sender.sendSigned(ctx, signed)
+	sent, err := t.sender.sendSigned(ctx, t.newDelivery(false), signed)
 	if err != nil {
 		return nil, err
 	}
-	return t.waitForOutcome(ctx, submission, lookup)
+	return t.waitForOutcome(ctx, sent)
 }
 
 func (t *Trader) checkSubmittable(ctx context.Context, signed *ledger.SignedTransaction) error {
@@ -119,14 +125,14 @@ func (t *Trader) checkSubmittable(ctx context.Context, signed *ledger.SignedTran
 	case transaction.Lane >= ledger.LaneCount:
 		return fmt.Errorf("lane is %d, expected less than %d", transaction.Lane, ledger.LaneCount)
 	}
-	known, err := t.client.GetLedgerTransaction(ctx, signed.ComputeID())
+	known, err := t.getRetryingClient().GetLedgerTransaction(ctx, signed.ComputeID())
 	if err != nil {
 		return err
 	}
 	if known.Status != api.TransactionUnknown {
 		return fmt.Errorf("%w; its id is %s", ErrAlreadySubmitted, known.ID)
 	}
-	account, err := t.Ledger().GetAccount(ctx, transaction.Sender)
+	account, err := t.readFreshAccount(ctx, transaction.Sender)
 	if err != nil {
 		return err
 	}
@@ -138,10 +144,11 @@ func (t *Trader) checkSubmittable(ctx context.Context, signed *ledger.SignedTran
 }
 
 // sendSigned is Send for a transaction that already has its sequence number and signature.
-func (s *Sender) sendSigned(ctx context.Context, signed *ledger.SignedTransaction) (*Submission, error) {
+func (s *Sender) sendSigned(ctx context.Context, delivery nodeDelivery, signed *ledger.SignedTransaction) (*entry, error) {
 	entries, err := s.trackEntries(ctx, []ledger.Address{signed.Transaction.Sender}, func(t *tracker, _ int) *entry {
 		// A lane of its own keeps a sequence number that this Sender did not assign out of its bookkeeping.
 		added := t.addTransaction(new(lane), signed.Transaction, nil)
+		added.nodeDelivery = delivery
 		added.setSigned(signed)
 		t.indexSigned([]*entry{added})
 		return added
@@ -149,6 +156,6 @@ func (s *Sender) sendSigned(ctx context.Context, signed *ledger.SignedTransactio
 	if err != nil {
 		return nil, err
 	}
-	s.submitEntries(ctx, entries)
-	return entries[0].submission, nil
+	s.transport.submitEntries(ctx, entries)
+	return entries[0], nil
 }

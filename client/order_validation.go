@@ -14,24 +14,45 @@ import (
 // ErrFarPrice means that a limit price lies so far through the market that it is probably a typo.
 var ErrFarPrice = errors.New("price is far through the market")
 
-// buildOrder exempts the quantity from the lot size if isRemainder, as the exchange does for a replaced order.
-func (t *Trader) buildOrder(ctx context.Context, order Order, isRemainder bool) (protocol.PlaceOrder, protocol.MarketRules, error) {
-	marketID, err := t.network.Catalog.FindMarket(normalizeMarket(order.Market))
+// orderPurpose selects the checks of buildOrder.
+type orderPurpose uint8
+
+const (
+	newOrder orderPurpose = iota
+	// replacementOrder may use the funds of the order that it replaces, so the balance is not checked.
+	replacementOrder
+	// remainderOrder is a replacementOrder that keeps the remainder, which the exchange exempts from the lot size.
+	remainderOrder
+)
+
+func (t *Trader) buildOrder(ctx context.Context, order Order, purpose orderPurpose) (operation protocol.PlaceOrder, err error) {
+	catalog := &t.network.Catalog
+	marketID, err := catalog.FindMarket(normalizeMarket(order.Market))
 	if err != nil {
-		return protocol.PlaceOrder{}, protocol.MarketRules{}, err
+		return operation, err
 	}
-	rules, err := t.GetMarketRules(ctx, marketID)
-	if err != nil {
-		return protocol.PlaceOrder{}, rules, err
-	}
-	if isRemainder {
-		rules.LotSize = 1
-	}
-	operation, err := t.parseOrder(order, marketID, rules)
-	if err == nil && order.Type == protocol.LimitOrder && !order.AllowFarPrice {
-		err = t.checkPrice(ctx, operation)
-	}
-	return operation, rules, err
+	err = t.checkOrder(ctx, catalog.FormatMarket(marketID), func(state preflight) error {
+		rules, err := t.parseMarketRules(marketID, &state.Market.Market)
+		if err != nil {
+			return err
+		}
+		if purpose == remainderOrder {
+			rules.LotSize = 1
+		}
+		operation, err = t.parseOrder(order, marketID, rules)
+		if err == nil && order.Type == protocol.LimitOrder && !order.AllowFarPrice {
+			err = t.checkPrice(operation, state.Market)
+		}
+		switch market := catalog.Markets[marketID]; {
+		case err != nil || purpose != newOrder:
+			return err
+		case operation.Side == protocol.Buy:
+			return state.checkAvailable(catalog.Assets[market.Coin], max(t.computeValue(operation), rules.OrderValueMin))
+		default:
+			return state.checkAvailable(catalog.Assets[market.Token], operation.Quantity)
+		}
+	})
+	return operation, err
 }
 
 func (t *Trader) parseOrder(
@@ -82,49 +103,23 @@ func (t *Trader) computeValue(order protocol.PlaceOrder) uint64 {
 }
 
 // checkPrice applies to a limit order the price band that the exchange applies to market orders.
-func (t *Trader) checkPrice(ctx context.Context, order protocol.PlaceOrder) error {
-	marketPriceText, err := t.getMarketPrice(ctx, t.network.Catalog.FormatMarket(order.Market), order.Side)
-	if err != nil {
-		return err
-	}
-	// A vote may have changed the band since the Trader connected.
-	network, err := t.client.GetNetwork(ctx)
-	if err != nil {
-		return err
+func (t *Trader) checkPrice(order protocol.PlaceOrder, quote *api.MarketQuote) error {
+	oppositePrice := quote.Ask
+	if order.Side == protocol.Sell {
+		oppositePrice = quote.Bid
 	}
 	coin := t.network.Catalog.Markets[order.Market].Coin
-	marketPrice, priceErr := t.network.Catalog.ParseAmount(coin, marketPriceText)
-	bandBasisPoints, bandErr := parseParameter(network, protocol.PriceBandBasisPoints)
-	if err := errors.Join(priceErr, bandErr); err != nil {
-		return err
+	marketPrice, err := t.network.Catalog.ParseAmount(coin, cmp.Or(oppositePrice, quote.ReferencePrice))
+	if err != nil {
+		return fmt.Errorf("node returned an invalid price: %w", err)
 	}
-	band := protocol.MulDivCeil(marketPrice, bandBasisPoints, protocol.BasisPointsPerUnit)
+	band := protocol.MulDivCeil(marketPrice, min(quote.PriceBandBasisPoints, protocol.BasisPointsPerUnit), protocol.BasisPointsPerUnit)
 	if (order.Side == protocol.Buy && order.Price > marketPrice+band) ||
 		(order.Side == protocol.Sell && order.Price+band < marketPrice) {
 		return fmt.Errorf("%w: the order would %s at %s while the market is at %s",
 			ErrFarPrice, order.Side, t.formatFunds(coin, order.Price), t.formatFunds(coin, marketPrice))
 	}
 	return nil
-}
-
-// getMarketPrice returns the best price that side can trade at, or else the reference price.
-func (t *Trader) getMarketPrice(ctx context.Context, market string, side protocol.Side) (string, error) {
-	book, err := t.Client().GetBook(ctx, market, 1)
-	if err != nil {
-		return "", err
-	}
-	opposite := book.Asks
-	if side == protocol.Sell {
-		opposite = book.Bids
-	}
-	if len(opposite) > 0 {
-		return opposite[0].Price(), nil
-	}
-	limit, err := t.Client().GetLimit(ctx)
-	if err != nil {
-		return "", err
-	}
-	return limit.Prices[market], nil
 }
 
 func parseParameter(network *api.Network, parameter protocol.Parameter) (uint64, error) {

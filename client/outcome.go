@@ -4,9 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
+	"slices"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
@@ -22,6 +23,10 @@ const (
 	// ConfirmSubmitted waits until the ledger has admitted the transaction.
 	ConfirmSubmitted
 )
+
+func (c Confirmation) getStage() api.Stage {
+	return [...]api.Stage{ConfirmFinal: api.StageFinal, ConfirmIncluded: api.StagePaid, ConfirmSubmitted: api.StageMempool}[c]
+}
 
 func (c Confirmation) isReached(isIncluded, isFinal bool) bool {
 	return c == ConfirmSubmitted || (isIncluded && (isFinal || c == ConfirmIncluded))
@@ -67,49 +72,15 @@ func (e *UnconfirmedError) Error() string {
 
 func (e *UnconfirmedError) Unwrap() error { return e.Cause }
 
-// lookupFunc returns the current outcome of a transaction.
-type lookupFunc func(*Client, context.Context, ledger.Hash) (*api.TransactionLookup, error)
-
-// lookupOnExchange is the lookupFunc of a transaction that the exchange must execute.
-func (c *Client) lookupOnExchange(ctx context.Context, id ledger.Hash) (*api.TransactionLookup, error) {
-	outcome, err := c.LookupTransaction(ctx, id)
-	if err == nil && outcome.Inclusion != nil && len(outcome.Operations) == 0 {
-		return nil, fmt.Errorf("block %d includes it, but the exchange is frozen and did not execute it",
-			outcome.Inclusion.Height)
-	}
-	return outcome, err
-}
-
-// lookupOnLedger is the lookupFunc of a transfer that does not concern the exchange.
-func (c *Client) lookupOnLedger(ctx context.Context, id ledger.Hash) (*api.TransactionLookup, error) {
-	transaction, err := c.GetLedgerTransaction(ctx, id)
-	if err != nil {
-		return nil, err
-	}
-	outcome := &api.TransactionLookup{ID: id, Status: transaction.Status, Operations: []api.OperationOutcome{}}
-	outcome.Height, outcome.FinalHeight = transaction.Height, ledger.ComputeFinalHeight(transaction.Height)
-	switch transaction.Status {
-	case api.TransactionUnknown:
-		return nil, &api.Error{Status: http.StatusNotFound, Code: api.CodeNotFound,
-			Detail: "the ledger has no transaction " + id.String()}
-	case api.TransactionIncluded:
-		outcome.Inclusion = &api.Inclusion{Height: transaction.IncludedHeight, Final: transaction.Final, TransactionID: id}
-		outcome.Summary = "The coins were transferred on the ledger."
-	default:
-		outcome.Summary = "The transfer waits in the ledger's mempool."
-	}
-	return outcome, nil
-}
-
-func (t *Trader) sendAndWait(ctx context.Context, request Request, lookup lookupFunc) (*api.TransactionLookup, error) {
+func (t *Trader) sendAndWait(ctx context.Context, request Request, canShed bool) (*api.TransactionLookup, error) {
 	if t.key == nil {
 		return nil, t.requestSignature(ctx, request)
 	}
-	submissions, err := t.sender.Send(ctx, request)
+	entries, err := t.sender.sendRequests(ctx, t.newDelivery(canShed), []Request{request})
 	if err != nil {
 		return nil, err
 	}
-	outcome, err := t.waitForOutcome(ctx, submissions[0], lookup)
+	outcome, err := t.waitForOutcome(ctx, entries[0])
 	if refusal, isRefused := errors.AsType[*RefusedError](err); isRefused && refusal.Code == ledger.SubmitUnknownAccount {
 		return nil, t.newUnknownAccountError()
 	}
@@ -127,79 +98,83 @@ func (t *Trader) newUnknownAccountError() error {
 	return &RefusedError{Code: ledger.SubmitUnknownAccount, Message: message}
 }
 
-func (t *Trader) waitForOutcome(
-	ctx context.Context, submission *Submission, lookup lookupFunc,
-) (*api.TransactionLookup, error) {
-	poll := func() (*api.TransactionLookup, error) {
-		// The height makes a node that has stopped applying blocks fail, instead of answering "pending".
-		return lookup(t.client.WithMinHeight(submission.lastHeight.Load()), ctx, submission.ID())
-	}
-	outcome, err := t.pollUntilSettled(ctx, submission.ID(), poll, func(error) error { return submission.Err() })
-	if _, isRefused := errors.AsType[*RefusedError](err); isRefused {
+func (t *Trader) newDelivery(canShed bool) nodeDelivery {
+	return nodeDelivery{confirmation: t.options.Confirmation, canShed: canShed, changed: wait.NewSignal()}
+}
+
+func (t *Trader) waitForOutcome(ctx context.Context, sent *entry) (*api.TransactionLookup, error) {
+	outcome, err := t.waitUntilSettled(ctx, sent)
+	if _, isRefused := errors.AsType[*RefusedError](err); isRefused || errors.Is(err, ErrOverloaded) {
 		return nil, err
 	}
+	switch {
+	case err != nil || outcome.Inclusion == nil:
+	case !t.concernsExchange(sent.transaction.Operations):
+		outcome.Summary = "The coins were transferred on the ledger."
+	case len(outcome.Operations) == 0:
+		err = fmt.Errorf("block %d includes it, but the exchange is frozen and did not execute it", outcome.Inclusion.Height)
+	}
 	if err != nil {
-		return nil, &UnconfirmedError{TransactionID: submission.ID(), Cause: err}
+		return nil, &UnconfirmedError{TransactionID: sent.submission.ID(), Cause: err}
 	}
 	return outcome, findRejection(outcome)
 }
 
-// pollUntilSettled keeps polling while no node is available or the transaction is not found, as it is
-// between its loss and its resubmission, unless checkFailure returns an error.
-func (t *Trader) pollUntilSettled(
-	ctx context.Context, id ledger.Hash, poll func() (*api.TransactionLookup, error), checkFailure func(pollErr error) error,
-) (*api.TransactionLookup, error) {
-	progress := Progress{TransactionID: id}
+func (t *Trader) concernsExchange(operations []ledger.Operation) bool {
+	return slices.ContainsFunc(operations, func(operation ledger.Operation) bool {
+		return operation.Kind() == ledger.KindData || isDepositTo(t.network.CustodyAddress, operation)
+	})
+}
+
+// waitUntilSettled returns a copy of the outcome, which the caller may modify while the delivery goes on.
+func (t *Trader) waitUntilSettled(ctx context.Context, sent *entry) (*api.TransactionLookup, error) {
+	var progress Progress
 	for {
-		outcome, pollErr := poll()
-		if pollErr == nil && t.options.Confirmation.isSettled(outcome) {
-			t.observeHeight(outcome.Height)
-			return outcome, nil
+		select {
+		case <-sent.changed:
+		case <-t.sender.lifetime.Done():
+			return nil, progress.explainDelay(ErrClosed)
+		case <-ctx.Done():
+			return nil, progress.explainDelay(context.Cause(ctx))
 		}
-		if err := checkFailure(pollErr); err != nil {
+		if err := sent.submission.Err(); err != nil {
 			return nil, err
 		}
-		if pollErr != nil && !IsNotFound(pollErr) && !errors.Is(pollErr, ErrUnavailable) {
-			return nil, progress.explainDelay(pollErr)
+		t.sender.updateTracker(func(*tracker) { progress = sent.progress })
+		if progress.isSettled(t.options.Confirmation) {
+			outcome := *progress.Outcome
+			outcome.Operations = slices.Clone(outcome.Operations)
+			t.observeHeight(outcome.Height)
+			return &outcome, nil
 		}
-		t.reportProgress(ctx, &progress, outcome, pollErr)
-		if err := sleep(ctx, t.sender.options.PollInterval); err != nil {
-			return nil, progress.explainDelay(err)
+		if t.options.OnProgress != nil {
+			t.options.OnProgress(progress)
 		}
 	}
 }
 
-func (t *Trader) reportProgress(ctx context.Context, progress *Progress, outcome *api.TransactionLookup, pollErr error) {
-	progress.Outcome, progress.Err = outcome, pollErr
-	switch {
-	case pollErr != nil:
-	case !hasUnpaidPayout(outcome):
-		progress.Settlement = api.Settlement{}
-	default:
-		// After a failure the last known state stands.
-		if status, err := t.client.GetStatus(ctx); err == nil {
-			progress.Settlement = status.Settlement
-		}
-	}
-	if t.options.OnProgress != nil {
-		t.options.OnProgress(*progress)
-	}
-}
-
-// Progress is the result of one poll for an outcome that is not yet settled.
+// Progress is the state of a transaction whose outcome is not yet settled.
 type Progress struct {
 	TransactionID ledger.Hash
-	// Outcome is the provisional outcome, or nil if the poll failed with Err.
+	// Stage and Outcome are provisional. They are zero while no node answers, which Err then explains.
+	Stage   api.Stage
 	Outcome *api.TransactionLookup
 	Err     error
 	// Settlement is set while a payout of Outcome is unpaid. DescribeSettlement says whether and why it stalls.
 	Settlement api.Settlement
 }
 
+func (p *Progress) isSettled(confirmation Confirmation) bool {
+	return p.Outcome != nil && p.Stage != api.StageQueued && confirmation.isSettled(p.Outcome)
+}
+
 // explainDelay adds the cause of a stall to the error that ended the wait.
 func (p *Progress) explainDelay(err error) error {
 	if problem := DescribeSettlement(p.Settlement); problem != "" {
 		return fmt.Errorf("%w; the payout remains owed, but %s", err, problem)
+	}
+	if p.Err != nil {
+		return fmt.Errorf("%w; %s", err, p.Err.Error())
 	}
 	return err
 }

@@ -71,7 +71,11 @@ func (c *Client) GetControls(ctx context.Context, owner ledger.Address) (*api.Co
 
 // GetLedgerAccount returns an account on the base ledger.
 func (c *Client) GetLedgerAccount(ctx context.Context, address ledger.Address) (*api.LedgerAccount, error) {
-	return readTarget[api.LedgerAccount](ctx, c, "/v1/ledger/accounts/"+address.String())
+	return c.readLedgerAccount(ctx, address, false)
+}
+
+func (c *Client) readLedgerAccount(ctx context.Context, address ledger.Address, isFresh bool) (*api.LedgerAccount, error) {
+	return readState[api.LedgerAccount](ctx, c, "/v1/ledger/accounts/"+address.String(), setQuery(url.Values{}, "fresh", isFresh))
 }
 
 // OrderFilter selects orders. The zero value selects the open orders of all markets.

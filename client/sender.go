@@ -12,13 +12,17 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
 const (
-	defaultPendingMax     = 1 << 20
-	pollsPerBlock         = 12
+	defaultPendingMax = 1 << 20
+	retriesPerBlock   = 12
+	// defaultBlockInterval stands for that of a ledger that is stepped manually.
+	defaultBlockInterval  = 240 * time.Millisecond
+	blockIntervalMsMax    = 60_000
 	pollIntervalFloor     = 20 * time.Millisecond
 	concurrentRequestsMax = 16
 	ledgerRequestTimeout  = 30 * time.Second
@@ -27,7 +31,7 @@ const (
 )
 
 // Ledger is what a Sender needs from the base ledger. A *ledgerhttp.Client implements it directly,
-// and Client.NewRelay through a node.
+// and Client.NewRelay through nodes. Any other implementation also needs the FollowBlocks of a ledger.Client.
 type Ledger interface {
 	GetInfo(ctx context.Context) (ledger.Info, error)
 	GetAccount(ctx context.Context, address ledger.Address) (ledger.Account, error)
@@ -37,11 +41,18 @@ type Ledger interface {
 
 // SenderOptions tunes a Sender. The zero value selects the defaults.
 type SenderOptions struct {
-	// PollInterval is the period of polls and of retries after a connection error. The default is a
-	// twelfth of the block interval.
+	// PollInterval is the first delay before a retry after a connection error. The default is a twelfth of the block interval.
 	PollInterval time.Duration
 	// PendingMax bounds the transactions that are not yet final; Send blocks at the bound.
 	PendingMax int
+	// IsKeyShared reads a key's first sequence number from the ledger instead of a node's own view, which can lack what
+	// another node forwarded. It is off because that read may cross a region. Turn it on if another process may have
+	// just used the key. See journal/client-submissions.md.
+	IsKeyShared bool
+	// ConfirmOnSecondNode accepts a success only once two nodes report it, so that no single node can invent one. It is off because
+	// it costs a request and a round trip, and waits while only one node is up. Turn it on if the nodes are not yours and a false
+	// success would cost you. A refusal is always confirmed. See journal/client-submissions.md.
+	ConfirmOnSecondNode bool
 }
 
 // SenderStats counts a Sender's transactions.
@@ -49,32 +60,46 @@ type SenderStats struct {
 	PendingCount int
 	FinalCount   int
 	FailedCount  int
-	// ResubmittedCount counts the transactions that the mempool admitted on a later attempt.
+	// ResubmittedCount counts the transactions that the mempool admitted on a later attempt. Those that a node
+	// resubmits are not counted.
 	ResubmittedCount int
 	// SubmitError is the connection error of the last attempt, or nil if it reached the ledger.
 	SubmitError error
+}
+
+// transport carries a Sender's signed entries to the ledger and resolves them.
+type transport interface {
+	// submitEntries makes the first attempt.
+	submitEntries(ctx context.Context, entries []*entry)
+	// requestFinality is called with the Sender's mutex when a caller starts to wait for every entry.
+	requestFinality()
 }
 
 // Sender delivers transactions to the ledger and resubmits them until they are final. It is safe
 // for concurrent use.
 //
 // Invariant: a request is signed exactly once. Every retry submits the same bytes, and the ledger
-// consumes their sequence number once, so no lost reply, fork or lying relay executes it twice.
+// consumes their sequence number once, so no lost reply, fork or lying node executes it twice.
 type Sender struct {
-	ledger  Ledger
-	chainID ledger.ChainID
-	options SenderOptions
+	ledger        Ledger
+	chainID       ledger.ChainID
+	options       SenderOptions
+	blockInterval time.Duration
+	transport     transport
 	// salt is the ExpiryHeight of every transaction. Without it, equal requests that two processes
 	// send with one key would share an id, and both would take one execution for their own.
 	salt     uint64
 	capacity *semaphore.Weighted
-	wake     chan struct{}
+	// lifetime ends with Close.
+	lifetime context.Context
 	stop     context.CancelFunc
 	workers  sync.WaitGroup
 
 	mutex    sync.Mutex
 	tracker  *tracker
 	isClosed bool
+	// finalityWaiterCount counts the calls of WaitAllFinal in progress.
+	finalityWaiterCount int
 }
 
 // NewSender connects to base and starts tracking. ctx bounds only the connection; call Close to stop.
@@ -83,35 +108,46 @@ func NewSender(ctx context.Context, base Ledger, options SenderOptions) (*Sender
 	if err != nil {
 		return nil, err
 	}
-	options.PollInterval = cmp.Or(options.PollInterval, computePollInterval(info.BlockIntervalMs))
-	options.PendingMax = cmp.Or(options.PendingMax, defaultPendingMax)
-	background, stop := context.WithCancel(context.WithoutCancel(ctx))
-	sender := &Sender{
-		ledger:   base,
-		chainID:  info.ChainID,
-		options:  options,
-		salt:     saltHeightMin + rand.Uint64N(saltHeightMin),
-		capacity: semaphore.NewWeighted(int64(options.PendingMax)),
-		wake:     make(chan struct{}, 1),
-		stop:     stop,
-		tracker:  newTracker(info.Head.Height),
-	}
-	sender.tracker.onResolved = func() { sender.capacity.Release(1) }
-	sender.workers.Go(func() { sender.observeLedger(background) })
-	sender.workers.Go(func() { sender.resubmitUntilStopped(background) })
-	return sender, nil
+	return newSender(ctx, base, info, options)
 }
 
-func computePollInterval(blockIntervalMs uint64) time.Duration {
-	return max(time.Duration(blockIntervalMs)*time.Millisecond/pollsPerBlock, pollIntervalFloor)
+func newSender(ctx context.Context, base Ledger, info ledger.Info, options SenderOptions) (*Sender, error) {
+	if options.PollInterval < 0 || options.PendingMax < 0 {
+		return nil, fmt.Errorf("PollInterval is %s and PendingMax is %d, expected at least 0", options.PollInterval, options.PendingMax)
+	}
+	proxy, isProxy := base.(ledgerProxy)
+	follower, canFollow := base.(blockFollower)
+	if !isProxy && !canFollow {
+		return nil, fmt.Errorf("base has type %T, expected the result of NewRelay or a Ledger with FollowBlocks", base)
+	}
+	blockInterval := cmp.Or(time.Duration(min(info.BlockIntervalMs, blockIntervalMsMax))*time.Millisecond, defaultBlockInterval)
+	options.PollInterval = cmp.Or(options.PollInterval, max(blockInterval/retriesPerBlock, pollIntervalFloor))
+	options.PendingMax = cmp.Or(options.PendingMax, defaultPendingMax)
+	s := &Sender{
+		ledger: base, chainID: info.ChainID, options: options, blockInterval: blockInterval,
+		salt:     saltHeightMin + rand.Uint64N(saltHeightMin),
+		capacity: semaphore.NewWeighted(int64(options.PendingMax)),
+		tracker:  newTracker(info.Head.Height),
+	}
+	s.lifetime, s.stop = context.WithCancel(context.WithoutCancel(ctx))
+	s.tracker.onResolved = func() { s.capacity.Release(1) }
+	if isProxy {
+		s.transport = &nodeTransport{Sender: s, client: proxy.client, uncheckedLanes: map[*lane]bool{}}
+		return s, nil
+	}
+	direct := &ledgerTransport{Sender: s, wake: wait.NewSignal()}
+	s.transport = direct
+	s.workers.Go(func() { direct.followBlocks(s.lifetime, follower) })
+	s.workers.Go(func() { direct.resubmitUntilStopped(s.lifetime) })
+	return s, nil
 }
 
 // Close stops resubmitting. Submissions that are not final fail with ErrClosed.
 func (s *Sender) Close() {
+	s.updateTracker(func(*tracker) { s.isClosed = true })
 	s.stop()
 	s.workers.Wait()
 	s.updateTracker(func(t *tracker) {
-		s.isClosed = true
 		for entry := range t.entries {
 			t.resolve(entry, ErrClosed)
 		}
@@ -142,12 +178,10 @@ func (s *Sender) GetStats() (stats SenderStats) {
 // submit them. It returns one Submission for each, which reports a refusal; an attempt that cannot
 // reach the ledger is repeated in the background. After an error, nothing was sent.
 func (s *Sender) Send(ctx context.Context, requests ...Request) ([]*Submission, error) {
-	entries, err := s.trackRequests(ctx, requests)
+	entries, err := s.sendRequests(ctx, nodeDelivery{}, requests)
 	if err != nil {
 		return nil, err
 	}
-	s.signEntries(entries)
-	s.submitEntries(ctx, entries)
 	submissions := make([]*Submission, len(entries))
 	for index, entry := range entries {
 		submissions[index] = entry.submission
@@ -162,7 +196,10 @@ func (s *Sender) WaitAllFinal(ctx context.Context) error {
 		for entry := range t.entries {
 			submissions = append(submissions, entry.submission)
 		}
+		s.finalityWaiterCount++
+		s.transport.requestFinality()
 	})
+	defer s.updateTracker(func(*tracker) { s.finalityWaiterCount-- })
 	for _, submission := range submissions {
 		select {
 		case <-submission.done:
@@ -173,7 +210,7 @@ func (s *Sender) WaitAllFinal(ctx context.Context) error {
 	return nil
 }
 
-func (s *Sender) trackRequests(ctx context.Context, requests []Request) ([]*entry, error) {
+func (s *Sender) sendRequests(ctx context.Context, delivery nodeDelivery, requests []Request) ([]*entry, error) {
 	if len(requests) > s.options.PendingMax {
 		return nil, fmt.Errorf("%d requests exceed PendingMax %d", len(requests), s.options.PendingMax)
 	}
@@ -184,9 +221,16 @@ func (s *Sender) trackRequests(ctx context.Context, requests []Request) ([]*entr
 		}
 		addresses[index] = request.Key.Address()
 	}
-	return s.trackEntries(ctx, addresses, func(t *tracker, index int) *entry {
-		return t.addRequest(addresses[index], requests[index], s.salt)
+	entries, err := s.trackEntries(ctx, addresses, func(t *tracker, index int) *entry {
+		added := t.addRequest(addresses[index], requests[index], s.salt)
+		added.nodeDelivery = delivery
+		return added
 	})
+	if err == nil {
+		s.signEntries(entries)
+		s.transport.submitEntries(ctx, entries)
+	}
+	return entries, err
 }
 
 // trackEntries waits for capacity, and then calls addEntry for the sender at each index of addresses.
@@ -216,9 +260,17 @@ func (s *Sender) trackEntries(
 func (s *Sender) loadAccounts(ctx context.Context, addresses []ledger.Address) error {
 	var missing []ledger.Address
 	s.updateTracker(func(t *tracker) { missing = slices.DeleteFunc(slices.Clone(addresses), t.hasCurrentAccount) })
+	if len(missing) == 0 {
+		return nil
+	}
 	slices.SortFunc(missing, ledger.Address.Compare)
 	return requestEach(ctx, slices.Compact(missing), func(ctx context.Context, address ledger.Address) error {
-		account, err := s.ledger.GetAccount(ctx, address)
+		base := s.ledger
+		if proxy, isProxy := base.(ledgerProxy); isProxy && !s.acceptsNodeAccount(address) {
+			proxy.isFresh = true
+			base = proxy
+		}
+		account, err := base.GetAccount(ctx, address)
 		if err != nil {
 			return fmt.Errorf("read ledger account %s: %w", address, err)
 		}
@@ -228,15 +280,25 @@ func (s *Sender) loadAccounts(ctx context.Context, addresses []ledger.Address) e
 	})
 }
 
+// acceptsNodeAccount reports whether the sequence numbers of address are unknown, and a node's own view of them suffices.
+func (s *Sender) acceptsNodeAccount(address ledger.Address) (isAccepted bool) {
+	s.updateTracker(func(t *tracker) { isAccepted = t.accounts[address] == nil && !s.options.IsKeyShared })
+	return isAccepted
+}
+
 func (s *Sender) signEntries(entries []*entry) {
-	var signers sync.WaitGroup
-	for chunk := range slices.Chunk(entries, 1+len(entries)/runtime.GOMAXPROCS(0)) {
-		signers.Go(func() {
-			for _, entry := range chunk {
-				entry.setSigned(ledger.SignTransaction(s.chainID, entry.transaction, entry.key))
-			}
-		})
+	signChunk := func(chunk []*entry) {
+		for _, entry := range chunk {
+			entry.setSigned(ledger.SignTransaction(s.chainID, entry.transaction, entry.key))
+		}
 	}
+	chunkSize := 1 + len(entries)/runtime.GOMAXPROCS(0)
+	inlineCount := min(chunkSize, len(entries))
+	var signers sync.WaitGroup
+	for chunk := range slices.Chunk(entries[inlineCount:], chunkSize) {
+		signers.Go(func() { signChunk(chunk) })
+	}
+	signChunk(entries[:inlineCount])
 	signers.Wait()
 	s.updateTracker(func(t *tracker) { t.indexSigned(entries) })
 }

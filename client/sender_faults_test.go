@@ -15,7 +15,7 @@ import (
 func TestResultsMatchTheChainUnderRandomFaults(t *testing.T) {
 	for seed := range uint64(*faultSeedCount) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			runWithEachObserver(t, func(t *testing.T, base *memoryLedger, newSender func() *Sender) {
+			runWithEachTransport(t, func(t *testing.T, base *memoryLedger, newSender func() *Sender) {
 				random, senders := rand.New(rand.NewPCG(seed, 0)), []*Sender{newSender(), newSender()}
 				submissionsByMemo := map[string]*Submission{}
 				for range 25 {

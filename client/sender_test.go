@@ -29,6 +29,7 @@ func sendRequests(t *testing.T, sender *Sender, requests ...Request) []*Submissi
 	if err != nil {
 		t.Fatal(err)
 	}
+	synctest.Wait() // A second node confirms a refusal after Send has returned.
 	return submissions
 }
 
@@ -66,7 +67,7 @@ func requireReceived(t *testing.T, base *memoryLedger, expected uint64) {
 }
 
 func TestEqualRequestsAreDistinctTransactions(t *testing.T) {
-	runWithEachObserver(t, func(t *testing.T, base *memoryLedger, newSender func() *Sender) {
+	runWithEachTransport(t, func(t *testing.T, base *memoryLedger, newSender func() *Sender) {
 		submissions := sendRequests(t, newSender(), newPayment(0, recipientIndex, 5), newPayment(0, recipientIndex, 5))
 		base.produceBlocks(finalBlocks - 1)
 		if height, err := submissions[1].WaitIncluded(t.Context()); height != 1 || err != nil {
@@ -100,7 +101,7 @@ func TestFaultCostsNoBlockAndExecutesOnce(t *testing.T) {
 		"fork of depth 2": {nil, func(l *memoryLedger) { l.produceBlocks(2); l.dropBlocks(2) }},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runWithEachObserver(t, func(t *testing.T, base *memoryLedger, newSender func() *Sender) {
+			runWithEachTransport(t, func(t *testing.T, base *memoryLedger, newSender func() *Sender) {
 				sender := newSender()
 				base.produceBlocks(1)
 				if fault.beforeSend != nil {
@@ -118,7 +119,7 @@ func TestFaultCostsNoBlockAndExecutesOnce(t *testing.T) {
 }
 
 func TestRefusalAtEndOfLaneFreesItsSequenceNumber(t *testing.T) {
-	runWithEachObserver(t, func(t *testing.T, base *memoryLedger, newSender func() *Sender) {
+	runWithEachTransport(t, func(t *testing.T, base *memoryLedger, newSender func() *Sender) {
 		sender, overdraft := newSender(), newPayment(0, recipientIndex, initialBalance+1)
 		for _, submission := range sendRequests(t, sender, overdraft, overdraft) {
 			requireRefused(t, submission, ledger.SubmitInsufficientFunds)
@@ -133,7 +134,7 @@ func TestRefusalAtEndOfLaneFreesItsSequenceNumber(t *testing.T) {
 }
 
 func TestRefusalDoesNotDelayLaterRequests(t *testing.T) {
-	runWithEachObserver(t, func(t *testing.T, base *memoryLedger, newSender func() *Sender) {
+	runWithEachTransport(t, func(t *testing.T, base *memoryLedger, newSender func() *Sender) {
 		submissions := sendRequests(t, newSender(), newPayment(0, recipientIndex, initialBalance+1),
 			newPayment(0, recipientIndex, 5))
 		base.produceBlocks(finalBlocks)
@@ -146,7 +147,7 @@ func TestRefusalDoesNotDelayLaterRequests(t *testing.T) {
 }
 
 func TestGapLeftByAnExitedProcessIsFilled(t *testing.T) {
-	runWithEachObserver(t, func(t *testing.T, base *memoryLedger, newSender func() *Sender) {
+	runWithEachTransport(t, func(t *testing.T, base *memoryLedger, newSender func() *Sender) {
 		exited := newSender()
 		abandoned := sendRequests(t, exited, newPayment(0, recipientIndex, 100))
 		exited.Close()
@@ -165,7 +166,7 @@ func TestGapLeftByAnExitedProcessIsFilled(t *testing.T) {
 func TestResubmissionWaitsForItsFundingTransfer(t *testing.T) {
 	for _, isFundedAgain := range []bool{true, false} {
 		t.Run(fmt.Sprint("funded again ", isFundedAgain), func(t *testing.T) {
-			runWithEachObserver(t, func(t *testing.T, base *memoryLedger, newSender func() *Sender) {
+			runWithEachTransport(t, func(t *testing.T, base *memoryLedger, newSender func() *Sender) {
 				const newKeyIndex = 50
 				funder := newSender()
 				sendRequests(t, funder, newPayment(0, newKeyIndex, 10))
@@ -189,7 +190,7 @@ func TestResubmissionWaitsForItsFundingTransfer(t *testing.T) {
 }
 
 func TestTwoProcessesWithOneKeyNeverShareAnExecution(t *testing.T) {
-	runWithEachObserver(t, func(t *testing.T, base *memoryLedger, newSender func() *Sender) {
+	runWithEachTransport(t, func(t *testing.T, base *memoryLedger, newSender func() *Sender) {
 		first, second, payment := newSender(), newSender(), newPayment(0, recipientIndex, 5)
 		second.SetAccount(ledger.Account{Address: newTestKey(0).Address()})
 		winners := sendRequests(t, first, payment, payment, payment)
@@ -202,9 +203,10 @@ func TestTwoProcessesWithOneKeyNeverShareAnExecution(t *testing.T) {
 }
 
 func TestWaitingTransactionIsResubmittedWithBackoff(t *testing.T) {
-	runWithEachObserver(t, func(t *testing.T, base *memoryLedger, newSender func() *Sender) {
+	synctest.Test(t, func(t *testing.T) {
+		base := newMemoryLedger(t)
 		base.update(func() error { return base.simulator.SetHold(newTestKey(0).Address(), true) })
-		sendRequests(t, newSender(), newPayment(0, recipientIndex, 5))
+		sendRequests(t, startSender(t, followedLedger{base}, SenderOptions{PollInterval: testPollInterval}), newPayment(0, recipientIndex, 5))
 		base.produceBlocks(40)
 		// The first attempt, and one after 2, 4, 8, 16 and 32 blocks.
 		base.update(func() error {
@@ -219,7 +221,7 @@ func TestWaitingTransactionIsResubmittedWithBackoff(t *testing.T) {
 func TestSendBlocksAtPendingMax(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		base := newMemoryLedger(t)
-		sender, payment := startSender(t, base, SenderOptions{PendingMax: 2}), newPayment(0, recipientIndex, 1)
+		sender, payment := startSender(t, followedLedger{base}, SenderOptions{PendingMax: 2}), newPayment(0, recipientIndex, 1)
 		if _, err := sender.Send(t.Context(), payment, payment, payment); err == nil {
 			t.Fatal("Send accepted more requests than PendingMax")
 		}

@@ -1,9 +1,7 @@
 package client
 
 import (
-	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -28,27 +26,6 @@ func DescribeSettlement(settlement api.Settlement) string {
 		problems = append(problems, "the reference price is stale: too few signers report prices, so open bids may not grow")
 	}
 	return strings.Join(problems, "; ")
-}
-
-// checkExchange selects a live node, and returns an error if the exchange is in no state to receive operations.
-func (t *Trader) checkExchange(ctx context.Context, operations []ledger.Operation) error {
-	status, err := t.client.SelectLiveNode(ctx)
-	if err != nil {
-		return err
-	}
-	isDeposit := slices.ContainsFunc(operations, func(operation ledger.Operation) bool {
-		return isDepositTo(t.network.CustodyAddress, operation)
-	})
-	// A halted exchange executes nothing. A syncing or stale node can relay a cancel, but it cannot tell
-	// whether custody is still safe to pay into.
-	if status.State == api.StateHalted || (isDeposit && !isCurrent(status)) {
-		return fmt.Errorf("the node is %s at block %d, so nothing was sent: %s", status.State, status.Height, status.Detail)
-	}
-	problem := DescribeSettlement(status.Settlement)
-	if isDeposit && problem != "" && !t.options.AllowStalledDeposits {
-		return fmt.Errorf("%w, because %s", ErrSettlementStalled, problem)
-	}
-	return nil
 }
 
 func isDepositTo(custody ledger.Address, operation ledger.Operation) bool {

@@ -6,8 +6,11 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"maps"
 	"net/http"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/coder/websocket"
@@ -81,19 +84,26 @@ func (c *Client) Subscribe(ctx context.Context, subscriptions ...Subscription) i
 func (c *Client) streamFromNode(
 	ctx context.Context, index int64, cursors map[string]string, handle func(*api.StreamMessage) bool,
 ) error {
-	ctx, cancel := c.watchNode(ctx, index, streamProbeInterval)
+	var health streamHealth
+	ctx, cancel := c.watchNode(ctx, index, streamProbeInterval, health.isLive)
 	defer cancel()
 	connection, err := c.dialStream(ctx, c.nodes.urls[index])
 	if err != nil {
 		return err
 	}
 	defer connection.CloseNow()
+	health.connection = connection
 	go func() {
 		defer cancel()
 		c.waitForStall(ctx, index, connection)
 	}()
-	for topic, cursor := range cursors {
-		request := api.StreamRequest{Type: api.RequestSubscribe, Topic: topic, Cursor: cursor}
+	topics := slices.Collect(maps.Keys(cursors))
+	_, yieldsStatus := cursors[api.TopicStatus]
+	if !yieldsStatus && len(c.nodes.urls) > 1 {
+		topics = append(topics, api.TopicStatus)
+	}
+	for _, topic := range topics {
+		request := api.StreamRequest{Type: api.RequestSubscribe, Topic: topic, Cursor: cursors[topic]}
 		if err := wsjson.Write(ctx, connection, request); err != nil {
 			return err
 		}
@@ -102,6 +112,12 @@ func (c *Client) streamFromNode(
 		message := new(api.StreamMessage)
 		if err := wsjson.Read(ctx, connection, message); err != nil {
 			return err
+		}
+		if message.Status != nil {
+			health.isSelectable.Store(isSelectable(message.Status))
+		}
+		if message.Topic == api.TopicStatus && !yieldsStatus {
+			continue
 		}
 		if message.Error != nil {
 			return fmt.Errorf("topic %s: %w", message.Topic, message.Error)
@@ -112,6 +128,28 @@ func (c *Client) streamFromNode(
 		if !handle(message) {
 			return errConsumerStopped
 		}
+	}
+}
+
+// streamHealth replaces the HTTP probes of a stream's node by the status topic and pings.
+type streamHealth struct {
+	// connection is set before isSelectable.
+	connection   *websocket.Conn
+	isSelectable atomic.Bool
+}
+
+func (h *streamHealth) isLive(ctx context.Context) bool {
+	if !h.isSelectable.Load() {
+		return false
+	}
+	// The end of Ping's context can close the connection, so a late pong must not end it.
+	results := make(chan error, 1)
+	go func() { results <- h.connection.Ping(ctx) }()
+	select {
+	case err := <-results:
+		return err == nil
+	case <-time.After(probeTimeout):
+		return false
 	}
 }
 

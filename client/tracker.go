@@ -2,10 +2,10 @@ package client
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/kaldera-market/kaldera/ledger"
-	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
 const (
@@ -24,6 +24,10 @@ type lane struct {
 	nextSequence uint64
 	// finalSequence is a lower bound on the sequence numbers that final blocks have consumed.
 	finalSequence uint64
+	// pendingSequence is the first sequence number that the ledger lacked at the last stall.
+	pendingSequence uint64
+	// freedSequences holds, in ascending order, the numbers below nextSequence whose transactions failed.
+	freedSequences []uint64
 	// entries holds the unresolved transactions, by ascending sequence number.
 	entries []*entry
 }
@@ -34,11 +38,16 @@ func (l *lane) findSequence(sequence uint64) (index int, found bool) {
 	})
 }
 
-// rewind continues at sequence, or after the last sequence number that is in use.
-func (l *lane) rewind(sequence uint64) {
-	l.nextSequence = max(sequence, l.finalSequence)
-	if count := len(l.entries); count > 0 {
-		l.nextSequence = max(l.nextSequence, l.entries[count-1].transaction.Sequence+1)
+// freeSequence records that sequence is unused. The next request takes it unless a later number is in use.
+func (l *lane) freeSequence(sequence uint64) {
+	if sequence < l.finalSequence || sequence >= l.nextSequence {
+		return
+	}
+	index, _ := slices.BinarySearch(l.freedSequences, sequence)
+	l.freedSequences = slices.Insert(l.freedSequences, index, sequence)
+	for count := len(l.freedSequences); count > 0 && l.freedSequences[count-1] == l.nextSequence-1; count-- {
+		l.nextSequence--
+		l.freedSequences = l.freedSequences[:count-1]
 	}
 }
 
@@ -83,8 +92,24 @@ type entry struct {
 	// failureHeight is the head from which a refusal is permanent; 0 if the last attempt was admitted.
 	failureHeight uint64
 	attemptCount  int
+	wasAdmitted   bool
 	isIndexed     bool
 	isSubmitting  bool
+	// isFiller marks a no-op that the Sender added, which counts toward neither its statistics nor PendingMax.
+	isFiller bool
+
+	nodeDelivery
+}
+
+func compareOrdinals(a, b *entry) int { return cmp.Compare(a.ordinal, b.ordinal) }
+
+// isRefusalPermanent records a refusal at the given head. wasAdmitted must be set if the ledger may once have had e.
+func (e *entry) isRefusalPermanent(code ledger.SubmitCode, headHeight uint64) bool {
+	if code == ledger.SubmitMempoolFull || code == ledger.SubmitSequenceTooHigh {
+		return false
+	}
+	e.failureHeight = cmp.Or(e.failureHeight, headHeight+refusalBlocksMax)
+	return !e.wasAdmitted || headHeight >= e.failureHeight
 }
 
 func (e *entry) setSigned(signed *ledger.SignedTransaction) {
@@ -143,17 +168,26 @@ func (t *tracker) addRequest(address ledger.Address, request Request, expiryHeig
 	return t.addTransaction(lane, transaction, request.Key)
 }
 
-// addTransaction appends transaction to lane and begins its first attempt.
+// addTransaction adds transaction to lane and begins its first attempt.
 func (t *tracker) addTransaction(lane *lane, transaction ledger.Transaction, key *ledger.PrivateKey) *entry {
 	added := &entry{
 		submission: newSubmission(), key: key, lane: lane, transaction: transaction,
 		ordinal: t.nextOrdinal, waitHeight: t.headHeight,
 	}
 	t.nextOrdinal++
-	lane.entries = append(lane.entries, added)
+	index, _ := lane.findSequence(transaction.Sequence)
+	lane.entries = slices.Insert(lane.entries, index, added)
 	t.entries[added] = true
 	t.beginAttempt(added)
 	return added
+}
+
+// addFiller adds a signed no-op to the lane of blocked.
+func (t *tracker) addFiller(blocked *entry, signed *ledger.SignedTransaction) *entry {
+	filler := t.addTransaction(blocked.lane, signed.Transaction, blocked.key)
+	filler.isFiller = true
+	filler.setSigned(signed)
+	return filler
 }
 
 func (t *tracker) indexSigned(entries []*entry) {
@@ -178,7 +212,7 @@ func (t *tracker) takeDue() (due []*entry) {
 			due = append(due, e)
 		}
 	}
-	slices.SortFunc(due, func(a, b *entry) int { return cmp.Compare(a.ordinal, b.ordinal) })
+	slices.SortFunc(due, compareOrdinals)
 	return due
 }
 
@@ -192,11 +226,8 @@ func (t *tracker) recordResult(e *entry, result ledger.SubmitResult) (isPermanen
 		return false
 	}
 	e.retryHeight = min(e.retryHeight, t.headHeight+1)
-	if result.Code == ledger.SubmitMempoolFull || result.Code == ledger.SubmitSequenceTooHigh {
-		return false
-	}
-	e.failureHeight = cmp.Or(e.failureHeight, t.headHeight+refusalBlocksMax)
-	return e.attemptCount == 1 || t.headHeight >= e.failureHeight
+	e.wasAdmitted = e.attemptCount > 1
+	return e.isRefusalPermanent(result.Code, t.headHeight)
 }
 
 // mayFollowGap reports whether e has stalled behind a sequence number that this Sender does not deliver,
@@ -208,22 +239,6 @@ func (t *tracker) mayFollowGap(e *entry) bool {
 	}
 	_, found := e.lane.findSequence(sequence - 1)
 	return !found
-}
-
-// recordStatus records where the ledger has e.
-func (t *tracker) recordStatus(e *entry, status ledgerapi.TransactionStatus) {
-	switch status.State {
-	case ledgerapi.StateFinal:
-		t.markIncluded(e, status.Height)
-		t.resolve(e, nil)
-	case ledgerapi.StateIncluded:
-		t.markIncluded(e, status.Height)
-	case ledgerapi.StatePending:
-		t.markExcluded(e)
-	default:
-		t.markExcluded(e)
-		e.retryHeight = 0
-	}
 }
 
 // recordBlock records the transactions of a block. A height that was recorded before is a fork,
@@ -267,12 +282,21 @@ func (t *tracker) markExcluded(e *entry) {
 }
 
 // fail resolves a refused entry and frees its sequence number, unless a later entry follows it.
-func (t *tracker) fail(e *entry, result ledger.SubmitResult) {
-	t.resolve(e, &RefusedError{Code: result.Code, Message: result.Message})
-	e.lane.rewind(e.transaction.Sequence)
-	switch result.Code {
-	case ledger.SubmitSequenceConsumed, ledger.SubmitSequenceConflict, ledger.SubmitWrongAuthority:
+func (t *tracker) fail(e *entry, err error) {
+	if !t.entries[e] {
+		return
+	}
+	t.resolve(e, err)
+	e.lane.freeSequence(e.transaction.Sequence)
+	sharedKeyCodes := []ledger.SubmitCode{ledger.SubmitSequenceConsumed, ledger.SubmitSequenceConflict, ledger.SubmitWrongAuthority}
+	refusal, isRefused := errors.AsType[*RefusedError](err)
+	isKeyShared := isRefused && slices.Contains(sharedKeyCodes, refusal.Code)
+	if isKeyShared {
 		t.accounts[e.transaction.Sender].isStale = true
+	}
+	if isKeyShared || e.isFiller {
+		// A no-op with this number would be refused too.
+		e.lane.freedSequences = slices.DeleteFunc(e.lane.freedSequences, func(freed uint64) bool { return freed == e.transaction.Sequence })
 	}
 }
 
@@ -287,13 +311,19 @@ func (t *tracker) resolve(e *entry, err error) {
 	}
 	index, _ := e.lane.findSequence(e.transaction.Sequence)
 	e.lane.entries = slices.Delete(e.lane.entries, index, index+1)
-	if err == nil {
-		e.lane.finalSequence = max(e.lane.finalSequence, e.transaction.Sequence+1)
-		t.stats.FinalCount++
-	} else {
-		t.stats.FailedCount++
-	}
 	e.submission.err = err
 	close(e.submission.done)
+	if err == nil {
+		e.lane.finalSequence = max(e.lane.finalSequence, e.transaction.Sequence+1)
+		e.lane.freedSequences = slices.DeleteFunc(e.lane.freedSequences, func(freed uint64) bool { return freed < e.lane.finalSequence })
+	}
+	switch {
+	case e.isFiller:
+		return
+	case err == nil:
+		t.stats.FinalCount++
+	default:
+		t.stats.FailedCount++
+	}
 	t.onResolved()
 }

@@ -32,7 +32,7 @@ func (t *Trader) isAccountUnused(ctx context.Context) (bool, error) {
 	if t.isDelegated() {
 		return false, nil
 	}
-	controls, err := t.Client().GetControls(ctx, t.keyAddress)
+	controls, err := t.getRetryingClient().GetControls(ctx, t.keyAddress)
 	return err == nil && controls.IsUnused, err
 }
 
@@ -155,7 +155,7 @@ func (t *Trader) executeDelegable(ctx context.Context, operation protocol.Operat
 
 // getControlsHeight returns the current height, or an error if the rules in force lack this file's operations.
 func (t *Trader) getControlsHeight(ctx context.Context) (uint64, error) {
-	network, err := t.client.GetNetwork(ctx)
+	network, err := t.getRetryingClient().GetNetwork(ctx)
 	if err != nil {
 		return 0, err
 	}

@@ -3,7 +3,9 @@ package client
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -18,7 +20,7 @@ type TraderOptions struct {
 	Account ledger.Address
 	// AllowStalledDeposits skips the check that returns ErrSettlementStalled.
 	AllowStalledDeposits bool
-	// OnProgress, if set, is called on the waiting goroutine after each poll.
+	// OnProgress, if set, is called on the waiting goroutine when the state of a transaction changes.
 	OnProgress func(Progress)
 }
 
@@ -29,7 +31,7 @@ type TraderOptions struct {
 //
 //   - *RejectedError: the exchange rejected an operation. The outcome is returned too.
 //   - *UnconfirmedError: the transaction may still execute.
-//   - any other error, such as *RefusedError: nothing was executed.
+//   - any other error, such as *RefusedError or ErrOverloaded: nothing was executed.
 type Trader struct {
 	client *Client
 	sender *Sender
@@ -42,6 +44,10 @@ type Trader struct {
 	mutex sync.Mutex
 	// observedHeight is the newest block that an outcome has reflected.
 	observedHeight uint64
+	// preflightsByMarket holds the last preflight of each market symbol.
+	preflightsByMarket map[string]preflight
+	// liveTime is when a preflight last found the exchange running.
+	liveTime time.Time
 }
 
 // NewTrader connects key to the exchange. ctx bounds only the connection; call Close to stop.
@@ -66,14 +72,21 @@ func (t *Trader) Address() ledger.Address { return cmp.Or(t.options.Account, t.k
 // Network returns the network as it was when the Trader connected. The caller must not modify it.
 func (t *Trader) Network() *api.Network { return t.network }
 
-// Ledger returns the base ledger as the Trader's nodes relay it.
-func (t *Trader) Ledger() Ledger { return t.sender.ledger }
+// Ledger returns the base ledger through the Trader's nodes. Its reads reflect every outcome returned so far.
+func (t *Trader) Ledger() Ledger { return t.getRetryingClient().NewRelay(t.network) }
 
 // Client returns a client whose reads reflect every outcome that the Trader has returned so far.
 func (t *Trader) Client() *Client {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.client.WithMinHeight(t.observedHeight)
+}
+
+// getRetryingClient is Client for the reads of the Trader's own calls, which wait while no node can answer.
+func (t *Trader) getRetryingClient() *Client {
+	view := t.Client()
+	view.retryBudget = traderRetryBudget
+	return view
 }
 
 func (t *Trader) observeHeight(height uint64) {
@@ -84,11 +97,16 @@ func (t *Trader) observeHeight(height uint64) {
 
 // Execute sends operations in one transaction, without checking them first, and waits for the outcome.
 func (t *Trader) Execute(ctx context.Context, operations ...protocol.Operation) (*api.TransactionLookup, error) {
+	isOnlyOrders := !slices.ContainsFunc(operations, func(operation protocol.Operation) bool {
+		_, isOrder := operation.(protocol.PlaceOrder)
+		_, isReplacement := operation.(protocol.ReplaceOrder)
+		return !isOrder && !isReplacement
+	})
 	operations, err := t.delegateOperations(operations)
 	if err != nil {
 		return nil, err
 	}
-	return t.executeOnExchange(ctx, NewDataRequest(t.key, operations...))
+	return t.executeOnExchange(ctx, NewDataRequest(t.key, operations...), isOnlyOrders)
 }
 
 // ExecuteRequest is Execute for ledger operations on any lane. At least one must concern the exchange.
@@ -98,12 +116,12 @@ func (t *Trader) ExecuteRequest(
 	if t.isDelegated() {
 		return nil, ErrTradeOnlyKey
 	}
-	return t.executeOnExchange(ctx, Request{Key: t.key, Lane: lane, Operations: operations})
+	return t.executeOnExchange(ctx, Request{Key: t.key, Lane: lane, Operations: operations}, false)
 }
 
-func (t *Trader) executeOnExchange(ctx context.Context, request Request) (*api.TransactionLookup, error) {
+func (t *Trader) executeOnExchange(ctx context.Context, request Request, canShed bool) (*api.TransactionLookup, error) {
 	if err := t.checkExchange(ctx, request.Operations); err != nil {
 		return nil, err
 	}
-	return t.sendAndWait(ctx, request, (*Client).lookupOnExchange)
+	return t.sendAndWait(ctx, request, canShed)
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -96,38 +95,36 @@ func (t *Trader) Transfer(ctx context.Context, funds Funds, recipient ledger.Add
 func (t *Trader) transferCoins(
 	ctx context.Context, coin protocol.AssetID, transfer ledger.Transfer,
 ) (*api.TransactionLookup, error) {
-	account, err := t.Ledger().GetAccount(ctx, t.Address())
+	isDeposit := transfer.To == t.network.CustodyAddress
+	current, err := t.readPreflight(ctx, preflightRequest{needsLedgerAccount: true, isDeposit: isDeposit})
 	if err != nil {
 		return nil, err
 	}
 	asset := t.network.Catalog.Assets[coin]
-	if balance := account.Balances[asset.Symbol]; balance < transfer.Amount {
-		return nil, &InsufficientFundsError{Asset: asset, Required: transfer.Amount, Available: balance, IsOnLedger: true}
+	balance, err := protocol.ParseAmount(current.LedgerAccount.Balances[asset.Symbol], asset.Decimals)
+	switch {
+	case err != nil:
+		err = fmt.Errorf("node returned an invalid ledger balance of %s: %w", asset.Symbol, err)
+	case balance < transfer.Amount:
+		err = &InsufficientFundsError{Asset: asset, Required: transfer.Amount, Available: balance, IsOnLedger: true}
+	case isDeposit:
+		err = t.checkStatus(current.getStatus(), true)
+	}
+	if err != nil {
+		return nil, err
 	}
 	transfer.Coin = asset.Symbol
-	if transfer.To != t.network.CustodyAddress {
-		return t.sendAndWait(ctx, NewTransferRequest(t.key, transfer), (*Client).lookupOnLedger)
-	}
-	return t.ExecuteRequest(ctx, protocol.LaneTransfer, ledger.Operation{Transfer: &transfer})
+	return t.sendAndWait(ctx, NewTransferRequest(t.key, transfer), false)
 }
 
 // CheckAvailable returns an *InsufficientFundsError unless the available balance on the exchange is at
 // least required base units.
 func (t *Trader) CheckAvailable(ctx context.Context, assetID protocol.AssetID, required uint64) error {
-	balances, err := t.Client().GetBalances(ctx, t.Address())
+	current, err := t.readPreflight(ctx, preflightRequest{})
 	if err != nil {
 		return err
 	}
-	asset := t.network.Catalog.Assets[assetID]
-	index := slices.IndexFunc(balances.Balances, func(balance api.Balance) bool { return balance.Asset == asset.Symbol })
-	if index < 0 {
-		return fmt.Errorf("node returned no balance of %s", asset.Symbol)
-	}
-	available, err := protocol.ParseAmount(balances.Balances[index].Available, asset.Decimals)
-	if err == nil && available < required {
-		return &InsufficientFundsError{Asset: asset, Required: required, Available: available}
-	}
-	return err
+	return current.checkAvailable(t.network.Catalog.Assets[assetID], required)
 }
 
 // parseFunds begins every request that moves funds, which a trade-only key cannot send.

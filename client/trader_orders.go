@@ -49,17 +49,12 @@ type OrderChange struct {
 // PlaceOrder checks order against the market's rules, its prices and the balance, and places it.
 func (t *Trader) PlaceOrder(ctx context.Context, order Order) (*api.TransactionLookup, error) {
 	order.ID = cmp.Or(order.ID, generatedOrderIDMin+rand.Uint64N(9*generatedOrderIDMin))
-	operation, rules, err := t.buildOrder(ctx, order, false)
+	operation, err := t.buildOrder(ctx, order, newOrder)
+	if _, isShort := errors.AsType[*InsufficientFundsError](err); isShort {
+		err = t.explainUnusedAccount(ctx, err)
+	}
 	if err != nil {
 		return nil, err
-	}
-	market := t.network.Catalog.Markets[operation.Market]
-	asset, required := market.Token, operation.Quantity
-	if operation.Side == protocol.Buy {
-		asset, required = market.Coin, max(t.computeValue(operation), rules.OrderValueMin)
-	}
-	if err := t.CheckAvailable(ctx, asset, required); err != nil {
-		return nil, t.explainUnusedAccount(ctx, err)
 	}
 	return t.Execute(ctx, operation)
 }
@@ -76,11 +71,15 @@ func (t *Trader) ReplaceOrder(ctx context.Context, id uint64, change OrderChange
 	if err := errors.Join(sideErr, timeInForceErr); err != nil {
 		return nil, err
 	}
-	operation, _, err := t.buildOrder(ctx, Order{
+	purpose := replacementOrder
+	if change.Quantity == "" {
+		purpose = remainderOrder
+	}
+	operation, err := t.buildOrder(ctx, Order{
 		ID: id, Market: current.Market, Side: side, TimeInForce: timeInForce, ExpiryHeight: current.ExpiryHeight,
 		Price: cmp.Or(change.Price, current.Price), Quantity: cmp.Or(change.Quantity, current.Remaining),
 		AllowFarPrice: change.AllowFarPrice || change.Price == "",
-	}, change.Quantity == "")
+	}, purpose)
 	if err != nil {
 		return nil, err
 	}
@@ -145,7 +144,7 @@ func (t *Trader) ListTakerFills(ctx context.Context, outcome *api.TransactionLoo
 }
 
 func (t *Trader) getOpenOrder(ctx context.Context, id uint64) (*api.Order, error) {
-	lookup, err := t.Client().LookupOrder(ctx, t.Address(), id)
+	lookup, err := t.getRetryingClient().LookupOrder(ctx, t.Address(), id)
 	if err != nil {
 		return nil, err
 	}

@@ -45,7 +45,7 @@ func startCall(
 	}()
 	waittest.WaitUntil(t, "the transaction is pending", func() bool {
 		progress := pending.progress.Load()
-		return pending.isDone.Load() || (progress != nil && progress.Err == nil)
+		return pending.isDone.Load() || (progress != nil && progress.Stage == api.StageMempool)
 	})
 	return pending
 }

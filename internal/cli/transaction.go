@@ -119,7 +119,7 @@ func allowTradeKeys(command *cobra.Command) *cobra.Command {
 	return command
 }
 
-// connectTrader holds keyLock until the first submission, so that commands that run at the same time
+// connectTrader holds keyLock until the ledger has the first transaction, so that commands that run at the same time
 // with one key take different sequence numbers.
 func (f *keyFlag) connectTrader(
 	ctx context.Context, nodes *client.Client, keyLock *flock.Flock, options client.TraderOptions,
@@ -131,9 +131,12 @@ func (f *keyFlag) connectTrader(
 	if _, err := keyLock.TryLockContext(ctx, keyLockRetryInterval); err != nil {
 		return nil, fmt.Errorf("lock key file %s: %w", f.path, err)
 	}
+	options.IsKeyShared = true
 	printProgress := options.OnProgress
 	options.OnProgress = func(progress client.Progress) {
-		_ = keyLock.Unlock() // The end of the command releases it in any case.
+		if progress.Err == nil && progress.Stage != api.StageQueued {
+			_ = keyLock.Unlock() // The end of the command releases it in any case.
+		}
 		printProgress(progress)
 	}
 	return nodes.NewTrader(ctx, key, options)
@@ -205,10 +208,10 @@ func newProgressPrinter(command *cobra.Command) func(client.Progress) {
 
 func describeStage(progress client.Progress) string {
 	switch outcome := progress.Outcome; {
-	case errors.Is(progress.Err, client.ErrUnavailable):
-		return fmt.Sprintf("%v; retrying", progress.Err)
 	case progress.Err != nil:
-		return "the ledger does not have the transaction; resubmitting"
+		return fmt.Sprintf("%v; retrying", progress.Err)
+	case progress.Stage == api.StageQueued:
+		return "queued at the node; the ledger does not have it yet"
 	case outcome.Inclusion == nil:
 		return ""
 	case len(outcome.Operations) == 0 || outcome.Operations[0].Payout == nil:

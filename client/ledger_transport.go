@@ -5,12 +5,18 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
-	"github.com/kaldera-market/kaldera/protocol"
 )
 
 const submitBatchSizeMax = 4096
+
+// ledgerTransport delivers a Sender's transactions to the ledger itself, and follows its blocks.
+type ledgerTransport struct {
+	*Sender
+	wake wait.Signal
+}
 
 // refusal is a refusal that fails its entry once the ledger confirms that it lacks the transaction.
 type refusal struct {
@@ -19,7 +25,7 @@ type refusal struct {
 	isConfirmed bool
 }
 
-func (s *Sender) resubmitUntilStopped(ctx context.Context) {
+func (s *ledgerTransport) resubmitUntilStopped(ctx context.Context) {
 	ticker := time.NewTicker(s.options.PollInterval)
 	defer ticker.Stop()
 	for {
@@ -35,15 +41,11 @@ func (s *Sender) resubmitUntilStopped(ctx context.Context) {
 	}
 }
 
-func (s *Sender) wakeResubmitter() {
-	select {
-	case s.wake <- struct{}{}:
-	default:
-	}
-}
+// requestFinality has nothing to do, because every block is observed.
+func (*ledgerTransport) requestFinality() {}
 
 // submitEntries completes the attempt that the tracker began for each of entries.
-func (s *Sender) submitEntries(ctx context.Context, entries []*entry) {
+func (s *ledgerTransport) submitEntries(ctx context.Context, entries []*entry) {
 	transactions := make([]*ledger.SignedTransaction, len(entries))
 	for index, e := range entries {
 		transactions[index] = e.signed
@@ -91,7 +93,7 @@ func (s *Sender) submitTransactions(ctx context.Context, transactions []*ledger.
 // failRefused fails the refused entries that the ledger does not have, and returns one failed entry
 // of each lane in which later entries wait. The ledger also refuses a transaction that it has
 // already included, so only the status tells a failure from a success.
-func (s *Sender) failRefused(ctx context.Context, refusals []*refusal) (blocking []*entry) {
+func (s *ledgerTransport) failRefused(ctx context.Context, refusals []*refusal) (blocking []*entry) {
 	// After an error the unconfirmed entries stay due, and are refused and checked again.
 	_ = requestEach(ctx, refusals, func(ctx context.Context, r *refusal) error {
 		status, err := s.ledger.GetTransactionStatus(ctx, r.entry.submission.id)
@@ -105,7 +107,7 @@ func (s *Sender) failRefused(ctx context.Context, refusals []*refusal) (blocking
 			if !r.isConfirmed {
 				continue
 			}
-			t.fail(r.entry, r.result)
+			t.fail(r.entry, &RefusedError{Code: r.result.Code, Message: r.result.Message})
 			if lane := r.entry.lane; lane.nextSequence > r.entry.transaction.Sequence && !isBlocked[lane] {
 				isBlocked[lane] = true
 				blocking = append(blocking, r.entry)
@@ -113,27 +115,4 @@ func (s *Sender) failRefused(ctx context.Context, refusals []*refusal) (blocking
 		}
 	})
 	return blocking
-}
-
-// fillGaps unblocks the lane of each of entries. A sequence number that a refused transaction left
-// unused, or that a fork took from a process that has exited, blocks every later one. Signing those
-// again under lower numbers could execute them twice, so the gap gets a transaction with no effect.
-func (s *Sender) fillGaps(ctx context.Context, entries []*entry) {
-	// Fillers are not tracked: if one is lost, the next entry stalls and its lane is checked again.
-	_ = requestEach(ctx, entries, func(ctx context.Context, e *entry) error {
-		state, err := s.ledger.GetAccount(ctx, e.transaction.Sender)
-		if err != nil {
-			return err
-		}
-		var gaps []uint64
-		s.updateTracker(func(*tracker) { gaps = e.lane.listGaps(state.PendingSequences[e.transaction.Lane]) })
-		fillers := make([]*ledger.SignedTransaction, len(gaps))
-		for index, sequence := range gaps {
-			filler := e.transaction
-			filler.Sequence, filler.Operations = sequence, protocol.WrapOperations(protocol.NoOp{})
-			fillers[index] = ledger.SignTransaction(s.chainID, filler, e.key)
-		}
-		s.submitTransactions(ctx, fillers)
-		return nil
-	})
 }

@@ -11,17 +11,21 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// relay reaches the base ledger through the nodes of a Client. The API does not carry the ledger's
+// ledgerProxy reaches the base ledger through the nodes of a Client. The API does not carry the ledger's
 // producer key, coins, head hash or authorities, so those fields stay empty.
-type relay struct {
+type ledgerProxy struct {
 	client  *Client
 	network *api.Network
+	// isFresh reads accounts from the ledger instead of the node's own view.
+	isFresh bool
 }
 
-// NewRelay returns the base ledger of network, the result of GetNetwork, as c's nodes relay it.
-func (c *Client) NewRelay(network *api.Network) Ledger { return relay{client: c, network: network} }
+// NewRelay returns the base ledger of network, the result of GetNetwork, through the ledger proxy of c's nodes.
+func (c *Client) NewRelay(network *api.Network) Ledger {
+	return ledgerProxy{client: c, network: network}
+}
 
-func (r relay) GetInfo(ctx context.Context) (ledger.Info, error) {
+func (r ledgerProxy) GetInfo(ctx context.Context) (ledger.Info, error) {
 	status, err := r.client.GetStatus(ctx)
 	if err != nil {
 		return ledger.Info{}, err
@@ -30,8 +34,8 @@ func (r relay) GetInfo(ctx context.Context) (ledger.Info, error) {
 	return ledger.Info{ChainID: r.network.ChainID, BlockIntervalMs: r.network.BlockIntervalMs, Head: head}, nil
 }
 
-func (r relay) GetAccount(ctx context.Context, address ledger.Address) (ledger.Account, error) {
-	account, err := r.client.GetLedgerAccount(ctx, address)
+func (r ledgerProxy) GetAccount(ctx context.Context, address ledger.Address) (ledger.Account, error) {
+	account, err := r.client.readLedgerAccount(ctx, address, r.isFresh)
 	if err != nil {
 		return ledger.Account{}, err
 	}
@@ -50,7 +54,7 @@ func (r relay) GetAccount(ctx context.Context, address ledger.Address) (ledger.A
 	}, nil
 }
 
-func (r relay) GetTransactionStatus(ctx context.Context, id ledger.Hash) (ledgerapi.TransactionStatus, error) {
+func (r ledgerProxy) GetTransactionStatus(ctx context.Context, id ledger.Hash) (ledgerapi.TransactionStatus, error) {
 	transaction, err := r.client.GetLedgerTransaction(ctx, id)
 	if err != nil {
 		return ledgerapi.TransactionStatus{}, err
@@ -67,13 +71,13 @@ func (r relay) GetTransactionStatus(ctx context.Context, id ledger.Hash) (ledger
 	return status, nil
 }
 
-func (r relay) SubmitTransactions(
+func (r ledgerProxy) SubmitTransactions(
 	ctx context.Context, transactions ...*ledger.SignedTransaction,
 ) ([]ledger.SubmitResult, error) {
 	return r.submitInBatches(ctx, transactions, api.SubmitTransactionsMax)
 }
 
-func (r relay) submitInBatches(
+func (r ledgerProxy) submitInBatches(
 	ctx context.Context, transactions []*ledger.SignedTransaction, batchSize int,
 ) ([]ledger.SubmitResult, error) {
 	var results []ledger.SubmitResult
@@ -88,7 +92,7 @@ func (r relay) submitInBatches(
 }
 
 // submitBatch halves a batch that exceeds the node's request size, which holds any one valid transaction.
-func (r relay) submitBatch(ctx context.Context, batch []*ledger.SignedTransaction) ([]ledger.SubmitResult, error) {
+func (r ledgerProxy) submitBatch(ctx context.Context, batch []*ledger.SignedTransaction) ([]ledger.SubmitResult, error) {
 	var request api.SubmitRequest
 	for _, transaction := range batch {
 		request.Transactions = append(request.Transactions, transaction.Encode())

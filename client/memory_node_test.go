@@ -1,0 +1,224 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"path"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+const (
+	testBlockIntervalMs = 1200
+	testHeartbeatMs     = 2000
+	testRetryAfterMs    = 2000
+)
+
+// nodeBehavior is how a memoryNode treats a submission.
+type nodeBehavior int32
+
+const (
+	honest nodeBehavior = iota
+	refusesConnections
+	overloaded
+	syncing
+	// The following behaviors forward the transactions first.
+	diesAfterForwarding
+	silentAfterForwarding
+	claimsRefusal
+	// The following behaviors forward nothing.
+	silent
+	stale
+	claimsMempool
+	claimsFinality
+	reportsFrozenHeight
+)
+
+// memoryNode serves the submission API from a memoryLedger. It resubmits only while a request is open.
+type memoryNode struct {
+	behavior                      atomic.Int32
+	requestCount, submissionCount atomic.Int64
+}
+
+// memoryNodes is an http.RoundTripper whose host names are indexes of nodes.
+type memoryNodes struct {
+	base  *memoryLedger
+	nodes []memoryNode
+}
+
+func newMemoryNodes(base *memoryLedger, behaviors ...nodeBehavior) *memoryNodes {
+	network := &memoryNodes{base: base, nodes: make([]memoryNode, len(behaviors))}
+	network.setBehaviors(behaviors...)
+	return network
+}
+
+func (m *memoryNodes) setBehaviors(behaviors ...nodeBehavior) {
+	for index, behavior := range behaviors {
+		m.nodes[index].behavior.Store(int32(behavior))
+	}
+}
+
+func (m *memoryNodes) newClient() *Client {
+	var urls []string
+	for index := range m.nodes {
+		urls = append(urls, fmt.Sprint("http://", index))
+	}
+	return require.Value(New(urls...)).WithHTTPClient(&http.Client{Transport: m})
+}
+
+func newTestNetwork() *api.Network {
+	return &api.Network{ChainID: testChainID, BlockIntervalMs: testBlockIntervalMs, Catalog: protocol.NewDefaultCatalog()}
+}
+
+func newJSONResponse(statusCode int, body any) (*http.Response, error) {
+	return &http.Response{StatusCode: statusCode, Body: io.NopCloser(bytes.NewReader(require.Value(json.Marshal(body))))}, nil
+}
+
+func (m *memoryNodes) RoundTrip(request *http.Request) (*http.Response, error) {
+	node := &m.nodes[require.Value(strconv.Atoi(request.URL.Host))]
+	node.requestCount.Add(1)
+	behavior := nodeBehavior(node.behavior.Load())
+	switch {
+	case behavior == refusesConnections:
+		return nil, &net.OpError{Op: "dial", Err: errConnection}
+	case behavior == syncing:
+		return newJSONResponse(http.StatusServiceUnavailable, api.Error{Code: api.CodeSyncing})
+	case request.Method == http.MethodGet:
+		return newJSONResponse(http.StatusOK, m.readResource(request))
+	}
+	var body api.SubmissionRequest
+	require.NoError(m.base.t, json.NewDecoder(request.Body).Decode(&body))
+	var transactions []*ledger.SignedTransaction
+	for _, encoded := range body.Transactions {
+		transactions = append(transactions, require.Value(ledger.DecodeSignedTransaction(encoded)))
+	}
+	if request.URL.Path != api.SubmissionsPath {
+		results, _ := m.base.SubmitTransactions(request.Context(), transactions...)
+		return newJSONResponse(http.StatusOK, api.SubmitResponse{Results: results})
+	}
+	node.submissionCount.Add(1)
+	last, _ := protocol.DecodeOperation(transactions[len(transactions)-1].Transaction.Operations[0].Data)
+	_, isCancel := last.(protocol.CancelOrder)
+	if behavior == overloaded && !isCancel && last != (protocol.NoOp{}) {
+		return newJSONResponse(http.StatusServiceUnavailable, api.Error{Code: api.CodeOverloaded, RetryAfterMs: testRetryAfterMs})
+	}
+	if behavior >= diesAfterForwarding && behavior <= claimsRefusal {
+		_, _ = m.base.SubmitTransactions(request.Context(), transactions...)
+	}
+	if behavior == diesAfterForwarding {
+		return nil, errConnection
+	}
+	reader, writer := io.Pipe()
+	context.AfterFunc(request.Context(), func() { writer.CloseWithError(request.Context().Err()) })
+	if behavior != silent && behavior != silentAfterForwarding {
+		go func() {
+			writer.CloseWithError(m.writeUpdates(request.Context(), writer, behavior, transactions, body.Until))
+		}()
+	}
+	return &http.Response{StatusCode: http.StatusOK, Body: reader}, nil
+}
+
+func (m *memoryNodes) readResource(request *http.Request) any {
+	readAccount := func(addressPath string) *api.LedgerAccount {
+		account, _ := m.base.GetAccount(request.Context(), require.Value(ledger.ParseAddress(path.Base(addressPath))))
+		return &api.LedgerAccount{Sequences: account.Sequences, PendingSequences: account.PendingSequences}
+	}
+	switch path.Base(request.URL.Path) {
+	case "network":
+		return newTestNetwork()
+	case "status":
+		return api.Status{State: api.StateLive}
+	case "preflight":
+		market := api.Market{TickSize: "0.001", LotSize: "0.001", OrderValueMin: "1", ReferencePrice: "4"}
+		return api.Preflight{
+			AsOf:  api.AsOf{Height: require.Value(m.base.GetInfo(request.Context())).Head.Height},
+			State: api.StateLive, Available: map[string]string{"KAL": "1000"}, Market: &api.MarketQuote{Market: market},
+			LedgerAccount: readAccount(path.Dir(request.URL.Path)),
+		}
+	default:
+		return readAccount(request.URL.Path)
+	}
+}
+
+func (m *memoryNodes) writeUpdates(
+	ctx context.Context, output io.Writer, behavior nodeBehavior, transactions []*ledger.SignedTransaction, until api.Stage,
+) error {
+	for {
+		m.base.mutex.Lock()
+		changed, height := m.base.changed, m.base.simulator.Head().Height
+		m.base.mutex.Unlock()
+		if behavior == reportsFrozenHeight {
+			height = 0
+		}
+		update := api.SubmissionUpdate{AsOf: api.AsOf{Height: height, FinalHeight: ledger.ComputeFinalHeight(height), Stale: behavior == stale}}
+		var waiting []*ledger.SignedTransaction
+		for _, signed := range transactions {
+			progress, err := m.getProgress(ctx, behavior, signed)
+			if err != nil {
+				return err
+			}
+			progress.Done = progress.Stage == api.StageRefused || progress.Stage == api.StageFinal || progress.Stage == until ||
+				(progress.Stage == api.StageIncluded && until != api.StageFinal)
+			if !progress.Done {
+				waiting, update.NextUpdateMs = append(waiting, signed), testHeartbeatMs
+			}
+			update.Transactions = append(update.Transactions, progress)
+		}
+		if err := json.NewEncoder(output).Encode(update); err != nil || len(waiting) == 0 {
+			return err
+		}
+		transactions = waiting
+		select {
+		case <-changed:
+		case <-time.After(testHeartbeatMs * time.Millisecond):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (m *memoryNodes) getProgress(
+	ctx context.Context, behavior nodeBehavior, signed *ledger.SignedTransaction,
+) (api.TransactionProgress, error) {
+	progress := api.TransactionProgress{ID: signed.ComputeID(), Stage: api.StageMempool}
+	status, _ := m.base.GetTransactionStatus(ctx, progress.ID)
+	result := ledger.SubmitResult{Code: ledger.SubmitAccepted}
+	switch {
+	case behavior == claimsRefusal:
+		status, result.Code = ledgerapi.TransactionStatus{}, ledger.SubmitInsufficientFunds
+	case behavior == claimsFinality:
+		status.State, status.Height = ledgerapi.StateFinal, 1
+	case behavior >= silent:
+		return progress, nil
+	case status.State == ledgerapi.StateUnknown:
+		results, err := m.base.SubmitTransactions(ctx, signed)
+		if err != nil {
+			return progress, err
+		}
+		result = results[0]
+		status, _ = m.base.GetTransactionStatus(ctx, progress.ID)
+	}
+	if status.Height > 0 {
+		progress.Stage = api.Stage(status.State)
+		progress.Outcome = &api.TransactionLookup{
+			ID: progress.ID, Operations: []api.OperationOutcome{{Status: api.OperationApplied}},
+			Inclusion: &api.Inclusion{Height: status.Height, Final: status.State == ledgerapi.StateFinal},
+		}
+		progress.Outcome.Height = status.Height
+	} else if !result.IsPending() {
+		progress.Stage, progress.Refusal = api.StageRefused, &api.Refusal{Code: result.Code}
+	}
+	return progress, nil
+}

@@ -1,0 +1,328 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/util/backoff"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+const (
+	// networkDelayMax is added to the time within which a node has announced its next line.
+	networkDelayMax = time.Second
+	// shedDelayMax is how long an order may wait for an overloaded node before it fails with ErrOverloaded.
+	shedDelayMax = 500 * time.Millisecond
+	// A node may be withholding a transaction that inclusionStallBlocks omit. It may be misreporting one that is still not
+	// paid or final after paymentStallBlocks. Both limits double each time, because a long queue looks the same.
+	inclusionStallBlocks = 3
+	paymentStallBlocks   = 32
+	stallDoublingsMax    = 6
+)
+
+// batch delivers transactions that fit in one request, until each has reached a stage or has failed. It is the only
+// layer that retries a submission. One goroutine owns its fields, and takes the Sender's mutex to access an entry.
+//
+// Normally it has one request open. While that node is silent or stale it opens one on the next node too, and keeps
+// whichever then reports a current block.
+type batch struct {
+	*nodeTransport
+	// entries holds the transactions that are not done.
+	entries []*entry
+	until   api.Stage
+	// attempted is closed after the first answer or failure.
+	attempted chan struct{}
+
+	nodes     []batchNode
+	nextIndex int
+	events    chan attemptEvent
+	startTime time.Time
+	// claims holds the results that await a second node's confirmation.
+	claims map[*entry]claim
+	// stallCount counts the nodes that the batch left for a lack of progress.
+	stallCount int
+}
+
+// batchNode is what a batch knows of one node.
+type batchNode struct {
+	// attempt is the open request, or nil.
+	attempt *attempt
+	// err ended the last request. It is nil if the batch itself ended it.
+	err        error
+	retryTime  time.Time
+	retryDelay time.Duration
+}
+
+// attempt is one request.
+type attempt struct {
+	nodeIndex int
+	cancel    context.CancelFunc
+	// deadline is when the node counts as silent.
+	deadline          time.Time
+	isSilent, isStale bool
+	// startHeight and height are the node's head in the first and the last line. heightTime is when height last rose.
+	startHeight, height uint64
+	heightTime          time.Time
+}
+
+// attemptEvent is one line of a response, or the error that ended it.
+type attemptEvent struct {
+	*attempt
+	update *api.SubmissionUpdate
+	err    error
+}
+
+func newBatch(transport *nodeTransport, entries []*entry, until api.Stage) *batch {
+	pool := transport.client.nodes
+	b := &batch{
+		nodeTransport: transport, entries: entries, until: until, attempted: make(chan struct{}),
+		nodes: make([]batchNode, len(pool.urls)), nextIndex: int(pool.currentIndex.Load()),
+		events: make(chan attemptEvent), startTime: time.Now(),
+	}
+	if !slices.ContainsFunc(entries, func(e *entry) bool { return !e.canShed }) {
+		for index := range b.nodes {
+			if known := pool.getOverload(index); known != nil {
+				b.nodes[index].err, b.nodes[index].retryTime = known.err, known.endTime
+			}
+		}
+	}
+	return b
+}
+
+func (b *batch) deliver(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	markAttempted := sync.OnceFunc(func() { close(b.attempted) })
+	defer markAttempted()
+	timer := time.NewTimer(nodeRequestTimeout)
+	defer timer.Stop()
+	for len(b.entries) > 0 {
+		b.updateTracker(func(*tracker) { timer.Reset(time.Until(b.maintainAttempts(ctx))) })
+		if len(b.entries) == 0 {
+			return
+		}
+		select {
+		case event := <-b.events:
+			b.updateTracker(func(*tracker) { b.handleEvent(event) })
+		case <-timer.C:
+		case <-ctx.Done():
+			return
+		}
+		markAttempted()
+	}
+}
+
+// maintainAttempts ensures that a request to a responsive node is open or scheduled. It returns when to call it again.
+func (b *batch) maintainAttempts(ctx context.Context) time.Time {
+	now := time.Now()
+	b.detectSilence(now)
+	isServed := slices.ContainsFunc(b.nodes, func(node batchNode) bool {
+		return node.attempt != nil && !node.attempt.isSilent && !node.attempt.isStale
+	})
+	if !isServed {
+		b.acceptUnconfirmableRefusals()
+		b.shedOrders()
+		isServed = len(b.entries) == 0 || b.openNextAttempt(ctx, now)
+	}
+	wakeTimes := make([]time.Time, 0, len(b.nodes)+1)
+	for _, node := range b.nodes {
+		if node.attempt != nil {
+			wakeTimes = append(wakeTimes, node.attempt.deadline)
+		} else if !isServed {
+			wakeTimes = append(wakeTimes, node.retryTime)
+		}
+	}
+	return slices.MinFunc(append(wakeTimes, now.Add(time.Hour)), time.Time.Compare)
+}
+
+// detectSilence keeps a late request open for nodeRequestTimeout more, in case the network is merely slow.
+func (b *batch) detectSilence(now time.Time) {
+	for _, node := range b.nodes {
+		switch open := node.attempt; {
+		case open == nil || open.deadline.After(now):
+		case open.isSilent:
+			b.recordFailure(open, errSilent)
+		default:
+			open.isSilent, open.deadline = true, now.Add(nodeRequestTimeout)
+			b.markHeld()
+		}
+	}
+}
+
+func (b *batch) openNextAttempt(ctx context.Context, now time.Time) (isOpened bool) {
+	for offset := range b.nodes {
+		index := (b.nextIndex + offset) % len(b.nodes)
+		if node := &b.nodes[index]; node.attempt == nil && !node.retryTime.After(now) {
+			node.attempt, b.nextIndex = b.openAttempt(ctx, index), index+1
+			return true
+		}
+	}
+	return false
+}
+
+func (b *batch) openAttempt(ctx context.Context, nodeIndex int) *attempt {
+	ctx, cancel := context.WithCancel(ctx)
+	opened := &attempt{nodeIndex: nodeIndex, cancel: cancel, deadline: computeDeadline(api.FirstUpdateMsMax)}
+	request := api.SubmissionRequest{Transactions: b.listTransactions(), Until: b.until}
+	sendEvent := func(event attemptEvent) error {
+		select {
+		case b.events <- event:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	b.workers.Go(func() {
+		err := b.client.streamUpdates(ctx, int64(nodeIndex), call{method: http.MethodPost, target: api.SubmissionsPath, body: request},
+			func(update *api.SubmissionUpdate) error {
+				return sendEvent(attemptEvent{attempt: opened, update: update})
+			})
+		_ = sendEvent(attemptEvent{attempt: opened, err: cmp.Or(err, io.ErrUnexpectedEOF)}) // It fails once the batch has left the node.
+	})
+	return opened
+}
+
+func computeDeadline(nextUpdateMs uint64) time.Time {
+	return time.Now().Add(time.Duration(min(nextUpdateMs, nextUpdateMsMax))*time.Millisecond + networkDelayMax)
+}
+
+// listTransactions returns the entries after those of their predecessors that they may be waiting for: the ones that a
+// node refused for load, which then get the priority of this request, and after a stall the ones that no batch delivers.
+func (b *batch) listTransactions() (transactions [][]byte) {
+	remainingCount, remainingBytes := api.SubmitTransactionsMax-len(b.entries), batchBytesMax
+	for _, e := range b.entries {
+		remainingBytes -= len(e.encoded)
+	}
+	for _, first := range b.listFirstOfEachLane() {
+		for _, e := range first.lane.entries {
+			if e.transaction.Sequence >= first.transaction.Sequence || len(transactions) == remainingCount {
+				break
+			}
+			isDeferred := e.isDeferred && (e.mayBeHeld || !e.canShed)
+			isLost := !e.isSubmitting && b.stallCount > 0 && e.transaction.Sequence >= first.lane.pendingSequence
+			if (isDeferred || isLost) && len(e.encoded) <= remainingBytes {
+				transactions, remainingBytes = append(transactions, e.encoded), remainingBytes-len(e.encoded)
+			}
+		}
+	}
+	for _, e := range b.entries {
+		transactions = append(transactions, e.encoded)
+	}
+	return transactions
+}
+
+func (b *batch) listFirstOfEachLane() (firstEntries []*entry) {
+	for _, e := range b.entries {
+		if !slices.ContainsFunc(firstEntries, func(first *entry) bool { return first.lane == e.lane }) {
+			firstEntries = append(firstEntries, e)
+		}
+	}
+	return firstEntries
+}
+
+// closeAttempt ends a request, and delays the next one to its node. err is nil unless the request failed.
+func (b *batch) closeAttempt(open *attempt, err error) {
+	open.cancel()
+	node := &b.nodes[open.nodeIndex]
+	node.retryDelay = backoff.ComputeNext(node.retryDelay, b.options.PollInterval, max(b.blockInterval/2, b.options.PollInterval))
+	node.attempt, node.err = nil, err
+	node.retryTime = time.Now().Add(cmp.Or(getRetryAfter(err), addJitter(node.retryDelay)))
+}
+
+// addJitter returns a random delay from half of delay to delay.
+func addJitter(delay time.Duration) time.Duration { return delay/2 + rand.N(delay/2+1) }
+
+func (b *batch) handleEvent(event attemptEvent) {
+	switch {
+	case b.nodes[event.nodeIndex].attempt != event.attempt:
+	case event.err == nil:
+		b.handleUpdate(event.attempt, event.update)
+	case isNodeFailure(event.err):
+		b.recordFailure(event.attempt, event.err)
+	case len(b.entries) == 1:
+		refusal := &api.Refusal{Code: ledger.SubmitMalformed, Message: event.err.Error()}
+		b.handleUpdate(event.attempt, &api.SubmissionUpdate{Transactions: []api.TransactionProgress{
+			{ID: b.entries[0].submission.id, Stage: api.StageRefused, Done: true, Refusal: refusal},
+		}})
+	case !b.isClosed:
+		// The node refused the request for one of its transactions, which must not fail the others.
+		for _, e := range b.entries {
+			b.startBatch([]*entry{e}, b.until)
+		}
+		b.entries = nil
+	}
+}
+
+func (b *batch) recordFailure(open *attempt, err error) {
+	b.closeAttempt(open, err)
+	b.client.nodes.recordFailure(int64(open.nodeIndex), err)
+	if !isWithoutEffect(err) {
+		b.markHeld()
+	}
+	if slices.ContainsFunc(b.nodes, func(node batchNode) bool { return node.err == nil }) {
+		return
+	}
+	err = fmt.Errorf("%w: %s: %v", ErrUnavailable, b.client.nodes.redactedURLs[open.nodeIndex], err) //nolint:errorlint // As in tryEachNode.
+	b.tracker.stats.SubmitError = err
+	for _, e := range b.entries {
+		e.isDeferred = e.includedHeight == 0
+		e.publishProgress(Progress{Err: err, Settlement: e.progress.Settlement})
+	}
+}
+
+// isWithoutEffect reports whether a request that failed with err certainly left no transaction with the node.
+func isWithoutEffect(err error) bool {
+	if answer, isAnswer := errors.AsType[*api.Error](err); isAnswer {
+		return answer.Status == http.StatusTooManyRequests || answer.Status == http.StatusServiceUnavailable
+	}
+	failure, isNetworkError := errors.AsType[*net.OpError](err)
+	return isNetworkError && failure.Op == "dial"
+}
+
+func (b *batch) markHeld() {
+	for _, e := range b.entries {
+		if !e.mayBeHeld {
+			e.mayBeHeld = true
+			b.fillFreedSequences(e)
+		}
+	}
+}
+
+// shedOrders fails the orders that no node holds, if every node has failed and the overloaded ones stay so for too long.
+func (b *batch) shedOrders() {
+	var overloadErr error
+	for _, node := range b.nodes {
+		if node.err == nil || node.attempt != nil || (isOverloaded(node.err) && node.retryTime.Sub(b.startTime) <= shedDelayMax) {
+			return
+		}
+		if isOverloaded(node.err) {
+			overloadErr = node.err
+		}
+	}
+	if overloadErr == nil {
+		return
+	}
+	for _, e := range slices.Backward(slices.Clone(b.entries)) {
+		if e.canShed && !e.mayBeHeld {
+			b.removeEntry(e)
+			b.failEntry(e, newOverloadError(overloadErr))
+			// What remains may have a higher priority than the request that the nodes refused.
+			clear(b.nodes)
+		}
+	}
+}
+
+func (b *batch) removeEntry(removed *entry) {
+	b.entries = slices.DeleteFunc(b.entries, func(e *entry) bool { return e == removed })
+	delete(b.claims, removed)
+}

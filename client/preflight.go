@@ -1,0 +1,133 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"slices"
+	"time"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// liveStatusBlocks is how long a Trader relies on a node's statement that the exchange runs, except for a deposit.
+// Any other request to a halted exchange moves no funds.
+const liveStatusBlocks = 20
+
+// preflight is an api.Preflight and the time of its request.
+type preflight struct {
+	*api.Preflight
+	requestTime time.Time
+}
+
+func (p preflight) getStatus() *api.Status {
+	return &api.Status{State: p.State, AsOf: p.AsOf, Detail: p.Detail, Halt: p.Halt, Settlement: p.Settlement}
+}
+
+// preflightRequest selects the optional parts of an api.Preflight.
+type preflightRequest struct {
+	// market is a symbol, or "".
+	market             string
+	needsLedgerAccount bool
+	// isDeposit makes the read wait while every node is stale, as during an election.
+	isDeposit bool
+}
+
+// readPreflight reads everything that the checks of one request need, from a live node if there is one. The same read
+// supplies the sequence numbers for the Trader's first request.
+func (t *Trader) readPreflight(ctx context.Context, request preflightRequest) (preflight, error) {
+	needsSequences := !t.isDelegated() && t.sender.acceptsNodeAccount(t.keyAddress)
+	nodes := t.getRetryingClient()
+	nodes.shedsLoad, nodes.refusesStale, nodes.needsRoute = request.market != "", request.isDeposit, true
+	query := setQuery(setQuery(url.Values{}, "market", request.market), "min_height", nodes.heightMin)
+	setQuery(query, "ledger_account", request.needsLedgerAccount || needsSequences)
+	result := preflight{requestTime: time.Now()}
+	var err error
+	result.Preflight, err = readPreferred(ctx, nodes, formatAccountPath(t.Address(), "preflight?"+query.Encode()),
+		func(response *api.Preflight) bool { return isSelectable(preflight{Preflight: response}.getStatus()) })
+	switch {
+	case err != nil:
+		return result, err
+	case (request.market != "" && result.Market == nil) || (query.Has("ledger_account") && result.LedgerAccount == nil):
+		return result, errors.New("node returned a preflight without the requested market or ledger account")
+	case needsSequences && !result.Stale:
+		account := result.LedgerAccount
+		t.sender.SetAccount(ledger.Account{
+			Address: t.keyAddress, AuthorityVersion: account.AuthorityVersion, PendingSequences: account.PendingSequences,
+		})
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.preflightsByMarket[request.market] = result
+	t.liveTime = time.Time{}
+	if result.State == api.StateLive {
+		t.liveTime = result.requestTime
+	}
+	return result, nil
+}
+
+// checkOrder calls check with a preflight of market. An order executes in a later block than any preflight describes, so
+// one of the last block interval is as good as a new one. Only a new one may fail the check.
+func (t *Trader) checkOrder(ctx context.Context, market string, check func(preflight) error) error {
+	if err := t.client.nodes.checkOverload(); err != nil {
+		return err
+	}
+	t.mutex.Lock()
+	cached, isCached := t.preflightsByMarket[market]
+	isCached = isCached && cached.Height >= t.observedHeight && time.Since(cached.requestTime) < t.sender.blockInterval
+	t.mutex.Unlock()
+	if isCached && check(cached) == nil {
+		return nil
+	}
+	current, err := t.readPreflight(ctx, preflightRequest{market: market})
+	if err != nil {
+		return err
+	}
+	return check(current)
+}
+
+// checkAvailable returns an *InsufficientFundsError unless the available balance is at least required base units.
+func (p preflight) checkAvailable(asset protocol.Asset, required uint64) error {
+	available, err := protocol.ParseAmount(p.Available[asset.Symbol], asset.Decimals)
+	if err != nil {
+		return fmt.Errorf("node returned an invalid balance of %s: %w", asset.Symbol, err)
+	}
+	if available < required {
+		return &InsufficientFundsError{Asset: asset, Required: required, Available: available}
+	}
+	return nil
+}
+
+// checkExchange returns an error if the exchange is in no state to receive operations.
+func (t *Trader) checkExchange(ctx context.Context, operations []ledger.Operation) error {
+	isDeposit := slices.ContainsFunc(operations, func(operation ledger.Operation) bool {
+		return isDepositTo(t.network.CustodyAddress, operation)
+	})
+	t.mutex.Lock()
+	isKnownLive := time.Since(t.liveTime) < liveStatusBlocks*t.sender.blockInterval
+	t.mutex.Unlock()
+	if isKnownLive && !isDeposit {
+		return nil
+	}
+	current, err := t.readPreflight(ctx, preflightRequest{isDeposit: isDeposit})
+	if err != nil {
+		return err
+	}
+	return t.checkStatus(current.getStatus(), isDeposit)
+}
+
+func (t *Trader) checkStatus(status *api.Status, isDeposit bool) error {
+	// A halted exchange executes nothing. A stale node can forward a cancel, but it cannot tell whether custody is
+	// still safe to pay into.
+	if status.State == api.StateHalted || (isDeposit && !isCurrent(status)) {
+		return fmt.Errorf("the node is %s at block %d, so nothing was sent: %s", status.State, status.Height, status.Detail)
+	}
+	problem := DescribeSettlement(status.Settlement)
+	if isDeposit && problem != "" && !t.options.AllowStalledDeposits {
+		return fmt.Errorf("%w, because %s", ErrSettlementStalled, problem)
+	}
+	return nil
+}
