@@ -84,11 +84,20 @@ type ParameterChange struct {
 	ActivationHeight uint64 `json:"activation_height"`
 }
 
+// The values of MarketChange.Subject.
+const (
+	MarketSubjectHalt  = "halt"
+	MarketSubjectSizes = "sizes"
+	// MarketSubjectBoth is the subject of every market vote under rules version 2.
+	MarketSubjectBoth = "both"
+)
+
 // MarketChange is a vote on the rules of a market, or a change that has passed.
 type MarketChange struct {
 	Market           string `json:"market" example:"KAL/COIN"`
-	Halted           bool   `json:"halted"`
-	TickSize         string `json:"tick_size"`
+	Subject          string `json:"subject" enum:"halt,sizes,both" doc:"What the vote sets. The other rules stay as they are."`
+	Halted           bool   `json:"halted" doc:"False if the subject is sizes."`
+	TickSize         string `json:"tick_size" doc:"This and the other sizes are empty if the subject is halt."`
 	LotSize          string `json:"lot_size"`
 	OrderValueMin    string `json:"order_value_min"`
 	ActivationHeight uint64 `json:"activation_height"`

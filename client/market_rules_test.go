@@ -18,7 +18,9 @@ func TestConnectedTraderFollowsVotedMarketRules(t *testing.T) {
 	defer operator.Close()
 	activateRules := func(rules protocol.MarketRules) {
 		height := require.Value(network.Ledger.GetInfo(t.Context())).Head.Height
-		require.Value(operator.Execute(t.Context(), protocol.MarketVote{Rules: rules, ActivationHeight: height + 5}))
+		sizes := protocol.MarketVote{Rules: rules, ActivationHeight: height + 5}
+		sizes.Rules.IsHalted = false
+		require.Value(operator.Execute(t.Context(), sizes, protocol.NewHaltVote(0, rules.IsHalted, sizes.ActivationHeight)))
 		network.StepUntil("the rules are in force", func() bool { return require.Value(trader.GetMarketRules(t.Context(), 0)) == rules })
 	}
 	placeAsk := func(price string) (err error) {

@@ -114,7 +114,7 @@ func (f *TransactionFile) describeOperatorOperation(operation protocol.Operation
 		}
 		return fmt.Sprintf("Vote to set %s to %s from block %d", operation.Parameter, value, operation.ActivationHeight)
 	case protocol.MarketVote:
-		return fmt.Sprintf("Vote for %s from block %d", f.describeMarketRules(operation.Market, operation.Rules), operation.ActivationHeight)
+		return fmt.Sprintf("Vote for %s from block %d", f.describeMarketVote(operation), operation.ActivationHeight)
 	default:
 		return fmt.Sprintf("AN OPERATION THAT ONLY A NODE SENDS: %T %+v", operation, operation)
 	}
@@ -137,16 +137,22 @@ func (f *TransactionFile) describeOrder(order protocol.PlaceOrder) string {
 		order.TimeInForce, order.ExpiryHeight)
 }
 
-func (f *TransactionFile) describeMarketRules(id protocol.MarketID, rules protocol.MarketRules) string {
+func (f *TransactionFile) describeMarketVote(vote protocol.MarketVote) string {
+	id, rules := vote.Market, vote.Rules
 	if int(id) >= len(f.Catalog.Markets) {
 		return fmt.Sprintf("the rules %+v of unknown market %d", rules, id)
 	}
-	state := "open"
+	subject := f.describeMarket(id)
 	if rules.IsHalted {
-		state = "halted"
+		subject += " halted"
+	} else if vote.IsHaltVote() {
+		subject += " open"
+	}
+	if vote.IsHaltVote() {
+		return subject
 	}
 	market := f.Catalog.Markets[id]
-	return fmt.Sprintf("%s %s with tick %s, lot %s and minimum %s", f.describeMarket(id), state,
+	return fmt.Sprintf("%s with tick %s, lot %s and minimum %s", subject,
 		f.describeUnits(market.Coin, rules.TickSize), f.describeUnits(market.Token, rules.LotSize),
 		f.describeUnits(market.Coin, rules.OrderValueMin))
 }

@@ -27,13 +27,24 @@ type MarketRules struct {
 	OrderValueMin uint64
 }
 
-// MarketVote (sent by a signer's owner) supports Rules for Market from block ActivationHeight on. It
-// passes like a Vote, and replaces the owner's earlier vote on Market.
+// MarketVote (sent by a signer's owner) supports a change of Market from block ActivationHeight on. Its subject
+// is the market's halt if all sizes in Rules are 0. Otherwise it is the sizes, and Rules.IsHalted must be false.
+// It passes like a Vote, and replaces the owner's earlier vote on the same subject.
+//
+// Under rules version 2 every vote needs sizes, and sets all of Rules.
 type MarketVote struct {
 	Market           MarketID
 	Rules            MarketRules
 	ActivationHeight uint64
 }
+
+// NewHaltVote returns the vote to halt or to resume market.
+func NewHaltVote(market MarketID, isHalted bool, activationHeight uint64) MarketVote {
+	return MarketVote{Market: market, Rules: MarketRules{IsHalted: isHalted}, ActivationHeight: activationHeight}
+}
+
+// IsHaltVote reports whether o is a result of NewHaltVote.
+func (o MarketVote) IsHaltVote() bool { return o.Rules == MarketRules{IsHalted: o.Rules.IsHalted} }
 
 // AnnounceSupport (sent by a signing key) reports the newest rules version that the node implements.
 // Rules version 1 rejects it without effect.

@@ -16,7 +16,7 @@ const (
 	LaneData
 	// LaneNode carries the operations that a node sends with its signing key.
 	LaneNode
-	// LaneSignatures carries PostSignatures, one in each transaction. Nodes look for them in no other lane.
+	// LaneSignatures carries PostSignatures, so that a post never waits for a heartbeat.
 	LaneSignatures
 )
 

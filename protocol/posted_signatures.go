@@ -37,3 +37,15 @@ func readPostSignatures(reader *codec.Reader) PostSignatures {
 	}
 	return PostSignatures{Signatures: signatures}
 }
+
+// ListPostedSignatures returns the signatures of every PostSignatures in transaction, in order. Like the state
+// machine, it accepts them in any lane and at any position.
+func ListPostedSignatures(transaction *ledger.Transaction) (signatures []PostedSignature) {
+	for index := range transaction.Operations {
+		operation, _ := DecodeOperation(transaction.Operations[index].Data)
+		if post, isPost := operation.(PostSignatures); isPost {
+			signatures = append(signatures, post.Signatures...)
+		}
+	}
+	return signatures
+}

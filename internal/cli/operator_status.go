@@ -161,10 +161,14 @@ func describeParameterChange(governance *admin.Governance, change api.ParameterC
 }
 
 func describeMarketChange(change api.MarketChange) string {
-	state := "open"
+	description := change.Market
 	if change.Halted {
-		state = "halted"
+		description += " halted"
+	} else if change.Subject != api.MarketSubjectSizes {
+		description += " open"
 	}
-	return fmt.Sprintf("%s %s with tick %s, lot %s and minimum %s from block %d",
-		change.Market, state, change.TickSize, change.LotSize, change.OrderValueMin, change.ActivationHeight)
+	if change.Subject != api.MarketSubjectHalt {
+		description += fmt.Sprintf(" with tick %s, lot %s and minimum %s", change.TickSize, change.LotSize, change.OrderValueMin)
+	}
+	return fmt.Sprintf("%s from block %d", description, change.ActivationHeight)
 }

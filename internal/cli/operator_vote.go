@@ -1,68 +1,92 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 
 	"github.com/spf13/cobra"
 
 	"github.com/kaldera-market/kaldera/client"
+	"github.com/kaldera-market/kaldera/internal/core/registry"
 	"github.com/kaldera-market/kaldera/internal/ops/admin"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-const ballotExpiryHelp = "The ballot expires after a day, or when another approval or expulsion passes; then send it again."
+const ballotExpiryHelp = `A ballot expires after a day. When an approval or expulsion passes, it voids the ballots that you sent
+in other commands, and you must send those again. So name all operators of one round in one command.`
 
 func newApproveCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "approve OWNER_ADDRESS",
-		Short: "Approve a candidate or a larger bond",
-		Long: `Approve an operator for a total bond. Elections count the bond up to the amount that the threshold
+		Use:   "approve OWNER_ADDRESS...",
+		Short: "Approve candidates or larger bonds",
+		Long: `Approve each operator for a total bond. Elections count the bond up to the amount that the threshold
 of the elected weight has approved. An operator who leaves needs a new approval.
 ` + ballotExpiryHelp,
-		Example: "  kaldera operator approve ADDRESS --bond 5000 --key owner.key",
-		Args:    cobra.ExactArgs(1),
+		Example: "  kaldera operator approve ADDRESS_1 ADDRESS_2 ADDRESS_3 --bond 5000 --key owner.key",
+		Args:    cobra.RangeArgs(1, registry.OperatorsMax),
 	}
-	bond := command.Flags().String("bond", "", "largest total `amount` to approve (default: the operator's present bond)")
-	isRevocation := command.Flags().Bool("revoke", false, "take back an approval that has not passed yet")
+	bond := command.Flags().String("bond", "", "largest total `amount` to approve for each (default: its present bond)")
+	isRevocation := command.Flags().Bool("revoke", false, "take back approvals that have not passed yet")
 	command.MarkFlagsMutuallyExclusive("bond", "revoke")
-	return runTransaction(command, func(ctx context.Context, owner *client.Trader, arguments []string) (*receipt, error) {
-		operator, err := ledger.ParseAddress(arguments[0])
-		if err != nil {
+	return runVote(command, func(ctx context.Context, owner *client.Trader, arguments []string) (*receipt, error) {
+		operators, err := parseOwnerAddresses(arguments)
+		if err := cmp.Or(err, refuseEmptyFlags(command, "bond")); err != nil {
 			return nil, err
 		}
-		if *isRevocation {
-			return admin.SendBallot(ctx, owner, protocol.ApproveBond{Owner: operator})
+		if !*isRevocation {
+			return admin.ApproveBonds(ctx, owner, operators, *bond)
 		}
-		if err := refuseEmptyFlags(command, "bond"); err != nil {
-			return nil, err
+		var revocations []protocol.Operation
+		for _, operator := range operators {
+			revocations = append(revocations, protocol.ApproveBond{Owner: operator})
 		}
-		return admin.ApproveBond(ctx, owner, operator, *bond)
+		return admin.SendBallots(ctx, owner, revocations...)
 	})
 }
 
 func newExpelCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "expel OWNER_ADDRESS",
-		Short: "Vote to unseat an operator",
-		Long: `Support the expulsion of an operator. With the threshold of the elected weight, it leaves as if it had
-asked to: at signers_min, only once a replacement joins. It forfeits nothing. That can lower the limit and evict bids.
+		Use:   "expel OWNER_ADDRESS...",
+		Short: "Vote to unseat operators",
+		Long: `Support the expulsion of each operator. With the threshold of the elected weight, it loses its seat before
+any operator that asked to leave: at signers_min, once a replacement joins. It forfeits nothing.
+An expulsion can lower the limit and evict bids.
 ` + ballotExpiryHelp,
 		Example: "  kaldera operator expel ADDRESS --key owner.key",
-		Args:    cobra.ExactArgs(1),
+		Args:    cobra.RangeArgs(1, registry.OperatorsMax),
 	}
 	isRevocation := command.Flags().Bool("revoke", false, "take back the support")
-	return runTransaction(command, func(ctx context.Context, owner *client.Trader, arguments []string) (*receipt, error) {
-		operator, err := ledger.ParseAddress(arguments[0])
+	return runVote(command, func(ctx context.Context, owner *client.Trader, arguments []string) (*receipt, error) {
+		operators, err := parseOwnerAddresses(arguments)
 		if err != nil {
 			return nil, err
 		}
-		return admin.SendBallot(ctx, owner, protocol.Expel{Owner: operator, Revoke: *isRevocation})
+		var expulsions []protocol.Operation
+		for _, operator := range operators {
+			expulsions = append(expulsions, protocol.Expel{Owner: operator, Revoke: *isRevocation})
+		}
+		return admin.SendBallots(ctx, owner, expulsions...)
 	})
+}
+
+func parseOwnerAddresses(arguments []string) (owners []ledger.Address, _ error) {
+	for index, argument := range arguments {
+		owner, err := ledger.ParseAddress(argument)
+		if err != nil {
+			return nil, fmt.Errorf("argument %d: %w", index+1, err)
+		}
+		if slices.Contains(owners, owner) {
+			return nil, fmt.Errorf("argument %d repeats %s", index+1, owner)
+		}
+		owners = append(owners, owner)
+	}
+	return owners, nil
 }
 
 func newVoteCommand() *cobra.Command {
@@ -94,9 +118,10 @@ func newMarketVoteCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "vote-market MARKET",
 		Short: "Vote to halt or resume a market, or to change its sizes",
-		Long: `Vote on the rules of MARKET from a future block on. Rules without a flag keep their present values. The
-change passes if the threshold casts identical votes within a day, and before that block.`,
-		Example: `  kaldera operator vote-market ORE/USD --halt --activation-in 100 --key owner.key
+		Long: `Vote on the rules of MARKET from a future block on. The halt and the sizes are separate votes, and sizes
+without a flag keep their present values. A change passes if the threshold casts identical votes within a
+day, and before that block. Leave the other owners enough time: 1200 blocks are an hour, and 28800 a day.`,
+		Example: `  kaldera operator vote-market ORE/USD --halt --activation-in 4800 --key owner.key
   kaldera operator vote-market ORE/USD --resume --tick-size 0.01 --key owner.key`,
 		Args: cobra.ExactArgs(1),
 	}

@@ -106,8 +106,8 @@ func (c *Controller) finishPost(isSuccessful bool) {
 	c.poster.retryAtMs = c.nowMs + c.poster.retryDelayMs
 }
 
-// collectPostedSignatures passes the posts of a new head block to the pool. It reads the block and not
-// the state, so the route works under every rules version.
+// collectPostedSignatures passes the posts of a new head block to the pool. It reads the block,
+// because rules version 1 records no posts.
 func (c *Controller) collectPostedSignatures(block *ledger.Block) {
 	c.pool.ForgetLostPosts(block.Height)
 	batches := c.listSignableBatches()
@@ -117,18 +117,15 @@ func (c *Controller) collectPostedSignatures(block *ledger.Block) {
 	signers := c.pool.IndexSigners()
 	for index := range block.Transactions {
 		transaction := &block.Transactions[index]
-		if transaction.Lane != protocol.LaneSignatures {
-			continue
+		if signer, isSigner := signers[transaction.Sender]; isSigner {
+			for _, posted := range protocol.ListPostedSignatures(&transaction.Transaction) {
+				c.pool.AddPostedSignature(signer, posted, block.Height)
+			}
 		}
-		signer, isSigner := signers[transaction.Sender]
-		if !isSigner {
-			continue
-		}
-		// Anything but a post yields no signatures.
-		operation, _ := protocol.DecodeOperation(transaction.Operations[0].Data)
-		post, _ := operation.(protocol.PostSignatures)
-		for _, posted := range post.Signatures {
-			c.pool.AddPostedSignature(signer, posted, block.Height)
-		}
+	}
+	// A signature that protects its signer from suspension must be usable, also if its block precedes this node's
+	// snapshot or the batch's signing height.
+	for signature := range c.getRegistry().ValidPosts {
+		c.pool.AddVerifiedSignature(batches[0], signature)
 	}
 }

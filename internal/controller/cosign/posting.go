@@ -1,6 +1,7 @@
 package cosign
 
 import (
+	"github.com/kaldera-market/kaldera/internal/core/payout"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -118,6 +119,14 @@ func (p *Pool) AddPostedSignature(signer ledger.PublicKey, posted protocol.Poste
 		entry.post = post{state: postIncluded, height: height}
 	default:
 		entry.post = post{} // The block holds another signature from this key, so the valid one is still needed.
+	}
+}
+
+// AddVerifiedSignature stores a signature of batch that the state machine has verified.
+func (p *Pool) AddVerifiedSignature(batch *payout.Batch, signature ledger.KeySignature) {
+	entry := p.findEntry(batch.Transaction.Sequence, batch.ID)
+	if keyIndex, isMember := batch.Authority.FindKey(signature.Key); isMember && entry != nil && !entry.isComplete() {
+		entry.addValidSignature(keyIndex, signature.Signature)
 	}
 }
 

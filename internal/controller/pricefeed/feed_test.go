@@ -146,10 +146,7 @@ func TestEvictionDoesNotLowerThePrice(t *testing.T) {
 func TestQuotesDoNotCountWhileMatchingIsStopped(t *testing.T) {
 	for name, stopMatching := range map[string]func(*testNetwork){
 		"halted market": func(n *testNetwork) {
-			halt := protocol.MarketVote{
-				Market: kalCoin, ActivationHeight: 5,
-				Rules: protocol.MarketRules{IsHalted: true, TickSize: 1, LotSize: 1, OrderValueMin: 1},
-			}
+			halt := protocol.NewHaltVote(kalCoin, true, 5)
 			for _, operator := range n.chain.Genesis().Operators {
 				n.pending = append(n.pending, n.NewOperations(operator.Owner, halt))
 			}

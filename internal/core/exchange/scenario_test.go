@@ -198,12 +198,13 @@ func (s scenario) parseMarketVotes(words []string) (transactions []ledger.Includ
 	vote := protocol.MarketVote{
 		Market: require.Value(s.genesis.FindMarket(words[0])), ActivationHeight: parseInteger(words[5]),
 		Rules: protocol.MarketRules{
-			IsHalted: words[1] == "halted", TickSize: parseAmount(words[2]),
-			LotSize: parseAmount(words[3]), OrderValueMin: parseAmount(words[4]),
+			TickSize: parseAmount(words[2]),
+			LotSize:  parseAmount(words[3]), OrderValueMin: parseAmount(words[4]),
 		},
 	}
+	halt := protocol.NewHaltVote(vote.Market, words[1] == "halted", vote.ActivationHeight)
 	for _, operator := range s.genesis.Operators {
-		transactions = append(transactions, s.NewOperations(operator.Owner, vote))
+		transactions = append(transactions, s.NewOperations(operator.Owner, vote, halt))
 	}
 	return transactions
 }

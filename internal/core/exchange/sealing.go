@@ -7,6 +7,7 @@ import (
 func (x *executor) sealBatches(isRotationDue bool) {
 	request := x.registry.NewSealRequest(isRotationDue)
 	request.Anchor = ledger.BlockRef{Height: x.checkpoint.Height, Hash: x.checkpoint.BlockHash}
+	request.AnchorTransactions = x.events.Source.Transactions
 	request.Checkpoint, request.IsCheckpointDue = x.getParentCheckpoint()
 	x.events.Sealed = x.outbox.Seal(request)
 }

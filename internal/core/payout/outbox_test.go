@@ -25,6 +25,7 @@ type harness struct {
 	*Outbox
 	height      uint64
 	payoutCount int
+	busyBlocks  int
 	paid        []Payout
 }
 
@@ -34,6 +35,8 @@ func newHarness() *harness { return &harness{Outbox: NewOutbox(testGenesis)} }
 type blockInput struct {
 	isOutage, rotate bool
 	payouts          []Payout
+	// depositCount transfers of other accounts compete for the slots that custody leaves.
+	depositCount int
 }
 
 // newPayouts returns count payouts whose owners cycle through ownerCount addresses from firstOwner.
@@ -67,6 +70,14 @@ func (h *harness) applyBlock(input blockInput) (*Undo, int) {
 	}
 	h.EnqueueLimitRefunds(refunds)
 	request := SealRequest{Anchor: ledger.BlockRef{Height: h.height, Hash: ledger.Hash{1}}, Authority: testAuthority}
+	if h.busyBlocks++; paidCount < BusyBlockPayoutsMin {
+		h.busyBlocks = 0
+	}
+	request.BusyBlocks = h.busyBlocks
+	request.AnchorTransactions = []ledger.IncludedTransaction{
+		newTransferTransaction(h.custody, paidCount),
+		newTransferTransaction(ledger.Address{1}, min(input.depositCount, ledger.TransfersPerBlockMax-paidCount)),
+	}
 	if input.rotate {
 		request.NextAuthority = nextAuthority
 	}
@@ -99,7 +110,7 @@ func TestTwentyThousandRefundsTakeFortyBlocksDespiteWithdrawals(t *testing.T) {
 	}
 }
 
-func TestBacklogFillsEveryBlockAfterOutage(t *testing.T) {
+func TestBacklogFillsEveryBlockUpToItsReserveAfterOutage(t *testing.T) {
 	for _, withdrawalsPerBlock := range []int{1, 7, 120, 251, 300, 499, 700} {
 		h := newHarness()
 		for range 60 {
@@ -112,6 +123,9 @@ func TestBacklogFillsEveryBlockAfterOutage(t *testing.T) {
 		}
 		// A backlog smaller than one block takes two: its queued part is sealed once the first part is paid.
 		expected := max(2, (60*withdrawalsPerBlock+499)/500)
+		if expected > 4 {
+			expected = 4 + (60*withdrawalsPerBlock-2000+494)/495
+		}
 		if paidCounts := h.drainBacklog(); len(paidCounts) != expected {
 			t.Errorf("%d withdrawals a block drain in %d blocks, expected %d: %v",
 				withdrawalsPerBlock, len(paidCounts), expected, paidCounts)

@@ -11,8 +11,9 @@ import (
 // A sealed transfer cannot be overtaken, so each one delays a later limit refund. These bounds keep
 // that delay, and the signing work after an outage, small.
 const (
-	outstandingTransfersMax = 2000
-	outstandingBatchesMax   = 32
+	// outstandingBlocksMax ledger blocks hold 2,000 transfers.
+	outstandingBlocksMax  = 4
+	outstandingBatchesMax = 32
 	// outstandingCheckpointsMax bounds the batches that carry only a checkpoint.
 	outstandingCheckpointsMax = 2
 )
@@ -20,7 +21,12 @@ const (
 // SealRequest is the input of Seal.
 type SealRequest struct {
 	// Anchor is the block being applied.
-	Anchor ledger.BlockRef
+	Anchor             ledger.BlockRef
+	AnchorTransactions []ledger.IncludedTransaction
+	// BusyBlocks counts the consecutive blocks, up to Anchor, that executed at least BusyBlockPayoutsMin payouts.
+	BusyBlocks int
+	// UsesEverySlot selects the sealing of rules versions 1 and 2.
+	UsesEverySlot bool
 	// AuthorityVersion and Authority are in force once every outstanding batch has executed.
 	AuthorityVersion uint64
 	Authority        *ledger.Authority
@@ -38,8 +44,8 @@ type SealRequest struct {
 // Seal seals one block's batches and returns them: a rotation if one is due; every full batch of
 // limit refunds; then at most one block's worth of transfers from both queues.
 //
-// A batch is full when it fills a ledger block together with the outstanding batches before it.
-// Cutting batches there lets a backlog drain with no unused transfer slot (journal/batch-packing.md).
+// A batch is full when it fills a ledger block, up to its reserve, together with the outstanding batches before it.
+// Cutting batches there lets a backlog drain with no other unused transfer slot (journal/batch-packing.md).
 func (o *Outbox) Seal(request SealRequest) []*Batch {
 	firstIndex := len(o.outstanding)
 	o.outstanding = slices.Clip(o.outstanding)
@@ -55,19 +61,36 @@ func (o *Outbox) Seal(request SealRequest) []*Batch {
 		o.appendBatch(request, o.takeLimitRefunds(o.countFreeSlots()))
 	}
 	o.queueNewRefunds()
-	for budget := ledger.TransfersPerBlockMax; o.countOutstandingTransfers() < outstandingTransfersMax; {
-		freeSlots := o.countFreeSlots()
-		count := min(budget, freeSlots, len(o.queue.byID))
-		if count == 0 || (count < freeSlots && len(o.outstanding) >= outstandingBatchesMax) {
-			break
-		}
-		o.appendBatch(request, o.dequeuePayouts(count))
-		budget -= count
+	if request.UsesEverySlot {
+		o.sealQueuedPayoutsV2(request)
+	} else {
+		o.sealQueuedPayouts(request)
 	}
 	if request.IsCheckpointDue && len(o.outstanding) == firstIndex && o.countCheckpointBatches() < outstandingCheckpointsMax {
 		o.appendBatch(request, nil)
 	}
 	return slices.Clip(o.outstanding[firstIndex:])
+}
+
+// sealQueuedPayouts seals at most one block's worth of transfers. Only the limit refunds, which are fewer
+// than the free slots, may use a block's reserve.
+func (o *Outbox) sealQueuedPayouts(request SealRequest) {
+	for sealedCount := 0; len(o.queue.byID) > 0; {
+		blockIndex, freeSlots := o.countPassedSlots()/ledger.TransfersPerBlockMax, o.countFreeSlots()
+		refundCount, countMin := o.countLimitRefunds(), 1
+		reservedSlots := o.countReservedSlots(&request, blockIndex)
+		if refundCount == 0 && freeSlots <= reservedSlots {
+			// The batch is for the next block. If it fitted this block's reserve, the ledger would put it there.
+			blockIndex, freeSlots, countMin = blockIndex+1, ledger.TransfersPerBlockMax, freeSlots+1
+		}
+		fullCount := freeSlots - reservedSlots
+		count := max(refundCount, min(fullCount, len(o.queue.byID), ledger.TransfersPerBlockMax-reservedSlots-sealedCount))
+		if blockIndex >= outstandingBlocksMax || count < countMin || (count < fullCount && len(o.outstanding) >= outstandingBatchesMax) {
+			return
+		}
+		o.appendBatch(request, o.dequeuePayouts(count))
+		sealedCount += count
+	}
 }
 
 func (o *Outbox) sealAllLimitRefunds(request SealRequest) {

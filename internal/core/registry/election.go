@@ -84,7 +84,7 @@ func (r *Registry) nominateMembers() (nominees, leavers []Member) {
 			if r.GetStanding(operator) == StandingEligible {
 				candidates = append(candidates, member)
 			}
-		case operator.IsLeaving() || member.Bond < r.parameters[protocol.BondMin]:
+		case operator.IsLeaving() || member.Bond < r.getRules().getSeatedBondMin(r):
 			member.Bond = seated.Bond
 			leavers = append(leavers, member)
 		default:
@@ -105,12 +105,40 @@ func selectLargestBonds(members []Member, countMax int) []Member {
 	return members[:countMax]
 }
 
-// compareLeavers orders healthy leavers before absent ones, and then the latest request first.
+// getSeatedBondMin makes a leaver only of an expelled signer, whose counted bond is 0. If bond_min unseated signers,
+// a coalition could keep its own small members seated for longer than the others', and so raise its share.
+func (currentRules) getSeatedBondMin(*Registry) uint64 { return 1 }
+
+// departure is why, and since which block, a signer should leave.
+type departure struct {
+	cause  departureCause
+	height uint64
+}
+
+type departureCause int
+
+const (
+	departureRequested departureCause = iota
+	departureExpelled
+)
+
+// getDeparture ignores an expelled signer's own requests, with which it could move behind the other leavers.
+func (currentRules) getDeparture(leaver *Operator) departure {
+	if leaver.ApprovedBond == 0 {
+		return departure{departureExpelled, leaver.ExpulsionHeight}
+	}
+	return departure{departureRequested, leaver.LeaveHeight}
+}
+
+// compareLeavers puts first the leaver that the set retains longest. Expelled signers go before all others.
+// Within each group the longest absent goes first, and then the earliest departure.
 func (r *Registry) compareLeavers(a, b Member) int {
 	first, _ := r.FindOperator(a.Owner)
 	second, _ := r.FindOperator(b.Owner)
-	return cmp.Or(cmp.Compare(r.CountAbsentBlocks(first), r.CountAbsentBlocks(second)),
-		cmp.Compare(second.LeaveHeight, first.LeaveHeight))
+	firstDeparture, secondDeparture := r.getRules().getDeparture(first), r.getRules().getDeparture(second)
+	return cmp.Or(cmp.Compare(firstDeparture.cause, secondDeparture.cause),
+		cmp.Compare(r.CountAbsentBlocks(first), r.CountAbsentBlocks(second)),
+		cmp.Compare(secondDeparture.height, firstDeparture.height))
 }
 
 func (r *Registry) listRecentAdmissions() []uint64 {

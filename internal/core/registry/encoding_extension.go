@@ -16,8 +16,7 @@ func (currentRules) appendExtension(buffer []byte, r *Registry) []byte {
 }
 
 func (r *Registry) appendExtensionWith(buffer []byte, appendSet func(*Set, []byte) []byte) []byte {
-	buffer = codec.AppendUint(codec.AppendUint(buffer, r.dueHeight), r.missedBlocks)
-	buffer = codec.AppendUint(buffer, r.shortfallBlocks)
+	buffer = appendFields(codec.AppendUint(buffer, r.dueHeight), r.getRules().listSettlementCounters(r))
 	buffer = codec.AppendUints(codec.AppendBool(buffer, r.isPriceStale), r.admissionHeights)
 	for _, market := range r.markets[:len(r.catalog.Markets)] {
 		buffer = market.AppendTo(buffer)
@@ -31,12 +30,12 @@ func (r *Registry) appendExtensionWith(buffer []byte, appendSet func(*Set, []byt
 
 func (currentRules) readExtension(reader *codec.Reader, r *Registry) {
 	r.dueHeight = reader.ReadUint()
-	r.missedBlocks = reader.ReadUint()
-	r.shortfallBlocks = reader.ReadUint()
+	readFields(reader, r.getRules().listSettlementCounters(r))
 	r.isPriceStale = reader.ReadBool()
 	r.admissionHeights = reader.ReadUints("admission heights", protocol.SignersMax)
 	for market := range r.catalog.Markets {
-		r.markets[market] = readValidMarketRules(reader)
+		r.markets[market] = protocol.ReadMarketRules(reader)
+		checkSizes(reader, r.markets[market])
 	}
 	r.scheduledMarkets = readMarketVotes(reader)
 	sets := make([]*Set, 1+reader.ReadCount("outstanding rotations", outstandingRotationsMax))
@@ -114,21 +113,22 @@ func appendMarketVotes(buffer []byte, votes []protocol.MarketVote) []byte {
 }
 
 func readMarketVotes(reader *codec.Reader) []protocol.MarketVote {
-	votes := make([]protocol.MarketVote, reader.ReadCount("market votes", protocol.MarketsMax))
+	votes := make([]protocol.MarketVote, reader.ReadCount("market votes", subjectsPerMarket*protocol.MarketsMax))
 	for index := range votes {
 		votes[index] = protocol.MarketVote{
-			Market: protocol.MarketID(reader.ReadUint8()), Rules: readValidMarketRules(reader), ActivationHeight: reader.ReadUint(),
+			Market: protocol.MarketID(reader.ReadUint8()), Rules: protocol.ReadMarketRules(reader), ActivationHeight: reader.ReadUint(),
+		}
+		if !votes[index].IsHaltVote() {
+			checkSizes(reader, votes[index].Rules)
 		}
 	}
 	return votes
 }
 
-func readValidMarketRules(reader *codec.Reader) protocol.MarketRules {
-	market := protocol.ReadMarketRules(reader)
+func checkSizes(reader *codec.Reader, market protocol.MarketRules) {
 	if !hasValidSizes(market) {
 		reader.Failf("market rules %+v have a size outside 1 to %d", market, protocol.AmountMax)
 	}
-	return market
 }
 
 func appendAddresses(buffer []byte, addresses []ledger.Address) []byte {

@@ -152,11 +152,14 @@ func TestRulesVersionWithoutTheMarginOfSupportLapses(t *testing.T) {
 
 func TestMarketVoteNeedsThresholdAndActivatesAtItsHeight(t *testing.T) {
 	n := newNetwork(t, 10)
-	initial, halted := n.GetMarketRules(2), protocol.MarketRules{IsHalted: true, TickSize: 5, LotSize: 6, OrderValueMin: 7}
-	n.applyAsOwners(n.nodes[:8], protocol.MarketVote{Market: 2, Rules: halted, ActivationHeight: 3})
-	n.applyAsOwners(n.nodes[:7], protocol.MarketVote{Market: 3, Rules: halted, ActivationHeight: 3})
+	initial, halted := n.GetMarketRules(2), haltedVotedSizes
+	for market, voters := range map[protocol.MarketID][]*testNode{2: n.nodes[:8], 3: n.nodes[:7]} {
+		n.applyAsOwners(voters, protocol.MarketVote{Market: market, Rules: votedSizes, ActivationHeight: 3})
+		n.applyAsOwners(voters, protocol.NewHaltVote(market, true, 3))
+	}
 	for _, vote := range []protocol.MarketVote{
-		{Market: 6, Rules: halted, ActivationHeight: 3}, {Rules: halted, ActivationHeight: 1}, {ActivationHeight: 3},
+		{Market: 6, Rules: votedSizes, ActivationHeight: 3}, {Rules: votedSizes, ActivationHeight: 1},
+		{Rules: protocol.MarketRules{TickSize: 1}, ActivationHeight: 3}, protocol.NewHaltVote(6, true, 3), protocol.NewHaltVote(0, true, 1),
 	} {
 		n.expectReason(n.nodes[0].owner, vote, protocol.ReasonInvalidVote)
 	}

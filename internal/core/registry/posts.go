@@ -32,11 +32,9 @@ type post struct {
 // RecordSettlement takes the batches that the block executed and those that it left outstanding. It
 // must precede the block's operations.
 func (r *Registry) RecordSettlement(executed, outstanding []*payout.Batch) {
-	r.outstanding = outstanding
-	// Other senders' transfers do not reduce the room: custody has priority, and anyone can send them.
-	freeSlots := ledger.TransfersPerBlockMax
+	r.outstanding, r.paidCount = outstanding, 0
 	for _, batch := range executed {
-		freeSlots -= len(batch.Payouts)
+		r.paidCount += len(batch.Payouts)
 		if batch.IsRotation() {
 			r.CompleteRotation()
 		}
@@ -44,7 +42,8 @@ func (r *Registry) RecordSettlement(executed, outstanding []*payout.Batch) {
 	if len(executed) > 0 {
 		r.dropPostsThrough(executed[len(executed)-1].Transaction.Sequence)
 	}
-	if len(outstanding) == 0 || len(outstanding[0].Payouts) > freeSlots {
+	// Other senders' transfers do not reduce the room: custody has priority, and anyone can send them.
+	if len(outstanding) == 0 || r.paidCount+len(outstanding[0].Payouts) > ledger.TransfersPerBlockMax {
 		r.missedBlocks = 0
 		return
 	}
@@ -141,6 +140,20 @@ func (currentRules) recordsPosts() bool { return true }
 func (r *Registry) HasPosted(owner ledger.Address) bool {
 	operator, found := r.FindOperator(owner)
 	return found && operator.hasPostedBy(r.height)
+}
+
+// ValidPosts iterates over the signing key and the signature of each signer for which HasPosted is true.
+func (r *Registry) ValidPosts(yield func(ledger.KeySignature) bool) {
+	for _, operator := range r.operators {
+		for _, entry := range operator.posts {
+			if entry.validity != valid {
+				continue
+			}
+			if member, _ := r.active.FindMember(operator.Owner); !yield(ledger.KeySignature{Key: member.SigningKey, Signature: entry.signature}) {
+				return
+			}
+		}
+	}
 }
 
 // CountMissedBlocks returns the number of consecutive blocks, up to r's, that had room for the oldest

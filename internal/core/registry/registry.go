@@ -33,7 +33,8 @@ type Registry struct {
 	// scheduled holds the passed votes that are not yet active, at most one for each parameter.
 	scheduled []protocol.Vote
 	markets   [protocol.MarketsMax]protocol.MarketRules
-	// scheduledMarkets holds the passed market votes that are not yet active, at most one for each market.
+	// scheduledMarkets holds the passed market votes that are not yet active, at most one for each market's
+	// halt and one for its sizes.
 	scheduledMarkets []protocol.MarketVote
 	prices           [protocol.MarketsMax]uint64
 	isPriceStale     bool
@@ -56,7 +57,10 @@ type Registry struct {
 	// missedBlocks counts the consecutive blocks that had room for the oldest batch and did not execute it.
 	missedBlocks uint64
 	// shortfallBlocks counts the consecutive blocks that missed a batch whose posts were below the threshold.
+	// A block without room for the oldest batch leaves it unchanged.
 	shortfallBlocks uint64
+	// busyBlocks is payout.SealRequest.BusyBlocks, up to payout.BusyBlocksMax.
+	busyBlocks uint64
 
 	// ownersBySigningAddress is an immutable index of operators.
 	ownersBySigningAddress map[ledger.Address]ledger.Address
@@ -70,6 +74,8 @@ type blockScope struct {
 	ballotCounts    map[ledger.Address]int
 	// outstanding holds the batches of earlier blocks that the ledger has not executed.
 	outstanding []*payout.Batch
+	// paidCount is the number of payouts that this block executed.
+	paidCount int
 }
 
 // NewRegistry returns the registry at the start block of a valid genesis.
@@ -115,7 +121,7 @@ func (r *Registry) BeginBlock(parentStateHash ledger.Hash) (*Registry, error) {
 	next.recentHashes[r.height%recentHashCount] = parentStateHash
 	next.operators = slices.Clone(r.operators)
 	next.blockScope = blockScope{}
-	next.activateScheduledChanges()
+	next.activateParameterChanges()
 	if version := next.parameters[protocol.RulesVersion]; version > protocol.SupportedRulesVersion {
 		return nil, fmt.Errorf("%w: block %d uses rules version %d, and this software implements up to %d",
 			ErrUpgradeRequired, next.height, version, protocol.SupportedRulesVersion)
@@ -123,6 +129,7 @@ func (r *Registry) BeginBlock(parentStateHash ledger.Hash) (*Registry, error) {
 	if next.getRules() != r.getRules() {
 		r.getRules().migrateState(r, &next)
 	}
+	next.activateMarketChanges()
 	return &next, nil
 }
 
@@ -220,7 +227,7 @@ func (r *Registry) EndBlock(fees [protocol.AssetsMax]uint64, balances Balances) 
 	r.releaseBonds(balances)
 	r.getRules().updatePrices(r)
 	r.verifyPosts()
-	r.countShortfall()
+	r.getRules().updateSettlementCounters(r)
 	if liveWeight, _ := r.SumWeights(r.active); liveWeight < r.active.Authority.Threshold {
 		r.outageHeight = r.height
 	}
@@ -236,15 +243,13 @@ func (r *Registry) EndBlock(fees [protocol.AssetsMax]uint64, balances Balances) 
 // NewSealRequest names the authorities of the batches that a block seals. rotationDue is the result
 // of that block's EndBlock.
 func (r *Registry) NewSealRequest(rotationDue bool) payout.SealRequest {
-	next := r.Sealing()
-	if !rotationDue {
-		return payout.SealRequest{AuthorityVersion: next.Version, Authority: &next.Authority}
+	request, signers := r.getRules().newSealRequest(r), r.Sealing()
+	if rotationDue {
+		request.NextAuthority = &signers.Authority
+		signers, _ = r.FindSet(signers.Version - 1)
 	}
-	previous, _ := r.FindSet(next.Version - 1)
-	return payout.SealRequest{
-		AuthorityVersion: previous.Version, Authority: &previous.Authority,
-		NextAuthority: &next.Authority, RotatesBehindRefunds: r.getRules().rotatesBehindRefunds(),
-	}
+	request.AuthorityVersion, request.Authority = signers.Version, &signers.Authority
+	return request
 }
 
 func (r *Registry) searchOperators(owner ledger.Address) (index int, found bool) {

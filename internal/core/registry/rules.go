@@ -2,6 +2,7 @@ package registry
 
 import (
 	"github.com/kaldera-market/kaldera/codec"
+	"github.com/kaldera-market/kaldera/internal/core/payout"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -19,7 +20,16 @@ type rules interface {
 	canActivateVersion(r *Registry, version uint64) bool
 	canFreeze() bool
 	recordsPosts() bool
-	rotatesBehindRefunds() bool
+	// newSealRequest returns a request with the fields that differ between versions.
+	newSealRequest(r *Registry) payout.SealRequest
+	// updateSettlementCounters runs at the end of a block, and listSettlementCounters returns the counters that are state.
+	updateSettlementCounters(r *Registry)
+	listSettlementCounters(r *Registry) []*uint64
+	isValidMarketVote(vote protocol.MarketVote) bool
+	applyMarketVote(market *protocol.MarketRules, vote protocol.MarketVote)
+	// getSeatedBondMin returns the counted bond below which a signer becomes a leaver.
+	getSeatedBondMin(r *Registry) uint64
+	getDeparture(leaver *Operator) departure
 	// reserveBallot reports whether owner may send one more approval, expulsion or vote in this block.
 	reserveBallot(r *Registry, owner ledger.Address) bool
 	// applyOtherBallot executes a ballot that Registry.applyBallot does not know.
@@ -89,7 +99,9 @@ func (currentRules) validateOperation(_ *Registry, _ ledger.Address, operation p
 	return protocol.ReasonNone
 }
 
-func (currentRules) rotatesBehindRefunds() bool { return true }
+func (currentRules) newSealRequest(r *Registry) payout.SealRequest {
+	return payout.SealRequest{RotatesBehindRefunds: true, BusyBlocks: int(r.busyBlocks)}
+}
 
 func (currentRules) applyOtherBallot(*Registry, *Operator, protocol.Operation) protocol.Reason {
 	return protocol.ReasonMalformedOperation

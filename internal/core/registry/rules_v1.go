@@ -1,12 +1,13 @@
 package registry
 
 import (
+	"github.com/kaldera-market/kaldera/internal/core/payout"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
 // rulesV1 replays the blocks of rules version 1. Its behaviour and encoding must never change.
-type rulesV1 struct{}
+type rulesV1 struct{ rulesV2 }
 
 // approvedBondV1 is the amount of a version 1 approval, which covers any bond.
 const approvedBondV1 = protocol.AmountMax
@@ -45,7 +46,9 @@ func (r *Registry) observeSupportV1(sender ledger.Address, version uint64) {
 	}
 }
 
-func (rulesV1) rotatesBehindRefunds() bool { return false }
+func (rulesV1) newSealRequest(*Registry) payout.SealRequest {
+	return payout.SealRequest{UsesEverySlot: true}
+}
 
 func (rulesV1) canPass(r *Registry, vote protocol.Vote) bool {
 	return vote.Parameter < r.parameters.CountDefined() && vote.Parameter.ValidateValue(vote.Value) == nil &&

@@ -4,19 +4,20 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/kaldera-market/kaldera/internal/core/payout"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
 const (
 	// suspensionShortfallBlocks is the number of blocks in a row that must miss a batch for lack of
-	// signatures. A passing delay explains one.
+	// signatures. One missed block can be a brief network delay, so it suspends nobody.
 	suspensionShortfallBlocks = 2
 	// outstandingRotationsMax bounds the suspensions that queue behind one another.
 	outstandingRotationsMax = 16
-	// Each suspension within relapseBlocks of the end of the last cooldown doubles the cooldown, at
+	// Each suspension within backoffResetBlocks of the end of the last cooldown doubles the cooldown, at
 	// most cooldownDoublingsMax times.
-	relapseBlocks        = 28_800
+	backoffResetBlocks   = 28_800
 	cooldownDoublingsMax = 7
 )
 
@@ -78,7 +79,7 @@ func (r *Registry) suspendLateSigners() *Set {
 // slow signer's late post does not make the suspension too small. If those are too few, as after
 // congestion, it relies on all posts.
 func (r *Registry) planSuspensionByPosts() (suspended []ledger.Address, isDue bool) {
-	if r.shortfallBlocks < suspensionShortfallBlocks {
+	if r.shortfallBlocks < suspensionShortfallBlocks || !r.hasShortfall() {
 		return nil, false
 	}
 	suspended, isDue = r.planSuspension(r.newPostClassifier(r.outstanding[0].Transaction.Anchor.Height+1), coversThreshold)
@@ -88,20 +89,35 @@ func (r *Registry) planSuspensionByPosts() (suspended []ledger.Address, isDue bo
 	return r.planSuspension(r.newPostClassifier(r.height), coversThreshold)
 }
 
-// countShortfall continues across batches, because signers that are only a little slow complete the first
-// batch before it misses a second block.
-func (r *Registry) countShortfall() {
+// updateSettlementCounters continues a shortfall across batches, because signers that are only a little slow
+// complete the first batch before it misses a second block. It also continues across a block that had no room for
+// the next batch, or a queue of full batches would hide slow signers.
+func (currentRules) updateSettlementCounters(r *Registry) {
+	if r.hasShortfall() {
+		r.shortfallBlocks++
+	} else if lacksRoom := len(r.outstanding) > 0 && r.missedBlocks == 0; !lacksRoom {
+		r.shortfallBlocks = 0
+	}
+	if r.paidCount >= payout.BusyBlockPayoutsMin {
+		r.busyBlocks = min(r.busyBlocks+1, payout.BusyBlocksMax)
+	} else {
+		r.busyBlocks = 0
+	}
+}
+
+func (currentRules) listSettlementCounters(r *Registry) []*uint64 {
+	return []*uint64{&r.missedBlocks, &r.shortfallBlocks, &r.busyBlocks}
+}
+
+// hasShortfall reports whether the block missed a batch whose posts are below the threshold.
+func (r *Registry) hasShortfall() bool {
 	var weight uint64
 	for _, operator := range r.operators {
 		if operator.hasPostedBy(r.height) {
 			weight += r.active.GetWeight(operator.Owner)
 		}
 	}
-	if r.missedBlocks > 0 && weight < r.active.Authority.Threshold {
-		r.shortfallBlocks++
-	} else {
-		r.shortfallBlocks = 0
-	}
+	return r.missedBlocks > 0 && weight < r.active.Authority.Threshold
 }
 
 func (r *Registry) newPostClassifier(deadlineHeight uint64) func(*Operator) timeliness {
@@ -227,7 +243,7 @@ func (r *Registry) reinstateRecovered(plan suspensionPlan) suspensionPlan {
 
 func (r *Registry) startCooldown(operator *Operator) {
 	operator = r.modifyOperator(operator)
-	if r.height > operator.CooldownEndHeight+relapseBlocks {
+	if r.height > operator.CooldownEndHeight+backoffResetBlocks {
 		operator.SuspensionCount = 0
 	}
 	cooldownBlocks := r.parameters[protocol.CooldownBlocks] << min(operator.SuspensionCount, cooldownDoublingsMax)

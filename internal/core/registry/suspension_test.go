@@ -151,7 +151,7 @@ func TestThresholdStaysAMajorityOfTheElectedWeight(t *testing.T) {
 	require.Equal(t, false, n.canMoveCoins(n.nodes[50:]))
 }
 
-func TestCooldownDoublesWithEachRelapseAndEarnsNoFees(t *testing.T) {
+func TestCooldownDoublesWithEachRepeatedSuspensionAndEarnsNoFees(t *testing.T) {
 	n := newNetwork(t, 10)
 	for _, cooldownBlocks := range []int{200, 400, 800} {
 		n.missTwoBlocks(n.nodes[3:])

@@ -40,7 +40,27 @@ func (r *Registry) lowersRulesVersion(vote protocol.Vote) bool {
 }
 
 func (r *Registry) canMarketVotePass(vote protocol.MarketVote) bool {
-	return int(vote.Market) < len(r.catalog.Markets) && hasValidSizes(vote.Rules) && vote.ActivationHeight > r.height
+	return int(vote.Market) < len(r.catalog.Markets) && r.getRules().isValidMarketVote(vote) && vote.ActivationHeight > r.height
+}
+
+// subjectsPerMarket counts a market's halt and its sizes. A vote on one never changes the other.
+const subjectsPerMarket = 2
+
+func (currentRules) isValidMarketVote(vote protocol.MarketVote) bool {
+	return vote.IsHaltVote() || (hasValidSizes(vote.Rules) && !vote.Rules.IsHalted)
+}
+
+// HasHaltVotes reports whether the rules in force make a market's halt a subject of its own.
+func (r *Registry) HasHaltVotes() bool {
+	return r.getRules().isValidMarketVote(protocol.NewHaltVote(0, true, 0))
+}
+
+func (currentRules) applyMarketVote(market *protocol.MarketRules, vote protocol.MarketVote) {
+	if vote.IsHaltVote() {
+		market.IsHalted = vote.Rules.IsHalted
+	} else {
+		market.TickSize, market.LotSize, market.OrderValueMin = vote.Rules.TickSize, vote.Rules.LotSize, vote.Rules.OrderValueMin
+	}
 }
 
 func hasValidSizes(market protocol.MarketRules) bool {
@@ -64,7 +84,7 @@ var (
 	marketVotes = voteKind[protocol.MarketVote]{
 		selectVotes:    func(voter *Operator) *[]OpenVote[protocol.MarketVote] { return &voter.MarketVotes },
 		canPass:        (*Registry).canMarketVotePass,
-		hasSameSubject: func(a, b protocol.MarketVote) bool { return a.Market == b.Market },
+		hasSameSubject: func(a, b protocol.MarketVote) bool { return a.Market == b.Market && a.IsHaltVote() == b.IsHaltVote() },
 	}
 )
 
@@ -110,9 +130,9 @@ func (k voteKind[V]) dropVotes(r *Registry, isClosed func(OpenVote[V]) bool) {
 	}
 }
 
-// activateScheduledChanges applies the changes of this height. A rules version without support
+// activateParameterChanges applies the changes of this height. A rules version without support
 // lapses, so that it cannot activate later at a height that nobody was told.
-func (r *Registry) activateScheduledChanges() {
+func (r *Registry) activateParameterChanges() {
 	for _, change := range r.scheduled {
 		if change.ActivationHeight == r.height &&
 			(change.Parameter != protocol.RulesVersion || r.getRules().canActivateVersion(r, change.Value)) {
@@ -120,9 +140,12 @@ func (r *Registry) activateScheduledChanges() {
 		}
 	}
 	r.scheduled = cloneWithout(r.scheduled, func(change protocol.Vote) bool { return change.ActivationHeight == r.height })
+}
+
+func (r *Registry) activateMarketChanges() {
 	for _, change := range r.scheduledMarkets {
 		if change.ActivationHeight == r.height {
-			r.markets[change.Market] = change.Rules
+			r.getRules().applyMarketVote(&r.markets[change.Market], change)
 		}
 	}
 	r.scheduledMarkets = cloneWithout(r.scheduledMarkets, func(change protocol.MarketVote) bool {

@@ -65,10 +65,15 @@ func (b *builder) expectCompletedRotation(block int) {
 
 func addSignerRotation(b *builder) {
 	_, release := b.addRotationInFlight()
-	last := release + countBlocks(inFlightCount+followingCount) - 1
+	lastInFlight := release + countBlocks(inFlightCount) - 1
+	// The later blocks leave slots for deposits, so a remainder takes one more.
+	const reservedSlots = 5
+	last := lastInFlight + countBlocks(followingCount) + 1
+	b.expect(metricPayoutCount, release, lastInFlight, inFlightCount)
+	b.expect(metricPayoutCount, last, last, reservedSlots*countBlocks(followingCount))
 	b.expect(metricPayoutCount, release, last, inFlightCount+followingCount)
 	b.expect(metricDeadSignerTransfers, release, last, inFlightCount)
-	b.expect(metricUnusedSlots, release, last, 0)
+	b.expect(metricUnusedSlots, release, lastInFlight, 0)
 	b.expectCompletedRotation(last + 2)
 }
 

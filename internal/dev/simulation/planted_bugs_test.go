@@ -32,7 +32,7 @@ var plantedBugs = []struct {
 	{"no_sequence_check", `P[346]: height`, []edit{
 		{"internal/ledgersim/admission.go", "\tswitch {\n\tcase offered.Sequence < next:",
 			"\tswitch {\n\tcase offered.Sequence < next && l.hasBlock(offered.Anchor):\n\tcase offered.Sequence < next:"},
-		{"internal/ledgersim/production.go", "pending.Sequence != stored.sequences[pending.Lane]", "pending.Sequence > stored.sequences[pending.Lane]"},
+		{"internal/ledgersim/schedule.go", "pending.Sequence != cursor.sequences[pending.Lane]", "pending.Sequence > cursor.sequences[pending.Lane]"},
 	}},
 	{"no_outbox_rollback", `P5`, []edit{
 		{"internal/core/payout/outbox.go", "func (o *Outbox) Rollback(undo *Undo) {", "func (o *Outbox) Rollback(*Undo) {}\nfunc (o *Outbox) _(undo *Undo) {"},
@@ -67,7 +67,7 @@ var plantedBugs = []struct {
 		{"internal/core/registry/price.go", "weight-quorum+1", "weight"},
 	}},
 	{"rotation_before_refunds", violationLowStake, []edit{
-		{"internal/core/registry/rules.go", "rotatesBehindRefunds() bool { return true }", "rotatesBehindRefunds() bool { return false }"},
+		{"internal/core/registry/rules.go", "RotatesBehindRefunds: true", "RotatesBehindRefunds: false"},
 	}},
 	{"no_vote_floors", violationWeakerParameter, []edit{
 		{"protocol/parameters_votes.go", "rule == notBelowGenesis && value < genesis[p]", "false"},

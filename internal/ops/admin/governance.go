@@ -40,15 +40,28 @@ type Governance struct {
 
 // rules is what the chain's rules version accepts in a ballot.
 type rules struct {
-	approvesAmounts bool
-	hasNotice       bool
-	adaptOperation  func(*Governance, protocol.Operation) (protocol.Operation, error)
+	approvesAmounts   bool
+	hasNotice         bool
+	listMarketBallots func(current *api.Market, change MarketChange) []api.MarketChange
+	adaptOperation    func(*Governance, protocol.Operation) (protocol.Operation, error)
 }
 
 var currentRules = rules{
-	approvesAmounts: true,
-	hasNotice:       true,
-	adaptOperation:  func(_ *Governance, operation protocol.Operation) (protocol.Operation, error) { return operation, nil },
+	approvesAmounts:   true,
+	hasNotice:         true,
+	listMarketBallots: listMarketBallots,
+	adaptOperation:    func(_ *Governance, operation protocol.Operation) (protocol.Operation, error) { return operation, nil },
+}
+
+func (g *Governance) getRules() rules {
+	selected := currentRules
+	switch g.parameters[protocol.RulesVersion] {
+	case 1:
+		return rules{listMarketBallots: listMarketBallotsV2, adaptOperation: (*Governance).adaptToV1}
+	case 2:
+		selected.listMarketBallots = listMarketBallotsV2
+	}
+	return selected
 }
 
 // GetGovernance reads the operators and sums their identical votes.

@@ -31,10 +31,3 @@ func (g *Governance) adaptToV1(operation protocol.Operation) (protocol.Operation
 }
 
 var errVersion2Required = errors.New("the request needs rules version 2, and the chain is on version 1")
-
-func (g *Governance) getRules() rules {
-	if g.parameters[protocol.RulesVersion] == 1 {
-		return rules{adaptOperation: (*Governance).adaptToV1}
-	}
-	return currentRules
-}

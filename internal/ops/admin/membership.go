@@ -12,48 +12,59 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// ApproveBond sends owner's approval of an operator for a total bond of the decimal bondText. An empty
-// bondText stands for the operator's present bond.
-func ApproveBond(
-	ctx context.Context, owner *client.Trader, operator ledger.Address, bondText string,
+// ApproveBonds sends owner's approval of each of operators for a total bond of the decimal bondText. An empty
+// bondText stands for each operator's present bond. The approvals share a transaction, so none voids another.
+func ApproveBonds(
+	ctx context.Context, owner *client.Trader, operators []ledger.Address, bondText string,
 ) (*api.TransactionLookup, error) {
-	return sendBallot(ctx, owner, func(g *Governance) (protocol.Operation, error) {
-		if bondText != "" && !g.getRules().approvesAmounts {
-			return nil, fmt.Errorf("approval of an amount: %w", errVersion2Required)
+	return sendBallots(ctx, owner, func(g *Governance) (approvals []protocol.Operation, _ error) {
+		for _, operator := range operators {
+			approval, err := g.buildApproval(operator, bondText)
+			if err != nil {
+				return nil, err
+			}
+			approvals = append(approvals, approval)
 		}
-		index := slices.IndexFunc(g.Operators, func(entry api.Operator) bool { return entry.Owner == operator })
-		if index < 0 {
-			return nil, fmt.Errorf("no operator has the owner %s", operator)
-		}
-		bond, err := g.catalog.ParseAmount(g.catalog.BondAsset, cmp.Or(bondText, g.Operators[index].Bond))
-		if err != nil {
-			return nil, fmt.Errorf("bond: %w", err)
-		}
-		if bondMin := g.parameters[protocol.BondMin]; bond < bondMin {
-			return nil, fmt.Errorf("bond %s is below %s, which is %s", g.formatWeight(bond), protocol.BondMin, g.formatWeight(bondMin))
-		}
-		return protocol.ApproveBond{Owner: operator, Bond: bond}, nil
+		return approvals, nil
 	})
 }
 
-// SendBallot sends an expulsion, or the revocation of an approval.
-func SendBallot(ctx context.Context, owner *client.Trader, operation protocol.Operation) (*api.TransactionLookup, error) {
-	return sendBallot(ctx, owner, func(*Governance) (protocol.Operation, error) { return operation, nil })
+func (g *Governance) buildApproval(owner ledger.Address, bondText string) (protocol.Operation, error) {
+	if bondText != "" && !g.getRules().approvesAmounts {
+		return nil, fmt.Errorf("approval of an amount: %w", errVersion2Required)
+	}
+	index := slices.IndexFunc(g.Operators, func(entry api.Operator) bool { return entry.Owner == owner })
+	if index < 0 {
+		return nil, fmt.Errorf("no operator has the owner %s", owner)
+	}
+	bond, err := g.catalog.ParseAmount(g.catalog.BondAsset, cmp.Or(bondText, g.Operators[index].Bond))
+	switch bondMin, isCandidate := g.parameters[protocol.BondMin], g.weights[index] == 0; {
+	case err != nil:
+		return nil, fmt.Errorf("bond: %w", err)
+	case bond == 0 || (isCandidate && bond < bondMin):
+		return nil, fmt.Errorf("bond %s of %s is below %s, which is %s", g.formatWeight(bond), owner, protocol.BondMin, g.formatWeight(bondMin))
+	}
+	return protocol.ApproveBond{Owner: owner, Bond: bond}, nil
 }
 
-func sendBallot(
-	ctx context.Context, owner *client.Trader, buildOperation func(*Governance) (protocol.Operation, error),
+// SendBallots sends expulsions, or revocations of approvals, in one transaction.
+func SendBallots(ctx context.Context, owner *client.Trader, operations ...protocol.Operation) (*api.TransactionLookup, error) {
+	return sendBallots(ctx, owner, func(*Governance) ([]protocol.Operation, error) { return slices.Clone(operations), nil })
+}
+
+func sendBallots(
+	ctx context.Context, owner *client.Trader, buildOperations func(*Governance) ([]protocol.Operation, error),
 ) (*api.TransactionLookup, error) {
 	governance, err := GetGovernance(ctx, owner.Client())
 	if err != nil {
 		return nil, err
 	}
-	operation, err := buildOperation(governance)
-	if err == nil {
-		operation, err = governance.getRules().adaptOperation(governance, operation)
+	operations, err := buildOperations(governance)
+	for index := 0; err == nil && index < len(operations); index++ {
+		operations[index], err = governance.getRules().adaptOperation(governance, operations[index])
 	}
 	if err != nil {
 		return nil, err
 	}
-	return owner.Execute(ctx, operation)
+	return owner.Execute(ctx, operations...)
 }

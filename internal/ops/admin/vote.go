@@ -26,8 +26,9 @@ type Activation struct {
 func CastVote(
 	ctx context.Context, owner *client.Trader, parameter protocol.Parameter, value uint64, activation Activation,
 ) (*api.TransactionLookup, error) {
-	return sendBallot(ctx, owner, func(g *Governance) (protocol.Operation, error) {
-		return g.buildVote(parameter, value, activation)
+	return sendBallots(ctx, owner, func(g *Governance) ([]protocol.Operation, error) {
+		vote, err := g.buildVote(parameter, value, activation)
+		return []protocol.Operation{vote}, err
 	})
 }
 
@@ -89,51 +90,77 @@ type MarketChange struct {
 	TickSize, LotSize, OrderValueMin string
 }
 
-// CastMarketVote sends owner's vote for change.
+// CastMarketVote sends owner's votes for change: one on the halt and one on the sizes, as far as change names them.
 func CastMarketVote(
 	ctx context.Context, owner *client.Trader, change MarketChange, activation Activation,
 ) (*api.TransactionLookup, error) {
-	return sendBallot(ctx, owner, func(g *Governance) (protocol.Operation, error) {
+	return sendBallots(ctx, owner, func(g *Governance) ([]protocol.Operation, error) {
 		markets, err := owner.Client().ListMarkets(ctx)
 		if err != nil {
 			return nil, err
 		}
-		return g.buildMarketVote(markets.Items, change, activation)
+		return g.buildMarketVotes(markets.Items, change, activation)
 	})
 }
 
-func (g *Governance) buildMarketVote(markets []api.Market, change MarketChange, activation Activation) (protocol.MarketVote, error) {
+func listMarketBallots(current *api.Market, change MarketChange) (ballots []api.MarketChange) {
+	if change.IsHalted != nil {
+		ballots = append(ballots, api.MarketChange{Subject: api.MarketSubjectHalt, Halted: *change.IsHalted})
+	}
+	if cmp.Or(change.TickSize, change.LotSize, change.OrderValueMin) != "" {
+		ballots = append(ballots, newSizesBallot(current, change))
+	}
+	return ballots
+}
+
+func newSizesBallot(current *api.Market, change MarketChange) api.MarketChange {
+	return api.MarketChange{
+		TickSize: cmp.Or(change.TickSize, current.TickSize), LotSize: cmp.Or(change.LotSize, current.LotSize),
+		OrderValueMin: cmp.Or(change.OrderValueMin, current.OrderValueMin),
+	}
+}
+
+func (g *Governance) buildMarketVotes(markets []api.Market, change MarketChange, activation Activation) ([]protocol.Operation, error) {
 	id, err := g.catalog.FindMarket(change.Market)
-	vote := protocol.MarketVote{Market: id}
 	if err != nil {
-		return vote, err
+		return nil, err
 	}
 	if len(markets) != len(g.catalog.Markets) {
-		return vote, fmt.Errorf("the node lists %d markets, expected %d", len(markets), len(g.catalog.Markets))
+		return nil, fmt.Errorf("the node lists %d markets, expected %d", len(markets), len(g.catalog.Markets))
 	}
-	current := markets[id]
-	vote.Rules, err = g.parseMarketRules(id, api.MarketChange{
-		Halted: *cmp.Or(change.IsHalted, &current.Halted), TickSize: cmp.Or(change.TickSize, current.TickSize),
-		LotSize: cmp.Or(change.LotSize, current.LotSize), OrderValueMin: cmp.Or(change.OrderValueMin, current.OrderValueMin),
-	})
-	if err != nil {
-		return vote, err
+	var votes []protocol.Operation
+	for _, ballot := range g.getRules().listMarketBallots(&markets[id], change) {
+		vote := protocol.MarketVote{Market: id}
+		vote.Rules, err = g.parseMarketRules(id, ballot)
+		if err == nil {
+			vote.ActivationHeight, err = g.resolveActivation(activation, g.listProposedHeights(markets[id].Symbol, vote), 1)
+		}
+		if err != nil {
+			return nil, err
+		}
+		votes = append(votes, vote)
 	}
+	return votes, nil
+}
+
+// listProposedHeights returns the activation height of each open or passed proposal with the rules of vote.
+func (g *Governance) listProposedHeights(symbol string, vote protocol.MarketVote) (heights []uint64) {
 	changes := slices.Clone(g.ScheduledMarketChanges)
 	for _, proposal := range g.MarketProposals {
 		changes = append(changes, proposal.MarketChange)
 	}
-	var heights []uint64
 	for _, other := range changes {
-		if rules, _ := g.parseMarketRules(id, other); other.Market == current.Symbol && rules == vote.Rules {
+		if rules, _ := g.parseMarketRules(vote.Market, other); other.Market == symbol && rules == vote.Rules {
 			heights = append(heights, other.ActivationHeight)
 		}
 	}
-	vote.ActivationHeight, err = g.resolveActivation(activation, heights, 1)
-	return vote, err
+	return heights
 }
 
 func (g *Governance) parseMarketRules(id protocol.MarketID, change api.MarketChange) (protocol.MarketRules, error) {
+	if change.Subject == api.MarketSubjectHalt {
+		return protocol.MarketRules{IsHalted: change.Halted}, nil
+	}
 	var errs []error
 	parseSize := func(name string, asset protocol.AssetID, text string) uint64 {
 		size, err := g.catalog.ParseAmount(asset, text)

@@ -51,14 +51,26 @@ func TestMarketVoteKeepsOtherRulesAndJoinsTheIdenticalProposal(t *testing.T) {
 			Market: "KAL/USD", Halted: true, TickSize: tickSize, LotSize: "0.010", OrderValueMin: "1.000", ActivationHeight: height,
 		}})
 	}
-	vote := require.Value(g.buildMarketVote(markets, MarketChange{Market: "kal/usd", TickSize: "0.05"}, Activation{}))
-	require.Equal(t, protocol.MarketVote{
+	vote := require.Value(g.buildMarketVotes(markets, MarketChange{Market: "kal/usd", TickSize: "0.05"}, Activation{}))
+	require.Equal(t, []protocol.Operation{protocol.MarketVote{
 		Market: 1, Rules: protocol.MarketRules{IsHalted: true, TickSize: 50, LotSize: 10, OrderValueMin: 1_000}, ActivationHeight: 160,
-	}, vote)
+	}}, vote)
 	for _, lotSize := range []string{"0", "0.0001", "1,5"} {
-		_, err := g.buildMarketVote(markets, MarketChange{Market: "KAL/USD", LotSize: lotSize}, Activation{DelayBlocks: 9})
+		_, err := g.buildMarketVotes(markets, MarketChange{Market: "KAL/USD", LotSize: lotSize}, Activation{DelayBlocks: 9})
 		require.ErrorContains(t, err, "lot size")
 	}
+}
+
+func TestHaltAndSizesGetSeparateVotes(t *testing.T) {
+	g := newTestGovernance(protocol.SupportedRulesVersion, 0)
+	markets := make([]api.Market, len(g.catalog.Markets))
+	markets[1] = api.Market{Symbol: "KAL/USD", Halted: true, TickSize: "0.001", LotSize: "0.010", OrderValueMin: "1.000"}
+	g.MarketProposals = []MarketProposal{{MarketChange: api.MarketChange{Market: "KAL/USD", Subject: api.MarketSubjectHalt, ActivationHeight: 150}}}
+	sizes := protocol.MarketVote{Market: 1, Rules: protocol.MarketRules{TickSize: 50, LotSize: 10, OrderValueMin: 1_000}, ActivationHeight: 109}
+	change, activation := MarketChange{Market: "KAL/USD", TickSize: "0.05"}, Activation{DelayBlocks: 9}
+	require.Equal(t, []protocol.Operation{sizes}, require.Value(g.buildMarketVotes(markets, change, activation)))
+	change.IsHalted = new(false)
+	require.Equal(t, []protocol.Operation{protocol.NewHaltVote(1, false, 150), sizes}, require.Value(g.buildMarketVotes(markets, change, activation)))
 }
 
 func TestVersion1GetsItsOwnApprovalAndNoExpulsion(t *testing.T) {

@@ -34,7 +34,7 @@ func (a *Auditor) checkSeats(previous, next *signerSet) {
 		if isExpelled && nextBond > 0 {
 			continue // A threshold approved a smaller bond before the seat could end.
 		}
-		isBelowMinimum := signer.Bond < a.getRegistry().Parameters()[protocol.BondMin]
+		isBelowMinimum := signer.Bond < a.getRules().getSeatedBondMin(a.getRegistry().Parameters())
 		isOutbid := len(next.Members) == protocol.SignersMax && signer.Bond <= next.Members[0].Bond
 		mayLoseSeat := a.Governance.Leavers[signer.Owner] || isExpelled || isBelowMinimum || isOutbid
 		if nextBond > 0 || !mayLoseSeat {

@@ -14,14 +14,10 @@ func (c *custodyAccount) recordPosts(transaction *ledger.IncludedTransaction) {
 	if !isSigner {
 		return
 	}
-	for _, operation := range transaction.Operations {
-		decoded, _ := protocol.DecodeOperation(operation.Data) // Anything but a post yields no signatures.
-		post, _ := decoded.(protocol.PostSignatures)
-		for _, posted := range post.Signatures {
-			index := slices.IndexFunc(c.Outstanding, func(batch outstandingBatch) bool { return batch.ID == posted.BatchID })
-			if index >= 0 {
-				c.Outstanding[index].recordPost(key, posted.Signature)
-			}
+	for _, posted := range protocol.ListPostedSignatures(&transaction.Transaction) {
+		index := slices.IndexFunc(c.Outstanding, func(batch outstandingBatch) bool { return batch.ID == posted.BatchID })
+		if index >= 0 {
+			c.Outstanding[index].recordPost(key, posted.Signature)
 		}
 	}
 }

@@ -18,6 +18,8 @@ type rules struct {
 	computeFeedQuorum func(*signerSet) uint64
 	// riseNeedsQuorum says whether a price rises only as far as the feeds of a whole quorum reach.
 	riseNeedsQuorum bool
+	// getSeatedBondMin returns the bond below which a signer may lose its seat without leaving or being expelled.
+	getSeatedBondMin func(protocol.Parameters) uint64
 }
 
 var currentRules = rules{
@@ -27,7 +29,8 @@ var currentRules = rules{
 	computeWeightMax: func(previous, _ *signerSet, parameters protocol.Parameters) uint64 {
 		return cmp.Or(parameters[protocol.WeightMax], previous.WeightMax)
 	},
-	getFeedWeight: func(signer *member) uint64 { return signer.Weight },
+	getSeatedBondMin: func(protocol.Parameters) uint64 { return 0 },
+	getFeedWeight:    func(signer *member) uint64 { return signer.Weight },
 	computeFeedQuorum: func(set *signerSet) uint64 {
 		return min(protocol.MulDivFloor(set.ElectedWeight, 2, 3)+1, set.computeThreshold(set.ActiveWeight))
 	},
@@ -36,8 +39,12 @@ var currentRules = rules{
 func (a *Auditor) getRules() *rules { return selectRules(a.getRegistry().Parameters()) }
 
 func selectRules(parameters protocol.Parameters) *rules {
-	if parameters[protocol.RulesVersion] == 1 {
+	switch parameters[protocol.RulesVersion] {
+	case 1:
 		return &rulesV1
+	case 2:
+		return &rulesV2
+	default:
+		return &currentRules
 	}
-	return &currentRules
 }

@@ -16,7 +16,7 @@ func (r Renderer) RenderSigners(asOf api.AsOf, signers *registry.Registry, opera
 		FreshFeedCount: signers.CountFreshFeeds(), Operators: operators,
 		ScheduledChanges: MapList(signers.ScheduledChanges(), renderVote),
 
-		ScheduledMarketChanges: MapList(signers.ScheduledMarketChanges(), r.renderMarketVote),
+		ScheduledMarketChanges: r.renderMarketVotes(signers, signers.ScheduledMarketChanges()),
 		GenesisParameters:      FormatParameters(signers.GenesisParameters()),
 		Elected:                r.renderSet(signers.Elected()),
 		SuspendedWeight:        r.formatBond(signers.Elected().TotalWeight - signers.Active().TotalWeight),
@@ -53,7 +53,7 @@ func (r Renderer) RenderOperator(signers *registry.Registry, operator *registry.
 		ApprovedBond:  r.formatBond(operator.GetCountedBond()), AbsentBlocks: signers.CountAbsentBlocks(operator),
 		ApprovalHeight: operator.ApprovalHeight, ExpulsionHeight: operator.ExpulsionHeight,
 		SupportedRulesVersion: operator.SupportedRulesVersion,
-		MarketVotes:           MapList(registry.ListVotes(operator.MarketVotes), r.renderMarketVote),
+		MarketVotes:           r.renderMarketVotes(signers, registry.ListVotes(operator.MarketVotes)),
 	}
 	if signers.IsSuspended(operator.Owner) {
 		rendered.ReturnHeight = operator.CooldownEndHeight
@@ -74,13 +74,24 @@ func renderVote(vote protocol.Vote) api.ParameterChange {
 	return api.ParameterChange{Parameter: vote.Parameter.String(), Value: vote.Value, ActivationHeight: vote.ActivationHeight}
 }
 
-func (r Renderer) renderMarketVote(vote protocol.MarketVote) api.MarketChange {
-	market := r.Markets[vote.Market]
-	return api.MarketChange{
-		Market: r.FormatMarket(vote.Market), Halted: vote.Rules.IsHalted, ActivationHeight: vote.ActivationHeight,
-		TickSize: r.FormatAmount(market.Coin, vote.Rules.TickSize), LotSize: r.FormatAmount(market.Token, vote.Rules.LotSize),
-		OrderValueMin: r.FormatAmount(market.Coin, vote.Rules.OrderValueMin),
+func (r Renderer) renderMarketVotes(signers *registry.Registry, votes []protocol.MarketVote) []api.MarketChange {
+	return MapList(votes, func(vote protocol.MarketVote) api.MarketChange { return r.renderMarketVote(signers, vote) })
+}
+
+func (r Renderer) renderMarketVote(signers *registry.Registry, vote protocol.MarketVote) api.MarketChange {
+	change := api.MarketChange{
+		Market: r.FormatMarket(vote.Market), Subject: api.MarketSubjectHalt, Halted: vote.Rules.IsHalted, ActivationHeight: vote.ActivationHeight,
 	}
+	if vote.IsHaltVote() {
+		return change
+	}
+	market := r.Markets[vote.Market]
+	change.TickSize, change.LotSize = r.FormatAmount(market.Coin, vote.Rules.TickSize), r.FormatAmount(market.Token, vote.Rules.LotSize)
+	change.Subject, change.OrderValueMin = api.MarketSubjectSizes, r.FormatAmount(market.Coin, vote.Rules.OrderValueMin)
+	if !signers.HasHaltVotes() {
+		change.Subject = api.MarketSubjectBoth
+	}
+	return change
 }
 
 // FormatParameters returns each parameter's decimal value by name.

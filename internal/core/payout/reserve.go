@@ -1,0 +1,36 @@
+package payout
+
+import "github.com/kaldera-market/kaldera/ledger"
+
+// Custody has priority on the ledger, so an endless queue of withdrawals would take every transfer slot.
+// After a run of busy blocks, batches therefore leave a reserve for deposits (journal/deposit-slots.md).
+const (
+	// BusyBlocksMax is the length of that run. It lets 2,000 withdrawals take four blocks.
+	BusyBlocksMax = 4
+	// BusyBlockPayoutsMin is the number of payouts that make a block busy. A block with a reserve continues the run.
+	BusyBlockPayoutsMin = ledger.TransfersPerBlockMax - reservedSlotsMax
+
+	reservedSlotsMin = 5
+	reservedSlotsMax = 100
+)
+
+// countReservedSlots returns the reserve of the ledger block that follows the anchor by 1 + blockIndex. It is twice the
+// demand that the anchor shows, plus the minimum. If other accounts filled the anchor, their demand is unknown.
+func (o *Outbox) countReservedSlots(request *SealRequest, blockIndex int) int {
+	if request.BusyBlocks+blockIndex < BusyBlocksMax {
+		return 0
+	}
+	totalCount, otherCount := 0, 0
+	for index := range request.AnchorTransactions {
+		transaction := &request.AnchorTransactions[index]
+		count := transaction.CountTransfers()
+		totalCount += count
+		if transaction.Sender != o.custody {
+			otherCount += count
+		}
+	}
+	if otherCount > 0 && totalCount == ledger.TransfersPerBlockMax {
+		return reservedSlotsMax
+	}
+	return min(reservedSlotsMax, reservedSlotsMin+2*otherCount)
+}

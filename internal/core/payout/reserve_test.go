@@ -1,0 +1,66 @@
+package payout
+
+import (
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+func TestReserveStartsAfterFourBlocksAndFollowsTheDeposits(t *testing.T) {
+	h := newHarness()
+	h.applyBlock(blockInput{payouts: h.newPayouts(protocol.Withdrawal, 8_000, 0, 1, 1)})
+	var paidCounts []int
+	for _, depositCount := range []int{0, 0, 0, 0, 0, 2, 0, 5, 60, 20, 0, 0} {
+		_, paidCount := h.applyBlock(blockInput{depositCount: depositCount})
+		paidCounts = append(paidCounts, paidCount)
+	}
+	require.Equal(t, []int{500, 500, 500, 500, 495, 495, 491, 495, 400, 400, 455, 495}, paidCounts)
+}
+
+func TestLimitRefundsUseTheReserve(t *testing.T) {
+	h := newHarness()
+	for range 6 {
+		h.applyBlock(blockInput{payouts: h.newPayouts(protocol.Withdrawal, 600, 0, 1, 1), depositCount: 100})
+	}
+	h.applyBlock(blockInput{payouts: h.newPayouts(protocol.LimitRefund, 1_499, 0, 1, 1), depositCount: 100})
+	require.Equal(t, []int{500, 500, 499, 495}, h.drainBacklog()[:4])
+}
+
+func TestSmallBatchIsNotSealedIntoAnOutstandingReserve(t *testing.T) {
+	h, request := newHarness(), SealRequest{BusyBlocks: BusyBlocksMax}
+	require.Equal(t, []int{495}, h.sealBlock(request, 0, 500))
+	require.Equal(t, []int{}, h.sealBlock(request, 0, 0))
+	require.Equal(t, []int{6}, h.sealBlock(request, 0, 1))
+}
+
+func TestWithdrawalsNeverFillFiveBlocksInARow(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		h, fullBlocks := newHarness(), 0
+		outageBlocks := rapid.IntRange(0, 6).Draw(t, "outageBlocks")
+		for index := range 14 {
+			count := rapid.SampledFrom([]int{500, 495, 5, 400, 100, 0, 700}).Draw(t, "count")
+			_, paidCount := h.applyBlock(blockInput{
+				payouts:      h.newPayouts(protocol.Withdrawal, count, 0, 1, 1),
+				isOutage:     index < outageBlocks || rapid.IntRange(0, 15).Draw(t, "outage") == 7,
+				depositCount: rapid.SampledFrom([]int{0, 1, 100}).Draw(t, "depositCount"),
+			})
+			if fullBlocks++; paidCount < ledger.TransfersPerBlockMax {
+				fullBlocks = 0
+			}
+			if stats := h.GetStats(); fullBlocks > 4 || stats.OutstandingTransfers > 2_000 {
+				t.Fatalf("%d blocks in a row are full, and the outbox has %+v", fullBlocks, stats)
+			}
+		}
+	})
+}
+
+func newTransferTransaction(sender ledger.Address, count int) ledger.IncludedTransaction {
+	return ledger.IncludedTransaction{Transaction: ledger.Transaction{
+		Sender: sender, Operations: slices.Repeat([]ledger.Operation{{Transfer: new(ledger.Transfer)}}, count),
+	}}
+}

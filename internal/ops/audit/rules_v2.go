@@ -1,0 +1,11 @@
+package audit
+
+import "github.com/kaldera-market/kaldera/protocol"
+
+var rulesV2 = func() rules {
+	changed := currentRules
+	changed.getSeatedBondMin = getSeatedBondMinV2
+	return changed
+}()
+
+func getSeatedBondMinV2(parameters protocol.Parameters) uint64 { return parameters[protocol.BondMin] }
