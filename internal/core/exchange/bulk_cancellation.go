@@ -1,6 +1,8 @@
 package exchange
 
 import (
+	"slices"
+
 	"github.com/kaldera-market/kaldera/internal/core/book"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -32,10 +34,17 @@ func (x *executor) setSwitch(account book.AccountID, height uint64) {
 // switchCount the switches are found through the book, and those that would cancel nothing wait.
 func (x *executor) triggerDueSwitches() {
 	x.triggerEarliestSwitches()
-	if x.hasDueSwitches {
-		for _, order := range x.book.All() {
-			x.triggerSwitchIfDue(order.Account)
-		}
+	if !x.hasDueSwitches {
+		return
+	}
+	owners := make([]book.AccountID, 0, x.book.Len())
+	for _, order := range x.book.All() {
+		owners = append(owners, order.Account)
+	}
+	slices.Sort(owners) // The tables by account are far larger than the book, so they are the ones to read in sequence.
+	for index, account := range owners {
+		x.prefetchControlRecord(owners[min(index+prefetchDistance, len(owners)-1)])
+		x.triggerSwitchIfDue(account)
 	}
 }
 

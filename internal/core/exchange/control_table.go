@@ -47,6 +47,12 @@ type controlTable struct {
 	controlIndexV2
 }
 
+func newControlTable() *controlTable {
+	table := new(controlTable)
+	table.tree.PrefetchLeaves = table.prefetchTradeKeys
+	return table
+}
+
 // controlLog records the previous value of each modified record.
 type controlLog []controlLogEntry
 

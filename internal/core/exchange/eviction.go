@@ -3,6 +3,7 @@ package exchange
 import (
 	"slices"
 
+	"github.com/kaldera-market/kaldera/internal/core/book"
 	"github.com/kaldera-market/kaldera/internal/core/dense"
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/payout"
@@ -28,10 +29,11 @@ func (x *executor) evictBids() {
 	x.undo.balances = slices.Grow(x.undo.balances, 2*len(bids))
 	x.undo.orders.Grow(len(bids))
 	refunds := make([]holding, len(plan.holdings))
-	for _, bid := range bids {
+	for index, bid := range bids {
+		x.prefetchRemovalsAfter(index, len(bids), func(ahead int) book.Slot { return bids[ahead].slot })
 		refund := &refunds[bid.holdingIndex]
 		refund.holdingKey = plan.holdings[bid.holdingIndex].holdingKey
-		coin, amount := x.prefetchAndClose(bid.slot, protocol.ReasonEvicted)
+		coin, amount := x.closeOrder(bid.slot, protocol.ReasonEvicted)
 		x.accounts.subtractAvailable(refund.account, coin, amount)
 		refund.amount += amount
 	}

@@ -60,6 +60,26 @@ func (s *State) prefetchRemoval(slot book.Slot) {
 	s.accounts.prefetchAccounts(int(s.book.Get(slot).Account), 1)
 }
 
+// prefetchRemovalsAfter precedes the closure at index in a list of count orders. It runs one stage for each of two
+// later ones.
+func (s *State) prefetchRemovalsAfter(index, count int, getSlot func(index int) book.Slot) {
+	if ahead := index + 2*prefetchDistance; ahead < count {
+		dense.Prefetch(s.book.Get(getSlot(ahead)))
+	}
+	if ahead := index + prefetchDistance; ahead < count {
+		s.prefetchRemoval(getSlot(ahead))
+	}
+}
+
+// prefetchTradeKeys loads what hashing the records of count accounts reads.
+func (t *controlTable) prefetchTradeKeys(first, count int) {
+	for account := first; account < first+count; account++ {
+		if record := t.findRecord(book.AccountID(account)); record != nil {
+			dense.PrefetchSlice(record.TradeKeys)
+		}
+	}
+}
+
 func (t *accountTable) prefetchBalances(firstAccount, accountCount int) {
 	t.balances.PrefetchRange(firstAccount*t.assetCount, accountCount*t.assetCount)
 }

@@ -100,7 +100,7 @@ func newEmptyState(genesis *protocol.Genesis) *State {
 		catalog:     genesis.Catalog,
 		markets:     newMarkets(&genesis.Catalog),
 		workLimits:  blockWorkLimits,
-		controls:    new(controlTable),
+		controls:    newControlTable(),
 		accounts:    newAccountTable(len(genesis.Assets)),
 	}
 }

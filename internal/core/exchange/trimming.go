@@ -52,8 +52,10 @@ func (x *executor) trimOrders() {
 			merged.candidates = append(merged.candidates, side.keepSmallest(closableCount)...)
 		}
 	}
-	for _, closed := range merged.keepSmallest(excessCount) {
-		x.prefetchAndClose(closed.slot, protocol.ReasonBookFull)
+	closed := merged.keepSmallest(excessCount)
+	for index := range closed {
+		x.prefetchRemovalsAfter(index, len(closed), func(ahead int) book.Slot { return closed[ahead].slot })
+		x.closeOrder(closed[index].slot, protocol.ReasonBookFull)
 	}
 }
 

@@ -36,6 +36,7 @@ func computeTraderAddress(trader int) (address ledger.Address) {
 func newLoadedChain(b *testing.B, traderCount int) *loadedChain {
 	genesis := replaytest.NewGenesis(protocol.SignersMax, 0)
 	genesis.Parameters[protocol.BondMin] = 1
+	genesis.Parameters[protocol.OrdersMax] = 2 * uint64(traderCount)
 	for index := range genesis.Operators {
 		genesis.Operators[index].Bond = uint64(traderCount) * 125
 	}

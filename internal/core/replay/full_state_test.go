@@ -1,6 +1,7 @@
 package replay_test
 
 import (
+	"flag"
 	"runtime"
 	"slices"
 	"testing"
@@ -17,28 +18,31 @@ const (
 	// The bids of a fullChain are below midPrice, and the asks above it. Prices are distinct.
 	midPrice      = 1 << 24
 	orderQuantity = 1_000
-	// The first makerCount traders own the orders beyond one for each trader.
-	makerCount = 8
+	// blockOperationCount operations fill a block of the default size.
+	blockOperationCount = ledger.DefaultBlockBytesMax / ledger.OperationBytesMin
+	// newOrderID is above the id of every resting order.
+	newOrderID = 1 << 23
 )
 
-// fullChain has the default maximum of accounts and of orders. Each order has its own price level and an
-// expiry height, and the bids fill the limit.
+var ordersMax = flag.Int("orders-max", int(protocol.NewDefaultParameters()[protocol.OrdersMax]), "orders_max of BenchmarkFullState")
+
+// fullChain has the maximum of accounts, each with the maximum of trade keys and a switch, and of orders. All orders
+// are bids, which fill the limit. Each has its own owner and price level, and an expiry height.
 type fullChain struct {
 	loadedChain
 	accountCount int
-	// height is that of the full state. The orders expire two blocks later.
+	// height is that of the full state. The orders expire, and the switches are due, two blocks later.
 	height uint64
 }
 
 // operationSource returns the sender and the operation at index in a block.
 type operationSource func(index int) (trader int, operation protocol.Operation)
 
-// newScatteredOrder returns order number id. Even ids are bids. Consecutive ids have distant prices.
-func (c *fullChain) newScatteredOrder(id int) protocol.PlaceOrder {
-	side := protocol.Side(id % 2)
+// newScatteredOrder returns order number id. Consecutive ids have distant prices.
+func (c *fullChain) newScatteredOrder(side protocol.Side, id int) protocol.PlaceOrder {
 	return protocol.PlaceOrder{
 		ID: uint64(id), Side: side, Quantity: orderQuantity, ExpiryHeight: c.height + 2,
-		Price: uint64(side)*midPrice + 1 + uint64(id/2)*0x9E3779B1%(midPrice-1),
+		Price: uint64(side)*midPrice + 1 + uint64(id)*0x9E3779B1%(midPrice-1),
 	}
 }
 
@@ -47,35 +51,29 @@ func (c *fullChain) scatterTrader(index int) int { return index * 1_236_067 % c.
 
 func newFullChain(b *testing.B) *fullChain {
 	genesis := replaytest.NewGenesis(protocol.SignersMax, 0)
-	orderCount := int(genesis.Parameters[protocol.OrdersMax])
 	c := &fullChain{accountCount: int(genesis.Parameters[protocol.AccountsMax]), height: 1_000}
-	genesis.Parameters[protocol.OrdersMax] *= 2 // No balance could pay the minimums of the last entries.
-	genesis.Parameters[protocol.AccountsMax] *= 2
+	genesis.Parameters[protocol.OrdersMax] = uint64(*ordersMax)
+	genesis.Parameters[protocol.AccountsMax] *= 2 // No balance could pay the opening fees of the last accounts.
 	genesis.Parameters[protocol.FeedFreshBlocks] = 2 * c.height
 	genesis.Markets[replaytest.KALCoin].InitialPrice = midPrice
 	var bidValue uint64
-	for id := 0; id < orderCount; id += 2 {
-		bidValue += c.newScatteredOrder(id).Price
+	for id := range *ordersMax {
+		bidValue += c.newScatteredOrder(protocol.Buy, id).Price
 	}
 	for index := range genesis.Operators {
 		genesis.Operators[index].Bond = bidValue*orderQuantity/midPrice/(protocol.SignersMax/2) + 1
 	}
-	balances, makerBalances := slices.Repeat([]uint64{1 << 36}, 5), slices.Repeat([]uint64{1 << 52}, 5)
+	balances := slices.Repeat([]uint64{1 << 36}, 5)
 	for trader := range c.accountCount {
 		genesis.Allocations = append(genesis.Allocations,
 			protocol.Allocation{Owner: computeTraderAddress(trader), Balances: balances})
 	}
-	for trader := range makerCount {
-		genesis.Allocations[trader].Balances = makerBalances
-	}
+	genesis.Allocations[0].Balances = slices.Repeat([]uint64{1 << 52}, 5)
 	genesis.Operators[0].Owner = computeTraderAddress(0)
 	c.Chain, c.producer = require.Value(replay.New(genesis)), replaytest.NewProducer(genesis)
 	genesis.Allocations = nil
-	c.applyOperations(b, orderCount, func(id int) (int, protocol.Operation) {
-		if id < c.accountCount {
-			return id, c.newScatteredOrder(id)
-		}
-		return id % makerCount, c.newScatteredOrder(id)
+	c.applyOperations(b, *ordersMax, func(id int) (int, protocol.Operation) {
+		return c.scatterTrader(id), c.newScatteredOrder(protocol.Buy, id)
 	})
 	c.applyOperations(b, c.accountCount*protocol.TradeKeysMax, func(index int) (int, protocol.Operation) {
 		return index / protocol.TradeKeysMax, c.newGrant(index % protocol.TradeKeysMax)
@@ -96,66 +94,96 @@ func (c *fullChain) newGrant(keyIndex int) protocol.Operation {
 func (c *fullChain) applyOperations(b *testing.B, count int, source operationSource) {
 	const operationsPerBlock = 50_000
 	for first := 0; first < count; first += operationsPerBlock {
-		events := c.applyBlock(b, c.produceBlock(first, min(count, first+operationsPerBlock), source))
+		events := c.applyBlock(b, c.producer.Produce(c.newTransactions(first, min(count, first+operationsPerBlock), source)...))
 		if len(events.Rejections) > 0 {
 			b.Fatalf("block %d rejected %+v", events.Height, events.Rejections[0])
 		}
 	}
 }
 
-// produceBlock returns a block with one transaction for each of the operations from first to end.
-func (c *fullChain) produceBlock(first, end int, source operationSource) []byte {
+// newTransactions returns one transaction for each of the operations from first to end.
+func (c *fullChain) newTransactions(first, end int, source operationSource) []ledger.IncludedTransaction {
 	transactions := make([]ledger.IncludedTransaction, 0, end-first)
 	for index := first; index < end; index++ {
 		trader, operation := source(index)
 		transactions = append(transactions, c.producer.NewOperations(computeTraderAddress(trader), operation))
 	}
-	return c.producer.Produce(transactions...)
+	return transactions
 }
 
 // newTaker returns an ask that can fill orderCount bids.
 func newTaker(timeInForce protocol.TimeInForce, orderCount uint64) protocol.PlaceOrder {
 	return protocol.PlaceOrder{
-		ID: 1 << 23, Side: protocol.Sell, TimeInForce: timeInForce, Price: 1, Quantity: orderCount * orderQuantity,
+		ID: newOrderID, Side: protocol.Sell, TimeInForce: timeInForce, Price: 1, Quantity: orderCount * orderQuantity,
 	}
 }
 
 type blockKind struct {
-	name string
-	// newOperation returns the operation of one of the block's senders, which are all different.
-	newOperation func(trader int) protocol.Operation
+	name   string
+	source operationSource
 }
 
+// listBlockKinds returns blocks whose senders, unless one is needed, are all different and own scattered slots.
 func (c *fullChain) listBlockKinds() []blockKind {
-	newOrder := func(trader int) protocol.PlaceOrder { return c.newScatteredOrder(1<<23 + 2*trader + 1) }
-	repeat := func(operation protocol.Operation) func(int) protocol.Operation {
-		return func(int) protocol.Operation { return operation }
+	// sendFromOwners makes the owner of each bid id send newOperation(id).
+	sendFromOwners := func(newOperation func(id int) protocol.Operation) operationSource {
+		return func(index int) (int, protocol.Operation) {
+			id := index * 154_501 % *ordersMax
+			return c.scatterTrader(id), newOperation(id)
+		}
 	}
+	// sendFromOthers makes other accounts the senders, which adds to those that the switches or an eviction modify.
+	sendFromOthers := func(newOperation func(id int) protocol.Operation) operationSource {
+		return func(index int) (int, protocol.Operation) {
+			return c.scatterTrader(*ordersMax + index), newOperation(index)
+		}
+	}
+	repeat := func(operation protocol.Operation) operationSource {
+		return sendFromOwners(func(int) protocol.Operation { return operation })
+	}
+	// Each ask is smaller than nearly every bid, so that trimming leaves the bids to an eviction.
+	newAsk := func(id int) protocol.PlaceOrder {
+		ask := c.newScatteredOrder(protocol.Sell, newOrderID+id)
+		ask.Quantity = 1
+		return ask
+	}
+	sweptCount := uint64(*ordersMax/blockOperationCount + 1)
 	return []blockKind{
-		{"place", func(trader int) protocol.Operation { return newOrder(trader) }},
-		{"cancel", func(trader int) protocol.Operation { return protocol.CancelOrder{ID: uint64(trader)} }},
-		{"replace", func(trader int) protocol.Operation {
-			return protocol.ReplaceOrder{ID: uint64(trader), Order: newOrder(trader)}
-		}},
-		{"sweep", repeat(newTaker(protocol.ImmediateOrCancel, 1_000))},
-		{"replace_and_sweep", func(trader int) protocol.Operation {
-			return protocol.ReplaceOrder{ID: uint64(trader), Order: newTaker(protocol.ImmediateOrCancel, 1_000)}
-		}},
+		{"place_and_trim", sendFromOthers(func(id int) protocol.Operation { return newAsk(id) })},
+		{"cancel", sendFromOwners(func(id int) protocol.Operation { return protocol.CancelOrder{ID: uint64(id)} })},
+		{"replace", sendFromOwners(func(id int) protocol.Operation { return protocol.ReplaceOrder{ID: uint64(id), Order: newAsk(id)} })},
+		{"sweep", repeat(newTaker(protocol.GoodTillCancelled, sweptCount))},
+		{"replace_and_sweep", sendFromOwners(func(id int) protocol.Operation {
+			return protocol.ReplaceOrder{ID: uint64(id), Order: newTaker(protocol.GoodTillCancelled, 2*sweptCount)}
+		})},
 		{"failing_fill_or_kill", repeat(newTaker(protocol.FillOrKill, 2_000))},
 		{"cancel_all", repeat(protocol.CancelAll{Market: protocol.AllMarkets})},
-		{"displace", repeat(protocol.PlaceOrder{ID: 1 << 23, Price: midPrice, Quantity: orderQuantity / 8})},
+		{"displace", repeat(protocol.PlaceOrder{ID: newOrderID, Price: midPrice, Quantity: sweptCount * orderQuantity / 2})},
+		// This bid holds 24% of the limit, and the bids that it may displace hold 13%.
+		{"failing_displacement", func(int) (int, protocol.Operation) {
+			return 0, protocol.PlaceOrder{ID: newOrderID, Price: midPrice * 4 / 10, Quantity: uint64(*ordersMax) * orderQuantity * 3 / 10}
+		}},
 		{"grant_trade_key", repeat(c.newGrant(0))},
-		{"schedule_cancel_all", func(trader int) protocol.Operation {
-			return protocol.ScheduleCancelAll{Height: newOrder(trader).Price}
+		{"schedule_cancel_all", sendFromOthers(func(id int) protocol.Operation { return protocol.ScheduleCancelAll{Height: newAsk(id).Price} })},
+		{"open_account", sendFromOthers(func(id int) protocol.Operation {
+			return protocol.TransferToken{Asset: replaytest.ASH, Amount: 1, To: computeTraderAddress(2*c.accountCount + id)}
+		})},
+		{"withdraw", sendFromOthers(func(id int) protocol.Operation {
+			return protocol.Withdraw{Amount: 1<<35 + newAsk(id).Price, To: computeTraderAddress(id)}
+		})},
+		{"bond", sendFromOwners(func(id int) protocol.Operation { return protocol.Bond{Amount: newAsk(id).Price} })},
+		{"operator_vote", func(index int) (int, protocol.Operation) {
+			return 0, protocol.Vote{Parameter: protocol.CustodyCap, Value: uint64(index), ActivationHeight: 2 * c.height}
 		}},
-		{"open_account", func(trader int) protocol.Operation {
-			return protocol.TransferToken{Asset: replaytest.ASH, Amount: 1, To: computeTraderAddress(2*c.accountCount + trader)}
-		}},
-		{"withdraw", func(trader int) protocol.Operation {
-			return protocol.Withdraw{Amount: 1<<35 + newOrder(trader).Price, To: computeTraderAddress(trader)}
-		}},
-		{"bond", func(trader int) protocol.Operation { return protocol.Bond{Amount: newOrder(trader).Price} }},
 	}
+}
+
+// newPriceFall returns the feeds after which the limit holds almost no bid.
+func (c *fullChain) newPriceFall() (feeds []ledger.IncludedTransaction) {
+	for _, operator := range c.Genesis().Operators {
+		feeds = append(feeds, c.producer.NewOperations(operator.Owner, protocol.PriceFeed{Prices: []uint64{1, 1, 0, 0, 0, 0}}))
+	}
+	return feeds
 }
 
 // timeBlock times the block that produce returns, depth blocks after the full state, and undoes it.
@@ -185,35 +213,16 @@ func BenchmarkFullState(b *testing.B) {
 		runtime.ReadMemStats(&memory)
 		b.ReportMetric(float64(memory.HeapAlloc>>20), "live-MiB")
 	})
-	timeOperations := func(name string, source operationSource) {
-		b.Run(name, func(b *testing.B) {
-			c.timeBlock(b, 1, func() []byte { return c.produceBlock(0, ledger.DefaultBlockBytesMax/ledger.OperationBytesMin, source) })
-		})
-	}
 	for _, kind := range c.listBlockKinds() {
-		timeOperations(kind.name, func(index int) (int, protocol.Operation) {
-			return c.scatterTrader(index), kind.newOperation(c.scatterTrader(index))
-		})
+		timeVariant := func(variant string, depth int, feeds ...ledger.IncludedTransaction) {
+			b.Run(kind.name+"/"+variant, func(b *testing.B) {
+				c.timeBlock(b, depth, func() []byte {
+					return c.producer.Produce(append(c.newTransactions(0, blockOperationCount, kind.source), feeds...)...)
+				})
+			})
+		}
+		timeVariant("alone", 1)
+		timeVariant("all_switches_due", 2)
+		timeVariant("full_eviction", 1, c.newPriceFall()...)
 	}
-	timeOperations("cancel_all_of_makers", func(index int) (int, protocol.Operation) {
-		return index % makerCount, protocol.CancelAll{Market: protocol.AllMarkets}
-	})
-	timeOperations("every_budget", func(index int) (int, protocol.Operation) {
-		if index < makerCount && index%2 == 1 { // These makers have asks, so no void order stops the sweeps.
-			return index, protocol.CancelAll{Market: protocol.AllMarkets}
-		}
-		trader := c.scatterTrader(index)
-		return trader, protocol.ReplaceOrder{ID: uint64(trader), Order: newTaker(protocol.GoodTillCancelled, 2)}
-	})
-	timeOperations("operator_vote", func(index int) (int, protocol.Operation) {
-		return 0, protocol.Vote{Parameter: protocol.CustodyCap, Value: uint64(index), ActivationHeight: 2 * c.height}
-	})
-	b.Run("expiry_and_switches", func(b *testing.B) { c.timeBlock(b, 2, func() []byte { return c.producer.Produce() }) })
-	b.Run("eviction", func(b *testing.B) {
-		var feeds []ledger.IncludedTransaction
-		for _, operator := range c.Genesis().Operators {
-			feeds = append(feeds, c.producer.NewOperations(operator.Owner, protocol.PriceFeed{Prices: []uint64{midPrice / 1_000, 1, 0, 0, 0, 0}}))
-		}
-		c.timeBlock(b, 1, func() []byte { return c.producer.Produce(feeds...) })
-	})
 }
