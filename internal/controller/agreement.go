@@ -34,6 +34,7 @@ func (c *Controller) compareAttestations(from *peer) {
 		case !found:
 		case own == attestation.Checkpoint:
 			from.ComparedHeight, from.Agreement, from.conflicts = own.Height, Agrees, nil
+			c.updateDispute()
 		default:
 			from.ComparedHeight, from.Agreement = own.Height, Disagrees
 			from.conflicts = append(from.conflicts[max(0, len(from.conflicts)+1-attestationsPerPeerMax):], attestation)
@@ -43,8 +44,9 @@ func (c *Controller) compareAttestations(from *peer) {
 	})
 }
 
-// checkDivergence requests a replay if more than half of the active weight attests other. A controller
-// that is still syncing does not check, because its active set may have left long ago.
+// checkDivergence requests a replay if more than half of the active weight attests other. Once a replay has
+// confirmed the own state against such a majority, only the threshold causes another. A controller that is
+// still syncing does not check, because its active set may have left long ago.
 func (c *Controller) checkDivergence(own, other protocol.Checkpoint) {
 	if c.state != Live {
 		return
@@ -63,13 +65,39 @@ func (c *Controller) checkDivergence(own, other protocol.Checkpoint) {
 			senderWeight += active.GetWeight(known.Owner)
 		}
 	}
+	weightMin := active.TotalWeight/2 + 1
+	if c.disputedHeight != 0 {
+		weightMin = active.Authority.Threshold
+	}
 	// The senders' weight comes first, so that a lying minority causes no verification at all.
-	if senderWeight <= active.TotalWeight/2 {
+	if senderWeight < weightMin {
 		return
 	}
 	verified, weight := verifyAttestations(c.config.Genesis.ChainID, other, &active.Authority, attestations)
-	if weight > active.TotalWeight/2 {
-		c.requestReplay(newDivergenceHalt(own, verified))
+	if weight >= weightMin {
+		suspected := newDivergenceHalt(own, verified)
+		suspected.hasThreshold = weight >= active.Authority.Threshold
+		c.requestReplay(suspected)
+	}
+}
+
+// updateDispute ends a dispute once half of the active weight agrees with this node at a later height.
+func (c *Controller) updateDispute() {
+	if c.disputedHeight == 0 {
+		return
+	}
+	active := c.getRegistry().Active()
+	var agreeingWeight uint64
+	for _, member := range active.Members {
+		isOwn := slices.ContainsFunc(c.config.Keys, func(key *ledger.PrivateKey) bool { return key.PublicKey() == member.SigningKey })
+		if isOwn || slices.ContainsFunc(c.peers.ordered, func(known *peer) bool {
+			return known.Owner == member.Owner && known.Agreement == Agrees && known.ComparedHeight > c.disputedHeight
+		}) {
+			agreeingWeight += active.GetWeight(member.Owner)
+		}
+	}
+	if active.TotalWeight-agreeingWeight <= active.TotalWeight/2 {
+		c.disputedHeight = 0
 	}
 }
 

@@ -25,13 +25,13 @@ func (c *Controller) ApplyBlock(verified *replay.VerifiedBlock) (*event.Block, e
 	c.updateFeed()
 	block, err := c.chain.ApplyVerified(verified)
 	if err != nil {
-		return nil, c.handleApplyError(verified.Source(), err)
+		return nil, c.handleApplyError(err)
 	}
 	c.upgradeError = nil
 	c.unsampledBlock = block
 	startsBranch := block.Source.Branch != c.headBranch
 	c.headBranch = block.Source.Branch
-	c.raiseLedgerHeight(block.Height)
+	c.ObserveLedgerHeight(block.Height)
 	c.relay.AddBlock(ledger.BlockRef{Height: block.Height, Hash: block.BlockHash}, verified.Encoded())
 	c.checkpoints[block.Height] = block.Checkpoint
 	delete(c.checkpoints, block.Height-checkpointsMax)
@@ -65,16 +65,10 @@ func (c *Controller) recoverMissedBatch() {
 	}
 }
 
-func (c *Controller) handleApplyError(block *ledger.Block, err error) error {
+func (c *Controller) handleApplyError(err error) error {
 	switch {
 	case errors.Is(err, replay.ErrKnownBlock):
 		return nil
-	case errors.Is(err, replay.ErrFinalFork) && block.Branch < c.headBranch:
-		// An orphan that a stalled route delivers after its replacement has become final proves nothing.
-		return err
-	case errors.Is(err, replay.ErrFinalFork):
-		c.setHalt(&Halt{Reason: HaltFinalFork, Height: c.chain.Final().Height, Message: err.Error()})
-		return ErrHalted
 	case errors.Is(err, replay.ErrInvariantViolated):
 		c.setHalt(&Halt{Reason: HaltInvariant, Height: c.chain.Head().Height + 1, Message: err.Error()})
 		return ErrHalted

@@ -36,8 +36,6 @@ type Controller struct {
 	// ledgerHeight is the highest head that any route has shown, once isLedgerHeightKnown.
 	ledgerHeight        uint64
 	isLedgerHeightKnown bool
-	// directHeight is the highest head that the own ledger connection has shown.
-	directHeight uint64
 	// ledgerHeightAtMs is when ledgerHeight last rose.
 	ledgerHeightAtMs uint64
 	// startHeight is ledgerHeight when the controller began to sync.
@@ -58,6 +56,9 @@ type Controller struct {
 	// suspectedHalt is the mismatch that a local replay is checking, and halt the confirmed one.
 	suspectedHalt *Halt
 	halt          *Halt
+	// disputedHeight, unless 0, is a block at which a replay confirmed the own state against a majority that
+	// lacks the threshold.
+	disputedHeight uint64
 	// isChainObsolete is set from the request for that replay until ReplaceChain.
 	isChainObsolete bool
 	// upgradeError is set while the child of the head needs rules that this software lacks.
@@ -115,14 +116,9 @@ func (c *Controller) Chain() *replay.Chain { return c.chain }
 // attestations; nothing that is signed depends on it.
 func (c *Controller) AdvanceTime(nowMs uint64) { c.nowMs = max(c.nowMs, nowMs) }
 
-// ObserveLedgerHeight reports a head that the node's own ledger connection shows, applied or not.
+// ObserveLedgerHeight reports a head of the ledger, applied or not.
 // It must come from a header that the producer signed: a false one would keep the controller syncing.
 func (c *Controller) ObserveLedgerHeight(height uint64) {
-	c.directHeight = max(c.directHeight, height)
-	c.raiseLedgerHeight(height)
-}
-
-func (c *Controller) raiseLedgerHeight(height uint64) {
 	if !c.isLedgerHeightKnown {
 		c.isLedgerHeightKnown = true
 		c.startHeight = height

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -11,10 +12,10 @@ import (
 func newCutOffNetwork(t *testing.T) (*testNetwork, *testNode) {
 	n := newWarmNetwork(t, 3)
 	node := n.nodes[0]
-	require.Equal(t, false, node.GetStatus().IsCutOff)
+	require.Equal(t, false, node.GetStatus().IsRelayed)
 	node.ledgerLink = linkSilent
 	n.produceBlocks(3)
-	require.Equal(t, true, node.GetStatus().IsCutOff)
+	require.Equal(t, true, node.GetStatus().IsRelayed)
 	return n, node
 }
 
@@ -44,8 +45,26 @@ func TestCutOffNodeLearnsTheLedgerHeightBeforeItAppliesTheBlock(t *testing.T) {
 	n.finishInterval()
 	require.Equal(t, n.ledger.Head().Height, node.GetStatus().LedgerHeight)
 
-	node.AdvanceTime(n.nowMs)
 	node.ObserveLedgerHeight(n.ledger.Head().Height)
-	node.ObserveLedgerHeight(1) // A mirror that lags.
-	require.Equal(t, false, node.GetStatus().IsCutOff)
+	require.Equal(t, true, node.GetStatus().IsRelayed)
+	node.ledgerLink = linkWorking
+	n.deliverBlocks()
+	require.Equal(t, false, node.GetStatus().IsRelayed)
+}
+
+// The nodes learn the height of a fork's tip from the ledger, and lose that link before its blocks arrive.
+// A partition keeps the collectors below the threshold, so every signature must be posted.
+func TestNodesThatLoseTheLedgerAfterAForksHeightPostInTheSameInterval(t *testing.T) {
+	n := newWarmNetwork(t, 10)
+	n.cutLinks(linkRefusing, func(a, b int) bool { return a%2 != b%2 })
+	n.sealWithdrawals(1)
+	n.finishInterval()
+	n.nowMs--
+	for _, node := range n.nodes[:6] {
+		node.ledgerLink = linkRefusing
+		node.AdvanceTime(n.nowMs)
+		node.ObserveLedgerHeight(n.ledger.Head().Height + 1)
+	}
+	n.produceFork(2, ledgerapi.ForkReorder)
+	n.requirePayouts(0, 1)
 }

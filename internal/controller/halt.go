@@ -21,7 +21,7 @@ type HaltReason string
 const (
 	// HaltTheft is a final custody transaction that matches no sealed batch.
 	HaltTheft HaltReason = "theft"
-	// HaltDivergence is a majority of the weight that attests another checkpoint.
+	// HaltDivergence is a threshold of the weight that attests another checkpoint.
 	HaltDivergence HaltReason = "divergence"
 	// HaltFinalFork is a validly signed block that replaces a final block.
 	HaltFinalFork HaltReason = "final_fork"
@@ -42,6 +42,8 @@ type Halt struct {
 	Theft *event.Theft
 	// Attestations holds the majority's verified attestations for HaltDivergence.
 	Attestations []protocol.Attestation
+	// hasThreshold is set for a suspected HaltDivergence whose Attestations reach the signing threshold.
+	hasThreshold bool
 }
 
 func (c *Controller) setHalt(halt *Halt) {
@@ -86,9 +88,13 @@ func (c *Controller) checkFinalBlock(block *event.Block) {
 	case block.Theft != nil:
 		c.setHalt(newTheftHalt(block.Theft))
 	case suspected == nil || block.Height < suspected.Height:
-	case suspected.Reason == HaltDivergence && block.Checkpoint != suspected.Attestations[0].Checkpoint:
+	case suspected.hasThreshold && block.Checkpoint != suspected.Attestations[0].Checkpoint:
 		c.setHalt(newDivergenceHalt(block.Checkpoint, suspected.Attestations))
 	default:
+		// A majority below the threshold cannot pay, and halting for it would leave a later theft unrecorded.
+		if suspected.Reason == HaltDivergence && block.Checkpoint != suspected.Attestations[0].Checkpoint {
+			c.disputedHeight = block.Height
+		}
 		c.suspectedHalt = nil
 		for _, peer := range c.peers.ordered {
 			peer.conflicts, peer.Agreement = nil, AgreementUnknown

@@ -7,6 +7,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/controller"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/dev/faulty"
+	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -23,11 +24,19 @@ func requireHalt(t *testing.T, node *testNode, reason controller.HaltReason) *co
 	return status.Halt
 }
 
-// submitTheft has the first three of four signers sign a transfer that no block sealed.
+// submitTheft has all signers but the last sign a transfer that no block sealed.
 func (n *testNetwork) submitTheft() ledger.Hash {
 	transfer := ledger.Transfer{To: n.Traders[1], Coin: "COIN", Amount: 1}
-	transaction := ledger.Transaction{Sender: n.Custody, Operations: []ledger.Operation{{Transfer: &transfer}}}
-	return n.ledger.Submit(ledger.SignTransaction(n.ChainID, transaction, n.SigningKey(0), n.SigningKey(1), n.SigningKey(2)))[0].ID
+	custody := n.ledger.GetAccount(n.Custody)
+	transaction := ledger.Transaction{
+		Sender: n.Custody, Sequence: custody.PendingSequences[protocol.LaneTransfer], AuthorityVersion: custody.AuthorityVersion,
+		Operations: []ledger.Operation{{Transfer: &transfer}},
+	}
+	var keys []*ledger.PrivateKey
+	for index := range len(n.nodes) - 1 {
+		keys = append(keys, n.SigningKey(index))
+	}
+	return n.ledger.Submit(ledger.SignTransaction(n.ChainID, transaction, keys...))[0].ID
 }
 
 // discardBlocks makes the next blocks replace the top depth blocks, without their transactions.
@@ -113,10 +122,12 @@ func TestDivergenceNeedsMoreThanHalfOfTheWeight(t *testing.T) {
 	}
 }
 
-func TestForkOfAFinalBlockHalts(t *testing.T) {
+func TestForkOfAFinalBlockHaltsOnceItHasTwoDescendants(t *testing.T) {
 	n := newTestNetwork(t, 1)
 	n.produceBlocks(4)
 	n.discardBlocks(ledger.FinalityDepth + 1)
+	n.produceBlocks(ledger.FinalityDepth)
+	require.Equal(t, controller.Live, n.nodes[0].GetStatus().State)
 	n.produceBlocks(1)
 	requireHalt(t, n.nodes[0], controller.HaltFinalFork)
 }
@@ -141,4 +152,25 @@ func TestUpgradeVoteThatAForkRemovesHaltsNobody(t *testing.T) {
 	n.produceBlocks(3)
 	n.sealWithdrawals(1)
 	n.requirePayouts(1)
+}
+
+func TestMajorityBelowTheThresholdRaisesAnAlertAndHidesNoTheft(t *testing.T) {
+	n := newWarmNetwork(t, 5)
+	node := n.nodes[4]
+	setMajorityMode := func(mode faulty.Mode) {
+		for _, peer := range n.nodes[:3] {
+			peer.mode = mode
+		}
+		n.produceBlocks(8)
+		status := node.GetStatus()
+		require.Equal(t, controller.Live, status.State)
+		require.Equal(t, mode == faulty.WrongHashes, status.DisputedHeight != 0)
+	}
+	setMajorityMode(faulty.WrongHashes)
+	setMajorityMode(faulty.None)
+	require.Equal(t, 1, node.replayCount)
+	setMajorityMode(faulty.WrongHashes)
+	theftID := n.submitTheft()
+	n.produceBlocks(1 + ledger.FinalityDepth)
+	require.Equal(t, theftID, requireHalt(t, node, controller.HaltTheft).Theft.TransactionID)
 }

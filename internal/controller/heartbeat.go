@@ -111,7 +111,5 @@ func (c *Controller) finishHeartbeat(isAccepted bool) {
 
 func (c *Controller) retryHeartbeat() {
 	c.heartbeat.isUrgent = true
-	if c.relay.IsCutOff() {
-		c.relay.AbandonSource()
-	}
+	c.relay.AbandonSource()
 }

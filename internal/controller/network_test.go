@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/kaldera-market/kaldera/internal/controller"
+	"github.com/kaldera-market/kaldera/internal/controller/delivery"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/dev/faulty"
 	"github.com/kaldera-market/kaldera/internal/dev/workload"
@@ -14,6 +15,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+	"github.com/kaldera-market/kaldera/ledger/shard"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -51,8 +53,12 @@ type testNode struct {
 	wakeAtMs     uint64
 	// ledgerLink is the state of the node's own connection to the ledger.
 	ledgerLink linkState
-	// queuedBlocks are applied before those of the ledger's chain.
+	// queuedBlocks are streamed before those of the ledger's chain.
 	queuedBlocks [][]byte
+	engine       *delivery.Engine
+	// nextBlock is the block that is being applied.
+	nextBlock      *delivery.Block
+	engineWakeAtMs uint64
 }
 
 type linkState uint8
@@ -93,9 +99,12 @@ func (n *testNetwork) connectNode(node *testNode, genesis *protocol.Genesis) {
 	node.queuedBlocks = nil
 	node.readyAtMs = 0
 	node.key = node.config.Keys[0].PublicKey()
+	node.engine, node.nextBlock = delivery.New(delivery.Config{ChainID: n.ChainID, Verifier: node.Chain().Verifier()}, node.GetDeliveryView()), nil
 	for _, peer := range n.listRunningNodes() {
 		if peer != node {
 			peer.HandlePeerConnect(node.key)
+			peer.engine.SetConnected(node.key, true)
+			node.engine.SetConnected(peer.key, true)
 			node.HandlePeerConnect(peer.key)
 		}
 	}
@@ -113,9 +122,14 @@ func (n *testNetwork) stopNodes(nodes ...*testNode) {
 	for _, node := range nodes {
 		node.Controller = nil
 		for _, peer := range n.listRunningNodes() {
-			peer.HandlePeerDisconnect(node.key)
+			peer.disconnectPeer(node)
 		}
 	}
+}
+
+func (n *testNode) disconnectPeer(peer *testNode) {
+	n.HandlePeerDisconnect(peer.key)
+	n.engine.SetConnected(peer.key, false)
 }
 
 func (n *testNetwork) listRunningNodes() []*testNode {
@@ -180,7 +194,7 @@ func (n *testNetwork) finishInterval() {
 	for {
 		nextMs := endMs
 		for _, node := range n.listRunningNodes() {
-			nextMs = min(nextMs, cmp.Or(node.wakeAtMs, endMs), cmp.Or(node.readyAtMs, endMs))
+			nextMs = min(nextMs, cmp.Or(node.wakeAtMs, endMs), cmp.Or(node.engineWakeAtMs, endMs), cmp.Or(node.readyAtMs, endMs))
 		}
 		n.nowMs = max(n.nowMs, nextMs)
 		if n.nowMs == endMs {
@@ -195,6 +209,7 @@ func (n *testNetwork) deliverBlocks() {
 	nodes := n.listRunningNodes()
 	for _, node := range nodes {
 		node.AdvanceTime(n.nowMs)
+		node.engine.AdvanceTime(n.nowMs)
 		if node.ledgerLink == linkWorking {
 			node.ObserveLedgerHeight(n.ledger.Head().Height)
 		}
@@ -203,30 +218,67 @@ func (n *testNetwork) deliverBlocks() {
 		isBusy = false
 		for _, node := range nodes {
 			hasApplied := n.applyNextBlock(node)
+			hasSent := n.runEngine(node)
 			hasOutput := n.dispatchOutput(node)
-			isBusy = isBusy || hasApplied || hasOutput
+			isBusy = isBusy || hasApplied || hasSent || hasOutput
 		}
 	}
 }
 
-func (n *testNetwork) applyNextBlock(node *testNode) (hasApplied bool) {
-	if len(node.queuedBlocks) == 0 && node.ledgerLink == linkWorking && node.nextHeight+node.lagBlocks <= n.ledger.Head().Height {
+func (n *testNetwork) streamBlocks(node *testNode) {
+	for ; node.ledgerLink == linkWorking && node.nextHeight <= n.ledger.Head().Height; node.nextHeight++ {
 		node.queuedBlocks = append(node.queuedBlocks, n.blocks[node.nextHeight].Encoded)
-		node.nextHeight++
 	}
-	if len(node.queuedBlocks) == 0 {
+	for ; len(node.queuedBlocks) > 0; node.queuedBlocks = node.queuedBlocks[1:] {
+		err := node.engine.HandleStreamUpdate(shard.Update{Block: node.queuedBlocks[0]})
+		if errors.Is(err, delivery.ErrHeightNotOpen) {
+			return
+		}
+		require.NoError(n.t, err)
+	}
+}
+
+func (n *testNetwork) runEngine(node *testNode) (hasSent bool) {
+	output := node.engine.TakeOutput()
+	for _, message := range output.Messages {
+		if recipient := n.findRecipient(node, message.To); recipient != nil && node.mode != faulty.Silent {
+			require.NoError(n.t, recipient.engine.HandleMessage(node.key, message.Payload))
+		}
+	}
+	if output.Report != nil {
+		node.HandleDeliveryReport(*output.Report)
+	}
+	node.engineWakeAtMs = output.WakeAtMs
+	return len(output.Messages) > 0
+}
+
+// findRecipient returns nil if a message from sender to key is lost.
+func (n *testNetwork) findRecipient(sender *testNode, key ledger.PublicKey) *testNode {
+	recipient := n.nodes[slices.IndexFunc(n.nodes, func(peer *testNode) bool { return peer.key == key })]
+	if recipient.Controller == nil || (n.isLinkSilent != nil && n.isLinkSilent(sender, recipient)) {
+		return nil
+	}
+	return recipient
+}
+
+func (n *testNetwork) applyNextBlock(node *testNode) (hasApplied bool) {
+	n.streamBlocks(node)
+	if node.nextBlock == nil {
+		node.nextBlock = node.engine.TakeBlock()
+	}
+	if node.nextBlock == nil || (node.lagBlocks > 0 && node.nextBlock.Source().Height+node.lagBlocks > n.ledger.Head().Height) {
 		return false
 	}
 	node.readyAtMs = cmp.Or(node.readyAtMs, n.nowMs+node.blockDelayMs)
 	if n.nowMs < node.readyAtMs {
 		return false
 	}
-	_, err := node.ApplyBlock(require.Value(node.Chain().Verifier().VerifyBlock(node.queuedBlocks[0])))
+	_, err := node.ApplyBlock(node.nextBlock.VerifiedBlock)
 	if err != nil && !errors.Is(err, controller.ErrHalted) {
 		n.t.Fatal(err)
 	}
-	node.queuedBlocks = node.queuedBlocks[1:]
-	node.readyAtMs = 0
+	node.engine.SetView(node.GetDeliveryView())
+	node.nextBlock, node.readyAtMs = nil, 0
 	return true
 }
 
@@ -235,19 +287,17 @@ func (n *testNetwork) dispatchOutput(node *testNode) bool {
 	output := faulty.FilterOutput(node.mode, node.Controller, node.TakeOutput())
 	n.deliverMessages(node, output.Messages, (*controller.Controller).HandleMessage)
 	n.deliverMessages(node, output.RelayMessages, (*controller.Controller).HandleRelayMessage)
-	for _, block := range output.RelayedBlocks {
-		node.queuedBlocks = append(node.queuedBlocks, block.Encoded())
-	}
 	if node.ledgerLink != linkSilent {
 		n.callLedger(node, output)
 	}
 	if output.ReplayRequired {
 		node.ReplaceChain(require.Value(replay.New(node.config.Genesis)))
-		node.nextHeight = 1
+		node.engine.Restart(node.GetDeliveryView())
+		node.nextHeight, node.queuedBlocks, node.nextBlock = 1, nil, nil
 		node.replayCount++
 	}
 	node.wakeAtMs = output.WakeAtMs
-	messageCount := len(output.Messages) + len(output.RelayMessages) + len(output.RelayedBlocks)
+	messageCount := len(output.Messages) + len(output.RelayMessages)
 	return messageCount+len(output.Submissions)+len(output.AccountQueries) > 0 || output.ReplayRequired
 }
 
@@ -255,8 +305,7 @@ func (n *testNetwork) deliverMessages(
 	sender *testNode, messages []controller.Message, handleMessage func(*controller.Controller, ledger.PublicKey, []byte) error,
 ) {
 	for _, message := range messages {
-		recipient := n.nodes[slices.IndexFunc(n.nodes, func(peer *testNode) bool { return peer.key == message.To })]
-		if recipient.Controller != nil && (n.isLinkSilent == nil || !n.isLinkSilent(sender, recipient)) {
+		if recipient := n.findRecipient(sender, message.To); recipient != nil {
 			require.NoError(n.t, handleMessage(recipient.Controller, sender.key, message.Payload))
 		}
 	}
@@ -291,7 +340,7 @@ func (n *testNetwork) cutLinks(state linkState, isCut func(a, b int) bool) {
 	for _, node := range n.listRunningNodes() {
 		for _, peer := range n.nodes {
 			if state == linkRefusing && n.isLinkSilent(node, peer) {
-				node.HandlePeerDisconnect(peer.key)
+				node.disconnectPeer(peer)
 			}
 		}
 	}

@@ -3,7 +3,6 @@ package controller
 import (
 	"github.com/kaldera-market/kaldera/internal/controller/cosign"
 	"github.com/kaldera-market/kaldera/internal/controller/relay"
-	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -14,8 +13,6 @@ type Output struct {
 	Messages []Message
 	// RelayMessages are for the peers' HandleRelayMessage. Losing one is safe.
 	RelayMessages []Message
-	// RelayedBlocks came from a peer. The runtime applies them in order, like those of the ledger's stream.
-	RelayedBlocks []*replay.VerifiedBlock
 	// Submissions are independent calls of ledger.Client.SubmitTransactions. Each needs exactly one
 	// call of HandleSubmitResults.
 	Submissions []Submission
@@ -66,7 +63,7 @@ func (c *Controller) outputMessages() {
 			content.Shares = append(content.Shares, delivery.Shares...)
 		}
 		// Whatever cuts a node off from the ledger may have silenced its peer links too.
-		if collector == nil || c.relay.IsCutOff() {
+		if collector == nil || c.relay.IsActive() {
 			uncertain = append(uncertain, delivery)
 		}
 	}

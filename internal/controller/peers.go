@@ -80,9 +80,6 @@ func (c *Controller) HandleMessage(from ledger.PublicKey, payload []byte) error 
 		c.pool.AddShare(from, share)
 	}
 	c.receiveAttestations(c.getOrAddPeer(from), content.Attestations)
-	if count := len(content.Attestations); count > 0 {
-		c.relay.ObservePeerHeight(from, content.Attestations[count-1].Height+ledger.FinalityDepth)
-	}
 	return nil
 }
 

@@ -7,15 +7,10 @@ import (
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
-// relayTimeoutPercent is the share of the block interval after which a block is sought by another route.
-const relayTimeoutPercent = 25
-
 // relayHost implements relay.Host.
 type relayHost struct{ *Controller }
 
-func (h relayHost) GetTimeMs() uint64       { return h.nowMs }
-func (h relayHost) GetTimeoutMs() uint64    { return h.interval.computeShareMs(relayTimeoutPercent) }
-func (h relayHost) GetDirectHeight() uint64 { return h.directHeight }
+func (h relayHost) GetTimeMs() uint64 { return h.nowMs }
 
 func (h relayHost) IsServed(address ledger.Address) bool {
 	if h.state != Live {
@@ -41,16 +36,12 @@ func (c *Controller) DisableRelay(key ledger.PublicKey) { c.relay.SetConnected(k
 func (c *Controller) takeRelayOutput() {
 	output := c.relay.TakeOutput()
 	c.output.RelayMessages = output.Messages
-	c.output.RelayedBlocks = output.Blocks
 	for _, call := range output.Calls {
 		if len(call.Transactions) > 0 {
 			c.output.Submissions = append(c.output.Submissions, Submission{Transactions: call.Transactions, call: call})
 		} else {
 			c.output.AccountQueries = append(c.output.AccountQueries, call.Address)
 		}
-	}
-	if output.LedgerHeight > c.ledgerHeight {
-		c.raiseLedgerHeight(output.LedgerHeight)
 	}
 	c.scheduleWake(output.WakeTimesMs...)
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/controller/delivery"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -89,7 +90,6 @@ func TestCandidateIsNoMissingSignerAndALocalHaltReportsNoSettlement(t *testing.T
 	n.applyBlock(n.producer.NewOperations(replaytest.TraderAddress(0), protocol.Bond{Amount: 1}))
 	n.applyBlock()
 	require.Equal(t, 10, len(n.GetSettlement().MissingSigners))
-	n.producer.Fork(3)
-	require.ErrorContains(t, n.applyEncoded(n.producer.Produce()), "halted")
+	n.HandleDeliveryReport(delivery.Report{FinalFork: ledger.BlockRef{Height: 1, Hash: ledger.Hash{1}}})
 	require.Equal(t, api.Settlement{}, n.GetSettlement())
 }

@@ -23,8 +23,10 @@ type Status struct {
 	LedgerHeight uint64
 	// IsReplaying is set while a replay checks a mismatch. No snapshot may be fetched then.
 	IsReplaying bool
-	// IsCutOff is set while the node reaches the ledger only through its peers.
-	IsCutOff bool
+	// IsRelayed is set while the node reaches the ledger only through its peers.
+	IsRelayed bool
+	// DisputedHeight, unless 0, is a block for which a majority below the threshold attests another state.
+	DisputedHeight uint64
 	// Halt is set when State is Halted. It is immutable.
 	Halt *Halt
 }
@@ -45,7 +47,7 @@ type Counters struct {
 func (c *Controller) GetStatus() Status {
 	return Status{
 		State: c.state, Head: c.chain.Head(), Final: c.chain.Final(), LedgerHeight: c.ledgerHeight,
-		IsReplaying: c.suspectedHalt != nil, IsCutOff: c.relay.IsCutOff(), Halt: c.halt,
+		IsReplaying: c.suspectedHalt != nil, IsRelayed: c.relay.IsActive(), DisputedHeight: c.disputedHeight, Halt: c.halt,
 	}
 }
 

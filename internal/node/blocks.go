@@ -7,22 +7,32 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/controller"
+	"github.com/kaldera-market/kaldera/internal/controller/delivery"
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/node/ledgerclient"
+	"github.com/kaldera-market/kaldera/internal/node/peer"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/shard"
 )
 
 func (r *stepRunner) createFollower(verifier *replay.Verifier) *ledgerclient.Follower {
 	return r.Environment.NewFollower(r.ledger, ledgerclient.FollowerConfig{
-		Verifier:       verifier,
-		ProbeInterval:  time.Second,
-		Logger:         r.Logger,
-		GetFinalHeight: func() uint64 { return r.getControllerStatus().Final.Height },
-		HandleBlock:    r.handleBlock,
-		HandleHead:     func(height uint64) { r.runStep(func() { r.controller.ObserveLedgerHeight(height) }) },
+		Verifier:      verifier,
+		ProbeInterval: time.Second,
+		Logger:        r.Logger,
+		ChainID:       r.genesis.ChainID,
+		Keys:          r.keys,
+		GetView:       r.getDeliveryView,
+		HandleBlock:   r.handleBlock,
+		HandleHead:    func(height uint64) { r.runStep(func() { r.controller.ObserveLedgerHeight(height) }) },
 		HandleConnect: func() {
 			r.runStep(r.controller.HandleLedgerConnect)
 			r.afterLedgerConnect()
+		},
+		HandleReport: func(report delivery.Report) { r.runStep(func() { r.controller.HandleDeliveryReport(report) }) },
+		SendMessage: func(message delivery.Message) {
+			r.transport.Send(message.To, append([]byte{peer.KindDelivery}, message.Payload...))
 		},
 	})
 }
@@ -54,6 +64,10 @@ func (r *stepRunner) handleBlock(ctx context.Context, verified *replay.VerifiedB
 	r.metrics.observeBlock(block, ledgerHeight, receiveTime)
 	r.Logger.Debug("applied a block", "height", block.Height, "operations", block.OperationCount,
 		"sealed", len(block.Sealed), "executed", len(block.Executed), "state_hash", block.StateHash)
+	if len(verified.Encoded()) >= shard.BlockBytesMin && block.Height > ledger.ComputeFinalHeight(ledgerHeight) {
+		r.Logger.Info("applied a large block", "height", block.Height, "bytes", len(verified.Encoded()), "block_unix_ms", block.Source.TimestampMs,
+			"received_unix_ms", receiveTime.UnixMilli(), "applied_unix_ms", appliedTime.UnixMilli(), "signed_unix_ms", time.Now().UnixMilli())
+	}
 	r.afterBlock(chain, block, ledgerHeight)
 	return nil
 }

@@ -26,6 +26,7 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 	sink.addStatus(&status)
 	sink.addCounters(c.node)
 	sink.addRouteCounters(c.node.status.counters.Load())
+	sink.addDelivery(c.node.steps.follower.GetCounters(), c.node.steps.follower.GetHeights())
 	sink.addSettlement(&status.Settlement)
 	if status.State == api.StateSyncing {
 		return

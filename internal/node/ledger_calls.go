@@ -6,11 +6,12 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/controller"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
 )
 
 func (r *stepRunner) submitTransactions(ctx context.Context, submission controller.Submission) {
 	start := time.Now()
-	results, err := r.ledger.BroadcastTransactions(ctx, submission.Transactions)
+	results, err := r.ledger.BroadcastTransactions(ledgerhttp.WithSigningKeys(ctx, r.keys), submission.Transactions)
 	switch {
 	case ctx.Err() != nil:
 	case err != nil:
@@ -36,7 +37,7 @@ func (r *stepRunner) queryAccount(ctx context.Context, address ledger.Address) {
 		getAccount = r.ledger.GetAccount
 	}
 	var answer *ledger.Account
-	if account, err := getAccount(ctx, address); err == nil {
+	if account, err := getAccount(ledgerhttp.WithSigningKeys(ctx, r.keys), address); err == nil {
 		answer = &account
 	}
 	r.runStep(func() { r.controller.HandleAccount(address, answer) })

@@ -7,27 +7,22 @@ import (
 	"net"
 
 	"github.com/kaldera-market/kaldera/internal/controller"
+	"github.com/kaldera-market/kaldera/internal/controller/delivery"
 	"github.com/kaldera-market/kaldera/internal/controller/relay"
 	"github.com/kaldera-market/kaldera/internal/core/registry"
 	"github.com/kaldera-market/kaldera/internal/node/peer"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
-// The first byte of a peer message names its recipient.
-const (
-	kindController byte = iota + 1
-	// kindObsolete is ignored. Nodes of the first release send it to announce their snapshots.
-	kindObsolete
-	kindRelay
-)
-
 func (r *stepRunner) handlePeerMessage(sender ledger.PublicKey, message []byte) (err error) {
 	switch kind, payload := message[0], message[1:]; kind {
-	case kindController:
+	case peer.KindController:
 		r.runStep(func() { err = r.controller.HandleMessage(sender, payload) })
-	case kindRelay:
+	case peer.KindRelay:
 		r.runStep(func() { err = r.controller.HandleRelayMessage(sender, payload) })
-	case kindObsolete:
+	case peer.KindDelivery:
+		err = r.follower.HandlePeerMessage(sender, payload)
+	case peer.KindObsolete:
 	default:
 		err = fmt.Errorf("message kind %d is unknown", kind)
 	}
@@ -40,6 +35,7 @@ func (r *stepRunner) handlePeerMessage(sender ledger.PublicKey, message []byte) 
 func (r *stepRunner) handleConnectionChange(key ledger.PublicKey) {
 	r.runStep(func() {
 		version := r.transport.GetProtocolVersion(key)
+		r.follower.SetPeerConnected(key, version >= peer.DeliveryProtocolVersion)
 		if version == 0 {
 			r.controller.HandlePeerDisconnect(key)
 			return
@@ -52,8 +48,9 @@ func (r *stepRunner) handleConnectionChange(key ledger.PublicKey) {
 	})
 }
 
-// updatePeers makes the transport follow the registry. The caller is a step.
+// updatePeers makes the follower and the transport follow the registry. The caller is a step.
 func (r *stepRunner) updatePeers() {
+	r.follower.SetView(r.controller.GetDeliveryView())
 	// A controller that was given no keys has no identity.
 	if identity := cmp.Or(r.controller.GetIdentityKey(), r.keys[0]); identity != r.identity {
 		r.identity = identity
@@ -96,7 +93,7 @@ func listOperatorEndpoints(signers *registry.Registry) map[ledger.PublicKey]stri
 func (r *stepRunner) createTransport(serveStream func(ledger.PublicKey, net.Conn)) (peer.Network, error) {
 	return r.Environment.NewPeerNetwork(r.keys[0], peer.Config{
 		GenesisHash:            r.genesisHash,
-		MessageBytesMax:        1 + max(controller.MessageBytesMax, relay.MessageBytesMax),
+		MessageBytesMax:        1 + max(controller.MessageBytesMax, relay.MessageBytesMax, delivery.MessageBytesMax),
 		Logger:                 r.Logger,
 		HandleConnectionChange: r.handleConnectionChange,
 		HandleMessage:          r.handlePeerMessage,

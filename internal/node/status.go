@@ -74,7 +74,7 @@ func (p *statusPublisher) describeStatus(source *controller.Controller, identity
 	status.Head = current.Head
 	status.Final = current.Final
 	status.LedgerHeight = current.LedgerHeight
-	status.IsRelayed = current.IsCutOff
+	status.IsRelayed = current.IsRelayed
 	signers := source.Chain().State().Signers()
 	switch {
 	case p.savedHalt != nil:

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/kaldera-market/kaldera/internal/controller"
+	"github.com/kaldera-market/kaldera/internal/controller/delivery"
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/node/ledgerclient"
@@ -100,13 +101,10 @@ func (r *stepRunner) dispatchOutput(output controller.Output) {
 		r.startTask(func(ctx context.Context) { r.submitTransactions(ctx, submission) })
 	}
 	for _, message := range output.Messages {
-		r.transport.Send(message.To, append([]byte{kindController}, message.Payload...))
+		r.transport.Send(message.To, append([]byte{peer.KindController}, message.Payload...))
 	}
 	for _, message := range output.RelayMessages {
-		r.transport.Send(message.To, append([]byte{kindRelay}, message.Payload...))
-	}
-	if len(output.RelayedBlocks) > 0 {
-		r.follower.AddRelayedBlocks(output.RelayedBlocks)
+		r.transport.Send(message.To, append([]byte{peer.KindRelay}, message.Payload...))
 	}
 	for _, address := range output.AccountQueries {
 		r.startTask(func(ctx context.Context) { r.queryAccount(ctx, address) })
@@ -136,6 +134,12 @@ func (r *stepRunner) getControllerStatus() controller.Status {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.controller.GetStatus()
+}
+
+func (r *stepRunner) getDeliveryView() delivery.View {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.controller.GetDeliveryView()
 }
 
 func (r *stepRunner) publishStatus() {

@@ -12,6 +12,9 @@ import (
 const (
 	// BlockBytesMin is the encoded size from which a block travels as shards. See journal/block-distribution.md.
 	BlockBytesMin = 64 << 10
+	// FinalBlockBytesMin replaces BlockBytesMin for a block that is final when a stream reaches it. A node that
+	// catches up would spend longer on the round trip for such a block's shards than on the whole block.
+	FinalBlockBytesMin = 256 << 10
 	// BlockBytesMax caps an encoded block: its body, header and signature.
 	BlockBytesMax = ledger.BlockBytesMax + 256
 	// CountMax caps the shards of a block. It is the length limit of a Reed-Solomon code over GF(2^8).

@@ -97,13 +97,16 @@ func (c *Call) finishCall(reply Reply) {
 // ExpireCalls fails the calls whose source has not replied in time.
 func (r *Relay) ExpireCalls() {
 	for _, call := range r.calls {
-		if call.via != nil && r.host.GetTimeMs() >= call.deadlineMs {
+		if call.via != nil && call.handleReply != nil && r.host.GetTimeMs() >= call.deadlineMs {
+			if call.via == r.source {
+				r.AbandonSource()
+			}
 			call.finishCall(Reply{})
 		}
 	}
 }
 
-// updateCalls sends the unanswered calls of a node that is cut off to its source. That includes the
+// updateCalls sends the unanswered calls to the source, if there is one. That includes the
 // calls that were already waiting on a silent link.
 func (r *Relay) updateCalls() {
 	r.calls = slices.DeleteFunc(r.calls, func(call *Call) bool { return call.handleReply == nil && !call.isDirectOpen })
@@ -112,11 +115,8 @@ func (r *Relay) updateCalls() {
 		case call.handleReply == nil:
 		case call.via != nil:
 			r.scheduleWake(call.deadlineMs)
-		case !r.isSourceAhead() || r.fetch.source == nil || call.hopCount >= hopsMax:
-		case !r.IsCutOff():
-			r.scheduleWake(r.fetch.cutOffAtMs)
-		default:
-			call.via = r.fetch.source
+		case r.source != nil && call.hopCount < hopsMax:
+			call.via = r.source
 			call.deadlineMs = r.host.GetTimeMs() + callTimeoutMs
 			r.scheduleWake(call.deadlineMs)
 			r.counters.CallsRelayed++

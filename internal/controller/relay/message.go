@@ -30,25 +30,6 @@ type message interface {
 	appendTo(buffer []byte) []byte
 }
 
-// blockRequest asks for the first block from firstHeight on that is not in knownHashes, from byte offset.
-// The peer answers once its head is above headHeight. A request replaces the previous one.
-type blockRequest struct {
-	headHeight  uint64
-	firstHeight uint64
-	knownHashes []ledger.Hash
-	offset      int
-}
-
-// blockChunk answers a blockRequest. Every chunk but the last has chunkBytesMax bytes.
-type blockChunk struct {
-	// signedHead is the start of the sender's head block, which proves the ledger's height.
-	signedHead []byte
-	blockHash  ledger.Hash
-	offset     int
-	isLast     bool
-	data       []byte
-}
-
 type callRequest struct {
 	Request
 	id       uint64
@@ -72,8 +53,6 @@ func decodeMessage(payload []byte) (decoded message, err error) {
 	switch kind := reader.ReadUint8(); kind {
 	case kindBlockRequest:
 		decoded = readBlockRequest(reader)
-	case kindBlockChunk:
-		decoded = readBlockChunk(reader)
 	case kindCallRequest:
 		decoded = readCallRequest(reader)
 	case kindCallReply:
@@ -87,52 +66,6 @@ func decodeMessage(payload []byte) (decoded message, err error) {
 		return nil, fmt.Errorf("decode relay message: %w", err)
 	}
 	return decoded, nil
-}
-
-func (q *blockRequest) appendTo(buffer []byte) []byte {
-	buffer = codec.AppendUint(append(buffer, kindBlockRequest), q.headHeight)
-	buffer = codec.AppendUint(buffer, q.firstHeight)
-	buffer = codec.AppendCount(buffer, len(q.knownHashes))
-	for _, hash := range q.knownHashes {
-		buffer = append(buffer, hash[:]...)
-	}
-	return codec.AppendCount(buffer, q.offset)
-}
-
-func readBlockRequest(reader *codec.Reader) *blockRequest {
-	request := &blockRequest{headHeight: reader.ReadUint(), firstHeight: reader.ReadUint()}
-	request.knownHashes = make([]ledger.Hash, reader.ReadCount("known hashes", ledger.FinalityDepth))
-	for index := range request.knownHashes {
-		reader.ReadFixed(request.knownHashes[index][:])
-	}
-	request.offset = readOffset(reader)
-	return request
-}
-
-func readOffset(reader *codec.Reader) int {
-	offset := reader.ReadUint()
-	if offset > ledger.BlockBytesMax {
-		reader.Failf("offset is %d, the maximum is %d", offset, ledger.BlockBytesMax)
-	}
-	return int(offset)
-}
-
-func (c *blockChunk) appendTo(buffer []byte) []byte {
-	buffer = codec.AppendBytes(append(buffer, kindBlockChunk), c.signedHead)
-	buffer = codec.AppendCount(append(buffer, c.blockHash[:]...), c.offset)
-	return codec.AppendBytes(codec.AppendBool(buffer, c.isLast), c.data)
-}
-
-func readBlockChunk(reader *codec.Reader) *blockChunk {
-	chunk := &blockChunk{signedHead: reader.ReadBytes("signed head", ledger.SignedHeaderBytesMax)}
-	reader.ReadFixed(chunk.blockHash[:])
-	chunk.offset = readOffset(reader)
-	chunk.isLast = reader.ReadBool()
-	chunk.data = reader.ReadBytes("chunk", chunkBytesMax)
-	if !chunk.isLast && len(chunk.data) != chunkBytesMax {
-		reader.Failf("a chunk before the last has %d bytes, expected %d", len(chunk.data), chunkBytesMax)
-	}
-	return chunk
 }
 
 func (q *callRequest) appendTo(buffer []byte) []byte {

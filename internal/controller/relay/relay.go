@@ -4,18 +4,12 @@ import (
 	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/controller/cosign"
-	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
 // Host is the controller that owns a Relay.
 type Host interface {
-	Chain() *replay.Chain
 	GetTimeMs() uint64
-	// GetTimeoutMs returns how long a block may take by one route before the next is tried.
-	GetTimeoutMs() uint64
-	// GetDirectHeight returns the highest head that the node's own ledger connection has shown.
-	GetDirectHeight() uint64
 	// IsServed reports whether peers may query the account at address, and submit its transactions.
 	IsServed(address ledger.Address) bool
 }
@@ -25,10 +19,6 @@ type Output struct {
 	Messages []Message
 	// Calls go directly to the ledger. Each needs exactly one call of HandleDirectReply.
 	Calls []*Call
-	// Blocks are to be applied in order.
-	Blocks []*replay.VerifiedBlock
-	// LedgerHeight is the highest producer-signed height that a peer has shown.
-	LedgerHeight uint64
 	// WakeTimesMs are times at which TakeOutput has more to do. Some may be in the past.
 	WakeTimesMs []uint64
 }
@@ -41,9 +31,8 @@ type Message struct {
 
 // Counters counts the work of a Relay since its creation.
 type Counters struct {
-	BlocksFetched uint64
-	CallsRelayed  uint64
-	BytesSent     uint64
+	CallsRelayed uint64
+	BytesSent    uint64
 	// RequestsDropped counts the peers' calls and signatures that exceeded the budget.
 	RequestsDropped uint64
 }
@@ -59,23 +48,20 @@ type Relay struct {
 
 	store        blockStore
 	sharedBudget tokenBucket
-	fetch        blockFetch
-	calls        []*Call
-	lastCallID   uint64
+	routes       []ledger.PublicKey
+	// source, unless nil, is the one of routes that gets the ledger calls.
+	source     *peer
+	calls      []*Call
+	lastCallID uint64
 
 	output   Output
 	counters Counters
 }
 
 type peer struct {
-	key         ledger.PublicKey
-	isConnected bool
-	// claimedHeight is the unverified height of the peer's head. A request resets it, so a false claim
-	// causes one request.
-	claimedHeight uint64
-	failureCount  uint64
-	// isBanned is set once the peer has sent a block that the producer did not sign.
-	isBanned bool
+	key          ledger.PublicKey
+	isConnected  bool
+	failureCount uint64
 	// request is the peer's unanswered request for a block, or nil.
 	request        *blockRequest
 	reservedBudget tokenBucket
@@ -97,10 +83,13 @@ func (r *Relay) SetConnected(key ledger.PublicKey, isConnected bool) {
 		r.peers = append(r.peers, changed)
 	}
 	changed.isConnected = isConnected
-	changed.claimedHeight = 0
 	changed.request = nil
-	if changed == r.fetch.source {
-		r.fetch.download = download{}
+	for _, call := range r.calls {
+		if call.via == changed && call.isDirectOpen {
+			call.via = nil
+		} else if call.via == changed {
+			call.deadlineMs = 0
+		}
 	}
 }
 
@@ -108,13 +97,6 @@ func (r *Relay) SetConnected(key ledger.PublicKey, isConnected bool) {
 func (r *Relay) RemovePeer(key ledger.PublicKey) {
 	delete(r.peersByKey, key)
 	r.peers = slices.DeleteFunc(r.peers, func(known *peer) bool { return known.key == key })
-}
-
-// ObservePeerHeight records the height that a peer claims for its head.
-func (r *Relay) ObservePeerHeight(key ledger.PublicKey, height uint64) {
-	if claimant := r.findConnectedPeer(key); claimant != nil {
-		claimant.claimedHeight = height
-	}
 }
 
 func (r *Relay) findConnectedPeer(key ledger.PublicKey) *peer {
@@ -134,8 +116,6 @@ func (r *Relay) HandleMessage(from ledger.PublicKey, payload []byte) error {
 	switch decoded := decoded.(type) {
 	case *blockRequest:
 		sender.request = decoded
-	case *blockChunk:
-		r.receiveChunk(sender, decoded)
 	case *callRequest:
 		r.serveCall(sender, decoded, len(payload))
 	case *callReply:
@@ -148,11 +128,10 @@ func (r *Relay) HandleMessage(from ledger.PublicKey, payload []byte) error {
 
 // TakeOutput returns the work that the inputs since the last call have caused.
 func (r *Relay) TakeOutput() Output {
-	r.updateFetch()
+	r.updateSource()
 	r.updateCalls()
 	r.serveBlocks()
 	output := r.output
-	output.LedgerHeight = r.fetch.signedHeight
 	r.output = Output{}
 	return output
 }

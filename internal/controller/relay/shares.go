@@ -25,8 +25,8 @@ func (r *Relay) ForwardShares(deliveries []cosign.Delivery) {
 		return
 	}
 	intermediaries := r.selectIntermediaries(nil)
-	// The link to the source of a node that is cut off is known to work.
-	if source := r.fetch.source; source != nil && r.IsCutOff() && !slices.Contains(intermediaries, source) {
+	// The link to the source is known to work.
+	if source := r.source; source != nil && !slices.Contains(intermediaries, source) {
 		intermediaries = append(intermediaries, source)
 	}
 	for _, intermediary := range intermediaries {

@@ -28,15 +28,13 @@ type checker struct {
 	// unpaidHeight is the last block after which a payout was unpaid.
 	unpaidHeight   uint64
 	isTheftAllowed bool
-	// verifiedBlocks saves each node from verifying the producer's signature again. The key is the encoding's address.
-	verifiedBlocks map[*byte]*replay.VerifiedBlock
 	progress
 	guarantees
 }
 
 func newChecker(s *simulation, lacksCustodyPriority bool) (c *checker, err error) {
 	c = &checker{
-		simulation: s, sealedIDs: map[ledger.Hash]bool{}, verifiedBlocks: map[*byte]*replay.VerifiedBlock{},
+		simulation: s, sealedIDs: map[ledger.Hash]bool{},
 		conditions: audit.Conditions{LacksCustodyPriority: lacksCustodyPriority, WaitsForFinality: s.waitForFinality},
 	}
 	c.auditor, err = audit.New(s.network.Exchange)
@@ -53,10 +51,7 @@ func newChecker(s *simulation, lacksCustodyPriority bool) (c *checker, err error
 }
 
 func (c *checker) verifyBlock(encoded []byte) *replay.VerifiedBlock {
-	if c.verifiedBlocks[&encoded[0]] == nil {
-		c.verifiedBlocks[&encoded[0]] = requireValue(c.reference.Verifier().VerifyBlock(encoded))
-	}
-	return c.verifiedBlocks[&encoded[0]]
+	return requireValue(c.verifier.VerifyBlock(encoded))
 }
 
 func (c *checker) replayBlock(block *ledgersim.Block) {

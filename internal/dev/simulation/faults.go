@@ -42,6 +42,9 @@ var nodeFaultKinds = []fault{
 	{"lying_mirror", 2, func(_ *simulation, n *node) { n.hasLyingMirror = true }},
 	{"wrong_signatures", 3, func(_ *simulation, n *node) { n.mode = faulty.WrongSignatures }},
 	{"silent", 3, func(_ *simulation, n *node) { n.mode = faulty.Silent }},
+	{"withheld_shards", 2, func(_ *simulation, n *node) { n.shardMode = faulty.WithheldShards }},
+	{"wrong_shards", 2, func(_ *simulation, n *node) { n.shardMode = faulty.WrongShards }},
+	{"replayed_shards", 1, func(_ *simulation, n *node) { n.shardMode = faulty.ReplayedShards }},
 }
 
 // wrongHashFaults do not occur beside a coalition that can seat minimum bonds, and so make any node a majority.
@@ -203,6 +206,9 @@ func (s *simulation) findSigners(authority *ledger.Authority, isSelected func(*n
 // repairNode leaves a corrupt state as it is: the controller must detect and repair that itself.
 func (s *simulation) repairNode(n *node) {
 	s.logEvent("repair (node %d)", n.index)
+	if n.shardMode != faulty.CorrectShards { // Replacing the faulty software ends the connections, and so the bans.
+		s.stopProcess(n)
+	}
 	n.nodeFaults = nodeFaults{}
 	if n.process == nil {
 		s.startProcess(n)

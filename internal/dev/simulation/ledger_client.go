@@ -1,13 +1,11 @@
 package simulation
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/controller"
 	"github.com/kaldera-market/kaldera/internal/controller/cosign"
 	"github.com/kaldera-market/kaldera/internal/dev/faulty"
-	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -15,65 +13,7 @@ import (
 // requestTimeoutMs is the time after which a node gives up on a request to the ledger.
 const requestTimeoutMs = 5_000
 
-// stream is one call of FollowBlocks.
-type stream struct {
-	channel
-	// queue holds the received blocks that are not yet applied. Those of an orphaned branch stay in it.
-	queue            []ledger.BlockUpdate
-	hasRelayedBlocks bool
-}
-
 func (p *process) canReachLedger() bool { return !p.ledger.isStopped && !p.node.isLedgerCutOff }
-
-// updateStream closes the block stream, or opens one from the controller's final block.
-func (p *process) updateStream() {
-	if !p.canReachLedger() {
-		p.stream = nil
-		return
-	}
-	if p.stream != nil {
-		return
-	}
-	p.stream = new(stream)
-	p.relayStream = new(stream)
-	p.stream.deliverInput(p, p.controller.HandleLedgerConnect)
-	p.streamBlocks(p.ledger.blocks[p.controller.Chain().Final().Height+1:])
-}
-
-func (p *process) streamBlocks(blocks []*ledgersim.Block) {
-	current, headHeight := p.stream, p.ledger.Head().Height
-	if current == nil {
-		return
-	}
-	updates := make([]ledger.BlockUpdate, len(blocks))
-	for index, block := range blocks {
-		updates[index] = ledger.BlockUpdate{HeadHeight: headHeight, Encoded: block.Encoded}
-	}
-	current.deliverInput(p, func() {
-		p.controller.ObserveLedgerHeight(headHeight)
-		isIdle := len(current.queue) == 0
-		current.queue = append(current.queue, updates...)
-		if isIdle {
-			p.scheduleNextBlock(current)
-		}
-	})
-}
-
-func (p *process) scheduleNextBlock(current *stream) {
-	if len(current.queue) == 0 {
-		return
-	}
-	applyNextBlock := func() {
-		if cmp.Or(p.stream, p.relayStream) == current {
-			update := current.queue[0]
-			current.queue = current.queue[1:]
-			p.applyBlock(update)
-			p.scheduleNextBlock(current)
-		}
-	}
-	p.delayedUntilMs = p.nowMs + p.node.blockDelayMs
-	p.scheduleAt(p.delayedUntilMs+1, func() { p.handleInput(applyNextBlock) })
-}
 
 func (p *process) submitTransactions(submission controller.Submission) {
 	if submission.HoldsBatches() {

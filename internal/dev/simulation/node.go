@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"github.com/kaldera-market/kaldera/internal/controller"
+	"github.com/kaldera-market/kaldera/internal/controller/delivery"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/dev/faulty"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -27,6 +28,7 @@ type node struct {
 // nodeFaults is zero for a node that works.
 type nodeFaults struct {
 	mode           faulty.Mode
+	shardMode      faulty.ShardMode
 	blockDelayMs   uint64
 	isPartitioned  bool
 	isLedgerCutOff bool
@@ -75,8 +77,10 @@ func (s *simulation) startProcessWithChain(node *node, chain *replay.Chain) {
 	config := controller.Config{Genesis: s.network.Exchange, Keys: node.keys, WaitForFinality: s.waitForFinality}
 	node.process = &process{
 		simulation: s, node: node, controller: controller.New(config, chain),
-		relayStream: new(stream), connections: make([]connection, s.nodeCountMax), submittedAtMs: map[uint64]uint64{},
+		connections: make([]connection, s.nodeCountMax), submittedAtMs: map[uint64]uint64{},
 	}
+	engineConfig := delivery.Config{ChainID: s.network.ChainID, Verifier: s.verifier, Keys: node.listPublicKeys()}
+	node.process.engine = delivery.New(engineConfig, node.process.controller.GetDeliveryView())
 	node.process.controller.SetPrices(s.traffic.prices)
 	node.process.updateIdentity()
 }

@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"github.com/kaldera-market/kaldera/codec"
-	"github.com/kaldera-market/kaldera/internal/controller"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
@@ -14,9 +13,19 @@ type channel struct {
 	lastDeliveryMs uint64
 }
 
-func (c *channel) deliverInput(to *process, input func()) {
-	c.lastDeliveryMs = max(c.lastDeliveryMs, to.nowMs+to.drawDelayMs())
+func (c *channel) deliverInput(to *process, sentAtMs uint64, input func()) {
+	c.lastDeliveryMs = max(c.lastDeliveryMs, sentAtMs+to.drawDelayMs())
 	to.scheduleAt(c.lastDeliveryMs, func() { to.handleInput(input) })
+}
+
+// uplink is a machine's 100 Mbit/s link, which sends in first-in, first-out order.
+type uplink struct{ idleAtUs uint64 }
+
+// transmitBytes returns the time at which the last of sizeBytes has been sent.
+func (u *uplink) transmitBytes(sizeBytes int, nowMs uint64) (sentAtMs uint64) {
+	const bitsPerUs = 100
+	u.idleAtUs = max(u.idleAtUs, nowMs*1000) + uint64(sizeBytes)*8/bitsPerUs
+	return u.idleAtUs / 1000
 }
 
 func (s *simulation) drawDelayMs() uint64 {
@@ -68,27 +77,35 @@ func (p *process) updateConnection(remote *node) {
 		return
 	}
 	if oldKey := link.peerKey; link.peer != nil {
-		link.inbound.deliverInput(p, func() { p.controller.HandlePeerDisconnect(oldKey) })
+		link.inbound.deliverInput(p, p.nowMs, func() {
+			p.controller.HandlePeerDisconnect(oldKey)
+			p.engine.SetConnected(oldKey, false)
+		})
 	}
 	link.peer = peer
 	if peer != nil {
 		key := peer.identityKey
 		link.peerKey = key
-		link.inbound.deliverInput(p, func() { p.controller.HandlePeerConnect(key) })
+		link.inbound.deliverInput(p, p.nowMs, func() {
+			p.controller.HandlePeerConnect(key)
+			p.engine.SetConnected(key, true)
+		})
 	}
 }
 
-func (p *process) sendMessage(message controller.Message, handleMessage func(*controller.Controller, ledger.PublicKey, []byte) error) {
-	p.trace.Write(codec.AppendUint(message.To[:], p.nowMs))
-	p.trace.Write(message.Payload)
+type messageHandler = func(from ledger.PublicKey, payload []byte) error
+
+func (p *process) sendMessage(to ledger.PublicKey, payload []byte, getHandler func(*process) messageHandler) {
+	p.trace.Write(codec.AppendUint(to[:], p.nowMs))
+	p.trace.Write(payload)
 	for _, link := range p.connections {
-		if link.peer == nil || link.peerKey != message.To || p.drawPercent(p.lossPercent) {
+		if link.peer == nil || link.peerKey != to || p.drawPercent(p.lossPercent) {
 			continue
 		}
 		remoteEnd := &link.peer.connections[p.node.index]
 		senderKey := remoteEnd.peerKey
-		remoteEnd.inbound.deliverInput(link.peer, func() {
-			if err := handleMessage(link.peer.controller, senderKey, message.Payload); err != nil {
+		remoteEnd.inbound.deliverInput(link.peer, p.uplink.transmitBytes(len(payload), p.nowMs), func() {
+			if err := getHandler(link.peer)(senderKey, payload); err != nil {
 				p.reportViolation("node %d sent a malformed message: %v", p.node.index, err)
 			}
 		})

@@ -52,7 +52,7 @@ var plantedBugs = []struct {
 	}},
 	{"no_posted_signatures", `G4`, []edit{{"internal/controller/blocks.go", "c.collectPostedSignatures(block.Source)", ""}}},
 	{"no_relayed_blocks", `G4.*relay`, []edit{
-		{"internal/controller/output.go", "\toutput := c.output\n", "\toutput := c.output\noutput.RelayedBlocks = nil\n"},
+		{"internal/controller/delivery/repair.go", "\te.requestChain()\n", ""},
 	}},
 	{"unbounded_suspension", violationMinorityControl, []edit{
 		{"internal/core/registry/suspension.go", "plan.activeWeight-weight >= activeWeightMin", "activeWeightMin > 0"},

@@ -7,10 +7,12 @@ import (
 	"sync"
 
 	"github.com/kaldera-market/kaldera/internal/controller"
+	"github.com/kaldera-market/kaldera/internal/controller/delivery"
 	"github.com/kaldera-market/kaldera/internal/core/exchange"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/dev/faulty"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/shard"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -28,10 +30,14 @@ type process struct {
 	// connections is indexed by the peer's node index. stream is nil while the ledger is unreachable.
 	connections []connection
 	stream      *stream
-	// relayStream queues the relayed blocks while stream is nil.
-	relayStream *stream
-	identityKey ledger.PublicKey
-	wakeAtMs    uint64
+	uplink      uplink
+	engine      *delivery.Engine
+	// fetches holds the engine's open requests to the ledger, and nextBlock the block that is being applied.
+	fetches        []*shard.Request
+	nextBlock      *delivery.Block
+	engineWakeAtMs uint64
+	identityKey    ledger.PublicKey
+	wakeAtMs       uint64
 	// delayedUntilMs ends the delay of the block in progress, which a repair does not shorten.
 	delayedUntilMs uint64
 	// checkedHeight is the head at the last check of progress.
@@ -56,7 +62,9 @@ func (p *process) handleInput(input func()) {
 		p.deferredInputs = append(p.deferredInputs, input)
 	default:
 		p.controller.AdvanceTime(p.nowMs)
+		p.engine.AdvanceTime(p.nowMs)
 		input()
+		p.runEngine()
 		p.dispatchOutput(faulty.FilterOutput(p.node.mode, p.controller, p.controller.TakeOutput()))
 	}
 }
@@ -73,12 +81,11 @@ func (p *process) resumeInputs() {
 func (p *process) dispatchOutput(output controller.Output) {
 	p.checker.checkOutput(p, &output)
 	for _, message := range output.Messages {
-		p.sendMessage(message, (*controller.Controller).HandleMessage)
+		p.sendMessage(message.To, message.Payload, func(to *process) messageHandler { return to.controller.HandleMessage })
 	}
 	for _, message := range output.RelayMessages {
-		p.sendMessage(message, (*controller.Controller).HandleRelayMessage)
+		p.sendMessage(message.To, message.Payload, func(to *process) messageHandler { return to.controller.HandleRelayMessage })
 	}
-	p.queueRelayedBlocks(output.RelayedBlocks)
 	for _, submission := range output.Submissions {
 		p.submitTransactions(submission)
 	}
@@ -91,27 +98,35 @@ func (p *process) dispatchOutput(output controller.Output) {
 		p.isCorrupt = false
 		p.replaceChain(requireValue(replay.New(p.network.Exchange)))
 	}
-	if output.WakeAtMs != 0 && output.WakeAtMs != p.wakeAtMs {
-		p.scheduleAt(output.WakeAtMs, func() {
-			if p.wakeAtMs == output.WakeAtMs {
+	p.scheduleWake(&p.wakeAtMs, output.WakeAtMs)
+}
+
+// scheduleWake sets the timer whose expiry timerAtMs holds. A wakeAtMs of 0 stops it.
+func (p *process) scheduleWake(timerAtMs *uint64, wakeAtMs uint64) {
+	if wakeAtMs != 0 && wakeAtMs != *timerAtMs {
+		p.scheduleAt(wakeAtMs, func() {
+			if *timerAtMs == wakeAtMs {
 				p.handleInput(func() {})
 			}
 		})
 	}
-	p.wakeAtMs = output.WakeAtMs
+	*timerAtMs = wakeAtMs
 }
 
 func (p *process) replaceChain(chain *replay.Chain) {
 	p.controller.ReplaceChain(chain)
-	p.restartStream()
+	p.engine.Restart(p.controller.GetDeliveryView())
+	p.stream, p.nextBlock = nil, nil
+	p.updateStream()
 }
 
-func (p *process) applyBlock(update ledger.BlockUpdate) {
-	p.controller.ObserveLedgerHeight(update.HeadHeight)
-	block, err := p.controller.ApplyBlock(p.checker.verifyBlock(update.Encoded))
+func (p *process) applyBlock(verified *replay.VerifiedBlock) {
+	p.controller.ObserveLedgerHeight(p.engine.GetHeights().Signed)
+	block, err := p.controller.ApplyBlock(verified)
 	if err != nil && !errors.Is(err, controller.ErrHalted) {
-		p.handleRefusedBlock(err)
+		p.reportViolation("node %d refused a block of the ledger: %v", p.node.index, err)
 	}
+	p.engine.SetView(p.controller.GetDeliveryView())
 	p.updateIdentity()
 	if p.nonFinalSnapshot != nil {
 		p.nonFinalSnapshot.TrackBlock()

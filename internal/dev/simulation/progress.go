@@ -15,7 +15,7 @@ import (
 // must first find a peer that relays.
 const (
 	postIntervalsMax  = 2
-	relayIntervalsMax = 4
+	relayIntervalsMax = 2
 )
 
 // progress tracks which nodes must have done their work in the current block interval.

@@ -8,10 +8,13 @@ import (
 	"io"
 	"math/rand/v2"
 	"runtime/debug"
+	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/core/registry"
+	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/dev/workload"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/shard"
 )
 
 const (
@@ -65,6 +68,8 @@ type simulation struct {
 	network         *workload.Network
 	waitForFinality bool
 	ledger          *baseLedger
+	shards          shardServer
+	verifier        cachingVerifier
 	nodes           []*node
 	traffic         *traffic
 	checker         *checker
@@ -111,6 +116,8 @@ func (s *simulation) buildNetwork(seed uint64) (err error) {
 	if err != nil {
 		return err
 	}
+	s.shards = shardServer{blockBytesMin: drawElement(s, 0, 1_000, shard.BlockBytesMin), sets: map[ledger.Hash]*shard.Set{}}
+	s.verifier = cachingVerifier{requireValue(replay.NewVerifier(s.network.Exchange)), map[string]*replay.VerifiedBlock{}}
 	s.checker, err = newChecker(s, genesis.NoCustodyPriority)
 	if err != nil {
 		return err
@@ -184,7 +191,9 @@ func (s *simulation) runBlockInterval() {
 	}
 	s.checker.checkProgress()
 	s.traffic.submitTransactions(s.ledger.Ledger)
+	owners := s.ledger.GetAccount(s.network.Custody).Authority
 	extension := s.ledger.produceBlocks(s.nowMs)
+	s.encodeShards(slices.Concat(extension.Branch, extension.Rival), owners)
 	s.checker.recordFaults()
 	s.checker.recordRivalBranch(extension.Rival)
 	for _, block := range extension.Branch {

@@ -2,98 +2,144 @@ package ledgerclient
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/kaldera-market/kaldera/internal/controller/delivery"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
+	"github.com/kaldera-market/kaldera/ledger/shard"
 )
 
 // reconnectDelay is short and constant, so that a restarted ledger has its signers back within a block.
 const reconnectDelay = 200 * time.Millisecond
 
-const silentProbesMax = 5
-
 // FollowerConfig names the chain to follow and its consumer.
 type FollowerConfig struct {
+	ChainID  ledger.ChainID
 	Verifier *replay.Verifier
+	// Keys are the signing keys whose shards the node forwards. Without any, it follows whole blocks.
+	Keys []*ledger.PrivateKey
 	// ProbeInterval is the time between two queries for an endpoint's head.
 	ProbeInterval time.Duration
 	Logger        *slog.Logger
 
-	// GetFinalHeight returns the height of the consumer's last final block.
-	GetFinalHeight func() uint64
-	// HandleBlock receives the blocks in order, on one goroutine, and may see one again. An error blames
-	// the endpoint: following resumes at the next one, after GetFinalHeight.
+	// GetView returns the consumer's state, from which delivery starts or restarts.
+	GetView func() delivery.View
+	// HandleBlock receives the blocks in order, on one goroutine, and may see one again.
 	HandleBlock func(ctx context.Context, block *replay.VerifiedBlock, headHeight uint64) error
 	// HandleHead reports the ledger's height at start, and when it grows while the consumer is behind.
 	HandleHead func(height uint64)
 	// HandleConnect reports a new block stream. The ledger may have restarted and lost its mempool.
 	HandleConnect func()
+	// HandleReport receives the latest report whenever it changes.
+	HandleReport func(delivery.Report)
+	// SendMessage queues a message for a peer's HandlePeerMessage. It must not block or call the Follower.
+	SendMessage func(delivery.Message)
 }
 
-// Follower streams blocks from a Client's active endpoint and decides which endpoint that is.
+// Follower is the runtime of a delivery.Engine: its clock, its ledger stream and fetches, and its consumer.
+// It also decides which endpoint of a Client is active.
 type Follower struct {
-	client *Client
-	config FollowerConfig
+	client    *Client
+	config    FollowerConfig
+	startTime time.Time
 	// headKnown is closed once an endpoint has shown its head.
 	headKnown chan struct{}
-	// relayedBlocks holds the last result of the relay until the session queues it.
-	relayedBlocks chan []*replay.VerifiedBlock
-	// stallSignal wakes detectStalls when a probe is ahead of the stream.
-	stallSignal wait.Signal
 	// lastAnswerTime is when a probe or the stream last showed the ledger's height.
 	lastAnswerTime atomic.Pointer[time.Time]
-	lastBlockBytes atomic.Int64
-	frameProgress  ledgerhttp.FrameProgress
+	// fetchFailures counts the latest fetches in a row that failed.
+	fetchFailures atomic.Int32
+	frameProgress ledgerhttp.FrameProgress
+	// The signals wake the goroutines of consumeBlocks, offerUpdate, fetchShards and forwardReports.
+	blockSignal, heightSignal, fetchSignal, reportSignal wait.Signal
 
-	mutex sync.Mutex
+	// mutex guards the fields below. It is never held while the consumer runs.
+	mutex     sync.Mutex
+	engine    *delivery.Engine
+	wakeTimer *time.Timer
+	report    delivery.Report
+	fetches   []*shard.Request
 	// headHeight is the highest height of a header that the producer signed.
 	headHeight uint64
-	queue      *blockQueue
-	endSession context.CancelFunc
-	endStream  context.CancelCauseFunc
-	lastSwitch time.Time
+	// isConsuming is set while the consumer handles a block.
+	isConsuming bool
+	endSession  context.CancelFunc
+	endStream   context.CancelCauseFunc
+	lastSwitch  time.Time
 }
 
 // NewFollower returns a Follower that Run starts.
 func NewFollower(client *Client, config FollowerConfig) *Follower {
-	return &Follower{
-		client: client, config: config, stallSignal: wait.NewSignal(), relayedBlocks: make(chan []*replay.VerifiedBlock, 1),
-		headKnown: make(chan struct{}), queue: newBlockQueue(0), endSession: func() {}, endStream: func(error) {},
+	engineConfig := delivery.Config{ChainID: config.ChainID, Verifier: config.Verifier}
+	for _, key := range config.Keys {
+		engineConfig.Keys = append(engineConfig.Keys, key.PublicKey())
+	}
+	f := &Follower{
+		client: client, config: config, startTime: time.Now(), headKnown: make(chan struct{}),
+		blockSignal: wait.NewSignal(), heightSignal: wait.NewSignal(), fetchSignal: wait.NewSignal(), reportSignal: wait.NewSignal(),
+		engine: delivery.New(engineConfig, delivery.View{}), endSession: func() {}, endStream: func(error) {},
+	}
+	f.wakeTimer = time.AfterFunc(time.Hour, func() { f.runStep(func() {}) })
+	f.wakeTimer.Stop()
+	return f
+}
+
+// runStep gives the engine one input and starts the work that results.
+func (f *Follower) runStep(input func()) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.engine.AdvanceTime(uint64(time.Since(f.startTime).Milliseconds()))
+	input()
+	output := f.engine.TakeOutput()
+	for _, message := range output.Messages {
+		f.config.SendMessage(message)
+	}
+	if !slices.Equal(output.Fetches, f.fetches) {
+		f.fetches = output.Fetches
+		f.fetchSignal.Send()
+	}
+	if output.Report != nil {
+		f.report = *output.Report
+		f.reportSignal.Send()
+	}
+	if height := f.engine.GetHeights().Signed; height > f.headHeight {
+		f.headHeight = height
+		if f.isConsuming { // An idle consumer learns the height together with the block.
+			f.reportSignal.Send()
+		}
+	}
+	if f.engine.CountReadyBlocks() > 0 {
+		f.blockSignal.Send()
+	}
+	if output.WakeAtMs != 0 {
+		f.wakeTimer.Reset(time.Until(f.convertTime(output.WakeAtMs)))
 	}
 }
 
-// Run delivers blocks until ctx ends: relayed ones at once, and those of the endpoints after MonitorEndpoints
+func (f *Follower) convertTime(engineTimeMs uint64) time.Time {
+	return f.startTime.Add(time.Duration(engineTimeMs) * time.Millisecond)
+}
+
+// Run delivers blocks until ctx ends: those of peers at once, and those of the endpoints after MonitorEndpoints
 // has learned the ledger's head.
 func (f *Follower) Run(ctx context.Context) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { f.fetchShards(ctx) })
+	tasks.Go(func() { f.forwardReports(ctx) })
 	for ctx.Err() == nil {
 		f.runSession(ctx)
 	}
+	f.runStep(func() { f.engine.Restart(delivery.View{}) }) // Without sources, the engine asks for no further timer.
 }
 
-// MonitorEndpoints starts the use of the endpoints, and probes them until ctx ends.
-func (f *Follower) MonitorEndpoints(ctx context.Context) {
-	for f.probeInitialHead(ctx) != nil {
-		if !wait.Sleep(ctx, reconnectDelay) {
-			return
-		}
-	}
-	close(f.headKnown)
-	var probes sync.WaitGroup
-	defer probes.Wait()
-	for index := range f.client.endpoints {
-		probes.Go(func() { f.probeEndpoint(ctx, index) })
-	}
-	f.detectStalls(ctx)
-}
-
-// Restart discards the queued blocks and resumes after GetFinalHeight. It cancels the context that
+// Restart discards the received blocks and resumes from GetView. It cancels the context that
 // HandleBlock was given and does not wait.
 func (f *Follower) Restart() {
 	f.mutex.Lock()
@@ -101,149 +147,86 @@ func (f *Follower) Restart() {
 	f.endSession()
 }
 
+// SetView follows each change of the consumer's state.
+func (f *Follower) SetView(view delivery.View) { f.runStep(func() { f.engine.SetView(view) }) }
+
+// SetPeerConnected reports that a connection to a peer that exchanges shards has opened or closed.
+func (f *Follower) SetPeerConnected(key ledger.PublicKey, isConnected bool) {
+	f.runStep(func() { f.engine.SetConnected(key, isConnected) })
+}
+
+// HandlePeerMessage processes a payload that a peer gave to SendMessage. It returns an error only if that is malformed.
+func (f *Follower) HandlePeerMessage(from ledger.PublicKey, payload []byte) (err error) {
+	f.runStep(func() { err = f.engine.HandleMessage(from, payload) })
+	return err
+}
+
+// GetCounters returns the engine's counters.
+func (f *Follower) GetCounters() delivery.Counters {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.engine.GetCounters()
+}
+
+// GetHeights returns the engine's heights. Signed includes the heads that probes have shown.
+func (f *Follower) GetHeights() delivery.Heights {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	heights := f.engine.GetHeights()
+	heights.Signed = f.headHeight
+	return heights
+}
+
 // runSession delivers blocks until the consumer refuses one or Restart is called.
 func (f *Follower) runSession(parent context.Context) {
-	var receiver sync.WaitGroup
-	defer receiver.Wait()
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
 	ctx, cancel := context.WithCancel(parent)
 	defer cancel()
-	f.mutex.Lock()
-	f.endSession = cancel
-	f.mutex.Unlock()
-	queue := newBlockQueue(f.config.GetFinalHeight())
-	receiver.Go(func() { f.receiveBlocks(ctx, queue) })
-	receiver.Go(func() { f.queueRelayedBlocks(ctx, queue) })
-	var endpointIndex int
-	err := queue.blocks.Consume(ctx, func(block queuedBlock) error {
-		defer queue.releaseBlock(block)
-		endpointIndex = block.endpointIndex
-		return f.config.HandleBlock(ctx, block.VerifiedBlock, f.getHeadHeight())
-	})
-	// A relayed block is refused when the stream has changed the chain meanwhile, which is nobody's fault.
-	if ctx.Err() == nil && endpointIndex != relayedIndex {
-		cancel()
-		f.config.Logger.Warn("refused a block", "ledger", f.client.hosts[endpointIndex], "error", err)
-		f.abandonEndpoint(endpointIndex)
-		wait.Sleep(parent, reconnectDelay)
+	f.runStep(func() { f.endSession = cancel })
+	view := f.config.GetView()
+	f.runStep(func() { f.engine.Restart(view) })
+	tasks.Go(func() { f.receiveStreams(ctx) })
+	if err := f.consumeBlocks(ctx); ctx.Err() == nil {
+		f.config.Logger.Error("a delivered block was refused; delivery restarts", "error", err)
+		wait.Sleep(ctx, reconnectDelay)
 	}
 }
 
-// AddRelayedBlocks passes consecutive blocks from a peer to HandleBlock. It never waits, and drops them
-// while earlier ones have not been queued.
-func (f *Follower) AddRelayedBlocks(blocks []*replay.VerifiedBlock) {
-	select {
-	case f.relayedBlocks <- blocks:
-	default:
-	}
-}
-
-func (f *Follower) queueRelayedBlocks(ctx context.Context, queue *blockQueue) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case blocks := <-f.relayedBlocks:
-			if blocks[len(blocks)-1].Source().Height <= queue.getHeight() {
-				continue
-			}
-			for _, block := range blocks {
-				_ = queue.pushBlock(ctx, queuedBlock{block, relayedIndex}) // It fails only once ctx has ended.
-			}
+func (f *Follower) consumeBlocks(ctx context.Context) error {
+	for ctx.Err() == nil {
+		var block *delivery.Block
+		var headHeight uint64
+		f.runStep(func() {
+			block, headHeight = f.engine.TakeBlock(), f.headHeight
+			f.isConsuming = block != nil
+		})
+		f.heightSignal.Send()
+		if block == nil {
+			f.blockSignal.Receive(ctx)
+			continue
 		}
-	}
-}
-
-// receiveBlocks fills queue from one stream after another.
-func (f *Follower) receiveBlocks(ctx context.Context, queue *blockQueue) {
-	select {
-	case <-f.headKnown:
-	case <-ctx.Done():
-		return
-	}
-	consecutiveFailures := 0
-	for streamCount := 1; ; streamCount++ {
-		index := int(f.client.activeIndex.Load())
-		hadConnected, err := f.receiveStream(ctx, queue, index)
-		if ctx.Err() != nil {
-			return
+		if block.Manifest != nil && block.Source().Height+ledger.FinalityDepth >= headHeight {
+			f.config.Logger.Info("assembled a block", "height", block.Source().Height, "bytes", block.Manifest.BlockBytes,
+				"compressed_bytes", block.Manifest.PayloadBytes, "first_shard_unix_ms", f.convertTime(block.FirstDataAtMs).UnixMilli(),
+				"last_shard_unix_ms", f.convertTime(block.CompletedAtMs).UnixMilli())
 		}
-		if hadConnected {
-			consecutiveFailures = 0
-		}
-		consecutiveFailures++
-		if consecutiveFailures <= len(f.client.endpoints) {
-			f.config.Logger.Warn("block stream ended; reconnecting", "ledger", f.client.hosts[index], "error", err)
-		}
-		f.abandonEndpoint(index)
-		// A working stream that ends is replaced at once, unless there is no other endpoint.
-		if !hadConnected || streamCount%len(f.client.endpoints) == 0 {
-			wait.Sleep(ctx, reconnectDelay)
-		}
-	}
-}
-
-func (f *Follower) receiveStream(ctx context.Context, queue *blockQueue, index int) (hadConnected bool, err error) {
-	ctx, cancel := context.WithCancelCause(ledgerhttp.WithFrameProgress(ctx, &f.frameProgress))
-	f.mutex.Lock()
-	f.queue, f.endStream = queue, cancel
-	f.mutex.Unlock()
-	cancel(f.client.endpoints[index].FollowBlocks(ctx, queue.getResumeHeight(), func(update ledger.BlockUpdate) error {
-		block, err := f.config.Verifier.VerifyBlock(update.Encoded)
-		if err != nil {
+		if err := f.config.HandleBlock(ctx, block.VerifiedBlock, headHeight); err != nil {
 			return err
 		}
-		header := &block.Source().Header
-		if expectedMax := queue.getHeight() + 1; header.Height > expectedMax {
-			return fmt.Errorf("stream has block %d, expected at most %d", header.Height, expectedMax)
-		}
-		f.lastBlockBytes.Store(int64(len(update.Encoded)))
-		if !hadConnected {
-			hadConnected = true
-			f.config.Logger.Info("following the ledger", "ledger", f.client.hosts[index], "height", header.Height)
-			f.config.HandleConnect()
-		}
-		// An idle consumer learns the height together with the block.
-		if f.raiseHeadHeight(header.Height) && !queue.isIdle() {
-			f.config.HandleHead(header.Height)
-		}
-		return queue.pushBlock(ctx, queuedBlock{block, index})
-	}))
-	return hadConnected, context.Cause(ctx)
-}
-
-// abandonEndpoint activates the endpoint after index, unless another is active already. The order is
-// fixed, so no claim of a lying endpoint can keep an honest one from its turn.
-func (f *Follower) abandonEndpoint(index int) {
-	if f.client.activeIndex.CompareAndSwap(int32(index), int32((index+1)%len(f.client.endpoints))) {
-		f.client.StreamFailures.Add(1)
-		f.mutex.Lock()
-		defer f.mutex.Unlock()
-		f.lastSwitch = time.Now()
 	}
+	return ctx.Err()
 }
 
-func (f *Follower) getQueue() *blockQueue {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return f.queue
-}
-
-func (f *Follower) getHeadHeight() uint64 {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return f.headHeight
-}
-
-// IsLedgerUnreachable reports whether no endpoint has answered for silentProbesMax probe intervals.
-func (f *Follower) IsLedgerUnreachable() bool {
-	answerTime := f.lastAnswerTime.Load()
-	return answerTime == nil || time.Since(*answerTime) > silentProbesMax*f.config.ProbeInterval
-}
-
-func (f *Follower) raiseHeadHeight(height uint64) (isHigher bool) {
-	f.lastAnswerTime.Store(new(time.Now()))
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	isHigher, f.headHeight = height > f.headHeight, max(height, f.headHeight)
-	return isHigher
+// forwardReports runs on its own goroutine, because the consumer may be busy with a block.
+func (f *Follower) forwardReports(ctx context.Context) {
+	for f.reportSignal.Receive(ctx) {
+		f.mutex.Lock()
+		report, headHeight, isConsuming := f.report, f.headHeight, f.isConsuming
+		f.mutex.Unlock()
+		f.config.HandleReport(report)
+		if isConsuming {
+			f.config.HandleHead(headHeight)
+		}
+	}
 }

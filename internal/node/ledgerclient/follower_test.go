@@ -13,17 +13,19 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kaldera-market/kaldera/internal/controller/delivery"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
 	"github.com/kaldera-market/kaldera/internal/util/httpserve"
-	"github.com/kaldera-market/kaldera/internal/util/pipeline"
+	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
+	"github.com/kaldera-market/kaldera/ledger/shard"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -83,13 +85,18 @@ func startConsumer(t *testing.T, urls ...string) (*consumer, *Follower) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	genesisHeader := require.Value(ledger.DecodeHeader(require.Value(startLedger(t, producerKey, 0).Client.GetBlock(t.Context(), 0))))
 	follower := NewFollower(client, FollowerConfig{
 		Verifier: verifier, ProbeInterval: 20 * time.Millisecond,
-		Logger:         slog.New(slog.DiscardHandler),
-		GetFinalHeight: func() uint64 { return ledger.ComputeFinalHeight(c.getHead().Height) },
-		HandleBlock:    c.applyBlock,
-		HandleHead:     func(height uint64) { c.headHeight.Store(max(height, c.headHeight.Load())) },
-		HandleConnect:  func() { c.connectCount.Add(1) },
+		Logger:  slog.New(slog.DiscardHandler),
+		ChainID: testChainID, Keys: []*ledger.PrivateKey{senderKey},
+		GetView: func() delivery.View {
+			return delivery.View{Final: ledger.BlockRef{Hash: genesisHeader.ComputeHash(testChainID)}, TimeoutMs: 100}
+		},
+		HandleReport:  func(delivery.Report) {},
+		HandleBlock:   c.applyBlock,
+		HandleHead:    func(height uint64) { c.headHeight.Store(max(height, c.headHeight.Load())) },
+		HandleConnect: func() { c.connectCount.Add(1) },
 	})
 	var running sync.WaitGroup
 	running.Go(func() { follower.Run(t.Context()) })
@@ -189,18 +196,16 @@ func TestFollowerResumesAcrossAForkThatItMissed(t *testing.T) {
 }
 
 func TestLaggingConsumerLearnsTheHeadWithABoundedQueue(t *testing.T) {
-	const blockCount = pipeline.QueuedItemsMax + 20
+	const queuedBlocksMax, blockCount = 262, 276
 	origin := startLedger(t, producerKey, 1)
 	consumer, follower := startConsumer(t, origin.URL)
 	consumer.waitForHead(t, origin)
 	consumer.mutex.Lock()
 	stepLedger(t, origin, blockCount)
 	waittest.WaitUntil(t, "the head is reported", func() bool { return consumer.headHeight.Load() == 1+blockCount })
-	follower.mutex.Lock()
-	if count := follower.queue.unreleasedCount.Load(); count > pipeline.QueuedItemsMax {
-		t.Errorf("%d blocks are queued, the maximum is %d", count, pipeline.QueuedItemsMax)
+	if count := follower.GetHeights().Received - 1; count > queuedBlocksMax {
+		t.Errorf("%d blocks are queued, the maximum is %d", count, queuedBlocksMax)
 	}
-	follower.mutex.Unlock()
 	consumer.mutex.Unlock()
 	consumer.waitForHead(t, origin)
 }
@@ -279,8 +284,8 @@ type interruptedEndpoint struct {
 	isCutOff *atomic.Bool
 }
 
-func (e interruptedEndpoint) FollowBlocks(ctx context.Context, fromHeight uint64, handle func(ledger.BlockUpdate) error) error {
-	return e.Client.FollowBlocks(ctx, fromHeight, func(update ledger.BlockUpdate) error {
+func (e interruptedEndpoint) FollowShards(ctx context.Context, fromHeight uint64, keys []*ledger.PrivateKey, handle func(shard.Update) error) error {
+	return e.Client.FollowShards(ctx, fromHeight, keys, func(update shard.Update) error {
 		if e.isCutOff.Load() {
 			return http.ErrServerClosed
 		}

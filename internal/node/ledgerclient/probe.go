@@ -4,33 +4,47 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
-	"github.com/kaldera-market/kaldera/internal/util/backoff"
+	"github.com/kaldera-market/kaldera/internal/controller/delivery"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
 )
 
 const (
-	// A stream has stalled when it delivers nothing for a timeout although a later block exists.
-	// The timeout doubles with each stall in a row, so a large block still gets through a slow link.
-	stallTimeoutInitial = 500 * time.Millisecond
-	stallTimeoutMax     = time.Minute
-	// streamBytesPerMsMin is a subscriber's share of an endpoint's busy link. Leaving a stream that is merely
-	// slow would download three blocks again, and so congest the next endpoint too.
-	streamBytesPerMsMin = 200
-	// replicationLagMax is how much later than a busy leader a distant replica may publish a block. Leaving
-	// it sooner would double the subscribers of the next endpoint for failbackDelay.
-	replicationLagMax = 1500 * time.Millisecond
-	// A frame is arriving while it grows by frameProgressBytesMin in each stallTimeoutInitial, for at most
-	// frameProgressChecksMax such periods: its sender may have padded it.
-	frameProgressBytesMin  = 25 << 10
-	frameProgressChecksMax = 10
+	// stallChecksMax is the number of half probe intervals for which a stream may deliver nothing although a later
+	// block exists. It exceeds the time by which a distant replica follows a busy leader.
+	stallChecksMax = 4
+	// A whole block is arriving while its frame grows by frameProgressBytesMin between two checks. Its sender may
+	// have padded it, so it has a limit too, which doubles with each stall in a row until any block gets through.
+	frameProgressBytesMin = 4 << 10
+	frameChecksInitial    = 32
+	frameDoublingsMax     = 8
+	silentProbesMax       = 5
 	// failbackDelay is how long a preferred endpoint stays out of use after a failure.
 	failbackDelay = 10 * time.Minute
 )
 
 var errFailback = errors.New("a preferred endpoint is available again")
+
+// MonitorEndpoints starts the use of the endpoints, and probes them until ctx ends.
+func (f *Follower) MonitorEndpoints(ctx context.Context) {
+	ctx = ledgerhttp.WithSigningKeys(ctx, f.config.Keys)
+	for f.probeInitialHead(ctx) != nil {
+		if !wait.Sleep(ctx, reconnectDelay) {
+			return
+		}
+	}
+	close(f.headKnown)
+	var probes sync.WaitGroup
+	defer probes.Wait()
+	for index := range f.client.endpoints {
+		probes.Go(func() { f.probeEndpoint(ctx, index) })
+	}
+	f.detectStalls(ctx)
+}
 
 func (f *Follower) probeInitialHead(ctx context.Context) error {
 	err := callAll(ctx, f.client, f.config.ProbeInterval, f.queryHeadHeight, func(height uint64) bool {
@@ -38,7 +52,7 @@ func (f *Follower) probeInitialHead(ctx context.Context) error {
 		return false
 	})
 	if err == nil {
-		f.config.HandleHead(f.getHeadHeight())
+		f.config.HandleHead(f.GetHeights().Signed)
 	}
 	return err
 }
@@ -46,7 +60,7 @@ func (f *Follower) probeInitialHead(ctx context.Context) error {
 // queryHeadHeight returns endpoint's height. A height above every known one needs a signed header.
 func (f *Follower) queryHeadHeight(ctx context.Context, endpoint ledgerapi.Client) (uint64, error) {
 	info, err := endpoint.GetInfo(ctx)
-	if err != nil || info.Head.Height <= f.getHeadHeight() {
+	if err != nil || info.Head.Height <= f.GetHeights().Signed {
 		return info.Head.Height, err
 	}
 	encoded := info.SignedHead
@@ -61,16 +75,16 @@ func (f *Follower) queryHeadHeight(ctx context.Context, endpoint ledgerapi.Clien
 }
 
 func (f *Follower) probeEndpoint(ctx context.Context, index int) {
+	var reportedHeight uint64
 	for wait.Sleep(ctx, f.config.ProbeInterval) {
 		height, err := callEndpoint(ctx, f.client, index, f.queryHeadHeight)
 		if err != nil {
 			continue
 		}
-		if f.raiseHeadHeight(height) {
+		f.raiseHeadHeight(height)
+		if height > max(reportedHeight, f.GetHeights().Received) {
+			reportedHeight = height
 			f.config.HandleHead(height)
-		}
-		if height > f.getQueue().receivedHeight.Load() {
-			f.stallSignal.Send()
 		}
 		f.considerFailback(index, height)
 	}
@@ -85,68 +99,56 @@ func (f *Follower) considerFailback(index int, height uint64) {
 	}
 }
 
-// detectStalls ends a stream that is open but does not deliver a block that a probe has seen. While the
-// consumer has work left, the stream is not the bottleneck and is left open.
+// detectStalls ends a stream that is open but does not deliver a block that the producer has signed. While the
+// engine accepts no further height, the stream is not the bottleneck and is left open.
 func (f *Follower) detectStalls(ctx context.Context) {
-	var stalledHeight uint64
-	for timeout := stallTimeoutInitial; f.stallSignal.Receive(ctx); {
-		queue, headHeight := f.getQueue(), f.getHeadHeight()
-		receivedHeight := queue.receivedHeight.Load()
-		if receivedHeight >= headHeight || receivedHeight > queue.releasedHeight.Load() {
-			continue
+	var detector stallDetector
+	for wait.Sleep(ctx, f.config.ProbeInterval/2) {
+		if heights := f.GetHeights(); detector.checkStream(heights, f.frameProgress.GetReceivedBytes()) {
+			f.mutex.Lock()
+			f.endStream(fmt.Errorf("stream stalled at height %d, the ledger has %d", heights.Stream, heights.Signed))
+			f.mutex.Unlock()
 		}
-		if receivedHeight != stalledHeight {
-			timeout = stallTimeoutInitial
-		}
-		f.waitForReplication(ctx, headHeight, timeout)
-		if queue.receivedHeight.Load() == receivedHeight {
-			f.waitForTransfer(ctx, headHeight)
-		}
-		if queue.receivedHeight.Load() == receivedHeight {
-			f.waitForFrame(ctx)
-		}
-		f.mutex.Lock()
-		if f.queue == queue && queue.receivedHeight.Load() == receivedHeight {
-			f.endStream(fmt.Errorf("stream stalled at height %d, the ledger has %d", receivedHeight, headHeight))
-			stalledHeight = receivedHeight
-			timeout = backoff.ComputeNext(timeout, stallTimeoutInitial, stallTimeoutMax)
-		}
-		f.mutex.Unlock()
 	}
 }
 
-// waitForReplication waits for timeout, and for replicationLagMax more if the active endpoint answers
-// and lacks only the block at headHeight.
-func (f *Follower) waitForReplication(ctx context.Context, headHeight uint64, timeout time.Duration) {
-	probeCtx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	height, err := callEndpoint(probeCtx, f.client, int(f.client.activeIndex.Load()), f.queryHeadHeight)
-	<-probeCtx.Done()
-	if err == nil && height+1 == headHeight && f.getQueue().receivedHeight.Load() == height {
-		wait.Sleep(ctx, replicationLagMax)
-	}
+// stallDetector counts the checks since a stream last advanced.
+type stallDetector struct {
+	streamHeight uint64
+	frameBytes   int64
+	// idleCount counts the latest checks in a row at which no frame was arriving, and totalCount all checks.
+	idleCount, totalCount int
+	// stallCount is the number of stalls at streamHeight.
+	stallCount int
 }
 
-// waitForTransfer allows the time of a block as large as the last one, if the active endpoint has headHeight.
-func (f *Follower) waitForTransfer(ctx context.Context, headHeight uint64) {
-	ctx, cancel := context.WithTimeout(ctx, time.Duration(f.lastBlockBytes.Load()/streamBytesPerMsMin)*time.Millisecond)
-	defer cancel()
-	probeCtx, cancelProbe := context.WithTimeout(ctx, f.config.ProbeInterval)
-	defer cancelProbe()
-	height, err := callEndpoint(probeCtx, f.client, int(f.client.activeIndex.Load()), f.queryHeadHeight)
-	if err == nil && height >= headHeight {
-		<-ctx.Done()
+func (d *stallDetector) checkStream(heights delivery.Heights, frameBytes int64) (hasStalled bool) {
+	if heights.Stream != d.streamHeight || heights.Stream >= min(heights.Signed, heights.Accepted) {
+		*d = stallDetector{streamHeight: heights.Stream}
+		return false
 	}
+	d.idleCount++
+	d.totalCount++
+	if frameBytes >= d.frameBytes+frameProgressBytesMin {
+		d.idleCount = 0
+	}
+	d.frameBytes = frameBytes
+	if d.idleCount < stallChecksMax && d.totalCount < frameChecksInitial<<d.stallCount {
+		return false
+	}
+	*d = stallDetector{streamHeight: d.streamHeight, stallCount: min(d.stallCount+1, frameDoublingsMax)}
+	return true
 }
 
-// waitForFrame waits while a frame is arriving, since it may be far larger than the last block.
-func (f *Follower) waitForFrame(ctx context.Context) {
-	expectedBytesMin := int64(1)
-	for range frameProgressChecksMax {
-		receivedBytes := f.frameProgress.GetReceivedBytes()
-		if receivedBytes < expectedBytesMin || !wait.Sleep(ctx, stallTimeoutInitial) {
-			return
-		}
-		expectedBytesMin = receivedBytes + frameProgressBytesMin
-	}
+// IsLedgerUnreachable reports whether no endpoint has answered for silentProbesMax probe intervals.
+func (f *Follower) IsLedgerUnreachable() bool {
+	answerTime := f.lastAnswerTime.Load()
+	return answerTime == nil || time.Since(*answerTime) > silentProbesMax*f.config.ProbeInterval
+}
+
+func (f *Follower) raiseHeadHeight(height uint64) {
+	f.lastAnswerTime.Store(new(time.Now()))
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.headHeight = max(height, f.headHeight)
 }

@@ -15,12 +15,24 @@ import (
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
-// RelayProtocolVersion is the version of message connections that adds relay messages. A node of an
-// earlier version closes a connection that carries one.
-const RelayProtocolVersion = 2
+// The first byte of a message names its recipient in the node.
+const (
+	KindController byte = iota + 1
+	// KindObsolete is ignored. Nodes of the first release send it to announce their snapshots.
+	KindObsolete
+	KindRelay
+	KindDelivery
+)
+
+// The versions of message connections that add KindRelay and KindDelivery. A node of an earlier version
+// closes a connection that carries such a message.
+const (
+	RelayProtocolVersion    = 2
+	DeliveryProtocolVersion = 3
+)
 
 const (
-	messageProtocolVersionMax = RelayProtocolVersion
+	messageProtocolVersionMax = DeliveryProtocolVersion
 	streamProtocolVersion     = 1
 )
 

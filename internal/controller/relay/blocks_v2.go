@@ -1,8 +1,11 @@
 package relay
 
 import (
+	"github.com/kaldera-market/kaldera/codec"
 	"github.com/kaldera-market/kaldera/ledger"
 )
+
+// This file answers the block requests of peers with protocol version 2. Later versions use package delivery.
 
 const (
 	// storedBlocksMax covers the blocks since the last snapshot, so a node can restart while it is cut off.
@@ -92,4 +95,57 @@ func (r *Relay) serveBlocks() {
 		requester.request = nil
 		r.sendMessage(requester, chunk)
 	}
+}
+
+// blockRequest asks for the first block from firstHeight on that is not in knownHashes, from byte offset.
+// The peer answers once its head is above headHeight. A request replaces the previous one.
+type blockRequest struct {
+	headHeight  uint64
+	firstHeight uint64
+	knownHashes []ledger.Hash
+	offset      int
+}
+
+// blockChunk answers a blockRequest. Every chunk but the last has chunkBytesMax bytes.
+type blockChunk struct {
+	// signedHead is the start of the sender's head block, which proves the ledger's height.
+	signedHead []byte
+	blockHash  ledger.Hash
+	offset     int
+	isLast     bool
+	data       []byte
+}
+
+func (q *blockRequest) appendTo(buffer []byte) []byte {
+	buffer = codec.AppendUint(append(buffer, kindBlockRequest), q.headHeight)
+	buffer = codec.AppendUint(buffer, q.firstHeight)
+	buffer = codec.AppendCount(buffer, len(q.knownHashes))
+	for _, hash := range q.knownHashes {
+		buffer = append(buffer, hash[:]...)
+	}
+	return codec.AppendCount(buffer, q.offset)
+}
+
+func readBlockRequest(reader *codec.Reader) *blockRequest {
+	request := &blockRequest{headHeight: reader.ReadUint(), firstHeight: reader.ReadUint()}
+	request.knownHashes = make([]ledger.Hash, reader.ReadCount("known hashes", ledger.FinalityDepth))
+	for index := range request.knownHashes {
+		reader.ReadFixed(request.knownHashes[index][:])
+	}
+	request.offset = readOffset(reader)
+	return request
+}
+
+func readOffset(reader *codec.Reader) int {
+	offset := reader.ReadUint()
+	if offset > ledger.BlockBytesMax {
+		reader.Failf("offset is %d, the maximum is %d", offset, ledger.BlockBytesMax)
+	}
+	return int(offset)
+}
+
+func (c *blockChunk) appendTo(buffer []byte) []byte {
+	buffer = codec.AppendBytes(append(buffer, kindBlockChunk), c.signedHead)
+	buffer = codec.AppendCount(append(buffer, c.blockHash[:]...), c.offset)
+	return codec.AppendBytes(codec.AppendBool(buffer, c.isLast), c.data)
 }

@@ -1,0 +1,206 @@
+package delivery
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+// announcementsPerTimeoutMax bounds the statuses of a node that replays many blocks a second.
+const announcementsPerTimeoutMax = 16
+
+// banFailureCount keeps a banned peer that reconnects behind those that were merely slow.
+const banFailureCount = 1 << 20
+
+// peer is a connected operator, or a disconnected source that has failed.
+type peer struct {
+	key ledger.PublicKey
+	// failureCount counts the requests that the peer did not answer in time. Others are asked first.
+	failureCount uint64
+	connection
+}
+
+// connection is the state of a peer that ends with its connection.
+type connection struct {
+	// connectionID is unique in an Engine.
+	connectionID uint64
+	// status is the zero value, which accepts no block, until the peer has sent one.
+	status status
+	// signedHeight is the height of status.signedHead once that is verified, and otherwise 0.
+	signedHeight uint64
+	// hasOwnStatus is set once the current own status has been sent.
+	hasOwnStatus bool
+	// isBanned is set once the peer has sent data that the producer did not sign. It is still served.
+	isBanned bool
+	upload
+	download
+}
+
+// announcer sends the own status to the peers.
+type announcer struct {
+	encoded    []byte
+	isOutdated bool
+	// nextAtMs is the earliest time of the next broadcast.
+	nextAtMs uint64
+	hopCount uint8
+
+	lastConnectionID uint64
+	// verifiedHead is the last signed head of a peer that passed verification. Most peers send the same one.
+	verifiedHead []byte
+}
+
+// SetConnected reports that a connection to a peer has opened or closed. Either way, messages in transit are lost.
+func (e *Engine) SetConnected(key ledger.PublicKey, isConnected bool) {
+	changed := cmp.Or(e.peersByKey[key], &peer{key: key})
+	e.announcer.lastConnectionID++
+	changed.connection = connection{connectionID: e.announcer.lastConnectionID}
+	e.peers = slices.DeleteFunc(e.peers, func(known *peer) bool { return known == changed })
+	delete(e.peersByKey, key)
+	if isConnected || (changed.failureCount > 0 && e.isSource(changed)) {
+		e.peersByKey[key] = changed
+	}
+	if isConnected {
+		e.peers = append(e.peers, changed)
+		slices.SortFunc(e.peers, e.compareRingPositions)
+	}
+}
+
+// compareRingPositions orders the keys cyclically from the own one on. Nodes that send to their peers in this
+// order at the same time each send to a different one.
+func (e *Engine) compareRingPositions(a, b *peer) int {
+	order := a.key.Compare(b.key)
+	if len(e.config.Keys) > 0 && (a.key.Compare(e.config.Keys[0]) < 0) != (b.key.Compare(e.config.Keys[0]) < 0) {
+		return -order
+	}
+	return order
+}
+
+// HandleMessage processes the payload of a peer's Message. It returns an error only if that is malformed.
+func (e *Engine) HandleMessage(from ledger.PublicKey, payload []byte) error {
+	decoded, err := decodeMessage(payload)
+	sender := e.peersByKey[from]
+	if err != nil || sender == nil {
+		return err
+	}
+	switch decoded := decoded.(type) {
+	case *status:
+		err = e.receiveStatus(sender, decoded)
+	case *shardRequest:
+		sender.requestedShards, sender.isIdle = *decoded, false
+	case *chainRequest:
+		sender.requestedChain, sender.chunkOffset, sender.isIdle = *decoded, 0, false
+	case *shardUpdate:
+		e.counters.PeerBytes += countDataBytes(decoded.Update)
+		if e.isSource(sender) {
+			err = e.addUpdate(decoded.Update, false)
+		}
+	case *blockChunk:
+		e.counters.PeerBytes += uint64(len(decoded.data))
+		err = e.receiveChunk(sender, decoded)
+	}
+	if err != nil {
+		sender.isBanned, sender.download = true, download{}
+		sender.failureCount += banFailureCount
+		e.counters.BannedPeers++
+	}
+	return nil
+}
+
+func (e *Engine) receiveStatus(from *peer, received *status) error {
+	sourceHeight := e.computeSourceHeight()
+	// Both timeouts start when the first source gets ahead.
+	if sourceHeight <= e.stream.height {
+		e.stream.progressAtMs = e.nowMs
+	}
+	if sourceHeight <= e.store.headHeight {
+		e.repair.progressAtMs = e.nowMs
+	}
+	from.status, from.signedHeight, from.isIdle = *received, 0, false
+	if len(received.signedHead) == 0 || from.isBanned {
+		return nil
+	}
+	header, err := ledger.DecodeHeader(received.signedHead)
+	if err != nil {
+		return err
+	}
+	isStored := e.store.findEntry(header.Height, header.ComputeHash(e.config.ChainID)) != nil
+	if !isStored && !bytes.Equal(received.signedHead, e.announcer.verifiedHead) {
+		if header.Height < e.store.oldestHeight {
+			return nil
+		}
+		if _, err := e.config.Verifier.VerifyHeader(received.signedHead); err != nil {
+			return err
+		}
+		e.announcer.verifiedHead = received.signedHead
+	}
+	from.signedHeight = header.Height
+	return nil
+}
+
+func (e *Engine) isSource(candidate *peer) bool {
+	return !candidate.isBanned && e.view.Sources[candidate.key] != nil
+}
+
+// listSources returns the connected sources that isSelected accepts, those with the fewest failures first.
+func (e *Engine) listSources(isSelected func(*peer) bool) (sources []*peer) {
+	for _, candidate := range e.peers {
+		if isSelected(candidate) && e.isSource(candidate) {
+			sources = append(sources, candidate)
+		}
+	}
+	slices.SortStableFunc(sources, func(a, b *peer) int { return cmp.Compare(a.failureCount, b.failureCount) })
+	return sources
+}
+
+// computeSourceHeight returns the highest signed head of a connected source.
+func (e *Engine) computeSourceHeight() (height uint64) {
+	for _, candidate := range e.peers {
+		if candidate.signedHeight > height && e.isSource(candidate) {
+			height = candidate.signedHeight
+		}
+	}
+	return height
+}
+
+func (e *Engine) announceStatus() {
+	if e.announcer.isOutdated && len(e.peers) > 0 && e.checkDeadline(e.announcer.nextAtMs) {
+		e.announcer.encoded, e.announcer.isOutdated = e.encodeStatus(), false
+		e.announcer.nextAtMs = e.nowMs + e.view.TimeoutMs/announcementsPerTimeoutMax
+		for _, recipient := range e.peers {
+			recipient.hasOwnStatus = false
+		}
+	}
+	for _, recipient := range e.peers {
+		if !recipient.hasOwnStatus {
+			recipient.hasOwnStatus = true
+			e.sendMessage(recipient, e.announcer.encoded)
+		}
+	}
+}
+
+func (e *Engine) encodeStatus() []byte {
+	own := status{
+		oldestHeight: e.store.oldestHeight, finalHeight: e.store.finalHeight, heightMax: e.store.heightMax,
+		hopCount: e.announcer.hopCount, lacksShards: e.stream.lacksShards,
+	}
+	if head := e.store.findChainEntry(e.store.headHeight); head != nil {
+		own.signedHead = ledger.CutSignedHeader(head.encoded)
+	}
+	for height := e.store.finalHeight + 1; height <= e.store.heightMax; height++ {
+		for _, stored := range e.store.entries[height] {
+			if stored.encoded != nil {
+				own.completeHashes = append(own.completeHashes, stored.hash)
+			}
+		}
+	}
+	return own.appendTo(nil)
+}
+
+// sendRequest first sends the current status, which decides what the peer answers.
+func (e *Engine) sendRequest(to *peer, request message) {
+	e.counters.PeerRequests++
+	e.sendMessage(to, e.encodeStatus())
+	e.sendMessage(to, request.appendTo(nil))
+}

@@ -1,0 +1,54 @@
+package delivery
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+// hopCountMax is the distance from the ledger of a node that has no route to it.
+const hopCountMax = 8
+
+// Report is what the controller needs from an Engine.
+type Report struct {
+	// Routes lists the sources whose signed head has been above the own stream for a whole timeout, the highest
+	// and the nearest to the ledger first. It is empty while the own stream works.
+	Routes []ledger.PublicKey
+	// RouteHeight is the head of the first of Routes.
+	RouteHeight uint64
+	// FinalFork, unless zero, is a block that conflicts with a final one and has two signed descendants.
+	FinalFork ledger.BlockRef
+}
+
+func (e *Engine) updateReport() {
+	var report Report
+	if e.stream.conflict.isFinal() {
+		report.FinalFork = e.stream.conflict.first
+	}
+	routes := e.listRoutes()
+	for _, route := range routes {
+		report.Routes = append(report.Routes, route.key)
+	}
+	var hopCount uint8
+	if len(routes) > 0 {
+		report.RouteHeight, hopCount = routes[0].signedHeight, min(routes[0].status.hopCount, hopCountMax-1)+1
+	}
+	if hopCount != e.announcer.hopCount {
+		e.announcer.hopCount, e.announcer.isOutdated = hopCount, true
+	}
+	if report.FinalFork != e.report.FinalFork || report.RouteHeight != e.report.RouteHeight || !slices.Equal(report.Routes, e.report.Routes) {
+		e.report, e.output.Report = report, &report
+	}
+}
+
+func (e *Engine) listRoutes() []*peer {
+	if e.stream.isBlocked || e.computeSourceHeight() <= e.stream.height || !e.checkDeadline(e.stream.progressAtMs+e.view.TimeoutMs) {
+		return nil
+	}
+	routes := e.listSources(func(source *peer) bool { return source.signedHeight > e.stream.height })
+	slices.SortStableFunc(routes, func(a, b *peer) int {
+		return cmp.Or(cmp.Compare(b.signedHeight, a.signedHeight), cmp.Compare(a.status.hopCount, b.status.hopCount))
+	})
+	return routes
+}

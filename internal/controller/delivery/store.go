@@ -1,0 +1,220 @@
+package delivery
+
+import (
+	"slices"
+
+	"github.com/kaldera-market/kaldera/internal/core/replay"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/shard"
+)
+
+const (
+	// openHeightsMax is the number of heights above the head for which data is accepted.
+	openHeightsMax = 4
+	// blocksPerHeightMax and codingsPerBlockMax exceed what a correct producer signs.
+	blocksPerHeightMax = 8
+	codingsPerBlockMax = 3
+	// While the consumer has this many blocks or bytes to take, no further height is opened.
+	readyBlocksMax = 256
+	readyBytesMax  = 32 << 20
+	// Final blocks are retained for peers. The count covers the blocks since the last snapshot, so that a node
+	// can restart while it has no ledger connection.
+	retainedBlocksMax = 2048
+	retainedBytesMax  = 96 << 20
+)
+
+// Block is a verified block and how it arrived.
+type Block struct {
+	*replay.VerifiedBlock
+	// Manifest is set if the block has just been assembled from shards.
+	Manifest *shard.Manifest
+	// FirstDataAtMs and CompletedAtMs are when its first and its last required part arrived.
+	FirstDataAtMs, CompletedAtMs uint64
+}
+
+// entry is what a node has of one block whose header the producer signed.
+type entry struct {
+	ledger.Header
+	hash ledger.Hash
+	// encoded is nil until the block is complete. decoded is set from then until the block is taken.
+	encoded []byte
+	decoded *Block
+	// codings has one element unless the ledger's replicas compress differently.
+	codings       []*coding
+	firstDataAtMs uint64
+	sizeBytes     int
+	// sentBytes bounds what each peer can download of this block, across requests and connections.
+	sentBytes map[ledger.PublicKey]int
+}
+
+// coding holds the verified shards of one manifest.
+type coding struct {
+	entry    *entry
+	manifest *shard.Manifest
+	// shards is indexed by shard index. shardCount elements are not nil.
+	shards       []*shard.Shard
+	shardCount   int
+	ownedIndexes []int
+	// isOnLedger is set once the own ledger endpoint has sent manifest, so that it can serve the shards.
+	isOnLedger bool
+	// sentIndexes holds the shards that were sent on each connection, by its connectionID.
+	sentIndexes map[uint64]indexSet
+	shardRepair
+}
+
+// store holds the recent blocks of all branches, and selects the chain among them.
+type store struct {
+	// entries holds the heights from oldestHeight to heightMax.
+	entries                 map[uint64][]*entry
+	oldestHeight, heightMax uint64
+	sizeBytes               int
+	// chain holds the hashes of the selected chain from oldestHeight-1 to headHeight.
+	chain                   map[uint64]ledger.Hash
+	finalHeight, headHeight uint64
+	// takenHeight is the last block of the chain that the consumer has taken.
+	takenHeight uint64
+}
+
+func newStore(final ledger.BlockRef) store {
+	return store{
+		entries: map[uint64][]*entry{}, oldestHeight: final.Height + 1, heightMax: final.Height + openHeightsMax,
+		chain: map[uint64]ledger.Hash{final.Height: final.Hash}, finalHeight: final.Height, headHeight: final.Height, takenHeight: final.Height,
+	}
+}
+
+func (s *store) findEntry(height uint64, hash ledger.Hash) *entry {
+	for _, candidate := range s.entries[height] {
+		if candidate.hash == hash {
+			return candidate
+		}
+	}
+	return nil
+}
+
+func (s *store) findChainEntry(height uint64) *entry { return s.findEntry(height, s.chain[height]) }
+
+func (s *store) addBytes(to *entry, sizeBytes int) {
+	to.sizeBytes += sizeBytes
+	s.sizeBytes += sizeBytes
+}
+
+// listBetterBranches returns the shortest known branches that would replace or extend the head once they are
+// complete. Each starts at a child of the chain that is not final.
+func (s *store) listBetterBranches() (branches [][]*entry) {
+	head := s.findChainEntry(s.headHeight)
+	for _, last := range slices.Concat(s.entries[s.headHeight+1], s.entries[s.headHeight]) {
+		if last.Height == s.headHeight && (head == nil || last.Branch >= head.Branch) {
+			continue
+		}
+		var branch []*entry
+		for first := last; first != nil && first.Height > s.finalHeight; first = s.findEntry(first.Height-1, first.Parent) {
+			branch = slices.Insert(branch, 0, first)
+			if first.Parent == s.chain[first.Height-1] {
+				branches = append(branches, branch)
+				break
+			}
+		}
+	}
+	return branches
+}
+
+func isBranchComplete(branch []*entry) bool {
+	return !slices.ContainsFunc(branch, func(member *entry) bool { return member.encoded == nil })
+}
+
+// extendChain adopts complete branches until none is better than the chain.
+func (e *Engine) extendChain() {
+	for {
+		branches := e.store.listBetterBranches()
+		index := slices.IndexFunc(branches, isBranchComplete)
+		if index < 0 {
+			break
+		}
+		for _, adopted := range branches[index] {
+			e.store.setHead(adopted)
+		}
+		e.repair.progressAtMs, e.repair.headAtMs = e.nowMs, e.nowMs
+	}
+	e.store.evictFinalBlocks()
+	e.evictPartialBlocks()
+	e.openHeights()
+}
+
+func (s *store) setHead(head *entry) {
+	s.takenHeight = min(s.takenHeight, head.Height-1)
+	s.chain[head.Height], s.headHeight = head.hash, head.Height
+	s.finalHeight = max(s.finalHeight, ledger.ComputeFinalHeight(head.Height))
+	for _, orphan := range s.entries[s.finalHeight] {
+		if orphan.hash != s.chain[s.finalHeight] {
+			orphan.decoded = nil
+		}
+	}
+}
+
+func (s *store) evictFinalBlocks() {
+	for s.oldestHeight <= min(s.finalHeight, s.takenHeight) && (s.sizeBytes > retainedBytesMax || s.headHeight-s.oldestHeight >= retainedBlocksMax) {
+		for _, evicted := range s.entries[s.oldestHeight] {
+			s.sizeBytes -= evicted.sizeBytes
+		}
+		delete(s.entries, s.oldestHeight)
+		delete(s.chain, s.oldestHeight-1)
+		s.oldestHeight++
+	}
+}
+
+func (s *store) isBacklogFull() bool {
+	sizeBytes := 0
+	for height := s.takenHeight + 1; height <= min(s.headHeight, s.takenHeight+readyBlocksMax); height++ {
+		if decoded := s.findChainEntry(height).decoded; decoded != nil {
+			sizeBytes += decoded.EstimateBytes()
+		}
+	}
+	return s.headHeight-s.takenHeight >= readyBlocksMax || sizeBytes >= readyBytesMax
+}
+
+func (e *Engine) openHeights() {
+	if s := &e.store; s.heightMax < s.headHeight+openHeightsMax && !s.isBacklogFull() {
+		s.heightMax = s.headHeight + openHeightsMax
+		e.announcer.isOutdated = true
+	}
+}
+
+// TakeBlock returns the next block to apply, or nil. Its parent is View.Final or a block that was returned earlier.
+func (e *Engine) TakeBlock() *Block {
+	if e.CountReadyBlocks() == 0 {
+		return nil
+	}
+	e.store.takenHeight++
+	taken := e.store.findChainEntry(e.store.takenHeight)
+	next := taken.decoded
+	taken.decoded = nil
+	if next == nil { // The block was taken before a fork or a restart, so it has passed verification.
+		verified, _ := e.config.Verifier.VerifyBlock(taken.encoded)
+		next = &Block{VerifiedBlock: verified}
+	}
+	e.openHeights()
+	return next
+}
+
+// Heights says how far delivery has come.
+type Heights struct {
+	// Received is the head of the chain of complete blocks. A new stream starts after Final.
+	Received, Final uint64
+	// Accepted is the greatest height that HandleStreamUpdate accepts.
+	Accepted uint64
+	// Stream is the greatest height of which the own stream has delivered a verified part.
+	Stream uint64
+	// Signed is the greatest producer-signed height that the stream or a source has shown.
+	Signed uint64
+}
+
+// GetHeights returns the current heights.
+func (e *Engine) GetHeights() Heights {
+	return Heights{
+		Received: e.store.headHeight, Final: e.store.finalHeight, Accepted: e.store.heightMax,
+		Stream: e.stream.height, Signed: max(e.store.headHeight, e.stream.height, e.computeSourceHeight()),
+	}
+}
+
+// CountReadyBlocks returns the number of blocks that TakeBlock can return now.
+func (e *Engine) CountReadyBlocks() int { return int(e.store.headHeight - e.store.takenHeight) }

@@ -1,0 +1,34 @@
+package faulty
+
+import (
+	"slices"
+
+	"github.com/kaldera-market/kaldera/internal/controller/delivery"
+)
+
+// ShardMode is a faulty behaviour in block delivery. In each, the node still announces its status and signs.
+type ShardMode string
+
+// The shard modes.
+const (
+	CorrectShards  ShardMode = ""
+	WithheldShards ShardMode = "withheld_shards"
+	WrongShards    ShardMode = "wrong_shards"
+	ReplayedShards ShardMode = "replayed_shards"
+)
+
+// FilterShards returns what a node in mode sends instead of the payload of a delivery.Message.
+func FilterShards(mode ShardMode, payload []byte) [][]byte {
+	switch {
+	case mode == CorrectShards || !delivery.HasBlockData(payload):
+		return [][]byte{payload}
+	case mode == WrongShards:
+		corrupted := slices.Clone(payload)
+		corrupted[len(corrupted)-1] ^= 1
+		return [][]byte{corrupted}
+	case mode == ReplayedShards:
+		return [][]byte{payload, payload, payload}
+	default:
+		return nil
+	}
+}

@@ -1,0 +1,175 @@
+package simulation
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/kaldera-market/kaldera/internal/controller/delivery"
+	"github.com/kaldera-market/kaldera/internal/core/replay"
+	"github.com/kaldera-market/kaldera/internal/dev/faulty"
+	"github.com/kaldera-market/kaldera/internal/ledgersim"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/shard"
+)
+
+// stream is one call of FollowShards.
+type stream struct {
+	channel
+	// queue holds the received updates that the engine has not accepted yet.
+	queue []shard.Update
+}
+
+// cachingVerifier decodes each block once for all nodes.
+type cachingVerifier struct {
+	*replay.Verifier
+	blocks map[string]*replay.VerifiedBlock
+}
+
+func (v cachingVerifier) VerifyBlock(encoded []byte) (verified *replay.VerifiedBlock, err error) {
+	if v.blocks[string(encoded)] == nil {
+		v.blocks[string(encoded)], err = v.Verifier.VerifyBlock(encoded)
+	}
+	return v.blocks[string(encoded)], err
+}
+
+// shardServer is the ledger's part in block delivery.
+type shardServer struct {
+	uplink
+	// blockBytesMin is the size from which a block has shards. Some runs lower it, since few blocks are large.
+	blockBytesMin int
+	sets          map[ledger.Hash]*shard.Set
+}
+
+// encodeShards precedes the streaming of blocks, whose parent had custody's authority owners.
+func (s *simulation) encodeShards(blocks []*ledgersim.Block, owners *ledger.Authority) {
+	for _, block := range blocks {
+		if len(block.Encoded) >= s.shards.blockBytesMin && s.shards.sets[block.Hash] == nil {
+			s.result.Counts["sharded_blocks"]++
+			s.shards.sets[block.Hash] = requireValue(shard.EncodeBlock(s.network.ChainID, s.ledger.producer, block.Encoded, owners))
+		}
+	}
+}
+
+func (n *node) listPublicKeys() (keys []ledger.PublicKey) {
+	for _, key := range n.keys {
+		keys = append(keys, key.PublicKey())
+	}
+	return keys
+}
+
+// updateStream closes the block stream, or opens one from the engine's final block.
+func (p *process) updateStream() {
+	if !p.canReachLedger() {
+		p.stream = nil
+		return
+	}
+	if p.stream != nil {
+		return
+	}
+	p.stream = new(stream)
+	p.stream.deliverInput(p, p.nowMs, p.controller.HandleLedgerConnect)
+	p.streamBlocks(p.ledger.blocks[p.engine.GetHeights().Final+1:])
+}
+
+func (p *process) streamBlocks(blocks []*ledgersim.Block) {
+	current, headHeight := p.stream, p.ledger.Head().Height
+	if current == nil {
+		return
+	}
+	var updates []shard.Update
+	for _, block := range blocks {
+		isFinal := block.Height <= ledger.ComputeFinalHeight(headHeight)
+		if set := p.shards.sets[block.Hash]; set == nil || (isFinal && len(block.Encoded) < shard.FinalBlockBytesMin) {
+			updates = append(updates, shard.Update{Block: block.Encoded})
+		} else {
+			updates = append(updates, listUpdates(set, set.Manifest.ListOwnedIndexes(p.node.listPublicKeys()...))...)
+		}
+	}
+	// The height stands for a probe, which can succeed although the stream then fails.
+	current.deliverInput(p, p.transmitUpdates(updates), func() {
+		p.controller.ObserveLedgerHeight(headHeight)
+		current.queue = append(current.queue, updates...)
+	})
+}
+
+func listUpdates(set *shard.Set, indexes []int) []shard.Update {
+	updates := []shard.Update{{Manifest: set.Manifest}}
+	for _, index := range indexes {
+		updates = append(updates, set.GetUpdate(index))
+	}
+	return updates
+}
+
+func (p *process) transmitUpdates(updates []shard.Update) (sentAtMs uint64) {
+	sizeBytes := 0
+	for _, update := range updates {
+		sizeBytes += len(update.AppendTo(nil))
+	}
+	return p.shards.transmitBytes(sizeBytes, p.nowMs)
+}
+
+// runEngine offers the queued updates to the engine and carries out its output.
+func (p *process) runEngine() {
+	for p.stream != nil && len(p.stream.queue) > 0 {
+		err := p.engine.HandleStreamUpdate(p.stream.queue[0])
+		if errors.Is(err, delivery.ErrHeightNotOpen) {
+			break
+		}
+		if err != nil {
+			p.reportViolation("node %d refused an update of the ledger's stream: %v", p.node.index, err)
+		}
+		p.stream.queue = p.stream.queue[1:]
+	}
+	p.scheduleNextBlock()
+	output := p.engine.TakeOutput()
+	for _, message := range output.Messages {
+		for _, payload := range faulty.FilterShards(p.node.shardMode, message.Payload) {
+			if p.node.mode != faulty.Silent {
+				p.sendMessage(message.To, payload, func(to *process) messageHandler { return to.engine.HandleMessage })
+			}
+		}
+	}
+	if output.Report != nil {
+		p.controller.HandleDeliveryReport(*output.Report)
+	}
+	for _, request := range output.Fetches {
+		if !slices.Contains(p.fetches, request) {
+			p.fetchShards(request)
+		}
+	}
+	p.fetches = output.Fetches
+	p.scheduleWake(&p.engineWakeAtMs, output.WakeAtMs)
+}
+
+func (p *process) fetchShards(request *shard.Request) {
+	p.result.Counts["shard_fetches"]++
+	callLedger(p, func() []shard.Update { return listUpdates(p.shards.sets[request.Block.Hash], request.Indexes) }, func(updates []shard.Update) {
+		p.scheduleAt(p.transmitUpdates(updates), func() {
+			p.handleInput(func() {
+				for _, update := range updates {
+					requireValue(update, p.engine.HandleFetchedUpdate(update))
+				}
+				p.engine.FinishFetch(request)
+			})
+		})
+	})
+}
+
+func (p *process) scheduleNextBlock() {
+	if p.nextBlock != nil {
+		return
+	}
+	block := p.engine.TakeBlock()
+	if block == nil {
+		return
+	}
+	p.nextBlock, p.delayedUntilMs = block, p.nowMs+p.node.blockDelayMs
+	p.scheduleAt(p.delayedUntilMs+1, func() {
+		p.handleInput(func() {
+			if p.nextBlock == block { // Otherwise the chain has been replaced.
+				p.nextBlock = nil
+				p.applyBlock(block.VerifiedBlock)
+			}
+		})
+	})
+}
