@@ -25,6 +25,7 @@ type Status struct {
 	Signing       bool             `json:"signing" doc:"Whether the node signs batches now."`
 	Detail        string           `json:"detail,omitempty" doc:"Why the node is not live, is stale or is not signing."`
 	Settlement    Settlement       `json:"settlement,omitzero" doc:"Absent while the node cannot tell, as when it syncs."`
+	Proposals     ProposalSummary  `json:"proposals,omitzero" doc:"Absent without an open proposal, and unless the node is live."`
 	PeerCount     int              `json:"peer_count"`
 	HistoryHeight uint64           `json:"history_height"`
 	History       Coverage         `json:"history"`

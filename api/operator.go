@@ -17,6 +17,7 @@ type Signers struct {
 	SuspendedWeight        string            `json:"suspended_weight"`
 	SuspendedWeightMax     string            `json:"suspended_weight_max" doc:"The weight that may be suspended at once."`
 	ScheduledMarketChanges []MarketChange    `json:"scheduled_market_changes"`
+	OpenProposals          []Proposal        `json:"open_proposals" doc:"The one with the most weight comes first."`
 	GenesisParameters      map[string]string `json:"genesis_parameters" doc:"The values that votes on safety cannot weaken."`
 }
 

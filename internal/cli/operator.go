@@ -2,6 +2,8 @@ package cli
 
 import (
 	"context"
+	"fmt"
+	"io"
 
 	"github.com/spf13/cobra"
 
@@ -31,21 +33,30 @@ func newBondCommand() *cobra.Command {
 		Use:   "bond AMOUNT",
 		Short: "Become a candidate or add to a bond",
 		Long: `Move AMOUNT of the bond asset from the owner's exchange balance into its bond. A first bond also
-registers the node of --proof. A bond withdraws an earlier request to leave.`,
+registers the node of --proof. A bond withdraws an earlier request to leave. Like a first bond, an added
+amount gives no weight until the threshold of the owners has approved the new total.`,
 		Example: "  kaldera operator bond 5000 --key owner.key --proof key-proof.json\n" +
 			"  kaldera operator bond 250 --key owner.key",
 		Args: cobra.ExactArgs(1),
 	}
 	proofPath := command.Flags().String("proof", "", proofFlagUsage)
-	return runTransaction(command, func(ctx context.Context, owner *client.Trader, arguments []string) (_ *receipt, err error) {
+	return runWithTrader(command, func(ctx context.Context, owner *client.Trader, arguments []string) (err error) {
 		var proof *launch.KeyProof
 		if *proofPath != "" {
 			proof, err = launch.LoadKeyProof(*proofPath)
 			if err != nil {
-				return nil, err
+				return err
 			}
 		}
-		return launch.Bond(ctx, owner, arguments[0], proof)
+		outcome, err := launch.Bond(ctx, owner, arguments[0], proof)
+		if err != nil {
+			return printReceipt(command, outcome, err)
+		}
+		return printResult(command, outcome, func(output io.Writer) {
+			printOutcome(output, outcome)
+			fmt.Fprintf(output, "The new total counts only once the threshold approves it. "+
+				"Ask the signers' owners to run `kaldera operator approve %s`.\n", owner.Address())
+		})
 	})
 }
 

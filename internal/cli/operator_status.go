@@ -22,7 +22,7 @@ func newOperatorStatusCommand() *cobra.Command {
 		Use:   "status [ADDRESS]",
 		Short: "Explain why a node is not signing or not elected",
 		Long: `Examine the node at --node and its operator, or the operator with the given owner or signing
-address, and say what to do about each problem.`,
+address, and say what to do about each problem. Then list the open proposals, and whether that owner has voted.`,
 		Example: `  kaldera operator status
   kaldera operator status --until signer
   kaldera operator status ADDRESS --node https://node.example`,
@@ -43,7 +43,29 @@ address, and say what to do about each problem.`,
 		if err != nil {
 			return err
 		}
+		return printOperatorStatus(command, nodes, diagnosis)
+	})
+}
+
+func printOperatorStatus(command *cobra.Command, nodes *client.Client, diagnosis *admin.Diagnosis) error {
+	if diagnosis.Operator == nil {
 		return printResult(command, diagnosis, func(output io.Writer) { printDiagnosis(output, diagnosis) })
+	}
+	governance, err := admin.GetGovernance(command.Context(), nodes)
+	if err != nil {
+		return err
+	}
+	result := struct {
+		*admin.Diagnosis
+		OpenProposals []admin.Tally `json:"open_proposals"`
+	}{diagnosis, governance.OpenProposals}
+	return printResult(command, result, func(output io.Writer) {
+		printDiagnosis(output, diagnosis)
+		if operator := diagnosis.Operator; !admin.IsZeroAmount(operator.ApprovedBond) && operator.ApprovedBond != operator.Bond {
+			fmt.Fprintf(output, "\nOnly %s of the bond is approved, and the rest adds no weight.\n"+
+				"  Ask the signers' owners to run `kaldera operator approve %s`.\n", operator.ApprovedBond, operator.Owner)
+		}
+		printProposals(output, governance, newOwnBallotDescriber(diagnosis.Operator.Owner))
 	})
 }
 
@@ -82,7 +104,7 @@ func printDiagnosis(output io.Writer, diagnosis *admin.Diagnosis) {
 func formatAmounts(amountsBySymbol map[string]string) string {
 	var items []string
 	for _, symbol := range slices.Sorted(maps.Keys(amountsBySymbol)) {
-		if amount := amountsBySymbol[symbol]; !isZeroAmount(amount) {
+		if amount := amountsBySymbol[symbol]; !admin.IsZeroAmount(amount) {
 			items = append(items, amount+" "+symbol)
 		}
 	}
@@ -92,7 +114,7 @@ func formatAmounts(amountsBySymbol map[string]string) string {
 func newOperatorListCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "list",
-		Short:   "List the operators, open votes and parameters",
+		Short:   "List the operators, the parameters, and who has yet to vote on each proposal",
 		Example: "  kaldera operator list",
 		Args:    cobra.NoArgs,
 	}
@@ -122,53 +144,5 @@ func printGovernance(output io.Writer, governance *admin.Governance) {
 	printTable(output, "PARAMETER\tVALUE", slices.Sorted(maps.Keys(governance.Parameters)), func(name string) []any {
 		return []any{name, governance.FormatParameter(name, governance.Parameters[name])}
 	})
-	printProposals(output, governance)
-}
-
-func printProposals(output io.Writer, governance *admin.Governance) {
-	var lines []string
-	addOpen := func(subject, weight string) {
-		if !isZeroAmount(weight) {
-			lines = append(lines, fmt.Sprintf("Open: %s has weight %s of the %s required", subject, weight, governance.Elected.Threshold))
-		}
-	}
-	for _, proposal := range governance.Proposals {
-		addOpen(describeParameterChange(governance, proposal.ParameterChange), proposal.Weight)
-	}
-	for _, proposal := range governance.MarketProposals {
-		addOpen(describeMarketChange(proposal.MarketChange), proposal.Weight)
-	}
-	for _, operator := range governance.Operators {
-		addOpen(fmt.Sprintf("approval of %s with bond %s", operator.Owner, operator.Bond), operator.ApprovalWeight)
-		addOpen(fmt.Sprintf("expulsion of %s", operator.Owner), operator.ExpulsionWeight)
-	}
-	for _, change := range governance.ScheduledChanges {
-		lines = append(lines, "Passed: "+describeParameterChange(governance, change))
-	}
-	for _, change := range governance.ScheduledMarketChanges {
-		lines = append(lines, "Passed: "+describeMarketChange(change))
-	}
-	if len(lines) > 0 {
-		fmt.Fprintf(output, "\n%s\n", strings.Join(lines, "\n"))
-	}
-}
-
-func isZeroAmount(amount string) bool { return strings.Trim(amount, "0.") == "" }
-
-func describeParameterChange(governance *admin.Governance, change api.ParameterChange) string {
-	value := governance.FormatParameter(change.Parameter, fmt.Sprint(change.Value))
-	return fmt.Sprintf("%s = %s from block %d", change.Parameter, value, change.ActivationHeight)
-}
-
-func describeMarketChange(change api.MarketChange) string {
-	description := change.Market
-	if change.Halted {
-		description += " halted"
-	} else if change.Subject != api.MarketSubjectSizes {
-		description += " open"
-	}
-	if change.Subject != api.MarketSubjectHalt {
-		description += fmt.Sprintf(" with tick %s, lot %s and minimum %s", change.TickSize, change.LotSize, change.OrderValueMin)
-	}
-	return fmt.Sprintf("%s from block %d", description, change.ActivationHeight)
+	printProposals(output, governance, listMissingVoters)
 }

@@ -179,7 +179,7 @@ func runVote(command *cobra.Command, castVote func(context.Context, *client.Trad
 			printOutcome(output, outcome)
 			// The vote is cast, so a failure to read the tally must not fail the command.
 			if governance, err := admin.GetGovernance(ctx, owner.Client()); err == nil {
-				printProposals(output, governance)
+				printProposals(output, governance, newOwnBallotDescriber(owner.Address()))
 			}
 		})
 	})

@@ -28,7 +28,8 @@ func (r *Registry) applyApproveBond(voter *Operator, operation protocol.ApproveB
 	if operation.Bond > operator.ApprovedBond {
 		ballots = insertBallot(ballots, Ballot{Voter: voter.Owner, Bond: operation.Bond, Height: r.height})
 	}
-	r.modifyOperator(operator).Approvals = ballots
+	operator = r.modifyOperator(operator)
+	operator.Approvals, operator.voidedApprovals = ballots, removeVoter(operator.voidedApprovals, voter.Owner)
 	return protocol.ReasonNone
 }
 
@@ -42,7 +43,8 @@ func (r *Registry) applyExpel(voter *Operator, operation protocol.Expel) protoco
 	if !operation.Revoke && operator.ApprovedBond > 0 {
 		ballots = insertBallot(ballots, Ballot{Voter: voter.Owner, Height: r.height})
 	}
-	r.modifyOperator(operator).Expulsions = ballots
+	operator = r.modifyOperator(operator)
+	operator.Expulsions, operator.voidedExpulsions = ballots, removeVoter(operator.voidedExpulsions, voter.Owner)
 	return protocol.ReasonNone
 }
 
@@ -78,7 +80,8 @@ func (currentRules) isExpired(r *Registry, castHeight uint64) bool {
 
 func (rules currentRules) tallyApprovals(r *Registry) {
 	r.dropBallots(func(ballot Ballot) bool { return rules.isExpired(r, ballot.Height) })
-	// Only the block's first decision voids ballots, which bounds the work. It leaves each voter those of one earlier block.
+	// Only the block's first decision voids ballots, which bounds the work. That is enough: afterwards all of a
+	// voter's older ballots come from one block, so the voter has consented to their sum.
 	isFirst := true
 	for _, owner := range r.listBallotSubjects() {
 		operator, _ := r.FindOperator(owner)
@@ -137,13 +140,21 @@ func (r *Registry) decideMembership(operator *Operator) (decided []Ballot) {
 // passes. Their voters consented to one change of the weights, not to its sum with this one. A voter
 // who cast both in one block did consent to the sum, and keeps its ballot (journal/ballots.md).
 func (r *Registry) voidEarlierBallots(decided []Ballot) {
-	r.dropBallots(func(ballot Ballot) bool {
+	isVoid := func(ballot Ballot) bool {
 		if ballot.Height == r.height {
 			return false
 		}
 		index, found := searchBallots(decided, ballot.Voter)
 		return !found || decided[index].Height != ballot.Height
-	})
+	}
+	for _, operator := range r.operators {
+		if len(operator.Approvals)+len(operator.Expulsions) > 0 {
+			operator = r.modifyOperator(operator)
+			operator.voidedApprovals = r.recordVoided(operator.voidedApprovals, operator.Approvals, isVoid)
+			operator.voidedExpulsions = r.recordVoided(operator.voidedExpulsions, operator.Expulsions, isVoid)
+		}
+	}
+	r.dropBallots(isVoid)
 }
 
 func (r *Registry) dropBallots(isVoid func(Ballot) bool) {
@@ -173,7 +184,7 @@ func (r *Registry) findApprovedBond(operator *Operator) uint64 {
 func (r *Registry) approveBond(operator *Operator, bond uint64) {
 	operator = r.modifyOperator(operator)
 	operator.IsApproved = true
-	operator.ApprovedBond = bond
+	operator.ApprovedBond, operator.voidedApprovals = bond, nil
 	operator.Approvals = cloneWithout(operator.Approvals, func(approval Ballot) bool { return min(approval.Bond, operator.Bond) <= bond })
 }
 
@@ -182,6 +193,6 @@ func (r *Registry) approveBond(operator *Operator, bond uint64) {
 func (r *Registry) revokeApproval(operator *Operator) {
 	operator = r.modifyOperator(operator)
 	operator.ApprovedBond = 0
-	operator.Approvals = nil
-	operator.Expulsions = nil
+	operator.Approvals, operator.voidedApprovals = nil, nil
+	operator.Expulsions, operator.voidedExpulsions = nil, nil
 }

@@ -25,6 +25,9 @@ type Operator struct {
 	// Approvals and Expulsions hold the open ballots on this operator, in ascending order of voter.
 	Approvals  []Ballot
 	Expulsions []Ballot
+	// voidedApprovals and voidedExpulsions hold the ballots that other decisions voided, each with the block of that
+	// decision. They are not state: only ListProposals reads them.
+	voidedApprovals, voidedExpulsions []Ballot
 	// LeaveHeight is the block of the request to leave, and ReleaseHeight the block that returns the
 	// bond. Each is 0 until it is known.
 	LeaveHeight   uint64
@@ -50,7 +53,7 @@ type Operator struct {
 	FeedHeight uint64
 	// Votes holds at most one open vote for each parameter.
 	Votes []OpenVote[protocol.Vote]
-	// MarketVotes holds at most one open vote for each market.
+	// MarketVotes holds at most one open vote for each subject of a market.
 	MarketVotes []OpenVote[protocol.MarketVote]
 	// SupportedRulesVersion is the version that the signing key announced last, or 0.
 	SupportedRulesVersion uint64

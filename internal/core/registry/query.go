@@ -159,3 +159,11 @@ func (r *Registry) FindOperatorByKey(key ledger.PublicKey) (*Operator, bool) {
 	}
 	return r.operators[index], true
 }
+
+// FindElectedOwner returns the owner behind a signing key, if that operator may vote.
+func (r *Registry) FindElectedOwner(key ledger.PublicKey) (owner ledger.Address, isElected bool) {
+	if operator, found := r.FindOperatorByKey(key); found && r.Elected().HasMember(operator.Owner) {
+		return operator.Owner, true
+	}
+	return ledger.Address{}, false
+}

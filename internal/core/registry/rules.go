@@ -36,6 +36,8 @@ type rules interface {
 	applyOtherBallot(r *Registry, voter *Operator, operation protocol.Operation) protocol.Reason
 	// isExpired reports whether a ballot of block castHeight no longer counts.
 	isExpired(r *Registry, castHeight uint64) bool
+	// computeDeadline returns the last block in which a ballot of block castHeight can pass, or 0 if there is none.
+	computeDeadline(r *Registry, ballot protocol.Operation, castHeight uint64) uint64
 	tallyApprovals(r *Registry)
 	updatePrices(r *Registry)
 	// lacksPriceQuorum reports whether the price is stale after r's block. The next rules version starts with that.

@@ -60,6 +60,13 @@ func (rulesV1) canActivateVersion(*Registry, uint64) bool { return true }
 // isExpired ignores the height of a ballot, which version 1 does not encode.
 func (rulesV1) isExpired(*Registry, uint64) bool { return false }
 
+func (rulesV1) computeDeadline(_ *Registry, ballot protocol.Operation, _ uint64) uint64 {
+	if vote, isVote := ballot.(protocol.Vote); isVote {
+		return vote.ActivationHeight - 1
+	}
+	return 0
+}
+
 func (rulesV1) canFreeze() bool { return false }
 
 func (rulesV1) recordsPosts() bool { return false }

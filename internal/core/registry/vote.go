@@ -29,10 +29,15 @@ func (currentRules) canPass(r *Registry, vote protocol.Vote) bool {
 	if vote.Parameter.ValidateVotedValue(vote.Value, r.genesisParameters) != nil || r.lowersRulesVersion(vote) {
 		return false
 	}
+	return vote.ActivationHeight >= r.height+r.computeNoticeBlocks(vote)
+}
+
+// computeNoticeBlocks returns by how many blocks a valid vote must pass before its activation.
+func (r *Registry) computeNoticeBlocks(vote protocol.Vote) uint64 {
 	if vote.Parameter.NeedsNotice(vote.Value, &r.parameters, r.genesisParameters) {
-		return vote.ActivationHeight >= r.height+r.parameters[protocol.NoticeBlocks]
+		return r.parameters[protocol.NoticeBlocks]
 	}
-	return vote.ActivationHeight > r.height
+	return 1
 }
 
 func (r *Registry) lowersRulesVersion(vote protocol.Vote) bool {

@@ -38,7 +38,10 @@ type NodeStatus struct {
 	Detail       string
 	Halt         *api.Halt
 	Settlement   api.Settlement
-	Peers        map[ledger.PublicKey]PeerStatus
+	// SummarizeProposals is nil until the node is live.
+	SummarizeProposals func() api.ProposalSummary
+
+	Peers map[ledger.PublicKey]PeerStatus
 	// IsLedgerUnreachable is set while no ledger endpoint answers, so that LedgerHeight may be old.
 	IsLedgerUnreachable bool
 	// hasResumed is set from a pause of the process until the node has compared its height with the ledger's.

@@ -68,6 +68,9 @@ func (s *Server) renderStatus() api.Status {
 		Detail:        cmp.Or(node.describeStaleness(), node.Detail),
 		HistoryHeight: s.getHistoryHeight(), History: s.history.GetCoverage(), Halt: node.Halt, Version: s.options.Version,
 	}
+	if node.State == api.StateLive && node.SummarizeProposals != nil {
+		status.Proposals = node.SummarizeProposals()
+	}
 	for _, peer := range node.Peers {
 		if peer.Connected {
 			status.PeerCount++

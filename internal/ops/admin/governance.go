@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client"
@@ -28,9 +29,13 @@ type MarketProposal struct {
 // Governance is the operators, their open proposals and the parameters in force.
 type Governance struct {
 	*api.Signers
-	Proposals       []Proposal        `json:"proposals"`
-	MarketProposals []MarketProposal  `json:"market_proposals"`
-	Parameters      map[string]string `json:"parameters"`
+	Proposals       []Proposal       `json:"proposals"`
+	MarketProposals []MarketProposal `json:"market_proposals"`
+	// OpenProposals extends Signers.OpenProposals.
+	OpenProposals []Tally `json:"open_proposals"`
+	// BlockInterval is 0 if it is unknown.
+	BlockInterval time.Duration     `json:"-"`
+	Parameters    map[string]string `json:"parameters"`
 
 	catalog *protocol.Catalog
 	// weights holds the elected weight of each of Operators.
@@ -76,6 +81,7 @@ func GetGovernance(ctx context.Context, nodes *client.Client) (*Governance, erro
 	}
 	completeSignersV1(signers)
 	g := &Governance{Signers: signers, Parameters: network.Parameters, catalog: &network.Catalog}
+	g.OpenProposals, g.BlockInterval = listTallies(signers), time.Duration(network.BlockIntervalMs)*time.Millisecond
 	err = errors.Join(g.parseWeights(),
 		parseParameters(network.Parameters, &g.parameters), parseParameters(signers.GenesisParameters, &g.genesisParameters))
 	if err != nil {

@@ -17,6 +17,7 @@ func (r Renderer) RenderSigners(asOf api.AsOf, signers *registry.Registry, opera
 		ScheduledChanges: MapList(signers.ScheduledChanges(), renderVote),
 
 		ScheduledMarketChanges: r.renderMarketVotes(signers, signers.ScheduledMarketChanges()),
+		OpenProposals:          r.renderProposals(signers),
 		GenesisParameters:      FormatParameters(signers.GenesisParameters()),
 		Elected:                r.renderSet(signers.Elected()),
 		SuspendedWeight:        r.formatBond(signers.Elected().TotalWeight - signers.Active().TotalWeight),
