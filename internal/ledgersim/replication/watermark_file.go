@@ -49,8 +49,8 @@ func (f *WatermarkFile) prepareDirectory() error {
 		return fmt.Errorf("%w; choose another memory-backed directory with --watermark-dir", err)
 	}
 	info, err := os.Lstat(directory)
-	if err == nil && (int(info.Sys().(*syscall.Stat_t).Uid) != os.Getuid() || info.Mode().Perm()&0o022 != 0) {
-		return fmt.Errorf("watermark directory %s must belong to user %d and be writable by nobody else", directory, os.Getuid())
+	if err == nil && (int(info.Sys().(*syscall.Stat_t).Uid) != os.Getuid() || info.Mode().Perm()&0o002 != 0) {
+		return fmt.Errorf("watermark directory %s must belong to user %d and must not be writable by everyone", directory, os.Getuid())
 	}
 	return err
 }

@@ -1,0 +1,57 @@
+# Prometheus alert rules for the ledger's replicas, scraped as job "kaldera-ledger". See docs/ledger-replicas.md.
+groups:
+  - name: kaldera-ledger
+    rules:
+      - alert: KalderaLedgerHasNoLeader
+        expr: absent(kaldera_replica_leader == 1)
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: No replica leads, so trading and payouts are stopped.
+          action: Read each replica's log, and follow "Runbook" in docs/ledger-replicas.md.
+
+      - alert: KalderaLedgerReplicaDown
+        expr: up{job="kaldera-ledger"} == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: A replica is down. Of three, a failure or reboot of another now stops the ledger.
+          action: Start it, or replace its machine. Reboot no other replica meanwhile.
+
+      - alert: KalderaLedgerPeerUnreachable
+        expr: kaldera_replica_peer_connected == 0
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: This replica cannot reach {{ $labels.address }}.
+          action: Check that replica, the firewall, and that both have the same --replicas.
+
+      - alert: KalderaLedgerReplicaNotVoting
+        expr: kaldera_replica_voting == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The replica waits for confirmation of its directory, or copies the chain.
+          action: Its log line "waiting to join the other replicas" names the cause.
+
+      - alert: KalderaLedgerHeadOld
+        expr: kaldera_replica_head_age_seconds > 15
+        labels: {severity: critical}
+        annotations:
+          summary: The replica's newest block is five intervals old.
+          action: Check the leader, and this replica's disk, link and clock.
+
+      - alert: KalderaLedgerElectionsFrequent
+        expr: sum(changes(kaldera_replica_leader[15m])) > 6
+        labels: {severity: warning}
+        annotations:
+          summary: The leader has changed more than three times in 15 minutes.
+          action: Look for packet loss between the replicas, and for restarts.
+
+      - alert: KalderaLedgerClockWrong
+        expr: abs(kaldera_replica_clock_offset_seconds) > 2 or kaldera_replica_head_age_seconds < -5
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: This machine's clock has jumped, or differs from the ledger's time.
+          action: Correct the clock now. A single replica dates its blocks by it after 5 minutes.

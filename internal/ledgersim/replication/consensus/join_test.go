@@ -1,0 +1,101 @@
+package consensus_test
+
+import (
+	"context"
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kaldera-market/kaldera/internal/ledgersim/replication/consensus"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+)
+
+// scriptedPeers is the Remote and the StateMachine of replica 0 of 3.
+type scriptedPeers struct {
+	consensus.StateMachine
+	// rounds holds the answers to each query. The last one is repeated.
+	rounds                   [][]consensus.Status
+	barrier, copied, applied store.Position
+	tail                     []*raftpb.Entry
+}
+
+func (s *scriptedPeers) QueryStatuses(context.Context) ([]consensus.Status, error) {
+	statuses := s.rounds[0]
+	s.rounds = s.rounds[min(1, len(s.rounds)-1):]
+	return statuses, nil
+}
+
+func (s *scriptedPeers) CommitBarrier(context.Context, int) (store.Position, error) { return s.barrier, nil }
+
+func (s *scriptedPeers) FetchTail(context.Context, int, store.Position) ([]*raftpb.Entry, error) { return s.tail, nil }
+
+func (s *scriptedPeers) LoadPosition() (store.Position, error) { return s.applied, nil }
+
+func (s *scriptedPeers) CopyState(context.Context, int) error {
+	s.applied = s.copied
+	return nil
+}
+
+func (s *scriptedPeers) joinReplica(t *testing.T) (*store.RaftLog, error) {
+	s.applied = genesisBlock.position
+	log := require.Value(store.OpenRaftLog(newDisk().fileSystem, raftDirectory))
+	t.Cleanup(func() { require.NoError(t, log.Close()) })
+	storage := require.Value(consensus.OpenStorage(consensus.Config{ReplicaCount: 3, Log: log, Watermarks: &replica{}, StateMachine: s}))
+	return log, storage.Join(t.Context(), s, nil)
+}
+
+// describeFollowers returns two replicas in term 7 that have applied nothing. The log of the second ends at last.
+func describeFollowers(last store.Position) []consensus.Status {
+	return []consensus.Status{
+		{Index: 1, AppliedIndex: 1, Term: 7, Last: genesisBlock.position}, {Index: 2, AppliedIndex: 1, Term: 7, Last: last},
+	}
+}
+
+func TestReplicaThatJoinsThroughABarrierHasNoVoteLeftInItsTerm(t *testing.T) {
+	barrier := store.Position{Index: 9, Term: 4}
+	peers := &scriptedPeers{rounds: [][]consensus.Status{{{Index: 1, IsLeader: true}}}, barrier: barrier, copied: barrier}
+	log := require.Value(peers.joinReplica(t))
+	require.Equal(t, store.RaftState{Term: 4, Vote: 1, Compacted: barrier, ReplicaCount: 3, HasHadLeader: true}, log.State)
+
+	peers.copied.Index-- // The leader has restarted from an old disk between the two requests.
+	_, err := peers.joinReplica(t)
+	require.ErrorContains(t, err, "supplied entry 8, expected at least 9")
+}
+
+func TestAdoptionIncludesAnEntryThatWasCommittedDuringTheFirstQuery(t *testing.T) {
+	last := store.Position{Index: 2, Term: 7}
+	peers := &scriptedPeers{
+		rounds: [][]consensus.Status{describeFollowers(genesisBlock.position), describeFollowers(last)},
+		tail:   []*raftpb.Entry{{Index: &last.Index, Term: &last.Term}},
+	}
+	log := require.Value(peers.joinReplica(t))
+	require.Equal(t, last, log.GetLastPosition())
+	require.Equal(t, store.RaftState{Term: 8, Vote: 1, Compacted: genesisBlock.position, ReplicaCount: 3}, log.State)
+}
+
+func TestAdoptionIsRefusedIfAPublishedEntryMayBeMissing(t *testing.T) {
+	for expected, change := range map[string]func(*consensus.Status){
+		"older release":              func(status *consensus.Status) { status.Last = store.Position{} },
+		"some directories are empty": func(status *consensus.Status) { status.HasHadLeader = true },
+		"has published Raft entry 5": func(status *consensus.Status) { status.Committed = store.Position{Index: 5, Term: 7} },
+		"no longer reaches entry 5":  func(status *consensus.Status) { status.Last = store.Position{Index: 5, Term: 7} },
+	} {
+		statuses := describeFollowers(genesisBlock.position)
+		change(&statuses[1])
+		_, err := (&scriptedPeers{rounds: [][]consensus.Status{statuses}}).joinReplica(t)
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+func TestReplicaWhoseWatermarkIsOldTooRejoinsAtTheFirstHeartbeat(t *testing.T) {
+	c := newContinentalCluster(t, 0, 3)
+	follower := c.replicas[(c.findLeader().index+1)%3]
+	backup, watermark := follower.disk.cloneSynced(), follower.watermark
+	c.runFor(20_000)
+	follower.replaceDisk(backup)
+	follower.watermark = watermark
+	follower.startProcess()
+	require.Equal(t, true, c.runUntil(1000, func() bool { return follower.process.storage.CheckConfirmed() != nil }))
+	c.expectProgress("the leader can confirm the follower")
+}

@@ -1,0 +1,96 @@
+//go:build plantedbugs
+
+package consensus_test
+
+import (
+	"os/exec"
+	"regexp"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/util/overlaytest"
+)
+
+// The arguments that select the tests of a planted bug.
+var (
+	outcomeSearch = []string{"-run", "RandomFaults", "-seeds", "2000", "-check-causes=false"}
+	causeSearch   = []string{"-run", "RandomFaults", "-seeds", "2000"}
+	joinTests     = []string{"-run", "Barrier|Adoption|WatermarkIsOld"}
+)
+
+// fixedElectionTurns replaces Raft's random timeout: the replica after the last leader campaigns first.
+var fixedElectionTurns = []overlaytest.Edit{
+	{Path: "node.go", Original: "type Node struct {", Replacement: "type Node struct {\nsilentTicks, lastLeaderID int"},
+	{Path: "node.go", Original: "	n.raft.Tick()\n", Replacement: `
+		if n.raft.BasicStatus().RaftState == raft.StateLeader {
+			n.raft.Tick()
+			return nil
+		}
+		n.silentTicks++
+		count := n.storage.config.ReplicaCount
+		if n.silentTicks == 15 {
+			return n.raft.ForgetLeader()
+		} else if n.silentTicks > 15+(n.storage.config.Index+count-n.lastLeaderID)%count*4 {
+			n.silentTicks = -10
+			return n.raft.Campaign()
+		}
+	`},
+	{Path: "node.go", Original: "	switch kind := message.GetType(); {", Replacement: `
+		if message.GetType() == raftpb.MsgHeartbeat && message.GetTerm() >= status.GetTerm() {
+			n.silentTicks, n.lastLeaderID = 0, int(message.GetFrom())
+		} else if message.GetType() == raftpb.MsgVote && message.GetTerm() > status.GetTerm() {
+			n.silentTicks = 0
+		}
+		switch kind := message.GetType(); {`},
+	{Path: "tie_breaker.go", Original: "tieBreakTicks = 6", Replacement: "tieBreakTicks = 0"},
+}
+
+func replaceText(path, original, replacement string) []overlaytest.Edit {
+	return []overlaytest.Edit{{Path: path, Original: original, Replacement: replacement}}
+}
+
+func sendBeforeWrite(messageType string) []overlaytest.Edit {
+	return replaceText("node.go", "case raft.LocalAppendThread:", `case raft.LocalAppendThread:
+		for _, response := range message.Responses {
+			if response.GetType() == raftpb.`+messageType+` && response.GetTo() != response.GetFrom() {
+				n.ready.Messages = append(n.ready.Messages, response)
+			}
+		}`)
+}
+
+const lostBlock = "published block replaced|conflict with committed entry"
+
+var plantedBugs = []struct {
+	name      string
+	edits     []overlaytest.Edit
+	arguments []string
+	expected  string
+}{
+	{"an old disk is trusted", replaceText("watermark.go", "	switch {", "switch {\ncase state.HasHadLeader && applied.Index >= state.Compacted.Index:"), outcomeSearch, lostBlock},
+	{"fixed election turns", fixedElectionTurns, outcomeSearch, "no progress"},
+	{"the vote is not stored", replaceText("storage.go", "err = log.SaveState()", ""), causeSearch, "lacks the replica's vote"},
+	{"the log is not synced", replaceText("../../store/raft_log.go", "Commit(pebble.Sync)", "Commit(pebble.NoSync)"), outcomeSearch, lostBlock + "|no progress"},
+	{"a vote precedes its write", sendBeforeWrite("MsgVoteResp"), causeSearch, "unsaved vote"},
+	{"an acknowledgement precedes its write", sendBeforeWrite("MsgAppResp"), causeSearch, "unsaved acknowledgement"},
+	{"the barrier is skipped", replaceText("join.go", "remote.CommitBarrier(ctx, leaderIndex)", "s.applied, error(nil)"), joinTests, "FAIL: TestReplicaThatJoins"},
+	{"a rejoined replica votes again", replaceText("storage.go", "state.Vote = s.config.getRaftID()", "state.Vote = 0"), joinTests, "FAIL: TestReplicaThatJoins"},
+	{"a heartbeat reveals no rollback", replaceText("node.go", "isRolledBack: true", "isRolledBack: false"), joinTests, "FAIL: TestReplicaWhoseWatermark"},
+	{"the watermark's entry is not compared", replaceText("watermark.go", "!log.HasEntry(w.Last)", "false"), outcomeSearch, lostBlock},
+	{"the unapplied tail is not adopted", replaceText("status.go", "if log.HasEntry(s.applied) {", "if s.config.ReplicaCount == 1 && log.HasEntry(s.applied) {"), outcomeSearch, lostBlock + "|no progress"},
+	{"one round of queries", replaceText("join.go", "range 2 {", "range 1 {"), joinTests, "FAIL: TestAdoptionIncludes"},
+	{"a read does not wait for its entries", replaceText("reads.go", "read.commitIndex > appliedIndex", "false"), causeSearch, "stale read"},
+}
+
+func TestPlantedBugsAreFound(t *testing.T) {
+	for _, bug := range plantedBugs {
+		t.Run(bug.name, func(t *testing.T) {
+			t.Parallel()
+			arguments := append([]string{"test", "-vet=off", "-overlay", overlaytest.Save(t, bug.edits), "."}, bug.arguments...)
+			output, err := exec.CommandContext(t.Context(), "go", arguments...).CombinedOutput()
+			violation := regexp.MustCompile(bug.expected).Find(output)
+			if err == nil || violation == nil {
+				t.Fatalf("expected a failure that matches %q:\n%.3000s", bug.expected, output)
+			}
+			t.Logf("%s %s", regexp.MustCompile(`seed_\d+`).Find(output), violation)
+		})
+	}
+}
