@@ -12,7 +12,7 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// A checkpoint is recent if the block that holds it is at most AgeMax old by the producer's timestamp, and at
+// A checkpoint is recent if the block that holds it has a timestamp within AgeMax of the current time, and at
 // most DelayBlocksMax blocks after the checkpoint. Both allow for a checkpoint that waits behind 20,000 refunds.
 const (
 	AgeMax         = 3 * time.Minute
@@ -55,7 +55,12 @@ func (v *Verifier) VerifyBalances(
 }
 
 func checkRecency(checkpoint protocol.Checkpoint, header ledger.Header, now time.Time) error {
-	if age := now.Sub(time.UnixMilli(int64(header.TimestampMs))); age > AgeMax {
+	age := now.Sub(time.UnixMilli(int64(header.TimestampMs)))
+	if age < -AgeMax {
+		return fmt.Errorf("block %d, which holds the checkpoint, is dated %s ahead of this computer's clock; the maximum is %s",
+			header.Height, age.Abs().Round(time.Second), AgeMax)
+	}
+	if age > AgeMax {
 		return fmt.Errorf("block %d, which holds the checkpoint, is %s old by this computer's clock; the maximum is %s",
 			header.Height, age.Round(time.Second), AgeMax)
 	}

@@ -59,6 +59,11 @@ func TestImportTakesEffectOnlyAsAWhole(t *testing.T) {
 	require.Equal(t, true, bytes.Equal(exportChain(t, source, 0), exportChain(t, destination, 0)))
 }
 
+func TestImportFromAnOlderChainIsRefused(t *testing.T) {
+	older := exportChain(t, newChain(t, vfs.NewMem(), 100, 0, 1, 12), 2)
+	require.ErrorContains(t, newChain(t, vfs.NewMem(), 100, 0, 1, 2, 3).Import(bytes.NewReader(older)), "the source ends at Raft entry 3")
+}
+
 func FuzzImport(f *testing.F) {
 	f.Add(exportChain(f, newChain(f, vfs.NewMem(), 100, 0, 11, 12), 1))
 	f.Fuzz(func(t *testing.T, input []byte) {
