@@ -11,9 +11,9 @@ const (
 	// ReadAgeUsual is an age within which a healthy replica has a confirmed read without asking for one. No other
 	// leader can have been elected in that time.
 	ReadAgeUsual = electionTimeout
-	// Each read costs a round of heartbeats, so readIntervalMin bounds what clients can add to Raft's traffic.
-	readIntervalMin = 10 * time.Millisecond
-	readIntervalMax = 200 * time.Millisecond
+	// Each read costs a round of heartbeats, so shortestReadInterval bounds what clients can add to Raft's traffic.
+	shortestReadInterval = 10 * time.Millisecond
+	longestReadInterval  = 200 * time.Millisecond
 )
 
 // readScheduler shares each of Raft's ReadIndex rounds among all waiting readers. The id of a read is the
@@ -32,10 +32,10 @@ func newReadScheduler() *readScheduler {
 }
 
 func (r *readScheduler) requestReads(ctx context.Context) error {
-	for wait.Sleep(ctx, readIntervalMin) {
+	for wait.Sleep(ctx, shortestReadInterval) {
 		select {
 		case <-r.demand:
-		case <-time.After(readIntervalMax):
+		case <-time.After(longestReadInterval):
 		case <-ctx.Done():
 		}
 		select {

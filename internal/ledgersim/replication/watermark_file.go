@@ -16,8 +16,8 @@ import (
 
 const (
 	watermarkSuffix = ".watermark"
-	// orphanAgeMin keeps the watermark of a directory that is absent only while it is being restored.
-	orphanAgeMin = time.Hour
+	// orphanRetention keeps the watermark of a directory that is absent only while it is being restored.
+	orphanRetention = time.Hour
 )
 
 // GetDefaultWatermarkDirectory returns this user's directory in storage that a reboot clears.
@@ -98,7 +98,7 @@ func (f *WatermarkFile) RemoveOrphans() {
 	for _, entry := range entries {
 		path := filepath.Join(filepath.Dir(f.Path), entry.Name())
 		info, err := entry.Info()
-		if err != nil || path == f.Path || !strings.HasSuffix(path, watermarkSuffix) || time.Since(info.ModTime()) < orphanAgeMin {
+		if err != nil || path == f.Path || !strings.HasSuffix(path, watermarkSuffix) || time.Since(info.ModTime()) < orphanRetention {
 			continue
 		}
 		content, _ := loadWatermarkContent(path)

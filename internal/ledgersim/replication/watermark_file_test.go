@@ -19,8 +19,8 @@ func TestOnlyOldWatermarksOfDeletedLedgersAreRemoved(t *testing.T) {
 		return file
 	}
 	deleted := filepath.Join(directory, "deleted")
-	own, orphan := saveFile("moved", deleted, 2*orphanAgeMin), saveFile("orphan", deleted, 2*orphanAgeMin)
-	kept := []*WatermarkFile{own, saveFile("stopped", directory, 2*orphanAgeMin), saveFile("restoring", deleted, 0)}
+	own, orphan := saveFile("moved", deleted, 2*orphanRetention), saveFile("orphan", deleted, 2*orphanRetention)
+	kept := []*WatermarkFile{own, saveFile("stopped", directory, 2*orphanRetention), saveFile("restoring", deleted, 0)}
 	own.RemoveOrphans()
 	require.Equal(t, consensus.Watermark{}, require.Value(orphan.LoadWatermark()))
 	for _, file := range kept {

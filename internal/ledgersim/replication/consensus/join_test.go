@@ -26,9 +26,13 @@ func (s *scriptedPeers) QueryStatuses(context.Context) ([]consensus.Status, erro
 	return statuses, nil
 }
 
-func (s *scriptedPeers) CommitBarrier(context.Context, int) (store.Position, error) { return s.barrier, nil }
+func (s *scriptedPeers) CommitBarrier(context.Context, int) (store.Position, error) {
+	return s.barrier, nil
+}
 
-func (s *scriptedPeers) FetchTail(context.Context, int, store.Position) ([]*raftpb.Entry, error) { return s.tail, nil }
+func (s *scriptedPeers) FetchTail(context.Context, int, store.Position) ([]*raftpb.Entry, error) {
+	return s.tail, nil
+}
 
 func (s *scriptedPeers) LoadPosition() (store.Position, error) { return s.applied, nil }
 
