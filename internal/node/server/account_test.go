@@ -69,6 +69,20 @@ func TestOrderDetailsSumItsFills(t *testing.T) {
 	require.Equal(t, 0, *getJSON[api.Page[api.Order]](n, "/v1/accounts/%s/orders?market=ORE-COIN", buyer).TotalCount)
 }
 
+func TestFinalOrderNamesLaterFillThatIsNotFinal(t *testing.T) {
+	n := startTestNode(t)
+	placement := n.NewOperations(seller, newOrder(1, protocol.Sell, 4_000, 5_000))
+	n.publishBlock(n.NewDeposit(buyer, replaytest.Coin, 100_000, ""), placement)
+	for id := range uint64(2) {
+		n.publishBlock(n.NewOperations(buyer, newOrder(id, protocol.Buy, 4_000, 1_000)))
+	}
+	lookup := getJSON[api.TransactionLookup](n, "/v1/transactions/%s", computeID(placement))
+	require.Equal(t, "The transaction is in block 1 (final). Order 1 (sell 5.000 KAL/COIN at 4.000) is open, with 2.000 filled. "+
+		"Its last fill is in block 3 (not yet final).", lookup.Summary)
+	listed := getJSON[api.Page[api.Order]](n, "/v1/accounts/%s/orders?details=true", seller).Items[0]
+	require.Equal(t, lookup.Operations[0].Order.LastFill, listed.LastFill)
+}
+
 func TestDelegatedOperationsBelongToTheAccount(t *testing.T) {
 	n, key, stranger := startTestNode(t), replaytest.TraderAddress(2), replaytest.TraderAddress(3)
 	delegate := func(operation protocol.Operation) protocol.Delegated {

@@ -34,6 +34,7 @@ func (r *historyReader) renderOrder(order history.Order, input DetailsInput) api
 	if found {
 		rendered.Placed = new(r.RenderInclusion(history.Origin{Height: block.Height, TimestampMs: block.TimestampMs}))
 	}
+	rendered.LastFill = r.findLastFill(order)
 	var quantity, value, fee uint64
 	filled := order.Quantity - order.Remaining
 	next := &history.Position{Height: cmp.Or(order.Height, r.asOf.Height) + 1}
@@ -52,6 +53,18 @@ func (r *historyReader) renderOrder(order history.Order, input DetailsInput) api
 		r.AddFillTotals(&rendered, order, value, fee)
 	}
 	return rendered
+}
+
+// findLastFill returns nil if order has no fill, or if history lacks its fills.
+func (r *historyReader) findLastFill(order history.Order) *api.Inclusion {
+	if order.Quantity == order.Remaining {
+		return nil
+	}
+	newest := history.PageQuery{Before: history.Position{Height: cmp.Or(order.Height, r.asOf.Height) + 1}, CountMax: 1}
+	if fills := r.view.ListOrderFills(order.Owner, order.Sequence, newest).Records; len(fills) > 0 {
+		return new(r.RenderInclusion(fills[0].Origin))
+	}
+	return nil
 }
 
 // findEviction returns the limit before and after the block that caused a limit refund, and nil for any other payout.

@@ -68,7 +68,10 @@ func (r *historyReader) findLastOrder(owner ledger.Address, id uint64) (history.
 // findPlacedOrder returns the order that operation placed at height, or nil if history lacks its close.
 func (r *historyReader) findPlacedOrder(owner ledger.Address, operation history.Operation, height uint64) *api.Order {
 	if open, found := r.findOpenOrder(owner, operation.OrderID); found && open.Sequence == operation.OrderSequence {
-		return new(r.RenderOpenOrder(open))
+		// The transaction may be final while a later fill is not.
+		order := r.RenderOpenOrder(open)
+		order.LastFill = r.findLastFill(render.ConvertOpenOrder(open))
+		return &order
 	}
 	if closed, found := r.view.FindClosedOrder(owner, operation.OrderID, operation.OrderSequence, height); found {
 		return new(r.RenderOrder(closed))

@@ -95,6 +95,9 @@ func SummarizeOrder(order api.Order, refund *api.Payout) string {
 	}
 	summary := appendReason(fmt.Sprintf("Order %d (%s %s %s at %s) %s, with %s filled.",
 		order.ID, order.Side, order.Quantity, order.Market, price, state, order.Filled), order.Reason)
+	if order.Closed == nil && order.LastFill != nil {
+		summary += " Its last fill is in " + describeBlock(*order.LastFill) + "."
+	}
 	if refund != nil {
 		summary += " " + SummarizePayout(*refund)
 	}
@@ -194,11 +197,15 @@ func SummarizeTransaction(lookup api.TransactionLookup) string {
 	} else {
 		summary += " and had no effect on the exchange."
 	}
-	if transfers := lookup.WalletTransfers; len(transfers) == 1 {
+	switch transfers := lookup.WalletTransfers; {
+	case len(transfers) > 1:
+		summary += fmt.Sprintf(" It made %d transfers to accounts other than custody.", len(transfers))
+	case len(transfers) == 0:
+	case len(outcomes) == 1 && outcomes[0].Kind == "grant_trade_key": // The transfer creates the key's ledger account.
+		summary += fmt.Sprintf(" It also sent %s %s to %s.", transfers[0].Amount, transfers[0].Asset, transfers[0].To)
+	default:
 		summary += fmt.Sprintf(" It sent %s %s to %s, which is not the custody account.",
 			transfers[0].Amount, transfers[0].Asset, transfers[0].To)
-	} else if len(transfers) > 1 {
-		summary += fmt.Sprintf(" It made %d transfers to accounts other than custody.", len(transfers))
 	}
 	return summary
 }
