@@ -40,6 +40,9 @@ import { requireCoin } from "./protocol/payment.js";
 import { PublicClient, type PublicClientOptions } from "./public-client.js";
 import type * as wire from "./wire/index.js";
 
+/** A quiet topic has a message every 4 blocks, unless a proxy does not forward WebSockets. */
+const ACCOUNT_MESSAGE_TIMEOUT_MS = 15_000;
+
 export interface AccountClientOptions extends PublicClientOptions {
   address: string;
 }
@@ -208,16 +211,22 @@ export class AccountClient extends PublicClient {
   async waitForWithdrawal(id: string, options?: WithdrawalWaitOptions): Promise<Transaction> {
     const { signal, onWarning } = parseParams(options, ["signal", "onWarning"]);
     const { custodyAddress } = await this.loadNetwork();
+    const stopSignal = AbortSignal.any([this.pool.closeSignal, ...(signal ? [signal] : [])]);
     let previousWarning: string | undefined;
-    return this.pollUntilDefined(async () => {
-      signal?.throwIfAborted();
-      const payout = (await this.api.findPayout(id))?.payout;
-      if (payout?.payment) return payout.payment.final ? convertPayout(payout, custodyAddress) : undefined;
-      const warning = await this.fetchSettlementWarning();
+    const reportWarning = (warning: string | undefined): void => {
       if (warning && warning !== previousWarning) onWarning?.(warning);
       previousWarning = warning;
+    };
+    const paid = await this.retryUntilDefined(async () => {
+      const payout = (await this.api.findPayout(id))?.payout;
+      if (payout?.payment?.final) return payout;
+      if (payout?.cause.transaction_id) return this.#waitForFinalPayment(payout, stopSignal, reportWarning);
+      // A limit refund has no transaction to wait for, and neither has a payout that a fork dropped.
+      if (onWarning && !payout?.payment) reportWarning(await this.fetchSettlementWarning());
+      await this.#waitForAccountMessage(stopSignal);
       return undefined;
-    });
+    }, stopSignal);
+    return convertPayout(paid, custodyAddress);
   }
 
   /** Returns the trades, deposits, payouts and token transfers that changed the account's total balances. */
@@ -294,6 +303,7 @@ export class AccountClient extends PublicClient {
       const message = `the deposit was not sent, because ${problem}; params.allowStalled overrides this`;
       throw new TransactionFailed(message, "settlement_stalled");
     }
+    await this.requireCustodyAddress((await this.loadNetwork()).custodyAddress);
   }
 
   /** It never throws, because its callers have a result to return. */
@@ -307,6 +317,45 @@ export class AccountClient extends PublicClient {
   /** Returns the catalog's spelling of an optional market symbol. */
   protected async resolveSymbol(symbol: Optional<string>): Promise<string | undefined> {
     return isPresent(symbol) ? (await this.loadMarketRules(symbol)).symbol : undefined;
+  }
+
+  /** Follows the transaction that caused the payout on one node. Returns undefined if another node must take over. */
+  async #waitForFinalPayment(
+    { id, cause }: wire.Payout,
+    signal: AbortSignal,
+    reportWarning: (warning: string | undefined) => void,
+  ): Promise<wire.Payout | undefined> {
+    const url = this.pool.currentUrl;
+    const path = `/v1/submissions/${encodeURIComponent(cause.transaction_id ?? "")}?until=final`;
+    let payout: wire.Payout | undefined;
+    try {
+      for await (const update of this.pool.readUpdates(url, path, signal)) {
+        const [progress] = update.transactions ?? [];
+        if (progress) payout = progress.outcome?.operations.find((outcome) => outcome.payout?.id === id)?.payout;
+        if (payout?.payment?.final) {
+          this.raiseHeightMin(update.height);
+          return payout;
+        }
+        if (update.stale && this.pool.nodeCount > 1) break;
+        if (!payout?.payment) reportWarning(describeSettlement(update.settlement));
+      }
+      return undefined;
+    } finally {
+      if (!payout?.payment?.final && !signal.aborted) this.pool.reportFailure(url);
+    }
+  }
+
+  async #waitForAccountMessage(stopSignal: AbortSignal): Promise<void> {
+    const controller = new AbortController();
+    const signal = AbortSignal.any([stopSignal, controller.signal]);
+    const timer = setTimeout(() => controller.abort(), ACCOUNT_MESSAGE_TIMEOUT_MS);
+    try {
+      for await (const { type } of this.stream.followTopic(this.#topic, { signal })) {
+        if (type !== "subscribed") return;
+      }
+    } finally {
+      clearTimeout(timer);
+    }
   }
 
   async #fetchOrderHistory(

@@ -1,5 +1,7 @@
 // A class that CCXT also has has CCXT's name and ancestors.
 
+import type { Submission } from "./node/submission.js";
+
 /** The base class of every error that this package throws. */
 export class KalderaError extends Error {
   override name = "KalderaError";
@@ -95,6 +97,17 @@ export class InsufficientFunds extends Rejection {
   override name = "InsufficientFunds";
 }
 
+/** callTimeoutMs has passed. The transaction may still execute, so wait on submission and do not repeat the call. */
+export class OutcomeUnknown extends KalderaError {
+  override name = "OutcomeUnknown";
+
+  constructor(readonly submission: Submission) {
+    super(
+      `transaction ${submission.id} is in stage ${submission.progress.stage} at the timeout, and may still execute`,
+    );
+  }
+}
+
 /** The same call may succeed later. */
 export class OperationFailed extends KalderaError {
   override name = "OperationFailed";
@@ -103,6 +116,13 @@ export class OperationFailed extends KalderaError {
 /** No node gave a usable response. */
 export class NetworkError extends OperationFailed {
   override name = "NetworkError";
+  /** Set if a node declined the request with status 429 or 503: the delay that it asks for, or 0. */
+  readonly retryAfterMs: number | undefined;
+
+  constructor(message: string, options?: ErrorOptions & { retryAfterMs?: number }) {
+    super(message, options);
+    this.retryAfterMs = options?.retryAfterMs;
+  }
 }
 
 /** The node lacks blocks that the list needs. The next call goes to another node. */

@@ -1,5 +1,7 @@
 export * from "./account-client.js";
 export type { HistoryArguments, HistoryParams, OrderParams, WithdrawParams } from "./ccxt/arguments.js";
+export { applyBookUpdate } from "./ccxt/book.js";
+export { convertTicker } from "./ccxt/convert.js";
 export type * from "./ccxt/structures.js";
 export * from "./errors.js";
 export * from "./ledger/address.js";

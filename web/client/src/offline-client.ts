@@ -5,7 +5,7 @@ import { parseAddress } from "./ledger/address.js";
 import { ByteReader, isEqualBytes } from "./ledger/codec.js";
 import { computeTransactionId, encodeUnsignedTransaction } from "./ledger/transaction.js";
 import { readTransaction, type TransactionSummary } from "./ledger/transaction-reader.js";
-import { fetchSenderAccount, submitRecord } from "./node/sender.js";
+import { fetchSenderAccount, waitUntilSent } from "./node/sender.js";
 import type { Submission } from "./node/submission.js";
 import { SubmissionTracker } from "./node/tracker.js";
 import { LANE_DATA, type Operation, wrapOperation } from "./protocol/operation.js";
@@ -18,16 +18,17 @@ const EXPIRY_BLOCKS = 28_800;
 interface SignedFile extends TransactionSummary {
   id: string;
   encoded: string;
+  custodyAddress: string;
 }
 
 /** The online side of a key that stays offline. "kaldera tx show" and "kaldera tx sign" are the other side. */
 export class OfflineClient extends AccountClient {
-  readonly #tracker = new SubmissionTracker(this.api, this.address, this.pollIntervalMs, this.pool.closeSignal);
+  readonly #tracker = new SubmissionTracker(this.pool, this.trackerOptions);
 
   /** Returns the text of an unsigned transaction file. */
   async buildTransactionFile(...operations: Operation[]): Promise<string> {
     const { custody_address, catalog } = await this.api.getNetwork();
-    const account = await fetchSenderAccount(this.api, this.address);
+    const account = await fetchSenderAccount(this.api, this.address, true);
     const encoded = encodeUnsignedTransaction((await this.loadNetwork()).chainId, {
       sender: this.address,
       lane: LANE_DATA,
@@ -39,13 +40,15 @@ export class OfflineClient extends AccountClient {
     return JSON.stringify({ version: FILE_VERSION, transaction: base64.encode(encoded), custody_address, catalog });
   }
 
-  /** Submits the text of a signed transaction file, and resubmits it until it is final or the client is closed. */
+  /** Submits the text of a signed transaction file, and follows it until it is final or the client is closed. */
   async submitTransactionFile(text: string, params?: DepositParams): Promise<Submission> {
-    const { id, encoded, sender, lane, sequence, expiryHeight, operations } = decodeSignedFile(text);
+    const { id, encoded, sender, lane, sequence, expiryHeight, operations, custodyAddress } = decodeSignedFile(text);
     if (!isEqualBytes(sender, parseAddress(this.address))) {
       throw new BadRequest(`the sender of transaction ${id} is not ${this.address}`);
     }
-    const custody = parseAddress((await this.loadNetwork()).custodyAddress);
+    await this.loadNetwork();
+    await this.requireCustodyAddress(custodyAddress);
+    const custody = parseAddress(custodyAddress);
     if (operations.some(({ recipient }) => recipient && isEqualBytes(recipient, custody))) {
       await this.checkDeposit(params);
     }
@@ -58,10 +61,10 @@ export class OfflineClient extends AccountClient {
       encoded,
       lane,
       sequence,
+      custodyAddress,
       expiryHeight: expiryHeight || Number.MAX_SAFE_INTEGER,
     } as const;
-    await submitRecord(this.api, record);
-    return this.#tracker.trackRecord(record);
+    return waitUntilSent(this.#tracker.trackRecord(record, { isNew: true }));
   }
 }
 
@@ -69,9 +72,14 @@ export class OfflineClient extends AccountClient {
 function decodeSignedFile(text: string): SignedFile {
   try {
     if (text.length > FILE_LENGTH_MAX) throw new Error(`it has more than ${FILE_LENGTH_MAX} characters`);
-    const { version, transaction: encoded } = JSON.parse(text.trim()) as Record<string, unknown>;
+    const {
+      version,
+      transaction: encoded,
+      custody_address: custodyAddress,
+    } = JSON.parse(text.trim()) as Record<string, unknown>;
     if (version !== FILE_VERSION) throw new Error(`field version is ${String(version)}, expected ${FILE_VERSION}`);
     if (typeof encoded !== "string") throw new Error("field transaction is missing");
+    if (typeof custodyAddress !== "string") throw new Error("field custody_address is missing");
     const reader = new ByteReader(base64.decode(encoded));
     reader.readByte(); // The format version.
     const chainId = new TextDecoder().decode(reader.readBytes());
@@ -79,7 +87,7 @@ function decodeSignedFile(text: string): SignedFile {
     const summary = readTransaction(reader);
     const id = hex.encode(computeTransactionId(chainId, reader.input.subarray(bodyOffset, reader.offset)));
     if (reader.readNumber() === 0) throw new Error('it has no signature; run "kaldera tx sign"');
-    return { ...summary, id, encoded };
+    return { ...summary, id, encoded, custodyAddress };
   } catch (error) {
     throw new BadRequest(`transaction file: ${getErrorMessage(error)}`);
   }

@@ -40,20 +40,28 @@ import {
 } from "./errors.js";
 import { NodeApi } from "./node/api.js";
 import { NodePool, type PoolOptions } from "./node/pool.js";
+import { computeRetryDelayMs, waitForDelay } from "./node/retry.js";
 import { NodeStream, type ResumeOptions, type WatchOptions } from "./node/stream.js";
+import type { TrackerOptions } from "./node/tracker.js";
 import type { Decimal } from "./protocol/amount.js";
 import { Catalog, type MarketRules } from "./protocol/catalog.js";
 import type * as wire from "./wire/index.js";
 
-const DEFAULT_POLL_INTERVAL_MS = 500;
+const DEFAULT_RETRY_DELAY_MS = 500;
+const DEFAULT_SUBMIT_TIMEOUT_MS = 30_000;
+const DEFAULT_OPEN_REQUESTS_MAX = 64;
 
 export interface PublicClientOptions extends PoolOptions {
   /** If set, a node that reports another custody address is refused, so it cannot redirect deposits. */
   custodyAddress?: string;
   /** A stream that is silent for this long reconnects to the next node. */
   streamIdleTimeoutMs?: number;
-  /** The delay between checks of pending transactions, and between retries while no node answers. */
+  /** The delay before a retry once every node has failed. It doubles, up to eight times this value. */
   pollIntervalMs?: number;
+  /** For how long a transaction is offered to nodes that decline it as overloaded. */
+  submitTimeoutMs?: number;
+  /** Beyond this number of open submissions, transactions share one. A browser has six HTTP/1.1 connections. */
+  openRequestsMax?: number;
 }
 
 /** The constants of a network that transactions are built from. */
@@ -74,7 +82,7 @@ export class PublicClient {
   /** The result of the last loadMarkets. */
   markets: Record<string, Market> | undefined;
   protected readonly pool: NodePool;
-  protected readonly pollIntervalMs: number;
+  protected readonly trackerOptions: TrackerOptions;
   readonly #expectedCustodyAddress: string | undefined;
   #network: Promise<NetworkRules> | undefined;
   /** The catalog of #network, for the synchronous methods. */
@@ -82,8 +90,20 @@ export class PublicClient {
   #marketsRequest: Promise<wire.Page<wire.Market>> | undefined;
 
   constructor(options: PublicClientOptions) {
-    parseParams(options, ["urls", "timeoutMs", "custodyAddress", "streamIdleTimeoutMs", "pollIntervalMs"]);
-    this.pollIntervalMs = options.pollIntervalMs ?? DEFAULT_POLL_INTERVAL_MS;
+    parseParams(options, [
+      "urls",
+      "timeoutMs",
+      "custodyAddress",
+      "streamIdleTimeoutMs",
+      "pollIntervalMs",
+      "submitTimeoutMs",
+      "openRequestsMax",
+    ]);
+    this.trackerOptions = {
+      firstDelayMs: options.pollIntervalMs ?? DEFAULT_RETRY_DELAY_MS,
+      submitTimeoutMs: parseInteger("submitTimeoutMs", options.submitTimeoutMs, 0) ?? DEFAULT_SUBMIT_TIMEOUT_MS,
+      openRequestsMax: parseInteger("openRequestsMax", options.openRequestsMax, 1) ?? DEFAULT_OPEN_REQUESTS_MAX,
+    };
     this.pool = new NodePool(options);
     this.api = new NodeApi(this.pool);
     this.stream = new NodeStream(this.pool, options.streamIdleTimeoutMs);
@@ -280,14 +300,26 @@ export class PublicClient {
     this.api.heightMin = Math.max(this.api.heightMin, height);
   }
 
-  /** Repeats read, through network failures, until it returns a value or the client is closed. */
-  protected async pollUntilDefined<T>(read: () => Promise<T | undefined>): Promise<T> {
-    for (;;) {
+  /** Repeats read, through network failures, until it returns a value, signal aborts or the client is closed. */
+  protected async retryUntilDefined<T>(read: () => Promise<T | undefined>, signal?: AbortSignal): Promise<T> {
+    for (let roundCount = 1; ; roundCount++) {
       this.pool.closeSignal.throwIfAborted();
-      const value = await read().catch(ignoreNetworkError);
+      signal?.throwIfAborted();
+      let failure: unknown;
+      const value = await read().catch((error: unknown) => ignoreNetworkError((failure = error)));
       if (value !== undefined) return value;
-      await new Promise((resolve) => setTimeout(resolve, this.pollIntervalMs));
+      await waitForDelay(computeRetryDelayMs(this.trackerOptions, roundCount, failure), signal);
     }
+  }
+
+  /** Refuses what was prepared for another custody account than the node's, as before a relaunch of the exchange. */
+  protected async requireCustodyAddress(custodyAddress: string): Promise<true> {
+    const { custody_address: current } = await this.api.getNetwork();
+    if (current === custodyAddress) return true;
+    throw new KalderaError(
+      `the transaction is for custody account ${custodyAddress}, but the node's exchange uses ${current}, ` +
+        "as after a relaunch; this client has not sent it",
+    );
   }
 
   /** Yields the result of read at first, and after every update, fork and reconnection of topic. */
@@ -301,7 +333,7 @@ export class PublicClient {
       for await (const message of this.stream.followTopic(topic, options)) {
         if (message.type === "progress") continue;
         this.raiseHeightMin(message.height);
-        const value = await this.pollUntilDefined(async () => (isStopped() ? null : read()));
+        const value = await this.retryUntilDefined(async () => (isStopped() ? null : read()));
         if (value !== null) yield value;
       }
     } catch (error) {

@@ -1,21 +1,29 @@
 import { AccountClient, type AccountClientOptions, type DepositParams } from "./account-client.js";
-import type { Optional } from "./ccxt/arguments.js";
-import { BadRequest, KalderaError, PermissionDenied } from "./errors.js";
+import { type Optional, parseInteger } from "./ccxt/arguments.js";
+import { BadRequest, KalderaError, OutcomeUnknown, PermissionDenied } from "./errors.js";
 import type { Signer } from "./ledger/key.js";
 import type { LedgerOperation } from "./ledger/transaction.js";
-import { TransactionSender } from "./node/sender.js";
+import { TransactionSender, waitUntilSent } from "./node/sender.js";
 import type { Submission, SubmissionRecord } from "./node/submission.js";
-import { FINALITY_DEPTH, SubmissionTracker } from "./node/tracker.js";
+import { FINALITY_DEPTH } from "./node/tracked-transaction.js";
+import { SubmissionTracker } from "./node/tracker.js";
 import type { Decimal } from "./protocol/amount.js";
 import { isDelegable, LANE_DATA, LANE_TRANSFER, type Operation, wrapOperation } from "./protocol/operation.js";
-import { buildDeposit } from "./protocol/payment.js";
+import { buildDeposit, validateTokenRecipient } from "./protocol/payment.js";
 import type { NetworkRules } from "./public-client.js";
 import type * as wire from "./wire/index.js";
+
+/** Under overload, a node serves these before orders. */
+const URGENT_KINDS: Operation["kind"][] = ["cancel_order", "cancel_all", "withdraw"];
 
 export interface TradingClientOptions extends Omit<AccountClientOptions, "address"> {
   signer: Signer;
   /** The account that granted signer as a trade-only key, and for which the client trades. */
   account?: string;
+  /** A call that has no result this long after signing throws OutcomeUnknown. By default it waits for the result. */
+  callTimeoutMs?: number;
+  /** Runs before a signed transaction leaves the process, to store it for resumeSubmission. If it throws, nothing is sent. */
+  beforeSubmit?: (record: SubmissionRecord) => void | Promise<void>;
 }
 
 /** Checks the arguments of a call and returns what it sends. */
@@ -24,23 +32,25 @@ export type Builder<T> = (network: NetworkRules) => T | Promise<T>;
 /** Returns undefined if the node lacks the record that the operation created. */
 export type OutcomeConverter<T> = (outcome: wire.OperationOutcome, lookup: wire.TransactionLookup) => T | undefined;
 
-/** Adds signing, submission and tracking. The client resubmits the same bytes until their block is final. */
+/** Adds signing, submission and tracking. A node reports on each transaction until it is final. */
 export class SigningClient extends AccountClient {
-  readonly #isDelegated: boolean;
+  protected readonly isDelegated: boolean;
+  readonly #callTimeoutMs: number | undefined;
   readonly #tracker: SubmissionTracker;
   readonly #sender: TransactionSender;
 
-  constructor({ signer, account, ...options }: TradingClientOptions) {
+  constructor({ signer, account, callTimeoutMs, beforeSubmit, ...options }: TradingClientOptions) {
     if ("address" in options) throw new BadRequest("option address is not supported; a trade-only key takes account");
     super({ ...options, address: account ?? signer.address });
-    this.#isDelegated = this.address !== signer.address.toLowerCase();
-    this.#tracker = new SubmissionTracker(this.api, signer.address, this.pollIntervalMs, this.pool.closeSignal);
-    this.#sender = new TransactionSender(this.api, signer, this.#tracker);
+    this.isDelegated = this.address !== signer.address.toLowerCase();
+    this.#callTimeoutMs = parseInteger("callTimeoutMs", callTimeoutMs, 1);
+    this.#tracker = new SubmissionTracker(this.pool, this.trackerOptions);
+    this.#sender = new TransactionSender(this.api, signer, this.#tracker, { ...this.trackerOptions, beforeSubmit });
   }
 
   /** Submits operations in one transaction, without waiting for a block. Each succeeds or fails by itself. */
   submitOperations(...operations: Operation[]): Promise<Submission> {
-    return this.buildAndSubmit(() => operations);
+    return this.buildAndSubmit(() => operations).then(waitUntilSent);
   }
 
   /** Submits a deposit without waiting for a block. */
@@ -50,73 +60,96 @@ export class SigningClient extends AccountClient {
     memo?: Optional<string>,
     params?: Optional<DepositParams>,
   ): Promise<Submission> {
-    return this.submitTransaction(async ({ catalog, custodyAddress }) => {
-      this.requireOwnKey();
-      const transfer = buildDeposit(custodyAddress, catalog.getAsset(code), amount, memo ?? undefined);
-      await this.checkDeposit(params);
-      return [transfer];
-    });
+    return this.signDeposit(code, amount, memo, params).then(waitUntilSent);
   }
 
   /** Continues to track and resubmit a transaction of this signer that an earlier process signed. */
   resumeSubmission(record: SubmissionRecord): Submission {
-    return this.#tracker.trackRecord(record);
+    this.pool.closeSignal.throwIfAborted();
+    const { custodyAddress } = record;
+    return this.#tracker.trackRecord(record, {
+      checkPrecondition: async () =>
+        custodyAddress && this.retryUntilDefined(() => this.requireCustodyAddress(custodyAddress)),
+    });
   }
 
-  /** Waits until every tracked transaction is final. Call it before close, or a fork may drop one for good. */
+  /** Waits until every tracked transaction is final. After close, only the node resubmits one that a fork drops. */
   async waitUntilFinal(): Promise<void> {
-    const submissions = this.#tracker.listRecords().map((record) => this.#tracker.trackRecord(record));
+    const submissions = this.#tracker.listSubmissions();
     const heights = await Promise.all(submissions.map((submission) => submission.waitUntilFinal()));
     for (const height of heights) this.raiseHeightMin(height + FINALITY_DEPTH);
   }
 
   protected requireOwnKey(): void {
-    if (this.#isDelegated) throw new PermissionDenied("a trade-only key can only place, replace and cancel orders");
+    if (this.isDelegated) throw new PermissionDenied("a trade-only key can only place, replace and cancel orders");
   }
 
-  /** Call it before any await, so that concurrent calls keep their order. */
+  protected signDeposit(
+    ...[code, amount, memo, params]: Parameters<SigningClient["submitDeposit"]>
+  ): Promise<Submission> {
+    return this.submitTransaction(async ({ catalog, custodyAddress }) => {
+      this.requireOwnKey();
+      const transfer = buildDeposit(custodyAddress, catalog.getAsset(code), amount, memo ?? undefined);
+      await this.checkDeposit(params);
+      return { operations: [transfer] };
+    });
+  }
+
+  /** Resolves once the transaction is signed. Call it before any await, so that concurrent calls keep their order. */
   protected buildAndSubmit(build: Builder<Operation[]>): Promise<Submission> {
-    return this.submitTransaction(async (network) =>
-      (await build(network)).map((operation) => wrapOperation(this.#delegateOperation(operation))),
-    );
+    return this.submitTransaction(async (network) => {
+      const operations = await build(network);
+      return {
+        operations: operations.map((operation) => wrapOperation(this.#prepareOperation(operation))),
+        isUrgent: operations.every(({ kind }) => URGENT_KINDS.includes(kind)),
+      };
+    });
   }
 
   /** Like buildAndSubmit, for operations of the ledger. */
-  protected submitTransaction(build: Builder<LedgerOperation[]>): Promise<Submission> {
+  protected submitTransaction(
+    build: Builder<{ operations: LedgerOperation[]; isUrgent?: boolean }>,
+  ): Promise<Submission> {
     const request = this.loadNetwork().then(async (network) => {
-      const operations = await build(network);
-      const lane = operations.some(({ kind }) => kind === "transfer") ? LANE_TRANSFER : LANE_DATA;
-      return { chainId: network.chainId, lane, operations };
+      const content = await build(network);
+      const lane = content.operations.some(({ kind }) => kind === "transfer") ? LANE_TRANSFER : LANE_DATA;
+      return { chainId: network.chainId, custodyAddress: network.custodyAddress, lane, ...content };
     });
     return this.#sender.sendTransaction(request);
   }
 
   /** Resolves to the results of the first operationCount operations once a block has applied them. */
-  protected waitForOutcomes<T>(
+  protected async waitForOutcomes<T>(
     submission: Submission,
     operationCount: number,
     convertOutcome: OutcomeConverter<T>,
   ): Promise<T[]> {
-    return this.pollUntilDefined(async () => {
-      this.raiseHeightMin(await submission.waitUntilIncluded());
-      const lookup = await this.api.findTransaction(submission.id);
+    const selectResults = (): T[] | undefined => {
+      const lookup = submission.progress.outcome;
       if (!lookup?.inclusion) return undefined;
+      this.raiseHeightMin(lookup.inclusion.height);
+      const isFinal = submission.state.status === "final";
       const outcomes = lookup.operations.slice(0, operationCount);
       // A fork that reorders the block can turn a rejection into a success, so only a final one is reported.
-      if (outcomes.some(({ status }) => status !== "applied") && !lookup.inclusion.final) return undefined;
+      if (outcomes.some(({ status }) => status !== "applied") && !isFinal) return undefined;
       const results = outcomes
         .map((outcome) => convertOutcome(outcome, lookup))
         .filter((result) => result !== undefined);
       if (results.length === operationCount) return results;
-      if (lookup.inclusion.final && lookup.history.complete) {
-        throw new KalderaError(`the node has no result of transaction ${lookup.id}: ${lookup.summary}`);
-      }
-      return undefined;
-    });
+      if (submission.progress.stage !== "final") return undefined;
+      throw new KalderaError(`the node has no result of transaction ${lookup.id}: ${lookup.summary}`);
+    };
+    const signal = this.#callTimeoutMs === undefined ? undefined : AbortSignal.timeout(this.#callTimeoutMs);
+    try {
+      return await submission.waitForValue(selectResults, { signal });
+    } catch (error) {
+      throw signal?.aborted && error === signal.reason ? new OutcomeUnknown(submission) : error;
+    }
   }
 
-  #delegateOperation(operation: Operation): Operation {
+  #prepareOperation(operation: Operation): Operation {
     if (!isDelegable(operation)) this.requireOwnKey();
-    return this.#isDelegated ? { kind: "delegated", account: this.address, operation } : operation;
+    if (operation.kind === "transfer_token") validateTokenRecipient(this.address, operation.to);
+    return this.isDelegated ? { kind: "delegated", account: this.address, operation } : operation;
   }
 }

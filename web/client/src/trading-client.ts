@@ -6,6 +6,8 @@ import type { Finality, Order, RejectedOrder, Transaction, TransferEntry } from 
 import {
   BadRequest,
   InsufficientFunds,
+  InvalidOrder,
+  KalderaError,
   MarketClosed,
   NotSupported,
   OperationRejected,
@@ -13,8 +15,9 @@ import {
   PermissionDenied,
 } from "./errors.js";
 import type { LedgerOperation } from "./ledger/transaction.js";
+import { waitUntilSent } from "./node/sender.js";
 import type { Submission } from "./node/submission.js";
-import { type Decimal, formatAmount, parseAmount } from "./protocol/amount.js";
+import { type Decimal, parseAmount } from "./protocol/amount.js";
 import type { Catalog } from "./protocol/catalog.js";
 import {
   ALL_MARKETS,
@@ -32,6 +35,8 @@ import type * as wire from "./wire/index.js";
 /** The first rules version with trade-only keys and the dead-man switch. */
 const CONTROLS_RULES_VERSION = 2;
 
+const CANCEL_KINDS = ["cancel_order", "cancel_all", "schedule_cancel_all"];
+
 /** The arguments of createOrder, for createOrders. */
 export interface OrderArguments {
   symbol: string;
@@ -47,6 +52,9 @@ export interface OrderArguments {
  * every ExchangeError but ClientClosed, mean that the operation had no effect and never will.
  */
 export class TradingClient extends SigningClient {
+  /** Set by a rejected order, whose cause may be a vote that changed the rules of its market. */
+  #mayHaveOutdatedRules = false;
+
   async createOrder(
     symbol: string,
     type: OrderType,
@@ -56,7 +64,9 @@ export class TradingClient extends SigningClient {
     params?: Optional<OrderParams>,
   ): Promise<Order> {
     return this.#executeOperation(async () => {
-      const order = parseOrder(await this.refreshCatalog(), { symbol, type, side, amount, price, params });
+      const order = await this.#applyMarketRules((catalog) =>
+        parseOrder(catalog, { symbol, type, side, amount, price, params }),
+      );
       return { kind: "place_order", order };
     }, extractOrder);
   }
@@ -66,8 +76,8 @@ export class TradingClient extends SigningClient {
     parseParams(params);
     const ids: string[] = [];
     const submission = await this.buildAndSubmit(async () => {
-      const catalog = await this.refreshCatalog();
-      const parsed = requireList("orders", orders).map((order) => parseOrder(catalog, order));
+      requireList("orders", orders);
+      const parsed = await this.#applyMarketRules((catalog) => orders.map((order) => parseOrder(catalog, order)));
       ids.push(...parsed.map(({ id }) => id.toString()));
       return parsed.map((order) => ({ kind: "place_order", order }));
     });
@@ -85,7 +95,9 @@ export class TradingClient extends SigningClient {
     params?: Optional<OrderParams>,
   ): Promise<Order> {
     return this.#executeOperation(async () => {
-      const order = parseOrder(await this.refreshCatalog(), { symbol, type, side, amount, price, params }, id);
+      const order = await this.#applyMarketRules((catalog) =>
+        parseOrder(catalog, { symbol, type, side, amount, price, params }, id),
+      );
       return { kind: "replace_order", id: parseOrderId(id), order };
     }, extractOrder);
   }
@@ -136,25 +148,31 @@ export class TradingClient extends SigningClient {
   /**
    * Lets the key with the given address trade for this account for durationMs, rounded up to blocks. A key can send
    * only from a ledger account, so the same transaction creates a missing one with one base unit of a coin. If all
-   * of the owner's coins are on the exchange, the call first withdraws the minimum to the owner.
+   * of the owner's coins are on the exchange, it withdraws the minimum to the key instead, and the call waits for that payment.
    */
   async grantTradeKey(key: string, durationMs: number): Promise<Finality> {
     this.requireOwnKey();
     requireInteger("durationMs", durationMs, 1);
     const expiryHeight = computeHeightAfter(await this.#fetchControlsNetwork(), durationMs);
-    return this.#waitForResult(await this.submitTradeKeyGrant(key, expiryHeight), extractInclusion);
+    return this.#waitForResult(await this.submitTradeKeyGrant(key, expiryHeight), (_outcome, lookup) => {
+      const withdrawal = lookup.operations.find(({ kind }) => kind === "withdraw");
+      if (withdrawal?.status === "rejected" && lookup.inclusion?.final) {
+        throw new KalderaError(`${key} is granted, but needs a transfer before it can send: ${withdrawal.summary}`);
+      }
+      return !withdrawal || withdrawal.payout?.status === "paid" ? lookup.inclusion : undefined;
+    });
   }
 
   /** Like grantTradeKey, for a grant that ends after block expiryHeight, without waiting for the grant's block. */
   async submitTradeKeyGrant(key: string, expiryHeight: number): Promise<Submission> {
     this.requireOwnKey();
     requireInteger("expiryHeight", expiryHeight, 1);
+    if (key.toLowerCase() === this.address) throw new BadRequest("key is the account's own key, which needs no grant");
     validateRecipient((await this.#fetchControlsNetwork()).custody_address, key);
     const { exists } = await this.api.getLedgerAccount(key);
-    const creation: LedgerOperation[] = exists
-      ? []
-      : [{ kind: "transfer", to: key, coin: await this.#obtainLedgerCoin(), amount: 1n, memo: "" }];
-    return this.submitTransaction(() => [wrapOperation({ kind: "grant_trade_key", key, expiryHeight }), ...creation]);
+    const operations = [wrapOperation({ kind: "grant_trade_key", key, expiryHeight })];
+    if (!exists) operations.push(await this.#buildAccountCreation(key));
+    return waitUntilSent(await this.submitTransaction(() => ({ operations })));
   }
 
   /** Ends the grant to the key with the given address. The account's open orders stay. */
@@ -172,7 +190,7 @@ export class TradingClient extends SigningClient {
     memo?: Optional<string>,
     params?: Optional<DepositParams>,
   ): Promise<Transaction> {
-    const submission = await this.submitDeposit(code, amount, memo, params);
+    const submission = await this.signDeposit(code, amount, memo, params);
     const { custodyAddress } = await this.loadNetwork();
     return this.#waitForResult(submission, ({ deposit }) => deposit && convertDeposit(deposit, custodyAddress));
   }
@@ -225,21 +243,58 @@ export class TradingClient extends SigningClient {
     return network;
   }
 
-  /** Returns a coin that this account holds on the ledger, after a withdrawal if necessary. */
-  async #obtainLedgerCoin(): Promise<string> {
+  /** Returns the operation that sends a coin to address, from this account's wallet or else from the exchange. */
+  async #buildAccountCreation(address: string): Promise<LedgerOperation> {
     const coins = (await this.loadNetwork()).catalog.assets.filter(({ isCoin }) => isCoin);
     const { balances } = await this.api.getLedgerAccount(this.address);
     const heldCoin = coins.find(({ symbol }) => /[1-9]/.test(balances[symbol] ?? ""));
-    if (heldCoin) return heldCoin.symbol;
+    if (heldCoin) return { kind: "transfer", to: address, coin: heldCoin.symbol, amount: 1n, memo: "" };
     const { free } = await this.fetchBalance();
-    for (const { symbol, decimals, withdrawalMin } of coins) {
+    for (const { id, symbol, decimals, withdrawalMin } of coins) {
       const amount = withdrawalMin || 1n;
       if (parseAmount(free[symbol] ?? "0", decimals) < amount) continue;
-      await this.waitForWithdrawal((await this.withdraw(symbol, formatAmount(amount, decimals))).id);
-      return symbol;
+      return wrapOperation({ kind: "withdraw", asset: id, amount, to: address, memo: "" });
     }
     const message = `the key needs a ledger account, which any transfer creates, but ${this.address} has no coins`;
     throw new InsufficientFunds(message, "insufficient_balance");
+  }
+
+  /** Calls parse with the known rules, and reads them again only if they may be the cause of a refusal. */
+  async #applyMarketRules<T>(parse: (catalog: Catalog) => T): Promise<T> {
+    const { catalog } = await this.loadNetwork();
+    try {
+      if (!this.#mayHaveOutdatedRules) return parse(catalog);
+    } catch (error) {
+      if (!(error instanceof InvalidOrder || error instanceof MarketClosed)) throw error;
+    }
+    await this.refreshCatalog();
+    this.#mayHaveOutdatedRules = false;
+    return parse(catalog);
+  }
+
+  protected override waitForOutcomes<T>(
+    submission: Submission,
+    count: number,
+    convert: OutcomeConverter<T>,
+  ): Promise<T[]> {
+    return super
+      .waitForOutcomes(submission, count, (outcome, lookup) => {
+        this.#mayHaveOutdatedRules ||= outcome.order?.status === "rejected";
+        return convert(outcome, lookup);
+      })
+      .finally(() => this.#requireUsedAccount(submission));
+  }
+
+  /** A trade-only key without the account option cancels for its own address, while the account's orders stay open. */
+  async #requireUsedAccount({ state, progress }: Submission): Promise<void> {
+    const [outcome] = progress.outcome?.operations ?? [];
+    const isRejectedCancel =
+      state.status === "final" && outcome?.status === "rejected" && CANCEL_KINDS.includes(outcome.kind);
+    if (!isRejectedCancel || this.isDelegated || !(await this.fetchControls()).is_unused) return;
+    throw new PermissionDenied(
+      `nothing was cancelled, because ${this.address} has never held funds on the exchange; ` +
+        "a trade-only key needs the option account",
+    );
   }
 
   async #executeOperation<T>(build: Builder<Operation>, convertOutcome: OutcomeConverter<T>): Promise<T> {

@@ -1,4 +1,4 @@
-import { expect, test } from "vitest";
+import { expect, onTestFinished, test, vi } from "vitest";
 import { BadRequest, ClientClosed, generateKey, NetworkError, PublicClient } from "../src/index.js";
 import { createClient, createErrorBody, type RequestHandler, startFakeNode } from "./fake-node.js";
 
@@ -83,4 +83,22 @@ test("a stream leaves a paused node without waiting for its idle timeout", async
   ];
   void createClient(nodes, { streamIdleTimeoutMs: 3_600_000 }).watchBlocks({ cursor: "5:hash" }).next();
   expect((await nodes[1].receiveStreamRequest()).request.cursor).toBe("5:hash");
+});
+
+test("a stream does not probe a node that pushes a live status with each block", async () => {
+  const nodes = [await startFakeNode(), await startFakeNode()];
+  vi.useFakeTimers({ toFake: ["setTimeout", "clearTimeout"] });
+  onTestFinished(() => void vi.useRealTimers());
+  const sendRequest = vi.spyOn(globalThis, "fetch");
+  const messages = createClient(nodes).stream.followTopic("status");
+  let message = messages.next();
+  const { sendMessage } = await nodes[0].receiveStreamRequest(true);
+  for (const [height, stale] of [false, false, false, true].entries()) {
+    expect(sendRequest).not.toHaveBeenCalled();
+    sendMessage("snapshot", height, { status: { state: "live", stale } });
+    await message;
+    message = messages.next();
+    vi.advanceTimersByTime(3000);
+  }
+  expect(sendRequest).toHaveBeenCalledOnce();
 });

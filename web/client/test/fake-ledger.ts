@@ -1,7 +1,7 @@
+import { EventEmitter, once } from "node:events";
 import { base64, hex } from "@scure/base";
-import { NetworkError, type wire } from "../src/index.js";
+import type { wire } from "../src/index.js";
 import { computeDigest } from "../src/ledger/codec.js";
-import type { LedgerRelay } from "../src/node/tracker.js";
 
 export const CHAIN_ID = "test";
 
@@ -16,9 +16,10 @@ interface Transaction {
 }
 
 /** A manually stepped ledger with one account, whose lanes all share one sequence. */
-export class FakeLedger implements LedgerRelay {
-  /** How submissions fail: before they reach the ledger, after that, or with a refusal. */
-  fault: "lost_request" | "lost_reply" | "insufficient_funds" | undefined;
+export class FakeLedger {
+  /** Returns the code with which the ledger refuses a new transaction with this sequence number. */
+  findRefusal: ((sequence: number) => string | undefined) | undefined;
+  readonly #events = new EventEmitter().setMaxListeners(0);
   readonly submitted: string[] = [];
   readonly #blocks: Transaction[][] = [];
   readonly #mempool = new Map<number, Transaction>();
@@ -33,6 +34,7 @@ export class FakeLedger implements LedgerRelay {
       for (const { sequence } of block) this.#mempool.delete(sequence);
       this.#blocks.push(block);
     }
+    this.#events.emit("block");
   }
 
   /** Replaces the top depth blocks by a longer, empty branch, and loses the mempool. */
@@ -61,25 +63,42 @@ export class FakeLedger implements LedgerRelay {
     };
   }
 
-  async getLedgerTransaction(id: string): Promise<wire.LedgerTransaction> {
-    const height = this.#blocks.length;
-    const includedHeight = this.#blocks.findIndex((block) => block.some((entry) => entry.id === id)) + 1;
-    if (includedHeight === 0) return { id, height, status: "unknown", final: false };
-    return { id, height, status: "included", included_height: includedHeight, final: height >= includedHeight + 2 };
+  /** Yields the updates of an honest gateway, one for each head, until every transaction is final or refused. */
+  async *submitAndWait(
+    encoded: string[],
+    signal?: AbortSignal,
+    forwards = true,
+  ): AsyncGenerator<wire.SubmissionUpdate> {
+    this.submitted.push(...encoded);
+    for (let open = encoded.map(decodeTransaction); open.length > 0;) {
+      const height = this.#blocks.length;
+      const transactions = open.map((transaction) => this.#findProgress(transaction, forwards));
+      open = open.filter((_, index) => !["final", "refused"].includes(transactions[index].stage));
+      yield { height, final_height: height - 2, transactions, next_update_ms: 20_000 } as wire.SubmissionUpdate;
+      if (open.length > 0 && height === this.#blocks.length) await once(this.#events, "block", { signal });
+    }
   }
 
-  async submitTransactions(transactions: string[]): Promise<wire.SubmitResponse> {
-    this.submitted.push(...transactions);
-    if (this.fault === "lost_request") throw new NetworkError("the request was lost");
-    const results = transactions
-      .map(decodeTransaction)
-      .map((entry) => ({ id: entry.id, code: this.#admitTransaction(entry) }));
-    if (this.fault === "lost_reply") throw new NetworkError("the reply was lost");
-    return { results };
+  #findProgress(
+    transaction: Transaction,
+    forwards: boolean,
+  ): { id: string; stage: string; outcome?: object; refusal?: object } {
+    const { id } = transaction;
+    const height = this.#blocks.findIndex((block) => block.some((entry) => entry.id === id)) + 1;
+    if (height > 0) {
+      const final = this.#blocks.length >= height + 2;
+      const outcome = { height: this.#blocks.length, inclusion: { height, final }, operations: [] };
+      return { id, stage: final ? "final" : "included", outcome };
+    }
+    const code = forwards ? this.#admitTransaction(transaction) : "accepted";
+    return ["accepted", "already_pending"].includes(code)
+      ? { id, stage: "mempool" }
+      : { id, stage: "refused", refusal: { code } };
   }
 
   #admitTransaction(transaction: Transaction): string {
-    if (this.fault === "insufficient_funds") return this.fault;
+    const refusal = this.findRefusal?.(transaction.sequence);
+    if (refusal) return refusal;
     if (transaction.sequence < this.listExecutedIds().length) return "sequence_consumed";
     const pending = this.#mempool.get(transaction.sequence);
     if (pending) return pending.id === transaction.id ? "already_pending" : "sequence_conflict";

@@ -30,7 +30,7 @@ export const MARKET = {
   halted: false,
 };
 
-/** Returns the JSON body of a response. A numeric field "status" becomes the HTTP status. */
+/** Returns the JSON body of a response, or an async iterable of its lines. A numeric field "status" becomes the HTTP status. */
 export type RequestHandler = (url: URL, body: unknown) => object | Promise<object>;
 
 export interface ReceivedRequest {
@@ -46,7 +46,11 @@ export interface FakeNode {
   requests: URL[];
   /** The only item of /v1/markets. */
   market: typeof MARKET;
-  receiveStreamRequest(): Promise<ReceivedRequest>;
+  network: { custody_address: string };
+  /** Counts every HTTP request. */
+  countRequests(): number;
+  /** It skips the subscription with which a connection watches the status of its node, unless that is expected. */
+  receiveStreamRequest(expectsStatus?: boolean): Promise<ReceivedRequest>;
 }
 
 export function createErrorBody(status: number, code: string): wire.Error {
@@ -57,14 +61,22 @@ export function createErrorBody(status: number, code: string): wire.Error {
 export async function startFakeNode(handleRequest: RequestHandler = () => ({})): Promise<FakeNode> {
   const requests: URL[] = [];
   const market = { ...MARKET };
+  const network = { chain_id: CHAIN_ID, custody_address: CUSTODY_ADDRESS, catalog: CATALOG };
+  let requestCount = 0;
   const server = createServer(async (request, response) => {
     const url = new URL(request.url ?? "", "http://localhost");
-    let body: object = { chain_id: CHAIN_ID, custody_address: CUSTODY_ADDRESS, catalog: CATALOG };
+    let body: object = network;
+    requestCount++;
     if (url.pathname === "/v1/markets") {
       body = { items: [market] };
     } else if (url.pathname !== "/v1/network") {
       requests.push(url);
       body = await handleRequest(url, request.method === "POST" ? await json(request) : undefined);
+    }
+    if (Symbol.asyncIterator in body) {
+      for await (const line of body as AsyncIterable<unknown>) response.write(`${JSON.stringify(line)}\n`);
+      response.end();
+      return;
     }
     response
       .writeHead("status" in body && typeof body.status === "number" ? body.status : 200)
@@ -83,8 +95,11 @@ export async function startFakeNode(handleRequest: RequestHandler = () => ({})):
     url: `http://127.0.0.1:${(server.address() as AddressInfo).port}`,
     requests,
     market,
-    async receiveStreamRequest() {
+    network,
+    countRequests: () => requestCount,
+    async receiveStreamRequest(expectsStatus = false) {
       const [request, socket] = (await streamRequests.next()).value;
+      if ((request.topic === "status") !== expectsStatus) return this.receiveStreamRequest(expectsStatus);
       const sendMessage: ReceivedRequest["sendMessage"] = (type, height, fields) => {
         const position = { height, final_height: height - 2, cursor: `${height}:hash` };
         socket.send(JSON.stringify({ type, topic: request.topic, ...position, ...fields }));

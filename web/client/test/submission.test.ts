@@ -1,38 +1,55 @@
 import fc from "fast-check";
-import { expect, test, vi } from "vitest";
+import { expect, onTestFinished, test, vi } from "vitest";
 import { ClientClosed, PrivateKey, type Submission } from "../src/index.js";
-import { TransactionSender } from "../src/node/sender.js";
+import { TransactionSender, waitUntilSent } from "../src/node/sender.js";
 import { SubmissionTracker } from "../src/node/tracker.js";
 import { CHAIN_ID, FakeLedger } from "./fake-ledger.js";
+import { FakeGateways } from "./fake-gateways.js";
 
-// The tests call pollLedger themselves, so the tracker's timer never fires.
 vi.useFakeTimers();
 
+const BLOCK_INTERVAL_MS = 3000;
+const OPTIONS = { firstDelayMs: 100, submitTimeoutMs: 30_000, openRequestsMax: 4 };
 const key = new PrivateKey(new Uint8Array(32));
 
 class Fixture {
-  readonly closeController = new AbortController();
+  readonly gateways: FakeGateways;
   readonly tracker: SubmissionTracker;
   readonly #sender: TransactionSender;
 
-  constructor(readonly ledger = new FakeLedger()) {
-    this.tracker = new SubmissionTracker(ledger, key.address, 1000, this.closeController.signal);
-    this.#sender = new TransactionSender(ledger, key, this.tracker);
+  constructor(
+    readonly ledger = new FakeLedger(),
+    nodeCount = 1,
+  ) {
+    this.gateways = new FakeGateways(ledger, nodeCount);
+    this.tracker = new SubmissionTracker(this.gateways, OPTIONS);
+    this.#sender = new TransactionSender(ledger, key, this.tracker, OPTIONS);
+    onTestFinished(() => this.closeClient());
   }
 
-  /** Every call sends the same operation. */
-  sendTransaction(): Promise<Submission> {
-    return this.#sender.sendTransaction(
-      Promise.resolve({ chainId: CHAIN_ID, lane: 1, operations: [{ kind: "data", payload: Uint8Array.of(1) }] }),
-    );
+  /** Every call signs the same operation. */
+  signTransaction(isUrgent = false): Promise<Submission> {
+    const operations = [{ kind: "data" as const, payload: Uint8Array.of(1) }];
+    return this.#sender.sendTransaction(Promise.resolve({ chainId: CHAIN_ID, lane: 1, operations, isUrgent }));
+  }
+
+  /** Resolves after the attempts that need no delay. */
+  async sendTransaction(isUrgent = false): Promise<Submission> {
+    const submission = await this.signTransaction(isUrgent);
+    await vi.advanceTimersByTimeAsync(10);
+    return submission;
   }
 
   async advanceBlocks(count: number): Promise<void> {
     for (let index = 0; index < count; index++) {
-      await this.tracker.pollLedger();
+      await vi.advanceTimersByTimeAsync(BLOCK_INTERVAL_MS / 2);
       this.ledger.produceBlocks(1);
+      await vi.advanceTimersByTimeAsync(BLOCK_INTERVAL_MS / 2);
     }
-    await this.tracker.pollLedger();
+  }
+
+  closeClient(): void {
+    this.gateways.closeController.abort(new ClientClosed("closed"));
   }
 }
 
@@ -44,39 +61,104 @@ test("a transaction is final two blocks after its inclusion and is submitted onc
   await fixture.advanceBlocks(1);
   expect(await submission.waitUntilFinal()).toBe(1);
   expect(fixture.ledger.submitted).toHaveLength(1);
-  expect(fixture.tracker.listRecords()).toEqual([]);
+  expect(fixture.tracker.listSubmissions()).toEqual([]);
 });
 
 test.each(["lost_request", "lost_reply"] as const)("after a %s the transaction executes once", async (fault) => {
   const fixture = new Fixture();
-  fixture.ledger.fault = fault;
+  fixture.gateways.faults[0] = fault;
   const submission = await fixture.sendTransaction();
   fixture.ledger.produceBlocks(1);
-  fixture.ledger.fault = undefined;
+  fixture.gateways.faults[0] = undefined;
   await fixture.advanceBlocks(3);
   expect(submission.state.status).toBe("final");
   expect(fixture.ledger.listExecutedIds()).toEqual([submission.id]);
 });
 
-test("a submission that a proxy repeats after its inclusion is not reported as refused", async () => {
-  const fixture = new Fixture();
-  vi.spyOn(fixture.ledger, "submitTransactions").mockImplementationOnce(async (transactions) => {
-    await fixture.ledger.submitTransactions(transactions);
-    fixture.ledger.produceBlocks(1);
-    return fixture.ledger.submitTransactions(transactions);
-  });
+test.each(["lost_request", "lost_reply", "overloaded", "withholding", "false_refusal"] as const)(
+  "with the fault %s on the first gateway, the transaction executes once and never fails",
+  async (fault) => {
+    const fixture = new Fixture(new FakeLedger(), 2);
+    fixture.gateways.faults[0] = fault;
+    const submission = await fixture.sendTransaction();
+    await fixture.advanceBlocks(6);
+    expect(submission.state).toEqual({ status: "final", height: fault === "withholding" ? 4 : 1 });
+    expect(fixture.ledger.listExecutedIds()).toEqual([submission.id]);
+    expect(fixture.gateways.requests).toHaveLength(2);
+  },
+);
+
+test("a refusal is not reported while the gateway that could confirm it is down", async () => {
+  const fixture = new Fixture(new FakeLedger(), 2);
+  fixture.gateways.faults.push("false_refusal", "lost_request");
   const submission = await fixture.sendTransaction();
-  await fixture.advanceBlocks(2);
+  await fixture.advanceBlocks(20);
+  expect(submission.state.status).toBe("pending");
+  fixture.gateways.faults[1] = undefined;
+  await fixture.advanceBlocks(1);
   expect(submission.state).toEqual({ status: "final", height: 1 });
 });
 
-test("the status of an included transaction is requested once a block", async () => {
+test("a lagging gateway revokes no inclusion, and the client leaves it for its lack of blocks", async () => {
+  const fixture = new Fixture(new FakeLedger(), 3);
+  const submission = await fixture.sendTransaction();
+  await fixture.advanceBlocks(1);
+  fixture.gateways.faults.push("lost_reply", "lagging");
+  await fixture.advanceBlocks(2);
+  expect([fixture.gateways.currentUrl, submission.state.status]).toEqual(["1", "included"]);
+  await fixture.advanceBlocks(3);
+  expect(submission.state).toEqual({ status: "final", height: 1 });
+});
+
+test("under overload orders share one retry, keep the gateway's delay, and fail safely at the timeout", async () => {
   const fixture = new Fixture();
-  const getStatus = vi.spyOn(fixture.ledger, "getLedgerTransaction");
-  await fixture.sendTransaction();
-  // Each call polls before and after its block.
-  for (let index = 0; index < 3; index++) await fixture.advanceBlocks(1);
-  expect(getStatus).toHaveBeenCalledTimes(3);
+  fixture.gateways.faults[0] = "overloaded";
+  const submissions = [await fixture.sendTransaction(), await fixture.sendTransaction()];
+  await fixture.advanceBlocks(9);
+  expect(submissions.map(({ progress }) => progress.stage)).toEqual(["busy", "busy"]);
+  expect(fixture.gateways.requests.map(({ length }) => length)).toEqual([1, 2, 2, 2, 2, 2]);
+  await fixture.advanceBlocks(3);
+  for (const { state } of submissions) expect(state).toMatchObject({ error: { code: "overloaded" } });
+  fixture.gateways.faults[0] = undefined;
+  await fixture.advanceBlocks(3);
+  for (const { id } of submissions) expect(fixture.ledger.listExecutedIds()).not.toContain(id);
+});
+
+test("a cancel skips the retry delay, in one request with its declined predecessor", async () => {
+  const fixture = new Fixture();
+  fixture.gateways.faults[0] = "overloaded";
+  const submissions = [await fixture.sendTransaction(), await fixture.sendTransaction(true)];
+  expect(fixture.gateways.requests[1]).toEqual(submissions.map(({ record }) => record.encoded));
+});
+
+test("a transaction that a lost gateway may hold does not fail for overload", async () => {
+  const fixture = new Fixture();
+  fixture.gateways.faults[0] = "lost_reply";
+  const submission = await fixture.sendTransaction();
+  fixture.gateways.faults[0] = "overloaded";
+  await fixture.advanceBlocks(20);
+  expect([submission.state.status, submission.progress.stage]).toEqual(["pending", "unknown"]);
+});
+
+test("a no-op takes the number of a refused transaction, so that its successor executes", async () => {
+  const fixture = new Fixture();
+  fixture.ledger.findRefusal = vi.fn().mockReturnValueOnce("insufficient_funds");
+  const [refused, successor] = await Promise.all([fixture.signTransaction(), fixture.signTransaction()]);
+  await fixture.advanceBlocks(3);
+  expect([refused.state.status, successor.state]).toEqual(["failed", { status: "final", height: 1 }]);
+  expect(fixture.ledger.listExecutedIds()).toEqual([expect.not.stringMatching(refused.id), successor.id]);
+});
+
+test("many transactions share a bounded number of open requests", async () => {
+  const fixture = new Fixture();
+  const submissions: Submission[] = [];
+  for (let index = 0; index < 120; index++) {
+    submissions.push(await fixture.sendTransaction());
+    expect(fixture.gateways.countOpenRequests()).toBeLessThanOrEqual(OPTIONS.openRequestsMax);
+  }
+  await fixture.advanceBlocks(3);
+  expect(submissions.filter(({ state }) => state.status !== "final")).toEqual([]);
+  expect(fixture.gateways.countOpenRequests()).toBe(0);
 });
 
 test("a transaction that a fork drops keeps its sequence number and is resubmitted unchanged", async () => {
@@ -85,7 +167,6 @@ test("a transaction that a fork drops keeps its sequence number and is resubmitt
   await fixture.advanceBlocks(2);
   fixture.ledger.forkChain(2);
   const second = await fixture.sendTransaction();
-  await fixture.tracker.pollLedger();
   expect(first.state.status).toBe("pending");
   await fixture.advanceBlocks(3);
   expect(first.state).toEqual({ status: "final", height: 4 });
@@ -95,9 +176,9 @@ test("a transaction that a fork drops keeps its sequence number and is resubmitt
 
 test("a refused transaction is never resubmitted and frees its sequence number", async () => {
   const fixture = new Fixture();
-  fixture.ledger.fault = "insufficient_funds";
-  await expect(fixture.sendTransaction()).rejects.toMatchObject({ code: "insufficient_funds" });
-  fixture.ledger.fault = undefined;
+  fixture.ledger.findRefusal = () => "insufficient_funds";
+  await expect(waitUntilSent(await fixture.sendTransaction())).rejects.toMatchObject({ code: "insufficient_funds" });
+  fixture.ledger.findRefusal = undefined;
   await fixture.advanceBlocks(1);
   expect(fixture.ledger.listExecutedIds()).toEqual([]);
   expect((await fixture.sendTransaction()).record.sequence).toBe(0);
@@ -105,9 +186,10 @@ test("a refused transaction is never resubmitted and frees its sequence number",
 
 test("a transaction fails by expiry only when the block at its expiry height is final", async () => {
   const fixture = new Fixture();
-  fixture.ledger.fault = "lost_request";
+  fixture.gateways.faults[0] = "lost_request";
   const submission = await fixture.sendTransaction();
-  fixture.ledger.fault = "insufficient_funds";
+  fixture.gateways.faults[0] = undefined;
+  fixture.ledger.findRefusal = () => "insufficient_funds";
   await fixture.advanceBlocks(submission.record.expiryHeight + 1);
   expect(submission.state.status).toBe("pending");
   await fixture.advanceBlocks(1);
@@ -119,9 +201,9 @@ test.each([
   { isForked: true, expected: { status: "final" } },
 ])("a transaction whose sequence number another one took is $expected.status if isForked is $isForked", async (row) => {
   const fixture = new Fixture();
-  fixture.ledger.fault = "lost_request";
+  fixture.gateways.faults[0] = "lost_request";
   const submission = await fixture.sendTransaction();
-  fixture.ledger.fault = undefined;
+  fixture.gateways.faults[0] = undefined;
   fixture.ledger.addForeignTransaction(0);
   await fixture.advanceBlocks(2);
   expect(submission.state.status).toBe("pending");
@@ -140,7 +222,7 @@ test("another process resumes a stored record after the first one closed", async
   const fixture = new Fixture();
   const submission = await fixture.sendTransaction();
   await fixture.advanceBlocks(1);
-  fixture.closeController.abort(new ClientClosed("closed"));
+  fixture.closeClient();
   await expect(submission.waitUntilFinal()).rejects.toThrow(ClientClosed);
   fixture.ledger.forkChain(1);
 
@@ -152,17 +234,17 @@ test("another process resumes a stored record after the first one closed", async
 });
 
 test("under any order of forks and lost messages, each transaction executes once and in call order", async () => {
-  const step = fc.constantFrom("send", "block", "poll", "fork_1", "fork_2", "lost_request", "lost_reply", "recover");
+  const step = fc.constantFrom("send", "block", "wait", "fork_1", "fork_2", "lost_request", "lost_reply", "recover");
   const property = fc.asyncProperty(fc.array(step, { minLength: 20, maxLength: 50 }), async (steps) => {
     const fixture = new Fixture();
     const submissions: Submission[] = [];
     for (const name of [...steps, "recover" as const]) {
       if (name === "send")
-        submissions.push(...(await Promise.all([fixture.sendTransaction(), fixture.sendTransaction()])));
+        submissions.push(...(await Promise.all([fixture.signTransaction(), fixture.signTransaction()])));
       else if (name === "block") fixture.ledger.produceBlocks(1);
-      else if (name === "poll") await Promise.allSettled([fixture.tracker.pollLedger()]);
+      else if (name === "wait") await vi.advanceTimersByTimeAsync(1000);
       else if (name === "fork_1" || name === "fork_2") fixture.ledger.forkChain(name === "fork_1" ? 1 : 2);
-      else fixture.ledger.fault = name === "recover" ? undefined : name;
+      else fixture.gateways.faults[0] = name === "recover" ? undefined : name;
     }
     await fixture.advanceBlocks(3);
     expect(fixture.ledger.listExecutedIds()).toEqual(submissions.map(({ id }) => id));
@@ -176,11 +258,14 @@ test.each([undefined, "lost_request", "lost_reply"] as const)(
   async (fault) => {
     const ledger = new FakeLedger();
     const fixtures = [new Fixture(ledger), new Fixture(ledger)];
-    ledger.fault = fault;
-    const results = await Promise.allSettled(fixtures.map((fixture) => fixture.sendTransaction()));
-    ledger.fault = undefined;
-    for (const fixture of fixtures) await fixture.advanceBlocks(4);
-    const outcomes = results.map((result) => (result.status === "fulfilled" ? result.value.state.status : "failed"));
+    for (const { gateways } of fixtures) gateways.faults[0] = fault;
+    const submissions = await Promise.all(fixtures.map((fixture) => fixture.signTransaction()));
+    for (const fixture of fixtures) {
+      await vi.advanceTimersByTimeAsync(10);
+      fixture.gateways.faults[0] = undefined;
+      await fixture.advanceBlocks(4);
+    }
+    const outcomes = submissions.map(({ state }) => state.status);
     expect(outcomes).toEqual(["final", "failed"]);
     expect(ledger.listExecutedIds()).toHaveLength(1);
   },

@@ -1,12 +1,14 @@
 import { base64 } from "@scure/base";
-import { expect, test } from "vitest";
+import { expect, test, vi } from "vitest";
 import {
   BaseError,
   ExchangeError,
   InsufficientFunds,
   InvalidOrder,
   MarketClosed,
+  OfflineClient,
   OrderNotFound,
+  OutcomeUnknown,
   PermissionDenied,
   generateKey,
   PrivateKey,
@@ -15,43 +17,107 @@ import {
   type TradingClient,
 } from "../src/index.js";
 import { FakeLedger } from "./fake-ledger.js";
-import { createClient, createErrorBody, CUSTODY_ADDRESS, type FakeNode, startFakeNode } from "./fake-node.js";
+import { createClient, CUSTODY_ADDRESS, type FakeNode, startFakeNode } from "./fake-node.js";
 
 const rejection = { status: "rejected", reason: { code: "insufficient_balance" }, summary: "Rejected." };
 const success = { status: "applied", order: { id: "7", status: "filled", time_in_force: "POST_ONLY" } };
 
-/** Starts a node that includes each submission at once and answers lookups with each of lookups in turn. */
-function startIncludingNode(lookups: object[], ledger = new FakeLedger()): Promise<FakeNode> {
-  return startFakeNode(async ({ pathname }, body) => {
-    const id = pathname.split("/").at(-1) ?? "";
-    if (pathname.startsWith("/v1/ledger/accounts/")) return ledger.getLedgerAccount(id);
-    if (pathname.startsWith("/v1/ledger/transactions/")) return ledger.getLedgerTransaction(id);
-    if (pathname !== "/v1/transactions") return lookups.shift() ?? createErrorBody(404, "not_found");
-    const response = await ledger.submitTransactions((body as { transactions: string[] }).transactions);
-    ledger.produceBlocks(1);
-    return response;
+/** Starts a node that answers a submission with one update for each of outcomes, and then keeps the request open. */
+function startIncludingNode(
+  outcomes: { inclusion?: { final: boolean }; operations?: object[] }[],
+  ledger = new FakeLedger(),
+  controls = {},
+): Promise<FakeNode> {
+  async function* generateUpdates(transactions: string[]): AsyncGenerator<object> {
+    const admission = (await ledger.submitAndWait(transactions).next()).value;
+    const [{ id }] = admission.transactions;
+    for (const [index, { inclusion, operations }] of outcomes.entries()) {
+      const stage = !inclusion ? "mempool" : inclusion.final ? "final" : "included";
+      const outcome = inclusion && { height: index + 1, inclusion: { height: 1, ...inclusion }, operations };
+      // A node's final height can be ahead of its outcomes.
+      yield { ...admission, height: index + 3, final_height: index + 1, transactions: [{ id, stage, outcome }] };
+    }
+    await new Promise(() => undefined);
+  }
+  return startFakeNode(({ pathname }, body) => {
+    if (pathname.startsWith("/v1/ledger/accounts/")) return ledger.getLedgerAccount("");
+    return body ? generateUpdates((body as { transactions: string[] }).transactions) : controls;
   });
 }
+
+test("an order costs two requests until it is final", async () => {
+  const node = await startIncludingNode([
+    {},
+    ...[false, true].map((final) => ({ inclusion: { final }, operations: [success] })),
+  ]);
+  const client = createClient([node]);
+  await client.loadNetwork();
+  const previousCount = node.countRequests();
+  await client.createOrder("KAL/COIN", "limit", "buy", "1", "4");
+  await client.waitUntilFinal();
+  expect(node.countRequests() - previousCount).toBe(2);
+});
+
+test("a call without a result at callTimeoutMs throws its submission, which is still tracked", async () => {
+  const client = createClient([await startIncludingNode([{}])], { callTimeoutMs: 1 });
+  const error = await client.withdraw("COIN", "5").catch((thrown) => thrown);
+  expect(error).toBeInstanceOf(OutcomeUnknown);
+  expect(error.submission.state).toEqual({ status: "pending" });
+});
+
+test("a transaction that beforeSubmit cannot store is not sent", async () => {
+  const ledger = new FakeLedger();
+  const beforeSubmit = vi.fn().mockRejectedValueOnce(new Error("disk is full"));
+  const client = createClient([await startIncludingNode([{}], ledger)], { beforeSubmit });
+  await expect(client.withdraw("COIN", "5")).rejects.toThrow("disk is full");
+  const { record } = await client.submitOperations({ kind: "cancel_order", id: 1n });
+  expect([ledger.submitted, record.sequence]).toEqual([[record.encoded], 0]);
+});
+
+test("after a relaunch with another custody account, neither a deposit nor a stored transaction is sent", async () => {
+  const ledger = new FakeLedger();
+  const node = await startIncludingNode([{}], ledger, { state: "live" });
+  const client = createClient([node]);
+  const { record } = await client.submitDeposit("COIN", "5");
+  node.network.custody_address = generateKey().address;
+  const file = JSON.stringify({ version: 1, transaction: record.encoded, custody_address: CUSTODY_ADDRESS });
+  const offline = new OfflineClient({ urls: [node.url], address: client.address });
+  await expect(client.deposit("COIN", "5")).rejects.toThrow("after a relaunch");
+  await expect(offline.submitTransactionFile(file)).rejects.toThrow("after a relaunch");
+  await expect(createClient([node]).resumeSubmission(record).waitUntilFinal()).rejects.toThrow("after a relaunch");
+  expect(ledger.submitted).toHaveLength(1);
+});
+
+test.each<[string, Call]>([
+  ["cancel_all", (client) => client.cancelAllOrders()],
+  ["cancel_order", (client) => client.cancelOrder("7")],
+  ["cancel_order", (client) => client.cancelOrders(["7"])],
+])("a %s of a trade-only key without the account option names that option (%#)", async (kind, call) => {
+  const operations = [{ ...rejection, kind, reason: { code: "unknown_order" } }];
+  const node = await startIncludingNode([{ inclusion: { final: true }, operations }], undefined, { is_unused: true });
+  await expect(call(createClient([node]))).rejects.toThrow("a trade-only key needs the option account");
+});
 
 test("a rejection that a fork turns into a success is not reported", async () => {
   const node = await startIncludingNode([
     { inclusion: { final: false }, operations: [rejection] },
-    createErrorBody(404, "not_found"),
-    createErrorBody(503, "behind"),
+    {},
     { inclusion: { final: false }, operations: [success] },
   ]);
   const order = await createClient([node]).createOrder("KAL/COIN", "limit", "buy", "1", "4");
   expect(order).toMatchObject({ id: "7", status: "closed", timeInForce: "PO", postOnly: true });
 });
 
-test("a final rejection is thrown, and lookups require the including block", async () => {
+test("a final rejection is thrown, and later reads require the including block", async () => {
   const node = await startIncludingNode([{ inclusion: { final: true }, operations: [rejection] }]);
-  await expect(createClient([node]).withdraw("COIN", "5")).rejects.toThrow(InsufficientFunds);
-  expect(node.requests.find(({ pathname }) => pathname.startsWith("/v1/transactions/"))?.search).toBe("?min_height=1");
+  const client = createClient([node]);
+  await expect(client.withdraw("COIN", "5")).rejects.toThrow(InsufficientFunds);
+  await client.fetchControls();
+  expect(node.requests.at(-1)?.search).toBe("?min_height=1");
 });
 
 test("a final transaction without a result, as on a frozen exchange, is an error and not an endless wait", async () => {
-  const node = await startIncludingNode([{ inclusion: { final: true }, history: { complete: true }, operations: [] }]);
+  const node = await startIncludingNode([{ inclusion: { final: true }, operations: [] }]);
   await expect(createClient([node]).withdraw("COIN", "5")).rejects.toThrow("the node has no result");
 });
 
@@ -105,6 +171,8 @@ test.each<[string, Call]>([
   ["takes no since, limit", (client) => client.watchTrades("KAL/COIN", undefined, 5 as never).next()],
   ["has 0 operations", (client) => client.cancelOrders([])],
   ["timeoutMs is the undefined", (client) => client.cancelAllOrdersAfter(undefined as never)],
+  ["recipient is the sending account", (client) => client.transfer("KAL", "1", client.address, client.address)],
+  ["needs no grant", (client) => client.submitTradeKeyGrant(client.address, 100)],
   ["fromAccount is", (client) => client.transfer("KAL", "1", CUSTODY_ADDRESS, client.address)],
 ])("nothing is submitted after the error: %s", async (expectedMessage, call) => {
   const node = await startFakeNode();
@@ -124,14 +192,19 @@ test.each<[string, Call]>([
 });
 
 test("an order follows the rules that a vote set after the client loaded the markets", async () => {
-  const node = await startIncludingNode([{ inclusion: { final: true }, operations: [success] }]);
+  const outcome = { inclusion: { final: true }, operations: [success] as object[] };
+  const ledger = new FakeLedger();
+  const node = await startIncludingNode([outcome], ledger);
   const client = createClient([node]);
   await client.loadMarkets();
   node.market.tick_size = "0.002";
-  await expect(createBid("1", "4.005")(client)).rejects.toThrow("multiple of 0.002");
   expect(await createBid("1", "4.002")(client)).toMatchObject({ id: "7" });
+  await expect(createBid("1", "4.005")(client)).rejects.toThrow("multiple of 0.002");
+  // The exchange rejects the first order after a halt, and the client the second.
   node.market.halted = true;
-  await expect(createBid("1", "4")(client)).rejects.toThrow(MarketClosed);
+  outcome.operations = [{ ...rejection, reason: { code: "market_halted" }, order: { status: "rejected" } }];
+  for (let index = 0; index < 2; index++) await expect(createBid("1", "4")(client)).rejects.toThrow(MarketClosed);
+  expect(ledger.submitted).toHaveLength(2);
   expect(await client.loadMarkets()).toMatchObject({ "KAL/COIN": { active: false } });
 });
 

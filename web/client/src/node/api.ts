@@ -136,8 +136,9 @@ export class NodeApi {
     return this.#read("/v1/signers");
   }
 
-  getLedgerAccount(address: string): Promise<wire.LedgerAccount> {
-    return this.#pool.get(formatPath("ledger", "accounts", address));
+  /** With fresh, the node asks the ledger, which also knows the transactions that other nodes have forwarded. */
+  getLedgerAccount(address: string, { fresh = false } = {}): Promise<wire.LedgerAccount> {
+    return this.#pool.get(formatPath("ledger", "accounts", address) + (fresh ? "?fresh=true" : ""));
   }
 
   getLedgerTransaction(id: string): Promise<wire.LedgerTransaction> {

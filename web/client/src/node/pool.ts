@@ -1,5 +1,7 @@
 import { BadRequest, BadResponse, ClientClosed, ExchangeError, getErrorMessage, NetworkError } from "../errors.js";
 import type * as wire from "../wire/index.js";
+import { readLines } from "./lines.js";
+import { getRetryAfterMs } from "./retry.js";
 import { isSelectable } from "./status.js";
 
 /** Longer than the 5 s for which a node may hold a request that has min_height. */
@@ -9,6 +11,13 @@ const DEFAULT_TIMEOUT_MS = 8000;
 const REQUEST_PROBE_INTERVAL_MS = 400;
 const PROBE_TIMEOUT_MS = 500;
 const PROBED_NODES_MAX = 8;
+/** A node sends the first update of a submission within a second. */
+const FIRST_UPDATE_PROBE_INTERVAL_MS = 1500;
+/** Each update announces the time of the next. A node that is later by this much counts as lost. */
+const UPDATE_MARGIN_MS = 1000;
+// No node can make the client wait for longer than these.
+const RETRY_AFTER_MS_MAX = 10_000;
+const UPDATE_INTERVAL_MS_MAX = 20_000;
 
 export interface PoolOptions {
   /** The base URLs of nodes of one network, in order of preference. */
@@ -60,7 +69,7 @@ export class NodePool {
 
   /** Tries each node at most once. Returns a stale response only if no node gives a current one. */
   async get<T>(path: string, timeoutMs?: number): Promise<T> {
-    const failures: string[] = [];
+    const failures: NetworkError[] = [];
     let staleResponse: T | undefined;
     for (const url of this.#iterateNodes()) {
       try {
@@ -70,11 +79,12 @@ export class NodePool {
         this.reportFailure(url);
       } catch (error) {
         if (!(error instanceof NetworkError)) throw error;
-        failures.push(error.message);
+        failures.push(error);
       }
     }
     if (staleResponse) return staleResponse;
-    throw new NetworkError(failures.join("; "));
+    const retryAfterMs = failures.map(getRetryAfterMs).find((delayMs) => delayMs !== undefined);
+    throw new NetworkError(failures.map(getErrorMessage).join("; "), { retryAfterMs });
   }
 
   /** Calls read for one node after another until it succeeds, for responses that must come from the same node. */
@@ -93,8 +103,46 @@ export class NodePool {
 
   /** Tries one node only: after a NetworkError the caller must assume that the request may have taken effect. */
   post<T>(path: string, body: object): Promise<T> {
-    const headers = { "Content-Type": "application/json" };
-    return this.#sendRequest(this.#currentUrl, path, { method: "POST", headers, body: JSON.stringify(body) });
+    return this.#sendRequest(this.#currentUrl, path, buildPost(body));
+  }
+
+  /**
+   * Yields the lines of a submission, or without body those of a wait, from the node at url. It throws a NetworkError
+   * if the node fails or a line is overdue. The caller selects the next node and retries.
+   */
+  async *readUpdates(
+    url: string,
+    path: string,
+    signal: AbortSignal,
+    body?: object,
+  ): AsyncGenerator<wire.SubmissionUpdate, void> {
+    signal.throwIfAborted();
+    const [controller, probeController] = [new AbortController(), new AbortController()];
+    const abortRequest = (): void => controller.abort(new Error("it stopped responding"));
+    let timer = setTimeout(abortRequest, this.#timeoutMs);
+    signal.addEventListener("abort", abortRequest);
+    this.watchNode(url, FIRST_UPDATE_PROBE_INTERVAL_MS, probeController.signal, abortRequest);
+    try {
+      const response = await fetch(url + path, { ...(body && buildPost(body)), signal: controller.signal });
+      if (!response.ok || !response.body) throw await decodeError(response);
+      for await (const line of readLines(response.body)) {
+        const update = JSON.parse(line) as wire.SubmissionUpdate;
+        if (!Number.isSafeInteger(update.height)) throw new Error("a line of the response has no height");
+        probeController.abort();
+        clearTimeout(timer);
+        const intervalMs = Math.min(update.next_update_ms ?? 0, UPDATE_INTERVAL_MS_MAX);
+        timer = setTimeout(abortRequest, intervalMs + UPDATE_MARGIN_MS);
+        yield update;
+      }
+    } catch (error) {
+      signal.throwIfAborted();
+      throw convertFailure(url, error);
+    } finally {
+      clearTimeout(timer);
+      signal.removeEventListener("abort", abortRequest);
+      probeController.abort();
+      controller.abort();
+    }
   }
 
   /** Probes the node at url every intervalMs until signal aborts. Calls onReplaced once a live node has replaced it. */
@@ -132,10 +180,8 @@ export class NodePool {
       const isCsv = response.headers.get("Content-Type")?.startsWith("text/csv");
       return (await (isCsv ? response.text() : response.json())) as T;
     } catch (error) {
-      if (error instanceof ExchangeError && !isRetryableStatus(error.status)) throw error;
-      this.reportFailure(url);
-      // The rest of the URL may hold a credential.
-      throw new NetworkError(`node ${new URL(url).origin}: ${getErrorMessage(error)}`, { cause: error });
+      if (!(error instanceof ExchangeError)) this.reportFailure(url);
+      throw convertFailure(url, error);
     } finally {
       clearTimeout(timer);
       controller.abort();
@@ -191,7 +237,24 @@ function normalizeUrl(url: string, index: number): string {
 /** A body that is not a node's error object, such as a proxy's error page, counts as a failure of that node. */
 async function decodeError(response: Response): Promise<Error> {
   const body = (await response.json().catch(() => undefined)) as Partial<wire.Error> | undefined;
-  return body?.code && body.detail
-    ? new ExchangeError(body.detail, response.status, body.code)
-    : new Error(body?.detail ?? `HTTP status ${response.status}`);
+  if (!body?.code || !body.detail) return new Error(body?.detail ?? `HTTP status ${response.status}`);
+  const refusal = new ExchangeError(body.detail, response.status, body.code);
+  if (!isRetryableStatus(response.status)) return refusal;
+  const retryAfterMs = [429, 503].includes(response.status)
+    ? Math.min(body.retry_after_ms ?? 0, RETRY_AFTER_MS_MAX)
+    : undefined;
+  return new NetworkError(body.detail, { cause: refusal, retryAfterMs });
+}
+
+/** Returns an ExchangeError, which every node would repeat, unchanged. Any other failure is that of the node. */
+function convertFailure(url: string, error: unknown): Error {
+  if (error instanceof ExchangeError) return error;
+  // The rest of the URL may hold a credential.
+  const message = `node ${new URL(url).origin}: ${getErrorMessage(error)}`;
+  const cause = error instanceof NetworkError ? error.cause : error;
+  return new NetworkError(message, { cause, retryAfterMs: getRetryAfterMs(error) });
+}
+
+function buildPost(body: object): RequestInit {
+  return { method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify(body) };
 }

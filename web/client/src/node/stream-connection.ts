@@ -2,11 +2,14 @@ import { WebSocket } from "isows";
 import { ExchangeError } from "../errors.js";
 import type * as wire from "../wire/index.js";
 import { isRetryableStatus, type NodePool } from "./pool.js";
+import { isSelectable } from "./status.js";
 
-const TOPICS_MAX = 32;
+/** A node allows 32, and the connection itself may need the status topic. */
+const TOPICS_MAX = 31;
 const RECONNECT_DELAY_MS_MIN = 100;
 const RECONNECT_DELAY_MS_MAX = 3000;
-const PROBE_INTERVAL_MS = 1000;
+/** A live node sends its status with each 3-second block, so it is never probed. */
+const PROBE_INTERVAL_MS = 3500;
 
 export interface Subscription {
   readonly topic: string;
@@ -77,9 +80,18 @@ export class StreamConnection {
     const reconnect = (): void => this.#scheduleReconnect(url);
     this.#socket = socket;
     this.#setTimer(reconnect, this.idleTimeoutMs);
-    this.#watchController = new AbortController();
-    this.pool.watchNode(url, PROBE_INTERVAL_MS, this.#watchController.signal, reconnect);
-    socket.onopen = () => this.#subscriptions.forEach((subscription) => this.#sendSubscribe(subscription));
+    const postponeProbe = (): void => {
+      this.#watchController?.abort();
+      this.#watchController = new AbortController();
+      this.pool.watchNode(url, PROBE_INTERVAL_MS, this.#watchController.signal, reconnect);
+    };
+    postponeProbe();
+    socket.onopen = () => {
+      this.#subscriptions.forEach((subscription) => this.#sendSubscribe(subscription));
+      if (this.pool.nodeCount > 1 && !this.#subscriptions.has("status")) {
+        this.#sendRequest({ type: "subscribe", topic: "status" });
+      }
+    };
     socket.onclose = reconnect;
     // A close event follows each error, but Node.js throws an error event that has no listener.
     socket.onerror = () => undefined;
@@ -87,13 +99,15 @@ export class StreamConnection {
       const message = parseMessage(event.data);
       if (!message || (message.error && isRetryableStatus(message.error.status))) return reconnect();
       this.#setTimer(reconnect, this.idleTimeoutMs);
+      if (message.status && isSelectable(message.status)) postponeProbe();
       this.#dispatchMessage(message, url);
     };
   }
 
   #dispatchMessage(message: wire.StreamMessage, url: string): void {
     if (message.type === "unsubscribed") this.#closingTopics.delete(message.topic);
-    if (message.type === "update" || message.type === "progress") this.#failureCount = 0;
+    const isLive = message.status ? isSelectable(message.status) : ["update", "progress"].includes(message.type);
+    if (isLive && this.#subscriptions.has(message.topic)) this.#failureCount = 0;
     const subscription = this.#subscriptions.get(message.topic);
     if (!subscription) return;
     if (message.error?.code === "cursor_expired") {

@@ -1,3 +1,5 @@
+import type * as wire from "../wire/index.js";
+
 /** A signed transaction as JSON. Store it to resume tracking after a restart; that needs no secret. */
 export interface SubmissionRecord {
   version: 1;
@@ -7,16 +9,34 @@ export interface SubmissionRecord {
   expiryHeight: number;
   /** The signed bytes in Base64. */
   encoded: string;
+  /** The exchange for which it was signed. The signature names only the ledger, which a relaunch keeps. */
+  custodyAddress?: string;
 }
 
 /** A fork can return an included transaction to pending. Final and failed never change. */
 export type SubmissionState =
   { status: "pending" } | { status: "included" | "final"; height: number } | { status: "failed"; error: Error };
 
-/** The progress of one transaction from the mempool to a final block. */
+/** What a node last said of a transaction. Unlike SubmissionState, it continues until the payouts are final. */
+export interface SubmissionProgress extends Pick<wire.TransactionProgress, "outcome"> {
+  /**
+   * Sending: no node has answered yet. Busy: every node so far has declined it, and the client retries.
+   * Unknown: it may execute, but no node is known to hold it. The other stages are those of the HTTP API.
+   */
+  stage: "sending" | "busy" | Exclude<wire.TransactionProgress["stage"], "refused">;
+}
+
+export interface WaitOptions {
+  /** Aborting it rejects the wait with its reason. The transaction may still execute. */
+  signal?: AbortSignal;
+}
+
+/** The progress of one transaction from its signature to a final block. */
 export class Submission {
   #state: SubmissionState = { status: "pending" };
-  #changeListeners: (() => void)[] = [];
+  #progress: SubmissionProgress = { stage: "sending" };
+  #endError: Error | undefined;
+  readonly #listeners = new Set<() => void>();
 
   constructor(readonly record: SubmissionRecord) {}
 
@@ -29,28 +49,74 @@ export class Submission {
     return this.#state;
   }
 
+  get progress(): SubmissionProgress {
+    return this.#progress;
+  }
+
+  /** Calls listener whenever state or progress may have changed. Returns the function that ends the calls. */
+  subscribe(listener: () => void): () => void {
+    this.#listeners.add(listener);
+    return () => this.#listeners.delete(listener);
+  }
+
   /** Resolves to the height of the including block, which a fork may still replace. */
-  waitUntilIncluded(): Promise<number> {
-    return this.#waitForStatus("included");
+  waitUntilIncluded(options?: WaitOptions): Promise<number> {
+    return this.waitForValue(() => ("height" in this.#state ? this.#state.height : undefined), options);
   }
 
   /** Resolves to the height of the including block once that block is final. */
-  waitUntilFinal(): Promise<number> {
-    return this.#waitForStatus("final");
+  waitUntilFinal(options?: WaitOptions): Promise<number> {
+    return this.waitForValue(() => (this.#state.status === "final" ? this.#state.height : undefined), options);
+  }
+
+  /** Resolves to the outcome once blocks hold the transaction and the payment of each of its payouts. */
+  waitUntilPaid(options?: WaitOptions): Promise<wire.TransactionLookup> {
+    return this.waitForValue(() => {
+      const { outcome } = this.#progress;
+      return outcome?.operations.every(({ payout }) => !payout || payout.status === "paid") ? outcome : undefined;
+    }, options);
+  }
+
+  /** Resolves to the first defined result of selectValue, which runs now and after each change. */
+  async waitForValue<T>(selectValue: () => T | undefined, { signal }: WaitOptions = {}): Promise<T> {
+    let resolveWait = (): void => undefined;
+    const wakeCaller = (): void => resolveWait();
+    const unsubscribe = this.subscribe(wakeCaller);
+    signal?.addEventListener("abort", wakeCaller);
+    try {
+      for (;;) {
+        if (this.#state.status === "failed") throw this.#state.error;
+        const value = selectValue();
+        if (value !== undefined) return value;
+        if (this.#endError) throw this.#endError;
+        signal?.throwIfAborted();
+        await new Promise<void>((resolve) => (resolveWait = resolve));
+      }
+    } finally {
+      unsubscribe();
+      signal?.removeEventListener("abort", wakeCaller);
+    }
   }
 
   /** Only SubmissionTracker calls this. */
-  setState(state: SubmissionState): void {
-    this.#state = state;
-    for (const listener of this.#changeListeners.splice(0)) listener();
+  setProgress(progress: SubmissionProgress): void {
+    // The final height of an update says nothing here: the node may not have revoked a forked outcome yet.
+    const { height, final } = progress.outcome?.inclusion ?? {};
+    if (this.#state.status === "final") {
+      if (height === undefined) return;
+    } else if (height === undefined) {
+      this.#state = { status: "pending" };
+    } else {
+      this.#state = { status: final ? "final" : "included", height };
+    }
+    this.#progress = progress;
+    for (const listener of this.#listeners) listener();
   }
 
-  async #waitForStatus(status: "included" | "final"): Promise<number> {
-    for (;;) {
-      const state = this.#state;
-      if (state.status === "failed") throw state.error;
-      if (state.status === status || state.status === "final") return state.height;
-      await new Promise<void>((resolve) => this.#changeListeners.push(resolve));
-    }
+  /** Only SubmissionTracker calls this. It rejects every open wait. A final transaction stays final. */
+  setFailure(error: Error): void {
+    this.#endError = error;
+    if (this.#state.status !== "final") this.#state = { status: "failed", error };
+    for (const listener of this.#listeners) listener();
   }
 }

@@ -1,132 +1,208 @@
-import { KalderaError, TransactionFailed } from "../errors.js";
+import { ExchangeError, getErrorMessage, KalderaError, TransactionFailed } from "../errors.js";
 import type * as wire from "../wire/index.js";
-import { type NodeApi, SUBMIT_TRANSACTIONS_MAX } from "./api.js";
-import { Submission, type SubmissionRecord, type SubmissionState } from "./submission.js";
+import { SUBMIT_TRANSACTIONS_MAX } from "./api.js";
+import type { NodePool } from "./pool.js";
+import { computeRetryDelayMs, getRetryAfterMs, type RetryPolicy } from "./retry.js";
+import type { Submission, SubmissionRecord } from "./submission.js";
+import { TrackedTransaction } from "./tracked-transaction.js";
 
-/** The number of descendants that make a block final. */
-export const FINALITY_DEPTH = 2;
+/** Beyond this number, the sender signs nothing more, and a final transaction's payouts are not followed. */
+export const TRACKED_TRANSACTIONS_MAX = 1000;
+/** A node reads 512 KiB of a submission. The rest is for the JSON around the transactions. */
+const REQUEST_CHARACTERS_MAX = 511 * 1024;
 
-/** The routes through which a node relays to the base ledger. */
-export type LedgerRelay = Pick<NodeApi, "getLedgerAccount" | "getLedgerTransaction" | "submitTransactions">;
+export type SubmissionPool = Pick<
+  NodePool,
+  "closeSignal" | "currentUrl" | "nodeCount" | "readUpdates" | "reportFailure"
+>;
 
-interface Entry {
-  submission: Submission;
-  /** The ledger height since which another transaction has held the sequence number. */
-  conflictHeight?: number;
-  /** The ledger height at which the inclusion was last confirmed. */
-  confirmedHeight?: number;
+export interface TrackerOptions extends RetryPolicy {
+  /** Beyond this number of open requests, the tracker merges the smallest. */
+  openRequestsMax: number;
+}
+
+export interface TrackOptions {
+  /** Whether this is the first submission of the bytes. Only then is a first refusal conclusive. */
+  isNew?: boolean;
+  /** Whether nodes serve it under overload. It and its waiting predecessors then skip the retry delay. */
+  isUrgent?: boolean;
+  /** The transaction is sent once this has resolved, and fails with its error. */
+  checkPrecondition?: () => Promise<unknown>;
+}
+
+/** One open request, which submits its transactions and reports on them until they are final. */
+interface OpenRequest {
+  url: string;
+  transactions: Set<TrackedTransaction>;
+  controller: AbortController;
 }
 
 /**
- * Follows one account's transactions until each is final or can no longer execute, and resubmits
- * those that the ledger lacks. It never signs: every retry has the same sequence number, which the
- * ledger consumes once.
+ * Submits one account's transactions and follows each until it is final or can no longer execute. It is the only
+ * layer that retries a submission. It never signs: every retry has the same sequence number, which the ledger
+ * consumes once. A transaction is in one open request, or in #unsent, or waits for a timer or its precondition.
  */
 export class SubmissionTracker {
-  readonly #entries = new Map<string, Entry>();
-  #pollTimer: ReturnType<typeof setTimeout> | undefined;
+  readonly #transactions = new Map<string, TrackedTransaction>();
+  readonly #unsent = new Set<TrackedTransaction>();
+  readonly #requests = new Set<OpenRequest>();
+  #sendTimer: ReturnType<typeof setTimeout> | undefined;
+  /** The number of requests that have failed since a transaction last advanced. */
+  #failureCount = 0;
 
   constructor(
-    private readonly relay: LedgerRelay,
-    private readonly address: string,
-    private readonly pollIntervalMs: number,
-    private readonly closeSignal: AbortSignal,
+    private readonly pool: SubmissionPool,
+    private readonly options: TrackerOptions,
   ) {
-    closeSignal.addEventListener("abort", () => {
-      clearTimeout(this.#pollTimer);
-      for (const entry of this.#entries.values()) {
-        this.#setState(entry, { status: "failed", error: closeSignal.reason as Error });
+    pool.closeSignal.addEventListener("abort", () => {
+      clearTimeout(this.#sendTimer);
+      for (const request of this.#requests) this.#closeRequest(request);
+      for (const transaction of this.#transactions.values()) {
+        this.#endTracking(transaction, pool.closeSignal.reason as Error);
       }
     });
   }
 
-  /** The transactions that are neither final nor failed. */
-  listRecords(): SubmissionRecord[] {
-    return [...this.#entries.values()].map((entry) => entry.submission.record);
+  /** The transactions that are neither in a final block nor failed. */
+  listSubmissions(): Submission[] {
+    const submissions = [...this.#transactions.values()].map(({ submission }) => submission);
+    return submissions.filter(({ state }) => state.status !== "final");
   }
 
-  trackRecord(record: SubmissionRecord): Submission {
-    this.closeSignal.throwIfAborted();
-    const entry = this.#entries.get(record.id) ?? { submission: new Submission(record) };
-    this.#entries.set(record.id, entry);
-    if (this.#pollTimer === undefined) this.#schedulePoll();
-    return entry.submission;
+  trackRecord(record: SubmissionRecord, { isNew = false, isUrgent, checkPrecondition }: TrackOptions = {}): Submission {
+    this.pool.closeSignal.throwIfAborted();
+    const known = this.#transactions.get(record.id);
+    if (known) return known.submission;
+    const transaction = new TrackedTransaction(record, isNew, this.pool.nodeCount);
+    this.#transactions.set(record.id, transaction);
+    if (isUrgent) this.#scheduleSend(0);
+    Promise.resolve(checkPrecondition?.()).then(
+      () => this.#queueTransaction(transaction),
+      (error: Error) => this.#endTracking(transaction, error),
+    );
+    return transaction.submission;
   }
 
-  /** Compares every tracked transaction with the ledger once. */
-  async pollLedger(): Promise<void> {
-    const entries = [...this.#entries.values()];
-    const account = await this.relay.getLedgerAccount(this.address);
-    const missing: SubmissionRecord[] = [];
-    const consumed: Entry[] = [];
-    for (const entry of entries) {
-      const { record } = entry.submission;
-      if (record.sequence < (account.sequences[record.lane] ?? 0)) {
-        consumed.push(entry);
-      } else if (account.height >= record.expiryHeight + FINALITY_DEPTH) {
-        this.#setFailed(entry, "expired", `was not included by its expiry height ${record.expiryHeight}`);
-      } else {
-        entry.conflictHeight = undefined;
-        this.#setState(entry, { status: "pending" });
-        if (record.sequence >= (account.pending_sequences[record.lane] ?? 0)) missing.push(record);
+  /** Even without a retry delay a timer sends, so that concurrent calls share a request. */
+  #queueTransaction(transaction: TrackedTransaction): void {
+    if (!this.#transactions.has(transaction.submission.id)) return;
+    this.#unsent.add(transaction);
+    if (this.#sendTimer === undefined) this.#scheduleSend(0);
+  }
+
+  #scheduleSend(delayMs: number): void {
+    clearTimeout(this.#sendTimer);
+    this.#sendTimer = setTimeout(() => this.#sendUnsent(), delayMs);
+  }
+
+  #sendUnsent(): void {
+    this.#sendTimer = undefined;
+    if (this.#unsent.size > 0 && this.#requests.size >= this.options.openRequestsMax) this.#closeSmallestRequests();
+    let batch: TrackedTransaction[] = [];
+    let characterCount = 0;
+    // #transactions is in the order of signing.
+    for (const transaction of this.#transactions.values()) {
+      if (!this.#unsent.delete(transaction)) continue;
+      const { length } = transaction.submission.record.encoded;
+      const isFull = batch.length === SUBMIT_TRANSACTIONS_MAX || characterCount + length > REQUEST_CHARACTERS_MAX;
+      if (isFull && batch.length > 0) {
+        void this.#runRequest(batch);
+        [batch, characterCount] = [[], 0];
+      }
+      batch.push(transaction);
+      characterCount += length;
+    }
+    if (batch.length > 0) void this.#runRequest(batch);
+  }
+
+  /** Moves the transactions of as many requests to #unsent as fit in one. */
+  #closeSmallestRequests(): void {
+    for (const request of [...this.#requests].sort((left, right) => left.transactions.size - right.transactions.size)) {
+      if (this.#unsent.size + request.transactions.size > SUBMIT_TRANSACTIONS_MAX) return;
+      for (const transaction of this.#closeRequest(request)) {
+        transaction.mayBeHeld = true;
+        this.#unsent.add(transaction);
       }
     }
-    await this.#resubmitRecords(missing);
-    for (const entry of consumed) await this.#checkInclusion(entry, account);
   }
 
-  #schedulePoll(): void {
-    this.#pollTimer =
-      this.#entries.size === 0 ? undefined : setTimeout(() => void this.#runPoll(), this.pollIntervalMs);
-  }
-
-  async #runPoll(): Promise<void> {
+  async #runRequest(batch: TrackedTransaction[]): Promise<void> {
+    const request = { url: this.pool.currentUrl, transactions: new Set(batch), controller: new AbortController() };
+    this.#requests.add(request);
+    const body = { transactions: batch.map(({ submission }) => submission.record.encoded), until: "final" };
+    let failure: unknown;
     try {
-      await this.pollLedger();
+      const updates = this.pool.readUpdates(request.url, "/v1/submissions", request.controller.signal, body);
+      for await (const update of updates) {
+        if (!this.#applyUpdate(request, update)) break;
+      }
     } catch (error) {
-      // While no node answers, the outcome is unknown. Reporting a failure would invite a duplicate.
-      if (!(error instanceof KalderaError)) throw error;
-    } finally {
-      this.#schedulePoll();
+      failure = error;
+    }
+    const unfinished = this.#closeRequest(request);
+    if (unfinished.length > 0) this.#retryOnNextNode(request.url, unfinished, failure);
+  }
+
+  /** Returns whether the request should stay open. */
+  #applyUpdate({ url, transactions }: OpenRequest, update: wire.SubmissionUpdate): boolean {
+    const changes = new Map(update.transactions?.map((progress) => [progress.id, progress]));
+    let prefersOtherNode = update.stale === true && this.pool.nodeCount > 1;
+    for (const transaction of transactions) {
+      const { submission } = transaction;
+      const previousStatus = submission.state.status;
+      const action = transaction.applyUpdate(url, update, changes.get(submission.id));
+      if (submission.state.status !== previousStatus) this.#failureCount = 0;
+      prefersOtherNode ||= action === "change_node";
+      if (action === "wait" || action === "change_node") {
+        if (submission.state.status !== "final" || this.#transactions.size <= TRACKED_TRANSACTIONS_MAX) continue;
+        this.#endTracking(transaction, new KalderaError("too many payouts are unpaid; use waitForWithdrawal"));
+      } else if (action === "confirm_refusal") {
+        this.pool.reportFailure(url);
+        this.#queueTransaction(transaction);
+      } else if (action === "retry_refusal") {
+        this.pool.reportFailure(url);
+        const delayMs = computeRetryDelayMs(this.options, transaction.refusalCount);
+        transaction.retryTimer = setTimeout(() => this.#queueTransaction(transaction), delayMs);
+      } else {
+        this.#endTracking(transaction, action === "finish" ? undefined : action);
+      }
+      transactions.delete(transaction);
+    }
+    // After the last line, reading to the end of the body lets the connection be reused.
+    return transactions.size === 0 || !prefersOtherNode;
+  }
+
+  /** Each node gets one attempt without a delay. A growing delay follows each round in which all have failed. */
+  #retryOnNextNode(failedUrl: string, transactions: TrackedTransaction[], failure: unknown): void {
+    this.pool.reportFailure(failedUrl);
+    const roundCount = this.#sendTimer === undefined ? ++this.#failureCount / this.pool.nodeCount : undefined;
+    if (roundCount !== undefined) {
+      this.#scheduleSend(Number.isInteger(roundCount) ? computeRetryDelayMs(this.options, roundCount, failure) : 0);
+    }
+    const isInvalid = failure instanceof ExchangeError;
+    for (const transaction of transactions) {
+      transaction.applyFailure(isInvalid || getRetryAfterMs(failure) !== undefined, failure !== undefined);
+      const isOverdue = Date.now() - transaction.startMs >= this.options.submitTimeoutMs;
+      if (!transaction.mayBeHeld && (isInvalid || isOverdue)) {
+        const message = `no node accepted the transaction: ${getErrorMessage(failure)}`;
+        this.#endTracking(transaction, new TransactionFailed(message, isInvalid ? failure.code : "overloaded"));
+      } else {
+        this.#unsent.add(transaction);
+      }
     }
   }
 
-  /** Refusals are ignored: their cause, such as funds that a fork removed, may end before the expiry height. */
-  async #resubmitRecords(records: SubmissionRecord[]): Promise<void> {
-    if (records.length === 0) return;
-    const oldest = records.sort((left, right) => left.sequence - right.sequence).slice(0, SUBMIT_TRANSACTIONS_MAX);
-    await this.relay.submitTransactions(oldest.map((record) => record.encoded));
+  /** Returns the transactions that the request was still following. */
+  #closeRequest(request: OpenRequest): TrackedTransaction[] {
+    const transactions = [...request.transactions];
+    request.transactions.clear();
+    request.controller.abort();
+    this.#requests.delete(request);
+    return transactions;
   }
 
-  /** Finds out whether this transaction or another one consumed the sequence number. */
-  async #checkInclusion(entry: Entry, account: wire.LedgerAccount): Promise<void> {
-    const { id, record } = entry.submission;
-    if (entry.confirmedHeight === account.height) return;
-    const transaction = await this.relay.getLedgerTransaction(id);
-    if (transaction.included_height !== undefined) {
-      entry.confirmedHeight = account.height;
-      entry.conflictHeight = undefined;
-      this.#setState(entry, { status: transaction.final ? "final" : "included", height: transaction.included_height });
-      return;
-    }
-    // A fork always raises the height, so only responses of equal height describe the same chain.
-    if (transaction.height !== account.height) return;
-    entry.conflictHeight ??= account.height;
-    if (account.height >= entry.conflictHeight + FINALITY_DEPTH) {
-      this.#setFailed(entry, "sequence_consumed", `lost sequence number ${record.sequence} to another transaction`);
-    } else {
-      this.#setState(entry, { status: "pending" });
-    }
-  }
-
-  #setFailed(entry: Entry, code: string, cause: string): void {
-    const error = new TransactionFailed(`transaction ${entry.submission.id} ${cause} and had no effect`, code);
-    this.#setState(entry, { status: "failed", error });
-  }
-
-  #setState({ submission }: Entry, state: SubmissionState): void {
-    if (!this.#entries.has(submission.id)) return;
-    if (state.status === "final" || state.status === "failed") this.#entries.delete(submission.id);
-    submission.setState(state);
+  #endTracking({ submission, retryTimer }: TrackedTransaction, error?: Error): void {
+    clearTimeout(retryTimer);
+    if (this.#transactions.delete(submission.id) && error) submission.setFailure(error);
   }
 }

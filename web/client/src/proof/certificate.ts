@@ -8,7 +8,7 @@ import { parseAddress } from "../ledger/address.js";
 import { ByteReader, computeDigest, encodeUint, isEqualBytes } from "../ledger/codec.js";
 import { verifySignature } from "../ledger/key.js";
 import { HASH_BYTES, readTransaction } from "../ledger/transaction-reader.js";
-import { FINALITY_DEPTH } from "../node/tracker.js";
+import { FINALITY_DEPTH } from "../node/tracked-transaction.js";
 import type * as wire from "../wire/index.js";
 import type { Genesis } from "./genesis.js";
 

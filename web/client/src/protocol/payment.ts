@@ -64,6 +64,12 @@ export function validateRecipient(custodyAddress: string, address: string): void
   }
 }
 
+export function validateTokenRecipient(sender: string, address: string): void {
+  if (address.toLowerCase() === sender) {
+    throw new BadRequest("the recipient is the sending account; use another trader's address");
+  }
+}
+
 export function validateWithdrawalMemo(memo: string): void {
   validateTextSize("memo", memo, WITHDRAWAL_MEMO_BYTES_MAX);
 }

@@ -1,0 +1,35 @@
+import { NetworkError } from "../errors.js";
+
+/** The delay doubles up to this multiple of the first. */
+const DELAY_FACTOR_MAX = 8;
+
+export interface RetryPolicy {
+  /** The delay after every node has failed once. */
+  firstDelayMs: number;
+  /** For how long a transaction is offered to nodes that decline it as overloaded. */
+  submitTimeoutMs: number;
+}
+
+/** Returns the delay after roundCount rounds in which every node failed. The jitter spreads the clients of one node. */
+export function computeRetryDelayMs({ firstDelayMs }: RetryPolicy, roundCount: number, failure?: unknown): number {
+  const delayMs = (firstDelayMs * Math.min(DELAY_FACTOR_MAX, 2 ** (roundCount - 1)) * (1 + Math.random())) / 2;
+  return Math.max(delayMs, getRetryAfterMs(failure) ?? 0);
+}
+
+/** Returns a number only if a node declined the request with status 429 or 503, so that it had no effect. */
+export function getRetryAfterMs(failure: unknown): number | undefined {
+  return failure instanceof NetworkError ? failure.retryAfterMs : undefined;
+}
+
+/** Resolves after delayMs, or as soon as signal aborts. */
+export function waitForDelay(delayMs: number, signal?: AbortSignal): Promise<void> {
+  return new Promise((resolve) => {
+    const endWait = (): void => {
+      clearTimeout(timer);
+      signal?.removeEventListener("abort", endWait);
+      resolve();
+    };
+    const timer = setTimeout(endWait, signal?.aborted ? 0 : delayMs);
+    signal?.addEventListener("abort", endWait);
+  });
+}

@@ -1,0 +1,62 @@
+import { NetworkError, type wire } from "../src/index.js";
+import type { SubmissionPool } from "../src/node/tracker.js";
+import type { FakeLedger } from "./fake-ledger.js";
+
+/**
+ * How a gateway fails. A request is lost before or after it reaches the ledger. A withholding gateway claims to have
+ * forwarded it, and one that refuses falsely has forwarded it. A lagging one reports an old block without it.
+ */
+export type GatewayFault = "lost_request" | "lost_reply" | "overloaded" | "withholding" | "false_refusal" | "lagging";
+
+/** Gateways in front of one ledger, without sockets. The URL of each is its index. */
+export class FakeGateways implements SubmissionPool {
+  readonly closeController = new AbortController();
+  readonly closeSignal = this.closeController.signal;
+  readonly faults: (GatewayFault | undefined)[] = [];
+  /** The transactions of each request. */
+  readonly requests: string[][] = [];
+  readonly #requestSignals: AbortSignal[] = [];
+  currentUrl = "0";
+
+  constructor(
+    readonly ledger: FakeLedger,
+    readonly nodeCount: number,
+  ) {}
+
+  countOpenRequests(): number {
+    return this.#requestSignals.filter(({ aborted }) => !aborted).length;
+  }
+
+  reportFailure(url: string): void {
+    if (url === this.currentUrl) this.currentUrl = String((Number(url) + 1) % this.nodeCount);
+  }
+
+  async *readUpdates(
+    url: string,
+    _path: string,
+    signal: AbortSignal,
+    body?: object,
+  ): AsyncGenerator<wire.SubmissionUpdate, void> {
+    const { transactions } = body as { transactions: string[] };
+    const fault = this.faults[Number(url)];
+    this.requests.push(transactions);
+    this.#requestSignals.push(signal);
+    if (fault === "lost_request") throw new NetworkError("the request was lost");
+    if (fault === "overloaded") throw new NetworkError("overloaded", { retryAfterMs: 5000 });
+    const forwards = fault !== "withholding" && fault !== "lagging";
+    for await (const update of this.ledger.submitAndWait(transactions, signal, forwards)) {
+      if (this.faults[Number(url)]?.startsWith("lost")) throw new NetworkError("the reply was lost");
+      const replaceProgress = (fields: object) => update.transactions?.map(({ id }) => ({ id, ...fields }));
+      const changes = {
+        withholding: { transactions: replaceProgress({ stage: "mempool" }) },
+        false_refusal: { transactions: replaceProgress({ stage: "refused", refusal: { code: "unauthorized" } }) },
+        lagging: { height: 0, transactions: replaceProgress({ stage: "queued" }) },
+      }[String(fault)];
+      yield { ...update, ...changes } as wire.SubmissionUpdate;
+      while (fault === "lagging") {
+        await new Promise((resolve) => setTimeout(resolve, 2000));
+        yield { height: 0 } as wire.SubmissionUpdate;
+      }
+    }
+  }
+}
