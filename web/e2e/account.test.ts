@@ -1,7 +1,7 @@
 import { join } from "node:path";
 import { decodeKeyFile, generateKey, type Operation, PermissionDenied } from "@kaldera/client";
-import { expect, test } from "vitest";
-import { openPage, openPageWithKey } from "./browser.js";
+import { assert, expect, test } from "vitest";
+import { openPage, openPageWithKey, PHONE_OPTIONS } from "./browser.js";
 import { registerDevnet } from "./devnet.js";
 
 const devnet = registerDevnet();
@@ -38,6 +38,52 @@ test("balances are proved from a genesis, and an altered balance or proof is exp
   await app.page.unrouteAll({ behavior: "wait" });
 });
 
+test("a proof that no checkpoint covers yet is not reported as a failure", async () => {
+  const app = await openPageWithKey(`${devnet.nodeUrl}/#/account`, generateKey());
+  await app.findButton("Verify balances").click();
+  await app.waitForText("No proof yet.");
+  expect(await app.page.getByText("Not verified").count()).toBe(0);
+});
+
+test("a grant from an empty wallet survives a reload, and its key then trades on the page until it is revoked", async () => {
+  const { key, client } = await devnet.createFundedAccount();
+  const { balances } = await client.api.getLedgerAccount(key.address);
+  for (const [code, amount] of Object.entries(balances)) {
+    await devnet.stepUntilSettled(client.deposit(code, amount, null, { allowStalled: true }));
+  }
+  const owner = await openPageWithKey(`${devnet.nodeUrl}/#/account`, key, PHONE_OPTIONS);
+  const download = owner.page.waitForEvent("download");
+  const tradeKey = decodeKeyFile(await owner.downloadFile("Create a key file"));
+  expect((await download).suggestedFilename()).toMatch(/^kaldera-trade-only-key-/);
+  await owner.fillFields({ Validity: "5000" });
+  await owner.findButton("Review grant").click();
+  await owner.findButton("Let this key trade").click();
+  await owner.waitForSubmission("Let kal1");
+  await owner.page.reload();
+  await devnet.stepUntilSettled(owner.findActivity("Let kal1").getByText("Final", { exact: true }).waitFor());
+  const expiryBox = await owner.page.getByText(/^block [\d,]+, in about/).boundingBox();
+  const buttonBox = await owner.findButton(/^Revoke/).boundingBox();
+  assert(expiryBox && buttonBox);
+  expect(expiryBox.x + expiryBox.width).toBeLessThanOrEqual(buttonBox.x);
+  expect(buttonBox.x + buttonBox.width).toBeLessThanOrEqual(PHONE_OPTIONS.viewport.width);
+  await owner.saveScreenshot("phone-trade-key");
+
+  const app = await openPage(devnet.nodeUrl);
+  await app.importKey(tradeKey, "Add a key", key.address);
+  await app.submitOrder("Buy KAL", { Price: "3", Amount: "2" });
+  await devnet.stepUntilSettled(app.findButton(/^Cancel order/).waitFor());
+  expect(await client.fetchOpenOrders()).toMatchObject([{ price: "3.000", amount: "2.000" }]);
+  await app.saveScreenshot("trade-only-key");
+  await app.findButton(/^Cancel order/).click();
+  await devnet.stepUntilSettled(app.waitForText("No open orders."));
+  await app.openView("Funds");
+  await app.page.reload();
+  await app.selectOption("Withdraw");
+  expect(await app.findButton("Needs the account’s own key").isDisabled()).toBe(true);
+  await devnet.stepUntilSettled(client.revokeTradeKey(tradeKey.address));
+  await app.waitForText("This key can no longer trade");
+});
+
 test("a trade-only key is created, granted, listed and revoked", async () => {
   const { key } = await devnet.createFundedAccount();
   const app = await openPageWithKey(`${devnet.nodeUrl}/#/account`, key);
@@ -57,7 +103,8 @@ test("a trade-only key is created, granted, listed and revoked", async () => {
 
   // The grant's transaction also created the key's ledger account, by a transfer between wallets.
   await app.page.goto(`${devnet.nodeUrl}/#/lookup/${transactionId}`);
-  await expect.poll(() => app.readRows("Transfers that missed custody")).toEqual([`${tradeKey.address} | 0.001 COIN`]);
+  await expect.poll(() => app.readRows("Transfers with the grant")).toEqual([`${tradeKey.address} | 0.001 COIN`]);
+  expect(await app.page.locator("main").innerText()).not.toMatch(/missed custody|not the custody account/);
   await app.waitForText(/\d{4}-\d\d-\d\d \d\d:\d\d:\d\d · Block \d+/);
   expect(await app.page.getByRole("region", { name: "Answer" }).innerText()).toContain("may trade for the account");
   await app.saveScreenshot("lookup-wallet-transfer");
@@ -115,8 +162,10 @@ test("a received payment in a large batch leads to that payout alone", async () 
 // This test moves the ledger's clock, so it is the last one.
 test("midnight separates dates and statements, and a trade leaves the statistics after 24 hours", async () => {
   const [minuteMs, dayMs] = [60_000, 86_400_000];
-  const year = new Date().getUTCFullYear() + 1;
-  const midnightMs = Date.UTC(year, 5, 2);
+  const midnightMs = Math.ceil((Date.now() + 10 * minuteMs) / dayMs) * dayMs;
+  const previousDay = new Date(midnightMs - dayMs);
+  const date = previousDay.toISOString().slice(0, 10);
+  const monthAndDay = previousDay.toLocaleDateString("en-US", { month: "short", day: "numeric", timeZone: "UTC" });
   const { key, client } = await devnet.createFundedAccount();
   const maker = devnet.createClient(devnet.deriveTraderKey(0));
   const tradeAt = async (timestampMs: number, amount: string, price: string): Promise<void> => {
@@ -132,7 +181,7 @@ test("midnight separates dates and statements, and a trade leaves the statistics
   await tradeAt(midnightMs, "3", "2");
   await expect
     .poll(() => app.readRows("Recent trades"))
-    .toEqual(["2.000 | 3.000 | 00:00:00", "2.500 | 7.000 | Jun 1 23:58"]);
+    .toEqual(["2.000 | 3.000 | 00:00:00", `2.500 | 7.000 | ${monthAndDay} 23:58`]);
   await app.waitForText("-20.00%24h high2.50024h low2.00024h volume10.000 ORE");
   await devnet.produceBlock(midnightMs + dayMs - minuteMs);
   await app.waitForText("24h high2.00024h low2.00024h volume3.000 ORE");
@@ -140,7 +189,7 @@ test("midnight separates dates and statements, and a trade leaves the statistics
   await app.waitForText("2.000 24h high—24h low—24h volume0.000 ORE");
 
   await app.openView("Account");
-  await app.fillFields({ "First day": `${year}-06-01`, "Last day": `${year}-06-01` });
+  await app.fillFields({ "First day": date, "Last day": date });
   const statement = await app.downloadFile("Download statement");
   expect(statement).toMatch(/opening.*COIN.*100\.000/);
   expect(statement).toMatch(/closing.*COIN.*82\.500/);

@@ -72,9 +72,12 @@ export class TradingPage {
     await this.findButton(buttonName).click();
   }
 
-  /** Waits until the page has submitted the transaction with this title, and returns its id. */
+  /** Waits until the transaction with this title has left the node's queue, and returns its id. */
   async waitForSubmission(title: string): Promise<string> {
-    const url = await this.findActivity(title).getByRole("link").getAttribute("href");
+    const url = await this.findActivity(title)
+      .filter({ hasNotText: /^Queued/ })
+      .getByRole("link")
+      .getAttribute("href");
     return url?.split("/").at(-1) ?? "";
   }
 
@@ -93,11 +96,11 @@ export class TradingPage {
   }
 
   /** Imports key through the dialog that the button named openerName opens. */
-  async importKey(key: PrivateKey, openerName = "Add a key"): Promise<void> {
+  async importKey(key: PrivateKey, openerName = "Add a key", account = ""): Promise<void> {
     await this.findButton(openerName).click();
     await this.findButton("Import a key file").click();
     await this.selectKeyFile(key.encodeKeyFile());
-    await this.fillFields({ Passphrase: PASSPHRASE, "Repeat passphrase": PASSPHRASE });
+    await this.fillFields({ Passphrase: PASSPHRASE, "Repeat passphrase": PASSPHRASE, "Trade for account": account });
     await this.findButton("Import key").click();
     await this.page.getByRole("dialog").waitFor({ state: "detached" });
   }
@@ -110,6 +113,14 @@ export class TradingPage {
     await this.findButton("Review withdrawal").click();
     await this.findButton(title).click();
     return this.waitForSubmission(title);
+  }
+
+  /** Reloads the page, which then schedules its reads as if the manually stepped ledger had this block interval. */
+  async reloadWithBlockInterval(intervalMs: number): Promise<void> {
+    await this.page.route("**/v1/network", async (route) => {
+      await route.fulfill({ json: { ...(await (await route.fetch()).json()), block_interval_ms: intervalMs } });
+    });
+    await this.page.reload();
   }
 
   /** Saves a screenshot for people to review. No test compares it. */

@@ -6,7 +6,7 @@ import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { promisify } from "node:util";
-import { generateKey, type OrderArguments, PrivateKey, TradingClient, type wire } from "@kaldera/client";
+import { buildOrder, generateKey, type OrderArguments, PrivateKey, TradingClient, type wire } from "@kaldera/client";
 import { afterAll, beforeAll, expect, vi } from "vitest";
 import { computeDigest, encodeUint } from "../client/src/ledger/codec.js";
 
@@ -115,6 +115,11 @@ export class Devnet {
     await this.#waitForNodes();
   }
 
+  /** The next depth blocks grow two branches, each of which half of the nodes see. The block after them decides. */
+  startSplit(depth: number): Promise<void> {
+    return this.#callAdmin("split", { depth });
+  }
+
   /** While an address is held, the ledger includes none of its transactions. */
   setHold(address: string, isHeld: boolean): Promise<void> {
     return this.#callAdmin("hold", { address, is_held: isHeld });
@@ -144,6 +149,13 @@ export class Devnet {
     });
     this.#clients.push(client);
     return client;
+  }
+
+  /** Resolves once the ledger has admitted the order, without producing a block. */
+  async submitOrder(client: TradingClient, symbol: string, request: Parameters<typeof buildOrder>[1]): Promise<void> {
+    const order = buildOrder((await client.loadNetwork()).catalog.getMarket(symbol), request);
+    const submission = await client.submitOperations({ kind: "place_order", order });
+    await submission.waitForValue(() => submission.progress.stage === "mempool" || undefined);
   }
 
   /** Returns the key of a trader to whom genesis allocates coins and tokens, as workload.DeriveKey does. */

@@ -2,7 +2,7 @@ import { readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { decodeKeyFile, type LedgerTransaction, signTransaction, type TradingClient } from "@kaldera/client";
 import { expect, test } from "vitest";
-import { openPage, type TradingPage } from "./browser.js";
+import { openPage, TradingPage } from "./browser.js";
 import { registerDevnet } from "./devnet.js";
 
 const devnet = registerDevnet();
@@ -77,20 +77,50 @@ test("a fork that removes the user's order also removes its fill, and the order 
 
 test("a withdrawal whose reply is lost is paid once", async () => {
   const { app } = await openFundsView();
-  await app.page.route("**/v1/transactions", (route) => route.fetch().then(() => route.abort()));
+  await app.page.route("**/v1/submissions", async (route) => {
+    await route.fetch({ postData: { ...route.request().postDataJSON(), until: "mempool" } });
+    await route.abort();
+  });
   await app.submitWithdrawal("5.000");
   await expectPayouts(app, 1, 5);
+  await app.page.unrouteAll({ behavior: "wait" });
+  await app.waitForText("was paid by");
 });
 
 test("a withdrawal that never reached the node is resubmitted after a reload, without the key", async () => {
   const { app } = await openFundsView();
-  await app.page.route("**/v1/transactions", (route) => route.abort());
+  await app.page.route("**/v1/submissions", (route) => route.abort());
   await app.submitWithdrawal("5.000");
   await app.waitForText("Outcome unknown; do not repeat");
   await app.page.reload();
   await app.page.unrouteAll();
   await app.waitForText("Locked");
   await expectPayouts(app, 1, 5);
+});
+
+test("a payment whose tab closes while it is sending is tracked by the next tab, which warns of a repeat", async () => {
+  const { app } = await openFundsView();
+  const forwarding = new Promise((resolve) => {
+    void app.page.route("**/v1/submissions", (route) => {
+      resolve(route.fetch({ postData: { ...route.request().postDataJSON(), until: "mempool" } }));
+    });
+  });
+  const reviewWithdrawal = async (tab: TradingPage): Promise<void> => {
+    await tab.selectOption("Withdraw");
+    await tab.fillFields({ Amount: "5" });
+    await tab.findButton("Review withdrawal").click();
+  };
+  await reviewWithdrawal(app);
+  await app.findButton("Withdraw 5.000 COIN").click();
+  await forwarding;
+  await app.waitForText("Sending");
+  const nextTab = new TradingPage(await app.page.context().newPage());
+  await app.page.close();
+  await nextTab.page.goto(`${devnet.nodeUrl}/#/funds`);
+  await reviewWithdrawal(nextTab);
+  await nextTab.waitForText("This would be a second one");
+  await nextTab.findButton("Close").click();
+  await expectPayouts(nextTab, 1, 5);
 });
 
 test("while the node restarts the page claims no outcome and refuses to sign, and then it recovers", async () => {

@@ -1,6 +1,6 @@
 import type { OrderArguments, TradingClient } from "@kaldera/client";
 import { expect, test } from "vitest";
-import { openPageWithKey, type TradingPage } from "./browser.js";
+import { openPage, openPageWithKey, type TradingPage } from "./browser.js";
 import { buildAsks, registerDevnet } from "./devnet.js";
 
 const devnet = registerDevnet();
@@ -26,13 +26,21 @@ test("a distant price needs a confirmation without a book, without asks, and aga
     expect(await app.readDialog()).toContain("10.000 COIN, which is 900% above the reference price, 1.000 COIN");
     await app.findButton("Close").click();
   };
-  await app.page.route("**/book?*", (route) => route.abort());
+  let withholdsBook = true;
+  await app.page.routeWebSocket("**/v1/stream", (socket) => {
+    socket.connectToServer().onMessage((message) => {
+      if (!withholdsBook || !JSON.parse(String(message)).book) socket.send(message);
+    });
+  });
+  await app.page.reload();
   await app.openMarket("ASH/COIN");
   await app.fillFields({ Price: "10", Amount: "2" });
   await app.findButton("Buy ASH").click();
   await app.saveScreenshot("distant-price");
   await declineOrder();
-  await app.page.unrouteAll();
+  withholdsBook = false;
+  await app.openMarket("ORE/COIN");
+  await app.openMarket("ASH/COIN");
   await app.submitOrder("Buy ASH", {});
   await declineOrder();
 
@@ -75,6 +83,7 @@ test("changing a price keeps only the remainder, and partial fills show their av
   const { key, client: taker } = await devnet.createFundedAccount();
   const { app } = await openWithOrders(3, [{ ...buildAsks("ORE/COIN", 1, 2)[0], params: { expiryHeight: 9000 } }]);
   await devnet.stepUntilSettled(taker.createOrder("ORE/COIN", "limit", "buy", "4", "2"));
+  await devnet.produceBlocks(2);
   await expect
     .poll(() => app.readRows("Open orders"))
     .toEqual([
@@ -104,6 +113,38 @@ test("changing a price keeps only the remainder, and partial fills show their av
   await expect
     .poll(() => app.readRows("Closed orders"))
     .toContainEqual(expect.stringContaining("8.000 | 5.000 | 2.100 | 0.010 ORE | Partly filled, rest cancelled"));
+});
+
+test("a new price must fit the balance, and the row of the replaced order opens that order", async () => {
+  const { key, client } = await devnet.createFundedAccount();
+  await devnet.stepUntilSettled(client.createOrder("ORE/COIN", "limit", "buy", "100", "0.9"));
+  const app = await openPageWithKey(devnet.nodeUrl, key, { locale: "de-DE" });
+  await app.findButton(/^Change order/).click();
+  expect(await app.findField("New price").inputValue()).toBe("0,900");
+  for (const [price, error] of [
+    ["1.001", "is ambiguous"],
+    ["1,001", "needs another 10.100 COIN"],
+  ]) {
+    await app.fillFields({ "New price": price });
+    await app.waitForText(error);
+    expect(await app.findButton("Change price").isDisabled()).toBe(true);
+  }
+  await app.fillFields({ "New price": "1" });
+  await app.findButton("Change price").click();
+  await app.selectOption("Closed orders");
+  await devnet.stepUntilSettled(app.page.getByRole("table", { name: "Closed orders" }).getByRole("button").click());
+  expect(await app.readDialog()).toMatch(/Replaced.*Price\s+0.900/s);
+  await app.saveScreenshot("replaced-order");
+  expect(await client.fetchOpenOrders()).toMatchObject([{ price: "1.000" }]);
+});
+
+test("each order type keeps its time in force", async () => {
+  const app = await openPage(devnet.nodeUrl);
+  await app.findField("Time in force").selectOption("POST_ONLY");
+  await app.selectOption("Market");
+  await expect.poll(() => app.findField("Time in force").inputValue()).toBe("IOC");
+  await app.selectOption("Limit");
+  await expect.poll(() => app.findField("Time in force").inputValue()).toBe("POST_ONLY");
 });
 
 test("an emptied page of open orders gives way to the previous one, which lists a new order", async () => {

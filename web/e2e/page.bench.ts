@@ -7,6 +7,7 @@ import type { BrowserContextOptions, Page } from "playwright-core";
 import { beforeAll, test } from "vitest";
 import { openPage, PASSPHRASE } from "./browser.js";
 import { buildAsks, Devnet } from "./devnet.js";
+import { printSamples } from "./samples.js";
 
 const REPEAT_COUNT = 5;
 const BLOCK_COUNT = 20;
@@ -47,13 +48,6 @@ async function startMarket(): Promise<() => Promise<void>> {
 function buildAccountOptions(): BrowserContextOptions {
   const localStorage = address ? [{ name: `kaldera.key.${address}`, value: "" }] : [];
   return { storageState: { cookies: [], origins: [{ origin: nodeUrl, localStorage }] } };
-}
-
-function printSamples(name: string, samples: number[]): void {
-  const sorted = samples.toSorted((left, right) => left - right).map(Math.round);
-  console.log(
-    `${name}: median ${sorted[sorted.length >> 1]}, range ${sorted[0]} to ${sorted.at(-1)}, ${sorted.length} samples`,
-  );
 }
 
 /** Returns the milliseconds from the start of the navigation until every panel has its data. */

@@ -44,6 +44,13 @@ async function startProxy(servers: string): Promise<string> {
 test.each([
   { name: "the shipped configuration", servers: SHIPPED_SERVERS, token: "KAL", expectedStatus: "Live" },
   {
+    name: "a path prefix",
+    servers: SHIPPED_SERVERS.replace(/location \/ \{(\s+proxy_pass \S+);/, "location /kaldera/ {$1/;"),
+    prefix: "/kaldera",
+    token: "ASH",
+    expectedStatus: "Live",
+  },
+  {
     name: "no forwarded headers",
     servers: SHIPPED_SERVERS.replace(/proxy_(set_header|http_version).*/g, ""),
     token: "ORE",
@@ -51,11 +58,16 @@ test.each([
   },
 ])(
   "behind a TLS proxy with $name, the page trades and says $expectedStatus",
-  async ({ servers, token, expectedStatus }) => {
+  async ({ servers, prefix = "", token, expectedStatus }) => {
     const url = await startProxy(servers);
-    const app = await openPageWithKey(`${url}/#/trade/${token}-COIN`, devnet.deriveTraderKey(0), {
+    const app = await openPageWithKey(`${url}${prefix}/#/trade/${token}-COIN`, devnet.deriveTraderKey(0), {
       ignoreHTTPSErrors: true,
     });
+    const paths = await app.page.evaluate(() => [
+      ...performance.getEntriesByType("resource").map(({ name }) => name),
+      ...Array.from(document.links, ({ href }) => href),
+    ]);
+    expect(paths.filter((path) => path.startsWith(url) && !path.startsWith(`${url}${prefix}/`))).toEqual([]);
     await app.selectOption("Sell");
     await app.submitOrder(`Sell ${token}`, { Price: "4", Amount: "2" });
     await app.waitForSubmission("Sell 2.000");

@@ -1,6 +1,6 @@
 import { generateKey, type wire } from "@kaldera/client";
 import { beforeAll, expect, test } from "vitest";
-import { openPage, PASSPHRASE } from "./browser.js";
+import { openPage, openPageWithKey, PASSPHRASE } from "./browser.js";
 import { SIGNER_COUNT, registerDevnet, runCommand } from "./devnet.js";
 
 const devnet = registerDevnet();
@@ -32,7 +32,7 @@ test("a trader deposits, trades and withdraws", async () => {
 
   await app.openView("Funds");
   await app.findButton("Get test coins").click();
-  await devnet.stepUntilSettled(app.waitForText("Max 1,000.000"));
+  await devnet.stepUntilSettled(app.waitForText("Max 999.000"));
   await app.fillFields({ Amount: "100" });
   await app.findButton("Deposit COIN").dblclick();
   await app.findActivity("Deposit 100.000 COIN").getByRole("link").waitFor();
@@ -48,7 +48,12 @@ test("a trader deposits, trades and withdraws", async () => {
   await app.fillFields({ Amount: "10" });
   await app.waitForText(/You pay \(est.\)40.400 COIN.*Fee \(est.\)0.020 KAL.*You receive \(est.\)9.980 KAL/);
   await app.submitOrder("Buy KAL", {});
-  await devnet.stepUntilSettled(app.findActivity("Buy 10.000 KAL at market").getByText("was filled").waitFor());
+  await devnet.stepUntilSettled(
+    app
+      .findActivity("Buy 10.000 KAL at market")
+      .getByText(/was filled.* at an average price of 4.040\./)
+      .waitFor(),
+  );
   await expect
     .poll(() => app.readRows("Exchange balances"))
     .toEqual(expect.arrayContaining(["COIN | 59.600 | 0.000", "KAL | 9.980 | 0.000"]));
@@ -152,6 +157,8 @@ test("a rejected order shows its reason, and tokens go only to a valid address",
   await app.waitForText("invalid character or checksum");
   await app.fillFields({ Recipient: devnet.manifest.custody_address });
   await app.waitForText("custody account");
+  await app.fillFields({ Recipient: key.address });
+  await app.waitForText("recipient is the sending account");
   expect(await app.findButton("Review transfer").isDisabled()).toBe(true);
   await app.fillFields({ Recipient: recipient });
   await app.findButton("Review transfer").click();
@@ -185,4 +192,26 @@ test("every operator's weight, lag and hash agreement are shown", async () => {
   expect(await app.readRows("Bonded operators")).toEqual(
     Array(SIGNER_COUNT).fill(expect.stringMatching(/\| \d+\.\d\d% \|.*\| \d+ blocks? \|.*Agrees at \d+/)),
   );
+});
+
+test("an open page shows the trades of others without an HTTP request", async () => {
+  const [maker, taker] = [2, 3].map((index) => devnet.createClient(devnet.deriveTraderKey(index)));
+  await devnet.stepUntilSettled(maker.createOrder("ASH/COIN", "limit", "sell", "10", "1"));
+  await devnet.stepUntilSettled(taker.deposit("COIN", "10", null, { allowStalled: true }));
+  const app = await openPageWithKey(`${devnet.nodeUrl}/#/trade/ASH-COIN`, devnet.deriveTraderKey(4));
+  // No block is late at this interval, however slow the machine is.
+  await app.reloadWithBlockInterval(3_600_000);
+  await app.waitForText("No open orders.");
+  await app.page.waitForLoadState("networkidle");
+  const requestUrls: string[] = [];
+  app.page.on("request", (request) => requestUrls.push(request.url()));
+  for (let tradeCount = 1; tradeCount <= 5; tradeCount++) {
+    await devnet.submitOrder(taker, "ASH/COIN", { side: "buy", type: "market", amount: "1" });
+    await devnet.produceBlock();
+    await expect.poll(() => app.readRows("Recent trades")).toHaveLength(tradeCount);
+  }
+  await expect.poll(() => app.readRows("Order book")).toEqual(["1.000 | 5.000 | 5.000", "No bids"]);
+  await app.waitForText("24h volume5.000 ASH");
+  await app.waitForText("Close1.000");
+  expect(requestUrls).toEqual([]);
 });

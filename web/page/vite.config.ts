@@ -1,6 +1,8 @@
 import { defaultClientConditions, defineConfig } from "vite";
 
 export default defineConfig({
+  // Relative URLs let a proxy serve the page under a path prefix.
+  base: "./",
   resolve: { conditions: ["kaldera-source", ...defaultClientConditions] },
   build: {
     outDir: "../dist/page",

@@ -1,7 +1,27 @@
-import { type AssetRules, type Decimal, formatAmount, getErrorMessage } from "@kaldera/client";
+import {
+  type AssetRules,
+  type Decimal,
+  formatAmount,
+  getErrorMessage,
+  NetworkError,
+  TransactionFailed,
+} from "@kaldera/client";
 
 export const MISSING_VALUE = "—";
 export const UNIT_DURATIONS_MS = { minute: 60_000, hour: 3_600_000, day: 86_400_000 };
+
+const KEY_COLLISION = "Another tab or program sent a transaction with this key at the same time. You can try again.";
+const FAILURE_EXPLANATIONS = new Map([
+  ["sequence_consumed", KEY_COLLISION],
+  ["sequence_conflict", KEY_COLLISION],
+  ["sequence_too_high", "Too many transactions of this key are waiting. Try again later."],
+  ["wrong_authority_version", "The keys of this ledger account have changed."],
+  ["insufficient_funds", "Your ledger wallet does not hold this amount, after the transfers that are still waiting."],
+  ["expired", "No block included it in time, and none can any more. You can try again."],
+  ["mempool_full", "The ledger has no room for it now. You can try again."],
+  ["overloaded", "The node was too busy to accept it. You can try again."],
+  ["settlement_stalled", "Payouts have just stalled or the price is stale, so the deposit was not sent."],
+]);
 
 const MONTH_DAY_FORMAT = new Intl.DateTimeFormat("en-US", { month: "short", day: "numeric", timeZone: "UTC" });
 
@@ -71,7 +91,13 @@ export function formatSentence(text: string): string {
   return capitalizeText(text).replace(/\.?$/, ".");
 }
 
+/** The client's messages are for programmers. Those that quote sequence numbers, timeouts or options are replaced. */
 export function formatError(error: unknown): string {
+  if (error instanceof NetworkError) {
+    return error.retryAfterMs === undefined ? "The node did not answer." : "The node is busy or catching up.";
+  }
+  const explanation = error instanceof TransactionFailed && FAILURE_EXPLANATIONS.get(error.code);
+  if (explanation) return explanation;
   return formatSentence(getErrorMessage(error));
 }
 

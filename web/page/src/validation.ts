@@ -1,5 +1,7 @@
-import { BadRequest, InvalidOrder } from "@kaldera/client";
+import { BadRequest, type Decimal, InvalidOrder } from "@kaldera/client";
 import { formatError, formatInteger } from "./format";
+
+const USES_DECIMAL_COMMA = (0.5).toLocaleString().includes(",");
 
 /** The result of parsing a form field. An empty field has neither a value nor an error. */
 export interface Parsed<T> {
@@ -20,15 +22,21 @@ export function parseField<T>(text: string, parseText: (text: string) => T): Par
 
 /** Like parseField, for a number that may have a decimal comma or thousands separators. */
 export function parseDecimalField<T>(text: string, parseText: (text: string) => T): Parsed<T> {
-  const usesDecimalComma = (0.5).toLocaleString().includes(",");
-  return parseField(text, (trimmed) => parseText(normalizeDecimal(trimmed, usesDecimalComma)));
+  return parseField(text, (trimmed) => parseText(normalizeDecimal(trimmed, USES_DECIMAL_COMMA)));
 }
 
-/** Removes or converts commas. "1,250" can mean two numbers, so only a locale with a decimal comma may use it. */
+/** Returns the text with which the page itself fills a field, which parseDecimalField never finds ambiguous. */
+export function formatDecimalField(value: Decimal): string {
+  return USES_DECIMAL_COMMA ? value.replace(".", ",") : value;
+}
+
+/** Removes or converts commas. "1,250" and "1.250" can each mean two numbers, so only the locale's own form passes. */
 export function normalizeDecimal(text: string, usesDecimalComma: boolean): string {
-  if (/^[1-9]\d{0,2},\d{3}$/.test(text) && !usesDecimalComma) {
+  const decimalSeparator = usesDecimalComma ? "," : ".";
+  const [, whole, separator, rest] = /^([1-9]\d{0,2})([,.])(\d{3})$/.exec(text) ?? [];
+  if (separator && separator !== decimalSeparator) {
     throw new BadRequest(
-      `${text} is ambiguous: enter ${text.replace(",", "")}, or ${text}0 for ${text.replace(",", ".")}`,
+      `${text} is ambiguous: enter ${whole}${rest}, or ${text}0 for ${whole}${decimalSeparator}${rest}`,
     );
   }
   if (/^\d*,\d*$/.test(text)) return text.replace(",", ".");

@@ -59,10 +59,11 @@ test("a market bid stops at the price band, or at the price that the balance cov
 test.each<[string, Partial<OrderInput>]>([
   ["post-only order would be rejected", { timeInForce: "POST_ONLY", priceText: "4" }],
   ["may be rejected", { timeInForce: "FOK", priceText: "4" }],
-])("an order is allowed with the warning: %s", (warning, input) => {
+  ["may be rejected", { type: "market", timeInForce: "FOK", amountText: "21" }],
+])("an order previews no fill, and is allowed with the warning: %s", (warning, input) => {
   expect(parseInput({ amountText: "11", ...input })).toMatchObject({
     isValid: true,
-    preview: { warning: expect.stringContaining(warning) },
+    preview: { warning: expect.stringContaining(warning), takerQuantity: 0n, paid: 0n, received: 0n, fee: 0n },
   });
 });
 

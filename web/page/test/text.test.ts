@@ -1,6 +1,6 @@
-import { BadRequest, generateKey } from "@kaldera/client";
+import { BadRequest, generateKey, NetworkError, TransactionFailed } from "@kaldera/client";
 import { expect, test } from "vitest";
-import { escapeControlCharacters, formatDecimal } from "../src/format";
+import { escapeControlCharacters, formatDecimal, formatError } from "../src/format";
 import { parseLookupQuery } from "../src/lookup/lookup-query";
 import { normalizeDecimal } from "../src/validation";
 
@@ -50,4 +50,18 @@ test.each([
 test("a comma before three digits is a decimal comma only in a locale that has one", () => {
   expect(normalizeDecimal("1,250", true)).toBe("1.250");
   expect(() => normalizeDecimal("1,250", false)).toThrow("enter 1250, or 1,2500 for 1.250");
+});
+
+test("a point before three digits is ambiguous in a locale with a decimal comma", () => {
+  expect(normalizeDecimal("1.500", false)).toBe("1.500");
+  expect(["0.500", "1.5", "1.5000"].map((text) => normalizeDecimal(text, true))).toEqual(["0.500", "1.5", "1.5000"]);
+  expect(() => normalizeDecimal("1.500", true)).toThrow("enter 1500, or 1.5000 for 1,500");
+});
+
+test.each([
+  new NetworkError("node http://127.0.0.1:8700: no response within 8000 ms"),
+  new NetworkError("retry in 250 ms", { retryAfterMs: 250 }),
+  ...["sequence_consumed", "sequence_conflict", "expired"].map((code) => new TransactionFailed("sequence 7", code)),
+])("the error %s is explained without its numbers", (error) => {
+  expect(formatError(error)).toMatch(/^\D{20,}$/);
 });

@@ -20,7 +20,7 @@ interface CancelAllDialogProps {
 
 export function CancelAllDialog({ address, initialMarket = "", onClose }: CancelAllDialogProps): VNode {
   const [scope, setScope] = useState(initialMarket);
-  const query = useQuery(() => countOrdersByScope(address), [address]);
+  const query = useQuery(() => countOrdersByScope(address), [address], { account: address });
   const orderCount = query.data?.get(scope) ?? 0;
   const scopeLabels: Record<string, string> = {};
   for (const [name, count] of query.data ?? []) {

@@ -14,7 +14,7 @@ export function ClosureNotice({ address }: AccountProps): VNode | null {
   const storageKey = `kaldera.dismissed.v1.${getNetwork().genesis_hash}.${address}`;
   const [dismissed, setDismissed] = useState(() => loadPosition(storageKey));
   const loadClosures = useMemo(() => createClosureLoader(address, dismissed), [address, dismissed]);
-  const { orders = [], refunds = [] } = useQuery(() => loadClosures(), [loadClosures]).data ?? {};
+  const { orders = [], refunds = [] } = useQuery(() => loadClosures(), [loadClosures], { account: address }).data ?? {};
   const newest = orders[0]?.closed;
   if (!newest) return null;
 
@@ -37,6 +37,9 @@ export function ClosureNotice({ address }: AccountProps): VNode | null {
       </ClosureLine>
       <ClosureLine orders={selectOrders("scheduled_cancel")} noun="order" participle="cancelled">
         Your dead-man switch was not renewed in time. The funds are back in your exchange balance.
+      </ClosureLine>
+      <ClosureLine orders={selectOrders("book_full")} noun="order" participle="cancelled">
+        The exchange had too many open orders, so the smallest closed. The funds are back in your exchange balance.
       </ClosureLine>
     </Notice>
   );

@@ -1,6 +1,7 @@
 import type { wire } from "@kaldera/client";
 import type { VNode } from "preact";
 import { useState } from "preact/hooks";
+import { Dialog } from "../components/Dialog";
 import { CompactSelect } from "../components/Field";
 import { Notice } from "../components/Notice";
 import { OperationButton } from "../components/OperationButton";
@@ -9,12 +10,14 @@ import { RadioGroup } from "../components/RadioGroup";
 import type { Column } from "../components/Table";
 import { FutureBlock } from "../components/Text";
 import { formatInteger } from "../format";
-import { selectedAddress } from "../keys/session";
-import { client, getCatalog, isLive } from "../state/node";
+import { accountAddress } from "../keys/session";
+import { OrderDetails } from "../lookup/RecordDetails";
+import { getCatalog, isLive } from "../state/node";
 import { useQuery } from "../state/query";
 import { useRetainedState } from "../state/retained";
 import { ChangePriceDialog } from "../trade/ChangePriceDialog";
 import { CancelAllDialog, countOpenOrders } from "./CancelAllDialog";
+import { useControls } from "./holdings";
 import { buildClosedOrderColumns, buildOpenOrderColumns, FILL_COLUMNS } from "./order-columns";
 import { type AccountProps, RecordTable } from "./RecordTable";
 
@@ -39,8 +42,8 @@ function AccountOrders({ address, viewedMarket }: AccountProps & { viewedMarket?
   const [tab, setTab] = useRetainedState<keyof typeof TAB_CONTENTS>("order tab", "open");
   const [filter, setFilter] = useRetainedState<string>(`order filter ${address}`, "");
   const [isCancelling, setIsCancelling] = useState(false);
-  const openCount = useQuery(() => countOpenOrders(address), [address]).data;
-  const cancelHeight = useQuery(() => client.api.getControls(address), [address]).data?.cancel_all_height;
+  const openCount = useQuery(() => countOpenOrders(address), [address], { account: address }).data;
+  const cancelHeight = useControls(address).data?.cancel_all_height;
   const tabLabels = {
     open: `Open orders${openCount ? ` (${formatInteger(openCount)})` : ""}`,
     fills: "Fills",
@@ -57,7 +60,7 @@ function AccountOrders({ address, viewedMarket }: AccountProps & { viewedMarket?
       aside={
         <div class="inline toolbar">
           <CompactSelect label="Market filter" options={filterLabels} value={filter} onChange={setFilter} />
-          {address === selectedAddress.value && tab === "open" && (
+          {address === accountAddress.value && tab === "open" && (
             <button
               class="button small negative"
               disabled={!openCount || !isLive.value}
@@ -111,7 +114,7 @@ function OpenOrders(props: ListProps): VNode {
     ),
   };
   const columns = buildOpenOrderColumns(props.address).concat(
-    props.address === selectedAddress.value ? actionColumn : [],
+    props.address === accountAddress.value ? actionColumn : [],
   );
   return (
     <>
@@ -136,6 +139,18 @@ function Fills(props: ListProps): VNode {
 }
 
 function ClosedOrders(props: ListProps): VNode {
-  const columns = buildClosedOrderColumns(props.address);
-  return <RecordTable {...props} label="Closed orders" list="orders" status="closed" details columns={columns} />;
+  const [openedOrder, setOpenedOrder] = useState<wire.Order>();
+  const columns = buildClosedOrderColumns(setOpenedOrder);
+  return (
+    <>
+      <RecordTable {...props} label="Closed orders" list="orders" status="closed" details columns={columns} />
+      {openedOrder && (
+        <Dialog title="Closed order" onClose={() => setOpenedOrder(undefined)}>
+          <div class="form">
+            <OrderDetails order={openedOrder} />
+          </div>
+        </Dialog>
+      )}
+    </>
+  );
 }

@@ -5,7 +5,7 @@ import { CoverageNotice, QueryResult } from "../components/QueryResult";
 import { Table, type TableProps } from "../components/Table";
 import { formatInteger } from "../format";
 import { client } from "../state/node";
-import { useQuery } from "../state/query";
+import { FOREGROUND_SCHEDULE, useQuery } from "../state/query";
 import { useRetainedState } from "../state/retained";
 
 const PAGE_SIZE = 25;
@@ -37,6 +37,8 @@ export function RecordTable<List extends keyof AccountLists>({
   const query = useQuery(
     () => client.api.listAccountRecords(address, list, { status, market, role, details, cursor, limit: PAGE_SIZE }),
     [address, list, status, market, role, details, cursor],
+    // The topic of an account lacks the payouts that it receives from others.
+    { account: address, ...(role && FOREGROUND_SCHEDULE) },
   );
   // A later page that has become empty says nothing about the earlier ones.
   const isPastEnd = cursor !== undefined && query.data?.items.length === 0 && !query.data.next_cursor;

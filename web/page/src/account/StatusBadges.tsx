@@ -13,14 +13,25 @@ const REASON_LABELS: Record<string, string> = {
   self_trade: "crossed your own order",
   would_trade: "post-only would trade",
   scheduled_cancel: "dead-man switch",
+  book_full: "book was full",
   work_limit: "block was full",
   state_full: "exchange is full",
 };
 
 export function OrderStatus({ order }: { order: wire.Order }): VNode {
   return (
-    <OutcomeBadge tone={ORDER_TONES[order.status]} inclusion={order.closed ?? order.placed}>
+    <OutcomeBadge tone={ORDER_TONES[order.status]} inclusion={order.closed ?? order.last_fill ?? order.placed}>
       {capitalizeText(describeOrderStatus(order))}
+    </OutcomeBadge>
+  );
+}
+
+/** Marks the fills of an open order while a fork can still remove one. */
+export function FillFinality({ order: { closed, last_fill: lastFill } }: { order: wire.Order }): VNode | null {
+  if (closed || lastFill?.final !== false) return null;
+  return (
+    <OutcomeBadge tone="warning" inclusion={lastFill}>
+      Fill
     </OutcomeBadge>
   );
 }

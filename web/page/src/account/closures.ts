@@ -4,7 +4,7 @@ import type { wire } from "@kaldera/client";
 import { client } from "../state/node";
 import { listOrderPages } from "../state/pages";
 
-const CLOSURE_REASONS = ["evicted", "displaced", "scheduled_cancel"];
+const CLOSURE_REASONS = ["evicted", "displaced", "scheduled_cancel", "book_full"];
 const PAGE_SIZE = 200;
 const PAGE_COUNT_MAX = 10;
 const ORDER_COUNT_MAX = PAGE_SIZE * PAGE_COUNT_MAX;

@@ -1,10 +1,11 @@
 import type { wire } from "@kaldera/client";
+import type { ComponentChildren } from "preact";
 import { OutcomeBadge } from "../components/Badge";
 import type { Column } from "../components/Table";
 import { Amount, SideLabel, Timestamp } from "../components/Text";
 import { capitalizeText, formatDecimal, formatInteger } from "../format";
 import { formatLookupUrl } from "../state/route";
-import { OrderStatus } from "./StatusBadges";
+import { FillFinality, OrderStatus } from "./StatusBadges";
 
 const MARKET_COLUMNS: Column<wire.Order | wire.Fill>[] = [
   { header: "Market", isTitle: true, renderCell: (record) => record.market },
@@ -42,7 +43,10 @@ export const FILL_COLUMNS: Column<wire.Fill>[] = [
 
 export function buildOpenOrderColumns(address: string): Column<wire.Order>[] {
   return [
-    buildTimeColumn(address, "placed"),
+    {
+      header: "Placed",
+      renderCell: ({ id, placed }) => <a href={formatLookupUrl(`${address}/${id}`)}>{renderTime(placed)}</a>,
+    },
     ...buildTermColumns("remaining"),
     {
       header: "Expiry",
@@ -51,21 +55,24 @@ export function buildOpenOrderColumns(address: string): Column<wire.Order>[] {
   ];
 }
 
-export function buildClosedOrderColumns(address: string): Column<wire.Order>[] {
+/** A lookup by id would find the newest order with that id, such as a replacement, so a row opens its own record. */
+export function buildClosedOrderColumns(onOpen: (order: wire.Order) => void): Column<wire.Order>[] {
   return [
-    buildTimeColumn(address, "closed"),
+    {
+      header: "Closed",
+      renderCell: (order) => (
+        <button class="link-button" aria-haspopup="dialog" onClick={() => onOpen(order)}>
+          {renderTime(order.closed)}
+        </button>
+      ),
+    },
     ...buildTermColumns("filled"),
     { header: "Status", isPinned: true, renderCell: (order) => <OrderStatus order={order} /> },
   ];
 }
 
-function buildTimeColumn(address: string, field: "placed" | "closed"): Column<wire.Order> {
-  return {
-    header: capitalizeText(field),
-    renderCell: ({ id, [field]: inclusion }) => (
-      <a href={formatLookupUrl(`${address}/${id}`)}>{inclusion ? <Timestamp inclusion={inclusion} /> : "Details"}</a>
-    ),
-  };
+function renderTime(inclusion: wire.Inclusion | undefined): ComponentChildren {
+  return inclusion ? <Timestamp inclusion={inclusion} /> : "Details";
 }
 
 function buildTermColumns(field: "remaining" | "filled"): Column<wire.Order>[] {
@@ -77,7 +84,18 @@ function buildTermColumns(field: "remaining" | "filled"): Column<wire.Order>[] {
       renderCell: (order) => (order.type === "market" ? "Market" : formatDecimal(order.price)),
     },
     AMOUNT_COLUMN,
-    { header: capitalizeText(field), isNumeric: true, renderCell: (order) => formatDecimal(order[field]) },
+    {
+      header: capitalizeText(field),
+      isNumeric: true,
+      renderCell: (order) => (
+        <>
+          {formatDecimal(order[field])}
+          <div>
+            <FillFinality order={order} />
+          </div>
+        </>
+      ),
+    },
     { header: "Avg. price", isNumeric: true, renderCell: ({ average_price: price }) => price && formatDecimal(price) },
     FEE_COLUMN,
   ];

@@ -1,5 +1,6 @@
-import type { Operation } from "@kaldera/client";
+import { isDelegable, type Operation } from "@kaldera/client";
 import type { VNode } from "preact";
+import { isTradeOnly } from "../keys/session";
 import { isAwaitingBlock, submitActivity } from "../state/activity";
 import { isLive } from "../state/node";
 
@@ -16,7 +17,7 @@ export function OperationButton({ label, title, operation }: OperationButtonProp
     <button
       class="button small"
       aria-label={title}
-      disabled={isAwaitingBlock(title) || !isLive.value}
+      disabled={isAwaitingBlock(title) || !isLive.value || (isTradeOnly.value && !isDelegable(operation))}
       onClick={() => void submitActivity(title, (trader) => trader.submitOperations(operation))}
     >
       {label}

@@ -14,8 +14,8 @@ interface QueryResultProps<T> {
 export function QueryResult<T>({ query: { data, error }, children }: QueryResultProps<T>): VNode {
   if (data === undefined) {
     return (
-      <p class="placeholder" aria-busy={!error}>
-        {!error ? "Loading…" : isLive.value ? error : "Unavailable until the node is live."}
+      <p class="placeholder" aria-busy={!error && isLive.value}>
+        {isLive.value ? (error ?? "Loading…") : "Unavailable until the node is live."}
       </p>
     );
   }

@@ -1,19 +1,28 @@
 import type { VNode } from "preact";
-import { openKeyDialog, selectedAddress } from "../keys/session";
+import { isTradeOnly, openKeyDialog, selectedAddress } from "../keys/session";
 import { isLive } from "../state/node";
 
 interface SignButtonProps {
   label: string;
   appearance?: "primary" | "buy" | "sell";
   isEnabled: boolean;
+  /** Whether a trade-only key may send the transaction. */
+  isDelegable?: boolean;
 }
 
 /** The submit button of a form that signs a transaction. Without a key or a live node it says which is missing. */
-export function SignButton({ label, appearance = "primary", isEnabled }: SignButtonProps): VNode {
+export function SignButton({ label, appearance = "primary", isEnabled, isDelegable }: SignButtonProps): VNode {
   if (!selectedAddress.value) {
     return (
       <button type="button" class="button large primary" onClick={() => openKeyDialog("connect")}>
         Add a key to continue
+      </button>
+    );
+  }
+  if (isTradeOnly.value && !isDelegable) {
+    return (
+      <button class="button large" disabled>
+        Needs the account’s own key
       </button>
     );
   }

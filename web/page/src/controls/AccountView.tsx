@@ -1,16 +1,17 @@
 import type { VNode } from "preact";
+import { useControls } from "../account/holdings";
 import { View } from "../components/Layout";
 import { Notice } from "../components/Notice";
-import { selectedAddress } from "../keys/session";
-import { client, getNetwork } from "../state/node";
-import { useQuery } from "../state/query";
+import { accountAddress } from "../keys/session";
+import { getNetwork } from "../state/node";
+import { FOREGROUND_SCHEDULE } from "../state/query";
 import { DeadManSwitchPanel } from "./DeadManSwitchPanel";
 import { ProofPanel } from "./ProofPanel";
 import { StatementPanel } from "./StatementPanel";
 import { TradeKeysPanel } from "./TradeKeysPanel";
 
 export function AccountView(): VNode {
-  const address = selectedAddress.value;
+  const address = accountAddress.value;
   return (
     <View
       title="Account"
@@ -26,7 +27,7 @@ export function AccountView(): VNode {
 }
 
 function AccountPanels({ address }: { address: string }): VNode {
-  const controls = useQuery(() => client.api.getControls(address), [address]);
+  const controls = useControls(address, FOREGROUND_SCHEDULE);
   if (getNetwork().parameters.rules_version === "1") {
     return (
       <>

@@ -57,6 +57,7 @@ export function DeadManSwitchPanel({ query }: { query: Query<wire.Controls> }): 
         </QueryResult>
         <DurationFields label="Timeout" duration={timeout} />
         <SignButton
+          isDelegable
           label={scheduledHeight ? "Review renewal" : "Review switch"}
           isEnabled={timeout.blockCount.value !== undefined}
         />
@@ -71,7 +72,10 @@ export function DeadManSwitchPanel({ query }: { query: Query<wire.Controls> }): 
           <p>
             Your orders in every market will be cancelled at <FutureBlock height={computeHeight()} />.
           </p>
-          <p class="hint">This page does not renew the switch by itself, even while it is open.</p>
+          <p class="hint">
+            This page does not renew the switch by itself, even while it is open. The account has one switch, so this
+            replaces a timeout that a bot has set.
+          </p>
         </ConfirmDialog>
       )}
     </Panel>

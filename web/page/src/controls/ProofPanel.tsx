@@ -1,4 +1,11 @@
-import { decodeGenesis, type Genesis, type VerifiedBalances, type wire } from "@kaldera/client";
+import {
+  decodeGenesis,
+  ExchangeError,
+  type Genesis,
+  NetworkError,
+  type VerifiedBalances,
+  type wire,
+} from "@kaldera/client";
 import type { VNode } from "preact";
 import { useHoldings } from "../account/holdings";
 import { Badge } from "../components/Badge";
@@ -7,8 +14,8 @@ import { Notice } from "../components/Notice";
 import { Panel } from "../components/Panel";
 import { type Column, Table } from "../components/Table";
 import { formatDateTime, formatDecimal, formatInteger } from "../format";
-import { getTradingClient } from "../keys/session";
-import { getNetwork } from "../state/node";
+import { getTradingClient } from "../state/traders";
+import { getNetwork, NODE_URL } from "../state/node";
 import { useTask } from "./task";
 
 const GENESIS_BYTES_MAX = 256 * 2 ** 20;
@@ -20,7 +27,7 @@ interface Verification {
 }
 
 export function ProofPanel({ address }: { address: string }): VNode {
-  const [{ isRunning, result, error }, startTask] = useTask<Verification>();
+  const [{ isRunning, result, error }, startTask] = useTask<Verification | "early">();
 
   function submitForm(event: SubmitEvent): void {
     event.preventDefault();
@@ -48,8 +55,14 @@ export function ProofPanel({ address }: { address: string }): VNode {
             <strong>Not verified.</strong> {error}
           </Notice>
         )}
+        {result === "early" && (
+          <Notice tone="neutral">
+            <strong>No proof yet.</strong> The operators have not yet signed a state that holds this account. They sign
+            one about every 10 blocks while custody pays, so try again shortly after your first deposit.
+          </Notice>
+        )}
       </form>
-      {result && <VerificationResult {...result} />}
+      {result && result !== "early" && <VerificationResult {...result} />}
       <p class="panel-note">
         {location.host} serves both the proof and the code that checks it. The check exposes wrong data, but a dishonest
         node could fake it. To trust no node, run <code>kaldera balance --verify</code> on your own machine. A proof
@@ -83,13 +96,18 @@ function VerificationResult({ verified, genesis, isOwnGenesis }: Verification): 
           {formatDateTime(verified.certified_timestamp_ms)}, under {isOwnGenesis ? "your" : "this node’s"} genesis{" "}
           <code>{genesis.hash}</code>.{!isOwnGenesis && " Compare that hash with the one that the venue has published."}
         </Notice>
+        <p class="hint">A balance that has changed since that block is covered by the next proof.</p>
       </div>
       <Table label="Proved balances" columns={columns} rows={verified.balances} />
     </>
   );
 }
 
-async function verifyAccount(address: string, file: File | undefined, signal: AbortSignal): Promise<Verification> {
+async function verifyAccount(
+  address: string,
+  file: File | undefined,
+  signal: AbortSignal,
+): Promise<Verification | "early"> {
   const source = file ?? (await fetchNodeGenesis(signal));
   if (source.size > GENESIS_BYTES_MAX) {
     throw new Error(`the genesis has ${source.size} bytes, but the page reads at most ${GENESIS_BYTES_MAX}`);
@@ -98,12 +116,18 @@ async function verifyAccount(address: string, file: File | undefined, signal: Ab
   if (genesis.hash !== getNetwork().genesis_hash) {
     throw new Error(`the genesis has hash ${genesis.hash}, but this node follows ${getNetwork().genesis_hash}`);
   }
-  const { info } = await getTradingClient(address).fetchVerifiedBalance(genesis);
-  return { verified: info, genesis, isOwnGenesis: file !== undefined };
+  try {
+    const { info } = await getTradingClient(address).fetchVerifiedBalance(genesis);
+    return { verified: info, genesis, isOwnGenesis: file !== undefined };
+  } catch (error) {
+    const refusal = error instanceof NetworkError ? error.cause : error;
+    if (refusal instanceof ExchangeError && ["not_found", "behind"].includes(refusal.code)) return "early";
+    throw error;
+  }
 }
 
 async function fetchNodeGenesis(signal: AbortSignal): Promise<Blob> {
-  const response = await fetch("/v1/genesis", { signal });
+  const response = await fetch(`${NODE_URL}v1/genesis`, { signal });
   if (!response.ok) throw new Error(`the node refused its genesis with HTTP status ${response.status}; try again`);
   return response.blob();
 }

@@ -6,7 +6,7 @@ import { Notice } from "../components/Notice";
 import { Panel } from "../components/Panel";
 import { downloadFile } from "../download";
 import { formatDate, UNIT_DURATIONS_MS } from "../format";
-import { getTradingClient } from "../keys/session";
+import { getTradingClient } from "../state/traders";
 import { useRetainedFields } from "../state/retained";
 import { useTask } from "./task";
 

@@ -22,11 +22,17 @@ import { DurationFields, useDuration } from "./DurationFields";
 
 const COLUMNS: Column<wire.TradeKey>[] = [
   { header: "Key", renderCell: ({ key }) => <LookupLink id={key} /> },
-  { header: "Expires after", renderCell: (grant) => <FutureBlock height={grant.expiry_height} /> },
+  {
+    header: "Expires after",
+    renderCell: (grant) => (
+      <span class="wrapping">
+        <FutureBlock height={grant.expiry_height} />
+      </span>
+    ),
+  },
   {
     header: "Action",
     isNumeric: true,
-    isPinned: true,
     renderCell: ({ key }) => (
       <OperationButton
         label="Revoke"
@@ -72,7 +78,7 @@ function GrantForm({ address }: { address: string }): VNode {
 
   function createKey(): void {
     const created = generateKey();
-    downloadKeyFile(created);
+    downloadKeyFile(created, address);
     setKeyText(created.address);
   }
 
@@ -127,7 +133,7 @@ function GrantForm({ address }: { address: string }): VNode {
           </Notice>
           <p class="hint">
             A new key receives the smallest unit of a coin from your ledger wallet, which lets it send. If that wallet
-            is empty, the minimum withdrawal comes first.
+            is empty, the key receives the minimum withdrawal from your exchange balance instead.
           </p>
         </ConfirmDialog>
       )}

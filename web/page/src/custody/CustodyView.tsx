@@ -7,7 +7,7 @@ import { type Column, Table } from "../components/Table";
 import { Amount } from "../components/Text";
 import { computePercentage, decodeUnits, formatDecimal } from "../format";
 import { client } from "../state/node";
-import { useQuery } from "../state/query";
+import { FOREGROUND_SCHEDULE, useQuery } from "../state/query";
 import { LimitChart } from "./LimitChart";
 import { QueuePanel } from "./QueuePanel";
 import { ReservesPanel } from "./ReservesPanel";
@@ -33,7 +33,7 @@ const EXPOSURE_COLUMNS: Column<wire.AssetExposure>[] = [
 ];
 
 export function CustodyView(): VNode {
-  const query = useQuery(() => client.api.getLimit(), []);
+  const query = useQuery(() => client.api.getLimit(), [], FOREGROUND_SCHEDULE);
   return (
     <View
       title="Custody"
@@ -72,6 +72,11 @@ function LimitMetrics({ limit }: { limit: wire.Limit }): VNode {
       <Metric label="Limit per account" value={<Amount value={limit.account_limit} asset={limit.bond_asset} />}>
         The cap on one account’s bids
       </Metric>
+      {limit.custody_cap && (
+        <Metric label="Custody cap" value={<Amount value={limit.custody_cap} asset={limit.bond_asset} />}>
+          Custody holds {formatDecimal(limit.custody_value)}. A deposit above the cap is refunded
+        </Metric>
+      )}
     </dl>
   );
 }

@@ -7,7 +7,7 @@ import { Panel } from "../components/Panel";
 import { CoverageNotice, QueryResult } from "../components/QueryResult";
 import { RadioGroup } from "../components/RadioGroup";
 import { client, getCatalog } from "../state/node";
-import { useQuery } from "../state/query";
+import { FOREGROUND_SCHEDULE, useQuery } from "../state/query";
 
 const PRICE_PANE_INDEX = 1;
 const SAMPLE_COUNT = 300;
@@ -16,7 +16,11 @@ const RANGE_LABELS = { "1": "300 blocks", "10": "3,000", "100": "30,000" };
 
 export function LimitChart(): VNode {
   const [step, setStep] = useState<keyof typeof RANGE_LABELS>("1");
-  const query = useQuery(() => client.api.listLimitSamples({ step: Number(step), limit: SAMPLE_COUNT }), [step]);
+  const query = useQuery(
+    () => client.api.listLimitSamples({ step: Number(step), limit: SAMPLE_COUNT }),
+    [step],
+    FOREGROUND_SCHEDULE,
+  );
   const { containerRef, series } = useChart(addSeries);
 
   useEffect(() => {

@@ -6,13 +6,13 @@ import { QueryResult } from "../components/QueryResult";
 import { Table } from "../components/Table";
 import { formatCount, formatInteger, MISSING_VALUE } from "../format";
 import { client, isCurrent, isLedgerIdle } from "../state/node";
-import { useQuery } from "../state/query";
+import { FOREGROUND_SCHEDULE, useQuery } from "../state/query";
 import { stallReason } from "../state/settlement";
 
 const PAYOUTS_SHOWN_MAX = 10;
 
 export function QueuePanel(): VNode {
-  const query = useQuery(() => client.api.getQueue(PAYOUTS_SHOWN_MAX), []);
+  const query = useQuery(() => client.api.getQueue(PAYOUTS_SHOWN_MAX), [], FOREGROUND_SCHEDULE);
   return (
     <Panel title="Refund and withdrawal queue" aside={<span class="hint">Limit refunds are paid first</span>}>
       <QueryResult query={query}>

@@ -8,7 +8,7 @@ import { type Column, Table } from "../components/Table";
 import { Amount } from "../components/Text";
 import { decodeUnits, formatBasisPoints, formatDecimal, formatInteger } from "../format";
 import { client } from "../state/node";
-import { useQuery } from "../state/query";
+import { FOREGROUND_SCHEDULE, useQuery } from "../state/query";
 
 const COLUMNS: Column<wire.CoinReserve>[] = [
   { header: "Coin", renderCell: (coin) => <strong>{coin.asset}</strong> },
@@ -24,7 +24,7 @@ const COLUMNS: Column<wire.CoinReserve>[] = [
 ];
 
 export function ReservesPanel(): VNode {
-  const query = useQuery(() => client.api.getReserves(), []);
+  const query = useQuery(() => client.api.getReserves(), [], FOREGROUND_SCHEDULE);
   return (
     <Panel
       title="Reserves"

@@ -2,7 +2,7 @@ import { type AssetRules, BadRequest, type Decimal, parsePaymentAmount } from "@
 import type { VNode } from "preact";
 import { Field, SelectField } from "../components/Field";
 import { decodeUnits, formatDecimal } from "../format";
-import { type Parsed, parseDecimalField } from "../validation";
+import { formatDecimalField, type Parsed, parseDecimalField } from "../validation";
 
 /** The contents of an asset selector and its amount field. */
 export interface AmountInput {
@@ -13,12 +13,12 @@ export interface AmountInput {
 interface AmountFieldsProps {
   assets: AssetRules[];
   input: AmountInput;
-  available: Decimal | undefined;
+  amountMax: Decimal | undefined;
   error: string | undefined;
   onChange: (input: AmountInput) => void;
 }
 
-export function AmountFields({ assets, input, available, error, onChange }: AmountFieldsProps): VNode {
+export function AmountFields({ assets, input, amountMax, error, onChange }: AmountFieldsProps): VNode {
   const selectAsset = (symbol: string): void =>
     onChange({ asset: assets.find((asset) => asset.symbol === symbol) ?? input.asset, text: "" });
   return (
@@ -37,9 +37,13 @@ export function AmountFields({ assets, input, available, error, onChange }: Amou
         error={error}
         onChange={(text) => onChange({ ...input, text })}
         action={
-          available && (
-            <button type="button" class="link-button" onClick={() => onChange({ ...input, text: available })}>
-              Max {formatDecimal(available)}
+          amountMax && (
+            <button
+              type="button"
+              class="link-button"
+              onClick={() => onChange({ ...input, text: formatDecimalField(amountMax) })}
+            >
+              Max {formatDecimal(amountMax)}
             </button>
           )
         }

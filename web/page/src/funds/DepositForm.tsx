@@ -1,19 +1,18 @@
-import { formatAmount, TransactionFailed } from "@kaldera/client";
+import { computeScale, formatAmount, type wire } from "@kaldera/client";
 import type { VNode } from "preact";
 import { useState } from "preact/hooks";
-import type { Holdings } from "../account/holdings";
 import { CopyField } from "../components/CopyField";
 import { Checkbox } from "../components/Field";
 import { Notice } from "../components/Notice";
 import { SignButton } from "../components/SignButton";
-import { formatUnits } from "../format";
+import { decodeUnits, formatUnits } from "../format";
 import { useActivitySubmitter } from "../state/submitter";
 import { getCatalog, getNetwork, isCurrent } from "../state/node";
 import { useRetainedFields } from "../state/retained";
 import { isPriceStale, stallReason } from "../state/settlement";
 import { AmountFields, createEmptyInput, parseAmountInput } from "./AmountFields";
 
-export function DepositForm({ address, holdings }: { address?: string; holdings?: Holdings }): VNode {
+export function DepositForm({ address, wallet }: { address?: string; wallet?: wire.LedgerAccount }): VNode {
   const coins = getCatalog().assets.filter((asset) => asset.isCoin);
   const [input, setInput] = useRetainedFields(`deposit form ${address}`, createEmptyInput(coins));
   // An override holds for one deposit, and only for the risk that was shown.
@@ -24,7 +23,11 @@ export function DepositForm({ address, holdings }: { address?: string; holdings?
   });
   const risk = describeRisk();
   const isAllowed = risk === undefined || risk === acceptedRisk;
-  const available = holdings?.wallet && (holdings.wallet.balances[input.asset.symbol] ?? "0");
+  const available = wallet && (wallet.balances[input.asset.symbol] ?? "0");
+  // The ledger shares scarce block space by wallet balance, so an empty wallet's cancel could wait behind a flood.
+  const reserve = computeScale(input.asset.decimals);
+  const spendable = available === undefined ? 0n : decodeUnits(available) - reserve;
+  const amountMax = spendable > 0n ? formatAmount(spendable, input.asset.decimals) : undefined;
   const amount = parseAmountInput(input, available);
 
   function submitForm(event: SubmitEvent): void {
@@ -32,15 +35,13 @@ export function DepositForm({ address, holdings }: { address?: string; holdings?
     if (!amount.value || !isAllowed) return;
     const amountText = formatAmount(amount.value, input.asset.decimals);
     submitTransaction(`Deposit ${formatUnits(amount.value, input.asset)}`, (trader) =>
-      trader
-        .submitDeposit(input.asset.symbol, amountText, null, { allowStalled: risk !== undefined })
-        .catch(rewordStallError),
+      trader.submitDeposit(input.asset.symbol, amountText, null, { allowStalled: risk !== undefined }),
     );
   }
 
   return (
     <form class="form" onSubmit={submitForm}>
-      <AmountFields assets={coins} input={input} available={available} error={amount.error} onChange={setInput} />
+      <AmountFields assets={coins} input={input} amountMax={amountMax} error={amount.error} onChange={setInput} />
       {risk && (
         <>
           <Notice tone="negative">{risk}</Notice>
@@ -57,7 +58,8 @@ export function DepositForm({ address, holdings }: { address?: string; holdings?
       />
       <p class="hint">
         The coins move from your ledger wallet to the operators’ custody account and are credited in the same block.
-        There is no fee.
+        There is no fee. Max leaves 1 {input.asset.symbol} in the wallet, which gives your cancels and withdrawals
+        priority when blocks are full.
       </p>
       {address && isCurrent.value && isAllowed && (
         <details open>
@@ -78,10 +80,4 @@ function describeRisk(): string | undefined {
     return "Custody is not paying. You cannot withdraw a deposit until it does, which may be never.";
   }
   return isPriceStale.value ? "With a stale price, the operators’ bonds may not cover the open bids." : undefined;
-}
-
-/** The client checks settlement again when it signs, and its message is for programmers. */
-function rewordStallError(error: unknown): never {
-  const isStall = error instanceof TransactionFailed && error.code === "settlement_stalled";
-  throw isStall ? new Error("payouts have just stalled or the price is stale, so the deposit was not sent") : error;
 }

@@ -1,11 +1,12 @@
 import type { VNode } from "preact";
+import { useEffect, useState } from "preact/hooks";
 import { BalancesPanel } from "../account/BalancesPanel";
-import { useHoldings } from "../account/holdings";
+import { useHoldings, useWallet } from "../account/holdings";
 import { TransfersPanel } from "../account/TransfersPanel";
 import { View } from "../components/Layout";
 import { Panel } from "../components/Panel";
 import { RadioGroup } from "../components/RadioGroup";
-import { selectedAddress } from "../keys/session";
+import { accountAddress } from "../keys/session";
 import { useRetainedState } from "../state/retained";
 import { DepositForm } from "./DepositForm";
 import { PaymentForm } from "./PaymentForm";
@@ -14,8 +15,12 @@ import { WalletPanel } from "./WalletPanel";
 const ACTION_LABELS = { deposit: "Deposit", withdraw: "Withdraw", transfer: "Send tokens" };
 
 export function FundsView(): VNode {
-  const address = selectedAddress.value;
+  const address = accountAddress.value;
   const holdings = useHoldings(address);
+  const [awaitsTransfer, setAwaitsTransfer] = useState(false);
+  const wallet = useWallet(address, awaitsTransfer);
+  const walletBalances = wallet.data?.exists ? JSON.stringify(wallet.data.balances) : wallet.data && "none";
+  useEffect(() => setAwaitsTransfer(walletBalances === "none"), [walletBalances]);
   const [action, setAction] = useRetainedState<keyof typeof ACTION_LABELS>("funds tab", "deposit");
   return (
     <View
@@ -25,7 +30,7 @@ export function FundsView(): VNode {
       <div class="funds-layout">
         <div class="stack">
           <BalancesPanel query={holdings} />
-          {address && <WalletPanel key={address} query={holdings} />}
+          {address && <WalletPanel key={address} query={wallet} onFundsRequested={() => setAwaitsTransfer(true)} />}
         </div>
         <Panel
           title="Move funds"
@@ -34,7 +39,7 @@ export function FundsView(): VNode {
           }
         >
           {action === "deposit" ? (
-            <DepositForm key={address} address={address} holdings={holdings.data} />
+            <DepositForm key={address} address={address} wallet={wallet.data} />
           ) : (
             <PaymentForm
               key={`${address}/${action}`}

@@ -3,6 +3,7 @@ import {
   buildWithdrawal,
   formatAmount,
   validateRecipient,
+  validateTokenRecipient,
   validateWithdrawalMemo,
 } from "@kaldera/client";
 import type { VNode } from "preact";
@@ -15,9 +16,8 @@ import { Notice } from "../components/Notice";
 import { SignButton } from "../components/SignButton";
 import { UntrustedText } from "../components/Text";
 import { formatUnits } from "../format";
-import { activities } from "../state/activity";
+import { isInProgress } from "../state/activity";
 import { getCatalog, getNetwork } from "../state/node";
-import { isFinished } from "../state/progress";
 import { useRetainedFields } from "../state/retained";
 import { stallReason } from "../state/settlement";
 import { useActivitySubmitter } from "../state/submitter";
@@ -48,11 +48,14 @@ export function PaymentForm({ isWithdrawal, address = "", holdings }: PaymentFor
   const memo = memoText.trim();
   const available = findAvailable(holdings, input.asset.symbol);
   const amount = parseAmountInput(input, available, isWithdrawal ? input.asset.withdrawalMin : undefined);
-  const recipientError = parseField(to, (text) => validateRecipient(custodyAddress, text)).error;
+  const recipientError = parseField(to, (text) => {
+    validateRecipient(custodyAddress, text);
+    if (!isWithdrawal) validateTokenRecipient(address, text);
+  }).error;
   const memoError = parseField(memo, validateWithdrawalMemo).error;
   const isValid = amount.value !== undefined && to !== "" && !recipientError && !memoError;
   const title = `${isWithdrawal ? "Withdraw" : "Send"} ${formatUnits(amount.value ?? 0n, input.asset)}`;
-  const isRepeated = activities.value.some((activity) => activity.title === title && !isFinished(activity));
+  const isRepeated = isReviewing && isInProgress(title);
   const reviewLabel = isWithdrawal ? "Review withdrawal" : "Review transfer";
 
   function openReview(event: SubmitEvent): void {
@@ -71,7 +74,7 @@ export function PaymentForm({ isWithdrawal, address = "", holdings }: PaymentFor
   return (
     <>
       <form class="form" onSubmit={openReview}>
-        <AmountFields assets={assets} input={input} available={available} error={amount.error} onChange={setInput} />
+        <AmountFields assets={assets} input={input} amountMax={available} error={amount.error} onChange={setInput} />
         <Field
           label="Recipient"
           placeholder="kal1…"

@@ -1,6 +1,6 @@
+import type { wire } from "@kaldera/client";
 import type { VNode } from "preact";
 import { useState } from "preact/hooks";
-import type { Holdings } from "../account/holdings";
 import { CopyField } from "../components/CopyField";
 import { Panel } from "../components/Panel";
 import { QueryResult } from "../components/QueryResult";
@@ -14,13 +14,21 @@ const COLUMNS: Column<[coin: string, amount: string]>[] = [
   { header: "Balance", isNumeric: true, renderCell: ([, amount]) => formatDecimal(amount) },
 ];
 
-export function WalletPanel({ query }: { query: Query<Holdings> }): VNode {
-  const address = query.data?.wallet?.address;
+interface WalletPanelProps {
+  query: Query<wire.LedgerAccount | undefined>;
+  onFundsRequested: () => void;
+}
+
+export function WalletPanel({ query, onFundsRequested }: WalletPanelProps): VNode {
+  const address = query.data?.address;
   return (
-    <Panel title="Ledger wallet" aside={address && getNetwork().has_faucet && <FaucetButton address={address} />}>
+    <Panel
+      title="Ledger wallet"
+      aside={address && getNetwork().has_faucet && <FaucetButton address={address} onClick={onFundsRequested} />}
+    >
       <QueryResult query={query}>
-        {({ wallet }) =>
-          wallet ? (
+        {(wallet) =>
+          wallet && (
             <>
               <Table
                 label="Ledger wallet"
@@ -32,8 +40,6 @@ export function WalletPanel({ query }: { query: Query<Holdings> }): VNode {
                 <CopyField label="Your address" value={wallet.address} />
               </div>
             </>
-          ) : (
-            <p class="placeholder">The node cannot reach the base ledger.</p>
           )
         }
       </QueryResult>
@@ -41,13 +47,15 @@ export function WalletPanel({ query }: { query: Query<Holdings> }): VNode {
   );
 }
 
-function FaucetButton({ address }: { address: string }): VNode {
+function FaucetButton({ address, onClick }: { address: string; onClick: () => void }): VNode {
   const [message, setMessage] = useState<string>();
-  const requestFunds = (): void =>
+  const requestFunds = (): void => {
+    onClick();
     void client.api.requestFunds(address).then(
       (result) => setMessage(result.code === "accepted" ? "Requested." : formatError(result.message ?? result.code)),
       (error: unknown) => setMessage(formatError(error)),
     );
+  };
   return (
     <div class="inline">
       <span class="hint" role="status">

@@ -1,8 +1,9 @@
-import { generateKey } from "@kaldera/client";
+import { generateKey, parseAddress } from "@kaldera/client";
 import type { VNode } from "preact";
 import { useState } from "preact/hooks";
 import { Field } from "../components/Field";
 import { Notice } from "../components/Notice";
+import { client } from "../state/node";
 import { downloadKeyFile, readKeyFile } from "./key-file";
 import { KeyForm } from "./KeyForm";
 import { addAccount, openKeyDialog } from "./session";
@@ -67,7 +68,9 @@ export function ImportKeyForm({ expectedAddress }: { expectedAddress?: string })
       throw new Error("this file holds a different key; select the file that you just downloaded");
     }
     if (fields.get("passphrase") !== fields.get("confirmation")) throw new Error("the two passphrases differ");
-    await addAccount(key, fields.get("passphrase") as string);
+    const account = ((fields.get("account") ?? "") as string).trim().toLowerCase();
+    if (account) await requireGrant(account, key.address);
+    await addAccount(key, fields.get("passphrase") as string, account);
   }
 
   return (
@@ -81,6 +84,14 @@ export function ImportKeyForm({ expectedAddress }: { expectedAddress?: string })
         autofocus
         hint={expectedAddress ? "Select the file that you just saved." : "From this page, or from “kaldera key new”."}
       />
+      {!expectedAddress && (
+        <Field
+          label="Trade for account"
+          name="account"
+          placeholder="Optional"
+          hint="For a trade-only key, the address of the account that granted it."
+        />
+      )}
       <Field
         label="Passphrase"
         name="passphrase"
@@ -92,4 +103,12 @@ export function ImportKeyForm({ expectedAddress }: { expectedAddress?: string })
       <Field label="Repeat passphrase" name="confirmation" type="password" autocomplete="new-password" required />
     </KeyForm>
   );
+}
+
+async function requireGrant(account: string, keyAddress: string): Promise<void> {
+  parseAddress(account);
+  const { trade_keys: grants } = await client.api.getControls(account);
+  if (!grants.some(({ key }) => key === keyAddress)) {
+    throw new Error("that account has not granted this key, or the grant has ended");
+  }
 }

@@ -6,6 +6,8 @@ import { abbreviateId } from "../format";
 import { downloadKeyFile } from "./key-file";
 import { KeyForm } from "./KeyForm";
 import {
+  getTradedAccount,
+  isTradeOnly,
   IDLE_LOCK_MINUTES,
   isUnlocked,
   lockKeyInAllTabs,
@@ -28,7 +30,8 @@ export function AccountMenu({ address }: AccountProps): VNode {
       {storedAddresses.value.length > 1 && (
         <SelectField label="Selected account" options={accountLabels} value={address} onChange={selectAccount} />
       )}
-      <CopyField label="Address" value={address} />
+      <CopyField label={isTradeOnly.value ? "Trade-only key" : "Address"} value={address} />
+      {isTradeOnly.value && <CopyField label="Trades for" value={getTradedAccount(address)} />}
       <p class="muted">
         {isUnlocked.value
           ? `The key is unlocked in this tab. It locks on reload and after ${IDLE_LOCK_MINUTES} idle minutes.`
@@ -69,7 +72,10 @@ export function UnlockKeyForm({ address }: AccountProps): VNode {
 /** Exporting asks for the passphrase even while the key is unlocked. */
 export function ExportKeyForm({ address }: AccountProps): VNode {
   const exportKey = async (fields: FormData): Promise<void> =>
-    downloadKeyFile(await loadKey(localStorage, address, fields.get("passphrase") as string));
+    downloadKeyFile(
+      await loadKey(localStorage, address, fields.get("passphrase") as string),
+      getTradedAccount(address),
+    );
   return (
     <KeyForm submitLabel="Download key file" onSubmit={exportKey}>
       <Notice tone="warning">

@@ -1,8 +1,11 @@
 import { decodeKeyFile, KEY_FILE_BYTES_MAX, type PrivateKey } from "@kaldera/client";
 import { downloadFile } from "../download";
 
-export function downloadKeyFile(key: PrivateKey): void {
-  downloadFile(`kaldera-key-${key.address.slice(-6)}.json`, "application/json", key.encodeKeyFile());
+/** The name tells a trade-only key, which may be shared with a bot, from the key that controls the funds. */
+export function downloadKeyFile(key: PrivateKey, account = key.address): void {
+  const suffix = key.address.slice(-6);
+  const name = account === key.address ? `key-${suffix}` : `trade-only-key-${suffix}-for-${account.slice(-6)}`;
+  downloadFile(`kaldera-${name}.json`, "application/json", key.encodeKeyFile());
 }
 
 export async function readKeyFile(file: File): Promise<PrivateKey> {

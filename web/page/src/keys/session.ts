@@ -1,22 +1,27 @@
 // The selected account and its decrypted key, which exists only in this tab's memory.
 
-import { type PrivateKey, type Signer, TradingClient } from "@kaldera/client";
+import type { PrivateKey, Signer } from "@kaldera/client";
 import { batch, computed, signal } from "@preact/signals";
 import { deleteKey, listAddresses, loadKey, saveKey } from "./vault";
 
 export const IDLE_LOCK_MINUTES = 15;
 
 const SELECTED_ADDRESS_STORAGE_KEY = "kaldera.address";
+/** The address of a trade-only key follows. The entry holds the address of the account that granted it. */
+const TRADED_ACCOUNT_STORAGE_PREFIX = "kaldera.account.";
 
 export type KeyDialogName = "connect" | "create" | "import" | "unlock" | "account" | "export" | "remove";
 
 const unlockedKey = signal<PrivateKey>();
-const tradingClients = new Map<string, TradingClient>();
 const lockChannel = new BroadcastChannel("kaldera.lock");
 let lastInputMs = Date.now();
 
 export const storedAddresses = signal<string[]>([]);
+/** The address of the selected key. */
 export const selectedAddress = signal<string>();
+/** The account that the page shows: that of the selected key, or the one for which a trade-only key trades. */
+export const accountAddress = signal<string>();
+export const isTradeOnly = computed(() => accountAddress.value !== selectedAddress.value);
 export const isUnlocked = computed(() => unlockedKey.value !== undefined);
 export const keyDialog = signal<KeyDialogName>();
 
@@ -40,18 +45,27 @@ export function selectAccount(address: string | undefined): void {
     lockKey();
     storedAddresses.value = addresses;
     selectedAddress.value = addresses.find((stored) => stored === address) ?? addresses[0];
+    accountAddress.value = selectedAddress.value && getTradedAccount(selectedAddress.value);
   });
   if (selectedAddress.value) localStorage.setItem(SELECTED_ADDRESS_STORAGE_KEY, selectedAddress.value);
 }
 
-export async function addAccount(key: PrivateKey, passphrase: string): Promise<void> {
+export function getTradedAccount(keyAddress: string): string {
+  return localStorage.getItem(TRADED_ACCOUNT_STORAGE_PREFIX + keyAddress) ?? keyAddress;
+}
+
+/** tradedAccount is empty unless key is a trade-only key. */
+export async function addAccount(key: PrivateKey, passphrase: string, tradedAccount: string): Promise<void> {
   await saveKey(localStorage, key, passphrase);
+  if (tradedAccount) localStorage.setItem(TRADED_ACCOUNT_STORAGE_PREFIX + key.address, tradedAccount);
+  else localStorage.removeItem(TRADED_ACCOUNT_STORAGE_PREFIX + key.address);
   selectAccount(key.address);
   unlockedKey.value = key;
 }
 
 export function removeAccount(address: string): void {
   deleteKey(localStorage, address);
+  localStorage.removeItem(TRADED_ACCOUNT_STORAGE_PREFIX + address);
   selectAccount(undefined);
 }
 
@@ -89,16 +103,8 @@ export async function requestUnlock(): Promise<string | undefined> {
   return unlockedKey.value?.address === address ? address : undefined;
 }
 
-/** A client outlives the selection of its account, because it resubmits transactions until they are final. */
-export function getTradingClient(address: string): TradingClient {
-  const trader =
-    tradingClients.get(address) ?? new TradingClient({ urls: [location.origin], signer: createSigner(address) });
-  tradingClients.set(address, trader);
-  return trader;
-}
-
 /** The signer holds no reference to the key, so locking revokes it. */
-function createSigner(address: string): Signer {
+export function createSigner(address: string): Signer {
   const getKey = (): PrivateKey => {
     applyStorageChange(); // A suspended tab may have missed the event.
     if (unlockedKey.value?.address !== address) throw new Error(`the key of ${address} is locked`);
@@ -113,11 +119,12 @@ function createSigner(address: string): Signer {
   };
 }
 
-/** Drops the selected key if another tab has removed it. */
+/** Drops the selected key if another tab has removed it, and locks it if another tab has changed its account. */
 function applyStorageChange(): void {
   storedAddresses.value = listAddresses(localStorage);
-  if (selectedAddress.value && !storedAddresses.value.includes(selectedAddress.value)) {
-    selectAccount(undefined);
+  const address = selectedAddress.value;
+  if (address && (!storedAddresses.value.includes(address) || getTradedAccount(address) !== accountAddress.value)) {
+    selectAccount(address);
     closeKeyDialog();
   }
 }

@@ -4,8 +4,9 @@ import { useState } from "preact/hooks";
 import { Panel } from "../components/Panel";
 import { CoverageNotice, QueryResult } from "../components/QueryResult";
 import { formatInteger } from "../format";
+import { accountAddress } from "../keys/session";
 import { client, status } from "../state/node";
-import { useQuery } from "../state/query";
+import { FOREGROUND_SCHEDULE, useQuery } from "../state/query";
 import { formatLookupUrl } from "../state/route";
 import { OrderDetails, OutcomeDetails, PayoutDetails, TransactionDetails, WalletTransfers } from "./RecordDetails";
 
@@ -26,6 +27,7 @@ export function LookupResult({ kind, id, owner, payoutId }: LookupResultProps): 
   const query = useQuery(
     async () => ({ lookup: await findRecord({ kind, id, owner, payoutId }) }),
     [kind, id, owner, payoutId],
+    { account: owner ?? accountAddress.value, ...FOREGROUND_SCHEDULE },
   );
   return (
     <QueryResult query={query}>
@@ -34,7 +36,7 @@ export function LookupResult({ kind, id, owner, payoutId }: LookupResultProps): 
           <Panel title="Answer" aside={lookup && <span class="hint">As of block {formatInteger(lookup.height)}</span>}>
             <CoverageNotice coverage={lookup?.history ?? status.value?.history} />
             <p class="lookup-summary">
-              {lookup?.summary ?? `This node knows no ${kind} with this id. The answer is refreshed after every block.`}
+              {lookup?.summary ?? `This node knows no ${kind} with this id. The answer is refreshed as blocks arrive.`}
             </p>
             {payoutId && (
               <p class="panel-note">
@@ -72,7 +74,12 @@ function LookupDetails({ lookup }: { lookup: RecordLookup }): VNode {
           Show more of {formatInteger(operations.length)} operations
         </button>
       )}
-      {lookup.wallet_transfers && <WalletTransfers transfers={lookup.wallet_transfers} />}
+      {lookup.wallet_transfers && (
+        <WalletTransfers
+          transfers={lookup.wallet_transfers}
+          isForGrant={operations.some(({ kind }) => kind === "grant_trade_key")}
+        />
+      )}
       <TransactionDetails lookup={lookup} />
     </>
   );

@@ -6,14 +6,14 @@ import { OrdersPanel } from "../account/OrdersPanel";
 import { TransfersPanel } from "../account/TransfersPanel";
 import { Field } from "../components/Field";
 import { View } from "../components/Layout";
-import { selectedAddress } from "../keys/session";
+import { accountAddress } from "../keys/session";
 import { formatLookupUrl } from "../state/route";
 import { type Parsed, parseField } from "../validation";
 import { type LookupQuery, parseLookupQuery } from "./lookup-query";
 import { LookupResult } from "./LookupResult";
 
 export function LookupView({ argument }: { argument: string }): VNode {
-  const text = argument || (selectedAddress.value ?? "");
+  const text = argument || (accountAddress.value ?? "");
   const query = parseText(text).value;
   return (
     <View
@@ -64,5 +64,5 @@ function AccountSummary({ address }: { address: string }): VNode {
 }
 
 function parseText(text: string): Parsed<LookupQuery> {
-  return parseField(text, (trimmed) => parseLookupQuery(trimmed, selectedAddress.value));
+  return parseField(text, (trimmed) => parseLookupQuery(trimmed, accountAddress.value));
 }

@@ -1,6 +1,6 @@
 import type { wire } from "@kaldera/client";
 import type { VNode } from "preact";
-import { DepositStatus, OrderStatus, PayoutStatus } from "../account/StatusBadges";
+import { DepositStatus, FillFinality, OrderStatus, PayoutStatus } from "../account/StatusBadges";
 import { OutcomeBadge } from "../components/Badge";
 import { Detail } from "../components/Layout";
 import { Panel } from "../components/Panel";
@@ -20,11 +20,23 @@ const WALLET_TRANSFER_COLUMNS: Column<wire.WalletTransfer>[] = [
   },
 ];
 
-export function WalletTransfers({ transfers }: { transfers: wire.WalletTransfer[] }): VNode {
+export function WalletTransfers({
+  transfers,
+  isForGrant,
+}: {
+  transfers: wire.WalletTransfer[];
+  isForGrant: boolean;
+}): VNode {
+  const [title, note] = isForGrant
+    ? ["Transfers with the grant", "A new trade-only key needs one transfer, which creates its ledger account."]
+    : [
+        "Transfers that missed custody",
+        "These coins went to another wallet. The exchange can neither credit nor refund them.",
+      ];
   return (
-    <Panel title="Transfers that missed custody">
-      <Table label="Transfers that missed custody" columns={WALLET_TRANSFER_COLUMNS} rows={transfers} />
-      <p class="panel-note">These coins went to another wallet. The exchange can neither credit nor refund them.</p>
+    <Panel title={title}>
+      <Table label={title} columns={WALLET_TRANSFER_COLUMNS} rows={transfers} />
+      <p class="panel-note">{note}</p>
     </Panel>
   );
 }
@@ -89,7 +101,7 @@ export function OrderDetails({ order }: { order: wire.Order }): VNode {
         </Detail>
         <Detail label="Price">{order.type === "market" ? "Market" : formatDecimal(order.price)}</Detail>
         <Detail label="Filled">
-          {formatDecimal(order.filled)} of {formatDecimal(order.quantity)}
+          {formatDecimal(order.filled)} of {formatDecimal(order.quantity)} <FillFinality order={order} />
         </Detail>
         {order.status === "open" && <Detail label="Remaining">{formatDecimal(order.remaining)}</Detail>}
         {order.average_price && <Detail label="Average price">{formatDecimal(order.average_price)}</Detail>}
@@ -105,8 +117,14 @@ export function OrderDetails({ order }: { order: wire.Order }): VNode {
           </Detail>
         )}
         <BlockDetail label="Placed" inclusion={order.placed} />
+        <BlockDetail label="Last fill" inclusion={order.last_fill} />
         <BlockDetail label="Closed" inclusion={order.closed} />
         <ReasonDetail reason={order.reason} />
+        {order.refund_id && (
+          <Detail label="Refund">
+            <LookupLink id={order.refund_id} />
+          </Detail>
+        )}
       </dl>
     </Panel>
   );

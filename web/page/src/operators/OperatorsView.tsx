@@ -7,15 +7,26 @@ import { Panel } from "../components/Panel";
 import { QueryResult } from "../components/QueryResult";
 import { type Column, Table } from "../components/Table";
 import { Amount, FutureBlock, LookupLink, UntrustedText } from "../components/Text";
-import { computePercentage, decodeUnits, formatCode, formatCount, formatInteger, MISSING_VALUE } from "../format";
+import {
+  computePercentage,
+  decodeUnits,
+  formatCode,
+  formatCount,
+  formatInteger,
+  formatUnits,
+  MISSING_VALUE,
+} from "../format";
 import { client, getCatalog, getNetwork, status } from "../state/node";
-import { useQuery } from "../state/query";
+import { FOREGROUND_SCHEDULE, useQuery } from "../state/query";
 import { isPriceStale } from "../state/settlement";
 
 const AGREEMENT_TONES = { agrees: "positive", differs: "negative", unknown: "neutral" } as const;
 
+/** These parameters are in base units of the bond asset. The name of any other says its unit. */
+const AMOUNT_PARAMETERS = ["bond_min", "custody_cap", "weight_max"];
+
 export function OperatorsView(): VNode {
-  const query = useQuery(() => client.api.getSigners(), []);
+  const query = useQuery(() => client.api.getSigners(), [], FOREGROUND_SCHEDULE);
   return (
     <View
       title="Operators"
@@ -59,7 +70,8 @@ function SignerNotices({ signers }: { signers: wire.Signers }): VNode {
       )}
       {signers.scheduled_changes.map(({ parameter, value, activation_height: height }) => (
         <Notice key={`${parameter}/${height}`} tone="neutral">
-          A vote sets “{formatCode(parameter)}” to {value} at <FutureBlock height={height} />.
+          A vote sets “{formatCode(parameter)}” to {formatParameter(parameter, value)} at{" "}
+          <FutureBlock height={height} />.
         </Notice>
       ))}
       {signers.scheduled_market_changes.map((change) => (
@@ -212,4 +224,8 @@ function sumHealthyWeight({ operators }: wire.Signers): bigint {
 
 function formatShare(weight: bigint, set: wire.SignerSet): string {
   return `${computePercentage(weight, decodeUnits(set.total_weight)).toFixed(2)}%`;
+}
+
+function formatParameter(name: string, value: string): string {
+  return AMOUNT_PARAMETERS.includes(name) ? formatUnits(BigInt(value), getCatalog().bondAsset) : value;
 }

@@ -10,7 +10,7 @@ import { stallReason } from "../state/settlement";
 const UNKNOWN_OUTCOME = {
   tone: "warning",
   label: "Unknown",
-  text: "Outcome unknown; do not repeat it. The page keeps checking and resubmitting, and it can execute only once.",
+  text: "Outcome unknown; do not repeat it. The page keeps resubmitting, and it can execute only once.",
 } as const;
 
 export function ActivityList({ children }: { children: ComponentChildren }): VNode {
@@ -35,6 +35,7 @@ function ActivityItem(activity: Activity): VNode {
         {activity.transactionId && activity.stage !== "failed" && (
           <a href={formatLookupUrl(activity.transactionId)}>Details</a>
         )}
+        {activity.outcome?.deposit?.reason?.code === "custody_cap" && <a href="#/custody">Custody cap</a>}
         {isFinished(activity) && (
           <button class="icon-button" aria-label="Dismiss" onClick={() => dismissActivity(activity.id)}>
             ×
@@ -52,17 +53,20 @@ function describeActivity(activity: Activity): { tone: Tone; label: string; text
   if (wasRolledBack) {
     return {
       tone: "warning",
-      label: "Pending",
+      label: "Rolled back",
       text: "A fork removed it from its block. It is resubmitted and can execute only once.",
     };
   }
   switch (stage) {
     case "sending":
+    case "busy":
       return { tone: "neutral", label: "Sending" };
     case "unknown":
       return UNKNOWN_OUTCOME;
-    case "pending":
-      return { tone: "neutral", label: "Pending", text: "The ledger has it. Waiting for a block." };
+    case "queued":
+      return { tone: "neutral", label: "Queued", text: "Only this node has it so far. Waiting for the ledger." };
+    case "mempool":
+      return { tone: "neutral", label: "In the mempool", text: "The ledger has it. Waiting for a block." };
     case "unpaid":
       return {
         tone: "warning",
@@ -70,9 +74,10 @@ function describeActivity(activity: Activity): { tone: Tone; label: string; text
         text: `Waiting: ${stallReason.value ?? "it is in the payout queue"}.`,
       };
     case "included":
+    case "paid":
       return {
         tone: "warning",
-        label: `${isRejected ? "Rejected" : outcome?.payout ? "Paid" : "Included"}, not yet final`,
+        label: `${isRejected ? "Rejected" : stage === "paid" ? "Paid" : "Included"}, not yet final`,
       };
     case "final":
       if (isRejected) return { tone: "negative", label: "Rejected" };

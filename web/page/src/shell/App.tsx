@@ -7,7 +7,8 @@ import { CustodyView } from "../custody/CustodyView";
 import { abbreviateId, formatError } from "../format";
 import { FundsView } from "../funds/FundsView";
 import { KeyDialog } from "../keys/KeyDialog";
-import { isUnlocked, openKeyDialog, selectedAddress } from "../keys/session";
+import { accountAddress, isTradeOnly, isUnlocked, openKeyDialog, selectedAddress } from "../keys/session";
+import { TradeKeyNotice } from "../keys/TradeKeyNotice";
 import { LookupView } from "../lookup/LookupView";
 import { OperatorsView } from "../operators/OperatorsView";
 import { network, status } from "../state/node";
@@ -31,7 +32,7 @@ export function App(): VNode {
     <>
       <header class="app-header">
         <a class="brand" href={formatViewUrl("trade")}>
-          <img src="/favicon.svg" alt="" width={24} height={24} />
+          <img src="favicon.svg" alt="" width={24} height={24} />
           Kaldera
         </a>
         <nav aria-label="Main">
@@ -50,11 +51,14 @@ export function App(): VNode {
           <SettlementBanner />
         </div>
         <ProxyNotice />
+        {network.value && isTradeOnly.value && (
+          <TradeKeyNotice keyAddress={selectedAddress.value ?? ""} account={accountAddress.value ?? ""} />
+        )}
         <CurrentView key={route.value.view} />
       </main>
       <ActivityList>
-        {network.value && selectedAddress.value && (
-          <ClosureNotice key={selectedAddress.value} address={selectedAddress.value} />
+        {network.value && accountAddress.value && (
+          <ClosureNotice key={accountAddress.value} address={accountAddress.value} />
         )}
       </ActivityList>
       <Footer />
@@ -104,8 +108,8 @@ function Footer(): VNode {
           `Chain ${network.value.chain_id} · Genesis ${abbreviateId(network.value.genesis_hash)} · Node ${status.value?.version} · `}
         Times in UTC
       </span>
-      <a href="/openapi.json">API</a>
-      <a href="/licenses.txt">Licenses</a>
+      <a href="openapi.json">API</a>
+      <a href="licenses.txt">Licenses</a>
       <a href="https://www.tradingview.com/" rel="noreferrer">
         TradingView Lightweight Charts™ © TradingView, Inc.
       </a>

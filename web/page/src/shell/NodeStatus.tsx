@@ -2,7 +2,7 @@ import type { wire } from "@kaldera/client";
 import type { VNode } from "preact";
 import { Notice, type Tone } from "../components/Notice";
 import { formatInteger, formatSentence } from "../format";
-import { isDisconnected, isLedgerIdle, isPolling, isUnresponsive, status } from "../state/node";
+import { isDisconnected, isLedgerIdle, isPolling, isUnresponsive, proxyWarning, status } from "../state/node";
 import { isCustodyFrozen, isPriceStale, stallReason } from "../state/settlement";
 
 /** Returns the most serious condition. "Live" means that there is none. */
@@ -84,7 +84,7 @@ export function NodeBanner(): VNode | null {
 
 /** Says what the reverse proxy in front of the node lacks. The page works without either. */
 export function ProxyNotice(): VNode | null {
-  const warning = status.value?.proxy_warning;
+  const warning = proxyWarning.value;
   if (!isPolling.value && !warning) return null;
   return (
     <Notice tone="neutral">

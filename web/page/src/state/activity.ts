@@ -1,13 +1,14 @@
 // The user's transactions, from signing until they and their payouts are final.
 
-import { KalderaError, type Submission, type SubmissionRecord, type TradingClient } from "@kaldera/client";
+import { parseAddress, type Submission, type SubmissionRecord, type TradingClient, type wire } from "@kaldera/client";
 import { signal } from "@preact/signals";
-import { formatError } from "../format";
-import { getTradingClient, requestUnlock } from "../keys/session";
-import { client, getNetwork, revision } from "./node";
-import { convertLookup, isFinished, needsAttention, type Progress } from "./progress";
+import { decodeUnits, formatError } from "../format";
+import { getTradedAccount, requestUnlock } from "../keys/session";
+import { reportAccountChange } from "./account-changes";
+import { client, forkRevision, getNetwork } from "./node";
+import { convertSubmission, isFinished, needsAttention, type Progress } from "./progress";
+import { getTradingClient, submitWithKey } from "./traders";
 
-const POLL_INTERVAL_MS = 500;
 const SUCCESS_DISPLAY_MS = 4000;
 
 export interface Activity extends Progress {
@@ -35,12 +36,17 @@ export async function submitActivity(
   const address = await requestUnlock();
   if (address === undefined) return false;
   const id = addActivity(title);
+  let transactionId = "";
   try {
-    const submission = await submit(getTradingClient(address));
-    saveActivity({ title, address, record: submission.record });
-    void followSubmission(id, submission);
+    // The record is stored first, so that a tab that closes while it sends still leaves a trace.
+    const submission = await submitWithKey(address, submit, (record) => {
+      transactionId = record.id;
+      saveActivity({ title, address, record });
+    });
+    followSubmission(id, address, submission);
     return true;
   } catch (error) {
+    localStorage.removeItem(formatStorageKey(transactionId));
     updateActivity(id, { stage: "failed", summary: formatError(error) });
     return false;
   }
@@ -48,15 +54,8 @@ export async function submitActivity(
 
 /** Continues with transactions that were not final when the page was closed, which a fork may have dropped since. */
 export function resumeStoredActivities(): void {
-  for (const [storageKey, text] of Object.entries<string>(localStorage)) {
-    if (!storageKey.startsWith(formatStorageKey(""))) continue;
-    try {
-      const { title, address, record } = JSON.parse(text) as StoredActivity;
-      const submission = getTradingClient(address).resumeSubmission(record);
-      void followSubmission(addActivity(title), submission);
-    } catch (error) {
-      console.warn(`the stored transaction ${storageKey} is unreadable`, error);
-    }
+  for (const { title, address, record } of loadActivities()) {
+    followSubmission(addActivity(title), address, getTradingClient(address).resumeSubmission(record));
   }
 }
 
@@ -69,49 +68,74 @@ export function isAwaitingBlock(title: string): boolean {
   return activities.value.some((activity) => activity.title === title && !activity.outcome && !isFinished(activity));
 }
 
-async function followSubmission(id: number, submission: Submission): Promise<void> {
-  let progress: Progress = { stage: "sending" };
-  let wasIncluded = false;
-  let answeredVersion = "";
-  updateActivity(id, { transactionId: submission.id });
-  while (!isFinished(progress)) {
-    await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
-    // Once the ledger has the transaction, the answer changes only with a block.
-    const version = `${revision.value}/${submission.state.status}`;
-    if (version === answeredVersion && progress.stage !== "unknown") continue;
-    answeredVersion = version;
-    const answer = await fetchProgress(submission);
-    // A failed request does not revoke an inclusion.
-    progress = answer ?? (progress.outcome ? progress : { stage: "unknown" });
-    if (!answer) answeredVersion = "";
-    wasIncluded ||= progress.outcome !== undefined;
-    const wasRolledBack = wasIncluded && !progress.outcome && !isFinished(progress);
-    updateActivity(id, { outcome: undefined, summary: undefined, ...progress, wasRolledBack });
-  }
-  localStorage.removeItem(formatStorageKey(submission.id));
-  if (!needsAttention(progress.outcome)) setTimeout(() => dismissActivity(id), SUCCESS_DISPLAY_MS);
+/** Reports whether this tab or another has sent a transaction with this title that is not finished. */
+export function isInProgress(title: string): boolean {
+  const isShown = activities.value.some((activity) => activity.title === title && !isFinished(activity));
+  return isShown || loadActivities().some((activity) => activity.title === title);
 }
 
-/** Returns undefined if the node gives no answer. */
-async function fetchProgress({ id, state }: Submission): Promise<Progress | undefined> {
-  if (state.status === "failed") return { stage: "failed", summary: formatError(state.error) };
-  try {
-    const lookup = await client.api.findTransaction(id);
-    if (!lookup && state.status === "final") {
-      return { stage: "final", summary: `It is in block ${state.height}, but this node has deleted its outcome.` };
+function followSubmission(id: number, keyAddress: string, submission: Submission): void {
+  const account = getTradedAccount(keyAddress);
+  let wasIncluded = false;
+  /** A fork can change the price without changing the height of the inclusion. */
+  let execution: { version?: string; averagePrice?: string } = {};
+  const showProgress = (): void => {
+    const { inclusion, operations } = submission.progress.outcome ?? {};
+    const version = inclusion && [inclusion.height, operations?.[0]?.order?.filled, forkRevision.value].join();
+    if (version !== execution.version) {
+      const current: typeof execution = (execution = { version });
+      if (inclusion) reportAccountChange(account, inclusion.height);
+      void fetchAveragePrice(account, operations?.[0]?.order).then((averagePrice) => {
+        current.averagePrice = averagePrice;
+        if (averagePrice) showProgress();
+      });
     }
-    return convertLookup(lookup);
-  } catch (error) {
-    if (error instanceof KalderaError) return undefined;
-    throw error;
-  }
+    const progress = convertSubmission(submission, execution.averagePrice);
+    wasIncluded ||= inclusion !== undefined;
+    const wasRolledBack = wasIncluded && !inclusion && !isFinished(progress);
+    updateActivity(id, {
+      transactionId: submission.id,
+      outcome: undefined,
+      summary: undefined,
+      ...progress,
+      wasRolledBack,
+    });
+    if (!isFinished(progress)) return;
+    localStorage.removeItem(formatStorageKey(submission.id));
+    if (!needsAttention(progress.outcome)) setTimeout(() => dismissActivity(id), SUCCESS_DISPLAY_MS);
+  };
+  submission.subscribe(showProgress);
+  // A signal calls a new subscriber at once.
+  const unsubscribe = forkRevision.subscribe(showProgress);
+  submission.waitUntilFinal().then(() => setTimeout(unsubscribe, SUCCESS_DISPLAY_MS), unsubscribe);
+}
+
+/** Returns undefined if the order has no fill, if it has changed since, or if the node gives no answer. */
+async function fetchAveragePrice(account: string, order: wire.Order | undefined): Promise<string | undefined> {
+  if (!order || decodeUnits(order.filled) === 0n) return undefined;
+  const current = (await client.api.findOrder(account, order.id, { details: true }).catch(() => undefined))?.order;
+  return current?.filled === order.filled && current.price === order.price ? current.average_price : undefined;
+}
+
+function loadActivities(): StoredActivity[] {
+  return Object.entries<string>(localStorage).flatMap(([storageKey, text]) => {
+    if (!storageKey.startsWith(formatStorageKey(""))) return [];
+    try {
+      const activity = JSON.parse(text) as StoredActivity;
+      parseAddress(activity.address);
+      return storageKey === formatStorageKey(activity.record.id) && activity.record.encoded ? [activity] : [];
+    } catch (error) {
+      console.warn(`the stored transaction ${storageKey} is unreadable`, error);
+      return [];
+    }
+  });
 }
 
 function saveActivity(activity: StoredActivity): void {
   try {
     localStorage.setItem(formatStorageKey(activity.record.id), JSON.stringify(activity));
   } catch (error) {
-    // The transaction is submitted, so a full storage must not be reported as its failure.
+    // A full storage must not prevent a cancel or a withdrawal.
     console.warn("the transaction is tracked only until the page is closed", error);
   }
 }

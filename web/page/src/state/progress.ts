@@ -1,27 +1,50 @@
-// Converts the node's answer about a transaction to what the page may claim about it.
+// Converts the node's statements about a transaction to what the page may claim about it.
 
-import type { wire } from "@kaldera/client";
+import type { Submission, SubmissionProgress, wire } from "@kaldera/client";
+import { decodeUnits, formatDecimal, formatError, formatInteger } from "../format";
 
 export interface Progress {
-  /**
-   * Unknown: no answer shows that the ledger has the transaction. Pending: it waits for a block.
-   * Unpaid: it has executed, and custody owes its payout.
-   */
-  stage: "sending" | "unknown" | "pending" | "unpaid" | "included" | "final" | "failed";
+  /** The client's stages. Unpaid: the transaction has executed, and custody owes its payout. */
+  stage: SubmissionProgress["stage"] | "unpaid" | "failed";
   /** Set while a block includes the transaction. */
   outcome?: wire.OperationOutcome;
   /** The outcome or the error, as a sentence. */
   summary?: string;
 }
 
-/** A transaction with a payout is final only once the payment is. */
-export function convertLookup(lookup: wire.TransactionLookup | undefined): Progress {
-  if (!lookup) return { stage: "unknown" };
-  if (!lookup.inclusion) return { stage: "pending" };
-  const [outcome] = lookup.operations;
-  const lastInclusion = outcome?.payout ? outcome.payout.payment : lookup.inclusion;
-  const stage = !lastInclusion ? "unpaid" : lastInclusion.final ? "final" : "included";
+/** averagePrice is that of the order that the transaction placed, if it is known. */
+export function convertSubmission(
+  { state, progress }: Pick<Submission, "state" | "progress">,
+  averagePrice?: string,
+): Progress {
+  if (state.status === "failed") return { stage: "failed", summary: formatError(state.error) };
+  const lookup = progress.outcome;
+  if (!lookup?.inclusion) return { stage: progress.stage };
+  const outcome = lookup.operations.find(({ status }) => status === "rejected") ?? lookup.operations[0];
+  const isUnpaid = lookup.operations.some(({ payout }) => payout && payout.status !== "paid");
+  const stage = progress.stage === "included" && isUnpaid ? "unpaid" : progress.stage;
+  if (outcome?.order && outcome.status === "applied") {
+    return { stage, outcome, summary: summarizeOrder(outcome.order, lookup.inclusion.height, averagePrice) };
+  }
   return { stage, outcome, summary: (outcome ?? lookup).summary };
+}
+
+/**
+ * The stage is that of the block at height, so the summary omits what a later block did unless that is final too.
+ * It never names the limit, which for a market order is not the price paid.
+ */
+function summarizeOrder(order: wire.Order, height: number, averagePrice: string | undefined): string {
+  const lastChange = order.closed ?? order.last_fill;
+  if (lastChange && lastChange.height > height && !lastChange.final) {
+    return `The order was placed in block ${formatInteger(height)}. What has happened to it since is not yet final.`;
+  }
+  const state = order.closed
+    ? `was ${order.status} in block ${formatInteger(order.closed.height)}`
+    : `was placed in block ${formatInteger(height)}`;
+  const price = averagePrice ? ` at an average price of ${formatDecimal(averagePrice)}` : "";
+  const fills =
+    order.closed || decodeUnits(order.filled) > 0n ? `, with ${formatDecimal(order.filled)} filled${price}` : "";
+  return `The order ${state}${fills}. ${order.reason?.explanation ?? ""}`.trim();
 }
 
 export function isFinished({ stage }: Progress): boolean {

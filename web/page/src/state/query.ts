@@ -1,9 +1,19 @@
 import { useCallback, useEffect, useState } from "preact/hooks";
 import { formatError } from "../format";
+import { subscribeToAccount } from "./account-changes";
 import { createCoalescedTask } from "./coalesce";
-import { isLive, revision } from "./node";
+import { blockRevision, getBlockIntervalMs, isLive, isPolling, isVisible, reloadRevision, status } from "./node";
+import { findProvisionalParts } from "./provisional";
 
-const RETRY_DELAY_MS = 2000;
+const RETRY_DELAY_MS_MIN = 2000;
+const RETRY_DELAY_MS_MAX = 30_000;
+/** A devnet may produce blocks much faster than anyone can read them. */
+const RELOAD_GAP_MS = 200;
+
+/** For data that no stream topic covers, in a view that the user has opened to watch it. */
+export const FOREGROUND_SCHEDULE = { intervalBlocks: 3 };
+/** For data that can change without a message of the account's topic, but rarely does. */
+export const BACKGROUND_SCHEDULE = { intervalBlocks: 20 };
 
 /** After a failed refresh both fields are set: data is then the last successful result. */
 export interface Query<T> {
@@ -11,35 +21,112 @@ export interface Query<T> {
   error?: string;
 }
 
+/** When data is read again, apart from after a gap in the stream, and once a record in it has become final. */
+export interface Schedule {
+  /** After each block or fork that changes this account. */
+  account?: string;
+  /** After a block, but no sooner than the time of this many blocks after the last read. */
+  intervalBlocks?: number;
+  /** Whenever this number changes. */
+  revision?: number;
+}
+
 /**
- * Loads data now and after every block. Views never patch what they hold, so a fork or a missed
+ * Loads data now, and again by schedule. Views never patch what they hold, so a fork or a missed
  * message needs no special case. A result for earlier dependencies is never returned.
  */
-export function useQuery<T>(loadData: () => Promise<T>, dependencies: unknown[]): Query<T> {
+export function useQuery<T>(loadData: () => Promise<T>, dependencies: unknown[], schedule: Schedule): Query<T> {
   // eslint-disable-next-line react-hooks/exhaustive-deps -- The rule checks the callers of useQuery instead.
   const loader = useCallback(loadData, dependencies);
   const [state, setState] = useState<Query<T> & { loader?: unknown }>({});
-  useEffect(() => {
-    let isCurrent = true;
-    let retryTimer: number | undefined;
-    const reloadData = async (): Promise<void> => {
-      clearTimeout(retryTimer);
-      const result = await loader().then(
-        (data) => ({ data, error: undefined }),
-        (error: unknown) => ({ error: formatError(error) }),
-      );
-      if (!isCurrent) return;
-      // A node that becomes live again raises the revision.
-      if (result.error && isLive.value) retryTimer = window.setTimeout(requestReload, RETRY_DELAY_MS);
-      setState((previous) => ({ ...(previous.loader === loader && previous), ...result, loader }));
-    };
-    const requestReload = createCoalescedTask(reloadData);
-    const unsubscribe = revision.subscribe(requestReload);
-    return () => {
-      isCurrent = false;
-      clearTimeout(retryTimer);
-      unsubscribe();
-    };
-  }, [loader]);
+  const { account, intervalBlocks, revision } = schedule;
+  useEffect(
+    () =>
+      startQuery(loader, { account, intervalBlocks }, (result) =>
+        setState((previous) => ({ ...(previous.loader === loader && previous), ...result, loader })),
+      ),
+    [loader, account, intervalBlocks, revision],
+  );
   return state.loader === loader ? state : {};
+}
+
+/** The two ways to get the data that a stream topic covers. */
+export interface TopicSource<T> {
+  watchValues: (signal: AbortSignal) => AsyncIterable<T>;
+  /** Used while no WebSocket works. */
+  loadValue: () => Promise<T>;
+}
+
+/** Returns the newest value of a topic. source must keep its identity while it means the same topic. */
+export function useTopic<T>(source: TopicSource<T>): Query<T> {
+  const [state, setState] = useState<{ data?: T; source?: unknown }>({});
+  const [needsPolling, isShown] = [isPolling.value, isVisible.value];
+  const polled = useQuery(async () => (needsPolling ? source.loadValue() : undefined), [source, needsPolling], {});
+  useEffect(() => {
+    if (!isShown || needsPolling) return;
+    const controller = new AbortController();
+    void (async () => {
+      for await (const data of source.watchValues(controller.signal)) setState({ data, source });
+    })();
+    return () => {
+      controller.abort();
+      setState({});
+    };
+  }, [source, isShown, needsPolling]);
+  if (needsPolling) return { data: polled.data, error: polled.error };
+  return state.source === source ? state : {};
+}
+
+/** Returns the function that stops the query. */
+function startQuery<T>(
+  loadData: () => Promise<T>,
+  schedule: Schedule,
+  onResult: (result: Query<T>) => void,
+): () => void {
+  let [isStopped, isDeferred, failureCount, loadTimeMs] = [false, false, 0, Infinity];
+  let provisional = findProvisionalParts(undefined);
+  let reloadTimer: number | undefined;
+  const reloadData = async (): Promise<void> => {
+    isDeferred = !isVisible.peek();
+    if (isDeferred || isStopped) return;
+    clearTimeout(reloadTimer);
+    loadTimeMs = Date.now();
+    const result: Query<T> = await loadData().then(
+      (data) => ({ data, error: undefined }),
+      (error: unknown) => ({ error: formatError(error) }),
+    );
+    if (isStopped) return;
+    provisional = findProvisionalParts(result.data);
+    failureCount = result.error ? failureCount + 1 : 0;
+    // A node that becomes live again raises reloadRevision.
+    if (result.error && isLive.value) reloadTimer = window.setTimeout(requestReload, computeRetryDelayMs(failureCount));
+    onResult(result);
+    if (hasNewFinalRecord()) requestReload();
+  };
+  const requestReload = createCoalescedTask(reloadData, RELOAD_GAP_MS);
+  const hasNewFinalRecord = (): boolean => provisional.heightMin <= (status.peek()?.final_height ?? 0);
+  const handleBlock = (): void => {
+    const { intervalBlocks = provisional.hasQueuePosition ? BACKGROUND_SCHEDULE.intervalBlocks : undefined } = schedule;
+    if (hasNewFinalRecord()) requestReload();
+    if (intervalBlocks === undefined || failureCount > 0 || loadTimeMs === Infinity) return;
+    clearTimeout(reloadTimer);
+    reloadTimer = window.setTimeout(requestReload, loadTimeMs + intervalBlocks * getBlockIntervalMs() - Date.now());
+  };
+  // A signal calls a new subscriber at once, so the last subscription makes the first read.
+  const subscriptions = [
+    schedule.account ? subscribeToAccount(schedule.account, requestReload) : undefined,
+    blockRevision.subscribe(handleBlock),
+    isVisible.subscribe(() => isDeferred && requestReload()),
+    reloadRevision.subscribe(requestReload),
+  ];
+  return () => {
+    isStopped = true;
+    clearTimeout(reloadTimer);
+    for (const unsubscribe of subscriptions) unsubscribe?.();
+  };
+}
+
+/** The jitter spreads the pages of an overloaded node. */
+function computeRetryDelayMs(failureCount: number): number {
+  return (Math.min(RETRY_DELAY_MS_MAX, RETRY_DELAY_MS_MIN * 2 ** (failureCount - 1)) * (1 + Math.random())) / 2;
 }

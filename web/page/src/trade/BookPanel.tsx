@@ -1,37 +1,52 @@
 import { formatAmount, type MarketRules, type Side, type wire } from "@kaldera/client";
 import type { VNode } from "preact";
-import { useState } from "preact/hooks";
 import { CompactSelect } from "../components/Field";
 import { Panel } from "../components/Panel";
 import { QueryResult } from "../components/QueryResult";
 import { computePercentage, decodeUnits, formatDecimal, formatInteger, formatUnits } from "../format";
-import { useRetainedState } from "../state/retained";
 import { type BookRow, groupLevels } from "./book-levels";
-import { BOOK_DEPTH, type MarketData } from "./market-data";
+import type { MarketData } from "./market-data";
 
 const ROW_COUNT_STEP = 40;
 const TICKS_PER_GROUP = [1n, 10n, 100n, 1000n];
 
+interface BookView {
+  tickCount: string;
+  rowCountMax: number;
+}
+
+export const DEFAULT_BOOK_VIEW: BookView = { tickCount: "1", rowCountMax: ROW_COUNT_STEP };
+
+export function showsDistantLevels({ tickCount, rowCountMax }: BookView): boolean {
+  return tickCount !== DEFAULT_BOOK_VIEW.tickCount || rowCountMax > DEFAULT_BOOK_VIEW.rowCountMax;
+}
+
 interface BookPanelProps {
+  view: BookView;
+  updateView: (changes: Partial<BookView>) => void;
   data: MarketData;
   onSelectPrice: (price: string) => void;
 }
 
-export function BookPanel({ data: { market, book, ownOrders }, onSelectPrice }: BookPanelProps): VNode {
-  const [tickCount, setTickCount] = useRetainedState<string>(`book grouping ${market.symbol}`, "1");
-  const [rowCountMax, setRowCountMax] = useState(ROW_COUNT_STEP);
+export function BookPanel({
+  data: { market, book, ownOrders },
+  view,
+  updateView,
+  onSelectPrice,
+}: BookPanelProps): VNode {
+  const { tickCount, rowCountMax } = view;
   const stepLabels = Object.fromEntries(
     TICKS_PER_GROUP.map((count) => [String(count), formatAmount(count * market.tickSize, market.coin.decimals)]),
   );
   const buildSide = (side: Side, levels: wire.Level[] = []): Pick<BookSideProps, "side" | "rows" | "footer"> => {
     const rows = groupLevels(levels, side, BigInt(tickCount) * market.tickSize, ownOrders.data?.items ?? []);
     const showMoreButton = (
-      <button class="link-button" onClick={() => setRowCountMax(rowCountMax + ROW_COUNT_STEP)}>
+      <button class="link-button" onClick={() => updateView({ rowCountMax: rowCountMax + ROW_COUNT_STEP })}>
         Show more
       </button>
     );
     const truncationNote =
-      levels.length === BOOK_DEPTH && `Only the best ${formatInteger(BOOK_DEPTH)} prices are counted`;
+      levels.length === book.data?.depthMax && `Only the best ${formatInteger(levels.length)} prices are counted`;
     return {
       side,
       rows: rows.slice(0, rowCountMax),
@@ -47,7 +62,14 @@ export function BookPanel({ data: { market, book, ownOrders }, onSelectPrice }: 
     <Panel
       title="Order book"
       class="book-panel dense"
-      aside={<CompactSelect label="Price grouping" options={stepLabels} value={tickCount} onChange={setTickCount} />}
+      aside={
+        <CompactSelect
+          label="Price grouping"
+          options={stepLabels}
+          value={tickCount}
+          onChange={(count) => updateView({ ...DEFAULT_BOOK_VIEW, tickCount: count })}
+        />
+      }
     >
       <QueryResult query={book}>
         {(levels) => (

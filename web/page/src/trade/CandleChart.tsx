@@ -9,10 +9,9 @@ import { Panel } from "../components/Panel";
 import { QueryResult } from "../components/QueryResult";
 import { RadioGroup } from "../components/RadioGroup";
 import { capitalizeText, formatDecimal } from "../format";
-import { client } from "../state/node";
-import { useQuery } from "../state/query";
+import { useCandles } from "./candles";
+import type { Overview } from "./market-data";
 
-const CANDLE_COUNT = 200;
 const INTERVAL_LABELS = { "1m": "1m", "5m": "5m", "15m": "15m", "1h": "1h", "4h": "4h", "1d": "1D" };
 
 /** The selection outlives a change of market. */
@@ -23,9 +22,15 @@ interface CandleSeries {
   volumes: ISeriesApi<"Histogram">;
 }
 
-export function CandleChart({ market: { symbol, coin } }: { market: MarketRules }): VNode {
+export function CandleChart({
+  market: { symbol, coin },
+  overview,
+}: {
+  market: MarketRules;
+  overview?: Overview;
+}): VNode {
   const interval = selectedInterval.value;
-  const query = useQuery(() => client.api.listCandles(symbol, { interval, limit: CANDLE_COUNT }), [symbol, interval]);
+  const query = useCandles(symbol, interval, overview);
   const [hoveredTime, setHoveredTime] = useState<Time>();
   const setUpChart = useCallback(
     (chart: IChartApi) => {

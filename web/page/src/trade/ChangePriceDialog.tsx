@@ -1,6 +1,7 @@
-import { type OrderFields, parsePrice, type wire } from "@kaldera/client";
+import { BadRequest, computeScale, divideCeil, type OrderFields, parsePrice, type wire } from "@kaldera/client";
 import type { VNode } from "preact";
 import { useState } from "preact/hooks";
+import { findAvailable, useHoldings } from "../account/holdings";
 import { ConfirmDialog } from "../components/ConfirmDialog";
 import { Checkbox, Field } from "../components/Field";
 import { Detail } from "../components/Layout";
@@ -9,8 +10,8 @@ import { SideLabel } from "../components/Text";
 import { decodeUnits, formatUnits } from "../format";
 import { submitActivity } from "../state/activity";
 import { getCatalog } from "../state/node";
-import { parseDecimalField } from "../validation";
-import { buildPreviewContext, useMarketData } from "./market-data";
+import { formatDecimalField, parseDecimalField } from "../validation";
+import { buildPreviewContext, useMarketData, useOverview } from "./market-data";
 import { previewOrder } from "./order-preview";
 import { listRisks } from "./order-risks";
 
@@ -25,16 +26,27 @@ interface ChangePriceDialogProps {
 
 export function ChangePriceDialog({ address, order, onClose }: ChangePriceDialogProps): VNode {
   const market = getCatalog().getMarket(order.market);
-  const context = buildPreviewContext(useMarketData(market, address));
-  const [priceText, setPriceText] = useState(order.price);
+  const data = useMarketData(market, address, useOverview(market.symbol), decodeUnits(order.remaining));
+  const context = buildPreviewContext(data, findAvailable(useHoldings(address).data, market.coin.symbol));
+  const [priceText, setPriceText] = useState(formatDecimalField(order.price));
   const [acceptedPrice, setAcceptedPrice] = useState<bigint>();
   const oldPrice = decodeUnits(order.price);
-  const { value: price = oldPrice, error } = parseDecimalField(priceText, (text) => parsePrice(market, text));
   const current = context.ownOrders.find(({ id, side }) => id === order.id && side === order.side);
   const refusal = market.isHalted
     ? "This market is halted"
     : context.isComplete && !current && "This order is no longer open";
   const quantity = decodeUnits((current ?? order).remaining);
+  const { value: price = oldPrice, error } = parseDecimalField(priceText, (text) => {
+    const newPrice = parsePrice(market, text);
+    // The replacement can also spend what the old bid holds.
+    const computeHold = (bidPrice: bigint): bigint =>
+      divideCeil(bidPrice * quantity, computeScale(market.token.decimals));
+    const increase = order.side === "buy" ? computeHold(newPrice) - computeHold(oldPrice) : 0n;
+    if (increase > (context.available ?? increase)) {
+      throw new BadRequest(`this price needs another ${formatUnits(increase, market.coin)}, more than is available`);
+    }
+    return newPrice;
+  });
   const terms = { side: order.side, type: order.type, timeInForce: order.time_in_force, price, quantity };
   const preview = price === oldPrice ? undefined : previewOrder(terms, context);
   const risks = preview ? listRisks(terms, preview, context) : [];

@@ -14,6 +14,7 @@ import { formatBasisPoints, formatUnits } from "../format";
 import { getNetwork } from "../state/node";
 import { isCustodyFrozen } from "../state/settlement";
 import { useActivitySubmitter } from "../state/submitter";
+import { formatDecimalField } from "../validation";
 import { buildPreviewContext, type MarketData } from "./market-data";
 import { type OrderInput, type ParsedOrder, parseOrderInput, TIME_IN_FORCE_LABELS } from "./order-input";
 import { canRest, computeQuantityMax, type PreviewContext } from "./order-preview";
@@ -44,7 +45,8 @@ interface SectionProps {
 export function OrderForm({ data, holdings, input, updateInput }: OrderFormProps): VNode {
   const { market } = data;
   const [reviewedDraft, setReviewedDraft] = useState<OrderDraft>();
-  const selectType = (type: OrderType): void => updateInput({ type, timeInForce: type === "market" ? "IOC" : "GTC" });
+  const selectType = (type: OrderType): void =>
+    updateInput({ type, timeInForce: input.otherTimeInForce, otherTimeInForce: input.timeInForce });
   const { isSubmitting, submitTransaction } = useActivitySubmitter("order", () => updateInput({ amountText: "" }));
   const context = buildPreviewContext(
     data,
@@ -91,6 +93,7 @@ export function OrderForm({ data, holdings, input, updateInput }: OrderFormProps
         <SignButton
           label={refusal ?? `${SIDE_LABELS[input.side]} ${market.token.symbol}`}
           appearance={input.side}
+          isDelegable
           isEnabled={parsed.isValid && !refusal && !isSubmitting}
         />
         <WarningList warnings={[...parsed.risks, parsed.preview?.warning]} />
@@ -182,7 +185,7 @@ function BalanceShortcuts({ input, parsed, context, updateInput }: SectionProps)
   if (!available || price === undefined) return null;
   const selectPercentage = (percentage: bigint): void => {
     const quantity = computeQuantityMax({ ...input, price }, (available * percentage) / 100n, context);
-    updateInput({ amountText: formatAmount(quantity, market.token.decimals) });
+    updateInput({ amountText: formatDecimalField(formatAmount(quantity, market.token.decimals)) });
   };
   return (
     <div class="inline" role="group" aria-label="Share of the available balance">

@@ -4,9 +4,9 @@ import { Panel } from "../components/Panel";
 import { QueryResult } from "../components/QueryResult";
 import { type Column, Table } from "../components/Table";
 import { formatDateTime, formatDecimal, formatRecentTime } from "../format";
-import type { MarketData } from "./market-data";
+import { getBlockTimeMs, type MarketData } from "./market-data";
 
-export function TradesPanel({ data: { market, trades: query } }: { data: MarketData }): VNode {
+export function TradesPanel({ data: { market, overview: query } }: { data: MarketData }): VNode {
   const { coin, token } = market;
   const columns: Column<wire.Trade>[] = [
     {
@@ -23,7 +23,7 @@ export function TradesPanel({ data: { market, trades: query } }: { data: MarketD
       isNumeric: true,
       renderCell: (trade) => (
         <span class={trade.final ? "muted" : "muted not-final"} title={formatDateTime(trade.timestamp_ms)}>
-          {formatRecentTime(trade.timestamp_ms, query.data?.nowMs ?? 0)}
+          {formatRecentTime(trade.timestamp_ms, getBlockTimeMs(query.data))}
         </span>
       ),
     },
@@ -32,10 +32,10 @@ export function TradesPanel({ data: { market, trades: query } }: { data: MarketD
     <Panel
       title="Recent trades"
       class="trades-panel dense"
-      aside={query.data?.items[0]?.final === false && <span class="hint not-final">Not yet final</span>}
+      aside={query.data?.trades[0]?.final === false && <span class="hint not-final">Not yet final</span>}
     >
       <QueryResult query={query}>
-        {({ items }) => <Table label="Recent trades" columns={columns} rows={items} emptyText="No trades yet." />}
+        {({ trades }) => <Table label="Recent trades" columns={columns} rows={trades} emptyText="No trades yet." />}
       </QueryResult>
     </Panel>
   );

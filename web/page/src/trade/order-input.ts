@@ -25,6 +25,8 @@ export interface OrderInput {
   side: Side;
   type: OrderType;
   timeInForce: TimeInForce;
+  /** The selection of the other order type, which returns with that type. */
+  otherTimeInForce: TimeInForce;
   priceText: string;
   amountText: string;
   lifetimeText: string;
@@ -44,6 +46,7 @@ export const EMPTY_ORDER_INPUT: OrderInput = {
   side: "buy",
   type: "limit",
   timeInForce: "GTC",
+  otherTimeInForce: "IOC",
   priceText: "",
   amountText: "",
   lifetimeText: "",
@@ -59,7 +62,7 @@ export function parseOrderInput(input: OrderInput, context: PreviewContext): Par
     const units = parseQuantity(market, text);
     if (price.value === undefined) return units;
     preview = previewOrder({ ...input, price: price.value, quantity: units }, context);
-    if (input.type === "market" && preview.takerQuantity === 0n) {
+    if (input.type === "market" && preview.lastFillPrice === undefined) {
       throw new BadRequest(context.isComplete ? "the book has no order to trade against" : "the book has not loaded");
     }
     validateOrderValue(market, preview.limitPrice, units);

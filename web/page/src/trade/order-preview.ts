@@ -55,8 +55,10 @@ export function previewOrder(order: OrderTerms, context: PreviewContext): OrderP
   const { market } = context;
   const scale = computeScale(market.token.decimals);
   const price = order.type === "market" ? computeMarketOrderPrice(order, context) : order.price;
-  const taker = matchOrder({ ...order, price }, context);
-  const restingQuantity = canRest(order.timeInForce) ? order.quantity - taker.quantity : 0n;
+  const match = matchOrder({ ...order, price }, context);
+  const rejection = findRejection(order, match);
+  const taker = rejection ? { quantity: 0n, value: 0n } : match;
+  const restingQuantity = canRest(order.timeInForce) && !rejection ? order.quantity - taker.quantity : 0n;
   const maker = { quantity: restingQuantity, value: computeOrderValue(market, price, restingQuantity) };
   const [paidField, receivedField] =
     order.side === "buy" ? (["value", "quantity"] as const) : (["quantity", "value"] as const);
@@ -68,13 +70,13 @@ export function previewOrder(order: OrderTerms, context: PreviewContext): OrderP
     takerQuantity: taker.quantity,
     limitPrice: price,
     bestPrice: findBestPrice(order.side, context.book),
-    lastFillPrice: taker.lastPrice,
-    crossedOrders: order.timeInForce === "POST_ONLY" ? [] : taker.crossedOrders,
+    lastFillPrice: match.lastPrice,
+    crossedOrders: order.timeInForce === "POST_ONLY" ? [] : match.crossedOrders,
     averagePrice: taker.quantity > 0n ? (taker.value * scale + taker.quantity / 2n) / taker.quantity : undefined,
     paid: taker[paidField] + maker[paidField],
     received: taker[receivedField] + maker[receivedField] - fee,
     fee,
-    warning: findWarning(order, taker),
+    warning: rejection ?? findWarning(order, match),
   };
 }
 
@@ -155,14 +157,18 @@ function findBestPrice(side: Side, book: wire.Levels): bigint | undefined {
   return best && decodeUnits(best[0]);
 }
 
-function findWarning(order: OrderTerms, match: Match): string | undefined {
+/** Says why the exchange would reject the order, which then neither trades nor rests. */
+function findRejection(order: OrderTerms, match: Match): string | undefined {
   if (order.timeInForce === "POST_ONLY" && (match.quantity > 0n || match.crossedOrders.length > 0)) {
     return "This price crosses the book, so a post-only order would be rejected.";
   }
-  if (match.quantity === order.quantity) return undefined;
-  if (order.timeInForce === "FOK") return "The visible book cannot fill this amount, so the order may be rejected.";
-  if (order.timeInForce === "IOC") return "The visible book cannot fill this amount. The remainder would be cancelled.";
-  return undefined;
+  const isKilled = order.timeInForce === "FOK" && match.quantity < order.quantity;
+  return isKilled ? "The visible book cannot fill this amount, so the order may be rejected." : undefined;
+}
+
+function findWarning(order: OrderTerms, match: Match): string | undefined {
+  const hasRemainder = order.timeInForce === "IOC" && match.quantity < order.quantity;
+  return hasRemainder ? "The visible book cannot fill this amount. The remainder would be cancelled." : undefined;
 }
 
 function computeBandEdge(side: Side, bestPrice: bigint, context: PreviewContext): bigint {

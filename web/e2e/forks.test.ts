@@ -1,0 +1,91 @@
+import { expect, test } from "vitest";
+import { openPage, openPageWithKey } from "./browser.js";
+import { registerDevnet } from "./devnet.js";
+
+const devnet = registerDevnet();
+
+test("a fill of a final order is marked until it is final, and a drop fork removes it", async () => {
+  const key = devnet.deriveTraderKey(0);
+  const { client: taker } = await devnet.createFundedAccount();
+  const app = await openPageWithKey(`${devnet.nodeUrl}/#/trade/ORE-COIN`, key);
+  const readOrder = async (): Promise<string> => (await app.readRows("Open orders"))[0];
+  await app.selectOption("Sell");
+  await app.submitOrder("Sell ORE", { Price: "2", Amount: "5" });
+  const transactionId = await app.waitForSubmission("Sell 5.000");
+  await devnet.produceBlocks(2);
+  await devnet.submitOrder(taker, "ORE/COIN", { side: "buy", type: "limit", amount: "2", price: "2" });
+  const finalNotice = app
+    .findActivity("Sell 5.000")
+    .filter({ hasText: /^Final/ })
+    .innerText();
+  await devnet.produceBlock();
+  expect(await finalNotice).toMatch(/The order was placed in block \d+\.\n/);
+  await expect.poll(readOrder).toContain("5.000 | 3.000Fill, not yet final");
+  await app.saveScreenshot("provisional-fill");
+  await app.page.goto(`${devnet.nodeUrl}/#/lookup/${transactionId}`);
+  await app.waitForText("2.000 of 5.000 Fill, not yet final");
+  await app.waitForText(/with 2.000 filled. Its last fill is in block \d+ \(not yet final\)/);
+  await app.openView("Trade");
+  await expect.poll(() => app.readRows("Recent trades")).toHaveLength(1);
+  await app.waitForText("Close2.000");
+
+  await devnet.setHold(taker.address, true);
+  await devnet.forkChain(1);
+  await expect.poll(readOrder).toContain("5.000 | 5.000 | —");
+  await expect.poll(() => app.page.getByText("No trades yet.").count()).toBe(2);
+
+  await devnet.setHold(taker.address, false);
+  await devnet.stepUntil(async () => (await readOrder()).includes("5.000 | 3.000 | 2.000"));
+  expect(await taker.fetchMyTrades()).toMatchObject([{ amount: "2.000", final: true }]);
+});
+
+test("pages on both branches of a split call neither fill final, and then agree with the ledger", async () => {
+  const maker = devnet.createClient(devnet.deriveTraderKey(1));
+  const [{ key, client }, { client: competitor }] = [
+    await devnet.createFundedAccount(),
+    await devnet.createFundedAccount(),
+  ];
+  const app = await openPageWithKey(`${devnet.nodeUrl}/#/trade/ASH-COIN`, key);
+  const urls = devnet.manifest.nodes.map((node) => node.api_url);
+  const apps = [app];
+  for (const url of urls.slice(1)) apps.push(await openPage(`${url}/#/lookup/${key.address}`));
+  for (const viewer of apps) await viewer.selectOption("Fills");
+  const countFills = async (url: string): Promise<number> =>
+    (await (await fetch(`${url}/v1/accounts/${key.address}/fills`)).json()).items.length;
+  await app.findField("Time in force").selectOption("IOC");
+  // The branches order two takers of one ask at random, so the test repeats until they differ.
+  for (let [amount, finalCount, isReversed] = [1, 0, false]; !isReversed; amount++) {
+    const [quantity, title] = [(1 + amount / 1000).toFixed(3), `Buy ${(1 + amount / 1000).toFixed(3)} ASH`];
+    await devnet.stepUntilSettled(maker.createOrder("ASH/COIN", "limit", "sell", quantity, "1"));
+    await app.submitOrder("Buy ASH", { Price: "1", Amount: quantity });
+    await app.waitForSubmission(title);
+    await devnet.submitOrder(competitor, "ASH/COIN", { side: "buy", type: "market", amount: quantity });
+    await devnet.startSplit(2);
+    await devnet.produceBlocks(2);
+    const branchCounts = await Promise.all(urls.map(countFills));
+    for (const [index, viewer] of apps.entries()) {
+      const provisionalRows = Array(branchCounts[index] - finalCount).fill(expect.stringMatching(/not yet final$/));
+      const finalRows = Array(finalCount).fill(expect.stringMatching(/Filled$/));
+      await expect.poll(() => viewer.readRows("Fills")).toEqual([...provisionalRows, ...finalRows]);
+    }
+    const waitForNotice = (label: string, isFilled: boolean): Promise<void> => {
+      const fills = isFilled ? `${quantity} filled at an average price of 1.000` : "0.000 filled";
+      return app
+        .findActivity(title)
+        .filter({ hasText: new RegExp(`^${label}.*with ${fills}\\.`) })
+        .waitFor();
+    };
+    await waitForNotice("Included, not yet final", branchCounts[0] > finalCount);
+
+    await devnet.produceBlock();
+    const hasWon = (await client.fetchMyTrades()).length > finalCount;
+    await waitForNotice("Final", hasWon);
+    finalCount += Number(hasWon);
+    for (const viewer of apps) {
+      await expect
+        .poll(() => viewer.readRows("Fills"))
+        .toEqual(Array(finalCount).fill(expect.stringMatching(/Filled$/)));
+    }
+    isReversed = branchCounts.some((count) => count !== finalCount);
+  }
+});

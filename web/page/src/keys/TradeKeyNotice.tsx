@@ -1,0 +1,27 @@
+import type { VNode } from "preact";
+import { useControls } from "../account/holdings";
+import { Notice } from "../components/Notice";
+import { FutureBlock, LookupLink } from "../components/Text";
+import { getNetwork } from "../state/node";
+import { FOREGROUND_SCHEDULE } from "../state/query";
+
+/** Says for which account the selected trade-only key trades, and whether its grant still holds. */
+export function TradeKeyNotice({ keyAddress, account }: { keyAddress: string; account: string }): VNode | null {
+  const controls = useControls(account, FOREGROUND_SCHEDULE).data;
+  if (!controls) return null;
+  const grant = controls.trade_keys.find(({ key }) => key === keyAddress);
+  if (!grant || grant.expiry_height <= getNetwork().height) {
+    return (
+      <Notice tone="negative">
+        <strong>This key can no longer trade</strong> for <LookupLink id={account} />. Its grant has expired or was
+        revoked. The account’s open orders stay active.
+      </Notice>
+    );
+  }
+  return (
+    <Notice tone="neutral">
+      <strong>Trade-only key.</strong> It places and cancels orders for <LookupLink id={account} /> until{" "}
+      <FutureBlock height={grant.expiry_height} />.
+    </Notice>
+  );
+}
