@@ -606,6 +606,8 @@ export interface components {
       filled_value?: string;
       /** @description The id that the trader chose. */
       id: string;
+      /** @description The newest fill. An open order in the lookup of a transaction also has it. */
+      last_fill?: components["schemas"]["Inclusion"];
       market: string;
       /** @description The block that accepted or rejected the order. */
       placed?: components["schemas"]["Inclusion"];
@@ -1163,6 +1165,30 @@ export interface components {
       /** @enum {string} */
       type: "subscribed" | "unsubscribed" | "snapshot" | "update" | "rollback" | "progress" | "error";
     };
+    SubmissionRequest: {
+      transactions: string[];
+      /**
+       * @description The stage that ends the wait.
+       * @enum {string}
+       */
+      until: "queued" | "mempool" | "included" | "paid" | "final";
+    };
+    SubmissionUpdate: {
+      block_hash: string;
+      /** @description Whether the block at height is final. */
+      final: boolean;
+      /** @description No fork can change a block at or below this height. */
+      final_height: number;
+      /** @description The last block that this response reflects. */
+      height: number;
+      /** @description Another line follows within this time. Absent on the last line. */
+      next_update_ms?: number;
+      /** @description Set while custody is stalled or frozen. */
+      settlement?: components["schemas"]["Settlement"];
+      /** @description Later blocks may exist: the node lags or cannot reach the ledger. */
+      stale?: boolean;
+      transactions?: components["schemas"]["TransactionProgress"][];
+    };
     SubmitRequest: {
       transactions: string[];
     };
@@ -1356,6 +1382,8 @@ export type Snapshots = components["schemas"]["Snapshots"];
 export type StatementProgress = components["schemas"]["StatementProgress"];
 export type Status = components["schemas"]["Status"];
 export type StreamMessage = components["schemas"]["StreamMessage"];
+export type SubmissionRequest = components["schemas"]["SubmissionRequest"];
+export type SubmissionUpdate = components["schemas"]["SubmissionUpdate"];
 export type SubmitRequest = components["schemas"]["SubmitRequest"];
 export type SubmitResponse = components["schemas"]["SubmitResponse"];
 export type SubmitResult = components["schemas"]["SubmitResult"];
