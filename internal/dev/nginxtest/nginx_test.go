@@ -96,12 +96,19 @@ func startNginx(t *testing.T, network *devnettest.Network, servers string) (node
 	return urls[0], urls[1]
 }
 
+// loadGatewayServer returns the content of the http block of the gateway's nginx.conf.
+func loadGatewayServer() string {
+	_, block, _ := strings.Cut(string(require.Value(os.ReadFile("../../../deploy/nginx-gateway.conf"))), "\nhttp {")
+	return strings.TrimSuffix(block, "}\n")
+}
+
 func TestNetworkBehindNginx(t *testing.T) {
 	for _, test := range []struct {
 		name, servers string
 		hasWebSockets bool
 	}{
 		{"shipped configuration", string(require.Value(os.ReadFile("../../../deploy/nginx.conf"))), true},
+		{"gateway configuration", loadGatewayServer() + fmt.Sprintf(bareServer, 8600), true},
 		{"bare proxy_pass", fmt.Sprintf(bareServer+bareServer, 8700, 8600), false},
 	} {
 		t.Run(test.name, func(t *testing.T) {
