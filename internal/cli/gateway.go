@@ -1,8 +1,6 @@
 package cli
 
 import (
-	"net/netip"
-
 	"github.com/spf13/cobra"
 
 	"github.com/kaldera-market/kaldera/internal/node/config"
@@ -37,7 +35,8 @@ starts from another node's snapshot, which it verifies. It logs to standard erro
 	flags.StringSliceVar(&settings.Ledger.URLs, "ledger", nil, "`URL` of a ledger replica or mirror, the nearest first; repeat it")
 	flags.StringSliceVar(&settings.Snapshot.URLs, "snapshot-url", nil, "API `URL` of a node to start from, which needs no trust; repeat it")
 	flags.StringVar(&settings.API.Listen, "listen", settings.API.Listen, "`host:port` of the API, the metrics and the web page")
-	addTrustedProxyFlag(command, &settings.API.TrustedProxies)
+	flags.Func("trusted-proxy", "`CIDR` of reverse proxies whose X-Forwarded-For names the client (repeatable)",
+		newPrefixAppender(&settings.API.TrustedProxies))
 	flags.IntVar(&settings.API.RequestsPerSecondMax, "requests-per-second-max", settings.API.RequestsPerSecondMax,
 		"request rate allowed to each client address")
 	flags.IntVar(&settings.API.SubscribersMax, "subscribers-max", settings.API.SubscribersMax, "number of WebSocket connections")
@@ -48,13 +47,4 @@ starts from another node's snapshot, which it verifies. It logs to standard erro
 		cobra.CheckErr(command.MarkFlagRequired(name))
 	}
 	return command
-}
-
-func addTrustedProxyFlag(command *cobra.Command, trustedProxies *[]netip.Prefix) {
-	command.Flags().Func("trusted-proxy", "`CIDR` of mirrors or proxies whose X-Forwarded-For names the client (repeatable)",
-		func(text string) error {
-			prefix, err := netip.ParsePrefix(text)
-			*trustedProxies = append(*trustedProxies, prefix)
-			return err
-		})
 }

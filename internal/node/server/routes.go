@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -84,7 +85,8 @@ func (s *Server) serveStream(writer http.ResponseWriter, request *http.Request) 
 	defer release()
 	s.metrics.subscribers.Inc()
 	defer s.metrics.subscribers.Dec()
-	cause := s.hub.ServeConnection(writer, request, func(hasCursor bool) error {
+	ctx := context.WithValue(s.lifetime, clientContextKey{}, sender)
+	cause := s.hub.ServeConnection(ctx, writer, request, func(hasCursor bool) error {
 		if hasCursor {
 			return s.limits.chargeClient(sender, costResume)
 		}

@@ -79,6 +79,8 @@ type Options struct {
 
 	// waitTimeout bounds a request's wait for a block, a worker or the ledger.
 	waitTimeout time.Duration
+	// getInputDelay, unless nil, replaces the measurement of overload.
+	getInputDelay func() time.Duration
 }
 
 // Server serves one node's API.
@@ -135,7 +137,10 @@ func New(options Options) (*Server, error) {
 		ledgerProxy:   newLedgerProxy(options.Logger),
 	}
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
-	s.overload = newOverloadControl(s.delayProbe.GetDelay, func() bool { return !options.IsGateway && options.Backend.GetStatus().Signing })
+	if options.getInputDelay == nil {
+		options.getInputDelay = s.delayProbe.GetDelay
+	}
+	s.overload = newOverloadControl(options.getInputDelay, func() bool { return !options.IsGateway && options.Backend.GetStatus().Signing })
 	s.getStartCheckpoint = sync.OnceValues(s.computeStartCheckpoint)
 	s.books, _ = lru.New[bookKey, encodedBook](cachedBooksMax) // It fails only for a size below 1.
 	s.hub = stream.NewHub(options.Genesis, s.readDepth, func(parentHeight, lastHeight uint64, handle func(*history.Records)) {
@@ -178,7 +183,12 @@ func (s *Server) Run(ctx context.Context, listener net.Listener) error {
 		}
 	})
 	listener = &pacedListener{Listener: listener, control: s.overload}
-	return httpserve.ServeWithLimit(ctx, listener, http.HandlerFunc(s.serveRequest), s.limits.getConnectionLimit)
+	connectionsMax := httpserve.DefaultConnectionsMax
+	if s.options.IsGateway {
+		// Each trader with a stream also has a connection for requests.
+		connectionsMax += 2 * s.options.SubscribersMax
+	}
+	return httpserve.ServeWithLimit(ctx, listener, http.HandlerFunc(s.serveRequest), connectionsMax, s.limits.getConnectionLimit)
 }
 
 // PublishBlock must follow each block that the node applies, in order. It never blocks.

@@ -73,7 +73,7 @@ func TestStalledConnectionsCannotLockOutANewOne(t *testing.T) {
 		"large headers": {requestStart + strings.Repeat("a:b\n", (capacity-1)*headerBytesPerConnection/4)},
 	} {
 		server := httptest.NewUnstartedServer(http.NotFoundHandler())
-		server.Listener = budgetedListener{server.Listener, NewBudget(capacity), func(netip.Addr) int { return connectionsMax }, t.Context()}
+		server.Listener = budgetedListener{server.Listener, NewBudget(capacity), func(netip.Addr) int { return DefaultConnectionsMax }, t.Context()}
 		server.Config.ConnState = observeConnectionState
 		server.Start()
 		t.Cleanup(server.Close)

@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	connectionsMax = 16_384
+	// DefaultConnectionsMax is the number of connections that Serve holds.
+	DefaultConnectionsMax = 16_384
 	// headerBytesPerConnection counts large headers as further connections: parsed, this many bytes of
 	// short header lines take about as much memory as an idle connection.
 	headerBytesPerConnection = 1 << 10
@@ -20,10 +21,10 @@ const (
 
 // computeConnectionCapacity leaves a quarter of the process's file descriptors to its databases and its
 // other connections, so that clients cannot cut a node off from the ledger or from its peers.
-func computeConnectionCapacity() (int, error) {
+func computeConnectionCapacity(connectionsMax int) (int, error) {
 	var descriptors syscall.Rlimit
 	err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors)
-	return int(min(connectionsMax, descriptors.Cur/4*3)), err
+	return int(min(uint64(connectionsMax), descriptors.Cur/4*3)), err
 }
 
 // ConnectionLimit returns how many connections the client at address may have at once.

@@ -20,7 +20,7 @@ func TestConnectionsBeyondClientLimitAreClosed(t *testing.T) {
 	var server sync.WaitGroup
 	t.Cleanup(server.Wait)
 	server.Go(func() {
-		if err := ServeWithLimit(t.Context(), listener, http.NotFoundHandler(), func(netip.Addr) int { return 2 }); err != nil {
+		if err := ServeWithLimit(t.Context(), listener, http.NotFoundHandler(), DefaultConnectionsMax, func(netip.Addr) int { return 2 }); err != nil {
 			t.Error(err)
 		}
 	})

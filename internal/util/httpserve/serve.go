@@ -25,12 +25,12 @@ const (
 // finish, and returns nil. Request contexts end with ctx, which stops streams. A handler that streams
 // must extend its write deadline with http.ResponseController.
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
-	return ServeWithLimit(ctx, listener, handler, func(netip.Addr) int { return connectionsMax })
+	return ServeWithLimit(ctx, listener, handler, DefaultConnectionsMax, func(netip.Addr) int { return DefaultConnectionsMax })
 }
 
-// ServeWithLimit is Serve with a limit on the connections of each client.
-func ServeWithLimit(ctx context.Context, listener net.Listener, handler http.Handler, getLimit ConnectionLimit) error {
-	connectionCapacity, err := computeConnectionCapacity()
+// ServeWithLimit is Serve with limits on all connections and on those of each client.
+func ServeWithLimit(ctx context.Context, listener net.Listener, handler http.Handler, connectionsMax int, getLimit ConnectionLimit) error {
+	connectionCapacity, err := computeConnectionCapacity(connectionsMax)
 	if err != nil {
 		return fmt.Errorf("read the limit on file descriptors: %w", err)
 	}

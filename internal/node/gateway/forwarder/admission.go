@@ -3,6 +3,8 @@ package forwarder
 import (
 	"errors"
 	"time"
+
+	"github.com/kaldera-market/kaldera/ledger"
 )
 
 const (
@@ -22,7 +24,7 @@ const (
 var (
 	ErrClientShare = errors.New("the client has too many transactions that are not final")
 	ErrQueueDelay  = errors.New("transactions arrive faster than the ledger admits them")
-	ErrLaneOverdue = errors.New("two blocks have omitted an earlier transaction of the lane")
+	ErrLaneOverdue = errors.New("an earlier transaction of the lane waits for block space or for a missing sequence number")
 )
 
 // checkCapacity returns an error unless the pool has room for the transactions that a request adds.
@@ -40,7 +42,7 @@ func (p *pool) checkCapacity(clientKey string, added []*Transaction, isUrgent bo
 	// The delay does not grow while the ledger is silent, so an election is a wait and not an overload.
 	delay := p.queue.getDelay(p.lastAnswerTime)
 	// Only the first is checked, because a request may start with the transaction that unblocks its lane.
-	overdueSequence, isOverdue := p.overdueSequences[added[0].getLaneKey()]
+	head := p.laneHeads[added[0].getLaneKey()]
 	switch {
 	case heldBytes+addedBytes > (memoryBytesMax-p.memoryBytes)/shareDivisor:
 		return ErrClientShare
@@ -50,11 +52,18 @@ func (p *pool) checkCapacity(clientKey string, added []*Transaction, isUrgent bo
 		return nil
 	case delay >= queueDelayMax:
 		return ErrQueueDelay
-	case isOverdue && added[0].getSlot().sequence > overdueSequence:
+	case head != nil && head.isOverdue() && added[0].getSlot().sequence > head.getSlot().sequence:
 		return ErrLaneOverdue
 	default:
 		return nil
 	}
+}
+
+// isOverdue reports whether the ledger has no room for e, or keeps omitting it although it has not lost it.
+// A transfer may rightly wait long for the transfer cap.
+func (e *entry) isOverdue() bool {
+	isOmitted := e.Result.Code == ledger.SubmitAlreadyPending && e.waitedBlocks > omissionBlocks
+	return e.isUnresolved() && (isOmitted || isTransient(e.Result.Code)) && e.Signed.Transaction.CountTransfers() == 0
 }
 
 func (p *pool) isUrgentQueueDelayed() bool {

@@ -55,10 +55,10 @@ type pool struct {
 	refusals [2]map[ledger.Hash]State
 	// admittedSlots counts the held entries that have wasAdmitted set.
 	admittedSlots map[slot]int
-	// overdueSequences holds the lowest sequence number of each lane that blocks have omitted for lack of space.
-	overdueSequences map[laneKey]uint64
-	memoryBytes      int
-	clientBytes      map[string]int
+	// laneHeads holds the first entry of each lane that the last block omitted, or the mempool has refused since.
+	laneHeads   map[laneKey]*entry
+	memoryBytes int
+	clientBytes map[string]int
 
 	queue queue
 	// unconfirmed holds the entries whose sequence number is consumed, perhaps by themselves.
@@ -77,7 +77,7 @@ func newPool(findHeight func(ledger.Hash) uint64, handleChange func(ledger.Hash)
 		findHeight: findHeight, handleChange: handleChange,
 		entries: make(map[ledger.Hash]*entry), entriesByID: make(map[ledger.Hash]*entry),
 		refusals:      [2]map[ledger.Hash]State{{}, {}},
-		admittedSlots: make(map[slot]int), overdueSequences: make(map[laneKey]uint64), clientBytes: make(map[string]int),
+		admittedSlots: make(map[slot]int), laneHeads: make(map[laneKey]*entry), clientBytes: make(map[string]int),
 		queue: queue{lanes: make(map[laneKey]*lane)},
 	}
 }

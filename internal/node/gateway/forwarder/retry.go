@@ -81,6 +81,7 @@ func (p *pool) recordRefusal(refused *entry, result ledger.SubmitResult) {
 	}
 	if isRetried {
 		refused.retryWaitedBlocks = 0
+		p.noteLaneHead(refused)
 		p.setState(refused, State{Stage: api.StageQueued, Result: result})
 		return
 	}
@@ -126,7 +127,7 @@ func (p *pool) handleBlock(height uint64, now time.Time) {
 	isFork := height <= p.headHeight
 	p.headHeight = height
 	p.refusals = [2]map[ledger.Hash]State{{}, p.refusals[0]}
-	clear(p.overdueSequences)
+	clear(p.laneHeads)
 	for _, held := range p.entries {
 		isReplaced := held.IncludedHeight == height || (isFork && held.IncludedHeight > height)
 		if held.Stage == api.StageIncluded && !isReplaced {
@@ -157,11 +158,13 @@ func (p *pool) recordOmission(omitted *entry, now time.Time) {
 	if omitted.waitedBlocks >= omitted.retryWaitedBlocks {
 		p.queueEntry(omitted, now)
 	}
-	if omitted.waitedBlocks >= omissionBlocks && omitted.Signed.Transaction.CountTransfers() == 0 {
-		key, sequence := omitted.getLaneKey(), omitted.getSlot().sequence
-		if lowest, found := p.overdueSequences[key]; !found || sequence < lowest {
-			p.overdueSequences[key] = sequence
-		}
+	p.noteLaneHead(omitted)
+}
+
+func (p *pool) noteLaneHead(delayed *entry) {
+	key := delayed.getLaneKey()
+	if head := p.laneHeads[key]; head == nil || delayed.getSlot().sequence < head.getSlot().sequence {
+		p.laneHeads[key] = delayed
 	}
 }
 

@@ -52,9 +52,10 @@ func newSubscriber(disconnect context.CancelCauseFunc, writeMessages func([][]by
 // RequestLimiter is called for each message from the client, and returns an error to refuse it.
 type RequestLimiter func(hasCursor bool) error
 
-// ServeConnection upgrades request to a WebSocket, serves it, and returns why it ended.
+// ServeConnection upgrades request to a WebSocket, serves it until ctx ends at the latest, and returns why it ended.
+// ctx must not be that of request, which the WebSocket library forbids after the upgrade.
 func (h *Hub) ServeConnection(
-	writer http.ResponseWriter, request *http.Request, allowRequest RequestLimiter, watchTransaction TransactionWatcher,
+	ctx context.Context, writer http.ResponseWriter, request *http.Request, allowRequest RequestLimiter, watchTransaction TransactionWatcher,
 ) error {
 	socket := new(corkedConnection)
 	connection, err := websocket.Accept(corkingHijacker{writer, socket}, request, &websocket.AcceptOptions{
@@ -68,7 +69,7 @@ func (h *Hub) ServeConnection(
 	defer connection.CloseNow()
 	connection.SetReadLimit(requestBytesMax)
 	// Ending ctx ends Read, which closes the connection and so ends a blocked write.
-	ctx, disconnect := context.WithCancelCause(request.Context())
+	ctx, disconnect := context.WithCancelCause(ctx)
 	s := newSubscriber(disconnect, func(messages [][]byte) error { return writeFrames(connection, socket, messages) })
 	s.watchTransaction = watchTransaction
 	defer h.removeSubscriber(s)

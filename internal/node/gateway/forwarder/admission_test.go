@@ -1,0 +1,90 @@
+package forwarder
+
+import (
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+// newFiller returns operations of about sizeBytes.
+func newFiller(sizeBytes int) []ledger.Operation {
+	return slices.Repeat([]ledger.Operation{{Data: make([]byte, ledger.DataBytesMax)}}, sizeBytes/ledger.DataBytesMax)
+}
+
+func TestSlowLedgerRefusesOrdersAndSendsCancelsFirst(t *testing.T) {
+	const fillerCount = 40
+	runWithFixture(t, fillerCount+2, func(f *fixture) {
+		for keyIndex := range fillerCount {
+			f.submitOne(f.signOperations(keyIndex, 0, newFiller(batchBytesMax)))
+		}
+		predecessor, bystander := f.submitOne(f.signOperations(fillerCount, 0, order)), f.submitOne(f.signOperations(fillerCount+1, 0, order))
+		time.Sleep(fairShareDelay + roundTrip)
+		require.Value(f.submitRequest("heavy", f.signOperations(0, 1, newFiller(batchBytesMax)), f.signOperations(0, 2, newFiller(batchBytesMax)),
+			f.signOperations(0, 3, newFiller(batchBytesMax))))
+		f.expectRefusal(ErrQueueDelay, "heavy", f.signOperations(0, 4, order))
+		f.expectRefusal(nil, "light", f.signOperations(1, 1, order))
+
+		time.Sleep(queueDelayMax - fairShareDelay)
+		f.expectRefusal(ErrQueueDelay, "light", f.signOperations(1, 2, order))
+		f.expectRefusal(nil, "light", f.signOperations(1, 1, order))
+		urgent := f.submitOne(f.signOperations(fillerCount, 1, cancel))
+		time.Sleep(2 * roundTrip)
+		f.expectStage(api.StageMempool, predecessor, urgent)
+		f.expectStage(api.StageQueued, bystander)
+
+		time.Sleep(blockInterval)
+		f.expectStage(api.StageMempool, bystander)
+		f.expectRefusal(nil, "light", f.signOperations(1, 2, order))
+	})
+}
+
+func TestElectionIsNoOverload(t *testing.T) {
+	const accountCount = 100
+	runWithFixture(t, accountCount, func(f *fixture) {
+		f.useLedger(func() { f.extraDelay = blockInterval })
+		for keyIndex := range accountCount {
+			f.expectRefusal(nil, strconv.Itoa(keyIndex), f.signOperations(keyIndex, 0, order))
+			time.Sleep(2 * batchInterval)
+			if keyIndex == accountCount/2 {
+				require.Equal(f.t, true, f.GetStats().LedgerSilence > 2*queueDelayMax)
+				f.useLedger(func() { f.extraDelay = 0 })
+			}
+		}
+		require.Equal(f.t, true, f.GetStats().LedgerSilence <= roundTrip)
+	})
+}
+
+func TestOneClientCannotFillThePool(t *testing.T) {
+	runWithFixture(t, 2, func(f *fixture) {
+		f.setFault(losesRequests)
+		filler := slices.Repeat([]ledger.Operation{{}}, ledger.OperationsMax)
+		var err error
+		for sequence := uint64(0); err == nil; sequence++ {
+			_, err = f.submitRequest("filler", f.signOperations(0, sequence, filler))
+		}
+		require.ErrorContains(f.t, err, ErrClientShare.Error())
+		require.Equal(f.t, true, f.GetStats().MemoryBytes <= memoryBytesMax/deferrableShareDivisor)
+		f.expectRefusal(nil, "other", f.signOperations(1, 0, filler))
+		f.expectRefusal(nil, "filler", f.signOperations(1, 1, cancel))
+	})
+}
+
+func TestOverdueLaneTakesOnlyCancelsAndItsMissingPredecessor(t *testing.T) {
+	runWithFixture(t, 2, func(f *fixture) {
+		f.submitOne(f.signOperations(0, 1, order))
+		f.produceBlocks(omissionBlocks)
+		f.expectRefusal(nil, "", f.signOperations(0, 2, order))
+		f.produceBlocks(1)
+		f.expectRefusal(ErrLaneOverdue, "", f.signOperations(0, 3, order))
+		f.expectRefusal(nil, "", f.signOperations(1, 0, order))
+		f.expectRefusal(nil, "", f.signOperations(0, 3, cancel))
+		f.expectRefusal(nil, "", f.signOperations(0, 0, order))
+		f.produceBlocks(1)
+		f.expectRefusal(nil, "", f.signOperations(0, 4, order))
+	})
+}

@@ -1,0 +1,195 @@
+package forwarder
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/ledgersim"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+const (
+	roundTrip     = 220 * time.Millisecond
+	blockInterval = 3 * time.Second
+)
+
+var (
+	order  = protocol.WrapOperations(protocol.PlaceOrder{ID: 1, Price: 1, Quantity: 1})
+	cancel = protocol.WrapOperations(protocol.CancelOrder{ID: 1})
+)
+
+// linkFault is what happens to a batch.
+type linkFault int
+
+const (
+	noFault linkFault = iota
+	losesRequests
+	losesResponses
+	// losesMempool accepts every transaction and forgets it, like a leader that is about to fail.
+	losesMempool
+)
+
+// fixture is a Forwarder and a distant ledger, on the simulated clock of a synctest bubble.
+type fixture struct {
+	*Forwarder
+	t    *testing.T
+	keys []*ledger.PrivateKey
+
+	ledgerMutex sync.Mutex
+	ledger      *ledgersim.Ledger
+	random      *rand.Rand
+	fault       linkFault
+	extraDelay  time.Duration
+	// arrivals holds the transactions in the order in which they reached the ledger, in batchCount calls.
+	arrivals   []*ledger.SignedTransaction
+	batchCount int
+	// heights is the node's index of its recent blocks.
+	heights map[ledger.Hash]uint64
+}
+
+func runWithFixture(t *testing.T, accountCount int, run func(*fixture)) {
+	genesis, keys := ledgertest.NewGenesis(accountCount + 1)
+	synctest.Test(t, func(t *testing.T) {
+		f := &fixture{t: t, keys: keys[1:], random: rand.New(rand.NewPCG(1, 0)), heights: map[ledger.Hash]uint64{}}
+		f.ledger = require.Value(ledgersim.New(genesis, ledgertest.NewProducerKey(), ledgersim.Options{}))
+		f.Forwarder = New(Options{
+			ChainID: ledgertest.ChainID, Ledger: f, FindHeight: f.findHeight, HandleChange: func(ledger.Hash) {},
+			Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+		})
+		go f.Run(t.Context())
+		run(f)
+	})
+}
+
+func (f *fixture) useLedger(use func()) {
+	f.ledgerMutex.Lock()
+	defer f.ledgerMutex.Unlock()
+	use()
+}
+
+func (f *fixture) setFault(fault linkFault) { f.useLedger(func() { f.fault = fault }) }
+
+func (f *fixture) findHeight(id ledger.Hash) (height uint64) {
+	f.useLedger(func() { height = f.heights[id] })
+	return height
+}
+
+// SubmitTransactions spends a random part of the round trip on the way there, so concurrent batches overtake each other.
+func (f *fixture) SubmitTransactions(ctx context.Context, transactions ...*ledger.SignedTransaction) (results []ledger.SubmitResult, err error) {
+	var requestDelay, extraDelay time.Duration
+	f.useLedger(func() { requestDelay, extraDelay = time.Duration(f.random.Int64N(int64(roundTrip))), f.extraDelay })
+	wait.Sleep(ctx, requestDelay)
+	f.useLedger(func() {
+		f.arrivals, f.batchCount = append(f.arrivals, transactions...), f.batchCount+1
+		switch f.fault {
+		case noFault:
+			results = f.ledger.SubmitTrusted(transactions...)
+		case losesResponses:
+			f.ledger.SubmitTrusted(transactions...)
+		case losesMempool:
+			for _, transaction := range transactions {
+				results = append(results, ledger.SubmitResult{ID: transaction.ComputeID(), Code: ledger.SubmitAccepted})
+			}
+		}
+	})
+	wait.Sleep(ctx, roundTrip-requestDelay+extraDelay)
+	if results == nil {
+		return nil, errors.New("connection reset")
+	}
+	return results, nil
+}
+
+func (f *fixture) GetTransactionStatus(_ context.Context, id ledger.Hash) (ledgerapi.TransactionStatus, error) {
+	status := ledgerapi.TransactionStatus{State: ledgerapi.StateUnknown}
+	f.useLedger(func() {
+		for height := range f.ledger.Head().Height + 1 {
+			block, _ := f.ledger.GetBlock(height)
+			for _, transaction := range require.Value(ledger.DecodeBlock(block.Encoded)).Transactions {
+				if transaction.ComputeID(ledgertest.ChainID) == id {
+					status = ledgerapi.TransactionStatus{State: ledgerapi.StateIncluded, Height: height}
+				}
+			}
+		}
+	})
+	return status, nil
+}
+
+func (f *fixture) applyBlocks(blocks ...*ledgersim.Block) {
+	for _, block := range blocks {
+		f.useLedger(func() {
+			for id, height := range f.heights {
+				if height >= block.Height {
+					delete(f.heights, id)
+				}
+			}
+			for _, transaction := range require.Value(ledger.DecodeBlock(block.Encoded)).Transactions {
+				f.heights[transaction.ComputeID(ledgertest.ChainID)] = block.Height
+			}
+		})
+		f.HandleBlock(block.Height)
+	}
+}
+
+func (f *fixture) produceBlocks(count int) {
+	for range count {
+		time.Sleep(blockInterval)
+		var block *ledgersim.Block
+		f.useLedger(func() { block = f.ledger.ProduceBlock(0) })
+		f.applyBlocks(block)
+	}
+}
+
+func (f *fixture) produceDropFork(depth int) (droppedCount int) {
+	var blocks []*ledgersim.Block
+	f.useLedger(func() {
+		fork, replacements, err := f.ledger.Fork(depth, ledgerapi.ForkDrop, 0)
+		require.NoError(f.t, err)
+		blocks, droppedCount = replacements, fork.DroppedCount
+	})
+	f.applyBlocks(blocks...)
+	return droppedCount
+}
+
+func (f *fixture) signOperations(keyIndex int, sequence uint64, operations []ledger.Operation) *ledger.SignedTransaction {
+	return ledgertest.SignOperations(f.keys[keyIndex], 0, sequence, operations)
+}
+
+func (f *fixture) submitRequest(clientKey string, transactions ...*ledger.SignedTransaction) ([]Receipt, error) {
+	request := Request{ClientKey: clientKey, WaitsForMempool: true}
+	for _, signed := range transactions {
+		request.Transactions = append(request.Transactions, require.Value(DecodeTransaction(signed.Encode())))
+	}
+	return f.Submit(request)
+}
+
+func (f *fixture) submitOne(signed *ledger.SignedTransaction) Receipt {
+	return require.Value(f.submitRequest(signed.Transaction.Sender.String(), signed))[0]
+}
+
+func (f *fixture) expectStage(expected api.Stage, receipts ...Receipt) {
+	f.t.Helper()
+	for _, receipt := range receipts {
+		if state := receipt.GetState(); state.Stage != expected {
+			f.t.Fatalf("transaction %+v has the state %+v, expected stage %s", receipt.entry.getSlot(), state, expected)
+		}
+	}
+}
+
+func (f *fixture) expectRefusal(expected error, clientKey string, transactions ...*ledger.SignedTransaction) {
+	f.t.Helper()
+	if _, err := f.submitRequest(clientKey, transactions...); !errors.Is(err, expected) {
+		f.t.Fatalf("Submit returned %v, expected %v", err, expected)
+	}
+}

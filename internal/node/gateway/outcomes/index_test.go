@@ -1,0 +1,122 @@
+package outcomes
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/node/history"
+	"github.com/kaldera-market/kaldera/internal/node/history/historytest"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// computeHeights returns for each transaction of a chain its height, and then the height of the payment of each of its
+// payouts, or 0.
+func computeHeights(chain []*event.Block) map[ledger.Hash][]uint64 {
+	paymentHeights, heights := map[protocol.PayoutID]uint64{}, map[ledger.Hash][]uint64{}
+	for _, block := range slices.Backward(chain) {
+		for _, batch := range block.Executed {
+			for _, paid := range batch.Payouts {
+				paymentHeights[paid.ID] = block.Height
+			}
+		}
+		for _, transaction := range block.Source.Transactions {
+			heights[transaction.ComputeID(replaytest.ChainID)] = []uint64{block.Height}
+		}
+		for _, queued := range block.Queued {
+			id := block.Source.Transactions[queued.Cause.TransactionIndex].ComputeID(replaytest.ChainID)
+			heights[id] = append(heights[id], paymentHeights[queued.ID])
+		}
+	}
+	return heights
+}
+
+// findHeights is computeHeights from index.
+func findHeights(index *Index, id ledger.Hash) (heights []uint64) {
+	outcome, found := index.Find(id)
+	if found {
+		heights = append(heights, outcome.Height)
+	}
+	for _, effect := range outcome.Effects {
+		if effect.Payment != nil {
+			heights = append(heights, effect.Payment.Height)
+		} else if effect.Queued != nil {
+			heights = append(heights, 0)
+		}
+	}
+	return heights
+}
+
+func TestIndexFollowsForksAndReportsEveryChange(t *testing.T) {
+	network, random := historytest.NewNetwork(t), rand.New(rand.NewPCG(1, 0))
+	index, descriptions := NewIndex(network.Genesis), map[ledger.Hash]string{}
+	network.ApplyBlock()
+	index.AddBlock(history.ExtractBlock(network.Genesis, network.ApplyBlock()))
+	for range ledger.FinalityDepth {
+		index.AddBlock(history.ExtractBlock(network.Genesis, network.ApplyBlock()))
+	}
+	for range blocksMax - blocksMin {
+		for _, block := range network.ApplyRandomBlocks(random) {
+			changedIDs, isContinuous := index.AddBlock(history.ExtractBlock(network.Genesis, block))
+			require.Equal(t, true, isContinuous)
+			for _, transaction := range block.Source.Transactions {
+				descriptions[transaction.ComputeID(replaytest.ChainID)] = ""
+			}
+			for id, previous := range descriptions {
+				descriptions[id] = ""
+				for _, height := range findHeights(index, id) {
+					descriptions[id] += fmt.Sprintln(height, height <= index.GetFinalHeight())
+				}
+				if descriptions[id] != previous && !slices.Contains(changedIDs, id) {
+					t.Fatalf("block %d changed %s from %q to %q without reporting it", block.Height, id, previous, descriptions[id])
+				}
+			}
+		}
+		expected := computeHeights(network.Events)
+		for id := range descriptions {
+			if actual := findHeights(index, id); !slices.Equal(expected[id], actual) {
+				t.Fatalf("%s has the heights %v, expected %v", id, actual, expected[id])
+			}
+		}
+	}
+	if replacedCount := len(descriptions) - len(computeHeights(network.Events)); replacedCount == 0 || len(index.retained) == 0 {
+		t.Errorf("the run replaced %d transactions and retained %d", replacedCount, len(index.retained))
+	}
+}
+
+func TestWithdrawalOutlivesItsBlockUntilItsPaymentIsOld(t *testing.T) {
+	network, trader := historytest.NewNetwork(t), replaytest.TraderAddress(0)
+	index := NewIndex(network.Genesis)
+	addBlocks := func(count int, transactions ...ledger.IncludedTransaction) {
+		for range count {
+			index.AddBlock(history.ExtractBlock(network.Genesis, network.ApplyBlock(transactions...)))
+		}
+	}
+	deposit := network.NewDeposit(trader, replaytest.Coin, 9000, "")
+	withdrawal := network.NewOperations(trader, protocol.Withdraw{Asset: replaytest.Coin, Amount: 5000, To: trader})
+	id := withdrawal.ComputeID(replaytest.ChainID)
+	addBlocks(1, deposit, withdrawal)
+	addBlocks(blocksMax)
+	require.Equal(t, 0, index.FindHeight(deposit.ComputeID(replaytest.ChainID)))
+	require.Equal(t, []uint64{1, 0}, findHeights(index, id))
+	addBlocks(1, network.GetOutstandingBatches()...)
+	require.Equal(t, []uint64{1, blocksMax + 2}, findHeights(index, id))
+	addBlocks(blocksMax)
+	require.Equal(t, 0, len(index.retained)+len(index.causes)+index.retainedOperationCount)
+}
+
+func TestGapDiscardsPayoutsThatItMayHavePaid(t *testing.T) {
+	network, trader := historytest.NewNetwork(t), replaytest.TraderAddress(0)
+	index, refunded := NewIndex(network.Genesis), network.NewDeposit(trader, replaytest.Coin, 9000, "unreadable")
+	index.AddBlock(history.ExtractBlock(network.Genesis, network.ApplyBlock(refunded)))
+	require.Equal(t, []uint64{1, 0}, findHeights(index, refunded.ComputeID(replaytest.ChainID)))
+	network.ApplyBlock(network.GetOutstandingBatches()...)
+	_, isContinuous := index.AddBlock(history.ExtractBlock(network.Genesis, network.ApplyBlock()))
+	require.Equal(t, false, isContinuous)
+	require.Equal(t, nil, findHeights(index, refunded.ComputeID(replaytest.ChainID)))
+}

@@ -1,0 +1,88 @@
+package server
+
+import (
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/core/replay"
+	"github.com/kaldera-market/kaldera/internal/node/history/historytest"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+func TestOverloadRefusesHistoryThenOrdersThenCancels(t *testing.T) {
+	var delay atomic.Int64
+	n := startTestNode(t, withRealLedger(t, nil), func(options *Options) {
+		options.getInputDelay = func() time.Duration { return time.Duration(delay.Load()) }
+	})
+	for _, minRate := range n.server.overload.minRates {
+		minRate.SetBurst(0)
+	}
+	var sequence uint64
+	submitOperation := func(operation protocol.Operation) int {
+		sequence++
+		request := api.SubmissionRequest{Transactions: [][]byte{signSellerOperation(sequence, operation).Encode()}, Until: api.StageQueued}
+		return n.postJSON(api.SubmissionsPath, request).statusCode
+	}
+	for isSigning, delayFactor := range map[bool]time.Duration{true: 1, false: nonSignerDelayFactor} {
+		n.status.Store(&NodeStatus{State: api.StateLive, Signing: isSigning})
+		expected := []int{http.StatusOK, http.StatusOK, http.StatusOK}
+		for class, limits := range classLimits {
+			for _, excess := range []time.Duration{-1, 0} {
+				delay.Store(int64(limits.delayMax*delayFactor + excess))
+				if excess == 0 {
+					expected[class] = http.StatusServiceUnavailable
+				}
+				require.Equal(t, expected, []int{
+					n.sendRequest(http.MethodGet, "/v1/markets/KAL-COIN/trades", "").statusCode,
+					submitOperation(newOrder(1, protocol.Sell, 1, 1)), submitOperation(protocol.CancelAll{}),
+				})
+			}
+		}
+		response := require.Value(http.Get(n.url + "/v1/status"))
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, []any{http.StatusOK, isSigning}, []any{response.StatusCode, response.Close})
+	}
+}
+
+// panickingBackend fails in every private replay.
+type panickingBackend struct {
+	Backend
+	panicCount atomic.Int64
+}
+
+func (b *panickingBackend) LoadChain(uint64) (*replay.Chain, error) {
+	b.panicCount.Add(1)
+	panic("faulty replay")
+}
+
+func TestServerOutlivesPanicsOfItsReplays(t *testing.T) {
+	n := newTestNode(t, historytest.NewNetwork(t))
+	backend := &panickingBackend{Backend: n.testBackend}
+	n.options.Backend = backend
+	for range 10 {
+		n.ApplyBlock()
+	}
+	n.startServer()
+	n.publishBlock()
+	waittest.WaitUntil(t, "the backfill has panicked", func() bool { return backend.panicCount.Load() == 1 })
+
+	stream := n.openStream()
+	cursor := api.FormatStreamCursor(ledger.BlockRef{Height: 5, Hash: n.Events[4].BlockHash})
+	stream.sendRequest(api.StreamRequest{Type: api.RequestSubscribe, Topic: api.TopicBlocks, Cursor: cursor})
+	require.Equal(t, api.CodeCursorExpired, stream.readMessage().Error.Code)
+
+	period := statementPeriod{}
+	statementReplay := require.Value(n.server.joinReplay(new(statements), period.Request, period))
+	<-statementReplay.finished
+	require.ErrorContains(t, statementReplay.err, "faulty replay")
+
+	n.publishBlock()
+	require.Equal(t, 12, getJSON[api.Page[api.Ticker]](n, "/v1/tickers").Height)
+	require.Equal(t, 3, backend.panicCount.Load())
+}
