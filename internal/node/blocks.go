@@ -17,12 +17,16 @@ import (
 )
 
 func (r *stepRunner) createFollower(verifier *replay.Verifier) *ledgerclient.Follower {
+	shardKeys := r.keys
+	if r.Config.IsGateway {
+		shardKeys = nil
+	}
 	return r.Environment.NewFollower(r.ledger, ledgerclient.FollowerConfig{
 		Verifier:      verifier,
 		ProbeInterval: time.Second,
 		Logger:        r.Logger,
 		ChainID:       r.genesis.ChainID,
-		Keys:          r.keys,
+		Keys:          shardKeys,
 		GetView:       r.getDeliveryView,
 		HandleBlock:   r.handleBlock,
 		HandleHead:    func(height uint64) { r.runStep(func() { r.controller.ObserveLedgerHeight(height) }) },

@@ -19,8 +19,8 @@ import (
 
 // The delay after a download of the ledger's accounts that failed, or that the node's chain does not connect to.
 const (
-	loadDelayMin = time.Second
-	loadDelayMax = time.Minute
+	loadDelayInitial = time.Second
+	loadDelayMax     = time.Minute
 )
 
 // Ledger is what a Gateway needs from the base ledger.
@@ -95,7 +95,7 @@ func (g *Gateway) loadAccounts(ctx context.Context) {
 			} else if delay == 0 && ctx.Err() == nil {
 				g.logger.Warn("loading the ledger's accounts failed; each wallet read asks the ledger meanwhile", "error", err)
 			}
-			delay = backoff.ComputeNext(delay, loadDelayMin, loadDelayMax)
+			delay = backoff.ComputeNext(delay, loadDelayInitial, loadDelayMax)
 		}
 	}
 }

@@ -44,7 +44,8 @@ func TestOverloadRefusesHistoryThenOrdersThenCancels(t *testing.T) {
 				})
 			}
 		}
-		response := require.Value(http.Get(n.url + "/v1/status"))
+		response, err := http.Get(n.url + "/v1/status")
+		require.NoError(t, err)
 		require.NoError(t, response.Body.Close())
 		require.Equal(t, []any{http.StatusOK, isSigning}, []any{response.StatusCode, response.Close})
 	}

@@ -78,7 +78,7 @@ func TestInvalidSubmissionNamesItsCause(t *testing.T) {
 		"body.until":      api.SubmissionRequest{Transactions: [][]byte{signed.Encode()}, Until: api.StageRefused},
 		"0 entries":       api.SubmissionRequest{Until: api.StageFinal},
 		"transactions[1]": api.SubmissionRequest{Transactions: [][]byte{signed.Encode(), {1}}, Until: api.StageFinal},
-		"untill":          map[string]string{"untill": "final"},
+		"wait_for":        map[string]string{"wait_for": "final"},
 	} {
 		n.expectRefusal(n.postJSON(api.SubmissionsPath, body), http.StatusBadRequest, api.CodeInvalidRequest, detail)
 	}

@@ -20,7 +20,7 @@ const (
 	// firstUpdateDelay is how long the first update waits for the ledger's answer, which saves one write.
 	firstUpdateDelay = api.FirstUpdateMsMax * time.Millisecond / 2
 	// The time between two updates is an eighth of the time waited so far, within these bounds.
-	updateIntervalMin     = 2 * time.Second
+	updateIntervalInitial = 2 * time.Second
 	updateIntervalMax     = 20 * time.Second
 	updateIntervalDivisor = 8
 	// updateMargin is how much earlier than promised a heartbeat is due, since a busy node's timers are late.
@@ -78,7 +78,7 @@ func (w *waiter) run(ctx context.Context, send func(*api.SubmissionUpdate) error
 			return send(w.takeUpdate(0))
 		}
 		if isDue || (summary.hasUnsent && (w.hasSent || !summary.hasQueued)) {
-			interval := min(max(time.Since(startTime)/updateIntervalDivisor, updateIntervalMin), updateIntervalMax)
+			interval := min(max(time.Since(startTime)/updateIntervalDivisor, updateIntervalInitial), updateIntervalMax)
 			if err := send(w.takeUpdate(interval)); err != nil {
 				return err
 			}
