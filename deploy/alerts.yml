@@ -107,6 +107,29 @@ groups:
           summary: Over half of the suspension budget is in use. Beyond the budget, payouts wait for slow signers.
           action: Follow "Absent signer" in docs/runbook.md.
 
+  - name: kaldera-governance
+    rules:
+      - alert: KalderaBallotOpen
+        expr: kaldera_proposal_own_ballot_missing == 1 unless kaldera_proposal_own_ballot_voided == 1
+        labels: {severity: info}
+        annotations:
+          summary: The proposal "{{ $labels.proposal }}" is open, and this node's owner has not voted.
+          action: Review it with `kaldera operator list`. Do nothing to oppose it.
+
+      - alert: KalderaBallotDeadlineNear
+        expr: kaldera_proposal_deadline_blocks < 4800 and kaldera_proposal_weight_ratio > 0.3 and kaldera_proposal_own_ballot_missing == 1
+        labels: {severity: warning}
+        annotations:
+          summary: The proposal "{{ $labels.proposal }}" has over 30% of the weight, and its deadline is in {{ $value }} blocks.
+          action: Vote now if you support it. `kaldera operator list` shows who has yet to vote.
+
+      - alert: KalderaBallotVoided
+        expr: kaldera_proposal_own_ballot_voided == 1
+        labels: {severity: warning}
+        annotations:
+          summary: Another decision voided this owner's ballot for "{{ $labels.proposal }}".
+          action: Send it again if you still support the proposal, or send it with --revoke to end this alert.
+
   - name: kaldera-node
     rules:
       - alert: KalderaNodeDown

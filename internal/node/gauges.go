@@ -43,6 +43,7 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 	})
 	sink.addSigners(signers, &status)
 	sink.addMembership(signers)
+	sink.addProposals(signers, status.SigningKey)
 	sink.addPayouts(stats, signers.Height())
 	addGauge(sink, "kaldera_oldest_batch_age_blocks", batchAgeBlocks,
 		"Blocks since the oldest outstanding batch was sealed.")

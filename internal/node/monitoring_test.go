@@ -10,8 +10,10 @@ import (
 	"testing/synctest"
 
 	"github.com/kaldera-market/kaldera/internal/core/payout"
+	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/node/config"
 	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 func TestAlertRulesAndDocsNameOnlyMetricsThatExist(t *testing.T) {
@@ -20,6 +22,7 @@ func TestAlertRulesAndDocsNameOnlyMetricsThatExist(t *testing.T) {
 	network.expectPaymentInNextBlock()
 	network.nodes[1].stop()
 	network.requestWithdrawal()
+	network.includeOperations(replaytest.OwnerKey(0), protocol.NewHaltVote(0, true, 1_000))
 	network.produceBlocks(30)
 	network.waitForAgreement(network.nodes[0])
 	_, metrics := network.nodes[0].getResponse("/metrics")

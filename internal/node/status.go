@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/core/registry"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/node/server"
+	"github.com/kaldera-market/kaldera/internal/node/server/render"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -55,6 +57,10 @@ func (p *statusPublisher) publishStatus(source *controller.Controller, identity 
 	p.publishedStatus = current
 	p.attestor.Store(new(source.GetAttestor()))
 	status := p.describeStatus(source, identity)
+	if signers, key := source.Chain().State().Signers(), status.SigningKey; status.State == api.StateLive {
+		// The first request does the work, which keeps it off the signing path.
+		status.SummarizeProposals = sync.OnceValue(func() api.ProposalSummary { return render.SummarizeProposals(signers, key) })
+	}
 	if p.status.Swap(status).State != status.State {
 		p.reportStateChange(status, source.Chain())
 	}

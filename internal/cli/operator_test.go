@@ -1,0 +1,51 @@
+package cli_test
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/keyfile"
+)
+
+func TestOwnersSeeOpenAndVoidedBallotsAndApproveInOneRound(t *testing.T) {
+	s := startTraderSession(t)
+	var owners [2]string
+	for index := range owners {
+		key, path := s.Network.Network.OwnerKey(index), filepath.Join(t.TempDir(), "owner.key")
+		require.NoError(t, keyfile.Save(path, key))
+		t.Setenv(fmt.Sprint("KEY", index), path)
+		owners[index] = key.Address().String()
+		s.requireOutput(0, "transfer 1 KAL "+owners[index], "")
+		s.requireOutput(0, "operator bond 1 --key "+path, "approve")
+	}
+	s.requireOutput(0, "operator status "+owners[0], "Only [0-9.]+ of the bond is approved.*operator approve "+owners[0])
+	s.requireOutput(0, "operator expel --key $KEY0 "+owners[1], "Open: expulsion of "+owners[1])
+	both := strings.Join(owners[:], " ")
+	s.requireOutput(1, "operator approve --key $KEY0 "+both+" "+owners[0], "argument 3 repeats")
+	s.requireOutput(1, "operator approve --key $KEY0 "+both+" $OTHER", "no operator has the owner")
+	s.requireOutput(0, "operator approve --key $KEY0 "+both, "Open: approval.*Open: approval")
+	s.requireOutput(0, "operator list", `The deadline is block 288\d\d, in 287\d\d blocks.*Yet to vote: 1 of 2 owners.\s+`+owners[1])
+	s.requireOutput(0, "operator list --json", `"missing_voters":\s*\[\s*"`+owners[1])
+	s.requireOutput(0, "operator status "+owners[1], "This owner has not voted")
+
+	s.requireOutput(0, "operator approve --key $KEY1 "+both, `\n\nOpen: expulsion[^\n]*\n  A decision in block \d+ voided 1 of its ballots`)
+	output := s.requireOutput(0, "operator status "+owners[0], ".*This owner's ballot was voided.*")[0]
+	require.Equal(t, false, strings.Contains(output, "approv"))
+	for path, expected := range map[string]string{
+		"/v1/status": `"proposals":{"open_count":1,"unvoted_count":1,"voided_count":1}`,
+		"/metrics":   fmt.Sprintf(`kaldera_proposal_own_ballot_voided{proposal="expel %s"} 1`, owners[1]),
+	} {
+		response, err := http.Get(s.Nodes()[0].URL + path)
+		require.NoError(t, err)
+		body := string(require.Value(io.ReadAll(response.Body)))
+		require.NoError(t, response.Body.Close())
+		if !strings.Contains(body, expected) {
+			t.Errorf("%s lacks %s:\n%s", path, expected, body)
+		}
+	}
+}
