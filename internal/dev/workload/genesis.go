@@ -23,6 +23,8 @@ type Genesis struct {
 	// Prices holds reference prices by market symbol. Other markets keep the default catalog's price.
 	Prices map[string]Amount `json:"prices"`
 
+	// Deposits is the coins that each trader starts with on the exchange, and that custody holds for it.
+	Deposits map[string]Amount `json:"deposits,omitzero"`
 	// Parameters overrides exchange parameters by name.
 	Parameters map[string]uint64 `json:"parameters,omitzero"`
 	// TradeFeed makes nodes derive their price feeds from standing quotes instead of from price lines.
@@ -58,8 +60,8 @@ func NewGenesis(traderCount int, balance Amount, nodeCount int, bond Amount) Gen
 type rules struct {
 	catalog    protocol.Catalog
 	parameters protocol.Parameters
-	// balances is indexed by AssetID.
-	balances []uint64
+	// balances and deposits are indexed by AssetID.
+	balances, deposits []uint64
 }
 
 // resolveRules validates g. Tick sizes, lot sizes and minimums are all one base unit.
@@ -80,7 +82,11 @@ func (g *Genesis) resolveRules() (resolved rules, err error) {
 			return rules{}, err
 		}
 	}
-	resolved.balances, err = g.resolveBalances()
+	resolved.balances, err = resolveAmounts("balances", g.Balances)
+	if err != nil {
+		return rules{}, err
+	}
+	resolved.deposits, err = g.resolveDeposits()
 	if err != nil {
 		return rules{}, err
 	}
@@ -92,17 +98,27 @@ func (g *Genesis) resolveRules() (resolved rules, err error) {
 	return resolved, err
 }
 
-func (g *Genesis) resolveBalances() ([]uint64, error) {
+func (g *Genesis) resolveDeposits() ([]uint64, error) {
+	deposits, err := resolveAmounts("deposits", g.Deposits)
+	for asset, amount := range deposits {
+		if amountMax := protocol.AmountMax / uint64(max(g.Traders, 1)); amount > amountMax || (amount > 0 && asset >= coinCount) {
+			return nil, fmt.Errorf("deposits: %s must be a coin, with an amount of at most %s", catalog.Assets[asset].Symbol, Amount(amountMax))
+		}
+	}
+	return deposits, err
+}
+
+func resolveAmounts(fieldName string, amounts map[string]Amount) ([]uint64, error) {
 	balances := make([]uint64, len(catalog.Assets))
-	for _, symbol := range slices.Sorted(maps.Keys(g.Balances)) {
+	for _, symbol := range slices.Sorted(maps.Keys(amounts)) {
 		asset, err := catalog.FindAsset(symbol)
 		if err != nil {
-			return nil, fmt.Errorf("balances: %w", err)
+			return nil, fmt.Errorf("%s: %w", fieldName, err)
 		}
-		if err := validateAmount("balance of "+symbol, g.Balances[symbol], 0); err != nil {
+		if err := validateAmount("balance of "+symbol, amounts[symbol], 0); err != nil {
 			return nil, err
 		}
-		balances[asset] = uint64(g.Balances[symbol])
+		balances[asset] = uint64(amounts[symbol])
 	}
 	return balances, nil
 }

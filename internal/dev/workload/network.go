@@ -64,7 +64,7 @@ func NewNetwork(genesis Genesis, seed uint64) (*Network, error) {
 	n.Exchange = &protocol.Genesis{
 		Version: protocol.GenesisFormatVersion, ChainID: n.ChainID, ProducerKey: n.Producer.PublicKey(),
 		Custody: protocol.Custody{Address: n.Custody}, Catalog: resolved.catalog, Parameters: resolved.parameters,
-		Allocations: n.buildAllocations(resolved.balances),
+		Allocations: n.buildAllocations(resolved.balances, resolved.deposits),
 	}
 	n.addOperators(genesis.Bonds)
 	n.Ledger = n.buildLedgerGenesis(resolved.balances[:coinCount], !genesis.NoCustodyPriority)
@@ -125,9 +125,9 @@ func (n *Network) addOperators(bonds []Amount) {
 }
 
 // buildAllocations shares one Balances slice among all traders, and another among all owners.
-func (n *Network) buildAllocations(balances []uint64) []protocol.Allocation {
+func (n *Network) buildAllocations(balances, deposits []uint64) []protocol.Allocation {
 	traderBalances, ownerBalances := slices.Clone(balances), make([]uint64, len(balances))
-	clear(traderBalances[:coinCount])
+	copy(traderBalances, deposits[:coinCount])
 	ownerBalances[catalog.BondAsset] = n.ownerFunds
 	allocations := make([]protocol.Allocation, 0, len(n.Traders)+NodesMax)
 	for _, trader := range n.Traders {
@@ -147,6 +147,9 @@ func (n *Network) buildLedgerGenesis(traderBalances []uint64, hasCustodyPriority
 			{Address: n.Custody, Authority: &registry.NewGenesisSet(n.Exchange).Authority, IsPriority: hasCustodyPriority},
 			{Address: DeriveKey(n.Seed, RoleFaucet, 0).Address(), Balances: []uint64{faucetBalance, faucetBalance}},
 		},
+	}
+	if supplies := n.Exchange.ComputeSupplies()[:coinCount]; slices.Max(supplies) > 0 {
+		genesis.Accounts[0].Balances = supplies
 	}
 	for _, coin := range catalog.Assets[:coinCount] {
 		genesis.Coins = append(genesis.Coins, ledger.Coin{Symbol: coin.Symbol, Decimals: coin.Decimals})

@@ -1,0 +1,99 @@
+package traderload
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/coder/websocket"
+	"github.com/coder/websocket/wsjson"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/client"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+const (
+	pageReconnectDelay = time.Second
+	// pageSilenceTimeout ends a stream without messages. The status topic has one for each block.
+	pageSilenceTimeout  = 15 * time.Second
+	pageMessageBytesMax = 32 << 20
+)
+
+// page imitates a trader's open web page: one stream, and two reads after each change of the account. It decodes
+// no message, which would cost the generator what browsers spend on their own machines.
+type page struct {
+	trader     *trader
+	urls       []string
+	httpClient *http.Client
+	counters   *counters
+}
+
+// followStream reconnects to the next gateway after each failure, until ctx ends.
+func (p *page) followStream(ctx context.Context) {
+	for attempt := 0; ; attempt++ {
+		_ = p.readStream(ctx, p.urls[attempt%len(p.urls)]) // Every cause counts alike.
+		if ctx.Err() != nil {
+			return
+		}
+		p.counters.pageFailureCount.Add(1)
+		wait.Sleep(ctx, rand.N(2*pageReconnectDelay))
+	}
+}
+
+func (p *page) readStream(ctx context.Context, gatewayURL string) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	silenceTimer := time.AfterFunc(pageSilenceTimeout, cancel)
+	defer silenceTimer.Stop()
+	options := &websocket.DialOptions{HTTPClient: p.httpClient}
+	connection, _, err := websocket.Dial(ctx, gatewayURL+api.StreamPath, options) //nolint:bodyclose // Dial closes it.
+	if err != nil {
+		return err
+	}
+	defer connection.CloseNow()
+	connection.SetReadLimit(pageMessageBytesMax)
+	catalog := &p.trader.Network().Catalog
+	market := catalog.FormatMarket(protocol.MarketID(p.trader.index % len(catalog.Markets)))
+	for _, topic := range []string{
+		api.TopicStatus, api.TopicRules, api.TopicOverviewPrefix + market, api.TopicBookPrefix + market,
+		api.TopicAccountPrefix + p.trader.Address().String(),
+	} {
+		if err := wsjson.Write(ctx, connection, api.StreamRequest{Type: api.RequestSubscribe, Topic: topic}); err != nil {
+			return err
+		}
+	}
+	var isReading atomic.Bool
+	for {
+		_, message, err := connection.Read(ctx)
+		if err != nil {
+			return err
+		}
+		if bytes.Contains(message, []byte(`"error":{`)) {
+			return fmt.Errorf("the gateway refused a topic: %.200s", message)
+		}
+		silenceTimer.Reset(pageSilenceTimeout)
+		p.counters.pageMessageCount.Add(1)
+		if bytes.Contains(message, []byte(`"account":{`)) && !isReading.Swap(true) {
+			go func() {
+				defer isReading.Store(false)
+				p.readAccount(ctx)
+			}()
+		}
+	}
+}
+
+func (p *page) readAccount(ctx context.Context) {
+	nodes := p.trader.Client().WithHTTPClient(p.httpClient)
+	_, balancesErr := nodes.GetBalances(ctx, p.trader.Address())
+	_, ordersErr := nodes.ListOrders(ctx, p.trader.Address(), client.OrderFilter{}, client.PageRequest{})
+	if errors.Join(balancesErr, ordersErr) != nil && ctx.Err() == nil {
+		p.counters.pageFailureCount.Add(1)
+	}
+}

@@ -1,0 +1,173 @@
+package traderload
+
+import (
+	"context"
+	"encoding/gob"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kaldera-market/kaldera/client"
+	"github.com/kaldera-market/kaldera/internal/dev/workload"
+	"github.com/kaldera-market/kaldera/internal/util/httpclient"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
+)
+
+const (
+	// connectionsPerSecond is the rate at which the traders of all shards connect before the load starts.
+	connectionsPerSecond = 4000
+	delayProbeInterval   = 20 * time.Millisecond
+	// orderIDBits separates the order ids of runs that start at different heights.
+	orderIDBits = 24
+)
+
+// WorkerArguments makes the kaldera binary call RunWorker.
+var WorkerArguments = []string{"bench", "traders-worker"}
+
+// workerInput and workerOutput are the standard input and output of a worker process, in gob encoding.
+type workerInput struct {
+	Config      Config
+	StartHeight uint64
+}
+
+type workerOutput struct {
+	Records []callRecord
+	Traffic Traffic
+	// Generator describes only this process.
+	Generator Generator
+}
+
+type counters struct {
+	callRequestCount, pageRequestCount, pageMessageCount, pageFailureCount atomic.Int64
+}
+
+// worker runs the traders of one process.
+type worker struct {
+	workerInput
+	counters       counters
+	tradersByIndex map[int]*trader
+}
+
+// RunWorker runs the load that input describes and writes its records to output. It stops early if input ends.
+func RunWorker(ctx context.Context, input io.Reader, output io.Writer) error {
+	w := &worker{tradersByIndex: map[int]*trader{}}
+	if err := gob.NewDecoder(input).Decode(&w.workerInput); err != nil {
+		return fmt.Errorf("decode the worker's input: %w", err)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		_, _ = io.Copy(io.Discard, input) // It ends when the parent does, even by SIGKILL.
+		cancel()
+	}()
+	arrivals := buildSchedule(&w.Config)
+	if err := w.connectTraders(ctx); err != nil {
+		return err
+	}
+	wait.Sleep(ctx, time.Until(w.Config.StartTime))
+	result := w.runCalls(ctx, arrivals)
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return gob.NewEncoder(output).Encode(result)
+}
+
+func computeConnectDuration(traderCount int) time.Duration {
+	return time.Duration(traderCount) * time.Second / connectionsPerSecond
+}
+
+func (w *worker) connectTraders(ctx context.Context) error {
+	var group errgroup.Group
+	startTime := time.Now()
+	for _, index := range w.Config.listTraderIndexes() {
+		wait.Sleep(ctx, time.Until(startTime.Add(computeConnectDuration(index))))
+		added := &trader{
+			index: index, random: rand.New(rand.NewPCG(w.Config.Seed+w.StartHeight, uint64(index))), nextOrderID: w.StartHeight << orderIDBits,
+		}
+		w.tradersByIndex[index] = added
+		group.Go(func() error { return w.connectTrader(ctx, added) })
+	}
+	return group.Wait()
+}
+
+func (w *worker) connectTrader(ctx context.Context, connected *trader) error {
+	urls := listURLs(w.Config.selectGateways(connected.index))
+	nodes, err := client.New(urls...)
+	if err != nil {
+		return err
+	}
+	transport := httpclient.NewTransport()
+	transport.Proxy = nil
+	newHTTPClient := func(requestCount *atomic.Int64) *http.Client {
+		return &http.Client{Transport: forwardingTransport{transport, formatForwardedAddress(connected.index), requestCount}}
+	}
+	connected.Trader, err = nodes.WithHTTPClient(newHTTPClient(&w.counters.callRequestCount)).NewTrader(ctx,
+		workload.DeriveKey(w.Config.Seed, workload.RoleTrader, connected.index), client.TraderOptions{Confirmation: client.ConfirmIncluded})
+	if err != nil {
+		return fmt.Errorf("connect trader %d: %w", connected.index, err)
+	}
+	if w.Config.OpenStreams {
+		opened := &page{trader: connected, urls: urls, httpClient: newHTTPClient(&w.counters.pageRequestCount), counters: &w.counters}
+		go opened.followStream(ctx)
+	}
+	return nil
+}
+
+func (w *worker) runCalls(ctx context.Context, arrivals []arrival) *workerOutput {
+	result := &workerOutput{Records: make([]callRecord, len(arrivals))}
+	w.counters.callRequestCount.Store(0)
+	result.Generator.StartDelayMs = time.Since(w.Config.StartTime).Milliseconds()
+	probeCtx, stopProbe := context.WithCancel(ctx)
+	delays := make(chan Histogram)
+	go func() { delays <- measureTimerDelays(probeCtx) }()
+	startCPUTime := readCPUTime()
+	var calls sync.WaitGroup
+	for index, scheduled := range arrivals {
+		if delay := time.Until(w.Config.StartTime.Add(scheduled.offset)); delay > 0 && !wait.Sleep(ctx, delay) {
+			break
+		}
+		calls.Go(func() { result.Records[index] = w.runCall(ctx, scheduled) })
+	}
+	wait.Sleep(ctx, time.Until(w.Config.StartTime.Add(w.Config.Duration)))
+	calls.Wait()
+	stopProbe()
+	result.Generator.CPUSeconds = (readCPUTime() - startCPUTime).Seconds()
+	result.Generator.TimerDelayMsP99 = (<-delays).FindPercentile(99)
+	result.Traffic = Traffic{
+		CallRequestCount: w.counters.callRequestCount.Load(), PageRequestCount: w.counters.pageRequestCount.Load(),
+		PageMessageCount: w.counters.pageMessageCount.Load(), PageFailureCount: w.counters.pageFailureCount.Load(),
+	}
+	return result
+}
+
+func (w *worker) runCall(ctx context.Context, scheduled arrival) callRecord {
+	ctx, cancel := context.WithTimeout(ctx, w.Config.CallTimeout)
+	defer cancel()
+	key, call := w.tradersByIndex[scheduled.traderIndex].planCall(scheduled.kind, w.Config.AsksOnly)
+	outcome, err := call(ctx)
+	record := callRecord{Key: key, ScheduledOffset: scheduled.offset, EndOffset: time.Since(w.Config.StartTime)}
+	record.setOutcome(outcome, err)
+	return record
+}
+
+// measureTimerDelays returns how many milliseconds late a goroutine of this process ran, at fixed times until ctx ends.
+// Every call's start and every response waits as long.
+func measureTimerDelays(ctx context.Context) (delays Histogram) {
+	for dueTime := time.Now(); wait.Sleep(ctx, time.Until(dueTime)); dueTime = dueTime.Add(delayProbeInterval) {
+		delays.addDuration(time.Since(dueTime))
+	}
+	return delays
+}
+
+func readCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}

@@ -1,0 +1,57 @@
+package devnet
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/client"
+)
+
+// PurposeBench has timed blocks like a devnet, but free ports and one price file. It is neither resumed nor replaced.
+const PurposeBench Purpose = "bench"
+
+// Gateway is a `kaldera gateway` process with two cores. It ends with its Cluster.
+type Gateway struct {
+	URL     string
+	process *process
+}
+
+// StartGateway starts the gateway with the given index, which trusts X-Forwarded-For from loopback, and waits until it is live.
+func (c *Cluster) StartGateway(ctx context.Context, index int) (*Gateway, error) {
+	port, err := c.ports.claimPort()
+	if err != nil {
+		return nil, err
+	}
+	name := fmt.Sprint("gateway", index)
+	command := exec.Command(c.options.Executable, "gateway", "--dir", c.directory.joinPath(name),
+		"--genesis", c.directory.joinPath(genesisFileName), "--ledger", strings.Join(c.listReplicaURLs(index), ","),
+		"--listen", formatAddress(loopbackHost, port), "--trusted-proxy", "127.0.0.0/8")
+	command.Env = append(os.Environ(), "GOMAXPROCS=2")
+	gateway := &Gateway{URL: formatURL(port)}
+	gateway.process, err = c.group.startProcess(name, c.directory.joinPath(name+".log"), command, c.options.OnCrash)
+	if err != nil {
+		return nil, err
+	}
+	nodes, err := client.New(gateway.URL)
+	if err != nil {
+		return nil, err
+	}
+	return gateway, gateway.process.waitUntil(ctx, func(ctx context.Context) error {
+		status, err := nodes.GetStatus(ctx)
+		if err == nil && (status.State != api.StateLive || status.Stale) {
+			return fmt.Errorf("it is %s: %s", status.State, status.Detail)
+		}
+		return err
+	})
+}
+
+// Kill sends SIGKILL and waits for the exit.
+func (g *Gateway) Kill() { g.process.stop(syscall.SIGKILL) }
+
+// Pause sends SIGSTOP, after which the gateway accepts connections and answers nothing.
+func (g *Gateway) Pause() { g.process.sendSignal(syscall.SIGSTOP) }
