@@ -162,7 +162,7 @@ test("a received payment in a large batch leads to that payout alone", async () 
 // This test moves the ledger's clock, so it is the last one.
 test("midnight separates dates and statements, and a trade leaves the statistics after 24 hours", async () => {
   const [minuteMs, dayMs] = [60_000, 86_400_000];
-  const midnightMs = Math.ceil((Date.now() + 10 * minuteMs) / dayMs) * dayMs;
+  const midnightMs = (Math.ceil(Date.now() / dayMs) + 1) * dayMs;
   const previousDay = new Date(midnightMs - dayMs);
   const date = previousDay.toISOString().slice(0, 10);
   const monthAndDay = previousDay.toLocaleDateString("en-US", { month: "short", day: "numeric", timeZone: "UTC" });

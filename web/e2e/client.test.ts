@@ -11,9 +11,10 @@ import {
   InsufficientFunds,
   OrderNotFound,
   type Trade,
+  TradingClient,
 } from "@kaldera/client";
-import { expect, test } from "vitest";
-import { registerDevnet, runCommand } from "./devnet.js";
+import { expect, onTestFinished, test } from "vitest";
+import { isReachable, registerDevnet, runCommand } from "./devnet.js";
 
 const devnet = registerDevnet();
 
@@ -229,6 +230,27 @@ test("a withdrawal that the command line signed offline is paid once", async () 
   await devnet.stepUntilSettled((await client.submitTransactionFile(signedText)).waitUntilFinal());
   await expect(client.submitTransactionFile(signedText)).rejects.toThrow("already submitted");
   await devnet.stepUntil(async () => (await client.api.getLedgerAccount(key.address)).balances.COIN === "907.000");
+});
+
+test("a withdrawal that only a node has queued is paid once after that node dies", async () => {
+  const { key } = await devnet.createFundedAccount();
+  const urls = devnet.manifest.nodes.map((node) => node.api_url);
+  const client = new TradingClient({ urls, signer: key, beforeSubmit: () => devnet.killLedger() });
+  onTestFinished(() => client.close());
+  const submission = await client.submitOperations({
+    kind: "withdraw",
+    asset: 0,
+    amount: 5000n,
+    to: key.address,
+    memo: "",
+  });
+  expect(submission.progress.stage).toBe("queued");
+  await devnet.killNode(0);
+  await devnet.startLedger();
+  await devnet.stepUntilSettled(submission.waitForValue(() => submission.progress.stage === "final" || undefined));
+  expect((await client.api.getLedgerAccount(key.address)).balances.COIN).toBe("905.000");
+  devnet.startNode(0);
+  await devnet.stepUntil(() => isReachable(`${devnet.nodeUrl}/readyz`));
 });
 
 test("through forks and the loss of a node, each order executes once and the streams match the node", async () => {

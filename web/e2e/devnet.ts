@@ -219,7 +219,7 @@ async function killServer(pid: number, url: string): Promise<void> {
   await vi.waitUntil(async () => !(await isReachable(url)), WAIT_OPTIONS);
 }
 
-function isReachable(url: string): Promise<boolean> {
+export function isReachable(url: string): Promise<boolean> {
   return fetch(url).then(
     (response) => response.ok,
     () => false,

@@ -136,13 +136,19 @@ test("while the node restarts the page claims no outcome and refuses to sign, an
   await app.saveScreenshot("disconnected");
   await devnet.stepUntilSettled(client.createOrder("KAL/COIN", "limit", "buy", "2", "3.5"));
 
-  // Without a ledger, the restarted node stays in the syncing state.
+  // Without a ledger and without peers, the restarted node stays in the syncing state.
   await devnet.killLedger();
-  devnet.startNode(0);
-  await app.waitForText("This node is syncing.");
-  expect(await app.readNodeStatus()).toBe("Syncing");
-  expect(await app.findButton("The node is not live").isDisabled()).toBe(true);
-  await app.saveScreenshot("syncing");
+  const peers = devnet.manifest.nodes.slice(1);
+  for (const { pid } of peers) process.kill(pid, "SIGSTOP");
+  try {
+    devnet.startNode(0);
+    await app.waitForText("This node is syncing.");
+    expect(await app.readNodeStatus()).toBe("Syncing");
+    expect(await app.findButton("The node is not live").isDisabled()).toBe(true);
+    await app.saveScreenshot("syncing");
+  } finally {
+    for (const { pid } of peers) process.kill(pid, "SIGCONT");
+  }
   await devnet.startLedger();
 
   await devnet.stepUntilSettled(app.submitOrder("Buy KAL", {}));

@@ -37,6 +37,29 @@ test("an open page follows votes that halt a market and change its tick", async 
   await devnet.stepUntilSettled(app.waitForText("not a positive multiple of 0.010 USD"));
 });
 
+test("an open proposal shows its unit, its deadline and who has yet to vote, and a custody cap is shown", async () => {
+  const app = await openPage(`${devnet.nodeUrl}/#/operators`);
+  const { height } = await (await fetch(`${devnet.nodeUrl}/v1/status`)).json();
+  const [first, ...others] = devnet.manifest.nodes.map(({ directory }) => `--key=${join(directory, "owner.key")}`);
+  const flags = [`--activation-height=${height + 12}`, "--wait=submitted", `--node=${devnet.nodeUrl}`];
+  const castVote = (keyFlag: string) => runCommand("operator", "vote", "custody_cap", "900000000", keyFlag, ...flags);
+  await castVote(first);
+  await devnet.produceBlock();
+  const panel = app.page.getByRole("region", { name: "Open proposals" });
+  expect(await panel.innerText()).toMatch(/“Custody cap” to 900,000.000 KAL.*% of the weight.*Deadline\s+block \d+/s);
+  const owners = await Promise.all(others.map(async (keyFlag) => (await runCommand("key", "show", keyFlag)).address));
+  const listedOwners = await panel
+    .getByRole("link")
+    .evaluateAll((links) => links.map((link) => link.getAttribute("title")));
+  expect(listedOwners.sort()).toEqual(owners.sort());
+  await app.saveScreenshot("proposal");
+  await Promise.all(others.map(castVote));
+  await devnet.produceBlocks(12);
+  await panel.waitFor({ state: "detached" });
+  await app.openView("Custody");
+  await app.waitForText("Custody cap900,000.000 KAL");
+});
+
 test("displaced and evicted bids are announced with their cause until dismissed", async () => {
   const traders = [1, 2, 3, 4, 5].map((index) => devnet.createClient(devnet.deriveTraderKey(index)));
   // At the reference price of 4 COIN, four bids of this many COIN fill the limit.

@@ -69,10 +69,9 @@ function decodeField(encoded: string | null): Uint8Array {
 
 function verifyRecency({ height, certified_height, certified_timestamp_ms }: VerifiedBalances, nowMs: number): void {
   const ageMs = nowMs - certified_timestamp_ms;
-  if (Number.isNaN(ageMs) || ageMs > AGE_MS_MAX) {
-    throw new StaleProof(
-      `block ${certified_height} is ${Math.ceil(ageMs / 1000)} seconds old by this clock; the maximum is ${AGE_MS_MAX / 1000}`,
-    );
+  if (Number.isNaN(ageMs) || Math.abs(ageMs) > AGE_MS_MAX) {
+    const offset = `${Math.ceil(Math.abs(ageMs) / 1000)} seconds ${ageMs < 0 ? "ahead of" : "old by"} this clock`;
+    throw new StaleProof(`block ${certified_height} is ${offset}; the maximum is ${AGE_MS_MAX / 1000}`);
   }
   const delayBlocks = certified_height - height;
   if (delayBlocks > DELAY_BLOCKS_MAX) {

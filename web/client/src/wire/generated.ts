@@ -461,11 +461,18 @@ export interface components {
     };
     MarketChange: {
       activation_height: number;
+      /** @description False if the subject is sizes. */
       halted: boolean;
       lot_size: string;
       /** @example KAL/COIN */
       market: string;
       order_value_min: string;
+      /**
+       * @description What the vote sets. The other rules stay as they are.
+       * @enum {string}
+       */
+      subject: "halt" | "sizes" | "both";
+      /** @description This and the other sizes are empty if the subject is halt. */
       tick_size: string;
     };
     MarketQuote: {
@@ -968,6 +975,34 @@ export interface components {
       /** @enum {string} */
       state: "live" | "halted";
     };
+    Proposal: {
+      /** @description The bond that every ballot of an approval covers. */
+      bond?: string;
+      /** @description The last block in which it can pass with all those ballots. */
+      deadline_height?: number;
+      /** @enum {string} */
+      kind: "approval" | "expulsion" | "parameter" | "market";
+      market_change?: components["schemas"]["MarketChange"];
+      /** @description The operator to approve or to expel. */
+      owner?: string;
+      parameter_change?: components["schemas"]["ParameterChange"];
+      /** @description The block of the latest such decision. */
+      voided_height?: number;
+      /** @description The owners who must vote again because another decision voided their ballots. */
+      voided_voters?: string[];
+      /** @description The owners whose ballots count. */
+      voters: string[];
+      /** @description The weight of voters. The proposal passes at the elected set's threshold. */
+      weight: string;
+    };
+    ProposalSummary: {
+      next_deadline_height?: number;
+      open_count: number;
+      /** @description Those without a ballot of this node's owner, if it is elected. */
+      unvoted_count: number;
+      /** @description Those with voided ballots. */
+      voided_count: number;
+    };
     Queue: {
       /** @description Outstanding batches, in sequence. */
       batches: components["schemas"]["Batch"][];
@@ -1091,6 +1126,8 @@ export interface components {
       healthy_weight: string;
       /** @description The last block that this response reflects. */
       height: number;
+      /** @description The one with the most weight comes first. */
+      open_proposals: components["schemas"]["Proposal"][];
       operators: components["schemas"]["Operator"][];
       /** @description The set that the newest outstanding rotation installs. */
       pending?: components["schemas"]["SignerSet"];
@@ -1134,6 +1171,8 @@ export interface components {
       /** @description The ledger's head, as last reported to this node. */
       ledger_height: number;
       peer_count: number;
+      /** @description Absent without an open proposal, and unless the node is live. */
+      proposals?: components["schemas"]["ProposalSummary"];
       /** @description What the reverse proxy that sent this request lacks. */
       proxy_warning?: string;
       /** @description Absent while the node cannot tell, as when it syncs. */
@@ -1368,6 +1407,8 @@ export type ParameterChange = components["schemas"]["ParameterChange"];
 export type Payout = components["schemas"]["Payout"];
 export type PayoutLookup = components["schemas"]["PayoutLookup"];
 export type Preflight = components["schemas"]["Preflight"];
+export type Proposal = components["schemas"]["Proposal"];
+export type ProposalSummary = components["schemas"]["ProposalSummary"];
 export type Queue = components["schemas"]["Queue"];
 export type Reason = components["schemas"]["Reason"];
 export type Refusal = components["schemas"]["Refusal"];

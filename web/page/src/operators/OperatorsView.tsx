@@ -7,23 +7,14 @@ import { Panel } from "../components/Panel";
 import { QueryResult } from "../components/QueryResult";
 import { type Column, Table } from "../components/Table";
 import { Amount, FutureBlock, LookupLink, UntrustedText } from "../components/Text";
-import {
-  computePercentage,
-  decodeUnits,
-  formatCode,
-  formatCount,
-  formatInteger,
-  formatUnits,
-  MISSING_VALUE,
-} from "../format";
+import { computePercentage, decodeUnits, formatCode, formatCount, formatInteger, MISSING_VALUE } from "../format";
 import { client, getCatalog, getNetwork, status } from "../state/node";
 import { FOREGROUND_SCHEDULE, useQuery } from "../state/query";
 import { isPriceStale } from "../state/settlement";
+import { describeChange } from "./decisions";
+import { formatShare, ProposalsPanel } from "./ProposalsPanel";
 
 const AGREEMENT_TONES = { agrees: "positive", differs: "negative", unknown: "neutral" } as const;
-
-/** These parameters are in base units of the bond asset. The name of any other says its unit. */
-const AMOUNT_PARAMETERS = ["bond_min", "custody_cap", "weight_max"];
 
 export function OperatorsView(): VNode {
   const query = useQuery(() => client.api.getSigners(), [], FOREGROUND_SCHEDULE);
@@ -37,6 +28,7 @@ export function OperatorsView(): VNode {
           <>
             <SignerNotices signers={signers} />
             <SignerMetrics signers={signers} />
+            <ProposalsPanel signers={signers} />
             <Panel title="Bonded operators" aside={<span class="hint">As seen by this node</span>}>
               <Table
                 label="Bonded operators"
@@ -68,17 +60,9 @@ function SignerNotices({ signers }: { signers: wire.Signers }): VNode {
           A rotation to {formatCount(signers.pending.signer_count, "signer")} is in progress.
         </Notice>
       )}
-      {signers.scheduled_changes.map(({ parameter, value, activation_height: height }) => (
-        <Notice key={`${parameter}/${height}`} tone="neutral">
-          A vote sets “{formatCode(parameter)}” to {formatParameter(parameter, value)} at{" "}
-          <FutureBlock height={height} />.
-        </Notice>
-      ))}
-      {signers.scheduled_market_changes.map((change) => (
-        <Notice key={`${change.market}/${change.activation_height}`} tone="neutral">
-          By a vote, {change.market} is {change.halted ? "halted" : "open"} from{" "}
-          <FutureBlock height={change.activation_height} />, with a tick of {change.tick_size}, a lot of{" "}
-          {change.lot_size} and a minimum value of {change.order_value_min}.
+      {[...signers.scheduled_changes, ...signers.scheduled_market_changes].map((change, index) => (
+        <Notice key={index} tone="neutral">
+          The operators have voted to {describeChange(change)} at <FutureBlock height={change.activation_height} />.
         </Notice>
       ))}
     </>
@@ -220,12 +204,4 @@ function sumHealthyWeight({ operators }: wire.Signers): bigint {
   return operators
     .filter((operator) => describeHealth(operator)[1] === "positive")
     .reduce((sum, operator) => sum + decodeUnits(operator.weight), 0n);
-}
-
-function formatShare(weight: bigint, set: wire.SignerSet): string {
-  return `${computePercentage(weight, decodeUnits(set.total_weight)).toFixed(2)}%`;
-}
-
-function formatParameter(name: string, value: string): string {
-  return AMOUNT_PARAMETERS.includes(name) ? formatUnits(BigInt(value), getCatalog().bondAsset) : value;
 }
