@@ -4,15 +4,14 @@ package simulation
 
 import (
 	"context"
-	"encoding/json"
 	"flag"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
-	"strings"
 	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/util/overlaytest"
 )
 
 // edit replaces text that occurs exactly once in a file of the module.
@@ -149,18 +148,10 @@ func TestPlantedBugsAreFound(t *testing.T) {
 
 // writeOverlay returns the path of a go build overlay that applies edits.
 func writeOverlay(t *testing.T, edits []edit) string {
-	writeFile := func(content []byte) string {
-		path := filepath.Join(t.TempDir(), "content")
-		return requireValue(path, os.WriteFile(path, content, 0o600))
-	}
-	replacements := map[string]string{}
+	var converted []overlaytest.Edit
 	for _, change := range edits {
-		path := requireValue(filepath.Abs(filepath.Join("../../..", change.path)))
-		source := string(requireValue(os.ReadFile(path)))
-		if count := strings.Count(source, change.original); count != 1 {
-			t.Fatalf("%s has %d occurrences of %q, expected 1; update the planted bug", change.path, count, change.original)
-		}
-		replacements[path] = writeFile([]byte(strings.Replace(source, change.original, change.replacement, 1)))
+		path := filepath.Join("../../..", change.path)
+		converted = append(converted, overlaytest.Edit{Path: path, Original: change.original, Replacement: change.replacement})
 	}
-	return writeFile(requireValue(json.Marshal(map[string]any{"Replace": replacements})))
+	return overlaytest.Save(t, converted)
 }

@@ -92,17 +92,26 @@ func (f *forwarder) serveAtLeader(writer http.ResponseWriter, request *http.Requ
 			writeError(writer, &statusError{err, http.StatusServiceUnavailable})
 			return
 		}
-		response, err := f.callLeader(leadership, request, body)
-		if err == nil {
-			response.copyTo(writer)
-			return
+		// Any other request is sent only once, so it waits until a remote leader is known to be alive.
+		isSent := isIdempotent || leadership.IsLocal || f.confirmLeader(request.Context(), leadership) == nil
+		if isSent {
+			if response, err := f.callLeader(leadership, request, body); err == nil {
+				response.copyTo(writer)
+				return
+			}
 		}
-		if !isIdempotent || time.Now().After(deadline) || request.Context().Err() != nil {
+		if (isSent && !isIdempotent) || time.Now().After(deadline) || request.Context().Err() != nil {
 			writeError(writer, replication.ErrLeadershipEnded)
 			return
 		}
 		wait.Sleep(leadership.Lifetime, forwardingRetryDelay)
 	}
+}
+
+func (f *forwarder) confirmLeader(ctx context.Context, leadership *replication.Leadership) error {
+	ctx, release := limitToLeadership(ctx, leadership)
+	defer release()
+	return f.replica.group.ConfirmRead(ctx, 0)
 }
 
 func (f *forwarder) callLeader(leadership *replication.Leadership, request *http.Request, body []byte) (*bufferedResponse, error) {

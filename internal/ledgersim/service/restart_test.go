@@ -173,6 +173,13 @@ func TestLeaderThatCannotReachAMajorityAnswersNoRead(t *testing.T) {
 	expectStatusCode(t, err, http.StatusServiceUnavailable)
 }
 
+func TestUnrepeatableRequestWaitsForTheSuccessorOfASilentLeader(t *testing.T) {
+	f := startReplicas(t, 3, service.Config{})
+	leader, followers := f.waitForRoles()
+	f.SetIsolated(leader, true)
+	require.Equal(t, ledger.SubmitAccepted, require.Value(f.Servers[followers[0]].Client.RequestFunds(t.Context(), recipient)).Code)
+}
+
 func TestStepFarIntoTheFutureIsRefused(t *testing.T) {
 	f := newFixture(t, 2, service.Config{IsManual: true, EnableAdmin: true})
 	url := fmt.Sprint(f.URL, "/v1/admin/step?timestamp_ms_min=", time.Now().AddDate(1, 0, 0).UnixMilli())

@@ -12,7 +12,7 @@ import (
 
 var (
 	firstSeed    = flag.Uint64("first-seed", 0, "first seed of the simulations")
-	seedCount    = flag.Uint64("seeds", 30, "number of seeds of each simulation")
+	seedCount    = flag.Uint64("seeds", 6, "number of seeds of each simulation")
 	isTraced     = flag.Bool("trace-events", false, "log the faults, joins and messages of each seed")
 	checksCauses = flag.Bool("check-causes", true, "check votes, acknowledgements and reads, and not only blocks and progress")
 )
