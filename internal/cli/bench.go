@@ -7,5 +7,6 @@ func newBenchCommand() *cobra.Command {
 	command.AddCommand(newBenchReplayCommand(), newBenchRecordCommand(), newBenchAPICommand())
 	command.AddCommand(newBenchTradersCommand(), newBenchTradersTraceCommand(), newBenchTradersBidsCommand(),
 		newBenchTradersMergeCommand(), newBenchTradersWorkerCommand())
+	command.AddCommand(newBenchFillerCommand(), newBenchDownloadCommand())
 	return command
 }

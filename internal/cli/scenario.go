@@ -87,6 +87,7 @@ func newShapeFlags(shape *workload.Shape) *pflag.FlagSet {
 	flags := pflag.NewFlagSet("shape", pflag.ContinueOnError)
 	flags.IntVar(&shape.Nodes, "nodes", shape.Nodes, "shape: number of nodes")
 	flags.IntVar(&shape.Traders, "traders", shape.Traders, "shape: number of traders")
+	flags.IntVar(&shape.FillerAccounts, "filler-accounts", shape.FillerAccounts, "shape: accounts for kaldera bench filler")
 	flags.IntVar(&shape.Blocks, "blocks", shape.Blocks, "shape: blocks of trading after the book is set up")
 	flags.IntVar(&shape.RestingOrders, "resting-orders", shape.RestingOrders, "shape: orders in the book")
 	flags.IntVar(&shape.OperationsPerBlock, "operations-per-block", shape.OperationsPerBlock,

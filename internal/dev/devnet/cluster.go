@@ -41,13 +41,13 @@ type Cluster struct {
 	Network *workload.Network
 	Ledger  *ledgerhttp.Client
 
-	options     Options
-	directory   *directory
-	ports       portClaims
-	group       *processGroup
-	replicas    []*ledgerReplica
-	ledgerProxy *proxy
-	nodes       []*Node
+	options   Options
+	directory *directory
+	ports     portClaims
+	group     *processGroup
+	replicas  []*ledgerReplica
+	proxies   []*proxy
+	nodes     []*Node
 }
 
 // Open creates or resumes the network in options.Directory. It starts no ledger and no node.
@@ -83,6 +83,9 @@ func (c *Cluster) initialize() (err error) {
 		return err
 	}
 	if err := c.prepareReplicas(); err != nil {
+		return err
+	}
+	if err := c.startLinks(); err != nil {
 		return err
 	}
 	c.Ledger, err = ledgerhttp.NewClient(c.LedgerURL())
@@ -210,5 +213,5 @@ func (c *Cluster) Close() error {
 	}
 	c.stopReplicas(syscall.SIGTERM)
 	stops.Wait()
-	return errors.Join(c.ledgerProxy.Close(), c.group.Close(), c.ports.releaseAll(), c.directory.lock.Close())
+	return errors.Join(closeProxies(c.proxies), c.group.Close(), c.ports.releaseAll(), c.directory.lock.Close())
 }

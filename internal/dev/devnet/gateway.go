@@ -29,7 +29,7 @@ func (c *Cluster) StartGateway(ctx context.Context, index int) (*Gateway, error)
 	}
 	name := fmt.Sprint("gateway", index)
 	command := exec.Command(c.options.Executable, "gateway", "--dir", c.directory.joinPath(name),
-		"--genesis", c.directory.joinPath(genesisFileName), "--ledger", strings.Join(c.listReplicaURLs(index), ","),
+		"--genesis", c.directory.joinPath(genesisFileName), "--ledger", strings.Join(c.ListReplicaURLs(index), ","),
 		"--listen", formatAddress(loopbackHost, port), "--trusted-proxy", "127.0.0.0/8")
 	command.Env = append(os.Environ(), "GOMAXPROCS=2")
 	gateway := &Gateway{URL: formatURL(port)}

@@ -14,6 +14,8 @@ import (
 	"strings"
 	"syscall"
 
+	"golang.org/x/time/rate"
+
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
 	"github.com/kaldera-market/kaldera/keyfile"
 	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
@@ -30,8 +32,10 @@ type ledgerReplica struct {
 	index     int
 	directory string
 	port      int
-	client    *ledgerhttp.Client
-	process   *process
+	// publicPort is where the nodes reach the replica. It differs from port if a link limits their traffic.
+	publicPort int
+	client     *ledgerhttp.Client
+	process    *process
 }
 
 // joinReplicaPath returns the directory of the ledger replica at index.
@@ -62,7 +66,10 @@ func (c *Cluster) prepareReplicas() (err error) {
 		stored.Replicas[index] = replicaPorts{API: apiPort, Raft: raftPort}
 		addresses = append(addresses, formatAddress(loopbackHost, apiPort))
 	}
-	c.ledgerProxy, err = startProxy(formatAddress(loopbackHost, stored.LedgerPort), addresses)
+	started, err := startProxy(formatAddress(loopbackHost, stored.LedgerPort), addresses, newLink(rate.Inf))
+	if err == nil {
+		c.proxies = append(c.proxies, started)
+	}
 	return err
 }
 
@@ -70,17 +77,17 @@ func (c *Cluster) appendReplica(port int) error {
 	index := len(c.replicas)
 	client, err := ledgerhttp.NewClient(formatURL(port))
 	c.replicas = append(c.replicas,
-		&ledgerReplica{index: index, directory: c.directory.joinReplicaPath(index), port: port, client: client})
+		&ledgerReplica{index: index, directory: c.directory.joinReplicaPath(index), port: port, publicPort: port, client: client})
 	return err
 }
 
 // LedgerURL returns the base URL of the ledger.
 func (c *Cluster) LedgerURL() string { return formatURL(c.directory.definition.LedgerPort) }
 
-// listReplicaURLs returns the URLs of all replicas. Consecutive nodes prefer different ones.
-func (c *Cluster) listReplicaURLs(nodeIndex int) (urls []string) {
+// ListReplicaURLs returns the URLs of all replicas. Consecutive nodes prefer different ones.
+func (c *Cluster) ListReplicaURLs(nodeIndex int) (urls []string) {
 	for offset := range c.replicas {
-		urls = append(urls, formatURL(c.replicas[(nodeIndex+offset)%len(c.replicas)].port))
+		urls = append(urls, formatURL(c.replicas[(nodeIndex+offset)%len(c.replicas)].publicPort))
 	}
 	return urls
 }

@@ -54,7 +54,7 @@ func (n *Node) saveConfig() error {
 	}
 	n.cluster.directory.setNodePaths(nodeConfig)
 	ports := n.cluster.directory.definition.Nodes[n.Index]
-	nodeConfig.Ledger.URLs = n.cluster.listReplicaURLs(n.Index)
+	nodeConfig.Ledger.URLs = n.cluster.ListReplicaURLs(n.Index)
 	nodeConfig.API.Listen = formatAddress(loopbackHost, ports.API)
 	nodeConfig.Peer.Listen = formatAddress(loopbackHost, ports.Peer)
 	return config.Save(n.joinPath(), nodeConfig)

@@ -8,30 +8,31 @@ import (
 	"time"
 )
 
-// proxy relays TCP connections to one of several addresses. It keeps to one until that refuses a
+// proxy forwards TCP connections to one of several addresses. It keeps to one until that refuses a
 // connection, so that a client's consecutive requests see the same replica.
 type proxy struct {
 	listener    net.Listener
 	addresses   []string
+	link        link
 	activeIndex atomic.Int64
 }
 
-func startProxy(listenAddress string, addresses []string) (*proxy, error) {
+func startProxy(listenAddress string, addresses []string, shared link) (*proxy, error) {
 	listener, err := net.Listen("tcp", listenAddress)
 	if err != nil {
 		return nil, err
 	}
-	p := &proxy{listener: listener, addresses: addresses}
+	p := &proxy{listener: listener, addresses: addresses, link: shared}
 	go p.acceptConnections()
 	return p, nil
 }
 
-// Close stops accepting connections. It does nothing for a nil proxy.
-func (p *proxy) Close() error {
-	if p == nil {
-		return nil
+// closeProxies stops accepting connections.
+func closeProxies(proxies []*proxy) (err error) {
+	for _, closed := range proxies {
+		err = errors.Join(err, closed.listener.Close())
 	}
-	return p.listener.Close()
+	return err
 }
 
 func (p *proxy) acceptConnections() {
@@ -42,12 +43,12 @@ func (p *proxy) acceptConnections() {
 		case err != nil:
 			time.Sleep(pollInterval) // The process may be out of file descriptors.
 		default:
-			go p.relayConnection(client)
+			go p.forwardConnection(client)
 		}
 	}
 }
 
-func (p *proxy) relayConnection(client net.Conn) {
+func (p *proxy) forwardConnection(client net.Conn) {
 	defer client.Close()
 	server, err := p.dialServer()
 	if err != nil {
@@ -56,9 +57,9 @@ func (p *proxy) relayConnection(client net.Conn) {
 	// The end of either direction closes the connection that the other reads.
 	go func() {
 		defer server.Close()
-		_, _ = io.Copy(server, client)
+		_, _ = io.Copy(server, limitedReader{client, p.link.inbound})
 	}()
-	_, _ = io.Copy(client, server)
+	_, _ = io.Copy(client, limitedReader{server, p.link.outbound})
 }
 
 func (p *proxy) dialServer() (server net.Conn, err error) {

@@ -18,6 +18,8 @@ var forkModes = map[string]ledgerapi.ForkMode{
 }
 
 func (r *runner) playTrace(ctx context.Context, trace *workload.Trace) error {
+	r.load = newBackgroundLoad(r.cluster.ListReplicaURLs(0), r.options.Seed)
+	defer r.load.stopAll()
 	for block, err := range trace.Blocks {
 		if err != nil {
 			return err

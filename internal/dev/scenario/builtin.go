@@ -50,6 +50,7 @@ var builtins = []Builtin{
 	{"ledger-cut-off", "35 nodes reach the ledger only through their peers", newLoadShape(60), addLedgerCutOff},
 	{"ledger-failover", "The leader of three ledger replicas is destroyed, four times", newLoadShape(45), addLedgerFailovers},
 	{"split-forks", "Forks during which half of the nodes see each branch", newLoadShape(55), addSplitForks},
+	{"filler", "A filler fills every block, on a 100 Mbit/s link to the ledger", newFillerShape(), addFiller},
 	{"withheld-signatures", "30 nodes send heartbeats but no signatures", newLoadShape(50), addWithheldSignatures},
 
 	{"signer-rotation", "F3: a node leaves and dies with 2,000 signed transfers in flight", rotationShape, addSignerRotation},
@@ -103,6 +104,7 @@ func (s Builtin) Generate(seed uint64) (*workload.Trace, error) {
 	if s.HasTrading() {
 		b.base = workload.GenerateTrading(s.Shape, seed)
 	}
+	b.base.Genesis.FillerAccounts = s.Shape.FillerAccounts
 	if s.addLines != nil {
 		s.addLines(b)
 	} else if s.Shape.TransfersPerBlock > 0 {

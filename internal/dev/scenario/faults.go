@@ -54,6 +54,8 @@ func (r *runner) applyLine(ctx context.Context, line *workload.Line, record *blo
 		return r.replayCustody(ctx, record)
 	case workload.OpSteal:
 		return r.submitTheft(ctx, line)
+	case workload.OpFiller, workload.OpDownload:
+		return r.load.applyLine(ctx, line)
 	case workload.OpExpect:
 		r.report.Expectations = append(r.report.Expectations, newExpectation(line))
 		return nil

@@ -30,6 +30,7 @@ const (
 	metricCurrentNodeCount    = "current_node_count"
 	metricSyncingNodeCount    = "syncing_node_count"
 	metricHaltedNodeCount     = "halted_node_count"
+	metricBlockBytes          = "block_bytes"
 	metricLateWithdrawalCount = "late_withdrawal_count"
 
 	metricWithholdingSigners    = "withholding_signer_count"
@@ -71,6 +72,7 @@ var metrics = map[string]metric{
 	metricUnfilledBlockCount:  {measure: window.countUnfilledBlocks},
 
 	metricEvictedOrderCount:   newSumMetric(func(b finalBlock) int { return b.EvictedOrderCount }),
+	metricBlockBytes:          newSumMetric(func(b finalBlock) int { return b.EncodedBytes }),
 	metricPayoutCount:         newSumMetric(func(b finalBlock) int { return b.PayoutCount }),
 	metricDeadSignerTransfers: newSumMetric(func(b finalBlock) int { return b.deadSignerTransferCount }),
 	metricRefusedReplayCount:  newSumMetric(func(b finalBlock) int { return b.refusedReplayCount }),

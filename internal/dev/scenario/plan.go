@@ -21,6 +21,7 @@ type plan struct {
 	// splitDepthByHeight holds each fork of mode split under its first block.
 	splitDepthByHeight map[uint64]int
 
+	fillerAccountCount   int
 	hasLedgerReplicas    bool
 	lastLedgerLineHeight uint64
 	lastSplitHeight      uint64
@@ -30,6 +31,7 @@ type plan struct {
 func buildPlan(trace *workload.Trace) (*plan, error) {
 	p := &plan{pricesByHeight: make(map[uint64]map[protocol.MarketID]uint64)}
 	p.splitDepthByHeight = make(map[uint64]int)
+	p.fillerAccountCount = trace.Genesis.FillerAccounts
 	p.hasLedgerReplicas = trace.Genesis.LedgerReplicas > 1
 	for block, err := range trace.Blocks {
 		if err != nil {
@@ -63,6 +65,8 @@ func (p *plan) addLine(line *workload.Line) error {
 			p.wrongHashNodes = append(p.wrongHashNodes, line.Nodes...)
 		}
 		return validateName("mode", line.Mode, misbehaviors)
+	case line.Op == workload.OpFiller, line.Op == workload.OpDownload:
+		return validateLoadLine(line, p.fillerAccountCount)
 	case line.Op == workload.OpExpect:
 		return validateName("metric", line.Metric, metrics)
 	}

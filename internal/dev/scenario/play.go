@@ -73,6 +73,8 @@ func Play(ctx context.Context, trace *workload.Trace, options PlayOptions) (*Pla
 		return nil, err
 	}
 	defer p.sender.Close()
+	p.load = newBackgroundLoad(options.LedgerURLs, options.Seed)
+	defer p.load.stopAll()
 	for block, err := range trace.WithLines(network.CandidateBonds).Blocks {
 		if err == nil {
 			err = p.playBlock(ctx, block)
@@ -87,6 +89,7 @@ func Play(ctx context.Context, trace *workload.Trace, options PlayOptions) (*Pla
 	if err := p.sender.WaitAllFinal(ctx); err != nil {
 		return nil, err
 	}
+	p.load.stopAll()
 	stats := p.sender.GetStats()
 	p.report.FinalCount, p.report.ResubmittedCount = stats.FinalCount, stats.ResubmittedCount
 	p.report.SkippedLineCount = p.countSkippedLines()
@@ -119,6 +122,7 @@ func checkUnusedLedger(ctx context.Context, ledgerClient *ledgerhttp.Client, net
 type player struct {
 	*submitter
 	options PlayOptions
+	load    *backgroundLoad
 	ledger  *ledgerhttp.Client
 	// height is the last known height of the ledger.
 	height uint64
@@ -131,6 +135,7 @@ func (p *player) playBlock(ctx context.Context, block workload.Block) error {
 	if err := p.waitForHeight(ctx, p.report.LastHeight-1); err != nil {
 		return err
 	}
+	var loadErr error
 	lines := slices.DeleteFunc(block.Lines, func(line workload.Line) bool {
 		switch {
 		case max(line.Trader, 0)%p.options.ShardCount != p.options.ShardIndex:
@@ -139,13 +144,15 @@ func (p *player) playBlock(ctx context.Context, block workload.Block) error {
 			if metrics[line.Metric].measure != nil {
 				p.report.Expectations = append(p.report.Expectations, newExpectation(&line))
 			}
+		case line.Op == workload.OpFiller, line.Op == workload.OpDownload:
+			loadErr = cmp.Or(loadErr, p.load.applyLine(ctx, &line))
 		case line.Op.IsControl():
 			p.skipLine(&line, "play injects no faults")
 		}
 		return line.Op.IsControl()
 	})
 	start := time.Now()
-	if err := p.submitLines(ctx, lines); err != nil {
+	if err := cmp.Or(loadErr, p.submitLines(ctx, lines)); err != nil {
 		return err
 	}
 	p.report.SubmitMsMax = max(p.report.SubmitMsMax, time.Since(start).Milliseconds())

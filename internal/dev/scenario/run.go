@@ -34,6 +34,7 @@ type runner struct {
 	plan         *plan
 	cluster      *devnet.Cluster
 	submitter    *submitter
+	load         *backgroundLoad
 	observer     *observer
 	availability *availability
 	report       *Report

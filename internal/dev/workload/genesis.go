@@ -33,6 +33,10 @@ type Genesis struct {
 	NoCustodyPriority bool `json:"no_custody_priority,omitzero"`
 	// LedgerReplicas is 1, 3 or 5. 0 stands for 1.
 	LedgerReplicas int `json:"ledger_replicas,omitzero"`
+	// LedgerLinkMbitPerSecond, unless 0, limits the traffic between each replica and its clients on one machine.
+	LedgerLinkMbitPerSecond uint32 `json:"ledger_link_mbit_s,omitzero"`
+	// FillerAccounts, unless 0, adds the accounts of DeriveFillerKeys for this count and for a count of 1.
+	FillerAccounts int `json:"filler_accounts,omitzero"`
 	// OwnerFunds, if set, replaces defaultOwnerFunds.
 	OwnerFunds *Amount `json:"owner_funds,omitzero"`
 	// SnapshotIntervalBlocks, unless 0, sets the snapshot interval under every rules version.
@@ -71,6 +75,9 @@ func (g *Genesis) resolveRules() (resolved rules, err error) {
 	}
 	if len(g.Bonds) == 0 || len(g.Bonds) > NodesMax {
 		return rules{}, fmt.Errorf("bonds has %d entries, expected 1 to %d", len(g.Bonds), NodesMax)
+	}
+	if err := validateRange("filler_accounts", g.FillerAccounts, 0, FillerAccountsMax); err != nil {
+		return rules{}, err
 	}
 	if g.LedgerReplicas != 0 {
 		if err := replication.ValidateReplicaCount(g.LedgerReplicas); err != nil {

@@ -18,6 +18,7 @@ const (
 	RoleSigning  Role = "signing"
 	RoleProducer Role = "producer"
 	RoleCustody  Role = "custody"
+	RoleFiller   Role = "filler"
 	RoleFaucet   Role = "faucet"
 )
 

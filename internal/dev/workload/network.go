@@ -68,6 +68,7 @@ func NewNetwork(genesis Genesis, seed uint64) (*Network, error) {
 	}
 	n.addOperators(genesis.Bonds)
 	n.Ledger = n.buildLedgerGenesis(resolved.balances[:coinCount], !genesis.NoCustodyPriority)
+	n.addFillers(genesis.FillerAccounts)
 	if err := n.Ledger.Validate(); err != nil {
 		return nil, fmt.Errorf("trace genesis: %w", err)
 	}

@@ -44,12 +44,14 @@ const (
 	OpReleaseCustody
 	OpReplayCustody
 	OpSteal
+	OpFiller
+	OpDownload
 	OpExpect
 	opCount
 )
 
 // field is a set of the JSON fields of a line.
-type field uint16
+type field uint32
 
 const (
 	fieldTrader field = 1 << iota
@@ -68,12 +70,13 @@ const (
 	fieldSides
 	fieldDepth
 	fieldMetric
+	fieldCount
 )
 
 // fieldNames is indexed by bit position.
 var fieldNames = [...]string{
 	"trader", "node", "id", "asset", "market", "side", "amount", "price", "quantity", "time_in_force", "memo",
-	"delay_ms", "nodes", "sides", "depth", "metric",
+	"delay_ms", "nodes", "sides", "depth", "metric", "count",
 }
 
 var opSpecs = [opCount]struct {
@@ -114,6 +117,8 @@ var opSpecs = [opCount]struct {
 	OpReleaseCustody:      {"release_custody", 0},
 	OpReplayCustody:       {"replay_custody", 0},
 	OpSteal:               {"steal", fieldNodes | fieldTrader | fieldAsset | fieldAmount},
+	OpFiller:              {"filler", fieldCount},
+	OpDownload:            {"download", fieldCount},
 	OpExpect:              {"expect", fieldMetric},
 }
 

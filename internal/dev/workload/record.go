@@ -49,6 +49,7 @@ type record struct {
 	Nodes       *[]int         `json:"nodes,omitzero"`
 	Sides       *[][]int       `json:"sides,omitzero"`
 	Depth       *int           `json:"depth,omitzero"`
+	Count       *int           `json:"count,omitzero"`
 	Metric      *string        `json:"metric,omitzero"`
 	Mode        string         `json:"mode,omitzero"`
 	FromBlock   uint64         `json:"from_block,omitzero"`
@@ -130,6 +131,7 @@ func decodeLine(encoded []byte) (Line, error) {
 			Sides:   readField(reader, fieldSides, r.Sides),
 			Depth:   readField(reader, fieldDepth, r.Depth),
 			DelayMs: readField(reader, fieldDelayMs, r.DelayMs),
+			Count:   readField(reader, fieldCount, r.Count),
 			Metric:  readField(reader, fieldMetric, r.Metric),
 			Mode:    r.Mode, FromBlock: r.FromBlock, Min: r.Min, Max: r.Max,
 		}
@@ -150,7 +152,7 @@ func decodeLine(encoded []byte) (Line, error) {
 	return line, line.validate()
 }
 
-func (f field) getFirstName() string { return fieldNames[bits.TrailingZeros16(uint16(f))] }
+func (f field) getFirstName() string { return fieldNames[bits.TrailingZeros32(uint32(f))] }
 
 // parseID accepts any signed or unsigned 64-bit integer. A negative id is its two's complement.
 func parseID(text string) (uint64, error) {
@@ -174,6 +176,8 @@ func (l *Line) validate() error {
 	switch {
 	case l.Op == OpFork && (l.Depth < 1 || l.Depth > ledger.FinalityDepth):
 		return fmt.Errorf("depth is %d, expected 1 to %d", l.Depth, ledger.FinalityDepth)
+	case l.Count < 0:
+		return fmt.Errorf("count is %d, expected at least 0", l.Count)
 	case l.DelayMs > DelayMsMax:
 		return fmt.Errorf("delay_ms is %d, the maximum is %d", l.DelayMs, DelayMsMax)
 	case l.Op == OpExpect && l.Min == nil && l.Max == nil:
@@ -224,6 +228,7 @@ func newRecord(line *Line) record {
 		r.Sides = writeField(op, fieldSides, line.Sides)
 		r.Depth = writeField(op, fieldDepth, line.Depth)
 		r.DelayMs = writeField(op, fieldDelayMs, line.DelayMs)
+		r.Count = writeField(op, fieldCount, line.Count)
 		r.Metric = writeField(op, fieldMetric, line.Metric)
 		r.Mode, r.FromBlock, r.Min, r.Max = line.Mode, line.FromBlock, line.Min, line.Max
 	}

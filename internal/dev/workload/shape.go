@@ -9,6 +9,8 @@ import (
 type Shape struct {
 	Nodes   int
 	Traders int
+	// FillerAccounts becomes Genesis.FillerAccounts.
+	FillerAccounts int
 	// Blocks counts the blocks after the setup blocks, which fund traders and place RestingOrders.
 	Blocks        int
 	RestingOrders int

@@ -65,6 +65,8 @@ type Control struct {
 	Depth   int
 	DelayMs uint64
 	Mode    string
+	// Count is the number of a filler's accounts, or of downloads.
+	Count int
 	// Metric, measured over the blocks from FromBlock to the line's block, must be within Min and Max.
 	Metric    string
 	FromBlock uint64

@@ -90,7 +90,7 @@ func (a *admission) submitEncoded(ctx context.Context, clientKey string, transac
 	results, uncommitted, err := readLedger(&a.replica.state, func(current *ledgersim.Ledger) []ledger.SubmitResult {
 		return current.AdmitCandidates(candidates)
 	})
-	a.replica.stats.recordResults(candidates, results)
+	a.replica.stats.recordResults(candidates, results, a.replica.timings)
 	if slices.ContainsFunc(results, mayDependOnHead) {
 		err = cmp.Or(uncommittedAtScreening.waitForCommit(ctx), uncommitted.waitForCommit(ctx))
 	}

@@ -33,13 +33,14 @@ type blockEncodings struct {
 // cannot delay a current block. It is safe for concurrent use.
 type blockEncoder struct {
 	encodeShards func(*ledgersim.Block) (*shard.Set, error)
+	timings      *blockTimings
 	logger       *slog.Logger
 	recent, old  *lru.Cache[ledger.Hash, *blockEncodings]
 	oldMutex     sync.Mutex
 }
 
-func newBlockEncoder(encodeShards func(*ledgersim.Block) (*shard.Set, error), logger *slog.Logger) *blockEncoder {
-	encoder := &blockEncoder{encodeShards: encodeShards, logger: logger}
+func newBlockEncoder(encodeShards func(*ledgersim.Block) (*shard.Set, error), timings *blockTimings, logger *slog.Logger) *blockEncoder {
+	encoder := &blockEncoder{encodeShards: encodeShards, timings: timings, logger: logger}
 	encoder.recent, _ = lru.New[ledger.Hash, *blockEncodings](recentEncodingCount) // It fails only for a size below 1.
 	encoder.old, _ = lru.New[ledger.Hash, *blockEncodings](oldEncodingCount)
 	return encoder
@@ -68,6 +69,9 @@ func (e *blockEncoder) getEncodings(block *ledgersim.Block, isOld bool) *blockEn
 				e.logger.Warn("sending a block whole, because its shards are unavailable", "height", block.Height, "error", err)
 				return nil
 			}
+			if !isOld {
+				e.timings.recordStage(block.Hash, ledgerapi.StageShardsEncoded)
+			}
 			return set
 		}),
 	}
@@ -77,13 +81,12 @@ func (e *blockEncoder) getEncodings(block *ledgersim.Block, isOld bool) *blockEn
 	return created
 }
 
-// prepareShards calls commit, and meanwhile encodes the shards of branch, so that they can leave as soon as it is
-// published. It skips a fork, whose owners are not stored yet.
-func (e *blockEncoder) prepareShards(branch []*ledgersim.Block, commit func() error) error {
+// prepareShards encodes the shards of branch in the background, so that they can leave as soon as it is published.
+// It skips a fork, whose owners are not stored yet. The caller must call waitUntilEncoded.
+func (e *blockEncoder) prepareShards(branch []*ledgersim.Block) (waitUntilEncoded func()) {
 	var encoding sync.WaitGroup
-	defer encoding.Wait()
 	if len(branch) == 1 {
 		encoding.Go(func() { e.getEncodings(branch[0], false).getShards() })
 	}
-	return commit()
+	return encoding.Wait
 }

@@ -118,7 +118,9 @@ func (b *blockProducer) proposeUpdate(build func(*ledgersim.Ledger) (store.Updat
 			// The block's copies have the link to themselves, except for the signers that still lack the block before it.
 			defer b.replica.egress.SuspendBelow(egress.ClassSigner)()
 		}
-		return b.replica.encoder.prepareShards(update.Branch, func() error { return b.replica.commitUpdate(leadership, update) })
+		b.replica.timings.recordBranch(update.Branch, ledgerapi.StageBuilt)
+		defer b.replica.encoder.prepareShards(update.Branch)()
+		return b.replica.commitUpdate(leadership, update)
 	}
 	restoreLedger := func(commitErr error) error {
 		if errors.Is(commitErr, replication.ErrLeadershipEnded) {

@@ -15,6 +15,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/util/httpserve"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+	"github.com/kaldera-market/kaldera/ledger/shard"
 )
 
 // downloadBytesMax bounds the blocks that were loaded from disk and wait for their clients. An evicted
@@ -127,6 +128,15 @@ func (r blockResponse) writeUpdate(update ledger.BlockUpdate) error {
 	block, err := ledgersim.WrapBlock(r.feed.chainID, update.Encoded)
 	if err != nil {
 		return err
+	}
+	switch lagBlocks := r.countLagBlocks(block); {
+	case lagBlocks == 0 && r.client.class == egress.ClassSigner:
+		defer r.encoder.timings.recordStage(block.Hash, ledgerapi.StageSentToSigners)
+	case lagBlocks == 0:
+		defer r.encoder.timings.recordStage(block.Hash, ledgerapi.StageSentToOthers)
+	case lagBlocks >= ledger.FinalityDepth && len(block.Encoded) < shard.FinalBlockBytesMin && r.query.format == ledgerapi.FormatShards:
+		// The peers no longer forward its shards, and asking for them would cost more time than it saves.
+		r.query.format = ledgerapi.FormatCompressed
 	}
 	if err := r.writeFrames(block, update.HeadHeight); err != nil || r.query.format != ledgerapi.FormatShards {
 		return err

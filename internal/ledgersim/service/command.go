@@ -27,6 +27,18 @@ func listEncodings(blocks []*ledgersim.Block) (encodings [][]byte) {
 	return encodings
 }
 
+// wrapBlocks is the inverse of listEncodings.
+func wrapBlocks(chainID ledger.ChainID, encodings [][]byte) (blocks []*ledgersim.Block, _ error) {
+	for _, encoded := range encodings {
+		block, err := ledgersim.WrapBlock(chainID, encoded)
+		if err != nil {
+			return nil, err
+		}
+		blocks = append(blocks, block)
+	}
+	return blocks, nil
+}
+
 func encodeCommand(source command) []byte {
 	fields, _ := json.Marshal(source) // No field can fail to encode.
 	encoded := codec.AppendBytes([]byte{commandFormatVersion}, fields)

@@ -10,6 +10,9 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/egress"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -39,6 +42,7 @@ type Mirror struct {
 	directory *dataDirectory
 	feed      *feed
 	requests  *requestTracker
+	timings   *blockTimings
 	// connection ends when the mirror stops receiving the upstream's blocks.
 	connection atomic.Pointer[context.Context]
 }
@@ -49,7 +53,7 @@ func OpenMirror(ctx context.Context, directory string, config MirrorConfig) (mir
 		return nil, err
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	mirror = &Mirror{config: config, requests: newRequestTracker()}
+	mirror = &Mirror{config: config, requests: newRequestTracker(), timings: newBlockTimings(time.Now)}
 	mirror.upstream, err = ledgerhttp.NewFailoverClient(config.UpstreamURLs...)
 	if err != nil {
 		return nil, err
@@ -117,9 +121,10 @@ func (m *Mirror) Close() error {
 // Handler returns the same HTTP API as a Producer's, without the admin calls.
 func (m *Mirror) Handler() http.Handler {
 	routes, scheduler := http.NewServeMux(), egress.NewScheduler(false)
-	blocks := newBlockRoutes(m.feed, newBlockEncoder(m.rebuildShards, m.config.Logger), scheduler)
+	blocks := newBlockRoutes(m.feed, newBlockEncoder(m.rebuildShards, m.timings, m.config.Logger), scheduler)
 	routes.HandleFunc("GET /v1/blocks", m.requireUpstream(blocks.serveStream))
 	routes.HandleFunc("GET /v1/blocks/{height}", blocks.serveBlock)
+	routes.Handle("GET /v1/timings", handleCostlyJSON(semaphore.NewWeighted(1), m.timings.listTimings))
 	routes.Handle("/v1/admin/", newRefusalHandler(http.StatusNotFound, "a mirror has no admin API; use the producer's URL"))
 	routes.Handle("/v1/", &httputil.ReverseProxy{
 		Transport: m.upstream.Transport(),

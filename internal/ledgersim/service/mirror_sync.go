@@ -10,6 +10,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/ledger/shard"
 )
 
@@ -83,6 +84,7 @@ func (m *Mirror) extendBranch(branch []*ledgersim.Block, block *ledgersim.Block)
 	}
 	// The replicas have synced the blocks, so the subscribers need not wait for the mirror's disk.
 	extension := ledgersim.Extension{Branch: branch}
+	m.timings.recordBranch(branch, ledgerapi.StageReceived)
 	m.feed.showExtension(extension)
 	if err := m.directory.chain.SaveUpdate(store.Update{Extension: extension}); err != nil {
 		m.feed.storeTips(tip, tip)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"time"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/egress"
@@ -41,7 +42,8 @@ func Open(ctx context.Context, directory string, config Config) (*Producer, erro
 		snapshots: snapshotWriter{chain: data.chain, logger: config.Logger},
 	}
 	opened.egress, opened.signers = egress.NewScheduler(peers.CountReplicas() > 1), &signerKeys{replica: opened}
-	opened.encoder = newBlockEncoder(opened.signers.encodeShards, config.Logger)
+	opened.timings = newBlockTimings(func() time.Time { return opened.group.GetAgreedTime() })
+	opened.encoder = newBlockEncoder(opened.signers.encodeShards, opened.timings, config.Logger)
 	if !IsInitialized(directory) {
 		err = opened.copyDirectory(ctx)
 	}

@@ -28,6 +28,7 @@ type replica struct {
 	peers       *replication.Peers
 	group       *replication.Group
 	egress      *egress.Scheduler
+	timings     *blockTimings
 	signers     *signerKeys
 	encoder     *blockEncoder
 	stats       statsRecorder

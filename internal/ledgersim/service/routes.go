@@ -30,6 +30,7 @@ func (p *Producer) newHandlers() (forClients, forReplicas http.Handler) {
 
 	clientRoutes := http.NewServeMux()
 	clientRoutes.Handle("GET /v1/replica", handleJSON(queries.getReplicaStatus))
+	clientRoutes.Handle("GET /v1/timings", handleCostlyJSON(semaphore.NewWeighted(1), p.replica.timings.listTimings))
 	clientRoutes.Handle("GET /metrics", p.replica.newMetricsHandler())
 	clientRoutes.Handle("/v1/admin/", requireLocalAdmin(dispatcher))
 	clientRoutes.Handle("/", dispatcher)

@@ -4,9 +4,9 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
 // stateMachine is a replica in the role of a replication.StateMachine.
@@ -23,6 +23,12 @@ func (m stateMachine) ApplyCommand(position store.Position, encoded []byte) erro
 	if err != nil {
 		return err
 	}
+	branch, err := wrapBlocks(m.genesis.ChainID, decoded.Branch)
+	if err != nil {
+		return err
+	}
+	m.timings.recordBranch(branch, ledgerapi.StageReceived)
+	defer m.encoder.prepareShards(branch)()
 	return m.state.changeChain(func() error {
 		update, err := m.replayCommand(decoded)
 		if err == nil {
@@ -55,14 +61,8 @@ func (m stateMachine) replayCommand(replayed command) (update store.Update, err 
 	if actualHeight := m.state.ledger.Head().Height; len(replayed.Branch) > 0 && actualHeight != expectedHeight {
 		return update, fmt.Errorf("the branch ends at height %d, expected %d", actualHeight, expectedHeight)
 	}
-	for _, encoded := range replayed.Rival {
-		block, err := ledgersim.WrapBlock(m.genesis.ChainID, encoded)
-		if err != nil {
-			return update, err
-		}
-		update.Rival = append(update.Rival, block)
-	}
-	return update, nil
+	update.Rival, err = wrapBlocks(m.genesis.ChainID, replayed.Rival)
+	return update, err
 }
 
 func (m stateMachine) CopyState(ctx context.Context, index int) error {
@@ -94,7 +94,7 @@ func (r *replica) commitUpdate(leadership *replication.Leadership, update store.
 // publishUpdate syncs and shows a committed update, while state.chainMutex is held.
 func (r *replica) publishUpdate(update store.Update, position store.Position) error {
 	update.Position = position
-	r.stats.recordPublication(update.Branch)
+	defer r.timings.recordBranch(update.Branch, ledgerapi.StagePublished)
 	for _, block := range update.Branch {
 		r.snapshots.countBlock(block.Encoded)
 	}

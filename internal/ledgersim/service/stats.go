@@ -12,8 +12,7 @@ import (
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
-// sampleWindowLength is the number of recent samples behind a percentile, and of recent blocks whose
-// publication time is known.
+// sampleWindowLength is the number of recent samples behind a percentile.
 const sampleWindowLength = 8192
 
 // sampleWindow keeps the most recent durations.
@@ -35,15 +34,9 @@ func (w *sampleWindow) computePercentiles() ledgerapi.Percentiles {
 	return ledgerapi.Percentiles{Count: len(sorted), P50: findMs(50), P99: findMs(99), Max: findMs(100)}
 }
 
-type publication struct {
-	height uint64
-	time   time.Time
-}
-
 // statsRecorder collects ledgerapi.Stats. It is safe for concurrent use.
 type statsRecorder struct {
 	mutex             sync.Mutex
-	publications      [sampleWindowLength]publication
 	production        sampleWindow
 	anchorToAdmission sampleWindow
 	submitCounts      map[ledger.SubmitCode]uint64
@@ -55,16 +48,7 @@ func (s *statsRecorder) recordProduction(duration time.Duration) {
 	s.production.addSample(duration)
 }
 
-func (s *statsRecorder) recordPublication(branch []*ledgersim.Block) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	now := time.Now()
-	for _, block := range branch {
-		s.publications[block.Height%sampleWindowLength] = publication{block.Height, now}
-	}
-}
-
-func (s *statsRecorder) recordResults(candidates []ledgersim.Candidate, results []ledger.SubmitResult) {
+func (s *statsRecorder) recordResults(candidates []ledgersim.Candidate, results []ledger.SubmitResult, timings *blockTimings) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.submitCounts == nil {
@@ -75,10 +59,8 @@ func (s *statsRecorder) recordResults(candidates []ledgersim.Candidate, results 
 		if !candidates[index].IsPriority() || result.Code != ledger.SubmitAccepted {
 			continue
 		}
-		anchorHeight := candidates[index].Anchor().Height
-		published := s.publications[anchorHeight%sampleWindowLength]
-		if anchorHeight > 0 && published.height == anchorHeight {
-			s.anchorToAdmission.addSample(time.Since(published.time))
+		if elapsed, found := timings.recordAdmission(candidates[index].Anchor().Hash); found {
+			s.anchorToAdmission.addSample(elapsed)
 		}
 	}
 }

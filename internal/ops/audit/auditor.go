@@ -67,6 +67,8 @@ type blockSummary struct {
 	AuthorityVersion uint64
 	// NextBatch describes the oldest batch that an earlier block sealed and this one did not execute.
 	NextBatch batchSummary
+	// LargeAncestorHeight is the last earlier block of at least largeBlockBytesMin, or 0.
+	LargeAncestorHeight uint64
 	// PostedWeight is the weight of the valid signatures of that batch on the ledger.
 	PostedWeight uint64
 	// PaidPriorityHeights has an entry for each payout that the block executed. The payout rightly goes
@@ -116,8 +118,17 @@ func (a *Auditor) applyVerifiedBlock(verified *replay.VerifiedBlock) error {
 	return nil
 }
 
+func (a *Auditor) recordBlockSize(encodedBytes int) {
+	head, parent := a.getHead(), a.findBlock(a.getHead().Height-1)
+	head.EncodedBytes, head.LargeAncestorHeight = encodedBytes, parent.LargeAncestorHeight
+	if parent.EncodedBytes >= largeBlockBytesMin {
+		head.LargeAncestorHeight = parent.Height
+	}
+}
+
 func (a *Auditor) auditEvents(events *event.Block) {
 	a.startBlock(events.Checkpoint)
+	a.recordBlockSize(len(events.Source.Encode()))
 	a.auditTransactions(events)
 	if !a.hasTheft() {
 		a.auditGovernance()

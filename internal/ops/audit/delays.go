@@ -56,8 +56,13 @@ const (
 	// CauseMissingSignatures is signers with current heartbeats who post no valid signature while others do.
 	// They withhold it, or are down between two heartbeats.
 	CauseMissingSignatures DelayCause = "missing_signatures"
-	CauseUnexplained       DelayCause = "unexplained"
+	// CauseBlockDelivery is running signers who had not received or applied a large block when the next was due.
+	CauseBlockDelivery DelayCause = "block_delivery"
+	CauseUnexplained   DelayCause = "unexplained"
 )
+
+// largeBlockBytesMin is the size from which delivering a block whole takes a notable part of the interval.
+const largeBlockBytesMin = 256 << 10
 
 // delayAnalysis explains the audited blocks by the conditions of the run.
 type delayAnalysis struct {
@@ -106,10 +111,17 @@ func (d *delayAnalysis) explainBlock(block *blockSummary) DelayCause {
 // diagnoseBlock is explainBlock, but also names the causes that excuse no missed deadline: signers who were
 // healthy enough to pay and did not.
 func (d *delayAnalysis) diagnoseBlock(block *blockSummary) DelayCause {
-	if cause := d.explainBlock(block); cause != CauseUnexplained {
-		return cause
+	cause := d.explainBlock(block)
+	if cause == CauseUnexplained {
+		cause = d.diagnoseSigners(block)
 	}
-	return d.diagnoseSigners(block)
+	// Signers can still lag because of a large block shortly before the batch's own.
+	largeHeight, sealedHeight := block.LargeAncestorHeight, block.NextBatch.SealedHeight
+	if largeHeight > 0 && (cause == CauseUnexplained && largeHeight >= sealedHeight ||
+		cause == CauseLag && largeHeight+ledger.FinalityDepth >= sealedHeight) {
+		return CauseBlockDelivery
+	}
+	return cause
 }
 
 // diagnoseSigners returns what the heartbeats and the posted signatures show about a batch that missed block.

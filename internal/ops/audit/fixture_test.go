@@ -92,9 +92,9 @@ func (f *fixture) drainBatches() {
 }
 
 // requestWithdrawal produces a block in which alice deposits 10 USD and withdraws 4.
-func (f *fixture) requestWithdrawal() {
-	f.produceBlock(f.NewDeposit(alice, replaytest.USD, 10_000, ""),
-		f.NewOperations(alice, protocol.Withdraw{Asset: replaytest.USD, Amount: 4_000, To: alice}))
+func (f *fixture) requestWithdrawal(others ...ledger.IncludedTransaction) {
+	f.produceBlock(append(others, f.NewDeposit(alice, replaytest.USD, 10_000, ""),
+		f.NewOperations(alice, protocol.Withdraw{Asset: replaytest.USD, Amount: 4_000, To: alice}))...)
 }
 
 // newPriceFeeds returns every operator's report that all markets are at price.

@@ -71,7 +71,8 @@ type PayoutRecord struct {
 
 // BlockRecord is the use of one block's transfer slots.
 type BlockRecord struct {
-	Height uint64
+	Height       uint64
+	EncodedBytes int
 	// TransferCount counts all transfers, and PayoutCount those out of custody.
 	TransferCount int
 	PayoutCount   int

@@ -1,0 +1,76 @@
+package service
+
+import (
+	"maps"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/kaldera-market/kaldera/internal/ledgersim"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+)
+
+const timedBlockCountMax = 1024
+
+// blockTimings records when the recent blocks reached each stage on this server. It is safe for concurrent use.
+type blockTimings struct {
+	// getTime is the clock of the blocks' timestamps.
+	getTime func() time.Time
+
+	mutex  sync.Mutex
+	blocks *simplelru.LRU[ledger.Hash, ledgerapi.BlockTiming]
+}
+
+func newBlockTimings(getTime func() time.Time) *blockTimings {
+	blocks, _ := simplelru.NewLRU[ledger.Hash, ledgerapi.BlockTiming](timedBlockCountMax, nil) // It fails only for a size below 1.
+	return &blockTimings{getTime: getTime, blocks: blocks}
+}
+
+// recordBranch is recordStage for the last block of branch, which it gives a record.
+func (t *blockTimings) recordBranch(branch []*ledgersim.Block, stage ledgerapi.BlockStage) {
+	if len(branch) == 0 {
+		return
+	}
+	head := chainTip(branch).getHead()
+	t.mutex.Lock()
+	if !t.blocks.Contains(head.Hash) {
+		t.blocks.Add(head.Hash, ledgerapi.BlockTiming{
+			Height: head.Height, TimestampMs: head.TimestampMs, BlockBytes: len(head.Encoded), StagesMs: map[ledgerapi.BlockStage]int64{},
+		})
+	}
+	t.mutex.Unlock()
+	t.recordStage(head.Hash, stage)
+}
+
+// recordStage replaces any earlier time of stage. It ignores a block without a record.
+func (t *blockTimings) recordStage(hash ledger.Hash, stage ledgerapi.BlockStage) {
+	nowMs := t.getTime().UnixMilli()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if timing, found := t.blocks.Peek(hash); found {
+		timing.StagesMs[stage] = nowMs - int64(timing.TimestampMs)
+	}
+}
+
+// recordAdmission records ledgerapi.StageBatchAdmitted, and returns the time since the block was published.
+func (t *blockTimings) recordAdmission(anchorHash ledger.Hash) (elapsed time.Duration, found bool) {
+	t.recordStage(anchorHash, ledgerapi.StageBatchAdmitted)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	timing, _ := t.blocks.Peek(anchorHash)
+	publishedMs, found := timing.StagesMs[ledgerapi.StagePublished]
+	return time.Duration(timing.StagesMs[ledgerapi.StageBatchAdmitted]-publishedMs) * time.Millisecond, found
+}
+
+func (t *blockTimings) listTimings(*http.Request) ([]ledgerapi.BlockTiming, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	timings := t.blocks.Values()
+	for index := range timings {
+		timings[index].StagesMs = maps.Clone(timings[index].StagesMs)
+	}
+	return timings, nil
+}

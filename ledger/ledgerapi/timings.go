@@ -1,0 +1,31 @@
+package ledgerapi
+
+// BlockStage is a step on the way from a block's timestamp to the payout that answers it.
+type BlockStage string
+
+// The stages, in their usual order.
+const (
+	// StageBuilt means that the leader has selected, executed and signed the transactions.
+	StageBuilt BlockStage = "built"
+	// StageReceived means that a follower has learned of the commit, or that a mirror has verified the block.
+	StageReceived BlockStage = "received"
+	// StageShardsEncoded is absent for a block that travels whole.
+	StageShardsEncoded BlockStage = "shards_encoded"
+	// StagePublished means that the block is committed and synced, and that the streams start to send it.
+	StagePublished BlockStage = "published"
+	// StageSentToSigners is the end of the last write of the head to a signer's stream.
+	StageSentToSigners BlockStage = "sent_to_signers"
+	// StageSentToOthers is the same for all other streams.
+	StageSentToOthers BlockStage = "sent_to_others"
+	// StageBatchAdmitted is when the leader admitted the last priority transaction that is anchored to the block.
+	StageBatchAdmitted BlockStage = "batch_admitted"
+)
+
+// BlockTiming says when one server saw a block reach each stage.
+type BlockTiming struct {
+	Height      uint64 `json:"height"`
+	TimestampMs uint64 `json:"timestamp_ms"`
+	BlockBytes  int    `json:"block_bytes"`
+	// StagesMs holds the milliseconds since TimestampMs, which is when the leader began to build the block.
+	StagesMs map[BlockStage]int64 `json:"stages_ms"`
+}
