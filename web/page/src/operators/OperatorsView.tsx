@@ -7,7 +7,7 @@ import { Panel } from "../components/Panel";
 import { QueryResult } from "../components/QueryResult";
 import { type Column, Table } from "../components/Table";
 import { Amount, FutureBlock, LookupLink, UntrustedText } from "../components/Text";
-import { computePercentage, decodeUnits, formatCode, formatCount, formatInteger, MISSING_VALUE } from "../format";
+import { decodeUnits, formatCode, formatCount, formatInteger, MISSING_VALUE } from "../format";
 import { client, getCatalog, getNetwork, status } from "../state/node";
 import { FOREGROUND_SCHEDULE, useQuery } from "../state/query";
 import { isPriceStale } from "../state/settlement";

@@ -53,18 +53,20 @@ function ProposalDetails({
 
 function ProposalSubject({ kind, owner, bond, parameter_change, market_change }: wire.Proposal): VNode {
   const change = parameter_change ?? market_change;
-  if (change)
+  if (change) {
     return (
       <>
         {capitalizeText(describeChange(change))} at <FutureBlock height={change.activation_height} />
       </>
     );
-  if (kind === "expulsion")
+  }
+  if (kind === "expulsion") {
     return (
       <>
         Expel <LookupLink id={owner} />
       </>
     );
+  }
   return (
     <>
       Approve <LookupLink id={owner} /> with a bond of {formatDecimal(bond)} {getCatalog().bondAsset.symbol}
