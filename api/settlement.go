@@ -25,4 +25,5 @@ type Settlement struct {
 	MissingSigners       []ledger.Address `json:"missing_signers,omitempty" doc:"Owners whose signatures a stall lacks."`
 	WithholdingSigners   []ledger.Address `json:"withholding_signers,omitempty" doc:"Missing signers that send healthy heartbeats."`
 	PriceStale           bool             `json:"price_stale" doc:"Too little weight reports prices, so open bids may not grow."`
+	DeliveryLate         bool             `json:"delivery_late,omitempty" doc:"Blocks take over half an interval to reach this node, so payouts may be late."`
 }

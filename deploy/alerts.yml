@@ -77,12 +77,19 @@ groups:
           summary: Some signers attest another state hash than this node.
           action: Find them in /v1/signers and compare software versions.
 
+      - alert: KalderaMajorityHashMismatch
+        expr: kaldera_hash_mismatch_weight_ratio > 0.5
+        labels: {severity: critical}
+        annotations:
+          summary: A majority attests another state hash. Below the threshold, the node keeps running.
+          action: Run kaldera audit on another machine, and follow "Halt" in docs/runbook.md.
+
       - alert: KalderaMismatchReplay
         expr: increase(kaldera_mismatch_replays_total[1h]) > 0
         labels: {severity: critical}
         annotations:
           summary: The node replayed from genesis because its state conflicted with the ledger or a majority.
-          action: If the node is live again, its state was corrupt. Test the machine's memory.
+          action: If the node is live again and agrees with the majority, its state was corrupt. Test the machine's memory.
 
       - alert: KalderaStaleFeeds
         expr: kaldera_price_stale == 1
@@ -155,6 +162,13 @@ groups:
         annotations:
           summary: The node is behind the ledger and may be suspended.
           action: Find the slow stage in kaldera_stage_duration_seconds.
+
+      - alert: KalderaDeliveryLate
+        expr: avg_over_time(kaldera_delivery_late[1m]) > 0.5
+        labels: {severity: warning}
+        annotations:
+          summary: Blocks take over half an interval to reach the node, so payouts may be late.
+          action: Check the node's link, its peer connections and its ledger endpoint.
 
       - alert: KalderaLedgerStalled
         expr: changes(kaldera_ledger_height[2m]) == 0

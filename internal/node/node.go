@@ -106,6 +106,7 @@ func (n *node) createParts() error {
 	}
 	n.steps.follower = n.steps.createFollower(verifier)
 	n.status.isLedgerUnreachable = n.steps.follower.IsLedgerUnreachable
+	n.status.getDeliveryDelay = n.steps.follower.GetExcessiveDelay
 	n.status.publishInitialStatus()
 	n.prices, err = newPriceSources(n.Config.Price, &n.genesis.Catalog, n.Logger)
 	if err != nil {

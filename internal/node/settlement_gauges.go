@@ -18,6 +18,7 @@ func (s metricSink) addSettlement(settlement *api.Settlement) {
 	addGauge(s, "kaldera_settlement_stalled", convertBool(settlement.State != api.SettlementPaying), "1 while custody does not pay.")
 	addGauge(s, "kaldera_settlement_frozen", convertBool(settlement.State == api.SettlementFrozen),
 		"1 while matching is stopped because custody does not pay.")
+	addGauge(s, "kaldera_delivery_late", convertBool(settlement.DeliveryLate), "1 while the node waits over half an interval for a block that exists.")
 	missing := prometheus.NewDesc("kaldera_signature_missing", "1 for each signer whose signature a stall lacks.", []string{"owner", "withholding"}, nil)
 	for _, owner := range settlement.MissingSigners {
 		isWithholding := slices.Contains(settlement.WithholdingSigners, owner)

@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,6 +22,7 @@ import (
 type statusPublisher struct {
 	*process
 	isLedgerUnreachable func() bool
+	getDeliveryDelay    func() time.Duration
 	// handleLedgerHeight and handleHalt run inside a step, so they must not wait.
 	handleLedgerHeight func(controller.Status)
 	handleHalt         func(*server.NodeStatus, *replay.Chain)
@@ -67,6 +69,9 @@ func (p *statusPublisher) publishStatus(source *controller.Controller, identity 
 	if status.State == api.StateLive {
 		p.conditions.logChanges(p.Logger.With("height", current.Head.Height), status.Settlement, source.Chain().State().Signers().Active())
 	}
+	if current.DisputedHeight > previous.DisputedHeight {
+		p.Logger.Error("a majority below the threshold attests another state, but the replay confirms this node's", "height", current.DisputedHeight)
+	}
 	if current.LedgerHeight != previous.LedgerHeight {
 		p.handleLedgerHeight(current)
 	}
@@ -98,6 +103,9 @@ func (p *statusPublisher) describeStatus(source *controller.Controller, identity
 		status.Detail = fmt.Sprintf("catching up with the ledger at height %d", current.LedgerHeight)
 	default:
 		status.Signing, status.Detail = p.describeMembership(signers, identity)
+		if current.DisputedHeight != 0 {
+			status.Detail = fmt.Sprintf("a majority below the threshold attests another state at height %d", current.DisputedHeight)
+		}
 	}
 	return &status
 }
@@ -126,7 +134,7 @@ func (p *statusPublisher) reportStateChange(status *server.NodeStatus, chain *re
 }
 
 func (p *statusPublisher) publishPeers(source *controller.Controller) {
-	peers, status := source.ListPeers(), p.GetStatus()
+	peers, status := source.ListPeers(), *p.status.Load()
 	status.Peers = make(map[ledger.PublicKey]server.PeerStatus, len(peers))
 	for _, peer := range peers {
 		status.Peers[peer.Key] = server.PeerStatus{
@@ -141,6 +149,10 @@ func (p *statusPublisher) publishPeers(source *controller.Controller) {
 func (p *statusPublisher) GetStatus() server.NodeStatus {
 	status := *p.status.Load()
 	status.IsLedgerUnreachable = p.isLedgerUnreachable()
+	if delay, settlement := p.getDeliveryDelay(), &status.Settlement; delay > 0 && status.State == api.StateLive {
+		settlement.DeliveryLate = true
+		settlement.Detail = strings.TrimPrefix(fmt.Sprintf("%s; block delivery to this node takes %.1f s", settlement.Detail, delay.Seconds()), "; ")
+	}
 	if halt := p.haltWithOutflow.Load(); halt != nil {
 		status.Halt, status.Detail = halt, halt.Detail
 	}

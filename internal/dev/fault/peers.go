@@ -91,7 +91,13 @@ func (p *faultyPeers) Send(recipient ledger.PublicKey, message []byte) {
 		kind, payload := message[:1], message[1:]
 		message = slices.Concat(kind, faulty.CorruptPayload(mode, p.injector.chainID, p.getKey(), payload))
 	}
-	p.Network.Send(recipient, message)
+	if message[0] != peer.KindDelivery {
+		p.Network.Send(recipient, message)
+		return
+	}
+	for _, payload := range faulty.FilterShards(p.injector.settings.Load().Shards, message[1:]) {
+		p.Network.Send(recipient, slices.Concat(message[:1], payload))
+	}
 }
 
 // corruptingStream flips one bit of each chunk of a snapshot's state. The offers, which are JSON, stay valid.

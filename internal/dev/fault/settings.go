@@ -30,6 +30,8 @@ type Settings struct {
 	BadSnapshots bool `json:"bad_snapshots,omitempty"`
 	// Silent sends nothing to peers and submits no batch. Heartbeats continue.
 	Silent bool `json:"silent,omitempty"`
+	// Shards withholds, corrupts or repeats the shards and blocks that the node sends to its peers.
+	Shards faulty.ShardMode `json:"shards,omitempty"`
 	// DiskFull makes the kernel fail every write of the process to a regular file.
 	DiskFull bool `json:"disk_full,omitempty"`
 }

@@ -1,6 +1,7 @@
 package faulty
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/controller/delivery"
@@ -16,6 +17,15 @@ const (
 	WrongShards    ShardMode = "wrong_shards"
 	ReplayedShards ShardMode = "replayed_shards"
 )
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (m *ShardMode) UnmarshalText(text []byte) error {
+	modes := []ShardMode{CorrectShards, WithheldShards, WrongShards, ReplayedShards}
+	if *m = ShardMode(text); !slices.Contains(modes, *m) {
+		return fmt.Errorf("shard mode is %q, expected one of %q", text, modes)
+	}
+	return nil
+}
 
 // FilterShards returns what a node in mode sends instead of the payload of a delivery.Message.
 func FilterShards(mode ShardMode, payload []byte) [][]byte {

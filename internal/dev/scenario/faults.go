@@ -8,6 +8,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/dev/devnet"
 	"github.com/kaldera-market/kaldera/internal/dev/fault"
+	"github.com/kaldera-market/kaldera/internal/dev/faulty"
 	"github.com/kaldera-market/kaldera/internal/dev/workload"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 )
@@ -26,6 +27,10 @@ var misbehaviors = map[string]fault.Settings{
 	modeWrongHashes:     {WrongHashes: true},
 	modeBadSnapshots:    {BadSnapshots: true},
 	modeSilent:          {Silent: true},
+
+	string(faulty.WithheldShards): {Shards: faulty.WithheldShards},
+	string(faulty.WrongShards):    {Shards: faulty.WrongShards},
+	string(faulty.ReplayedShards): {Shards: faulty.ReplayedShards},
 }
 
 // applyLine performs the part of a line that is neither a transaction of the trace nor a fork.
@@ -114,7 +119,7 @@ func (r *runner) updateSettings(settings *fault.Settings, line *workload.Line) {
 	case workload.OpMisbehave:
 		mode := misbehaviors[line.Mode]
 		settings.WrongSignatures, settings.WrongHashes = mode.WrongSignatures, mode.WrongHashes
-		settings.BadSnapshots, settings.Silent = mode.BadSnapshots, mode.Silent
+		settings.BadSnapshots, settings.Silent, settings.Shards = mode.BadSnapshots, mode.Silent, mode.Shards
 	}
 }
 

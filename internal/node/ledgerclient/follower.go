@@ -55,7 +55,9 @@ type Follower struct {
 	lastAnswerTime atomic.Pointer[time.Time]
 	// fetchFailures counts the latest fetches in a row that failed.
 	fetchFailures atomic.Int32
-	frameProgress ledgerhttp.FrameProgress
+	// publishedDelay is a copy of delay that a status reads without the mutex.
+	publishedDelay atomic.Pointer[delayTracker]
+	frameProgress  ledgerhttp.FrameProgress
 	// The signals wake the goroutines of consumeBlocks, offerUpdate, fetchShards and forwardReports.
 	blockSignal, heightSignal, fetchSignal, reportSignal wait.Signal
 
@@ -65,6 +67,7 @@ type Follower struct {
 	wakeTimer *time.Timer
 	report    delivery.Report
 	fetches   []*shard.Request
+	delay     delayTracker
 	// headHeight is the highest height of a header that the producer signed.
 	headHeight uint64
 	// isConsuming is set while the consumer handles a block.
@@ -87,6 +90,7 @@ func NewFollower(client *Client, config FollowerConfig) *Follower {
 	}
 	f.wakeTimer = time.AfterFunc(time.Hour, func() { f.runStep(func() {}) })
 	f.wakeTimer.Stop()
+	f.publishedDelay.Store(new(delayTracker))
 	return f
 }
 
@@ -108,14 +112,20 @@ func (f *Follower) runStep(input func()) {
 		f.report = *output.Report
 		f.reportSignal.Send()
 	}
-	if height := f.engine.GetHeights().Signed; height > f.headHeight {
-		f.headHeight = height
+	heights := f.engine.GetHeights()
+	if heights.Signed > f.headHeight {
+		f.headHeight = heights.Signed
 		if f.isConsuming { // An idle consumer learns the height together with the block.
 			f.reportSignal.Send()
 		}
 	}
 	if f.engine.CountReadyBlocks() > 0 {
 		f.blockSignal.Send()
+	} else if !f.isConsuming && f.headHeight > heights.Received {
+		f.delay.startWait()
+	}
+	if *f.publishedDelay.Load() != f.delay {
+		f.publishedDelay.Store(new(f.delay))
 	}
 	if output.WakeAtMs != 0 {
 		f.wakeTimer.Reset(time.Until(f.convertTime(output.WakeAtMs)))
@@ -148,7 +158,12 @@ func (f *Follower) Restart() {
 }
 
 // SetView follows each change of the consumer's state.
-func (f *Follower) SetView(view delivery.View) { f.runStep(func() { f.engine.SetView(view) }) }
+func (f *Follower) SetView(view delivery.View) {
+	f.runStep(func() {
+		f.engine.SetView(view)
+		f.delay.limit = 2 * time.Duration(view.TimeoutMs) * time.Millisecond
+	})
+}
 
 // SetPeerConnected reports that a connection to a peer that exchanges shards has opened or closed.
 func (f *Follower) SetPeerConnected(key ledger.PublicKey, isConnected bool) {
@@ -199,7 +214,9 @@ func (f *Follower) consumeBlocks(ctx context.Context) error {
 		var headHeight uint64
 		f.runStep(func() {
 			block, headHeight = f.engine.TakeBlock(), f.headHeight
-			f.isConsuming = block != nil
+			if f.isConsuming = block != nil; f.isConsuming {
+				f.delay.endWait()
+			}
 		})
 		f.heightSignal.Send()
 		if block == nil {

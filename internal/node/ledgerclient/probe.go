@@ -148,7 +148,5 @@ func (f *Follower) IsLedgerUnreachable() bool {
 
 func (f *Follower) raiseHeadHeight(height uint64) {
 	f.lastAnswerTime.Store(new(time.Now()))
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	f.headHeight = max(height, f.headHeight)
+	f.runStep(func() { f.headHeight = max(height, f.headHeight) })
 }

@@ -56,6 +56,11 @@ func (t *Transport) newConnection(ctx context.Context, socket *tls.Conn, remote 
 	c.protocolVersion = messageProtocolVersionMax - slices.Index(t.credentials.Load().messageProtocols, socket.ConnectionState().NegotiatedProtocol)
 	c.ctx, c.close = context.WithCancelCause(ctx)
 	closeOnDone(c.ctx, socket.NetConn())
+	if err := selectCongestionControl(socket.NetConn()); err != nil {
+		t.congestionWarning.Do(func() {
+			t.config.Logger.Warn("selecting BBR failed, so large blocks reach distant peers later; load the tcp_bbr module", "error", err)
+		})
+	}
 	return c
 }
 

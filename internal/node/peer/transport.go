@@ -37,8 +37,9 @@ type Transport struct {
 	config      Config
 	credentials atomic.Pointer[credentials]
 	// dialSignal asks Run to look for due dials before the next tick.
-	dialSignal wait.Signal
-	goroutines sync.WaitGroup
+	dialSignal        wait.Signal
+	goroutines        sync.WaitGroup
+	congestionWarning sync.Once
 
 	mutex sync.Mutex
 	peers map[ledger.PublicKey]*peerState

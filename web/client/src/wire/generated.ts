@@ -1081,6 +1081,8 @@ export interface components {
       };
     };
     Settlement: {
+      /** @description Blocks take over half an interval to reach this node, so payouts may be late. */
+      delivery_late?: boolean;
       /** @example 60% of the weight signs, over 70% is needed */
       detail?: string;
       /** @description Owners whose signatures a stall lacks. */
