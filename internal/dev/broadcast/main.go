@@ -21,6 +21,8 @@ import (
 
 const regionCount = 3
 
+var startBlock = ledger.BlockRef{Hash: ledger.Hash{1}}
+
 var oneWayDelaysMs = [regionCount][regionCount]time.Duration{{0, 40, 75}, {40, 0, 110}, {75, 110, 0}}
 
 // strategy is one host's part in a phase.
@@ -143,7 +145,7 @@ func (h *host) runPhase(phase byte, text string, start time.Time) time.Time {
 	if h.index < h.nodeCount && (h.index+1)*deadCount/h.nodeCount > h.index*deadCount/h.nodeCount {
 		h.scheduleEvent(phase, 1900*time.Millisecond, func() { h.strategy = nil })
 	}
-	for head := (ledger.BlockRef{}); h.index >= h.nodeCount && head.Height < uint64(blockCount); {
+	for head := startBlock; h.index >= h.nodeCount && head.Height < uint64(blockCount); {
 		var encoded []byte
 		head, encoded = buildBlock(head, blockKiB<<10)
 		blockTime := getBlockTime(head.Height)

@@ -24,7 +24,7 @@ type shards struct {
 
 func newShards(h *host) strategy {
 	s := &shards{host: h, owners: ledger.Authority{Threshold: 1}, startTime: time.Now()}
-	view := delivery.View{Sources: map[ledger.PublicKey][]shard.OwnerID{}, TimeoutMs: uint64(repairTimeout.Milliseconds())}
+	view := delivery.View{Final: startBlock, Sources: map[ledger.PublicKey][]shard.OwnerID{}, TimeoutMs: uint64(repairTimeout.Milliseconds())}
 	for index := range h.nodeCount {
 		key := ledger.PublicKey{byte(index)}
 		s.owners.Keys = append(s.owners.Keys, ledger.WeightedKey{Key: key, Weight: 1})
