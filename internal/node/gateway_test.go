@@ -13,6 +13,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/core/exchange"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/node/config"
 	"github.com/kaldera-market/kaldera/internal/util/panics"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
@@ -65,10 +66,20 @@ func (s testSubmission) readUntilStage(stage api.Stage, transactions ...*ledger.
 	return last
 }
 
+func (n *testNetwork) startGateway() *testNode {
+	settings := config.NewGatewayDefault()
+	settings.GenesisFile, settings.Ledger = n.nodes[0].config.GenesisFile, n.nodes[0].config.Ledger
+	require.NoError(n.t, config.PrepareGatewayDirectory(n.t.TempDir(), settings))
+	gateway := &testNode{t: n.t, config: settings, logger: n.nodes[0].logger.With("role", "gateway"), peerListener: listenOnLoopback(n.t)}
+	gateway.start()
+	n.waitForAgreement(gateway)
+	return gateway
+}
+
 func TestOneRequestReportsEachStageOfWithdrawal(t *testing.T) {
 	network, signed := startNetwork(t, 2), signWithdrawal(0)
 	network.withdrawalCount++
-	submission := network.nodes[0].submitAndWait(api.StageFinal, signed)
+	submission := network.startGateway().submitAndWait(api.StageFinal, signed)
 	submission.readUntilStage(api.StageMempool, signed)
 	network.produceBlocks(1)
 	included := submission.readUntilStage(api.StageIncluded, signed).Outcome
@@ -81,6 +92,7 @@ func TestOneRequestReportsEachStageOfWithdrawal(t *testing.T) {
 	require.Equal(t, true, final.Done && errors.Is(submission.decoder.Decode(new(any)), io.EOF))
 
 	var lookup api.TransactionLookup
+	network.waitForAgreement(network.nodes[0])
 	_, body := network.nodes[0].getResponse("/v1/transactions/" + signed.ComputeID().String())
 	require.NoError(t, json.Unmarshal(body, &lookup))
 	require.Equal(t, lookup.Operations, final.Outcome.Operations)

@@ -51,15 +51,15 @@ func (r *stepRunner) handleConnectionChange(key ledger.PublicKey) {
 // updatePeers makes the follower and the transport follow the registry. The caller is a step.
 func (r *stepRunner) updatePeers() {
 	r.follower.SetView(r.controller.GetDeliveryView())
-	if r.Config.IsGateway {
-		return // No operator would accept its connections.
-	}
 	// A controller that was given no keys has no identity.
 	if identity := cmp.Or(r.controller.GetIdentityKey(), r.keys[0]); identity != r.identity {
 		r.identity = identity
 		if err := r.transport.SetKey(identity); err != nil {
 			r.Logger.Error("changing the peer identity failed", "error", err)
 		}
+	}
+	if r.Config.IsGateway {
+		return // No operator would accept its connections.
 	}
 	endpoints := listOperatorEndpoints(r.controller.Chain().State().Signers())
 	for _, key := range r.keys {
