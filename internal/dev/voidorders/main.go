@@ -32,7 +32,6 @@ const (
 
 var (
 	ledgerURL = flag.String("ledger", "", "URL of the devnet's ledger")
-	seed      = flag.Uint64("seed", 1, "seed of the devnet's keys")
 	height    = flag.Uint64("height", 0, "the block at whose start the orders are void")
 )
 
@@ -67,7 +66,7 @@ func newAsks(key *ledger.PrivateKey, firstID, expiryHeight uint64) client.Reques
 }
 
 // sendBid anchors the bid to the block before -height, so that no fork moves it to where the asks can still trade.
-func sendBid(ctx context.Context, base *ledgerhttp.Client, key *ledger.PrivateKey) error {
+func sendBid(ctx context.Context, base *ledgerhttp.Client, key *ledger.PrivateKey, custody ledger.Address) error {
 	info, err := base.GetInfo(ctx)
 	for ; err == nil && info.Head.Height < *height-1; info, err = base.GetInfo(ctx) {
 		wait.Sleep(ctx, 10*time.Millisecond)
@@ -75,9 +74,7 @@ func sendBid(ctx context.Context, base *ledgerhttp.Client, key *ledger.PrivateKe
 	if err != nil {
 		return err
 	}
-	deposit := ledger.Transfer{
-		To: workload.DeriveKey(*seed, workload.RoleCustody, 0).Address(), Coin: "USD", Amount: price * bidQuantity / workload.Unit,
-	}
+	deposit := ledger.Transfer{To: custody, Coin: "USD", Amount: price * bidQuantity / workload.Unit}
 	bid := protocol.PlaceOrder{ID: bidID, Market: kalUSD, TimeInForce: protocol.ImmediateOrCancel, Price: price, Quantity: bidQuantity}
 	results, err := base.SubmitTransactions(ctx, ledger.SignTransaction(info.ChainID, ledger.Transaction{
 		Sender: key.Address(), Lane: protocol.LaneNode, Anchor: info.Head, // The demo traffic uses another lane.
@@ -95,14 +92,22 @@ func main() {
 	if err != nil {
 		log.Fatalf("-ledger: %v", err)
 	}
+	info, err := base.GetInfo(context.Background())
+	if err != nil {
+		log.Fatal(err)
+	}
+	seed, err := workload.ParseSeed(info.ChainID)
+	if err != nil {
+		log.Fatal(err)
+	}
 	// These owners have the bond asset and run no node.
-	expiring := workload.DeriveKey(*seed, workload.RoleOwner, workload.NodesMax-1)
-	cancelling := workload.DeriveKey(*seed, workload.RoleOwner, workload.NodesMax-2)
-	taker := workload.DeriveKey(*seed, workload.RoleTrader, 0)
+	expiring := workload.DeriveKey(seed, workload.RoleOwner, workload.NodesMax-1)
+	cancelling := workload.DeriveKey(seed, workload.RoleOwner, workload.NodesMax-2)
+	taker := workload.DeriveKey(seed, workload.RoleTrader, 0)
 	if err := placeAsks(context.Background(), base, expiring, cancelling); err != nil {
 		log.Fatalf("place the asks: %v", err)
 	}
-	if err := sendBid(context.Background(), base, taker); err != nil {
+	if err := sendBid(context.Background(), base, taker, workload.DeriveKey(seed, workload.RoleCustody, 0).Address()); err != nil {
 		log.Fatalf("send the bid: %v", err)
 	}
 	// Expiry closes the oldest orders first, and a switch the newest.

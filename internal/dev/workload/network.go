@@ -18,10 +18,17 @@ const defaultOwnerFunds = 100_000_000_000 * Unit
 // chainIDFormat publishes a test network's seed in its chain id.
 const chainIDFormat = "kaldera-test-%d"
 
+// ParseSeed returns the seed that the chain id of a test network names.
+func ParseSeed(chainID ledger.ChainID) (seed uint64, err error) {
+	if _, err := fmt.Sscanf(string(chainID), chainIDFormat, &seed); err != nil {
+		return 0, fmt.Errorf("chain id %q is not that of a test network: %w", chainID, err)
+	}
+	return seed, nil
+}
+
 // IsTestNetwork reports whether anyone can derive the producer key of genesis from its chain id.
 func IsTestNetwork(genesis *protocol.Genesis) bool {
-	var seed uint64
-	_, err := fmt.Sscanf(string(genesis.ChainID), chainIDFormat, &seed)
+	seed, err := ParseSeed(genesis.ChainID)
 	return err == nil && genesis.ProducerKey == DeriveKey(seed, RoleProducer, 0).PublicKey()
 }
 
