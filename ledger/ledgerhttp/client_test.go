@@ -1,12 +1,14 @@
 package ledgerhttp
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -139,5 +141,48 @@ func TestFailoverRepeatsOnlyIdempotentRequestsAndKeepsAnEndpointThatAnswers(t *t
 		for _, expected := range []string{"503", "0", "0", "502", "404", "404"} {
 			require.Equal(t, expected, <-hosts)
 		}
+	})
+}
+
+// fullReader fills each buffer, as the body of a response with large chunks does.
+type fullReader struct{ io.ReadCloser }
+
+func (r fullReader) Read(buffer []byte) (int, error) {
+	count, err := io.ReadFull(r.ReadCloser, buffer)
+	if errors.Is(err, io.ErrUnexpectedEOF) {
+		err = io.EOF
+	}
+	return count, err
+}
+
+// slowTransport answers with its content at 10 KiB a second.
+type slowTransport []byte
+
+func (content slowTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := streamTransport(func(output io.Writer) {
+		for chunk := range slices.Chunk(content, 1<<10) {
+			time.Sleep(100 * time.Millisecond)
+			_, _ = output.Write(chunk)
+		}
+		_ = output.(io.Closer).Close()
+	}).RoundTrip(request)
+	response.Body = fullReader{response.Body}
+	return response, err
+}
+
+func TestBlockArrivesOverASlowLinkThatNeverStalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		block := make([]byte, 1<<20)
+		client := require.Value(NewClient("http://ledger.invalid"))
+		client.httpClient.Transport = slowTransport(block)
+		require.Equal(t, len(block), len(require.Value(client.GetBlock(t.Context(), 1))))
+
+		var frame bytes.Buffer
+		require.NoError(t, ledgerapi.WriteFrame(&frame, ledger.BlockUpdate{Encoded: block}))
+		client.httpClient.Transport = slowTransport(frame.Bytes())
+		err := client.FollowBlocks(t.Context(), 1, func(update ledger.BlockUpdate) error {
+			return fmt.Errorf("received %d bytes", len(update.Encoded))
+		})
+		require.ErrorContains(t, err, fmt.Sprintf("received %d bytes", len(block)))
 	})
 }

@@ -54,6 +54,8 @@ type Scheduler struct {
 type waiter struct {
 	byteCount int
 	granted   chan struct{}
+	// releaseSlot is set with a grant of ClassHistory. The slot expires even if its Writer is blocked in a keepalive.
+	releaseSlot func()
 }
 
 // NewScheduler returns a Scheduler. With hasPings, writes proceed only while RecordPing reports pongs.
@@ -100,6 +102,7 @@ func (s *Scheduler) updateState(update func()) {
 	defer s.mutex.Unlock()
 	update()
 	for queue := &s.queues[ClassHistory]; queue.Len() > 0 && s.usedSlotCount < historySlotCount; s.usedSlotCount++ {
+		queue.Front().Value.(*waiter).releaseSlot = s.scheduleUpdate(historySlotDuration, func() { s.usedSlotCount-- })
 		grantFirst(queue)
 	}
 	for class := range ClassHistory {
@@ -115,12 +118,12 @@ func (s *Scheduler) updateState(update func()) {
 
 func grantFirst(queue *list.List) { close(queue.Remove(queue.Front()).(*waiter).granted) }
 
-// enqueueWaiter returns a channel that closes with the grant. After dequeue, no grant follows.
-func (s *Scheduler) enqueueWaiter(class Class, byteCount int) (granted <-chan struct{}, dequeue func()) {
-	added := &waiter{byteCount: byteCount, granted: make(chan struct{})}
+// enqueueWaiter returns a waiter whose channel closes with the grant. After dequeue, no grant follows.
+func (s *Scheduler) enqueueWaiter(class Class, byteCount int) (added *waiter, dequeue func()) {
+	added = &waiter{byteCount: byteCount, granted: make(chan struct{})}
 	var element *list.Element
 	s.updateState(func() { element = s.queues[class].PushBack(added) })
-	return added.granted, func() { s.updateState(func() { s.queues[class].Remove(element) }) }
+	return added, func() { s.updateState(func() { s.queues[class].Remove(element) }) }
 }
 
 // ReserveBytes waits until class may send byteCount bytes, for a caller that cannot send them through a Writer.
@@ -128,9 +131,9 @@ func (s *Scheduler) ReserveBytes(ctx context.Context, class Class, byteCount int
 	if s.tryBypass(byteCount) {
 		return nil
 	}
-	granted, dequeue := s.enqueueWaiter(class, byteCount)
+	waiting, dequeue := s.enqueueWaiter(class, byteCount)
 	select {
-	case <-granted:
+	case <-waiting.granted:
 		return nil
 	case <-ctx.Done():
 		dequeue()

@@ -70,22 +70,22 @@ func (w classWriter) Write(content []byte) (_ int, err error) {
 
 func (w classWriter) acquireSlot(unsent *bytes.Buffer) error {
 	w.Close()
-	isGranted, err := w.waitForGrant(ClassHistory, unsent)
-	if isGranted {
+	granted, err := w.waitForGrant(ClassHistory, unsent)
+	if granted != nil {
 		w.slotEndTime = time.Now().Add(historySlotDuration)
-		w.releaseSlot = w.scheduler.scheduleUpdate(historySlotDuration, func() { w.scheduler.usedSlotCount-- })
+		w.releaseSlot = granted.releaseSlot
 	}
 	return err
 }
 
 // waitForGrant waits in the queue of class. It returns without a grant after an error, or if the keepalives have
 // emptied unsent.
-func (w classWriter) waitForGrant(class Class, unsent *bytes.Buffer) (isGranted bool, err error) {
-	granted, dequeue := w.scheduler.enqueueWaiter(class, min(unsent.Len(), chunkBytes))
+func (w classWriter) waitForGrant(class Class, unsent *bytes.Buffer) (granted *waiter, err error) {
+	waiting, dequeue := w.scheduler.enqueueWaiter(class, min(unsent.Len(), chunkBytes))
 	for unsent.Len() > 0 && err == nil {
 		select {
-		case <-granted:
-			return true, nil
+		case <-waiting.granted:
+			return waiting, nil
 		case <-w.ctx.Done():
 			err = context.Cause(w.ctx)
 		case <-time.After(keepaliveInterval):
@@ -96,9 +96,9 @@ func (w classWriter) waitForGrant(class Class, unsent *bytes.Buffer) (isGranted 
 	}
 	dequeue()
 	select {
-	case <-granted:
-		return true, err
+	case <-waiting.granted:
+		return waiting, err
 	default:
-		return false, err
+		return nil, err
 	}
 }

@@ -1,0 +1,101 @@
+package egress
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
+)
+
+var content = make([]byte, 8<<20)
+
+// client receives each write after delay.
+type client struct {
+	ctx           context.Context
+	delay         time.Duration
+	receivedBytes atomic.Int64
+	result        chan error
+}
+
+func (c *client) Write(chunk []byte) (int, error) {
+	if c.delay > 0 {
+		wait.Sleep(c.ctx, c.delay)
+	}
+	c.receivedBytes.Add(int64(len(chunk)))
+	return len(chunk), c.ctx.Err()
+}
+
+func startDownload(ctx context.Context, scheduler *Scheduler, class Class, sizeBytes int, delay time.Duration) *client {
+	started := &client{ctx: ctx, delay: delay, result: make(chan error, 1)}
+	go func() {
+		writer := scheduler.NewWriter(ctx, func() error { return nil })
+		defer writer.Close()
+		_, err := writer.WrapOutput(class, started).Write(content[:sizeBytes])
+		started.result <- err
+	}()
+	synctest.Wait()
+	return started
+}
+
+func TestClassesTakeTheWindowInOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		scheduler := NewScheduler(true)
+		var clients []*client
+		for _, class := range []Class{ClassPublic, ClassListed, ClassSigner} {
+			clients = append(clients, startDownload(t.Context(), scheduler, class, len(content), 0))
+		}
+		public, listed, signer := clients[0], clients[1], clients[2]
+		publicBytes := public.receivedBytes.Load()
+		if actual := publicBytes + signer.receivedBytes.Load(); actual/chunkBytes != (windowBytesMin+signerReserveBytes)/chunkBytes+1 {
+			t.Errorf("%d bytes left before the first pong, expected the window and the signers' reserve", actual)
+		}
+		for len(public.result) == 0 {
+			if len(signer.result) == 0 && listed.receivedBytes.Load() > 0 || len(listed.result) == 0 && public.receivedBytes.Load() > publicBytes {
+				t.Fatal("a class proceeded before a higher one had finished")
+			}
+			time.Sleep(PingInterval)
+			scheduler.RecordPing()(0, 0)
+			synctest.Wait()
+		}
+	})
+}
+
+func TestSuspensionEndsAfterItsTimeoutAndSparesSmallWrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		scheduler, startTime := NewScheduler(false), time.Now()
+		startDownload(t.Context(), scheduler, ClassSigner, len(content), time.Hour)
+		require.NoError(t, <-startDownload(t.Context(), scheduler, ClassPublic, bypassBytesMax, 0).result)
+		require.Equal(t, 0, time.Since(startTime))
+		require.NoError(t, scheduler.ReserveBytes(t.Context(), ClassListed, bypassBytesMax+1))
+		require.Equal(t, suspensionTimeout, time.Since(startTime))
+	})
+}
+
+func TestBlockedWriterSendsKeepalivesUntilItsContextEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeoutCause(t.Context(), 10*keepaliveInterval+time.Millisecond, io.ErrClosedPipe)
+		defer cancel()
+		blocked := startDownload(ctx, NewScheduler(true), ClassPublic, len(content), 0)
+		require.Equal(t, true, errors.Is(<-blocked.result, io.ErrClosedPipe))
+		require.Equal(t, (windowBytesMin/burstsPerWindow/chunkBytes+1)*chunkBytes+10*keepaliveBytes, blocked.receivedBytes.Load())
+	})
+}
+
+func TestFewHistoryDownloadsProceedAtOnceAndStalledOnesLoseTheirSlots(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		scheduler, startTime := NewScheduler(false), time.Now()
+		for range 2 * historySlotCount {
+			startDownload(t.Context(), scheduler, ClassHistory, len(content), time.Hour)
+		}
+		for range 3 * historySlotCount {
+			require.NoError(t, <-startDownload(t.Context(), scheduler, ClassHistory, len(content), 0).result)
+			require.Equal(t, 2*historySlotDuration, time.Since(startTime))
+		}
+	})
+}

@@ -1,0 +1,19 @@
+package service
+
+import (
+	"github.com/kaldera-market/kaldera/internal/ledgersim"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
+)
+
+// AbortBlock builds a block, calls duringCommit in place of its commit, and discards it as a lost leadership would.
+func (p *Producer) AbortBlock(duringCommit func()) {
+	buildBlock := func(current *ledgersim.Ledger) (store.Update, error) {
+		return store.Update{Extension: current.ExtendChain(0)}, nil
+	}
+	failCommit := func(store.Update) error {
+		duringCommit()
+		return replication.ErrLeadershipEnded
+	}
+	_ = p.replica.state.proposeUpdate(buildBlock, failCommit, func(error) error { return p.replica.recoverLedger() })
+}

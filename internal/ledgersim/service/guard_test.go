@@ -1,0 +1,92 @@
+package service
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kaldera-market/kaldera/internal/ledgersim/egress"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/ingress"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+)
+
+var signerKey, otherKey = ledger.NewPrivateKey(ledger.Seed{1}), ledger.NewPrivateKey(ledger.Seed{2})
+
+func listTestSigners() []ledger.PublicKey { return []ledger.PublicKey{signerKey.PublicKey()} }
+
+func encodeCredential(age time.Duration, keys ...*ledger.PrivateKey) string {
+	return ledgerapi.SignCredential(time.Now().Add(-age), keys).Encode()
+}
+
+func TestOnlyACurrentSignatureOfASignerOrAListedAddressRaisesTheClass(t *testing.T) {
+	forged := ledgerapi.SignCredential(time.Now(), []*ledger.PrivateKey{otherKey})
+	forged.Signatures[0].Key = signerKey.PublicKey()
+	limits := Limits{ListedClients: []netip.Prefix{netip.MustParsePrefix("192.0.2.128/25")}}
+	for name, test := range map[string]struct {
+		address, credential string
+		expected            egress.Class
+	}{
+		"no credential": {"192.0.2.1:1", "", egress.ClassPublic},
+		"listed":        {"192.0.2.129:1", "", egress.ClassListed},
+		"signer":        {"192.0.2.1:1", encodeCredential(time.Minute, otherKey, signerKey), egress.ClassSigner},
+		"other key":     {"192.0.2.1:1", encodeCredential(0, otherKey), egress.ClassPublic},
+		"forged":        {"192.0.2.1:1", forged.Encode(), egress.ClassPublic},
+		"expired":       {"192.0.2.1:1", encodeCredential(time.Hour, signerKey), egress.ClassPublic},
+		"future":        {"192.0.2.1:1", encodeCredential(-time.Hour, signerKey), egress.ClassPublic},
+	} {
+		request := httptest.NewRequest(http.MethodGet, "/", nil)
+		request.RemoteAddr = test.address
+		request.Header.Set("X-Forwarded-For", "192.0.2.129")
+		request.Header.Set(ledgerapi.CredentialHeader, test.credential)
+		if actual := require.Value(identifyClient(request, limits, listTestSigners)).class; actual != test.expected {
+			t.Errorf("%s: class is %d, expected %d", name, actual, test.expected)
+		}
+	}
+}
+
+func TestOldBlocksHaveALowerClass(t *testing.T) {
+	for class, expected := range map[egress.Class][]egress.Class{
+		egress.ClassSigner: {egress.ClassSigner, egress.ClassPublic, egress.ClassPublic},
+		egress.ClassListed: {egress.ClassListed, egress.ClassListed, egress.ClassPublic},
+		egress.ClassPublic: {egress.ClassPublic, egress.ClassHistory, egress.ClassHistory},
+	} {
+		selectClass := clientIdentity{class: class}.selectBlockClass
+		require.Equal(t, expected,
+			[]egress.Class{selectClass(ledger.FinalityDepth), selectClass(ledger.FinalityDepth + 1), selectClass(listedLagBlocksMax + 1)})
+	}
+}
+
+func TestOverloadLeavesBodiesUnreadAndDoesNotDelayASignerAtTheSameAddress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		handler := guard{
+			limits: Limits{RequestsPerSecond: DefaultRequestsPerSecond}, requests: newRequestTracker(),
+			egress: egress.NewScheduler(false), ingress: ingress.NewQueue(1000), listSignerKeys: listTestSigners,
+		}.wrapRoutes(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+		upload := func(credential string) (_ *httptest.ResponseRecorder, unreadBytes int) {
+			body, recorder := strings.NewReader(strings.Repeat("x", ledgerapi.SubmissionBytesMax)), httptest.NewRecorder()
+			request := httptest.NewRequest(http.MethodPost, submissionPath, body)
+			request.Header.Set(ledgerapi.CredentialHeader, credential)
+			handler.ServeHTTP(recorder, request)
+			return recorder, body.Len()
+		}
+		for range ingress.BodyBytesMax / ledgerapi.SubmissionBytesMax {
+			upload("")
+		}
+		refused, unreadBytes := upload("")
+		require.Equal(t, http.StatusTooManyRequests, refused.Code)
+		require.Equal(t, ledgerapi.SubmissionBytesMax, unreadBytes)
+		require.Equal(t, true, refused.Header().Get("Retry-After") != "")
+
+		startTime := time.Now()
+		admitted, _ := upload(encodeCredential(0, signerKey))
+		require.Equal(t, http.StatusOK, admitted.Code)
+		require.Equal(t, "", admitted.Header().Get("Connection"))
+		require.Equal(t, 0, time.Since(startTime))
+	})
+}

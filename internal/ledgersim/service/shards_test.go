@@ -1,0 +1,162 @@
+package service_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/internal/util/httpclient"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
+	"github.com/kaldera-market/kaldera/ledger/shard"
+)
+
+// submitLargeTransaction submits 96 KiB, of which half is incompressible, as account 2's transaction at sequence.
+func (f *fixture) submitLargeTransaction(sequence uint64) {
+	random, operations := rand.NewChaCha8([32]byte{byte(sequence)}), make([]ledger.Operation, 24)
+	for index := range operations {
+		operations[index].Data = make([]byte, ledger.DataBytesMax)
+		require.Value(random.Read(operations[index].Data[:ledger.DataBytesMax/2]))
+	}
+	f.submitTransactions(f.Client, ledgertest.SignOperations(f.keys[2], 0, sequence, operations))
+}
+
+// rotateCustody makes four new keys control account 0 from the next block on.
+func (f *fixture) rotateCustody() []*ledger.PrivateKey {
+	signers := []*ledger.PrivateKey{ledgertest.NewKey(10), ledgertest.NewKey(11), ledgertest.NewKey(12), ledgertest.NewKey(13)}
+	f.submitTransactions(f.Client, ledgertest.SignOperations(f.keys[0], 0, 0, []ledger.Operation{{Authority: ledgertest.NewAuthority(3, signers...)}}))
+	return signers
+}
+
+// readShardStream returns the first updateCount updates of key's stream.
+func readShardStream(t *testing.T, client *ledgerhttp.Client, fromHeight uint64, key *ledger.PrivateKey, updateCount int) (updates []shard.Update) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), hangTimeout)
+	defer cancel()
+	err := client.FollowShards(ctx, fromHeight, []*ledger.PrivateKey{key}, func(update shard.Update) error {
+		if updates = append(updates, update); len(updates) == updateCount {
+			cancel()
+		}
+		return ctx.Err()
+	})
+	if len(updates) < updateCount {
+		t.Fatalf("the stream ended after %d of %d updates: %v", len(updates), updateCount, err)
+	}
+	return updates
+}
+
+func assembleBlock(t *testing.T, updates ...shard.Update) []byte {
+	t.Helper()
+	manifest := updates[0].Manifest
+	require.Value(manifest.Verify(ledgertest.ChainID, ledgertest.NewProducerKey().PublicKey()))
+	var shards []*shard.Shard
+	for _, update := range updates {
+		require.NoError(t, manifest.VerifyShard(update.Shard))
+		shards = append(shards, update.Shard)
+	}
+	return require.Value(manifest.AssembleBlock(shards))
+}
+
+func fetchShards(ctx context.Context, client *ledgerhttp.Client, block ledger.BlockRef, indexes ...int) (updates []shard.Update, err error) {
+	err = client.FetchShards(ctx, shard.Request{Block: block, Indexes: indexes}, nil, func(update shard.Update) error {
+		updates = append(updates, update)
+		return nil
+	})
+	return updates, err
+}
+
+func TestShardsOfAnyReplicaOrMirrorCombineIntoTheBlock(t *testing.T) {
+	f := startReplicas(t, 3, service.Config{})
+	_, followers := f.waitForRoles()
+	signers := f.rotateCustody()
+	f.produceBlocks(1)
+	f.submitLargeTransaction(0)
+	head := f.produceBlocks(1)
+	expected := require.Value(f.Client.GetBlock(t.Context(), head.Height))
+	mirror := f.startMirror(t.TempDir(), f.URL)
+	mirror.waitForBlock(head.Height)
+	fromLeader := readShardStream(t, f.Client, head.Height, signers[0], 1)[0]
+	for _, client := range []*ledgerhttp.Client{f.Servers[followers[0]].Client, mirror.client} {
+		updates := append(readShardStream(t, client, head.Height, signers[1], 2), readShardStream(t, client, head.Height, signers[2], 1)...)
+		require.Equal(t, fromLeader.Manifest.ListOwnedIndexes(signers[1].PublicKey()), []int{updates[0].Shard.Index, updates[1].Shard.Index})
+		require.Equal(t, true, bytes.Equal(expected, assembleBlock(t, append(updates, fromLeader)...)))
+	}
+
+	f.produceBlocks(5)
+	require.Equal(t, true, bytes.Equal(expected, readShardStream(t, f.Client, head.Height, signers[0], 1)[0].Block))
+	require.Equal(t, true, bytes.Equal(expected, require.Value(fetchShards(t.Context(), f.Client, head))[0].Block))
+	repaired := require.Value(fetchShards(t.Context(), f.Client, head, 7, 1, 4, 2))
+	require.Equal(t, true, bytes.Equal(expected, assembleBlock(t, repaired...)))
+	_, err := fetchShards(t.Context(), f.Client, ledger.BlockRef{Height: head.Height, Hash: ledger.Hash{1}}, 0)
+	require.Equal(t, true, errors.Is(err, ledger.ErrNotFound))
+}
+
+func TestShardOwnersAreTheKeysAtTheParentBlock(t *testing.T) {
+	f := newFixture(t, 3, service.Config{})
+	signers := f.rotateCustody()
+	f.submitLargeTransaction(0)
+	update := readShardStream(t, f.Client, f.produceBlocks(1).Height, signers[0], 1)[0]
+	require.Equal(t, []shard.OwnerID{shard.ComputeOwnerID(f.keys[0].PublicKey())}, update.Manifest.Owners)
+	require.Equal(t, nil, update.Shard)
+}
+
+func TestOwnerReceivesItsShardsOfBothBranchesOfASplit(t *testing.T) {
+	f := newFixture(t, 3, service.Config{})
+	signers := f.rotateCustody()
+	f.produceBlocks(1)
+	require.NoError(t, f.StartSplit(1))
+	f.submitLargeTransaction(0)
+	height := f.produceBlocks(1).Height
+	// Consecutive streams follow different branches, and each sends its own branch first.
+	first, second := readShardStream(t, f.Client, height, signers[0], 4), readShardStream(t, f.Client, height, signers[1], 4)
+	branches := map[uint64]bool{}
+	for _, updates := range [][]shard.Update{slices.Concat(first[:2], second[2:]), slices.Concat(first[2:], second[:2])} {
+		block := require.Value(ledger.DecodeBlock(assembleBlock(t, updates...)))
+		branches[block.Branch] = true
+		repaired := require.Value(fetchShards(t.Context(), f.Client, ledger.BlockRef{Height: height, Hash: block.ComputeHash(ledgertest.ChainID)}, 0))
+		require.Equal(t, updates[0].Manifest.Root, repaired[0].Manifest.Root)
+	}
+	require.Equal(t, map[uint64]bool{0: true, 1: true}, branches)
+}
+
+func TestOnlyAClientThatAsksReceivesCompressedBlocks(t *testing.T) {
+	f := newFixture(t, 3, service.Config{})
+	f.submitLargeTransaction(0)
+	f.produceBlocks(1)
+	expected := recordResponse(f.Handler(), newLocalRequest("GET /v1/blocks/1", "")).Body.Bytes()
+	require.Value(ledger.DecodeBlock(expected))
+	for query, expectedKind := range map[string]ledgerapi.FrameKind{"": ledgerapi.FrameBlock, "&format=compressed": ledgerapi.FrameCompressedBlock} {
+		stream := require.Value(httpclient.OpenURL(t.Context(), http.DefaultClient, f.URL+"/v1/blocks?from=1"+query))
+		frame := require.Value(ledgerapi.DecodeFrame(stream))
+		require.NoError(t, stream.Close())
+		require.Equal(t, expectedKind, frame.Kind)
+		require.Equal(t, true, bytes.Equal(expected, require.Value(frame.DecodeBlock()).Encoded))
+	}
+}
+
+func TestTimingsNameTheStagesOfALargeBlock(t *testing.T) {
+	f := newFixture(t, 3, service.Config{})
+	f.submitLargeTransaction(0)
+	batch := ledger.Transaction{Sender: f.keys[0].Address(), Anchor: f.produceBlocks(1), Operations: ledgertest.NewData("")}
+	f.submitTransactions(f.Client, ledger.SignTransaction(ledgertest.ChainID, batch, f.keys[0]))
+	readShardStream(t, f.Client, 1, f.keys[0], 1)
+	expected := []ledgerapi.BlockStage{
+		ledgerapi.StageBatchAdmitted, ledgerapi.StageBuilt, ledgerapi.StagePublished, ledgerapi.StageSentToSigners, ledgerapi.StageShardsEncoded,
+	}
+	waittest.WaitUntil(t, "block 1 has the expected stages", func() bool {
+		var timings []ledgerapi.BlockTiming
+		require.NoError(t, json.NewDecoder(recordResponse(f.Handler(), newLocalRequest("GET /v1/timings", "")).Body).Decode(&timings))
+		return slices.Equal(expected, slices.Sorted(maps.Keys(timings[0].StagesMs)))
+	})
+}
