@@ -47,7 +47,7 @@ func BenchmarkMempool(b *testing.B) {
 			for index := range balances {
 				balances[index] = 1 << random.IntN(24)
 			}
-			f := newUnsignedFixture(b, balances, ledgersim.Options{})
+			f := newUnsignedFixture(balances, ledgersim.Options{})
 			var admission, slowestAdmission, production time.Duration
 			offerTransactions := func(count int) {
 				for senders := range slices.Chunk(slices.Concat(random.Perm(senderCount), random.Perm(senderCount),

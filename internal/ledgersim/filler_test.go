@@ -26,7 +26,7 @@ func newPublicKey(index int) (key ledger.PublicKey) {
 	return key
 }
 
-func newUnsignedFixture(t testing.TB, balances []uint64, options ledgersim.Options) *unsignedFixture {
+func newUnsignedFixture(balances []uint64, options ledgersim.Options) *unsignedFixture {
 	genesis, _ := ledgertest.NewGenesis(0)
 	f := &unsignedFixture{}
 	for index, balance := range balances {
@@ -123,7 +123,7 @@ func TestTradersGetIntoTheNextBlockAgainstEveryFillerShape(t *testing.T) {
 				requests[len(balances)] = request
 				balances = append(balances, request.balance)
 			}
-			f := newUnsignedFixture(t, balances, ledgersim.Options{})
+			f := newUnsignedFixture(balances, ledgersim.Options{})
 			// The last tenth of the filler follows the requests, and tries to evict them.
 			fillerCount := shape.roundCount * shape.accountCount
 			for count := range fillerCount + fillerCount/10 {
@@ -147,7 +147,7 @@ func TestTradersGetIntoTheNextBlockAgainstEveryFillerShape(t *testing.T) {
 }
 
 func TestBalanceBuysInclusionButNoEarlierExecution(t *testing.T) {
-	f := newUnsignedFixture(t, []uint64{0, coinUnits, 3 * coinUnits, 1_000_000 * coinUnits}, ledgersim.Options{BlockBytesMax: 64 << 10})
+	f := newUnsignedFixture([]uint64{0, coinUnits, 3 * coinUnits, 1_000_000 * coinUnits}, ledgersim.Options{BlockBytesMax: 64 << 10})
 	var arrivals []*ledger.SignedTransaction
 	for sequence := range uint64(100) {
 		arrivals = append(arrivals, f.newTransaction(1, sequence, newFiller(950)), f.newTransaction(2, sequence, newFiller(950)))
@@ -165,7 +165,7 @@ func TestBalanceBuysInclusionButNoEarlierExecution(t *testing.T) {
 
 func TestFullMempoolEvictsLargeSendersNewestFirstAndKeepsEachShare(t *testing.T) {
 	const capacityBytes, fundedIndex, smallIndex = 400_000, 7, 8
-	f := newUnsignedFixture(t, []uint64{0, 0, 0, 0, 0, 0, 3 * coinUnits, coinUnits, 0}, ledgersim.Options{MempoolBytesMax: capacityBytes})
+	f := newUnsignedFixture([]uint64{0, 0, 0, 0, 0, 0, 3 * coinUnits, coinUnits, 0}, ledgersim.Options{MempoolBytesMax: capacityBytes})
 	// Each transaction counts as 9,600 bytes, so the mempool holds 41 and an account 10.
 	large := newPayloads(200, 1)
 	for _, index := range []int{smallIndex, 6} {
@@ -186,7 +186,7 @@ func TestFullMempoolEvictsLargeSendersNewestFirstAndKeepsEachShare(t *testing.T)
 }
 
 func TestEvictionTakesTransactionsBehindAGapFirst(t *testing.T) {
-	f := newUnsignedFixture(t, make([]uint64, 6), ledgersim.Options{MempoolBytesMax: 43 * 9_600})
+	f := newUnsignedFixture(make([]uint64, 6), ledgersim.Options{MempoolBytesMax: 43 * 9_600})
 	large := newPayloads(200, 1)
 	behindGap := f.SubmitTrusted(f.newTransaction(5, 9, large))[0]
 	for count := range 40 {
@@ -201,11 +201,22 @@ func TestEvictionTakesTransactionsBehindAGapFirst(t *testing.T) {
 
 func TestMempoolHoldsFortyThousandDeposits(t *testing.T) {
 	const depositCount = 40_000
-	f := newUnsignedFixture(t, slices.Repeat([]uint64{coinUnits}, 1+depositCount), ledgersim.Options{})
+	f := newUnsignedFixture(slices.Repeat([]uint64{coinUnits}, 1+depositCount), ledgersim.Options{})
 	for index := range depositCount {
 		f.submitNext(1+index, newTransfers(1, f.addresses[0], coinUnits))
 	}
 	require.Equal(t, depositCount, f.CountPending())
 	f.ProduceBlock(0)
 	require.Equal(t, depositCount-ledger.TransfersPerBlockMax, f.CountPending())
+}
+
+func TestFullBatchesWithoutPriorityAlternateWithDeposits(t *testing.T) {
+	const depositor, custody = 1, 2
+	f := newUnsignedFixture([]uint64{0, coinUnits, 1_000_000 * coinUnits}, ledgersim.Options{})
+	for height := uint64(1); height <= 6; height++ {
+		f.submitNext(custody, newTransfers(ledger.TransfersPerBlockMax, recipient, 1))
+		f.submitNext(depositor, newTransfers(1, recipient, 1))
+		f.ProduceBlock(0)
+		require.Equal(t, []uint64{height / 2, 1 - height%2}, []uint64{f.countExecuted(custody), f.countPendingOf(depositor)})
+	}
 }

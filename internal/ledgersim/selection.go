@@ -56,7 +56,7 @@ func (l *Ledger) selectEntries() []*entry {
 		s.selectInOrder(s.ordinary, unlimitedShare, capacity{})
 	} else {
 		s.selectReserves(l.listReserveAccounts(), l.options.BlockBytesMax/blockFractionDivisor)
-		s.selectByBalanceAndAge(l.options.BlockBytesMax / ledger.TransfersPerBlockMax)
+		s.selectByBalanceAndAge(l.options.BlockBytesMax/ledger.TransfersPerBlockMax, l.Head().Height+1)
 	}
 	var entries []*entry
 	for _, index := range slices.Concat(s.priority, s.ordinary) {
@@ -88,15 +88,21 @@ func (s *selection) selectReserves(groups []map[int]bool, reserveBytes int) {
 
 // selectByBalanceAndAge fills a congested block. Accounts are free, so equal shares would reward whoever creates
 // the most. Dividing coins among accounts gains no share by balance, and a new account gains none by age.
-func (s *selection) selectByBalanceAndAge(bytesPerTransfer int) {
+func (s *selection) selectByBalanceAndAge(bytesPerTransfer int, height uint64) {
 	eighthBytes := s.remaining.bytes / blockFractionDivisor
+	withheld := capacity{2 * eighthBytes, 2 * s.remaining.transfers / blockFractionDivisor}
 	uses := make([]int, len(s.senders))
 	byBalance := s.sortUnselected(func(item *scheduleItem) uint32 {
 		uses[item.sender] += max(item.size.bytes, item.size.transfers*bytesPerTransfer)
 		// Positive floats sort like their bits. Adding a half keeps the ratio of an empty account finite.
 		return math.Float32bits(float32(uses[item.sender]) / (float32(s.senders[item.sender].weight) + 0.5))
 	})
-	s.selectInOrder(byBalance, unlimitedShare, capacity{2 * eighthBytes, 2 * s.remaining.transfers / blockFractionDivisor})
+	// A transaction with more transfers than this pass has slots would wait for a block without any other transfer.
+	// That would stop a custody account without priority, so in every second block the first may take all slots.
+	if first := slices.IndexFunc(byBalance, func(index uint32) bool { return s.items[index].size.transfers > 0 }); height%2 == 0 {
+		s.selectInOrder(byBalance[:first+1], unlimitedShare, capacity{bytes: withheld.bytes})
+	}
+	s.selectInOrder(byBalance, unlimitedShare, withheld)
 
 	byAge := s.sortUnselected(func(item *scheduleItem) uint32 { return uint32(s.senders[item.sender].accountIndex) })
 	s.selectInOrder(byAge, smallShare, capacity{bytes: eighthBytes})
