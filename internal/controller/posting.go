@@ -109,7 +109,7 @@ func (c *Controller) finishPost(isSuccessful bool) {
 // collectPostedSignatures passes the posts of a new head block to the pool. It reads the block,
 // because rules version 1 records no posts.
 func (c *Controller) collectPostedSignatures(block *ledger.Block) {
-	c.pool.ForgetLostPosts(block.Height)
+	c.pool.ForgetLostPosts(block.Header)
 	batches := c.listSignableBatches()
 	if len(batches) == 0 || batches[0].Transaction.Anchor.Height == block.Height {
 		return

@@ -40,6 +40,7 @@ type Pool struct {
 	entries           []*entry
 	senders           map[ledger.PublicKey]*[routeCount]sender
 	isMempoolQueryDue bool
+	headBranch        uint64
 	counters          Counters
 }
 

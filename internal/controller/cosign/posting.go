@@ -89,12 +89,15 @@ func (p *Pool) HandlePostFailure(operation protocol.PostSignatures) {
 	}
 }
 
-// ForgetLostPosts allows another post in place of each one that the new block at headHeight has
-// replaced, or that several blocks have not included. It precedes that block's AddPostedSignature calls.
-func (p *Pool) ForgetLostPosts(headHeight uint64) {
+// ForgetLostPosts allows another post in place of each one that the new block head has replaced, or that
+// several blocks have not included. After a fork it does so for every pending post, which may wait behind an
+// earlier one that the fork dropped. It precedes that block's AddPostedSignature calls.
+func (p *Pool) ForgetLostPosts(head ledger.Header) {
+	startsBranch := head.Branch != p.headBranch
+	p.headBranch = head.Branch
 	for _, entry := range p.entries {
-		isOrphaned := entry.post.state == postIncluded && entry.post.height >= headHeight
-		isDropped := entry.post.state == postSubmitted && entry.post.height < ledger.ComputeFinalHeight(headHeight)
+		isOrphaned := entry.post.state == postIncluded && entry.post.height >= head.Height
+		isDropped := entry.post.state == postSubmitted && (startsBranch || entry.post.height < ledger.ComputeFinalHeight(head.Height))
 		if isOrphaned || isDropped {
 			entry.post = post{}
 		}

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -35,7 +36,7 @@ func TestPostIsRepeatedOnlyAfterItIsRefusedLostOrOrphaned(t *testing.T) {
 	set := newSignerSet(4)
 	pool := set.newPool(0, set.sealBatches(1))
 	applyMissedBlock := func(height uint64) {
-		pool.ForgetLostPosts(height)
+		pool.ForgetLostPosts(ledger.Header{Height: height})
 		pool.RequestPosts()
 	}
 	applyMissedBlock(2)
@@ -54,6 +55,18 @@ func TestPostIsRepeatedOnlyAfterItIsRefusedLostOrOrphaned(t *testing.T) {
 	pool.AddPostedSignature(set.keys[0].PublicKey(), set.requirePost(t, pool, 8, 0).Signatures[0], 9)
 	applyMissedBlock(100)
 	set.requirePost(t, pool, 100)
+}
+
+func TestPendingPostIsRepeatedOnceAfterAFork(t *testing.T) {
+	set := newSignerSet(4)
+	pool := set.newPool(0, set.sealBatches(1))
+	pool.RequestPosts()
+	set.requirePost(t, pool, 5, 0)
+	for offset, expected := range [][]uint64{{0}, nil} {
+		pool.ForgetLostPosts(ledger.Header{Height: 5 + uint64(offset), Branch: 1})
+		pool.RequestPosts()
+		set.requirePost(t, pool, 6, expected...)
+	}
 }
 
 func TestNodeThatIsNoCollectorAssemblesPostsOfAnOverdueBatch(t *testing.T) {

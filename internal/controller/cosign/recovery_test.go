@@ -108,7 +108,7 @@ func TestStaleLedgerRepliesRepeatNothing(t *testing.T) {
 	pool.HandleSubmitResult(0, batches[0].ID, ledger.SubmitAccepted, 0)
 	pool.RequestPosts()
 	operation := set.requirePost(t, pool, 5, 0)
-	pool.ForgetLostPosts(2) // The node lags, so this block is older than the post.
+	pool.ForgetLostPosts(ledger.Header{Height: 2}) // The node lags, so this block is older than the post.
 	pool.AddPostedSignature(set.keys[0].PublicKey(), operation.Signatures[0], 6)
 	pool.RequestPosts()
 	for _, outstanding := range [][]*payout.Batch{batches, nil} {
