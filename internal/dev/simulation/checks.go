@@ -46,7 +46,7 @@ func newChecker(s *simulation, lacksCustodyPriority bool) (c *checker, err error
 		return nil, err
 	}
 	state := c.reference.State()
-	c.observations = []observation{{Exposure: state.GetExposure(), registry: state.Signers(), authority: s.getAuthority()}}
+	c.observations = []observation{{Exposure: state.GetExposure(), checkpoint: c.reference.Head(), registry: state.Signers(), authority: s.getAuthority()}}
 	return c, nil
 }
 
@@ -128,7 +128,7 @@ func (c *checker) checkOutput(p *process, output *controller.Output) {
 }
 
 func (c *checker) checkFinalCheckpoint(p *process, checkpoint protocol.Checkpoint) {
-	if expected, _ := c.reference.GetCheckpoint(checkpoint.Height); checkpoint != expected {
+	if expected := c.observations[checkpoint.Height].checkpoint; checkpoint != expected {
 		c.reportViolation("P5: node %d has state hash %s at final height %d, expected %s",
 			p.node.index, checkpoint.StateHash, checkpoint.Height, expected.StateHash)
 	}
@@ -157,9 +157,6 @@ func (c *checker) checkEndState() {
 	c.result.Counts["blocks_with_suspension"] += uint64(report.Evidence.G3.SuspensionBlockCount)
 	c.result.Counts["blocks_with_stale_price"] += uint64(report.Evidence.P1.StalePriceBlockCount)
 	c.result.Counts["parameter_changes"] += uint64(report.Evidence.G2.ParameterChangeCount)
-	if c.isUpgrading && c.getRegistry().Parameters()[protocol.RulesVersion] == protocol.SupportedRulesVersion {
-		c.result.Counts["upgrades"]++
-	}
 	if !isComplete {
 		return
 	}

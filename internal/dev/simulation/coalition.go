@@ -38,6 +38,8 @@ var coalitionAttacks = []fault{
 	{"attack_leave", 4, (*simulation).unbondFounders},
 	{"attack_expel", 4, (*simulation).expelNode},
 	{"attack_vote", 8, (*simulation).voteWeakerParameter},
+	{"attack_bond_min", 6, (*simulation).raiseBondMin},
+	{"attack_post_in_other_lane", 2, (*simulation).postInOtherLane},
 	{"attack_old_ballots", 3, (*simulation).completeOldBallots},
 	{"attack_high_price", 3, (*simulation).reportHighPrices},
 }
@@ -119,7 +121,10 @@ func (s *simulation) approveCoalition(*node) {
 
 func (s *simulation) unbondFounders(*node) {
 	percent := 10 + s.random.IntN(100)
-	leavers := slices.DeleteFunc(slices.Clone(s.coalition.founders), func(*node) bool { return !s.drawPercent(percent) })
+	s.unbondNodes(slices.DeleteFunc(slices.Clone(s.coalition.founders), func(*node) bool { return !s.drawPercent(percent) }))
+}
+
+func (s *simulation) unbondNodes(leavers []*node) {
 	for _, leaver := range leavers {
 		s.logEvent("node %d unbonds", leaver.index)
 		leaver.mayLoseSeat = true
@@ -152,9 +157,9 @@ func (s *simulation) completeOldBallots(*node) {
 	}
 }
 
-// reportHighPrices tries to raise the limit. A coalition that can be a quorum, or a version 1 majority, may do so.
+// reportHighPrices tries to raise the limit. A coalition that can be a quorum may do so.
 func (s *simulation) reportHighPrices(*node) {
-	if s.coalition.percentMax > safePercent || s.isUpgrading {
+	if s.coalition.percentMax > safePercent {
 		return
 	}
 	var feed protocol.PriceFeed

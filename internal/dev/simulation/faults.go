@@ -88,6 +88,7 @@ var otherFaultKinds = []fault{
 	{"price_change", 6, (*simulation).changePrice},
 	{"payout_burst", 1, func(s *simulation, _ *node) { s.traffic.addPayoutBurst() }},
 	{"fork_split", 6, func(s *simulation, _ *node) { s.scheduleFork(ledgerapi.ForkSplit) }},
+	{"halt_and_size_votes", 1, (*simulation).voteHaltThenSizes},
 	{"key_replacement", 4, (*simulation).replaceKey},
 }
 
@@ -98,6 +99,7 @@ var membershipChanges = []fault{
 			s.addOperatorLine(workload.Line{Op: workload.OpBond, Node: n.index, Amount: s.network.Exchange.Operators[0].Bond})
 		}
 	}},
+	{"attack_requeue_after_expulsion", 2, (*simulation).expelAndRequeue},
 	{"unbond", 4, func(s *simulation, n *node) {
 		n.mayLoseSeat = true
 		s.addOperatorLine(workload.Line{Op: workload.OpUnbond, Node: n.index})
@@ -275,17 +277,6 @@ func (s *simulation) replaceKey(n *node) {
 	}
 	n.keys = append([]*ledger.PrivateKey{s.network.DeriveReplacementKey(&line)}, n.keys...)
 	s.startProcess(n)
-}
-
-func (s *simulation) voteUpgrade() {
-	s.logEvent("upgrade vote")
-	activationHeight := s.ledger.Head().Height + 6
-	if parameters := s.getRegistry().Parameters(); protocol.NoticeBlocks < parameters.CountDefined() {
-		activationHeight += parameters[protocol.NoticeBlocks]
-	}
-	s.sendAsOwners(s.nodes, protocol.Vote{
-		Parameter: protocol.RulesVersion, Value: protocol.SupportedRulesVersion, ActivationHeight: activationHeight,
-	})
 }
 
 func (s *simulation) addOperatorLine(line workload.Line) {

@@ -18,7 +18,7 @@ func (s *simulation) drawGenesis() workload.Genesis {
 	if s.drawPercent(4) {
 		nodeCount = 25
 	}
-	if s.hasLargeBook() {
+	if s.hasLargeBook() || s.visitsEveryVersion() {
 		nodeCount = NodesMin
 	}
 	nodeCount = cmp.Or(s.options.NodeCount, nodeCount)
@@ -36,7 +36,9 @@ func (s *simulation) drawGenesis() workload.Genesis {
 		protocol.ReweightIntervalBlocks.String():  15,
 		protocol.UnbondingBlocks.String():         10,
 	}
-	if s.isUpgrading {
+	if s.visitsEveryVersion() {
+		genesis.Parameters[protocol.RulesVersion.String()] = 1
+	} else if s.isUpgrading {
 		genesis.Parameters[protocol.RulesVersion.String()] = 1 + s.random.Uint64N(protocol.SupportedRulesVersion-1)
 	}
 	if genesis.Parameters[protocol.RulesVersion.String()] == 1 {

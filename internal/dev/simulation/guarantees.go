@@ -35,9 +35,14 @@ type guarantees struct {
 // observation is the state after one block.
 type observation struct {
 	event.Exposure
-	registry  *registry.Registry
-	authority *ledger.Authority
+	checkpoint protocol.Checkpoint
+	registry   *registry.Registry
+	authority  *ledger.Authority
+	// fullBlocks counts the consecutive blocks, up to this one, in which withdrawals took every transfer slot.
+	fullBlocks int
 }
+
+func (o *observation) getRulesVersion() uint64 { return o.registry.Parameters()[protocol.RulesVersion] }
 
 func (c *checker) recordVote(parameter protocol.Parameter) {
 	c.firstVoteHeights[parameter] = cmp.Or(c.firstVoteHeights[parameter], ledger.ComputeFinalHeight(c.ledger.Head().Height)+1)
@@ -46,7 +51,7 @@ func (c *checker) recordVote(parameter protocol.Parameter) {
 // checkGuarantees checks the reference's head. changedAccounts is what the ledger says that block changed.
 func (c *checker) checkGuarantees(changedAccounts []ledger.Account) {
 	previous := c.observations[c.head.Height-1]
-	current := observation{Exposure: c.head.Exposure, registry: c.getRegistry(), authority: previous.authority}
+	current := observation{Exposure: c.head.Exposure, checkpoint: c.head.Checkpoint, registry: c.getRegistry(), authority: previous.authority}
 	for _, account := range changedAccounts {
 		if account.Address == c.network.Custody {
 			current.authority = account.Authority
@@ -58,11 +63,18 @@ func (c *checker) checkGuarantees(changedAccounts []ledger.Account) {
 	}
 	c.checkMinorityControl(current.authority)
 	c.checkDefaultPrices()
-	// A run that upgrades is promised nothing by its version 1 blocks.
-	if !c.isUpgrading {
+	if before, after := previous.getRulesVersion(), current.getRulesVersion(); before != after {
+		c.result.Counts[fmt.Sprintf("upgrades_from_%d_to_%d", before, after)] = 1
+	}
+	if c.hasGuaranteesOf(2, c.head.Height) {
 		c.checkStake(&previous, &current)
 		c.checkParameters(current.registry.Parameters())
 		c.checkCollateral(&previous, &current)
+	}
+	if c.hasGuaranteesOf(3, c.head.Height) {
+		c.checkExpulsionOrder(&previous, &current)
+		c.checkHalts(&previous, &current)
+		c.checkDepositSlots(&previous, &c.observations[c.head.Height])
 	}
 }
 
@@ -114,7 +126,7 @@ func (c *checker) checkStake(previous, current *observation) {
 func (c *checker) checkExposure(current *observation, heldValue uint64, unpaidPayouts []payout.Payout) {
 	exposed := heldValue
 	for _, unpaid := range unpaidPayouts {
-		if unpaid.Kind != protocol.LimitRefund {
+		if unpaid.Kind != protocol.LimitRefund || !c.hasGuaranteesOf(2, unpaid.CauseHeight) {
 			continue
 		}
 		prices := c.observations[unpaid.CauseHeight].Prices
@@ -183,7 +195,10 @@ func (c *checker) checkCollateral(previous, current *observation) {
 	for _, n := range c.nodes {
 		hadSeat, hasSeat := previous.registry.Sealing().Elected().HasMember(n.owner), current.registry.Sealing().Elected().HasMember(n.owner)
 		hasSameSeats = hasSameSeats && hadSeat == hasSeat
-		if hadSeat && !hasSeat && !n.mayLoseSeat {
+		// Before version 3, a vote for a higher bond_min was also a vote to unseat.
+		member, _ := previous.registry.Sealing().Elected().FindMember(n.owner)
+		isVotedOut := current.getRulesVersion() < 3 && member.Bond < current.registry.Parameters()[protocol.BondMin]
+		if hadSeat && !hasSeat && !n.mayLoseSeat && !isVotedOut {
 			c.reportBrokenGuarantee(violationLostCollateral,
 				"node %d lost its seat, but it did not leave and no threshold expelled it", n.index)
 		}

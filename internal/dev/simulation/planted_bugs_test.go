@@ -50,6 +50,10 @@ var plantedBugs = []struct {
 		{"internal/controller/output.go", "c.state == Live &&", "c.state != Halted &&"},
 	}},
 	{"no_posted_signatures", `G4`, []edit{{"internal/controller/blocks.go", "c.collectPostedSignatures(block.Source)", ""}}},
+	{"posts_read_from_one_lane", violationUnusedPosts, []edit{
+		{"protocol/posted_signatures.go", "; isPost {", "; isPost && transaction.Lane == LaneSignatures {"},
+		{"internal/controller/cosign/posting.go", "isMember && entry != nil", "isMember && false"},
+	}},
 	{"no_relayed_blocks", `G4.*relay`, []edit{
 		{"internal/controller/delivery/repair.go", "\te.requestChain()\n", ""},
 	}},

@@ -63,6 +63,7 @@ func (c *checker) isReachable(n *node) bool {
 func (c *checker) checkProgress() {
 	if batches := c.reference.State().Payouts().Outstanding(); len(batches) > 0 && !c.isTheftAllowed {
 		c.checkMempool(batches)
+		c.checkPostsAreUsed(batches[0])
 		c.checkRoute("posts", batches[0], c.connectedIntervals, postIntervalsMax)
 		c.checkRoute("relay", batches[0], c.reachableIntervals, relayIntervalsMax)
 	}

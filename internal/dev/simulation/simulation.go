@@ -15,6 +15,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/dev/workload"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/shard"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 const (
@@ -82,6 +83,8 @@ type simulation struct {
 	hasSkewedBonds bool
 	// isUpgrading means that the run starts under an earlier rules version and votes for the newest.
 	isUpgrading bool
+	// hasFaults is set during the phase of unlimited faults.
+	hasFaults bool
 	// isAborted ends the run at the next block.
 	isAborted bool
 }
@@ -105,7 +108,7 @@ func Run(seed uint64, options Options) (result Result) {
 }
 
 func (s *simulation) buildNetwork(seed uint64) (err error) {
-	s.isUpgrading = s.options.RulesVersion == 0 && s.options.CoalitionPercent == 0 && s.drawPercent(8)
+	s.isUpgrading = s.options.RulesVersion == 0 && s.options.CoalitionPercent == 0 && (s.drawPercent(8) || s.visitsEveryVersion())
 	genesis := s.drawGenesis()
 	s.waitForFinality = s.drawPercent(5)
 	s.network, err = workload.NewNetwork(genesis, seed)
@@ -135,7 +138,8 @@ func (s *simulation) startNodes(signerCount int) {
 	for range signerCount {
 		s.addNode()
 	}
-	if s.options.CoalitionPercent != 0 || (!s.isUpgrading && s.drawPercent(50)) {
+	startsWithoutGuarantees := s.isUpgrading && s.network.Exchange.Parameters[protocol.RulesVersion] == 1
+	if s.options.CoalitionPercent != 0 || (!startsWithoutGuarantees && s.drawPercent(50)) {
 		s.drawCoalition(cmp.Or(s.options.CoalitionPercent, drawElement[uint64](s, 35, safePercent, safePercent, safeUnsuspendedPercent, 90)))
 	}
 	if !s.coalition.exists() {
@@ -150,10 +154,12 @@ func (s *simulation) startNodes(signerCount int) {
 
 func (s *simulation) runPhases() {
 	if s.isUpgrading {
-		s.scheduleAfter(s.random.Uint64N(unlimitedFaultBlocks*blockIntervalMs), s.voteUpgrade)
+		s.prepareUpgrade()
 	}
 	s.runBlocks(toleratedFaultBlocks, s.injectToleratedFault)
+	s.hasFaults = true
 	s.runBlocks(unlimitedFaultBlocks, s.drawFaultMix())
+	s.hasFaults = false
 	s.repairEverything()
 	s.runBlocks(recoveryBlocks, func() {})
 	for blockCount := 0; blockCount < drainBlocksMax && !s.checker.isDrained() && !s.isAborted; blockCount++ {

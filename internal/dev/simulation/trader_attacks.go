@@ -17,6 +17,7 @@ const (
 var traderAttacks = []fault{
 	{"attack_self_trade", 2, func(s *simulation, _ *node) { s.traffic.selfTradePrice = drawElement[uint64](s, 10, 20_000) }},
 	{"attack_occupy_limit", 2, (*simulation).occupyLimit},
+	{"attack_dust_withdrawals", 1, (*simulation).withdrawDust},
 	{"attack_flood", 1, (*simulation).floodState},
 	{"attack_obstruct_taker", 2, (*simulation).obstructTaker},
 	{"attack_switched_asks", 1, (*simulation).sendSwitchedAsks},
