@@ -13,6 +13,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/node"
 	"github.com/kaldera-market/kaldera/internal/node/config"
 	"github.com/kaldera-market/kaldera/internal/util/hugepage"
+	"github.com/kaldera-market/kaldera/internal/util/memorylimit"
 	"github.com/kaldera-market/kaldera/web"
 )
 
@@ -61,6 +62,9 @@ func runConfiguredNode(command *cobra.Command, settings *config.Config, newEnvir
 		defer debug.SetGCPercent(debug.SetGCPercent(nodeGCPercent))
 	}
 	hugepage.AdviseHeap()
+	if os.Getenv("GOMEMLIMIT") == "" {
+		go memorylimit.Maintain(command.Context())
+	}
 	logger, flushLog := node.NewLogger(settings.Log, command.ErrOrStderr())
 	defer flushLog()
 	environment, err := newEnvironment(settings, logger)

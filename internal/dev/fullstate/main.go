@@ -148,4 +148,17 @@ func main() {
 	d.runPhase("overfill the book", *ordersMax, func(trader uint64) []ledger.Operation {
 		return protocol.WrapOperations(protocol.PlaceOrder{ID: trader, Market: ashCoin, Side: protocol.Sell, Price: midPrice + trader, Quantity: 1})
 	})
+	for range 2 {
+		d.runPhase("fill one order with each operation", *ordersMax, newTradingOrder)
+	}
+}
+
+// newTradingOrder returns an ask, or for some traders a bid that takes the asks since the previous one.
+func newTradingOrder(trader uint64) []ledger.Operation {
+	const askCount = 499
+	order := protocol.PlaceOrder{ID: math.MaxUint32, Market: ashCoin, Side: protocol.Sell, Price: workload.Unit, Quantity: 1}
+	if trader%(askCount+1) == askCount {
+		order.Side, order.TimeInForce, order.Quantity = protocol.Buy, protocol.ImmediateOrCancel, askCount
+	}
+	return protocol.WrapOperations(order)
 }
