@@ -142,15 +142,9 @@ func (h *streamHealth) isLive(ctx context.Context) bool {
 	if !h.isSelectable.Load() {
 		return false
 	}
-	// The end of Ping's context can close the connection, so a late pong must not end it.
-	results := make(chan error, 1)
-	go func() { results <- h.connection.Ping(ctx) }()
-	select {
-	case err := <-results:
-		return err == nil
-	case <-time.After(probeTimeout):
-		return false
-	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	return h.connection.Ping(ctx) == nil
 }
 
 func (c *Client) dialStream(ctx context.Context, nodeURL string) (*websocket.Conn, error) {

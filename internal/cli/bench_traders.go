@@ -115,7 +115,12 @@ func runTraderLoad(command *cobra.Command, settings traderload.Config, local tra
 		if err != nil {
 			return nil, err
 		}
-		defer os.RemoveAll(local.Directory)
+		defer func() {
+			// An error may name a log file in the directory.
+			if err == nil || command.Context().Err() != nil {
+				err = cmp.Or(err, os.RemoveAll(local.Directory))
+			}
+		}()
 	}
 	return traderload.RunLocal(command.Context(), settings, local, hooks)
 }

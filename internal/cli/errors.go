@@ -101,6 +101,7 @@ var sentinelErrors = []struct {
 	{client.ErrUnusedAccount, "unused_account", unusedAccountHint},
 	{client.ErrOtherExchange, "other_exchange", "nothing was sent; build a new file with --unsigned"},
 	{client.ErrAlreadySubmitted, "already_submitted", "`kaldera lookup ID` shows its outcome"},
+	{client.ErrOverloaded, api.CodeOverloaded, "repeat the command in a few seconds; cancels and withdrawals still work"},
 	{client.ErrUnavailable, "unavailable", "name a live node with --node or " +
 		nodeURLVariable + ", or start one with `kaldera devnet`"},
 	{launch.ErrKeyProofRequired, "", "check --key; a new operator runs `kaldera operator key-proof` and adds --proof FILE"},

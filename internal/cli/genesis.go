@@ -23,7 +23,7 @@ hands the custody account to the operators. Each operator then verifies the resu
   kaldera genesis verify genesis.json entry.json`,
 	}
 	command.AddCommand(newGenesisEntryCommand(), newGenesisAssembleCommand(),
-		newGenesisVerifyCommand(), newGenesisExportCommand())
+		newGenesisVerifyCommand(), newGenesisAccountsCommand(), newGenesisExportCommand())
 	return command
 }
 

@@ -1,7 +1,6 @@
 package launch
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -59,7 +58,7 @@ func (o *Options) handOverCustody(
 	if err != nil {
 		return ledger.BlockRef{}, err
 	}
-	if err := o.createAccounts(ctx, genesis); err != nil {
+	if err := o.createOperatorAccounts(ctx, genesis); err != nil {
 		return ledger.BlockRef{}, err
 	}
 	startHeight := custody.Height
@@ -90,67 +89,24 @@ func (o *Options) planHandover(genesis *protocol.Genesis, custody *ledger.Accoun
 	}, nil
 }
 
-// createAccounts gives a ledger account to custody and to each owner key and signing key.
-func (o *Options) createAccounts(ctx context.Context, genesis *protocol.Genesis) error {
-	addresses := []ledger.Address{genesis.Custody.Address}
-	for _, operator := range genesis.Operators {
-		addresses = append(addresses, operator.Owner, operator.SigningKey.Address())
-	}
-	var missing []ledger.Address
-	for _, address := range addresses {
-		account, err := o.Ledger.GetAccount(ctx, address)
-		if err != nil {
-			return err
-		}
-		if !account.Exists {
-			missing = append(missing, address)
-		}
-	}
-	if len(missing) == 0 {
-		return nil
-	}
-	if o.FundingKey == nil {
-		return fmt.Errorf("%w, and %d addresses have none, such as %s", ErrFundingKeyRequired, len(missing), missing[0])
-	}
-	funder, err := o.Ledger.GetAccount(ctx, o.FundingKey.Address())
-	if err != nil {
-		return err
-	}
-	coin, err := findFundingCoin(&genesis.Catalog, &funder, uint64(len(missing)))
-	if err != nil || funder.Address == genesis.Custody.Address {
-		return cmp.Or(err, errors.New("the funding key is the custody key; custody must make no payment before the launch"))
-	}
-	transfers := make([]ledger.Transfer, len(missing))
-	for index, address := range missing {
-		transfers[index] = ledger.Transfer{To: address, Coin: coin, Amount: 1}
-	}
-	o.ReportProgress(fmt.Sprintf("creating %d ledger accounts with one base unit of %s each", len(missing), coin))
-	_, err = o.sendUntilFinal(ctx, client.NewTransferRequest(o.FundingKey, transfers...))
-	return err
-}
-
-// findFundingCoin returns a coin of which funder has one base unit for each of accountCount accounts.
-func findFundingCoin(catalog *protocol.Catalog, funder *ledger.Account, accountCount uint64) (string, error) {
-	for _, asset := range catalog.Assets {
-		if asset.IsCoin && funder.Balances[asset.Symbol] >= accountCount {
-			return asset.Symbol, nil
-		}
-	}
-	return "", fmt.Errorf("%s needs %d base units of a coin on the ledger, one for each account to create", funder.Address,
-		accountCount)
-}
-
-func (o *Options) sendUntilFinal(ctx context.Context, request client.Request) (height uint64, err error) {
+// sendUntilFinal returns the block that holds the last of requests.
+func (o *Options) sendUntilFinal(ctx context.Context, requests ...client.Request) (height uint64, err error) {
 	sender, err := client.NewSender(ctx, o.Ledger, client.SenderOptions{})
 	if err != nil {
 		return 0, err
 	}
 	defer sender.Close()
-	submissions, err := sender.Send(ctx, request)
+	submissions, err := sender.Send(ctx, requests...)
 	if err != nil {
 		return 0, err
 	}
-	return submissions[0].WaitFinal(ctx)
+	for _, submission := range submissions {
+		height, err = submission.WaitFinal(ctx)
+		if err != nil {
+			return 0, err
+		}
+	}
+	return height, nil
 }
 
 func (o *Options) waitFinalBlock(ctx context.Context, chainID ledger.ChainID, height uint64) (ledger.BlockRef, error) {

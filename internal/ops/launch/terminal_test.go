@@ -84,7 +84,7 @@ func (p ports) runCommand(arguments []string) int {
 			strings.TrimPrefix(p.getLedgerURL(), "http://"))
 	case "node run":
 	default:
-		if slices.Contains([]string{"node init", "genesis assemble", "genesis export", "genesis verify"}, name) {
+		if slices.Contains([]string{"node init", "genesis assemble", "genesis export", "genesis verify", "genesis create-accounts"}, name) {
 			arguments = append(arguments, "--ledger", p.getLedgerURL())
 			p.waitForLedger()
 		}

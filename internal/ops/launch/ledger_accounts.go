@@ -1,0 +1,135 @@
+package launch
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kaldera-market/kaldera/client"
+	"github.com/kaldera-market/kaldera/internal/node"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+const (
+	// transfersPerTransaction fits in the slots that a queue of withdrawals leaves free, so a transaction is not skipped for long.
+	transfersPerTransaction = 5
+	// accountsPerRound bounds the transfers that wait in the mempool. They fill 20 blocks.
+	accountsPerRound   = 10_000
+	concurrentReadsMax = 16
+)
+
+// HolderAccounts is the result of CreateHolderAccounts.
+type HolderAccounts struct {
+	HolderCount int `json:"holder_count"`
+	// MissingCount counts the holders that had no ledger account.
+	MissingCount int `json:"missing_count"`
+	CreatedCount int `json:"created_count"`
+}
+
+// CreateHolderAccounts gives a ledger account to every address with an allocation in genesis, which cannot send any
+// operation without one. It uses Ledger, FundingKey, IsDryRun and ReportProgress of options, and can be repeated.
+func CreateHolderAccounts(ctx context.Context, options *Options, genesis *protocol.Genesis) (HolderAccounts, error) {
+	result := HolderAccounts{HolderCount: len(genesis.Allocations)}
+	if _, err := node.CheckGenesis(ctx, options.Ledger, genesis); err != nil {
+		return result, err
+	}
+	for allocations := range slices.Chunk(genesis.Allocations, accountsPerRound) {
+		owners := make([]ledger.Address, len(allocations))
+		for index, allocation := range allocations {
+			owners[index] = allocation.Owner
+		}
+		missing, err := options.listMissingAccounts(ctx, owners)
+		if err != nil {
+			return result, err
+		}
+		result.MissingCount += len(missing)
+		if options.IsDryRun {
+			continue
+		}
+		if err := options.createAccounts(ctx, genesis, missing); err != nil {
+			return result, fmt.Errorf("after %d new accounts: %w", result.CreatedCount, err)
+		}
+		result.CreatedCount += len(missing)
+	}
+	return result, nil
+}
+
+// createOperatorAccounts gives a ledger account to custody and to each owner key and signing key.
+func (o *Options) createOperatorAccounts(ctx context.Context, genesis *protocol.Genesis) error {
+	addresses := []ledger.Address{genesis.Custody.Address}
+	for _, operator := range genesis.Operators {
+		addresses = append(addresses, operator.Owner, operator.SigningKey.Address())
+	}
+	missing, err := o.listMissingAccounts(ctx, addresses)
+	if err != nil {
+		return err
+	}
+	return o.createAccounts(ctx, genesis, missing)
+}
+
+func (o *Options) listMissingAccounts(ctx context.Context, addresses []ledger.Address) (missing []ledger.Address, err error) {
+	exists := make([]bool, len(addresses))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(concurrentReadsMax)
+	for index, address := range addresses {
+		group.Go(func() error {
+			account, err := o.Ledger.GetAccount(ctx, address)
+			exists[index] = account.Exists
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	for index, address := range addresses {
+		if !exists[index] {
+			missing = append(missing, address)
+		}
+	}
+	return missing, nil
+}
+
+// createAccounts pays one base unit to each of missing, and waits until that is final.
+func (o *Options) createAccounts(ctx context.Context, genesis *protocol.Genesis, missing []ledger.Address) error {
+	if len(missing) == 0 {
+		return nil
+	}
+	if o.FundingKey == nil {
+		return fmt.Errorf("%w, and %d addresses have none, such as %s", ErrFundingKeyRequired, len(missing), missing[0])
+	}
+	funder, err := o.Ledger.GetAccount(ctx, o.FundingKey.Address())
+	if err != nil {
+		return err
+	}
+	coin, err := findFundingCoin(&genesis.Catalog, &funder, uint64(len(missing)))
+	if err != nil || funder.Address == genesis.Custody.Address {
+		return cmp.Or(err, errors.New("the funding key is the custody key; custody must make no payment before the launch"))
+	}
+	transfers := make([]ledger.Transfer, len(missing))
+	for index, address := range missing {
+		transfers[index] = ledger.Transfer{To: address, Coin: coin, Amount: 1}
+	}
+	o.ReportProgress(fmt.Sprintf("creating %d ledger accounts with one base unit of %s each", len(missing), coin))
+	var requests []client.Request
+	for chunk := range slices.Chunk(transfers, transfersPerTransaction) {
+		requests = append(requests, client.NewTransferRequest(o.FundingKey, chunk...))
+	}
+	_, err = o.sendUntilFinal(ctx, requests...)
+	return err
+}
+
+// findFundingCoin returns a coin of which funder has one base unit for each of accountCount accounts.
+func findFundingCoin(catalog *protocol.Catalog, funder *ledger.Account, accountCount uint64) (string, error) {
+	for _, asset := range catalog.Assets {
+		if asset.IsCoin && funder.Balances[asset.Symbol] >= accountCount {
+			return asset.Symbol, nil
+		}
+	}
+	return "", fmt.Errorf("%s needs %d base units of a coin on the ledger, one for each account to create", funder.Address,
+		accountCount)
+}
