@@ -196,9 +196,12 @@ var codeBlockPattern = regexp.MustCompile("(?s)```sh\n(.*?)```")
 func (term *terminal) followPage(name string) {
 	for _, match := range codeBlockPattern.FindAllSubmatch(
 		require.Value(os.ReadFile(filepath.Join("../../../docs", name))), -1) {
-		term.runScript(string(match[1]))
+		term.runScript(activationDelayPattern.ReplaceAllString(string(match[1]), "--activation-in 80"))
 	}
 }
+
+// activationDelayPattern matches the voting periods of hours, whose blocks a test cannot produce.
+var activationDelayPattern = regexp.MustCompile(`--activation-in \d+`)
 
 func (term *terminal) loadKey(path string) *ledger.PrivateKey {
 	return require.Value(keyfile.Load(filepath.Join(term.directory, path)))

@@ -20,13 +20,15 @@ import (
 )
 
 const (
-	pageReconnectDelay = time.Second
+	// pageConnectionCount is the stream and one for the reads.
+	pageConnectionCount = 2
+	pageReconnectDelay  = time.Second
 	// pageSilenceTimeout ends a stream without messages. The status topic has one for each block.
 	pageSilenceTimeout  = 15 * time.Second
 	pageMessageBytesMax = 32 << 20
 )
 
-// page imitates a trader's open web page: one stream, and two reads after each change of the account. It decodes
+// page imitates a trader's open web page: one stream, and six reads after each change of the account. It decodes
 // no message, which would cost the generator what browsers spend on their own machines.
 type page struct {
 	trader     *trader
@@ -48,6 +50,10 @@ func (p *page) followStream(ctx context.Context) {
 }
 
 func (p *page) readStream(ctx context.Context, gatewayURL string) error {
+	nodes, err := client.New(gatewayURL)
+	if err != nil {
+		return err
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	silenceTimer := time.AfterFunc(pageSilenceTimeout, cancel)
@@ -62,7 +68,7 @@ func (p *page) readStream(ctx context.Context, gatewayURL string) error {
 	catalog := &p.trader.Network().Catalog
 	market := catalog.FormatMarket(protocol.MarketID(p.trader.index % len(catalog.Markets)))
 	for _, topic := range []string{
-		api.TopicStatus, api.TopicRules, api.TopicOverviewPrefix + market, api.TopicBookPrefix + market,
+		api.TopicStatus, api.TopicRules, api.TopicBlocks, api.TopicOverviewPrefix + market, api.TopicBookPrefix + market,
 		api.TopicAccountPrefix + p.trader.Address().String(),
 	} {
 		if err := wsjson.Write(ctx, connection, api.StreamRequest{Type: api.RequestSubscribe, Topic: topic}); err != nil {
@@ -83,17 +89,20 @@ func (p *page) readStream(ctx context.Context, gatewayURL string) error {
 		if bytes.Contains(message, []byte(`"account":{`)) && !isReading.Swap(true) {
 			go func() {
 				defer isReading.Store(false)
-				p.readAccount(ctx)
+				p.readAccount(ctx, nodes.WithHTTPClient(p.httpClient))
 			}()
 		}
 	}
 }
 
-func (p *page) readAccount(ctx context.Context) {
-	nodes := p.trader.Client().WithHTTPClient(p.httpClient)
-	_, balancesErr := nodes.GetBalances(ctx, p.trader.Address())
-	_, ordersErr := nodes.ListOrders(ctx, p.trader.Address(), client.OrderFilter{}, client.PageRequest{})
-	if errors.Join(balancesErr, ordersErr) != nil && ctx.Err() == nil {
+func (p *page) readAccount(ctx context.Context, nodes *client.Client) {
+	owner, firstPage := p.trader.Address(), client.PageRequest{}
+	_, holdingsErr := nodes.GetHoldings(ctx, owner)
+	_, controlsErr := nodes.GetControls(ctx, owner)
+	_, ordersErr := nodes.ListOrders(ctx, owner, client.OrderFilter{}, firstPage)
+	_, fillsErr := nodes.ListFills(ctx, owner, firstPage)
+	_, payoutsErr := nodes.ListPayouts(ctx, owner, firstPage)
+	if errors.Join(holdingsErr, controlsErr, ordersErr, fillsErr, payoutsErr) != nil && ctx.Err() == nil {
 		p.counters.pageFailureCount.Add(1)
 	}
 }

@@ -104,11 +104,15 @@ func connectLedger(ctx context.Context, urls []string, seed uint64, traderCount 
 	return base, genesis, nil
 }
 
-// computeProcessCount allows each trader a connection to each of its gateways and a stream, and one for each open call.
+// computeProcessCount allows each trader a connection to each of its gateways and one that awaits finality, and one for each open call.
 func (c *Config) computeProcessCount() int {
 	var limit syscall.Rlimit
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // It fails only for invalid arguments.
-	connectionCount := (c.TraderCount*(gatewaysPerTrader+1) + max(c.OrderRate, c.BurstRate)*callSecondsMax) / c.ShardCount
+	connectionsPerTrader := gatewaysPerTrader + 1
+	if c.OpenStreams {
+		connectionsPerTrader += pageConnectionCount
+	}
+	connectionCount := (c.TraderCount*connectionsPerTrader + max(c.OrderRate, c.BurstRate)*callSecondsMax) / c.ShardCount
 	return min(1+int(uint64(connectionCount)/limit.Cur), c.TraderCount/c.ShardCount)
 }
 
