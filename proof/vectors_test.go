@@ -67,6 +67,7 @@ func buildVectors(t testing.TB) vectorFile {
 	addCase("valid", "", func(*testCase) {})
 	addCase("at the maximum age", "", func(c *testCase) { c.NowMs = expiryMs })
 	addCase("above the maximum age", "stale", func(c *testCase) { c.NowMs = expiryMs + 1 })
+	addCase("dated in the future", "stale", func(c *testCase) { c.NowMs = expiryMs - 2*AgeMax.Milliseconds() - 1 })
 	addCase("altered balance", "invalid", func(c *testCase) { c.Proof.Leaves[1][ledger.AddressSize]++ })
 	addCase("address outside the bucket", "invalid", func(c *testCase) { c.Address = getAddress(3) })
 	addCase("additional leaf", "invalid", func(c *testCase) { c.Proof.Leaves = append(forged.Proof.Leaves[1:2:2], c.Proof.Leaves...) })
