@@ -17,11 +17,7 @@ was the next block within 6 s of losing any machine, over links of 150 ms and 10
 
 ## Knowing that a disk is old
 
-Suppose A and B confirmed a block while C was down. Now A is down, and B and C start. If B was restored from a backup, they must
-wait. If B only restarted, they should go on. No message tells the two cases apart. Treating every start as a lost disk is safe, but
-then one dead replica and one restart stop the ledger. So the log records the inode change time of a marker file, which no copy
-can keep. A rolled-back disk image does keep it. That replica still copies from any newer one that answers, and gives up its vote
-when a heartbeat names an entry that it lacks. What remains unsafe is an image rollback while the only other holder is unreachable.
+[Restarting a ledger replica](ledger-restarts.md) has the rule, and the fingerprint that failed before it.
 
 ## Elections
 
@@ -39,8 +35,27 @@ first block after a failover was empty; a full one adds up to the commit time.
 | 3, 100 ms, 100 | 10 | 0.3 s | 4.2 s | 4.3 s | 1.5 s | 1.6 s |
 
 We had guessed that Raft's random timeout of 0.75 to 1.5 s (24979ef) would do. Its medians were close, but followers lose a leader
-at the same moment, and a round trip is a fifth of that range, so votes split repeatedly. Now the replica after the last leader
-campaigns at 0.8 s, and each further one 0.2 s later. The 39 failovers whose next term we recorded each took one.
+at the same moment, and a round trip is a fifth of that range, so votes split repeatedly. So the replica after the last leader
+campaigned at 0.8 s, and each further one 0.2 s later. The 39 failovers whose next term we recorded each took one.
+
+That was a mistake. A restarted replica forgets the last leader, so two could share a turn and split the vote for ever. Raft's random
+timeout is back, at 1 to 2 s. To keep its split votes rare, a replica drops a pre-vote request that crosses its own from a higher id, and
+does not compete for 0.3 s after granting one.
+
+The table has 1,000 simulated failovers for each cell (`TestNextBlockFollowsALostLeaderWithinSixSeconds` with `-seeds 1000`). Round trips are
+80 to 220 ms, and every block is 4 MiB, uncompressed, on 100 Mbit/s. Each cell has the median, the 99th percentile and the maximum in
+seconds, and the number above 6 s.
+
+| Design | Three replicas | Five replicas |
+|---|---|---|
+| Random timeout of 1 to 2 s alone | 3.6, 7.1, 11.1; 23 | 4.2, 7.1, 8.9; 47 |
+| With the crossing request dropped | 3.5, 4.6, 5.9; 0 | 4.2, 6.9, 9.0; 31 |
+| And no competing after a grant (chosen) | 3.5, 4.5, 5.8; 0 | 4.2, 6.0, 8.8; 9 |
+| The same at 0.75 to 1.5 s | 3.2, 4.3, 5.4; 0 | 3.8, 6.3, 7.9; 11 |
+
+The shorter timeout gains 0.3 s and leaves less slack for a congested link. In the two slow failovers of five replicas that we traced, the
+lost leader's last block reached some followers during the election, which then had to be repeated. We had suspected repeated probes, but
+filtering them changed nothing.
 
 ## Mistakes
 
