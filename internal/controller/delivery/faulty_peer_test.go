@@ -16,7 +16,7 @@ func TestUnelectedPeerIsNeitherASourceNorARoute(t *testing.T) {
 	block := n.produceBlock(largeBytes, n.nodes[2:])
 	n.sendMessages(candidate, node, &shardUpdate{block.shards.GetUpdate(0)})
 	n.requireDelivery(4*testTimeoutMs, n.nodes[2:])
-	require.Equal(t, Heights{Accepted: openHeightsMax}, node.GetHeights())
+	require.Equal(t, Heights{Accepted: openHeightsMin}, node.GetHeights())
 	require.Equal(t, []int{0, 0, 0}, []int{len(node.report.Routes), int(node.counters.PeerRequests), node.store.sizeBytes})
 }
 
@@ -100,11 +100,11 @@ func TestPeerCausesOneFailedVerificationForEachConnection(t *testing.T) {
 
 func TestShardsAboveTheOpenHeightsTakeNoMemoryOrVerification(t *testing.T) {
 	n := newTestNetwork(t, 3)
-	for range 3 * openHeightsMax {
+	for range 3 * openHeightsMin {
 		n.sendMessages(n.nodes[1], n.nodes[0], &shardUpdate{n.produceBlock(largeBytes, nil).shards.GetUpdate(1)})
 	}
 	n.advanceTime(delayMs)
-	require.Equal(t, []int{openHeightsMax, openHeightsMax}, []int{len(n.nodes[0].store.entries), n.nodes[0].verifier.callCount})
+	require.Equal(t, []int{openHeightsMin, openHeightsMin}, []int{len(n.nodes[0].store.entries), n.nodes[0].verifier.callCount})
 }
 
 func TestReceivedShardIsForwardedOnlyByItsOwnerAndOnlyOnce(t *testing.T) {

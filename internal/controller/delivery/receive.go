@@ -67,7 +67,9 @@ func (e *Engine) completeEntry(target *entry, encoded []byte, manifest *shard.Ma
 		return err
 	}
 	target.encoded = encoded
-	target.decoded = &Block{VerifiedBlock: verified, Manifest: manifest, FirstDataAtMs: target.firstDataAtMs, CompletedAtMs: e.nowMs}
+	if !e.store.isBacklogFull() {
+		target.decoded = &Block{VerifiedBlock: verified, Manifest: manifest, FirstDataAtMs: target.firstDataAtMs, CompletedAtMs: e.nowMs}
+	}
 	e.store.insertEntry(target)
 	e.store.addBytes(target, len(encoded))
 	e.announcer.isOutdated = true

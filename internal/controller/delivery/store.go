@@ -9,8 +9,11 @@ import (
 )
 
 const (
-	// openHeightsMax is the number of heights above the head for which data is accepted.
-	openHeightsMax = 4
+	// Data is accepted for as many heights above the head as hold openBytesTarget in blocks of the head's size.
+	// A node that catches up receives that many in each round trip.
+	openBytesTarget = 16 << 20
+	openHeightsMin  = 4
+	openHeightsMax  = 16
 	// blocksPerHeightMax and codingsPerBlockMax exceed what a correct producer signs.
 	blocksPerHeightMax = 8
 	codingsPerBlockMax = 3
@@ -36,7 +39,7 @@ type Block struct {
 type entry struct {
 	ledger.Header
 	hash ledger.Hash
-	// encoded is nil until the block is complete. decoded is set from then until the block is taken.
+	// encoded is nil until the block is complete. decoded, unless nil, saves TakeBlock from decoding it again.
 	encoded []byte
 	decoded *Block
 	// codings has one element unless the ledger's replicas compress differently.
@@ -77,7 +80,7 @@ type store struct {
 
 func newStore(final ledger.BlockRef) store {
 	return store{
-		entries: map[uint64][]*entry{}, oldestHeight: final.Height + 1, heightMax: final.Height + openHeightsMax,
+		entries: map[uint64][]*entry{}, oldestHeight: final.Height + 1, heightMax: final.Height + openHeightsMin,
 		chain: map[uint64]ledger.Hash{final.Height: final.Hash}, finalHeight: final.Height, headHeight: final.Height, takenHeight: final.Height,
 	}
 }
@@ -173,8 +176,12 @@ func (s *store) isBacklogFull() bool {
 }
 
 func (e *Engine) openHeights() {
-	if s := &e.store; s.heightMax < s.headHeight+openHeightsMax && !s.isBacklogFull() {
-		s.heightMax = s.headHeight + openHeightsMax
+	s, openCount := &e.store, openHeightsMin
+	if head := s.findChainEntry(s.headHeight); head != nil {
+		openCount = min(max(openBytesTarget/len(head.encoded), openHeightsMin), openHeightsMax)
+	}
+	if heightMax := s.headHeight + uint64(openCount); s.heightMax < heightMax && !s.isBacklogFull() {
+		s.heightMax = heightMax
 		e.announcer.isOutdated = true
 	}
 }
@@ -188,7 +195,7 @@ func (e *Engine) TakeBlock() *Block {
 	taken := e.store.findChainEntry(e.store.takenHeight)
 	next := taken.decoded
 	taken.decoded = nil
-	if next == nil { // The block was taken before a fork or a restart, so it has passed verification.
+	if next == nil { // The block has passed verification before.
 		verified, _ := e.config.Verifier.VerifyBlock(taken.encoded)
 		next = &Block{VerifiedBlock: verified}
 	}

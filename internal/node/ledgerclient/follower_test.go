@@ -196,7 +196,7 @@ func TestFollowerResumesAcrossAForkThatItMissed(t *testing.T) {
 }
 
 func TestLaggingConsumerLearnsTheHeadWithABoundedQueue(t *testing.T) {
-	const queuedBlocksMax, blockCount = 262, 276
+	const queuedBlocksMax, blockCount = 272, 292
 	origin := startLedger(t, producerKey, 1)
 	consumer, follower := startConsumer(t, origin.URL)
 	consumer.waitForHead(t, origin)
