@@ -68,3 +68,13 @@ func TestNodesThatLoseTheLedgerAfterAForksHeightPostInTheSameInterval(t *testing
 	n.produceFork(2, ledgerapi.ForkReorder)
 	n.requirePayouts(0, 1)
 }
+
+func TestPostGoesThroughPeersAsSoonAsTheLedgerRefusesTheConnection(t *testing.T) {
+	n := newWarmNetwork(t, 10)
+	n.cutLinks(linkRefusing, func(a, b int) bool { return a%2 != b%2 })
+	n.sealWithdrawals(1)
+	for _, node := range n.nodes[:6] {
+		node.ledgerLink = linkRefusing
+	}
+	n.requirePayouts(0, 1)
+}

@@ -36,10 +36,11 @@ func (c *Controller) GetDeliveryView() delivery.View {
 
 // HandleDeliveryReport processes the latest report of the node's delivery.Engine.
 func (c *Controller) HandleDeliveryReport(report delivery.Report) {
-	c.relay.SetRoutes(report.Routes)
 	if len(report.Routes) > 0 {
 		c.ObserveLedgerHeight(report.RouteHeight)
+		c.poster.skipsCheck = c.poster.skipsCheck || (!c.relay.IsActive() && !c.isCaughtUp())
 	}
+	c.relay.SetRoutes(report.Routes)
 	if fork := report.FinalFork; !fork.Hash.IsZero() && c.state != Halted {
 		c.setHalt(&Halt{
 			Reason: HaltFinalFork, Height: c.chain.Final().Height,

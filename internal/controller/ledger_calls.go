@@ -36,7 +36,8 @@ func (c *Controller) queryAccount(address ledger.Address, handleAccount func(*le
 
 // submitTransactions passes one result for each transaction to handleResults. An empty code means no answer.
 func (c *Controller) submitTransactions(transactions []*ledger.SignedTransaction, handleResults func([]ledger.SubmitResult)) {
-	c.relay.StartCall(relay.Request{Transactions: transactions}, func(reply relay.Reply) {
+	request := relay.Request{Transactions: transactions, IsUrgent: transactions[0].Transaction.Lane == protocol.LaneSignatures}
+	c.relay.StartCall(request, func(reply relay.Reply) {
 		results := make([]ledger.SubmitResult, len(transactions))
 		copy(results, reply.Results)
 		handleResults(results)

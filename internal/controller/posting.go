@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"github.com/kaldera-market/kaldera/internal/controller/relay"
 	"github.com/kaldera-market/kaldera/internal/util/backoff"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -22,6 +23,9 @@ const (
 type poster struct {
 	// checkAtMs, unless 0, is when to ask whether the mempool holds the outstanding batches.
 	checkAtMs uint64
+	// skipsCheck is set if a timeout of the own stream has delayed the head block. The check would then leave too
+	// little of the interval for the post.
+	skipsCheck bool
 
 	// key is the sender, from its account query to the result of the submission.
 	key          *ledger.PrivateKey
@@ -32,6 +36,10 @@ type poster struct {
 // scheduleMempoolCheck follows each block. A lagging node keeps an earlier deadline, which its
 // back-to-back blocks would otherwise postpone forever.
 func (c *Controller) scheduleMempoolCheck() {
+	if c.poster.skipsCheck && c.isCaughtUp() {
+		c.poster.skipsCheck = false
+		c.pool.RequestPosts()
+	}
 	earliestMs := c.nowMs + c.interval.computeShareMs(collectionPercent)
 	switch {
 	case len(c.listSignableBatches()) == 0:
@@ -74,7 +82,7 @@ func (c *Controller) startPost() {
 	}
 	c.poster.key = c.pool.GetPostingKey()
 	if c.poster.key != nil {
-		c.queryAccount(c.poster.key.Address(), c.submitPost)
+		c.relay.StartCall(relay.Request{Address: c.poster.key.Address(), IsUrgent: true}, func(reply relay.Reply) { c.submitPost(reply.Account) })
 	}
 }
 

@@ -12,6 +12,10 @@ type relayHost struct{ *Controller }
 
 func (h relayHost) GetTimeMs() uint64 { return h.nowMs }
 
+func (h relayHost) IsElected(key ledger.PublicKey) bool {
+	return h.getRegistry().Elected().HasMember(h.findOwner(key))
+}
+
 func (h relayHost) IsServed(address ledger.Address) bool {
 	if h.state != Live {
 		return false

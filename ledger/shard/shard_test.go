@@ -105,3 +105,28 @@ func FuzzDecodeUpdate(f *testing.F) {
 		}
 	})
 }
+
+func BenchmarkFullBlock(b *testing.B) {
+	_, set := encodeRandomBlock(b, 4<<20, 100)
+	var shards []*shard.Shard
+	for index := range set.Manifest.CountRequiredShards() {
+		shards = append(shards, set.GetUpdate(2*index).Shard)
+	}
+	b.Run("verify", func(b *testing.B) {
+		for b.Loop() {
+			for _, received := range shards {
+				require.NoError(b, set.Manifest.VerifyShard(received))
+			}
+		}
+	})
+	b.Run("assemble", func(b *testing.B) {
+		for b.Loop() {
+			require.Value(set.Manifest.AssembleBlock(shards))
+		}
+	})
+	b.Run("rebuild", func(b *testing.B) {
+		for b.Loop() {
+			require.Value(set.Manifest.RebuildSet(shards))
+		}
+	})
+}

@@ -12,12 +12,16 @@ const (
 	callTimeoutMs = 2_000
 	// hopsMax ends a call that circles among nodes that are each other's source.
 	hopsMax = 8
+	// fallbackPeerCount is the number of peers that get an urgent call whose direct route has failed.
+	fallbackPeerCount = 4
 )
 
 // Request is a submission of Transactions or, if there are none, a query for the account at Address.
 type Request struct {
 	Transactions []*ledger.SignedTransaction
 	Address      ledger.Address
+	// IsUrgent sends the request to peers as soon as the direct route fails, although no peer is ahead of it yet.
+	IsUrgent bool
 }
 
 // Reply is the ledger's answer to a Request. The zero value means that there was none.
@@ -36,8 +40,9 @@ type Call struct {
 	// handleReply is nil once it has been called.
 	handleReply  func(Reply)
 	isDirectOpen bool
-	// via, unless nil, is the peer whose reply is awaited until deadlineMs.
-	via        *peer
+	// isRelayed is set once the call has been sent to peers. The replies of via are awaited until deadlineMs.
+	isRelayed  bool
+	via        []*peer
 	deadlineMs uint64
 }
 
@@ -71,7 +76,7 @@ func (r *Relay) FindAccountQuery(address ledger.Address, isAnswer bool) (found *
 // HandleDirectReply reports the outcome of the direct route.
 func (c *Call) HandleDirectReply(reply Reply) {
 	c.isDirectOpen = false
-	if c.isAnsweredBy(reply) || c.via == nil {
+	if c.isAnsweredBy(reply) || (!c.isRelayed && !c.IsUrgent) {
 		c.finishCall(reply)
 	}
 }
@@ -94,15 +99,28 @@ func (c *Call) finishCall(reply Reply) {
 	}
 }
 
-// ExpireCalls fails the calls whose source has not replied in time.
+// ExpireCalls fails the calls whose peers have not replied in time, and those that have no route left.
 func (r *Relay) ExpireCalls() {
+	r.updateSource()
 	for _, call := range r.calls {
-		if call.via != nil && call.handleReply != nil && r.host.GetTimeMs() >= call.deadlineMs {
-			if call.via == r.source {
+		switch {
+		case call.handleReply == nil:
+		case call.isRelayed && r.host.GetTimeMs() >= call.deadlineMs:
+			if slices.Contains(call.via, r.source) {
 				r.AbandonSource()
 			}
 			call.finishCall(Reply{})
+		case !call.isRelayed && !call.isDirectOpen && r.source == nil:
+			r.fallBackToPeers(call)
 		}
+	}
+}
+
+func (r *Relay) fallBackToPeers(call *Call) {
+	if via := r.selectIntermediaries(fallbackPeerCount, nil); call.IsUrgent && len(via) > 0 {
+		r.relayCall(call, hopsMax, via...)
+	} else {
+		call.finishCall(Reply{})
 	}
 }
 
@@ -113,16 +131,21 @@ func (r *Relay) updateCalls() {
 	for _, call := range r.calls {
 		switch {
 		case call.handleReply == nil:
-		case call.via != nil:
+		case call.isRelayed:
 			r.scheduleWake(call.deadlineMs)
 		case r.source != nil && call.hopCount < hopsMax:
-			call.via = r.source
-			call.deadlineMs = r.host.GetTimeMs() + callTimeoutMs
-			r.scheduleWake(call.deadlineMs)
-			r.counters.CallsRelayed++
-			r.sendMessage(call.via, &callRequest{Request: call.Request, id: call.id, hopCount: call.hopCount + 1})
+			r.relayCall(call, call.hopCount+1, r.source)
 			r.copyPost(call)
 		}
+	}
+}
+
+func (r *Relay) relayCall(call *Call, hopCount uint8, via ...*peer) {
+	call.isRelayed, call.via, call.deadlineMs = true, via, r.host.GetTimeMs()+callTimeoutMs
+	r.scheduleWake(call.deadlineMs)
+	for _, recipient := range via {
+		r.counters.CallsRelayed++
+		r.sendMessage(recipient, &callRequest{Request: call.Request, id: call.id, hopCount: hopCount})
 	}
 }
 
@@ -132,16 +155,26 @@ func (r *Relay) copyPost(call *Call) {
 	if call.hopCount > 0 || len(call.Transactions) == 0 || call.Transactions[0].Transaction.Lane != protocol.LaneSignatures {
 		return
 	}
-	for _, intermediary := range r.selectIntermediaries(call.via) {
+	for _, intermediary := range r.selectIntermediaries(intermediaryCount, r.source) {
 		r.sendMessage(intermediary, &callRequest{Request: call.Request, id: call.id, hopCount: hopsMax})
 	}
 }
 
 func (r *Relay) receiveReply(from *peer, reply *callReply) {
-	index := slices.IndexFunc(r.calls, func(call *Call) bool { return call.id == reply.id && call.via == from })
-	if index >= 0 {
-		r.calls[index].finishCall(reply.Reply)
+	for _, call := range r.calls {
+		if call.id == reply.id && call.removeVia(from) && (len(call.via) == 0 || call.isAnsweredBy(reply.Reply)) {
+			call.finishCall(reply.Reply)
+		}
 	}
+}
+
+// removeVia stops waiting for a reply of sender, and reports whether one was awaited.
+func (c *Call) removeVia(sender *peer) bool {
+	index := slices.Index(c.via, sender)
+	if index >= 0 {
+		c.via = slices.Delete(c.via, index, index+1)
+	}
+	return index >= 0
 }
 
 // serveCall makes a peer's call if it concerns settlement. The ledger verifies the signatures.

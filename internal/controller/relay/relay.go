@@ -10,6 +10,8 @@ import (
 // Host is the controller that owns a Relay.
 type Host interface {
 	GetTimeMs() uint64
+	// IsElected reports whether key belongs to an elected operator.
+	IsElected(key ledger.PublicKey) bool
 	// IsServed reports whether peers may query the account at address, and submit its transactions.
 	IsServed(address ledger.Address) bool
 }
@@ -85,10 +87,8 @@ func (r *Relay) SetConnected(key ledger.PublicKey, isConnected bool) {
 	changed.isConnected = isConnected
 	changed.request = nil
 	for _, call := range r.calls {
-		if call.via == changed && call.isDirectOpen {
-			call.via = nil
-		} else if call.via == changed {
-			call.deadlineMs = 0
+		if call.removeVia(changed) && len(call.via) == 0 {
+			call.isRelayed = false
 		}
 	}
 }

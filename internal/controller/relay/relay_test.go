@@ -24,6 +24,7 @@ type testHost struct {
 }
 
 func (h *testHost) GetTimeMs() uint64                    { return h.network.nowMs }
+func (h *testHost) IsElected(ledger.PublicKey) bool      { return true }
 func (h *testHost) IsServed(address ledger.Address) bool { return address == h.network.custody }
 
 // testNetwork has the host under test, local, and two peers.

@@ -24,7 +24,7 @@ func (r *Relay) ForwardShares(deliveries []cosign.Delivery) {
 	if len(forwarded.shares) == 0 {
 		return
 	}
-	intermediaries := r.selectIntermediaries(nil)
+	intermediaries := r.selectIntermediaries(intermediaryCount, nil)
 	// The link to the source is known to work.
 	if source := r.source; source != nil && !slices.Contains(intermediaries, source) {
 		intermediaries = append(intermediaries, source)
@@ -34,11 +34,11 @@ func (r *Relay) ForwardShares(deliveries []cosign.Delivery) {
 	}
 }
 
-// selectIntermediaries returns the next connected peers in turn, other than excluded.
-func (r *Relay) selectIntermediaries(excluded *peer) (selected []*peer) {
-	for visitCount := 0; visitCount < len(r.peers) && len(selected) < intermediaryCount; visitCount++ {
+// selectIntermediaries returns the next count connected and elected peers in turn, other than excluded.
+func (r *Relay) selectIntermediaries(count int, excluded *peer) (selected []*peer) {
+	for visitCount := 0; visitCount < len(r.peers) && len(selected) < count; visitCount++ {
 		r.nextPeerIndex = (r.nextPeerIndex + 1) % len(r.peers)
-		if candidate := r.peers[r.nextPeerIndex]; candidate.isConnected && candidate != excluded {
+		if candidate := r.peers[r.nextPeerIndex]; candidate.isConnected && candidate != excluded && r.host.IsElected(candidate.key) {
 			selected = append(selected, candidate)
 		}
 	}

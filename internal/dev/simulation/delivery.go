@@ -50,6 +50,14 @@ func (s *simulation) encodeShards(blocks []*ledgersim.Block, owners *ledger.Auth
 	}
 }
 
+// addOtherShards returns branch, followed by the head of a split's other branch if that has shards.
+func (s *simulation) addOtherShards(branch, other []*ledgersim.Block) []*ledgersim.Block {
+	if len(other) == 0 || s.shards.sets[other[len(other)-1].Hash] == nil {
+		return branch
+	}
+	return slices.Concat(branch, other[len(other)-1:])
+}
+
 func (n *node) listPublicKeys() (keys []ledger.PublicKey) {
 	for _, key := range n.keys {
 		keys = append(keys, key.PublicKey())

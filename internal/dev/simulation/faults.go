@@ -154,27 +154,9 @@ func (s *simulation) drawFaultMix() func() {
 func (s *simulation) injectFault(kind fault, target *node) {
 	s.logEvent("%s (node %d)", kind.name, target.index)
 	s.result.Counts["fault_"+kind.name]++
-	linksBefore := s.listLinkStates()
 	kind.inject(s, target)
-	if !slices.Equal(linksBefore, s.listLinkStates()) {
-		s.checker.lastFaultHeight = s.ledger.Head().Height
-	}
 	s.updateConnections()
 	s.checker.recordFaults()
-}
-
-// linkState is what decides whether a node can use or offer a route.
-type linkState struct {
-	nodeFaults
-	process   *process
-	isRunning bool
-}
-
-func (s *simulation) listLinkStates() (states []linkState) {
-	for _, n := range s.nodes {
-		states = append(states, linkState{n.nodeFaults, n.process, n.isRunning()})
-	}
-	return states
 }
 
 func (s *simulation) drawNode() *node { return s.nodes[s.random.IntN(len(s.nodes))] }

@@ -11,12 +11,8 @@ import (
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
-// The intervals that a threshold may need to submit a batch by posting its signatures, and when its nodes
-// must first find a peer that relays.
-const (
-	postIntervalsMax  = 2
-	relayIntervalsMax = 2
-)
+// routeIntervalsMax is the time that a threshold may need to submit a batch by posting its signatures, also through peers.
+const routeIntervalsMax = 2
 
 // progress tracks which nodes must have done their work in the current block interval.
 type progress struct {
@@ -28,8 +24,6 @@ type progress struct {
 	connectedIntervals map[*process]int
 	// reachableIntervals is the same for processes that reach the ledger at least through a peer, at any height.
 	reachableIntervals map[*process]int
-	// lastFaultHeight is the ledger's head at the latest fault of a node's links or process.
-	lastFaultHeight uint64
 	// unreliableUntilMs is when the last request that the network may have lost has timed out.
 	unreliableUntilMs uint64
 }
@@ -64,8 +58,8 @@ func (c *checker) checkProgress() {
 	if batches := c.reference.State().Payouts().Outstanding(); len(batches) > 0 && !c.isTheftAllowed {
 		c.checkMempool(batches)
 		c.checkPostsAreUsed(batches[0])
-		c.checkRoute("posts", batches[0], c.connectedIntervals, postIntervalsMax)
-		c.checkRoute("relay", batches[0], c.reachableIntervals, relayIntervalsMax)
+		c.checkRoute("posts", batches[0], c.connectedIntervals)
+		c.checkRoute("relay", batches[0], c.reachableIntervals)
 	}
 	c.working = c.working[:0]
 	previousConnected, previousReachable := c.connectedIntervals, c.reachableIntervals
@@ -90,17 +84,12 @@ func (c *checker) checkProgress() {
 }
 
 // checkRoute checks G4: whatever the state of the peer links, the oldest batch is in the mempool once a
-// threshold has reached the ledger for intervalsMax intervals and the batch is due.
-func (c *checker) checkRoute(name string, batch *payout.Batch, intervalCounts map[*process]int, intervalsMax int) {
-	signers := c.findSigners(batch.Authority, func(n *node) bool { return intervalCounts[n.process] >= intervalsMax })
+// threshold has reached the ledger for routeIntervalsMax intervals and the batch is due.
+func (c *checker) checkRoute(name string, batch *payout.Batch, intervalCounts map[*process]int) {
+	signers := c.findSigners(batch.Authority, func(n *node) bool { return intervalCounts[n.process] >= routeIntervalsMax })
 	// A fork can drop the posted signatures.
 	isAfterFork := len(c.ledger.forks) > 0 && c.ledger.forks[len(c.ledger.forks)-1].TipHeight == c.head.Height
-	// A recent fault can have taken a node's route, which it then has to find again.
-	requiredIntervals := uint64(postIntervalsMax)
-	if c.lastFaultHeight+uint64(intervalsMax) > c.head.Height {
-		requiredIntervals = uint64(intervalsMax)
-	}
-	isDue := c.computeSigningHeight(batch)+requiredIntervals <= c.head.Height+1
+	isDue := c.computeSigningHeight(batch)+routeIntervalsMax <= c.head.Height+1
 	if isAfterFork || !isDue || batch.Authority.SumWeight(signers) < batch.Authority.Threshold {
 		return
 	}

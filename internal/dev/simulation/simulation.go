@@ -210,9 +210,9 @@ func (s *simulation) runBlockInterval() {
 		switch {
 		case node.process == nil:
 		case node.seesRivalBranch && len(extension.Rival) > 0:
-			node.process.streamBlocks(extension.Rival)
+			node.process.streamBlocks(s.addOtherShards(extension.Rival, extension.Branch))
 		default:
-			node.process.streamBlocks(extension.Branch)
+			node.process.streamBlocks(s.addOtherShards(extension.Branch, extension.Rival))
 		}
 	}
 }
