@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/kaldera-market/kaldera/api"
@@ -64,6 +65,12 @@ func (s *Server) findProgressInHistory(ctx context.Context, current *transaction
 	switch {
 	case err != nil && current.stage != "" && (hasCode(err, api.CodeOverloaded) || hasCode(err, api.CodeRateLimited)):
 		return nil, nil
+	case hasCode(err, api.CodeNotFound) && 0 < includedHeight && includedHeight < min(lookup.History.RetainedFrom, lookup.FinalHeight):
+		// A page that was closed before finality resumes its wait weeks later, and must be able to end it.
+		lookup.Status = api.TransactionIncluded
+		lookup.Inclusion = &api.Inclusion{Height: includedHeight, Final: true, TransactionID: current.id}
+		lookup.Summary = fmt.Sprintf("The transaction is in block %d (final), but this node has deleted its outcome.", includedHeight)
+		return newIncludedProgress(&lookup), nil
 	case hasCode(err, api.CodeNotFound):
 		return nil, render.NewError(api.CodeHistoryUnavailable, "%v; retry or use another node", err)
 	case err != nil:

@@ -91,7 +91,11 @@ func (s *Server) serveSubmission(writer http.ResponseWriter, request *http.Reque
 	for index := range receipts {
 		waits[index].id, waits[index].receipt = receipts[index].GetTransaction().ID, &receipts[index]
 	}
-	return s.streamUpdates(writer, request, waits, body.Until)
+	if err := s.streamUpdates(writer, request, waits, body.Until); err != nil {
+		// After status 429 or 503 a client may report that nothing was sent, and its caller would sign again.
+		return render.NewError(api.CodeLedgerUnavailable, "the transactions were submitted, but the wait failed: %v", err)
+	}
+	return nil
 }
 
 func (s *Server) readSubmissionRequest(writer http.ResponseWriter, request *http.Request) (body api.SubmissionRequest, err error) {
