@@ -100,7 +100,8 @@ export class TradingPage {
     await this.findButton(openerName).click();
     await this.findButton("Import a key file").click();
     await this.selectKeyFile(key.encodeKeyFile());
-    await this.fillFields({ Passphrase: PASSPHRASE, "Repeat passphrase": PASSPHRASE, "Trade for account": account });
+    await this.fillFields({ Passphrase: PASSPHRASE, "Repeat passphrase": PASSPHRASE });
+    if (account) await this.fillFields({ "Trade for account": account });
     await this.findButton("Import key").click();
     await this.page.getByRole("dialog").waitFor({ state: "detached" });
   }

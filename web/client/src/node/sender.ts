@@ -37,9 +37,9 @@ export interface SenderOptions extends RetryPolicy {
 export class TransactionSender {
   #previousSigning: Promise<unknown> = Promise.resolve();
   #accountRead: Promise<AccountSnapshot> | undefined;
-  /** The number of failed transactions, and its value when the ledger itself last described the account. */
   #failureCount = 0;
-  #checkedFailureCount = 0;
+  /** Set when a refusal has shown that the node's own copy of the account is outdated. */
+  #needsFreshAccount = false;
   /** By lane, the sequence number after the last final transaction, which a lagging node may not know. */
   readonly #sequencesMin: number[] = [];
 
@@ -99,9 +99,8 @@ export class TransactionSender {
     for (let roundCount = 1; ; roundCount++) {
       const failureCount = this.#failureCount;
       try {
-        const isFresh = failureCount !== this.#checkedFailureCount;
-        const account = await fetchSenderAccount(this.api, this.signer.address, isFresh);
-        this.#checkedFailureCount = failureCount;
+        const account = await fetchSenderAccount(this.api, this.signer.address, this.#needsFreshAccount);
+        if (failureCount === this.#failureCount) this.#needsFreshAccount = false;
         return { account, failureCount };
       } catch (error) {
         const delayMs = computeRetryDelayMs(this.options, roundCount, error);
@@ -137,6 +136,7 @@ export class TransactionSender {
       if (state.status === "final") this.#sequencesMin[lane] = Math.max(this.#sequencesMin[lane] ?? 0, sequence + 1);
       if (state.status !== "failed" || !(state.error instanceof TransactionFailed)) return;
       this.#failureCount++;
+      this.#needsFreshAccount ||= [...SEQUENCE_TAKEN_CODES, "wrong_authority_version"].includes(state.error.code);
       if (request.operations.length === 0 || SEQUENCE_TAKEN_CODES.includes(state.error.code)) return;
       // If this fails too, the next call takes the number, or the successors expire.
       this.#queueSigning(undefined, () => this.#fillSequenceGap(request, sequence)).catch(() => undefined);
