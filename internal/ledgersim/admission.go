@@ -82,7 +82,7 @@ func (l *Ledger) readmitEntry(offered *entry) bool {
 // getPendingSender returns an account's sums. Those of an account with nothing pending are new and
 // enter the mempool with its first entry.
 func (l *Ledger) getPendingSender(accountIndex int) *pendingSender {
-	if sender := l.mempool.senders[accountIndex]; sender != nil {
+	if sender := l.getMempool().senders[accountIndex]; sender != nil {
 		return sender
 	}
 	return &pendingSender{accountIndex: accountIndex, isPriority: l.state.accounts[accountIndex].isPriority}
@@ -166,13 +166,13 @@ func (l *Ledger) isNextInLane(pending *entry) bool {
 
 // insertEntry adds an authorized entry if its slot is free and its transfers are funded.
 func (l *Ledger) insertEntry(offered *entry, sender *pendingSender) *refusal {
-	if occupant := l.mempool.bySlot[offered.getSlot()]; occupant != nil {
+	if occupant := l.getMempool().bySlot[offered.getSlot()]; occupant != nil {
 		if l.hasValidAuthority(occupant, sender) {
 			return newRefusal(ledger.SubmitSequenceConflict, "pending transaction %s has sequence %d",
 				occupant.id, occupant.Sequence)
 		}
 		// A set_authority that arrived after the occupant precedes it, so the occupant can never execute.
-		l.mempool.removeEntry(occupant)
+		l.getMempool().removeEntry(occupant)
 	}
 	if change := sender.authorityChanges[offered.AuthorityVersion]; change != nil && offered.nextAuthority != nil {
 		return newRefusal(ledger.SubmitSequenceConflict, "pending transaction %s already replaces the authority", change.id)
@@ -187,7 +187,7 @@ func (l *Ledger) insertEntry(offered *entry, sender *pendingSender) *refusal {
 			}
 		}
 	}
-	l.mempool.addEntry(offered, sender, l.isNextInLane(offered))
+	l.getMempool().addEntry(offered, sender, l.isNextInLane(offered))
 	return nil
 }
 
@@ -198,5 +198,5 @@ func (l *Ledger) isObsolete(pending *entry) bool {
 		return true
 	}
 	return headHeight >= pending.admittedHeight+gapBlocksMax && !l.isNextInLane(pending) &&
-		l.mempool.bySlot[slot{pending.senderIndex, pending.Lane, pending.Sequence - 1}] == nil
+		l.getMempool().bySlot[slot{pending.senderIndex, pending.Lane, pending.Sequence - 1}] == nil
 }

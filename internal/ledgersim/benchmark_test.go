@@ -48,7 +48,7 @@ func BenchmarkMempool(b *testing.B) {
 				balances[index] = 1 << random.IntN(24)
 			}
 			f := newUnsignedFixture(balances, ledgersim.Options{})
-			var admission, slowestAdmission, production time.Duration
+			var admission, slowestAdmission, production, sweep time.Duration
 			offerTransactions := func(count int) {
 				for senders := range slices.Chunk(slices.Concat(random.Perm(senderCount), random.Perm(senderCount),
 					random.Perm(senderCount))[:count], 1_000) {
@@ -71,11 +71,14 @@ func BenchmarkMempool(b *testing.B) {
 				pendingCount, start := f.CountPending(), time.Now()
 				f.ProduceBlock(0)
 				production += time.Since(start)
+				start = time.Now()
 				includedCount += pendingCount - f.CountPending()
+				sweep += time.Since(start)
 			}
 			b.ReportMetric(float64(admission.Nanoseconds())/float64(b.N*load.offeredCount), "ns/admission")
 			b.ReportMetric(float64(slowestAdmission.Microseconds())/1e3, "ms/slowest-1000-admissions")
 			b.ReportMetric(float64(production.Microseconds())/1e3/float64(b.N), "ms/block")
+			b.ReportMetric(float64(sweep.Microseconds())/1e3/float64(b.N), "ms/sweep")
 			b.ReportMetric(float64(includedCount)/float64(b.N), "transactions/block")
 		})
 	}

@@ -12,7 +12,7 @@ import (
 // evictExcess evicts transactions until the mempool is within its capacity. It returns a refusal if admitted,
 // the newest arrival, is among them.
 func (l *Ledger) evictExcess(admitted *entry) *refusal {
-	pool := l.mempool
+	pool := l.getMempool()
 	for pool.ordinaryBytes > l.options.MempoolBytesMax {
 		if pool.evictionIndex == nil {
 			pool.evictionIndex = l.buildEvictionIndex()
@@ -58,7 +58,7 @@ type evictionState struct {
 
 func (l *Ledger) buildEvictionIndex() *evictionIndex {
 	built := &evictionIndex{state: l.state, reserveAccounts: l.listReserveAccounts(), protectedBytes: l.options.MempoolBytesMax / 2}
-	senders := slices.DeleteFunc(slices.Collect(maps.Values(l.mempool.senders)), func(sender *pendingSender) bool { return sender.isPriority })
+	senders := slices.DeleteFunc(slices.Collect(maps.Values(l.getMempool().senders)), func(sender *pendingSender) bool { return sender.isPriority })
 	for _, sender := range senders {
 		built.addWeight(sender)
 	}

@@ -28,7 +28,7 @@ func (l *Ledger) Fork(depth int, mode ledgerapi.ForkMode, timestampMs uint64) (l
 			"fork depth is %d, expected at least 1 and at most the %d blocks that are not final", depth, len(l.undoRecords))
 	}
 	oldHead := l.getHeadBlock()
-	pendingEntries := l.mempool.listEntries()
+	pendingEntries := l.getMempool().listEntries()
 	replacedBlocks, replacedRecords := l.revertBlocks(depth)
 	// Every entry passes admission again, which purges dead anchors and unfunded transfers.
 	l.mempool = newMempool()

@@ -38,7 +38,8 @@ type Ledger struct {
 	options  Options
 	producer *ledger.PrivateKey
 	state    *state
-	mempool  *mempool
+	// mempool must be read through getMempool.
+	mempool *mempool
 	// blocks ends with the head and reaches back at least to the last final block.
 	blocks []*Block
 	// undoRecords has one record for each block that is not final, oldest first.
@@ -106,20 +107,20 @@ func (l *Ledger) GetAccount(address ledger.Address) ledger.Account {
 	if described.Exists {
 		for lane, sequence := range described.Sequences {
 			next := slot{l.state.indexes[address], uint8(lane), sequence}
-			described.PendingSequences[lane] = l.mempool.findFreeSequence(next)
+			described.PendingSequences[lane] = l.getMempool().findFreeSequence(next)
 		}
 	}
 	return described
 }
 
 // IsPending reports whether the transaction with the given id is in the mempool.
-func (l *Ledger) IsPending(id ledger.Hash) bool { return l.mempool.byID[id] != nil }
+func (l *Ledger) IsPending(id ledger.Hash) bool { return l.getMempool().byID[id] != nil }
 
 // CountPending returns the number of transactions in the mempool.
-func (l *Ledger) CountPending() int { return len(l.mempool.byID) }
+func (l *Ledger) CountPending() int { return len(l.getMempool().byID) }
 
 // CountPendingBytes returns the estimated memory of the transactions in the mempool.
-func (l *Ledger) CountPendingBytes() int { return l.mempool.memoryBytes }
+func (l *Ledger) CountPendingBytes() int { return l.getMempool().memoryBytes }
 
 // appendBlock makes block, whose entries have been executed, the head.
 func (l *Ledger) appendBlock(block *Block, record *undoRecord) {

@@ -45,6 +45,8 @@ type mempool struct {
 	memoryBytes   int
 	// evictionIndex is nil unless the mempool has been full since the last block.
 	evictionIndex *evictionIndex
+	// unswept is the head block until Ledger.getMempool has removed its entries.
+	unswept *undoRecord
 }
 
 func newMempool() *mempool {

@@ -11,8 +11,10 @@ func (l *Ledger) ProduceBlock(timestampMs uint64) *Block {
 
 func (l *Ledger) produceBlock(timestampMs, branch uint64) *Block {
 	parent := l.getHeadBlock()
-	record := &undoRecord{accountCountBefore: len(l.state.accounts)}
-	record.entries = l.executePending()
+	record := &undoRecord{entries: l.selectEntries(), accountCountBefore: len(l.state.accounts)}
+	for _, selected := range record.entries {
+		l.state.executeEntry(selected)
+	}
 	header := ledger.Header{
 		Height:      parent.Height + 1,
 		Parent:      parent.Hash,
@@ -21,17 +23,20 @@ func (l *Ledger) produceBlock(timestampMs, branch uint64) *Block {
 	}
 	block := signBlock(l.state.chainID, l.producer, header, record.entries)
 	l.appendBlock(block, record)
-	l.mempool.sweepEntries(l.isObsolete)
+	l.mempool.unswept = record
 	return block
 }
 
-// executePending selects and executes the transactions of the next block.
-func (l *Ledger) executePending() []*entry {
-	entries := l.selectEntries()
-	l.mempool.evictionIndex = nil
-	for _, selected := range entries {
-		l.state.executeEntry(selected)
-		l.mempool.removeEntry(selected)
+// getMempool returns the mempool, after removing what the last block executed or made obsolete. That takes a third
+// to a half of a block's production, so it waits for the next use, when the block is already on its way.
+func (l *Ledger) getMempool() *mempool {
+	pool := l.mempool
+	if record := pool.unswept; record != nil {
+		pool.unswept, pool.evictionIndex = nil, nil
+		for _, executed := range record.entries {
+			pool.removeEntry(executed)
+		}
+		pool.sweepEntries(l.isObsolete)
 	}
-	return entries
+	return pool
 }

@@ -55,11 +55,11 @@ func (l *Ledger) buildSchedule() *schedule {
 	l.scheduleGeneration++
 	built := &schedule{
 		items:    append(make([]scheduleItem, 0, 1+l.CountPending()), scheduleItem{isSelected: true}),
-		senders:  make([]scheduleSender, 0, len(l.mempool.senders)),
+		senders:  make([]scheduleSender, 0, len(l.getMempool().senders)),
 		ordinary: make([]uint32, 0, l.CountPending()),
 	}
 	heldAddresses := l.listHeldAddresses()
-	for arrivalIndex, pending := range l.mempool.arrivals {
+	for arrivalIndex, pending := range l.getMempool().arrivals {
 		if pending == nil {
 			continue
 		}
@@ -75,7 +75,7 @@ func (l *Ledger) buildSchedule() *schedule {
 				scheduleSender{accountIndex: pending.senderIndex, weight: l.state.computeWeight(pending.senderIndex)})
 		}
 		for built.appendIfExecutable(pending, cursor) && cursor.hasSkipped {
-			pending = l.mempool.bySlot[slot{pending.senderIndex, pending.Lane, pending.Sequence + 1}]
+			pending = l.getMempool().bySlot[slot{pending.senderIndex, pending.Lane, pending.Sequence + 1}]
 			if pending == nil || pending.arrivalIndex > arrivalIndex {
 				break
 			}

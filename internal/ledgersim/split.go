@@ -69,7 +69,7 @@ func (l *Ledger) ExtendChain(timestampMs uint64) Extension {
 // valid there, and switches back.
 func (l *Ledger) extendRival() {
 	extended := l.split
-	pending := l.mempool
+	pending := l.getMempool()
 	head := l.getHeadBlock()
 	ownBlocks, ownRecords := l.revertBlocks(len(extended.rival) + 1)
 	l.replayOwnBlocks(extended.rival)
@@ -91,7 +91,7 @@ func (l *Ledger) extendRival() {
 
 func (l *Ledger) adoptRival(timestampMs uint64) Extension {
 	ended := l.split
-	pendingEntries := l.mempool.listEntries()
+	pendingEntries := l.getMempool().listEntries()
 	l.replayOwnBlocks(ended.rival)
 	for _, pending := range pendingEntries {
 		l.readmitEntry(pending)
@@ -102,7 +102,7 @@ func (l *Ledger) adoptRival(timestampMs uint64) Extension {
 func (l *Ledger) abandonSplit() {
 	if l.IsSplit() {
 		l.split = split{}
-		l.mempool.sweepEntries(func(pending *entry) bool { return pending.isAnchoredToCompetingBranch })
+		l.getMempool().sweepEntries(func(pending *entry) bool { return pending.isAnchoredToCompetingBranch })
 	}
 }
 
