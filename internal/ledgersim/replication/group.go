@@ -114,7 +114,9 @@ func (g *Group) openStorage() (err error) {
 // Start replicates until Close. The other replicas reach handler through their Peers.
 func (g *Group) Start(handler http.Handler) {
 	for _, index := range g.Peers.ListOtherIndexes() {
-		g.links[index] = newLink(g.Peers, g.Egress, index)
+		g.links[index] = newLink(g.Peers, g.Egress, g.links, index)
+	}
+	for _, index := range g.Peers.ListOtherIndexes() {
 		g.tasks.Go(func() error {
 			g.links[index].maintainConnections(g.lifetime, g.Logger)
 			return nil

@@ -44,11 +44,16 @@ type link struct {
 	appends     chan *raftpb.Message
 	controls    chan *raftpb.Message
 	isConnected atomic.Bool
+	// allLinks is Group.links.
+	allLinks []*link
+	// roundTripMin is the shortest time.Duration of a ping on the current connection.
+	roundTripMin     atomic.Int64
+	isWritingEntries atomic.Bool
 }
 
-func newLink(peers *Peers, scheduler *egress.Scheduler, index int) *link {
+func newLink(peers *Peers, scheduler *egress.Scheduler, allLinks []*link, index int) *link {
 	return &link{
-		peers: peers, scheduler: scheduler, index: index,
+		peers: peers, scheduler: scheduler, allLinks: allLinks, index: index,
 		appends: make(chan *raftpb.Message, queuedMessagesMax), controls: make(chan *raftpb.Message, queuedMessagesMax),
 	}
 }
@@ -97,8 +102,8 @@ func (l *link) runConnections(ctx context.Context) error {
 	l.isConnected.Store(true)
 	defer l.isConnected.Store(false)
 	tasks, ctx := errgroup.WithContext(controls.CloseRead(appends.CloseRead(ctx)))
-	tasks.Go(func() error { return writeMessages(ctx, appends, l.appends) })
-	tasks.Go(func() error { return writeMessages(ctx, controls, l.controls) })
+	tasks.Go(func() error { return l.writeMessages(ctx, appends, l.appends) })
+	tasks.Go(func() error { return l.writeMessages(ctx, controls, l.controls) })
 	l.sendPings(ctx, controls, tasks)
 	return cmp.Or(tasks.Wait(), net.ErrClosed)
 }
@@ -116,7 +121,7 @@ func (l *link) dialConnection(ctx context.Context, subprotocols ...string) (*web
 // At most pingTimeout / egress.PingInterval pings are outstanding in tasks.
 func (l *link) sendPings(ctx context.Context, connection *websocket.Conn, tasks *errgroup.Group) {
 	var mutex sync.Mutex
-	roundTripMin := pingTimeout
+	l.roundTripMin.Store(int64(pingTimeout))
 	sendPing := func() error {
 		ctx, cancel := context.WithTimeout(ctx, pingTimeout)
 		defer cancel()
@@ -126,7 +131,8 @@ func (l *link) sendPings(ctx context.Context, connection *websocket.Conn, tasks 
 			roundTrip := time.Since(startTime)
 			mutex.Lock()
 			defer mutex.Unlock()
-			roundTripMin = min(roundTripMin, roundTrip)
+			roundTripMin := min(time.Duration(l.roundTripMin.Load()), roundTrip)
+			l.roundTripMin.Store(int64(roundTripMin))
 			recordPong(roundTrip, roundTripMin)
 		}
 		return err
@@ -155,7 +161,7 @@ func (f *repetitionFilter) recordWrite(message *raftpb.Message) {
 	}
 }
 
-func writeMessages(ctx context.Context, connection *websocket.Conn, queue <-chan *raftpb.Message) error {
+func (l *link) writeMessages(ctx context.Context, connection *websocket.Conn, queue <-chan *raftpb.Message) error {
 	var filter repetitionFilter
 	for {
 		var message *raftpb.Message
@@ -167,21 +173,29 @@ func writeMessages(ctx context.Context, connection *websocket.Conn, queue <-chan
 		if filter.isRepeated(message) {
 			continue
 		}
-		encoded, err := proto.Marshal(message)
-		if err != nil {
-			return err
-		}
-		if connection.Subprotocol() == compressedProtocol {
-			encoded = compression.Compress(encoded)
-		}
-		writeCtx, cancel := context.WithTimeout(ctx, writeTimeout)
-		err = connection.Write(writeCtx, websocket.MessageBinary, encoded)
-		cancel()
-		if err != nil {
+		if err := l.writeMessage(ctx, connection, message); err != nil {
 			return err
 		}
 		filter.recordWrite(message)
 	}
+}
+
+func (l *link) writeMessage(ctx context.Context, connection *websocket.Conn, message *raftpb.Message) error {
+	if len(message.Entries) > 0 {
+		l.isWritingEntries.Store(true)
+		defer l.isWritingEntries.Store(false)
+	}
+	encoded, err := proto.Marshal(message)
+	if err != nil {
+		return err
+	}
+	if connection.Subprotocol() == compressedProtocol {
+		encoded = compression.Compress(encoded)
+	}
+	l.waitForNearerLinks(ctx, len(encoded))
+	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+	defer cancel()
+	return connection.Write(ctx, websocket.MessageBinary, encoded)
 }
 
 // receiveMessages is the other end of a link's connection.

@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/util/httpclient"
@@ -71,7 +72,9 @@ func NewPeers(membership Membership, producerKey *ledger.PrivateKey) (*Peers, er
 	peers.transport.Proxy = nil
 	// With a connection for each request, a payout never waits behind a large submission.
 	peers.transport.ForceAttemptHTTP2 = false
-	peers.transport.DialContext = (&net.Dialer{Timeout: dialTimeout}).DialContext
+	peers.transport.DialContext = (&net.Dialer{Timeout: dialTimeout, Control: func(_, _ string, socket syscall.RawConn) error {
+		return httpserve.LimitSocketUnsentBytes(socket)
+	}}).DialContext
 	if membership.DialContext != nil {
 		peers.transport.DialContext = membership.DialContext
 	}

@@ -2,8 +2,10 @@ package httpserve
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/http"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -36,9 +38,16 @@ func LimitUnsentBytes(request *http.Request) {
 	if socket, isTCP := connection.Conn.(*net.TCPConn); isTCP {
 		// These calls fail only on a closed connection.
 		if raw, err := socket.SyscallConn(); err == nil {
-			_ = raw.Control(func(descriptor uintptr) {
-				_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytesMax)
-			})
+			_ = LimitSocketUnsentBytes(raw)
 		}
 	}
+}
+
+// LimitSocketUnsentBytes is LimitUnsentBytes for any TCP socket.
+func LimitSocketUnsentBytes(socket syscall.RawConn) error {
+	var optionErr error
+	err := socket.Control(func(descriptor uintptr) {
+		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytesMax)
+	})
+	return errors.Join(err, optionErr)
 }
