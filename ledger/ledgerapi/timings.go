@@ -7,12 +7,12 @@ type BlockStage string
 const (
 	// StageBuilt means that the leader has selected, executed and signed the transactions.
 	StageBuilt BlockStage = "built"
-	// StageReceived means that a follower has learned of the commit, or that a mirror has verified the block.
-	StageReceived BlockStage = "received"
 	// StageShardsEncoded is absent for a block that travels whole.
 	StageShardsEncoded BlockStage = "shards_encoded"
-	// StagePublished means that the block is committed and synced, and that the streams start to send it.
+	// StagePublished means that this server knows the block to be committed, and that the streams start to send it.
 	StagePublished BlockStage = "published"
+	// StageStored means that this server has applied the block and synced it to its chain.
+	StageStored BlockStage = "stored"
 	// StageSentToSigners is the end of the last write of the head to a signer's stream.
 	StageSentToSigners BlockStage = "sent_to_signers"
 	// StageSentToOthers is the same for all other streams.

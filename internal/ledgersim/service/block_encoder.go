@@ -80,13 +80,3 @@ func (e *blockEncoder) getEncodings(block *ledgersim.Block, isOld bool) *blockEn
 	}
 	return created
 }
-
-// prepareShards encodes the shards of branch in the background, so that they can leave as soon as it is published.
-// It skips a fork, whose owners are not stored yet. The caller must call waitUntilEncoded.
-func (e *blockEncoder) prepareShards(branch []*ledgersim.Block) (waitUntilEncoded func()) {
-	var encoding sync.WaitGroup
-	if len(branch) == 1 {
-		encoding.Go(func() { e.getEncodings(branch[0], false).getShards() })
-	}
-	return encoding.Wait
-}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
@@ -119,7 +120,12 @@ func (b *blockProducer) proposeUpdate(build func(*ledgersim.Ledger) (store.Updat
 			defer b.replica.egress.SuspendBelow(egress.ClassSigner)()
 		}
 		b.replica.timings.recordBranch(update.Branch, ledgerapi.StageBuilt)
-		defer b.replica.encoder.prepareShards(update.Branch)()
+		var encoding sync.WaitGroup
+		defer encoding.Wait()
+		// The shards are then ready to leave with the commit. The owners of a fork's blocks are not stored yet.
+		if len(update.Branch) == 1 {
+			encoding.Go(func() { b.replica.encoder.getEncodings(update.Branch[0], false).getShards() })
+		}
 		return b.replica.commitUpdate(leadership, update)
 	}
 	restoreLedger := func(commitErr error) error {

@@ -55,7 +55,7 @@ func (r blockRoutes) serveBlock(writer http.ResponseWriter, request *http.Reques
 		})
 	} else {
 		writer.Header().Set("Content-Type", ledgerapi.FramesContentType)
-		err = response.writeFrames(block, r.feed.getTip().getHead().Height)
+		err = response.writeFrames(block, r.feed.getStreamTips()[0].getHead().Height)
 	}
 	if err != nil {
 		panic(http.ErrAbortHandler) // The response must not look complete.
@@ -69,7 +69,7 @@ func (r blockRoutes) loadBlock(ref ledger.BlockRef) (*ledgersim.Block, error) {
 			return block, nil
 		}
 	}
-	encoded, err := r.feed.loadBlock(r.feed.getTip(), ref.Height)
+	encoded, err := r.feed.loadBlock(r.feed.getStreamTips()[0], ref.Height)
 	if err != nil {
 		return nil, err
 	}
@@ -190,5 +190,5 @@ func (r blockResponse) writeDownload(class egress.Class, privateBytes int, write
 }
 
 func (r blockResponse) countLagBlocks(block *ledgersim.Block) uint64 {
-	return max(r.feed.getTip().getHead().Height, block.Height) - block.Height
+	return max(r.feed.getStreamTips()[0].getHead().Height, block.Height) - block.Height
 }

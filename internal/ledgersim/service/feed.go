@@ -43,11 +43,11 @@ func (t chainTip) attachBranch(branch []*ledgersim.Block) chainTip {
 type feed struct {
 	chainID ledger.ChainID
 	chain   *store.Chain
-	tip     wait.Value[chainTip]
-	// rivalTip is what half of the subscribers see. It differs from tip only during a split.
-	rivalTip wait.Value[chainTip]
-	// bothTips is stored before tip and rivalTip, so a subscriber of either finds the other branch in it.
-	bothTips    atomic.Pointer[[2]chainTip]
+	// tip ends with the stored head.
+	tip wait.Value[chainTip]
+	// streamTips holds what each half of the clients' streams sees. It has a block from its commit on, which is
+	// before tip has it. The two differ only during a split, and the first is the branch that is stored.
+	streamTips  wait.Value[[2]chainTip]
 	streamCount atomic.Uint64
 	// commitMutex is read-locked by a reader of stored data that is not final, because Pebble shows
 	// a write to readers before its sync completes.
@@ -79,14 +79,26 @@ func (f *feed) reloadTip() error {
 		}
 		tip = append(tip, block)
 	}
-	f.storeTips(tip, tip)
+	f.streamTips.Store([...]chainTip{tip, tip})
+	f.tip.Store(tip)
 	return nil
 }
 
+// tipView returns a tip, and a channel that closes when it is replaced.
+type tipView func() (chainTip, <-chan struct{})
+
 // assignView returns the two sides of a split in turn.
-func (f *feed) assignView() *wait.Value[chainTip] {
-	views := [...]*wait.Value[chainTip]{&f.rivalTip, &f.tip}
-	return views[f.streamCount.Add(1)%2]
+func (f *feed) assignView() tipView {
+	side := (f.streamCount.Add(1) - 1) % 2
+	return func() (chainTip, <-chan struct{}) {
+		tips, replaced := f.streamTips.Load()
+		return tips[side], replaced
+	}
+}
+
+func (f *feed) getStreamTips() [2]chainTip {
+	tips, _ := f.streamTips.Load()
+	return tips
 }
 
 func (f *feed) getTip() chainTip {
@@ -94,32 +106,41 @@ func (f *feed) getTip() chainTip {
 	return tip
 }
 
-// commitUpdate syncs an update and then shows all of its blocks at once.
-func (f *feed) commitUpdate(update store.Update) error {
-	f.commitMutex.Lock()
-	defer f.commitMutex.Unlock()
-	if err := f.chain.SaveUpdate(update); err != nil || len(update.Branch) == 0 {
+// publishExtension calls save, which must call saveUpdate, and shows all blocks of a committed extension to the
+// streams at once. A majority has synced them, so a child of the head does not wait for save. A fork does, because
+// the owners of its shards come from the store.
+func (f *feed) publishExtension(extension ledgersim.Extension, timings *blockTimings, save func() error) error {
+	previous := f.getTip()
+	showToStreams := sync.OnceFunc(func() {
+		timings.recordBranch(extension.Branch, ledgerapi.StagePublished)
+		tip := previous.attachBranch(extension.Branch)
+		f.streamTips.Store([...]chainTip{tip, tip.attachBranch(extension.Rival)})
+	})
+	if len(extension.Branch) == 1 && extension.Branch[0].Parent == previous.getHead().Hash {
+		showToStreams()
+	}
+	if err := save(); err != nil || len(extension.Branch) == 0 {
 		return err
 	}
-	f.showExtension(update.Extension)
+	timings.recordBranch(extension.Branch, ledgerapi.StageStored)
+	showToStreams()
 	return nil
 }
 
-// showExtension wakes the subscribers. Every block before extension.Branch must be stored.
-func (f *feed) showExtension(extension ledgersim.Extension) {
-	tip := f.getTip().attachBranch(extension.Branch)
-	f.storeTips(tip, tip.attachBranch(extension.Rival))
-}
-
-func (f *feed) storeTips(tip, rivalTip chainTip) {
-	f.bothTips.Store(&[...]chainTip{tip, rivalTip})
-	f.tip.Store(tip)
-	f.rivalTip.Store(rivalTip)
+// saveUpdate syncs an update and then shows it to the queries.
+func (f *feed) saveUpdate(update store.Update) error {
+	f.commitMutex.Lock()
+	defer f.commitMutex.Unlock()
+	err := f.chain.SaveUpdate(update)
+	if err == nil {
+		f.tip.Store(f.getTip().attachBranch(update.Branch))
+	}
+	return err
 }
 
 // listRecentBlocks returns the block at height of each tip that has one.
 func (f *feed) listRecentBlocks(height uint64) (blocks []*ledgersim.Block) {
-	for _, tip := range f.bothTips.Load() {
+	for _, tip := range f.getStreamTips() {
 		if block := tip.findBlock(height); block != nil {
 			blocks = append(blocks, block)
 		}
@@ -158,12 +179,12 @@ func (f *feed) findCommonHeight(older, newer chainTip) (uint64, error) {
 // followBlocks is ledger.Client's FollowBlocks on the chain that ends at view. While no block arrives it also
 // calls handle once every ledgerapi.KeepaliveInterval with an update that has no block.
 func (f *feed) followBlocks(
-	ctx context.Context, view *wait.Value[chainTip], nextHeight uint64, handle func(ledger.BlockUpdate) error,
+	ctx context.Context, view tipView, nextHeight uint64, handle func(ledger.BlockUpdate) error,
 ) error {
 	keepaliveTimer := time.NewTimer(0)
 	defer keepaliveTimer.Stop()
-	for previous, _ := view.Load(); ctx.Err() == nil; {
-		tip, replaced := view.Load()
+	for previous, _ := view(); ctx.Err() == nil; {
+		tip, replaced := view()
 		commonHeight, err := f.findCommonHeight(previous, tip)
 		if err != nil {
 			return err

@@ -10,7 +10,6 @@ import (
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 	"github.com/kaldera-market/kaldera/ledger"
-	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/ledger/shard"
 )
 
@@ -82,15 +81,8 @@ func (m *Mirror) extendBranch(branch []*ledgersim.Block, block *ledgersim.Block)
 	if block.Height <= tip.getHead().Height {
 		return branch, nil
 	}
-	// The replicas have synced the blocks, so the subscribers need not wait for the mirror's disk.
-	extension := ledgersim.Extension{Branch: branch}
-	m.timings.recordBranch(branch, ledgerapi.StageReceived)
-	m.feed.showExtension(extension)
-	if err := m.directory.chain.SaveUpdate(store.Update{Extension: extension}); err != nil {
-		m.feed.storeTips(tip, tip)
-		return nil, err
-	}
-	return nil, nil
+	update := store.Update{Extension: ledgersim.Extension{Branch: branch}}
+	return nil, m.feed.publishExtension(update.Extension, m.timings, func() error { return m.feed.saveUpdate(update) })
 }
 
 // rebuildShards returns the shards of block under the upstream's manifest, since a mirror cannot sign one. It

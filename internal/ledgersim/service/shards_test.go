@@ -153,6 +153,7 @@ func TestTimingsNameTheStagesOfALargeBlock(t *testing.T) {
 	readShardStream(t, f.Client, 1, f.keys[0], 1)
 	expected := []ledgerapi.BlockStage{
 		ledgerapi.StageBatchAdmitted, ledgerapi.StageBuilt, ledgerapi.StagePublished, ledgerapi.StageSentToSigners, ledgerapi.StageShardsEncoded,
+		ledgerapi.StageStored,
 	}
 	waittest.WaitUntil(t, "block 1 has the expected stages", func() bool {
 		var timings []ledgerapi.BlockTiming

@@ -1,12 +1,13 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
+	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
-	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
 // stateMachine is a replica in the role of a replication.StateMachine.
@@ -23,17 +24,19 @@ func (m stateMachine) ApplyCommand(position store.Position, encoded []byte) erro
 	if err != nil {
 		return err
 	}
-	branch, err := wrapBlocks(m.genesis.ChainID, decoded.Branch)
-	if err != nil {
+	branch, branchErr := wrapBlocks(m.genesis.ChainID, decoded.Branch)
+	rival, rivalErr := wrapBlocks(m.genesis.ChainID, decoded.Rival)
+	if err := cmp.Or(branchErr, rivalErr); err != nil {
 		return err
 	}
-	m.timings.recordBranch(branch, ledgerapi.StageReceived)
-	defer m.encoder.prepareShards(branch)()
 	return m.state.changeChain(func() error {
-		update, err := m.replayCommand(decoded)
-		if err == nil {
-			err = m.publishUpdate(update, position)
-		}
+		err := m.feed.publishExtension(ledgersim.Extension{Branch: branch, Rival: rival}, m.timings, func() error {
+			update, err := m.replayCommand(decoded)
+			if err != nil {
+				return err
+			}
+			return m.saveUpdate(update, position)
+		})
 		if err != nil {
 			m.state.failure = err
 			return err
@@ -61,8 +64,7 @@ func (m stateMachine) replayCommand(replayed command) (update store.Update, err 
 	if actualHeight := m.state.ledger.Head().Height; len(replayed.Branch) > 0 && actualHeight != expectedHeight {
 		return update, fmt.Errorf("the branch ends at height %d, expected %d", actualHeight, expectedHeight)
 	}
-	update.Rival, err = wrapBlocks(m.genesis.ChainID, replayed.Rival)
-	return update, err
+	return update, nil
 }
 
 func (m stateMachine) CopyState(ctx context.Context, index int) error {
@@ -87,16 +89,15 @@ func (r *replica) commitUpdate(leadership *replication.Leadership, update store.
 		Branch: listEncodings(update.Branch), Rival: listEncodings(update.Rival), Fork: update.Fork, Holds: update.Holds,
 	})
 	return r.group.Commit(leadership, encoded, func(position store.Position) error {
-		return r.publishUpdate(update, position)
+		return r.feed.publishExtension(update.Extension, r.timings, func() error { return r.saveUpdate(update, position) })
 	})
 }
 
-// publishUpdate syncs and shows a committed update, while state.chainMutex is held.
-func (r *replica) publishUpdate(update store.Update, position store.Position) error {
+// saveUpdate syncs a committed update, while state.chainMutex is held.
+func (r *replica) saveUpdate(update store.Update, position store.Position) error {
 	update.Position = position
-	defer r.timings.recordBranch(update.Branch, ledgerapi.StagePublished)
 	for _, block := range update.Branch {
 		r.snapshots.countBlock(block.Encoded)
 	}
-	return r.feed.commitUpdate(update)
+	return r.feed.saveUpdate(update)
 }
