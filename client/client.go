@@ -134,7 +134,11 @@ func (c *Client) callNode(ctx context.Context, index int64, request call) error 
 	if c.needsRoute {
 		err = checkRouteExists(err)
 	}
-	if err != nil && ctx.Err() == nil && isNodeFailure(err) {
+	switch {
+	case err == nil || ctx.Err() != nil || !isNodeFailure(err):
+	case c.shedsLoad:
+		c.nodes.recordFailure(index, err)
+	default:
 		c.nodes.skipNode(index)
 	}
 	return err

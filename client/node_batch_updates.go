@@ -70,7 +70,10 @@ func (b *batch) applyProgress(e *entry, report claim, update *api.SubmissionUpda
 	if report.Outcome == nil {
 		progress.Outcome = newPendingOutcome(report.TransactionProgress, update.AsOf)
 	}
-	if b.options.ConfirmOnSecondNode && (report.Done || progress.isSettled(e.confirmation)) && !b.confirmClaim(e, report) {
+	if report.Done && (!progress.isSettled(e.confirmation) || (b.until == api.StageFinal && report.Stage != api.StageFinal)) {
+		return false
+	}
+	if b.options.ConfirmOnSecondNode && progress.isSettled(e.confirmation) && !b.confirmClaim(e, report) {
 		return false
 	}
 	if report.Stage != api.StageQueued {

@@ -17,7 +17,7 @@ type nodePool struct {
 	// redactedURLs holds the same URLs without passwords, for error messages.
 	redactedURLs []string
 	currentIndex atomic.Int64
-	// overloads holds each node's last refusal of a submission for load.
+	// overloads holds each node's last refusal of an order for load.
 	overloads   []atomic.Pointer[overload]
 	hasAnswered atomic.Bool
 }
@@ -33,7 +33,7 @@ var (
 	errStale        = errors.New("the node is stale, so later blocks may exist")
 )
 
-// recordFailure moves on from a node on which a submission failed.
+// recordFailure moves on from a node on which a submission, or the read before an order, failed.
 func (p *nodePool) recordFailure(index int64, err error) {
 	if isOverloaded(err) {
 		p.overloads[index].Store(&overload{err, time.Now().Add(getRetryAfter(err))})

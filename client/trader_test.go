@@ -206,3 +206,21 @@ func TestEqualCallsOfTradersWithOneKeySucceedOnlyIfExecuted(t *testing.T) {
 		t.Fatalf("%d deposits of 100 COIN succeeded, and custody has %d base units", count, custody.Balances["COIN"])
 	}
 }
+
+func TestBareTransactionIsNotSentToAFormerCustodyAccount(t *testing.T) {
+	network := devnettest.Start(t, 1)
+	formerKey, depositorKey := network.Network.TraderKey(1), network.Network.TraderKey(0)
+	signOperation := func(key *ledger.PrivateKey, operation ledger.Operation) *ledger.SignedTransaction {
+		return ledger.SignTransaction(network.Network.ChainID,
+			ledger.Transaction{Sender: key.Address(), Operations: []ledger.Operation{operation}}, key)
+	}
+	authority := require.Value(network.Ledger.GetAccount(t.Context(), network.Network.Custody)).Authority
+	require.Value(network.Ledger.SubmitTransactions(t.Context(), signOperation(formerKey, ledger.Operation{Authority: authority})))
+	network.Step()
+	deposit := signOperation(depositorKey, ledger.Operation{Transfer: &ledger.Transfer{To: formerKey.Address(), Coin: "COIN", Amount: 5}})
+	trader := require.Value(network.NewClient().WithMinHeight(1).NewOfflineTrader(t.Context(), depositorKey.Address(),
+		client.TraderOptions{Confirmation: client.ConfirmSubmitted}))
+	defer trader.Close()
+	_, err := trader.Submit(t.Context(), deposit)
+	require.ErrorContains(t, err, "former custody account")
+}

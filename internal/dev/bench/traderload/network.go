@@ -28,11 +28,11 @@ const (
 // NewGenesis returns a network whose traders already have coins on the exchange. Depositing them would take
 // 40,000 traders 80 blocks.
 func NewGenesis(traderCount, signerCount int) (workload.Genesis, error) {
-	if traderCount < 1 || traderCount > TradersMax || signerCount < 1 || signerCount > protocol.SignersMax {
-		return workload.Genesis{}, fmt.Errorf("found %d traders and %d signers, expected 1 to %d and 1 to %d",
+	if traderCount < 1 || traderCount > TradersMax || signerCount < 2 || signerCount > protocol.SignersMax {
+		return workload.Genesis{}, fmt.Errorf("found %d traders and %d signers, expected 1 to %d and 2 to %d",
 			traderCount, signerCount, TradersMax, protocol.SignersMax)
 	}
-	bond := workload.Amount(traderCount * collateralPerTrader / max(signerCount/2, 1))
+	bond := workload.Amount(traderCount * collateralPerTrader / (signerCount / 2))
 	genesis := workload.NewGenesis(traderCount+largeBidderCount, exchangeBalance, signerCount, bond)
 	genesis.Deposits = map[string]workload.Amount{"COIN": exchangeBalance, transferCoin: exchangeBalance}
 	for coin := range genesis.Deposits {
