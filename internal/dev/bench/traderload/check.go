@@ -169,7 +169,8 @@ func (c *finalChain) checkCall(report *Report, record *callRecord, executed *exe
 		if executed.paymentCount > 0 {
 			report.addPayment(record, executed)
 		}
-	case executed.TransactionID == record.Result.TransactionID && (c.isForked(record.Result.Height) || c.isForked(record.Result.PaymentHeight)):
+	case executed.TransactionID == record.Result.TransactionID &&
+		(c.isForked(record.Result.Height) || c.isForked(record.Result.PaymentHeight)):
 		report.ChangedByForkCount++
 	default:
 		report.addViolation("%+v returned %+v, but the final chain has %+v", record.Key, record.Result, executed.callResult)

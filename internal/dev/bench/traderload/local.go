@@ -91,7 +91,8 @@ func RunLocal(ctx context.Context, config Config, local LocalConfig, hooks Hooks
 	genesis.LedgerReplicas = regionCount
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	hooks.ReportPhase(fmt.Sprintf("starting %d ledger replicas, %d signers and %d gateways", regionCount, local.SignerCount, local.GatewayCount))
+	hooks.ReportPhase(fmt.Sprintf("starting %d ledger replicas, %d signers and %d gateways",
+		regionCount, local.SignerCount, local.GatewayCount))
 	network := new(localNetwork)
 	network.Cluster, err = devnet.Open(devnet.Options{
 		Directory: local.Directory, Executable: config.Executable, Purpose: devnet.PurposeBench, Genesis: genesis, Seed: config.Seed,

@@ -18,7 +18,8 @@ func (r *Report) WriteText(output io.Writer) {
 	}
 	r.writeDistributions(output)
 	fmt.Fprintf(output, "\n%d of %d shards: %d calls, %.0f completed for each second of load, %d errors, %.2f HTTP requests a call\n",
-		len(r.ShardIndexes), r.ShardCount, r.CallCount, float64(r.CallCount-r.ErrorCount)/r.Load.Duration.Seconds(), r.ErrorCount, r.RequestsPerCall)
+		len(r.ShardIndexes), r.ShardCount, r.CallCount, float64(r.CallCount-r.ErrorCount)/r.Load.Duration.Seconds(),
+		r.ErrorCount, r.RequestsPerCall)
 	for _, kind := range slices.Sorted(maps.Keys(r.Calls)) {
 		writeCounts(output, string(kind)+" rejected", r.Calls[kind].Rejections)
 		writeCounts(output, string(kind)+" FAILED", r.Calls[kind].Errors)
@@ -47,7 +48,8 @@ func (r *Report) writeDistributions(output io.Writer) {
 	fmt.Fprintf(output, "\n%-34s %9s %8s %8s %8s\n", "", "Count", "p50", "p99", "max")
 	writeRow := func(name string, values Histogram) {
 		if count := values.CountValues(); count > 0 {
-			fmt.Fprintf(output, "%-34s %9d %8d %8d %8d\n", name, count, values.FindPercentile(50), values.FindPercentile(99), values.FindPercentile(100))
+			fmt.Fprintf(output, "%-34s %9d %8d %8d %8d\n", name, count,
+				values.FindPercentile(50), values.FindPercentile(99), values.FindPercentile(100))
 		}
 	}
 	for _, kind := range []callKind{kindOrder, kindCancel, kindDeposit, kindWithdrawal} {

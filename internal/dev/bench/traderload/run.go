@@ -99,7 +99,8 @@ func connectLedger(ctx context.Context, urls []string, seed uint64, traderCount 
 	coin, _ := genesis.FindCoin(transferCoin)
 	if !slices.ContainsFunc(genesis.Allocations, func(a protocol.Allocation) bool { return a.Owner == lastTrader && a.Balances[coin] > 0 }) {
 		return nil, nil, fmt.Errorf("chain %q gives trader %d of seed %d no %s on the exchange; "+
-			"prepare the network from `kaldera bench traders-trace` with the same --traders and --seed", genesis.ChainID, traderCount-1, seed, transferCoin)
+			"prepare the network from `kaldera bench traders-trace` with the same --traders and --seed",
+			genesis.ChainID, traderCount-1, seed, transferCoin)
 	}
 	return base, genesis, nil
 }

@@ -116,7 +116,9 @@ func (t *trader) planCall(kind callKind, asksOnly bool) (callKey, callFunc) {
 		return callKey{t.index, kindCancel, id}, func(ctx context.Context) (*api.TransactionLookup, error) { return t.CancelOrder(ctx, id) }
 	default:
 		order := t.drawOrder(asksOnly)
-		return callKey{t.index, kindOrder, order.ID}, func(ctx context.Context) (*api.TransactionLookup, error) { return t.placeOrder(ctx, order) }
+		return callKey{t.index, kindOrder, order.ID}, func(ctx context.Context) (*api.TransactionLookup, error) {
+			return t.placeOrder(ctx, order)
+		}
 	}
 }
 

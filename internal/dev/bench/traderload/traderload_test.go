@@ -32,7 +32,8 @@ func TestShardsTogetherFollowTheRatesAndTheCap(t *testing.T) {
 	require.Equal(t, config.TraderCount, countsByKind[kindWithdrawal])
 	if orders, deposits := countsByKind[kindOrder], countsByKind[kindDeposit]; orders < 13_500 || orders > 14_500 ||
 		deposits < 240 || deposits > 360 || ordersByTrader[0] < orders/2 {
-		t.Errorf("the counts are %v, with %d for the first 100 traders; expected 14000 orders, 300 deposits and a skew", countsByKind, ordersByTrader[0])
+		t.Errorf("the counts are %v, with %d for the first 100 traders; expected 14000 orders, 300 deposits and a skew",
+			countsByKind, ordersByTrader[0])
 	}
 }
 
@@ -96,7 +97,8 @@ func TestMergedReportsEqualOneReportOfAllCalls(t *testing.T) {
 			ErrorCause: []string{"", causeOverloaded, causeNoSockets}[index%3],
 		})
 	}
-	merged, second := require.Value(DecodeReport(encodeTestReport(0, records[:2]...))), require.Value(DecodeReport(encodeTestReport(1, records[2:]...)))
+	merged := require.Value(DecodeReport(encodeTestReport(0, records[:2]...)))
+	second := require.Value(DecodeReport(encodeTestReport(1, records[2:]...)))
 	require.Equal(t, false, merged.Generator.IsLimit)
 	require.NoError(t, merged.Merge(second))
 	require.ErrorContains(t, merged.Merge(second), "overlap")
