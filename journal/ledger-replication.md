@@ -57,6 +57,10 @@ The shorter timeout gains 0.3 s and leaves less slack for a congested link. In t
 lost leader's last block reached some followers during the election, which then had to be repeated. We had suspected repeated probes, but
 filtering them changed nothing.
 
+Three real processes then ran in network namespaces with 100 Mbit/s each way, round trips of 80, 150 and 220 ms between them, and full,
+incompressible blocks of 4 MiB (load average 60 to 70; clients had no added delay). In 16 failovers, half by a kill and half by a cut, the
+next block took 2.6 to 4.6 s and held 1.3 to 3.0 MB, and each took one term. A minute with 60 downloaders on top caused no election.
+
 ## Mistakes
 
 - The first plan for copying a chain overwrote the local one. An interruption, followed by the loss of the source, would have lost
