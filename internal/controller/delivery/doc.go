@@ -4,8 +4,8 @@
 //
 // Each node tells its peers its status: its producer-signed head, the blocks that it has, and the greatest
 // height that it accepts. Everything that a node sends follows from those statuses. It forwards only the
-// shards that it owns, once to each peer that lacks the block, so no shard can circulate. A peer that lags
-// or reconnects is served by the same rule as one at the head.
+// shards that it owns, once to each peer that lacks the block, so no shard can circulate. A network that lags
+// as a whole catches up by the same rule.
 //
 // Repair requests only missing shards, from peers that have the block and then from the ledger. It starts
 // after a timeout without verified progress, or at once if too few owners are connected. Blocks that the own

@@ -96,6 +96,25 @@ func TestBacklogDrainsThroughThePeersWithinTwiceItsSize(t *testing.T) {
 	}
 }
 
+func TestLaggingNodeRepairsManyHeightsAtOnceAndDownloadsFinalBlocksOnce(t *testing.T) {
+	const blockCount = 20
+	n := newTestNetwork(t, 10)
+	n.setLinks(n.nodes[:1], false)
+	var blocks []*testBlock
+	for range blockCount {
+		blocks = append(blocks, n.produceBlock(largeBytes, n.nodes[1:]))
+	}
+	n.requireDelivery(2*testTimeoutMs, n.nodes[1:])
+	n.setLinks(n.nodes[:1], true)
+	for _, block := range blocks {
+		n.streamBlock(block, n.nodes[:1])
+	}
+	n.requireDelivery(8*delayMs, n.nodes)
+	if counters := n.nodes[0].GetCounters(); counters.FetchedBytes > 0 || counters.PeerBytes > blockCount*largeBytes*12/10 {
+		t.Errorf("the counters are %+v after %d blocks of %d bytes", counters, blockCount, largeBytes)
+	}
+}
+
 func TestNodeWithoutAStreamWaitsOneTimeoutAndThenNoMore(t *testing.T) {
 	for name, test := range map[string]struct {
 		sizeBytes int

@@ -58,7 +58,7 @@ func (s *status) lacksBlock(block *entry) bool {
 }
 
 func (s *status) forwardsShards(height uint64) bool {
-	return s.hopCount == 0 && !s.lacksShards && s.oldestHeight <= height && height <= s.heightMax
+	return s.hopCount == 0 && !s.lacksShards && s.finalHeight < height && height <= s.heightMax
 }
 
 // shardUpdate is a manifest, with or without a shard.

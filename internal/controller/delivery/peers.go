@@ -88,7 +88,7 @@ func (e *Engine) HandleMessage(from ledger.PublicKey, payload []byte) error {
 	case *status:
 		err = e.receiveStatus(sender, decoded)
 	case *shardRequest:
-		sender.requestedShards, sender.isIdle = *decoded, false
+		sender.addShardRequest(decoded)
 	case *chainRequest:
 		sender.requestedChain, sender.chunkOffset, sender.isIdle = *decoded, 0, false
 	case *shardUpdate:

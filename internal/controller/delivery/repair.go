@@ -86,6 +86,9 @@ func (e *Engine) repairShards(of *coding) {
 		return
 	}
 	indexes := append(unexpected, expected...)
+	if !slices.ContainsFunc(of.requests, func(request sentRequest) bool { return of.lacksAny(request.indexes) }) {
+		of.requests = nil
+	}
 	if len(of.requests) > 0 && isStalled && e.checkDeadline(of.requestedAtMs+e.view.TimeoutMs) {
 		of.expireRequests()
 	}
@@ -148,6 +151,7 @@ func (e *Engine) requestShards(of *coding, indexes []int) {
 		}
 		of.requests, of.requestedAtMs = append(of.requests, sentRequest{holder, assigned}), e.nowMs
 		e.sendRequest(holder, request)
+		e.checkDeadline(e.nowMs + e.view.TimeoutMs)
 	}
 }
 

@@ -1,6 +1,8 @@
 package delivery
 
 import (
+	"slices"
+
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/shard"
 )
@@ -44,12 +46,13 @@ type uploader struct {
 	nextPeerIndexes [classCount]int
 }
 
-// upload is the state of sending to one peer. A request replaces the previous one of its kind.
+// upload is the state of sending to one peer.
 type upload struct {
 	pacer
 	// isIdle is set while nothing is due to the peer.
-	isIdle          bool
-	requestedShards shardRequest
+	isIdle bool
+	// requestedShards holds the latest request for each of at most statusHeightsMax manifests, oldest first.
+	requestedShards []*shardRequest
 	// requestedChain holds the heights that remain. chunkOffset bytes of block chunkedHash have been sent.
 	requestedChain chainRequest
 	chunkedHash    ledger.Hash
@@ -108,10 +111,11 @@ func (e *Engine) sendShard(to *peer, of *coding, index int) (dataBytes uint64) {
 	return uint64(len(of.shards[index].Data))
 }
 
-// forwardOwnShard sends the lowest own shard that the peer accepts, lacks and has not been sent.
+// forwardOwnShard sends the lowest own shard that the peer accepts, lacks and has not been sent. A peer that
+// lacks a final block requests it, and so downloads only the half of the shards that it needs.
 func (e *Engine) forwardOwnShard(to *peer) (isSent bool) {
 	lastHeight := min(to.status.heightMax, e.store.heightMax)
-	for height := to.status.finalHeight + 1; height <= lastHeight; height++ {
+	for height := max(to.status.finalHeight, e.store.finalHeight) + 1; height <= lastHeight; height++ {
 		for _, block := range e.store.entries[height] {
 			for _, coded := range block.codings {
 				sent := coded.sentIndexes[to.connectionID]
@@ -141,14 +145,28 @@ func (e *Engine) findCompleteCoding(request *shardRequest) *coding {
 
 func (c *coding) isComplete() bool { return c.shardCount >= c.manifest.CountRequiredShards() }
 
+func (u *upload) addShardRequest(request *shardRequest) {
+	u.requestedShards = slices.DeleteFunc(u.requestedShards, func(earlier *shardRequest) bool { return earlier.root == request.root })
+	if len(u.requestedShards) < statusHeightsMax {
+		u.requestedShards, u.isIdle = append(u.requestedShards, request), false
+	}
+}
+
 func (e *Engine) serveShard(to *peer) (isSent bool) {
-	requested := e.findCompleteCoding(&to.requestedShards)
+	for len(to.requestedShards) > 0 && !e.serveShardRequest(to, to.requestedShards[0]) {
+		to.requestedShards = to.requestedShards[1:]
+	}
+	return len(to.requestedShards) > 0
+}
+
+func (e *Engine) serveShardRequest(to *peer, request *shardRequest) (isSent bool) {
+	requested := e.findCompleteCoding(request)
 	if requested == nil || !maySend(to, requested.entry, requested.manifest.BlockBytes) {
 		return false
 	}
 	for index := range requested.shards {
-		if to.requestedShards.indexes.has(index) && (requested.shards[index] != nil || e.rebuildShards(requested) == nil) {
-			to.requestedShards.indexes.remove(index)
+		if request.indexes.has(index) && (requested.shards[index] != nil || e.rebuildShards(requested) == nil) {
+			request.indexes.remove(index)
 			e.counters.ServedBytes += e.sendShard(to, requested, index)
 			return true
 		}
