@@ -57,3 +57,13 @@ A third of the weight can now prevent a rise, and half of the reporting weight c
 A rotation used to seat a new key that no node had proved to hold. The seated key now stays until the new one is healthy.
 That does not unblock the review's case: naming a key makes the operator silent, and no rotation is confirmed with 30% silent.
 Counting the old key's heartbeats would gain nothing, because the same 30% can stop sending them.
+
+## Showing open and voided ballots
+
+Owners could not see a deadline, or that a decision had voided their ballots. The state does not record voided ballots, and adding
+that would have needed a rules version. Deriving them from the history would fail on nodes without one. So each operator's entry
+keeps them in fields that are neither hashed nor encoded. They follow forks with the rest of the registry, and a node that loads a later
+snapshot lacks them.
+
+The API lists who has voted, and the CLI derives who has not. One signer can open over 800 proposals, and 99 missing owners for
+each would be an answer of several megabytes. For the same reason, only 100 proposals get their own metrics.
