@@ -209,14 +209,3 @@ func TestMempoolHoldsFortyThousandDeposits(t *testing.T) {
 	f.ProduceBlock(0)
 	require.Equal(t, depositCount-ledger.TransfersPerBlockMax, f.CountPending())
 }
-
-func TestFullBatchesWithoutPriorityAlternateWithDeposits(t *testing.T) {
-	const depositor, custody = 1, 2
-	f := newUnsignedFixture([]uint64{0, coinUnits, 1_000_000 * coinUnits}, ledgersim.Options{})
-	for height := uint64(1); height <= 6; height++ {
-		f.submitNext(custody, newTransfers(ledger.TransfersPerBlockMax, recipient, 1))
-		f.submitNext(depositor, newTransfers(1, recipient, 1))
-		f.ProduceBlock(0)
-		require.Equal(t, []uint64{height / 2, 1 - height%2}, []uint64{f.countExecuted(custody), f.countPendingOf(depositor)})
-	}
-}

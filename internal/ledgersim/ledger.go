@@ -43,10 +43,11 @@ type Ledger struct {
 	// blocks ends with the head and reaches back at least to the last final block.
 	blocks []*Block
 	// undoRecords has one record for each block that is not final, oldest first.
-	undoRecords    []*undoRecord
-	holds          []ledgerapi.Hold
-	reserveHolders reserveHolders
-	split          split
+	undoRecords        []*undoRecord
+	holds              []ledgerapi.Hold
+	reserveHolders     reserveHolders
+	hasPriorityAccount bool
+	split              split
 	// scheduleGeneration numbers the schedules, so that the senders' cursors need no clearing.
 	scheduleGeneration uint64
 }
@@ -74,6 +75,7 @@ func newLedger(initial *state, final *Block, producer *ledger.PrivateKey, option
 	options.MempoolBytesMax = cmp.Or(options.MempoolBytesMax, mempoolBlockCount*max(options.BlockBytesMax, ledger.DefaultBlockBytesMax))
 	created := &Ledger{options: options, producer: producer, state: initial, mempool: newMempool(), blocks: []*Block{final}}
 	for index := range initial.accounts {
+		created.hasPriorityAccount = created.hasPriorityAccount || initial.accounts[index].isPriority
 		created.reserveHolders.addKeysOf(initial, index, initial.accounts[index].authority)
 	}
 	return created

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
+	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
@@ -137,4 +138,20 @@ func TestHeldAccountIsAdmittedButNotIncluded(t *testing.T) {
 	if expected := []ledgerapi.Hold{{Address: address, FirstHeight: 1, LastHeight: 2}}; !slices.Equal(f.Holds(), expected) {
 		t.Errorf("holds are %v, expected %v", f.Holds(), expected)
 	}
+}
+
+func TestLedgerWithoutAPriorityAccountIncludesAFullBatchOnceItIsTheEarliest(t *testing.T) {
+	genesis, keys := ledgertest.NewGenesis(2)
+	genesis.Accounts[0].IsPriority = false
+	f := &fixture{Ledger: require.Value(ledgersim.New(genesis, ledgertest.NewProducerKey(), ledgersim.Options{})), t: t}
+	transactions := []*ledger.SignedTransaction{
+		signOperations(keys[0], 0, 0, newTransfers(1, recipient, 1)),
+		signOperations(keys[1], 0, 0, newTransfers(ledger.TransfersPerBlockMax, recipient, 1)),
+		signOperations(keys[0], 0, 1, newTransfers(1, recipient, 1)),
+	}
+	f.expectAccepted(transactions[:2]...)
+	f.expectNextBlock(transactions[0])
+	f.expectAccepted(transactions[2])
+	f.expectNextBlock(transactions[1])
+	f.expectNextBlock(transactions[2])
 }

@@ -56,7 +56,10 @@ func (l *Ledger) selectEntries() []*entry {
 		s.selectInOrder(s.ordinary, unlimitedShare, capacity{})
 	} else {
 		s.selectReserves(l.listReserveAccounts(), l.options.BlockBytesMax/blockFractionDivisor)
-		s.selectByBalanceAndAge(l.options.BlockBytesMax/ledger.TransfersPerBlockMax, l.Head().Height+1)
+		if !l.hasPriorityAccount {
+			s.selectEarliestTransfers()
+		}
+		s.selectByBalanceAndAge(l.options.BlockBytesMax / ledger.TransfersPerBlockMax)
 	}
 	var entries []*entry
 	for _, index := range slices.Concat(s.priority, s.ordinary) {
@@ -86,9 +89,17 @@ func (s *selection) selectReserves(groups []map[int]bool, reserveBytes int) {
 	}
 }
 
+// selectEarliestTransfers selects the first transaction with transfers in arrival order. Without it, a full batch of
+// a custody account that lacks priority would wait for a block without any deposit.
+func (s *selection) selectEarliestTransfers() {
+	if first := slices.IndexFunc(s.ordinary, func(index uint32) bool { return s.items[index].size.transfers > 0 }); first >= 0 {
+		s.selectInOrder(s.ordinary[first:first+1], unlimitedShare, capacity{})
+	}
+}
+
 // selectByBalanceAndAge fills a congested block. Accounts are free, so equal shares would reward whoever creates
 // the most. Dividing coins among accounts gains no share by balance, and a new account gains none by age.
-func (s *selection) selectByBalanceAndAge(bytesPerTransfer int, height uint64) {
+func (s *selection) selectByBalanceAndAge(bytesPerTransfer int) {
 	eighthBytes := s.remaining.bytes / blockFractionDivisor
 	withheld := capacity{2 * eighthBytes, 2 * s.remaining.transfers / blockFractionDivisor}
 	uses := make([]int, len(s.senders))
@@ -97,11 +108,6 @@ func (s *selection) selectByBalanceAndAge(bytesPerTransfer int, height uint64) {
 		// Positive floats sort like their bits. Adding a half keeps the ratio of an empty account finite.
 		return math.Float32bits(float32(uses[item.sender]) / (float32(s.senders[item.sender].weight) + 0.5))
 	})
-	// A transaction with more transfers than this pass has slots would wait for a block without any other transfer.
-	// That would stop a custody account without priority, so in every second block the first may take all slots.
-	if first := slices.IndexFunc(byBalance, func(index uint32) bool { return s.items[index].size.transfers > 0 }); height%2 == 0 {
-		s.selectInOrder(byBalance[:first+1], unlimitedShare, capacity{bytes: withheld.bytes})
-	}
 	s.selectInOrder(byBalance, unlimitedShare, withheld)
 
 	byAge := s.sortUnselected(func(item *scheduleItem) uint32 { return uint32(s.senders[item.sender].accountIndex) })

@@ -198,12 +198,33 @@ func (w window) countResumeBlocks() (int, bool) {
 	return 0, false
 }
 
-// countUnfilledBlocks counts the blocks after the first paying one that had free transfer slots
-// although an earlier cause, sealed or not, stayed unpaid.
+// computeReserveMax returns the most slots that the block after earlier may leave for deposits. Any of the last
+// four blocks can have sealed its batches.
+func computeReserveMax(earlier []finalBlock) (slotCount int) {
+	const busyBlocks, slotsMin, slotsMax = 4, 5, 100
+	if len(earlier) < busyBlocks {
+		return 0
+	}
+	for _, block := range earlier[len(earlier)-busyBlocks:] {
+		switch otherCount := block.TransferCount - block.PayoutCount; {
+		case block.PayoutCount < ledger.TransfersPerBlockMax-slotsMax:
+			return 0
+		case otherCount > 0 && block.TransferCount == ledger.TransfersPerBlockMax:
+			slotCount = slotsMax
+		default:
+			slotCount = max(slotCount, min(slotsMax, slotsMin+2*otherCount))
+		}
+	}
+	return slotCount
+}
+
+// countUnfilledBlocks counts the blocks after the first paying one that had free transfer slots, beyond
+// those for deposits, although an earlier cause, sealed or not, stayed unpaid.
 func (w window) countUnfilledBlocks() (count int, isDefined bool) {
 	first := slices.IndexFunc(w.blocks, finalBlock.hasPayouts)
-	for _, block := range w.blocks[first+1:] {
-		if block.TransferCount < ledger.TransfersPerBlockMax &&
+	for offset, block := range w.blocks[first+1:] {
+		payoutCountMin := ledger.TransfersPerBlockMax - computeReserveMax(w.blocks[:first+1+offset])
+		if block.TransferCount < ledger.TransfersPerBlockMax && block.PayoutCount < payoutCountMin &&
 			slices.ContainsFunc(w.payouts, func(payout audit.PayoutRecord) bool {
 				isUnpaid := payout.PaidHeight == 0 || payout.PaidHeight > block.Height
 				return isUnpaid && payout.CauseHeight+w.promptLatencyBlocks <= block.Height
