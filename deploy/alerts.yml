@@ -148,7 +148,7 @@ groups:
           action: Read its log with journalctl -u kaldera-node.
 
       - alert: KalderaNotSigning
-        expr: kaldera_signing == 0 and kaldera_halted == 0
+        expr: kaldera_signing{job="kaldera"} == 0 and kaldera_halted == 0
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -246,3 +246,45 @@ groups:
         annotations:
           summary: The node lacks processor time, and has stopped its history, its streams and most of its API.
           action: Remove the CPU quota or the competing load.
+
+  # A gateway is scraped as job "kaldera-gateway". See docs/gateway.md.
+  - name: kaldera-gateway
+    rules:
+      - alert: KalderaGatewayDown
+        expr: up{job="kaldera-gateway"} == 0 or kaldera_live{job="kaldera-gateway"} == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: The gateway is down, syncing or halted, so the other gateways carry its traders.
+          action: Read /v1/status and the log. Deleting its directory and restarting it is safe unless it has halted.
+
+      - alert: KalderaGatewayOverloaded
+        expr: rate(kaldera_api_errors_total{code="overloaded"}[1m]) > 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The node refuses history reads or orders.
+          action: If kaldera_api_input_delay_seconds is high, add a gateway. Otherwise follow "Overload" in docs/gateway.md.
+
+      - alert: KalderaGatewayNotForwarding
+        expr: kaldera_gateway_ledger_silence_seconds > 10 or kaldera_gateway_queue_seconds > 10
+        labels: {severity: critical}
+        annotations:
+          summary: The ledger does not answer the transactions that this node forwards.
+          action: Check the ledger's leader and the node's route to it. Clients move to other gateways meanwhile.
+
+      - alert: KalderaGatewayReadsLedger
+        expr: rate(kaldera_gateway_ledger_reads_total[5m]) > 100
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The node passes many reads to the ledger instead of answering them itself.
+          action: Look for "loading the ledger's accounts failed" in the log, and upgrade the ledger if it lacks that route.
+
+      - alert: KalderaGatewayConnectionsHigh
+        expr: process_open_fds{job="kaldera-gateway"} > process_max_fds / 2 or kaldera_stream_subscribers > 25000
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The gateway is near its limit of connections.
+          action: Add a gateway.

@@ -17,7 +17,7 @@ func (s *Server) registerAccountRoutes() {
 	registerOperation(s, tag, s.getControls,
 		operation{fromState, prefix + "controls", "get-controls", "Trade-only keys and the dead-man switch"})
 	registerOperation(s, tag, (&preflightRoute{Server: s}).getPreflight,
-		operation{fromState, prefix + "preflight", "get-preflight", "What a client checks before it signs"})
+		operation{fromState, prefix + "preflight", preflightOperationID, "What a client checks before it signs"})
 	s.registerStatementRoute(tag)
 	registerOperation(s, tag, s.listOrders,
 		operation{fromState, prefix + "orders", "list-orders", "Open or closed orders, newest first"})

@@ -63,7 +63,7 @@ func (s *Server) admitOperation(ctx huma.Context, next func(huma.Context)) {
 	sender := getClient(request.Context())
 	err := s.limits.chargeClient(sender, costAdmission+computeBodyCost(request))
 	if err == nil && request.URL.Path != "/v1/status" {
-		err = cmp.Or(s.overload.admitRequest(classUrgent, 1), s.shedRequest(request.Context(), false))
+		err = cmp.Or(s.checkOverload(ctx), s.shedRequest(request.Context(), false))
 	}
 	if err == nil {
 		err = validateQuery(request.URL.RawQuery, ctx.Operation().Parameters)
@@ -79,6 +79,13 @@ func (s *Server) admitOperation(ctx huma.Context, next func(huma.Context)) {
 	if err != nil {
 		s.writeRefusal(writer, convertUploadError(err))
 	}
+}
+
+func (s *Server) checkOverload(ctx huma.Context) error {
+	if ctx.Operation().OperationID == preflightOperationID && ctx.Query("market") != "" {
+		return s.overload.admitOrderPreflight()
+	}
+	return s.overload.admitRequest(classUrgent)
 }
 
 func computeBodyCost(request *http.Request) int {

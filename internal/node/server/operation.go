@@ -157,7 +157,7 @@ func (s *Server) runOnWorker(ctx context.Context, workers *semaphore.Weighted, w
 		return err
 	}
 	if workers == s.workers {
-		if err := s.overload.admitRequest(classBulk, 1); err != nil {
+		if err := s.overload.admitRequest(classBulk); err != nil {
 			return err
 		}
 	}

@@ -2,6 +2,7 @@ package server
 
 import (
 	"net"
+	"runtime"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -37,6 +38,14 @@ var classLimits = [classCount]struct {
 const (
 	// nonSignerDelayFactor multiplies each delayMax on a node for whose signatures no payout waits.
 	nonSignerDelayFactor = 4
+	// ordersPerCoreSecondMax takes about two thirds of a core. The rest refuses the excess and sends the thousands of
+	// outcomes of each block on time. Limiting the input delay alone admits more, but late updates then make clients
+	// reconnect, which feeds the overload (journal/gateway-overload.md).
+	ordersPerCoreSecondMax = 1250
+	// batchedOrderDivisor is how many further transactions of a request cost as much as its first.
+	batchedOrderDivisor = 3
+	// orderRetryFactor multiplies the Retry-After of an order, for which a client sends no others.
+	orderRetryFactor = 2
 	// overloadedAcceptInterval paces the new connections of an overloaded signer.
 	overloadedAcceptInterval = 2 * time.Millisecond
 )
@@ -45,11 +54,13 @@ const (
 type overloadControl struct {
 	getDelay  func() time.Duration
 	isSigning func() bool
+	orderRate *rate.Limiter
 	minRates  [classCount]*rate.Limiter
 }
 
 func newOverloadControl(getDelay func() time.Duration, isSigning func() bool) *overloadControl {
-	control := &overloadControl{getDelay: getDelay, isSigning: isSigning}
+	ordersPerSecond := ordersPerCoreSecondMax * runtime.GOMAXPROCS(0)
+	control := &overloadControl{getDelay: getDelay, isSigning: isSigning, orderRate: rate.NewLimiter(rate.Limit(ordersPerSecond), ordersPerSecond)}
 	for class, limits := range classLimits {
 		control.minRates[class] = rate.NewLimiter(rate.Limit(limits.perSecondMin), burstSeconds*limits.perSecondMin)
 	}
@@ -61,12 +72,50 @@ func (c *overloadControl) isOverloaded(class requestClass) bool {
 	return delay >= delayMax*nonSignerDelayFactor || (delay >= delayMax && c.isSigning())
 }
 
-// admitRequest returns an error if a request that counts as requestCount must be refused.
-func (c *overloadControl) admitRequest(class requestClass, requestCount int) error {
-	if c.isOverloaded(class) && !c.minRates[class].AllowN(time.Now(), requestCount) {
-		return render.NewError(api.CodeOverloaded, "requests arrive faster than this node serves them; retry or use another node")
+func newOverloadError(class requestClass) error {
+	refusal := render.NewError(api.CodeOverloaded, "requests arrive faster than this node serves them; retry or use another node")
+	if class == classOrder {
+		refusal.RetryAfterMs = orderRetryFactor * drawRetryAfterMs()
+	}
+	return refusal
+}
+
+// admitRequest returns an error if the input delay is too long for a request of class.
+func (c *overloadControl) admitRequest(class requestClass) error {
+	if c.isOverloaded(class) && !c.minRates[class].Allow() {
+		return newOverloadError(class)
 	}
 	return nil
+}
+
+// admitSubmission returns an error if the node has no capacity for a request that adds transactionCount transactions,
+// or else that of chargeClient. Urgent transactions take their capacity from the orders of the next second.
+func (c *overloadControl) admitSubmission(transactionCount int, isUrgent bool, chargeClient func() error) error {
+	class, available := classOrder, c.orderRate.Tokens()
+	if isUrgent {
+		class = classUrgent
+	} else if available < 1 {
+		return newOverloadError(class)
+	}
+	if err := c.admitRequest(class); err != nil {
+		return err
+	}
+	if err := chargeClient(); err != nil {
+		return err
+	}
+	if available > -float64(c.orderRate.Burst()) {
+		c.orderRate.ReserveN(time.Now(), 1+(transactionCount-1)/batchedOrderDivisor)
+	}
+	return nil
+}
+
+// admitOrderPreflight refuses the read that precedes an order somewhat sooner than the order itself. An order that
+// was never signed costs one request less, and leaves no gap in its lane.
+func (c *overloadControl) admitOrderPreflight() error {
+	if c.orderRate.Tokens() < float64(c.orderRate.Burst())/4 {
+		return newOverloadError(classOrder)
+	}
+	return c.admitRequest(classOrder)
 }
 
 // isSignerFlooded reports whether even refusing requests delays a signer's blocks and signatures. It then closes

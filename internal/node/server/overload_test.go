@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
@@ -86,4 +87,28 @@ func TestServerOutlivesPanicsOfItsReplays(t *testing.T) {
 	n.publishBlock()
 	require.Equal(t, 12, getJSON[api.Page[api.Ticker]](n, "/v1/tickers").Height)
 	require.Equal(t, 3, backend.panicCount.Load())
+}
+
+func TestThreeTimesTheCapacityLeavesThroughputAndCancelsIntact(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		control := newOverloadControl(func() time.Duration { return 0 }, func() bool { return false })
+		capacity := control.orderRate.Burst()
+		// offerLoad offers a second of traffic, of which a tenth is cancels.
+		offerLoad := func(callCount int) (admittedCount int) {
+			for index := range callCount {
+				time.Sleep(time.Second / time.Duration(callCount))
+				if isUrgent := index%10 == 0; isUrgent || control.admitOrderPreflight() == nil {
+					require.NoError(t, control.admitSubmission(1, isUrgent, func() error { return nil }))
+					admittedCount++
+				}
+			}
+			return admittedCount
+		}
+		require.Equal(t, capacity, offerLoad(capacity))
+		offerLoad(3 * capacity)
+		admittedCount := offerLoad(3 * capacity)
+		require.Equal(t, true, capacity*99/100 <= admittedCount && admittedCount <= capacity*101/100)
+		offerLoad(capacity / 2)
+		require.Equal(t, capacity, offerLoad(capacity))
+	})
 }

@@ -13,6 +13,8 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
+const preflightOperationID = "get-preflight"
+
 // marketQuotes holds the quote of each market after one block. It is immutable.
 type marketQuotes struct {
 	blockHash ledger.Hash

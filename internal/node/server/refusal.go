@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -20,6 +21,10 @@ const (
 	retryAfterMsMin             = 500
 	retryAfterMsMax             = 2000
 )
+
+func drawRetryAfterMs() uint64 {
+	return retryAfterMsMin + rand.Uint64N(retryAfterMsMax-retryAfterMsMin)
+}
 
 func convertUploadError(err error) error {
 	if tooLarge, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
@@ -46,7 +51,7 @@ func (s *Server) recordRefusal(err error, header http.Header) *api.Error {
 		refusal = render.NewError(api.CodeInternal, "the request failed; the node's log has the cause")
 	}
 	if refusal.Status == http.StatusTooManyRequests || refusal.Status == http.StatusServiceUnavailable {
-		refusal.RetryAfterMs = retryAfterMsMin + rand.Uint64N(retryAfterMsMax-retryAfterMsMin)
+		refusal.RetryAfterMs = cmp.Or(refusal.RetryAfterMs, drawRetryAfterMs())
 		header.Set("Retry-After", strconv.FormatUint((refusal.RetryAfterMs+999)/1000, 10))
 	}
 	s.metrics.errors.WithLabelValues(refusal.Code).Inc()

@@ -136,30 +136,16 @@ func (s *Server) forwardTransactions(ctx context.Context, encoded [][]byte, wait
 		return nil, render.NewError(api.CodeInvalidRequest,
 			"body.transactions has %d entries, expected 1 to %d", len(encoded), api.SubmitTransactionsMax)
 	}
-	sender, status, signatureCount, newCount := getClient(ctx), s.getNodeStatus(), 0, 0
-	request := forwarder.Request{ClientKey: sender.key, WaitsForMempool: waitsForMempool, ReplacesHeld: status.State != api.StateLive}
+	sender := getClient(ctx)
+	request := forwarder.Request{ClientKey: sender.key, WaitsForMempool: waitsForMempool, ReplacesHeld: s.getNodeStatus().State != api.StateLive}
 	for index := range encoded {
 		transaction, err := forwarder.DecodeTransaction(encoded[index])
 		if err != nil {
 			return nil, render.NewError(api.CodeInvalidRequest, "transactions[%d]: %v; nothing was submitted", index, err)
 		}
 		request.Transactions = append(request.Transactions, transaction)
-		signatureCount += max(1, len(transaction.Signed.Signatures))
-		if !s.gateway.Forwarder.IsHeld(transaction) {
-			newCount++
-		}
 	}
-	if signatureCount > requestSignaturesMax {
-		return nil, render.NewError(api.CodeTooLarge, "the transactions have %d signatures, the maximum is %d", signatureCount, requestSignaturesMax)
-	}
-	if err := s.limits.chargeClient(sender, signatureCount); err != nil {
-		return nil, err
-	}
-	class := classOrder
-	if request.IsUrgent() {
-		class = classUrgent
-	}
-	if err := s.overload.admitRequest(class, newCount); err != nil {
+	if err := s.admitTransactions(sender, request); err != nil {
 		return nil, err
 	}
 	s.gateway.Activate()
@@ -168,6 +154,26 @@ func (s *Server) forwardTransactions(ctx context.Context, encoded [][]byte, wait
 		return nil, render.NewError(api.CodeOverloaded, "%v; nothing was submitted, so retry or use another node", err)
 	}
 	return receipts, nil
+}
+
+// admitTransactions applies the limits of the client and of the node. They count only the transactions that the node
+// does not hold yet, so that a client which repeats its requests in an overload does not lock itself out.
+func (s *Server) admitTransactions(sender client, request forwarder.Request) error {
+	transactionCount, signatureCount := 0, 0
+	for _, transaction := range request.Transactions {
+		if !s.gateway.Forwarder.IsHeld(transaction) {
+			transactionCount++
+			signatureCount += max(1, len(transaction.Signed.Signatures))
+		}
+	}
+	switch {
+	case transactionCount == 0:
+		return nil
+	case signatureCount > requestSignaturesMax:
+		return render.NewError(api.CodeTooLarge, "the transactions have %d signatures, the maximum is %d", signatureCount, requestSignaturesMax)
+	default:
+		return s.overload.admitSubmission(transactionCount, request.IsUrgent(), func() error { return s.limits.chargeClient(sender, signatureCount) })
+	}
 }
 
 type submitInput struct{ Body submitRequest }

@@ -92,11 +92,15 @@ func (r *Reservation) Resize(size int) {
 }
 
 // MarkOldest makes r the first of its client's reservations to be evicted.
-func (r *Reservation) MarkOldest() {
+func (r *Reservation) MarkOldest() { r.moveElement((*list.List).MoveToFront) }
+
+func (r *Reservation) markNewest() { r.moveElement((*list.List).MoveToBack) }
+
+func (r *Reservation) moveElement(move func(*list.List, *list.Element)) {
 	r.budget.mutex.Lock()
 	defer r.budget.mutex.Unlock()
 	if r.element != nil {
-		r.budget.holders[r.clientKey].reservations.MoveToFront(r.element)
+		move(&r.budget.holders[r.clientKey].reservations, r.element)
 	}
 }
 

@@ -103,8 +103,12 @@ func observeConnectionState(socket net.Conn, state http.ConnState) {
 	switch connection := socket.(*budgetedConnection); state {
 	case http.StateActive:
 		connection.hasHeaders.Store(true)
+		if connection.headerBytes.Load() <= readBufferBytes {
+			connection.reservation.markNewest()
+		}
 	case http.StateIdle:
 		connection.hasHeaders.Store(false)
 		connection.setHeaderBytes(0)
+		connection.reservation.MarkOldest() // A proxy's idle connection goes before its streams and waiting requests.
 	}
 }
