@@ -4,6 +4,8 @@ import (
 	"fmt"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/kaldera-market/kaldera/api"
 )
 
 type metrics struct {
@@ -32,6 +34,7 @@ func (s *Server) registerMetrics() (*metrics, error) {
 			Name: "kaldera_stream_slow_subscribers_total", Help: "WebSocket connections closed because the client did not read.",
 		}),
 	}
+	m.errors.WithLabelValues(api.CodeOverloaded) // An alert needs the series before its first increase.
 	if s.options.Registerer == nil {
 		return m, nil
 	}

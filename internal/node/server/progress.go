@@ -140,6 +140,9 @@ func (s *Server) renderOutcome(id ledger.Hash, outcome *outcomes.Outcome) *api.T
 		effect, paid := outcome.Effects[index], outcome.Operations[index].Payout
 		if effect.Order != nil {
 			order = new(renderer.RenderOrder(*effect.Order))
+			if order.Status == api.OrderOpen && effect.Order.Remaining < effect.Order.Quantity {
+				order.LastFill = new(renderer.RenderInclusion(effect.Order.Origin))
+			}
 		}
 		switch {
 		case effect.Payment != nil:
