@@ -13,8 +13,8 @@ two branches.
 | Show some streams a branch that always loses | Not built. No payout would ever execute and then be orphaned. |
 | Build the replacement branch early, one block at a time, and show it to every second stream | Chosen. The result is an ordinary recorded fork. |
 
-The rival is built by reverting to the common block and replaying, and it is not stored, so a new leader abandons it. A batch
-anchored to the rival waits in the mempool for the deciding block.
+The competing branch is built by reverting to the common block and replaying, and it is not stored, so a new leader abandons it. A batch
+anchored to the competing branch waits in the mempool for the deciding block.
 
 In `split-forks`, the slowest withdrawal took 2 blocks at depth 1 and 3 at depth 2, with no change to the nodes. One free-running
 run with a paused leader and consecutive splits had a withdrawal of 5 blocks, and one block that the audit could not explain. We

@@ -202,8 +202,8 @@ func TestNodesOnDifferentTipsPayOneBlockAfterTheForkEnds(t *testing.T) {
 				n.blocks = append(n.blocks[:extension.Branch[0].Height], extension.Branch...)
 				for index, node := range n.nodes {
 					visible := extension.Branch
-					if index%2 == 1 && extension.Rival != nil {
-						visible = extension.Rival
+					if index%2 == 1 && extension.CompetingBranch != nil {
+						visible = extension.CompetingBranch
 					}
 					for _, block := range visible {
 						node.queuedBlocks = append(node.queuedBlocks, block.Encoded)

@@ -3,7 +3,7 @@ package ledgersim
 import "github.com/kaldera-market/kaldera/ledger"
 
 // ProduceBlock executes the pending transactions that fit and returns the new head. A timestamp
-// before the parent's is raised to it. A split in progress ends, and its rival branch loses.
+// before the parent's is raised to it. A split in progress ends, and its competing branch loses.
 func (l *Ledger) ProduceBlock(timestampMs uint64) *Block {
 	l.abandonSplit()
 	return l.produceBlock(timestampMs, l.getHeadBlock().Branch)

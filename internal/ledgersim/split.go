@@ -15,13 +15,13 @@ var errSplitInProgress = errors.New("a split is in progress; no other fork can s
 // split is a fork whose two branches grow side by side. The zero value means that there is none.
 // Accounts and the mempool follow the branch that will be replaced.
 type split struct {
-	// fork is complete once rival has fork.Depth blocks.
-	fork  ledgerapi.Fork
-	rival []*Block
+	// fork is complete once competing branch has fork.Depth blocks.
+	fork      ledgerapi.Fork
+	competing []*Block
 }
 
 func (s *split) hasBlock(ref ledger.BlockRef) bool {
-	return slices.ContainsFunc(s.rival, func(block *Block) bool { return block.Ref() == ref })
+	return slices.ContainsFunc(s.competing, func(block *Block) bool { return block.Ref() == ref })
 }
 
 // Extension is the result of advancing the head by one height.
@@ -29,12 +29,12 @@ type Extension struct {
 	// Branch ends with the new head. It has several blocks only if Fork is set.
 	Branch []*Block
 	Fork   *ledgerapi.Fork
-	// Rival, during a split, is the whole competing branch. It ends at the height of the head.
-	Rival []*Block
+	// CompetingBranch, during a split, is the whole competing branch. It ends at the height of the head.
+	CompetingBranch []*Block
 }
 
 // StartSplit makes each of the next depth calls of ExtendChain add a block to two branches. The call
-// after them extends the rival branch, which so replaces the other.
+// after them extends the competing branch, which so replaces the other.
 func (l *Ledger) StartSplit(depth int) error {
 	if l.IsSplit() {
 		return errSplitInProgress
@@ -55,24 +55,24 @@ func (l *Ledger) IsSplit() bool { return l.split.fork.Depth > 0 }
 
 // ExtendChain is ProduceBlock, except that it continues a split.
 func (l *Ledger) ExtendChain(timestampMs uint64) Extension {
-	if l.IsSplit() && len(l.split.rival) == l.split.fork.Depth {
-		return l.adoptRival(timestampMs)
+	if l.IsSplit() && len(l.split.competing) == l.split.fork.Depth {
+		return l.adoptCompetingBranch(timestampMs)
 	}
 	block := l.produceBlock(timestampMs, l.getHeadBlock().Branch)
 	if l.IsSplit() {
-		l.extendRival()
+		l.extendCompetingBranch()
 	}
-	return Extension{Branch: []*Block{block}, Rival: slices.Clone(l.split.rival)}
+	return Extension{Branch: []*Block{block}, CompetingBranch: slices.Clone(l.split.competing)}
 }
 
-// extendRival switches to the rival branch, adds a block with those transactions of the head that are
+// extendCompetingBranch switches to the competing branch, adds a block with those transactions of the head that are
 // valid there, and switches back.
-func (l *Ledger) extendRival() {
+func (l *Ledger) extendCompetingBranch() {
 	extended := l.split
 	pending := l.getMempool()
 	head := l.getHeadBlock()
-	ownBlocks, ownRecords := l.revertBlocks(len(extended.rival) + 1)
-	l.replayOwnBlocks(extended.rival)
+	ownBlocks, ownRecords := l.revertBlocks(len(extended.competing) + 1)
+	l.replayOwnBlocks(extended.competing)
 	l.mempool = newMempool()
 	orphans := ownRecords[len(ownRecords)-1].entries
 	shuffleSenders(orphans, rand.New(rand.NewPCG(l.options.Seed, head.Height)))
@@ -82,21 +82,21 @@ func (l *Ledger) extendRival() {
 			extended.fork.DroppedCount++
 		}
 	}
-	extended.rival = append(extended.rival, l.produceBlock(head.TimestampMs, head.Branch+1))
+	extended.competing = append(extended.competing, l.produceBlock(head.TimestampMs, head.Branch+1))
 	extended.fork.DroppedCount += l.CountPending()
 	l.replayOwnBlocks(ownBlocks)
 	l.mempool = pending
 	l.split = extended
 }
 
-func (l *Ledger) adoptRival(timestampMs uint64) Extension {
+func (l *Ledger) adoptCompetingBranch(timestampMs uint64) Extension {
 	ended := l.split
 	pendingEntries := l.getMempool().listEntries()
-	l.replayOwnBlocks(ended.rival)
+	l.replayOwnBlocks(ended.competing)
 	for _, pending := range pendingEntries {
 		l.readmitEntry(pending)
 	}
-	return Extension{Branch: append(ended.rival, l.ProduceBlock(timestampMs)), Fork: &ended.fork}
+	return Extension{Branch: append(ended.competing, l.ProduceBlock(timestampMs)), Fork: &ended.fork}
 }
 
 func (l *Ledger) abandonSplit() {

@@ -18,30 +18,30 @@ func TestSplitGrowsTwoBranchesAndEachIncludesOnlyItsOwnAnchors(t *testing.T) {
 	f.expectAccepted(deposit)
 	first := f.ExtendChain(0)
 	f.expectContents(first.Branch[0], deposit)
-	f.expectContents(first.Rival[0], deposit)
+	f.expectContents(first.CompetingBranch[0], deposit)
 
 	orphaned := f.signAsAccountZero(ledger.Transaction{Anchor: first.Branch[0].Ref()}, f.keys[0])
-	surviving := f.signAsAccountZero(ledger.Transaction{Lane: 1, Anchor: first.Rival[0].Ref()}, f.keys[0])
+	surviving := f.signAsAccountZero(ledger.Transaction{Lane: 1, Anchor: first.CompetingBranch[0].Ref()}, f.keys[0])
 	f.expectAccepted(orphaned, surviving)
 	second := f.ExtendChain(0)
 	f.expectContents(second.Branch[0], orphaned)
-	f.expectContents(second.Rival[1])
+	f.expectContents(second.CompetingBranch[1])
 	require.Equal(t, second.Branch[0].Ref(), f.Head())
 
 	last := f.ExtendChain(0)
 	require.Equal(t, &ledgerapi.Fork{
 		FirstHeight: 1, TipHeight: 3, Depth: 2, Mode: ledgerapi.ForkSplit, OrphanedCount: 2, DroppedCount: 1,
 	}, last.Fork)
-	require.Equal(t, second.Rival, last.Branch[:2])
-	require.Equal(t, second.Rival[1].Hash, f.expectContents(last.Branch[2], surviving).Parent)
+	require.Equal(t, second.CompetingBranch, last.Branch[:2])
+	require.Equal(t, second.CompetingBranch[1].Hash, f.expectContents(last.Branch[2], surviving).Parent)
 	f.expectBalance(recipient, 11)
 	f.expectCode(ledger.SubmitUnknownAnchor, orphaned)
 }
 
-func TestAbandonedSplitDiscardsTransactionsAnchoredToTheRival(t *testing.T) {
+func TestAbandonedSplitDiscardsTransactionsAnchoredToTheCompetingBranch(t *testing.T) {
 	f := newFixture(t, 1, ledgersim.Options{})
 	require.NoError(t, f.StartSplit(1))
-	anchored := f.signAsAccountZero(ledger.Transaction{Anchor: f.ExtendChain(0).Rival[0].Ref()}, f.keys[0])
+	anchored := f.signAsAccountZero(ledger.Transaction{Anchor: f.ExtendChain(0).CompetingBranch[0].Ref()}, f.keys[0])
 	f.expectAccepted(anchored)
 	f.expectNextBlock()
 	f.expectCode(ledger.SubmitUnknownAnchor, anchored)

@@ -19,7 +19,7 @@ func (c *Client) Fork(ctx context.Context, depth int, mode ledgerapi.ForkMode) (
 }
 
 // StartSplit begins a fork of mode ledgerapi.ForkSplit. It produces no block: the next depth blocks each
-// have a rival, and the block after them completes the fork.
+// have a competing branch, and the block after them completes the fork.
 func (c *Client) StartSplit(ctx context.Context, depth int) error {
 	_, err := postJSON[struct{}](ctx, c, "/v1/admin/split", ledgerapi.SplitRequest{Depth: depth})
 	return err

@@ -76,7 +76,7 @@ func (r *runner) requestBlock(ctx context.Context, depth uint64, mode ledgerapi.
 	return err
 }
 
-// hasRival reports whether a split has two blocks at height, so that neither need reach a threshold.
-func (p *plan) hasRival(height uint64) bool {
+// hasCompetingBranch reports whether a split has two blocks at height, so that neither need reach a threshold.
+func (p *plan) hasCompetingBranch(height uint64) bool {
 	return p.splitDepthByHeight[height] > 0 || p.splitDepthByHeight[height-1] > 1
 }

@@ -76,7 +76,7 @@ func (r *runner) waitForHealthyNodes(ctx context.Context) error {
 	if !r.availability.hasConnectedThreshold(r.observer.listAuthorities()...) || r.observer.chain.State().Theft() != nil {
 		return nil
 	}
-	if r.plan.hasRival(r.getHeadHeight()) && !r.options.WaitForFinality {
+	if r.plan.hasCompetingBranch(r.getHeadHeight()) && !r.options.WaitForFinality {
 		return nil
 	}
 	signedHeight := r.getHeadHeight()

@@ -69,12 +69,12 @@ func (c *checker) replayBlock(block *ledgersim.Block) {
 	}
 }
 
-// recordRivalBranch learns the batches of a split's second branch, and returns to the parent of the ledger's head.
-func (c *checker) recordRivalBranch(rival []*ledgersim.Block) {
-	if len(rival) == 0 {
+// recordCompetingBranch learns the batches of a split's second branch, and returns to the parent of the ledger's head.
+func (c *checker) recordCompetingBranch(competing []*ledgersim.Block) {
+	if len(competing) == 0 {
 		return
 	}
-	for _, block := range slices.Concat(rival, c.ledger.blocks[rival[0].Height:c.ledger.Head().Height]) {
+	for _, block := range slices.Concat(competing, c.ledger.blocks[competing[0].Height:c.ledger.Head().Height]) {
 		c.replayBlock(block)
 	}
 }

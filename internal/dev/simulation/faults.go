@@ -226,9 +226,9 @@ func (s *simulation) scheduleFork(mode ledgerapi.ForkMode) {
 	if s.ledger.IsSplit() {
 		return
 	}
-	rivalPercent := s.random.IntN(100)
+	competingPercent := s.random.IntN(100)
 	for _, n := range s.nodes {
-		n.seesRivalBranch = s.drawPercent(rivalPercent)
+		n.seesCompetingBranch = s.drawPercent(competingPercent)
 	}
 	s.ledger.nextFork = ledgerapi.Fork{Depth: 1 + s.random.IntN(ledger.FinalityDepth), Mode: mode}
 	s.addOperatorLine(workload.Line{Op: workload.OpFork, Control: &workload.Control{Depth: s.ledger.nextFork.Depth}})

@@ -19,8 +19,8 @@ type node struct {
 	// process is nil after a crash.
 	process *process
 	nodeFaults
-	// seesRivalBranch selects the branch that the node's mirror follows while the ledger is split.
-	seesRivalBranch bool
+	// seesCompetingBranch selects the branch that the node's mirror follows while the ledger is split.
+	seesCompetingBranch bool
 	// mayLoseSeat is set once the owner has asked to leave, or a threshold has voted to expel it.
 	mayLoseSeat bool
 }

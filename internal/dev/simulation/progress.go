@@ -42,7 +42,7 @@ func (c *checker) recordFaults() {
 
 // isConnected reports whether n has no fault but a partition, and follows the ledger's own branch.
 func (c *checker) isConnected(n *node) bool {
-	return n.isRunning() && n.nodeFaults == nodeFaults{isPartitioned: n.isPartitioned} && (!n.seesRivalBranch || !c.ledger.IsSplit())
+	return n.isRunning() && n.nodeFaults == nodeFaults{isPartitioned: n.isPartitioned} && (!n.seesCompetingBranch || !c.ledger.IsSplit())
 }
 
 // isReachable is isConnected, but also accepts a node that is cut off from the ledger and has a connected signer as a peer.

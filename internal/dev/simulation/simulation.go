@@ -199,9 +199,9 @@ func (s *simulation) runBlockInterval() {
 	s.traffic.submitTransactions(s.ledger.Ledger)
 	owners := s.ledger.GetAccount(s.network.Custody).Authority
 	extension := s.ledger.produceBlocks(s.nowMs)
-	s.encodeShards(slices.Concat(extension.Branch, extension.Rival), owners)
+	s.encodeShards(slices.Concat(extension.Branch, extension.CompetingBranch), owners)
 	s.checker.recordFaults()
-	s.checker.recordRivalBranch(extension.Rival)
+	s.checker.recordCompetingBranch(extension.CompetingBranch)
 	for _, block := range extension.Branch {
 		s.trace.Write(block.Hash[:])
 		s.checker.applyBlock(block)
@@ -209,10 +209,10 @@ func (s *simulation) runBlockInterval() {
 	for _, node := range s.nodes {
 		switch {
 		case node.process == nil:
-		case node.seesRivalBranch && len(extension.Rival) > 0:
-			node.process.streamBlocks(s.addOtherShards(extension.Rival, extension.Branch))
+		case node.seesCompetingBranch && len(extension.CompetingBranch) > 0:
+			node.process.streamBlocks(s.addOtherShards(extension.CompetingBranch, extension.Branch))
 		default:
-			node.process.streamBlocks(s.addOtherShards(extension.Branch, extension.Rival))
+			node.process.streamBlocks(s.addOtherShards(extension.Branch, extension.CompetingBranch))
 		}
 	}
 }

@@ -52,7 +52,7 @@ func forkLedger(current *ledgersim.Ledger, depth int, mode ledgerapi.ForkMode, t
 	return ledgersim.Extension{Branch: branch, Fork: &fork}, nil
 }
 
-// StartSplit is ledgersim.Ledger.StartSplit. A restart or a new leader ends the split, and its rival loses.
+// StartSplit is ledgersim.Ledger.StartSplit. A restart or a new leader ends the split, and its competing branch loses.
 func (b *blockProducer) StartSplit(depth int) error {
 	leadership, err := b.replica.group.WaitForLeadership(context.Background())
 	if err != nil {

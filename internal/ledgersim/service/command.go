@@ -14,10 +14,10 @@ const commandFormatVersion = 1
 // command is one entry of the Raft log: an extension of the chain, or a new list of holds. It carries
 // signed blocks and not their inputs, because only the leader has the mempool.
 type command struct {
-	Branch [][]byte         `json:"-"`
-	Rival  [][]byte         `json:"-"`
-	Fork   *ledgerapi.Fork  `json:"fork,omitempty"`
-	Holds  []ledgerapi.Hold `json:"holds,omitempty"`
+	Branch          [][]byte         `json:"-"`
+	CompetingBranch [][]byte         `json:"-"`
+	Fork            *ledgerapi.Fork  `json:"fork,omitempty"`
+	Holds           []ledgerapi.Hold `json:"holds,omitempty"`
 }
 
 func listEncodings(blocks []*ledgersim.Block) (encodings [][]byte) {
@@ -42,7 +42,7 @@ func wrapBlocks(chainID ledger.ChainID, encodings [][]byte) (blocks []*ledgersim
 func encodeCommand(source command) []byte {
 	fields, _ := json.Marshal(source) // No field can fail to encode.
 	encoded := codec.AppendBytes([]byte{commandFormatVersion}, fields)
-	for _, blocks := range [][][]byte{source.Branch, source.Rival} {
+	for _, blocks := range [][][]byte{source.Branch, source.CompetingBranch} {
 		encoded = codec.AppendCount(encoded, len(blocks))
 		for _, block := range blocks {
 			encoded = codec.AppendBytes(encoded, block)
@@ -56,7 +56,7 @@ func decodeCommand(encoded []byte) (decoded command, err error) {
 	reader := codec.NewReader(encoded)
 	reader.ReadVersion("ledger command", commandFormatVersion)
 	fields := reader.ReadBytes("fields", len(encoded))
-	for _, blocks := range []*[][]byte{&decoded.Branch, &decoded.Rival} {
+	for _, blocks := range []*[][]byte{&decoded.Branch, &decoded.CompetingBranch} {
 		for range reader.ReadCount("blocks", ledger.FinalityDepth+1) {
 			*blocks = append(*blocks, reader.ReadBytes("block", ledgerapi.EncodedBlockBytesMax))
 		}

@@ -114,7 +114,7 @@ func (f *feed) publishExtension(extension ledgersim.Extension, timings *blockTim
 	showToStreams := sync.OnceFunc(func() {
 		timings.recordBranch(extension.Branch, ledgerapi.StagePublished)
 		tip := previous.attachBranch(extension.Branch)
-		f.streamTips.Store([...]chainTip{tip, tip.attachBranch(extension.Rival)})
+		f.streamTips.Store([...]chainTip{tip, tip.attachBranch(extension.CompetingBranch)})
 	})
 	if len(extension.Branch) == 1 && extension.Branch[0].Parent == previous.getHead().Hash {
 		showToStreams()

@@ -25,12 +25,12 @@ func (m stateMachine) ApplyCommand(position store.Position, encoded []byte) erro
 		return err
 	}
 	branch, branchErr := wrapBlocks(m.genesis.ChainID, decoded.Branch)
-	rival, rivalErr := wrapBlocks(m.genesis.ChainID, decoded.Rival)
-	if err := cmp.Or(branchErr, rivalErr); err != nil {
+	competing, competingErr := wrapBlocks(m.genesis.ChainID, decoded.CompetingBranch)
+	if err := cmp.Or(branchErr, competingErr); err != nil {
 		return err
 	}
 	return m.state.changeChain(func() error {
-		err := m.feed.publishExtension(ledgersim.Extension{Branch: branch, Rival: rival}, m.timings, func() error {
+		err := m.feed.publishExtension(ledgersim.Extension{Branch: branch, CompetingBranch: competing}, m.timings, func() error {
 			update, err := m.replayCommand(decoded)
 			if err != nil {
 				return err
@@ -86,7 +86,7 @@ func (m stateMachine) CopyState(ctx context.Context, index int) error {
 // commitUpdate replicates and publishes an update that the ledger in memory already has.
 func (r *replica) commitUpdate(leadership *replication.Leadership, update store.Update) error {
 	encoded := encodeCommand(command{
-		Branch: listEncodings(update.Branch), Rival: listEncodings(update.Rival), Fork: update.Fork, Holds: update.Holds,
+		Branch: listEncodings(update.Branch), CompetingBranch: listEncodings(update.CompetingBranch), Fork: update.Fork, Holds: update.Holds,
 	})
 	return r.group.Commit(leadership, encoded, func(position store.Position) error {
 		return r.feed.publishExtension(update.Extension, r.timings, func() error { return r.saveUpdate(update, position) })

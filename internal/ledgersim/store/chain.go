@@ -55,7 +55,7 @@ func OpenChain(fileSystem vfs.FS, directory string) (*Chain, error) {
 func (c *Chain) Close() error { return c.database.Close() }
 
 // Update is one atomic change of a Chain. Every part is optional. The branch must end above the stored head,
-// so that it overwrites every block that it replaces. The rival branch is not stored.
+// so that it overwrites every block that it replaces. The competing branch is not stored.
 type Update struct {
 	ledgersim.Extension
 	Holds    []ledgerapi.Hold
