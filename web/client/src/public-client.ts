@@ -49,7 +49,7 @@ import type * as wire from "./wire/index.js";
 
 const DEFAULT_RETRY_DELAY_MS = 500;
 const DEFAULT_SUBMIT_TIMEOUT_MS = 30_000;
-const DEFAULT_OPEN_REQUESTS_MAX = 64;
+const DEFAULT_OPEN_REQUESTS_MAX = 256;
 
 export interface PublicClientOptions extends PoolOptions {
   /** If set, a node that reports another custody address is refused, so it cannot redirect deposits. */

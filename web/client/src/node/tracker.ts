@@ -115,9 +115,10 @@ export class SubmissionTracker {
     if (batch.length > 0) void this.#runRequest(batch);
   }
 
-  /** Moves the transactions of as many requests to #unsent as fit in one. */
+  /** Moves the transactions of as many requests to #unsent as fit in one. The newest would stay open longest. */
   #closeSmallestRequests(): void {
-    for (const request of [...this.#requests].sort((left, right) => left.transactions.size - right.transactions.size)) {
+    const newestFirst = [...this.#requests].reverse();
+    for (const request of newestFirst.sort((left, right) => left.transactions.size - right.transactions.size)) {
       if (this.#unsent.size + request.transactions.size > SUBMIT_TRANSACTIONS_MAX) return;
       for (const transaction of this.#closeRequest(request)) {
         transaction.mayBeHeld = true;
