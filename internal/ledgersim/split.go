@@ -15,7 +15,7 @@ var errSplitInProgress = errors.New("a split is in progress; no other fork can s
 // split is a fork whose two branches grow side by side. The zero value means that there is none.
 // Accounts and the mempool follow the branch that will be replaced.
 type split struct {
-	// fork is complete once competing branch has fork.Depth blocks.
+	// fork is complete once competing has fork.Depth blocks.
 	fork      ledgerapi.Fork
 	competing []*Block
 }

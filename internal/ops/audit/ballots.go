@@ -94,11 +94,29 @@ func (a *Auditor) tallyBallots() {
 	a.Governance.deleteExpiredBallots(a.getHead().Height)
 	for subject := range a.Governance.Ballots {
 		if a.Governance.changedMotions[subject] || a.getHead().IsRotation {
+			a.deleteClosedVotes(subject)
 			a.Governance.tallyMotion(subject, a.Custody.getActiveSet(), a.getHead().Height)
 		}
 	}
 	clear(a.Governance.changedMotions)
 	a.checkConsent()
+}
+
+// deleteClosedVotes drops the votes that must not replace subject's last decision, whatever weight a rotation
+// gives them: those that passed it, and, while it is scheduled, those that are too late for their activation.
+func (a *Auditor) deleteClosedVotes(subject motion) {
+	if subject.Kind != motionParameter {
+		return
+	}
+	height, decided := a.getHead().Height, a.Governance.Decisions[subject].Ballot
+	parameters, bounds := a.getRegistry().Parameters(), a.getRegistry().GenesisParameters()
+	maps.DeleteFunc(a.Governance.Ballots[subject], func(_ ledger.Address, cast castBallot) bool {
+		noticeBlocks := uint64(1)
+		if a.getRules().hasGuarantees && subject.Parameter.NeedsNotice(cast.Ballot.Value, &parameters, &bounds) {
+			noticeBlocks = parameters[protocol.NoticeBlocks]
+		}
+		return cast.Ballot == decided || (decided.ActivationHeight > height && cast.Ballot.ActivationHeight < height+noticeBlocks)
+	})
 }
 
 func (b *ballotBook) tallyMotion(subject motion, set *signerSet, height uint64) {

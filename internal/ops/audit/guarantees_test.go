@@ -263,3 +263,41 @@ func TestStalePriceCapsBidsInTheBlockThatActivatesVersion2(t *testing.T) {
 		}
 	}
 }
+
+// Each case ends with a rotation that gives the owners of a closed vote the threshold. That vote cannot
+// pass any more, so the scheduled one takes effect.
+func TestClosedVoteDoesNotReplaceAScheduledOneAfterARotation(t *testing.T) {
+	for name, closed := range map[string]struct{ voterCount, activationHeight int }{"passed before": {12, 70}, "past its deadline": {3, 25}} {
+		t.Run(name, func(t *testing.T) {
+			genesis := replaytest.NewGenesis(12, 2)
+			genesis.Parameters[protocol.SignersMin], genesis.Parameters[protocol.NoticeBlocks] = 3, 20
+			f := newFixtureAt(t, genesis)
+			f.sendAsOwners(closed.voterCount, protocol.Vote{Parameter: protocol.BondMin, Value: 7, ActivationHeight: uint64(closed.activationHeight)})
+			for _, operation := range []protocol.Operation{protocol.Vote{Parameter: protocol.BondMin, Value: 8, ActivationHeight: 60}, protocol.Unbond{}} {
+				var transactions []ledger.IncludedTransaction
+				for index := 3; index < 12; index++ {
+					transactions = append(transactions, f.NewOperations(replaytest.OwnerKey(index).Address(), operation))
+				}
+				f.settleBlocks(3)
+				f.produceBlock(transactions...)
+			}
+			f.settleBlocks(70)
+			report := f.expectViolations(Conditions{})
+			require.Equal(t, []int{3, 1}, []int{report.SignerCount, report.Evidence.G2.ParameterChangeCount})
+		})
+	}
+}
+
+func TestOnlyVersion2MayUnseatASignerBelowBondMin(t *testing.T) {
+	original := rulesV2
+	t.Cleanup(func() { rulesV2 = original })
+	for _, violations := range [][]string{nil, {"G3 neither left nor was expelled"}} {
+		genesis := replaytest.NewGenesis(operatorCount, 2)
+		genesis.Parameters[protocol.RulesVersion], genesis.Parameters[protocol.SignersMin] = 2, operatorCount-1
+		f := newFixtureAt(t, genesis)
+		f.sendAsOwners(operatorCount, protocol.Vote{Parameter: protocol.BondMin, Value: replaytest.Bond + 1, ActivationHeight: 20})
+		f.settleBlocks(60)
+		f.expectViolations(Conditions{}, violations...)
+		rulesV2 = currentRules
+	}
+}
