@@ -29,3 +29,8 @@ type BlockTiming struct {
 	// StagesMs holds the milliseconds since TimestampMs, which is when the leader began to build the block.
 	StagesMs map[BlockStage]int64 `json:"stages_ms"`
 }
+
+// ListBlockStages returns every BlockStage.
+func ListBlockStages() []BlockStage {
+	return []BlockStage{StageBuilt, StageShardsEncoded, StagePublished, StageStored, StageSentToSigners, StageSentToOthers, StageBatchAdmitted}
+}

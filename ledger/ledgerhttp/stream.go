@@ -92,6 +92,6 @@ func followStream[Update any](
 	})
 }
 
-// ErrLeaderChanged is the error of a block stream that a working replica ended because its leader changed. The
+// ErrLeaderChanged is the error of a block stream that a working replica or mirror ended for a failover. The
 // caller follows the same endpoint again, and resubmits its pending transactions.
-var ErrLeaderChanged = errors.New("the ledger's leader changed, which ends every block stream")
+var ErrLeaderChanged = fmt.Errorf("the ledger's leader or the mirror's upstream changed: %w", io.EOF)

@@ -82,3 +82,11 @@ func withClient(next http.Handler, limits Limits, listSignerKeys func() []ledger
 func getClient(request *http.Request) clientIdentity {
 	return request.Context().Value(clientIdentityKey{}).(clientIdentity)
 }
+
+// selectRequestClass returns the class of a request that asks for no block, and of its response.
+func selectRequestClass(request *http.Request) egress.Class {
+	if request.URL.Path == submissionPath {
+		return min(getClient(request).class, egress.ClassListed)
+	}
+	return getClient(request).class
+}

@@ -9,6 +9,7 @@
 //   - admission takes submitted transactions into the leader's mempool.
 //   - forwarder passes the requests that need the mempool to the leader.
 //   - feed publishes the committed blocks, which blockRoutes serves.
+//   - guard applies the limits and the order of the network link to every client.
 //   - queryRoutes and adminRoutes answer the other requests.
 //
 // Nothing is visible before a majority has it on disk. The leader's memory is ahead of that during a commit, and

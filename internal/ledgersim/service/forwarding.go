@@ -10,7 +10,6 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/kaldera-market/kaldera/internal/ledgersim/egress"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ingress"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
@@ -29,9 +28,11 @@ const (
 	// A request is repeated for forwardingTimeout, which covers the detection of a lost leader and an election.
 	forwardingTimeout    = 5 * time.Second
 	forwardingRetryDelay = 250 * time.Millisecond
+	headerBytesTypical   = 256
 )
 
-// errLeaderLost is the cause with which a follower ends its requests when its Leadership ends.
+// errLeaderLost is the cause with which a follower ends its requests when its Leadership ends, and a mirror when it
+// fails over. Either expects to serve again shortly.
 var errLeaderLost = fmt.Errorf("%w", replication.ErrLeadershipEnded)
 
 // forwarder connects a replica's clients with the leader. It is safe for concurrent use.
@@ -132,7 +133,7 @@ func (f *forwarder) callLeader(leadership *replication.Leadership, request *http
 // replica reads its own writes.
 func (f *forwarder) forwardRequest(leaderIndex int, request *http.Request, body []byte) (*bufferedResponse, error) {
 	ctx, peers := request.Context(), f.replica.peers
-	if err := f.replica.egress.ReserveBytes(ctx, min(getClient(request).class, egress.ClassListed), len(body)); err != nil {
+	if err := f.replica.egress.ReserveBytes(ctx, selectRequestClass(request), headerBytesTypical+len(body)); err != nil {
 		return nil, err
 	}
 	forwarded, err := http.NewRequestWithContext(ctx, request.Method, peers.GetURL(leaderIndex).String()+request.URL.RequestURI(),
@@ -156,30 +157,36 @@ func (f *forwarder) forwardRequest(leaderIndex int, request *http.Request, body 
 	return response, f.replica.group.WaitUntilApplied(ctx, response.takeUintHeader(appliedIndexHeader))
 }
 
-// acceptForwarded is the other end of forwardRequest. identified is leaderRoutes after withClient.
-func (f *forwarder) acceptForwarded(identified http.Handler) http.HandlerFunc {
+// acceptForwarded returns the other end of forwardRequest, which serves the client as if it had connected directly.
+func (f *forwarder) acceptForwarded() http.HandlerFunc {
+	serveIdentified := withClient(http.HandlerFunc(f.serveForwarded), f.replica.config.Limits, f.replica.signers.listCurrent)
 	return func(writer http.ResponseWriter, request *http.Request) {
-		leadership, err := f.replica.group.WaitForLeadership(request.Context())
-		if err != nil || !leadership.IsLocal {
-			writeError(writer, errNotLeader)
-			return
-		}
-		ctx, release := limitToLeadership(request.Context(), leadership)
-		defer release()
 		request.RemoteAddr = request.Header.Get(clientAddressHeader)
-		response := bufferResponse(identified, request.WithContext(ctx))
-		if leadership.Lifetime.Err() != nil {
-			writeError(writer, replication.ErrLeadershipEnded)
-			return
-		}
-		// The results of a submission name no block, and need not wait for one.
-		if request.URL.Path != submissionPath {
-			response.header.Set(appliedIndexHeader, strconv.FormatUint(f.replica.group.GetAppliedIndex(), 10))
-		}
-		// A replica of an earlier release names no index.
-		if index, err := strconv.Atoi(request.Header.Get(replicaIndexHeader)); err == nil {
-			response.header.Set(uploadRateHeader, strconv.Itoa(f.uploadShares.RecordUpload(index, int(request.ContentLength))))
-		}
-		response.copyTo(writer)
+		serveIdentified(writer, request)
 	}
+}
+
+func (f *forwarder) serveForwarded(writer http.ResponseWriter, request *http.Request) {
+	leadership, err := f.replica.group.WaitForLeadership(request.Context())
+	if err != nil || !leadership.IsLocal {
+		writeError(writer, errNotLeader)
+		return
+	}
+	ctx, release := limitToLeadership(request.Context(), leadership)
+	defer release()
+	response := bufferResponse(f.leaderRoutes, request.WithContext(ctx))
+	err = f.replica.egress.ReserveBytes(ctx, selectRequestClass(request), headerBytesTypical+response.Len())
+	if err != nil || leadership.Lifetime.Err() != nil {
+		writeError(writer, replication.ErrLeadershipEnded)
+		return
+	}
+	// The results of a submission name no block, and need not wait for one.
+	if request.URL.Path != submissionPath {
+		response.header.Set(appliedIndexHeader, strconv.FormatUint(f.replica.group.GetAppliedIndex(), 10))
+	}
+	// A replica of an earlier release names no index.
+	if index, err := strconv.Atoi(request.Header.Get(replicaIndexHeader)); err == nil {
+		response.header.Set(uploadRateHeader, strconv.Itoa(f.uploadShares.RecordUpload(index, int(request.ContentLength))))
+	}
+	response.copyTo(writer)
 }

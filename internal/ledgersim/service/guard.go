@@ -92,13 +92,9 @@ func (g guard) waitForIngress(writer http.ResponseWriter, request *http.Request,
 
 func (g guard) scheduleResponses(next http.Handler) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
-		class := getClient(request).class
-		if request.Method == http.MethodPost && request.ContentLength != 0 {
-			class = min(class, egress.ClassListed)
-		}
 		scheduled := g.egress.NewWriter(request.Context(), http.NewResponseController(writer).Flush)
 		defer scheduled.Close()
-		next.ServeHTTP(scheduledResponse{writer, scheduled.WrapOutput(class, writer)}, request)
+		next.ServeHTTP(scheduledResponse{writer, scheduled.WrapOutput(selectRequestClass(request), writer)}, request)
 	}
 }
 

@@ -7,6 +7,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
 func convertToGauge(isSet bool) float64 {
@@ -16,7 +18,7 @@ func convertToGauge(isSet bool) float64 {
 	return 0
 }
 
-// newMetricsHandler needs no leader and takes no lock, so it answers during every fault.
+// newMetricsHandler needs no leader and takes no lock of the ledger, so it answers during every fault.
 func (r *replica) newMetricsHandler() http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
@@ -45,6 +47,10 @@ func (r *replica) newMetricsHandler() http.Handler {
 	for _, index := range r.peers.ListOtherIndexes() {
 		addGauge("peer_connected", "1 while the other replica at address answers this one.",
 			prometheus.Labels{"address": r.peers.Addresses[index]}, func() float64 { return convertToGauge(r.group.IsConnected(index)) })
+	}
+	for _, stage := range ledgerapi.ListBlockStages() {
+		addGauge("block_stage_seconds", "The time from the timestamp of the head's parent to stage, or 0.", prometheus.Labels{"stage": string(stage)},
+			func() float64 { return r.timings.getStageDelay(r.feed.getTip().getHead().Parent, stage).Seconds() })
 	}
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
 }

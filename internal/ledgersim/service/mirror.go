@@ -9,12 +9,12 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"net/url"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/egress"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
@@ -43,8 +43,9 @@ type Mirror struct {
 	feed      *feed
 	requests  *requestTracker
 	timings   *blockTimings
-	// connection ends when the mirror stops receiving the upstream's blocks.
-	connection atomic.Pointer[context.Context]
+	// connection ends when the mirror stops receiving the upstream's blocks. If its cause is errLeaderLost, the mirror
+	// is making its first attempt to reconnect.
+	connection wait.Value[context.Context]
 }
 
 // OpenMirror locks directory and loads its blocks. A new directory needs a reachable upstream.
@@ -54,6 +55,7 @@ func OpenMirror(ctx context.Context, directory string, config MirrorConfig) (mir
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	mirror = &Mirror{config: config, requests: newRequestTracker(), timings: newBlockTimings(time.Now)}
+	mirror.markUnreachable()
 	mirror.upstream, err = ledgerhttp.NewFailoverClient(config.UpstreamURLs...)
 	if err != nil {
 		return nil, err
@@ -149,13 +151,18 @@ func (m *Mirror) Handler() http.Handler {
 }
 
 // requireUpstream serves subscribers only while the upstream's blocks arrive. Keepalives from a mirror
-// that is cut off would keep them from moving to an endpoint that works.
+// that is cut off would keep them from moving to an endpoint that works. During a failover they wait, because
+// they would overload the replica to which they moved.
 func (m *Mirror) requireUpstream(serveStream http.HandlerFunc) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
-		if connection := m.connection.Load(); connection != nil {
-			serveDuring(*connection, serveStream, writer, request)
-		} else {
-			writeError(writer, &statusError{errUpstreamUnreachable, http.StatusServiceUnavailable})
+		connection, replaced := m.connection.Load()
+		if errors.Is(context.Cause(connection), errLeaderLost) {
+			select {
+			case <-replaced:
+				connection, _ = m.connection.Load()
+			case <-request.Context().Done():
+			}
 		}
+		serveDuring(connection, serveStream, writer, request)
 	}
 }

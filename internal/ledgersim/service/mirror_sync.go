@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -9,7 +10,9 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
 	"github.com/kaldera-market/kaldera/ledger/shard"
 )
 
@@ -22,35 +25,48 @@ const (
 // Run copies the upstream's blocks until ctx ends, and then returns nil. It reconnects after any error.
 func (m *Mirror) Run(ctx context.Context) error {
 	logSampler := rate.Sometimes{Interval: reconnectLogInterval}
+	defer m.markUnreachable()
 	for {
-		err := m.followUpstream(ctx)
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-time.After(reconnectDelay):
-			logSampler.Do(func() { m.config.Logger.Warn("reconnecting to the upstream ledger", "error", err) })
+		hasConnected, err := m.followUpstream(ctx)
+		if !hasConnected {
+			m.markUnreachable()
 		}
+		if !wait.Sleep(ctx, reconnectDelay) {
+			return nil
+		}
+		logSampler.Do(func() { m.config.Logger.Warn("reconnecting to the upstream ledger", "error", err) })
 	}
 }
 
+func (m *Mirror) markUnreachable() {
+	ended, cancel := context.WithCancelCause(context.Background())
+	cancel(errUpstreamUnreachable)
+	m.connection.Store(ended)
+}
+
 // followUpstream starts at the last final block, so the first update proves that the upstream has this chain.
-func (m *Mirror) followUpstream(ctx context.Context) error {
+func (m *Mirror) followUpstream(ctx context.Context) (hasConnected bool, err error) {
 	connection, disconnect := context.WithCancelCause(ctx)
 	defer disconnect(errUpstreamUnreachable)
 	var branch []*ledgersim.Block
-	return m.upstream.FollowBlocks(ctx, m.feed.getTip()[0].Height, func(update ledger.BlockUpdate) error {
-		block, err := m.verifyBlock(update.Encoded)
-		if err != nil {
-			return err
+	var blockErr error
+	err = m.upstream.FollowBlocks(ctx, m.feed.getTip()[0].Height, func(update ledger.BlockUpdate) error {
+		var block *ledgersim.Block
+		if block, blockErr = m.verifyBlock(update.Encoded); blockErr == nil {
+			m.feed.upstreamHeight.Store(update.HeadHeight)
+			branch, blockErr = m.extendBranch(branch, block)
 		}
-		m.feed.upstreamHeight.Store(update.HeadHeight)
-		branch, err = m.extendBranch(branch, block)
-		if err != nil {
-			return err
+		if blockErr == nil && !hasConnected {
+			hasConnected = true
+			m.connection.Store(connection)
 		}
-		m.connection.Store(&connection)
-		return nil
+		return blockErr
 	})
+	// After silence or a bad block, the next attempt will probably fail too.
+	if blockErr == nil && !errors.Is(err, ledgerhttp.ErrStreamIdle) {
+		disconnect(errLeaderLost)
+	}
+	return hasConnected, err
 }
 
 // verifyBlock checks a block's encoding, body hash and signature.

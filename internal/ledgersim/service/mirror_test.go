@@ -55,7 +55,7 @@ func (m *runningMirror) waitForBlock(height uint64) {
 	m.t.Fatalf("the mirror did not stream block %d", height)
 }
 
-func TestMirrorFollowsForksAndRelaysRequests(t *testing.T) {
+func TestMirrorFollowsForksAndForwardsRequests(t *testing.T) {
 	f := newFixture(t, 2, service.Config{EnableAdmin: true})
 	directory := t.TempDir()
 	mirror := f.startMirror(directory, f.URL)
@@ -66,7 +66,7 @@ func TestMirrorFollowsForksAndRelaysRequests(t *testing.T) {
 	require.Value(f.Fork(2, ledgerapi.ForkReorder))
 	stream.expectBlocks(1, 5, 3, 4, 5)
 	if account := require.Value(mirror.client.GetAccount(t.Context(), recipient)); account.Balances[ledgertest.Coin] != 3 {
-		t.Errorf("relayed account is %+v, expected a balance of 3", account)
+		t.Errorf("forwarded account is %+v, expected a balance of 3", account)
 	}
 	_, err := mirror.client.Step(t.Context())
 	expectStatusCode(t, err, http.StatusNotFound)
@@ -137,4 +137,17 @@ func TestMirrorRefusesAnotherProducerKey(t *testing.T) {
 	if err == nil || !strings.Contains(err.Error(), "producer key") {
 		t.Errorf("error is %v, expected one about the producer key", err)
 	}
+}
+
+func TestMirrorKeepsItsSubscribersThroughAnElection(t *testing.T) {
+	f := startReplicas(t, 3, service.Config{})
+	leader, followers := f.waitForRoles()
+	mirror := f.startMirror(t.TempDir(), f.Servers[followers[0]].URL)
+	mirror.waitForBlock(0)
+	err := mirror.client.FollowBlocks(t.Context(), 0, func(ledger.BlockUpdate) error {
+		f.Stop(leader)
+		return nil
+	})
+	require.Equal(t, true, errors.Is(err, ledgerhttp.ErrLeaderChanged))
+	require.NoError(t, mirror.client.FollowBlockRange(t.Context(), 0, 0, func(*ledger.Header, []byte) error { return nil }))
 }

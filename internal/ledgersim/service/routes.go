@@ -38,10 +38,10 @@ func (p *Producer) newHandlers() (forClients, forReplicas http.Handler) {
 	replicaRoutes := http.NewServeMux()
 	replicaRoutes.HandleFunc(chainCopyPath, blocks.serveChainCopy)
 	replicaRoutes.Handle(filesCopyPath, handleJSON(p.replica.getConstantFiles))
-	limits, listSignerKeys := p.replica.config.Limits, p.replica.signers.listCurrent
-	replicaRoutes.Handle("/", leader.acceptForwarded(withClient(leader.leaderRoutes, limits, listSignerKeys)))
+	replicaRoutes.Handle("/", leader.acceptForwarded())
 	clientGuard := guard{
-		limits: limits, requests: p.requests, egress: p.replica.egress, ingress: leader.uploads, listSignerKeys: listSignerKeys,
+		limits: p.replica.config.Limits, requests: p.requests, egress: p.replica.egress, ingress: leader.uploads,
+		listSignerKeys: p.replica.signers.listCurrent,
 	}
 	return clientGuard.wrapRoutes(clientRoutes), p.requests.trackRequests(replicaRoutes)
 }

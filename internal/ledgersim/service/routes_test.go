@@ -33,6 +33,9 @@ func TestInvalidRequestGetsAnErrorThatNamesTheCause(t *testing.T) {
 	}{
 		{"GET /v1/blocks?from=-1", "", 400, "from is"},
 		{"GET /v1/blocks/x", "", 400, "height is"},
+		{"GET /v1/blocks?format=zip", "", 400, "format is"},
+		{"GET /v1/blocks/0?index=1&index=1", "", 400, "distinct values below 256"},
+		{"GET /v1/blocks/0?hash=x", "", 400, "hash"},
 		{"GET /v1/blocks/7", "", 404, "above the head"},
 		{"GET /v1/accounts/kal1", "", 400, "4 characters"},
 		{"GET " + account + "/at/0", "", 404, "explicit authority"},

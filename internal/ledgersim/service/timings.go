@@ -65,6 +65,14 @@ func (t *blockTimings) recordAdmission(anchorHash ledger.Hash) (elapsed time.Dur
 	return time.Duration(timing.StagesMs[ledgerapi.StageBatchAdmitted]-publishedMs) * time.Millisecond, found
 }
 
+// getStageDelay returns the time from a block's timestamp to stage, or 0 without a record.
+func (t *blockTimings) getStageDelay(hash ledger.Hash, stage ledgerapi.BlockStage) time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	timing, _ := t.blocks.Peek(hash)
+	return time.Duration(timing.StagesMs[stage]) * time.Millisecond
+}
+
 func (t *blockTimings) listTimings(*http.Request) ([]ledgerapi.BlockTiming, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
