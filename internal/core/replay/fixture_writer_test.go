@@ -136,7 +136,7 @@ func (w *fixtureWriter) recordFailures() {
 		w.NewOperations(trader, protocol.PlaceOrder{ID: 9, Type: protocol.MarketOrder, Quantity: 20_000}))
 }
 
-// recordControls records a trade-only key, a dead-man switch, a passed market vote and open ballots.
+// recordControls records a trade-only key, a dead-man switch, passed market votes and open ballots.
 func (w *fixtureWriter) recordControls() {
 	account, tradeKey := replaytest.TraderAddress(11), replaytest.TraderAddress(50)
 	order := protocol.PlaceOrder{ID: 20, Market: replaytest.ORECoin, Price: 300, Quantity: 2_000}
@@ -145,10 +145,10 @@ func (w *fixtureWriter) recordControls() {
 		w.NewOperations(tradeKey, protocol.Delegated{Account: account, Operation: order}),
 		w.NewOperations(replaytest.OwnerKey(0).Address(), protocol.Expel{Owner: replaytest.OwnerKey(1).Address()}),
 	}
-	rules := protocol.MarketRules{IsHalted: true, TickSize: 5, LotSize: 10, OrderValueMin: 1}
+	rules := protocol.MarketRules{TickSize: 5, LotSize: 10, OrderValueMin: 1}
 	for _, operator := range w.chain.Genesis().Operators {
 		vote := protocol.MarketVote{Market: replaytest.ASHUSD, Rules: rules, ActivationHeight: 12}
-		transactions = append(transactions, w.NewOperations(operator.Owner, vote))
+		transactions = append(transactions, w.NewOperations(operator.Owner, vote, protocol.NewHaltVote(vote.Market, true, 12)))
 	}
 	require.Equal(w.t, 0, len(w.recordBlock(transactions...).Rejections))
 }
