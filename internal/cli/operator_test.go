@@ -48,4 +48,9 @@ func TestOwnersSeeOpenAndVoidedBallotsAndApproveInOneRound(t *testing.T) {
 			t.Errorf("%s lacks %s:\n%s", path, expected, body)
 		}
 	}
+
+	s.requireOutput(0, "operator vote-market ASH/USD --halt --tick-size 0.01 --activation-in 4800 --key $KEY0",
+		`Open: ASH/USD halted from block \d+ .*Open: ASH/USD with tick 0.010`)
+	s.requireOutput(0, "operator vote-market ASH/USD --halt --key $KEY1", "Open: ASH/USD with tick.*Passed: ASH/USD halted from")
+	s.requireOutput(0, "operator vote-market ASH/USD --tick-size 0.01 --key $KEY1", "Passed: ASH/USD halted from.*Passed: ASH/USD with tick")
 }
