@@ -58,7 +58,7 @@ func (p *page) readStream(ctx context.Context, gatewayURL string) error {
 	defer cancel()
 	silenceTimer := time.AfterFunc(pageSilenceTimeout, cancel)
 	defer silenceTimer.Stop()
-	options := &websocket.DialOptions{HTTPClient: p.httpClient}
+	options := &websocket.DialOptions{HTTPClient: p.httpClient, CompressionMode: websocket.CompressionNoContextTakeover}
 	connection, _, err := websocket.Dial(ctx, gatewayURL+api.StreamPath, options) //nolint:bodyclose // Dial closes it.
 	if err != nil {
 		return err

@@ -17,8 +17,12 @@ const (
 // ErrSlowSubscriber is the result of ServeConnection for a client that did not read its messages in time.
 var ErrSlowSubscriber = errors.New("subscriber does not read its messages")
 
-// queueMessage never blocks. If the queue is full, it ends the connection. The caller holds h.mutex.
-func (h *Hub) queueMessage(s *subscriber, message []byte) {
+func (h *Hub) queueMessage(s *subscriber, text []byte) {
+	h.queueOutgoing(s, outgoingMessage{text: text})
+}
+
+// queueOutgoing never blocks. If the queue is full, it ends the connection. The caller holds h.mutex.
+func (h *Hub) queueOutgoing(s *subscriber, message outgoingMessage) {
 	s.hasOverflowed = s.hasOverflowed || len(s.queue) == queuedMessagesMax
 	if s.hasOverflowed {
 		s.disconnect(ErrSlowSubscriber)
@@ -67,10 +71,15 @@ func (h *Hub) deliverNext() {
 }
 
 // writeFrames sends messages through connection, which writes to socket.
-func writeFrames(connection *websocket.Conn, socket *corkedConnection, messages [][]byte) (err error) {
+func writeFrames(connection *websocket.Conn, socket *corkedConnection, acceptsCompression bool, messages []outgoingMessage) (err error) {
 	socket.cork()
 	for ; len(messages) > 0 && err == nil; messages = messages[1:] {
-		err = connection.Write(context.Background(), websocket.MessageText, messages[0])
+		if message := messages[0]; acceptsCompression && message.getCompressedFrame != nil {
+			// The library also writes each control frame in one call, so no two frames interleave.
+			_, err = socket.Write(message.getCompressedFrame())
+		} else {
+			err = connection.Write(context.Background(), websocket.MessageText, message.text)
+		}
 	}
 	return errors.Join(err, socket.uncork())
 }

@@ -148,7 +148,11 @@ func (h *Hub) broadcastMessage(c *channel, message []byte) {
 		return
 	}
 	c.quietBlocks = 0
+	outgoing := outgoingMessage{text: message}
+	if c.prefix != api.TopicAccountPrefix {
+		outgoing = newSharedMessage(message)
+	}
 	for subscriber := range c.subscribers {
-		h.queueMessage(subscriber, message)
+		h.queueOutgoing(subscriber, outgoing)
 	}
 }

@@ -47,8 +47,10 @@ type testClient struct {
 func newTestClient(t testing.TB, hub *Hub) *testClient {
 	ctx, disconnect := context.WithCancelCause(t.Context())
 	client := &testClient{hub: hub, ctx: ctx}
-	client.subscriber = newSubscriber(disconnect, func(messages [][]byte) error {
-		client.received = append(client.received, messages...)
+	client.subscriber = newSubscriber(disconnect, func(messages []outgoingMessage) error {
+		for _, message := range messages {
+			client.received = append(client.received, message.text)
+		}
 		return nil
 	})
 	return client
@@ -57,7 +59,7 @@ func newTestClient(t testing.TB, hub *Hub) *testClient {
 // newStalledClient returns a subscriber of the blocks whose first write never completes.
 func newStalledClient(t testing.TB, hub *Hub) *testClient {
 	client := newTestClient(t, hub)
-	client.writeMessages = func([][]byte) error {
+	client.writeMessages = func([]outgoingMessage) error {
 		<-client.ctx.Done()
 		return client.ctx.Err()
 	}
@@ -252,7 +254,7 @@ func TestRequestsAboveTheRateLimitAreReadSlowly(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 3*rateLimitDelay-1)
 		defer cancel()
-		hub, s := NewHub(replaytest.NewGenesis(1, 0), nil, nil), newSubscriber(func(error) {}, func([][]byte) error { return nil })
+		hub, s := NewHub(replaytest.NewGenesis(1, 0), nil, nil), newSubscriber(func(error) {}, func([]outgoingMessage) error { return nil })
 		requestCount := 0
 		for ; ctx.Err() == nil && requestCount < 100; requestCount++ {
 			hub.handleRequest(ctx, s, nil, func(bool) error { return render.NewError(api.CodeRateLimited, "rate exceeded") })

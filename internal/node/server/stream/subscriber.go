@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/coder/websocket"
@@ -27,7 +29,7 @@ const (
 // subscriber is one connection.
 type subscriber struct {
 	// writeMessages may block. It is never called concurrently.
-	writeMessages    func(messages [][]byte) error
+	writeMessages    func(messages []outgoingMessage) error
 	disconnect       context.CancelCauseFunc
 	watchTransaction TransactionWatcher
 
@@ -35,14 +37,14 @@ type subscriber struct {
 	channels map[string]*channel
 	// watches holds the function that ends each subscription to a transaction, by topic name.
 	watches map[string]context.CancelFunc
-	queue   [][]byte
+	queue   []outgoingMessage
 	// isScheduled is set while the subscriber is in Hub.scheduled or its messages are being written.
 	isScheduled bool
 	// hasOverflowed stays set, so that no message follows a dropped one.
 	hasOverflowed bool
 }
 
-func newSubscriber(disconnect context.CancelCauseFunc, writeMessages func([][]byte) error) *subscriber {
+func newSubscriber(disconnect context.CancelCauseFunc, writeMessages func([]outgoingMessage) error) *subscriber {
 	return &subscriber{
 		writeMessages: writeMessages, disconnect: disconnect,
 		channels: make(map[string]*channel), watches: make(map[string]context.CancelFunc),
@@ -61,7 +63,10 @@ func (h *Hub) ServeConnection(
 	connection, err := websocket.Accept(corkingHijacker{writer, socket}, request, &websocket.AcceptOptions{
 		// Any origin may connect: every topic is public, and no request carries ambient credentials.
 		InsecureSkipVerify: true,
-		OnPingReceived:     func(context.Context, []byte) bool { return allowRequest(false) == nil },
+		// The library only negotiates compression and reads it. See encodeCompressedFrame.
+		CompressionMode:      websocket.CompressionNoContextTakeover,
+		CompressionThreshold: math.MaxInt,
+		OnPingReceived:       func(context.Context, []byte) bool { return allowRequest(false) == nil },
 	})
 	if err != nil {
 		return err
@@ -70,7 +75,10 @@ func (h *Hub) ServeConnection(
 	connection.SetReadLimit(requestBytesMax)
 	// Ending ctx ends Read, which closes the connection and so ends a blocked write.
 	ctx, disconnect := context.WithCancelCause(ctx)
-	s := newSubscriber(disconnect, func(messages [][]byte) error { return writeFrames(connection, socket, messages) })
+	acceptsCompression := strings.HasPrefix(writer.Header().Get("Sec-WebSocket-Extensions"), "permessage-deflate")
+	s := newSubscriber(disconnect, func(messages []outgoingMessage) error {
+		return writeFrames(connection, socket, acceptsCompression, messages)
+	})
 	s.watchTransaction = watchTransaction
 	defer h.removeSubscriber(s)
 	s.schedulePing(ctx, connection)

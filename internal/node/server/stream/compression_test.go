@@ -1,0 +1,47 @@
+package stream
+
+import (
+	"bytes"
+	"encoding/hex"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/coder/websocket"
+	"github.com/coder/websocket/wsjson"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+)
+
+func TestBroadcastArrivesIntactWithAndWithoutCompression(t *testing.T) {
+	noise := make([]byte, 100_000)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
+	// Compressed, these need each of the three length encodings.
+	texts := [][]byte{bytes.Repeat([]byte("a"), compressedBytesMin), hex.AppendEncode(nil, noise[:1000]), hex.AppendEncode(nil, noise), []byte("{}")}
+	for _, mode := range []websocket.CompressionMode{websocket.CompressionDisabled, websocket.CompressionContextTakeover} {
+		hub := NewHub(replaytest.NewGenesis(1, 0), nil, nil)
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			_ = hub.ServeConnection(t.Context(), writer, request, func(bool) error { return nil }, nil)
+		}))
+		t.Cleanup(server.Close)
+		connection, _, err := websocket.Dial(t.Context(), server.URL, &websocket.DialOptions{CompressionMode: mode}) //nolint:bodyclose // Dial closes it.
+		require.NoError(t, err)
+		connection.SetReadLimit(-1)
+		require.NoError(t, wsjson.Write(t.Context(), connection, api.StreamRequest{Type: api.RequestSubscribe, Topic: api.TopicBlocks}))
+		require.NoError(t, wsjson.Read(t.Context(), connection, new(api.StreamMessage)))
+		hub.mutex.Lock()
+		for _, text := range texts {
+			hub.broadcastMessage(hub.channels[api.TopicBlocks], text)
+		}
+		hub.mutex.Unlock()
+		for _, expected := range texts {
+			_, actual, err := connection.Read(t.Context())
+			require.NoError(t, err)
+			require.Equal(t, true, bytes.Equal(expected, actual))
+		}
+		require.NoError(t, connection.CloseNow())
+	}
+}
