@@ -50,6 +50,7 @@ type Node struct {
 	applied    store.Position
 	reads      readTracker
 	tieBreaker tieBreaker
+	appendGate appendGate
 	// isCommitting is set while this leader has an unapplied entry, and commitTicks is that entry's age.
 	isCommitting bool
 	commitTicks  int
@@ -79,6 +80,7 @@ func (n *Node) Tick() error {
 		return nil // It has no election to repeat and no heartbeat to send.
 	}
 	n.tieBreaker.advanceClock()
+	n.appendGate.advanceClock()
 	n.commitTicks++
 	if n.isCommitting && n.commitTicks > commitTicksMax {
 		return &RejoinError{reason: fmt.Sprintf("an entry was not applied within %d ticks", commitTicksMax)}
@@ -101,7 +103,9 @@ func (n *Node) Step(message *raftpb.Message) error {
 	case !n.tieBreaker.admitsIncoming(message):
 		return nil
 	}
-	_ = n.raft.Step(message) // It refuses only a message from outside the membership.
+	for _, admitted := range n.appendGate.admitMessage(message) {
+		_ = n.raft.Step(admitted) // It refuses only a message from outside the membership.
+	}
 	return nil
 }
 
