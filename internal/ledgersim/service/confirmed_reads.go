@@ -1,9 +1,9 @@
 package service
 
 import (
+	"context"
 	"net/http"
 	"strings"
-	"time"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 )
@@ -14,15 +14,25 @@ import (
 // trip. Every other answer reflects all that was published before the request.
 func (r *replica) confirmReads(next http.Handler) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
-		var ageMax time.Duration
+		var err error
 		path := request.URL.Path
 		if request.Method == http.MethodPost || path == "/v1/info" || path == "/v1/details" || strings.HasPrefix(path, "/v1/blocks") {
-			ageMax = replication.ReadAgeUsual
+			err = r.group.ConfirmRead(request.Context(), replication.ReadAgeUsual)
+		} else {
+			err = r.waitUntilCurrent(request.Context())
 		}
-		if err := r.group.ConfirmRead(request.Context(), ageMax); err != nil {
+		if err != nil {
 			writeError(writer, &statusError{err, http.StatusServiceUnavailable})
 			return
 		}
 		next.ServeHTTP(writer, request)
 	}
+}
+
+// waitUntilCurrent returns once this replica has stored every block that any replica published before the call.
+func (r *replica) waitUntilCurrent(ctx context.Context) error {
+	if err := r.group.ConfirmRead(ctx, 0); err != nil {
+		return err
+	}
+	return r.feed.waitUntilStored(ctx) // ConfirmRead does not wait on a single replica.
 }

@@ -17,3 +17,9 @@ func (p *Producer) AbortBlock(duringCommit func()) {
 	}
 	_ = p.replica.state.proposeUpdate(buildBlock, failCommit, func(error) error { return p.replica.recoverLedger() })
 }
+
+// PauseStorage delays the write of the next committed block until resume is called, as a slow disk would.
+func (p *Producer) PauseStorage() (resume func()) {
+	p.replica.feed.commitMutex.RLock()
+	return p.replica.feed.commitMutex.RUnlock
+}

@@ -138,6 +138,21 @@ func (f *feed) saveUpdate(update store.Update) error {
 	return err
 }
 
+// waitUntilStored returns once the queries see every block that a stream may have received before the call.
+func (f *feed) waitUntilStored(ctx context.Context) error {
+	for streamedHeight := f.getStreamTips()[0].getHead().Height; ; {
+		tip, replaced := f.tip.Load()
+		if tip.getHead().Height >= streamedHeight {
+			return nil
+		}
+		select {
+		case <-replaced:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
 // listRecentBlocks returns the block at height of each tip that has one.
 func (f *feed) listRecentBlocks(height uint64) (blocks []*ledgersim.Block) {
 	for _, tip := range f.getStreamTips() {

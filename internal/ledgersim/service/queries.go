@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"net/http"
+	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
@@ -27,7 +28,7 @@ func (q queryRoutes) getInfo(request *http.Request) (ledger.Info, error) {
 
 func (q queryRoutes) getDetails(*http.Request) (ledgerapi.Details, error) {
 	details := q.genesis
-	head := q.feed.getTip().getHead()
+	head := q.feed.getStreamTips()[0].getHead()
 	details.Head = head.Ref()
 	details.SignedHead = ledger.CutSignedHeader(head.Encoded)
 	details.BlockIntervalMs, details.HasAdmin = uint64(q.config.BlockInterval.Milliseconds()), q.config.EnableAdmin
@@ -42,6 +43,11 @@ func parseAddressParameter(request *http.Request) (ledger.Address, error) {
 	return address, nil
 }
 
+// isStored reports whether update is nil, or a block that the store has already although its commit has not returned.
+func (q queryRoutes) isStored(update *uncommittedUpdate) bool {
+	return update == nil || slices.Contains(update.Branch, q.feed.getTip().getHead())
+}
+
 func (q queryRoutes) getAccount(request *http.Request) (ledger.Account, error) {
 	address, err := parseAddressParameter(request)
 	if err != nil {
@@ -51,7 +57,7 @@ func (q queryRoutes) getAccount(request *http.Request) (ledger.Account, error) {
 		return current.GetAccount(address)
 	})
 	switch {
-	case uncommitted == nil:
+	case q.isStored(uncommitted):
 	case uncommitted.mayChangeAccount(q.genesis.ChainID, address):
 		err = uncommitted.waitForCommit(request.Context())
 	default:
@@ -99,7 +105,7 @@ func (q queryRoutes) getTransactionStatus(request *http.Request) (ledgerapi.Tran
 		return status, newBadRequest(err)
 	}
 	isPending, uncommitted, err := readLedger(&q.state, func(current *ledgersim.Ledger) bool { return current.IsPending(status.ID) })
-	if isPending || err != nil || (uncommitted != nil && uncommitted.includesTransaction(q.genesis.ChainID, status.ID)) {
+	if isPending || err != nil || (!q.isStored(uncommitted) && uncommitted.includesTransaction(q.genesis.ChainID, status.ID)) {
 		return status, err
 	}
 	err = q.indexer.readIndex(request.Context(), func(index *store.Index, finalHeight uint64) error {

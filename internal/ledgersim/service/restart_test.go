@@ -2,6 +2,7 @@ package service_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -117,6 +119,23 @@ func TestOrphanedForgedAndUnlinkedHeadsDoNotStopTheLeader(t *testing.T) {
 		expectStatusCode(t, f.Client.ShowHeads(t.Context(), invalid), http.StatusBadRequest)
 	}
 	require.Equal(t, 9, f.produceBlocks(1).Height)
+}
+
+func TestStreamedBlockThatIsNotStoredYetCausesNoStopAndNoStaleAnswer(t *testing.T) {
+	f := newFixture(t, 2, service.Config{})
+	blocks, resumeStorage := subscribeToBlocks(t, f.Client, 1), f.PauseStorage()
+	var requests sync.WaitGroup
+	requests.Go(func() { f.produceBlocks(1) })
+	heads := ledgerapi.SignedHeads{Headers: [][]byte{ledger.CutSignedHeader((<-blocks.updates).Encoded)}}
+	info, infoErr := f.Client.GetInfo(t.Context())
+	var account ledger.Account
+	var headsErr, accountErr error
+	requests.Go(func() { headsErr = f.Client.ShowHeads(t.Context(), heads) })
+	requests.Go(func() { account, accountErr = f.Client.GetAccount(t.Context(), recipient) })
+	time.AfterFunc(100*time.Millisecond, resumeStorage) // The expected answers do not depend on this delay.
+	requests.Wait()
+	require.NoError(t, errors.Join(infoErr, headsErr, accountErr))
+	require.Equal(t, []uint64{1, 1, 2}, []uint64{info.Head.Height, account.Height, f.produceBlocks(1).Height})
 }
 
 func TestTwoRestoredBackupsAndALaggingReplicaSignNoSecondHistory(t *testing.T) {

@@ -49,8 +49,8 @@ func (r *replica) postHeads(request *http.Request) (none struct{}, err error) {
 	if err != nil {
 		return none, newBadRequest(err)
 	}
-	// A deposed leader merely lags.
-	if err := r.group.ConfirmRead(request.Context(), 0); err != nil {
+	// A deposed leader merely lags, and so does one that has streamed a block and is still storing it.
+	if err := r.waitUntilCurrent(request.Context()); err != nil {
 		return none, err
 	}
 	loss := r.feed.checkHeads(r.feed.getTip(), headers)
