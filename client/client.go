@@ -68,7 +68,7 @@ func New(nodeURLs ...string) (*Client, error) {
 	if len(nodeURLs) == 0 {
 		return nil, errors.New("nodeURLs is empty, expected at least one URL")
 	}
-	nodes := &nodePool{overloads: make([]atomic.Pointer[overload], len(nodeURLs))}
+	nodes := &nodePool{overloads: make([]atomic.Pointer[overload], len(nodeURLs)), updateTimes: make([]atomic.Int64, len(nodeURLs))}
 	for index, nodeURL := range nodeURLs {
 		parsed, err := url.Parse(nodeURL)
 		if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" ||
@@ -126,9 +126,13 @@ func (c *Client) post(ctx context.Context, path string, body, response any) erro
 }
 
 func (c *Client) callNode(ctx context.Context, index int64, request call) error {
+	if known := c.nodes.getOverload(int(index)); known != nil && c.shedsLoad {
+		return known.err
+	}
 	requestCtx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
-	requestCtx, stopWatching := c.watchNode(requestCtx, index, requestProbeInterval, nil)
+	requestCtx, stopWatching := c.watchNode(requestCtx, index, requestProbeDelay,
+		func(context.Context) bool { return c.nodes.isSendingUpdates(index) })
 	defer stopWatching()
 	err := c.roundTrip(requestCtx, c.nodes.urls[index], request)
 	if c.needsRoute {

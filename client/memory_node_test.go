@@ -54,8 +54,9 @@ type memoryNode struct {
 
 // memoryNodes is an http.RoundTripper whose host names are indexes of nodes.
 type memoryNodes struct {
-	base  *memoryLedger
-	nodes []memoryNode
+	base          *memoryLedger
+	nodes         []memoryNode
+	responseDelay time.Duration
 }
 
 func newMemoryNodes(base *memoryLedger, behaviors ...nodeBehavior) *memoryNodes {
@@ -89,6 +90,9 @@ func newJSONResponse(statusCode int, body any) (*http.Response, error) {
 func (m *memoryNodes) RoundTrip(request *http.Request) (*http.Response, error) {
 	node := &m.nodes[require.Value(strconv.Atoi(request.URL.Host))]
 	node.requestCount.Add(1)
+	if m.responseDelay > 0 && sleep(request.Context(), m.responseDelay) != nil {
+		return nil, request.Context().Err()
+	}
 	behavior := nodeBehavior(node.behavior.Load())
 	switch {
 	case behavior == refusesConnections:

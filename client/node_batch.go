@@ -19,8 +19,9 @@ import (
 )
 
 const (
-	// networkDelayMax is added to the time within which a node has announced its next line.
-	networkDelayMax = time.Second
+	// A line may be networkDelayMin to twice that later than its node announced. The random part keeps the clients of a node
+	// that pauses briefly from all moving at once.
+	networkDelayMin = 1250 * time.Millisecond
 	// shedDelayMax is how long an order may wait for an overloaded node before it fails with ErrOverloaded.
 	shedDelayMax = 500 * time.Millisecond
 	// A node may be withholding a transaction that inclusionStallBlocks omit. It may be misreporting one that is still not
@@ -51,6 +52,8 @@ type batch struct {
 	claims map[*entry]claim
 	// stallCount counts the nodes that the batch left for a lack of progress.
 	stallCount int
+	// silenceCount counts the requests that went silent. Each one makes the batch wait longer for the next.
+	silenceCount int
 }
 
 // batchNode is what a batch knows of one node.
@@ -70,6 +73,8 @@ type attempt struct {
 	// deadline is when the node counts as silent.
 	deadline          time.Time
 	isSilent, isStale bool
+	// isExtended is set once the deadline was extended without a line.
+	isExtended bool
 	// startHeight and height are the node's head in the first and the last line. heightTime is when height last rose.
 	startHeight, height uint64
 	heightTime          time.Time
@@ -152,7 +157,11 @@ func (b *batch) detectSilence(now time.Time) {
 		case open == nil || open.deadline.After(now):
 		case open.isSilent:
 			b.recordFailure(open, errSilent)
+		case !open.isExtended && (now.Sub(open.deadline) > networkDelayMin/4 || b.client.nodes.isSendingUpdates(int64(open.nodeIndex))):
+			// This process ran late, so the line may be unread, or the node is only busy.
+			open.isExtended, open.deadline = true, b.computeDeadline(0)
 		default:
+			b.silenceCount++
 			open.isSilent, open.deadline = true, now.Add(nodeRequestTimeout)
 			b.markHeld()
 		}
@@ -172,7 +181,7 @@ func (b *batch) openNextAttempt(ctx context.Context, now time.Time) (isOpened bo
 
 func (b *batch) openAttempt(ctx context.Context, nodeIndex int) *attempt {
 	ctx, cancel := context.WithCancel(ctx)
-	opened := &attempt{nodeIndex: nodeIndex, cancel: cancel, deadline: computeDeadline(api.FirstUpdateMsMax)}
+	opened := &attempt{nodeIndex: nodeIndex, cancel: cancel, deadline: b.computeDeadline(api.FirstUpdateMsMax)}
 	request := api.SubmissionRequest{Transactions: b.listTransactions(), Until: b.until}
 	sendEvent := func(event attemptEvent) error {
 		select {
@@ -192,8 +201,9 @@ func (b *batch) openAttempt(ctx context.Context, nodeIndex int) *attempt {
 	return opened
 }
 
-func computeDeadline(nextUpdateMs uint64) time.Time {
-	return time.Now().Add(time.Duration(min(nextUpdateMs, nextUpdateMsMax))*time.Millisecond + networkDelayMax)
+func (b *batch) computeDeadline(nextUpdateMs uint64) time.Time {
+	networkDelay := min(time.Duration(1+b.silenceCount)*addJitter(2*networkDelayMin), nodeRequestTimeout)
+	return time.Now().Add(time.Duration(min(nextUpdateMs, nextUpdateMsMax))*time.Millisecond + networkDelay)
 }
 
 // listTransactions returns the entries after those of their predecessors that they may be waiting for: the ones that a

@@ -21,7 +21,7 @@ func (b *batch) handleUpdate(open *attempt, update *api.SubmissionUpdate) {
 	if update.Height > open.height {
 		open.height, open.heightTime = update.Height, now
 	}
-	open.deadline, open.isSilent, open.isStale = computeDeadline(update.NextUpdateMs), false, update.Stale
+	open.deadline, open.isSilent, open.isExtended, open.isStale = b.computeDeadline(update.NextUpdateMs), false, false, update.Stale
 	b.nodes[open.nodeIndex].err, b.tracker.stats.SubmitError = nil, nil
 	b.markHeld()
 	if !update.Stale {

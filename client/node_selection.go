@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/kaldera-market/kaldera/api"
 )
 
@@ -18,7 +20,10 @@ type nodePool struct {
 	redactedURLs []string
 	currentIndex atomic.Int64
 	// overloads holds each node's last refusal of an order for load.
-	overloads   []atomic.Pointer[overload]
+	overloads []atomic.Pointer[overload]
+	// updateTimes holds, in Unix nanoseconds, when each node last sent a current update of a submission.
+	updateTimes []atomic.Int64
+	probes      singleflight.Group
 	hasAnswered atomic.Bool
 }
 
@@ -39,6 +44,11 @@ func (p *nodePool) recordFailure(index int64, err error) {
 		p.overloads[index].Store(&overload{err, time.Now().Add(getRetryAfter(err))})
 	}
 	p.skipNode(index)
+}
+
+// isSendingUpdates reports whether the node at index is alive, so that its silence on another request means only load.
+func (p *nodePool) isSendingUpdates(index int64) bool {
+	return time.Since(time.Unix(0, p.updateTimes[index].Load())).Abs() < networkDelayMin
 }
 
 // getOverload returns nil if the node at index may have capacity for an order.

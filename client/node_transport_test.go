@@ -112,7 +112,7 @@ func TestBusyTraderSharesRequestsAndLearnsEveryFinality(t *testing.T) {
 func TestFaultyFirstNodeDelaysAnOrderButItExecutesOnce(t *testing.T) {
 	for behavior, blockCount := range map[nodeBehavior]int{
 		refusesConnections: 1, overloaded: 1, syncing: 1, diesAfterForwarding: 1, claimsRefusal: 1, stale: 1,
-		silentAfterForwarding: 2, silent: 3, claimsMempool: inclusionStallBlocks + 1, reportsFrozenHeight: inclusionStallBlocks + 2,
+		silentAfterForwarding: 3, silent: 4, claimsMempool: inclusionStallBlocks + 1, reportsFrozenHeight: inclusionStallBlocks + 2,
 	} {
 		t.Run(fmt.Sprint("behavior ", behavior), func(t *testing.T) {
 			runWithTrader(t, TraderOptions{Confirmation: ConfirmIncluded}, func(t *testing.T, f *traderFixture) {
@@ -128,6 +128,24 @@ func TestFaultyFirstNodeDelaysAnOrderButItExecutesOnce(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSlowNodeCausesNoFailoverAndFewRequests(t *testing.T) {
+	runWithTrader(t, TraderOptions{Confirmation: ConfirmIncluded}, func(t *testing.T, f *traderFixture) {
+		f.responseDelay = 1600 * time.Millisecond
+		var calls []func() error
+		for range 100 {
+			calls = append(calls, f.startOrder())
+			time.Sleep(20 * time.Millisecond)
+		}
+		f.base.produceBlocks(4)
+		for _, getError := range calls {
+			require.NoError(t, getError())
+		}
+		if count := f.countRequests(); count > 40 || f.nodes[1].submissionCount.Load() > 0 {
+			t.Errorf("100 orders took %d requests, of which %d were submissions to the second node", count, f.nodes[1].submissionCount.Load())
+		}
+	})
 }
 
 func TestSecondNodeCorrectsAnInventedSuccess(t *testing.T) {

@@ -7,15 +7,18 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/util/backoff"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 )
 
 // A paused node accepts connections and never answers. A short timeout would also fail slow links and long
-// requests, so the client leaves a silent node early only for one that has answered the same probe.
+// requests, so the client leaves a silent node early only for one that has answered a probe. A busy node looks the
+// same at first, and probes add to its load, so they back off and a Client runs one round of them at a time.
 const (
-	requestProbeInterval = 700 * time.Millisecond
-	streamProbeInterval  = time.Second
-	probeTimeout         = 500 * time.Millisecond
+	requestProbeDelay   = time.Second
+	streamProbeInterval = time.Second
+	probeDelayMax       = 8 * time.Second
+	probeTimeout        = 750 * time.Millisecond
 	// candidateProbeTimeout also covers the handshakes of a new connection to another region.
 	candidateProbeTimeout = 1500 * time.Millisecond
 	probedNodesMax        = 8
@@ -24,18 +27,30 @@ const (
 var errUnresponsive = errors.New("the node is unresponsive or stale, and another node is live")
 
 // watchNode returns a context that ends with errUnresponsive once another node has replaced the node at index.
-// The first probe follows probeInterval. isKnownLive, unless nil, can make a probe unnecessary.
+// It calls isKnownLive after initialDelay, and probes only if that returns false.
 func (c *Client) watchNode(
-	ctx context.Context, index int64, probeInterval time.Duration, isKnownLive func(context.Context) bool,
+	ctx context.Context, index int64, initialDelay time.Duration, isKnownLive func(context.Context) bool,
 ) (context.Context, func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	if len(c.nodes.urls) == 1 {
 		return ctx, func() { cancel(nil) }
 	}
-	timer := time.AfterFunc(probeInterval, func() {
-		for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, probeInterval) {
-			if (isKnownLive == nil || !isKnownLive(ctx)) && !c.probeNode(ctx, index, probeTimeout) && c.replaceNode(ctx, index) {
-				cancel(errUnresponsive)
+	timer := time.AfterFunc(initialDelay, func() {
+		for delay, isRunning := initialDelay, true; isRunning; isRunning = wait.Sleep(ctx, delay) {
+			if isKnownLive(ctx) {
+				delay = initialDelay
+				continue
+			}
+			delay = backoff.ComputeNext(delay, initialDelay, probeDelayMax)
+			_, err, _ := c.nodes.probes.Do(c.nodes.urls[index], func() (any, error) {
+				shared := context.WithoutCancel(ctx)
+				if !c.probeNode(shared, index, probeTimeout) && ctx.Err() == nil && c.replaceNode(shared, index) {
+					return nil, errUnresponsive
+				}
+				return nil, nil
+			})
+			if err != nil {
+				cancel(err)
 			}
 		}
 	})

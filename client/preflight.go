@@ -82,11 +82,35 @@ func (t *Trader) checkOrder(ctx context.Context, market string, check func(prefl
 	if isCached && check(cached) == nil {
 		return nil
 	}
-	current, err := t.readPreflight(ctx, preflightRequest{market: market})
+	startTime := time.Now()
+	current, err := t.joinPreflight(ctx, market)
+	if err != nil {
+		return err
+	}
+	if err := check(current); err == nil || !current.requestTime.Before(startTime) {
+		return err
+	}
+	current, err = t.readPreflight(ctx, preflightRequest{market: market})
 	if err != nil {
 		return err
 	}
 	return check(current)
+}
+
+// joinPreflight shares one read among concurrent orders, so that a slow node does not get more of them.
+func (t *Trader) joinPreflight(ctx context.Context, market string) (preflight, error) {
+	results := t.preflightReads.DoChan(market, func() (any, error) {
+		return t.readPreflight(t.sender.lifetime, preflightRequest{market: market})
+	})
+	select {
+	case result := <-results:
+		if t.sender.lifetime.Err() != nil {
+			return preflight{}, ErrClosed
+		}
+		return result.Val.(preflight), result.Err
+	case <-ctx.Done():
+		return preflight{}, context.Cause(ctx)
+	}
 }
 
 // checkAvailable returns an *InsufficientFundsError unless the available balance is at least required base units.

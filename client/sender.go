@@ -264,13 +264,13 @@ func (s *Sender) loadAccounts(ctx context.Context, addresses []ledger.Address) e
 		return nil
 	}
 	slices.SortFunc(missing, ledger.Address.Compare)
-	return requestEach(ctx, slices.Compact(missing), func(ctx context.Context, address ledger.Address) error {
+	return requestEach(ctx, slices.Compact(missing), func(requestCtx context.Context, address ledger.Address) error {
 		base := s.ledger
-		if proxy, isProxy := base.(ledgerProxy); isProxy && !s.acceptsNodeAccount(address) {
-			proxy.isFresh = true
-			base = proxy
+		if proxy, isProxy := base.(ledgerProxy); isProxy {
+			proxy.isFresh = !s.acceptsNodeAccount(address)
+			base, requestCtx = proxy, ctx // A Client has its own timeouts and retry budget.
 		}
-		account, err := base.GetAccount(ctx, address)
+		account, err := base.GetAccount(requestCtx, address)
 		if err != nil {
 			return fmt.Errorf("read ledger account %s: %w", address, err)
 		}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/kaldera-market/kaldera/api"
 )
@@ -32,6 +33,9 @@ func (c *Client) streamUpdates(ctx context.Context, index int64, request call, h
 		update, err := decodeUpdate(lines.Bytes())
 		if err != nil {
 			return err
+		}
+		if !update.Stale {
+			c.nodes.updateTimes[index].Store(time.Now().UnixNano())
 		}
 		if update.NextUpdateMs == 0 {
 			// handle may cancel the request, which closes the connection unless the body has been read to its end.

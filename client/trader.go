@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -36,10 +38,11 @@ type Trader struct {
 	client *Client
 	sender *Sender
 	// key is nil if it is on another machine.
-	key        *ledger.PrivateKey
-	keyAddress ledger.Address
-	network    *api.Network
-	options    TraderOptions
+	key            *ledger.PrivateKey
+	keyAddress     ledger.Address
+	network        *api.Network
+	options        TraderOptions
+	preflightReads singleflight.Group
 
 	mutex sync.Mutex
 	// observedHeight is the newest block that an outcome has reflected.

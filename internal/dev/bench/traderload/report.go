@@ -152,7 +152,7 @@ func (r *Report) computeSummary() {
 	for _, calls := range r.Calls {
 		r.CallCount += calls.LatencyMs.CountValues() + sumCounts(calls.Errors)
 		r.ErrorCount += sumCounts(calls.Errors)
-		r.Generator.IsLimit = r.Generator.IsLimit || calls.Errors[causeNoSockets] > 0
+		r.Generator.IsLimit = r.Generator.IsLimit || calls.Errors[causeNoSockets]+calls.Errors[causeTooManyCalls] > 0
 	}
 	r.RequestsPerCall = float64(r.Traffic.CallRequestCount) / float64(max(r.CallCount, 1))
 }

@@ -157,8 +157,9 @@ func (t *trader) placeOrder(ctx context.Context, order client.Order) (*api.Trans
 }
 
 const (
-	causeOverloaded = "overloaded"
-	causeNoSockets  = "the generator has no free socket"
+	causeOverloaded   = "overloaded"
+	causeTooManyCalls = "the generator has too many open calls"
+	causeNoSockets    = "the generator has no free socket"
 )
 
 // variableText matches what differs between errors with one cause.
@@ -181,6 +182,9 @@ func (r *callRecord) setOutcome(outcome *api.TransactionLookup, err error) {
 	// The client joins the failures of its nodes as text.
 	case strings.Contains(err.Error(), syscall.EMFILE.Error()), strings.Contains(err.Error(), syscall.EADDRNOTAVAIL.Error()):
 		r.ErrorCause = causeNoSockets
+	case errors.Is(err, client.ErrUnavailable):
+		firstFailure, _, _ := strings.Cut(err.Error(), "; http")
+		r.ErrorCause = variableText.ReplaceAllString(firstFailure, "_")
 	default:
 		r.ErrorCause = fmt.Sprintf("%.160s", variableText.ReplaceAllString(err.Error(), "_"))
 	}

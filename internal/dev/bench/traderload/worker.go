@@ -7,7 +7,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -24,6 +23,8 @@ const (
 	// connectionsPerSecond is the rate at which the traders of all shards connect before the load starts.
 	connectionsPerSecond = 4000
 	delayProbeInterval   = 20 * time.Millisecond
+	// openCallsMax bounds the memory of a machine's workers to about 10 GiB if the network stops answering.
+	openCallsMax = 150_000
 	// orderIDBits separates the order ids of runs that start at different heights.
 	orderIDBits = 24
 )
@@ -128,15 +129,21 @@ func (w *worker) runCalls(ctx context.Context, arrivals []arrival) *workerOutput
 	delays := make(chan Histogram)
 	go func() { delays <- measureTimerDelays(probeCtx) }()
 	startCPUTime := readCPUTime()
-	var calls sync.WaitGroup
+	var calls errgroup.Group
+	calls.SetLimit(openCallsMax / w.Config.ProcessCount)
 	for index, scheduled := range arrivals {
 		if delay := time.Until(w.Config.StartTime.Add(scheduled.offset)); delay > 0 && !wait.Sleep(ctx, delay) {
 			break
 		}
-		calls.Go(func() { result.Records[index] = w.runCall(ctx, scheduled) })
+		if !calls.TryGo(func() error { result.Records[index] = w.runCall(ctx, scheduled); return nil }) {
+			result.Records[index] = callRecord{
+				Key:             callKey{TraderIndex: scheduled.traderIndex, Kind: scheduled.kind},
+				ScheduledOffset: scheduled.offset, EndOffset: scheduled.offset, ErrorCause: causeTooManyCalls,
+			}
+		}
 	}
 	wait.Sleep(ctx, time.Until(w.Config.StartTime.Add(w.Config.Duration)))
-	calls.Wait()
+	_ = calls.Wait() // Each call records its own error.
 	stopProbe()
 	result.Generator.CPUSeconds = (readCPUTime() - startCPUTime).Seconds()
 	result.Generator.TimerDelayMsP99 = (<-delays).FindPercentile(99)
