@@ -14,6 +14,10 @@ const backlogLinger = 100 * time.Millisecond
 // Gate is closed while settlement needs the processor: during a block, between the blocks of a backlog, and
 // while the process is starved. It is safe for concurrent use. The zero value is open, and a nil Gate never closes.
 type Gate struct {
+	// IgnoresStarvation is for a node that signs nothing, and so has no better use for scarce processor time than
+	// its clients. Set it before Run.
+	IgnoresStarvation bool
+
 	// isStarved is written under mutex, and read without it for every request.
 	isStarved atomic.Bool
 	lastProbe atomic.Pointer[probe]

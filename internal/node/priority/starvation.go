@@ -61,7 +61,7 @@ func (g *Gate) judgeSleep(deniedProbes uint8, interval, elapsed, cpuTime time.Du
 	}
 	g.update(func() {
 		wasStarved := g.isStarved.Load() || bits.OnesCount8(deniedProbes) >= starvedProbesMin
-		g.isStarved.Store(wasStarved && deniedProbes&recoveryMask != 0)
+		g.isStarved.Store(!g.IgnoresStarvation && wasStarved && deniedProbes&recoveryMask != 0)
 	})
 	return deniedProbes
 }

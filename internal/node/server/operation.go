@@ -156,11 +156,6 @@ func (s *Server) runOnWorker(ctx context.Context, workers *semaphore.Weighted, w
 	if err := s.shedRequest(ctx, true); err != nil {
 		return err
 	}
-	if workers == s.workers {
-		if err := s.overload.admitRequest(classBulk); err != nil {
-			return err
-		}
-	}
 	queueTimeout := s.options.waitTimeout / workerTimeoutDivisor
 	queueCtx, cancel := context.WithTimeout(ctx, queueTimeout)
 	defer cancel()
@@ -168,6 +163,11 @@ func (s *Server) runOnWorker(ctx context.Context, workers *semaphore.Weighted, w
 		return render.NewError(api.CodeOverloaded, "no worker became free within %s; retry or use another node", queueTimeout)
 	}
 	defer workers.Release(1)
+	if workers == s.workers {
+		if err := s.overload.waitForBulkCapacity(queueCtx); err != nil {
+			return err
+		}
+	}
 	return work(ctx)
 }
 

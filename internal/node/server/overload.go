@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"net"
 	"runtime"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/node/server/render"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
 )
 
 // requestClass says in which order an overloaded node refuses requests.
@@ -45,7 +47,8 @@ const (
 	// batchedOrderDivisor is how many further transactions of a request cost as much as its first.
 	batchedOrderDivisor = 3
 	// orderRetryFactor multiplies the Retry-After of an order, for which a client sends no others.
-	orderRetryFactor = 2
+	orderRetryFactor  = 2
+	bulkRetryInterval = 10 * time.Millisecond
 	// overloadedAcceptInterval paces the new connections of an overloaded signer.
 	overloadedAcceptInterval = 2 * time.Millisecond
 )
@@ -86,6 +89,16 @@ func (c *overloadControl) admitRequest(class requestClass) error {
 		return newOverloadError(class)
 	}
 	return nil
+}
+
+// waitForBulkCapacity is admitRequest for a costly read, which first waits until ctx ends. Open pages read their
+// history just after a block, while the outcomes of that block briefly take the whole processor.
+func (c *overloadControl) waitForBulkCapacity(ctx context.Context) error {
+	for {
+		if err := c.admitRequest(classBulk); err == nil || !wait.Sleep(ctx, bulkRetryInterval) {
+			return err
+		}
+	}
 }
 
 // admitSubmission returns an error if the node has no capacity for a request that adds transactionCount transactions,

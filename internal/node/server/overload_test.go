@@ -18,7 +18,7 @@ import (
 
 func TestOverloadRefusesHistoryThenOrdersThenCancels(t *testing.T) {
 	var delay atomic.Int64
-	n := startTestNode(t, withRealLedger(t, nil), func(options *Options) {
+	n := startTestNode(t, withRealLedger(t, nil), withShortWaitTimeout, func(options *Options) {
 		options.getInputDelay = func() time.Duration { return time.Duration(delay.Load()) }
 	})
 	for _, minRate := range n.server.overload.minRates {

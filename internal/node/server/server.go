@@ -123,6 +123,7 @@ func New(options Options) (*Server, error) {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.waitTimeout = cmp.Or(options.waitTimeout, defaultWaitTimeout)
 	options.Gate = cmp.Or(options.Gate, new(priority.Gate))
+	options.Gate.IgnoresStarvation = options.IsGateway
 	workerCount := int64(max(1, runtime.GOMAXPROCS(0)/2))
 	s := &Server{
 		starvedRate:   rate.NewLimiter(starvedRequestsPerSecondMax, costMax),
