@@ -1,6 +1,11 @@
 package api
 
-import "github.com/kaldera-market/kaldera/ledger"
+import (
+	"slices"
+
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
 
 const (
 	// SubmissionsPath is the route that submits transactions and waits for them. With "/" and a transaction
@@ -68,4 +73,24 @@ type TransactionProgress struct {
 type Refusal struct {
 	Code    ledger.SubmitCode `json:"code" example:"insufficient_funds"`
 	Message string            `json:"message"`
+}
+
+// IsUrgent reports whether a transaction with these operations only cancels, withdraws or fills a sequence number.
+// An overloaded node still takes a request whose last transaction is urgent.
+func IsUrgent(operations []ledger.Operation) bool {
+	return !slices.ContainsFunc(operations, isDeferrable)
+}
+
+// isDeferrable reports whether a trader's risk stays the same while operation is refused.
+func isDeferrable(operation ledger.Operation) bool {
+	decoded, _ := protocol.DecodeOperation(operation.Data)
+	if delegated, isDelegated := decoded.(protocol.Delegated); isDelegated {
+		decoded = delegated.Operation
+	}
+	switch decoded.(type) {
+	case protocol.CancelOrder, protocol.CancelAll, protocol.ScheduleCancelAll, protocol.RevokeTradeKey, protocol.Withdraw, protocol.NoOp:
+		return false
+	default:
+		return true
+	}
 }

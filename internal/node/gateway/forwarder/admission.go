@@ -63,7 +63,7 @@ func (p *pool) checkCapacity(clientKey string, added []*Transaction, isUrgent bo
 // A transfer may rightly wait long for the transfer cap.
 func (e *entry) isOverdue() bool {
 	isOmitted := e.Result.Code == ledger.SubmitAlreadyPending && e.waitedBlocks > omissionBlocks
-	return e.isUnresolved() && (isOmitted || isTransient(e.Result.Code)) && e.Signed.Transaction.CountTransfers() == 0
+	return e.isUnresolved() && (isOmitted || e.Result.Code == ledger.SubmitMempoolFull) && e.Signed.Transaction.CountTransfers() == 0
 }
 
 func (p *pool) isUrgentQueueDelayed() bool {

@@ -52,6 +52,7 @@ type fixture struct {
 	random      *rand.Rand
 	fault       linkFault
 	extraDelay  time.Duration
+	statusDelay time.Duration
 	// arrivals holds the transactions in the order in which they reached the ledger, in batchCount calls.
 	arrivals   []*ledger.SignedTransaction
 	batchCount int
@@ -60,10 +61,14 @@ type fixture struct {
 }
 
 func runWithFixture(t *testing.T, accountCount int, run func(*fixture)) {
+	runWithLedgerOptions(t, accountCount, ledgersim.Options{}, run)
+}
+
+func runWithLedgerOptions(t *testing.T, accountCount int, options ledgersim.Options, run func(*fixture)) {
 	genesis, keys := ledgertest.NewGenesis(accountCount + 1)
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{t: t, keys: keys[1:], random: rand.New(rand.NewPCG(1, 0)), heights: map[ledger.Hash]uint64{}}
-		f.ledger = require.Value(ledgersim.New(genesis, ledgertest.NewProducerKey(), ledgersim.Options{}))
+		f.ledger = require.Value(ledgersim.New(genesis, ledgertest.NewProducerKey(), options))
 		f.Forwarder = New(Options{
 			ChainID: ledgertest.ChainID, Ledger: f, FindHeight: f.findHeight, HandleChange: func(ledger.Hash) {},
 			Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
@@ -111,9 +116,10 @@ func (f *fixture) SubmitTransactions(ctx context.Context, transactions ...*ledge
 	return results, nil
 }
 
-func (f *fixture) GetTransactionStatus(_ context.Context, id ledger.Hash) (ledgerapi.TransactionStatus, error) {
-	status := ledgerapi.TransactionStatus{State: ledgerapi.StateUnknown}
+func (f *fixture) GetTransactionStatus(ctx context.Context, id ledger.Hash) (ledgerapi.TransactionStatus, error) {
+	status, responseDelay := ledgerapi.TransactionStatus{State: ledgerapi.StateUnknown}, time.Duration(0)
 	f.useLedger(func() {
+		responseDelay = f.statusDelay
 		for height := range f.ledger.Head().Height + 1 {
 			block, _ := f.ledger.GetBlock(height)
 			for _, transaction := range require.Value(ledger.DecodeBlock(block.Encoded)).Transactions {
@@ -123,6 +129,9 @@ func (f *fixture) GetTransactionStatus(_ context.Context, id ledger.Hash) (ledge
 			}
 		}
 	})
+	if responseDelay > 0 {
+		wait.Sleep(ctx, responseDelay)
+	}
 	return status, nil
 }
 
@@ -151,13 +160,17 @@ func (f *fixture) produceBlocks(count int) {
 	}
 }
 
-func (f *fixture) produceDropFork(depth int) (droppedCount int) {
-	var blocks []*ledgersim.Block
+func (f *fixture) forkLedger(depth int) (blocks []*ledgersim.Block, droppedCount int) {
 	f.useLedger(func() {
 		fork, replacements, err := f.ledger.Fork(depth, ledgerapi.ForkDrop, 0)
 		require.NoError(f.t, err)
 		blocks, droppedCount = replacements, fork.DroppedCount
 	})
+	return blocks, droppedCount
+}
+
+func (f *fixture) produceDropFork(depth int) (droppedCount int) {
+	blocks, droppedCount := f.forkLedger(depth)
 	f.applyBlocks(blocks...)
 	return droppedCount
 }

@@ -170,7 +170,7 @@ func (f *Forwarder) updatePool(update func(now time.Time)) {
 	defer f.mutex.Unlock()
 	panics.CatchAndLog(f.options.Logger, "forward transactions", func() { update(time.Now()) })
 	f.queued.Send()
-	if len(f.pool.unconfirmed) > 0 {
+	if !f.pool.unconfirmed.isEmpty() {
 		f.consumed.Send()
 	}
 }
@@ -190,7 +190,7 @@ func (f *Forwarder) GetStats() Stats {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	stats := Stats{
-		HeldCount: len(f.pool.entries), QueuedCount: f.pool.queue.entryCount, MemoryBytes: f.pool.memoryBytes,
+		HeldCount: len(f.pool.entries), QueuedCount: f.pool.queue.entryCount + f.pool.overdueQueue.entryCount, MemoryBytes: f.pool.memoryBytes,
 		ResubmissionCount: f.pool.resubmissionCount, QueueDelay: f.pool.queue.getDelay(time.Now()),
 	}
 	if !f.pool.silenceStartTime.IsZero() {

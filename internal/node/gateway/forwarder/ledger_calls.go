@@ -101,7 +101,7 @@ func (f *Forwarder) confirmEntries(ctx context.Context) {
 			if err != nil {
 				status = ledgerapi.TransactionStatus{}
 			}
-			f.updatePool(func(time.Time) { f.pool.recordStatus(queried, status) })
+			f.updatePool(func(now time.Time) { f.pool.recordStatus(queried, status, now) })
 			return nil
 		})
 	}

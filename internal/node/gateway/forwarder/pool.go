@@ -27,6 +27,10 @@ type entry struct {
 	isHeld bool
 	// isBusy is set while the entry is in the queue, in a batch, or in a status query.
 	isBusy bool
+	// isAnswerOutdated is set if a fork or a failover occurred while the ledger's answer was under way.
+	isAnswerOutdated bool
+	// wasStatusUnknown is set if the last status query found the id in no block.
+	wasStatusUnknown bool
 	// unconfirmedResult is the refusal that a status query is checking.
 	unconfirmedResult ledger.SubmitResult
 	// isRetried is unset while a refusal must be the ledger's last word, because the client receives it as such.
@@ -61,15 +65,17 @@ type pool struct {
 	clientBytes map[string]int
 
 	queue queue
-	// unconfirmed holds the entries whose sequence number is consumed, perhaps by themselves.
-	unconfirmed []*entry
+	// overdueQueue holds the entries that more than omissionBlocks have omitted. One client can accumulate megabytes
+	// of them, such as behind a missing sequence number, so they get only the room that queue leaves in a batch.
+	overdueQueue queue
+	// overdueBytes is the used part of overdueBytesPerBlockMax.
+	overdueBytes int
+	unconfirmed  confirmationQueue
 	// lastAnswerTime is when the ledger last answered a batch. silenceStartTime is when the first batch after
 	// that was sent, or zero.
 	lastAnswerTime, silenceStartTime time.Time
-	// connectionCount counts the calls of resubmitAll.
-	connectionCount   int
-	headHeight        uint64
-	resubmissionCount uint64
+	headHeight                       uint64
+	resubmissionCount                uint64
 }
 
 func newPool(findHeight func(ledger.Hash) uint64, handleChange func(ledger.Hash)) *pool {
@@ -78,7 +84,8 @@ func newPool(findHeight func(ledger.Hash) uint64, handleChange func(ledger.Hash)
 		entries: make(map[ledger.Hash]*entry), entriesByID: make(map[ledger.Hash]*entry),
 		refusals:      [2]map[ledger.Hash]State{{}, {}},
 		admittedSlots: make(map[slot]int), laneHeads: make(map[laneKey]*entry), clientBytes: make(map[string]int),
-		queue: queue{lanes: make(map[laneKey]*lane)},
+		queue: queue{lanes: make(map[laneKey]*lane), prefersUrgent: true}, overdueQueue: queue{lanes: make(map[laneKey]*lane)},
+		unconfirmed: confirmationQueue{entriesByClient: make(map[string][]*entry)},
 	}
 }
 
@@ -133,7 +140,11 @@ func (p *pool) queueEntry(queued *entry, now time.Time) {
 		p.resubmissionCount++
 	}
 	queued.isBusy = true
-	p.queue.pushEntry(queued, now)
+	if queued.waitedBlocks > omissionBlocks {
+		p.overdueQueue.pushEntry(queued, now)
+	} else {
+		p.queue.pushEntry(queued, now)
+	}
 }
 
 func (p *pool) setState(changed *entry, state State) {
@@ -148,7 +159,7 @@ func (p *pool) setState(changed *entry, state State) {
 }
 
 func (p *pool) markIncluded(included *entry, height uint64) {
-	included.waitedBlocks, included.retryWaitedBlocks, included.refusedBlocks = 0, 0, 0
+	included.waitedBlocks, included.retryWaitedBlocks, included.refusedBlocks, included.wasStatusUnknown = 0, 0, 0, false
 	p.setState(included, State{Stage: api.StageIncluded, Result: included.Result, IncludedHeight: height})
 }
 

@@ -9,7 +9,8 @@ import (
 
 // lane is the entries of one laneKey that wait to be sent.
 type lane struct {
-	key laneKey
+	key   laneKey
+	owner *queue
 	// waiting is in ascending order of sequence numbers.
 	waiting     []*entry
 	urgentCount int
@@ -26,12 +27,14 @@ type batch struct {
 	entries      []*entry
 	lanes        []*lane
 	encodedBytes int
-	// connectionCount is that of the pool when the batch was taken.
-	connectionCount int
+	// firstOverdueIndex is the index of entries from which they came from pool.overdueQueue.
+	firstOverdueIndex int
 }
 
-// queue orders the lanes: first those with an urgent entry, which promotes its predecessors, and then by arrival.
+// queue orders the lanes by arrival.
 type queue struct {
+	// prefersUrgent puts first the lanes with an urgent entry, which thus promotes its predecessors.
+	prefersUrgent                bool
 	lanes                        map[laneKey]*lane
 	urgentLanes, deferrableLanes list.List
 	entryCount                   int
@@ -41,7 +44,7 @@ func (q *queue) pushEntry(added *entry, now time.Time) {
 	key := added.getLaneKey()
 	target := q.lanes[key]
 	if target == nil {
-		target = &lane{key: key}
+		target = &lane{key: key, owner: q}
 		q.lanes[key] = target
 	}
 	// Among equal sequence numbers the first to arrive stays first, as it would at the ledger.
@@ -58,7 +61,7 @@ func (q *queue) pushEntry(added *entry, now time.Time) {
 
 func (q *queue) scheduleLane(target *lane, now time.Time) {
 	readyList := &q.deferrableLanes
-	if target.urgentCount > 0 {
+	if target.urgentCount > 0 && q.prefersUrgent {
 		readyList = &q.urgentLanes
 	}
 	if target.isInFlight || target.readyList == readyList {
@@ -70,9 +73,8 @@ func (q *queue) scheduleLane(target *lane, now time.Time) {
 	target.position, target.readyList, target.readyTime = readyList.PushBack(target), readyList, now
 }
 
-// takeBatch removes entries until it has countMax or at least bytesMax. It returns nil if no lane is ready.
-func (q *queue) takeBatch(countMax, bytesMax int) *batch {
-	taken := new(batch)
+// fillBatch moves the entries of ready lanes to taken, until it has countMax or at least bytesMax.
+func (q *queue) fillBatch(taken *batch, countMax, bytesMax int) {
 	hasRoom := func() bool { return len(taken.entries) < countMax && taken.encodedBytes < bytesMax }
 	for _, readyList := range []*list.List{&q.urgentLanes, &q.deferrableLanes} {
 		for readyList.Len() > 0 && hasRoom() {
@@ -83,27 +85,24 @@ func (q *queue) takeBatch(countMax, bytesMax int) *batch {
 				first := source.waiting[0]
 				taken.entries = append(taken.entries, first)
 				taken.encodedBytes += first.encodedBytes
+				first.isAnswerOutdated = false
+				q.entryCount--
 				if first.IsUrgent {
 					source.urgentCount--
 				}
 			}
 		}
 	}
-	q.entryCount -= len(taken.entries)
-	if len(taken.entries) == 0 {
-		return nil
-	}
-	return taken
 }
 
 // releaseLanes makes the lanes of a finished batch ready again.
-func (q *queue) releaseLanes(finished *batch, now time.Time) {
-	for _, released := range finished.lanes {
+func (b *batch) releaseLanes(now time.Time) {
+	for _, released := range b.lanes {
 		released.isInFlight = false
 		if len(released.waiting) == 0 {
-			delete(q.lanes, released.key)
+			delete(released.owner.lanes, released.key)
 		} else {
-			q.scheduleLane(released, now)
+			released.owner.scheduleLane(released, now)
 		}
 	}
 }

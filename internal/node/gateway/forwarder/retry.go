@@ -5,7 +5,6 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/ledger"
-	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
 const (
@@ -18,16 +17,23 @@ const (
 	refusalBlocksMax = 6
 	// holdTimeout ends the delivery of a transaction that no block includes, such as one that follows a gap.
 	holdTimeout = time.Hour
+	// overdueBytesPerBlockMax bounds the resubmissions from pool.overdueQueue that the ledger does not newly admit.
+	overdueBytesPerBlockMax = 512 << 10
 )
 
 // takeBatch returns the next batch to submit, or nil.
 func (p *pool) takeBatch(countMax, bytesMax int, now time.Time) *batch {
-	taken := p.queue.takeBatch(countMax, bytesMax)
-	if taken != nil {
-		taken.connectionCount = p.connectionCount
-		if p.silenceStartTime.IsZero() {
-			p.silenceStartTime = now
-		}
+	taken := new(batch)
+	p.queue.fillBatch(taken, countMax, bytesMax)
+	taken.firstOverdueIndex = len(taken.entries)
+	promptBytes := taken.encodedBytes
+	p.overdueQueue.fillBatch(taken, countMax, min(bytesMax, promptBytes+overdueBytesPerBlockMax-p.overdueBytes))
+	p.overdueBytes += taken.encodedBytes - promptBytes
+	if len(taken.entries) == 0 {
+		return nil
+	}
+	if p.silenceStartTime.IsZero() {
+		p.silenceStartTime = now
 	}
 	return taken
 }
@@ -38,16 +44,19 @@ func (p *pool) recordResults(finished *batch, results []ledger.SubmitResult, now
 		p.lastAnswerTime, p.silenceStartTime = now, time.Time{}
 	}
 	for index, submitted := range finished.entries {
-		submitted.isBusy = false
+		isOutdated := submitted.isAnswerOutdated
+		submitted.isBusy, submitted.isAnswerOutdated = false, false
 		if results != nil && submitted.isUnresolved() {
 			p.recordResult(submitted, results[index])
 		}
-		// An answer that was under way during a failover may be that of the former leader.
-		if results == nil || finished.connectionCount != p.connectionCount {
+		if index >= finished.firstOverdueIndex && (results == nil || results[index].Code == ledger.SubmitAccepted) {
+			p.overdueBytes = max(0, p.overdueBytes-submitted.encodedBytes)
+		}
+		if results == nil || isOutdated {
 			p.queueEntry(submitted, now)
 		}
 	}
-	p.queue.releaseLanes(finished, now)
+	finished.releaseLanes(now)
 }
 
 func (p *pool) recordResult(submitted *entry, result ledger.SubmitResult) {
@@ -62,21 +71,17 @@ func (p *pool) recordResult(submitted *entry, result ledger.SubmitResult) {
 		p.setState(submitted, State{Stage: api.StageMempool, Result: result})
 	case result.Code == ledger.SubmitSequenceConsumed:
 		submitted.isBusy, submitted.unconfirmedResult = true, result
-		p.unconfirmed = append(p.unconfirmed, submitted)
+		p.unconfirmed.pushEntry(submitted)
 	default:
 		p.recordRefusal(submitted, result)
 	}
 }
 
-// isTransient reports whether a refusal ends by itself, as blocks drain the mempool.
-func isTransient(code ledger.SubmitCode) bool {
-	return code == ledger.SubmitMempoolFull || code == ledger.SubmitSequenceTooHigh
-}
-
 // recordRefusal ends the delivery of refused, or leaves it for the next block to queue.
 func (p *pool) recordRefusal(refused *entry, result ledger.SubmitResult) {
 	isRetried := refused.wasAdmitted && refused.refusedBlocks < refusalBlocksMax
-	if isTransient(result.Code) {
+	// Blocks also end sequence_too_high, but the ledger gives that answer before it checks whose key signed.
+	if result.Code == ledger.SubmitMempoolFull {
 		isRetried, refused.refusedBlocks = refused.wasAdmitted || refused.isRetried, 0
 	}
 	if isRetried {
@@ -92,40 +97,10 @@ func (p *pool) recordRefusal(refused *entry, result ledger.SubmitResult) {
 	}
 }
 
-// takeUnconfirmed returns the next entry whose status only the ledger can tell, or nil.
-func (p *pool) takeUnconfirmed() *entry {
-	for len(p.unconfirmed) > 0 {
-		first := p.unconfirmed[0]
-		p.unconfirmed[0], p.unconfirmed = nil, p.unconfirmed[1:]
-		if first.isUnresolved() {
-			return first
-		}
-		first.isBusy = false
-	}
-	return nil
-}
-
-// recordStatus ends the query about an entry from takeUnconfirmed. status is zero if the ledger did not answer.
-func (p *pool) recordStatus(queried *entry, status ledgerapi.TransactionStatus) {
-	queried.isBusy = false
-	if !queried.isUnresolved() {
-		return
-	}
-	p.setState(queried, State{Stage: queried.Stage, Result: queried.unconfirmedResult})
-	switch status.State {
-	case ledgerapi.StateUnknown:
-		p.recordRefusal(queried, queried.Result)
-	case ledgerapi.StateIncluded, ledgerapi.StateFinal:
-		p.markIncluded(queried, status.Height)
-	default:
-		queried.retryWaitedBlocks = 0
-	}
-}
-
 // handleBlock advances every entry by a new head at height. findHeight already reflects that block.
 func (p *pool) handleBlock(height uint64, now time.Time) {
 	isFork := height <= p.headHeight
-	p.headHeight = height
+	p.headHeight, p.overdueBytes = height, 0
 	p.refusals = [2]map[ledger.Hash]State{{}, p.refusals[0]}
 	clear(p.laneHeads)
 	for _, held := range p.entries {
@@ -171,12 +146,12 @@ func (p *pool) noteLaneHead(delayed *entry) {
 // resubmitEntry queues an entry that the ledger may have lost.
 func (p *pool) resubmitEntry(lost *entry, now time.Time) {
 	p.setState(lost, State{Stage: api.StageQueued, Result: lost.Result})
+	lost.isAnswerOutdated = lost.isBusy
 	p.queueEntry(lost, now)
 }
 
 // resubmitAll queues every entry that no block includes.
 func (p *pool) resubmitAll(now time.Time) {
-	p.connectionCount++
 	for _, held := range p.entries {
 		if held.isUnresolved() {
 			p.resubmitEntry(held, now)

@@ -3,10 +3,9 @@ package forwarder
 import (
 	"crypto/sha256"
 	"fmt"
-	"slices"
 
+	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/ledger"
-	"github.com/kaldera-market/kaldera/protocol"
 )
 
 // The memory of a held transaction, besides its encoding.
@@ -19,7 +18,7 @@ const (
 type Transaction struct {
 	ID     ledger.Hash
 	Signed *ledger.SignedTransaction
-	// IsUrgent is set if the transaction only cancels, withdraws or fills a sequence number.
+	// IsUrgent is the result of api.IsUrgent.
 	IsUrgent bool
 	// digest covers the signatures too.
 	digest       ledger.Hash
@@ -33,23 +32,9 @@ func DecodeTransaction(encoded []byte) (*Transaction, error) {
 		return nil, err
 	}
 	return &Transaction{
-		ID: signed.ComputeID(), Signed: signed, IsUrgent: !slices.ContainsFunc(signed.Transaction.Operations, isDeferrable),
+		ID: signed.ComputeID(), Signed: signed, IsUrgent: api.IsUrgent(signed.Transaction.Operations),
 		digest: sha256.Sum256(encoded), encodedBytes: len(encoded),
 	}, nil
-}
-
-// isDeferrable reports whether a trader's risk stays the same while operation is refused.
-func isDeferrable(operation ledger.Operation) bool {
-	decoded, _ := protocol.DecodeOperation(operation.Data)
-	if delegated, isDelegated := decoded.(protocol.Delegated); isDelegated {
-		decoded = delegated.Operation
-	}
-	switch decoded.(type) {
-	case protocol.CancelOrder, protocol.CancelAll, protocol.ScheduleCancelAll, protocol.RevokeTradeKey, protocol.Withdraw, protocol.NoOp:
-		return false
-	default:
-		return true
-	}
 }
 
 func (t *Transaction) getMemoryBytes() int {
