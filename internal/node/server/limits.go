@@ -11,6 +11,7 @@ import (
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/node/server/render"
 	"github.com/kaldera-market/kaldera/internal/util/httpserve"
+	"github.com/kaldera-market/kaldera/ledger"
 )
 
 const (
@@ -19,6 +20,9 @@ const (
 	connectionsPerClientMax = waitsPerClientMax
 	subscribersPerClientMax = 100
 	burstSeconds            = 2
+	// waitOutcomesPerRequest converts a client's request rate to the operations' outcomes that its waits may report. A wait
+	// costs one request, but many can name the same transaction of 2,048 operations.
+	waitOutcomesPerRequest = 100
 	// uploadBytesMax bounds the bodies of all requests in progress.
 	uploadBytesMax = 32 * requestBytesMax
 	// sharedAddressFactor multiplies the limits of an address that stands for many clients: loopback, or a
@@ -36,27 +40,41 @@ type client struct {
 
 // clientLimits enforces the limits on each client.
 type clientLimits struct {
-	trustedProxies         []netip.Prefix
-	singleRate, sharedRate *httpserve.RateLimiter
+	trustedProxies               []netip.Prefix
+	requestRate, waitOutcomeRate clientRate
 	// subscribers and waits count each client's stream connections and waiting requests, and never evict one.
 	subscribers, waits *httpserve.Budget
 	allSubscribers     *semaphore.Weighted
 	uploads            *httpserve.Budget
 }
 
+// clientRate is a rate limit on each client.
+type clientRate struct{ single, shared *httpserve.RateLimiter }
+
+func newClientRate(perSecond, burstMin int) clientRate {
+	newLimiter := func(perSecond int) *httpserve.RateLimiter {
+		return httpserve.NewRateLimiter(float64(perSecond), max(burstSeconds*perSecond, burstMin))
+	}
+	return clientRate{single: newLimiter(perSecond), shared: newLimiter(perSecond * sharedAddressFactor)}
+}
+
+func (r clientRate) tryCharge(sender client, cost int) bool {
+	if sender.isShared {
+		return r.shared.Allow(sender.key, cost)
+	}
+	return r.single.Allow(sender.key, cost)
+}
+
 func newClientLimits(options Options) *clientLimits {
 	rate := cmp.Or(options.RequestsPerSecondMax, DefaultRequestsPerSecondMax)
-	newLimiter := func(rate int) *httpserve.RateLimiter {
-		return httpserve.NewRateLimiter(float64(rate), max(burstSeconds*rate, costMax))
-	}
 	return &clientLimits{
-		trustedProxies: options.TrustedProxies,
-		singleRate:     newLimiter(rate),
-		sharedRate:     newLimiter(rate * sharedAddressFactor),
-		subscribers:    httpserve.NewBudget(math.MaxInt),
-		waits:          httpserve.NewBudget(math.MaxInt),
-		uploads:        httpserve.NewBudget(uploadBytesMax),
-		allSubscribers: semaphore.NewWeighted(int64(cmp.Or(options.SubscribersMax, DefaultSubscribersMax))),
+		trustedProxies:  options.TrustedProxies,
+		requestRate:     newClientRate(rate, costMax),
+		waitOutcomeRate: newClientRate(rate*waitOutcomesPerRequest, ledger.OperationsMax),
+		subscribers:     httpserve.NewBudget(math.MaxInt),
+		waits:           httpserve.NewBudget(math.MaxInt),
+		uploads:         httpserve.NewBudget(uploadBytesMax),
+		allSubscribers:  semaphore.NewWeighted(int64(cmp.Or(options.SubscribersMax, DefaultSubscribersMax))),
 	}
 }
 
@@ -97,11 +115,7 @@ func (c client) newRateLimitError(cause string) error {
 
 // chargeClient takes cost from the client's rate limit, or returns an error.
 func (l *clientLimits) chargeClient(sender client, cost int) error {
-	limiter := l.singleRate
-	if sender.isShared {
-		limiter = l.sharedRate
-	}
-	if !limiter.Allow(sender.key, min(cost, costMax)) {
+	if !l.requestRate.tryCharge(sender, min(cost, costMax)) {
 		return sender.newRateLimitError("exceeded its request rate; retry after the time in Retry-After")
 	}
 	return nil

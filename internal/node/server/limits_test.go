@@ -2,6 +2,8 @@ package server
 
 import (
 	"bytes"
+	"context"
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -13,6 +15,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 func TestInvalidRequestNamesItsCause(t *testing.T) {
@@ -137,12 +140,17 @@ func FuzzRequest(f *testing.F) {
 		f.Add(target, "")
 	}
 	f.Add("/v1/transactions", `{"transactions":["AQID"]}`)
+	f.Add(api.SubmissionsPath, `{"transactions":["`+base64.StdEncoding.EncodeToString(signSellerOperation(0, protocol.NoOp{}).Encode())+`"],"until":"queued"}`)
+	f.Add(api.SubmissionsPath+"/"+strings.Repeat("0", 64)+"?until=final", "")
+	f.Add("/v1/accounts/"+buyer.String()+"/preflight?market=KAL/COIN&ledger_account=true", "")
 	f.Fuzz(func(t *testing.T, target, body string) {
 		parsed, err := url.ParseRequestURI(target)
 		if err != nil {
 			return
 		}
-		request, recorder := httptest.NewRequest(http.MethodGet, "/", strings.NewReader(body)), httptest.NewRecorder()
+		ctx, cancel := context.WithTimeout(t.Context(), n.options.waitTimeout) // A wait for a transaction has no end of its own.
+		defer cancel()
+		request, recorder := httptest.NewRequestWithContext(ctx, http.MethodGet, "/", strings.NewReader(body)), httptest.NewRecorder()
 		request.URL, request.RemoteAddr = parsed, "127.0.0.1:1"
 		if body != "" {
 			request.Method = http.MethodPost

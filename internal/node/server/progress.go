@@ -29,6 +29,9 @@ func (s *Server) findProgress(ctx context.Context, current *transactionWait) (*a
 		current.isPolled = true
 		return s.findProgressOnLedger(ctx, current.id, state.Stage), nil
 	}
+	if count := s.gateway.Outcomes.CountOperations(current.id); count > 0 && !s.limits.waitOutcomeRate.tryCharge(getClient(ctx), count) {
+		return postponeOutcome(current), nil
+	}
 	if outcome, found := s.gateway.Outcomes.Find(current.id); found {
 		return newIncludedProgress(s.renderOutcome(current.id, &outcome)), nil
 	}
@@ -42,6 +45,15 @@ func (s *Server) findProgress(ctx context.Context, current *transactionWait) (*a
 	default:
 		return s.findProgressInHistory(ctx, current, state.IncludedHeight)
 	}
+}
+
+// postponeOutcome is findProgress for an included transaction whose outcome has to wait for the client's rate limit.
+func postponeOutcome(current *transactionWait) *api.TransactionProgress {
+	current.isPolled = true
+	if current.stage != "" {
+		return nil
+	}
+	return &api.TransactionProgress{ID: current.id, Stage: api.StageMempool}
 }
 
 // findProgressInHistory is findProgress for a transaction that is neither being delivered nor in the index.

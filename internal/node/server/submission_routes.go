@@ -87,11 +87,7 @@ func (s *Server) serveSubmission(writer http.ResponseWriter, request *http.Reque
 	if err != nil {
 		return err
 	}
-	waits := make([]transactionWait, len(receipts))
-	for index := range receipts {
-		waits[index].id, waits[index].receipt = receipts[index].GetTransaction().ID, &receipts[index]
-	}
-	if err := s.streamUpdates(writer, request, waits, body.Until); err != nil {
+	if err := s.streamUpdates(writer, request, newReceiptWaits(receipts), body.Until); err != nil {
 		// After status 429 or 503 a client may report that nothing was sent, and its caller would sign again.
 		return render.NewError(api.CodeLedgerUnavailable, "the transactions were submitted, but the wait failed: %v", err)
 	}

@@ -33,16 +33,25 @@ const (
 // transactionWait is the wait of one request for one transaction.
 type transactionWait struct {
 	id ledger.Hash
-	// receipt is nil if the request names only the id.
+	// receipt is nil if the request names only the id, and once the wait is done: no bound covers the memory of a
+	// transaction that the forwarder has dropped.
 	receipt *forwarder.Receipt
 	// mayHaveChanged is the only field that other goroutines use.
 	mayHaveChanged atomic.Bool
-	// isPolled is set while the gateway cannot announce the changes, because only the history has the transaction.
+	// isPolled is set while the gateway cannot announce the changes, as when only the history has the transaction.
 	isPolled bool
 	stage    api.Stage
 	isDone   bool
 	// unsent is the progress that the next update reports, or nil.
 	unsent *api.TransactionProgress
+}
+
+func newReceiptWaits(receipts []forwarder.Receipt) []transactionWait {
+	waits := make([]transactionWait, len(receipts))
+	for index, receipt := range receipts {
+		waits[index].id, waits[index].receipt = receipt.GetTransaction().ID, &receipt
+	}
+	return waits
 }
 
 // waiter produces the updates of one request.
@@ -116,6 +125,9 @@ func (w *waiter) refreshWaits(ctx context.Context) (waitSummary, error) {
 				current.stage, current.isDone, current.unsent = progress.Stage, progress.Done, progress
 			}
 		}
+		if current.isDone {
+			current.receipt = nil
+		}
 		summary.isDone = summary.isDone && current.isDone
 		summary.hasUnsent = summary.hasUnsent || current.unsent != nil
 		summary.hasQueued = summary.hasQueued || current.stage == api.StageQueued
@@ -157,7 +169,9 @@ func (s *Server) streamUpdates(writer http.ResponseWriter, request *http.Request
 	// By default nginx holds a response back until its buffer is full.
 	writer.Header().Set("X-Accel-Buffering", "no")
 	err := w.run(request.Context(), func(update *api.SubmissionUpdate) error {
-		_ = controller.SetWriteDeadline(time.Now().Add(updateWriteTimeout)) // It fails only if no write can block.
+		// A deadline that has passed cannot be extended, so this one lasts beyond the next update.
+		timeout := updateWriteTimeout + time.Duration(update.NextUpdateMs)*time.Millisecond
+		_ = controller.SetWriteDeadline(time.Now().Add(timeout)) // It fails only if no write can block.
 		if err := json.NewEncoder(writer).Encode(update); err != nil || update.NextUpdateMs == 0 {
 			return err
 		}

@@ -17,6 +17,10 @@ const (
 	recordsMax = 200_000
 	// retainedOperationsMax bounds the operations of the transactions that wait for a payment.
 	retainedOperationsMax = 1 << 17
+	// A transaction with more than smallOperationsMax is retained only within largeRetainedOperationsMax. Otherwise
+	// 64 padded withdrawals would leave no room for anybody else's.
+	smallOperationsMax         = 4
+	largeRetainedOperationsMax = retainedOperationsMax / 4
 )
 
 // Index holds the outcomes. It is safe for concurrent use.
@@ -71,16 +75,25 @@ func (x *Index) Find(id ledger.Hash) (outcome Outcome, found bool) {
 }
 
 // FindHeight returns the height of the block that includes the transaction with that id, or 0.
-func (x *Index) FindHeight(id ledger.Hash) uint64 {
+func (x *Index) FindHeight(id ledger.Hash) uint64 { return x.findTransaction(id).Height }
+
+// CountOperations returns the number of entries that the outcome of the transaction with that id lists, or 0.
+func (x *Index) CountOperations(id ledger.Hash) int {
+	transaction := x.findTransaction(id)
+	return len(transaction.Operations) + len(transaction.WalletTransfers)
+}
+
+// findTransaction returns the zero value if no block includes the transaction with that id.
+func (x *Index) findTransaction(id ledger.Hash) history.Transaction {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	if retained := x.retained[id]; retained != nil {
-		return retained.Height
+		return retained.Transaction
 	}
-	if including, _ := x.findInBlocks(id); including != nil {
-		return including.Block.Height
+	if _, transaction := x.findInBlocks(id); transaction != nil {
+		return *transaction
 	}
-	return 0
+	return history.Transaction{}
 }
 
 // GetFinalHeight returns the height up to which no later result of FindHeight can change.
@@ -142,8 +155,11 @@ func (x *Index) appendAffectedIDs(ids []ledger.Hash, b *block) []ledger.Hash {
 
 func (x *Index) retainTransactions(b *block) {
 	for index := range b.transactions {
-		transaction := &b.transactions[index]
-		if x.retainedOperationCount+len(transaction.Operations) > retainedOperationsMax || !b.hasQueuedPayout(x.genesis, transaction) {
+		transaction, operationsMax := &b.transactions[index], retainedOperationsMax
+		if len(transaction.Operations) > smallOperationsMax {
+			operationsMax = largeRetainedOperationsMax
+		}
+		if x.retainedOperationCount+len(transaction.Operations) > operationsMax || !b.hasQueuedPayout(x.genesis, transaction) {
 			continue
 		}
 		retained := &retainedOutcome{Outcome: b.buildOutcome(x.genesis, transaction), id: b.ids[index]}

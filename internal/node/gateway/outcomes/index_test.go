@@ -120,3 +120,20 @@ func TestGapDiscardsPayoutsThatItMayHavePaid(t *testing.T) {
 	require.Equal(t, false, isContinuous)
 	require.Equal(t, nil, findHeights(index, refunded.ComputeID(replaytest.ChainID)))
 }
+
+func TestPaddedWithdrawalsLeaveRoomForOthers(t *testing.T) {
+	network, trader := historytest.NewNetwork(t), replaytest.TraderAddress(0)
+	withdrawal := protocol.Withdraw{Asset: replaytest.Coin, Amount: 1000, To: trader}
+	padded := append(slices.Repeat([]protocol.Operation{protocol.CancelOrder{ID: 1}}, ledger.OperationsMax-1), withdrawal)
+	transactions := []ledger.IncludedTransaction{network.NewDeposit(trader, replaytest.Coin, 100_000, "")}
+	for range retainedOperationsMax / ledger.OperationsMax {
+		transactions = append(transactions, network.NewOperations(trader, padded...))
+	}
+	lastPaddedID, ordinary := transactions[len(transactions)-1].ComputeID(replaytest.ChainID), network.NewOperations(trader, withdrawal)
+	index := NewIndex(network.Genesis)
+	index.AddBlock(history.ExtractBlock(network.Genesis, network.ApplyBlock(append(transactions, ordinary)...)))
+	require.Equal(t, []uint64{1, 0}, findHeights(index, ordinary.ComputeID(replaytest.ChainID)))
+	// An outcome whose payment is not tracked would stay unpaid, so the history has to answer.
+	require.Equal(t, nil, findHeights(index, lastPaddedID))
+	require.Equal(t, 1, index.FindHeight(lastPaddedID))
+}
