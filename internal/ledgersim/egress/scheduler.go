@@ -39,6 +39,7 @@ const (
 // Scheduler admits the writes of all responses of one server. It is safe for concurrent use.
 type Scheduler struct {
 	bypass *rate.Limiter
+	quotas *signerQuotas
 
 	mutex sync.Mutex
 	// window is nil if no other replica acknowledges what this server sends.
@@ -60,7 +61,7 @@ type waiter struct {
 
 // NewScheduler returns a Scheduler. With hasPings, writes proceed only while RecordPing reports pongs.
 func NewScheduler(hasPings bool) *Scheduler {
-	scheduler := &Scheduler{bypass: rate.NewLimiter(bypassBytesPerSecond, bypassBytesPerSecond)}
+	scheduler := &Scheduler{bypass: rate.NewLimiter(bypassBytesPerSecond, bypassBytesPerSecond), quotas: newSignerQuotas()}
 	if hasPings {
 		scheduler.window = newSendWindow(time.Now())
 	}

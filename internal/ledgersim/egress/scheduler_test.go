@@ -32,9 +32,13 @@ func (c *client) Write(chunk []byte) (int, error) {
 }
 
 func startDownload(ctx context.Context, scheduler *Scheduler, class Class, sizeBytes int, delay time.Duration) *client {
+	return startWrite(ctx, scheduler, Client{Class: class}, class, sizeBytes, delay)
+}
+
+func startWrite(ctx context.Context, scheduler *Scheduler, recipient Client, class Class, sizeBytes int, delay time.Duration) *client {
 	started := &client{ctx: ctx, delay: delay, result: make(chan error, 1)}
 	go func() {
-		writer := scheduler.NewWriter(ctx, func() error { return nil })
+		writer := scheduler.NewWriter(ctx, recipient, func() error { return nil })
 		defer writer.Close()
 		_, err := writer.WrapOutput(class, started).Write(content[:sizeBytes])
 		started.result <- err
@@ -96,6 +100,47 @@ func TestFewHistoryDownloadsProceedAtOnceAndStalledOnesLoseTheirSlots(t *testing
 		for range 3 * historySlotCount {
 			require.NoError(t, <-startDownload(t.Context(), scheduler, ClassHistory, len(content), 0).result)
 			require.Equal(t, 2*historySlotDuration, time.Since(startTime))
+		}
+	})
+}
+
+func TestUnreadSubmissionResultsOfAStrangerSuspendNoClass(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		scheduler, startTime := NewScheduler(false), time.Now()
+		startWrite(t.Context(), scheduler, Client{Class: ClassPublic}, ClassListed, len(content), time.Hour)
+		require.NoError(t, <-startDownload(t.Context(), scheduler, ClassPublic, len(content), 0).result)
+		require.Equal(t, 0, time.Since(startTime))
+	})
+}
+
+func TestOneSignerKeySuspendsTheOtherClassesForAtMostHalfOfTheTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const sampleCount, sampleInterval = 1000, 100 * time.Millisecond
+		scheduler, suspendedCount := NewScheduler(false), 0
+		isSuspended := func() bool { return len(startDownload(t.Context(), scheduler, ClassPublic, chunkBytes, 0).result) == 0 }
+		for range sampleCount {
+			startWrite(t.Context(), scheduler, Client{Key: "stalled"}, ClassSigner, chunkBytes, time.Hour)
+			if isSuspended() {
+				suspendedCount++
+			}
+			time.Sleep(sampleInterval)
+		}
+		if limit := sampleCount/2 + int(quotaBurst/sampleInterval); suspendedCount > limit {
+			t.Errorf("ClassPublic was suspended in %d of %d samples, expected at most %d", suspendedCount, sampleCount, limit)
+		}
+	})
+}
+
+func TestSignerWithShortWritesKeepsItsClassBesideAnExhaustedKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		quotas := newSignerQuotas()
+		for range 1000 {
+			quotas.tryBeginWrite("stalled")
+			endWrite, isAllowed := quotas.tryBeginWrite("honest")
+			require.Equal(t, true, isAllowed)
+			time.Sleep(100 * time.Millisecond)
+			endWrite()
+			time.Sleep(100 * time.Millisecond)
 		}
 	})
 }

@@ -16,10 +16,20 @@ const (
 	keepaliveInterval = time.Second
 )
 
+// Client is the recipient of a response.
+type Client struct {
+	// Key names a signer in its quota.
+	Key string
+	// Class is the highest that the client has proved. A write of a higher one, such as the results of a stranger's
+	// submission, suspends no other class, because its recipient decides how long it takes.
+	Class Class
+}
+
 // Writer writes one response as its Scheduler admits it. One goroutine uses it.
 type Writer struct {
 	ctx       context.Context
 	scheduler *Scheduler
+	client    Client
 	flush     func() error
 	// The Writer holds a slot of ClassHistory until slotEndTime.
 	slotEndTime time.Time
@@ -28,8 +38,8 @@ type Writer struct {
 
 // NewWriter returns a Writer whose waits end with ctx. flush sends what the response has buffered. The caller
 // must call Close.
-func (s *Scheduler) NewWriter(ctx context.Context, flush func() error) *Writer {
-	return &Writer{ctx: ctx, scheduler: s, flush: flush, releaseSlot: func() {}}
+func (s *Scheduler) NewWriter(ctx context.Context, client Client, flush func() error) *Writer {
+	return &Writer{ctx: ctx, scheduler: s, client: client, flush: flush, releaseSlot: func() {}}
 }
 
 // Close releases what the Writer holds. It may be used again.
@@ -56,7 +66,16 @@ func (w classWriter) Write(content []byte) (_ int, err error) {
 			return w.output.Write(content)
 		}
 	}
-	defer w.scheduler.SuspendBelow(w.class)()
+	if w.class == ClassSigner {
+		if endWrite, isAllowed := w.scheduler.quotas.tryBeginWrite(w.client.Key); isAllowed {
+			defer endWrite()
+		} else {
+			w.class = ClassPublic
+		}
+	}
+	if w.class >= w.client.Class {
+		defer w.scheduler.SuspendBelow(w.class)()
+	}
 	unsent := bytes.NewBuffer(content)
 	for unsent.Len() > 0 && err == nil {
 		if w.class == ClassHistory && !time.Now().Before(w.slotEndTime) {

@@ -40,7 +40,7 @@ func (q queryRoutes) newAccountTableHandler(blocks blockRoutes) http.HandlerFunc
 			return
 		}
 		response := blocks.newResponse(writer, request, blockQuery{})
-		defer response.scheduled.Close()
+		defer response.Close()
 		writer.Header().Set("Content-Length", strconv.Itoa(len(encoded)))
 		_ = response.writeDownload(max(response.client.class, egress.ClassListed), len(encoded), func(output io.Writer) error { // A failure closes the connection.
 			_, err := output.Write(encoded)

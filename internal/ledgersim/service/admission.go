@@ -23,6 +23,9 @@ const (
 	signaturesPerBatchMax = 1024
 )
 
+// signatureBytes is less than any valid transaction takes.
+const signatureBytes = len(ledger.PublicKey{}) + len(ledger.Signature{})
+
 // candidateBytesMax bounds the decoded transactions on their way to the mempool. A body of empty
 // operations grows twentyfold when it is decoded, so the bound on uploads is not enough.
 const candidateBytesMax = 160 << 20
@@ -47,6 +50,10 @@ func (a *admission) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 		return
 	}
 	transactions, err := ledgerapi.SplitSubmission(body)
+	// A result for each of them would take a hundred times the memory and the bandwidth that the body was charged for.
+	if len(transactions) > 1+len(body)/signatureBytes {
+		err = fmt.Errorf("submission has %d transactions in %d bytes, but a signature alone takes %d", len(transactions), len(body), signatureBytes)
+	}
 	if err != nil {
 		writeError(writer, newBadRequest(err))
 		return

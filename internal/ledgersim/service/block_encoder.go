@@ -29,14 +29,13 @@ type blockEncodings struct {
 	getShards func() *shard.Set
 }
 
-// blockEncoder caches blockEncodings. Old blocks have their own cache and one core, so that downloads of them
-// cannot delay a current block. It is safe for concurrent use.
+// blockEncoder caches blockEncodings. Old blocks have their own cache, so that downloads of them
+// cannot evict a current block. It is safe for concurrent use.
 type blockEncoder struct {
 	encodeShards func(*ledgersim.Block) (*shard.Set, error)
 	timings      *blockTimings
 	logger       *slog.Logger
 	recent, old  *lru.Cache[ledger.Hash, *blockEncodings]
-	oldMutex     sync.Mutex
 }
 
 func newBlockEncoder(encodeShards func(*ledgersim.Block) (*shard.Set, error), timings *blockTimings, logger *slog.Logger) *blockEncoder {
@@ -47,23 +46,16 @@ func newBlockEncoder(encodeShards func(*ledgersim.Block) (*shard.Set, error), ti
 }
 
 func (e *blockEncoder) getEncodings(block *ledgersim.Block, isOld bool) *blockEncodings {
-	cache, acquireCore := e.recent, func() (release func()) { return func() {} }
+	cache := e.recent
 	if isOld {
-		cache, acquireCore = e.old, func() (release func()) {
-			e.oldMutex.Lock()
-			return e.oldMutex.Unlock
-		}
+		cache = e.old
 	}
 	created := &blockEncodings{
-		getCompressed: sync.OnceValue(func() ledgerapi.Frame {
-			defer acquireCore()()
-			return ledgerapi.CompressBlock(block.Encoded)
-		}),
+		getCompressed: sync.OnceValue(func() ledgerapi.Frame { return ledgerapi.CompressBlock(block.Encoded) }),
 		getShards: sync.OnceValue(func() *shard.Set {
 			if len(block.Encoded) < shard.BlockBytesMin {
 				return nil
 			}
-			defer acquireCore()()
 			set, err := e.encodeShards(block)
 			if err != nil {
 				e.logger.Warn("sending a block whole, because its shards are unavailable", "height", block.Height, "error", err)

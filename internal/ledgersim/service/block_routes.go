@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"strconv"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/egress"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
@@ -28,25 +30,30 @@ type blockRoutes struct {
 	encoder   *blockEncoder
 	egress    *egress.Scheduler
 	downloads *httpserve.Budget
+	// Public clients have their own blockLoader slot, so that they cannot delay a signer or a mirror that catches up.
+	publicSlot, privilegedSlot *semaphore.Weighted
 }
 
 func newBlockRoutes(blocks *feed, encoder *blockEncoder, scheduler *egress.Scheduler) blockRoutes {
-	return blockRoutes{feed: blocks, encoder: encoder, egress: scheduler, downloads: httpserve.NewBudget(downloadBytesMax)}
+	return blockRoutes{
+		feed: blocks, encoder: encoder, egress: scheduler, downloads: httpserve.NewBudget(downloadBytesMax),
+		publicSlot: semaphore.NewWeighted(1), privilegedSlot: semaphore.NewWeighted(1),
+	}
 }
 
 func (r blockRoutes) serveBlock(writer http.ResponseWriter, request *http.Request) {
 	var block *ledgersim.Block
 	height, heightErr := parseUintParameter("height", request.PathValue("height"), 0)
 	query, err := parseBlockQuery(request)
+	response := r.newResponse(writer, request, query)
+	defer response.Close()
 	if err = cmp.Or(heightErr, err); err == nil {
-		block, err = r.loadBlock(ledger.BlockRef{Height: height, Hash: query.hash})
+		block, err = response.loadBlock(ledger.BlockRef{Height: height, Hash: query.hash})
 	}
 	if err != nil {
 		writeError(writer, err)
 		return
 	}
-	response := r.newResponse(writer, request, query)
-	defer response.scheduled.Close()
 	if query.format == "" {
 		writer.Header().Set("Content-Length", strconv.Itoa(len(block.Encoded)))
 		err = response.writeScheduled(block, func(output io.Writer) error {
@@ -63,13 +70,13 @@ func (r blockRoutes) serveBlock(writer http.ResponseWriter, request *http.Reques
 }
 
 // loadBlock returns the block of either branch that ref names. A zero hash selects the stored branch.
-func (r blockRoutes) loadBlock(ref ledger.BlockRef) (*ledgersim.Block, error) {
+func (r blockResponse) loadBlock(ref ledger.BlockRef) (*ledgersim.Block, error) {
 	for _, block := range r.feed.listRecentBlocks(ref.Height) {
 		if block.Hash == ref.Hash {
 			return block, nil
 		}
 	}
-	encoded, err := r.feed.loadBlock(r.feed.getStreamTips()[0], ref.Height)
+	encoded, err := r.loader.loadBlock(r.feed.getStreamTips()[0], ref.Height)
 	if err != nil {
 		return nil, err
 	}
@@ -88,14 +95,14 @@ func (r blockRoutes) serveStream(writer http.ResponseWriter, request *http.Reque
 		return
 	}
 	response := r.newResponse(writer, request, query)
-	defer response.scheduled.Close()
+	defer response.Close()
 	// By default nginx holds a response back until its buffer is full, which takes many blocks.
 	writer.Header().Set("X-Accel-Buffering", "no")
 	if request.Method == http.MethodHead {
 		return
 	}
 	// A stream has no normal end, so the subscriber treats any end as an error and reconnects.
-	_ = r.feed.followBlocks(request.Context(), r.feed.assignView(), fromHeight, response.writeUpdate)
+	_ = r.feed.followBlocks(request.Context(), r.feed.assignView(), response.loader.loadBlock, fromHeight, response.writeUpdate)
 	if errors.Is(context.Cause(request.Context()), errLeaderLost) {
 		writer.Header().Set(http.TrailerPrefix+ledgerapi.LeaderChangedTrailer, "true")
 	}
@@ -106,6 +113,7 @@ type blockResponse struct {
 	blockRoutes
 	writer    http.ResponseWriter
 	scheduled *egress.Writer
+	loader    *blockLoader
 	client    clientIdentity
 	query     blockQuery
 }
@@ -115,8 +123,19 @@ func (r blockRoutes) newResponse(writer http.ResponseWriter, request *http.Reque
 	httpserve.LimitUnsentBytes(request)
 	// Each block has its own class, which replaces that of the whole response.
 	writer = writer.(scheduledResponse).ResponseWriter
-	scheduled := r.egress.NewWriter(request.Context(), http.NewResponseController(writer).Flush)
-	return blockResponse{blockRoutes: r, writer: writer, scheduled: scheduled, client: getClient(request), query: query}
+	client, loader := getClient(request), &blockLoader{ctx: request.Context(), feed: r.feed, slot: r.privilegedSlot}
+	if client.class == egress.ClassPublic {
+		loader.slot = r.publicSlot
+	}
+	return blockResponse{
+		blockRoutes: r, writer: writer, scheduled: newScheduledWriter(r.egress, writer, request), loader: loader, client: client, query: query,
+	}
+}
+
+// Close releases what the response holds.
+func (r blockResponse) Close() {
+	r.loader.releaseSlot()
+	r.scheduled.Close()
 }
 
 func (r blockResponse) writeUpdate(update ledger.BlockUpdate) error {
@@ -152,16 +171,21 @@ func (r blockResponse) writeUpdate(update ledger.BlockUpdate) error {
 
 // writeFrames sends block in the most compact form that the client accepts.
 func (r blockResponse) writeFrames(block *ledgersim.Block, headHeight uint64) error {
-	return r.writeScheduled(block, func(output io.Writer) error {
-		if r.query.format == "" || len(block.Encoded) < compressionBytesMin {
-			return ledgerapi.WriteFrame(output, ledger.BlockUpdate{HeadHeight: headHeight, Encoded: block.Encoded})
-		}
-		encodings := r.encoder.getEncodings(block, r.countLagBlocks(block) > ledger.FinalityDepth)
-		if r.query.format == ledgerapi.FormatCompressed || encodings.getShards() == nil {
-			frame := encodings.getCompressed()
-			frame.HeadHeight = headHeight
-			return frame.Encode(output)
-		}
+	return r.writeScheduled(block, r.encodeFrames(block, headHeight))
+}
+
+// encodeFrames does the costly part of writeFrames, and returns the part that waits for the client.
+func (r blockResponse) encodeFrames(block *ledgersim.Block, headHeight uint64) (write func(io.Writer) error) {
+	if r.query.format == "" || len(block.Encoded) < compressionBytesMin {
+		return ledgerapi.Frame{Kind: ledgerapi.FrameBlock, HeadHeight: headHeight, Payload: block.Encoded}.Encode
+	}
+	encodings := r.encoder.getEncodings(block, r.countLagBlocks(block) > ledger.FinalityDepth)
+	if r.query.format == ledgerapi.FormatCompressed || encodings.getShards() == nil {
+		frame := encodings.getCompressed()
+		frame.HeadHeight = headHeight
+		return frame.Encode
+	}
+	return func(output io.Writer) error {
 		frame := ledgerapi.Frame{Kind: ledgerapi.FrameShard, HeadHeight: headHeight}
 		for _, update := range r.query.listShardUpdates(encodings.getShards(), r.client.claimedKeys) {
 			frame.Payload = update.AppendTo(frame.Payload[:0])
@@ -171,11 +195,12 @@ func (r blockResponse) writeFrames(block *ledgersim.Block, headHeight uint64) er
 			}
 		}
 		return nil
-	})
+	}
 }
 
 // writeScheduled calls write with an output in the class of block, and counts an old block toward downloadBytesMax.
 func (r blockResponse) writeScheduled(block *ledgersim.Block, write func(io.Writer) error) error {
+	r.loader.releaseSlot()
 	lagBlocks, privateBytes := r.countLagBlocks(block), 0
 	if lagBlocks > ledger.FinalityDepth {
 		privateBytes = len(block.Encoded)

@@ -54,6 +54,12 @@ func identifyClient(request *http.Request, limits Limits, listSignerKeys func() 
 	return client, nil
 }
 
+// newScheduledWriter returns the egress.Writer of the response to request.
+func newScheduledWriter(scheduler *egress.Scheduler, writer http.ResponseWriter, request *http.Request) *egress.Writer {
+	client := getClient(request)
+	return scheduler.NewWriter(request.Context(), egress.Client{Key: client.key, Class: client.class}, http.NewResponseController(writer).Flush)
+}
+
 // selectBlockClass returns the class in which the client receives a block that is lagBlocks below the head.
 func (c clientIdentity) selectBlockClass(lagBlocks uint64) egress.Class {
 	switch {

@@ -4,6 +4,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
+	"github.com/kaldera-market/kaldera/ledger/shard"
 )
 
 // AbortBlock builds a block, calls duringCommit in place of its commit, and discards it as a lost leadership would.
@@ -22,4 +23,12 @@ func (p *Producer) AbortBlock(duringCommit func()) {
 func (p *Producer) PauseStorage() (resume func()) {
 	p.replica.feed.commitMutex.RLock()
 	return p.replica.feed.commitMutex.RUnlock
+}
+
+// CallBeforeShardEncoding must precede every request for shards.
+func (p *Producer) CallBeforeShardEncoding(hook func()) {
+	p.replica.encoder.encodeShards = func(block *ledgersim.Block) (*shard.Set, error) {
+		hook()
+		return p.replica.signers.encodeShards(block)
+	}
 }

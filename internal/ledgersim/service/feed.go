@@ -194,7 +194,8 @@ func (f *feed) findCommonHeight(older, newer chainTip) (uint64, error) {
 // followBlocks is ledger.Client's FollowBlocks on the chain that ends at view. While no block arrives it also
 // calls handle once every ledgerapi.KeepaliveInterval with an update that has no block.
 func (f *feed) followBlocks(
-	ctx context.Context, view tipView, nextHeight uint64, handle func(ledger.BlockUpdate) error,
+	ctx context.Context, view tipView, loadBlock func(chainTip, uint64) ([]byte, error), nextHeight uint64,
+	handle func(ledger.BlockUpdate) error,
 ) error {
 	keepaliveTimer := time.NewTimer(0)
 	defer keepaliveTimer.Stop()
@@ -211,7 +212,7 @@ func (f *feed) followBlocks(
 		previous = tip
 		update := ledger.BlockUpdate{HeadHeight: max(tip.getHead().Height, f.upstreamHeight.Load())}
 		if nextHeight <= tip.getHead().Height {
-			update.Encoded, err = f.loadBlock(tip, nextHeight)
+			update.Encoded, err = loadBlock(tip, nextHeight)
 			if err != nil {
 				return err
 			}

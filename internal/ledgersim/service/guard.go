@@ -14,8 +14,13 @@ import (
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
-// uploadBytesMax bounds the request bodies that are being received or processed.
-const uploadBytesMax = 32 << 20
+const (
+	// uploadBytesMax bounds the request bodies that are being received or processed.
+	uploadBytesMax = 32 << 20
+	// Each signer's uploads skip the ingress.Queue up to this rate, which is over ten full batches in each interval.
+	signerBytesPerSecond = 256 << 10
+	signerBurstBytes     = 4 << 20
+)
 
 // guard applies the limits that hold for every route of a client.
 type guard struct {
@@ -51,6 +56,7 @@ func (g guard) limitRequests(next http.Handler) http.HandlerFunc {
 // It passes on only complete bodies, so a slow client holds nothing at the leader.
 func (g guard) limitUploads(next http.Handler) http.HandlerFunc {
 	limiter, uploads := g.limits.newSubmissionLimiter(), httpserve.NewBudget(uploadBytesMax)
+	signerLimiter := httpserve.NewRateLimiter(signerBytesPerSecond, signerBurstBytes)
 	return func(writer http.ResponseWriter, request *http.Request) {
 		client, bodyBytes := getClient(request), int(request.ContentLength)
 		if bodyBytes < 0 {
@@ -58,7 +64,8 @@ func (g guard) limitUploads(next http.Handler) http.HandlerFunc {
 		}
 		if bodyBytes > 0 && bodyBytes <= ledgerapi.SubmissionBytesMax {
 			writer.Header().Set("Connection", "close") // Otherwise net/http reads the body of a refused request.
-			if !limiter.ChargeClient(writer, client.key, bodyBytes) || !g.waitForIngress(writer, request, bodyBytes) {
+			isQueued := g.ingress != nil && (client.class != egress.ClassSigner || !signerLimiter.Allow(client.key, bodyBytes))
+			if !limiter.ChargeClient(writer, client.key, bodyBytes) || (isQueued && !g.waitForIngress(writer, request, bodyBytes)) {
 				return
 			}
 			writer.Header().Del("Connection")
@@ -74,10 +81,7 @@ func (g guard) limitUploads(next http.Handler) http.HandlerFunc {
 // waitForIngress reports whether the body may be read. Otherwise it has answered the request.
 func (g guard) waitForIngress(writer http.ResponseWriter, request *http.Request, bodyBytes int) bool {
 	client := getClient(request)
-	if g.ingress == nil || client.class == egress.ClassSigner {
-		return true
-	}
-	upload := ingress.Upload{ClientKey: client.key, IsListed: client.class == egress.ClassListed, BodyBytes: bodyBytes}
+	upload := ingress.Upload{ClientKey: client.key, IsListed: client.class <= egress.ClassListed, BodyBytes: bodyBytes}
 	switch err := g.ingress.WaitForAdmission(request.Context(), upload); {
 	case err == nil:
 		return true
@@ -92,7 +96,7 @@ func (g guard) waitForIngress(writer http.ResponseWriter, request *http.Request,
 
 func (g guard) scheduleResponses(next http.Handler) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
-		scheduled := g.egress.NewWriter(request.Context(), http.NewResponseController(writer).Flush)
+		scheduled := newScheduledWriter(g.egress, writer, request)
 		defer scheduled.Close()
 		next.ServeHTTP(scheduledResponse{writer, scheduled.WrapOutput(selectRequestClass(request), writer)}, request)
 	}

@@ -88,5 +88,10 @@ func TestOverloadLeavesBodiesUnreadAndDoesNotDelayASignerAtTheSameAddress(t *tes
 		require.Equal(t, http.StatusOK, admitted.Code)
 		require.Equal(t, "", admitted.Header().Get("Connection"))
 		require.Equal(t, 0, time.Since(startTime))
+
+		for range signerBurstBytes / ledgerapi.SubmissionBytesMax {
+			refused, _ = upload(encodeCredential(0, signerKey))
+		}
+		require.Equal(t, http.StatusTooManyRequests, refused.Code)
 	})
 }

@@ -91,7 +91,7 @@ func (i *indexer) indexBlocks(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return i.feed.followBlocks(ctx, i.feed.tip.Load, ledger.ComputeFinalHeight(lastHeight)+1, func(update ledger.BlockUpdate) error {
+	return i.feed.followBlocks(ctx, i.feed.tip.Load, i.feed.loadBlock, ledger.ComputeFinalHeight(lastHeight)+1, func(update ledger.BlockUpdate) error {
 		if update.Encoded == nil {
 			return nil
 		}

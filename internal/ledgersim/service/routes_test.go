@@ -1,12 +1,14 @@
 package service_test
 
 import (
+	"encoding/json"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
@@ -48,6 +50,7 @@ func TestInvalidRequestGetsAnErrorThatNamesTheCause(t *testing.T) {
 			"more than 4096"},
 		{"POST /v1/transactions", strings.Repeat("\x01", ledgerapi.SubmissionBytesMax+1), 413, "exceeds 1048576 bytes"},
 		{"POST /v1/transactions", "\x01\x01\x01", 200, "malformed"},
+		{"POST /v1/transactions", "\x01" + strings.Repeat("\x00", 100), 400, "100 transactions in 101 bytes"},
 		{"POST /v1/faucet", "{}", 400, "address is missing"},
 		{"POST /v1/faucet", strings.Repeat("[", 5000), 413, "exceeds 4096 bytes"},
 		{"POST /v1/admin/fork", `{"depth":1,"mode":"reorder"}`, 400, "not final"},
@@ -99,13 +102,28 @@ func TestRateLimitsCountRequestsAndSubmittedBytes(t *testing.T) {
 func FuzzRequestBodies(f *testing.F) {
 	server := newFixture(f, 2, service.Config{EnableAdmin: true})
 	handler := server.Handler()
-	paths := []string{"transactions", "faucet", "admin/fork", "admin/hold", "admin/step"}
+	paths := []string{"transactions", "faucet", "admin/fork", "admin/hold", "admin/step", "heads"}
 	f.Add(uint8(0), ledgerapi.AppendToSubmission(nil, server.signPayments(1)[0].Encode()))
 	f.Add(uint8(1), []byte(`{"address":"`+recipient.String()+`"}`))
 	f.Add(uint8(2), []byte(`{"depth":1,"mode":"drop"}`))
+	f.Add(uint8(5), require.Value(json.Marshal(server.fetchHeads(0))))
 	f.Fuzz(func(t *testing.T, pathIndex uint8, body []byte) {
 		response := recordResponse(handler, newLocalRequest("POST /v1/"+paths[int(pathIndex)%len(paths)], string(body)))
 		if response.Code >= http.StatusInternalServerError {
+			t.Errorf("response is %d %s", response.Code, response.Body)
+		}
+	})
+}
+
+func FuzzBlockQuery(f *testing.F) {
+	server := newFixture(f, 3, service.Config{})
+	server.submitLargeTransaction(0)
+	f.Add("format=shards&index=0&index=99&hash=" + server.produceBlocks(1).Hash.String())
+	f.Add("format=compressed")
+	f.Fuzz(func(t *testing.T, query string) {
+		request := newLocalRequest("GET /v1/blocks/1", "")
+		request.URL.RawQuery = query
+		if response := recordResponse(server.Handler(), request); response.Code >= http.StatusInternalServerError {
 			t.Errorf("response is %d %s", response.Code, response.Body)
 		}
 	})

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
@@ -160,4 +161,26 @@ func TestTimingsNameTheStagesOfALargeBlock(t *testing.T) {
 		require.NoError(t, json.NewDecoder(recordResponse(f.Handler(), newLocalRequest("GET /v1/timings", "")).Body).Decode(&timings))
 		return slices.Equal(expected, slices.Sorted(maps.Keys(timings[0].StagesMs)))
 	})
+}
+
+func TestStrangersLoadOneOldBlockAtATimeAndDelayNoSigner(t *testing.T) {
+	f := newFixture(t, 3, service.Config{})
+	f.submitLargeTransaction(0)
+	old := f.produceBlocks(1)
+	head := f.produceBlocks(ledger.FinalityDepth + 1)
+	var strangerErr, signerErr, headErr error
+	hookEnded := make(chan struct{})
+	f.CallBeforeShardEncoding(func() {
+		defer close(hookEnded)
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		defer cancel()
+		_, strangerErr = f.Client.GetBlock(ctx, 0)
+		_, signerErr = f.Client.GetBlock(ledgerhttp.WithSigningKeys(t.Context(), f.keys[:1]), old.Height)
+		_, headErr = f.Client.GetBlock(t.Context(), head.Height)
+	})
+	require.Value(fetchShards(t.Context(), f.Client, old, 0))
+	<-hookEnded
+	require.Equal(t, true, errors.Is(strangerErr, context.DeadlineExceeded))
+	require.NoError(t, errors.Join(signerErr, headErr))
+	require.Value(f.Client.GetBlock(t.Context(), 0))
 }
