@@ -85,7 +85,7 @@ func (e *Engine) repairShards(of *coding) {
 	if count <= 0 {
 		return
 	}
-	indexes := append(unexpected, expected...)
+	indexes := slices.Concat(unexpected, expected)
 	if !slices.ContainsFunc(of.requests, func(request sentRequest) bool { return of.lacksAny(request.indexes) }) {
 		of.requests = nil
 	}
