@@ -41,17 +41,23 @@ func (a Attestor) SignCheckpoint(checkpoint protocol.Checkpoint) (attestation pr
 }
 
 // GetAttestor returns the Attestor for the current state. It signs nothing while the controller syncs or
-// once a majority has contradicted it, and prefers the key that has weight in the active authority.
+// once a majority has contradicted it.
 func (c *Controller) GetAttestor() Attestor {
 	if c.state == Syncing || (c.halt != nil && c.halt.Reason == HaltDivergence) {
 		return Attestor{}
 	}
+	return Attestor{c.config.Genesis.ChainID, c.GetActiveKey()}
+}
+
+// GetActiveKey returns the key to attest and authenticate with: the one in the active authority, or else
+// GetIdentityKey. A peer that has yet to receive the block of a key replacement knows only the former.
+func (c *Controller) GetActiveKey() *ledger.PrivateKey {
 	for _, key := range c.config.Keys {
 		if _, found := c.getRegistry().Active().Authority.FindKey(key.PublicKey()); found {
-			return Attestor{c.config.Genesis.ChainID, key}
+			return key
 		}
 	}
-	return Attestor{c.config.Genesis.ChainID, c.GetIdentityKey()}
+	return c.GetIdentityKey()
 }
 
 // addAttestations adds the missing attestations of the peers whose turn it is to messages.

@@ -133,7 +133,7 @@ func (c *Controller) ObserveLedgerHeight(height uint64) {
 // HandleLedgerConnect reports a new connection to the ledger, which may have lost its mempool.
 func (c *Controller) HandleLedgerConnect() { c.pool.HandleLedgerConnect() }
 
-// GetIdentityKey returns the key to authenticate with: the newest that the chain knows, or else the
+// GetIdentityKey returns the key that identifies the operator: the newest that the chain knows, or else the
 // newest. It returns nil for an observer.
 func (c *Controller) GetIdentityKey() *ledger.PrivateKey {
 	for _, key := range c.config.Keys {

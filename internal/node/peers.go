@@ -52,7 +52,7 @@ func (r *stepRunner) handleConnectionChange(key ledger.PublicKey) {
 func (r *stepRunner) updatePeers() {
 	r.follower.SetView(r.controller.GetDeliveryView())
 	// A controller that was given no keys has no identity.
-	if identity := cmp.Or(r.controller.GetIdentityKey(), r.keys[0]); identity != r.identity {
+	if identity := cmp.Or(r.controller.GetActiveKey(), r.keys[0]); identity != r.identity {
 		r.identity = identity
 		if err := r.transport.SetKey(identity); err != nil {
 			r.Logger.Error("changing the peer identity failed", "error", err)

@@ -103,6 +103,7 @@ func (e *Engine) Restart(view View) {
 	e.store = newStore(view.Final)
 	e.stream = streamState{height: view.Final.Height, progressAtMs: e.nowMs}
 	e.repair = repairState{progressAtMs: e.nowMs}
+	e.announcer.generation++
 	e.announcer.isOutdated = true
 }
 

@@ -115,6 +115,18 @@ func TestLaggingNodeRepairsManyHeightsAtOnceAndDownloadsFinalBlocksOnce(t *testi
 	}
 }
 
+func TestShardsAreForwardedAgainAfterARestartHasDiscardedThem(t *testing.T) {
+	n := newTestNetwork(t, 6)
+	node, start := n.nodes[0], n.nodes[0].view
+	block := n.produceBlock(largeBytes, n.nodes)
+	n.requireDelivery(testTimeoutMs, n.nodes)
+	node.Restart(View{})
+	node.Restart(start)
+	node.head = start.Final
+	n.streamBlock(block, n.nodes[:1])
+	n.requireDelivery(delayMs+twoHopsMs, n.nodes)
+}
+
 func TestNodeWithoutAStreamWaitsOneTimeoutAndThenNoMore(t *testing.T) {
 	for name, test := range map[string]struct {
 		sizeBytes int

@@ -49,6 +49,8 @@ type status struct {
 	completeHashes []ledger.Hash
 	// hopCount is the number of peers between the node and the ledger.
 	hopCount uint8
+	// generation changes when the node discards its shards, so that they are sent again.
+	generation uint8
 	// lacksShards is set if the node's ledger endpoint sends large blocks whole.
 	lacksShards bool
 }
@@ -123,7 +125,7 @@ func (s *status) appendTo(buffer []byte) []byte {
 	for _, height := range []uint64{s.oldestHeight, s.finalHeight, s.heightMax} {
 		buffer = codec.AppendUint(buffer, height)
 	}
-	buffer = codec.AppendCount(codec.AppendBool(append(buffer, s.hopCount), s.lacksShards), len(s.completeHashes))
+	buffer = codec.AppendCount(codec.AppendBool(append(buffer, s.hopCount, s.generation), s.lacksShards), len(s.completeHashes))
 	for _, hash := range s.completeHashes {
 		buffer = append(buffer, hash[:]...)
 	}
@@ -134,7 +136,7 @@ func readStatus(reader *codec.Reader) *status {
 	s := &status{
 		signedHead:   reader.ReadBytes("signed head", ledger.SignedHeaderBytesMax),
 		oldestHeight: reader.ReadUint(), finalHeight: reader.ReadUint(), heightMax: reader.ReadUint(),
-		hopCount: reader.ReadUint8(), lacksShards: reader.ReadBool(),
+		hopCount: reader.ReadUint8(), generation: reader.ReadUint8(), lacksShards: reader.ReadBool(),
 	}
 	if s.finalHeight > math.MaxInt64 || s.heightMax-s.finalHeight > statusHeightsMax {
 		reader.Failf("status accepts heights above %d up to %d, expected at most %d heights below 2^63", s.finalHeight, s.heightMax, statusHeightsMax)

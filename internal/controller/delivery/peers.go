@@ -24,7 +24,7 @@ type peer struct {
 
 // connection is the state of a peer that ends with its connection.
 type connection struct {
-	// connectionID is unique in an Engine.
+	// connectionID is unique in an Engine, and changes with status.generation.
 	connectionID uint64
 	// status is the zero value, which accepts no block, until the peer has sent one.
 	status status
@@ -43,8 +43,8 @@ type announcer struct {
 	encoded    []byte
 	isOutdated bool
 	// nextAtMs is the earliest time of the next broadcast.
-	nextAtMs uint64
-	hopCount uint8
+	nextAtMs             uint64
+	hopCount, generation uint8
 
 	lastConnectionID uint64
 	// verifiedHead is the last signed head of a peer that passed verification. Most peers send the same one.
@@ -117,6 +117,10 @@ func (e *Engine) receiveStatus(from *peer, received *status) error {
 	if sourceHeight <= e.store.headHeight {
 		e.repair.progressAtMs = e.nowMs
 	}
+	if received.generation != from.status.generation {
+		e.announcer.lastConnectionID++
+		from.connectionID = e.announcer.lastConnectionID
+	}
 	from.status, from.signedHeight, from.isIdle = *received, 0, false
 	if len(received.signedHead) == 0 || from.isBanned {
 		return nil
@@ -183,7 +187,7 @@ func (e *Engine) announceStatus() {
 func (e *Engine) encodeStatus() []byte {
 	own := status{
 		oldestHeight: e.store.oldestHeight, finalHeight: e.store.finalHeight, heightMax: e.store.heightMax,
-		hopCount: e.announcer.hopCount, lacksShards: e.stream.lacksShards,
+		hopCount: e.announcer.hopCount, generation: e.announcer.generation, lacksShards: e.stream.lacksShards,
 	}
 	if head := e.store.findChainEntry(e.store.headHeight); head != nil {
 		own.signedHead = ledger.CutSignedHeader(head.encoded)

@@ -61,7 +61,7 @@ func (s *simulation) updateConnections() {
 
 // updateIdentity authenticates every connection again if the controller now prefers another key.
 func (p *process) updateIdentity() {
-	if key := p.controller.GetIdentityKey().PublicKey(); key != p.identityKey {
+	if key := p.controller.GetActiveKey().PublicKey(); key != p.identityKey {
 		p.identityKey = key
 		p.updateConnections()
 	}

@@ -117,7 +117,7 @@ func (c *checker) checkMempool(batches []*payout.Batch) {
 		isNew := isAuthorityKnown && signingHeight == c.head.Height && c.canCollect(batch, batch.Transaction.Anchor.Hash)
 		isRecovering := isAuthorityKnown && isStalled && c.canCollect(batch, c.head.BlockHash)
 		switch isPending := c.ledger.IsPending(batch.ID); {
-		case !isPending && (isNew || isRecovering):
+		case !isPending && (isNew || isRecovering) && !c.isPendingOnOtherBranch(batch):
 			c.reportViolation("liveness: batch %d of block %d is not pending before block %d although a threshold works",
 				batch.Transaction.Sequence, batch.Transaction.Anchor.Height, nextHeight)
 			return
@@ -135,6 +135,12 @@ func (c *checker) checkMempool(batches []*payout.Batch) {
 			isAuthorityKnown = isNew || isRecovering
 		}
 	}
+}
+
+// isPendingOnOtherBranch reports whether a threshold has signed the other branch of a split first, so that its
+// batch holds the sequence number of batch.
+func (c *checker) isPendingOnOtherBranch(batch *payout.Batch) bool {
+	return c.ledger.IsSplit() && c.ledger.GetAccount(c.network.Custody).PendingSequences[batch.Transaction.Lane] > batch.Transaction.Sequence
 }
 
 // checkCollectors requires every working collector of a new batch to have submitted it. Each must
