@@ -34,6 +34,9 @@ const (
 	refusesConnections
 	overloaded
 	syncing
+	overstatesSequences
+	// omitsChanges reports only its head after the first block, like a node whose outcomes lag behind its blocks.
+	omitsChanges
 	// The following behaviors forward the transactions first.
 	diesAfterForwarding
 	silentAfterForwarding
@@ -50,6 +53,7 @@ const (
 type memoryNode struct {
 	behavior                      atomic.Int32
 	requestCount, submissionCount atomic.Int64
+	lastTransaction               atomic.Pointer[[]byte]
 }
 
 // memoryNodes is an http.RoundTripper whose host names are indexes of nodes.
@@ -100,7 +104,7 @@ func (m *memoryNodes) RoundTrip(request *http.Request) (*http.Response, error) {
 	case behavior == syncing:
 		return newJSONResponse(http.StatusServiceUnavailable, api.Error{Code: api.CodeSyncing})
 	case request.Method == http.MethodGet:
-		return newJSONResponse(http.StatusOK, m.readResource(request))
+		return newJSONResponse(http.StatusOK, m.readResource(request, behavior))
 	}
 	var body api.SubmissionRequest
 	require.NoError(m.base.t, json.NewDecoder(request.Body).Decode(&body))
@@ -113,6 +117,7 @@ func (m *memoryNodes) RoundTrip(request *http.Request) (*http.Response, error) {
 		return newJSONResponse(http.StatusOK, api.SubmitResponse{Results: results})
 	}
 	node.submissionCount.Add(1)
+	node.lastTransaction.Store(&body.Transactions[len(body.Transactions)-1])
 	last, _ := protocol.DecodeOperation(transactions[len(transactions)-1].Transaction.Operations[0].Data)
 	_, isCancel := last.(protocol.CancelOrder)
 	if behavior == overloaded && !isCancel && last != (protocol.NoOp{}) {
@@ -134,9 +139,14 @@ func (m *memoryNodes) RoundTrip(request *http.Request) (*http.Response, error) {
 	return &http.Response{StatusCode: http.StatusOK, Body: reader}, nil
 }
 
-func (m *memoryNodes) readResource(request *http.Request) any {
+func (m *memoryNodes) readResource(request *http.Request, behavior nodeBehavior) any {
 	readAccount := func(addressPath string) *api.LedgerAccount {
 		account, _ := m.base.GetAccount(request.Context(), require.Value(ledger.ParseAddress(path.Base(addressPath))))
+		if behavior == overstatesSequences {
+			for lane := range account.PendingSequences {
+				account.PendingSequences[lane] += 2
+			}
+		}
 		return &api.LedgerAccount{Sequences: account.Sequences, PendingSequences: account.PendingSequences}
 	}
 	switch path.Base(request.URL.Path) {
@@ -169,6 +179,10 @@ func (m *memoryNodes) writeUpdates(
 		update := api.SubmissionUpdate{AsOf: api.AsOf{Height: height, FinalHeight: ledger.ComputeFinalHeight(height), Stale: behavior == stale}}
 		var waiting []*ledger.SignedTransaction
 		for _, signed := range transactions {
+			if behavior == omitsChanges && height > 1 {
+				waiting, update.NextUpdateMs = append(waiting, signed), testHeartbeatMs
+				continue
+			}
 			progress, err := m.getProgress(ctx, behavior, signed)
 			if err != nil {
 				return err

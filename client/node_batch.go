@@ -163,7 +163,7 @@ func (b *batch) detectSilence(now time.Time) {
 		default:
 			b.silenceCount++
 			open.isSilent, open.deadline = true, now.Add(nodeRequestTimeout)
-			b.markHeld()
+			b.markHeld(open.nodeIndex)
 		}
 	}
 }
@@ -277,7 +277,7 @@ func (b *batch) recordFailure(open *attempt, err error) {
 	b.closeAttempt(open, err)
 	b.client.nodes.recordFailure(int64(open.nodeIndex), err)
 	if !isWithoutEffect(err) {
-		b.markHeld()
+		b.markHeld(open.nodeIndex)
 	}
 	if slices.ContainsFunc(b.nodes, func(node batchNode) bool { return node.err == nil }) {
 		return
@@ -299,8 +299,11 @@ func isWithoutEffect(err error) bool {
 	return isNetworkError && failure.Op == "dial"
 }
 
-func (b *batch) markHeld() {
+func (b *batch) markHeld(nodeIndex int) {
 	for _, e := range b.entries {
+		if !slices.Contains(e.holderIndexes, nodeIndex) {
+			e.holderIndexes = append(e.holderIndexes, nodeIndex)
+		}
 		if !e.mayBeHeld {
 			e.mayBeHeld = true
 			b.fillFreedSequences(e)
@@ -329,6 +332,20 @@ func (b *batch) shedOrders() {
 			// What remains may have a higher priority than the request that the nodes refused.
 			clear(b.nodes)
 		}
+	}
+	b.splitAfterUrgent()
+}
+
+// splitAfterUrgent moves what follows the last urgent entry to another batch, since a request has the priority of its last transaction.
+func (b *batch) splitAfterUrgent() {
+	count := len(b.entries)
+	for count > 0 && !api.IsUrgent(b.entries[count-1].transaction.Operations) {
+		count--
+	}
+	if 0 < count && count < len(b.entries) && !b.isClosed {
+		b.startBatch(b.entries[count:], b.until)
+		b.entries = b.entries[:count:count]
+		clear(b.nodes)
 	}
 }
 

@@ -10,6 +10,8 @@ import (
 // claim is one node's statement that a transaction is done.
 type claim struct {
 	nodeIndex int
+	// height is the node's head at the time.
+	height uint64
 	api.TransactionProgress
 }
 
@@ -23,14 +25,14 @@ func (b *batch) handleUpdate(open *attempt, update *api.SubmissionUpdate) {
 	}
 	open.deadline, open.isSilent, open.isExtended, open.isStale = b.computeDeadline(update.NextUpdateMs), false, false, update.Stale
 	b.nodes[open.nodeIndex].err, b.tracker.stats.SubmitError = nil, nil
-	b.markHeld()
+	b.markHeld(open.nodeIndex)
 	if !update.Stale {
 		b.closeOtherAttempts(open)
 	}
 	needsOtherNode := false
 	for _, progress := range update.Transactions {
 		if index := slices.IndexFunc(b.entries, func(e *entry) bool { return e.submission.id == progress.ID }); index >= 0 {
-			isAccepted := b.applyProgress(b.entries[index], claim{open.nodeIndex, progress}, update)
+			isAccepted := b.applyProgress(b.entries[index], claim{open.nodeIndex, update.Height, progress}, update)
 			needsOtherNode = needsOtherNode || !isAccepted
 		}
 	}
@@ -60,11 +62,8 @@ func (b *batch) closeOtherAttempts(current *attempt) {
 func (b *batch) applyProgress(e *entry, report claim, update *api.SubmissionUpdate) (isAccepted bool) {
 	e.isDeferred = false
 	if report.Stage == api.StageRefused {
-		if !e.isRefusalPermanent(report.Refusal.Code, update.Height) || !b.confirmClaim(e, report) {
-			return false
-		}
-		b.failRefused(e, report.Refusal)
-		return true
+		e.holderIndexes = slices.DeleteFunc(e.holderIndexes, func(index int) bool { return index == report.nodeIndex })
+		return e.isRefusalPermanent(report.Refusal.Code, update.Height) && b.confirmClaim(e, report) && b.applyRefusal(e, report)
 	}
 	progress := Progress{Stage: report.Stage, Outcome: report.Outcome}
 	if report.Outcome == nil {
@@ -77,7 +76,7 @@ func (b *batch) applyProgress(e *entry, report claim, update *api.SubmissionUpda
 		return false
 	}
 	if report.Stage != api.StageQueued {
-		e.wasAdmitted, e.failureHeight = true, 0
+		e.wasAdmitted, e.failureHeight, e.consumedHeight = true, 0, 0
 		if b.claims[e].Stage == api.StageRefused {
 			delete(b.claims, e)
 		}
@@ -88,7 +87,9 @@ func (b *batch) applyProgress(e *entry, report claim, update *api.SubmissionUpda
 		b.tracker.markIncluded(e, report.Outcome.Inclusion.Height)
 	}
 	e.publishProgress(progress)
-	if report.Stage == api.StageFinal {
+	// The transaction is final before its payouts are. The final height of a line proves nothing, because the line
+	// that revokes a forked inclusion can follow it.
+	if report.Stage == api.StageFinal || (report.Outcome != nil && report.Outcome.Inclusion.Final && !b.options.ConfirmOnSecondNode) {
 		b.resolveFinal(e)
 	}
 	if report.Done {
@@ -104,10 +105,6 @@ func (b *batch) applyHead(e *entry, update *api.SubmissionUpdate) {
 		DescribeSettlement(progress.Settlement) != DescribeSettlement(update.Settlement) {
 		progress.Settlement = update.Settlement
 		e.publishProgress(progress)
-	}
-	// The transaction is final before its payouts are.
-	if e.includedHeight != 0 && e.includedHeight <= update.FinalHeight && !b.options.ConfirmOnSecondNode {
-		b.resolveFinal(e)
 	}
 }
 
@@ -136,24 +133,6 @@ func isSameResult(a, b claim) bool {
 		return (a.Stage == api.StageRefused) == (b.Stage == api.StageRefused)
 	}
 	return slices.EqualFunc(a.Outcome.Operations, b.Outcome.Operations, func(a, b api.OperationOutcome) bool { return a.Status == b.Status })
-}
-
-// acceptUnconfirmableRefusals believes one node's refusal if every other node is down. A busy node is asked again.
-func (b *batch) acceptUnconfirmableRefusals() {
-	for e, stored := range b.claims {
-		isConfirmable := stored.Stage != api.StageRefused
-		for index, node := range b.nodes {
-			isConfirmable = isConfirmable || (index != stored.nodeIndex && (node.err == nil || isRefusedForLoad(node.err)))
-		}
-		if !isConfirmable {
-			b.failRefused(e, stored.Refusal)
-		}
-	}
-}
-
-func (b *batch) failRefused(e *entry, refusal *api.Refusal) {
-	b.removeEntry(e)
-	b.failEntry(e, &RefusedError{Code: refusal.Code, Message: refusal.Message})
 }
 
 // isStalled reports whether the node's blocks have brought no result for too long, or it reports no new block.

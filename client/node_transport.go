@@ -53,6 +53,7 @@ type nodeDelivery struct {
 	mayBeHeld bool
 	// isDeferred is set while the last answer was a refusal for load.
 	isDeferred bool
+	refusalProof
 }
 
 func (t *nodeTransport) submitEntries(ctx context.Context, entries []*entry) {

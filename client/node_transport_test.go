@@ -248,6 +248,58 @@ func TestCallWaitsForUnavailableNodesWithinItsBudget(t *testing.T) {
 	})
 }
 
+func TestFinalHeightOfHeartbeatMakesNoDroppedTransactionFinal(t *testing.T) {
+	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+		f.setBehaviors(omitsChanges)
+		submission := sendRequests(t, f.sender, newPayment(0, recipientIndex, 5))[0]
+		f.base.produceBlocks(1)
+		f.base.dropBlocks(1)
+		f.base.produceBlocks(1)
+		require.Equal(t, 0, f.sender.GetStats().FinalCount)
+		f.base.produceBlocks(paymentStallBlocks + finalBlocks)
+		requireFinal(t, f.base, submission)
+	})
+}
+
+func TestRefusedTransactionCannotExecuteThroughLostNode(t *testing.T) {
+	for _, lost := range []nodeBehavior{silent, diesAfterForwarding} {
+		runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+			f.setBehaviors(lost)
+			submission := sendRequests(t, f.sender, newPayment(0, recipientIndex, initialBalance+1))[0]
+			held := require.Value(ledger.DecodeSignedTransaction(*f.nodes[0].lastTransaction.Load()))
+			f.setBehaviors(refusesConnections)
+			f.base.produceBlocks(12)
+			require.ErrorContains(t, submission.Err(), string(ledger.SubmitInsufficientFunds))
+
+			sendRequests(t, f.sender, newPayment(1, 0, 1))
+			f.base.produceBlocks(1)
+			require.Equal(t, ledger.SubmitSequenceConsumed, require.Value(f.base.SubmitTransactions(t.Context(), held))[0].Code)
+		})
+	}
+}
+
+func TestOverloadDelaysNoCancelThatSharesRequestWithLaterOperation(t *testing.T) {
+	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+		f.setBehaviors(overloaded, overloaded, overloaded)
+		sendRequests(t, f.sender, NewDataRequest(f.key, protocol.CancelOrder{ID: 1}), NewDataRequest(f.key, protocol.ClaimFees{}))
+		f.base.produceBlocks(1)
+		f.requireExecuted("CancelOrder")
+		f.setBehaviors(honest)
+		f.base.produceBlocks(2)
+		f.requireExecuted("CancelOrder", "ClaimFees")
+	})
+}
+
+func TestOverstatedSequenceNumberCostsOnlyNoOps(t *testing.T) {
+	runWithTrader(t, TraderOptions{Confirmation: ConfirmIncluded}, func(t *testing.T, f *traderFixture) {
+		f.setBehaviors(overstatesSequences)
+		getError := f.startOrder()
+		f.base.produceBlocks(inclusionStallBlocks + 1)
+		require.NoError(t, getError())
+		f.requireExecuted("NoOp", "NoOp", "PlaceOrder")
+	})
+}
+
 func FuzzDecodeUpdate(f *testing.F) {
 	f.Add([]byte(`{"transactions":[{"stage":"paid","outcome":{"inclusion":{},"operations":[{"payout":{}}]}},{"stage":"refused"}]}`))
 	f.Fuzz(func(t *testing.T, line []byte) {

@@ -287,7 +287,9 @@ func (t *tracker) fail(e *entry, err error) {
 		return
 	}
 	t.resolve(e, err)
-	e.lane.freeSequence(e.transaction.Sequence)
+	if e.shortfall == nil { // Otherwise a no-op has the number.
+		e.lane.freeSequence(e.transaction.Sequence)
+	}
 	sharedKeyCodes := []ledger.SubmitCode{ledger.SubmitSequenceConsumed, ledger.SubmitSequenceConflict, ledger.SubmitWrongAuthority}
 	refusal, isRefused := errors.AsType[*RefusedError](err)
 	isKeyShared := isRefused && slices.Contains(sharedKeyCodes, refusal.Code)
