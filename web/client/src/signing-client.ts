@@ -14,7 +14,13 @@ import type { NetworkRules } from "./public-client.js";
 import type * as wire from "./wire/index.js";
 
 /** Under overload, a node serves these before orders. */
-const URGENT_KINDS: Operation["kind"][] = ["cancel_order", "cancel_all", "withdraw"];
+const URGENT_KINDS: Operation["kind"][] = [
+  "cancel_order",
+  "cancel_all",
+  "schedule_cancel_all",
+  "revoke_trade_key",
+  "withdraw",
+];
 
 export interface TradingClientOptions extends Omit<AccountClientOptions, "address"> {
   signer: Signer;

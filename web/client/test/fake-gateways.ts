@@ -1,12 +1,14 @@
-import { NetworkError, type wire } from "../src/index.js";
+import { ExchangeError, NetworkError, type wire } from "../src/index.js";
 import type { SubmissionPool } from "../src/node/tracker.js";
 import type { FakeLedger } from "./fake-ledger.js";
 
 /**
  * How a gateway fails. A request is lost before or after it reaches the ledger. A withholding gateway claims to have
- * forwarded it, and one that refuses falsely has forwarded it. A lagging one reports an old block without it.
+ * forwarded it, and one that falsely refuses it, or calls the request invalid, has forwarded it.
+ * A lagging one reports an old block without it.
  */
-export type GatewayFault = "lost_request" | "lost_reply" | "overloaded" | "withholding" | "false_refusal" | "lagging";
+export type GatewayFault =
+  "lost_request" | "lost_reply" | "overloaded" | "withholding" | "false_refusal" | "false_error" | "lagging";
 
 /** Gateways in front of one ledger, without sockets. The URL of each is its index. */
 export class FakeGateways implements SubmissionPool {
@@ -15,6 +17,8 @@ export class FakeGateways implements SubmissionPool {
   readonly faults: (GatewayFault | undefined)[] = [];
   /** The transactions of each request. */
   readonly requests: string[][] = [];
+  /** An overloaded gateway takes a request that ends with one of these: an urgent one, or one that it holds. */
+  readonly exemptTransactions = new Set<string>();
   readonly #requestSignals: AbortSignal[] = [];
   currentUrl = "0";
 
@@ -42,10 +46,13 @@ export class FakeGateways implements SubmissionPool {
     this.requests.push(transactions);
     this.#requestSignals.push(signal);
     if (fault === "lost_request") throw new NetworkError("the request was lost");
-    if (fault === "overloaded") throw new NetworkError("overloaded", { retryAfterMs: 5000 });
+    if (fault === "overloaded" && !this.exemptTransactions.has(transactions.at(-1) as string)) {
+      throw new NetworkError("overloaded", { retryAfterMs: 5000 });
+    }
     const forwards = fault !== "withholding" && fault !== "lagging";
     for await (const update of this.ledger.submitAndWait(transactions, signal, forwards)) {
       if (this.faults[Number(url)]?.startsWith("lost")) throw new NetworkError("the reply was lost");
+      if (fault === "false_error") throw new ExchangeError("the body is malformed", 400, "invalid_request");
       const replaceProgress = (fields: object) => update.transactions?.map(({ id }) => ({ id, ...fields }));
       const changes = {
         withholding: { transactions: replaceProgress({ stage: "mempool" }) },

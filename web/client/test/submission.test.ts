@@ -75,7 +75,7 @@ test.each(["lost_request", "lost_reply"] as const)("after a %s the transaction e
   expect(fixture.ledger.listExecutedIds()).toEqual([submission.id]);
 });
 
-test.each(["lost_request", "lost_reply", "overloaded", "withholding", "false_refusal"] as const)(
+test.each(["lost_request", "lost_reply", "overloaded", "withholding", "false_refusal", "false_error"] as const)(
   "with the fault %s on the first gateway, the transaction executes once and never fails",
   async (fault) => {
     const fixture = new Fixture(new FakeLedger(), 2);
@@ -129,6 +129,34 @@ test("a cancel skips the retry delay, in one request with its declined predecess
   fixture.gateways.faults[0] = "overloaded";
   const submissions = [await fixture.sendTransaction(), await fixture.sendTransaction(true)];
   expect(fixture.gateways.requests[1]).toEqual(submissions.map(({ record }) => record.encoded));
+});
+
+test("a request that every gateway calls invalid fails at once", async () => {
+  const fixture = new Fixture(new FakeLedger(), 2);
+  fixture.ledger.findRefusal = () => "malformed";
+  fixture.gateways.faults.push("false_error", "false_error");
+  expect((await fixture.sendTransaction()).state).toMatchObject({ error: { code: "invalid_request" } });
+});
+
+test("under overload a cancel does not wait for an order that was signed just after it", async () => {
+  const fixture = new Fixture();
+  fixture.gateways.faults[0] = "overloaded";
+  const [cancel, order] = await Promise.all([fixture.signTransaction(true), fixture.signTransaction()]);
+  fixture.gateways.exemptTransactions.add(cancel.record.encoded);
+  await vi.advanceTimersByTimeAsync(10);
+  expect([cancel.progress.stage, order.progress.stage]).toEqual(["mempool", "busy"]);
+  expect(fixture.gateways.requests).toHaveLength(3);
+});
+
+test("under overload an admitted order is reported although a new one took over its request", async () => {
+  const fixture = new Fixture();
+  const admitted: Submission[] = [];
+  for (let index = 0; index < OPTIONS.openRequestsMax; index++) admitted.push(await fixture.sendTransaction());
+  for (const { record } of admitted) fixture.gateways.exemptTransactions.add(record.encoded);
+  fixture.gateways.faults[0] = "overloaded";
+  await fixture.sendTransaction();
+  await fixture.advanceBlocks(3);
+  expect(admitted.filter(({ state }) => state.status !== "final")).toEqual([]);
 });
 
 test("a transaction that a lost gateway may hold does not fail for overload", async () => {

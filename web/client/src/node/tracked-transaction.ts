@@ -20,6 +20,8 @@ export class TrackedTransaction {
   readonly startMs = Date.now();
   /** Whether the ledger, or a node other than that of the open request, may hold the transaction. */
   mayBeHeld: boolean;
+  /** Whether its last request got status 429 or 503. */
+  wasDeferred = false;
   refusalCount = 0;
   retryTimer: ReturnType<typeof setTimeout> | undefined;
   /** The last statement of the current node. An update omits a transaction that has not changed. */
@@ -35,6 +37,7 @@ export class TrackedTransaction {
   constructor(
     record: SubmissionRecord,
     isNew: boolean,
+    readonly isUrgent: boolean,
     private readonly nodeCount: number,
   ) {
     this.submission = new Submission(record);
@@ -42,6 +45,7 @@ export class TrackedTransaction {
   }
 
   applyUpdate(url: string, update: wire.SubmissionUpdate, change?: wire.TransactionProgress): TrackerAction {
+    this.wasDeferred = false;
     this.#reported = change ?? this.#reported;
     const { stage = "unknown", outcome, refusal } = this.#reported ?? {};
     if (update.height > this.#head.height) this.#head = { height: update.height, timeMs: Date.now() };
@@ -74,6 +78,11 @@ export class TrackedTransaction {
     }
   }
 
+  /** Records a refusal by the node at url, and reports whether a second node has refused too, if there is one. */
+  confirmRefusal(url: string): boolean {
+    return this.#refusingUrls.add(url).size >= Math.min(2, this.nodeCount);
+  }
+
   #checkTimeouts(height: number): TrackerAction {
     const isOmitted = height - (this.#omittedSinceHeight ?? height) >= OMITTING_BLOCKS_MAX * this.#timeoutFactor;
     const lacksBlocks = this.nodeCount > 1 && Date.now() - this.#head.timeMs >= BLOCK_TIMEOUT_MS * this.#timeoutFactor;
@@ -90,7 +99,7 @@ export class TrackedTransaction {
    */
   #applyRefusal(url: string, height: number, refusal?: wire.Refusal): TrackerAction {
     const { code = "refused", message } = refusal ?? {};
-    const isConfirmed = this.#refusingUrls.add(url).size >= Math.min(2, this.nodeCount);
+    const isConfirmed = this.confirmRefusal(url);
     if (!this.mayBeHeld) {
       if (!isConfirmed) return this.refusalCount === 1 ? "confirm_refusal" : "retry_refusal";
       return new TransactionFailed(`the ledger refused the transaction: ${message || code}`, code);

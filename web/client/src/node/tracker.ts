@@ -69,11 +69,14 @@ export class SubmissionTracker {
     return submissions.filter(({ state }) => state.status !== "final");
   }
 
-  trackRecord(record: SubmissionRecord, { isNew = false, isUrgent, checkPrecondition }: TrackOptions = {}): Submission {
+  trackRecord(
+    record: SubmissionRecord,
+    { isNew = false, isUrgent = false, checkPrecondition }: TrackOptions = {},
+  ): Submission {
     this.pool.closeSignal.throwIfAborted();
     const known = this.#transactions.get(record.id);
     if (known) return known.submission;
-    const transaction = new TrackedTransaction(record, isNew, this.pool.nodeCount);
+    const transaction = new TrackedTransaction(record, isNew, isUrgent, this.pool.nodeCount);
     this.#transactions.set(record.id, transaction);
     if (isUrgent) this.#scheduleSend(0);
     Promise.resolve(checkPrecondition?.()).then(
@@ -106,13 +109,17 @@ export class SubmissionTracker {
       const { length } = transaction.submission.record.encoded;
       const isFull = batch.length === SUBMIT_TRANSACTIONS_MAX || characterCount + length > REQUEST_CHARACTERS_MAX;
       if (isFull && batch.length > 0) {
-        void this.#runRequest(batch);
+        this.#sendBatch(batch);
         [batch, characterCount] = [[], 0];
       }
       batch.push(transaction);
       characterCount += length;
     }
-    if (batch.length > 0) void this.#runRequest(batch);
+    this.#sendBatch(batch);
+  }
+
+  #sendBatch(batch: TrackedTransaction[]): void {
+    for (const part of splitDeferredBatch(batch)) void this.#runRequest(part);
   }
 
   /** Moves the transactions of as many requests to #unsent as fit in one. The newest would stay open longest. */
@@ -182,15 +189,17 @@ export class SubmissionTracker {
     }
     const isInvalid = failure instanceof ExchangeError;
     for (const transaction of transactions) {
-      transaction.applyFailure(isInvalid || getRetryAfterMs(failure) !== undefined, failure !== undefined);
+      transaction.wasDeferred = getRetryAfterMs(failure) !== undefined;
+      transaction.applyFailure(isInvalid || transaction.wasDeferred, failure !== undefined);
       const isOverdue = Date.now() - transaction.startMs >= this.options.submitTimeoutMs;
-      if (!transaction.mayBeHeld && (isInvalid || isOverdue)) {
+      if (!transaction.mayBeHeld && ((isInvalid && transaction.confirmRefusal(failedUrl)) || isOverdue)) {
         const message = `no node accepted the transaction: ${getErrorMessage(failure)}`;
         this.#endTracking(transaction, new TransactionFailed(message, isInvalid ? failure.code : "overloaded"));
       } else {
         this.#unsent.add(transaction);
       }
     }
+    if (splitDeferredBatch(transactions).length > 1) this.#scheduleSend(0);
   }
 
   /** Returns the transactions that the request was still following. */
@@ -206,4 +215,16 @@ export class SubmissionTracker {
     clearTimeout(retryTimer);
     if (this.#transactions.delete(submission.id) && error) submission.setFailure(error);
   }
+}
+
+/**
+ * An overloaded node declines a whole request that ends with a new order. So the retry sends separately what ends
+ * with an urgent transaction, and what the node may already hold.
+ */
+function splitDeferredBatch(batch: TrackedTransaction[]): TrackedTransaction[][] {
+  const deferred = batch.some(({ wasDeferred }) => wasDeferred) ? batch : [];
+  const urgentEnd = 1 + deferred.map(({ isUrgent }) => isUrgent).lastIndexOf(true);
+  const heldEnd = Math.max(urgentEnd, 1 + deferred.map(({ mayBeHeld }) => mayBeHeld).lastIndexOf(true));
+  const parts = [batch.slice(0, urgentEnd), batch.slice(urgentEnd, heldEnd), batch.slice(heldEnd)];
+  return parts.filter(({ length }) => length > 0);
 }
