@@ -24,7 +24,7 @@ import (
 
 const (
 	messagesPath = "/raft/messages"
-	// compressedProtocol compresses each message. A replica of an earlier release does not select it.
+	// compressedProtocol compresses each message, and allows padding. A replica of an earlier release does not select it.
 	compressedProtocol = "kaldera-raft-zstd"
 	// messageBytesMax fits a command with the three blocks of the deepest fork.
 	messageBytesMax     = 4 * ledger.BlockBytesMax
@@ -104,6 +104,7 @@ func (l *link) runConnections(ctx context.Context) error {
 	tasks, ctx := errgroup.WithContext(controls.CloseRead(appends.CloseRead(ctx)))
 	tasks.Go(func() error { return l.writeMessages(ctx, appends, l.appends) })
 	tasks.Go(func() error { return l.writeMessages(ctx, controls, l.controls) })
+	tasks.Go(func() error { return l.writePadding(ctx, appends) })
 	l.sendPings(ctx, controls, tasks)
 	return cmp.Or(tasks.Wait(), net.ErrClosed)
 }
@@ -207,7 +208,10 @@ func (g *Group) receiveMessages(writer http.ResponseWriter, request *http.Reques
 	defer connection.CloseNow()
 	connection.SetReadLimit(messageBytesMax)
 	for {
-		_, encoded, err := connection.Read(g.lifetime)
+		messageType, encoded, err := connection.Read(g.lifetime)
+		if err == nil && messageType == paddingMessageType {
+			continue
+		}
 		if err == nil && connection.Subprotocol() == compressedProtocol {
 			encoded, err = compression.Decompress(encoded, messageBytesMax)
 		}
