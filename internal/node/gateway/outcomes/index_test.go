@@ -60,10 +60,13 @@ func TestIndexFollowsForksAndReportsEveryChange(t *testing.T) {
 	for range ledger.FinalityDepth {
 		index.AddBlock(history.ExtractBlock(network.Genesis, network.ApplyBlock()))
 	}
+	finalHeight := index.GetFinalHeight()
 	for range blocksMax - blocksMin {
 		for _, block := range network.ApplyRandomBlocks(random) {
 			changedIDs, isContinuous := index.AddBlock(history.ExtractBlock(network.Genesis, block))
 			require.Equal(t, true, isContinuous)
+			finalHeight = max(finalHeight, ledger.ComputeFinalHeight(block.Height))
+			require.Equal(t, finalHeight, index.GetFinalHeight())
 			for _, transaction := range block.Source.Transactions {
 				descriptions[transaction.ComputeID(replaytest.ChainID)] = ""
 			}
@@ -104,6 +107,7 @@ func TestWithdrawalOutlivesItsBlockUntilItsPaymentIsOld(t *testing.T) {
 	addBlocks(blocksMax)
 	require.Equal(t, 0, index.FindHeight(deposit.ComputeID(replaytest.ChainID)))
 	require.Equal(t, []uint64{1, 0}, findHeights(index, id))
+	require.Equal(t, 1, index.FindHeight(id))
 	addBlocks(1, network.GetOutstandingBatches()...)
 	require.Equal(t, []uint64{1, blocksMax + 2}, findHeights(index, id))
 	addBlocks(blocksMax)
@@ -118,6 +122,7 @@ func TestGapDiscardsPayoutsThatItMayHavePaid(t *testing.T) {
 	network.ApplyBlock(network.GetOutstandingBatches()...)
 	_, isContinuous := index.AddBlock(history.ExtractBlock(network.Genesis, network.ApplyBlock()))
 	require.Equal(t, false, isContinuous)
+	require.Equal(t, 0, len(index.causes)+index.retainedOperationCount)
 	require.Equal(t, nil, findHeights(index, refunded.ComputeID(replaytest.ChainID)))
 }
 
@@ -136,4 +141,26 @@ func TestPaddedWithdrawalsLeaveRoomForOthers(t *testing.T) {
 	// An outcome whose payment is not tracked would stay unpaid, so the history has to answer.
 	require.Equal(t, nil, findHeights(index, lastPaddedID))
 	require.Equal(t, 1, index.FindHeight(lastPaddedID))
+}
+
+func TestForkRevokesUnpaidWithdrawal(t *testing.T) {
+	network, trader := historytest.NewNetwork(t), replaytest.TraderAddress(0)
+	index := NewIndex(network.Genesis)
+	index.AddBlock(history.ExtractBlock(network.Genesis, network.ApplyBlock(network.NewDeposit(trader, replaytest.Coin, 9000, ""))))
+	withdrawal := network.NewOperations(trader, protocol.Withdraw{Asset: replaytest.Coin, Amount: 5000, To: trader})
+	index.AddBlock(history.ExtractBlock(network.Genesis, network.ApplyBlock(withdrawal)))
+	require.Equal(t, []uint64{2, 0}, findHeights(index, withdrawal.ComputeID(replaytest.ChainID)))
+	network.Fork(1)
+	index.AddBlock(history.ExtractBlock(network.Genesis, network.ApplyBlock()))
+	require.Equal(t, nil, findHeights(index, withdrawal.ComputeID(replaytest.ChainID)))
+}
+
+func TestLargeBlocksLeaveIndexOnlyAfterTheyAreFinal(t *testing.T) {
+	network := historytest.NewNetwork(t)
+	index := NewIndex(network.Genesis)
+	for range 2 * blocksMin {
+		index.AddBlock(history.ExtractBlock(network.Genesis, network.ApplyBlock()))
+		index.blocks[len(index.blocks)-1].recordCount = recordsMax
+	}
+	require.Equal(t, blocksMin, len(index.blocks))
 }

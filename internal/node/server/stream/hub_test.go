@@ -235,12 +235,17 @@ func TestTopicsAreBoundedAndReleased(t *testing.T) {
 func FuzzHandleRequest(f *testing.F) {
 	f.Add([]byte(`{"type":"subscribe","topic":"blocks","cursor":"` + api.FormatStreamCursor(newBlockRef(2)) + `"}`))
 	f.Add([]byte(`{"type":"subscribe","topic":"book:KAL/COIN"}`))
+	f.Add([]byte(`{"type":"subscribe","topic":"overview:KAL/COIN"}`))
+	f.Add([]byte(`{"type":"subscribe","topic":"transaction:` + newBlockRef(2).Hash.String() + `"}`))
 	f.Add([]byte(`{"type":"unsubscribe","topic":"account:` + replaytest.TraderAddress(0).String() + `"}`))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		synctest.Test(t, func(t *testing.T) {
 			hub := newTestHub()
 			publishEmptyBlocks(hub, 1, 4)
 			client := newTestClient(t, hub)
+			client.watchTransaction = func(context.Context, ledger.Hash, func(api.TransactionProgress, api.AsOf)) error {
+				return context.Canceled
+			}
 			hub.handleRequest(client.ctx, client.subscriber, encoded, func(bool) error { return nil })
 			synctest.Wait()
 			if len(client.received) == 0 || !json.Valid(client.received[0]) {
