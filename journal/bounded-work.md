@@ -1,5 +1,7 @@
 # Bounded work and state
 
+Rules version 3 replaces the budgets of removals and the void orders; see [bounded-book.md](bounded-book.md).
+
 ## Problem
 
 Under version 1, ten million asks with one expiry made an empty block take 56 s, and dust transfers opened accounts that took 1.4 GiB for
