@@ -7,8 +7,8 @@ import (
 const (
 	// SequenceWindow is the number of sequence numbers of a lane that can be pending at once.
 	SequenceWindow = 1 << 16
-	// gapBlocksMax is how long a transaction waits in the mempool for a missing predecessor.
-	gapBlocksMax = 1200
+	// priorityGapBlocksMax replaces ledger.GapBlocksMax for a priority account, whose batches stay valid however late they execute.
+	priorityGapBlocksMax = 1200
 	// accountCapacityDivisor limits an ordinary account to this fraction of Options.MempoolBytesMax.
 	accountCapacityDivisor = 4
 )
@@ -197,6 +197,10 @@ func (l *Ledger) isObsolete(pending *entry) bool {
 	if pending.isExpiredAfter(headHeight) || !l.hasValidAuthority(pending, pending.sender) {
 		return true
 	}
-	return headHeight >= pending.admittedHeight+gapBlocksMax && !l.isNextInLane(pending) &&
-		l.getMempool().bySlot[slot{pending.senderIndex, pending.Lane, pending.Sequence - 1}] == nil
+	gapBlocksMax := uint64(ledger.GapBlocksMax)
+	if pending.sender.isPriority {
+		gapBlocksMax = priorityGapBlocksMax
+	}
+	next := slot{pending.senderIndex, pending.Lane, l.state.accounts[pending.senderIndex].sequences[pending.Lane]}
+	return headHeight >= pending.admittedHeight+gapBlocksMax && pending.Sequence > l.getMempool().findFreeSequence(next)
 }

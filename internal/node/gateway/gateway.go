@@ -47,7 +47,8 @@ type Gateway struct {
 func New(genesis *protocol.Genesis, base Ledger, logger *slog.Logger) *Gateway {
 	g := &Gateway{Outcomes: outcomes.NewIndex(genesis), ledger: base, logger: logger, unloaded: wait.NewSignal()}
 	g.Forwarder = forwarder.New(forwarder.Options{
-		ChainID: genesis.ChainID, Ledger: base, FindHeight: g.Outcomes.FindHeight, HandleChange: g.Watchers.wakeOne, Logger: logger,
+		ChainID: genesis.ChainID, Ledger: base, FindHeight: g.Outcomes.FindHeight, GetAccount: g.Accounts.GetAccount,
+		HandleChange: g.Watchers.wakeOne, Logger: logger,
 	})
 	return g
 }

@@ -41,6 +41,9 @@ func (p *pool) checkCapacity(clientKey string, added []*Transaction, isUrgent bo
 	}
 	// The delay does not grow while the ledger is silent, so an election is a wait and not an overload.
 	delay := p.queue.getDelay(p.lastAnswerTime)
+	if p.queue.encodedBytes <= inFlightBytesMax {
+		delay = 0 // The ledger's answers were slow for a moment, and one round trip sends the whole queue.
+	}
 	// Only the first is checked, because a request may start with the transaction that unblocks its lane.
 	head := p.laneHeads[added[0].getLaneKey()]
 	switch {

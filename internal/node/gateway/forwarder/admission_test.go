@@ -88,3 +88,14 @@ func TestOverdueLaneTakesOnlyCancelsAndItsMissingPredecessor(t *testing.T) {
 		f.expectRefusal(nil, "", f.signOperations(0, 4, order))
 	})
 }
+
+func TestSlowAnswersToLightTrafficAreNoOverload(t *testing.T) {
+	const accountCount = 300
+	runWithFixture(t, accountCount, func(f *fixture) {
+		f.useLedger(func() { f.extraDelay = 2 * queueDelayMax })
+		for index := range 4 * accountCount {
+			f.expectRefusal(nil, "", f.signOperations(index%accountCount, uint64(index/accountCount), order))
+			time.Sleep(batchInterval / 4)
+		}
+	})
+}

@@ -28,9 +28,9 @@ func TestOverdueTransactionsOfOneClientDelayNoOtherClient(t *testing.T) {
 	const laneCount, transactionsPerLane, fillerBytes = 20, 5, 64 << 10
 	runWithFixture(t, laneCount+1, func(f *fixture) {
 		for keyIndex := range laneCount {
+			f.useLedger(func() { require.NoError(f.t, f.ledger.SetHold(f.keys[keyIndex].Address(), true)) })
 			for sequence := range uint64(transactionsPerLane) {
-				// Sequence 0 is missing, so no block includes these.
-				require.Value(f.submitRequest("filler", f.signOperations(keyIndex, 1+sequence, newFiller(fillerBytes))))
+				require.Value(f.submitRequest("filler", f.signOperations(keyIndex, sequence, newFiller(fillerBytes))))
 			}
 			time.Sleep(time.Second)
 		}

@@ -71,6 +71,10 @@ func runWithLedgerOptions(t *testing.T, accountCount int, options ledgersim.Opti
 		f.ledger = require.Value(ledgersim.New(genesis, ledgertest.NewProducerKey(), options))
 		f.Forwarder = New(Options{
 			ChainID: ledgertest.ChainID, Ledger: f, FindHeight: f.findHeight, HandleChange: func(ledger.Hash) {},
+			GetAccount: func(address ledger.Address) (account ledger.Account, _ bool) {
+				f.useLedger(func() { account = f.ledger.GetAccount(address) })
+				return account, true
+			},
 			Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 		})
 		go f.Run(t.Context())

@@ -25,6 +25,8 @@ type Options struct {
 	Ledger  Ledger
 	// FindHeight returns the height of the node's recent block that includes a transaction, or 0.
 	FindHeight func(id ledger.Hash) uint64
+	// GetAccount returns an account at the node's head, and whether the node knows it.
+	GetAccount func(address ledger.Address) (ledger.Account, bool)
 	// HandleChange is called after the State of a transaction has changed.
 	HandleChange func(id ledger.Hash)
 	Logger       *slog.Logger
@@ -43,7 +45,7 @@ type Forwarder struct {
 // New returns a Forwarder. It sends nothing until Run.
 func New(options Options) *Forwarder {
 	return &Forwarder{
-		options: options, queued: wait.NewSignal(), consumed: wait.NewSignal(), pool: newPool(options.FindHeight, options.HandleChange),
+		options: options, queued: wait.NewSignal(), consumed: wait.NewSignal(), pool: newPool(options),
 	}
 }
 

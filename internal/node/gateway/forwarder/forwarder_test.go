@@ -95,7 +95,8 @@ func TestForkAndFailoverCostNoFurtherBlock(t *testing.T) {
 
 func TestOmittedTransactionIsResubmittedWithBackoffUntilItExpires(t *testing.T) {
 	runWithFixture(t, 1, func(f *fixture) {
-		receipt := f.submitOne(f.signOperations(0, 1, order)) // Sequence 0 is missing.
+		require.NoError(f.t, f.ledger.SetHold(f.keys[0].Address(), true))
+		receipt := f.submitOne(f.signOperations(0, 0, order))
 		var resubmissionHeights []int
 		for height := 1; height <= 50; height++ {
 			f.produceBlocks(1)
@@ -152,5 +153,17 @@ func TestForgeryNeitherDisplacesNorFailsTheRealTransaction(t *testing.T) {
 		submitForgeries()
 		f.produceBlocks(1)
 		f.expectStage(api.StageIncluded, receipt)
+	})
+}
+
+func TestOrdersThatCrashedClientLeftBehindGapNeverExecute(t *testing.T) {
+	runWithFixture(t, 1, func(f *fixture) {
+		abandoned := require.Value(f.submitRequest("crashed", f.signOperations(0, 1, order), f.signOperations(0, 2, order)))
+		f.produceBlocks(ledger.GapBlocksMax)
+		restarted := require.Value(f.submitRequest("restarted", f.signOperations(0, 0, cancel), f.signOperations(0, 1, cancel)))
+		f.produceBlocks(retryBlocksMax)
+		f.expectStage(api.StageIncluded, restarted...)
+		f.expectStage(api.StageUnknown, abandoned...)
+		require.Equal(f.t, len(restarted), len(f.heights))
 	})
 }

@@ -48,6 +48,7 @@ type entry struct {
 type pool struct {
 	// findHeight returns the height of the node's recent block that includes a transaction, or 0.
 	findHeight func(ledger.Hash) uint64
+	getAccount func(ledger.Address) (ledger.Account, bool)
 	// handleChange is called after the State of a transaction has changed.
 	handleChange func(ledger.Hash)
 
@@ -59,6 +60,8 @@ type pool struct {
 	refusals [2]map[ledger.Hash]State
 	// admittedSlots counts the held entries that have wasAdmitted set.
 	admittedSlots map[slot]int
+	// freeSequences caches findFreeSequence during one block, by the first slot of each lane.
+	freeSequences map[slot]uint64
 	// laneHeads holds the first entry of each lane that the last block omitted, or the mempool has refused since.
 	laneHeads   map[laneKey]*entry
 	memoryBytes int
@@ -78,9 +81,9 @@ type pool struct {
 	resubmissionCount                uint64
 }
 
-func newPool(findHeight func(ledger.Hash) uint64, handleChange func(ledger.Hash)) *pool {
+func newPool(options Options) *pool {
 	return &pool{
-		findHeight: findHeight, handleChange: handleChange,
+		findHeight: options.FindHeight, getAccount: options.GetAccount, handleChange: options.HandleChange, freeSequences: make(map[slot]uint64),
 		entries: make(map[ledger.Hash]*entry), entriesByID: make(map[ledger.Hash]*entry),
 		refusals:      [2]map[ledger.Hash]State{{}, {}},
 		admittedSlots: make(map[slot]int), laneHeads: make(map[laneKey]*entry), clientBytes: make(map[string]int),

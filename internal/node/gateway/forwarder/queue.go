@@ -37,7 +37,7 @@ type queue struct {
 	prefersUrgent                bool
 	lanes                        map[laneKey]*lane
 	urgentLanes, deferrableLanes list.List
-	entryCount                   int
+	entryCount, encodedBytes     int
 }
 
 func (q *queue) pushEntry(added *entry, now time.Time) {
@@ -56,6 +56,7 @@ func (q *queue) pushEntry(added *entry, now time.Time) {
 		target.urgentCount++
 	}
 	q.entryCount++
+	q.encodedBytes += added.encodedBytes
 	q.scheduleLane(target, now)
 }
 
@@ -87,6 +88,7 @@ func (q *queue) fillBatch(taken *batch, countMax, bytesMax int) {
 				taken.encodedBytes += first.encodedBytes
 				first.isAnswerOutdated = false
 				q.entryCount--
+				q.encodedBytes -= first.encodedBytes
 				if first.IsUrgent {
 					source.urgentCount--
 				}

@@ -15,7 +15,7 @@ const (
 	// refusalBlocksMax is how long the ledger may refuse a transaction that it admitted before. A fork that drops
 	// a transaction may also drop the transfer that funded it, whose sender needs time to resubmit.
 	refusalBlocksMax = 6
-	// holdTimeout ends the delivery of a transaction that no block includes, such as one that follows a gap.
+	// holdTimeout ends the delivery of a transaction that no block includes.
 	holdTimeout = time.Hour
 	// overdueBytesPerBlockMax bounds the resubmissions from pool.overdueQueue that the ledger does not newly admit.
 	overdueBytesPerBlockMax = 512 << 10
@@ -103,6 +103,7 @@ func (p *pool) handleBlock(height uint64, now time.Time) {
 	p.headHeight, p.overdueBytes = height, 0
 	p.refusals = [2]map[ledger.Hash]State{{}, p.refusals[0]}
 	clear(p.laneHeads)
+	clear(p.freeSequences)
 	for _, held := range p.entries {
 		isReplaced := held.IncludedHeight == height || (isFork && held.IncludedHeight > height)
 		if held.Stage == api.StageIncluded && !isReplaced {
@@ -127,6 +128,10 @@ func (p *pool) recordOmission(omitted *entry, now time.Time) {
 		return // The ledger has yet to see it.
 	}
 	omitted.waitedBlocks++
+	if omitted.waitedBlocks >= ledger.GapBlocksMax && p.isBehindGap(omitted) {
+		p.abandonEntry(omitted)
+		return
+	}
 	if !omitted.Result.IsPending() {
 		omitted.refusedBlocks++
 	}
@@ -163,8 +168,29 @@ func (p *pool) resubmitAll(now time.Time) {
 func (p *pool) removeExpired(now time.Time) {
 	for _, held := range p.entries {
 		if now.Sub(held.admittedTime) >= holdTimeout {
-			p.removeEntry(held)
-			p.setState(held, State{Stage: api.StageUnknown, Result: held.Result})
+			p.abandonEntry(held)
 		}
 	}
+}
+
+func (p *pool) abandonEntry(abandoned *entry) {
+	p.removeEntry(abandoned)
+	p.setState(abandoned, State{Stage: api.StageUnknown, Result: abandoned.Result})
+}
+
+// isBehindGap reports whether a predecessor of held is neither in a block nor in the pool. If another node
+// delivers that predecessor, the ledger keeps held.
+func (p *pool) isBehindGap(held *entry) bool {
+	position := held.getSlot()
+	laneStart := slot{sender: position.sender, lane: position.lane}
+	freeSequence, found := p.freeSequences[laneStart]
+	if !found {
+		account, isKnown := p.getAccount(position.sender)
+		if !isKnown {
+			return false
+		}
+		freeSequence = p.findFreeSequence(slot{position.sender, position.lane, account.Sequences[position.lane]})
+		p.freeSequences[laneStart] = freeSequence
+	}
+	return held.wasAdmitted && position.sequence > freeSequence
 }
