@@ -41,6 +41,12 @@ func (c *agreedClock) recordPeerTime(index int, timeMs int64, uptime time.Durati
 	c.peerOriginsMs[index] = timeMs - uptime.Milliseconds()
 }
 
+func (c *agreedClock) countPeerSamples() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.peerOriginsMs)
+}
+
 // computeTime returns the local time unless it is further from the median of all clocks than a sample's error.
 // Of two middle values the earlier counts, because the next block corrects an early timestamp.
 func (c *agreedClock) computeTime(uptime time.Duration) time.Time {
@@ -67,5 +73,14 @@ func (g *Group) runClockSampling(ctx context.Context) error {
 	return nil
 }
 
-// GetAgreedTime returns the time for a new block.
+// ComputeBlockTime is GetAgreedTime for the leader. One that started before the other replicas can be elected before
+// it has sampled their clocks. It asks only once, because a replica of release 4d932fe reports no time.
+func (g *Group) ComputeBlockTime() time.Time {
+	if g.clock.countPeerSamples() < g.Peers.CountReplicas()/2 {
+		g.lateSampling.Do(func() { g.sampleClocks(g.lifetime) })
+	}
+	return g.GetAgreedTime()
+}
+
+// GetAgreedTime returns the time by the samples so far. It never waits.
 func (g *Group) GetAgreedTime() time.Time { return g.clock.computeTime(time.Since(g.startTime)) }

@@ -61,6 +61,18 @@ func checkStableLeadership(t *testing.T, replicaCount int) {
 	}
 }
 
+func TestLeaderWithAWrongClockAndNoSamplesAsksBeforeItDatesABlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		group := startGroups(t, &pipeNetwork{listeners: map[string]*pipeListener{}}, 3)[0]
+		time.Sleep(clockSampleInterval / 2)
+		group.clock.mutex.Lock()
+		clear(group.clock.peerOriginsMs)
+		group.clock.ownOriginsMs = []int64{time.Now().AddDate(1, 0, 0).UnixMilli()}
+		group.clock.mutex.Unlock()
+		require.Equal(t, time.Now().UnixMilli(), group.ComputeBlockTime().UnixMilli())
+	})
+}
+
 func startGroups(t *testing.T, network *pipeNetwork, replicaCount int) (groups []*Group) {
 	addresses := make([]string, replicaCount)
 	for index := range addresses {

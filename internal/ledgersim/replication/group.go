@@ -49,6 +49,8 @@ type Group struct {
 	reads     *readScheduler
 	startTime time.Time
 	clock     *agreedClock
+	// lateSampling is for ComputeBlockTime.
+	lateSampling sync.Once
 	// links is indexed like Membership.Addresses, and nil at this replica's index.
 	links []*link
 	inbox chan *raftpb.Message

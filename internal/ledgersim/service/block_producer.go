@@ -88,7 +88,7 @@ func (b *blockProducer) extendChain(
 		// one, it would delay the admission of the transactions that answer the block.
 		b.replica.snapshots.saveIfDue(current)
 		cutTime = time.Now()
-		extension, err = produce(current, uint64(b.replica.group.GetAgreedTime().UnixMilli()))
+		extension, err = produce(current, uint64(b.replica.group.ComputeBlockTime().UnixMilli()))
 		return store.Update{Extension: extension}, err
 	})
 	if err != nil {

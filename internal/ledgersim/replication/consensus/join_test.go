@@ -2,6 +2,8 @@ package consensus_test
 
 import (
 	"context"
+	"errors"
+	"io"
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -15,19 +17,20 @@ import (
 type scriptedPeers struct {
 	consensus.StateMachine
 	// rounds holds the answers to each query. The last one is repeated.
-	rounds                   [][]consensus.Status
-	barrier, copied, applied store.Position
-	tail                     []*raftpb.Entry
+	rounds                        [][]consensus.Status
+	barrier, copied, applied      store.Position
+	tail                          []*raftpb.Entry
+	queryErr, barrierErr, copyErr error
 }
 
 func (s *scriptedPeers) QueryStatuses(context.Context) ([]consensus.Status, error) {
 	statuses := s.rounds[0]
 	s.rounds = s.rounds[min(1, len(s.rounds)-1):]
-	return statuses, nil
+	return statuses, s.queryErr
 }
 
 func (s *scriptedPeers) CommitBarrier(context.Context, int) (store.Position, error) {
-	return s.barrier, nil
+	return s.barrier, s.barrierErr
 }
 
 func (s *scriptedPeers) FetchTail(context.Context, int, store.Position) ([]*raftpb.Entry, error) {
@@ -38,7 +41,7 @@ func (s *scriptedPeers) LoadPosition() (store.Position, error) { return s.applie
 
 func (s *scriptedPeers) CopyState(context.Context, int) error {
 	s.applied = s.copied
-	return nil
+	return s.copyErr
 }
 
 func (s *scriptedPeers) joinReplica(t *testing.T) (*store.RaftLog, error) {
@@ -102,4 +105,28 @@ func TestReplicaWhoseWatermarkIsOldTooRejoinsAtTheFirstHeartbeat(t *testing.T) {
 	follower.startProcess()
 	require.Equal(t, true, c.runUntil(1000, func() bool { return follower.process.storage.CheckConfirmed() != nil }))
 	c.expectProgress("the leader can confirm the follower")
+}
+
+func TestAnyFailedRequestPreventsAJoin(t *testing.T) {
+	withLeader, withNewerChain := []consensus.Status{{Index: 1, IsLeader: true}}, describeFollowers(store.Position{Index: 2, Term: 7})
+	withNewerChain[1].AppliedIndex = 2
+	for name, peers := range map[string]*scriptedPeers{
+		"query":              {rounds: [][]consensus.Status{describeFollowers(genesisBlock.position)[:1]}, queryErr: io.EOF},
+		"barrier":            {rounds: [][]consensus.Status{withLeader}, barrierErr: io.EOF},
+		"copy from leader":   {rounds: [][]consensus.Status{withLeader}, copyErr: io.EOF},
+		"copy from follower": {rounds: [][]consensus.Status{withNewerChain}, copyErr: io.EOF},
+	} {
+		peers.copied = withNewerChain[1].Last
+		if _, err := peers.joinReplica(t); !errors.Is(err, consensus.ErrNotJoined) || !errors.Is(err, io.EOF) {
+			t.Errorf("%s: error is %v, expected ErrNotJoined with its cause", name, err)
+		}
+	}
+}
+
+func TestAdoptionCopiesANewerChainAndExceedsEveryTerm(t *testing.T) {
+	last := store.Position{Index: 400, Term: 7}
+	statuses := describeFollowers(last)
+	statuses[0].Term, statuses[1].AppliedIndex = 20, last.Index
+	log := require.Value((&scriptedPeers{rounds: [][]consensus.Status{statuses}, copied: last}).joinReplica(t))
+	require.Equal(t, store.RaftState{Term: 21, Vote: 1, Compacted: last, ReplicaCount: 3}, log.State)
 }

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// ElectionTicks is the least silence after which a follower campaigns. Raft draws up to twice as much.
+	// ElectionTicks is the least silence after which a follower campaigns. Raft adds a random delay.
 	ElectionTicks  = 20
 	heartbeatTicks = 2
 	// commitTicksMax ends the Node of a leader whose disk hangs, since it would still send heartbeats.
@@ -85,8 +85,21 @@ func (n *Node) Tick() error {
 	if n.isCommitting && n.commitTicks > commitTicksMax {
 		return &RejoinError{reason: fmt.Sprintf("an entry was not applied within %d ticks", commitTicksMax)}
 	}
-	n.raft.Tick()
+	for range n.countRaftTicks() {
+		n.raft.Tick()
+	}
 	return nil
+}
+
+// countRaftTicks halves two waits for which the library has no setting: the random part of the timeout after a leader's
+// last heartbeat, and the delay before a failed pre-vote is repeated. Neither shortens a vote, which waits for disks.
+func (n *Node) countRaftTicks() int {
+	status := n.raft.BasicStatus()
+	isLeaderSilent := status.Lead != raft.None && status.GetTerm() == n.appendGate.term && n.appendGate.silentTicks > ElectionTicks
+	if isLeaderSilent || status.RaftState == raft.StatePreCandidate {
+		return 2
+	}
+	return 1
 }
 
 // Step handles a message from another replica.

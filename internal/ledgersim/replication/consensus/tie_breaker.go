@@ -13,6 +13,8 @@ type tieBreaker struct {
 	// ownRequest is the last MsgPreVote that this replica sent. It outranks others until requestEndTick.
 	ownRequest     *raftpb.Message
 	requestEndTick uint64
+	// hasAdmittedRequest is set once Raft has received another replica's request after ownRequest.
+	hasAdmittedRequest bool
 	// grantEndTick ends the period after a granted pre-vote in which this replica does not compete.
 	grantEndTick uint64
 }
@@ -25,13 +27,15 @@ func isGrantedPreVote(message *raftpb.Message) bool {
 
 func (b *tieBreaker) admitsOutgoing(message *raftpb.Message) bool {
 	switch {
+	case isGrantedPreVote(message) && b.tickCount < b.requestEndTick && !b.hasAdmittedRequest:
+		// A grant leaves after the pending writes. This one answers a request that preceded ownRequest, whose sender will yield.
 	case isGrantedPreVote(message):
 		b.grantEndTick = b.tickCount + tieBreakTicks
 	case message.GetType() != raftpb.MsgPreVote:
 	case b.tickCount < b.grantEndTick:
 		return false
 	default:
-		b.ownRequest, b.requestEndTick = message, b.tickCount+tieBreakTicks
+		b.ownRequest, b.requestEndTick, b.hasAdmittedRequest = message, b.tickCount+tieBreakTicks, false
 	}
 	return true
 }
@@ -43,5 +47,7 @@ func (b *tieBreaker) admitsIncoming(message *raftpb.Message) bool {
 	own := b.ownRequest
 	isTie := b.tickCount < b.requestEndTick &&
 		message.GetTerm() == own.GetTerm() && message.GetLogTerm() == own.GetLogTerm() && message.GetIndex() == own.GetIndex()
-	return !isTie || message.GetFrom() < own.GetFrom()
+	isAdmitted := !isTie || message.GetFrom() < own.GetFrom()
+	b.hasAdmittedRequest = b.hasAdmittedRequest || isAdmitted
+	return isAdmitted
 }

@@ -1,0 +1,99 @@
+package consensus_test
+
+import (
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kaldera-market/kaldera/internal/ledgersim/replication/consensus"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+)
+
+// The entries of a storedReplica, which has applied only the first.
+var appliedEntry, lastEntry = store.Position{Index: 5, Term: 3}, store.Position{Index: 6, Term: 3}
+
+// storedReplica is the directory and the watermark of replica 0 of 3, which has voted for Raft id 2 in term 3.
+type storedReplica struct {
+	scriptedPeers
+	log       *store.RaftLog
+	watermark consensus.Watermark
+}
+
+func newStoredReplica(t *testing.T) *storedReplica {
+	r := &storedReplica{
+		scriptedPeers: scriptedPeers{applied: appliedEntry}, log: require.Value(store.OpenRaftLog(newDisk().fileSystem, raftDirectory)),
+		watermark: consensus.Watermark{ReplicaCount: 3, Term: 3, Vote: 2, Last: lastEntry, Committed: appliedEntry},
+	}
+	t.Cleanup(func() { require.NoError(t, r.log.Close()) })
+	r.log.State = store.RaftState{Term: 3, Vote: 2, ReplicaCount: 3, HasHadLeader: true}
+	require.NoError(t, r.log.ResumeAt(appliedEntry, []*raftpb.Entry{{Index: new(lastEntry.Index), Term: new(lastEntry.Term)}}))
+	return r
+}
+
+func (r *storedReplica) LoadWatermark() (consensus.Watermark, error) { return r.watermark, nil }
+
+func (r *storedReplica) SaveWatermark(watermark consensus.Watermark) error {
+	r.watermark = watermark
+	return nil
+}
+
+func (r *storedReplica) ApplyCommand(position store.Position, _ []byte) error {
+	r.applied = position
+	return nil
+}
+
+func (r *storedReplica) openStorage() *consensus.Storage {
+	return require.Value(consensus.OpenStorage(consensus.Config{ReplicaCount: 3, Log: r.log, Watermarks: r, StateMachine: r}))
+}
+
+func TestDirectoryIsConfirmedOnlyIfItHoldsItsWatermark(t *testing.T) {
+	for name, test := range map[string]struct {
+		change      func(*storedReplica)
+		isConfirmed bool
+	}{
+		"unchanged":                  {func(*storedReplica) {}, true},
+		"vote after the watermark":   {func(r *storedReplica) { r.watermark.Vote = 0 }, true},
+		"term after the watermark":   {func(r *storedReplica) { r.log.State.Term, r.log.State.Vote = 4, 0 }, true},
+		"chain ahead of the log":     {func(r *storedReplica) { r.watermark.Last.Index, r.applied.Index = 9, 9 }, true},
+		"lost term":                  {func(r *storedReplica) { r.watermark.Term++ }, false},
+		"lost vote":                  {func(r *storedReplica) { r.log.State.Vote = 0 }, false},
+		"lost entry":                 {func(r *storedReplica) { r.watermark.Last.Index++ }, false},
+		"chain before the log start": {func(r *storedReplica) { r.applied.Index-- }, false},
+	} {
+		r := newStoredReplica(t)
+		test.change(r)
+		if actual := r.openStorage().GetStatus().IsConfirmed; actual != test.isConfirmed {
+			t.Errorf("%s: IsConfirmed is %t, expected %t", name, actual, test.isConfirmed)
+		}
+	}
+}
+
+func TestStatusReportsTheUnappliedTail(t *testing.T) {
+	require.Equal(t, consensus.Status{
+		AppliedIndex: appliedEntry.Index, IsConfirmed: true, HasHadLeader: true, Term: 3, Last: lastEntry, Committed: appliedEntry,
+	}, newStoredReplica(t).openStorage().GetStatus())
+}
+
+func TestOnlyASingleReplicaWithoutAWatermarkStartsAsNew(t *testing.T) {
+	isConfirmed := func(replicaCount int, watermark consensus.Watermark) bool {
+		r := newStoredReplica(t)
+		r.log.State.ReplicaCount, r.watermark = 0, watermark
+		config := consensus.Config{ReplicaCount: replicaCount, Log: r.log, Watermarks: r, StateMachine: r, IsFirstStart: true}
+		return require.Value(consensus.OpenStorage(config)).CheckConfirmed() == nil
+	}
+	require.Equal(t, true, isConfirmed(1, consensus.Watermark{}))
+	require.Equal(t, false, isConfirmed(3, consensus.Watermark{}))
+	require.Equal(t, false, isConfirmed(1, consensus.Watermark{ReplicaCount: 1, Term: 4}))
+}
+
+func TestRecoveryRaisesTheTermUnlessAPublishedEntryIsMissing(t *testing.T) {
+	r := newStoredReplica(t)
+	r.watermark = consensus.Watermark{Committed: store.Position{Index: lastEntry.Index + 1, Term: 3}}
+	_, err := r.openStorage().Recover()
+	require.ErrorContains(t, err, "has published Raft entry 7")
+
+	r.watermark.Committed = lastEntry
+	require.Equal(t, 1003, require.Value(r.openStorage().Recover()))
+	require.Equal(t, consensus.Watermark{ReplicaCount: 3, Term: 1003, Vote: 1, Last: lastEntry, Committed: lastEntry}, r.watermark)
+}
