@@ -12,9 +12,10 @@ import (
 
 // The arguments that select the tests of a planted bug.
 var (
-	outcomeSearch = []string{"-run", "RandomFaults", "-seeds", "2000", "-check-causes=false"}
-	causeSearch   = []string{"-run", "RandomFaults", "-seeds", "2000"}
-	joinTests     = []string{"-run", "Barrier|Adoption|WatermarkIsOld"}
+	outcomeSearch   = []string{"-run", "RandomFaults", "-seeds", "2000", "-check-causes=false"}
+	lostBlockSearch = []string{"-run", "RandomFaults", "-seeds", "2000", "-check-causes=false", "-check-progress=false"}
+	causeSearch     = []string{"-run", "RandomFaults", "-seeds", "2000"}
+	joinTests       = []string{"-run", "Barrier|Adoption|WatermarkIsOld"}
 )
 
 // fixedElectionTurns replaces Raft's random timeout: the replica after the last leader campaigns first.
@@ -65,7 +66,7 @@ var plantedBugs = []struct {
 	arguments []string
 	expected  string
 }{
-	{"an old disk is trusted", replaceText("watermark.go", "	switch {", "switch {\ncase state.HasHadLeader && applied.Index >= state.Compacted.Index:"), outcomeSearch, lostBlock},
+	{"an old disk is trusted", replaceText("watermark.go", "	switch {", "switch {\ncase state.HasHadLeader && applied.Index >= state.Compacted.Index:"), lostBlockSearch, lostBlock},
 	{"fixed election turns", fixedElectionTurns, outcomeSearch, "no progress"},
 	{"the vote is not stored", replaceText("storage.go", "err = log.SaveState()", ""), causeSearch, "lacks the replica's vote"},
 	{"the log is not synced", replaceText("../../store/raft_log.go", "Commit(pebble.Sync)", "Commit(pebble.NoSync)"), outcomeSearch, lostBlock + "|no progress"},
@@ -74,7 +75,7 @@ var plantedBugs = []struct {
 	{"the barrier is skipped", replaceText("join.go", "remote.CommitBarrier(ctx, leaderIndex)", "s.applied, error(nil)"), joinTests, "FAIL: TestReplicaThatJoins"},
 	{"a rejoined replica votes again", replaceText("storage.go", "state.Vote = s.config.getRaftID()", "state.Vote = 0"), joinTests, "FAIL: TestReplicaThatJoins"},
 	{"a heartbeat reveals no rollback", replaceText("node.go", "isRolledBack: true", "isRolledBack: false"), joinTests, "FAIL: TestReplicaWhoseWatermark"},
-	{"the watermark's entry is not compared", replaceText("watermark.go", "!log.HasEntry(w.Last)", "false"), outcomeSearch, lostBlock},
+	{"the watermark's entry is not compared", replaceText("watermark.go", "!log.HasEntry(w.Last)", "false"), lostBlockSearch, lostBlock},
 	{"the unapplied tail is not adopted", replaceText("status.go", "if log.HasEntry(s.applied) {", "if s.config.ReplicaCount == 1 && log.HasEntry(s.applied) {"), outcomeSearch, lostBlock + "|no progress"},
 	{"one round of queries", replaceText("join.go", "range 2 {", "range 1 {"), joinTests, "FAIL: TestAdoptionIncludes"},
 	{"a read does not wait for its entries", replaceText("reads.go", "read.commitIndex > appliedIndex", "false"), causeSearch, "stale read"},

@@ -178,6 +178,9 @@ func (c *cluster) expectProgress(situation string) {
 		return r.process != nil && (r.process.node == nil || len(r.disk.chain) <= count)
 	}
 	if !c.runUntil(progressTimeoutMs, func() bool { return c.findLeader() != nil && !slices.ContainsFunc(c.replicas, isBehind) }) {
+		if !*checksProgress {
+			c.t.SkipNow()
+		}
 		for _, r := range c.replicas {
 			if r.process != nil {
 				c.t.Logf("%+v, last join error: %v", r.process.storage.GetStatus(), r.process.joinErr)

@@ -11,10 +11,11 @@ import (
 )
 
 var (
-	firstSeed    = flag.Uint64("first-seed", 0, "first seed of the simulations")
-	seedCount    = flag.Uint64("seeds", 6, "number of seeds of each simulation")
-	isTraced     = flag.Bool("trace-events", false, "log the faults, joins and messages of each seed")
-	checksCauses = flag.Bool("check-causes", true, "check votes, acknowledgements and reads, and not only blocks and progress")
+	firstSeed      = flag.Uint64("first-seed", 0, "first seed of the simulations")
+	seedCount      = flag.Uint64("seeds", 6, "number of seeds of each simulation")
+	isTraced       = flag.Bool("trace-events", false, "log the faults, joins and messages of each seed")
+	checksProgress = flag.Bool("check-progress", true, "fail a seed that stalls; otherwise skip it")
+	checksCauses   = flag.Bool("check-causes", true, "check votes, acknowledgements and reads, and not only blocks and progress")
 )
 
 func runSeeds(t *testing.T, run func(t *testing.T, seed uint64)) {
