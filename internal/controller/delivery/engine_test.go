@@ -82,6 +82,21 @@ func TestRepairAsksPeersBeforeTheLedger(t *testing.T) {
 	}
 }
 
+func TestPeerThatCannotServeShardsCostsNoTimeout(t *testing.T) {
+	n := newTestNetwork(t, 4)
+	block := n.produceBlock(largeBytes, nil)
+	for _, holder := range n.nodes[1:] {
+		require.NoError(t, holder.HandleFetchedUpdate(shard.Update{Block: block.encoded}))
+	}
+	later := []*testBlock{n.produceBlock(0, n.nodes[1:]), n.produceBlock(0, n.nodes[1:])}
+	n.advanceTime(4 * delayMs)
+	for _, streamed := range append([]*testBlock{block}, later...) {
+		n.streamBlock(streamed, n.nodes[:1])
+	}
+	n.requireDelivery(5*delayMs, n.nodes)
+	require.Equal(t, 1, n.nodes[0].counters.LedgerRequests)
+}
+
 func TestBacklogDrainsThroughThePeersWithinTwiceItsSize(t *testing.T) {
 	const blockCount = 20
 	n := newTestNetwork(t, 10)

@@ -27,6 +27,7 @@ const (
 	kindShardRequest
 	kindChainRequest
 	kindBlockChunk
+	kindShardRefusal
 )
 
 // HasBlockData reports whether the payload of a Message carries a part of a block.
@@ -73,6 +74,9 @@ type shardRequest struct {
 	indexes indexSet
 }
 
+// shardRefusal returns the rest of a request that the node cannot serve, so that the peer need not wait for a timeout.
+type shardRefusal shardRequest
+
 // chainRequest asks for those blocks of the receiver's chain, in a range of heights, that the sender's status lacks.
 type chainRequest struct{ firstHeight, lastHeight uint64 }
 
@@ -103,10 +107,9 @@ func decodeMessage(payload []byte) (decoded message, err error) {
 		}
 		return &shardUpdate{update}, err
 	case kindShardRequest:
-		request := &shardRequest{height: reader.ReadUint()}
-		reader.ReadFixed(request.root[:])
-		reader.ReadFixed(request.indexes[:])
-		decoded = request
+		decoded = readShardRequest(reader)
+	case kindShardRefusal:
+		decoded = (*shardRefusal)(readShardRequest(reader))
 	case kindChainRequest:
 		decoded = &chainRequest{firstHeight: reader.ReadUint(), lastHeight: reader.ReadUint()}
 	case kindBlockChunk:
@@ -153,7 +156,22 @@ func (u *shardUpdate) appendTo(buffer []byte) []byte {
 }
 
 func (r *shardRequest) appendTo(buffer []byte) []byte {
-	return slices.Concat(codec.AppendUint(append(buffer, kindShardRequest), r.height), r.root[:], r.indexes[:])
+	return r.appendFields(append(buffer, kindShardRequest))
+}
+
+func (r *shardRefusal) appendTo(buffer []byte) []byte {
+	return (*shardRequest)(r).appendFields(append(buffer, kindShardRefusal))
+}
+
+func (r *shardRequest) appendFields(buffer []byte) []byte {
+	return slices.Concat(codec.AppendUint(buffer, r.height), r.root[:], r.indexes[:])
+}
+
+func readShardRequest(reader *codec.Reader) *shardRequest {
+	request := &shardRequest{height: reader.ReadUint()}
+	reader.ReadFixed(request.root[:])
+	reader.ReadFixed(request.indexes[:])
+	return request
 }
 
 func (r *chainRequest) appendTo(buffer []byte) []byte {

@@ -89,6 +89,8 @@ func (e *Engine) HandleMessage(from ledger.PublicKey, payload []byte) error {
 		err = e.receiveStatus(sender, decoded)
 	case *shardRequest:
 		sender.addShardRequest(decoded)
+	case *shardRefusal:
+		e.receiveRefusal(sender, decoded)
 	case *chainRequest:
 		sender.requestedChain, sender.chunkOffset, sender.isIdle = *decoded, 0, false
 	case *shardUpdate:

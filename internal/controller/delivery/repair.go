@@ -136,6 +136,15 @@ func (c *coding) expireRequests() {
 	c.requests, c.havePeersFailed = nil, true
 }
 
+// receiveRefusal lets the ledger serve the block at once. The round ends as usual, so a refusal causes no further request to a peer.
+func (e *Engine) receiveRefusal(from *peer, refusal *shardRefusal) {
+	refused := e.findCoding(refusal.height, refusal.root)
+	if refused != nil && slices.ContainsFunc(refused.requests, func(request sentRequest) bool { return request.to == from }) {
+		refused.havePeersFailed = true
+		from.failureCount++
+	}
+}
+
 // requestShards divides indexes among the sources that have the block, if there are any.
 func (e *Engine) requestShards(of *coding, indexes []int) {
 	holders := e.listSources(func(source *peer) bool {

@@ -131,11 +131,10 @@ func (e *Engine) forwardOwnShard(to *peer) (isSent bool) {
 	return false
 }
 
-// findCompleteCoding returns the coding that request names if that can rebuild every shard, or nil.
-func (e *Engine) findCompleteCoding(request *shardRequest) *coding {
-	for _, block := range e.store.entries[request.height] {
+func (e *Engine) findCoding(height uint64, root ledger.Hash) *coding {
+	for _, block := range e.store.entries[height] {
 		for _, coded := range block.codings {
-			if coded.manifest.Root == request.root && coded.isComplete() {
+			if coded.manifest.Root == root {
 				return coded
 			}
 		}
@@ -154,14 +153,17 @@ func (u *upload) addShardRequest(request *shardRequest) {
 
 func (e *Engine) serveShard(to *peer) (isSent bool) {
 	for len(to.requestedShards) > 0 && !e.serveShardRequest(to, to.requestedShards[0]) {
+		if rest := to.requestedShards[0]; rest.indexes != (indexSet{}) {
+			e.sendMessage(to, (*shardRefusal)(rest).appendTo(nil))
+		}
 		to.requestedShards = to.requestedShards[1:]
 	}
 	return len(to.requestedShards) > 0
 }
 
 func (e *Engine) serveShardRequest(to *peer, request *shardRequest) (isSent bool) {
-	requested := e.findCompleteCoding(request)
-	if requested == nil || !maySend(to, requested.entry, requested.manifest.BlockBytes) {
+	requested := e.findCoding(request.height, request.root)
+	if requested == nil || !requested.isComplete() || !maySend(to, requested.entry, requested.manifest.BlockBytes) {
 		return false
 	}
 	for index := range requested.shards {

@@ -94,7 +94,7 @@ func (c *checker) checkRoute(name string, batch *payout.Batch, intervalCounts ma
 		return
 	}
 	c.result.Counts["batches_required_by_"+name]++
-	if !c.ledger.IsPending(batch.ID) {
+	if !c.ledger.IsPending(batch.ID) && !c.isPendingOnOtherBranch(batch) {
 		c.reportViolation("G4: batch %d of block %d is not pending before block %d although a threshold can use the %s",
 			batch.Transaction.Sequence, batch.Transaction.Anchor.Height, c.head.Height+1, name)
 	}
