@@ -94,6 +94,8 @@ func TestHaltForAForkedFinalBlockLastsUntilItsFileIsRemoved(t *testing.T) {
 	node := network.nodes[0]
 	for _, ledgerURL := range []string{otherBranch.ledger.URL, network.ledger.URL} {
 		node.stop()
+		// The saved heads would stop the other ledger, possibly before it has served its branch.
+		require.NoError(t, os.RemoveAll(node.config.DataDirectory+"/ledger-heads.json"))
 		node.config.Ledger.URLs = []string{ledgerURL}
 		node.start()
 		if node.waitForHalt().Cause != "final_fork" {

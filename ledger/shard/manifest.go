@@ -12,8 +12,8 @@ import (
 const (
 	// BlockBytesMin is the encoded size from which a block travels as shards. See journal/block-distribution.md.
 	BlockBytesMin = 64 << 10
-	// FinalBlockBytesMin replaces BlockBytesMin for a block that is final when a stream reaches it. A node that
-	// catches up would spend longer on the round trip for such a block's shards than on the whole block.
+	// FinalBlockBytesMin is the compressed size below which a block that is final when a stream reaches it goes whole.
+	// A node that catches up would spend longer on the round trip for such a block's shards than on the whole block.
 	FinalBlockBytesMin = 256 << 10
 	// BlockBytesMax caps an encoded block: its body, header and signature.
 	BlockBytesMax = ledger.BlockBytesMax + 256

@@ -14,7 +14,7 @@ import (
 type Source interface {
 	// FollowShards is ledger.Client.FollowBlocks, except that a block of at least BlockBytesMin arrives as
 	// one Update for each shard that keys own, in ascending order, or as its manifest if they own none.
-	// A block that is already final needs FinalBlockBytesMin for that.
+	// A block that is already final also needs a compressed size of FinalBlockBytesMin for that.
 	// During a split fork, the stream also carries the caller's shards of the other branch.
 	FollowShards(ctx context.Context, fromHeight uint64, keys []*ledger.PrivateKey, handle func(Update) error) error
 	// FetchShards calls handle with each requested shard as it arrives. If request.Indexes is empty or

@@ -59,11 +59,9 @@ func (e *Engine) HandleStreamUpdate(update shard.Update) error {
 	if header.Height >= e.store.headHeight {
 		e.stream.progressAtMs = e.nowMs
 	}
-	shardedBytesMin := shard.BlockBytesMin
-	if header.Height <= ledger.ComputeFinalHeight(e.computeSourceHeight()) {
-		shardedBytesMin = shard.FinalBlockBytesMin
-	}
-	if isWhole := update.Manifest == nil; isWhole != e.stream.lacksShards && (!isWhole || len(update.Block) >= shardedBytesMin) {
+	// Any endpoint may send a final block whole.
+	expectsShards := len(update.Block) >= shard.BlockBytesMin && header.Height > ledger.ComputeFinalHeight(e.computeSourceHeight())
+	if isWhole := update.Manifest == nil; isWhole != e.stream.lacksShards && (!isWhole || expectsShards) {
 		e.stream.lacksShards, e.announcer.isOutdated = isWhole, true
 	}
 	return nil

@@ -87,7 +87,7 @@ func (p *process) streamBlocks(blocks []*ledgersim.Block) {
 	var updates []shard.Update
 	for _, block := range blocks {
 		isFinal := block.Height <= ledger.ComputeFinalHeight(headHeight)
-		if set := p.shards.sets[block.Hash]; set == nil || (isFinal && len(block.Encoded) < shard.FinalBlockBytesMin) {
+		if set := p.shards.sets[block.Hash]; set == nil || (isFinal && set.Manifest.PayloadBytes < shard.FinalBlockBytesMin) {
 			updates = append(updates, shard.Update{Block: block.Encoded})
 		} else {
 			updates = append(updates, listUpdates(set, set.Manifest.ListOwnedIndexes(p.node.listPublicKeys()...))...)
@@ -111,7 +111,12 @@ func listUpdates(set *shard.Set, indexes []int) []shard.Update {
 func (p *process) transmitUpdates(updates []shard.Update) (sentAtMs uint64) {
 	sizeBytes := 0
 	for _, update := range updates {
-		sizeBytes += len(update.AppendTo(nil))
+		header, _ := ledger.DecodeHeader(update.Block) // The zero header of a shard names no block.
+		if set := p.shards.sets[header.ComputeHash(p.network.ChainID)]; set != nil {
+			sizeBytes += set.Manifest.PayloadBytes // The ledger compresses a large whole block too.
+		} else {
+			sizeBytes += len(update.AppendTo(nil))
+		}
 	}
 	return p.shards.transmitBytes(sizeBytes, p.nowMs)
 }

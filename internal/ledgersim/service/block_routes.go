@@ -153,7 +153,7 @@ func (r blockResponse) writeUpdate(update ledger.BlockUpdate) error {
 		defer r.encoder.timings.recordStage(block.Hash, ledgerapi.StageSentToSigners)
 	case lagBlocks == 0:
 		defer r.encoder.timings.recordStage(block.Hash, ledgerapi.StageSentToOthers)
-	case lagBlocks >= ledger.FinalityDepth && len(block.Encoded) < shard.FinalBlockBytesMin && r.query.format == ledgerapi.FormatShards:
+	case lagBlocks >= ledger.FinalityDepth && r.query.format == ledgerapi.FormatShards && r.isSmallWhenCompressed(block):
 		// The peers no longer forward its shards, and asking for them would cost more time than it saves.
 		r.query.format = ledgerapi.FormatCompressed
 	}
@@ -167,6 +167,11 @@ func (r blockResponse) writeUpdate(update ledger.BlockUpdate) error {
 		}
 	}
 	return nil
+}
+
+func (r blockResponse) isSmallWhenCompressed(block *ledgersim.Block) bool {
+	return len(block.Encoded) < shard.FinalBlockBytesMin ||
+		len(r.encoder.getEncodings(block, r.countLagBlocks(block) > ledger.FinalityDepth).getCompressed().Payload) < shard.FinalBlockBytesMin
 }
 
 // writeFrames sends block in the most compact form that the client accepts.
