@@ -134,9 +134,9 @@ The copies cost two more ledger submissions for each post of a cut-off node. If 
 | f7072b3 | 2601, and 8582: the audit misjudged which of a block's two decisions came first (fixed in 4a60b8a) |
 | 392af98 | 2601 |
 
-## Seed 2601 still fails
+## Seed 2601
 
-Found at `f7072b3`; not fixed. G4 requires batch 64 to be pending before block 72. It executes in block 73, one block late. With that violation only
+Found at `f7072b3`, and fixed together with [block delivery](block-distribution.md). G4 requires batch 64 to be pending before block 72. It executes in block 73, one block late. With that violation only
 logged (a temporary overlay), the run finishes with no other.
 
 A fork replaces block 68, the batch's anchor, so every signer must sign again after block 70. Six signers lose the ledger 72 ms later, five of them before
@@ -146,3 +146,15 @@ they apply the new branch. Their connection has already reported height 70, and 
 Two experiments still failed the check. One ignored the reported height in `updateFetch`. The other suppressed the report: the five nodes then had block 70
 after 1.4 to 2.7 s, but no post of theirs reached block 71, because the fetch timeout and the cut-off timeout (750 ms each) run in sequence.
 A fix must probably change both the height rule and these timeouts, which also decide when a merely overloaded node uses its peers. That needs load tests.
+
+The delivery engine counts only verified data from the stream, and one timeout starts both the fetch and the relay. A node that this timeout has delayed posts without the
+mempool check, and a post whose direct route fails goes to four peers at once. The relay deadline is two intervals again, also after a fault.
+Seeds change with the code, so the case is `TestNodesThatLoseTheLedgerAfterAForksHeightPostInTheSameInterval`.
+
+The stricter deadline and the shards exposed three more cases.
+
+| Case | Outcome |
+|---|---|
+| A node's only route replaced its key in the block that the node lacked, and reconnected under a key that the node did not know. | A node authenticates with its key in the active authority until the rotation. |
+| In a `split`, all nodes now receive both branches of a large block. A threshold signed the other branch first, and that batch held the sequence number. | The checks accept a pending batch of either branch during a split. |
+| A node without a ledger connection was 22 blocks behind, and no peer that it could use offered the next block (seed 806 at 7357769). Its route had restarted from a later snapshot. | Not fixed. Peers keep no blocks across a restart, as before, and a node fetches a snapshot only from a lag of 32 final blocks. |
