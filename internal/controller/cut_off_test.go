@@ -78,3 +78,11 @@ func TestPostGoesThroughPeersAsSoonAsTheLedgerRefusesTheConnection(t *testing.T)
 	}
 	n.requirePayouts(0, 1)
 }
+
+func TestMirrorThatReportsHeightsButRefusesStreamsDelaysNoPayout(t *testing.T) {
+	n := newWarmNetwork(t, 10)
+	for _, node := range n.nodes[:4] {
+		node.ledgerLink, node.seesHeights = linkRefusing, true
+	}
+	n.requireLatency(8, 1, 1)
+}

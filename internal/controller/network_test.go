@@ -53,6 +53,8 @@ type testNode struct {
 	wakeAtMs     uint64
 	// ledgerLink is the state of the node's own connection to the ledger.
 	ledgerLink linkState
+	// seesHeights makes the probes succeed whatever ledgerLink is.
+	seesHeights bool
 	// queuedBlocks are streamed before those of the ledger's chain.
 	queuedBlocks [][]byte
 	engine       *delivery.Engine
@@ -210,7 +212,7 @@ func (n *testNetwork) deliverBlocks() {
 	for _, node := range nodes {
 		node.AdvanceTime(n.nowMs)
 		node.engine.AdvanceTime(n.nowMs)
-		if node.ledgerLink == linkWorking {
+		if node.ledgerLink == linkWorking || node.seesHeights {
 			node.ObserveLedgerHeight(n.ledger.Head().Height)
 		}
 	}
