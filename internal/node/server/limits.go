@@ -5,6 +5,7 @@ import (
 	"math"
 	"net/http"
 	"net/netip"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -40,6 +41,10 @@ type client struct {
 
 // clientLimits enforces the limits on each client.
 type clientLimits struct {
+	// heldConnections counts the streams and the waiting requests. Run sets connectionCapacity.
+	heldConnections    atomic.Int64
+	connectionCapacity int64
+
 	trustedProxies               []netip.Prefix
 	requestRate, waitOutcomeRate clientRate
 	// subscribers and waits count each client's stream connections and waiting requests, and never evict one.
@@ -151,4 +156,16 @@ func (l *clientLimits) admitSubscriber(sender client) (release func(), err error
 		l.allSubscribers.Release(1)
 		reservation.Release()
 	}, nil
+}
+
+// holdConnection counts a long-lived use of a connection until release is called.
+func (l *clientLimits) holdConnection() (release func()) {
+	l.heldConnections.Add(1)
+	return func() { l.heldConnections.Add(-1) }
+}
+
+// lacksConnections reports whether under an eighth of the connections is left for short requests. While the
+// rest is idle, a new connection evicts one of those and no wait.
+func (l *clientLimits) lacksConnections() bool {
+	return l.heldConnections.Load() > l.connectionCapacity/8*7
 }

@@ -83,6 +83,9 @@ func (s *Server) newGatewayCollectors() []prometheus.Collector {
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "kaldera_api_input_delay_seconds", Help: "How long a request waits in its socket for processor time.",
 		}, func() float64 { return s.delayProbe.GetDelay().Seconds() }),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "kaldera_gateway_capacity", Help: "The submissions a second beyond which the node currently refuses orders.",
+		}, s.overload.capacity.GetRate),
 		prometheus.NewCounterFunc(prometheus.CounterOpts{
 			Name: "kaldera_gateway_resubmissions_total", Help: "Transactions sent again after a fork, a failover or an omission.",
 		}, func() float64 { return float64(getStats().ResubmissionCount) }),

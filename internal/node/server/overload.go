@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"math/rand/v2"
 	"net"
 	"runtime"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/node/priority"
 	"github.com/kaldera-market/kaldera/internal/node/server/render"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 )
@@ -27,27 +29,25 @@ const (
 )
 
 // classLimits holds, for each class, the input delay from which a signer refuses it, and the rate that it admits
-// even then. That rate carries light traffic through a delay that has another cause, such as a large block.
+// even then. That rate carries light traffic through a delay that has another cause. All but classBulk are refused
+// only while the process is saturated.
 var classLimits = [classCount]struct {
 	delayMax     time.Duration
 	perSecondMin int
 }{
 	classBulk:   {25 * time.Millisecond, 100},
-	classOrder:  {100 * time.Millisecond, 500},
-	classUrgent: {250 * time.Millisecond, 2000},
+	classOrder:  {75 * time.Millisecond, 400},
+	classUrgent: {150 * time.Millisecond, 1000},
 }
 
 const (
 	// nonSignerDelayFactor multiplies each delayMax on a node for whose signatures no payout waits.
 	nonSignerDelayFactor = 4
-	// ordersPerCoreSecondMax takes about two thirds of a core. The rest refuses the excess and sends the thousands of
-	// outcomes of each block on time. Limiting the input delay alone admits more, but late updates then make clients
-	// reconnect, which feeds the overload (journal/gateway-overload.md).
-	ordersPerCoreSecondMax = 1250
 	// batchedOrderDivisor is how many further transactions of a request cost as much as its first.
 	batchedOrderDivisor = 3
-	// orderRetryFactor multiplies the Retry-After of an order, for which a client sends no others.
-	orderRetryFactor  = 2
+	// orderRetryMsMin makes a client's refused orders cheaper for the node than its admitted ones. With the jitter
+	// it stays within two blocks.
+	orderRetryMsMin   = 3000
 	bulkRetryInterval = 10 * time.Millisecond
 	// overloadedAcceptInterval paces the new connections of an overloaded signer.
 	overloadedAcceptInterval = 2 * time.Millisecond
@@ -57,13 +57,17 @@ const (
 type overloadControl struct {
 	getDelay  func() time.Duration
 	isSigning func() bool
-	orderRate *rate.Limiter
-	minRates  [classCount]*rate.Limiter
+	// lacksConnections reports whether further waits would leave too few connections for urgent requests.
+	lacksConnections func() bool
+	capacity         *priority.Capacity
+	minRates         [classCount]*rate.Limiter
 }
 
-func newOverloadControl(getDelay func() time.Duration, isSigning func() bool) *overloadControl {
-	ordersPerSecond := ordersPerCoreSecondMax * runtime.GOMAXPROCS(0)
-	control := &overloadControl{getDelay: getDelay, isSigning: isSigning, orderRate: rate.NewLimiter(rate.Limit(ordersPerSecond), ordersPerSecond)}
+func newOverloadControl(getDelay func() time.Duration, isSigning, lacksConnections func() bool) *overloadControl {
+	control := &overloadControl{
+		getDelay: getDelay, isSigning: isSigning, lacksConnections: lacksConnections,
+		capacity: priority.NewCapacity(runtime.GOMAXPROCS(0), getDelay),
+	}
 	for class, limits := range classLimits {
 		control.minRates[class] = rate.NewLimiter(rate.Limit(limits.perSecondMin), burstSeconds*limits.perSecondMin)
 	}
@@ -71,6 +75,9 @@ func newOverloadControl(getDelay func() time.Duration, isSigning func() bool) *o
 }
 
 func (c *overloadControl) isOverloaded(class requestClass) bool {
+	if !c.capacity.IsSaturated() && class != classBulk {
+		return false
+	}
 	delay, delayMax := c.getDelay(), classLimits[class].delayMax
 	return delay >= delayMax*nonSignerDelayFactor || (delay >= delayMax && c.isSigning())
 }
@@ -78,7 +85,7 @@ func (c *overloadControl) isOverloaded(class requestClass) bool {
 func newOverloadError(class requestClass) error {
 	refusal := render.NewError(api.CodeOverloaded, "requests arrive faster than this node serves them; retry or use another node")
 	if class == classOrder {
-		refusal.RetryAfterMs = orderRetryFactor * drawRetryAfterMs()
+		refusal.RetryAfterMs = orderRetryMsMin + rand.Uint64N(orderRetryMsMin)
 	}
 	return refusal
 }
@@ -104,10 +111,10 @@ func (c *overloadControl) waitForBulkCapacity(ctx context.Context) error {
 // admitSubmission returns an error if the node has no capacity for a request that adds transactionCount transactions,
 // or else that of chargeClient. Urgent transactions take their capacity from the orders of the next second.
 func (c *overloadControl) admitSubmission(transactionCount int, isUrgent bool, chargeClient func() error) error {
-	class, available := classOrder, c.orderRate.Tokens()
+	class := classOrder
 	if isUrgent {
 		class = classUrgent
-	} else if available < 1 {
+	} else if c.capacity.GetAvailableShare() <= 0 || c.lacksConnections() {
 		return newOverloadError(class)
 	}
 	if err := c.admitRequest(class); err != nil {
@@ -116,16 +123,14 @@ func (c *overloadControl) admitSubmission(transactionCount int, isUrgent bool, c
 	if err := chargeClient(); err != nil {
 		return err
 	}
-	if available > -float64(c.orderRate.Burst()) {
-		c.orderRate.ReserveN(time.Now(), 1+(transactionCount-1)/batchedOrderDivisor)
-	}
+	c.capacity.Take(1 + (transactionCount-1)/batchedOrderDivisor)
 	return nil
 }
 
 // admitOrderPreflight refuses the read that precedes an order somewhat sooner than the order itself. An order that
 // was never signed costs one request less, and leaves no gap in its lane.
 func (c *overloadControl) admitOrderPreflight() error {
-	if c.orderRate.Tokens() < float64(c.orderRate.Burst())/4 {
+	if c.capacity.GetAvailableShare() < 0.25 || c.lacksConnections() {
 		return newOverloadError(classOrder)
 	}
 	return c.admitRequest(classOrder)

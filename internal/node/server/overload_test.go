@@ -36,6 +36,9 @@ func TestOverloadRefusesHistoryThenOrdersThenCancels(t *testing.T) {
 		for class, limits := range classLimits {
 			for _, excess := range []time.Duration{-1, 0} {
 				delay.Store(int64(limits.delayMax*delayFactor + excess))
+				if requestClass(class) != classBulk {
+					waittest.WaitUntil(t, "the node is saturated", n.server.overload.capacity.IsSaturated)
+				}
 				if excess == 0 {
 					expected[class] = http.StatusServiceUnavailable
 				}
@@ -89,26 +92,26 @@ func TestServerOutlivesPanicsOfItsReplays(t *testing.T) {
 	require.Equal(t, 3, backend.panicCount.Load())
 }
 
-func TestThreeTimesTheCapacityLeavesThroughputAndCancelsIntact(t *testing.T) {
+func TestOrdersYieldCapacityAndConnectionsToCancels(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		control := newOverloadControl(func() time.Duration { return 0 }, func() bool { return false })
-		capacity := control.orderRate.Burst()
-		// offerLoad offers a second of traffic, of which a tenth is cancels.
-		offerLoad := func(callCount int) (admittedCount int) {
-			for index := range callCount {
-				time.Sleep(time.Second / time.Duration(callCount))
-				if isUrgent := index%10 == 0; isUrgent || control.admitOrderPreflight() == nil {
-					require.NoError(t, control.admitSubmission(1, isUrgent, func() error { return nil }))
-					admittedCount++
-				}
-			}
-			return admittedCount
+		lacksConnections, chargeClient := true, func() error { return nil }
+		control := newOverloadControl(func() time.Duration { return 0 }, func() bool { return false }, func() bool { return lacksConnections })
+		expectAdmission := func(ofPreflight, ofOrder bool) {
+			t.Helper()
+			require.Equal(t, ofPreflight, control.admitOrderPreflight() == nil)
+			require.Equal(t, ofOrder, control.admitSubmission(1, false, chargeClient) == nil)
+			require.NoError(t, control.admitSubmission(1, true, chargeClient))
 		}
-		require.Equal(t, capacity, offerLoad(capacity))
-		offerLoad(3 * capacity)
-		admittedCount := offerLoad(3 * capacity)
-		require.Equal(t, true, capacity*99/100 <= admittedCount && admittedCount <= capacity*101/100)
-		offerLoad(capacity / 2)
-		require.Equal(t, capacity, offerLoad(capacity))
+		expectAdmission(false, false)
+		lacksConnections = false
+		expectAdmission(true, true)
+		for _, availableShare := range []float64{0.2, 0} {
+			for control.capacity.GetAvailableShare() > availableShare {
+				require.NoError(t, control.admitSubmission(1, true, chargeClient))
+			}
+			expectAdmission(false, availableShare > 0)
+		}
+		time.Sleep(time.Second)
+		expectAdmission(true, true)
 	})
 }

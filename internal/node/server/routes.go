@@ -83,6 +83,7 @@ func (s *Server) serveStream(writer http.ResponseWriter, request *http.Request) 
 		return err
 	}
 	defer release()
+	defer s.limits.holdConnection()()
 	s.metrics.subscribers.Inc()
 	defer s.metrics.subscribers.Dec()
 	ctx := context.WithValue(s.lifetime, clientContextKey{}, sender)

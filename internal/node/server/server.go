@@ -141,7 +141,7 @@ func New(options Options) (*Server, error) {
 	if options.getInputDelay == nil {
 		options.getInputDelay = s.delayProbe.GetDelay
 	}
-	s.overload = newOverloadControl(options.getInputDelay, func() bool { return !options.IsGateway && options.Backend.GetStatus().Signing })
+	s.overload = newOverloadControl(options.getInputDelay, func() bool { return !options.IsGateway && options.Backend.GetStatus().Signing }, s.limits.lacksConnections)
 	s.getStartCheckpoint = sync.OnceValues(s.computeStartCheckpoint)
 	s.books, _ = lru.New[bookKey, encodedBook](cachedBooksMax) // It fails only for a size below 1.
 	s.hub = stream.NewHub(options.Genesis, s.readDepth, func(parentHeight, lastHeight uint64, handle func(*history.Records)) {
@@ -189,6 +189,11 @@ func (s *Server) Run(ctx context.Context, listener net.Listener) error {
 		// Each trader with a stream also has a connection for requests.
 		connectionsMax += 2 * s.options.SubscribersMax
 	}
+	connectionCapacity, err := httpserve.ComputeConnectionCapacity(connectionsMax)
+	if err != nil {
+		return err
+	}
+	s.limits.connectionCapacity = int64(connectionCapacity)
 	return httpserve.ServeWithLimit(ctx, listener, http.HandlerFunc(s.serveRequest), connectionsMax, s.limits.getConnectionLimit)
 }
 

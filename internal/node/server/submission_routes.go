@@ -67,6 +67,7 @@ func (s *Server) registerWaitRoute(
 			return err
 		}
 		defer release()
+		defer s.limits.holdConnection()()
 		return serve(writer, request)
 	}, parameters...)
 }

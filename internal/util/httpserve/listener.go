@@ -19,9 +19,9 @@ const (
 	readBufferBytes = 4 << 10
 )
 
-// computeConnectionCapacity leaves a quarter of the process's file descriptors to its databases and its
+// ComputeConnectionCapacity leaves a quarter of the process's file descriptors to its databases and its
 // other connections, so that clients cannot cut a node off from the ledger or from its peers.
-func computeConnectionCapacity(connectionsMax int) (int, error) {
+func ComputeConnectionCapacity(connectionsMax int) (int, error) {
 	var descriptors syscall.Rlimit
 	err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors)
 	return int(min(uint64(connectionsMax), descriptors.Cur/4*3)), err

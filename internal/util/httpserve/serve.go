@@ -30,7 +30,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler) err
 
 // ServeWithLimit is Serve with limits on all connections and on those of each client.
 func ServeWithLimit(ctx context.Context, listener net.Listener, handler http.Handler, connectionsMax int, getLimit ConnectionLimit) error {
-	connectionCapacity, err := computeConnectionCapacity(connectionsMax)
+	connectionCapacity, err := ComputeConnectionCapacity(connectionsMax)
 	if err != nil {
 		return fmt.Errorf("read the limit on file descriptors: %w", err)
 	}
