@@ -133,27 +133,49 @@ func TestEvictionClosesDistantBidsBeforeNearOnes(t *testing.T) {
 		market protocol.MarketID
 		price  uint64
 	}
-	for name, test := range map[string]struct{ near, distant bids }{
-		"best bids of an idle market":         {bids{replaytest.ORECoin, 1_999}, bids{replaytest.ASHCoin, 10}},
-		"near bids below a lagging reference": {bids{kalCoin, 1_995}, bids{replaytest.ORECoin, 1_700}},
+	for name, test := range map[string]struct {
+		near, distant bids
+		// untakeable ends each block, and a switch cancels it before the operations of the next.
+		untakeable protocol.Operation
+	}{
+		"best bids of an idle market":         {bids{replaytest.ORECoin, 1_999}, bids{replaytest.ASHCoin, 10}, protocol.NoOp{}},
+		"near bids below a lagging reference": {bids{kalCoin, 1_995}, bids{replaytest.ORECoin, 1_700}, protocol.NoOp{}},
+		"untakeable ask in an idle KAL market": {
+			bids{replaytest.ORECoin, 1_800}, bids{kalUSD, 10}, protocol.PlaceOrder{Market: kalUSD, Side: protocol.Sell, Price: 11, Quantity: 100 * unit},
+		},
+		"untakeable bid in a market without asks": {
+			bids{replaytest.ORECoin, 1_999}, bids{replaytest.ASHCoin, 10}, protocol.PlaceOrder{Market: replaytest.ORECoin, Price: 1_000 * unit, Quantity: 1},
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := startFundedNetwork(t)
 			for trader, group := range []bids{test.near, test.near, test.distant, test.distant} {
+				heldAmount := uint64(2_000 * unit)
+				if group.market == kalUSD {
+					heldAmount /= 4
+				}
 				for index := range uint64(10) {
 					price := group.price - group.price*index/1_000
-					n.sendTransaction(trader, n.newOrder(group.market, protocol.Buy, price, 2_000*unit*unit/price))
+					n.sendTransaction(trader, n.newOrder(group.market, protocol.Buy, price, heldAmount*unit/price))
 				}
 			}
 			n.sendTransaction(adversary, n.newOrder(kalCoin, protocol.Sell, 2_000, askDepth))
-			n.produceBlocks(2 * WindowBlocks)
+			const quoter = traderCount
+			n.pending = append(n.pending, n.NewDeposit(replaytest.TraderAddress(quoter), replaytest.Coin, unit, ""))
+			n.sendTransaction(adversary, protocol.TransferToken{Asset: replaytest.KAL, Amount: 100 * unit, To: replaytest.TraderAddress(quoter)})
+			for range 2 * WindowBlocks {
+				n.sendTransaction(quoter, test.untakeable, n.newNextSwitch())
+				n.produceBlocks(1)
+				require.Equal(t, 0, len(n.head.Rejections))
+			}
 			n.expectPrices(2_000, 500)
 			countBids := func(firstTrader int, market protocol.MarketID) int {
 				return n.chain.State().CountAccountOrders(replaytest.TraderAddress(firstTrader), market) +
 					n.chain.State().CountAccountOrders(replaytest.TraderAddress(firstTrader+1), market)
 			}
 			require.Equal(t, 20, countBids(0, test.near.market))
-			require.Equal(t, 5, countBids(2, test.distant.market))
+			// Five distant bids fill the limit, so the quoter's bid costs one of them.
+			require.Equal(t, 5-countBids(quoter, replaytest.ORECoin), countBids(2, test.distant.market))
 		})
 	}
 }

@@ -57,16 +57,28 @@ func (x *executor) newEvictionPlan() *evictionPlan {
 // rank any bid of an idle market highest, and the reference price alone can be lowered by one ask. An eviction
 // follows a fall of the bond asset, whose reference price still lags then, so its best ask caps that.
 func (x *executor) computeEvictionBase(market protocol.MarketID) uint64 {
-	referencePrice := x.registry.Prices()[market]
+	price := x.registry.Prices()[market]
+	newAskPriceMin, newBidPriceMax := price/2, 2*price
 	if x.markets[market].Token == x.catalog.BondAsset {
-		referencePrice = min(referencePrice, x.findMarketPrice(market, protocol.Buy))
+		price = x.findBetterPrice(market, protocol.Sell, price, newAskPriceMin)
 	}
-	return max(x.findBestBidPrice(market), referencePrice)
+	return x.findBetterPrice(market, protocol.Buy, price, newBidPriceMax)
 }
 
-// findBestBidPrice returns 0 if market has no bid.
-func (x *executor) findBestBidPrice(market protocol.MarketID) uint64 {
-	return x.book.Get(x.book.FindBest(market, protocol.Buy)).Price
+// findBetterPrice returns the best price of side if that is better than price, and otherwise price. An order of this
+// block counts at no better than newPriceLimit, because a dead-man switch can cancel it before anyone can take it.
+func (x *executor) findBetterPrice(market protocol.MarketID, side protocol.Side, price, newPriceLimit uint64) uint64 {
+	isBetter := func(a, b uint64) bool { return !isWithinLimitPrice(side, b, a) }
+	for order := range x.book.ScanByPriority(market, side) {
+		if !isBetter(order.Price, price) {
+			break
+		}
+		price = order.Price
+		if x.isOfThisBlock(order) && isBetter(price, newPriceLimit) {
+			price = newPriceLimit
+		}
+	}
+	return price
 }
 
 // chooseBids returns the first bids in eviction order that restore the limit. If those need more than

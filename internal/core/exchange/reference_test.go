@@ -321,14 +321,24 @@ func (r *reference) endBlock(prices [protocol.MarketsMax]uint64) {
 	r.trimOrders()
 	r.prices = prices
 	bids := r.selectOrders(func(order exchange.Order) bool { return order.Side == protocol.Buy })
+	computeCountedPrice := func(order exchange.Order) uint64 {
+		switch {
+		case order.Sequence < r.firstSequence:
+			return order.Price
+		case order.Side == protocol.Sell:
+			return max(order.Price, prices[order.Market]/2)
+		default:
+			return min(order.Price, 2*prices[order.Market])
+		}
+	}
 	basePrices := prices
 	for _, order := range r.orders {
 		if order.Side == protocol.Sell && r.genesis.Markets[order.Market].Token == replaytest.KAL {
-			basePrices[order.Market] = min(basePrices[order.Market], order.Price)
+			basePrices[order.Market] = min(basePrices[order.Market], computeCountedPrice(order))
 		}
 	}
 	for _, bid := range bids {
-		basePrices[bid.Market] = max(basePrices[bid.Market], bid.Price)
+		basePrices[bid.Market] = max(basePrices[bid.Market], computeCountedPrice(bid))
 	}
 	computeFraction := func(bid exchange.Order) float64 { return float64(bid.Price) / float64(basePrices[bid.Market]) }
 	slices.Reverse(bids)

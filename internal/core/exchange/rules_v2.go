@@ -36,6 +36,11 @@ func (x *executorV2) computeEvictionBase(market protocol.MarketID) uint64 {
 	return x.findBestBidPrice(market)
 }
 
+// findBestBidPrice returns 0 if market has no bid.
+func (x *executor) findBestBidPrice(market protocol.MarketID) uint64 {
+	return x.book.Get(x.book.FindBest(market, protocol.Buy)).Price
+}
+
 // upgradeFromV2 applies the first block after rules version 2.
 type upgradeFromV2 struct{ *executor }
 
