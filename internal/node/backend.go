@@ -24,6 +24,7 @@ func (n *node) createServer() (*server.Server, error) {
 		Balances:             &n.checkpoints.balances,
 		Snapshots:            n.checkpoints.snapshots,
 		IsGateway:            n.Config.IsGateway,
+		IsVerifyingSnapshot:  n.recovery.isVerifyingSnapshot,
 		Gate:                 &n.gate,
 		Page:                 n.Page,
 		Metrics:              promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4}),

@@ -5,6 +5,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/controller"
+	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/node/snapshot"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
@@ -51,11 +52,17 @@ func (r *recovery) replayMismatch(mismatchHeight uint64) error {
 	return nil
 }
 
+// isVerifyingSnapshot reports whether verifySkippedBlocks has blocks to replay. On a halted node it never resumes.
+func (r *recovery) isVerifyingSnapshot() bool {
+	return r.checkpoints.store.CountUnverifiedBlocks() > 0 && r.status.GetStatus().State != api.StateHalted
+}
+
 // verifySkippedBlocks continues from the node's own replay if that contradicts a fetched snapshot. The
 // transaction that published the false checkpoint is then a theft, at which the controller halts.
-func (r *recovery) verifySkippedBlocks(ctx context.Context) {
+func (r *recovery) verifySkippedBlocks(ctx context.Context, shareBlock func(context.Context, *event.Block) bool) {
 	chain := r.checkpoints.store.VerifySkippedBlocks(ctx, snapshot.VerificationConfig{
 		FollowBlocks: r.ledger.FollowBlocks,
+		ShareBlock:   shareBlock,
 		IsBehind: func() bool {
 			status := r.status.GetStatus()
 			return status.State != api.StateLive || status.Head.Height < status.LedgerHeight

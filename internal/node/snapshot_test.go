@@ -9,6 +9,7 @@ import (
 	"os"
 	"path"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/kaldera-market/kaldera/api"
@@ -72,10 +73,15 @@ func (n *testNetwork) startLyingSource(forged *exchange.State) string {
 	return source.URL
 }
 
-// startLyingMirror withholds the first block, and names one key as custody's authority.
-func (n *testNetwork) startLyingMirror(key ledger.PublicKey) string {
+func (n *testNetwork) newLedgerProxy() *httputil.ReverseProxy {
 	proxy := httputil.NewSingleHostReverseProxy(require.Value(url.Parse(n.ledger.URL)))
 	proxy.FlushInterval = -1
+	return proxy
+}
+
+// startLyingMirror withholds the first block, and names one key as custody's authority.
+func (n *testNetwork) startLyingMirror(key ledger.PublicKey) string {
+	proxy := n.newLedgerProxy()
 	custody := n.getAccount(n.genesis.Custody.Address)
 	custody.Authority = &ledger.Authority{Threshold: 1, Keys: []ledger.WeightedKey{{Key: key, Weight: 1}}}
 	mirror := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -184,8 +190,23 @@ func TestTradersNodeStartsFromAPublicSnapshotAndVerifiesTheSkippedBlocksAfterARe
 	trader.waitForMetric("kaldera_unverified_blocks", snapshotIntervalBlocks)
 
 	trader.stop()
-	trader.config.Ledger.URLs = []string{network.ledger.URL}
+	var replayCount atomic.Int64
+	proxy := network.newLedgerProxy()
+	mirror := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Query().Get("from") == "1" {
+			replayCount.Add(1)
+		}
+		proxy.ServeHTTP(writer, request)
+	}))
+	defer mirror.Close()
+	trader.config.Ledger.URLs = []string{mirror.URL}
 	trader.start()
+	defer trader.stop()
 	trader.waitForMetric("kaldera_unverified_blocks", 0)
 	network.waitForAgreement(operator, trader)
+	trader.waitForResponse("/v1/blocks/1", "state_hash")
+	trader.waitForMetric("kaldera_history_missing_blocks", 0)
+	if count := replayCount.Load(); count != 1 {
+		t.Errorf("the verification and the history read the skipped blocks %d times, expected 1", count)
+	}
 }

@@ -3,19 +3,45 @@ package history
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/node/background"
 	"github.com/kaldera-market/kaldera/internal/util/panics"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 )
 
-var errBackfillComplete = errors.New("backfill is complete")
+const (
+	// replayedBlockTimeout bounds how long a history that cannot write delays another replay.
+	replayedBlockTimeout    = 30 * time.Second
+	otherReplayPollInterval = 100 * time.Millisecond
+)
+
+var (
+	errBackfillComplete = errors.New("backfill is complete")
+	errOtherReplay      = errors.New("another replay is running")
+)
+
+// AddReplayedBlock saves a final block of another replay if the history lacks it. It returns false if the store did
+// not take the block within replayedBlockTimeout. The caller should then stop: a backfill will restore the rest.
+func (s *Store) AddReplayedBlock(ctx context.Context, block *event.Block) bool {
+	select {
+	case s.replayed <- block:
+		return true
+	case <-time.After(replayedBlockTimeout):
+	case <-ctx.Done():
+	}
+	return false
+}
 
 // runBackfill restores the blocks that neither the database nor the memory has, until ctx ends.
 func (w *writer) runBackfill(ctx context.Context) {
 	for ctx.Err() == nil {
+		var pollTimer <-chan time.Time
 		recent := w.recent.Load()
-		if gaps := w.findGaps(recent); len(gaps) > 0 {
+		if gaps := w.findGaps(recent); len(gaps) > 0 && w.options.IsOtherReplayRunning() {
+			pollTimer = time.After(otherReplayPollInterval)
+		} else if len(gaps) > 0 {
 			w.options.Logger.Info("history backfills from the ledger",
 				"from_height", gaps[0].From, "to_height", gaps[len(gaps)-1].To)
 			if !panics.CatchAndLog(w.options.Logger, "backfill the history", func() { w.fillGaps(ctx, gaps[0].From) }) {
@@ -24,6 +50,9 @@ func (w *writer) runBackfill(ctx context.Context) {
 			continue
 		}
 		select {
+		case block := <-w.replayed:
+			panics.CatchAndLog(w.options.Logger, "backfill the history", func() { w.restoreBlock(ctx, block) })
+		case <-pollTimer:
 		case <-recent.replaced:
 		case <-ctx.Done():
 		}
@@ -34,28 +63,32 @@ func (s *Store) findGaps(recent *recentBlocks) heightSet {
 	return s.manifest.Load().saved.findMissing(s.options.Genesis.Start.Height+1, recent.getFirstHeight())
 }
 
-// fillGaps replays from below firstHeight until no gap remains above the replay, or ctx ends.
+// fillGaps replays from below firstHeight until no gap remains above the replay, another replay runs, or ctx ends.
 func (w *writer) fillGaps(ctx context.Context, firstHeight uint64) {
 	chain, err := w.options.LoadChain(ctx, firstHeight-1)
 	if err == nil {
-		replayer := Replayer{Chain: chain, FollowBlocks: w.options.FollowBlocks, Gate: w.options.Gate, Logger: w.options.Logger}
-		err = replayer.Run(ctx, func(block *event.Block) error { return w.restoreBlock(ctx, block) })
+		replayer := background.Replayer{Chain: chain, FollowBlocks: w.options.FollowBlocks, Gate: w.options.Gate, Logger: w.options.Logger}
+		err = replayer.Run(ctx, func(block *event.Block) error {
+			w.restoreBlock(ctx, block)
+			if gaps := w.findGaps(w.recent.Load()); len(gaps) == 0 || gaps[len(gaps)-1].To <= block.Height {
+				return errBackfillComplete
+			} else if w.options.IsOtherReplayRunning() {
+				return errOtherReplay
+			}
+			return nil
+		})
 	}
 	if errors.Is(err, errBackfillComplete) {
 		w.options.Logger.Info("history backfill is complete", "height", chain.Final().Height)
-	} else if ctx.Err() == nil {
-		w.options.Logger.Warn("history backfill cannot start and will try again", "error", err, "delay", retryDelayMax)
+	} else if ctx.Err() == nil && !errors.Is(err, errOtherReplay) {
+		w.options.Logger.Warn("history backfill failed and will try again", "error", err, "delay", retryDelayMax)
 		wait.Sleep(ctx, retryDelayMax)
 	}
 }
 
-func (w *writer) restoreBlock(ctx context.Context, block *event.Block) error {
-	if !w.manifest.Load().saved.contains(block.Height) {
+func (w *writer) restoreBlock(ctx context.Context, block *event.Block) {
+	if !w.manifest.Load().saved.contains(block.Height) && w.options.Gate.Wait(ctx) == nil {
 		extractor := newExtractor(w.options.Genesis, block)
 		w.saveBlock(ctx, w.backfillBuilder.indexBlock(extractor, extractor.extractRecords()))
 	}
-	if gaps := w.findGaps(w.recent.Load()); len(gaps) == 0 || gaps[len(gaps)-1].To <= block.Height {
-		return errBackfillComplete
-	}
-	return nil
 }

@@ -23,18 +23,11 @@ type blockQueue struct {
 	weight int
 }
 
-const weightBytes = 150
-
-// computeWeight estimates the memory of block in units of weightBytes.
-func computeWeight(block *event.Block) int {
-	return 16 + len(block.Source.Transactions) + block.OperationCount + len(block.Orders)
-}
-
 func (q *blockQueue) push(block *event.Block) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.blocks = append(q.blocks, block)
-	q.weight += computeWeight(block)
+	q.weight += block.ComputeWeight()
 	for q.weight > q.weightMax && len(q.blocks) > backlogBlocksMin {
 		q.removeOldest()
 	}
@@ -69,6 +62,6 @@ func (q *blockQueue) isEmpty() bool {
 func (q *blockQueue) removeOldest() *event.Block {
 	oldest := q.blocks[0]
 	q.blocks[0], q.blocks = nil, q.blocks[1:]
-	q.weight -= computeWeight(oldest)
+	q.weight -= oldest.ComputeWeight()
 	return oldest
 }

@@ -22,7 +22,7 @@ const (
 	// DefaultBytesMax is the value of Options.BytesMax when it is 0.
 	DefaultBytesMax = 32 << 30
 
-	// publishedWeightMax bounds the blocks that wait for the indexer, as the sum of computeWeight.
+	// publishedWeightMax bounds the blocks that wait for the indexer, as the sum of their weights.
 	publishedWeightMax     = 1 << 19
 	defaultUnsavedBytesMax = 24 << 20
 	// A mass refund is costly to index, and its first batch has no block to spare. Its indexing waits for
@@ -44,6 +44,9 @@ type Options struct {
 	LoadChain func(ctx context.Context, heightMax uint64) (*replay.Chain, error)
 	// FollowBlocks is the method of ledger.Client.
 	FollowBlocks func(ctx context.Context, fromHeight uint64, handle func(ledger.BlockUpdate) error) error
+	// IsOtherReplayRunning, unless nil, reports a replay that calls AddReplayedBlock. The store's own backfill waits
+	// for its end, so that the node reads each block once and holds only one more copy of the state.
+	IsOtherReplayRunning func() bool
 	// HandleBlock is called on one goroutine with each published block that was not dropped, before it is indexed.
 	HandleBlock func(Extraction)
 	// Gate pauses indexing and backfills in favour of settlement. It may be nil.
@@ -62,6 +65,8 @@ type Options struct {
 type Store struct {
 	options   Options
 	published blockQueue
+	// replayed passes the blocks of AddReplayedBlock to the backfill.
+	replayed chan *event.Block
 	// failures holds an error for which the database must be rebuilt.
 	failures chan error
 
@@ -80,10 +85,14 @@ func New(options Options) *Store {
 	if options.openFile == nil {
 		options.openFile = os.OpenFile
 	}
+	if options.IsOtherReplayRunning == nil {
+		options.IsOtherReplayRunning = func() bool { return false }
+	}
 	options.unsavedBytesMax = cmp.Or(options.unsavedBytesMax, defaultUnsavedBytesMax)
 	store := &Store{
 		options:   options,
 		published: blockQueue{pushed: wait.NewSignal(), weightMax: publishedWeightMax},
+		replayed:  make(chan *event.Block),
 		failures:  make(chan error, 1),
 	}
 	start := protocol.Checkpoint{Height: options.Genesis.Start.Height, BlockHash: options.Genesis.Start.Hash}

@@ -10,8 +10,10 @@ import (
 	"testing"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -180,4 +182,28 @@ func TestOperationsAfterTheftHaveNoOutcome(t *testing.T) {
 			t.Errorf("the frozen exchange reports outcome %+v", transaction)
 		}
 	})
+}
+
+func TestBackfillWaitsForAnotherReplayAndThenRestoresWhatThatOmitted(t *testing.T) {
+	h := newHarness(t, 3)
+	var isFinished atomic.Bool
+	h.options.IsOtherReplayRunning = func() bool { return !isFinished.Load() }
+	h.startStore()
+	var skipped []*event.Block
+	for range 30 {
+		skipped = append(skipped, h.ApplyBlock())
+	}
+	for range 3 {
+		h.store.Publish(h.ApplyBlock())
+	}
+	h.publishBlocks(10)
+	for _, block := range skipped[10:] {
+		require.Equal(t, true, h.store.AddReplayedBlock(t.Context(), block))
+	}
+	waittest.WaitUntil(t, "only blocks 1 to 10 are missing", func() bool {
+		return slices.Equal(h.store.GetCoverage().Missing, []api.HeightRange{{From: 1, To: 10}})
+	})
+	require.Equal(t, 0, h.backfillCount.Load())
+	isFinished.Store(true)
+	h.expectCompleteHistory()
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/node/background"
 	"github.com/kaldera-market/kaldera/internal/node/history"
 )
 
@@ -15,9 +16,9 @@ const (
 )
 
 // newReplayer returns a replay from the newest snapshot at or below heightMax, or from genesis.
-func (s *Server) newReplayer(heightMax uint64) (*history.Replayer, error) {
+func (s *Server) newReplayer(heightMax uint64) (*background.Replayer, error) {
 	chain, err := s.options.Backend.LoadChain(heightMax)
-	return &history.Replayer{
+	return &background.Replayer{
 		Chain: chain, FollowBlocks: s.options.Ledger.FollowBlocks, Gate: s.options.Gate, Logger: s.options.Logger,
 	}, err
 }

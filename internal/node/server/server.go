@@ -62,6 +62,8 @@ type Options struct {
 	Page fs.FS
 	// IsGateway says that no payout waits for this node, so it serves its clients first.
 	IsGateway bool
+	// IsVerifyingSnapshot reports a replay of skipped blocks, which passes them to AddReplayedBlock.
+	IsVerifyingSnapshot func() bool
 	// Gate says when settlement needs the processor. Run runs it.
 	Gate *priority.Gate
 	// Metrics serves /metrics, and Registerer receives the server's own metrics.
@@ -149,7 +151,7 @@ func New(options Options) (*Server, error) {
 	})
 	s.history = history.New(history.Options{
 		Directory: options.HistoryDirectory, BytesMax: options.HistoryBytesMax, Genesis: options.Genesis,
-		LoadChain: s.loadBackfillChain, FollowBlocks: options.Ledger.FollowBlocks,
+		LoadChain: s.loadBackfillChain, FollowBlocks: options.Ledger.FollowBlocks, IsOtherReplayRunning: options.IsVerifyingSnapshot,
 		HandleBlock: s.handleExtraction, Gate: options.Gate, IndexesMassRefundsAtOnce: options.IsGateway, Logger: options.Logger,
 	})
 	var err error
@@ -201,6 +203,11 @@ func (s *Server) Run(ctx context.Context, listener net.Listener) error {
 func (s *Server) PublishBlock(block *event.Block) {
 	s.reportedHeight.raise(block.Height)
 	s.history.Publish(block)
+}
+
+// AddReplayedBlock is the method of history.Store.
+func (s *Server) AddReplayedBlock(ctx context.Context, block *event.Block) bool {
+	return s.history.AddReplayedBlock(ctx, block)
 }
 
 // HandleLedgerConnect must follow each new connection to the ledger's block stream.

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"time"
 
+	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
+	"github.com/kaldera-market/kaldera/internal/node/background"
 	"github.com/kaldera-market/kaldera/internal/util/backoff"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -26,86 +28,96 @@ type VerificationConfig struct {
 	FollowBlocks func(ctx context.Context, fromHeight uint64, handle func(ledger.BlockUpdate) error) error
 	// IsBehind pauses the replay, which leaves the processor to settlement.
 	IsBehind func() bool
+	// ShareBlock takes each final block of the replay, until it returns false. It may be nil.
+	ShareBlock func(context.Context, *event.Block) bool
 }
 
 // VerifySkippedBlocks replays the blocks that fetched snapshots skip, until ctx ends. If the replay contradicts a
 // snapshot, the signing threshold has lied: it then removes every snapshot and returns the replayed chain.
 func (s *Store) VerifySkippedBlocks(ctx context.Context, config VerificationConfig) *replay.Chain {
-	var chain *replay.Chain
+	v := &verifier{Store: s, VerificationConfig: config}
 	for s.verification.targetSignal.Receive(ctx) {
 		target := s.verification.target.Load()
 		if target == nil {
 			continue
 		}
-		chain = s.replayWithRetries(ctx, config, chain, target.Height)
-		if chain == nil {
+		if !v.replayWithRetries(ctx, target.Height) {
 			return nil
 		}
-		if actual, _ := chain.GetCheckpoint(target.Height); actual != *target {
+		if actual, _ := v.replayer.Chain.GetCheckpoint(target.Height); actual != *target {
 			for _, stored := range s.listSnapshots() {
 				s.removeSnapshot(stored.Height)
 			}
-			return chain
+			return v.replayer.Chain
 		}
 		s.logger.Info("verified the blocks that a snapshot skipped", "height", target.Height)
 		isFinished := s.finishVerification(target)
 		if isFinished {
-			chain = nil
+			v.VerificationConfig, v.replayer = config, nil
 		}
 	}
 	return nil
 }
 
-// replayWithRetries continues chain, or else the saved progress. It returns nil if ctx ends.
-func (s *Store) replayWithRetries(ctx context.Context, config VerificationConfig, chain *replay.Chain, height uint64) *replay.Chain {
+// verifier is one replay of skipped blocks. It continues if the node fetches a later snapshot meanwhile.
+type verifier struct {
+	*Store
+	VerificationConfig
+	// replayer is nil until the saved progress is loaded.
+	replayer *background.Replayer
+}
+
+// replayWithRetries returns false if ctx ends.
+func (v *verifier) replayWithRetries(ctx context.Context, height uint64) bool {
 	var delay time.Duration
-	for wait.Sleep(ctx, delay) && config.waitForSettlement(ctx) {
-		var err error
-		if chain == nil {
-			chain, err = s.loadProgress()
-		}
-		if err == nil {
-			err = s.replayUntilFinal(ctx, config, chain, height)
-		}
+	for wait.Sleep(ctx, delay) && v.waitForSettlement(ctx) {
+		err := v.replayUntilFinal(ctx, height)
 		if errors.Is(err, errReplayFinished) {
-			return chain
+			return true
 		}
 		// The progress was saved at an orphaned block, or is ahead of every snapshot that remains.
 		if errors.Is(err, replay.ErrFinalFork) || errors.Is(err, replay.ErrKnownBlock) {
-			chain = nil
-			err = errors.Join(err, s.resetProgress())
+			v.replayer = nil
+			err = errors.Join(err, v.resetProgress())
 		}
 		if ctx.Err() == nil {
-			s.logger.Warn("verifying the blocks that a snapshot skipped failed; retrying", "error", err)
+			v.logger.Warn("verifying the blocks that a snapshot skipped failed; retrying", "error", err)
 		}
 		delay = backoff.ComputeNext(delay, replayBackoffInitial, replayBackoffMax)
 	}
-	return nil
+	return false
 }
 
 // replayUntilFinal returns errReplayFinished once height or a theft is final, so that no orphaned block decides.
-func (s *Store) replayUntilFinal(ctx context.Context, config VerificationConfig, chain *replay.Chain, height uint64) error {
+func (v *verifier) replayUntilFinal(ctx context.Context, height uint64) error {
+	if v.replayer == nil {
+		chain, err := v.loadProgress()
+		if err != nil {
+			return err
+		}
+		v.replayer = &background.Replayer{Chain: chain, FollowBlocks: v.FollowBlocks, Logger: v.logger}
+	}
+	chain, saveTime := v.replayer.Chain, time.Now()
 	if chain.Final().Height > height {
 		return replay.ErrKnownBlock
 	}
-	saveTime := time.Now()
-	return config.FollowBlocks(ctx, chain.Final().Height+1, func(update ledger.BlockUpdate) error {
-		if !config.waitForSettlement(ctx) {
-			return ctx.Err()
-		}
-		if _, err := chain.Apply(update.Encoded); err != nil && !errors.Is(err, replay.ErrKnownBlock) {
-			return err
+	return v.replayer.ApplyBlocks(ctx, func(finalized []*event.Block) error {
+		for _, block := range finalized {
+			if v.ShareBlock != nil && !v.ShareBlock(ctx, block) {
+				v.ShareBlock = nil
+			}
 		}
 		finalHeight := chain.Final().Height
-		s.verification.height.Store(finalHeight)
+		v.verification.height.Store(finalHeight)
 		if theft := chain.State().Theft(); finalHeight >= height || (theft != nil && finalHeight >= theft.Height) {
 			return errReplayFinished
 		}
 		if time.Since(saveTime) >= progressSaveInterval {
-			s.saveProgress(chain)
+			v.saveProgress(chain)
 			saveTime = time.Now()
 		}
-		return nil
+		v.waitForSettlement(ctx)
+		return ctx.Err()
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -18,6 +19,7 @@ type testMirror struct {
 	blocks      [][]byte
 	fromHeights []uint64
 	isBehind    bool
+	shareBlock  func(context.Context, *event.Block) bool
 }
 
 func (m *testMirror) followBlocks(_ context.Context, fromHeight uint64, handle func(ledger.BlockUpdate) error) error {
@@ -36,7 +38,7 @@ func (n *testNode) verifyAfterRestart(mirror *testMirror, blockCount time.Durati
 	*n = *openNode(n.t, n.store.directory)
 	ctx, cancel := context.WithTimeout(n.t.Context(), blockCount*time.Minute+time.Second)
 	defer cancel()
-	return n.store.VerifySkippedBlocks(ctx, VerificationConfig{mirror.followBlocks, func() bool { return mirror.isBehind }})
+	return n.store.VerifySkippedBlocks(ctx, VerificationConfig{mirror.followBlocks, func() bool { return mirror.isBehind }, mirror.shareBlock})
 }
 
 // skipBlocks returns a node that replayed up to a snapshot of height 10, and then fetched one of height 30.
@@ -82,5 +84,19 @@ func TestReplayThatContradictsASnapshotRemovesIt(t *testing.T) {
 		chain := node.verifyAfterRestart(&testMirror{blocks: produceSettledBlocks(34, 34, 1)}, 40)
 		require.Equal(t, startPeer(t, 32, 1).chain.Head(), chain.Head())
 		node.expectHeights()
+	})
+}
+
+func TestVerificationSharesItsBlocksUntilOneIsRefusedAndThenFinishesAlone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var heights []uint64
+		node, mirror := skipBlocks(t, 1), &testMirror{blocks: produceSettledBlocks(34, 34, 1)}
+		mirror.shareBlock = func(_ context.Context, block *event.Block) bool {
+			heights = append(heights, block.Height)
+			return block.Height < 13
+		}
+		node.verifyAfterRestart(mirror, 30)
+		require.Equal(t, []uint64{11, 12, 13}, heights)
+		require.Equal(t, 0, node.store.CountUnverifiedBlocks())
 	})
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/dev/workload"
-	"github.com/kaldera-market/kaldera/internal/node/history"
+	"github.com/kaldera-market/kaldera/internal/node/background"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
@@ -56,7 +56,7 @@ func readFinalChain(
 	}
 	// A transaction that a gateway forwarded in spite of its refusal is in one of the next blocks.
 	lastHeight := end.Head.Height + 2
-	replayer := history.Replayer{Chain: chain, FollowBlocks: base.FollowBlocks, Logger: slog.Default()}
+	replayer := background.Replayer{Chain: chain, FollowBlocks: base.FollowBlocks, Logger: slog.Default()}
 	err := replayer.Run(ctx, func(block *event.Block) error {
 		if block.Height > startHeight {
 			c.addOperations(block)

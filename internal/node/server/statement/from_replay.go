@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/node/background"
 	"github.com/kaldera-market/kaldera/internal/node/history"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -17,7 +18,7 @@ var errPeriodEnded = errors.New("the period has ended")
 // replayed state and checks that they reconcile. It ends at finalHeight at the latest, and calls observeHeight
 // after each block.
 func Replay(
-	ctx context.Context, replayer *history.Replayer, request Request, finalHeight uint64, observeHeight func(uint64),
+	ctx context.Context, replayer *background.Replayer, request Request, finalHeight uint64, observeHeight func(uint64),
 ) (*Statement, error) {
 	chain := replayer.Chain
 	genesis := chain.Genesis()
