@@ -11,7 +11,8 @@ import (
 
 const (
 	// DefaultConnectionsMax is the number of connections that Serve holds.
-	DefaultConnectionsMax = 16_384
+	DefaultConnectionsMax  = 16_384
+	reservedDescriptorsMax = 2048
 	// headerBytesPerConnection counts large headers as further connections: parsed, this many bytes of
 	// short header lines take about as much memory as an idle connection.
 	headerBytesPerConnection = 1 << 10
@@ -19,12 +20,12 @@ const (
 	readBufferBytes = 4 << 10
 )
 
-// ComputeConnectionCapacity leaves a quarter of the process's file descriptors to its databases and its
+// ComputeConnectionCapacity leaves up to a quarter of the process's file descriptors to its databases and its
 // other connections, so that clients cannot cut a node off from the ledger or from its peers.
 func ComputeConnectionCapacity(connectionsMax int) (int, error) {
 	var descriptors syscall.Rlimit
 	err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors)
-	return int(min(uint64(connectionsMax), descriptors.Cur/4*3)), err
+	return int(min(uint64(connectionsMax), descriptors.Cur-min(descriptors.Cur/4, reservedDescriptorsMax))), err
 }
 
 // ConnectionLimit returns how many connections the client at address may have at once.
