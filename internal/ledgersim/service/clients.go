@@ -78,6 +78,7 @@ func withClient(next http.Handler, limits Limits, listSignerKeys func() []ledger
 	return func(writer http.ResponseWriter, request *http.Request) {
 		client, err := identifyClient(request, limits, listSignerKeys)
 		if err != nil {
+			writer.Header().Set("Connection", "close") // This response precedes every limit, so it must not be repeatable.
 			writeError(writer, err)
 			return
 		}
@@ -91,7 +92,7 @@ func getClient(request *http.Request) clientIdentity {
 
 // selectRequestClass returns the class of a request that asks for no block, and of its response.
 func selectRequestClass(request *http.Request) egress.Class {
-	if request.URL.Path == submissionPath {
+	if request.URL.Path == submissionPath && request.ContentLength != 0 { // The ingress.Queue bounds their rate.
 		return min(getClient(request).class, egress.ClassListed)
 	}
 	return getClient(request).class

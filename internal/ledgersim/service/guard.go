@@ -46,9 +46,13 @@ func (g guard) limitRequests(next http.Handler) http.HandlerFunc {
 		if client.class == egress.ClassSigner {
 			httpserve.AssignConnection(request, client.key)
 		}
+		class := egress.ClassPublic
 		if limiter.ChargeClient(writer, client.key, 1) {
+			class = selectRequestClass(request)
 			next.ServeHTTP(writer, request)
 		}
+		// No egress.Writer sees headers or refusals. net/http sends them, and reads the next request, after this wait.
+		_ = g.egress.ReserveBytes(request.Context(), class, headerBytesTypical) // It fails only if the connection is ending.
 	}
 }
 
@@ -81,7 +85,7 @@ func (g guard) limitUploads(next http.Handler) http.HandlerFunc {
 // waitForIngress reports whether the body may be read. Otherwise it has answered the request.
 func (g guard) waitForIngress(writer http.ResponseWriter, request *http.Request, bodyBytes int) bool {
 	client := getClient(request)
-	upload := ingress.Upload{ClientKey: client.key, IsListed: client.class <= egress.ClassListed, BodyBytes: bodyBytes}
+	upload := ingress.Upload{ClientKey: client.key, IsListed: client.class <= egress.ClassListed, BodyBytes: headerBytesTypical + bodyBytes}
 	switch err := g.ingress.WaitForAdmission(request.Context(), upload); {
 	case err == nil:
 		return true

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
@@ -94,4 +95,31 @@ func TestOverloadLeavesBodiesUnreadAndDoesNotDelayASignerAtTheSameAddress(t *tes
 		}
 		require.Equal(t, http.StatusTooManyRequests, refused.Code)
 	})
+}
+
+func TestHeadersAndRefusalsCannotExceedTheSendWindow(t *testing.T) {
+	for _, requestsPerSecond := range []int{1, DefaultRequestsPerSecond} {
+		synctest.Test(t, func(t *testing.T) {
+			const responseCountMax = 2 << 20 / headerBytesTypical
+			handler := guard{
+				limits: Limits{RequestsPerSecond: requestsPerSecond}, requests: newRequestTracker(), egress: egress.NewScheduler(true),
+			}.wrapRoutes(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			for count := 0; ctx.Err() == nil; count++ {
+				if count > responseCountMax {
+					t.Fatalf("%d responses left without a pong, expected at most %d", count, responseCountMax)
+				}
+				handler.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodHead, "/", nil))
+			}
+		})
+	}
+}
+
+func TestMalformedCredentialEndsItsConnection(t *testing.T) {
+	request, recorder := httptest.NewRequest(http.MethodGet, "/", nil), httptest.NewRecorder()
+	request.Header.Set(ledgerapi.CredentialHeader, "x")
+	withClient(nil, Limits{}, listTestSigners)(recorder, request)
+	require.Equal(t, http.StatusBadRequest, recorder.Code)
+	require.Equal(t, "close", recorder.Header().Get("Connection"))
 }
