@@ -1,0 +1,68 @@
+# How the Go client submits and waits
+
+## The problem
+
+The client read the markets, the book, the network, the balances and the status before an order. It then polled the order's
+outcome four times a second, and separately polled the ledger for its finality. That was 23 to 24 requests for an order and 54 for
+a withdrawal, and nodes passed many of them on to the ledger's leader.
+
+## The design
+
+A call makes one read (`preflight`) and one streamed submission. A `batch` is the only layer that retries. It always sends the same
+bytes, so a retry cannot execute twice.
+
+## Against 4d932fe
+
+COMPARISON
+
+## Each change in the client
+
+`kaldera bench traders --traders 4000 --rate 1500 --duration 18s` against two gateways, with one change removed at a time, three
+rounds. The machine had 32 cores and a load average of 37 to 240. Three of the twelve runs reported the generator as the limit;
+their figures are in parentheses.
+
+| Client | Requests a call | The gateways' file descriptors | Order p99, s |
+|---|---|---|---|
+| Everything | 1.23, (1.24), 1.24 | 9,514, (9,948), 9,351 | 3.6, (4.4), 3.3 |
+| Without a preflight that lasts one block interval | 1.49, 1.50, 1.50 | 9,737, 9,390, 9,358 | 4.1, 3.3, 3.2 |
+| Without a busy trader's submissions sharing a request for 100 ms | 1.51, (2.26), 1.51 | 10,984, (17,785), 10,871 | 3.5, (9.1), 3.2 |
+| Every request waits until finality | (1.70), 1.19, 1.19 | (15,180), 13,217, 13,095 | (7.6), 3.2, 3.3 |
+
+Sharing a request costs about 0.1 s of latency. It stays because a trader at 50 calls a second would otherwise hold about 150 of its
+256 connections, and more whenever a block is late. The gateways' processor time (20 to 29 s) varied more between rounds than
+between these clients, so no gain in it is claimed.
+
+The client must resubmit until finality even if its caller returns at inclusion. Three ways were considered:
+
+- Every request stays open until finality. It is the simplest, but needs 40% more connections.
+- A later request checks each transaction. A quiet trader's order would cost three requests, so this was not built.
+- One request for each lane stays open until finality, because a final transaction implies that the earlier sequence numbers are final. This was chosen.
+
+## A wrong guess: quick failover everywhere
+
+The first version kept the old probes: a read that took 0.7 s probed its node and then the two others. It also moved a submission
+when a line was 1 s late. That suits a dead node, but a busy node or a starved client looks the same, and each probe opened a new
+connection. With 40,000 withdrawals on a machine whose load average passed 200, a withdrawal cost 13.7 requests and 1,364 failed.
+
+Now concurrent reads share their probes and their preflight, probes back off, and a line may be 1.25 to 2.5 s late. A silence does not
+count at first if the node is sending on another request, or if the client's own timer ran late. The same load then cost 2.5 requests a
+withdrawal with no error, but at a load average of 30 to 50, so the two runs do not measure the change alone. With a region lost
+(`--traders 4000 --rate 500 --fault lose-region`), the slowest withdrawal took 11.0 s before and 9.6 s after, in one run each.
+
+## Refusals
+
+- **A second node confirms a refusal.** Otherwise a node could forward a withdrawal, call it refused, and have the trader repeat it.
+- **A success is believed.** `ConfirmOnSecondNode` checks it too. It is off because it adds a third request to each order, and blocks
+  calls while only one node is up.
+- **Only orders are shed**, and only if no node may hold them. A freed sequence number gets a no-op only once a later transaction
+  must execute. No-ops have a cancel's priority, so one for each shed order would have replaced the load instead of removing it.
+  At three times the capacity of two one-core gateways, the client made 0.77 requests a call and a refusal took 0.27 s (p99), 1.02 s at most.
+- **A conflict is not signed again.** After `sequence_conflict` or `sequence_consumed`, signing the request with the next number would
+  hide the error. But the refusal is only a statement by nodes, so false ones would execute the request twice. The call fails, and the next
+  one reads the sequence numbers from the ledger. `IsKeyShared` makes the first call do so too; the CLI sets it. It is off in the library
+  because 40,000 first calls would all reach the leader.
+
+## Cost
+
+5,000 traders at 1,560 calls a second took 0.6 ms of processor time a call and 150 KiB a trader, generator included. Other runs took
+up to 1.3 ms. The profile is flat: system calls 14%, JSON decoding 14%, allocation 17%, signing 5%. Nothing there was worth a special case.

@@ -1,0 +1,23 @@
+# Answers that were wrong in the CLI and in statements
+
+## Offline transaction files
+
+No signature covers a file's catalog and custody address, yet `tx show` used them to call a transfer a deposit. Requiring `--genesis`
+would have broken documented scripts. Without it, the description now leads with what the signed bytes say, and marks the rest as unverified.
+
+A relaunch keeps the chain id, so a deposit that was signed before it still paid the former custody account. `SubmitFile` compares the file's
+exchange with the node's. `Submit` takes a bare transaction and cannot, so it refuses transfers to any other multisig.
+
+## A trade-only key without its account
+
+`cancel --all` cancelled the orders of the key's own address, found none, and reported success. The exact check is whether any account has
+granted the key. That needs an index over all grants, whose size traders control, or a scan of up to 2 million accounts. The client
+instead asks whether the address has ever held funds, which costs one lookup. A key to which someone has sent tokens escapes that check,
+so the success message names the account too.
+
+## Statements
+
+The genesis has no time of its own, so its balances opened every period, even one before the launch. They are now movements of the first block.
+
+Quoting a memo protects an import that splits on commas and semicolons. One that splits only on semicolons meets the quote in the middle of
+a field and ignores it. So a formula after a separator also gets an apostrophe, although that alters such a memo.
