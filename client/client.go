@@ -68,7 +68,7 @@ func New(nodeURLs ...string) (*Client, error) {
 	if len(nodeURLs) == 0 {
 		return nil, errors.New("nodeURLs is empty, expected at least one URL")
 	}
-	nodes := &nodePool{overloads: make([]atomic.Pointer[overload], len(nodeURLs)), updateTimes: make([]atomic.Int64, len(nodeURLs))}
+	nodes := &nodePool{updateTimes: make([]atomic.Int64, len(nodeURLs))}
 	for index, nodeURL := range nodeURLs {
 		parsed, err := url.Parse(nodeURL)
 		if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" ||
@@ -126,13 +126,10 @@ func (c *Client) post(ctx context.Context, path string, body, response any) erro
 }
 
 func (c *Client) callNode(ctx context.Context, index int64, request call) error {
-	if known := c.nodes.getOverload(int(index)); known != nil && c.shedsLoad {
-		return known.err
-	}
 	requestCtx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
 	requestCtx, stopWatching := c.watchNode(requestCtx, index, requestProbeDelay,
-		func(context.Context) bool { return c.nodes.isSendingUpdates(index) })
+		func(context.Context) bool { return c.nodes.isSendingUpdates(index) || c.nodes.overload.isGeneral() })
 	defer stopWatching()
 	err := c.roundTrip(requestCtx, c.nodes.urls[index], request)
 	if c.needsRoute {
@@ -140,10 +137,10 @@ func (c *Client) callNode(ctx context.Context, index int64, request call) error 
 	}
 	switch {
 	case err == nil || ctx.Err() != nil || !isNodeFailure(err):
-	case c.shedsLoad:
+	case c.retryBudget > 0:
 		c.nodes.recordFailure(index, err)
 	default:
-		c.nodes.skipNode(index)
+		c.nodes.skipNode(index) // A node refuses other reads long before it refuses orders.
 	}
 	return err
 }

@@ -22,8 +22,6 @@ const (
 	// A line may be networkDelayMin to twice that later than its node announced. The random part keeps the clients of a node
 	// that pauses briefly from all moving at once.
 	networkDelayMin = 1250 * time.Millisecond
-	// shedDelayMax is how long an order may wait for an overloaded node before it fails with ErrOverloaded.
-	shedDelayMax = 500 * time.Millisecond
 	// A node may be withholding a transaction that inclusionStallBlocks omit. It may be misreporting one that is still not
 	// paid or final after paymentStallBlocks. Both limits double each time, because a long queue looks the same.
 	inclusionStallBlocks = 3
@@ -43,6 +41,11 @@ type batch struct {
 	until   api.Stage
 	// attempted is closed after the first answer or failure.
 	attempted chan struct{}
+
+	// isAnswered is set once the batch no longer counts toward unansweredCount.
+	isAnswered bool
+	// hasWaitedForCapacity is set once the batch has stayed with an overloaded node. After that it tries the others too.
+	hasWaitedForCapacity bool
 
 	nodes     []batchNode
 	nextIndex int
@@ -89,19 +92,11 @@ type attemptEvent struct {
 
 func newBatch(transport *nodeTransport, entries []*entry, until api.Stage) *batch {
 	pool := transport.client.nodes
-	b := &batch{
+	return &batch{
 		nodeTransport: transport, entries: entries, until: until, attempted: make(chan struct{}),
 		nodes: make([]batchNode, len(pool.urls)), nextIndex: int(pool.currentIndex.Load()),
 		events: make(chan attemptEvent), startTime: time.Now(),
 	}
-	if !slices.ContainsFunc(entries, func(e *entry) bool { return !e.canShed }) {
-		for index := range b.nodes {
-			if known := pool.getOverload(index); known != nil {
-				b.nodes[index].err, b.nodes[index].retryTime = known.err, known.endTime
-			}
-		}
-	}
-	return b
 }
 
 func (b *batch) deliver(ctx context.Context) {
@@ -279,6 +274,22 @@ func (b *batch) recordFailure(open *attempt, err error) {
 	if !isWithoutEffect(err) {
 		b.markHeld(open.nodeIndex)
 	}
+	if isOverloaded(err) && !b.hasWaitedForCapacity && b.client.nodes.overload.isGeneral() {
+		// The next node would probably refuse too, after a new connection, unless it already holds the batch.
+		b.hasWaitedForCapacity = true
+		b.nextIndex = int(b.client.nodes.currentIndex.Load())
+		for index := range b.nodes {
+			if !slices.Contains(b.entries[0].holderIndexes, index) {
+				b.nodes[index].retryTime = b.nodes[open.nodeIndex].retryTime
+			}
+		}
+		for _, e := range b.entries {
+			e.isDeferred = e.includedHeight == 0
+		}
+	}
+	if isRefusedForLoad(err) && !slices.ContainsFunc(b.entries, isUrgent) {
+		b.markAnswered() // The node may still admit a cancel, which must not wait for this batch.
+	}
 	if slices.ContainsFunc(b.nodes, func(node batchNode) bool { return node.err == nil }) {
 		return
 	}
@@ -299,6 +310,16 @@ func isWithoutEffect(err error) bool {
 	return isNetworkError && failure.Op == "dial"
 }
 
+func isUrgent(e *entry) bool { return api.IsUrgent(e.transaction.Operations) }
+
+func (b *batch) markAnswered() {
+	if !b.isAnswered {
+		b.isAnswered = true
+		b.unansweredCount--
+	}
+	b.scheduleFlush()
+}
+
 func (b *batch) markHeld(nodeIndex int) {
 	for _, e := range b.entries {
 		if !slices.Contains(e.holderIndexes, nodeIndex) {
@@ -311,26 +332,35 @@ func (b *batch) markHeld(nodeIndex int) {
 	}
 }
 
-// shedOrders fails the orders that no node holds, if every node has failed and the overloaded ones stay so for too long.
-func (b *batch) shedOrders() {
-	var overloadErr error
-	for _, node := range b.nodes {
-		if node.err == nil || node.attempt != nil || (isOverloaded(node.err) && node.retryTime.Sub(b.startTime) <= shedDelayMax) {
-			return
-		}
-		if isOverloaded(node.err) {
-			overloadErr = node.err
-		}
+// findOverload returns ErrOverloaded if the client sheds orders, or if every node has failed and one of them for load.
+func (b *batch) findOverload() error {
+	if slices.ContainsFunc(b.nodes, func(node batchNode) bool { return node.attempt != nil }) {
+		return nil
 	}
+	index := slices.IndexFunc(b.nodes, func(node batchNode) bool { return isOverloaded(node.err) })
+	if index >= 0 && !slices.ContainsFunc(b.nodes, func(node batchNode) bool { return node.err == nil }) {
+		return newOverloadError(b.nodes[index].err)
+	}
+	return b.client.nodes.overload.checkOrders()
+}
+
+// restartAttempts forgets the nodes' refusals, which were for a request with a lower priority.
+func (b *batch) restartAttempts() {
+	clear(b.nodes)
+	b.nextIndex = int(b.client.nodes.currentIndex.Load())
+}
+
+// shedOrders fails, in an overload, the orders that no node holds.
+func (b *batch) shedOrders() {
+	overloadErr := b.findOverload()
 	if overloadErr == nil {
 		return
 	}
 	for _, e := range slices.Backward(slices.Clone(b.entries)) {
 		if e.canShed && !e.mayBeHeld {
 			b.removeEntry(e)
-			b.failEntry(e, newOverloadError(overloadErr))
-			// What remains may have a higher priority than the request that the nodes refused.
-			clear(b.nodes)
+			b.failEntry(e, overloadErr)
+			b.restartAttempts()
 		}
 	}
 	b.splitAfterUrgent()
@@ -339,13 +369,13 @@ func (b *batch) shedOrders() {
 // splitAfterUrgent moves what follows the last urgent entry to another batch, since a request has the priority of its last transaction.
 func (b *batch) splitAfterUrgent() {
 	count := len(b.entries)
-	for count > 0 && !api.IsUrgent(b.entries[count-1].transaction.Operations) {
+	for count > 0 && !isUrgent(b.entries[count-1]) {
 		count--
 	}
 	if 0 < count && count < len(b.entries) && !b.isClosed {
 		b.startBatch(b.entries[count:], b.until)
 		b.entries = b.entries[:count:count]
-		clear(b.nodes)
+		b.restartAttempts()
 	}
 }
 

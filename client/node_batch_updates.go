@@ -26,6 +26,7 @@ func (b *batch) handleUpdate(open *attempt, update *api.SubmissionUpdate) {
 	open.deadline, open.isSilent, open.isExtended, open.isStale = b.computeDeadline(update.NextUpdateMs), false, false, update.Stale
 	b.nodes[open.nodeIndex].err, b.tracker.stats.SubmitError = nil, nil
 	b.markHeld(open.nodeIndex)
+	b.markAnswered()
 	if !update.Stale {
 		b.closeOtherAttempts(open)
 	}

@@ -19,18 +19,11 @@ type nodePool struct {
 	// redactedURLs holds the same URLs without passwords, for error messages.
 	redactedURLs []string
 	currentIndex atomic.Int64
-	// overloads holds each node's last refusal of an order for load.
-	overloads []atomic.Pointer[overload]
+	overload     overloadState
 	// updateTimes holds, in Unix nanoseconds, when each node last sent a current update of a submission.
 	updateTimes []atomic.Int64
 	probes      singleflight.Group
 	hasAnswered atomic.Bool
-}
-
-// overload is a node's refusal, and the time until which it gets no orders.
-type overload struct {
-	err     error
-	endTime time.Time
 }
 
 var (
@@ -38,36 +31,16 @@ var (
 	errStale        = errors.New("the node is stale, so later blocks may exist")
 )
 
-// recordFailure moves on from a node on which a submission, or the read before an order, failed.
+// recordFailure moves on from a node that failed, unless the others are probably as overloaded.
 func (p *nodePool) recordFailure(index int64, err error) {
-	if isOverloaded(err) {
-		p.overloads[index].Store(&overload{err, time.Now().Add(getRetryAfter(err))})
+	if !isOverloaded(err) || p.overload.recordRefusal(index, err, len(p.urls)) {
+		p.skipNode(index)
 	}
-	p.skipNode(index)
 }
 
 // isSendingUpdates reports whether the node at index is alive, so that its silence on another request means only load.
 func (p *nodePool) isSendingUpdates(index int64) bool {
 	return time.Since(time.Unix(0, p.updateTimes[index].Load())).Abs() < networkDelayMin
-}
-
-// getOverload returns nil if the node at index may have capacity for an order.
-func (p *nodePool) getOverload(index int) *overload {
-	if known := p.overloads[index].Load(); known != nil && time.Now().Before(known.endTime) {
-		return known
-	}
-	return nil
-}
-
-// checkOverload returns ErrOverloaded while every node has asked for no orders, so that none is signed or sent.
-func (p *nodePool) checkOverload() error {
-	var known *overload
-	for index := range p.urls {
-		if known = p.getOverload(index); known == nil {
-			return nil
-		}
-	}
-	return newOverloadError(known.err)
 }
 
 // skipNode moves on from the node at index, unless a concurrent request already has.
@@ -141,6 +114,11 @@ func tryEachNodeOnce[T any](ctx context.Context, c *Client, attempt func(index i
 			index = (index + 1) % int64(len(isTried))
 		}
 		isTried[index] = true
+		if c.shedsLoad {
+			if err := c.nodes.overload.checkOrders(); err != nil {
+				return nil, err
+			}
+		}
 		switch response, err := attempt(index); {
 		case err == nil:
 			return response, nil
@@ -151,6 +129,9 @@ func tryEachNodeOnce[T any](ctx context.Context, c *Client, attempt func(index i
 		default:
 			unavailable.failures = append(unavailable.failures, err)
 			unavailable.messages = append(unavailable.messages, fmt.Sprintf("%s: %v", c.nodes.redactedURLs[index], err))
+			if c.retryBudget > 0 && isOverloaded(err) && c.nodes.overload.isGeneral() {
+				return nil, new(unavailable) // The retry stays on this node's connection.
+			}
 		}
 	}
 	return nil, new(unavailable)

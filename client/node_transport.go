@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -15,6 +16,12 @@ const (
 	// trader then needs a bounded number of connections, and a sequential caller never waits.
 	lingerBatchCount = 4
 	lingersPerBlock  = 30
+	// A Trader's transactions wait in the queue while this many batches have no answer, or while batchCountMax are in
+	// progress. A node that slows down then gets fewer and larger requests, not a new connection for each call.
+	unansweredCountMax = 3
+	batchCountMax      = 48
+	// queueDelayMax is how long an order may wait in the queue. It covers a failover from two silent nodes.
+	queueDelayMax = 15 * time.Second
 	// batchBytesMax is the encoded size of the transactions that fit in a node's request body as base64.
 	batchBytesMax = 360 << 10
 	// finalityCheckBlocks is how long after its batch ended a transaction is normally final.
@@ -30,8 +37,9 @@ type nodeTransport struct {
 	*Sender
 	client *Client
 
-	queue      []*entry
-	batchCount int
+	queue                       []*entry
+	isFlushScheduled            bool
+	batchCount, unansweredCount int
 	// uncheckedLanes holds the lanes for which a call of checkFinality is scheduled.
 	uncheckedLanes map[*lane]bool
 }
@@ -46,7 +54,8 @@ type nodeDelivery struct {
 	changed  wait.Signal
 	progress Progress
 
-	encoded []byte
+	encoded   []byte
+	queueTime time.Time
 	// awaitedStage is the stage that a batch waits for, or "" while no batch holds the entry.
 	awaitedStage api.Stage
 	// mayBeHeld is set once a node may have accepted the transaction.
@@ -58,18 +67,16 @@ type nodeDelivery struct {
 
 func (t *nodeTransport) submitEntries(ctx context.Context, entries []*entry) {
 	for _, e := range entries {
-		e.encoded = e.signed.Encode()
+		e.encoded, e.queueTime = e.signed.Encode(), time.Now()
 	}
 	var started []*batch
 	t.updateTracker(func(*tracker) {
-		isFlushScheduled := len(t.queue) > 0
 		t.queue = append(t.queue, entries...)
-		switch {
-		case t.batchCount < lingerBatchCount || len(entries) != 1 || entries[0].changed == nil:
+		if len(entries) != 1 || entries[0].changed == nil || (t.batchCount < lingerBatchCount && t.canFlush()) {
 			started = t.flushQueue()
-		case !isFlushScheduled:
-			t.schedule(t.blockInterval/lingersPerBlock, func() { t.flushQueue() })
 		}
+		t.shedQueuedOrders()
+		t.scheduleFlush()
 	})
 	if len(entries) == 0 || entries[0].changed != nil {
 		return // A Trader waits for the entry itself.
@@ -85,6 +92,37 @@ func (t *nodeTransport) submitEntries(ctx context.Context, entries []*entry) {
 // schedule calls update with the mutex after delay.
 func (t *nodeTransport) schedule(delay time.Duration, update func()) {
 	time.AfterFunc(delay, func() { t.updateTracker(func(*tracker) { update() }) })
+}
+
+// canFlush lets a cancel or a withdrawal pass batchCountMax, since the other batches may be waiting for a stalled payout.
+func (t *nodeTransport) canFlush() bool {
+	return t.unansweredCount < unansweredCountMax && (t.batchCount < batchCountMax || slices.ContainsFunc(t.queue, isUrgent))
+}
+
+func (t *nodeTransport) scheduleFlush() {
+	if len(t.queue) == 0 || t.isFlushScheduled || !t.canFlush() {
+		return
+	}
+	t.isFlushScheduled = true
+	t.schedule(t.blockInterval/lingersPerBlock-time.Since(t.queue[0].queueTime), func() {
+		t.isFlushScheduled = false
+		t.shedQueuedOrders()
+		if t.canFlush() {
+			t.flushQueue()
+		}
+	})
+}
+
+var errQueueTimeout = fmt.Errorf("earlier requests held the order back for %s", queueDelayMax)
+
+func (t *nodeTransport) shedQueuedOrders() {
+	t.queue = slices.DeleteFunc(t.queue, func(e *entry) bool {
+		isExpired := e.canShed && time.Since(e.queueTime) > queueDelayMax
+		if isExpired {
+			t.failEntry(e, newOverloadError(errQueueTimeout))
+		}
+		return isExpired
+	})
 }
 
 // flushQueue divides the queue into batches that each fit in one request, and starts them.
@@ -123,9 +161,13 @@ func (t *nodeTransport) startBatch(entries []*entry, until api.Stage) *batch {
 	}
 	started := newBatch(t, entries, until)
 	t.batchCount++
+	t.unansweredCount++
 	t.workers.Go(func() {
 		started.deliver(t.lifetime)
-		t.updateTracker(func(*tracker) { t.batchCount-- })
+		t.updateTracker(func(*tracker) {
+			t.batchCount--
+			started.markAnswered()
+		})
 	})
 	return started
 }
@@ -202,7 +244,7 @@ func (t *nodeTransport) fillFreedSequences(e *entry) {
 			t.queue = append(t.queue, filler)
 		}
 		if blocked.freedSequences = blocked.freedSequences[count:]; count > 0 {
-			t.flushQueue()
+			t.scheduleFlush()
 		}
 		return
 	}

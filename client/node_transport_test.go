@@ -148,6 +148,44 @@ func TestSlowNodeCausesNoFailoverAndFewRequests(t *testing.T) {
 	})
 }
 
+func TestSilentNodesGetFewRequestsAndNoOldOrdersAfterwards(t *testing.T) {
+	runWithTrader(t, TraderOptions{Confirmation: ConfirmIncluded}, func(t *testing.T, f *traderFixture) {
+		f.setBehaviors(silent, silent, silent)
+		var calls []func() error
+		for range 300 {
+			calls = append(calls, f.startOrder())
+			time.Sleep(100 * time.Millisecond)
+		}
+		if count := f.nodes[0].submissionCount.Load(); count > 3*unansweredCountMax {
+			t.Errorf("a silent node got %d submissions in 30 s", count)
+		}
+		f.setBehaviors(honest, honest, honest)
+		f.base.produceBlocks(20)
+		successCount := 0
+		for _, getError := range calls {
+			if !errors.Is(getError(), ErrOverloaded) {
+				require.NoError(t, getError())
+				successCount++
+			}
+		}
+		orders := slices.DeleteFunc(f.base.executed, func(executed ledger.Transaction) bool { return api.IsUrgent(executed.Operations) })
+		require.Equal(t, successCount, len(orders))
+		require.Equal(t, true, errors.Is(calls[unansweredCountMax](), ErrOverloaded))
+	})
+}
+
+func TestGeneralOverloadCostsOneRequestForEachRetryAfter(t *testing.T) {
+	runWithTrader(t, TraderOptions{Confirmation: ConfirmIncluded}, func(t *testing.T, f *traderFixture) {
+		f.setBehaviors(overloaded, overloaded, overloaded)
+		for range 10 {
+			require.Equal(t, true, errors.Is(f.startOrder()(), ErrOverloaded))
+			time.Sleep(testRetryAfterMs * time.Millisecond / 2)
+		}
+		// The first order also tries a second node.
+		require.Equal(t, 6, f.nodes[0].submissionCount.Load()+f.nodes[1].submissionCount.Load()+f.nodes[2].submissionCount.Load())
+	})
+}
+
 func TestSecondNodeCorrectsAnInventedSuccess(t *testing.T) {
 	runWithTrader(t, TraderOptions{SenderOptions: SenderOptions{ConfirmOnSecondNode: true}}, func(t *testing.T, f *traderFixture) {
 		f.setBehaviors(claimsFinality)
@@ -195,7 +233,7 @@ func TestOverloadFailsOrdersAtOnceAndDelaysNoCancel(t *testing.T) {
 		getClaimError, getCancelError := f.startOperation(protocol.ClaimFees{}), f.startOperation(protocol.CancelOrder{ID: 1})
 		f.base.produceBlocks(1)
 		require.NoError(t, getCancelError())
-		f.setBehaviors(honest)
+		f.setBehaviors(honest, honest, honest)
 		f.base.produceBlocks(2)
 		getOrderError := f.startOrder()
 		f.base.produceBlocks(1)

@@ -22,7 +22,7 @@ const (
 	retryAfterMsMax = 30_000
 )
 
-// ErrOverloaded means that every reachable node refused an order for load. No node holds the order. It wraps ErrUnavailable.
+// ErrOverloaded means that the nodes refuse orders for load. No node holds the order. It wraps ErrUnavailable.
 var ErrOverloaded = fmt.Errorf("%w for orders", ErrUnavailable)
 
 var errOutdatedNode = errors.New("the node lacks a route that this client needs; upgrade it, or use the client of its release")

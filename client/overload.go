@@ -1,0 +1,57 @@
+package client
+
+import (
+	"math/rand/v2"
+	"sync"
+	"time"
+)
+
+const (
+	// overloadMemory is how long after an overload of all nodes a single refusal counts as another.
+	overloadMemory = 30 * time.Second
+	// In such an overload, one in this many refusals still moves the client, so that the load evens out.
+	refusalsPerMove = 8
+)
+
+// overloadState decides when a Client stops sending orders. One node's refusal moves an order to the next node. A second
+// refusal suggests that all are overloaded, and trying them all would multiply their requests and connections.
+type overloadState struct {
+	mutex sync.Mutex
+	// lastErr is the last refusal, from the node at lastIndex.
+	lastErr   error
+	lastIndex int64
+	lastTime  time.Time
+	// shedEndTime is when orders may be sent again.
+	shedEndTime time.Time
+}
+
+// recordRefusal reports whether the client should leave the node at index.
+func (s *overloadState) recordRefusal(index int64, err error, nodeCount int) (shouldMove bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Now()
+	isGeneral := nodeCount == 1 || now.Sub(s.shedEndTime) < overloadMemory ||
+		(index != s.lastIndex && now.Sub(s.lastTime) <= getRetryAfter(s.lastErr))
+	s.lastErr, s.lastIndex, s.lastTime = err, index, now
+	if endTime := now.Add(max(getRetryAfter(err), retryDelayInitial)); isGeneral && endTime.After(s.shedEndTime) {
+		s.shedEndTime = endTime
+	}
+	return !isGeneral || rand.IntN(refusalsPerMove) == 0
+}
+
+// checkOrders returns ErrOverloaded while no order should be signed or sent.
+func (s *overloadState) checkOrders() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if time.Now().Before(s.shedEndTime) {
+		return newOverloadError(s.lastErr)
+	}
+	return nil
+}
+
+// isGeneral reports whether all nodes were recently overloaded.
+func (s *overloadState) isGeneral() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return time.Since(s.shedEndTime) < overloadMemory
+}
