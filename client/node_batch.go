@@ -373,8 +373,11 @@ func (b *batch) splitAfterUrgent() {
 		count--
 	}
 	if 0 < count && count < len(b.entries) && !b.isClosed {
-		b.startBatch(b.entries[count:], b.until)
-		b.entries = b.entries[:count:count]
+		moved := slices.Clone(b.entries[count:])
+		for _, e := range moved {
+			b.removeEntry(e)
+		}
+		b.startBatch(moved, b.until)
 		b.restartAttempts()
 	}
 }

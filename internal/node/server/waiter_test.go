@@ -8,6 +8,8 @@ import (
 	"weak"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/node/history/historytest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -55,4 +57,25 @@ func TestOpenRequestDoesNotKeepRefusedTransactionInMemory(t *testing.T) {
 	runtime.GC()
 	require.Equal(t, true, refused.Value() == nil)
 	runtime.KeepAlive(w)
+}
+
+func TestWaitFollowsRefundOfOrderThatItsOwnBlockEvicted(t *testing.T) {
+	n := startTestNode(t, withGatewayRole)
+	transactions := []ledger.IncludedTransaction{
+		n.NewDeposit(buyer, replaytest.Coin, 4_000_000, ""), n.NewOperations(buyer, newOrder(7, protocol.Buy, 4_000, 1_000_000)),
+	}
+	for operator := range historytest.OperatorCount {
+		transactions = append(transactions, n.NewOperations(replaytest.OwnerKey(operator).Address(), protocol.PriceFeed{Prices: []uint64{100, 0, 0, 0, 0, 0}}))
+	}
+	expectStage := func(expected api.Stage) {
+		t.Helper()
+		n.waitForCompleteHistory()
+		progress := getJSON[api.SubmissionUpdate](n, "/v1/submissions/%s?until=included", computeID(transactions[1])).Transactions[0]
+		require.Equal(t, expected, progress.Stage)
+		require.Equal(t, expected == api.StagePaid, hasReached(&progress, api.StagePaid))
+	}
+	n.publishBlock(transactions...)
+	expectStage(api.StageIncluded)
+	n.publishBlock(n.GetOutstandingBatches()...)
+	expectStage(api.StagePaid)
 }

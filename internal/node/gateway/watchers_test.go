@@ -1,0 +1,40 @@
+package gateway
+
+import (
+	"log/slog"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/node/history"
+	"github.com/kaldera-market/kaldera/internal/node/history/historytest"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+func TestWatchersOfOneTransactionAreIndependent(t *testing.T) {
+	var watchers Watchers
+	var wakeCounts [3]int
+	var stops []func()
+	for index, id := range []ledger.Hash{{1}, {1}, {2}} {
+		stops = append(stops, watchers.Watch(id, func() { wakeCounts[index]++ }))
+	}
+	for _, stop := range stops {
+		watchers.wakeOne(ledger.Hash{1})
+		stop()
+	}
+	require.Equal(t, [3]int{1, 2, 0}, wakeCounts)
+	require.Equal(t, 0, watchers.Count()+len(watchers.callbacks))
+}
+
+func TestOnlySkippedBlocksWakeUnaffectedWatchers(t *testing.T) {
+	network, wakeCount := historytest.NewNetwork(t), 0
+	g := New(network.Genesis, nil, slog.New(slog.DiscardHandler))
+	g.Activate()
+	addBlock := func() { g.AddBlock(history.ExtractBlock(network.Genesis, network.ApplyBlock())) }
+	addBlock()
+	g.Watchers.Watch(ledger.Hash{1}, func() { wakeCount++ })
+	addBlock()
+	require.Equal(t, 0, wakeCount)
+	network.ApplyBlock()
+	addBlock()
+	require.Equal(t, 1, wakeCount)
+}
