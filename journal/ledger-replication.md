@@ -55,7 +55,7 @@ seconds, and the number above 6 s.
 
 The shorter timeout gains 0.3 s and leaves less slack for a congested link. In the two slow failovers of five replicas that we traced, the
 lost leader's last block reached some followers during the election, which then had to be repeated. We had suspected repeated probes, but
-filtering them changed nothing.
+filtering them changed nothing. [The review](ledger-review.md#failover-of-five-replicas) later shortened that tail.
 
 Three real processes then ran in network namespaces with 100 Mbit/s each way, round trips of 80, 150 and 220 ms between them, and full,
 incompressible blocks of 4 MiB (load average 60 to 70; clients had no added delay). In 16 failovers, half by a kill and half by a cut, the

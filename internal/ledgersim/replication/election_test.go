@@ -64,7 +64,9 @@ func checkStableLeadership(t *testing.T, replicaCount int) {
 func TestLeaderWithAWrongClockAndNoSamplesAsksBeforeItDatesABlock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		group := startGroups(t, &pipeNetwork{listeners: map[string]*pipeListener{}}, 3)[0]
-		time.Sleep(clockSampleInterval / 2)
+		time.Sleep(clockSampleInterval * 3 / 2)
+		require.Equal(t, 2, group.clock.countPeerSamples())
+		require.Equal(t, true, group.IsVoting())
 		group.clock.mutex.Lock()
 		clear(group.clock.peerOriginsMs)
 		group.clock.ownOriginsMs = []int64{time.Now().AddDate(1, 0, 0).UnixMilli()}
