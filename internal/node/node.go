@@ -57,7 +57,8 @@ func Run(ctx context.Context, options Options) error {
 	default:
 		defer lock.Close()
 	}
-	apiListener, err := net.Listen("tcp", options.Config.API.Listen)
+	// Timeouts, pings and heartbeats end dead connections, so TCP keep-alive would only add packets for each idle one.
+	apiListener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(ctx, "tcp", options.Config.API.Listen)
 	if err != nil {
 		return fmt.Errorf("api.listen: %w", err)
 	}

@@ -17,8 +17,8 @@ const (
 )
 
 const (
-	// The process counts as busy while input waits for busyDelay.
-	busyDelay = 30 * time.Millisecond
+	// The process counts as busy while input waits for busyDelay. History reads yield at a shorter delay.
+	busyDelay = 60 * time.Millisecond
 	// busyShareTimeConstant is that of the average of being busy. Sending the outcomes of one block keeps a healthy
 	// process busy for up to half of this time.
 	busyShareTimeConstant = 1500 * time.Millisecond

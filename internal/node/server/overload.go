@@ -35,7 +35,7 @@ var classLimits = [classCount]struct {
 	delayMax     time.Duration
 	perSecondMin int
 }{
-	classBulk:   {25 * time.Millisecond, 100},
+	classBulk:   {10 * time.Millisecond, 100},
 	classOrder:  {75 * time.Millisecond, 400},
 	classUrgent: {150 * time.Millisecond, 1000},
 }

@@ -1,6 +1,7 @@
 package httpserve
 
 import (
+	"cmp"
 	"container/list"
 	"sync"
 )
@@ -16,11 +17,13 @@ type Budget struct {
 	holders   map[string]*holder
 }
 
-// holder is the reservations of one client, oldest first.
+// holder is the reservations of one client, oldest first. The idle ones are evicted before the others.
 type holder struct {
-	size         int
-	reservations list.List
+	size       int
+	idle, busy list.List
 }
+
+func (h *holder) countReservations() int { return h.idle.Len() + h.busy.Len() }
 
 // Reservation is a part of a Budget.
 type Reservation struct {
@@ -29,7 +32,8 @@ type Reservation struct {
 	evict     func()
 	size      int
 	// element is nil once the reservation has been released or evicted.
-	element *list.Element
+	element        *list.Element
+	containingList *list.List
 }
 
 // NewBudget returns a Budget of capacity units.
@@ -50,7 +54,7 @@ func (b *Budget) Reserve(clientKey string, size int, evict func()) *Reservation 
 func (b *Budget) TryReserve(clientKey string, countMax int, evict func()) *Reservation {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if current := b.holders[clientKey]; current != nil && current.reservations.Len() >= countMax {
+	if current := b.holders[clientKey]; current != nil && current.countReservations() >= countMax {
 		return nil
 	}
 	return b.addReservation(clientKey, 1, evict)
@@ -67,7 +71,8 @@ func (b *Budget) attachReservation(reservation *Reservation, clientKey string, s
 	if b.holders[clientKey] == nil {
 		b.holders[clientKey] = new(holder)
 	}
-	reservation.clientKey, reservation.element = clientKey, b.holders[clientKey].reservations.PushBack(reservation)
+	reservation.containingList = &b.holders[clientKey].busy
+	reservation.clientKey, reservation.element = clientKey, reservation.containingList.PushBack(reservation)
 	b.setSize(reservation, size)
 }
 
@@ -92,16 +97,23 @@ func (r *Reservation) Resize(size int) {
 }
 
 // MarkOldest makes r the first of its client's reservations to be evicted.
-func (r *Reservation) MarkOldest() { r.moveElement((*list.List).MoveToFront) }
+func (r *Reservation) MarkOldest() { r.moveElement(true, (*list.List).PushFront) }
 
-func (r *Reservation) markNewest() { r.moveElement((*list.List).MoveToBack) }
+// setIdle makes r the newest of its client's idle or busy reservations.
+func (r *Reservation) setIdle(isIdle bool) { r.moveElement(isIdle, (*list.List).PushBack) }
 
-func (r *Reservation) moveElement(move func(*list.List, *list.Element)) {
+func (r *Reservation) moveElement(isIdle bool, push func(*list.List, any) *list.Element) {
 	r.budget.mutex.Lock()
 	defer r.budget.mutex.Unlock()
-	if r.element != nil {
-		move(&r.budget.holders[r.clientKey].reservations, r.element)
+	if r.element == nil {
+		return
 	}
+	r.containingList.Remove(r.element)
+	r.containingList = &r.budget.holders[r.clientKey].busy
+	if isIdle {
+		r.containingList = &r.budget.holders[r.clientKey].idle
+	}
+	r.element = push(r.containingList, r)
 }
 
 // Release ends r, unless it has ended.
@@ -121,9 +133,8 @@ func (b *Budget) setSize(reservation *Reservation, size int) {
 
 func (b *Budget) removeReservation(reservation *Reservation) {
 	b.setSize(reservation, 0)
-	remaining := &b.holders[reservation.clientKey].reservations
-	remaining.Remove(reservation.element)
-	if remaining.Len() == 0 {
+	reservation.containingList.Remove(reservation.element)
+	if b.holders[reservation.clientKey].countReservations() == 0 {
 		delete(b.holders, reservation.clientKey)
 	}
 	reservation.element = nil
@@ -137,7 +148,7 @@ func (b *Budget) evictExcess() {
 				largest = candidate
 			}
 		}
-		oldest := largest.reservations.Front().Value.(*Reservation)
+		oldest := cmp.Or(largest.idle.Front(), largest.busy.Front()).Value.(*Reservation)
 		b.removeReservation(oldest)
 		oldest.evict()
 	}

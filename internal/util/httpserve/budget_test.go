@@ -13,6 +13,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/kaldera-market/kaldera/internal/util/require"
 )
 
 func TestBudgetEvictsTheOldestReservationsOfTheLargestClient(t *testing.T) {
@@ -124,4 +126,19 @@ func TestDownloadThatIsNotReadIsEvicted(t *testing.T) {
 	if err := <-results; !errors.Is(err, ErrEvicted) {
 		t.Errorf("the download ended with %v, expected ErrEvicted", err)
 	}
+}
+
+func TestBudgetEvictsTheLongestIdleReservationFirst(t *testing.T) {
+	budget := NewBudget(4)
+	var evictedIndexes []int
+	var reservations []*Reservation
+	for index := range 4 {
+		reservations = append(reservations, budget.Reserve("proxy", 1, func() { evictedIndexes = append(evictedIndexes, index) }))
+	}
+	for _, index := range []int{1, 3, 2} {
+		reservations[index].setIdle(true)
+	}
+	reservations[1].setIdle(false)
+	budget.Reserve("proxy", 4, nil)
+	require.Equal(t, []int{3, 2, 0, 1}, evictedIndexes)
 }

@@ -105,11 +105,11 @@ func observeConnectionState(socket net.Conn, state http.ConnState) {
 	case http.StateActive:
 		connection.hasHeaders.Store(true)
 		if connection.headerBytes.Load() <= readBufferBytes {
-			connection.reservation.markNewest()
+			connection.reservation.setIdle(false)
 		}
 	case http.StateIdle:
 		connection.hasHeaders.Store(false)
 		connection.setHeaderBytes(0)
-		connection.reservation.MarkOldest() // A proxy's idle connection goes before its streams and waiting requests.
+		connection.reservation.setIdle(true) // A proxy's longest idle connection goes before its streams and waiting requests.
 	}
 }
