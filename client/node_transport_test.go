@@ -186,6 +186,18 @@ func TestGeneralOverloadCostsOneRequestForEachRetryAfter(t *testing.T) {
 	})
 }
 
+func TestOrdersLeaveTheOnlyNodeThatStaysOverloaded(t *testing.T) {
+	runWithTrader(t, TraderOptions{Confirmation: ConfirmSubmitted}, func(t *testing.T, f *traderFixture) {
+		f.setBehaviors(overloaded, overloaded, overloaded)
+		for range shedPeriodsMax {
+			require.Equal(t, true, errors.Is(f.startOrder()(), ErrOverloaded))
+			f.setBehaviors(honest, overloaded, honest)
+			time.Sleep(testRetryAfterMs * time.Millisecond)
+		}
+		require.NoError(t, f.startOrder()())
+	})
+}
+
 func TestSecondNodeCorrectsAnInventedSuccess(t *testing.T) {
 	runWithTrader(t, TraderOptions{SenderOptions: SenderOptions{ConfirmOnSecondNode: true}}, func(t *testing.T, f *traderFixture) {
 		f.setBehaviors(claimsFinality)
@@ -233,7 +245,7 @@ func TestOverloadFailsOrdersAtOnceAndDelaysNoCancel(t *testing.T) {
 		getClaimError, getCancelError := f.startOperation(protocol.ClaimFees{}), f.startOperation(protocol.CancelOrder{ID: 1})
 		f.base.produceBlocks(1)
 		require.NoError(t, getCancelError())
-		f.setBehaviors(honest, honest, honest)
+		f.setBehaviors(honest)
 		f.base.produceBlocks(2)
 		getOrderError := f.startOrder()
 		f.base.produceBlocks(1)

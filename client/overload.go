@@ -1,7 +1,6 @@
 package client
 
 import (
-	"math/rand/v2"
 	"sync"
 	"time"
 )
@@ -9,8 +8,8 @@ import (
 const (
 	// overloadMemory is how long after an overload of all nodes a single refusal counts as another.
 	overloadMemory = 30 * time.Second
-	// In such an overload, one in this many refusals still moves the client, so that the load evens out.
-	refusalsPerMove = 8
+	// In such an overload, the client still leaves a node that has admitted nothing after this many of its Retry-After periods.
+	shedPeriodsMax = 3
 )
 
 // overloadState decides when a Client stops sending orders. One node's refusal moves an order to the next node. A second
@@ -23,6 +22,8 @@ type overloadState struct {
 	lastTime  time.Time
 	// shedEndTime is when orders may be sent again.
 	shedEndTime time.Time
+	// shedPeriodCount counts the periods of shedding since the last admission or move.
+	shedPeriodCount int
 }
 
 // recordRefusal reports whether the client should leave the node at index.
@@ -33,10 +34,28 @@ func (s *overloadState) recordRefusal(index int64, err error, nodeCount int) (sh
 	isGeneral := nodeCount == 1 || now.Sub(s.shedEndTime) < overloadMemory ||
 		(index != s.lastIndex && now.Sub(s.lastTime) <= getRetryAfter(s.lastErr))
 	s.lastErr, s.lastIndex, s.lastTime = err, index, now
+	if isGeneral && !now.Before(s.shedEndTime) {
+		s.shedPeriodCount = (s.shedPeriodCount + 1) % shedPeriodsMax
+		shouldMove = s.shedPeriodCount == 0
+	}
 	if endTime := now.Add(max(getRetryAfter(err), retryDelayInitial)); isGeneral && endTime.After(s.shedEndTime) {
 		s.shedEndTime = endTime
 	}
-	return !isGeneral || rand.IntN(refusalsPerMove) == 0
+	return !isGeneral || shouldMove
+}
+
+// recordAdmission records that the node at index admitted a request of an order's priority. It reports whether that
+// node has capacity while another has none, which ends the shedding.
+func (s *overloadState) recordAdmission(index int64) (shouldMove bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.shedPeriodCount = 0
+	now := time.Now()
+	if index == s.lastIndex || now.After(s.shedEndTime) {
+		return false
+	}
+	s.shedEndTime = now
+	return true
 }
 
 // checkOrders returns ErrOverloaded while no order should be signed or sent.

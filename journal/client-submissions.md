@@ -49,6 +49,27 @@ count at first if the node is sending on another request, or if the client's own
 withdrawal with no error, but at a load average of 30 to 50, so the two runs do not measure the change alone. With a region lost
 (`--traders 4000 --rate 500 --fault lose-region`), the slowest withdrawal took 11.0 s before and 9.6 s after, in one run each.
 
+## Connections in an overload
+
+At first an order tried every gateway before it failed. That passed on one machine. On the reference network three two-core gateways
+collapsed at 22,500 calls a second: each refusal sent the client to a gateway to which it had no connection, the dial took over a
+second, and that started probes on further connections.
+
+Now a second refusal makes the client shed orders and stay with its node, and at most three submissions are unanswered. The first refusal
+still tries one other node, so that one busy gateway fails no order. On one machine (4,000 traders, a burst of 10,000 a second, three one-core
+gateways, one run each), requests fell from 0.66 to 0.58 a call and the slowest refusal from 1.05 to 0.76 s. The gateways' file
+descriptors hardly fell (35,051 to 33,054), because a trader with several open calls needs as many connections.
+
+HTTP/2 without TLS gives each trader one connection. With 4,000 traders and 1,055 calls a second on one gateway, in two runs side by side:
+
+| | File descriptors | The gateway's processor time, s | Peak memory, MiB | Order p99, s |
+|---|---|---|---|---|
+| HTTP/1.1 | 8,899, 8,724 | 25.9, 24.0 | 440, 459 | 3.5, 3.3 |
+| HTTP/2 | 4,028, 4,027 | 31.4, 29.4 | 446, 427 | 3.3, 3.3 |
+
+It was rejected, because a gateway's limit is its processor and this costs 22% more. The trial only called `SetUnencryptedHTTP2` on the server and
+the client. Behind TLS the client uses HTTP/2 anyway.
+
 ## Refusals
 
 - **A second node confirms a refusal.** Otherwise a node could forward a withdrawal, call it refused, and have the trader repeat it.
