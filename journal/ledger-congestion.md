@@ -1,5 +1,7 @@
 # Keeping the ledger's leader on a busy link
 
+[ledger-link.md](ledger-link.md) later added classes and pacing to this window.
+
 ## Problem
 
 Measured at da7c08c on 100 machines in three regions (round trips of 80, 150 and 220 ms, MTU 60,000). Each region had one replica,

@@ -44,6 +44,9 @@ type Scheduler struct {
 	mutex sync.Mutex
 	// window is nil if no other replica acknowledges what this server sends.
 	window *sendWindow
+	// pacer is nil before StartPacing. pacingTimer wakes the waiter that it delays.
+	pacer       *pacer
+	pacingTimer *time.Timer
 	// queues holds a *waiter for each blocked Writer, so the server's limit on connections bounds them. The
 	// waiters of ClassHistory need a slot, and the others space in the window.
 	queues [ClassHistory + 1]list.List
@@ -68,13 +71,37 @@ func NewScheduler(hasPings bool) *Scheduler {
 	return scheduler
 }
 
+// StartPacing limits the rate of a Scheduler with pings. The rate rises from bytesPerSecondMin until the pings meet
+// a queue. On a link that is slower than that, only the window applies.
+func (s *Scheduler) StartPacing(bytesPerSecondMin float64) {
+	s.updateState(func() {
+		s.pacer = &pacer{bytesPerSecond: bytesPerSecondMin, bytesPerSecondMin: bytesPerSecondMin}
+		s.pacingTimer = time.AfterFunc(0, func() { s.updateState(func() {}) })
+	})
+}
+
+// RecordRaftBytes makes the classes wait for the time that a message to another replica takes on the link.
+func (s *Scheduler) RecordRaftBytes(byteCount int) {
+	s.updateState(func() {
+		if s.pacer != nil {
+			s.pacer.recordWrite(time.Now(), byteCount, false)
+		}
+	})
+}
+
 // RecordPing must be called every PingInterval, just before a ping to another replica is written. The caller then
 // reports the pong with its round trip, and with the round trip to the same replica when all queues are empty.
 func (s *Scheduler) RecordPing() (recordPong func(roundTrip, roundTripMin time.Duration)) {
 	var ping pingRecord
 	s.updateState(func() { ping = s.window.recordPing(time.Now()) })
 	return func(roundTrip, roundTripMin time.Duration) {
-		s.updateState(func() { s.window.recordPong(ping, roundTrip, roundTripMin) })
+		s.updateState(func() {
+			// Otherwise a nearer replica has answered a later ping.
+			if s.pacer != nil && ping.written.time.After(s.window.acknowledged.time) {
+				s.pacer.recordPong(roundTrip - roundTripMin)
+			}
+			s.window.recordPong(ping, roundTrip, roundTripMin)
+		})
 	}
 }
 
@@ -108,13 +135,29 @@ func (s *Scheduler) updateState(update func()) {
 	}
 	for class := range ClassHistory {
 		queue := &s.queues[class]
-		for queue.Len() > 0 && (s.window == nil || s.window.tryReserveBytes(queue.Front().Value.(*waiter).byteCount, class)) {
+		for queue.Len() > 0 && s.tryReserveBytes(queue.Front().Value.(*waiter).byteCount, class) {
 			grantFirst(queue)
 		}
 		if queue.Len() > 0 || s.suspensionCounts[class] > 0 {
 			return
 		}
 	}
+}
+
+func (s *Scheduler) tryReserveBytes(byteCount int, class Class) bool {
+	if s.pacer == nil {
+		return s.window == nil || s.window.tryReserveBytes(byteCount, class)
+	}
+	now := time.Now()
+	if delay := s.pacer.computeDelay(now, class); delay > 0 {
+		s.pacingTimer.Reset(delay)
+		return false
+	}
+	hasSpace := s.window.tryReserveBytes(byteCount, class)
+	if hasSpace {
+		s.pacer.recordWrite(now, byteCount, class == ClassSigner)
+	}
+	return hasSpace
 }
 
 func grantFirst(queue *list.List) { close(queue.Remove(queue.Front()).(*waiter).granted) }

@@ -194,6 +194,7 @@ func (l *link) writeMessage(ctx context.Context, connection *websocket.Conn, mes
 		encoded = compression.Compress(encoded)
 	}
 	l.waitForNearerLinks(ctx, len(encoded))
+	l.scheduler.RecordRaftBytes(len(encoded))
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
 	return connection.Write(ctx, websocket.MessageBinary, encoded)

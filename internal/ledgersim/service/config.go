@@ -32,6 +32,8 @@ const (
 	// operation is about 3.3 times as large as in a block. With the defaults it admits 45 Mbit/s.
 	uploadBytesPerBlockByte = 4
 	uploadBytesPerSecondMin = 1 << 20
+	// pacingBytesPerSecondMin is 80% of the 100 Mbit/s that the default blocks need.
+	pacingBytesPerSecondMin = 10e6
 )
 
 // Config holds the settings of a Producer, which may differ from one run to the next.
@@ -96,6 +98,12 @@ func (l *Limits) applyDefaults() error {
 		return fmt.Errorf("rate limit is %d requests a second, expected 1 to %d", l.RequestsPerSecond, requestsPerSecondMax)
 	}
 	return nil
+}
+
+// computePacingRateMin returns the bytes that a replica's link must be able to send in a second.
+func (c *Config) computePacingRateMin() float64 {
+	scale := float64(c.BlockBytesMax) / ledger.DefaultBlockBytesMax * DefaultBlockInterval.Seconds() / c.BlockInterval.Seconds()
+	return pacingBytesPerSecondMin * max(1, scale)
 }
 
 // computeUploadRate returns the bytes of submissions that the leader receives in a second.

@@ -42,6 +42,9 @@ func Open(ctx context.Context, directory string, config Config) (*Producer, erro
 		snapshots: snapshotWriter{chain: data.chain, logger: config.Logger},
 	}
 	opened.egress, opened.signers = egress.NewScheduler(peers.CountReplicas() > 1), &signerKeys{replica: opened}
+	if peers.CountReplicas() > 1 {
+		opened.egress.StartPacing(config.computePacingRateMin())
+	}
 	opened.timings = newBlockTimings(func() time.Time { return opened.group.GetAgreedTime() })
 	opened.encoder = newBlockEncoder(opened.signers.encodeShards, opened.timings, config.Logger)
 	if !IsInitialized(directory) {
