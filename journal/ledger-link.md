@@ -49,7 +49,7 @@ What matters is the latency of one block:
 
 | Change | Load | Without it | With it |
 |---|---|---|---|
-| Upload queue | Filler on 144 connections | Commit at 2,816, 7,030; 100 Mbit/s in; custody's submission took 810 to 1,320; once a follower lost the leader | 589, 509; 54 Mbit/s; a round trip plus at most 50 |
+| Upload queue | Filler on 144 connections | Commit at 2,816, 7,030; 100 Mbit/s in; custody's submission took 810 to 1,320; once a follower lost the leader | 589, 509; 54 Mbit/s; a round trip plus at most 75 |
 | Zstandard between replicas | Orders | Shards 768/898/1,192, 798/929/1,161 | 631/712/779, 576/664/730 |
 | Nearest majority first | Filler | Commit at 782, 832; shards 1,030/1,133/1,124, 1,065/1,168/1,178 | 589, 509; 931/1,010/1,355, 837/929/1,290 |
 | The same | Orders | 900/1,136/1,063, 764/1,028/1,054 | 631/712/779, 576/664/730 |
@@ -96,12 +96,7 @@ followers every admitted transaction, also those that a full mempool evicts, so 
 
 The CUBIC run is confounded by the load, but its commit took a second after the block was built, as slow start after each pause predicts. The docs ask for BBR.
 
-## Found in review
-
-- A single replica streamed a block before its queries had it, so showing it that header stopped it.
-- 4 KB of empty transactions got a 400 KB answer in a high class, and leaving it unread suspended the public class.
-- Downloads that waited for the encoder of old blocks held unbounded memory.
-- One signer's key, or a replayed credential, had unlimited precedence. It now has a quota.
+[ledger-review.md](ledger-review.md) has the faults that an independent review found in this work.
 
 ## Limits
 
