@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -185,4 +186,18 @@ func TestSubscribersBeyondLimitAreRefused(t *testing.T) {
 	n.openStream()
 	response := n.sendRequest(http.MethodGet, api.StreamPath, "", "Upgrade", "websocket", "Connection", "Upgrade")
 	n.expectRefusal(response, http.StatusServiceUnavailable, api.CodeOverloaded, "use another node")
+}
+
+func TestStreamOutlivesContextOfItsRequest(t *testing.T) {
+	n := startTestNode(t)
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	front := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		n.server.serveRequest(writer, request.WithContext(ended))
+	}))
+	defer front.Close()
+	n.url = front.URL
+	stream := n.openStream()
+	stream.sendRequest(api.StreamRequest{Type: api.RequestSubscribe, Topic: api.TopicBlocks})
+	require.Equal(t, api.MessageSubscribed, stream.readMessage().Type)
 }

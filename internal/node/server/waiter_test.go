@@ -2,6 +2,8 @@ package server
 
 import (
 	"context"
+	"net/http"
+	"net/netip"
 	"runtime"
 	"slices"
 	"testing"
@@ -11,6 +13,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/node/history/historytest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -78,4 +81,49 @@ func TestWaitFollowsRefundOfOrderThatItsOwnBlockEvicted(t *testing.T) {
 	expectStage(api.StageIncluded)
 	n.publishBlock(n.GetOutstandingBatches()...)
 	expectStage(api.StagePaid)
+}
+
+func TestWaitsAreLimitedForEachClientAndReleased(t *testing.T) {
+	n := startTestNode(t, withGatewayRole, func(options *Options) { options.TrustedProxies = []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")} })
+	included := n.NewOperations(seller, protocol.CancelOrder{ID: 1})
+	n.publishBlock(included)
+	n.waitForCompleteHistory()
+	sendWait := func(address string) testResponse {
+		return n.sendRequest(http.MethodGet, api.SubmissionsPath+"/"+computeID(included).String()+"?until=included", "", "X-Forwarded-For", address)
+	}
+	const limitedAddress = "192.0.2.1"
+	for range waitsPerClientMax - 1 {
+		require.Value(n.server.limits.admitWait(client{key: limitedAddress}))
+	}
+	require.Equal(t, http.StatusOK, sendWait(limitedAddress).statusCode)
+	require.Value(n.server.limits.admitWait(client{key: limitedAddress}))
+	n.expectRefusal(sendWait(limitedAddress), http.StatusTooManyRequests, api.CodeRateLimited, "too many waiting requests")
+	require.Equal(t, http.StatusOK, sendWait("192.0.2.2").statusCode)
+	require.Equal(t, 0, n.server.limits.heldConnections.Load())
+	n.status.Store(&NodeStatus{State: api.StateSyncing})
+	n.expectRefusal(sendWait("192.0.2.2"), http.StatusServiceUnavailable, api.CodeSyncing, "syncing")
+}
+
+func TestWaitsReportLedgersAnswers(t *testing.T) {
+	n := startTestNode(t, withRealLedger(t, nil))
+	ctx, admitted := newClientContext(t, "client"), signSellerOperation(0, protocol.NoOp{})
+	encoded := [][]byte{admitted.Encode(), signSellerOperation(0, protocol.CancelOrder{ID: 1}).Encode()}
+	receipts := require.Value(n.server.forwardTransactions(ctx, encoded, true))
+	n.server.waitForResult(ctx, receipts[1])
+	require.Equal(t, api.StageMempool, require.Value(n.server.findProgress(ctx, &transactionWait{id: admitted.ComputeID()})).Stage)
+	require.Equal(t, ledger.SubmitSequenceConflict, require.Value(n.server.findProgress(ctx, &newReceiptWaits(receipts)[1])).Refusal.Code)
+}
+
+func TestWaitFollowsWithdrawalThatOnlyHistoryHas(t *testing.T) {
+	n := startTestNode(t) // A signer indexes no block before its first client.
+	withdrawal := n.NewOperations(seller, protocol.Withdraw{Asset: replaytest.Coin, Amount: 5000, To: seller})
+	n.publishBlock(n.NewDeposit(seller, replaytest.Coin, 9000, ""), withdrawal)
+	n.waitForCompleteHistory()
+	stream := n.openStream()
+	stream.sendRequest(api.StreamRequest{Type: api.RequestSubscribe, Topic: api.TopicTransactionPrefix + computeID(withdrawal).String()})
+	require.Equal(t, api.MessageSubscribed, stream.readMessage().Type)
+	require.Equal(t, api.StageIncluded, stream.readMessage().Transaction.Stage)
+	n.publishBlock(n.GetOutstandingBatches()...)
+	waittest.WaitUntil(t, "the payment is reported", func() bool { return stream.readMessage().Transaction.Stage == api.StagePaid })
+	require.Equal(t, 0, n.server.gateway.Outcomes.FindHeight(computeID(withdrawal)))
 }

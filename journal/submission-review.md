@@ -1,0 +1,80 @@
+# Review of the submission path
+
+A model that wrote none of this code read the gateway, its routes, `httpserve` and both clients, and tried to break exactly-once delivery,
+the truth of each stage, the bounds and G7. Each fault below was reproduced before its fix, unless the row says otherwise.
+
+## One client against a node
+
+The figures come from one run each of a two-core gateway process on a four-node devnet, at a load average of 27 to 43. One address sent
+for about 40 s within the default rate limit. "Before" is commit b18e01a.
+
+| What the client sends | Before | After | Test |
+|---|---|---|---|
+| 150 withdrawal transactions of 120 kB for another's account, signed by unfunded keys, beyond the sequence window | The node wrote 16.8 MB after each block once the client had left. It would have resent them as urgent for an hour. | 9 kB | `TestForgeryBeyondSequenceWindowIsNotRetried` |
+| 50 requests that each name one transaction of 2,048 cancels 30 times | Peak memory 3,702 MB; 22.6 s of processor time | 81 MB; 2.6 s | `TestWaitsOfOneClientReportOutcomesAtBoundedRate` |
+| 50 open requests, each with 60 unsigned transactions and one that waits | 330 MB | 65 MB | `TestOpenRequestDoesNotKeepRefusedTransactionInMemory` |
+
+The ledger answers `sequence_too_high` before it checks whose key signed, so the node no longer retries that refusal. A wait cost one
+request however many operations it rendered, so outcomes now have a rate of their own. An open request kept its refused transactions alive.
+
+Three more queues had no fairness:
+
+| Fault | Fix | Test |
+|---|---|---|
+| Megabytes of one client's overdue transactions were resent ahead of new ones, after each backoff, fork and reconnection | A second queue that gets the rest of each batch, with 512 KiB of ineffective retries for each block | `TestOverdueTransactionsOfOneClientDelayNoOtherClient` |
+| Forgeries with a consumed sequence number filled the queue of status queries | Clients take turns | `TestStatusQueriesOfOneClientDelayNoOtherClient` |
+| 64 padded withdrawals filled the index of unpaid ones, so all others polled the history (found by reading) | Large transactions get a quarter of it | `TestPaddedWithdrawalsLeaveRoomForOthers` |
+
+Two other fixes for the first row were rejected without being built. A lower priority within the same lanes fails, because one new no-op
+promotes its whole lane. A budget on all retries would drain a real backlog at only 3,000 orders a block, so retries that the ledger admits are free.
+
+## Wrong answers
+
+| Fault | Fix | Test |
+|---|---|---|
+| Node: a fork between `sequence_consumed` and the status query made the dropped transaction itself `refused` | Both answers are needed twice | `TestForkBetweenRefusalAndStatusCausesNoRefusal` |
+| Node: a status from before a fork marked a dropped transaction included, which ended its resubmission | An answer that a fork overtook is discarded | `TestStatusFromBeforeForkIsNotBelieved` |
+| Go: a heartbeat's `final_height` made a transaction final that a fork had dropped | Only the outcome's own flag counts | `TestFinalHeightOfHeartbeatMakesNoDroppedTransactionFinal` |
+| Go: a transfer failed for lack of funds, and a paused node could still get it executed after funds arrived | A no-op takes the number, and the call fails once that is final | `TestRefusedTransactionCannotExecuteThroughLostNode` |
+| TypeScript: one node's status 400 failed a transaction that it had forwarded | A second node must confirm | `submission.test.ts`, fault `false_error` |
+| Both: under overload, a later operation in the same request kept a cancel out. In TypeScript it also blocked the waits of admitted orders | The retry is split after the last urgent transaction | `TestOverloadDelaysNoCancelThatSharesRequestWithLaterOperation`, `submission.test.ts` |
+
+Found by reading: the TypeScript client did not treat the dead-man switch and a key's revocation as urgent. A wait's write deadline also passed
+between two heartbeats, and `http.ResponseController` does not promise to extend such a deadline. Both are fixed, without tests of their own.
+
+## What held
+
+- 24 Go traders, 12 of them in pairs on one key, withdrew through three gateway processes for two minutes. Gateways were paused three times for
+  10 s, and killed three times and restarted from a snapshot on an empty disk. There were six `drop` and six `split` forks. All 2,362 successes
+  named the heights at which the final chain included and paid them, once. None of the 487 refusals executed, and all were on shared keys.
+- With the first two loads of the first table aimed at each of four signers, 1,111 withdrawals through those signers were each paid in 1 block.
+- Ten fuzz targets ran for 20 s each without a failure, from 7,500 to 329,000 inputs. `forwarder.FuzzDecodeTransaction` is new, and the
+  targets for requests and stream messages now have seeds for the new routes and topics.
+
+## Mutation
+
+`go run ./tools/mutate` on the three packages below `internal/node/gateway` killed 435 of 653 mutants with their own tests. No test reached a
+full mempool, a refusal after admission, or the first block of a deep fork. With tests for those, the parent package and the server's tests, it killed 597 of 791.
+On the server's six submission files it killed 194 of the 379 that fitted in five minutes, without the tests of `internal/node`.
+More tests followed both runs, for watchers, skipped blocks, failed batches, evictions, the limit on waits and the history fallback. They were not measured again.
+The paced listener, transfers on a halted node and `?fresh=true` still have no test in the server's package.
+
+## Changed tests and earlier findings
+
+The expectations that changed in these packages since 4d932fe are as strict as before, except for these:
+
+- The TypeScript client sends one order under outdated market rules, which the exchange rejects. It used to refuse that order itself.
+- The Go client may take one more test block to leave a silent node, because its margin grew on purpose.
+- The test of three times the capacity required 99% of a fixed rate. Its replacement tests an adaptive rate on a model, and accepts 70% of the normal load on the slower machine.
+- A test of recovery from overload had been weakened to make all three nodes recover. The original is restored, and the client is fixed.
+
+The earlier wrong answers of the CLI, statements and the page, the panics in reads and the falling height each have a fix and a regression test.
+The stream's use of its request's context was fixed without one, so `TestStreamOutlivesContextOfItsRequest` is new.
+
+## Still weak
+
+- A request that ends with a no-op is urgent, and carries its orders through an overload. Only the address's rate limit bounds that, so about ten
+  addresses can take a two-core gateway's capacity for orders. Requiring one lane would not help, because the sender chooses the lane.
+- A dishonest node can keep a transaction that it declined and submit it later, and by default one node's report of success is believed.
+- A node that overstates a sequence number by thousands stalls a Go `Trader` until it connects again. A small lie costs only no-ops.
+- Two programs on one key fail often: a third of their calls above. Signing again after a conflict was rejected, because an order could then follow its own cancel.
