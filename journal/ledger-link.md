@@ -89,10 +89,12 @@ followers every admitted transaction, also those that a full mempool evicts, so 
 
 ## Other links
 
-| Link, MTU 1,500, before pacing | 10,000 orders a second, shards | Filler, shards in the far region |
+| Link | 10,000 orders a second, shards | Filler, shards in the far region |
 |---|---|---|
-| 1% loss between regions | 413/506/686, slowest 1,053 | 1,805 |
-| CUBIC, at a load average of 200 | 1,701/1,871/2,739 | 2,099 |
+| 1% loss between regions, MTU 1,500, before pacing | 413/506/686, slowest 1,053 | 1,805 |
+| The same with pacing and a queue of 80 ms | 382/472/707, slowest 805 | 1,702, beside 51 downloads |
+| 1 Gbit/s, MTU 60,000 | | 549 |
+| CUBIC, MTU 1,500, before pacing, at a load average of 200 | 1,701/1,871/2,739 | 2,099 |
 
 The CUBIC run is confounded by the load, but its commit took a second after the block was built, as slow start after each pause predicts. The docs ask for BBR.
 
@@ -102,4 +104,4 @@ The CUBIC run is confounded by the load, but its commit took a second after the 
 
 - Raft's own copies and a chain copy to a new replica are not paced. With the 80 ms queue, retransmission added about 150 ms to a commit.
 - A single replica or a mirror has no pings, so it orders its writes but cannot bound the link's queue.
-- An unlisted whole-block stream shares its class with the strangers: under Filler and 51 downloads, its blocks took 2.6 to 3.6 s.
+- An unlisted whole-block stream shares its class with the strangers: under Filler and 51 downloads, its blocks took 2.6 to 3.6 s, and 5 to 7 s with 1% loss.
