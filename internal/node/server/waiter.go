@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"net/http"
@@ -14,6 +15,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/util/panics"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 const (
@@ -61,6 +63,9 @@ type waiter struct {
 	until  api.Stage
 	// hasSent is set after the first update.
 	hasSent bool
+	// head is the block that the stages reflect. The node's own head can be ahead of it, or on another branch.
+	head        protocol.Checkpoint
+	finalHeight uint64
 }
 
 // run calls send with each update until every wait is done. It returns the error of ctx, of send or of a lookup.
@@ -79,7 +84,7 @@ func (w *waiter) run(ctx context.Context, send func(*api.SubmissionUpdate) error
 	defer heartbeat.Stop()
 	for isDue := false; ; {
 		_, headReplaced := w.server.history.GetHead()
-		summary, err := w.refreshWaits(ctx)
+		summary, err := w.refreshAtOneHead(ctx)
 		if err != nil {
 			return err
 		}
@@ -110,6 +115,28 @@ func (w *waiter) run(ctx context.Context, send func(*api.SubmissionUpdate) error
 
 // waitSummary describes all waits of a waiter together.
 type waitSummary struct{ isDone, hasUnsent, hasQueued, hasPolled bool }
+
+// refreshAtOneHead repeats refreshWaits while blocks arrive during it, so that every unsent stage is true at w.head.
+func (w *waiter) refreshAtOneHead(ctx context.Context) (summary waitSummary, err error) {
+	w.advanceHead()
+	for hasAdvanced := true; hasAdvanced && err == nil; hasAdvanced = w.advanceHead() {
+		summary, err = w.refreshWaits(ctx)
+		err = cmp.Or(err, ctx.Err())
+	}
+	return summary, err
+}
+
+// advanceHead reports whether the outcomes have a new head. An unsent stage is then read again.
+func (w *waiter) advanceHead() bool {
+	previous := w.head
+	w.head, w.finalHeight = w.server.gateway.Outcomes.GetHead()
+	for index := range w.waits {
+		if current := &w.waits[index]; w.head != previous && current.unsent != nil {
+			current.mayHaveChanged.Store(true)
+		}
+	}
+	return w.head != previous
+}
 
 func (w *waiter) refreshWaits(ctx context.Context) (waitSummary, error) {
 	summary := waitSummary{isDone: true}
@@ -146,6 +173,9 @@ func hasReached(progress *api.TransactionProgress, until api.Stage) bool {
 // takeUpdate returns the unsent changes, with the promise of another update within interval.
 func (w *waiter) takeUpdate(interval time.Duration) *api.SubmissionUpdate {
 	status := w.server.getNodeStatus()
+	if !w.head.IsZero() {
+		status.Head, status.Final.Height = w.head, w.finalHeight
+	}
 	update := &api.SubmissionUpdate{AsOf: status.newAsOf(status.Head, status.Final.Height), NextUpdateMs: uint64(interval.Milliseconds())}
 	// A fork in progress is no reason to leave the node.
 	update.Stale = !status.isCurrent() || w.server.gateway.Forwarder.GetStats().LedgerSilence > ledgerSilenceMax

@@ -96,6 +96,16 @@ func (x *Index) findTransaction(id ledger.Hash) history.Transaction {
 	return history.Transaction{}
 }
 
+// GetHead returns the block that Find reflects and the final height, or zero values before the first block.
+func (x *Index) GetHead() (head protocol.Checkpoint, finalHeight uint64) {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	if len(x.blocks) > 0 {
+		head = x.blocks[len(x.blocks)-1].Block.Checkpoint
+	}
+	return head, x.finalHeight
+}
+
 // GetFinalHeight returns the height up to which no later result of FindHeight can change.
 func (x *Index) GetFinalHeight() uint64 {
 	x.mutex.RLock()
