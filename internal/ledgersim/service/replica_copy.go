@@ -10,6 +10,8 @@ import (
 	"os"
 	"time"
 
+	"github.com/kaldera-market/kaldera/internal/ledgersim/egress"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 	"github.com/kaldera-market/kaldera/internal/util/backoff"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
@@ -103,7 +105,7 @@ func (r *replica) getConstantFiles(*http.Request) (files constantFiles, err erro
 }
 
 // serveChainCopy exports the chain from a height on, if the requester's block below it is on this chain.
-func (r blockRoutes) serveChainCopy(writer http.ResponseWriter, request *http.Request) {
+func (r blockRoutes) serveChainCopy(writer http.ResponseWriter, request *http.Request, group *replication.Group) {
 	fromHeight, err := parseUintParameter("from", request.URL.Query().Get("from"), 0)
 	if err == nil && fromHeight > 0 {
 		var parent ledger.Header
@@ -118,5 +120,30 @@ func (r blockRoutes) serveChainCopy(writer http.ResponseWriter, request *http.Re
 		return
 	}
 	// After a failure the export lacks its last record, so the requester discards it.
-	_ = r.downloads.WriteDownload(writer, "", 0, func(output io.Writer) error { return r.feed.chain.Export(output, fromHeight) })
+	_ = r.downloads.WriteDownload(writer, "", 0, func(output io.Writer) error {
+		return r.feed.chain.Export(chainCopyWriter{output, http.NewResponseController(writer).Flush, r.egress, group.GetLeadership}, fromHeight)
+	})
+}
+
+// chainCopyWriter schedules a copy like a mirror's blocks. Otherwise it would fill the link's queue, and the delayed
+// heartbeats would cause an election. Without a leader it does not wait, because the scheduler needs the pongs of
+// another replica, and the only other one may be waiting for this copy.
+type chainCopyWriter struct {
+	output        io.Writer
+	flush         func() error
+	scheduler     *egress.Scheduler
+	getLeadership func() (*replication.Leadership, <-chan struct{})
+}
+
+func (w chainCopyWriter) Write(content []byte) (scheduledBytes int, err error) {
+	if leadership, _ := w.getLeadership(); leadership != nil {
+		scheduled := w.scheduler.NewWriter(leadership.Lifetime, egress.Client{Class: egress.ClassPublic}, w.flush)
+		defer scheduled.Close()
+		scheduledBytes, err = scheduled.WrapOutput(egress.ClassListed, w.output).Write(content)
+		if err == nil || leadership.Lifetime.Err() == nil {
+			return scheduledBytes, err
+		}
+	}
+	directBytes, err := w.output.Write(content[scheduledBytes:])
+	return scheduledBytes + directBytes, err
 }

@@ -36,7 +36,9 @@ func (p *Producer) newHandlers() (forClients, forReplicas http.Handler) {
 	clientRoutes.Handle("/", dispatcher)
 
 	replicaRoutes := http.NewServeMux()
-	replicaRoutes.HandleFunc(chainCopyPath, blocks.serveChainCopy)
+	replicaRoutes.HandleFunc(chainCopyPath, func(writer http.ResponseWriter, request *http.Request) {
+		blocks.serveChainCopy(writer, request, p.replica.group)
+	})
 	replicaRoutes.Handle(filesCopyPath, handleJSON(p.replica.getConstantFiles))
 	replicaRoutes.Handle("/", leader.acceptForwarded())
 	clientGuard := guard{
