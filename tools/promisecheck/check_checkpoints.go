@@ -23,6 +23,9 @@ func decodeCheckpoint(batch finalTransaction) protocol.Checkpoint {
 func (c *checker) checkCheckpoints(r *result) {
 	stateHashes := map[ledger.Hash]ledger.Hash{}
 	for _, batch := range c.batches {
+		if batch.Anchor.Height < r.firstHeight {
+			continue
+		}
 		r.evidence["checkpoints"]++
 		checkpoint := decodeCheckpoint(batch)
 		r.require(checkpoint.Height+1 == batch.Anchor.Height && c.hasBlock(checkpoint.Height, checkpoint.BlockHash),

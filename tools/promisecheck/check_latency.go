@@ -121,7 +121,7 @@ func (c *checker) checkOverduePayouts(r *result, ageBlocks uint64, mustPay map[u
 		}
 	}
 	for height := range c.lastHeight + 1 {
-		if !mustPay[height] || skippedCounts[height] == 0 || c.paymentCounts[height] == ledger.TransfersPerBlockMax {
+		if !mustPay[height] || skippedCounts[height] == 0 || c.paymentCounts[height]+c.countDepositSlots(height) >= ledger.TransfersPerBlockMax {
 			continue
 		}
 		r.evidence["unfilled_blocks"]++

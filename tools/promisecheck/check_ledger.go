@@ -6,6 +6,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 // checkPublications requires that only an announced fork replaces a published block, and never a final one.
@@ -92,9 +93,9 @@ func (c *checker) checkRequests(r *result) {
 			id, len(sent.Outcome.Operations), len(sent.Operations))
 	}
 	for id, final := range c.transactions {
-		// The client fills a gap in its sequence numbers with an empty operation.
-		isFiller := final.Operations[0].Transfer == nil && len(final.Operations[0].Data) == 0
-		r.require(!isTrader[final.Sender] || isConfirmed[id] || isFiller,
+		// The client fills a gap in its sequence numbers with a no-op.
+		isNoOp := reflect.DeepEqual(final.Operations, protocol.WrapOperations(protocol.NoOp{}))
+		r.require(!isTrader[final.Sender] || isConfirmed[id] || isNoOp,
 			"transaction %s executed in block %d, but the client did not confirm it", id, final.height)
 	}
 }

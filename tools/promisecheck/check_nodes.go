@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/kaldera-market/kaldera/api"
@@ -107,7 +108,7 @@ func (c *checker) checkEqualResponses(r *result) {
 	for received, body := range decodeResponses[api.Page[struct{}]](c.record, "") {
 		key := question{received.Path, body.BlockHash}
 		switch expected := first[key]; {
-		case received.Path == statusPath || received.Path == signersPath || strings.HasPrefix(received.Path, blockPathPrefix):
+		case slices.Contains([]string{statusPath, signersPath, networkPath}, received.Path) || strings.HasPrefix(received.Path, blockPathPrefix):
 		case body.History != nil && !body.History.Complete:
 			r.evidence["flagged_incomplete"]++
 		case expected == nil:
@@ -133,6 +134,7 @@ func (c *checker) checkSyncing(r *result) {
 		switch node := received.NodeIndex; {
 		case received.StatusCode == 0:
 			wasSyncing[node] = false // It may have become live and then restarted.
+		case received.Path == networkPath: // A node serves it in every state.
 		case received.Path != statusPath:
 			if wasSyncing[node] {
 				r.evidence["requests_while_syncing"]++
@@ -160,7 +162,7 @@ func (c *checker) checkRestarts(r *result) {
 			downHeights[node], isDown[node] = received.LedgerHeight, true
 		}
 		var body api.Status
-		if received.StatusCode != http.StatusOK || strings.HasPrefix(received.Path, blockPathPrefix) ||
+		if received.StatusCode != http.StatusOK || strings.HasPrefix(received.Path, blockPathPrefix) || received.Path == networkPath ||
 			json.Unmarshal(received.Body, &body) != nil || body.State == api.StateSyncing {
 			continue
 		}

@@ -50,6 +50,7 @@ func (c *checker) checkFailover(r *result) {
 		if !found {
 			continue
 		}
+		r.recordMax("block_gap_ms_max", int(nextMs-previousMs))
 		startMs := previousMs
 		// A leader may publish a block between its last status and its failure.
 		lossIndex := slices.IndexFunc(lossTimesMs, func(lossMs int64) bool {
@@ -88,6 +89,9 @@ func (c *checker) findLeaderLosses() []int64 {
 func (c *checker) findMajorityReturn(startMs, endMs int64) int64 {
 	answeredMs, returnedMs := map[int]int64{}, map[int]int64{}
 	for _, received := range c.replicaResponses {
+		if received.IsRefused {
+			continue
+		}
 		previousMs := answeredMs[received.NodeIndex]
 		if previousMs < endMs-replicaSilenceMs && received.ReceivedMs > max(startMs, previousMs+replicaSilenceMs) {
 			returnedMs[received.NodeIndex] = received.ReceivedMs

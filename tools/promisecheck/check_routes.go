@@ -32,7 +32,7 @@ func (c *checker) checkPostedSignatures(r *result) {
 	hasDirectThreshold := c.findPayingHeights(func(status *api.Status) bool { return !status.Stale })
 	mustPay := map[uint64]bool{}
 	for height := range hasThreshold {
-		mustPay[height] = hasThreshold[height-1] && hasThreshold[height]
+		mustPay[height] = height >= r.firstHeight+postedLatencyBlocksMax && hasThreshold[height-1] && hasThreshold[height]
 		if mustPay[height] && !hasDirectThreshold[height] {
 			r.evidence["relayed_payouts"] += c.paymentCounts[height]
 		}
@@ -93,7 +93,7 @@ func (c *checker) countMissedBlocks() map[uint64]int {
 func (c *checker) checkStallReports(r *result) {
 	missedCounts := c.countMissedBlocks()
 	for received, status := range decodeResponses[api.Status](c.record, statusPath) {
-		if status.State != api.StateLive {
+		if status.State != api.StateLive || status.Height < r.firstHeight {
 			continue
 		}
 		settlement := status.Settlement

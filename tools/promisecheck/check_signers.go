@@ -27,6 +27,9 @@ func (c *checker) collectDepartures() map[ledger.Address]departure {
 	departures := map[ledger.Address]departure{}
 	for _, operator := range c.Genesis.Operators {
 		departures[operator.Owner] = departure{math.MaxUint64, math.MaxUint64}
+		if _, isMember := c.authorities[c.activationHeights[2]].FindKey(operator.SigningKey); !isMember {
+			departures[operator.Owner] = departure{} // Rules version 1 removed it.
+		}
 	}
 	for final := range decodeOperations[protocol.Unbond](c) {
 		exit := departures[final.Sender]
@@ -55,7 +58,7 @@ func getElectedWeight(signers *api.Signers, owner ledger.Address) int64 {
 
 // listSuspendedWeights returns the bonds of the genesis operators that are outside the authority without having left.
 func (c *checker) listSuspendedWeights(authority *ledger.Authority, height uint64) (weights []uint64) {
-	if c.Genesis.Parameters[protocol.RulesVersion] == 1 {
+	if c.getRulesVersion(height) == 1 {
 		return nil // Version 1 removes a signer instead.
 	}
 	for _, operator := range c.Genesis.Operators {
@@ -92,7 +95,7 @@ func (c *checker) checkSuspension(r *result) {
 	previousCount := 0
 	for _, batch := range c.batches {
 		authority := batch.Operations[0].Authority
-		if authority == nil {
+		if authority == nil || batch.Anchor.Height < r.firstHeight {
 			continue
 		}
 		suspendedWeights := c.listSuspendedWeights(authority, batch.height)
@@ -115,12 +118,16 @@ func (c *checker) checkSuspension(r *result) {
 func (c *checker) checkSeatsAndLimit(r *result) {
 	for received, signers := range decodeResponses[api.Signers](c.record, signersPath) {
 		for _, operator := range c.Genesis.Operators {
-			if c.hasBlock(signers.Height, signers.BlockHash) && signers.Height < c.departures[operator.Owner].requestHeight {
+			if c.hasBlock(signers.Height, signers.BlockHash) && signers.Height >= r.firstHeight &&
+				signers.Height < c.departures[operator.Owner].requestHeight {
 				r.require(getElectedWeight(signers, operator.Owner) > 0, "%s: %s was unseated without leaving", received, operator.Owner)
 			}
 		}
 	}
 	for height, limit := range c.collectLimits() {
+		if height < r.firstHeight {
+			continue
+		}
 		var bonds []uint64
 		for _, operator := range c.Genesis.Operators {
 			if height < c.departures[operator.Owner].requestHeight {

@@ -20,47 +20,43 @@ const printedViolationsMax = 8
 
 type check struct {
 	name string
-	run  func(*checker, *result)
+	// rulesVersion is the first version that makes the promise. The check applies from the block that activates it.
+	rulesVersion uint64
+	run          func(*checker, *result)
 }
 
-var commonChecks = []check{
-	{"ledger-durability", (*checker).checkPublications},
-	{"client-outcomes", (*checker).checkRequests},
-	{"P1-limit", (*checker).checkLimit},
-	{"P2-refund-deadline", (*checker).checkRefundDeadline},
-	{"P3-deposits", (*checker).checkDeposits},
-	{"P4-authorization", (*checker).checkAuthorization},
-	{"P5-state-hashes", (*checker).checkStateHashes},
-	{"P6-paid-once", (*checker).checkPayments},
-	{"payout-latency", (*checker).checkLatency},
-	{"balances", (*checker).checkBalances},
-	{"trades", (*checker).checkTrades},
-	{"final-lookups", (*checker).checkLookups},
-	{"equal-responses", (*checker).checkEqualResponses},
-	{"syncing", (*checker).checkSyncing},
-	{"restart", (*checker).checkRestarts},
-	{"streams", (*checker).checkStreams},
-	{"book-streams", (*checker).checkBookStreams},
-}
-
-// version2Checks cover the guarantees that rules version 1 does not give.
-var version2Checks = []check{
-	{"suspension", (*checker).checkSuspension},
-	{"posted-signatures", (*checker).checkPostedSignatures},
-	{"node-progress", (*checker).checkProgress},
-	{"stall-reports", (*checker).checkStallReports},
-	{"checkpoints", (*checker).checkCheckpoints},
-	{"balance-proofs", (*checker).checkProofs},
-	{"snapshot-sources", (*checker).checkSnapshotTrials},
-	{"ledger-replicas", (*checker).checkReplicas},
-	{"ledger-failover", (*checker).checkFailover},
-}
-
-func selectChecks(source *record) []check {
-	if source.Genesis.Parameters[protocol.RulesVersion] == 1 {
-		return commonChecks
-	}
-	return slices.Concat(commonChecks, version2Checks)
+var allChecks = []check{
+	{"ledger-durability", 1, (*checker).checkPublications},
+	{"client-outcomes", 1, (*checker).checkRequests},
+	{"submission-stages", 1, (*checker).checkStages},
+	{"P1-limit", 1, (*checker).checkLimit},
+	{"P2-refund-deadline", 1, (*checker).checkRefundDeadline},
+	{"P3-deposits", 1, (*checker).checkDeposits},
+	{"P4-authorization", 1, (*checker).checkAuthorization},
+	{"P5-state-hashes", 1, (*checker).checkStateHashes},
+	{"P6-paid-once", 1, (*checker).checkPayments},
+	{"payout-latency", 1, (*checker).checkLatency},
+	{"balances", 1, (*checker).checkBalances},
+	{"trades", 1, (*checker).checkTrades},
+	{"final-lookups", 1, (*checker).checkLookups},
+	{"equal-responses", 1, (*checker).checkEqualResponses},
+	{"syncing", 1, (*checker).checkSyncing},
+	{"restart", 1, (*checker).checkRestarts},
+	{"streams", 1, (*checker).checkStreams},
+	{"book-streams", 1, (*checker).checkBookStreams},
+	{"node-progress", 1, (*checker).checkProgress},
+	{"ledger-replicas", 1, (*checker).checkReplicas},
+	{"ledger-failover", 1, (*checker).checkFailover},
+	{"rules-upgrade", 1, (*checker).checkUpgrade},
+	{"suspension", 2, (*checker).checkSuspension},
+	{"posted-signatures", 2, (*checker).checkPostedSignatures},
+	{"stall-reports", 2, (*checker).checkStallReports},
+	{"checkpoints", 2, (*checker).checkCheckpoints},
+	{"balance-proofs", 2, (*checker).checkProofs},
+	{"snapshot-sources", 2, (*checker).checkSnapshotTrials},
+	{"G7-full-blocks", 2, (*checker).checkFullBlocks},
+	{"G5-quotes", 3, (*checker).checkQuotes},
+	{"deposit-slots", 3, (*checker).checkDepositSlots},
 }
 
 // checker holds a record and what several checks derive from it.
@@ -73,13 +69,17 @@ type checker struct {
 	// mustPay holds the heights at which the conditions for a payment were observed.
 	mustPay    map[uint64]bool
 	departures map[ledger.Address]departure
+	// activationHeights has the first block of each rules version that the chain reached or skipped.
+	activationHeights map[uint64]uint64
 }
 
 // result is the outcome of one check. Its evidence says how much the record exercised the promise.
 type result struct {
-	name       string
-	evidence   map[string]int
-	violations []string
+	name string
+	// firstHeight is the first block to which the check applies.
+	firstHeight uint64
+	evidence    map[string]int
+	violations  []string
 }
 
 func (r *result) require(condition bool, format string, arguments ...any) bool {
@@ -93,13 +93,17 @@ func (r *result) recordMax(name string, value int) { r.evidence[name] = max(r.ev
 
 func runChecks(source *record, checks []check) (results []*result) {
 	c := &checker{record: source, finalChain: indexChain(source)}
+	c.activationHeights = c.findActivationHeights()
 	c.accountEvents = c.collectAccountEvents()
 	c.debts = c.collectDebts()
 	c.mustPay = c.findPayingHeights(c.hasThresholdOfPeers)
 	c.departures = c.collectDepartures()
 	for _, check := range checks {
-		outcome := &result{name: check.name, evidence: map[string]int{}}
-		check.run(c, outcome)
+		firstHeight, isActivated := c.activationHeights[check.rulesVersion]
+		outcome := &result{name: check.name, firstHeight: firstHeight, evidence: map[string]int{}}
+		if isActivated {
+			check.run(c, outcome)
+		}
 		results = append(results, outcome)
 	}
 	return results

@@ -95,9 +95,9 @@ func editFills(edit func(*api.Fill)) func(*record) {
 }
 
 func TestRecordOfCorrectNetworkPasses(t *testing.T) {
-	for _, path := range []string{version1Fixture, version2Fixture} {
+	for _, path := range []string{version1Fixture, version2Fixture, upgradeFixture} {
 		loaded := loadFixture(t, path)
-		if err := writeResults(t.Output(), runChecks(loaded, selectChecks(loaded))); err != nil {
+		if err := writeResults(t.Output(), runChecks(loaded, allChecks)); err != nil {
 			t.Error(path, err)
 		}
 	}
@@ -108,9 +108,9 @@ type corruption struct {
 	corruptRecord            func(*record)
 }
 
-func TestEachCheckFailsOnACorruptedRecord(t *testing.T) {
+func listVersion1Corruptions() []corruption {
 	type batch = ledger.IncludedTransaction
-	runCorruptions(t, version1Fixture, commonChecks, []corruption{
+	return []corruption{
 		{"ledger-durability", "lost without a fork", func(f *record) { f.Forks = nil }},
 		{"ledger-durability", "final block 9 was replaced", func(f *record) {
 			f.publications = append(f.publications, &publication{BlockRef: ledger.BlockRef{Height: 9}})
@@ -146,23 +146,37 @@ func TestEachCheckFailsOnACorruptedRecord(t *testing.T) {
 		{"streams", "sent block", dropMessages(api.MessageUpdate, api.TopicBlocks, 10)},
 		{"streams", "never revoked", dropMessages(api.MessageRollback, "", 1)},
 		{"book-streams", "differs", dropMessages(api.MessageUpdate, api.TopicBookPrefix, 2)},
-	})
+	}
 }
 
-// runCorruptions requires the expected violation from each corruption, and a corruption for each of checks.
-func runCorruptions(t *testing.T, fixturePath string, checks []check, corruptions []corruption) {
-	untested := map[string]bool{}
-	for _, check := range checks {
-		untested[check.name] = true
+func TestEachCheckFailsOnACorruptedRecord(t *testing.T) {
+	isTested := map[string]bool{}
+	for fixturePath, corruptions := range map[string][]corruption{
+		version1Fixture: listVersion1Corruptions(),
+		version2Fixture: listVersion2Corruptions(),
+		upgradeFixture:  listUpgradeCorruptions(),
+	} {
+		for _, test := range corruptions {
+			isTested[test.check] = true
+		}
+		runCorruptions(t, fixturePath, corruptions)
 	}
+	for _, check := range allChecks {
+		if !isTested[check.name] {
+			t.Errorf("check %s has no corruption", check.name)
+		}
+	}
+}
+
+// runCorruptions requires the expected violation from each corruption.
+func runCorruptions(t *testing.T, fixturePath string, corruptions []corruption) {
 	for _, test := range corruptions {
-		delete(untested, test.check)
 		t.Run(test.check+"/"+test.expectedViolation, func(t *testing.T) {
 			t.Parallel()
 			corrupted := loadFixture(t, fixturePath)
 			test.corruptRecord(corrupted)
-			index := slices.IndexFunc(checks, func(candidate check) bool { return candidate.name == test.check })
-			results := runChecks(corrupted, checks[index:index+1])
+			index := slices.IndexFunc(allChecks, func(candidate check) bool { return candidate.name == test.check })
+			results := runChecks(corrupted, allChecks[index:index+1])
 			if !strings.Contains(strings.Join(results[0].violations, "\n"), test.expectedViolation) {
 				t.Errorf("violations are %q", results[0].violations)
 			}
@@ -170,9 +184,6 @@ func runCorruptions(t *testing.T, fixturePath string, checks []check, corruption
 				t.Error("writeResults returned no error")
 			}
 		})
-	}
-	if len(untested) > 0 {
-		t.Errorf("checks without a corruption: %v", untested)
 	}
 }
 

@@ -29,7 +29,9 @@ func newRecordCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringSliceVar(&options.ledgerURLs, "ledger", nil, "URL of every ledger replica")
 	flags.StringVar(&options.kalderaPath, "kaldera", "", "kaldera binary for the snapshot trials; without it they are skipped")
-	flags.StringSliceVar(&options.nodeURLs, "nodes", nil, "API URL of every node")
+	flags.StringSliceVar(&options.nodeURLs, "nodes", nil, "API URL of every node, including the gateways")
+	flags.StringSliceVar(&options.gatewayURLs, "gateways", nil, "API URLs through which the traders send requests and subscribe")
+	flags.Uint64Var(&options.burstHeight, "burst-height", 40, "block after which the traders request 5,000 withdrawals at once")
 	flags.Uint64Var(&options.seed, "seed", 1, "seed with which the network was prepared")
 	flags.IntVar(&options.traderCount, "traders", 600, "number of traders; at most the number in the genesis")
 	flags.DurationVar(&options.duration, "duration", 5*time.Minute, "time during which traders send requests; SIGINT ends it early")
@@ -47,7 +49,7 @@ func newCheckCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return writeResults(command.OutOrStdout(), runChecks(loaded, selectChecks(loaded)))
+			return writeResults(command.OutOrStdout(), runChecks(loaded, allChecks))
 		},
 	}
 }

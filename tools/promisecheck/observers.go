@@ -24,17 +24,19 @@ const (
 	topicsPerConnection = 32
 	responseTimeout     = 5 * time.Second
 	statusPath          = "/v1/status"
+	networkPath         = "/v1/network"
 	limitPath           = "/v1/limit"
 	signersPath         = "/v1/signers"
 	blockPathPrefix     = "/v1/blocks/"
 	lookupPathPrefix    = "/v1/transactions/"
-	// sampleIntervalBlocks is the period of a node's large responses: the signers and a balance proof.
+	// sampleIntervalBlocks is the period of a node's large responses: the signers, the parameters and a balance proof.
 	sampleIntervalBlocks = 5
 	responseBytesMax     = 256 << 20
 )
 
 func (r *recorder) startObservers(ctx context.Context) *sync.WaitGroup {
 	observers := new(sync.WaitGroup)
+	observers.Go(func() { r.probeMempool(ctx) })
 	for index := range r.replicas {
 		observers.Go(func() { r.followReplica(ctx, index) })
 		observers.Go(func() { r.pollReplica(ctx, index) })
@@ -83,7 +85,7 @@ func (r *recorder) pollNode(ctx context.Context, nodeIndex int, nodeURL string) 
 		polledHeight = height
 		paths := r.selectPaths(height)
 		if (height+uint64(nodeIndex))%sampleIntervalBlocks == 0 {
-			paths = append(paths, signersPath)
+			paths = append(paths, signersPath, networkPath)
 		}
 		for _, path := range append(paths, statusPath) {
 			if !r.recordResponse(ctx, nodeIndex, nodeURL, path) {

@@ -26,6 +26,7 @@ type entry struct {
 	Replica     *response          `json:"replica,omitempty"`
 	Proof       *proofTrial        `json:"proof,omitempty"`
 	Snapshot    *snapshotTrial     `json:"snapshot,omitempty"`
+	Stage       *stageReport       `json:"stage,omitempty"`
 	Trailer     *trailer           `json:"trailer,omitempty"`
 }
 
@@ -88,6 +89,7 @@ type record struct {
 	replicaResponses []*response
 	proofTrials      []*proofTrial
 	snapshotTrials   []*snapshotTrial
+	stageReports     []*stageReport
 }
 
 // recordWriter is safe for concurrent use. Close reports the first failed write.
@@ -150,6 +152,8 @@ func decodeRecord(lines io.Reader) (*record, error) {
 			decoded.proofTrials = append(decoded.proofTrials, line.Proof)
 		case line.Snapshot != nil:
 			decoded.snapshotTrials = append(decoded.snapshotTrials, line.Snapshot)
+		case line.Stage != nil:
+			decoded.stageReports = append(decoded.stageReports, line.Stage)
 		case line.Trailer != nil:
 			decoded.trailer = *line.Trailer
 			return decoded, decoded.decodeTrailer()

@@ -28,7 +28,8 @@ const trailingBlockCount = 10
 type recordOptions struct {
 	kalderaPath            string
 	ledgerURLs             []string
-	nodeURLs               []string
+	nodeURLs, gatewayURLs  []string
+	burstHeight            uint64
 	seed                   uint64
 	traderCount            int
 	duration, drainTimeout time.Duration
@@ -47,16 +48,18 @@ type recorder struct {
 	ledgerHeight  atomic.Uint64
 	// isDraining is set after the duration or the first SIGINT. No request starts afterwards.
 	isDraining atomic.Bool
-	// clients[i] prefers node i and fails over to the others.
+	// clients[i] prefers gateway i and fails over to the others.
 	clients []*client.Client
 	// finalTransactions maps a height to the id of one trader's transaction in that final block.
 	finalTransactions sync.Map
+	// mempoolReports passes a report to probeMempool if that is idle.
+	mempoolReports chan stageReport
 }
 
 func recordNetwork(ctx context.Context, options recordOptions, path string) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, options.duration+2*options.drainTimeout)
 	defer cancel()
-	r := &recorder{recordOptions: options, startTime: time.Now()}
+	r := &recorder{recordOptions: options, startTime: time.Now(), mempoolReports: make(chan stageReport)}
 	if err := r.connect(ctx); err != nil {
 		return err
 	}
@@ -75,15 +78,16 @@ func recordNetwork(ctx context.Context, options recordOptions, path string) (err
 }
 
 func (r *recorder) connect(ctx context.Context) (err error) {
-	if len(r.nodeURLs) == 0 || len(r.ledgerURLs) == 0 || r.traderCount < 1 {
-		return errors.New("--nodes and --ledger need at least one URL, and --traders must be at least 1")
+	if len(r.nodeURLs) == 0 || len(r.gatewayURLs) == 0 || len(r.ledgerURLs) == 0 || r.traderCount < 1 {
+		return errors.New("--nodes, --gateways and --ledger need at least one URL, and --traders must be at least 1")
 	}
-	for index := range r.nodeURLs {
-		nodes, err := client.New(slices.Concat(r.nodeURLs[index:], r.nodeURLs[:index])...)
+	httpClient := r.newTraderHTTPClient()
+	for index := range r.gatewayURLs {
+		nodes, err := client.New(slices.Concat(r.gatewayURLs[index:], r.gatewayURLs[:index])...)
 		if err != nil {
 			return err
 		}
-		r.clients = append(r.clients, nodes)
+		r.clients = append(r.clients, nodes.WithHTTPClient(httpClient))
 	}
 	for _, ledgerURL := range r.ledgerURLs {
 		replica, err := ledgerhttp.NewClient(ledgerURL)

@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"errors"
+	"syscall"
 	"time"
 
 	"github.com/kaldera-market/kaldera/ledger"
@@ -53,9 +55,10 @@ func (r *recorder) raiseLedgerHeight(height uint64) {
 func (r *recorder) pollReplica(ctx context.Context, replicaIndex int) {
 	for waitForDelay(ctx, replicaPollInterval) {
 		statusCode, body, err := getJSON(ctx, r.ledgerURLs[replicaIndex]+replicaPath)
-		if err == nil {
+		if isRefused := errors.Is(err, syscall.ECONNREFUSED); err == nil || isRefused {
 			r.writeEntry(entry{Replica: &response{
 				NodeIndex: replicaIndex, Path: replicaPath, ReceivedMs: r.getElapsedMs(), StatusCode: statusCode, Body: body,
+				IsRefused: isRefused,
 			}})
 		}
 	}

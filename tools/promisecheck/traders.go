@@ -19,6 +19,8 @@ const (
 	withdrawalAmountMax = 20_000
 	orderQuantityMax    = 10_000
 	operationCountMax   = 6
+	// burstWithdrawalCount fills ten blocks, which is long enough to need slots for deposits.
+	burstWithdrawalCount = 10 * ledger.TransfersPerBlockMax
 	// Limit prices are within priceSpreadPercent of the genesis price, and cross it by at most crossingPercent.
 	priceSpreadPercent = 20
 	crossingPercent    = 4
@@ -40,7 +42,12 @@ func (r *recorder) runTrader(ctx context.Context, index int) error {
 	} {
 		source := &generator{genesis: r.genesis, keys: r.keys, random: rand.New(rand.NewPCG(r.seed+uint64(lane), uint64(index)))}
 		lanes.Go(func() {
+			isBurstPending := lane == protocol.LaneData
 			for !r.isDraining.Load() && r.waitForPoll(ctx) {
+				if isBurstPending && r.ledgerHeight.Load() >= r.burstHeight {
+					isBurstPending = false
+					r.executeRequest(ctx, trader, lane, source.generateBurst())
+				}
 				r.executeRequest(ctx, trader, lane, generateRequest(source))
 			}
 		})
@@ -102,6 +109,16 @@ func (g *generator) generateOperations() *request {
 	operations := make([]protocol.Operation, 1+g.random.IntN(operationCountMax))
 	for index := range operations {
 		operations[index] = g.generateOperation()
+	}
+	return &request{Operations: protocol.WrapOperations(operations...)}
+}
+
+// generateBurst returns one trader's share of burstWithdrawalCount, but at most a block of withdrawals.
+func (g *generator) generateBurst() *request {
+	operations := make([]protocol.Operation, min(ledger.TransfersPerBlockMax, 1+burstWithdrawalCount/len(g.keys)))
+	for index := range operations {
+		coin := selectOne(g.random, g.genesis.Markets...).Coin
+		operations[index] = protocol.Withdraw{Asset: coin, Amount: 1, To: selectOne(g.random, g.keys...).Address()}
 	}
 	return &request{Operations: protocol.WrapOperations(operations...)}
 }

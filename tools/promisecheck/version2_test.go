@@ -3,7 +3,6 @@ package main
 import (
 	"encoding/json"
 	"slices"
-	"testing"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -65,8 +64,8 @@ func delayPartitionedBatches(f *record) {
 	}
 }
 
-func TestEachVersion2CheckFailsOnACorruptedRecord(t *testing.T) {
-	runCorruptions(t, version2Fixture, version2Checks, []corruption{
+func listVersion2Corruptions() []corruption {
+	return []corruption{
 		{"suspension", "suspends weight", editAuthorities(func(a *ledger.Authority) { a.Keys = a.Keys[1:] })},
 		{"suspension", "sets threshold", editAuthorities(func(a *ledger.Authority) { a.Threshold-- })},
 		{"suspension", "the limit fell", editResponses(limitPath, func(_ *response, l *api.Limit) { l.Limit = "149.999" })},
@@ -90,5 +89,5 @@ func TestEachVersion2CheckFailsOnACorruptedRecord(t *testing.T) {
 		{"ledger-replicas", "ends with hash", func(f *record) { f.ReplicaHashes[2][0]++ }},
 		{"ledger-replicas", "was final on replica", func(f *record) { f.blocks[9].TimestampMs++ }},
 		{"ledger-failover", "with a majority", delayFailover},
-	})
+	}
 }

@@ -1,0 +1,49 @@
+package main
+
+import "slices"
+
+const (
+	blockBytesMax     = 4 << 20
+	fullBlockBytesMin = blockBytesMax * 3 / 4
+	// recoveryMs is how long a stopped signer or replica excuses a delay, a suspension or an election.
+	recoveryMs = 15_000
+)
+
+// checkFullBlocks requires that a block stays within the default cap, and that a full one delays no payout beyond two
+// blocks, suspends nobody and causes no election. Unlike the other latency checks, it does not excuse a signer that lags
+// or does not answer, because the overload may be the cause. It excuses only forks and processes that refuse connections.
+func (c *checker) checkFullBlocks(r *result) {
+	publishedMs, lossTimesMs := c.findPublicationTimes(), c.findLeaderLosses()
+	var refusalTimesMs []int64
+	for _, received := range slices.Concat(c.responses, c.replicaResponses) {
+		if received.IsRefused && received.NodeIndex < len(c.Genesis.Operators) {
+			refusalTimesMs = append(refusalTimesMs, received.ReceivedMs)
+		}
+	}
+	mustPay := map[uint64]bool{}
+	for height := r.firstHeight + 1; height+postedLatencyBlocksMax < uint64(len(c.EncodedBlocks)); height++ {
+		byteCount, dueHeight := len(c.EncodedBlocks[height]), height+postedLatencyBlocksMax
+		r.require(byteCount <= blockBytesMax, "block %d has %d bytes, expected at most %d", height, byteCount, blockBytesMax)
+		if byteCount < fullBlockBytesMin {
+			continue
+		}
+		if hasTimeInRange(refusalTimesMs, publishedMs[height]-recoveryMs, publishedMs[dueHeight]) {
+			r.evidence["excused_blocks"]++
+			continue
+		}
+		r.evidence["full_blocks"]++
+		r.evidence["payouts"] += c.paymentCounts[dueHeight]
+		mustPay[dueHeight] = !c.isForked(dueHeight-1) && !c.isForked(dueHeight)
+		r.require(!hasTimeInRange(lossTimesMs, publishedMs[height-1], publishedMs[height+1]), "the leader changed at full block %d", height)
+		r.require(c.countSuspended(dueHeight) <= c.countSuspended(dueHeight-1), "a signer was suspended after full block %d", height)
+	}
+	c.checkOverduePayouts(r, postedLatencyBlocksMax, mustPay)
+}
+
+func (c *checker) countSuspended(height uint64) int {
+	return len(c.listSuspendedWeights(c.authorities[height], height))
+}
+
+func hasTimeInRange(timesMs []int64, startMs, endMs int64) bool {
+	return slices.ContainsFunc(timesMs, func(timeMs int64) bool { return startMs <= timeMs && timeMs <= endMs })
+}

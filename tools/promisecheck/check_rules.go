@@ -1,0 +1,150 @@
+package main
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+const (
+	depositWaitBlocksMax = 5
+	// Withdrawals leave slots free after busyBlockCountMin consecutive blocks with busyPaymentCountMin payouts each.
+	busyBlockCountMin   = 4
+	busyPaymentCountMin = 400
+)
+
+// findActivationHeights counts the genesis operators' votes on the ledger, so that no node decides which checks apply.
+func (c *checker) findActivationHeights() map[uint64]uint64 {
+	heights := map[uint64]uint64{}
+	activateVersion := func(version, height uint64) {
+		for ; version > 0; version-- {
+			if previous, found := heights[version]; !found || height < previous {
+				heights[version] = height
+			}
+		}
+	}
+	activateVersion(c.Genesis.Parameters[protocol.RulesVersion], 0)
+	bonds, ballots := map[ledger.Address]uint64{}, map[protocol.Vote]map[ledger.Address]uint64{}
+	for _, operator := range c.Genesis.Operators {
+		bonds[operator.Owner] = operator.Bond
+	}
+	for final, vote := range decodeOperations[protocol.Vote](c) {
+		if vote.Parameter != protocol.RulesVersion || vote.Value > protocol.SupportedRulesVersion || vote.ActivationHeight > c.lastHeight {
+			continue
+		}
+		if ballots[vote] == nil {
+			ballots[vote] = map[ledger.Address]uint64{}
+		}
+		ballots[vote][final.Sender] = bonds[final.Sender]
+		if sumWeights(slices.Collect(maps.Values(ballots[vote]))) >= c.Authority.Threshold {
+			activateVersion(vote.Value, vote.ActivationHeight)
+		}
+	}
+	return heights
+}
+
+func (c *checker) getRulesVersion(height uint64) (newest uint64) {
+	for version, activationHeight := range c.activationHeights {
+		if activationHeight <= height {
+			newest = max(newest, version)
+		}
+	}
+	return newest
+}
+
+// checkUpgrade requires that every node changes its rules version at the voted block.
+func (c *checker) checkUpgrade(r *result) {
+	for received, network := range decodeResponses[api.Network](c.record, networkPath) {
+		if c.hasBlock(network.Height, network.BlockHash) {
+			actual, expected := network.Parameters[protocol.RulesVersion.String()], fmt.Sprint(c.getRulesVersion(network.Height))
+			r.evidence["responses_of_version_"+expected]++
+			r.require(actual == expected, "%s: block %d has rules version %q, expected %s", received, network.Height, actual, expected)
+		}
+	}
+}
+
+// countDepositSlots returns how many slots docs/settlement.md lets the batches in block height leave free.
+func (c *checker) countDepositSlots(height uint64) (slotCount int) {
+	const slotCountMin, slotCountMax = 5, 100
+	for index, batch := range c.batches {
+		if batch.height != height || c.getRulesVersion(batch.Anchor.Height) < 3 || c.countBusyBlocks(index) < busyBlockCountMin {
+			continue
+		}
+		transferCount := 0
+		for _, transaction := range c.blocks[batch.Anchor.Height].Transactions {
+			transferCount += transaction.CountTransfers()
+		}
+		otherCount := transferCount - c.paymentCounts[batch.Anchor.Height]
+		if otherCount > 0 && transferCount == ledger.TransfersPerBlockMax {
+			return slotCountMax
+		}
+		slotCount = max(slotCount, min(slotCountMax, slotCountMin+2*otherCount))
+	}
+	return slotCount
+}
+
+// countBusyBlocks returns the run of busy blocks up to the anchor of batches[index], plus those that the batches
+// outstanding before it would fill.
+func (c *checker) countBusyBlocks(index int) (blockCount int) {
+	anchorHeight, outstandingCount := c.batches[index].Anchor.Height, 0
+	for height := anchorHeight; c.paymentCounts[height] >= busyPaymentCountMin; height-- {
+		blockCount++
+	}
+	for _, earlier := range c.batches[:index] {
+		if earlier.height > anchorHeight {
+			outstandingCount += earlier.CountTransfers()
+		}
+	}
+	return blockCount + outstandingCount/busyPaymentCountMin
+}
+
+// checkDepositSlots requires that withdrawals and deposit refunds never take every transfer slot for longer than a deposit may wait.
+func (c *checker) checkDepositSlots(r *result) {
+	hasLimitRefund := map[uint64]bool{}
+	for id, payments := range c.payments {
+		for _, paid := range payments {
+			hasLimitRefund[paid.height] = hasLimitRefund[paid.height] || c.debts[id].kind == protocol.LimitRefund
+		}
+	}
+	fullBlockCount := 0
+	for _, block := range c.blocks[r.firstHeight:] {
+		paymentCount := c.paymentCounts[block.Height]
+		fullBlockCount++
+		if paymentCount < ledger.TransfersPerBlockMax || hasLimitRefund[block.Height] {
+			fullBlockCount = 0
+		}
+		if paymentCount >= busyPaymentCountMin && c.countDepositSlots(block.Height) > 0 {
+			r.evidence["blocks_of_long_queues"]++
+			r.evidence["slots_left_free"] += ledger.TransfersPerBlockMax - paymentCount
+		}
+		r.require(fullBlockCount <= depositWaitBlocksMax, "%d consecutive blocks up to %d have no slot for a deposit, expected at most %d",
+			fullBlockCount, block.Height, depositWaitBlocksMax)
+	}
+}
+
+// checkQuotes requires that no order rests against a quote that it could take, and that the price is not stale after
+// a threshold has signed for two heartbeat intervals.
+func (c *checker) checkQuotes(r *result) {
+	for received, book := range decodeResponses[api.Book](c.record, "/book") {
+		if book.Height >= r.firstHeight && len(book.Bids) > 0 && len(book.Asks) > 0 {
+			r.evidence["books"]++
+			r.require(parseUnits(book.Bids[0].Price()) < parseUnits(book.Asks[0].Price()), "%s: the book is crossed", received)
+		}
+	}
+	limits, signedBlockCount := c.collectLimits(), uint64(0)
+	for height := r.firstHeight; height <= c.lastHeight; height++ {
+		if c.mustPay[height] {
+			signedBlockCount++
+		} else if !c.isForked(height) {
+			signedBlockCount = 0
+		}
+		if limits[height] != nil && signedBlockCount >= 2*c.Genesis.Parameters[protocol.HeartbeatIntervalBlocks] {
+			r.evidence["prices"]++
+			r.require(!limits[height].PriceStale, "block %d has a stale price after %d signed blocks", height, signedBlockCount)
+		}
+	}
+}

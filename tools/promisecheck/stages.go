@@ -1,0 +1,106 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+)
+
+// stageReport is what one line of a submission's response told a trader about one transaction.
+type stageReport struct {
+	api.AsOf
+	Host            string      `json:"host"`
+	ReceivedMs      int64       `json:"received_ms"`
+	ID              ledger.Hash `json:"id"`
+	Stage           api.Stage   `json:"stage"`
+	InclusionHeight uint64      `json:"inclusion_height,omitempty"`
+	// WasIncluded is set if an earlier line of the same response had an outcome of the transaction.
+	WasIncluded bool `json:"was_included,omitempty"`
+	// LedgerState is set in the copy that probeMempool records.
+	LedgerState ledgerapi.TransactionState `json:"ledger_state,omitempty"`
+}
+
+// stageTransport records the responses to submissions as the client reads them.
+type stageTransport struct {
+	http.Transport
+	recorder *recorder
+}
+
+func (r *recorder) newTraderHTTPClient() *http.Client {
+	return &http.Client{Transport: &stageTransport{http.Transport{MaxIdleConnsPerHost: r.traderCount}, r}}
+}
+
+// RoundTrip implements http.RoundTripper.
+func (t *stageTransport) RoundTrip(httpRequest *http.Request) (*http.Response, error) {
+	httpResponse, err := t.Transport.RoundTrip(httpRequest)
+	if err == nil && httpResponse.StatusCode == http.StatusOK && strings.HasPrefix(httpRequest.URL.Path, api.SubmissionsPath) {
+		httpResponse.Body = &stageReader{ReadCloser: httpResponse.Body, recorder: t.recorder, host: httpRequest.URL.Host}
+	}
+	return httpResponse, err
+}
+
+type stageReader struct {
+	io.ReadCloser
+	recorder    *recorder
+	host        string
+	partialLine []byte
+	includedIDs []ledger.Hash
+}
+
+func (s *stageReader) Read(buffer []byte) (int, error) {
+	byteCount, err := s.ReadCloser.Read(buffer)
+	for part := range bytes.Lines(buffer[:byteCount]) {
+		s.partialLine = append(s.partialLine, part...)
+		if part[len(part)-1] == '\n' {
+			s.recordStages(s.partialLine)
+			s.partialLine = nil
+		}
+	}
+	return byteCount, err
+}
+
+// recordStages records an undecodable line as a report without a stage, which checkStages refuses.
+func (s *stageReader) recordStages(line []byte) {
+	r := s.recorder
+	var update api.SubmissionUpdate
+	if json.Unmarshal(line, &update) != nil {
+		update.Transactions = []api.TransactionProgress{{}}
+	}
+	for _, progress := range update.Transactions {
+		report := stageReport{AsOf: update.AsOf, Host: s.host, ReceivedMs: r.getElapsedMs(), ID: progress.ID, Stage: progress.Stage}
+		report.WasIncluded = slices.Contains(s.includedIDs, progress.ID)
+		if progress.Outcome != nil {
+			s.includedIDs = append(s.includedIDs, progress.ID)
+			report.InclusionHeight = progress.Outcome.Inclusion.Height
+		}
+		r.writeEntry(entry{Stage: &report})
+		if report.Stage == api.StageMempool {
+			select {
+			case r.mempoolReports <- report:
+			default:
+			}
+		}
+	}
+}
+
+// probeMempool asks the ledger about a sample of the transactions that a gateway has just reported as admitted.
+func (r *recorder) probeMempool(ctx context.Context) {
+	for waitForDelay(ctx, replicaPollInterval) {
+		select {
+		case <-ctx.Done():
+		case report := <-r.mempoolReports:
+			if status, err := r.ledger.GetTransactionStatus(ctx, report.ID); err == nil {
+				report.LedgerState, report.ReceivedMs = status.State, r.getElapsedMs()
+				r.writeEntry(entry{Stage: &report})
+			}
+		}
+	}
+}
