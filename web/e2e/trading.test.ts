@@ -25,6 +25,12 @@ async function hasRecentHeartbeats(): Promise<boolean> {
   return operators.every((operator) => height - operator.heartbeat_height <= 20);
 }
 
+/** A checkpoint also seals a batch, which would be older than that of the next withdrawal. */
+async function hasOutstandingBatch(): Promise<boolean> {
+  const { batches }: wire.Queue = await (await fetch(`${devnet.nodeUrl}/v1/queue`)).json();
+  return batches.length > 0;
+}
+
 test("a trader deposits, trades and withdraws", async () => {
   const app = await openPage(devnet.nodeUrl);
   const key = generateKey();
@@ -66,7 +72,10 @@ test("a trader deposits, trades and withdraws", async () => {
   await app.saveScreenshot("filled");
 
   await app.openView("Funds");
-  await devnet.stepUntil(async () => (await hasRecentHeartbeats()) && (await fetchSettlement())?.state === "paying");
+  await devnet.stepUntil(
+    async () =>
+      (await hasRecentHeartbeats()) && !(await hasOutstandingBatch()) && (await fetchSettlement())?.state === "paying",
+  );
   await devnet.setHold(devnet.manifest.custody_address, true);
   const transactionId = await app.submitWithdrawal("20.000");
   await devnet.produceBlock();
