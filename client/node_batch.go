@@ -19,9 +19,9 @@ import (
 )
 
 const (
-	// A line may be networkDelayMin to twice that later than its node announced. The random part keeps the clients of a node
+	// A line may be networkDelayFloor to twice that later than its node announced. The random part keeps the clients of a node
 	// that pauses briefly from all moving at once.
-	networkDelayMin = 1250 * time.Millisecond
+	networkDelayFloor = 1250 * time.Millisecond
 	// A node may be withholding a transaction that inclusionStallBlocks omit. It may be misreporting one that is still not
 	// paid or final after paymentStallBlocks. Both limits double each time, because a long queue looks the same.
 	inclusionStallBlocks = 3
@@ -152,7 +152,7 @@ func (b *batch) detectSilence(now time.Time) {
 		case open == nil || open.deadline.After(now):
 		case open.isSilent:
 			b.recordFailure(open, errSilent)
-		case !open.isExtended && (now.Sub(open.deadline) > networkDelayMin/4 || b.client.nodes.isSendingUpdates(int64(open.nodeIndex))):
+		case !open.isExtended && (now.Sub(open.deadline) > networkDelayFloor/4 || b.client.nodes.isSendingUpdates(int64(open.nodeIndex))):
 			// This process ran late, so the line may be unread, or the node is only busy.
 			open.isExtended, open.deadline = true, b.computeDeadline(0)
 		default:
@@ -197,7 +197,7 @@ func (b *batch) openAttempt(ctx context.Context, nodeIndex int) *attempt {
 }
 
 func (b *batch) computeDeadline(nextUpdateMs uint64) time.Time {
-	networkDelay := min(time.Duration(1+b.silenceCount)*addJitter(2*networkDelayMin), nodeRequestTimeout)
+	networkDelay := min(time.Duration(1+b.silenceCount)*addJitter(2*networkDelayFloor), nodeRequestTimeout)
 	return time.Now().Add(time.Duration(min(nextUpdateMs, nextUpdateMsMax))*time.Millisecond + networkDelay)
 }
 

@@ -40,7 +40,7 @@ func (p *nodePool) recordFailure(index int64, err error) {
 
 // isSendingUpdates reports whether the node at index is alive, so that its silence on another request means only load.
 func (p *nodePool) isSendingUpdates(index int64) bool {
-	return time.Since(time.Unix(0, p.updateTimes[index].Load())).Abs() < networkDelayMin
+	return time.Since(time.Unix(0, p.updateTimes[index].Load())).Abs() < networkDelayFloor
 }
 
 // skipNode moves on from the node at index, unless a concurrent request already has.
