@@ -13,7 +13,32 @@ bytes, so a retry cannot execute twice.
 
 ## Against 4d932fe
 
-COMPARISON
+One program with independent traders was built against each client. Its request counts include connecting. On an otherwise idle 32-core
+AMD EPYC, 8,000 traders sent 3,000 orders a second for 24 s through six two-core signers, while 100 others withdrew. Calls timed out after
+30 s. The commits alternated for three runs each, and the order p99 is that of the slowest of eight generator processes.
+
+| | 4d932fe | 5f74fed |
+|---|---|---|
+| Failed orders | 78%, 71%, 71% | None |
+| Order p99, s | 39, 36, 38 | 3.14, 3.14, 3.14 |
+| Slowest withdrawal, s | 9.4, 11.5, 11.6 | 6.08, 6.08, 6.10 |
+| Requests for an order | 25, 31, 33 | 1.76 |
+| Requests for a withdrawal | 57, 56, 58 | 3 |
+| Processor time of all processes, s | 1,251, 1,372, 1,412 | 214, 210, 202 |
+
+The old generators were part of that collapse: at least 20 to 40% of the failures were their own lack of sockets.
+
+A lighter load separates the node's gain from the client's: 500 orders a second through four one-core signers for 18 s, in three
+alternating rounds, at a load average of 56 to 91.
+
+| Nodes, client | Requests for an order | Order p99, s | Processor seconds: ledger | Nodes | Clients |
+|---|---|---|---|---|---|
+| Old, old | 23 to 24 | 3.75, 3.86, 3.72 | 17, 17, 18 | 54, 55, 54 | 42, 44, 43 |
+| New, old | 24 in the run that completed | Failed, 3.68, failed | 3, 3, 4 | 55, 39, 61 | 70, 44, 84 |
+| New, new | 1.9 | 3.15, 3.05, 3.06 | 3, 3, 4 | 14, 14, 16 | 13, 14, 17 |
+
+Local answers relieve the ledger, and only the new client relieves the nodes. Old clients on new signers had errors in the two
+rounds with the highest machine load. In the first of them the generator had run out of sockets. The cause was not isolated.
 
 ## Each change in the client
 
