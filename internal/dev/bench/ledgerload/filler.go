@@ -80,7 +80,11 @@ func NewFiller(ctx context.Context, config FillerConfig) (*Filler, error) {
 	if config.BytesPerSecond > 0 {
 		filler.limiter.SetLimit(rate.Limit(config.BytesPerSecond) / requestBytes)
 	}
-	filler.source, err = newTransactionSource(ctx, clients[0], config)
+	anyReplica, err := ledgerhttp.NewFailoverClient(config.LedgerURLs...)
+	if err != nil {
+		return nil, err
+	}
+	filler.source, err = newTransactionSource(ctx, anyReplica, config)
 	return filler, err
 }
 
