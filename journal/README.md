@@ -10,18 +10,21 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [weight-cap.md](weight-cap.md): why the weight cap does not follow the median bond
 - [ballots.md](ballots.md): expiry of ballots, each parameter's vote rule, and the quorum for a price rise
 - [price-feed.md](price-feed.md): a default feed that resists the exchange's own traders
+- [hidden-price-fall.md](hidden-price-fall.md): asks that hid a price fall from the default feed
+- [membership-gaps.md](membership-gaps.md): `bond_min`, expulsions, posted signatures and halt votes
 - [launch.md](launch.md): launching without shared keys, and the export after a theft
 
 ## Settlement
 
 - [settlement.md](settlement.md): signing at the head or at finality
 - [batch-packing.md](batch-packing.md): batch sizes and the order of the withdrawal queue
+- [deposit-slots.md](deposit-slots.md): leaving transfer slots to deposits behind a withdrawal queue
 - [signature-exchange.md](signature-exchange.md): all-to-all against collectors
 - [signature-routes.md](signature-routes.md): paying through partitions and lag, and a fixed 64% threshold as the alternative
 - [three-regions.md](three-regions.md): lag, partitions and the breaking load on 100 machines
 - [restart.md](restart.md): restarting a slow signer
 - [load-shedding.md](load-shedding.md): putting settlement first on a starved node
-- [block-distribution.md](block-distribution.md): mirrors against peer relay for 100 nodes
+- [block-distribution.md](block-distribution.md): whole blocks, a tree and erasure-coded shards
 - [peer-transport.md](peer-transport.md): connections to peers and to the ledger
 - [other-sidechains.md](other-sidechains.md): settlement and rotation in HoneyComb, VSC and Capitalisk DEX
 
@@ -30,6 +33,7 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [book-layout.md](book-layout.md): the order book's data structures
 - [displacement.md](displacement.md): displacement, and eviction that fits the refund deadline
 - [bounded-work.md](bounded-work.md): bounds on a block's work and on the state, and what exhausting them costs
+- [bounded-book.md](bounded-book.md): a book that one block can clear, instead of void orders
 - [rounding.md](rounding.md): rounding, fees, and operations that cost nothing to send
 - [trade-keys.md](trade-keys.md): what a stolen trade-only key can do
 - [replay-pipeline.md](replay-pipeline.md): replay speed and its roofline
@@ -45,6 +49,10 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [statements.md](statements.md): statements and the reserves report
 - [request-limits.md](request-limits.md): limits on concurrent requests
 - [client-resubmission.md](client-resubmission.md): executing a request at most once
+- [client-submissions.md](client-submissions.md): the Go client's retries, failover and behaviour under overload
+- [typescript-submission.md](typescript-submission.md): the same in TypeScript
+- [page-streams.md](page-streams.md): what an open page costs a node
+- [misleading-answers.md](misleading-answers.md): offline files, trade-only keys and statements that misled
 - [client-failover.md](client-failover.md): leaving a paused node
 - [client-nonce-and-paging.md](client-nonce-and-paging.md): two wrong answers of the TypeScript client
 - [offline-signing.md](offline-signing.md): the transaction file
@@ -57,6 +65,8 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [ledger-admission.md](ledger-admission.md): the speed of admission, production and distribution
 - [ledger-fair-share.md](ledger-fair-share.md): keeping filler from delaying signers
 - [ledger-replication.md](ledger-replication.md): Raft replicas and failover
+- [ledger-restarts.md](ledger-restarts.md): restarting a replica whose disk may be old
+- [ledger-link.md](ledger-link.md): ordering the traffic on a replica's link
 - [ledger-congestion.md](ledger-congestion.md): pacing the block fan-out on a busy link
 - [split-forks.md](split-forks.md): forks with two visible tips
 
@@ -66,5 +76,8 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [scenarios.md](scenarios.md): scenarios on real processes
 - [simulation.md](simulation.md): the deterministic simulation, its adversaries and planted bugs
 - [rules-review.md](rules-review.md): the independent reviews of rules version 2, and of changed fault tests
+- [ledger-review.md](ledger-review.md): the independent review of replication and the ledger's link
+- [submission-review.md](submission-review.md): the independent review of gateways and clients
+- [trader-benchmark.md](trader-benchmark.md): timing independent traders
 - [mutation-testing.md](mutation-testing.md): finding the safety checks that no test covered
 - [independent-check.md](independent-check.md): the black-box check of the promises, and its runs
