@@ -151,10 +151,11 @@ The delivery engine counts only verified data from the stream, and one timeout s
 mempool check, and a post whose direct route fails goes to four peers at once. The relay deadline is two intervals again, also after a fault.
 Seeds change with the code, so the case is `TestNodesThatLoseTheLedgerAfterAForksHeightPostInTheSameInterval`.
 
-The stricter deadline and the shards exposed three more cases.
+The stricter deadline and the shards exposed four more cases.
 
 | Case | Outcome |
 |---|---|
+| Half of the owners lost the ledger just before a large block. The shard timeout and the mempool check then ran in sequence (2 of 2,700 seeds). | The check is timed from the block's first shard. |
 | A node's only route replaced its key in the block that the node lacked, and reconnected under a key that the node did not know. | A node authenticates with its key in the active authority until the rotation. |
 | In a `split`, all nodes now receive both branches of a large block. A threshold signed the other branch first, and that batch held the sequence number. | The checks accept a pending batch of either branch during a split. |
 | A node without a ledger connection was 22 blocks behind, and no peer that it could use offered the next block (seed 806 at 7357769). Its route had restarted from a later snapshot. | Not fixed. Peers keep no blocks across a restart, as before, and a node fetches a snapshot only from a lag of 32 final blocks. |

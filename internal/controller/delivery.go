@@ -36,6 +36,10 @@ func (c *Controller) GetDeliveryView() delivery.View {
 
 // HandleDeliveryReport processes the latest report of the node's delivery.Engine.
 func (c *Controller) HandleDeliveryReport(report delivery.Report) {
+	// The mempool check is timed from the first shard, so that a slow block does not also postpone the posts.
+	if c.state == Live {
+		c.ObserveLedgerHeight(report.ManifestHeight)
+	}
 	if len(report.Routes) > 0 {
 		c.ObserveLedgerHeight(report.RouteHeight)
 		c.poster.skipsCheck = c.poster.skipsCheck || (!c.relay.IsActive() && !c.isCaughtUp())

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/kaldera-market/kaldera/internal/controller"
+	"github.com/kaldera-market/kaldera/internal/controller/delivery"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -163,4 +164,12 @@ func TestNodeThatAppliesTwoMissesAtOnceStillSendsAHeartbeat(t *testing.T) {
 	n.areSubmissionsLost = true
 	require.Equal(t, 1_200, n.runAt(1_190)) // The mempool check precedes the retry of the post.
 	require.Equal(t, 1, n.GetCounters().HeartbeatsRefused)
+}
+
+func TestMempoolCheckIsTimedFromTheFirstShardOfABlock(t *testing.T) {
+	n := newLiveNode(t, 0)
+	n.HandleDeliveryReport(delivery.Report{ManifestHeight: n.Chain().Head().Height + 1})
+	n.AdvanceTime(800)
+	n.sealRefunds(1)
+	require.Equal(t, 1_200, n.TakeOutput().WakeAtMs)
 }

@@ -96,6 +96,7 @@ func (e *Engine) findOrAddCoding(target *entry, manifest *shard.Manifest) (*codi
 	}
 	target.codings = append(target.codings, added)
 	e.store.insertEntry(target)
+	e.store.manifestHeight = max(e.store.manifestHeight, target.Height)
 	e.recordProgress(added)
 	return added, nil
 }

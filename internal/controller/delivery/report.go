@@ -17,12 +17,14 @@ type Report struct {
 	Routes []ledger.PublicKey
 	// RouteHeight is the head of the first of Routes.
 	RouteHeight uint64
+	// ManifestHeight is the greatest height of a verified manifest. It shows a large block before that is complete.
+	ManifestHeight uint64
 	// FinalFork, unless zero, is a block that conflicts with a final one and has two signed descendants.
 	FinalFork ledger.BlockRef
 }
 
 func (e *Engine) updateReport() {
-	var report Report
+	report := Report{ManifestHeight: e.store.manifestHeight}
 	if e.stream.conflict.isFinal() {
 		report.FinalFork = e.stream.conflict.first
 	}
@@ -37,7 +39,8 @@ func (e *Engine) updateReport() {
 	if hopCount != e.announcer.hopCount {
 		e.announcer.hopCount, e.announcer.isOutdated = hopCount, true
 	}
-	if report.FinalFork != e.report.FinalFork || report.RouteHeight != e.report.RouteHeight || !slices.Equal(report.Routes, e.report.Routes) {
+	hasNewHeight := report.RouteHeight != e.report.RouteHeight || report.ManifestHeight != e.report.ManifestHeight
+	if hasNewHeight || report.FinalFork != e.report.FinalFork || !slices.Equal(report.Routes, e.report.Routes) {
 		e.report, e.output.Report = report, &report
 	}
 }

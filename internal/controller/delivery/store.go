@@ -74,6 +74,7 @@ type store struct {
 	// chain holds the hashes of the selected chain from oldestHeight-1 to headHeight.
 	chain                   map[uint64]ledger.Hash
 	finalHeight, headHeight uint64
+	manifestHeight          uint64
 	// takenHeight is the last block of the chain that the consumer has taken.
 	takenHeight uint64
 }
