@@ -35,33 +35,40 @@ func (f *Follower) fetchShards(ctx context.Context) {
 	}
 }
 
-// runFetch uses the active endpoint, or a later one for each failure in a row.
+// runFetch uses the active endpoint, or the next one after each fetch that failed or was slow. If that one does
+// better, the stream leaves the active endpoint too, since its manifests alone would pass for progress.
 func (f *Follower) runFetch(ctx context.Context, request *shard.Request) {
-	index := int(f.client.activeIndex.Load()+f.fetchFailures.Load()) % len(f.client.endpoints)
-	err := f.fetchFromEndpoint(ctx, index, request)
+	endpointCount, offset, startTime := int32(len(f.client.endpoints)), f.fetchOffset.Load(), time.Now()
+	index := (f.client.activeIndex.Load() + offset) % endpointCount
+	err := f.fetchFromEndpoint(ctx, int(index), request)
 	f.runStep(func() {
-		if hasFailed := f.engine.FinishFetch(request); !hasFailed {
-			f.fetchFailures.Store(0)
-			return
+		hasFailed := f.engine.FinishFetch(request) && ctx.Err() == nil // The engine cancels the fetch of an orphan.
+		if hasFailed || time.Since(startTime) > f.delay.limit {
+			f.fetchOffset.CompareAndSwap(offset, (offset+1)%endpointCount)
+			f.config.Logger.Debug("fetching shards failed or was slow", "ledger", f.client.hosts[index], "height", request.Block.Height, "error", err)
+		} else if offset != 0 && index != f.client.activeIndex.Load() {
+			f.endStream(fmt.Errorf("its shards were missing or slow, and %s has served them in time", f.client.hosts[index]))
 		}
-		f.fetchFailures.Add(1)
-		f.config.Logger.Debug("fetching shards failed", "ledger", f.client.hosts[index], "height", request.Block.Height, "error", err)
 	})
 }
 
-// fetchFromEndpoint allows callTimeout for each requested shard, so a slow link is never interrupted.
+// fetchFromEndpoint gives up after callTimeout without a shard. If there is another endpoint, it also leaves
+// the rest to that one at the first shard after callTimeout.
 func (f *Follower) fetchFromEndpoint(ctx context.Context, index int, request *shard.Request) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	idleTimer := time.AfterFunc(callTimeout, cancel)
 	defer idleTimer.Stop()
-	updateCount := 0
+	updateCount, startTime := 0, time.Now()
 	return f.client.endpoints[index].FetchShards(ctx, *request, f.config.Keys, func(update shard.Update) (err error) {
 		if updateCount++; updateCount > len(request.Indexes) {
 			return fmt.Errorf("response has more than the %d requested shards", len(request.Indexes))
 		}
 		idleTimer.Reset(callTimeout)
 		f.runStep(func() { err = f.engine.HandleFetchedUpdate(update) })
+		if err == nil && len(f.client.endpoints) > 1 && time.Since(startTime) > callTimeout {
+			return fmt.Errorf("%d of %d shards took over %s", updateCount, len(request.Indexes), callTimeout)
+		}
 		return err
 	})
 }

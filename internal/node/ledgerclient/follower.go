@@ -53,8 +53,8 @@ type Follower struct {
 	headKnown chan struct{}
 	// lastAnswerTime is when a probe or the stream last showed the ledger's height.
 	lastAnswerTime atomic.Pointer[time.Time]
-	// fetchFailures counts the latest fetches in a row that failed.
-	fetchFailures atomic.Int32
+	// fetchOffset is the distance from the active endpoint to the one that gets the next fetch.
+	fetchOffset atomic.Int32
 	// publishedDelay is a copy of delay that a status reads without the mutex.
 	publishedDelay atomic.Pointer[delayTracker]
 	frameProgress  ledgerhttp.FrameProgress
@@ -74,7 +74,9 @@ type Follower struct {
 	isConsuming bool
 	endSession  context.CancelFunc
 	endStream   context.CancelCauseFunc
-	lastSwitch  time.Time
+	// lastSwitch is when a stream last failed. A preferred endpoint is used again failbackDelay later.
+	lastSwitch    time.Time
+	failbackDelay time.Duration
 }
 
 // NewFollower returns a Follower that Run starts.

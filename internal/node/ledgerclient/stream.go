@@ -92,8 +92,12 @@ func (f *Follower) offerUpdate(ctx context.Context, update shard.Update) (err er
 func (f *Follower) abandonEndpoint(index int) {
 	if f.client.activeIndex.CompareAndSwap(int32(index), int32((index+1)%len(f.client.endpoints))) {
 		f.client.StreamFailures.Add(1)
+		f.fetchOffset.Store(0)
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
+		if time.Since(f.lastSwitch) > failbackResetDelay {
+			f.failbackDelay = failbackDelayInitial
+		}
 		f.lastSwitch = time.Now()
 	}
 }

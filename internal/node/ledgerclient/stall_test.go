@@ -22,7 +22,7 @@ func TestStreamStallsOnlyWhileItWithholdsABlockThatTheNodeAccepts(t *testing.T) 
 		"endless frame":    {behind, frameProgressBytesMin, []int64{frameChecksInitial, 3 * frameChecksInitial}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			detector := stallDetector{streamHeight: test.heights.Stream}
+			detector := stallDetector{endpointCount: 2, streamHeight: test.heights.Stream}
 			var checks []int64
 			for check := int64(1); check < 1000 && len(checks) < 2; check++ {
 				if detector.checkStream(test.heights, check*test.bytesPerCheck) {

@@ -1,0 +1,97 @@
+package ledgerclient
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/kaldera-market/kaldera/internal/controller/delivery"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
+)
+
+const (
+	// stallChecksMax is the number of half probe intervals for which a stream may deliver nothing although a later
+	// block exists. It exceeds the time by which a distant replica follows a busy leader.
+	stallChecksMax = 4
+	// A whole block is arriving while its frame grows by frameProgressBytesMin between two checks. Its sender may
+	// have padded it, so it has a limit too, which doubles with each stall in a row until any block gets through.
+	frameProgressBytesMin = 4 << 10
+	frameChecksInitial    = 32
+	frameDoublingsMax     = 8
+	// stallChecksMax doubles whenever every endpoint has stalled at one height, so that congestion does not end
+	// each download before it has started.
+	idleDoublingsMax = 2
+	// lagGrowthBlocksInitial is the number of blocks by which slow frames may increase a stream's lag. It doubles
+	// with each such failure until a stream has caught up, because the own link may be the cause.
+	lagGrowthBlocksInitial = 2
+)
+
+// detectStalls ends a stream that is open but does not deliver a block that the producer has signed, or is slower
+// than the producer. While the engine accepts no further height, the stream is not the bottleneck and is left open.
+func (f *Follower) detectStalls(ctx context.Context) {
+	detector := stallDetector{endpointCount: len(f.client.endpoints)}
+	var switchCount uint64
+	for wait.Sleep(ctx, f.config.ProbeInterval/2) {
+		// Otherwise an endpoint could use up the checks of its successor, and close its stream just before the last.
+		if count := f.client.StreamFailures.Load(); count != switchCount {
+			switchCount, detector.endpointProgress = count, endpointProgress{}
+		}
+		if heights := f.GetHeights(); detector.checkStream(heights, f.frameProgress.GetReceivedBytes()) {
+			f.mutex.Lock()
+			f.endStream(fmt.Errorf("stream stalled at height %d, the ledger has %d", heights.Stream, heights.Signed))
+			f.mutex.Unlock()
+		}
+	}
+}
+
+// stallDetector counts the checks since a stream last advanced.
+type stallDetector struct {
+	endpointCount int
+	streamHeight  uint64
+	// stallCount is the number of stalls at streamHeight, and slowCount that of slow streams since one caught up.
+	stallCount, slowCount int
+	endpointProgress
+}
+
+// endpointProgress is the part of a stallDetector that concerns only the active endpoint.
+type endpointProgress struct {
+	frameBytes int64
+	// idleCount counts the latest checks in a row at which no frame was arriving, and totalCount all checks.
+	idleCount, totalCount int
+	// lagBlocksMin is the least lag after any block since the stream fell behind, or 0 before the first.
+	lagBlocksMin uint64
+}
+
+func (d *stallDetector) checkStream(heights delivery.Heights, frameBytes int64) (hasStalled bool) {
+	if heights.Stream >= min(heights.Signed, heights.Accepted) {
+		*d = stallDetector{endpointCount: d.endpointCount, streamHeight: heights.Stream}
+		return false
+	}
+	if heights.Stream != d.streamHeight {
+		d.streamHeight, d.stallCount = heights.Stream, 0
+		return d.checkLag(heights.Signed - heights.Stream)
+	}
+	d.idleCount++
+	d.totalCount++
+	if frameBytes >= d.frameBytes+frameProgressBytesMin {
+		d.idleCount = 0
+	}
+	d.frameBytes = frameBytes
+	if d.idleCount < stallChecksMax<<min(d.stallCount/d.endpointCount, idleDoublingsMax) && d.totalCount < frameChecksInitial<<min(d.stallCount, frameDoublingsMax) {
+		return false
+	}
+	d.stallCount++
+	d.endpointProgress = endpointProgress{}
+	return true
+}
+
+// checkLag runs when a block has just arrived, so ending the stream discards little of the next.
+func (d *stallDetector) checkLag(lagBlocks uint64) (isTooSlow bool) {
+	previous := d.endpointProgress
+	d.endpointProgress = endpointProgress{lagBlocksMin: min(cmp.Or(previous.lagBlocksMin, lagBlocks), lagBlocks)}
+	isTooSlow = d.endpointCount > 1 && previous.totalCount >= stallChecksMax && lagBlocks >= d.lagBlocksMin+lagGrowthBlocksInitial<<d.slowCount
+	if isTooSlow {
+		d.slowCount++
+	}
+	return isTooSlow
+}
