@@ -30,10 +30,11 @@ func (e *Engine) requestChain() {
 	if headHeight == e.store.heightMax || e.computeSourceHeight() <= headHeight {
 		return
 	}
-	// Chunks prove nothing, so they never prevent a request to another source. They only slow the rate of those.
+	// Chunks prove nothing, so they never prevent a request to another source. They only slow the rate of those, and
+	// only if the node asked their sender for the block that it is waiting for.
 	timeoutMs := e.view.TimeoutMs
 	for _, source := range e.peers {
-		if e.isSendingChunks(source) {
+		if e.isSendingChunks(source) && (source == state.chainSource || source.requestedAtMs >= state.headAtMs) {
 			timeoutMs *= 2
 		}
 	}
