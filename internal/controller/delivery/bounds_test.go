@@ -3,6 +3,7 @@ package delivery
 import (
 	"testing"
 
+	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/shard"
 )

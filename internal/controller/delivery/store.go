@@ -169,8 +169,10 @@ func (s *store) evictFinalBlocks() {
 func (s *store) isBacklogFull() bool {
 	sizeBytes := 0
 	for height := s.takenHeight + 1; height <= min(s.headHeight, s.takenHeight+readyBlocksMax); height++ {
-		if decoded := s.findChainEntry(height).decoded; decoded != nil {
-			sizeBytes += decoded.EstimateBytes()
+		if ready := s.findChainEntry(height); ready.decoded != nil {
+			sizeBytes += ready.decoded.EstimateBytes()
+		} else {
+			sizeBytes += len(ready.encoded)
 		}
 	}
 	return s.headHeight-s.takenHeight >= readyBlocksMax || sizeBytes >= readyBytesMax
@@ -184,6 +186,9 @@ func (e *Engine) openHeights() {
 	if heightMax := s.headHeight + uint64(openCount); s.heightMax < heightMax && !s.isBacklogFull() {
 		s.heightMax = heightMax
 		e.announcer.isOutdated = true
+		if e.stream.isBlocked { // The stream may have ended meanwhile, so its timeout starts now.
+			e.stream.isBlocked, e.stream.progressAtMs = false, e.nowMs
+		}
 	}
 }
 

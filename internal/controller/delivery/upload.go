@@ -215,7 +215,7 @@ func (e *Engine) serveChain(to *peer) (isSent bool) {
 
 func (e *Engine) buildNextPart(to *peer, block *entry) (content message, isLast bool) {
 	for _, coded := range block.codings {
-		if coded.isComplete() {
+		if coded.isComplete() && !e.stream.lacksShards { // Peers request no shards from a node that announces lacksShards.
 			return &shardUpdate{shard.Update{Manifest: coded.manifest}}, true
 		}
 	}
