@@ -38,7 +38,8 @@ alternating rounds, at a load average of 56 to 91.
 | New, new | 1.9 | 3.15, 3.05, 3.06 | 3, 3, 4 | 14, 14, 16 | 13, 14, 17 |
 
 Local answers relieve the ledger, and only the new client relieves the nodes. Old clients on new signers had errors in the two
-rounds with the highest machine load. In the first of them the generator had run out of sockets. The cause was not isolated.
+rounds with the highest machine load. In the first of them the generator had run out of sockets. Three later runs on
+92833f6, at a load average of 20, had no error: p99 3.48, 3.45 and 3.65 s, with 43 processor seconds on the nodes.
 
 ## Each change in the client
 
