@@ -88,6 +88,8 @@ func (c timedChain) followChain(t *testing.T, keys []*ledger.PrivateKey, endpoin
 type streamTiming struct {
 	// startDelay precedes the response, and each frame takes frameDuration.
 	startDelay, frameDuration time.Duration
+	// slowPeriodBlocks, unless 0, limits frameDuration to the heights that are its multiples.
+	slowPeriodBlocks uint64
 	// lifetime, unless 0, is the time after which the endpoint closes a stream.
 	lifetime time.Duration
 	// recoveryDelay, unless 0, is the age of the chain from which new streams have no delay.
@@ -120,10 +122,14 @@ func (c timedChain) serveStream(ctx context.Context, connection net.Conn, timing
 	}
 	_, _ = io.WriteString(connection, "HTTP/1.0 200 OK\r\n\r\n") // The next write reports a closed connection.
 	for height := require.Value(strconv.ParseUint(request.URL.Query().Get("from"), 10, 64)); c.waitForBlock(ctx, height); height++ {
+		chunkDelay := timing.frameDuration / chunkCount
+		if height%max(timing.slowPeriodBlocks, 1) != 0 {
+			chunkDelay = 0
+		}
 		var frame bytes.Buffer
 		_ = ledgerapi.WriteFrame(&frame, ledger.BlockUpdate{Encoded: c.blocks[height]})
 		for chunk := range slices.Chunk(frame.Bytes(), frame.Len()/chunkCount+1) {
-			if _, err := connection.Write(chunk); err != nil || !wait.Sleep(ctx, timing.frameDuration/chunkCount) {
+			if _, err := connection.Write(chunk); err != nil || !wait.Sleep(ctx, chunkDelay) {
 				return
 			}
 		}
@@ -150,6 +156,16 @@ func TestFollowerKeepsUpIfAnyStreamIsFastEnough(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestFollowerLeavesAStreamThatDelaysOneBlockAndThenCatchesUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		chain := newTimedChain()
+		delaying := chain.newStreamEndpoint(t, streamTiming{frameDuration: 15 * time.Second, slowPeriodBlocks: 32})
+		height, client := chain.followChain(t, nil, delaying, chain.newStreamEndpoint(t, streamTiming{}))
+		require.Equal(t, timedBlockCount, height)
+		require.Equal(t, 1, client.activeIndex.Load())
+	})
 }
 
 func TestFollowerReturnsToThePreferredEndpointSoonAfterBriefCongestion(t *testing.T) {

@@ -21,8 +21,9 @@ const (
 	// stallChecksMax doubles whenever every endpoint has stalled at one height, so that congestion does not end
 	// each download before it has started.
 	idleDoublingsMax = 2
-	// lagGrowthBlocksInitial is the number of blocks by which slow frames may increase a stream's lag. It doubles
-	// with each such failure until a stream has caught up, because the own link may be the cause.
+	// A stream is too slow if one block took slowBlockChecksInitial checks, or its lag grew by lagGrowthBlocksInitial.
+	// Both double with each such failure until a stream has caught up, because the own link may be the cause.
+	slowBlockChecksInitial = 12
 	lagGrowthBlocksInitial = 2
 )
 
@@ -63,13 +64,13 @@ type endpointProgress struct {
 }
 
 func (d *stallDetector) checkStream(heights delivery.Heights, frameBytes int64) (hasStalled bool) {
+	if heights.Stream != d.streamHeight {
+		d.streamHeight, d.stallCount = heights.Stream, 0
+		return d.checkSpeed(heights.Signed - heights.Stream)
+	}
 	if heights.Stream >= min(heights.Signed, heights.Accepted) {
 		*d = stallDetector{endpointCount: d.endpointCount, streamHeight: heights.Stream}
 		return false
-	}
-	if heights.Stream != d.streamHeight {
-		d.streamHeight, d.stallCount = heights.Stream, 0
-		return d.checkLag(heights.Signed - heights.Stream)
 	}
 	d.idleCount++
 	d.totalCount++
@@ -85,11 +86,12 @@ func (d *stallDetector) checkStream(heights delivery.Heights, frameBytes int64) 
 	return true
 }
 
-// checkLag runs when a block has just arrived, so ending the stream discards little of the next.
-func (d *stallDetector) checkLag(lagBlocks uint64) (isTooSlow bool) {
+// checkSpeed runs when a block has just arrived, so ending the stream discards little of the next.
+func (d *stallDetector) checkSpeed(lagBlocks uint64) (isTooSlow bool) {
 	previous := d.endpointProgress
 	d.endpointProgress = endpointProgress{lagBlocksMin: min(cmp.Or(previous.lagBlocksMin, lagBlocks), lagBlocks)}
-	isTooSlow = d.endpointCount > 1 && previous.totalCount >= stallChecksMax && lagBlocks >= d.lagBlocksMin+lagGrowthBlocksInitial<<d.slowCount
+	fallsBehind := previous.totalCount >= stallChecksMax && lagBlocks >= d.lagBlocksMin+lagGrowthBlocksInitial<<d.slowCount
+	isTooSlow = d.endpointCount > 1 && (fallsBehind || previous.totalCount >= slowBlockChecksInitial<<d.slowCount)
 	if isTooSlow {
 		d.slowCount++
 	}
