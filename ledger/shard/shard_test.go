@@ -93,6 +93,37 @@ func TestDecompressionStopsAtTheManifestBlockSize(t *testing.T) {
 	}
 }
 
+func TestManifestOutsideItsLimitsIsRefusedAndEqualsNoValidOne(t *testing.T) {
+	_, set := encodeRandomBlock(t, 100, 5)
+	for expected, changeField := range map[string]func(*shard.Manifest){
+		"owners is empty":    func(m *shard.Manifest) { m.Owners = nil },
+		"shard count is 1,":  func(m *shard.Manifest) { m.ShardCount = 1 },
+		"shard count is 257": func(m *shard.Manifest) { m.ShardCount = shard.CountMax + 1 },
+		"payload size is 0":  func(m *shard.Manifest) { m.PayloadBytes = 0 },
+		"block size is":      func(m *shard.Manifest) { m.BlockBytes = shard.BlockBytesMax + 1 },
+	} {
+		manifest := *set.Manifest
+		changeField(&manifest)
+		_, err := shard.DecodeUpdate(shard.Update{Manifest: &manifest}.AppendTo(nil))
+		require.ErrorContains(t, err, expected)
+		require.Equal(t, false, manifest.Equal(set.Manifest))
+	}
+}
+
+func TestProofDoesNotValidateAnIndexWithTheSameLowBits(t *testing.T) {
+	_, set := encodeRandomBlock(t, 100, 8)
+	aliased := set.GetUpdate(0).Shard
+	aliased.Index = set.Manifest.ShardCount
+	require.ErrorContains(t, set.Manifest.VerifyShard(aliased), "expected an index below 8")
+}
+
+func TestRecomputedSetMustHaveTheManifestsRoot(t *testing.T) {
+	encoded, set := encodeRandomBlock(t, 1000, 5)
+	require.Equal(t, set.GetUpdate(4).Shard, require.Value(set.Manifest.RecomputeSet(encoded)).GetUpdate(4).Shard)
+	_, err := set.Manifest.RecomputeSet(encoded[1:])
+	require.ErrorContains(t, err, "but the manifest names")
+}
+
 func FuzzDecodeUpdate(f *testing.F) {
 	encoded, set := encodeRandomBlock(f, 100, 5)
 	for _, update := range []shard.Update{{Block: encoded}, {Manifest: set.Manifest}, set.GetUpdate(4)} {

@@ -162,6 +162,7 @@ func FuzzHandleMessage(f *testing.F) {
 		&status{signedHead: ledger.CutSignedHeader(block.encoded), heightMax: 4, completeHashes: []ledger.Hash{block.Hash}},
 		&shardUpdate{block.shards.GetUpdate(0)},
 		&shardRequest{height: 1, root: block.shards.Manifest.Root, indexes: indexSet{1, 2, 3}},
+		&shardRefusal{height: 1, root: block.shards.Manifest.Root, indexes: indexSet{1}},
 		&chainRequest{firstHeight: 1, lastHeight: 9},
 		&blockChunk{isLast: true, data: block.encoded[:200]},
 	} {
