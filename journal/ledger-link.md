@@ -96,7 +96,7 @@ followers every admitted transaction, also those that a full mempool evicts, so 
 | 1 Gbit/s, MTU 60,000 | | 549 |
 | CUBIC, MTU 1,500, before pacing, at a load average of 200 | 1,701/1,871/2,739 | 2,099 |
 
-The CUBIC run is confounded by the load, but its commit took a second after the block was built, as slow start after each pause predicts. The docs ask for BBR.
+The CUBIC run is confounded by the load, but its commit took a second after the block was built, as slow start after each pause predicts. Replicas and mirrors now select BBR for their sockets, and warn if the kernel refuses.
 
 [ledger-review.md](ledger-review.md) has the faults that an independent review found in this work.
 

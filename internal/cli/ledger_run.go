@@ -16,6 +16,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
 	"github.com/kaldera-market/kaldera/internal/util/httpserve"
+	"github.com/kaldera-market/kaldera/internal/util/tcpsocket"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
 )
@@ -58,6 +59,9 @@ func (f *ledgerServerFlags) runService(command *cobra.Command, running ledgerSer
 	listener, err := net.Listen("tcp", f.listenAddress)
 	if err != nil {
 		return errors.Join(fmt.Errorf("%w; choose another address with --listen", err), running.Close())
+	}
+	if err := tcpsocket.SelectCongestionControl(listener); err != nil {
+		logger.Warn("selecting BBR failed, so large blocks will be slow on long paths; set net.ipv4.tcp_congestion_control=bbr", "error", err)
 	}
 	logger.Info("serving the ledger", "url", "http://"+listener.Addr().String(), "directory", f.directory)
 	group, ctx := errgroup.WithContext(command.Context())

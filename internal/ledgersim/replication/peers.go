@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"io"
 	"math/big"
@@ -14,11 +15,11 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/util/httpclient"
 	"github.com/kaldera-market/kaldera/internal/util/httpserve"
+	"github.com/kaldera-market/kaldera/internal/util/tcpsocket"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
@@ -72,13 +73,20 @@ func NewPeers(membership Membership, producerKey *ledger.PrivateKey) (*Peers, er
 	peers.transport.Proxy = nil
 	// With a connection for each request, a payout never waits behind a large submission.
 	peers.transport.ForceAttemptHTTP2 = false
-	peers.transport.DialContext = (&net.Dialer{Timeout: dialTimeout, Control: func(_, _ string, socket syscall.RawConn) error {
-		return httpserve.LimitSocketUnsentBytes(socket)
-	}}).DialContext
+	peers.transport.DialContext = dialReplica
 	if membership.DialContext != nil {
 		peers.transport.DialContext = membership.DialContext
 	}
 	return peers, nil
+}
+
+func dialReplica(ctx context.Context, network, address string) (net.Conn, error) {
+	socket, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, network, address)
+	if err == nil {
+		// The options affect only speed, and the process warns at its start if the kernel refuses BBR.
+		_ = errors.Join(tcpsocket.LimitUnsentBytes(socket), tcpsocket.SelectCongestionControl(socket))
+	}
+	return socket, err
 }
 
 // Close closes the idle connections.
@@ -132,5 +140,6 @@ func (p *Peers) serveReplicas(ctx context.Context, handler http.Handler) error {
 		}
 		handler.ServeHTTP(writer, request)
 	}
+	_ = tcpsocket.SelectCongestionControl(p.Listener) // See dialReplica.
 	return httpserve.Serve(ctx, tls.NewListener(p.Listener, p.tlsConfig), http.HandlerFunc(checkRecipient))
 }

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/kaldera-market/kaldera/internal/util/tcpsocket"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
@@ -56,9 +57,9 @@ func (t *Transport) newConnection(ctx context.Context, socket *tls.Conn, remote 
 	c.protocolVersion = messageProtocolVersionMax - slices.Index(t.credentials.Load().messageProtocols, socket.ConnectionState().NegotiatedProtocol)
 	c.ctx, c.close = context.WithCancelCause(ctx)
 	closeOnDone(c.ctx, socket.NetConn())
-	if err := selectCongestionControl(socket.NetConn()); err != nil {
+	if err := tcpsocket.SelectCongestionControl(socket.NetConn()); err != nil {
 		t.congestionWarning.Do(func() {
-			t.config.Logger.Warn("selecting BBR failed, so large blocks reach distant peers later; load the tcp_bbr module", "error", err)
+			t.config.Logger.Warn("selecting BBR failed, so large blocks reach distant peers later; set net.ipv4.tcp_congestion_control=bbr", "error", err)
 		})
 	}
 	return c

@@ -1,7 +1,0 @@
-//go:build !linux
-
-package peer
-
-import "net"
-
-func selectCongestionControl(net.Conn) error { return nil }

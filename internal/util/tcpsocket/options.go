@@ -1,0 +1,33 @@
+package tcpsocket
+
+import (
+	"errors"
+	"io"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// unsentBytesMax keeps a 1 Gbit/s link busy for half a millisecond, which is enough for the next write to arrive.
+const unsentBytesMax = 64 << 10
+
+// LimitUnsentBytes makes a write block until the kernel has sent nearly all of it. Otherwise megabytes wait in
+// the socket, where no more urgent data can overtake them.
+func LimitUnsentBytes(socket io.Closer) error {
+	return setOption(socket, func(descriptor int) error {
+		return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytesMax)
+	})
+}
+
+func setOption(socket io.Closer, set func(descriptor int) error) error {
+	systemSocket, isSystem := socket.(syscall.Conn)
+	if !isSystem {
+		return errors.ErrUnsupported
+	}
+	raw, err := systemSocket.SyscallConn()
+	if err != nil {
+		return err
+	}
+	controlErr := raw.Control(func(descriptor uintptr) { err = set(int(descriptor)) })
+	return errors.Join(controlErr, err)
+}
