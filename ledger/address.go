@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"fmt"
+	"unicode/utf8"
 
 	"github.com/btcsuite/btcd/btcutil/bech32"
 )
@@ -30,8 +31,8 @@ func ParseAddress(text string) (Address, error) {
 	if address, isValid := decodeLowerCaseAddress(text); isValid {
 		return address, nil
 	}
-	if len(text) != addressTextLength {
-		return Address{}, fmt.Errorf("address %.64q has %d characters, expected %d", text, len(text), addressTextLength)
+	if length := utf8.RuneCountInString(text); length != addressTextLength {
+		return Address{}, fmt.Errorf("address %.64q has %d characters, expected %d", text, length, addressTextLength)
 	}
 	// Four typos can turn a Bech32 checksum into a valid Bech32m checksum, which the library also accepts.
 	prefix, groups, version, err := bech32.DecodeGeneric(text)

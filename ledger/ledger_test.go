@@ -101,6 +101,16 @@ func TestParseAddress(t *testing.T) {
 	}
 }
 
+func TestParseAddressReportsTheLengthInCharacters(t *testing.T) {
+	_, err := ledger.ParseAddress(testKey.Address().String() + "\u00a0")
+	if err == nil || !strings.Contains(err.Error(), "has 43 characters") {
+		t.Errorf("ParseAddress with a trailing no-break space returned %v, expected a length of 43", err)
+	}
+	if _, err := ledger.ParseAddress(strings.Repeat("é", 42)); err == nil {
+		t.Error("ParseAddress accepts 42 non-ASCII characters")
+	}
+}
+
 func TestAuthorityValidate(t *testing.T) {
 	first, second := ledger.WeightedKey{Key: ledger.PublicKey{1}, Weight: 2}, ledger.WeightedKey{Key: ledger.PublicKey{2}, Weight: 3}
 	for _, test := range []struct {

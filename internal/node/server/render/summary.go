@@ -173,8 +173,8 @@ func (r Renderer) describeApplied(kind string, operation protocol.Operation) str
 		}
 		return fmt.Sprintf("The vote to expel operator %s was recorded.", operation.Owner)
 	case protocol.MarketVote:
-		return fmt.Sprintf("The vote on the rules of %s from block %d was recorded.",
-			r.FormatMarket(operation.Market), operation.ActivationHeight)
+		return fmt.Sprintf("The vote to %s %s from block %d was recorded.",
+			describeMarketAction(operation), r.FormatMarket(operation.Market), operation.ActivationHeight)
 	case protocol.Vote:
 		return fmt.Sprintf("The vote to set %s to %s from block %d was recorded.",
 			operation.Parameter, r.FormatParameter(operation.Parameter, operation.Value), operation.ActivationHeight)
@@ -182,6 +182,17 @@ func (r Renderer) describeApplied(kind string, operation protocol.Operation) str
 		return "The operator's fees were moved to its exchange balance."
 	default:
 		return fmt.Sprintf("The %s was applied.", describeKind(kind))
+	}
+}
+
+func describeMarketAction(vote protocol.MarketVote) string {
+	switch {
+	case !vote.IsHaltVote():
+		return "change the rules of"
+	case vote.Rules.IsHalted:
+		return "halt"
+	default:
+		return "resume"
 	}
 }
 
