@@ -160,7 +160,7 @@ func TestStreamFollowsTheChainAcrossAFailoverAndAFork(t *testing.T) {
 	}
 }
 
-func TestRelayDeliversMoreThanOneRequestHolds(t *testing.T) {
+func TestLedgerProxyDeliversMoreThanOneRequestHolds(t *testing.T) {
 	network := devnettest.Start(t, 1)
 	sender, err := client.NewSender(t.Context(),
 		network.NewTrader(0, client.TraderOptions{}).Ledger(), client.SenderOptions{})

@@ -54,8 +54,8 @@ func buildVectors(t testing.TB) vectorFile {
 		network.produceUntil(14)
 		return network
 	}
-	network, liar := buildChain(7_500), buildChain(999_999_000)
-	genesis, valid, forged := network.chain.Genesis(), network.requestProof(owner), liar.requestProof(owner)
+	network, forgedNetwork := buildChain(7_500), buildChain(999_999_000)
+	genesis, valid, forged := network.chain.Genesis(), network.requestProof(owner), forgedNetwork.requestProof(owner)
 	file := vectorFile{Genesis: genesis, GenesisHash: genesis.ComputeHash()}
 	addCase := func(name, errorName string, modify func(*testCase)) {
 		added := vector{Name: name, Error: errorName, testCase: network.requestProof(owner)}
@@ -91,7 +91,7 @@ func buildVectors(t testing.TB) vectorFile {
 	})
 	addCase("checkpoint sent by a trader", "invalid", func(c *testCase) {
 		operation := ledger.Operation{Data: protocol.EncodeCheckpointData(forged.Proof.Checkpoint)}
-		c.Proof, c.Certificate = forged.Proof, liar.certifyTransactions(liar.NewTransaction(owner, operation))
+		c.Proof, c.Certificate = forged.Proof, forgedNetwork.certifyTransactions(forgedNetwork.NewTransaction(owner, operation))
 	})
 	addCase("another genesis", "invalid", func(c *testCase) {
 		other := newNetwork(t, 19)

@@ -170,7 +170,7 @@ func newBenchTradersBidsCommand() *cobra.Command {
 		Short: "Place the bids that a price drop refunds during bench traders",
 		Long: `Give half of the traders one bid each. Once the signers' feeds report KAL/COIN at 1 and KAL/USD at 0.25,
 all of those bids are refunded. Run bench traders with --asks-only meanwhile.`,
-		Example: "  kaldera bench traders-bids --traders 40000 --ledger http://origin:8600",
+		Example: "  kaldera bench traders-bids --traders 40000 --ledger http://ledger:8600",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			bidCount, err := traderload.PlaceRefundBids(command.Context(), ledgerURLs, load.Seed, load.TraderCount)

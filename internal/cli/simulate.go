@@ -26,7 +26,7 @@ func newSimulateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "simulate",
 		Short: "Run whole networks with random faults in one process, from seeds",
-		Long: `Run the production replicas and the ledger on a simulated clock and network, inject forks, crashes,
+		Long: `Run the production controllers and the ledger on a simulated clock and network, inject forks, crashes,
 loss, lag and rotations, let operators and traders attack, and audit each run.
 The same seed always gives the same run.`,
 		Example: "  kaldera simulate --seeds 300\n  kaldera simulate --seed 17 --verbose\n" +

@@ -13,13 +13,13 @@ import (
 	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
 )
 
-func TestNodeThatIsCutOffOrFarBehindMarksItsAnswersStale(t *testing.T) {
+func TestNodeThatIsDisconnectedOrFarBehindMarksItsAnswersStale(t *testing.T) {
 	network := startNetwork(t, 1)
 	node := network.nodes[0]
-	for detail, faults := range map[string]fault.Settings{"no ledger endpoint": {LedgerCutOff: true}, "blocks ahead": neverApplyBlocks} {
+	for detail, faults := range map[string]fault.Settings{"no ledger endpoint": {LedgerDisconnected: true}, "blocks ahead": neverApplyBlocks} {
 		node.setFaults(faults)
 		waittest.WaitUntil(t, "the node is stale", func() bool {
-			if !faults.LedgerCutOff {
+			if !faults.LedgerDisconnected {
 				network.produceBlocks(1)
 			}
 			status := node.getStatus()

@@ -35,12 +35,12 @@ func TestRestartedNodeNeitherSignsNorServesStateUntilItHasCaughtUp(t *testing.T)
 	node.setFaults(fault.Settings{Silent: true})
 	network.requestWithdrawal()
 	network.produceSnapshot(node) // The snapshot holds the unpaid batch.
-	for _, faults := range []fault.Settings{{LedgerCutOff: true}, neverApplyBlocks} {
+	for _, faults := range []fault.Settings{{LedgerDisconnected: true}, neverApplyBlocks} {
 		node.stop()
 		node.setFaults(faults)
 		node.start()
 		node.waitForMetric("kaldera_height", snapshotIntervalBlocks)
-		if !faults.LedgerCutOff {
+		if !faults.LedgerDisconnected {
 			node.waitForMetric("kaldera_lag_blocks", 3)
 		}
 		statusCode, _ := node.getResponse("/v1/limit")

@@ -18,13 +18,13 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-func TestCutOffNodeSignsAndHeartbeatsThroughItsPeer(t *testing.T) {
+func TestRelayedNodeSignsAndHeartbeatsThroughItsPeer(t *testing.T) {
 	network := startNetwork(t, 2) // Every batch needs both nodes.
-	cutOff := network.nodes[1]
-	cutOff.waitForMetric("kaldera_connected_weight_ratio", 1)
+	relayedNode := network.nodes[1]
+	relayedNode.waitForMetric("kaldera_connected_weight_ratio", 1)
 	network.produceBlocks(ledger.FinalityDepth + 1)
 	network.waitForAgreement(network.nodes...)
-	cutOff.setFaults(fault.Settings{LedgerCutOff: true})
+	relayedNode.setFaults(fault.Settings{LedgerDisconnected: true})
 
 	// The block of this withdrawal needs several chunks.
 	trader := replaytest.TraderKey(0)
@@ -49,17 +49,17 @@ func TestCutOffNodeSignsAndHeartbeatsThroughItsPeer(t *testing.T) {
 		network.waitForAgreement(network.nodes...)
 		return getSequence() > sequence
 	})
-	cutOff.waitForMetric("kaldera_ledger_relayed", 1)
+	relayedNode.waitForMetric("kaldera_ledger_relayed", 1)
 
-	cutOff.start()
+	relayedNode.start()
 	network.requestWithdrawal()
 	network.expectPaymentInNextBlock()
 
-	cutOff.setFaults(fault.Settings{})
-	cutOff.waitForMetric("kaldera_ledger_relayed", 0)
+	relayedNode.setFaults(fault.Settings{})
+	relayedNode.waitForMetric("kaldera_ledger_relayed", 0)
 	network.nodes[0].stop()
 	network.produceBlocks(1)
-	network.waitForAgreement(cutOff)
+	network.waitForAgreement(relayedNode)
 }
 
 // silencingWriter discards what is written while isSilent is set.

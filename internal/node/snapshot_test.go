@@ -103,13 +103,13 @@ func newCheckpointTransaction(sender ledger.Address, state *exchange.State) ledg
 }
 
 func TestLyingMirrorAndSignersBelowTheThresholdCannotInstallASnapshot(t *testing.T) {
-	for name, liarCount := range map[string]int{"one signer": 1, "13 of 25 signers": 13} {
+	for name, faultySignerCount := range map[string]int{"one signer": 1, "13 of 25 signers": 13} {
 		t.Run(name, func(t *testing.T) {
 			network := newNetwork(t, 25)
 			victim := network.nodes[24]
 			forged := network.forgeState(protocol.Withdraw{Amount: traderCoinBalance, To: ledger.Address{9}})
 			var keys []*ledger.PrivateKey
-			for index := range liarCount {
+			for index := range faultySignerCount {
 				keys = append(keys, replaytest.SigningKey(index))
 				network.submitTransaction(newCheckpointTransaction(keys[index].Address(), forged), keys[index])
 			}

@@ -78,8 +78,8 @@ func TestNodeThatIsNotDrawnOnlySendsItsSharesInARecoveryRound(t *testing.T) {
 }
 
 func TestKeyOutsideTheAuthorityOnlyAssemblesPosts(t *testing.T) {
-	set, stranger := newSignerSet(2), replaytest.TraderKey(0)
-	batches, pool := set.sealBatches(1), NewPool(replaytest.ChainID, []*ledger.PrivateKey{stranger})
+	set, nonMember := newSignerSet(2), replaytest.TraderKey(0)
+	batches, pool := set.sealBatches(1), NewPool(replaytest.ChainID, []*ledger.PrivateKey{nonMember})
 	pool.SetBatches(batches, 0)
 	pool.OpenRecoveryRound(computeBlockHash(2))
 	pool.HandleOverdueBatches(0, 0)
@@ -91,9 +91,9 @@ func TestKeyOutsideTheAuthorityOnlyAssemblesPosts(t *testing.T) {
 	set.requireSubmission(t, pool, 0, 0)
 
 	member := set.newPool(1, batches)
-	member.ResendShares(stranger.PublicKey())
-	member.AddPostedSignature(stranger.PublicKey(), new(set.signShare(0, batches[0])).RemoveKeyIndex(), 2)
-	member.AddShare(stranger.PublicKey(), Share{BatchID: batches[0].ID, KeyIndex: 2})
+	member.ResendShares(nonMember.PublicKey())
+	member.AddPostedSignature(nonMember.PublicKey(), new(set.signShare(0, batches[0])).RemoveKeyIndex(), 2)
+	member.AddShare(nonMember.PublicKey(), Share{BatchID: batches[0].ID, KeyIndex: 2})
 	set.requireSubmission(t, member, 0)
 	require.Equal(t, 0, len(member.TakeDeliveries()))
 }

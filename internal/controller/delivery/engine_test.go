@@ -174,9 +174,9 @@ func TestBothBranchesOfASplitAreDeliveredAndTheLongerWins(t *testing.T) {
 		n.produceBlock(largeBytes, n.nodes)
 		n.requireDelivery(2*twoHopsMs, n.nodes)
 	}
-	decisive := n.signBlock(other, 1, 0)
-	n.head = decisive.BlockRef
-	n.streamBlock(decisive, n.nodes)
+	tieBreakingBlock := n.signBlock(other, 1, 0)
+	n.head = tieBreakingBlock.BlockRef
+	n.streamBlock(tieBreakingBlock, n.nodes)
 	n.requireDelivery(delayMs, n.nodes)
 }
 

@@ -106,7 +106,7 @@ func TestVersion2PeerGetsTheFirstBlockThatItLacksInChunks(t *testing.T) {
 	require.Equal(t, true, slices.EqualFunc([][]byte{first.appendTo(nil), last.appendTo(nil)}, n.local.chunks, bytes.Equal))
 }
 
-func TestCallsGoThroughTheSourceOnlyWhileTheNodeIsCutOff(t *testing.T) {
+func TestCallsGoThroughTheSourceOnlyWhileTheLedgerIsUnreachable(t *testing.T) {
 	n := newTestNetwork(t)
 	var replies []Reply
 	queryAccount := func(address ledger.Address) {

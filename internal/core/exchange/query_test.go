@@ -13,12 +13,12 @@ import (
 
 func TestQueriesOfUnknownAccountsOrdersAndMarketsAreEmpty(t *testing.T) {
 	const unknownMarket = replaytest.ASHUSD + 1
-	state, stranger := newPopulatedNetwork(t).chain.State(), ledger.Address{1}
-	require.Equal(t, exchange.Account{Owner: stranger}, state.GetAccount(stranger))
+	state, unknownOwner := newPopulatedNetwork(t).chain.State(), ledger.Address{1}
+	require.Equal(t, exchange.Account{Owner: unknownOwner}, state.GetAccount(unknownOwner))
 	_, found := state.GetOrder(alice, 99)
 	require.Equal(t, false, found)
 	require.Equal(t, []int{1, 0, 1, 0, 0}, []int{
-		state.CountAccountOrders(alice, replaytest.KALCoin), state.CountAccountOrders(stranger, replaytest.KALCoin),
+		state.CountAccountOrders(alice, replaytest.KALCoin), state.CountAccountOrders(unknownOwner, replaytest.KALCoin),
 		len(state.ListOrders(alice, replaytest.KALCoin, 0, 9)), len(state.ListOrders(alice, unknownMarket, 0, 9)),
 		len(state.GetDepth(unknownMarket, protocol.Buy, 9)),
 	})

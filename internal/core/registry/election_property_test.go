@@ -16,8 +16,8 @@ type electionModel struct {
 	// lastSignerHeights holds the last block after which each owner was in a set.
 	lastSignerHeights map[ledger.Address]uint64
 	suspensionCounts  map[ledger.Address]int
-	// relapseEndHeight is the end of the last doubled cooldown, computed without the registry's own record.
-	relapseEndHeight uint64
+	// backoffEndHeight is the end of the last doubled cooldown, computed without the registry's own record.
+	backoffEndHeight uint64
 }
 
 func (m *electionModel) recordSuspensions(previous *Set) {
@@ -25,9 +25,9 @@ func (m *electionModel) recordSuspensions(previous *Set) {
 		if !previous.HasMember(owner) {
 			continue
 		}
-		if relapseCount := m.suspensionCounts[owner]; relapseCount > 0 {
-			cooldownBlocks := m.parameters[protocol.CooldownBlocks] << min(relapseCount, 7)
-			m.relapseEndHeight = max(m.relapseEndHeight, m.height+cooldownBlocks)
+		if priorSuspensionCount := m.suspensionCounts[owner]; priorSuspensionCount > 0 {
+			cooldownBlocks := m.parameters[protocol.CooldownBlocks] << min(priorSuspensionCount, 7)
+			m.backoffEndHeight = max(m.backoffEndHeight, m.height+cooldownBlocks)
 		}
 		m.suspensionCounts[owner]++
 	}
@@ -126,7 +126,7 @@ func checkElectionModel(t *testing.T, newNetwork networkFactory) {
 		for _, node := range m.nodes {
 			*node = testNode{owner: node.owner, key: node.key}
 		}
-		m.checkBlocks(int(max(m.relapseEndHeight, m.height) - m.height))
+		m.checkBlocks(int(max(m.backoffEndHeight, m.height) - m.height))
 		m.checkBlocks(120)
 		set := m.Active()
 		m.checkBlocks(30)

@@ -15,7 +15,7 @@ import (
 func TestInjectorFollowsItsFile(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "faults.json")
 	injector := NewInjector(path, "test", slog.New(slog.DiscardHandler))
-	if err := errors.Join(injector.checkLedgerReachable(), Save(path, Settings{LedgerCutOff: true, DiskFull: true})); err != nil {
+	if err := errors.Join(injector.checkLedgerReachable(), Save(path, Settings{LedgerDisconnected: true, DiskFull: true})); err != nil {
 		t.Fatal(err)
 	}
 	ledgerErr, writeErr := injector.checkLedgerReachable(), os.WriteFile(path+".other", []byte{1}, 0o600)

@@ -11,7 +11,7 @@ import (
 	"github.com/kaldera-market/kaldera/ledger/shard"
 )
 
-var errLedgerCutOff = errors.New("injected fault: the ledger is unreachable")
+var errLedgerUnreachable = errors.New("injected fault: the ledger is unreachable")
 
 // faultyLedger wraps the calls that a node makes.
 type faultyLedger struct {
@@ -27,8 +27,8 @@ func (i *Injector) NewLedgerClient(url string) (ledgerapi.Client, error) {
 
 // checkLedgerReachable rereads the file, so a change takes effect before the next block.
 func (i *Injector) checkLedgerReachable() error {
-	if i.reloadSettings().LedgerCutOff {
-		return errLedgerCutOff
+	if i.reloadSettings().LedgerDisconnected {
+		return errLedgerUnreachable
 	}
 	return nil
 }

@@ -20,8 +20,8 @@ type Settings struct {
 	BlockDelayMs uint64 `json:"block_delay_ms,omitempty"`
 	// BlockedPeers lists the signing keys of the nodes on the other side of a partition.
 	BlockedPeers []ledger.PublicKey `json:"blocked_peers,omitempty"`
-	// LedgerCutOff fails every call to the ledger.
-	LedgerCutOff bool `json:"ledger_cut_off,omitempty"`
+	// LedgerDisconnected fails every call to the ledger.
+	LedgerDisconnected bool `json:"ledger_cut_off,omitempty"`
 	// WrongSignatures corrupts the signatures that the node sends to its peers.
 	WrongSignatures bool `json:"wrong_signatures,omitempty"`
 	// WrongHashes sends correctly signed attestations of a false state hash.

@@ -32,7 +32,7 @@ func newAvailability(cluster *devnet.Cluster, blockInterval time.Duration) *avai
 func (a *availability) isHealthy(node *devnet.Node) bool {
 	faults := node.Faults()
 	isLagging := time.Duration(faults.BlockDelayMs)*time.Millisecond >= a.blockInterval
-	return node.IsResponsive() && !isLagging && !faults.LedgerCutOff && !faults.WrongSignatures && !faults.Silent
+	return node.IsResponsive() && !isLagging && !faults.LedgerDisconnected && !faults.WrongSignatures && !faults.Silent
 }
 
 func (a *availability) markUnhealthyNodes() {

@@ -47,7 +47,7 @@ var builtins = []Builtin{
 
 	{"peer-partition", "The peer links split in two, then in three, then all fail", newLoadShape(70), addPeerPartitions},
 	{"joiner-without-peers", "The threshold needs a new signer that has no peer", newLoadShape(45), addJoinerWithoutPeers},
-	{"ledger-cut-off", "35 nodes reach the ledger only through their peers", newLoadShape(60), addLedgerCutOff},
+	{"ledger-cut-off", "35 nodes reach the ledger only through their peers", newLoadShape(60), addLedgerDisconnection},
 	{"ledger-failover", "The leader of three ledger replicas is destroyed, four times", newLoadShape(45), addLedgerFailovers},
 	{"split-forks", "Forks during which half of the nodes see each branch", newLoadShape(55), addSplitForks},
 	{"filler", "A filler fills every block, on a 100 Mbit/s link to the ledger", newFillerShape(), addFiller},

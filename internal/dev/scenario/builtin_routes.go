@@ -30,8 +30,8 @@ func addJoinerWithoutPeers(b *builder) {
 	b.expectAtMost(metricWithdrawalLatency, 1, last, 2)
 }
 
-// addLedgerCutOff leaves 35 of 100 nodes only their peers as a way to the ledger.
-func addLedgerCutOff(b *builder) {
+// addLedgerDisconnection leaves 35 of 100 nodes only their peers as a way to the ledger.
+func addLedgerDisconnection(b *builder) {
 	const last = 60
 	cutCount := max(b.shape.Nodes*35/100, b.spareCount+1)
 	b.addFault(onsetBlock, workload.OpDisconnectLedger, b.nodes[:cutCount]...)

@@ -113,7 +113,7 @@ func (r *runner) updateSettings(settings *fault.Settings, line *workload.Line) {
 	case workload.OpSlow:
 		settings.BlockDelayMs = uint64(r.scaleDelay(line.DelayMs).Round(time.Millisecond).Milliseconds())
 	case workload.OpDisconnectLedger, workload.OpReconnectLedger:
-		settings.LedgerCutOff = line.Op == workload.OpDisconnectLedger
+		settings.LedgerDisconnected = line.Op == workload.OpDisconnectLedger
 	case workload.OpFillDisk, workload.OpFreeDisk:
 		settings.DiskFull = line.Op == workload.OpFillDisk
 	case workload.OpMisbehave:

@@ -72,7 +72,7 @@ func (s *simulation) sendAsOwners(senders []*node, operations ...protocol.Operat
 // degradeHonestNodes slows down, disconnects or lies to a random share of the other nodes.
 func (s *simulation) degradeHonestNodes(*node) {
 	slow := nodeFaults{blockDelayMs: blockIntervalMs + s.random.Uint64N(2*blockIntervalMs)}
-	faults := drawElement(s, slow, slow, slow, nodeFaults{isPartitioned: true, isLedgerCutOff: true}, nodeFaults{hasLyingMirror: true})
+	faults := drawElement(s, slow, slow, slow, nodeFaults{isPartitioned: true, isLedgerDisconnected: true}, nodeFaults{hasLyingMirror: true})
 	percent := 30 + s.random.IntN(100)
 	s.applyTemporaryFaults(faults, func(n *node) bool { return !s.coalition.hasMember(n) && s.drawPercent(percent) })
 }

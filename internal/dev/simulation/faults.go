@@ -38,7 +38,7 @@ var nodeFaultKinds = []fault{
 	}},
 	{"slow", 5, func(s *simulation, n *node) { n.blockDelayMs = 1 + s.random.Uint64N(2*blockIntervalMs) }},
 	{"partition", 5, func(_ *simulation, n *node) { n.isPartitioned = true }},
-	{"ledger_cut_off", 3, func(_ *simulation, n *node) { n.isLedgerCutOff = true }},
+	{"ledger_cut_off", 3, func(_ *simulation, n *node) { n.isLedgerDisconnected = true }},
 	{"lying_mirror", 2, func(_ *simulation, n *node) { n.hasLyingMirror = true }},
 	{"wrong_signatures", 3, func(_ *simulation, n *node) { n.mode = faulty.WrongSignatures }},
 	{"silent", 3, func(_ *simulation, n *node) { n.mode = faulty.Silent }},
@@ -67,7 +67,7 @@ var otherFaultKinds = []fault{
 	}},
 	{"ledger_cut_off_many", 3, func(s *simulation, _ *node) {
 		for _, n := range s.nodes {
-			n.isLedgerCutOff = s.drawPercent(50)
+			n.isLedgerDisconnected = s.drawPercent(50)
 		}
 	}},
 	{"repair_all", 4, func(s *simulation, _ *node) { s.repairEverything() }},

@@ -13,7 +13,7 @@ import (
 // requestTimeoutMs is the time after which a node gives up on a request to the ledger.
 const requestTimeoutMs = 5_000
 
-func (p *process) canReachLedger() bool { return !p.ledger.isStopped && !p.node.isLedgerCutOff }
+func (p *process) canReachLedger() bool { return !p.ledger.isStopped && !p.node.isLedgerDisconnected }
 
 func (p *process) submitTransactions(submission controller.Submission) {
 	if submission.HoldsBatches() {

@@ -27,11 +27,11 @@ type node struct {
 
 // nodeFaults is zero for a node that works.
 type nodeFaults struct {
-	mode           faulty.Mode
-	shardMode      faulty.ShardMode
-	blockDelayMs   uint64
-	isPartitioned  bool
-	isLedgerCutOff bool
+	mode                 faulty.Mode
+	shardMode            faulty.ShardMode
+	blockDelayMs         uint64
+	isPartitioned        bool
+	isLedgerDisconnected bool
 	// hasLyingMirror means that the mirror drops submissions, and reports them and every batch as pending.
 	hasLyingMirror bool
 }

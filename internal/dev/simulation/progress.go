@@ -47,8 +47,8 @@ func (c *checker) isConnected(n *node) bool {
 
 // isReachable is isConnected, but also accepts a node that is cut off from the ledger and has a connected signer as a peer.
 func (c *checker) isReachable(n *node) bool {
-	isOnlyCutOff := n.isRunning() && n.nodeFaults == nodeFaults{isPartitioned: n.isPartitioned, isLedgerCutOff: true}
-	return c.isConnected(n) || (isOnlyCutOff && !c.ledger.IsSplit() && slices.ContainsFunc(c.nodes, func(peer *node) bool {
+	lacksOnlyLedger := n.isRunning() && n.nodeFaults == nodeFaults{isPartitioned: n.isPartitioned, isLedgerDisconnected: true}
+	return c.isConnected(n) || (lacksOnlyLedger && !c.ledger.IsSplit() && slices.ContainsFunc(c.nodes, func(peer *node) bool {
 		return peer.isPartitioned == n.isPartitioned && c.isConnected(peer) && c.getRegistry().Active().HasMember(peer.owner)
 	}))
 }

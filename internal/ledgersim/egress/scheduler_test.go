@@ -104,7 +104,7 @@ func TestFewHistoryDownloadsProceedAtOnceAndStalledOnesLoseTheirSlots(t *testing
 	})
 }
 
-func TestUnreadSubmissionResultsOfAStrangerSuspendNoClass(t *testing.T) {
+func TestUnreadSubmissionResultsOfAnUnlistedClientSuspendNoClass(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		scheduler, startTime := NewScheduler(false), time.Now()
 		startWrite(t.Context(), scheduler, Client{Class: ClassPublic}, ClassListed, len(content), time.Hour)

@@ -20,7 +20,7 @@ const (
 type Client struct {
 	// Key names a signer in its quota.
 	Key string
-	// Class is the highest that the client has proved. A write of a higher one, such as the results of a stranger's
+	// Class is the highest that the client has proved. A write of a higher one, such as the results of an unlisted client's
 	// submission, suspends no other class, because its recipient decides how long it takes.
 	Class Class
 }

@@ -163,24 +163,24 @@ func TestTimingsNameTheStagesOfALargeBlock(t *testing.T) {
 	})
 }
 
-func TestStrangersLoadOneOldBlockAtATimeAndDelayNoSigner(t *testing.T) {
+func TestUnlistedClientsLoadOneOldBlockAtATimeAndDelayNoSigner(t *testing.T) {
 	f := newFixture(t, 3, service.Config{})
 	f.submitLargeTransaction(0)
 	old := f.produceBlocks(1)
 	head := f.produceBlocks(ledger.FinalityDepth + 1)
-	var strangerErr, signerErr, headErr error
+	var unlistedErr, signerErr, headErr error
 	hookEnded := make(chan struct{})
 	f.CallBeforeShardEncoding(func() {
 		defer close(hookEnded)
 		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 		defer cancel()
-		_, strangerErr = f.Client.GetBlock(ctx, 0)
+		_, unlistedErr = f.Client.GetBlock(ctx, 0)
 		_, signerErr = f.Client.GetBlock(ledgerhttp.WithSigningKeys(t.Context(), f.keys[:1]), old.Height)
 		_, headErr = f.Client.GetBlock(t.Context(), head.Height)
 	})
 	require.Value(fetchShards(t.Context(), f.Client, old, 0))
 	<-hookEnded
-	require.Equal(t, true, errors.Is(strangerErr, context.DeadlineExceeded))
+	require.Equal(t, true, errors.Is(unlistedErr, context.DeadlineExceeded))
 	require.NoError(t, errors.Join(signerErr, headErr))
 	require.Value(f.Client.GetBlock(t.Context(), 0))
 }

@@ -65,7 +65,7 @@ func startMirror(t *testing.T, origin *ledgertest.Server, pattern string, handle
 // consumer checks that the blocks of a Follower form a chain.
 type consumer struct {
 	headHeight, connectCount atomic.Uint64
-	isCutOff                 atomic.Bool
+	isDisconnected           atomic.Bool
 	// mutex guards hashes. A test holds it to make the consumer lag.
 	mutex  sync.Mutex
 	hashes []ledger.Hash
@@ -76,7 +76,7 @@ func startConsumer(t *testing.T, urls ...string) (*consumer, *Follower) {
 	c := new(consumer)
 	client, err := NewClient(urls, func(url string) (ledgerapi.Client, error) {
 		endpoint, err := newHTTPEndpoint(url)
-		return interruptedEndpoint{endpoint, &c.isCutOff}, err
+		return interruptedEndpoint{endpoint, &c.isDisconnected}, err
 	})
 	if err != nil {
 		t.Fatal(err)
@@ -183,12 +183,12 @@ func TestFollowerResumesAcrossAForkThatItMissed(t *testing.T) {
 	origin := startLedger(t, producerKey, 5)
 	consumer, follower := startConsumer(t, origin.URL)
 	consumer.waitForHead(t, origin)
-	consumer.isCutOff.Store(true)
+	consumer.isDisconnected.Store(true)
 	if _, err := origin.Fork(2, ledgerapi.ForkReorder); err != nil {
 		t.Fatal(err)
 	}
 	waittest.WaitUntil(t, "the stream fails", func() bool { return follower.client.StreamFailures.Load() > 0 })
-	consumer.isCutOff.Store(false)
+	consumer.isDisconnected.Store(false)
 	consumer.waitForHead(t, origin)
 	if consumer.connectCount.Load() < 2 {
 		t.Error("the new stream was not reported")
@@ -278,15 +278,15 @@ func TestSampleAccountGetsPastALyingEndpoint(t *testing.T) {
 
 func newHTTPEndpoint(url string) (ledgerapi.Client, error) { return ledgerhttp.NewClient(url) }
 
-// interruptedEndpoint ends its block streams while isCutOff is set.
+// interruptedEndpoint ends its block streams while isDisconnected is set.
 type interruptedEndpoint struct {
 	ledgerapi.Client
-	isCutOff *atomic.Bool
+	isDisconnected *atomic.Bool
 }
 
 func (e interruptedEndpoint) FollowShards(ctx context.Context, fromHeight uint64, keys []*ledger.PrivateKey, handle func(shard.Update) error) error {
 	return e.Client.FollowShards(ctx, fromHeight, keys, func(update shard.Update) error {
-		if e.isCutOff.Load() {
+		if e.isDisconnected.Load() {
 			return http.ErrServerClosed
 		}
 		return handle(update)

@@ -22,9 +22,9 @@ const (
 	// busyShareTimeConstant is that of the average of being busy. Sending the outcomes of one block keeps a healthy
 	// process busy for up to half of this time.
 	busyShareTimeConstant = 1500 * time.Millisecond
-	// The rate falls above saturatedShare, and rises below spareShare.
-	saturatedShare = 0.6
-	spareShare     = 0.45
+	// The rate falls above saturatedShare, and rises below increaseShareMax.
+	saturatedShare   = 0.6
+	increaseShareMax = 0.45
 	// In each second, the rate is multiplied by decreaseFactor, or rises by a part of the initial rate.
 	decreaseFactor   = 0.8
 	recoveryFraction = 0.12
@@ -83,7 +83,7 @@ func (c *Capacity) addSample(elapsed, delay time.Duration) {
 			coreRate = max(coreRateFloor, coreRate*math.Pow(decreaseFactor, elapsed.Seconds()*(1+float64(delay)/float64(decreaseDelayUnit))))
 		}
 		c.saturatedTime = c.sampleTime
-	case c.busyShare > spareShare || c.sampleTime.Sub(c.saturatedTime) < increaseDelay:
+	case c.busyShare > increaseShareMax || c.sampleTime.Sub(c.saturatedTime) < increaseDelay:
 	case coreRate < coreRateInitial:
 		coreRate = min(coreRateInitial, coreRate+recoveryFraction*coreRateInitial*elapsed.Seconds())
 	case c.GetAvailableShare() < 0.5:

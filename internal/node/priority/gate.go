@@ -7,9 +7,9 @@ import (
 	"time"
 )
 
-// backlogLinger keeps a Gate closed from one block to the next while the node is behind. It ends by itself,
+// backlogTimeout keeps a Gate closed from one block to the next while the node is behind. It ends by itself,
 // so a node that lacks blocks, and not processor time, sheds nothing.
-const backlogLinger = 100 * time.Millisecond
+const backlogTimeout = 100 * time.Millisecond
 
 // Gate is closed while settlement needs the processor: during a block, between the blocks of a backlog, and
 // while the process is starved. It is safe for concurrent use. The zero value is open, and a nil Gate never closes.
@@ -45,7 +45,7 @@ func (g *Gate) EndBlock(hasBacklog bool) {
 			return
 		}
 		blockCount := g.blockCount
-		time.AfterFunc(backlogLinger, func() {
+		time.AfterFunc(backlogTimeout, func() {
 			g.update(func() { g.isSettling = g.isSettling && g.blockCount != blockCount })
 		})
 	})

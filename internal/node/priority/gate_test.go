@@ -22,14 +22,14 @@ func TestGateStaysClosedThroughBacklog(t *testing.T) {
 		gate.EndBlock(true)
 		require.Equal(t, false, isOpen(gate))
 		gate.BeginBlock()
-		time.Sleep(2 * backlogLinger)
+		time.Sleep(2 * backlogTimeout)
 		require.Equal(t, false, isOpen(gate))
 		gate.EndBlock(false)
 		require.Equal(t, true, isOpen(gate))
 
 		gate.BeginBlock()
 		gate.EndBlock(true) // The next block never arrives.
-		time.Sleep(2 * backlogLinger)
+		time.Sleep(2 * backlogTimeout)
 		require.Equal(t, true, isOpen(gate))
 	})
 }
@@ -43,7 +43,7 @@ func TestOnlyRepeatedDenialIsStarvation(t *testing.T) {
 			gate, deniedProbes := new(Gate), uint8(0)
 			for _, probe := range probes {
 				elapsed := map[rune]time.Duration{'o': probeInterval, 'd': time.Second, 'b': time.Second}[probe]
-				deniedProbes = gate.judgeSleep(deniedProbes, probeInterval, elapsed, map[rune]time.Duration{'b': elapsed}[probe])
+				deniedProbes = gate.updateStarvation(deniedProbes, probeInterval, elapsed, map[rune]time.Duration{'b': elapsed}[probe])
 			}
 			if gate.IsStarved() != isStarved || isOpen(gate) == isStarved {
 				t.Errorf("after probes %s, starved is %t", probes, gate.IsStarved())

@@ -37,7 +37,7 @@ func (g *Gate) Run(ctx context.Context, handleResume func()) {
 		}
 		interval := probeInterval/2 + rand.N(probeInterval)
 		wait.Sleep(ctx, interval)
-		deniedProbes = g.judgeSleep(deniedProbes, interval, time.Since(startTime), readCPUTime()-startCPUTime)
+		deniedProbes = g.updateStarvation(deniedProbes, interval, time.Since(startTime), readCPUTime()-startCPUTime)
 	}
 }
 
@@ -53,8 +53,9 @@ func (g *Gate) RecordProbe(now time.Time) {
 	g.lastProbe.Store(&probe{timeMs: now.UnixMilli(), pauseCount: g.CountPauses(now)})
 }
 
-// judgeSleep returns deniedProbes with a sleep of interval that took elapsed, in which the process used cpuTime.
-func (g *Gate) judgeSleep(deniedProbes uint8, interval, elapsed, cpuTime time.Duration) uint8 {
+// updateStarvation adds one probe to deniedProbes, sets isStarved from the result and returns it. The probe was a
+// sleep of interval that took elapsed, during which the process used cpuTime.
+func (g *Gate) updateStarvation(deniedProbes uint8, interval, elapsed, cpuTime time.Duration) uint8 {
 	deniedProbes <<= 1
 	if elapsed-interval >= denialThreshold && cpuTime < elapsed/4 {
 		deniedProbes |= 1

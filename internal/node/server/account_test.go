@@ -84,7 +84,7 @@ func TestFinalOrderNamesLaterFillThatIsNotFinal(t *testing.T) {
 }
 
 func TestDelegatedOperationsBelongToTheAccount(t *testing.T) {
-	n, key, stranger := startTestNode(t), replaytest.TraderAddress(2), replaytest.TraderAddress(3)
+	n, key, ungrantedKey := startTestNode(t), replaytest.TraderAddress(2), replaytest.TraderAddress(3)
 	delegate := func(operation protocol.Operation) protocol.Delegated {
 		return protocol.Delegated{Account: seller, Operation: operation}
 	}
@@ -94,7 +94,7 @@ func TestDelegatedOperationsBelongToTheAccount(t *testing.T) {
 	trading := n.NewOperations(key, delegate(newOrder(1, protocol.Sell, 4_100, 1_000)), delegate(newOrder(2, protocol.Sell, 4_100, 0)),
 		delegate(protocol.ScheduleCancelAll{Height: 50}))
 	n.publishBlock(n.NewOperations(seller, protocol.GrantTradeKey{Key: key, ExpiryHeight: 90}), trading,
-		n.NewOperations(stranger, delegate(newOrder(3, protocol.Sell, 4_100, 1_000))))
+		n.NewOperations(ungrantedKey, delegate(newOrder(3, protocol.Sell, 4_100, 1_000))))
 
 	controls := getJSON[api.Controls](n, "/v1/accounts/%s/controls", seller)
 	require.Equal(t, []api.TradeKey{{Key: key, ExpiryHeight: 90}}, controls.TradeKeys)

@@ -47,9 +47,9 @@ type NodeStatus struct {
 	// hasResumed is set from a pause of the process until the node has compared its height with the ledger's.
 	hasResumed bool
 	isStarved  bool
-	// reportedHeight is the watermark's value when the status was read.
+	// reportedHeight is the value of heightMax when the status was read.
 	reportedHeight uint64
-	watermark      *heightWatermark
+	heightMax      *monotonicHeight
 	// IsRelayed is set while the node gets its blocks from peers.
 	IsRelayed bool
 }
@@ -80,10 +80,10 @@ func (s *NodeStatus) isCurrent() bool { return s.State == api.StateLive && !s.is
 
 func (s *NodeStatus) isStale() bool { return s.describeStaleness() != "" }
 
-// heightWatermark is the greatest height that the node has applied or named in a response.
-type heightWatermark struct{ atomic.Uint64 }
+// monotonicHeight is the greatest height that the node has applied or named in a response.
+type monotonicHeight struct{ atomic.Uint64 }
 
-func (w *heightWatermark) raise(height uint64) {
+func (w *monotonicHeight) raise(height uint64) {
 	for current := w.Load(); current < height && !w.CompareAndSwap(current, height); {
 		current = w.Load()
 	}
@@ -92,7 +92,7 @@ func (w *heightWatermark) raise(height uint64) {
 // newAsOf describes a response that reflects head. The node applies a fork one block at a time, so its height can
 // fall. Such a response is stale, and so the height of the others never falls.
 func (s *NodeStatus) newAsOf(head protocol.Checkpoint, finalHeight uint64) api.AsOf {
-	s.watermark.raise(head.Height)
+	s.heightMax.raise(head.Height)
 	return api.AsOf{
 		Height: head.Height, BlockHash: head.BlockHash, FinalHeight: finalHeight, Final: head.Height <= finalHeight,
 		Stale: s.isStale() || head.Height < s.reportedHeight,

@@ -23,7 +23,7 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// withRealLedger relays to a ledger on which only the seller has an account. faucetKey may be nil.
+// withRealLedger forwards to a ledger on which only the seller has an account. faucetKey may be nil.
 func withRealLedger(t testing.TB, faucetKey *ledger.PrivateKey) func(*Options) {
 	genesis := &ledgersim.Genesis{
 		Version: ledgersim.GenesisFormatVersion, ChainID: replaytest.ChainID, ProducerKey: replaytest.ProducerKey().PublicKey(),

@@ -18,7 +18,7 @@ const (
 func (s *Server) getNodeStatus() NodeStatus {
 	confirmedPauseCount, reportedHeight := s.confirmedPauseCount.Load(), s.reportedHeight.Load()
 	status := s.options.Backend.GetStatus()
-	status.reportedHeight, status.watermark = reportedHeight, &s.reportedHeight
+	status.reportedHeight, status.heightMax = reportedHeight, &s.reportedHeight
 	status.hasResumed = s.options.Gate.CountPauses(time.Now()) > confirmedPauseCount
 	status.isStarved = s.options.Gate.IsStarved()
 	return status

@@ -110,7 +110,7 @@ type Server struct {
 	// resumed wakes confirmHeights, which counts the pauses that it has handled.
 	resumed             wait.Signal
 	confirmedPauseCount atomic.Uint64
-	reportedHeight      heightWatermark
+	reportedHeight      monotonicHeight
 
 	reserves           atomic.Pointer[api.Reserves]
 	getStartCheckpoint func() (protocol.Checkpoint, error)

@@ -109,7 +109,7 @@ func TestLyingSourceWithTheNewestOfferCostsLittleTimeAndMemory(t *testing.T) {
 				newer, honest := startPeer(t, 24, 1), startPeer(t, 14, 1).getSource()
 				offers, filler := newer.ListSnapshots(), bytes.NewReader(make([]byte, 2*ChunkBytes))
 				offers.Items[0].StateBytes = test.stateBytes
-				liar := newer.getSource().replacePart(partList, func(context.Context, Resource) (io.ReadCloser, error) {
+				faultySource := newer.getSource().replacePart(partList, func(context.Context, Resource) (io.ReadCloser, error) {
 					return io.NopCloser(bytes.NewReader(require.Value(json.Marshal(offers)))), nil
 				}).replacePart(PartState, func(ctx context.Context, _ Resource) (io.ReadCloser, error) {
 					wait.Sleep(ctx, test.requestDelay)
@@ -120,9 +120,9 @@ func TestLyingSourceWithTheNewestOfferCostsLittleTimeAndMemory(t *testing.T) {
 					return honest.open(ctx, resource)
 				})
 				start := time.Now()
-				_, err := openNode(t, t.TempDir()).fetchFrom(1, liar, distant)
+				_, err := openNode(t, t.TempDir()).fetchFrom(1, faultySource, distant)
 				if elapsed := time.Since(start); err != nil || elapsed > 6*time.Second || filler.Len() < ChunkBytes {
-					t.Errorf("fetch returned %v after %s, and the liar has %d unsent bytes", err, elapsed, filler.Len())
+					t.Errorf("fetch returned %v after %s, and the faulty source has %d unsent bytes", err, elapsed, filler.Len())
 				}
 			})
 		})
@@ -175,11 +175,11 @@ func TestHonestOfferIsTriedAfterAMajorityOfSmallFalseOnes(t *testing.T) {
 		honest := startPeer(t, 14, 1)
 		offers := honest.ListSnapshots()
 		offers.Items[0].StateBytes = 1
-		liar := honest.getSource().replacePart(partList, func(context.Context, Resource) (io.ReadCloser, error) {
+		faultySource := honest.getSource().replacePart(partList, func(context.Context, Resource) (io.ReadCloser, error) {
 			return io.NopCloser(bytes.NewReader(require.Value(json.Marshal(offers)))), nil
 		})
 		empty := openNode(t, t.TempDir())
-		chain, err := empty.fetchFrom(1, liar, liar, honest.getSource())
+		chain, err := empty.fetchFrom(1, faultySource, faultySource, honest.getSource())
 		require.NoError(t, err)
 		require.Equal(t, honest.store.ListCheckpoints()[0], chain.Head())
 		require.Equal(t, 2, empty.Counters.FetchFailures.Load())

@@ -378,7 +378,7 @@ export class PublicClient {
       throw new BadRequest(`the node reports custody address ${custodyAddress}, expected ${expected}`);
     }
     this.#catalog = new Catalog(catalog);
-    // A syncing node serves no markets, and must still relay a cancel. An order fetches the rules again.
+    // A syncing node serves no markets, and must still forward a cancel. An order fetches the rules again.
     await this.#fetchMarketRules(this.#catalog).catch(ignoreNetworkError);
     return { chainId, custodyAddress, catalog: this.#catalog };
   }

@@ -95,8 +95,8 @@ func (n *Node) Tick() error {
 // last heartbeat, and the delay before a failed pre-vote is repeated. Neither shortens a vote, which waits for disks.
 func (n *Node) countRaftTicks() int {
 	status := n.raft.BasicStatus()
-	isLeaderSilent := status.Lead != raft.None && status.GetTerm() == n.appendGate.term && n.appendGate.silentTicks > ElectionTicks
-	if isLeaderSilent || status.RaftState == raft.StatePreCandidate {
+	hasLeaderTimedOut := status.Lead != raft.None && status.GetTerm() == n.appendGate.term && n.appendGate.heartbeatAgeTicks > ElectionTicks
+	if hasLeaderTimedOut || status.RaftState == raft.StatePreCandidate {
 		return 2
 	}
 	return 1

@@ -20,26 +20,26 @@ var (
 
 // fixedElectionTurns replaces Raft's random timeout: the replica after the last leader campaigns first.
 var fixedElectionTurns = []overlaytest.Edit{
-	{Path: "node.go", Original: "type Node struct {", Replacement: "type Node struct {\nsilentTicks, lastLeaderID int"},
+	{Path: "node.go", Original: "type Node struct {", Replacement: "type Node struct {\nheartbeatAgeTicks, lastLeaderID int"},
 	{Path: "node.go", Original: "	n.raft.Tick()\n", Replacement: `
 		if n.raft.BasicStatus().RaftState == raft.StateLeader {
 			n.raft.Tick()
 			return nil
 		}
-		n.silentTicks++
+		n.heartbeatAgeTicks++
 		count := n.storage.config.ReplicaCount
-		if n.silentTicks == 15 {
+		if n.heartbeatAgeTicks == 15 {
 			return n.raft.ForgetLeader()
-		} else if n.silentTicks > 15+(n.storage.config.Index+count-n.lastLeaderID)%count*4 {
-			n.silentTicks = -10
+		} else if n.heartbeatAgeTicks > 15+(n.storage.config.Index+count-n.lastLeaderID)%count*4 {
+			n.heartbeatAgeTicks = -10
 			return n.raft.Campaign()
 		}
 	`},
 	{Path: "node.go", Original: "	switch kind := message.GetType(); {", Replacement: `
 		if message.GetType() == raftpb.MsgHeartbeat && message.GetTerm() >= status.GetTerm() {
-			n.silentTicks, n.lastLeaderID = 0, int(message.GetFrom())
+			n.heartbeatAgeTicks, n.lastLeaderID = 0, int(message.GetFrom())
 		} else if message.GetType() == raftpb.MsgVote && message.GetTerm() > status.GetTerm() {
-			n.silentTicks = 0
+			n.heartbeatAgeTicks = 0
 		}
 		switch kind := message.GetType(); {`},
 	{Path: "tie_breaker.go", Original: "tieBreakTicks = 6", Replacement: "tieBreakTicks = 0"},

@@ -36,8 +36,8 @@ type conditions struct {
 	transferMs      int
 	syncMsMax       int
 	blockIntervalMs int
-	// lossPercent of the messages are lost, and stragglerPercent are delayed by seconds.
-	lossPercent, stragglerPercent int
+	// lossPercent of the messages are lost, and longDelayPercent are delayed by seconds.
+	lossPercent, longDelayPercent int
 }
 
 // cluster runs replicas on one goroutine, with a simulated clock and network. The seed determines everything.
@@ -121,7 +121,7 @@ func (c *cluster) sendPacket(from, to, extraDelayMs int, receive func(*process))
 	if c.isCut[from][to] || c.random.IntN(100) < c.lossPercent {
 		return
 	}
-	if c.random.IntN(100) < c.stragglerPercent {
+	if c.random.IntN(100) < c.longDelayPercent {
 		extraDelayMs += c.random.IntN(8000)
 	}
 	c.scheduleEvent(c.delayMs[from][to]+extraDelayMs, func() {
@@ -171,7 +171,7 @@ func (c *cluster) findLeader() *replica {
 }
 
 // expectProgress requires that every running replica applies a new block.
-func (c *cluster) expectProgress(situation string) {
+func (c *cluster) expectProgress(condition string) {
 	const progressTimeoutMs = 60_000
 	count := len(c.published)
 	isBehind := func(r *replica) bool {
@@ -186,6 +186,6 @@ func (c *cluster) expectProgress(situation string) {
 				c.t.Logf("%+v, last join error: %v", r.process.storage.GetStatus(), r.process.joinErr)
 			}
 		}
-		c.t.Fatalf("no progress within %d ms although %s", progressTimeoutMs, situation)
+		c.t.Fatalf("no progress within %d ms although %s", progressTimeoutMs, condition)
 	}
 }

@@ -44,7 +44,7 @@ func simulateFaults(t *testing.T, seed uint64) *cluster {
 		syncMsMax: 2,
 	})
 	for range roundCount {
-		c.lossPercent, c.stragglerPercent, c.syncMsMax = drawValue(0, 0, 5), drawValue(0, 2, 10), drawValue(2, 30, 600)
+		c.lossPercent, c.longDelayPercent, c.syncMsMax = drawValue(0, 0, 5), drawValue(0, 2, 10), drawValue(2, 30, 600)
 		for range faultsPerRound {
 			c.runFor(random.IntN(drawValue(100, 2000, 8000)))
 			c.injectFault()
@@ -136,7 +136,7 @@ func (r *replica) rollBackDisk() {
 
 // endFaults lets the scheduled restarts happen, and the pauses, cuts and delayed messages end.
 func (c *cluster) endFaults() {
-	c.lossPercent, c.stragglerPercent, c.syncMsMax = 0, 0, 2
+	c.lossPercent, c.longDelayPercent, c.syncMsMax = 0, 0, 2
 	for _, r := range c.replicas {
 		r.writesUntilCrash = 0
 	}

@@ -22,7 +22,7 @@ func TestSlowLedgerRefusesOrdersAndSendsCancelsFirst(t *testing.T) {
 		for keyIndex := range fillerCount {
 			f.submitOne(f.signOperations(keyIndex, 0, newFiller(batchBytesMax)))
 		}
-		predecessor, bystander := f.submitOne(f.signOperations(fillerCount, 0, order)), f.submitOne(f.signOperations(fillerCount+1, 0, order))
+		predecessor, otherSenderOrder := f.submitOne(f.signOperations(fillerCount, 0, order)), f.submitOne(f.signOperations(fillerCount+1, 0, order))
 		time.Sleep(fairShareDelay + roundTrip)
 		require.Value(f.submitRequest("heavy", f.signOperations(0, 1, newFiller(batchBytesMax)), f.signOperations(0, 2, newFiller(batchBytesMax)),
 			f.signOperations(0, 3, newFiller(batchBytesMax))))
@@ -35,10 +35,10 @@ func TestSlowLedgerRefusesOrdersAndSendsCancelsFirst(t *testing.T) {
 		urgent := f.submitOne(f.signOperations(fillerCount, 1, cancel))
 		time.Sleep(2 * roundTrip)
 		f.expectStage(api.StageMempool, predecessor, urgent)
-		f.expectStage(api.StageQueued, bystander)
+		f.expectStage(api.StageQueued, otherSenderOrder)
 
 		time.Sleep(blockInterval)
-		f.expectStage(api.StageMempool, bystander)
+		f.expectStage(api.StageMempool, otherSenderOrder)
 		f.expectRefusal(nil, "light", f.signOperations(1, 2, order))
 	})
 }

@@ -28,7 +28,7 @@ func (f *fixture) resumeIncluded() (block *ledgersim.Block, receipts []Receipt) 
 	return block, receipts
 }
 
-func TestStatusFromBeforeForkIsNotBelieved(t *testing.T) {
+func TestStatusFromBeforeForkIsIgnored(t *testing.T) {
 	runWithFixture(t, statusQueriesMax, func(f *fixture) {
 		f.useLedger(func() { f.statusDelay = time.Second })
 		block, receipts := f.resumeIncluded()

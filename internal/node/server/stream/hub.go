@@ -43,8 +43,8 @@ type Hub struct {
 type channel struct {
 	topic
 	subscribers map[*subscriber]struct{}
-	// quietBlocks counts the blocks since the last message.
-	quietBlocks int
+	// idleBlockCount counts the blocks since the last message.
+	idleBlockCount int
 	// book is nil while the subscribers of a book topic need a snapshot.
 	book  *book
 	value value
@@ -77,13 +77,13 @@ func (h *Hub) PublishRecords(records *history.Records) {
 		if channel.isValue() {
 			continue
 		}
-		channel.quietBlocks++
+		channel.idleBlockCount++
 		if channel.prefix == api.TopicBookPrefix {
 			h.refreshBook(channel)
 		} else {
 			h.broadcastMessage(channel, head.getUpdate(channel.topic))
 		}
-		if channel.quietBlocks >= progressIntervalBlocks && !h.isAheadOfWindow(channel) {
+		if channel.idleBlockCount >= progressIntervalBlocks && !h.isAheadOfWindow(channel) {
 			h.broadcastMessage(channel,
 				encodeMessage(channel.newMessage(api.MessageProgress, head.getRef(), h.renderer.FinalHeight)))
 		}
@@ -147,7 +147,7 @@ func (h *Hub) broadcastMessage(c *channel, message []byte) {
 	if message == nil {
 		return
 	}
-	c.quietBlocks = 0
+	c.idleBlockCount = 0
 	outgoing := outgoingMessage{text: message}
 	if c.prefix != api.TopicAccountPrefix {
 		outgoing = newSharedMessage(message)

@@ -8,8 +8,8 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// newCutOffNetwork returns a network whose node 0 has reached the ledger through node 1 for some blocks.
-func newCutOffNetwork(t *testing.T) (*testNetwork, *testNode) {
+// newRelayedNetwork returns a network whose node 0 has reached the ledger through node 1 for some blocks.
+func newRelayedNetwork(t *testing.T) (*testNetwork, *testNode) {
 	n := newWarmNetwork(t, 3)
 	node := n.nodes[0]
 	require.Equal(t, false, node.GetStatus().IsRelayed)
@@ -19,8 +19,8 @@ func newCutOffNetwork(t *testing.T) (*testNetwork, *testNode) {
 	return n, node
 }
 
-func TestCutOffNodeReplacesASourceThatDropsItsHeartbeats(t *testing.T) {
-	n, node := newCutOffNetwork(t)
+func TestRelayedNodeReplacesASourceThatDropsItsHeartbeats(t *testing.T) {
+	n, node := newRelayedNetwork(t)
 	n.nodes[1].areRequestsLost = true
 	node.SetPrices(map[protocol.MarketID]uint64{0: 7})
 	n.produceBlocks(6)
@@ -28,7 +28,7 @@ func TestCutOffNodeReplacesASourceThatDropsItsHeartbeats(t *testing.T) {
 }
 
 func TestCallThroughASilentSourceTimesOut(t *testing.T) {
-	n, node := newCutOffNetwork(t)
+	n, node := newRelayedNetwork(t)
 	n.cutLinks(linkSilent, func(a, b int) bool { return a == 0 && b == 1 })
 	node.SetPrices(map[protocol.MarketID]uint64{0: 7})
 	n.deliverBlocks()
@@ -36,7 +36,7 @@ func TestCallThroughASilentSourceTimesOut(t *testing.T) {
 	require.Equal(t, 7, n.getOperator(0).Feed[0])
 }
 
-func TestCutOffNodeLearnsTheLedgerHeightBeforeItAppliesTheBlock(t *testing.T) {
+func TestRelayedNodeLearnsTheLedgerHeightBeforeItAppliesTheBlock(t *testing.T) {
 	n := newWarmNetwork(t, 2)
 	node := n.nodes[0]
 	node.ledgerLink = linkSilent
