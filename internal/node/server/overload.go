@@ -43,6 +43,8 @@ var classLimits = [classCount]struct {
 const (
 	// nonSignerDelayFactor multiplies each delayMax on a node for whose signatures no payout waits.
 	nonSignerDelayFactor = 4
+	// preflightShareMin is the part of the capacity's bucket that is left to orders whose preflight has succeeded.
+	preflightShareMin = 0.25
 	// batchedOrderDivisor is how many further transactions of a request cost as much as its first.
 	batchedOrderDivisor = 3
 	// orderRetryMsMin makes a client's refused orders cheaper for the node than its admitted ones. With the jitter
@@ -130,10 +132,15 @@ func (c *overloadControl) admitSubmission(transactionCount int, isUrgent bool, c
 // admitOrderPreflight refuses the read that precedes an order somewhat sooner than the order itself. An order that
 // was never signed costs one request less, and leaves no gap in its lane.
 func (c *overloadControl) admitOrderPreflight() error {
-	if c.capacity.GetAvailableShare() < 0.25 || c.lacksConnections() {
+	if c.capacity.GetAvailableShare() < preflightShareMin || c.lacksConnections() {
 		return newOverloadError(classOrder)
 	}
 	return c.admitRequest(classOrder)
+}
+
+// isShedding reports whether the node is refusing orders for lack of processor time.
+func (c *overloadControl) isShedding() bool {
+	return c.capacity.GetAvailableShare() < preflightShareMin || c.capacity.IsSaturated()
 }
 
 // isSignerFlooded reports whether even refusing requests delays a signer's blocks and signatures. It then closes

@@ -25,6 +25,8 @@ const (
 	updateIntervalInitial = 2 * time.Second
 	updateIntervalMax     = 20 * time.Second
 	updateIntervalDivisor = 8
+	// overloadedUpdateInterval spares most heartbeats, and keeps clients from leaving a node that is merely late.
+	overloadedUpdateInterval = 8 * time.Second
 	// updateMargin is how much earlier than promised a heartbeat is due, since a busy node's timers are late.
 	updateMargin       = 200 * time.Millisecond
 	updateWriteTimeout = 15 * time.Second
@@ -93,6 +95,9 @@ func (w *waiter) run(ctx context.Context, send func(*api.SubmissionUpdate) error
 		}
 		if isDue || (summary.hasUnsent && (w.hasSent || !summary.hasQueued)) {
 			interval := min(max(time.Since(startTime)/updateIntervalDivisor, updateIntervalInitial), updateIntervalMax)
+			if w.server.overload.isShedding() {
+				interval = max(interval, overloadedUpdateInterval)
+			}
 			if err := send(w.takeUpdate(interval)); err != nil {
 				return err
 			}
