@@ -12,6 +12,7 @@ import (
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/node/priority"
 	"github.com/kaldera-market/kaldera/internal/node/server/render"
+	"github.com/kaldera-market/kaldera/internal/util/httpserve"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 )
 
@@ -45,6 +46,11 @@ const (
 	nonSignerDelayFactor = 4
 	// preflightShareMin is the part of the capacity's bucket that is left to orders whose preflight has succeeded.
 	preflightShareMin = 0.25
+	// urgentDebtShareMax is the part of the capacity's bucket that urgent transactions may overdraw.
+	urgentDebtShareMax = 0.5
+	// exitsPerClientSecond is the rate of withdrawals and cancellations of all orders that no overload refuses.
+	exitsPerClientSecond = 0.1
+	exitsPerClientBurst  = 3
 	// batchedOrderDivisor is how many further transactions of a request cost as much as its first.
 	batchedOrderDivisor = 3
 	// orderRetryMsMin makes a client's refused orders cheaper for the node than its admitted ones. With the jitter
@@ -62,13 +68,15 @@ type overloadControl struct {
 	// lacksConnections reports whether further waits would leave too few connections for urgent requests.
 	lacksConnections func() bool
 	capacity         *priority.Capacity
+	exitRates        *httpserve.RateLimiter
 	minRates         [classCount]*rate.Limiter
 }
 
 func newOverloadControl(getDelay func() time.Duration, isSigning, lacksConnections func() bool) *overloadControl {
 	control := &overloadControl{
 		getDelay: getDelay, isSigning: isSigning, lacksConnections: lacksConnections,
-		capacity: priority.NewCapacity(runtime.GOMAXPROCS(0), getDelay),
+		capacity:  priority.NewCapacity(runtime.GOMAXPROCS(0), getDelay),
+		exitRates: httpserve.NewRateLimiter(exitsPerClientSecond, exitsPerClientBurst),
 	}
 	for class, limits := range classLimits {
 		control.minRates[class] = rate.NewLimiter(rate.Limit(limits.perSecondMin), burstSeconds*limits.perSecondMin)
@@ -111,16 +119,17 @@ func (c *overloadControl) waitForBulkCapacity(ctx context.Context) error {
 }
 
 // admitSubmission returns an error if the node has no capacity for a request that adds transactionCount transactions,
-// or else that of chargeClient. Urgent transactions take their capacity from the orders of the next second.
-func (c *overloadControl) admitSubmission(transactionCount int, isUrgent bool, chargeClient func() error) error {
-	class := classOrder
-	if isUrgent {
-		class = classUrgent
-	} else if c.capacity.GetAvailableShare() <= 0 || c.lacksConnections() {
-		return newOverloadError(class)
+// or else that of chargeClient. Urgent transactions may borrow the capacity of later orders. exitClientKey is empty
+// unless the request withdraws or cancels all orders.
+func (c *overloadControl) admitSubmission(transactionCount int, isUrgent bool, exitClientKey string, chargeClient func() error) error {
+	var hasCapacity bool
+	if availableShare := c.capacity.GetAvailableShare(); isUrgent {
+		hasCapacity = availableShare > -urgentDebtShareMax && c.admitRequest(classUrgent) == nil
+	} else {
+		hasCapacity = availableShare > 0 && !c.lacksConnections() && c.admitRequest(classOrder) == nil
 	}
-	if err := c.admitRequest(class); err != nil {
-		return err
+	if !hasCapacity && (exitClientKey == "" || !c.exitRates.Allow(exitClientKey, 1)) {
+		return newOverloadError(classOrder) // An early retry of an urgent transaction would also feed the overload.
 	}
 	if err := chargeClient(); err != nil {
 		return err

@@ -44,7 +44,7 @@ func TestOverloadRefusesHistoryThenOrdersThenCancels(t *testing.T) {
 				}
 				require.Equal(t, expected, []int{
 					n.sendRequest(http.MethodGet, "/v1/markets/KAL-COIN/trades", "").statusCode,
-					submitOperation(newOrder(1, protocol.Sell, 1, 1)), submitOperation(protocol.CancelAll{}),
+					submitOperation(newOrder(1, protocol.Sell, 1, 1)), submitOperation(protocol.CancelOrder{}),
 				})
 			}
 		}
@@ -99,18 +99,24 @@ func TestOrdersYieldCapacityAndConnectionsToCancels(t *testing.T) {
 		expectAdmission := func(ofPreflight, ofOrder bool) {
 			t.Helper()
 			require.Equal(t, ofPreflight, control.admitOrderPreflight() == nil)
-			require.Equal(t, ofOrder, control.admitSubmission(1, false, chargeClient) == nil)
-			require.NoError(t, control.admitSubmission(1, true, chargeClient))
+			require.Equal(t, ofOrder, control.admitSubmission(1, false, "", chargeClient) == nil)
+			require.NoError(t, control.admitSubmission(1, true, "", chargeClient))
 		}
 		expectAdmission(false, false)
 		lacksConnections = false
 		expectAdmission(true, true)
 		for _, availableShare := range []float64{0.2, 0} {
 			for control.capacity.GetAvailableShare() > availableShare {
-				require.NoError(t, control.admitSubmission(1, true, chargeClient))
+				require.NoError(t, control.admitSubmission(1, true, "", chargeClient))
 			}
 			expectAdmission(false, availableShare > 0)
 		}
+		control.capacity.Take(int(control.capacity.GetRate() * urgentDebtShareMax))
+		require.Equal(t, true, hasCode(control.admitSubmission(1, true, "", chargeClient), api.CodeOverloaded))
+		for index := range exitsPerClientBurst + 1 {
+			require.Equal(t, index < exitsPerClientBurst, control.admitSubmission(1, true, "flooder", chargeClient) == nil)
+		}
+		require.NoError(t, control.admitSubmission(1, true, "other", chargeClient))
 		time.Sleep(time.Second)
 		expectAdmission(true, true)
 	})

@@ -11,9 +11,11 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/node/gateway/forwarder"
+	"github.com/kaldera-market/kaldera/internal/node/history"
 	"github.com/kaldera-market/kaldera/internal/node/server/render"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 const (
@@ -169,7 +171,23 @@ func (s *Server) admitTransactions(sender client, request forwarder.Request) err
 	case signatureCount > requestSignaturesMax:
 		return render.NewError(api.CodeTooLarge, "the transactions have %d signatures, the maximum is %d", signatureCount, requestSignaturesMax)
 	default:
-		return s.overload.admitSubmission(transactionCount, request.IsUrgent(), func() error { return s.limits.chargeClient(sender, signatureCount) })
+		var exitClientKey string
+		if last := request.Transactions[len(request.Transactions)-1]; last.IsUrgent && slices.ContainsFunc(last.Signed.Transaction.Operations, isExit) {
+			exitClientKey = sender.key
+		}
+		return s.overload.admitSubmission(transactionCount, request.IsUrgent(), exitClientKey,
+			func() error { return s.limits.chargeClient(sender, signatureCount) })
+	}
+}
+
+// isExit reports whether operation withdraws or cancels all orders, which a trader rarely needs to repeat.
+func isExit(operation ledger.Operation) bool {
+	decoded, _ := (&history.Request{Payload: operation.Data}).DecodeOperation(ledger.Address{})
+	switch decoded.(type) {
+	case protocol.Withdraw, protocol.CancelAll:
+		return true
+	default:
+		return false
 	}
 }
 
