@@ -33,7 +33,7 @@ promotes its whole lane. A budget on all retries would drain a real backlog at o
 | Fault | Fix | Test |
 |---|---|---|
 | Node: a fork between `sequence_consumed` and the status query made the dropped transaction itself `refused` | Both answers are needed twice | `TestForkBetweenRefusalAndStatusCausesNoRefusal` |
-| Node: a status from before a fork marked a dropped transaction included, which ended its resubmission | An answer that a fork overtook is discarded | `TestStatusFromBeforeForkIsNotBelieved` |
+| Node: a status from before a fork marked a dropped transaction included, which ended its resubmission | An answer that a fork overtook is discarded | `TestStatusFromBeforeForkIsIgnored` |
 | Go: a heartbeat's `final_height` made a transaction final that a fork had dropped | Only the outcome's own flag counts | `TestFinalHeightOfHeartbeatMakesNoDroppedTransactionFinal` |
 | Go: a transfer failed for lack of funds, and a paused node could still get it executed after funds arrived | A no-op takes the number, and the call fails once that is final | `TestRefusedTransactionCannotExecuteThroughLostNode` |
 | TypeScript: one node's status 400 failed a transaction that it had forwarded | A second node must confirm | `submission.test.ts`, fault `false_error` |

@@ -142,7 +142,7 @@ func newLedgerMirrorCommand() *cobra.Command {
 	var settings service.MirrorConfig
 	command := &cobra.Command{
 		Use:     "mirror",
-		Short:   "Verify and serve a ledger's blocks, and relay submissions and queries to it",
+		Short:   "Verify and serve a ledger's blocks, and forward submissions and queries to it",
 		Example: "  kaldera ledger mirror --dir mirror --ledger " + ledgerhttp.DefaultURL,
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
