@@ -17,8 +17,8 @@ const (
 	payoutOverflowMax = doublingCount * 8_192
 )
 
-// capacity bounds a table by price. Whoever reaches a plain maximum first locks everyone else out. Here,
-// raising the price of the next entry to p takes thousands of entries at p/2.
+// capacity bounds a table by a rising price for each new entry. With a fixed maximum, one sender could fill the
+// table cheaply and exclude everyone else. Here, raising the price to p takes thousands of entries at p/2.
 type capacity struct {
 	// Entries are free below freeCount and unaffordable from countMax.
 	freeCount, countMax int

@@ -24,8 +24,8 @@ type displacement struct {
 // tryDisplaceBids closes worse bids until bid, which holds amount, fits under the limit, and reports whether
 // it does. The coins return to their owners' balances.
 //
-// A failure closes nothing while the block can pay for its visits. After that it closes what it visited, so
-// that failures can neither repeat the work nor obstruct a later bid.
+// If the bid does not fit, the visited bids are charged to failedVisits and stay open. Once that budget is too
+// small they are closed anyway, so that failures can neither repeat the work nor obstruct a later bid.
 func (x *executor) tryDisplaceBids(bid *book.Order, amount uint64) bool {
 	plan := displacement{executor: x, held: x.accounts.sumHeld(), marketAmounts: x.captureBidCohort().amounts, remainingAgedBids: x.agedBids}
 	plan.held[x.markets[bid.Market].Coin] += amount

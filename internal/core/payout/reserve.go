@@ -14,8 +14,9 @@ const (
 	reservedSlotsMax = 100
 )
 
-// countReservedSlots returns the reserve of the ledger block that follows the anchor by 1 + blockIndex. It is twice the
-// demand that the anchor shows, plus the minimum. If other accounts filled the anchor, their demand is unknown.
+// countReservedSlots returns the transfer slots to leave free in the block at the anchor's height + 1 + blockIndex.
+// That is the minimum plus twice the transfers of other accounts in the anchor. If those filled the anchor, their
+// demand is unknown, and the result is the maximum.
 func (o *Outbox) countReservedSlots(request *SealRequest, blockIndex int) int {
 	if request.BusyBlocks+blockIndex < BusyBlocksMax {
 		return 0

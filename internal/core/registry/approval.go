@@ -136,9 +136,9 @@ func (r *Registry) decideMembership(operator *Operator) (decided []Ballot) {
 	return decided
 }
 
-// voidEarlierBallots drops the ballots of earlier blocks when the decision of the ballots decided
-// passes. Their voters consented to one change of the weights, not to its sum with this one. A voter
-// who cast both in one block did consent to the sum, and keeps its ballot (journal/ballots.md).
+// voidEarlierBallots runs when a proposal passes with the ballots in decided. It drops the ballots that earlier
+// blocks cast on other proposals, because their voters consented to one change of the weights and not to both.
+// A ballot survives if its voter cast it in the same block as its ballot in decided (journal/ballots.md).
 func (r *Registry) voidEarlierBallots(decided []Ballot) {
 	isVoid := func(ballot Ballot) bool {
 		if ballot.Height == r.height {
