@@ -125,3 +125,13 @@ func TestMalformedMessagesAreRefused(t *testing.T) {
 		require.ErrorContains(t, n.nodes[0].HandleMessage(n.nodes[1].key, payload), expected)
 	}
 }
+
+func TestValidHeadsCauseOneVerificationForEachNewHeight(t *testing.T) {
+	n := newTestNetwork(t, 1)
+	blocks := []*testBlock{n.produceBlock(0, nil), n.produceBlock(0, nil)}
+	for index := range 500 {
+		n.sendMessages(n.nodes[1], n.nodes[0], &status{signedHead: ledger.CutSignedHeader(blocks[index%2].encoded)})
+	}
+	n.advanceTime(delayMs)
+	require.Equal(t, 2, n.nodes[0].verifier.callCount)
+}

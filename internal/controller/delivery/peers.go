@@ -1,7 +1,6 @@
 package delivery
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 
@@ -28,7 +27,7 @@ type connection struct {
 	connectionID uint64
 	// status is the zero value, which accepts no block, until the peer has sent one.
 	status status
-	// signedHeight is the height of status.signedHead once that is verified, and otherwise 0.
+	// signedHeight is the height of status.signedHead once a block is known to have it, and otherwise 0.
 	signedHeight uint64
 	// hasOwnStatus is set once the current own status has been sent.
 	hasOwnStatus bool
@@ -47,8 +46,9 @@ type announcer struct {
 	hopCount, generation uint8
 
 	lastConnectionID uint64
-	// verifiedHead is the last signed head of a peer that passed verification. Most peers send the same one.
-	verifiedHead []byte
+	// verifiedHeight is the highest signed head of a peer that passed verification. Anyone can copy a signed header
+	// up to that height, so verifying one would prove nothing more.
+	verifiedHeight uint64
 }
 
 // SetConnected reports that a connection to a peer has opened or closed. Either way, messages in transit are lost.
@@ -132,14 +132,14 @@ func (e *Engine) receiveStatus(from *peer, received *status) error {
 		return err
 	}
 	isStored := e.store.findEntry(header.Height, header.ComputeHash(e.config.ChainID)) != nil
-	if !isStored && !bytes.Equal(received.signedHead, e.announcer.verifiedHead) {
+	if !isStored && header.Height > e.announcer.verifiedHeight {
 		if header.Height < e.store.oldestHeight {
 			return nil
 		}
 		if _, err := e.config.Verifier.VerifyHeader(received.signedHead); err != nil {
 			return err
 		}
-		e.announcer.verifiedHead = received.signedHead
+		e.announcer.verifiedHeight = header.Height
 	}
 	from.signedHeight = header.Height
 	return nil
