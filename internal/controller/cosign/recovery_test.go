@@ -221,3 +221,29 @@ func TestRemovedPeerLeavesNoEarlyShares(t *testing.T) {
 	pool.TakeDeliveries()
 	set.requireSubmission(t, pool, 0)
 }
+
+// A batch behind a missing rotation is not verified, so its invalid shares can outlast their round.
+func TestInvalidShareOfAnEarlierRoundDoesNotExcludeItsRepairedSender(t *testing.T) {
+	set := newSignerSet(2)
+	batches := set.sealBatches(1)
+	pool := set.newPool(0, batches)
+	set.addInvalidShares(pool, []int{1}, batches[0])
+	pool.OpenRecoveryRound(computeBlockHash(2))
+	set.requireSubmission(t, pool, 0)
+	require.Equal(t, 1, pool.GetCounters().SignaturesInvalid)
+	set.addShares(pool, []int{1}, batches...)
+	set.requireSubmission(t, pool, 0, 0)
+}
+
+func TestSenderOfAStaleInvalidShareGetsOneMoreVerificationInTheRound(t *testing.T) {
+	set := newSignerSet(2)
+	batches := set.sealBatches(1)
+	pool := set.newPool(0, batches)
+	set.addInvalidShares(pool, []int{1}, batches[0])
+	pool.OpenRecoveryRound(computeBlockHash(2))
+	for range 5 {
+		set.requireSubmission(t, pool, 0)
+		set.addInvalidShares(pool, []int{1}, batches[0])
+	}
+	require.Equal(t, 2, pool.GetCounters().SignaturesVerified)
+}

@@ -15,6 +15,9 @@ type candidate struct {
 	keyIndex   int
 	signature  ledger.Signature
 	isVerified bool
+	// isStale is set for a direct share that arrived before the current recovery round. It does not count as its
+	// sender's attempt in this round, also if it is verified only now.
+	isStale bool
 }
 
 // tally collects the signatures of one batch. It verifies nothing until the claimed weight reaches
@@ -47,7 +50,7 @@ func (t *tally) addCandidate(from *sender, keyIndex int, signature ledger.Signat
 	switch {
 	case index < 0:
 		t.candidates = append(t.candidates, added)
-	case from.route == direct && !t.candidates[index].isVerified:
+	case from.route == direct && (!t.candidates[index].isVerified || t.candidates[index].isStale):
 		t.candidates[index] = added // A repaired peer's share must not wait behind its invalid one.
 	default:
 		return
@@ -74,6 +77,9 @@ func (t *tally) removeInvalidCandidates() {
 	t.candidates = slices.DeleteFunc(t.candidates, func(entry candidate) bool {
 		return t.failedSenders[entry.sender] && (entry.isVerified || entry.sender.route != onLedger)
 	})
+	for index := range t.candidates {
+		t.candidates[index].isStale = t.candidates[index].sender.route == direct
+	}
 	t.hasNewSignatures = t.hasNewSignatures || len(t.failedSenders) > 0
 	clear(t.failedSenders)
 }
@@ -152,7 +158,9 @@ func (t *tally) recordVerdict(entry *candidate, isValid bool, counters *Counters
 	if !isValid {
 		counters.SignaturesInvalid++
 		entry.sender.isSuspect = true
-		t.failedSenders[entry.sender] = true
+		if !entry.isStale {
+			t.failedSenders[entry.sender] = true
+		}
 		return
 	}
 	t.addValidSignature(entry.keyIndex, entry.signature)
