@@ -62,6 +62,25 @@ func TestRelayedNodeSignsAndHeartbeatsThroughItsPeer(t *testing.T) {
 	network.waitForAgreement(relayedNode)
 }
 
+func TestPeerThatRestartedFromASnapshotRelaysTheBlocksBeforeIt(t *testing.T) {
+	network := newNetwork(t, 4)
+	connectedNodes, relayedNode := network.nodes[:3], network.nodes[3]
+	for _, node := range connectedNodes {
+		node.start()
+	}
+	network.produceCertifiedSnapshot(connectedNodes...)
+	connectedNodes[2].stop() // Every batch now needs relayedNode.
+	connectedNodes[0].start()
+	connectedNodes[1].config.Peer.Seeds = []string{connectedNodes[0].config.Peer.Listen}
+	connectedNodes[1].start()
+	relayedNode.config.Peer.Seeds = []string{connectedNodes[0].config.Peer.Listen, connectedNodes[1].config.Peer.Listen}
+	relayedNode.setFaults(fault.Settings{LedgerDisconnected: true})
+	relayedNode.start()
+	network.waitForAgreement(connectedNodes[0], connectedNodes[1], relayedNode)
+	network.requestWithdrawal()
+	network.expectPaymentInNextBlock()
+}
+
 // silencingWriter discards what is written while isSilent is set.
 type silencingWriter struct {
 	io.Writer

@@ -50,6 +50,9 @@ func (e *Engine) requestChain() {
 	sources := e.listSources(func(source *peer) bool {
 		return source.signedHeight > headHeight && source.status.oldestHeight <= headHeight+1 && !e.isSendingChunks(source)
 	})
+	if len(sources) == 0 || !isAnswered {
+		e.requestBackfill()
+	}
 	// A source that has failed gains nothing by announcing each block first.
 	if len(sources) == 0 || (!hasTimedOut && state.chainSource != nil && sources[0].failureCount > state.chainSource.failureCount) {
 		return

@@ -36,6 +36,7 @@ type Output struct {
 	Messages []Message
 	// Fetches lists the calls of shard.Source.FetchShards that should be running. The runtime starts those whose
 	// pointer is new, cancels those that are gone, and reports results to HandleFetchedUpdate and FinishFetch.
+	// A request without Indexes is a call of ledger.Client.GetBlock instead, and its result goes to FinishBlockFetch.
 	Fetches []*shard.Request
 	// Report, unless nil, replaces the previous one for the controller.
 	Report *Report
@@ -118,6 +119,7 @@ func (e *Engine) TakeOutput() Output {
 	e.updateReport()
 	e.announceStatus()
 	e.repairBlocks()
+	e.backfillStore()
 	e.uploadData()
 	output := e.output
 	e.output = Output{}

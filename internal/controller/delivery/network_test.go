@@ -66,13 +66,15 @@ type testNetwork struct {
 	head   ledger.BlockRef
 	nowMs  uint64
 	events map[uint64][]func()
+	// encodedByHeight holds the ledger's answers to GetBlock.
+	encodedByHeight map[uint64][]byte
 	// hasShards is false for a ledger of an earlier release.
 	hasShards bool
 }
 
 func newTestNetwork(t testing.TB, signerCount int) *testNetwork {
 	n := &testNetwork{t: t, blocks: map[ledger.Hash]*testBlock{}, events: map[uint64][]func(){}, hasShards: true}
-	n.head.Hash, n.owners.Threshold = ledger.Hash{1}, 1
+	n.head.Hash, n.owners.Threshold, n.encodedByHeight = ledger.Hash{1}, 1, map[uint64][]byte{}
 	verifier := require.Value(replay.NewVerifier(replaytest.NewGenesis(1, 0)))
 	view := View{Final: n.head, Sources: map[ledger.PublicKey][]shard.OwnerID{}, TimeoutMs: testTimeoutMs}
 	for index := range signerCount + 1 {
@@ -125,7 +127,7 @@ func (n *testNetwork) signBlock(parent ledger.BlockRef, branch uint64, sizeBytes
 // produceBlock extends the chain, and streams the block to receivers.
 func (n *testNetwork) produceBlock(sizeBytes int, receivers []*testNode) *testBlock {
 	block := n.signBlock(n.head, 0, sizeBytes)
-	n.head = block.BlockRef
+	n.head, n.encodedByHeight[block.Height] = block.BlockRef, block.encoded
 	n.streamBlock(block, receivers)
 	return block
 }
@@ -174,6 +176,10 @@ func (n *testNetwork) dispatchOutput(node *testNode, output Output) {
 			continue
 		}
 		n.scheduleStep(node, 2*delayMs, func() {
+			if len(request.Indexes) == 0 {
+				node.FinishBlockFetch(request, n.encodedByHeight[request.Block.Height])
+				return
+			}
 			for _, index := range request.Indexes {
 				require.NoError(n.t, node.HandleFetchedUpdate(n.blocks[request.Block.Hash].shards.GetUpdate(index)))
 			}

@@ -33,6 +33,8 @@ type connection struct {
 	hasOwnStatus bool
 	// isBanned is set once the peer has sent data that the producer did not sign. It is still served.
 	isBanned bool
+	// needsBackfill is set while the peer waits for blocks below the own store.
+	needsBackfill bool
 	upload
 	download
 }
@@ -93,6 +95,7 @@ func (e *Engine) HandleMessage(from ledger.PublicKey, payload []byte) error {
 		e.receiveRefusal(sender, decoded)
 	case *chainRequest:
 		sender.requestedChain, sender.chunkOffset, sender.isIdle = *decoded, 0, false
+		sender.needsBackfill = decoded.firstHeight < e.store.oldestHeight
 	case *shardUpdate:
 		e.counters.PeerBytes += countDataBytes(decoded.Update)
 		if e.isSource(sender) {

@@ -25,6 +25,7 @@ type repairState struct {
 	// chainSource was last asked for its chain, up to chainHeight.
 	chainSource *peer
 	chainHeight uint64
+	backfill    backfillState
 }
 
 // shardRepair is the repair state of one coding.

@@ -77,6 +77,8 @@ type store struct {
 	manifestHeight          uint64
 	// takenHeight is the last block of the chain that the consumer has taken.
 	takenHeight uint64
+	// hasEvicted is set once the store has reached a retention bound.
+	hasEvicted bool
 }
 
 func newStore(final ledger.BlockRef) store {
@@ -163,6 +165,7 @@ func (s *store) evictFinalBlocks() {
 		delete(s.entries, s.oldestHeight)
 		delete(s.chain, s.oldestHeight-1)
 		s.oldestHeight++
+		s.hasEvicted = true
 	}
 }
 

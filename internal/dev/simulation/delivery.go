@@ -155,6 +155,10 @@ func (p *process) runEngine() {
 }
 
 func (p *process) fetchShards(request *shard.Request) {
+	if len(request.Indexes) == 0 {
+		p.fetchBlock(request)
+		return
+	}
 	p.result.Counts["shard_fetches"]++
 	callLedger(p, func() []shard.Update { return listUpdates(p.shards.sets[request.Block.Hash], request.Indexes) }, func(updates []shard.Update) {
 		p.scheduleAt(p.transmitUpdates(updates), func() {
@@ -164,6 +168,15 @@ func (p *process) fetchShards(request *shard.Request) {
 				}
 				p.engine.FinishFetch(request)
 			})
+		})
+	})
+}
+
+func (p *process) fetchBlock(request *shard.Request) {
+	p.result.Counts["backfill_fetches"]++
+	callLedger(p, func() []byte { return p.ledger.blocks[request.Block.Height].Encoded }, func(encoded []byte) {
+		p.scheduleAt(p.transmitUpdates([]shard.Update{{Block: encoded}}), func() {
+			p.handleInput(func() { p.engine.FinishBlockFetch(request, encoded) })
 		})
 	})
 }

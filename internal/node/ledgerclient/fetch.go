@@ -3,10 +3,12 @@ package ledgerclient
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/ledger/shard"
 )
 
@@ -38,6 +40,10 @@ func (f *Follower) fetchShards(ctx context.Context) {
 // runFetch uses the active endpoint, or the next one after each fetch that failed or was slow. If that one does
 // better, the stream leaves the active endpoint too, since its manifests alone would pass for progress.
 func (f *Follower) runFetch(ctx context.Context, request *shard.Request) {
+	if len(request.Indexes) == 0 {
+		f.fetchBlock(ctx, request)
+		return
+	}
 	endpointCount, offset, startTime := int32(len(f.client.endpoints)), f.fetchOffset.Load(), time.Now()
 	index := (f.client.activeIndex.Load() + offset) % endpointCount
 	err := f.fetchFromEndpoint(ctx, int(index), request)
@@ -50,6 +56,18 @@ func (f *Follower) runFetch(ctx context.Context, request *shard.Request) {
 			f.endStream(fmt.Errorf("its shards were missing or slow, and %s has served them in time", f.client.hosts[index]))
 		}
 	})
+}
+
+// fetchBlock starts at a random endpoint, so that the engine's retry gets past one that sends a wrong block.
+func (f *Follower) fetchBlock(ctx context.Context, request *shard.Request) {
+	getBlock := func(ctx context.Context, endpoint ledgerapi.Client) ([]byte, error) {
+		return endpoint.GetBlock(ctx, request.Block.Height)
+	}
+	encoded, err := callInTurn(ctx, f.client, rand.IntN(len(f.client.endpoints)), noHedging, getBlock)
+	if err != nil {
+		f.config.Logger.Debug("fetching a block for a peer failed", "height", request.Block.Height, "error", err)
+	}
+	f.runStep(func() { f.engine.FinishBlockFetch(request, encoded) })
 }
 
 // fetchFromEndpoint gives up after callTimeout without a shard. If there is another endpoint, it also leaves

@@ -1,0 +1,64 @@
+package delivery
+
+import (
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+// newNetworkWithGap returns a network of two signers whose only ledger connection is node 0's. That node has restarted
+// from a snapshot after blockCount blocks of blockBytes, which the others lack. No peer link is open.
+func newNetworkWithGap(t *testing.T, blockCount, blockBytes int) *testNetwork {
+	n := newTestNetwork(t, 2)
+	n.hasShards = false
+	n.setLinks(n.nodes, false)
+	for range blockCount {
+		n.produceBlock(blockBytes, n.nodes[:1])
+		n.requireDelivery(delayMs, n.nodes[:1])
+	}
+	restarted := n.nodes[0]
+	restarted.Engine = New(restarted.config, View{Final: n.head, Sources: restarted.view.Sources, TimeoutMs: testTimeoutMs})
+	n.produceBlock(blockBytes, n.nodes[:1])
+	n.requireDelivery(delayMs, n.nodes[:1])
+	return n
+}
+
+func TestSourceThatStartedFromALaterSnapshotBackfillsTheGap(t *testing.T) {
+	const blockCount = backfillFetchesMax + 8
+	n := newNetworkWithGap(t, blockCount, 0)
+	n.setLinks(n.nodes, true)
+	n.requireDelivery(2*testTimeoutMs, n.nodes[:2])
+	require.Equal(t, blockCount, n.nodes[0].GetCounters().LedgerRequests)
+}
+
+func TestBackfillRetriesAfterAMissingCorruptOrOrphanedBlock(t *testing.T) {
+	n := newNetworkWithGap(t, 3, ledger.DataBytesMax)
+	genuine := n.encodedByHeight[1]
+	corrupt := append([]byte{}, genuine...)
+	corrupt[len(corrupt)/2] ^= 1
+	n.setLinks(n.nodes, true)
+	for _, answer := range [][]byte{nil, corrupt, n.signBlock(ledger.BlockRef{Hash: ledger.Hash{1}}, 1, 0).encoded} {
+		n.encodedByHeight[1] = answer
+		n.advanceTime(2 * testTimeoutMs)
+		require.Equal(t, 2, n.nodes[0].store.oldestHeight)
+	}
+	n.encodedByHeight[1] = genuine
+	n.requireDelivery(testTimeoutMs, n.nodes[:2])
+}
+
+func TestBackfillIsPaced(t *testing.T) {
+	const blockBytes, durationMs = 1 << 20, 10_000
+	n := newNetworkWithGap(t, 8, blockBytes)
+	n.setLinks(n.nodes, true)
+	n.advanceTime(durationMs)
+	require.Equal(t, (backfillBurstMs+durationMs)*backfillBytesPerMs/len(n.encodedByHeight[1])+1, int(n.nodes[0].GetCounters().LedgerRequests))
+}
+
+func TestUnelectedPeerCausesNoBackfill(t *testing.T) {
+	n := newNetworkWithGap(t, 3, 0)
+	n.setLinks(n.nodes[2:], true)
+	n.advanceTime(4 * testTimeoutMs)
+	require.Equal(t, true, n.nodes[2].GetCounters().PeerRequests > 0)
+	require.Equal(t, 0, n.nodes[0].GetCounters().LedgerRequests)
+}
