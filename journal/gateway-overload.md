@@ -28,3 +28,34 @@ above the capacity. The next runs had two such gateways and 8,000 traders at 2,0
 |---|---|---|---|---|---|
 | A rate that adapts to the delay, and `Retry-After` of 3 to 6 s | 12,000 for 24 s | 73 of 118,000, after 20 s | 12.0 s | 6.2 s | 2 to 3 blocks |
 | Also clients that stay on their gateway, and eviction of the longest idle connection | 9,000 for 39 s | 0 of 139,000, after 30 s | 12.3 s | 6.4 s | 2 blocks |
+| The same over cleartext HTTP/2, with one connection for each trader | The same | 7,400, after 30 s | 29.6 s | 9.3 s | None within the run |
+| HTTP/1.1, heartbeats every 8 s in an overload, and urgent requests never refused | The same | 3, after 30 s | 21.0 s | 6.8 s | 2 blocks |
+| Those heartbeats, and excess cancels refused for 3 to 6 s | The same | 0, after 30 s | 13.0 s | 6.9 s | 2 blocks |
+| **Chosen:** the same, but a client's occasional withdrawal always passes | 9,000 for 60 s | 0 of 605,000 on all generators, after 60 s | 15.0 s | 4.3 s | 2 blocks |
+
+We expected HTTP/2 to win, because a gateway accepted 2,000 connections a second in the burst. It removed most of those, yet completed a third as many calls. We did not profile why.
+It was a change of five lines, which set `Protocols` on the server and on the generator's transport, and was not committed.
+Over the whole run of 69 s, one generator completed 625 calls a second in the second row, 223 with HTTP/2, and then 647 and 766. The last of these generators ran late, and one run does not
+separate the smaller differences from noise.
+
+**The target is missed.** With the chosen rule, only orders fail and the overload ends with its cause. But a gateway completed about 1,060 calls a second during the minute, which is 71% of its
+nominal 1,500, and the refusal p99 is 4.3 s. The first 20 s are the worst: the cancels alone then reach the capacity, clients open connections and probe other gateways, and the rate falls to its floor.
+Afterwards the rate oscillates with a period of about 12 s. A controller that also measures the machine's idle time is the next thing to try.
+
+## Smaller changes
+
+| Change | Before | After |
+|---|---|---|
+| History reads wait through the burst after a block, instead of being refused (4,000 pages, 1,000 calls a second, shared machine) | 6,510 page refreshes failed | 0 |
+| Evicting the longest idle connection instead of the newest, with 18,000 connections instead of 15,000 (6,600 pages that withdraw within 30 s, virtual machine) | About 1,100 new connections a second; order p99 5.3 s | About 400; 3.5 s |
+
+In that last run, 40% of the orders were still refused. It is twice the pace of withdrawals that one of six gateways gets when 40,000 traders withdraw within a minute.
+
+## Connected pages
+
+One virtual machine held 14,000 open pages in 870 MB, with 210 calls a second, no error and an order p99 of 3.1 s. Its limit of 20,000 file descriptors prevented a test of 25,000.
+Those pages connected within about 20 s. When all of them connected at once, some first requests timed out.
+
+## A flooded signer
+
+A two-core signer whose signature every payout needed got 16,000 reads a second from 12,000 connections, in blocks of 15,000 transactions. All 805 withdrawals were paid in the next block.
