@@ -63,22 +63,25 @@ func TestRelayedNodeSignsAndHeartbeatsThroughItsPeer(t *testing.T) {
 }
 
 func TestPeerThatRestartedFromASnapshotRelaysTheBlocksBeforeIt(t *testing.T) {
-	network := newNetwork(t, 4)
+	network := startNetwork(t, 4)
 	connectedNodes, relayedNode := network.nodes[:3], network.nodes[3]
+	network.produceBlocks(snapshotIntervalBlocks - snapshotGainBlocksMin/2) // The lag stays too small for a snapshot fetch.
+	network.waitForAgreement(network.nodes...)
+	isolation := fault.Settings{LedgerDisconnected: true}
+	for index := range connectedNodes {
+		isolation.BlockedPeers = append(isolation.BlockedPeers, replaytest.SigningKey(index).PublicKey())
+	}
+	relayedNode.setFaults(isolation)
+	network.produceCertifiedSnapshot(connectedNodes...)
 	for _, node := range connectedNodes {
+		node.config.Peer.Seeds = []string{relayedNode.config.Peer.Listen}
 		node.start()
 	}
-	network.produceCertifiedSnapshot(connectedNodes...)
-	connectedNodes[2].stop() // Every batch now needs relayedNode.
-	connectedNodes[0].start()
-	connectedNodes[1].config.Peer.Seeds = []string{connectedNodes[0].config.Peer.Listen}
-	connectedNodes[1].start()
-	relayedNode.config.Peer.Seeds = []string{connectedNodes[0].config.Peer.Listen, connectedNodes[1].config.Peer.Listen}
+	network.waitForAgreement(connectedNodes...)
+	require.Equal(t, true, relayedNode.getStatus().Height < snapshotIntervalBlocks)
+
 	relayedNode.setFaults(fault.Settings{LedgerDisconnected: true})
-	relayedNode.start()
-	network.waitForAgreement(connectedNodes[0], connectedNodes[1], relayedNode)
-	network.requestWithdrawal()
-	network.expectPaymentInNextBlock()
+	network.waitForAgreement(network.nodes...)
 }
 
 // silencingWriter discards what is written while isSilent is set.
