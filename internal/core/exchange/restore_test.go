@@ -50,6 +50,26 @@ func TestActivationOfVersion2RehashesIdleAccounts(t *testing.T) {
 	require.Equal(t, true, network.chain.State().HasCheckpoints())
 }
 
+func TestVersion1ChainActivatesTheNewestVersionOnlyOnABranchWithTheVote(t *testing.T) {
+	genesis := newFundedGenesis(2, replaytest.TraderAddress)
+	genesis.Parameters[protocol.RulesVersion] = 1
+	network := newTestNetwork(t, genesis)
+	network.applyBlock(network.repeatOperations(alice, 3, newMinimumAsk)...)
+	for _, hasVote := range []bool{true, false, true} {
+		transactions, expectedVersion := network.newUpgradeVotes(3), uint64(protocol.SupportedRulesVersion)
+		if !hasVote {
+			transactions, expectedVersion = nil, 1
+		}
+		network.applyBlock(append(transactions, network.NewOperations(bob, protocol.Withdraw{Amount: unit, To: bob}))...)
+		block := network.applyBlock(append(network.includeOutstandingBatches(),
+			network.NewOperations(bob, protocol.PlaceOrder{Price: 4 * unit, Quantity: 300}))...)
+		parameters := network.chain.State().Signers().Parameters()
+		require.Equal(t, []uint64{expectedVersion, 3_000_000, 2},
+			[]uint64{parameters[protocol.RulesVersion], parameters[protocol.OrdersMax], uint64(len(block.Trades))})
+		network.Fork(2)
+	}
+}
+
 type failingOnceWriter struct{ hasFailed bool }
 
 func (w *failingOnceWriter) Write(data []byte) (int, error) {
