@@ -1,4 +1,4 @@
-# Independent reviews of rules version 2
+# Independent reviews of rules versions 2 and 3
 
 ## Problem
 
@@ -70,3 +70,93 @@ A model that did not write a change read it.
 
 The three rows marked **No** were then made strict again: the history's saves in 5d9e627, which fails them at the rename; held custody in
 4e9d2b2; and a healthy set's term in 3677436.
+
+## Version 3
+
+A model that wrote none of it read every change to the state machine, the protocol, the price feed, co-signing and the audit.
+
+### One quote could reverse the eviction order
+
+An eviction ranked bids against the best bid and, in a KAL market, the best ask. Either could be one minimum order that ends a block,
+with a dead-man switch that cancels it before the next block's operations. Nobody can take such a quote, so it costs nothing.
+In each case below, 20 near bids and 20 bids at 1% of the price held equal value, and then KAL halved.
+
+| Untakeable quote | Near bids that stayed | After the fix |
+|---|---|---|
+| An ask just above the distant bids of an idle KAL market | 5 of 20 | 20 |
+| A bid at 500 times the price, in the near bids' market, which had no ask | 4 of 20 | 20 |
+
+| Option | Judgement |
+|---|---|
+| Ignore the orders of the evicting block | Not built. A maker that requotes in every block has no older order, so near KAL bids would rank against the lagging reference price. |
+| Keep every quote within a factor of 2 of the reference price | Not built. After a real fall of 90%, near KAL bids would rank at about 0.2. |
+| Keep only the evicting block's quotes within that factor | Chosen. An older quote could be taken for a whole block. |
+
+Such a quote can still halve the rank of a market's bids, or double that of an idle KAL market's. While custody is frozen or a market
+is halted, older quotes cannot be taken either, and they count in full.
+
+### What did not break
+
+| Attempt | Result |
+|---|---|
+| Five scenarios recorded by each of 979d1d4 and 4d932fe, with evictions and rotations | The same 10 state hashes |
+| 3,000 random dust patterns, with signatures 1 to 4 blocks late | Never more than 4 full blocks in a row |
+| Version 1 to 3 directly, with forks that remove and restore the vote, and a snapshot after each block | Correct; now a test |
+| 130 simulation seeds with the new ranking, 8 of them with an upgrade | All passed |
+| Trimming, the feed's search, the order of leavers, posts and the audit, by reading | No counterexample |
+
+These remain as designed:
+
+- The activation drops an open market vote of version 2 that equals the rules in force, such as one against a scheduled halt. Its voters must vote again.
+- Trimming goes by size and not by price. Keeping orders below 10 COIN out of one side takes about 135,000 orders of 10 COIN, which can all be distant.
+- By the reserve's formula, a steady 450 withdrawals and 30 deposits a block leave 435 slots for withdrawals, so the queue grows although all would fit.
+
+### Fault latencies against 4d932fe
+
+Each pair ran side by side with `scenario run --lockstep`, once unless stated. The cells are the p99 and the maximum of withdrawals, in blocks.
+The refunds of the three storms were equal in both.
+
+| Scenario | Nodes | 4d932fe | Version 3 |
+|---|---|---|---|
+| `signer-rotation` (5 runs), `signer-rotation-forks` | 10 | 18, 18 | 18, **19** |
+| `slow-30`; `slow-30-3x`; `slow-restart` | 10 | 3, 3; 7, 7; 10, 10 | The same |
+| `peer-partition`; `split-forks`; `withheld-signatures` | 10 | 2, 2; 3, 3; 11, 11 | The same |
+| `refund-storm-forks` | 10 | 50, 50 | The same |
+| `slow-leave` | 20 | 1, 1 | The same |
+| `refund-storm-slow` | 30 | 102, 102 | 101, 101 |
+| `all-failures` | 30 | 53, 53 | 52, 52 |
+
+The 2,000 transfers in flight of `signer-rotation` still take four blocks. Of the 1,000 behind them, the last 10 take a seventh block.
+Paying 3,000 in six blocks fills all six, so a deposit would wait 6 blocks where 5 are allowed, and dust could repeat that burst without end.
+No rule gives both, and the deposit's bound stays.
+
+One of the five version 3 runs failed its expectations, at a load average above 130 on 32 cores: it had a second rotation during the hold.
+The likely cause, from reading, is that `--lockstep` does not wait for posted signatures while a batch is in the mempool. One late post then
+makes a paused signer's suspension due, under either version. 4d932fe had one rotation more than version 3 in `refund-storm-forks`.
+With 10 nodes, `refund-storm-slow` and `all-failures` fail the same expectations under both; there the one slowest refund of `all-failures` took 51 blocks against 50.
+
+### Changed expectations
+
+| Change | As strict? |
+|---|---|
+| Tests of budgets, void orders and abstention run under version 2 | Yes. The assertions are unchanged, and version 3 has exact counterparts. |
+| The reference model trims, and ranks evictions by the new rule | Yes. It still compares every order. |
+| `TestPredictedMakersFollowPriorityAcrossLevels` checks one slot | Yes. The other result no longer exists. |
+| `BenchmarkFullState` has only bids, and 87,381 operations a block | Yes. That is a full block, and each kind also runs with all switches due and with an eviction. |
+| `signer-rotation` takes 7 blocks | Yes. Exactly 2,000 in the first four and 10 in the last leave exactly 10 slots unused between them. |
+| Backlogs drain at 495 a block after four blocks | Yes. The counts are exact. |
+| `unfilled_block_count` allows the reserve | Nearly. It allows the largest reserve of four blocks, which is exactly 5 without deposits. |
+| Halt votes are separate operations | Yes. The one vote that became valid is replaced by three invalid ones. |
+| A deposit may pass a transaction whose transfers do not fit; `TestPriorityAccountGoesFirst` | Yes. Each block's contents are exact, and a full batch still goes first. |
+| Fillers get at least 30, 15 and 15 transactions instead of 18 each; operations count as 48 bytes | Yes, for the new policy. |
+| A former key gets 2 transactions into a block instead of 4 | Looser, with reason: the reserve is an eighth of a block. The current key keeps 4, and the rest must follow in the next block. |
+| A full mempool is within 5% below its bound instead of above | Stricter. |
+| Simulation: version 2 may unseat by `bond_min`; checks start at the activation | Yes. Upgrading runs used to skip three checks altogether. |
+| Simulation: a batch need not be in the mempool if a split's other branch holds its sequence number | Looser, with reason. It also applies to the older route and mempool checks, but only during a split. |
+
+### One replay after a start from a snapshot
+
+The verification of a fetched snapshot and the history's backfill each had a retry loop and a private state, so such a node read the
+skipped blocks twice and held three states. Both now use `background.Replayer`. The verification passes its final blocks to the history,
+whose own backfill waits and then restores only what is still missing. If the history does not take a block within 30 s, as on a full
+disk, the verification continues alone, because it ends the node's trust in the signers.
