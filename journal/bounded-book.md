@@ -90,7 +90,7 @@ snapshots on two cores. It then queues withdrawals, trims, trades and evicts eve
 
 The state itself is 1,582 MiB, and the collector let the heap grow by half of what was live. That left a margin of 2%. A fixed `GOMEMLIMIT` would make the
 collector run continuously on a larger book, so the limit is 3.5 GiB or a quarter above the live heap, whichever is more. A node that also
-rebuilds its history or verifies a fetched snapshot holds a second state. That was not measured at this size.
+rebuilds its history or verifies a fetched snapshot holds a second state. [rules-review.md](rules-review.md) measures that, and lowers the limit.
 
 ## What the simulation needed
 

@@ -160,3 +160,17 @@ The verification of a fetched snapshot and the history's backfill each had a ret
 skipped blocks twice and held three states. Both now use `background.Replayer`. The verification passes its final blocks to the history,
 whose own backfill waits and then restores only what is still missing. If the history does not take a block within 30 s, as on a full
 disk, the verification continues alone, because it ends the node's trust in the signers.
+
+The last phase of `scripts/bench-full-state` starts a node on two cores from a snapshot of 2,000,000 accounts with 8 trade keys each.
+Refunds were paid meanwhile, but nobody traded. Each row is one run, at a load average of 20 to 35 on 32 cores.
+
+| Change | Peak resident memory |
+|---|---|
+| Two replays | 6.36 GiB |
+| One replay | 4.37 GiB |
+| The same with a fixed `GOMEMLIMIT` of 3,900 MiB | 4.02 GiB |
+| One replay, lists of trade keys without spare capacity, and a lower soft limit | **3.79 GiB** |
+
+The collector alone could not help, because nearly all of the heap was live. A profile showed that `append` had left room for 14 keys in each
+list of 8. The soft limit now allows a quarter of the live heap beyond 2.5 GiB, instead of a quarter of all of it. Those two changes were
+measured only together. Full blocks during the replay were not measured, so G6 keeps its condition on a second copy.

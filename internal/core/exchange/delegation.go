@@ -54,7 +54,8 @@ func (x *executor) grantTradeKey(grant TradeKey) protocol.Reason {
 		return protocol.ReasonInsufficientBalance
 	}
 	record := x.controls.get(x.sender.account)
-	record.TradeKeys = append(x.listOtherKeys(record.TradeKeys, grant.Key), grant)
+	// append would double the capacity, which at the maximum of accounts wastes 366 MiB.
+	record.TradeKeys = slices.Concat(x.listOtherKeys(record.TradeKeys, grant.Key), []TradeKey{grant})
 	if len(record.TradeKeys) > protocol.TradeKeysMax {
 		return protocol.ReasonTradeKeysFull
 	}

@@ -11,8 +11,11 @@ import (
 
 const (
 	// limitBytesMin leaves 512 MiB of 4 GiB for the binary, and for a burst that outruns the collector.
-	limitBytesMin  = 3_584 << 20
-	updateInterval = 100 * time.Millisecond
+	limitBytesMin = 3_584 << 20
+	// Above limitBytesMin, garbage may take a quarter of the live heap beyond headroomBaseBytes. That is at
+	// least 200 MiB, and lets two copies of the largest default state fit in 4 GiB.
+	headroomBaseBytes = 2_560 << 20
+	updateInterval    = 100 * time.Millisecond
 )
 
 // Maintain sets the runtime's soft memory limit until ctx ends, and then restores the previous one.
@@ -32,4 +35,6 @@ func Maintain(ctx context.Context) {
 	}
 }
 
-func computeLimitBytes(liveBytes int64) int64 { return max(limitBytesMin, liveBytes+liveBytes/4) }
+func computeLimitBytes(liveBytes int64) int64 {
+	return max(limitBytesMin, liveBytes+(liveBytes-headroomBaseBytes)/4)
+}

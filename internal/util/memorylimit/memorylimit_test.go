@@ -9,9 +9,10 @@ import (
 	"github.com/kaldera-market/kaldera/internal/util/require"
 )
 
-func TestLimitLeavesALargeHeapAQuarterForGarbage(t *testing.T) {
+func TestLimitLeavesALargerHeapMoreRoomForGarbage(t *testing.T) {
 	require.Equal(t, 3_584<<20, computeLimitBytes(2_800<<20))
-	require.Equal(t, 5<<30, computeLimitBytes(4<<30))
+	require.Equal(t, 3_840<<20, computeLimitBytes(3_584<<20))
+	require.Equal(t, 7_040<<20, computeLimitBytes(6<<30))
 }
 
 func TestLimitHoldsUntilTheContextEnds(t *testing.T) {
