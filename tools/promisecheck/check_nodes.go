@@ -94,9 +94,10 @@ func formatOutcome(lookup *api.TransactionLookup) string {
 	return strings.Join(parts, " ")
 }
 
-// finalityFields matches what may differ at one block: a node that rolled back to it knows a higher
-// final height, and one that stays at it becomes stale.
-var finalityFields = regexp.MustCompile(`"final":\w+(?:,"stale":true)?|"final_height":\d+|"summary":"(?:[^"\\]|\\.)*"`)
+// nodeLocalFields matches what may differ at one block: a node that rolled back to it knows a higher
+// final height, one that stays at it becomes stale, and each measures its own delay in receiving blocks.
+var nodeLocalFields = regexp.MustCompile(`"final":\w+(?:,"stale":true)?|"final_height":\d+|"summary":"(?:[^"\\]|\\.)*"|` +
+	`,"delivery_late":true|,"detail":"block delivery to this node takes [0-9.]+ s"|; block delivery to this node takes [0-9.]+ s`)
 
 // checkEqualResponses requires equal responses for one path and block, unless a node flags its history as incomplete.
 func (c *checker) checkEqualResponses(r *result) {
@@ -117,7 +118,7 @@ func (c *checker) checkEqualResponses(r *result) {
 			r.evidence["comparisons"]++
 			actualText, expectedText := string(received.Body), string(expected.Body)
 			r.require(actualText == expectedText ||
-				finalityFields.ReplaceAllString(actualText, "") == finalityFields.ReplaceAllString(expectedText, ""),
+				nodeLocalFields.ReplaceAllString(actualText, "") == nodeLocalFields.ReplaceAllString(expectedText, ""),
 				"%s: differs from node %d at block %d", received, expected.NodeIndex, body.Height)
 		}
 	}
