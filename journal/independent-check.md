@@ -187,6 +187,92 @@ were pauses, partitions, slow disks, 25% loss, a leave, two price falls, power l
 
 Two more local runs used the defaults: one failed at 2bf9d9f with the symptom of fault 8, and one passed at ac1f492, after its fix.
 
+## Gateways, ledger restarts and rules version 3
+
+A third model that had written none of the product extended the tool. It then wrote the fixes for the faults that it found.
+
+| # | Promise | Source | Checked by |
+|---|---|---|---|
+| 44 | No trader keeps takers from a quote or makes the price stale | G5 | `G5-quotes`, in part: no served book is crossed, and the price is fresh while a threshold signs, also under a filler. The nodes use a file feed, and no trader manipulates. |
+| 45 | A block takes at most 2 s, and a node at most 4 GiB | G6 | Only the cap on a block's bytes, in `G7-full-blocks` |
+| 46 | No traffic delays a batch beyond 2 blocks, suspends a signer or unseats the leader | G7 | `G7-full-blocks`, with a filler of random data. Not with readers, or an overloaded gateway. |
+| 47 | No restart replaces a final block, whatever one replica's disk holds | G8 | `ledger-durability`, `ledger-replicas`, `ledger-failover` |
+| 48 | `included`, `paid`, `final`, `refused` and `unknown` are true at the block that the line names; only a fork moves a stage back | api.md | `submission-stages`, on every line that the Go client reads. No run produced `refused` or `unknown`. |
+| 49 | `mempool` means that the ledger has admitted the transaction | api.md | `submission-stages` asks the ledger about a sample. Forks and lost replicas are excused. |
+| 50 | A call executes once if it succeeds and never if it fails, whichever gateways fail | api.md, go-client.md | `client-outcomes` |
+| 51 | A gateway's directory needs no backup | gateway.md | Empty, old and corrupt directories; every check of a node's responses |
+| 52 | A queue of withdrawals leaves slots for deposits, and no more than stated | settlement.md | `deposit-slots`, `payout-latency` |
+| 53 | Every node changes its rules at the voted block | signers.md | `rules-upgrade`, `P5-state-hashes`. All nodes run the new binary. |
+
+The checker used to select its checks by the genesis, so a network that had upgraded from version 1 skipped 9 of 26 for good. Asking the nodes for
+the version would let a wrong node switch checks off. So it counts the votes on the ledger, and applies each check from its activation.
+Tests corrupt a real record of an upgrade from version 1 to 3 in 21 ways.
+
+The other latency checks excuse a signer that lags, which is exactly how an overload would show. `G7-full-blocks` therefore excuses only
+forks and processes that refuse connections.
+
+### Runs
+
+Each run has 10 signers, three replicas and three gateways, starts under version 2, and upgrades before 5,000 withdrawals and a filler arrive together.
+On one shared machine, blocks take 1 s and there are 150 traders. On separate machines, blocks take 3 s, 8% are forks, and there are 500 traders.
+Signers there have one core; they and the replicas have 100 Mbit/s links with round trips of 80 ms. The gateways and the recorder follow the replicas directly.
+
+| Second | Event on separate machines |
+|---|---|
+| 25 | Every process is killed, and its data is copied |
+| 50, 95, 240 | A filler runs for 20, 30 and 15 s. Version 3 activates at about 75, and the withdrawals follow. A gateway is killed at 105. |
+| 140, 165, 280 | The price falls by 95%; three signers are paused for 22 s; a signer leaves |
+| 195, 225 | The leader, a gateway and two signers return with empty disks; then the same with the copies of second 25 |
+| 255 | The leader returns with its old copy and no watermark |
+| 265, 305, 350 | Every file is corrupted on a gateway and two signers; then on the leader; then only in the leader's subdirectories (not in run 26) |
+| 320 to 370 | No signer has a peer; two gateways are paused; half of the signers cannot reach the ledger |
+| Afterwards | The power losses below |
+
+| Run | Machines | Commit | Confirmed requests | Payouts | Full blocks | Latency p50, max | Result |
+|---|---|---|---|---|---|---|---|
+| 24 | 1 | fcb4ccc | | | | | Failed: fault 9 |
+| 25 | 1 | With the fix of fault 9 | 18,389 | 12,900 | 15 | 2, 16 | Failed: fault 10; checker error D |
+| 26 | 17 | fcb4ccc | 56,609 | 28,322 | 18 | 1, 12 | Failed: faults 9, 11 and 12; checker errors E and F. Fault 10 was not told apart from E. |
+| 27 | 1 | 5c13061 | | | | | No verdict: the machine's disk was full |
+| 28 | 17 | 5c13061 | 61,110 | 30,148 | 22 | 1, 12 | Checker error G; the other 30 checks pass |
+| 29 | 1 | ae402fc | 18,230 | 12,894 | 14 | 2, 16 | Pass: run 25 after the fixes. No line calls an included transaction `queued`, so the stricter stage check of run 25 would pass too. |
+
+The longest latencies on separate machines are of the order of the burst, which needs over ten blocks.
+
+| # | Fault | How it showed | Fix |
+|---|---|---|---|
+| 9 | A gateway with a damaged `gateway.key` never started again | The process exited | It renames the file and creates another key |
+| 10 | During a fork, a line moved a transaction back to `queued` and named a block whose chain held it. The line had the node's head, but the waits receive each block later. The client also judges refusals by that height. | 1,676 lines of run 25 | A line names the block from which its stages were read |
+| 11 | The copy of the chain for a replica with an old disk bypassed the send window. It delayed pings by over 3 s and unseated the leader, while only two replicas could vote. | No check failed, because the blocks were not full and the gaps were short. The logs of run 26 had two elections without a fault, both during a copy. | The copy is scheduled like a mirror's blocks. Scheduling it always would have deadlocked a recovery, in which no replica answers pings until it has the copy. Run 28 had no such election in five copies, but it also has the link's pacing, so this is not the gain of the fix alone. |
+| 12 | `bench filler` exited if its first replica was catching up | The third filler of run 26 never started | It fails over |
+
+Errors of the checker and its scripts:
+
+- (D) It allowed free slots only after four busy blocks, as the manual said. After a stall, the blocks that outstanding batches will fill count too. The manual now says so.
+- (E) It took `queued` for a denial of inclusion. A gateway that has just started reports that stage for a transaction in an earlier block, until the ledger answers, and
+  the API promises no more. The check now counts such lines (917 in run 28), and still fails on one that revokes an inclusion, as in fault 10.
+- (F) `restore` did not sync its copy, so a later power loss emptied one replica's files, including its key. That replica was started empty by hand.
+- (G) It took two nodes' own delivery delays in `/v1/queue` for a disagreement, in 2 of 19,287 comparisons.
+
+### Power loss
+
+Unsynced writes are dropped, under the traders' load. A reboot also clears the watermark. The processes start again within about 3 s, and no operator acts.
+The figures are the longest time between two blocks, which is normally 3 s.
+
+| Power loss of | Watermark kept | Watermark cleared |
+|---|---|---|
+| A follower | Under 4 s | Under 4 s |
+| The leader | 4.9 s | Under 4 s |
+| All replicas | 6.2 s | 7.5 s, together with every signer and gateway |
+
+These are from run 28. Run 26 had 4.9 s for the leader with its watermark, and 8.2 s for a reboot of all replicas. Neither lost a published block.
+
+### What remains
+
+- A replica whose files are corrupt exits, and an operator must empty its directory as the runbook says. It did so in every such trial.
+- Only the logs show an election that has no cause while blocks are not full. The record cannot tell it from a pause or a partition.
+- While a filler ran after a chain copy in run 28, gateways that followed 100 Mbit/s replicas directly reported delivery delays of 4 s.
+
 ## Review of changed fault tests
 
 | Commit | Change | As strict as before? |
