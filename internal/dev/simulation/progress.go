@@ -24,6 +24,8 @@ type progress struct {
 	connectedIntervals map[*process]int
 	// reachableIntervals is the same for processes that reach the ledger at least through a peer, at any height.
 	reachableIntervals map[*process]int
+	// competingBatches holds the outstanding batches of the latest split's competing branch.
+	competingBatches []*payout.Batch
 	// unreliableUntilMs is when the last request that the network may have lost has timed out.
 	unreliableUntilMs uint64
 }
@@ -140,7 +142,9 @@ func (c *checker) checkMempool(batches []*payout.Batch) {
 // isPendingOnOtherBranch reports whether a threshold has signed the other branch of a split first, so that its
 // batch holds the sequence number of batch.
 func (c *checker) isPendingOnOtherBranch(batch *payout.Batch) bool {
-	return c.ledger.IsSplit() && c.ledger.GetAccount(c.network.Custody).PendingSequences[batch.Transaction.Lane] > batch.Transaction.Sequence
+	return c.ledger.IsSplit() && slices.ContainsFunc(c.competingBatches, func(other *payout.Batch) bool {
+		return other.Transaction.Sequence == batch.Transaction.Sequence && c.ledger.IsPending(other.ID)
+	})
 }
 
 // checkCollectors requires every working collector of a new batch to have submitted it. Each must
