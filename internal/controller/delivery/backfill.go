@@ -68,6 +68,9 @@ func (e *Engine) backfillStore() {
 	state, fetchCount := &e.repair.backfill, int(min(e.countBackfillBlocks(), backfillFetchesMax))
 	oldest := e.store.findChainEntry(e.store.oldestHeight)
 	if fetchCount == 0 || oldest == nil {
+		if len(state.fetches) > 0 { // A cancelled fetch returns no bytes, but the ledger has done its work.
+			state.addBytes(backfillWindowBytes, backfillBytesPerMs, e.nowMs)
+		}
 		state.fetches = nil
 		return
 	}

@@ -62,3 +62,16 @@ func TestUnelectedPeerCausesNoBackfill(t *testing.T) {
 	require.Equal(t, true, n.nodes[2].GetCounters().PeerRequests > 0)
 	require.Equal(t, 0, n.nodes[0].GetCounters().LedgerRequests)
 }
+
+func TestPeerThatKeepsWithdrawingItsRequestCausesFewFetches(t *testing.T) {
+	n := newNetworkWithGap(t, backfillFetchesMax, 0)
+	node, faulty := n.nodes[0], n.nodes[1]
+	node.SetConnected(faulty.key, true)
+	for range 160 {
+		n.sendMessages(faulty, node, &status{}, &chainRequest{firstHeight: 1}, &status{finalHeight: n.head.Height, heightMax: n.head.Height})
+		n.advanceTime(6)
+	}
+	n.advanceTime(delayMs)
+	const windowCount = backfillBurstMs*backfillBytesPerMs/backfillWindowBytes + 1
+	require.Equal(t, windowCount*backfillFetchesMax, node.GetCounters().LedgerRequests)
+}
