@@ -47,6 +47,8 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [history-store.md](history-store.md): the history's storage and retention
 - [streams.md](streams.md): streams that stay exact across forks and nodes
 - [statements.md](statements.md): statements and the reserves report
+- [gateway.md](gateway.md): submitting once, waiting for the outcome, and what a gateway can carry
+- [gateway-overload.md](gateway-overload.md): refusing load without a collapse
 - [request-limits.md](request-limits.md): limits on concurrent requests
 - [client-resubmission.md](client-resubmission.md): executing a request at most once
 - [client-submissions.md](client-submissions.md): the Go client's retries, failover and behaviour under overload
@@ -77,6 +79,7 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [simulation.md](simulation.md): the deterministic simulation, its adversaries and planted bugs
 - [rules-review.md](rules-review.md): the independent reviews of rules version 2, and of changed fault tests
 - [ledger-review.md](ledger-review.md): the independent review of replication and the ledger's link
+- [delivery-review.md](delivery-review.md): the independent review of block delivery
 - [submission-review.md](submission-review.md): the independent review of gateways and clients
 - [trader-benchmark.md](trader-benchmark.md): timing independent traders
 - [mutation-testing.md](mutation-testing.md): finding the safety checks that no test covered
