@@ -234,8 +234,9 @@ Signers there have one core; they and the replicas have 100 Mbit/s links with ro
 | 25 | 1 | With the fix of fault 9 | 18,389 | 12,900 | 15 | 2, 16 | Failed: fault 10; checker error D |
 | 26 | 17 | fcb4ccc | 56,609 | 28,322 | 18 | 1, 12 | Failed: faults 9, 11 and 12; checker errors E and F. Fault 10 was not told apart from E. |
 | 27 | 1 | 5c13061 | | | | | No verdict: the machine's disk was full |
-| 28 | 17 | 5c13061 | 61,110 | 30,148 | 22 | 1, 12 | Checker error G; the other 30 checks pass |
+| 28 | 17 | 5c13061 | 61,110 | 30,148 | 22 | 1, 12 | Checker error G; the other 30 checks pass, and all 31 with the corrected checker |
 | 29 | 1 | ae402fc | 18,230 | 12,894 | 14 | 2, 16 | Pass: run 25 after the fixes. No line calls an included transaction `queued`, so the stricter stage check of run 25 would pass too. |
+| 30 | 17 | 7b06053 | 40,820 | 21,967 | 22 | 1, 12 | Failed: two timing violations that remain open, see below. The other 29 checks pass. |
 
 The longest latencies on separate machines are of the order of the burst, which needs over ten blocks.
 
@@ -265,10 +266,16 @@ The figures are the longest time between two blocks, which is normally 3 s.
 | The leader | 4.9 s | Under 4 s |
 | All replicas | 6.2 s | 7.5 s, together with every signer and gateway |
 
-These are from run 28. Run 26 had 4.9 s for the leader with its watermark, and 8.2 s for a reboot of all replicas. Neither lost a published block.
+These are from run 28. Run 26 had 4.9 s for the leader with its watermark, and 8.2 s for a reboot of all replicas. Run 30 had under 4 s for a reboot of the leader,
+6.3 s for all replicas, and 6.0 s for a reboot of everything. No run lost a published block.
 
 ### What remains
 
+- Run 30 failed `posted-signatures` once. Just after every signer had restarted without peers, block 109 left 116 payouts that were due within 2 blocks,
+  and payouts resumed in block 110. The nodes reported that all the weight signed. The cause is unknown.
+- Run 30 failed `ledger-failover` once: the recorder received the next block 7.6 s after the leader was killed under a filler, against a limit of 6 s.
+  The election took 2.6 s, and the new leader logged a fork with that block after 4.3 s. The rest was probably the recorder's repeated download of the last full
+  blocks after it reconnected. That is not confirmed, and the check is unchanged.
 - A replica whose files are corrupt exits, and an operator must empty its directory as the runbook says. It did so in every such trial.
 - Only the logs show an election that has no cause while blocks are not full. The record cannot tell it from a pause or a partition.
 - While a filler ran after a chain copy in run 28, gateways that followed 100 Mbit/s replicas directly reported delivery delays of 4 s.
