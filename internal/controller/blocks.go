@@ -35,6 +35,7 @@ func (c *Controller) ApplyBlock(verified *replay.VerifiedBlock) (*event.Block, e
 	c.relay.AddBlock(ledger.BlockRef{Height: block.Height, Hash: block.BlockHash}, verified.Encoded())
 	c.checkpoints[block.Height] = block.Checkpoint
 	delete(c.checkpoints, block.Height-checkpointsMax)
+	c.updateSources()
 	c.updatePeerOwners()
 	c.updatePool()
 	c.interval.addTimestamp(block.Source.TimestampMs)

@@ -46,6 +46,7 @@ type Controller struct {
 	headBranch     uint64
 	nonFinalBlocks replay.FinalityQueue
 	checkpoints    map[uint64]protocol.Checkpoint
+	sources        map[ledger.PublicKey]deliverySource
 	// pacedLedgerHeight is ledgerHeight at the last block that could open a recovery round.
 	pacedLedgerHeight uint64
 	// excusedHeight is the last block that could not have included the oldest outstanding batch, and
@@ -105,6 +106,8 @@ func (c *Controller) ReplaceChain(chain *replay.Chain) {
 	c.checkpoints = map[uint64]protocol.Checkpoint{chain.Head().Height: chain.Head()}
 	c.feed = pricefeed.New(&c.config.Genesis.Catalog)
 	c.unsampledBlock = nil
+	c.sources = map[ledger.PublicKey]deliverySource{}
+	c.updateSources()
 	c.updatePeerOwners()
 	c.updatePool()
 }

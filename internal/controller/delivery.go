@@ -2,6 +2,7 @@ package controller
 
 import (
 	"fmt"
+	"maps"
 
 	"github.com/kaldera-market/kaldera/internal/controller/delivery"
 	"github.com/kaldera-market/kaldera/internal/core/registry"
@@ -14,24 +15,47 @@ const repairTimeoutPercent = 25
 
 // GetDeliveryView returns the input of the node's delivery.Engine as of the head block.
 func (c *Controller) GetDeliveryView() delivery.View {
-	signers, final := c.getRegistry(), c.chain.Final()
+	final := c.chain.Final()
 	view := delivery.View{
 		Final:     ledger.BlockRef{Height: final.Height, Hash: final.BlockHash},
-		Sources:   make(map[ledger.PublicKey][]shard.OwnerID, len(signers.Operators())),
+		Sources:   make(map[ledger.PublicKey][]shard.OwnerID, len(c.sources)),
 		TimeoutMs: c.interval.computeShareMs(repairTimeoutPercent),
 	}
+	for key, source := range c.sources {
+		view.Sources[key] = source.owners
+	}
+	return view
+}
+
+// deliverySource describes a key whose operator was last elected, or in a signer set, at the block at height.
+type deliverySource struct {
+	owners []shard.OwnerID
+	height uint64
+}
+
+// updateSources follows each change of the head. A key stays a source until its removal is final, because a fork
+// can undo the removal, and the key may then be the only one that has the new branch.
+func (c *Controller) updateSources() {
+	maps.DeleteFunc(c.sources, func(_ ledger.PublicKey, source deliverySource) bool { return source.height < c.chain.Final().Height })
+	for key, owners := range indexElectedKeys(c.getRegistry()) {
+		c.sources[key] = deliverySource{owners, c.chain.Head().Height}
+	}
+}
+
+func indexElectedKeys(signers *registry.Registry) map[ledger.PublicKey][]shard.OwnerID {
+	ownersByKey := make(map[ledger.PublicKey][]shard.OwnerID, len(signers.Operators()))
 	for _, set := range append([]*registry.Set{signers.Elected()}, signers.Sets()...) {
 		for _, member := range set.Members {
 			owners := []shard.OwnerID{shard.ComputeOwnerID(member.SigningKey)}
 			// During a key replacement, a peer authenticates with either of its operator's keys.
 			if operator, found := signers.FindOperator(member.Owner); found && operator.SigningKey != member.SigningKey {
 				owners = append(owners, shard.ComputeOwnerID(operator.SigningKey))
-				view.Sources[operator.SigningKey] = append(view.Sources[operator.SigningKey], owners...)
+				ownersByKey[operator.SigningKey] = append(ownersByKey[operator.SigningKey], owners...)
 			}
-			view.Sources[member.SigningKey] = append(view.Sources[member.SigningKey], owners...)
+			ownersByKey[member.SigningKey] = append(ownersByKey[member.SigningKey], owners...)
 		}
 	}
-	return view
+	return ownersByKey
 }
 
 // HandleDeliveryReport processes the latest report of the node's delivery.Engine.
