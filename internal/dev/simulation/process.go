@@ -96,7 +96,7 @@ func (p *process) dispatchOutput(output controller.Output) {
 	if output.ReplayRequired {
 		p.result.Counts["local_replays"]++
 		p.isCorrupt = false
-		p.replaceChain(requireValue(replay.New(p.network.Exchange)))
+		p.replaceChain(p.loadCertifiedChain(p.controller.GetMismatchHeight() - 1))
 	}
 	p.scheduleWake(&p.wakeAtMs, output.WakeAtMs)
 }

@@ -40,6 +40,17 @@ func (s *simulation) loadPeerSnapshot(loader *node) *replay.Chain {
 	return nil
 }
 
+// loadCertifiedChain starts from the node's newest certified snapshot up to heightMax, or else from genesis, as
+// snapshot.Store.LoadCertifiedChain does.
+func (p *process) loadCertifiedChain(heightMax uint64) *replay.Chain {
+	for _, saved := range slices.Backward(p.node.snapshots) {
+		if saved.Height <= heightMax && p.ledger.findCertificate(saved.Checkpoint) != nil {
+			return requireValue(replay.Restore(p.network.Exchange, saved.encoded))
+		}
+	}
+	return requireValue(replay.New(p.network.Exchange))
+}
+
 // requestSnapshot returns peer's newest certified snapshot, or the coalition's false one.
 func (s *simulation) requestSnapshot(peer, loader *node) snapshotOffer {
 	if forged := s.coalition.falseSnapshot; forged.encoded != nil && s.coalition.hasMember(peer) && !s.coalition.hasMember(loader) {
