@@ -51,8 +51,16 @@ func (c *checker) isConnected(n *node) bool {
 func (c *checker) isReachable(n *node) bool {
 	lacksOnlyLedger := n.isRunning() && n.nodeFaults == nodeFaults{isPartitioned: n.isPartitioned, isLedgerDisconnected: true}
 	return c.isConnected(n) || (lacksOnlyLedger && !c.ledger.IsSplit() && slices.ContainsFunc(c.nodes, func(peer *node) bool {
-		return peer.isPartitioned == n.isPartitioned && c.isConnected(peer) && c.getRegistry().Active().HasMember(peer.owner)
+		return peer.isPartitioned == n.isPartitioned && c.isConnected(peer) && c.getRegistry().Active().HasMember(peer.owner) &&
+			!n.knowsOnlyLostKey(peer)
 	}))
+}
+
+// knowsOnlyLostKey reports whether n's chain ends before peer replaced a key that it has lost. Only elected keys are
+// sources, and peer has none that n can recognise.
+func (n *node) knowsOnlyLostKey(peer *node) bool {
+	operator, found := n.process.controller.Chain().State().Signers().FindOperator(peer.owner)
+	return found && !operator.SigningKey.IsZero() && !slices.Contains(peer.listPublicKeys(), operator.SigningKey)
 }
 
 // checkProgress runs directly before a block is produced, and starts the next interval.
