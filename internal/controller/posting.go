@@ -34,7 +34,8 @@ type poster struct {
 }
 
 // scheduleMempoolCheck follows each block. A lagging node keeps an earlier deadline, which its
-// back-to-back blocks would otherwise postpone forever.
+// back-to-back blocks would otherwise postpone forever. So does a Syncing node, because the head at which it
+// starts to sign may be most of an interval old.
 func (c *Controller) scheduleMempoolCheck() {
 	if c.poster.skipsCheck && c.isCaughtUp() {
 		c.poster.skipsCheck = false
@@ -44,7 +45,7 @@ func (c *Controller) scheduleMempoolCheck() {
 	switch {
 	case len(c.listSignableBatches()) == 0:
 		c.poster.checkAtMs = 0
-	case c.isCaughtUp():
+	case c.isCaughtUp() && c.state == Live:
 		c.poster.checkAtMs = max(earliestMs, c.ledgerHeightAtMs+c.interval.computeShareMs(mempoolCheckPercent))
 	case c.poster.checkAtMs == 0:
 		c.poster.checkAtMs = earliestMs

@@ -173,3 +173,14 @@ func TestMempoolCheckIsTimedFromTheFirstShardOfABlock(t *testing.T) {
 	n.sealRefunds(1)
 	require.Equal(t, 1_200, n.TakeOutput().WakeAtMs)
 }
+
+func TestRestartedNodeChecksTheMempoolAt10PercentBecauseTheAgeOfTheHeadIsUnknown(t *testing.T) {
+	n := newSyncingNode(t, 0)
+	n.AdvanceTime(1_500)
+	n.ObserveLedgerHeight(1)
+	n.sealRefunds(1)
+	require.Equal(t, 1_800, n.runAt(1_500))
+	require.Equal(t, 0, n.GetCounters().SignaturesPosted)
+	n.runAt(1_800)
+	require.Equal(t, 1, n.GetCounters().SignaturesPosted)
+}
