@@ -26,6 +26,8 @@ type download struct {
 	input    io.Reader
 	// frameBytes counts the bytes of the incomplete frame.
 	frameBytes *byteCounter
+	// known is set for a stream that may start after a block.
+	known knownBlock
 }
 
 // runDownload requests path and passes a successful response to read.
@@ -67,6 +69,9 @@ func readFrames[Update any](source *download, decode func(ledgerapi.Frame) (Upda
 			return fmt.Errorf("read the ledger's block stream: %w", err)
 		}
 		if len(frame.Payload) == 0 {
+			if source.known.handleResume != nil && frame.HeadHeight >= source.known.Height {
+				source.known.handleResume()
+			}
 			continue
 		}
 		if err := handle(update); err != nil {
@@ -79,7 +84,12 @@ func readFrames[Update any](source *download, decode func(ledgerapi.Frame) (Upda
 func followStream[Update any](
 	ctx context.Context, client *Client, path string, decode func(ledgerapi.Frame) (Update, error), handle func(Update) error,
 ) error {
+	known, hasKnown := ctx.Value(knownBlockKey{}).(knownBlock)
+	if hasKnown {
+		path += "&after=" + known.Hash.String()
+	}
 	return client.runDownload(ctx, path, func(source *download) error {
+		source.known = known
 		if err := readFrames(source, decode, handle); err != nil {
 			return err
 		}

@@ -14,6 +14,8 @@ type blockQuery struct {
 	format string
 	// hash, unless zero, selects a block of either branch of a split.
 	hash ledger.Hash
+	// afterHash, unless zero, names a block that the client of a stream holds with its ancestors.
+	afterHash ledger.Hash
 	// indexes, unless empty, selects shards in place of those that the client owns.
 	indexes []int
 }
@@ -25,8 +27,11 @@ func parseBlockQuery(request *http.Request) (blockQuery, error) {
 		return query, newStatusError(http.StatusBadRequest, "format is %.40q, expected %q or %q",
 			query.format, ledgerapi.FormatCompressed, ledgerapi.FormatShards)
 	}
-	if values.Has("hash") {
-		if err := ledger.DecodeHex("hash", query.hash[:], []byte(values.Get("hash"))); err != nil {
+	for name, hash := range map[string]*ledger.Hash{"hash": &query.hash, "after": &query.afterHash} {
+		if !values.Has(name) {
+			continue
+		}
+		if err := ledger.DecodeHex(name, hash[:], []byte(values.Get(name))); err != nil {
 			return query, newBadRequest(err)
 		}
 	}

@@ -102,7 +102,7 @@ func (r blockRoutes) serveStream(writer http.ResponseWriter, request *http.Reque
 		return
 	}
 	// A stream has no normal end, so the subscriber treats any end as an error and reconnects.
-	_ = r.feed.followBlocks(request.Context(), r.feed.assignView(), response.loader.loadBlock, fromHeight, response.writeUpdate)
+	_ = r.feed.followBlocks(request.Context(), r.feed.assignView(), response.loader.loadBlock, fromHeight, query.afterHash, response.writeUpdate)
 	if errors.Is(context.Cause(request.Context()), errLeaderLost) {
 		writer.Header().Set(http.TrailerPrefix+ledgerapi.LeaderChangedTrailer, "true")
 	}

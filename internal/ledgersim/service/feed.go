@@ -192,14 +192,21 @@ func (f *feed) findCommonHeight(older, newer chainTip) (uint64, error) {
 }
 
 // followBlocks is ledger.Client's FollowBlocks on the chain that ends at view. While no block arrives it also
-// calls handle once every ledgerapi.KeepaliveInterval with an update that has no block.
+// calls handle once every ledgerapi.KeepaliveInterval with an update that has no block. If the tip has a block
+// with afterHash, it omits that block and its ancestors.
 func (f *feed) followBlocks(
 	ctx context.Context, view tipView, loadBlock func(chainTip, uint64) ([]byte, error), nextHeight uint64,
-	handle func(ledger.BlockUpdate) error,
+	afterHash ledger.Hash, handle func(ledger.BlockUpdate) error,
 ) error {
 	keepaliveTimer := time.NewTimer(0)
 	defer keepaliveTimer.Stop()
-	for previous, _ := view(); ctx.Err() == nil; {
+	previous, _ := view()
+	for _, block := range previous {
+		if block.Hash == afterHash {
+			nextHeight = max(nextHeight, block.Height+1)
+		}
+	}
+	for ctx.Err() == nil {
 		tip, replaced := view()
 		commonHeight, err := f.findCommonHeight(previous, tip)
 		if err != nil {

@@ -91,7 +91,8 @@ func (i *indexer) indexBlocks(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return i.feed.followBlocks(ctx, i.feed.tip.Load, i.feed.loadBlock, ledger.ComputeFinalHeight(lastHeight)+1, func(update ledger.BlockUpdate) error {
+	fromHeight := ledger.ComputeFinalHeight(lastHeight) + 1
+	return i.feed.followBlocks(ctx, i.feed.tip.Load, i.feed.loadBlock, fromHeight, ledger.Hash{}, func(update ledger.BlockUpdate) error {
 		if update.Encoded == nil {
 			return nil
 		}

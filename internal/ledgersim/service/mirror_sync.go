@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -44,21 +45,27 @@ func (m *Mirror) markUnreachable() {
 	m.connection.Store(ended)
 }
 
-// followUpstream starts at the last final block, so the first update proves that the upstream has this chain.
+// followUpstream starts after the mirror's head if the upstream has it, and otherwise at the last final block.
+// Either shows that the upstream has this chain.
 func (m *Mirror) followUpstream(ctx context.Context) (hasConnected bool, err error) {
 	connection, disconnect := context.WithCancelCause(ctx)
 	defer disconnect(errUpstreamUnreachable)
 	var branch []*ledgersim.Block
 	var blockErr error
-	err = m.upstream.FollowBlocks(ctx, m.feed.getTip()[0].Height, func(update ledger.BlockUpdate) error {
+	markConnected := sync.OnceFunc(func() {
+		hasConnected = true
+		m.connection.Store(connection)
+	})
+	tip := m.feed.getTip()
+	head := ledger.BlockRef{Height: tip.getHead().Height, Hash: tip.getHead().Hash}
+	err = m.upstream.FollowBlocks(ledgerhttp.WithKnownBlock(ctx, head, markConnected), tip[0].Height, func(update ledger.BlockUpdate) error {
 		var block *ledgersim.Block
 		if block, blockErr = m.verifyBlock(update.Encoded); blockErr == nil {
 			m.feed.upstreamHeight.Store(update.HeadHeight)
 			branch, blockErr = m.extendBranch(branch, block)
 		}
-		if blockErr == nil && !hasConnected {
-			hasConnected = true
-			m.connection.Store(connection)
+		if blockErr == nil {
+			markConnected()
 		}
 		return blockErr
 	})

@@ -70,6 +70,8 @@ type Follower struct {
 	delay     delayTracker
 	// headHeight is the highest height of a header that the producer signed.
 	headHeight uint64
+	// consumed is the last block that the consumer received in this session, or zero.
+	consumed ledger.BlockRef
 	// isConsuming is set while the consumer handles a block.
 	isConsuming bool
 	endSession  context.CancelFunc
@@ -200,7 +202,7 @@ func (f *Follower) runSession(parent context.Context) {
 	defer tasks.Wait()
 	ctx, cancel := context.WithCancel(parent)
 	defer cancel()
-	f.runStep(func() { f.endSession = cancel })
+	f.runStep(func() { f.endSession, f.consumed = cancel, ledger.BlockRef{} })
 	view := f.config.GetView()
 	f.runStep(func() { f.engine.Restart(view) })
 	tasks.Go(func() { f.receiveStreams(ctx) })
@@ -218,6 +220,7 @@ func (f *Follower) consumeBlocks(ctx context.Context) error {
 			block, headHeight = f.engine.TakeBlock(), f.headHeight
 			if f.isConsuming = block != nil; f.isConsuming {
 				f.delay.endWait()
+				f.consumed = ledger.BlockRef{Height: block.Source().Height, Hash: block.Source().ComputeHash(f.config.ChainID)}
 			}
 		})
 		f.heightSignal.Send()

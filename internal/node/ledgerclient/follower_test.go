@@ -292,3 +292,16 @@ func (e interruptedEndpoint) FollowShards(ctx context.Context, fromHeight uint64
 		return handle(update)
 	})
 }
+
+func TestReconnectionIsReportedWithoutDownloadingABlockAgain(t *testing.T) {
+	origin := startLedger(t, producerKey, 5)
+	consumer, follower := startConsumer(t, origin.URL)
+	consumer.waitForHead(t, origin)
+	waittest.WaitUntil(t, "the stream has the head", func() bool { return follower.GetHeights().Stream == 5 })
+	expectedBytes, connectCount := follower.GetCounters().StreamBytes, consumer.connectCount.Load()
+	follower.runStep(func() { follower.endStream(ledgerhttp.ErrLeaderChanged) })
+	waittest.WaitUntil(t, "the follower reports the new stream", func() bool { return consumer.connectCount.Load() > connectCount })
+	require.Equal(t, expectedBytes, follower.GetCounters().StreamBytes)
+	stepLedger(t, origin, 1)
+	consumer.waitForHead(t, origin)
+}

@@ -3,6 +3,7 @@ package ledgerclient
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/controller/delivery"
@@ -49,13 +50,22 @@ func (f *Follower) receiveStream(ctx context.Context, index int) (hadConnected b
 	ctx, cancel := context.WithCancelCause(ledgerhttp.WithFrameProgress(ctx, &f.frameProgress))
 	f.mutex.Lock()
 	f.endStream = cancel
+	// A block that only peers delivered is streamed again, because the stream's height shows that the endpoint works.
+	var known ledger.BlockRef
+	if f.consumed.Height <= f.engine.GetHeights().Stream {
+		known = f.consumed
+	}
 	f.mutex.Unlock()
+	markConnected := sync.OnceFunc(func() {
+		hadConnected = true
+		f.config.Logger.Info("following the ledger", "ledger", f.client.hosts[index], "height", f.GetHeights().Stream)
+		f.config.HandleConnect()
+	})
+	ctx = ledgerhttp.WithKnownBlock(ctx, known, markConnected)
 	handleUpdate := func(update shard.Update) error {
 		err := f.offerUpdate(ctx, update)
-		if err == nil && !hadConnected {
-			hadConnected = true
-			f.config.Logger.Info("following the ledger", "ledger", f.client.hosts[index], "height", f.GetHeights().Stream)
-			f.config.HandleConnect()
+		if err == nil {
+			markConnected()
 		}
 		return err
 	}
