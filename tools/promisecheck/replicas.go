@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
 )
 
 const (
@@ -18,6 +19,7 @@ const (
 func (r *recorder) followReplica(ctx context.Context, replicaIndex int) {
 	headHeight := r.ledgerHeight.Load()
 	isConnected := false
+	var lastBlock ledger.BlockRef
 	handleBlock := func(update ledger.BlockUpdate) error {
 		header, err := ledger.VerifyHeader(update.Encoded, r.genesis.ChainID, r.genesis.ProducerKey)
 		if err != nil {
@@ -27,14 +29,16 @@ func (r *recorder) followReplica(ctx context.Context, replicaIndex int) {
 		r.writeEntry(entry{Publication: &publication{
 			BlockRef: block, ReplicaIndex: replicaIndex, Branch: header.Branch, ReceivedMs: r.getElapsedMs(),
 		}})
-		isConnected = true
+		isConnected, lastBlock = true, block
 		headHeight = max(headHeight, header.Height)
 		r.raiseLedgerHeight(header.Height)
 		return nil
 	}
 	for waitForDelay(ctx, replicaPollInterval) {
+		// The stream resumes as a node's does.
+		streamContext := ledgerhttp.WithKnownBlock(ctx, lastBlock, func() { isConnected = true })
 		// FollowBlocks always ends with an error, and the next entry records that.
-		_ = r.replicas[replicaIndex].FollowBlocks(ctx, ledger.ComputeFinalHeight(headHeight), handleBlock)
+		_ = r.replicas[replicaIndex].FollowBlocks(streamContext, ledger.ComputeFinalHeight(headHeight), handleBlock)
 		if isConnected {
 			r.writeEntry(entry{Publication: &publication{
 				BlockRef:     ledger.BlockRef{Height: r.ledgerHeight.Load()},
