@@ -71,7 +71,8 @@ func (c *checker) checkUpgrade(r *result) {
 func (c *checker) countDepositSlots(height uint64) (slotCount int) {
 	const slotCountMin, slotCountMax = 5, 100
 	for index, batch := range c.batches {
-		if batch.height != height || c.getRulesVersion(batch.Anchor.Height) < 3 || c.countBusyBlocks(index) < busyBlockCountMin {
+		if batch.height != height || c.getRulesVersion(batch.Anchor.Height) < 3 || c.countBusyBlocks(index) < busyBlockCountMin ||
+			c.hasUnpaidLimitRefund(batch.Anchor.Height, height) {
 			continue
 		}
 		transferCount := 0
@@ -85,6 +86,17 @@ func (c *checker) countDepositSlots(height uint64) (slotCount int) {
 		slotCount = max(slotCount, min(slotCountMax, slotCountMin+2*otherCount))
 	}
 	return slotCount
+}
+
+// hasUnpaidLimitRefund reports whether a limit refund that was owed at owedHeight is paid after paidHeight.
+func (c *checker) hasUnpaidLimitRefund(owedHeight, paidHeight uint64) bool {
+	for id, owed := range c.debts {
+		if owed.kind == protocol.LimitRefund && owed.height <= owedHeight &&
+			slices.ContainsFunc(c.payments[id], func(paid payment) bool { return paid.height > paidHeight }) {
+			return true
+		}
+	}
+	return false
 }
 
 // countBusyBlocks returns the run of busy blocks up to the anchor of batches[index], plus those that the batches
