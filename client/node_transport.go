@@ -16,6 +16,8 @@ const (
 	// trader then needs a bounded number of connections, and a sequential caller never waits.
 	lingerBatchCount = 4
 	lingersPerBlock  = 30
+	// Each further batch in progress adds that part again, up to lingerFactorMax parts.
+	lingerFactorMax = 5
 	// A Trader's transactions wait in the queue while this many batches have no answer, or while batchCountMax are in
 	// progress. A node that slows down then gets fewer and larger requests, not a new connection for each call.
 	unansweredCountMax = 3
@@ -104,7 +106,8 @@ func (t *nodeTransport) scheduleFlush() {
 		return
 	}
 	t.isFlushScheduled = true
-	t.schedule(t.blockInterval/lingersPerBlock-time.Since(t.queue[0].queueTime), func() {
+	lingerFactor := min(max(1, t.batchCount-lingerBatchCount+1), lingerFactorMax)
+	t.schedule(time.Duration(lingerFactor)*t.blockInterval/lingersPerBlock-time.Since(t.queue[0].queueTime), func() {
 		t.isFlushScheduled = false
 		t.shedQueuedOrders()
 		if t.canFlush() {

@@ -3,6 +3,8 @@ package client
 import (
 	"sync"
 	"time"
+
+	"github.com/kaldera-market/kaldera/api"
 )
 
 const (
@@ -14,6 +16,7 @@ const (
 
 // overloadState decides when a Client stops sending orders. One node's refusal moves an order to the next node. A second
 // refusal suggests that all are overloaded, and trying them all would multiply their requests and connections.
+// A node that refuses many clients asks them to stop at the first refusal.
 type overloadState struct {
 	mutex sync.Mutex
 	// lastErr is the last refusal, from the node at lastIndex.
@@ -31,7 +34,7 @@ func (s *overloadState) recordRefusal(index int64, err error, nodeCount int) (sh
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := time.Now()
-	isGeneral := nodeCount == 1 || now.Sub(s.shedEndTime) < overloadMemory ||
+	isGeneral := nodeCount == 1 || getRetryAfter(err) >= api.ShedRetryAfterMsMin*time.Millisecond || now.Sub(s.shedEndTime) < overloadMemory ||
 		(index != s.lastIndex && now.Sub(s.lastTime) <= getRetryAfter(s.lastErr))
 	s.lastErr, s.lastIndex, s.lastTime = err, index, now
 	if isGeneral && !now.Before(s.shedEndTime) {

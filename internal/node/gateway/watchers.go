@@ -2,9 +2,20 @@ package gateway
 
 import (
 	"container/list"
+	"maps"
+	"runtime"
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/kaldera-market/kaldera/ledger"
+)
+
+const (
+	// wakeChunkSize is the number of transactions whose updates take a few milliseconds to send.
+	wakeChunkSize = 32
+	// drainDurationMax keeps new requests from starving the waiting ones.
+	drainDurationMax = 2 * time.Second
 )
 
 // Watchers indexes the waiting requests by transaction id, so that a request costs nothing until its transaction
@@ -14,6 +25,11 @@ type Watchers struct {
 	// callbacks holds lists of func().
 	callbacks map[ledger.Hash]*list.List
 	count     int
+	// backlog holds the ids whose watchers drainBacklog has yet to wake. It has not been empty since backlogTime.
+	backlog     []ledger.Hash
+	backlogTime time.Time
+	// wakeIntervalMax is the mean time for each id at which backlog drains in drainDurationMax.
+	wakeIntervalMax time.Duration
 }
 
 // Watch calls wake whenever the transaction with that id may have changed, until stop is called. wake must not block.
@@ -48,28 +64,70 @@ func (w *Watchers) Count() int {
 	return w.count
 }
 
-func (w *Watchers) wakeOne(id ledger.Hash) { w.wakeEach([]ledger.Hash{id}) }
-
-func (w *Watchers) wakeEach(ids []ledger.Hash) {
+// GetWakeDelay returns for how long the requests that a block has changed have been waiting to be woken.
+func (w *Watchers) GetWakeDelay() time.Duration {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for _, id := range ids {
-		if callbacks := w.callbacks[id]; callbacks != nil {
-			runCallbacks(callbacks)
-		}
+	if len(w.backlog) == 0 {
+		return 0
 	}
+	return time.Since(w.backlogTime)
+}
+
+func (w *Watchers) wakeOne(id ledger.Hash) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.runCallbacks(id)
 }
 
 func (w *Watchers) wakeAll() {
 	w.mutex.Lock()
+	ids := slices.Collect(maps.Keys(w.callbacks))
+	w.mutex.Unlock()
+	w.wakeEach(ids)
+}
+
+// wakeEach wakes the watchers of ids in order, and all but the first chunk in the background. Waking thousands at once
+// would put each new request, and the goroutine that accepts connections, behind them in the scheduler's queue.
+func (w *Watchers) wakeEach(ids []ledger.Hash) {
+	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for _, callbacks := range w.callbacks {
-		runCallbacks(callbacks)
+	isDraining := len(w.backlog) > 0
+	for _, id := range ids {
+		if w.callbacks[id] != nil {
+			w.backlog = append(w.backlog, id)
+		}
+	}
+	w.wakeIntervalMax = max(1, drainDurationMax/time.Duration(1+len(w.backlog)))
+	if !isDraining && w.wakeChunk(wakeChunkSize) {
+		w.backlogTime = time.Now()
+		go w.drainBacklog()
 	}
 }
 
-func runCallbacks(callbacks *list.List) {
-	for element := callbacks.Front(); element != nil; element = element.Next() {
-		element.Value.(func())()
+func (w *Watchers) drainBacklog() {
+	for hasBacklog := true; hasBacklog; {
+		yieldTime := time.Now()
+		runtime.Gosched()
+		w.mutex.Lock()
+		hasBacklog = w.wakeChunk(max(wakeChunkSize, int(time.Since(yieldTime)/w.wakeIntervalMax)))
+		w.mutex.Unlock()
+	}
+}
+
+func (w *Watchers) wakeChunk(size int) (hasBacklog bool) {
+	size = min(size, len(w.backlog))
+	for _, id := range w.backlog[:size] {
+		w.runCallbacks(id)
+	}
+	w.backlog = w.backlog[size:]
+	return len(w.backlog) > 0
+}
+
+func (w *Watchers) runCallbacks(id ledger.Hash) {
+	if callbacks := w.callbacks[id]; callbacks != nil {
+		for element := callbacks.Front(); element != nil; element = element.Next() {
+			element.Value.(func())()
+		}
 	}
 }

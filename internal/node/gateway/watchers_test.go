@@ -3,6 +3,7 @@ package gateway
 import (
 	"log/slog"
 	"testing"
+	"testing/synctest"
 
 	"github.com/kaldera-market/kaldera/internal/node/history"
 	"github.com/kaldera-market/kaldera/internal/node/history/historytest"
@@ -23,6 +24,21 @@ func TestWatchersOfOneTransactionAreIndependent(t *testing.T) {
 	}
 	require.Equal(t, [3]int{1, 2, 0}, wakeCounts)
 	require.Equal(t, 0, watchers.Count()+len(watchers.callbacks))
+}
+
+func TestBacklogWakesEveryWatcherInOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var watchers Watchers
+		var ids, wokenIDs []ledger.Hash
+		for index := range byte(5 * wakeChunkSize) {
+			ids = append(ids, ledger.Hash{index})
+			watchers.Watch(ids[index], func() { wokenIDs = append(wokenIDs, ids[index]) })
+		}
+		watchers.wakeEach(ids[:len(ids)/2])
+		watchers.wakeEach(ids[len(ids)/2:])
+		synctest.Wait()
+		require.Equal(t, ids, wokenIDs)
+	})
 }
 
 func TestOnlySkippedBlocksWakeUnaffectedWatchers(t *testing.T) {

@@ -29,6 +29,8 @@ const (
 	decreaseFactor   = 0.8
 	recoveryFraction = 0.12
 	probingFraction  = 0.03
+	// Below decreaseShareMin the bucket already refuses every order, so a lower rate would only delay the recovery.
+	decreaseShareMin = -0.1
 	// The decrease applies once more for each decreaseDelayUnit of delay.
 	decreaseDelayUnit = 300 * time.Millisecond
 	// increaseDelay follows saturation, because half of the cost of a rate is due only at the next block.
@@ -79,7 +81,7 @@ func (c *Capacity) addSample(elapsed, delay time.Duration) {
 	coreRate := c.GetRate() / c.coreCount
 	switch {
 	case c.busyShare > saturatedShare:
-		if delay >= busyDelay {
+		if delay >= busyDelay && c.GetAvailableShare() > decreaseShareMin {
 			coreRate = max(coreRateFloor, coreRate*math.Pow(decreaseFactor, elapsed.Seconds()*(1+float64(delay)/float64(decreaseDelayUnit))))
 		}
 		c.saturatedTime = c.sampleTime

@@ -46,17 +46,20 @@ const (
 	nonSignerDelayFactor = 4
 	// preflightShareMin is the part of the capacity's bucket that is left to orders whose preflight has succeeded.
 	preflightShareMin = 0.25
-	// urgentDebtShareMax is the part of the capacity's bucket that urgent transactions may overdraw.
-	urgentDebtShareMax = 0.5
+	// The time that a block's updates take beyond normalWakeDelay counts as input delay, so that it lowers the capacity.
+	// excessWakeDelayMax is below the delay at which a gateway refuses an order.
+	normalWakeDelay    = 500 * time.Millisecond
+	excessWakeDelayMax = 100 * time.Millisecond
 	// exitsPerClientSecond is the rate of withdrawals and cancellations of all orders that no overload refuses.
 	exitsPerClientSecond = 0.1
 	exitsPerClientBurst  = 3
 	// batchedOrderDivisor is how many further transactions of a request cost as much as its first.
 	batchedOrderDivisor = 3
-	// orderRetryMsMin makes a client's refused orders cheaper for the node than its admitted ones. With the jitter
-	// it stays within two blocks.
-	orderRetryMsMin   = 3000
-	bulkRetryInterval = 10 * time.Millisecond
+	// failoversPerSecond is the rate of refusals that send a client to another node. That relieves one busy node. If all
+	// are overloaded, more failovers would only overflow their accept queues.
+	failoversPerSecond = 50
+	failoversBurst     = 500
+	bulkRetryInterval  = 10 * time.Millisecond
 	// overloadedAcceptInterval paces the new connections of an overloaded signer.
 	overloadedAcceptInterval = 2 * time.Millisecond
 )
@@ -69,14 +72,16 @@ type overloadControl struct {
 	lacksConnections func() bool
 	capacity         *priority.Capacity
 	exitRates        *httpserve.RateLimiter
+	failoverRate     *rate.Limiter
 	minRates         [classCount]*rate.Limiter
 }
 
 func newOverloadControl(getDelay func() time.Duration, isSigning, lacksConnections func() bool) *overloadControl {
 	control := &overloadControl{
 		getDelay: getDelay, isSigning: isSigning, lacksConnections: lacksConnections,
-		capacity:  priority.NewCapacity(runtime.GOMAXPROCS(0), getDelay),
-		exitRates: httpserve.NewRateLimiter(exitsPerClientSecond, exitsPerClientBurst),
+		capacity:     priority.NewCapacity(runtime.GOMAXPROCS(0), getDelay),
+		failoverRate: rate.NewLimiter(failoversPerSecond, failoversBurst),
+		exitRates:    httpserve.NewRateLimiter(exitsPerClientSecond, exitsPerClientBurst),
 	}
 	for class, limits := range classLimits {
 		control.minRates[class] = rate.NewLimiter(rate.Limit(limits.perSecondMin), burstSeconds*limits.perSecondMin)
@@ -92,10 +97,11 @@ func (c *overloadControl) isOverloaded(class requestClass) bool {
 	return delay >= delayMax*nonSignerDelayFactor || (delay >= delayMax && c.isSigning())
 }
 
-func newOverloadError(class requestClass) error {
+func (c *overloadControl) newOverloadError(class requestClass) error {
 	refusal := render.NewError(api.CodeOverloaded, "requests arrive faster than this node serves them; retry or use another node")
-	if class == classOrder {
-		refusal.RetryAfterMs = orderRetryMsMin + rand.Uint64N(orderRetryMsMin)
+	if class == classOrder && !c.failoverRate.Allow() {
+		// A client's refused orders then cost the node less than its admitted ones. The delay stays within two blocks.
+		refusal.RetryAfterMs = api.ShedRetryAfterMsMin + rand.Uint64N(api.ShedRetryAfterMsMin)
 	}
 	return refusal
 }
@@ -103,7 +109,7 @@ func newOverloadError(class requestClass) error {
 // admitRequest returns an error if the input delay is too long for a request of class.
 func (c *overloadControl) admitRequest(class requestClass) error {
 	if c.isOverloaded(class) && !c.minRates[class].Allow() {
-		return newOverloadError(class)
+		return c.newOverloadError(class)
 	}
 	return nil
 }
@@ -119,17 +125,17 @@ func (c *overloadControl) waitForBulkCapacity(ctx context.Context) error {
 }
 
 // admitSubmission returns an error if the node has no capacity for a request that adds transactionCount transactions,
-// or else that of chargeClient. Urgent transactions may borrow the capacity of later orders. exitClientKey is empty
-// unless the request withdraws or cancels all orders.
+// or else that of chargeClient. Urgent transactions borrow the capacity of later orders, since a refused one would return.
+// exitClientKey is empty unless the request withdraws or cancels all orders.
 func (c *overloadControl) admitSubmission(transactionCount int, isUrgent bool, exitClientKey string, chargeClient func() error) error {
 	var hasCapacity bool
-	if availableShare := c.capacity.GetAvailableShare(); isUrgent {
-		hasCapacity = availableShare > -urgentDebtShareMax && c.admitRequest(classUrgent) == nil
+	if isUrgent {
+		hasCapacity = c.admitRequest(classUrgent) == nil
 	} else {
-		hasCapacity = availableShare > 0 && !c.lacksConnections() && c.admitRequest(classOrder) == nil
+		hasCapacity = c.capacity.GetAvailableShare() > 0 && !c.lacksConnections() && c.admitRequest(classOrder) == nil
 	}
 	if !hasCapacity && (exitClientKey == "" || !c.exitRates.Allow(exitClientKey, 1)) {
-		return newOverloadError(classOrder) // An early retry of an urgent transaction would also feed the overload.
+		return c.newOverloadError(classOrder) // An early retry of an urgent transaction would also feed the overload.
 	}
 	if err := chargeClient(); err != nil {
 		return err
@@ -142,7 +148,7 @@ func (c *overloadControl) admitSubmission(transactionCount int, isUrgent bool, e
 // was never signed costs one request less, and leaves no gap in its lane.
 func (c *overloadControl) admitOrderPreflight() error {
 	if c.capacity.GetAvailableShare() < preflightShareMin || c.lacksConnections() {
-		return newOverloadError(classOrder)
+		return c.newOverloadError(classOrder)
 	}
 	return c.admitRequest(classOrder)
 }

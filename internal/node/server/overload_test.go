@@ -1,6 +1,7 @@
 package server
 
 import (
+	"errors"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -95,7 +96,8 @@ func TestServerOutlivesPanicsOfItsReplays(t *testing.T) {
 func TestOrdersYieldCapacityAndConnectionsToCancels(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		lacksConnections, chargeClient := true, func() error { return nil }
-		control := newOverloadControl(func() time.Duration { return 0 }, func() bool { return false }, func() bool { return lacksConnections })
+		var delay time.Duration
+		control := newOverloadControl(func() time.Duration { return delay }, func() bool { return false }, func() bool { return lacksConnections })
 		expectAdmission := func(ofPreflight, ofOrder bool) {
 			t.Helper()
 			require.Equal(t, ofPreflight, control.admitOrderPreflight() == nil)
@@ -111,13 +113,35 @@ func TestOrdersYieldCapacityAndConnectionsToCancels(t *testing.T) {
 			}
 			expectAdmission(false, availableShare > 0)
 		}
-		control.capacity.Take(int(control.capacity.GetRate() * urgentDebtShareMax))
+		control.capacity.Take(int(control.capacity.GetRate()))
+		expectAdmission(false, false)
+
+		delay = 2 * time.Second
+		time.Sleep(delay)
+		control.minRates[classUrgent].SetBurst(0)
 		require.Equal(t, true, hasCode(control.admitSubmission(1, true, "", chargeClient), api.CodeOverloaded))
 		for index := range exitsPerClientBurst + 1 {
 			require.Equal(t, index < exitsPerClientBurst, control.admitSubmission(1, true, "flooder", chargeClient) == nil)
 		}
 		require.NoError(t, control.admitSubmission(1, true, "other", chargeClient))
+		delay = 0
 		time.Sleep(time.Second)
 		expectAdmission(true, true)
+	})
+}
+
+func TestRefusalsCauseFailoversAtBoundedRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		control := newOverloadControl(func() time.Duration { return 0 }, func() bool { return false }, func() bool { return true })
+		for _, expectedCount := range []int{failoversBurst, failoversPerSecond} {
+			failoverCount := 0
+			for range 2 * failoversBurst {
+				if refusal, _ := errors.AsType[*api.Error](control.admitOrderPreflight()); refusal.RetryAfterMs < api.ShedRetryAfterMsMin {
+					failoverCount++
+				}
+			}
+			require.Equal(t, expectedCount, failoverCount)
+			time.Sleep(time.Second)
+		}
 	})
 }

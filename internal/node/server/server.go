@@ -141,7 +141,9 @@ func New(options Options) (*Server, error) {
 	}
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	if options.getInputDelay == nil {
-		options.getInputDelay = s.delayProbe.GetDelay
+		options.getInputDelay = func() time.Duration {
+			return max(s.delayProbe.GetDelay(), min(s.gateway.Watchers.GetWakeDelay()-normalWakeDelay, excessWakeDelayMax))
+		}
 	}
 	s.overload = newOverloadControl(options.getInputDelay, func() bool { return !options.IsGateway && options.Backend.GetStatus().Signing }, s.limits.lacksConnections)
 	s.getStartCheckpoint = sync.OnceValues(s.computeStartCheckpoint)

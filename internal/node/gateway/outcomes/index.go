@@ -122,7 +122,7 @@ func (x *Index) findInBlocks(id ledger.Hash) (*block, *history.Transaction) {
 	return nil, nil
 }
 
-// AddBlock makes a block the head, and returns the transactions whose outcome or finality may have changed.
+// AddBlock makes a block the head, and returns the transactions whose outcome or finality may have changed, inclusions before finalities.
 // If the index lacks the block's parent, it forgets everything else, and isContinuous is false.
 func (x *Index) AddBlock(extraction history.Extraction) (changedIDs []ledger.Hash, isContinuous bool) {
 	added := newBlock(extraction)
@@ -143,7 +143,7 @@ func (x *Index) AddBlock(extraction history.Extraction) (changedIDs []ledger.Has
 	x.retainTransactions(added)
 	x.setPayments(added, true)
 	finalHeight := max(x.finalHeight, ledger.ComputeFinalHeight(added.Block.Height))
-	for _, candidate := range x.blocks {
+	for _, candidate := range slices.Backward(x.blocks) {
 		if height := candidate.Block.Height; candidate == added || (x.finalHeight < height && height <= finalHeight) {
 			changedIDs = x.appendAffectedIDs(changedIDs, candidate)
 		}
