@@ -42,3 +42,19 @@ func TestRemovedSignerIsASourceOnlyUntilItsRemovalIsFinal(t *testing.T) {
 		n.produceBlocks(1)
 	}
 }
+
+func TestRelayedNodesRepeatThePostsThatALedgerRestartLost(t *testing.T) {
+	n := newWarmNetwork(t, 10)
+	n.cutLinks(linkRefusing, func(a, b int) bool { return a%2 != b%2 })
+	n.sealWithdrawals(1)
+	n.finishInterval()
+	n.nowMs--
+	for _, node := range n.nodes[:6] {
+		node.ledgerLink = linkRefusing
+	}
+	n.restartLedger()
+	for _, node := range n.nodes[6:] {
+		node.HandleLedgerConnect()
+	}
+	n.requirePayouts(0, 0, 1)
+}

@@ -92,6 +92,13 @@ func (p *Pool) GetRetryTimeMs(nowMs uint64) uint64 {
 func (p *Pool) HandleLedgerConnect() {
 	for _, entry := range p.entries {
 		p.isMempoolQueryDue = p.isMempoolQueryDue || entry.isCollectedHere()
+	}
+	p.RepeatPendingPosts()
+}
+
+// RepeatPendingPosts makes every post due again that was submitted and is in no block.
+func (p *Pool) RepeatPendingPosts() {
+	for _, entry := range p.entries {
 		if entry.post.state == postSubmitted {
 			entry.post.state = postDue
 		}
