@@ -31,16 +31,45 @@ above the capacity. The next runs had two such gateways and 8,000 traders at 2,0
 | The same over cleartext HTTP/2, with one connection for each trader | The same | 7,400, after 30 s | 29.6 s | 9.3 s | None within the run |
 | HTTP/1.1, heartbeats every 8 s in an overload, and urgent requests never refused | The same | 3, after 30 s | 21.0 s | 6.8 s | 2 blocks |
 | Those heartbeats, and excess cancels refused for 3 to 6 s | The same | 0, after 30 s | 13.0 s | 6.9 s | 2 blocks |
-| **Chosen:** the same, but a client's occasional withdrawal always passes | 9,000 for 60 s | 0 of 605,000 on all generators, after 60 s | 15.0 s | 4.3 s | 2 blocks |
+| The same, but a client's occasional withdrawal always passes | 9,000 for 60 s | 0 of 605,000 on all generators, after 60 s | 15.0 s | 4.3 s | 2 blocks |
 
 We expected HTTP/2 to win, because a gateway accepted 2,000 connections a second in the burst. It removed most of those, yet completed a third as many calls. We did not profile why.
 It was a change of five lines, which set `Protocols` on the server and on the generator's transport, and was not committed.
 Over the whole run of 69 s, one generator completed 625 calls a second in the second row, 223 with HTTP/2, and then 647 and 766. The last of these generators ran late, and one run does not
 separate the smaller differences from noise.
 
-**The target is missed.** With the chosen rule, only orders fail and the overload ends with its cause. But a gateway completed about 1,060 calls a second during the minute, which is 71% of its
+That still missed the target. With the last rule, only orders fail and the overload ends with its cause. But a gateway completed about 1,060 calls a second during the minute, which is 71% of its
 nominal 1,500, and the refusal p99 is 4.3 s. The first 20 s are the worst: the cancels alone then reach the capacity, clients open connections and probe other gateways, and the rate falls to its floor.
-Afterwards the rate oscillates with a period of about 12 s. A controller that also measures the machine's idle time is the next thing to try.
+Afterwards the rate oscillates with a period of about 12 s.
+
+## The first seconds of an overload
+
+The processor profile of those seconds is flat. The kernel's counters are not: in 9 s one gateway opened 19,000 connections, and its full accept queue dropped 92,000 packets.
+Each trader's first refusal sent it to the other gateway. The rate then fell to its floor and refused cancels, which came back. Five changes followed:
+
+- **Bounded failovers.** Only 500 refusals, and then 50 a second, send a client to another node. So a gateway that alone is far over its capacity now fails some orders that another could serve.
+- **Cancels pass the token bucket.** They take tokens, but only the input delay refuses them.
+- **No decrease in debt.** The rate stays while the bucket already refuses every order.
+- **Chunked wake-ups.** A block wakes the waits of 32 transactions at a time, inclusions first, so that new requests run in between.
+- **Longer sharing.** A busy trader collects calls for up to 0.5 s instead of 0.1 s. At 2,000 calls a second that saves 9% of the submission requests.
+
+The table has one run each on the same machines, with a burst from 2,000 to 9,000 calls a second for 21 s. It shows one of three generators, over all 33 s.
+
+| Build | Completed a second | Refusal p99, s | Cancel p99, s |
+|---|---|---|---|
+| Everything, with the rejected changes below | 1,037 | 0.78 | 4.5 |
+| The bucket still refuses cancels | 830 | 2.4 | 9.5 |
+| The second row without bounded failovers | 829 | 2.2 | 7.2 |
+| The second row without chunked wake-ups | 791 | 2.0 | 8.0 |
+| The second row without longer sharing, and with the decrease in debt | 741 | 3.0 | 10.5 |
+| The second row with `GOGC=50` instead of 200 | 844 | 2.5 | 7.3 |
+| The second row without the other rejected changes | 792 | 1.7 | 6.6 |
+
+Differences of 5% are within the noise, so the gain of chunked wake-ups by themselves is not established. Bounded failovers showed a gain only once cancels passed the bucket:
+in two such runs, with every failover and with none, a gateway opened 1,600 and 650 connections a second in the first 6 s, and its rate fell to 601 and to 1,393.
+
+These were rejected because they showed no clear gain in the burst: `GOGC=200`, which saved about a tenth of the processor time at the normal load but took more memory;
+no heartbeats between inclusion and finality; no probes and only one unanswered request after a refusal; and failing queued orders as soon as the shedding starts.
 
 ## Smaller changes
 
