@@ -198,6 +198,15 @@ func TestOrdersLeaveTheOnlyNodeThatStaysOverloaded(t *testing.T) {
 	})
 }
 
+func TestDefaultClientBelievesOneNodesReportOfSuccess(t *testing.T) {
+	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+		f.setBehaviors(claimsFinality)
+		require.NoError(t, f.startOrder()())
+		f.base.produceBlocks(finalBlocks)
+		f.requireExecuted()
+	})
+}
+
 func TestSecondNodeCorrectsAnInventedSuccess(t *testing.T) {
 	runWithTrader(t, TraderOptions{SenderOptions: SenderOptions{ConfirmOnSecondNode: true}}, func(t *testing.T, f *traderFixture) {
 		f.setBehaviors(claimsFinality)

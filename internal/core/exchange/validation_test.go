@@ -35,3 +35,21 @@ func TestDepositOfNothingOrOfAnUnlistedCoinIsNeitherCreditedNorRefunded(t *testi
 		require.Equal(t, 0, len(block.Deposits)+len(block.Queued))
 	}
 }
+
+func TestNoOperationCreatesATokenOrAMarket(t *testing.T) {
+	genesis := replaytest.NewGenesis(1, 2)
+	network := newTestNetwork(t, genesis)
+	newAsset, newMarket := protocol.AssetID(len(genesis.Assets)), protocol.MarketID(len(genesis.Markets))
+	rules := protocol.MarketRules{TickSize: 1, LotSize: 1, OrderValueMin: 1}
+	// The only operator has the whole weight, so its valid vote passes.
+	owner := genesis.Operators[0].Owner
+	for operation, expected := range map[protocol.Operation]protocol.Reason{
+		protocol.MarketVote{Market: newMarket, Rules: rules, ActivationHeight: 100}: protocol.ReasonInvalidVote,
+		protocol.PlaceOrder{Market: newMarket, Price: unit, Quantity: unit}:         protocol.ReasonUnknownMarket,
+		protocol.TransferToken{Asset: newAsset, Amount: unit, To: bob}:              protocol.ReasonUnknownAsset,
+	} {
+		requireRejections(t, network.applyBlock(network.NewOperations(owner, operation)), expected, 1)
+	}
+	listedVote := protocol.MarketVote{Market: newMarket - 1, Rules: rules, ActivationHeight: 100}
+	require.Equal(t, 0, len(network.applyBlock(network.NewOperations(owner, listedVote)).Rejections))
+}

@@ -73,6 +73,21 @@ func TestOutageRemovesNobody(t *testing.T) {
 	})
 }
 
+func TestLastTwentyFiveBondsStayLockedWhenEverySignerLeaves(t *testing.T) {
+	runWithEachVersion(t, func(t *testing.T, newNetwork networkFactory) {
+		n := newNetwork(t, 25)
+		n.applyAsOwners(n.nodes, protocol.Unbond{})
+		n.advanceBlocks(10 * int(n.parameters[protocol.UnbondingBlocks]))
+		n.expectSignerCount(25)
+		for _, node := range n.nodes {
+			n.expectStanding(node, StandingAwaitingReplacement)
+			if bond := n.getOperator(node).Bond; bond != testBond {
+				t.Errorf("the bond is %d, expected %d", bond, testBond)
+			}
+		}
+	})
+}
+
 func TestLeaverWaitsForReplacementThenUnbonds(t *testing.T) {
 	runWithEachVersion(t, func(t *testing.T, newNetwork networkFactory) {
 		n := newNetwork(t, 25)

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
 )
 
 func TestBudgetEvictsTheOldestReservationsOfTheLargestClient(t *testing.T) {
@@ -74,8 +75,8 @@ func TestStalledConnectionsCannotLockOutANewOne(t *testing.T) {
 		"idle":          make([]string, capacity),
 		"large headers": {requestStart + strings.Repeat("a:b\n", (capacity-1)*headerBytesPerConnection/4)},
 	} {
-		server := httptest.NewUnstartedServer(http.NotFoundHandler())
-		server.Listener = budgetedListener{server.Listener, NewBudget(capacity), func(netip.Addr) int { return DefaultConnectionsMax }, t.Context()}
+		server, budget := httptest.NewUnstartedServer(http.NotFoundHandler()), NewBudget(capacity)
+		server.Listener = budgetedListener{server.Listener, budget, func(netip.Addr) int { return DefaultConnectionsMax }, t.Context()}
 		server.Config.ConnState = observeConnectionState
 		server.Start()
 		t.Cleanup(server.Close)
@@ -83,6 +84,11 @@ func TestStalledConnectionsCannotLockOutANewOne(t *testing.T) {
 		for _, text := range stalledTexts[1:] {
 			sendText(t, server, text)
 		}
+		waittest.WaitUntil(t, "the stalled connections hold the whole budget", func() bool {
+			budget.mutex.Lock()
+			defer budget.mutex.Unlock()
+			return budget.available == 0
+		})
 		expectResponseBody(t, sendText(t, server, requestStart+"\r\n"), "not found")
 		if _, err := oldest.ReadByte(); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
 			t.Errorf("%s: reading the oldest connection gives %v, expected it to be closed", name, err)
