@@ -71,6 +71,20 @@ in two such runs, with every failover and with none, a gateway opened 1,600 and 
 These were rejected because they showed no clear gain in the burst: `GOGC=200`, which saved about a tenth of the processor time at the normal load but took more memory;
 no heartbeats between inclusion and finality; no probes and only one unanswered request after a refusal; and failing queued orders as soon as the shedding starts.
 
+## Result
+
+These are single runs of ff5fc66 on two-core virtual machines, whose network tunnel uses the same cores. Each rate of the first two rows lasted 21 s.
+
+| Load | Result |
+|---|---|
+| One gateway, 4,000 traders | No error at 1,500 and at 1,800 calls a second, with an order p99 of 3.9 s. Its limit was not reached. |
+| Two gateways, 8,000 traders | No error at 3,000. At 3,600 they refused orders and completed about 3,400, which is the peak. |
+| Two gateways, from 2,000 to 9,000 for 60 s | About 2,750 a second, against 2,120 before. Of 593,000 calls only orders failed, and none was a violation. Cancel p99 6.6 s, withdrawal p99 8.9 s, refusal p99 3.2 s. |
+
+**The target is still missed.** The throughput is 81% of the peak, or 92% of the highest rate without errors, and refusals take over a second. The second block after the burst
+still refused 13% of the calls, and the third almost none. The rate still oscillates. The best trial above had a far better refusal p99, and no flood of probes at the start.
+The rejected changes were compared only while the bucket refused cancels, so they should be measured again, the probes first.
+
 ## Smaller changes
 
 | Change | Before | After |
