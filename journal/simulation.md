@@ -186,5 +186,6 @@ A non-author checked the last two changes.
 | 1975046 | Ledger replication, seeds 0 to 9,999 | None |
 | 820ff52 | Seeds 1 to 10,000: 1,319,000 blocks, 780 s on 32 cores | 5809 |
 | 820ff52 | The planted bugs of both simulations | All were found |
+| d7e5a97 | Seeds 5100 to 7998 and 8200 to 9998, with the fix for 5809 | None |
 
 Seed 5809 passed at 1975046. A change to the controller changes the draws, so each run after one is a new sample that can find another rare case.
