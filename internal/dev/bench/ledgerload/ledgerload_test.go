@@ -3,6 +3,8 @@ package ledgerload
 import (
 	"context"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 
 	"github.com/kaldera-market/kaldera/internal/core/replay"
@@ -60,4 +62,16 @@ func TestFillerNamesMissingAccounts(t *testing.T) {
 		LedgerURLs: []string{server.URL}, Seed: 1, AccountCount: testAccountCount + 1, Content: ContentRandom, ConnectionCount: 1,
 	})
 	require.ErrorContains(t, err, fmt.Sprintf("has %d of the filler's", testAccountCount))
+}
+
+func TestFillerStartsWhileItsFirstReplicaIsUnavailable(t *testing.T) {
+	_, server := startLedger(t)
+	unavailable := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.WriteHeader(http.StatusServiceUnavailable)
+	}))
+	defer unavailable.Close()
+	_, err := NewFiller(t.Context(), FillerConfig{
+		LedgerURLs: []string{unavailable.URL, server.URL}, Seed: 1, AccountCount: 1, Content: ContentRandom, ConnectionCount: 1,
+	})
+	require.NoError(t, err)
 }

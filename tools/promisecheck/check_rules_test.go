@@ -1,0 +1,35 @@
+package main
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+func TestNoSlotMayStayFreeWhileALimitRefundWaits(t *testing.T) {
+	const anchorHeight = busyBlockCountMin
+	batch := finalTransaction{new(ledger.IncludedTransaction), anchorHeight + 1}
+	batch.Anchor.Height = anchorHeight
+	batch.Operations = slices.Repeat([]ledger.Operation{{Transfer: &ledger.Transfer{}}}, ledger.TransfersPerBlockMax)
+	fullBlock := &ledger.Block{Transactions: []ledger.IncludedTransaction{*batch.IncludedTransaction}}
+	c := &checker{
+		record:            &record{blocks: slices.Repeat([]*ledger.Block{fullBlock}, anchorHeight+1)},
+		activationHeights: map[uint64]uint64{3: 0},
+		finalChain: finalChain{
+			batches:       []finalTransaction{batch},
+			paymentCounts: map[uint64]int{1: 500, 2: 500, 3: 500, 4: 500},
+			payments:      map[protocol.PayoutID][]payment{{}: {{height: batch.height + 1}}},
+		},
+	}
+	for waiting, expectedCount := range map[debt]int{
+		{kind: protocol.Withdrawal, height: anchorHeight}:  5,
+		{kind: protocol.LimitRefund, height: anchorHeight}: 0,
+		{kind: protocol.LimitRefund, height: batch.height}: 5,
+	} {
+		c.debts = map[protocol.PayoutID]debt{{}: waiting}
+		require.Equal(t, expectedCount, c.countDepositSlots(batch.height))
+	}
+}
