@@ -236,7 +236,8 @@ Signers there have one core; they and the replicas have 100 Mbit/s links with ro
 | 27 | 1 | 5c13061 | | | | | No verdict: the machine's disk was full |
 | 28 | 17 | 5c13061 | 61,110 | 30,148 | 22 | 1, 12 | Checker error G; the other 30 checks pass, and all 31 with the corrected checker |
 | 29 | 1 | ae402fc | 18,230 | 12,894 | 14 | 2, 16 | Pass: run 25 after the fixes. No line calls an included transaction `queued`, so the stricter stage check of run 25 would pass too. |
-| 30 | 17 | 7b06053 | 40,820 | 21,967 | 22 | 1, 12 | Failed: two timing violations that remain open, see below. The other 29 checks pass. |
+| 30 | 17 | 7b06053 | 40,820 | 21,967 | 22 | 1, 12 | Failed: faults 13 and 14. The other 29 checks pass. |
+| 31 | 17 | 3544bd8 | 60,773 | 29,949 | 22 | 1, 12 | Failed: checker error H. The other 30 checks pass. It had the fixes of faults 13 and 14, and no power losses. |
 
 The longest latencies on separate machines are of the order of the burst, which needs over ten blocks.
 
@@ -246,6 +247,12 @@ The longest latencies on separate machines are of the order of the burst, which 
 | 10 | During a fork, a line moved a transaction back to `queued` and named a block whose chain held it. The line had the node's head, but the waits receive each block later. The client also judges refusals by that height. | 1,676 lines of run 25 | A line names the block from which its stages were read |
 | 11 | The copy of the chain for a replica with an old disk bypassed the send window. It delayed pings by over 3 s and unseated the leader, while only two replicas could vote. | No check failed, because the blocks were not full and the gaps were short. The logs of run 26 had two elections without a fault, both during a copy. | The copy is scheduled like a mirror's blocks. Scheduling it always would have deadlocked a recovery, in which no replica answers pings until it has the copy. Run 28 had no such election in five copies, but it also has the link's pacing, so this is not the gain of the fix alone. |
 | 12 | `bench filler` exited if its first replica was catching up | The third filler of run 26 never started | It fails over |
+| 13 | A restarted signer timed its mempool check, at 40% of the interval, from when it learned the ledger's height. That block was already about 1.3 s old. | `posted-signatures`: after all signers had restarted without peers, 4 of the 9 posts missed block 108, so 116 payouts took 3 blocks | A syncing node checks after at most 10% of the interval. That can cost one unnecessary post after a restart. |
+| 14 | After a failover, nodes, mirrors and the recorder downloaded their last two or three blocks again, and those were full | `ledger-failover`: 7.6 s against 6 s. The election took 2.6 s. The recorder then received blocks 82 to 84 again, at 4.8, 5.4 and 6.5 s. Signers had block 85 after 5.2 s, and no gateway within 6 s. | A stream resumes after the hash of the client's head. Run 31 took 5.2 s, and its gateways 5.6 to 6.0 s. |
+
+A fourth model found the causes of faults 13 and 14, and wrote their fixes. It rejected measuring the failover by the replicas' statuses, which would have
+passed run 30 at 2.6 s and hidden the gateways' delay. The recorder now resumes as a node does, and the limit is the same. A model that did not write that change accepted it.
+So the recorder's gain includes its own change, and only the gateways' figures show the product's alone.
 
 Errors of the checker and its scripts:
 
@@ -254,6 +261,8 @@ Errors of the checker and its scripts:
   the API promises no more. The check now counts such lines (917 in run 28), and still fails on one that revokes an inclusion, as in fault 10.
 - (F) `restore` did not sync its copy, so a later power loss emptied one replica's files, including its key. That replica was started empty by hand.
 - (G) It took two nodes' own delivery delays in `/v1/queue` for a disagreement, in 2 of 19,287 comparisons.
+- (H) `G7-full-blocks` blamed a full block for the election that followed the scheduled kill of the leader. It excuses an election only after a refused connection,
+  and the recorder has neither a response nor a refusal from the 2.3 s for which that replica was down. This error is not corrected.
 
 ### Power loss
 
@@ -271,11 +280,8 @@ These are from run 28. Run 26 had 4.9 s for the leader with its watermark, and 8
 
 ### What remains
 
-- Run 30 failed `posted-signatures` once. Just after every signer had restarted without peers, block 109 left 116 payouts that were due within 2 blocks,
-  and payouts resumed in block 110. The nodes reported that all the weight signed. The cause is unknown.
-- Run 30 failed `ledger-failover` once: the recorder received the next block 7.6 s after the leader was killed under a filler, against a limit of 6 s.
-  The election took 2.6 s, and the new leader logged a fork with that block after 4.3 s. The rest was probably the recorder's repeated download of the last full
-  blocks after it reconnected. That is not confirmed, and the check is unchanged.
+- Checker error H can fail a correct run. A replica that reported its start time would let the checker see every restart.
+- A failover under a filler has less than 1 s of margin on 100 Mbit/s links. A Go client that follows the ledger directly still downloads its non-final blocks again.
 - A replica whose files are corrupt exits, and an operator must empty its directory as the runbook says. It did so in every such trial.
 - Only the logs show an election that has no cause while blocks are not full. The record cannot tell it from a pause or a partition.
 - While a filler ran after a chain copy in run 28, gateways that followed 100 Mbit/s replicas directly reported delivery delays of 4 s.
@@ -294,3 +300,7 @@ These are from run 28. Run 26 had 4.9 s for the leader with its watermark, and 8
 | c301f27, d9516b2 | The simulation and one planted bug follow a new API | Yes |
 | 622ca6a | This check exempts the blocks of fault 6, and credits a replacement block with its published tip | Reviewed by a model that did not write it. Looser by exactly that case, which no node can avoid, and accepted. |
 | 171dabd, 7bd8631 | The audit checks served hashes, weights and bonds | Stricter |
+| 90d7127 | The latency checks allow the free slots of rules version 3 | Looser, with reason: the allowance is the manual's. But it also applied while a limit refund waited, which must use every slot. Tightened in 3544bd8. |
+| 90d7127 | `submission-stages` only counts `queued` or `mempool` for an included transaction; `client-outcomes` recognizes the client's no-op | The first is looser, with reason: the API defines both stages by what the node knows. A revoked inclusion, `unknown` and `refused` still fail. The second matches one exact operation. |
+| 7b06053 | `equal-responses` ignores `delivery_late` and its detail | Looser by exactly the text that describes the answering node |
+| 2c52ea6, f151f36, 28e6309, b2df257 | The fixes of faults 9 to 12 | Read by a model that did not write them, which found no error. Fault 12 lacked a test and now has one. A chain copy is still unscheduled during an election. |
