@@ -79,3 +79,9 @@ These follow from the code and were not reproduced.
 - A mirror can delay single blocks by just under 6 s without being left. Signers with peers on other endpoints are not affected.
 - A faulty source can delay each block of a node without a ledger link by 1.5 s. If most owners are cut off too, faulty holders can stretch a shard request to 6 s.
 - Block requests of the previous protocol version have their own budget of 33 Mbit/s, which a candidate can use. With the shards' 88 Mbit/s, that exceeds a 100 Mbit/s link.
+
+## A return to a slow endpoint
+
+`TestFollowerLeavesAnEndpointThatServesShardsSlowly` failed in 19 of 48 runs, two blocks behind. A fetch left a slow endpoint only at the
+first shard after 5 s, so shards that came every 4 s held it for 8 s at each return. Quadrupling the delay before a return hid that, and
+broke the return after brief congestion. The fetch now ends at 5 s if another endpoint exists, and the unchanged test passed 56 of 56 runs.

@@ -70,23 +70,22 @@ func (f *Follower) fetchBlock(ctx context.Context, request *shard.Request) {
 	f.runStep(func() { f.engine.FinishBlockFetch(request, encoded) })
 }
 
-// fetchFromEndpoint gives up after callTimeout without a shard. If there is another endpoint, it also leaves
-// the rest to that one at the first shard after callTimeout.
+// fetchFromEndpoint leaves the remaining shards to the next endpoint after callTimeout. The only endpoint
+// gets callTimeout for each shard.
 func (f *Follower) fetchFromEndpoint(ctx context.Context, index int, request *shard.Request) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	idleTimer := time.AfterFunc(callTimeout, cancel)
-	defer idleTimer.Stop()
-	updateCount, startTime := 0, time.Now()
+	timer := time.AfterFunc(callTimeout, cancel)
+	defer timer.Stop()
+	updateCount := 0
 	return f.client.endpoints[index].FetchShards(ctx, *request, f.config.Keys, func(update shard.Update) (err error) {
 		if updateCount++; updateCount > len(request.Indexes) {
 			return fmt.Errorf("response has more than the %d requested shards", len(request.Indexes))
 		}
-		idleTimer.Reset(callTimeout)
-		f.runStep(func() { err = f.engine.HandleFetchedUpdate(update) })
-		if err == nil && len(f.client.endpoints) > 1 && time.Since(startTime) > callTimeout {
-			return fmt.Errorf("%d of %d shards took over %s", updateCount, len(request.Indexes), callTimeout)
+		if len(f.client.endpoints) == 1 {
+			timer.Reset(callTimeout)
 		}
+		f.runStep(func() { err = f.engine.HandleFetchedUpdate(update) })
 		return err
 	})
 }
