@@ -238,6 +238,7 @@ Signers there have one core; they and the replicas have 100 Mbit/s links with ro
 | 29 | 1 | ae402fc | 18,230 | 12,894 | 14 | 2, 16 | Pass: run 25 after the fixes. No line calls an included transaction `queued`, so the stricter stage check of run 25 would pass too. |
 | 30 | 17 | 7b06053 | 40,820 | 21,967 | 22 | 1, 12 | Failed: faults 13 and 14. The other 29 checks pass. |
 | 31 | 17 | 3544bd8 | 60,773 | 29,949 | 22 | 1, 12 | Failed: checker error H. The other 30 checks pass. It had the fixes of faults 13 and 14, and no power losses. |
+| 32 | 17 | 7a1e525 | 44,511 | 23,526 | 22 | 1, 12 | Pass, all 31 checks. One signer's machine was lost for good, unplanned, during the power losses. |
 
 The longest latencies on separate machines are of the order of the burst, which needs over ten blocks.
 
@@ -248,7 +249,7 @@ The longest latencies on separate machines are of the order of the burst, which 
 | 11 | The copy of the chain for a replica with an old disk bypassed the send window. It delayed pings by over 3 s and unseated the leader, while only two replicas could vote. | No check failed, because the blocks were not full and the gaps were short. The logs of run 26 had two elections without a fault, both during a copy. | The copy is scheduled like a mirror's blocks. Scheduling it always would have deadlocked a recovery, in which no replica answers pings until it has the copy. Run 28 had no such election in five copies, but it also has the link's pacing, so this is not the gain of the fix alone. |
 | 12 | `bench filler` exited if its first replica was catching up | The third filler of run 26 never started | It fails over |
 | 13 | A restarted signer timed its mempool check, at 40% of the interval, from when it learned the ledger's height. That block was already about 1.3 s old. | `posted-signatures`: after all signers had restarted without peers, 4 of the 9 posts missed block 108, so 116 payouts took 3 blocks | A syncing node checks after at most 10% of the interval. That can cost one unnecessary post after a restart. |
-| 14 | After a failover, nodes, mirrors and the recorder downloaded their last two or three blocks again, and those were full | `ledger-failover`: 7.6 s against 6 s. The election took 2.6 s. The recorder then received blocks 82 to 84 again, at 4.8, 5.4 and 6.5 s. Signers had block 85 after 5.2 s, and no gateway within 6 s. | A stream resumes after the hash of the client's head. Run 31 took 5.2 s, and its gateways 5.6 to 6.0 s. |
+| 14 | After a failover, nodes, mirrors and the recorder downloaded their last two or three blocks again, and those were full | `ledger-failover`: 7.6 s against 6 s. The election took 2.6 s. The recorder then received blocks 82 to 84 again, at 4.8, 5.4 and 6.5 s. Signers had block 85 after 5.2 s, and no gateway within 6 s. | A stream resumes after the hash of the client's head. Run 31 took 5.2 s, and its gateways 5.6 to 6.0 s. Run 32 took at most 3.1 s, but its election under the filler took only 1.6 s and no large block followed. |
 
 A fourth model found the causes of faults 13 and 14, and wrote their fixes. It rejected measuring the failover by the replicas' statuses, which would have
 passed run 30 at 2.6 s and hidden the gateways' delay. The recorder now resumes as a node does, and the limit is the same. A model that did not write that change accepted it.
@@ -276,12 +277,12 @@ The figures are the longest time between two blocks, which is normally 3 s.
 | All replicas | 6.2 s | 7.5 s, together with every signer and gateway |
 
 These are from run 28. Run 26 had 4.9 s for the leader with its watermark, and 8.2 s for a reboot of all replicas. Run 30 had under 4 s for a reboot of the leader,
-6.3 s for all replicas, and 6.0 s for a reboot of everything. No run lost a published block.
+6.3 s for all replicas, and 6.0 s for a reboot of everything. Run 32 had 5.0 s for the leader, 7.0 s for all replicas, and 5.2 s for a reboot of everything. No run lost a published block.
 
 ### What remains
 
 - Checker error H can fail a correct run. A replica that reported its start time would let the checker see every restart.
-- A failover under a filler has less than 1 s of margin on 100 Mbit/s links. A Go client that follows the ledger directly still downloads its non-final blocks again.
+- A failover under a filler can have less than 1 s of margin on 100 Mbit/s links. A Go client that follows the ledger directly still downloads its non-final blocks again.
 - A replica whose files are corrupt exits, and an operator must empty its directory as the runbook says. It did so in every such trial.
 - Only the logs show an election that has no cause while blocks are not full. The record cannot tell it from a pause or a partition.
 - While a filler ran after a chain copy in run 28, gateways that followed 100 Mbit/s replicas directly reported delivery delays of 4 s.
