@@ -175,7 +175,8 @@ func TestHonestOfferIsTriedAfterAMajorityOfSmallFalseOnes(t *testing.T) {
 		honest := startPeer(t, 14, 1)
 		offers := honest.ListSnapshots()
 		offers.Items[0].StateBytes = 1
-		faultySource := honest.getSource().replacePart(partList, func(context.Context, Resource) (io.ReadCloser, error) {
+		// A separate peer, because an abandoned download briefly keeps its source busy.
+		faultySource := startPeer(t, 14, 1).getSource().replacePart(partList, func(context.Context, Resource) (io.ReadCloser, error) {
 			return io.NopCloser(bytes.NewReader(require.Value(json.Marshal(offers)))), nil
 		})
 		empty := openNode(t, t.TempDir())
