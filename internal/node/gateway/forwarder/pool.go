@@ -71,6 +71,8 @@ type pool struct {
 	// overdueQueue holds the entries that more than omissionBlocks have omitted. One client can accumulate megabytes
 	// of them, such as behind a missing sequence number, so they get only the room that queue leaves in a batch.
 	overdueQueue queue
+	// forkEndHeight is the last block of the latest fork. The ledger produces a fork's blocks at once, so they omit nothing.
+	forkEndHeight uint64
 	// overdueBytes is the used part of overdueBytesPerBlockMax.
 	overdueBytes int
 	unconfirmed  confirmationQueue

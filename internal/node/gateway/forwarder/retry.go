@@ -100,6 +100,9 @@ func (p *pool) recordRefusal(refused *entry, result ledger.SubmitResult) {
 // handleBlock advances every entry by a new head at height. findHeight already reflects that block.
 func (p *pool) handleBlock(height uint64, now time.Time) {
 	isFork := height <= p.headHeight
+	if isFork {
+		p.forkEndHeight = p.headHeight + 1
+	}
 	p.headHeight, p.overdueBytes = height, 0
 	p.refusals = [2]map[ledger.Hash]State{{}, p.refusals[0]}
 	clear(p.laneHeads)
@@ -117,7 +120,7 @@ func (p *pool) handleBlock(height uint64, now time.Time) {
 			p.markIncluded(held, includedHeight)
 		case isFork || isReplaced:
 			p.resubmitEntry(held, now)
-		default:
+		case height > p.forkEndHeight || !held.Result.IsPending():
 			p.recordOmission(held, now)
 		}
 	}
