@@ -42,9 +42,15 @@ func TestTransactionTopicReportsForkAndEndsWhenFinal(t *testing.T) {
 	stream := n.openStream()
 	stream.sendRequest(api.StreamRequest{Type: api.RequestSubscribe, Topic: api.TopicTransactionPrefix + computeID(withdrawal).String()})
 	require.Equal(t, api.MessageSubscribed, stream.readMessage().Type)
+	var previous api.Stage
 	expectStage := func(expected api.Stage) {
 		t.Helper()
 		progress := stream.readMessage().Transaction
+		// A stage is repeated whenever its outcome may have changed.
+		for progress.Stage == previous && progress.Outcome != nil && !progress.Done {
+			progress = stream.readMessage().Transaction
+		}
+		previous = expected
 		require.Equal(t, expected, progress.Stage)
 		require.Equal(t, expected == api.StageFinal, progress.Done)
 	}
