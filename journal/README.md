@@ -22,6 +22,7 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [signature-exchange.md](signature-exchange.md): all-to-all against collectors
 - [signature-routes.md](signature-routes.md): paying through partitions and lag, and a fixed 64% threshold as the alternative
 - [three-regions.md](three-regions.md): lag, partitions and the breaking load on 100 machines
+- [full-load.md](full-load.md): full blocks and 40,000 real clients on 100 machines
 - [restart.md](restart.md): restarting a slow signer
 - [load-shedding.md](load-shedding.md): putting settlement first on a starved node
 - [block-distribution.md](block-distribution.md): whole blocks, a tree and erasure-coded shards
