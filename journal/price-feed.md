@@ -1,6 +1,7 @@
 # The default price feed
 
 The feed now follows quotes. The second half of this file records the trade-based feed that it replaced.
+The copied moves and aligned steps below were later replaced; see [CORE-1](bugs/CORE-1-distant-quotes-pin-price.md) and [CORE-8](bugs/CORE-8-price-falls-twice-in-ten-blocks.md).
 
 ## Why trades failed
 

@@ -24,6 +24,8 @@ type Config struct {
 	// cause. It is off because it adds 2 blocks to every payout, which breaks the 40-block refund
 	// deadline. See journal/simulation.md.
 	WaitForFinality bool
+	// CrossRates holds the result of GetCrossRates before a restart, if the node has it.
+	CrossRates pricefeed.CrossRates
 }
 
 // Controller is the state of one node. Methods named Get, List, Sign or Chain change nothing and may
@@ -85,6 +87,7 @@ func New(config Config, chain *replay.Chain) *Controller {
 		config: config,
 		state:  Syncing,
 		pool:   cosign.NewPool(config.Genesis.ChainID, config.Keys),
+		feed:   pricefeed.New(&config.Genesis.Catalog, config.CrossRates),
 		peers:  peerSet{byKey: map[ledger.PublicKey]*peer{}},
 	}
 	// Nodes connect in much the same order, so each starts its round robins at an index of its own.
@@ -104,7 +107,7 @@ func (c *Controller) ReplaceChain(chain *replay.Chain) {
 	c.nonFinalBlocks = replay.FinalityQueue{}
 	c.excusedHeight = chain.Head().Height
 	c.checkpoints = map[uint64]protocol.Checkpoint{chain.Head().Height: chain.Head()}
-	c.feed = pricefeed.New(&c.config.Genesis.Catalog)
+	c.feed = pricefeed.New(&c.config.Genesis.Catalog, c.feed.CrossRates())
 	c.unsampledBlock = nil
 	c.sources = map[ledger.PublicKey]deliverySource{}
 	c.updateSources()

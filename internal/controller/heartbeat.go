@@ -88,7 +88,7 @@ func (c *Controller) submitHeartbeat(account *ledger.Account) {
 	final := c.chain.Final()
 	operations := []protocol.Operation{
 		protocol.Heartbeat{FinalHeight: final.Height, StateHash: final.StateHash},
-		protocol.PriceFeed{Prices: c.computePrices()},
+		protocol.PriceFeed{Prices: c.computePrices(operator)},
 		protocol.AnnounceSupport{RulesVersion: protocol.SupportedRulesVersion},
 	}
 	if c.config.Endpoint != "" && c.config.Endpoint != operator.Endpoint {

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"github.com/kaldera-market/kaldera/internal/controller/pricefeed"
+	"github.com/kaldera-market/kaldera/internal/core/registry"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -11,12 +12,15 @@ func (c *Controller) updateFeed() {
 	block := c.unsampledBlock
 	c.unsampledBlock = nil
 	if block != nil && (c.state == Live || block.Height+pricefeed.WindowBlocks > c.ledgerHeight) {
-		c.feed.AddBlock(block, c.chain.State())
+		c.feed.AddBlock(block, c.chain.State(), c.heartbeat.priceOverrides)
 	}
 }
 
-func (c *Controller) computePrices() []uint64 {
-	prices := c.feed.ComputePrices(c.getRegistry().Prices())
+// GetCrossRates returns the state of the price feed that no recent block holds.
+func (c *Controller) GetCrossRates() pricefeed.CrossRates { return c.feed.CrossRates() }
+
+func (c *Controller) computePrices(operator *registry.Operator) []uint64 {
+	prices := c.feed.ComputePrices(c.getRegistry().Prices(), pricefeed.Report{Height: operator.FeedHeight, Prices: operator.Feed})
 	for market := range prices {
 		if price, found := c.heartbeat.priceOverrides[protocol.MarketID(market)]; found {
 			prices[market] = price

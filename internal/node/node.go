@@ -158,6 +158,7 @@ func (n *node) startParts(peerListener net.Listener) error {
 	n.startTask(n.recovery.fetchSnapshots)
 	n.startTask(func(ctx context.Context) { n.recovery.verifySkippedBlocks(ctx, n.server.AddReplayedBlock) })
 	n.startTask(n.prices.pollURL)
+	n.startTask(n.steps.persistCrossRates)
 	n.startTask(n.witness.Run)
 	n.startTask(func(ctx context.Context) { n.prices.watchFile(ctx, n.steps.setPrices) })
 	if err := n.waitForLedger(); err != nil || n.ctx.Err() != nil {

@@ -54,6 +54,7 @@ type stepRunner struct {
 func (r *stepRunner) startController(chain *replay.Chain, prices marketPrices) {
 	settings := controller.Config{
 		Genesis: r.genesis, Keys: r.keys, Endpoint: r.Config.Peer.GetEndpoint(), WaitForFinality: r.Config.WaitForFinality,
+		CrossRates: r.loadCrossRates(),
 	}
 	if r.savedHalt != nil {
 		settings.Keys = nil

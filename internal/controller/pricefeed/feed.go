@@ -1,6 +1,7 @@
 package pricefeed
 
 import (
+	"iter"
 	"math"
 	"slices"
 
@@ -18,7 +19,7 @@ const (
 	// depth, and is slower.
 	askDepthBasisPoints = 25
 	bidDepthBasisPoints = 100
-	// In each period of stepBlocks blocks, a price moves by at most these fractions.
+	// In any stepBlocks blocks, a price moves by at most these fractions.
 	stepBlocks         = 10
 	fallBasisPointsMax = 3_000
 	riseBasisPointsMax = 100
@@ -32,8 +33,6 @@ var unbounded = priceRange{low: 0, high: math.MaxUint64}
 
 func (r priceRange) clampPrice(price uint64) uint64 { return min(max(price, r.low), r.high) }
 
-func (r priceRange) isBounded() bool { return r.low != unbounded.low && r.high != unbounded.high }
-
 type marketPrices = [protocol.MarketsMax]uint64
 
 // sample describes one block.
@@ -42,37 +41,45 @@ type sample struct {
 	referencePrices marketPrices
 	// spreads holds each market's standing bid and ask prices.
 	spreads [protocol.MarketsMax]priceRange
+	// narrowSpreads holds the evidence for the cross rates; see selectNarrowSpread.
+	narrowSpreads [protocol.MarketsMax]priceRange
 	sampleV2
 }
 
 // Feed computes prices from the last WindowBlocks blocks. It is not thread-safe.
 //
-// A block that was not added counts as a block without quotes. So after a restart or a snapshot load the
+// A block that was not added is no evidence for a move. So after a restart or a snapshot load the
 // feed repeats the reference prices until a majority of a whole window contradicts them.
 type Feed struct {
 	catalog *protocol.Catalog
 	// window is indexed by height modulo its length, so a fork's blocks replace the orphaned ones.
 	window [WindowBlocks]sample
 	// height is that of the latest block.
-	height  uint64
-	changes blockChanges
-	// crossRates holds, for each market, earlier reference prices whose ratios convert other markets' prices to it.
-	crossRates [protocol.MarketsMax]marketPrices
+	height     uint64
+	changes    blockChanges
+	crossRates CrossRates
 }
 
-// New returns a feed with an empty window.
-func New(catalog *protocol.Catalog) *Feed { return &Feed{catalog: catalog} }
+// New returns a feed with an empty window. It takes each unknown rate of crossRates from the reference prices of its first block.
+func New(catalog *protocol.Catalog, crossRates CrossRates) *Feed {
+	return &Feed{catalog: catalog, crossRates: crossRates}
+}
 
-// AddBlock samples block, which must be the latest block of state.
-func (f *Feed) AddBlock(block *event.Block, state *exchange.State) {
+// AddBlock samples block, which must be the latest block of state. configuredPrices holds the prices that the
+// node reports instead of the feed's.
+func (f *Feed) AddBlock(block *event.Block, state *exchange.State, configuredPrices map[protocol.MarketID]uint64) {
 	f.changes.loadBlock(adaptBlockV2(block, state))
 	added := sample{height: block.Height, referencePrices: block.Exposure.Prices}
 	for market := range protocol.MarketID(len(f.catalog.Markets)) {
 		added.spreads[market] = f.measureSpread(block, state, market)
 	}
 	added.markObstructionsV2(block, state)
+	for market := range protocol.MarketID(len(f.catalog.Markets)) {
+		added.narrowSpreads[market] = selectNarrowSpread(added.spreads[market], configuredPrices[market])
+	}
 	f.window[block.Height%WindowBlocks] = added
 	f.height = block.Height
+	f.updateCrossRates(&added.referencePrices)
 }
 
 func (f *Feed) measureSpread(block *event.Block, state *exchange.State, market protocol.MarketID) priceRange {
@@ -109,21 +116,31 @@ func (f *Feed) computeScale(asset protocol.AssetID) uint64 {
 	return protocol.ComputeScale(f.catalog.Assets[asset].Decimals)
 }
 
-// ComputePrices returns one price for each market, given the current reference prices.
-func (f *Feed) ComputePrices(references marketPrices) []uint64 {
-	var spreads, steps [protocol.MarketsMax]priceRange
-	var quotedPrices marketPrices
-	for market := range f.catalog.Markets {
-		spreads[market] = f.computeMedianSpread(market)
-		steps[market] = f.computeStepRange(market, references[market])
-		quotedPrices[market] = steps[market].clampPrice(spreads[market].clampPrice(references[market]))
+// Report is the last feed of one operator that a block has included. The zero value means that there is none.
+type Report struct {
+	Height uint64
+	Prices []uint64
+}
+
+// ComputePrices returns one price for each market, given the current reference prices and the node's previous report.
+//
+// Each token has one value: its source market's reference price, clamped to the quotes of all its markets. No other
+// reference price enters that value, so markets cannot copy each other in a cycle, even if the nodes' cross rates differ.
+func (f *Feed) ComputePrices(references marketPrices, previous Report) []uint64 {
+	sourcePrices := references
+	// In this order a source market's own quotes come last, and prevail.
+	for market := range slices.Backward(f.catalog.Markets) {
+		spread := f.computeMedianSpread(unbounded, func(s *sample) priceRange { return s.spreads[market] })
+		source := f.findSourceMarket(market)
+		sourcePrices[source] = f.getCrossRate(market, &references).convertToSource(spread).clampPrice(sourcePrices[source])
 	}
-	prices := slices.Clone(quotedPrices[:len(f.catalog.Markets)])
+	prices := make([]uint64, len(f.catalog.Markets))
 	for market := range prices {
-		if !spreads[market].isBounded() {
-			price := f.copyMove(market, &references, &quotedPrices)
-			prices[market] = steps[market].clampPrice(spreads[market].clampPrice(price))
-		}
+		price := f.getCrossRate(market, &references).convertFromSource(sourcePrices[f.findSourceMarket(market)])
+		// A block that was not added may have had the quotes that hold this price away from the token's value.
+		unchanged := priceRange{low: references[market], high: references[market]}
+		spread := f.computeMedianSpread(unchanged, func(s *sample) priceRange { return s.spreads[market] })
+		prices[market] = f.computeStepRange(market, references[market], previous).clampPrice(spread.clampPrice(price))
 	}
 	f.abstainV2(prices, &references)
 	return prices
@@ -134,48 +151,47 @@ func (f *Feed) findSample(height uint64) (*sample, bool) {
 	return stored, height != 0 && stored.height == height
 }
 
-func (f *Feed) computeMedianSpread(market int) priceRange {
-	var bids, asks [WindowBlocks]uint64
-	for age := range uint64(WindowBlocks) {
-		spread := unbounded
-		if stored, found := f.findSample(f.height - min(age, f.height)); found {
-			spread = stored.spreads[market]
+// iterateSamples yields the samples that exist of the last blockCount blocks.
+func (f *Feed) iterateSamples(blockCount uint64) iter.Seq[*sample] {
+	return func(yield func(*sample) bool) {
+		for age := range min(blockCount, f.height) {
+			if stored, found := f.findSample(f.height - age); found && !yield(stored) {
+				return
+			}
 		}
-		bids[age], asks[age] = spread.low, spread.high
 	}
-	slices.Sort(bids[:])
-	slices.Sort(asks[:])
+}
+
+// computeMedianSpread counts missingSpread for each block of the window that was not added.
+func (f *Feed) computeMedianSpread(missingSpread priceRange, getSpread func(*sample) priceRange) priceRange {
+	var bids, asks []uint64
+	for stored := range f.iterateSamples(WindowBlocks) {
+		spread := getSpread(stored)
+		bids, asks = append(bids, spread.low), append(asks, spread.high)
+	}
+	for len(bids) < WindowBlocks {
+		bids, asks = append(bids, missingSpread.low), append(asks, missingSpread.high)
+	}
+	slices.Sort(bids)
+	slices.Sort(asks)
 	return priceRange{low: bids[WindowBlocks/2], high: asks[WindowBlocks/2]}
 }
 
-// computeStepRange returns the prices that market may reach in the current period. It starts from the
-// period's first reference price, because the nodes report at different heights and would compound their steps.
-func (f *Feed) computeStepRange(market int, reference uint64) priceRange {
-	start := reference
-	if stored, found := f.findSample(f.height - f.height%stepBlocks); found {
-		start = stored.referencePrices[market]
+// computeStepRange returns the prices that are within one step of market's reference price in each of the last stepBlocks
+// blocks. The nodes report at different heights, so steps from the current price alone would compound.
+//
+// A report that has stood for stepBlocks blocks may also take a step: if no report moves faster, neither does their median.
+// Without that, each step would also wait for the blocks in which the previous one reached the median.
+func (f *Feed) computeStepRange(market int, reference uint64, previous Report) priceRange {
+	lowest, highest := reference, reference
+	for stored := range f.iterateSamples(stepBlocks) {
+		lowest, highest = min(lowest, stored.referencePrices[market]), max(highest, stored.referencePrices[market])
 	}
-	low := start - protocol.MulDivFloor(start, fallBasisPointsMax, protocol.BasisPointsPerUnit)
-	high := start + protocol.MulDivCeil(start, riseBasisPointsMax, protocol.BasisPointsPerUnit)
+	if market < len(previous.Prices) && previous.Prices[market] != 0 && previous.Height+stepBlocks <= f.height+1 {
+		lowest = max(lowest, min(previous.Prices[market], reference))
+		highest = min(highest, max(previous.Prices[market], reference))
+	}
+	low := highest - protocol.MulDivFloor(highest, fallBasisPointsMax, protocol.BasisPointsPerUnit)
+	high := lowest + protocol.MulDivCeil(lowest, riseBasisPointsMax, protocol.BasisPointsPerUnit)
 	return priceRange{low: min(low, reference), high: min(max(high, reference), protocol.AmountMax)}
 }
-
-// copyMove returns the price of market after the proportional move of another market of the same token.
-func (f *Feed) copyMove(market int, references, quotedPrices *marketPrices) uint64 {
-	for source, entry := range f.catalog.Markets {
-		if source == market || entry.Token != f.catalog.Markets[market].Token || quotedPrices[source] == references[source] {
-			continue
-		}
-		// The rate is kept while it explains the reference prices. A rate from each step's rounded prices
-		// would lose every move of less than one base unit, and so all of a slow fall.
-		rate := &f.crossRates[market]
-		convertPrice := func(price uint64) uint64 { return protocol.MulDivFloor(price, rate[market], rate[source]) }
-		if rate[source] == 0 || !isWithinRounding(convertPrice(references[source]), references[market]) {
-			*rate = *references
-		}
-		return convertPrice(quotedPrices[source])
-	}
-	return references[market]
-}
-
-func isWithinRounding(a, b uint64) bool { return max(a, b)-min(a, b) <= 1 }

@@ -14,11 +14,11 @@ func TestStandingQuotesMoveThePrice(t *testing.T) {
 		expected              [2]uint64
 		expectedBlocks        int
 	}{
-		{"halving", priceRange{1_990, 2_000}, priceRange{495, 500}, [2]uint64{2_000, 500}, 34},
-		{"90% fall, other market empty", priceRange{390, 400}, priceRange{}, [2]uint64{400, 100}, 84},
-		{"90% fall without bids", priceRange{0, 400}, priceRange{0, 110}, [2]uint64{400, 100}, 84},
-		{"fall in one of two quoted markets", priceRange{3_990, 4_010}, priceRange{495, 500}, [2]uint64{4_000, 500}, 34},
-		{"5% rise", priceRange{4_200, 4_210}, priceRange{}, [2]uint64{4_200, 1_050}, 66},
+		{"halving", priceRange{1_990, 2_000}, priceRange{495, 500}, [2]uint64{2_000, 500}, 37},
+		{"90% fall, other market empty", priceRange{390, 400}, priceRange{}, [2]uint64{400, 100}, 87},
+		{"90% fall without bids", priceRange{0, 400}, priceRange{0, 110}, [2]uint64{400, 100}, 87},
+		{"fall in one of two quoted markets", priceRange{3_990, 4_010}, priceRange{495, 500}, [2]uint64{4_000, 500}, 37},
+		{"5% rise", priceRange{4_200, 4_210}, priceRange{}, [2]uint64{4_200, 1_050}, 69},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			n := startFundedNetwork(t)
@@ -122,7 +122,7 @@ func TestRestartedFeedNeedsAMajorityOfTheWindow(t *testing.T) {
 	n.produceBlocks(100)
 	n.replaceQuotes(kalCoin, 0, 3_000)
 	n.produceBlocks(1)
-	n.feed = New(n.feed.catalog)
+	n.feed = New(n.feed.catalog, n.feed.CrossRates())
 	n.produceBlocks(WindowBlocks/2 + 1)
 	n.expectPrices(4_000, 1_000)
 	n.produceBlocks(stepBlocks)
@@ -166,5 +166,25 @@ func TestQuotesDoNotCountWhileMatchingIsStopped(t *testing.T) {
 			}
 			n.expectPrices(4_000, 1_000)
 		})
+	}
+}
+
+func TestNoTenBlocksExceedTheStepBounds(t *testing.T) {
+	for _, quotes := range []priceRange{{0, 400}, {4_400, 0}} {
+		for offset := range stepBlocks {
+			n := startFundedNetwork(t)
+			n.produceBlocks(offset)
+			n.replaceQuotes(kalCoin, quotes.low, quotes.high)
+			var prices []uint64
+			for index := range 250 {
+				n.produceBlocks(1)
+				prices = append(prices, n.getBondPrices()[kalCoin])
+				earlier := prices[max(0, index-stepBlocks)]
+				if price := prices[index]; price*100 < earlier*70 || price > earlier+(earlier+99)/100 {
+					t.Fatalf("offset %d: the price moved from %d to %d in %d blocks", offset, earlier, price, stepBlocks)
+				}
+			}
+			n.expectPrices(quotes.low+quotes.high, (quotes.low+quotes.high)/4)
+		}
 	}
 }

@@ -32,6 +32,8 @@ type testNetwork struct {
 	head        *event.Block
 	pending     []ledger.IncludedTransaction
 	lastOrderID uint64
+	// configuredPrices overrides the feed in every operator's report.
+	configuredPrices map[protocol.MarketID]uint64
 }
 
 func startNetwork(t testing.TB, genesis *protocol.Genesis) *testNetwork {
@@ -39,7 +41,7 @@ func startNetwork(t testing.TB, genesis *protocol.Genesis) *testNetwork {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &testNetwork{TB: t, Producer: replaytest.NewProducer(genesis), chain: chain, feed: New(&genesis.Catalog)}
+	return &testNetwork{TB: t, Producer: replaytest.NewProducer(genesis), chain: chain, feed: New(&genesis.Catalog, CrossRates{})}
 }
 
 func startFundedNetwork(t testing.TB) *testNetwork {
@@ -87,9 +89,14 @@ func (n *testNetwork) produceBlocks(count int) {
 	for range count {
 		operators, final := n.chain.Genesis().Operators, n.chain.Final()
 		for index := int(n.Height() % stepBlocks); index < len(operators); index += stepBlocks {
+			operator, _ := n.chain.State().Signers().FindOperatorByKey(operators[index].SigningKey)
+			prices := n.feed.ComputePrices(n.chain.State().GetExposure().Prices, Report{Height: operator.FeedHeight, Prices: operator.Feed})
+			for market, price := range n.configuredPrices {
+				prices[market] = price
+			}
 			n.pending = append(n.pending, n.NewOperations(operators[index].SigningKey.Address(),
 				protocol.Heartbeat{FinalHeight: final.Height, StateHash: final.StateHash},
-				protocol.PriceFeed{Prices: n.feed.ComputePrices(n.chain.State().GetExposure().Prices)}))
+				protocol.PriceFeed{Prices: prices}))
 		}
 		var err error
 		n.head, err = n.chain.Apply(n.Produce(n.pending...))
@@ -97,7 +104,7 @@ func (n *testNetwork) produceBlocks(count int) {
 			n.Fatal(err)
 		}
 		n.pending = nil
-		n.feed.AddBlock(n.head, n.chain.State())
+		n.feed.AddBlock(n.head, n.chain.State(), n.configuredPrices)
 	}
 }
 

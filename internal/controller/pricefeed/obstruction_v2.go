@@ -76,10 +76,8 @@ func (f *Feed) abstainV2(prices []uint64, references *marketPrices) {
 // together with the obstructed blocks.
 func (f *Feed) mayHideFall(market int, reference uint64) bool {
 	var lowerCount, obstructedCount int
-	for age := range min(WindowBlocks, f.height) {
-		stored, found := f.findSample(f.height - age)
+	for stored := range f.iterateSamples(WindowBlocks) {
 		switch {
-		case !found:
 		case stored.isObstructed[market]:
 			obstructedCount++
 		case stored.spreads[market].high < reference:

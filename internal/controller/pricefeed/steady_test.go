@@ -123,12 +123,12 @@ func BenchmarkLargeBlock(b *testing.B) {
 	}
 	b.Run("AddBlock", func(b *testing.B) {
 		for b.Loop() {
-			n.feed.AddBlock(n.head, n.chain.State())
+			n.feed.AddBlock(n.head, n.chain.State(), n.configuredPrices)
 		}
 	})
 	b.Run("ComputePrices", func(b *testing.B) {
 		for b.Loop() {
-			n.feed.ComputePrices(n.head.Exposure.Prices)
+			n.feed.ComputePrices(n.head.Exposure.Prices, Report{})
 		}
 	})
 }

@@ -1,0 +1,39 @@
+package node
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/controller/pricefeed"
+	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+func TestCrossRatesSurviveARestart(t *testing.T) {
+	network := startNetwork(t, 1)
+	node := network.nodes[0]
+	reader := process{Options: Options{Config: node.config, Logger: node.logger}, genesisHash: network.genesis.ComputeHash()}
+	runUntilSaved := func() pricefeed.CrossRate {
+		node.start()
+		network.waitForAgreement(node)
+		network.produceBlocks(2)
+		network.waitForAgreement(node)
+		node.stop()
+		return reader.loadCrossRates()[replaytest.KALUSD]
+	}
+	halveUSDPrice := func() {
+		network.produceBlocks(1) // Includes the node's last report.
+		network.includeOperations(replaytest.SigningKey(0), protocol.PriceFeed{Prices: []uint64{4_000, 500, 0, 0, 0, 0}})
+		network.produceBlocks(2 * pricefeed.WindowBlocks)
+	}
+	genesisRate := pricefeed.CrossRate{Price: 1_000, SourcePrice: 4_000}
+	require.Equal(t, genesisRate, runUntilSaved())
+	halveUSDPrice()
+	require.Equal(t, genesisRate, runUntilSaved())
+
+	halveUSDPrice()
+	require.NoError(t, os.WriteFile(filepath.Join(node.config.DataDirectory, crossRatesFileName), []byte("{"), 0o600))
+	require.Equal(t, pricefeed.CrossRate{Price: 500, SourcePrice: 4_000}, runUntilSaved())
+}
