@@ -55,7 +55,10 @@ func (x *executor) selectRules(operationCount int) {
 		x.rules = newRulesV1(x)
 	case x.isVersion2():
 		x.bookRules = newExecutorV2(x, operationCount)
-	case x.undo.summary.isVersion2():
-		x.bookRules = upgradeFromV2{x}
+	case x.isVersion3():
+		x.bookRules = executorV3{x}
+	}
+	if x.undo.summary.isVersion2() && !x.isVersion2() {
+		x.bookRules = upgradeFromV2{x.bookRules, x}
 	}
 }

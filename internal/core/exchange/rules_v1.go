@@ -11,7 +11,7 @@ func newRulesV1(x *executor) rules {
 	const unbounded = math.MaxInt / 2
 	size := capacity{freeCount: unbounded, countMax: unbounded}
 	return rules{
-		bookRules:          executorV1{x},
+		bookRules:          executorV1{executorV3{x}},
 		parseMemo:          protocol.ParseDepositMemoV1,
 		computeFee:         computeFeeV1,
 		failedVisits:       budget{shared: unbounded},
@@ -21,7 +21,7 @@ func newRulesV1(x *executor) rules {
 	}
 }
 
-type executorV1 struct{ *executor }
+type executorV1 struct{ executorV3 }
 
 func (x executorV1) endTrading() { x.closeExpiredOrders(x.checkpoint.Height) }
 

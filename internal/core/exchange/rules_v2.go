@@ -11,7 +11,7 @@ func (s *summary) isVersion2() bool { return s.registry.Parameters()[protocol.Ru
 // executorV2 replays a block of rules version 2, in which budgets bound the removal of orders. Its behaviour
 // must never change.
 type executorV2 struct {
-	*executor
+	executorV3
 	// work is what remains of the block's budgets.
 	work workBudget
 	// hasBacklog is false only if no resting order is void.
@@ -19,7 +19,7 @@ type executorV2 struct {
 }
 
 func newExecutorV2(x *executor, operationCount int) *executorV2 {
-	return &executorV2{executor: x, work: x.workLimits.newBudgetV2(operationCount, len(x.markets))}
+	return &executorV2{executorV3: executorV3{x}, work: x.workLimits.newBudgetV2(operationCount, len(x.markets))}
 }
 
 func (x *executorV2) beginOperation() {
@@ -41,16 +41,20 @@ func (x *executor) findBestBidPrice(market protocol.MarketID) uint64 {
 	return x.book.Get(x.book.FindBest(market, protocol.Buy)).Price
 }
 
-// upgradeFromV2 applies the first block after rules version 2.
-type upgradeFromV2 struct{ *executor }
+// upgradeFromV2 applies the first block after rules version 2, under the bookRules of the new version.
+type upgradeFromV2 struct {
+	bookRules
+	executor *executor
+}
 
 // triggerDueSwitches first closes the expired and the cancelled orders that version 2 has left void.
-func (x upgradeFromV2) triggerDueSwitches() {
+func (u upgradeFromV2) triggerDueSwitches() {
+	x := u.executor
 	x.closeExpiredOrders(x.checkpoint.Height - 1)
-	unbounded := executorV2{executor: x.executor, work: workBudget{cleanup: budget{shared: math.MaxInt}}}
+	unbounded := executorV2{executorV3: executorV3{x}, work: workBudget{cleanup: budget{shared: math.MaxInt}}}
 	for account, found := x.controls.findDeferring(); found; account, found = x.controls.findDeferring() {
 		unbounded.tryCompleteCancels(account)
 	}
 	x.restrictions.restrictionsV2 = restrictionsV2{}
-	x.executor.triggerDueSwitches()
+	u.bookRules.triggerDueSwitches()
 }

@@ -61,6 +61,8 @@ func (r *Registry) getRules() rules {
 		return rulesV1{}
 	case 2:
 		return rulesV2{}
+	case 3:
+		return rulesV3{}
 	default:
 		return currentRules{}
 	}

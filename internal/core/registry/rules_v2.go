@@ -5,9 +5,9 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// rulesV2 replays the blocks of rules version 2. It overrides each method of currentRules that has changed
+// rulesV2 replays the blocks of rules version 2. It overrides each method of rulesV3 that has changed
 // since. Its behaviour and encoding must never change.
-type rulesV2 struct{ currentRules }
+type rulesV2 struct{ rulesV3 }
 
 // migrateState splits each open or scheduled market vote into the two subjects of later versions.
 func (rulesV2) migrateState(previous, next *Registry) {
