@@ -20,6 +20,7 @@ var (
 	labelHeaderPattern = regexp.MustCompile(`(?i)^(#|no\.?|id|row|index|unnamed: 0)$`)
 	leadingZeroPattern = regexp.MustCompile(`^0\d`)
 	totalLabelPattern  = regexp.MustCompile(`(?i)^(totals?|sum|grand total):?$`)
+	addressPattern     = regexp.MustCompile(`(?i)kal1\w{38}`)
 	// enclosedRowPattern matches an address and a number with only a cell separator between them.
 	enclosedRowPattern = regexp.MustCompile(`(?i)kal1\w{38}[,;\t|]+\d|\d[,;\t|]+kal1\w{38}`)
 )
@@ -46,6 +47,8 @@ type allocationTable struct {
 	addressColumn int
 	tokenColumns  []tokenColumn
 	format        *numberFormat
+	// isOwnerLine marks the line of each address that parseRows has given an allocation.
+	isOwnerLine map[int]bool
 }
 
 type tokenColumn struct {
@@ -54,7 +57,7 @@ type tokenColumn struct {
 }
 
 func decodeAllocations(input io.Reader, catalog *protocol.Catalog, decimalSeparator string) ([]protocol.Allocation, error) {
-	titles, header, rows, err := readSpreadsheet(input, func(cells []string) bool {
+	text, header, rows, err := readSpreadsheet(input, func(cells []string) bool {
 		return len(cells) > 1 && slices.ContainsFunc(cells, addressHeaderPattern.MatchString)
 	})
 	if errors.Is(err, errNoHeader) {
@@ -63,12 +66,6 @@ func decodeAllocations(input io.Reader, catalog *protocol.Catalog, decimalSepara
 	}
 	if err != nil {
 		return nil, err
-	}
-	for _, title := range titles {
-		if slices.ContainsFunc(title.cells, isAddress) {
-			return nil, fmt.Errorf("line %d has an address, but the header is on line %d; move the header to the top",
-				title.lineNumber, header.lineNumber)
-		}
 	}
 	table, err := newAllocationTable(catalog, header)
 	if err != nil {
@@ -79,16 +76,37 @@ func decodeAllocations(input io.Reader, catalog *protocol.Catalog, decimalSepara
 	if err := table.selectFormat(rows, decimalSeparator); err != nil {
 		return nil, err
 	}
-	return table.parseRows(rows)
+	allocations, err := table.parseRows(rows)
+	if err != nil {
+		return nil, err
+	}
+	return allocations, table.checkEveryAddressParsed(text)
 }
 
-func isAddress(text string) bool {
-	_, err := ledger.ParseAddress(strings.ToLower(text))
-	return err == nil
+// checkEveryAddressParsed requires an allocation from each line of text that holds an address. It does not depend on the
+// CSV parser, so it finds a dropped holder whatever hid the row.
+func (t *allocationTable) checkEveryAddressParsed(text string) error {
+	lineNumber := 0
+	for line := range strings.Lines(text) {
+		lineNumber++
+		if t.isOwnerLine[lineNumber] {
+			continue
+		}
+		switch address := addressPattern.FindString(line); {
+		case address == "":
+		case lineNumber <= t.header.lineNumber:
+			return fmt.Errorf("line %d has an address, but the header is on line %d; move the header above every address",
+				lineNumber, t.header.lineNumber)
+		default:
+			return fmt.Errorf("line %d has the address %s, but is not a holder's row; "+
+				"check that address, and remove any stray quotation mark on or above that line", lineNumber, address)
+		}
+	}
+	return nil
 }
 
 func newAllocationTable(catalog *protocol.Catalog, header row) (*allocationTable, error) {
-	table := &allocationTable{catalog: catalog, header: header}
+	table := &allocationTable{catalog: catalog, header: header, isOwnerLine: map[int]bool{}}
 	table.addressColumn = slices.IndexFunc(header.cells, addressHeaderPattern.MatchString)
 	for index, name := range header.cells {
 		asset, err := catalog.FindAsset(name)
@@ -141,11 +159,12 @@ func (t *allocationTable) parseRows(rows []row) ([]protocol.Allocation, error) {
 		owner, err := ledger.ParseAddress(strings.ToLower(r.getCell(t.addressColumn)))
 		switch {
 		case err != nil && slices.ContainsFunc(r.cells, totalLabelPattern.MatchString):
-			err = t.checkTotals(balances, sums)
+			err = t.checkTotals(r, balances, sums)
 		case err == nil && lineNumbersByOwner[owner] != 0:
 			err = fmt.Errorf("address %s is also on line %d; merge the rows or remove one", owner, lineNumbersByOwner[owner])
 		case err == nil:
 			lineNumbersByOwner[owner] = r.lineNumber
+			t.isOwnerLine[r.cellLineNumbers[t.addressColumn]] = true
 			allocations = append(allocations, protocol.Allocation{Owner: owner, Balances: balances})
 			for asset, amount := range balances {
 				sums[asset] = addSaturating(sums[asset], amount)
@@ -236,13 +255,16 @@ func (t *allocationTable) checkSplitNumbers(r row) error {
 			return fmt.Errorf("%.40q may be one number or two cells; quote a number that contains a comma, "+
 				"or write all %d cells without leading zeros", joined, t.header.commaCount+1)
 		}
+		if name := t.header.getCell(column.index + 1); labelHeaderPattern.MatchString(name) && t.format.normalize(joined) != "" {
+			return fmt.Errorf("%.40q may be one number or two cells; move column %q to the left of the amounts", joined, name)
+		}
 	}
 	return nil
 }
 
-func (t *allocationTable) checkTotals(totals, sums []uint64) error {
+func (t *allocationTable) checkTotals(r row, totals, sums []uint64) error {
 	for _, column := range t.tokenColumns {
-		if asset := column.asset; totals[asset] != 0 && totals[asset] != sums[asset] {
+		if asset := column.asset; r.getCell(column.index) != "" && totals[asset] != sums[asset] {
 			return fmt.Errorf("the total of %s is %s, but the rows above it sum to %s", t.header.cells[column.index],
 				t.catalog.FormatAmount(asset, totals[asset]), t.catalog.FormatAmount(asset, sums[asset]))
 		}

@@ -29,8 +29,9 @@ var equivalentFiles = map[string]string{
 	"quoted groups":         "address, KAL, ORE\n$alice, \"1,234.50\", -\n$bob, \"1,00,000\", +2\n",
 	"titles, notes and total": "The \"final\" list, 5\" wide\n\n,#,address,KAL,ORE,note\n" +
 		",1,$alice,1'234.5,,\"two\nlines\"\n,2,$bob,100000,2,sum\n,,Total,101234.5,2\n",
-	"exact exponents": "address,KAL,ORE\n$alice,1.2345E+03,0e-2\n$bob,1.00000E+05,2.000E+00\n",
-	"joined files":    "address|KAL|ORE\n$alice|1234.5\naddress|KAL|ORE\n$bob|100000|2\n",
+	"exact exponents":   "address,KAL,ORE\n$alice,1.2345E+03,0e-2\n$bob,1.000000E+05,2.000E+00\n",
+	"address in a note": "address,KAL,ORE,referrer\n$alice,1234.5,,$bob\n$bob,100000,2,$alice\nTotal,,2\n",
+	"joined files":      "address|KAL|ORE\n$alice|1234.5\naddress|KAL|ORE\n$bob|100000|2\n",
 }
 
 func TestSpreadsheetConventionsGiveOneResult(t *testing.T) {
@@ -88,6 +89,27 @@ func TestAllocationErrorsNameTheLineAndValue(t *testing.T) {
 		"address,asset,amount":                         "line 1: no column is named after a token",
 		"address,KAL":                                  "no allocation follows the header",
 		"$alice,1":                                     "found no header row",
+	} {
+		t.Run(expected, func(t *testing.T) {
+			_, err := decodeTestFile(text, "")
+			require.ErrorContains(t, err, addressNames.Replace(expected))
+		})
+	}
+}
+
+func TestNoHolderOrDigitIsDroppedSilently(t *testing.T) {
+	for text, expected := range map[string]string{
+		"address,group,KAL\n$alice,\",200\n$bob,\",400":        "line 3 has the address $bob",
+		"group,address,name,KAL\n\",$alice,Al,2\n\",$bob,Bo,4": "line 2 has the address $alice",
+		"address,name,KAL,group\n$alice,Al,2,\"\n$Bob,Bo,4,\"": "line 3 has the address $Bob",
+		"address, KAL, group\n$alice, 200, \"\n$bob, 400, \"":  "line 3 has the address $bob",
+		"address,ORE,KAL,group\n$alice,-,2,\"\n$bob,-,4,\"":    "line 3 has the address $bob",
+		"address;KAL\n$alice;100\naddress,KAL\n$bob,400":       "line 2 has an address, but the header is on line 3",
+		"address,KAL,note\n$alice,1,\n$bobq,1,total":           "line 3 has the address $bob",
+		"address,KAL\n$alice,1\nTotal,0":                       "line 3: the total of KAL is 0.000",
+		"address,KAL\n$alice,1\nTotal,-":                       "line 3: the total of KAL is 0.000",
+		"address,KAL\n$alice,1.23457E+05":                      `line 2: KAL is "1.23457E+05"`,
+		"address,KAL,id\n$alice,1,500":                         `line 2: "1,500" may be one number or two cells`,
 	} {
 		t.Run(expected, func(t *testing.T) {
 			_, err := decodeTestFile(text, "")

@@ -51,11 +51,11 @@ func (f *numberFormat) normalize(text string) string {
 	return strings.TrimSuffix(strings.Join(groups, "")+"."+match[2], ".")
 }
 
-// expandExponent returns "" unless every digit of the whole part is written out, because a spreadsheet
-// saves a long number rounded, such as 123456789012 as 1.23457E+11.
+// expandExponent returns "" unless the digits go beyond the whole part, because a spreadsheet
+// saves a long number rounded, such as 123456.789 as 1.23457E+05.
 func expandExponent(firstDigit, fraction string, exponent int) string {
 	switch {
-	case len(firstDigit) != 1 || exponent > len(fraction):
+	case len(firstDigit) != 1 || exponent >= len(fraction):
 		return ""
 	case exponent < 0:
 		return "0." + strings.Repeat("0", -exponent-1) + firstDigit + fraction

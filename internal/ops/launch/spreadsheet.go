@@ -26,6 +26,8 @@ var (
 type row struct {
 	lineNumber int
 	cells      []string
+	// cellLineNumbers holds the line on which each cell begins.
+	cellLineNumbers []int
 	// commaCount is the number of commas that separate cells, including empty ones at the end.
 	commaCount int
 }
@@ -38,39 +40,38 @@ func (r row) getCell(index int) string {
 }
 
 // readSpreadsheet reads CSV as spreadsheets save it. The header is the first row that isHeader
-// accepts, which also determines the field separator. The rows above it are titles.
-func readSpreadsheet(input io.Reader, isHeader func(cells []string) bool) (titles []row, header row, rows []row, err error) {
+// accepts, which also determines the field separator. It skips the titles above that. text is the whole file.
+func readSpreadsheet(input io.Reader, isHeader func(cells []string) bool) (text string, header row, rows []row, err error) {
 	encoded, err := fileio.ReadBoundedText(input, spreadsheetBytesMax)
 	if err != nil {
-		return nil, row{}, nil, err
+		return "", row{}, nil, err
 	}
-	text := lineEndings.Replace(string(encoded))
+	text = lineEndings.Replace(string(encoded))
 	for _, separator := range fieldSeparators {
 		reader := csv.NewReader(strings.NewReader(text))
 		reader.Comma, reader.FieldsPerRecord = separator, -1
 		// With tabs, trimming leading space would swallow empty cells.
 		reader.TrimLeadingSpace = separator != '\t'
-		titles, header, err = findHeader(reader, isHeader)
+		header, err = findHeader(reader, isHeader)
 		if err == nil {
 			rows, err = readRemainingRows(reader)
-			return titles, header, rows, err
+			return text, header, rows, err
 		}
 	}
-	return nil, row{}, nil, errNoHeader
+	return "", row{}, nil, errNoHeader
 }
 
-func findHeader(reader *csv.Reader, isHeader func(cells []string) bool) (titles []row, header row, err error) {
+func findHeader(reader *csv.Reader, isHeader func(cells []string) bool) (header row, err error) {
 	// A title may hold a stray quote. In a data row one could hide the rows below it.
 	reader.LazyQuotes = true
 	defer func() { reader.LazyQuotes = false }()
 	for range titleLinesMax {
 		header, err = readRow(reader)
 		if err != nil || isHeader(header.cells) {
-			return titles, header, err
+			return header, err
 		}
-		titles = append(titles, header)
 	}
-	return nil, row{}, errNoHeader
+	return row{}, errNoHeader
 }
 
 func readRemainingRows(reader *csv.Reader) (rows []row, err error) {
@@ -102,6 +103,10 @@ func readRow(reader *csv.Reader) (row, error) {
 		if cellCount > 0 {
 			lineNumber, _ := reader.FieldPos(0)
 			next := row{lineNumber: lineNumber, cells: slices.Clip(cells[:cellCount])}
+			for index := range cellCount {
+				cellLineNumber, _ := reader.FieldPos(index)
+				next.cellLineNumbers = append(next.cellLineNumbers, cellLineNumber)
+			}
 			if reader.Comma == ',' {
 				next.commaCount = len(cells) - 1
 			}
