@@ -160,6 +160,9 @@ func printRestitution(output io.Writer, report *launch.RestitutionReport, bondAs
 	for _, thief := range report.Thieves {
 		fmt.Fprintf(output, "  %s\n", thief)
 	}
+	for _, market := range report.ReopenedMarkets {
+		fmt.Fprintf(output, "%s was halted, and is open in the new exchange until a vote halts it again.\n", market)
+	}
 	if report.UnknownRulesHeight > 0 {
 		fmt.Fprintf(output, "This software lacks the rules of block %d and later, so it counts every later payout as theft.\n"+
 			"If the exchange went on under a newer release, discard this genesis and export with that release.\n", report.UnknownRulesHeight)

@@ -68,6 +68,9 @@ func (o *Options) completeGenesis(ctx context.Context, genesis *protocol.Genesis
 	if err := o.allocateBalances(ctx, genesis, &custody, ledger.ComputeFinalHeight(custody.Height), allocate); err != nil {
 		return nil, err
 	}
+	if err := o.checkNotStarted(ctx, genesis, &custody); err != nil {
+		return nil, err
+	}
 	if o.IsDryRun {
 		return summarizeGenesis(genesis, &details), nil
 	}
@@ -90,6 +93,9 @@ func (o *Options) applyInputs(genesis *protocol.Genesis, info *ledger.Info) erro
 	genesis.ProducerKey, genesis.Start = info.ProducerKey, info.Head
 	for parameter, value := range o.Parameters {
 		genesis.Parameters[parameter] = value
+	}
+	if version := genesis.Parameters[protocol.RulesVersion]; version > protocol.SupportedRulesVersion {
+		return fmt.Errorf("rules_version is %d, but this software implements at most %d", version, protocol.SupportedRulesVersion)
 	}
 	prices, err := config.ParsePrices(&genesis.Catalog, o.Prices)
 	if err != nil {

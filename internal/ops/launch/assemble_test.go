@@ -131,10 +131,60 @@ func TestAssembleHandsOverCustodyDespiteDust(t *testing.T) {
 	require.ErrorContains(t, err, "made a payment in block")
 }
 
+func TestRunningExchangeGetsNoSecondGenesis(t *testing.T) {
+	f := newLaunchFixture(t)
+	signingKey := replaytest.SigningKey(0)
+	includeHeartbeat := func(sequence uint64) {
+		results := require.Value(f.Client.SubmitTransactions(t.Context(), ledger.SignTransaction(testChainID, ledger.Transaction{
+			Sender: signingKey.Address(), Lane: protocol.LaneNode, Sequence: sequence, Operations: protocol.WrapOperations(protocol.Heartbeat{}),
+		}, signingKey)))
+		require.Equal(t, true, results[0].IsPending())
+		require.Value(f.Step())
+	}
+	t.Log("a heartbeat from before the handover belongs to another exchange")
+	f.submitPayment(bob, signingKey.Address(), replaytest.TraderKey(1))
+	require.Value(f.Step())
+	includeHeartbeat(0)
+	require.Value(f.assemble())
+	require.Value(f.assemble())
+
+	includeHeartbeat(1)
+	for range 300 {
+		require.Value(f.Step())
+	}
+	_, err := f.assemble()
+	require.ErrorContains(t, err, "has already started")
+}
+
+func TestRepeatedCreateAccountsAwaitsThePaymentsOfAnInterruptedRun(t *testing.T) {
+	f := newLaunchFixture(t)
+	f.tokens[0].Owner = carol
+	genesis := require.Value(f.assemble()).Genesis
+	f.options.FundingKey = replaytest.TraderKey(1)
+	f.submitPayment(bob, carol, f.options.FundingKey)
+
+	var isWaiting, isDone atomic.Bool
+	f.options.ReportProgress = func(string) { isWaiting.Store(true) }
+	var err error
+	go func() {
+		defer isDone.Store(true)
+		_, err = CreateHolderAccounts(t.Context(), &f.options, genesis)
+	}()
+	waittest.WaitUntil(t, "CreateHolderAccounts returns", func() bool {
+		if isWaiting.Load() {
+			require.Value(f.Step())
+		}
+		return isDone.Load()
+	})
+	require.NoError(t, err)
+	require.Equal(t, 3, require.Value(f.Client.GetAccount(t.Context(), carol)).Balances["COIN"])
+}
+
 func TestInvalidInputsAndDryRunsSendNothing(t *testing.T) {
 	f := newLaunchFixture(t)
 	for expected, corrupt := range map[string]func(){
 		"expected 25 (signers_min)":            func() { f.options.Parameters = nil },
+		"rules_version is 1000":                func() { f.options.Parameters[protocol.RulesVersion] = 1_000 },
 		"already in use":                       func() { f.options.Entries[1] = f.options.Entries[0] },
 		"both have endpoint":                   func() { f.options.Entries[1].Endpoint = f.options.Entries[0].Endpoint },
 		"is for custody account":               func() { f.options.Entries[1].Custody = alice },

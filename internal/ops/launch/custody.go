@@ -49,6 +49,46 @@ func (o *Options) sumPaidIn(ctx context.Context, catalog *protocol.Catalog, cust
 	return paidIn, nil
 }
 
+// checkNotStarted refuses a second genesis for an exchange whose nodes have run since the handover. Both would be valid
+// for one custody account, and each would take the other's payouts for a theft.
+//
+// It searches backward from the head, where a running exchange has heartbeats, to custody's last transaction.
+func (o *Options) checkNotStarted(ctx context.Context, genesis *protocol.Genesis, custody *ledger.Account) error {
+	const blocksPerSearch = 256
+	isSigningAddress := map[ledger.Address]bool{}
+	for _, operator := range genesis.Operators {
+		isSigningAddress[operator.SigningKey.Address()] = true
+	}
+	var handoverHeight, heartbeatHeight uint64
+	scanBlock := func(_ *ledger.Header, encoded []byte) error {
+		block, err := ledger.DecodeBlock(encoded)
+		if err != nil {
+			return err
+		}
+		for index := range block.Transactions {
+			switch transaction := &block.Transactions[index]; {
+			case transaction.Sender == custody.Address:
+				handoverHeight = block.Height
+			case transaction.Lane == protocol.LaneNode && isSigningAddress[transaction.Sender]:
+				heartbeatHeight = block.Height
+			}
+		}
+		return nil
+	}
+	for end := custody.Height; custody.Authority != nil && end > 0 && max(handoverHeight, heartbeatHeight) == 0; {
+		start := end - min(end, blocksPerSearch)
+		if err := ledger.FollowBlockRange(ctx, o.Ledger, start+1, end, scanBlock); err != nil {
+			return err
+		}
+		end = start
+	}
+	if heartbeatHeight > handoverHeight {
+		return fmt.Errorf("the exchange of custody account %s has already started: a node sent a heartbeat in block %d; "+
+			"use its genesis, or a new custody account", custody.Address, heartbeatHeight)
+	}
+	return nil
+}
+
 // handOverCustody creates the operators' ledger accounts and makes their multisig the authority of
 // custody, unless that is already done. It returns a final block in which both hold.
 func (o *Options) handOverCustody(

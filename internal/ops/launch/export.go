@@ -15,7 +15,7 @@ import (
 
 // Export replays the exchange that began with halted until after the theft that froze it, and returns
 // the genesis of its successor, after handing a new custody account to the operators of the entries.
-// The successor keeps the catalog, parameters and reference prices; see restitution for its balances.
+// See newSuccessorGenesis for its settings, and restitution for its balances.
 //
 // It loads no snapshot, since the thieves can certify any state.
 func Export(ctx context.Context, options *Options, halted *protocol.Genesis) (*Summary, error) {
@@ -23,18 +23,13 @@ func Export(ctx context.Context, options *Options, halted *protocol.Genesis) (*S
 	if err != nil {
 		return nil, err
 	}
-	registry := frozen.chain.State().Signers()
-	genesis := &protocol.Genesis{Catalog: halted.Catalog, Parameters: registry.Parameters()}
-	genesis.Markets = slices.Clone(genesis.Markets)
-	for index := range genesis.Markets {
-		genesis.Markets[index].InitialPrice = registry.Prices()[index]
-	}
+	genesis := newSuccessorGenesis(frozen)
 	var report *RestitutionReport
 	allocate := func(finalHeight uint64, paidIn balanceSheet) (balanceSheet, error) {
 		if err := options.replayUntil(ctx, frozen, finalHeight); err != nil {
 			return nil, err
 		}
-		result := computeRestitution(frozen, paidIn, genesis.Operators)
+		result := computeRestitution(frozen, paidIn, genesis)
 		report = result.buildReport()
 		if frozen.watch != nil {
 			report.UnknownRulesHeight = frozen.chain.Head().Height + 1
@@ -47,6 +42,21 @@ func Export(ctx context.Context, options *Options, halted *protocol.Genesis) (*S
 	}
 	summary.Restitution = report
 	return summary, checkTokensConserved(halted, genesis)
+}
+
+// newSuccessorGenesis returns the frozen catalog, prices and parameters under the newest rules, since earlier rules have known faults.
+func newSuccessorGenesis(frozen *frozenExchange) *protocol.Genesis {
+	registry := frozen.chain.State().Signers()
+	genesis := &protocol.Genesis{Catalog: registry.BuildCatalog(), Parameters: registry.Parameters()}
+	for index := range genesis.Markets {
+		genesis.Markets[index].InitialPrice = registry.Prices()[index]
+	}
+	// Before version 3, the default of orders_max exceeded what a node can apply within a block interval.
+	if parameters := &genesis.Parameters; parameters[protocol.RulesVersion] < 3 {
+		parameters[protocol.OrdersMax] = min(parameters[protocol.OrdersMax], protocol.NewDefaultParameters()[protocol.OrdersMax])
+	}
+	genesis.Parameters[protocol.RulesVersion] = protocol.SupportedRulesVersion
+	return genesis
 }
 
 func (o *Options) replayUntilFrozen(ctx context.Context, halted *protocol.Genesis) (*frozenExchange, error) {

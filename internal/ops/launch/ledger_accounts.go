@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -72,7 +73,29 @@ func (o *Options) createOperatorAccounts(ctx context.Context, genesis *protocol.
 	return o.createAccounts(ctx, genesis, missing)
 }
 
+// waitForPendingFunding returns once the transfers that FundingKey has in the mempool have executed or left it.
+// They may come from an interrupted run, and create accounts that still look missing.
+func (o *Options) waitForPendingFunding(ctx context.Context) error {
+	for pendingSequence := uint64(math.MaxUint64); o.FundingKey != nil; {
+		funder, err := o.Ledger.GetAccount(ctx, o.FundingKey.Address())
+		pendingSequence = min(pendingSequence, funder.PendingSequences[protocol.LaneTransfer])
+		sequence := funder.Sequences[protocol.LaneTransfer]
+		if err != nil || sequence >= pendingSequence {
+			return err
+		}
+		o.ReportProgress(fmt.Sprintf("waiting for %d earlier transactions of the funding key", pendingSequence-sequence))
+		nextHeight := funder.Height + 1
+		if err := ledger.FollowBlockRange(ctx, o.Ledger, nextHeight, nextHeight, func(*ledger.Header, []byte) error { return nil }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (o *Options) listMissingAccounts(ctx context.Context, addresses []ledger.Address) (missing []ledger.Address, err error) {
+	if err := o.waitForPendingFunding(ctx); err != nil {
+		return nil, err
+	}
 	exists := make([]bool, len(addresses))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(concurrentReadsMax)

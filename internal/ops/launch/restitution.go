@@ -24,6 +24,8 @@ type RestitutionReport struct {
 	CompensatedCount int    `json:"compensated_count"`
 	// UnknownRulesHeight, unless 0, is the block from which the exchange had rules that this software lacks.
 	UnknownRulesHeight uint64 `json:"unknown_rules_height,omitzero"`
+	// ReopenedMarkets lists the markets that a vote had halted. A genesis cannot hold a halt.
+	ReopenedMarkets []string `json:"reopened_markets,omitempty"`
 }
 
 // CoinReport accounts for one coin: Owed + OwedLate = Restored + Lost.
@@ -65,7 +67,7 @@ const (
 	trancheCount
 )
 
-func computeRestitution(frozen *frozenExchange, paidIn balanceSheet, successors []protocol.GenesisOperator) *restitution {
+func computeRestitution(frozen *frozenExchange, paidIn balanceSheet, successor *protocol.Genesis) *restitution {
 	r := &restitution{
 		state: frozen.chain.State(), theft: frozen.getTheft(), balances: frozen.sumHoldings(),
 		priceProduct: big.NewInt(1), claimValues: weights{}, lossValues: [trancheCount]weights{{}, {}},
@@ -78,7 +80,7 @@ func computeRestitution(frozen *frozenExchange, paidIn balanceSheet, successors 
 		}
 	}
 	for _, coin := range coins {
-		r.restoreCoins(coin, r.collectClaims(frozen, coin), paidIn[coin])
+		r.restoreCoins(coin, r.collectClaims(frozen, coin, successor.Custody.Address), paidIn[coin])
 	}
 	for _, operator := range r.state.Signers().Operators() {
 		if r.isThief(operator.Owner) {
@@ -87,7 +89,16 @@ func computeRestitution(frozen *frozenExchange, paidIn balanceSheet, successors 
 			r.balances[r.state.Catalog().BondAsset].add(operator.Owner, operator.Bond)
 		}
 	}
-	r.distributeForfeitedBonds(successors)
+	successorBonds := amounts{}
+	for _, operator := range successor.Operators {
+		successorBonds.add(operator.Owner, operator.Bond)
+	}
+	r.distributeForfeitedBonds(successorBonds)
+	// Anyone can have sent tokens to the new custody address, which cannot have an exchange account.
+	for _, balances := range r.balances {
+		balances.addAll(successorBonds.toWeights().distribute(balances[successor.Custody.Address]))
+		delete(balances, successor.Custody.Address)
+	}
 	return r
 }
 
@@ -95,13 +106,13 @@ func (r *restitution) isThief(owner ledger.Address) bool {
 	return slices.Contains(r.theft.Signers, owner)
 }
 
-// collectClaims voids the thieves' claims, and reduces the others by what the theft paid their owners.
-func (r *restitution) collectClaims(frozen *frozenExchange, coin protocol.AssetID) [trancheCount]amounts {
+// collectClaims voids the claims of the thieves and of newCustody, and reduces the others by what the theft paid their owners.
+func (r *restitution) collectClaims(frozen *frozenExchange, coin protocol.AssetID, newCustody ledger.Address) [trancheCount]amounts {
 	frozenClaims, lateClaims := r.balances[coin], amounts{}
 	lateClaims.addAll(frozen.lateDeposits[coin])
-	for _, thief := range r.theft.Signers {
-		delete(frozenClaims, thief)
-		delete(lateClaims, thief)
+	for _, owner := range append([]ledger.Address{newCustody}, r.theft.Signers...) {
+		delete(frozenClaims, owner)
+		delete(lateClaims, owner)
 	}
 	for recipient, amount := range frozen.unsealedPayments[coin] {
 		frozenClaims.subtract(recipient, lateClaims.subtract(recipient, amount))
@@ -157,13 +168,9 @@ func (r *restitution) sumValues(values weights) uint64 {
 	return min(total.Uint64(), protocol.AmountMax)
 }
 
-func (r *restitution) distributeForfeitedBonds(successors []protocol.GenesisOperator) {
+func (r *restitution) distributeForfeitedBonds(successorBonds amounts) {
 	surplus := r.forfeitedBonds - min(r.forfeitedBonds, r.sumValues(r.lossValues[frozenTranche]))
 	r.compensation = r.lossValues[lateTranche].distribute(min(surplus, r.sumValues(r.lossValues[lateTranche])))
-	successorBonds := amounts{}
-	for _, operator := range successors {
-		successorBonds.add(operator.Owner, operator.Bond)
-	}
 	// The first group that has a member takes all the rest, so that no token disappears.
 	for _, group := range []weights{r.lossValues[frozenTranche], r.claimValues, successorBonds.toWeights()} {
 		r.compensation.addAll(group.distribute(r.forfeitedBonds - r.compensation.sum()))
@@ -190,11 +197,17 @@ func (r *restitution) debitBonds(successors []protocol.GenesisOperator) error {
 
 func (r *restitution) buildReport() *RestitutionReport {
 	catalog, theft := r.state.Catalog(), r.theft
+	var reopenedMarkets []string
+	for market := range protocol.MarketID(len(catalog.Markets)) {
+		if r.state.Signers().GetMarketRules(market).IsHalted {
+			reopenedMarkets = append(reopenedMarkets, catalog.FormatMarket(market))
+		}
+	}
 	return &RestitutionReport{
 		TheftHeight: theft.Height, TheftTransactionID: theft.TransactionID, Thieves: theft.Signers, Coins: r.coins,
 		LostValue: catalog.FormatAmount(catalog.BondAsset,
 			r.sumValues(r.lossValues[frozenTranche])+r.sumValues(r.lossValues[lateTranche])),
 		ForfeitedBonds:   catalog.FormatAmount(catalog.BondAsset, r.forfeitedBonds),
-		CompensatedCount: len(r.compensation),
+		CompensatedCount: len(r.compensation), ReopenedMarkets: reopenedMarkets,
 	}
 }

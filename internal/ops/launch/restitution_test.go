@@ -25,6 +25,7 @@ var (
 	honestOwner       = replaytest.OwnerKey(0).Address()
 	// The thieves receive at one address and deposit from another.
 	thiefRecipient, thiefDepositor, insurer = ledger.Address{1}, ledger.Address{2}, ledger.Address{3}
+	successorCustody                        = ledger.Address{4}
 )
 
 type theftFixture struct {
@@ -65,11 +66,11 @@ func (f *theftFixture) newTheft(recipient ledger.Address, amount uint64) ledger.
 // export checks that every token is conserved and that coin balances equal the coins paid in.
 func (f *theftFixture) export(coinsPaidIn uint64) *restitution {
 	f.t.Helper()
-	successor := &protocol.Genesis{Catalog: f.genesis.Catalog,
+	successor := &protocol.Genesis{Catalog: f.genesis.Catalog, Custody: protocol.Custody{Address: successorCustody},
 		Operators: []protocol.GenesisOperator{{Owner: honestOwner, Bond: 4_000_000}}}
 	paidIn := newBalanceSheet(&f.genesis.Catalog)
 	paidIn[replaytest.Coin].add(insurer, coinsPaidIn)
-	result := computeRestitution(f.frozen, paidIn, successor.Operators)
+	result := computeRestitution(f.frozen, paidIn, successor)
 	err := result.debitBonds(successor.Operators)
 	successor.Allocations = result.balances.listAllocations()
 	err = errors.Join(err, checkTokensConserved(f.genesis, successor))
@@ -170,6 +171,17 @@ func TestBondsGoToTheSuccessorsIfNobodyHasAClaim(t *testing.T) {
 			require.ErrorContains(t, result.debitBonds([]protocol.GenesisOperator{successor}), expected)
 		}
 	}
+}
+
+func TestNewCustodyAddressKeepsNoBalanceOrClaim(t *testing.T) {
+	f := newTheftFixture(t)
+	f.applyBlock(f.NewDeposit(alice, replaytest.Coin, 400_000, ""), f.NewDeposit(successorCustody, replaytest.Coin, 400_000, ""),
+		f.NewOperations(bob, protocol.TransferToken{Asset: replaytest.ORE, Amount: 7, To: successorCustody}))
+	f.applyBlock(f.newTheft(thiefRecipient, 1))
+	result := f.export(1_000)
+	require.Equal(t, amounts{alice: 1_000}, result.balances[replaytest.Coin])
+	require.Equal(t, amounts{alice: forfeitedBonds}, result.compensation)
+	require.Equal(t, 7, result.balances[replaytest.ORE][honestOwner])
 }
 
 func TestDistributeIsExactAndProportional(t *testing.T) {

@@ -1,0 +1,37 @@
+package launch
+
+import (
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+func TestSuccessorKeepsVotedSizesAndNamesTheMarketsThatReopen(t *testing.T) {
+	const activationHeight = 10
+	f := newTheftFixture(t)
+	sizes := protocol.MarketRules{TickSize: 10, LotSize: 10_000, OrderValueMin: 25_000}
+	for _, operator := range f.genesis.Operators {
+		f.applyBlock(f.NewOperations(operator.Owner, protocol.NewHaltVote(replaytest.ORECoin, true, activationHeight),
+			protocol.MarketVote{Market: replaytest.ASHUSD, Rules: sizes, ActivationHeight: activationHeight}))
+	}
+	for range activationHeight {
+		f.applyBlock()
+	}
+	f.applyBlock(f.newTheft(thiefRecipient, 1))
+	market := newSuccessorGenesis(f.frozen).Markets[replaytest.ASHUSD]
+	require.Equal(t, sizes, protocol.MarketRules{TickSize: market.TickSize, LotSize: market.LotSize, OrderValueMin: market.OrderValueMin})
+	require.Equal(t, []string{"ORE/COIN"}, f.export(0).buildReport().ReopenedMarkets)
+}
+
+func TestSuccessorStartsAtTheNewestRulesVersion(t *testing.T) {
+	for rulesVersion, expectedOrdersMax := range map[uint64]uint64{1: 250_000, 2: 250_000, 3: 3_000_000} {
+		genesis := replaytest.NewGenesis(4, 1)
+		genesis.Parameters[protocol.RulesVersion], genesis.Parameters[protocol.OrdersMax] = rulesVersion, 3_000_000
+		genesis.Parameters.ResetUndefined()
+		parameters := newSuccessorGenesis(require.Value(newFrozenExchange(genesis))).Parameters
+		require.Equal(t, protocol.SupportedRulesVersion, parameters[protocol.RulesVersion])
+		require.Equal(t, expectedOrdersMax, parameters[protocol.OrdersMax])
+	}
+}
