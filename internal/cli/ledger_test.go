@@ -37,13 +37,31 @@ func startLedgerCommand(t *testing.T, arguments ...string) string {
 			t.Errorf("%v exited with %d", arguments, exitCode)
 		}
 	})
-	line, _ := bufio.NewReader(reader).ReadString('\n')
+	url, output := readServedURL(reader)
 	go func() { _, _ = io.Copy(io.Discard, reader) }()
-	match := regexp.MustCompile(`url=(\S+)`).FindStringSubmatch(line)
-	if match == nil {
-		t.Fatalf("%v printed %q, expected a URL", arguments, line)
+	if url == "" {
+		t.Fatalf("%v printed %q, expected a URL", arguments, output)
 	}
-	return match[1]
+	return url
+}
+
+// readServedURL reads log up to the record that names the server's URL. Replication logs concurrently, so other
+// records can precede it.
+func readServedURL(log io.Reader) (url, skippedOutput string) {
+	pattern := regexp.MustCompile(`msg="serving the ledger" url=(\S+)`)
+	for lines := bufio.NewScanner(log); lines.Scan(); skippedOutput += lines.Text() + "\n" {
+		if match := pattern.FindStringSubmatch(lines.Text()); match != nil {
+			return match[1], skippedOutput
+		}
+	}
+	return "", skippedOutput
+}
+
+func TestServedURLIsFoundAfterOtherLogRecords(t *testing.T) {
+	log := `level=INFO msg="the ledger has a leader" term=2` + "\n" + `level=INFO msg="serving the ledger" url=http://127.0.0.1:1 directory=a`
+	if url, _ := readServedURL(strings.NewReader(log)); url != "http://127.0.0.1:1" {
+		t.Errorf("URL is %q, expected that of the second record", url)
+	}
 }
 
 func TestLedgerCommandsCreateRunMirrorAndControlALedger(t *testing.T) {
