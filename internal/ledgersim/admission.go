@@ -190,7 +190,7 @@ func (l *Ledger) insertEntry(offered *entry, sender *pendingSender) *refusal {
 			}
 		}
 	}
-	l.getMempool().addEntry(offered, sender, l.isNextInLane(offered))
+	l.getMempool().addEntry(offered, sender)
 	return nil
 }
 

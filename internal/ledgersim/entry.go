@@ -36,8 +36,8 @@ type entry struct {
 
 	// sender is nil once the entry has left the mempool.
 	sender *pendingSender
-	// previous and next link the sender's entries.
-	previous, next *entry
+	// laneIndex is the entry's index in its laneHeap.
+	laneIndex      int
 	arrivalIndex   int
 	admittedHeight uint64
 	// isAnchoredToCompetingBranch is set while the anchor is on the competing branch of a split.

@@ -22,7 +22,7 @@ func (l *Ledger) evictExcess(admitted *entry) *refusal {
 			// The shares sum to half of the capacity, so the excess is within the signers' reserves.
 			return nil
 		}
-		evicted := victim.lastEntry
+		evicted := victim.selectEvictedEntry(l.state.accounts[victim.accountIndex].sequences)
 		pool.removeEntry(evicted)
 		if evicted == admitted {
 			return newRefusal(ledger.SubmitMempoolFull, "the mempool exceeds %d bytes; retry after a block",
@@ -30,6 +30,24 @@ func (l *Ledger) evictExcess(admitted *entry) *refusal {
 		}
 	}
 	return nil
+}
+
+// selectEvictedEntry returns the end of one of s's lanes, whose next sequence numbers to execute are nextSequences.
+// It prefers a lane with a gap, and then the lane whose end arrived last.
+func (s *pendingSender) selectEvictedEntry(nextSequences [ledger.LaneCount]uint64) (selected *entry) {
+	for lane, entries := range s.lanes {
+		if len(entries) == 0 {
+			continue
+		}
+		end := entries[0]
+		if end.Sequence-nextSequences[lane] >= uint64(len(entries)) {
+			return end
+		}
+		if selected == nil || end.arrivalIndex > selected.arrivalIndex {
+			selected = end
+		}
+	}
+	return selected
 }
 
 // evictionIndex orders the ordinary senders of a full mempool. It depends on balances, so it is built at the
@@ -80,6 +98,7 @@ func (x *evictionIndex) updateSender(sender *pendingSender) {
 	}
 	if sender.mempoolBytes == 0 {
 		x.totalWeight -= sender.eviction.weight
+		sender.eviction = evictionState{} // A replacement of its only entry adds the same sender again.
 	} else {
 		x.pushSender(sender)
 	}

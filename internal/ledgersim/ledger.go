@@ -124,6 +124,9 @@ func (l *Ledger) CountPending() int { return len(l.getMempool().byID) }
 // CountPendingBytes returns the estimated memory of the transactions in the mempool.
 func (l *Ledger) CountPendingBytes() int { return l.getMempool().memoryBytes }
 
+// DiscardMempool removes every pending transaction.
+func (l *Ledger) DiscardMempool() { l.mempool = newMempool() }
+
 // appendBlock makes block, whose entries have been executed, the head.
 func (l *Ledger) appendBlock(block *Block, record *undoRecord) {
 	block.AuthorityAccounts = l.state.describeAuthorityAccounts(record.entries, block.Height)

@@ -1,7 +1,7 @@
 package ledgersim
 
 import (
-	"cmp"
+	"container/heap"
 	"slices"
 
 	"github.com/kaldera-market/kaldera/ledger"
@@ -21,8 +21,7 @@ type pendingSender struct {
 	mempoolBytes int
 	cursor       scheduleCursor
 	eviction     evictionState
-	// firstEntry and lastEntry are the ends of the list of the sender's entries. Eviction takes the last.
-	firstEntry, lastEntry *entry
+	lanes        [ledger.LaneCount]laneHeap
 	// consecutiveEnds caches findFreeSequence, so that repeated queries do not walk a long lane
 	// again. Every unexecuted sequence number below a lane's value is pending.
 	consecutiveEnds [ledger.LaneCount]uint64
@@ -54,7 +53,7 @@ func newMempool() *mempool {
 }
 
 // addEntry appends an entry whose id and slot are free.
-func (m *mempool) addEntry(added *entry, sender *pendingSender, isNextInLane bool) {
+func (m *mempool) addEntry(added *entry, sender *pendingSender) {
 	if sender.mempoolBytes == 0 {
 		m.senders[added.senderIndex] = sender
 	}
@@ -62,7 +61,7 @@ func (m *mempool) addEntry(added *entry, sender *pendingSender, isNextInLane boo
 		m.sweepEntries(func(*entry) bool { return false })
 	}
 	added.sender, added.arrivalIndex = sender, len(m.arrivals)
-	m.linkEntry(added, isNextInLane)
+	heap.Push(&sender.lanes[added.Lane], added)
 	m.arrivals = append(m.arrivals, added)
 	m.byID[added.id] = added
 	m.bySlot[added.getSlot()] = added
@@ -81,34 +80,6 @@ func (m *mempool) addEntry(added *entry, sender *pendingSender, isNextInLane boo
 	}
 }
 
-// linkEntry inserts added into its sender's list. It follows its predecessor in the lane, and goes last if that is
-// missing. So eviction takes the entries behind a gap first, and then shortens a lane from its end.
-func (m *mempool) linkEntry(added *entry, isNextInLane bool) {
-	sender := added.sender
-	var previous *entry
-	next := sender.firstEntry
-	if !isNextInLane && next != nil {
-		previous = cmp.Or(m.bySlot[slot{added.senderIndex, added.Lane, added.Sequence - 1}], sender.lastEntry)
-		next = previous.next
-	}
-	sender.joinEntries(previous, added)
-	sender.joinEntries(added, next)
-}
-
-// joinEntries makes previous and next adjacent in s's list. Nil stands for an end of the list.
-func (s *pendingSender) joinEntries(previous, next *entry) {
-	if previous == nil {
-		s.firstEntry = next
-	} else {
-		previous.next = next
-	}
-	if next == nil {
-		s.lastEntry = previous
-	} else {
-		next.previous = previous
-	}
-}
-
 func (m *mempool) resizeSender(sender *pendingSender, deltaBytes int) {
 	sender.mempoolBytes += deltaBytes
 	if !sender.isPriority {
@@ -119,8 +90,8 @@ func (m *mempool) resizeSender(sender *pendingSender, deltaBytes int) {
 
 func (m *mempool) removeEntry(removed *entry) {
 	sender := removed.sender
-	sender.joinEntries(removed.previous, removed.next)
-	removed.sender, removed.previous, removed.next = nil, nil, nil
+	heap.Remove(&sender.lanes[removed.Lane], removed.laneIndex)
+	removed.sender = nil
 	m.arrivals[removed.arrivalIndex] = nil
 	sender.consecutiveEnds[removed.Lane] = min(sender.consecutiveEnds[removed.Lane], removed.Sequence)
 	delete(m.byID, removed.id)

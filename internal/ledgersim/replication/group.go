@@ -64,6 +64,8 @@ type Group struct {
 	leadership   wait.Value[leadershipState]
 	// isVoting is set while a session runs.
 	isVoting atomic.Bool
+	// stepDownTerms holds the term of a local Leadership that must end.
+	stepDownTerms chan uint64
 
 	// proposalMutex admits one proposal at a time, which is in pendingProposal until it is applied or abandoned.
 	proposalMutex   sync.Mutex
@@ -85,7 +87,8 @@ func Open(config Config) (*Group, error) {
 	g := &Group{
 		Config: config, log: log, links: make([]*link, config.Peers.CountReplicas()),
 		inbox: make(chan *raftpb.Message, queuedMessagesMax), proposals: make(chan *proposal), reads: newReadScheduler(),
-		startTime: time.Now(), clock: newAgreedClock(time.Now()), keepalives: make(chan *raftpb.Message, queuedMessagesMax),
+		stepDownTerms: make(chan uint64, 1),
+		startTime:     time.Now(), clock: newAgreedClock(time.Now()), keepalives: make(chan *raftpb.Message, queuedMessagesMax),
 	}
 	g.receiver = newReceiver(g.links, g.inbox)
 	err = g.openStorage()

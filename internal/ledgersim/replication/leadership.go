@@ -67,6 +67,13 @@ func (g *Group) WaitForLeadership(ctx context.Context) (*Leadership, error) {
 	}
 }
 
+// StepDown causes an election if this replica leads. It does not wait for it.
+func (g *Group) StepDown() {
+	if leadership, _ := g.GetLeadership(); leadership != nil && leadership.IsLocal {
+		offerValue(g.stepDownTerms, leadership.Term)
+	}
+}
+
 type proposal struct {
 	term    uint64
 	command []byte

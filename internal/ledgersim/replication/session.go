@@ -78,6 +78,8 @@ func (s *session) runLoop(ctx context.Context) (err error) {
 			err = s.node.Step(message)
 		case proposed := <-s.proposals:
 			err = s.node.Propose(proposed.term, proposed.command)
+		case term := <-s.stepDownTerms:
+			err = s.node.StepDown(term)
 		case id := <-s.reads.requests:
 			s.node.RequestRead(id)
 		case responses := <-s.responses:

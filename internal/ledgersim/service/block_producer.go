@@ -129,7 +129,7 @@ func (b *blockProducer) proposeUpdate(build func(*ledgersim.Ledger) (store.Updat
 		return b.replica.commitUpdate(leadership, update)
 	}
 	restoreLedger := func(commitErr error) error {
-		if errors.Is(commitErr, replication.ErrLeadershipEnded) {
+		if errors.Is(commitErr, replication.ErrLeadershipEnded) || errors.Is(commitErr, errPanic) {
 			return b.replica.recoverLedger()
 		}
 		return commitErr

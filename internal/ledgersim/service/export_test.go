@@ -44,3 +44,14 @@ func (m *Mirror) NewFailbackCheck() func(context.Context, time.Time) {
 }
 
 func (m *Mirror) GetUpstreamURL() string { return m.upstream.GetActiveURL() }
+
+// InjectPanic panics with the ledger's mutex held: after it has executed a block, or otherwise as an admission would.
+func (p *Producer) InjectPanic(isInBlock bool) error {
+	if !isInBlock {
+		return p.replica.state.useLedger(func() error { panic("injected") })
+	}
+	return p.proposeUpdate(func(current *ledgersim.Ledger) (store.Update, error) {
+		current.ExtendChain(0)
+		panic("injected")
+	})
+}

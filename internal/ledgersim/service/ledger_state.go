@@ -2,13 +2,17 @@ package service
 
 import (
 	"errors"
+	"fmt"
 	"sync"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 )
 
-var errClosed = errors.New("the ledger is closed")
+var (
+	errClosed = errors.New("the ledger is closed")
+	errPanic  = errors.New("internal error in the ledger")
+)
 
 // ledgerState guards the ledger in memory. It is safe for concurrent use.
 type ledgerState struct {
@@ -22,6 +26,21 @@ type ledgerState struct {
 	uncommitted *uncommittedUpdate
 	// failure is set when ledger must no longer be read: it differs from the disk, or is closed.
 	failure error
+	// reportPanic is called with the mutex held, after a panic has cost the mempool.
+	reportPanic func(error)
+}
+
+// callWithRecovery converts a panic of use into an error that wraps errPanic. Otherwise net/http would recover it, and
+// the next block would be built from a half-changed mempool. The caller holds the mutex.
+func (s *ledgerState) callWithRecovery(use func() error) (err error) {
+	defer func() {
+		if value := recover(); value != nil {
+			err = fmt.Errorf("%w: %v", errPanic, value)
+			s.ledger.DiscardMempool()
+			s.reportPanic(err)
+		}
+	}()
+	return use()
 }
 
 // Close waits for the change in progress and makes every later call fail.
@@ -40,7 +59,7 @@ func (s *ledgerState) useLedger(use func() error) error {
 	if s.failure != nil {
 		return s.failure
 	}
-	return use()
+	return s.callWithRecovery(use)
 }
 
 // readLedger returns the result of calling read with the mutex held, and the update that was then uncommitted.
@@ -58,20 +77,32 @@ func readLedger[Result any](
 func (s *ledgerState) changeChain(change func() error) error {
 	s.chainMutex.Lock()
 	defer s.chainMutex.Unlock()
-	return s.useLedger(change)
+	return s.useLedger(func() error {
+		err := s.callWithRecovery(change)
+		if errors.Is(err, errPanic) {
+			s.failure = err // The accounts may be half changed.
+		}
+		return err
+	})
 }
 
 // proposeUpdate calls build with the mutex held, and then commit without it, so that admission and queries
-// continue meanwhile. If commit fails, it calls restore with the mutex held, and that result becomes s.failure.
+// continue meanwhile. If commit fails or build panics, it calls restore with the mutex held, and that result becomes s.failure.
 func (s *ledgerState) proposeUpdate(
 	build func(*ledgersim.Ledger) (store.Update, error), commit func(store.Update) error, restore func(commitErr error) error,
 ) error {
 	s.chainMutex.Lock()
 	defer s.chainMutex.Unlock()
 	var update store.Update
-	err := s.useLedger(func() (err error) {
+	err := s.useLedger(func() error {
 		committedHeight := s.ledger.Head().Height
-		if update, err = build(s.ledger); err == nil {
+		err := s.callWithRecovery(func() (err error) {
+			update, err = build(s.ledger)
+			return err
+		})
+		if errors.Is(err, errPanic) {
+			s.failure = restore(err)
+		} else if err == nil {
 			s.uncommitted = &uncommittedUpdate{Update: update, committedHeight: committedHeight, ended: make(chan struct{})}
 		}
 		return err

@@ -45,6 +45,7 @@ func Open(ctx context.Context, directory string, config Config) (*Producer, erro
 	if peers.CountReplicas() > 1 {
 		opened.egress.StartPacing(config.computePacingRateMin())
 	}
+	opened.state.reportPanic = opened.reportPanic
 	opened.credentials = newCredentialChecker(opened.signers.listCurrent)
 	opened.timings = newBlockTimings(func() time.Time { return opened.limitTime(opened.group.GetAgreedTime()) })
 	opened.encoder = newBlockEncoder(opened.signers.encodeShards, opened.timings, config.Logger)

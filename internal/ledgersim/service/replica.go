@@ -2,6 +2,7 @@ package service
 
 import (
 	"errors"
+	"runtime/debug"
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/egress"
@@ -38,4 +39,10 @@ type replica struct {
 	state       ledgerState
 	// snapshots is guarded by state.chainMutex.
 	snapshots snapshotWriter
+}
+
+// reportPanic ends a local Leadership, and with it every replica's block streams, so that the senders resubmit.
+func (r *replica) reportPanic(err error) {
+	r.config.Logger.Error("discarded the mempool after a panic", "error", err, "stack", string(debug.Stack()))
+	r.group.StepDown()
 }

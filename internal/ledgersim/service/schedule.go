@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -35,7 +36,7 @@ func (b *blockProducer) Run(ctx context.Context) error {
 			headAge := time.Since(time.UnixMilli(int64(b.replica.feed.getTip().getHead().TimestampMs)))
 			dueTime = time.Now().Add(min(max(interval-headAge, ResubmissionDelay, time.Until(dueTime)), interval))
 		case <-due:
-			if err := b.produceTimedBlock(startTime); err != nil && !isLeadershipError(err) {
+			if err := b.produceTimedBlock(startTime); err != nil && !isLeadershipError(err) && !errors.Is(err, errPanic) {
 				return err
 			}
 			// The transactions that answer a block get a part of the interval even after a slow commit.

@@ -54,3 +54,20 @@ func TestSubmissionToAFollowerWaitsThroughAnElection(t *testing.T) {
 	f.expectStatus(payment, ledgerapi.StatePending, 0)
 	require.Equal(t, true, errors.Is(<-streamErrors, ledgerhttp.ErrLeaderChanged))
 }
+
+func TestPanicDiscardsTheMempoolAndEndsTheStreams(t *testing.T) {
+	for _, isInBlock := range []bool{false, true} {
+		f := newFixture(t, 2, service.Config{})
+		payment, stream := f.signPayments(1)[0], subscribeToBlocks(t, f.Client, 0)
+		stream.expectBlocks(0, 0, 0)
+		f.submitTransactions(f.Client, payment)
+		term := require.Value(f.Client.GetReplicaStatus(t.Context())).Term
+		require.ErrorContains(t, f.InjectPanic(isInBlock), "injected")
+		waittest.WaitUntil(t, "a new term has begun", func() bool { return require.Value(f.Client.GetReplicaStatus(t.Context())).Term > term })
+		_, isOpen := <-stream.updates
+		require.Equal(t, false, isOpen)
+		f.submitTransactions(f.Client, payment)
+		f.produceBlocks(1)
+		f.expectStatus(payment, ledgerapi.StateIncluded, 1)
+	}
+}

@@ -125,11 +125,24 @@ func (n *Node) Step(message *raftpb.Message) error {
 // Propose appends command if this replica leads in term, and otherwise ignores it. The caller waits until a
 // command is applied before it proposes the next.
 func (n *Node) Propose(term uint64, command []byte) error {
-	if status := n.raft.BasicStatus(); status.RaftState != raft.StateLeader || status.GetTerm() != term {
+	if !n.isLeaderIn(term) {
 		return nil
 	}
 	n.isCommitting, n.commitTicks = true, 0
 	return n.raft.Propose(command)
+}
+
+// StepDown returns a RejoinError if this replica leads in term.
+func (n *Node) StepDown(term uint64) error {
+	if !n.isLeaderIn(term) {
+		return nil
+	}
+	return &RejoinError{reason: fmt.Sprintf("the leader of term %d has stepped down", term)}
+}
+
+func (n *Node) isLeaderIn(term uint64) bool {
+	status := n.raft.BasicStatus()
+	return status.RaftState == raft.StateLeader && status.GetTerm() == term
 }
 
 // CompleteWrite handles the result of Storage.SaveLog or Storage.ApplyEntries.
