@@ -9,11 +9,13 @@ import {
   buildOrder,
   generateKey,
   InsufficientFunds,
+  LANE_DATA,
   OrderNotFound,
+  type SubmissionRecord,
   type Trade,
   TradingClient,
 } from "@kaldera/client";
-import { expect, onTestFinished, test } from "vitest";
+import { expect, onTestFinished, test, vi } from "vitest";
 import { isReachable, registerDevnet, runCommand } from "./devnet.js";
 
 const devnet = registerDevnet();
@@ -213,6 +215,38 @@ test("a trade-only key trades and sets the dead-man switch until it is revoked",
   await devnet.stepUntil(async () => (await owner.fetchOrder(id)).info.reason?.code === "scheduled_cancel");
   await devnet.stepUntilSettled(owner.revokeTradeKey(key.address));
   await expect(devnet.stepUntilSettled(bot.cancelAllOrders())).rejects.toThrow(PermissionDenied);
+});
+
+test("a revocation that is called after the grant of a new key ends that grant, although their lanes differ", async () => {
+  const { key: signer } = await devnet.createFundedAccount();
+  let signRevocation: (record: SubmissionRecord) => void = () => undefined;
+  const revocation = new Promise<SubmissionRecord>((resolve) => (signRevocation = resolve));
+  const owner = new TradingClient({
+    urls: [devnet.nodeUrl],
+    signer,
+    beforeSubmit: (record) => void (record.lane === LANE_DATA && signRevocation(record)),
+  });
+  onTestFinished(() => owner.close());
+  // No submission reaches the node before the revocation has.
+  const sendRequest = globalThis.fetch;
+  const spy = vi.spyOn(globalThis, "fetch").mockImplementation(async (url, init) => {
+    if (String(url).endsWith("/v1/submissions")) await owner.api.submitTransactions([(await revocation).encoded]);
+    return sendRequest(url, init);
+  });
+  onTestFinished(() => spy.mockRestore());
+  const key = generateKey().address;
+  await devnet.stepUntilSettled(Promise.all([owner.grantTradeKey(key, 86_400_000), owner.revokeTradeKey(key)]));
+  expect((await owner.fetchControls()).trade_keys).toEqual([]);
+});
+
+test("a refused deposit fails only once no copy of it can execute", async () => {
+  const { client } = await devnet.createFundedAccount();
+  const readSequence = async (): Promise<number> => (await client.api.getLedgerAccount(client.address)).sequences[0];
+  const sequence = await readSequence();
+  await expect(devnet.stepUntilSettled(client.deposit("COIN", "5000"))).rejects.toMatchObject({
+    code: "insufficient_funds",
+  });
+  expect(await readSequence()).toBe(sequence + 1);
 });
 
 test("a withdrawal that the command line signed offline is paid once", async () => {

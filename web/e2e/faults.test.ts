@@ -1,6 +1,7 @@
 import { readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { decodeKeyFile, type LedgerTransaction, signTransaction, type TradingClient } from "@kaldera/client";
+import type { Route } from "playwright-core";
 import { expect, test } from "vitest";
 import { openPage, TradingPage } from "./browser.js";
 import { registerDevnet } from "./devnet.js";
@@ -123,6 +124,58 @@ test("a payment whose tab closes while it is sending is tracked by the next tab,
   await expectPayouts(nextTab, 1, 5);
 });
 
+test("an order that has executed is not shown as failed although its repeated request is declined", async () => {
+  const { app } = await openFundsView();
+  await app.openView("Trade");
+  await app.openMarket("ASH/COIN");
+  const declineRepetition = async (route: Route): Promise<void> => {
+    await route.fetch({ postData: { ...route.request().postDataJSON(), until: "mempool" } });
+    await route.fulfill({ status: 503, json: { code: "overloaded", detail: "busy", pause_orders: true } });
+  };
+  await app.page.route("**/v1/submissions", declineRepetition, { times: 1 });
+  await app.submitOrder("Buy ASH", { Price: "1", Amount: "2" });
+  const notice = app.findActivity("Buy 2.000 ASH").filter({ hasText: /^(Included|Final|Not executed)/ });
+  expect(await devnet.stepUntilSettled(notice.innerText())).toContain("The order was placed");
+});
+
+test("six tabs that follow a pending withdrawal leave a connection for other requests", async () => {
+  const { app } = await openFundsView();
+  await app.submitWithdrawal("5.000");
+  for (let index = 1; index < 6; index++) {
+    const tab = new TradingPage(await app.page.context().newPage());
+    await tab.page.goto(devnet.nodeUrl);
+    await tab.waitForText("In the mempool");
+  }
+  await app.page.bringToFront();
+  await app.submitWithdrawal("2.000");
+  await expectPayouts(app, 2, 7);
+});
+
+test("a page whose stream is silent polls at once, and still does after its node was unreachable", async () => {
+  const app = await openPage(devnet.nodeUrl);
+  let isSilent = false;
+  await app.page.routeWebSocket("**/v1/stream", (socket) => {
+    socket.connectToServer().onMessage((text) => isSilent || socket.send(text));
+  });
+  await app.page.reload();
+  await devnet.stepUntil(async () => (await app.readRows("Order book")).length > 0);
+  const pollingNotice = app.page.getByText("No updates arrive over WebSocket");
+  // The page requests the next status only after it has handled the previous one.
+  const waitForTwoPolls = async (): Promise<void> => {
+    for (let index = 0; index < 2; index++) await app.page.waitForRequest("**/v1/status");
+  };
+  isSilent = true;
+  await devnet.produceBlock();
+  const { height } = await (await app.page.waitForResponse("**/v1/status")).json();
+  await app.waitForText(`Block ${height.toLocaleString("en-US")} ·`);
+  expect(await app.readNodeStatus()).not.toBe("Live");
+  await pollingNotice.waitFor();
+  await app.page.route("**/v1/status", (route) => route.abort());
+  await app.waitForText("Disconnected from the node.");
+  await waitForTwoPolls();
+  expect(await pollingNotice.isVisible()).toBe(true);
+});
+
 test("while the node restarts the page claims no outcome and refuses to sign, and then it recovers", async () => {
   const { app, client } = await openFundsView();
   await app.openView("Trade");
@@ -134,6 +187,8 @@ test("while the node restarts the page claims no outcome and refuses to sign, an
   expect(await app.findActivity("Buy 1.000 KAL").innerText()).toContain("Outcome unknown; do not repeat");
   expect(await app.findButton("The node is not live").isDisabled()).toBe(true);
   await app.saveScreenshot("disconnected");
+  // The other nodes learn the sequence number of the page's order only from a block.
+  await devnet.produceBlock();
   await devnet.stepUntilSettled(client.createOrder("KAL/COIN", "limit", "buy", "2", "3.5"));
 
   // Without a ledger and without peers, the restarted node stays in the syncing state.

@@ -39,6 +39,27 @@ test("a fill of a final order is marked until it is final, and a drop fork remov
   expect(await taker.fetchMyTrades()).toMatchObject([{ amount: "2.000", final: true }]);
 });
 
+test("a final notice has the average price of the final block although the page has seen no fork", async () => {
+  const maker = devnet.createClient(devnet.deriveTraderKey(2));
+  await devnet.stepUntilSettled(maker.createOrder("KAL/COIN", "limit", "sell", "2", "4"));
+  const app = await openPageWithKey(devnet.nodeUrl, (await devnet.createFundedAccount()).key);
+  await app.page.route("**/orders/*?details=true*", async (route) => {
+    const lookup = await (await route.fetch()).json();
+    await route.fulfill({ json: { ...lookup, order: { ...lookup.order, average_price: "3.900" } } });
+  });
+  await app.submitOrder("Buy KAL", { Price: "4", Amount: "2" });
+  await app.waitForSubmission("Buy 2.000");
+  await devnet.produceBlock();
+  await app.waitForText("average price of 3.900");
+  await app.page.unrouteAll({ behavior: "wait" });
+  const finalNotice = app
+    .findActivity("Buy 2.000")
+    .filter({ hasText: /^Final.*average price/ })
+    .innerText();
+  await devnet.produceBlocks(2);
+  expect(await finalNotice).toContain("average price of 4.000");
+});
+
 test("pages on both branches of a split call neither fill final, and then agree with the ledger", async () => {
   const maker = devnet.createClient(devnet.deriveTraderKey(1));
   const [{ key, client }, { client: competitor }] = [

@@ -18,7 +18,7 @@ import {
 } from "./ccxt/convert.js";
 import { sumFills } from "./ccxt/execution.js";
 import { listDepositEntries, listFillEntries, listPayoutEntries, listTransferEntries } from "./ccxt/ledger-entries.js";
-import { applyLimit, type HistorySource, iteratePages, type PageFetcher } from "./ccxt/paging.js";
+import { applyLimit, collectOpenOrderPages, type HistorySource, type PageFetcher } from "./ccxt/paging.js";
 import type {
   Balances,
   DepositAddress,
@@ -28,13 +28,18 @@ import type {
   StreamEvent,
   Transaction,
 } from "./ccxt/structures.js";
-import { NotSupported, OrderNotFound, TransactionFailed } from "./errors.js";
+import { KalderaError, NotSupported, OperationRejected, OrderNotFound, TransactionFailed } from "./errors.js";
 import { parseAddress } from "./ledger/address.js";
 import type { AccountLists, AccountQuery } from "./node/api.js";
+import { CONFIRMATION_TIMEOUT_MS } from "./node/confirmation.js";
 import { describeSettlement } from "./node/status.js";
 import type { ResumeOptions, WatchOptions } from "./node/stream.js";
+import type { SubmissionRecord } from "./node/submission.js";
+import { FINALITY_DEPTH } from "./node/tracked-transaction.js";
+import { SubmissionTracker } from "./node/tracker.js";
 import { type VerifiedBalances, verifyBalances } from "./proof/balance.js";
 import type { Genesis } from "./proof/genesis.js";
+import { computePayoutId } from "./protocol/operation.js";
 import { parseOrderId } from "./protocol/order.js";
 import { requireCoin } from "./protocol/payment.js";
 import { PublicClient, type PublicClientOptions } from "./public-client.js";
@@ -69,6 +74,7 @@ export interface WithdrawalWaitOptions {
 export class AccountClient extends PublicClient {
   readonly address: string;
   readonly #topic: string;
+  #custodyCheck: Promise<wire.Status> | undefined;
 
   constructor({ address, ...options }: AccountClientOptions) {
     super(options);
@@ -143,12 +149,11 @@ export class AccountClient extends PublicClient {
     }
     const countMax = parseInteger("limit", limit, 1) ?? Infinity;
     const fetchPage = this.#createFetcher("orders", { status: "open", market: await this.resolveSymbol(symbol) });
-    const orders: Order[] = [];
-    for await (const page of iteratePages(fetchPage, countMax)) {
-      orders.push(...page.items.map((order) => convertOrder(order, page)));
-      if (orders.length >= countMax) break;
+    const orders = new Map<string, Order>();
+    for (const page of await collectOpenOrderPages(fetchPage, countMax)) {
+      for (const order of page.items) if (!orders.has(order.id)) orders.set(order.id, convertOrder(order, page));
     }
-    return orders.slice(0, countMax);
+    return [...orders.values()].slice(0, countMax);
   }
 
   /** Returns filled orders by closing time. */
@@ -173,16 +178,17 @@ export class AccountClient extends PublicClient {
     );
   }
 
-  async fetchDepositAddress(code: string, params?: NoParams): Promise<DepositAddress> {
-    parseParams(params);
+  /** Throws whenever deposit would refuse to send. Call it before each transfer, because a relaunch changes the address. */
+  async fetchDepositAddress(code: string, params?: Optional<DepositParams>): Promise<DepositAddress> {
     const { catalog, chainId, custodyAddress } = await this.loadNetwork();
     const asset = catalog.getAsset(code);
     requireCoin(asset);
+    await this.checkDeposit(params);
     return { currency: asset.symbol, network: chainId, address: custodyAddress, tag: `deposit ${this.address}` };
   }
 
   async fetchDeposits(code?: Optional<string>, ...selection: HistoryArguments): Promise<Transaction[]> {
-    const { custodyAddress } = await this.loadNetwork();
+    const { custody_address: custodyAddress } = await this.api.getNetwork();
     const source: HistorySource<wire.Deposit> = {
       fetchPage: this.#createFetcher("deposits"),
       locateItem: (deposit) => deposit,
@@ -195,7 +201,7 @@ export class AccountClient extends PublicClient {
 
   /** Returns every payout that debited the balance: withdrawals and refunds of evicted bids. See info.kind. */
   async fetchWithdrawals(code?: Optional<string>, ...selection: HistoryArguments): Promise<Transaction[]> {
-    const { custodyAddress } = await this.loadNetwork();
+    const { custody_address: custodyAddress } = await this.api.getNetwork();
     const matchesAsset = await this.#createAssetFilter(code);
     const source: HistorySource<wire.Payout> = {
       fetchPage: this.#createFetcher("payouts"),
@@ -207,7 +213,10 @@ export class AccountClient extends PublicClient {
     return payouts.map((payout) => convertPayout(payout, custodyAddress, warning));
   }
 
-  /** Resolves once a final block has paid the payout with the given id. It keeps waiting while a fork has dropped it. */
+  /**
+   * Resolves once a final block has paid the payout with the given id. It keeps waiting while a fork has dropped it,
+   * and throws once a final block has rejected its withdrawal.
+   */
   async waitForWithdrawal(id: string, options?: WithdrawalWaitOptions): Promise<Transaction> {
     const { signal, onWarning } = parseParams(options, ["signal", "onWarning"]);
     const { custodyAddress } = await this.loadNetwork();
@@ -221,11 +230,13 @@ export class AccountClient extends PublicClient {
       const payout = (await this.api.findPayout(id))?.payout;
       if (payout?.payment?.final) return payout;
       if (payout?.cause.transaction_id) return this.#waitForFinalPayment(payout, stopSignal, reportWarning);
+      if (!payout) await this.checkMissingPayout(id);
       // A limit refund has no transaction to wait for, and neither has a payout that a fork dropped.
       if (onWarning && !payout?.payment) reportWarning(await this.fetchSettlementWarning());
       await this.#waitForAccountMessage(stopSignal);
       return undefined;
     }, stopSignal);
+    await this.#confirmPayment(paid, stopSignal);
     return convertPayout(paid, custodyAddress);
   }
 
@@ -263,7 +274,12 @@ export class AccountClient extends PublicClient {
 
   /** Yields the balances at first, and after every block, fork and reconnection that may have changed them. */
   async *watchBalance(options?: Optional<WatchOptions>): AsyncGenerator<Balances, void> {
-    yield* this.watchValue(this.#topic, parseWatchOptions(options, []), () => this.fetchBalance());
+    yield* this.watchValue(
+      this.#topic,
+      parseWatchOptions(options, []),
+      () => this.fetchBalance(),
+      ({ info }) => JSON.stringify(info.balances),
+    );
   }
 
   async *watchOrders(
@@ -290,20 +306,38 @@ export class AccountClient extends PublicClient {
 
   protected async checkDeposit(params: Optional<DepositParams>): Promise<void> {
     const allowStalled = parseFlag("allowStalled", parseParams(params, ["allowStalled"]).allowStalled);
-    // The ledger accepts a transfer to a halted exchange, which neither credits nor refunds it. A syncing
-    // or stale node cannot tell whether the exchange has halted, so the next call asks another node.
-    const { state, stale, settlement } = await this.api.getStatus();
-    if (state !== "live" || stale) {
-      const code = state === "live" ? "stale" : state;
-      if (state === "syncing") this.pool.reportFailure(this.pool.currentUrl);
-      throw new TransactionFailed(`the node is ${code}, so the deposit was not sent`, code);
-    }
-    const problem = describeSettlement(settlement);
+    const problem = describeSettlement((await this.#requireLiveCustody()).settlement);
     if (problem && !allowStalled) {
       const message = `the deposit was not sent, because ${problem}; params.allowStalled overrides this`;
       throw new TransactionFailed(message, "settlement_stalled");
     }
-    await this.requireCustodyAddress((await this.loadNetwork()).custodyAddress);
+  }
+
+  /** Refuses what was prepared for another custody account than the node's, as before a relaunch of the exchange. */
+  protected async requireCustodyAddress(custodyAddress: string, network?: wire.Network): Promise<void> {
+    const { custody_address: current } = network ?? (await this.api.getNetwork());
+    if (current === custodyAddress) return;
+    throw new KalderaError(
+      `the request is for custody account ${custodyAddress}, but the node's exchange uses ${current}, ` +
+        "as after a relaunch; this client does not send it there",
+    );
+  }
+
+  protected createTracker(): SubmissionTracker {
+    return new SubmissionTracker(this.pool, this.trackerOptions, (record, isDeposit) =>
+      this.#checkExchange(record, isDeposit),
+    );
+  }
+
+  /** Throws if the payout with this id, which the node does not know, will never exist. */
+  protected async checkMissingPayout(id: string): Promise<void> {
+    const { chainId } = await this.loadNetwork();
+    for (const rejection of (await this.api.listAccountRecords(this.address, "rejections", { limit: 1000 })).items) {
+      const { final, transaction_id: transactionId, operation_index: index, reason } = rejection;
+      if (final && transactionId && computePayoutId(chainId, transactionId, index) === id) {
+        throw new OperationRejected(`withdrawal ${id} was rejected: ${reason.explanation}`, reason.code, transactionId);
+      }
+    }
   }
 
   /** It never throws, because its callers have a result to return. */
@@ -317,6 +351,55 @@ export class AccountClient extends PublicClient {
   /** Returns the catalog's spelling of an optional market symbol. */
   protected async resolveSymbol(symbol: Optional<string>): Promise<string | undefined> {
     return isPresent(symbol) ? (await this.loadMarketRules(symbol)).symbol : undefined;
+  }
+
+  /**
+   * The ledger accepts a transfer to a halted exchange, which neither credits nor refunds it, and a syncing or stale
+   * node cannot tell whether the exchange has halted. Concurrent calls share one check.
+   */
+  #requireLiveCustody(): Promise<wire.Status> {
+    const checkCustody = async (): Promise<wire.Status> => {
+      const { custodyAddress } = await this.loadNetwork();
+      const { status, network } = await this.fetchLiveState();
+      if (!network) {
+        const code = status.state === "live" ? "stale" : status.state;
+        throw new TransactionFailed(`the node is ${code}, so the deposit was not sent`, code);
+      }
+      await this.requireCustodyAddress(custodyAddress, network);
+      return status;
+    };
+    return (this.#custodyCheck ??= checkCustody().finally(() => (this.#custodyCheck = undefined)));
+  }
+
+  async #checkExchange({ id, custodyAddress, expiryHeight }: SubmissionRecord, isDeposit: boolean): Promise<void> {
+    if (custodyAddress) await this.requireCustodyAddress(custodyAddress);
+    if (!isDeposit) return;
+    try {
+      await this.#requireLiveCustody();
+    } catch (error) {
+      if (!(error instanceof TransactionFailed && error.code === "halted")) throw error;
+      // Bytes that can no longer move coins are still sent, because the answer has their outcome.
+      const { final, height } = await this.api.getLedgerTransaction(id);
+      if (!(final || height >= expiryHeight + FINALITY_DEPTH)) throw error;
+    }
+  }
+
+  /** With several nodes, waits until two of them report the final payment of payout. */
+  async #confirmPayment({ id, payment }: wire.Payout, signal: AbortSignal): Promise<void> {
+    if (this.pool.nodeCount === 1) return;
+    const deadlineMs = Date.now() + CONFIRMATION_TIMEOUT_MS;
+    const confirmingUrls = new Set<string>();
+    await this.retryUntilDefined(async () => {
+      for (const url of new Set([this.pool.currentUrl, ...this.pool.urls])) {
+        if (confirmingUrls.has(url)) continue;
+        const read = this.pool.getFromNode<wire.PayoutLookup>(url, `/v1/payouts/${encodeURIComponent(id)}`);
+        const reported = (await read.catch(() => undefined))?.payout.payment;
+        if (!reported?.final || reported.transaction_id !== payment?.transaction_id) continue;
+        if (confirmingUrls.add(url).size > 1) return true;
+      }
+      if (Date.now() < deadlineMs) return undefined;
+      throw new KalderaError(`one node reports payout ${id} as paid, but no second node confirms it; wait again`);
+    }, signal);
   }
 
   /** Follows the transaction that caused the payout on one node. Returns undefined if another node must take over. */

@@ -62,7 +62,7 @@ export class ClientClosed extends ExchangeError {
   override name = "ClientClosed";
 }
 
-/** The ledger refused a transaction, or can no longer include it. It had no effect. */
+/** A transaction was not sent, or the ledger can never include it. It had no effect. */
 export class TransactionFailed extends ExchangeError {
   override name = "TransactionFailed";
 
@@ -97,14 +97,26 @@ export class InsufficientFunds extends Rejection {
   override name = "InsufficientFunds";
 }
 
-/** callTimeoutMs has passed. The transaction may still execute, so wait on submission and do not repeat the call. */
+/** The call has no confirmed result. The transaction may execute, so wait on submission and do not repeat the call. */
 export class OutcomeUnknown extends KalderaError {
   override name = "OutcomeUnknown";
 
   constructor(readonly submission: Submission) {
-    super(
-      `transaction ${submission.id} is in stage ${submission.progress.stage} at the timeout, and may still execute`,
-    );
+    const cause = submission.unconfirmedCause ?? `it is in stage ${submission.progress.stage} at the timeout`;
+    super(`transaction ${submission.id} is unconfirmed, and may still execute: ${cause}`);
+  }
+}
+
+/** A call has returned, and its transaction has since failed or become final with another result. */
+export class ResultReverted extends KalderaError {
+  override name = "ResultReverted";
+
+  constructor(
+    message: string,
+    /** The state of each is failed or final. A final one has its results in progress.outcome. */
+    readonly submissions: Submission[],
+  ) {
+    super(message);
   }
 }
 

@@ -1,13 +1,12 @@
 import { base64, hex } from "@scure/base";
 import { AccountClient, type DepositParams } from "./account-client.js";
-import { BadRequest, getErrorMessage, KalderaError } from "./errors.js";
+import { BadRequest, getErrorMessage, KalderaError, OutcomeUnknown } from "./errors.js";
 import { parseAddress } from "./ledger/address.js";
 import { ByteReader, isEqualBytes } from "./ledger/codec.js";
 import { computeTransactionId, encodeUnsignedTransaction } from "./ledger/transaction.js";
 import { readTransaction, type TransactionSummary } from "./ledger/transaction-reader.js";
 import { fetchSenderAccount, waitUntilSent } from "./node/sender.js";
 import type { Submission } from "./node/submission.js";
-import { SubmissionTracker } from "./node/tracker.js";
 import { LANE_DATA, type Operation, wrapOperation } from "./protocol/operation.js";
 
 const FILE_VERSION = 1;
@@ -23,7 +22,7 @@ interface SignedFile extends TransactionSummary {
 
 /** The online side of a key that stays offline. "kaldera tx show" and "kaldera tx sign" are the other side. */
 export class OfflineClient extends AccountClient {
-  readonly #tracker = new SubmissionTracker(this.pool, this.trackerOptions);
+  readonly #tracker = this.createTracker();
 
   /** Returns the text of an unsigned transaction file. */
   async buildTransactionFile(...operations: Operation[]): Promise<string> {
@@ -64,7 +63,10 @@ export class OfflineClient extends AccountClient {
       custodyAddress,
       expiryHeight: expiryHeight || Number.MAX_SAFE_INTEGER,
     } as const;
-    return waitUntilSent(this.#tracker.trackRecord(record, { isNew: true }));
+    const submission = await waitUntilSent(this.#tracker.trackRecord(record, { isNew: true }));
+    // Without the key, this client cannot consume the sequence number of a refused file.
+    if (submission.unconfirmedCause) throw new OutcomeUnknown(submission);
+    return submission;
   }
 }
 

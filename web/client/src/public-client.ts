@@ -1,5 +1,6 @@
 import type { HistoryArguments, HistoryRange, NoParams, Optional } from "./ccxt/arguments.js";
 import {
+  parseDuration,
   parseHistoryRange,
   parseInteger,
   parseParams,
@@ -37,10 +38,12 @@ import {
   ignoreNetworkError,
   InvalidOrder,
   KalderaError,
+  NetworkError,
 } from "./errors.js";
 import { NodeApi } from "./node/api.js";
 import { NodePool, type PoolOptions } from "./node/pool.js";
-import { computeRetryDelayMs, waitForDelay } from "./node/retry.js";
+import { computeRetryDelayMs, retryDeclinedRead, waitForDelay } from "./node/retry.js";
+import { isSelectable } from "./node/status.js";
 import { NodeStream, type ResumeOptions, type WatchOptions } from "./node/stream.js";
 import type { TrackerOptions } from "./node/tracker.js";
 import type { Decimal } from "./protocol/amount.js";
@@ -48,12 +51,11 @@ import { Catalog, type MarketRules } from "./protocol/catalog.js";
 import type * as wire from "./wire/index.js";
 
 const DEFAULT_RETRY_DELAY_MS = 500;
+const RETRY_DELAY_MS_MAX = 86_400_000;
 const DEFAULT_SUBMIT_TIMEOUT_MS = 30_000;
 const DEFAULT_OPEN_REQUESTS_MAX = 256;
 
 export interface PublicClientOptions extends PoolOptions {
-  /** If set, a node that reports another custody address is refused, so it cannot redirect deposits. */
-  custodyAddress?: string;
   /** A stream that is silent for this long reconnects to the next node. */
   streamIdleTimeoutMs?: number;
   /** The delay before a retry once every node has failed. It doubles, up to eight times this value. */
@@ -100,13 +102,14 @@ export class PublicClient {
       "openRequestsMax",
     ]);
     this.trackerOptions = {
-      firstDelayMs: options.pollIntervalMs ?? DEFAULT_RETRY_DELAY_MS,
+      firstDelayMs:
+        parseDuration("pollIntervalMs", options.pollIntervalMs, RETRY_DELAY_MS_MAX) ?? DEFAULT_RETRY_DELAY_MS,
       submitTimeoutMs: parseInteger("submitTimeoutMs", options.submitTimeoutMs, 0) ?? DEFAULT_SUBMIT_TIMEOUT_MS,
       openRequestsMax: parseInteger("openRequestsMax", options.openRequestsMax, 1) ?? DEFAULT_OPEN_REQUESTS_MAX,
     };
-    this.pool = new NodePool(options);
+    this.pool = new NodePool({ ...options, timeoutMs: parseDuration("timeoutMs", options.timeoutMs) });
     this.api = new NodeApi(this.pool);
-    this.stream = new NodeStream(this.pool, options.streamIdleTimeoutMs);
+    this.stream = new NodeStream(this.pool, parseDuration("streamIdleTimeoutMs", options.streamIdleTimeoutMs));
     this.#expectedCustodyAddress = options.custodyAddress?.toLowerCase();
   }
 
@@ -238,10 +241,10 @@ export class PublicClient {
   ): AsyncGenerator<Ticker, void> {
     await this.loadMarketRules(symbol);
     let previous: string | undefined;
-    for await (const ticker of this.watchValue("blocks", parseWatchOptions(options, extra), () =>
-      this.fetchTicker(symbol),
-    )) {
-      const current = JSON.stringify({ ...ticker.info, timestamp_ms: undefined });
+    const encodeTicker = ({ info }: Ticker): string => JSON.stringify({ ...info, timestamp_ms: undefined });
+    const readTicker = (): Promise<Ticker> => this.fetchTicker(symbol);
+    for await (const ticker of this.watchValue("blocks", parseWatchOptions(options, extra), readTicker, encodeTicker)) {
+      const current = encodeTicker(ticker);
       if (current !== previous) yield ticker;
       previous = current;
     }
@@ -312,29 +315,66 @@ export class PublicClient {
     }
   }
 
-  /** Refuses what was prepared for another custody account than the node's, as before a relaunch of the exchange. */
-  protected async requireCustodyAddress(custodyAddress: string): Promise<true> {
-    const { custody_address: current } = await this.api.getNetwork();
-    if (current === custodyAddress) return true;
-    throw new KalderaError(
-      `the transaction is for custody account ${custodyAddress}, but the node's exchange uses ${current}, ` +
-        "as after a relaunch; this client has not sent it",
-    );
+  /** Repeats a read on which a transaction depends while nodes decline it, for up to submitTimeoutMs. */
+  protected retryDeclinedRead<T>(read: () => Promise<T>): Promise<T> {
+    return retryDeclinedRead(this.trackerOptions, read);
   }
 
-  /** Yields the result of read at first, and after every update, fork and reconnection of topic. */
+  /**
+   * Returns the status and the network of one node that is live and not stale. If there is none, or if a node has
+   * halted on a theft, it returns only the status of a node that has answered.
+   */
+  protected async fetchLiveState(): Promise<{ status: wire.Status; network?: wire.Network }> {
+    let outdatedStatus: wire.Status | undefined;
+    try {
+      return await this.pool.readFromOneNode(async (get, url) => {
+        const status = await get<wire.Status>("/v1/status");
+        if (isSelectable(status)) {
+          if (status.state !== "live") return { status };
+          // min_height excludes the genesis values of a node that has restarted between the two reads.
+          const network = await get<wire.Network>(`/v1/network?min_height=${status.height}`);
+          if (!network.stale) return { status, network };
+          status.stale = true;
+        }
+        outdatedStatus ??= status;
+        this.pool.reportFailure(url);
+        throw new NetworkError("the node is not live");
+      });
+    } catch (error) {
+      if (outdatedStatus) return { status: outdatedStatus };
+      throw error;
+    }
+  }
+
+  /** Yields the result of read at first, and after every update, fork and reconnection of topic, and if it differs once those are final. */
   protected async *watchValue<T>(
     topic: string,
     options: WatchOptions,
     read: () => Promise<T>,
+    encodeContent: (value: T) => string,
   ): AsyncGenerator<T, void> {
     const isStopped = (): boolean => options.signal?.aborted === true || this.pool.closeSignal.aborted;
+    // A read may reach another node than the stream does, and that node may be on an orphaned branch.
+    let unverifiedHeight: number | undefined;
+    let [headHeight, previousContent] = [0, ""];
     try {
       for await (const message of this.stream.followTopic(topic, options)) {
-        if (message.type === "progress") continue;
-        this.raiseHeightMin(message.height);
+        const isRecheck = message.type === "progress";
+        // A fork ends above the branch that it replaces.
+        this.raiseHeightMin(message.type === "rollback" ? headHeight + 1 : message.height);
+        headHeight = Math.max(headHeight, message.height);
+        if (isRecheck && unverifiedHeight === undefined) continue;
         const value = await this.retryUntilDefined(async () => (isStopped() ? null : read()));
-        if (value !== null) yield value;
+        if (value === null) continue;
+        const content = encodeContent(value);
+        const hasChanged = content !== previousContent;
+        previousContent = content;
+        if (!isRecheck || hasChanged) {
+          unverifiedHeight = headHeight;
+          yield value;
+        } else if (message.final_height >= (unverifiedHeight ?? 0)) {
+          unverifiedHeight = undefined;
+        }
       }
     } catch (error) {
       if (!isStopped()) throw error;
@@ -345,11 +385,15 @@ export class PublicClient {
     if ((range.until ?? Infinity) < (range.since ?? 0)) return [];
     // to_ms only saves pages: collectHistory applies until itself.
     const to_ms = range.until === undefined ? undefined : range.until + 1;
-    try {
-      return await collectHistory({ ...source, fetchPage: (query) => source.fetchPage({ ...query, to_ms }) }, range);
-    } catch (error) {
-      if (error instanceof HistoryIncomplete) this.pool.reportFailure(this.pool.currentUrl);
-      throw error;
+    for (let attemptCount = 1; ; attemptCount++) {
+      const url = this.pool.currentUrl;
+      try {
+        return await collectHistory({ ...source, fetchPage: (query) => source.fetchPage({ ...query, to_ms }) }, range);
+      } catch (error) {
+        if (!(error instanceof HistoryIncomplete)) throw error;
+        this.pool.reportFailure(url);
+        if (attemptCount >= this.pool.nodeCount) throw error;
+      }
     }
   }
 

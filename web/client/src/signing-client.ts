@@ -1,26 +1,19 @@
 import { AccountClient, type AccountClientOptions, type DepositParams } from "./account-client.js";
-import { type Optional, parseInteger } from "./ccxt/arguments.js";
+import { isPresent, type Optional, parseDuration, parseInteger } from "./ccxt/arguments.js";
 import { BadRequest, KalderaError, OutcomeUnknown, PermissionDenied } from "./errors.js";
 import type { Signer } from "./ledger/key.js";
 import type { LedgerOperation } from "./ledger/transaction.js";
+import { URGENT_KINDS } from "./node/record.js";
+import { ReportedResults } from "./node/reported-results.js";
 import { TransactionSender, waitUntilSent } from "./node/sender.js";
 import type { Submission, SubmissionRecord } from "./node/submission.js";
 import { FINALITY_DEPTH } from "./node/tracked-transaction.js";
-import { SubmissionTracker } from "./node/tracker.js";
+import type { SubmissionTracker } from "./node/tracker.js";
 import type { Decimal } from "./protocol/amount.js";
 import { isDelegable, LANE_DATA, LANE_TRANSFER, type Operation, wrapOperation } from "./protocol/operation.js";
 import { buildDeposit, validateTokenRecipient } from "./protocol/payment.js";
 import type { NetworkRules } from "./public-client.js";
 import type * as wire from "./wire/index.js";
-
-/** Under overload, a node serves these before orders. */
-const URGENT_KINDS: Operation["kind"][] = [
-  "cancel_order",
-  "cancel_all",
-  "schedule_cancel_all",
-  "revoke_trade_key",
-  "withdraw",
-];
 
 export interface TradingClientOptions extends Omit<AccountClientOptions, "address"> {
   signer: Signer;
@@ -46,20 +39,22 @@ export class SigningClient extends AccountClient {
   readonly #callTimeoutMs: number | undefined;
   readonly #tracker: SubmissionTracker;
   readonly #sender: TransactionSender;
+  readonly #results = new ReportedResults();
 
   constructor({ signer, account, callTimeoutMs, beforeSubmit, ...options }: TradingClientOptions) {
     if ("address" in options) throw new BadRequest("option address is not supported; a trade-only key takes account");
     super({ ...options, address: account ?? signer.address });
     this.isDelegated = this.address !== signer.address.toLowerCase();
-    this.isAccountConfirmed = account !== undefined;
-    this.#callTimeoutMs = parseInteger("callTimeoutMs", callTimeoutMs, 1);
-    this.#tracker = new SubmissionTracker(this.pool, this.trackerOptions);
-    this.#sender = new TransactionSender(this.api, signer, this.#tracker, { ...this.trackerOptions, beforeSubmit });
+    this.isAccountConfirmed = isPresent(account);
+    this.#callTimeoutMs = parseDuration("callTimeoutMs", parseInteger("callTimeoutMs", callTimeoutMs, 1));
+    this.#tracker = this.createTracker();
+    const senderOptions = { ...this.trackerOptions, beforeSubmit, loadTarget: () => this.#loadNetworkWithRetry() };
+    this.#sender = new TransactionSender(this.api, signer, this.#tracker, senderOptions);
   }
 
   /** Submits operations in one transaction, without waiting for a block. Each succeeds or fails by itself. */
   submitOperations(...operations: Operation[]): Promise<Submission> {
-    return this.buildAndSubmit(() => operations).then(waitUntilSent);
+    return this.buildAndSubmit(() => operations).then((submission) => this.waitUntilSent(submission));
   }
 
   /** Submits a deposit without waiting for a block. */
@@ -69,24 +64,42 @@ export class SigningClient extends AccountClient {
     memo?: Optional<string>,
     params?: Optional<DepositParams>,
   ): Promise<Submission> {
-    return this.signDeposit(code, amount, memo, params).then(waitUntilSent);
+    return this.signDeposit(code, amount, memo, params).then((submission) => this.waitUntilSent(submission));
   }
 
   /** Continues to track and resubmit a transaction of this signer that an earlier process signed. */
   resumeSubmission(record: SubmissionRecord): Submission {
-    this.pool.closeSignal.throwIfAborted();
-    const { custodyAddress } = record;
-    return this.#tracker.trackRecord(record, {
-      checkPrecondition: async () =>
-        custodyAddress && this.retryUntilDefined(() => this.requireCustodyAddress(custodyAddress)),
-    });
+    return this.#sender.trackRecord(record);
   }
 
-  /** Waits until every tracked transaction is final. After close, only the node resubmits one that a fork drops. */
+  /**
+   * Waits until every tracked transaction is final or has failed. It throws ResultReverted, once, for the calls whose
+   * results have changed since they returned. After close, only the node resubmits a transaction that a fork drops.
+   */
   async waitUntilFinal(): Promise<void> {
-    const submissions = this.#tracker.listSubmissions();
-    const heights = await Promise.all(submissions.map((submission) => submission.waitUntilFinal()));
-    for (const height of heights) this.raiseHeightMin(height + FINALITY_DEPTH);
+    const submissions = this.#tracker.listSubmissions().filter(({ record }) => !record.isNoOp);
+    const waits = submissions.map(async (submission) => {
+      const height = await submission.waitForValue(() => {
+        const { state, unconfirmedCause } = submission;
+        if (state.status !== "final" && unconfirmedCause) throw new OutcomeUnknown(submission);
+        return state.status === "final" ? state.height : undefined;
+      });
+      this.raiseHeightMin(height + FINALITY_DEPTH);
+    });
+    await Promise.allSettled(waits);
+    this.#results.checkResults();
+    await Promise.all(waits);
+  }
+
+  protected override async checkMissingPayout(id: string): Promise<void> {
+    this.#results.checkPayout(id);
+    await super.checkMissingPayout(id);
+  }
+
+  /** Ends a call that does not wait for a block. waitUntilFinal reports a later failure of its transaction. */
+  protected async waitUntilSent(submission: Submission): Promise<Submission> {
+    this.#results.addResult(await waitUntilSent(submission));
+    return submission;
   }
 
   protected requireOwnKey(): void {
@@ -120,7 +133,7 @@ export class SigningClient extends AccountClient {
   protected submitTransaction(
     build: Builder<{ operations: LedgerOperation[]; isUrgent?: boolean; isOrder?: boolean }>,
   ): Promise<Submission> {
-    const request = this.loadNetwork().then(async (network) => {
+    const request = this.#loadNetworkWithRetry().then(async (network) => {
       const content = await build(network);
       const lane = content.operations.some(({ kind }) => kind === "transfer") ? LANE_TRANSFER : LANE_DATA;
       return { chainId: network.chainId, custodyAddress: network.custodyAddress, lane, ...content };
@@ -145,16 +158,28 @@ export class SigningClient extends AccountClient {
       const results = outcomes
         .map((outcome) => convertOutcome(outcome, lookup))
         .filter((result) => result !== undefined);
-      if (results.length === operationCount) return results;
+      if (results.length === operationCount) {
+        if (!isFinal) this.#results.addResult(submission, lookup.operations);
+        return results;
+      }
       if (submission.progress.stage !== "final") return undefined;
       throw new KalderaError(`the node has no result of transaction ${lookup.id}: ${lookup.summary}`);
     };
+    const selectConfirmedResults = (): T[] | undefined => {
+      const results = selectResults();
+      if (!results && submission.unconfirmedCause) throw new OutcomeUnknown(submission);
+      return results;
+    };
     const signal = this.#callTimeoutMs === undefined ? undefined : AbortSignal.timeout(this.#callTimeoutMs);
     try {
-      return await submission.waitForValue(selectResults, { signal });
+      return await submission.waitForValue(selectConfirmedResults, { signal });
     } catch (error) {
       throw signal?.aborted && error === signal.reason ? new OutcomeUnknown(submission) : error;
     }
+  }
+
+  #loadNetworkWithRetry(): Promise<NetworkRules> {
+    return this.retryDeclinedRead(() => this.loadNetwork());
   }
 
   #prepareOperation(operation: Operation): Operation {

@@ -5,22 +5,25 @@ import { convertDeposit, convertOrder, convertPayout, convertTokenTransfer } fro
 import type { Finality, Order, RejectedOrder, Transaction, TransferEntry } from "./ccxt/structures.js";
 import {
   BadRequest,
+  getErrorMessage,
   InsufficientFunds,
   InvalidOrder,
   KalderaError,
   MarketClosed,
+  NetworkError,
   NotSupported,
   OperationRejected,
   OrderNotFound,
   PermissionDenied,
+  TransactionFailed,
 } from "./errors.js";
 import type { LedgerOperation } from "./ledger/transaction.js";
-import { waitUntilSent } from "./node/sender.js";
 import type { Submission } from "./node/submission.js";
 import { type Decimal, parseAmount } from "./protocol/amount.js";
 import type { Catalog } from "./protocol/catalog.js";
 import {
   ALL_MARKETS,
+  LANE_TRANSFER,
   type Operation,
   type OrderFields,
   type OrderType,
@@ -54,6 +57,8 @@ export interface OrderArguments {
 export class TradingClient extends SigningClient {
   /** Set by a rejected order, whose cause may be a vote that changed the rules of its market. */
   #mayHaveOutdatedRules = false;
+  /** The newest grant to each key, until it is final. It resolves to undefined if nothing was signed. */
+  readonly #pendingGrants = new Map<string, Promise<Submission | undefined>>();
 
   async createOrder(
     symbol: string,
@@ -107,7 +112,12 @@ export class TradingClient extends SigningClient {
     parseParams(params);
     return this.#executeOperation(async () => {
       const market = await this.resolveSymbol(symbol);
-      if (market) requireMarket(market, (await this.api.findOrder(this.address, parseOrderId(id).toString()))?.order);
+      if (market) {
+        const lookup = await this.retryDeclinedRead(() =>
+          this.api.findOrder(this.address, parseOrderId(id).toString()),
+        );
+        requireMarket(market, lookup?.order);
+      }
       return { kind: "cancel_order", id: parseOrderId(id) };
     }, extractOrder);
   }
@@ -119,7 +129,8 @@ export class TradingClient extends SigningClient {
       const parsedIds = requireList("ids", ids).map(parseOrderId);
       const market = await this.resolveSymbol(symbol);
       if (market) {
-        const openOrders = new Map((await this.fetchOpenOrders()).map(({ id, info }) => [BigInt(id), info]));
+        const orders = await this.retryDeclinedRead(() => this.fetchOpenOrders());
+        const openOrders = new Map(orders.map(({ id, info }) => [BigInt(id), info]));
         for (const id of parsedIds) requireMarket(market, openOrders.get(id));
       }
       return parsedIds.map((id) => ({ kind: "cancel_order", id }));
@@ -140,7 +151,7 @@ export class TradingClient extends SigningClient {
     parseParams(params);
     requireInteger("timeoutMs", timeoutMs, 0);
     return this.#executeOperation(async () => {
-      const network = await this.#fetchControlsNetwork();
+      const network = await this.#fetchControlsNetwork(timeoutMs > 0);
       return { kind: "schedule_cancel_all", height: timeoutMs === 0 ? 0 : computeHeightAfter(network, timeoutMs) + 1 };
     }, extractInclusion);
   }
@@ -153,8 +164,8 @@ export class TradingClient extends SigningClient {
   async grantTradeKey(key: string, durationMs: number): Promise<Finality> {
     this.requireOwnKey();
     requireInteger("durationMs", durationMs, 1);
-    const expiryHeight = computeHeightAfter(await this.#fetchControlsNetwork(), durationMs);
-    return this.#waitForResult(await this.submitTradeKeyGrant(key, expiryHeight), (_outcome, lookup) => {
+    const submission = await this.#signTradeKeyGrant(key, true, (network) => computeHeightAfter(network, durationMs));
+    return this.#waitForResult(submission, (_outcome, lookup) => {
       const withdrawal = lookup.operations.find(({ kind }) => kind === "withdraw");
       if (withdrawal?.status === "rejected" && lookup.inclusion?.final) {
         throw new KalderaError(`${key} is granted, but needs a transfer before it can send: ${withdrawal.summary}`);
@@ -167,20 +178,34 @@ export class TradingClient extends SigningClient {
   async submitTradeKeyGrant(key: string, expiryHeight: number): Promise<Submission> {
     this.requireOwnKey();
     requireInteger("expiryHeight", expiryHeight, 1);
-    if (key.toLowerCase() === this.address) throw new BadRequest("key is the account's own key, which needs no grant");
-    validateRecipient((await this.#fetchControlsNetwork()).custody_address, key);
-    const { exists } = await this.api.getLedgerAccount(key);
-    const operations = [wrapOperation({ kind: "grant_trade_key", key, expiryHeight })];
-    if (!exists) operations.push(await this.#buildAccountCreation(key));
-    return waitUntilSent(await this.submitTransaction(() => ({ operations })));
+    return this.waitUntilSent(await this.#signTradeKeyGrant(key, false, () => expiryHeight));
   }
 
   /** Ends the grant to the key with the given address. The account's open orders stay. */
   async revokeTradeKey(key: string): Promise<Finality> {
-    return this.#executeOperation(async () => {
-      await this.#fetchControlsNetwork();
-      return { kind: "revoke_trade_key", key };
-    }, extractInclusion);
+    const grant = this.#pendingGrants.get(String(key).toLowerCase());
+    const signRevocation = (): Promise<Submission> =>
+      this.buildAndSubmit(async () => {
+        await this.#fetchControlsNetwork(false);
+        return [{ kind: "revoke_trade_key", key }];
+      });
+    let revocation = await signRevocation();
+    const granted = await grant;
+    if (granted?.record.lane === LANE_TRANSFER) {
+      // The grant of a new key is in another lane, so it may execute after this revocation. Waiting for it before
+      // signing would delay every later cancel.
+      await this.waitForOutcomes(granted, 1, (_outcome, { inclusion }) => inclusion?.final || undefined).catch(
+        (error: unknown) => {
+          if (!(error instanceof TransactionFailed)) throw error;
+        },
+      );
+      await this.waitForOutcomes(revocation, 1, (_outcome, { inclusion }) => inclusion?.final || undefined);
+      const isRegranted = (this.#pendingGrants.get(key.toLowerCase()) ?? grant) !== grant;
+      const controls = await this.retryDeclinedRead(() => this.fetchControls()).catch(() => undefined);
+      const isRevoked = controls?.trade_keys.every((other) => other.key !== key.toLowerCase());
+      if (!isRevoked && !isRegranted) revocation = await signRevocation();
+    }
+    return this.#waitForResult(revocation, extractInclusion);
   }
 
   /** Transfers coins from this key's ledger account to custody. A memo may hold a command. */
@@ -234,8 +259,44 @@ export class TradingClient extends SigningClient {
     );
   }
 
-  async #fetchControlsNetwork(): Promise<wire.Network> {
-    const network = await this.api.getNetwork();
+  /** Reads inside the builder, so that the grant keeps its position among concurrent calls. */
+  #signTradeKeyGrant(
+    key: string,
+    needsHeight: boolean,
+    computeExpiryHeight: (network: wire.Network) => number,
+  ): Promise<Submission> {
+    const address = key.toLowerCase();
+    if (address === this.address) throw new BadRequest("key is the account's own key, which needs no grant");
+    const signing = this.submitTransaction(async () => {
+      const network = await this.#fetchControlsNetwork(needsHeight);
+      validateRecipient(network.custody_address, key);
+      const operations = [wrapOperation({ kind: "grant_trade_key", key, expiryHeight: computeExpiryHeight(network) })];
+      if (!(await this.api.getLedgerAccount(key)).exists) operations.push(await this.#buildAccountCreation(key));
+      return { operations };
+    });
+    const grant = signing.catch(() => undefined);
+    this.#pendingGrants.set(address, grant);
+    const removeGrant = (): boolean =>
+      this.#pendingGrants.get(address) === grant && this.#pendingGrants.delete(address);
+    signing.then((submission) => submission.waitUntilFinal()).then(removeGrant, removeGrant);
+    return signing;
+  }
+
+  /** A syncing, stale or halted node reports an old height and old parameters, so this waits for a live one. */
+  #fetchLiveNetwork(): Promise<wire.Network> {
+    return this.retryDeclinedRead(async () => {
+      const { status, network } = await this.fetchLiveState();
+      if (network) return network;
+      const message = `the node is ${status.state === "live" ? "stale" : status.state}, so the current height is unknown`;
+      throw new NetworkError(message, { retryAfterMs: status.halt?.transaction_id ? undefined : 0 });
+    });
+  }
+
+  /** Without needsHeight, any node's answer suffices if it has the controls, because the rules version never falls. */
+  async #fetchControlsNetwork(needsHeight: boolean): Promise<wire.Network> {
+    const known = needsHeight ? undefined : await this.retryDeclinedRead(() => this.api.getNetwork());
+    if (known && Number(known.parameters.rules_version) >= CONTROLS_RULES_VERSION) return known;
+    const network = await this.#fetchLiveNetwork();
     const version = Number(network.parameters.rules_version);
     if (version < CONTROLS_RULES_VERSION) {
       throw new NotSupported(`rules version ${version} has no trade-only keys and no dead-man switch`);
@@ -287,13 +348,17 @@ export class TradingClient extends SigningClient {
 
   /** A trade-only key without the account option cancels for its own address, while the account's orders stay open. */
   async #requireUsedAccount({ state, progress }: Submission): Promise<void> {
-    const [outcome] = progress.outcome?.operations ?? [];
-    if (this.isAccountConfirmed || !outcome || !CANCEL_KINDS.includes(outcome.kind)) return;
-    const isRejected = outcome.status === "rejected";
-    if (isRejected ? state.status !== "final" : outcome.kind !== "schedule_cancel_all") return;
-    const read = this.api.getControls(this.address, { usage: true });
-    // A switch that has been set must not appear to have failed because this read did.
-    const controls = await (isRejected ? read : read.catch(() => undefined));
+    const outcomes = progress.outcome?.operations.filter(({ kind }) => CANCEL_KINDS.includes(kind)) ?? [];
+    if (this.isAccountConfirmed || outcomes.length === 0) return;
+    const isRejected = outcomes.every(({ status }) => status === "rejected");
+    if (isRejected ? state.status !== "final" : outcomes[0]?.kind !== "schedule_cancel_all") return;
+    const read = (): Promise<wire.Controls> => this.api.getControls(this.address, { usage: true });
+    const controls = await (isRejected ? this.retryDeclinedRead(read) : read()).catch((error: unknown) => {
+      // A switch that has been set must not appear to have failed because this read did.
+      if (!isRejected) return undefined;
+      const message = `nothing was cancelled, and no node says whether ${this.address} is the trading account`;
+      throw new OperationRejected(`${message}: ${getErrorMessage(error)}`, "unknown_order", progress.outcome?.id);
+    });
     if (controls?.is_unused) {
       throw new PermissionDenied(
         `${this.address} has never had an order to cancel; a trade-only key needs the option account`,

@@ -1,5 +1,6 @@
 import { expect, onTestFinished, test, vi } from "vitest";
-import { BadRequest, ClientClosed, generateKey, NetworkError, PublicClient } from "../src/index.js";
+import { BadRequest, ClientClosed, computePayoutId, generateKey, NetworkError, PublicClient } from "../src/index.js";
+import { CHAIN_ID } from "./fake-ledger.js";
 import { createClient, createErrorBody, type RequestHandler, startFakeNode } from "./fake-node.js";
 
 test.each<[string, RequestHandler]>([
@@ -46,6 +47,57 @@ test("a node that reports another custody address than the pinned one gets no de
   const client = createClient([node], { custodyAddress: generateKey().address });
   await expect(client.deposit("COIN", "1")).rejects.toThrow(/reports custody address/);
   expect(node.requests).toEqual([]);
+});
+
+test("no read is answered by a node that contradicts the pinned custody address", async () => {
+  const nodes = [await startFakeNode(() => ({ height: 3 })), await startFakeNode(() => ({ height: 7 }))];
+  const custodyAddress = (nodes[1].network.custody_address = generateKey().address);
+  await expect(createClient([nodes[0]], { custodyAddress }).api.getLimit()).rejects.toThrow(BadRequest);
+  expect(await createClient(nodes, { custodyAddress }).api.getLimit()).toEqual({ height: 7 });
+});
+
+test("a period that a node has pruned is read from the next node, or refused", async () => {
+  const pruned = await startFakeNode(() => ({ items: [], history: { pruned_until_ms: 50 } }));
+  const complete = await startFakeNode(() => ({ items: [{ id: "1", timestamp_ms: 50 }], history: {} }));
+  await expect(createClient([pruned]).fetchMyTrades(null, 50)).rejects.toThrow("has pruned");
+  await expect(createClient([pruned]).fetchMyTrades(null, null, null, { until: 60 })).rejects.toThrow("has pruned");
+  expect(await createClient([pruned]).fetchMyTrades(null, 51)).toEqual([]);
+  expect(await createClient([pruned, complete]).fetchMyTrades(null, 50)).toHaveLength(1);
+});
+
+test("fetchOpenOrders has an order that was replaced between two pages", async () => {
+  let requestCount = 0;
+  const node = await startFakeNode(({ searchParams }) => {
+    const ids = requestCount++ === 0 ? ["2", "1"] : ["1", "2"];
+    const isFirstPage = !searchParams.has("cursor");
+    const items = requestCount === 2 ? [] : [{ id: ids[isFirstPage ? 0 : 1] }];
+    return { items, block_hash: ids.join(), next_cursor: isFirstPage ? "next" : undefined };
+  });
+  expect(await createClient([node]).fetchOpenOrders()).toMatchObject([{ id: "1" }, { id: "2" }]);
+});
+
+test("waitForWithdrawal throws if a final block has rejected the withdrawal", async () => {
+  const rejection = {
+    final: true,
+    transaction_id: "ab".repeat(32),
+    operation_index: 0,
+    reason: { code: "insufficient_balance" },
+  };
+  const node = await startFakeNode(({ pathname }) =>
+    pathname.endsWith("/rejections") ? { items: [rejection] } : createErrorBody(404, "not_found"),
+  );
+  const id = computePayoutId(CHAIN_ID, rejection.transaction_id, 0);
+  await expect(createClient([node]).waitForWithdrawal(id)).rejects.toMatchObject({ code: "insufficient_balance" });
+});
+
+test("waitForWithdrawal resolves only once a second node reports the payment", async () => {
+  const payout = { id: "aa", cause: { timestamp_ms: 1 }, payment: { final: true, transaction_id: "bb" } };
+  const second = await startFakeNode(() =>
+    second.requests.length < 3 ? createErrorBody(404, "not_found") : { payout },
+  );
+  const client = createClient([await startFakeNode(() => ({ payout })), second]);
+  expect(await client.waitForWithdrawal("aa")).toMatchObject({ status: "ok" });
+  expect(second.requests.length).toBeGreaterThanOrEqual(3);
 });
 
 test("a closed client refuses calls", async () => {

@@ -6,6 +6,8 @@ import type { FakeLedger } from "./fake-ledger.js";
  * How a gateway fails. A request is lost before or after it reaches the ledger. A withholding gateway claims to have
  * forwarded it, and one that falsely refuses it, or calls the request invalid, has forwarded it.
  * A lagging one reports an old block without it. A pausing one is overloaded, and asks its clients to pause orders.
+ * A repeated request has reached the ledger, and only its repetition is answered, with status 503. A false success
+ * is reported without forwarding, and a false height exceeds the transaction's expiry.
  */
 export type GatewayFault =
   | "lost_request"
@@ -16,6 +18,9 @@ export type GatewayFault =
   | "withholding"
   | "false_refusal"
   | "false_error"
+  | "repeated_request"
+  | "false_success"
+  | "false_height"
   | "lagging";
 
 /** Gateways in front of one ledger, without sockets. The URL of each is its index. */
@@ -34,6 +39,10 @@ export class FakeGateways implements SubmissionPool {
     readonly ledger: FakeLedger,
     readonly nodeCount: number,
   ) {}
+
+  get urls(): string[] {
+    return Array.from({ length: this.nodeCount }, (_, index) => String(index));
+  }
 
   countOpenRequests(): number {
     return this.#requestSignals.filter(({ aborted }) => !aborted).length;
@@ -60,15 +69,20 @@ export class FakeGateways implements SubmissionPool {
     ) {
       throw new NetworkError("overloaded", { retryAfterMs: 5000, pausesOrders: fault === "pausing" });
     }
-    const forwards = fault !== "withholding" && fault !== "lagging";
+    const forwards = fault !== "withholding" && fault !== "lagging" && fault !== "false_success";
     for await (const update of this.ledger.submitAndWait(transactions, signal, forwards)) {
       if (this.faults[Number(url)]?.startsWith("lost")) throw new NetworkError("the reply was lost");
       if (fault === "false_error") throw new ExchangeError("the body is malformed", 400, "invalid_request");
+      if (fault === "repeated_request")
+        throw new NetworkError("overloaded", { retryAfterMs: 1000, pausesOrders: true });
+      const buildOutcome = (height: number) => ({ height, inclusion: { height, final: true }, operations: [] });
       const replaceProgress = (fields: object) => update.transactions?.map(({ id }) => ({ id, ...fields }));
       const changes = {
         announcing_pause: { pause_orders_ms: 5000 },
         withholding: { transactions: replaceProgress({ stage: "mempool" }) },
         false_refusal: { transactions: replaceProgress({ stage: "refused", refusal: { code: "unauthorized" } }) },
+        false_success: { transactions: replaceProgress({ stage: "final", outcome: buildOutcome(99) }) },
+        false_height: { transactions: replaceProgress({ stage: "final", outcome: buildOutcome(1e9) }) },
         lagging: { height: 0, transactions: replaceProgress({ stage: "queued" }) },
       }[String(fault)];
       yield { ...update, ...changes } as wire.SubmissionUpdate;

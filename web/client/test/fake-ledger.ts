@@ -1,23 +1,24 @@
 import { EventEmitter, once } from "node:events";
 import { base64, hex } from "@scure/base";
 import type { wire } from "../src/index.js";
-import { computeDigest } from "../src/ledger/codec.js";
+import { ByteReader, computeDigest } from "../src/ledger/codec.js";
+import { readTransaction } from "../src/ledger/transaction-reader.js";
 
 export const CHAIN_ID = "test";
 
 const BODY_OFFSET = 2 + CHAIN_ID.length;
 const SIGNATURES_BYTES = 1 + 32 + 64;
-/** The offset in the body. Tests use sequence numbers below 128, which take one byte. */
-const SEQUENCE_OFFSET = 21;
 
 interface Transaction {
   id: string;
   sequence: number;
+  expiryHeight?: number;
+  isNoOp?: boolean;
 }
 
 /** A manually stepped ledger with one account, whose lanes all share one sequence. */
 export class FakeLedger {
-  /** Returns the code with which the ledger refuses a new transaction with this sequence number. */
+  /** Returns the code with which the ledger refuses a new transaction with this sequence number, unless it is a no-op. */
   findRefusal: ((sequence: number) => string | undefined) | undefined;
   readonly #events = new EventEmitter().setMaxListeners(0);
   readonly submitted: string[] = [];
@@ -70,7 +71,20 @@ export class FakeLedger {
     forwards = true,
   ): AsyncGenerator<wire.SubmissionUpdate> {
     this.submitted.push(...encoded);
-    for (let open = encoded.map(decodeTransaction); open.length > 0;) {
+    yield* this.#generateUpdates(encoded.map(decodeTransaction), signal, forwards);
+  }
+
+  /** Like submitAndWait, without submitting. */
+  waitForTransaction(id: string, signal?: AbortSignal): AsyncGenerator<wire.SubmissionUpdate> {
+    return this.#generateUpdates([{ id, sequence: -1 }], signal, false);
+  }
+
+  async *#generateUpdates(
+    open: Transaction[],
+    signal: AbortSignal | undefined,
+    forwards: boolean,
+  ): AsyncGenerator<wire.SubmissionUpdate> {
+    while (open.length > 0) {
       const height = this.#blocks.length;
       const transactions = open.map((transaction) => this.#findProgress(transaction, forwards));
       open = open.filter((_, index) => !["final", "refused"].includes(transactions[index].stage));
@@ -97,7 +111,8 @@ export class FakeLedger {
   }
 
   #admitTransaction(transaction: Transaction): string {
-    const refusal = this.findRefusal?.(transaction.sequence);
+    if (this.#blocks.length >= (transaction.expiryHeight ?? Infinity)) return "expired";
+    const refusal = !transaction.isNoOp && this.findRefusal?.(transaction.sequence);
     if (refusal) return refusal;
     if (transaction.sequence < this.listExecutedIds().length) return "sequence_consumed";
     const pending = this.#mempool.get(transaction.sequence);
@@ -114,5 +129,11 @@ export class FakeLedger {
 
 function decodeTransaction(encoded: string): Transaction {
   const body = base64.decode(encoded).slice(BODY_OFFSET, -SIGNATURES_BYTES);
-  return { id: hex.encode(computeDigest("ledger/transaction", CHAIN_ID, body)), sequence: body[SEQUENCE_OFFSET] };
+  const { sequence, expiryHeight, operations } = readTransaction(new ByteReader(body));
+  return {
+    id: hex.encode(computeDigest("ledger/transaction", CHAIN_ID, body)),
+    sequence,
+    expiryHeight,
+    isNoOp: operations.length === 1,
+  };
 }

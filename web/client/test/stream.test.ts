@@ -52,6 +52,35 @@ test("a subscription above the rate limit of the only node is repeated on the sa
   expect(await firstMessage).toMatchObject({ type: "subscribed" });
 });
 
+test("with several nodes, a topic that exceeds the rate limit does not close a connection that has others", async () => {
+  const nodes = [await startFakeNode(), await startFakeNode()];
+  const { stream } = createClient(nodes);
+  const messages = ["blocks", "rules"].map((topic) => stream.followTopic(topic).next());
+  const [accepted, refused] = [await nodes[0].receiveStreamRequest(), await nodes[0].receiveStreamRequest()];
+  accepted.sendMessage("subscribed", 1);
+  refused.sendMessage("error", 0, { error: createErrorBody(429, "rate_limited") });
+  const repeated = await Promise.race(nodes.map((node) => node.receiveStreamRequest()));
+  expect(repeated.socket === refused.socket).toBe(true);
+  repeated.sendMessage("subscribed", 1);
+  await Promise.all(messages);
+});
+
+test("watchBalance reads above an orphaned block, and corrects a value from the other branch of a split", async () => {
+  let total = "1";
+  const node = await startFakeNode(() => ({ balances: [{ asset: "KAL", total }] }));
+  const balances = createClient([node]).watchBalance();
+  const first = readNext(balances);
+  const { sendMessage } = await node.receiveStreamRequest();
+  sendMessage("update", 10);
+  await first;
+  sendMessage("rollback", 9);
+  await readNext(balances);
+  expect(node.requests.at(-1)?.search).toBe("?min_height=11");
+  total = "2";
+  sendMessage("progress", 14);
+  expect(await readNext(balances)).toMatchObject({ total: { KAL: "2" } });
+});
+
 test("a cursor that every node refuses ends the stream with an error instead of skipping blocks", async () => {
   const nodes = [await startFakeNode(), await startFakeNode()];
   const result = readNext(createClient(nodes).watchBlocks({ cursor: "1:hash" }));

@@ -1,58 +1,12 @@
 import fc from "fast-check";
-import { expect, onTestFinished, test, vi } from "vitest";
-import { ClientClosed, PrivateKey, type Submission } from "../src/index.js";
+import { expect, test, vi } from "vitest";
+import { ClientClosed, type Submission } from "../src/index.js";
 import { PAUSES_PER_NODE_MAX } from "../src/node/order-pause.js";
-import { TransactionSender, waitUntilSent } from "../src/node/sender.js";
-import { SubmissionTracker } from "../src/node/tracker.js";
-import { CHAIN_ID, FakeLedger } from "./fake-ledger.js";
-import { FakeGateways } from "./fake-gateways.js";
+import { waitUntilSent } from "../src/node/sender.js";
+import { FakeLedger } from "./fake-ledger.js";
+import { Fixture, OPTIONS } from "./submission-fixture.js";
 
 vi.useFakeTimers();
-
-const BLOCK_INTERVAL_MS = 3000;
-const OPTIONS = { firstDelayMs: 100, submitTimeoutMs: 30_000, openRequestsMax: 4 };
-const key = new PrivateKey(new Uint8Array(32));
-
-class Fixture {
-  readonly gateways: FakeGateways;
-  readonly tracker: SubmissionTracker;
-  readonly #sender: TransactionSender;
-
-  constructor(
-    readonly ledger = new FakeLedger(),
-    nodeCount = 1,
-  ) {
-    this.gateways = new FakeGateways(ledger, nodeCount);
-    this.tracker = new SubmissionTracker(this.gateways, OPTIONS);
-    this.#sender = new TransactionSender(ledger, key, this.tracker, OPTIONS);
-    onTestFinished(() => this.closeClient());
-  }
-
-  /** Every call signs the same operation. */
-  signTransaction(isUrgent = false, isOrder = !isUrgent): Promise<Submission> {
-    const operations = [{ kind: "data" as const, payload: Uint8Array.of(1) }];
-    return this.#sender.sendTransaction(Promise.resolve({ chainId: CHAIN_ID, lane: 1, operations, isUrgent, isOrder }));
-  }
-
-  /** Resolves after the attempts that need no delay. */
-  async sendTransaction(isUrgent = false): Promise<Submission> {
-    const submission = await this.signTransaction(isUrgent);
-    await vi.advanceTimersByTimeAsync(10);
-    return submission;
-  }
-
-  async advanceBlocks(count: number): Promise<void> {
-    for (let index = 0; index < count; index++) {
-      await vi.advanceTimersByTimeAsync(BLOCK_INTERVAL_MS / 2);
-      this.ledger.produceBlocks(1);
-      await vi.advanceTimersByTimeAsync(BLOCK_INTERVAL_MS / 2);
-    }
-  }
-
-  closeClient(): void {
-    this.gateways.closeController.abort(new ClientClosed("closed"));
-  }
-}
 
 test("a transaction is final two blocks after its inclusion and is submitted once", async () => {
   const fixture = new Fixture();
@@ -118,21 +72,23 @@ test("under overload orders share one retry, keep the gateway's delay, and fail 
   await fixture.advanceBlocks(9);
   expect(submissions.map(({ progress }) => progress.stage)).toEqual(["busy", "busy"]);
   expect(fixture.gateways.requests.map(({ length }) => length)).toEqual([1, 2, 2, 2, 2, 2]);
-  await fixture.advanceBlocks(3);
+  // Their no-ops are final three blocks after the timeout.
+  await fixture.advanceBlocks(3 + 3);
   for (const { state } of submissions) expect(state).toMatchObject({ error: { code: "overloaded" } });
   fixture.gateways.faults[0] = undefined;
   await fixture.advanceBlocks(3);
   for (const { id } of submissions) expect(fixture.ledger.listExecutedIds()).not.toContain(id);
 });
 
-test("a pause fails orders at once, costs one request, and leaves a gateway that only pauses", async () => {
+test("a pause fails later orders at once, costs one order and its no-op, and leaves a gateway that only pauses", async () => {
   const fixture = new Fixture(new FakeLedger(), 2);
   fixture.gateways.faults[0] = "pausing";
   for (let pauseCount = 1; pauseCount <= PAUSES_PER_NODE_MAX; pauseCount++) {
-    expect((await fixture.sendTransaction()).state).toMatchObject({ error: { code: "overloaded" } });
+    const declined = await fixture.sendTransaction();
     await expect(fixture.signTransaction()).rejects.toMatchObject({ code: "overloaded" });
-    expect(fixture.gateways.requests).toHaveLength(pauseCount);
-    await fixture.advanceBlocks(2);
+    await fixture.advanceBlocks(3);
+    expect(declined.state).toMatchObject({ error: { code: "overloaded" } });
+    expect(fixture.gateways.requests).toHaveLength(2 * pauseCount);
   }
   expect((await fixture.sendTransaction()).progress.stage).toBe("mempool");
 });
@@ -171,11 +127,15 @@ test("a cancel skips the retry delay, in one request with its declined predecess
   expect(fixture.gateways.requests[1]).toEqual(submissions.map(({ record }) => record.encoded));
 });
 
-test("a request that every gateway calls invalid fails at once", async () => {
+test("a request that every gateway calls invalid fails once its no-op is final", async () => {
   const fixture = new Fixture(new FakeLedger(), 2);
   fixture.ledger.findRefusal = () => "malformed";
   fixture.gateways.faults.push("false_error", "false_error");
-  expect((await fixture.sendTransaction()).state).toMatchObject({ error: { code: "invalid_request" } });
+  const submission = await fixture.sendTransaction();
+  expect(submission.state.status).toBe("pending");
+  fixture.gateways.faults.length = 0;
+  await fixture.advanceBlocks(3);
+  expect(submission.state).toMatchObject({ error: { code: "invalid_request" } });
 });
 
 test("under overload a cancel does not wait for an order that was signed just after it", async () => {
@@ -242,14 +202,17 @@ test("a transaction that a fork drops keeps its sequence number and is resubmitt
   expect(new Set(fixture.ledger.submitted)).toEqual(new Set([first.record.encoded, second.record.encoded]));
 });
 
-test("a refused transaction is never resubmitted and frees its sequence number", async () => {
+test("a refused transaction is never resubmitted, and a no-op consumes its sequence number", async () => {
   const fixture = new Fixture();
   fixture.ledger.findRefusal = () => "insufficient_funds";
-  await expect(waitUntilSent(await fixture.sendTransaction())).rejects.toMatchObject({ code: "insufficient_funds" });
+  const refused = await fixture.sendTransaction();
+  const sending = waitUntilSent(refused).catch((error: unknown) => error);
   fixture.ledger.findRefusal = undefined;
-  await fixture.advanceBlocks(1);
-  expect(fixture.ledger.listExecutedIds()).toEqual([]);
-  expect((await fixture.sendTransaction()).record.sequence).toBe(0);
+  await fixture.advanceBlocks(3);
+  expect(await sending).toMatchObject({ code: "insufficient_funds" });
+  expect(fixture.records).toMatchObject([{ id: refused.id }, { sequence: 0, isNoOp: true }]);
+  expect(fixture.ledger.submitted).toEqual(fixture.records.map(({ encoded }) => encoded));
+  expect((await fixture.sendTransaction()).record.sequence).toBe(1);
 });
 
 test("a transaction fails by expiry only when the block at its expiry height is final", async () => {
@@ -258,6 +221,7 @@ test("a transaction fails by expiry only when the block at its expiry height is 
   const submission = await fixture.sendTransaction();
   fixture.gateways.faults[0] = undefined;
   fixture.ledger.findRefusal = () => "insufficient_funds";
+  fixture.tracker.laneFiller = undefined;
   await fixture.advanceBlocks(submission.record.expiryHeight + 1);
   expect(submission.state.status).toBe("pending");
   await fixture.advanceBlocks(1);

@@ -2,6 +2,7 @@ import { base64 } from "@scure/base";
 import { expect, test, vi } from "vitest";
 import {
   BaseError,
+  encodeOperation,
   ExchangeError,
   InsufficientFunds,
   InvalidOrder,
@@ -14,28 +15,44 @@ import {
   PrivateKey,
   PublicClient,
   type OrderParams,
+  type SubmissionRecord,
   type TradingClient,
 } from "../src/index.js";
+import { ByteReader } from "../src/ledger/codec.js";
+import { readTransaction } from "../src/ledger/transaction-reader.js";
 import { FakeLedger } from "./fake-ledger.js";
-import { createClient, CUSTODY_ADDRESS, type FakeNode, startFakeNode } from "./fake-node.js";
+import { createClient, createErrorBody, CUSTODY_ADDRESS, type FakeNode, startFakeNode } from "./fake-node.js";
 
 const rejection = { status: "rejected", reason: { code: "insufficient_balance" }, summary: "Rejected." };
 const success = { status: "applied", order: { id: "7", status: "filled", time_in_force: "POST_ONLY" } };
+const CONTROLS_NETWORK = { parameters: { rules_version: "3" }, height: 100, block_interval_ms: 3000 };
+
+/** Returns the payload of the record's first operation. */
+function readPayload({ encoded }: SubmissionRecord): Uint8Array {
+  const reader = new ByteReader(base64.decode(encoded).subarray(1));
+  reader.readBytes(); // The chain id.
+  return readTransaction(reader).operations[0].payload as Uint8Array;
+}
 
 /** Starts a node that answers a submission with one update for each of outcomes, and then keeps the request open. */
 function startIncludingNode(
-  outcomes: { inclusion?: { final: boolean }; operations?: object[] }[],
+  outcomes: { inclusion?: { final: boolean }; operations?: object[]; delay?: Promise<unknown> }[],
   ledger = new FakeLedger(),
   controls = {},
 ): Promise<FakeNode> {
   async function* generateUpdates(transactions: string[]): AsyncGenerator<object> {
     const admission = (await ledger.submitAndWait(transactions).next()).value;
-    const [{ id }] = admission.transactions;
-    for (const [index, { inclusion, operations }] of outcomes.entries()) {
+    for (const [index, { inclusion, operations, delay }] of outcomes.entries()) {
+      await delay;
       const stage = !inclusion ? "mempool" : inclusion.final ? "final" : "included";
       const outcome = inclusion && { height: index + 1, inclusion: { height: 1, ...inclusion }, operations };
       // A node's final height can be ahead of its outcomes.
-      yield { ...admission, height: index + 3, final_height: index + 1, transactions: [{ id, stage, outcome }] };
+      yield {
+        ...admission,
+        height: index + 3,
+        final_height: index + 1,
+        transactions: admission.transactions.map(({ id }: { id: string }) => ({ id, stage, outcome })),
+      };
     }
     await new Promise(() => undefined);
   }
@@ -100,7 +117,10 @@ test.each<[string, Call]>([
 
 test("a dead-man switch on a trade-only key's own address names the account option", async () => {
   const operations = [{ status: "applied", kind: "schedule_cancel_all" }];
-  const node = await startIncludingNode([{ inclusion: { final: true }, operations }], undefined, { is_unused: true });
+  const node = await startIncludingNode([{ inclusion: { final: true }, operations }], undefined, {
+    state: "live",
+    is_unused: true,
+  });
   Object.assign(node.network, { parameters: { rules_version: "3" }, height: 1, block_interval_ms: 3000 });
   await expect(createClient([node]).cancelAllOrdersAfter(60_000)).rejects.toThrow("needs the option account");
 });
@@ -122,6 +142,130 @@ test("a final rejection is thrown, and later reads require the including block",
   await client.fetchControls();
   expect(node.requests.at(-1)?.search).toBe("?min_height=1");
 });
+
+test.each([
+  ["is rejected", { status: "applied", payout: { id: "aa", cause: { timestamp_ms: 1 } } }, rejection],
+  ["fills less", { ...success, order: { ...success.order, filled: "1" } }, { ...success, order: { filled: "0" } }],
+])("waitUntilFinal throws once if a successful operation %s after a fork", async (_description, reported, final) => {
+  let forkChain: (value?: unknown) => void = () => undefined;
+  const node = await startIncludingNode(
+    [
+      { inclusion: { final: false }, operations: [reported] },
+      { inclusion: { final: true }, operations: [final], delay: new Promise((resolve) => (forkChain = resolve)) },
+    ],
+    undefined,
+    createErrorBody(404, "not_found"),
+  );
+  const client = createClient([node]);
+  await ("payout" in reported ? client.withdraw("COIN", "5") : createBid("1", "4")(client));
+  forkChain();
+  await expect(client.waitUntilFinal()).rejects.toMatchObject({ name: "ResultReverted" });
+  await client.waitUntilFinal();
+  if ("payout" in reported) await expect(client.waitForWithdrawal("aa")).rejects.toThrow("Rejected.");
+});
+
+test("cancelOrders returns its results without another read if it has cancelled an order", async () => {
+  const operations = [rejection, success].map((outcome, index) => ({ ...outcome, index, kind: "cancel_order" }));
+  const node = await startIncludingNode([{ inclusion: { final: true }, operations }], undefined, { status: 502 });
+  const results = await createClient([node]).cancelOrders(["6", "7"]);
+  expect(results).toMatchObject([{ id: "6", status: "rejected" }, { id: "7" }]);
+});
+
+test("a revocation is signed after a grant that was called before it", async () => {
+  const ledger = new FakeLedger();
+  const node = await startIncludingNode([{ inclusion: { final: true }, operations: [success] }], ledger, {
+    state: "live",
+  });
+  Object.assign(node.network, CONTROLS_NETWORK);
+  const kinds: number[] = [];
+  const client = createClient([node], { beforeSubmit: (record) => void kinds.push(readPayload(record)[1]) });
+  const key = generateKey().address;
+  await Promise.all([client.grantTradeKey(key, 60_000), client.revokeTradeKey(key)]);
+  const expected = [
+    { kind: "grant_trade_key", key, expiryHeight: 1 },
+    { kind: "revoke_trade_key", key },
+  ] as const;
+  expect(kinds).toEqual(expected.map((operation) => encodeOperation(operation)[1]));
+});
+
+test.each([{ state: "syncing" }, { state: "halted" }, { state: "live", stale: true }])(
+  "the dead-man switch does not count from the height of a node with the status %j",
+  async (status) => {
+    const outcomes = [{ inclusion: { final: true }, operations: [success] }];
+    const nodes = await Promise.all(
+      [status, { state: "live" }].map((body) => startIncludingNode(outcomes, undefined, body)),
+    );
+    Object.assign(nodes[0].network, CONTROLS_NETWORK, { height: 0 });
+    Object.assign(nodes[1].network, CONTROLS_NETWORK);
+    const beforeSubmit = vi.fn();
+    await createClient(nodes, { beforeSubmit }).cancelAllOrdersAfter(60_000);
+    expect(readPayload(beforeSubmit.mock.calls[0][0])).toEqual(
+      encodeOperation({ kind: "schedule_cancel_all", height: 121 }),
+    );
+  },
+);
+
+test.each<Call>([
+  (client) => client.cancelAllOrdersAfter(60_000),
+  (client) => client.revokeTradeKey(CUSTODY_ADDRESS),
+  (client) => client.cancelOrder("7", "KAL/COIN"),
+  (client) => client.cancelOrders(["7"], "KAL/COIN"),
+])("an urgent call waits out a rate limit on its first read (%#)", async (call) => {
+  const ledger = new FakeLedger();
+  const node = await startIncludingNode([{ inclusion: { final: true }, operations: [success] }], ledger, {
+    state: "live",
+    items: [],
+  });
+  Object.assign(node.network, CONTROLS_NETWORK);
+  const client = createClient([node]);
+  await client.loadNetwork();
+  vi.spyOn(globalThis, "fetch").mockResolvedValueOnce(
+    Response.json(createErrorBody(429, "rate_limited"), { status: 429 }),
+  );
+  await call(client);
+  expect(ledger.submitted).toHaveLength(1);
+});
+
+test("fetchDepositAddress names no custody account that has halted or been replaced", async () => {
+  const status = { state: "live" };
+  const node = await startFakeNode(() => status);
+  const client = createClient([node]);
+  expect((await client.fetchDepositAddress("COIN")).address).toBe(CUSTODY_ADDRESS);
+  status.state = "halted";
+  await expect(client.fetchDepositAddress("COIN")).rejects.toMatchObject({ code: "halted" });
+  status.state = "live";
+  node.network.custody_address = generateKey().address;
+  await expect(client.fetchDepositAddress("COIN")).rejects.toThrow("after a relaunch");
+});
+
+test("after a halt, neither its own client nor one that resumes it sends a deposit again", async () => {
+  let submissionCount = 0;
+  const node = await startFakeNode(({ pathname }, body) => {
+    if (body && ++submissionCount) return { status: 502 };
+    if (pathname.startsWith("/v1/ledger/")) return new FakeLedger().getLedgerAccount("");
+    return { state: submissionCount > 0 ? "halted" : "live" };
+  });
+  const sent = await createClient([node]).submitDeposit("COIN", "5");
+  const resumed = createClient([node]).resumeSubmission(sent.record);
+  for (const submission of [sent, resumed]) {
+    await submission.waitForValue(() => submissionCount > 1 || submission.unconfirmedCause);
+  }
+  expect(submissionCount).toBe(1);
+});
+
+test("the option account is absent if it is null", async () => {
+  const operations = [{ ...rejection, kind: "cancel_all", reason: { code: "unknown_order" } }];
+  const node = await startIncludingNode([{ inclusion: { final: true }, operations }], undefined, { is_unused: true });
+  await expect(createClient([node], { account: null as never }).cancelAllOrders()).rejects.toThrow(PermissionDenied);
+});
+
+test.each(["callTimeoutMs", "timeoutMs", "streamIdleTimeoutMs", "pollIntervalMs"])(
+  "a value of %s that no timer can hold is refused",
+  async (name) => {
+    const nodes = [await startFakeNode()];
+    expect(() => createClient(nodes, { [name]: 2 ** 31 })).toThrow(`${name} is the number 2147483648`);
+  },
+);
 
 test("a final transaction without a result, as on a frozen exchange, is an error and not an endless wait", async () => {
   const node = await startIncludingNode([{ inclusion: { final: true }, operations: [] }]);

@@ -77,7 +77,17 @@ test.each<[string, () => object]>([
 
 test("a node's pause_orders fails an order without a failover", async () => {
   const refusal = { ...createErrorBody(503, "overloaded"), retry_after_ms: 5000, pause_orders: true };
-  const first = await startFakeNode((_url, body) => (body ? refusal : new FakeLedger().getLedgerAccount("")));
+  const ledger = new FakeLedger();
+  let submissionCount = 0;
+  const first = await startFakeNode(async (_url, body) => {
+    if (!body) return ledger.getLedgerAccount("");
+    if (submissionCount++ === 0) return refusal;
+    // The node admits the order's no-op.
+    const { transactions } = body as { transactions: string[] };
+    await ledger.submitAndWait(transactions).next();
+    ledger.produceBlocks(3);
+    return ledger.submitAndWait(transactions);
+  });
   const second = await startFakeNode();
   const submission = createClient([first, second]).submitOperations({
     kind: "place_order",

@@ -1,5 +1,6 @@
-import type { Submission } from "@kaldera/client";
+import { KalderaError, type Submission, TransactionFailed, type wire } from "@kaldera/client";
 import { expect, test } from "vitest";
+import { encodeDismissal, isDismissed } from "../src/account/dismissal";
 import { convertSubmission } from "../src/state/progress";
 import { findProvisionalParts } from "../src/state/provisional";
 
@@ -20,6 +21,28 @@ test("the summary of an order names the price paid and not the limit", () => {
   expect(summarizeFinalPlacement(order, "4.000")).toBe(
     "The order was filled in block 7, with 2.000 filled at an average price of 4.000.",
   );
+});
+
+test("only a proved failure is shown as not executed", () => {
+  const getStage = (error: Error) =>
+    convertSubmission({ state: { status: "failed", error }, progress: { stage: "sending" } }).stage;
+  expect([new TransactionFailed("", "expired"), new KalderaError("")].map(getStage)).toEqual(["failed", "unknown"]);
+});
+
+test("a dismissed closure that a fork replaces does not hide the other branch's closure", () => {
+  const closure = {
+    height: 9,
+    final: false,
+    reason: "displaced",
+    order_count: 1,
+    markets: ["KAL/COIN"],
+  } as wire.Closure;
+  const older = { ...closure, height: 5, final: true };
+  const dismissal = encodeDismissal([closure, older]);
+  const candidates = [older, { ...closure, final: true }, { ...closure, reason: "evicted" }] as wire.Closure[];
+  expect(candidates.map((candidate) => isDismissed(dismissal, candidate))).toEqual([true, true, false]);
+  // Earlier releases stored only a height.
+  expect(["9", "8", ""].map((stored) => isDismissed(stored, closure))).toEqual([true, false, false]);
 });
 
 test("only records make a response provisional, and the block that it reflects does not", () => {

@@ -67,6 +67,14 @@ export function requireInteger(name: string, value: number, minimum: number): nu
   return value;
 }
 
+/** A timer fires at once, or throws, if its duration exceeds 2^31 - 1 ms. */
+export function parseDuration(name: string, value: Optional<number>, maximum = 2 ** 31 - 1): number | undefined {
+  if (isPresent(value) && !(typeof value === "number" && value >= 0 && value <= maximum)) {
+    throw new BadRequest(`${name} is the ${typeof value} ${value}, expected 0 to ${maximum} milliseconds`);
+  }
+  return value ?? undefined;
+}
+
 export function parseFlag(name: string, value: Optional<boolean>): boolean {
   if (isPresent(value) && typeof value !== "boolean") {
     throw new BadRequest(`${name} has type ${typeof value}, expected a boolean`);

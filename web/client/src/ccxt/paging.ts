@@ -6,6 +6,7 @@ import type { HistoryRange } from "./arguments.js";
 const DEFAULT_LIMIT = 100;
 const PAGE_ITEMS_MAX = 1000;
 const PAGES_MAX = 1000;
+const PASSES_MAX = 3;
 
 export type PageFetcher<T> = (query: PageQuery) => Promise<wire.Page<T>>;
 
@@ -29,6 +30,28 @@ export async function* iteratePages<T>(
     query = { limit: PAGE_ITEMS_MAX, cursor: page.next_cursor };
   }
   throw new BadRequest(`the list has more than ${PAGES_MAX} pages; pass a later since, or page through client.api`);
+}
+
+/**
+ * Returns the pages that hold the first countMax open orders. A replacement moves an order to the first page, so pages
+ * of different blocks may omit it. If no pass reflects one block, it returns the pages of all passes, newest pass first.
+ */
+export async function collectOpenOrderPages(
+  fetchPage: PageFetcher<wire.Order>,
+  countMax: number,
+): Promise<wire.Page<wire.Order>[]> {
+  const mixedPages: wire.Page<wire.Order>[] = [];
+  for (let passCount = 0; passCount < PASSES_MAX; passCount++) {
+    const pages: wire.Page<wire.Order>[] = [];
+    let itemCount = 0;
+    for await (const page of iteratePages(fetchPage, countMax)) {
+      pages.push(page);
+      if ((itemCount += page.items.length) >= countMax) break;
+    }
+    if (pages.every((page) => page.block_hash === pages[0]?.block_hash)) return pages;
+    mixedPages.unshift(...pages);
+  }
+  return mixedPages;
 }
 
 /**
@@ -56,9 +79,11 @@ export async function collectHistory<T>(source: HistorySource<T>, range: History
   const missing: wire.HeightRange[] = [];
   let items: T[] = [];
   let firstHeight = 0;
+  let prunedUntilMs: number | undefined;
   // The extra item shows whether the last block continues.
   for await (const page of iteratePages(source.fetchPage, limit + 1)) {
     missing.push(...(page.history?.missing ?? []));
+    prunedUntilMs = page.history?.pruned_until_ms;
     items = applyLimit(page.items.filter(isSelected).reverse().concat(items), getTimestamp, range);
     const oldestItem = since === undefined && items.length >= limit ? items[0] : undefined;
     const timestampMin = oldestItem === undefined ? (since ?? 0) : getTimestamp(oldestItem);
@@ -70,5 +95,10 @@ export async function collectHistory<T>(source: HistorySource<T>, range: History
   }
   const gap = missing.find(({ to }) => to >= firstHeight);
   if (gap) throw new HistoryIncomplete(`the node is still indexing blocks ${gap.from} to ${gap.to}; retry later`);
+  // A caller that pages backwards with until would take an empty result for the start of the history.
+  const isPastLastPage = range.until !== undefined && items.length === 0;
+  if (prunedUntilMs && (since === undefined ? isPastLastPage : since <= prunedUntilMs)) {
+    throw new HistoryIncomplete(`the node has pruned the records up to timestamp ${prunedUntilMs}; pass a later since`);
+  }
   return items;
 }

@@ -1,4 +1,12 @@
-import { BadRequest, BadResponse, ClientClosed, ExchangeError, getErrorMessage, NetworkError } from "../errors.js";
+import {
+  BadRequest,
+  BadResponse,
+  ClientClosed,
+  ExchangeError,
+  getErrorMessage,
+  KalderaError,
+  NetworkError,
+} from "../errors.js";
 import type * as wire from "../wire/index.js";
 import { readLines } from "./lines.js";
 import { getRetryAfterMs, requestsPause } from "./retry.js";
@@ -18,13 +26,19 @@ const UPDATE_MARGIN_MS = 1000;
 // No node can make the client wait for longer than these.
 const RETRY_AFTER_MS_MAX = 10_000;
 const UPDATE_INTERVAL_MS_MAX = 20_000;
+const NETWORK_PATH = "/v1/network";
 
 export interface PoolOptions {
   /** The base URLs of nodes of one network, in order of preference. */
   urls: string[];
   /** The timeout of one request to one node. */
   timeoutMs?: number;
+  /** If set, a node that reports another custody address is refused, so it cannot redirect deposits. */
+  custodyAddress?: string;
 }
+
+/** A node's exchange has another custody address than PoolOptions.custodyAddress. */
+class CustodyMismatch extends Error {}
 
 /** Reports whether a request that got this HTTP status may succeed later or on another node. */
 export function isRetryableStatus(status: number): boolean {
@@ -36,15 +50,23 @@ export class NodePool {
   readonly #urls: string[];
   readonly #timeoutMs: number;
   readonly #closeController = new AbortController();
+  readonly #custodyAddress: string | undefined;
+  /** The nodes that have reported #custodyAddress since they were last unreachable. */
+  readonly #verifiedUrls = new Set<string>();
   #currentUrl: string;
 
-  constructor({ urls, timeoutMs = DEFAULT_TIMEOUT_MS }: PoolOptions) {
+  constructor({ urls, timeoutMs, custodyAddress }: PoolOptions) {
     this.#urls = [...new Set(urls.map(normalizeUrl))];
     if (this.#urls[0] === undefined) {
       throw new BadRequest("urls is empty, expected the URL of at least one node");
     }
     this.#currentUrl = this.#urls[0];
-    this.#timeoutMs = timeoutMs;
+    this.#timeoutMs = timeoutMs ?? DEFAULT_TIMEOUT_MS;
+    this.#custodyAddress = custodyAddress?.toLowerCase();
+  }
+
+  get urls(): readonly string[] {
+    return this.#urls;
   }
 
   get currentUrl(): string {
@@ -83,22 +105,29 @@ export class NodePool {
       }
     }
     if (staleResponse) return staleResponse;
+    rejectOtherExchange(failures);
     const retryAfterMs = failures.map(getRetryAfterMs).find((delayMs) => delayMs !== undefined);
     throw new NetworkError(failures.map(getErrorMessage).join("; "), { retryAfterMs });
   }
 
   /** Calls read for one node after another until it succeeds, for responses that must come from the same node. */
-  async readFromOneNode<T>(read: (get: <Body>(path: string) => Promise<Body>) => Promise<T>): Promise<T> {
+  async readFromOneNode<T>(read: (get: <Body>(path: string) => Promise<Body>, url: string) => Promise<T>): Promise<T> {
     const failures: unknown[] = [];
     for (const url of this.#iterateNodes()) {
       try {
-        return await read((path) => this.#sendRequest(url, path, {}));
+        return await read((path) => this.getFromNode(url, path), url);
       } catch (error) {
         if (error instanceof BadResponse) this.reportFailure(url);
         failures.push(error);
       }
     }
-    throw failures.find((error) => error instanceof BadResponse) ?? failures[0];
+    rejectOtherExchange(failures);
+    const isDeclined = (error: unknown): boolean => getRetryAfterMs(error) !== undefined;
+    throw failures.find((error) => error instanceof BadResponse) ?? failures.find(isDeclined) ?? failures[0];
+  }
+
+  getFromNode<T>(url: string, path: string): Promise<T> {
+    return this.#sendRequest(url, path, {});
   }
 
   /** Tries one node only: after a NetworkError the caller must assume that the request may have taken effect. */
@@ -123,6 +152,7 @@ export class NodePool {
     signal.addEventListener("abort", abortRequest);
     this.watchNode(url, FIRST_UPDATE_PROBE_INTERVAL_MS, probeController.signal, abortRequest);
     try {
+      await this.#verifyNode(url, controller.signal);
       const response = await fetch(url + path, { ...(body && buildPost(body)), signal: controller.signal });
       if (!response.ok || !response.body) throw await decodeError(response);
       for await (const line of readLines(response.body)) {
@@ -136,7 +166,7 @@ export class NodePool {
       }
     } catch (error) {
       signal.throwIfAborted();
-      throw convertFailure(url, error);
+      throw this.#recordFailure(url, error);
     } finally {
       clearTimeout(timer);
       signal.removeEventListener("abort", abortRequest);
@@ -175,17 +205,40 @@ export class NodePool {
       abortRequest("it is unresponsive or stale, and another node is live"),
     );
     try {
+      const network = await this.#verifyNode(url, controller.signal);
+      if (network && path === NETWORK_PATH) return network as T;
       const response = await fetch(url + path, { ...init, signal: controller.signal });
       if (!response.ok) throw await decodeError(response);
       const isCsv = response.headers.get("Content-Type")?.startsWith("text/csv");
       return (await (isCsv ? response.text() : response.json())) as T;
     } catch (error) {
       if (!(error instanceof ExchangeError)) this.reportFailure(url);
-      throw convertFailure(url, error);
+      throw this.#recordFailure(url, error);
     } finally {
       clearTimeout(timer);
       controller.abort();
     }
+  }
+
+  /** Checks the node's custody address before its first use. Returns the network if it had to read it. */
+  async #verifyNode(url: string, signal: AbortSignal): Promise<wire.Network | undefined> {
+    if (this.#custodyAddress === undefined || this.#verifiedUrls.has(url)) return undefined;
+    const response = await fetch(url + NETWORK_PATH, { signal });
+    if (!response.ok) throw await decodeError(response);
+    const network = (await response.json()) as wire.Network;
+    if (network.custody_address !== this.#custodyAddress) {
+      throw new CustodyMismatch(
+        `it reports custody address ${network.custody_address}, expected ${this.#custodyAddress}`,
+      );
+    }
+    this.#verifiedUrls.add(url);
+    return network;
+  }
+
+  /** A node that did not answer may return with another exchange. */
+  #recordFailure(url: string, error: unknown): Error {
+    if (!(error instanceof KalderaError)) this.#verifiedUrls.delete(url);
+    return convertFailure(url, error);
   }
 
   /** Probes other nodes concurrently, and resolves to the first that is live. */
@@ -211,6 +264,13 @@ export class NodePool {
   #listFromCurrent(): string[] {
     const index = this.#urls.indexOf(this.#currentUrl);
     return [...this.#urls.slice(index), ...this.#urls.slice(0, index)];
+  }
+}
+
+/** Throws BadRequest if every node has failed because it contradicts the option custodyAddress. */
+function rejectOtherExchange(failures: unknown[]): void {
+  if (failures.every((error) => error instanceof NetworkError && error.cause instanceof CustodyMismatch)) {
+    throw new BadRequest(failures.map(getErrorMessage).join("; "));
   }
 }
 

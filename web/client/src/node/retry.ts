@@ -16,7 +16,7 @@ export function computeRetryDelayMs({ firstDelayMs }: RetryPolicy, roundCount: n
   return Math.max(delayMs, getRetryAfterMs(failure) ?? 0);
 }
 
-/** Returns a number only if a node declined the request with status 429 or 503, so that it had no effect. */
+/** Returns a number only if a node declined the request with status 429 or 503. */
 export function getRetryAfterMs(failure: unknown): number | undefined {
   return failure instanceof NetworkError ? failure.retryAfterMs : undefined;
 }
@@ -24,6 +24,20 @@ export function getRetryAfterMs(failure: unknown): number | undefined {
 /** Reports whether failure is a node's request to wait for it, instead of trying the other nodes. */
 export function requestsPause(failure: unknown): failure is NetworkError {
   return failure instanceof NetworkError && failure.pausesOrders && failure.retryAfterMs !== undefined;
+}
+
+/** Repeats read while nodes decline it with status 429 or 503, for up to policy.submitTimeoutMs. */
+export async function retryDeclinedRead<T>(policy: RetryPolicy, read: () => Promise<T>): Promise<T> {
+  const deadlineMs = Date.now() + policy.submitTimeoutMs;
+  for (let roundCount = 1; ; roundCount++) {
+    try {
+      return await read();
+    } catch (error) {
+      const delayMs = computeRetryDelayMs(policy, roundCount, error);
+      if (getRetryAfterMs(error) === undefined || Date.now() + delayMs > deadlineMs) throw error;
+      await waitForDelay(delayMs);
+    }
+  }
 }
 
 /** Resolves after delayMs, or as soon as signal aborts. */

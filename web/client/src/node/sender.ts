@@ -6,23 +6,28 @@ import { type LedgerOperation, signTransaction } from "../ledger/transaction.js"
 import { wrapOperation } from "../protocol/operation.js";
 import type * as wire from "../wire/index.js";
 import type { NodeApi } from "./api.js";
-import { computeRetryDelayMs, getRetryAfterMs, type RetryPolicy, waitForDelay } from "./retry.js";
+import { retryDeclinedRead, type RetryPolicy } from "./retry.js";
 import type { Submission, SubmissionRecord } from "./submission.js";
-import { type SubmissionTracker, TRACKED_TRANSACTIONS_MAX } from "./tracker.js";
+import { SEQUENCE_TAKEN_CODES, type TrackOptions } from "./tracked-transaction.js";
+import { type LaneFiller, type SubmissionTracker, TRACKED_TRANSACTIONS_MAX } from "./tracker.js";
 
 /** A transaction expires after this many blocks, so that an outage cannot execute it hours later. */
 const EXPIRY_BLOCKS = 200;
 /** The ledger allows 2,048, and one is the nonce. */
 const OPERATIONS_MAX = 2047;
 const NONCE_BYTES = 7;
-/** After these failures another transaction has the sequence number. After any other it is unused. */
-const SEQUENCE_TAKEN_CODES = ["sequence_consumed", "sequence_conflict"];
+/** A longer run of unused sequence numbers comes from a node's false answer. The transactions behind it expire. */
+const GAP_LENGTH_MAX = 1000;
 
 type AccountReader = Pick<NodeApi, "getLedgerAccount">;
 
-export interface TransactionRequest {
+/** The ledger and the exchange for which a transaction is signed. */
+export interface SigningTarget {
   chainId: string;
   custodyAddress?: string;
+}
+
+export interface TransactionRequest extends SigningTarget {
   lane: number;
   operations: LedgerOperation[];
   /** Whether nodes serve the transaction before orders under overload. */
@@ -32,11 +37,13 @@ export interface TransactionRequest {
 }
 
 export interface SenderOptions extends RetryPolicy {
+  /** Returns the target of no-ops. */
+  loadTarget: () => Promise<SigningTarget>;
   beforeSubmit?: (record: SubmissionRecord) => void | Promise<void>;
 }
 
 /** Assigns sequence numbers to one account's transactions, signs them, and passes them to the tracker. */
-export class TransactionSender {
+export class TransactionSender implements LaneFiller {
   #previousSigning: Promise<unknown> = Promise.resolve();
   #accountRead: Promise<AccountSnapshot> | undefined;
   #failureCount = 0;
@@ -44,13 +51,17 @@ export class TransactionSender {
   #needsFreshAccount = false;
   /** By lane, the sequence number after the last final transaction, which a lagging node may not know. */
   readonly #sequencesMin: number[] = [];
+  /** The lanes for which a call of fillGaps has yet to list the gaps. */
+  readonly #fillingLanes = new Set<number>();
 
   constructor(
     private readonly api: AccountReader,
     private readonly signer: Signer,
     private readonly tracker: SubmissionTracker,
     private readonly options: SenderOptions,
-  ) {}
+  ) {
+    tracker.laneFiller = this;
+  }
 
   /** Resolves once the transaction is signed. Calls get sequence numbers in call order, whichever resolves first. */
   sendTransaction(pendingRequest: Promise<TransactionRequest>): Promise<Submission> {
@@ -64,7 +75,7 @@ export class TransactionSender {
     });
     return this.#queueSigning(preparation, async () => {
       const { request, snapshot } = await preparation;
-      const trackedCount = this.tracker.listSubmissions().length;
+      const trackedCount = this.tracker.countInFlight();
       if (trackedCount >= TRACKED_TRANSACTIONS_MAX) {
         throw new BadRequest(`${trackedCount} transactions are not final yet; wait for them before sending another`);
       }
@@ -73,13 +84,66 @@ export class TransactionSender {
       while (failureCount !== this.#failureCount) ({ account, failureCount } = await this.#readAccount());
       // The node counts transactions that other programs sent with this key. The tracker adds
       // those that a fork dropped or that have not arrived.
-      const reserved = new Set(this.#listSequences(request.lane));
-      let sequence = Math.max(account.pending_sequences[request.lane] ?? 0, this.#sequencesMin[request.lane] ?? 0);
-      while (reserved.has(sequence)) sequence++;
-      const record = await this.#signRecord(request, account, sequence);
-      await this.options.beforeSubmit?.(record);
-      return this.#trackRecord(request, record);
+      const { nextSequence } = this.#scanLane(request.lane, account);
+      return this.#signAndTrack(request, account, nextSequence);
     });
+  }
+
+  /** Tracks a transaction of this signer, and keeps its failure from blocking the lane. */
+  trackRecord(record: SubmissionRecord, options?: TrackOptions): Submission {
+    const { lane, sequence } = record;
+    const submission = this.tracker.trackRecord(record, options);
+    submission.subscribe(() => {
+      const { state } = submission;
+      if (state.status === "final") this.#sequencesMin[lane] = Math.max(this.#sequencesMin[lane] ?? 0, sequence + 1);
+      if (state.status !== "failed" || !(state.error instanceof TransactionFailed)) return;
+      this.#failureCount++;
+      this.#needsFreshAccount ||= [...SEQUENCE_TAKEN_CODES, "wrong_authority_version"].includes(state.error.code);
+      const isConsumed = SEQUENCE_TAKEN_CODES.includes(state.error.code) || sequence < (this.#sequencesMin[lane] ?? 0);
+      if (!record.isNoOp && !isConsumed) this.fillGaps(lane);
+    });
+    return submission;
+  }
+
+  replaceRecord({ lane, sequence }: SubmissionRecord): Promise<Submission> {
+    const preparation = this.#prepareNoOp(lane);
+    return this.#queueSigning(preparation, async () => this.#signAndTrack(...(await preparation), sequence));
+  }
+
+  /** An unused number blocks the later ones of its lane. A no-op consumes it, because no request is signed twice. */
+  fillGaps(lane: number): void {
+    if (this.#fillingLanes.has(lane)) return;
+    this.#fillingLanes.add(lane);
+    const preparation = this.#prepareNoOp(lane);
+    const filling = this.#queueSigning(preparation, async () => {
+      this.#fillingLanes.delete(lane);
+      const [request, account] = await preparation;
+      const { unusedSequences, nextSequence } = this.#scanLane(lane, account);
+      for (const submission of this.#listSubmissions(lane).filter(({ record }) => record.sequence >= nextSequence)) {
+        submission.setUnconfirmed(`its sequence number is far above the lane's next one, ${nextSequence}`);
+      }
+      for (const sequence of unusedSequences) await this.#signAndTrack(request, account, sequence);
+    });
+    // The next stall of a blocked transaction calls this again.
+    filling.catch(() => undefined);
+  }
+
+  async #prepareNoOp(lane: number): Promise<[TransactionRequest, wire.LedgerAccount]> {
+    const [target, { account }] = await Promise.all([this.options.loadTarget(), this.#readAccount()]);
+    return [{ ...target, lane, operations: [], isUrgent: true }, account];
+  }
+
+  /** Returns the number after the lane's tracked transactions, which keeps the call order, and the unused ones below it. */
+  #scanLane(lane: number, account: wire.LedgerAccount): { nextSequence: number; unusedSequences: number[] } {
+    let nextSequence = Math.max(account.pending_sequences[lane] ?? 0, this.#sequencesMin[lane] ?? 0);
+    const unusedSequences: number[] = [];
+    const sequences = this.#listSubmissions(lane).map(({ record }) => record.sequence);
+    for (const sequence of sequences.sort((left, right) => left - right)) {
+      if (unusedSequences.length + sequence - nextSequence > GAP_LENGTH_MAX) break;
+      while (nextSequence < sequence) unusedSequences.push(nextSequence++);
+      nextSequence = Math.max(nextSequence, sequence + 1);
+    }
+    return { nextSequence, unusedSequences };
   }
 
   #queueSigning<T>(preparation: Promise<unknown> | undefined, sign: () => Promise<T>): Promise<T> {
@@ -88,8 +152,8 @@ export class TransactionSender {
     return signing;
   }
 
-  #listSequences(lane: number): number[] {
-    return this.tracker.listSubmissions().flatMap(({ record }) => (record.lane === lane ? record.sequence : []));
+  #listSubmissions(lane: number): Submission[] {
+    return this.tracker.listSubmissions().filter(({ record }) => record.lane === lane);
   }
 
   /** Concurrent calls share one request. */
@@ -97,27 +161,20 @@ export class TransactionSender {
     return (this.#accountRead ??= this.#fetchAccount().finally(() => (this.#accountRead = undefined)));
   }
 
-  async #fetchAccount(): Promise<AccountSnapshot> {
-    const deadlineMs = Date.now() + this.options.submitTimeoutMs;
-    for (let roundCount = 1; ; roundCount++) {
+  #fetchAccount(): Promise<AccountSnapshot> {
+    return retryDeclinedRead(this.options, async () => {
       const failureCount = this.#failureCount;
-      try {
-        const account = await fetchSenderAccount(this.api, this.signer.address, this.#needsFreshAccount);
-        if (failureCount === this.#failureCount) this.#needsFreshAccount = false;
-        return { account, failureCount };
-      } catch (error) {
-        const delayMs = computeRetryDelayMs(this.options, roundCount, error);
-        if (getRetryAfterMs(error) === undefined || Date.now() + delayMs > deadlineMs) throw error;
-        await waitForDelay(delayMs);
-      }
-    }
+      const account = await fetchSenderAccount(this.api, this.signer.address, this.#needsFreshAccount);
+      if (failureCount === this.#failureCount) this.#needsFreshAccount = false;
+      return { account, failureCount };
+    });
   }
 
-  async #signRecord(
-    { chainId, custodyAddress, lane, operations }: TransactionRequest,
+  async #signAndTrack(
+    { chainId, custodyAddress, lane, operations, isUrgent, isOrder }: TransactionRequest,
     account: wire.LedgerAccount,
     sequence: number,
-  ): Promise<SubmissionRecord> {
+  ): Promise<Submission> {
     const expiryHeight = account.height + EXPIRY_BLOCKS;
     const transaction = {
       sender: this.signer.address,
@@ -128,32 +185,18 @@ export class TransactionSender {
       operations: [...operations, generateNonce()],
     };
     const { id, encoded } = await signTransaction(chainId, transaction, this.signer);
-    return { version: 1, id, lane, sequence, expiryHeight, encoded: base64.encode(encoded), custodyAddress };
-  }
-
-  #trackRecord(request: TransactionRequest, record: SubmissionRecord): Submission {
-    const { lane, sequence } = record;
-    const { isUrgent, isOrder } = request;
-    const submission = this.tracker.trackRecord(record, { isNew: true, isUrgent, isOrder });
-    submission.subscribe(() => {
-      const { state } = submission;
-      if (state.status === "final") this.#sequencesMin[lane] = Math.max(this.#sequencesMin[lane] ?? 0, sequence + 1);
-      if (state.status !== "failed" || !(state.error instanceof TransactionFailed)) return;
-      this.#failureCount++;
-      this.#needsFreshAccount ||= [...SEQUENCE_TAKEN_CODES, "wrong_authority_version"].includes(state.error.code);
-      if (request.operations.length === 0 || SEQUENCE_TAKEN_CODES.includes(state.error.code)) return;
-      // If this fails too, the next call takes the number, or the successors expire.
-      this.#queueSigning(undefined, () => this.#fillSequenceGap(request, sequence)).catch(() => undefined);
-    });
-    return submission;
-  }
-
-  /** An unused number blocks the later ones of its lane. A no-op consumes it, because no request is signed twice. */
-  async #fillSequenceGap(failed: TransactionRequest, sequence: number): Promise<void> {
-    const sequences = this.#listSequences(failed.lane);
-    if (sequences.includes(sequence) || !sequences.some((other) => other > sequence)) return;
-    const request = { ...failed, operations: [], isUrgent: true, isOrder: false };
-    this.#trackRecord(request, await this.#signRecord(request, (await this.#readAccount()).account, sequence));
+    const record: SubmissionRecord = {
+      version: 1,
+      id,
+      lane,
+      sequence,
+      expiryHeight,
+      encoded: base64.encode(encoded),
+      custodyAddress,
+    };
+    if (operations.length === 0) record.isNoOp = true;
+    await this.options.beforeSubmit?.(record);
+    return this.trackRecord(record, { isNew: true, isUrgent, isOrder });
   }
 }
 

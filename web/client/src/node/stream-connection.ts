@@ -105,10 +105,14 @@ export class StreamConnection {
     socket.onclose = reconnect;
     // A close event follows each error, but Node.js throws an error event that has no listener.
     socket.onerror = () => undefined;
+    let hasSubscribed = false;
     socket.onmessage = (event: MessageEvent<string>) => {
       this.#openTimeMs = 0;
       const message = parseMessage(event.data);
-      if (message?.error?.status === 429 && this.pool.nodeCount === 1) return this.#repeatRequest(message.topic);
+      hasSubscribed ||= message?.type === "subscribed";
+      if (message?.error?.status === 429 && (hasSubscribed || this.pool.nodeCount === 1)) {
+        return this.#repeatRequest(message.topic);
+      }
       if (!message || (message.error && isRetryableStatus(message.error.status))) return reconnect();
       this.#setTimer(reconnect, this.idleTimeoutMs);
       if (message.status && isSelectable(message.status)) postponeProbe();
@@ -168,6 +172,7 @@ export class StreamConnection {
     const subscription = this.#subscriptions.get(topic);
     if (subscription) this.#sendSubscribe(subscription);
     else if (this.#closingTopics.has(topic)) this.#sendRequest({ type: "unsubscribe", topic });
+    else if (topic === "status") this.#sendRequest({ type: "subscribe", topic });
   }
 
   #sendSubscribe({ topic, cursor }: Subscription): void {

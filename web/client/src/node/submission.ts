@@ -11,6 +11,8 @@ export interface SubmissionRecord {
   encoded: string;
   /** The exchange for which it was signed. The signature names only the ledger, which a relaunch keeps. */
   custodyAddress?: string;
+  /** Set if no call made the transaction, which only consumes its sequence number. */
+  isNoOp?: true;
 }
 
 /** A fork can return an included transaction to pending. Final and failed never change. */
@@ -20,7 +22,7 @@ export type SubmissionState =
 /** What a node last said of a transaction. Unlike SubmissionState, it continues until the payouts are final. */
 export interface SubmissionProgress extends Pick<wire.TransactionProgress, "outcome"> {
   /**
-   * Sending: no node has answered yet. Busy: every node so far has declined it, and the client retries.
+   * Sending: no node has answered yet. Busy: every node so far has declined it, and the client retries or replaces it.
    * Unknown: it may execute, but no node is known to hold it. The other stages are those of the HTTP API.
    */
   stage: "sending" | "busy" | Exclude<wire.TransactionProgress["stage"], "refused">;
@@ -36,6 +38,7 @@ export class Submission {
   #state: SubmissionState = { status: "pending" };
   #progress: SubmissionProgress = { stage: "sending" };
   #endError: Error | undefined;
+  #unconfirmedCause: string | undefined;
   readonly #listeners = new Set<() => void>();
 
   constructor(readonly record: SubmissionRecord) {}
@@ -51,6 +54,11 @@ export class Submission {
 
   get progress(): SubmissionProgress {
     return this.#progress;
+  }
+
+  /** Set while the client cannot establish the outcome within its time limits. It still follows the transaction. */
+  get unconfirmedCause(): string | undefined {
+    return this.#unconfirmedCause;
   }
 
   /** Calls listener whenever state or progress may have changed. Returns the function that ends the calls. */
@@ -110,6 +118,14 @@ export class Submission {
       this.#state = { status: final ? "final" : "included", height };
     }
     this.#progress = progress;
+    if (height !== undefined) this.#unconfirmedCause = undefined;
+    for (const listener of this.#listeners) listener();
+  }
+
+  /** Only the client calls this. */
+  setUnconfirmed(cause: string): void {
+    this.#unconfirmedCause = cause;
+    if (!this.#progress.outcome) this.#progress = { stage: "unknown" };
     for (const listener of this.#listeners) listener();
   }
 

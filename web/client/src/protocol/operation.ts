@@ -16,6 +16,8 @@ export const ALL_MARKETS = 0xff;
 
 const FORMAT_VERSION = 1;
 const PAYOUT_ID_BYTES = 16;
+/** The format version, the kind and the account's address precede it. */
+const DELEGATED_KIND_OFFSET = 22;
 const KINDS = {
   place_order: 1,
   cancel_order: 2,
@@ -85,6 +87,12 @@ export function wrapOperation(operation: Operation): LedgerOperation {
 /** Returns the payload of the ledger data operation that carries operation. */
 export function encodeOperation(operation: Operation): Uint8Array {
   return concatBytes(Uint8Array.of(FORMAT_VERSION, KINDS[operation.kind]), ...encodeFields(operation));
+}
+
+/** Returns the kind of the operation in payload, or of the one that it delegates. */
+export function decodeOperationKind(payload: Uint8Array): Operation["kind"] | undefined {
+  const value = payload[payload[1] === KINDS.delegated ? DELEGATED_KIND_OFFSET : 1];
+  return (Object.keys(KINDS) as Operation["kind"][]).find((kind) => KINDS[kind] === value);
 }
 
 /** Returns the id of the withdrawal or deposit refund that one ledger operation causes. */

@@ -5,22 +5,23 @@ import { Notice } from "../components/Notice";
 import { formatCount, formatDateTime, formatDecimal } from "../format";
 import { getNetwork } from "../state/node";
 import { formatLookupUrl } from "../state/route";
+import { encodeDismissal, isDismissed } from "./dismissal";
 import { usePortfolio } from "./portfolio";
 import type { AccountProps } from "./RecordTable";
 
 /** Says which orders the exchange closed, why, and where their funds went. It returns after a reload until dismissed. */
 export function ClosureNotice({ address }: AccountProps): VNode | null {
   const storageKey = `kaldera.dismissed.v1.${getNetwork().genesis_hash}.${address}`;
-  const [dismissedHeight, setDismissedHeight] = useState(() => parseInt(localStorage.getItem(storageKey) ?? "") || 0);
+  const [dismissal, setDismissal] = useState(() => localStorage.getItem(storageKey) ?? "");
   const portfolio = usePortfolio(address).data;
-  const closures = portfolio?.closures.filter(({ height }) => height > dismissedHeight) ?? [];
-  const newest = closures[0];
-  if (!portfolio || !newest) return null;
+  const closures = portfolio?.closures.filter((closure) => !isDismissed(dismissal, closure)) ?? [];
+  if (!portfolio || closures.length === 0) return null;
 
   const refunds = portfolio.refunds.filter(({ id }) => closures.some((closure) => closure.refund_ids?.includes(id)));
   const dismissNotice = (): void => {
-    setDismissedHeight(newest.height);
-    localStorage.setItem(storageKey, String(newest.height));
+    const next = encodeDismissal(portfolio.closures);
+    setDismissal(next);
+    localStorage.setItem(storageKey, next);
   };
   const selectClosures = (code: string): wire.Closure[] => closures.filter(({ reason }) => reason === code);
   return (

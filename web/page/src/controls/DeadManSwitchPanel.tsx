@@ -9,7 +9,7 @@ import { QueryResult } from "../components/QueryResult";
 import { SignButton } from "../components/SignButton";
 import { FutureBlock } from "../components/Text";
 import { submitActivity } from "../state/activity";
-import { getNetwork } from "../state/node";
+import { fetchCurrentHeight, getNetwork } from "../state/node";
 import type { Query } from "../state/query";
 import { DurationFields, useDuration } from "./DurationFields";
 
@@ -18,7 +18,7 @@ export function DeadManSwitchPanel({ query }: { query: Query<wire.Portfolio> }):
   const [isReviewing, setIsReviewing] = useState(false);
   const scheduledHeight = query.data?.cancel_all_height;
   // The switch triggers before the operations of its block.
-  const computeHeight = (): number => getNetwork().height + (timeout.blockCount.value ?? 0) + 1;
+  const computeHeight = (height = getNetwork().height): number => height + (timeout.blockCount.value ?? 0) + 1;
 
   function openReview(event: SubmitEvent): void {
     event.preventDefault();
@@ -26,8 +26,8 @@ export function DeadManSwitchPanel({ query }: { query: Query<wire.Portfolio> }):
   }
 
   const scheduleCancel = (): void =>
-    void submitActivity("Set the dead-man switch", (trader) =>
-      trader.submitOperations({ kind: "schedule_cancel_all", height: computeHeight() }),
+    void submitActivity("Set the dead-man switch", async (trader) =>
+      trader.submitOperations({ kind: "schedule_cancel_all", height: computeHeight(await fetchCurrentHeight()) }),
     );
 
   return (

@@ -13,7 +13,7 @@ import { type Column, Table } from "../components/Table";
 import { FutureBlock, LookupLink } from "../components/Text";
 import { abbreviateId } from "../format";
 import { downloadKeyFile } from "../keys/key-file";
-import { getNetwork } from "../state/node";
+import { fetchCurrentHeight, getNetwork } from "../state/node";
 import type { Query } from "../state/query";
 import { useRetainedState } from "../state/retained";
 import { useActivitySubmitter } from "../state/submitter";
@@ -114,8 +114,8 @@ function GrantForm({ address }: { address: string }): VNode {
           title="Review grant"
           confirmLabel="Let this key trade"
           onConfirm={() =>
-            submitTransaction(`Let ${abbreviateId(key)} trade`, (trader) =>
-              trader.submitTradeKeyGrant(key, expiryHeight),
+            submitTransaction(`Let ${abbreviateId(key)} trade`, async (trader) =>
+              trader.submitTradeKeyGrant(key, (await fetchCurrentHeight()) + (validity.blockCount.value ?? 0)),
             )
           }
           onClose={() => setIsReviewing(false)}

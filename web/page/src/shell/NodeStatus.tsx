@@ -2,7 +2,15 @@ import type { wire } from "@kaldera/client";
 import type { VNode } from "preact";
 import { Notice, type Tone } from "../components/Notice";
 import { formatInteger, formatSentence } from "../format";
-import { isDisconnected, isLedgerIdle, isPolling, isUnresponsive, proxyWarning, status } from "../state/node";
+import {
+  isDisconnected,
+  isLedgerIdle,
+  isPolling,
+  isStreamSilent,
+  isUnresponsive,
+  proxyWarning,
+  status,
+} from "../state/node";
 import { isCustodyFrozen, isPriceStale, stallReason } from "../state/settlement";
 
 /** Returns the most serious condition. "Live" means that there is none. */
@@ -17,7 +25,8 @@ function describeCondition(): [label: string, tone: Tone] {
   if (isUnresponsive.value) return ["No answer", "warning"];
   if (isLedgerIdle.value) return ["No blocks", "warning"];
   if (isPriceStale.value) return ["Stale price", "warning"];
-  return isPolling.value ? ["Polling", "warning"] : ["Live", "positive"];
+  if (isPolling.value) return ["Polling", "warning"];
+  return isStreamSilent.value ? ["Connecting", "warning"] : ["Live", "positive"];
 }
 
 export function NodeIndicator(): VNode {

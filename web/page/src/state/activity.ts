@@ -5,7 +5,7 @@ import { signal } from "@preact/signals";
 import { decodeUnits, formatError } from "../format";
 import { getTradedAccount, requestUnlock } from "../keys/session";
 import { client, forkRevision, getNetwork, raiseHeightMin } from "./node";
-import { convertSubmission, isFinished, needsAttention, type Progress } from "./progress";
+import { convertFailure, convertSubmission, isFinished, needsAttention, type Progress } from "./progress";
 import { getTradingClient, submitWithKey } from "./traders";
 
 const SUCCESS_DISPLAY_MS = 4000;
@@ -45,8 +45,9 @@ export async function submitActivity(
     followSubmission(id, address, submission);
     return true;
   } catch (error) {
-    localStorage.removeItem(formatStorageKey(transactionId));
-    updateActivity(id, { stage: "failed", summary: formatError(error) });
+    const progress: Progress = transactionId ? convertFailure(error) : { stage: "failed", summary: formatError(error) };
+    if (isFinished(progress)) localStorage.removeItem(formatStorageKey(transactionId));
+    updateActivity(id, progress);
     return false;
   }
 }
@@ -76,11 +77,12 @@ export function isInProgress(title: string): boolean {
 function followSubmission(id: number, keyAddress: string, submission: Submission): void {
   const account = getTradedAccount(keyAddress);
   let wasIncluded = false;
-  /** A fork can change the price without changing the height of the inclusion. */
+  /** A fork can change the price without changing the height of the inclusion, and a polling page sees no fork. */
   let execution: { version?: string; averagePrice?: string } = {};
   const showProgress = (): void => {
     const { inclusion, operations } = submission.progress.outcome ?? {};
-    const version = inclusion && [inclusion.height, operations?.[0]?.order?.filled, forkRevision.value].join();
+    const version =
+      inclusion && [inclusion.height, inclusion.final, operations?.[0]?.order?.filled, forkRevision.value].join();
     if (version !== execution.version) {
       const current: typeof execution = (execution = { version });
       if (inclusion) raiseHeightMin(inclusion.height);

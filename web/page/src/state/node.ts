@@ -1,6 +1,6 @@
 // The connection to the node that serves the page. The node pushes its status, which is polled only during a silence.
 
-import { Catalog, PublicClient, type wire } from "@kaldera/client";
+import { Catalog, PublicClient, TransactionFailed, type wire } from "@kaldera/client";
 import { batch, computed, signal } from "@preact/signals";
 import { createCoalescedTask } from "./coalesce";
 
@@ -25,6 +25,8 @@ export const markets = signal<wire.Market[]>([]);
 export const proxyWarning = signal<string>();
 /** Whether blocks arrive only by polling, as behind a proxy that does not forward WebSockets. */
 export const isPolling = signal(false);
+/** Whether a push of the status is overdue. Until the page polls, the values of topics may be outdated. */
+export const isStreamSilent = signal(false);
 export const isLedgerIdle = signal(false);
 /** Whether a status request has been unanswered for STATUS_TIMEOUT_MS, as when the node is paused. */
 export const isUnresponsive = signal(false);
@@ -34,7 +36,9 @@ export const isVisible = signal(!document.hidden);
 /** Nothing is signed on the basis of data that may be stale. */
 export const isLive = computed(() => !isDisconnected.value && status.value?.state === "live");
 /** Whether the data shown is that of the ledger's head. */
-export const isCurrent = computed(() => isLive.value && !status.value?.stale);
+export const isCurrent = computed(
+  () => isLive.value && !status.value?.stale && !isUnresponsive.value && (isPolling.value || !isStreamSilent.value),
+);
 /** Increases with each block. */
 export const blockRevision = signal(0);
 /** Increases with each fork. */
@@ -53,6 +57,8 @@ const requestPoll = createCoalescedTask(pollStatus);
 let pollTimer: number | undefined;
 let streamHeight = -1;
 let pushCount = 0;
+/** What the last poll since a push found. A node that is recovering has answered once since it was unavailable. */
+let polledState: "available" | "unavailable" | "recovering" = "available";
 let lastChangeMs = Date.now();
 
 /** Views are mounted only after the network is loaded. */
@@ -68,6 +74,13 @@ export function getCatalog(): Catalog {
 /** Makes later reads reflect the block at height. */
 export function raiseHeightMin(height: number): void {
   client.api.heightMin = Math.max(client.api.heightMin, height);
+}
+
+/** Returns the height from which a period counts. It throws unless the node is live and current. */
+export async function fetchCurrentHeight(): Promise<number> {
+  const { state, stale, height } = await client.api.getStatus();
+  if (state === "live" && !stale) return height;
+  throw new TransactionFailed("the node does not know the current block, from which the period counts", "stale");
 }
 
 /** Follows the node for the life of the page. Resolves once the network is loaded. */
@@ -88,7 +101,8 @@ async function followStatus(): Promise<void> {
     if (!pushed) continue;
     pushCount++;
     streamHeight = pushed.height;
-    isPolling.value = false;
+    polledState = "available";
+    batch(() => (isPolling.value = isStreamSilent.value = false));
     applyStatus(pushed);
     if (network.value) schedulePoll();
   }
@@ -113,14 +127,12 @@ async function followRules(): Promise<void> {
 function schedulePoll(backoffMs = 0): void {
   const expectsPush = !isPolling.value && network.value;
   const handleSilence = (): void => {
+    isStreamSilent.value = network.value !== undefined;
     if (!isPolling.value && network.value && client.stream.isConnecting) {
       // Reads would add to the load of a node that cannot accept its connections fast enough.
       isDisconnected.value = true;
       return schedulePoll();
     }
-    // The stream has had a whole timeout to deliver the block of the previous status.
-    const isServing = !isDisconnected.value && status.value?.state !== "syncing";
-    isPolling.value = isServing && streamHeight < (status.value?.height ?? 0);
     requestPoll();
   };
   const pushIntervalMs = expectsPush ? Math.max(STATUS_INTERVAL_MS_MAX, getBlockIntervalMs()) : 0;
@@ -134,6 +146,7 @@ async function pollStatus(): Promise<void> {
   const [previousPushCount, startMs] = [pushCount, Date.now()];
   try {
     const polled = await client.api.getStatus();
+    if (isStreamSilent.value) recordSilentPoll(polled);
     // Without the stream, only the network and the markets show what a block has changed in the rules.
     const needsRules = isPolling.value && (polled.block_hash !== status.value?.block_hash || !markets.value.length);
     proxyWarning.value = polled.proxy_warning;
@@ -142,11 +155,20 @@ async function pollStatus(): Promise<void> {
     if (needsRules && polled.state !== "syncing") markets.value = (await client.api.listMarkets()).items;
   } catch {
     isDisconnected.value = pushCount === previousPushCount;
+    if (isDisconnected.value) polledState = "unavailable";
   } finally {
     clearTimeout(slowTimer);
     isUnresponsive.value = false;
     schedulePoll(Math.min(POLL_BACKOFF_FACTOR * (Date.now() - startMs), POLL_BACKOFF_MS_MAX));
   }
+}
+
+/** Starts polling, which only a push ends. After an outage, the stream first gets one more timeout to reconnect. */
+function recordSilentPoll({ state }: wire.Status): void {
+  const wasUnavailable = polledState === "unavailable" || (polledState === "available" && isUnresponsive.value);
+  if (state === "syncing") polledState = "unavailable";
+  else if (wasUnavailable) polledState = "recovering";
+  else isPolling.value = true;
 }
 
 function applyStatus(next: wire.Status): void {

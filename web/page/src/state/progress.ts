@@ -1,6 +1,6 @@
 // Converts the node's statements about a transaction to what the page may claim about it.
 
-import type { Submission, SubmissionProgress, wire } from "@kaldera/client";
+import { type Submission, type SubmissionProgress, TransactionFailed, type wire } from "@kaldera/client";
 import { decodeUnits, formatDecimal, formatError, formatInteger } from "../format";
 
 export interface Progress {
@@ -17,7 +17,7 @@ export function convertSubmission(
   { state, progress }: Pick<Submission, "state" | "progress">,
   averagePrice?: string,
 ): Progress {
-  if (state.status === "failed") return { stage: "failed", summary: formatError(state.error) };
+  if (state.status === "failed") return convertFailure(state.error);
   const lookup = progress.outcome;
   if (!lookup?.inclusion) return { stage: progress.stage };
   const outcome = lookup.operations.find(({ status }) => status === "rejected") ?? lookup.operations[0];
@@ -27,6 +27,11 @@ export function convertSubmission(
     return { stage, outcome, summary: summarizeOrder(outcome.order, lookup.inclusion.height, averagePrice) };
   }
   return { stage, outcome, summary: (outcome ?? lookup).summary };
+}
+
+/** Converts the error that ended the tracking of a signed transaction. Only TransactionFailed proves that it had no effect. */
+export function convertFailure(error: unknown): Progress {
+  return { stage: error instanceof TransactionFailed ? "failed" : "unknown", summary: formatError(error) };
 }
 
 /**

@@ -20,7 +20,8 @@ export function getTradingClient(keyAddress: string): TradingClient {
       custodyAddress: getNetwork().custody_address,
       // All tabs share six HTTP/1.1 connections.
       openRequestsMax: 1,
-      beforeSubmit: (record) => handleSignature?.(record),
+      // A no-op belongs to no activity. The next tab resumes the transaction that it replaces.
+      beforeSubmit: (record) => (record.isNoOp ? undefined : handleSignature?.(record)),
     });
   tradingClients.set(keyAddress + account, trader);
   return trader;

@@ -58,7 +58,8 @@ export function ChangePriceDialog({ address, order, onClose }: ChangePriceDialog
       id,
       market: market.id,
       quantity: KEEP_REMAINDER,
-      expiryHeight: order.expiry_height ?? 0,
+      // Another client may have set a height that a number cannot hold. No chain reaches either.
+      expiryHeight: Math.min(order.expiry_height ?? 0, Number.MAX_SAFE_INTEGER),
     };
     void submitActivity(`Change order ${id} to ${formatUnits(price, market.coin)}`, (trader) =>
       trader.submitOperations({ kind: "replace_order", id, order: replacement }),

@@ -11,7 +11,7 @@ import { RadioGroup } from "../components/RadioGroup";
 import { SignButton } from "../components/SignButton";
 import { Amount } from "../components/Text";
 import { formatBasisPoints, formatUnits } from "../format";
-import { getNetwork } from "../state/node";
+import { fetchCurrentHeight } from "../state/node";
 import { isCustodyFrozen } from "../state/settlement";
 import { useActivitySubmitter } from "../state/submitter";
 import { formatDecimalField } from "../validation";
@@ -31,6 +31,8 @@ interface OrderFormProps extends Pick<SectionProps, "input" | "updateInput"> {
 /** An order as it was when the form was submitted, so that a block cannot change it during its review. */
 interface OrderDraft {
   order: OrderFields;
+  /** It counts from the block at which the order is signed. */
+  lifetimeBlocks: number | undefined;
   title: string;
   risks: string[];
 }
@@ -55,8 +57,11 @@ export function OrderForm({ data, holdings, input, updateInput }: OrderFormProps
   const parsed = parseOrderInput(input, context);
   const section = { input, parsed, context, updateInput };
   const refusal = findRefusal(market, parsed);
-  const submitDraft = ({ title, order }: OrderDraft): void =>
-    submitTransaction(title, (trader) => trader.submitOperations({ kind: "place_order", order }));
+  const submitDraft = ({ title, order, lifetimeBlocks }: OrderDraft): void =>
+    submitTransaction(title, async (trader) => {
+      const expiryHeight = lifetimeBlocks ? (await fetchCurrentHeight()) + lifetimeBlocks : 0;
+      return trader.submitOperations({ kind: "place_order", order: { ...order, expiryHeight } });
+    });
 
   function submitForm(event: SubmitEvent): void {
     event.preventDefault();
@@ -126,11 +131,10 @@ function buildDraft({ input, parsed, context: { market } }: SectionProps): Order
     timeInForce: input.timeInForce,
     price: formatAmount(parsed.preview?.limitPrice ?? 0n, market.coin.decimals),
     amount: formatAmount(parsed.quantity.value ?? 0n, market.token.decimals),
-    expiryHeight: parsed.lifetimeBlocks.value && getNetwork().height + parsed.lifetimeBlocks.value,
   });
   const priceLabel = input.type === "limit" ? formatUnits(order.price, market.coin) : "market";
   const title = `${SIDE_LABELS[input.side]} ${formatUnits(order.quantity, market.token)} at ${priceLabel}`;
-  return { order, title, risks: parsed.risks };
+  return { order, lifetimeBlocks: parsed.lifetimeBlocks.value, title, risks: parsed.risks };
 }
 
 function TermFields(section: SectionProps): VNode {

@@ -1,0 +1,23 @@
+# The Go client's bugs, tried in TypeScript and the page
+
+Models that tested the Go client found these, or the journal listed them. The model that fixed TypeScript tried each there. Tests are in `web/client/test`.
+
+| Bug | In TypeScript | Fix | Test |
+|---|---|---|---|
+| KNOWN-13, CLIENT-10, CLIENT-11 (false rejection) | One node's report of a payment was believed. | A second node confirms each stage of a payment, and `waitForWithdrawal`. After 15 s the call is unconfirmed. A node that the others dispute three times is left. | `failure-proof.test.ts`, `failover.test.ts` |
+| CLIENT-11 (false height) | A height of 10^9 disabled all reads. | An inclusion above the transaction's expiry is a failure of the node. A smaller lie delays reads by at most 200 blocks. A false height in a stream is still believed. | `failure-proof.test.ts` |
+| CLIENT-9, CLIENT-14, RECORD-1, RECORD-8 | A first refusal or a 400 failed the call. | That of WEB-1 | `failure-proof.test.ts` |
+| CLIENT-8 | The document advised a lookup. | It now names `resumeSubmission`. | |
+| CLIENT-15 | A cancel behind over 99 declined transactions waited for their 30 s. | One that is declined twice ahead of an admitted urgent transaction is replaced by a no-op. | `failure-proof.test.ts` |
+| CLIENT-5 | With several nodes, one refused topic closed the connection. | Only that topic is repeated once the connection has another. | `stream.test.ts` |
+| CLIENT-13, LEADS-1, KNOWN-9 | See WEB-14, WEB-2 and WEB-12. | | |
+| LEADS-6 | `fetchOpenOrders` omitted a replaced order. | It reads until the pages share a block. After three attempts it returns their union. | `failover.test.ts` |
+| KNOWN-23 | One admitted order reset the count of pauses. | It lowers the count by one. | `failure-proof.test.ts` |
+
+The confirmation costs a payment one short request for each stage, and one round trip before its call returns. With two nodes listed and one down, payments execute but end as unconfirmed.
+
+By reading, these do not apply. CLIENT-1: no signing call takes a signal. CLIENT-2: every tracked transaction is sent again. CLIENT-3: final transactions do not count toward the limit.
+CLIENT-4: at most 1,000 transactions are in flight. CLIENT-6: `editOrder` needs a price. CLIENT-7: only a final rejection is thrown. LEADS-3: a grant is one transaction. KNOWN-14: there is no preflight. LEADS-7 is in the node.
+
+Two leads held, by reading. The page could not change the price of an order whose `expiry_height` exceeds 2^53; it now clamps that height.
+A dismissed closure that was not final hid the other branch's closures up to its height; the page now stores such closures one by one (`web/page/test/progress.test.ts`).

@@ -1,0 +1,141 @@
+import { expect, test, vi } from "vitest";
+import { OrderPause, PAUSES_PER_NODE_MAX } from "../src/node/order-pause.js";
+import { FakeLedger } from "./fake-ledger.js";
+import { Fixture } from "./submission-fixture.js";
+
+vi.useFakeTimers();
+
+test.each([
+  ["repeated_request", "sendTransaction"],
+  ["repeated_request", "sendPayment"],
+  ["false_error", "sendPayment"],
+] as const)("after a %s, a transaction of %s that has executed does not fail", async (fault, method) => {
+  const fixture = new Fixture();
+  fixture.gateways.faults[0] = fault;
+  const submission = await fixture[method]();
+  await fixture.advanceBlocks(25);
+  expect([submission.state.status, submission.progress.stage]).toEqual(["pending", "unknown"]);
+  expect(submission.unconfirmedCause).toContain("no node accepted");
+  fixture.gateways.faults[0] = undefined;
+  await fixture.advanceBlocks(3);
+  expect([submission.state, submission.unconfirmedCause]).toEqual([{ status: "final", height: 1 }, undefined]);
+  expect(fixture.ledger.listExecutedIds()).toEqual([submission.id]);
+});
+
+test.each(["overloaded", "insufficient_funds"])(
+  "a copy of a payment that failed as %s cannot execute",
+  async (code) => {
+    const fixture = new Fixture();
+    if (code === "overloaded") fixture.gateways.faults[0] = code;
+    else fixture.ledger.findRefusal = () => code;
+    const submission = await fixture.sendPayment();
+    await fixture.advanceBlocks(15);
+    expect(submission.state).toMatchObject({ status: "failed", error: { code } });
+
+    fixture.ledger.findRefusal = undefined;
+    const copy = new Fixture(fixture.ledger).tracker.trackRecord(submission.record);
+    await fixture.advanceBlocks(6);
+    expect(fixture.ledger.listExecutedIds()).not.toContain(submission.id);
+    expect(copy.state.status).toBe("failed");
+  },
+);
+
+test("a conflict with a pending transaction is no failure, because a fork may drop that one", async () => {
+  const fixture = new Fixture();
+  const submission = await fixture.signTransaction();
+  fixture.ledger.addForeignTransaction(0);
+  await fixture.advanceBlocks(1);
+  fixture.ledger.forkChain(1);
+  await fixture.advanceBlocks(5);
+  expect(submission.state.status).toBe("final");
+});
+
+test("a payment's success that one of three gateways invents is not reported", async () => {
+  const fixture = new Fixture(new FakeLedger(), 3);
+  fixture.gateways.faults[0] = "false_success";
+  fixture.ledger.findRefusal = () => "insufficient_funds";
+  const submission = await fixture.sendPayment();
+  expect(submission.state.status).toBe("pending");
+  await fixture.advanceBlocks(5);
+  expect(submission.state).toMatchObject({ error: { code: "insufficient_funds" } });
+});
+
+test("a payment that no second gateway confirms is unconfirmed, and delays no order", async () => {
+  const fixture = new Fixture(new FakeLedger(), 2);
+  fixture.gateways.faults[1] = "lost_request";
+  const [payment, order] = [await fixture.sendPayment(), await fixture.sendTransaction()];
+  await fixture.advanceBlocks(3);
+  expect([payment.state.status, order.state.status]).toEqual(["pending", "final"]);
+  await fixture.advanceBlocks(3);
+  expect(payment.unconfirmedCause).toContain("no second node");
+  fixture.gateways.faults[1] = undefined;
+  await fixture.advanceBlocks(1);
+  expect(payment.state).toEqual({ status: "final", height: 1 });
+});
+
+test("an inclusion above the transaction's expiry height is not believed", async () => {
+  const fixture = new Fixture(new FakeLedger(), 2);
+  fixture.gateways.faults[0] = "false_height";
+  const submission = await fixture.sendTransaction();
+  await fixture.advanceBlocks(3);
+  expect(submission.state).toEqual({ status: "final", height: 1 });
+});
+
+test.each([2, 3])("with one of %i gateways down, a refused payment does not block the next", async (nodeCount) => {
+  const fixture = new Fixture(new FakeLedger(), nodeCount);
+  fixture.gateways.faults[1] = "lost_request";
+  fixture.ledger.findRefusal = (sequence) => (sequence === 0 ? "insufficient_funds" : undefined);
+  const [refused, successor] = [await fixture.sendPayment(), await fixture.sendPayment()];
+  await fixture.advanceBlocks(4);
+  expect(fixture.ledger.listExecutedIds()).toContain(successor.id);
+  expect(refused.state.status).toBe(nodeCount === 2 ? "pending" : "failed");
+});
+
+test("an expired record that is resumed does not block a cancel", async () => {
+  const stopped = new Fixture();
+  const { record } = await stopped.signTransaction();
+  stopped.closeClient();
+  stopped.ledger.produceBlocks(record.expiryHeight + 5);
+  const fixture = new Fixture(stopped.ledger);
+  const resumed = fixture.resumeRecord(record);
+  const cancel = await fixture.sendTransaction(true);
+  await fixture.advanceBlocks(1);
+  expect([resumed.state.status, cancel.state.status]).toEqual(["failed", "included"]);
+});
+
+async function sendWithOverstatedSequence(fixture: Fixture, sequence: number): ReturnType<Fixture["sendTransaction"]> {
+  const account = { ...(await fixture.ledger.getLedgerAccount("")), pending_sequences: [sequence, sequence] };
+  vi.spyOn(fixture.ledger, "getLedgerAccount").mockResolvedValueOnce(account);
+  return fixture.sendTransaction(true);
+}
+
+test("no-ops fill the gap below an overstated sequence number, and later calls keep their order", async () => {
+  const fixture = new Fixture(new FakeLedger(), 2);
+  const ids = [(await sendWithOverstatedSequence(fixture, 20)).id, (await fixture.sendTransaction()).id];
+  await fixture.advanceBlocks(4);
+  expect(fixture.ledger.listExecutedIds().slice(20)).toEqual(ids);
+});
+
+test("a call behind a gap that is too long to fill ends as unconfirmed, and does not block the next", async () => {
+  const fixture = new Fixture(new FakeLedger(), 2);
+  const [blocked, next] = [await sendWithOverstatedSequence(fixture, 50_000), await fixture.sendTransaction(true)];
+  await fixture.advanceBlocks(3);
+  expect([blocked.unconfirmedCause, next.state.status]).toEqual([expect.stringContaining("far above"), "final"]);
+});
+
+test("under overload a cancel executes after one retry delay behind more declined transactions than one request holds", async () => {
+  const fixture = new Fixture();
+  fixture.gateways.faults[0] = "overloaded";
+  for (let index = 0; index < 130; index++) await fixture.signTransaction(false, false);
+  const cancel = await fixture.signTransaction(true);
+  fixture.gateways.exemptTransactions.add(cancel.record.encoded);
+  await fixture.advanceBlocks(3);
+  expect(cancel.state.status).toBe("included");
+});
+
+test("a node that admits one order in eight is left", () => {
+  const pause = new OrderPause();
+  for (let count = 1; count < PAUSES_PER_NODE_MAX; count++) expect(pause.startPause()).toBe(false);
+  pause.recordAdmission();
+  expect([pause.startPause(), pause.startPause()]).toEqual([false, true]);
+});
