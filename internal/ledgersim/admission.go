@@ -51,6 +51,9 @@ func (l *Ledger) admitCandidate(candidate *Candidate) (refused *refusal) {
 	if refused := l.screenEntry(offered); refused != nil {
 		return refused
 	}
+	if refused := l.checkStoredAnchor(offered); refused != nil {
+		return refused
+	}
 	sender := l.getPendingSender(offered.senderIndex)
 	offered.authority, refused = l.resolveAuthority(offered, sender)
 	if refused != nil {
@@ -72,7 +75,7 @@ func (l *Ledger) admitCandidate(candidate *Candidate) (refused *refusal) {
 
 // readmitEntry returns an entry to the mempool after a rollback, if it is still valid.
 func (l *Ledger) readmitEntry(offered *entry) bool {
-	if l.screenEntry(offered) != nil {
+	if l.screenEntry(offered) != nil || l.checkStoredAnchor(offered) != nil {
 		return false
 	}
 	sender := l.getPendingSender(offered.senderIndex)
@@ -89,7 +92,7 @@ func (l *Ledger) getPendingSender(accountIndex int) *pendingSender {
 }
 
 // screenEntry checks the rules that earlier submissions cannot turn in offered's favour, and sets
-// offered.senderIndex.
+// offered.senderIndex. It never reads the store.
 func (l *Ledger) screenEntry(offered *entry) *refusal {
 	if l.IsPending(offered.id) {
 		return alreadyPending
@@ -113,9 +116,8 @@ func (l *Ledger) screenEntry(offered *entry) *refusal {
 	case offered.isExpiredAfter(headHeight):
 		return newRefusal(ledger.SubmitExpired, "expiry height is %d, but the next block is %d",
 			offered.ExpiryHeight, headHeight+1)
-	case !offered.Anchor.Hash.IsZero() && !offered.isAnchoredToCompetingBranch && !l.hasBlock(offered.Anchor):
-		return newRefusal(ledger.SubmitUnknownAnchor, "block %d with hash %s is not on the chain",
-			offered.Anchor.Height, offered.Anchor.Hash)
+	case !offered.Anchor.Hash.IsZero() && !offered.isAnchoredToCompetingBranch && !l.hasStoredAnchor(offered) && !l.hasBlock(offered.Anchor):
+		return newAnchorRefusal(offered.Anchor)
 	}
 	return nil
 }

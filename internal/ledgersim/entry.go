@@ -42,6 +42,8 @@ type entry struct {
 	admittedHeight uint64
 	// isAnchoredToCompetingBranch is set while the anchor is on the competing branch of a split.
 	isAnchoredToCompetingBranch bool
+	// isAnchorResolved is set once the anchor was compared with a final block, and isAnchorFinal if they are equal.
+	isAnchorResolved, isAnchorFinal bool
 }
 
 // newEntry checks the rules that depend on neither signatures nor accounts. The entry has its id

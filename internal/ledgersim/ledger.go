@@ -95,10 +95,6 @@ func (l *Ledger) GetBlock(height uint64) (*Block, bool) {
 }
 
 func (l *Ledger) hasBlock(ref ledger.BlockRef) bool {
-	if ref.Height < l.blocks[0].Height && l.options.FindFinalHash != nil {
-		hash, found := l.options.FindFinalHash(ref.Height)
-		return found && hash == ref.Hash
-	}
 	block, found := l.GetBlock(ref.Height)
 	return found && block.Hash == ref.Hash
 }

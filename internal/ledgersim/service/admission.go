@@ -94,6 +94,7 @@ func (a *admission) submitEncoded(ctx context.Context, clientKey string, transac
 	if err := a.verifier.verifyCandidates(ctx, candidates); err != nil {
 		return nil, &statusError{err, http.StatusServiceUnavailable}
 	}
+	ledgersim.ResolveAnchors(candidates, a.replica.feed.getTip()[0].Height, a.replica.findFinalHash)
 	results, uncommitted, err := readLedger(&a.replica.state, func(current *ledgersim.Ledger) []ledger.SubmitResult {
 		return current.AdmitCandidates(candidates)
 	})

@@ -54,3 +54,75 @@ func TestManifestMayHaveAByteOrderMarkButNoMissingField(t *testing.T) {
 	_, err := service.Open(t.Context(), f.directory, f.config)
 	require.ErrorContains(t, err, "has_faucet")
 }
+
+// damageFiles replaces each file that matches pattern by the result of change, or removes it if change is nil.
+func damageFiles(t *testing.T, pattern string, change func([]byte) []byte) {
+	paths := require.Value(filepath.Glob(pattern))
+	require.Equal(t, true, len(paths) > 0)
+	for _, path := range paths {
+		if change == nil {
+			require.NoError(t, os.Remove(path))
+		} else {
+			require.NoError(t, os.WriteFile(path, change(require.Value(os.ReadFile(path))), 0o600))
+		}
+	}
+}
+
+func flipLastBit(content []byte) []byte {
+	content[len(content)-1] ^= 1
+	return content
+}
+
+func TestIndexWithoutItsManifestMarkerIsRebuilt(t *testing.T) {
+	f := newFixture(t, 2, service.Config{})
+	payment := f.signPayments(1)[0]
+	f.submitTransactions(f.Client, payment)
+	f.produceBlocks(5)
+	f.expectStatus(payment, ledgerapi.StateFinal, 1)
+	f.restartServer()
+	f.produceBlocks(5)
+	f.expectStatus(payment, ledgerapi.StateFinal, 1)
+	require.NoError(t, f.Close())
+	damageFiles(t, filepath.Join(f.directory, "index", "marker.manifest.*"), nil)
+	f.restartServer()
+	f.expectStatus(payment, ledgerapi.StateFinal, 1)
+}
+
+func TestSingleReplicaWithADamagedManifestRefusesToStartAndKeepsItsTables(t *testing.T) {
+	f := newFixture(t, 2, service.Config{})
+	f.produceBlocks(5)
+	f.restartServer()
+	head := f.produceBlocks(5)
+	require.NoError(t, f.Close())
+	pattern := filepath.Join(f.directory, "chain", "MANIFEST-*")
+	damageFiles(t, pattern, flipLastBit)
+	f.expectOpenError("the database is corrupt")
+	damageFiles(t, pattern, flipLastBit)
+	f.restartServer()
+	require.Equal(t, head, require.Value(f.Client.GetInfo(t.Context())).Head)
+}
+
+func TestCorruptReplicaRejoinsAHealthyMajority(t *testing.T) {
+	clearStart := func(content []byte) []byte { return append(make([]byte, 64), content[64:]...) }
+	for name, change := range map[string]func([]byte) []byte{
+		"chain/MANIFEST-*": flipLastBit, "chain/marker.manifest.*": nil, "chain/*.sst": clearStart, "chain/0*.sst": nil, "raft/*.sst": clearStart,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startReplicas(t, 3, service.Config{})
+			_, followers := f.waitForRoles()
+			damaged := followers[0]
+			require.Value(f.Servers[damaged].Client.Step(t.Context()))
+			f.Stop(damaged)
+			f.Start(damaged) // Opening a database moves its log into a table.
+			f.waitForRoles()
+			f.produceBlocks(5)
+			expected := f.fetchHeads(0, 1, 2, 3, 4, 5, 6)
+			f.Stop(damaged)
+			damageFiles(t, filepath.Join(f.Directories[damaged], name), change)
+			f.Start(damaged)
+			f.waitForRoles()
+			f.useReplica(damaged)
+			require.Equal(t, expected, f.fetchHeads(0, 1, 2, 3, 4, 5, 6))
+		})
+	}
+}

@@ -58,6 +58,18 @@ func IsInitialized(directory string) bool {
 }
 
 func openDataDirectory(path string) (*dataDirectory, error) {
+	directory, err := lockDataDirectory(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := directory.openChain(nil); err != nil {
+		return nil, errors.Join(err, directory.Close())
+	}
+	return directory, nil
+}
+
+// lockDataDirectory returns a directory whose chain is not open yet.
+func lockDataDirectory(path string) (*dataDirectory, error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, fmt.Errorf("create the ledger directory: %w", err)
 	}
@@ -69,14 +81,23 @@ func openDataDirectory(path string) (*dataDirectory, error) {
 	if !isLocked {
 		return nil, fmt.Errorf("ledger directory %s is in use; stop the other process or choose another directory", path)
 	}
-	directory.chain, err = store.OpenChain(vfs.Default, directory.joinPath(chainDirectoryName))
-	if err != nil {
-		return nil, errors.Join(err, directory.lock.Close())
-	}
 	return directory, nil
 }
 
-func (d *dataDirectory) Close() error { return errors.Join(d.chain.Close(), d.lock.Close()) }
+// openChain passes onCorruption to store.OpenChain.
+func (d *dataDirectory) openChain(onCorruption func(error)) (err error) {
+	d.chain, err = store.OpenChain(vfs.Default, d.joinPath(chainDirectoryName), onCorruption)
+	return err
+}
+
+func (d *dataDirectory) closeChain() (err error) {
+	if d.chain != nil {
+		err = d.chain.Close()
+	}
+	return err
+}
+
+func (d *dataDirectory) Close() error { return errors.Join(d.closeChain(), d.lock.Close()) }
 
 func (d *dataDirectory) joinPath(name string) string { return filepath.Join(d.path, name) }
 

@@ -57,6 +57,9 @@ type feed struct {
 }
 
 func loadFeed(chain *store.Chain, chainID ledger.ChainID) (*feed, error) {
+	if err := chain.VerifyHeaders(chainID); err != nil {
+		return nil, err
+	}
 	loaded := &feed{chainID: chainID, chain: chain}
 	return loaded, loaded.reloadTip()
 }

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/egress"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 	"github.com/kaldera-market/kaldera/keyfile"
 	"github.com/kaldera-market/kaldera/ledger"
 )
@@ -33,13 +35,12 @@ func Open(ctx context.Context, directory string, config Config) (*Producer, erro
 	if err != nil {
 		return nil, err
 	}
-	data, err := openDataDirectory(directory)
+	data, err := lockDataDirectory(directory)
 	if err != nil {
 		return nil, err
 	}
 	opened := &replica{
 		config: config, startTime: time.Now(), producerKey: producerKey, peers: peers, directory: data,
-		snapshots: snapshotWriter{chain: data.chain, logger: config.Logger},
 	}
 	opened.egress, opened.signers = egress.NewScheduler(peers.CountReplicas() > 1), &signerKeys{replica: opened}
 	if peers.CountReplicas() > 1 {
@@ -49,19 +50,38 @@ func Open(ctx context.Context, directory string, config Config) (*Producer, erro
 	opened.credentials = newCredentialChecker(opened.signers.listCurrent)
 	opened.timings = newBlockTimings(func() time.Time { return opened.limitTime(opened.group.GetAgreedTime()) })
 	opened.encoder = newBlockEncoder(opened.signers.encodeShards, opened.timings, config.Logger)
-	if !IsInitialized(directory) {
-		err = opened.copyDirectory(ctx)
-	}
+	err = opened.openOrReplace(chainDirectoryName, func() error { return opened.openChain(ctx) })
 	if err == nil {
-		err = opened.loadContents()
-	}
-	if err == nil {
-		err = opened.openGroup()
+		err = opened.openOrReplace(raftDirectoryName, opened.openGroup)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open the ledger in %s: %w", directory, err), data.Close())
 	}
+	context.AfterFunc(opened.chainLifetime, func() { opened.group.Fail(context.Cause(opened.chainLifetime)) })
 	return startProducer(opened), nil
+}
+
+// openChain loads the chain, which it first copies if it is absent. After an error the chain is closed.
+func (r *replica) openChain(ctx context.Context) error {
+	isReplicated := r.peers.CountReplicas() > 1
+	if isReplicated && r.directory.hasEntry(corruptionMarkerPath) {
+		return errMarkedCorrupt
+	}
+	if err := r.directory.openChain(r.newCorruptionHandler()); err != nil {
+		return err
+	}
+	r.snapshots = snapshotWriter{chain: r.directory.chain, logger: r.config.Logger}
+	_, err := r.directory.chain.LoadHeadHeight()
+	if !IsInitialized(r.directory.path) || (isReplicated && errors.Is(err, store.ErrNotFound)) {
+		err = r.copyDirectory(ctx)
+	}
+	if err == nil {
+		err = r.loadContents()
+	}
+	if err = cmp.Or(context.Cause(r.chainLifetime), err); err != nil {
+		err, r.directory.chain = errors.Join(err, r.directory.closeChain()), nil
+	}
+	return err
 }
 
 func (r *replica) loadContents() (err error) {

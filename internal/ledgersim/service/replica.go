@@ -1,6 +1,7 @@
 package service
 
 import (
+	"context"
 	"errors"
 	"runtime/debug"
 	"time"
@@ -37,6 +38,8 @@ type replica struct {
 	encoder     *blockEncoder
 	stats       statsRecorder
 	state       ledgerState
+	// chainLifetime ends when a read of the stored chain finds corrupt data.
+	chainLifetime context.Context
 	// snapshots is guarded by state.chainMutex.
 	snapshots snapshotWriter
 }

@@ -39,13 +39,19 @@ type Chain struct {
 }
 
 // OpenChain opens or creates the chain in directory. A write that a crash interrupted is absent as a whole.
-func OpenChain(fileSystem vfs.FS, directory string) (*Chain, error) {
-	database, err := openDatabase(fileSystem, directory, nil)
+// A read that finds corrupt data calls onCorruption and fails. If onCorruption is nil, it ends the process.
+func OpenChain(fileSystem vfs.FS, directory string, onCorruption func(error)) (*Chain, error) {
+	if verifyManifest(fileSystem, directory) != nil {
+		if err := verifyPartialManifest(fileSystem, directory); err != nil {
+			return nil, fmt.Errorf("the manifest of %s is invalid: %w", directory, err)
+		}
+	}
+	database, err := openDatabase(fileSystem, directory, onCorruption)
 	if err != nil {
 		return nil, err
 	}
 	chain := &Chain{database: database}
-	if err := chain.discardImport(); err != nil {
+	if err := errors.Join(chain.discardImport(), chain.migrateSnapshot()); err != nil {
 		return nil, errors.Join(err, database.Close())
 	}
 	return chain, nil
@@ -170,18 +176,4 @@ func (c *Chain) LoadHolds() (holds []ledgerapi.Hold, err error) {
 		return nil, nil
 	}
 	return holds, err
-}
-
-// SaveSnapshot replaces the stored snapshot.
-func (c *Chain) SaveSnapshot(snapshot []byte) error {
-	return c.database.Set([]byte{prefixSnapshot}, snapshot, pebble.Sync)
-}
-
-// LoadSnapshot returns the argument of the last SaveSnapshot.
-func (c *Chain) LoadSnapshot() ([]byte, error) {
-	snapshot, err := loadBytes(c.database, []byte{prefixSnapshot})
-	if err != nil {
-		return nil, fmt.Errorf("load the ledger snapshot: %w", err)
-	}
-	return snapshot, nil
 }

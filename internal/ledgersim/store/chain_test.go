@@ -41,7 +41,7 @@ func buildForkedChains(t *testing.T) (before, after []*ledgersim.Block, fork led
 
 // recoverChain returns the encoded blocks and the number of forks on a disk.
 func recoverChain(t *testing.T, disk vfs.FS) (blocks [][]byte, forkCount int) {
-	chain, err := store.OpenChain(disk, "chain")
+	chain, err := store.OpenChain(disk, "chain", nil)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -81,7 +81,7 @@ func TestPowerLossLeavesTheOldOrTheNewBranch(t *testing.T) {
 		taken, crashedDisks = crashedDisks, nil
 		return taken
 	}
-	chain, err := store.OpenChain(errorfs.Wrap(disk, copyDisks), "chain")
+	chain, err := store.OpenChain(errorfs.Wrap(disk, copyDisks), "chain", nil)
 	if err != nil {
 		t.Fatal(err)
 	}

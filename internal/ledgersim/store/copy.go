@@ -49,17 +49,32 @@ func (c *Chain) Export(output io.Writer, fromHeight uint64) error {
 			continue
 		}
 		lastHeight = max(lastHeight, height)
-		if key[0] != prefixSnapshot || fromHeight == 0 || lastHeight > fromHeight+replayedBlocksMax {
-			if err := writeRecord(output, key, iterator.Value()); err != nil {
-				return err
+		if key[0] != prefixSnapshot {
+			err = writeRecord(output, key, iterator.Value())
+			iterator.Next()
+		} else {
+			if fromHeight == 0 || lastHeight > fromHeight+replayedBlocksMax {
+				err = exportSnapshot(output, view)
 			}
+			iterator.SeekGE([]byte{prefixSnapshot + 1})
 		}
-		iterator.Next()
+		if err != nil {
+			return err
+		}
 	}
 	if err := iterator.Error(); err != nil {
 		return err
 	}
 	return writeRecord(output, nil, nil)
+}
+
+// exportSnapshot writes the snapshot as one record, which every release can import.
+func exportSnapshot(output io.Writer, view pebble.Reader) error {
+	snapshot, err := loadSnapshot(view)
+	if err != nil {
+		return err
+	}
+	return writeRecord(output, []byte{prefixSnapshot}, snapshot)
 }
 
 func writeRecord(output io.Writer, key, value []byte) error {
@@ -88,12 +103,16 @@ func readRecord(input io.Reader) (key, value []byte, err error) {
 	return record.Bytes()[:lengths.Key], record.Bytes()[lengths.Key:], nil
 }
 
-// Import adds the output of Export, unless that is from an older chain.
+// Import adds the output of Export, unless that is from an older chain or would leave a gap.
 // After an error or a crash, the chain is as it was before.
 func (c *Chain) Import(input io.Reader) error {
 	headHeight, err := c.LoadHeadHeight()
 	if err != nil && !errors.Is(err, ErrNotFound) {
 		return err
+	}
+	var heights importedHeights
+	if err == nil {
+		heights.firstMax = headHeight + 1
 	}
 	position, err := c.LoadPosition()
 	if err != nil && !errors.Is(err, ErrNotFound) {
@@ -102,7 +121,7 @@ func (c *Chain) Import(input io.Reader) error {
 	if err := putJSON(c.database, []byte{prefixImport}, headHeight); err != nil {
 		return err
 	}
-	if err := c.importRecords(input, headHeight, position); err != nil {
+	if err := c.importRecords(input, headHeight, position, heights); err != nil {
 		return errors.Join(fmt.Errorf("import a chain: %w", err), c.discardImport())
 	}
 	return nil
@@ -110,7 +129,7 @@ func (c *Chain) Import(input io.Reader) error {
 
 // importRecords stores the records above headHeight as they arrive, because a chain exceeds the memory.
 // Those that can overwrite something wait for the last write.
-func (c *Chain) importRecords(input io.Reader, headHeight uint64, positionMin Position) error {
+func (c *Chain) importRecords(input io.Reader, headHeight uint64, positionMin Position, heights importedHeights) error {
 	appended, overwritten := c.database.NewBatch(), c.database.NewBatch()
 	var imported Position
 	defer func() { _ = errors.Join(appended.Close(), overwritten.Close()) }() // They fail only if closed twice.
@@ -122,14 +141,19 @@ func (c *Chain) importRecords(input io.Reader, headHeight uint64, positionMin Po
 		if len(key) == 0 {
 			break
 		}
-		if err := updatePosition(&imported, key, value); err != nil {
+		if err := errors.Join(updatePosition(&imported, key, value), heights.addKey(key)); err != nil {
 			return err
 		}
 		batch := overwritten
 		if height, _ := parseKeyHeight(key); height > headHeight {
 			batch = appended
 		}
-		if err := batch.Set(key, value, nil); err != nil {
+		if key[0] == prefixSnapshot {
+			err = putSnapshot(batch, value)
+		} else {
+			err = batch.Set(key, value, nil)
+		}
+		if err != nil {
 			return err
 		}
 		if appended.Len() > importBatchBytes {
@@ -139,6 +163,9 @@ func (c *Chain) importRecords(input io.Reader, headHeight uint64, positionMin Po
 			appended.Reset()
 		}
 	}
+	if heights.blocks != heights.headers {
+		return fmt.Errorf("the source has blocks %+v, but headers %+v", heights.blocks, heights.headers)
+	}
 	if imported.Index < positionMin.Index {
 		return fmt.Errorf("the source ends at Raft entry %d, and this chain at %d", imported.Index, positionMin.Index)
 	}
@@ -146,6 +173,31 @@ func (c *Chain) importRecords(input io.Reader, headHeight uint64, positionMin Po
 		return err
 	}
 	return overwritten.Commit(pebble.Sync)
+}
+
+// importedHeights checks that the imported blocks and headers are consecutive, and start at firstMax or below.
+type importedHeights struct {
+	firstMax        uint64
+	blocks, headers struct{ first, count uint64 }
+}
+
+func (h *importedHeights) addKey(key []byte) error {
+	height, found := parseKeyHeight(key)
+	if !found || (key[0] != prefixBlock && key[0] != prefixHeader) {
+		return nil
+	}
+	heights := &h.blocks
+	if key[0] == prefixHeader {
+		heights = &h.headers
+	}
+	if heights.count == 0 {
+		heights.first = min(height, h.firstMax)
+	}
+	if expected := heights.first + heights.count; height != expected {
+		return fmt.Errorf("the source lacks block %d", expected)
+	}
+	heights.count++
+	return nil
 }
 
 // updatePosition computes LoadPosition of an exported chain from its records, which arrive in the order of their keys.

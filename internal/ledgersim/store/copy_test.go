@@ -17,7 +17,7 @@ import (
 
 // newChain returns a chain whose block at each height consists of that entry of fillers.
 func newChain(t testing.TB, fileSystem vfs.FS, blockBytes int, fillers ...byte) *store.Chain {
-	chain := require.Value(store.OpenChain(fileSystem, "chain"))
+	chain := require.Value(store.OpenChain(fileSystem, "chain", nil))
 	t.Cleanup(func() { require.NoError(t, chain.Close()) })
 	for height, filler := range fillers {
 		block := &ledgersim.Block{Header: ledger.Header{Height: uint64(height)}, Encoded: bytes.Repeat([]byte{filler}, blockBytes)}

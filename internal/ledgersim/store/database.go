@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"syscall"
 
@@ -34,20 +35,40 @@ func handleBackgroundError(err error) {
 }
 
 // openDatabase calls onCorruption whenever a read finds corrupt data. If it is nil, Pebble ends the process.
-func openDatabase(fileSystem vfs.FS, directory string, onCorruption func(pebble.DataCorruptionInfo)) (*pebble.DB, error) {
-	database, err := pebble.Open(directory, &pebble.Options{
+func openDatabase(fileSystem vfs.FS, directory string, onCorruption func(error)) (*pebble.DB, error) {
+	if err := verifyManifestMarker(fileSystem, directory); err != nil {
+		return nil, fmt.Errorf("open database %s: %w", directory, err)
+	}
+	return openWithOptions(directory, newOptions(fileSystem, onCorruption))
+}
+
+func openWithOptions(directory string, options *pebble.Options) (*pebble.DB, error) {
+	database, err := pebble.Open(directory, options)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("%w: %w", errCorrupt, err) // The manifest, or a table that it lists, is missing.
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open database %s: %w", directory, err)
+	}
+	return database, nil
+}
+
+func newOptions(fileSystem vfs.FS, onCorruption func(error)) *pebble.Options {
+	options := &pebble.Options{
 		FS: fileSystem,
 		// From this format on, recovery tells a torn tail of the log from corruption of synced data.
 		FormatMajorVersion: pebble.FormatWALSyncChunks,
 		MemTableSize:       memTableBytes,
 		CacheSize:          3 * memTableBytes, // Pebble charges its two memtables to the cache.
-		EventListener:      &pebble.EventListener{DataCorruption: onCorruption, BackgroundError: handleBackgroundError},
+		EventListener:      &pebble.EventListener{BackgroundError: handleBackgroundError},
 		Logger:             quietLogger{pebble.DefaultLogger},
-	})
-	if err != nil {
-		return nil, fmt.Errorf("open database %s: %w", directory, err)
 	}
-	return database, nil
+	if onCorruption != nil {
+		options.EventListener.DataCorruption = func(info pebble.DataCorruptionInfo) {
+			onCorruption(fmt.Errorf("%w: file %s cannot be read", errCorrupt, info.Path))
+		}
+	}
+	return options
 }
 
 // buildKey returns prefix, subject and number, so that the keys of one subject sort by number.

@@ -3,11 +3,8 @@ package store
 import (
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kaldera-market/kaldera/codec"
@@ -40,42 +37,11 @@ func OpenIndex(
 	if err := verifyManifest(fileSystem, directory); err != nil {
 		return nil, fmt.Errorf("verify the manifest of %s: %w", directory, err)
 	}
-	database, err := openDatabase(fileSystem, directory, func(info pebble.DataCorruptionInfo) {
-		onCorruption(fmt.Errorf("file %s is corrupt", info.Path))
-	})
+	database, err := openDatabase(fileSystem, directory, onCorruption)
 	if err != nil {
 		return nil, err
 	}
 	return &Index{database: database, chain: chain, chainID: chainID}, nil
-}
-
-// verifyManifest checks every record of Pebble's manifest. Pebble itself takes an invalid record for the
-// end of the file and omits the tables after it, so that executed transactions would be reported as unknown.
-func verifyManifest(fileSystem vfs.FS, directory string) error {
-	description, err := pebble.Peek(directory, fileSystem)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	if err != nil || !description.Exists {
-		return err
-	}
-	file, err := fileSystem.Open(description.ManifestFilename)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	for records := record.NewReader(file, 0); ; {
-		content, err := records.Next()
-		if errors.Is(err, io.EOF) {
-			return nil
-		}
-		if err == nil {
-			_, err = io.Copy(io.Discard, content)
-		}
-		if err != nil {
-			return err
-		}
-	}
 }
 
 // Close releases the database.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -64,7 +65,12 @@ type RaftLog struct {
 
 // OpenRaftLog opens or creates the log in directory.
 func OpenRaftLog(fileSystem vfs.FS, directory string) (*RaftLog, error) {
-	database, err := openDatabase(fileSystem, directory, nil)
+	var isLoaded atomic.Bool // Until then, the failed read is returned.
+	database, err := openDatabase(fileSystem, directory, func(err error) {
+		if isLoaded.Load() {
+			pebble.DefaultLogger.Fatalf("%v", err)
+		}
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -72,6 +78,7 @@ func OpenRaftLog(fileSystem vfs.FS, directory string) (*RaftLog, error) {
 	if err := log.loadContents(); err != nil {
 		return nil, errors.Join(fmt.Errorf("load the Raft log in %s: %w", directory, err), database.Close())
 	}
+	isLoaded.Store(true)
 	return log, nil
 }
 

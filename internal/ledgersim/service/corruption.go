@@ -1,0 +1,42 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
+	"github.com/kaldera-market/kaldera/internal/util/fileio"
+)
+
+// corruptionMarkerPath tells the next start about damage in a part of the chain that a start does not read.
+const corruptionMarkerPath = chainDirectoryName + "/corrupt"
+
+var errMarkedCorrupt = errors.New("an earlier run found corrupt data, which " + corruptionMarkerPath + " describes")
+
+// newCorruptionHandler begins r.chainLifetime, and returns the function that ends it.
+func (r *replica) newCorruptionHandler() func(error) {
+	lifetime, cancel := context.WithCancelCause(context.Background())
+	r.chainLifetime = lifetime
+	return func(err error) {
+		cancel(errors.Join(err, r.directory.saveFile(corruptionMarkerPath, fmt.Appendln(nil, err))))
+	}
+}
+
+// openOrReplace calls open. If that finds the database in the subdirectory name corrupt, one of several replicas renames
+// it and calls open again, so that the others supply its contents. A single replica has no other copy, and fails.
+func (r *replica) openOrReplace(name string, open func() error) error {
+	err := open()
+	if r.peers.CountReplicas() == 1 || (!store.IsCorruption(err) && !errors.Is(err, errMarkedCorrupt)) {
+		return err
+	}
+	path := r.directory.joinPath(name)
+	renamedPath := fmt.Sprint(path, ".corrupt-", time.Now().UnixMilli())
+	r.config.Logger.Error("replacing a corrupt database; delete the renamed one once this replica serves", "renamed_path", renamedPath, "error", err)
+	if err := errors.Join(os.Rename(path, renamedPath), fileio.SyncDirectory(r.directory.path)); err != nil {
+		return err
+	}
+	return open()
+}
