@@ -49,16 +49,16 @@ func (a *Auditor) RecordAttestation(attestation protocol.Attestation) {
 
 func (a *Auditor) compareAttestation(attestation protocol.Attestation, isSignatureValid bool) {
 	signer, height := attestation.Key.Address(), attestation.Height
-	block := a.findBlock(height)
+	expected := a.findCheckpoint(height)
 	switch {
 	case !isSignatureValid:
 		a.Agreement.addMismatch(signer, height, "published an attestation with an invalid signature")
-	case block == nil:
+	case expected == nil:
 		a.Agreement.EarlyAttestations[height] = append(a.Agreement.EarlyAttestations[height], attestation)
 		return
-	case attestation.Checkpoint != block.Checkpoint:
+	case attestation.Checkpoint != *expected:
 		a.Agreement.addMismatch(signer, height, "attested state hash %s of block %s, expected %s of %s",
-			attestation.StateHash, attestation.BlockHash, block.Checkpoint.StateHash, block.Checkpoint.BlockHash)
+			attestation.StateHash, attestation.BlockHash, expected.StateHash, expected.BlockHash)
 	}
 	a.Agreement.Attesters[signer] = true
 	a.Evidence.P5.AttestationCount++

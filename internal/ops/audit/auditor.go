@@ -18,6 +18,8 @@ type Auditor struct {
 	genesis *protocol.Genesis
 	chain   *replay.Chain
 	books
+	// pinnedCheckpoints has a key for each height that a node has published. A compaction stores that block's checkpoint there.
+	pinnedCheckpoints map[uint64]*protocol.Checkpoint
 }
 
 // books is all that the audit has computed by itself. The exported fields of it and its parts are
@@ -193,6 +195,14 @@ func (a *Auditor) findBlock(height uint64) *blockSummary {
 		return nil
 	}
 	return &a.Blocks[height-a.Blocks[0].Height]
+}
+
+// findCheckpoint returns the checkpoint at height, or nil unless its block is retained or pinned.
+func (a *Auditor) findCheckpoint(height uint64) *protocol.Checkpoint {
+	if block := a.findBlock(height); block != nil {
+		return &block.Checkpoint
+	}
+	return a.pinnedCheckpoints[height]
 }
 
 // addViolation records a violation in the block under audit.

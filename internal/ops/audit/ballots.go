@@ -39,6 +39,8 @@ type castBallot struct {
 type decision struct {
 	Ballot ballot
 	Height uint64
+	// NoticeBlocks is the notice that the parameters of block Height require of a vote.
+	NoticeBlocks uint64
 }
 
 // ballotBook is the audit's own tally of the owners' operations.
@@ -99,7 +101,33 @@ func (a *Auditor) tallyBallots() {
 		}
 	}
 	clear(a.Governance.changedMotions)
+	a.recordRequiredNotices()
 	a.checkConsent()
+}
+
+// recordRequiredNotices completes the block's decisions on parameters. One that lacked its notice counts from the first
+// block whose parameters it satisfies, since its votes stay open.
+func (a *Auditor) recordRequiredNotices() {
+	height := a.getHead().Height
+	for subject, passed := range a.Governance.Decisions {
+		activationHeight := passed.Ballot.ActivationHeight
+		if subject.Kind != motionParameter || passed.Height < height && passed.Height+passed.NoticeBlocks <= activationHeight {
+			continue
+		}
+		noticeBlocks := a.computeNoticeBlocks(subject.Parameter, passed.Ballot.Value)
+		if passed.Height == height || height+noticeBlocks <= activationHeight {
+			a.Governance.Decisions[subject] = decision{Ballot: passed.Ballot, Height: height, NoticeBlocks: noticeBlocks}
+		}
+	}
+}
+
+// computeNoticeBlocks returns the notice of a vote for value that passes in the head block.
+func (a *Auditor) computeNoticeBlocks(parameter protocol.Parameter, value uint64) uint64 {
+	parameters, bounds := a.getRegistry().Parameters(), a.getRegistry().GenesisParameters()
+	if a.getRules().hasGuarantees && parameter.NeedsNotice(value, &parameters, &bounds) {
+		return parameters[protocol.NoticeBlocks]
+	}
+	return 1
 }
 
 // deleteClosedVotes drops the votes that must not replace subject's last decision, whatever weight a rotation
@@ -109,12 +137,8 @@ func (a *Auditor) deleteClosedVotes(subject motion) {
 		return
 	}
 	height, decided := a.getHead().Height, a.Governance.Decisions[subject].Ballot
-	parameters, bounds := a.getRegistry().Parameters(), a.getRegistry().GenesisParameters()
 	maps.DeleteFunc(a.Governance.Ballots[subject], func(_ ledger.Address, cast castBallot) bool {
-		noticeBlocks := uint64(1)
-		if a.getRules().hasGuarantees && subject.Parameter.NeedsNotice(cast.Ballot.Value, &parameters, &bounds) {
-			noticeBlocks = parameters[protocol.NoticeBlocks]
-		}
+		noticeBlocks := a.computeNoticeBlocks(subject.Parameter, cast.Ballot.Value)
 		return cast.Ballot == decided || (decided.ActivationHeight > height && cast.Ballot.ActivationHeight < height+noticeBlocks)
 	})
 }
@@ -133,7 +157,7 @@ func (b *ballotBook) tallyMotion(subject motion, set *signerSet, height uint64) 
 		}
 		isDecided := subject.Kind.isSupportedBy(proposal, b.Decisions[subject].Ballot)
 		if support >= set.computeThreshold(set.ElectedWeight) && !isDecided {
-			b.Decisions[subject] = decision{proposal, height}
+			b.Decisions[subject] = decision{Ballot: proposal, Height: height}
 		}
 	}
 }

@@ -79,7 +79,7 @@ func BenchmarkDay(b *testing.B) {
 	})
 	b.Run("resumed", func(b *testing.B) {
 		for b.Loop() {
-			_, resumedReport = auditBlocks(require.Value(decodeState(genesis, saved)), blocks[len(blocks)-hourBlocks:])
+			_, resumedReport = auditBlocks(require.Value(decodeState(genesis, bytes.NewReader(saved))), blocks[len(blocks)-hourBlocks:])
 		}
 		b.ReportMetric(float64(len(saved))/(1<<20), "state-MiB")
 	})

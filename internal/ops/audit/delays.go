@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
@@ -70,6 +71,8 @@ type delayAnalysis struct {
 	conditions Conditions
 	// branchTips maps the height of each block of a replacement branch to the tip that revealed it.
 	branchTips map[uint64]uint64
+	// getStallHeights caches listStallHeights.
+	getStallHeights func() []uint64
 }
 
 func newDelayAnalysis(auditor *Auditor, conditions Conditions) *delayAnalysis {
@@ -79,7 +82,9 @@ func newDelayAnalysis(auditor *Auditor, conditions Conditions) *delayAnalysis {
 			branchTips[fork.FirstHeight+offset] = fork.TipHeight
 		}
 	}
-	return &delayAnalysis{Auditor: auditor, conditions: conditions, branchTips: branchTips}
+	d := &delayAnalysis{Auditor: auditor, conditions: conditions, branchTips: branchTips}
+	d.getStallHeights = sync.OnceValue(d.listStallHeights)
+	return d
 }
 
 // explainBlock returns why block paid fewer transfers than it could hold, given that more were owed.
@@ -160,18 +165,31 @@ func (d *delayAnalysis) countUnusedSlots(block *blockSummary) int {
 	return ledger.TransfersPerBlockMax - block.TransferCount
 }
 
-// findStallStart returns the last height at which custody paid or had a reason not to. It looks back
-// at most stallBlocksMax blocks.
-func (d *delayAnalysis) findStallStart() uint64 {
-	recent := d.Blocks[max(0, len(d.Blocks)-1-stallBlocksMax):]
-	for index := len(recent) - 1; index > 0; index-- {
+// listStallHeights returns, in ascending order, each height that ends stallBlocksMax blocks in which custody neither paid
+// nor had a reason not to.
+func (d *delayAnalysis) listStallHeights() (heights []uint64) {
+	startHeight := d.Blocks[0].Height
+	for index := 1; index < len(d.Blocks); index++ {
+		block := &d.Blocks[index]
 		// Forks go on throughout a stall, so they do not end one.
-		cause := d.explainBlock(&recent[index])
-		if recent[index].PayoutCount > 0 || (cause != CauseUnexplained && cause != CauseFork) {
-			return recent[index].Height
+		if cause := d.explainBlock(block); block.PayoutCount > 0 || (cause != CauseUnexplained && cause != CauseFork) {
+			startHeight = block.Height
+		} else if block.Height >= startHeight+stallBlocksMax {
+			heights = append(heights, block.Height)
 		}
 	}
-	return recent[0].Height
+	return heights
+}
+
+// hasStalled reports whether record has waited through stallBlocksMax such blocks, whether or not it was paid later.
+func (d *delayAnalysis) hasStalled(record *PayoutRecord) bool {
+	firstHeight, endHeight := record.CauseHeight+stallBlocksMax, cmp.Or(record.PaidHeight, d.getHead().Height+1)
+	if firstHeight >= endHeight {
+		return false
+	}
+	heights := d.getStallHeights()
+	index, _ := slices.BinarySearch(heights, firstHeight)
+	return index < len(heights) && heights[index] < endHeight
 }
 
 // isForkAffected reports whether a block after record's cause, up to its payment, came from a fork.

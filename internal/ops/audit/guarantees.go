@@ -62,9 +62,9 @@ func (a *Auditor) checkParameters(previous protocol.Parameters) {
 			a.addViolation(GuaranteeStake, "%v", err)
 		case passed.Ballot != ballot{value, height}:
 			a.addViolation(GuaranteeStake, "parameter %s became %d without the votes of a threshold", parameter, value)
-		case parameter.NeedsNotice(value, &previous, &bounds) && height-passed.Height < previous[protocol.NoticeBlocks]:
+		case height-passed.Height < passed.NoticeBlocks:
 			a.addViolation(GuaranteeStake, "parameter %s changed after %d blocks of notice, expected %d",
-				parameter, height-passed.Height, previous[protocol.NoticeBlocks])
+				parameter, height-passed.Height, passed.NoticeBlocks)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"bytes"
 	"maps"
 	"strings"
 	"testing"
@@ -220,7 +221,7 @@ func TestBidsMayReturnToTheirValueWhenThePriceBecameStale(t *testing.T) {
 	f.produceBlock(f.NewDeposit(alice, replaytest.USD, 9_000, "buy 9 KAL @ 1"))
 	f.produceEmptyBlocks(45)
 	f.produceBlock(f.NewOperations(alice, protocol.CancelAll{Market: protocol.AllMarkets}))
-	f.Auditor = require.Value(decodeState(genesis, encodeAuditor(f.Auditor)))
+	f.Auditor = require.Value(decodeState(genesis, bytes.NewReader(encodeAuditor(f.Auditor))))
 	f.produceBlock(f.NewDeposit(bob, replaytest.USD, 9_000, "buy 9 KAL @ 1"))
 	f.expectViolations(Conditions{})
 	if held := f.Bids.HeldTotals[replaytest.USD]; held != 9_000 || !f.Prices.IsStale {
@@ -312,5 +313,17 @@ func TestOnlyVersion2MayUnseatASignerBelowBondMin(t *testing.T) {
 		f.settleBlocks(60)
 		f.expectViolations(Conditions{}, violations...)
 		rulesV2 = currentRules
+	}
+}
+
+func TestVoteNeedsOnlyTheNoticeOfTheBlockInWhichItPasses(t *testing.T) {
+	genesis := replaytest.NewGenesis(operatorCount, 2)
+	genesis.Parameters[protocol.NoticeBlocks] = 20
+	f := newFixtureAt(t, genesis)
+	f.sendAsOwners(3, protocol.Vote{Parameter: protocol.NoticeBlocks, Value: 200, ActivationHeight: 30})
+	f.sendAsOwners(3, protocol.Vote{Parameter: protocol.BondMin, Value: 7, ActivationHeight: 40})
+	f.settleBlocks(50)
+	if count := f.expectViolations(Conditions{}).Evidence.G2.ParameterChangeCount; count != 2 {
+		t.Errorf("%d parameters changed, expected 2", count)
 	}
 }

@@ -63,6 +63,13 @@ func AuditNetwork(ctx context.Context, network Network) (*Report, error) { //nol
 	if err := run.openAuditor(ctx); err != nil {
 		return nil, err
 	}
+	nodeHashes := run.fetchNodeHashes(ctx)
+	// A node that is far behind needs hashes that the saved state has forgotten. A new auditor has forgotten none.
+	for !run.auditor.pinCheckpoints(nodeHashes) {
+		if err := run.createAuditor(ctx); err != nil {
+			return nil, err
+		}
+	}
 	// A replay that is interrupted is saved too, so that the next audit continues it.
 	if err := errors.Join(run.replayFinalBlocks(ctx), run.saveState()); err != nil {
 		return nil, err
@@ -72,7 +79,7 @@ func AuditNetwork(ctx context.Context, network Network) (*Report, error) { //nol
 			return nil, err
 		}
 	}
-	unavailableNodes := run.auditor.compareNodes(ctx, run.NodeURLs)
+	unavailableNodes := run.auditor.compareNodes(nodeHashes)
 	report := run.auditor.BuildReport(run.Conditions)
 	report.Evidence.P5.UnavailableNodes = unavailableNodes
 	return report, nil
@@ -107,14 +114,18 @@ func startNetworkAudit(ctx context.Context, network Network) (run *networkAudit,
 	return run, nil
 }
 
-// openAuditor loads the saved state if there is one, and otherwise starts at the genesis.
+// openAuditor loads the saved state if there is a current one, and otherwise starts at the genesis.
 func (n *networkAudit) openAuditor(ctx context.Context) error {
-	encoded, err := os.ReadFile(n.StatePath)
+	file, err := os.Open(n.StatePath)
 	if n.StatePath == "" || errors.Is(err, os.ErrNotExist) {
 		return n.createAuditor(ctx)
 	}
 	if err == nil {
-		n.auditor, err = decodeState(n.Genesis, encoded)
+		defer file.Close()
+		n.auditor, err = decodeState(n.Genesis, file)
+	}
+	if errors.Is(err, errOutdatedState) {
+		return n.createAuditor(ctx)
 	}
 	if err == nil {
 		err = n.auditor.checkDeclarations(n.Conditions)

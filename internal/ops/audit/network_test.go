@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -153,5 +154,24 @@ func TestGenesisThatDoesNotMatchTheLedgerIsReported(t *testing.T) {
 	network.genesis.ChainID = "other"
 	if _, err := AuditNetwork(t.Context(), audited); err == nil || !strings.Contains(err.Error(), `for chain "other"`) {
 		t.Errorf("error is %v, expected one that names the chain", err)
+	}
+}
+
+func TestNodeBehindTheRetainedBlocksIsCompared(t *testing.T) {
+	network := startTestNetwork(t, true)
+	for range 2 * retainedBlocks {
+		require.Value(network.server.Step())
+	}
+	wrong := network.checkpoint
+	wrong.StateHash[0] ^= 1
+	audited := Network{LedgerURL: network.server.URL, StatePath: filepath.Join(t.TempDir(), "state")}
+	for index, checkpoint := range []protocol.Checkpoint{network.checkpoint, wrong} {
+		audited.NodeURLs = append(audited.NodeURLs, network.startNode(t, index, checkpoint), serveResponses(t, map[string]any{
+			"/v1/status": api.Status{AsOf: api.AsOf{FinalHeight: 1}}, "/v1/blocks/1": api.Block{Checkpoint: checkpoint, Final: true},
+		}))
+	}
+	for range 2 { // The second audit finds block 1 compacted in the saved state.
+		expectViolations(t, require.Value(AuditNetwork(t.Context(), audited)),
+			"P5 "+replaytest.SigningKey(1).Address().String(), "P5 node "+audited.NodeURLs[3]+" serves state hash")
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -31,35 +30,65 @@ type publishedHashes struct {
 	// blocks holds the unsigned answers that traders' software reads, by the requested height.
 	blocks       map[uint64]protocol.Checkpoint
 	attestations []protocol.Attestation
+	// isSignatureValid has an entry for each attestation.
+	isSignatureValid []bool
+	nodeURL          string
+	// err is what kept the audit from reading all hashes.
+	err error
 }
 
-// compareNodes compares the nodes' hashes with the replay. A node that is down breaks no
-// promise, so it is only returned, by URL and with the error.
-func (a *Auditor) compareNodes(ctx context.Context, nodeURLs []string) map[string]string {
-	unavailable := map[string]string{}
-	var mutex sync.Mutex
+// fetchNodeHashes reads every node. It precedes the replay, which forgets the hashes of old blocks unless they are pinned.
+func (n *networkAudit) fetchNodeHashes(ctx context.Context) []publishedHashes {
+	nodes := make([]publishedHashes, len(n.NodeURLs))
 	var group errgroup.Group
 	group.SetLimit(concurrentNodesMax)
-	for _, nodeURL := range nodeURLs {
+	for index, nodeURL := range n.NodeURLs {
 		group.Go(func() error {
-			published, err := a.fetchHashes(ctx, nodeURL)
-			isSignatureValid := make([]bool, len(published.attestations))
-			for index, attestation := range published.attestations {
-				isSignatureValid[index] = attestation.Verify(a.genesis.ChainID)
+			published, err := n.fetchHashes(ctx, nodeURL)
+			published.nodeURL, published.err = nodeURL, err
+			for _, attestation := range published.attestations {
+				published.isSignatureValid = append(published.isSignatureValid, attestation.Verify(n.Genesis.ChainID))
 			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			a.compareServedBlocks(nodeURL, published.blocks)
-			for index, attestation := range published.attestations {
-				a.compareAttestation(attestation, isSignatureValid[index])
-			}
-			if err != nil {
-				unavailable[nodeURL] = err.Error()
-			}
+			nodes[index] = published
 			return nil
 		})
 	}
 	_ = group.Wait() // No goroutine returns an error.
+	return nodes
+}
+
+// pinCheckpoints keeps the checkpoints that compareNodes needs. It reports false if one is already compacted.
+func (a *Auditor) pinCheckpoints(nodes []publishedHashes) bool {
+	a.pinnedCheckpoints = map[uint64]*protocol.Checkpoint{}
+	for _, published := range nodes {
+		for height := range published.blocks {
+			a.pinnedCheckpoints[height] = nil
+		}
+		for _, attestation := range published.attestations {
+			a.pinnedCheckpoints[attestation.Height] = nil
+		}
+	}
+	for height := range a.pinnedCheckpoints {
+		if a.genesis.Start.Height <= height && height < a.Blocks[0].Height {
+			return false
+		}
+	}
+	return true
+}
+
+// compareNodes compares the nodes' hashes with the replay. A node that is down breaks no
+// promise, so it is only returned, by URL and with the error.
+func (a *Auditor) compareNodes(nodes []publishedHashes) map[string]string {
+	unavailable := map[string]string{}
+	for _, published := range nodes {
+		a.compareServedBlocks(published.nodeURL, published.blocks)
+		for index, attestation := range published.attestations {
+			a.compareAttestation(attestation, published.isSignatureValid[index])
+		}
+		if published.err != nil {
+			unavailable[published.nodeURL] = published.err.Error()
+		}
+	}
 	return unavailable
 }
 
@@ -67,7 +96,7 @@ func (a *Auditor) compareNodes(ctx context.Context, nodeURLs []string) map[strin
 func (a *Auditor) compareServedBlocks(nodeURL string, blocks map[uint64]protocol.Checkpoint) {
 	a.Evidence.P5.ServedBlockCount += len(blocks)
 	for _, height := range slices.Sorted(maps.Keys(blocks)) {
-		if served, expected := blocks[height], a.findBlock(height).Checkpoint; served != expected {
+		if served, expected := blocks[height], *a.findCheckpoint(height); served != expected {
 			a.Log.addViolation(PromiseAgreement, height, "node %s serves state hash %s of block %s, expected %s of %s",
 				nodeURL, served.StateHash, served.BlockHash, expected.StateHash, expected.BlockHash)
 			return
@@ -75,8 +104,8 @@ func (a *Auditor) compareServedBlocks(nodeURL string, blocks map[uint64]protocol
 	}
 }
 
-// fetchHashes reads a node's hashes of the latest audited blocks. With an error, it returns those read before it.
-func (a *Auditor) fetchHashes(ctx context.Context, nodeURL string) (publishedHashes, error) {
+// fetchHashes reads a node's hashes of the latest blocks to audit. With an error, it returns those read before it.
+func (n *networkAudit) fetchHashes(ctx context.Context, nodeURL string) (publishedHashes, error) {
 	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
 	defer cancel()
 	published := publishedHashes{blocks: map[uint64]protocol.Checkpoint{}}
@@ -88,9 +117,9 @@ func (a *Auditor) fetchHashes(ctx context.Context, nodeURL string) (publishedHas
 	if err != nil {
 		return published, err
 	}
-	lastHeight := min(a.getHead().Height, status.FinalHeight)
+	lastHeight := min(n.getFinalHeight(), status.FinalHeight)
 	published.attestations, err = fetchAttestations(ctx, node, lastHeight+1)
-	for height := lastHeight; height > a.genesis.Start.Height && lastHeight-height < blocksPerNodeMax; height-- {
+	for height := lastHeight; height > n.Genesis.Start.Height && lastHeight-height < blocksPerNodeMax; height-- {
 		block, blockErr := node.GetBlock(ctx, height)
 		if _, isRefusal := errors.AsType[*api.Error](blockErr); blockErr != nil && !isRefusal {
 			return published, blockErr

@@ -113,7 +113,6 @@ func (a *Auditor) checkUnpaidPayouts(log *violationLog, delays *delayAnalysis) {
 	for unpaid := range a.chain.State().Payouts().All() {
 		isInOutbox[unpaid.ID] = true
 	}
-	stallStartHeight := delays.findStallStart()
 	for _, record := range a.Payouts.Records {
 		var reason string
 		switch {
@@ -123,7 +122,7 @@ func (a *Auditor) checkUnpaidPayouts(log *violationLog, delays *delayAnalysis) {
 			reason = "the exchange has no record of it"
 		case delays.conditions.ExpectsDrained:
 			reason = "the run has ended"
-		case a.getHead().Height >= max(stallStartHeight, record.CauseHeight)+stallBlocksMax:
+		case delays.hasStalled(record):
 			reason = "custody has stopped paying although a threshold is live"
 		default:
 			continue

@@ -107,3 +107,21 @@ func TestForkAffectsOnlyThePayoutsThatItSpans(t *testing.T) {
 		t.Errorf("report is %+v", report)
 	}
 }
+
+func TestStallIsStillReportedAfterThePayment(t *testing.T) {
+	for _, test := range []struct {
+		waitBlocks, silentNodeCount int
+		expected                    []string
+	}{
+		{waitBlocks: stallBlocksMax - 1},
+		{waitBlocks: stallBlocksMax, expected: []string{"P6 was paid only in block 102"}},
+		{waitBlocks: 2 * stallBlocksMax, silentNodeCount: 2},
+	} {
+		f := newFixture(t)
+		f.requestWithdrawal()
+		f.silentNodeCount = test.silentNodeCount
+		f.produceEmptyBlocks(test.waitBlocks)
+		f.drainBatches()
+		f.expectViolations(Conditions{}, test.expected...)
+	}
+}

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/gob"
 	"errors"
@@ -15,7 +16,13 @@ import (
 
 // stateHeader starts a saved state. Its version must change with the fields of books or with any check,
 // because a resumed audit does not check the earlier blocks again.
-const stateHeader = "kaldera audit state 2\n"
+const stateHeader = "kaldera audit state 3\n"
+
+// stateHeaderV2 starts a state of 4d932fe or c6e7c95.
+const stateHeaderV2 = "kaldera audit state 2\n"
+
+// errOutdatedState means that other checks judged a state's blocks. All of a state derives from the ledger, so a replay migrates it.
+var errOutdatedState = errors.New("the audit state is from an earlier release")
 
 type savedState struct {
 	Books    books
@@ -64,18 +71,54 @@ func (a *Auditor) encodeState(output io.Writer) error {
 	return err
 }
 
-// decodeState returns the auditor that encodeState wrote. The checksum detects corruption, not forgery.
-func decodeState(genesis *protocol.Genesis, encoded []byte) (*Auditor, error) {
-	content := encoded[:max(0, len(encoded)-sha256.Size)]
-	body, hasHeader := bytes.CutPrefix(content, []byte(stateHeader))
-	if !hasHeader {
-		return nil, errors.New("the file is not an audit state of this software version")
+// verifyState checks the header and the checksum in constant memory, and leaves input just after the header.
+func verifyState(input io.ReadSeeker) (header string, err error) {
+	prefix, err := io.ReadAll(io.LimitReader(input, int64(len(stateHeader))))
+	if err != nil {
+		return "", err
 	}
-	if sha256.Sum256(content) != [sha256.Size]byte(encoded[len(content):]) {
-		return nil, errors.New("the checksum does not match, so the file is truncated or corrupt")
+	if header = string(prefix); header != stateHeader && header != stateHeaderV2 {
+		return "", errors.New("the file is not an audit state of this or an earlier software version")
+	}
+	size, err := input.Seek(0, io.SeekEnd)
+	if err != nil {
+		return "", err
+	}
+	checksum := sha256.New()
+	_, seekErr := input.Seek(0, io.SeekStart)
+	_, copyErr := io.CopyN(checksum, input, max(0, size-sha256.Size))
+	savedChecksum, readErr := io.ReadAll(io.LimitReader(input, sha256.Size))
+	if err := errors.Join(seekErr, copyErr, readErr); err != nil {
+		return "", err
+	}
+	if !bytes.Equal(checksum.Sum(nil), savedChecksum) {
+		return "", errors.New("the checksum does not match, so the file is truncated or corrupt")
+	}
+	_, err = input.Seek(int64(len(header)), io.SeekStart)
+	return header, err
+}
+
+// checkOutdatedState returns errOutdatedState if input holds a state of genesis, and otherwise another error.
+func checkOutdatedState(genesis *protocol.Genesis, input io.Reader) error {
+	var saved struct{ Snapshot []byte }
+	if err := gob.NewDecoder(input).Decode(&saved); err != nil {
+		return err
+	}
+	_, err := replay.Restore(genesis, saved.Snapshot)
+	return cmp.Or(err, errOutdatedState)
+}
+
+// decodeState returns the auditor that encodeState wrote. The checksum detects corruption, not forgery.
+func decodeState(genesis *protocol.Genesis, input io.ReadSeeker) (*Auditor, error) {
+	header, err := verifyState(input)
+	if err != nil {
+		return nil, err
+	}
+	if header != stateHeader {
+		return nil, checkOutdatedState(genesis, input)
 	}
 	saved := savedState{Books: newEmptyBooks(&genesis.Catalog)}
-	if err := gob.NewDecoder(bytes.NewReader(body)).Decode(&saved); err != nil {
+	if err := gob.NewDecoder(input).Decode(&saved); err != nil {
 		return nil, err
 	}
 	chain, err := replay.Restore(genesis, saved.Snapshot)

@@ -2,9 +2,11 @@ package audit
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -35,7 +37,7 @@ func auditLongChain(t *testing.T, conditions Conditions, afterBlock func(*fixtur
 		f.drainBatches()
 	}
 	f.requestWithdrawal()
-	return f, string(require.Value(json.Marshal(f.expectViolations(conditions, lateViolation))))
+	return f, string(require.Value(json.Marshal(f.expectViolations(conditions, lateViolation, "P6 was paid only"))))
 }
 
 func TestCompactedAndResumedAuditGivesTheFullReport(t *testing.T) {
@@ -44,7 +46,7 @@ func TestCompactedAndResumedAuditGivesTheFullReport(t *testing.T) {
 	f, actual := auditLongChain(t, conditions, func(f *fixture) {
 		f.compactHistory(conditions)
 		if f.Height() < 60 || f.Height()%1_000 == 0 {
-			f.Auditor = require.Value(decodeState(f.genesis, encodeAuditor(f.Auditor)))
+			f.Auditor = require.Value(decodeState(f.genesis, bytes.NewReader(encodeAuditor(f.Auditor))))
 		}
 	})
 	if actual != expected {
@@ -98,8 +100,45 @@ func FuzzDecodeState(f *testing.F) {
 	audited.requestWithdrawal()
 	f.Add(encodeAuditor(audited.Auditor))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		if auditor, err := decodeState(audited.genesis, encoded); err == nil {
+		if auditor, err := decodeState(audited.genesis, bytes.NewReader(encoded)); err == nil {
 			expectViolations(t, auditor.BuildReport(Conditions{}))
 		}
 	})
+}
+
+func TestStateOfAnEarlierReleaseIsAuditedAgain(t *testing.T) {
+	network := startTestNetwork(t, true)
+	audited := Network{LedgerURL: network.server.URL, StatePath: filepath.Join(t.TempDir(), "state")}
+	saveVersion2 := func(auditor *Auditor) {
+		encoded := encodeAuditor(auditor)
+		content := append([]byte("kaldera audit state 2\n"), encoded[len(stateHeader):len(encoded)-sha256.Size]...)
+		checksum := sha256.Sum256(content)
+		require.NoError(t, os.WriteFile(audited.StatePath, append(content, checksum[:]...), 0o600))
+	}
+	earlier := require.Value(New(network.genesis))
+	earlier.addViolation(GuaranteeStake, "a false alarm of an earlier release")
+	saveVersion2(earlier)
+	expectViolations(t, require.Value(AuditNetwork(t.Context(), audited)))
+	require.Equal(t, true, bytes.HasPrefix(require.Value(os.ReadFile(audited.StatePath)), []byte(stateHeader)))
+
+	saveVersion2(newFixture(t).Auditor)
+	_, err := AuditNetwork(t.Context(), audited)
+	require.ErrorContains(t, err, "genesis")
+}
+
+func TestInvalidStateFileIsRefusedWithoutLoadingIt(t *testing.T) {
+	const fileBytes = 256 << 20
+	audited := Network{LedgerURL: startTestNetwork(t, true).server.URL, StatePath: filepath.Join(t.TempDir(), "state")}
+	for _, prefix := range []string{"", stateHeader} {
+		require.NoError(t, os.WriteFile(audited.StatePath, []byte(prefix), 0o600))
+		require.NoError(t, os.Truncate(audited.StatePath, fileBytes))
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		_, err := AuditNetwork(t.Context(), audited)
+		runtime.ReadMemStats(&after)
+		require.ErrorContains(t, err, audited.StatePath)
+		if allocatedBytes := after.TotalAlloc - before.TotalAlloc; allocatedBytes > fileBytes/4 {
+			t.Errorf("refusing a file of %d bytes allocated %d", fileBytes, allocatedBytes)
+		}
+	}
 }

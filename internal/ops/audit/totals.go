@@ -52,8 +52,14 @@ func (d *delayAnalysis) addToTotals(sum *totals, log *violationLog, lastHeight u
 	}
 	records := d.Payouts.listRecordsUpTo(lastHeight)
 	for _, record := range records {
-		if record.PaidHeight != 0 {
-			sum.PaidCounts[latencyClass{record.Kind, d.isForkAffected(record), record.PaidHeight - record.CauseHeight}]++
+		if record.PaidHeight == 0 {
+			continue
+		}
+		sum.PaidCounts[latencyClass{record.Kind, d.isForkAffected(record), record.PaidHeight - record.CauseHeight}]++
+		if d.hasStalled(record) {
+			log.addViolation(getPromise(record.Kind), record.CauseHeight,
+				"%s %s of %s to %s was paid only in block %d, after custody had stopped paying although a threshold was live",
+				record.Kind, record.ID, d.formatAmount(record.Asset, record.Amount), record.To, record.PaidHeight)
 		}
 	}
 	for _, evicted := range d.listEvictions(records) {
@@ -83,6 +89,11 @@ func (a *Auditor) compactHistory(conditions Conditions) {
 	a.Payouts.deleteRecordsUpTo(lastHeight)
 	a.TradeKeys.deleteExpiredGrants(headHeight)
 	a.Agreement.deleteHeartbeatsBefore(lastHeight)
+	for height := range a.pinnedCheckpoints {
+		if block := a.findBlock(height); block != nil {
+			a.pinnedCheckpoints[height] = new(block.Checkpoint)
+		}
+	}
 	a.Blocks = slices.Delete(a.Blocks, 0, int(lastHeight-a.Blocks[0].Height))
 	maps.DeleteFunc(a.Custody.Authorities, func(version uint64, _ *ledger.Authority) bool {
 		return version < a.Blocks[0].AuthorityVersion
