@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
 	"github.com/kaldera-market/kaldera/keyfile"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -22,12 +23,13 @@ import (
 const faucetSupplyUnits = 100_000_000
 
 type ledgerInitFlags struct {
-	directory         string
-	chainID           string
-	coins             []string
-	fundedAccounts    []string
-	priorityAddresses []string
-	hasFaucet         bool
+	directory          string
+	watermarkDirectory string
+	chainID            string
+	coins              []string
+	fundedAccounts     []string
+	priorityAddresses  []string
+	hasFaucet          bool
 }
 
 func newLedgerInitCommand() *cobra.Command {
@@ -45,6 +47,7 @@ custody account once the key hands it to the operators' multisig.`,
 		RunE: func(command *cobra.Command, _ []string) error { return initLedger(command, &settings) },
 	}
 	addLedgerDirectoryFlag(command, &settings.directory)
+	addWatermarkDirectoryFlag(command, &settings.watermarkDirectory)
 	flags := command.Flags()
 	flags.StringVar(&settings.chainID, "chain-id", "",
 		"name of the chain, which every signature covers (default: a unique one)")
@@ -58,7 +61,9 @@ custody account once the key hands it to the operators' multisig.`,
 }
 
 func initLedger(command *cobra.Command, settings *ledgerInitFlags) error {
-	options := service.InitOptions{ProducerKey: keyfile.Generate()}
+	options := service.InitOptions{
+		ProducerKey: keyfile.Generate(), WatermarkDirectory: cmp.Or(settings.watermarkDirectory, replication.GetDefaultWatermarkDirectory()),
+	}
 	genesis, err := settings.buildGenesis(options.ProducerKey.PublicKey())
 	if err != nil {
 		return err

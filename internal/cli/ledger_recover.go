@@ -9,6 +9,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/client"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/ledger"
 )
 
 func addWatermarkDirectoryFlag(command *cobra.Command, directory *string) {
@@ -36,7 +37,9 @@ an absent one again with its old directory. The command refuses a directory that
 			if command.Flags().Changed("replica-index") {
 				options.ReplicaIndex = &replicaIndex
 			}
-			if hasNoNodes, _ := command.Flags().GetBool("without-nodes"); !hasNoNodes && len(headsPaths)+len(nodeURLs) == 0 {
+			hasNoNodes, _ := command.Flags().GetBool("without-nodes")
+			options.AcceptsLoss = hasNoNodes || options.DiscardsWatermark
+			if !hasNoNodes && !options.AbandonsLostBlocks && len(headsPaths)+len(nodeURLs) == 0 {
 				return fmt.Errorf("name nodes with --heads or --node, or pass --without-nodes if none follows the ledger in %s", directory)
 			}
 			if err := collectNodeHeads(command.Context(), &options, headsPaths, nodeURLs); err != nil {
@@ -57,10 +60,12 @@ an absent one again with its old directory. The command refuses a directory that
 	flags := command.Flags()
 	flags.IntVar(&replicaIndex, "replica-index", 0, "`index` of this replica, if the ledger has several")
 	flags.StringArrayVar(&headsPaths, "heads", nil, "ledger-heads.json `file` from a node's data directory (repeatable)")
-	flags.StringSliceVar(&nodeURLs, "node", nil, "`URL` of a running node whose height the directory must reach (repeatable)")
+	flags.StringSliceVar(&nodeURLs, "node", nil, "`URL` of a running node whose blocks the directory must hold (repeatable)")
 	flags.Bool("without-nodes", false, "compare with no node, because none follows this ledger")
 	flags.BoolVar(&options.DiscardsWatermark, "discard-watermark", false,
 		"accept the loss of blocks that this machine has published and no given node has")
+	flags.BoolVar(&options.AbandonsLostBlocks, "abandon-lost-blocks", false,
+		"continue this directory's branch although another one is signed; nodes on the other branch halt")
 	return command
 }
 
@@ -82,6 +87,14 @@ func collectNodeHeads(ctx context.Context, options *service.RecoverOptions, head
 			return fmt.Errorf("%w; for a stopped node, use --heads", err)
 		}
 		options.HeightMin = max(options.HeightMin, status.Height, status.LedgerHeight)
+		for _, height := range []uint64{status.FinalHeight, status.Height} {
+			block, err := node.GetBlock(ctx, height)
+			if err != nil {
+				return fmt.Errorf("read block %d of node %s: %w; use --heads with its ledger-heads.json", height, nodeURL, err)
+			}
+			ref := ledger.BlockRef{Height: height, Hash: block.BlockHash}
+			options.NodeBlocks = append(options.NodeBlocks, service.NodeBlock{BlockRef: ref, TimestampMs: block.TimestampMs, HeadHeight: status.Height})
+		}
 	}
 	return nil
 }

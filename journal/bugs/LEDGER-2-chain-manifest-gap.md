@@ -8,6 +8,6 @@
 
 **Cost.** A start reads and hashes every header. After a torn manifest it reads every block once.
 
-**Tests.** `TestSingleReplicaWithADamagedManifestRefusesToStartAndKeepsItsTables` and `TestChainWithAGapIsDetectedAndNeverImported`.
+**Tests.** `TestInvalidManifestRecordIsAcceptedOnlyIfNoBlockIsMissing` and `TestChainWithAGapIsDetectedAndNeverImported`.
 
 **Other options.** Refusing every invalid manifest would need an operator after a power loss, which can tear the last record harmlessly.

@@ -33,7 +33,7 @@ type Config struct {
 	Peers        *Peers
 	StateMachine consensus.StateMachine
 	Watermarks   consensus.WatermarkStore
-	// IsFirstStart is set if the ledger was initialized and has never been run.
+	// IsFirstStart is set if no copy of the ledger's directory has ever been run.
 	IsFirstStart bool
 	// Egress learns the state of the network link from the pings to the other replicas.
 	Egress *egress.Scheduler
@@ -172,7 +172,13 @@ func (g *Group) runSessions() error {
 func (g *Group) joinGroup(ctx context.Context, rejoin *consensus.RejoinError) error {
 	logSampler := rate.Sometimes{Interval: logInterval}
 	for {
-		err := g.storage.Join(ctx, remoteReplicas{g}, rejoin)
+		var err error
+		if rejoin == nil {
+			err = remoteReplicas{g}.exchangeIncarnations(ctx)
+		}
+		if err == nil {
+			err = g.storage.Join(ctx, remoteReplicas{g}, rejoin)
+		}
 		g.appliedIndex.Store(g.storage.GetStatus().AppliedIndex)
 		if !errors.Is(err, consensus.ErrNotJoined) || !wait.Sleep(ctx, joinRetryDelay) {
 			return err

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,12 +20,13 @@ import (
 )
 
 const (
-	statusPath    = "/raft/status"
-	barrierPath   = "/raft/barrier"
-	tailPath      = "/raft/tail"
-	tailQuery     = "index=%d&term=%d"
-	tailBytesMax  = 1 << 30
-	statusTimeout = 2 * time.Second
+	statusPath       = "/raft/status"
+	barrierPath      = "/raft/barrier"
+	tailPath         = "/raft/tail"
+	tailQuery        = "index=%d&term=%d"
+	incarnationQuery = "index=%d&incarnation=%d"
+	tailBytesMax     = 1 << 30
+	statusTimeout    = 2 * time.Second
 )
 
 // remoteReplicas is the consensus.Remote that uses the routes below.
@@ -41,7 +43,27 @@ func (r remoteReplicas) fetchJSON(ctx context.Context, index int, path string, r
 	return r.Peers.Fetch(ctx, index, path, func(body io.Reader) error { return json.NewDecoder(body).Decode(result) })
 }
 
-func (r remoteReplicas) QueryStatuses(ctx context.Context) (statuses []consensus.Status, err error) {
+func (r remoteReplicas) QueryStatuses(ctx context.Context) ([]consensus.Status, error) {
+	return r.fetchStatuses(ctx, statusPath)
+}
+
+// exchangeIncarnations tells the other replicas this one's incarnation, and compares it with what they know.
+func (r remoteReplicas) exchangeIncarnations(ctx context.Context) error {
+	announced := r.storage.SelectIncarnation(uint64(time.Now().UnixMilli()))
+	statuses, queryErr := r.fetchStatuses(ctx, fmt.Sprintf(statusPath+"?"+incarnationQuery, r.Peers.Index, announced))
+	if err := r.storage.CheckIncarnation(announced, statuses); err != nil {
+		return errors.Join(err, queryErr)
+	}
+	return nil
+}
+
+// QueryAwaitsHeads reports whether this replica, or one that answers before ctx ends, has consensus.Watermark.AwaitsHeads set.
+func (g *Group) QueryAwaitsHeads(ctx context.Context) bool {
+	statuses, _ := remoteReplicas{g}.QueryStatuses(ctx) // A minority may be down.
+	return slices.ContainsFunc(append(statuses, g.storage.GetStatus()), func(status consensus.Status) bool { return status.AwaitsHeads })
+}
+
+func (r remoteReplicas) fetchStatuses(ctx context.Context, path string) (statuses []consensus.Status, err error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	var queries sync.WaitGroup
@@ -49,7 +71,7 @@ func (r remoteReplicas) QueryStatuses(ctx context.Context) (statuses []consensus
 	for _, index := range r.Peers.ListOtherIndexes() {
 		queries.Go(func() {
 			var status timedStatus
-			queryErr := r.fetchJSON(ctx, index, statusPath, &status)
+			queryErr := r.fetchJSON(ctx, index, path, &status)
 			mutex.Lock()
 			defer mutex.Unlock()
 			err = errors.Join(err, queryErr)
@@ -82,7 +104,16 @@ func (r remoteReplicas) FetchTail(ctx context.Context, index int, previous store
 	return tail.Entries, err
 }
 
-func (g *Group) serveStatus(writer http.ResponseWriter, _ *http.Request) {
+func (g *Group) serveStatus(writer http.ResponseWriter, request *http.Request) {
+	var announced consensus.Incarnations
+	var index, incarnation uint64
+	if _, err := fmt.Sscanf(request.URL.RawQuery, incarnationQuery, &index, &incarnation); err == nil && index < uint64(len(announced)) {
+		announced[index] = incarnation
+	}
+	if err := g.storage.SaveIncarnations(announced); err != nil {
+		httpserve.WriteError(writer, http.StatusInternalServerError, err.Error())
+		return
+	}
 	httpserve.WriteJSON(writer, http.StatusOK, timedStatus{g.storage.GetStatus(), time.Now().UnixMilli()})
 }
 

@@ -88,20 +88,6 @@ func TestIndexWithoutItsManifestMarkerIsRebuilt(t *testing.T) {
 	f.expectStatus(payment, ledgerapi.StateFinal, 1)
 }
 
-func TestSingleReplicaWithADamagedManifestRefusesToStartAndKeepsItsTables(t *testing.T) {
-	f := newFixture(t, 2, service.Config{})
-	f.produceBlocks(5)
-	f.restartServer()
-	head := f.produceBlocks(5)
-	require.NoError(t, f.Close())
-	pattern := filepath.Join(f.directory, "chain", "MANIFEST-*")
-	damageFiles(t, pattern, flipLastBit)
-	f.expectOpenError("the database is corrupt")
-	damageFiles(t, pattern, flipLastBit)
-	f.restartServer()
-	require.Equal(t, head, require.Value(f.Client.GetInfo(t.Context())).Head)
-}
-
 func TestCorruptReplicaRejoinsAHealthyMajority(t *testing.T) {
 	clearStart := func(content []byte) []byte { return append(make([]byte, 64), content[64:]...) }
 	for name, change := range map[string]func([]byte) []byte{

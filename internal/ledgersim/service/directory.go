@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/gofrs/flock"
@@ -24,15 +25,17 @@ const ProducerKeyFileName = "producer.key"
 
 // The other contents of a ledger directory.
 const (
-	manifestFileName   = "ledger.json"
-	lockFileName       = "ledger.lock"
-	faucetKeyFileName  = "faucet.key"
-	attachmentFileName = "attachment"
-	instanceFileName   = "instance"
-	lostHeadsFileName  = "lost-heads.json"
-	chainDirectoryName = "chain"
-	raftDirectoryName  = "raft"
-	indexDirectoryName = "index"
+	manifestFileName       = "ledger.json"
+	lockFileName           = "ledger.lock"
+	faucetKeyFileName      = "faucet.key"
+	attachmentFileName     = "attachment"
+	instanceFileName       = "instance"
+	lostHeadsFileName      = "lost-heads.json"
+	acceptedLossesFileName = "accepted-losses.json"
+	developmentFileName    = "development"
+	chainDirectoryName     = "chain"
+	raftDirectoryName      = "raft"
+	indexDirectoryName     = "index"
 )
 
 // manifest is the constant description of a ledger directory. It is written last, so its presence
@@ -49,6 +52,8 @@ type dataDirectory struct {
 	path  string
 	lock  *flock.Flock
 	chain *store.Chain
+	// lossesMutex serializes the changes of acceptedLossesFileName.
+	lossesMutex sync.Mutex
 }
 
 // IsInitialized reports whether directory holds a ledger or a mirror.

@@ -55,3 +55,7 @@ func (p *Producer) InjectPanic(isInBlock bool) error {
 		panic("injected")
 	})
 }
+
+func (p *Producer) QueryAwaitsHeads(ctx context.Context) bool {
+	return p.replica.group.QueryAwaitsHeads(ctx)
+}

@@ -19,6 +19,9 @@ type InitOptions struct {
 	// Attachment is an optional document that the ledger serves but does not interpret. It is
 	// outside the hash of block 0, so it may name that hash.
 	Attachment []byte
+	// WatermarkDirectory is as in Config, and receives the watermark that permits one first start. If it is empty, the
+	// ledger is for development: every copy of the new directory can start, and a single replica never waits for nodes.
+	WatermarkDirectory string
 }
 
 // Init creates a ledger in directory. It never overwrites a ledger or a key.
@@ -47,6 +50,9 @@ func Init(directory string, genesis *ledgersim.Genesis, options InitOptions) (er
 		return err
 	}
 	if err := data.chain.SaveSnapshot(initial.EncodeSnapshot()); err != nil {
+		return err
+	}
+	if err := data.permitFirstStart(options.WatermarkDirectory, block.Hash); err != nil {
 		return err
 	}
 	return data.saveManifest(describeGenesis(genesis, block.Ref(), options), false)

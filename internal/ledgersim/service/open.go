@@ -107,16 +107,20 @@ func (r *replica) loadContents() (err error) {
 
 func (r *replica) openGroup() error {
 	if r.directory.hasEntry(lostHeadsFileName) {
-		return fmt.Errorf("%w, as %s proves; restore a newer directory", errLostBlocks, lostHeadsFileName)
+		return fmt.Errorf("%w, as %s proves; restore a newer directory, or run kaldera ledger recover --abandon-lost-blocks", errLostBlocks, lostHeadsFileName)
 	}
 	watermark, err := r.locateWatermark(r.peers.Index)
+	if err != nil {
+		return err
+	}
+	isFirstStart, err := r.claimFirstStart()
 	if err != nil {
 		return err
 	}
 	watermark.RemoveOrphans()
 	r.group, err = replication.Open(replication.Config{
 		Directory: r.directory.joinPath(raftDirectoryName), Peers: r.peers, StateMachine: stateMachine{r},
-		Watermarks: watermark, IsFirstStart: r.feed.getTip().getHead().Height == 0 && !r.directory.hasEntry(raftDirectoryName),
+		Watermarks: watermark, IsFirstStart: isFirstStart,
 		Egress: r.egress, SaturationBytesPerSecond: saturationShare * r.config.computePacingRateMin(), Logger: r.config.Logger,
 	})
 	return err

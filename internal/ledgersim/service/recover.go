@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -24,8 +26,22 @@ type RecoverOptions struct {
 	Heads              []ledgerapi.SignedHeads
 	// HeightMin is the highest block that a node reports without a signature.
 	HeightMin uint64
+	// NodeBlocks holds the blocks that nodes report without a signature.
+	NodeBlocks []NodeBlock
 	// DiscardsWatermark accepts a directory that lacks what the replica has published on this machine.
 	DiscardsWatermark bool
+	// AcceptsLoss abandons the blocks that the directory lacks, unless a node shows one before the next block.
+	AcceptsLoss bool
+	// AbandonsLostBlocks abandons them whatever a node shows or has shown. It implies DiscardsWatermark.
+	AbandonsLostBlocks bool
+}
+
+// NodeBlock is a block that a node has applied.
+type NodeBlock struct {
+	ledger.BlockRef
+	TimestampMs uint64
+	// HeadHeight is the height of the node's head, which is this block or a descendant.
+	HeadHeight uint64
 }
 
 // Recovery describes a recovered directory.
@@ -54,26 +70,39 @@ func Recover(directory string, options RecoverOptions) (_ Recovery, err error) {
 		return Recovery{}, err
 	}
 	defer func() { err = errors.Join(err, log.Close()) }()
-	tip, err := r.loadLoggedTip(log)
+	tip, forks, err := r.loadLoggedTip(log)
 	if err != nil {
 		return Recovery{}, err
 	}
-	if err := r.checkRecovery(tip, options); err != nil {
+	loss := acceptedLoss{TimestampMsMax: uint64(time.Now().UnixMilli()), HeadHeight: tip.getHead().Height, IsUnconditional: options.AbandonsLostBlocks}
+	lost, err := LoadSignedHeads(r.directory.joinPath(lostHeadsFileName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return Recovery{}, err
+	}
+	if err == nil && !options.AbandonsLostBlocks {
+		options.Heads = append([]ledgerapi.SignedHeads{lost}, options.Heads...)
+	} else if headers, err := lost.Verify(r.genesis.ChainID, r.genesis.ProducerKey); err == nil {
+		loss.TimestampMsMax = max(loss.TimestampMsMax, headers[len(headers)-1].TimestampMs)
+	}
+	if err := r.checkRecovery(tip, forks, options); err != nil {
 		return Recovery{}, err
 	}
 	term, err := r.confirmLog(log, options)
+	if err == nil && (options.AcceptsLoss || options.AbandonsLostBlocks) {
+		err = r.directory.addAcceptedLosses(loss)
+	}
 	if err != nil {
 		return Recovery{}, err
 	}
 	return Recovery{Head: tip.getHead().Ref(), Term: term}, os.RemoveAll(r.directory.joinPath(lostHeadsFileName))
 }
 
-// loadLoggedTip returns the tip that the chain has once the rest of log is applied.
-func (r *replica) loadLoggedTip(log *store.RaftLog) (chainTip, error) {
+// loadLoggedTip returns the tip that the chain has once the rest of log is applied, and the forks in that rest.
+func (r *replica) loadLoggedTip(log *store.RaftLog) (_ chainTip, forks []ledgerapi.Fork, _ error) {
 	tip := r.feed.getTip()
 	applied, err := r.directory.chain.LoadPosition()
 	if err != nil || !log.HasEntry(applied) {
-		return tip, err
+		return tip, nil, err
 	}
 	entries, err := log.ListEntriesAfter(applied.Index)
 	for _, entry := range entries {
@@ -82,28 +111,29 @@ func (r *replica) loadLoggedTip(log *store.RaftLog) (chainTip, error) {
 		}
 		logged, err := decodeCommand(entry.Data)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		branch := make([]*ledgersim.Block, len(logged.Branch))
 		for index, encoded := range logged.Branch {
 			if branch[index], err = ledgersim.WrapBlock(r.genesis.ChainID, encoded); err != nil {
-				return nil, err
+				return nil, nil, err
 			}
 		}
-		tip = tip.attachBranch(branch)
+		if len(branch) > 0 {
+			tip = slices.Concat(tip[:branch[0].Height-tip[0].Height], branch) // The store lacks these blocks, so all are kept.
+		}
+		if logged.Fork != nil {
+			forks = append(forks, *logged.Fork)
+		}
 	}
-	return tip, err
+	return tip, forks, err
 }
 
-func (r *replica) checkRecovery(tip chainTip, options RecoverOptions) error {
+func (r *replica) checkRecovery(tip chainTip, loggedForks []ledgerapi.Fork, options RecoverOptions) error {
 	if height := tip.getHead().Height; height < options.HeightMin {
 		return fmt.Errorf("%w: a node has block %d, and the chain ends at %d", errLostBlocks, options.HeightMin, height)
 	}
-	if lost, err := LoadSignedHeads(r.directory.joinPath(lostHeadsFileName)); err == nil {
-		options.Heads = append([]ledgerapi.SignedHeads{lost}, options.Heads...)
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
+	blocks := slices.Clone(options.NodeBlocks)
 	for _, heads := range options.Heads {
 		headers, err := heads.Verify(r.genesis.ChainID, r.genesis.ProducerKey)
 		if err == nil {
@@ -112,8 +142,37 @@ func (r *replica) checkRecovery(tip chainTip, options RecoverOptions) error {
 		if err != nil {
 			return err
 		}
+		for _, header := range headers {
+			ref := ledger.BlockRef{Height: header.Height, Hash: header.ComputeHash(r.genesis.ChainID)}
+			blocks = append(blocks, NodeBlock{ref, header.TimestampMs, headers[len(headers)-1].Height})
+		}
+	}
+	for _, block := range blocks {
+		if err := r.checkNodeBlock(tip, loggedForks, block); err != nil {
+			return err
+		}
 	}
 	return nil
+}
+
+// checkNodeBlock requires that block is on the chain that ends with tip, or that a fork or a split explains the difference.
+func (r *replica) checkNodeBlock(tip chainTip, loggedForks []ledgerapi.Fork, block NodeBlock) error {
+	own, err := r.feed.loadHeader(tip, block.Height)
+	if err != nil || own.ComputeHash(r.genesis.ChainID) == block.Hash {
+		return err
+	}
+	forks, err := r.directory.chain.LoadForks(block.HeadHeight+1, ledger.FinalityDepth)
+	if err != nil {
+		return err
+	}
+	isOrphaned := slices.ContainsFunc(append(forks, loggedForks...), func(fork ledgerapi.Fork) bool {
+		return fork.FirstHeight <= block.Height && fork.TipHeight > block.HeadHeight
+	})
+	// The two blocks of a split at one height share their timestamp. An abandoned split leaves no other record.
+	if block.Height+ledger.FinalityDepth > block.HeadHeight && (isOrphaned || own.TimestampMs == block.TimestampMs) {
+		return nil
+	}
+	return fmt.Errorf("%w: a node has another block %d, with hash %s", errLostBlocks, block.Height, block.Hash)
 }
 
 func (r *replica) confirmLog(log *store.RaftLog, options RecoverOptions) (term uint64, err error) {
@@ -124,7 +183,7 @@ func (r *replica) confirmLog(log *store.RaftLog, options RecoverOptions) (term u
 	if config.Index < 0 || config.Index >= config.ReplicaCount || (options.ReplicaIndex == nil && config.ReplicaCount > 1) {
 		return 0, fmt.Errorf("the directory's replica count is %d; pass its --replica-index, 0 to %d", config.ReplicaCount, config.ReplicaCount-1)
 	}
-	if options.DiscardsWatermark {
+	if options.DiscardsWatermark || options.AbandonsLostBlocks {
 		if err := r.discardWatermark(config.Index, config.ReplicaCount); err != nil {
 			return 0, err
 		}
@@ -136,5 +195,6 @@ func (r *replica) confirmLog(log *store.RaftLog, options RecoverOptions) (term u
 	if err != nil {
 		return 0, err
 	}
+	storage.SelectIncarnation(uint64(time.Now().UnixMilli()))
 	return storage.Recover()
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"runtime/debug"
+	"sync/atomic"
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/egress"
@@ -40,6 +41,8 @@ type replica struct {
 	state       ledgerState
 	// chainLifetime ends when a read of the stored chain finds corrupt data.
 	chainLifetime context.Context
+	// headCheck is the latest one that this replica began as the leader, or nil.
+	headCheck atomic.Pointer[headCheck]
 	// snapshots is guarded by state.chainMutex.
 	snapshots snapshotWriter
 }

@@ -32,10 +32,11 @@ const (
 
 // constantFiles is what Init wrote beside the chain and the producer key.
 type constantFiles struct {
-	Genesis    ledgerapi.Details `json:"genesis"`
-	FaucetSeed []byte            `json:"faucet_seed"`
-	Attachment []byte            `json:"attachment"`
-	InstanceID []byte            `json:"instance_id"`
+	Genesis       ledgerapi.Details `json:"genesis"`
+	FaucetSeed    []byte            `json:"faucet_seed"`
+	Attachment    []byte            `json:"attachment"`
+	InstanceID    []byte            `json:"instance_id"`
+	IsDevelopment bool              `json:"is_development"`
 }
 
 // copyDirectory completes a directory that holds only the producer key. It retries until ctx ends, so that
@@ -80,6 +81,12 @@ func (r *replica) copyDirectoryFrom(ctx context.Context, index int) error {
 	if err := errors.Join(r.directory.saveOptions(options), r.directory.saveFile(instanceFileName, files.InstanceID)); err != nil {
 		return err
 	}
+	if files.IsDevelopment {
+		err = r.directory.saveFile(developmentFileName, nil)
+	}
+	if err := errors.Join(err, r.copyAcceptedLosses(ctx, index)); err != nil {
+		return err
+	}
 	// A chain that exists already may be ahead of the other replica's, and catches up like any other.
 	_, err = r.directory.chain.LoadHeadHeight()
 	if errors.Is(err, store.ErrNotFound) {
@@ -92,7 +99,7 @@ func (r *replica) copyDirectoryFrom(ctx context.Context, index int) error {
 }
 
 func (r *replica) getConstantFiles(*http.Request) (files constantFiles, err error) {
-	files.Genesis = r.genesis
+	files.Genesis, files.IsDevelopment = r.genesis, r.directory.hasEntry(developmentFileName)
 	if r.faucetKey != nil {
 		seed := r.faucetKey.Seed()
 		files.FaucetSeed = seed[:]

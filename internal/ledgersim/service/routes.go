@@ -51,6 +51,7 @@ func (p *Producer) newHandlers() (forClients, forReplicas http.Handler) {
 		blocks.serveChainCopy(writer, request, p.replica.group)
 	})
 	replicaRoutes.Handle(filesCopyPath, handleJSON(p.replica.getConstantFiles))
+	replicaRoutes.Handle(acceptedLossesPath, handleJSON(p.replica.listAcceptedLosses))
 	replicaRoutes.Handle("/", leader.acceptForwarded())
 	clientGuard := guard{
 		limits: p.replica.config.Limits, requests: p.requests, egress: p.replica.egress, ingress: leader.uploads,

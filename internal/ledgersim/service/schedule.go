@@ -23,8 +23,11 @@ func (b *blockProducer) Run(ctx context.Context) error {
 	for {
 		var due <-chan time.Time
 		leadership, changed := b.replica.group.GetLeadership()
-		if leadership != nil && leadership.IsLocal && !b.replica.config.IsManual {
-			due = time.After(time.Until(dueTime))
+		if leadership != nil && leadership.IsLocal {
+			check := b.replica.beginHeadCheck(leadership)
+			if !b.replica.config.IsManual {
+				due = time.After(max(time.Until(dueTime), time.Until(check.endTime)))
+			}
 		}
 		select {
 		case <-ctx.Done():

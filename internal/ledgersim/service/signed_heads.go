@@ -39,7 +39,8 @@ func (f *feed) checkHeads(tip chainTip, headers []ledger.Header) error {
 	return err
 }
 
-// postHeads stops the leader, also across restarts, if the request proves that the ledger has lost a block.
+// postHeads stops the leader, also across restarts, if the request proves that the ledger has lost a block,
+// unless an operator has accepted that loss.
 func (r *replica) postHeads(request *http.Request) (none struct{}, err error) {
 	heads, err := decodeJSONRequest[ledgerapi.SignedHeads](request)
 	if err != nil {
@@ -57,7 +58,9 @@ func (r *replica) postHeads(request *http.Request) (none struct{}, err error) {
 	if !errors.Is(loss, errLostBlocks) {
 		return none, loss
 	}
-	encoded, _ := json.Marshal(heads) // No field can fail to encode.
-	r.group.Fail(errors.Join(loss, r.directory.saveFile(lostHeadsFileName, encoded)))
+	if isAccepted, err := r.isLossAccepted(headers[len(headers)-1]); !isAccepted {
+		encoded, _ := json.Marshal(heads) // No field can fail to encode.
+		r.group.Fail(errors.Join(loss, err, r.directory.saveFile(lostHeadsFileName, encoded)))
+	}
 	return none, &statusError{loss, http.StatusConflict}
 }

@@ -8,8 +8,11 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"strconv"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/replication/consensus"
+	"github.com/kaldera-market/kaldera/ledger"
 )
 
 // renewInstanceID tells this ledger from others with the same genesis, such as two runs of one scenario.
@@ -29,13 +32,45 @@ func (d *dataDirectory) loadInstanceID() ([]byte, error) {
 // locateWatermark names the file after the ledger and the replica's index, and not after the directory's path.
 // So every copy of the directory on this machine is compared with the same watermark.
 func (r *replica) locateWatermark(replicaIndex int) (*replication.WatermarkFile, error) {
-	id, err := r.directory.loadInstanceID()
+	return r.directory.locateWatermark(r.config.WatermarkDirectory, r.genesis.Head.Hash, strconv.Itoa(replicaIndex))
+}
+
+func (d *dataDirectory) locateWatermark(watermarkDirectory string, genesisHash ledger.Hash, suffix string) (*replication.WatermarkFile, error) {
+	id, err := d.loadInstanceID()
 	if err != nil {
 		return nil, err
 	}
-	name := fmt.Sprintf("%.16x-%d", sha256.Sum256(append(id, r.genesis.Head.Hash[:]...)), replicaIndex)
-	directory := cmp.Or(r.config.WatermarkDirectory, replication.GetDefaultWatermarkDirectory())
-	return replication.NewWatermarkFile(directory, name, r.directory.path)
+	name := fmt.Sprintf("%.16x-%s", sha256.Sum256(append(id, genesisHash[:]...)), suffix)
+	return replication.NewWatermarkFile(cmp.Or(watermarkDirectory, replication.GetDefaultWatermarkDirectory()), name, d.path)
+}
+
+// initialSuffix names the watermark that Init writes and the first start removes. Only it tells a new directory from
+// a backup of one.
+const initialSuffix = "initial"
+
+// permitFirstStart writes the initial watermark, or marks a development ledger if watermarkDirectory is empty.
+func (d *dataDirectory) permitFirstStart(watermarkDirectory string, genesisHash ledger.Hash) error {
+	if watermarkDirectory == "" {
+		return d.saveFile(developmentFileName, nil)
+	}
+	initial, err := d.locateWatermark(watermarkDirectory, genesisHash, initialSuffix)
+	if err != nil {
+		return err
+	}
+	return initial.SaveWatermark(consensus.Watermark{})
+}
+
+// claimFirstStart removes the initial watermark, and reports whether the ledger has never been run.
+func (r *replica) claimFirstStart() (bool, error) {
+	isPermitted := r.directory.hasEntry(developmentFileName)
+	for _, watermarkDirectory := range []string{r.config.WatermarkDirectory, replication.GetDefaultWatermarkDirectory()} {
+		initial, err := r.directory.locateWatermark(watermarkDirectory, r.genesis.Head.Hash, initialSuffix)
+		if err != nil {
+			return false, err
+		}
+		isPermitted = os.Remove(initial.Path) == nil || isPermitted
+	}
+	return isPermitted && r.feed.getTip().getHead().Height == 0 && !r.directory.hasEntry(raftDirectoryName), nil
 }
 
 // discardWatermark also makes a single replica a new instance, so that a copy can run beside its original.

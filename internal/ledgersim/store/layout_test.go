@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"crypto/rand"
+	"io"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -19,7 +20,9 @@ func openLinkedChain(t *testing.T, fileSystem vfs.FS, blockCount uint64) *Chain 
 	for height := range blockCount {
 		block := ledger.Block{Header: ledger.Header{Height: height, Parent: parent}}
 		wrapped := require.Value(ledgersim.WrapBlock("test", block.Sign("test", ledger.NewPrivateKey(ledger.Seed{}))))
-		require.NoError(t, chain.SaveUpdate(Update{Extension: ledgersim.Extension{Branch: []*ledgersim.Block{wrapped}}}))
+		if _, err := chain.LoadHeader(height); err != nil {
+			require.NoError(t, chain.SaveUpdate(Update{Extension: ledgersim.Extension{Branch: []*ledgersim.Block{wrapped}}}))
+		}
 		parent = wrapped.Hash
 	}
 	return chain
@@ -72,4 +75,35 @@ func TestReadingAHeaderDoesNotLoadTheSnapshot(t *testing.T) {
 	require.NoError(t, released.database.Set([]byte{prefixSnapshot}, snapshot, pebble.Sync))
 	require.NoError(t, released.Close())
 	checkAndClose(openLinkedChain(t, fileSystem, 0))
+}
+
+func TestInvalidManifestRecordIsAcceptedOnlyIfNoBlockIsMissing(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	require.NoError(t, openLinkedChain(t, fileSystem, 3).Close())
+	// Opening flushes the log, and without a compaction that is the manifest's last record.
+	options := newOptions(fileSystem, nil)
+	options.DisableAutomaticCompactions = true
+	database := require.Value(pebble.Open("chain", options))
+	for _, prefix := range []byte{prefixBlock, prefixHeader} {
+		require.NoError(t, database.Set(buildKey(prefix, nil, 3), nil, pebble.Sync))
+	}
+	require.NoError(t, database.Close())
+	path := require.Value(pebble.Peek("chain", fileSystem)).ManifestFilename
+	input := require.Value(fileSystem.Open(path))
+	manifest := require.Value(io.ReadAll(input))
+	require.NoError(t, input.Close())
+	openWithManifest := func(content []byte) (*Chain, error) {
+		output := require.Value(fileSystem.Create(path, vfs.WriteCategoryUnspecified))
+		require.Value(output.Write(bytes.Clone(content)))
+		require.NoError(t, output.Close())
+		return OpenChain(fileSystem, "chain", nil)
+	}
+
+	damaged := bytes.Clone(manifest)
+	damaged[len(damaged)-1] ^= 1
+	_, err := openWithManifest(damaged)
+	require.ErrorContains(t, err, "lacks blocks 0 to 2")
+	torn := require.Value(openWithManifest(append(manifest, manifest[:10]...)))
+	require.Value(torn.LoadBlock(1))
+	require.NoError(t, torn.Close())
 }

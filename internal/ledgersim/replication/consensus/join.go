@@ -57,11 +57,12 @@ func (s *Storage) obtainConfirmation(ctx context.Context, remote Remote) (_ conf
 	for range 2 {
 		statuses, err = remote.QueryStatuses(ctx)
 		if index := slices.IndexFunc(statuses, func(status Status) bool { return status.IsLeader }); index >= 0 {
-			return s.copyThroughBarrier(ctx, remote, statuses[index].Index)
+			confirmed, err := s.copyThroughBarrier(ctx, remote, statuses[index].Index)
+			confirmed.awaitsHeads = slices.ContainsFunc(statuses, func(status Status) bool { return status.AwaitsHeads })
+			return confirmed, err
 		}
 		if err != nil {
-			return confirmation{}, fmt.Errorf("it needs a leader that the others have elected, an answer from every "+
-				"replica, or kaldera ledger recover: %w", err)
+			return confirmation{}, fmt.Errorf("%w: %w", errNoConfirmation, err)
 		}
 	}
 	return s.adoptNewestLog(ctx, remote, append([]Status{s.GetStatus()}, statuses...))
@@ -84,6 +85,7 @@ func (s *Storage) copyThroughBarrier(ctx context.Context, remote Remote, leaderI
 // adoptNewestLog copies the unapplied tail too: an entry may be published by one replica, which then loses its
 // disk, before any other knows that it is committed. statuses starts with this replica's.
 func (s *Storage) adoptNewestLog(ctx context.Context, remote Remote, statuses []Status) (confirmed confirmation, err error) {
+	confirmed.awaitsHeads = true
 	newest := slices.MaxFunc(statuses, func(a, b Status) int { return a.Last.Compare(b.Last) })
 	for _, status := range statuses {
 		if err := checkAdoption(newest, status); err != nil {
@@ -145,5 +147,5 @@ func (s *Storage) Recover() (term uint64, err error) {
 	}
 	s.config.Log.State.HasHadLeader = false
 	term = status.Term + recoveryTermIncrement
-	return term, s.confirmDirectory(confirmation{votedTerm: term})
+	return term, s.confirmDirectory(confirmation{votedTerm: term, awaitsHeads: true})
 }

@@ -23,6 +23,11 @@ type Status struct {
 	Last store.Position `json:"last"`
 	// Committed is the last entry that it knows to be committed, even if its directory has lost that entry.
 	Committed store.Position `json:"committed"`
+
+	// The fields below are as in the Watermark. A replica of release c6e7c95 omits them.
+
+	AwaitsHeads  bool         `json:"awaits_heads"`
+	Incarnations Incarnations `json:"incarnations"`
 }
 
 // GetStatus answers another replica's query.
@@ -34,7 +39,8 @@ func (s *Storage) GetStatus() Status {
 		Index: s.config.Index, AppliedIndex: s.applied.Index, IsLeader: current.isLeader,
 		IsConfirmed: s.unconfirmedCause == nil, HasHadLeader: log.State.HasHadLeader,
 		Term: max(current.term, log.State.Term, s.applied.Term, s.watermark.Term), Last: s.applied,
-		Committed: selectNewer(s.watermark.Committed, log.State.Compacted),
+		Committed:   selectNewer(s.watermark.Committed, log.State.Compacted),
+		AwaitsHeads: s.watermark.AwaitsHeads, Incarnations: s.watermark.Incarnations,
 	}
 	if log.HasEntry(s.applied) {
 		status.Last = log.GetLastPosition()

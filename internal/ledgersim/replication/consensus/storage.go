@@ -29,7 +29,7 @@ type Config struct {
 	Log          *store.RaftLog
 	Watermarks   WatermarkStore
 	StateMachine StateMachine
-	// IsFirstStart is set if the directory was initialized and has never been run.
+	// IsFirstStart is set if no copy of the directory has ever been run.
 	IsFirstStart bool
 }
 
@@ -50,6 +50,8 @@ type Storage struct {
 	applied   store.Position
 	// unconfirmedCause is nil once the directory is known to hold every entry and vote that matters.
 	unconfirmedCause error
+	// nextIncarnation enters the watermark with the confirmation.
+	nextIncarnation uint64
 }
 
 type role struct {
@@ -96,6 +98,7 @@ type confirmation struct {
 	// tail, unless empty, replaces the entries after the applied one.
 	tail         []*raftpb.Entry
 	hasHadLeader bool
+	awaitsHeads  bool
 }
 
 // confirmDirectory prepares the log for a Node.
@@ -112,6 +115,8 @@ func (s *Storage) confirmDirectory(confirmed confirmation) error {
 		return err
 	}
 	s.unconfirmedCause = nil
+	s.watermark.AwaitsHeads = s.watermark.AwaitsHeads || confirmed.awaitsHeads
+	s.watermark.Incarnations.raiseEntry(s.config.Index, s.nextIncarnation)
 	return s.saveWatermark(s.applied)
 }
 
@@ -120,7 +125,7 @@ func (s *Storage) revokeConfirmation(cause error) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.unconfirmedCause = cause
-	s.watermark = Watermark{Committed: s.watermark.Committed}
+	s.watermark = Watermark{Committed: s.watermark.Committed, AwaitsHeads: s.watermark.AwaitsHeads, Incarnations: s.watermark.Incarnations}
 	return s.config.Watermarks.SaveWatermark(s.watermark)
 }
 
@@ -129,7 +134,8 @@ func (s *Storage) saveWatermark(committed store.Position) error {
 	state := s.config.Log.State
 	s.watermark = Watermark{
 		ReplicaCount: state.ReplicaCount, Term: state.Term, Vote: state.Vote, Last: s.config.Log.GetLastPosition(),
-		Committed: selectNewer(s.watermark.Committed, committed),
+		Committed:   selectNewer(s.watermark.Committed, committed),
+		AwaitsHeads: s.watermark.AwaitsHeads, Incarnations: s.watermark.Incarnations,
 	}
 	return s.config.Watermarks.SaveWatermark(s.watermark)
 }
@@ -171,6 +177,9 @@ func (s *Storage) ApplyEntries(message *raftpb.Message) (responses []*raftpb.Mes
 	for _, entry := range message.Entries {
 		position := store.GetPosition(entry)
 		s.mutex.Lock()
+		if len(entry.Data) > 0 && position.Term == s.config.Log.State.Term {
+			s.watermark.AwaitsHeads = false
+		}
 		err := s.saveWatermark(position)
 		s.mutex.Unlock()
 		if err == nil {

@@ -99,7 +99,7 @@ func TestRecoveryRaisesTheTermUnlessAPublishedEntryIsMissing(t *testing.T) {
 
 	r.watermark.Committed = lastEntry
 	require.Equal(t, 1003, require.Value(r.openStorage().Recover()))
-	require.Equal(t, consensus.Watermark{ReplicaCount: 3, Term: 1003, Vote: 1, Last: lastEntry, Committed: lastEntry}, r.watermark)
+	require.Equal(t, consensus.Watermark{ReplicaCount: 3, Term: 1003, Vote: 1, Last: lastEntry, Committed: lastEntry, AwaitsHeads: true}, r.watermark)
 }
 
 func TestUnreadableStateOrAnotherReplicaCountPreventsAStart(t *testing.T) {

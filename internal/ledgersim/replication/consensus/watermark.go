@@ -16,6 +16,10 @@ type Watermark struct {
 	Last         store.Position `json:"last"`
 	// Committed is the last entry that the replica may have published.
 	Committed store.Position `json:"committed"`
+	// AwaitsHeads is set from a confirmation that relied on disks alone until the next published block. All those
+	// disks may be old, and then only the nodes can tell.
+	AwaitsHeads  bool         `json:"awaits_heads"`
+	Incarnations Incarnations `json:"incarnations"`
 }
 
 // WatermarkStore may lose its Watermark, but must never return an older one than the last that it saved.

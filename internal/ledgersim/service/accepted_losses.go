@@ -1,0 +1,91 @@
+package service
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+const (
+	acceptedLossesPath    = "/replica/accepted-losses"
+	acceptedLossesTimeout = time.Second
+)
+
+// acceptedLoss is an operator's decision to continue without the blocks that a recovered directory lacks. Their headers
+// are public, and would otherwise let any reader stop the ledger at any later time.
+type acceptedLoss struct {
+	// TimestampMsMax bounds the timestamps of the abandoned blocks.
+	TimestampMsMax uint64 `json:"timestamp_ms_max"`
+	// HeadHeight is the height of the recovered head.
+	HeadHeight uint64 `json:"head_height"`
+	// IsUnconditional is clear if a node may still object, during a headCheck at HeadHeight.
+	IsUnconditional bool `json:"is_unconditional"`
+}
+
+func (d *dataDirectory) loadAcceptedLosses() (losses []acceptedLoss, _ error) {
+	encoded, err := os.ReadFile(d.joinPath(acceptedLossesFileName))
+	if err == nil {
+		err = json.Unmarshal(encoded, &losses)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("load %s: %w", acceptedLossesFileName, err)
+	}
+	return losses, nil
+}
+
+func (d *dataDirectory) addAcceptedLosses(added ...acceptedLoss) error {
+	d.lossesMutex.Lock()
+	defer d.lossesMutex.Unlock()
+	losses, err := d.loadAcceptedLosses()
+	added = slices.DeleteFunc(added, func(loss acceptedLoss) bool { return slices.Contains(losses, loss) })
+	if err != nil || len(added) == 0 {
+		return err
+	}
+	encoded, _ := json.Marshal(append(losses, added...)) // No field can fail to encode.
+	return d.saveFile(acceptedLossesFileName, encoded)
+}
+
+func (r *replica) listAcceptedLosses(*http.Request) ([]acceptedLoss, error) {
+	return r.directory.loadAcceptedLosses()
+}
+
+// copyAcceptedLosses adds the decisions that the replica at index knows.
+func (r *replica) copyAcceptedLosses(ctx context.Context, index int) error {
+	var losses []acceptedLoss
+	// A replica that is down, or of an earlier release, supplies none.
+	_ = r.peers.Fetch(ctx, index, acceptedLossesPath, func(body io.Reader) error { return json.NewDecoder(body).Decode(&losses) })
+	return r.directory.addAcceptedLosses(losses...)
+}
+
+// isLossAccepted reports whether an operator of any replica has abandoned the branch that ends with head.
+func (r *replica) isLossAccepted(head ledger.Header) (bool, error) {
+	check := r.headCheck.Load()
+	coversHead := func(loss acceptedLoss) bool {
+		isChecking := check != nil && check.headHeight <= loss.HeadHeight && time.Now().Before(check.endTime)
+		return head.TimestampMs <= loss.TimestampMsMax && (loss.IsUnconditional || !isChecking)
+	}
+	if losses, err := r.directory.loadAcceptedLosses(); err != nil || slices.ContainsFunc(losses, coversHead) {
+		return err == nil, err
+	}
+	// The request's context would let the client cancel these queries.
+	ctx, cancel := context.WithTimeout(r.group.Lifetime(), acceptedLossesTimeout)
+	defer cancel()
+	var queries errgroup.Group
+	for _, index := range r.peers.ListOtherIndexes() {
+		queries.Go(func() error { return r.copyAcceptedLosses(ctx, index) })
+	}
+	queryErr := queries.Wait()
+	losses, err := r.directory.loadAcceptedLosses()
+	return slices.ContainsFunc(losses, coversHead), errors.Join(queryErr, err)
+}

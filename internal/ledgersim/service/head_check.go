@@ -1,0 +1,42 @@
+package service
+
+import (
+	"context"
+	"time"
+
+	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
+)
+
+const (
+	// HeadCheckDuration is the time that nodes get to show their signed heads. A node does so every second, once it has
+	// had no block for 7 s.
+	HeadCheckDuration = 10 * time.Second
+	// headCheckQueryTimeout adds no time to a failover, although the lost leader does not answer.
+	headCheckQueryTimeout = ResubmissionDelay
+)
+
+// headCheck is the period before a leader's first timed block. It has a length only after a confirmation that relied
+// on disks alone, which may all be old. One node can then stop the leader before it replaces a block.
+type headCheck struct {
+	term       uint64
+	headHeight uint64
+	endTime    time.Time
+}
+
+// beginHeadCheck returns the check of a local leadership. Only the first call begins it.
+func (r *replica) beginHeadCheck(leadership *replication.Leadership) *headCheck {
+	if check := r.headCheck.Load(); check != nil && check.term == leadership.Term {
+		return check
+	}
+	check := &headCheck{term: leadership.Term, headHeight: r.feed.getTip().getHead().Height}
+	ctx, cancel := context.WithTimeout(leadership.Lifetime, headCheckQueryTimeout)
+	defer cancel()
+	// A devnet recovers a single replica with the heads of all its nodes.
+	isExempt := r.directory.hasEntry(developmentFileName) && (check.headHeight == 0 || r.peers.CountReplicas() == 1)
+	if !isExempt && r.group.QueryAwaitsHeads(ctx) {
+		r.config.Logger.Info("the next block waits, so that nodes can show newer blocks", "height", check.headHeight, "delay", HeadCheckDuration)
+		check.endTime = time.Now().Add(HeadCheckDuration)
+	}
+	r.headCheck.Store(check)
+	return check
+}

@@ -1,0 +1,177 @@
+package service_test
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+)
+
+// initProductionLedger creates a directory as kaldera ledger init does.
+func initProductionLedger(t *testing.T) (string, service.Config) {
+	genesis, _ := ledgertest.NewGenesis(1)
+	directory, config := t.TempDir(), service.Config{BlockInterval: time.Second, WatermarkDirectory: t.TempDir()}
+	options := service.InitOptions{ProducerKey: ledgertest.NewProducerKey(), WatermarkDirectory: config.WatermarkDirectory}
+	require.NoError(t, service.Init(directory, genesis, options))
+	return directory, config
+}
+
+func TestBackupFromBeforeTheFirstStartNeedsRecovery(t *testing.T) {
+	directory, config := initProductionLedger(t)
+	backup := copyDirectory(t, directory)
+	server := ledgertest.Open(t, directory, config)
+	require.Value(server.Step())
+	require.NoError(t, server.Close())
+	damageFiles(t, filepath.Join(config.WatermarkDirectory, "*-0.watermark"), nil)
+	_, err := service.Open(t.Context(), backup, config)
+	require.ErrorContains(t, err, "kaldera ledger recover")
+}
+
+func TestReplicaOnItsFormerMachineDoesNotElectALaggingOne(t *testing.T) {
+	const lost, moved, lagging = 0, 1, 2
+	f := startReplicas(t, 3, service.Config{})
+	f.waitForRoles()
+	f.Stop(moved)
+	formerDirectory, formerWatermarks := copyDirectory(t, f.Directories[moved]), f.WatermarkDirectories[moved]
+	f.Reboot(moved)
+	f.Start(moved)
+	f.waitForRoles()
+	f.Stop(lagging)
+	f.useReplica(f.WaitForLeader(lost, moved))
+	published := f.produceBlocks(5)
+	f.Stop(lost, moved)
+	f.Directories[moved], f.WatermarkDirectories[moved] = formerDirectory, formerWatermarks
+	f.Start(moved, lagging)
+	f.expectNoService(moved, lagging)
+
+	f.Start(lost)
+	f.waitForRoles()
+	f.expectHead(published, f.indexes...)
+}
+
+func TestLeaderWaitsForHeadsOnlyAfterAMajorityHasRebooted(t *testing.T) {
+	f := startReplicas(t, 3, service.Config{})
+	f.waitForRoles()
+	f.produceBlocks(3)
+	for _, rebooted := range [][]int{{0, 1}, nil} {
+		f.Stop(f.indexes...)
+		f.Reboot(rebooted...)
+		f.Start(f.indexes...)
+		f.waitForRoles()
+		require.Equal(t, true, f.QueryAwaitsHeads(t.Context()))
+	}
+	f.produceBlocks(1)
+	for _, server := range f.Servers {
+		require.Value(server.Client.ListForks(t.Context())) // It waits until the replica has the block.
+	}
+	_, followers := f.waitForRoles()
+	f.Stop(followers[0])
+	f.Reboot(followers[0])
+	f.Start(followers[0])
+	f.waitForRoles()
+	require.Equal(t, false, f.QueryAwaitsHeads(t.Context()))
+}
+
+// runTimedLedger produces timed blocks for duration, and then shows the ledger shown unless that is empty.
+// It returns the ledger's last three headers, and the result of Run.
+func runTimedLedger(
+	t *testing.T, directory string, config service.Config, duration time.Duration, shown ledgerapi.SignedHeads,
+) (heads ledgerapi.SignedHeads, _ error) {
+	producer := require.Value(service.Open(t.Context(), directory, config))
+	defer func() { require.NoError(t, producer.Close()) }()
+	ctx, cancel := context.WithCancel(t.Context())
+	results := make(chan error, 1)
+	go func() { results <- producer.Run(ctx) }()
+	time.Sleep(duration + time.Millisecond)
+	for height := 0; ; height++ {
+		response := recordResponse(producer.Handler(), newLocalRequest(fmt.Sprint("GET /v1/blocks/", height), ""))
+		if response.Code != http.StatusOK {
+			break
+		}
+		heads.Headers = append(heads.Headers[max(0, len(heads.Headers)-2):], ledger.CutSignedHeader(response.Body.Bytes()))
+	}
+	if len(shown.Headers) > 0 {
+		request := newLocalRequest("POST /v1/heads", string(require.Value(json.Marshal(shown))))
+		require.Equal(t, true, recordResponse(producer.Handler(), request).Code >= http.StatusConflict)
+	}
+	synctest.Wait()
+	cancel()
+	return heads, <-results
+}
+
+func TestNodesCanStopARecoveredLedgerOnlyUntilTheLossIsAccepted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		directory, config := initProductionLedger(t)
+		backupHeads := require.Value(runTimedLedger(t, directory, config, 3*time.Second, ledgerapi.SignedHeads{}))
+		first, second := copyDirectory(t, directory), copyDirectory(t, directory)
+		lost := require.Value(runTimedLedger(t, directory, config, 5*time.Second, ledgerapi.SignedHeads{}))
+		options := service.RecoverOptions{WatermarkDirectory: config.WatermarkDirectory, DiscardsWatermark: true, AcceptsLoss: true}
+
+		require.Value(service.Recover(first, options))
+		heads, err := runTimedLedger(t, first, config, service.HeadCheckDuration-time.Second, lost)
+		require.Equal(t, backupHeads, heads)
+		require.ErrorContains(t, err, "lacks published blocks")
+		require.Value(service.Recover(first, service.RecoverOptions{WatermarkDirectory: config.WatermarkDirectory, AbandonsLostBlocks: true}))
+		require.Value(runTimedLedger(t, first, config, time.Second, lost))
+
+		require.Value(service.Recover(second, options))
+		require.Value(runTimedLedger(t, second, config, 2*service.HeadCheckDuration, lost))
+		require.Value(service.Recover(second, options))
+		require.Value(runTimedLedger(t, second, config, time.Second, lost))
+	})
+}
+
+func TestLeaderLearnsOfALossThatAnotherReplicasOperatorAccepted(t *testing.T) {
+	f := startReplicas(t, 3, service.Config{})
+	f.waitForRoles()
+	f.Stop(f.indexes...)
+	backup := copyDirectory(t, f.Directories[0])
+	f.Start(f.indexes...)
+	f.waitForRoles()
+	f.produceBlocks(3)
+	lost := f.fetchHeads(1, 2, 3)
+	f.Stop(f.indexes...)
+	f.Reboot(f.indexes...)
+	f.Directories[0] = backup
+	f.ReplaceDisk(1)
+	f.ReplaceDisk(2)
+	require.Value(service.Recover(backup, service.RecoverOptions{ReplicaIndex: new(0), WatermarkDirectory: f.WatermarkDirectories[0], AbandonsLostBlocks: true}))
+	f.Start(f.indexes...)
+	leader, _ := f.waitForRoles()
+	require.NoError(t, os.Remove(filepath.Join(f.Directories[leader], "accepted-losses.json")))
+	expectStatusCode(t, f.Client.ShowHeads(t.Context(), lost), http.StatusConflict)
+	require.Equal(t, 1, f.produceBlocks(1).Height)
+}
+
+func TestRecoveryAcceptsADifferentBlockOnlyAfterAFork(t *testing.T) {
+	f, backup := newBackedUpFixture(t)
+	orphaned, published := f.fetchHeads(5, 6, 7), f.fetchHeads(1, 2, 3)
+	header := require.Value(ledger.DecodeHeader(published.Headers[2]))
+	require.Value(f.Fork(2, ledgerapi.ForkReorder))
+	require.NoError(t, f.recoverDirectory(service.RecoverOptions{Heads: []ledgerapi.SignedHeads{orphaned}}))
+
+	reported := service.NodeBlock{BlockRef: ledger.BlockRef{Height: 3, Hash: header.ComputeHash(ledgertest.ChainID)}, TimestampMs: header.TimestampMs, HeadHeight: 3}
+	for _, isForked := range []bool{false, true} {
+		f.directory = copyDirectory(t, backup)
+		require.NoError(t, f.recoverDirectory(service.RecoverOptions{DiscardsWatermark: true}))
+		f.restartServer()
+		if isForked {
+			require.Value(f.Fork(1, ledgerapi.ForkReorder))
+		} else {
+			f.produceBlocks(1)
+		}
+		require.ErrorContains(t, f.recoverDirectory(service.RecoverOptions{Heads: []ledgerapi.SignedHeads{published}}), "a node has another block")
+		require.ErrorContains(t, f.recoverDirectory(service.RecoverOptions{NodeBlocks: []service.NodeBlock{reported}}), "a node has another block 3")
+	}
+}
