@@ -36,8 +36,9 @@ import (
 
 func TestMain(m *testing.M) { clitest.RunMain(m) }
 
-// mainConfiguration is Debian's nginx.conf, with every path in the test's directory.
-const mainConfiguration = `daemon off; master_process off; pid nginx.pid; events {}
+// mainConfiguration is Debian's nginx.conf, with more connections and every path in the test's directory.
+const mainConfiguration = `daemon off; master_process off; pid nginx.pid; worker_rlimit_nofile 4096;
+events { worker_connections 4096; }
 http {
 	sendfile on; tcp_nopush on; gzip on; access_log off;
 	client_body_temp_path body; proxy_temp_path proxy;
@@ -70,12 +71,12 @@ func saveCertificate(t *testing.T) string {
 	return directory
 }
 
-// startNginx runs servers, the node's and then the ledger's, on free loopback ports in front of network.
-func startNginx(t *testing.T, network *devnettest.Network, servers string) (nodeURL, ledgerURL string) {
+// startNginx runs servers, the node's and then the ledger's, on free loopback ports in front of the two upstream URLs.
+func startNginx(t *testing.T, servers, nodeUpstream, ledgerUpstream string) (nodeURL, ledgerURL string) {
 	directory := saveCertificate(t)
 	servers = strings.NewReplacer("/etc/ssl/kaldera", directory,
-		"127.0.0.1:8700", strings.TrimPrefix(network.Nodes()[0].URL, "http://"),
-		"127.0.0.1:8600", strings.TrimPrefix(network.LedgerURL(), "http://")).Replace(servers)
+		"127.0.0.1:8700", strings.TrimPrefix(nodeUpstream, "http://"),
+		"127.0.0.1:8600", strings.TrimPrefix(ledgerUpstream, "http://")).Replace(servers)
 	command := exec.CommandContext(t.Context(), "nginx", "-p", directory, "-c", "nginx.conf", "-e", "stderr")
 	command.Stderr = t.Output()
 	var urls []string
@@ -96,6 +97,10 @@ func startNginx(t *testing.T, network *devnettest.Network, servers string) (node
 	return urls[0], urls[1]
 }
 
+func loadShippedServers() string {
+	return string(require.Value(os.ReadFile("../../../deploy/nginx.conf")))
+}
+
 // loadGatewayServer returns the content of the http block of the gateway's nginx.conf.
 func loadGatewayServer() string {
 	_, block, _ := strings.Cut(string(require.Value(os.ReadFile("../../../deploy/nginx-gateway.conf"))), "\nhttp {")
@@ -107,13 +112,13 @@ func TestNetworkBehindNginx(t *testing.T) {
 		name, servers string
 		hasWebSockets bool
 	}{
-		{"shipped configuration", string(require.Value(os.ReadFile("../../../deploy/nginx.conf"))), true},
+		{"shipped configuration", loadShippedServers(), true},
 		{"gateway configuration", loadGatewayServer() + fmt.Sprintf(bareServer, 8600), true},
 		{"bare proxy_pass", fmt.Sprintf(bareServer+bareServer, 8700, 8600), false},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			network := devnettest.Start(t, 1)
-			nodeURL, ledgerURL := startNginx(t, network, test.servers)
+			nodeURL, ledgerURL := startNginx(t, test.servers, network.Nodes()[0].URL, network.LedgerURL())
 			nodes := require.Value(client.New(nodeURL))
 			restartNodeWithLedgerURL(t, network, ledgerURL)
 			checkWithdrawal(t, network, nodes)
