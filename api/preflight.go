@@ -1,5 +1,7 @@
 package api
 
+import "github.com/kaldera-market/kaldera/ledger"
+
 // Preflight holds what a client checks before it signs a request, so that those checks cost one HTTP request.
 type Preflight struct {
 	AsOf
@@ -7,6 +9,8 @@ type Preflight struct {
 	Detail     string     `json:"detail,omitempty" doc:"As in the status."`
 	Halt       *Halt      `json:"halt,omitempty" doc:"As in the status."`
 	Settlement Settlement `json:"settlement,omitzero" doc:"As in the status."`
+	// CustodyAddress is zero from a node of an earlier release.
+	CustodyAddress ledger.Address `json:"custody_address,omitzero" doc:"As in the network. A relaunch changes it."`
 
 	Available     map[string]string `json:"available" doc:"The available exchange balances, by asset symbol."`
 	Market        *MarketQuote      `json:"market,omitempty" doc:"Set if the request names a market."`

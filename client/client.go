@@ -27,6 +27,7 @@ const (
 	nodeRequestTimeout = 8 * time.Second
 	responseBytesMax   = 32 << 20
 	statusPath         = "/v1/status"
+	transactionsPath   = "/v1/transactions"
 )
 
 // ErrUnavailable means that no node could answer. The same call may succeed later.
@@ -135,7 +136,9 @@ func (c *Client) callNode(ctx context.Context, index int64, request call) error 
 		err = checkRouteExists(err)
 	}
 	switch {
-	case err == nil || ctx.Err() != nil || !isNodeFailure(err):
+	case err != nil && ctx.Err() != nil:
+		return getContextError(ctx)
+	case err == nil || !isNodeFailure(err):
 	case c.retryBudget > 0:
 		c.nodes.recordFailure(index, err)
 	default:

@@ -3,17 +3,21 @@ package client
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"net/http"
 	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/coder/websocket"
 	"github.com/coder/websocket/wsjson"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
@@ -200,4 +204,49 @@ func TestReadPrefersACurrentNodeAndThenTheHighestStaleOne(t *testing.T) {
 			t.Errorf("nodes %v: status is %v, error %v; expected height %d", answers, status, err, expected)
 		}
 	}
+}
+
+func TestCollectPagesTakesOpenOrdersFromOneBlock(t *testing.T) {
+	// Block 2 moves order 1 to the first page.
+	first, second := api.AsOf{BlockHash: ledger.Hash{1}}, api.AsOf{BlockHash: ledger.Hash{2}}
+	pages := []api.Page[int]{
+		{AsOf: first, Items: []int{2}, NextCursor: "a"}, {AsOf: second}, {AsOf: second, Items: []int{1}, NextCursor: "b"}, {AsOf: second, Items: []int{2}},
+	}
+	collected := require.Value(CollectPages(10, func(PageRequest) (*api.Page[int], error) {
+		page := pages[0]
+		page.TotalCount, pages = new(2), pages[1:]
+		return &page, nil
+	}))
+	require.Equal(t, []int{1, 2}, collected.Items)
+}
+
+func TestSubscribeRepeatsARateLimitedTopicOnItsConnection(t *testing.T) {
+	var connectionCount atomic.Int64
+	nodes := startNodes(t, func(writer http.ResponseWriter, request *http.Request) {
+		connection := require.Value(websocket.Accept(writer, request, nil))
+		defer connection.CloseNow()
+		var subscription api.StreamRequest
+		for isLimited := connectionCount.Add(1) == 1; wsjson.Read(request.Context(), connection, &subscription) == nil; isLimited = false {
+			message := api.StreamMessage{Type: api.MessageSubscribed, Topic: subscription.Topic, Cursor: subscription.Cursor}
+			if isLimited {
+				message.Type, message.Error = api.MessageError, &api.Error{Status: http.StatusTooManyRequests, Code: api.CodeRateLimited}
+			}
+			_ = wsjson.Write(request.Context(), connection, message)
+		}
+	})
+	receive, stop := iter.Pull2(nodes.Subscribe(t.Context(), Subscription{Topic: api.TopicBlocks, Cursor: "a"}))
+	defer stop()
+	message, err, _ := receive()
+	require.NoError(t, err)
+	require.Equal(t, []any{"a", int64(1)}, []any{message.Cursor, connectionCount.Load()})
+}
+
+func TestTraderWaitsForANodeThatRestartsBeforeItsFirstAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodes := newMemoryNodes(newMemoryLedger(t), refusesConnections)
+		time.AfterFunc(2*time.Second, func() { nodes.setBehaviors(honest) })
+		trader, err := nodes.newClient().NewTrader(t.Context(), newTestKey(0), TraderOptions{})
+		require.NoError(t, err)
+		trader.Close()
+	})
 }

@@ -68,6 +68,6 @@ func (t *Trader) waitForFaucet(ctx context.Context, index int64, id ledger.Hash)
 	case err != nil || !progress.Done || progress.Outcome == nil:
 		return nil, cmp.Or(err, io.ErrUnexpectedEOF)
 	}
-	t.observeHeight(progress.Outcome.Height)
+	t.observeHeight(ctx, progress.Outcome.Height)
 	return progress.Outcome, nil
 }

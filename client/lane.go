@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// gapFillersMax bounds the no-ops that one check of a lane sends.
+// gapFillersMax bounds the no-ops that are signed at a time.
 const gapFillersMax = 256
 
 // lane is one sequence number of one account.
@@ -13,8 +13,6 @@ type lane struct {
 	nextSequence uint64
 	// finalSequence is a lower bound on the sequence numbers that final blocks have consumed.
 	finalSequence uint64
-	// pendingSequence is the first sequence number that the ledger lacked at the last stall.
-	pendingSequence uint64
 	// freedSequences holds, in ascending order, the numbers below nextSequence whose transactions failed.
 	freedSequences []uint64
 	// entries holds the unresolved transactions, by ascending sequence number.
@@ -38,6 +36,12 @@ func (l *lane) freeSequence(sequence uint64) {
 		l.nextSequence--
 		l.freedSequences = l.freedSequences[:count-1]
 	}
+}
+
+// reserveSequence keeps later requests from taking sequence.
+func (l *lane) reserveSequence(sequence uint64) {
+	l.nextSequence = max(l.nextSequence, sequence+1)
+	l.freedSequences = slices.DeleteFunc(l.freedSequences, func(freed uint64) bool { return freed == sequence })
 }
 
 // takeGaps returns the unused sequence numbers from firstSequence on that block a later entry. The caller sends a no-op

@@ -98,7 +98,7 @@ func (r ledgerProxy) submitBatch(ctx context.Context, batch []*ledger.SignedTran
 		request.Transactions = append(request.Transactions, transaction.Encode())
 	}
 	var response api.SubmitResponse
-	switch err := r.client.post(ctx, "/v1/transactions", request, &response); {
+	switch err := r.client.post(ctx, transactionsPath, request, &response); {
 	case hasErrorCode(err, api.CodeTooLarge) && len(batch) == 1:
 		return []ledger.SubmitResult{{ID: batch[0].ComputeID(), Code: ledger.SubmitMalformed, Message: err.Error()}}, nil
 	case hasErrorCode(err, api.CodeTooLarge):
@@ -113,5 +113,9 @@ func (r ledgerProxy) submitBatch(ctx context.Context, batch []*ledger.SignedTran
 
 // GetLedgerTransaction returns the base ledger's view of a transaction.
 func (c *Client) GetLedgerTransaction(ctx context.Context, id ledger.Hash) (*api.LedgerTransaction, error) {
-	return readTarget[api.LedgerTransaction](ctx, c, "/v1/ledger/transactions/"+id.String())
+	return readTarget[api.LedgerTransaction](ctx, c, formatLedgerTransactionPath(id))
+}
+
+func formatLedgerTransactionPath(id ledger.Hash) string {
+	return "/v1/ledger/transactions/" + id.String()
 }

@@ -62,7 +62,7 @@ func (s *ledgerTransport) submitEntries(ctx context.Context, entries []*entry) {
 			}
 		}
 		for _, unanswered := range entries[len(results):] {
-			unanswered.retryHeight = 0
+			unanswered.retryHeight, unanswered.wasAdmitted = 0, true
 		}
 	})
 	s.fillGaps(ctx, append(stalled, s.failRefused(ctx, refusals)...))
@@ -90,7 +90,7 @@ func (s *Sender) submitTransactions(ctx context.Context, transactions []*ledger.
 	return results
 }
 
-// failRefused fails the refused entries that the ledger does not have, and returns one failed entry
+// failRefused applies the refusals of the entries that the ledger does not have, and returns one failed entry
 // of each lane in which later entries wait. The ledger also refuses a transaction that it has
 // already included, so only the status tells a failure from a success.
 func (s *ledgerTransport) failRefused(ctx context.Context, refusals []*refusal) (blocking []*entry) {
@@ -100,6 +100,7 @@ func (s *ledgerTransport) failRefused(ctx context.Context, refusals []*refusal) 
 		r.isConfirmed = err == nil && status.State == ledgerapi.StateUnknown
 		return err
 	})
+	var fillers []*ledger.SignedTransaction
 	s.updateTracker(func(t *tracker) {
 		isBlocked := map[*lane]bool{}
 		// Newest first, so that a run of refusals at the end of a lane frees all its sequence numbers.
@@ -107,12 +108,17 @@ func (s *ledgerTransport) failRefused(ctx context.Context, refusals []*refusal) 
 			if !r.isConfirmed {
 				continue
 			}
-			t.fail(r.entry, &RefusedError{Code: r.result.Code, Message: r.result.Message})
-			if lane := r.entry.lane; lane.nextSequence > r.entry.transaction.Sequence && !isBlocked[lane] {
+			refused := &RefusedError{Code: r.result.Code, Message: r.result.Message}
+			isIrrevocable := r.entry.refusalPeriod.recordRefusal(refused.Code, t.headHeight)
+			if filler := s.applyRefusal(r.entry, refused, t.headHeight, isIrrevocable); filler != nil {
+				fillers = append(fillers, filler)
+			}
+			if lane := r.entry.lane; !t.entries[r.entry] && lane.nextSequence > r.entry.transaction.Sequence && !isBlocked[lane] {
 				isBlocked[lane] = true
 				blocking = append(blocking, r.entry)
 			}
 		}
 	})
+	s.submitTransactions(ctx, fillers)
 	return blocking
 }

@@ -69,6 +69,8 @@ type memoryNodes struct {
 	base          *memoryLedger
 	nodes         []memoryNode
 	responseDelay time.Duration
+	// alterResource, if set, replaces the answer to each read.
+	alterResource func(request *http.Request, resource any) any
 }
 
 func newMemoryNodes(base *memoryLedger, behaviors ...nodeBehavior) *memoryNodes {
@@ -113,6 +115,8 @@ func (m *memoryNodes) RoundTrip(request *http.Request) (*http.Response, error) {
 		return newJSONResponse(http.StatusServiceUnavailable, api.Error{Code: api.CodeSyncing})
 	case behavior == pausesEveryRequest:
 		return newJSONResponse(http.StatusServiceUnavailable, api.Error{Code: api.CodeOverloaded, RetryAfterMs: retryAfterMsMax, PauseOrders: true})
+	case request.Method == http.MethodGet && m.alterResource != nil:
+		return newJSONResponse(http.StatusOK, m.alterResource(request, m.readResource(request, behavior)))
 	case request.Method == http.MethodGet:
 		return newJSONResponse(http.StatusOK, m.readResource(request, behavior))
 	}
@@ -161,13 +165,13 @@ func (m *memoryNodes) readResource(request *http.Request, behavior nodeBehavior)
 				account.PendingSequences[lane] += 2
 			}
 		}
-		return &api.LedgerAccount{Sequences: account.Sequences, PendingSequences: account.PendingSequences}
+		return &api.LedgerAccount{Exists: account.Exists, Sequences: account.Sequences, PendingSequences: account.PendingSequences}
 	}
 	switch path.Base(request.URL.Path) {
 	case "network":
 		return newTestNetwork()
 	case "status":
-		return api.Status{State: api.StateLive}
+		return api.Status{State: api.StateLive, AsOf: api.AsOf{Height: require.Value(m.base.GetInfo(request.Context())).Head.Height}}
 	case "preflight":
 		market := api.Market{TickSize: "0.001", LotSize: "0.001", OrderValueMin: "1", ReferencePrice: "4"}
 		return api.Preflight{

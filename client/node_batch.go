@@ -47,17 +47,20 @@ type batch struct {
 
 	// isAnswered is set once the batch no longer counts toward unansweredCount.
 	isAnswered bool
+	// isAwaited is set while the batch counts toward batchCountMax.
+	isAwaited bool
 	// hasWaitedForCapacity is set once the batch has stayed with an overloaded node. After that it tries the others too.
 	hasWaitedForCapacity bool
 
 	nodes     []batchNode
 	nextIndex int
 	events    chan attemptEvent
-	startTime time.Time
-	// claims holds the results that await a second node's confirmation.
-	claims map[*entry]claim
+	// earlierBlockCount counts the blocks that closed requests have seen since the last stall.
+	earlierBlockCount uint64
 	// stallCount counts the nodes that the batch left for a lack of progress.
 	stallCount int
+	// hasSeenNoBlock is set once such a node reported no new block, as a halted one does.
+	hasSeenNoBlock bool
 	// silenceCount counts the requests that went silent. Each one makes the batch wait longer for the next.
 	silenceCount int
 }
@@ -76,6 +79,8 @@ type batchNode struct {
 type attempt struct {
 	nodeIndex int
 	cancel    context.CancelFunc
+	// predecessors holds the entries of other batches that the request carries.
+	predecessors []*entry
 	// deadline is when the node counts as silent.
 	deadline          time.Time
 	isSilent, isStale bool
@@ -100,7 +105,7 @@ func newBatch(transport *nodeTransport, entries []*entry, until api.Stage) *batc
 	return &batch{
 		nodeTransport: transport, entries: entries, until: until, attempted: make(chan struct{}),
 		nodes: make([]batchNode, len(pool.urls)), nextIndex: int(pool.currentIndex.Load()),
-		events: make(chan attemptEvent), startTime: time.Now(),
+		events: make(chan attemptEvent),
 	}
 }
 
@@ -113,7 +118,11 @@ func (b *batch) deliver(ctx context.Context) {
 	defer timer.Stop()
 	for len(b.entries) > 0 {
 		_, silenceMarked := b.client.nodes.silenceMarked.Load()
-		b.updateTracker(func(*tracker) { timer.Reset(time.Until(b.maintainAttempts(ctx))) })
+		b.updateTracker(func(*tracker) {
+			timer.Reset(time.Until(b.maintainAttempts(ctx)))
+			b.updateAwaited()
+			b.scheduleFlush()
+		})
 		if len(b.entries) == 0 {
 			return
 		}
@@ -130,10 +139,19 @@ func (b *batch) deliver(ctx context.Context) {
 	}
 }
 
+func (b *batch) updateAwaited() {
+	b.isAwaited = slices.ContainsFunc(b.entries, func(e *entry) bool {
+		awaitsPayout := e.progress.Outcome != nil && hasUnpaidPayout(e.progress.Outcome)
+		return e.caller != callerSucceeded && !awaitsPayout && len(e.claims) == 0
+	})
+}
+
 // maintainAttempts ensures that a request to a responsive node is open or scheduled. It returns when to call it again.
 func (b *batch) maintainAttempts(ctx context.Context) time.Time {
 	now := time.Now()
 	b.detectSilence(now)
+	b.entries = slices.DeleteFunc(b.entries, func(e *entry) bool { return e.caller != callerWaiting && !b.tracker.entries[e] })
+	b.expireClaims(now)
 	isServed := b.isServed()
 	if !isServed {
 		b.acceptUnconfirmableRefusals()
@@ -148,6 +166,14 @@ func (b *batch) maintainAttempts(ctx context.Context) time.Time {
 			wakeTimes = append(wakeTimes, node.attempt.deadline)
 		} else if !isServed {
 			wakeTimes = append(wakeTimes, node.retryTime)
+		}
+	}
+	for _, e := range b.entries {
+		if isSheddable(e) && e.shedTime.After(now) {
+			wakeTimes = append(wakeTimes, e.shedTime)
+		}
+		if !e.claimDeadline.IsZero() {
+			wakeTimes = append(wakeTimes, e.claimDeadline)
 		}
 	}
 	return slices.MinFunc(append(wakeTimes, now.Add(time.Hour)), time.Time.Compare)
@@ -200,7 +226,13 @@ func (b *batch) openAttempt(ctx context.Context, nodeIndex int) *attempt {
 	if isFailover && !b.client.nodes.pause.isRecent() {
 		opened.deadline, opened.omittedDelay = time.Now().Add(failoverTimeout), time.Until(opened.deadline)-failoverTimeout
 	}
-	request := api.SubmissionRequest{Transactions: b.listTransactions(), Until: b.until}
+	opened.predecessors = b.listPredecessors()
+	request, sent := api.SubmissionRequest{Until: b.until}, slices.Concat(opened.predecessors, b.entries)
+	for _, e := range sent {
+		request.Transactions = append(request.Transactions, e.encoded)
+	}
+	resendsDeposit := slices.ContainsFunc(sent, b.isUncheckedDeposit)
+	needsStatus := resendsDeposit || (b.hasSeenNoBlock && slices.ContainsFunc(b.entries, awaitsExchange))
 	sendEvent := func(event attemptEvent) error {
 		select {
 		case b.events <- event:
@@ -210,6 +242,12 @@ func (b *batch) openAttempt(ctx context.Context, nodeIndex int) *attempt {
 		}
 	}
 	b.workers.Go(func() {
+		if needsStatus {
+			if err := b.checkNodeExchange(ctx, nodeIndex, resendsDeposit); err != nil {
+				_ = sendEvent(attemptEvent{attempt: opened, err: err}) // As below.
+				return
+			}
+		}
 		err := b.client.streamUpdates(ctx, int64(nodeIndex), call{method: http.MethodPost, target: api.SubmissionsPath, body: request},
 			func(update *api.SubmissionUpdate) error {
 				return sendEvent(attemptEvent{attempt: opened, update: update})
@@ -224,29 +262,24 @@ func (b *batch) computeDeadline(nextUpdateMs uint64) time.Time {
 	return time.Now().Add(time.Duration(min(nextUpdateMs, nextUpdateMsMax))*time.Millisecond + networkDelay)
 }
 
-// listTransactions returns the entries after those of their predecessors that they may be waiting for: the ones that a
-// node refused for load, which then get the priority of this request, and after a stall the ones that no batch delivers.
-func (b *batch) listTransactions() (transactions [][]byte) {
+// listPredecessors returns the earlier transactions of the entries' lanes that a node refused for load, as far as they fit
+// in the request. They then get its priority. None of them can be shed any more.
+func (b *batch) listPredecessors() (predecessors []*entry) {
 	remainingCount, remainingBytes := api.SubmitTransactionsMax-len(b.entries), batchBytesMax
 	for _, e := range b.entries {
 		remainingBytes -= len(e.encoded)
 	}
 	for _, first := range b.listFirstOfEachLane() {
 		for _, e := range first.lane.entries {
-			if e.transaction.Sequence >= first.transaction.Sequence || len(transactions) == remainingCount {
+			if e.transaction.Sequence >= first.transaction.Sequence || len(predecessors) == remainingCount {
 				break
 			}
-			isDeferred := e.isDeferred && (e.mayBeHeld || !e.canShed)
-			isLost := !e.isSubmitting && b.stallCount > 0 && e.transaction.Sequence >= first.lane.pendingSequence
-			if (isDeferred || isLost) && len(e.encoded) <= remainingBytes {
-				transactions, remainingBytes = append(transactions, e.encoded), remainingBytes-len(e.encoded)
+			if e.isDeferred && !e.isCarried && !isSheddable(e) && len(e.encoded) <= remainingBytes {
+				predecessors, remainingBytes = append(predecessors, e), remainingBytes-len(e.encoded)
 			}
 		}
 	}
-	for _, e := range b.entries {
-		transactions = append(transactions, e.encoded)
-	}
-	return transactions
+	return predecessors
 }
 
 func (b *batch) listFirstOfEachLane() (firstEntries []*entry) {
@@ -261,6 +294,7 @@ func (b *batch) listFirstOfEachLane() (firstEntries []*entry) {
 // closeAttempt ends a request, and delays the next one to its node. err is nil unless the request failed.
 func (b *batch) closeAttempt(open *attempt, err error) {
 	open.cancel()
+	b.earlierBlockCount += open.height - open.startHeight
 	node := &b.nodes[open.nodeIndex]
 	node.retryDelay = backoff.ComputeNext(node.retryDelay, b.options.PollInterval, max(b.blockInterval/2, b.options.PollInterval))
 	node.attempt, node.err = nil, err
@@ -275,7 +309,7 @@ func (b *batch) handleEvent(event attemptEvent) {
 	case b.nodes[event.nodeIndex].attempt != event.attempt:
 	case event.err == nil:
 		b.handleUpdate(event.attempt, event.update)
-	case isNodeFailure(event.err):
+	case isNodeFailure(event.err) || (len(b.entries) == 1 && !isInvalid(b.entries[0], event.err)):
 		b.recordFailure(event.attempt, event.err)
 	case len(b.entries) == 1:
 		refusal := &api.Refusal{Code: ledger.SubmitMalformed, Message: event.err.Error()}
@@ -291,11 +325,20 @@ func (b *batch) handleEvent(event attemptEvent) {
 	}
 }
 
+// isInvalid reports whether e itself caused a node's refusal of a request. An interrupted upload looks malformed too.
+func isInvalid(e *entry, refusal error) bool {
+	_, err := ledger.DecodeSignedTransaction(e.encoded)
+	return err != nil || (hasErrorCode(refusal, api.CodeTooLarge) && len(e.signed.Signatures) > 1)
+}
+
 func (b *batch) recordFailure(open *attempt, err error) {
 	b.closeAttempt(open, err)
 	b.client.nodes.recordFailure(int64(open.nodeIndex), err)
 	if !isWithoutEffect(err) {
 		b.markHeld(open.nodeIndex)
+	}
+	if hasErrorCode(err, api.CodeRateLimited) {
+		b.orders.rateLimitTime = time.Now()
 	}
 	if requestsPause(err) && !b.hasWaitedForCapacity {
 		// The next node would probably refuse too, after a new connection, unless it already holds the batch.
@@ -316,6 +359,7 @@ func (b *batch) recordFailure(open *attempt, err error) {
 	if slices.ContainsFunc(b.nodes, func(node batchNode) bool { return node.err == nil }) {
 		return
 	}
+	b.abandonEndedExchange()
 	err = fmt.Errorf("%w: %s: %v", ErrUnavailable, b.client.nodes.redactedURLs[open.nodeIndex], err) //nolint:errorlint // As in tryEachNode.
 	b.tracker.stats.SubmitError = err
 	for _, e := range b.entries {
@@ -350,13 +394,13 @@ func (b *batch) markHeld(nodeIndex int) {
 		}
 		if !e.mayBeHeld {
 			e.mayBeHeld = true
+			b.orders.releaseSlot(e.orderSlot)
 			b.fillFreedSequences(e)
 		}
 	}
 }
 
 // findOverloadRefusal returns a node's refusal for load if that node has asked for a pause, or if every node has failed.
-// A rate limit counts only after queueDelayMax, because a burst of orders passes it by waiting.
 func (b *batch) findOverloadRefusal() (refusal error) {
 	hasUntriedNode := false
 	for _, node := range b.nodes {
@@ -366,7 +410,7 @@ func (b *batch) findOverloadRefusal() (refusal error) {
 		case node.err == nil:
 			hasUntriedNode = true
 		case requestsPause(refusal):
-		case isOverloaded(node.err) || (isRefusedForLoad(node.err) && time.Since(b.startTime) > queueDelayMax):
+		case isOverloaded(node.err) || (isRefusedForLoad(node.err) && refusal == nil):
 			refusal = node.err
 		}
 	}
@@ -382,21 +426,24 @@ func (b *batch) restartAttempts() {
 	b.nextIndex = int(b.client.nodes.currentIndex.Load())
 }
 
-// shedOrders fails, in an overload, the orders that no node holds.
+// shedOrders fails, in an overload, the orders that no node holds. A rate limit counts only from an order's shedTime,
+// because a burst of orders passes it by waiting.
 func (b *batch) shedOrders() {
 	refusal := b.findOverloadRefusal()
 	if refusal == nil {
 		return
 	}
 	for _, e := range slices.Backward(slices.Clone(b.entries)) {
-		if e.canShed && !e.mayBeHeld {
+		if isSheddable(e) && (isOverloaded(refusal) || !time.Now().Before(e.shedTime)) {
 			b.removeEntry(e)
 			b.failEntry(e, newOverloadError(refusal))
 			b.client.nodes.pause.recordRefusal(refusal)
 			b.restartAttempts()
 		}
 	}
-	b.splitAfterUrgent()
+	if isOverloaded(refusal) {
+		b.splitAfterUrgent()
+	}
 }
 
 // splitAfterUrgent moves what follows the last urgent entry to another batch, since a request has the priority of its last transaction.
@@ -417,5 +464,4 @@ func (b *batch) splitAfterUrgent() {
 
 func (b *batch) removeEntry(removed *entry) {
 	b.entries = slices.DeleteFunc(b.entries, func(e *entry) bool { return e == removed })
-	delete(b.claims, removed)
 }

@@ -70,9 +70,14 @@ func TestRevocableRefusalFailsOnlyOnceTheSequenceNumberIsFinallyConsumed(t *test
 
 func TestDoneBeforeTheAwaitedStageIsNotBelieved(t *testing.T) {
 	runWithScriptedNodes(t, 2, TraderOptions{Confirmation: ConfirmIncluded}, func(t *testing.T, s *scriptedNodes) {
-		s.startClaim()
+		var untilFinal *scriptedRequest
+		for range lingerBatchCount {
+			s.startClaim()
+			untilFinal = s.takeRequest(0)
+			untilFinal.reportProgress(1, inMempool)
+		}
 		getError := s.startClaim()
-		untilFinal, untilIncluded := s.takeRequest(0), s.takeRequest(0)
+		untilIncluded := s.takeRequest(0)
 		untilFinal.reportProgress(1, newExecuted(api.StageIncluded, true, appliedOutcome))
 		require.Equal(t, api.StageFinal, s.takeRequest(1).Until)
 		untilIncluded.reportProgress(1, api.TransactionProgress{Stage: api.StageMempool, Done: true})
@@ -249,7 +254,7 @@ func TestFinalityOfEachReleasedTransactionIsRequestedOnceItIsDueOrAwaited(t *tes
 		}
 		for range 2 {
 			includeClaim()
-			expectFinalityRequest(finalityCheckBlocks * testBlockIntervalMs * time.Millisecond)
+			expectFinalityRequest(testBlockIntervalMs * time.Millisecond)
 		}
 		includeClaim()
 		s.startCall(func() (*api.TransactionLookup, error) { return nil, s.WaitAllFinal(t.Context()) })

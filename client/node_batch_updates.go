@@ -7,18 +7,13 @@ import (
 	"github.com/kaldera-market/kaldera/api"
 )
 
-// claim is one node's statement that a transaction is done.
-type claim struct {
-	nodeIndex int
-	// height is the node's head at the time.
-	height uint64
-	api.TransactionProgress
-}
-
 func (b *batch) handleUpdate(open *attempt, update *api.SubmissionUpdate) {
 	now := time.Now()
 	if open.heightTime.IsZero() {
 		open.startHeight, open.heightTime = update.Height, now
+		for _, e := range open.predecessors {
+			e.isCarried = true
+		}
 		if last := b.entries[len(b.entries)-1]; update.PauseOrdersMs > 0 {
 			b.client.nodes.recordFailure(int64(open.nodeIndex), newPauseRequest(update.PauseOrdersMs))
 		} else if !last.mayBeHeld && !isUrgent(last) {
@@ -33,16 +28,25 @@ func (b *batch) handleUpdate(open *attempt, update *api.SubmissionUpdate) {
 	b.markHeld(open.nodeIndex)
 	b.markAnswered()
 	b.markSilentNodes(open)
-	needsOtherNode := false
+	var unconfirmed []*entry
 	for _, progress := range update.Transactions {
 		if index := slices.IndexFunc(b.entries, func(e *entry) bool { return e.submission.id == progress.ID }); index >= 0 {
-			isAccepted := b.applyProgress(b.entries[index], claim{open.nodeIndex, update.Height, progress}, update)
-			needsOtherNode = needsOtherNode || !isAccepted
+			e, report := b.entries[index], claim{nodeIndex: open.nodeIndex, height: update.Height, TransactionProgress: progress}
+			if !b.applyProgress(e, report, update) {
+				b.removeEntry(e)
+				unconfirmed = append(unconfirmed, e)
+			}
 		}
 	}
-	if needsOtherNode {
+	slices.SortFunc(unconfirmed, compareOrdinals)
+	if len(unconfirmed) > 0 && len(b.entries) == 0 {
+		b.entries = unconfirmed
 		b.closeAttempt(open, nil)
 		return
+	}
+	if len(unconfirmed) > 0 && !b.isClosed {
+		// The other transactions do not wait for a second node.
+		b.startBatch(unconfirmed, b.until).nextIndex = open.nodeIndex + 1
 	}
 	if !update.Stale {
 		b.closeOtherAttempts(open)
@@ -52,6 +56,10 @@ func (b *batch) handleUpdate(open *attempt, update *api.SubmissionUpdate) {
 	}
 	if b.isStalled(open, now) {
 		b.leaveStalledNode(open)
+	} else if len(b.entries) > 0 && isUrgent(b.entries[len(b.entries)-1]) && len(b.listPredecessors()) > 0 {
+		// The next request carries more of the transactions that block the urgent one.
+		b.closeAttempt(open, nil)
+		b.nodes[open.nodeIndex], b.nextIndex = batchNode{}, open.nodeIndex
 	}
 }
 
@@ -83,24 +91,24 @@ func (b *batch) closeOtherAttempts(current *attempt) {
 func (b *batch) applyProgress(e *entry, report claim, update *api.SubmissionUpdate) (isAccepted bool) {
 	e.isDeferred = false
 	if report.Stage == api.StageRefused {
-		e.holderIndexes = slices.DeleteFunc(e.holderIndexes, func(index int) bool { return index == report.nodeIndex })
-		return e.isRefusalPermanent(report.Refusal.Code, update.Height) && b.confirmClaim(e, report) && b.applyRefusal(e, report)
+		return b.recordRefusal(e, report, update.Stale)
+	}
+	if report.Stage != api.StageQueued {
+		e.wasAdmitted, e.failureHeight = true, 0
+		e.discardRefusals()
 	}
 	progress := Progress{Stage: report.Stage, Outcome: report.Outcome}
 	if report.Outcome == nil {
 		progress.Outcome = newPendingOutcome(report.TransactionProgress, update.AsOf)
 	}
-	if report.Done && (!progress.isSettled(e.confirmation) || (b.until == api.StageFinal && report.Stage != api.StageFinal)) {
+	if report.Done && !progress.hasReached(b.until) {
 		return false
 	}
-	if b.options.ConfirmOnSecondNode && progress.isSettled(e.confirmation) && !b.confirmClaim(e, report) {
-		return false
+	if e.caller == callerWaiting && e.findFailure(progress.Outcome) != nil {
+		e.confirmation = ConfirmFinal // After a fork, the same transaction may succeed.
 	}
-	if report.Stage != api.StageQueued {
-		e.wasAdmitted, e.failureHeight, e.consumedHeight = true, 0, 0
-		if b.claims[e].Stage == api.StageRefused {
-			delete(b.claims, e)
-		}
+	if b.needsConfirmation(e, progress) && !b.confirmOutcome(e, report) {
+		return false
 	}
 	if report.Outcome == nil {
 		b.tracker.markExcluded(e)
@@ -110,8 +118,8 @@ func (b *batch) applyProgress(e *entry, report claim, update *api.SubmissionUpda
 	e.publishProgress(progress)
 	// The transaction is final before its payouts are. The final height of a line proves nothing, because the line
 	// that revokes a forked inclusion can follow it.
-	if report.Stage == api.StageFinal || (report.Outcome != nil && report.Outcome.Inclusion.Final && !b.options.ConfirmOnSecondNode) {
-		b.resolveFinal(e)
+	if progress.isFinal() && (!b.needsSecondNode(e) || b.needsConfirmation(e, progress)) {
+		b.tracker.resolve(e, nil)
 	}
 	if report.Done {
 		b.removeEntry(e)
@@ -135,46 +143,31 @@ func (e *entry) publishProgress(progress Progress) {
 	e.changed.Send()
 }
 
-// confirmClaim reports whether another node has made the same claim, or no other exists. Otherwise it stores the claim.
-// A node that forwards a transaction and calls it refused would make the caller repeat a request that executes.
-func (b *batch) confirmClaim(e *entry, current claim) bool {
-	previous, found := b.claims[e]
-	if len(b.nodes) == 1 || (found && previous.nodeIndex != current.nodeIndex && isSameResult(previous, current)) {
-		return true
-	}
-	if b.claims == nil {
-		b.claims = map[*entry]claim{}
-	}
-	b.claims[e] = current
-	return false
-}
-
-func isSameResult(a, b claim) bool {
-	if a.Outcome == nil || b.Outcome == nil {
-		return (a.Stage == api.StageRefused) == (b.Stage == api.StageRefused)
-	}
-	return slices.EqualFunc(a.Outcome.Operations, b.Outcome.Operations, func(a, b api.OperationOutcome) bool { return a.Status == b.Status })
-}
-
 // isStalled reports whether the node's blocks have brought no result for too long, or it reports no new block.
 func (b *batch) isStalled(open *attempt, now time.Time) bool {
 	factor := 1 << min(b.stallCount, stallDoublingsMax)
 	blocksMax := paymentStallBlocks
-	if slices.ContainsFunc(b.entries, func(e *entry) bool { return e.includedHeight == 0 }) {
+	if slices.ContainsFunc(b.entries, func(e *entry) bool { return e.includedHeight == 0 || !e.claimDeadline.IsZero() }) {
 		blocksMax = inclusionStallBlocks
 	}
-	return len(b.entries) > 0 && (open.height >= open.startHeight+uint64(factor*blocksMax) ||
+	return len(b.entries) > 0 && (b.earlierBlockCount+open.height >= open.startHeight+uint64(factor*blocksMax) ||
 		now.Sub(open.heightTime) > time.Duration(factor*inclusionStallBlocks)*max(b.blockInterval, time.Second))
 }
 
 func (b *batch) leaveStalledNode(open *attempt) {
 	b.closeAttempt(open, nil)
 	b.client.nodes.skipNode(int64(open.nodeIndex), errNotPreferred)
-	b.stallCount++
+	b.hasSeenNoBlock = b.hasSeenNoBlock || time.Since(open.heightTime) > b.blockInterval
+	b.stallCount, b.earlierBlockCount = b.stallCount+1, 0
+	for _, first := range b.listFirstOfEachLane() {
+		for _, e := range first.lane.entries {
+			e.isCarried = false // The node that admitted it may have lost it.
+		}
+	}
 	// If a batch delivers an entry's predecessor, that one looks for the cause.
 	blocked := slices.DeleteFunc(slices.Clone(b.entries), func(e *entry) bool {
-		index, found := e.lane.findSequence(e.transaction.Sequence - 1)
-		return e.includedHeight != 0 || e.key == nil || e.transaction.Sequence == 0 || (found && e.lane.entries[index].isSubmitting)
+		_, found := e.lane.findSequence(e.transaction.Sequence - 1)
+		return e.includedHeight != 0 || e.key == nil || e.transaction.Sequence == 0 || found
 	})
 	if len(blocked) > 0 && !b.isClosed {
 		b.workers.Go(func() { b.fillGaps(b.lifetime, blocked) })

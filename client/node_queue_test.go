@@ -87,7 +87,7 @@ func TestTransactionThatWasSignedElsewhereNeedsNoKey(t *testing.T) {
 		stalled.reportProgress(1+inclusionStallBlocks, api.TransactionProgress{})
 		s.takeRequest(1).reportProgress(4, newRefused(ledger.SubmitInsufficientFunds))
 		s.takeRetry(0).failWith(errDial)
-		require.NoError(t, sent.submission.Err())
+		requireUnconfirmed(t, sent.submission.Err())
 		require.Equal(t, 0, s.base.submittedCount)
 	})
 }

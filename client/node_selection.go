@@ -10,10 +10,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
+	"github.com/kaldera-market/kaldera/ledger"
 )
 
 // nodePool holds the URLs of equivalent nodes. Requests stay with one node until it fails.
@@ -32,11 +34,16 @@ type nodePool struct {
 	// silenceMutex serializes the writers of silenceMarked.
 	silenceMutex  sync.Mutex
 	silenceMarked wait.Value[struct{}]
+	// unconfirmed holds the last unconfirmedCountMax transactions whose calls returned an *UnconfirmedError.
+	unconfirmed *lru.Cache[ledger.Hash, *Submission]
 }
+
+const unconfirmedCountMax = 1 << 16
 
 func newNodePool(nodeCount int) *nodePool {
 	pool := &nodePool{updateTimes: make([]atomic.Int64, nodeCount), silenceTimes: make([]atomic.Int64, nodeCount)}
 	pool.silenceMarked.Store(struct{}{})
+	pool.unconfirmed, _ = lru.New[ledger.Hash, *Submission](unconfirmedCountMax) // It fails only for a size below 1.
 	return pool
 }
 
@@ -151,7 +158,7 @@ func tryEachNodeOnce[T any](ctx context.Context, c *Client, obeysPause bool, att
 		case err == nil:
 			return response, nil
 		case ctx.Err() != nil:
-			return nil, context.Cause(ctx)
+			return nil, getContextError(ctx)
 		case !isNodeFailure(err):
 			return nil, err
 		default:

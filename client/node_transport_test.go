@@ -212,7 +212,7 @@ func TestClientResubmitsWhatAForkDropsAfterTheCallReturned(t *testing.T) {
 		f.base.produceBlocks(1)
 		require.NoError(t, errors.Join(calls[0](), calls[1](), calls[2]()))
 		f.base.dropBlocks(1)
-		f.base.produceBlocks(finalityCheckBlocks + inclusionStallBlocks + finalBlocks)
+		f.base.produceBlocks(inclusionStallBlocks + finalBlocks)
 		f.requireExecuted("PlaceOrder", "PlaceOrder", "PlaceOrder")
 		require.Equal(t, 0, f.sender.GetStats().PendingCount)
 	})

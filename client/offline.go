@@ -1,12 +1,15 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 // OfflineExpiryBlocks is how long a transaction for an offline key stays valid: a day of 3-second blocks.
@@ -36,6 +39,7 @@ func (c *Client) NewOfflineTrader(ctx context.Context, keyAddress ledger.Address
 	if err != nil {
 		return nil, err
 	}
+	t.referenceHeight, t.referenceTime = t.network.Height, time.Now()
 	info := ledger.Info{ChainID: t.network.ChainID, BlockIntervalMs: t.network.BlockIntervalMs}
 	t.sender, err = newSender(ctx, nodes.NewRelay(t.network), info, options.SenderOptions)
 	if err != nil {
@@ -103,12 +107,12 @@ func (t *Trader) submitSigned(ctx context.Context, signed *ledger.SignedTransact
 	if err := t.checkSubmittable(ctx, signed); err != nil {
 		return nil, err
 	}
-	if t.concernsExchange(signed.Transaction.Operations) {
+	if concernsExchange(t.network, signed.Transaction.Operations) {
 		if err := t.checkExchange(ctx, signed.Transaction.Operations); err != nil {
 			return nil, err
 		}
 	}
-	sent, err := t.sender.sendSigned(ctx, t.newDelivery(false), signed)
+	sent, err := t.sender.sendSigned(ctx, t.newDelivery(sendOptions{}), signed)
 	if err != nil {
 		return nil, err
 	}
@@ -126,6 +130,11 @@ func (t *Trader) checkSubmittable(ctx context.Context, signed *ledger.SignedTran
 	case transaction.Lane >= ledger.LaneCount:
 		return fmt.Errorf("lane is %d, expected less than %d", transaction.Lane, ledger.LaneCount)
 	}
+	// The account is read first, so that it cannot reflect a transaction whose status is still unknown.
+	account, err := t.readFreshAccount(ctx, transaction.Sender)
+	if err != nil {
+		return err
+	}
 	known, err := t.getRetryingClient().GetLedgerTransaction(ctx, signed.ComputeID())
 	if err != nil {
 		return err
@@ -133,20 +142,46 @@ func (t *Trader) checkSubmittable(ctx context.Context, signed *ledger.SignedTran
 	if known.Status != api.TransactionUnknown {
 		return fmt.Errorf("%w; its id is %s", ErrAlreadySubmitted, known.ID)
 	}
-	account, err := t.readFreshAccount(ctx, transaction.Sender)
-	if err != nil {
-		return err
-	}
 	// Without the key nothing can fill the gap, so the transaction would wait in the mempool.
 	if next := account.PendingSequences[transaction.Lane]; transaction.Sequence > next {
 		return fmt.Errorf("the transaction has sequence number %d; submit the one with %d first", transaction.Sequence, next)
+	}
+	return t.checkAdmissible(transaction, account)
+}
+
+// checkAdmissible returns the refusal that the ledger would give. Once sent, a transaction can be revoked only with its key.
+func (t *Trader) checkAdmissible(transaction *ledger.Transaction, account *api.LedgerAccount) error {
+	numberMessage := fmt.Sprintf("another transaction has sequence number %d", transaction.Sequence)
+	switch {
+	case !account.Exists:
+		return &RefusedError{Code: ledger.SubmitUnknownAccount, Message: fmt.Sprintf("account %s does not exist", transaction.Sender)}
+	case transaction.Sequence < account.Sequences[transaction.Lane]:
+		return &RefusedError{Code: ledger.SubmitSequenceConsumed, Message: numberMessage}
+	case transaction.Sequence < account.PendingSequences[transaction.Lane]:
+		return &RefusedError{Code: ledger.SubmitSequenceConflict, Message: numberMessage}
+	case transaction.ExpiryHeight != 0 && transaction.ExpiryHeight <= account.Height:
+		return &RefusedError{Code: ledger.SubmitExpired, Message: fmt.Sprintf("its last block was %d", transaction.ExpiryHeight)}
+	}
+	for _, asset := range t.network.Catalog.Assets {
+		balance, err := protocol.ParseAmount(cmp.Or(account.Balances[asset.Symbol], "0"), asset.Decimals)
+		if err != nil {
+			return fmt.Errorf("node returned an invalid ledger balance of %s: %w", asset.Symbol, err)
+		}
+		for _, operation := range transaction.Operations {
+			if transfer := operation.Transfer; transfer != nil && transfer.Coin == asset.Symbol {
+				if transfer.Amount > balance {
+					return &RefusedError{Code: ledger.SubmitInsufficientFunds, Message: "the transfers exceed the ledger balance of " + asset.Symbol}
+				}
+				balance -= transfer.Amount
+			}
+		}
 	}
 	return nil
 }
 
 // sendSigned is Send for a transaction that already has its sequence number and signature.
 func (s *Sender) sendSigned(ctx context.Context, delivery nodeDelivery, signed *ledger.SignedTransaction) (*entry, error) {
-	entries, err := s.trackEntries(ctx, []ledger.Address{signed.Transaction.Sender}, func(t *tracker, _ int) *entry {
+	entries, err := s.trackEntries(ctx, []ledger.Address{signed.Transaction.Sender}, nil, func(t *tracker, _ int) *entry {
 		// A lane of its own keeps a sequence number that this Sender did not assign out of its bookkeeping.
 		added := t.addTransaction(new(lane), signed.Transaction, nil)
 		added.nodeDelivery = delivery

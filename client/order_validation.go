@@ -31,7 +31,7 @@ func (t *Trader) buildOrder(ctx context.Context, order Order, purpose orderPurpo
 	if err != nil {
 		return operation, err
 	}
-	err = t.checkOrder(ctx, catalog.FormatMarket(marketID), &operation, func(state preflight) error {
+	err = t.checkOrder(ctx, catalog.FormatMarket(marketID), !order.AllowFarPrice, &operation, func(state preflight) error {
 		rules, err := t.parseMarketRules(marketID, &state.Market.Market)
 		if err != nil {
 			return err

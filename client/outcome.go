@@ -1,20 +1,24 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 // Confirmation says how long a Trader waits for a transaction and for the payouts that it causes.
 type Confirmation uint8
 
-// The confirmation levels. At every level the Trader resubmits until finality or until it is closed.
+// The confirmation levels. At every level the Trader resubmits until finality or until it is closed, and
+// returns a rejection only once it is final.
 const (
 	// ConfirmFinal waits until no fork can change the outcome.
 	ConfirmFinal Confirmation = iota
@@ -47,7 +51,7 @@ func (c Confirmation) isSettled(outcome *api.TransactionLookup) bool {
 }
 
 // RejectedError means that the exchange rejected an operation, which then had no effect, or refunded
-// a deposit. The other operations of the transaction are independent of it.
+// a deposit, in a final block. The other operations of the transaction are independent of it.
 type RejectedError struct {
 	TransactionID ledger.Hash
 	// Kind names the operation, as in api.OperationOutcome.
@@ -59,11 +63,21 @@ func (e *RejectedError) Error() string {
 	return fmt.Sprintf("%s was rejected (%s): %s", e.Kind, e.Reason.Code, e.Reason.Explanation)
 }
 
-// UnconfirmedError means that waiting ended before the outcome was known. The transaction may have
-// executed or may still execute: look it up instead of repeating the request.
+// UnconfirmedError means that waiting ended before the outcome was known. The transaction may have executed or may
+// still execute, even if no node knows it. Pass the error to Trader.SettleTransaction before you repeat the request.
 type UnconfirmedError struct {
 	TransactionID ledger.Hash
-	Cause         error
+	// Sender, Lane and Sequence name the sequence number, of which the ledger executes only one transaction.
+	Sender   ledger.Address
+	Lane     uint8
+	Sequence uint64
+	Cause    error
+}
+
+func (e *entry) newUnconfirmedError(cause error) *UnconfirmedError {
+	return &UnconfirmedError{
+		TransactionID: e.submission.id, Sender: e.transaction.Sender, Lane: e.transaction.Lane, Sequence: e.transaction.Sequence, Cause: cause,
+	}
 }
 
 func (e *UnconfirmedError) Error() string {
@@ -72,11 +86,20 @@ func (e *UnconfirmedError) Error() string {
 
 func (e *UnconfirmedError) Unwrap() error { return e.Cause }
 
-func (t *Trader) sendAndWait(ctx context.Context, request Request, canShed bool) (*api.TransactionLookup, error) {
+func (t *Trader) sendAndWait(ctx context.Context, request Request, options sendOptions) (*api.TransactionLookup, error) {
 	if t.key == nil {
 		return nil, t.requestSignature(ctx, request)
 	}
-	entries, err := t.sender.sendRequests(ctx, t.newDelivery(canShed), []Request{request})
+	if options.canShed {
+		transport := t.sender.transport.(*nodeTransport)
+		options.shedTime = time.Now().Add(queueDelayMax)
+		t.sender.updateTracker(func(*tracker) { options.orderSlot = transport.orders.requestSlot() })
+		defer t.sender.updateTracker(func(*tracker) { transport.orders.releaseSlot(options.orderSlot) })
+		if err := transport.waitForSlot(ctx, options.orderSlot); err != nil {
+			return nil, err
+		}
+	}
+	entries, err := t.sender.sendRequests(ctx, t.newDelivery(options), []Request{request})
 	if err != nil {
 		return nil, err
 	}
@@ -98,56 +121,113 @@ func (t *Trader) newUnknownAccountError() error {
 	return &RefusedError{Code: ledger.SubmitUnknownAccount, Message: message}
 }
 
-func (t *Trader) newDelivery(canShed bool) nodeDelivery {
-	return nodeDelivery{confirmation: t.options.Confirmation, canShed: canShed, changed: wait.NewSignal()}
+func (t *Trader) newDelivery(options sendOptions) nodeDelivery {
+	return nodeDelivery{sendOptions: options, confirmation: t.options.Confirmation, caller: callerWaiting, changed: wait.NewSignal()}
 }
 
+// waitForOutcome returns a copy of the outcome, which the caller may modify while the delivery goes on.
 func (t *Trader) waitForOutcome(ctx context.Context, sent *entry) (*api.TransactionLookup, error) {
-	outcome, err := t.waitUntilSettled(ctx, sent)
-	if _, isRefused := errors.AsType[*RefusedError](err); isRefused || errors.Is(err, ErrOverloaded) {
+	settled, err := t.waitUntilSettled(ctx, sent)
+	if err != nil {
+		t.sender.updateTracker(func(*tracker) { sent.caller = callerAbsent })
+		if _, isUnconfirmed := errors.AsType[*UnconfirmedError](err); isUnconfirmed {
+			t.client.nodes.unconfirmed.Add(sent.submission.id, sent.submission)
+			if errors.Is(err, errExchangeEnded) {
+				t.forgetPreflights()
+			}
+		}
 		return nil, err
 	}
-	switch {
-	case err != nil || outcome.Inclusion == nil:
-	case !t.concernsExchange(sent.transaction.Operations):
+	outcome := *settled
+	outcome.Operations, outcome.Height = slices.Clone(outcome.Operations), t.observeHeight(ctx, outcome.Height)
+	if err := sent.checkExecuted(&outcome); err != nil {
+		return nil, err
+	}
+	if outcome.Inclusion != nil && sent.exchange == nil {
 		outcome.Summary = "The coins were transferred on the ledger."
-	case len(outcome.Operations) == 0:
-		err = fmt.Errorf("block %d includes it, but the exchange is frozen and did not execute it", outcome.Inclusion.Height)
 	}
-	if err != nil {
-		return nil, &UnconfirmedError{TransactionID: sent.submission.ID(), Cause: err}
-	}
-	return outcome, findRejection(outcome)
+	return &outcome, findRejection(&outcome)
 }
 
-func (t *Trader) concernsExchange(operations []ledger.Operation) bool {
-	return slices.ContainsFunc(operations, func(operation ledger.Operation) bool {
-		return operation.Kind() == ledger.KindData || isDepositTo(t.network.CustodyAddress, operation)
-	})
+// checkExecuted returns an *UnconfirmedError if a block includes e, but the exchange has no result for it.
+func (e *entry) checkExecuted(outcome *api.TransactionLookup) error {
+	if outcome.Inclusion == nil || e.exchange == nil || len(outcome.Operations) > 0 {
+		return nil
+	}
+	return e.newUnconfirmedError(fmt.Errorf("block %d includes it, but the exchange is frozen and did not execute it", outcome.Inclusion.Height))
 }
 
-// waitUntilSettled returns a copy of the outcome, which the caller may modify while the delivery goes on.
+// findFailure returns the error that outcome means for the call that sent e, or nil.
+func (e *entry) findFailure(outcome *api.TransactionLookup) error {
+	err := cmp.Or(e.checkExecuted(outcome), findRejection(outcome))
+	if e.ignoresUnknownOrder && isUnknownOrder(err) {
+		return nil
+	}
+	return err
+}
+
+func isUnknownOrder(err error) bool {
+	rejection, isRejected := errors.AsType[*RejectedError](err)
+	return isRejected && rejection.Reason.Code == protocol.ReasonUnknownOrder.String()
+}
+
+// lateFailuresMax bounds the failures that a Trader keeps for WaitAllFinal.
+const lateFailuresMax = 10_000
+
+var errTooManyFailures = fmt.Errorf("more than %d transactions failed; the others are not listed", lateFailuresMax)
+
+// recordLateFailure keeps the failure, if any, of a resolved entry whose call has returned a success.
+func (t *tracker) recordLateFailure(e *entry) {
+	err := e.submission.err
+	if errors.Is(err, ErrClosed) {
+		err = e.newUnconfirmedError(err)
+	} else if err == nil {
+		err = e.findFailure(e.progress.Outcome)
+	}
+	switch {
+	case err == nil:
+	case len(t.lateFailures) < lateFailuresMax:
+		t.lateFailures = append(t.lateFailures, fmt.Errorf("transaction %s did not end as its call reported: %w", e.submission.id, err))
+	case len(t.lateFailures) == lateFailuresMax:
+		t.lateFailures = append(t.lateFailures, errTooManyFailures)
+	}
+}
+
+func concernsExchange(network *api.Network, operations []ledger.Operation) bool {
+	isData := func(operation ledger.Operation) bool { return operation.Kind() == ledger.KindData }
+	return slices.ContainsFunc(operations, isData) || hasDeposit(network, operations)
+}
+
+func hasDeposit(network *api.Network, operations []ledger.Operation) bool {
+	return slices.ContainsFunc(operations, func(operation ledger.Operation) bool { return isDepositTo(network.CustodyAddress, operation) })
+}
+
 func (t *Trader) waitUntilSettled(ctx context.Context, sent *entry) (*api.TransactionLookup, error) {
 	var progress Progress
 	for {
 		select {
 		case <-sent.changed:
 		case <-t.sender.lifetime.Done():
-			return nil, progress.explainDelay(ErrClosed)
+			return nil, sent.newUnconfirmedError(progress.explainDelay(ErrClosed))
 		case <-ctx.Done():
-			return nil, progress.explainDelay(context.Cause(ctx))
+			return nil, sent.newUnconfirmedError(progress.explainDelay(getContextError(ctx)))
 		}
-		if err := sent.submission.Err(); err != nil {
+		var isSettled bool
+		var err error
+		t.sender.updateTracker(func(*tracker) {
+			progress, err = sent.progress, sent.submission.err
+			if isSettled = err == nil && progress.isSettled(sent.confirmation); isSettled {
+				sent.caller = callerSucceeded
+			}
+		})
+		switch {
+		case errors.Is(err, ErrClosed):
+			return nil, sent.newUnconfirmedError(err)
+		case err != nil:
 			return nil, err
-		}
-		t.sender.updateTracker(func(*tracker) { progress = sent.progress })
-		if progress.isSettled(t.options.Confirmation) {
-			outcome := *progress.Outcome
-			outcome.Operations = slices.Clone(outcome.Operations)
-			t.observeHeight(outcome.Height)
-			return &outcome, nil
-		}
-		if t.options.OnProgress != nil {
+		case isSettled:
+			return progress.Outcome, nil
+		case t.options.OnProgress != nil:
 			t.options.OnProgress(progress)
 		}
 	}
@@ -167,6 +247,16 @@ type Progress struct {
 func (p *Progress) isSettled(confirmation Confirmation) bool {
 	return p.Outcome != nil && p.Stage != api.StageQueued && confirmation.isSettled(p.Outcome)
 }
+
+// hasReached reports whether p ends a wait until stage, which is a result of Confirmation.getStage.
+func (p *Progress) hasReached(stage api.Stage) bool {
+	return slices.ContainsFunc([]Confirmation{ConfirmFinal, ConfirmIncluded, ConfirmSubmitted}, func(c Confirmation) bool {
+		return c.getStage() == stage && p.isSettled(c)
+	})
+}
+
+// isFinal reports whether a final block includes the transaction.
+func (p *Progress) isFinal() bool { return ConfirmFinal.isReachedBy(p.Outcome.Inclusion) }
 
 // explainDelay adds the cause of a stall to the error that ended the wait.
 func (p *Progress) explainDelay(err error) error {

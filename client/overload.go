@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// pausesPerNodeMax is the number of pauses in a row after which a Client leaves a node. Otherwise one faulty node could
+	// pausesPerNodeMax is the number of pauses after which a Client leaves a node. Otherwise one faulty node could
 	// withhold every order. An overloaded node admits a client again after at most six.
 	pausesPerNodeMax = 8
 	orderPauseMax    = 10 * time.Second
@@ -23,8 +23,8 @@ type orderPause struct {
 	endTime time.Time
 	// refusal is the answer that set endTime.
 	refusal error
-	// pauseCount counts the pauses since the last order that was admitted without one.
-	pauseCount int
+	// pauseCount counts the pauses since the node last admitted as many requests with orders, which admissionCount counts.
+	pauseCount, admissionCount int
 }
 
 // requestsPause reports whether err is a node's request to wait for it, instead of trying the other nodes.
@@ -47,14 +47,19 @@ func (p *orderPause) recordRefusal(refusal error) (shouldLeaveNode bool) {
 		return false
 	}
 	p.endTime, p.refusal = now.Add(max(getRetryAfter(refusal), retryDelayInitial)), refusal
-	p.pauseCount++
-	return p.pauseCount%pausesPerNodeMax == 0
+	if p.pauseCount++; p.pauseCount < pausesPerNodeMax {
+		return false
+	}
+	p.pauseCount, p.admissionCount = 0, 0
+	return true
 }
 
 func (p *orderPause) recordAdmission() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.pauseCount = 0
+	if p.admissionCount++; p.admissionCount >= p.pauseCount {
+		p.pauseCount, p.admissionCount = 0, 0
+	}
 }
 
 // checkOrders returns ErrOverloaded during a pause.

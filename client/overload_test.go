@@ -33,8 +33,10 @@ func TestOrdersLeaveANodeThatOnlyPausesThem(t *testing.T) {
 		}
 		expectPauses(pausesPerNodeMax - 1)
 		f.setBehaviors(honest)
-		require.NoError(t, f.startOrder()())
-		f.base.produceBlocks(finalBlocks)
+		for range pausesPerNodeMax - 1 {
+			require.NoError(t, f.startOrder()())
+			f.base.produceBlocks(finalBlocks)
+		}
 		expectPauses(pausesPerNodeMax)
 		require.Equal(t, 0, f.nodes[1].requestCount.Load())
 		require.NoError(t, f.startOrder()())
@@ -93,5 +95,18 @@ func TestCancelWaitsOnlyOnceForANodeThatPausesEveryRequest(t *testing.T) {
 		getError := f.startOperation(protocol.CancelOrder{ID: 1})
 		time.Sleep(2*orderPauseMax + time.Millisecond) // The preflight and the submission each wait once.
 		require.NoError(t, getError())
+	})
+}
+
+func TestOrdersLeaveANodeThatAdmitsOneAfterEachSeriesOfPauses(t *testing.T) {
+	runWithTrader(t, TraderOptions{Confirmation: ConfirmSubmitted}, func(t *testing.T, f *traderFixture) {
+		for index := range 2 * pausesPerNodeMax {
+			if f.setBehaviors(pausesOrders); (index+1)%pausesPerNodeMax == 0 {
+				f.setBehaviors(honest)
+			}
+			f.startOrder()
+			f.base.produceBlocks(finalBlocks)
+		}
+		require.Equal(t, 1, f.client.nodes.currentIndex.Load())
 	})
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"net/url"
-	"slices"
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
@@ -37,8 +36,8 @@ type preflightRequest struct {
 	// market is a symbol, or "".
 	market             string
 	needsLedgerAccount bool
-	// isDeposit makes the read wait while every node is stale, as during an election.
-	isDeposit bool
+	// needsCurrent makes the read wait while every node is stale, as during an election.
+	needsCurrent bool
 }
 
 // readPreflight reads everything that the checks of one request need, from a live node if there is one. The same read
@@ -46,7 +45,7 @@ type preflightRequest struct {
 func (t *Trader) readPreflight(ctx context.Context, request preflightRequest) (preflight, error) {
 	needsSequences := !t.isDelegated() && t.sender.acceptsNodeAccount(t.keyAddress)
 	nodes := t.getRetryingClient()
-	nodes.shedsLoad, nodes.refusesStale, nodes.needsRoute = request.market != "", request.isDeposit, true
+	nodes.shedsLoad, nodes.refusesStale, nodes.needsRoute = request.market != "", request.needsCurrent, true
 	query := setQuery(setQuery(url.Values{}, "market", request.market), "min_height", nodes.heightMin)
 	setQuery(query, "ledger_account", request.needsLedgerAccount || needsSequences)
 	t.mutex.Lock()
@@ -54,13 +53,26 @@ func (t *Trader) readPreflight(ctx context.Context, request preflightRequest) (p
 	t.mutex.Unlock()
 	var err error
 	result.Preflight, err = readPreferred(ctx, nodes, formatAccountPath(t.Address(), "preflight?"+query.Encode()),
-		func(response *api.Preflight) bool { return isSelectable(preflight{Preflight: response}.getStatus()) })
+		func(response *api.Preflight) bool {
+			return !t.isOtherCustody(response.CustodyAddress) && isSelectable(preflight{Preflight: response}.getStatus())
+		})
+	if err == nil && result.CustodyAddress.IsZero() && request.needsCurrent {
+		// A node of an earlier release names custody only in its network.
+		var network *api.Network
+		if network, err = nodes.GetNetwork(ctx); err == nil {
+			result.CustodyAddress = network.CustodyAddress
+		}
+	}
 	switch {
 	case err != nil:
 		return result, err
+	case t.isOtherCustody(result.CustodyAddress):
+		t.forgetPreflights()
+		return result, fmt.Errorf("%w: custody is now %s, but was %s when this trader connected; nothing was sent",
+			ErrOtherExchange, result.CustodyAddress, t.network.CustodyAddress)
 	case (request.market != "" && result.Market == nil) || (query.Has("ledger_account") && result.LedgerAccount == nil):
 		return result, errors.New("node returned a preflight without the requested market or ledger account")
-	case needsSequences && !result.Stale:
+	case needsSequences && !result.Stale && result.LedgerAccount.Exists:
 		account := result.LedgerAccount
 		t.sender.SetAccount(ledger.Account{
 			Address: t.keyAddress, AuthorityVersion: account.AuthorityVersion, PendingSequences: account.PendingSequences,
@@ -76,9 +88,24 @@ func (t *Trader) readPreflight(ctx context.Context, request preflightRequest) (p
 	return result, nil
 }
 
+func (t *Trader) isOtherCustody(address ledger.Address) bool {
+	return !address.IsZero() && address != t.network.CustodyAddress
+}
+
+// forgetPreflights makes the next request read the state of the exchange.
+func (t *Trader) forgetPreflights() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	clear(t.preflightsByMarket)
+	t.liveTime = time.Time{}
+}
+
 // checkOrder calls check with a preflight of market. An order executes in a later block than any preflight describes, so
 // one of the last block interval is as good as a new one. Only a new one may fail the check. A successful check sets *order.
-func (t *Trader) checkOrder(ctx context.Context, market string, order *protocol.PlaceOrder, check func(preflight) error) error {
+// An older preflight can serve only a check without needsPrices.
+func (t *Trader) checkOrder(
+	ctx context.Context, market string, needsPrices bool, order *protocol.PlaceOrder, check func(preflight) error,
+) error {
 	if err := t.client.nodes.pause.checkOrders(); err != nil {
 		return err
 	}
@@ -86,7 +113,7 @@ func (t *Trader) checkOrder(ctx context.Context, market string, order *protocol.
 	cached, isCached := t.preflightsByMarket[market]
 	isRecent := isCached && cached.Height >= t.observedHeight && time.Since(cached.requestTime) < t.sender.blockInterval
 	t.mutex.Unlock()
-	if isCached && check(cached) == nil && (isRecent || t.canReusePreflight(cached, *order)) {
+	if isCached && check(cached) == nil && (isRecent || (!needsPrices && t.canReusePreflight(cached, *order))) {
 		return nil
 	}
 	startTime := time.Now()
@@ -104,7 +131,7 @@ func (t *Trader) checkOrder(ctx context.Context, market string, order *protocol.
 	return check(current)
 }
 
-// canReusePreflight reports whether old suffices for order. A price that did not cross the book then is no typo now.
+// canReusePreflight reports whether old suffices for order. Its price must not have crossed the book then.
 // The balance must be ample even if every order since then still holds its funds.
 func (t *Trader) canReusePreflight(old preflight, order protocol.PlaceOrder) bool {
 	if t.options.Confirmation == ConfirmSubmitted {
@@ -146,7 +173,7 @@ func (t *Trader) joinPreflight(ctx context.Context, market string) (preflight, e
 		}
 		return result.Val.(preflight), result.Err
 	case <-ctx.Done():
-		return preflight{}, context.Cause(ctx)
+		return preflight{}, getContextError(ctx)
 	}
 }
 
@@ -164,16 +191,14 @@ func (p preflight) checkAvailable(asset protocol.Asset, required uint64) error {
 
 // checkExchange returns an error if the exchange is in no state to receive operations.
 func (t *Trader) checkExchange(ctx context.Context, operations []ledger.Operation) error {
-	isDeposit := slices.ContainsFunc(operations, func(operation ledger.Operation) bool {
-		return isDepositTo(t.network.CustodyAddress, operation)
-	})
+	isDeposit := hasDeposit(t.network, operations)
 	t.mutex.Lock()
 	isKnownLive := time.Since(t.liveTime) < liveStatusBlocks*t.sender.blockInterval
 	t.mutex.Unlock()
 	if isKnownLive && !isDeposit {
 		return nil
 	}
-	current, err := t.readPreflight(ctx, preflightRequest{isDeposit: isDeposit})
+	current, err := t.readPreflight(ctx, preflightRequest{needsCurrent: isDeposit})
 	if err != nil {
 		return err
 	}

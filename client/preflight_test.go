@@ -2,10 +2,12 @@ package client
 
 import (
 	"errors"
+	"net/http"
 	"testing"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -87,5 +89,88 @@ func TestTraderThatSeesNoRejectionReusesNoOldPreflight(t *testing.T) {
 			f.base.produceBlocks(finalBlocks)
 			require.Equal(t, 2, f.countRequests())
 		}
+	})
+}
+
+func (f *traderFixture) alterPreflights(alter func(*api.Preflight)) {
+	f.alterResource = func(_ *http.Request, resource any) any {
+		if response, isPreflight := resource.(api.Preflight); isPreflight {
+			response.LedgerAccount.Balances = map[string]string{testCoin: "1"}
+			alter(&response)
+			return response
+		}
+		return resource
+	}
+}
+
+func (f *traderFixture) reportTheft() {
+	f.alterResource = func(_ *http.Request, resource any) any {
+		if _, isStatus := resource.(api.Status); isStatus {
+			return api.Status{State: api.StateHalted, Halt: &api.Halt{TransactionID: ledger.Hash{1}}}
+		}
+		return resource
+	}
+}
+
+func TestFarPriceIsJudgedByCurrentPrices(t *testing.T) {
+	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+		f.startOrder()
+		f.base.produceBlocks(finalBlocks)
+		f.alterPreflights(func(response *api.Preflight) { response.Market.Bid = "8" })
+		require.Equal(t, true, errors.Is(f.startOrder()(), ErrFarPrice))
+	})
+}
+
+func TestNoDepositFollowsARelaunch(t *testing.T) {
+	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+		f.alterPreflights(func(response *api.Preflight) { response.CustodyAddress = ledger.Address{2} })
+		getError := f.startCall(func() (*api.TransactionLookup, error) { return f.Deposit(t.Context(), Funds{"1", testCoin}, "") })
+		require.Equal(t, true, errors.Is(getError(), ErrOtherExchange))
+		require.Equal(t, 0, f.base.submittedCount)
+	})
+}
+
+func TestDepositIsNotSentAgainAfterATheft(t *testing.T) {
+	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+		f.network.CustodyAddress = ledger.Address{1}
+		f.reportTheft()
+		f.setBehaviors(overloaded, overloaded, overloaded)
+		deposit := NewTransferRequest(f.key, ledger.Transfer{To: f.network.CustodyAddress, Coin: testCoin, Amount: 1})
+		submission := sendRequests(t, f.sender, deposit)[0]
+		f.setBehaviors(honest, honest, honest)
+		f.base.produceBlocks(5)
+		requireUnconfirmed(t, submission.Err())
+		require.Equal(t, 0, f.base.submittedCount)
+	})
+}
+
+func TestOrderDoesNotWaitForAFrozenExchange(t *testing.T) {
+	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+		f.reportTheft()
+		f.setBehaviors(reportsFrozenHeight, reportsFrozenHeight, reportsFrozenHeight)
+		getError := f.startOrder()
+		f.base.produceBlocks(inclusionStallBlocks + 2)
+		require.ErrorContains(t, requireUnconfirmed(t, getError()), "theft")
+	})
+}
+
+func TestDeadManSwitchCountsFromACurrentHeight(t *testing.T) {
+	runWithTrader(t, TraderOptions{Confirmation: ConfirmSubmitted}, func(t *testing.T, f *traderFixture) {
+		f.network.Parameters = map[string]string{protocol.RulesVersion.String(): "3"}
+		f.base.produceBlocks(10)
+		// The first node has halted at block 0.
+		f.alterResource = func(request *http.Request, resource any) any {
+			if response, isPreflight := resource.(api.Preflight); isPreflight && request.URL.Host == "0" {
+				response.State, response.Height = api.StateHalted, 0
+				return response
+			}
+			if _, isNetwork := resource.(*api.Network); isNetwork {
+				return f.network
+			}
+			return resource
+		}
+		require.Value(f.CancelAllAfter(t.Context(), 60))
+		f.base.produceBlocks(1)
+		require.Equal(t, protocol.WrapOperations(protocol.ScheduleCancelAll{Height: 71}), f.base.executed[0].Operations)
 	})
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/url"
 	"strings"
@@ -18,7 +19,7 @@ func (c *Client) GetStatus(ctx context.Context) (*api.Status, error) {
 
 // GetNetwork returns the chain id, custody address, assets, markets and parameters.
 func (c *Client) GetNetwork(ctx context.Context) (*api.Network, error) {
-	network, err := readTarget[api.Network](ctx, c, "/v1/network")
+	network, err := readState[api.Network](ctx, c, "/v1/network", url.Values{})
 	if err != nil {
 		return nil, err
 	}
@@ -130,9 +131,16 @@ func (c *Client) LookupOrder(ctx context.Context, owner ledger.Address, id uint6
 	return readState[api.OrderLookup](ctx, c, formatAccountPath(owner, fmt.Sprint("orders/", id)), url.Values{})
 }
 
-// LookupTransaction returns what a ledger transaction did on the exchange.
+// LookupTransaction returns what a ledger transaction did on the exchange. That a node does not know a transaction
+// does not prove that it will never execute. So one that a Trader of c has left unconfirmed counts as pending until it fails.
 func (c *Client) LookupTransaction(ctx context.Context, id ledger.Hash) (*api.TransactionLookup, error) {
-	return readState[api.TransactionLookup](ctx, c, "/v1/transactions/"+id.String(), url.Values{})
+	lookup, err := readState[api.TransactionLookup](ctx, c, transactionsPath+"/"+id.String(), url.Values{})
+	if submission, found := c.nodes.unconfirmed.Get(id); found && IsNotFound(err) {
+		if _, isRefused := errors.AsType[*RefusedError](submission.Err()); !isRefused && !errors.Is(submission.Err(), ErrOverloaded) {
+			return newPendingOutcome(api.TransactionProgress{ID: id}, api.AsOf{Stale: true}), nil
+		}
+	}
+	return lookup, err
 }
 
 // LookupPayout returns the state of a withdrawal or a refund.

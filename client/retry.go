@@ -16,8 +16,10 @@ import (
 const (
 	// traderRetryBudget is how long a Trader repeats a read that no node could answer. It covers an election or a restart.
 	traderRetryBudget = time.Minute
-	retryDelayInitial = 100 * time.Millisecond
-	retryDelayMax     = 2 * time.Second
+	// firstAnswerRetryBudget replaces it while no node has ever answered, which suggests wrong URLs.
+	firstAnswerRetryBudget = 10 * time.Second
+	retryDelayInitial      = 100 * time.Millisecond
+	retryDelayMax          = 2 * time.Second
 	// retryAfterMsMax bounds the delay that a node can ask for.
 	retryAfterMsMax = 30_000
 )
@@ -70,14 +72,14 @@ func (e *unavailableError) Error() string {
 func (e *unavailableError) Unwrap() error { return ErrUnavailable }
 
 // tryEachNode returns the first answer of attempt that is not a node's failure. If all nodes fail, it starts again for
-// as long as c.retryBudget allows, unless none has ever answered, which suggests wrong URLs.
+// as long as c.retryBudget allows.
 func tryEachNode[T any](ctx context.Context, c *Client, attempt func(index int64) (*T, error)) (*T, error) {
 	startTime, obeysPause := time.Now(), c.retryBudget > 0
 	for delay := retryDelayInitial; ; delay = backoff.ComputeNext(delay, retryDelayInitial, retryDelayMax) {
 		response, err := tryEachNodeOnce(ctx, c, obeysPause, attempt)
 		obeysPause = false
 		unavailable, isUnavailable := errors.AsType[*unavailableError](err)
-		if !isUnavailable || !c.nodes.hasAnswered.Load() || slices.Contains(unavailable.failures, errNotPreferred) {
+		if !isUnavailable || slices.Contains(unavailable.failures, errNotPreferred) {
 			return response, err
 		}
 		var delays []time.Duration
@@ -92,7 +94,11 @@ func tryEachNode[T any](ctx context.Context, c *Client, attempt func(index int64
 				return nil, newOverloadError(unavailable.failures[index])
 			}
 		}
-		if len(delays) == 0 || time.Since(startTime)+slices.Min(delays) > c.retryBudget {
+		budget := c.retryBudget
+		if !c.nodes.hasAnswered.Load() {
+			budget = min(budget, firstAnswerRetryBudget)
+		}
+		if len(delays) == 0 || time.Since(startTime)+slices.Min(delays) > budget {
 			return nil, err
 		}
 		if cause := sleep(ctx, slices.Min(delays)); cause != nil {

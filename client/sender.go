@@ -49,9 +49,9 @@ type SenderOptions struct {
 	// another node forwarded. It is off because that read may cross a region. Turn it on if another process may have
 	// just used the key. See journal/client-submissions.md.
 	IsKeyShared bool
-	// ConfirmOnSecondNode accepts a success only once two nodes report it, so that no single node can invent one. It is off because
+	// ConfirmOnSecondNode accepts any outcome only once two nodes report it, so that no single node can invent one. It is off because
 	// it costs a request and a round trip, and waits while only one node is up. Turn it on if the nodes are not yours and a false
-	// success would cost you. A refusal is always confirmed. See journal/client-submissions.md.
+	// order would cost you. Refusals and payments are always confirmed. See journal/client-submissions.md.
 	ConfirmOnSecondNode bool
 }
 
@@ -132,7 +132,7 @@ func newSender(ctx context.Context, base Ledger, info ledger.Info, options Sende
 	s.lifetime, s.stop = context.WithCancel(context.WithoutCancel(ctx))
 	s.tracker.onResolved = func() { s.capacity.Release(1) }
 	if isProxy {
-		s.transport = &nodeTransport{Sender: s, client: proxy.client, uncheckedLanes: map[*lane]bool{}}
+		s.transport = &nodeTransport{Sender: s, client: proxy.client, network: proxy.network, batches: map[*batch]bool{}}
 		return s, nil
 	}
 	direct := &ledgerTransport{Sender: s, wake: wait.NewSignal()}
@@ -204,7 +204,7 @@ func (s *Sender) WaitAllFinal(ctx context.Context) error {
 		select {
 		case <-submission.done:
 		case <-ctx.Done():
-			return context.Cause(ctx)
+			return getContextError(ctx)
 		}
 	}
 	return nil
@@ -221,21 +221,22 @@ func (s *Sender) sendRequests(ctx context.Context, delivery nodeDelivery, reques
 		}
 		addresses[index] = request.Key.Address()
 	}
-	entries, err := s.trackEntries(ctx, addresses, func(t *tracker, index int) *entry {
+	entries, err := s.trackEntries(ctx, addresses, delivery.precondition, func(t *tracker, index int) *entry {
 		added := t.addRequest(addresses[index], requests[index], s.salt)
 		added.nodeDelivery = delivery
 		return added
 	})
 	if err == nil {
 		s.signEntries(entries)
-		s.transport.submitEntries(ctx, entries)
+		s.transport.submitEntries(ctx, s.refuseUnknownAccounts(entries))
 	}
 	return entries, err
 }
 
 // trackEntries waits for capacity, and then calls addEntry for the sender at each index of addresses.
+// precondition may be nil.
 func (s *Sender) trackEntries(
-	ctx context.Context, addresses []ledger.Address, addEntry func(t *tracker, index int) *entry,
+	ctx context.Context, addresses []ledger.Address, precondition func(*tracker) error, addEntry func(t *tracker, index int) *entry,
 ) ([]*entry, error) {
 	if err := s.loadAccounts(ctx, addresses); err != nil {
 		return nil, err
@@ -245,9 +246,15 @@ func (s *Sender) trackEntries(
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	var err error
 	if s.isClosed {
+		err = ErrClosed
+	} else if precondition != nil {
+		err = precondition(s.tracker)
+	}
+	if err != nil {
 		s.capacity.Release(int64(len(addresses)))
-		return nil, ErrClosed
+		return nil, err
 	}
 	entries := make([]*entry, len(addresses))
 	for index := range entries {

@@ -43,11 +43,18 @@ func (s *Sender) loadAccounts(ctx context.Context, addresses []ledger.Address) e
 
 func (s *Sender) loadAccount(ctx context.Context, base Ledger, address ledger.Address) error {
 	account, err := base.GetAccount(ctx, address)
+	if proxy, isProxy := base.(ledgerProxy); isProxy && err == nil && !account.Exists && !proxy.isFresh {
+		proxy.isFresh = true // The node may lack the block that created the account.
+		account, err = proxy.GetAccount(ctx, address)
+	}
 	if err != nil {
 		return fmt.Errorf("read ledger account %s: %w", address, err)
 	}
 	account.Address = address
-	s.SetAccount(account)
+	s.updateTracker(func(t *tracker) {
+		t.setAccount(account)
+		t.accounts[address].isMissing = !account.Exists
+	})
 	return nil
 }
 

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -17,18 +18,35 @@ func (s *Sender) fillGaps(ctx context.Context, entries []*entry) {
 		if err != nil {
 			return err
 		}
+		return s.fillLane(ctx, e, state.PendingSequences[e.transaction.Lane])
+	})
+}
+
+// fillLane sends no-ops from firstSequence on, until the lane of blocked has no gap or ctx ends.
+func (s *Sender) fillLane(ctx context.Context, blocked *entry, firstSequence uint64) error {
+	for {
 		var gaps []uint64
-		s.updateTracker(func(*tracker) {
-			e.lane.pendingSequence = state.PendingSequences[e.transaction.Lane]
-			gaps = e.lane.takeGaps(e.lane.pendingSequence)
-		})
+		s.updateTracker(func(*tracker) { gaps = blocked.lane.takeGaps(firstSequence) })
+		if len(gaps) == 0 {
+			return nil
+		}
 		fillers := make([]*ledger.SignedTransaction, len(gaps))
 		for index, sequence := range gaps {
-			fillers[index] = s.signFiller(e, sequence)
+			fillers[index] = s.signFiller(blocked, sequence)
 		}
-		s.submitTransactions(ctx, fillers)
-		return nil
-	})
+		results, err := s.ledger.SubmitTransactions(ctx, fillers...)
+		if count := min(len(results), len(gaps)); count > 0 {
+			firstSequence = gaps[count-1] + 1
+		}
+		if isRefusedForLoad(err) {
+			err = sleep(ctx, max(getRetryAfter(err), s.options.PollInterval))
+		} else if !slices.ContainsFunc(results, ledger.SubmitResult.IsPending) {
+			return err
+		}
+		if err != nil {
+			return err
+		}
+	}
 }
 
 // signFiller returns a no-op with the given sequence number in the lane of blocked.

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -118,18 +119,20 @@ func TestFaultCostsNoBlockAndExecutesOnce(t *testing.T) {
 	}
 }
 
-func TestRefusalAtEndOfLaneFreesItsSequenceNumber(t *testing.T) {
+func TestRefusalIsReportedOnlyOnceItsSequenceNumberIsFinallyConsumed(t *testing.T) {
 	runWithEachTransport(t, func(t *testing.T, base *memoryLedger, newSender func() *Sender) {
 		sender, overdraft := newSender(), newPayment(0, recipientIndex, initialBalance+1)
-		for _, submission := range sendRequests(t, sender, overdraft, overdraft) {
+		refused := sendRequests(t, sender, overdraft, overdraft)
+		submissions := sendRequests(t, sender, newPayment(0, recipientIndex, 5))
+		base.produceBlocks(finalBlocks - 1)
+		require.NoError(t, errors.Join(refused[0].Err(), refused[1].Err()))
+		base.produceBlocks(1)
+		requireFinal(t, base, submissions...)
+		base.produceBlocks(1)
+		for _, submission := range refused {
 			requireRefused(t, submission, ledger.SubmitInsufficientFunds)
 		}
-		submissions := sendRequests(t, sender, newPayment(0, recipientIndex, 5))
-		base.produceBlocks(finalBlocks)
-		requireFinal(t, base, submissions...)
-		if len(base.executed) != 1 {
-			t.Fatalf("the chain has %d transactions, expected 1 and no filler", len(base.executed))
-		}
+		require.Equal(t, 3, len(base.executed))
 	})
 }
 
@@ -138,8 +141,9 @@ func TestRefusalDoesNotDelayLaterRequests(t *testing.T) {
 		submissions := sendRequests(t, newSender(), newPayment(0, recipientIndex, initialBalance+1),
 			newPayment(0, recipientIndex, 5))
 		base.produceBlocks(finalBlocks)
-		requireRefused(t, submissions[0], ledger.SubmitInsufficientFunds)
 		requireFinal(t, base, submissions[1])
+		base.produceBlocks(1)
+		requireRefused(t, submissions[0], ledger.SubmitInsufficientFunds)
 		if filler, err := protocol.DecodeOperation(base.executed[0].Operations[0].Data); filler != (protocol.NoOp{}) {
 			t.Fatalf("the filler is %#v with error %v, expected a no-op", filler, err)
 		}
@@ -178,7 +182,7 @@ func TestResubmissionWaitsForItsFundingTransfer(t *testing.T) {
 				base.produceBlocks(2)
 				if !isFundedAgain {
 					base.produceBlocks(refusalBlocksMax)
-					requireRefused(t, submission, ledger.SubmitUnknownAccount)
+					requireUnconfirmed(t, submission.Err())
 					return
 				}
 				sendRequests(t, newSender(), newPayment(0, newKeyIndex, 10))
@@ -194,10 +198,12 @@ func TestTwoProcessesWithOneKeyNeverShareAnExecution(t *testing.T) {
 		first, second, payment := newSender(), newSender(), newPayment(0, recipientIndex, 5)
 		second.SetAccount(ledger.Account{Address: newTestKey(0).Address()})
 		winners := sendRequests(t, first, payment, payment, payment)
-		requireRefused(t, sendRequests(t, second, payment)[0], ledger.SubmitSequenceConflict)
+		loser := sendRequests(t, second, payment)[0]
 		winners = append(winners, sendRequests(t, second, payment)...)
 		base.produceBlocks(finalBlocks)
 		requireFinal(t, base, winners...)
+		base.produceBlocks(1)
+		requireRefused(t, loser, ledger.SubmitSequenceConflict)
 		requireReceived(t, base, 20)
 	})
 }

@@ -18,11 +18,13 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/util/backoff"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
 )
 
 const (
 	healthCheckInterval   = 10 * time.Second
 	reconnectDelayInitial = 50 * time.Millisecond
+	topicRetryDelay       = time.Second
 	reconnectDelayMax     = 3 * time.Second
 )
 
@@ -52,7 +54,6 @@ func (c *Client) Subscribe(ctx context.Context, subscriptions ...Subscription) i
 			index := c.nodes.currentIndex.Load()
 			subscribedCount := 0
 			err := c.streamFromNode(ctx, index, cursors, func(message *api.StreamMessage) bool {
-				delay = reconnectDelayInitial
 				if message.Type == api.MessageSubscribed {
 					subscribedCount++
 				}
@@ -62,14 +63,15 @@ func (c *Client) Subscribe(ctx context.Context, subscriptions ...Subscription) i
 				return
 			}
 			if subscribedCount == len(cursors) {
-				refusalCount = 0
+				refusalCount, delay = 0, reconnectDelayInitial
 			}
 			isNodeSpecific := hasErrorCode(err, api.CodeCursorExpired) || hasErrorCode(err, api.CodeUpgradeRequired)
 			if isNodeSpecific && refusalCount+1 < len(c.nodes.urls) {
 				refusalCount++
 				err = nil
 			} else if isNodeFailure(err) {
-				err = sleep(ctx, delay)
+				wait.Sleep(ctx, max(delay, getRetryAfter(err)))
+				err = context.Cause(ctx)
 			}
 			if err != nil {
 				yield(nil, err)
@@ -108,6 +110,7 @@ func (c *Client) streamFromNode(
 			return err
 		}
 	}
+	retryTimers := map[string]*time.Timer{}
 	for {
 		message := new(api.StreamMessage)
 		if err := wsjson.Read(ctx, connection, message); err != nil {
@@ -115,6 +118,17 @@ func (c *Client) streamFromNode(
 		}
 		if message.Status != nil {
 			health.isSelectable.Store(isSelectable(message.Status))
+		}
+		if message.Error != nil && message.Error.Code == api.CodeRateLimited && slices.Contains(topics, message.Topic) {
+			// A new connection would pay for every topic again, and so never pass the limit.
+			request := api.StreamRequest{Type: api.RequestSubscribe, Topic: message.Topic, Cursor: cursors[message.Topic]}
+			if previous := retryTimers[message.Topic]; previous != nil {
+				previous.Stop()
+			}
+			retryTimers[message.Topic] = time.AfterFunc(max(getRetryAfter(message.Error), addJitter(topicRetryDelay)), func() {
+				_ = wsjson.Write(ctx, connection, request) // The next read reports a failed connection.
+			})
+			continue
 		}
 		if message.Topic == api.TopicStatus && !yieldsStatus {
 			continue
@@ -169,10 +183,12 @@ func (c *Client) waitForStall(ctx context.Context, index int64, connection *webs
 	var previous *api.Status
 	for sleep(ctx, healthCheckInterval) == nil {
 		status, err := c.getNodeStatus(ctx, index)
-		if err != nil || (previous != nil && status.Height == previous.Height) {
-			return
+		if !hasErrorCode(err, api.CodeRateLimited) {
+			if err != nil || (previous != nil && status.Height == previous.Height) {
+				return
+			}
+			previous = status
 		}
-		previous = status
 		pingCtx, cancel := context.WithTimeout(ctx, nodeRequestTimeout)
 		err = connection.Ping(pingCtx)
 		cancel()

@@ -12,8 +12,7 @@ import (
 // ErrClosed means that the Sender was closed. A transaction that it had submitted may still execute.
 var ErrClosed = errors.New("sender is closed")
 
-// RefusedError means that the ledger refused a transaction. It is in neither the chain nor the
-// mempool, and the Sender does not submit it again.
+// RefusedError means that the ledger does not admit a transaction, and that no copy of it can execute later.
 type RefusedError struct {
 	Code    ledger.SubmitCode
 	Message string
@@ -41,7 +40,11 @@ func newSubmission() *Submission {
 // ID returns the transaction id, which no resubmission changes.
 func (s *Submission) ID() ledger.Hash { return s.id }
 
-// Err returns the reason why the transaction failed, or nil while it has not.
+// Done returns a channel that is closed once the transaction is final or Err is set.
+func (s *Submission) Done() <-chan struct{} { return s.done }
+
+// Err returns the reason why the transaction failed, or nil while it has not. After an *UnconfirmedError or ErrClosed,
+// it may still execute.
 func (s *Submission) Err() error {
 	select {
 	case <-s.done:
@@ -65,7 +68,7 @@ func (s *Submission) waitFor(ctx context.Context, stage <-chan struct{}) (uint64
 	case <-stage:
 	case <-s.done:
 	case <-ctx.Done():
-		return 0, context.Cause(ctx)
+		return 0, getContextError(ctx)
 	}
 	if err := s.Err(); err != nil {
 		return 0, err

@@ -59,7 +59,8 @@ func decodeUpdate(line []byte) (*api.SubmissionUpdate, error) {
 	for _, progress := range update.Transactions {
 		isIncluded := slices.Contains([]api.Stage{api.StageIncluded, api.StagePaid, api.StageFinal}, progress.Stage)
 		if (progress.Stage == api.StageRefused) != (progress.Refusal != nil) || isIncluded != (progress.Outcome != nil) ||
-			(isIncluded && (progress.Outcome.Inclusion == nil || progress.Outcome.ID != progress.ID)) {
+			(isIncluded && (progress.Outcome.Inclusion == nil || progress.Outcome.ID != progress.ID)) ||
+			(progress.Stage == api.StageFinal && !progress.Outcome.Inclusion.Final) {
 			return nil, fmt.Errorf("transaction %s has stage %.20q, but not the fields of that stage", progress.ID, progress.Stage)
 		}
 	}

@@ -23,6 +23,8 @@ type account struct {
 	authorityVersion uint64
 	// isStale is set when a refusal shows that another process uses the key.
 	isStale bool
+	// isMissing is set if the last read found no such account on the ledger.
+	isMissing bool
 }
 
 // entry is the delivery state of one transaction.
@@ -50,6 +52,13 @@ type entry struct {
 	isSubmitting  bool
 	// isFiller marks a no-op that the Sender added, which counts toward neither its statistics nor PendingMax.
 	isFiller bool
+
+	// refusalPeriod is what a ledgerTransport has seen.
+	refusalPeriod refusalPeriod
+	firstRefusal  *RefusedError
+	// isDisplaced is set once a no-op with the same sequence number was sent, last at fillerHeight.
+	isDisplaced  bool
+	fillerHeight uint64
 
 	nodeDelivery
 }
@@ -79,6 +88,8 @@ type tracker struct {
 	nextOrdinal uint64
 	stats       SenderStats
 	onResolved  func()
+	// lateFailures holds the failures of transactions whose calls have returned a success.
+	lateFailures []error
 }
 
 func newTracker(headHeight uint64) *tracker {
@@ -92,7 +103,7 @@ func newTracker(headHeight uint64) *tracker {
 
 func (t *tracker) hasCurrentAccount(address ledger.Address) bool {
 	known := t.accounts[address]
-	return known != nil && !known.isStale
+	return known != nil && !known.isStale && !known.isMissing
 }
 
 // setAccount never lowers a sequence number, because state may predate a concurrent Send.
@@ -102,7 +113,7 @@ func (t *tracker) setAccount(state ledger.Account) {
 		known = new(account)
 		t.accounts[state.Address] = known
 	}
-	known.authorityVersion, known.isStale = state.AuthorityVersion, false
+	known.authorityVersion, known.isStale, known.isMissing = state.AuthorityVersion, false, false
 	for index := range known.lanes {
 		lane := &known.lanes[index]
 		lane.nextSequence = max(lane.nextSequence, state.Sequences[index], state.PendingSequences[index])
@@ -172,14 +183,14 @@ func (t *tracker) takeDue() (due []*entry) {
 // recordResult records the ledger's answer to an attempt and reports whether it is a permanent refusal.
 func (t *tracker) recordResult(e *entry, result ledger.SubmitResult) (isPermanent bool) {
 	if result.IsPending() {
-		e.failureHeight = 0
+		e.failureHeight, e.refusalPeriod, e.wasAdmitted = 0, refusalPeriod{}, true
 		if result.Code == ledger.SubmitAccepted && e.attemptCount > 1 {
 			t.stats.ResubmittedCount++
 		}
 		return false
 	}
 	e.retryHeight = min(e.retryHeight, t.headHeight+1)
-	e.wasAdmitted = e.attemptCount > 1
+	e.refusalPeriod.recordRefusal(result.Code, t.headHeight)
 	return e.isRefusalPermanent(result.Code, t.headHeight)
 }
 
@@ -240,10 +251,7 @@ func (t *tracker) fail(e *entry, err error) {
 		return
 	}
 	t.resolve(e, err)
-	if e.shortfall == nil { // Otherwise a no-op has the number.
-		e.lane.freeSequence(e.transaction.Sequence)
-	}
-	sharedKeyCodes := []ledger.SubmitCode{ledger.SubmitSequenceConsumed, ledger.SubmitSequenceConflict, ledger.SubmitWrongAuthority}
+	e.lane.freeSequence(e.transaction.Sequence)
 	refusal, isRefused := errors.AsType[*RefusedError](err)
 	isKeyShared := isRefused && slices.Contains(sharedKeyCodes, refusal.Code)
 	if isKeyShared {
@@ -268,6 +276,10 @@ func (t *tracker) resolve(e *entry, err error) {
 	e.lane.entries = slices.Delete(e.lane.entries, index, index+1)
 	e.submission.err = err
 	close(e.submission.done)
+	e.changed.Send()
+	if e.caller == callerSucceeded {
+		t.recordLateFailure(e)
+	}
 	if err == nil {
 		e.lane.finalSequence = max(e.lane.finalSequence, e.transaction.Sequence+1)
 		e.lane.freedSequences = slices.DeleteFunc(e.lane.freedSequences, func(freed uint64) bool { return freed < e.lane.finalSequence })

@@ -61,7 +61,7 @@ func (t *Trader) delegateOperations(operations []protocol.Operation) ([]protocol
 // Granting a key again sets its expiry.
 //
 // A key can send only from a ledger account, so the same transaction creates a missing one with one base unit
-// of a coin. If all of the owner's coins are on the exchange, it first withdraws the minimum to the owner.
+// of a coin. If all of the owner's coins are on the exchange, that transaction withdraws the minimum to the key instead.
 func (t *Trader) GrantTradeKey(ctx context.Context, key ledger.Address, blockCount uint32) (*api.TransactionLookup, error) {
 	switch {
 	case t.isDelegated():
@@ -71,65 +71,52 @@ func (t *Trader) GrantTradeKey(ctx context.Context, key ledger.Address, blockCou
 	case blockCount == 0:
 		return nil, errors.New("the grant would last 0 blocks, expected at least 1")
 	}
-	if _, err := t.getControlsHeight(ctx); err != nil {
-		return nil, err
-	}
 	creation, err := t.buildAccountCreation(ctx, key)
 	if err != nil {
 		return nil, err
 	}
-	// A withdrawal above takes blocks, so the height is read again.
 	height, err := t.getControlsHeight(ctx)
 	if err != nil {
 		return nil, err
 	}
-	grant := protocol.GrantTradeKey{Key: key, ExpiryHeight: height + uint64(blockCount)}
-	if len(creation) == 0 {
-		return t.Execute(ctx, grant)
+	lane := uint8(protocol.LaneData)
+	if len(creation) > 0 && creation[0].Transfer != nil {
+		lane = protocol.LaneTransfer // A transfer may wait for the ledger's transfer cap, and must not delay the owner's cancels.
 	}
-	// A transfer may wait for the ledger's transfer cap, and must not delay the owner's cancels.
-	return t.ExecuteRequest(ctx, protocol.LaneTransfer, append(protocol.WrapOperations(grant), creation...)...)
+	grant := protocol.GrantTradeKey{Key: key, ExpiryHeight: height + uint64(blockCount)}
+	return t.ExecuteRequest(ctx, lane, append(protocol.WrapOperations(grant), creation...)...)
 }
 
-// buildAccountCreation returns the transfer that creates the ledger account of address, or nothing if it exists.
+// buildAccountCreation returns the operation that creates the ledger account of address, or nothing if it exists.
 func (t *Trader) buildAccountCreation(ctx context.Context, address ledger.Address) ([]ledger.Operation, error) {
 	account, err := t.Ledger().GetAccount(ctx, address)
 	if err != nil || account.Exists {
 		return nil, err
 	}
-	coin, err := t.obtainLedgerCoin(ctx)
+	wallet, err := t.Ledger().GetAccount(ctx, t.Address())
 	if err != nil {
-		return nil, fmt.Errorf("%s needs a ledger account, which any transfer to it creates: %w", address, err)
-	}
-	return []ledger.Operation{{Transfer: &ledger.Transfer{To: address, Coin: coin, Amount: 1}}}, nil
-}
-
-// obtainLedgerCoin returns a coin that the Trader holds on the ledger, after a withdrawal if necessary.
-func (t *Trader) obtainLedgerCoin(ctx context.Context) (string, error) {
-	account, err := t.Ledger().GetAccount(ctx, t.Address())
-	if err != nil {
-		return "", err
+		return nil, err
 	}
 	for _, asset := range t.network.Catalog.Assets {
-		if account.Balances[asset.Symbol] > 0 {
-			return asset.Symbol, nil
+		if wallet.Balances[asset.Symbol] > 0 {
+			return []ledger.Operation{{Transfer: &ledger.Transfer{To: address, Coin: asset.Symbol, Amount: 1}}}, nil
 		}
 	}
-	// The caller needs the payment itself, not an unsigned or merely submitted request for it.
-	canWithdraw := t.key != nil && t.options.Confirmation != ConfirmSubmitted
+	current, err := t.readPreflight(ctx, preflightRequest{})
+	if err != nil {
+		return nil, err
+	}
 	for index, asset := range t.network.Catalog.Assets {
-		withdrawal := protocol.Withdraw{Asset: protocol.AssetID(index), Amount: max(asset.WithdrawalMin, 1), To: t.Address()}
-		if canWithdraw && asset.IsCoin && t.CheckAvailable(ctx, withdrawal.Asset, withdrawal.Amount) == nil {
-			_, err := t.Execute(ctx, withdrawal)
-			return asset.Symbol, err
+		if amount := max(asset.WithdrawalMin, 1); asset.IsCoin && current.checkAvailable(asset, amount) == nil {
+			return protocol.WrapOperations(protocol.Withdraw{Asset: protocol.AssetID(index), Amount: amount, To: address}), nil
 		}
 	}
-	return "", fmt.Errorf("%s has no coins on the ledger; withdraw some first", t.Address())
+	return nil, fmt.Errorf("%s needs a ledger account, which any transfer to it creates, but %s has no coins", address, t.Address())
 }
 
 // RevokeTradeKey ends the grant to the key with the given address. The account's open orders stay.
 func (t *Trader) RevokeTradeKey(ctx context.Context, key ledger.Address) (*api.TransactionLookup, error) {
-	if _, err := t.getControlsHeight(ctx); err != nil {
+	if err := t.checkControls(ctx); err != nil {
 		return nil, err
 	}
 	return t.Execute(ctx, protocol.RevokeTradeKey{Key: key})
@@ -168,14 +155,30 @@ func (t *Trader) executeDelegable(ctx context.Context, operation protocol.Operat
 
 // getControlsHeight returns the current height, or an error if the rules in force lack this file's operations.
 func (t *Trader) getControlsHeight(ctx context.Context) (uint64, error) {
-	network, err := t.getRetryingClient().GetNetwork(ctx)
-	if err != nil {
+	if err := t.checkControls(ctx); err != nil {
 		return 0, err
 	}
-	version, err := parseParameter(network, protocol.RulesVersion)
+	return t.GetCurrentHeight(ctx)
+}
+
+// checkControls returns an error if the rules in force lack this file's operations. The rules version never falls.
+func (t *Trader) checkControls(ctx context.Context) error {
+	version, err := parseParameter(t.network, protocol.RulesVersion)
+	if err != nil || version >= controlsRulesVersion {
+		return err
+	}
+	height, err := t.GetCurrentHeight(ctx)
+	if err != nil {
+		return err
+	}
+	network, err := t.getRetryingClient().WithMinHeight(height).GetNetwork(ctx)
+	if err != nil {
+		return err
+	}
+	version, err = parseParameter(network, protocol.RulesVersion)
 	if err == nil && version < controlsRulesVersion {
 		err = fmt.Errorf("the network runs rules version %d; trade-only keys and the dead-man switch need version %d",
 			version, controlsRulesVersion)
 	}
-	return network.Height, err
+	return err
 }

@@ -3,7 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
-	"slices"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -50,6 +50,9 @@ type Trader struct {
 	mutex sync.Mutex
 	// observedHeight is the newest block that an outcome has reflected.
 	observedHeight uint64
+	// referenceHeight was the head at referenceTime. It shows which later heights are plausible.
+	referenceHeight uint64
+	referenceTime   time.Time
 	// preflightsByMarket holds the last preflight of each market symbol.
 	preflightsByMarket map[string]preflight
 	// liveTime is when a preflight last found the exchange running.
@@ -74,8 +77,16 @@ func (c *Client) NewTrader(ctx context.Context, key *ledger.PrivateKey, options 
 // Close stops resubmitting. Call WaitAllFinal first unless the Trader waits for finality anyway.
 func (t *Trader) Close() { t.sender.Close() }
 
-// WaitAllFinal waits until every transaction sent so far is final or has failed.
-func (t *Trader) WaitAllFinal(ctx context.Context) error { return t.sender.WaitAllFinal(ctx) }
+// WaitAllFinal waits until every transaction sent so far is final or has failed. It returns, joined and only once, the
+// error of each call that returned a success before finality and whose transaction then failed, as after a fork.
+func (t *Trader) WaitAllFinal(ctx context.Context) error {
+	if err := t.sender.WaitAllFinal(ctx); err != nil {
+		return err
+	}
+	var failures []error
+	t.sender.updateTracker(func(tracked *tracker) { failures, tracked.lateFailures = tracked.lateFailures, nil })
+	return errors.Join(failures...)
+}
 
 // Address returns the account for which the Trader acts: TraderOptions.Account, or else that of its key.
 func (t *Trader) Address() ledger.Address { return cmp.Or(t.options.Account, t.keyAddress) }
@@ -100,18 +111,13 @@ func (t *Trader) getRetryingClient() *Client {
 	return view
 }
 
-func (t *Trader) observeHeight(height uint64) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.observedHeight = max(t.observedHeight, height)
-}
-
-// Execute sends operations in one transaction, without checking them first, and waits for the outcome.
+// Execute sends operations in one transaction, without checking them first, and waits for the outcome. If they
+// include an order and no withdrawal, an overload fails all of them with ErrOverloaded.
 func (t *Trader) Execute(ctx context.Context, operations ...protocol.Operation) (*api.TransactionLookup, error) {
 	if len(operations) != 1 || !isCancel(operations[0]) {
 		defer t.endPreflightReuse()
 	}
-	return t.executeOperations(ctx, operations...)
+	return t.executeOperations(ctx, sendOptions{}, operations...)
 }
 
 func isCancel(operation protocol.Operation) bool {
@@ -119,17 +125,27 @@ func isCancel(operation protocol.Operation) bool {
 	return isCancelOrder
 }
 
-func (t *Trader) executeOperations(ctx context.Context, operations ...protocol.Operation) (*api.TransactionLookup, error) {
-	isOnlyOrders := !slices.ContainsFunc(operations, func(operation protocol.Operation) bool {
-		_, isOrder := operation.(protocol.PlaceOrder)
-		_, isReplacement := operation.(protocol.ReplaceOrder)
-		return !isOrder && !isReplacement
-	})
+func (t *Trader) executeOperations(ctx context.Context, options sendOptions, operations ...protocol.Operation) (*api.TransactionLookup, error) {
+	hasWithdrawal := false
+	for _, operation := range operations {
+		switch operation := operation.(type) {
+		case protocol.PlaceOrder:
+			options.placedIDs = append(options.placedIDs, operation.ID)
+		case protocol.ReplaceOrder:
+			options.replacedIDs = append(options.replacedIDs, operation.ID)
+			if operation.Order.ID != operation.ID {
+				options.placedIDs = append(options.placedIDs, operation.Order.ID)
+			}
+		case protocol.Withdraw:
+			hasWithdrawal = true
+		}
+	}
+	options.canShed = len(options.placedIDs)+len(options.replacedIDs) > 0 && !hasWithdrawal
 	operations, err := t.delegateOperations(operations)
 	if err != nil {
 		return nil, err
 	}
-	return t.executeOnExchange(ctx, NewDataRequest(t.key, operations...), isOnlyOrders)
+	return t.executeOnExchange(ctx, NewDataRequest(t.key, operations...), options)
 }
 
 // ExecuteRequest is Execute for ledger operations on any lane. At least one must concern the exchange.
@@ -140,15 +156,15 @@ func (t *Trader) ExecuteRequest(
 		return nil, ErrTradeOnlyKey
 	}
 	defer t.endPreflightReuse()
-	return t.executeOnExchange(ctx, Request{Key: t.key, Lane: lane, Operations: operations}, false)
+	return t.executeOnExchange(ctx, Request{Key: t.key, Lane: lane, Operations: operations}, sendOptions{})
 }
 
-func (t *Trader) executeOnExchange(ctx context.Context, request Request, canShed bool) (*api.TransactionLookup, error) {
-	if err := t.client.nodes.pause.checkOrders(); canShed && err != nil {
+func (t *Trader) executeOnExchange(ctx context.Context, request Request, options sendOptions) (*api.TransactionLookup, error) {
+	if err := t.client.nodes.pause.checkOrders(); options.canShed && err != nil {
 		return nil, err
 	}
 	if err := t.checkExchange(ctx, request.Operations); err != nil {
 		return nil, err
 	}
-	return t.sendAndWait(ctx, request, canShed)
+	return t.sendAndWait(ctx, request, options)
 }

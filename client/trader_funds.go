@@ -96,7 +96,7 @@ func (t *Trader) transferCoins(
 	ctx context.Context, coin protocol.AssetID, transfer ledger.Transfer,
 ) (*api.TransactionLookup, error) {
 	isDeposit := transfer.To == t.network.CustodyAddress
-	current, err := t.readPreflight(ctx, preflightRequest{needsLedgerAccount: true, isDeposit: isDeposit})
+	current, err := t.readPreflight(ctx, preflightRequest{needsLedgerAccount: true, needsCurrent: isDeposit})
 	if err != nil {
 		return nil, err
 	}
@@ -114,7 +114,7 @@ func (t *Trader) transferCoins(
 		return nil, err
 	}
 	transfer.Coin = asset.Symbol
-	return t.sendAndWait(ctx, NewTransferRequest(t.key, transfer), false)
+	return t.sendAndWait(ctx, NewTransferRequest(t.key, transfer), sendOptions{})
 }
 
 // CheckAvailable returns an *InsufficientFundsError unless the available balance on the exchange is at

@@ -60,7 +60,7 @@ func (t *Trader) PlaceOrder(ctx context.Context, order Order) (*api.TransactionL
 		return t.Execute(ctx, operation)
 	}
 	t.addOrderFunds(&t.orderedAmounts, operation)
-	outcome, err := t.executeOperations(ctx, operation)
+	outcome, err := t.executeOperations(ctx, sendOptions{}, operation)
 	t.addOrderFunds(&t.committedAmounts, operation)
 	if _, isRejected := errors.AsType[*RejectedError](err); isRejected {
 		t.endPreflightReuse()
@@ -69,9 +69,37 @@ func (t *Trader) PlaceOrder(ctx context.Context, order Order) (*api.TransactionL
 }
 
 // ReplaceOrder atomically changes the price or quantity of an open order. The order keeps its id and
-// loses its time priority.
+// loses its time priority. Without a Price, the call first waits for a block to include the key's pending transactions.
 func (t *Trader) ReplaceOrder(ctx context.Context, id uint64, change OrderChange) (*api.TransactionLookup, error) {
-	current, err := t.getOpenOrder(ctx, id)
+	defer t.endPreflightReuse()
+	for {
+		if outcome, err := t.tryReplaceOrder(ctx, id, change); !errors.Is(err, errOrderChanged) {
+			return outcome, err
+		}
+		if err := sleep(ctx, t.sender.options.PollInterval); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (t *Trader) tryReplaceOrder(ctx context.Context, id uint64, change OrderChange) (*api.TransactionLookup, error) {
+	var options sendOptions
+	nodes := t.getRetryingClient()
+	nodes.refusesStale = true
+	// The operation repeats every field but the quantity, so the read must reflect whatever changes them before it.
+	if change.Price == "" || t.hasPendingPlacement(id) {
+		account, err := t.waitForPendingTransactions(ctx)
+		if err != nil {
+			return nil, err
+		}
+		nodes.heightMin = max(nodes.heightMin, account.Height)
+		if change.Price == "" {
+			options.precondition = func(tracked *tracker) error {
+				return tracked.getDataLane(t.keyAddress).checkOrderUnchanged(id, account.Sequences[protocol.LaneData])
+			}
+		}
+	}
+	current, err := t.getOpenOrder(ctx, nodes, id)
 	if err != nil {
 		return nil, err
 	}
@@ -96,7 +124,7 @@ func (t *Trader) ReplaceOrder(ctx context.Context, id uint64, change OrderChange
 		// A fill may precede the replacement, and the quantity read above would then trade twice.
 		operation.Quantity = protocol.RemainingQuantity
 	}
-	return t.Execute(ctx, protocol.ReplaceOrder{ID: id, Order: operation})
+	return t.executeOperations(ctx, options, protocol.ReplaceOrder{ID: id, Order: operation})
 }
 
 // CancelOrder cancels an order. It makes no check first, so it also cancels an order that is still
@@ -116,9 +144,8 @@ func (t *Trader) CancelAll(ctx context.Context, market string) (outcome *api.Tra
 			return nil, err
 		}
 	}
-	outcome, err = t.Execute(ctx, operation)
-	if rejection, found := errors.AsType[*RejectedError](err); found &&
-		rejection.Reason.Code == protocol.ReasonUnknownOrder.String() {
+	outcome, err = t.executeOperations(ctx, sendOptions{ignoresUnknownOrder: true}, operation)
+	if isUnknownOrder(err) {
 		switch isUnused, err := t.isAccountUnused(ctx, t.getRetryingClient()); {
 		case err != nil:
 			return outcome, fmt.Errorf("no order of %s was cancelled; check whether it is a trade-only key: %w", t.Address(), err)
@@ -152,8 +179,8 @@ func (t *Trader) ListTakerFills(ctx context.Context, outcome *api.TransactionLoo
 	return fills, nil
 }
 
-func (t *Trader) getOpenOrder(ctx context.Context, id uint64) (*api.Order, error) {
-	lookup, err := t.getRetryingClient().LookupOrder(ctx, t.Address(), id)
+func (t *Trader) getOpenOrder(ctx context.Context, nodes *Client, id uint64) (*api.Order, error) {
+	lookup, err := nodes.LookupOrder(ctx, t.Address(), id)
 	if err != nil {
 		return nil, err
 	}

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"reflect"
+	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/util/fileio"
 	"github.com/kaldera-market/kaldera/internal/util/strictjson"
@@ -31,8 +31,8 @@ type TransactionFile struct {
 }
 
 // ErrOtherExchange means that a transaction file was altered, or built for another exchange, such as the one
-// before a relaunch.
-var ErrOtherExchange = errors.New("the transaction file is not for this exchange")
+// before a relaunch. It also means that the exchange was relaunched after a Trader had connected.
+var ErrOtherExchange = errors.New("the transaction is not for this exchange")
 
 // VerifyExchange returns ErrOtherExchange unless f was built for the exchange with these trusted values.
 func (f *TransactionFile) VerifyExchange(chainID ledger.ChainID, custody ledger.Address, catalog *protocol.Catalog) error {
@@ -41,11 +41,17 @@ func (f *TransactionFile) VerifyExchange(chainID ledger.ChainID, custody ledger.
 		return fmt.Errorf("%w: its chain id is %q, expected %q", ErrOtherExchange, f.ChainID, chainID)
 	case f.CustodyAddress != custody:
 		return fmt.Errorf("%w: its custody address is %s, expected %s", ErrOtherExchange, f.CustodyAddress, custody)
-	case !reflect.DeepEqual(&f.Catalog, catalog):
+	case !hasSameSymbols(&f.Catalog, catalog):
 		return fmt.Errorf("%w: its catalog differs", ErrOtherExchange)
 	}
 	f.isVerified = true
 	return nil
+}
+
+// hasSameSymbols reports whether a and b give an operation the same meaning. It ignores the sizes that a vote can change.
+func hasSameSymbols(a, b *protocol.Catalog) bool {
+	return a.BondAsset == b.BondAsset && slices.Equal(a.Assets, b.Assets) &&
+		slices.EqualFunc(a.Markets, b.Markets, func(a, b protocol.Market) bool { return a.Token == b.Token && a.Coin == b.Coin })
 }
 
 // encodedTransactionFile is the JSON form. It has no readable copy of the operations, which could differ from

@@ -92,3 +92,11 @@ func FuzzDecodeTransactionFile(f *testing.F) {
 		require.Equal(t, file.DescribeOperations(), decoded.DescribeOperations())
 	})
 }
+
+func TestVoteOnSizesLeavesAFileValid(t *testing.T) {
+	file, catalog := newSignedFile(t), protocol.NewDefaultCatalog()
+	catalog.Markets[0].TickSize *= 10
+	require.NoError(t, file.VerifyExchange("test", ledger.Address{}, &catalog))
+	catalog.Markets[0].Coin++
+	require.ErrorContains(t, file.VerifyExchange("test", ledger.Address{}, &catalog), "catalog differs")
+}

@@ -66,7 +66,8 @@ func printError(command *cobra.Command, err error) {
 func classifyError(err error) errorReport {
 	if cause, found := errors.AsType[*client.UnconfirmedError](err); found {
 		return errorReport{Code: "unconfirmed", TransactionID: cause.TransactionID, Hint: fmt.Sprintf(
-			"the transaction may still execute; run `kaldera lookup %s` before you repeat the command", cause.TransactionID)}
+			"the transaction may still execute; before you repeat the command, run `kaldera tx settle %s --from %s --lane %d --sequence %d`",
+			cause.TransactionID, cause.Sender, cause.Lane, cause.Sequence)}
 	}
 	if cause, found := errors.AsType[*client.RejectedError](err); found {
 		return errorReport{
@@ -136,6 +137,9 @@ func addResigningHint(err error) error {
 	permanentCodes := []ledger.SubmitCode{ledger.SubmitSequenceConflict, ledger.SubmitSequenceConsumed, ledger.SubmitExpired}
 	if refusal, found := errors.AsType[*client.RefusedError](err); found && slices.Contains(permanentCodes, refusal.Code) {
 		return addHint(err, "the file has expired, or another transaction took its sequence number; build and sign a new one")
+	}
+	if _, isUnconfirmed := errors.AsType[*client.UnconfirmedError](err); isUnconfirmed {
+		return addHint(err, "the transaction may still execute; submit the same file again instead of building a new one")
 	}
 	return err
 }

@@ -45,7 +45,7 @@ func (f *unsignedFlags) saveTransaction(command *cobra.Command, file *client.Tra
 func newOfflineCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "tx",
-		Short: "Sign with a key that stays offline",
+		Short: "Sign with an offline key, or settle an unconfirmed transaction",
 		Long: `Every command that sends a transaction takes --unsigned FILE --from ADDRESS. It then makes its
 checks and writes the transaction to FILE. show and sign use no network.`,
 		Example: `  kaldera withdraw 20 COIN --from ADDRESS --unsigned tx.json
@@ -53,7 +53,7 @@ checks and writes the transaction to FILE. show and sign use no network.`,
   kaldera tx sign tx.json --genesis genesis.json --key owner.key   # on the offline machine
   kaldera tx submit tx.json`,
 	}
-	command.AddCommand(newShowTransactionCommand(), newSignTransactionCommand(), newSubmitTransactionCommand())
+	command.AddCommand(newShowTransactionCommand(), newSignTransactionCommand(), newSubmitTransactionCommand(), newSettleTransactionCommand())
 	return command
 }
 

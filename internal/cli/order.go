@@ -66,7 +66,11 @@ func newPlaceOrderCommand(side protocol.Side) *cobra.Command {
 	return runOrder(command, func(ctx context.Context, trader *client.Trader, arguments []string) (*receipt, error) {
 		order.Quantity, order.Market = arguments[0], arguments[1]
 		if *expiryBlocks > 0 {
-			order.ExpiryHeight = trader.Network().Height + uint64(*expiryBlocks)
+			height, err := trader.GetCurrentHeight(ctx)
+			if err != nil {
+				return nil, err
+			}
+			order.ExpiryHeight = height + uint64(*expiryBlocks)
 		}
 		return trader.PlaceOrder(ctx, order)
 	})
@@ -111,12 +115,13 @@ func runOrder(command *cobra.Command, send sendAction) *cobra.Command {
 			*api.TransactionLookup
 			Fills []api.Fill `json:"fills"`
 		}{outcome, fills}
-		return printResult(command, result, func(output io.Writer) {
+		printSuccess(command, outcome.ID, result, func(output io.Writer) {
 			printOutcome(output, outcome)
 			if len(fills) > 0 {
 				printFills(output, fills)
 			}
 		})
+		return nil
 	})
 }
 
@@ -143,7 +148,7 @@ func newCancelCommand() *cobra.Command {
 		},
 	}
 	command.Flags().BoolVar(&isCancelAll, "all", false, "cancel every open order, or every one in MARKET")
-	allowTradeKeys(command)
+	addAnnotation(allowTradeKeys(command), urgentAnnotation)
 	return runTransaction(command, func(ctx context.Context, trader *client.Trader, arguments []string) (*receipt, error) {
 		if isCancelAll {
 			return trader.CancelAll(ctx, strings.Join(arguments, ""))

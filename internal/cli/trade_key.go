@@ -30,7 +30,7 @@ func newGrantTradeKeyCommand() *cobra.Command {
 		Use:   "grant ADDRESS --expires-in PERIOD",
 		Short: "Grant a trade-only key, or change its expiry",
 		Long: `Let the key with ADDRESS trade for your account. If it has no ledger account, you pay it one base
-unit of a coin to create one, after a minimum withdrawal if all your coins are on the exchange.`,
+unit of a coin to create one, or the minimum withdrawal if all your coins are on the exchange.`,
 		Example: "  kaldera trade-key grant $(kaldera key show --key bot.key --address) --expires-in 30d",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -56,6 +56,7 @@ func newRevokeTradeKeyCommand() *cobra.Command {
 		Example: "  kaldera trade-key revoke BOT_ADDRESS\n  kaldera cancel --all",
 		Args:    cobra.ExactArgs(1),
 	}
+	addAnnotation(command, urgentAnnotation)
 	return runTransaction(command, func(ctx context.Context, trader *client.Trader, arguments []string) (*receipt, error) {
 		key, err := ledger.ParseAddress(arguments[0])
 		if err != nil {
@@ -109,7 +110,7 @@ PERIOD is ` + periodSyntax + ".",
 		Example: "  kaldera cancel-after 60s\n  kaldera cancel-after off",
 		Args:    cobra.ExactArgs(1),
 	}
-	allowTradeKeys(command)
+	addAnnotation(allowTradeKeys(command), urgentAnnotation)
 	return runTransaction(command, func(ctx context.Context, trader *client.Trader, arguments []string) (*receipt, error) {
 		if arguments[0] == "off" {
 			return trader.CancelAllAfter(ctx, 0)

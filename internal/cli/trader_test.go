@@ -173,16 +173,13 @@ func TestConcurrentAndInterruptedCommandsExecuteOnce(t *testing.T) {
 	ctx, interrupt := context.WithCancel(t.Context())
 	stderr := &interruptingWriter{interrupt: interrupt}
 	exitCode := cli.RunContext(ctx, []string{"deposit", "1", "COIN"}, io.Discard, stderr)
-	advice := regexp.MustCompile("may still execute; run `kaldera (.*)`").FindStringSubmatch(stderr.text)
+	advice := regexp.MustCompile("may still execute; .*run `kaldera (.*)`").FindStringSubmatch(stderr.text)
 	if exitCode != 1 || advice == nil {
 		t.Fatalf("an interrupted deposit has exit code %d and printed %q", exitCode, stderr.text)
 	}
 	s.Step()
 	s.requireOutput(0, "balance", "COIN +9.000")
-	s.StepUntil("the lookup shows the deposit", func() bool {
-		_, stdout, _ := runLine(advice[1])
-		return strings.Contains(stdout, "was credited")
-	})
+	s.requireOutput(0, advice[1], "was credited")
 }
 
 // interruptingWriter interrupts a command when it first reports progress.

@@ -16,16 +16,18 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client"
+	"github.com/kaldera-market/kaldera/ledger"
 )
 
 const (
-	waitVariable         = "KALDERA_WAIT"
-	keyLockRetryInterval = 10 * time.Millisecond
-	allowStalledFlag     = "allow-stalled"
+	waitVariable     = "KALDERA_WAIT"
+	allowStalledFlag = "allow-stalled"
 
 	// These annotations of a command select the flags that runWithTrader adds.
 	delegableAnnotation    = "delegable"
 	signsNothingAnnotation = "signs-nothing"
+	// urgentAnnotation marks a command that lowers a risk, and so waits only briefly for other commands with its key.
+	urgentAnnotation = "urgent"
 )
 
 var confirmationsByName = map[string]client.Confirmation{
@@ -50,8 +52,12 @@ type waitFlags struct {
 func (f *waitFlags) register(command *cobra.Command) {
 	command.Flags().StringVar(&f.confirmationName, "wait", cmp.Or(os.Getenv(waitVariable), "final"),
 		"`stage` to wait for: final, or included or submitted, which a fork can still undo (env "+waitVariable+")")
-	command.Flags().DurationVar(&f.timeout, "timeout", 5*time.Minute, "how long to wait")
 	completeFlag(command, "wait", slices.Sorted(maps.Keys(confirmationsByName))...)
+	f.registerTimeout(command)
+}
+
+func (f *waitFlags) registerTimeout(command *cobra.Command) {
+	command.Flags().DurationVar(&f.timeout, "timeout", 5*time.Minute, "how long to wait")
 }
 
 // runWithOptions is runWithClient with the timeout and the options that f selects.
@@ -99,13 +105,16 @@ func runWithTrader(command *cobra.Command, run traderAction) *cobra.Command {
 			default:
 				keyLock := flock.New(key.path, flock.SetFlag(os.O_RDONLY))
 				defer keyLock.Close()
-				trader, err = key.connectTrader(ctx, nodes, keyLock, options)
+				trader, err = key.connectTrader(ctx, command, nodes, keyLock, options)
 			}
 			if err != nil {
 				return err
 			}
 			defer trader.Close()
 			err = run(ctx, trader, arguments)
+			for command.Annotations[urgentAnnotation] != "" && isSequenceTaken(err) {
+				err = run(ctx, trader, arguments)
+			}
 			if request, needsSignature := errors.AsType[*client.SignatureRequiredError](err); needsSignature {
 				return unsigned.saveTransaction(command, request.File)
 			}
@@ -115,20 +124,27 @@ func runWithTrader(command *cobra.Command, run traderAction) *cobra.Command {
 
 // allowTradeKeys makes runWithTrader add --account to command.
 func allowTradeKeys(command *cobra.Command) *cobra.Command {
-	command.Annotations = map[string]string{delegableAnnotation: "true"}
+	return addAnnotation(command, delegableAnnotation)
+}
+
+func addAnnotation(command *cobra.Command, name string) *cobra.Command {
+	if command.Annotations == nil {
+		command.Annotations = map[string]string{}
+	}
+	command.Annotations[name] = "true"
 	return command
 }
 
 // connectTrader holds keyLock until the ledger has the first transaction, so that commands that run at the same time
 // with one key take different sequence numbers.
 func (f *keyFlag) connectTrader(
-	ctx context.Context, nodes *client.Client, keyLock *flock.Flock, options client.TraderOptions,
+	ctx context.Context, command *cobra.Command, nodes *client.Client, keyLock *flock.Flock, options client.TraderOptions,
 ) (*client.Trader, error) {
 	key, err := f.loadKey()
 	if err != nil {
 		return nil, err
 	}
-	if _, err := keyLock.TryLockContext(ctx, keyLockRetryInterval); err != nil {
+	if err := lockKeyFile(ctx, command, keyLock); err != nil {
 		return nil, fmt.Errorf("lock key file %s: %w", f.path, err)
 	}
 	options.IsKeyShared = true
@@ -156,7 +172,16 @@ func printReceipt(command *cobra.Command, outcome *receipt, err error) error {
 		printPartialEffects(command, outcome)
 		return err
 	}
-	return printResult(command, outcome, func(output io.Writer) { printOutcome(output, outcome) })
+	printSuccess(command, outcome.ID, outcome, func(output io.Writer) { printOutcome(output, outcome) })
+	return nil
+}
+
+// printSuccess is printResult for a transaction that has succeeded. An exit code of 1 would invite a repetition, so
+// a failure to write is only a warning.
+func printSuccess(command *cobra.Command, id ledger.Hash, result any, printText func(output io.Writer)) {
+	if err := printResult(command, result, printText); err != nil {
+		printNotice(command, "warning: transaction %s succeeded, but its result could not be written: %v", id, err)
+	}
 }
 
 // printPartialEffects prints what a transaction did besides its rejection, such as a refund.

@@ -33,6 +33,7 @@ func (r *runner) completeReport(ctx context.Context) error {
 	audited.Violations = append(audited.Violations, r.report.Violations...)
 	audited.ViolationCount += r.report.ViolationCount
 	r.report.Report, r.report.Outages = *audited, network.Conditions.Outages
+	r.submitter.describeRefusals()
 	r.report.SkippedLineCount, r.report.SkippedLines = r.submitter.countSkippedLines(), r.submitter.skipDescriptions
 	r.report.ResubmittedCount = r.submitter.sender.GetStats().ResubmittedCount
 	r.separateInjectedTheft()

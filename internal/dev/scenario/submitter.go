@@ -3,6 +3,7 @@ package scenario
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/kaldera-market/kaldera/client"
 	"github.com/kaldera-market/kaldera/internal/dev/workload"
@@ -27,6 +28,13 @@ type submitter struct {
 	skippedLineCount int
 	// skipDescriptions explains the first lines that were skipped or that the ledger refused.
 	skipDescriptions []string
+	// sentLines holds the lines that the ledger may still refuse.
+	sentLines []sentLine
+}
+
+type sentLine struct {
+	*workload.Line
+	submission *client.Submission
 }
 
 // newSubmitter returns a submitter for a ledger on which no trader of network has sent a transaction.
@@ -58,11 +66,25 @@ func (s *submitter) submitLines(ctx context.Context, lines []workload.Line) erro
 	submissions, err := s.sender.Send(ctx, requests...)
 	// Lines and submissions correspond as long as the lines are traders'.
 	for index := 0; index < min(len(lines), len(submissions)) && lines[index].Op.IsTrading(); index++ {
-		if refusal := submissions[index].Err(); refusal != nil {
-			s.describeSkip(&lines[index], fmt.Sprintf("trader %d: %v", lines[index].Trader, refusal))
-		}
+		s.sentLines = append(s.sentLines, sentLine{new(lines[index]), submissions[index]})
 	}
+	s.describeRefusals()
 	return err
+}
+
+// describeRefusals removes the resolved lines from sentLines.
+func (s *submitter) describeRefusals() {
+	s.sentLines = slices.DeleteFunc(s.sentLines, func(line sentLine) bool {
+		select {
+		case <-line.submission.Done():
+		default:
+			return false
+		}
+		if refusal := line.submission.Err(); refusal != nil {
+			s.describeSkip(line.Line, fmt.Sprintf("trader %d: %v", line.Trader, refusal))
+		}
+		return true
+	})
 }
 
 func (s *submitter) skipLine(line *workload.Line, reason string) {

@@ -89,7 +89,7 @@ func (s *Server) getNetwork(ctx context.Context, input *HeightInput) (api.Networ
 	if hasCode(err, api.CodeSyncing) && input.MinHeight <= genesis.Start.Height {
 		start := genesis.Start
 		parameters = genesis.Parameters
-		asOf = api.AsOf{Height: start.Height, BlockHash: start.Hash, FinalHeight: start.Height, Final: true}
+		asOf = api.AsOf{Height: start.Height, BlockHash: start.Hash, FinalHeight: start.Height, Final: true, Stale: true}
 	} else if err != nil {
 		return api.Network{}, err
 	}

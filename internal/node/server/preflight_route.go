@@ -41,7 +41,7 @@ func (r *preflightRoute) getPreflight(ctx context.Context, input *preflightInput
 	}
 	node := r.getNodeStatus()
 	preflight := api.Preflight{
-		AsOf: balances.AsOf, State: node.State, Halt: node.Halt, Settlement: node.Settlement,
+		AsOf: balances.AsOf, State: node.State, Halt: node.Halt, Settlement: node.Settlement, CustodyAddress: r.options.Genesis.Custody.Address,
 		Available: make(map[string]string, len(balances.Balances)),
 	}
 	if node.State != api.StateLive || preflight.Stale {

@@ -33,7 +33,7 @@ func convertUploadError(err error) error {
 	if errors.Is(err, httpserve.ErrEvicted) {
 		return render.NewError(api.CodeOverloaded, "%v", httpserve.ErrEvicted)
 	}
-	return render.NewError(api.CodeInvalidRequest, "request body is malformed or did not arrive in time")
+	return render.NewError(api.CodeOverloaded, "the request body did not arrive whole and in time, or the node is stopping; send it again")
 }
 
 func (s *Server) writeRefusal(writer http.ResponseWriter, err error) {

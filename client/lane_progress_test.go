@@ -1,0 +1,123 @@
+package client
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+func TestLaneRecoversALongBacklogThatItsNodeAndTheLedgerHaveLost(t *testing.T) {
+	runWithTrader(t, TraderOptions{Confirmation: ConfirmSubmitted}, func(t *testing.T, f *traderFixture) {
+		const orderCount = 4 * api.SubmitTransactionsMax
+		for range orderCount {
+			f.startOrder()
+		}
+		time.Sleep(time.Second)
+		f.base.restart()
+		f.base.produceBlocks(2)
+		require.Equal(t, orderCount, len(f.base.executed))
+	})
+}
+
+func TestBlocksOfEndedRequestsCountTowardAStall(t *testing.T) {
+	runWithScriptedNodes(t, 1, TraderOptions{}, func(t *testing.T, s *scriptedNodes) {
+		s.overstateSequence(2)
+		s.startClaim()
+		for height := range uint64(inclusionStallBlocks) {
+			request := s.takeRequest(0)
+			request.reportProgress(height, inMempool)
+			request.reportProgress(height+1, inMempool)
+			request.failWith(errConnection)
+		}
+		s.base.produceBlocks(1)
+		s.requireExecuted("NoOp", "NoOp")
+	})
+}
+
+func (f *traderFixture) overstateSequence(sequence uint64) {
+	account := ledger.Account{Address: f.keyAddress}
+	account.PendingSequences[protocol.LaneData] = sequence
+	f.sender.SetAccount(account)
+}
+
+func TestLongGapIsFilledAtTheFirstStall(t *testing.T) {
+	runWithTrader(t, TraderOptions{Confirmation: ConfirmIncluded}, func(t *testing.T, f *traderFixture) {
+		f.overstateSequence(3 * gapFillersMax)
+		getError := f.startOperation(protocol.CancelOrder{ID: 1})
+		f.base.produceBlocks(inclusionStallBlocks + 1)
+		require.NoError(t, getError())
+	})
+}
+
+func TestGapThatCannotBeFilledEndsOneCall(t *testing.T) {
+	runWithTrader(t, TraderOptions{Confirmation: ConfirmIncluded}, func(t *testing.T, f *traderFixture) {
+		f.overstateSequence(1e9)
+		requireUnconfirmed(t, f.startOrder()())
+		getError := f.startOperation(protocol.CancelOrder{ID: 1})
+		f.base.produceBlocks(1)
+		require.NoError(t, getError())
+	})
+}
+
+func TestUnpaidWithdrawalsDelayNoOrder(t *testing.T) {
+	runWithScriptedNodes(t, 1, TraderOptions{}, func(t *testing.T, s *scriptedNodes) {
+		unpaid := api.OperationOutcome{Status: api.OperationApplied, Payout: &api.Payout{Status: api.PayoutSealed}}
+		for range batchCountMax {
+			s.startOperation(testWithdrawal)
+			s.takeRequest(0).reportProgress(1, newExecuted(api.StageIncluded, false, unpaid))
+		}
+		s.startOrder()
+		require.Equal(t, 1, len(s.requests))
+	})
+}
+
+func TestQueuedOrderFailsInTimeWithoutAnyOtherEvent(t *testing.T) {
+	runWithScriptedNodes(t, 1, TraderOptions{}, func(t *testing.T, s *scriptedNodes) {
+		for range unansweredCountMax {
+			s.startClaim()
+		}
+		getError := s.startOrder()
+		time.Sleep(queueDelayMax + time.Millisecond)
+		require.Equal(t, true, errors.Is(getError(), ErrOverloaded))
+	})
+}
+
+func TestRateLimitLeavesFewOrdersBeforeACancel(t *testing.T) {
+	runWithTrader(t, TraderOptions{Confirmation: ConfirmIncluded}, func(t *testing.T, f *traderFixture) {
+		f.setBehaviors(limitsRate, limitsRate, limitsRate)
+		for range 3 * api.SubmitTransactionsMax {
+			f.startOrder()
+		}
+		f.startOperation(protocol.CancelOrder{ID: 1})
+		f.setBehaviors(honest, honest, honest)
+		f.base.produceBlocks(5)
+		cancelIndex := slices.IndexFunc(f.base.executed, func(executed ledger.Transaction) bool { return api.IsUrgent(executed.Operations) })
+		require.Equal(t, []int{api.SubmitTransactionsMax, 3*api.SubmitTransactionsMax + 1}, []int{cancelIndex, len(f.base.executed)})
+	})
+}
+
+func TestOverloadShedsARequoteWhole(t *testing.T) {
+	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+		f.setBehaviors(overloaded, overloaded, overloaded)
+		getError := f.startCall(func() (*api.TransactionLookup, error) {
+			return f.Execute(t.Context(), protocol.PlaceOrder{ID: 2}, protocol.CancelOrder{ID: 1})
+		})
+		require.Equal(t, true, errors.Is(getError(), ErrOverloaded))
+	})
+}
+
+func TestCancelCarriesMorePredecessorsThanOneRequestHolds(t *testing.T) {
+	runWithTrader(t, TraderOptions{Confirmation: ConfirmIncluded}, func(t *testing.T, f *traderFixture) {
+		f.setBehaviors(overloaded, overloaded, overloaded)
+		sendRequests(t, f.sender, slices.Repeat([]Request{NewDataRequest(f.key, protocol.ClaimFees{})}, 3*api.SubmitTransactionsMax)...)
+		getError := f.startOperation(protocol.CancelOrder{ID: 1})
+		f.base.produceBlocks(2)
+		require.NoError(t, getError())
+	})
+}

@@ -1,0 +1,193 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+var (
+	rejectedOutcome = api.OperationOutcome{Status: api.OperationRejected}
+	testWithdrawal  = protocol.Withdraw{Amount: 1, To: ledger.Address{1}}
+)
+
+func requireUnconfirmed(t *testing.T, err error) *UnconfirmedError {
+	t.Helper()
+	unconfirmed, isUnconfirmed := errors.AsType[*UnconfirmedError](err)
+	_, isRefused := errors.AsType[*RefusedError](err)
+	_, isRejected := errors.AsType[*RejectedError](err)
+	if !isUnconfirmed || isRefused || isRejected || errors.Is(err, ErrOverloaded) {
+		t.Fatalf("error is %v, expected only an *UnconfirmedError", err)
+	}
+	return unconfirmed
+}
+
+// interruptClaim returns the error of a call whose context ends with cause after it has sent its transaction.
+func (f *traderFixture) interruptClaim(cause error) error {
+	ctx, cancel := context.WithCancelCause(f.t.Context())
+	getError := f.startCall(func() (*api.TransactionLookup, error) { return f.Execute(ctx, protocol.ClaimFees{}) })
+	cancel(cause)
+	synctest.Wait()
+	return getError()
+}
+
+func (f *traderFixture) startWaitAllFinal() func() error {
+	return f.startCall(func() (*api.TransactionLookup, error) { return nil, f.WaitAllFinal(f.t.Context()) })
+}
+
+func TestCauseOfAContextIsNotTheOutcomeOfACall(t *testing.T) {
+	for _, cause := range []error{&RefusedError{}, &RejectedError{}, ErrOverloaded} {
+		runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+			require.Equal(t, true, errors.Is(requireUnconfirmed(t, f.interruptClaim(cause)), context.Canceled))
+		})
+	}
+}
+
+func TestSenderWithoutALedgerAccountSendsNothing(t *testing.T) {
+	runWithEachTransport(t, func(t *testing.T, base *memoryLedger, newSender func() *Sender) {
+		sender, request := newSender(), NewDataRequest(newTestKey(recipientIndex), protocol.ClaimFees{})
+		requireRefused(t, sendRequests(t, sender, request)[0], ledger.SubmitUnknownAccount)
+		require.Equal(t, 0, base.submittedCount)
+		sendRequests(t, sender, newPayment(0, recipientIndex, 1))
+		base.produceBlocks(1)
+		submissions := sendRequests(t, sender, request)
+		base.produceBlocks(finalBlocks)
+		requireFinal(t, base, submissions...)
+	})
+}
+
+func TestCarriedPredecessorDoesNotFailWhileItsCarrierMayDeliverIt(t *testing.T) {
+	runWithScriptedNodes(t, 1, TraderOptions{}, func(t *testing.T, s *scriptedNodes) {
+		getError := s.startClaim()
+		s.takeRequest(0).failWith(errNodeBusy)
+		s.startOperation(protocol.CancelOrder{ID: 1})
+		require.Equal(t, 2, len(s.takeRequest(0).Transactions))
+		s.takeRequest(0).reportProgress(1, newRefused(ledger.SubmitUnknownAccount))
+		requireUnconfirmed(t, getError())
+	})
+}
+
+func TestStatus400DoesNotFailAValidTransaction(t *testing.T) {
+	runWithScriptedNodes(t, 1, TraderOptions{}, func(t *testing.T, s *scriptedNodes) {
+		getError := s.startClaim()
+		s.takeRequest(0).failWith(errConnection)
+		s.takeRequest(0).failWith(&api.Error{Status: http.StatusBadRequest, Code: api.CodeInvalidRequest})
+		requirePending(t, getError)
+		s.takeRequest(0).reportProgress(3, newExecuted(api.StageFinal, true, appliedOutcome))
+		require.NoError(t, getError())
+	})
+}
+
+func TestRejectionIsReturnedOnlyOnceItIsFinal(t *testing.T) {
+	runWithScriptedNodes(t, 1, TraderOptions{Confirmation: ConfirmIncluded}, func(t *testing.T, s *scriptedNodes) {
+		getError, request := s.startOrder(), s.takeRequest(0)
+		request.reportProgress(1, newExecuted(api.StageIncluded, false, rejectedOutcome))
+		requirePending(t, getError)
+		request.reportProgress(3, newExecuted(api.StageFinal, true, appliedOutcome))
+		require.NoError(t, getError())
+	})
+}
+
+type roundTripFunc func(*http.Request) (*http.Response, error)
+
+func (f roundTripFunc) RoundTrip(request *http.Request) (*http.Response, error) { return f(request) }
+
+func TestUnconfirmedTransactionThatNoNodeKnowsIsPending(t *testing.T) {
+	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+		id := requireUnconfirmed(t, f.interruptClaim(nil)).TransactionID
+		restarted := f.Client().WithHTTPClient(&http.Client{Transport: roundTripFunc(func(*http.Request) (*http.Response, error) {
+			return newJSONResponse(http.StatusNotFound, api.Error{Code: api.CodeNotFound})
+		})})
+		lookup, err := restarted.LookupTransaction(t.Context(), id)
+		require.NoError(t, err)
+		require.Equal(t, api.TransactionPending, lookup.Status)
+		_, err = restarted.LookupTransaction(t.Context(), ledger.Hash{1})
+		require.Equal(t, true, IsNotFound(err))
+	})
+}
+
+func TestWaitAllFinalReportsEachFailureThatFollowsASuccessOnce(t *testing.T) {
+	runWithTrader(t, TraderOptions{Confirmation: ConfirmIncluded}, func(t *testing.T, f *traderFixture) {
+		const orderCount = 3 * lingerBatchCount
+		for range orderCount {
+			f.startOrder()
+		}
+		time.Sleep(time.Second)
+		f.base.produceBlocks(1)
+		f.setBehaviors(reportsRejections, reportsRejections, reportsRejections)
+		f.base.setFaults(true, false) // With the fork, this ends the open requests.
+		f.base.dropBlocks(1)
+		f.base.setFaults(false, false)
+		getError := f.startWaitAllFinal()
+		f.base.produceBlocks(20)
+		require.Equal(t, orderCount, strings.Count(fmt.Sprint(getError()), "was rejected"))
+		require.NoError(t, f.startWaitAllFinal()())
+	})
+}
+
+func TestOneNodeCannotMisreportAPayment(t *testing.T) {
+	for _, behavior := range []nodeBehavior{claimsFinality, reportsRejections} {
+		runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+			f.setBehaviors(behavior)
+			getError := f.startOperation(testWithdrawal)
+			requirePending(t, getError)
+			f.base.produceBlocks(finalBlocks)
+			require.NoError(t, getError())
+			f.requireExecuted("Withdraw")
+		})
+	}
+}
+
+func TestOnlyRunningNodeCanReportAPaymentAsExecutedButNotAsFailed(t *testing.T) {
+	for _, behavior := range []nodeBehavior{honest, reportsRejections, claimsRefusal} {
+		runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+			f.setBehaviors(behavior, refusesConnections, silent)
+			getError := f.startOperation(testWithdrawal)
+			if f.base.produceBlocks(30); behavior == honest {
+				require.NoError(t, getError())
+			} else {
+				requireUnconfirmed(t, getError())
+			}
+		})
+	}
+}
+
+func TestPaymentThatBusyNodesCannotConfirmIsUnconfirmed(t *testing.T) {
+	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+		f.setBehaviors(claimsFinality, limitsRate, limitsRate)
+		getError := f.startOperation(testWithdrawal)
+		f.base.produceBlocks(30)
+		requireUnconfirmed(t, getError())
+	})
+}
+
+func TestStageThatContradictsItsOutcomeIsNoSuccess(t *testing.T) {
+	runWithScriptedNodes(t, 2, TraderOptions{SenderOptions: SenderOptions{ConfirmOnSecondNode: true}}, func(t *testing.T, s *scriptedNodes) {
+		s.startSend(newPayment(0, recipientIndex, 1))
+		report := newExecuted(api.StageFinal, false, appliedOutcome)
+		report.Outcome.Inclusion.Final = false
+		s.takeRequest(0).reportProgress(3, report)
+		require.Equal(t, 0, s.sender.GetStats().FinalCount)
+	})
+}
+
+func TestHeightThatOtherNodesContradictIsNotAdopted(t *testing.T) {
+	runWithScriptedNodes(t, 2, TraderOptions{}, func(t *testing.T, s *scriptedNodes) {
+		s.base.produceBlocks(3)
+		getError, report := s.startOrder(), newExecuted(api.StageFinal, true, appliedOutcome)
+		report.Outcome.Height = 1e9
+		s.takeRequest(0).reportProgress(3, report)
+		require.NoError(t, getError())
+		require.Equal(t, 3, s.Client().heightMin)
+	})
+}

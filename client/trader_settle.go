@@ -1,0 +1,114 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+var errSequenceInUse = errors.New("the Trader is delivering a transaction with that sequence number")
+
+// SettleTransaction waits until a final block has decided an unconfirmed transaction of the Trader's key, also one that
+// another process sent. Unless the Trader is still delivering it, it offers the ledger a no-op with the same sequence number.
+//
+// It returns the outcome, whose payouts may still be unpaid, and its *RejectedError if any. After a *RefusedError
+// the transaction can never execute, so the request is safe to repeat. Every other error is an *UnconfirmedError.
+func (t *Trader) SettleTransaction(ctx context.Context, unconfirmed *UnconfirmedError) (*api.TransactionLookup, error) {
+	outcome, err := t.findFinalOutcome(ctx, unconfirmed)
+	if err != nil {
+		unsettled := *unconfirmed
+		unsettled.Cause = cmp.Or(getContextError(ctx), errors.New(err.Error())) // The type of err may describe the no-op.
+		return nil, &unsettled
+	}
+	t.client.nodes.unconfirmed.Remove(unconfirmed.TransactionID)
+	if outcome == nil {
+		message := fmt.Sprintf("a final block has given sequence number %d to another transaction", unconfirmed.Sequence)
+		return nil, &RefusedError{Code: ledger.SubmitSequenceConsumed, Message: message}
+	}
+	outcome.Height = t.observeHeight(ctx, outcome.Height)
+	return outcome, findRejection(outcome)
+}
+
+// findFinalOutcome returns no outcome if the transaction can never execute.
+func (t *Trader) findFinalOutcome(ctx context.Context, unconfirmed *UnconfirmedError) (*api.TransactionLookup, error) {
+	if t.key == nil || unconfirmed.Sender != t.keyAddress || unconfirmed.Lane >= ledger.LaneCount {
+		return nil, fmt.Errorf("settling needs the key of %s and a lane below %d", unconfirmed.Sender, ledger.LaneCount)
+	}
+	if err := t.consumeSequence(ctx, unconfirmed.Lane, unconfirmed.Sequence); err != nil {
+		return nil, err
+	}
+	nodes := t.getRetryingClient()
+	height, err := nodes.confirmIncludedHeight(ctx, unconfirmed.TransactionID)
+	if err != nil || height == 0 {
+		return nil, err
+	}
+	return nodes.WithMinHeight(max(nodes.heightMin, height+ledger.FinalityDepth)).LookupTransaction(ctx, unconfirmed.TransactionID)
+}
+
+// consumeSequence returns nil once a final block holds any transaction with the given sequence number.
+func (t *Trader) consumeSequence(ctx context.Context, laneIndex uint8, sequence uint64) error {
+	for {
+		var candidate *entry
+		getLane := func(tracked *tracker) *lane { return &tracked.accounts[t.keyAddress].lanes[laneIndex] }
+		added, err := t.sender.trackEntries(ctx, []ledger.Address{t.keyAddress}, func(tracked *tracker) error {
+			if index, found := getLane(tracked).findSequence(sequence); found {
+				candidate = getLane(tracked).entries[index]
+				return errSequenceInUse
+			}
+			return nil
+		}, func(tracked *tracker, _ int) *entry {
+			getLane(tracked).reserveSequence(sequence)
+			candidate = tracked.addTransaction(getLane(tracked), ledger.Transaction{
+				Sender: t.keyAddress, Lane: laneIndex, Sequence: sequence, AuthorityVersion: tracked.accounts[t.keyAddress].authorityVersion,
+				ExpiryHeight: t.sender.salt, Operations: protocol.WrapOperations(protocol.NoOp{}),
+			}, t.key)
+			return candidate
+		})
+		if err == nil {
+			t.sender.signEntries(added)
+			t.sender.transport.submitEntries(ctx, added)
+		} else if !errors.Is(err, errSequenceInUse) {
+			return err
+		}
+		_, err = candidate.submission.WaitFinal(ctx)
+		if refused, isRefused := errors.AsType[*RefusedError](err); err == nil || (isRefused &&
+			(refused.Code == ledger.SubmitSequenceConsumed || refused.Code == ledger.SubmitSequenceConflict)) {
+			return nil
+		}
+		if added != nil || ctx.Err() != nil {
+			return err
+		}
+	}
+}
+
+var errNoSecondNode = errors.New("no second node has confirmed this answer")
+
+// confirmIncludedHeight returns the block of a transaction whose sequence number is finally consumed, or 0 if none includes
+// it. With several nodes, two must agree.
+func (c *Client) confirmIncludedHeight(ctx context.Context, id ledger.Hash) (uint64, error) {
+	nodeIndexesByHeight := map[uint64]int64{}
+	status, err := tryEachNode(ctx, c, func(index int64) (*api.LedgerTransaction, error) {
+		status := new(api.LedgerTransaction)
+		if err := c.callNode(ctx, index, call{method: http.MethodGet, target: formatLedgerTransactionPath(id), response: status}); err != nil {
+			return nil, err
+		}
+		if status.Status == api.TransactionPending {
+			return nil, errors.New("the node still holds the transaction")
+		}
+		if otherIndex, found := nodeIndexesByHeight[status.IncludedHeight]; len(c.nodes.urls) == 1 || (found && otherIndex != index) {
+			return status, nil
+		}
+		nodeIndexesByHeight[status.IncludedHeight] = index
+		return nil, errNoSecondNode
+	})
+	if err != nil {
+		return 0, err
+	}
+	return status.IncludedHeight, nil
+}

@@ -1,0 +1,70 @@
+package cli_test
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/gofrs/flock"
+
+	"github.com/kaldera-market/kaldera/internal/cli"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+func TestReplacementKeepsThePriceOfAPendingReplacement(t *testing.T) {
+	s := startTraderSession(t)
+	s.requireOutput(0, "order sell 10 KAL/COIN --price 4.1 --id 7", "is open")
+	exitCode, _, _ := runLine("order replace 7 --price 4.6 --wait submitted")
+	require.Equal(t, 0, exitCode)
+	// Without a block, the order's price is still the old one, so nothing may be sent.
+	exitCode, _, _ = runLine("order replace 7 --quantity 20 --wait submitted --timeout 1s")
+	require.Equal(t, 1, exitCode)
+	s.requireOutput(0, "order replace 7 --quantity 20", "20.000 KAL.* 4.600")
+}
+
+func TestGrantWithAnEmptyWalletIsOneTransaction(t *testing.T) {
+	s := startTraderSession(t)
+	address := s.requireOutput(0, "key new --key $NEW_KEY", `kal1\w+`)[0]
+	s.requireOutput(0, "transfer 5 COIN "+address, "transferred")
+	s.requireOutput(0, "deposit 5 COIN --key $NEW_KEY", "was credited")
+	tradeKey := ledger.Address{1}
+	s.requireOutput(0, "trade-key grant --expires-in 100 --json --key $NEW_KEY "+tradeKey.String(), `(?s)"grant_trade_key".*"withdraw"`)
+	require.Equal(t, true, require.Value(s.Ledger.GetAccount(t.Context(), tradeKey)).Exists)
+}
+
+func TestExecutedCommandSucceedsAlthoughItsOutputFails(t *testing.T) {
+	s := startTraderSession(t)
+	reader, closed := io.Pipe()
+	require.NoError(t, reader.Close())
+	for _, line := range []string{"deposit 1 COIN", "order sell 1 KAL/COIN --price 4"} {
+		var exitCode int
+		s.StepDuring(func() { exitCode = cli.Run(strings.Fields(line), closed, io.Discard) })
+		require.Equal(t, 0, exitCode)
+	}
+}
+
+func TestCancelDoesNotWaitForACommandThatHoldsItsKey(t *testing.T) {
+	s := startTraderSession(t)
+	keyLock := flock.New(os.Getenv("KALDERA_KEY"))
+	require.NoError(t, keyLock.Lock())
+	defer keyLock.Close()
+	exitCode, _, stderr := runLine("cancel --all --wait submitted --timeout 1m")
+	require.Equal(t, []any{0, true}, []any{exitCode, strings.Contains(stderr, "another command")})
+	s.Step()
+	require.Equal(t, 1, require.Value(s.Ledger.GetAccount(t.Context(), s.Network.Network.TraderKey(0).Address())).Sequences[protocol.LaneData])
+}
+
+func TestSettledTransactionCannotExecuteLater(t *testing.T) {
+	s := startTraderSession(t)
+	key := s.Network.Network.TraderKey(0)
+	transfer := ledger.Operation{Transfer: &ledger.Transfer{To: ledger.Address{1}, Coin: "COIN", Amount: 1}}
+	delayed := ledger.SignTransaction(s.Network.Network.ChainID, ledger.Transaction{Sender: key.Address(), Operations: []ledger.Operation{transfer}}, key)
+	for range 2 {
+		s.requireOutput(1, fmt.Sprintf("tx settle %s --from %s --lane 0 --sequence 0", delayed.ComputeID(), key.Address()), "can never execute")
+	}
+	require.Equal(t, ledger.SubmitSequenceConsumed, require.Value(s.Ledger.SubmitTransactions(t.Context(), delayed))[0].Code)
+}

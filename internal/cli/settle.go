@@ -1,0 +1,59 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kaldera-market/kaldera/client"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+func newSettleTransactionCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "settle TRANSACTION_ID --from ADDRESS --lane LANE --sequence NUMBER",
+		Short: "Decide a transaction whose command ended as unconfirmed",
+		Long: `Offer the ledger a no-op with the sequence number of an unconfirmed transaction, and wait until a
+final block holds one of the two. The hint of the unconfirmed command has the arguments.
+
+This succeeds if the transaction executed. After a failure with any code but unconfirmed,
+the first command is safe to repeat.`,
+		Example: "  kaldera tx settle TRANSACTION_ID --from ADDRESS --lane 1 --sequence 17",
+		Args:    cobra.ExactArgs(1),
+	}
+	var key keyFlag
+	var unconfirmed client.UnconfirmedError
+	key.register(command)
+	addAddressFlag(command, &unconfirmed.Sender, "from", "`address` that sent the transaction, and whose key --key names")
+	lane := command.Flags().Uint64("lane", 0, "the transaction's `lane`")
+	command.Flags().Uint64Var(&unconfirmed.Sequence, "sequence", 0, "the transaction's sequence `number`")
+	requireFlags(command, "from", "lane", "sequence")
+	waiting := waitFlags{confirmationName: "final"}
+	waiting.registerTimeout(command)
+	return waiting.runWithOptions(command, func(ctx context.Context, nodes *client.Client, options client.TraderOptions, arguments []string) error {
+		if err := unconfirmed.TransactionID.UnmarshalText([]byte(arguments[0])); err != nil {
+			return fmt.Errorf("TRANSACTION_ID: %w", err)
+		}
+		if *lane >= ledger.LaneCount {
+			return fmt.Errorf("--lane is %d, expected less than %d", *lane, ledger.LaneCount)
+		}
+		unconfirmed.Lane = uint8(*lane)
+		privateKey, err := key.loadKey()
+		if err != nil {
+			return err
+		}
+		trader, err := nodes.NewTrader(ctx, privateKey, options)
+		if err != nil {
+			unconfirmed.Cause = err
+			return &unconfirmed
+		}
+		defer trader.Close()
+		outcome, err := trader.SettleTransaction(ctx, &unconfirmed)
+		if _, isRefused := errors.AsType[*client.RefusedError](err); isRefused {
+			return addHint(err, "the transaction can never execute, so you can repeat its command")
+		}
+		return printReceipt(command, outcome, err)
+	})
+}

@@ -1,0 +1,13 @@
+# CLIENT-12: Two breaks of the CLI's error contract
+
+**Found by:** A model that tested the trader's write path.
+
+**How it showed:** A command that started during a restart failed at once, and a paid withdrawal exited with 1 on a full disk.
+
+**Cause:** No read was repeated before a first answer, and the error of the output became the command's.
+
+**Fix:** Such reads are repeated for 10 s. A failed write after a success is a warning.
+
+**Cost:** A wrong URL fails a signing command after 10 s.
+
+**Tests:** `TestTraderWaitsForANodeThatRestartsBeforeItsFirstAnswer`, `TestExecutedCommandSucceedsAlthoughItsOutputFails`.
