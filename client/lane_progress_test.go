@@ -26,7 +26,7 @@ func TestLaneRecoversALongBacklogThatItsNodeAndTheLedgerHaveLost(t *testing.T) {
 }
 
 func TestBlocksOfEndedRequestsCountTowardAStall(t *testing.T) {
-	runWithScriptedNodes(t, 1, TraderOptions{}, func(t *testing.T, s *scriptedNodes) {
+	runWithScriptedNodes(t, 1, TraderOptions{}, func(_ *testing.T, s *scriptedNodes) {
 		s.overstateSequence(2)
 		s.startClaim()
 		for height := range uint64(inclusionStallBlocks) {

@@ -21,7 +21,7 @@ var (
 	testWithdrawal  = protocol.Withdraw{Amount: 1, To: ledger.Address{1}}
 )
 
-func requireUnconfirmed(t *testing.T, err error) *UnconfirmedError {
+func requireUnconfirmed(t *testing.T, err error) (transactionID ledger.Hash) {
 	t.Helper()
 	unconfirmed, isUnconfirmed := errors.AsType[*UnconfirmedError](err)
 	_, isRefused := errors.AsType[*RefusedError](err)
@@ -29,7 +29,7 @@ func requireUnconfirmed(t *testing.T, err error) *UnconfirmedError {
 	if !isUnconfirmed || isRefused || isRejected || errors.Is(err, ErrOverloaded) {
 		t.Fatalf("error is %v, expected only an *UnconfirmedError", err)
 	}
-	return unconfirmed
+	return unconfirmed.TransactionID
 }
 
 // interruptClaim returns the error of a call whose context ends with cause after it has sent its transaction.
@@ -48,7 +48,9 @@ func (f *traderFixture) startWaitAllFinal() func() error {
 func TestCauseOfAContextIsNotTheOutcomeOfACall(t *testing.T) {
 	for _, cause := range []error{&RefusedError{}, &RejectedError{}, ErrOverloaded} {
 		runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
-			require.Equal(t, true, errors.Is(requireUnconfirmed(t, f.interruptClaim(cause)), context.Canceled))
+			err := f.interruptClaim(cause)
+			requireUnconfirmed(t, err)
+			require.Equal(t, true, errors.Is(err, context.Canceled))
 		})
 	}
 }
@@ -104,7 +106,7 @@ func (f roundTripFunc) RoundTrip(request *http.Request) (*http.Response, error) 
 
 func TestUnconfirmedTransactionThatNoNodeKnowsIsPending(t *testing.T) {
 	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
-		id := requireUnconfirmed(t, f.interruptClaim(nil)).TransactionID
+		id := requireUnconfirmed(t, f.interruptClaim(nil))
 		restarted := f.Client().WithHTTPClient(&http.Client{Transport: roundTripFunc(func(*http.Request) (*http.Response, error) {
 			return newJSONResponse(http.StatusNotFound, api.Error{Code: api.CodeNotFound})
 		})})

@@ -150,7 +150,8 @@ func TestOrderDoesNotWaitForAFrozenExchange(t *testing.T) {
 		f.setBehaviors(reportsFrozenHeight, reportsFrozenHeight, reportsFrozenHeight)
 		getError := f.startOrder()
 		f.base.produceBlocks(inclusionStallBlocks + 2)
-		require.ErrorContains(t, requireUnconfirmed(t, getError()), "theft")
+		requireUnconfirmed(t, getError())
+		require.ErrorContains(t, getError(), "theft")
 	})
 }
 

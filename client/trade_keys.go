@@ -79,7 +79,7 @@ func (t *Trader) GrantTradeKey(ctx context.Context, key ledger.Address, blockCou
 	if err != nil {
 		return nil, err
 	}
-	lane := uint8(protocol.LaneData)
+	lane := protocol.LaneData
 	if len(creation) > 0 && creation[0].Transfer != nil {
 		lane = protocol.LaneTransfer // A transfer may wait for the ledger's transfer cap, and must not delay the owner's cancels.
 	}

@@ -1024,6 +1024,8 @@ export interface components {
         [key: string]: string;
       };
       block_hash: string;
+      /** @description As in the network. A relaunch changes it. */
+      custody_address?: string;
       /** @description As in the status. */
       detail?: string;
       /** @description Whether the block at height is final. */
