@@ -128,6 +128,5 @@ postpones it until the next heartbeat.
 | The heartbeats that confirm a due rotation | 5 of 64 |
 | Every scheduled heartbeat | 5 of 64 |
 
-Neither change was kept. The second made every heartbeat reach its block, but some still reported a lag of 1. We infer that the node learned the ledger's
-height while it was still applying that block, and sent its heartbeat at once. The likely fix is that a node which is one block behind applies that block first.
-It is **not built**: it changes when every node sends heartbeats, so it needs the simulation's 10,000 seeds and the promise check again.
+The second made every heartbeat reach its block, but some still reported a lag of 1, because the node had learned the ledger's height while it was
+still applying that block. [FLAKY-1](bugs/FLAKY-1-heartbeat-before-block.md) has the fix.

@@ -40,6 +40,8 @@ type Controller struct {
 	isLedgerHeightKnown bool
 	// ledgerHeightAtMs is when ledgerHeight last rose.
 	ledgerHeightAtMs uint64
+	// wasCaughtUp is set if the controller then lacked at most the new block.
+	wasCaughtUp bool
 	// startHeight is ledgerHeight when the controller began to sync.
 	startHeight uint64
 	interval    intervalEstimator
@@ -132,6 +134,7 @@ func (c *Controller) ObserveLedgerHeight(height uint64) {
 	if height > c.ledgerHeight {
 		c.ledgerHeight = height
 		c.ledgerHeightAtMs = c.nowMs
+		c.wasCaughtUp = c.chain.Head().Height+1 >= height
 		c.attestation.flushAtMs = c.nowMs + attestationDelayMs
 	}
 }

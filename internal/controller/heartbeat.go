@@ -52,7 +52,7 @@ func (c *Controller) startHeartbeat() {
 		return
 	}
 	operator, key := c.findOwnOperator()
-	if operator == nil {
+	if operator == nil || c.isHeartbeatDeferred(operator) {
 		return
 	}
 	if sender.isUnconfirmed && c.chain.Final().Height > sender.attemptHeight {

@@ -20,6 +20,9 @@ func (s Submission) HoldsBatches() bool {
 	return s.Transactions[0].Transaction.Lane == protocol.LaneTransfer
 }
 
+// IsAnonymous reports whether s must be sent without the node's credential.
+func (s Submission) IsAnonymous() bool { return s.call.IsAnonymous }
+
 // HandleSubmitResults reports the ledger's answer to a submission. results is nil if there was none.
 func (c *Controller) HandleSubmitResults(submission Submission, results []ledger.SubmitResult) {
 	submission.call.HandleDirectReply(relay.Reply{Results: results})

@@ -58,3 +58,6 @@ func (c *Controller) GetCounters() Counters {
 	counters.Relay = c.relay.GetCounters()
 	return counters
 }
+
+// GetOpenCallCount returns the number of ledger calls that await their answer.
+func (c *Controller) GetOpenCallCount() uint64 { return c.relay.CountOpenCalls() }

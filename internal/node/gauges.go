@@ -90,6 +90,7 @@ func (s metricSink) addCounters(n *node) {
 		"Peers' batch signatures that were invalid.")
 	addCounter(s, "kaldera_heartbeats_sent_total", controller.HeartbeatsSent, "Heartbeats that the ledger accepted.")
 	addCounter(s, "kaldera_heartbeats_refused_total", controller.HeartbeatsRefused, "Heartbeats that failed.")
+	addGauge(s, "kaldera_ledger_calls_open", n.status.openCallCount.Load(), "Settlement's submissions and account queries that await an answer.")
 	addCounter(s, "kaldera_peer_messages_sent_total", controller.MessagesSent, "Signature and attestation messages sent.")
 	addCounter(s, "kaldera_peer_messages_received_total", controller.MessagesReceived,
 		"Signature and attestation messages received.")

@@ -11,7 +11,10 @@ import (
 
 func (r *stepRunner) submitTransactions(ctx context.Context, submission controller.Submission) {
 	start := time.Now()
-	results, err := r.ledger.BroadcastTransactions(ledgerhttp.WithSigningKeys(ctx, r.keys), submission.Transactions)
+	if !submission.IsAnonymous() {
+		ctx = ledgerhttp.WithSigningKeys(ctx, r.keys)
+	}
+	results, err := r.ledger.BroadcastTransactions(ctx, submission.Transactions)
 	switch {
 	case ctx.Err() != nil:
 	case err != nil:

@@ -27,9 +27,10 @@ type statusPublisher struct {
 	handleLedgerHeight func(controller.Status)
 	handleHalt         func(*server.NodeStatus, *replay.Chain)
 
-	status   atomic.Pointer[server.NodeStatus]
-	counters atomic.Pointer[controller.Counters]
-	attestor atomic.Pointer[controller.Attestor]
+	status        atomic.Pointer[server.NodeStatus]
+	counters      atomic.Pointer[controller.Counters]
+	attestor      atomic.Pointer[controller.Attestor]
+	openCallCount atomic.Uint64
 	// haltWithOutflow replaces the halt in status once custody has sent something after a halt for an upgrade.
 	haltWithOutflow atomic.Pointer[api.Halt]
 	// publishedStatus is what status was derived from.
@@ -52,6 +53,7 @@ func (p *statusPublisher) publishInitialStatus() {
 
 // publishStatus makes the result of a step visible, and wakes the tasks that depend on it.
 func (p *statusPublisher) publishStatus(source *controller.Controller, identity *ledger.PrivateKey) {
+	p.openCallCount.Store(source.GetOpenCallCount())
 	previous, current := p.publishedStatus, source.GetStatus()
 	if current == previous {
 		return

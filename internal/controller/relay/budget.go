@@ -18,6 +18,14 @@ var (
 	reservedRate = rate{bytesPerMs: 32, burstBytes: 256 << 10}
 )
 
+// The ledger gives each signer's uploads precedence up to 256 KiB/s, with a burst of 4 MiB. The submissions of 100
+// elected peers may use under half of each, so the node's own batches always have precedence.
+var (
+	sharedPrecedenceRate = rate{bytesPerMs: 24, burstBytes: 1 << 20}
+	// reservedPrecedenceRate covers one peer's posts and heartbeats.
+	reservedPrecedenceRate = rate{bytesPerMs: 1, burstBytes: 8 << 10}
+)
+
 // tokenBucket is full as its zero value.
 type tokenBucket struct{ usedBytes, updatedAtMs uint64 }
 
@@ -36,4 +44,21 @@ func (r *Relay) chargeBudget(requester *peer, costBytes int) bool {
 	nowMs := r.host.GetTimeMs()
 	return r.sharedBudget.takeTokens(sharedRate, uint64(costBytes), nowMs) ||
 		requester.reservedBudget.takeTokens(reservedRate, uint64(costBytes), nowMs)
+}
+
+// chargeCall reports whether a ledger call of sizeBytes may be made for requester now. An unelected peer needs only
+// heartbeats, so it has no part in the shared budget.
+func (r *Relay) chargeCall(requester *peer, sizeBytes int) bool {
+	costBytes := callCostBytes + submissionCostFactor*sizeBytes
+	if !r.host.IsElected(requester.key) {
+		return requester.reservedBudget.takeTokens(reservedRate, uint64(costBytes), r.host.GetTimeMs())
+	}
+	return r.chargeBudget(requester, costBytes)
+}
+
+// chargePrecedence reports whether requester's submission of sizeBytes may carry the node's credential.
+func (r *Relay) chargePrecedence(requester *peer, sizeBytes int) bool {
+	nowMs := r.host.GetTimeMs()
+	return r.host.IsElected(requester.key) && (r.sharedPrecedence.takeTokens(sharedPrecedenceRate, uint64(sizeBytes), nowMs) ||
+		requester.reservedPrecedence.takeTokens(reservedPrecedenceRate, uint64(sizeBytes), nowMs))
 }

@@ -22,6 +22,8 @@ type Request struct {
 	Address      ledger.Address
 	// IsUrgent sends the request to peers as soon as the direct route fails, although no peer is ahead of it yet.
 	IsUrgent bool
+	// IsAnonymous marks a peer's submission that must not carry the node's credential.
+	IsAnonymous bool
 }
 
 // Reply is the ledger's answer to a Request. The zero value means that there was none.
@@ -202,8 +204,7 @@ func (c *Call) removeVia(sender *peer) bool {
 
 // serveCall makes a peer's call if it concerns settlement. The ledger verifies the signatures.
 func (r *Relay) serveCall(from *peer, request *callRequest, sizeBytes int) {
-	isAllowed := r.chargeBudget(from, callCostBytes+submissionCostFactor*sizeBytes)
-	if !isAllowed {
+	if !r.chargeCall(from, sizeBytes) {
 		r.counters.RequestsDropped++
 		return
 	}
@@ -213,6 +214,7 @@ func (r *Relay) serveCall(from *peer, request *callRequest, sizeBytes int) {
 		isServed = isServed && r.host.IsServed(signed.Transaction.Sender)
 	}
 	if isServed {
+		request.IsAnonymous = len(request.Transactions) > 0 && !r.chargePrecedence(from, sizeBytes)
 		r.startCall(request.Request, request.hopCount, sendReply)
 	} else {
 		sendReply(Reply{})

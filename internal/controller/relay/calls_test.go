@@ -177,3 +177,27 @@ func TestDisconnectedPeerIsNeitherASourceNorAnIntermediary(t *testing.T) {
 	n.advanceTime(1)
 	require.Equal(t, []int{0, 1}, []int{len(n.first.directCalls), len(n.second.directCalls)})
 }
+
+func TestFloodingPeerUsesNeitherTheNodesPrecedenceNorAnotherPeers(t *testing.T) {
+	const durationMs, ledgerQuotaBytes = 20_000, 4<<20 + 20*256<<10
+	for _, isElected := range []bool{false, true} {
+		n := newTestNetwork(t)
+		if !isElected {
+			n.first.unelectedKey = n.second.key
+		}
+		flood := (&callRequest{Request: newSubmission(ledger.DataBytesMax, slices.Repeat([]ledger.Address{n.custody}, 4)...)}).appendTo(nil)
+		bytesByAnonymity := map[bool]int{}
+		for ; n.nowMs < durationMs; n.nowMs += 5 {
+			n.deliverMessage(n.second, Message{n.first.key, flood})
+			for _, call := range n.first.TakeOutput().Calls {
+				bytesByAnonymity[call.IsAnonymous] += len(flood)
+				call.HandleDirectReply(Reply{})
+			}
+		}
+		if bytesByAnonymity[false] > ledgerQuotaBytes/2 || (!isElected && (bytesByAnonymity[false] > 0 || bytesByAnonymity[true] > 1<<20)) {
+			t.Errorf("with isElected %t, the submitted bytes by anonymity are %v", isElected, bytesByAnonymity)
+		}
+		n.deliverMessage(n.local, Message{n.first.key, (&callRequest{Request: newSubmission(512, n.custody)}).appendTo(nil)})
+		require.Equal(t, false, n.first.TakeOutput().Calls[0].IsAnonymous)
+	}
+}

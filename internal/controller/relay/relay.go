@@ -49,9 +49,10 @@ type Relay struct {
 	peersByKey    map[ledger.PublicKey]*peer
 	nextPeerIndex int
 
-	store        blockStore
-	sharedBudget tokenBucket
-	routes       []delivery.Route
+	store            blockStore
+	sharedBudget     tokenBucket
+	sharedPrecedence tokenBucket
+	routes           []delivery.Route
 	// source, unless nil, is the one of routes that gets the ledger calls.
 	source     *peer
 	calls      []*Call
@@ -66,8 +67,9 @@ type peer struct {
 	isConnected  bool
 	failureCount uint64
 	// request is the peer's unanswered request for a block, or nil.
-	request        *blockRequest
-	reservedBudget tokenBucket
+	request            *blockRequest
+	reservedBudget     tokenBucket
+	reservedPrecedence tokenBucket
 }
 
 // New returns a Relay that passes forwarded signatures to pool. Nodes with different values of
@@ -139,6 +141,16 @@ func (r *Relay) TakeOutput() Output {
 
 // GetCounters returns the counters.
 func (r *Relay) GetCounters() Counters { return r.counters }
+
+// CountOpenCalls returns the number of calls that await their answer.
+func (r *Relay) CountOpenCalls() (count uint64) {
+	for _, call := range r.calls {
+		if call.handleReply != nil {
+			count++
+		}
+	}
+	return count
+}
 
 func (r *Relay) sendMessage(to *peer, content message) {
 	payload := content.appendTo(nil)

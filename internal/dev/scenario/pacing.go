@@ -62,8 +62,8 @@ func (r *runner) waitForStartedNodes(ctx context.Context) error {
 	return err
 }
 
-// waitForHealthyNodes waits until each healthy node has the head and, if they form a threshold,
-// until the mempool holds every batch that they may sign.
+// waitForHealthyNodes waits until each healthy node has the head and has sent its heartbeat and, if they form a
+// threshold, until the mempool holds every batch that they may sign.
 func (r *runner) waitForHealthyNodes(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, conditionTimeout)
 	defer cancel()
@@ -73,6 +73,9 @@ func (r *runner) waitForHealthyNodes(ctx context.Context) error {
 		}
 		if err := node.WaitForStatus(ctx, func(status *api.Status) bool { return r.isReady(node, status) }); err != nil {
 			return err
+		}
+		if err := waitForLedgerCalls(ctx, node); err != nil {
+			return fmt.Errorf("wait for the ledger calls of node %d: %w", node.Index, err)
 		}
 	}
 	r.pollReturningNodes(ctx)
@@ -95,6 +98,17 @@ func (r *runner) waitForHealthyNodes(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// waitForLedgerCalls lets a heartbeat that the head has caused reach the next block. In a later one it would report a lag.
+func waitForLedgerCalls(ctx context.Context, node *devnet.Node) error {
+	for {
+		callCount, err := readSample(ctx, node.URL+"/metrics", "kaldera_ledger_calls_open")
+		if err != nil || callCount == 0 {
+			return err
+		}
+		wait.Sleep(ctx, pollInterval)
+	}
 }
 
 // waitForPosts follows a block that has missed a batch, as while custody is held. The next block can suspend the
