@@ -6,6 +6,8 @@ import (
 	"io"
 	"net"
 	"net/http"
+
+	"github.com/kaldera-market/kaldera/ledger"
 )
 
 // endpoint is the URL that a Client uses until it fails.
@@ -25,18 +27,27 @@ func (c *Client) newEndpoint(index int) *endpoint {
 // GetActiveURL returns the base URL that the next request tries first.
 func (c *Client) GetActiveURL() string { return c.active.Load().baseURL }
 
+// GetActiveIndex returns the index of that URL.
+func (c *Client) GetActiveIndex() int { return c.active.Load().index }
+
 // IsFirstURLActive reports whether the Client uses the first of its base URLs.
 func (c *Client) IsFirstURLActive() bool { return c.active.Load().index == 0 }
 
 // ReturnToFirstURL activates the first base URL if its head has reached heightMin, and reports whether it did.
 // That interrupts the requests to the URL in use.
 func (c *Client) ReturnToFirstURL(ctx context.Context, heightMin uint64) bool {
-	first := &Client{baseURLs: c.baseURLs[:1], httpClient: c.httpClient}
-	first.active.Store(c.newEndpoint(0))
-	if info, err := first.GetInfo(ctx); err != nil || info.Head.Height < heightMin {
+	return c.ActivateURL(ctx, 0, func(info ledger.Info) bool { return info.Head.Height >= heightMin })
+}
+
+// ActivateURL activates the base URL at index if isSuitable accepts its answer, and reports whether it did.
+// That interrupts the requests to the URL in use.
+func (c *Client) ActivateURL(ctx context.Context, index int, isSuitable func(ledger.Info) bool) bool {
+	probe := &Client{baseURLs: c.baseURLs[index : index+1], httpClient: c.httpClient}
+	probe.active.Store(c.newEndpoint(index))
+	if info, err := probe.GetInfo(ctx); err != nil || !isSuitable(info) {
 		return false
 	}
-	c.active.Swap(first.active.Load()).cancel()
+	c.active.Swap(probe.active.Load()).cancel()
 	return true
 }
 

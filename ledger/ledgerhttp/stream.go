@@ -18,6 +18,9 @@ const streamIdleTimeout = 5 * ledgerapi.KeepaliveInterval
 // ErrStreamIdle is wrapped by the error of a block download when even the keepalives stop.
 var ErrStreamIdle = fmt.Errorf("no data for %s", streamIdleTimeout)
 
+// ErrInvalidBlock makes the Client move to its next URL if the error of a stream's handler wraps it.
+var ErrInvalidBlock = errors.New("the endpoint sent an unusable block")
+
 // download is a response that may take any time, as long as it is never silent for streamIdleTimeout. The time
 // between two reads does not count.
 type download struct {
@@ -69,12 +72,18 @@ func readFrames[Update any](source *download, decode func(ledgerapi.Frame) (Upda
 			return fmt.Errorf("read the ledger's block stream: %w", err)
 		}
 		if len(frame.Payload) == 0 {
+			if frame.HeadHeight == ledgerapi.LeaderChangedHeight {
+				return ErrLeaderChanged
+			}
 			if source.known.handleResume != nil && frame.HeadHeight >= source.known.Height {
 				source.known.handleResume()
 			}
 			continue
 		}
 		if err := handle(update); err != nil {
+			if errors.Is(err, ErrInvalidBlock) {
+				source.response.recordFailure(err)
+			}
 			return err
 		}
 	}
@@ -88,7 +97,7 @@ func followStream[Update any](
 	if hasKnown {
 		path += "&after=" + known.Hash.String()
 	}
-	return client.runDownload(ctx, path, func(source *download) error {
+	return client.runDownload(ctx, path+"&"+ledgerapi.LeaderChangedParameter, func(source *download) error {
 		source.known = known
 		if err := readFrames(source, decode, handle); err != nil {
 			return err

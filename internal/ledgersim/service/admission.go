@@ -26,20 +26,20 @@ const (
 // signatureBytes is less than any valid transaction takes.
 const signatureBytes = len(ledger.PublicKey{}) + len(ledger.Signature{})
 
-// candidateBytesMax bounds the decoded transactions on their way to the mempool. A body of empty
+// candidateBytesMax bounds each class's decoded transactions on their way to the mempool. A body of empty
 // operations grows twentyfold when it is decoded, so the bound on uploads is not enough.
 const candidateBytesMax = 160 << 20
 
 // admission takes submitted transactions into the leader's mempool. It is safe for concurrent use.
 type admission struct {
 	replica         *replica
-	candidateMemory *httpserve.Budget
+	candidateMemory classBudgets
 	verifier        *verifier
 }
 
 func newAdmission(local *replica) *admission {
 	return &admission{
-		replica: local, candidateMemory: httpserve.NewBudget(candidateBytesMax), verifier: newVerifier(),
+		replica: local, candidateMemory: newClassBudgets(candidateBytesMax), verifier: newVerifier(),
 	}
 }
 
@@ -58,7 +58,7 @@ func (a *admission) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 		writeError(writer, newBadRequest(err))
 		return
 	}
-	results, err := a.submitEncoded(request.Context(), getClient(request).key, transactions)
+	results, err := a.submitEncoded(request.Context(), getClient(request), transactions)
 	encodeResults := ledgerapi.EncodeResults
 	if request.URL.Query().Get("results") == ledgerapi.CompactResults {
 		encodeResults = ledgerapi.EncodeCompactResults
@@ -68,10 +68,10 @@ func (a *admission) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 
 // submitEncoded offers a client's encoded signed transactions to the mempool in order. It holds the
 // mutex only to screen and to admit them.
-func (a *admission) submitEncoded(ctx context.Context, clientKey string, transactions [][]byte) ([]ledger.SubmitResult, error) {
+func (a *admission) submitEncoded(ctx context.Context, client clientIdentity, transactions [][]byte) ([]ledger.SubmitResult, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	memory := a.candidateMemory.Reserve(clientKey, 0, func() { cancel(httpserve.ErrEvicted) })
+	memory := a.candidateMemory[client.class].Reserve(client.key, 0, func() { cancel(httpserve.ErrEvicted) })
 	defer memory.Release()
 	candidates, memoryBytes := make([]ledgersim.Candidate, len(transactions)), 0
 	for index, encoded := range transactions {

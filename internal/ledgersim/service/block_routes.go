@@ -20,8 +20,7 @@ import (
 	"github.com/kaldera-market/kaldera/ledger/shard"
 )
 
-// downloadBytesMax bounds the blocks that were loaded from disk and wait for their clients. An evicted
-// subscriber loses nothing, because it resumes from a height.
+// downloadBytesMax bounds the blocks that were loaded from disk and wait for the clients of one class.
 const downloadBytesMax = 8 * ledgerapi.EncodedBlockBytesMax
 
 // blockRoutes serves the blocks of a feed, whole or as shards.
@@ -29,14 +28,14 @@ type blockRoutes struct {
 	feed      *feed
 	encoder   *blockEncoder
 	egress    *egress.Scheduler
-	downloads *httpserve.Budget
+	downloads classBudgets
 	// Public clients have their own blockLoader slot, so that they cannot delay a signer or a mirror that catches up.
 	publicSlot, privilegedSlot *semaphore.Weighted
 }
 
 func newBlockRoutes(blocks *feed, encoder *blockEncoder, scheduler *egress.Scheduler) blockRoutes {
 	return blockRoutes{
-		feed: blocks, encoder: encoder, egress: scheduler, downloads: httpserve.NewBudget(downloadBytesMax),
+		feed: blocks, encoder: encoder, egress: scheduler, downloads: newClassBudgets(downloadBytesMax),
 		publicSlot: semaphore.NewWeighted(1), privilegedSlot: semaphore.NewWeighted(1),
 	}
 }
@@ -102,9 +101,17 @@ func (r blockRoutes) serveStream(writer http.ResponseWriter, request *http.Reque
 		return
 	}
 	// A stream has no normal end, so the subscriber treats any end as an error and reconnects.
-	_ = r.feed.followBlocks(request.Context(), r.feed.assignView(), response.loader.loadBlock, fromHeight, query.afterHash, response.writeUpdate)
+	var writeErr error
+	_ = r.feed.followBlocks(request.Context(), r.feed.assignView(), response.loader.loadBlock, fromHeight, query.afterHash, func(update ledger.BlockUpdate) error {
+		writeErr = response.writeUpdate(update)
+		return writeErr
+	})
 	if errors.Is(context.Cause(request.Context()), errLeaderLost) {
 		writer.Header().Set(http.TrailerPrefix+ledgerapi.LeaderChangedTrailer, "true")
+		// After a failed write, the frame would become part of an incomplete one.
+		if writeErr == nil && request.URL.Query().Has(ledgerapi.LeaderChangedParameter) {
+			_ = response.writeUpdate(ledger.BlockUpdate{HeadHeight: ledgerapi.LeaderChangedHeight}) // It fails only if the client is gone.
+		}
 	}
 }
 
@@ -140,7 +147,7 @@ func (r blockResponse) Close() {
 
 func (r blockResponse) writeUpdate(update ledger.BlockUpdate) error {
 	if update.Encoded == nil {
-		return r.downloads.WriteDownload(r.writer, r.client.key, 0, func(output io.Writer) error {
+		return r.downloads[r.client.class].WriteDownload(r.writer, r.client.key, 0, func(output io.Writer) error {
 			return ledgerapi.WriteFrame(output, update)
 		})
 	}
@@ -214,7 +221,7 @@ func (r blockResponse) writeScheduled(block *ledgersim.Block, write func(io.Writ
 }
 
 func (r blockResponse) writeDownload(class egress.Class, privateBytes int, write func(io.Writer) error) error {
-	return r.downloads.WriteDownload(r.writer, r.client.key, privateBytes, func(output io.Writer) error {
+	return r.downloads[r.client.class].WriteDownload(r.writer, r.client.key, privateBytes, func(output io.Writer) error {
 		return write(r.scheduled.WrapOutput(class, output))
 	})
 }

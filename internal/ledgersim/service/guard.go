@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// uploadBytesMax bounds the request bodies that are being received or processed.
+	// uploadBytesMax bounds each class's request bodies that are being received or processed.
 	uploadBytesMax = 32 << 20
 	// Each signer's uploads skip the ingress.Queue up to this rate, which is over ten full batches in each interval.
 	signerBytesPerSecond = 256 << 10
@@ -58,7 +58,7 @@ func (g guard) limitRequests(next http.Handler) http.HandlerFunc {
 // limitUploads refuses or delays a body before it reads any of it, so that TCP's flow control slows the sender.
 // It passes on only complete bodies, so a slow client holds nothing at the leader.
 func (g guard) limitUploads(next http.Handler) http.HandlerFunc {
-	limiter, uploads := g.limits.newSubmissionLimiter(), httpserve.NewBudget(uploadBytesMax)
+	limiter, uploads := g.limits.newSubmissionLimiter(), newClassBudgets(uploadBytesMax)
 	signerLimiter := httpserve.NewRateLimiter(signerBytesPerSecond, signerBurstBytes)
 	return func(writer http.ResponseWriter, request *http.Request) {
 		client, bodyBytes := getClient(request), int(request.ContentLength)
@@ -73,7 +73,7 @@ func (g guard) limitUploads(next http.Handler) http.HandlerFunc {
 			}
 			writer.Header().Del("Connection")
 		}
-		err := uploads.ServeUpload(writer, request, client.key, ledgerapi.SubmissionBytesMax,
+		err := uploads[client.class].ServeUpload(writer, request, client.key, ledgerapi.SubmissionBytesMax,
 			func(buffered *http.Request) { next.ServeHTTP(writer, buffered) })
 		if err != nil {
 			writeError(writer, newBadRequest(err))

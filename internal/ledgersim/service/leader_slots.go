@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/kaldera-market/kaldera/internal/ledgersim/egress"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ingress"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 )
@@ -49,10 +50,10 @@ func (s leaderSlots) callWithSlot(request *http.Request, isSigner bool, call fun
 	return call()
 }
 
-// limitProxy applies the slots to a mirror's proxy. A mirror cannot verify a credential, so any counts as a signer's.
+// limitProxy applies the slots to a mirror's proxy.
 func (s leaderSlots) limitProxy(proxy http.Handler) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
-		response, err := s.callWithSlot(request, len(getClient(request).claimedKeys) > 0, func() (*bufferedResponse, error) {
+		response, err := s.callWithSlot(request, getClient(request).class == egress.ClassSigner, func() (*bufferedResponse, error) {
 			return bufferResponse(proxy, request), nil
 		})
 		if err != nil {

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/kaldera-market/kaldera/internal/ledgersim/egress"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 )
@@ -32,11 +33,11 @@ func TestExcessQueriesAreRefusedAndDelayNoSubmissionOrSigner(t *testing.T) {
 			}
 			synctest.Wait()
 		}
-		sendRequests(querySlotCount+5, http.MethodGet, "/v1/stats", clientIdentity{})
+		sendRequests(querySlotCount+5, http.MethodGet, "/v1/stats", clientIdentity{class: egress.ClassPublic})
 		require.Equal(t, querySlotCount, callCount.Swap(0))
-		sendRequests(submissionSlotCount+7, http.MethodPost, submissionPath, clientIdentity{})
+		sendRequests(submissionSlotCount+7, http.MethodPost, submissionPath, clientIdentity{class: egress.ClassPublic, claimedKeys: make([]ledger.PublicKey, 1)})
 		require.Equal(t, submissionSlotCount, callCount.Swap(0))
-		sendRequests(1, http.MethodPost, submissionPath, clientIdentity{claimedKeys: make([]ledger.PublicKey, 1)})
+		sendRequests(1, http.MethodPost, submissionPath, clientIdentity{class: egress.ClassSigner})
 		require.Equal(t, 1, callCount.Swap(0))
 
 		time.Sleep(forwardingTimeout)

@@ -8,7 +8,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httputil"
-	"net/url"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -45,7 +45,11 @@ type Mirror struct {
 	timings   *blockTimings
 	// connection ends when the mirror stops receiving the upstream's blocks. If its cause is errLeaderLost, the mirror
 	// is making its first attempt to reconnect.
-	connection wait.Value[context.Context]
+	connection    wait.Value[context.Context]
+	frameProgress ledgerhttp.FrameProgress
+	// signerKeys are the keys of the priority accounts. headSignal makes refreshSignerKeys read them again.
+	signerKeys atomic.Pointer[[]ledger.PublicKey]
+	headSignal wait.Signal
 }
 
 // OpenMirror locks directory and loads its blocks. A new directory needs a reachable upstream.
@@ -54,7 +58,8 @@ func OpenMirror(ctx context.Context, directory string, config MirrorConfig) (mir
 		return nil, err
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	mirror = &Mirror{config: config, requests: newRequestTracker(), timings: newBlockTimings(time.Now)}
+	mirror = &Mirror{config: config, requests: newRequestTracker(), timings: newBlockTimings(time.Now), headSignal: wait.NewSignal()}
+	mirror.signerKeys.Store(new([]ledger.PublicKey))
 	mirror.markUnreachable()
 	mirror.upstream, err = ledgerhttp.NewFailoverClient(config.UpstreamURLs...)
 	if err != nil {
@@ -129,14 +134,10 @@ func (m *Mirror) Handler() http.Handler {
 	routes.Handle("GET /v1/timings", handleCostlyJSON(semaphore.NewWeighted(1), m.timings.listTimings))
 	routes.Handle("/v1/admin/", newRefusalHandler(http.StatusNotFound, "a mirror has no admin API; use the producer's URL"))
 	proxy := &httputil.ReverseProxy{
-		Transport: m.upstream.Transport(),
+		Transport: m.upstream.NewProxyTransport(func(request *http.Request) bool {
+			return request.Method == http.MethodGet || request.URL.Path == submissionPath
+		}),
 		Rewrite: func(forwarded *httputil.ProxyRequest) {
-			upstreamURL, _ := url.Parse(m.upstream.GetActiveURL()) // The client has validated it.
-			forwarded.SetURL(upstreamURL)
-			if user := upstreamURL.User; user != nil {
-				password, _ := user.Password()
-				forwarded.Out.SetBasicAuth(user.Username(), password)
-			}
 			forwarded.Out.Header["X-Forwarded-For"] = append([]string{}, forwarded.In.Header["X-Forwarded-For"]...)
 			forwarded.SetXForwarded()
 		},
@@ -150,8 +151,7 @@ func (m *Mirror) Handler() http.Handler {
 	for _, pattern := range []string{accountPattern, sequencesPattern, transactionPattern, statsPattern, submissionPattern, headsPattern, faucetPattern} {
 		routes.Handle(pattern, leaderProxy)
 	}
-	// A mirror executes no transaction, so it does not know the signers.
-	credentials := newCredentialChecker(func() []ledger.PublicKey { return nil })
+	credentials := newCredentialChecker(func() []ledger.PublicKey { return *m.signerKeys.Load() })
 	return guard{limits: m.config.Limits, requests: m.requests, egress: scheduler, credentials: credentials}.wrapRoutes(routes)
 }
 

@@ -30,6 +30,12 @@ func (m *Mirror) Run(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { (&upstreamFailback{mirror: m}).run(ctx) })
+	tasks.Go(func() { m.refreshSignerKeys(ctx) })
+	if len(m.config.UpstreamURLs) > 1 {
+		for index := range m.config.UpstreamURLs {
+			tasks.Go(func() { m.detectStalls(ctx, index) })
+		}
+	}
 	for {
 		hasConnected, err := m.followUpstream(ctx)
 		if !hasConnected {
@@ -58,19 +64,23 @@ func (m *Mirror) followUpstream(ctx context.Context) (hasConnected bool, err err
 	markConnected := sync.OnceFunc(func() {
 		hasConnected = true
 		m.connection.Store(connection)
+		m.headSignal.Send()
 	})
 	tip := m.feed.getTip()
 	head := ledger.BlockRef{Height: tip.getHead().Height, Hash: tip.getHead().Hash}
+	ctx = ledgerhttp.WithFrameProgress(ctx, &m.frameProgress)
 	err = m.upstream.FollowBlocks(ledgerhttp.WithKnownBlock(ctx, head, markConnected), tip[0].Height, func(update ledger.BlockUpdate) error {
 		var block *ledgersim.Block
 		if block, blockErr = m.verifyBlock(update.Encoded); blockErr == nil {
 			m.feed.upstreamHeight.Store(update.HeadHeight)
 			branch, blockErr = m.extendBranch(branch, block)
 		}
-		if blockErr == nil {
-			markConnected()
+		if blockErr != nil {
+			return fmt.Errorf("%w: %w", ledgerhttp.ErrInvalidBlock, blockErr)
 		}
-		return blockErr
+		markConnected()
+		m.headSignal.Send()
+		return nil
 	})
 	// After silence or a bad block, the next attempt will probably fail too.
 	if blockErr == nil && !errors.Is(err, ledgerhttp.ErrStreamIdle) {

@@ -127,7 +127,7 @@ func (r blockRoutes) serveChainCopy(writer http.ResponseWriter, request *http.Re
 		return
 	}
 	// After a failure the export lacks its last record, so the requester discards it.
-	_ = r.downloads.WriteDownload(writer, "", 0, func(output io.Writer) error {
+	_ = r.downloads[egress.ClassListed].WriteDownload(writer, "", 0, func(output io.Writer) error {
 		return r.feed.chain.Export(chainCopyWriter{output, http.NewResponseController(writer).Flush, r.egress, group.GetLeadership}, fromHeight)
 	})
 }

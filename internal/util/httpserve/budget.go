@@ -4,17 +4,29 @@ import (
 	"cmp"
 	"container/list"
 	"sync"
+	"time"
+)
+
+const (
+	// stallTimeout is how long one chunk of a transfer may wait for its client before the transfer is stalled.
+	stallTimeout = time.Second
+	// A client is small if it holds at most the capacity divided by smallHolderDivisor.
+	smallHolderDivisor = 16
 )
 
 // Budget shares a fixed amount of a resource between clients. It is safe for concurrent use.
 //
 // It never waits, because clients that reserve everything and then stall would lock out all others.
 // When the capacity is exceeded, it evicts the oldest reservations of the client that holds the most.
+// If every client is small, size shows no abuse, so the longest stalled transfers go first.
 type Budget struct {
-	mutex sync.Mutex
+	capacity int
+	mutex    sync.Mutex
 	// available is negative only while mutex is held.
 	available int
 	holders   map[string]*holder
+	// waiting holds the reservations whose transfer waits for its client, the longest waiting first.
+	waiting list.List
 }
 
 // holder is the reservations of one client, oldest first. The idle ones are evicted before the others.
@@ -34,11 +46,14 @@ type Reservation struct {
 	// element is nil once the reservation has been released or evicted.
 	element        *list.Element
 	containingList *list.List
+	// waitElement, unless nil, has been in the budget's waiting list since waitStartTime.
+	waitElement   *list.Element
+	waitStartTime time.Time
 }
 
 // NewBudget returns a Budget of capacity units.
 func NewBudget(capacity int) *Budget {
-	return &Budget{available: capacity, holders: map[string]*holder{}}
+	return &Budget{capacity: capacity, available: capacity, holders: map[string]*holder{}}
 }
 
 // Reserve takes size units for a client. evict must make the client give the resource up, and must
@@ -116,6 +131,23 @@ func (r *Reservation) moveElement(isIdle bool, push func(*list.List, any) *list.
 	r.element = push(r.containingList, r)
 }
 
+// setWaiting reports that a chunk of r's transfer begins, or that none is in progress.
+func (r *Reservation) setWaiting(isWaiting bool) {
+	r.budget.mutex.Lock()
+	defer r.budget.mutex.Unlock()
+	r.budget.endWait(r)
+	if isWaiting && r.element != nil {
+		r.waitElement, r.waitStartTime = r.budget.waiting.PushBack(r), time.Now()
+	}
+}
+
+func (b *Budget) endWait(reservation *Reservation) {
+	if reservation.waitElement != nil {
+		b.waiting.Remove(reservation.waitElement)
+		reservation.waitElement = nil
+	}
+}
+
 // Release ends r, unless it has ended.
 func (r *Reservation) Release() {
 	r.budget.mutex.Lock()
@@ -133,6 +165,7 @@ func (b *Budget) setSize(reservation *Reservation, size int) {
 
 func (b *Budget) removeReservation(reservation *Reservation) {
 	b.setSize(reservation, 0)
+	b.endWait(reservation)
 	reservation.containingList.Remove(reservation.element)
 	if b.holders[reservation.clientKey].countReservations() == 0 {
 		delete(b.holders, reservation.clientKey)
@@ -149,6 +182,11 @@ func (b *Budget) evictExcess() {
 			}
 		}
 		oldest := cmp.Or(largest.idle.Front(), largest.busy.Front()).Value.(*Reservation)
+		if front := b.waiting.Front(); front != nil && largest.size <= b.capacity/smallHolderDivisor {
+			if waiter := front.Value.(*Reservation); time.Since(waiter.waitStartTime) >= stallTimeout {
+				oldest = waiter
+			}
+		}
 		b.removeReservation(oldest)
 		oldest.evict()
 	}

@@ -12,6 +12,7 @@ import (
 )
 
 const (
+	uploadChunkBytes     = 16 << 10
 	downloadChunkBytes   = 1 << 20
 	downloadChunkTimeout = 30 * time.Second
 )
@@ -41,10 +42,12 @@ func (b *Budget) ServeUpload(
 	}
 	ctx, cancel := context.WithCancelCause(request.Context())
 	defer cancel(nil)
-	defer b.Reserve(clientKey, int(size), func() { cancel(ErrEvicted) }).Release()
+	reservation := b.Reserve(clientKey, int(size), func() { cancel(ErrEvicted) })
+	defer reservation.Release()
 	var body []byte
 	err := runInterruptibly(ctx, http.NewResponseController(writer).SetReadDeadline, func() (err error) {
-		body, err = io.ReadAll(http.MaxBytesReader(writer, request.Body, bytesMax))
+		defer reservation.setWaiting(false)
+		body, err = io.ReadAll(&chunkReader{body: http.MaxBytesReader(writer, request.Body, bytesMax), reservation: reservation})
 		return err
 	})
 	if err != nil {
@@ -53,8 +56,28 @@ func (b *Budget) ServeUpload(
 	}
 	buffered := request.WithContext(ctx)
 	buffered.Body = io.NopCloser(bytes.NewReader(body))
+	// A proxy needs GetBody to repeat a request that its upstream has not processed.
+	buffered.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(body)), nil }
 	serve(buffered)
 	return nil
+}
+
+// chunkReader reports the start of each chunk of body to reservation.
+type chunkReader struct {
+	body        io.Reader
+	reservation *Reservation
+	// missingBytes is what the current chunk lacks.
+	missingBytes int
+}
+
+func (r *chunkReader) Read(buffer []byte) (int, error) {
+	if r.missingBytes <= 0 {
+		r.missingBytes = uploadChunkBytes
+		r.reservation.setWaiting(true)
+	}
+	count, err := r.body.Read(buffer)
+	r.missingBytes -= count
+	return count, err
 }
 
 // WriteDownload calls write, which sends sizeBytes that only this response keeps in memory. They are
@@ -65,10 +88,13 @@ func (b *Budget) WriteDownload(
 ) error {
 	ctx, cancel := context.WithCancelCause(context.Background())
 	defer cancel(nil)
+	setWaiting := func(bool) {}
 	if sizeBytes > 0 {
-		defer b.Reserve(clientKey, sizeBytes, func() { cancel(ErrEvicted) }).Release()
+		reservation := b.Reserve(clientKey, sizeBytes, func() { cancel(ErrEvicted) })
+		defer reservation.Release()
+		setWaiting = reservation.setWaiting
 	}
-	if err := write(chunkWriter{ctx, writer}); err != nil {
+	if err := write(chunkWriter{ctx, writer, setWaiting}); err != nil {
 		return err
 	}
 	return http.NewResponseController(writer).Flush()
@@ -76,13 +102,16 @@ func (b *Budget) WriteDownload(
 
 // chunkWriter renews the connection's write deadline for each chunk, until ctx ends.
 type chunkWriter struct {
-	ctx    context.Context
-	writer http.ResponseWriter
+	ctx        context.Context
+	writer     http.ResponseWriter
+	setWaiting func(isWaiting bool)
 }
 
 func (w chunkWriter) Write(content []byte) (writtenBytes int, err error) {
 	setDeadline := http.NewResponseController(w.writer).SetWriteDeadline
+	defer w.setWaiting(false)
 	for chunk := range slices.Chunk(content, downloadChunkBytes) {
+		w.setWaiting(true)
 		_ = setDeadline(time.Now().Add(downloadChunkTimeout)) // It fails only if no write can block.
 		err = runInterruptibly(w.ctx, setDeadline, func() error {
 			count, err := w.writer.Write(chunk)
