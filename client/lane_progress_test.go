@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"testing"
@@ -119,5 +120,18 @@ func TestCancelCarriesMorePredecessorsThanOneRequestHolds(t *testing.T) {
 		getError := f.startOperation(protocol.CancelOrder{ID: 1})
 		f.base.produceBlocks(2)
 		require.NoError(t, getError())
+	})
+}
+
+func TestOrdersWhoseCallsHaveEndedStillCountAsUnsent(t *testing.T) {
+	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+		f.setBehaviors(limitsRate, limitsRate, limitsRate)
+		for range 3 * api.SubmitTransactionsMax {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+			_, err := f.Execute(ctx, protocol.PlaceOrder{})
+			cancel()
+			require.Equal(t, true, errors.Is(err, context.DeadlineExceeded))
+		}
+		require.Equal(t, api.SubmitTransactionsMax, f.sender.GetStats().PendingCount)
 	})
 }

@@ -364,6 +364,7 @@ func (b *batch) recordFailure(open *attempt, err error) {
 	b.tracker.stats.SubmitError = err
 	for _, e := range b.entries {
 		e.isDeferred = e.includedHeight == 0
+		e.claimDeadline = time.Time{} // While no node answers, the delivery goes on.
 		e.publishProgress(Progress{Err: err, Settlement: e.progress.Settlement})
 	}
 }

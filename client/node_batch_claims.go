@@ -33,8 +33,13 @@ type claimSet struct {
 	claimDeadline time.Time
 }
 
-func (s *claimSet) discardRefusals() {
-	if s.claims = slices.DeleteFunc(s.claims, func(c claim) bool { return c.Refusal != nil }); len(s.claims) == 0 {
+// discardOutdated removes the claims that a node's admission of the transaction outdates: every refusal, and that node's
+// own inclusion if it reports none now, as after a fork.
+func (s *claimSet) discardOutdated(admission claim) {
+	s.claims = slices.DeleteFunc(s.claims, func(c claim) bool {
+		return c.Refusal != nil || (c.nodeIndex == admission.nodeIndex && admission.Outcome == nil)
+	})
+	if len(s.claims) == 0 {
 		s.claimDeadline = time.Time{}
 	}
 }

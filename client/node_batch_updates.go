@@ -95,7 +95,7 @@ func (b *batch) applyProgress(e *entry, report claim, update *api.SubmissionUpda
 	}
 	if report.Stage != api.StageQueued {
 		e.wasAdmitted, e.failureHeight = true, 0
-		e.discardRefusals()
+		e.discardOutdated(report)
 	}
 	progress := Progress{Stage: report.Stage, Outcome: report.Outcome}
 	if report.Outcome == nil {

@@ -256,6 +256,7 @@ func (t *nodeTransport) requestFinality() {
 // failEntry ends the delivery of e and frees its sequence number.
 func (t *nodeTransport) failEntry(e *entry, err error) {
 	t.tracker.fail(e, err)
+	t.orders.releaseSlot(e.orderSlot)
 	t.schedule(0, func() { t.fillFreedSequences(e) }) // The batch may be about to fail the later entries too.
 }
 

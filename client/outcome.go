@@ -90,11 +90,16 @@ func (t *Trader) sendAndWait(ctx context.Context, request Request, options sendO
 	if t.key == nil {
 		return nil, t.requestSignature(ctx, request)
 	}
+	var entries []*entry
 	if options.canShed {
 		transport := t.sender.transport.(*nodeTransport)
 		options.shedTime = time.Now().Add(queueDelayMax)
 		t.sender.updateTracker(func(*tracker) { options.orderSlot = transport.orders.requestSlot() })
-		defer t.sender.updateTracker(func(*tracker) { transport.orders.releaseSlot(options.orderSlot) })
+		defer t.sender.updateTracker(func(tracked *tracker) {
+			if len(entries) == 0 || !tracked.entries[entries[0]] { // Otherwise the order outlasts its call.
+				transport.orders.releaseSlot(options.orderSlot)
+			}
+		})
 		if err := transport.waitForSlot(ctx, options.orderSlot); err != nil {
 			return nil, err
 		}

@@ -193,3 +193,16 @@ func TestHeightThatOtherNodesContradictIsNotAdopted(t *testing.T) {
 		require.Equal(t, 3, s.Client().heightMin)
 	})
 }
+
+func TestInclusionThatAForkRevokesNeedsNoConfirmation(t *testing.T) {
+	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+		f.setBehaviors(honest, limitsRate, limitsRate)
+		submission := sendRequests(t, f.sender, newPayment(0, recipientIndex, 1))[0]
+		f.base.produceBlocks(1)
+		f.base.dropBlocks(1)
+		time.Sleep(2 * confirmationTimeout)
+		f.setBehaviors(honest, honest, honest)
+		f.base.produceBlocks(2 * finalBlocks)
+		requireFinal(t, f.base, submission)
+	})
+}

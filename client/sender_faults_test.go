@@ -37,7 +37,7 @@ func TestResultsMatchTheChainUnderRandomFaults(t *testing.T) {
 	}
 }
 
-var faultSeedCount = flag.Int("fault-seeds", 6, "number of seeds of TestResultsMatchTheChainUnderRandomFaults")
+var faultSeedCount = flag.Int("fault-seeds", 12, "number of seeds of TestResultsMatchTheChainUnderRandomFaults")
 
 func injectRandomFault(base *memoryLedger, random *rand.Rand) {
 	switch depth := 1 + random.IntN(2); random.IntN(8) {

@@ -44,11 +44,17 @@ func (t *Trader) findFinalOutcome(ctx context.Context, unconfirmed *UnconfirmedE
 		return nil, err
 	}
 	nodes := t.getRetryingClient()
-	height, err := nodes.confirmIncludedHeight(ctx, unconfirmed.TransactionID)
-	if err != nil || height == 0 {
+	status, err := readConfirmed(ctx, nodes, formatLedgerTransactionPath(unconfirmed.TransactionID),
+		func(status *api.LedgerTransaction) (string, bool) {
+			return fmt.Sprint(status.IncludedHeight), status.Status != api.TransactionPending
+		})
+	if err != nil || status.IncludedHeight == 0 {
 		return nil, err
 	}
-	return nodes.WithMinHeight(max(nodes.heightMin, height+ledger.FinalityDepth)).LookupTransaction(ctx, unconfirmed.TransactionID)
+	target := fmt.Sprintf("%s/%s?min_height=%d", transactionsPath, unconfirmed.TransactionID, status.IncludedHeight+ledger.FinalityDepth)
+	return readConfirmed(ctx, nodes, target, func(outcome *api.TransactionLookup) (string, bool) {
+		return fmt.Sprint(findRejection(outcome) == nil), outcome.Inclusion != nil
+	})
 }
 
 // consumeSequence returns nil once a final block holds any transaction with the given sequence number.
@@ -89,26 +95,22 @@ func (t *Trader) consumeSequence(ctx context.Context, laneIndex uint8, sequence 
 
 var errNoSecondNode = errors.New("no second node has confirmed this answer")
 
-// confirmIncludedHeight returns the block of a transaction whose sequence number is finally consumed, or 0 if none includes
-// it. With several nodes, two must agree.
-func (c *Client) confirmIncludedHeight(ctx context.Context, id ledger.Hash) (uint64, error) {
-	nodeIndexesByHeight := map[uint64]int64{}
-	status, err := tryEachNode(ctx, c, func(index int64) (*api.LedgerTransaction, error) {
-		status := new(api.LedgerTransaction)
-		if err := c.callNode(ctx, index, call{method: http.MethodGet, target: formatLedgerTransactionPath(id), response: status}); err != nil {
+// readConfirmed returns a decided answer. With several nodes, two must give answers with the same result.
+func readConfirmed[T any](ctx context.Context, c *Client, target string, getResult func(*T) (result string, isDecided bool)) (*T, error) {
+	nodeIndexesByResult := map[string]int64{}
+	return tryEachNode(ctx, c, func(index int64) (*T, error) {
+		answer := new(T)
+		if err := c.callNode(ctx, index, call{method: http.MethodGet, target: target, response: answer}); err != nil {
 			return nil, err
 		}
-		if status.Status == api.TransactionPending {
-			return nil, errors.New("the node still holds the transaction")
+		result, isDecided := getResult(answer)
+		if !isDecided {
+			return nil, errors.New("the node reports the transaction as pending")
 		}
-		if otherIndex, found := nodeIndexesByHeight[status.IncludedHeight]; len(c.nodes.urls) == 1 || (found && otherIndex != index) {
-			return status, nil
+		if otherIndex, found := nodeIndexesByResult[result]; len(c.nodes.urls) == 1 || (found && otherIndex != index) {
+			return answer, nil
 		}
-		nodeIndexesByHeight[status.IncludedHeight] = index
+		nodeIndexesByResult[result] = index
 		return nil, errNoSecondNode
 	})
-	if err != nil {
-		return 0, err
-	}
-	return status.IncludedHeight, nil
 }

@@ -95,7 +95,7 @@ func (f *TransactionFile) describeOperatorOperation(operation protocol.Operation
 	case protocol.ClaimFees:
 		return "Claim the operator's fees"
 	case protocol.SetSigningKey:
-		return fmt.Sprintf("Set the node's signing key to %s, with proof %s", operation.Key, operation.Proof)
+		return fmt.Sprintf("Set the node's signing key to %s, with proof %x", operation.Key, operation.Proof[:])
 	case protocol.SetEndpoint:
 		return fmt.Sprintf("Set the node's endpoint to %q", operation.Endpoint)
 	case protocol.Approve:

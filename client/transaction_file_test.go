@@ -100,3 +100,9 @@ func TestVoteOnSizesLeavesAFileValid(t *testing.T) {
 	catalog.Markets[0].Coin++
 	require.ErrorContains(t, file.VerifyExchange("test", ledger.Address{}, &catalog), "catalog differs")
 }
+
+func TestKeyProofIsDescribedInHexadecimal(t *testing.T) {
+	file := newSignedFile(t)
+	file.Transaction.Operations = protocol.WrapOperations(protocol.SetSigningKey{Proof: ledger.Signature{0xff}})
+	require.Equal(t, true, strings.Contains(file.DescribeOperations()[0], "proof ff00"))
+}

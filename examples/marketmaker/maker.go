@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
@@ -139,5 +140,18 @@ func (m *maker) cancelQuotes(ctx context.Context) error {
 	if err := m.setSwitch(ctx, 0); err != nil {
 		return err
 	}
-	return m.trader.WaitAllFinal(ctx)
+	return ignoreRejectedQuotes(m.trader.WaitAllFinal(ctx))
+}
+
+// ignoreRejectedQuotes removes from the result of WaitAllFinal the updates that a fork has turned into rejections.
+// Later updates and the cancel-all have replaced them.
+func ignoreRejectedQuotes(err error) error {
+	joined, isJoined := err.(interface{ Unwrap() []error })
+	if !isJoined {
+		return err
+	}
+	return errors.Join(slices.DeleteFunc(slices.Clone(joined.Unwrap()), func(failure error) bool {
+		rejection, isRejected := errors.AsType[*client.RejectedError](failure)
+		return isRejected && slices.Contains([]string{"place_order", "replace_order", "cancel_order"}, rejection.Kind)
+	})...)
 }

@@ -10,6 +10,8 @@
 
 The first version had no exception. `TestTradersLoseNoCallWhenAGatewayDiesAmidForks` then failed, because every payment ended as unconfirmed once one of two gateways was dead. So a success, but never a failure, is believed when all other nodes are down, silent or stale. That leaves the client as exposed as one that lists a single node; `ConfirmOnSecondNode` closes it.
 
+The 30 s at first also ran while no node answered, and after a fork had revoked the inclusion. Three of 150 seeds of `TestResultsMatchTheChainUnderRandomFaults` then ended as unconfirmed. Both now stop the timer, and the default seeds include two of those.
+
 **Cost:** One more request and round trip for each payment. A silent second node delays the first payment by its timeout. A failed payment with no second node, or any payment while the others refuse for load, ends as unconfirmed.
 
 **Tests:** `TestOneNodeCannotMisreportAPayment`, `TestOnlyRunningNodeCanReportAPaymentAsExecutedButNotAsFailed`, `TestPaymentThatBusyNodesCannotConfirmIsUnconfirmed`.
