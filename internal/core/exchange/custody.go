@@ -17,14 +17,14 @@ func (x *executor) matchCustodyTransactions() {
 		if batch, isSealed := x.outbox.MatchExecuted(id); isSealed {
 			x.events.Executed = append(x.events.Executed, batch)
 		} else if x.theft == nil {
-			x.theft = &event.Theft{Height: x.checkpoint.Height, TransactionID: id, Signers: x.listSigners(transaction)}
+			x.theft = &event.Theft{Height: x.checkpoint.Height, TransactionID: id, Signers: x.ListSigners(transaction)}
 		}
 	}
 }
 
-// listSigners returns the owners of the keys that signed the first unsealed custody transaction.
-// Only a sealed rotation can have changed the authority before it.
-func (s *State) listSigners(transaction *ledger.IncludedTransaction) []ledger.Address {
+// ListSigners returns the owners of the keys that signed a custody transaction.
+// Only sealed rotations may have changed the authority before it.
+func (s *State) ListSigners(transaction *ledger.IncludedTransaction) []ledger.Address {
 	set, found := s.registry.FindSet(transaction.AuthorityVersion)
 	if !found {
 		return nil

@@ -41,7 +41,7 @@ func (w *CustodyWatch) ObserveFinalBlock(block *ledger.Block) (executed []*payou
 			continue
 		}
 		if w.FirstUnsealed == nil {
-			w.FirstUnsealed = &event.Theft{Height: block.Height, TransactionID: id, Signers: w.state.listSigners(transaction)}
+			w.FirstUnsealed = &event.Theft{Height: block.Height, TransactionID: id, Signers: w.state.ListSigners(transaction)}
 		}
 		w.addUnsealed(transaction.Operations)
 	}

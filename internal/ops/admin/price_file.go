@@ -8,6 +8,8 @@ import (
 	"os"
 	"strings"
 
+	"github.com/gofrs/flock"
+
 	"github.com/kaldera-market/kaldera/internal/node/config"
 	"github.com/kaldera-market/kaldera/internal/util/fileio"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -64,6 +66,12 @@ func (f *PriceFile) SetPrice(marketSymbol, price string) (map[string]string, err
 	if err != nil {
 		return nil, err
 	}
+	// The file itself cannot hold the lock, because each save replaces it.
+	lock := flock.New(f.Path+".lock", flock.SetPermissions(0o644))
+	if err := lock.Lock(); err != nil {
+		return nil, fmt.Errorf("lock %s: %w", lock.Path(), err)
+	}
+	defer lock.Close()
 	prices, err := config.LoadPrices(f.Path)
 	if err != nil {
 		return nil, err

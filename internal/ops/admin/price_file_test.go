@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/node/config"
 	"github.com/kaldera-market/kaldera/internal/util/require"
@@ -57,4 +59,17 @@ func TestPriceFileOpensWithAGenesisThatHasAByteOrderMark(t *testing.T) {
 	file, err := OpenPriceFile(directory)
 	require.NoError(t, err)
 	require.Equal(t, genesis.Catalog, *file.Catalog)
+}
+
+func TestConcurrentSetPriceCallsLoseNoPrice(t *testing.T) {
+	file := PriceFile{Path: filepath.Join(t.TempDir(), "prices.toml"), Catalog: new(protocol.NewDefaultCatalog())}
+	var group errgroup.Group
+	for market := range protocol.MarketID(len(file.Catalog.Markets)) {
+		group.Go(func() error {
+			_, err := file.SetPrice(file.Catalog.FormatMarket(market), "2")
+			return err
+		})
+	}
+	require.NoError(t, group.Wait())
+	require.Equal(t, len(file.Catalog.Markets), len(require.Value(config.LoadPrices(file.Path))))
 }

@@ -20,8 +20,14 @@ type frozenExchange struct {
 	// head is the last block. From an unknown rules version on, watch takes the blocks instead of chain.
 	head  ledger.BlockRef
 	watch *exchange.CustodyWatch
-	// lateDeposits holds what each address sent to custody since the exchange froze.
-	lateDeposits balanceSheet
+	// thieves holds the owners whose keys signed an unsealed transaction. Once isAuthorityReplaced by one, signatures
+	// refer to the thieves' own list of keys, and name nobody.
+	thieves             []ledger.Address
+	isAuthorityReplaced bool
+	// stolenCoins holds what each address has of the unsealed payments. Every transfer moves such coins first.
+	stolenCoins balanceSheet
+	// Since the exchange froze, each address has sent custody the stolen coins of recycledDeposits and the other coins of lateDeposits.
+	lateDeposits, recycledDeposits balanceSheet
 	// unsealedPayments holds what each address received from custody outside a sealed batch.
 	unsealedPayments balanceSheet
 	// lateBalance is the part of the late deposits that no unsealed payment has taken yet, and
@@ -37,6 +43,7 @@ func newFrozenExchange(genesis *protocol.Genesis) (*frozenExchange, error) {
 	return &frozenExchange{
 		chain: chain, head: genesis.Start,
 		lateDeposits: newBalanceSheet(&genesis.Catalog), unsealedPayments: newBalanceSheet(&genesis.Catalog),
+		stolenCoins: newBalanceSheet(&genesis.Catalog), recycledDeposits: newBalanceSheet(&genesis.Catalog),
 	}, nil
 }
 
@@ -85,6 +92,7 @@ func (f *frozenExchange) recordTransfers(block *ledger.Block, executed []*payout
 			if slices.ContainsFunc(executed, func(batch *payout.Batch) bool { return batch.ID == id }) {
 				continue
 			}
+			f.recordThieves(transaction)
 		}
 		for _, operation := range transaction.Operations {
 			if operation.Transfer != nil {
@@ -94,17 +102,39 @@ func (f *frozenExchange) recordTransfers(block *ledger.Block, executed []*payout
 	}
 }
 
+func (f *frozenExchange) recordThieves(unsealed *ledger.IncludedTransaction) {
+	if f.isAuthorityReplaced {
+		return
+	}
+	for _, owner := range f.chain.State().ListSigners(unsealed) {
+		if !slices.Contains(f.thieves, owner) {
+			f.thieves = append(f.thieves, owner)
+		}
+	}
+	f.isAuthorityReplaced = slices.ContainsFunc(unsealed.Operations, func(operation ledger.Operation) bool { return operation.Authority != nil })
+}
+
+// debitStolenCoins returns the stolen part of a transfer of amount from sender.
+func (f *frozenExchange) debitStolenCoins(coin protocol.AssetID, sender ledger.Address, amount uint64) uint64 {
+	return amount - f.stolenCoins[coin].subtract(sender, amount)
+}
+
 func (f *frozenExchange) recordTransfer(sender ledger.Address, transfer *ledger.Transfer) {
 	custody := f.chain.Genesis().Custody.Address
 	switch coin, isListed := f.chain.Genesis().FindCoin(transfer.Coin); {
 	case !isListed || sender == transfer.To:
 	case sender == custody:
 		f.unsealedPayments[coin].add(transfer.To, transfer.Amount)
+		f.stolenCoins[coin].add(transfer.To, transfer.Amount)
 		f.lateBalance[coin] -= min(f.lateBalance[coin], transfer.Amount)
 	case transfer.To == custody:
-		f.lateDeposits[coin].add(sender, transfer.Amount)
+		stolenAmount := f.debitStolenCoins(coin, sender, transfer.Amount)
+		f.recycledDeposits[coin].add(sender, stolenAmount)
+		f.lateDeposits[coin].add(sender, transfer.Amount-stolenAmount)
 		f.lateBalance[coin] = addSaturating(f.lateBalance[coin], transfer.Amount)
 		f.lateBalanceMax[coin] = max(f.lateBalanceMax[coin], f.lateBalance[coin])
+	default:
+		f.stolenCoins[coin].add(transfer.To, f.debitStolenCoins(coin, sender, transfer.Amount))
 	}
 }
 

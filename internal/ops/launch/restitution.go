@@ -48,6 +48,7 @@ type CoinReport struct {
 type restitution struct {
 	state    *exchange.State
 	theft    *event.Theft
+	thieves  []ledger.Address
 	balances balanceSheet
 	coins    []CoinReport
 	// Values are exact, in base units of the bond asset times priceProduct. Rounded ones would favour
@@ -69,7 +70,7 @@ const (
 
 func computeRestitution(frozen *frozenExchange, paidIn balanceSheet, successor *protocol.Genesis) *restitution {
 	r := &restitution{
-		state: frozen.chain.State(), theft: frozen.getTheft(), balances: frozen.sumHoldings(),
+		state: frozen.chain.State(), theft: frozen.getTheft(), thieves: frozen.thieves, balances: frozen.sumHoldings(),
 		priceProduct: big.NewInt(1), claimValues: weights{}, lossValues: [trancheCount]weights{{}, {}},
 	}
 	var coins []protocol.AssetID
@@ -103,22 +104,26 @@ func computeRestitution(frozen *frozenExchange, paidIn balanceSheet, successor *
 }
 
 func (r *restitution) isThief(owner ledger.Address) bool {
-	return slices.Contains(r.theft.Signers, owner)
+	return slices.Contains(r.thieves, owner)
 }
 
 // collectClaims voids the claims of the thieves and of newCustody, and reduces the others by what the theft paid their owners.
 func (r *restitution) collectClaims(frozen *frozenExchange, coin protocol.AssetID, newCustody ledger.Address) [trancheCount]amounts {
-	frozenClaims, lateClaims := r.balances[coin], amounts{}
+	frozenClaims, lateClaims, recycledClaims := r.balances[coin], amounts{}, amounts{}
+	recycledClaims.addAll(frozen.recycledDeposits[coin])
 	lateClaims.addAll(frozen.lateDeposits[coin])
-	for _, owner := range append([]ledger.Address{newCustody}, r.theft.Signers...) {
+	for _, owner := range append([]ledger.Address{newCustody}, r.thieves...) {
 		delete(frozenClaims, owner)
 		delete(lateClaims, owner)
+		delete(recycledClaims, owner)
 	}
 	for recipient, amount := range frozen.unsealedPayments[coin] {
-		frozenClaims.subtract(recipient, lateClaims.subtract(recipient, amount))
+		frozenClaims.subtract(recipient, lateClaims.subtract(recipient, recycledClaims.subtract(recipient, amount)))
 	}
-	// Coins that are deposited, taken and deposited again count once.
-	return [trancheCount]amounts{frozenTranche: frozenClaims, lateTranche: lateClaims.scaleDown(frozen.lateBalanceMax[coin])}
+	// Coins that are deposited, taken and deposited again count once, so stolen coins raise the total only to custody's peak.
+	peakBalance := frozen.lateBalanceMax[coin]
+	lateClaims.addAll(recycledClaims.scaleDown(peakBalance - min(peakBalance, lateClaims.sum())))
+	return [trancheCount]amounts{frozenTranche: frozenClaims, lateTranche: lateClaims}
 }
 
 // restoreCoins pays claims from the new custody account. What is left returns to those who paid it in.
@@ -204,7 +209,7 @@ func (r *restitution) buildReport() *RestitutionReport {
 		}
 	}
 	return &RestitutionReport{
-		TheftHeight: theft.Height, TheftTransactionID: theft.TransactionID, Thieves: theft.Signers, Coins: r.coins,
+		TheftHeight: theft.Height, TheftTransactionID: theft.TransactionID, Thieves: r.thieves, Coins: r.coins,
 		LostValue: catalog.FormatAmount(catalog.BondAsset,
 			r.sumValues(r.lossValues[frozenTranche])+r.sumValues(r.lossValues[lateTranche])),
 		ForfeitedBonds:   catalog.FormatAmount(catalog.BondAsset, r.forfeitedBonds),

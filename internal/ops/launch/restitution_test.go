@@ -144,7 +144,8 @@ func TestRecycledCoinsCountOnce(t *testing.T) {
 	f := newTheftFixture(t)
 	f.applyBlock(f.NewDeposit(alice, replaytest.Coin, 400_000, ""))
 	for range 100 {
-		f.applyBlock(f.newTheft(thiefRecipient, 400_000), f.NewDeposit(thiefDepositor, replaytest.Coin, 400_000, ""))
+		handover := f.NewTransaction(thiefRecipient, ledger.Operation{Transfer: &ledger.Transfer{To: thiefDepositor, Coin: "COIN", Amount: 400_000}})
+		f.applyBlock(f.newTheft(thiefRecipient, 400_000), handover, f.NewDeposit(thiefDepositor, replaytest.Coin, 400_000, ""))
 	}
 	require.Equal(t, amounts{alice: forfeitedBonds - 100_000, thiefDepositor: 100_000}, f.export(0).compensation)
 }
@@ -202,4 +203,31 @@ func TestDistributeIsExactAndProportional(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestSignersOfLaterTheftsForfeitUntilTheAuthorityIsReplaced(t *testing.T) {
+	for _, isAuthorityReplaced := range []bool{false, true} {
+		f := newTheftFixture(t)
+		first, second := f.newTheft(thiefRecipient, 1), f.newTheft(thiefRecipient, 2)
+		if isAuthorityReplaced {
+			first.Operations = []ledger.Operation{{Authority: &f.frozen.chain.State().Signers().Active().Authority}}
+		}
+		for index := range f.genesis.Operators {
+			second.Signers.Add(index)
+		}
+		f.applyBlock(first)
+		f.applyBlock(second)
+		result := computeRestitution(f.frozen, newBalanceSheet(&f.genesis.Catalog), f.genesis)
+		require.Equal(t, !isAuthorityReplaced, result.isThief(honestOwner))
+	}
+}
+
+func TestSweptDepositsKeepTheirWholeClaimsBesideRecycledCoins(t *testing.T) {
+	f := newTheftFixture(t)
+	f.applyBlock(f.NewDeposit(alice, replaytest.Coin, 400_000, ""))
+	f.applyBlock(f.newTheft(thiefRecipient, 400_000))
+	for _, depositor := range []ledger.Address{bob, thiefRecipient, carol, thiefRecipient} {
+		f.applyBlock(f.NewDeposit(depositor, replaytest.Coin, 40_000, ""), f.newTheft(thiefRecipient, 40_000))
+	}
+	require.Equal(t, amounts{alice: forfeitedBonds - 20_000, bob: 10_000, carol: 10_000}, f.export(0).compensation)
 }
