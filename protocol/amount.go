@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"fmt"
 	"math/bits"
 	"strconv"
@@ -77,4 +78,11 @@ func mulAddDiv(a, b, addend, divisor uint64) uint64 {
 	}
 	quotient, _ := bits.Div64(high, low, divisor)
 	return min(quotient, AmountMax+1)
+}
+
+// CompareRatios compares firstNumerator/firstDenominator with secondNumerator/secondDenominator exactly, like cmp.Compare.
+func CompareRatios(firstNumerator, firstDenominator, secondNumerator, secondDenominator uint64) int {
+	firstHigh, firstLow := bits.Mul64(firstNumerator, secondDenominator)
+	secondHigh, secondLow := bits.Mul64(secondNumerator, firstDenominator)
+	return cmp.Or(cmp.Compare(firstHigh, secondHigh), cmp.Compare(firstLow, secondLow))
 }

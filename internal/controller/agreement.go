@@ -62,7 +62,7 @@ func (c *Controller) checkDivergence(own, other protocol.Checkpoint) {
 		if index >= 0 && !slices.Contains(senders, known.Owner) {
 			attestations = append(attestations, known.conflicts[index])
 			senders = append(senders, known.Owner)
-			senderWeight += active.GetWeight(known.Owner)
+			senderWeight += active.GetKeyWeight(known.Owner)
 		}
 	}
 	weightMin := active.TotalWeight/2 + 1

@@ -78,9 +78,11 @@ type Controller struct {
 	peers       peerSet
 	attestation attestationSender
 	heartbeat   heartbeatSender
-	poster      poster
-	output      Output
-	counters    Counters
+	// replacedKeySenders is indexed like Config.Keys.
+	replacedKeySenders []replacedKeySender
+	poster             poster
+	output             Output
+	counters           Counters
 }
 
 // New returns a Syncing controller that owns chain.

@@ -42,6 +42,7 @@ func (c *Controller) TakeOutput() Output {
 		c.queryMempool()
 		c.startPost()
 		c.startHeartbeat()
+		c.startReplacedKeyHeartbeats()
 		c.scheduleWake(c.pool.GetRetryTimeMs(c.nowMs), c.getAttestationTimeMs(), c.poster.checkAtMs, c.poster.retryAtMs)
 	}
 	c.takeRelayOutput()

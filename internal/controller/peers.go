@@ -54,7 +54,7 @@ func (c *Controller) HandlePeerConnect(key ledger.PublicKey) {
 	connected.uncompared = nil
 	c.relay.SetConnected(key, true)
 	for _, set := range c.getRegistry().Sets() {
-		if member, found := set.FindMember(connected.Owner); found {
+		if member, found := set.Elected().FindMember(connected.Owner); found {
 			c.pool.ResendShares(member.SigningKey)
 		}
 	}

@@ -86,7 +86,7 @@ func TestNodeWithASnapshotSignsItsBatchesAndAttestsFromItsHeight(t *testing.T) {
 	require.Equal(t, []int{1, 1}, []int{len(content.Shares), len(content.Attestations)})
 }
 
-func TestElectedKeyAttestsAndCurrentKeyHeartbeatsDuringAReplacement(t *testing.T) {
+func TestElectedKeyAttestsAndBothKeysHeartbeatDuringAReplacement(t *testing.T) {
 	for _, keyIndexes := range [][]int{{20, 0}, {0, 20}} {
 		n := newLiveNode(t, keyIndexes...)
 		n.applyBlock()
@@ -95,8 +95,11 @@ func TestElectedKeyAttestsAndCurrentKeyHeartbeatsDuringAReplacement(t *testing.T
 		n.replaceKey(0, 20)
 		n.answerCalls(oldKeyQuery)
 		n.runAt(0)
-		require.Equal(t, 1, len(n.mempool))
-		require.Equal(t, getSignerKey(20).Address(), n.mempool[0].Sender)
+		transactionCounts := map[ledger.Address]int{}
+		for _, transaction := range n.mempool {
+			transactionCounts[transaction.Sender]++
+		}
+		require.Equal(t, map[ledger.Address]int{getSignerKey(0).Address(): 1, getSignerKey(20).Address(): 1}, transactionCounts)
 		attestation, _ := n.GetAttestor().SignCheckpoint(n.Chain().Final())
 		require.Equal(t, getSignerKey(0), attestation.Key)
 	}

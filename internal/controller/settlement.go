@@ -99,18 +99,21 @@ func (c *Controller) collectEvidence() signingEvidence {
 		evidence.predicate = "signs"
 	}
 	for _, operator := range signers.Operators() {
-		weight, health := signers.Active().GetWeight(operator.Owner), signers.GetHealth(operator)
+		record := operator.GetSeatRecord(signers.Active())
+		weight, health := signers.Active().GetKeyWeight(operator.Owner), signers.GetKeyHealth(record)
 		if weight == 0 || signers.HasPosted(operator.Owner) || (!hasPosts && health != registry.Silent) {
 			evidence.weight += weight
 			continue
 		}
 		evidence.missing = append(evidence.missing, operator.Owner)
 		// A correct node posts once it has applied the first missed block, before it sends another heartbeat.
-		hasSeenMiss := operator.HeartbeatHeight-operator.LagBlocks > c.excusedHeight+1
+		hasSeenMiss := record.HeartbeatHeight-record.LagBlocks > c.excusedHeight+1
 		if health == registry.Healthy && hasSeenMiss {
 			evidence.withholding = append(evidence.withholding, operator.Owner)
 		}
 	}
+	// Suspended keys add to the weight, but not to the total.
+	evidence.weight = min(evidence.weight, signers.Active().TotalWeight)
 	return evidence
 }
 

@@ -142,7 +142,9 @@ func (s metricSink) addSigners(signers *registry.Registry, status *server.NodeSt
 			disagreeingWeight += member.Weight
 		}
 	}
-	computeRatio := func(weight uint64) float64 { return float64(weight) / float64(active.TotalWeight) }
+	computeRatio := func(weight uint64) float64 {
+		return float64(min(weight, active.TotalWeight)) / float64(active.TotalWeight)
+	}
 	threshold := computeRatio(active.Authority.Threshold)
 	addGauge(s, "kaldera_signers", len(active.Members), "Members of the active signer set.")
 	addGauge(s, "kaldera_authority_version", active.Version, "Authority version of the custody account.")

@@ -81,7 +81,7 @@ func listOperatorEndpoints(signers *registry.Registry) map[ledger.PublicKey]stri
 		}
 	}
 	for _, set := range signers.Sets() {
-		for _, member := range set.Members {
+		for _, member := range set.ListKeyHolders() {
 			if _, isCurrent := endpoints[member.SigningKey]; isCurrent {
 				continue
 			}

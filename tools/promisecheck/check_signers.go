@@ -56,26 +56,39 @@ func getElectedWeight(signers *api.Signers, owner ledger.Address) int64 {
 	return 0
 }
 
-// listSuspendedWeights returns the bonds of the genesis operators that are outside the authority without having left.
+// listSuspendedWeights returns the bonds of the genesis operators that have not left, and whose keys are outside
+// the authority or have a reduced weight.
 func (c *checker) listSuspendedWeights(authority *ledger.Authority, height uint64) (weights []uint64) {
 	if c.getRulesVersion(height) == 1 {
 		return nil // Version 1 removes a signer instead.
 	}
 	for _, operator := range c.Genesis.Operators {
-		_, isActive := authority.FindKey(operator.SigningKey)
-		if !isActive && height < c.departures[operator.Owner].unseatedHeight {
+		index, hasKey := authority.FindKey(operator.SigningKey)
+		if (hasKey && c.hasReducedWeight(authority.Keys[index])) || (!hasKey && height < c.departures[operator.Owner].unseatedHeight) {
 			weights = append(weights, operator.Bond)
 		}
 	}
 	return weights
 }
 
-func (c *checker) listElectedWeights(height uint64) []uint64 {
-	weights := c.listSuspendedWeights(c.authorities[height], height)
-	for _, key := range c.authorities[height].Keys {
-		weights = append(weights, key.Weight)
+// hasReducedWeight reports whether key has the weight that a suspended genesis operator keeps from rules version 4 on.
+func (c *checker) hasReducedWeight(key ledger.WeightedKey) bool {
+	return slices.ContainsFunc(c.Genesis.Operators, func(operator protocol.GenesisOperator) bool {
+		return operator.SigningKey == key.Key && key.Weight == protocol.MulDivCeil(operator.Bond, 100-activeThresholdPercent, 100)
+	})
+}
+
+func (c *checker) listActiveWeights(authority *ledger.Authority) (weights []uint64) {
+	for _, key := range authority.Keys {
+		if !c.hasReducedWeight(key) {
+			weights = append(weights, key.Weight)
+		}
 	}
 	return weights
+}
+
+func (c *checker) listElectedWeights(height uint64) []uint64 {
+	return append(c.listSuspendedWeights(c.authorities[height], height), c.listActiveWeights(c.authorities[height])...)
 }
 
 // computeCollateral sums the smallest half of weights. They equal the bonds, because only a bond above the median is capped.
@@ -104,12 +117,18 @@ func (c *checker) checkSuspension(r *result) {
 		r.evidence["returns"] += max(0, previousCount-len(suspendedWeights))
 		previousCount = len(suspendedWeights)
 		suspended := sumWeights(suspendedWeights)
-		active := authority.ComputeTotalWeight()
+		active := sumWeights(c.listActiveWeights(authority))
 		elected := active + suspended
 		r.recordMax("suspended_percent_max", int(100*suspended/max(elected, 1)))
 		r.require(100*suspended <= suspendedPercentMax*elected, "block %d suspends weight %d of %d", batch.height, suspended, elected)
 		r.require(100*authority.Threshold > max(activeThresholdPercent*active, electedThresholdPercent*elected),
 			"block %d sets threshold %d for active weight %d and elected weight %d", batch.height, authority.Threshold, active, elected)
+		for _, operator := range c.Genesis.Operators {
+			if c.getRulesVersion(batch.Anchor.Height) >= 4 && batch.Anchor.Height < c.departures[operator.Owner].requestHeight {
+				_, hasKey := authority.FindKey(operator.SigningKey)
+				r.require(hasKey, "block %d removes the key of %s, which has not left", batch.height, operator.Owner)
+			}
+		}
 	}
 	c.checkSeatsAndLimit(r)
 }

@@ -30,7 +30,7 @@ func (s *State) ListSigners(transaction *ledger.IncludedTransaction) []ledger.Ad
 		return nil
 	}
 	var owners []ledger.Address
-	for index, member := range set.Members {
+	for index, member := range set.ListKeyHolders() {
 		if transaction.Signers.Has(index) {
 			owners = append(owners, member.Owner)
 		}

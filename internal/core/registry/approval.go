@@ -80,22 +80,34 @@ func (currentRules) isExpired(r *Registry, castHeight uint64) bool {
 
 func (rules currentRules) tallyApprovals(r *Registry) {
 	r.dropBallots(func(ballot Ballot) bool { return rules.isExpired(r, ballot.Height) })
-	// Only the block's first decision voids ballots, which bounds the work. That is enough: afterwards all of a
-	// voter's older ballots come from one block, so the voter has consented to their sum.
-	isFirst := true
-	for _, owner := range r.listBallotSubjects() {
-		operator, _ := r.FindOperator(owner)
-		decided := r.decideMembership(operator)
-		if decided != nil && isFirst {
-			r.voidEarlierBallots(decided)
-			isFirst = false
-		}
-	}
+	r.getRules().decideMemberships(r)
 	for _, operator := range r.operators {
 		if rules.isExpired(r, operator.ApprovalHeight) && r.hasUnusedApproval(operator) {
 			operator = r.modifyOperator(operator)
 			operator.ApprovedBond = 0
 			operator.Expulsions = nil
+		}
+	}
+}
+
+// decideMemberships voids ballots after each decision. After the first, a voter's older ballots all come from the block
+// of its ballot in survivors. A later decision with all of those voids nothing, so each further pass removes a voter.
+func (currentRules) decideMemberships(r *Registry) {
+	var survivors []Ballot
+	isFirst := true
+	for _, owner := range r.listBallotSubjects() {
+		operator, _ := r.FindOperator(owner)
+		decided := r.decideMembership(operator)
+		if decided == nil {
+			continue
+		}
+		isVoid := r.newVoidPredicate(decided)
+		if isFirst {
+			survivors = decided
+		}
+		if isFirst || slices.ContainsFunc(survivors, isVoid) {
+			r.voidBallots(isVoid)
+			survivors, isFirst = cloneWithout(survivors, isVoid), false
 		}
 	}
 }
@@ -136,17 +148,20 @@ func (r *Registry) decideMembership(operator *Operator) (decided []Ballot) {
 	return decided
 }
 
-// voidEarlierBallots runs when a proposal passes with the ballots in decided. It drops the ballots that earlier
+// newVoidPredicate is for a proposal that passes with the ballots in decided. It matches the ballots that earlier
 // blocks cast on other proposals, because their voters consented to one change of the weights and not to both.
 // A ballot survives if its voter cast it in the same block as its ballot in decided (journal/ballots.md).
-func (r *Registry) voidEarlierBallots(decided []Ballot) {
-	isVoid := func(ballot Ballot) bool {
+func (r *Registry) newVoidPredicate(decided []Ballot) func(Ballot) bool {
+	return func(ballot Ballot) bool {
 		if ballot.Height == r.height {
 			return false
 		}
 		index, found := searchBallots(decided, ballot.Voter)
 		return !found || decided[index].Height != ballot.Height
 	}
+}
+
+func (r *Registry) voidBallots(isVoid func(Ballot) bool) {
 	for _, operator := range r.operators {
 		if len(operator.Approvals)+len(operator.Expulsions) > 0 {
 			operator = r.modifyOperator(operator)

@@ -7,7 +7,7 @@ import (
 )
 
 func TestLeaversDoNotRelyOnNodesThatHaveJustFailed(t *testing.T) {
-	runWithEachVersion(t, func(t *testing.T, newNetwork networkFactory) {
+	runWithoutLeaveMargin(t, func(t *testing.T, newNetwork networkFactory) {
 		for delayBlocks := range 26 {
 			n := newNetwork(t, 28)
 			n.advanceBlocks(20)
@@ -21,7 +21,7 @@ func TestLeaversDoNotRelyOnNodesThatHaveJustFailed(t *testing.T) {
 }
 
 func TestConfirmationExpiresIfItsSenderFails(t *testing.T) {
-	runWithEachVersion(t, func(t *testing.T, newNetwork networkFactory) {
+	runWithoutLeaveMargin(t, func(t *testing.T, newNetwork networkFactory) {
 		n := newNetwork(t, 28)
 		setDown(n.nodes[:8], true)
 		n.applyAsOwners(n.nodes[26:], protocol.Unbond{})

@@ -164,8 +164,14 @@ func TestVotedMarketRulesLeaveTheGenesisUnchanged(t *testing.T) {
 	require.Equal(t, protocol.NewDefaultCatalog(), n.genesis.Catalog)
 }
 
-func TestOnlyTheFirstDecisionOfABlockVoidsEarlierBallots(t *testing.T) {
+func TestSecondDecisionOfABlockVoidsEarlierBallotsFromVersion4(t *testing.T) {
+	require.Equal(t, 6, countBallotsAfterTwoDecisions(t, 3))
+	require.Equal(t, 0, countBallotsAfterTwoDecisions(t, protocol.SupportedRulesVersion))
+}
+
+func countBallotsAfterTwoDecisions(t *testing.T, rulesVersion uint64) int {
 	n := newUnitNetwork(t, 10)
+	n.parameters[protocol.RulesVersion] = rulesVersion
 	undecided, expulsion := n.addCandidate(1, 6), protocol.Expel{Owner: n.nodes[9].owner}
 	n.mustApply(n.nodes[8].owner, n.newApproval(undecided, 1)) // This voter does not support the expulsion.
 	n.applyAsOwners(n.nodes[:7], expulsion)
@@ -174,7 +180,7 @@ func TestOnlyTheFirstDecisionOfABlockVoidsEarlierBallots(t *testing.T) {
 	n.addCandidate(1, 8)
 	n.advanceBlocks(1)
 	require.Equal(t, 2, n.getOperator(n.nodes[9]).ExpulsionHeight)
-	require.Equal(t, 6, len(n.getOperator(undecided).Approvals))
+	return len(n.getOperator(undecided).Approvals)
 }
 
 func TestPriceRisesToTheHighestThatAQuorumReaches(t *testing.T) {

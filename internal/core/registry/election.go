@@ -28,19 +28,67 @@ func (currentRules) selectNextSet(r *Registry) *Set {
 // electSet returns the set of a voluntary rotation, or nil. No rotation is outstanding.
 //
 // A failed node looks healthy for 2.5 heartbeat intervals, and a sealed rotation cannot be withdrawn.
-// So only the heartbeats since the rotation became due confirm it.
+// So only the heartbeats since the rotation became due confirm it. If they do not confirm the whole election within
+// confirmationBlocks, the replaced keys rotate alone.
 func (r *Registry) electSet() *Set {
-	set := r.proposeSet()
+	set, keysOnly := r.proposeSet(), r.getRules().proposeKeyReplacements(r)
 	switch {
-	case set == nil:
+	case set == nil && keysOnly == nil:
 		r.dueHeight = 0
 	case r.dueHeight == 0:
 		r.dueHeight = r.height
-	case r.isOnTime(set, r.height+1-min(r.height-r.dueHeight, confirmationBlocks)):
+	case set != nil && r.isConfirmed(set) && r.getRules().keepsLiveMargin(r, set.Elected(), r.dueHeight+1):
 		r.recordElection(set.Elected())
 		return set.markElected(r.active.Version+1, r.height)
+	case keysOnly != nil && (set == nil || r.height-r.dueHeight >= confirmationBlocks) && r.isConfirmed(keysOnly):
+		return keysOnly.markElected(r.active.Version+1, r.active.ElectedHeight)
 	}
 	return nil
+}
+
+func (r *Registry) isConfirmed(set *Set) bool {
+	return r.isOnTime(set, r.height+1-min(r.height-r.dueHeight, confirmationBlocks))
+}
+
+func (currentRules) proposeKeyReplacements(r *Registry) *Set {
+	if !slices.ContainsFunc(r.operators, func(operator *Operator) bool { return len(operator.replacedKeys) > 0 }) {
+		return nil
+	}
+	members := slices.Clone(r.Elected().Members)
+	for index, member := range members {
+		operator, _ := r.FindOperator(member.Owner)
+		members[index].SigningKey = r.selectSeatKey(operator, member.SigningKey)
+	}
+	set := newCappedSet(members, r.active.thresholdBasisPoints, r.active.WeightMax).suspendMembers(r.active.Suspended, true)
+	if slices.Equal(members, r.Elected().Members) || !r.isOnTime(set, 0) {
+		return nil
+	}
+	return set
+}
+
+// keepsLiveMargin requires that the keys with a heartbeat from block firstHeight on are a threshold of elected, plus the
+// margin if a signer leaves at its own request. An election that does not reduce their distance to the threshold
+// is exempt. Lagging and suspended keys count, because their heartbeats show that they exist.
+func (currentRules) keepsLiveMargin(r *Registry, elected *Set, firstHeight uint64) bool {
+	sumLiveWeight := func(set *Set) (weight uint64) {
+		for _, operator := range r.operators {
+			if record := operator.GetSeatRecord(set); r.GetKeyHealth(record) != Silent && record.HeartbeatHeight >= firstHeight {
+				weight += set.GetWeight(operator.Owner)
+			}
+		}
+		return weight
+	}
+	computeLiveBasisPoints := func(set *Set) uint64 {
+		return protocol.MulDivFloor(sumLiveWeight(set), protocol.BasisPointsPerUnit, set.TotalWeight)
+	}
+	present, weightMin := r.Elected(), elected.Authority.Threshold
+	if slices.ContainsFunc(r.operators, func(operator *Operator) bool {
+		return operator.IsLeaving() && operator.ApprovedBond > 0 && present.HasMember(operator.Owner) && !elected.HasMember(operator.Owner)
+	}) {
+		weightMin = r.ComputeMarginWeight(elected)
+	}
+	return sumLiveWeight(elected) >= weightMin ||
+		computeLiveBasisPoints(elected)+present.thresholdBasisPoints >= computeLiveBasisPoints(present)+elected.thresholdBasisPoints
 }
 
 // proposeSet returns the set to rotate to, or nil. Leavers go as far as the set stays on time without
@@ -54,7 +102,8 @@ func (r *Registry) proposeSet() *Set {
 			return nil
 		}
 		elected := newCappedSet(members, r.parameters[protocol.ThresholdBasisPoints], r.getWeightMax())
-		if set := elected.suspendMembers(r.listContinuedSuspensions(elected)); r.isOnTime(set, 0) {
+		set := elected.suspendMembers(r.listContinuedSuspensions(elected), r.getRules().retainsSuspendedKeys())
+		if r.isOnTime(set, 0) && r.getRules().keepsLiveMargin(r, elected, 0) {
 			return set
 		}
 	}
@@ -75,9 +124,8 @@ func (r *Registry) nominateMembers() (nominees, leavers []Member) {
 	for _, operator := range r.operators {
 		member := Member{Owner: operator.Owner, SigningKey: operator.SigningKey, Bond: operator.GetCountedBond()}
 		seated, isSeated := r.Elected().FindMember(operator.Owner)
-		// A new key replaces the seated one only once a healthy node holds it.
-		if isSeated && r.GetHealth(operator) != Healthy {
-			member.SigningKey = seated.SigningKey
+		if isSeated {
+			member.SigningKey = r.selectSeatKey(operator, seated.SigningKey)
 		}
 		switch {
 		case !isSeated:
@@ -177,12 +225,12 @@ func (r *Registry) isOnTime(set *Set, firstHeight uint64) bool {
 }
 
 // computeThresholdLag returns the lag of the fastest threshold of set, or noQuantile. It counts the
-// healthy members with a heartbeat from block firstHeight on.
+// healthy keys with a heartbeat from block firstHeight on.
 func (r *Registry) computeThresholdLag(set *Set, firstHeight uint64) uint64 {
 	lags := make([]weightedValue, 0, len(r.operators))
 	for _, operator := range r.operators {
-		if r.GetHealth(operator) == Healthy && operator.HeartbeatHeight >= firstHeight {
-			lags = append(lags, weightedValue{operator.LagBlocks, set.GetWeight(operator.Owner)})
+		if record := operator.GetSeatRecord(set); r.GetKeyHealth(record) == Healthy && record.HeartbeatHeight >= firstHeight {
+			lags = append(lags, weightedValue{record.LagBlocks, set.GetKeyWeight(operator.Owner)})
 		}
 	}
 	return findQuantile(lags, set.Authority.Threshold)

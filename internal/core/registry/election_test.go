@@ -119,7 +119,7 @@ func TestLeaverWaitsForReplacementThenUnbonds(t *testing.T) {
 }
 
 func TestLeaversNeverTakeTheLiveThresholdAway(t *testing.T) {
-	runWithEachVersion(t, func(t *testing.T, newNetwork networkFactory) {
+	runWithoutLeaveMargin(t, func(t *testing.T, newNetwork networkFactory) {
 		n := newNetwork(t, 30)
 		setDown(n.nodes[:8], true)
 		n.advanceBlocks(30)

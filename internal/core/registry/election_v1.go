@@ -69,7 +69,7 @@ func (r *Registry) isRotationDueV1(operators []*Operator) bool {
 // the removed operators. Each removal lowers the limit, so it removes as few as it can: largest
 // bond first, and only as far as the rating improves.
 func (r *Registry) removeUnhealthyV1(operators []*Operator) (best *Set, removed []*Operator) {
-	removable := cloneWithout(operators, func(operator *Operator) bool { return !r.isPersistentlyUnhealthy(operator) })
+	removable := cloneWithout(operators, func(operator *Operator) bool { return !r.isPersistentlyUnhealthy(&operator.HeartbeatRecord) })
 	slices.SortStableFunc(removable, compareBondsDescending)
 	best = r.buildSetV1(operators)
 	for index, operator := range removable {

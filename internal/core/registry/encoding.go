@@ -114,10 +114,7 @@ func (r *Registry) readOperator(reader *codec.Reader) *Operator {
 	reader.ReadFixed(o.Owner[:])
 	reader.ReadFixed(o.SigningKey[:])
 	o.setSigningKey(o.SigningKey)
-	o.ReportedHealth = Health(reader.ReadUint8())
-	if o.ReportedHealth > Diverged {
-		reader.Failf("operator %s has health %d", o.Owner, uint8(o.ReportedHealth))
-	}
+	o.ReportedHealth = readHealth(reader, o.Owner)
 	readFields(reader, o.listIntegerFields())
 	o.Endpoint = reader.ReadString("endpoint", protocol.EndpointBytesMax)
 	if admission := reader.ReadUint(); admission > 0 {
@@ -133,6 +130,14 @@ func (r *Registry) readOperator(reader *codec.Reader) *Operator {
 	return o
 }
 
+func readHealth(reader *codec.Reader, owner ledger.Address) Health {
+	health := Health(reader.ReadUint8())
+	if health > Diverged {
+		reader.Failf("operator %s has health %d", owner, uint8(health))
+	}
+	return health
+}
+
 func (s *Set) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(buffer, s.Version), s.ElectedHeight)
 	buffer = codec.AppendCount(codec.AppendUint(buffer, s.thresholdBasisPoints), len(s.Elected().Members))
@@ -142,8 +147,8 @@ func (s *Set) appendTo(buffer []byte) []byte {
 	return buffer
 }
 
-// readSet reads the result of Set.appendTo, which omits weightMax and suspended.
-func readSet(reader *codec.Reader, weightMax uint64, suspended []ledger.Address) *Set {
+// readSet reads the result of Set.appendTo, which omits the other arguments.
+func readSet(reader *codec.Reader, weightMax uint64, suspended []ledger.Address, hasSuspendedKeys bool) *Set {
 	version, electedHeight, thresholdBasisPoints := reader.ReadUint(), reader.ReadUint(), reader.ReadUint()
 	members := make([]Member, reader.ReadCount("members", protocol.SignersMax))
 	if len(members) == 0 {
@@ -155,7 +160,8 @@ func readSet(reader *codec.Reader, weightMax uint64, suspended []ledger.Address)
 		reader.ReadFixed(members[index].SigningKey[:])
 		members[index].Bond = reader.ReadUint()
 	}
-	return newCappedSet(members, thresholdBasisPoints, weightMax).suspendMembers(suspended).markElected(version, electedHeight)
+	elected := newCappedSet(members, thresholdBasisPoints, weightMax)
+	return elected.suspendMembers(suspended, hasSuspendedKeys).markElected(version, electedHeight)
 }
 
 func appendVotes(buffer []byte, votes []protocol.Vote) []byte {

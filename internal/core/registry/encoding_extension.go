@@ -23,6 +23,9 @@ func (r *Registry) appendExtensionWith(buffer []byte, appendSet func(*Set, []byt
 	}
 	buffer = codec.AppendCount(appendMarketVotes(buffer, r.scheduledMarkets), len(r.pending))
 	for _, set := range r.Sets() {
+		if r.getRules().retainsSuspendedKeys() {
+			buffer = codec.AppendBool(buffer, set.hasSuspendedKeys)
+		}
 		buffer = appendSet(set, appendAddresses(codec.AppendUint(buffer, set.WeightMax), set.Suspended))
 	}
 	return buffer
@@ -40,9 +43,13 @@ func (currentRules) readExtension(reader *codec.Reader, r *Registry) {
 	r.scheduledMarkets = readMarketVotes(reader)
 	sets := make([]*Set, 1+reader.ReadCount("outstanding rotations", outstandingRotationsMax))
 	for index := range sets {
+		hasSuspendedKeys := r.getRules().retainsSuspendedKeys() && reader.ReadBool()
 		weightMax := reader.ReadUint()
 		suspended := readAddresses(reader, "suspended signers")
-		sets[index] = readSet(reader, weightMax, suspended)
+		sets[index] = readSet(reader, weightMax, suspended, hasSuspendedKeys)
+		if hasSuspendedKeys && len(suspended) == 0 {
+			reader.Failf("signer set %d has suspended keys, but no suspended signer", sets[index].Version)
+		}
 		if weightMax == 0 {
 			reader.Failf("signer set %d has a weight cap of 0", sets[index].Version)
 		}
@@ -51,6 +58,29 @@ func (currentRules) readExtension(reader *codec.Reader, r *Registry) {
 }
 
 func (currentRules) appendOperatorExtension(buffer []byte, o *Operator) []byte {
+	buffer = codec.AppendCount(o.appendBallotsAndPosts(buffer), len(o.replacedKeys))
+	for _, replaced := range o.replacedKeys {
+		buffer = appendFields(append(append(buffer, replaced.key[:]...), byte(replaced.ReportedHealth)), replaced.listIntegerFields())
+	}
+	return buffer
+}
+
+func (currentRules) readOperatorExtension(reader *codec.Reader, o *Operator) {
+	o.readBallotsAndPosts(reader)
+	for range reader.ReadCount("replaced keys", replacedKeysMax) {
+		var replaced replacedKey
+		reader.ReadFixed(replaced.key[:])
+		replaced.ReportedHealth = readHealth(reader, o.Owner)
+		readFields(reader, replaced.listIntegerFields())
+		o.replacedKeys = append(o.replacedKeys, replaced)
+	}
+}
+
+func (k *replacedKey) listIntegerFields() []*uint64 {
+	return []*uint64{&k.HeartbeatHeight, &k.HealthSinceHeight, &k.LagBlocks}
+}
+
+func (o *Operator) appendBallotsAndPosts(buffer []byte) []byte {
 	buffer = codec.AppendCount(buffer, len(o.Expulsions))
 	for _, ballot := range o.Expulsions {
 		buffer = append(buffer, ballot.Voter[:]...)
@@ -65,7 +95,7 @@ func (currentRules) appendOperatorExtension(buffer []byte, o *Operator) []byte {
 	return buffer
 }
 
-func (currentRules) readOperatorExtension(reader *codec.Reader, o *Operator) {
+func (o *Operator) readBallotsAndPosts(reader *codec.Reader) {
 	for _, voter := range readAddresses(reader, "expulsion ballots") {
 		o.Expulsions = append(o.Expulsions, Ballot{Voter: voter})
 	}

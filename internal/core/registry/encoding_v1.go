@@ -32,12 +32,12 @@ func (rulesV1) appendExtension(buffer []byte, r *Registry) []byte {
 }
 
 func (rulesV1) readExtension(reader *codec.Reader, r *Registry) {
-	r.active = readSet(reader, 0, nil)
+	r.active = readSet(reader, 0, nil, false)
 	stage := reader.ReadUint8()
 	switch stage {
 	case rotationNone:
 	case rotationSealed:
-		r.pending = []*Set{readSet(reader, 0, nil)}
+		r.pending = []*Set{readSet(reader, 0, nil, false)}
 		// computeHash relies on this check to tell a pending set from the active one.
 		if r.Sealing().Version != r.active.Version+1 {
 			reader.Failf("pending set has version %d, expected %d", r.Sealing().Version, r.active.Version+1)

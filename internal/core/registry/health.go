@@ -30,7 +30,20 @@ const (
 
 func (h Health) String() string { return [...]string{"silent", "healthy", "lagging", "diverged"}[h] }
 
-func (r *Registry) applyHeartbeat(operator *Operator, heartbeat protocol.Heartbeat) protocol.Reason {
+// HeartbeatRecord is what the heartbeats of one signing key have shown.
+type HeartbeatRecord struct {
+	// ReportedHealth is what the last heartbeat showed; Silent if the key has sent none.
+	ReportedHealth Health
+	// HeartbeatHeight is the block of the last heartbeat, or else the block that named the key.
+	HeartbeatHeight uint64
+	// HealthSinceHeight is the block of the first of the consecutive heartbeats that all were, or all
+	// were not, healthy.
+	HealthSinceHeight uint64
+	LagBlocks         uint64
+}
+
+// applyHeartbeat records a heartbeat of key, which is operator's current key or one of its replaced keys.
+func (r *Registry) applyHeartbeat(operator *Operator, key ledger.PublicKey, heartbeat protocol.Heartbeat) protocol.Reason {
 	if heartbeat.FinalHeight >= r.height || heartbeat.StateHash.IsZero() {
 		return protocol.ReasonInvalidHeartbeat
 	}
@@ -42,13 +55,15 @@ func (r *Registry) applyHeartbeat(operator *Operator, heartbeat protocol.Heartbe
 	} else if heartbeat.StateHash != r.recentHashes[heartbeat.FinalHeight%recentHashCount] {
 		health = Diverged
 	}
-	previous := r.GetHealth(operator)
-	operator = r.modifyOperator(operator)
-	if previous == Silent || (previous == Healthy) != (health == Healthy) {
-		operator.HealthSinceHeight = r.height
-	}
-	operator.ReportedHealth, operator.HeartbeatHeight, operator.LagBlocks = health, r.height, lagBlocks
+	r.recordHeartbeat(r.modifyOperator(operator).GetKeyRecord(key), health, lagBlocks)
 	return protocol.ReasonNone
+}
+
+func (r *Registry) recordHeartbeat(record *HeartbeatRecord, health Health, lagBlocks uint64) {
+	if previous := r.GetKeyHealth(record); previous == Silent || (previous == Healthy) != (health == Healthy) {
+		record.HealthSinceHeight = r.height
+	}
+	record.ReportedHealth, record.HeartbeatHeight, record.LagBlocks = health, r.height, lagBlocks
 }
 
 // computeLiveWindow returns for how many blocks a heartbeat counts. One may be lost without effect.
@@ -56,47 +71,53 @@ func (r *Registry) computeLiveWindow() uint64 {
 	return r.parameters[protocol.HeartbeatIntervalBlocks] * 5 / 2
 }
 
-// GetHealth returns the health of one of r's operators.
+// GetHealth returns the health of the current key of one of r's operators.
 func (r *Registry) GetHealth(operator *Operator) Health {
-	if r.height-operator.HeartbeatHeight > r.computeLiveWindow() {
-		return Silent
-	}
-	return operator.ReportedHealth
+	return r.GetKeyHealth(&operator.HeartbeatRecord)
 }
 
-// SumWeights returns the weight of the members of set that are live, and of those that are healthy.
+// GetKeyHealth returns the health that record shows at r's height.
+func (r *Registry) GetKeyHealth(record *HeartbeatRecord) Health {
+	if r.height-record.HeartbeatHeight > r.computeLiveWindow() {
+		return Silent
+	}
+	return record.ReportedHealth
+}
+
+// SumWeights returns the weight of the keys of set that are live, and of those that are healthy. Both are
+// capped at set.TotalWeight, which excludes suspended keys.
 func (r *Registry) SumWeights(set *Set) (liveWeight, healthyWeight uint64) {
 	weights := r.sumWeightsByHealth(set)
-	return weights[Healthy] + weights[Lagging] + weights[Diverged], weights[Healthy]
+	return min(weights[Healthy]+weights[Lagging]+weights[Diverged], set.TotalWeight), min(weights[Healthy], set.TotalWeight)
 }
 
 func (r *Registry) sumWeightsByHealth(set *Set) (weights [Diverged + 1]uint64) {
 	for _, operator := range r.operators {
-		weights[r.GetHealth(operator)] += set.GetWeight(operator.Owner)
+		weights[r.GetKeyHealth(operator.GetSeatRecord(set))] += set.GetKeyWeight(operator.Owner)
 	}
 	return weights
 }
 
-// isPersistentlyUnhealthy reports whether operator has been unhealthy for long enough to be suspended.
+// isPersistentlyUnhealthy reports whether a key has been unhealthy for long enough to be suspended.
 //
 // An outage must not shrink the set. So silence is counted from the end of the last outage, and
 // must last two live windows: by then every node that failed at the same time counts as silent too.
-func (r *Registry) isPersistentlyUnhealthy(operator *Operator) bool {
-	switch health := r.GetHealth(operator); {
+func (r *Registry) isPersistentlyUnhealthy(record *HeartbeatRecord) bool {
+	switch health := r.GetKeyHealth(record); {
 	case health == Healthy || r.outageHeight == r.height:
 		return false
 	case health == Silent:
-		silentBlocks := r.height - max(operator.HeartbeatHeight, r.outageHeight)
+		silentBlocks := r.height - max(record.HeartbeatHeight, r.outageHeight)
 		return silentBlocks > max(r.parameters[protocol.SilenceBlocks], 2*r.computeLiveWindow())
 	default:
 		// One unhealthy heartbeat may come from a node that is catching up; a later one confirms it.
-		return operator.HeartbeatHeight-operator.HealthSinceHeight >= r.parameters[protocol.HeartbeatIntervalBlocks]/2
+		return record.HeartbeatHeight-record.HealthSinceHeight >= r.parameters[protocol.HeartbeatIntervalBlocks]/2
 	}
 }
 
-func (r *Registry) isHealthyEnoughToJoin(operator *Operator) bool {
-	healthyBlocks := operator.HeartbeatHeight - operator.HealthSinceHeight
-	return r.GetHealth(operator) == Healthy && (operator.CooldownEndHeight == 0 ||
+func (r *Registry) isHealthyEnoughToJoin(operator *Operator, record *HeartbeatRecord) bool {
+	healthyBlocks := record.HeartbeatHeight - record.HealthSinceHeight
+	return r.GetKeyHealth(record) == Healthy && (operator.CooldownEndHeight == 0 ||
 		healthyBlocks >= returnHeartbeatCount*r.parameters[protocol.HeartbeatIntervalBlocks])
 }
 

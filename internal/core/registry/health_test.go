@@ -166,13 +166,13 @@ func TestLatePosterIsNotSuspended(t *testing.T) {
 }
 
 func TestCooldownEndsEarlyOnlyForAHealthySignerWhoseShareOfTheBudgetIsNeeded(t *testing.T) {
-	for posterCount, isNeeded := range map[int]bool{65: false, 60: true} {
-		n := newUnitNetwork(t, 100)
+	for posterCount, isNeeded := range map[int]bool{64: false, 63: true} {
+		n := newNetwork(t, 100)
 		n.missTwoBlocks(n.nodes[30:])
 		n.executeBatches()
 		n.nodes[0].isDown = true
 		n.advanceBlocks(30)
-		n.missTwoBlocks(n.nodes[100-posterCount:])
+		n.missTwoBlocks(append(n.nodes[1:2:2], n.nodes[100-posterCount:]...))
 		require.Equal(t, []bool{false, isNeeded}, []bool{n.Pending().HasMember(n.nodes[0].owner), n.Pending().HasMember(n.nodes[1].owner)})
 	}
 }

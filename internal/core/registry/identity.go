@@ -40,11 +40,11 @@ func (r *Registry) applySetSigningKey(operator *Operator, operation protocol.Set
 		return protocol.ReasonInvalidKeyProof
 	}
 	operator = r.modifyOperator(operator)
+	// The old key's heartbeats do not show that any node holds the new one.
+	r.getRules().switchHeartbeatRecord(r, operator, operation.Key)
 	operator.setSigningKey(operation.Key)
 	r.indexSigningAddresses()
 	r.countRotationRequest(operator)
-	// The old key's heartbeats do not show that any node holds the new one.
-	operator.ReportedHealth, operator.HeartbeatHeight, operator.LagBlocks = Silent, r.height, 0
 	operator.SupportedRulesVersion = 0
 	return protocol.ReasonNone
 }

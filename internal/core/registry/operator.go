@@ -39,14 +39,10 @@ type Operator struct {
 	// rateLimitHeight is the block by which the owner regains all its rotation requests; 0 if it made none.
 	rateLimitHeight uint64
 
-	// ReportedHealth is what the last heartbeat showed; Silent if the key has sent none.
-	ReportedHealth Health
-	// HeartbeatHeight is the block of the last heartbeat, or else the block that named the key.
-	HeartbeatHeight uint64
-	// HealthSinceHeight is the block of the first of the consecutive heartbeats that all were, or all
-	// were not, healthy.
-	HealthSinceHeight uint64
-	LagBlocks         uint64
+	// HeartbeatRecord belongs to SigningKey.
+	HeartbeatRecord
+	// replacedKeys holds the operator's earlier keys that still have its seat in a set.
+	replacedKeys []replacedKey
 
 	// Feed holds the prices reported in block FeedHeight, indexed by MarketID.
 	Feed       []uint64

@@ -66,13 +66,13 @@ func (r *Registry) applyPostSignatures(sender ledger.Address, operation protocol
 	for version := r.active.Version; version <= r.Sealing().Version; version++ {
 		set, _ := r.FindSet(version)
 		index, isMember := set.indexBySigningAddress[sender]
-		if !isMember {
+		if !isMember || set.GetKeyWeight(set.Elected().Members[index].Owner) == 0 {
 			continue
 		}
 		reason = protocol.ReasonNone
 		for _, posted := range operation.Signatures {
 			if r.isRecordable(posted, version) {
-				r.recordPost(set.Members[index].Owner, posted)
+				r.recordPost(set.Elected().Members[index].Owner, posted)
 			}
 		}
 	}
@@ -109,7 +109,7 @@ func (r *Registry) verifyPosts() {
 	if r.missedBlocks == 0 {
 		return
 	}
-	batch, set := r.outstanding[0], r.active
+	batch, set := r.outstanding[0], r.Elected()
 	for _, operator := range r.operators {
 		index := operator.findPost(batch.Transaction.Sequence)
 		if index < 0 || operator.posts[index].validity != unverified {
@@ -149,7 +149,7 @@ func (r *Registry) ValidPosts(yield func(ledger.KeySignature) bool) {
 			if entry.validity != valid {
 				continue
 			}
-			if member, _ := r.active.FindMember(operator.Owner); !yield(ledger.KeySignature{Key: member.SigningKey, Signature: entry.signature}) {
+			if member, _ := r.Elected().FindMember(operator.Owner); !yield(ledger.KeySignature{Key: member.SigningKey, Signature: entry.signature}) {
 				return
 			}
 		}

@@ -53,7 +53,7 @@ func (r *Registry) GetStanding(operator *Operator) Standing {
 		return StandingAwaitingApproval
 	case r.height < operator.CooldownEndHeight:
 		return StandingCoolingDown
-	case !r.isHealthyEnoughToJoin(operator):
+	case !r.isHealthyEnoughToJoin(operator, &operator.HeartbeatRecord):
 		return StandingAwaitingHeartbeat
 	default:
 		return StandingEligible

@@ -143,6 +143,9 @@ func (r *Registry) Apply(sender ledger.Address, operation protocol.Operation, ba
 	if posted, isPost := operation.(protocol.PostSignatures); isPost {
 		return r.applyPostSignatures(sender, posted)
 	}
+	if reason, isHandled := r.applyReplacedKeyOperation(sender, operation); isHandled {
+		return reason
+	}
 	operator := r.findControlledOperator(sender)
 	if bond, isBond := operation.(protocol.Bond); isBond {
 		return r.applyBond(sender, operator, bond, balances)
@@ -158,7 +161,7 @@ func (r *Registry) Apply(sender ledger.Address, operation protocol.Operation, ba
 	case protocol.Heartbeat:
 		// A heartbeat proves that the signing key is available, so the owner cannot send it.
 		if sender != operator.Owner {
-			return r.applyHeartbeat(operator, operation)
+			return r.applyHeartbeat(operator, operator.SigningKey, operation)
 		}
 	case protocol.AnnounceSupport:
 		if sender != operator.Owner {
@@ -235,6 +238,7 @@ func (r *Registry) EndBlock(fees [protocol.AssetsMax]uint64, balances Balances) 
 	if next != nil {
 		r.pending = append(slices.Clip(r.pending), next)
 	}
+	r.dropUnseatedKeys()
 	r.freezeOperators()
 	r.blockScope = blockScope{}
 	return next != nil
@@ -269,7 +273,7 @@ func (r *Registry) modifyOperator(operator *Operator) *Operator {
 	index, _ := r.searchOperators(operator.Owner)
 	if !r.operators[index].digest.IsZero() {
 		private := *r.operators[index]
-		private.digest = ledger.Hash{}
+		private.digest, private.replacedKeys = ledger.Hash{}, slices.Clone(private.replacedKeys)
 		r.operators[index] = &private
 	}
 	return r.operators[index]

@@ -39,9 +39,19 @@ type rules interface {
 	// computeDeadline returns the last block in which a ballot of block castHeight can pass, or 0 if there is none.
 	computeDeadline(r *Registry, ballot protocol.Operation, castHeight uint64) uint64
 	tallyApprovals(r *Registry)
+	// decideMemberships passes the approvals and expulsions that have the threshold, and voids the other ballots.
+	decideMemberships(r *Registry)
 	updatePrices(r *Registry)
 	// selectNextSet returns the set to rotate to, or nil.
 	selectNextSet(r *Registry) *Set
+	// retainsSuspendedKeys is the retainsKeys argument of Set.suspendMembers for the sets that the version seals.
+	retainsSuspendedKeys() bool
+	// keepsLiveMargin reports whether enough keys of a proposed elected set are known to exist.
+	keepsLiveMargin(r *Registry, elected *Set, firstHeight uint64) bool
+	// proposeKeyReplacements returns the active set with only its keys replaced, or nil.
+	proposeKeyReplacements(r *Registry) *Set
+	// switchHeartbeatRecord runs on a modifiable operator before key becomes its current key.
+	switchHeartbeatRecord(r *Registry, operator *Operator, key ledger.PublicKey)
 
 	// An extension is the version's own part of an encoding. It follows the common part.
 	appendExtension(buffer []byte, r *Registry) []byte
@@ -69,6 +79,8 @@ func (r *Registry) getRules() rules {
 }
 
 func (currentRules) migrateState(_, _ *Registry) {}
+
+func (currentRules) retainsSuspendedKeys() bool { return true }
 
 // initialize keeps the elected bonds and drops every other decision, since earlier rules made it with
 // a smaller quorum or without notice. An outstanding rotation is on its way to the ledger and stays.

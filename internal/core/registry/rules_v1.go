@@ -19,6 +19,7 @@ func (rulesV1) initialize(r *Registry) {
 }
 
 func (v rulesV1) migrateState(previous, next *Registry) {
+	v.rulesV3.migrateState(previous, next)
 	next.getRules().initialize(next)
 	next.isPriceStale = v.lacksPriceQuorum(previous)
 }

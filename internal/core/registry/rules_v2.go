@@ -10,7 +10,8 @@ import (
 type rulesV2 struct{ rulesV3 }
 
 // migrateState splits each open or scheduled market vote into the two subjects of later versions.
-func (rulesV2) migrateState(previous, next *Registry) {
+func (v rulesV2) migrateState(previous, next *Registry) {
+	v.rulesV3.migrateState(previous, next)
 	next.scheduledMarkets = nil
 	for _, vote := range previous.scheduledMarkets {
 		next.scheduledMarkets = append(next.scheduledMarkets, previous.splitMarketVoteV2(vote)...)

@@ -24,10 +24,11 @@ type Set struct {
 	// Version is the custody account's authority version while this set is in force.
 	Version       uint64
 	ElectedHeight uint64
-	// Members[i] holds Authority.Keys[i].
+	// Members lists the signers that are not suspended, and TotalWeight is their weight.
 	Members     []Member
-	Authority   ledger.Authority
 	TotalWeight uint64
+	// Authority is custody's authority on the ledger. ListKeyHolders()[i] holds Authority.Keys[i].
+	Authority ledger.Authority
 	// Collateral is the sum of the floor(n/2) smallest bonds. Suspended members count. Those bonds
 	// have at most half of the elected weight, and the most weight for each unit of bond: any majority of
 	// the elected weight has more at stake.
@@ -38,8 +39,11 @@ type Set struct {
 	Suspended []ledger.Address
 
 	// elected is this set with its suspended members, or nil if it has none.
-	elected               *Set
-	thresholdBasisPoints  uint64
+	elected *Set
+	// hasSuspendedKeys is set if Authority includes keys of Suspended, which no set sealed before rules version 4 does.
+	hasSuspendedKeys     bool
+	thresholdBasisPoints uint64
+	// indexByOwner indexes Members, and indexBySigningAddress the Members of Elected.
 	indexByOwner          map[ledger.Address]int
 	indexBySigningAddress map[ledger.Address]int
 	// digest is the hash of the encoding, for the state hash.
@@ -81,16 +85,48 @@ func (s *Set) deriveAuthority() {
 }
 
 // suspendMembers returns a new set in which exactly owners are suspended. Weights and collateral stay.
-func (s *Set) suspendMembers(owners []ledger.Address) *Set {
+//
+// The threshold derives from the other members' weight. With retainsKeys, each suspended key stays in the authority with
+// the share of its weight that the threshold does not require. Then every threshold of the elected set is also a threshold
+// of the result, so no suspension can freeze custody (journal/bugs/OPS-1-suspension-freezes-custody.md).
+func (s *Set) suspendMembers(owners []ledger.Address, retainsKeys bool) *Set {
 	set := &Set{
 		Members:    cloneWithout(s.Elected().Members, func(member Member) bool { return slices.Contains(owners, member.Owner) }),
 		Collateral: s.Collateral, WeightMax: s.WeightMax, thresholdBasisPoints: s.thresholdBasisPoints,
 	}
 	if len(owners) > 0 {
 		set.Suspended, set.elected = owners, s.Elected()
+		set.hasSuspendedKeys = retainsKeys
 	}
 	set.deriveAuthority()
+	if set.hasSuspendedKeys {
+		set.Authority.Keys = slices.Clone(set.elected.Authority.Keys)
+		for index, member := range set.elected.Members {
+			if key := &set.Authority.Keys[index]; !set.HasMember(member.Owner) {
+				key.Weight -= computeShare(key.Weight, set.thresholdBasisPoints)
+			}
+		}
+	}
 	return set
+}
+
+// getKeyHolderSet returns the set whose Members hold the keys of s.Authority.
+func (s *Set) getKeyHolderSet() *Set {
+	if s.hasSuspendedKeys {
+		return s.elected
+	}
+	return s
+}
+
+// ListKeyHolders returns the member behind each key of Authority. The slice is immutable.
+func (s *Set) ListKeyHolders() []Member { return s.getKeyHolderSet().Members }
+
+// GetKeyWeight returns the weight of owner's key in Authority, or 0. It differs from GetWeight only for a suspended owner.
+func (s *Set) GetKeyWeight(owner ledger.Address) uint64 {
+	if index, found := s.getKeyHolderSet().indexByOwner[owner]; found {
+		return s.Authority.Keys[index].Weight
+	}
+	return 0
 }
 
 // Elected returns s with its suspended members. Read Version and ElectedHeight from s itself.
@@ -121,7 +157,7 @@ func NewGenesisSet(genesis *protocol.Genesis) *Set {
 func (s *Set) markElected(version, height uint64) *Set {
 	s.Version, s.ElectedHeight = version, height
 	s.indexBySigningAddress = make(map[ledger.Address]int, len(s.Members))
-	for index, member := range s.Members {
+	for index, member := range s.Elected().Members {
 		s.indexBySigningAddress[member.SigningKey.Address()] = index
 	}
 	s.digest = sha256.Sum256(s.appendTo(nil))
@@ -131,7 +167,7 @@ func (s *Set) markElected(version, height uint64) *Set {
 // GetWeight returns the weight of the member that owner owns, or 0 if there is none.
 func (s *Set) GetWeight(owner ledger.Address) uint64 {
 	if index, found := s.indexByOwner[owner]; found {
-		return s.Authority.Keys[index].Weight
+		return min(s.Members[index].Bond, s.WeightMax)
 	}
 	return 0
 }

@@ -63,16 +63,20 @@ func (r *Registry) suspendLateSigners() *Set {
 	if !isDue {
 		suspended, isDue = r.planSuspension(r.classifyByHeartbeat, coversMargin)
 	}
+	current, retainsKeys := r.Sealing(), r.getRules().retainsSuspendedKeys()
+	if !isDue {
+		// The keys that an earlier rules version suspended return to the authority.
+		suspended, isDue = current.Suspended, retainsKeys && len(current.Suspended) > 0 && !current.hasSuspendedKeys
+	}
 	if !isDue {
 		return nil
 	}
-	current := r.Sealing()
 	for _, operator := range r.operators {
 		if current.HasMember(operator.Owner) && slices.Contains(suspended, operator.Owner) {
 			r.startCooldown(operator)
 		}
 	}
-	return current.suspendMembers(suspended).markElected(current.Version+1, current.ElectedHeight)
+	return current.suspendMembers(suspended, retainsKeys).markElected(current.Version+1, current.ElectedHeight)
 }
 
 // planSuspensionByPosts first relies only on the posts of the block after the batch's own, so that a
@@ -114,7 +118,7 @@ func (r *Registry) hasShortfall() bool {
 	var weight uint64
 	for _, operator := range r.operators {
 		if operator.hasPostedBy(r.height) {
-			weight += r.active.GetWeight(operator.Owner)
+			weight += r.active.GetKeyWeight(operator.Owner)
 		}
 	}
 	return r.missedBlocks > 0 && weight < r.active.Authority.Threshold
@@ -123,7 +127,7 @@ func (r *Registry) hasShortfall() bool {
 func (r *Registry) newPostClassifier(deadlineHeight uint64) func(*Operator) timeliness {
 	return func(operator *Operator) timeliness {
 		switch {
-		case !r.active.HasMember(operator.Owner):
+		case r.active.GetKeyWeight(operator.Owner) == 0:
 			return r.classifyByHeartbeat(operator)
 		case operator.hasPostedBy(deadlineHeight):
 			return onTime
@@ -136,10 +140,10 @@ func (r *Registry) newPostClassifier(deadlineHeight uint64) func(*Operator) time
 }
 
 func (r *Registry) classifyByHeartbeat(operator *Operator) timeliness {
-	switch {
-	case r.GetHealth(operator) == Healthy:
+	switch record := operator.GetSeatRecord(r.Sealing()); {
+	case r.GetKeyHealth(record) == Healthy:
 		return onTime
-	case r.isPersistentlyUnhealthy(operator):
+	case r.isPersistentlyUnhealthy(record):
 		return late
 	default:
 		return undecided
@@ -173,7 +177,7 @@ func (r *Registry) planSuspension(
 	})
 	best := r.findBestPlan(plan, candidates)
 	if r.computeCoverage(best) == coversNothing {
-		best = r.findBestPlan(r.reinstateRecovered(plan), candidates)
+		best = r.findBestPlan(r.reinstateRecovered(plan, classify), candidates)
 	}
 	return best.suspended, r.computeCoverage(best) > initial
 }
@@ -223,14 +227,14 @@ func (r *Registry) extendPlan(plan suspensionPlan, candidates []*Operator) suspe
 	return plan
 }
 
-// reinstateRecovered ends the cooldown of the healthy signers whose suspension has executed, so that
+// reinstateRecovered ends the cooldown of the on-time signers whose suspension has executed, so that
 // they do not occupy the budget while payouts wait for others.
-func (r *Registry) reinstateRecovered(plan suspensionPlan) suspensionPlan {
+func (r *Registry) reinstateRecovered(plan suspensionPlan, classify func(*Operator) timeliness) suspensionPlan {
 	owners := plan.suspended
 	plan.suspended = nil
 	for _, owner := range owners {
 		operator, _ := r.FindOperator(owner)
-		if r.active.HasMember(owner) || r.GetHealth(operator) != Healthy {
+		if r.active.HasMember(owner) || classify(operator) != onTime {
 			plan.suspended = append(plan.suspended, owner)
 			continue
 		}
@@ -257,8 +261,9 @@ func (r *Registry) listContinuedSuspensions(elected *Set) (suspended []ledger.Ad
 	budget := r.ComputeSuspensionBudget(elected)
 	for _, owner := range r.active.Suspended {
 		operator, _ := r.FindOperator(owner)
-		canReturn := r.height >= operator.CooldownEndHeight && r.isHealthyEnoughToJoin(operator) &&
-			operator.LagBlocks <= r.computeThresholdLag(r.active, 0)
+		record := operator.GetSeatRecord(elected)
+		canReturn := r.height >= operator.CooldownEndHeight && r.isHealthyEnoughToJoin(operator, record) &&
+			record.LagBlocks <= r.computeThresholdLag(r.active, 0)
 		if weight := elected.GetWeight(owner); !canReturn && weight > 0 && weight <= budget {
 			suspended = append(suspended, owner)
 			budget -= weight

@@ -3,7 +3,6 @@ package registry
 import (
 	"slices"
 
-	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -158,15 +157,21 @@ func (r *Registry) activateMarketChanges() {
 	})
 }
 
-// canActivateVersion requires the threshold plus the margin in every set that has yet to sign.
+// canActivateVersion requires live supporters with the threshold plus the margin in every set that has yet to sign.
 func (currentRules) canActivateVersion(r *Registry, version uint64) bool {
-	var supporters []ledger.Address
-	for _, operator := range r.operators {
-		if operator.SupportedRulesVersion >= version {
-			supporters = append(supporters, operator.Owner)
-		}
-	}
+	return r.hasMarginInEverySet(func(operator *Operator, set *Set) bool {
+		return operator.SupportedRulesVersion >= version && r.GetKeyHealth(operator.GetSeatRecord(set)) != Silent
+	})
+}
+
+func (r *Registry) hasMarginInEverySet(isCounted func(*Operator, *Set) bool) bool {
 	return !slices.ContainsFunc(append(r.Sets(), r.Elected()), func(set *Set) bool {
-		return set.SumWeight(supporters) < r.ComputeMarginWeight(set)
+		var weight uint64
+		for _, operator := range r.operators {
+			if isCounted(operator, set) {
+				weight += set.GetWeight(operator.Owner)
+			}
+		}
+		return weight < r.ComputeMarginWeight(set)
 	})
 }

@@ -95,3 +95,29 @@ func TestCustodyIsFrozenWhileTheOldestBatchIsOverdue(t *testing.T) {
 		require.Equal(t, false, c.State().IsCustodyFrozen())
 	}
 }
+
+func TestTheftDuringASuspensionNamesTheOwnersOfItsKeys(t *testing.T) {
+	c := newCustodyChain(11, protocol.SupportedRulesVersion)
+	for len(c.State().Signers().Active().Suspended) == 0 && c.Head().Height < 100 {
+		transactions := c.producer.NewHeartbeats(c.Final())[3:]
+		for _, batch := range c.State().Payouts().Outstanding() {
+			transactions = append(transactions, replaytest.IncludeBatch(batch))
+		}
+		c.applyBlock(transactions...)
+	}
+	set := c.State().Signers().Active()
+	require.Equal(t, 1, len(set.Suspended))
+	theft := c.producer.NewOperations(c.genesis.Custody.Address, protocol.NoOp{})
+	theft.AuthorityVersion = set.Version
+	expected, actual := map[ledger.Address]bool{}, map[ledger.Address]bool{}
+	for _, operator := range c.genesis.Operators[:8] {
+		index, _ := set.Authority.FindKey(operator.SigningKey)
+		theft.Signers.Add(index)
+		expected[operator.Owner] = true
+	}
+	for _, owner := range c.applyBlock(theft).Theft.Signers {
+		actual[owner] = true
+	}
+	require.Equal(t, expected, actual)
+	require.Equal(t, true, actual[set.Suspended[0]])
+}

@@ -96,7 +96,7 @@ func (c *checker) checkMinorityControl(authority *ledger.Authority) {
 	}
 	limitPercent := uint64(safeUnsuspendedPercent)
 	if slices.ContainsFunc(c.nodes[:len(c.network.Exchange.Operators)], func(n *node) bool {
-		return !c.coalition.hasMember(n) && n.getWeight(authority) == 0
+		return !c.coalition.hasMember(n) && !c.getRegistry().Active().HasMember(n.owner)
 	}) {
 		limitPercent = safePercent
 	}

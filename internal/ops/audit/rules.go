@@ -20,12 +20,15 @@ type rules struct {
 	riseNeedsQuorum bool
 	// getSeatedBondMin returns the bond below which a signer may lose its seat without leaving or being expelled.
 	getSeatedBondMin func(protocol.Parameters) uint64
+	// retainsSuspendedKeys says whether a rotation leaves a suspended key in the authority, with a reduced weight.
+	retainsSuspendedKeys bool
 }
 
 var currentRules = rules{
-	hasGuarantees:   true,
-	riseNeedsQuorum: true,
-	parseMemo:       protocol.ParseDepositMemo,
+	retainsSuspendedKeys: true,
+	hasGuarantees:        true,
+	riseNeedsQuorum:      true,
+	parseMemo:            protocol.ParseDepositMemo,
 	computeWeightMax: func(previous, _ *signerSet, parameters protocol.Parameters) uint64 {
 		return cmp.Or(parameters[protocol.WeightMax], previous.WeightMax)
 	},
@@ -44,6 +47,8 @@ func selectRules(parameters protocol.Parameters) *rules {
 		return &rulesV1
 	case 2:
 		return &rulesV2
+	case 3:
+		return &rulesV3
 	default:
 		return &currentRules
 	}

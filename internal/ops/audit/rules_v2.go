@@ -3,7 +3,7 @@ package audit
 import "github.com/kaldera-market/kaldera/protocol"
 
 var rulesV2 = func() rules {
-	changed := currentRules
+	changed := rulesV3
 	changed.getSeatedBondMin = getSeatedBondMinV2
 	return changed
 }()

@@ -24,6 +24,8 @@ type signerSet struct {
 	ThresholdBasisPoints uint64
 	// ActiveWeight is the part of ElectedWeight that is not suspended.
 	ElectedWeight, ActiveWeight uint64
+	// HasSuspendedKeys says whether the authority includes the keys of suspended members.
+	HasSuspendedKeys bool
 }
 
 func newGenesisSet(genesis *protocol.Genesis) *signerSet {
@@ -78,6 +80,18 @@ func (s *signerSet) computeThreshold(totalWeight uint64) uint64 {
 	return protocol.MulDivFloor(totalWeight, s.ThresholdBasisPoints, protocol.BasisPointsPerUnit) + 1
 }
 
+// computeKeyWeight returns the weight of signer's key in the authority, or 0.
+func (s *signerSet) computeKeyWeight(signer member) uint64 {
+	switch {
+	case !signer.IsSuspended:
+		return signer.Weight
+	case s.HasSuspendedKeys:
+		return protocol.MulDivCeil(signer.Weight, protocol.BasisPointsPerUnit-s.ThresholdBasisPoints, protocol.BasisPointsPerUnit)
+	default:
+		return 0
+	}
+}
+
 // computeCollateral returns the sum of the smallest half of the bonds.
 func (s *signerSet) computeCollateral() (collateral uint64) {
 	for _, signer := range s.Members[:len(s.Members)/2] {
@@ -86,14 +100,20 @@ func (s *signerSet) computeCollateral() (collateral uint64) {
 	return collateral
 }
 
-// computeStakeMin returns a lower bound on the bonds of any signers who reach the threshold. The
-// smallest bonds have the most weight for each unit of bond.
+// computeStakeMin returns a lower bound on the bonds of any signers who reach the threshold. It takes
+// first the keys that have the most weight for each unit of bond.
 func (s *signerSet) computeStakeMin() (stake uint64) {
 	missingWeight := s.computeThreshold(s.ActiveWeight)
-	for _, signer := range s.Members {
-		if !signer.IsSuspended {
-			usedWeight := min(signer.Weight, missingWeight)
-			stake += protocol.MulDivFloor(signer.Bond, usedWeight, signer.Weight)
+	signers := s.Members
+	if s.HasSuspendedKeys {
+		signers = slices.SortedFunc(slices.Values(signers), func(a, b member) int {
+			return protocol.CompareRatios(a.Bond, s.computeKeyWeight(a), b.Bond, s.computeKeyWeight(b))
+		})
+	}
+	for _, signer := range signers {
+		if weight := s.computeKeyWeight(signer); weight > 0 {
+			usedWeight := min(weight, missingWeight)
+			stake += protocol.MulDivFloor(signer.Bond, usedWeight, weight)
 			missingWeight -= usedWeight
 		}
 	}
@@ -101,12 +121,14 @@ func (s *signerSet) computeStakeMin() (stake uint64) {
 }
 
 // buildSignerSet returns the set of the rotation to authority that the block has sealed. It takes from
-// the replay only who is elected with which bond, and whether the rotation is an election.
+// the replay only who is elected with which bond, who is suspended, and whether the rotation is an election.
 func (a *Auditor) buildSignerSet(authority *ledger.Authority) *signerSet {
 	sealed, previous := a.getRegistry().Sealing(), a.Custody.getNewestSet()
 	set := &signerSet{ThresholdBasisPoints: previous.ThresholdBasisPoints}
 	for _, elected := range sealed.Elected().Members {
-		_, isActive := authority.FindKey(elected.SigningKey)
+		_, hasKey := authority.FindKey(elected.SigningKey)
+		isActive := hasKey && sealed.HasMember(elected.Owner)
+		set.HasSuspendedKeys = set.HasSuspendedKeys || (!isActive && a.getRules().retainsSuspendedKeys)
 		set.addMember(member{Owner: elected.Owner, SigningKey: elected.SigningKey, Bond: elected.Bond, IsSuspended: !isActive})
 	}
 	weightMax := previous.WeightMax
@@ -126,11 +148,16 @@ func (a *Auditor) checkAuthority(authority *ledger.Authority, set *signerSet) {
 		index := slices.IndexFunc(set.Members, func(signer member) bool { return signer.SigningKey == key.Key })
 		if index < 0 {
 			a.addViolation(PromiseCustody, "a rotation was sealed to key %s, which has no bond", key.Key)
-		} else if expected := set.Members[index].Weight; key.Weight != expected {
+		} else if expected := set.computeKeyWeight(set.Members[index]); key.Weight != expected {
 			a.addViolation(PromiseCustody, "a rotation gives key %s weight %d, expected %d", key.Key, key.Weight, expected)
 		}
 	}
-	if expected := set.computeThreshold(authority.ComputeTotalWeight()); authority.Threshold != expected {
+	for _, signer := range set.Members {
+		if _, hasKey := authority.FindKey(signer.SigningKey); !hasKey && set.HasSuspendedKeys {
+			a.addViolation(PromiseCustody, "a rotation omits key %s of an elected signer", signer.SigningKey)
+		}
+	}
+	if expected := set.computeThreshold(set.ActiveWeight); authority.Threshold != expected {
 		a.addViolation(PromiseCustody, "a rotation has threshold %d, expected %d", authority.Threshold, expected)
 	}
 }

@@ -41,20 +41,24 @@ func computeOwed(catalog *protocol.Catalog, exposure event.Exposure) (reserves R
 // computeForfeitMin returns a lower bound on the bonds of any members that reach the threshold. The minimum
 // itself is a knapsack problem; the bound equals it when the bonds are equal.
 func computeForfeitMin(signers *registry.Set) uint64 {
-	bonds := MapList(signers.Members, func(member registry.Member) uint64 { return member.Bond })
-	slices.Sort(bonds)
-	// The smallest bonds have the most weight for each unit, so no coalition is cheaper than they and a part of the next.
+	holders := slices.SortedFunc(slices.Values(signers.ListKeyHolders()), func(a, b registry.Member) int {
+		return protocol.CompareRatios(a.Bond, signers.GetKeyWeight(a.Owner), b.Bond, signers.GetKeyWeight(b.Owner))
+	})
+	bonds := MapList(holders, func(member registry.Member) uint64 { return member.Bond })
+	weights := MapList(holders, func(member registry.Member) uint64 { return signers.GetKeyWeight(member.Owner) })
+	// The first holders have the most weight for each unit of bond, so no coalition is cheaper than they and a part of the next.
 	var boundByWeight uint64
 	missingWeight := signers.Authority.Threshold
-	for _, bond := range bonds {
-		weight := min(bond, signers.WeightMax)
-		boundByWeight += protocol.MulDivFloor(bond, min(weight, missingWeight), weight)
+	for index, weight := range weights {
+		boundByWeight += protocol.MulDivFloor(bonds[index], min(weight, missingWeight), weight)
 		missingWeight -= min(weight, missingWeight)
 	}
 	// No coalition has fewer members than the heaviest one, or smaller bonds than the smallest.
+	slices.Sort(bonds)
+	slices.Sort(weights)
 	var boundByCount, heaviestWeight uint64
 	for index := 0; heaviestWeight < signers.Authority.Threshold; index++ {
-		heaviestWeight += min(bonds[len(bonds)-1-index], signers.WeightMax)
+		heaviestWeight += weights[len(weights)-1-index]
 		boundByCount += bonds[index]
 	}
 	return max(boundByWeight, boundByCount)

@@ -1,0 +1,169 @@
+package registry
+
+import (
+	"slices"
+	"strconv"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// In these seeds keys are lost between an election's confirming heartbeats and its execution, which no rule can observe.
+var lateLossSeeds = []int{84, 259}
+
+func TestSeedsThatFailUnderVersion3Pass(t *testing.T) {
+	for _, old := range version3Seeds {
+		if old.violation != "" && !slices.Contains(lateLossSeeds, old.seed) {
+			require.Equal(t, "", newCustodyModel(t, old.seed, protocol.SupportedRulesVersion).runSeed())
+		}
+	}
+}
+
+func TestKeyLossAfterAnElectionsConfirmationIsExpectedToFreezeCustody(t *testing.T) {
+	violation := newCustodyModel(t, lateLossSeeds[0], protocol.SupportedRulesVersion).runSeed()
+	require.Equal(t, "frozen: an election was confirmed by heartbeats of lost keys", violation)
+	t.Skip("expected failure: " + violation)
+}
+
+func (n *network) canSign(nodes []*testNode) bool {
+	var weight uint64
+	for _, node := range nodes {
+		weight += n.Sealing().GetKeyWeight(node.owner)
+	}
+	return weight >= n.Sealing().Authority.Threshold
+}
+
+// nameNewKey registers a new key for node, which continues to run with its previous one.
+func (n *network) nameNewKey(node *testNode) *ledger.PrivateKey {
+	key := ledger.NewPrivateKey(ledger.Seed{9, node.owner[2], byte(n.height)})
+	n.mustApply(node.owner, protocol.NewSetSigningKey(testChainID, node.owner, key))
+	return key
+}
+
+func (n *network) isSeated(key *ledger.PrivateKey) bool {
+	_, found := n.Sealing().Authority.FindKey(key.PublicKey())
+	return found
+}
+
+func TestThresholdOfTheElectedWeightSignsWhoeverIsSuspended(t *testing.T) {
+	n := newNetwork(t, 100)
+	n.missTwoBlocks(n.nodes[36:])
+	require.Equal(t, listOwners(n.nodes[:10]), slices.SortedFunc(slices.Values(n.Sealing().Suspended), ledger.Address.Compare))
+	require.Equal(t, []bool{true, false, true, false},
+		[]bool{n.canSign(n.nodes[:71]), n.canSign(n.nodes[:70]), n.canSign(n.nodes[36:]), n.canSign(n.nodes[37:])})
+}
+
+func TestActivationReturnsSuspendedKeysToTheAuthority(t *testing.T) {
+	for _, version := range []uint64{2, 3} {
+		t.Run(strconv.FormatUint(version, 10), func(t *testing.T) {
+			n := newNetworkWith(t, repeatBond(25, testBond), parameterValues{protocol.RulesVersion: version})
+			n.missTwoBlocks(n.nodes[8:])
+			n.executeBatches()
+			suspended := n.Active().Suspended
+			for _, node := range n.nodes {
+				n.mustApply(node.key.Address(), protocol.AnnounceSupport{RulesVersion: 4})
+			}
+			unusedKey := n.nameNewKey(n.nodes[24])
+			n.applyAsOwners(n.nodes, protocol.Vote{Parameter: protocol.RulesVersion, Value: 4, ActivationHeight: n.height + testNoticeBlocks})
+			n.advanceBlocks(testNoticeBlocks)
+			require.Equal(t, false, n.canSign(n.nodes[:18]))
+			for range 40 {
+				n.restoreSnapshot()
+				require.Equal(t, []bool{true, false}, []bool{n.canSign(n.nodes[:18]), n.isSeated(unusedKey)})
+			}
+			require.Equal(t, suspended, n.Active().Suspended)
+			require.Equal(t, 2, n.Sealing().Version)
+		})
+	}
+}
+
+func TestHeartbeatOfANewKeyDoesNotReinstateTheLostKey(t *testing.T) {
+	n := newNetwork(t, 11)
+	setDown(n.nodes[:3], true)
+	n.advanceBlocks(80)
+	require.Equal(t, listOwners(n.nodes[:1]), n.Active().Suspended)
+	batch, lost := n.sealUnpaidBatch(1), n.nodes[0]
+	n.postSignatures(n.nodes[4:], batch)
+	n.advanceBlocks(1)
+	lost.key = n.nameNewKey(lost)
+	n.sendHeartbeat(lost)
+	n.restoreSnapshot()
+	require.Equal(t, listOwners(n.nodes[:1]), n.Sealing().Suspended)
+}
+
+func TestUnusedNewKeysBlockNoRotation(t *testing.T) {
+	n := newNetwork(t, 25)
+	for _, node := range n.nodes[17:] {
+		n.nameNewKey(node)
+	}
+	n.advanceBlocks(40)
+	n.nodes[0].key = n.nameNewKey(n.nodes[0])
+	n.advanceBlocks(12)
+	require.Equal(t, []bool{true, true}, []bool{n.isSeated(n.nodes[0].key), n.isSeated(n.nodes[17].key)})
+}
+
+func TestNewKeyIsSeatedWithoutATransactionOfItsOwn(t *testing.T) {
+	n := newNetwork(t, 5)
+	running, lost := n.nodes[0], n.nodes[1]
+	lost.isDown = true
+	heldKey, replacementKey := n.nameNewKey(running), n.nameNewKey(lost)
+	n.advanceBlocks(1)
+	proof := protocol.NewSetSigningKey(testChainID, running.owner, heldKey)
+	n.expectReason(running.key.Address(), proof, protocol.ReasonInvalidHeartbeat)
+	n.expectReason(running.key.Address(), protocol.SetSigningKey{Key: replacementKey.PublicKey()}, protocol.ReasonNotOperator)
+	n.sendHeartbeat(running)
+	n.mustApply(running.key.Address(), proof)
+	n.advanceBlocks(1)
+	n.sendHeartbeat(running)
+	n.mustApply(running.key.Address(), proof)
+	n.advanceBlocks(1)
+	require.Equal(t, []bool{true, false}, []bool{n.isSeated(heldKey), n.isSeated(replacementKey)})
+	running.key = heldKey
+	n.advanceBlocks(25)
+	require.Equal(t, true, n.isSeated(replacementKey))
+}
+
+func TestUnconfirmableThresholdVoteBlocksNoKeyReplacement(t *testing.T) {
+	n := newNetwork(t, 25)
+	setDown(n.nodes[20:], true)
+	n.applyAsOwners(n.nodes, protocol.Vote{Parameter: protocol.ThresholdBasisPoints, Value: 8_000, ActivationHeight: n.height + testNoticeBlocks})
+	// The stopped nodes still look healthy at the first replacement, and are silent at the second.
+	for _, delayBlocks := range []int{testNoticeBlocks, 30} {
+		n.advanceBlocks(delayBlocks)
+		n.nodes[0].key = n.nameNewKey(n.nodes[0])
+		n.sendHeartbeat(n.nodes[0])
+		n.advanceBlocks(confirmationBlocks + 1)
+		require.Equal(t, true, n.isSeated(n.nodes[0].key))
+		require.Equal(t, 7_000, n.Sealing().thresholdBasisPoints)
+	}
+}
+
+func TestOnlyARequestedLeaveWaitsForTheLiveMargin(t *testing.T) {
+	n := newNetwork(t, 30)
+	setDown(n.nodes[:7], true)
+	n.applyAsOwners(n.nodes[25:], protocol.Unbond{})
+	n.advanceBlocks(35)
+	n.expectSignerCount(29) // 22 live of 29 exceed 75%; 21 of 28 would not.
+	n.applyAsOwners(n.nodes[:24], protocol.Expel{Owner: n.nodes[24].owner})
+	n.advanceBlocks(3)
+	n.expectStanding(n.nodes[24], StandingUnbonding)
+	n.expectSignerCount(28)
+	setDown(n.nodes[:7], false)
+	setLag(n.nodes[:7], 5)
+	n.advanceBlocks(25)
+	require.Equal(t, 25, len(n.Elected().Members))
+}
+
+func TestSilentSupportersActivateNoVersion(t *testing.T) {
+	const version = protocol.SupportedRulesVersion + 1
+	n := newNetwork(t, 10)
+	for _, node := range n.nodes[:8] {
+		n.mustApply(node.key.Address(), protocol.AnnounceSupport{RulesVersion: version})
+	}
+	require.Equal(t, true, n.getRules().canActivateVersion(n.Registry, version))
+	n.nodes[0].isDown = true
+	n.advanceBlocks(30)
+	require.Equal(t, false, n.getRules().canActivateVersion(n.Registry, version))
+}

@@ -1,0 +1,7 @@
+package audit
+
+var rulesV3 = func() rules {
+	changed := currentRules
+	changed.retainsSuspendedKeys = false
+	return changed
+}()

@@ -1,0 +1,13 @@
+# OPS-1: a suspension froze custody
+
+- **Found by:** a model that tested the operator's tools.
+- **How it showed:** Of 25 equal signers, two lagged and seven lost their keys. The rules suspended the two, which left 16 existing keys of 23.
+- **Cause:** A suspension removed keys from the authority, so keys that were a threshold before it might not be one after it. A dead node looks healthy for 25 blocks.
+- **Fix:** In rules version 4 a suspended key keeps the share of its weight that the threshold does not require, rounded up. Let T be the elected weight and s the suspended weight.
+  Keys with elected weight x, of which b is suspended, pass if x > 0.7(T - s + b). Since 0 <= b <= s, over 70% always passes and 63% never does.
+  Each set records whether it has such keys. If a signer is suspended at the activation, that block seals a rotation which returns its key.
+- **Cost:** A suspended key can take part in a theft: 61 of 90 active keys and 10 suspended ones can move coins. It is then named and forfeits its bond.
+  `forfeit_min` and the audit's stake bound count those keys, so they can be lower during a suspension.
+- **Test:** `TestSeedsThatFailUnderVersion3Pass`, seed 113. `TestVersion3ModelChainsKeepTheirHashes` shows the same seed failing under version 3.
+  Also `TestThresholdOfTheElectedWeightSignsWhoeverIsSuspended`, `TestActivationReturnsSuspendedKeysToTheAuthority` and `TestTheftDuringASuspensionNamesTheOwnersOfItsKeys`.
+- **Rejected:** fresher evidence leaves CUSTODY-7. With their whole weight, suspended keys would let a coalition gain by having its own members suspended.
