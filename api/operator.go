@@ -70,6 +70,8 @@ type Operator struct {
 	ReturnHeight          uint64         `json:"return_height,omitempty" doc:"The end of a suspended signer's cooldown."`
 	SupportedRulesVersion uint64         `json:"supported_rules_version" doc:"What its node announced last; 0 if unknown."`
 	MarketVotes           []MarketChange `json:"market_votes"`
+
+	SeatedKey ledger.PublicKey `json:"seated_key,omitzero" doc:"The key that has the seat. It differs from signing_key during a replacement."`
 }
 
 // OperatorLookup is one operator.

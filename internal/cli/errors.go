@@ -95,6 +95,8 @@ var sentinelErrors = []struct {
 	err        error
 	code, hint string
 }{
+	{launch.ErrKeyInUse, protocol.ReasonKeyInUse.String(), "nothing was bonded; make a proof of another key"},
+	{launch.ErrBondedWithoutKey, "partially_executed", "do not repeat the bond; register a key with `kaldera operator replace-key`"},
 	{client.ErrFarPrice, protocol.ReasonPriceOutOfBand.String(), "correct --price, or add --allow-far-price if it is intended"},
 	{client.ErrSettlementStalled, "settlement_stalled", "you may be unable to withdraw; wait, or add --" + allowStalledFlag},
 	{client.ErrMarketHalted, protocol.ReasonMarketHalted.String(), haltedMarketHint},

@@ -8,8 +8,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kaldera-market/kaldera/internal/ops/launch"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/keyfile"
+	"github.com/kaldera-market/kaldera/ledger"
 )
 
 func TestOwnersSeeOpenAndVoidedBallotsAndApproveInOneRound(t *testing.T) {
@@ -53,4 +55,21 @@ func TestOwnersSeeOpenAndVoidedBallotsAndApproveInOneRound(t *testing.T) {
 		`Open: ASH/USD halted from block \d+ .*Open: ASH/USD with tick 0.010`)
 	s.requireOutput(0, "operator vote-market ASH/USD --halt --key $KEY1", "Open: ASH/USD with tick.*Passed: ASH/USD halted from")
 	s.requireOutput(0, "operator vote-market ASH/USD --tick-size 0.01 --key $KEY1", "Passed: ASH/USD halted from.*Passed: ASH/USD with tick")
+}
+
+func TestBondWithAnotherOperatorsKeySendsNothing(t *testing.T) {
+	s := startTraderSession(t)
+	network, keyPath := s.Network.Network, filepath.Join(t.TempDir(), "owner.key")
+	owner := network.OwnerKey(0).Address()
+	require.NoError(t, keyfile.Save(keyPath, network.OwnerKey(0)))
+	buildBondCommand := func(signingKey *ledger.PrivateKey) string {
+		path := filepath.Join(t.TempDir(), "proof.json")
+		require.Value(launch.SaveNewJSON(path, func() (*launch.KeyProof, error) {
+			return launch.NewKeyProof(network.ChainID, owner, signingKey, "127.0.0.1:1")
+		}))
+		return "operator bond 1 --json --key " + keyPath + " --proof " + path
+	}
+	s.requireOutput(0, "transfer 1 KAL "+owner.String(), "")
+	s.requireOutput(1, buildBondCommand(network.SigningKey(1)), "another operator uses the key")
+	s.requireOutput(0, buildBondCommand(network.SigningKey(0)), "") // The owner still has its 1 KAL.
 }

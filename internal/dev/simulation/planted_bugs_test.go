@@ -64,7 +64,7 @@ var plantedBugs = []struct {
 		{"internal/core/registry/approval.go", ", r.Elected().Authority.Threshold", ", r.Elected().TotalWeight/2"},
 	}},
 	{"ballots_outlast_decisions", `threshold of valid ballots`, []edit{
-		{"internal/core/registry/approval.go", "r.voidEarlierBallots(decided)", ""},
+		{"internal/core/registry/approval.go", "r.voidBallots(isVoid)", ""},
 	}},
 	{"median_raises_price", violationMovedPrice, []edit{
 		{"internal/core/registry/price.go", "weight-quorum+1", "weight"},

@@ -31,6 +31,8 @@ type Diagnosis struct {
 	// Operator is nil if the operator is not registered or the node cannot tell.
 	Operator *api.Operator `json:"operator,omitempty"`
 	Findings []Finding     `json:"findings"`
+	// asOf is the block that Operator reflects.
+	asOf api.AsOf
 }
 
 // Diagnose examines the operator whose owner key or signing key has the given address. The zero
@@ -55,7 +57,7 @@ func Diagnose(ctx context.Context, nodes *client.Client, address ledger.Address)
 	} else if err != nil {
 		return nil, err
 	}
-	d.Operator = &lookup.Operator
+	d.Operator, d.asOf = &lookup.Operator, lookup.AsOf
 	// A node that is cut off from the ledger still serves its last state, so this error is a finding.
 	signingAccount, err := nodes.GetLedgerAccount(ctx, d.Operator.SigningKey.Address())
 	if err != nil {
@@ -74,18 +76,29 @@ func Diagnose(ctx context.Context, nodes *client.Client, address ledger.Address)
 }
 
 // WaitForStanding repeats Diagnose until the operator has the given standing, and for a signer also
-// no findings. It passes the first finding of every other attempt to report.
+// no findings, both at the head and in a final block. It passes the first finding of every other attempt to report.
 func WaitForStanding(
 	ctx context.Context, nodes *client.Client, address ledger.Address, standing registry.Standing, report func(problem string),
 ) (*Diagnosis, error) {
+	var firstSeen api.AsOf
 	for {
-		switch d, err := Diagnose(ctx, nodes, address); {
+		d, err := Diagnose(ctx, nodes, address)
+		isFinal := false
+		if err == nil && d.hasStanding(standing) {
+			isFinal, err = trackFinality(ctx, nodes, &firstSeen, d.asOf)
+		} else {
+			firstSeen = api.AsOf{}
+		}
+		switch {
 		case errors.Is(err, client.ErrUnavailable):
 			report(err.Error())
 		case err != nil:
 			return nil, err
-		case d.hasStanding(standing):
+		case isFinal:
+			d.confirmDeparture()
 			return d, nil
+		case d.hasStanding(standing):
+			report(fmt.Sprintf("Waiting until block %d is final.", firstSeen.Height))
 		case len(d.Findings) == 0:
 			report("The operator is still a signer.")
 		case d.Node.State == api.StateHalted:
@@ -95,6 +108,32 @@ func WaitForStanding(
 		}
 		if !wait.Sleep(ctx, diagnosisInterval) {
 			return nil, context.Cause(ctx)
+		}
+	}
+}
+
+// trackFinality reports whether block firstSeen is final. It sets firstSeen to current if it is zero or a fork has replaced it.
+func trackFinality(ctx context.Context, nodes *client.Client, firstSeen *api.AsOf, current api.AsOf) (isFinal bool, err error) {
+	*firstSeen = cmp.Or(*firstSeen, current)
+	if current.FinalHeight < firstSeen.Height {
+		return false, nil
+	}
+	block, err := nodes.GetBlock(ctx, firstSeen.Height)
+	if err != nil {
+		return false, err
+	}
+	if block.BlockHash != firstSeen.BlockHash {
+		*firstSeen = current
+		return false, nil
+	}
+	return block.Final, nil
+}
+
+// confirmDeparture rewrites the unbonding finding once no fork can undo that standing.
+func (d *Diagnosis) confirmDeparture() {
+	for index := range d.Findings {
+		if finding := &d.Findings[index]; finding.Code == string(registry.StandingUnbonding) {
+			finding.Action = fmt.Sprintf("The node can be stopped. The bond returns in block %d.", d.Operator.BondReleaseHeight)
 		}
 	}
 }
@@ -128,6 +167,10 @@ func (d *Diagnosis) examineKey(address ledger.Address, hasLedgerAccount bool) {
 		d.addFinding("key_replaced", fmt.Sprintf("The owner has replaced this signing key by %s.", d.Operator.SigningKey),
 			"Set key_file in node.toml to the new key, list the old one in previous_key_files and restart the node.")
 	}
+	if seatedKey := d.Operator.SeatedKey; !seatedKey.IsZero() && seatedKey != d.Operator.SigningKey {
+		d.addFinding("key_not_seated", fmt.Sprintf("The previous signing key %s still has the seat.", seatedKey),
+			"Keep that key, unless it is lost, in previous_key_files until `kaldera operator status --until signer` returns.")
+	}
 	if !hasLedgerAccount && !d.Operator.SigningKey.IsZero() {
 		d.addFinding("no_ledger_account", "The signing key has no ledger account, so the ledger refuses its heartbeats.",
 			fmt.Sprintf("Pay any amount of a coin to %s with `kaldera transfer`.", signingAddress))
@@ -142,7 +185,8 @@ func (d *Diagnosis) examineStanding() {
 	case registry.StandingSuspended:
 		action = fmt.Sprintf("Keep the node running and on time. It returns by itself, from block %d on.", operator.ReturnHeight)
 	case registry.StandingUnbonding:
-		action = fmt.Sprintf("The node can be stopped. The bond returns in block %d.", operator.BondReleaseHeight)
+		action = fmt.Sprintf("Keep the node running until `kaldera operator status --until unbonding` returns. The bond returns in block %d.",
+			operator.BondReleaseHeight)
 	case registry.StandingBondBelowMinimum:
 		action = "Run `kaldera operator bond`; `kaldera operator list` shows bond_min."
 	case registry.StandingNoSigningKey:

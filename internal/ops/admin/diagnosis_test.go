@@ -5,12 +5,15 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client"
+	"github.com/kaldera-market/kaldera/internal/core/registry"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 // fakeNode serves the four answers that Diagnose reads. A nil operator is not found.
@@ -42,6 +45,7 @@ func TestDiagnoseNamesEachCause(t *testing.T) {
 		"behind lagging":           func(n *fakeNode) { n.status.LedgerHeight, n.operator.Health = 9, "lagging" },
 		"not_registered":           func(n *fakeNode) { n.operator = nil },
 		"key_replaced":             func(n *fakeNode) { n.operator.SigningKey[0]++ },
+		"key_not_seated":           func(n *fakeNode) { n.operator.SeatedKey = ledger.PublicKey{2} },
 		"no_ledger_account silent": func(n *fakeNode) { n.account.Exists, n.operator.Health = false, "silent" },
 		"awaiting_approval":        func(n *fakeNode) { n.operator.Standing.Code = "awaiting_approval" },
 		"diverged":                 func(n *fakeNode) { n.operator.HashAgreement = api.HashDiffers },
@@ -75,4 +79,37 @@ func TestDiagnoseNamesEachCause(t *testing.T) {
 		}
 		require.Equal(t, strings.Fields(expected), codes)
 	}
+}
+
+// Each lookup advances the chain by a block. A fork replaces block 11, the first with the standing.
+func TestWaitForStandingReturnsOnlyForAFinalBlock(t *testing.T) {
+	node := &fakeNode{
+		status:  api.Status{State: api.StateLive},
+		signers: api.Signers{HealthyWeight: "100.000", Active: api.SignerSet{Threshold: "70.001"}},
+	}
+	operator := api.Operator{Owner: ledger.Address{1}, Standing: api.Reason{Code: "unbonding"}}
+	orphanHash, finalHash := ledger.Hash{1}, ledger.Hash{2}
+	var lookupCount atomic.Uint64
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		switch strings.Split(request.URL.Path, "/")[2] {
+		case "operators":
+			height := 10 + lookupCount.Add(1)
+			asOf := api.AsOf{Height: height, BlockHash: finalHash, FinalHeight: height - ledger.FinalityDepth}
+			if height == 11 {
+				asOf.BlockHash = orphanHash
+			}
+			_ = json.NewEncoder(writer).Encode(api.OperatorLookup{AsOf: asOf, Operator: operator})
+		case "blocks":
+			_ = json.NewEncoder(writer).Encode(api.Block{Checkpoint: protocol.Checkpoint{BlockHash: finalHash}, Final: true})
+		default:
+			node.ServeHTTP(writer, request)
+		}
+	}))
+	t.Cleanup(server.Close)
+	nodes := require.Value(client.New(server.URL))
+	diagnosis := require.Value(WaitForStanding(t.Context(), nodes, operator.Owner, registry.StandingUnbonding, func(string) {}))
+	require.Equal(t, 11+2*ledger.FinalityDepth, diagnosis.asOf.Height)
+	require.Equal(t, true, strings.HasPrefix(diagnosis.Findings[0].Action, "The node can be stopped"))
+	diagnosis = require.Value(Diagnose(t.Context(), nodes, operator.Owner))
+	require.Equal(t, true, strings.HasPrefix(diagnosis.Findings[0].Action, "Keep the node running"))
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client"
+	"github.com/kaldera-market/kaldera/internal/core/registry"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -16,7 +17,8 @@ import (
 var ErrActivationHeightRequired = errors.New("the vote needs an activation height")
 
 // Activation says when a vote takes effect. Only identical votes add up, so a vote without Height joins
-// the open proposal for the same change. If there is none, a non-zero DelayBlocks opens one.
+// the open proposal for the same change. If there is none, a non-zero DelayBlocks opens one, and
+// otherwise the vote repeats the same change that has passed.
 type Activation struct {
 	Height      uint64
 	DelayBlocks uint32
@@ -46,7 +48,7 @@ func (g *Governance) buildVote(parameter protocol.Parameter, value uint64, activ
 			return vote, err
 		}
 	}
-	changes := slices.Clone(g.ScheduledChanges)
+	changes := listRepeatableChanges(g.ScheduledChanges, activation)
 	for _, proposal := range g.Proposals {
 		changes = append(changes, proposal.ParameterChange)
 	}
@@ -64,20 +66,39 @@ func (g *Governance) buildVote(parameter protocol.Parameter, value uint64, activ
 	return vote, nil
 }
 
-// checkSupport refuses a rules version that the threshold plus the margin has not announced. Version
-// 1 would activate it regardless, and halt every node that lacks it.
+// listRepeatableChanges returns a copy of the scheduled changes, unless activation asks for a height of its own.
+func listRepeatableChanges[C any](scheduled []C, activation Activation) []C {
+	if activation.DelayBlocks > 0 {
+		return nil
+	}
+	return slices.Clone(scheduled)
+}
+
+// checkSupport refuses a rules version unless live nodes with the threshold plus the margin, of both the elected and the
+// active weight, have announced it. Version 1 would activate it regardless, and halt every node that lacks it.
 func (g *Governance) checkSupport(version uint64) error {
 	current := g.parameters[protocol.RulesVersion]
 	if version < current {
 		return fmt.Errorf("%s is %d and cannot fall to %d", protocol.RulesVersion, current, version)
 	}
-	totalWeight := g.sumWeight(func(*api.Operator) bool { return true })
+	if version == current {
+		return nil
+	}
+	return cmp.Or(g.checkSupportAmong(version, func(*api.Operator) bool { return true }),
+		g.checkSupportAmong(version, func(operator *api.Operator) bool { return operator.ReturnHeight == 0 }))
+}
+
+func (g *Governance) checkSupportAmong(version uint64, isMember func(*api.Operator) bool) error {
+	totalWeight := g.sumWeight(isMember)
 	basisPoints := g.parameters[protocol.ThresholdBasisPoints] + g.parameters[protocol.MarginBasisPoints]
 	required := protocol.MulDivFloor(totalWeight, basisPoints, protocol.BasisPointsPerUnit) + 1
-	supporting := g.sumWeight(func(operator *api.Operator) bool { return operator.SupportedRulesVersion >= version })
-	if version > current && supporting < required {
+	supporting := g.sumWeight(func(operator *api.Operator) bool {
+		return isMember(operator) && operator.SupportedRulesVersion >= version && operator.Health != registry.Silent.String()
+	})
+	if supporting < required {
 		return fmt.Errorf("the vote is premature: nodes with weight %s have announced rules version %d, and %s is required; "+
-			"a node that is not upgraded itself sees no announcements", g.formatWeight(supporting), version, g.formatWeight(required))
+			"silent nodes do not count, and a node that is not upgraded itself sees no announcements",
+			g.formatWeight(supporting), version, g.formatWeight(required))
 	}
 	return nil
 }
@@ -133,7 +154,7 @@ func (g *Governance) buildMarketVotes(markets []api.Market, change MarketChange,
 		vote := protocol.MarketVote{Market: id}
 		vote.Rules, err = g.parseMarketRules(id, ballot)
 		if err == nil {
-			vote.ActivationHeight, err = g.resolveActivation(activation, g.listProposedHeights(markets[id].Symbol, vote), 1)
+			vote.ActivationHeight, err = g.resolveActivation(activation, g.listProposedHeights(markets[id].Symbol, vote, activation), 1)
 		}
 		if err != nil {
 			return nil, err
@@ -143,9 +164,9 @@ func (g *Governance) buildMarketVotes(markets []api.Market, change MarketChange,
 	return votes, nil
 }
 
-// listProposedHeights returns the activation height of each open or passed proposal with the rules of vote.
-func (g *Governance) listProposedHeights(symbol string, vote protocol.MarketVote) (heights []uint64) {
-	changes := slices.Clone(g.ScheduledMarketChanges)
+// listProposedHeights returns the activation height of each open proposal or repeatable change with the rules of vote.
+func (g *Governance) listProposedHeights(symbol string, vote protocol.MarketVote, activation Activation) (heights []uint64) {
+	changes := listRepeatableChanges(g.ScheduledMarketChanges, activation)
 	for _, proposal := range g.MarketProposals {
 		changes = append(changes, proposal.MarketChange)
 	}

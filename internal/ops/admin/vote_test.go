@@ -80,3 +80,27 @@ func TestVersion1GetsItsOwnApprovalAndNoExpulsion(t *testing.T) {
 	_, err := g.adaptToV1(protocol.Expel{Owner: owner})
 	require.ErrorContains(t, err, "needs rules version 2")
 }
+
+func TestRulesVoteCountsLiveSupportersInTheActiveSetToo(t *testing.T) {
+	g := newTestGovernance(2, 4)
+	g.Operators[0].Health = "silent"
+	require.ErrorContains(t, g.checkSupport(3), "premature: nodes with weight 3.000")
+	g = newTestGovernance(2, 3)
+	g.weights[3] = 900
+	require.NoError(t, g.checkSupport(3))
+	g.Operators[0].ReturnHeight = 300
+	require.ErrorContains(t, g.checkSupport(3), "premature: nodes with weight 2.000")
+}
+
+func TestActivationDelayReschedulesAPassedChange(t *testing.T) {
+	g := newTestGovernance(protocol.SupportedRulesVersion, 0)
+	g.ScheduledChanges = []api.ParameterChange{{Parameter: protocol.CustodyCap.String(), Value: 7, ActivationHeight: 4_900}}
+	g.ScheduledMarketChanges = []api.MarketChange{{Market: "KAL/USD", Subject: api.MarketSubjectHalt, Halted: true, ActivationHeight: 4_900}}
+	markets := make([]api.Market, len(g.catalog.Markets))
+	markets[1].Symbol = "KAL/USD"
+	for activation, expected := range map[Activation]uint64{{}: 4_900, {DelayBlocks: 25}: 125} {
+		require.Equal(t, expected, require.Value(g.buildVote(protocol.CustodyCap, 7, activation)).ActivationHeight)
+		require.Equal(t, []protocol.Operation{protocol.NewHaltVote(1, true, expected)},
+			require.Value(g.buildMarketVotes(markets, MarketChange{Market: "KAL/USD", IsHalted: new(true)}, activation)))
+	}
+}

@@ -14,6 +14,12 @@ import (
 // ErrKeyProofRequired means that an address that is not yet an operator tried to bond without a node.
 var ErrKeyProofRequired = errors.New("a first bond needs the key proof of a node")
 
+// ErrKeyInUse means that a key proof names a key of another operator.
+var ErrKeyInUse = errors.New("another operator uses the key")
+
+// ErrBondedWithoutKey means that a transaction's bond executed, but its signing key was rejected.
+var ErrBondedWithoutKey = errors.New("the bond was added, but the signing key was not registered")
+
 // Bond adds a decimal amount to owner's bond. A proof also registers a node's signing key. A first
 // bond needs one, which keeps a trader's key from bonding by mistake.
 func Bond(ctx context.Context, owner *client.Trader, amountText string, proof *KeyProof) (*api.TransactionLookup, error) {
@@ -26,7 +32,7 @@ func Bond(ctx context.Context, owner *client.Trader, amountText string, proof *K
 		return nil, err
 	}
 	if proof != nil {
-		return RegisterKey(ctx, owner, proof, protocol.Bond{Amount: amount})
+		return bondWithKey(ctx, owner, amount, proof)
 	}
 	if _, err := owner.Client().LookupOperator(ctx, owner.Address()); client.IsNotFound(err) {
 		return nil, fmt.Errorf("%s is not an operator, and %w", owner.Address(), ErrKeyProofRequired)
@@ -34,6 +40,23 @@ func Bond(ctx context.Context, owner *client.Trader, amountText string, proof *K
 		return nil, err
 	}
 	return owner.Execute(ctx, protocol.Bond{Amount: amount})
+}
+
+// bondWithKey first checks that proof's key is free, because the rules accept the bond and the key separately.
+func bondWithKey(ctx context.Context, owner *client.Trader, amount uint64, proof *KeyProof) (*api.TransactionLookup, error) {
+	switch holder, err := owner.Client().LookupOperator(ctx, proof.SigningKey.Address()); {
+	case client.IsNotFound(err):
+	case err != nil:
+		return nil, err
+	case holder.Operator.Owner != owner.Address():
+		return nil, fmt.Errorf("signing key %s: %w (%s)", proof.SigningKey, ErrKeyInUse, holder.Operator.Owner)
+	}
+	outcome, err := RegisterKey(ctx, owner, proof, protocol.Bond{Amount: amount})
+	if rejected, isRejected := errors.AsType[*client.RejectedError](err); isRejected && outcome != nil &&
+		len(outcome.Operations) > 0 && outcome.Operations[0].Status == api.OperationApplied {
+		return outcome, fmt.Errorf("%w: %s", ErrBondedWithoutKey, rejected.Error())
+	}
+	return outcome, err
 }
 
 // RegisterKey executes preceding and then names proof's key as owner's signing key. The key needs a

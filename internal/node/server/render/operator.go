@@ -56,6 +56,8 @@ func (r Renderer) RenderOperator(signers *registry.Registry, operator *registry.
 		SupportedRulesVersion: operator.SupportedRulesVersion,
 		MarketVotes:           r.renderMarketVotes(signers, registry.ListVotes(operator.MarketVotes)),
 	}
+	seated, _ := signers.Elected().FindMember(operator.Owner)
+	rendered.SeatedKey = seated.SigningKey
 	if signers.IsSuspended(operator.Owner) {
 		rendered.ReturnHeight = operator.CooldownEndHeight
 	}

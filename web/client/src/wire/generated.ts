@@ -603,6 +603,8 @@ export interface components {
       owner: string;
       /** @description The end of a suspended signer's cooldown. */
       return_height?: number;
+      /** @description The key that has the seat. It differs from signing_key during a replacement. */
+      seated_key?: string;
       signing_key?: string;
       /** @description Why the operator is or is not elected. */
       standing: components["schemas"]["Reason"];
