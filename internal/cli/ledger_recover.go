@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -60,7 +61,7 @@ an absent one again with its old directory. The command refuses a directory that
 	flags := command.Flags()
 	flags.IntVar(&replicaIndex, "replica-index", 0, "`index` of this replica, if the ledger has several")
 	flags.StringArrayVar(&headsPaths, "heads", nil, "ledger-heads.json `file` from a node's data directory (repeatable)")
-	flags.StringSliceVar(&nodeURLs, "node", nil, "`URL` of a running node whose blocks the directory must hold (repeatable)")
+	flags.StringSliceVar(&nodeURLs, "node", nil, "`URL` of a live node whose blocks the directory must hold (repeatable)")
 	flags.Bool("without-nodes", false, "compare with no node, because none follows this ledger")
 	flags.BoolVar(&options.DiscardsWatermark, "discard-watermark", false,
 		"accept the loss of blocks that this machine has published and no given node has")
@@ -85,6 +86,9 @@ func collectNodeHeads(ctx context.Context, options *service.RecoverOptions, head
 		status, err := node.GetStatus(ctx)
 		if err != nil {
 			return fmt.Errorf("%w; for a stopped node, use --heads", err)
+		}
+		if status.State != api.StateLive {
+			return fmt.Errorf("node %s is %s, so it may have newer blocks than it reports; use --heads with its ledger-heads.json", nodeURL, status.State)
 		}
 		options.HeightMin = max(options.HeightMin, status.Height, status.LedgerHeight)
 		for _, height := range []uint64{status.FinalHeight, status.Height} {

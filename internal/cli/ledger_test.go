@@ -3,11 +3,14 @@ package cli
 import (
 	"bufio"
 	"io"
+	"net/http"
+	"net/http/httptest"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/kaldera-market/kaldera/internal/util/httpserve"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -104,6 +107,19 @@ func TestLedgerInitNamesTheInvalidFlag(t *testing.T) {
 		"--fund=" + address + ":USD=1.00001": "more than 3 decimals",
 	} {
 		expectCommandOutput(t, 1, expected, "ledger", "init", "--dir", t.TempDir(), flag)
+	}
+}
+
+func TestLedgerRecoverRefusesANodeThatIsNotLive(t *testing.T) {
+	directory, watermarkDirectory := t.TempDir(), t.TempDir()
+	expectCommandOutput(t, 0, "Created", "ledger", "init", "--dir", directory, "--watermark-dir", watermarkDirectory)
+	for _, state := range []string{"syncing", "halted"} {
+		node := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			httpserve.WriteJSON(writer, http.StatusOK, map[string]string{"state": state})
+		}))
+		t.Cleanup(node.Close)
+		expectCommandOutput(t, 1, "is "+state+", so it may have newer blocks",
+			"ledger", "recover", "--dir", directory, "--watermark-dir", watermarkDirectory, "--node", node.URL)
 	}
 }
 
