@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -136,7 +135,10 @@ func bindReplicaAddress(command *cobra.Command, membership *replication.Membersh
 	if err := membership.Validate(); err != nil {
 		return err
 	}
-	membership.Listener, err = net.Listen("tcp", cmp.Or(listenAddress, membership.Addresses[membership.Index]))
+	if listenAddress == "" {
+		listenAddress = membership.SelectListenAddress(net.LookupIP)
+	}
+	membership.Listener, err = net.Listen("tcp", listenAddress)
 	if err != nil {
 		return fmt.Errorf("%w; check --replica-index, or choose another address with --replica-listen", err)
 	}

@@ -30,6 +30,8 @@ type emulatedNetwork struct {
 	pipeNetwork
 	t        *testing.T
 	replicas []*emulatedReplica
+	// A connection that carries a segment of over 1,000 bytes while dropsLargeSegments is set delivers nothing more.
+	dropsLargeSegments atomic.Bool
 }
 
 // emulatedReplica is also the net.PacketConn of its Group.
@@ -45,6 +47,8 @@ type emulatedReplica struct {
 	// isCutFrom stalls single paths forever.
 	isCutFrom [replicaCountMax]atomic.Bool
 	sentBytes atomic.Int64
+	// isDiskHung blocks each write of its log.
+	isDiskHung atomic.Bool
 }
 
 func startEmulatedNetwork(t *testing.T, replicaCount int) *emulatedNetwork {
@@ -77,7 +81,7 @@ func startEmulatedNetwork(t *testing.T, replicaCount int) *emulatedNetwork {
 		scheduler.StartPacing(emulatedBytesPerSecond)
 		r.group = require.Value(Open(Config{
 			Directory: t.TempDir(), Peers: require.Value(NewPeers(membership, ledger.NewPrivateKey(ledger.Seed{1}))),
-			StateMachine: &positionStateMachine{positions, index}, Watermarks: require.Value(NewWatermarkFile(t.TempDir(), "replica", ".")),
+			StateMachine: &positionStateMachine{positions, index}, Watermarks: hangingWatermarks{require.Value(NewWatermarkFile(t.TempDir(), "replica", ".")), r},
 			Egress: scheduler, SaturationBytesPerSecond: emulatedBytesPerSecond / 2, Logger: slog.New(slog.DiscardHandler),
 		}))
 		r.group.Start(http.NotFoundHandler())
@@ -106,7 +110,11 @@ func (n *emulatedNetwork) copyWithDelay(source, destination net.Conn, senderInde
 		}
 	}()
 	defer destination.Close()
+	isDropped := false
 	for next := range segments {
+		if isDropped = isDropped || (len(next.data) > 1000 && n.dropsLargeSegments.Load()); isDropped {
+			continue
+		}
 		if delay := time.Until(next.dueTime); delay > 0 { // Timers that are due at once crash the race detector under synctest.
 			wait.Sleep(ctx, delay)
 		}

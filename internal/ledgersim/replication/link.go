@@ -31,7 +31,10 @@ const (
 	redialDelay         = 100 * time.Millisecond
 	pingTimeout         = 3 * time.Second
 	retransmissionDelay = time.Second
-	writeTimeout        = time.Minute
+	// appendPingTimeout exceeds pingTimeout, because such a ping follows the chunks that are in flight.
+	appendPingTimeout  = 4 * time.Second
+	appendPingInterval = 500 * time.Millisecond
+	writeTimeout       = time.Minute
 )
 
 // link sends Raft messages to one replica. It may lose any of them, which Raft tolerates. Entries have
@@ -110,7 +113,7 @@ func (l *link) runConnections(ctx context.Context) error {
 	}
 	defer controls.CloseNow()
 	if l.peers.Datagrams != nil {
-		address, err := net.ResolveUDPAddr("udp", l.peers.Addresses[l.index])
+		address, err := net.ResolveUDPAddr("udp", l.peers.dialer.getConnectedAddress(l.peers.Addresses[l.index]))
 		if err != nil {
 			return err
 		}
@@ -124,6 +127,7 @@ func (l *link) runConnections(ctx context.Context) error {
 		writeAppend = l.writeAppend
 		tasks.Go(func() error { return writeQueued(ctx, appends, l.transfers, l.writeTransfer) })
 		tasks.Go(func() error { return writeQueued(ctx, appends, l.forwardedChunks, l.writeForwardedChunk) })
+		tasks.Go(func() error { return probeConnection(ctx, appends) })
 		tasks.Go(func() error { return l.writePadding(ctx, appends) })
 	}
 	tasks.Go(func() error { return writeQueued(ctx, appends, l.appends, skipRepetitions(writeAppend)) })
@@ -167,6 +171,17 @@ func (l *link) sendPings(ctx context.Context, connection *websocket.Conn, tasks 
 	for wait.Sleep(ctx, egress.PingInterval) {
 		tasks.Go(sendPing)
 	}
+}
+
+// probeConnection fails once connection stops delivering. A firewall can lose the state of one connection, and Raft's
+// heartbeats would continue on the other.
+func probeConnection(ctx context.Context, connection *websocket.Conn) (err error) {
+	for err == nil && wait.Sleep(ctx, appendPingInterval) {
+		pingCtx, cancel := context.WithTimeout(ctx, appendPingTimeout)
+		err = connection.Ping(pingCtx)
+		cancel()
+	}
+	return err
 }
 
 // writeQueued calls write with each value of queue, until that fails or ctx ends.

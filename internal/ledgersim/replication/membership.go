@@ -66,3 +66,18 @@ func (m Membership) ListOtherIndexes() (indexes []int) {
 	}
 	return indexes
 }
+
+// SelectListenAddress returns this replica's address. If that is a name which resolves to loopback although another
+// replica's does not, it returns the port on all interfaces: Debian maps a machine's own name to 127.0.1.1.
+func (m Membership) SelectListenAddress(lookupIP func(host string) ([]net.IP, error)) string {
+	isRemote := func(address string) bool {
+		host, _, _ := net.SplitHostPort(address) // Validate has checked it.
+		ips, _ := lookupIP(host)                 // A name that does not resolve is not loopback.
+		return !slices.ContainsFunc(ips, net.IP.IsLoopback)
+	}
+	own := m.Addresses[m.Index]
+	if host, port, _ := net.SplitHostPort(own); net.ParseIP(host) == nil && host != "localhost" && !isRemote(own) && slices.ContainsFunc(m.Addresses, isRemote) {
+		return ":" + port
+	}
+	return own
+}

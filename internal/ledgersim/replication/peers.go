@@ -9,7 +9,6 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
-	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -51,6 +50,7 @@ type Peers struct {
 	Membership
 	tlsConfig   *tls.Config
 	transport   *http.Transport
+	dialer      *replicaDialer
 	datagramKey datagramKey
 }
 
@@ -88,7 +88,8 @@ func NewPeers(membership Membership, producerKey *ledger.PrivateKey) (*Peers, er
 	peers.transport.MaxIdleConns, peers.transport.MaxIdleConnsPerHost = connectionsPerPeerMax, connectionsPerPeerMax
 	// With a connection for each request, a payout never waits behind a large submission.
 	peers.transport.ForceAttemptHTTP2 = false
-	peers.transport.DialContext = dialReplica
+	peers.dialer = newReplicaDialer()
+	peers.transport.DialContext = peers.dialer.dialReplica
 	if membership.DialContext != nil {
 		peers.transport.DialContext = membership.DialContext
 	}
@@ -111,15 +112,6 @@ func (p *Peers) bindSockets(logger *slog.Logger) (err error) {
 		logger.Warn("this replica has no keepalives, so a burst of submissions can cause an election; free its UDP port and restart it", "error", err)
 	}
 	return nil
-}
-
-func dialReplica(ctx context.Context, network, address string) (net.Conn, error) {
-	socket, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, network, address)
-	if err == nil {
-		// The options affect only speed, and the process warns at its start if the kernel refuses BBR.
-		_ = errors.Join(tcpsocket.LimitUnsentBytes(socket), tcpsocket.SelectCongestionControl(socket))
-	}
-	return socket, err
 }
 
 // Close closes the idle connections.

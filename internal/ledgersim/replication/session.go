@@ -16,6 +16,10 @@ const (
 	// TickInterval is the period of Raft's clock.
 	TickInterval    = 50 * time.Millisecond
 	electionTimeout = consensus.ElectionTicks * TickInterval
+	// logWriteTicksMax is the time for which a leader waits for its own disk before it lets another replica lead.
+	logWriteTicksMax = 3 * consensus.ElectionTicks
+	// unconfirmedTicksMax is the time for which a follower serves although it applies nothing that the leader confirms.
+	unconfirmedTicksMax = 4 * consensus.ElectionTicks
 )
 
 // session drives one consensus.Node. Only runLoop's goroutine uses it, and that never waits for the disk
@@ -29,6 +33,9 @@ type session struct {
 	// current is the Leadership in progress or nil, and endCurrent ends its Lifetime.
 	current    *Leadership
 	endCurrent context.CancelCauseFunc
+	// confirmedReadID is that of the last Contact, and unconfirmedTicks its age.
+	confirmedReadID  uint64
+	unconfirmedTicks int
 }
 
 func (g *Group) runSession(ctx context.Context) error {
@@ -70,8 +77,7 @@ func (s *session) runLoop(ctx context.Context) (err error) {
 		case <-ctx.Done():
 			return nil
 		case <-ticks:
-			s.sendKeepalives()
-			err = s.node.Tick()
+			err = s.handleTick()
 		case message := <-s.keepalives:
 			err = s.handleKeepalive(message)
 		case message := <-s.inbox:
@@ -91,6 +97,17 @@ func (s *session) runLoop(ctx context.Context) (err error) {
 		}
 	}
 	return err
+}
+
+func (s *session) handleTick() error {
+	s.sendKeepalives()
+	if !s.isCongested.Load() {
+		s.unconfirmedTicks++
+	}
+	if s.appender.advanceClock() > logWriteTicksMax && s.current != nil && s.current.IsLocal && !s.isSingle() {
+		return s.node.StepDown(s.current.Term)
+	}
+	return s.node.Tick()
 }
 
 // sendKeepalives prevents an election while this replica's inbound link is full.
@@ -126,7 +143,10 @@ func (s *session) dispatchReady() {
 func (s *session) updateLeadership() {
 	contact, found := s.node.GetContact()
 	isLocal := contact.LeaderIndex == s.Peers.Index
-	if !found || (!isLocal && !s.links[contact.LeaderIndex].isConnected.Load()) {
+	if !found || contact.ConfirmedReadID != s.confirmedReadID {
+		s.confirmedReadID, s.unconfirmedTicks = contact.ConfirmedReadID, 0
+	}
+	if !found || (!isLocal && (!s.links[contact.LeaderIndex].isConnected.Load() || s.unconfirmedTicks > unconfirmedTicksMax)) {
 		s.endLeadership()
 		return
 	}

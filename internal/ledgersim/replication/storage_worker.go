@@ -3,6 +3,7 @@ package replication
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -14,6 +15,8 @@ type storageWorker struct {
 	// queue belongs to the session's goroutine. Raft's flow control bounds it.
 	queue   []*raftpb.Message
 	failure error
+	// writeTicks is the age of the write in progress plus 1, or 0 without one.
+	writeTicks atomic.Int64
 }
 
 func newStorageWorker(write func(*raftpb.Message) ([]*raftpb.Message, error)) *storageWorker {
@@ -30,6 +33,14 @@ func (w *storageWorker) peekQueue() (chan<- *raftpb.Message, *raftpb.Message) {
 
 func (w *storageWorker) popQueue() { w.queue = slices.Delete(w.queue, 0, 1) }
 
+// advanceClock returns the number of its calls during the write in progress, or 0 without one.
+func (w *storageWorker) advanceClock() int64 {
+	if ticks := w.writeTicks.Load(); ticks > 0 && w.writeTicks.CompareAndSwap(ticks, ticks+1) {
+		return ticks
+	}
+	return 0
+}
+
 // handleMessages releases the responses of each message only after its write.
 func (w *storageWorker) handleMessages(ctx context.Context, responses chan<- []*raftpb.Message) error {
 	for {
@@ -38,7 +49,9 @@ func (w *storageWorker) handleMessages(ctx context.Context, responses chan<- []*
 			return nil
 		case message := <-w.input:
 			var released []*raftpb.Message
+			w.writeTicks.Store(1)
 			released, w.failure = w.write(message)
+			w.writeTicks.Store(0)
 			if w.failure != nil {
 				return w.failure
 			}
