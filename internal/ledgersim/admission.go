@@ -1,6 +1,8 @@
 package ledgersim
 
 import (
+	"cmp"
+
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
@@ -63,7 +65,7 @@ func (l *Ledger) admitCandidate(candidate *Candidate) (refused *refusal) {
 	if refused != nil {
 		return refused
 	}
-	if refused := l.checkAccountCapacity(offered, sender); refused != nil {
+	if refused := cmp.Or(l.checkKeyCapacity(offered), l.checkAccountCapacity(offered, sender)); refused != nil {
 		return refused
 	}
 	offered.admittedHeight = l.getHeadBlock().Height

@@ -27,6 +27,8 @@ type state struct {
 	coins    []ledger.Coin
 	accounts []account
 	indexes  map[ledger.Address]int
+	// additionalKeyCount sums countAdditionalKeys over the accounts.
+	additionalKeyCount int
 }
 
 func newState(chainID ledger.ChainID, coins []ledger.Coin, accountCapacity int) *state {
@@ -76,7 +78,7 @@ func (s *state) executeEntry(executed *entry) {
 	sender := &s.accounts[executed.senderIndex]
 	sender.sequences[executed.Lane]++
 	if executed.nextAuthority != nil {
-		sender.authority, sender.authorityVersion = executed.nextAuthority, executed.AuthorityVersion+1
+		s.setAuthority(sender, executed.nextAuthority, executed.AuthorityVersion+1)
 	}
 }
 
@@ -85,7 +87,7 @@ func (s *state) revertBlock(record *undoRecord) {
 	for _, executed := range slices.Backward(record.entries) {
 		sender := &s.accounts[executed.senderIndex]
 		sender.sequences[executed.Lane]--
-		sender.authority, sender.authorityVersion = executed.authority, executed.AuthorityVersion
+		s.setAuthority(sender, executed.authority, executed.AuthorityVersion)
 		for _, operation := range slices.Backward(executed.Operations) {
 			if transfer := operation.Transfer; transfer != nil {
 				s.moveCoins(s.indexes[transfer.To], executed.senderIndex, transfer)

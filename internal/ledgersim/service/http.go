@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"strconv"
 
@@ -13,7 +14,10 @@ import (
 	"github.com/kaldera-market/kaldera/internal/util/httpserve"
 )
 
-const jsonRequestBytesMax = 4 << 10
+const (
+	jsonRequestBytesMax    = 4 << 10
+	costlyResponseBytesMax = 64 << 20
+)
 
 // statusError is an error with the HTTP status that reports it.
 type statusError struct {
@@ -76,14 +80,35 @@ func handleJSON[Result any](compute func(*http.Request) (Result, error)) http.Ha
 
 // handleCostlyJSON is handleJSON for a query that takes milliseconds. Such queries share a few slots:
 // they would take the cores from admission, and a block waits for all that have begun to read the disk.
+// The responses that wait for their clients share costlyResponseBytesMax.
 func handleCostlyJSON[Result any](slots *semaphore.Weighted, compute func(*http.Request) (Result, error)) http.HandlerFunc {
-	return handleJSON(func(request *http.Request) (result Result, err error) {
+	responses := httpserve.NewBudget(costlyResponseBytesMax)
+	encodeResult := func(request *http.Request) ([]byte, error) {
 		if err := slots.Acquire(request.Context(), 1); err != nil {
-			return result, &statusError{err, http.StatusServiceUnavailable}
+			return nil, &statusError{err, http.StatusServiceUnavailable}
 		}
 		defer slots.Release(1)
-		return compute(request)
-	})
+		result, err := compute(request)
+		if err != nil {
+			return nil, err
+		}
+		encoded, err := json.Marshal(result)
+		return append(encoded, '\n'), err
+	}
+	return func(writer http.ResponseWriter, request *http.Request) {
+		encoded, err := encodeResult(request)
+		if err != nil {
+			writeError(writer, err)
+			return
+		}
+		writer.Header().Set("Content-Type", "application/json")
+		writer.Header().Set("X-Content-Type-Options", "nosniff")
+		writer.Header().Set("Content-Length", strconv.Itoa(len(encoded)))
+		_ = responses.WriteDownload(writer, getClient(request).key, len(encoded), func(output io.Writer) error { // A failure closes the connection.
+			_, err := output.Write(encoded)
+			return err
+		})
+	}
 }
 
 func decodeJSONRequest[Body any](request *http.Request) (body Body, err error) {

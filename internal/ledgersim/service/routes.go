@@ -73,7 +73,7 @@ func newChainRoutes(blocks blockRoutes, queries queryRoutes, querySlots *semapho
 	routes.Handle("GET /v1/accounts/{address}/at/{height}", handleJSON(queries.getAccountAt))
 	routes.Handle("GET /v1/accounts/{address}/transfers", handleCostlyJSON(querySlots, queries.listTransfers))
 	routes.Handle("GET /v1/forks", handleCostlyJSON(querySlots, queries.listForks))
-	routes.Handle("GET /v1/holds", handleJSON(queries.listHolds))
+	routes.Handle("GET /v1/holds", handleCostlyJSON(semaphore.NewWeighted(1), queries.listHolds))
 	return routes
 }
 

@@ -11,6 +11,9 @@ import (
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
+// pageBytesMax ends a page of long memos early. A full page without memos is smaller.
+const pageBytesMax = 512 << 10
+
 // transferRecord is stored under each of the two addresses and the transfer's position on the chain,
 // which is its height times the transfer cap plus its index among the block's transfers.
 type transferRecord struct {
@@ -58,6 +61,7 @@ func (i *Index) LoadTransfers(address ledger.Address, endPosition uint64, countM
 		return page, err
 	}
 	defer iterator.Close()
+	pageBytes := 0
 	for iterator.Last(); iterator.Valid(); iterator.Prev() {
 		var record transferRecord
 		if err := json.Unmarshal(iterator.Value(), &record); err != nil {
@@ -67,11 +71,12 @@ func (i *Index) LoadTransfers(address ledger.Address, endPosition uint64, countM
 		case err != nil:
 			return page, err
 		case !isCurrent:
-		case len(page.Transfers) == countMax:
+		case len(page.Transfers) == countMax || pageBytes >= pageBytesMax:
 			page.NextCursor = strconv.FormatUint(parseKeyNumber(iterator.Key())+1, 10)
 			return page, nil
 		default:
 			page.Transfers = append(page.Transfers, record.Transfer)
+			pageBytes += len(iterator.Value())
 		}
 	}
 	return page, iterator.Error()
