@@ -21,10 +21,10 @@ const (
 	FramesContentType = "application/vnd.kaldera.frames"
 	// LeaderChangedTrailer is the HTTP trailer of a block stream that ended because the replica's leader changed.
 	LeaderChangedTrailer = "Kaldera-Leader-Changed"
-	// Proxies remove trailers. If the query has LeaderChangedParameter, such a stream also ends with a keepalive whose
-	// head height is LeaderChangedHeight.
+	// LeaderChangedParameter in the query makes such a stream also end with a keepalive, because proxies remove trailers.
 	LeaderChangedParameter = "leader_changed"
-	LeaderChangedHeight    = 1<<64 - 1
+	// LeaderChangedHeight is the head height of that keepalive.
+	LeaderChangedHeight = 1<<64 - 1
 
 	frameHeaderBytes = 1 + 8 + 4
 )
