@@ -1,4 +1,5 @@
 # Prometheus alert rules for a Kaldera node that is scraped as job "kaldera". See docs/monitoring.md.
+# A failed scrape ends every series of its node and would reset each "for" timer, so those rules read a range.
 groups:
   - name: kaldera-custody
     rules:
@@ -10,7 +11,7 @@ groups:
           action: Read the evidence in /v1/status and follow "Halt" in docs/runbook.md.
 
       - alert: KalderaBelowThreshold
-        expr: kaldera_live_weight_ratio < kaldera_threshold_weight_ratio
+        expr: last_over_time(kaldera_live_weight_ratio[20s]) < last_over_time(kaldera_threshold_weight_ratio[20s])
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -18,7 +19,7 @@ groups:
           action: Contact the silent operators in /v1/signers. Custody is frozen for good if their keys are lost.
 
       - alert: KalderaThresholdMarginCritical
-        expr: kaldera_threshold_margin_ratio < 0.05
+        expr: last_over_time(kaldera_threshold_margin_ratio[20s]) < 0.05
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -26,7 +27,7 @@ groups:
           action: Contact the silent and lagging operators in /v1/signers.
 
       - alert: KalderaThresholdMarginLow
-        expr: kaldera_threshold_margin_ratio < 0.15
+        expr: last_over_time(kaldera_threshold_margin_ratio[20s]) < 0.15
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -41,7 +42,7 @@ groups:
           action: Check the threshold margin and the forks. The refunds are late, not lost.
 
       - alert: KalderaRefundConditionsUnmet
-        expr: (kaldera_custody_priority == 0 or kaldera_waits_for_finality == 1) and kaldera_live == 1
+        expr: (last_over_time(kaldera_custody_priority[20s]) == 0 or last_over_time(kaldera_waits_for_finality[20s]) == 1) and last_over_time(kaldera_live[20s]) == 1
         for: 10m
         labels: {severity: warning}
         annotations:
@@ -70,7 +71,7 @@ groups:
           action: Bring back the missing signers in /v1/status, and tell traders not to deposit.
 
       - alert: KalderaHashMismatch
-        expr: kaldera_hash_mismatch_weight_ratio > 0
+        expr: last_over_time(kaldera_hash_mismatch_weight_ratio[20s]) > 0
         for: 1m
         labels: {severity: warning}
         annotations:
@@ -92,7 +93,7 @@ groups:
           action: If the node is live again and agrees with the majority, its state was corrupt. Test the machine's memory.
 
       - alert: KalderaStaleFeeds
-        expr: kaldera_price_stale == 1
+        expr: last_over_time(kaldera_price_stale[20s]) == 1
         for: 2m
         labels: {severity: critical}
         annotations:
@@ -107,7 +108,7 @@ groups:
           action: Find it by absent_blocks in /v1/signers, and follow "Absent signer" in docs/runbook.md.
 
       - alert: KalderaSuspensionBudgetLow
-        expr: kaldera_suspended_weight_ratio > kaldera_suspension_budget_ratio / 2
+        expr: last_over_time(kaldera_suspended_weight_ratio[20s]) > last_over_time(kaldera_suspension_budget_ratio[20s]) / 2
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -140,15 +141,22 @@ groups:
   - name: kaldera-node
     rules:
       - alert: KalderaNodeDown
-        expr: up{job="kaldera"} == 0
-        for: 1m
+        expr: avg_over_time(up{job="kaldera"}[1m]) < 0.5
+        for: 30s
         labels: {severity: critical}
         annotations:
-          summary: The node does not answer.
+          summary: The node does not answer most scrapes.
           action: Read its log with journalctl -u kaldera-node.
 
+      - alert: KalderaNodeRestarting
+        expr: changes(process_start_time_seconds{job=~"kaldera(-gateway)?"}[10m]) > 3
+        labels: {severity: critical}
+        annotations:
+          summary: The node or gateway has restarted more than three times in 10 minutes.
+          action: Read its log with journalctl.
+
       - alert: KalderaNotSigning
-        expr: kaldera_signing{job="kaldera"} == 0 and kaldera_halted == 0
+        expr: last_over_time(kaldera_signing{job="kaldera"}[20s]) == 0 and last_over_time(kaldera_halted[20s]) == 0
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -156,7 +164,7 @@ groups:
           action: The detail field of /v1/status gives the reason.
 
       - alert: KalderaLagging
-        expr: kaldera_lag_blocks > 2 and kaldera_live == 1
+        expr: last_over_time(kaldera_lag_blocks[20s]) > 2 and last_over_time(kaldera_live[20s]) == 1
         for: 1m
         labels: {severity: warning}
         annotations:
@@ -179,7 +187,7 @@ groups:
           action: Check the endpoints in ledger.urls.
 
       - alert: KalderaLedgerRelayed
-        expr: kaldera_ledger_relayed == 1
+        expr: last_over_time(kaldera_ledger_relayed[20s]) == 1
         for: 1m
         labels: {severity: warning}
         annotations:
@@ -195,7 +203,7 @@ groups:
           action: Compare kaldera_connected_weight_ratio across nodes, and check the firewalls.
 
       - alert: KalderaPeersUnreachable
-        expr: kaldera_connected_weight_ratio < kaldera_threshold_weight_ratio and kaldera_signing == 1
+        expr: last_over_time(kaldera_connected_weight_ratio[20s]) < last_over_time(kaldera_threshold_weight_ratio[20s]) and last_over_time(kaldera_signing[20s]) == 1
         for: 2m
         labels: {severity: warning}
         annotations:
@@ -217,7 +225,7 @@ groups:
           action: The node's log names the cause.
 
       - alert: KalderaSnapshotUnverified
-        expr: kaldera_unverified_blocks > 0 and changes(kaldera_unverified_blocks[1h]) == 0
+        expr: last_over_time(kaldera_unverified_blocks[20s]) > 0 and changes(kaldera_unverified_blocks[1h]) == 0
         for: 1h
         labels: {severity: warning}
         annotations:
@@ -232,7 +240,7 @@ groups:
           action: Free space in the data directory.
 
       - alert: KalderaCustodyExceedsBonds
-        expr: kaldera_reserves_covered_ratio < 1
+        expr: last_over_time(kaldera_reserves_covered_ratio[20s]) < 1
         for: 1h
         labels: {severity: warning}
         annotations:
@@ -240,7 +248,7 @@ groups:
           action: See `kaldera reserves`. Raise the bonds, or vote a lower custody cap.
 
       - alert: KalderaNodeStarved
-        expr: kaldera_starved == 1
+        expr: avg_over_time(kaldera_starved[1m]) > 0.5
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -251,7 +259,7 @@ groups:
   - name: kaldera-gateway
     rules:
       - alert: KalderaGatewayDown
-        expr: up{job="kaldera-gateway"} == 0 or kaldera_live{job="kaldera-gateway"} == 0
+        expr: avg_over_time(up{job="kaldera-gateway"}[20s]) < 0.5 or last_over_time(kaldera_live{job="kaldera-gateway"}[20s]) == 0
         for: 2m
         labels: {severity: critical}
         annotations:
@@ -282,7 +290,7 @@ groups:
           action: Look for "loading the ledger's accounts failed" in the log, and upgrade the ledger if it lacks that route.
 
       - alert: KalderaGatewayConnectionsHigh
-        expr: process_open_fds{job="kaldera-gateway"} > process_max_fds / 2 or kaldera_stream_subscribers > 25000
+        expr: last_over_time(process_open_fds{job="kaldera-gateway"}[20s]) > last_over_time(process_max_fds[20s]) / 2 or last_over_time(kaldera_stream_subscribers[20s]) > 25000
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -11,15 +11,15 @@ groups:
           action: Read each replica's log, and follow "Runbook" in docs/ledger-replicas.md.
 
       - alert: KalderaLedgerReplicaDown
-        expr: up{job="kaldera-ledger"} == 0
-        for: 30s
+        expr: avg_over_time(up{job="kaldera-ledger"}[30s]) < 0.5
+        for: 15s
         labels: {severity: critical}
         annotations:
           summary: A replica is down. Of three, a failure or reboot of another now stops the ledger.
           action: Start it, or replace its machine. Reboot no other replica meanwhile.
 
       - alert: KalderaLedgerPeerUnreachable
-        expr: kaldera_replica_peer_connected == 0
+        expr: last_over_time(kaldera_replica_peer_connected[20s]) == 0
         for: 30s
         labels: {severity: warning}
         annotations:
@@ -27,7 +27,7 @@ groups:
           action: Check that replica, the firewall, and that both have the same --replicas.
 
       - alert: KalderaLedgerReplicaNotVoting
-        expr: kaldera_replica_voting == 0
+        expr: last_over_time(kaldera_replica_voting[20s]) == 0
         for: 1m
         labels: {severity: warning}
         annotations:

@@ -1,0 +1,42 @@
+# Run with: promtool test rules deploy/alerts_test.yml
+# A failed scrape ends every series of its target, as the value "stale" does here.
+rule_files: [alerts.yml, ledger-alerts.yml]
+evaluation_interval: 10s
+tests:
+  - name: failed scrapes do not reset the timer of a starved node
+    interval: 30s
+    input_series:
+      - series: kaldera_starved
+        values: 1 1 stale 1 1 stale 1 1 stale 1 1 stale 1
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", alertname=~"KalderaNode.*"})
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="KalderaNodeStarved"}', value: 1}
+
+  - name: failed scrapes do not reset the timer of the threshold margin
+    interval: 10s
+    input_series:
+      - series: kaldera_threshold_margin_ratio{instance="low"}
+        values: 0.01 0.01 stale 0.01 0.01 stale 0.01 0.01
+      - series: kaldera_threshold_margin_ratio{instance="stopped"}
+        values: 0.01 stale
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertstate="firing", alertname="KalderaThresholdMarginCritical"})
+        eval_time: 70s
+        exp_samples:
+          - {labels: '{instance="low"}', value: 1}
+
+  - name: a node that keeps restarting is reported although some scrapes succeed
+    interval: 10s
+    input_series:
+      - series: up{job="kaldera"}
+        values: 0 0 1 0 0 1 0 0 1 0 0 1 0 0 1
+      - series: process_start_time_seconds{job="kaldera"}
+        values: _ _ 1 stale _ 2 stale _ 3 stale _ 4 stale _ 5
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", alertname=~"KalderaNode.*"})
+        eval_time: 140s
+        exp_samples:
+          - {labels: '{alertname="KalderaNodeDown"}', value: 1}
+          - {labels: '{alertname="KalderaNodeRestarting"}', value: 1}
