@@ -4,6 +4,6 @@ A model that tested the TypeScript client and the page found it.
 
 - **How it showed.** The stream was on one node and reads on a later one. After a fork the balance stayed 10 KAL too low.
 - **Cause.** The read after a rollback had a `min_height` that the orphaned branch satisfied.
-- **Fix.** That read requires a height above the last one seen. For a split, the value is read again at a `progress` message until its block is final, and yielded if it differs.
-- **Cost.** One more read after each series of changes.
+- **Fix.** That read requires a height above the last one seen. For a split, the value is read again at each `progress` message, and yielded if it differs.
+- **Cost.** That of RECORD-10.
 - **Test.** `web/client/test/stream.test.ts`, "watchBalance reads above an orphaned block".

@@ -346,7 +346,7 @@ export class PublicClient {
     }
   }
 
-  /** Yields the result of read at first, and after every update, fork and reconnection of topic, and if it differs once those are final. */
+  /** Yields the result of read at first, and after every update, fork and reconnection of topic, and if it differs at a progress message. */
   protected async *watchValue<T>(
     topic: string,
     options: WatchOptions,
@@ -354,27 +354,19 @@ export class PublicClient {
     encodeContent: (value: T) => string,
   ): AsyncGenerator<T, void> {
     const isStopped = (): boolean => options.signal?.aborted === true || this.pool.closeSignal.aborted;
-    // A read may reach another node than the stream does, and that node may be on an orphaned branch.
-    let unverifiedHeight: number | undefined;
+    // A read may reach a node on an orphaned branch, and some changes, such as a claim of fees, have no update.
     let [headHeight, previousContent] = [0, ""];
     try {
       for await (const message of this.stream.followTopic(topic, options)) {
-        const isRecheck = message.type === "progress";
         // A fork ends above the branch that it replaces.
         this.raiseHeightMin(message.type === "rollback" ? headHeight + 1 : message.height);
         headHeight = Math.max(headHeight, message.height);
-        if (isRecheck && unverifiedHeight === undefined) continue;
         const value = await this.retryUntilDefined(async () => (isStopped() ? null : read()));
         if (value === null) continue;
         const content = encodeContent(value);
         const hasChanged = content !== previousContent;
         previousContent = content;
-        if (!isRecheck || hasChanged) {
-          unverifiedHeight = headHeight;
-          yield value;
-        } else if (message.final_height >= (unverifiedHeight ?? 0)) {
-          unverifiedHeight = undefined;
-        }
+        if (message.type !== "progress" || hasChanged) yield value;
       }
     } catch (error) {
       if (!isStopped()) throw error;

@@ -81,6 +81,18 @@ test("watchBalance reads above an orphaned block, and corrects a value from the 
   expect(await readNext(balances)).toMatchObject({ total: { KAL: "2" } });
 });
 
+test("watchBalance yields a change for which the topic has no update", async () => {
+  let readCount = 0;
+  const node = await startFakeNode(() => ({ balances: [{ asset: "KAL", total: ++readCount < 3 ? "1" : "2" }] }));
+  const balances = createClient([node]).watchBalance();
+  const first = readNext(balances);
+  const { sendMessage } = await node.receiveStreamRequest();
+  sendMessage("subscribed", 10);
+  await first;
+  for (const height of [14, 18]) sendMessage("progress", height);
+  expect(await readNext(balances)).toMatchObject({ total: { KAL: "2" } });
+});
+
 test("a cursor that every node refuses ends the stream with an error instead of skipping blocks", async () => {
   const nodes = [await startFakeNode(), await startFakeNode()];
   const result = readNext(createClient(nodes).watchBlocks({ cursor: "1:hash" }));
