@@ -55,6 +55,7 @@ func newPrefixAppender(prefixes *[]netip.Prefix) func(text string) error {
 
 // runService serves until the command's context ends, and then closes running.
 func (f *ledgerServerFlags) runService(command *cobra.Command, running ledgerService, logger *slog.Logger) error {
+	defer ignoreBrokenPipes()()
 	connectionsMax, _, err := replication.DivideConnectionCapacity()
 	if err != nil {
 		return errors.Join(err, running.Close())

@@ -6,7 +6,9 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"os/signal"
 	"runtime/debug"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -62,6 +64,7 @@ func runNode(command *cobra.Command, directory string, newEnvironment environmen
 }
 
 func runConfiguredNode(command *cobra.Command, settings *config.Config, newEnvironment environmentFactory) error {
+	defer ignoreBrokenPipes()()
 	switch {
 	case os.Getenv("GOGC") != "":
 	case settings.IsGateway:
@@ -82,4 +85,12 @@ func runConfiguredNode(command *cobra.Command, settings *config.Config, newEnvir
 	return node.Run(command.Context(), node.Options{
 		Config: settings, Logger: logger, Environment: environment, Page: web.GetPage(), Version: command.Root().Version,
 	})
+}
+
+// ignoreBrokenPipes keeps a server running after the reader of its log has exited. By default, Go ends a process
+// whose write to standard output or standard error raises SIGPIPE.
+func ignoreBrokenPipes() (restore func()) {
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, syscall.SIGPIPE)
+	return func() { signal.Stop(signals) }
 }

@@ -44,7 +44,9 @@ type Controller struct {
 	wasCaughtUp bool
 	// startHeight is ledgerHeight when the controller began to sync.
 	startHeight uint64
-	interval    intervalEstimator
+	// isStartHeightOpen is set from OpenStartHeight to FixStartHeight.
+	isStartHeightOpen bool
+	interval          intervalEstimator
 
 	// headBranch is the Branch of the last applied header.
 	headBranch     uint64
@@ -141,6 +143,13 @@ func (c *Controller) ObserveLedgerHeight(height uint64) {
 	}
 }
 
+// OpenStartHeight keeps a new controller Syncing until FixStartHeight. Otherwise the first height decides when it
+// starts to sign, and that may be the head of a peer that is catching up itself.
+func (c *Controller) OpenStartHeight() { c.isStartHeightOpen = true }
+
+// FixStartHeight makes a Syncing controller sign from the highest head that it has observed.
+func (c *Controller) FixStartHeight() { c.isStartHeightOpen, c.startHeight = false, c.ledgerHeight }
+
 // HandleLedgerConnect reports a new connection to the ledger, which may have lost its mempool.
 func (c *Controller) HandleLedgerConnect() { c.pool.HandleLedgerConnect() }
 
@@ -163,7 +172,7 @@ func (c *Controller) getRegistry() *registry.Registry { return c.chain.State().S
 // hasReachedStartHeight is the condition for signing. The target is fixed, so a controller that is slower
 // than the ledger reaches it too, and then signs like any live controller that lags.
 func (c *Controller) hasReachedStartHeight() bool {
-	return c.isLedgerHeightKnown && c.chain.Head().Height >= c.startHeight
+	return c.isLedgerHeightKnown && !c.isStartHeightOpen && c.chain.Head().Height >= c.startHeight
 }
 
 func (c *Controller) isCaughtUp() bool {

@@ -143,3 +143,17 @@ func TestOnlyTheLatest64ConflictsOfAPeerCount(t *testing.T) {
 		n.requireState(expected)
 	}
 }
+
+func TestHeightOfASyncingPeerDoesNotStartTheSigning(t *testing.T) {
+	n := newSyncingNode(t, 0)
+	n.OpenStartHeight()
+	n.applyEmptyBlocks(2)
+	n.requireState(controller.Syncing)
+	n.ObserveLedgerHeight(4)
+	n.FixStartHeight()
+	n.ObserveLedgerHeight(9)
+	n.applyBlock()
+	n.requireState(controller.Syncing)
+	n.applyBlock()
+	n.requireState(controller.Live)
+}

@@ -22,14 +22,16 @@ func (r *stepRunner) createFollower(verifier *replay.Verifier) *ledgerclient.Fol
 		shardKeys = nil
 	}
 	return r.Environment.NewFollower(r.ledger, ledgerclient.FollowerConfig{
-		Verifier:      verifier,
-		ProbeInterval: time.Second,
-		Logger:        r.Logger,
-		ChainID:       r.genesis.ChainID,
-		Keys:          shardKeys,
-		GetView:       r.getDeliveryView,
-		HandleBlock:   r.handleBlock,
-		HandleHead:    func(height uint64) { r.runStep(func() { r.controller.ObserveLedgerHeight(height) }) },
+		Verifier:           verifier,
+		ProbeInterval:      time.Second,
+		Logger:             r.Logger,
+		ChainID:            r.genesis.ChainID,
+		Keys:               shardKeys,
+		CheckIdentity:      func(info *ledger.Info) error { return CompareIdentity(r.genesis, info) },
+		GetView:            r.getDeliveryView,
+		HandleBlock:        r.handleBlock,
+		HandleHead:         func(height uint64) { r.runStep(func() { r.controller.ObserveLedgerHeight(height) }) },
+		HandleInitialProbe: r.fixStartHeight,
 		HandleConnect: func() {
 			r.runStep(r.controller.HandleLedgerConnect)
 			r.afterLedgerConnect()

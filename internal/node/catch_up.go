@@ -12,6 +12,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/controller"
 	"github.com/kaldera-market/kaldera/internal/core/registry"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
+	"github.com/kaldera-market/kaldera/internal/node/peer"
 	"github.com/kaldera-market/kaldera/internal/node/snapshot"
 	"github.com/kaldera-market/kaldera/internal/util/backoff"
 	"github.com/kaldera-market/kaldera/internal/util/httpclient"
@@ -36,8 +37,9 @@ func (r *recovery) fetchSnapshots(ctx context.Context) {
 	notice := rate.Sometimes{Interval: time.Hour}
 	for r.lagSignal.Receive(ctx) {
 		var delay time.Duration
-		for wait.Sleep(ctx, delay) && r.isFarBehind(r.steps.getControllerStatus()) {
-			if err := r.fetchSnapshot(ctx, httpClient); err != nil {
+		for attempt := 0; wait.Sleep(ctx, delay) && r.isFarBehind(r.steps.getControllerStatus()); attempt++ {
+			// An old chain does not show which of the keys the peers know.
+			if err := r.fetchSnapshot(peer.WithStreamKey(ctx, r.keys[attempt%len(r.keys)]), httpClient); err != nil {
 				notice.Do(func() {
 					r.Logger.Info("replaying without a snapshot; level debug shows each source's answer", "error", err)
 				})

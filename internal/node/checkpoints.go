@@ -9,6 +9,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/node/prover"
 	"github.com/kaldera-market/kaldera/internal/node/snapshot"
+	"github.com/kaldera-market/kaldera/ledger"
 )
 
 // checkpointRecorder keeps past states: snapshots, resume points and the data of balance proofs.
@@ -24,9 +25,16 @@ type checkpointRecorder struct {
 func newCheckpointRecorder(p *process, chain *chainGuard) *checkpointRecorder {
 	store := snapshot.OpenStore(filepath.Join(p.Config.DataDirectory, "snapshots"), p.genesis, p.Logger)
 	lock := backgroundChainLock{p, chain}
+	isElected := func(key ledger.PublicKey) (isMember bool) {
+		chain.ReadChain(func(current *replay.Chain) {
+			operator, found := current.State().Signers().FindOperatorByKey(key)
+			isMember = found && current.State().Signers().Elected().HasMember(operator.Owner)
+		})
+		return isMember
+	}
 	return &checkpointRecorder{
 		process: p, store: store,
-		snapshots:    snapshot.NewService(store, snapshot.Options{IntervalsV1: getIntervalsV1(p.Config), ChainLock: lock}),
+		snapshots:    snapshot.NewService(store, snapshot.Options{IntervalsV1: getIntervalsV1(p.Config), ChainLock: lock, IsElected: isElected}),
 		resumePoints: snapshot.NewResumePoints(filepath.Join(p.Config.DataDirectory, "resume"), store, lock),
 	}
 }
@@ -44,9 +52,11 @@ func (l backgroundChainLock) Lock() {
 
 func (l backgroundChainLock) Unlock() { l.chain.mutex.RUnlock() }
 
-// loadInitialChain returns the chain of the newest local snapshot.
-func (r *checkpointRecorder) loadInitialChain() (*replay.Chain, error) {
-	chain, err := r.store.LoadChain(r.getHeightMax())
+// loadInitialChain returns frozen or, if that is nil, the chain of the newest local snapshot.
+func (r *checkpointRecorder) loadInitialChain(frozen *replay.Chain) (chain *replay.Chain, err error) {
+	if chain = frozen; chain == nil {
+		chain, err = r.store.LoadChain(r.getHeightMax())
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/core/registry"
@@ -18,18 +19,19 @@ import (
 
 const ledgerRetryInterval = 250 * time.Millisecond
 
-var errGenesisMismatch = errors.New("the genesis does not match the ledger")
+var errGenesisMismatch = ledgerclient.ErrWrongLedger
 
 // waitForLedger returns once an endpoint confirms the genesis or the node stops. It fails only if every
-// endpoint contradicts the genesis, so one that lies cannot keep the node from starting.
-func (p *process) waitForLedger() error {
+// endpoint contradicts the genesis, so one that lies cannot keep the node from starting. It calls handleFailure
+// once if no endpoint confirms it at the first attempt.
+func (p *process) waitForLedger(handleFailure func()) error {
 	for attempt := 0; ; attempt++ {
-		mismatchCount := 0
-		details, err := ledgerclient.CallFirst(p.ctx, p.ledger,
+		var mismatchCount atomic.Int64
+		details, err := ledgerclient.CallHedged(ledgerclient.WithIdentityCheck(p.ctx), p.ledger,
 			func(ctx context.Context, endpoint ledgerapi.Client) (ledgerapi.Details, error) {
 				details, err := CheckGenesis(ctx, endpoint, p.genesis)
 				if errors.Is(err, errGenesisMismatch) {
-					mismatchCount++
+					mismatchCount.Add(1)
 				}
 				return details, err
 			})
@@ -37,10 +39,11 @@ func (p *process) waitForLedger() error {
 		case err == nil:
 			p.metrics.custodyPriority.Set(convertBool(slices.Contains(details.PriorityAccounts, p.genesis.Custody.Address)))
 			return nil
-		case mismatchCount == len(p.Config.Ledger.URLs):
+		case int(mismatchCount.Load()) == len(p.Config.Ledger.URLs):
 			return fmt.Errorf("%w; check genesis_file and ledger.urls", err)
 		case attempt == 0:
 			p.Logger.Warn("waiting for the ledger", "error", err)
+			handleFailure()
 		}
 		if !wait.Sleep(p.ctx, ledgerRetryInterval) {
 			return nil

@@ -145,7 +145,9 @@ func (n *node) handleLedgerHeight(status controller.Status) {
 // startParts loads the state and starts everything that drives the controller. The ledger's endpoints are
 // used only once one confirms the genesis. Peers may relay blocks before that: they have the same genesis.
 func (n *node) startParts(peerListener net.Listener) error {
-	chain, err := n.checkpoints.loadInitialChain()
+	frozen := n.loadFrozenChain()
+	n.status.hasFrozenState = frozen != nil
+	chain, err := n.checkpoints.loadInitialChain(frozen)
 	if err != nil {
 		return err
 	}
@@ -161,10 +163,10 @@ func (n *node) startParts(peerListener net.Listener) error {
 	n.startTask(n.steps.persistCrossRates)
 	n.startTask(n.witness.Run)
 	n.startTask(func(ctx context.Context) { n.prices.watchFile(ctx, n.steps.setPrices) })
-	if err := n.waitForLedger(); err != nil || n.ctx.Err() != nil {
+	n.startTask(func(ctx context.Context) { n.recovery.runResumePoints(ctx, loadedHeight) })
+	if err := n.waitForLedger(n.steps.fixStartHeight); err != nil || n.ctx.Err() != nil {
 		return err
 	}
 	n.startTask(n.steps.follower.MonitorEndpoints)
-	n.startTask(func(ctx context.Context) { n.recovery.runResumePoints(ctx, loadedHeight) })
 	return nil
 }

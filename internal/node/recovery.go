@@ -41,6 +41,9 @@ func (r *recovery) skipToChain(chain *replay.Chain, origin string) {
 // replayMismatch recomputes the state, to tell a corrupt state from a real mismatch. It starts from the last state
 // before the mismatch on which this node and the ledger agreed, so its duration does not depend on the chain's age.
 func (r *recovery) replayMismatch(mismatchHeight uint64) error {
+	if r.status.hasFrozenState {
+		return nil
+	}
 	r.metrics.replays.Inc()
 	chain, err := r.checkpoints.store.LoadCertifiedChain(mismatchHeight - 1)
 	if err != nil {

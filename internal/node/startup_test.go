@@ -3,12 +3,16 @@ package node
 import (
 	"context"
 	"errors"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
 	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -71,4 +75,22 @@ func (n *testNode) runUntilFailure() error {
 	defer cancel()
 	n.config.API.Listen, n.config.Peer.Listen = "127.0.0.1:0", "127.0.0.1:0"
 	return errors.Join(Run(ctx, Options{Config: n.config, Logger: n.logger, Environment: DefaultEnvironment{}}), errors.New("the node stopped"))
+}
+
+func TestNodeAnswersNothingFromAnotherLedger(t *testing.T) {
+	network := newNetwork(t, 1)
+	otherGenesis, keys := ledgertest.NewGenesis(1)
+	other := ledgertest.Start(t, otherGenesis, service.InitOptions{ProducerKey: ledgertest.NewProducerKey()})
+	node := network.nodes[0]
+	node.config.Ledger.URLs = []string{network.ledger.URL, other.URL}
+	network.startNodes()
+	require.NoError(t, network.ledger.Close())
+	index := 0
+	waittest.WaitUntil(t, "the node reports that the ledger is unavailable", func() bool {
+		address := keys[0].Address()
+		index++
+		address[0] += byte(index) // No cache may answer.
+		statusCode, _ := node.getResponse("/v1/ledger/accounts/" + address.String())
+		return statusCode == http.StatusBadGateway
+	})
 }

@@ -23,6 +23,8 @@ type statusPublisher struct {
 	*process
 	isLedgerUnreachable func() bool
 	getDeliveryDelay    func() time.Duration
+	// hasFrozenState is set, before the first step, if the chain is the one that was saved with savedHalt.
+	hasFrozenState bool
 	// handleLedgerHeight and handleHalt run inside a step, so they must not wait.
 	handleLedgerHeight func(controller.Status)
 	handleHalt         func(*server.NodeStatus, *replay.Chain)
@@ -92,7 +94,11 @@ func (p *statusPublisher) describeStatus(source *controller.Controller, identity
 	switch {
 	case p.savedHalt != nil:
 		status.State, status.Halt, status.Detail = api.StateHalted, &p.savedHalt.Halt, p.savedHalt.Halt.Detail
-		if current.Halt == nil && (current.IsReplaying || current.Head.Height < p.savedHalt.HeadHeight) {
+		switch {
+		case p.hasFrozenState:
+		case p.savedHalt.Halt.Cause == string(controller.HaltFinalFork):
+			status.State, status.Detail = api.StateSyncing, "the node has halted without saving its state, and a replay may follow the other branch"
+		case current.Halt == nil && (current.IsReplaying || current.Head.Height < p.savedHalt.HeadHeight):
 			status.State, status.Detail = api.StateSyncing, "replaying to the height at which the node halted"
 		}
 	case current.Halt != nil:

@@ -60,12 +60,15 @@ func (r *stepRunner) startController(chain *replay.Chain, prices marketPrices) {
 		settings.Keys = nil
 	}
 	r.controller = controller.New(settings, chain)
+	r.controller.OpenStartHeight()
 	r.chain.setChain(chain)
 	r.runStep(func() {
 		r.controller.SetPrices(prices)
 		r.updatePeers()
 	})
 }
+
+func (r *stepRunner) fixStartHeight() { r.runStep(r.controller.FixStartHeight) }
 
 func (r *stepRunner) setPrices(prices marketPrices) {
 	r.runStep(func() { r.controller.SetPrices(prices) })

@@ -1,6 +1,8 @@
 package delivery
 
 import (
+	"slices"
+
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/shard"
 )
@@ -22,6 +24,9 @@ type backfillState struct {
 	// requestCount selects the source that is asked at nextRequestAtMs.
 	requestCount    int
 	nextRequestAtMs uint64
+	// source got the last request, when the own head was at headHeight.
+	source     *peer
+	headHeight uint64
 	// fetches holds consecutive heights, in descending order from store.oldestHeight-1.
 	fetches   []*backfillFetch
 	retryAtMs uint64
@@ -31,11 +36,13 @@ type backfillState struct {
 type backfillFetch struct {
 	request    Fetch
 	isFinished bool
+	// isRepeated is set in a passthrough whose peer has had this height before.
+	isRepeated bool
 	// encoded is not verified yet.
 	encoded []byte
 }
 
-// requestBackfill asks one of the sources whose stores start too high in each timeout.
+// requestBackfill asks one of the sources whose stores start too high in each timeout. It keeps one that delivers.
 func (e *Engine) requestBackfill() {
 	state, firstHeight := &e.repair.backfill, e.store.finalHeight+1
 	sources := e.listSources(func(source *peer) bool {
@@ -44,19 +51,34 @@ func (e *Engine) requestBackfill() {
 	if len(sources) == 0 || len(e.report.Routes) == 0 || !e.checkDeadline(state.nextRequestAtMs) {
 		return
 	}
-	source := sources[state.requestCount%len(sources)]
-	state.requestCount++
+	if !slices.Contains(sources, state.source) || !e.isBackfillProgressing() {
+		state.source = sources[state.requestCount%len(sources)]
+		state.requestCount++
+	}
+	source := state.source
+	state.headHeight, source.isRequested, source.requestedAtMs = e.store.headHeight, true, e.nowMs
 	state.nextRequestAtMs = e.nowMs + e.view.TimeoutMs
 	e.checkDeadline(state.nextRequestAtMs)
 	e.sendRequest(source, &chainRequest{firstHeight: firstHeight, lastHeight: source.status.oldestHeight - 1})
+}
+
+// isBackfillProgressing counts chunks, which prove nothing, only for a limited time after the last block.
+func (e *Engine) isBackfillProgressing() bool {
+	state := &e.repair.backfill
+	return e.store.headHeight > state.headHeight ||
+		(e.isSendingChunks(state.source) && e.nowMs < e.repair.headAtMs+chunkTimeoutFactor*e.view.TimeoutMs)
+}
+
+// canBackfill reports whether the store can retain all blocks that requester lacks.
+func (e *Engine) canBackfill(requester *peer) bool {
+	return !e.store.hasEvicted && e.store.headHeight <= requester.status.finalHeight+retainedBlocksMax
 }
 
 // countBackfillBlocks returns how many blocks below the store the sources need, if the store can retain those.
 func (e *Engine) countBackfillBlocks() (blockCount uint64) {
 	for _, requester := range e.peers {
 		firstHeight := requester.status.finalHeight + 1
-		requester.needsBackfill = requester.needsBackfill && e.isSource(requester) && !e.store.hasEvicted &&
-			firstHeight < e.store.oldestHeight && e.store.headHeight-firstHeight < retainedBlocksMax
+		requester.needsBackfill = requester.needsBackfill && e.isSource(requester) && firstHeight < e.store.oldestHeight && e.canBackfill(requester)
 		if requester.needsBackfill {
 			blockCount = max(blockCount, e.store.oldestHeight-firstHeight)
 		}
@@ -80,7 +102,11 @@ func (e *Engine) backfillStore() {
 		state.fetches = append(state.fetches, &backfillFetch{request: Fetch{Kind: FetchBlock, Request: shard.Request{Block: block}}})
 		e.counters.LedgerRequests++
 	}
-	for _, fetch := range state.fetches {
+	e.outputOpenFetches(state.fetches)
+}
+
+func (e *Engine) outputOpenFetches(fetches []*backfillFetch) {
+	for _, fetch := range fetches {
 		if !fetch.isFinished {
 			e.output.Fetches = append(e.output.Fetches, &fetch.request)
 		}
@@ -91,6 +117,9 @@ func (e *Engine) backfillStore() {
 func (e *Engine) FinishBlockFetch(request *Fetch, encoded []byte) {
 	state := &e.repair.backfill
 	e.counters.FetchedBytes += uint64(len(encoded))
+	if e.finishPassthroughFetch(request, encoded) {
+		return
+	}
 	state.addBytes(uint64(len(encoded)), backfillBytesPerMs, e.nowMs)
 	for _, fetch := range state.fetches {
 		if &fetch.request == request {

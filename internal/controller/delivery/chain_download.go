@@ -11,6 +11,8 @@ const (
 	chainRequestBlocksMax = 64
 	// partialBlocksMax bounds the peers whose incomplete, and so unverified, blocks are kept.
 	partialBlocksMax = 3
+	// chunkTimeoutFactor is the number of timeouts that may pass between two chunks.
+	chunkTimeoutFactor = 8
 )
 
 // download is the state of receiving a peer's chain. Each peer has its own, so none can corrupt another's.
@@ -67,7 +69,6 @@ func (e *Engine) requestChain() {
 
 // isSendingChunks allows for a source that shares its link among all its peers.
 func (e *Engine) isSendingChunks(source *peer) bool {
-	const chunkTimeoutFactor = 8
 	return len(source.partial) > 0 && e.nowMs < source.chunkAtMs+chunkTimeoutFactor*e.view.TimeoutMs
 }
 

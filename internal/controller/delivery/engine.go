@@ -88,10 +88,11 @@ type Engine struct {
 	peers      []*peer
 	peersByKey map[ledger.PublicKey]*peer
 
-	announcer announcer
-	uploader  uploader
-	repair    repairState
-	fallback  fallbackState
+	announcer   announcer
+	uploader    uploader
+	repair      repairState
+	fallback    fallbackState
+	passthrough passthroughLimits
 
 	report   Report
 	output   Output
@@ -101,6 +102,7 @@ type Engine struct {
 // New returns an Engine that delivers the blocks after view.Final.
 func New(config Config, view View) *Engine {
 	e := &Engine{config: config, peersByKey: map[ledger.PublicKey]*peer{}}
+	e.passthrough.fetchedHeights = map[ledger.PublicKey]uint64{}
 	e.Restart(view)
 	return e
 }
@@ -137,6 +139,7 @@ func (e *Engine) TakeOutput() Output {
 	e.repairBlocks()
 	e.backfillStore()
 	e.uploadData()
+	e.fetchPassthroughBlocks()
 	output := e.output
 	e.output = Output{}
 	return output

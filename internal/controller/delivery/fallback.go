@@ -1,5 +1,7 @@
 package delivery
 
+import "slices"
+
 // A node judges by its own chain who is elected, so its only peer with a ledger connection may have become a
 // signer, or replaced a lost key, in a block that the node lacks. Blocks verify themselves, so any peer can supply them.
 
@@ -10,6 +12,31 @@ type fallbackState struct {
 	// deadlineMs is 0 unless an unelected peer is above electedHeight. Each rise of electedHeight restarts it.
 	deadlineMs uint64
 	isActive   bool
+	// waitStartMs is the last time at which no elected peer was above the own head.
+	waitStartMs uint64
+	isWaiting   bool
+	// streamHeight is the own stream's height at the last update.
+	streamHeight uint64
+}
+
+// withholdingTimeouts is the number of timeouts in which an elected peer must supply a block that it has announced.
+const withholdingTimeouts = 4
+
+// detectWithholding keeps announcements alone from excluding the unelected peers.
+func (e *Engine) detectWithholding() {
+	state, wasWaiting := &e.fallback, e.fallback.isWaiting
+	isAhead := func(candidate *peer) bool {
+		return candidate.signedHeight > e.store.headHeight && e.isElected(candidate)
+	}
+	state.isWaiting = len(e.report.Routes) > 0 && e.store.headHeight < e.store.heightMax && slices.ContainsFunc(e.peers, isAhead)
+	if !wasWaiting {
+		state.waitStartMs = e.nowMs
+	}
+	isOverdue := state.isWaiting && e.checkDeadline(max(state.waitStartMs, e.repair.headAtMs)+withholdingTimeouts*e.view.TimeoutMs)
+	for _, candidate := range e.peers {
+		candidate.hasWithheld = (candidate.hasWithheld && e.stream.height <= state.streamHeight) || (isOverdue && isAhead(candidate))
+	}
+	state.streamHeight = e.stream.height
 }
 
 func (e *Engine) isElected(candidate *peer) bool { return e.view.Sources[candidate.key] != nil }
@@ -19,6 +46,7 @@ func (e *Engine) mayAsk(candidate *peer) bool { return e.fallback.isActive || e.
 // updateFallback makes unelected peers sources once they alone have been ahead for a whole timeout. The next block
 // of any other route ends that and cancels their requests, so that route never waits for them.
 func (e *Engine) updateFallback() {
+	e.detectWithholding()
 	state, wasActive := &e.fallback, e.fallback.isActive
 	electedHeight, unelectedHeight := min(e.stream.height, e.store.headHeight), uint64(0)
 	for _, candidate := range e.peers {
@@ -26,7 +54,7 @@ func (e *Engine) updateFallback() {
 		case candidate.isBanned:
 		case !e.isElected(candidate):
 			unelectedHeight = max(unelectedHeight, candidate.signedHeight)
-		case candidate.status.hopCount < hopCountMax:
+		case candidate.status.hopCount < hopCountMax && !candidate.hasWithheld:
 			electedHeight = max(electedHeight, candidate.signedHeight)
 		}
 	}

@@ -65,3 +65,16 @@ func TestFaultyUnelectedPeerThatAnnouncesEachBlockFirstCostsNoTimeout(t *testing
 		}
 	}
 }
+
+func TestElectedPeerThatOnlyAnnouncesDoesNotExcludeAnUnelectedSource(t *testing.T) {
+	n := newTestNetwork(t, 2)
+	setFilter(n.nodes[1:2], withholdData)
+	for range 3 {
+		n.produceBlock(0, n.nodes[1:])
+		n.advanceTime(4 * testTimeoutMs)
+	}
+	for range 3 {
+		n.produceBlock(0, n.nodes[1:])
+		n.requireDelivery(4*testTimeoutMs, n.nodes)
+	}
+}

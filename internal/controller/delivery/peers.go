@@ -18,6 +18,8 @@ type peer struct {
 	key ledger.PublicKey
 	// failureCount counts the requests that the peer did not answer in time. Others are asked first.
 	failureCount uint64
+	// hasWithheld is set, until the own stream works, once the peer has announced a block and not supplied it.
+	hasWithheld bool
 	connection
 }
 
@@ -35,6 +37,7 @@ type connection struct {
 	isBanned bool
 	// needsBackfill is set while the peer waits for blocks below the own store.
 	needsBackfill bool
+	passthrough   passthrough
 	upload
 	download
 }
@@ -96,6 +99,7 @@ func (e *Engine) HandleMessage(from ledger.PublicKey, payload []byte) error {
 	case *chainRequest:
 		sender.requestedChain, sender.chunkOffset, sender.isIdle = *decoded, 0, false
 		sender.needsBackfill = decoded.firstHeight < e.store.oldestHeight
+		e.renewPassthrough(sender, decoded)
 	case *shardUpdate:
 		e.counters.PeerBytes += countDataBytes(decoded.Update)
 		if e.isSource(sender) {

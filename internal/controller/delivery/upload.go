@@ -84,7 +84,7 @@ func (e *Engine) uploadNext(to *peer, class int) (isSent bool) {
 	if isSent = e.forwardOwnShard(to); isSent || class == classOwnShards {
 		return isSent
 	}
-	to.isIdle = !e.serveShard(to) && !e.serveChain(to)
+	to.isIdle = !e.serveShard(to) && !e.servePassthrough(to) && !e.serveChain(to)
 	return !to.isIdle
 }
 

@@ -39,6 +39,8 @@ type Call struct {
 	Request
 	id       uint64
 	hopCount uint8
+	// requester is the peer that sent the call, or nil for an own call.
+	requester *peer
 	// handleReply is nil once it has been called.
 	handleReply  func(Reply)
 	isDirectOpen bool
@@ -53,10 +55,11 @@ func (r *Relay) StartCall(request Request, handleReply func(Reply)) {
 	r.startCall(request, 0, handleReply)
 }
 
-func (r *Relay) startCall(request Request, hopCount uint8, handleReply func(Reply)) {
+func (r *Relay) startCall(request Request, hopCount uint8, handleReply func(Reply)) *Call {
 	call := r.addCall(request, handleReply)
 	call.hopCount, call.isDirectOpen = hopCount, true
 	r.output.Calls = append(r.output.Calls, call)
+	return call
 }
 
 func (r *Relay) addCall(request Request, handleReply func(Reply)) *Call {
@@ -142,7 +145,7 @@ func (r *Relay) updateCalls() {
 		case call.isRelayed:
 			r.scheduleWake(call.deadlineMs)
 		case r.source != nil && call.hopCount < hopsMax:
-			r.relayCall(call, call.hopCount+1, r.selectNextHop(call))
+			r.relayCall(call, call.hopCount+1, r.selectNextHops(call)...)
 			r.copyPost(call)
 		}
 	}
@@ -215,7 +218,7 @@ func (r *Relay) serveCall(from *peer, request *callRequest, sizeBytes int) {
 	}
 	if isServed {
 		request.IsAnonymous = len(request.Transactions) > 0 && !r.chargePrecedence(from, sizeBytes)
-		r.startCall(request.Request, request.hopCount, sendReply)
+		r.startCall(request.Request, request.hopCount, sendReply).requester = from
 	} else {
 		sendReply(Reply{})
 	}

@@ -64,11 +64,16 @@ func (r *Relay) selectRoute(routes []delivery.Route, hopCountLimit int) (selecte
 	return selected
 }
 
-// selectNextHop returns the peer that gets call, if there is a source. A peer's call goes to a nearer route
-// whatever that route's failures, so that it cannot circle among nodes that have all abandoned the route.
-func (r *Relay) selectNextHop(call *Call) *peer {
-	if nearer := r.findNearerRoute(); nearer != nil && call.hopCount > 0 {
-		return nearer
+// selectNextHops returns the peers that get call, if there is a source. A peer's call goes to a nearer route
+// whatever that route's failures, so that it cannot only circle among nodes that have all abandoned the route.
+// That hop count may be false, so the source gets the call too, unless it has sent it.
+func (r *Relay) selectNextHops(call *Call) []*peer {
+	switch nearer := r.findNearerRoute(); {
+	case nearer == nil || call.hopCount == 0:
+		return []*peer{r.source}
+	case call.requester == r.source:
+		return []*peer{nearer}
+	default:
+		return []*peer{nearer, r.source}
 	}
-	return r.source
 }

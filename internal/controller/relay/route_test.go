@@ -54,3 +54,17 @@ func TestLaggingPeerDoesNotReplaceAFartherSource(t *testing.T) {
 	n.local.SetRoutes([]delivery.Route{{Key: n.first.key, HopCount: 1}, {Key: n.second.key}})
 	n.requireCallCounts(1, 1, 0)
 }
+
+func TestForwardedCallAlsoReachesTheSourceBesideAFailedPeerThatClaimsToBeNearer(t *testing.T) {
+	n := newTestNetwork(t)
+	requester := ledger.PublicKey{1}
+	n.local.SetConnected(requester, true)
+	n.announceHopCounts()
+	n.local.AbandonSource()
+	require.NoError(t, n.local.HandleMessage(requester, (&callRequest{Request: Request{Address: n.custody}, hopCount: 1}).appendTo(nil)))
+	var recipients []ledger.PublicKey
+	for _, sent := range n.local.TakeOutput().Messages {
+		recipients = append(recipients, sent.To)
+	}
+	require.Equal(t, []ledger.PublicKey{n.second.key, n.first.key}, recipients)
+}

@@ -13,6 +13,9 @@ const (
 	// startTimeout allows for a hundred nodes that load a large genesis on two cores.
 	startTimeout = 10 * time.Minute
 	pollInterval = 25 * time.Millisecond
+	// A devnet waits for settlement for settlementBlocksMax intervals and settlementTimeoutMin.
+	settlementBlocksMax  = 5
+	settlementTimeoutMin = 20 * time.Second
 )
 
 // WaitForStatus polls the node until check accepts its status, the process ends or ctx ends.
@@ -60,6 +63,18 @@ func (c *Cluster) waitUntilReady(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// waitForSettlement waits until each node that has not halted accepts deposits. The heartbeats of a resumed devnet may be
+// too old for that, until a block includes new ones. The timeout is no error, because signers outside the devnet may be missing.
+func waitForSettlement(ctx context.Context, nodes []*Node, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for _, node := range nodes {
+		_ = node.WaitForStatus(ctx, func(status *api.Status) bool {
+			return status.Halt != nil || status.Settlement.State == api.SettlementPaying
+		})
+	}
 }
 
 // waitUntil calls check until it succeeds. It fails when the process ends, and after startTimeout.

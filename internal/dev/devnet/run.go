@@ -75,6 +75,10 @@ func (c *Cluster) serve(ctx context.Context, options RunOptions) error {
 	if err := c.Start(ctx); err != nil {
 		return err
 	}
+	waitForSettlement(ctx, c.nodes, settlementTimeoutMin+settlementBlocksMax*options.BlockInterval)
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
 	manifest, err := c.SaveManifest()
 	if err != nil {
 		return err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -30,6 +31,12 @@ type Client struct {
 	// hosts names the endpoints in logs, without the credentials that a URL may hold.
 	hosts       []string
 	activeIndex atomic.Int32
+	// wrongIndexes holds the indexes of the endpoints that failed their last identity check.
+	wrongIndexes sync.Map
+	// headHeight is the Follower's highest signed height.
+	headHeight atomic.Uint64
+	// readerIndex, unless nil, replaces activeIndex in FollowBlocks. The first stall there sets it.
+	readerIndex atomic.Pointer[int]
 }
 
 // NewClient returns a Client whose active endpoint is the first of urls.
@@ -52,6 +59,11 @@ type Request[T any] func(ctx context.Context, endpoint ledgerapi.Client) (T, err
 // CallFirst tries request on the active endpoint and then on the others, until one succeeds.
 func CallFirst[T any](ctx context.Context, c *Client, request Request[T]) (T, error) {
 	return callInTurn(ctx, c, int(c.activeIndex.Load()), noHedging, request)
+}
+
+// CallHedged is CallFirst, but also adds an endpoint after each silenceTimeout, so its calls may overlap.
+func CallHedged[T any](ctx context.Context, c *Client, request Request[T]) (T, error) {
+	return callInTurn(ctx, c, int(c.activeIndex.Load()), silenceTimeout, request)
 }
 
 type outcome[T any] struct {
@@ -120,12 +132,6 @@ func callAll[T any](ctx context.Context, c *Client, gracePeriod time.Duration, r
 		return nil
 	}
 	return errors.Join(failures...)
-}
-
-func callEndpoint[T any](ctx context.Context, c *Client, index int, request Request[T]) (result T, err error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	return request(ctx, c.endpoints[index])
 }
 
 // BroadcastTransactions submits transactions to every endpoint at once. A transaction that any

@@ -28,12 +28,16 @@ type FollowerConfig struct {
 	ProbeInterval time.Duration
 	Logger        *slog.Logger
 
+	// CheckIdentity, unless nil, returns an error that wraps ErrWrongLedger if a probe describes another ledger.
+	CheckIdentity func(*ledger.Info) error
 	// GetView returns the consumer's state, from which delivery starts or restarts.
 	GetView func() delivery.View
 	// HandleBlock receives the blocks in order, on one goroutine, and may see one again.
 	HandleBlock func(ctx context.Context, block *replay.VerifiedBlock, headHeight uint64) error
 	// HandleHead reports the ledger's height at start, and when it grows while the consumer is behind.
 	HandleHead func(height uint64)
+	// HandleInitialProbe, unless nil, follows the endpoints' first height, and their first failure to supply it.
+	HandleInitialProbe func()
 	// HandleConnect reports a new block stream. The ledger may have restarted and lost its mempool.
 	HandleConnect func()
 	// HandleReport receives the latest report whenever it changes.
@@ -120,6 +124,7 @@ func (f *Follower) runStep(input func()) {
 			f.reportSignal.Send()
 		}
 	}
+	f.client.headHeight.Store(f.headHeight)
 	if f.engine.CountReadyBlocks() > 0 {
 		f.blockSignal.Send()
 	} else if !f.isConsuming && f.headHeight > heights.Received {

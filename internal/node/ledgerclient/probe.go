@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
@@ -17,12 +19,15 @@ var errFailback = errors.New("a preferred endpoint is available again")
 
 // MonitorEndpoints starts the use of the endpoints, and probes them until ctx ends.
 func (f *Follower) MonitorEndpoints(ctx context.Context) {
-	ctx = ledgerhttp.WithSigningKeys(ctx, f.config.Keys)
+	ctx = WithIdentityCheck(ledgerhttp.WithSigningKeys(ctx, f.config.Keys))
+	reportFailure := sync.OnceFunc(f.reportInitialProbe)
 	for f.probeInitialHead(ctx) != nil {
+		reportFailure()
 		if !wait.Sleep(ctx, reconnectDelay) {
 			return
 		}
 	}
+	f.reportInitialProbe()
 	close(f.headKnown)
 	var probes sync.WaitGroup
 	defer probes.Wait()
@@ -32,6 +37,12 @@ func (f *Follower) MonitorEndpoints(ctx context.Context) {
 	f.detectStalls(ctx)
 }
 
+func (f *Follower) reportInitialProbe() {
+	if f.config.HandleInitialProbe != nil {
+		f.config.HandleInitialProbe()
+	}
+}
+
 func (f *Follower) probeInitialHead(ctx context.Context) error {
 	err := callAll(ctx, f.client, f.config.ProbeInterval, f.queryHeadHeight, func(height uint64) bool {
 		f.raiseHeadHeight(height)
@@ -39,6 +50,7 @@ func (f *Follower) probeInitialHead(ctx context.Context) error {
 	})
 	if err == nil {
 		f.config.HandleHead(f.GetHeights().Signed)
+		f.recordAnswer()
 	}
 	return err
 }
@@ -46,6 +58,9 @@ func (f *Follower) probeInitialHead(ctx context.Context) error {
 // queryHeadHeight returns endpoint's height. A height above every known one needs a signed header.
 func (f *Follower) queryHeadHeight(ctx context.Context, endpoint ledgerapi.Client) (uint64, error) {
 	info, err := endpoint.GetInfo(ctx)
+	if err == nil && f.config.CheckIdentity != nil {
+		err = f.config.CheckIdentity(&info)
+	}
 	if err != nil || info.Head.Height <= f.GetHeights().Signed {
 		return info.Head.Height, err
 	}
@@ -62,16 +77,23 @@ func (f *Follower) queryHeadHeight(ctx context.Context, endpoint ledgerapi.Clien
 
 func (f *Follower) probeEndpoint(ctx context.Context, index int) {
 	var reportedHeight uint64
+	warning := rate.Sometimes{Interval: time.Hour}
 	for wait.Sleep(ctx, f.config.ProbeInterval) {
 		height, err := callEndpoint(ctx, f.client, index, f.queryHeadHeight)
+		if errors.Is(err, ErrWrongLedger) {
+			warning.Do(func() {
+				f.config.Logger.Error("ignoring an entry of ledger.urls", "ledger", f.client.hosts[index], "error", err)
+			})
+		}
 		if err != nil {
 			continue
 		}
 		f.raiseHeadHeight(height)
-		if height > max(reportedHeight, f.GetHeights().Received) {
+		if height > max(reportedHeight, f.GetHeights().Received) || f.IsLedgerUnreachable() {
 			reportedHeight = height
 			f.config.HandleHead(height)
 		}
+		f.recordAnswer()
 		f.considerFailback(index, height)
 	}
 }
@@ -92,7 +114,9 @@ func (f *Follower) IsLedgerUnreachable() bool {
 	return answerTime == nil || time.Since(*answerTime) > silentProbesMax*f.config.ProbeInterval
 }
 
+// recordAnswer must follow HandleHead, so that no status combines a reachable ledger with its old height.
+func (f *Follower) recordAnswer() { f.lastAnswerTime.Store(new(time.Now())) }
+
 func (f *Follower) raiseHeadHeight(height uint64) {
-	f.lastAnswerTime.Store(new(time.Now()))
 	f.runStep(func() { f.headHeight = max(height, f.headHeight) })
 }

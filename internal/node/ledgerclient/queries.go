@@ -56,7 +56,11 @@ func (c *Client) GetTransactionStatus(ctx context.Context, id ledger.Hash) (ledg
 
 // GetAccountTable is ledgerapi.Client.GetAccountTable on the active endpoint. The download may exceed callTimeout.
 func (c *Client) GetAccountTable(ctx context.Context) (*ledgerapi.AccountTable, error) {
-	return c.endpoints[c.activeIndex.Load()].GetAccountTable(ctx)
+	index := int(c.activeIndex.Load())
+	if _, isWrong := c.wrongIndexes.Load(index); isWrong {
+		return nil, ErrWrongLedger
+	}
+	return c.endpoints[index].GetAccountTable(ctx)
 }
 
 // submissionHedgeDelay exceeds a loaded round trip to the leader, so that a batch is rarely sent twice.
@@ -75,11 +79,6 @@ func (c *Client) RequestFunds(ctx context.Context, address ledger.Address) (ledg
 	return CallFirst(ctx, c, func(ctx context.Context, endpoint ledgerapi.Client) (ledger.SubmitResult, error) {
 		return endpoint.RequestFunds(ctx, address)
 	})
-}
-
-// FollowBlocks is ledgerapi.Client.FollowBlocks on the active endpoint, for a reader other than the Follower.
-func (c *Client) FollowBlocks(ctx context.Context, fromHeight uint64, handle func(ledger.BlockUpdate) error) error {
-	return c.endpoints[c.activeIndex.Load()].FollowBlocks(ctx, fromHeight, handle)
 }
 
 // GetAccountAt is ledger.Client.GetAccountAt on the first endpoint that answers.

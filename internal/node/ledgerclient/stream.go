@@ -87,7 +87,10 @@ func (f *Follower) offerUpdate(ctx context.Context, update shard.Update) (err er
 		f.runStep(func() { err = f.engine.HandleStreamUpdate(update) })
 		switch {
 		case err == nil:
-			f.lastAnswerTime.Store(new(time.Now()))
+			// After an outage the stream starts with old blocks, so only a probe shows the ledger's height.
+			if !f.IsLedgerUnreachable() {
+				f.recordAnswer()
+			}
 			return nil
 		case !errors.Is(err, delivery.ErrHeightNotOpen):
 			return err

@@ -21,6 +21,8 @@ const (
 	// The rate of handshakes for each source address. The burst admits a whole network on one machine.
 	handshakesPerSecondMax = 100
 	handshakeBurstMax      = 400
+	// handshakePrecedence is how long a local handshake excludes the peer's own dial. Its endpoint may never answer.
+	handshakePrecedence = time.Second
 )
 
 func (t *Transport) acceptConnections(ctx context.Context, listener net.Listener) {
@@ -68,7 +70,7 @@ func (t *Transport) admitHandshake(hello *tls.ClientHelloInfo) (*tls.Config, err
 	return local.newTLSConfig(t.isPeer, slices.Concat(local.messageProtocols, []string{local.streamProtocol})...), nil
 }
 
-// hasDialed reports whether a local dial to remote is in its handshake or has succeeded.
+// hasDialed reports whether a local dial to remote has just begun its handshake or has succeeded.
 func (t *Transport) hasDialed(remote identity) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -80,7 +82,8 @@ func (t *Transport) hasDialed(remote identity) bool {
 		existing.enqueueKeepAlive() // If the peer dials because it has closed its end, the answer is a reset.
 		return true
 	}
-	return peer.isHandshaking.Load()
+	startTime := peer.handshakeStartTime.Load()
+	return startTime != nil && time.Since(*startTime) < handshakePrecedence
 }
 
 func (t *Transport) serveInbound(ctx context.Context, socket *tls.Conn, remote identity) {

@@ -55,8 +55,8 @@ func (t *Transport) dialPeer(ctx context.Context, peer *peerState, key ledger.Pu
 	if err != nil {
 		return err
 	}
-	peer.isHandshaking.Store(true)
-	defer peer.isHandshaking.Store(false)
+	peer.handshakeStartTime.Store(new(time.Now()))
+	defer peer.handshakeStartTime.Store(nil)
 	keepOpen := closeOnDone(handshakeCtx, socket.NetConn())
 	remote, err := completeHandshake(socket)
 	if err != nil {
@@ -85,12 +85,25 @@ func (t *Transport) recordEndpointKey(peer *peerState, expectedKey, actualKey le
 	}
 }
 
+type streamKeyKey struct{}
+
+// WithStreamKey returns a context with which OpenStream authenticates with key instead of the Transport's own.
+func WithStreamKey(ctx context.Context, key *ledger.PrivateKey) context.Context {
+	return context.WithValue(ctx, streamKeyKey{}, key)
+}
+
 // OpenStream opens a stream to the node at endpoint. The stream closes when ctx ends. That node
 // authenticates the caller but may itself have any key, because a node that is far behind does not
 // know the current operators: the caller must verify what it reads.
 func (t *Transport) OpenStream(ctx context.Context, endpoint string) (net.Conn, error) {
 	isAnyKey := func(ledger.PublicKey) bool { return true }
 	local := t.credentials.Load()
+	if key, found := ctx.Value(streamKeyKey{}).(*ledger.PrivateKey); found && key.PublicKey() != local.key {
+		var err error
+		if local, err = newCredentials(key, t.config.GenesisHash); err != nil {
+			return nil, err
+		}
+	}
 	socket, err := dialTLS(ctx, endpoint, local.newTLSConfig(isAnyKey, local.streamProtocol))
 	if err != nil {
 		return nil, err

@@ -58,8 +58,8 @@ type peerState struct {
 	successorKey ledger.PublicKey
 	connection   *connection
 	isDialing    bool
-	// isHandshaking is set for the part of a dial that follows the TCP connection.
-	isHandshaking atomic.Bool
+	// handshakeStartTime is set for the part of a dial that follows the TCP connection.
+	handshakeStartTime atomic.Pointer[time.Time]
 	// nextDial and backoff space out consecutive dials.
 	nextDial time.Time
 	backoff  time.Duration

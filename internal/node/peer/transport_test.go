@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
@@ -305,4 +306,20 @@ func FuzzParseHint(f *testing.F) {
 			t.Fatalf("round trip returned %v, %v, expected %v", actual, err, expected)
 		}
 	})
+}
+
+func TestPeerWhoseEndpointHangsIsAcceptedWhenItDials(t *testing.T) {
+	lower, higher := startNode(t, 0), startNode(t, 1)
+	if lower.key.Compare(higher.key) > 0 {
+		lower, higher = higher, lower
+	}
+	hanging := require.Value(net.Listen("tcp", "127.0.0.1:0"))
+	defer hanging.Close()
+	lower.SetPeers(map[ledger.PublicKey]string{higher.key: hanging.Addr().String()})
+	socket := require.Value(hanging.Accept())
+	defer socket.Close()
+	require.Value(socket.Read(make([]byte, 1))) // The handshake has begun.
+	time.Sleep(handshakePrecedence)
+	_, err := lower.admitHandshake(&tls.ClientHelloInfo{ServerName: higher.credentials.Load().formatHint()})
+	require.NoError(t, err)
 }

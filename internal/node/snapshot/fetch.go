@@ -42,11 +42,13 @@ func (s *Service) FetchChain(ctx context.Context, request FetchRequest) (*replay
 	return s.fetchChain(ctx, request, stateGrowthBytesMax)
 }
 
-// fetchChain tries last the offers that exceed the median size by over excessBytesMax.
+// fetchChain tries the offers that exceed the median size by over excessBytesMax only after all others have failed.
 func (s *Service) fetchChain(ctx context.Context, request FetchRequest, excessBytesMax uint64) (*replay.Chain, error) {
 	plausible, oversized := rankCandidates(s.collectAnswers(ctx, &request), excessBytesMax)
 	chain, err := s.fetchFirstValid(ctx, &request, plausible)
-	if errors.Is(err, ErrUnavailable) {
+	// A source whose snapshot is too old was not tried, so nothing refutes its size.
+	isUntried := func(c candidate) bool { return c.Height < request.GetHeightMin() }
+	if errors.Is(err, ErrUnavailable) && !slices.ContainsFunc(plausible, isUntried) {
 		return s.fetchFirstValid(ctx, &request, oversized)
 	}
 	return chain, err

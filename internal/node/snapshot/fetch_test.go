@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/node/peer"
 	"github.com/kaldera-market/kaldera/internal/util/require"
@@ -186,5 +187,36 @@ func TestHonestOfferIsTriedAfterAMajorityOfSmallFalseOnes(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, honest.store.ListCheckpoints()[0], chain.Head())
 		require.Equal(t, 2, empty.Counters.FetchFailures.Load())
+	})
+}
+
+func TestCandidatesCannotTakeTheDownloadSlotsOfSigners(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := startPeer(t, 14, 1)
+		server.isElected = func(key ledger.PublicKey) bool { return key[31] != 0xCA }
+		for index := range byte(concurrentDownloadsMax) {
+			client, stream := net.Pipe()
+			defer client.Close()
+			go server.ServeStream(ledger.PublicKey{0: index, 31: 0xCA}, stream)
+			require.Value(client.Write(peer.AppendFrame(nil, Resource{PartState, 10}.encodeRequest())))
+		}
+		synctest.Wait()
+		require.Value(openNode(t, t.TempDir()).fetchFrom(1, server.getSource()))
+	})
+}
+
+func TestOversizedOfferIsNotFetchedBesideAnOlderPlausibleOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		liar := Source{open: func(_ context.Context, resource Resource) (io.ReadCloser, error) {
+			if resource.Part != partList {
+				t.Error("the oversized offer was requested")
+				return nil, io.EOF
+			}
+			offer := api.Snapshot{StateBytes: 500 << 20}
+			offer.Height = 100
+			return io.NopCloser(bytes.NewReader(require.Value(json.Marshal(api.Snapshots{Items: []api.Snapshot{offer}})))), nil
+		}}
+		_, err := openNode(t, t.TempDir()).fetchFrom(50, startPeer(t, 14, 1).getSource(), liar)
+		require.Equal(t, true, errors.Is(err, ErrUnavailable))
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/util/fileio"
@@ -82,6 +83,22 @@ func loadFile(path string, genesis *protocol.Genesis) (*replay.Chain, error) {
 		return nil, fmt.Errorf("state has checksum %08x, but the header names %08x", actual, header.Checksum)
 	}
 	return restoreChain(genesis, header.Checkpoint, state)
+}
+
+// SaveChain writes a snapshot of the head of chain, which must not change meanwhile.
+func SaveChain(path string, chain *replay.Chain) error {
+	encode := func(output io.Writer) error { return chain.State().CaptureSnapshot().EncodeTo(output, new(sync.Mutex)) }
+	_, err := saveFile(path, chain.Head(), encode)
+	return err
+}
+
+// LoadChainAt returns the chain of the snapshot at path, which must be that of the block at height.
+func LoadChainAt(path string, genesis *protocol.Genesis, height uint64) (*replay.Chain, error) {
+	chain, err := loadFile(path, genesis)
+	if err == nil && chain.Head().Height != height {
+		return nil, fmt.Errorf("%s has height %d, expected %d", path, chain.Head().Height, height)
+	}
+	return chain, err
 }
 
 // restoreChain decodes state, which may be hostile, and checks that its content hashes to expected.

@@ -1,7 +1,7 @@
 package snapshot
 
 import (
-	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"sync"
@@ -47,6 +47,8 @@ func (s *Store) resumeVerification() {
 	if _, err := os.Stat(s.getProgressPath()); err != nil {
 		return
 	}
+	// No checksum covers a header's hashes. Loading removes the snapshots whose state does not have them.
+	_, _ = s.LoadChain(math.MaxUint64) // It fails only for an invalid genesis, which the caller's own load reports.
 	if checkpoints := s.ListCheckpoints(); len(checkpoints) > 0 {
 		s.verification.setTarget(checkpoints[0])
 	} else {
@@ -85,8 +87,7 @@ func (s *Store) loadProgress() (*replay.Chain, error) {
 }
 
 func (s *Store) saveProgress(chain *replay.Chain) {
-	encode := func(output io.Writer) error { return chain.State().CaptureSnapshot().EncodeTo(output, new(sync.Mutex)) }
-	if _, err := saveFile(s.getProgressPath(), chain.Head(), encode); err != nil {
+	if err := SaveChain(s.getProgressPath(), chain); err != nil {
 		s.logger.Warn("saving the progress of the verification failed", "error", err)
 	}
 }

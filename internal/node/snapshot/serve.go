@@ -43,12 +43,16 @@ func (s *Service) ServePublic(clientKey string, resource Resource, send SendFunc
 
 // ServeStream answers one request of an authenticated peer.
 func (s *Service) ServeStream(requester ledger.PublicKey, stream net.Conn) {
-	if err := s.serveRequest(requester.String(), stream); err != nil {
+	if err := s.serveRequest(requester, stream); err != nil {
 		s.store.logger.Debug("snapshot request failed", "peer", requester, "error", err)
 	}
 }
 
-func (s *Service) serveRequest(requester string, stream net.Conn) error {
+func (s *Service) serveRequest(key ledger.PublicKey, stream net.Conn) error {
+	requester, slots := key.String(), &s.candidateSlots
+	if s.isElected != nil && s.isElected(key) {
+		slots = &s.peerSlots
+	}
 	if !s.requestLimiter.Allow(requester, 1) {
 		return fmt.Errorf("more than %d requests a second", requestsPerSecondMax)
 	}
@@ -66,7 +70,7 @@ func (s *Service) serveRequest(requester string, stream net.Conn) error {
 	if resource.Part == partList {
 		return json.NewEncoder(stream).Encode(s.ListSnapshots())
 	}
-	return s.serveFile(&s.peerSlots, requester, resource, func(content io.Reader, _ uint64) error {
+	return s.serveFile(slots, requester, resource, func(content io.Reader, _ uint64) error {
 		_, err := io.CopyBuffer(deadlineWriter{stream}, content, make([]byte, ChunkBytes))
 		return err
 	})

@@ -10,6 +10,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/node/prover"
 	"github.com/kaldera-market/kaldera/internal/util/httpserve"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -19,6 +20,8 @@ type Options struct {
 	IntervalsV1 Intervals
 	// ChainLock keeps the chain that ObserveBlock is given from changing. Run holds it for about 0.1 ms at a time.
 	ChainLock sync.Locker
+	// IsElected, unless nil, reports whether a peer's key belongs to an elected operator.
+	IsElected func(ledger.PublicKey) bool
 }
 
 // Counters counts a Service's work since it started.
@@ -33,8 +36,9 @@ type Service struct {
 
 	store          *Store
 	requestLimiter *httpserve.RateLimiter
-	// The public has its own slots, so it cannot keep an operator from recovering.
-	peerSlots, publicSlots downloadSlots
+	isElected      func(ledger.PublicKey) bool
+	// Candidates and the public have their own slots, so they cannot keep a signer from recovering.
+	peerSlots, candidateSlots, publicSlots downloadSlots
 
 	*captureQueue
 	// Only ObserveBlock uses schedule.
@@ -46,6 +50,7 @@ type Service struct {
 func NewService(store *Store, options Options) *Service {
 	return &Service{
 		store:               store,
+		isElected:           options.IsElected,
 		captureQueue:        newCaptureQueue(options.ChainLock),
 		requestLimiter:      httpserve.NewRateLimiter(requestsPerSecondMax, requestBurstMax),
 		schedule:            schedule{intervalsV1: options.IntervalsV1},

@@ -3,6 +3,7 @@ package snapshot
 import (
 	"context"
 	"io"
+	"os"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -97,6 +98,19 @@ func TestVerificationSharesItsBlocksUntilOneIsRefusedAndThenFinishesAlone(t *tes
 		}
 		node.verifyAfterRestart(mirror, 30)
 		require.Equal(t, []uint64{11, 12, 13}, heights)
+		require.Equal(t, 0, node.store.CountUnverifiedBlocks())
+	})
+}
+
+func TestDamagedSnapshotHeaderIsNoTargetOfTheVerification(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := skipBlocks(t, 1)
+		content := require.Value(os.ReadFile(node.store.getPath(30)))
+		content[20] ^= 1 // This byte belongs to the block hash.
+		writeFile(t, node.store.getPath(30), content)
+		if node.verifyAfterRestart(&testMirror{blocks: produceSettledBlocks(34, 34, 1)}, 40) != nil {
+			t.Fatal("the replay contradicts a damaged snapshot")
+		}
 		require.Equal(t, 0, node.store.CountUnverifiedBlocks())
 	})
 }

@@ -1,0 +1,55 @@
+package ledgerclient
+
+import (
+	"context"
+	"errors"
+	"io"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+	"github.com/kaldera-market/kaldera/ledger/shard"
+)
+
+func TestOldBlockAfterAnOutageLeavesTheLedgerUnreachableUntilAProbeShowsItsHeight(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startScriptedFollower(t, senderKey, 1)
+		endpoint := s.endpoints[0]
+		endpoint.isDown.Store(true)
+		endpoint.headHeight.Store(5)
+		advanceClock((silentProbesMax+1)*time.Second + time.Millisecond)
+		endpoint.isDown.Store(false)
+		endpoint.streamBlocks(1)
+		require.Equal(t, true, s.IsLedgerUnreachable())
+		advanceClock(time.Second)
+		require.Equal(t, false, s.IsLedgerUnreachable())
+		require.Equal(t, 5, s.reportedHeight.Load())
+	})
+}
+
+type wholeBlockEndpoint struct{ *scriptedEndpoint }
+
+func (e wholeBlockEndpoint) FollowBlocks(ctx context.Context, height uint64, handle func(ledger.BlockUpdate) error) error {
+	return e.FollowShards(ctx, height, nil, func(update shard.Update) error { return handle(ledger.BlockUpdate{Encoded: update.Block}) })
+}
+
+func TestReaderLeavesAnEndpointThatWithholdsAnExistingBlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		healthy := &scriptedEndpoint{updates: make(chan shard.Update, 1)}
+		healthy.updates <- shard.Update{Block: scriptedChain[1].encoded}
+		client := &Client{endpoints: []ledgerapi.Client{wholeBlockEndpoint{new(scriptedEndpoint)}, wholeBlockEndpoint{healthy}}}
+		var errs []error
+		for _, headHeight := range []uint64{0, 1, 1} {
+			client.headHeight.Store(headHeight)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			errs = append(errs, client.FollowBlocks(ctx, 1, func(ledger.BlockUpdate) error { return io.EOF }))
+			cancel()
+		}
+		for index, expected := range []error{context.DeadlineExceeded, context.Canceled, io.EOF} {
+			require.Equal(t, true, errors.Is(errs[index], expected))
+		}
+	})
+}

@@ -1,0 +1,78 @@
+package node
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/dev/fault"
+	"github.com/kaldera-market/kaldera/internal/node/snapshot"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
+	"github.com/kaldera-market/kaldera/keyfile"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+func TestNodeWithoutALedgerLoadsItsResumePoint(t *testing.T) {
+	network := startNetwork(t, 1)
+	node := network.nodes[0]
+	points := snapshot.NewResumePoints(filepath.Join(node.config.DataDirectory, "resume"), nil, nil)
+	const resumeHeight = 2
+	network.produceBlocks(resumeHeight + ledger.FinalityDepth)
+	waittest.WaitUntil(t, "the resume point is saved", func() bool {
+		height, _ := points.FindNewest()
+		return height == resumeHeight
+	})
+	node.setFaults(fault.Settings{LedgerDisconnected: true})
+	node.start()
+	node.waitForMetric("kaldera_height", resumeHeight)
+}
+
+func TestHaltedNodeServesTheSameStateAfterARestartWithoutALedger(t *testing.T) {
+	network := startNetwork(t, 1)
+	node := network.nodes[0]
+	theft := ledger.Transaction{Sender: network.genesis.Custody.Address, Operations: protocol.WrapOperations(protocol.NoOp{})}
+	network.submitTransaction(theft, replaytest.SigningKey(0))
+	network.produceBlocks(1 + ledger.FinalityDepth)
+	node.waitForHalt()
+	expected := node.getStatus().StateHash
+	node.setFaults(fault.Settings{LedgerDisconnected: true})
+	node.start()
+	require.Equal(t, "theft", node.waitForHalt().Cause)
+	require.Equal(t, expected, node.getStatus().StateHash)
+	for path, expectedCode := range map[string]int{"/healthz": http.StatusServiceUnavailable, "/v1/limit": http.StatusOK} {
+		statusCode, _ := node.getResponse(path)
+		require.Equal(t, expectedCode, statusCode)
+	}
+}
+
+func TestEmptyNodeWithARetiredKeyGetsASnapshot(t *testing.T) {
+	network := startNetwork(t, 2)
+	node, owner, newKey := network.nodes[1], replaytest.OwnerKey(1), replaytest.SigningKey(2)
+	node.stop()
+	node.config.PreviousKeyFiles = []string{node.config.KeyFile + ".old"}
+	require.NoError(t, os.Rename(node.config.KeyFile, node.config.PreviousKeyFiles[0]))
+	require.NoError(t, keyfile.Save(node.config.KeyFile, newKey))
+	node.start()
+	network.includeOperations(owner, protocol.NewSetSigningKey(network.genesis.ChainID, owner.Address(), newKey))
+	waittest.WaitUntil(t, "custody has the new key", func() bool {
+		network.waitForAgreement(network.nodes...)
+		for _, signer := range network.nodes {
+			signer.waitForMetric("kaldera_ledger_calls_open", 0)
+		}
+		if node.getMetric("kaldera_batches_signed_total") > 0 || node.getMetric("kaldera_oldest_batch_age_blocks") > 0 {
+			waittest.WaitUntil(t, "the rotation is in the mempool", network.hasPendingBatch)
+		}
+		network.produceBlocks(1)
+		_, found := network.getAccount(network.genesis.Custody.Address).Authority.FindKey(newKey.PublicKey())
+		return found
+	})
+	network.produceCertifiedSnapshot(network.nodes...)
+	node.wipeData()
+	node.setFaults(neverApplyBlocks)
+	node.start()
+	node.waitForMetric("kaldera_height", snapshotIntervalBlocks)
+}
