@@ -47,3 +47,21 @@ func (q *signerQuotas) tryCharge(key string, cost time.Duration) bool {
 	q.refillTimes.Add(key, now.Add(refillDelay))
 	return true
 }
+
+// sharedQuota lets all signers together suspend the other classes for half of the time, after a burst of quotaBurst.
+// Two keys that take turns could otherwise do so all the time.
+type sharedQuota struct {
+	// debt is the time with a suspension, less the later time without one.
+	debt       time.Duration
+	updateTime time.Time
+}
+
+func (q *sharedQuota) advanceTime(wasSuspended bool) {
+	now := time.Now()
+	elapsed := now.Sub(q.updateTime)
+	if q.updateTime = now; wasSuspended {
+		q.debt += elapsed
+	} else {
+		q.debt -= min(q.debt, elapsed)
+	}
+}

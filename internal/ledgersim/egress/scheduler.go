@@ -55,6 +55,7 @@ type Scheduler struct {
 	// suspensionCounts holds, for each class, the number of its transfers that suspend the lower classes.
 	suspensionCounts [ClassHistory]int
 	usedSlotCount    int
+	sharedQuota      sharedQuota
 }
 
 type waiter struct {
@@ -109,11 +110,20 @@ func (s *Scheduler) RecordPing() (recordPong func(roundTrip, roundTripMin time.D
 }
 
 // SuspendBelow stops the writes of the classes below class, until resume is called or suspensionTimeout passes.
+// It does nothing for ClassSigner while the sharedQuota is used up.
 func (s *Scheduler) SuspendBelow(class Class) (resume func()) {
 	if class >= ClassPublic {
 		return func() {}
 	}
-	s.updateState(func() { s.suspensionCounts[class]++ })
+	var isAllowed bool
+	s.updateState(func() {
+		if isAllowed = class != ClassSigner || s.sharedQuota.debt < quotaBurst; isAllowed {
+			s.suspensionCounts[class]++
+		}
+	})
+	if !isAllowed {
+		return func() {}
+	}
 	return s.scheduleUpdate(suspensionTimeout, func() { s.suspensionCounts[class]-- })
 }
 
@@ -131,6 +141,7 @@ func (s *Scheduler) scheduleUpdate(delay time.Duration, update func()) (updateNo
 func (s *Scheduler) updateState(update func()) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.sharedQuota.advanceTime(s.suspensionCounts[ClassSigner] > 0)
 	update()
 	for queue := &s.queues[ClassHistory]; queue.Len() > 0 && s.usedSlotCount < historySlotCount; s.usedSlotCount++ {
 		queue.Front().Value.(*waiter).releaseSlot = s.scheduleUpdate(historySlotDuration, func() { s.usedSlotCount-- })
