@@ -6,3 +6,6 @@
 - **Fix:** Only a probe ends an outage, and only after it has reported the height.
 - **Cost:** A node stays `stale` for up to one probe longer.
 - **Test:** `TestOldBlockAfterAnOutageLeavesTheLedgerUnreachableUntilAProbeShowsItsHeight`.
+
+One case is open. While a node catches up, its view of the ledger's height is up to one probe old. In 1 of 4 outages, it served a lag of 4 blocks
+without `stale` for 0.02 s, where 3 is the limit.
