@@ -3,7 +3,7 @@
 NPM := npm --prefix web
 WEB_DEPENDENCIES := web/node_modules/.package-lock.json
 
-.PHONY: build page devnet wire-types lint-web test test-go test-web test-browser test-nginx
+.PHONY: build page devnet wire-types lint-web test test-go test-web test-browser test-nginx test-known-bugs
 
 build: page
 	go build -o bin/kaldera ./cmd/kaldera
@@ -41,3 +41,7 @@ $(WEB_DEPENDENCIES): web/package-lock.json
 # Needs nginx on PATH.
 test-nginx: page
 	go test -count 1 -tags nginx ./internal/dev/nginxtest
+
+# Runs each open bug's script as an expected failure. Needs root, Python 3, iproute2 and nftables.
+test-known-bugs: build
+	go test -v -count 1 -timeout 60m -tags knownbugs ./internal/dev/knownbugs

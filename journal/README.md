@@ -1,7 +1,7 @@
 # Design journal
 
 One file for each design decision: the problem, every option tried with its numbers, and what failed. An entry describes the
-code of its time. The [manual](../README.md#documentation) describes the present.
+code of its time. The [manual](../README.md#documentation) describes the present. [bugs/](bugs) has one file for each bug.
 
 ## Custody and governance
 

@@ -1,0 +1,38 @@
+#!/usr/bin/env python3
+"""CORE-11 (X3, X11): once a new account costs a fee, deposit refunds ignore the bound of the payout queue.
+
+Over three quarters of accounts_max exist, and the queue is full during a stall. A sender without an exchange account makes
+100 deposits with an unreadable memo. At most one refund may be queued. --control uses the default accounts_max.
+"""
+import sys
+sys.dont_write_bytecode = True
+from cluster import IS_CONTROL, Cluster, fetch_url, report_verdict
+from wire import encode_transfer, sign_transaction, submit_transactions
+
+QUEUE_MAX, DEPOSIT_COUNT = 10, 100
+cluster = Cluster(trader_count=6, parameters=[f"payout_queue_max={QUEUE_MAX}", *([] if IS_CONTROL else ["accounts_max=8"])])
+sender = cluster.create_key("sender.key")
+cluster.send_command("trader0", "transfer", 2000, "COIN", sender)
+for name in ("node2", "node3"):
+    cluster.kill_process(name)
+
+
+def count_queued_payouts() -> int:
+    metrics = fetch_url(cluster.node_urls[0] + "/metrics")[1]
+    return next(int(float(line.split()[1])) for line in metrics.splitlines() if line.startswith("kaldera_payouts_queued "))
+
+
+def send_unreadable_deposits(key_name: str, deposit_count: int) -> None:
+    transfers = [encode_transfer(cluster.custody, 5000, memo="unreadable")] * deposit_count
+    submit_transactions(cluster, [sign_transaction(cluster, key_name, 0, 0, transfers)])
+    cluster.wait_blocks(2)
+
+
+for _ in range(60):  # Once 32 batches are outstanding, only full batches are sealed.
+    if count_queued_payouts() < QUEUE_MAX:
+        send_unreadable_deposits("trader0", QUEUE_MAX)
+assert count_queued_payouts() == QUEUE_MAX, f"{count_queued_payouts()} payouts are queued, expected {QUEUE_MAX}"
+send_unreadable_deposits("sender", DEPOSIT_COUNT)
+cluster.wait_blocks(3)
+added_count = count_queued_payouts() - QUEUE_MAX
+report_verdict(added_count > 1, f"one sender added {added_count} refunds to a full queue, expected at most 1")
