@@ -13,9 +13,9 @@ const (
 	// startTimeout allows for a hundred nodes that load a large genesis on two cores.
 	startTimeout = 10 * time.Minute
 	pollInterval = 25 * time.Millisecond
-	// A devnet waits for settlement for settlementBlocksMax intervals and settlementTimeoutMin.
-	settlementBlocksMax  = 5
-	settlementTimeoutMin = 20 * time.Second
+	// A devnet waits for settlement for settlementBlocksMax intervals and settlementBaseTimeout.
+	settlementBlocksMax   = 5
+	settlementBaseTimeout = 20 * time.Second
 )
 
 // WaitForStatus polls the node until check accepts its status, the process ends or ctx ends.

@@ -75,7 +75,7 @@ func (c *Cluster) serve(ctx context.Context, options RunOptions) error {
 	if err := c.Start(ctx); err != nil {
 		return err
 	}
-	waitForSettlement(ctx, c.nodes, settlementTimeoutMin+settlementBlocksMax*options.BlockInterval)
+	waitForSettlement(ctx, c.nodes, settlementBaseTimeout+settlementBlocksMax*options.BlockInterval)
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
