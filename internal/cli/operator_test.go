@@ -73,3 +73,11 @@ func TestBondWithAnotherOperatorsKeySendsNothing(t *testing.T) {
 	s.requireOutput(1, buildBondCommand(network.SigningKey(1)), "another operator uses the key")
 	s.requireOutput(0, buildBondCommand(network.SigningKey(0)), "") // The owner still has its 1 KAL.
 }
+
+func TestExpulsionOfAnUnknownOwnerCastsNoOtherBallot(t *testing.T) {
+	s := startTraderSession(t)
+	network, keyPath := s.Network.Network, filepath.Join(t.TempDir(), "owner.key")
+	require.NoError(t, keyfile.Save(keyPath, network.OwnerKey(0)))
+	s.requireOutput(1, fmt.Sprintf("operator expel --key %s %s $OTHER", keyPath, network.OwnerKey(1).Address()), "")
+	require.Equal(t, false, strings.Contains(s.requireOutput(0, "operator list", ".*")[0], "expulsion of"))
+}

@@ -108,7 +108,10 @@ func (c *Controller) collectEvidence() signingEvidence {
 		evidence.missing = append(evidence.missing, operator.Owner)
 		// A correct node posts once it has applied the first missed block, before it sends another heartbeat.
 		hasSeenMiss := record.HeartbeatHeight-record.LagBlocks > c.excusedHeight+1
-		if health == registry.Healthy && hasSeenMiss {
+		// Before rules version 4, record can belong to a new key that has no seat.
+		seated, _ := signers.Elected().FindMember(operator.Owner)
+		isSeatedKeyRecord := seated.SigningKey == operator.SigningKey || operator.HasReplacedKey(seated.SigningKey)
+		if health == registry.Healthy && hasSeenMiss && isSeatedKeyRecord {
 			evidence.withholding = append(evidence.withholding, operator.Owner)
 		}
 	}

@@ -93,3 +93,17 @@ func TestCandidateIsNoMissingSignerAndALocalHaltReportsNoSettlement(t *testing.T
 	n.HandleDeliveryReport(delivery.Report{FinalFork: ledger.BlockRef{Height: 1, Hash: ledger.Hash{1}}})
 	require.Equal(t, api.Settlement{}, n.GetSettlement())
 }
+
+func TestHeartbeatOfAKeyWithoutASeatIsNoEvidenceOfWithholding(t *testing.T) {
+	n := newLiveNode(t)
+	n.applyEmptyBlocks(5)
+	n.sealRefunds(1)
+	n.replaceKey(1, 20)
+	final := n.Chain().Final()
+	for _, keyIndex := range []int{0, 20} {
+		heartbeat := protocol.Heartbeat{FinalHeight: final.Height, StateHash: final.StateHash}
+		n.mempool = append(n.mempool, n.producer.NewOperations(getSignerKey(keyIndex).Address(), heartbeat))
+	}
+	n.applyBlock()
+	require.Equal(t, []ledger.Address{n.genesis.Operators[0].Owner}, n.GetSettlement().WithholdingSigners)
+}

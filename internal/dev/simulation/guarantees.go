@@ -15,12 +15,13 @@ import (
 
 // The kinds of a broken guarantee, as Result.Counts names them.
 const (
-	violationMinorityControl = "violation_G1_minority_control"
-	violationLowStake        = "violation_G2_low_stake"
-	violationWeakerParameter = "violation_G2_weaker_parameter"
-	violationUnknownRules    = "violation_G2_unknown_rules"
-	violationLostCollateral  = "violation_G3_lost_collateral"
-	violationMovedPrice      = "violation_G5_moved_price"
+	violationMinorityControl  = "violation_G1_minority_control"
+	violationLowStake         = "violation_G2_low_stake"
+	violationWeakerParameter  = "violation_G2_weaker_parameter"
+	violationUnknownRules     = "violation_G2_unknown_rules"
+	violationLostCollateral   = "violation_G3_lost_collateral"
+	violationFreezableCustody = "violation_P6_freezable_custody"
+	violationMovedPrice       = "violation_G5_moved_price"
 )
 
 // guarantees compares the ledger's authority with what the simulation knows its actors did. It takes
@@ -75,6 +76,28 @@ func (c *checker) checkGuarantees(changedAccounts []ledger.Account) {
 		c.checkExpulsionOrder(&previous, &current)
 		c.checkHalts(&previous, &current)
 		c.checkDepositSlots(&previous, &c.observations[c.head.Height])
+	}
+	if c.hasGuaranteesOf(4, c.head.Height) {
+		c.checkKeyLoss(current.registry.Sealing())
+	}
+}
+
+// checkKeyLoss checks P6 for the newest sealed authority. It removes as many unsuspended keys as the elected set can
+// spare, and requires that the remaining keys reach the ledger's threshold.
+func (c *checker) checkKeyLoss(set *registry.Set) {
+	elected := set.Elected()
+	spareWeight := elected.TotalWeight - elected.Authority.Threshold
+	var remaining ledger.SignerBitmap
+	for _, member := range elected.Members {
+		if weight := set.GetWeight(member.Owner); weight > 0 && weight <= spareWeight {
+			spareWeight -= weight
+		} else if index, found := set.Authority.FindKey(member.SigningKey); found {
+			remaining.Add(index)
+		}
+	}
+	if weight := set.Authority.SumWeight(remaining); weight < set.Authority.Threshold {
+		c.reportBrokenGuarantee(violationFreezableCustody,
+			"keys with the threshold of the elected weight have weight %d, and the ledger's threshold is %d", weight, set.Authority.Threshold)
 	}
 }
 

@@ -33,9 +33,9 @@ func (g *Governance) buildApproval(owner ledger.Address, bondText string) (proto
 	if bondText != "" && !g.getRules().approvesAmounts {
 		return nil, fmt.Errorf("approval of an amount: %w", errVersion2Required)
 	}
-	index := slices.IndexFunc(g.Operators, func(entry api.Operator) bool { return entry.Owner == owner })
-	if index < 0 {
-		return nil, fmt.Errorf("no operator has the owner %s", owner)
+	index, err := g.findOperatorIndex(owner)
+	if err != nil {
+		return nil, err
 	}
 	bond, err := g.catalog.ParseAmount(g.catalog.BondAsset, cmp.Or(bondText, g.Operators[index].Bond))
 	switch bondMin, isCandidate := g.parameters[protocol.BondMin], g.weights[index] == 0; {
@@ -47,9 +47,31 @@ func (g *Governance) buildApproval(owner ledger.Address, bondText string) (proto
 	return protocol.ApproveBond{Owner: owner, Bond: bond}, nil
 }
 
-// SendBallots sends expulsions, or revocations of approvals, in one transaction.
+func (g *Governance) findOperatorIndex(owner ledger.Address) (int, error) {
+	index := slices.IndexFunc(g.Operators, func(entry api.Operator) bool { return entry.Owner == owner })
+	if index < 0 {
+		return 0, fmt.Errorf("no operator has the owner %s", owner)
+	}
+	return index, nil
+}
+
+// SendBallots sends expulsions, or revocations of approvals, in one transaction. The rules accept each separately,
+// so it sends none unless all name an operator.
 func SendBallots(ctx context.Context, owner *client.Trader, operations ...protocol.Operation) (*api.TransactionLookup, error) {
-	return sendBallots(ctx, owner, func(*Governance) ([]protocol.Operation, error) { return slices.Clone(operations), nil })
+	return sendBallots(ctx, owner, func(g *Governance) (_ []protocol.Operation, err error) {
+		for _, operation := range operations {
+			switch ballot := operation.(type) {
+			case protocol.Expel:
+				_, err = g.findOperatorIndex(ballot.Owner)
+			case protocol.ApproveBond:
+				_, err = g.findOperatorIndex(ballot.Owner)
+			}
+			if err != nil {
+				return nil, err
+			}
+		}
+		return slices.Clone(operations), nil
+	})
 }
 
 func sendBallots(
