@@ -35,6 +35,8 @@ var plantedBugs = []struct {
 	}},
 	{"no_outbox_rollback", `P5`, []edit{
 		{"internal/core/payout/outbox.go", "func (o *Outbox) Rollback(undo *Undo) {", "func (o *Outbox) Rollback(*Undo) {}\nfunc (o *Outbox) _(undo *Undo) {"},
+		// The core's own invariant would end almost every run before the simulation's check.
+		{"internal/core/exchange/apply.go", "s.checkInvariants(&x.events.Exposure); err != nil", "s.checkInvariants(&x.events.Exposure); false"},
 	}},
 	{"no_rollback_on_nodes", `refused a block`, []edit{
 		{"internal/controller/blocks.go", "\tblock, err := c.chain.ApplyVerified(",
