@@ -250,3 +250,20 @@ func TestTraderWaitsForANodeThatRestartsBeforeItsFirstAnswer(t *testing.T) {
 		trader.Close()
 	})
 }
+
+func TestCollectPagesOmitsNoOrderIfEveryPageHasAnotherBlock(t *testing.T) {
+	var height uint64
+	orders := []api.Order{{ID: 3}, {ID: 2}, {ID: 1}}
+	collected, err := CollectPages(10, func(request PageRequest) (*api.Page[api.Order], error) {
+		height++
+		page := &api.Page[api.Order]{AsOf: api.AsOf{BlockHash: ledger.Hash{byte(height)}}, TotalCount: new(3)}
+		if request.Cursor == "" {
+			page.Items, page.NextCursor = slices.Clone(orders[:2]), "a"
+		} else {
+			orders = slices.Concat(orders[2:], orders[:2]) // A replacement has moved the oldest order.
+		}
+		return page, nil
+	})
+	require.NoError(t, err)
+	require.Equal(t, []any{orders, true}, []any{collected.Items, collected.Stale})
+}

@@ -3,13 +3,15 @@ package client
 import (
 	"fmt"
 	"net/url"
+	"reflect"
+	"slices"
 
 	"github.com/kaldera-market/kaldera/api"
 )
 
 const (
 	pageSizeMax     = 1000
-	listRestartsMax = 10
+	listRestartsMax = 2
 )
 
 // PageRequest selects one page of a list. The zero value selects the first page at the default size.
@@ -33,14 +35,16 @@ func setQuery[T comparable](query url.Values, name string, value T) url.Values {
 
 // CollectPages joins the pages of a list into one of at most itemCountMax items. Its NextCursor is empty if the list ended.
 //
-// Open orders come from one block: it starts again if a block arrives between two pages, because a replacement moves an
-// order to the first page. Any other list has the block of its first page, and is stale or incomplete if any page is.
+// The result has the block of its first page, and is stale or incomplete if any page is. A replacement moves an open order
+// to the first page, so that list starts again if a block arrives between two pages. If that keeps happening, the result
+// is stale: it has every open order, but may have some that have since traded or closed.
 func CollectPages[T any](itemCountMax int, list func(PageRequest) (*api.Page[T], error)) (*api.Page[T], error) {
 	if itemCountMax < 1 {
 		return nil, fmt.Errorf("the item limit is %d, expected at least 1", itemCountMax)
 	}
 	collected := &api.Page[T]{Items: []T{}}
-	for restartCount := 0; len(collected.Items) < itemCountMax; {
+	interruptionCount := 0
+	for len(collected.Items) < itemCountMax {
 		page, err := list(PageRequest{
 			Limit: min(itemCountMax-len(collected.Items), pageSizeMax), Cursor: collected.NextCursor,
 		})
@@ -49,11 +53,11 @@ func CollectPages[T any](itemCountMax int, list func(PageRequest) (*api.Page[T],
 			return nil, err
 		case collected.NextCursor == "":
 		case page.TotalCount != nil && page.BlockHash != collected.BlockHash:
-			if restartCount++; restartCount > listRestartsMax {
-				return nil, fmt.Errorf("%w: a new block interrupted the list %d times", ErrUnavailable, restartCount)
+			if interruptionCount++; interruptionCount <= listRestartsMax {
+				collected = &api.Page[T]{Items: []T{}}
+				continue
 			}
-			collected = &api.Page[T]{Items: []T{}}
-			continue
+			fallthrough
 		default:
 			collected.Stale = collected.Stale || page.Stale
 			page.AsOf = collected.AsOf
@@ -66,6 +70,38 @@ func CollectPages[T any](itemCountMax int, list func(PageRequest) (*api.Page[T],
 		if page.NextCursor == "" {
 			break
 		}
+	}
+	if interruptionCount > listRestartsMax {
+		return addMovedItems(collected, itemCountMax, list)
+	}
+	return collected, nil
+}
+
+// addMovedItems reads the first page again, and merges it into collected.
+func addMovedItems[T any](collected *api.Page[T], itemCountMax int, list func(PageRequest) (*api.Page[T], error)) (*api.Page[T], error) {
+	if collected.Stale = true; collected.NextCursor != "" {
+		return collected, nil
+	}
+	first, err := list(PageRequest{Limit: pageSizeMax})
+	if err != nil {
+		return nil, err
+	}
+	getKey := func(item T) string {
+		if order, isOrder := any(item).(api.Order); isOrder {
+			return fmt.Sprint(order.ID)
+		}
+		return fmt.Sprint(item)
+	}
+	// If the page ends with an item that has changed, more may have moved than it holds.
+	hasAllMoved := first.NextCursor == "" || (len(first.Items) > 0 &&
+		slices.ContainsFunc(collected.Items, func(item T) bool { return reflect.DeepEqual(item, first.Items[len(first.Items)-1]) }))
+	isOnFirstPage := map[string]bool{}
+	for _, item := range first.Items {
+		isOnFirstPage[getKey(item)] = true
+	}
+	collected.Items = slices.Concat(first.Items, slices.DeleteFunc(collected.Items, func(item T) bool { return isOnFirstPage[getKey(item)] }))
+	if !hasAllMoved || len(collected.Items) > itemCountMax {
+		return nil, fmt.Errorf("%w: the list changes faster than its pages can be read", ErrUnavailable)
 	}
 	return collected, nil
 }
