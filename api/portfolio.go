@@ -23,6 +23,8 @@ type Portfolio struct {
 
 	Closures []Closure `json:"closures" doc:"The newest 25 that concern at least the last 2,000 closed orders, newest first."`
 	Refunds  []Refund  `json:"refunds" doc:"The newest 4 refunds of the closures."`
+
+	History *Coverage `json:"history,omitempty" doc:"Present while the node backfills its history: closures, refunds and order details may lack the missing blocks."`
 }
 
 // PortfolioResponse is a Portfolio and the block that it reflects.

@@ -101,6 +101,7 @@ type StreamMessage struct {
 	Candles   []Candle        `json:"candles,omitempty"`
 	Portfolio *Portfolio      `json:"portfolio,omitempty"`
 	History   *AccountHistory `json:"history,omitempty"`
+	Coverage  *Coverage       `json:"coverage,omitempty" doc:"Present while the node backfills its history: candles may lack the missing blocks."`
 }
 
 // Rules holds what votes and price feeds change.
@@ -114,6 +115,7 @@ type Overview struct {
 	Tickers []Ticker          `json:"tickers" doc:"One for every market."`
 	Trades  []Trade           `json:"trades" doc:"The market's last 20 trades, newest first."`
 	Candles map[string]Candle `json:"candles" doc:"The market's newest candle of each interval."`
+	History *Coverage         `json:"history,omitempty" doc:"Present while the node backfills its history: tickers, trades and candles may lack the missing blocks."`
 }
 
 // AccountEvents is what one block did to one account. Each list is in execution order.

@@ -48,6 +48,8 @@ type Info struct {
 type Account struct {
 	Address Address `json:"address"`
 	Height  uint64  `json:"height"`
+	// BlockHash is the hash of the block at Height, or zero if the source does not name it.
+	BlockHash Hash `json:"block_hash,omitzero"`
 	// Exists is true once genesis or a transfer has created the account. Only then can it send.
 	Exists bool `json:"exists"`
 	// Balances holds base units by coin symbol.

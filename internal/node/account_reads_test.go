@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/kaldera-market/kaldera/internal/core/exchange"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
@@ -54,4 +56,15 @@ func TestReadsDuringBlockDescribeItsParent(t *testing.T) {
 	if readCount < 24 || tradeCount < 100 || chain.State().CountOrders() < 50 {
 		t.Errorf("the run had %d reads, %d trades and %d open orders", readCount, tradeCount, chain.State().CountOrders())
 	}
+}
+
+func TestSlowReadsOfOneBlockHaveATotalBound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reads := &interleavedReads{requests: make(chan func(exchange.AccountReader), 10)}
+		for range 10 {
+			reads.requests <- func(exchange.AccountReader) { time.Sleep(30 * time.Millisecond) }
+			reads.serveReads(nil)
+		}
+		require.Equal(t, 8, len(reads.requests))
+	})
 }

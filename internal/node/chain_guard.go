@@ -36,19 +36,27 @@ func (g *chainGuard) setChain(chain *replay.Chain) {
 // interleavedReadsDurationMax bounds the time for which reads delay each chunk of a block. A chunk takes about 0.4 ms.
 const interleavedReadsDurationMax = 100 * time.Microsecond
 
+// interleavedReadsTotalMax bounds that time for a whole block, because one read can scan all changes of the block so far.
+// Further reads wait until the block has been applied.
+const interleavedReadsTotalMax = 50 * time.Millisecond
+
 // interleavedReads passes the reads that arrive during one block to the goroutine that applies it. Handing over
 // the lock instead would make the block wait for readers that have no core.
 type interleavedReads struct {
 	requests chan func(exchange.AccountReader)
 	// applied is closed when the block has been applied.
 	applied chan struct{}
+	// totalDuration is the time that serveReads has spent in reads.
+	totalDuration time.Duration
 }
 
 func (r *interleavedReads) serveReads(parent exchange.AccountReader) {
-	for start := time.Now(); time.Since(start) < interleavedReadsDurationMax; {
+	for start := time.Now(); time.Since(start) < interleavedReadsDurationMax && r.totalDuration < interleavedReadsTotalMax; {
 		select {
 		case read := <-r.requests:
+			readStart := time.Now()
 			read(parent)
+			r.totalDuration += time.Since(readStart)
 		default:
 			return
 		}

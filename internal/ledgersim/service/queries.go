@@ -117,7 +117,13 @@ func (q queryRoutes) getAccountAt(request *http.Request) (ledger.Account, error)
 	}
 	q.feed.commitMutex.RLock()
 	defer q.feed.commitMutex.RUnlock()
-	return q.directory.chain.LoadAccountAt(address, height)
+	account, err := q.directory.chain.LoadAccountAt(address, height)
+	if err != nil {
+		return account, err
+	}
+	header, err := q.directory.chain.LoadHeader(height)
+	account.BlockHash = header.ComputeHash(q.genesis.ChainID)
+	return account, err
 }
 
 func (q queryRoutes) listTransfers(request *http.Request) (page ledgerapi.TransferPage, err error) {

@@ -55,6 +55,8 @@ func TestForkRemovesOrphanFromEveryQuery(t *testing.T) {
 	expectCustodyAt := func(height, spent, threshold uint64) {
 		t.Helper()
 		account := require.Value(f.Client.GetAccountAt(t.Context(), custody, height))
+		header := require.Value(ledger.DecodeHeader(require.Value(f.Client.GetBlock(t.Context(), height))))
+		require.Equal(t, header.ComputeHash(ledgertest.ChainID), account.BlockHash)
 		if account.Height != height || account.Balances[ledgertest.Coin] != ledgertest.InitialBalance-spent ||
 			account.Authority.Threshold != threshold {
 			t.Errorf("custody at height %d is %+v, expected %d spent and threshold %d", height, account, spent, threshold)

@@ -1,6 +1,8 @@
 package history
 
 import (
+	"errors"
+
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -158,17 +160,53 @@ func (v *View) FindLastClosedOrder(owner ledger.Address, id uint64) (Order, bool
 	return findFirst[Order](v, span{table: tableOrdersByOwner, subject: encodeOrderSubject(owner, id), upper: Newest})
 }
 
-// FindClosedOrder returns the order that owner placed at placedHeight with that id and sequence number.
-func (v *View) FindClosedOrder(owner ledger.Address, id, sequence, placedHeight uint64) (Order, bool) {
-	for _, value := range v.scanSpan(span{
-		table: tableOrdersByOwner, subject: encodeOrderSubject(owner, id),
-		lower: Position{Height: placedHeight}, upper: Newest, isAscending: true,
+// skippedOrdersMax bounds the records that FindClosedOrder skips in one view. It exceeds the orders of 12 full blocks.
+const skippedOrdersMax = 1 << 20
+
+var errSkippedOrdersMax = errors.New("too many closed orders share the order id")
+
+type orderSearch struct {
+	owner            ledger.Address
+	id, placedHeight uint64
+}
+
+// orderCursor says that no accepted order before position has a sequence number of at least sequence.
+type orderCursor struct {
+	position Position
+	sequence uint64
+}
+
+// FindClosedOrder returns the order that owner placed at placedHeight with that id and sequence number. A search for a
+// higher sequence number resumes the previous one, so a transaction that reuses an id costs one scan.
+func (v *View) FindClosedOrder(owner ledger.Address, id, sequence, placedHeight uint64) (order Order, found bool) {
+	search := orderSearch{owner, id, placedHeight}
+	start, end := Position{Height: placedHeight}, Newest
+	if cursor, isKnown := v.orderCursors[search]; isKnown && cursor.sequence <= sequence {
+		start = cursor.position
+	}
+	for position, value := range v.scanSpan(span{
+		table: tableOrdersByOwner, subject: encodeOrderSubject(owner, id), lower: start, upper: Newest, isAscending: true,
 	}) {
 		// Orders with one id are open one at a time, so they close in the order of their sequence numbers.
-		var order Order
-		if v.decodeValue(value, &order) && !order.IsRejected && order.Sequence >= sequence {
-			return order, order.Sequence == sequence
+		var closed Order
+		if v.decodeValue(value, &closed) && !closed.IsRejected && closed.Sequence >= sequence {
+			order, found, end = closed, closed.Sequence == sequence, position
+			break
+		}
+		if v.skippedOrderCount++; v.skippedOrderCount > skippedOrdersMax {
+			v.checkRead(errSkippedOrdersMax)
+			break
 		}
 	}
-	return Order{}, false
+	if v.orderCursors == nil {
+		v.orderCursors = make(map[orderSearch]orderCursor)
+	}
+	v.orderCursors[search] = orderCursor{end, sequence}
+	return order, found
+}
+
+// HasAcceptedClosedOrder reports whether one of owner's last scannedRecordsMax closed orders was not rejected.
+func (v *View) HasAcceptedClosedOrder(owner ledger.Address) bool {
+	page := listPage(v, tableOrdersByOwner, owner[:], PageQuery{Before: Newest, CountMax: 1}, func(order *Order) bool { return !order.IsRejected })
+	return len(page.Records) > 0
 }

@@ -2,6 +2,8 @@ package history
 
 import (
 	"cmp"
+	"errors"
+	"math"
 
 	"github.com/kaldera-market/kaldera/api"
 )
@@ -15,6 +17,9 @@ type View struct {
 	err      error
 	entries  entryReader
 	files    [classCount]*segmentFiles
+	// orderCursors and skippedOrderCount belong to FindClosedOrder.
+	orderCursors      map[orderSearch]orderCursor
+	skippedOrderCount int
 }
 
 // Read calls read with a view that is valid until it returns. If Read fails, whatever read found
@@ -25,7 +30,7 @@ func (s *Store) Read(read func(view *View)) error {
 	view := s.newView()
 	defer view.closeFiles()
 	read(view)
-	if view.err != nil && !isEnvironmentError(view.err) {
+	if view.err != nil && !errors.Is(view.err, errSkippedOrdersMax) && !isEnvironmentError(view.err) {
 		s.reportFailure(view.err)
 	}
 	return view.err
@@ -54,10 +59,13 @@ func (v *View) getRetainedFrom(class Class) uint64 {
 	return 0
 }
 
-// GetCoverage says for which blocks the view has the records of all of classes.
+// GetCoverage says for which blocks the view has the records of all of classes. Missing has the gaps of any of
+// them, so it may reach below RetainedFrom.
 func (v *View) GetCoverage(classes ...Class) api.Coverage {
 	coverage := api.Coverage{RetainedFrom: v.options.Genesis.Start.Height + 1}
+	lowestRetained := uint64(math.MaxUint64)
 	for _, class := range classes {
+		lowestRetained = min(lowestRetained, max(v.getRetainedFrom(class), v.options.Genesis.Start.Height+1))
 		if retainedFrom := v.getRetainedFrom(class); retainedFrom > coverage.RetainedFrom {
 			prunedUntilMs := v.manifest.classes[class].prunedUntilMs
 			coverage = api.Coverage{
@@ -66,7 +74,7 @@ func (v *View) GetCoverage(classes ...Class) api.Coverage {
 			}
 		}
 	}
-	coverage.Missing = v.manifest.saved.findMissing(coverage.RetainedFrom, v.recent.getFirstHeight())
+	coverage.Missing = v.manifest.saved.findMissing(min(lowestRetained, coverage.RetainedFrom), v.recent.getFirstHeight())
 	coverage.Complete = len(coverage.Missing) == 0
 	return coverage
 }

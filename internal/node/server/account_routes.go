@@ -66,22 +66,23 @@ func (o *ordersInput) getExtraCost() int {
 	}
 }
 
-func (s *Server) listOrders(_ context.Context, input *ordersInput) (api.Page[api.Order], error) {
+func (s *Server) listOrders(ctx context.Context, input *ordersInput) (api.Page[api.Order], error) {
 	market, err := s.parseMarketFilter(input.Market)
 	if err != nil {
 		return api.Page[api.Order]{}, err
 	}
 	if input.Status == api.OrderOpen {
-		return s.listOpenOrders(input, market)
+		return s.listOpenOrders(getClient(ctx), input, market)
 	}
 	return readHistory(s, input.MinHeight, func(r *historyReader) (api.Page[api.Order], error) {
+		r.sender = new(getClient(ctx))
 		page := r.view.ListClosedOrders(input.Address, market, input.buildQuery(r.view, history.ClassOrders))
 		items := render.MapList(page.Records, func(order history.Order) api.Order { return r.renderOrder(order, input.DetailsInput) })
 		return newHistoryPage(r, history.ClassOrders, items, page.Next), nil
 	})
 }
 
-func (s *Server) listOpenOrders(input *ordersInput, market protocol.MarketID) (api.Page[api.Order], error) {
+func (s *Server) listOpenOrders(sender client, input *ordersInput, market protocol.MarketID) (api.Page[api.Order], error) {
 	if input.FromMs > 0 || input.ToMs < timeMsMax || input.isAscending() {
 		return api.Page[api.Order]{}, render.NewError(api.CodeInvalidRequest, "from_ms, to_ms and sort=oldest need status=closed")
 	}
@@ -103,7 +104,8 @@ func (s *Server) listOpenOrders(input *ordersInput, market protocol.MarketID) (a
 		if r.asOf.BlockHash != asOf.BlockHash {
 			return page, newBehindError(asOf.Height, r.asOf.Height)
 		}
-		page.Items = render.MapList(orders, r.renderOpenOrderDetails)
+		r.sender = &sender
+		page.Items, page.History = render.MapList(orders, r.renderOpenOrderDetails), r.getIncompleteCoverage()
 		return page, nil
 	})
 }

@@ -43,9 +43,17 @@ func (s *Server) getControls(_ context.Context, input *controlsInput) (api.Contr
 		response.IsUnused = true
 	default:
 		response.IsUnused, err = readHistory(s, asOf.Height, func(r *historyReader) (bool, error) {
+			if r.asOf.BlockHash != asOf.BlockHash {
+				return false, newBehindError(asOf.Height, r.asOf.Height)
+			}
 			// Anyone can grant any address, so a grant does not count against one that trades for itself.
-			closed := r.view.ListClosedOrders(input.Address, protocol.AllMarkets, history.PageQuery{Before: history.Newest, CountMax: 1})
-			return len(closed.Records) == 0 && r.isTradeKey(input.Address), nil
+			if r.view.HasAcceptedClosedOrder(input.Address) || !r.isTradeKey(input.Address) {
+				return false, nil
+			}
+			if coverage := r.view.GetCoverage(history.ClassOrders); !coverage.Complete {
+				return false, newAbsenceError("an order of "+input.Address.String(), api.Lookup{AsOf: r.asOf, History: coverage})
+			}
+			return true, nil
 		})
 	}
 	return response, err

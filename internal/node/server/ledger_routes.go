@@ -129,10 +129,18 @@ func (s *Server) getLedgerTransaction(ctx context.Context, input *ledgerTransact
 		return s.queryLedgerTransaction(ctx, input.ID, details.Head.Height)
 	}
 	pending := api.LedgerTransaction{ID: input.ID, Status: api.TransactionPending, Height: max(node.LedgerHeight, node.Head.Height)}
-	if stage := s.gateway.Forwarder.FindState(input.ID).Stage; stage == api.StageQueued || stage == api.StageMempool {
+	isQueued := s.gateway.Forwarder.FindState(input.ID).Stage == api.StageQueued
+	if s.gateway.Forwarder.IsPending(input.ID) {
 		return pending, nil
 	}
-	if height := s.gateway.Outcomes.FindHeight(input.ID); height != 0 {
+	height := s.gateway.Outcomes.FindHeight(input.ID)
+	if height == 0 && isQueued {
+		// If the history cannot answer, the ledger does.
+		if lookup, err := s.readTransaction(ctx, &transactionInput{ID: input.ID}); err == nil && lookup.Inclusion != nil {
+			height, finalHeight = lookup.Inclusion.Height, lookup.FinalHeight
+		}
+	}
+	if height != 0 {
 		return api.LedgerTransaction{
 			ID: input.ID, Status: api.TransactionIncluded, IncludedHeight: height, Final: height <= finalHeight, Height: max(pending.Height, height),
 		}, nil
@@ -142,6 +150,9 @@ func (s *Server) getLedgerTransaction(ctx context.Context, input *ledgerTransact
 		return pending, nil
 	}
 	transaction, err := s.queryLedgerTransaction(ctx, input.ID, pending.Height)
+	if isQueued && transaction.Status == api.TransactionUnknown {
+		return pending, nil
+	}
 	// A client that is told of an inclusion must find its effect in the wallet that this node reports.
 	if transaction.Status == api.TransactionPending || transaction.IncludedHeight > node.Head.Height {
 		s.pendingTransactions.Add(key, struct{}{})

@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"io"
 	"math"
 	"net/http"
 	"net/netip"
@@ -30,6 +31,10 @@ const (
 	costValueRead = 2
 	// uploadBytesMax bounds the bodies of all requests in progress.
 	uploadBytesMax = 32 * requestBytesMax
+	// downloadBytesMax bounds the response bodies that wait for their clients to read them. The limit on connections
+	// bounds those of at most unreservedBodyBytesMax.
+	downloadBytesMax       = 256 << 20
+	unreservedBodyBytesMax = 16 << 10
 	// sharedAddressFactor multiplies the limits of an address that stands for many clients: loopback, or a
 	// trusted proxy that does not name its client.
 	sharedAddressFactor = 100
@@ -47,7 +52,7 @@ type client struct {
 type clientLimits struct {
 	// heldConnections counts the streams and the waiting requests. Run sets connectionCapacity.
 	heldConnections    atomic.Int64
-	connectionCapacity int64
+	connectionCapacity atomic.Int64
 
 	trustedProxies               []netip.Prefix
 	requestRate, waitOutcomeRate clientRate
@@ -60,7 +65,7 @@ type clientLimits struct {
 	subscribers, waits *httpserve.Budget
 	allSubscribers     *semaphore.Weighted
 	subscribersMax     int64
-	uploads            *httpserve.Budget
+	uploads, downloads *httpserve.Budget
 }
 
 // clientRate is a rate limit on each client.
@@ -92,6 +97,7 @@ func newClientLimits(options Options) *clientLimits {
 		subscribers:     httpserve.NewBudget(math.MaxInt),
 		waits:           httpserve.NewBudget(math.MaxInt),
 		uploads:         httpserve.NewBudget(uploadBytesMax),
+		downloads:       httpserve.NewBudget(downloadBytesMax),
 		allSubscribers:  semaphore.NewWeighted(subscribersMax),
 		subscribersMax:  subscribersMax,
 	}
@@ -155,6 +161,18 @@ func (c client) scaleLimit(limit int) int {
 	return limit
 }
 
+// writeBody sends body. Beyond downloadBytesMax, the client with the most unread bytes loses a response.
+func (l *clientLimits) writeBody(writer http.ResponseWriter, recipient client, body []byte) error {
+	write := func(output io.Writer) error {
+		_, err := output.Write(body)
+		return err
+	}
+	if len(body) <= unreservedBodyBytesMax {
+		return write(writer)
+	}
+	return l.downloads.WriteDownload(writer, recipient.key, len(body), write)
+}
+
 // admitWait counts one request that waits for transactions until release is called.
 func (l *clientLimits) admitWait(sender client) (release func(), err error) {
 	reservation := l.waits.TryReserve(sender.key, sender.scaleLimit(waitsPerClientMax), nil)
@@ -183,7 +201,7 @@ func (l *clientLimits) admitSubscriber(sender client) (release func(), err error
 // setConnectionCapacity must precede the first connection. It lowers the limit on streams to fit capacity, beyond which
 // each new stream would evict the oldest, whose page would then reconnect and evict the next.
 func (l *clientLimits) setConnectionCapacity(capacity int64) {
-	l.connectionCapacity = capacity
+	l.connectionCapacity.Store(capacity)
 	l.allSubscribers.TryAcquire(max(0, l.subscribersMax-capacity*streamPercentMax/100))
 }
 
@@ -196,5 +214,5 @@ func (l *clientLimits) holdConnection() (release func()) {
 // lacksConnections reports whether under an eighth of the connections is left for short requests. While the
 // rest is idle, a new connection evicts one of those and no wait.
 func (l *clientLimits) lacksConnections() bool {
-	return l.heldConnections.Load() > l.connectionCapacity/8*7
+	return l.heldConnections.Load() > l.connectionCapacity.Load()/8*7
 }

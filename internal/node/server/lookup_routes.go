@@ -65,16 +65,17 @@ func (s *Server) getOrder(ctx context.Context, input *orderInput) (lookup api.Or
 		}
 	} else if err == nil {
 		err = s.runOnWorker(ctx, s.workers, func(context.Context) error {
-			lookup, err = s.getOrderFromHistory(input)
+			lookup, err = s.getOrderFromHistory(getClient(ctx), input)
 			return err
 		})
 	}
 	return lookup, err
 }
 
-func (s *Server) getOrderFromHistory(input *orderInput) (api.OrderLookup, error) {
+func (s *Server) getOrderFromHistory(sender client, input *orderInput) (api.OrderLookup, error) {
 	return readHistory(s, input.MinHeight, func(r *historyReader) (api.OrderLookup, error) {
 		lookup := api.OrderLookup{Lookup: api.Lookup{AsOf: r.asOf, History: r.view.GetCoverage(history.ClassOrders)}}
+		r.sender = &sender
 		order, found := r.findLastOrder(input.Address, input.ID)
 		if !found {
 			return lookup, newAbsenceError(fmt.Sprintf("order %d of %s", input.ID, input.Address), lookup.Lookup)
@@ -111,18 +112,20 @@ type transactionInput struct {
 	PayoutID protocol.PayoutID `query:"payout_id" doc:"List only the operation that queued or paid this payout."`
 }
 
-const mempoolSummary = "The transaction waits in the ledger's mempool."
+func (s *Server) summarizePending(id ledger.Hash) string {
+	if s.gateway.Forwarder.FindState(id).Stage == api.StageQueued {
+		return "This node has queued the transaction for the ledger."
+	}
+	return "The transaction waits in the ledger's mempool."
+}
 
 func (s *Server) getTransaction(ctx context.Context, input *transactionInput) (api.TransactionLookup, error) {
 	// Most polls ask for a transaction that waits for its block, and they need no search of the history.
 	head, _ := s.history.GetHead()
-	status, stage := s.getNodeStatus(), s.gateway.Forwarder.FindState(input.ID).Stage
-	if (stage == api.StageQueued || stage == api.StageMempool) &&
+	status := s.getNodeStatus()
+	if s.gateway.Forwarder.IsPending(input.ID) &&
 		status.State == api.StateLive && head.Checkpoint == status.Head && head.Height >= input.MinHeight {
-		lookup := api.Lookup{AsOf: status.newAsOf(status.Head, status.Final.Height), Summary: mempoolSummary, History: s.history.GetCoverage()}
-		if stage == api.StageQueued {
-			lookup.Summary = "This node has queued the transaction for the ledger."
-		}
+		lookup := api.Lookup{AsOf: status.newAsOf(status.Head, status.Final.Height), Summary: s.summarizePending(input.ID), History: s.history.GetCoverage()}
 		return api.TransactionLookup{Lookup: lookup, ID: input.ID, Status: api.TransactionPending, Operations: []api.OperationOutcome{}}, nil
 	}
 	lookup, err := s.readTransaction(ctx, input)
@@ -180,9 +183,10 @@ func (s *Server) completeFromLedger(ctx context.Context, lookup *api.Transaction
 	case err != nil:
 		return err
 	case status.Status == api.TransactionUnknown:
+		lookup.Status = api.TransactionUnknown
 		return newAbsenceError("transaction "+lookup.ID.String(), lookup.Lookup)
 	case status.Status == api.TransactionPending:
-		lookup.Status, lookup.Summary = api.TransactionPending, mempoolSummary
+		lookup.Status, lookup.Summary = api.TransactionPending, s.summarizePending(lookup.ID)
 	case height > lookup.FinalHeight:
 		// Up to the node's head it may be in a branch that the node has yet to switch to.
 		lookup.Status = api.TransactionPending

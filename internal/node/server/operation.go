@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/kaldera-market/kaldera/api"
@@ -62,12 +63,6 @@ type operation struct {
 // sizedInput is the input of an operation whose cost depends on its parameters.
 type sizedInput interface{ getExtraCost() int }
 
-// encodedResponse bypasses huma's encoder, so that a worker is free before a slow client reads.
-type encodedResponse struct {
-	ContentType string `header:"Content-Type" hidden:"true"`
-	Body        []byte
-}
-
 // describeOperation returns the OpenAPI entry of an operation whose response body has type O.
 func describeOperation[O any](s *Server, tag string, route operation) huma.Operation {
 	method, path, _ := strings.Cut(route.pattern, " ")
@@ -94,7 +89,7 @@ func describeOperation[O any](s *Server, tag string, route operation) huma.Opera
 // registerOperation adds a route whose parameters huma parses into I and validates.
 func registerOperation[I, O any](s *Server, tag string, handle func(context.Context, *I) (O, error), route operation) {
 	requestCount, requestSeconds := s.metrics.requests.WithLabelValues(route.id), s.metrics.requestSeconds
-	huma.Register(s.api, describeOperation[O](s, tag, route), func(ctx context.Context, input *I) (*encodedResponse, error) {
+	huma.Register(s.api, describeOperation[O](s, tag, route), func(ctx context.Context, input *I) (*huma.StreamResponse, error) {
 		startTime, cost := time.Now(), costBySource[route.source]
 		if sized, isSized := any(input).(sizedInput); isSized {
 			cost += sized.getExtraCost()
@@ -113,7 +108,12 @@ func registerOperation[I, O any](s *Server, tag string, handle func(context.Cont
 			header := make(http.Header)
 			return nil, huma.ErrorWithHeaders(s.recordRefusal(err, header), header)
 		}
-		return &encodedResponse{ContentType: "application/json", Body: body}, nil
+		// The body is already encoded, so that a worker is free before a slow client reads.
+		return &huma.StreamResponse{Body: func(response huma.Context) {
+			_, writer := humago.Unwrap(response)
+			writer.Header().Set("Content-Type", "application/json")
+			_ = s.limits.writeBody(writer, getClient(ctx), body) // A write fails only if the client is gone or too slow.
+		}}, nil
 	})
 }
 

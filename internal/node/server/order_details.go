@@ -15,6 +15,8 @@ const (
 	detailsPerCost = 5
 	// detailFillsMax bounds the fills that the details of one response read.
 	detailFillsMax = 20_000
+	// detailFillsPerCost makes detailFillsMax cost half of costMax.
+	detailFillsPerCost = 200
 )
 
 // DetailsInput asks for the fields of an order that come from the history of other blocks.
@@ -40,7 +42,7 @@ func (r *historyReader) renderOrder(order history.Order, input DetailsInput) api
 	var quantity, value, fee uint64
 	filled := order.Quantity - order.Remaining
 	next := &history.Position{Height: cmp.Or(order.Height, r.asOf.Height) + 1}
-	for next != nil && quantity < filled && r.detailFillCount < detailFillsMax {
+	for next != nil && quantity < filled && r.detailFillCount < detailFillsMax && r.rateErr == nil {
 		query := history.PageQuery{From: history.Position{Height: block.Height}, Before: *next, CountMax: 1000}
 		page := r.view.ListOrderFills(order.Owner, order.Sequence, query)
 		for _, fill := range page.Records {
@@ -49,6 +51,9 @@ func (r *historyReader) renderOrder(order history.Order, input DetailsInput) api
 			fee += fill.Fee
 		}
 		r.detailFillCount += len(page.Records)
+		if cost := len(page.Records) / detailFillsPerCost; cost > 0 && r.sender != nil {
+			r.rateErr = r.server.limits.chargeClient(*r.sender, cost)
+		}
 		next = page.Next
 	}
 	if filled > 0 && quantity == filled {

@@ -26,8 +26,9 @@ type portfolioInput struct {
 
 func (*portfolioInput) getExtraCost() int { return costResume - costHistory }
 
-func (s *Server) getPortfolio(_ context.Context, input *portfolioInput) (api.PortfolioResponse, error) {
+func (s *Server) getPortfolio(ctx context.Context, input *portfolioInput) (api.PortfolioResponse, error) {
 	return readHistory(s, input.MinHeight, func(r *historyReader) (api.PortfolioResponse, error) {
+		r.sender = new(getClient(ctx))
 		return api.PortfolioResponse{AsOf: r.asOf, Portfolio: r.readPortfolio(input.Address, new(closureCache))}, nil
 	})
 }
@@ -43,6 +44,8 @@ func (r *historyReader) readPortfolio(owner ledger.Address, cache *closureCache)
 	var account exchange.Account
 	var controls exchange.Controls
 	var orders []exchange.Order
+	// The table gets a block after the state, so readState fails if the table has already left the view's block.
+	wallet, isWalletKnown := r.server.gateway.Accounts.GetAccount(owner)
 	r.readState(func(state *exchange.State) {
 		account.Balances, controls = state.GetBalances(owner), state.GetControls(owner)
 		orders = state.ListOrders(owner, protocol.AllMarkets, 0, api.RecordCountMax)
@@ -54,11 +57,12 @@ func (r *historyReader) readPortfolio(owner ledger.Address, cache *closureCache)
 	if len(orders) == api.RecordCountMax && portfolio.OpenOrderCount > len(orders) {
 		portfolio.NextCursor = formatCursor(orders[len(orders)-1].Sequence, 0)
 	}
-	if wallet, isKnown := r.server.gateway.Accounts.GetAccount(owner); isKnown && wallet.Height >= r.asOf.Height {
+	if isWalletKnown && wallet.BlockHash == r.asOf.BlockHash {
 		portfolio.Wallet = &api.Wallet{Exists: wallet.Exists, Balances: r.server.renderWalletBalances(wallet)}
 	}
 	portfolio.Closures = r.listClosures(owner, cache)
 	portfolio.Refunds = r.listRefunds(portfolio.Closures)
+	portfolio.History = r.getIncompleteCoverage()
 	return portfolio
 }
 

@@ -52,6 +52,9 @@ func (r *preflightRoute) getPreflight(ctx context.Context, input *preflightInput
 	}
 	if input.Market != "" {
 		preflight.Market, err = r.getQuote(input.Market, balances.AsOf)
+		if err == nil && preflight.Market == nil {
+			return r.getPreflight(ctx, input)
+		}
 	}
 	if err == nil && input.HasLedgerAccount {
 		preflight.LedgerAccount = new(api.LedgerAccount)
@@ -60,7 +63,7 @@ func (r *preflightRoute) getPreflight(ctx context.Context, input *preflightInput
 	return preflight, err
 }
 
-// getQuote returns the quote after the block of asOf, or after a later one.
+// getQuote returns the quote after the block of asOf, or nil if the node has applied another block since.
 func (r *preflightRoute) getQuote(symbol string, asOf api.AsOf) (*api.MarketQuote, error) {
 	market, err := r.parseMarket(symbol)
 	if err != nil {
@@ -73,6 +76,9 @@ func (r *preflightRoute) getQuote(symbol string, asOf api.AsOf) (*api.MarketQuot
 			return nil, err
 		}
 		r.quotes.Store(quotes)
+	}
+	if quotes.blockHash != asOf.BlockHash {
+		return nil, nil
 	}
 	return &quotes.byMarket[market], nil
 }

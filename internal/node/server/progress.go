@@ -37,7 +37,16 @@ func (s *Server) findProgress(ctx context.Context, current *transactionWait) (*a
 	}
 	progress := &api.TransactionProgress{ID: current.id, Stage: state.Stage}
 	switch state.Stage {
-	case api.StageQueued, api.StageMempool:
+	case api.StageQueued:
+		if s.mayBeInOldBlock(current) {
+			// The ledger's answer to the queued transaction ends the wait if the history cannot.
+			if included, err := s.findProgressInHistory(ctx, &transactionWait{id: current.id}, 0); err == nil && included.Outcome != nil {
+				current.isPolled = true
+				return included, nil
+			}
+		}
+		return progress, nil
+	case api.StageMempool:
 		return progress, nil
 	case api.StageRefused:
 		progress.Refusal = &api.Refusal{Code: state.Result.Code, Message: state.Result.Message}
@@ -47,7 +56,17 @@ func (s *Server) findProgress(ctx context.Context, current *transactionWait) (*a
 	}
 }
 
-// postponeOutcome is findProgress for an included transaction whose outcome has to wait for the client's rate limit.
+// mayBeInOldBlock reports whether the queued transaction of current may repeat one that has left the index.
+func (s *Server) mayBeInOldBlock(current *transactionWait) bool {
+	if current.receipt == nil {
+		return !s.gateway.Forwarder.IsPending(current.id)
+	}
+	transaction := &current.receipt.GetTransaction().Signed.Transaction
+	account, _ := s.gateway.Accounts.GetAccount(transaction.Sender) // An unknown account has the sequence numbers 0.
+	return transaction.Sequence < account.Sequences[transaction.Lane]
+}
+
+// postponeOutcome is findProgress for a transaction whose outcome has to wait for the client's rate limit or the history.
 func postponeOutcome(current *transactionWait) *api.TransactionProgress {
 	current.isPolled = true
 	if current.stage != "" {
@@ -74,7 +93,10 @@ func (s *Server) findProgressInHistory(ctx context.Context, current *transaction
 		lookup, err = read(ctx, &transactionInput{ID: current.id})
 		return err
 	})
+	head, _ := s.gateway.Outcomes.GetHead()
 	switch {
+	case includedHeight == 0 && lookup.Status == api.TransactionUnknown:
+		return &api.TransactionProgress{ID: current.id, Stage: api.StageUnknown}, nil
 	case err != nil && current.stage != "" && (hasCode(err, api.CodeOverloaded) || hasCode(err, api.CodeRateLimited)):
 		return nil, nil
 	case hasCode(err, api.CodeNotFound) && 0 < includedHeight && includedHeight < min(lookup.History.RetainedFrom, lookup.FinalHeight):
@@ -87,6 +109,8 @@ func (s *Server) findProgressInHistory(ctx context.Context, current *transaction
 		return nil, render.NewError(api.CodeHistoryUnavailable, "%v; retry or use another node", err)
 	case err != nil:
 		return nil, err
+	case lookup.Inclusion != nil && !lookup.Inclusion.Final && !head.IsZero() && head.BlockHash != lookup.BlockHash:
+		return postponeOutcome(current), nil // The history may still be on a branch that the index has left.
 	case lookup.Inclusion != nil:
 		return newIncludedProgress(&lookup), nil
 	case lookup.Status == api.TransactionPending:

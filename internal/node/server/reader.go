@@ -73,6 +73,9 @@ type historyReader struct {
 	stateErr error
 	// detailFillCount counts the fills that the details of orders have read.
 	detailFillCount int
+	// sender, unless nil, pays for those fills. rateErr is set once it has exceeded its rate limit.
+	sender  *client
+	rateErr error
 }
 
 // readHistory calls read once the history has reached minHeight and the node's head, so that it
@@ -92,7 +95,7 @@ func readHistory[T any](s *Server, minHeight uint64, read func(*historyReader) (
 		}
 		reader := &historyReader{Renderer: s.newRenderer(asOf), view: view, asOf: asOf, server: s}
 		result, err = read(reader)
-		err = cmp.Or(reader.stateErr, err)
+		err = cmp.Or(reader.stateErr, reader.rateErr, err)
 	})
 	if storeErr != nil {
 		return result, render.NewError(api.CodeHistoryUnavailable,
@@ -111,6 +114,15 @@ func (r *historyReader) readState(copyValues func(*exchange.State)) {
 			copyValues(chain.State())
 		}
 	})
+}
+
+// getIncompleteCoverage returns the coverage of all classes, or nil if no block remains to be backfilled.
+func (r *historyReader) getIncompleteCoverage() *api.Coverage {
+	coverage := r.view.GetCoverage(history.ClassBlocks, history.ClassFunds, history.ClassTrades, history.ClassOrders)
+	if coverage.Complete {
+		return nil
+	}
+	return &coverage
 }
 
 // newHistoryPage returns a response with items from the records of class. next is nil on the last page.

@@ -40,8 +40,13 @@ func (s *Server) getReserves(ctx context.Context, input *HeightInput) (api.Reser
 	if err != nil {
 		return api.Reserves{}, err
 	}
+	if custody.BlockHash != (ledger.Hash{}) && custody.BlockHash != asOf.BlockHash {
+		return api.Reserves{}, newBehindError(asOf.Height, asOf.Height+1)
+	}
 	report := s.newRenderer(asOf).RenderReserves(asOf, reserves, custody)
-	if slices.ContainsFunc(report.Coins, func(coin api.CoinReserve) bool { return coin.InCustody != coin.Owed }) {
+	// A replica of an earlier release names no block.
+	if custody.BlockHash == (ledger.Hash{}) &&
+		slices.ContainsFunc(report.Coins, func(coin api.CoinReserve) bool { return coin.InCustody != coin.Owed }) {
 		if err := s.checkLedgerBranch(ctx, asOf); err != nil {
 			return api.Reserves{}, err
 		}

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"net/http"
 	"sync/atomic"
 	"testing"
 
@@ -17,12 +18,13 @@ import (
 // custodyLedger reports one balance of custody's coin at every height.
 type custodyLedger struct {
 	Ledger
-	network *historytest.Network
-	balance atomic.Uint64
+	network   *historytest.Network
+	balance   atomic.Uint64
+	blockHash ledger.Hash
 }
 
 func (l *custodyLedger) GetAccountAt(context.Context, ledger.Address, uint64) (ledger.Account, error) {
-	return ledger.Account{Balances: map[string]uint64{"COIN": l.balance.Load()}}, nil
+	return ledger.Account{BlockHash: l.blockHash, Balances: map[string]uint64{"COIN": l.balance.Load()}}, nil
 }
 
 func (l *custodyLedger) GetBlock(_ context.Context, height uint64) (encoded []byte, _ error) {
@@ -48,4 +50,13 @@ func TestReservesCompareLedgerWithDebts(t *testing.T) {
 	n.publishBlock()
 	reserves = getJSON[api.Reserves](n, "/v1/reserves")
 	require.Equal(t, []any{false, "0.001"}, []any{reserves.IsBacked, reserves.Coins[0].Shortfall})
+}
+
+func TestReservesRefuseTheBalanceOfAnotherBranch(t *testing.T) {
+	n := newTestNode(t, historytest.NewNetwork(t))
+	n.options.Ledger = &custodyLedger{Ledger: n.ledger, network: n.Network, blockHash: ledger.Hash{1}}
+	withShortWaitTimeout(&n.options)
+	n.startServer()
+	n.publishBlock(n.NewDeposit(buyer, replaytest.Coin, 9000, ""))
+	n.expectError("/v1/reserves", http.StatusServiceUnavailable, api.CodeBehind, "needs block 2")
 }

@@ -48,11 +48,25 @@ func (s *Server) registerRoutes() {
 	})
 	if s.options.Metrics != nil {
 		s.registerHandler("GET /metrics", costHistory, func(writer http.ResponseWriter, request *http.Request) error {
-			s.options.Metrics.ServeHTTP(writer, request)
+			// The handler admits few requests at once, so it must not wait for a client to read.
+			buffered := &bufferedResponse{ResponseWriter: writer}
+			s.options.Metrics.ServeHTTP(buffered, request)
+			_ = s.limits.writeBody(writer, getClient(request.Context()), buffered.body) // It fails only if the client is gone or too slow.
 			return nil
 		})
 	}
 	s.registerHandler("/", costState, s.servePage)
+}
+
+// bufferedResponse collects the body of a response instead of sending it.
+type bufferedResponse struct {
+	http.ResponseWriter
+	body []byte
+}
+
+func (r *bufferedResponse) Write(content []byte) (int, error) {
+	r.body = append(r.body, content...)
+	return len(content), nil
 }
 
 func (s *Server) registerStreamRoute() {

@@ -83,6 +83,8 @@ type Options struct {
 	waitTimeout time.Duration
 	// historyCloseTimeout is history.Options.CloseTimeout.
 	historyCloseTimeout time.Duration
+	// getTime, unless nil, replaces the clock with which statements compare the time of a block.
+	getTime func() time.Time
 	// getInputDelay, unless nil, replaces the measurement of overload.
 	getInputDelay func() time.Duration
 }
@@ -129,6 +131,9 @@ func New(options Options) (*Server, error) {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.waitTimeout = cmp.Or(options.waitTimeout, defaultWaitTimeout)
 	options.Gate = cmp.Or(options.Gate, &priority.Gate{IgnoresStarvation: true})
+	if options.getTime == nil {
+		options.getTime = time.Now
+	}
 	workerCount := int64(max(1, runtime.GOMAXPROCS(0)/2))
 	s := &Server{
 		starvedRate:   rate.NewLimiter(starvedRequestsPerSecondMax, costMax),

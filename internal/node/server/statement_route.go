@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -26,8 +27,13 @@ import (
 const (
 	// statementBytesMax bounds the statements that wait for their clients to read them.
 	statementBytesMax = 96 << 20
+	// statementClockSkewMsMax is how far a final block may be dated after the node's clock without affecting statements.
+	statementClockSkewMsMax = 60_000
 	// replayPollTimeout ends a replay that nobody asks for any more, and frees its result.
 	replayPollTimeout = 30 * time.Second
+	// replayQueueTimeout removes a client that has stopped retrying from the queue for a replay.
+	replayQueueTimeout   = 10 * time.Second
+	replayQueueLengthMax = 256
 )
 
 // statements bounds the work on statements. However many clients ask, a node reads one from its history and
@@ -39,13 +45,36 @@ type statements struct {
 	mutex sync.Mutex
 	// replay is nil while none runs or awaits its client.
 	replay *statementReplay
+	// queue holds the clients that were refused a replay, in the order in which they get one.
+	queue []queuedClient
+}
+
+type queuedClient struct {
+	key         string
+	requestTime time.Time
+}
+
+// admitReplay reports whether the client may start a replay, and otherwise queues it. The caller holds mutex.
+func (w *statements) admitReplay(clientKey string) bool {
+	w.queue = slices.DeleteFunc(w.queue, func(queued queuedClient) bool { return time.Since(queued.requestTime) > replayQueueTimeout })
+	index := slices.IndexFunc(w.queue, func(queued queuedClient) bool { return queued.key == clientKey })
+	switch {
+	case w.replay == nil && (index == 0 || len(w.queue) == 0):
+		w.queue = w.queue[index+1:]
+		return true
+	case index >= 0:
+		w.queue[index].requestTime = time.Now()
+	case len(w.queue) < replayQueueLengthMax:
+		w.queue = append(w.queue, queuedClient{clientKey, time.Now()})
+	}
+	return false
 }
 
 type statementReplay struct {
-	request     statement.Request
-	pollTimer   *time.Timer
-	height      atomic.Uint64
-	finalHeight uint64
+	request   statement.Request
+	pollTimer *time.Timer
+	height    atomic.Uint64
+	period    statementPeriod
 	// finished is closed once result and err are set.
 	finished chan struct{}
 	result   []byte
@@ -99,8 +128,9 @@ func (s *Server) serveStatement(ctx context.Context, writer http.ResponseWriter,
 		return err
 	}
 	encoded, err := s.readStatement(ctx, work, period)
-	if errors.Is(err, statement.ErrPruned) {
-		replay, startErr := s.joinReplay(work, input.getRequest(), period)
+	timeout := time.After(s.options.waitTimeout)
+	for needsReplay := errors.Is(err, statement.ErrPruned); needsReplay; {
+		replay, startErr := s.joinReplay(work, getClient(ctx).key, input.getRequest(), period)
 		if startErr != nil {
 			return startErr
 		}
@@ -108,9 +138,11 @@ func (s *Server) serveStatement(ctx context.Context, writer http.ResponseWriter,
 		case <-replay.finished:
 			encoded, err = replay.result, replay.err
 			work.releaseReplay(replay)
-		case <-time.After(s.options.waitTimeout):
+			// A replay that started before min_height may end before blocks that are final by then.
+			needsReplay = replay.period.anchor.Block.Height < input.MinHeight && replay.period.ToMs < period.ToMs
+		case <-timeout:
 			httpserve.WriteJSON(writer, http.StatusAccepted,
-				api.StatementProgress{ReplayedHeight: replay.height.Load(), FinalHeight: replay.finalHeight})
+				api.StatementProgress{ReplayedHeight: replay.height.Load(), FinalHeight: replay.period.finalHeight})
 			return nil
 		}
 	}
@@ -148,6 +180,12 @@ func (i *statementInput) resolvePeriod(r *historyReader) (statementPeriod, error
 		return period, render.NewError(api.CodeInvalidRequest,
 			"query.from_ms is %d, but the last final block has the time %d", i.FromMs, final.TimestampMs)
 	}
+	// Such a period includes the present, so its reader expects every final block in it.
+	if nowMs := uint64(r.server.options.getTime().UnixMilli()); nowMs <= i.ToMs && max(i.ToMs, nowMs+statementClockSkewMsMax) < final.TimestampMs {
+		return period, render.NewError(api.CodeInvalidRequest,
+			"query.to_ms is %d, which has not passed, but the ledger's clock is ahead and the last final block has the time %d; "+
+				"omit the end of the period or choose a later one", i.ToMs, final.TimestampMs)
+	}
 	period.ToMs = min(i.ToMs, final.TimestampMs)
 	period.anchor.Block = ledger.BlockRef{Height: r.asOf.Height, Hash: r.asOf.BlockHash}
 	r.readState(func(state *exchange.State) { period.anchor.Totals = state.GetAccount(i.Address).SumBalances() })
@@ -168,18 +206,19 @@ func (s *Server) readStatement(ctx context.Context, work *statements, period sta
 	return result.EncodeCSV(&s.options.Genesis.Catalog), nil
 }
 
-// joinReplay returns the replay for request, and starts it if none runs.
-func (s *Server) joinReplay(work *statements, request statement.Request, period statementPeriod) (*statementReplay, error) {
+// joinReplay returns the replay for request, and starts it if none runs and the client is next.
+func (s *Server) joinReplay(work *statements, clientKey string, request statement.Request, period statementPeriod) (*statementReplay, error) {
 	work.mutex.Lock()
 	defer work.mutex.Unlock()
-	if work.replay != nil && work.replay.request != request {
+	isJoining := work.replay != nil && work.replay.request == request
+	if !isJoining && !work.admitReplay(clientKey) {
 		return nil, render.NewError(api.CodeOverloaded,
 			"this period needs a replay of the ledger, and this node is running another; retry or use another node")
 	}
 	if work.replay == nil {
 		ctx, cancel := context.WithCancel(s.lifetime)
 		replay := &statementReplay{
-			request: request, finalHeight: period.finalHeight, finished: make(chan struct{}),
+			request: request, period: period, finished: make(chan struct{}),
 			pollTimer: time.AfterFunc(replayPollTimeout, cancel),
 		}
 		work.replay = replay

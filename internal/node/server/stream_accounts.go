@@ -24,6 +24,7 @@ func (s *Server) newAccountValueReader(subject stream.Subject) stream.ValueReade
 			value, err = readHistory(s, 0, func(r *historyReader) (stream.Value, error) {
 				var content api.StreamMessage
 				if subject.Prefix == api.TopicPortfolioPrefix {
+					s.gateway.Activate()
 					content.Portfolio = new(r.readPortfolio(subject.Owner, &nextCache))
 				} else {
 					content.History = r.readAccountHistory(subject.Owner, subject.Selector)
@@ -48,6 +49,10 @@ func (r *historyReader) computeExpiryHeight(content *api.StreamMessage) uint64 {
 		heights = append(heights, r.asOf.Height+refreshIntervalBlocks)
 	}
 	if portfolio := content.Portfolio; portfolio != nil {
+		// The table may be loaded, or the node may reach its block, without a block that concerns the account.
+		if portfolio.Wallet == nil && !r.server.gateway.Accounts.IsTruncated() {
+			heights = append(heights, r.asOf.Height+1)
+		}
 		if portfolio.CancelAllHeight != 0 {
 			heights = append(heights, portfolio.CancelAllHeight)
 		}

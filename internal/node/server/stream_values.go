@@ -48,7 +48,7 @@ func (s *Server) readEarlierCandles(market protocol.MarketID, interval history.I
 		candles := r.view.ListCandles(
 			history.CandleQuery{Market: market, Interval: interval, BeforeMs: math.MaxUint64, CountMax: 1 + api.StreamCandleCount})
 		earlier := render.MapList(candles[min(1, len(candles)):], func(candle history.Candle) api.Candle { return r.RenderCandle(market, candle) })
-		return stream.Value{Content: api.StreamMessage{Candles: earlier}, AsOf: r.asOf}, nil
+		return stream.Value{Content: api.StreamMessage{Candles: earlier, Coverage: r.getIncompleteCoverage()}, AsOf: r.asOf}, nil
 	})
 }
 
@@ -77,6 +77,10 @@ func (s *Server) readOverview(ctx context.Context, market protocol.MarketID) (me
 		overview := &api.Overview{
 			Tickers: tickers.Items, Candles: make(map[string]api.Candle),
 			Trades: render.MapList(r.view.ListTrades(market, newest, nil).Records, r.RenderTrade),
+		}
+		// The tickers come from an earlier view, and a backfill may have ended since.
+		if overview.History = r.getIncompleteCoverage(); !tickers.History.Complete {
+			overview.History = tickers.History
 		}
 		for name, interval := range history.Intervals {
 			query := history.CandleQuery{Market: market, Interval: interval, BeforeMs: math.MaxUint64, CountMax: 1}

@@ -49,16 +49,23 @@ type transactionWait struct {
 	mayHaveChanged atomic.Bool
 	// isPolled is set while the gateway cannot announce the changes, as when only the history has the transaction.
 	isPolled bool
-	stage    api.Stage
-	isDone   bool
-	// outcomeBlockHash is the head block as of which the last outcome was read.
-	outcomeBlockHash ledger.Hash
-	// isSettled is set while the wait is done or lacks only finality.
-	isSettled bool
+	// waitState includes unsent, and sentState is what the client has received.
+	waitState
+	sentState waitState
 	// isExit is set for a withdrawal or a cancellation of all orders, whose client must soon detect a dead node.
 	isExit bool
 	// unsent is the progress that the next update reports, or nil.
 	unsent *api.TransactionProgress
+}
+
+// waitState is the progress of a transactionWait.
+type waitState struct {
+	stage  api.Stage
+	isDone bool
+	// outcomeBlockHash is the head block as of which the last outcome was read.
+	outcomeBlockHash ledger.Hash
+	// isSettled is set while the wait is done or lacks only finality.
+	isSettled bool
 }
 
 // recordProgress reports whether progress may differ from the previous one. Within one stage that takes another head,
@@ -93,7 +100,8 @@ type waiter struct {
 	finalHeight uint64
 }
 
-// run calls send with each update until every wait is done. It returns the error of ctx, of send or of a lookup.
+// run calls send with each update until every wait is done or a transaction is dropped.
+// It returns the error of ctx, of send or of a lookup.
 func (w *waiter) run(ctx context.Context, send func(*api.SubmissionUpdate) error) error {
 	w.server.gateway.Activate()
 	changed := wait.NewSignal()
@@ -113,7 +121,7 @@ func (w *waiter) run(ctx context.Context, send func(*api.SubmissionUpdate) error
 		if err != nil {
 			return err
 		}
-		if summary.isDone {
+		if summary.isDone || summary.hasDropped {
 			return send(w.takeUpdate(0))
 		}
 		if isDue || (summary.hasUnsent && (w.hasSent || !summary.hasQueued)) {
@@ -146,6 +154,8 @@ type waitSummary struct {
 	isDone, isSettled, hasUnsent, hasQueued, hasPolled bool
 	// needsHeartbeats is set if a wait that is not settled is an exit, or is in another stage than mempool.
 	needsHeartbeats bool
+	// hasDropped is set if the node has stopped delivering a submitted transaction, which its client must submit again.
+	hasDropped bool
 }
 
 // computeUpdateInterval returns the time within which an update promises the next, once the request has waited for elapsed.
@@ -172,12 +182,13 @@ func (w *waiter) refreshAtOneHead(ctx context.Context) (summary waitSummary, err
 	return summary, err
 }
 
-// advanceHead reports whether the outcomes have a new head. An unsent stage is then read again.
+// advanceHead reports whether the outcomes have a new head. An unsent stage other than a refusal is then read again.
 func (w *waiter) advanceHead() bool {
 	previous := w.head
 	w.head, w.finalHeight = w.server.gateway.Outcomes.GetHead()
 	for index := range w.waits {
-		if current := &w.waits[index]; w.head != previous && current.unsent != nil {
+		if current := &w.waits[index]; w.head != previous && current.unsent != nil && current.stage != api.StageRefused {
+			current.waitState, current.unsent = current.sentState, nil
 			current.mayHaveChanged.Store(true)
 		}
 	}
@@ -199,9 +210,10 @@ func (w *waiter) refreshWaits(ctx context.Context) (waitSummary, error) {
 				current.isSettled = progress.Done || hasReached(progress, api.StagePaid)
 			}
 		}
-		if current.isDone {
+		if current.stage == api.StageRefused {
 			current.receipt = nil
 		}
+		summary.hasDropped = summary.hasDropped || (current.receipt != nil && current.stage == api.StageUnknown)
 		summary.isDone = summary.isDone && current.isDone
 		summary.isSettled = summary.isSettled && current.isSettled
 		summary.needsHeartbeats = summary.needsHeartbeats || (!current.isSettled && (current.isExit || current.stage != api.StageMempool))
@@ -234,6 +246,10 @@ func (w *waiter) takeUpdate(interval time.Duration) *api.SubmissionUpdate {
 	for index := range w.waits {
 		if current := &w.waits[index]; current.unsent != nil {
 			update.Transactions, current.unsent = append(update.Transactions, *current.unsent), nil
+			current.sentState = current.waitState
+			if current.isDone {
+				current.receipt = nil
+			}
 		}
 	}
 	w.hasSent = true
@@ -253,8 +269,15 @@ func (s *Server) streamUpdates(writer http.ResponseWriter, request *http.Request
 		// A deadline that has passed cannot be extended, so this one lasts beyond the next update.
 		timeout := updateWriteTimeout + time.Duration(update.NextUpdateMs)*time.Millisecond
 		_ = controller.SetWriteDeadline(time.Now().Add(timeout)) // It fails only if no write can block.
-		if err := json.NewEncoder(writer).Encode(update); err != nil || update.NextUpdateMs == 0 {
+		line, err := json.Marshal(update)
+		if err != nil {
 			return err
+		}
+		if err := s.limits.writeBody(writer, getClient(request.Context()), append(line, '\n')); err != nil || update.NextUpdateMs == 0 {
+			return err
+		}
+		if len(line) >= unreservedBodyBytesMax {
+			_ = controller.SetWriteDeadline(time.Now().Add(timeout)) // writeBody has replaced the deadline.
 		}
 		return controller.Flush()
 	})

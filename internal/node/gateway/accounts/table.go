@@ -30,6 +30,13 @@ func (t *Table) IsLoaded() bool {
 	return t.state != nil
 }
 
+// IsTruncated reports whether the table is loaded but lacks some accounts.
+func (t *Table) IsTruncated() bool {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.state != nil && !t.state.IsComplete
+}
+
 // Load takes ownership of loaded, and advances it to the node's head if it is on the node's chain.
 func (t *Table) Load(loaded *ledgerapi.AccountTable) {
 	indexed := newState(loaded)
@@ -84,7 +91,8 @@ func (t *Table) GetAccount(address ledger.Address) (account ledger.Account, isKn
 		stored = t.state.Accounts[index]
 	}
 	account = ledger.Account{
-		Address: address, Height: t.state.Block.Height, Exists: exists, Balances: make(map[string]uint64, len(t.state.Coins)),
+		Address: address, Height: t.state.Block.Height, BlockHash: t.state.Block.Hash,
+		Exists: exists, Balances: make(map[string]uint64, len(t.state.Coins)),
 		Sequences: stored.Sequences, PendingSequences: stored.Sequences, AuthorityVersion: stored.AuthorityVersion,
 	}
 	for coinIndex, symbol := range t.state.Coins {

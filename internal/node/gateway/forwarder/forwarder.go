@@ -150,6 +150,23 @@ func (f *Forwarder) FindState(id ledger.Hash) State {
 	return f.pool.findState(id)
 }
 
+// IsPending reports whether the Forwarder delivers the transaction with that id and knows that no block of the node
+// includes it. Stage queued alone does not show that, because anyone can repeat a transaction of an old block.
+func (f *Forwarder) IsPending(id ledger.Hash) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	held := f.pool.entriesByID[id]
+	if held == nil || !held.isUnresolved() {
+		return false
+	}
+	if held.wasAdmitted {
+		return true
+	}
+	position := held.getSlot()
+	account, isKnown := f.pool.getAccount(position.sender)
+	return isKnown && position.sequence >= account.Sequences[position.lane]
+}
+
 // AdvancePendingSequences moves account.PendingSequences past the consecutive transactions that the ledger
 // has admitted from this Forwarder.
 func (f *Forwarder) AdvancePendingSequences(account *ledger.Account) {

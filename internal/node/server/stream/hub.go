@@ -33,7 +33,8 @@ type Hub struct {
 	renderer render.Renderer
 	window   window
 	// restored is closed when the running restoreWindow ends. It is nil if none runs.
-	restored chan struct{}
+	restored           chan struct{}
+	restoreFailureTime time.Time
 	// advanced is closed and replaced after each block.
 	advanced chan struct{}
 	// indexed is closed once a ValueReader sees the window's head.
@@ -66,6 +67,8 @@ type channel struct {
 	value        valueState
 	snapshot     outgoingMessage
 	expiryHeight uint64
+	// newSubscribers holds the subscribers of the status that wait for their first snapshot.
+	newSubscribers map[*subscriber]struct{}
 	// outdatedElement is nil unless the topic is in Hub.outdatedValues.
 	outdatedElement *list.Element
 	// outdatedTime is zero while an account's value is current. isDelayed is set from api.MessageDelayed until the next snapshot.

@@ -293,3 +293,20 @@ func TestRequestsAboveTheRateLimitAreReadSlowly(t *testing.T) {
 		}
 	})
 }
+
+func TestOlderCursorStartsAnotherRestore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hub := newTestHub()
+		hub.replay = func(parentHeight, lastHeight uint64, handle func(*history.Records)) {
+			for height := parentHeight + 1; height <= lastHeight; height++ {
+				checkpoint := protocol.Checkpoint{Height: height, BlockHash: newBlockRef(height).Hash}
+				handle(&history.Records{Block: history.Block{Checkpoint: checkpoint}, Parent: newBlockRef(height - 1).Hash})
+			}
+		}
+		publishEmptyBlocks(hub, 100, 100)
+		for _, height := range []uint64{90, 50} {
+			client := newTestClient(t, hub).subscribeTo("trades:KAL/COIN", api.FormatStreamCursor(newBlockRef(height)))
+			client.expectMessages(t, fmt.Sprint("subscribed ", height))
+		}
+	})
+}

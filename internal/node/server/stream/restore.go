@@ -2,6 +2,7 @@ package stream
 
 import (
 	"context"
+	"time"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/node/history"
@@ -9,36 +10,38 @@ import (
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
+// restoreRetryDelay follows a replay that did not extend the window to its cursor.
+const restoreRetryDelay = 30 * time.Second
+
 // Replayer calls handle with the records of each block up to lastHeight, starting at or below parentHeight+1.
 // It may give up.
 type Replayer func(parentHeight, lastHeight uint64, handle func(*history.Records))
 
-// waitForPast lets a cursor resume from below the snapshot at which the node started. The first such cursor
+// waitForPast lets a cursor resume from below the snapshot at which the node started. Such a cursor
 // starts a replay that extends the window backwards; nodes that restart together would all refuse it otherwise.
 func (h *Hub) waitForPast(ctx context.Context, seen ledger.BlockRef) error {
-	restored := h.startRestore(seen)
-	if restored == nil {
-		return nil
-	}
 	ctx, cancel := context.WithTimeout(ctx, cursorTimeout)
 	defer cancel()
-	select {
-	case <-restored:
-		return nil
-	case <-ctx.Done():
-		return render.NewError(api.CodeBehind, "this node is restoring the blocks after the cursor; retry or use another node")
+	// A running replay may be that of a later cursor.
+	for restored := h.startRestore(seen); restored != nil; restored = h.startRestore(seen) {
+		select {
+		case <-restored:
+		case <-ctx.Done():
+			return render.NewError(api.CodeBehind, "this node is restoring the blocks after the cursor; retry or use another node")
+		}
 	}
+	return nil
 }
 
 // startRestore returns nil unless a replay can make the window reach seen.
 func (h *Hub) startRestore(seen ledger.BlockRef) <-chan struct{} {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if _, err := h.findStart(&seen); err == nil || seen.Height+windowBlocksMax < h.window.getHead().Height {
+	headHeight := h.window.getHead().Height
+	if _, err := h.findStart(&seen); err == nil || seen.Height > headHeight || seen.Height+windowBlocksMax < headHeight {
 		return nil
 	}
-	if h.restored == nil && h.window.followsGap && h.window.base.Height > h.startHeight {
-		h.window.followsGap = false
+	if h.restored == nil && h.window.followsGap && h.window.base.Height > h.startHeight && time.Since(h.restoreFailureTime) >= restoreRetryDelay {
 		h.restored = make(chan struct{})
 		go h.restoreWindow(max(ledger.ComputeFinalHeight(min(seen.Height, h.window.base.Height)), h.startHeight), h.window.base.Height)
 	}
@@ -46,7 +49,7 @@ func (h *Hub) startRestore(seen ledger.BlockRef) <-chan struct{} {
 }
 
 func (h *Hub) restoreWindow(parentHeight, baseHeight uint64) {
-	var past window
+	past := window{followsGap: true}
 	h.replay(parentHeight, baseHeight, func(records *history.Records) {
 		if len(past.blocks) == 0 {
 			past.base = ledger.BlockRef{Height: records.Block.Height - 1, Hash: records.Parent}
@@ -62,6 +65,9 @@ func (h *Hub) restoreWindow(parentHeight, baseHeight uint64) {
 			past.addBlock(later)
 		}
 		h.window = past
+	}
+	if h.window.base.Height > parentHeight {
+		h.restoreFailureTime = time.Now()
 	}
 	close(h.restored)
 	h.restored = nil

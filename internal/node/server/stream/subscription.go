@@ -123,6 +123,12 @@ func (h *Hub) addSubscription(s *subscriber, t topic) {
 		h.queueOutgoing(s, target.book.getSnapshot(h.renderer, t))
 	case t.Prefix == api.TopicBookPrefix:
 		h.refreshBook(target)
+	case t.Prefix == api.TopicStatus: // The last snapshot may precede a pause of the process, and would not say stale.
+		if target.newSubscribers == nil {
+			target.newSubscribers = make(map[*subscriber]struct{})
+		}
+		target.newSubscribers[s] = struct{}{}
+		h.sharedValueAdded.Send()
 	case target.snapshot.text != nil:
 		h.queueOutgoing(s, target.snapshot)
 	case t.IsAccountValue():
@@ -166,6 +172,7 @@ func (h *Hub) removeSubscription(s *subscriber, topicName string) {
 	}
 	delete(s.channels, topicName)
 	delete(target.subscribers, s)
+	delete(target.newSubscribers, s)
 	if target.isScreenValue() {
 		s.screenValueCount--
 	}

@@ -97,11 +97,11 @@ func (h *Hub) PublishSharedValues(ctx context.Context, source ValueSource) {
 }
 
 // refreshSharedValues queues all changes at once, behind the held updates of their block, so that a page gets one write for it.
-// With isOnlyNew, it reads only the topics without a snapshot.
+// With isOnlyNew, it reads only the topics without a snapshot or with new subscribers.
 func (h *Hub) refreshSharedValues(ctx context.Context, source ValueSource, isOnlyNew bool) (hasSucceeded bool) {
 	h.mutex.Lock()
 	channels, indexed := slices.Collect(maps.Keys(h.sharedValues)), h.indexed
-	channels = slices.DeleteFunc(channels, func(c *channel) bool { return isOnlyNew && c.snapshot.text != nil })
+	channels = slices.DeleteFunc(channels, func(c *channel) bool { return isOnlyNew && c.snapshot.text != nil && len(c.newSubscribers) == 0 })
 	h.mutex.Unlock()
 	snapshots := make([][]byte, len(channels))
 	defer func() {
@@ -109,6 +109,12 @@ func (h *Hub) refreshSharedValues(ctx context.Context, source ValueSource, isOnl
 		defer h.mutex.Unlock()
 		for index, c := range channels {
 			h.broadcastSnapshot(c, snapshots[index])
+			if snapshots[index] == nil && c.snapshot.text != nil {
+				for s := range c.newSubscribers {
+					h.queueOutgoing(s, c.snapshot)
+				}
+			}
+			c.newSubscribers = nil
 		}
 		h.releaseHeldSubscribers()
 	}()

@@ -192,3 +192,14 @@ func TestSubscriptionReadsOnlyItsOwnSharedValue(t *testing.T) {
 		}
 	})
 }
+
+func TestNewSubscriberGetsACurrentStatus(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		values := startTestValues(t)
+		newTestClient(t, values.hub).subscribeTo("status", "").expectMessages(t, "subscribed 0", "snapshot 0")
+		values.height = 12
+		for range 2 {
+			newTestClient(t, values.hub).subscribeTo("status", "").expectMessages(t, "subscribed 0", "snapshot 12")
+		}
+	})
+}

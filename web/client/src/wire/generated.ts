@@ -260,7 +260,7 @@ export interface components {
       final_height: number;
       /** @description The last block that this response reflects. */
       height: number;
-      /** @description With usage=true: the address has never held funds, or it is a trade-only key with no order of its own. */
+      /** @description With usage=true: the address has never held funds, or it is a trade-only key with no accepted order of its own in the retained history. */
       is_unused?: boolean;
       /** @description Later blocks may exist: the node lags or cannot reach the ledger. */
       stale?: boolean;
@@ -694,6 +694,8 @@ export interface components {
       candles: {
         [key: string]: components["schemas"]["Candle"];
       };
+      /** @description Present while the node backfills its history: tickers, trades and candles may lack the missing blocks. */
+      history?: components["schemas"]["Coverage"];
       /** @description One for every market. */
       tickers: components["schemas"]["Ticker"][];
       /** @description The market's last 20 trades, newest first. */
@@ -981,6 +983,8 @@ export interface components {
       cancel_all_height?: number;
       /** @description The newest 25 that concern at least the last 2,000 closed orders, newest first. */
       closures: components["schemas"]["Closure"][];
+      /** @description Present while the node backfills its history: closures, refunds and order details may lack the missing blocks. */
+      history?: components["schemas"]["Coverage"];
       /** @description Continues open_orders on the route of the orders. */
       next_cursor?: string;
       open_order_count: number;
@@ -1006,6 +1010,8 @@ export interface components {
       final_height: number;
       /** @description The last block that this response reflects. */
       height: number;
+      /** @description Present while the node backfills its history: closures, refunds and order details may lack the missing blocks. */
+      history?: components["schemas"]["Coverage"];
       /** @description Continues open_orders on the route of the orders. */
       next_cursor?: string;
       open_order_count: number;
@@ -1279,6 +1285,8 @@ export interface components {
       block?: components["schemas"]["Block"];
       book?: components["schemas"]["Levels"];
       candles?: components["schemas"]["Candle"][];
+      /** @description Present while the node backfills its history: candles may lack the missing blocks. */
+      coverage?: components["schemas"]["Coverage"];
       cursor?: string;
       error?: components["schemas"]["Error"];
       final_height: number;

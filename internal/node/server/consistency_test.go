@@ -1,0 +1,147 @@
+package server
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/node/history"
+	"github.com/kaldera-market/kaldera/internal/node/server/stream"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// loadSellerWallet gives the account table a seller with the next sequence number sequence in every lane.
+func (n *testNode) loadSellerWallet(block ledger.BlockRef, sequence uint64) {
+	account := ledgerapi.AccountState{Address: seller}
+	for lane := range account.Sequences {
+		account.Sequences[lane] = sequence
+	}
+	n.server.gateway.Accounts.Load(&ledgerapi.AccountTable{Block: block, IsComplete: true, Accounts: []ledgerapi.AccountState{account}})
+}
+
+func (n *testNode) getHeadRef() ledger.BlockRef {
+	head := n.GetStatus().Head
+	return ledger.BlockRef{Height: head.Height, Hash: head.BlockHash}
+}
+
+func TestRepeatedFinalTransactionIsNotPending(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		signed := signSellerOperation(0, protocol.CancelOrder{ID: 1})
+		n.publishSigned(signed)
+		for range ledger.FinalityDepth {
+			n.publishSigned()
+		}
+		n.base.code.Store(ledger.SubmitCode(""))
+		n.startSubmission(api.StageQueued, signed)
+		id := signed.ComputeID().String()
+		require.Equal(t, api.TransactionIncluded, readNext[api.TransactionLookup](n.startRequest("/v1/transactions/"+id, nil)).Status)
+		require.Equal(t, true, readNext[api.LedgerTransaction](n.startRequest("/v1/ledger/transactions/"+id, nil)).Final)
+		n.startRequest("/v1/submissions/"+id+"?until=final", nil).expectUpdate(0, api.StageFinal)
+		n.loadSellerWallet(n.getHeadRef(), signed.Transaction.Sequence+1)
+		n.startSubmission(api.StageFinal, signed).expectUpdate(0, api.StageFinal)
+	})
+}
+
+func TestCompletedWaitIsReadAgainAtTheHeadThatItsLineNames(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		withdrawal, backend := signSellerOperation(0, sellerWithdrawal), &interruptingBackend{Backend: n.testBackend}
+		n.server.gateway.Activate()
+		n.publishSigned(withdrawal)
+		n.server.options.Backend = backend
+		backend.interrupt.Store(new(func() {
+			n.publishBlock()
+			time.Sleep(time.Millisecond)
+		}))
+		update := n.startSubmission(api.StageIncluded, withdrawal).expectUpdate(time.Millisecond, api.StageIncluded)
+		require.Equal(t, update.BlockHash, update.Transactions[0].Outcome.BlockHash)
+	})
+}
+
+func TestDroppedTransactionEndsItsResponseAsUnknown(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		n.loadSellerWallet(n.getHeadRef(), 0)
+		response := n.startSubmission(api.StageFinal, signSellerOperation(5, protocol.NoOp{}))
+		response.expectUpdate(ledgerRoundTrip, api.StageMempool)
+		for range ledger.GapBlocksMax {
+			n.publishSigned()
+		}
+		require.Equal(t, 0, response.expectUpdate(0, api.StageUnknown).NextUpdateMs)
+		response.expectEnd()
+	})
+}
+
+func TestPortfolioOmitsTheWalletOfAnotherBlockAndIsReadAgain(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		read := n.server.newValueReader(stream.Subject{Prefix: api.TopicPortfolioPrefix, Owner: seller})
+		n.loadSellerWallet(ledger.BlockRef{Height: 5, Hash: ledger.Hash{5}}, 0)
+		value := require.Value(read(newClientContext(t, "client")))
+		require.Equal(t, []any{true, uint64(2)}, []any{value.Content.Portfolio.Wallet == nil, value.ExpiryHeight})
+		n.loadSellerWallet(n.getHeadRef(), 0)
+		require.Equal(t, true, require.Value(read(newClientContext(t, "client"))).Content.Portfolio.Wallet.Exists)
+	})
+}
+
+func TestPreflightNamesTheBlockOfItsQuote(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		backend := &interruptingBackend{Backend: n.testBackend}
+		n.server.options.Backend = backend
+		backend.interrupt.Store(new(func() { n.publishBlock() }))
+		require.Equal(t, 2, readNext[api.Preflight](n.startRequest("/v1/accounts/"+seller.String()+"/preflight?market=kal-coin", nil)).Height)
+	})
+}
+
+func TestBackfillingNodeMarksItsValues(t *testing.T) {
+	source := startTestNode(t)
+	source.publishRandomBlocks(rand.New(rand.NewPCG(6, 0)), 10)
+	n := newTestNode(t, source.Network)
+	n.backfillMutex.Lock()
+	defer n.backfillMutex.Unlock()
+	n.startServer()
+	n.publishBlock()
+	require.Equal(t, true, getJSON[api.PortfolioResponse](n, "/v1/accounts/%s/portfolio", buyer).History != nil)
+	overview, _, err := n.server.readOverview(t.Context(), replaytest.KALCoin)
+	require.NoError(t, err)
+	require.Equal(t, true, overview.Overview.History != nil)
+	require.Equal(t, true, require.Value(n.server.readEarlierCandles(replaytest.KALCoin, history.Minute)).Content.Coverage != nil)
+}
+
+func TestReplayedStatementRespectsMinHeight(t *testing.T) {
+	source := startTestNode(t)
+	source.publishRandomBlocks(rand.New(rand.NewPCG(6, 0)), 50)
+	n := startPrunedNode(t, source.Network, withShortWaitTimeout)
+	n.waitForCompleteHistory()
+	path := "/v1/accounts/" + buyer.String() + "/statement"
+	pollStatement := func(statusCode int) (response testResponse) {
+		waittest.WaitUntil(t, "the statement has the expected status", func() bool {
+			response = n.sendRequest(http.MethodGet, fmt.Sprint(path, "?min_height=", n.getHeadRef().Height), "")
+			return response.statusCode == statusCode
+		})
+		return response
+	}
+	n.backfillMutex.Lock()
+	pollStatement(http.StatusAccepted)
+	n.publishBlock()
+	n.backfillMutex.Unlock()
+	actual := pollStatement(http.StatusOK).body
+	require.Equal(t, string(pollStatement(http.StatusOK).body), string(actual))
+}
+
+func TestStatementOfThePresentIsRefusedIfFinalBlocksAreDatedAfterIt(t *testing.T) {
+	runWithSteppedNode(t, func(_ *testing.T, n *steppedNode) {
+		for range ledger.FinalityDepth {
+			n.publishSigned()
+		}
+		// The virtual clock is decades behind the blocks.
+		n.server.options.getTime = time.Now
+		path := fmt.Sprint("/v1/accounts/", seller, "/statement?to_ms=", time.Now().Add(time.Hour).UnixMilli())
+		n.startRequest(path, nil).expectError(api.CodeInvalidRequest, "clock is ahead")
+	})
+}

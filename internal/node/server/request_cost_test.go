@@ -1,0 +1,92 @@
+package server
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/util/httpserve"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+func TestRefusedClientGetsTheNextReplay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		work := &statements{replay: new(statementReplay)}
+		require.Equal(t, []bool{false, false}, []bool{work.admitReplay("second"), work.admitReplay("absent")})
+		work.replay = nil
+		require.Equal(t, []bool{false, true}, []bool{work.admitReplay("first"), work.admitReplay("second")})
+		time.Sleep(replayQueueTimeout + time.Second)
+		require.Equal(t, true, work.admitReplay("first"))
+	})
+}
+
+func TestOrderDetailsAreChargedForTheirFills(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		transactions := []ledger.IncludedTransaction{
+			n.NewDeposit(buyer, replaytest.Coin, 10_000_000, ""), n.NewOperations(seller, newOrder(1, protocol.Sell, 4000, 300_000)),
+		}
+		for range detailFillsPerCost {
+			transactions = append(transactions, n.NewOperations(buyer, newOrder(1, protocol.Buy, 4000, 1000)))
+		}
+		n.publishBlock(transactions...)
+		synctest.Wait()
+		input := &orderInput{AddressInput: AddressInput{Address: seller}, DetailsInput: DetailsInput{Details: true}, ID: 1}
+		sender := client{key: "client"}
+		n.server.limits.requestRate.tryCharge(sender, burstSeconds*DefaultRequestsPerSecondMax-1)
+		require.Value(n.server.getOrderFromHistory(sender, input))
+		_, err := n.server.getOrderFromHistory(sender, input)
+		require.Equal(t, true, hasCode(err, api.CodeRateLimited))
+	})
+}
+
+// stalledResponse blocks each write until its deadline is set to the present.
+type stalledResponse struct {
+	*httptest.ResponseRecorder
+	interrupted chan struct{}
+}
+
+func (r stalledResponse) Write([]byte) (int, error) {
+	<-r.interrupted
+	return 0, http.ErrHandlerTimeout
+}
+
+func (r stalledResponse) SetWriteDeadline(deadline time.Time) error {
+	if deadline.Equal(time.Now()) {
+		close(r.interrupted)
+	}
+	return nil
+}
+
+func TestUnreadResponsesAreBoundedAndFreeTheMetricsHandler(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		servedCount := 0
+		n.options.Metrics = http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			_, _ = writer.Write(make([]byte, 1<<20))
+			servedCount++
+		})
+		server := require.Value(New(n.options))
+		server.limits.downloads = httpserve.NewBudget(3 << 20)
+		responses := make([]stalledResponse, 5)
+		for index := range responses {
+			responses[index] = stalledResponse{httptest.NewRecorder(), make(chan struct{})}
+			go server.serveRequest(responses[index], httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/metrics", nil))
+			synctest.Wait()
+		}
+		servedCountBeforeReads, blockedCount := servedCount, 0
+		for _, response := range responses {
+			select {
+			case <-response.interrupted:
+			default:
+				blockedCount++
+				close(response.interrupted)
+			}
+		}
+		require.Equal(t, []int{5, 3}, []int{servedCountBeforeReads, blockedCount})
+	})
+}

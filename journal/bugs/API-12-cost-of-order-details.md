@@ -1,0 +1,13 @@
+# API-12: Cost of order details
+
+**Found by:** A model that tested the read path.
+
+**How it showed:** Order details took every worker.
+
+**Cause:** The fills that they read were free.
+
+**Fix:** Each 200 fills cost one unit.
+
+**Cost:** Readers of large orders reach their rate limit sooner.
+
+**Tests:** `TestOrderDetailsAreChargedForTheirFills`.

@@ -1,0 +1,13 @@
+# KNOWN-20: Statement replay monopoly
+
+**Found by:** The journal listed it.
+
+**How it showed:** One client kept the statement replay from all others.
+
+**Cause:** Refused clients had no queue.
+
+**Fix:** They are served in order.
+
+**Cost:** The replay can idle for 10 s after a queued client leaves.
+
+**Tests:** `TestRefusedClientGetsTheNextReplay`.

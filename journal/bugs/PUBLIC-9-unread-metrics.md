@@ -1,0 +1,13 @@
+# PUBLIC-9: Unread metrics
+
+**Found by:** A model that tested the public interfaces.
+
+**How it showed:** Unread responses made `/metrics` answer 503.
+
+**Cause:** The handler kept its slot while it wrote to the client.
+
+**Fix:** It writes to a buffer.
+
+**Cost:** One copy of the response.
+
+**Tests:** `TestUnreadResponsesAreBoundedAndFreeTheMetricsHandler`.
