@@ -143,7 +143,7 @@ func (c *Controller) ObserveLedgerHeight(height uint64) {
 	}
 }
 
-// OpenStartHeight keeps a new controller Syncing until FixStartHeight. Otherwise the first height decides when it
+// OpenStartHeight keeps a Syncing controller so until FixStartHeight. Otherwise the first height decides when it
 // starts to sign, and that may be the head of a peer that is catching up itself.
 func (c *Controller) OpenStartHeight() { c.isStartHeightOpen = true }
 

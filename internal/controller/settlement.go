@@ -56,7 +56,7 @@ func (c *Controller) GetSettlement() api.Settlement {
 	settlement := api.Settlement{
 		State:                api.SettlementPaying,
 		SignedBasisPoints:    protocol.MulDivFloor(evidence.weight, protocol.BasisPointsPerUnit, signers.Active().TotalWeight),
-		ThresholdBasisPoints: signers.Parameters()[protocol.ThresholdBasisPoints],
+		ThresholdBasisPoints: signers.Active().GetThresholdBasisPoints(),
 		PriceStale:           signers.IsPriceStale(),
 	}
 	if batches := state.Payouts().Outstanding(); len(batches) > 0 {

@@ -107,3 +107,14 @@ func TestHeartbeatOfAKeyWithoutASeatIsNoEvidenceOfWithholding(t *testing.T) {
 	n.applyBlock()
 	require.Equal(t, []ledger.Address{n.genesis.Operators[0].Owner}, n.GetSettlement().WithholdingSigners)
 }
+
+func TestSettlementReportsTheThresholdOfTheActiveSet(t *testing.T) {
+	n := newLiveNode(t)
+	vote := protocol.Vote{Parameter: protocol.ThresholdBasisPoints, Value: 8_000, ActivationHeight: 2}
+	for _, operator := range n.genesis.Operators {
+		n.mempool = append(n.mempool, n.producer.NewOperations(operator.Owner, vote))
+	}
+	n.applyEmptyBlocks(2)
+	require.Equal(t, vote.Value, n.Chain().State().Signers().Parameters()[protocol.ThresholdBasisPoints])
+	require.Equal(t, 7_000, n.GetSettlement().ThresholdBasisPoints)
+}

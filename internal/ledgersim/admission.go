@@ -208,6 +208,7 @@ func (l *Ledger) removeCompetingEntries(first *entry) {
 }
 
 // isObsolete reports whether a pending entry can no longer execute, or has waited too long for its predecessor.
+// It updates pending.gaplessHeight.
 func (l *Ledger) isObsolete(pending *entry) bool {
 	headHeight := l.getHeadBlock().Height
 	if pending.isExpiredAfter(headHeight) || !l.hasValidAuthority(pending, pending.sender) {
@@ -218,5 +219,8 @@ func (l *Ledger) isObsolete(pending *entry) bool {
 		gapBlocksMax = priorityGapBlocksMax
 	}
 	next := slot{pending.senderIndex, pending.Lane, l.state.accounts[pending.senderIndex].sequences[pending.Lane]}
-	return headHeight >= pending.admittedHeight+gapBlocksMax && pending.Sequence > l.getMempool().findFreeSequence(next)
+	if pending.Sequence <= l.getMempool().findFreeSequence(next) {
+		pending.gaplessHeight = headHeight
+	}
+	return headHeight >= max(pending.admittedHeight, pending.gaplessHeight)+gapBlocksMax
 }

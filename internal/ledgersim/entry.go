@@ -40,6 +40,8 @@ type entry struct {
 	laneIndex      int
 	arrivalIndex   int
 	admittedHeight uint64
+	// gaplessHeight is the last head at which the mempool held all of the entry's predecessors.
+	gaplessHeight uint64
 	// isAnchoredToCompetingBranch is set while the anchor is on the competing branch of a split.
 	isAnchoredToCompetingBranch bool
 	// isAnchorResolved is set once the anchor was compared with a final block, and isAnchorFinal if they are equal.

@@ -31,6 +31,7 @@ func (r *stepRunner) createFollower(verifier *replay.Verifier) *ledgerclient.Fol
 		GetView:            r.getDeliveryView,
 		HandleBlock:        r.handleBlock,
 		HandleHead:         func(height uint64) { r.runStep(func() { r.controller.ObserveLedgerHeight(height) }) },
+		HandleFirstAnswer:  func() { r.runStep(r.controller.OpenStartHeight) },
 		HandleInitialProbe: r.fixStartHeight,
 		HandleConnect: func() {
 			r.runStep(r.controller.HandleLedgerConnect)

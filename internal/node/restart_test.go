@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/dev/fault"
 	"github.com/kaldera-market/kaldera/internal/node/snapshot"
@@ -75,4 +76,20 @@ func TestEmptyNodeWithARetiredKeyGetsASnapshot(t *testing.T) {
 	node.setFaults(neverApplyBlocks)
 	node.start()
 	node.waitForMetric("kaldera_height", snapshotIntervalBlocks)
+}
+
+func TestHaltedNodeIsUnhealthyWhileItSyncs(t *testing.T) {
+	network := startNetwork(t, 1)
+	node := network.nodes[0]
+	theft := ledger.Transaction{Sender: network.genesis.Custody.Address, Operations: protocol.WrapOperations(protocol.NoOp{})}
+	network.submitTransaction(theft, replaytest.SigningKey(0))
+	network.produceBlocks(1 + ledger.FinalityDepth)
+	node.waitForHalt()
+	node.stop()
+	require.NoError(t, os.Remove(filepath.Join(node.config.DataDirectory, "halt.snapshot")))
+	node.setFaults(fault.Settings{LedgerDisconnected: true})
+	node.start()
+	statusCode, _ := node.getResponse("/healthz")
+	require.Equal(t, http.StatusServiceUnavailable, statusCode)
+	require.Equal(t, api.StateSyncing, node.getStatus().State)
 }

@@ -2,8 +2,10 @@
 
 - **Found by:** a model that followed the leads of other testers.
 - **How it showed:** A restarted signer with three honest peers passed 4 GiB.
-- **Cause:** An oversized offer was tried whenever the honest snapshots were too old to be useful.
-- **Fix:** It is tried only after every plausible offer has been tried and has failed. That does not protect a node whose only source lies; only bounds in the
-  decoder can.
+- **Cause:** An oversized offer was tried whenever the honest snapshots were too old to be useful. And the decoder bounded its counts only by the input's
+  length, although a record grows up to tenfold.
+- **Fix:** It is tried only after every plausible offer has been tried and has failed. That does not protect a node whose only source lies, or that has drawn a
+  majority of faulty signers. So the decoder also refuses more accounts, order slots or payouts than the genesis allows, plus 1,048,576. A chain that began
+  under rules version 1 had no such ceilings, so only the first check protects it.
 - **Cost:** A node replays blocks if the only useful snapshot is over 64 MiB larger than an older one on offer.
-- **Test:** `TestOversizedOfferIsNotFetchedBesideAnOlderPlausibleOne`.
+- **Test:** `TestOversizedOfferIsNotFetchedBesideAnOlderPlausibleOne`, `TestRestoreRefusesCountsFarAboveTheCeilingsOfTheGenesis`.

@@ -21,7 +21,9 @@ func Restore(genesis *protocol.Genesis, encoded []byte) (*State, error) {
 	s.registry = registry.ReadRegistry(reader, genesis)
 	s.outbox = payout.ReadOutbox(reader, genesis)
 	isExtended := reader.Err() == nil && s.hasExtendedEncoding()
+	checkNextCount(reader, "accounts", genesis.ComputeRecordCountMax(protocol.AccountsMax))
 	s.accounts.readFrom(reader, isExtended)
+	checkNextCount(reader, "order slots", genesis.ComputeRecordCountMax(protocol.OrdersMax))
 	s.book = book.Read(reader, s.accounts.count(), len(s.markets))
 	if isExtended {
 		s.restrictions = readRestrictions(reader)
@@ -43,6 +45,14 @@ func Restore(genesis *protocol.Genesis, encoded []byte) (*State, error) {
 	}
 	s.initializeTotals()
 	return s, nil
+}
+
+// checkNextCount fails reader if it continues with a count above countMax. A decoded record takes up to ten times the
+// size of its encoding, and the hash is known only after the last one.
+func checkNextCount(reader *codec.Reader, field string, countMax int) {
+	if lookahead := *reader; lookahead.ReadUint() > uint64(countMax) {
+		reader.ReadCount(field, countMax)
+	}
 }
 
 func (t *accountTable) readFrom(reader *codec.Reader, hasFeeRemainders bool) {

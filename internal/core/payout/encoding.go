@@ -1,8 +1,6 @@
 package payout
 
 import (
-	"math"
-
 	"github.com/kaldera-market/kaldera/codec"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -46,11 +44,14 @@ func (o *Outbox) appendCounters(buffer []byte) []byte {
 func ReadOutbox(reader *codec.Reader, genesis *protocol.Genesis) *Outbox {
 	o := NewOutbox(genesis)
 	o.nextSequence, o.nextEntrySequence, o.round = reader.ReadUint(), reader.ReadUint(), reader.ReadUint()
-	for count := reader.ReadCount("batches", math.MaxInt32); count > 0 && reader.Err() == nil; count-- {
-		o.readBatch(reader)
+	countMax := genesis.ComputeRecordCountMax(protocol.PayoutQueueMax)
+	for count := reader.ReadCount("batches", countMax); count > 0 && reader.Err() == nil; count-- {
+		if countMax -= o.readBatch(reader); countMax < 0 {
+			reader.Failf("the batches have %d payouts more than the genesis allows", -countMax)
+		}
 	}
 	sequences := make(map[uint64]bool)
-	for count := reader.ReadCount("queued payouts", math.MaxInt32); count > 0 && reader.Err() == nil; count-- {
+	for count := reader.ReadCount("queued payouts", max(countMax, 0)); count > 0 && reader.Err() == nil; count-- {
 		e := &entry{sequence: reader.ReadUint(), round: reader.ReadUint(), Payout: o.readPayout(reader)}
 		if sequences[e.sequence] || o.queue.byID[e.ID] != nil {
 			reader.Failf("payout %s with sequence %d is duplicated", e.ID, e.sequence)
@@ -82,7 +83,8 @@ func (b *Batch) appendTo(buffer []byte) []byte {
 	return buffer
 }
 
-func (o *Outbox) readBatch(reader *codec.Reader) {
+// readBatch returns the number of payouts that it has read.
+func (o *Outbox) readBatch(reader *codec.Reader) int {
 	request := SealRequest{AuthorityVersion: reader.ReadUint(), Authority: ledger.ReadAuthority(reader)}
 	request.Anchor.Height = reader.ReadUint()
 	reader.ReadFixed(request.Anchor.Hash[:])
@@ -94,12 +96,12 @@ func (o *Outbox) readBatch(reader *codec.Reader) {
 		payoutCount = reader.ReadUint()
 		if request.Checkpoint.IsZero() || (isCheckpointOnly && payoutCount > 0) {
 			reader.Failf("batch with %d payouts has an invalid checkpoint", payoutCount)
-			return
+			return 0
 		}
 	}
 	if payoutCount > ledger.TransfersPerBlockMax {
 		reader.Failf("batch has %d payouts, the maximum is %d", payoutCount, ledger.TransfersPerBlockMax)
-		return
+		return 0
 	}
 	payouts := make([]Payout, payoutCount)
 	if payoutCount == 0 && !isCheckpointOnly {
@@ -109,6 +111,7 @@ func (o *Outbox) readBatch(reader *codec.Reader) {
 		payouts[index] = o.readPayout(reader)
 	}
 	o.appendBatch(request, payouts)
+	return len(payouts)
 }
 
 func (e *entry) appendTo(buffer []byte) []byte {

@@ -129,6 +129,9 @@ func (s *Set) GetKeyWeight(owner ledger.Address) uint64 {
 	return 0
 }
 
+// GetThresholdBasisPoints returns the share of TotalWeight that Authority requires. A vote changes it only for later sets.
+func (s *Set) GetThresholdBasisPoints() uint64 { return s.thresholdBasisPoints }
+
 // Elected returns s with its suspended members. Read Version and ElectedHeight from s itself.
 func (s *Set) Elected() *Set { return cmp.Or(s.elected, s) }
 

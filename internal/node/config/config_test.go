@@ -73,6 +73,7 @@ func TestLoadErrorNamesLineKeyAndValue(t *testing.T) {
 		{"[apu]\nlisten = 'x'", "line 1: `[apu]`: key \"apu\" is unknown"},
 		{"wait_for_finality = 'yes'", "line 1: `wait_for_finality = 'yes'`"},
 		{"[api]\ntrusted_proxies = ['10.0.0.1']", "line 2: `trusted_proxies = ['10.0.0.1']`"},
+		{"[api]\ntrusted_proxies = ['']", `line 2: api.trusted_proxies is "", expected`},
 		{"[api]\nlisten = '127.0.0.1:70000'", `line 2: api.listen is "127.0.0.1:70000", expected host:port`},
 		{"ledger.urls = ['ledger.example:80']", `line 1: ledger.urls is "(invalid URL)", expected a URL`},
 		{"ledger.urls = ['htp://a:secret@ledger.example/secret']", `line 1: ledger.urls is "htp://ledger.example", expected a URL`},

@@ -75,6 +75,9 @@ func (c *Config) validate(lineNumbers map[string]int) error {
 	checkPositive(v, "api.requests_per_second_max", c.API.RequestsPerSecondMax)
 	checkPositive(v, "api.subscribers_max", c.API.SubscribersMax)
 	checkPositive(v, "api.history_mib_max", c.API.HistoryMiBMax)
+	for _, prefix := range c.API.TrustedProxies { // The decoder accepts no other invalid text.
+		v.checkSetting("api.trusted_proxies", `""`, prefix.IsValid(), "an address range such as 10.0.0.0/8")
+	}
 	v.checkPeer(&c.Peer)
 	if c.Price.URL != "" {
 		v.checkURL("price.url", c.Price.URL)

@@ -36,7 +36,10 @@ type FollowerConfig struct {
 	HandleBlock func(ctx context.Context, block *replay.VerifiedBlock, headHeight uint64) error
 	// HandleHead reports the ledger's height at start, and when it grows while the consumer is behind.
 	HandleHead func(height uint64)
-	// HandleInitialProbe, unless nil, follows the endpoints' first height, and their first failure to supply it.
+	// HandleFirstAnswer, unless nil, precedes the first height from an endpoint.
+	HandleFirstAnswer func()
+	// HandleInitialProbe, unless nil, follows once the other endpoints have answered or failed too. It also
+	// follows the first attempt if all fail.
 	HandleInitialProbe func()
 	// HandleConnect reports a new block stream. The ledger may have restarted and lost its mempool.
 	HandleConnect func()

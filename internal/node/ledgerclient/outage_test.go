@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/ledger/shard"
@@ -51,5 +52,32 @@ func TestReaderLeavesAnEndpointThatWithholdsAnExistingBlock(t *testing.T) {
 		for index, expected := range []error{context.DeadlineExceeded, context.Canceled, io.EOF} {
 			require.Equal(t, true, errors.Is(errs[index], expected))
 		}
+	})
+}
+
+// electingEndpoint holds each query until answerTime, as a replica does during an election.
+type electingEndpoint struct {
+	*scriptedEndpoint
+	answerTime time.Time
+}
+
+func (e electingEndpoint) GetInfo(ctx context.Context) (ledger.Info, error) {
+	wait.Sleep(ctx, time.Until(e.answerTime))
+	return e.scriptedEndpoint.GetInfo(ctx)
+}
+
+func TestEndpointWithAnOldHeadDoesNotDecideTheStartHeight(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScriptedFollower(senderKey, 2)
+		s.endpoints[0].headHeight.Store(1)
+		s.endpoints[1].headHeight.Store(5)
+		s.client.endpoints[1] = electingEndpoint{s.endpoints[1], time.Now().Add(3 * time.Second)}
+		startHeights := make(chan uint64, 2)
+		s.config.HandleInitialProbe = func() { startHeights <- s.reportedHeight.Load() }
+		s.startTasks(t)
+		s.endpoints[0].streamBlocks(1)
+		require.Equal(t, 1, s.consumedHeight.Load()) // The replay does not wait for the slow endpoint.
+		require.Equal(t, 0, len(startHeights))
+		require.Equal(t, 5, <-startHeights)
 	})
 }

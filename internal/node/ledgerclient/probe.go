@@ -20,39 +20,48 @@ var errFailback = errors.New("a preferred endpoint is available again")
 // MonitorEndpoints starts the use of the endpoints, and probes them until ctx ends.
 func (f *Follower) MonitorEndpoints(ctx context.Context) {
 	ctx = WithIdentityCheck(ledgerhttp.WithSigningKeys(ctx, f.config.Keys))
-	reportFailure := sync.OnceFunc(f.reportInitialProbe)
-	for f.probeInitialHead(ctx) != nil {
-		reportFailure()
-		if !wait.Sleep(ctx, reconnectDelay) {
-			return
-		}
-	}
-	f.reportInitialProbe()
-	close(f.headKnown)
 	var probes sync.WaitGroup
 	defer probes.Wait()
+	probes.Go(func() { f.probeInitialHead(ctx) })
+	select {
+	case <-f.headKnown:
+	case <-ctx.Done():
+		return
+	}
 	for index := range f.client.endpoints {
 		probes.Go(func() { f.probeEndpoint(ctx, index) })
 	}
 	f.detectStalls(ctx)
 }
 
-func (f *Follower) reportInitialProbe() {
-	if f.config.HandleInitialProbe != nil {
-		f.config.HandleInitialProbe()
+func callUnlessNil(handle func()) {
+	if handle != nil {
+		handle()
 	}
 }
 
-func (f *Follower) probeInitialHead(ctx context.Context) error {
-	err := callAll(ctx, f.client, f.config.ProbeInterval, f.queryHeadHeight, func(height uint64) bool {
-		f.raiseHeadHeight(height)
-		return false
+// probeInitialHead starts the delivery at the first answer. Any endpoint may be behind, so the height counts as the
+// ledger's only once all have answered or failed.
+func (f *Follower) probeInitialHead(ctx context.Context) {
+	reportFailure := sync.OnceFunc(func() { callUnlessNil(f.config.HandleInitialProbe) })
+	startDelivery := sync.OnceFunc(func() {
+		callUnlessNil(f.config.HandleFirstAnswer)
+		close(f.headKnown)
 	})
-	if err == nil {
+	addHeight := func(height uint64) (isComplete bool) {
+		f.raiseHeadHeight(height)
+		startDelivery()
 		f.config.HandleHead(f.GetHeights().Signed)
 		f.recordAnswer()
+		return false
 	}
-	return err
+	for callAll(ctx, f.client, callTimeout, f.queryHeadHeight, addHeight) != nil {
+		reportFailure()
+		if !wait.Sleep(ctx, reconnectDelay) {
+			return
+		}
+	}
+	callUnlessNil(f.config.HandleInitialProbe)
 }
 
 // queryHeadHeight returns endpoint's height. A height above every known one needs a signed header.

@@ -28,7 +28,7 @@ func (s *Server) registerNodeRoutes() {
 	})
 
 	health := operation{pattern: "GET /healthz", id: "get-health", summary: "200 unless the node has halted, otherwise 503"}
-	s.registerProbe(tag, health, func(node api.Health) bool { return node.State != api.StateHalted })
+	s.registerProbe(tag, health, func(api.Health) bool { return s.getNodeStatus().Halt == nil })
 	isServing := func(node api.Health) bool { return node.State == api.StateLive && !node.Stale }
 	// Custody freezes on all nodes at once. A load balancer must keep them, so that traders can still cancel.
 	apiReadiness := operation{pattern: "GET /readyz/api", id: "get-api-readiness", summary: "200 if live and not stale, otherwise 503"}

@@ -43,6 +43,8 @@ type entry struct {
 	wasAdmitted, isAuthentic bool
 	// waitedBlocks counts the blocks that have omitted the entry. It is submitted again at retryWaitedBlocks.
 	waitedBlocks, retryWaitedBlocks int
+	// gapBlocks counts the latest of those blocks, in a row, at which the entry was behind an unused sequence number.
+	gapBlocks int
 	// refusedBlocks counts the blocks since the ledger began to refuse the entry.
 	refusedBlocks int
 }
@@ -172,6 +174,7 @@ func (p *pool) setState(changed *entry, state State) {
 }
 
 func (p *pool) markIncluded(included *entry, height uint64) {
+	included.gapBlocks = 0
 	included.waitedBlocks, included.retryWaitedBlocks, included.refusedBlocks, included.wasStatusUnknown = 0, 0, 0, false
 	p.setState(included, State{Stage: api.StageIncluded, Result: included.Result, IncludedHeight: height})
 }

@@ -208,6 +208,8 @@ func TestGapIsJudgedAnewInEachBlockAndOnlyForAdmittedTransactions(t *testing.T) 
 	p.addBlocks(ledger.GapBlocksMax)
 	require.Equal(t, 2, len(p.entries))
 	p.account.Sequences[0] = 0
+	p.addBlocks(ledger.GapBlocksMax - 1)
+	require.Equal(t, api.StageMempool, admitted.GetState().Stage)
 	p.addBlocks(1)
 	require.Equal(t, api.StageUnknown, admitted.GetState().Stage)
 }

@@ -101,12 +101,17 @@ func (p *pool) handleBlock(height uint64, now time.Time) {
 	if isFork {
 		p.forkEndHeight = p.headHeight + 1
 	}
+	// After a fork or skipped blocks, only the inclusions below firstUncertainHeight are known to stand.
+	isContinuous, firstUncertainHeight := height == p.headHeight+1, height
+	if height > p.headHeight+1 {
+		firstUncertainHeight = ledger.ComputeFinalHeight(p.headHeight) + 1
+	}
 	p.headHeight, p.overdueBytes = height, 0
 	p.refusals = [2]map[ledger.Hash]State{{}, p.refusals[0]}
 	clear(p.laneHeads)
 	clear(p.freeSequences)
 	for _, held := range p.entries {
-		isReplaced := held.IncludedHeight == height || (isFork && held.IncludedHeight > height)
+		isReplaced := held.IncludedHeight == height || (!isContinuous && held.IncludedHeight >= firstUncertainHeight)
 		if held.Stage == api.StageIncluded && !isReplaced {
 			if held.IncludedHeight <= ledger.ComputeFinalHeight(height) {
 				p.removeEntry(held)
@@ -132,7 +137,10 @@ func (p *pool) recordOmission(omitted *entry, now time.Time) {
 		return // The ledger produced this block together with the fork's first.
 	}
 	omitted.waitedBlocks++
-	if omitted.waitedBlocks >= ledger.GapBlocksMax && p.isBehindGap(omitted) {
+	if omitted.gapBlocks++; !p.isBehindGap(omitted) {
+		omitted.gapBlocks = 0
+	}
+	if omitted.gapBlocks >= ledger.GapBlocksMax {
 		p.abandonEntry(omitted)
 		return
 	}
