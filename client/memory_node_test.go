@@ -71,6 +71,8 @@ type memoryNodes struct {
 	responseDelay time.Duration
 	// alterResource, if set, replaces the answer to each read.
 	alterResource func(request *http.Request, resource any) any
+	// reportedResources, if set, answers each read for which it does not return nil.
+	reportedResources func(request *http.Request) any
 }
 
 func newMemoryNodes(base *memoryLedger, behaviors ...nodeBehavior) *memoryNodes {
@@ -115,6 +117,8 @@ func (m *memoryNodes) RoundTrip(request *http.Request) (*http.Response, error) {
 		return newJSONResponse(http.StatusServiceUnavailable, api.Error{Code: api.CodeSyncing})
 	case behavior == pausesEveryRequest:
 		return newJSONResponse(http.StatusServiceUnavailable, api.Error{Code: api.CodeOverloaded, RetryAfterMs: retryAfterMsMax, PauseOrders: true})
+	case request.Method == http.MethodGet && m.reportedResources != nil && m.reportedResources(request) != nil:
+		return newJSONResponse(http.StatusOK, m.reportedResources(request))
 	case request.Method == http.MethodGet && m.alterResource != nil:
 		return newJSONResponse(http.StatusOK, m.alterResource(request, m.readResource(request, behavior)))
 	case request.Method == http.MethodGet:

@@ -88,32 +88,17 @@ func (b *batch) storeClaim(e *entry, current claim, isSame func(claim) bool) (is
 }
 
 func (b *batch) confirmOutcome(e *entry, current claim) bool {
-	result := b.describeResult(e, current.Outcome)
-	if len(e.claims) == 1 && e.claims[0].nodeIndex == current.nodeIndex && !b.options.ConfirmOnSecondNode &&
-		findRejection(current.Outcome) == nil && b.isOnlyCurrentNode(current.nodeIndex) {
-		// The loss of the other nodes must not end every payment, and nobody repeats a success.
-		e.claimDeadline = time.Time{}
-		return true
-	}
 	isConfirmed := b.storeClaim(e, current, func(other claim) bool {
-		return other.Outcome != nil && slices.Equal(result, b.describeResult(e, other.Outcome))
+		if current.Outcome == nil {
+			return other.Refusal == nil // Both nodes report that the ledger has admitted the transaction.
+		}
+		return other.Outcome != nil && slices.Equal(b.describeResult(e, current.Outcome), b.describeResult(e, other.Outcome))
 	})
 	if !isConfirmed && e.progress.Outcome == nil && e.confirmation != ConfirmSubmitted {
 		pending := api.TransactionProgress{ID: current.ID, Stage: api.StageMempool}
 		e.publishProgress(Progress{Stage: pending.Stage, Outcome: newPendingOutcome(pending, api.AsOf{})})
 	}
 	return isConfirmed
-}
-
-// isOnlyCurrentNode reports whether every other node is down, silent or stale. A busy node is asked again.
-func (b *batch) isOnlyCurrentNode(nodeIndex int) bool {
-	for index, node := range b.nodes {
-		isLost := (node.err != nil && !isRefusedForLoad(node.err)) || (node.attempt != nil && (node.attempt.isSilent || node.attempt.isStale))
-		if index != nodeIndex && !isLost && !b.client.nodes.isSilent(int64(index)) {
-			return false
-		}
-	}
-	return true
 }
 
 // describeResult returns the comparable values on which two nodes must agree.

@@ -86,8 +86,10 @@ func TestTransactionThatWasSignedElsewhereNeedsNoKey(t *testing.T) {
 		stalled.reportProgress(1, api.TransactionProgress{Stage: api.StageQueued})
 		stalled.reportProgress(1+inclusionStallBlocks, api.TransactionProgress{})
 		s.takeRequest(1).reportProgress(4, newRefused(ledger.SubmitInsufficientFunds))
+		require.NoError(t, sent.submission.Err()) // Node 0 may still confirm or contradict the refusal.
 		s.takeRetry(0).failWith(errDial)
-		requireUnconfirmed(t, sent.submission.Err())
+		require.Equal(t, signed.ComputeID(), requireUnconfirmed(t, sent.submission.Err()))
+		require.ErrorContains(t, sent.submission.Err(), string(ledger.SubmitInsufficientFunds))
 		require.Equal(t, 0, s.base.submittedCount)
 	})
 }

@@ -146,21 +146,25 @@ func (t *Trader) checkSubmittable(ctx context.Context, signed *ledger.SignedTran
 	if next := account.PendingSequences[transaction.Lane]; transaction.Sequence > next {
 		return fmt.Errorf("the transaction has sequence number %d; submit the one with %d first", transaction.Sequence, next)
 	}
-	return t.checkAdmissible(transaction, account)
+	err = t.checkAdmissible(transaction, account)
+	if refusal, isRefused := errors.AsType[*RefusedError](err); isRefused {
+		return &UnconfirmedError{
+			TransactionID: signed.ComputeID(), Sender: transaction.Sender, Lane: transaction.Lane, Sequence: transaction.Sequence,
+			Cause: fmt.Errorf("this call did not send it, but an earlier copy can execute once this cause ends: %s", refusal.Error()),
+		}
+	}
+	return err
 }
 
-// checkAdmissible returns the refusal that the ledger would give. Once sent, a transaction can be revoked only with its key.
+// checkAdmissible returns a refusal of the ledger that a later transfer can end. Once sent, a transaction can be revoked
+// only with its key. A taken sequence number and an expiry are left to the delivery, which waits until they are final.
 func (t *Trader) checkAdmissible(transaction *ledger.Transaction, account *api.LedgerAccount) error {
-	numberMessage := fmt.Sprintf("another transaction has sequence number %d", transaction.Sequence)
+	isExpired := transaction.ExpiryHeight != 0 && transaction.ExpiryHeight <= account.Height
 	switch {
+	case isExpired || transaction.Sequence < account.PendingSequences[transaction.Lane]:
+		return nil
 	case !account.Exists:
 		return &RefusedError{Code: ledger.SubmitUnknownAccount, Message: fmt.Sprintf("account %s does not exist", transaction.Sender)}
-	case transaction.Sequence < account.Sequences[transaction.Lane]:
-		return &RefusedError{Code: ledger.SubmitSequenceConsumed, Message: numberMessage}
-	case transaction.Sequence < account.PendingSequences[transaction.Lane]:
-		return &RefusedError{Code: ledger.SubmitSequenceConflict, Message: numberMessage}
-	case transaction.ExpiryHeight != 0 && transaction.ExpiryHeight <= account.Height:
-		return &RefusedError{Code: ledger.SubmitExpired, Message: fmt.Sprintf("its last block was %d", transaction.ExpiryHeight)}
 	}
 	for _, asset := range t.network.Catalog.Assets {
 		balance, err := protocol.ParseAmount(cmp.Or(account.Balances[asset.Symbol], "0"), asset.Decimals)

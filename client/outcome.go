@@ -159,7 +159,12 @@ func (e *entry) checkExecuted(outcome *api.TransactionLookup) error {
 	if outcome.Inclusion == nil || e.exchange == nil || len(outcome.Operations) > 0 {
 		return nil
 	}
-	return e.newUnconfirmedError(fmt.Errorf("block %d includes it, but the exchange is frozen and did not execute it", outcome.Inclusion.Height))
+	return e.newUnconfirmedError(newNoResultError(outcome.Inclusion))
+}
+
+func newNoResultError(inclusion *api.Inclusion) error {
+	return fmt.Errorf("block %d includes it, but the node has no result: the exchange is frozen and did not execute it, "+
+		"or the node has deleted the outcome", inclusion.Height)
 }
 
 // findFailure returns the error that outcome means for the call that sent e, or nil.

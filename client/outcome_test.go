@@ -150,18 +150,30 @@ func TestOneNodeCannotMisreportAPayment(t *testing.T) {
 	}
 }
 
-func TestOnlyRunningNodeCanReportAPaymentAsExecutedButNotAsFailed(t *testing.T) {
-	for _, behavior := range []nodeBehavior{honest, reportsRejections, claimsRefusal} {
+func TestPaymentThatOnlyOneNodeReportsIsUnconfirmed(t *testing.T) {
+	for _, behavior := range []nodeBehavior{honest, claimsFinality, reportsRejections, claimsRefusal} {
 		runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
 			f.setBehaviors(behavior, refusesConnections, silent)
 			getError := f.startOperation(testWithdrawal)
-			if f.base.produceBlocks(30); behavior == honest {
-				require.NoError(t, getError())
-			} else {
-				requireUnconfirmed(t, getError())
-			}
+			f.base.produceBlocks(30)
+			requireUnconfirmed(t, getError())
 		})
 	}
+}
+
+func TestUnconfirmedPaymentDelaysNeitherOrdersNorCancels(t *testing.T) {
+	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+		f.setBehaviors(honest, refusesConnections, refusesConnections)
+		getPaymentError := f.startOperation(testWithdrawal)
+		f.base.produceBlocks(finalBlocks)
+		getOrderError, getCancelError := f.startOrder(), f.startOperation(protocol.CancelOrder{ID: 1})
+		f.base.produceBlocks(finalBlocks)
+		require.NoError(t, errors.Join(getOrderError(), getCancelError()))
+		requirePending(t, getPaymentError)
+		f.setBehaviors(honest, honest, refusesConnections)
+		f.base.produceBlocks(1)
+		require.NoError(t, getPaymentError())
+	})
 }
 
 func TestPaymentThatBusyNodesCannotConfirmIsUnconfirmed(t *testing.T) {
@@ -204,5 +216,31 @@ func TestInclusionThatAForkRevokesNeedsNoConfirmation(t *testing.T) {
 		f.setBehaviors(honest, honest, honest)
 		f.base.produceBlocks(2 * finalBlocks)
 		requireFinal(t, f.base, submission)
+	})
+}
+
+func TestEveryConfirmationLevelWorksWithASecondNode(t *testing.T) {
+	for confirmation, blockCount := range map[Confirmation]int{ConfirmSubmitted: 0, ConfirmIncluded: 1, ConfirmFinal: finalBlocks} {
+		options := TraderOptions{Confirmation: confirmation, SenderOptions: SenderOptions{ConfirmOnSecondNode: true}}
+		runWithTrader(t, options, func(t *testing.T, f *traderFixture) {
+			getError := f.startOrder()
+			f.base.produceBlocks(blockCount)
+			require.NoError(t, getError())
+			require.Equal(t, true, f.nodes[1].submissionCount.Load() > 0)
+			getError = f.startWaitAllFinal()
+			f.base.produceBlocks(2 * finalBlocks)
+			require.NoError(t, getError())
+			f.requireExecuted("PlaceOrder")
+		})
+	}
+}
+
+func TestOneNodesAdmissionIsNoSuccessWithConfirmOnSecondNode(t *testing.T) {
+	options := TraderOptions{Confirmation: ConfirmSubmitted, SenderOptions: SenderOptions{ConfirmOnSecondNode: true}}
+	runWithTrader(t, options, func(t *testing.T, f *traderFixture) {
+		f.setBehaviors(claimsMempool, refusesConnections, refusesConnections)
+		getError := f.startOrder()
+		f.base.produceBlocks(finalBlocks)
+		requirePending(t, getError)
 	})
 }

@@ -182,7 +182,9 @@ func TestResubmissionWaitsForItsFundingTransfer(t *testing.T) {
 				base.produceBlocks(2)
 				if !isFundedAgain {
 					base.produceBlocks(refusalBlocksMax)
-					requireUnconfirmed(t, submission.Err())
+					require.Equal(t, submission.ID(), requireUnconfirmed(t, submission.Err()))
+					require.ErrorContains(t, submission.Err(), string(ledger.SubmitUnknownAccount))
+					require.Equal(t, 0, base.getBalance(recipientIndex))
 					return
 				}
 				sendRequests(t, newSender(), newPayment(0, newKeyIndex, 10))

@@ -52,9 +52,13 @@ func (t *Trader) findFinalOutcome(ctx context.Context, unconfirmed *UnconfirmedE
 		return nil, err
 	}
 	target := fmt.Sprintf("%s/%s?min_height=%d", transactionsPath, unconfirmed.TransactionID, status.IncludedHeight+ledger.FinalityDepth)
-	return readConfirmed(ctx, nodes, target, func(outcome *api.TransactionLookup) (string, bool) {
-		return fmt.Sprint(findRejection(outcome) == nil), outcome.Inclusion != nil
+	outcome, err := readConfirmed(ctx, nodes, target, func(outcome *api.TransactionLookup) (string, bool) {
+		return fmt.Sprint(findRejection(outcome) == nil, len(outcome.Operations), len(outcome.WalletTransfers)), outcome.Inclusion != nil
 	})
+	if err == nil && len(outcome.Operations)+len(outcome.WalletTransfers) == 0 {
+		return nil, newNoResultError(outcome.Inclusion)
+	}
+	return outcome, err
 }
 
 // consumeSequence returns nil once a final block holds any transaction with the given sequence number.
@@ -93,7 +97,7 @@ func (t *Trader) consumeSequence(ctx context.Context, laneIndex uint8, sequence 
 	}
 }
 
-var errNoSecondNode = errors.New("no second node has confirmed this answer")
+var errNoSecondNode = errors.New("no second node has confirmed this answer; wait for one, or list only a node that you trust")
 
 // readConfirmed returns a decided answer. With several nodes, two must give answers with the same result.
 func readConfirmed[T any](ctx context.Context, c *Client, target string, getResult func(*T) (result string, isDecided bool)) (*T, error) {

@@ -18,6 +18,8 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
+const unconfirmedCode = "unconfirmed"
+
 // hintedError is an error together with what the user should do next.
 type hintedError struct {
 	error
@@ -53,6 +55,9 @@ func printError(command *cobra.Command, err error) {
 	if hinted, hasHint := errors.AsType[*hintedError](err); hasHint {
 		report.Hint = hinted.hint
 	}
+	if command.Annotations[settlesAnnotation] != "" && !isDecided(err) && report.Code != unconfirmedCode {
+		report.Code, report.Hint = unconfirmedCode, "the transaction may still execute; correct this command and run it again"
+	}
 	printNotice(command, "error: %s", report.Message)
 	if report.Hint != "" {
 		printNotice(command, "hint: %s", report.Hint)
@@ -65,7 +70,7 @@ func printError(command *cobra.Command, err error) {
 
 func classifyError(err error) errorReport {
 	if cause, found := errors.AsType[*client.UnconfirmedError](err); found {
-		return errorReport{Code: "unconfirmed", TransactionID: cause.TransactionID, Hint: fmt.Sprintf(
+		return errorReport{Code: unconfirmedCode, TransactionID: cause.TransactionID, Hint: fmt.Sprintf(
 			"the transaction may still execute; before you repeat the command, run `kaldera tx settle %s --from %s --lane %d --sequence %d`",
 			cause.TransactionID, cause.Sender, cause.Lane, cause.Sequence)}
 	}

@@ -40,7 +40,8 @@ func TestNodeSurvivesTheReaderOfItsLog(t *testing.T) {
 	command := exec.CommandContext(t.Context(), clitest.GetExecutable(t), "node", "run", "--dir", directory)
 	command.Stderr = writer
 	exits := make(chan error, 1)
-	go func() { exits <- command.Run() }()
+	require.NoError(t, command.Start()) // It reads writer, so it must precede the deferred Close.
+	go func() { exits <- command.Wait() }()
 	t.Cleanup(func() { t.Log("the node ended:", <-exits) })
 	waittest.WaitUntil(t, "the node retries or exits", func() bool { return requestCount.Load() >= 8 || len(exits) > 0 })
 	require.Equal(t, 0, len(exits))

@@ -52,11 +52,12 @@ amount gives no weight until the threshold of the owners has approved the new to
 		if err != nil {
 			return printReceipt(command, outcome, err)
 		}
-		return printResult(command, outcome, func(output io.Writer) {
+		printSuccess(command, outcome.ID, outcome, func(output io.Writer) {
 			printOutcome(output, outcome)
 			fmt.Fprintf(output, "The new total counts only once the threshold approves it. "+
 				"Ask the signers' owners to run `kaldera operator approve %s`.\n", owner.Address())
 		})
+		return nil
 	})
 }
 

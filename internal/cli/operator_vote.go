@@ -175,13 +175,14 @@ func runVote(command *cobra.Command, castVote func(context.Context, *client.Trad
 		if err != nil {
 			return err
 		}
-		return printResult(command, outcome, func(output io.Writer) {
+		printSuccess(command, outcome.ID, outcome, func(output io.Writer) {
 			printOutcome(output, outcome)
 			// The vote is cast, so a failure to read the tally must not fail the command.
 			if governance, err := admin.GetGovernance(ctx, owner.Client()); err == nil {
 				printProposals(output, governance, newOwnBallotDescriber(owner.Address()))
 			}
 		})
+		return nil
 	})
 }
 

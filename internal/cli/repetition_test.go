@@ -1,15 +1,19 @@
 package cli_test
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/gofrs/flock"
 
 	"github.com/kaldera-market/kaldera/internal/cli"
+	"github.com/kaldera-market/kaldera/internal/cli/clitest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -67,4 +71,26 @@ func TestSettledTransactionCannotExecuteLater(t *testing.T) {
 		s.requireOutput(1, fmt.Sprintf("tx settle %s --from %s --lane 0 --sequence 0", delayed.ComputeID(), key.Address()), "can never execute")
 	}
 	require.Equal(t, ledger.SubmitSequenceConsumed, require.Value(s.Ledger.SubmitTransactions(t.Context(), delayed))[0].Code)
+}
+
+func TestFailureOfSettleThatDecidesNothingIsUnconfirmed(t *testing.T) {
+	arguments := fmt.Sprintf("tx settle %s --from %s --json --key %s", ledger.Hash{1}, ledger.Address{1}, filepath.Join(t.TempDir(), "missing.json"))
+	for _, flags := range []string{" --lane 0 --sequence 0", " --lane 99 --sequence 0", " --lane 0", " --unknown"} {
+		exitCode, stdout, _ := runLine(arguments + flags)
+		require.Equal(t, []any{1, true}, []any{exitCode, strings.Contains(stdout, `"code": "unconfirmed"`)})
+	}
+}
+
+func TestExecutedCommandSucceedsAlthoughItsPipesAreClosed(t *testing.T) {
+	s := startTraderSession(t)
+	reader, writer, err := os.Pipe()
+	require.NoError(t, errors.Join(err, reader.Close()))
+	defer writer.Close()
+	for _, stderr := range []io.Writer{nil, writer} {
+		process := exec.CommandContext(t.Context(), clitest.GetExecutable(t), "deposit", "1", "COIN")
+		process.Stdout, process.Stderr = writer, stderr
+		s.StepDuring(func() { err = process.Run() })
+		require.NoError(t, err)
+	}
+	s.requireOutput(0, "balance", "COIN +2.000")
 }

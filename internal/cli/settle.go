@@ -11,6 +11,16 @@ import (
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
+// settlesAnnotation marks the command whose failure leaves an earlier transaction unconfirmed, unless isDecided.
+const settlesAnnotation = "settles"
+
+// isDecided reports whether err, the failure of tx settle, is a final outcome of the transaction.
+func isDecided(err error) bool {
+	_, isRefused := errors.AsType[*client.RefusedError](err)
+	_, isRejected := errors.AsType[*client.RejectedError](err)
+	return isRefused || isRejected
+}
+
 func newSettleTransactionCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "settle TRANSACTION_ID --from ADDRESS --lane LANE --sequence NUMBER",
@@ -18,11 +28,13 @@ func newSettleTransactionCommand() *cobra.Command {
 		Long: `Offer the ledger a no-op with the sequence number of an unconfirmed transaction, and wait until a
 final block holds one of the two. The hint of the unconfirmed command has the arguments.
 
-This succeeds if the transaction executed. After a failure with any code but unconfirmed,
-the first command is safe to repeat.`,
+This succeeds if the transaction executed. It fails with sequence_consumed if the transaction can never
+execute, and with the exchange's reason if that rejected it. Only then is the first command safe to repeat.
+Every other failure has the code unconfirmed.`,
 		Example: "  kaldera tx settle TRANSACTION_ID --from ADDRESS --lane 1 --sequence 17",
 		Args:    cobra.ExactArgs(1),
 	}
+	addAnnotation(command, settlesAnnotation)
 	var key keyFlag
 	var unconfirmed client.UnconfirmedError
 	key.register(command)

@@ -14,6 +14,7 @@ func TestStalledPayoutsAreExplainedAndDepositsNeedAnOverride(t *testing.T) {
 	s := startTraderSession(t)
 	s.requireOutput(0, "deposit 10 COIN", "was credited")
 	s.Nodes()[1].Kill()
+	t.Setenv("KALDERA_NODE", s.Nodes()[0].URL) // No second node could confirm a payment.
 
 	ctx, interrupt := context.WithCancel(t.Context())
 	stderr := &interruptingWriter{}

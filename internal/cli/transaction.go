@@ -71,6 +71,7 @@ func (f *waitFlags) runWithOptions(command *cobra.Command, run optionsAction) *c
 		options.AllowStalledDeposits, _ = command.Flags().GetBool(allowStalledFlag) // False without the flag.
 		ctx, cancel := context.WithTimeoutCause(command.Context(), f.timeout, fmt.Errorf("--timeout %s elapsed", f.timeout))
 		defer cancel()
+		defer ignoreBrokenPipes()() // The status of a process that SIGPIPE ends would invite a repetition.
 		return run(ctx, nodes, options, arguments)
 	})
 }

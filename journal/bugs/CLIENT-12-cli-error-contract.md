@@ -6,8 +6,8 @@
 
 **Cause:** No read was repeated before a first answer, and the error of the output became the command's.
 
-**Fix:** Such reads are repeated for 10 s. A failed write after a success is a warning.
+**Fix:** Such reads are repeated for 10 s. A failed write after a success is a warning, also for an operator's bond or vote. A closed pipe at first still ended the process with SIGPIPE, so a command that sends now ignores that signal.
 
 **Cost:** A wrong URL fails a signing command after 10 s.
 
-**Tests:** `TestTraderWaitsForANodeThatRestartsBeforeItsFirstAnswer`, `TestExecutedCommandSucceedsAlthoughItsOutputFails`.
+**Tests:** `TestTraderWaitsForANodeThatRestartsBeforeItsFirstAnswer`, `TestExecutedCommandSucceedsAlthoughItsOutputFails`, `TestExecutedCommandSucceedsAlthoughItsPipesAreClosed`.

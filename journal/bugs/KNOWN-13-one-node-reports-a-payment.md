@@ -8,10 +8,10 @@
 
 **Fix:** With several nodes, a second one confirms each payment. After 30 s without agreement the call ends as unconfirmed. Orders and cancels do not wait for it.
 
-The first version had no exception. `TestTradersLoseNoCallWhenAGatewayDiesAmidForks` then failed, because every payment ended as unconfirmed once one of two gateways was dead. So a success, but never a failure, is believed when all other nodes are down, silent or stale. That leaves the client as exposed as one that lists a single node; `ConfirmOnSecondNode` closes it.
+For a while a success was believed when all other nodes were down, silent or stale, because `TestTradersLoseNoCallWhenAGatewayDiesAmidForks` kills one of two gateways. That let the last node invent a payment, so the exception is gone. The test now has three gateways, as gateway.md advises, and still allows no failed call.
 
 The 30 s at first also ran while no node answered, and after a fork had revoked the inclusion. Three of 150 seeds of `TestResultsMatchTheChainUnderRandomFaults` then ended as unconfirmed. Both now stop the timer, and the default seeds include two of those.
 
-**Cost:** One more request and round trip for each payment. A silent second node delays the first payment by its timeout. A failed payment with no second node, or any payment while the others refuse for load, ends as unconfirmed.
+**Cost:** One more request and round trip for each payment. A silent second node delays the first payment by its timeout. While only one of several nodes answers, each payment ends as unconfirmed after 30 s. A client that lists one node still believes it; only a second source can check a report.
 
-**Tests:** `TestOneNodeCannotMisreportAPayment`, `TestOnlyRunningNodeCanReportAPaymentAsExecutedButNotAsFailed`, `TestPaymentThatBusyNodesCannotConfirmIsUnconfirmed`.
+**Tests:** `TestOneNodeCannotMisreportAPayment`, `TestPaymentThatOnlyOneNodeReportsIsUnconfirmed`, `TestUnconfirmedPaymentDelaysNeitherOrdersNorCancels`, `TestPaymentThatBusyNodesCannotConfirmIsUnconfirmed`.

@@ -18,7 +18,8 @@ const (
 	steppedRoundCount  = 5
 )
 
-// steppedLoad is a worker whose calls start in rounds instead of on a schedule, with two signers and two gateways.
+// steppedLoad is a worker whose calls start in rounds instead of on a schedule, with two signers and three gateways.
+// Two of them must survive, because a second one confirms each payment.
 type steppedLoad struct {
 	*worker
 	t        *testing.T
@@ -37,7 +38,7 @@ func startSteppedLoad(t *testing.T) *steppedLoad {
 	l.Config = Config{
 		Load: Load{TraderCount: steppedTraderCount, Seed: l.network.Network.Seed, OpenStreams: true}, ShardCount: 1, CallTimeout: time.Hour,
 	}
-	for index := range 2 {
+	for index := range 3 {
 		l.gateways = append(l.gateways, require.Value(l.network.StartGateway(t.Context(), index)))
 		l.Config.Gateways = append(l.Config.Gateways, Gateway{URL: l.gateways[index].URL})
 	}

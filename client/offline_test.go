@@ -1,0 +1,110 @@
+package client
+
+import (
+	"errors"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// reportLedgerTransactions makes every node answer each read of a ledger transaction with status, and each lookup with outcome.
+func (f *traderFixture) reportLedgerTransactions(status api.LedgerTransaction, outcome api.TransactionLookup) {
+	f.reportedResources = func(request *http.Request) any {
+		switch {
+		case strings.HasPrefix(request.URL.Path, "/v1/ledger/transactions/"):
+			return status
+		case strings.HasPrefix(request.URL.Path, transactionsPath):
+			return outcome
+		default:
+			return nil
+		}
+	}
+}
+
+func (f *traderFixture) signDataTransaction(operation protocol.Operation) *ledger.SignedTransaction {
+	transaction := ledger.Transaction{Sender: f.key.Address(), Lane: protocol.LaneData, Operations: protocol.WrapOperations(operation)}
+	return ledger.SignTransaction(testChainID, transaction, f.key)
+}
+
+func (f *traderFixture) startSubmit(signed *ledger.SignedTransaction) func() error {
+	f.reportLedgerTransactions(api.LedgerTransaction{Status: api.TransactionUnknown}, api.TransactionLookup{})
+	return f.startCall(func() (*api.TransactionLookup, error) { return f.Submit(f.t.Context(), signed) })
+}
+
+func TestSignedTransactionIsNotRefusedBeforeItsCompetitorIsFinal(t *testing.T) {
+	for _, competitorDepth := range []int{0, 1} {
+		for _, isCompetitorDropped := range []bool{false, true} {
+			runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+				require.Value(f.base.SubmitTransactions(t.Context(), f.signDataTransaction(protocol.NoOp{})))
+				f.base.produceBlocks(competitorDepth)
+				getError := f.startSubmit(f.signDataTransaction(testWithdrawal))
+				requirePending(t, getError)
+				if isCompetitorDropped {
+					f.base.dropBlocks(uint64(competitorDepth))
+				}
+				f.base.produceBlocks(3 * finalBlocks)
+				if isCompetitorDropped {
+					require.NoError(t, getError())
+					f.requireExecuted("Withdraw")
+				} else {
+					_, isRefused := errors.AsType[*RefusedError](getError())
+					require.Equal(t, true, isRefused)
+					f.requireExecuted("NoOp")
+				}
+			})
+		}
+	}
+}
+
+func TestSignedTransactionWithARevocableRefusalIsUnconfirmedAndNotSent(t *testing.T) {
+	for keyIndex, expectedCode := range map[int]ledger.SubmitCode{0: ledger.SubmitInsufficientFunds, recipientIndex: ledger.SubmitUnknownAccount} {
+		runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+			request := newPayment(keyIndex, 1, initialBalance+1)
+			transaction := ledger.Transaction{Sender: request.Key.Address(), Lane: request.Lane, Operations: request.Operations}
+			err := f.startSubmit(ledger.SignTransaction(testChainID, transaction, request.Key))()
+			requireUnconfirmed(t, err)
+			require.ErrorContains(t, err, string(expectedCode))
+			require.Equal(t, 0, f.base.submittedCount)
+		})
+	}
+}
+
+func TestSettledTransactionThatTheExchangeDidNotExecuteIsNoSuccess(t *testing.T) {
+	for _, transfers := range [][]api.WalletTransfer{nil, {{To: ledger.Address{1}}}} {
+		runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+			signed := f.signDataTransaction(testWithdrawal)
+			require.Value(f.base.SubmitTransactions(t.Context(), signed))
+			f.reportLedgerTransactions(api.LedgerTransaction{Status: api.TransactionIncluded, IncludedHeight: 1},
+				api.TransactionLookup{Inclusion: &api.Inclusion{Height: 1, Final: true}, WalletTransfers: transfers})
+			getError := f.startCall(func() (*api.TransactionLookup, error) {
+				return f.SettleTransaction(t.Context(), &UnconfirmedError{TransactionID: signed.ComputeID(), Sender: f.key.Address(), Lane: protocol.LaneData})
+			})
+			f.base.produceBlocks(3 * finalBlocks)
+			if transfers == nil {
+				requireUnconfirmed(t, getError())
+			} else {
+				require.NoError(t, getError())
+			}
+		})
+	}
+}
+
+func TestSettlementNeedsASecondNodeAndEndsWithoutOne(t *testing.T) {
+	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+		f.setBehaviors(honest, refusesConnections, refusesConnections)
+		f.reportLedgerTransactions(api.LedgerTransaction{Status: api.TransactionUnknown}, api.TransactionLookup{})
+		getError := f.startCall(func() (*api.TransactionLookup, error) {
+			return f.SettleTransaction(t.Context(), &UnconfirmedError{Sender: f.key.Address(), Lane: protocol.LaneData})
+		})
+		f.base.produceBlocks(2 * finalBlocks)
+		time.Sleep(traderRetryBudget)
+		requireUnconfirmed(t, getError())
+		require.ErrorContains(t, getError(), "list only a node that you trust")
+	})
+}
