@@ -8,6 +8,7 @@
 
 **Cost.** 10 s without blocks after a majority has rebooted, after `ledger recover`, and at the first start of several replicas.
 
-**Tests.** `TestLeaderWaitsForHeadsOnlyAfterAMajorityHasRebooted` and `TestNodesCanStopARecoveredLedgerOnlyUntilTheLossIsAccepted`.
+**Tests.** `TestLeaderWaitsForHeadsOnlyAfterAMajorityHasRebooted` and `TestNodesCanStopARecoveredLedgerOnlyUntilTheLossIsAccepted`. On real processes, `known4_surviving_signer.py` passes, and fails without
+its signer. `known4_majority_rollback.py` has no node and stays an expected failure. Its wait grew from 15 to 60 s, because the new 10 s could hide the replacement.
 
 **Other options.** The bug remains if no node reaches the ledger in that time: restored disks equal an honest earlier state. Requiring a node's answer would keep a ledger without running nodes from resuming after a power loss.

@@ -6,7 +6,7 @@
 
 **Fix.** A replica that is confirmed without its watermark begins a new incarnation, which a majority of the others store in their watermarks first. A starting replica asks a majority, and discards its confirmation if one knows a later incarnation.
 
-**Cost.** One more round of queries at a start, up to 2 s while a replica is silent. Replicas of earlier releases store no incarnations. A single replica has nobody to ask, so its old watermark must still be deleted.
+**Cost.** One more round of queries at a start, up to 2 s while a replica is silent. Replicas of earlier releases store no incarnations. A single replica has nobody to ask; LEDGER-16 lets the nodes stop it.
 
 **Tests.** `TestReplicaOnItsFormerMachineDoesNotElectALaggingOne`.
 

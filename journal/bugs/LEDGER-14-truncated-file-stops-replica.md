@@ -1,10 +1,15 @@
-# LEDGER-14: a replica with a truncated table does not rejoin (left by the KNOWN-21 fix, c2e6f24)
-- Promise: L10.
-- Seen: the start exits with 1: `object size mismatch (chain/000016.sst): 703 (disk) != 1407 (MANIFEST)`.
-- Trigger: a half or empty `*.sst` in `chain/` or `raft/`, as after an interrupted restore. Also a lost `marker.format-version.*` (`database already exists and is not pristine`).
-- Cause: store/database.go `openWithOptions` maps only fs.ErrNotExist to errCorrupt. `IsCorruption` is false for these two errors, so `openOrReplace` returns them.
-- Harm: one replica is down until an operator empties it. No data loss.
-- Repeated: 6 of 6 variants.
-- Fix: wrap the size mismatch and pebble.ErrDBNotPristine in errCorrupt. By reading only: the "found entry, expected entry" and decoding errors of RaftLog.loadContents need it too.
+# LEDGER-14: a replica with a truncated table did not rejoin
 
-Found by a model that tested this part. The bug is open.
+**Found** by a model that tested the fix of KNOWN-21. With half of a `*.sst`, or without `marker.format-version.*`, each start exited with
+"object size mismatch" or "database already exists and is not pristine".
+
+**Cause.** Only a missing file and Pebble's own corruption errors counted as corruption. Pebble reports other damage as plain errors. So
+did the Raft log for a gap or an undecodable record.
+
+**Fix.** Every error of opening a database is corruption unless the system refused an access. The Raft log marks its errors too.
+
+**Cost.** A database of an unknown, later format is renamed and copied too.
+
+**Tests.** Four more cases of `TestCorruptReplicaRejoinsAHealthyMajority`, and `TestLogWithAGapIsNotOpened`.
+
+**Other options.** Matching the two messages would miss the next kind of damage.

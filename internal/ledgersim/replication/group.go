@@ -172,13 +172,7 @@ func (g *Group) runSessions() error {
 func (g *Group) joinGroup(ctx context.Context, rejoin *consensus.RejoinError) error {
 	logSampler := rate.Sometimes{Interval: logInterval}
 	for {
-		var err error
-		if rejoin == nil {
-			err = remoteReplicas{g}.exchangeIncarnations(ctx)
-		}
-		if err == nil {
-			err = g.storage.Join(ctx, remoteReplicas{g}, rejoin)
-		}
+		err := g.storage.Join(ctx, remoteReplicas{g}, rejoin)
 		g.appliedIndex.Store(g.storage.GetStatus().AppliedIndex)
 		if !errors.Is(err, consensus.ErrNotJoined) || !wait.Sleep(ctx, joinRetryDelay) {
 			return err

@@ -47,8 +47,7 @@ func (r remoteReplicas) QueryStatuses(ctx context.Context) ([]consensus.Status, 
 	return r.fetchStatuses(ctx, statusPath)
 }
 
-// exchangeIncarnations tells the other replicas this one's incarnation, and compares it with what they know.
-func (r remoteReplicas) exchangeIncarnations(ctx context.Context) error {
+func (r remoteReplicas) ExchangeIncarnations(ctx context.Context) error {
 	announced := r.storage.SelectIncarnation(uint64(time.Now().UnixMilli()))
 	statuses, queryErr := r.fetchStatuses(ctx, fmt.Sprintf(statusPath+"?"+incarnationQuery, r.Peers.Index, announced))
 	if err := r.storage.CheckIncarnation(announced, statuses); err != nil {

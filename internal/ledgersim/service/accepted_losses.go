@@ -29,6 +29,8 @@ type acceptedLoss struct {
 	TimestampMsMax uint64 `json:"timestamp_ms_max"`
 	// HeadHeight is the height of the recovered head.
 	HeadHeight uint64 `json:"head_height"`
+	// ProvenHeight is that of the last header in lostHeadsFileName, or 0.
+	ProvenHeight uint64 `json:"proven_height,omitempty"`
 	// IsUnconditional is clear if a node may still object, during a headCheck at HeadHeight.
 	IsUnconditional bool `json:"is_unconditional"`
 }
@@ -73,7 +75,7 @@ func (r *replica) isLossAccepted(head ledger.Header) (bool, error) {
 	check := r.headCheck.Load()
 	coversHead := func(loss acceptedLoss) bool {
 		isChecking := check != nil && check.headHeight <= loss.HeadHeight && time.Now().Before(check.endTime)
-		return head.TimestampMs <= loss.TimestampMsMax && (loss.IsUnconditional || !isChecking)
+		return head.TimestampMs <= loss.TimestampMsMax && (loss.IsUnconditional || !isChecking) && !r.mayFollowLoss(head, loss)
 	}
 	if losses, err := r.directory.loadAcceptedLosses(); err != nil || slices.ContainsFunc(losses, coversHead) {
 		return err == nil, err
@@ -88,4 +90,16 @@ func (r *replica) isLossAccepted(head ledger.Header) (bool, error) {
 	queryErr := queries.Wait()
 	losses, err := r.directory.loadAcceptedLosses()
 	return slices.ContainsFunc(losses, coversHead), errors.Join(queryErr, err)
+}
+
+// mayFollowLoss reports whether head may have been signed after the recovery, although it is within loss.TimestampMsMax.
+// That bound is useless while it is in the future, and the first block after the recovery replaces it.
+func (r *replica) mayFollowLoss(head ledger.Header, loss acceptedLoss) bool {
+	tip := r.feed.getTip()
+	isBoundPast := loss.TimestampMsMax <= uint64(r.limitTime(r.group.GetAgreedTime()).UnixMilli())
+	if isBoundPast || head.Height <= loss.ProvenHeight || tip.getHead().Height <= loss.HeadHeight {
+		return false
+	}
+	first, err := r.feed.loadHeader(tip, loss.HeadHeight+1)
+	return err != nil || head.TimestampMs >= first.TimestampMs
 }

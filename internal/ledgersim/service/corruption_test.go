@@ -90,7 +90,9 @@ func TestIndexWithoutItsManifestMarkerIsRebuilt(t *testing.T) {
 
 func TestCorruptReplicaRejoinsAHealthyMajority(t *testing.T) {
 	clearStart := func(content []byte) []byte { return append(make([]byte, 64), content[64:]...) }
+	truncate := func(content []byte) []byte { return content[:len(content)/2] }
 	for name, change := range map[string]func([]byte) []byte{
+		"chain/00*.sst": truncate, "raft/00*.sst": truncate, "chain/marker.format-version.*": nil, "raft/marker.format-version.*": nil,
 		"chain/MANIFEST-*": flipLastBit, "chain/marker.manifest.*": nil, "chain/*.sst": clearStart, "chain/0*.sst": nil, "raft/*.sst": clearStart,
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -15,8 +15,8 @@ const (
 	headCheckQueryTimeout = ResubmissionDelay
 )
 
-// headCheck is the period before a leader's first timed block. It has a length only after a confirmation that relied
-// on disks alone, which may all be old. One node can then stop the leader before it replaces a block.
+// headCheck is the period before a leader's first timed block. It has a length only if the chain may have
+// continued without these disks. One node can then stop the leader before it replaces a block.
 type headCheck struct {
 	term       uint64
 	headHeight uint64
@@ -32,11 +32,19 @@ func (r *replica) beginHeadCheck(leadership *replication.Leadership) *headCheck 
 	ctx, cancel := context.WithTimeout(leadership.Lifetime, headCheckQueryTimeout)
 	defer cancel()
 	// A devnet recovers a single replica with the heads of all its nodes.
-	isExempt := r.directory.hasEntry(developmentFileName) && (check.headHeight == 0 || r.peers.CountReplicas() == 1)
-	if !isExempt && r.group.QueryAwaitsHeads(ctx) {
+	isDevelopment := r.directory.hasEntry(developmentFileName)
+	isExempt := isDevelopment && (check.headHeight == 0 || r.peers.CountReplicas() == 1)
+	if (!isDevelopment && r.mayHaveRunElsewhere()) || (!isExempt && r.group.QueryAwaitsHeads(ctx)) {
 		r.config.Logger.Info("the next block waits, so that nodes can show newer blocks", "height", check.headHeight, "delay", HeadCheckDuration)
 		check.endTime = time.Now().Add(HeadCheckDuration)
 	}
 	r.headCheck.Store(check)
 	return check
+}
+
+// mayHaveRunElsewhere reports whether the head precedes this process by enough for a move of all replicas and their return.
+// Their former watermarks would then confirm their former directories. Every such move includes a head check.
+func (r *replica) mayHaveRunElsewhere() bool {
+	headAge := r.group.GetAgreedTime().Sub(time.UnixMilli(int64(r.feed.getTip().getHead().TimestampMs)))
+	return headAge >= time.Since(r.startTime)+HeadCheckDuration
 }

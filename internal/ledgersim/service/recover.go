@@ -62,6 +62,9 @@ func Recover(directory string, options RecoverOptions) (_ Recovery, err error) {
 		return Recovery{}, err
 	}
 	defer func() { err = errors.Join(err, r.directory.Close()) }()
+	if r.directory.hasEntry(corruptionMarkerPath) {
+		return Recovery{}, fmt.Errorf("%w; replace the directory with a copy of an undamaged one", errMarkedCorrupt)
+	}
 	if r.feed, err = loadFeed(r.directory.chain, r.genesis.ChainID); err != nil {
 		return Recovery{}, err
 	}
@@ -82,7 +85,8 @@ func Recover(directory string, options RecoverOptions) (_ Recovery, err error) {
 	if err == nil && !options.AbandonsLostBlocks {
 		options.Heads = append([]ledgerapi.SignedHeads{lost}, options.Heads...)
 	} else if headers, err := lost.Verify(r.genesis.ChainID, r.genesis.ProducerKey); err == nil {
-		loss.TimestampMsMax = max(loss.TimestampMsMax, headers[len(headers)-1].TimestampMs)
+		proven := headers[len(headers)-1]
+		loss.TimestampMsMax, loss.ProvenHeight = max(loss.TimestampMsMax, proven.TimestampMs), proven.Height
 	}
 	if err := r.checkRecovery(tip, forks, options); err != nil {
 		return Recovery{}, err
@@ -195,6 +199,5 @@ func (r *replica) confirmLog(log *store.RaftLog, options RecoverOptions) (term u
 	if err != nil {
 		return 0, err
 	}
-	storage.SelectIncarnation(uint64(time.Now().UnixMilli()))
-	return storage.Recover()
+	return storage.Recover(uint64(time.Now().UnixMilli()))
 }

@@ -56,24 +56,38 @@ func (r *replica) copyDirectory(ctx context.Context) error {
 	}
 }
 
+// copyDirectoryFromAny tries the other replicas in the order of their answers. An empty one accepts a connection, but never answers.
 func (r *replica) copyDirectoryFromAny(ctx context.Context) (err error) {
-	for _, index := range r.peers.ListOtherIndexes() {
-		r.config.Logger.Info("copying the ledger", "address", r.peers.Addresses[index])
-		copyErr := r.copyDirectoryFrom(ctx, index)
-		if copyErr == nil {
-			return nil
+	type answer struct {
+		index int
+		files constantFiles
+		err   error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	indexes := r.peers.ListOtherIndexes()
+	answers := make(chan answer, len(indexes))
+	for _, index := range indexes {
+		go func() {
+			var files constantFiles
+			err := r.peers.Fetch(ctx, index, filesCopyPath, func(body io.Reader) error { return json.NewDecoder(body).Decode(&files) })
+			answers <- answer{index, files, err}
+		}()
+	}
+	for range indexes {
+		source := <-answers
+		if source.err == nil {
+			r.config.Logger.Info("copying the ledger", "address", r.peers.Addresses[source.index])
+			if source.err = r.copyDirectoryFrom(ctx, source.index, source.files); source.err == nil {
+				return nil
+			}
 		}
-		err = errors.Join(err, copyErr)
+		err = errors.Join(err, source.err)
 	}
 	return fmt.Errorf("the directory holds no ledger, and no other replica supplied one: %w", err)
 }
 
-func (r *replica) copyDirectoryFrom(ctx context.Context, index int) error {
-	var files constantFiles
-	err := r.peers.Fetch(ctx, index, filesCopyPath, func(body io.Reader) error { return json.NewDecoder(body).Decode(&files) })
-	if err != nil {
-		return err
-	}
+func (r *replica) copyDirectoryFrom(ctx context.Context, index int, files constantFiles) (err error) {
 	options := InitOptions{ProducerKey: r.producerKey, Attachment: files.Attachment}
 	if len(files.FaucetSeed) == len(ledger.Seed{}) {
 		options.FaucetKey = ledger.NewPrivateKey(ledger.Seed(files.FaucetSeed))

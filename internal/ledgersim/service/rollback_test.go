@@ -4,16 +4,20 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
 	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/keyfile"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
@@ -21,6 +25,7 @@ import (
 // initProductionLedger creates a directory as kaldera ledger init does.
 func initProductionLedger(t *testing.T) (string, service.Config) {
 	genesis, _ := ledgertest.NewGenesis(1)
+	genesis.TimestampMs = uint64(time.Now().UnixMilli())
 	directory, config := t.TempDir(), service.Config{BlockInterval: time.Second, WatermarkDirectory: t.TempDir()}
 	options := service.InitOptions{ProducerKey: ledgertest.NewProducerKey(), WatermarkDirectory: config.WatermarkDirectory}
 	require.NoError(t, service.Init(directory, genesis, options))
@@ -174,4 +179,133 @@ func TestRecoveryAcceptsADifferentBlockOnlyAfterAFork(t *testing.T) {
 		require.ErrorContains(t, f.recoverDirectory(service.RecoverOptions{Heads: []ledgerapi.SignedHeads{published}}), "a node has another block")
 		require.ErrorContains(t, f.recoverDirectory(service.RecoverOptions{NodeBlocks: []service.NodeBlock{reported}}), "a node has another block 3")
 	}
+}
+
+func TestRefusedStartDoesNotRevokeTheNextOne(t *testing.T) {
+	for _, hasOldDirectory := range []bool{false, true} {
+		t.Run(fmt.Sprint("old directory ", hasOldDirectory), func(t *testing.T) {
+			f := startReplicas(t, 3, service.Config{})
+			f.waitForRoles()
+			f.Stop(0)
+			backup := copyDirectory(t, f.Directories[0])
+			f.Start(0)
+			f.waitForRoles()
+			f.Stop(2)
+			f.useReplica(f.WaitForLeader(0, 1))
+			published := f.produceBlocks(3)
+			f.Stop(0)
+			directory, watermarkDirectory := f.Directories[0], f.WatermarkDirectories[0]
+			if hasOldDirectory {
+				f.Directories[0] = backup
+			} else {
+				f.Reboot(0)
+			}
+			f.Start(0)
+			f.expectNoService(0)
+			f.Stop(0)
+
+			f.Directories[0], f.WatermarkDirectories[0] = directory, watermarkDirectory
+			f.Start(0)
+			f.WaitForLeader(0, 1)
+			f.expectHead(published, 0, 1)
+		})
+	}
+}
+
+func TestRecoveryOutranksTheWatermarkOnAnotherMachine(t *testing.T) {
+	f := startReplicas(t, 3, service.Config{})
+	f.waitForRoles()
+	f.Stop(0)
+	formerWatermarks := f.WatermarkDirectories[0]
+	f.Reboot(0)
+	f.Start(0)
+	f.waitForRoles()
+	published := f.produceBlocks(1)
+	f.Stop(f.indexes...)
+	f.WatermarkDirectories[0] = formerWatermarks
+	for index := range 2 {
+		require.Value(f.recoverReplica(index))
+	}
+	f.Start(0, 1)
+	f.WaitForLeader(0, 1)
+	f.expectHead(published, 0, 1)
+}
+
+func TestRecoveryRefusesAChainThatIsMarkedCorrupt(t *testing.T) {
+	directory, config := initProductionLedger(t)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "chain", "corrupt"), nil, 0o600))
+	_, err := service.Recover(directory, service.RecoverOptions{WatermarkDirectory: config.WatermarkDirectory})
+	require.ErrorContains(t, err, "chain/corrupt")
+}
+
+func TestNodeCanStopASingleReplicaOnItsFormerMachine(t *testing.T) {
+	for _, formerDuration := range []time.Duration{0, 3 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			former, formerConfig := initProductionLedger(t)
+			if formerDuration > 0 {
+				require.Value(runTimedLedger(t, former, formerConfig, formerDuration, ledgerapi.SignedHeads{}))
+			}
+			moved, config := copyDirectory(t, former), formerConfig
+			config.WatermarkDirectory = t.TempDir()
+			require.Value(service.Recover(moved, service.RecoverOptions{WatermarkDirectory: config.WatermarkDirectory}))
+			published := require.Value(runTimedLedger(t, moved, config, 2*service.HeadCheckDuration, ledgerapi.SignedHeads{}))
+
+			heads, err := runTimedLedger(t, former, formerConfig, service.HeadCheckDuration-time.Second, published)
+			require.ErrorContains(t, err, "lacks published blocks")
+			require.Equal(t, uint64(formerDuration/time.Second), require.Value(ledger.DecodeHeader(heads.Headers[len(heads.Headers)-1])).Height)
+		})
+	}
+}
+
+func TestRecoveryWithAClockAheadAcceptsNoLaterLoss(t *testing.T) {
+	var directory string
+	var config service.Config
+	var abandoned ledgerapi.SignedHeads
+	parent := t
+	synctest.Test(t, func(t *testing.T) { // The clock of each bubble starts at the same time.
+		directory, config = initProductionLedger(parent)
+		require.Value(runTimedLedger(t, directory, config, time.Second, ledgerapi.SignedHeads{}))
+		backup := copyDirectory(parent, directory)
+		abandoned = require.Value(runTimedLedger(t, directory, config, 5*time.Second, ledgerapi.SignedHeads{}))
+		time.Sleep(365 * 24 * time.Hour)
+		directory = backup
+		require.Value(service.Recover(directory, service.RecoverOptions{WatermarkDirectory: config.WatermarkDirectory, AbandonsLostBlocks: true}))
+	})
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Minute)
+		require.Value(runTimedLedger(t, directory, config, service.HeadCheckDuration+2*time.Second, abandoned))
+		backup := copyDirectory(t, directory)
+		lost := require.Value(runTimedLedger(t, directory, config, 5*time.Second, ledgerapi.SignedHeads{}))
+		config.WatermarkDirectory = t.TempDir()
+		require.Value(service.Recover(backup, service.RecoverOptions{WatermarkDirectory: config.WatermarkDirectory}))
+		_, err := runTimedLedger(t, backup, config, time.Second, lost)
+		require.ErrorContains(t, err, "lacks published blocks")
+	})
+}
+
+func TestEmptyReplicaAsksAllOthersAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		directory := t.TempDir()
+		require.NoError(t, keyfile.Save(filepath.Join(directory, service.ProducerKeyFileName), ledgertest.NewProducerKey()))
+		ctx, cancel := context.WithCancel(t.Context())
+		var dialCount atomic.Int64
+		membership := replication.Membership{
+			Addresses: []string{"a:1", "b:1", "c:1", "d:1", "e:1"},
+			DialContext: func(context.Context, string, string) (net.Conn, error) {
+				dialCount.Add(1)
+				<-ctx.Done()
+				return nil, ctx.Err()
+			},
+		}
+		results := make(chan error, 1)
+		go func() {
+			_, err := service.Open(ctx, directory, service.Config{WatermarkDirectory: t.TempDir(), Membership: membership})
+			results <- err
+		}()
+		synctest.Wait()
+		pendingCount := dialCount.Load()
+		cancel()
+		require.ErrorContains(t, <-results, "no other replica supplied one")
+		require.Equal(t, 4, pendingCount)
+	})
 }

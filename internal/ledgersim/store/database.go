@@ -44,8 +44,10 @@ func openDatabase(fileSystem vfs.FS, directory string, onCorruption func(error))
 
 func openWithOptions(directory string, options *pebble.Options) (*pebble.DB, error) {
 	database, err := pebble.Open(directory, options)
-	if errors.Is(err, fs.ErrNotExist) {
-		err = fmt.Errorf("%w: %w", errCorrupt, err) // The manifest, or a table that it lists, is missing.
+	// Pebble has no error value for most of the damage that it finds, such as a truncated table. So every error is
+	// corruption unless the system refused an access.
+	if _, isSystemError := errors.AsType[syscall.Errno](err); errors.Is(err, fs.ErrNotExist) || (err != nil && !isSystemError) {
+		err = fmt.Errorf("%w: %w", errCorrupt, err)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open database %s: %w", directory, err)
@@ -93,7 +95,10 @@ func loadJSON(database pebble.Reader, key []byte, value any) error {
 	if err != nil {
 		return err
 	}
-	return json.Unmarshal(encoded, value)
+	if err := json.Unmarshal(encoded, value); err != nil {
+		return fmt.Errorf("%w: %w", errCorrupt, err)
+	}
+	return nil
 }
 
 func putJSON(writer pebble.Writer, key []byte, value any) error {

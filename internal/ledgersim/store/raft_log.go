@@ -102,11 +102,11 @@ func (l *RaftLog) loadContents() error {
 	for iterator.First(); iterator.Valid(); iterator.Next() {
 		entry := new(raftpb.Entry)
 		if err := proto.Unmarshal(iterator.Value(), entry); err != nil {
-			return err
+			return fmt.Errorf("%w: %w", errCorrupt, err)
 		}
 		// MemoryStorage panics at a gap before the first entry, and misnumbers the entries after any other.
 		if expected := l.State.Compacted.Index + uint64(len(entries)) + 1; entry.GetIndex() != expected {
-			return fmt.Errorf("found entry %d, expected entry %d", entry.GetIndex(), expected)
+			return fmt.Errorf("%w: found entry %d, expected entry %d", errCorrupt, entry.GetIndex(), expected)
 		}
 		entries = append(entries, entry)
 	}

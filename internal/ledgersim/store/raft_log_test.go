@@ -78,4 +78,5 @@ func TestLogWithAGapIsNotOpened(t *testing.T) {
 	require.NoError(t, errors.Join(log.SaveEntries(newEntries(1, 1, 3, nil), 0), log.database.Delete(buildKey(prefixRaftEntry, nil, 2), nil), log.Close()))
 	_, err := OpenRaftLog(fileSystem, "raft")
 	require.ErrorContains(t, err, "found entry 3, expected entry 2")
+	require.Equal(t, true, IsCorruption(err))
 }

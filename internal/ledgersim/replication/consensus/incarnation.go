@@ -18,12 +18,15 @@ func (i *Incarnations) raiseEntry(index int, incarnation uint64) {
 func (s *Storage) SelectIncarnation(timeMs uint64) uint64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	current := s.watermark.Incarnations[s.config.Index]
 	if s.unconfirmedCause == nil {
-		return current
+		return s.watermark.Incarnations[s.config.Index]
 	}
-	s.nextIncarnation = max(s.nextIncarnation, current+1, timeMs)
+	s.raiseNextIncarnation(timeMs)
 	return s.nextIncarnation
+}
+
+func (s *Storage) raiseNextIncarnation(timeMs uint64) {
+	s.nextIncarnation = max(s.nextIncarnation, s.watermark.Incarnations[s.config.Index]+1, timeMs)
 }
 
 // SaveIncarnations stores the entries of reported that describe other replicas.
@@ -46,7 +49,7 @@ func (s *Storage) SaveIncarnations(reported Incarnations) error {
 	return err
 }
 
-// CheckIncarnation must succeed before each Join until the process has joined once. statuses are the answers of the
+// CheckIncarnation must succeed before a process first joins, and before each confirmation. statuses are the answers of the
 // other replicas that have saved announced, the result of SelectIncarnation. Its errors are like those of Join.
 //
 // A new incarnation needs the answers of a majority without this replica, and an existing one those of a majority
@@ -58,9 +61,8 @@ func (s *Storage) CheckIncarnation(announced uint64, statuses []Status) error {
 			return err
 		}
 		if known := status.Incarnations[s.config.Index]; known > announced {
-			s.nextIncarnation = known + 1
 			cause := fmt.Errorf("replica %d knows that this replica has since run with another watermark", status.Index)
-			if err := s.revokeConfirmation(cause); err != nil {
+			if err := s.revokeConfirmation(cause, known); err != nil {
 				return err
 			}
 			return fmt.Errorf("%w: %w", ErrNotJoined, cause)

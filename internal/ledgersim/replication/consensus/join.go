@@ -21,6 +21,8 @@ var ErrNotJoined = errors.New("the replica cannot take part yet")
 type Remote interface {
 	// QueryStatuses returns the Status of each other replica that answers, and an error if one does not.
 	QueryStatuses(ctx context.Context) ([]Status, error)
+	// ExchangeIncarnations tells the other replicas the result of SelectIncarnation, and returns that of CheckIncarnation.
+	ExchangeIncarnations(ctx context.Context) error
 	// CommitBarrier has the leader at index commit and apply a new, empty entry, and returns its position.
 	CommitBarrier(ctx context.Context, index int) (store.Position, error)
 	// FetchTail calls ExportTail on the replica at index.
@@ -31,21 +33,26 @@ type Remote interface {
 // or nil. Any error that does not wrap ErrNotJoined is a failed write.
 func (s *Storage) Join(ctx context.Context, remote Remote, previous *RejoinError) error {
 	var confirmed confirmation
-	var joinErr error
 	if previous != nil && previous.isRolledBack {
-		if err := s.revokeConfirmation(previous); err != nil {
+		if err := s.revokeConfirmation(previous, 0); err != nil {
 			return err
 		}
 	}
 	cause := s.CheckConfirmed()
 	if cause != nil {
-		confirmed, joinErr = s.obtainConfirmation(ctx, remote)
+		var err error
+		if confirmed, err = s.obtainConfirmation(ctx, remote); err != nil {
+			return fmt.Errorf("%w: %w; %w", ErrNotJoined, cause, err)
+		}
 	} else if previous != nil && previous.sourceID != 0 {
 		// After a failure the replica still votes, and a leader tells it again to copy.
 		_ = s.copyState(ctx, int(previous.sourceID-1))
 	}
-	if joinErr != nil {
-		return fmt.Errorf("%w: %w; %w", ErrNotJoined, cause, joinErr)
+	// A new incarnation invalidates the replica's other watermarks, so it is announced only when nothing else can refuse it.
+	if cause != nil || previous == nil {
+		if err := remote.ExchangeIncarnations(ctx); err != nil {
+			return err
+		}
 	}
 	return s.confirmDirectory(confirmed)
 }
@@ -139,13 +146,14 @@ func checkAdoption(newest, other Status) error {
 }
 
 // Recover confirms a stopped replica on an operator's authority, and lets empty replicas adopt its log.
-// It returns the new term.
-func (s *Storage) Recover() (term uint64, err error) {
+// It begins a new incarnation of at least timeMs, and returns the new term.
+func (s *Storage) Recover(timeMs uint64) (term uint64, err error) {
 	status := s.GetStatus()
 	if err := checkAdoption(status, status); err != nil {
 		return 0, err
 	}
 	s.config.Log.State.HasHadLeader = false
+	s.raiseNextIncarnation(timeMs)
 	term = status.Term + recoveryTermIncrement
 	return term, s.confirmDirectory(confirmation{votedTerm: term, awaitsHeads: true})
 }

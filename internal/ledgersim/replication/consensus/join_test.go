@@ -31,6 +31,8 @@ func (s *scriptedPeers) QueryStatuses(context.Context) ([]consensus.Status, erro
 	return statuses, s.queryErr
 }
 
+func (s *scriptedPeers) ExchangeIncarnations(context.Context) error { return nil }
+
 func (s *scriptedPeers) CommitBarrier(context.Context, int) (store.Position, error) {
 	return s.barrier, s.barrierErr
 }

@@ -149,6 +149,6 @@ func (r *replica) recoverDirectory() (isRecovered bool) {
 	if storage.GetStatus().Last.Compare(r.published[len(r.published)-1].position) < 0 {
 		return false
 	}
-	_, err := storage.Recover()
+	_, err := storage.Recover(0)
 	return err == nil
 }

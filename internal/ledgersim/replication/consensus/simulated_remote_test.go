@@ -89,6 +89,9 @@ func (p *process) QueryStatuses(context.Context) ([]consensus.Status, error) {
 	return callReplicas(p, others, func(remote *process, reply func(consensus.Status)) { reply(remote.storage.GetStatus()) })
 }
 
+// ExchangeIncarnations does nothing, so the simulation shows that the other rules hold without incarnations.
+func (p *process) ExchangeIncarnations(context.Context) error { return nil }
+
 func (p *process) CommitBarrier(_ context.Context, index int) (store.Position, error) {
 	positions, err := callReplicas(p, []int{index}, func(remote *process, reply func(store.Position)) {
 		remote.barrierReplies = append(remote.barrierReplies, reply)

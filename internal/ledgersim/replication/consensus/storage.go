@@ -120,12 +120,14 @@ func (s *Storage) confirmDirectory(confirmed confirmation) error {
 	return s.saveWatermark(s.applied)
 }
 
-// revokeConfirmation keeps the replica out of Raft, also after a restart, until Join confirms it again.
-func (s *Storage) revokeConfirmation(cause error) error {
+// revokeConfirmation keeps the replica out of Raft, also after a restart, until Join confirms it again. The next
+// incarnation exceeds knownIncarnation, even if that is from a clock that was ahead.
+func (s *Storage) revokeConfirmation(cause error, knownIncarnation uint64) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.unconfirmedCause = cause
 	s.watermark = Watermark{Committed: s.watermark.Committed, AwaitsHeads: s.watermark.AwaitsHeads, Incarnations: s.watermark.Incarnations}
+	s.watermark.Incarnations.raiseEntry(s.config.Index, knownIncarnation)
 	return s.config.Watermarks.SaveWatermark(s.watermark)
 }
 

@@ -94,12 +94,14 @@ func TestOnlyASingleReplicaWithoutAWatermarkStartsAsNew(t *testing.T) {
 func TestRecoveryRaisesTheTermUnlessAPublishedEntryIsMissing(t *testing.T) {
 	r := newStoredReplica(t)
 	r.watermark = consensus.Watermark{Committed: store.Position{Index: lastEntry.Index + 1, Term: 3}}
-	_, err := r.openStorage().Recover()
+	_, err := r.openStorage().Recover(0)
 	require.ErrorContains(t, err, "has published Raft entry 7")
 
 	r.watermark.Committed = lastEntry
-	require.Equal(t, 1003, require.Value(r.openStorage().Recover()))
-	require.Equal(t, consensus.Watermark{ReplicaCount: 3, Term: 1003, Vote: 1, Last: lastEntry, Committed: lastEntry, AwaitsHeads: true}, r.watermark)
+	require.Equal(t, 1003, require.Value(r.openStorage().Recover(0)))
+	require.Equal(t, consensus.Watermark{
+		ReplicaCount: 3, Term: 1003, Vote: 1, Last: lastEntry, Committed: lastEntry, AwaitsHeads: true, Incarnations: consensus.Incarnations{1},
+	}, r.watermark)
 }
 
 func TestUnreadableStateOrAnotherReplicaCountPreventsAStart(t *testing.T) {

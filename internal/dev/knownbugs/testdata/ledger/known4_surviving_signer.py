@@ -1,0 +1,52 @@
+#!/usr/bin/env python3
+"""KNOWN-4, KNOWN-5 and LEDGER-5 (G8): one running signer must keep an outdated ledger from replacing final blocks.
+
+Every replica is restored from a backup and rebooted, while one of four signers keeps running.
+--former-machine returns the replicas to the machines of the backups instead, whose watermarks match them. --single runs one replica.
+--control stops that signer too, so it shows that the script detects a replacement.
+"""
+from ledger_harness import *
+
+OBSERVATION_SECONDS = 60
+RETURNS_TO_FORMER_MACHINE = "--former-machine" in sys.argv
+indexes = range(1 if "--single" in sys.argv else 3)
+cluster = Cluster(len(indexes), ["--block-interval", "500ms"])
+cluster.init_exchange_ledger()
+cluster.start_replicas()
+assert wait_until(cluster.get_height, OBSERVATION_SECONDS), "the ledger produces no blocks"
+cluster.start_exchange(cluster.urls)
+assert wait_until(lambda: os.path.exists(cluster.join_path("node0", "data", "ledger-heads.json"))), "node 0 saved no heads"
+for index in indexes:
+    cluster.stop_replica(index)
+    cluster.copy_directory(f"ledger{index}", f"backup{index}")
+    cluster.copy_directory(f"watermark{index}", f"former_watermark{index}")
+for index in indexes:
+    cluster.clear_watermark(index)
+if len(indexes) == 1:
+    cluster.run_cli("ledger", "recover", "--dir", "ledger0", "--watermark-dir", "watermark0", "--heads", "node0/data/ledger-heads.json")
+cluster.start_replicas()
+height = cluster.get_height() + 1
+assert wait_until(lambda: fetch_json(cluster.node_urls[0] + "/v1/status")[1].get("final_height", 0) >= height, OBSERVATION_SECONDS), \
+    f"block {height} is not final"
+original = wait_until(lambda: fetch_header(cluster.urls[0], height))
+for node_index in range(0 if IS_CONTROL else 1, 4):
+    cluster.stop_process(f"node{node_index}", signal.SIGKILL)
+for index in indexes:
+    cluster.stop_replica(index, signal.SIGKILL)
+for index in indexes:
+    cluster.copy_directory(f"backup{index}", f"ledger{index}")
+    cluster.clear_watermark(index)
+if len(indexes) == 1 and not RETURNS_TO_FORMER_MACHINE:
+    cluster.run_cli("ledger", "recover", "--dir", "ledger0", "--watermark-dir", "watermark0", "--without-nodes")
+for index in indexes:
+    cluster.start_replica(index, f"former_watermark{index}" if RETURNS_TO_FORMER_MACHINE else None)
+
+
+def count_stopped_replicas() -> int:
+    return sum(os.path.exists(cluster.join_path(f"ledger{index}", "lost-heads.json")) for index in indexes)
+
+
+assert wait_until(lambda: cluster.get_height() >= height or count_stopped_replicas() > len(indexes) // 2, OBSERVATION_SECONDS), \
+    "the ledger neither continued nor stopped"
+exit_with_verdict([f"final block {height} with hash {original['hash'][:12]} was signed again"] if cluster.get_height() >= height else [],
+                  f"the signer stopped {count_stopped_replicas()} of {len(indexes)} replicas before block {height}")
