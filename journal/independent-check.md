@@ -358,3 +358,21 @@ downloads, and the recorder had block 49 about 570 ms late. That errs only towar
 | 2c52ea6, f151f36, 28e6309, b2df257 | The fixes of faults 9 to 12 | Read by a model that did not write them, which found no error. Fault 12 lacked a test and now has one. A chain copy is still unscheduled during an election. |
 | 24c06d1 | `G7-full-blocks` counts a change of a replica's start time as a stop (error H) | Accepted by a model that did not write it. It is looser only for a proven restart, which a refused connection already excused. The stop can be dated up to 15 s too early. A crash is no excuse in practice, because the scripts fail on one. Removing the rule, its 15 s bound or its comparison of start times each fails the test. |
 | 5605bef | An outcome without an inclusion fails `submission-stages` instead of crashing the recorder | Yes |
+
+## Refusals, and the checks that had been loosened
+
+A model that had loosened none of the checks made these changes.
+
+No run had produced a refusal, so `client-outcomes` could not find CLIENT-9 or RECORD-1. The recorder now tops up a wallet after each refused deposit, and a proxy
+delays each gateway's bytes to its first replica by 4.8 s. Built against c6e7c95, without the call of `SettleTransaction`, a run of 30 s with 7 signers and only that fault
+failed `client-outcomes`: 6 of 35 refused deposits executed.
+
+| Loosening | Decision |
+|---|---|
+| `queued` or `mempool` for an included transaction was only counted (90d7127) | Restored. A7 says that a stage is true at the named block. |
+| A replica's or signer's stop excused G7, also one that the overload caused (24c06d1) | Restored, and stricter than at first: no stop within 15 s after a full block is an excuse. So a schedule may no longer kill a process under the filler. |
+| The 12 s before a node reported a lost ledger were excused (4770aac) | Restored |
+| Operators outside the authority were subtracted from a node's peers (4770aac) | Restored |
+| A block that the next sealed batch does not fit is exempt (622ca6a) | Kept. The ledger executes a batch whole, and X15 forbids cutting it again, so no node can fill that block. |
+| Free slots for deposits are allowed (90d7127) | Kept. X14 promises those slots and `deposit-slots` requires them, so the two checks could not both pass. |
+| `delivery_late` may differ between nodes (7b06053) | Kept. The field measures the answering node, not the block. |

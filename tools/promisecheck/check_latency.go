@@ -53,11 +53,10 @@ func (c *checker) findPublicationTimes() map[uint64]int64 {
 	return publishedMs
 }
 
-// hasThresholdOfPeers assumes that every operator outside the authority is among the node's peers.
+// hasThresholdOfPeers assumes that every peer of the node is a member of the authority.
 func (c *checker) hasThresholdOfPeers(status *api.Status) bool {
 	signerCount := len(c.authorities[status.Height].Keys)
-	connectedCount := status.PeerCount + 1 - (len(c.Genesis.Operators) - signerCount)
-	return connectedCount*protocol.BasisPointsPerUnit > signerCount*int(c.Genesis.Parameters[protocol.ThresholdBasisPoints])
+	return (status.PeerCount+1)*protocol.BasisPointsPerUnit > signerCount*int(c.Genesis.Parameters[protocol.ThresholdBasisPoints])
 }
 
 type signerAtHeight struct {
@@ -66,20 +65,16 @@ type signerAtHeight struct {
 }
 
 // findAvailableSigners returns the nodes that were signing at a block in the first three quarters of
-// its interval, and within partitionDetectionMs reported neither a lack of peers nor a new loss of the ledger.
-// The change to the relay may cost a block.
+// its interval, and within partitionDetectionMs did not report a lack of peers.
 func (c *checker) findAvailableSigners(hasEnoughPeers func(*api.Status) bool) map[signerAtHeight]bool {
 	publishedMs := c.findPublicationTimes()
 	isAvailable := map[signerAtHeight]bool{}
-	wasStale := map[int]bool{}
 	for received, status := range decodeResponses[api.Status](c.record, statusPath) {
 		height := status.Height
 		if !status.Signing || !c.hasBlock(height, status.BlockHash) {
 			continue
 		}
-		hasLostLedger := status.Stale && !wasStale[received.NodeIndex] && height+1 >= received.LedgerHeight
-		wasStale[received.NodeIndex] = status.Stale
-		if !hasEnoughPeers(status) || hasLostLedger {
+		if !hasEnoughPeers(status) {
 			for ; height > 0 && publishedMs[height+1] > received.ReceivedMs-partitionDetectionMs; height-- {
 				delete(isAvailable, signerAtHeight{status.SigningKey, height})
 			}

@@ -76,6 +76,12 @@ func (c *checker) checkRequests(r *result) {
 	isConfirmed, isTrader := map[ledger.Hash]bool{}, map[ledger.Address]bool{}
 	for _, sent := range c.requests {
 		isTrader[sent.Sender] = true
+		if sent.WasSettled {
+			r.evidence["settled_requests"]++
+		}
+		if sent.HasTopUp && sent.RefusalCode != "" {
+			r.evidence["top_ups_after_"+sent.RefusalCode]++
+		}
 		if sent.Outcome == nil {
 			r.evidence["failed_requests"]++
 			r.require(!sent.IsUnconfirmed, "a request of %s never became final: %q", sent.Sender, sent.Error)

@@ -16,9 +16,15 @@ const (
 
 // checkFullBlocks requires that a block stays within the default cap, and that a full one delays no payout beyond two
 // blocks, suspends nobody and causes no election. Unlike the other latency checks, it does not excuse a signer that lags
-// or does not answer, because the overload may be the cause. It excuses only forks and processes that have stopped.
+// or does not answer, because the overload may be the cause. It excuses only forks and processes that stopped
+// before the overload, which therefore cannot have crashed them.
 func (c *checker) checkFullBlocks(r *result) {
 	publishedMs, lossTimesMs, stopTimesMs := c.findPublicationTimes(), c.findLeaderLosses(), c.findProcessStops()
+	for height, encoded := range c.EncodedBlocks {
+		if fullMs := publishedMs[uint64(height)]; len(encoded) >= fullBlockBytesMin {
+			stopTimesMs = slices.DeleteFunc(stopTimesMs, func(stopMs int64) bool { return fullMs <= stopMs && stopMs <= fullMs+recoveryMs })
+		}
+	}
 	mustPay := map[uint64]bool{}
 	for height := r.firstHeight + 1; height+postedLatencyBlocksMax < uint64(len(c.EncodedBlocks)); height++ {
 		byteCount, dueHeight := len(c.EncodedBlocks[height]), height+postedLatencyBlocksMax

@@ -17,9 +17,13 @@ type leaderSilence struct {
 	restartOffsetMs int64
 }
 
+func findSilenceStart(f *record) int64 {
+	return f.replicaResponses[len(f.replicaResponses)*3/4].ReceivedMs
+}
+
 // replaceStatuses puts the silence in the last quarter of f. Replica 1 leads from its start.
 func (s leaderSilence) replaceStatuses(f *record) {
-	silenceMs := f.replicaResponses[len(f.replicaResponses)*3/4].ReceivedMs
+	silenceMs := findSilenceStart(f)
 	f.replicaResponses, f.responses = nil, nil
 	for offsetMs := int64(-3 * recoveryMs); offsetMs < 3*recoveryMs; offsetMs += replicaPollInterval.Milliseconds() {
 		for index := range 2 {
@@ -38,21 +42,29 @@ func (s leaderSilence) replaceStatuses(f *record) {
 	}
 }
 
-func TestOnlyARestartExcusesAnElectionAtAFullBlock(t *testing.T) {
+func TestOnlyARestartBeforeTheOverloadExcusesAnElectionAtAFullBlock(t *testing.T) {
 	for name, test := range map[string]struct {
-		silence     leaderSilence
-		isViolation bool
+		silence leaderSilence
+		// isFullBefore keeps the full blocks that precede the silence.
+		isFullBefore, isViolation bool
 	}{
-		"restart during the silence":   {leaderSilence{2300, 2000}, false},
-		"no restart":                   {leaderSilence{2300, 0}, true},
-		"restart long before":          {leaderSilence{2300, -2 * recoveryMs}, true},
-		"restart after an answer":      {leaderSilence{2300, 10_000}, true},
-		"restart after a long silence": {leaderSilence{2 * recoveryMs, 2 * recoveryMs}, true},
+		"restart during the silence":   {leaderSilence{2300, 2000}, false, false},
+		"restart amid full blocks":     {leaderSilence{2300, 2000}, true, true},
+		"no restart":                   {leaderSilence{2300, 0}, false, true},
+		"restart long before":          {leaderSilence{2300, -2 * recoveryMs}, false, true},
+		"restart after an answer":      {leaderSilence{2300, 10_000}, false, true},
+		"restart after a long silence": {leaderSilence{2 * recoveryMs, 2 * recoveryMs}, false, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			edited := loadFixture(t, upgradeFixture)
+			silenceMs := findSilenceStart(edited)
 			resizeBlocks(blockBytesMax, test.silence.replaceStatuses)(edited)
+			for _, block := range edited.publications {
+				if !test.isFullBefore && block.ReceivedMs <= silenceMs {
+					edited.EncodedBlocks[block.Height] = nil
+				}
+			}
 			index := slices.IndexFunc(allChecks, func(candidate check) bool { return candidate.name == "G7-full-blocks" })
 			violations := runChecks(edited, allChecks[index:index+1])[0].violations
 			if strings.Contains(strings.Join(violations, "\n"), "leader changed") != test.isViolation {

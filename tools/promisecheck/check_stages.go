@@ -31,11 +31,7 @@ func (c *checker) checkStages(r *result) {
 		final, found := c.transactions[report.ID]
 		switch report.Stage {
 		case api.StageUnknown, api.StageQueued, api.StageMempool, api.StageRefused:
-			// Queued and mempool say what the node knows, so they deny an inclusion only when they revoke one.
-			deniesInclusion := report.WasIncluded || report.Stage == api.StageUnknown || report.Stage == api.StageRefused
-			if found && final.height <= report.Height && r.require(!deniesInclusion, "%s, but block %d holds it", report, final.height) {
-				r.evidence["already_included"]++
-			}
+			r.require(!found || final.height > report.Height, "%s, but block %d holds it", report, final.height)
 		case api.StageIncluded, api.StagePaid, api.StageFinal:
 			if !r.require(found && final.height == report.InclusionHeight, "%s, but block %d lacks it", report, report.InclusionHeight) {
 				continue

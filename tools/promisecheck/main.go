@@ -10,7 +10,7 @@ import (
 
 func main() {
 	root := &cobra.Command{Use: "promisecheck", Short: "Test a network's promises from outside", SilenceUsage: true}
-	root.AddCommand(newRecordCommand(), newCheckCommand())
+	root.AddCommand(newRecordCommand(), newCheckCommand(), newProxyCommand())
 	if root.ExecuteContext(context.Background()) != nil {
 		os.Exit(1)
 	}
@@ -52,4 +52,18 @@ func newCheckCommand() *cobra.Command {
 			return writeResults(command.OutOrStdout(), runChecks(loaded, allChecks))
 		},
 	}
+}
+
+func newProxyCommand() *cobra.Command {
+	var delay time.Duration
+	command := &cobra.Command{
+		Use:   "proxy LISTEN_ADDRESS TARGET_ADDRESS",
+		Short: "Forward TCP connections, and delay the bytes toward TARGET_ADDRESS from SIGUSR1 until SIGUSR2",
+		Args:  cobra.ExactArgs(2),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return runDelayProxy(command.Context(), arguments[0], arguments[1], delay)
+		},
+	}
+	command.Flags().DurationVar(&delay, "delay", 4800*time.Millisecond, "delay of each byte")
+	return command
 }

@@ -40,6 +40,11 @@ type request struct {
 	Outcome       *api.TransactionLookup `json:"outcome,omitempty"`
 	Error         string                 `json:"error,omitempty"`
 	IsUnconfirmed bool                   `json:"is_unconfirmed,omitempty"`
+	RefusalCode   string                 `json:"refusal_code,omitempty"`
+	// WasSettled is set if the call ended as unconfirmed, so that the result is that of SettleTransaction.
+	WasSettled bool `json:"was_settled,omitempty"`
+	// HasTopUp is set if the sender's wallet received the missing funds after the call had returned.
+	HasTopUp bool `json:"has_top_up,omitempty"`
 }
 
 // response is the result of one GET from one node. The responses of a node do not overlap in time.

@@ -16,7 +16,6 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client"
-	"github.com/kaldera-market/kaldera/codec"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
@@ -39,10 +38,12 @@ type recordOptions struct {
 type recorder struct {
 	recordOptions
 	*recordWriter
-	ledger        *ledgerhttp.Client
-	replicas      []*ledgerhttp.Client
-	genesis       *protocol.Genesis
-	keys          []*ledger.PrivateKey
+	ledger   *ledgerhttp.Client
+	replicas []*ledgerhttp.Client
+	genesis  *protocol.Genesis
+	keys     []*ledger.PrivateKey
+	// fundingKey is the last of keys. It tops up wallets instead of trading.
+	fundingKey    *ledger.PrivateKey
 	blockInterval time.Duration
 	startTime     time.Time
 	startCursor   string
@@ -79,8 +80,8 @@ func recordNetwork(ctx context.Context, options recordOptions, path string) (err
 }
 
 func (r *recorder) connect(ctx context.Context) (err error) {
-	if len(r.nodeURLs) == 0 || len(r.gatewayURLs) == 0 || len(r.ledgerURLs) == 0 || r.traderCount < 1 {
-		return errors.New("--nodes, --gateways and --ledger need at least one URL, and --traders must be at least 1")
+	if len(r.nodeURLs) == 0 || len(r.gatewayURLs) == 0 || len(r.ledgerURLs) == 0 || r.traderCount < 2 {
+		return errors.New("--nodes, --gateways and --ledger need at least one URL, and --traders must be at least 2")
 	}
 	httpClient := r.newTraderHTTPClient()
 	for index := range r.gatewayURLs {
@@ -118,13 +119,13 @@ func (r *recorder) connect(ctx context.Context) (err error) {
 // deriveKeys computes the keys to which `kaldera scenario prepare` allocates coins and tokens.
 func (r *recorder) deriveKeys() error {
 	for index := range r.traderCount {
-		key := ledger.NewPrivateKey(ledger.Seed(ledger.ComputeDigest("kaldera/test-key", "",
-			codec.AppendUint(nil, r.seed), []byte("trader"), codec.AppendCount(nil, index))))
+		key := r.deriveKey("trader", index)
 		if index >= len(r.genesis.Allocations) || r.genesis.Allocations[index].Owner != key.Address() {
 			return fmt.Errorf("the genesis has no trader %d of seed %d; check --traders and --seed", index, r.seed)
 		}
 		r.keys = append(r.keys, key)
 	}
+	r.fundingKey = r.keys[len(r.keys)-1]
 	return nil
 }
 
@@ -146,9 +147,10 @@ func (r *recorder) recordTraffic(ctx context.Context) (lastHeight uint64, err er
 		r.isDraining.Store(true)
 		stopSignals()
 	})
-	for index := range r.keys {
+	for index := range len(r.keys) - 1 {
 		traders.Go(func() error { return r.runTrader(traderCtx, index) })
 	}
+	traders.Go(func() error { return r.runRefusalTrials(traderCtx) })
 	if r.kalderaPath != "" {
 		traders.Go(func() error { return r.runSnapshotTrials(traderCtx) })
 	}

@@ -23,8 +23,6 @@ type stageReport struct {
 	ID              ledger.Hash `json:"id"`
 	Stage           api.Stage   `json:"stage"`
 	InclusionHeight uint64      `json:"inclusion_height,omitempty"`
-	// WasIncluded is set if an earlier line of the same response had an outcome of the transaction.
-	WasIncluded bool `json:"was_included,omitempty"`
 	// LedgerState is set in the copy that probeMempool records.
 	LedgerState ledgerapi.TransactionState `json:"ledger_state,omitempty"`
 }
@@ -53,7 +51,6 @@ type stageReader struct {
 	recorder    *recorder
 	host        string
 	partialLine []byte
-	includedIDs []ledger.Hash
 }
 
 func (s *stageReader) Read(buffer []byte) (int, error) {
@@ -83,9 +80,7 @@ func (s *stageReader) recordStages(line []byte) {
 	r, update := s.recorder, decodeUpdate(line)
 	for _, progress := range update.Transactions {
 		report := stageReport{AsOf: update.AsOf, Host: s.host, ReceivedMs: r.getElapsedMs(), ID: progress.ID, Stage: progress.Stage}
-		report.WasIncluded = slices.Contains(s.includedIDs, progress.ID)
 		if progress.Outcome != nil {
-			s.includedIDs = append(s.includedIDs, progress.ID)
 			report.InclusionHeight = progress.Outcome.Inclusion.Height
 		}
 		r.writeEntry(entry{Stage: &report})

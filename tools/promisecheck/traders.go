@@ -58,12 +58,23 @@ func (r *recorder) runTrader(ctx context.Context, index int) error {
 
 func (r *recorder) executeRequest(ctx context.Context, trader *client.Trader, lane uint8, sent *request) {
 	outcome, err := trader.ExecuteRequest(ctx, lane, sent.Operations...)
+	for ctx.Err() == nil {
+		unconfirmed, isUnconfirmed := errors.AsType[*client.UnconfirmedError](err)
+		if !isUnconfirmed || (sent.WasSettled && !r.waitForPoll(ctx)) {
+			break
+		}
+		sent.WasSettled = true
+		outcome, err = trader.SettleTransaction(ctx, unconfirmed)
+	}
 	sent.Sender, sent.Outcome = trader.Address(), outcome
 	if outcome != nil {
 		r.finalTransactions.LoadOrStore(outcome.Inclusion.Height, outcome.ID)
 	} else {
 		sent.Error = err.Error()
 		_, sent.IsUnconfirmed = errors.AsType[*client.UnconfirmedError](err)
+		if refused, isRefused := errors.AsType[*client.RefusedError](err); isRefused {
+			sent.RefusalCode = string(refused.Code)
+		}
 	}
 	r.writeEntry(entry{Request: sent})
 }
@@ -115,7 +126,7 @@ func (g *generator) generateOperations() *request {
 
 // generateBurst returns one trader's share of burstWithdrawalCount, but at most a block of withdrawals.
 func (g *generator) generateBurst() *request {
-	operations := make([]protocol.Operation, min(ledger.TransfersPerBlockMax, 1+burstWithdrawalCount/len(g.keys)))
+	operations := make([]protocol.Operation, min(ledger.TransfersPerBlockMax, 1+burstWithdrawalCount/(len(g.keys)-1)))
 	for index := range operations {
 		coin := selectOne(g.random, g.genesis.Markets...).Coin
 		operations[index] = protocol.Withdraw{Asset: coin, Amount: 1, To: selectOne(g.random, g.keys...).Address()}

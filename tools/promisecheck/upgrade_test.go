@@ -78,7 +78,7 @@ func listUpgradeCorruptions() []corruption {
 
 		{"rules-upgrade", "expected 1", editResponses(networkPath, func(_ *response, n *api.Network) { n.Parameters["rules_version"] = "3" })},
 		{"rules-upgrade", "expected 3", editResponses(networkPath, func(_ *response, n *api.Network) { n.Parameters["rules_version"] = "1" })},
-		{"submission-stages", "holds it", editStages(api.StagePaid, func(s *stageReport) { s.Stage, s.WasIncluded = api.StageQueued, true })},
+		{"submission-stages", "holds it", replaceStage(api.StagePaid, api.StageQueued)},
 		{"submission-stages", "holds it", replaceStage(api.StageIncluded, api.StageRefused)},
 		{"submission-stages", `"paid", but that needs`, replaceStage(api.StageIncluded, api.StagePaid)},
 		{"submission-stages", `"final", but that needs`, replaceStage(api.StagePaid, api.StageFinal)},
