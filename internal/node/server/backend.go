@@ -80,6 +80,11 @@ func (s *NodeStatus) isCurrent() bool { return s.State == api.StateLive && !s.is
 
 func (s *NodeStatus) isStale() bool { return s.describeStaleness() != "" }
 
+// isHaltedAlone reports whether other nodes may have continued. Only a theft halts every honest node at one block.
+func (s *NodeStatus) isHaltedAlone() bool {
+	return s.State == api.StateHalted && s.Halt != nil && s.Halt.TransactionID.IsZero()
+}
+
 // monotonicHeight is the greatest height that the node has applied or named in a response.
 type monotonicHeight struct{ atomic.Uint64 }
 
@@ -95,7 +100,7 @@ func (s *NodeStatus) newAsOf(head protocol.Checkpoint, finalHeight uint64) api.A
 	s.heightMax.raise(head.Height)
 	return api.AsOf{
 		Height: head.Height, BlockHash: head.BlockHash, FinalHeight: finalHeight, Final: head.Height <= finalHeight,
-		Stale: s.isStale() || head.Height < s.reportedHeight,
+		Stale: s.isStale() || s.isHaltedAlone() || head.Height < s.reportedHeight,
 	}
 }
 

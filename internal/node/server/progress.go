@@ -27,7 +27,7 @@ func (s *Server) findProgress(ctx context.Context, current *transactionWait) (*a
 	current.isPolled = false
 	if state.Stage != api.StageRefused && s.isTransferOnHaltedNode(current) {
 		current.isPolled = true
-		return s.findProgressOnLedger(ctx, current.id, state.Stage), nil
+		return s.findProgressOnLedger(ctx, current, state.Stage), nil
 	}
 	if count := s.gateway.Outcomes.CountOperations(current.id); count > 0 && !s.limits.waitOutcomeRate.tryCharge(getClient(ctx), count) {
 		return postponeOutcome(current), nil
@@ -132,12 +132,18 @@ func (s *Server) isTransferOnHaltedNode(current *transactionWait) bool {
 		s.getNodeStatus().State == api.StateHalted
 }
 
-func (s *Server) findProgressOnLedger(ctx context.Context, id ledger.Hash, stage api.Stage) *api.TransactionProgress {
+func (s *Server) findProgressOnLedger(ctx context.Context, current *transactionWait, stage api.Stage) *api.TransactionProgress {
+	id := current.id
 	if stage == api.StageQueued {
 		return &api.TransactionProgress{ID: id, Stage: stage}
 	}
 	status, err := s.getLedgerTransaction(ctx, &ledgerTransactionInput{ID: id})
-	if err != nil || status.Status != api.TransactionIncluded {
+	switch {
+	case err != nil:
+		return postponeOutcome(current)
+	case status.Status == api.TransactionUnknown:
+		return &api.TransactionProgress{ID: id, Stage: api.StageUnknown}
+	case status.Status != api.TransactionIncluded:
 		return &api.TransactionProgress{ID: id, Stage: api.StageMempool}
 	}
 	asOf := api.AsOf{Height: status.Height, FinalHeight: ledger.ComputeFinalHeight(status.Height)}
@@ -184,7 +190,7 @@ func (s *Server) renderOutcome(id ledger.Hash, outcome *outcomes.Outcome) *api.T
 		case effect.Payment != nil:
 			owed = new(renderer.RenderPaidPayout(*effect.Queued, effect.Payment))
 		case effect.Queued != nil:
-			owed = new(s.renderUnpaidPayout(renderer, effect))
+			owed = new(s.renderUnpaidPayout(renderer, asOf.BlockHash, effect))
 		case paid != nil: // The transaction is a custody batch.
 			owed = new(renderer.RenderPaidPayout(render.AttachCauseHeight(paid.Payout), &paid.Origin))
 		}
@@ -193,14 +199,14 @@ func (s *Server) renderOutcome(id ledger.Hash, outcome *outcomes.Outcome) *api.T
 	return lookup
 }
 
-// renderUnpaidPayout omits the position if the state has moved on and no longer has the payout.
-func (s *Server) renderUnpaidPayout(renderer render.Renderer, effect outcomes.Effect) api.Payout {
+// renderUnpaidPayout omits the position unless the state is at the block with blockHash.
+func (s *Server) renderUnpaidPayout(renderer render.Renderer, blockHash ledger.Hash, effect outcomes.Effect) api.Payout {
 	var location payout.Location
-	found, _, _ := readState(s, 0, func(state *exchange.State) (found bool) {
+	found, asOf, _ := readState(s, 0, func(state *exchange.State) (found bool) {
 		location, found = state.Payouts().Find(effect.Queued.ID)
 		return found
 	})
-	if !found {
+	if !found || asOf.BlockHash != blockHash {
 		return renderer.RenderQueuedPayout(*effect.Queued)
 	}
 	return renderer.RenderUnpaidPayout(*effect.Queued, location)

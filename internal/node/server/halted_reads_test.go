@@ -1,0 +1,65 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+)
+
+func TestResponsesOfAHaltedNodeAreStaleUnlessATheftHasHaltedEveryNode(t *testing.T) {
+	n := startTestNode(t)
+	n.publishTrade()
+	for halt, isStale := range map[*api.Halt]bool{{Cause: "upgrade"}: true, {Cause: "theft", TransactionID: ledger.Hash{1}}: false} {
+		n.status.Store(&NodeStatus{State: api.StateHalted, Halt: halt})
+		require.Equal(t, isStale, getJSON[api.Balances](n, "/v1/accounts/%s/balances", buyer).Stale)
+		require.Equal(t, isStale, getJSON[api.Page[api.Fill]](n, "/v1/accounts/%s/fills", buyer).Stale)
+	}
+}
+
+func TestHaltedNodeReportsOnlyWhatTheLedgerSaysOfATransfer(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		n.status.Store(&NodeStatus{State: api.StateHalted})
+		current := &transactionWait{id: ledger.Hash{1}}
+		current.stage = api.StageIncluded
+		getProgress := func() *api.TransactionProgress {
+			return n.server.findProgressOnLedger(newClientContext(t, "client"), current, api.StageMempool)
+		}
+		require.Equal(t, api.StageUnknown, getProgress().Stage)
+		n.ledger.statuses.Store(current.id, ledgerapi.TransactionStatus{State: ledgerapi.StatePending})
+		require.Equal(t, api.StageMempool, getProgress().Stage)
+
+		// A failed query revokes no inclusion.
+		n.server.options.Ledger = failingStatusLedger{n.ledger}
+		require.Equal(t, nil, getProgress())
+	})
+}
+
+type failingStatusLedger struct{ Ledger }
+
+func (failingStatusLedger) GetTransactionStatus(context.Context, ledger.Hash) (ledgerapi.TransactionStatus, error) {
+	return ledgerapi.TransactionStatus{}, errors.New("the ledger is unreachable")
+}
+
+func TestUnpaidPayoutHasNoPositionFromALaterBlock(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		withdrawal := signSellerOperation(0, sellerWithdrawal)
+		getPosition := func() int {
+			progress := require.Value(n.server.findProgress(newClientContext(t, "client"), &transactionWait{id: withdrawal.ComputeID()}))
+			return progress.Outcome.Operations[0].Payout.QueuePosition
+		}
+		n.server.gateway.Activate()
+		n.publishSigned(withdrawal)
+		require.Equal(t, 1, getPosition())
+		block := n.ApplyBlock()
+		require.Equal(t, 0, getPosition())
+		n.server.PublishBlock(block)
+		synctest.Wait()
+		require.Equal(t, 1, getPosition())
+	})
+}
