@@ -6,7 +6,7 @@ A model that tested the TypeScript client and the page found it.
 - **Cause.** The client took a 429, a 503 or a first refusal as proof that nobody held the bytes. The second tab had resumed the stored record.
 - **Fix.** No refusal is a proof. The client signs a no-op with the same sequence number, and reports the failure once that is final. If the no-op loses, delivery of the original resumes. A call with neither outcome after 30 s throws `OutcomeUnknown`. Only `malformed`, `wrong_chain` and `unauthorized` still fail at once.
 - **Cost.** A failure takes three more blocks and one urgent no-op, also for an order that a node sheds. Orders during a pause are still refused locally. A refused offline file is unconfirmed, because there is no key for a no-op.
-- **Test.** `web/client/test/failure-proof.test.ts`, "a copy of a payment that failed as ... cannot execute".
+- **Test.** `web/client/test/failure-proof.test.ts`, "a copy of a payment that failed as ... cannot execute"; `web/e2e/faults.test.ts`, "a payment that one tab gives up".
 
 A Web Lock for each record was suggested. It would not cover copies in a browser, a proxy or a mirror (WEB-13, CLIENT-9), so it was not built.
 Five older tests expected a failure straight after a refusal. They now expect it after the no-op's finality.

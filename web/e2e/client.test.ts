@@ -9,8 +9,8 @@ import {
   buildOrder,
   generateKey,
   InsufficientFunds,
-  LANE_DATA,
   OrderNotFound,
+  OutcomeUnknown,
   type SubmissionRecord,
   type Trade,
   TradingClient,
@@ -217,14 +217,15 @@ test("a trade-only key trades and sets the dead-man switch until it is revoked",
   await expect(devnet.stepUntilSettled(bot.cancelAllOrders())).rejects.toThrow(PermissionDenied);
 });
 
-test("a revocation that is called after the grant of a new key ends that grant, although their lanes differ", async () => {
+test("a revocation that is called after the grant of a new key ends that grant, although it arrives first", async () => {
   const { key: signer } = await devnet.createFundedAccount();
+  let signedCount = 0;
   let signRevocation: (record: SubmissionRecord) => void = () => undefined;
   const revocation = new Promise<SubmissionRecord>((resolve) => (signRevocation = resolve));
   const owner = new TradingClient({
     urls: [devnet.nodeUrl],
     signer,
-    beforeSubmit: (record) => void (record.lane === LANE_DATA && signRevocation(record)),
+    beforeSubmit: (record) => void (++signedCount === 2 && signRevocation(record)),
   });
   onTestFinished(() => owner.close());
   // No submission reaches the node before the revocation has.
@@ -238,6 +239,38 @@ test("a revocation that is called after the grant of a new key ends that grant, 
   await devnet.stepUntilSettled(Promise.all([owner.grantTradeKey(key, 86_400_000), owner.revokeTradeKey(key)]));
   expect((await owner.fetchControls()).trade_keys).toEqual([]);
 });
+
+test.each(["its own client", "a resumed record"])(
+  "the submission of a revocation that timed out during a grant of %s ends that grant",
+  async (origin) => {
+    const { key: signer, client } = await devnet.createFundedAccount();
+    const key = generateKey().address;
+    const owner = new TradingClient({ urls: [devnet.nodeUrl], signer, callTimeoutMs: 1, pollIntervalMs: 20 });
+    onTestFinished(() => owner.close());
+    // The grant, which is the only transaction with a transfer, reaches no node until isDelivered is set.
+    let [isDelivered, grantBytes] = [false, ""];
+    const sendRequest = globalThis.fetch;
+    const spy = vi.spyOn(globalThis, "fetch").mockImplementation(async (url, init) => {
+      const transactions: string[] = init?.body ? (JSON.parse(String(init.body)).transactions ?? []) : [];
+      grantBytes ||= transactions[0] ?? "";
+      if (!isDelivered && transactions.includes(grantBytes)) throw new Error("the request was lost");
+      return sendRequest(url, init);
+    });
+    onTestFinished(() => spy.mockRestore());
+    let grant = await (origin === "its own client" ? owner : client).submitTradeKeyGrant(key, 1_000_000);
+    if (origin === "a resumed record") grant = owner.resumeSubmission(grant.record);
+    const error = await owner.revokeTradeKey(key).catch((thrown) => thrown);
+    expect(error).toBeInstanceOf(OutcomeUnknown);
+    expect(error.submission.id).not.toBe(grant.id);
+    await devnet.produceBlocks(2);
+    isDelivered = true;
+    await devnet.stepUntilSettled(Promise.all([grant.waitUntilFinal(), error.submission.waitUntilFinal()]));
+    expect(error.submission.progress.outcome.operations[0]).toMatchObject({ status: "applied" });
+    await owner.waitUntilFinal();
+    await devnet.produceBlock();
+    expect((await owner.fetchControls()).trade_keys).toEqual([]);
+  },
+);
 
 test("a refused deposit fails only once no copy of it can execute", async () => {
   const { client } = await devnet.createFundedAccount();

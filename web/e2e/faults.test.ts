@@ -124,6 +124,57 @@ test("a payment whose tab closes while it is sending is tracked by the next tab,
   await expectPayouts(nextTab, 1, 5);
 });
 
+test("a repeated deposit needs a confirmation while the first is unconfirmed", async () => {
+  const { app } = await openFundsView();
+  await app.page.route("**/v1/submissions", (route) => route.abort());
+  for (let index = 0; index < 2; index++) {
+    await app.fillFields({ Amount: "5" });
+    const override = app.findField("Deposit anyway");
+    if (await override.isVisible()) await override.check();
+    await app.findButton("Deposit COIN").click();
+    await app
+      .findActivity("Deposit 5.000 COIN")
+      .filter({ hasText: /^Unknown/ })
+      .first()
+      .waitFor();
+  }
+  await app.waitForText("This would be a second one");
+  expect(await app.findActivity("Deposit 5.000 COIN").count()).toBe(1);
+  await app.findButton("Deposit 5.000 COIN").click();
+  await expect.poll(() => app.findActivity("Deposit 5.000 COIN").count()).toBe(2);
+  await app.page.unrouteAll({ behavior: "wait" });
+  await devnet.stepUntil(async () => (await app.readRows("Ledger wallet")).includes("COIN | 890.000"));
+});
+
+test("a payment that one tab gives up is not shown as failed while a second tab can execute it", async () => {
+  const { app } = await openFundsView();
+  // The node declines the first tab's payment and its no-op. It has accepted the second tab's copy.
+  const refusal = { status: 503, json: { code: "overloaded", detail: "busy" } };
+  const declinedTransactions = new Set<string>();
+  await app.page.route("**/v1/submissions", (route) => {
+    for (const encoded of route.request().postDataJSON().transactions) declinedTransactions.add(encoded);
+    return route.fulfill(refusal);
+  });
+  await app.selectOption("Withdraw");
+  await app.fillFields({ Amount: "5" });
+  await app.findButton("Review withdrawal").click();
+  await app.findButton("Withdraw 5.000 COIN").click();
+  await expect.poll(() => declinedTransactions.size).toBe(1);
+  const secondTab = new TradingPage(await app.page.context().newPage());
+  await secondTab.page.goto(`${devnet.nodeUrl}/#/funds`);
+  await secondTab.waitForText("In the mempool");
+  const notice = app.findActivity("Withdraw 5.000 COIN");
+  // The first tab gives up after 30 s.
+  await expect
+    .poll(async () => declinedTransactions.size > 1 || /^Not executed/.test(await notice.innerText()))
+    .toBe(true);
+  expect(await notice.innerText()).not.toMatch(/^Not executed/);
+  await app.page.unrouteAll({ behavior: "wait" });
+  const settled = notice.filter({ hasText: /^(Final|Not executed)/ });
+  expect(await devnet.stepUntilSettled(settled.innerText())).toMatch(/^Final/);
+  await expectPayouts(secondTab, 1, 5);
+});
+
 test("an order that has executed is not shown as failed although its repeated request is declined", async () => {
   const { app } = await openFundsView();
   await app.openView("Trade");
@@ -247,6 +298,25 @@ test("incomplete history is marked on the page and on its lists", async () => {
   await app.page.getByText("History is incomplete.").waitFor({ state: "detached" });
 });
 
+test("incomplete history is marked beside another warning, and an order then needs a confirmation", async () => {
+  const { app } = await openFundsView();
+  const coverage = { complete: false, missing: [{ from: 1, to: 2 }], pruned: false, retained_from: 1 };
+  let isStale = false;
+  await app.openView("Trade");
+  await app.reloadWithEditedStream(({ status, overview }) => {
+    if (status) Object.assign(status, { history: coverage, stale: isStale });
+    if (overview) overview.history = coverage;
+  });
+  await app.fillFields({ Price: "4", Amount: "1" });
+  await app.waitForText("No trades yet.");
+  await expect.poll(() => app.readRows("Exchange balances")).not.toEqual([]);
+  await devnet.produceBlocks(2);
+  await app.waitForText("cannot fully check");
+  isStale = true;
+  await devnet.stepUntilSettled(app.waitForText("Prices and balances may be outdated."));
+  expect(await app.page.getByText("History is incomplete.").count()).toBe(1);
+});
+
 test("balances that the node is late in reading are marked until their next snapshot", async () => {
   const { app, client } = await openFundsView();
   let isDelayed = false;
@@ -273,6 +343,11 @@ test("after an unsealed custody transfer the page shows the halt and offers no d
   expect(await app.page.getByText("Custody address").count()).toBe(0);
   expect(await app.readNodeStatus()).toBe("Halted");
   await app.saveScreenshot("halted");
+  expect(await client.fetchStatus()).toMatchObject({ status: "shutdown" });
+  expect((await client.fetchBalance()).total.COIN).toBe("100.000");
+  expect(await client.fetchDeposits()).toMatchObject([{ amount: "100.000" }]);
+  expect(await client.fetchOpenOrders()).toHaveLength(0);
+  await expect(client.fetchDepositAddress("COIN")).rejects.toMatchObject({ code: "halted" });
 });
 
 /** Signs a transfer out of custody with the keys of all the devnet's nodes, and returns its id. */

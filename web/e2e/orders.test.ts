@@ -1,4 +1,4 @@
-import type { OrderArguments, TradingClient } from "@kaldera/client";
+import { buildOrder, type OrderArguments, type TradingClient } from "@kaldera/client";
 import { expect, test } from "vitest";
 import { openPage, openPageWithKey, type TradingPage } from "./browser.js";
 import { buildAsks, registerDevnet } from "./devnet.js";
@@ -136,6 +136,22 @@ test("a new price must fit the balance, and the row of the replaced order opens 
   expect(await app.readDialog()).toMatch(/Replaced.*Price\s+0.900/s);
   await app.saveScreenshot("replaced-order");
   expect(await client.fetchOpenOrders()).toMatchObject([{ price: "1.000" }]);
+});
+
+test("the price of an order whose expiry exceeds 2^53 can be changed", async () => {
+  const { key, client } = await devnet.createFundedAccount();
+  const market = (await client.loadNetwork()).catalog.getMarket("ORE/COIN");
+  const order = buildOrder(market, { type: "limit", side: "buy", amount: "10", price: "0.9" });
+  // The Go client can send this height.
+  await client.submitOperations({ kind: "place_order", order: { ...order, expiryHeight: (2n ** 64n - 1n) as never } });
+  await devnet.stepUntilSettled(client.waitUntilFinal());
+  const app = await openPageWithKey(devnet.nodeUrl, key);
+  await app.findButton(/^Change order/).click();
+  await app.fillFields({ "New price": "0.95" });
+  await app.findButton("Change price").click();
+  const notice = app.findActivity("Change order").filter({ hasText: /^(Included|Final|Not executed)/ });
+  expect(await devnet.stepUntilSettled(notice.innerText())).not.toMatch(/^Not executed/);
+  expect(await client.fetchOpenOrders()).toMatchObject([{ price: "0.950" }]);
 });
 
 test("each order type keeps its time in force", async () => {

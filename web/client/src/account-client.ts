@@ -12,17 +12,20 @@ import {
   convertBalances,
   convertDeposit,
   convertFill,
+  convertList,
   convertMessages,
   convertOrder,
   convertPayout,
+  markList,
 } from "./ccxt/convert.js";
 import { sumFills } from "./ccxt/execution.js";
 import { listDepositEntries, listFillEntries, listPayoutEntries, listTransferEntries } from "./ccxt/ledger-entries.js";
-import { applyLimit, collectOpenOrderPages, type HistorySource, type PageFetcher } from "./ccxt/paging.js";
+import { applyLimit, collectOpenOrderPages, type HistorySource, markHistory, type PageFetcher } from "./ccxt/paging.js";
 import type {
   Balances,
   DepositAddress,
   LedgerEntry,
+  MarkedList,
   MyTrade,
   Order,
   StreamEvent,
@@ -142,7 +145,7 @@ export class AccountClient extends PublicClient {
     since?: null,
     limit?: Optional<number>,
     params?: NoParams,
-  ): Promise<Order[]> {
+  ): Promise<MarkedList<Order>> {
     parseParams(params);
     if (parseInteger("since", since, 0)) {
       throw new NotSupported("open orders have no timestamp, so since does not apply");
@@ -150,32 +153,32 @@ export class AccountClient extends PublicClient {
     const countMax = parseInteger("limit", limit, 1) ?? Infinity;
     const fetchPage = this.#createFetcher("orders", { status: "open", market: await this.resolveSymbol(symbol) });
     const orders = new Map<string, Order>();
-    for (const page of await collectOpenOrderPages(fetchPage, countMax)) {
+    const pages = await collectOpenOrderPages(fetchPage, countMax);
+    for (const page of pages) {
       for (const order of page.items) if (!orders.has(order.id)) orders.set(order.id, convertOrder(order, page));
     }
-    return [...orders.values()].slice(0, countMax);
+    return markList([...orders.values()].slice(0, countMax), ...pages);
   }
 
   /** Returns filled orders by closing time. */
-  fetchClosedOrders(symbol?: Optional<string>, ...selection: HistoryArguments): Promise<Order[]> {
+  fetchClosedOrders(symbol?: Optional<string>, ...selection: HistoryArguments): Promise<MarkedList<Order>> {
     return this.#fetchOrderHistory(["closed"], symbol, selection);
   }
 
   /** Returns canceled and expired orders by closing time, also those that were partly filled. */
-  fetchCanceledOrders(symbol?: Optional<string>, ...selection: HistoryArguments): Promise<Order[]> {
+  fetchCanceledOrders(symbol?: Optional<string>, ...selection: HistoryArguments): Promise<MarkedList<Order>> {
     return this.#fetchOrderHistory(["canceled", "expired"], symbol, selection);
   }
 
   /** Returns all orders that are not open by closing time. */
-  fetchCanceledAndClosedOrders(symbol?: Optional<string>, ...selection: HistoryArguments): Promise<Order[]> {
+  fetchCanceledAndClosedOrders(symbol?: Optional<string>, ...selection: HistoryArguments): Promise<MarkedList<Order>> {
     return this.#fetchOrderHistory(["closed", "canceled", "expired", "rejected"], symbol, selection);
   }
 
-  async fetchMyTrades(symbol?: Optional<string>, ...selection: HistoryArguments): Promise<MyTrade[]> {
+  async fetchMyTrades(symbol?: Optional<string>, ...selection: HistoryArguments): Promise<MarkedList<MyTrade>> {
     const fetchPage = this.#createFetcher("fills", { market: await this.resolveSymbol(symbol) });
-    return (await this.fetchHistory({ fetchPage, locateItem: (fill) => fill }, parseHistoryRange(selection))).map(
-      convertFill,
-    );
+    const fills = await this.fetchHistory({ fetchPage, locateItem: (fill) => fill }, parseHistoryRange(selection));
+    return convertList(fills, convertFill);
   }
 
   /** Throws whenever deposit would refuse to send. Call it before each transfer, because a relaunch changes the address. */
@@ -187,20 +190,20 @@ export class AccountClient extends PublicClient {
     return { currency: asset.symbol, network: chainId, address: custodyAddress, tag: `deposit ${this.address}` };
   }
 
-  async fetchDeposits(code?: Optional<string>, ...selection: HistoryArguments): Promise<Transaction[]> {
+  async fetchDeposits(code?: Optional<string>, ...selection: HistoryArguments): Promise<MarkedList<Transaction>> {
     const { custody_address: custodyAddress } = await this.api.getNetwork();
     const source: HistorySource<wire.Deposit> = {
       fetchPage: this.#createFetcher("deposits"),
       locateItem: (deposit) => deposit,
       matchesItem: await this.#createAssetFilter(code),
     };
-    return (await this.fetchHistory(source, parseHistoryRange(selection))).map((deposit) =>
+    return convertList(await this.fetchHistory(source, parseHistoryRange(selection)), (deposit) =>
       convertDeposit(deposit, custodyAddress),
     );
   }
 
   /** Returns every payout that debited the balance: withdrawals and refunds of evicted bids. See info.kind. */
-  async fetchWithdrawals(code?: Optional<string>, ...selection: HistoryArguments): Promise<Transaction[]> {
+  async fetchWithdrawals(code?: Optional<string>, ...selection: HistoryArguments): Promise<MarkedList<Transaction>> {
     const { custody_address: custodyAddress } = await this.api.getNetwork();
     const matchesAsset = await this.#createAssetFilter(code);
     const source: HistorySource<wire.Payout> = {
@@ -210,7 +213,7 @@ export class AccountClient extends PublicClient {
     };
     const payouts = await this.fetchHistory(source, parseHistoryRange(selection));
     const warning = payouts.some(({ payment }) => !payment) ? await this.fetchSettlementWarning() : undefined;
-    return payouts.map((payout) => convertPayout(payout, custodyAddress, warning));
+    return convertList(payouts, (payout) => convertPayout(payout, custodyAddress, warning));
   }
 
   /**
@@ -241,16 +244,16 @@ export class AccountClient extends PublicClient {
   }
 
   /** Returns the trades, deposits, payouts and token transfers that changed the account's total balances. */
-  async fetchLedger(code?: Optional<string>, ...selection: HistoryArguments): Promise<LedgerEntry[]> {
+  async fetchLedger(code?: Optional<string>, ...selection: HistoryArguments): Promise<MarkedList<LedgerEntry>> {
     const range = parseHistoryRange(selection);
     const matchesAsset = await this.#createAssetFilter(code);
     // The lists are separate reads. A block that only some of them reflect would be lost to paging by since.
-    const { height } = await this.api.getBalances(this.address);
+    const { height, stale } = await this.api.getBalances(this.address);
     this.raiseHeightMin(height);
     const fetchEntries = async <List extends "fills" | "deposits" | "payouts" | "transfers">(
       list: List,
       convertRecord: (account: string, record: AccountLists[List]) => LedgerEntry[],
-    ): Promise<LedgerEntry[]> => {
+    ): Promise<MarkedList<LedgerEntry>> => {
       const listEntries = (record: AccountLists[List]): LedgerEntry[] =>
         convertRecord(this.address, record).filter(
           (entry) => entry.height <= height && matchesAsset({ asset: entry.currency }),
@@ -260,7 +263,8 @@ export class AccountClient extends PublicClient {
         locateItem: (record: wire.Inclusion | wire.Payout) => ("cause" in record ? record.cause : record),
         matchesItem: (record) => listEntries(record).length > 0,
       };
-      return (await this.fetchHistory(source, range)).flatMap(listEntries);
+      const records = await this.fetchHistory(source, range);
+      return markList(records.flatMap(listEntries), records);
     };
     const lists = await Promise.all([
       fetchEntries("deposits", listDepositEntries),
@@ -269,7 +273,13 @@ export class AccountClient extends PublicClient {
       fetchEntries("payouts", listPayoutEntries),
     ]);
     const entries = lists.flat().sort((left, right) => left.height - right.height);
-    return applyLimit(entries, ({ timestamp }) => timestamp, range);
+    const getTimestamp = ({ timestamp }: LedgerEntry): number => timestamp;
+    return markHistory(
+      applyLimit(entries, getTimestamp, range),
+      getTimestamp,
+      range,
+      markList([], { stale }, ...lists),
+    );
   }
 
   /** Yields the balances at first, and after every block, fork and reconnection that may have changed them. */
@@ -278,7 +288,7 @@ export class AccountClient extends PublicClient {
       this.#topic,
       parseWatchOptions(options, []),
       () => this.fetchBalance(),
-      ({ info }) => JSON.stringify(info.balances),
+      ({ info, stale }) => JSON.stringify([info.balances, stale]),
     );
   }
 
@@ -445,7 +455,7 @@ export class AccountClient extends PublicClient {
     statuses: Order["status"][],
     symbol: Optional<string>,
     selection: HistoryArguments,
-  ): Promise<Order[]> {
+  ): Promise<MarkedList<Order>> {
     const fetchPage = this.#createFetcher("orders", { status: "closed", market: await this.resolveSymbol(symbol) });
     const source: HistorySource<Order> = {
       fetchPage: async (query) => {

@@ -12,6 +12,7 @@ import { listCapabilities } from "./ccxt/capabilities.js";
 import {
   convertBook,
   convertCandle,
+  convertList,
   convertMarket,
   convertMessages,
   convertStatus,
@@ -23,6 +24,7 @@ import { collectHistory, type HistorySource } from "./ccxt/paging.js";
 import { roundToStep } from "./ccxt/precision.js";
 import type {
   ExchangeStatus,
+  MarkedList,
   Market,
   OHLCV,
   OrderBook,
@@ -188,9 +190,10 @@ export class PublicClient {
     const { catalog } = await this.loadNetwork();
     const markets = symbols?.map((symbol) => catalog.getMarket(symbol)) ?? catalog.markets;
     const tickers: Record<string, Ticker> = {};
-    for (const ticker of (await this.api.listTickers()).items) {
+    const page = await this.api.listTickers();
+    for (const ticker of page.items) {
       const market = markets.find(({ symbol }) => symbol === ticker.market);
-      if (market) tickers[market.symbol] = convertTicker(ticker, market.coin.decimals);
+      if (market) tickers[market.symbol] = convertTicker(ticker, market.coin.decimals, page);
     }
     return tickers;
   }
@@ -207,13 +210,13 @@ export class PublicClient {
     return convertBook(book.market, book, book);
   }
 
-  async fetchTrades(symbol: string, ...selection: HistoryArguments): Promise<Trade[]> {
+  async fetchTrades(symbol: string, ...selection: HistoryArguments): Promise<MarkedList<Trade>> {
     const market = await this.loadMarketRules(symbol);
     const source: HistorySource<wire.Trade> = {
       fetchPage: (query) => this.api.listTrades(market.symbol, query),
       locateItem: (trade) => trade,
     };
-    return (await this.fetchHistory(source, parseHistoryRange(selection))).map(convertTrade);
+    return convertList(await this.fetchHistory(source, parseHistoryRange(selection)), convertTrade);
   }
 
   /** An interval without trades has no candle. */
@@ -221,7 +224,7 @@ export class PublicClient {
     symbol: string,
     timeframe?: Optional<wire.CandleInterval>,
     ...selection: HistoryArguments
-  ): Promise<OHLCV[]> {
+  ): Promise<MarkedList<OHLCV>> {
     const range = parseHistoryRange(selection);
     const market = await this.loadMarketRules(symbol);
     const source: HistorySource<wire.Candle> = {
@@ -230,7 +233,7 @@ export class PublicClient {
       // A candle names no block, so it may depend on any missing one.
       locateItem: (candle) => ({ height: 0, timestamp_ms: candle.open_time_ms }),
     };
-    return (await this.fetchHistory(source, range)).map(convertCandle);
+    return convertList(await this.fetchHistory(source, range), convertCandle);
   }
 
   /** Yields the ticker at first, and after every block that changes it. */
@@ -241,7 +244,8 @@ export class PublicClient {
   ): AsyncGenerator<Ticker, void> {
     await this.loadMarketRules(symbol);
     let previous: string | undefined;
-    const encodeTicker = ({ info }: Ticker): string => JSON.stringify({ ...info, timestamp_ms: undefined });
+    const encodeTicker = ({ info, stale, incomplete }: Ticker): string =>
+      JSON.stringify({ ...info, timestamp_ms: undefined, stale, incomplete });
     const readTicker = (): Promise<Ticker> => this.fetchTicker(symbol);
     for await (const ticker of this.watchValue("blocks", parseWatchOptions(options, extra), readTicker, encodeTicker)) {
       const current = encodeTicker(ticker);
@@ -373,7 +377,7 @@ export class PublicClient {
     }
   }
 
-  protected async fetchHistory<T>(source: HistorySource<T>, range: HistoryRange): Promise<T[]> {
+  protected async fetchHistory<T>(source: HistorySource<T>, range: HistoryRange): Promise<MarkedList<T>> {
     if ((range.until ?? Infinity) < (range.since ?? 0)) return [];
     // to_ms only saves pages: collectHistory applies until itself.
     const to_ms = range.until === undefined ? undefined : range.until + 1;

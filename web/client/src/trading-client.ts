@@ -15,7 +15,6 @@ import {
   OperationRejected,
   OrderNotFound,
   PermissionDenied,
-  TransactionFailed,
 } from "./errors.js";
 import type { LedgerOperation } from "./ledger/transaction.js";
 import type { Submission } from "./node/submission.js";
@@ -23,7 +22,6 @@ import { type Decimal, parseAmount } from "./protocol/amount.js";
 import type { Catalog } from "./protocol/catalog.js";
 import {
   ALL_MARKETS,
-  LANE_TRANSFER,
   type Operation,
   type OrderFields,
   type OrderType,
@@ -57,8 +55,6 @@ export interface OrderArguments {
 export class TradingClient extends SigningClient {
   /** Set by a rejected order, whose cause may be a vote that changed the rules of its market. */
   #mayHaveOutdatedRules = false;
-  /** The newest grant to each key, until it is final. It resolves to undefined if nothing was signed. */
-  readonly #pendingGrants = new Map<string, Promise<Submission | undefined>>();
 
   async createOrder(
     symbol: string,
@@ -183,29 +179,10 @@ export class TradingClient extends SigningClient {
 
   /** Ends the grant to the key with the given address. The account's open orders stay. */
   async revokeTradeKey(key: string): Promise<Finality> {
-    const grant = this.#pendingGrants.get(String(key).toLowerCase());
-    const signRevocation = (): Promise<Submission> =>
-      this.buildAndSubmit(async () => {
-        await this.#fetchControlsNetwork(false);
-        return [{ kind: "revoke_trade_key", key }];
-      });
-    let revocation = await signRevocation();
-    const granted = await grant;
-    if (granted?.record.lane === LANE_TRANSFER) {
-      // The grant of a new key is in another lane, so it may execute after this revocation. Waiting for it before
-      // signing would delay every later cancel.
-      await this.waitForOutcomes(granted, 1, (_outcome, { inclusion }) => inclusion?.final || undefined).catch(
-        (error: unknown) => {
-          if (!(error instanceof TransactionFailed)) throw error;
-        },
-      );
-      await this.waitForOutcomes(revocation, 1, (_outcome, { inclusion }) => inclusion?.final || undefined);
-      const isRegranted = (this.#pendingGrants.get(key.toLowerCase()) ?? grant) !== grant;
-      const controls = await this.retryDeclinedRead(() => this.fetchControls()).catch(() => undefined);
-      const isRevoked = controls?.trade_keys.every((other) => other.key !== key.toLowerCase());
-      if (!isRevoked && !isRegranted) revocation = await signRevocation();
-    }
-    return this.#waitForResult(revocation, extractInclusion);
+    return this.#executeOperation(async () => {
+      await this.#fetchControlsNetwork(false);
+      return { kind: "revoke_trade_key", key };
+    }, extractInclusion);
   }
 
   /** Transfers coins from this key's ledger account to custody. A memo may hold a command. */
@@ -265,21 +242,14 @@ export class TradingClient extends SigningClient {
     needsHeight: boolean,
     computeExpiryHeight: (network: wire.Network) => number,
   ): Promise<Submission> {
-    const address = key.toLowerCase();
-    if (address === this.address) throw new BadRequest("key is the account's own key, which needs no grant");
-    const signing = this.submitTransaction(async () => {
+    if (key.toLowerCase() === this.address) throw new BadRequest("key is the account's own key, which needs no grant");
+    return this.submitTransaction(async () => {
       const network = await this.#fetchControlsNetwork(needsHeight);
       validateRecipient(network.custody_address, key);
       const operations = [wrapOperation({ kind: "grant_trade_key", key, expiryHeight: computeExpiryHeight(network) })];
       if (!(await this.api.getLedgerAccount(key)).exists) operations.push(await this.#buildAccountCreation(key));
       return { operations };
     });
-    const grant = signing.catch(() => undefined);
-    this.#pendingGrants.set(address, grant);
-    const removeGrant = (): boolean =>
-      this.#pendingGrants.get(address) === grant && this.#pendingGrants.delete(address);
-    signing.then((submission) => submission.waitUntilFinal()).then(removeGrant, removeGrant);
-    return signing;
   }
 
   /** A syncing, stale or halted node reports an old height and old parameters, so this waits for a live one. */

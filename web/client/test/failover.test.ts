@@ -65,6 +65,58 @@ test("a period that a node has pruned is read from the next node, or refused", a
   expect(await createClient([pruned, complete]).fetchMyTrades(null, 50)).toHaveLength(1);
 });
 
+test("a list without a period says so if it would continue into pruned records", async () => {
+  const fill = { id: "1", market: "KAL/COIN", side: "buy", quantity: "1", value: "4", height: 9, timestamp_ms: 60 };
+  const node = await startFakeNode(({ pathname }) => ({
+    height: 9,
+    items: pathname.endsWith("/fills") ? [fill] : [],
+    history: { pruned_until_ms: 50 },
+  }));
+  const client = createClient([node]);
+  const lists = [client.fetchMyTrades(), client.fetchMyTrades(null, null, 2, { until: 70 }), client.fetchLedger("KAL")];
+  lists.push(client.fetchClosedOrders() as never, client.fetchTrades("KAL/COIN") as never);
+  for (const list of await Promise.all(lists)) expect(list.prunedUntil).toBe(50);
+  for (const list of [
+    await client.fetchMyTrades(null, null, 1),
+    await client.fetchMyTrades(null, 51),
+    await client.fetchLedger("KAL", null, 1),
+  ]) {
+    expect([list.length, list.prunedUntil]).toEqual([1, undefined]);
+  }
+});
+
+test.each([true, undefined])("every read passes on the mark stale=%s", async (stale) => {
+  const ticker = { market: "KAL/COIN", timestamp_ms: 1 };
+  const order = { id: "1", market: "KAL/COIN", filled: "0" };
+  const node = await startFakeNode(({ pathname }) => {
+    return { stale, items: pathname === "/v1/tickers" ? [ticker] : [], balances: [], order };
+  });
+  const client = createClient([node]);
+  const results = await Promise.all([
+    client.fetchBalance(),
+    client.fetchOrderBook("KAL/COIN"),
+    client.fetchTicker("KAL/COIN"),
+    client.fetchTrades("KAL/COIN"),
+    client.fetchOHLCV("KAL/COIN"),
+    client.fetchOrder("1"),
+    client.fetchOpenOrders(),
+    client.fetchClosedOrders(),
+    client.fetchMyTrades(),
+    client.fetchDeposits(),
+    client.fetchWithdrawals(),
+    client.fetchLedger(),
+  ]);
+  expect(results.map((result) => result.stale)).toEqual(results.map(() => stale));
+});
+
+test("a ticker says that its node lacks blocks", async () => {
+  const page = { items: [{ market: "KAL/COIN", timestamp_ms: 1 }], history: { complete: false } };
+  const client = createClient([await startFakeNode(() => page)]);
+  expect((await client.fetchTicker("KAL/COIN")).incomplete).toBe(true);
+  page.history.complete = true;
+  expect(await client.fetchTicker("KAL/COIN")).not.toHaveProperty("incomplete");
+});
+
 test("fetchOpenOrders has an order that was replaced between two pages", async () => {
   let requestCount = 0;
   const node = await startFakeNode(({ searchParams }) => {

@@ -18,8 +18,9 @@ interface Transaction {
 
 /** A manually stepped ledger with one account, whose lanes all share one sequence. */
 export class FakeLedger {
-  /** Returns the code with which the ledger refuses a new transaction with this sequence number, unless it is a no-op. */
+  /** Returns the code with which the ledger refuses a new transaction with this sequence number, by default unless it is a no-op. */
   findRefusal: ((sequence: number) => string | undefined) | undefined;
+  refusesNoOps = false;
   readonly #events = new EventEmitter().setMaxListeners(0);
   readonly submitted: string[] = [];
   readonly #blocks: Transaction[][] = [];
@@ -112,7 +113,7 @@ export class FakeLedger {
 
   #admitTransaction(transaction: Transaction): string {
     if (this.#blocks.length >= (transaction.expiryHeight ?? Infinity)) return "expired";
-    const refusal = !transaction.isNoOp && this.findRefusal?.(transaction.sequence);
+    const refusal = (!transaction.isNoOp || this.refusesNoOps) && this.findRefusal?.(transaction.sequence);
     if (refusal) return refusal;
     if (transaction.sequence < this.listExecutedIds().length) return "sequence_consumed";
     const pending = this.#mempool.get(transaction.sequence);

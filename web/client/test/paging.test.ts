@@ -1,7 +1,7 @@
 import fc from "fast-check";
 import { expect, test } from "vitest";
-import { collectHistory, type HistorySource } from "../src/ccxt/paging.js";
-import { HistoryIncomplete, type wire } from "../src/index.js";
+import { collectHistory, collectOpenOrderPages, type HistorySource, type PageFetcher } from "../src/ccxt/paging.js";
+import { HistoryIncomplete, NetworkError, type wire } from "../src/index.js";
 
 /** Serves each of heights as an item whose timestamp equals its height, newest first. */
 function createSource(heights: number[], pageSize: number, missing: wire.HeightRange[] = []): HistorySource<number> {
@@ -61,4 +61,29 @@ test("a gap in history fails only the queries that reach it", async () => {
   expect(await collectHistory(source, { since: 21 })).toEqual([21, 22]);
   await expect(collectHistory(source, { limit: 4 })).rejects.toThrow(HistoryIncomplete);
   await expect(collectHistory(source, { since: 10 })).rejects.toThrow(HistoryIncomplete);
+});
+
+/** Serves orderCount open orders. Before each later page, a block replaces the oldest replacedCount. */
+function createRequotedSource(orderCount: number, replacedCount: number): PageFetcher<wire.Order> {
+  let orders = Array.from({ length: orderCount }, (_, index) => ({ id: String(index), sequence: orderCount - index }));
+  let [height, lastSequence] = [0, orderCount];
+  return async ({ cursor, limit = 0 }) => {
+    if (cursor && ++height) {
+      const replaced = orders.splice(orderCount - replacedCount).map(({ id }) => ({ id, sequence: ++lastSequence }));
+      orders = [...replaced.reverse(), ...orders];
+    }
+    const remaining = orders.filter(({ sequence }) => sequence < Number(cursor ?? Infinity));
+    const nextCursor = remaining.length > limit ? String(remaining[limit - 1].sequence) : undefined;
+    return { items: remaining.slice(0, limit), next_cursor: nextCursor, block_hash: String(height) } as never;
+  };
+}
+
+test.each([0, 1, 300])("open orders are whole and marked if each block replaces %d of them", async (replacedCount) => {
+  const pages = await collectOpenOrderPages(createRequotedSource(2200, replacedCount), Infinity);
+  expect(new Set(pages.flatMap(({ items }) => items.map(({ id }) => id))).size).toBe(2200);
+  expect(pages[0].stale).toBe(true);
+});
+
+test("open orders are refused if more have moved than one page holds", async () => {
+  await expect(collectOpenOrderPages(createRequotedSource(1200, 1200), Infinity)).rejects.toThrow(NetworkError);
 });

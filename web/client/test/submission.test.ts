@@ -215,18 +215,24 @@ test("a refused transaction is never resubmitted, and a no-op consumes its seque
   expect((await fixture.sendTransaction()).record.sequence).toBe(1);
 });
 
-test("a transaction fails by expiry only when the block at its expiry height is final", async () => {
-  const fixture = new Fixture();
-  fixture.gateways.faults[0] = "lost_request";
-  const submission = await fixture.sendTransaction();
-  fixture.gateways.faults[0] = undefined;
-  fixture.ledger.findRefusal = () => "insufficient_funds";
-  fixture.tracker.laneFiller = undefined;
-  await fixture.advanceBlocks(submission.record.expiryHeight + 1);
-  expect(submission.state.status).toBe("pending");
-  await fixture.advanceBlocks(1);
-  await expect(submission.waitUntilIncluded()).rejects.toMatchObject({ code: "expired" });
-});
+test.each([true, false])(
+  "a transaction fails by expiry only when the block at its expiry height is final (has a key: %s)",
+  async (hasKey) => {
+    const fixture = new Fixture();
+    fixture.gateways.faults[0] = "lost_request";
+    const submission = await fixture.sendTransaction();
+    fixture.gateways.faults[0] = undefined;
+    fixture.ledger.findRefusal = () => "insufficient_funds";
+    // A no-op that executed would fail the transaction before its expiry.
+    fixture.ledger.refusesNoOps = true;
+    if (!hasKey) fixture.tracker.laneFiller = undefined;
+    await fixture.advanceBlocks(submission.record.expiryHeight + 1);
+    expect(submission.state.status).toBe("pending");
+    expect(fixture.records.some(({ isNoOp }) => isNoOp)).toBe(hasKey);
+    await fixture.advanceBlocks(1);
+    await expect(submission.waitUntilIncluded()).rejects.toMatchObject({ code: "expired" });
+  },
+);
 
 test.each([
   { isForked: false, expected: { status: "failed", error: { code: "sequence_consumed" } } },

@@ -8,7 +8,7 @@ import type * as ccxt from "./structures.js";
 const BASIS_POINT_DECIMALS = 4;
 const ORDER_STATUSES = { open: "open", filled: "closed", cancelled: "canceled", rejected: "rejected" } as const;
 
-type Heights = Pick<wire.AsOf, "height" | "final_height">;
+type Heights = Pick<wire.AsOf, "height" | "final_height" | "stale">;
 
 export function convertMarket(market: wire.Market): ccxt.Market {
   return {
@@ -45,7 +45,11 @@ export function convertStatus(info: wire.Status): ccxt.ExchangeStatus {
   return { status: warning ? "error" : "ok", warning, info };
 }
 
-export function convertTicker(ticker: wire.Ticker, priceDecimals: number): ccxt.Ticker {
+export function convertTicker(
+  ticker: wire.Ticker,
+  priceDecimals: number,
+  page: Pick<wire.Page<wire.Ticker>, "stale" | "history"> = {},
+): ccxt.Ticker {
   const { bid, ask, open, high, low, last } = ticker;
   return {
     symbol: ticker.market,
@@ -61,6 +65,8 @@ export function convertTicker(ticker: wire.Ticker, priceDecimals: number): ccxt.
     baseVolume: ticker.volume,
     quoteVolume: ticker.coin_volume,
     indexPrice: ticker.reference_price,
+    ...convertFreshness([page]),
+    ...(page.history?.complete === false && { incomplete: true }),
     info: ticker,
   };
 }
@@ -119,7 +125,7 @@ export function convertOrder(order: wire.Order, heights: Heights): ccxt.Order {
     remaining: order.remaining,
     status: order.status === "cancelled" && order.reason?.code === "expired" ? "expired" : ORDER_STATUSES[order.status],
     lastUpdateTimestamp: order.closed?.timestamp_ms,
-    ...convertFinality({ height: order.closed?.height ?? heights.height, final_height: heights.final_height }),
+    ...convertFinality({ ...heights, height: order.closed?.height ?? heights.height }),
     info: order,
   };
 }
@@ -203,7 +209,24 @@ export function convertTimestamp(timestamp: number): ccxt.Timestamped {
 }
 
 function convertFinality(heights: Heights): ccxt.Finality {
-  return { height: heights.height, final: heights.height <= heights.final_height };
+  return { height: heights.height, final: heights.height <= heights.final_height, ...convertFreshness([heights]) };
+}
+
+export function convertFreshness(responses: { stale?: boolean }[]): ccxt.Freshness {
+  return responses.some(({ stale }) => stale) ? { stale: true } : {};
+}
+
+/** Gives items the marks of the lists or responses from which they were computed. */
+export function markList<T>(items: T[], ...sources: { stale?: boolean; prunedUntil?: number }[]): ccxt.MarkedList<T> {
+  const prunedUntil = Math.max(0, ...sources.map((source) => source.prunedUntil ?? 0));
+  return Object.assign(items, convertFreshness(sources), prunedUntil > 0 && { prunedUntil });
+}
+
+export function convertList<T, Result>(
+  list: ccxt.MarkedList<T>,
+  convertItem: (item: T) => Result,
+): ccxt.MarkedList<Result> {
+  return markList(list.map(convertItem), list);
 }
 
 export function formatOperationId(record: wire.Deposit | wire.TokenTransfer): string {

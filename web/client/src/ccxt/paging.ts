@@ -1,7 +1,9 @@
-import { BadRequest, HistoryIncomplete } from "../errors.js";
+import { BadRequest, HistoryIncomplete, NetworkError } from "../errors.js";
 import type { PageQuery } from "../node/api.js";
 import type * as wire from "../wire/index.js";
 import type { HistoryRange } from "./arguments.js";
+import { markList } from "./convert.js";
+import type { ListMarks, MarkedList } from "./structures.js";
 
 const DEFAULT_LIMIT = 100;
 const PAGE_ITEMS_MAX = 1000;
@@ -34,24 +36,51 @@ export async function* iteratePages<T>(
 
 /**
  * Returns the pages that hold the first countMax open orders. A replacement moves an order to the first page, so pages
- * of different blocks may omit it. If no pass reflects one block, it returns the pages of all passes, newest pass first.
+ * of different blocks may omit it. If no pass reflects one block, the result is that of collectMovingPages.
  */
 export async function collectOpenOrderPages(
   fetchPage: PageFetcher<wire.Order>,
   countMax: number,
 ): Promise<wire.Page<wire.Order>[]> {
-  const mixedPages: wire.Page<wire.Order>[] = [];
   for (let passCount = 0; passCount < PASSES_MAX; passCount++) {
-    const pages: wire.Page<wire.Order>[] = [];
-    let itemCount = 0;
-    for await (const page of iteratePages(fetchPage, countMax)) {
-      pages.push(page);
-      if ((itemCount += page.items.length) >= countMax) break;
-    }
+    const pages = await collectPages(fetchPage, countMax, countMax);
     if (pages.every((page) => page.block_hash === pages[0]?.block_hash)) return pages;
-    mixedPages.unshift(...pages);
   }
-  return mixedPages;
+  return collectMovingPages(fetchPage, countMax);
+}
+
+/**
+ * Reads the list across blocks, and then its first page again, which must hold every order that has moved meanwhile.
+ * That page comes first in the result. It is marked stale, because an order of another page may have closed since.
+ */
+async function collectMovingPages(
+  fetchPage: PageFetcher<wire.Order>,
+  countMax: number,
+): Promise<wire.Page<wire.Order>[]> {
+  const pages = await collectPages(fetchPage, countMax, 1);
+  const newest = await fetchPage({ limit: PAGE_ITEMS_MAX });
+  if (!newest.next_cursor) return [newest];
+  // An order after the first cursor has not moved since that cursor was issued.
+  const cursor = pages[0]?.next_cursor;
+  const unmovedId = cursor && (await fetchPage({ limit: 1, cursor })).items[0]?.id;
+  if (!newest.items.some(({ id }) => id === unmovedId)) {
+    throw new NetworkError("the open orders change faster than their pages can be read; retry, or pass a symbol");
+  }
+  return [{ ...newest, stale: true }, ...pages];
+}
+
+async function collectPages<T>(
+  fetchPage: PageFetcher<T>,
+  countMax: number,
+  firstPageSize: number,
+): Promise<wire.Page<T>[]> {
+  const pages: wire.Page<T>[] = [];
+  let itemCount = 0;
+  for await (const page of iteratePages(fetchPage, firstPageSize)) {
+    pages.push(page);
+    if ((itemCount += page.items.length) >= countMax) break;
+  }
+  return pages;
 }
 
 /**
@@ -71,18 +100,19 @@ export function applyLimit<T>(items: T[], getTimestamp: (item: T) => number, ran
 }
 
 /** Returns the items that range selects, oldest first. It throws if the node lacks a block in that range. */
-export async function collectHistory<T>(source: HistorySource<T>, range: HistoryRange): Promise<T[]> {
+export async function collectHistory<T>(source: HistorySource<T>, range: HistoryRange): Promise<MarkedList<T>> {
   const { since, until = Infinity, limit = DEFAULT_LIMIT } = range;
   const getTimestamp = (item: T): number => source.locateItem(item).timestamp_ms;
   const isSelected = (item: T): boolean =>
     getTimestamp(item) >= (since ?? 0) && getTimestamp(item) <= until && (source.matchesItem?.(item) ?? true);
   const missing: wire.HeightRange[] = [];
   let items: T[] = [];
-  let firstHeight = 0;
+  let [firstHeight, stale] = [0, false];
   let prunedUntilMs: number | undefined;
   // The extra item shows whether the last block continues.
   for await (const page of iteratePages(source.fetchPage, limit + 1)) {
     missing.push(...(page.history?.missing ?? []));
+    stale ||= page.stale === true;
     prunedUntilMs = page.history?.pruned_until_ms;
     items = applyLimit(page.items.filter(isSelected).reverse().concat(items), getTimestamp, range);
     const oldestItem = since === undefined && items.length >= limit ? items[0] : undefined;
@@ -100,5 +130,16 @@ export async function collectHistory<T>(source: HistorySource<T>, range: History
   if (prunedUntilMs && (since === undefined ? isPastLastPage : since <= prunedUntilMs)) {
     throw new HistoryIncomplete(`the node has pruned the records up to timestamp ${prunedUntilMs}; pass a later since`);
   }
-  return items;
+  return markHistory(items, getTimestamp, range, { stale: stale || undefined, prunedUntil: prunedUntilMs });
+}
+
+/** Gives items, which range has selected, the marks of their source. A selection that ends above the pruned time is whole. */
+export function markHistory<T>(
+  items: T[],
+  getTimestamp: (item: T) => number,
+  { since, limit = DEFAULT_LIMIT }: HistoryRange,
+  { stale, prunedUntil = 0 }: ListMarks,
+): MarkedList<T> {
+  const startMs = since ?? (items.length >= limit ? getTimestamp(items[0] as T) : 0);
+  return markList(items, { stale, prunedUntil: startMs <= prunedUntil ? prunedUntil : 0 });
 }

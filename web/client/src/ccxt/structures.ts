@@ -12,7 +12,20 @@ export interface Timestamped {
   datetime: string;
 }
 
-export interface Finality {
+export interface Freshness {
+  /** Set if no node was current, so that later blocks may exist. */
+  stale?: true;
+}
+
+/** A list that has neither field is whole and current. */
+export interface ListMarks extends Freshness {
+  /** Set if the node has pruned the records up to this timestamp, and the list would otherwise continue into them. */
+  prunedUntil?: number;
+}
+
+export type MarkedList<T> = T[] & ListMarks;
+
+export interface Finality extends Freshness {
   /** The block that the value describes. */
   height: number;
   /** Until that block is final, a fork can change the value. */
@@ -53,7 +66,9 @@ export interface ExchangeStatus {
   info: wire.Status;
 }
 
-export interface Ticker extends Timestamped {
+export interface Ticker extends Timestamped, Freshness {
+  /** Set while the node lacks blocks, whose trades the last price and the statistics then omit. */
+  incomplete?: true;
   symbol: string;
   bid?: Decimal;
   ask?: Decimal;

@@ -2,7 +2,7 @@ import { base64 } from "@scure/base";
 import { parseAddress } from "../ledger/address.js";
 import { ByteReader, isEqualBytes } from "../ledger/codec.js";
 import { readTransaction } from "../ledger/transaction-reader.js";
-import { decodeOperationKind, type Operation } from "../protocol/operation.js";
+import { decodeOperationKind, decodeTradeKey, type Operation } from "../protocol/operation.js";
 import type { SubmissionRecord } from "./submission.js";
 
 /** Under overload, a node serves these before orders. */
@@ -22,6 +22,8 @@ export interface RecordContent {
   /** Whether it transfers coins to custody. For a record without custodyAddress, any transfer counts. */
   isDeposit: boolean;
   isUrgent: boolean;
+  /** The result of decodeTradeKey for each grant and revocation. */
+  tradeKeys: string[];
 }
 
 export function decodeRecordContent({ encoded, custodyAddress }: SubmissionRecord): RecordContent {
@@ -35,5 +37,6 @@ export function decodeRecordContent({ encoded, custodyAddress }: SubmissionRecor
     isPayment: recipients.length > 0 || kinds.includes("withdraw") || kinds.includes("transfer_token"),
     isDeposit: recipients.some((recipient) => !custodyAddress || isEqualBytes(recipient, parseAddress(custodyAddress))),
     isUrgent: kinds.every((kind) => URGENT_KINDS.includes(kind)),
+    tradeKeys: operations.flatMap(({ payload }) => (payload && decodeTradeKey(payload)) ?? []),
   };
 }

@@ -3,9 +3,10 @@ import { base64, hex } from "@scure/base";
 import { BadRequest, TransactionFailed } from "../errors.js";
 import type { Signer } from "../ledger/key.js";
 import { type LedgerOperation, signTransaction } from "../ledger/transaction.js";
-import { wrapOperation } from "../protocol/operation.js";
+import { decodeTradeKey, wrapOperation } from "../protocol/operation.js";
 import type * as wire from "../wire/index.js";
 import type { NodeApi } from "./api.js";
+import { decodeRecordContent } from "./record.js";
 import { retryDeclinedRead, type RetryPolicy } from "./retry.js";
 import type { Submission, SubmissionRecord } from "./submission.js";
 import { SEQUENCE_TAKEN_CODES, type TrackOptions } from "./tracked-transaction.js";
@@ -84,8 +85,8 @@ export class TransactionSender implements LaneFiller {
       while (failureCount !== this.#failureCount) ({ account, failureCount } = await this.#readAccount());
       // The node counts transactions that other programs sent with this key. The tracker adds
       // those that a fork dropped or that have not arrived.
-      const { nextSequence } = this.#scanLane(request.lane, account);
-      return this.#signAndTrack(request, account, nextSequence);
+      const lane = this.#selectLane(request);
+      return this.#signAndTrack({ ...request, lane }, account, this.#scanLane(lane, account).nextSequence);
     });
   }
 
@@ -131,6 +132,18 @@ export class TransactionSender implements LaneFiller {
   async #prepareNoOp(lane: number): Promise<[TransactionRequest, wire.LedgerAccount]> {
     const [target, { account }] = await Promise.all([this.options.loadTarget(), this.#readAccount()]);
     return [{ ...target, lane, operations: [], isUrgent: true }, account];
+  }
+
+  /** The ledger orders only the transactions of one lane, so those that grant or revoke one key share theirs. */
+  #selectLane({ lane, operations }: TransactionRequest): number {
+    const keys = operations.flatMap(
+      (operation) => (operation.kind === "data" && decodeTradeKey(operation.payload)) || [],
+    );
+    if (keys.length === 0) return lane;
+    const predecessor = this.tracker
+      .listSubmissions()
+      .find(({ record }) => decodeRecordContent(record).tradeKeys.some((key) => keys.includes(key)));
+    return predecessor?.record.lane ?? lane;
   }
 
   /** Returns the number after the lane's tracked transactions, which keeps the call order, and the unused ones below it. */

@@ -16,8 +16,9 @@ export const ALL_MARKETS = 0xff;
 
 const FORMAT_VERSION = 1;
 const PAYOUT_ID_BYTES = 16;
-/** The format version, the kind and the account's address precede it. */
-const DELEGATED_KIND_OFFSET = 22;
+/** The format version and the kind precede the address in a grant, a revocation and a delegated operation. */
+const FIRST_ADDRESS_END = 22;
+const DELEGATED_KIND_OFFSET = FIRST_ADDRESS_END;
 const KINDS = {
   place_order: 1,
   cancel_order: 2,
@@ -93,6 +94,12 @@ export function encodeOperation(operation: Operation): Uint8Array {
 export function decodeOperationKind(payload: Uint8Array): Operation["kind"] | undefined {
   const value = payload[payload[1] === KINDS.delegated ? DELEGATED_KIND_OFFSET : 1];
   return (Object.keys(KINDS) as Operation["kind"][]).find((kind) => KINDS[kind] === value);
+}
+
+/** Returns the address, in hexadecimal, of the key that the operation in payload grants or revokes. */
+export function decodeTradeKey(payload: Uint8Array): string | undefined {
+  if (payload[1] !== KINDS.grant_trade_key && payload[1] !== KINDS.revoke_trade_key) return undefined;
+  return hex.encode(payload.subarray(2, FIRST_ADDRESS_END));
 }
 
 /** Returns the id of the withdrawal or deposit refund that one ledger operation causes. */

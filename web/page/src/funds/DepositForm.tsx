@@ -1,11 +1,13 @@
 import { computeScale, formatAmount, type wire } from "@kaldera/client";
 import type { VNode } from "preact";
 import { useState } from "preact/hooks";
+import { ConfirmDialog } from "../components/ConfirmDialog";
 import { CopyField } from "../components/CopyField";
 import { Checkbox } from "../components/Field";
 import { Notice } from "../components/Notice";
 import { SignButton } from "../components/SignButton";
 import { decodeUnits, formatUnits } from "../format";
+import { isInProgress } from "../state/activity";
 import { useActivitySubmitter } from "../state/submitter";
 import { getCatalog, getNetwork, isCurrent } from "../state/node";
 import { useRetainedFields } from "../state/retained";
@@ -21,6 +23,7 @@ export function DepositForm({ address, wallet }: { address?: string; wallet?: wi
     setInput({ text: "" });
     setAcceptedRisk(undefined);
   });
+  const [isReviewing, setIsReviewing] = useState(false);
   const risk = describeRisk();
   const isAllowed = risk === undefined || risk === acceptedRisk;
   const available = wallet && (wallet.balances[input.asset.symbol] ?? "0");
@@ -29,49 +32,68 @@ export function DepositForm({ address, wallet }: { address?: string; wallet?: wi
   const spendable = available === undefined ? 0n : decodeUnits(available) - reserve;
   const amountMax = spendable > 0n ? formatAmount(spendable, input.asset.decimals) : undefined;
   const amount = parseAmountInput(input, available);
+  const title = `Deposit ${formatUnits(amount.value ?? 0n, input.asset)}`;
 
   function submitForm(event: SubmitEvent): void {
     event.preventDefault();
+    if (isInProgress(title)) setIsReviewing(true);
+    else sendDeposit();
+  }
+
+  function sendDeposit(): void {
     if (!amount.value || !isAllowed) return;
     const amountText = formatAmount(amount.value, input.asset.decimals);
-    submitTransaction(`Deposit ${formatUnits(amount.value, input.asset)}`, (trader) =>
+    submitTransaction(title, (trader) =>
       trader.submitDeposit(input.asset.symbol, amountText, null, { allowStalled: risk !== undefined }),
     );
   }
 
   return (
-    <form class="form" onSubmit={submitForm}>
-      <AmountFields assets={coins} input={input} amountMax={amountMax} error={amount.error} onChange={setInput} />
-      {risk && (
-        <>
-          <Notice tone="negative">{risk}</Notice>
-          <Checkbox
-            label="Deposit anyway"
-            isChecked={isAllowed}
-            onChange={(isChecked) => setAcceptedRisk(isChecked ? risk : undefined)}
-          />
-        </>
+    <>
+      <form class="form" onSubmit={submitForm}>
+        <AmountFields assets={coins} input={input} amountMax={amountMax} error={amount.error} onChange={setInput} />
+        {risk && (
+          <>
+            <Notice tone="negative">{risk}</Notice>
+            <Checkbox
+              label="Deposit anyway"
+              isChecked={isAllowed}
+              onChange={(isChecked) => setAcceptedRisk(isChecked ? risk : undefined)}
+            />
+          </>
+        )}
+        <SignButton
+          label={`Deposit ${input.asset.symbol}`}
+          isEnabled={amount.value !== undefined && isAllowed && !isSubmitting}
+        />
+        <p class="hint">
+          The coins move from your ledger wallet to the operators’ custody account and are credited in the same block.
+          There is no fee. Max leaves 1 {input.asset.symbol} in the wallet, which gives your cancels and withdrawals
+          priority when blocks are full.
+        </p>
+        {address && isCurrent.value && isAllowed && (
+          <details open>
+            <summary>Deposit from another wallet</summary>
+            <div class="stack">
+              <CopyField label="Custody address" value={getNetwork().custody_address} />
+              <CopyField label="Required memo" value={`deposit ${address}`} />
+              <p class="hint">Without this memo the sending wallet is credited, not your account.</p>
+            </div>
+          </details>
+        )}
+      </form>
+      {isReviewing && (
+        <ConfirmDialog
+          title="Review deposit"
+          confirmLabel={title}
+          isEnabled={amount.value !== undefined && isAllowed}
+          onConfirm={sendDeposit}
+          onClose={() => setIsReviewing(false)}
+        >
+          <Notice tone="warning">A deposit of the same amount is still in progress. This would be a second one.</Notice>
+        </ConfirmDialog>
       )}
-      <SignButton
-        label={`Deposit ${input.asset.symbol}`}
-        isEnabled={amount.value !== undefined && isAllowed && !isSubmitting}
-      />
-      <p class="hint">
-        The coins move from your ledger wallet to the operators’ custody account and are credited in the same block.
-        There is no fee. Max leaves 1 {input.asset.symbol} in the wallet, which gives your cancels and withdrawals
-        priority when blocks are full.
-      </p>
-      {address && isCurrent.value && isAllowed && (
-        <details open>
-          <summary>Deposit from another wallet</summary>
-          <div class="stack">
-            <CopyField label="Custody address" value={getNetwork().custody_address} />
-            <CopyField label="Required memo" value={`deposit ${address}`} />
-            <p class="hint">Without this memo the sending wallet is credited, not your account.</p>
-          </div>
-        </details>
-      )}
-    </form>
+    </>
   );
 }
 

@@ -15,7 +15,7 @@ import { network, status } from "../state/node";
 import { formatViewUrl, route } from "../state/route";
 import { TradeView } from "../trade/TradeView";
 import { ActivityList } from "./ActivityList";
-import { NodeBanner, NodeIndicator, ProxyNotice } from "./NodeStatus";
+import { HistoryBanner, NodeBanner, NodeIndicator, ProxyNotice } from "./NodeStatus";
 import { SettlementBanner } from "./SettlementBanner";
 
 const VIEWS: { name: string; label: string; Content: FunctionComponent<{ argument: string }> }[] = [
@@ -48,6 +48,7 @@ export function App(): VNode {
       <main>
         <div class="banners">
           <NodeBanner />
+          <HistoryBanner />
           <SettlementBanner />
         </div>
         <ProxyNotice />

@@ -80,15 +80,19 @@ export function NodeBanner(): VNode | null {
       </Notice>
     );
   }
-  if (current?.history.complete === false) {
-    return (
-      <Notice tone="warning">
-        <strong>History is incomplete.</strong> This node is still indexing earlier blocks, so charts, lists and lookups
-        may lack records. Balances, open orders and books are complete.
-      </Notice>
-    );
-  }
   return null;
+}
+
+/** It covers the portfolio, the overview and the candles, which lack blocks only while the node's status says so. */
+export function HistoryBanner(): VNode | null {
+  if (status.value?.history.complete !== false || status.value.state === "syncing") return null;
+  return (
+    <Notice tone="warning">
+      <strong>History is incomplete.</strong> This node is still indexing earlier blocks, so last prices, statistics,
+      charts, lists, lookups and notices of closed orders may lack records. Balances, open orders and books are
+      complete.
+    </Notice>
+  );
 }
 
 /** Says what the reverse proxy in front of the node lacks. The page works without either. */

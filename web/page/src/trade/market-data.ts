@@ -66,7 +66,8 @@ export function buildPreviewContext(
     book: book.data ?? { bids: [], asks: [] },
     ownOrders: ownOrders.data?.items ?? [],
     benchmarks: listBenchmarks(overview.data?.trades ?? [], getBlockTimeMs(overview.data), referencePrice),
-    isComplete: isLoaded && isCurrent.value && !ownOrders.data?.next_cursor,
+    isComplete:
+      isLoaded && isCurrent.value && !ownOrders.data?.next_cursor && overview.data?.history?.complete !== false,
     available: available === undefined ? undefined : decodeUnits(available),
     makerFeeBasisPoints: getParameter("maker_fee_basis_points"),
     takerFeeBasisPoints: getParameter("taker_fee_basis_points"),
@@ -123,7 +124,8 @@ function createOverviewSource(symbol: string): TopicSource<wire.Overview> {
         client.api.listTrades(symbol, { limit: TRADE_COUNT }),
         client.api.listTickers(),
       ]);
-      return { trades: trades.items, tickers: tickers.items, candles: {} };
+      const history = [trades.history, tickers.history].find((coverage) => coverage?.complete === false);
+      return { trades: trades.items, tickers: tickers.items, candles: {}, history };
     },
   };
 }
