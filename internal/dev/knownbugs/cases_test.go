@@ -14,10 +14,19 @@ const repositoryDirectory = "../../.."
 
 var bugIDPattern = regexp.MustCompile(`\b[A-Z]{3,}-\d+\b`)
 
+// expectation is the verdict that a script must give.
+type expectation string
+
+const (
+	expectFailure expectation = "fail"
+	expectPass    expectation = "pass"
+	expectEither  expectation = "race"
+)
+
 // bugCase is one row of testdata/cases.tsv.
 type bugCase struct {
-	id     string
-	isRace bool
+	id          string
+	expectation expectation
 	// command runs in the subdirectory of testdata that directory names.
 	directory, command string
 }
@@ -26,10 +35,10 @@ func loadCases(t *testing.T) (cases []bugCase) {
 	lines := strings.Split(strings.TrimSpace(string(require.Value(os.ReadFile("testdata/cases.tsv")))), "\n")
 	for _, line := range lines[1:] {
 		fields := strings.Split(line, "\t")
-		if len(fields) != 4 || fields[1] != "fail" && fields[1] != "race" {
-			t.Fatalf("cases.tsv has the row %q, expected an id, fail or race, a directory and a command", line)
+		if len(fields) != 4 || !slices.Contains([]expectation{expectFailure, expectPass, expectEither}, expectation(fields[1])) {
+			t.Fatalf("cases.tsv has the row %q, expected an id, fail, pass or race, a directory and a command", line)
 		}
-		cases = append(cases, bugCase{id: fields[0], isRace: fields[1] == "race", directory: fields[2], command: fields[3]})
+		cases = append(cases, bugCase{id: fields[0], expectation: expectation(fields[1]), directory: fields[2], command: fields[3]})
 	}
 	return cases
 }
@@ -38,7 +47,7 @@ func TestReadmeListsEveryCaseAsAKnownIssue(t *testing.T) {
 	_, section, _ := strings.Cut(string(require.Value(os.ReadFile(repositoryDirectory+"/README.md"))), "\n## Known issues\n")
 	listedIDs := bugIDPattern.FindAllString(section, -1)
 	for _, bug := range loadCases(t) {
-		if !slices.Contains(listedIDs, bug.id) {
+		if bug.expectation != expectPass && !slices.Contains(listedIDs, bug.id) {
 			t.Errorf("the known issues of README.md lack %s", bug.id)
 		}
 	}

@@ -61,7 +61,7 @@ func newIsolatedCommand(t *testing.T, cpuList string, arguments ...string) *exec
 	return exec.CommandContext(t.Context(), "taskset", append(isolation, arguments...)...)
 }
 
-func TestOpenBugsFailAsExpected(t *testing.T) {
+func TestScriptsGiveTheExpectedVerdicts(t *testing.T) {
 	cpuPool := newCPUPool(t)
 	for _, bug := range loadCases(t) {
 		t.Run(bug.id, func(t *testing.T) {
@@ -74,11 +74,13 @@ func TestOpenBugsFailAsExpected(t *testing.T) {
 			}
 			for range setupAttemptsMax {
 				switch exitCode, output := runScript(t, bug, cpuList); {
-				case exitCode == exitBugPresent, exitCode == exitBugAbsent && bug.isRace:
+				case exitCode == exitBugPresent && bug.expectation == expectPass:
+					t.Fatalf("%s failed:\n%s", bug.command, output)
+				case exitCode == exitBugAbsent && bug.expectation == expectFailure:
+					t.Fatalf("%s passed, but is marked as expected to fail:\n%s", bug.command, output)
+				case exitCode == exitBugPresent, exitCode == exitBugAbsent:
 					t.Logf("exit status %d: %s", exitCode, output[strings.LastIndexByte(output, '\n')+1:])
 					return
-				case exitCode == exitBugAbsent:
-					t.Fatalf("%s passed, but is marked as expected to fail:\n%s", bug.command, output)
 				default:
 					t.Logf("exit status %d:\n%s", exitCode, output)
 				}
