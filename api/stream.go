@@ -118,7 +118,7 @@ type Overview struct {
 	History *Coverage         `json:"history,omitempty" doc:"Present while the node backfills its history: tickers, trades and candles may lack the missing blocks."`
 }
 
-// AccountEvents is what one block did to one account. Each list is in execution order.
+// AccountEvents is what one block did to one account. Each list is in execution order, except that rejected orders come first.
 type AccountEvents struct {
 	Orders         []Order         `json:"orders,omitempty"`
 	Fills          []Fill          `json:"fills,omitempty"`

@@ -49,6 +49,8 @@ type Client struct {
 	nodes      *nodePool
 	httpClient *http.Client
 	heightMin  uint64
+	// reviseHeight, unless nil, returns a heightMin that came from a node, or a lower one if current nodes contradict it.
+	reviseHeight func(ctx context.Context, height uint64) uint64
 	// bodyBytesMax and timeout bound each request.
 	bodyBytesMax int64
 	timeout      time.Duration
@@ -87,7 +89,7 @@ func New(nodeURLs ...string) (*Client, error) {
 // it to read the effect of a transaction, because a failover may reach a node that lags.
 func (c *Client) WithMinHeight(height uint64) *Client {
 	view := *c
-	view.heightMin = height
+	view.heightMin, view.reviseHeight = height, nil
 	return &view
 }
 
@@ -106,13 +108,18 @@ type call struct {
 
 // readState reads a route that accepts min_height.
 func readState[T any](ctx context.Context, c *Client, path string, query url.Values) (*T, error) {
+	target := path
 	if c.heightMin != 0 {
 		query.Set("min_height", strconv.FormatUint(c.heightMin, 10))
 	}
 	if len(query) > 0 {
-		path += "?" + query.Encode()
+		target += "?" + query.Encode()
 	}
-	return readTarget[T](ctx, c, path)
+	response, err := readTarget[T](ctx, c, target)
+	if revised, isRevised := errors.AsType[*revisedHeightError](err); isRevised {
+		return readState[T](ctx, c.WithMinHeight(revised.height), path, query)
+	}
+	return response, err
 }
 
 func readTarget[T any](ctx context.Context, c *Client, target string) (*T, error) {
@@ -134,6 +141,11 @@ func (c *Client) callNode(ctx context.Context, index int64, request call) error 
 	err := c.roundTrip(requestCtx, index, request)
 	if c.needsRoute {
 		err = checkRouteExists(err)
+	}
+	if c.reviseHeight != nil && hasErrorCode(err, api.CodeBehind) && strings.Contains(request.target, fmt.Sprint("min_height=", c.heightMin)) {
+		if height := c.reviseHeight(ctx, c.heightMin); height < c.heightMin {
+			return &revisedHeightError{height}
+		}
 	}
 	switch {
 	case err != nil && ctx.Err() != nil:
@@ -208,6 +220,9 @@ func decodeResponse(statusCode int, encoded []byte, response any) error {
 
 // isNodeFailure reports whether another node may succeed where one returned err.
 func isNodeFailure(err error) bool {
+	if _, isRevised := errors.AsType[*revisedHeightError](err); isRevised {
+		return false
+	}
 	answer, isAnswer := errors.AsType[*api.Error](err)
 	return !isAnswer || answer.Status == http.StatusTooManyRequests || answer.Status >= http.StatusInternalServerError
 }

@@ -1,12 +1,16 @@
 package client
 
 import (
+	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"iter"
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -252,18 +256,84 @@ func TestTraderWaitsForANodeThatRestartsBeforeItsFirstAnswer(t *testing.T) {
 }
 
 func TestCollectPagesOmitsNoOrderIfEveryPageHasAnotherBlock(t *testing.T) {
-	var height uint64
-	orders := []api.Order{{ID: 3}, {ID: 2}, {ID: 1}}
-	collected, err := CollectPages(10, func(request PageRequest) (*api.Page[api.Order], error) {
-		height++
-		page := &api.Page[api.Order]{AsOf: api.AsOf{BlockHash: ledger.Hash{byte(height)}}, TotalCount: new(3)}
-		if request.Cursor == "" {
-			page.Items, page.NextCursor = slices.Clone(orders[:2]), "a"
-		} else {
-			orders = slices.Concat(orders[2:], orders[:2]) // A replacement has moved the oldest order.
+	const orderCount = pageSizeMax + 200
+	for _, replacedCount := range []int{1, 150, orderCount} {
+		// sequences holds the sequence number of each order, by id. A replacement changes nothing else.
+		sequences, lastSequence, height := make([]int, orderCount), 0, 0
+		replaceOldest := func(count int) (ids []uint64) {
+			for id := range uint64(orderCount) {
+				ids = append(ids, id)
+			}
+			slices.SortStableFunc(ids, func(a, b uint64) int { return sequences[a] - sequences[b] })
+			for _, id := range ids[:count] {
+				lastSequence++
+				sequences[id] = lastSequence
+			}
+			return slices.Concat(ids[count:], ids[:count])
 		}
-		return page, nil
+		replaceOldest(orderCount)
+		collected, err := CollectPages(2*orderCount, func(request PageRequest) (*api.Page[api.Order], error) {
+			height++
+			page := &api.Page[api.Order]{AsOf: api.AsOf{BlockHash: ledger.Hash{byte(height)}}, TotalCount: new(orderCount)}
+			cursor, _ := strconv.Atoi(request.Cursor) // The first page has none.
+			for _, id := range slices.Backward(replaceOldest(replacedCount)) {
+				if len(page.Items) == request.Limit {
+					page.NextCursor = strconv.Itoa(sequences[page.Items[request.Limit-1].ID])
+				} else if cursor == 0 || sequences[id] < cursor {
+					page.Items = append(page.Items, api.Order{ID: id})
+				}
+			}
+			return page, nil
+		})
+		if replacedCount == orderCount {
+			require.Equal(t, true, errors.Is(err, ErrUnavailable))
+			continue
+		}
+		require.NoError(t, err)
+		ids := map[uint64]bool{}
+		for _, order := range collected.Items {
+			ids[order.ID] = true
+		}
+		require.Equal(t, []any{orderCount, orderCount, true}, []any{len(collected.Items), len(ids), collected.Stale})
+	}
+}
+
+func TestSubscribeEndsAtACursorThatCurrentNodesContradict(t *testing.T) {
+	var refusalCount atomic.Int64
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	serve := func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == statusPath {
+			_ = json.NewEncoder(writer).Encode(api.Status{State: api.StateLive, AsOf: api.AsOf{Height: 5}})
+			return
+		}
+		if refusalCount.Add(1) > 4 {
+			cancel()
+		}
+		if connection, err := websocket.Accept(writer, request, nil); err == nil {
+			defer connection.CloseNow()
+			_ = wsjson.Write(ctx, connection, api.StreamMessage{Topic: api.TopicBlocks, Error: &api.Error{Status: 503, Code: api.CodeBehind}})
+			for err == nil {
+				_, _, err = connection.Read(ctx)
+			}
+		}
+	}
+	cursor := api.FormatStreamCursor(ledger.BlockRef{Height: 1e9, Hash: ledger.Hash{1}})
+	for _, err := range startNodes(t, serve, serve).Subscribe(ctx, Subscription{Topic: api.TopicBlocks, Cursor: cursor}) {
+		require.Equal(t, true, hasErrorCode(err, api.CodeCursorExpired))
+	}
+}
+
+func TestStatementIsRequestedAgainWhileTheNodeIsBusy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		readyTime := time.Now().Add(30 * time.Second)
+		nodes := require.Value(New("http://0")).WithHTTPClient(&http.Client{Transport: roundTripFunc(func(*http.Request) (*http.Response, error) {
+			if time.Now().Before(readyTime) {
+				return newJSONResponse(http.StatusServiceUnavailable, api.Error{Code: api.CodeOverloaded})
+			}
+			return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader("time,height,"))}, nil
+		})})
+		_, err := nodes.ExportStatement(t.Context(), ledger.Address{1}, time.UnixMilli(0), time.Now(), nil)
+		require.NoError(t, err)
 	})
-	require.NoError(t, err)
-	require.Equal(t, []any{orders, true}, []any{collected.Items, collected.Stale})
 }

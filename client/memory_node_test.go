@@ -43,6 +43,8 @@ const (
 	syncing
 	overstatesSequences
 	reportsRejections
+	// enforcesMinHeight refuses a read whose min_height is above its head.
+	enforcesMinHeight
 	// omitsChanges reports only its head after the first block, like a node whose outcomes lag behind its blocks.
 	omitsChanges
 	// The following behaviors forward the transactions first.
@@ -115,6 +117,8 @@ func (m *memoryNodes) RoundTrip(request *http.Request) (*http.Response, error) {
 		return nil, &net.OpError{Op: "dial", Err: errConnection}
 	case behavior == syncing:
 		return newJSONResponse(http.StatusServiceUnavailable, api.Error{Code: api.CodeSyncing})
+	case behavior == enforcesMinHeight && m.isBehind(request):
+		return newJSONResponse(http.StatusServiceUnavailable, api.Error{Code: api.CodeBehind})
 	case behavior == pausesEveryRequest:
 		return newJSONResponse(http.StatusServiceUnavailable, api.Error{Code: api.CodeOverloaded, RetryAfterMs: retryAfterMsMax, PauseOrders: true})
 	case request.Method == http.MethodGet && m.reportedResources != nil && m.reportedResources(request) != nil:
@@ -159,6 +163,11 @@ func (m *memoryNodes) RoundTrip(request *http.Request) (*http.Response, error) {
 		}()
 	}
 	return &http.Response{StatusCode: http.StatusOK, Body: reader}, nil
+}
+
+func (m *memoryNodes) isBehind(request *http.Request) bool {
+	heightMin, _ := strconv.ParseUint(request.URL.Query().Get("min_height"), 10, 64) // An absent one is 0.
+	return heightMin > require.Value(m.base.GetInfo(request.Context())).Head.Height
 }
 
 func (m *memoryNodes) readResource(request *http.Request, behavior nodeBehavior) any {

@@ -44,9 +44,9 @@ func (s *claimSet) discardOutdated(admission claim) {
 	}
 }
 
-// isPayment reports whether e deposits, withdraws or transfers.
+// isPayment reports whether e deposits, withdraws or transfers, or decides whether such a transaction executes.
 func isPayment(e *entry) bool {
-	return slices.ContainsFunc(e.transaction.Operations, func(operation ledger.Operation) bool {
+	return e.decidesPayment || slices.ContainsFunc(e.transaction.Operations, func(operation ledger.Operation) bool {
 		switch decoded, _ := protocol.DecodeOperation(operation.Data); decoded.(type) {
 		case protocol.Withdraw, protocol.TransferToken:
 			return true
@@ -132,8 +132,8 @@ func (b *batch) expireClaims(now time.Time) {
 			return false
 		}
 		last := e.claims[len(e.claims)-1]
-		b.tracker.resolve(e, e.newUnconfirmedError(fmt.Errorf("%s reports it as %s, but no second node has confirmed that within %s",
-			b.client.nodes.redactedURLs[last.nodeIndex], last.Stage, confirmationTimeout)))
+		b.tracker.resolve(e, e.newUnconfirmedError(fmt.Errorf("%s has reported it as %s for %s, but %w",
+			b.client.nodes.redactedURLs[last.nodeIndex], last.Stage, confirmationTimeout, errNoSecondNode)))
 		return true
 	})
 }

@@ -77,6 +77,8 @@ type nodeDelivery struct {
 	isDeferred bool
 	// isCarried is set if a node has admitted the transaction in the request of a successor.
 	isCarried bool
+	// decidesPayment is set for the no-op of SettleTransaction, whose finality makes a caller repeat a payment.
+	decidesPayment bool
 	// isUnreachable is set if the sequence number is too far ahead of the ledger's to fill the gap.
 	isUnreachable bool
 	claimSet

@@ -108,3 +108,39 @@ func TestSettlementNeedsASecondNodeAndEndsWithoutOne(t *testing.T) {
 		require.ErrorContains(t, getError(), "list only a node that you trust")
 	})
 }
+
+func TestOneNodeCannotInventTheNoOpThatSettlesAPayment(t *testing.T) {
+	for _, hasOrderTakenSequence := range []bool{false, true} {
+		runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+			f.setBehaviors(claimsFinality, claimsMempool, claimsMempool)
+			f.reportLedgerTransactions(api.LedgerTransaction{Status: api.TransactionUnknown}, api.TransactionLookup{})
+			if hasOrderTakenSequence {
+				f.setBehaviors(claimsMempool)
+				f.startOrder()
+			}
+			getError := f.startCall(func() (*api.TransactionLookup, error) {
+				return f.SettleTransaction(t.Context(), &UnconfirmedError{Sender: f.key.Address(), Lane: protocol.LaneData})
+			})
+			f.setBehaviors(claimsFinality)
+			f.base.produceBlocks(60)
+			requireUnconfirmed(t, getError())
+		})
+	}
+}
+
+func TestPaymentWhoseSequenceNumberAnOrderTookIsSettledAsRefused(t *testing.T) {
+	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+		f.reportLedgerTransactions(api.LedgerTransaction{Status: api.TransactionUnknown}, api.TransactionLookup{})
+		f.startOrder()
+		getError := f.startCall(func() (*api.TransactionLookup, error) {
+			return f.SettleTransaction(t.Context(), &UnconfirmedError{Sender: f.key.Address(), Lane: protocol.LaneData})
+		})
+		f.base.produceBlocks(4 * finalBlocks)
+		_, isRefused := errors.AsType[*RefusedError](getError())
+		require.Equal(t, true, isRefused)
+		getError = f.startOrder()
+		f.base.produceBlocks(finalBlocks)
+		require.NoError(t, getError())
+		f.requireExecuted("PlaceOrder", "PlaceOrder")
+	})
+}

@@ -244,3 +244,54 @@ func TestOneNodesAdmissionIsNoSuccessWithConfirmOnSecondNode(t *testing.T) {
 		requirePending(t, getError)
 	})
 }
+
+func TestHeightThatNoNodeCouldContradictIsLoweredOnceOneDoes(t *testing.T) {
+	const falseHeight = 1_000_000_000
+	runWithScriptedNodes(t, 2, TraderOptions{}, func(t *testing.T, s *scriptedNodes) {
+		s.base.produceBlocks(3)
+		s.setBehaviors(honest, refusesConnections)
+		getError, report := s.startOrder(), newExecuted(api.StageFinal, true, appliedOutcome)
+		report.Outcome.Height = falseHeight
+		s.setBehaviors(refusesConnections, refusesConnections)
+		s.takeRequest(0).reportProgress(3, report)
+		require.NoError(t, getError())
+		require.Equal(t, falseHeight, s.Client().heightMin)
+
+		s.setBehaviors(refusesConnections, enforcesMinHeight)
+		require.Equal(t, 3, require.Value(s.GetCurrentHeight(t.Context())))
+		require.Equal(t, 3, s.Client().heightMin)
+		_, err := s.Client().WithMinHeight(falseHeight).GetNetwork(t.Context())
+		require.ErrorContains(t, err, ErrUnavailable.Error())
+	})
+}
+
+func TestRevocationFollowsAGrantInTheTransferLane(t *testing.T) {
+	tradeKey := ledger.Address{9}
+	grant := append(protocol.WrapOperations(protocol.GrantTradeKey{Key: tradeKey}), newPayment(0, recipientIndex, 1).Operations...)
+	getLane := func(request *scriptedRequest) uint8 {
+		return require.Value(ledger.DecodeSignedTransaction(request.Transactions[0])).Transaction.Lane
+	}
+	for _, isGrantTracked := range []bool{true, false} {
+		runWithScriptedNodes(t, 1, TraderOptions{}, func(t *testing.T, s *scriptedNodes) {
+			s.network.Parameters = map[string]string{protocol.RulesVersion.String(): "3"}
+			if isGrantTracked {
+				s.startCall(func() (*api.TransactionLookup, error) {
+					return s.ExecuteRequest(t.Context(), protocol.LaneTransfer, grant...)
+				})
+				s.takeRequest(0).reportProgress(0, inMempool)
+			}
+			getError := s.startCall(func() (*api.TransactionLookup, error) { return s.RevokeTradeKey(t.Context(), tradeKey) })
+			if !isGrantTracked {
+				early := s.takeRequest(0)
+				require.Equal(t, protocol.LaneData, getLane(early))
+				rejection := api.OperationOutcome{Status: api.OperationRejected, Reason: &api.Reason{Code: protocol.ReasonUnknownTradeKey.String()}}
+				early.reportProgress(3, newExecuted(api.StageFinal, true, rejection))
+				requirePending(t, getError)
+			}
+			revocation := s.takeRequest(0)
+			require.Equal(t, protocol.LaneTransfer, getLane(revocation))
+			revocation.reportProgress(3, newExecuted(api.StageFinal, true, appliedOutcome))
+			require.NoError(t, getError())
+		})
+	}
+}

@@ -3,7 +3,6 @@ package client
 import (
 	"fmt"
 	"net/url"
-	"reflect"
 	"slices"
 
 	"github.com/kaldera-market/kaldera/api"
@@ -37,13 +36,16 @@ func setQuery[T comparable](query url.Values, name string, value T) url.Values {
 //
 // The result has the block of its first page, and is stale or incomplete if any page is. A replacement moves an open order
 // to the first page, so that list starts again if a block arrives between two pages. If that keeps happening, the result
-// is stale: it has every open order, but may have some that have since traded or closed.
+// is stale: it has every open order, but may have some that have since traded or closed. If more orders have moved than
+// one page holds, it returns ErrUnavailable.
 func CollectPages[T any](itemCountMax int, list func(PageRequest) (*api.Page[T], error)) (*api.Page[T], error) {
 	if itemCountMax < 1 {
 		return nil, fmt.Errorf("the item limit is %d, expected at least 1", itemCountMax)
 	}
 	collected := &api.Page[T]{Items: []T{}}
 	interruptionCount := 0
+	// newestCursor follows the item that was the newest before the last restart.
+	var newestCursor string
 	for len(collected.Items) < itemCountMax {
 		page, err := list(PageRequest{
 			Limit: min(itemCountMax-len(collected.Items), pageSizeMax), Cursor: collected.NextCursor,
@@ -53,7 +55,14 @@ func CollectPages[T any](itemCountMax int, list func(PageRequest) (*api.Page[T],
 			return nil, err
 		case collected.NextCursor == "":
 		case page.TotalCount != nil && page.BlockHash != collected.BlockHash:
-			if interruptionCount++; interruptionCount <= listRestartsMax {
+			if interruptionCount++; interruptionCount == listRestartsMax {
+				newest, err := list(PageRequest{Limit: 1})
+				if err != nil || newest.NextCursor == "" {
+					return newest, err
+				}
+				newestCursor = newest.NextCursor
+			}
+			if interruptionCount <= listRestartsMax {
 				collected = &api.Page[T]{Items: []T{}}
 				continue
 			}
@@ -72,13 +81,15 @@ func CollectPages[T any](itemCountMax int, list func(PageRequest) (*api.Page[T],
 		}
 	}
 	if interruptionCount > listRestartsMax {
-		return addMovedItems(collected, itemCountMax, list)
+		return addMovedItems(collected, itemCountMax, newestCursor, list)
 	}
 	return collected, nil
 }
 
 // addMovedItems reads the first page again, and merges it into collected.
-func addMovedItems[T any](collected *api.Page[T], itemCountMax int, list func(PageRequest) (*api.Page[T], error)) (*api.Page[T], error) {
+func addMovedItems[T any](
+	collected *api.Page[T], itemCountMax int, newestCursor string, list func(PageRequest) (*api.Page[T], error),
+) (*api.Page[T], error) {
 	if collected.Stale = true; collected.NextCursor != "" {
 		return collected, nil
 	}
@@ -92,12 +103,18 @@ func addMovedItems[T any](collected *api.Page[T], itemCountMax int, list func(Pa
 		}
 		return fmt.Sprint(item)
 	}
-	// If the page ends with an item that has changed, more may have moved than it holds.
-	hasAllMoved := first.NextCursor == "" || (len(first.Items) > 0 &&
-		slices.ContainsFunc(collected.Items, func(item T) bool { return reflect.DeepEqual(item, first.Items[len(first.Items)-1]) }))
 	isOnFirstPage := map[string]bool{}
 	for _, item := range first.Items {
 		isOnFirstPage[getKey(item)] = true
+	}
+	hasAllMoved := first.NextCursor == ""
+	if !hasAllMoved {
+		// Every moved item precedes the newest one that has not moved.
+		unmoved, err := list(PageRequest{Limit: 1, Cursor: newestCursor})
+		if err != nil {
+			return nil, err
+		}
+		hasAllMoved = len(unmoved.Items) == 1 && isOnFirstPage[getKey(unmoved.Items[0])]
 	}
 	collected.Items = slices.Concat(first.Items, slices.DeleteFunc(collected.Items, func(item T) bool { return isOnFirstPage[getKey(item)] }))
 	if !hasAllMoved || len(collected.Items) > itemCountMax {

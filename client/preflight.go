@@ -56,6 +56,9 @@ func (t *Trader) readPreflight(ctx context.Context, request preflightRequest) (p
 		func(response *api.Preflight) bool {
 			return !t.isOtherCustody(response.CustodyAddress) && isSelectable(preflight{Preflight: response}.getStatus())
 		})
+	if _, isRevised := errors.AsType[*revisedHeightError](err); isRevised {
+		return t.readPreflight(ctx, request)
+	}
 	if err == nil && result.CustodyAddress.IsZero() && request.needsCurrent {
 		// A node of an earlier release names custody only in its network.
 		var network *api.Network

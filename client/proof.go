@@ -46,6 +46,7 @@ func (c *Client) verifyNodeBalances(
 	ctx context.Context, index int64, verifier *proof.Verifier, address ledger.Address,
 ) (*proof.Balances, error) {
 	var claim api.BalanceProof
+	c = c.WithMinHeight(c.heightMin) // No node's word lowers the height that a proof must have.
 	target := fmt.Sprintf("/v1/accounts/%s/proof?min_height=%d", address, c.heightMin)
 	if err := c.callNode(ctx, index, call{method: http.MethodGet, target: target, response: &claim}); err != nil {
 		return nil, err

@@ -31,7 +31,7 @@ type rawBody struct {
 
 // ExportStatement returns, as CSV, every change of owner's balances in the final blocks from start up to but
 // excluding end, between the opening and closing balances. A node that has pruned the period replays the ledger,
-// which can take hours; observeProgress, unless nil, is called meanwhile.
+// which can take hours; observeProgress, unless nil, is called meanwhile. While no node can answer, it retries for a minute.
 func (c *Client) ExportStatement(
 	ctx context.Context, owner ledger.Address, start, end time.Time, observeProgress func(api.StatementProgress),
 ) ([]byte, error) {
@@ -39,7 +39,7 @@ func (c *Client) ExportStatement(
 		return nil, fmt.Errorf("the period is %s to %s, expected a start from 1970 on and a later end", start, end)
 	}
 	view := *c
-	view.timeout, view.bodyBytesMax = statementTimeout, statementBytesMax
+	view.timeout, view.bodyBytesMax, view.retryBudget = statementTimeout, statementBytesMax, traderRetryBudget
 	query := url.Values{"from_ms": {fmt.Sprint(start.UnixMilli())}, "to_ms": {fmt.Sprint(end.UnixMilli() - 1)}}
 	for {
 		body, err := readState[rawBody](ctx, &view, formatAccountPath(owner, "statement"), query)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -65,6 +66,9 @@ func (c *Client) Subscribe(ctx context.Context, subscriptions ...Subscription) i
 			if subscribedCount == len(cursors) {
 				refusalCount, delay = 0, reconnectDelayInitial
 			}
+			if hasErrorCode(err, api.CodeBehind) && len(c.nodes.urls) > 1 {
+				err = cmp.Or(c.checkCursorHeights(ctx, cursors), err)
+			}
 			isNodeSpecific := hasErrorCode(err, api.CodeCursorExpired) || hasErrorCode(err, api.CodeUpgradeRequired)
 			if isNodeSpecific && refusalCount+1 < len(c.nodes.urls) {
 				refusalCount++
@@ -80,6 +84,23 @@ func (c *Client) Subscribe(ctx context.Context, subscriptions ...Subscription) i
 			c.nodes.skipNode(index, nil)
 		}
 	}
+}
+
+// checkCursorHeights returns api.CodeCursorExpired if current nodes contradict a cursor, which they would never reach.
+func (c *Client) checkCursorHeights(ctx context.Context, cursors map[string]string) error {
+	var heightMax uint64
+	for _, cursor := range cursors {
+		block, _ := api.ParseStreamCursor(cursor) // An empty cursor has the height 0.
+		heightMax = max(heightMax, block.Height)
+	}
+	if heightMax <= heightMarginBlocks {
+		return nil
+	}
+	if height := c.confirmHeight(context.WithoutCancel(ctx), heightMax); height < heightMax {
+		return &api.Error{Status: http.StatusGone, Code: api.CodeCursorExpired, Detail: fmt.Sprintf(
+			"the cursor is at block %d, but current nodes have block %d; reload and subscribe without a cursor", heightMax, height)}
+	}
+	return nil
 }
 
 // streamFromNode passes one connection's messages to handle and advances cursors.

@@ -1,10 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/url"
+	"slices"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -119,7 +121,30 @@ func (t *Trader) RevokeTradeKey(ctx context.Context, key ledger.Address) (*api.T
 	if err := t.checkControls(ctx); err != nil {
 		return nil, err
 	}
-	return t.Execute(ctx, protocol.RevokeTradeKey{Key: key})
+	// A grant that creates the key's account is in the transfer lane, and a revocation in the data lane can overtake it.
+	revocation := protocol.RevokeTradeKey{Key: key}
+	if !t.hasPendingTransferGrant(key) {
+		outcome, err := t.Execute(ctx, revocation)
+		if rejection, isRejected := errors.AsType[*RejectedError](err); !isRejected || rejection.Reason.Code != protocol.ReasonUnknownTradeKey.String() {
+			return outcome, err
+		}
+	}
+	return t.ExecuteRequest(ctx, protocol.LaneTransfer, protocol.WrapOperations(revocation)...)
+}
+
+// hasPendingTransferGrant reports whether the Trader delivers a grant to key in the transfer lane.
+func (t *Trader) hasPendingTransferGrant(key ledger.Address) (found bool) {
+	t.sender.updateTracker(func(tracked *tracker) {
+		entries := cmp.Or(tracked.accounts[t.keyAddress], new(account)).lanes[protocol.LaneTransfer].entries
+		found = slices.ContainsFunc(entries, func(e *entry) bool {
+			return slices.ContainsFunc(e.transaction.Operations, func(operation ledger.Operation) bool {
+				decoded, _ := protocol.DecodeOperation(operation.Data)
+				grant, isGrant := decoded.(protocol.GrantTradeKey)
+				return isGrant && grant.Key == key
+			})
+		})
+	})
+	return found
 }
 
 // CancelAllAfter sets the dead-man switch: unless it is set again, the exchange cancels all of the account's

@@ -101,7 +101,11 @@ func (t *Trader) Ledger() Ledger { return t.getRetryingClient().NewRelay(t.netwo
 func (t *Trader) Client() *Client {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.client.WithMinHeight(t.observedHeight)
+	view := t.client.WithMinHeight(t.observedHeight)
+	if len(view.nodes.urls) > 1 {
+		view.reviseHeight = t.reviseHeight
+	}
+	return view
 }
 
 // getRetryingClient is Client for the reads of the Trader's own calls, which wait while no node can answer.

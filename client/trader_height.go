@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"net/http"
 	"sync"
 	"time"
@@ -24,7 +25,7 @@ func (t *Trader) GetCurrentHeight(ctx context.Context) (uint64, error) {
 }
 
 // observeHeight makes later reads reflect the block that an outcome names, and returns the height that it has adopted.
-// observedHeight never falls, so a false one would disable every read.
+// A false one would fail every read until reviseHeight lowers it.
 func (t *Trader) observeHeight(ctx context.Context, height uint64) uint64 {
 	t.mutex.Lock()
 	expectedHeight := t.referenceHeight + uint64(time.Since(t.referenceTime)/t.sender.blockInterval)
@@ -40,6 +41,25 @@ func (t *Trader) observeHeight(ctx context.Context, height uint64) uint64 {
 	}
 	t.observedHeight = max(t.observedHeight, height)
 	return height
+}
+
+// revisedHeightError ends a read whose min_height current nodes contradict. The read is repeated with height.
+type revisedHeightError struct{ height uint64 }
+
+func (e *revisedHeightError) Error() string {
+	return fmt.Sprintf("a node has overstated the height, and current nodes have block %d", e.height)
+}
+
+// reviseHeight implements Client.reviseHeight. It covers a height that the Trader adopted while no other node answered.
+// No current node is heightMarginBlocks behind a true height, so reads never go back among honest nodes.
+func (t *Trader) reviseHeight(ctx context.Context, height uint64) uint64 {
+	revised := max(t.client.confirmHeight(context.WithoutCancel(ctx), height), t.client.heightMin)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if revised < height && t.observedHeight >= height {
+		t.observedHeight, t.referenceHeight, t.referenceTime = revised, revised, time.Now()
+	}
+	return revised
 }
 
 // confirmHeight returns height, unless at most one node has nearly reached it and a current node has not. It then

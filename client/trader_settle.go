@@ -78,6 +78,7 @@ func (t *Trader) consumeSequence(ctx context.Context, laneIndex uint8, sequence 
 				Sender: t.keyAddress, Lane: laneIndex, Sequence: sequence, AuthorityVersion: tracked.accounts[t.keyAddress].authorityVersion,
 				ExpiryHeight: t.sender.salt, Operations: protocol.WrapOperations(protocol.NoOp{}),
 			}, t.key)
+			candidate.decidesPayment = true
 			return candidate
 		})
 		if err == nil {
@@ -87,8 +88,10 @@ func (t *Trader) consumeSequence(ctx context.Context, laneIndex uint8, sequence 
 			return err
 		}
 		_, err = candidate.submission.WaitFinal(ctx)
-		if refused, isRefused := errors.AsType[*RefusedError](err); err == nil || (isRefused &&
-			(refused.Code == ledger.SubmitSequenceConsumed || refused.Code == ledger.SubmitSequenceConflict)) {
+		refused, isRefused := errors.AsType[*RefusedError](err)
+		isConsumed := err == nil || (isRefused && (refused.Code == ledger.SubmitSequenceConsumed || refused.Code == ledger.SubmitSequenceConflict))
+		// No second node has confirmed the end of an order or a cancel, so a no-op follows it.
+		if isConsumed && (len(t.client.nodes.urls) == 1 || isPayment(candidate)) {
 			return nil
 		}
 		if added != nil || ctx.Err() != nil {

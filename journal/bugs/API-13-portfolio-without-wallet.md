@@ -2,12 +2,12 @@
 
 **Found by:** A model that tested the read path.
 
-**How it showed:** A portfolio topic did not get its wallet.
+**How it showed:** A portfolio topic did not get its wallet. A statement once answered 500 amid disk faults.
 
-**Cause:** Loading the account table outdated no topic.
+**Cause:** Loading the account table outdated no topic. A statement passed on the error of a history file or of a snapshot, which has no code.
 
-**Fix:** A portfolio without a wallet is read again at the next block. The statement's status 500 was not investigated.
+**Fix:** A portfolio without a wallet is read again at the next block. Both errors of a statement are 503 `history_unavailable`.
 
 **Cost:** One read for each block until the table is loaded.
 
-**Tests:** `TestPortfolioOmitsTheWalletOfAnotherBlockAndIsReadAgain`.
+**Tests:** `TestPortfolioOmitsTheWalletOfAnotherBlockAndIsReadAgain`, `TestStatementThatADiskFaultPreventsIsUnavailable`.

@@ -6,8 +6,8 @@
 
 **Cause:** Refused clients had no queue.
 
-**Fix:** They are served in order.
+**Fix:** Those that retry are served in order (API-21).
 
 **Cost:** The replay can idle for 10 s after a queued client leaves.
 
-**Tests:** `TestRefusedClientGetsTheNextReplay`.
+**Tests:** `TestClientThatRetriesGetsTheNextReplay`.

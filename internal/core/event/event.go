@@ -145,6 +145,8 @@ type Rejection struct {
 	// Account is the sender, or the account for which the sender acted with a valid trade key.
 	Account ledger.Address
 	Reason  protocol.Reason
+	// IsOrderIDOpen is set if the operation tried to place an order, and an open order of Account has the same id.
+	IsOrderIDOpen bool
 }
 
 // QueuedPayout is a payout that entered a queue.

@@ -177,7 +177,21 @@ func (x *executor) applyInstruction(current *instruction) {
 	}
 	if reason != protocol.ReasonNone {
 		x.events.Rejections = append(dense.Reserve(x.events.Rejections),
-			event.Rejection{Cause: x.cause, Account: x.sender.owner, Reason: reason})
+			event.Rejection{Cause: x.cause, Account: x.sender.owner, Reason: reason, IsOrderIDOpen: x.isOrderIDOpen(current.operation)})
+	}
+}
+
+// isOrderIDOpen reports whether operation places an order with the id of one of the sender's open orders.
+func (x *executor) isOrderIDOpen(operation protocol.Operation) bool {
+	switch operation := operation.(type) {
+	case protocol.PlaceOrder:
+		return x.sender.account != noAccount && x.book.Find(x.sender.account, operation.ID) != book.NoSlot
+	case protocol.ReplaceOrder:
+		return x.isOrderIDOpen(operation.Order)
+	case protocol.Delegated:
+		return x.isOrderIDOpen(operation.Operation)
+	default:
+		return false
 	}
 }
 

@@ -132,7 +132,7 @@ func (e extractor) extractRejections(records *Records) {
 		request.Payload = bytes.Clone(request.Payload)
 		rejection := Rejection{e.getOrigin(rejected.Cause), transaction.Sender, rejected.Account, request}
 		records.Rejections = append(records.Rejections, rejection)
-		if order, found := rejection.GetOrder(e.marketCount); found {
+		if order, found := rejection.GetOrder(e.marketCount); found && !rejected.IsOrderIDOpen {
 			records.Orders = append(records.Orders, order)
 		}
 	}

@@ -111,3 +111,18 @@ func TestDelegatedOperationsBelongToTheAccount(t *testing.T) {
 	require.Equal(t, api.OrderRejected, getJSON[api.OrderLookup](n, "/v1/accounts/%s/orders/2", seller).Order.Status)
 	n.expectError("/v1/accounts/"+seller.String()+"/orders/3", http.StatusNotFound, api.CodeNotFound, "does not exist")
 }
+
+func TestRejectionDoesNotReportAnOpenOrderWithItsIDAsRejected(t *testing.T) {
+	n, key := startTestNode(t), replaytest.TraderAddress(2)
+	stream := n.openStream()
+	stream.sendRequest(api.StreamRequest{Type: api.RequestSubscribe, Topic: api.TopicAccountPrefix + seller.String()})
+	stream.readMessage()
+	n.publishBlock(n.NewOperations(seller, newOrder(7, protocol.Sell, 4_100, 1_000), protocol.GrantTradeKey{Key: key, ExpiryHeight: 90}))
+	stream.readMessage()
+	invalid := newOrder(7, protocol.Sell, 4_100, 0)
+	n.publishBlock(n.NewOperations(seller, invalid, protocol.ReplaceOrder{ID: 5, Order: newOrder(7, protocol.Sell, 4_200, 1_000)}),
+		n.NewOperations(key, protocol.Delegated{Account: seller, Operation: invalid}))
+	events := stream.readMessage().Account
+	require.Equal(t, []int{3, 0}, []int{len(events.Rejections), len(events.Orders)})
+	require.Equal(t, 0, len(getAllPages[api.Order](n, "/v1/accounts/%s/orders?status=closed&", seller)))
+}

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -143,5 +144,33 @@ func TestStatementOfThePresentIsRefusedIfFinalBlocksAreDatedAfterIt(t *testing.T
 		n.server.options.getTime = time.Now
 		path := fmt.Sprint("/v1/accounts/", seller, "/statement?to_ms=", time.Now().Add(time.Hour).UnixMilli())
 		n.startRequest(path, nil).expectError(api.CodeInvalidRequest, "clock is ahead")
+
+		// A period of the present is served while the blocks are at most a minute ahead.
+		final := n.Events[0].Source.TimestampMs
+		n.server.options.getTime = func() time.Time { return time.UnixMilli(int64(final - statementClockSkewMsMax)) }
+		response := n.startRequest(fmt.Sprint("/v1/accounts/", seller, "/statement?to_ms=", final-1), nil)
+		require.ErrorContains(n.t, errors.New(string(<-response.flushed)), "time,height,")
+	})
+}
+
+func TestOutcomesOfOrdersWithOneIDAreEqualInWaitsAndLookups(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		n.server.gateway.Activate()
+		n.publishBlock(n.NewDeposit(buyer, replaytest.Coin, 100_000, ""), n.NewOperations(buyer, newOrder(1, protocol.Buy, 4000, 9000)))
+		var transactions []*ledger.SignedTransaction
+		for sequence := range uint64(3) {
+			transactions = append(transactions, signSellerOperation(sequence, newOrder(7, protocol.Sell, 4000, 1000*(1+sequence))))
+		}
+		n.publishSigned(transactions[:2]...)
+		n.publishSigned(transactions[2])
+		for range 1 + ledger.FinalityDepth {
+			for index, signed := range transactions {
+				id, expected := signed.ComputeID().String(), fmt.Sprint(1+index, ".000")
+				update := readNext[api.SubmissionUpdate](n.startRequest("/v1/submissions/"+id+"?until=included", nil))
+				require.Equal(t, expected, update.Transactions[0].Outcome.Operations[0].Order.Filled)
+				require.Equal(t, expected, readNext[api.TransactionLookup](n.startRequest("/v1/transactions/"+id, nil)).Operations[0].Order.Filled)
+			}
+			n.publishSigned()
+		}
 	})
 }

@@ -24,6 +24,8 @@ const (
 	// streamPercentMax is the part of the connections that streams may hold. It is below that of lacksConnections.
 	streamPercentMax = 85
 	burstSeconds     = 2
+	// requestBurstMin lets the costliest request through at any configured rate.
+	requestBurstMin = costAdmission + costMax + detailFillsMax/detailFillsPerCost
 	// waitOutcomesPerRequest converts a client's request rate to the operations' outcomes that its waits may report. A wait
 	// costs one request, but many can name the same transaction of 2,048 operations.
 	waitOutcomesPerRequest = 100
@@ -90,7 +92,7 @@ func newClientLimits(options Options) *clientLimits {
 	subscribersMax := int64(cmp.Or(options.SubscribersMax, DefaultSubscribersMax))
 	return &clientLimits{
 		trustedProxies:  options.TrustedProxies,
-		requestRate:     newClientRate(rate, costMax),
+		requestRate:     newClientRate(rate, requestBurstMin),
 		signatureRate:   newClientRate(rate, requestSignaturesMax),
 		valueRate:       newClientRate(rate, costMax),
 		waitOutcomeRate: newClientRate(rate*waitOutcomesPerRequest, ledger.OperationsMax),

@@ -15,14 +15,32 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-func TestRefusedClientGetsTheNextReplay(t *testing.T) {
+func TestClientThatRetriesGetsTheNextReplay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		work := &statements{replay: new(statementReplay)}
-		require.Equal(t, []bool{false, false}, []bool{work.admitReplay("second"), work.admitReplay("absent")})
+		for _, clientKey := range []string{"once", "second", "absent", "second", "absent"} {
+			require.Equal(t, false, work.admitReplay(clientKey))
+		}
 		work.replay = nil
 		require.Equal(t, []bool{false, true}, []bool{work.admitReplay("first"), work.admitReplay("second")})
 		time.Sleep(replayQueueTimeout + time.Second)
 		require.Equal(t, true, work.admitReplay("first"))
+	})
+}
+
+func TestClientThatDoesNotRetryKeepsNoReplayFromOthers(t *testing.T) {
+	work := &statements{replay: new(statementReplay)}
+	require.Equal(t, false, work.admitReplay("refused"))
+	work.replay = nil
+	require.Equal(t, true, work.admitReplay("later"))
+}
+
+func TestCostliestRequestFitsTheBurstOfEveryRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limits := newClientLimits(Options{RequestsPerSecondMax: 1})
+		for _, cost := range []int{costAdmission, costMax, detailFillsMax / detailFillsPerCost} {
+			require.NoError(t, limits.chargeClient(client{key: "client"}, cost))
+		}
 	})
 }
 

@@ -52,20 +52,23 @@ type statements struct {
 type queuedClient struct {
 	key         string
 	requestTime time.Time
+	// hasRetried is set from the second refusal on. Only then does the replay wait for the client.
+	hasRetried bool
 }
 
 // admitReplay reports whether the client may start a replay, and otherwise queues it. The caller holds mutex.
 func (w *statements) admitReplay(clientKey string) bool {
 	w.queue = slices.DeleteFunc(w.queue, func(queued queuedClient) bool { return time.Since(queued.requestTime) > replayQueueTimeout })
 	index := slices.IndexFunc(w.queue, func(queued queuedClient) bool { return queued.key == clientKey })
+	nextIndex := slices.IndexFunc(w.queue, func(queued queuedClient) bool { return queued.hasRetried })
 	switch {
-	case w.replay == nil && (index == 0 || len(w.queue) == 0):
-		w.queue = w.queue[index+1:]
+	case w.replay == nil && (nextIndex < 0 || (0 <= index && index <= nextIndex)):
+		w.queue = slices.DeleteFunc(w.queue, func(queued queuedClient) bool { return queued.key == clientKey })
 		return true
 	case index >= 0:
-		w.queue[index].requestTime = time.Now()
+		w.queue[index].requestTime, w.queue[index].hasRetried = time.Now(), true
 	case len(w.queue) < replayQueueLengthMax:
-		w.queue = append(w.queue, queuedClient{clientKey, time.Now()})
+		w.queue = append(w.queue, queuedClient{key: clientKey, requestTime: time.Now()})
 	}
 	return false
 }
@@ -181,10 +184,19 @@ func (i *statementInput) resolvePeriod(r *historyReader) (statementPeriod, error
 			"query.from_ms is %d, but the last final block has the time %d", i.FromMs, final.TimestampMs)
 	}
 	// Such a period includes the present, so its reader expects every final block in it.
-	if nowMs := uint64(r.server.options.getTime().UnixMilli()); nowMs <= i.ToMs && max(i.ToMs, nowMs+statementClockSkewMsMax) < final.TimestampMs {
+	nowMs := uint64(r.server.options.getTime().UnixMilli())
+	if nowMs <= i.ToMs && max(i.ToMs, nowMs+statementClockSkewMsMax) < final.TimestampMs {
 		return period, render.NewError(api.CodeInvalidRequest,
 			"query.to_ms is %d, which has not passed, but the ledger's clock is ahead and the last final block has the time %d; "+
 				"omit the end of the period or choose a later one", i.ToMs, final.TimestampMs)
+	}
+	// A statement has no mark of staleness, and the next one starts where an ended period ends.
+	next, hasNext := r.view.FindBlock(period.finalHeight + 1)
+	isClosed := final.TimestampMs > i.ToMs || (hasNext && next.TimestampMs > i.ToMs)
+	awaitsFinality := hasNext && i.ToMs < nowMs && r.server.getNodeStatus().State == api.StateLive
+	if !isClosed && (r.asOf.Stale || awaitsFinality) {
+		return period, render.NewError(api.CodeBehind, "this node's final blocks end at the time %d, so it may lack some up to query.to_ms %d; "+
+			"retry, use another node or choose an earlier end", final.TimestampMs, i.ToMs)
 	}
 	period.ToMs = min(i.ToMs, final.TimestampMs)
 	period.anchor.Block = ledger.BlockRef{Height: r.asOf.Height, Hash: r.asOf.BlockHash}
@@ -248,7 +260,7 @@ func (w *statements) releaseReplay(finished *statementReplay) {
 func (s *Server) replayStatement(ctx context.Context, period statementPeriod, observeHeight func(uint64)) ([]byte, error) {
 	replayer, err := s.newReplayer(s.options.Genesis.Start.Height)
 	if err != nil {
-		return nil, err
+		return nil, render.NewError(api.CodeHistoryUnavailable, "this node cannot start a replay; retry or use another node")
 	}
 	result, err := statement.Replay(ctx, replayer, period.Request, period.finalHeight, observeHeight)
 	if err != nil {

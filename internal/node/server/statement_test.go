@@ -4,15 +4,22 @@ import (
 	"bytes"
 	"encoding/csv"
 	"fmt"
+	"io/fs"
 	"maps"
 	"math/rand/v2"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/node/history"
 	"github.com/kaldera-market/kaldera/internal/node/history/historytest"
@@ -124,4 +131,53 @@ func TestStatementMemoIsNoFormulaWithAnySeparator(t *testing.T) {
 	if expected := ",\"'rent;'=1+1;May\t'@A1|' -2\n'+3\"\n"; !strings.Contains(encoded, expected) {
 		t.Errorf("the statement lacks the cell %q:\n%s", expected, encoded)
 	}
+}
+
+func TestStatementOmitsNoKnownBlockOfAnEndedPeriod(t *testing.T) {
+	n := newTestNode(t, historytest.NewNetwork(t))
+	withShortWaitTimeout(&n.options)
+	n.startServer()
+	for range 2 + ledger.FinalityDepth {
+		n.publishBlock(n.NewDeposit(buyer, replaytest.Coin, 1000, ""))
+	}
+	path := "/v1/accounts/" + buyer.String() + "/statement?"
+	n.waitForCompleteHistory()
+	n.expectError(path+n.formatPeriod(1, 3), http.StatusServiceUnavailable, api.CodeBehind, "")
+
+	stale := n.GetStatus()
+	stale.IsLedgerUnreachable = true
+	n.status.Store(&stale)
+	n.expectError(path, http.StatusServiceUnavailable, api.CodeBehind, "")
+	waittest.WaitUntil(t, "a stale node serves a period of its final blocks", func() bool {
+		return n.sendRequest(http.MethodGet, path+n.formatPeriod(1, 2), "").statusCode == http.StatusOK
+	})
+}
+
+// unreadableBackend has no readable snapshot.
+type unreadableBackend struct{ Backend }
+
+func (unreadableBackend) LoadChain(uint64) (*replay.Chain, error) { return nil, syscall.EIO }
+
+func TestStatementThatADiskFaultPreventsIsUnavailable(t *testing.T) {
+	n := startTestNode(t)
+	for range 30 {
+		n.publishBlock(n.NewDeposit(buyer, replaytest.Coin, 1000, ""))
+	}
+	n.waitForCompleteHistory()
+	period := require.Value(readHistory(n.server, 0, (&statementInput{AddressInput: AddressInput{buyer}, TimeInput: TimeInput{ToMs: timeMsMax}}).resolvePeriod))
+	waittest.WaitUntil(t, "the statement reads a truncated file", func() bool {
+		require.NoError(t, filepath.WalkDir(n.options.HistoryDirectory, func(path string, entry fs.DirEntry, err error) error {
+			if err == nil && !entry.IsDir() {
+				_ = os.Truncate(path, 0) // The store may have deleted the file.
+			}
+			return nil
+		}))
+		_, err := n.server.readStatement(t.Context(), &statements{reading: semaphore.NewWeighted(1)}, period)
+		require.Equal(t, true, err == nil || hasCode(convertStatementError(err), api.CodeHistoryUnavailable))
+		return err != nil
+	})
+
+	broken := &Server{options: Options{Genesis: n.options.Genesis, Backend: unreadableBackend{}, Ledger: n.ledger}}
+	_, err := broken.replayStatement(t.Context(), period, nil)
+	require.Equal(t, true, hasCode(convertStatementError(err), api.CodeHistoryUnavailable))
 }

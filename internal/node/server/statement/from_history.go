@@ -41,7 +41,10 @@ func ReadHistory(
 			read(view)
 			err = cmp.Or(err, s.checkCoverage(view, anchor.Block))
 		})
-		return cmp.Or(storeErr, err)
+		if storeErr != nil {
+			return ErrUnavailable // The store logs the failure, and restores the blocks.
+		}
+		return err
 	}
 	var firstBlock history.Block
 	var hasFirstBlock bool
