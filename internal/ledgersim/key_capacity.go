@@ -4,9 +4,8 @@ import "github.com/kaldera-market/kaldera/ledger"
 
 // Authorities stay in the state for ever and cost no fee, so admission bounds their keys. A replay checks no bound.
 const (
-	defaultFreeKeysMax = 250_000
-	// keyCapacityFactor times Options.FreeKeysMax is the bound for accounts with a balance.
-	keyCapacityFactor = 4
+	defaultFreeKeysMax = 800_000
+	defaultKeysMax     = 1_000_000
 	// weightPerKey is one coin.
 	weightPerKey = 1000
 )
@@ -29,7 +28,7 @@ func (l *Ledger) checkKeyCapacity(offered *entry) *refusal {
 	sender, keyCount := &l.state.accounts[offered.senderIndex], countAdditionalKeys(offered.nextAuthority)
 	switch storedCount := l.state.additionalKeyCount; {
 	case sender.isPriority || keyCount <= countAdditionalKeys(sender.authority) || storedCount < l.options.FreeKeysMax:
-	case storedCount >= keyCapacityFactor*l.options.FreeKeysMax:
+	case storedCount >= l.options.KeysMax:
 		return newRefusal(ledger.SubmitInsufficientFunds, "the ledger stores %d additional keys, so no balance permits a larger authority", storedCount)
 	case l.state.computeWeight(offered.senderIndex) < weightPerKey*uint64(keyCount):
 		return newRefusal(ledger.SubmitInsufficientFunds,

@@ -10,7 +10,7 @@ import (
 )
 
 func TestAuthorityKeysAreBoundedExceptForPriorityAccountsAndRotations(t *testing.T) {
-	options, poor := ledgersim.Options{FreeKeysMax: 2}, ledgertest.NewKey(99)
+	options, poor := ledgersim.Options{FreeKeysMax: 2, KeysMax: 8}, ledgertest.NewKey(99)
 	f := newFixture(t, 7, options)
 	f.expectAccepted(signOperations(f.keys[1], 0, 0, append(newTransfers(1, poor.Address(), 1), newAuthorityChange(1, f.keys[:3]...)...)))
 	f.ProduceBlock(0)

@@ -54,7 +54,9 @@ type fetchRefusingLedger struct {
 	isRepaired atomic.Bool
 }
 
-func (l *fetchRefusingLedger) NewLedgerClient(string) (ledgerapi.Client, error) { return l, nil }
+func (l *fetchRefusingLedger) NewLedgerClient(string, ledger.ChainID) (ledgerapi.Client, error) {
+	return l, nil
+}
 
 func (l *fetchRefusingLedger) FetchShards(ctx context.Context, request shard.Request, keys []*ledger.PrivateKey, handle func(shard.Update) error) error {
 	if !l.isRepaired.Load() {

@@ -10,7 +10,7 @@ import (
 
 // Environment creates a node's connections to the ledger and to its peers.
 type Environment interface {
-	NewLedgerClient(url string) (ledgerapi.Client, error)
+	NewLedgerClient(url string, chainID ledger.ChainID) (ledgerapi.Client, error)
 	NewFollower(client *ledgerclient.Client, config ledgerclient.FollowerConfig) *ledgerclient.Follower
 	NewPeerNetwork(key *ledger.PrivateKey, config peer.Config) (peer.Network, error)
 }
@@ -19,8 +19,8 @@ type Environment interface {
 type DefaultEnvironment struct{}
 
 // NewLedgerClient implements Environment.
-func (DefaultEnvironment) NewLedgerClient(url string) (ledgerapi.Client, error) {
-	return ledgerhttp.NewClient(url)
+func (DefaultEnvironment) NewLedgerClient(url string, chainID ledger.ChainID) (ledgerapi.Client, error) {
+	return ledgerhttp.NewSigningClient(url, chainID)
 }
 
 // NewFollower implements Environment.

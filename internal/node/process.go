@@ -9,6 +9,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/node/ledgerclient"
 	"github.com/kaldera-market/kaldera/internal/node/priority"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -40,7 +41,9 @@ func newProcess(ctx context.Context, options Options) (*process, error) {
 	if err != nil {
 		return nil, err
 	}
-	p.ledger, err = ledgerclient.NewClient(p.Config.Ledger.URLs, p.Environment.NewLedgerClient)
+	p.ledger, err = ledgerclient.NewClient(p.Config.Ledger.URLs, func(url string) (ledgerapi.Client, error) {
+		return p.Environment.NewLedgerClient(url, p.genesis.ChainID)
+	})
 	return p, err
 }
 

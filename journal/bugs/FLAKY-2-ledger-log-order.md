@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Tests.** `TestServedURLIsFoundAfterOtherLogRecords` supplies the order that failed.
+**Tests.** `TestServedURLIsFoundAfterOtherLogRecords` supplies the order that failed, and fails if only the first record is read.

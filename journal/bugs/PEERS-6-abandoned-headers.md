@@ -1,6 +1,6 @@
-# PEERS-6 and LEADS-15: headers of abandoned blocks let any reader stop the ledger
+# PEERS-6: headers of abandoned blocks let any reader stop the ledger
 
-**Found** by the models that tested peers and leads. After an accepted loss, three public headers stopped each leader, at any later time.
+**Found** by a model that tested peers. After an accepted loss, three public headers stopped each leader, at any later time.
 
 **Cause.** Nothing recorded that the operators had accepted the loss.
 

@@ -8,6 +8,8 @@
 
 **Fix:** It writes to a buffer.
 
+**Same mistake:** A ledger replica's `/metrics` had no limit at all. It now computes one buffered response at a time (`TestScrapesRunOneAtATimeAndDoNotWaitForReaders`).
+
 **Cost:** One copy of the response.
 
 **Tests:** `TestUnreadResponsesAreBoundedAndFreeTheMetricsHandler`.

@@ -28,7 +28,9 @@ type Credential struct {
 
 // RequestLine is the part of a request that a Credential signs, which determines its cost.
 type RequestLine struct {
-	Method string
+	// ChainID names the ledger. A signer of release c6e7c95 leaves it empty, which every ledger accepts.
+	ChainID ledger.ChainID
+	Method  string
 	// URI is the path and the query, without the prefix of a proxy.
 	URI       string
 	BodyBytes int64
@@ -44,10 +46,10 @@ func SignCredential(now time.Time, request RequestLine, keys []*ledger.PrivateKe
 	return credential
 }
 
-// ComputeDigest returns what each key signs. It names no chain, because holding a key does not depend on one.
+// ComputeDigest returns what each key signs.
 func (c Credential) ComputeDigest(request RequestLine) ledger.Hash {
 	content := codec.AppendUint(codec.AppendUint(nil, c.UnixNanoseconds), uint64(request.BodyBytes))
-	return ledger.ComputeDigest("ledger/client-credential", "", codec.AppendBytes(codec.AppendBytes(content, request.Method), request.URI))
+	return ledger.ComputeDigest("ledger/client-credential", request.ChainID, codec.AppendBytes(codec.AppendBytes(content, request.Method), request.URI))
 }
 
 // GetTime returns the time of signing by the signer's clock.

@@ -52,6 +52,7 @@ type Client struct {
 	baseURLs   []string
 	active     atomic.Pointer[endpoint]
 	httpClient *http.Client
+	chainID    ledger.ChainID
 }
 
 var _ ledgerapi.Client = (*Client)(nil)
@@ -87,7 +88,7 @@ func (c *Client) sendRequest(ctx context.Context, baseURL, method, path string, 
 	if err != nil {
 		return nil, httpclient.RedactError(err)
 	}
-	addCredential(request, path)
+	c.addCredential(request, path)
 	response, err := c.httpClient.Do(request)
 	if err != nil {
 		return nil, fmt.Errorf("reach the ledger: %w", httpclient.RedactError(err))

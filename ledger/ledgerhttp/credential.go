@@ -17,9 +17,18 @@ func WithSigningKeys(ctx context.Context, keys []*ledger.PrivateKey) context.Con
 	return context.WithValue(ctx, signingKeysKey{}, keys)
 }
 
-func addCredential(request *http.Request, path string) {
+// NewSigningClient is NewClient for a signer, whose credentials are then valid only on the ledger with chainID.
+func NewSigningClient(baseURL string, chainID ledger.ChainID) (*Client, error) {
+	client, err := NewClient(baseURL)
+	if err == nil {
+		client.chainID = chainID
+	}
+	return client, err
+}
+
+func (c *Client) addCredential(request *http.Request, path string) {
 	if keys, _ := request.Context().Value(signingKeysKey{}).([]*ledger.PrivateKey); len(keys) > 0 {
-		line := ledgerapi.RequestLine{Method: request.Method, URI: path, BodyBytes: request.ContentLength}
+		line := ledgerapi.RequestLine{ChainID: c.chainID, Method: request.Method, URI: path, BodyBytes: request.ContentLength}
 		request.Header.Set(ledgerapi.CredentialHeader, ledgerapi.SignCredential(time.Now(), line, keys).Encode())
 	}
 }

@@ -20,8 +20,8 @@ type faultyLedger struct {
 }
 
 // NewLedgerClient implements node.Environment.
-func (i *Injector) NewLedgerClient(url string) (ledgerapi.Client, error) {
-	client, err := ledgerhttp.NewClient(url)
+func (i *Injector) NewLedgerClient(url string, chainID ledger.ChainID) (ledgerapi.Client, error) {
+	client, err := ledgerhttp.NewSigningClient(url, chainID)
 	return faultyLedger{client, i}, err
 }
 

@@ -113,7 +113,7 @@ func (l *link) runConnections(ctx context.Context) error {
 	}
 	defer controls.CloseNow()
 	if l.peers.Datagrams != nil {
-		address, err := net.ResolveUDPAddr("udp", l.peers.dialer.getConnectedAddress(l.peers.Addresses[l.index]))
+		address, err := net.ResolveUDPAddr("udp", l.peers.dialer.GetConnectedAddress(l.peers.Addresses[l.index]))
 		if err != nil {
 			return err
 		}

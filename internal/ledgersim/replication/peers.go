@@ -9,6 +9,7 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -50,7 +51,7 @@ type Peers struct {
 	Membership
 	tlsConfig   *tls.Config
 	transport   *http.Transport
-	dialer      *replicaDialer
+	dialer      *tcpsocket.Dialer
 	datagramKey datagramKey
 }
 
@@ -88,8 +89,8 @@ func NewPeers(membership Membership, producerKey *ledger.PrivateKey) (*Peers, er
 	peers.transport.MaxIdleConns, peers.transport.MaxIdleConnsPerHost = connectionsPerPeerMax, connectionsPerPeerMax
 	// With a connection for each request, a payout never waits behind a large submission.
 	peers.transport.ForceAttemptHTTP2 = false
-	peers.dialer = newReplicaDialer()
-	peers.transport.DialContext = peers.dialer.dialReplica
+	peers.dialer = tcpsocket.NewDialer(dialTimeout)
+	peers.transport.DialContext = peers.dialReplica
 	if membership.DialContext != nil {
 		peers.transport.DialContext = membership.DialContext
 	}
@@ -124,6 +125,15 @@ func (p *Peers) GetURL(index int) *url.URL {
 
 func (p *Peers) describeRecipient(address string) string {
 	return address + " of " + strings.Join(p.Addresses, ",")
+}
+
+func (p *Peers) dialReplica(ctx context.Context, network, address string) (net.Conn, error) {
+	socket, err := p.dialer.DialContext(ctx, network, address)
+	if err == nil {
+		// The options affect only speed, and the process warns at its start if the kernel refuses BBR.
+		_ = errors.Join(tcpsocket.LimitUnsentBytes(socket), tcpsocket.SelectCongestionControl(socket))
+	}
+	return socket, err
 }
 
 // RoundTrip implements http.RoundTripper.

@@ -1,8 +1,6 @@
 package replication
 
 import (
-	"context"
-	"errors"
 	"net"
 	"testing"
 	"testing/synctest"
@@ -72,29 +70,6 @@ func TestSilentlyLostAppendConnectionsAreReplaced(t *testing.T) {
 		require.NoError(t, leader.commitCommand(leadership, make([]byte, 4000)))
 		require.Equal(t, true, time.Since(startTime) > time.Second && time.Since(startTime) < 6*time.Second)
 	})
-}
-
-func TestLookupOutlastsADialAndItsResultOutlastsTheNameServer(t *testing.T) {
-	listener := require.Value(net.Listen("tcp", "127.0.0.1:0"))
-	defer listener.Close()
-	_, port, _ := net.SplitHostPort(listener.Addr().String())
-	dialer, address, answers := newReplicaDialer(), "alpha.invalid:"+port, make(chan []string)
-	dialer.lookupHost = func(ctx context.Context, _ string) ([]string, error) {
-		if ips := <-answers; ips != nil {
-			return ips, ctx.Err()
-		}
-		return nil, errors.New("no name server answers")
-	}
-	canceled, cancel := context.WithCancel(t.Context())
-	cancel()
-	_, err := dialer.dialReplica(canceled, "tcp", address)
-	require.ErrorContains(t, err, "canceled")
-	answers <- []string{"127.0.0.1"}
-	close(answers)
-	for range 3 {
-		require.NoError(t, require.Value(dialer.dialReplica(t.Context(), "tcp", address)).Close())
-	}
-	require.Equal(t, listener.Addr().String(), dialer.getConnectedAddress(address))
 }
 
 func TestOwnNameOnLoopbackIsReplacedOnlyIfAnotherReplicaIsRemote(t *testing.T) {

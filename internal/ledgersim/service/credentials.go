@@ -22,6 +22,8 @@ const (
 // credentialChecker accepts each credential of a signer once, and so learns the signers' clocks. It is safe for concurrent use.
 type credentialChecker struct {
 	listSignerKeys func() []ledger.PublicKey
+	// chainID is set before the first request.
+	chainID ledger.ChainID
 
 	mutex   sync.Mutex
 	records *simplelru.LRU[ledger.PublicKey, signerRecord]
@@ -39,7 +41,7 @@ func newCredentialChecker(listSignerKeys func() []ledger.PublicKey) *credentialC
 	return &credentialChecker{listSignerKeys: listSignerKeys, records: records}
 }
 
-// acceptCredential returns the signer that made request. It verifies at most one signature.
+// acceptCredential returns the signer that made request. It verifies the signature of at most one key.
 func (c *credentialChecker) acceptCredential(credential ledgerapi.Credential, request *http.Request) (_ ledger.PublicKey, isAccepted bool) {
 	signerKeys := c.listSignerKeys()
 	index := slices.IndexFunc(credential.Signatures, func(proof ledger.KeySignature) bool { return slices.Contains(signerKeys, proof.Key) })
@@ -47,8 +49,11 @@ func (c *credentialChecker) acceptCredential(credential ledgerapi.Credential, re
 		return ledger.PublicKey{}, false
 	}
 	proof := credential.Signatures[index]
-	digest := credential.ComputeDigest(ledgerapi.RequestLine{Method: request.Method, URI: request.URL.RequestURI(), BodyBytes: request.ContentLength})
-	return proof.Key, proof.Key.Verify(digest, proof.Signature) && c.recordUse(proof.Key, credential)
+	isSignedFor := func(chainID ledger.ChainID) bool {
+		line := ledgerapi.RequestLine{ChainID: chainID, Method: request.Method, URI: request.URL.RequestURI(), BodyBytes: request.ContentLength}
+		return proof.Key.Verify(credential.ComputeDigest(line), proof.Signature)
+	}
+	return proof.Key, (isSignedFor(c.chainID) || isSignedFor("")) && c.recordUse(proof.Key, credential)
 }
 
 func (c *credentialChecker) recordUse(key ledger.PublicKey, credential ledgerapi.Credential) (isAccepted bool) {

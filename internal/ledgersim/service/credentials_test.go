@@ -8,9 +8,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/kaldera-market/kaldera/internal/ledgersim/egress"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
 )
 
 var rootRequestLine = ledgerapi.RequestLine{Method: http.MethodGet, URI: "/"}
@@ -75,4 +77,19 @@ func TestOnlyAThresholdOfSignersHoldsBackTheTime(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestCredentialOfASigningClientIsValidOnlyOnItsChain(t *testing.T) {
+	for serverChainID, expected := range map[ledger.ChainID]egress.Class{"first": egress.ClassSigner, "second": egress.ClassPublic} {
+		checker, classes := newCredentialChecker(listTestSigners), make(chan egress.Class, 1)
+		checker.chainID = serverChainID
+		server := httptest.NewServer(withClient(handleJSON(func(request *http.Request) (none struct{}, _ error) {
+			classes <- getClient(request).class
+			return none, nil
+		}), Limits{}, checker))
+		defer server.Close()
+		client := require.Value(ledgerhttp.NewSigningClient(server.URL, "first"))
+		require.Value(client.GetReplicaStatus(ledgerhttp.WithSigningKeys(t.Context(), []*ledger.PrivateKey{signerKey})))
+		require.Equal(t, expected, <-classes)
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
@@ -52,5 +53,22 @@ func (r *replica) newMetricsHandler() http.Handler {
 		addGauge("block_stage_seconds", "The time from the timestamp of the head's parent to stage, or 0.", prometheus.Labels{"stage": string(stage)},
 			func() float64 { return r.timings.getStageDelay(r.feed.getTip().getHead().Parent, stage).Seconds() })
 	}
-	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
+	return serializeHandler(promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+}
+
+// serializeHandler runs handler for one request at a time, so that scrapes use at most one core. A client that does not
+// read its response delays no other.
+func serializeHandler(handler http.Handler) http.HandlerFunc {
+	slot := semaphore.NewWeighted(1)
+	computeResponse := func(request *http.Request) *bufferedResponse {
+		defer slot.Release(1)
+		return bufferResponse(handler, request)
+	}
+	return func(writer http.ResponseWriter, request *http.Request) {
+		if err := slot.Acquire(request.Context(), 1); err != nil {
+			writeError(writer, &statusError{err, http.StatusServiceUnavailable})
+			return
+		}
+		computeResponse(request).copyTo(writer)
+	}
 }

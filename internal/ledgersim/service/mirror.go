@@ -152,6 +152,7 @@ func (m *Mirror) Handler() http.Handler {
 		routes.Handle(pattern, leaderProxy)
 	}
 	credentials := newCredentialChecker(func() []ledger.PublicKey { return *m.signerKeys.Load() })
+	credentials.chainID = m.genesis.ChainID
 	return guard{limits: m.config.Limits, requests: m.requests, egress: scheduler, credentials: credentials}.wrapRoutes(routes)
 }
 

@@ -92,6 +92,7 @@ func (r *replica) loadContents() (err error) {
 	if actual := r.producerKey.PublicKey(); actual != r.genesis.ProducerKey {
 		return fmt.Errorf("%s holds key %s, expected %s", ProducerKeyFileName, actual, r.genesis.ProducerKey)
 	}
+	r.credentials.chainID = r.genesis.ChainID
 	if r.genesis.HasFaucet {
 		r.faucetKey, err = keyfile.Load(r.directory.joinPath(faucetKeyFileName))
 		if err != nil {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/util/backoff"
+	"github.com/kaldera-market/kaldera/internal/util/tcpsocket"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
@@ -17,6 +18,9 @@ const (
 	backoffInitial   = 100 * time.Millisecond
 	backoffMax       = 2 * time.Second
 )
+
+// dialer keeps the lookup of an endpoint's name out of connectTimeout.
+var dialer = tcpsocket.NewDialer(connectTimeout)
 
 // startDials dials every disconnected peer whose backoff has elapsed.
 func (t *Transport) startDials(ctx context.Context) {
@@ -114,7 +118,6 @@ func (t *Transport) OpenStream(ctx context.Context, endpoint string) (net.Conn, 
 
 // dialTLS returns a client socket whose first read or write performs the handshake.
 func dialTLS(ctx context.Context, endpoint string, config *tls.Config) (*tls.Conn, error) {
-	dialer := net.Dialer{Timeout: connectTimeout}
 	socket, err := dialer.DialContext(ctx, "tcp", endpoint)
 	if err != nil {
 		return nil, err

@@ -1,0 +1,29 @@
+#!/usr/bin/env python3
+"""PEERS-7 (G7, L10): dust must not buy an unlimited number of ledger accounts, which every replica keeps in memory.
+
+One sender pays 0.001 COIN to 500 new addresses in each block. Admin steps save time. --control pays the same 500 addresses each time.
+"""
+import re
+from ledger_harness import *
+
+BLOCK_COUNT, TRANSFER_COUNT = 2000, 500
+funder = Key()
+cluster = Cluster(1, ["--manual"])
+cluster.init_ledger([funder.address], coin_count=BLOCK_COUNT)
+cluster.start_replicas()
+recipients: set[bytes] = set()
+for sequence in range(BLOCK_COUNT):
+    if sequence == 0 or not IS_CONTROL:
+        addresses = [os.urandom(20) for _ in range(TRANSFER_COUNT)]
+    transaction = funder.sign_transaction([encode_transfer(address, 1) for address in addresses], sequence=sequence)
+    code = submit_transactions(cluster.urls[0], transaction)[0][1]
+    assert not code.startswith("HTTP"), code
+    if code != "accepted":
+        break
+    cluster.produce_blocks()
+    recipients.update(addresses)
+assert fetch_json(f"{cluster.urls[0]}/v1/accounts/{format_address(next(iter(recipients)))}")[1]["exists"], "a transfer created no account"
+with open(f"/proc/{cluster.processes['ledger0'].pid}/status") as file:
+    peak_mib = int(re.search(r"VmHWM:\s+(\d+)", file.read())[1]) >> 10
+summary = f"{sequence + 1} blocks created {len(recipients)} accounts, and the replica's peak memory was {peak_mib} MiB"
+exit_with_verdict([summary] if len(recipients) == BLOCK_COUNT * TRANSFER_COUNT else [], summary)
