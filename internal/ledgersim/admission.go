@@ -1,8 +1,6 @@
 package ledgersim
 
 import (
-	"cmp"
-
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
@@ -65,7 +63,7 @@ func (l *Ledger) admitCandidate(candidate *Candidate) (refused *refusal) {
 	if refused != nil {
 		return refused
 	}
-	if refused := cmp.Or(l.checkKeyCapacity(offered), l.checkAccountCapacity(offered, sender)); refused != nil {
+	if refused := l.checkAccountCapacity(offered, sender); refused != nil {
 		return refused
 	}
 	offered.admittedHeight = l.getHeadBlock().Height

@@ -1,14 +1,14 @@
 package ledgersim
 
-import "github.com/kaldera-market/kaldera/ledger"
+import (
+	"math"
 
-// Authorities stay in the state for ever and cost no fee, so admission bounds their keys. A replay checks no bound.
-const (
-	defaultFreeKeysMax = 800_000
-	defaultKeysMax     = 1_000_000
-	// weightPerKey is one coin.
-	weightPerKey = 1000
+	"github.com/kaldera-market/kaldera/ledger"
 )
+
+// defaultFreeKeysMax is the default of Options.FreeKeysMax. Authorities stay in the state for ever and cost no fee, so blocks
+// limit their growth. Nothing refuses one: a custody account without priority cannot withdraw a sealed rotation.
+const defaultFreeKeysMax = 1_000_000
 
 // countAdditionalKeys returns the number of keys beyond the first.
 func countAdditionalKeys(authority *ledger.Authority) int {
@@ -23,16 +23,21 @@ func (s *state) setAuthority(changed *account, authority *ledger.Authority, vers
 	changed.authority, changed.authorityVersion = authority, version
 }
 
-// checkKeyCapacity never refuses a priority account, or an authority that is no larger than the account's current one.
-func (l *Ledger) checkKeyCapacity(offered *entry) *refusal {
-	sender, keyCount := &l.state.accounts[offered.senderIndex], countAdditionalKeys(offered.nextAuthority)
-	switch storedCount := l.state.additionalKeyCount; {
-	case sender.isPriority || keyCount <= countAdditionalKeys(sender.authority) || storedCount < l.options.FreeKeysMax:
-	case storedCount >= l.options.KeysMax:
-		return newRefusal(ledger.SubmitInsufficientFunds, "the ledger stores %d additional keys, so no balance permits a larger authority", storedCount)
-	case l.state.computeWeight(offered.senderIndex) < weightPerKey*uint64(keyCount):
-		return newRefusal(ledger.SubmitInsufficientFunds,
-			"the ledger stores %d additional keys, so this authority needs a balance of %d coins", storedCount, keyCount)
+// limitAddedKeys sets s.remainingKeys. On a ledger with FreeKeysMax keys, that is one full authority, so the oldest
+// change always fits. The richest sender's change does not count, so that no queue of dust accounts delays a custody account.
+func (l *Ledger) limitAddedKeys(s *selection) {
+	if l.state.additionalKeyCount < l.options.FreeKeysMax {
+		s.remainingKeys = math.MaxInt
+		return
 	}
-	return nil
+	s.remainingKeys = ledger.AuthorityKeysMax
+	var richest *scheduleItem
+	for _, index := range s.ordinary {
+		if item := &s.items[index]; item.addedKeyCount > 0 && (richest == nil || s.senders[item.sender].weight > s.senders[richest.sender].weight) {
+			richest = item
+		}
+	}
+	if richest != nil {
+		richest.addedKeyCount = 0
+	}
 }

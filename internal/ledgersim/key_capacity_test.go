@@ -9,19 +9,31 @@ import (
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
-func TestAuthorityKeysAreBoundedExceptForPriorityAccountsAndRotations(t *testing.T) {
-	options, poor := ledgersim.Options{FreeKeysMax: 2, KeysMax: 8}, ledgertest.NewKey(99)
-	f := newFixture(t, 7, options)
-	f.expectAccepted(signOperations(f.keys[1], 0, 0, append(newTransfers(1, poor.Address(), 1), newAuthorityChange(1, f.keys[:3]...)...)))
-	f.ProduceBlock(0)
-	f.expectCode(ledger.SubmitInsufficientFunds, signOperations(poor, 0, 0, newAuthorityChange(1, f.keys[:2]...)))
-	f.expectAccepted(signOperations(f.keys[2], 0, 0, newAuthorityChange(1, f.keys...)))
+func TestFullLedgerAddsFewKeysInEachBlockAndRefusesNoAuthority(t *testing.T) {
+	const poorCount = 4
+	options := ledgersim.Options{FreeKeysMax: 2}
+	f := newFixture(t, ledger.AuthorityKeysMax, options)
+	var poorKeys []*ledger.PrivateKey
+	operations := newAuthorityChange(1, f.keys[:3]...)
+	for index := range poorCount {
+		poorKeys = append(poorKeys, ledger.NewPrivateKey(ledger.Seed{0xff, 0xff, byte(index)}))
+		operations = append(operations, newTransfers(1, poorKeys[index].Address(), 1)...)
+	}
+	f.expectAccepted(signOperations(f.keys[1], 0, 0, operations))
 	for range ledger.FinalityDepth + 1 {
 		f.ProduceBlock(0)
 	}
 	f.Ledger = require.Value(ledgersim.DecodeSnapshot(f.EncodeSnapshot(), ledgertest.NewProducerKey(), options))
-	f.expectCode(ledger.SubmitInsufficientFunds, signOperations(f.keys[3], 0, 0, newAuthorityChange(1, f.keys[:2]...)))
-	rotation := ledger.Transaction{Sender: f.keys[1].Address(), Sequence: 1, AuthorityVersion: 1, Operations: newAuthorityChange(1, f.keys[3:6]...)}
-	f.expectAccepted(ledger.SignTransaction(ledgertest.ChainID, rotation, f.keys[1]),
-		signOperations(poor, 0, 0, newAuthorityChange(1, f.keys[0])), signOperations(f.keys[0], 0, 0, newAuthorityChange(1, f.keys...)))
+
+	var queued []*ledger.SignedTransaction
+	for _, key := range poorKeys {
+		queued = append(queued, signOperations(key, 0, 0, newAuthorityChange(1, f.keys...)))
+	}
+	priority, rich := signOperations(f.keys[0], 0, 0, newAuthorityChange(1, f.keys...)), signOperations(f.keys[2], 0, 0, newAuthorityChange(1, f.keys...))
+	rotation := ledger.SignTransaction(ledgertest.ChainID,
+		ledger.Transaction{Sender: f.keys[1].Address(), Sequence: 1, AuthorityVersion: 1, Operations: newAuthorityChange(1, f.keys[3:6]...)}, f.keys[1])
+	f.expectAccepted(append(queued, rich, rotation, priority)...)
+	f.expectNextBlock(priority, queued[0], rich, rotation)
+	f.expectNextBlock(queued[1], queued[2])
+	f.expectNextBlock(queued[3])
 }

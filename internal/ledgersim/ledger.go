@@ -22,10 +22,8 @@ type Options struct {
 	// MempoolBytesMax is the capacity that ordinary accounts' pending transactions share, counted as in a block.
 	// The default is four blocks, and at least 16 MiB.
 	MempoolBytesMax int
-	// FreeKeysMax is the number of authority keys in the state, beyond one for each account, from which more need a balance.
+	// FreeKeysMax is the number of authority keys in the state, beyond one for each account, from which each block adds few.
 	FreeKeysMax int
-	// KeysMax is the number of such keys from which no balance suffices.
-	KeysMax int
 	// FindFinalHash, if set, returns the hash of a final block that the caller has stored. The
 	// Ledger then discards old blocks, so its memory does not grow with the chain.
 	FindFinalHash func(height uint64) (hash ledger.Hash, found bool)
@@ -77,7 +75,6 @@ func New(genesis *Genesis, producer *ledger.PrivateKey, options Options) (*Ledge
 func newLedger(initial *state, final *Block, producer *ledger.PrivateKey, options Options) *Ledger {
 	options.BlockBytesMax = min(cmp.Or(options.BlockBytesMax, ledger.DefaultBlockBytesMax), ledger.ProducedBlockBytesMax)
 	options.MempoolBytesMax = cmp.Or(options.MempoolBytesMax, mempoolBlockCount*max(options.BlockBytesMax, ledger.DefaultBlockBytesMax))
-	options.KeysMax = cmp.Or(options.KeysMax, defaultKeysMax)
 	options.FreeKeysMax = cmp.Or(options.FreeKeysMax, defaultFreeKeysMax)
 	created := &Ledger{options: options, producer: producer, state: initial, mempool: newMempool(), blocks: []*Block{final}}
 	for index := range initial.accounts {

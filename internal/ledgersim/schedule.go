@@ -25,7 +25,9 @@ type scheduleItem struct {
 	sender uint32
 	// lanePredecessor and authorityChange index the items that must execute before this one.
 	lanePredecessor, authorityChange uint32
-	isSelected                       bool
+	// addedKeyCount counts against selection.remainingKeys.
+	addedKeyCount uint8
+	isSelected    bool
 }
 
 type scheduleSender struct {
@@ -103,6 +105,9 @@ func (s *schedule) appendIfExecutable(pending *entry, cursor *scheduleCursor) bo
 	cursor.sequences[pending.Lane]++
 	cursor.lastInLane[pending.Lane] = index
 	if pending.nextAuthority != nil {
+		if !pending.sender.isPriority {
+			s.items[index].addedKeyCount = uint8(max(0, countAdditionalKeys(pending.nextAuthority)-countAdditionalKeys(cursor.authority)))
+		}
 		cursor.authority, cursor.authorityChange = pending.nextAuthority, index
 		cursor.authorityVersion++
 	}

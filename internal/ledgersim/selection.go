@@ -42,6 +42,8 @@ func (c capacity) canHold(size capacity) bool {
 type selection struct {
 	*schedule
 	remaining capacity
+	// remainingKeys is the number of keys by which the block may still enlarge authorities.
+	remainingKeys int
 }
 
 // selectEntries returns the transactions of the next block: those of priority accounts, then the others,
@@ -51,6 +53,7 @@ func (l *Ledger) selectEntries() []*entry {
 		schedule:  l.buildSchedule(),
 		remaining: capacity{l.options.BlockBytesMax - binary.MaxVarintLen32, ledger.TransfersPerBlockMax},
 	}
+	l.limitAddedKeys(&s)
 	s.selectInOrder(s.priority, unlimitedShare, capacity{})
 	if s.remaining.canHold(s.ordinarySize) {
 		s.selectInOrder(s.ordinary, unlimitedShare, capacity{})
@@ -140,12 +143,13 @@ func (s *selection) selectInOrder(order []uint32, share, withheld capacity) {
 		if available.bytes < ledger.OperationBytesMin {
 			return
 		}
-		if item.isSelected || !available.canHold(item.size) ||
+		if item.isSelected || !available.canHold(item.size) || int(item.addedKeyCount) > s.remainingKeys ||
 			!s.items[item.lanePredecessor].isSelected || !s.items[item.authorityChange].isSelected {
 			continue
 		}
 		if sender := &s.senders[item.sender]; share.subtract(sender.selected).canHold(item.size) {
 			item.isSelected = true
+			s.remainingKeys -= int(item.addedKeyCount)
 			sender.selected = sender.selected.add(item.size)
 			s.remaining = s.remaining.subtract(item.size)
 		}

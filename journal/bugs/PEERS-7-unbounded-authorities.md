@@ -2,15 +2,16 @@
 
 **Found** by a model that tested peers. 500 accounts in each block set 128 keys and passed their dust on.
 
-**Cause.** Authorities are free and permanent.
+**Cause.** Authorities and accounts are free and permanent.
 
-**Fix.** Admission counts the stored keys beyond one for each account. From 800,000, a larger authority needs a coin for each key, and from 1,000,000 none can grow. Priority accounts and rotations of the same size are exempt.
+**Fix.** From 1,000,000 stored keys, a block adds at most 255 for ordinary accounts, which is 10 KB. The first fix refused larger authorities
+instead, and caused OPS-33. Its lower threshold of 250,000 for accounts without a balance also stopped LEDGER-12's script in its set-up.
 
-**Cost.** Someone who fills the limit keeps ordinary accounts from enlarging their authorities.
+**Cost.** Someone who fills the limit delays the ordinary accounts that enlarge their authorities.
 
-**Tests.** `TestAuthorityKeysAreBoundedExceptForPriorityAccountsAndRotations`.
+**Tests.** `TestFullLedgerAddsFewKeysInEachBlockAndRefusesNoAuthority`.
 
-**Other options.** The first threshold was 250,000. It refused the 762,000 keys with which LEDGER-12's script builds its snapshot. That is no honest use,
-but the lower threshold gained little: the coins can be passed on, so the largest state is set by the second bound alone.
-
-The number of accounts is still bounded only by the 500 transfers of a block. Refusing new ones would let a stranger lock new traders out, so that needs fees.
+**Still open.** The state has no total bound. Each block can also create 500 accounts: `peers7_unbounded_accounts.py` created 1,000,000 in 2,000 blocks,
+which is 100 minutes, and the replica's peak memory rose from 184 to 726 MiB. A cap would let a stranger lock new traders out for good. So would a
+price that rises with the count, because coins can be passed on and used again. An empty account cannot be deleted, since its sequence numbers prevent
+replays. A bound needs a fee or a locked reserve, which is a feature.
