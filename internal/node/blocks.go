@@ -8,6 +8,7 @@ import (
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/controller"
 	"github.com/kaldera-market/kaldera/internal/controller/delivery"
+	"github.com/kaldera-market/kaldera/internal/controller/relay"
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/node/ledgerclient"
@@ -40,6 +41,9 @@ func (r *stepRunner) createFollower(verifier *replay.Verifier) *ledgerclient.Fol
 		HandleReport: func(report delivery.Report) { r.runStep(func() { r.controller.HandleDeliveryReport(report) }) },
 		SendMessage: func(message delivery.Message) {
 			r.transport.Send(message.To, append([]byte{peer.KindDelivery}, message.Payload...))
+		},
+		SendRequestV2: func(request delivery.RequestV2) {
+			r.transport.Send(request.To, append([]byte{peer.KindRelay}, relay.EncodeBlockRequest(request)...))
 		},
 	})
 }

@@ -19,7 +19,7 @@ func (r *stepRunner) handlePeerMessage(sender ledger.PublicKey, message []byte) 
 	case peer.KindController:
 		r.runStep(func() { err = r.controller.HandleMessage(sender, payload) })
 	case peer.KindRelay:
-		r.runStep(func() { err = r.controller.HandleRelayMessage(sender, payload) })
+		err = r.handleRelayMessage(sender, payload)
 	case peer.KindDelivery:
 		err = r.follower.HandlePeerMessage(sender, payload)
 	case peer.KindObsolete:
@@ -32,10 +32,26 @@ func (r *stepRunner) handlePeerMessage(sender ledger.PublicKey, message []byte) 
 	return err
 }
 
+func (r *stepRunner) handleRelayMessage(sender ledger.PublicKey, payload []byte) (err error) {
+	if !relay.IsBlockChunk(payload) {
+		r.runStep(func() { err = r.controller.HandleRelayMessage(sender, payload) })
+		return err
+	}
+	chunk, err := relay.DecodeBlockChunk(payload)
+	if err == nil {
+		r.follower.HandleChunkV2(sender, chunk)
+	}
+	return err
+}
+
 func (r *stepRunner) handleConnectionChange(key ledger.PublicKey) {
 	r.runStep(func() {
 		version := r.transport.GetProtocolVersion(key)
-		r.follower.SetPeerConnected(key, version >= peer.DeliveryProtocolVersion)
+		if version == peer.RelayProtocolVersion {
+			r.follower.SetPeerConnectedV2(key)
+		} else {
+			r.follower.SetPeerConnected(key, version >= peer.DeliveryProtocolVersion)
+		}
 		if version == 0 {
 			r.controller.HandlePeerDisconnect(key)
 			return

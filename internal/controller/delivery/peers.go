@@ -31,6 +31,8 @@ type connection struct {
 	status status
 	// signedHeight is the height of status.signedHead once a block is known to have it, and otherwise 0.
 	signedHeight uint64
+	// isVersion2 is set if the peer knows only the messages of download_v2.go.
+	isVersion2 bool
 	// hasOwnStatus is set once the current own status has been sent.
 	hasOwnStatus bool
 	// isBanned is set once the peer has sent data that the producer did not sign. It is still served.
@@ -110,11 +112,15 @@ func (e *Engine) HandleMessage(from ledger.PublicKey, payload []byte) error {
 		err = e.receiveChunk(sender, decoded)
 	}
 	if err != nil {
-		sender.isBanned, sender.download = true, download{}
-		sender.failureCount += banFailureCount
-		e.counters.BannedPeers++
+		e.banPeer(sender)
 	}
 	return nil
+}
+
+func (e *Engine) banPeer(banned *peer) {
+	banned.isBanned, banned.download = true, download{}
+	banned.failureCount += banFailureCount
+	e.counters.BannedPeers++
 }
 
 func (e *Engine) receiveStatus(from *peer, received *status) error {

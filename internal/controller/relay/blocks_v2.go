@@ -2,10 +2,11 @@ package relay
 
 import (
 	"github.com/kaldera-market/kaldera/codec"
+	"github.com/kaldera-market/kaldera/internal/controller/delivery"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
-// This file answers the block requests of peers with protocol version 2. Later versions use package delivery.
+// This file answers the block requests of peers with protocol version 2, and encodes those of package delivery for them.
 
 const (
 	// storedBlocksMax covers the blocks since the last snapshot, so a node can restart while it is cut off.
@@ -59,8 +60,8 @@ func (s *blockStore) findChunk(request *blockRequest) *blockChunk {
 	}
 	end := min(request.offset+chunkBytesMax, len(block.encoded))
 	return &blockChunk{
-		signedHead: ledger.CutSignedHeader(s.getHead().encoded),
-		blockHash:  block.Hash, offset: request.offset, isLast: end == len(block.encoded), data: block.encoded[request.offset:end],
+		SignedHead: ledger.CutSignedHeader(s.getHead().encoded),
+		BlockHash:  block.Hash, Offset: request.offset, IsLast: end == len(block.encoded), Data: block.encoded[request.offset:end],
 	}
 }
 
@@ -87,7 +88,7 @@ func (r *Relay) serveBlocks() {
 		if chunk == nil {
 			continue
 		}
-		isAllowed := r.chargeBudget(requester, messageCostBytes+len(chunk.data))
+		isAllowed := r.chargeBudget(requester, messageCostBytes+len(chunk.Data))
 		if !isAllowed {
 			r.scheduleWake(r.host.GetTimeMs() + budgetRetryDelayMs)
 			continue
@@ -107,13 +108,23 @@ type blockRequest struct {
 }
 
 // blockChunk answers a blockRequest. Every chunk but the last has chunkBytesMax bytes.
-type blockChunk struct {
-	// signedHead is the start of the sender's head block, which proves the ledger's height.
-	signedHead []byte
-	blockHash  ledger.Hash
-	offset     int
-	isLast     bool
-	data       []byte
+type blockChunk delivery.ChunkV2
+
+// EncodeBlockRequest returns the payload of a Message for request.
+func EncodeBlockRequest(request delivery.RequestV2) []byte {
+	return (&blockRequest{headHeight: request.Height - 1, firstHeight: request.Height, offset: request.Offset}).appendTo(nil)
+}
+
+// IsBlockChunk reports whether payload is for DecodeBlockChunk, and not for Relay.HandleMessage.
+func IsBlockChunk(payload []byte) bool { return len(payload) > 0 && payload[0] == kindBlockChunk }
+
+// DecodeBlockChunk checks sizes, not signatures. The result aliases payload.
+func DecodeBlockChunk(payload []byte) (chunk delivery.ChunkV2, err error) {
+	reader := codec.NewReader(payload[1:])
+	chunk.SignedHead = reader.ReadBytes("signed head", ledger.SignedHeaderBytesMax)
+	reader.ReadFixed(chunk.BlockHash[:])
+	chunk.Offset, chunk.IsLast, chunk.Data = readOffset(reader), reader.ReadBool(), reader.ReadBytes("chunk", chunkBytesMax)
+	return chunk, reader.Finish()
 }
 
 func (q *blockRequest) appendTo(buffer []byte) []byte {
@@ -145,7 +156,7 @@ func readOffset(reader *codec.Reader) int {
 }
 
 func (c *blockChunk) appendTo(buffer []byte) []byte {
-	buffer = codec.AppendBytes(append(buffer, kindBlockChunk), c.signedHead)
-	buffer = codec.AppendCount(append(buffer, c.blockHash[:]...), c.offset)
-	return codec.AppendBytes(codec.AppendBool(buffer, c.isLast), c.data)
+	buffer = codec.AppendBytes(append(buffer, kindBlockChunk), c.SignedHead)
+	buffer = codec.AppendCount(append(buffer, c.BlockHash[:]...), c.Offset)
+	return codec.AppendBytes(codec.AppendBool(buffer, c.IsLast), c.Data)
 }

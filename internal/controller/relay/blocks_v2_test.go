@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/kaldera-market/kaldera/codec"
+	"github.com/kaldera-market/kaldera/internal/controller/delivery"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 )
@@ -38,4 +39,14 @@ func TestVersion2RequestIsAnsweredOnceAndOnlyWithStoredData(t *testing.T) {
 		expected := slices.Concat(codec.AppendBytes([]byte{kindBlockChunk}, ledger.CutSignedHeader(encoded)), hash[:], codec.AppendBytes([]byte{0, 1}, encoded))
 		require.Equal(t, true, bytes.Equal(bytes.Repeat(expected, expectedCount), slices.Concat(n.local.chunks...)))
 	}
+}
+
+func TestVersion2PeerAnswersAnEncodedRequestWithADecodableChunk(t *testing.T) {
+	n := newTestNetwork(t)
+	encoded := n.produceBlock()
+	n.deliverMessage(n.local, Message{n.first.key, EncodeBlockRequest(delivery.RequestV2{Height: 1, Offset: 2})})
+	n.advanceTime(2)
+	require.Equal(t, true, IsBlockChunk(n.local.chunks[0]))
+	expected := delivery.ChunkV2{SignedHead: ledger.CutSignedHeader(encoded), BlockHash: ledger.Hash{1}, Offset: 2, IsLast: true, Data: encoded[2:]}
+	require.Equal(t, expected, require.Value(DecodeBlockChunk(n.local.chunks[0])))
 }

@@ -101,9 +101,9 @@ func TestVersion2PeerGetsTheFirstBlockThatItLacksInChunks(t *testing.T) {
 	n.advanceTime(1)
 	n.deliverMessage(n.local, Message{n.first.key, (&blockRequest{headHeight: 1, firstHeight: 2, offset: chunkBytesMax}).appendTo(nil)})
 	n.advanceTime(1)
-	first := blockChunk{signedHead: ledger.CutSignedHeader(encoded), blockHash: ledger.Hash{2}, data: encoded[:chunkBytesMax]}
+	first := blockChunk{SignedHead: ledger.CutSignedHeader(encoded), BlockHash: ledger.Hash{2}, Data: encoded[:chunkBytesMax]}
 	last := first
-	last.offset, last.isLast, last.data = chunkBytesMax, true, encoded[chunkBytesMax:]
+	last.Offset, last.IsLast, last.Data = chunkBytesMax, true, encoded[chunkBytesMax:]
 	require.Equal(t, true, slices.EqualFunc([][]byte{first.appendTo(nil), last.appendTo(nil)}, n.local.chunks, bytes.Equal))
 }
 
