@@ -131,3 +131,14 @@ func (c *Controller) GetCheckpoint(height uint64) (protocol.Checkpoint, bool) {
 	checkpoint, found := c.checkpoints[height]
 	return checkpoint, found
 }
+
+// ListNonFinalBlocks returns the encoded blocks after the chain's final one, up to its head.
+func (c *Controller) ListNonFinalBlocks() (blocks [][]byte) {
+	for _, block := range c.nonFinalBlocks.ListBlocks() {
+		// A block that violates an invariant has rolled back those that it replaces.
+		if block.Height <= c.chain.Head().Height {
+			blocks = append(blocks, block.Source.Encode())
+		}
+	}
+	return blocks
+}

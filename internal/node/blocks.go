@@ -48,8 +48,8 @@ func (r *stepRunner) createFollower(verifier *replay.Verifier) *ledgerclient.Fol
 	})
 }
 
-// handleBlock applies and signs a block, and only then passes it to the API and the snapshots. It runs
-// on the one goroutine that changes a chain, so it may read that chain without a lock.
+// handleBlock applies and signs a block, and only then passes it to the API and the snapshots. It holds
+// blockMutex, so it may read the chain without the chain's lock.
 func (r *stepRunner) handleBlock(ctx context.Context, verified *replay.VerifiedBlock, ledgerHeight uint64) (err error) {
 	receiveTime := time.Now()
 	if r.status.GetStatus().State == api.StateSyncing {
@@ -59,6 +59,8 @@ func (r *stepRunner) handleBlock(ctx context.Context, verified *replay.VerifiedB
 		r.gate.BeginBlock()
 		defer func() { r.gate.EndBlock(verified.Source().Height < r.status.GetStatus().LedgerHeight) }()
 	}
+	r.blockMutex.Lock()
+	defer r.blockMutex.Unlock()
 	var block *event.Block
 	var chain *replay.Chain
 	var appliedTime time.Time

@@ -15,7 +15,6 @@ import (
 	"github.com/kaldera-market/kaldera/internal/core/registry"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/node/server"
-	"github.com/kaldera-market/kaldera/internal/node/snapshot"
 	"github.com/kaldera-market/kaldera/internal/util/fileio"
 	"github.com/kaldera-market/kaldera/internal/util/strictjson"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
@@ -53,7 +52,8 @@ func describeHalt(halt *controller.Halt, signers *registry.Registry) *api.Halt {
 // haltHandler does what remains to do after the controller has halted.
 type haltHandler struct {
 	*process
-	status *statusPublisher
+	status          *statusPublisher
+	saveFrozenState func() error
 }
 
 // handleHalt starts the work that follows a halt. The caller is a step.
@@ -63,17 +63,17 @@ func (h *haltHandler) handleHalt(status *server.NodeStatus, chain *replay.Chain)
 	case status.Halt.Cause == string(controller.HaltUpgradeRequired): // It must end with the start of a newer binary.
 		h.startTask(func(ctx context.Context) { h.watchCustody(ctx, chain, *status.Halt) })
 	default:
-		h.startTask(func(ctx context.Context) { h.saveHalt(ctx, status, chain) })
+		h.startTask(func(ctx context.Context) { h.saveHalt(ctx, status) })
 	}
 }
 
-// saveHalt retries until the halt and the state of chain are written or ctx ends.
-func (h *haltHandler) saveHalt(ctx context.Context, status *server.NodeStatus, chain *replay.Chain) {
+// saveHalt retries until the halt and the frozen state are written or ctx ends.
+func (h *haltHandler) saveHalt(ctx context.Context, status *server.NodeStatus) {
 	halt := haltFile{haltFormatVersion, h.genesisHash, status.Head.Height, *status.Halt}
 	for {
 		err := halt.saveFile(h.getHaltPath())
 		if err == nil {
-			err = snapshot.SaveChain(h.getFrozenStatePath(), chain)
+			err = h.saveFrozenState()
 		}
 		if err == nil {
 			return
@@ -83,22 +83,6 @@ func (h *haltHandler) saveHalt(ctx context.Context, status *server.NodeStatus, c
 			return
 		}
 	}
-}
-
-func (p *process) getFrozenStatePath() string {
-	return filepath.Join(p.Config.DataDirectory, "halt.snapshot")
-}
-
-// loadFrozenChain returns the state that saveHalt wrote with savedHalt, or nil.
-func (p *process) loadFrozenChain() *replay.Chain {
-	if p.savedHalt == nil {
-		return nil
-	}
-	chain, err := snapshot.LoadChainAt(p.getFrozenStatePath(), p.genesis, p.savedHalt.HeadHeight)
-	if err != nil {
-		p.Logger.Warn("loading the state at the halt failed", "error", err)
-	}
-	return chain
 }
 
 // saveFile creates the directory too, which a node that started on a full disk lacks.

@@ -102,7 +102,7 @@ func (n *node) createParts() error {
 	}
 	n.recovery = &recovery{process: n.process, steps: n.steps, status: n.status, checkpoints: n.checkpoints, lagSignal: wait.NewSignal()}
 	n.steps.replayMismatch = n.recovery.replayMismatch
-	n.status.handleHalt = (&haltHandler{n.process, n.status}).handleHalt
+	n.status.handleHalt = (&haltHandler{n.process, n.status, n.steps.saveFrozenState}).handleHalt
 	verifier, err := replay.NewVerifier(n.genesis)
 	if err != nil {
 		return err
@@ -145,15 +145,20 @@ func (n *node) handleLedgerHeight(status controller.Status) {
 // startParts loads the state and starts everything that drives the controller. The ledger's endpoints are
 // used only once one confirms the genesis. Peers may relay blocks before that: they have the same genesis.
 func (n *node) startParts(peerListener net.Listener) error {
-	frozen := n.loadFrozenChain()
-	n.status.hasFrozenState = frozen != nil
-	chain, err := n.checkpoints.loadInitialChain(frozen)
+	frozen := n.loadFrozenState()
+	n.status.hasFrozenState = frozen.chain != nil
+	chain, err := n.checkpoints.loadInitialChain(frozen.chain)
 	if err != nil {
 		return err
 	}
 	loadedHeight := chain.Head().Height
 	n.Logger.Info("loaded the state", "height", loadedHeight, "duration", time.Since(n.startTime))
 	n.steps.startController(chain, n.prices.mergePrices())
+	for _, block := range frozen.blocks {
+		if err := n.steps.handleBlock(n.ctx, block, n.savedHalt.HeadHeight); err != nil {
+			return err
+		}
+	}
 	n.startTask(n.steps.follower.Run)
 	n.startTask(func(ctx context.Context) { n.steps.transport.Run(ctx, peerListener) })
 	n.startTask(n.checkpoints.snapshots.Run)

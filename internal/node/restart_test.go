@@ -39,12 +39,15 @@ func TestHaltedNodeServesTheSameStateAfterARestartWithoutALedger(t *testing.T) {
 	network.submitTransaction(theft, replaytest.SigningKey(0))
 	network.produceBlocks(1 + ledger.FinalityDepth)
 	node.waitForHalt()
-	expected := node.getStatus().StateHash
+	expected := node.getStatus()
 	node.setFaults(fault.Settings{LedgerDisconnected: true})
 	node.start()
 	require.Equal(t, "theft", node.waitForHalt().Cause)
-	require.Equal(t, expected, node.getStatus().StateHash)
-	for path, expectedCode := range map[string]int{"/healthz": http.StatusServiceUnavailable, "/v1/limit": http.StatusOK} {
+	require.Equal(t, expected.StateHash, node.getStatus().StateHash)
+	require.Equal(t, expected.AsOf, node.getStatus().AsOf)
+	for path, expectedCode := range map[string]int{
+		"/healthz": http.StatusServiceUnavailable, "/v1/limit": http.StatusOK, "/v1/markets/KAL-COIN/trades": http.StatusOK,
+	} {
 		statusCode, _ := node.getResponse(path)
 		require.Equal(t, expectedCode, statusCode)
 	}

@@ -90,13 +90,14 @@ func (p *statusPublisher) describeStatus(source *controller.Controller, identity
 	status.Final = current.Final
 	status.LedgerHeight = current.LedgerHeight
 	status.IsRelayed = current.IsRelayed
+	status.UpdateCatchingUp()
 	signers := source.Chain().State().Signers()
 	switch {
 	case p.savedHalt != nil:
 		status.State, status.Halt, status.Detail = api.StateHalted, &p.savedHalt.Halt, p.savedHalt.Halt.Detail
 		switch {
-		case p.hasFrozenState:
-		case p.savedHalt.Halt.Cause == string(controller.HaltFinalFork):
+		case p.hasFrozenState && current.Head.Height == p.savedHalt.HeadHeight:
+		case !p.hasFrozenState && p.savedHalt.Halt.Cause == string(controller.HaltFinalFork):
 			status.State, status.Detail = api.StateSyncing, "the node has halted without saving its state, and a replay may follow the other branch"
 		case current.Halt == nil && (current.IsReplaying || current.Head.Height < p.savedHalt.HeadHeight):
 			status.State, status.Detail = api.StateSyncing, "replaying to the height at which the node halted"

@@ -36,6 +36,9 @@ type stepRunner struct {
 	// take the restore's processor time for blocks that it skips. A live node never waits for it.
 	catchUpMutex sync.Mutex
 
+	// blockMutex is held while a block is applied and published. It precedes mutex.
+	blockMutex sync.Mutex
+
 	// mutex is held during a step, and guards the fields below.
 	mutex      sync.Mutex
 	controller *controller.Controller

@@ -19,3 +19,6 @@ func (q *FinalityQueue) AddHead(head *event.Block, finalHeight uint64) (finalize
 	}
 	return finalized
 }
+
+// ListBlocks returns the blocks that are not final, oldest first. The caller must not modify the slice.
+func (q *FinalityQueue) ListBlocks() []*event.Block { return q.blocks }

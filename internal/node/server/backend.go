@@ -44,6 +44,8 @@ type NodeStatus struct {
 	Peers map[ledger.PublicKey]PeerStatus
 	// IsLedgerUnreachable is set while no ledger endpoint answers, so that LedgerHeight may be old.
 	IsLedgerUnreachable bool
+	// isCatchingUp is the result of UpdateCatchingUp.
+	isCatchingUp bool
 	// hasResumed is set from a pause of the process until the node has compared its height with the ledger's.
 	hasResumed bool
 	isStarved  bool
@@ -57,6 +59,13 @@ type NodeStatus struct {
 // lagBlocksMax is how far a healthy node is behind while it applies the deepest fork.
 const lagBlocksMax = ledger.FinalityDepth + 1
 
+// UpdateCatchingUp must follow each change of Head or LedgerHeight. The stream of a node that has fallen behind carries
+// old blocks, so LedgerHeight is as old as the last probe, and the node stays stale until it lacks at most one block.
+func (s *NodeStatus) UpdateCatchingUp() {
+	hasFallenBehind := s.isCatchingUp || s.IsLedgerUnreachable || s.LedgerHeight > s.Head.Height+lagBlocksMax
+	s.isCatchingUp = hasFallenBehind && s.LedgerHeight > s.Head.Height+1
+}
+
 // describeStaleness says why a live node's head may not be the ledger's. It returns "" otherwise.
 func (s *NodeStatus) describeStaleness() string {
 	switch {
@@ -68,7 +77,7 @@ func (s *NodeStatus) describeStaleness() string {
 		return "the node lacks processor time, so its history and streams wait"
 	case s.hasResumed:
 		return "the node was paused, so later blocks may exist"
-	case s.LedgerHeight > s.Head.Height+lagBlocksMax:
+	case s.isCatchingUp || s.LedgerHeight > s.Head.Height+lagBlocksMax:
 		return fmt.Sprintf("the ledger is %d blocks ahead", s.LedgerHeight-s.Head.Height)
 	default:
 		return ""

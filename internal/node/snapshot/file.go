@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"sync"
 
+	"github.com/kaldera-market/kaldera/internal/core/exchange"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/util/fileio"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -69,7 +70,8 @@ func openFile(path string) (*os.File, fileHeader, error) {
 	return file, header, nil
 }
 
-func loadFile(path string, genesis *protocol.Genesis) (*replay.Chain, error) {
+// LoadFile returns the chain whose head is the snapshot at path.
+func LoadFile(path string, genesis *protocol.Genesis) (*replay.Chain, error) {
 	file, header, err := openFile(path)
 	if err != nil {
 		return nil, err
@@ -85,20 +87,15 @@ func loadFile(path string, genesis *protocol.Genesis) (*replay.Chain, error) {
 	return restoreChain(genesis, header.Checkpoint, state)
 }
 
-// SaveChain writes a snapshot of the head of chain, which must not change meanwhile.
-func SaveChain(path string, chain *replay.Chain) error {
-	encode := func(output io.Writer) error { return chain.State().CaptureSnapshot().EncodeTo(output, new(sync.Mutex)) }
-	_, err := saveFile(path, chain.Head(), encode)
-	return err
+// saveChain writes a snapshot of the head of chain, which must not change meanwhile.
+func saveChain(path string, chain *replay.Chain) error {
+	return SaveCapture(path, chain.State().CaptureSnapshot(), new(sync.Mutex))
 }
 
-// LoadChainAt returns the chain of the snapshot at path, which must be that of the block at height.
-func LoadChainAt(path string, genesis *protocol.Genesis, height uint64) (*replay.Chain, error) {
-	chain, err := loadFile(path, genesis)
-	if err == nil && chain.Head().Height != height {
-		return nil, fmt.Errorf("%s has height %d, expected %d", path, chain.Head().Height, height)
-	}
-	return chain, err
+// SaveCapture writes a snapshot file for LoadFile. stateLock is that of exchange.Snapshot.EncodeTo.
+func SaveCapture(path string, captured *exchange.Snapshot, stateLock sync.Locker) error {
+	_, err := saveFile(path, captured.Checkpoint, func(output io.Writer) error { return captured.EncodeTo(output, stateLock) })
+	return err
 }
 
 // restoreChain decodes state, which may be hostile, and checks that its content hashes to expected.

@@ -80,14 +80,14 @@ func (s *Store) loadProgress() (*replay.Chain, error) {
 	if err := s.createProgressFile(); err != nil {
 		s.logger.Warn("saving the progress of the verification failed", "error", err)
 	}
-	if chain, err := loadFile(s.getProgressPath(), s.genesis); err == nil {
+	if chain, err := LoadFile(s.getProgressPath(), s.genesis); err == nil {
 		return chain, nil
 	}
 	return replay.New(s.genesis)
 }
 
 func (s *Store) saveProgress(chain *replay.Chain) {
-	if err := SaveChain(s.getProgressPath(), chain); err != nil {
+	if err := saveChain(s.getProgressPath(), chain); err != nil {
 		s.logger.Warn("saving the progress of the verification failed", "error", err)
 	}
 }

@@ -117,5 +117,5 @@ func (p *ResumePoints) FindNewest() (height uint64, newestPath string) {
 
 // LoadChain returns the chain of the resume point at path. It must precede Run, which replaces that file.
 func (p *ResumePoints) LoadChain(path string) (*replay.Chain, error) {
-	return loadFile(path, p.store.genesis)
+	return LoadFile(path, p.store.genesis)
 }

@@ -98,7 +98,7 @@ func (s *Store) loadFirstValid(snapshots []api.Snapshot, heightMax uint64) (*rep
 		if stored.Height > heightMax {
 			continue
 		}
-		chain, err := loadFile(s.getPath(stored.Height), s.genesis)
+		chain, err := LoadFile(s.getPath(stored.Height), s.genesis)
 		if err == nil {
 			return chain, nil
 		}
