@@ -40,10 +40,9 @@ func (a Attestor) SignCheckpoint(checkpoint protocol.Checkpoint) (attestation pr
 	return protocol.SignCheckpoint(a.chainID, checkpoint, a.key), true
 }
 
-// GetAttestor returns the Attestor for the current state. It signs nothing while the controller syncs or
-// once a majority has contradicted it.
+// GetAttestor returns the Attestor for the current state. It signs nothing unless the controller is live.
 func (c *Controller) GetAttestor() Attestor {
-	if c.state == Syncing || (c.halt != nil && c.halt.Reason == HaltDivergence) {
+	if c.state != Live {
 		return Attestor{}
 	}
 	return Attestor{c.config.Genesis.ChainID, c.GetActiveKey()}

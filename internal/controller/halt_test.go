@@ -21,6 +21,9 @@ func requireHalt(t *testing.T, node *testNode, reason controller.HaltReason) *co
 	if _, err := node.ApplyBlock(nil); !errors.Is(err, controller.ErrHalted) {
 		t.Errorf("ApplyBlock returned %v, expected ErrHalted", err)
 	}
+	if _, isSigned := node.GetAttestor().SignCheckpoint(status.Final); isSigned {
+		t.Error("the halted node signs an attestation")
+	}
 	return status.Halt
 }
 

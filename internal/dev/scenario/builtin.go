@@ -41,7 +41,7 @@ var builtins = []Builtin{
 	{"slow-36", "36 nodes need 1.5 intervals a block while bids fill the limit", workload.Shape{Nodes: 100, Traders: 500}, addSlowdownAtLimit},
 	{"slow-minimum-set", "The same with 8 of 25 nodes", workload.Shape{Nodes: 25, Traders: 500}, addSlowdownAtLimit},
 	{"slow-restart", "30 nodes restart while they are slow", newLoadShape(60), addRestartWhileSlow},
-	{"slow-leave", "Healthy nodes ask to leave while 29 are slow", newLoadShape(70), addLeavesWhileSlow},
+	{"slow-leave", "Healthy nodes ask to leave while 29 are slow", newLoadShape(100), addLeavesWhileSlow},
 	{"refund-storm-slow", "F1 while 30 nodes become slow", stormShape, addStormWithSlowdown},
 	{"refund-storm-suspended", "F1 after the suspension of slow nodes", stormShape, addStormAfterSuspension},
 
@@ -58,7 +58,7 @@ var builtins = []Builtin{
 	{"signer-rotation-consecutive", "Joins and leaves in consecutive blocks", newLoadShape(50), addConsecutiveRotations},
 	{"signer-rotation-resize", "100 nodes shrink to 25 and grow back", newLoadShape(80), addResize},
 	{"signer-rotation-lost-key", "An operator loses its signing key and replaces it", newLoadShape(50), addLostKey},
-	{"signer-rotation-after-failure", "Nodes leave just after 29 have died", newLoadShape(60), addLeavesAfterFailure},
+	{"signer-rotation-after-failure", "Nodes leave just after 29 have died", newLoadShape(90), addLeavesAfterFailure},
 
 	{"all-failures", "F1, F2 and F3 at the same time", stormShape, addAllFailures},
 	{"quorum-loss", "1,000 blocks below the signing threshold", newLoadShape(1_100), addQuorumLoss},

@@ -135,15 +135,18 @@ func addLostKey(b *builder) {
 }
 
 // addLeavesAfterFailure kills every node that the threshold can spare, and has running nodes ask to
-// leave before the heartbeats show the failure. If all of them left, no threshold would remain.
+// leave before the heartbeats show the failure. If all of them left, no threshold would remain. So the last of them
+// must depart only once the dead nodes have returned.
 func addLeavesAfterFailure(b *builder) {
-	const failure, leave, last = 15, 18, 60
+	const failure, leave, restart, last = 15, 18, 60, 90
 	leaverCount := min(4, b.shape.Nodes-b.spareCount-1)
 	b.base.Genesis.Parameters = map[string]uint64{protocol.SignersMin.String(): 1}
 	b.addFault(failure, workload.OpKill, b.selectGroup(0)...)
 	for _, node := range b.nodes[b.shape.Nodes-leaverCount:] {
 		b.addLeave(leave, node)
 	}
-	b.expectAtLeast(metricSignerCount, last, last, b.shape.Nodes-leaverCount+1)
+	b.expectAtLeast(metricSignerCount, restart, restart, b.shape.Nodes-leaverCount+1)
+	b.addFault(restart+1, workload.OpRestart, b.selectGroup(0)...)
+	b.expectAt(metricSignerCount, last, b.shape.Nodes-leaverCount)
 	b.expect(metricLateWithdrawalCount, 1, last, 0)
 }

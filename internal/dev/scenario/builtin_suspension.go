@@ -60,14 +60,17 @@ func addRestartWhileSlow(b *builder) {
 }
 
 // addLeavesWhileSlow has healthy nodes ask to leave. If all left, the threshold would need slow ones.
+// All must have departed soon after the slow ones recover.
 func addLeavesWhileSlow(b *builder) {
-	const leave, last = onsetBlock + 3, 70
+	const leave, recovery, last = onsetBlock + 3, 71, 100
 	b.base.Genesis.Parameters = map[string]uint64{protocol.SignersMin.String(): 1}
 	b.addSlowNodes(onsetBlock, b.selectGroup(0), slowDelayMs)
 	// The first leaves come before any heartbeat shows the lag, and the others after.
 	for index, node := range b.selectGroup(1) {
 		b.addLeave(leave+index%2*25, node)
 	}
+	b.addSlowNodes(recovery, b.selectGroup(0), 0)
+	b.expectAt(metricSignerCount, last, b.shape.Nodes-len(b.selectGroup(1)))
 	b.expect(metricLateWithdrawalCount, 1, last, 0)
 }
 
