@@ -88,7 +88,7 @@ func (r *Relay) serveBlocks() {
 		if chunk == nil {
 			continue
 		}
-		isAllowed := r.chargeBudget(requester, messageCostBytes+len(chunk.Data))
+		isAllowed := r.chargeChunk(requester, len(chunk.Data))
 		if !isAllowed {
 			r.scheduleWake(r.host.GetTimeMs() + budgetRetryDelayMs)
 			continue

@@ -50,3 +50,17 @@ func TestVersion2PeerAnswersAnEncodedRequestWithADecodableChunk(t *testing.T) {
 	expected := delivery.ChunkV2{SignedHead: ledger.CutSignedHeader(encoded), BlockHash: ledger.Hash{1}, Offset: 2, IsLast: true, Data: encoded[2:]}
 	require.Equal(t, expected, require.Value(DecodeBlockChunk(n.local.chunks[0])))
 }
+
+func TestUnelectedVersion2PeerGetsBlocksAtALowRate(t *testing.T) {
+	const durationMs = 4_000
+	n := newTestNetwork(t)
+	n.first.unelectedKey = n.local.key
+	n.produceBlock(n.newFiller(chunkBytesMax)...)
+	for range durationMs {
+		n.deliverMessage(n.local, Message{n.first.key, EncodeBlockRequest(delivery.RequestV2{Height: 1})})
+		n.advanceTime(1)
+	}
+	if count := len(n.local.chunks); count < 2 || count > 4 {
+		t.Errorf("the peer got %d MiB in %d ms, expected 2 to 4", count, durationMs)
+	}
+}

@@ -49,10 +49,11 @@ type Relay struct {
 	peersByKey    map[ledger.PublicKey]*peer
 	nextPeerIndex int
 
-	store            blockStore
-	sharedBudget     tokenBucket
-	sharedPrecedence tokenBucket
-	routes           []delivery.Route
+	store                blockStore
+	sharedBudget         tokenBucket
+	sharedPrecedence     tokenBucket
+	unelectedBlockBudget tokenBucket
+	routes               []delivery.Route
 	// source, unless nil, is the one of routes that gets the ledger calls.
 	source     *peer
 	calls      []*Call
