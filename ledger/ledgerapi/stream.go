@@ -25,6 +25,8 @@ const (
 	LeaderChangedParameter = "leader_changed"
 	// LeaderChangedHeight is the head height of that keepalive.
 	LeaderChangedHeight = 1<<64 - 1
+	// DifferencesParameter in the query of a stream of FormatShards allows updates with a shard.Difference.
+	DifferencesParameter = "differences"
 
 	frameHeaderBytes = 1 + 8 + 4
 )

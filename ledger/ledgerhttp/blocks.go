@@ -28,7 +28,7 @@ func (c *Client) FollowBlockRange(
 
 // FollowShards implements shard.Source.
 func (c *Client) FollowShards(ctx context.Context, fromHeight uint64, keys []*ledger.PrivateKey, handle func(shard.Update) error) error {
-	path := fmt.Sprintf("/v1/blocks?from=%d&format=%s", fromHeight, ledgerapi.FormatShards)
+	path := fmt.Sprintf("/v1/blocks?from=%d&format=%s&%s", fromHeight, ledgerapi.FormatShards, ledgerapi.DifferencesParameter)
 	return followStream(WithSigningKeys(ctx, keys), c, path, ledgerapi.Frame.DecodeUpdate, handle)
 }
 

@@ -16,6 +16,7 @@ type Source interface {
 	// one Update for each shard that keys own, in ascending order, or as its manifest if they own none.
 	// A block that is already final also needs a compressed size of FinalBlockBytesMin for that.
 	// During a split fork, the stream also carries the caller's shards of the other branch.
+	// After a fork, the Difference of a replacement may precede its shards, which then follow those of the new head.
 	FollowShards(ctx context.Context, fromHeight uint64, keys []*ledger.PrivateKey, handle func(Update) error) error
 	// FetchShards calls handle with each requested shard as it arrives. If request.Indexes is empty or
 	// the block has no shards, it calls handle once with the whole block. It returns ledger.ErrNotFound
@@ -29,12 +30,13 @@ type Request struct {
 	Indexes []int
 }
 
-// Update is a whole block, a manifest, or a manifest with one of its shards.
+// Update is a whole block, a manifest, or a manifest with one of its shards or with a Difference.
 type Update struct {
 	// Block is the input of ledger.DecodeBlock. It is set if and only if Manifest is nil.
-	Block    []byte
-	Manifest *Manifest
-	Shard    *Shard
+	Block      []byte
+	Manifest   *Manifest
+	Shard      *Shard
+	Difference *Difference
 }
 
 // UpdateBytesMax caps an encoded Update.
@@ -45,12 +47,16 @@ const (
 	kindBlock byte = iota + 1
 	kindManifest
 	kindShard
+	kindDifference
 )
 
 // AppendTo appends the encoding of u to buffer.
 func (u Update) AppendTo(buffer []byte) []byte {
 	if u.Manifest == nil {
 		return codec.AppendBytes(append(buffer, kindBlock), u.Block)
+	}
+	if u.Difference != nil {
+		return u.Difference.appendTo(u.Manifest.appendTo(append(buffer, kindDifference)))
 	}
 	if u.Shard == nil {
 		return u.Manifest.appendTo(append(buffer, kindManifest))
@@ -74,6 +80,9 @@ func DecodeUpdate(encoded []byte) (update Update, err error) {
 	case kindShard:
 		update.Manifest = readManifest(reader)
 		update.Shard = readShard(reader)
+	case kindDifference:
+		update.Manifest = readManifest(reader)
+		update.Difference = readDifference(reader)
 	default:
 		reader.Failf("kind %d is unknown", kind)
 	}

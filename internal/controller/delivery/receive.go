@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/kaldera-market/kaldera/ledger"
@@ -18,6 +19,9 @@ func decodeHeader(update shard.Update) (ledger.Header, error) {
 func countDataBytes(update shard.Update) uint64 {
 	if update.Shard != nil {
 		return uint64(len(update.Shard.Data))
+	}
+	if update.Difference != nil {
+		return uint64(update.Difference.CountBytes())
 	}
 	return uint64(len(update.Block))
 }
@@ -45,10 +49,33 @@ func (e *Engine) addUpdate(update shard.Update, isFromLedger bool) error {
 		return err
 	}
 	coded.isOnLedger = coded.isOnLedger || isFromLedger
+	if update.Difference != nil && isFromLedger {
+		return e.addDifference(coded, update.Difference)
+	}
 	if update.Shard == nil {
 		return nil
 	}
 	return e.addShard(coded, update.Shard)
+}
+
+// addDifference completes a block if the store has the orphans that it replaces. Otherwise its shards do.
+func (e *Engine) addDifference(to *coding, difference *shard.Difference) error {
+	var bases [][]byte
+	for _, ref := range difference.Bases {
+		base := e.store.findEntry(ref.Height, ref.Hash)
+		if base == nil || base.encoded == nil || to.entry.encoded != nil {
+			return nil
+		}
+		bases = append(bases, base.encoded)
+	}
+	encoded, err := difference.RebuildBlock(to.manifest.BlockBytes, bases...)
+	if err != nil {
+		return err
+	}
+	if header, _ := ledger.DecodeHeader(encoded); header != to.entry.Header {
+		return fmt.Errorf("the difference of block %d rebuilds another block", to.entry.Height)
+	}
+	return e.completeEntry(to.entry, encoded, nil)
 }
 
 // insertEntry stores verified unless it is stored already.

@@ -27,6 +27,9 @@ type blockEncodings struct {
 	getCompressed func() ledgerapi.Frame
 	// getShards returns nil if the block travels whole.
 	getShards func() *shard.Set
+	// difference is the result of forkStream.computeDifference in the first stream that needed it.
+	differenceOnce sync.Once
+	difference     []byte
 }
 
 // blockEncoder caches blockEncodings. Old blocks have their own cache, so that downloads of them

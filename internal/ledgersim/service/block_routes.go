@@ -102,8 +102,12 @@ func (r blockRoutes) serveStream(writer http.ResponseWriter, request *http.Reque
 	}
 	// A stream has no normal end, so the subscriber treats any end as an error and reconnects.
 	var writeErr error
+	writeUpdate := response.writeUpdate
+	if query.format == ledgerapi.FormatShards && request.URL.Query().Has(ledgerapi.DifferencesParameter) {
+		writeUpdate = (&forkStream{blockResponse: response}).writeUpdate
+	}
 	_ = r.feed.followBlocks(request.Context(), r.feed.assignView(), response.loader.loadBlock, fromHeight, query.afterHash, func(update ledger.BlockUpdate) error {
-		writeErr = response.writeUpdate(update)
+		writeErr = writeUpdate(update)
 		return writeErr
 	})
 	if errors.Is(context.Cause(request.Context()), errLeaderLost) {

@@ -1,0 +1,40 @@
+package service_test
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+	"github.com/kaldera-market/kaldera/ledger/shard"
+)
+
+func TestReplacementArrivesAsADifferenceAndItsShardsFollowTheNewHead(t *testing.T) {
+	f := newFixture(t, 3, service.Config{})
+	signers := f.rotateCustody()
+	f.produceBlocks(1)
+	f.submitLargeTransaction(0)
+	height := f.produceBlocks(1).Height
+	orphan := require.Value(f.Client.GetBlock(t.Context(), height))
+	// The signer owns two shards of each large block.
+	var updates []shard.Update
+	err := f.Client.FollowShards(t.Context(), height, signers[:1], func(update shard.Update) (err error) {
+		switch updates = append(updates, update); len(updates) {
+		case 2:
+			_, err = f.Fork(1, ledgerapi.ForkReorder)
+		case 6:
+			err = io.ErrClosedPipe
+		}
+		return err
+	})
+	require.Equal(t, true, errors.Is(err, io.ErrClosedPipe))
+	first, head, deferred := updates[2], updates[3], updates[4]
+	require.Equal(t, true, first.Difference.CountBytes() < 256)
+	rebuilt := require.Value(first.Difference.RebuildBlock(first.Manifest.BlockBytes, orphan))
+	require.Equal(t, true, bytes.Equal(require.Value(f.Client.GetBlock(t.Context(), height)), rebuilt))
+	require.Equal(t, true, bytes.Equal(require.Value(f.Client.GetBlock(t.Context(), height+1)), head.Block))
+	require.NoError(t, first.Manifest.VerifyShard(deferred.Shard))
+}
