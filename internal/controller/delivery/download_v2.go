@@ -58,7 +58,9 @@ func (e *Engine) SetConnectedV2(key ledger.PublicKey) {
 
 func (e *Engine) requestBlockV2() {
 	state := &e.repair.downloadV2
-	isUsable := func(candidate *peer) bool { return candidate.isVersion2 && !candidate.isBanned && e.isElected(candidate) }
+	isUsable := func(candidate *peer) bool {
+		return candidate.isVersion2 && !candidate.isBanned && e.isElected(candidate)
+	}
 	if !slices.ContainsFunc(e.peers, isUsable) {
 		return
 	}
