@@ -1,6 +1,8 @@
 package controller
 
 import (
+	"slices"
+
 	"github.com/kaldera-market/kaldera/internal/controller/cosign"
 	"github.com/kaldera-market/kaldera/internal/controller/pricefeed"
 	"github.com/kaldera-market/kaldera/internal/controller/relay"
@@ -46,7 +48,9 @@ type Controller struct {
 	startHeight uint64
 	// isStartHeightOpen is set from OpenStartHeight to FixStartHeight.
 	isStartHeightOpen bool
-	interval          intervalEstimator
+	// awaitsLivePeer is set from AwaitLivePeer to the next OpenStartHeight.
+	awaitsLivePeer bool
+	interval       intervalEstimator
 
 	// headBranch is the Branch of the last applied header.
 	headBranch     uint64
@@ -145,7 +149,18 @@ func (c *Controller) ObserveLedgerHeight(height uint64) {
 
 // OpenStartHeight keeps a Syncing controller so until FixStartHeight. Otherwise the first height decides when it
 // starts to sign, and that may be the head of a peer that is catching up itself.
-func (c *Controller) OpenStartHeight() { c.isStartHeightOpen = true }
+func (c *Controller) OpenStartHeight() { c.isStartHeightOpen, c.awaitsLivePeer = true, false }
+
+// AwaitLivePeer reports that no ledger endpoint answers. It replaces FixStartHeight, which follows once a route has shown
+// that it has caught up itself.
+func (c *Controller) AwaitLivePeer() { c.awaitsLivePeer = true }
+
+// hasLiveRoute relies on attestations, which a syncing peer does not send. One counts once a signed header has confirmed its height.
+func (c *Controller) hasLiveRoute() bool {
+	return slices.ContainsFunc(c.peers.ordered, func(known *peer) bool {
+		return known.Latest.Height > 0 && known.Latest.Height <= ledger.ComputeFinalHeight(c.ledgerHeight) && c.relay.IsRoute(known.Key)
+	})
+}
 
 // FixStartHeight makes a Syncing controller sign from the highest head that it has observed.
 func (c *Controller) FixStartHeight() { c.isStartHeightOpen, c.startHeight = false, c.ledgerHeight }

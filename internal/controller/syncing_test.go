@@ -7,6 +7,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/controller"
+	"github.com/kaldera-market/kaldera/internal/controller/delivery"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -75,7 +76,7 @@ func TestSuspectedTheftStopsThePostAndTheHeartbeatInProgress(t *testing.T) {
 	n.requireState(controller.Live)
 }
 
-func TestNodeHaltedForTheftAttestsAndReportsFrozenCustody(t *testing.T) {
+func TestNodeHaltedForTheftAttestsNothingAndReportsFrozenCustody(t *testing.T) {
 	n := newLiveNode(t, 0)
 	blocks := [][]byte{n.applyBlock(n.producer.NewOperations(n.genesis.Custody.Address, protocol.NoOp{}))}
 	require.Equal(t, false, n.GetSettlement().State == api.SettlementFrozen)
@@ -85,7 +86,7 @@ func TestNodeHaltedForTheftAttestsAndReportsFrozenCustody(t *testing.T) {
 		require.NoError(t, n.applyEncoded(block))
 	}
 	_, isSigned := n.GetAttestor().SignCheckpoint(n.Chain().Final())
-	require.Equal(t, []bool{true, false, false}, []bool{isSigned, n.SuspectTheft(), n.GetStatus().IsReplaying})
+	require.Equal(t, []bool{false, false, false}, []bool{isSigned, n.SuspectTheft(), n.GetStatus().IsReplaying})
 	require.Equal(t, api.SettlementFrozen, n.GetSettlement().State)
 }
 
@@ -153,6 +154,26 @@ func TestHeightOfASyncingPeerDoesNotStartTheSigning(t *testing.T) {
 	n.FixStartHeight()
 	n.ObserveLedgerHeight(9)
 	n.applyBlock()
+	n.requireState(controller.Syncing)
+	n.applyBlock()
+	n.requireState(controller.Live)
+}
+
+func TestNodeWithoutAnEndpointTakesItsStartHeightOnlyFromALiveRoute(t *testing.T) {
+	n := newSyncingNode(t, 0)
+	n.OpenStartHeight()
+	n.AwaitLivePeer()
+	reportRoute := func(height uint64) {
+		n.HandleDeliveryReport(delivery.Report{Routes: []delivery.Route{{Key: getSignerKey(1)}}, RouteHeight: height})
+	}
+	reportRoute(3)
+	n.applyEmptyBlocks(3)
+	n.receiveAttestations(n.Chain().Final(), 2)
+	n.requireState(controller.Syncing)
+	n.receiveAttestations(protocol.Checkpoint{Height: 4}, 1)
+	n.requireState(controller.Syncing)
+	reportRoute(4 + ledger.FinalityDepth)
+	n.applyEmptyBlocks(2)
 	n.requireState(controller.Syncing)
 	n.applyBlock()
 	n.requireState(controller.Live)

@@ -23,17 +23,18 @@ func (r *stepRunner) createFollower(verifier *replay.Verifier) *ledgerclient.Fol
 		shardKeys = nil
 	}
 	return r.Environment.NewFollower(r.ledger, ledgerclient.FollowerConfig{
-		Verifier:           verifier,
-		ProbeInterval:      time.Second,
-		Logger:             r.Logger,
-		ChainID:            r.genesis.ChainID,
-		Keys:               shardKeys,
-		CheckIdentity:      func(info *ledger.Info) error { return CompareIdentity(r.genesis, info) },
-		GetView:            r.getDeliveryView,
-		HandleBlock:        r.handleBlock,
-		HandleHead:         func(height uint64) { r.runStep(func() { r.controller.ObserveLedgerHeight(height) }) },
-		HandleFirstAnswer:  func() { r.runStep(r.controller.OpenStartHeight) },
-		HandleInitialProbe: r.fixStartHeight,
+		Verifier:             verifier,
+		ProbeInterval:        time.Second,
+		Logger:               r.Logger,
+		ChainID:              r.genesis.ChainID,
+		Keys:                 shardKeys,
+		CheckIdentity:        func(info *ledger.Info) error { return CompareIdentity(r.genesis, info) },
+		GetView:              r.getDeliveryView,
+		HandleBlock:          r.handleBlock,
+		HandleHead:           func(height uint64) { r.runStep(func() { r.controller.ObserveLedgerHeight(height) }) },
+		HandleFirstAnswer:    func() { r.runStep(r.controller.OpenStartHeight) },
+		HandleInitialProbe:   func() { r.runStep(r.controller.FixStartHeight) },
+		HandleInitialFailure: r.awaitLivePeer,
 		HandleConnect: func() {
 			r.runStep(r.controller.HandleLedgerConnect)
 			r.afterLedgerConnect()
@@ -89,7 +90,7 @@ func (r *stepRunner) handleBlock(ctx context.Context, verified *replay.VerifiedB
 func (r *stepRunner) applyBlock(verified *replay.VerifiedBlock, ledgerHeight uint64) (*event.Block, error) {
 	r.controller.ObserveLedgerHeight(ledgerHeight)
 	previousHeight := r.controller.Chain().Head().Height
-	if previousHeight >= r.getHeightMax() {
+	if previousHeight >= r.getHeightMax() || r.status.hasLostFrozenState() {
 		return nil, nil
 	}
 	start := time.Now()

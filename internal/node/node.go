@@ -169,7 +169,7 @@ func (n *node) startParts(peerListener net.Listener) error {
 	n.startTask(n.witness.Run)
 	n.startTask(func(ctx context.Context) { n.prices.watchFile(ctx, n.steps.setPrices) })
 	n.startTask(func(ctx context.Context) { n.recovery.runResumePoints(ctx, loadedHeight) })
-	if err := n.waitForLedger(n.steps.fixStartHeight); err != nil || n.ctx.Err() != nil {
+	if err := n.waitForLedger(n.steps.awaitLivePeer); err != nil || n.ctx.Err() != nil {
 		return err
 	}
 	n.startTask(n.steps.follower.MonitorEndpoints)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"net/http"
 	"os"
 	"reflect"
 	"slices"
@@ -102,6 +103,12 @@ func TestHaltForAForkedFinalBlockLastsUntilItsFileIsRemoved(t *testing.T) {
 			t.Fatalf("the status is %+v", node.getStatus())
 		}
 	}
+	node.stop()
+	require.NoError(t, os.Remove(node.config.DataDirectory+"/halt.snapshot"))
+	node.start()
+	require.Equal(t, "final_fork", node.waitForHalt().Cause)
+	statusCode, _ := node.getResponse("/v1/limit")
+	require.Equal(t, http.StatusServiceUnavailable, statusCode)
 	node.stop()
 	require.NoError(t, os.Remove(node.config.DataDirectory+"/halt.json"))
 	node.start()

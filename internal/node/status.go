@@ -97,8 +97,9 @@ func (p *statusPublisher) describeStatus(source *controller.Controller, identity
 		status.State, status.Halt, status.Detail = api.StateHalted, &p.savedHalt.Halt, p.savedHalt.Halt.Detail
 		switch {
 		case p.hasFrozenState && current.Head.Height == p.savedHalt.HeadHeight:
-		case !p.hasFrozenState && p.savedHalt.Halt.Cause == string(controller.HaltFinalFork):
+		case p.hasLostFrozenState():
 			status.State, status.Detail = api.StateSyncing, "the node has halted without saving its state, and a replay may follow the other branch"
+			status.LacksFrozenState = true
 		case current.Halt == nil && (current.IsReplaying || current.Head.Height < p.savedHalt.HeadHeight):
 			status.State, status.Detail = api.StateSyncing, "replaying to the height at which the node halted"
 		}
@@ -117,6 +118,11 @@ func (p *statusPublisher) describeStatus(source *controller.Controller, identity
 		}
 	}
 	return &status
+}
+
+// hasLostFrozenState reports whether nothing can restore the state at savedHalt.
+func (p *statusPublisher) hasLostFrozenState() bool {
+	return p.savedHalt != nil && !p.hasFrozenState && p.savedHalt.Halt.Cause == string(controller.HaltFinalFork)
 }
 
 func (p *statusPublisher) describeMembership(signers *registry.Registry, identity *ledger.PrivateKey) (isSigning bool, detail string) {

@@ -71,7 +71,7 @@ func (r *stepRunner) startController(chain *replay.Chain, prices marketPrices) {
 	})
 }
 
-func (r *stepRunner) fixStartHeight() { r.runStep(r.controller.FixStartHeight) }
+func (r *stepRunner) awaitLivePeer() { r.runStep(r.controller.AwaitLivePeer) }
 
 func (r *stepRunner) setPrices(prices marketPrices) {
 	r.runStep(func() { r.controller.SetPrices(prices) })

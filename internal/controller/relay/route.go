@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/controller/delivery"
+	"github.com/kaldera-market/kaldera/ledger"
 )
 
 // SetRoutes names the peers that are ahead of the node's own ledger connection, the preferred one first.
@@ -13,6 +14,11 @@ func (r *Relay) SetRoutes(routes []delivery.Route) { r.routes = routes }
 
 // IsActive reports whether the node's ledger calls also go through a peer.
 func (r *Relay) IsActive() bool { return len(r.routes) > 0 }
+
+// IsRoute reports whether SetRoutes has named key.
+func (r *Relay) IsRoute(key ledger.PublicKey) bool {
+	return slices.ContainsFunc(r.routes, func(route delivery.Route) bool { return route.Key == key })
+}
 
 // AbandonSource makes the node prefer other peers to its source, which may be dropping its transactions.
 func (r *Relay) AbandonSource() {

@@ -38,9 +38,10 @@ type FollowerConfig struct {
 	HandleHead func(height uint64)
 	// HandleFirstAnswer, unless nil, precedes the first height from an endpoint.
 	HandleFirstAnswer func()
-	// HandleInitialProbe, unless nil, follows once the other endpoints have answered or failed too. It also
-	// follows the first attempt if all fail.
+	// HandleInitialProbe, unless nil, follows once the other endpoints have answered or failed too.
 	HandleInitialProbe func()
+	// HandleInitialFailure, unless nil, follows the first attempt if all endpoints fail.
+	HandleInitialFailure func()
 	// HandleConnect reports a new block stream. The ledger may have restarted and lost its mempool.
 	HandleConnect func()
 	// HandleReport receives the latest report whenever it changes.

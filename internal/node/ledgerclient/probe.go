@@ -43,7 +43,7 @@ func callUnlessNil(handle func()) {
 // probeInitialHead starts the delivery at the first answer. Any endpoint may be behind, so the height counts as the
 // ledger's only once all have answered or failed.
 func (f *Follower) probeInitialHead(ctx context.Context) {
-	reportFailure := sync.OnceFunc(func() { callUnlessNil(f.config.HandleInitialProbe) })
+	reportFailure := sync.OnceFunc(func() { callUnlessNil(f.config.HandleInitialFailure) })
 	startDelivery := sync.OnceFunc(func() {
 		callUnlessNil(f.config.HandleFirstAnswer)
 		close(f.headKnown)

@@ -37,7 +37,9 @@ type NodeStatus struct {
 	Signing      bool
 	Detail       string
 	Halt         *api.Halt
-	Settlement   api.Settlement
+	// LacksFrozenState is set if the node has halted, but serves as little as a syncing one for good.
+	LacksFrozenState bool
+	Settlement       api.Settlement
 	// SummarizeProposals is nil until the node is live.
 	SummarizeProposals func() api.ProposalSummary
 
@@ -58,6 +60,14 @@ type NodeStatus struct {
 
 // lagBlocksMax is how far a healthy node is behind while it applies the deepest fork.
 const lagBlocksMax = ledger.FinalityDepth + 1
+
+// getReportedState returns the state for the status and the probes.
+func (s *NodeStatus) getReportedState() api.NodeState {
+	if s.LacksFrozenState {
+		return api.StateHalted
+	}
+	return s.State
+}
 
 // UpdateCatchingUp must follow each change of Head or LedgerHeight. The stream of a node that has fallen behind carries
 // old blocks, so LedgerHeight is as old as the last probe, and the node stays stale until it lacks at most one block.

@@ -45,7 +45,7 @@ func (s *Server) registerProbe(tag string, route operation, isPassing func(api.H
 	s.api.OpenAPI().AddOperation(&description)
 	s.mux.HandleFunc(route.pattern, func(writer http.ResponseWriter, _ *http.Request) {
 		status, statusCode := s.getNodeStatus(), http.StatusServiceUnavailable
-		health := api.Health{State: status.State, Height: status.Head.Height, Stale: status.isStale(), Settlement: status.Settlement.State}
+		health := api.Health{State: status.getReportedState(), Height: status.Head.Height, Stale: status.isStale(), Settlement: status.Settlement.State}
 		if isPassing(health) {
 			statusCode = http.StatusOK
 		}
@@ -62,7 +62,7 @@ func (s *Server) getStatus(ctx context.Context, _ *struct{}) (api.Status, error)
 func (s *Server) renderStatus() api.Status {
 	node := s.getNodeStatus()
 	status := api.Status{
-		State: node.State, AsOf: node.newAsOf(node.Head, node.Final.Height), StateHash: node.Head.StateHash, GenesisHash: s.genesisHash,
+		State: node.getReportedState(), AsOf: node.newAsOf(node.Head, node.Final.Height), StateHash: node.Head.StateHash, GenesisHash: s.genesisHash,
 		LedgerHeight: node.LedgerHeight, SigningKey: node.SigningKey, Signing: node.Signing,
 		Settlement:    node.Settlement,
 		Detail:        cmp.Or(node.describeStaleness(), node.Detail),
