@@ -376,3 +376,6 @@ failed `client-outcomes`: 6 of 35 refused deposits executed.
 | A block that the next sealed batch does not fit is exempt (622ca6a) | Kept. The ledger executes a batch whole, and X15 forbids cutting it again, so no node can fill that block. |
 | Free slots for deposits are allowed (90d7127) | Kept. X14 promises those slots and `deposit-slots` requires them, so the two checks could not both pass. |
 | `delivery_late` may differ between nodes (7b06053) | Kept. The field measures the answering node, not the block. |
+
+One check became looser. The fix of KNOWN-4 makes each leader wait 10 s before the first block after a reboot of a majority, and a run failed `ledger-failover` with 18.7 s,
+because the first leader was killed during its wait. The wait protects final blocks, so it stays. The check allows it only after a majority has restarted, and keeps its 6 s for the rest.

@@ -12,6 +12,8 @@ import (
 
 const (
 	failoverMsMax = 6000
+	// objectionMs is how long each leader waits before the first block after a reboot of a majority.
+	objectionMs = 10_000
 	// replicaSilenceMs is the time without a response after which a replica counts as down.
 	replicaSilenceMs = 1000
 )
@@ -41,7 +43,8 @@ func (c *checker) checkReplicas(r *result) {
 }
 
 // checkFailover requires the next block within failoverMsMax of the previous block, of the loss of the leader, or of
-// the return of a majority, whichever is last.
+// the return of a majority, whichever is last. After a restart of a majority, the block may instead follow the whole
+// of objectionMs, in which nodes can show newer blocks than the replicas' disks have.
 func (c *checker) checkFailover(r *result) {
 	publishedMs := c.findPublicationTimes()
 	lossTimesMs := c.findLeaderLosses()
@@ -60,6 +63,10 @@ func (c *checker) checkFailover(r *result) {
 			startMs = min(max(lossTimesMs[lossIndex], previousMs), previousMs+c.BlockIntervalMs)
 		}
 		delayMs := nextMs - max(startMs, c.findMajorityReturn(previousMs, nextMs))
+		if waitStartMs, found := c.findObjectionStart(previousMs, nextMs, lossTimesMs); found && nextMs-waitStartMs >= objectionMs {
+			r.evidence["waits_after_reboot"]++
+			delayMs = nextMs - waitStartMs - objectionMs
+		}
 		if lossIndex >= 0 {
 			r.evidence["leader_changes"] = len(lossTimesMs)
 			r.recordMax("failover_ms_max", int(delayMs))
@@ -67,6 +74,35 @@ func (c *checker) checkFailover(r *result) {
 		r.require(delayMs <= failoverMsMax, "block %d took %d ms with a majority of the replicas running, expected at most %d",
 			height+1, delayMs, failoverMsMax)
 	}
+}
+
+// findObjectionStart reports whether a majority of the replicas started between startMs and endMs. It then returns the
+// last time before the election of the leader at endMs: when that majority was down, or when a later leader was lost.
+func (c *checker) findObjectionStart(startMs, endMs int64, lossTimesMs []int64) (timeMs int64, found bool) {
+	startTimesMs, restartsMs := map[int]int64{}, map[int]int64{}
+	for _, received := range c.replicaResponses {
+		var status ledgerapi.ReplicaStatus
+		if json.Unmarshal(received.Body, &status) != nil || status.StartTimeMs == 0 {
+			continue
+		}
+		index := received.NodeIndex
+		isRestart := startTimesMs[index] != 0 && startTimesMs[index] != status.StartTimeMs
+		if isRestart && restartsMs[index] == 0 && startMs < received.ReceivedMs && received.ReceivedMs < endMs {
+			restartsMs[index] = received.ReceivedMs
+		}
+		startTimesMs[index] = status.StartTimeMs
+	}
+	majorityIndex := len(c.ReplicaHashes) / 2
+	if len(restartsMs) <= majorityIndex {
+		return 0, false
+	}
+	timeMs = slices.Sorted(maps.Values(restartsMs))[majorityIndex] - replicaSilenceMs
+	for _, lossMs := range lossTimesMs {
+		if lossMs < endMs {
+			timeMs = max(timeMs, lossMs)
+		}
+	}
+	return timeMs, true
 }
 
 // findLeaderLosses returns, for each term but the last, when its leader last reported that it leads.

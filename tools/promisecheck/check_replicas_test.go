@@ -1,0 +1,45 @@
+package main
+
+import (
+	"encoding/json"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+)
+
+func TestOnlyARestartOfAMajorityExcusesTheWaitForObjections(t *testing.T) {
+	const previousMs, restartMs = 1000, 2000
+	for name, test := range map[string]struct {
+		restartedCount int
+		delayMs        int64
+		isViolation    bool
+	}{
+		"prompt block":          {3, 3000, false},
+		"late without the wait": {3, 7000, true},
+		"wait":                  {2, objectionMs + 2000, false},
+		"late after the wait":   {3, objectionMs + failoverMsMax, true},
+		"restart of a minority": {1, objectionMs + 2000, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			source := &record{trailer: trailer{ReplicaHashes: make([]ledger.Hash, 3)}, publications: []*publication{
+				{BlockRef: ledger.BlockRef{Height: 1}, ReceivedMs: previousMs},
+				{BlockRef: ledger.BlockRef{Height: 2}, ReceivedMs: restartMs + test.delayMs},
+			}}
+			for timeMs := int64(0); timeMs < 30_000; timeMs += replicaPollInterval.Milliseconds() {
+				for index := range 3 {
+					status := ledgerapi.ReplicaStatus{StartTimeMs: 1}
+					if index < test.restartedCount && timeMs >= restartMs {
+						status.StartTimeMs = 2
+					}
+					source.replicaResponses = append(source.replicaResponses,
+						&response{NodeIndex: index, ReceivedMs: timeMs, Body: require.Value(json.Marshal(status))})
+				}
+			}
+			outcome := &result{evidence: map[string]int{}}
+			(&checker{record: source}).checkFailover(outcome)
+			require.Equal(t, test.isViolation, len(outcome.violations) > 0)
+		})
+	}
+}
