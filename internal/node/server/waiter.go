@@ -185,7 +185,11 @@ func (w *waiter) refreshAtOneHead(ctx context.Context) (summary waitSummary, err
 // advanceHead reports whether the outcomes have a new head. An unsent stage other than a refusal is then read again.
 func (w *waiter) advanceHead() bool {
 	previous := w.head
-	w.head, w.finalHeight = w.server.gateway.Outcomes.GetHead()
+	// The outcomes get each block before the history does, and after the node's own state.
+	indexed, _ := w.server.history.GetHead()
+	if w.head, w.finalHeight = w.server.gateway.Outcomes.GetHead(); w.head.IsZero() {
+		w.head, w.finalHeight = indexed.Checkpoint, ledger.ComputeFinalHeight(indexed.Height)
+	}
 	for index := range w.waits {
 		if current := &w.waits[index]; w.head != previous && current.unsent != nil && current.stage != api.StageRefused {
 			current.waitState, current.unsent = current.sentState, nil
