@@ -22,6 +22,7 @@ const (
 	// replacementOrder may use the funds of the order that it replaces, so the balance is not checked.
 	replacementOrder
 	// remainderOrder is a replacementOrder that keeps the remainder, which the exchange exempts from the lot size.
+	// The exchange also decides whether the minimum value applies to it.
 	remainderOrder
 )
 
@@ -37,7 +38,7 @@ func (t *Trader) buildOrder(ctx context.Context, order Order, purpose orderPurpo
 			return err
 		}
 		if purpose == remainderOrder {
-			rules.LotSize = 1
+			rules.LotSize, rules.OrderValueMin = 1, 0
 		}
 		operation, err = t.parseOrder(order, marketID, rules)
 		if err == nil && order.Type == protocol.LimitOrder && !order.AllowFarPrice {

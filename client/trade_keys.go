@@ -186,24 +186,29 @@ func (t *Trader) getControlsHeight(ctx context.Context) (uint64, error) {
 	return t.GetCurrentHeight(ctx)
 }
 
-// checkControls returns an error if the rules in force lack this file's operations. The rules version never falls.
+// checkControls returns an error if the rules in force lack this file's operations.
 func (t *Trader) checkControls(ctx context.Context) error {
-	version, err := parseParameter(t.network, protocol.RulesVersion)
-	if err != nil || version >= controlsRulesVersion {
-		return err
-	}
-	height, err := t.GetCurrentHeight(ctx)
-	if err != nil {
-		return err
-	}
-	network, err := t.getRetryingClient().WithMinHeight(height).GetNetwork(ctx)
-	if err != nil {
-		return err
-	}
-	version, err = parseParameter(network, protocol.RulesVersion)
+	version, err := t.getRulesVersion(ctx, controlsRulesVersion)
 	if err == nil && version < controlsRulesVersion {
 		err = fmt.Errorf("the network runs rules version %d; trade-only keys and the dead-man switch need version %d",
 			version, controlsRulesVersion)
 	}
 	return err
+}
+
+// getRulesVersion returns the rules version in force. That never falls, so a cached version of at least sufficientVersion is returned at once.
+func (t *Trader) getRulesVersion(ctx context.Context, sufficientVersion uint64) (uint64, error) {
+	version, err := parseParameter(t.network, protocol.RulesVersion)
+	if err != nil || version >= sufficientVersion {
+		return version, err
+	}
+	height, err := t.GetCurrentHeight(ctx)
+	if err != nil {
+		return 0, err
+	}
+	network, err := t.getRetryingClient().WithMinHeight(height).GetNetwork(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return parseParameter(network, protocol.RulesVersion)
 }

@@ -124,6 +124,16 @@ func (t *Trader) tryReplaceOrder(ctx context.Context, id uint64, change OrderCha
 		// A fill may precede the replacement, and the quantity read above would then trade twice.
 		operation.Quantity = protocol.RemainingQuantity
 	}
+	if change.Price == "" {
+		// Another key may change the price before the replacement executes.
+		version, err := t.getRulesVersion(ctx, protocol.CurrentPriceRulesVersion)
+		if err != nil {
+			return nil, err
+		}
+		if version >= protocol.CurrentPriceRulesVersion {
+			operation.Price = protocol.CurrentPrice
+		}
+	}
 	return t.executeOperations(ctx, options, protocol.ReplaceOrder{ID: id, Order: operation})
 }
 

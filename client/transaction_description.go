@@ -62,7 +62,7 @@ func (f *TransactionFile) describeOperation(operation protocol.Operation) string
 	case protocol.PlaceOrder:
 		return "Place " + f.describeOrder(operation)
 	case protocol.ReplaceOrder:
-		return fmt.Sprintf("Replace order %d by %s (a quantity of 0 keeps the remainder)",
+		return fmt.Sprintf("Replace order %d by %s (a quantity of 0 keeps the remainder, and a limit price of 0 the price)",
 			operation.ID, f.describeOrder(operation.Order))
 	case protocol.CancelOrder:
 		return fmt.Sprint("Cancel order ", operation.ID)

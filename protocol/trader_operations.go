@@ -11,6 +11,11 @@ const (
 	// RemainingQuantity as the quantity of a ReplaceOrder stands for what remains of the replaced order
 	// when the operation executes. Both orders must have the same market and side.
 	RemainingQuantity = 0
+	// CurrentPrice as the price of a ReplaceOrder's limit order stands for the replaced order's price when the
+	// operation executes. Both orders must have the same market and side. It needs CurrentPriceRulesVersion.
+	CurrentPrice = 0
+	// CurrentPriceRulesVersion is the first rules version that accepts CurrentPrice.
+	CurrentPriceRulesVersion = 4
 	// WithdrawalMemoBytesMax caps Withdraw.Memo.
 	WithdrawalMemoBytesMax = 128
 )

@@ -30,6 +30,30 @@ func TestReplacementKeepsThePriceOfAPendingReplacement(t *testing.T) {
 	s.requireOutput(0, "order replace 7 --quantity 20", "20.000 KAL.* 4.600")
 }
 
+func TestReplacementKeepsThePriceThatAnotherKeySets(t *testing.T) {
+	s := startTraderSession(t)
+	tradeKey := s.requireOutput(0, "key new --key $NEW_KEY", `kal1\w+`)[0]
+	s.requireOutput(0, "trade-key grant --expires-in 100 "+tradeKey, "")
+	s.requireOutput(0, "order sell 10 KAL/COIN --price 4.1 --id 7", "is open")
+	owner := s.Network.Network.TraderKey(0).Address().String()
+	for _, arguments := range []string{"--price 4.6 --key $NEW_KEY --account " + owner, "--quantity 20"} {
+		exitCode, _, _ := runLine("order replace 7 --wait submitted " + arguments)
+		require.Equal(t, 0, exitCode)
+	}
+	s.Step()
+	s.requireOutput(0, "orders", `4\.600.*20\.000|20\.000.*4\.600`)
+}
+
+func TestReplacementKeepsARemainderBelowTheMinimum(t *testing.T) {
+	s := startTraderSession(t)
+	buyer := s.requireOutput(0, "key new --key $NEW_KEY", `kal1\w+`)[0]
+	s.requireOutput(0, "transfer 5 COIN "+buyer, "transferred")
+	s.requireOutput(0, "deposit 5 COIN --key $NEW_KEY", "was credited")
+	s.requireOutput(0, "order sell 1 KAL/COIN --price 4 --id 7", "is open")
+	s.requireOutput(0, "order buy 0.9 KAL/COIN --price 4 --key $NEW_KEY", "filled")
+	s.requireOutput(0, "order replace 7 --price 4.2", "0.100 KAL.* 4.200")
+}
+
 func TestGrantWithAnEmptyWalletIsOneTransaction(t *testing.T) {
 	s := startTraderSession(t)
 	address := s.requireOutput(0, "key new --key $NEW_KEY", `kal1\w+`)[0]

@@ -70,7 +70,7 @@ func TestQueueDrainsAfterAnOutageLongerThanAnyTimeout(t *testing.T) {
 	n.sealWithdrawals(2_600)
 	n.requirePayouts(make([]int, 1_000)...)
 	n.restartNodes(n.nodes[0])
-	n.requirePayouts(500, 500, 500, 500, 495, 105, 0)
+	n.requirePayouts(500, 500, 500, 500, 400, 200, 0)
 }
 
 func TestBatchesOfOneEvictionDrainAtOneABlockThroughRestarts(t *testing.T) {

@@ -6,8 +6,8 @@
 
 **Cause:** The operation has no value that keeps the price, so the client copied one that it had read.
 
-**Fix:** The call waits until blocks hold the key's pending transactions, reads the order from a current node, and starts again if a concurrent call has changed it. A replacement that another key sends at the same time can still be overwritten; only a new rule could prevent that.
+**Fix:** The call waits until blocks hold the key's pending transactions, reads the order from a current node, and starts again if a concurrent call has changed it. Waiting cannot see another key, so under rules version 4 a price of 0 keeps the price that the order has when the operation executes, and the client sends that. Under earlier versions another key's concurrent change can still be overwritten.
 
 **Cost:** One read at the ledger's leader, and up to a block.
 
-**Tests:** `TestReplacementKeepsThePriceOfAPendingReplacement`.
+**Tests:** `TestReplacementKeepsThePriceOfAPendingReplacement`, `TestReplacementKeepsThePriceThatAnotherKeySets`, and `TestReplaceWithoutAPriceKeepsThePriceThatAnotherKeySet`, which runs both versions.

@@ -1,11 +1,9 @@
-# CORE-13: a low price rises by up to 9% in 10 blocks instead of 1% (minor)
+# CORE-13: a low price rose by up to 9% in 10 blocks
 
-- **Promise:** X18 ("In 10 blocks it ... rises at most 1%").
-- **A user sees:** KAL/USD rises from 0.011 to 0.021 in 100 blocks (91%). Expected: about 10%.
-- **Trigger:** the price has fallen to 0.010 (the script uses `set-price` and `--clear`), and one bid of 5.50 USD stands at 0.05.
-- **Cause:** `internal/controller/pricefeed/feed.go`, `computeStepRange`, rounds the rise up to a base unit in every period. CORE-8 is in the same function, but has another cause. By arithmetic, the default ASH/USD price of 0.250 already rises by 1.2%.
-- **Harm:** after a crash of KAL, the limit can be raised several times faster than documented.
-- **Repeated:** 2 of 2. **Control** (start at 10.000): 10.5%, 1 of 1.
-- **Suggested fix:** rounding down would freeze prices under 100 base units. Round down, and add one base unit only in the matching fraction of the periods, chosen by the period number. Needs no rules version.
-
-Found by a model that tested this part. The bug is open.
+- **Found by:** a model that tested the core.
+- **How it showed:** With one bid at 0.05, KAL/USD rose from 0.011 to 0.021 in 100 blocks, against about 10%.
+- **Cause:** `computeStepRange` rounded every rise up to a base unit.
+- **Fix:** It rounds down. Below 100 base units no rise is as small as 1%, and the price would be frozen. There a node's first report of each period may add one unit, and
+  the period is that unit's worth of steps, rounded up to a power of two. Exact periods would differ with the price, and the next one could end right after a rise.
+- **Cost:** A price below 200 base units rises by as little as 0.5% in 10 blocks on average. Below 100, a single step still exceeds 1%, since it cannot be smaller.
+- **Tests:** `TestLowPriceRisesByAtMostOnePercentInTenBlocksOnAverage`. `TestNoTenBlocksExceedTheStepBounds` no longer tolerates the rounding.

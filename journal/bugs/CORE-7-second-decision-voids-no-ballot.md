@@ -4,5 +4,6 @@
 - **How it showed:** An owner approved X and Z but not Y. X and Y passed in one block, and its ballot on Z survived.
 - **Cause:** Only the first decision voided ballots, to bound the work.
 - **Fix:** In rules version 4 each decision does. A pass over the ballots runs only if it removes a voter, so a block has at most one for each signer, and one more.
-- **Cost:** Those passes. The audit still checks a block's decisions only against the first of them.
-- **Test:** `TestSecondDecisionOfABlockVoidsEarlierBallotsFromVersion4`, which runs both versions.
+  The audit requires an order of the block's decisions in which none needs a ballot that an earlier one voided, and then deletes the ballots that any of them voids.
+- **Cost:** Those passes.
+- **Test:** `TestSecondDecisionOfABlockVoidsEarlierBallotsFromVersion4`, which runs both versions, and `TestBallotThatASecondDecisionVoidedIsReported`.

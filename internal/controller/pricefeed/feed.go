@@ -3,6 +3,7 @@ package pricefeed
 import (
 	"iter"
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/core/event"
@@ -192,6 +193,17 @@ func (f *Feed) computeStepRange(market int, reference uint64, previous Report) p
 		highest = min(highest, max(previous.Prices[market], reference))
 	}
 	low := highest - protocol.MulDivFloor(highest, fallBasisPointsMax, protocol.BasisPointsPerUnit)
-	high := lowest + protocol.MulDivCeil(lowest, riseBasisPointsMax, protocol.BasisPointsPerUnit)
+	high := lowest + f.computeRiseMax(lowest, previous)
 	return priceRange{low: min(low, reference), high: min(max(high, reference), protocol.AmountMax)}
+}
+
+// computeRiseMax returns the step above price, rounded down. Where that is 0, the first report of each period may add one
+// base unit, and a period is as many steps as that unit is worth. Periods are powers of two, so a shorter one never ends early.
+func (f *Feed) computeRiseMax(price uint64, previous Report) uint64 {
+	if rise := protocol.MulDivFloor(price, riseBasisPointsMax, protocol.BasisPointsPerUnit); rise > 0 {
+		return rise
+	}
+	stepCount := protocol.MulDivCeil(protocol.BasisPointsPerUnit, 1, max(price, 1)*riseBasisPointsMax)
+	periodBlocks := uint64(stepBlocks) << bits.Len64(stepCount-1)
+	return min(1, (f.height+1)/periodBlocks-min(previous.Height, f.height+1)/periodBlocks)
 }

@@ -1,9 +1,12 @@
 package pricefeed
 
 import (
+	"slices"
 	"testing"
 
+	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -180,11 +183,40 @@ func TestNoTenBlocksExceedTheStepBounds(t *testing.T) {
 				n.produceBlocks(1)
 				prices = append(prices, n.getBondPrices()[kalCoin])
 				earlier := prices[max(0, index-stepBlocks)]
-				if price := prices[index]; price*100 < earlier*70 || price > earlier+(earlier+99)/100 {
+				if price := prices[index]; price*100 < earlier*70 || price > earlier+earlier/100 {
 					t.Fatalf("offset %d: the price moved from %d to %d in %d blocks", offset, earlier, price, stepBlocks)
 				}
 			}
 			n.expectPrices(quotes.low+quotes.high, (quotes.low+quotes.high)/4)
 		}
 	}
+}
+
+func TestLowPriceRisesByAtMostOnePercentInTenBlocksOnAverage(t *testing.T) {
+	n := startFundedNetwork(t)
+	n.configuredPrices = map[protocol.MarketID]uint64{kalUSD: 10}
+	n.produceBlocks(2 * stepBlocks)
+	n.configuredPrices = nil
+	n.sendTransaction(1, n.newOrder(kalUSD, protocol.Buy, 50, bidDepth))
+	riseHeights := map[uint64]uint64{}
+	for n.getBondPrices()[kalUSD] < 30 && n.Height() < 2_500 {
+		previous := n.getBondPrices()[kalUSD]
+		n.produceBlocks(1)
+		if price := n.getBondPrices()[kalUSD]; price != previous {
+			// A rise may fall anywhere within one round of reports.
+			if blockCount := n.Height() - riseHeights[previous]; price != previous+1 || (blockCount+stepBlocks)*previous < 100*stepBlocks {
+				t.Fatalf("the price moved from %d to %d after %d blocks", previous, price, blockCount)
+			}
+			riseHeights[price] = n.Height()
+		}
+	}
+	if price := n.getBondPrices()[kalUSD]; price != 30 {
+		t.Errorf("the price is %d at height %d, expected 30", price, n.Height())
+	}
+}
+
+func TestReducedBidCountsAsALossOfDepth(t *testing.T) {
+	var changes blockChanges
+	changes.loadBlock(&event.Block{Orders: []event.Order{{Market: kalUSD, Price: 5, Remaining: 7, DisplacedQuantity: 3}}})
+	require.Equal(t, true, slices.Equal([]bookChange{{rank: -5, quantity: -3}}, changes[kalUSD][protocol.Buy]))
 }

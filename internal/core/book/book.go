@@ -96,6 +96,12 @@ func (b *Book) Reduce(slot Slot, quantity uint64) {
 	b.setRemaining(slot, b.Get(slot).Remaining-quantity)
 }
 
+// CancelPart is Reduce for a quantity that did not trade, so it also lowers the order's Quantity.
+func (b *Book) CancelPart(slot Slot, quantity uint64) {
+	b.Reduce(slot, quantity)
+	b.Get(slot).Quantity -= quantity
+}
+
 // Remove deletes the order in slot.
 func (b *Book) Remove(slot Slot) {
 	b.undoLog.record(slot, b.getNode(slot))

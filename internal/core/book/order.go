@@ -21,7 +21,7 @@ type Order struct {
 	// Sequence is unique, positive and greater for a newer order.
 	Sequence uint64
 	Price    uint64
-	// Quantity is the original quantity, and Remaining the positive part that has not traded.
+	// Quantity is the original quantity less what CancelPart took, and Remaining the positive part that has not traded.
 	Quantity  uint64
 	Remaining uint64
 	// ExpiryHeight is the last block in which the order can trade; 0 never expires.

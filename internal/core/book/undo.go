@@ -50,6 +50,7 @@ func (b *Book) Revert(log *UndoLog, length int) {
 			b.attach(slot)
 		default:
 			b.setRemaining(slot, previous.Remaining)
+			current.Quantity = previous.Quantity
 		}
 	}
 	log.entries = log.entries[:length]

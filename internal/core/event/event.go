@@ -66,7 +66,7 @@ const (
 	OrderCancelled
 )
 
-// Order is the state of an accepted order after an operation placed, filled or closed it.
+// Order is the state of an accepted order after an operation placed, filled, reduced or closed it.
 type Order struct {
 	Cause       Cause
 	Owner       ledger.Address
@@ -82,10 +82,12 @@ type Order struct {
 	ID       uint64
 	Sequence uint64
 	Price    uint64
-	// Quantity is the original quantity, and Remaining the part that has not traded.
+	// Quantity is the original quantity less every DisplacedQuantity, and Remaining the part that has not traded.
 	Quantity     uint64
 	Remaining    uint64
 	ExpiryHeight uint64
+	// DisplacedQuantity is what this event's displacement took from a bid that stays open.
+	DisplacedQuantity uint64
 }
 
 // Trade is one fill, at the maker's price.

@@ -24,9 +24,9 @@ type executor struct {
 	parameters  protocol.Parameters
 	marketRules [protocol.MarketsMax]protocol.MarketRules
 	limit       limit
-	// heldValueMax is the held value up to which bids are admitted.
-	heldValueMax uint64
-	// standingHeld is what orders held before the block, less what it has cancelled of them.
+	// heldValueMax is the held value up to which bids are admitted, and admissionLimit that value at a fresh price.
+	heldValueMax, admissionLimit uint64
+	// standingHeld is what orders held before the block, less what it has cancelled or filled of them.
 	standingHeld coinAmounts
 	// agedBids rested during the whole previous block, so any of its transactions could have taken them.
 	agedBids bidCohort
@@ -204,7 +204,7 @@ func (x *executor) beginOperation() {
 func (x *executor) applyOperation(operation protocol.Operation) protocol.Reason {
 	switch operation := operation.(type) {
 	case protocol.PlaceOrder:
-		return x.placeOrder(&operation, 0)
+		return x.placeOrder(&operation, sizeExemptions{})
 	case protocol.CancelOrder:
 		return x.cancelOrder(operation.ID)
 	case protocol.CancelAll:

@@ -28,9 +28,11 @@ func (x *executor) applyDeposit(transfer *ledger.Transfer) protocol.Reason {
 	}
 	switch {
 	case reason == protocol.ReasonNone:
-	case isRepresentable && !x.hasPayoutCapacity(sender, asset, deposit.Amount) && x.computeOpeningFee(sender, asset) == 0:
-		// The queue is bounded, and a credit loses nothing: the sender can withdraw it later.
-		x.accounts.creditOwner(sender, deposit.Asset, deposit.Amount)
+	case isRepresentable && !x.hasPayoutCapacity(sender, asset, deposit.Amount) && x.canCreditSender(&deposit):
+		// The queue is bounded, and the sender can withdraw a credit later.
+		fee := x.computeOpeningFee(sender, asset)
+		x.accounts.creditOwner(sender, asset, deposit.Amount-fee)
+		x.collectOpeningFee(sender, asset, fee)
 	default:
 		deposit.RefundReason = reason
 		x.queuePayout(payout.Payout{
@@ -39,6 +41,12 @@ func (x *executor) applyDeposit(transfer *ledger.Transfer) protocol.Reason {
 	}
 	x.events.Deposits = append(x.events.Deposits, deposit)
 	return reason
+}
+
+// canCreditSender reports whether the sender of deposit has an account, or deposit can open one.
+func (x *executor) canCreditSender(deposit *event.Deposit) bool {
+	fee := x.computeOpeningFee(deposit.From, deposit.Asset)
+	return fee == 0 || (x.creditOpensAccount && fee < deposit.Amount)
 }
 
 // applyMemo credits deposit and runs the command in its memo. Unless it returns ReasonNone,

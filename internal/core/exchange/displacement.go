@@ -10,6 +10,8 @@ import (
 type displacement struct {
 	*executor
 	slots []book.Slot
+	// reductions has the bids that stay open with a smaller quantity.
+	reductions []bidReduction
 	// held is what bids would hold with the new bid and without those in slots.
 	held coinAmounts
 	// cursors has each market's lowest bid that was not visited, and marketAmounts the coins from there up.
@@ -19,6 +21,11 @@ type displacement struct {
 	remainingAgedBids bidCohort
 	// skippedCount is the number of visited bids that are not in slots.
 	skippedCount int
+}
+
+type bidReduction struct {
+	slot     book.Slot
+	quantity uint64
 }
 
 // tryDisplaceBids closes worse bids until bid, which holds amount, fits under the limit, and reports whether
@@ -35,13 +42,31 @@ func (x *executor) tryDisplaceBids(bid *book.Order, amount uint64) bool {
 	plan.addDisplaceableBids(bid, amount)
 	isSufficient := plan.isSufficient()
 	x.failedVisits.spend(plan.skippedCount)
-	if !isSufficient && x.failedVisits.spend(len(plan.slots)) {
+	if !isSufficient && x.failedVisits.spend(len(plan.slots)+len(plan.reductions)) {
 		return false
 	}
 	for _, slot := range plan.slots {
 		x.prefetchAndClose(slot, protocol.ReasonDisplaced)
 	}
+	for _, reduction := range plan.reductions {
+		x.reduceBid(reduction)
+	}
 	return isSufficient
+}
+
+func (x *executor) reduceBid(reduction bidReduction) {
+	bid := x.book.Get(reduction.slot)
+	coin, released := x.computePartialRelease(bid, reduction.quantity)
+	x.book.CancelPart(reduction.slot, reduction.quantity)
+	x.releaseOrderFunds(bid, coin, released)
+	x.lowerStandingHeld(bid, coin, released)
+	x.emitOrder(bid, protocol.ReasonNone).DisplacedQuantity = reduction.quantity
+}
+
+// computePartialRelease returns the coins that bid no longer needs without quantity.
+func (x *executor) computePartialRelease(bid *book.Order, quantity uint64) (coin protocol.AssetID, released uint64) {
+	coin, held := x.computeOrderHold(bid)
+	return coin, held - x.markets[bid.Market].computeValueCeil(bid.Price, bid.Remaining-quantity)
 }
 
 func (d *displacement) isSufficient() bool { return d.limit.sumValues(&d.held) <= d.heldValueMax }
@@ -80,9 +105,9 @@ func (d *displacement) fitsWithStandingBids(market protocol.MarketID, amount uin
 }
 
 // addBidsBelow adds the bids of market below priceEnd, lowest first, while more are needed and the market
-// holds at least the value valueMin.
+// holds more than the value valueMin. A bid that crosses valueMin is reduced.
 //
-// It skips aged bids once those alone hold less than valueMin. Otherwise higher bids that rest only across a
+// The aged bids alone keep valueMin too. Otherwise higher bids that rest only across a
 // block boundary, where nobody can take them, could supply valueMin and expose every other bid.
 func (d *displacement) addBidsBelow(market protocol.MarketID, priceEnd, valueMin uint64) {
 	for slot := d.cursors[market]; slot != book.NoSlot; slot = d.cursors[market] {
@@ -90,24 +115,57 @@ func (d *displacement) addBidsBelow(market protocol.MarketID, priceEnd, valueMin
 		if order.Price >= priceEnd || d.isSufficient() || d.computeMarketValue(market, 0) < valueMin {
 			return
 		}
-		coin, amount := d.computeOrderHold(order)
-		if d.agedBids.containsOrder(order) && d.limit.convert(coin, d.remainingAgedBids.amounts[market]) < valueMin {
+		_, amount := d.computeOrderHold(order)
+		switch quantity := d.computeDisplacedQuantity(order, valueMin); quantity {
+		case 0:
 			if d.skippedCount == d.failedVisits.countAvailable() {
 				return
 			}
 			d.skippedCount++
-		} else {
+		case order.Remaining:
 			isReserved := d.bookRules.reserveDisplacement(order)
 			if !isReserved {
 				return
 			}
 			d.slots = append(d.slots, slot)
-			d.held[coin] -= amount
-			d.remainingAgedBids.recordRelease(order, amount)
+			d.recordRelease(order, quantity)
+		default:
+			d.reductions = append(d.reductions, bidReduction{slot, quantity})
+			d.recordRelease(order, quantity)
 		}
 		d.marketAmounts[market] -= min(d.marketAmounts[market], amount)
 		d.cursors[market] = d.book.FindNextBetter(slot)
 	}
+}
+
+func (d *displacement) recordRelease(bid *book.Order, quantity uint64) {
+	coin, released := d.computePartialRelease(bid, quantity)
+	d.held[coin] -= released
+	d.remainingAgedBids.recordRelease(bid, released)
+}
+
+// computeDisplacedQuantity returns the whole remainder of bid if its market keeps valueMin without it. Otherwise it returns
+// the lots that the new bid needs, as far as the market holds them above valueMin.
+func (d *displacement) computeDisplacedQuantity(bid *book.Order, valueMin uint64) uint64 {
+	if !d.reducesCrossingBids {
+		return d.computeDisplacedQuantityV3(bid, valueMin)
+	}
+	if valueMin == 0 {
+		return bid.Remaining
+	}
+	coin, amount := d.computeOrderHold(bid)
+	marketAmount := d.marketAmounts[bid.Market]
+	if d.agedBids.containsOrder(bid) {
+		marketAmount = min(marketAmount, d.remainingAgedBids.amounts[bid.Market])
+	}
+	surplus := marketAmount - min(marketAmount, d.limit.convertToCoin(coin, valueMin))
+	if amount <= surplus {
+		return bid.Remaining
+	}
+	tokenScale, lotSize := d.markets[bid.Market].tokenScale, d.marketRules[bid.Market].LotSize
+	missingAmount := d.limit.convertToCoin(coin, d.limit.sumValues(&d.held)-d.heldValueMax)
+	missingLots := protocol.MulDivCeil(protocol.MulDivCeil(missingAmount, tokenScale, bid.Price), 1, lotSize)
+	return lotSize * min(missingLots, protocol.MulDivFloor(surplus, tokenScale, bid.Price)/lotSize)
 }
 
 // reserveDisplacement reports whether the block may displace one more bid. It always may.

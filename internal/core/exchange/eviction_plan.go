@@ -58,6 +58,9 @@ func (x *executor) newEvictionPlan() *evictionPlan {
 // follows a fall of the bond asset, whose reference price still lags then, so its best ask caps that.
 func (x *executor) computeEvictionBase(market protocol.MarketID) uint64 {
 	price := x.registry.Prices()[market]
+	if x.ignoresStoppedQuotes && (x.isMatchingStopped || x.marketRules[market].IsHalted) {
+		return price // Nobody can take its quotes.
+	}
 	newAskPriceMin, newBidPriceMax := price/2, 2*price
 	if x.markets[market].Token == x.catalog.BondAsset {
 		price = x.findBetterPrice(market, protocol.Sell, price, newAskPriceMin)

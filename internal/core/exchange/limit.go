@@ -69,6 +69,11 @@ func (l *limit) convert(coin protocol.AssetID, amount uint64) uint64 {
 	return l.computeValue(func(protocol.AssetID) uint64 { return 0 }, coin, amount)
 }
 
+// convertToCoin returns the amount of coin that has value, rounded up.
+func (l *limit) convertToCoin(coin protocol.AssetID, value uint64) uint64 {
+	return protocol.MulDivCeil(value, l.indexBondPrices()[coin], l.bondScale)
+}
+
 func (t *accountTable) sumHeld() (held coinAmounts) {
 	for asset, total := range t.totals {
 		held[asset] = total.Held
@@ -82,10 +87,25 @@ func (l *limit) computeHeldValue(accounts *accountTable) uint64 {
 	return l.computeValue(accounts.getTotalHeld, 0, 0)
 }
 
+// computeAdmissionLimit returns the collateral, or less while an election that lowers it is outstanding. Its eviction closes
+// whole bids, and can free more of the limit than it had to. Those refunds precede the rotation, so new bids must fit
+// together with them into the collateral of the set that is still in force (G2).
+func (x *executor) computeAdmissionLimit() uint64 {
+	activeCollateral := x.registry.Active().Collateral
+	if !x.countsRotationRefunds || activeCollateral == x.limit.collateral {
+		return x.limit.collateral
+	}
+	refunds := coinAmounts(x.outbox.SumRefundsBeforeRotation())
+	uncommitted := activeCollateral - min(activeCollateral, x.limit.sumValues(&refunds))
+	// Refunds of a price fall can leave less than the bids hold, which must not make a new bid displace the difference.
+	return min(x.limit.collateral, max(uncommitted, x.limit.computeHeldValue(x.accounts)))
+}
+
 // updateHeldValueMax caps admission at the value that was held when the price became stale. The value held
 // at each block would not do: it could only fall, until no bid could rest.
 func (x *executor) updateHeldValueMax() {
-	x.heldValueMax = x.limit.collateral
+	x.admissionLimit = x.computeAdmissionLimit()
+	x.heldValueMax = x.admissionLimit
 	if !x.registry.IsPriceStale() {
 		x.restrictions.staleValueEnd = 0
 		return
@@ -111,7 +131,7 @@ func (x *executor) admitBid(bid *book.Order, coin protocol.AssetID, amount uint6
 		return protocol.ReasonNone
 	case isWithinLimit:
 		return protocol.ReasonAccountLimit
-	case heldValue > x.limit.collateral:
+	case heldValue > x.admissionLimit:
 		return protocol.ReasonCustodyLimit
 	default:
 		return protocol.ReasonPriceStale

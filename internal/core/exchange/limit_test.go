@@ -192,7 +192,7 @@ func TestBidsThatStoodForNoBlockCannotClearNearBids(t *testing.T) {
 // Others' near bids hold 24,000 of a limit of 60,000, in 96 orders. In each round, a trader fills the limit
 // above them, displaces a twelfth from another market, and cancels everything.
 func TestClearingTheBestTwelfthTakesHigherBidsThatRestForAWholeBlock(t *testing.T) {
-	for wholeBlockCount, expectedHeld := range []uint64{4_750 * unit, 0} {
+	for wholeBlockCount, expectedHeld := range []uint64{5_000 * unit, 0} {
 		network := newTestNetwork(t, setCollateral(newFundedGenesis(101, newNumberedAddress), 60_000*unit))
 		cancelAll := func(trader int) ledger.IncludedTransaction {
 			return network.NewOperations(newNumberedAddress(trader), protocol.CancelAll{Market: protocol.AllMarkets})

@@ -71,6 +71,9 @@ func (x *executor) reduceMaker(slot book.Slot, quantity uint64) {
 		released -= stillHeld
 	}
 	x.releaseOrderFunds(&maker, asset, released)
+	if x.fillsLowerStanding {
+		x.lowerStandingHeld(&maker, asset, released)
+	}
 	x.emitOrder(&maker, cancelReason)
 }
 

@@ -12,9 +12,7 @@ func (x *executor) closeOrder(slot book.Slot, cancelReason protocol.Reason) (ass
 	order := x.book.Get(slot)
 	asset, released = x.computeOrderHold(order)
 	x.releaseOrderFunds(order, asset, released)
-	if !x.isOfThisBlock(order) {
-		x.standingHeld[asset] -= released
-	}
+	x.lowerStandingHeld(order, asset, released)
 	x.emitOrder(order, cancelReason)
 	x.book.Remove(slot)
 	return asset, released
@@ -41,6 +39,12 @@ func (x *executor) isOfThisBlock(order *book.Order) bool {
 	return order.Sequence > x.undo.summary.orderCount
 }
 
+func (x *executor) lowerStandingHeld(order *book.Order, asset protocol.AssetID, released uint64) {
+	if !x.isOfThisBlock(order) {
+		x.standingHeld[asset] -= released
+	}
+}
+
 func (x *executor) releaseOrderFunds(order *book.Order, asset protocol.AssetID, amount uint64) {
 	x.accounts.releaseFunds(order.Account, asset, amount)
 	x.agedBids.recordRelease(order, amount)
@@ -65,15 +69,25 @@ func (x *executor) replaceOrder(request *protocol.ReplaceOrder) protocol.Reason 
 	}
 	replaced := x.book.Get(slot)
 	order := &request.Order
-	var replacedQuantity uint64
+	var exemptions sizeExemptions
 	if order.Market == replaced.Market && order.Side == replaced.Side {
-		replacedQuantity = replaced.Remaining
-	}
-	if order.Quantity == protocol.RemainingQuantity {
-		order.Quantity = replacedQuantity
+		exemptions = x.inheritTerms(order, replaced)
 	}
 	return x.runAtomically(func() protocol.Reason {
 		x.closeOrder(slot, protocol.ReasonReplaced)
-		return x.placeOrder(order, replacedQuantity)
+		return x.placeOrder(order, exemptions)
 	})
+}
+
+// inheritTerms fills in the price and the quantity that order keeps of replaced, which has the same market and side.
+func (x *executor) inheritTerms(order *protocol.PlaceOrder, replaced *book.Order) sizeExemptions {
+	if order.Price == protocol.CurrentPrice && order.Type == protocol.LimitOrder && x.replaceKeepsPrice {
+		order.Price = replaced.Price
+	}
+	if order.Quantity == protocol.RemainingQuantity {
+		order.Quantity = replaced.Remaining
+	}
+	keepsRemainder := order.Quantity == replaced.Remaining
+	isBelowMinimum := x.markets[order.Market].computeValueFloor(replaced.Price, replaced.Remaining) < x.marketRules[order.Market].OrderValueMin
+	return sizeExemptions{fromLotSize: keepsRemainder, fromMinimum: keepsRemainder && isBelowMinimum && x.replaceKeepsSmallRemainder}
 }

@@ -18,10 +18,13 @@ const (
 	FillOrKillOrdersMin = 16
 )
 
-// placeOrder matches request against the book and rests or cancels its remainder. replacedQuantity is
-// the remainder of the order that request replaces, or 0.
-func (x *executor) placeOrder(request *protocol.PlaceOrder, replacedQuantity uint64) protocol.Reason {
-	if reason := x.validateOrder(request, replacedQuantity); reason != protocol.ReasonNone {
+// sizeExemptions let a replace keep a remainder that a vote or a fill has made invalid for a new order. Only an order
+// that is already below the minimum is exempt from it, so that a replace cannot create dust.
+type sizeExemptions struct{ fromLotSize, fromMinimum bool }
+
+// placeOrder matches request against the book and rests or cancels its remainder.
+func (x *executor) placeOrder(request *protocol.PlaceOrder, exemptions sizeExemptions) protocol.Reason {
+	if reason := x.validateOrder(request, exemptions); reason != protocol.ReasonNone {
 		return reason
 	}
 	if x.sender.account == noAccount {
@@ -34,7 +37,7 @@ func (x *executor) placeOrder(request *protocol.PlaceOrder, replacedQuantity uin
 		Price: request.Price, Quantity: request.Quantity, Remaining: request.Quantity, ExpiryHeight: request.ExpiryHeight,
 	}
 	if request.Type == protocol.MarketOrder {
-		if reason := x.convertMarketOrder(order); reason != protocol.ReasonNone {
+		if reason := x.convertMarketOrder(order, exemptions); reason != protocol.ReasonNone {
 			return reason
 		}
 	}
@@ -59,9 +62,8 @@ func isRefusal(cancelReason protocol.Reason) bool {
 		cancelReason == protocol.ReasonPriceStale || isRefusalV2(cancelReason)
 }
 
-// validateOrder makes the checks that depend on neither the account nor the book. replacedQuantity is
-// exempt from the lot size, so that an order can still be repriced after a vote has changed that.
-func (x *executor) validateOrder(request *protocol.PlaceOrder, replacedQuantity uint64) protocol.Reason {
+// validateOrder makes the checks that depend on neither the account nor the book.
+func (x *executor) validateOrder(request *protocol.PlaceOrder, exemptions sizeExemptions) protocol.Reason {
 	if int(request.Market) >= len(x.markets) {
 		return protocol.ReasonUnknownMarket
 	}
@@ -70,7 +72,7 @@ func (x *executor) validateOrder(request *protocol.PlaceOrder, replacedQuantity 
 	switch {
 	case market.IsHalted:
 		return protocol.ReasonMarketHalted
-	case !isValidAmount(request.Quantity) || (request.Quantity%market.LotSize != 0 && request.Quantity != replacedQuantity):
+	case !isValidAmount(request.Quantity) || (request.Quantity%market.LotSize != 0 && !exemptions.fromLotSize):
 		return protocol.ReasonInvalidQuantity
 	case request.ExpiryHeight != 0 && request.ExpiryHeight < x.checkpoint.Height:
 		return protocol.ReasonExpired
@@ -81,15 +83,15 @@ func (x *executor) validateOrder(request *protocol.PlaceOrder, replacedQuantity 
 	case isMarketOrder || !isValidAmount(request.Price) || request.Price%market.TickSize != 0:
 		return protocol.ReasonInvalidPrice
 	default:
-		return x.validateOrderValue(request.Market, request.Price, request.Quantity)
+		return x.validateOrderValue(request.Market, request.Price, request.Quantity, exemptions)
 	}
 }
 
-func (x *executor) validateOrderValue(market protocol.MarketID, price, quantity uint64) protocol.Reason {
+func (x *executor) validateOrderValue(market protocol.MarketID, price, quantity uint64, exemptions sizeExemptions) protocol.Reason {
 	switch value := x.markets[market].computeValueFloor(price, quantity); {
 	case value > protocol.AmountMax:
 		return protocol.ReasonInvalidAmount
-	case value < x.marketRules[market].OrderValueMin:
+	case value < x.marketRules[market].OrderValueMin && (value == 0 || !exemptions.fromMinimum):
 		return protocol.ReasonBelowMinimum
 	default:
 		return protocol.ReasonNone
@@ -98,7 +100,7 @@ func (x *executor) validateOrderValue(market protocol.MarketID, price, quantity 
 
 // convertMarketOrder turns a market order into a limit order that never rests. Its price is the
 // edge of the price band or, for a bid, the highest price that the account can pay if that is lower.
-func (x *executor) convertMarketOrder(order *book.Order) protocol.Reason {
+func (x *executor) convertMarketOrder(order *book.Order, exemptions sizeExemptions) protocol.Reason {
 	best := x.book.FindBest(order.Market, order.Side.Opposite())
 	if best == book.NoSlot {
 		return protocol.ReasonNoLiquidity
@@ -114,7 +116,7 @@ func (x *executor) convertMarketOrder(order *book.Order) protocol.Reason {
 	if order.TimeInForce == protocol.GoodTillCancelled {
 		order.TimeInForce = protocol.ImmediateOrCancel
 	}
-	return x.validateOrderValue(order.Market, bestPrice, order.Quantity)
+	return x.validateOrderValue(order.Market, bestPrice, order.Quantity, exemptions)
 }
 
 // computeBandEdge returns the worst price for side that is within the price band around price.

@@ -62,6 +62,7 @@ func (g operationGenerator) drawOperation(height uint64) protocol.Operation {
 	case 9, 10:
 		order := g.drawOrder(height)
 		order.Quantity = drawFrom(g.T, "new quantity", order.Quantity, order.Quantity, protocol.RemainingQuantity)
+		order.Price = drawFrom(g.T, "new price", order.Price, order.Price, protocol.CurrentPrice)
 		return protocol.ReplaceOrder{ID: g.drawOrderID(), Order: order}
 	case 11:
 		return protocol.CancelOrder{ID: g.drawOrderID()}

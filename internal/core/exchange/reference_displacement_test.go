@@ -25,6 +25,9 @@ func (r *reference) captureCohort() referenceCohort {
 }
 
 func (r *reference) recordRelease(order exchange.Order, amount uint64) {
+	if from, _ := r.computeHold(order); order.Sequence < r.firstSequence {
+		r.standing[from.Asset] -= amount
+	}
 	for index, cohort := range r.cohorts {
 		if order.Side == protocol.Buy && order.Sequence <= cohort.lastSequence {
 			r.cohorts[index].amounts[order.Market] -= min(cohort.amounts[order.Market], amount)
@@ -74,17 +77,23 @@ func (r *reference) displaceBids(bid exchange.Order) bool {
 		fullest := slices.MaxFunc([]protocol.MarketID{0, 1, 2, 3, 4, 5}, func(a, b protocol.MarketID) int {
 			return cmp.Compare(getValue(a, 0), getValue(b, 0))
 		})
+		bondMarket, _ := r.genesis.FindPair(r.genesis.BondAsset, r.genesis.Markets[fullest].Coin)
+		shareAmount := divideCeil(share*r.prices[bondMarket], unit)
 		displace(func(order exchange.Order) bool {
 			if !takesNear || order.Market != fullest || getValue(fullest, 0) < share {
 				return false
 			}
-			var aged [protocol.AssetsMax]uint64
-			aged[r.genesis.Markets[fullest].Coin] = r.cohorts[0].amounts[fullest]
-			isSkipped := order.Sequence <= r.cohorts[0].lastSequence && r.sumValues(aged) < share
-			if isSkipped {
+			marketAmount := amounts[fullest] / unit
+			if order.Sequence <= r.cohorts[0].lastSequence {
+				marketAmount = min(marketAmount, r.cohorts[0].amounts[fullest])
+			}
+			surplus := marketAmount - min(marketAmount, shareAmount)
+			if order.Held > surplus {
+				missingAmount := divideCeil((r.computeHeldValue(r.orders)-r.getCollateral())*r.prices[bondMarket], unit)
+				r.reduceBid(order, min(divideCeil(missingAmount*unit, order.Price), surplus*unit/order.Price))
 				amounts[fullest] -= min(amounts[fullest], order.Held*unit)
 			}
-			return !isSkipped
+			return order.Held <= surplus
 		})
 	}
 	if r.computeHeldValue(r.orders) > r.getCollateral() {
@@ -92,6 +101,15 @@ func (r *reference) displaceBids(bid exchange.Order) bool {
 		return false
 	}
 	return true
+}
+
+func (r *reference) reduceBid(bid exchange.Order, quantity uint64) {
+	reduced := &r.orders[slices.Index(r.orders, bid)]
+	reduced.Quantity, reduced.Remaining = bid.Quantity-quantity, bid.Remaining-quantity
+	from, held := r.computeHold(*reduced)
+	reduced.Held = held
+	r.available[from] += bid.Held - held
+	r.recordRelease(bid, bid.Held-held)
 }
 
 // listOtherBids sorts by market, then from the lowest price, then from the newest.

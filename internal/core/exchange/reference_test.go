@@ -26,7 +26,7 @@ type reference struct {
 	orders       []exchange.Order
 	lastSequence uint64
 	height       uint64
-	// standing is what the orders before firstSequence held before the block, less what it has cancelled.
+	// standing is what the orders before firstSequence held before the block, less what it has cancelled or filled.
 	standing      [protocol.AssetsMax]uint64
 	firstSequence uint64
 	// cohorts has the bids from before the previous block and those from before this one.
@@ -84,9 +84,11 @@ func (r *reference) applyOperation(sender ledger.Address, operation protocol.Ope
 		isAccepted = cancelByID(operation.ID)
 	case protocol.ReplaceOrder:
 		for _, order := range r.orders {
-			if order.Owner == sender && order.ID == operation.ID && order.Market == operation.Order.Market &&
-				order.Side == operation.Order.Side && operation.Order.Quantity == protocol.RemainingQuantity {
-				operation.Order.Quantity = order.Remaining
+			if order.Owner == sender && order.ID == operation.ID && order.Market == operation.Order.Market && order.Side == operation.Order.Side {
+				operation.Order.Quantity = cmp.Or(operation.Order.Quantity, order.Remaining)
+				if operation.Order.Type == protocol.LimitOrder {
+					operation.Order.Price = cmp.Or(operation.Order.Price, order.Price)
+				}
 			}
 		}
 		isAccepted = cancelByID(operation.ID) && r.placeOrder(sender, operation.Order)
@@ -128,9 +130,6 @@ func (r *reference) cancelOrders(isSelected func(exchange.Order) bool) bool {
 		from, amount := r.computeHold(order)
 		r.available[from] += amount
 		r.recordRelease(order, amount)
-		if order.Sequence < r.firstSequence {
-			r.standing[from.Asset] -= amount
-		}
 	}
 	r.orders = slices.DeleteFunc(r.orders, isSelected)
 	return len(selected) > 0

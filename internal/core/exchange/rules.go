@@ -13,12 +13,29 @@ type rules struct {
 	// hasControls enables trade keys and the dead-man switch, and hasDisplacement displacement.
 	hasControls     bool
 	hasDisplacement bool
+	addedInV4
 	// failedVisits is what remains of workLimits.failedVisitCount.
 	failedVisits budget
 	// The bounds of the state, and of the transfers that fit in the refund deadline.
 	accountCapacity    capacity
 	payoutCapacity     capacity
 	refundTransfersMax int
+}
+
+// addedInV4 enables the rules that earlier versions lack.
+type addedInV4 struct {
+	// reducesCrossingBids: a displacement reduces the bid that crosses its market's reserved share, instead of closing it.
+	reducesCrossingBids bool
+	// fillsLowerStanding: a fill lowers standingHeld, as a cancel does.
+	fillsLowerStanding bool
+	// countsRotationRefunds: computeAdmissionLimit counts the refunds that precede an outstanding election.
+	countsRotationRefunds bool
+	// replaceKeepsPrice enables protocol.CurrentPrice, and replaceKeepsSmallRemainder the exemption from the minimum.
+	replaceKeepsPrice, replaceKeepsSmallRemainder bool
+	// creditOpensAccount: a deposit that the payout queue cannot refund is credited even if that costs the opening fee.
+	creditOpensAccount bool
+	// ignoresStoppedQuotes: the quotes of a market that does not match have no effect on the eviction order.
+	ignoresStoppedQuotes bool
 }
 
 // bookRules lists the methods of executor that an earlier rules version overrides. Call them through
@@ -57,6 +74,11 @@ func (x *executor) selectRules(operationCount int) {
 		x.bookRules = newExecutorV2(x, operationCount)
 	case x.isVersion3():
 		x.bookRules = executorV3{x}
+	default:
+		x.addedInV4 = addedInV4{
+			reducesCrossingBids: true, fillsLowerStanding: true, countsRotationRefunds: true, replaceKeepsPrice: true,
+			replaceKeepsSmallRemainder: true, creditOpensAccount: true, ignoresStoppedQuotes: true,
+		}
 	}
 	if x.undo.summary.isVersion2() && !x.isVersion2() {
 		x.bookRules = upgradeFromV2{x.bookRules, x}

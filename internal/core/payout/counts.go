@@ -1,6 +1,23 @@
 package payout
 
-import "github.com/kaldera-market/kaldera/ledger"
+import (
+	"slices"
+
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// SumRefundsBeforeRotation returns the limit refunds that precede the oldest outstanding rotation, indexed by AssetID.
+func (o *Outbox) SumRefundsBeforeRotation() (amounts [protocol.AssetsMax]uint64) {
+	for _, batch := range o.outstanding[:max(0, slices.IndexFunc(o.outstanding, (*Batch).IsRotation))] {
+		for index := range batch.Payouts {
+			if payout := &batch.Payouts[index]; payout.Kind == protocol.LimitRefund {
+				amounts[payout.Asset] += payout.Amount
+			}
+		}
+	}
+	return amounts
+}
 
 // CountQueuedOthers returns Stats.QueuedOthers in constant time.
 func (o *Outbox) CountQueuedOthers() int { return o.queue.byRound.Len() }
@@ -50,4 +67,11 @@ func (o *Outbox) countOutstandingTransfers() int {
 		count += len(batch.Payouts)
 	}
 	return count
+}
+
+// hasOutstandingRefunds relies on a batch's limit refunds preceding its other payouts.
+func (o *Outbox) hasOutstandingRefunds() bool {
+	return slices.ContainsFunc(o.outstanding, func(batch *Batch) bool {
+		return len(batch.Payouts) > 0 && batch.Payouts[0].Kind == protocol.LimitRefund
+	})
 }

@@ -27,6 +27,8 @@ type harness struct {
 	payoutCount int
 	busyBlocks  int
 	paid        []Payout
+	// isVersion3 sets SealRequest.IgnoresBacklog.
+	isVersion3 bool
 }
 
 func newHarness() *harness { return &harness{Outbox: NewOutbox(testGenesis)} }
@@ -73,7 +75,7 @@ func (h *harness) applyBlock(input blockInput) (*Undo, int) {
 	if h.busyBlocks++; paidCount < BusyBlockPayoutsMin {
 		h.busyBlocks = 0
 	}
-	request.BusyBlocks = h.busyBlocks
+	request.BusyBlocks, request.IgnoresBacklog = h.busyBlocks, h.isVersion3
 	request.AnchorTransactions = []ledger.IncludedTransaction{
 		newTransferTransaction(h.custody, paidCount),
 		newTransferTransaction(ledger.Address{1}, min(input.depositCount, ledger.TransfersPerBlockMax-paidCount)),
@@ -124,7 +126,8 @@ func TestBacklogFillsEveryBlockUpToItsReserveAfterOutage(t *testing.T) {
 		// A backlog smaller than one block takes two: its queued part is sealed once the first part is paid.
 		expected := max(2, (60*withdrawalsPerBlock+499)/500)
 		if expected > 4 {
-			expected = 4 + (60*withdrawalsPerBlock-2000+494)/495
+			// Four blocks of 500 precede three of 400, which were sealed while those left no slot to show a demand.
+			expected = 7 + (60*withdrawalsPerBlock-3200+494)/495
 		}
 		if paidCounts := h.drainBacklog(); len(paidCounts) != expected {
 			t.Errorf("%d withdrawals a block drain in %d blocks, expected %d: %v",

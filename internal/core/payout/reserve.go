@@ -16,7 +16,8 @@ const (
 
 // countReservedSlots returns the transfer slots to leave free in the block at the anchor's height + 1 + blockIndex.
 // That is the minimum plus twice the transfers of other accounts in the anchor. If those filled the anchor, their
-// demand is unknown, and the result is the maximum.
+// demand is unknown, and the result is the maximum. That also holds if custody alone filled it and the batch is for a later
+// block than the next, because a demand that shows afterwards can no longer change the batch.
 func (o *Outbox) countReservedSlots(request *SealRequest, blockIndex int) int {
 	if request.BusyBlocks+blockIndex < BusyBlocksMax {
 		return 0
@@ -30,7 +31,8 @@ func (o *Outbox) countReservedSlots(request *SealRequest, blockIndex int) int {
 			otherCount += count
 		}
 	}
-	if otherCount > 0 && totalCount == ledger.TransfersPerBlockMax {
+	isForLaterBlock := blockIndex > 0 && !request.IgnoresBacklog
+	if (otherCount > 0 || isForLaterBlock) && totalCount == ledger.TransfersPerBlockMax {
 		return reservedSlotsMax
 	}
 	return min(reservedSlotsMax, reservedSlotsMin+2*otherCount)

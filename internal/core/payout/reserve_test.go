@@ -59,6 +59,42 @@ func TestWithdrawalsNeverFillFiveBlocksInARow(t *testing.T) {
 	})
 }
 
+func TestDepositsAfterAStallMissAtMostFiveBlocks(t *testing.T) {
+	for isVersion3, expected := range map[bool]int{true: 7, false: 3} {
+		h := newHarness()
+		h.isVersion3 = isVersion3
+		h.applyBlock(blockInput{payouts: h.newPayouts(protocol.Withdrawal, 8_000, 0, 1, 1)})
+		for range 6 {
+			h.applyBlock(blockInput{isOutage: true})
+		}
+		h.applyBlock(blockInput{})
+		missedBlocks := -1
+		for depositCount := 30; depositCount > 0; missedBlocks++ {
+			_, paidCount := h.applyBlock(blockInput{depositCount: depositCount})
+			depositCount -= ledger.TransfersPerBlockMax - paidCount
+		}
+		require.Equal(t, expected, missedBlocks)
+	}
+}
+
+func TestEvictionLeavesNoBacklogOfDust(t *testing.T) {
+	for isVersion3, expected := range map[bool]uint64{true: 4, false: 1} {
+		h := newHarness()
+		h.isVersion3 = isVersion3
+		h.applyBlock(blockInput{payouts: h.newPayouts(protocol.Withdrawal, 20_000, 0, 1, 1)})
+		h.applyBlock(blockInput{payouts: h.newPayouts(protocol.LimitRefund, 1_600, 1, 1_600, 1)})
+		for range 10 {
+			_, paidCount := h.applyBlock(blockInput{})
+			require.Equal(t, true, paidCount >= BusyBlockPayoutsMin)
+		}
+		large := h.newPayouts(protocol.Withdrawal, 1, 9_000, 1, 500)
+		for h.applyBlock(blockInput{payouts: large}); !slices.Contains(h.paid, large[0]); {
+			h.applyBlock(blockInput{})
+		}
+		require.Equal(t, expected, h.height-large[0].CauseHeight)
+	}
+}
+
 func newTransferTransaction(sender ledger.Address, count int) ledger.IncludedTransaction {
 	return ledger.IncludedTransaction{Transaction: ledger.Transaction{
 		Sender: sender, Operations: slices.Repeat([]ledger.Operation{{Transfer: new(ledger.Transfer)}}, count),

@@ -27,6 +27,8 @@ type SealRequest struct {
 	BusyBlocks int
 	// UsesEverySlot selects the sealing of rules versions 1 and 2.
 	UsesEverySlot bool
+	// IgnoresBacklog selects the sealing of rules version 3, which treats a batch for a later block like one for the next.
+	IgnoresBacklog bool
 	// AuthorityVersion and Authority are in force once every outstanding batch has executed.
 	AuthorityVersion uint64
 	Authority        *ledger.Authority
@@ -85,6 +87,10 @@ func (o *Outbox) sealQueuedPayouts(request SealRequest) {
 		}
 		fullCount := freeSlots - reservedSlots
 		count := max(refundCount, min(fullCount, len(o.queue.byID), ledger.TransfersPerBlockMax-reservedSlots-sealedCount))
+		if blockIndex > 0 && !request.IgnoresBacklog && (refundCount > 0 || o.hasOutstandingRefunds()) {
+			// Other payouts that were sealed ahead of time would keep the eviction's backlog for as long as their queue lasts.
+			count = refundCount
+		}
 		if blockIndex >= outstandingBlocksMax || count < countMin || (count < fullCount && len(o.outstanding) >= outstandingBatchesMax) {
 			return
 		}

@@ -2,6 +2,7 @@ package registry
 
 import (
 	"github.com/kaldera-market/kaldera/codec"
+	"github.com/kaldera-market/kaldera/internal/core/payout"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -24,6 +25,12 @@ func (rulesV3) migrateState(_, next *Registry) {
 			}
 		}
 	}
+}
+
+func (v rulesV3) newSealRequest(r *Registry) payout.SealRequest {
+	request := v.currentRules.newSealRequest(r)
+	request.IgnoresBacklog = true
+	return request
 }
 
 func (rulesV3) retainsSuspendedKeys() bool { return false }

@@ -29,33 +29,50 @@ func (a *Auditor) listMembershipDecisions() (decisions []membershipDecision) {
 
 type ballotPredicate func(voter ledger.Address, cast castBallot) bool
 
-// checkConsent checks the part of G1 that concerns old ballots: whichever of the block's decisions
-// passed first, each must have a threshold among the ballots that outlast that one.
+// checkConsent checks the part of G1 that concerns old ballots, and deletes those that the block's decisions have voided.
 func (a *Auditor) checkConsent() {
 	decisions := a.listMembershipDecisions()
 	if len(decisions) == 0 {
 		return
 	}
-	// voidPredicates has an entry for each decision that can have been the first.
-	var voidPredicates []ballotPredicate
-	for _, first := range decisions {
-		firstBallots := maps.Clone(a.Governance.Ballots[first.subject])
-		isVoid := func(voter ledger.Address, cast castBallot) bool {
-			return cast.Height != a.getHead().Height && cast.Height != firstBallots[voter].Height
-		}
-		if !slices.ContainsFunc(decisions, func(other membershipDecision) bool { return !a.hasValidSupport(other, isVoid) }) {
-			voidPredicates = append(voidPredicates, isVoid)
-		}
-	}
-	if len(voidPredicates) == 0 {
+	isVoid := a.getRules().findVoidBallots(a, decisions)
+	if isVoid == nil {
 		a.addViolation(GuaranteeControl, "%d approvals or expulsions passed, but not all have a threshold of valid ballots", len(decisions))
 		return
 	}
 	a.Governance.deleteBallots(func(subject motion, voter ledger.Address, cast castBallot) bool {
 		// A decision voids only the ballots on approvals and expulsions.
-		return subject.Kind != motionParameter &&
-			!slices.ContainsFunc(voidPredicates, func(isVoid ballotPredicate) bool { return !isVoid(voter, cast) })
+		return subject.Kind != motionParameter && isVoid(voter, cast)
 	})
+}
+
+// findVoidBallots requires an order of decisions in which each has a threshold among the ballots that outlast those before it.
+// It builds that order from its end: without a decision that can be the last, the others only gain valid ballots.
+func (a *Auditor) findVoidBallots(decisions []membershipDecision) ballotPredicate {
+	for remaining := decisions; len(remaining) > 0; {
+		isVoid := a.newVoidPredicate(remaining...)
+		earlier := slices.DeleteFunc(slices.Clone(remaining), func(last membershipDecision) bool { return a.hasValidSupport(last, isVoid) })
+		if len(earlier) == len(remaining) {
+			return nil
+		}
+		remaining = earlier
+	}
+	return a.newVoidPredicate(decisions...)
+}
+
+// newVoidPredicate matches a ballot of an earlier block unless its voter's ballot for each of decisions is of that same block.
+func (a *Auditor) newVoidPredicate(decisions ...membershipDecision) ballotPredicate {
+	validHeights := map[ledger.Address]uint64{}
+	for voter, cast := range a.Governance.Ballots[decisions[0].subject] {
+		if !slices.ContainsFunc(decisions, func(other membershipDecision) bool {
+			return a.Governance.Ballots[other.subject][voter].Height != cast.Height
+		}) {
+			validHeights[voter] = cast.Height
+		}
+	}
+	return func(voter ledger.Address, cast castBallot) bool {
+		return cast.Height != a.getHead().Height && cast.Height != validHeights[voter]
+	}
 }
 
 func (a *Auditor) hasValidSupport(passed membershipDecision, isVoid ballotPredicate) bool {

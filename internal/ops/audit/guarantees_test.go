@@ -96,6 +96,33 @@ func TestDecisionsOfAThresholdAndSuspensionBreakNoGuarantee(t *testing.T) {
 	f.expectViolations(Conditions{}, "G1 suspends weight")
 }
 
+// Owner 0 approves the bonds of operators 0 and 2 together, and never that of operator 1. The first two pass in one block, and the
+// third then passes with that ballot. Rules version 3 stands in for a state machine that counts it.
+func TestBallotThatASecondDecisionVoidedIsReported(t *testing.T) {
+	original := rulesV3
+	t.Cleanup(func() { rulesV3 = original })
+	play := func(version uint64) *fixture {
+		genesis := replaytest.NewGenesis(operatorCount, 2)
+		genesis.Parameters[protocol.RulesVersion] = version
+		f := newFixtureAt(t, genesis)
+		newApproval := func(voter, subject int) ledger.IncludedTransaction {
+			return f.NewOperations(replaytest.OwnerKey(voter).Address(), protocol.ApproveBond{Owner: replaytest.OwnerKey(subject).Address(), Bond: replaytest.Bond + 1})
+		}
+		for index := range 3 {
+			owner := replaytest.OwnerKey(index).Address()
+			f.produceBlock(f.NewOperations(alice, protocol.TransferToken{Asset: replaytest.KAL, Amount: 1, To: owner}), f.NewOperations(owner, protocol.Bond{Amount: 1}))
+		}
+		f.produceBlock(newApproval(0, 0), newApproval(0, 2))
+		f.produceBlock(newApproval(1, 0), newApproval(2, 0), newApproval(1, 1), newApproval(2, 1), newApproval(3, 1))
+		f.produceBlock(newApproval(1, 2), newApproval(2, 2))
+		return f
+	}
+	play(3).expectViolations(Conditions{})
+	play(protocol.SupportedRulesVersion).expectViolations(Conditions{})
+	rulesV3.findVoidBallots = currentRules.findVoidBallots
+	play(3).expectViolations(Conditions{}, "G1 not all have a threshold of valid ballots")
+}
+
 func TestParameterChangeWithoutAThresholdIsReported(t *testing.T) {
 	f := newFixture(t)
 	f.modifyEvents = func(events *event.Block) { events.Rejections = []event.Rejection{{Reason: protocol.ReasonInvalidVote}} }

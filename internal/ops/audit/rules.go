@@ -22,10 +22,13 @@ type rules struct {
 	getSeatedBondMin func(protocol.Parameters) uint64
 	// retainsSuspendedKeys says whether a rotation leaves a suspended key in the authority, with a reduced weight.
 	retainsSuspendedKeys bool
+	// findVoidBallots returns the ballots that a block's decisions void, or nil if a decision needs a void ballot.
+	findVoidBallots func(*Auditor, []membershipDecision) ballotPredicate
 }
 
 var currentRules = rules{
 	retainsSuspendedKeys: true,
+	findVoidBallots:      (*Auditor).findVoidBallots,
 	hasGuarantees:        true,
 	riseNeedsQuorum:      true,
 	parseMemo:            protocol.ParseDepositMemo,

@@ -3,6 +3,7 @@ package audit
 import "github.com/kaldera-market/kaldera/protocol"
 
 var rulesV1 = rules{
+	findVoidBallots:   (*Auditor).findVoidBallotsV3,
 	parseMemo:         protocol.ParseDepositMemoV1,
 	computeWeightMax:  func(_, next *signerSet, _ protocol.Parameters) uint64 { return next.computeInitialWeightMax() },
 	getSeatedBondMin:  getSeatedBondMinV2,

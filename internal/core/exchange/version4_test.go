@@ -1,0 +1,167 @@
+package exchange_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// compareVersions requires that run returns expectedV3 under rules version 3 and expected under the current version.
+// The genesis has 8 traders and a collateral of 60,000 KAL.
+func compareVersions[T any](t *testing.T, expectedV3, expected T, run func(t *testing.T, genesis *protocol.Genesis) T) {
+	for version, result := range map[uint64]T{3: expectedV3, protocol.SupportedRulesVersion: expected} {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
+			genesis := setCollateral(newFundedGenesis(8, newNumberedAddress), 60_000*unit)
+			genesis.Parameters[protocol.RulesVersion] = version
+			require.Equal(t, result, run(t, genesis))
+		})
+	}
+}
+
+func listRejectionReasons(block *event.Block) (reasons []protocol.Reason) {
+	for _, rejection := range block.Rejections {
+		reasons = append(reasons, rejection.Reason)
+	}
+	return reasons
+}
+
+// newFullNetwork has four bids of 15,000 KAL in value, which fill the limit. That of trader 0 is in KAL/COIN.
+func newFullNetwork(t *testing.T, genesis *protocol.Genesis) *testNetwork {
+	network := newTestNetwork(t, genesis)
+	network.applyBlock(network.newBid(0, replaytest.KALCoin, 4*unit, 60_000*unit), network.newBid(1, replaytest.KALUSD, unit, 15_000*unit),
+		network.newBid(2, replaytest.ORECoin, 2*unit, 60_000*unit), network.newBid(3, replaytest.OREUSD, 500, 15_000*unit))
+	network.applyBlock()
+	return network
+}
+
+func (n *testNetwork) getHeldCoins(trader int) uint64 {
+	return n.chain.State().GetAccount(newNumberedAddress(trader)).Balances[replaytest.Coin].Held
+}
+
+func TestDisplacementTakesOnlyWhatItNeedsOfTheBidThatCrossesTheShare(t *testing.T) {
+	compareVersions(t, 0, 59_996*unit, func(t *testing.T, genesis *protocol.Genesis) uint64 {
+		network := newFullNetwork(t, genesis)
+		require.Equal(t, 0, len(network.applyBlock(network.newBid(4, replaytest.ASHUSD, 250, unit)).Rejections))
+		return network.getHeldCoins(0)
+	})
+}
+
+func TestReducedBidKeepsItsPriorityAndAForkRestoresIt(t *testing.T) {
+	genesis := setCollateral(newFundedGenesis(8, newNumberedAddress), 60_000*unit)
+	genesis.Markets[replaytest.KALCoin].LotSize = 100 * unit
+	network := newFullNetwork(t, genesis)
+	const id = 4*unit<<8 | uint64(replaytest.KALCoin)
+	original, _ := network.chain.State().GetOrder(newNumberedAddress(0), id)
+	reduction := network.applyBlock(network.newBid(4, replaytest.ASHUSD, 250, unit)).Orders[0]
+	require.Equal(t, []uint64{original.Sequence, 14_900 * unit, 14_900 * unit, 100 * unit, uint64(event.OrderOpen)},
+		[]uint64{reduction.Sequence, reduction.Quantity, reduction.Remaining, reduction.DisplacedQuantity, uint64(reduction.Status)})
+	network.Fork(1)
+	network.applyBlock()
+	restored, _ := network.chain.State().GetOrder(newNumberedAddress(0), id)
+	require.Equal(t, original, restored)
+}
+
+func TestFilledBidsLeaveRoomForTheBidsOfTheirBlock(t *testing.T) {
+	compareVersions(t, true, false, func(t *testing.T, genesis *protocol.Genesis) bool {
+		network := newFullNetwork(t, genesis)
+		sale := protocol.PlaceOrder{ID: 1, Market: replaytest.KALUSD, Side: protocol.Sell, Price: unit, Quantity: 10_000 * unit}
+		block := network.applyBlock(network.NewOperations(newNumberedAddress(4), sale),
+			network.newBid(4, replaytest.KALUSD, unit, 10_000*unit), network.newBid(4, replaytest.ASHUSD, 250, 3_000*unit))
+		require.Equal(t, 1, len(block.Trades))
+		return network.getHeldCoins(0) < 60_000*unit
+	})
+}
+
+func TestReplaceWithoutAPriceKeepsThePriceThatAnotherKeySet(t *testing.T) {
+	compareVersions(t, [2]uint64{5 * unit, unit}, [2]uint64{5 * unit, 2 * unit}, func(t *testing.T, genesis *protocol.Genesis) [2]uint64 {
+		network, owner, key := newTestNetwork(t, genesis), newNumberedAddress(0), newNumberedAddress(1)
+		newAsk := func(market protocol.MarketID, price, quantity uint64) protocol.PlaceOrder {
+			return protocol.PlaceOrder{ID: 1, Market: market, Side: protocol.Sell, Price: price, Quantity: quantity}
+		}
+		network.applyAccepted(network.NewOperations(owner, newAsk(replaytest.KALCoin, 4*unit, unit), protocol.GrantTradeKey{Key: key, ExpiryHeight: 9}))
+		block := network.applyUnchecked(
+			network.NewOperations(owner, protocol.ReplaceOrder{ID: 1, Order: newAsk(replaytest.KALUSD, protocol.CurrentPrice, unit)}),
+			network.NewOperations(key, protocol.Delegated{Account: owner, Operation: protocol.ReplaceOrder{ID: 1, Order: newAsk(replaytest.KALCoin, 5*unit, 0)}}),
+			network.NewOperations(owner, protocol.ReplaceOrder{ID: 1, Order: newAsk(replaytest.KALCoin, protocol.CurrentPrice, 2*unit)}))
+		require.Equal(t, event.Rejection{Account: owner, Reason: protocol.ReasonInvalidPrice}, block.Rejections[0])
+		order, _ := network.chain.State().GetOrder(owner, 1)
+		return [2]uint64{order.Price, order.Remaining}
+	})
+}
+
+func TestReplaceKeepsOnlyARemainderThatIsAlreadyBelowTheMinimum(t *testing.T) {
+	compareVersions(t, []int32{0, 1, 2, 3, 4}, []int32{2, 3, 4}, func(t *testing.T, genesis *protocol.Genesis) (rejectedIndexes []int32) {
+		genesis.Markets[replaytest.KALCoin].OrderValueMin = 5 * unit
+		network, owner := newTestNetwork(t, genesis), newNumberedAddress(0)
+		newAsk := func(id, price, quantity uint64) protocol.PlaceOrder {
+			return protocol.PlaceOrder{ID: id, Side: protocol.Sell, Price: price, Quantity: quantity}
+		}
+		replaceAsk := func(id, price, quantity uint64) protocol.Operation {
+			return protocol.ReplaceOrder{ID: id, Order: newAsk(id, price, quantity)}
+		}
+		network.applyAccepted(network.NewOperations(owner, newAsk(1, 4*unit, 2_500), newAsk(2, 5*unit, unit)), network.newBid(1, replaytest.KALCoin, 4*unit, 8*unit))
+		// Order 1 has 0.5 KAL left. The last three change that quantity, make it worthless, and take order 2 below the minimum.
+		block := network.applyUnchecked(network.NewOperations(owner, replaceAsk(1, 4_200, 0), replaceAsk(1, 3_900, 500),
+			replaceAsk(1, 4_200, 600), replaceAsk(1, 1, 0), replaceAsk(2, 4_999, 0)))
+		for _, rejection := range block.Rejections {
+			require.Equal(t, protocol.ReasonBelowMinimum, rejection.Reason)
+			rejectedIndexes = append(rejectedIndexes, rejection.Cause.OperationIndex)
+		}
+		return rejectedIndexes
+	})
+}
+
+func TestFullPayoutQueueCreditsADepositThatPaysTheOpeningFee(t *testing.T) {
+	compareVersions(t, [2]uint64{100, 0}, [2]uint64{1, 99*5*unit - 1}, func(t *testing.T, genesis *protocol.Genesis) [2]uint64 {
+		genesis.Parameters[protocol.AccountsMax], genesis.Parameters[protocol.PayoutQueueMax] = 10, 1
+		network, sender := newTestNetwork(t, genesis), newNumberedAddress(8)
+		block := network.applyUnchecked(slices.Repeat([]ledger.IncludedTransaction{network.NewDeposit(sender, replaytest.Coin, 5*unit, "unreadable")}, 100)...)
+		return [2]uint64{uint64(len(block.Queued)), network.chain.State().GetAccount(sender).Balances[replaytest.Coin].Available}
+	})
+}
+
+func (n *testNetwork) newHeartbeats() (transactions []ledger.IncludedTransaction) {
+	final := n.chain.Final()
+	for _, operator := range n.genesis.Operators {
+		transactions = append(transactions, n.NewOperations(operator.SigningKey.Address(), protocol.Heartbeat{FinalHeight: final.Height, StateHash: final.StateHash}))
+	}
+	return transactions
+}
+
+// Four bonds give a limit of 120,000 KAL. One bid holds 100,000, and a departure that halves the limit evicts it.
+func TestUnpaidRefundsOfADepartureCountAgainstNewBids(t *testing.T) {
+	compareVersions(t, nil, []protocol.Reason{protocol.ReasonCustodyLimit}, func(t *testing.T, genesis *protocol.Genesis) []protocol.Reason {
+		genesis.Operators = setCollateral(replaytest.NewGenesis(4, 0), 60_000*unit).Operators
+		genesis.Parameters[protocol.AccountShareBasisPoints], genesis.Parameters[protocol.SignersMin] = 10_000, 3
+		network := newTestNetwork(t, genesis)
+		network.applyAccepted(network.newBid(0, replaytest.KALUSD, unit, 100_000*unit), network.NewOperations(genesis.Operators[3].Owner, protocol.Unbond{}))
+		require.Equal(t, 1, countClosed(network.applyAccepted(network.newHeartbeats()...), protocol.ReasonEvicted))
+		network.applyAccepted(network.newBid(1, replaytest.KALUSD, unit, 20_000*unit))
+		reasons := listRejectionReasons(network.applyUnchecked(network.newBid(2, replaytest.KALUSD, unit, unit)))
+		refund := network.includeOutstandingBatches()[0]
+		network.applyAccepted(refund, network.newBid(3, replaytest.KALUSD, unit, 39_999*unit))
+		return reasons
+	})
+}
+
+// Trader 0 bids at the reference price in ORE/USD, below a stray bid at twice that price. Trader 1 bids 20% below the price in ASH/USD.
+func TestQuotesOfAHaltedMarketDoNotRankItsBidsForEviction(t *testing.T) {
+	compareVersions(t, newNumberedAddress(0), newNumberedAddress(1), func(t *testing.T, genesis *protocol.Genesis) ledger.Address {
+		network := newTestNetwork(t, genesis)
+		network.applyAccepted(append(network.newVotes(protocol.NewHaltVote(replaytest.OREUSD, true, 5)),
+			network.newBid(0, replaytest.OREUSD, 500, 15_000*unit), network.newBid(2, replaytest.OREUSD, unit, unit),
+			network.newBid(1, replaytest.ASHUSD, 200, 15_000*unit))...)
+		for !network.chain.State().Signers().GetMarketRules(replaytest.OREUSD).IsHalted {
+			require.Equal(t, true, network.applyAccepted().Height <= 5)
+		}
+		block := network.applyUnchecked(network.newPriceFeeds(replaytest.KALUSD, 400)...)
+		require.Equal(t, 1, len(block.Queued))
+		return block.Queued[0].Owner
+	})
+}
