@@ -29,6 +29,7 @@ func (c *Controller) ApplyBlock(verified *replay.VerifiedBlock) (*event.Block, e
 	}
 	c.upgradeError = nil
 	c.unsampledBlock = block
+	c.hasHeadExecutedBatch = len(block.Executed) > 0
 	startsBranch := block.Source.Branch != c.headBranch
 	c.headBranch = block.Source.Branch
 	c.ObserveLedgerHeight(block.Height)

@@ -29,6 +29,9 @@ func (c *Controller) mayReinstateLostKey(operator *registry.Operator) bool {
 	if signers.Parameters()[protocol.RulesVersion] >= keyHealthRulesVersion || signers.CountMissedBlocks() <= usualMissedBlocks {
 		return false
 	}
+	if c.hasHeadExecutedBatch && !signers.MaySuspensionRelyOn(operator.Owner) {
+		return false // Custody pays, however late, so the election that seats the new key can follow.
+	}
 	member, isElected := signers.Elected().FindMember(operator.Owner)
 	return isElected && !slices.ContainsFunc(c.config.Keys, func(key *ledger.PrivateKey) bool { return key.PublicKey() == member.SigningKey })
 }

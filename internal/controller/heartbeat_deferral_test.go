@@ -7,6 +7,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -43,5 +44,26 @@ func TestVersion3NodeWithoutItsElectedKeySendsNoHeartbeatWhilePayoutsAreLate(t *
 		n.executeOldestBatch()
 		n.runAt(0)
 		require.Equal(t, true, n.GetCounters().HeartbeatsSent > 0)
+	}
+}
+
+// With 3 of 10 signers lagging, the new key's heartbeat would make a suspension rely on the lost key.
+func TestVersion3NodeWithoutItsElectedKeySendsHeartbeatsWhileCustodyPaysLate(t *testing.T) {
+	for laggingCount, expected := range map[int]bool{0: true, 3: false} {
+		n := newSyncingNode(t)
+		n.genesis.Parameters[protocol.RulesVersion] = 3
+		config := controller.Config{Genesis: n.genesis, Keys: []*ledger.PrivateKey{replaytest.SigningKey(20)}}
+		n.Controller = controller.New(config, require.Value(replay.New(n.genesis)))
+		n.applyEmptyBlocks(10)
+		for index := 1; index <= laggingCount; index++ {
+			n.mempool = append(n.mempool, n.producer.NewOperations(getSignerKey(index).Address(), protocol.Heartbeat{StateHash: ledger.Hash{1}}))
+		}
+		n.sealRefunds(1)
+		n.sealRefunds(1)
+		n.replaceKey(0, 20)
+		n.executeOldestBatch()
+		require.Equal(t, true, n.Chain().State().Signers().CountMissedBlocks() > 0)
+		n.runAt(0)
+		require.Equal(t, expected, n.GetCounters().HeartbeatsSent > 0)
 	}
 }

@@ -20,6 +20,7 @@ func (c *Controller) updateFeed() {
 func (c *Controller) GetCrossRates() pricefeed.CrossRates { return c.feed.CrossRates() }
 
 func (c *Controller) computePrices(operator *registry.Operator) []uint64 {
+	c.updateFeed() // The feed measures the age of the previous report from its latest sample.
 	prices := c.feed.ComputePrices(c.getRegistry().Prices(), pricefeed.Report{Height: operator.FeedHeight, Prices: operator.Feed})
 	for market := range prices {
 		if price, found := c.heartbeat.priceOverrides[protocol.MarketID(market)]; found {

@@ -48,38 +48,55 @@ func (f *Feed) getCrossRate(market int, references *marketPrices) CrossRate {
 	return CrossRate{Price: references[market], SourcePrice: references[f.findSourceMarket(market)]}
 }
 
-// selectNarrowSpread returns what one block shows of a market's price from both sides, or unbounded. A configuredPrice of 0 is absent.
-func selectNarrowSpread(spread priceRange, configuredPrice uint64) priceRange {
-	if configuredPrice != 0 {
-		return priceRange{low: configuredPrice, high: configuredPrice}
+// rateEvidence is what one block shows of the prices of a market and of its source market. Each is bounded on both sides, or unbounded.
+type rateEvidence struct{ spread, sourceSpread priceRange }
+
+// collectRateEvidence compares a configured price of market with the token's value if its source market shows no price of its own.
+// Otherwise the price would return to an older rate as soon as it is no longer configured.
+func (f *Feed) collectRateEvidence(block *sample, market int, configuredPrices map[protocol.MarketID]uint64) rateEvidence {
+	source, configuredPrice := f.findSourceMarket(market), configuredPrices[protocol.MarketID(market)]
+	sourcePrice := configuredPrices[protocol.MarketID(source)]
+	if sourcePrice == 0 && configuredPrice != 0 {
+		sourcePrice = f.getCrossRate(market, &block.referencePrices).convertToSource(block.spreads[market]).clampPrice(block.referencePrices[source])
 	}
-	if spread.high > spread.low+protocol.MulDivCeil(spread.low, narrowSpreadBasisPointsMax, protocol.BasisPointsPerUnit) {
+	return rateEvidence{selectNarrowSpread(block.spreads[market], configuredPrice), selectNarrowSpread(block.spreads[source], sourcePrice)}
+}
+
+// selectNarrowSpread returns spread if it is narrow, and otherwise price within spread, or unbounded for a price of 0. The quotes
+// prevail, because ComputePrices applies the rate to them.
+func selectNarrowSpread(spread priceRange, price uint64) priceRange {
+	switch {
+	case spread.high <= spread.low+protocol.MulDivCeil(spread.low, narrowSpreadBasisPointsMax, protocol.BasisPointsPerUnit):
+		return spread
+	case price == 0:
 		return unbounded
+	default:
+		return priceRange{low: spread.clampPrice(price), high: spread.clampPrice(price)}
 	}
-	return spread
 }
 
 // updateCrossRates replaces each rate that the window contradicts. A quote that merely holds one price back changes no
 // rate: otherwise each such quote would leave a permanent error, and the errors would add up.
 func (f *Feed) updateCrossRates(references *marketPrices) {
-	computeQuotedPrice := func(market int) uint64 {
-		return f.computeMedianSpread(unbounded, func(s *sample) priceRange { return s.narrowSpreads[market] }).clampPrice(references[market])
-	}
 	for market := range f.catalog.Markets {
 		f.crossRates[market] = f.getCrossRate(market, references)
-		if source := f.findSourceMarket(market); f.isCrossRateContradicted(market, source) {
-			f.crossRates[market] = CrossRate{Price: computeQuotedPrice(market), SourcePrice: computeQuotedPrice(source)}
+		if f.isCrossRateContradicted(market) {
+			spread := f.computeMedianSpread(unbounded, func(s *sample) priceRange { return s.rateEvidence[market].spread })
+			sourceSpread := f.computeMedianSpread(unbounded, func(s *sample) priceRange { return s.rateEvidence[market].sourceSpread })
+			f.crossRates[market] = CrossRate{
+				Price: spread.clampPrice(references[market]), SourcePrice: sourceSpread.clampPrice(references[f.findSourceMarket(market)]),
+			}
 		}
 	}
 }
 
-// isCrossRateContradicted reports whether both markets had narrow spreads that exclude the rate in a majority of the window.
+// isCrossRateContradicted reports whether the evidence of a majority of the window excludes the rate of market.
 // It compares each block separately, because the two medians may have only one block in common.
-func (f *Feed) isCrossRateContradicted(market, source int) bool {
+func (f *Feed) isCrossRateContradicted(market int) bool {
 	var blockCount int
 	for stored := range f.iterateSamples(WindowBlocks) {
-		converted, sourceSpread := f.crossRates[market].convertToSource(stored.narrowSpreads[market]), stored.narrowSpreads[source]
-		if converted.high < sourceSpread.low || converted.low > sourceSpread.high {
+		evidence := &stored.rateEvidence[market]
+		if converted := f.crossRates[market].convertToSource(evidence.spread); converted.high < evidence.sourceSpread.low || converted.low > evidence.sourceSpread.high {
 			blockCount++
 		}
 	}

@@ -128,3 +128,36 @@ func TestRestartWhileABidHoldsAPriceChangesNothing(t *testing.T) {
 	n.produceBlocks(WindowBlocks)
 	n.expectPrices(3_000, 750)
 }
+
+func TestConfiguredPriceOutsideTheQuotesDoesNotChangeTheCrossRate(t *testing.T) {
+	for configuredPrice, expected := range map[uint64]uint64{2_000: 997, 8_000: 1_002} {
+		n := startFundedNetwork(t)
+		n.replaceQuotes(kalCoin, 3_990, 4_010)
+		n.replaceQuotes(kalUSD, 990, 1_010)
+		n.configuredPrices = map[protocol.MarketID]uint64{kalCoin: configuredPrice}
+		n.produceBlocks(2 * WindowBlocks)
+		n.replaceQuotes(kalUSD, 0, 0)
+		n.produceBlocks(convergenceBlocks)
+		n.expectPrices(configuredPrice, expected)
+	}
+}
+
+func TestPriceStaysWhenItIsNoLongerConfiguredBesideAThinSourceMarket(t *testing.T) {
+	for _, coinQuotes := range []priceRange{{low: 3_990}, {}} {
+		n := startFundedNetwork(t)
+		n.configuredPrices = map[protocol.MarketID]uint64{kalUSD: 500}
+		n.replaceQuotes(kalCoin, coinQuotes.low, coinQuotes.high)
+		n.produceBlocks(WindowBlocks)
+		n.configuredPrices = nil
+		n.produceBlocks(convergenceBlocks)
+		n.expectPrices(4_000, 500)
+	}
+}
+
+func TestIdleSourceMarketFollowsTheQuotesOfAConfiguredMarket(t *testing.T) {
+	n := startFundedNetwork(t)
+	n.configuredPrices = map[protocol.MarketID]uint64{kalUSD: 500}
+	n.replaceQuotes(kalUSD, 495, 500)
+	n.produceBlocks(convergenceBlocks)
+	n.expectPrices(2_000, 500)
+}

@@ -42,8 +42,8 @@ type sample struct {
 	referencePrices marketPrices
 	// spreads holds each market's standing bid and ask prices.
 	spreads [protocol.MarketsMax]priceRange
-	// narrowSpreads holds the evidence for the cross rates; see selectNarrowSpread.
-	narrowSpreads [protocol.MarketsMax]priceRange
+	// rateEvidence is indexed by market, like the cross rates.
+	rateEvidence [protocol.MarketsMax]rateEvidence
 	sampleV2
 }
 
@@ -75,8 +75,8 @@ func (f *Feed) AddBlock(block *event.Block, state *exchange.State, configuredPri
 		added.spreads[market] = f.measureSpread(block, state, market)
 	}
 	added.markObstructionsV2(block, state)
-	for market := range protocol.MarketID(len(f.catalog.Markets)) {
-		added.narrowSpreads[market] = selectNarrowSpread(added.spreads[market], configuredPrices[market])
+	for market := range f.catalog.Markets {
+		added.rateEvidence[market] = f.collectRateEvidence(&added, market, configuredPrices)
 	}
 	f.window[block.Height%WindowBlocks] = added
 	f.height = block.Height

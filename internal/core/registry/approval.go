@@ -87,6 +87,16 @@ func (rules currentRules) tallyApprovals(r *Registry) {
 			operator.ApprovedBond = 0
 			operator.Expulsions = nil
 		}
+		r.getRules().expireWithheldBond(r, operator)
+	}
+}
+
+// expireWithheldBond lowers an expired approval to the seated bond while its signer asks to leave. A leaver's larger bond does
+// not count, and a retained leaver can revoke its request at any time, so it could otherwise add that weight at will.
+func (rules currentRules) expireWithheldBond(r *Registry, operator *Operator) {
+	seated, isSeated := r.Sealing().Elected().FindMember(operator.Owner)
+	if isSeated && operator.IsLeaving() && operator.ApprovedBond > seated.Bond && rules.isExpired(r, operator.ApprovalHeight) {
+		r.modifyOperator(operator).ApprovedBond = seated.Bond
 	}
 }
 

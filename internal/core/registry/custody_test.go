@@ -156,6 +156,17 @@ func TestOnlyARequestedLeaveWaitsForTheLiveMargin(t *testing.T) {
 	require.Equal(t, 25, len(n.Elected().Members))
 }
 
+func TestHigherThresholdWaitsForTheLiveMargin(t *testing.T) {
+	n := newNetwork(t, 30)
+	setDown(n.nodes[:7], true)
+	n.applyAsOwners(n.nodes, protocol.Vote{Parameter: protocol.ThresholdBasisPoints, Value: 7_500, ActivationHeight: n.height + testNoticeBlocks})
+	n.advanceBlocks(35)
+	require.Equal(t, 7_000, n.Sealing().thresholdBasisPoints) // 23 live of 30 exceed 75%, but one more loss would freeze custody.
+	setDown(n.nodes[:2], false)
+	n.advanceBlocks(15)
+	require.Equal(t, 7_500, n.Sealing().thresholdBasisPoints)
+}
+
 func TestSilentSupportersActivateNoVersion(t *testing.T) {
 	const version = protocol.SupportedRulesVersion + 1
 	n := newNetwork(t, 10)

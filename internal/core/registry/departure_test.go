@@ -69,3 +69,18 @@ func TestExpelledSignerGoesBeforeAnyLeaver(t *testing.T) {
 		}
 	}
 }
+
+func TestRetainedLeaverCannotHoldBackAnApprovedBond(t *testing.T) {
+	for version, expected := range map[uint64]uint64{3: 2 * testBond, protocol.SupportedRulesVersion: testBond} {
+		n := newNetworkWith(t, repeatBond(4, testBond), parameterValues{protocol.RulesVersion: version})
+		signer := n.nodes[0]
+		n.mustApply(signer.owner, protocol.Bond{Amount: testBond})
+		n.applyAsOwners(n.nodes, n.newApproval(signer, 2*testBond))
+		n.mustApply(signer.owner, protocol.Unbond{})
+		n.advanceBlocks(protocol.BallotLifetimeBlocks + 1)
+		require.Equal(t, testBond, n.Elected().GetWeight(signer.owner))
+		n.mustApply(signer.owner, protocol.Bond{Amount: 1})
+		n.advanceBlocks(5)
+		require.Equal(t, expected, n.Elected().GetWeight(signer.owner))
+	}
+}

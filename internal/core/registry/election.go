@@ -67,8 +67,8 @@ func (currentRules) proposeKeyReplacements(r *Registry) *Set {
 }
 
 // keepsLiveMargin requires that the keys with a heartbeat from block firstHeight on are a threshold of elected, plus the
-// margin if a signer leaves at its own request. An election that does not reduce their distance to the threshold
-// is exempt. Lagging and suspended keys count, because their heartbeats show that they exist.
+// margin. An expulsion without a requested leave needs no margin, and an election that does not reduce their distance
+// to the threshold is exempt. Lagging and suspended keys count, because their heartbeats show that they exist.
 func (currentRules) keepsLiveMargin(r *Registry, elected *Set, firstHeight uint64) bool {
 	sumLiveWeight := func(set *Set) (weight uint64) {
 		for _, operator := range r.operators {
@@ -82,9 +82,12 @@ func (currentRules) keepsLiveMargin(r *Registry, elected *Set, firstHeight uint6
 		return protocol.MulDivFloor(sumLiveWeight(set), protocol.BasisPointsPerUnit, set.TotalWeight)
 	}
 	present, weightMin := r.Elected(), elected.Authority.Threshold
-	if slices.ContainsFunc(r.operators, func(operator *Operator) bool {
-		return operator.IsLeaving() && operator.ApprovedBond > 0 && present.HasMember(operator.Owner) && !elected.HasMember(operator.Owner)
-	}) {
+	departing := cloneWithout(r.operators, func(operator *Operator) bool {
+		return !present.HasMember(operator.Owner) || elected.HasMember(operator.Owner)
+	})
+	isRequested := func(operator *Operator) bool { return operator.IsLeaving() && operator.ApprovedBond > 0 }
+	isExpelled := func(operator *Operator) bool { return operator.ApprovedBond == 0 }
+	if !slices.ContainsFunc(departing, isExpelled) || slices.ContainsFunc(departing, isRequested) {
 		weightMin = r.ComputeMarginWeight(elected)
 	}
 	return sumLiveWeight(elected) >= weightMin ||

@@ -41,6 +41,7 @@ type rules interface {
 	tallyApprovals(r *Registry)
 	// decideMemberships passes the approvals and expulsions that have the threshold, and voids the other ballots.
 	decideMemberships(r *Registry)
+	expireWithheldBond(r *Registry, operator *Operator)
 	updatePrices(r *Registry)
 	// selectNextSet returns the set to rotate to, or nil.
 	selectNextSet(r *Registry) *Set

@@ -33,6 +33,8 @@ func (v rulesV3) newSealRequest(r *Registry) payout.SealRequest {
 	return request
 }
 
+func (rulesV3) expireWithheldBond(*Registry, *Operator) {}
+
 func (rulesV3) retainsSuspendedKeys() bool { return false }
 
 func (rulesV3) keepsLiveMargin(*Registry, *Set, uint64) bool { return true }

@@ -72,6 +72,9 @@ func (o *Options) completeGenesis(ctx context.Context, genesis *protocol.Genesis
 		return nil, err
 	}
 	if o.IsDryRun {
+		if err := o.checkGivenKeys(ctx, genesis, &custody); err != nil {
+			return nil, err
+		}
 		return summarizeGenesis(genesis, &details), nil
 	}
 	genesis.Start, err = o.handOverCustody(ctx, genesis, &custody)

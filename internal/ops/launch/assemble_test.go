@@ -154,6 +154,17 @@ func TestRunningExchangeGetsNoSecondGenesis(t *testing.T) {
 	}
 	_, err := f.assemble()
 	require.ErrorContains(t, err, "has already started")
+
+	t.Log("a checkpoint after the last heartbeat is no handover")
+	head, custody := require.Value(f.Step()), require.Value(f.Client.GetAccount(t.Context(), custodyKey.Address()))
+	results := require.Value(f.Client.SubmitTransactions(t.Context(), ledger.SignTransaction(testChainID, ledger.Transaction{
+		Sender: custody.Address, Sequence: custody.Sequences[protocol.LaneTransfer], AuthorityVersion: custody.AuthorityVersion,
+		Anchor: ledger.BlockRef{Height: head.Height, Hash: head.Hash}, Operations: []ledger.Operation{{Data: []byte{1}}},
+	}, signingKey, replaytest.SigningKey(1))))
+	require.Equal(t, true, results[0].IsPending())
+	require.Value(f.Step())
+	_, err = f.assemble()
+	require.ErrorContains(t, err, "has already started")
 }
 
 func TestRepeatedCreateAccountsAwaitsThePaymentsOfAnInterruptedRun(t *testing.T) {
@@ -202,7 +213,14 @@ func TestInvalidInputsAndDryRunsSendNothing(t *testing.T) {
 		corrupt()
 		_, err := f.assemble()
 		require.ErrorContains(t, err, expected)
+		if f.options.IsDryRun = true; f.options.FundingKey != nil {
+			_, err = f.assemble()
+			require.ErrorContains(t, err, expected)
+		}
 	}
+	f.resetInputs(t).options.IsDryRun = true
+	f.options.CustodyKey, f.options.FundingKey = nil, nil
+	require.Value(f.assemble())
 	f.resetInputs(t).options.IsDryRun = true
 	if summary, err := f.assemble(); err != nil || !summary.Hash.IsZero() || summary.Limit != "5000.000" {
 		t.Fatalf("the dry run returned %+v, %v", summary, err)

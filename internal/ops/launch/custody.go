@@ -52,14 +52,14 @@ func (o *Options) sumPaidIn(ctx context.Context, catalog *protocol.Catalog, cust
 // checkNotStarted refuses a second genesis for an exchange whose nodes have run since the handover. Both would be valid
 // for one custody account, and each would take the other's payouts for a theft.
 //
-// It searches backward from the head, where a running exchange has heartbeats, to custody's last transaction.
+// It searches backward from the head, where a running exchange has heartbeats or batches, to the handover.
 func (o *Options) checkNotStarted(ctx context.Context, genesis *protocol.Genesis, custody *ledger.Account) error {
 	const blocksPerSearch = 256
 	isSigningAddress := map[ledger.Address]bool{}
 	for _, operator := range genesis.Operators {
 		isSigningAddress[operator.SigningKey.Address()] = true
 	}
-	var handoverHeight, heartbeatHeight uint64
+	var handoverHeight, activityHeight uint64
 	scanBlock := func(_ *ledger.Header, encoded []byte) error {
 		block, err := ledger.DecodeBlock(encoded)
 		if err != nil {
@@ -67,24 +67,25 @@ func (o *Options) checkNotStarted(ctx context.Context, genesis *protocol.Genesis
 		}
 		for index := range block.Transactions {
 			switch transaction := &block.Transactions[index]; {
-			case transaction.Sender == custody.Address:
+			case transaction.Sender == custody.Address && transaction.Anchor.Hash.IsZero():
 				handoverHeight = block.Height
-			case transaction.Lane == protocol.LaneNode && isSigningAddress[transaction.Sender]:
-				heartbeatHeight = block.Height
+			// Only a batch that the nodes have sealed has an anchor.
+			case transaction.Sender == custody.Address, transaction.Lane == protocol.LaneNode && isSigningAddress[transaction.Sender]:
+				activityHeight = block.Height
 			}
 		}
 		return nil
 	}
-	for end := custody.Height; custody.Authority != nil && end > 0 && max(handoverHeight, heartbeatHeight) == 0; {
+	for end := custody.Height; custody.Authority != nil && end > 0 && max(handoverHeight, activityHeight) == 0; {
 		start := end - min(end, blocksPerSearch)
 		if err := ledger.FollowBlockRange(ctx, o.Ledger, start+1, end, scanBlock); err != nil {
 			return err
 		}
 		end = start
 	}
-	if heartbeatHeight > handoverHeight {
-		return fmt.Errorf("the exchange of custody account %s has already started: a node sent a heartbeat in block %d; "+
-			"use its genesis, or a new custody account", custody.Address, heartbeatHeight)
+	if activityHeight > handoverHeight {
+		return fmt.Errorf("the exchange of custody account %s has already started: its nodes sent a heartbeat or a batch in block %d; "+
+			"use its genesis, or a new custody account", custody.Address, activityHeight)
 	}
 	return nil
 }
@@ -110,6 +111,21 @@ func (o *Options) handOverCustody(
 		}
 	}
 	return o.waitFinalBlock(ctx, genesis.ChainID, startHeight)
+}
+
+// checkGivenKeys makes the checks of handOverCustody, but needs no key that Options lacks.
+func (o *Options) checkGivenKeys(ctx context.Context, genesis *protocol.Genesis, custody *ledger.Account) error {
+	if _, err := o.planHandover(genesis, custody); err != nil && (o.CustodyKey != nil || !errors.Is(err, ErrCustodyKeyRequired)) {
+		return err
+	}
+	if o.FundingKey == nil {
+		return nil
+	}
+	missing, err := o.listMissingAccounts(ctx, listOperatorAddresses(genesis))
+	if err == nil && len(missing) > 0 {
+		_, err = o.selectFundingCoin(ctx, genesis, missing)
+	}
+	return err
 }
 
 // planHandover returns nil if the operators already control custody, as after an interrupted run.

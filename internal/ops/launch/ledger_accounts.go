@@ -60,13 +60,17 @@ func CreateHolderAccounts(ctx context.Context, options *Options, genesis *protoc
 	return result, nil
 }
 
-// createOperatorAccounts gives a ledger account to custody and to each owner key and signing key.
-func (o *Options) createOperatorAccounts(ctx context.Context, genesis *protocol.Genesis) error {
+// listOperatorAddresses returns the addresses of custody and of each owner key and signing key.
+func listOperatorAddresses(genesis *protocol.Genesis) []ledger.Address {
 	addresses := []ledger.Address{genesis.Custody.Address}
 	for _, operator := range genesis.Operators {
 		addresses = append(addresses, operator.Owner, operator.SigningKey.Address())
 	}
-	missing, err := o.listMissingAccounts(ctx, addresses)
+	return addresses
+}
+
+func (o *Options) createOperatorAccounts(ctx context.Context, genesis *protocol.Genesis) error {
+	missing, err := o.listMissingAccounts(ctx, listOperatorAddresses(genesis))
 	if err != nil {
 		return err
 	}
@@ -122,16 +126,9 @@ func (o *Options) createAccounts(ctx context.Context, genesis *protocol.Genesis,
 	if len(missing) == 0 {
 		return nil
 	}
-	if o.FundingKey == nil {
-		return fmt.Errorf("%w, and %d addresses have none, such as %s", ErrFundingKeyRequired, len(missing), missing[0])
-	}
-	funder, err := o.Ledger.GetAccount(ctx, o.FundingKey.Address())
+	coin, err := o.selectFundingCoin(ctx, genesis, missing)
 	if err != nil {
 		return err
-	}
-	coin, err := findFundingCoin(&genesis.Catalog, &funder, uint64(len(missing)))
-	if err != nil || funder.Address == genesis.Custody.Address {
-		return cmp.Or(err, errors.New("the funding key is the custody key; custody must make no payment before the launch"))
 	}
 	transfers := make([]ledger.Transfer, len(missing))
 	for index, address := range missing {
@@ -144,6 +141,22 @@ func (o *Options) createAccounts(ctx context.Context, genesis *protocol.Genesis,
 	}
 	_, err = o.sendUntilFinal(ctx, requests...)
 	return err
+}
+
+// selectFundingCoin returns the coin with which FundingKey can create the accounts of missing.
+func (o *Options) selectFundingCoin(ctx context.Context, genesis *protocol.Genesis, missing []ledger.Address) (string, error) {
+	if o.FundingKey == nil {
+		return "", fmt.Errorf("%w, and %d addresses have none, such as %s", ErrFundingKeyRequired, len(missing), missing[0])
+	}
+	funder, err := o.Ledger.GetAccount(ctx, o.FundingKey.Address())
+	if err != nil {
+		return "", err
+	}
+	coin, err := findFundingCoin(&genesis.Catalog, &funder, uint64(len(missing)))
+	if err != nil || funder.Address == genesis.Custody.Address {
+		return "", cmp.Or(err, errors.New("the funding key is the custody key; custody must make no payment before the launch"))
+	}
+	return coin, nil
 }
 
 // findFundingCoin returns a coin of which funder has one base unit for each of accountCount accounts.

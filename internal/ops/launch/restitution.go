@@ -46,11 +46,13 @@ type CoinReport struct {
 // The thieves can make later deposits themselves at no cost, so that tranche ranks last, is capped,
 // and has no share in the surplus.
 type restitution struct {
-	state    *exchange.State
-	theft    *event.Theft
-	thieves  []ledger.Address
-	balances balanceSheet
-	coins    []CoinReport
+	state   *exchange.State
+	theft   *event.Theft
+	thieves []ledger.Address
+	// thiefAddresses has the thieves and the addresses of their signing keys.
+	thiefAddresses []ledger.Address
+	balances       balanceSheet
+	coins          []CoinReport
 	// Values are exact, in base units of the bond asset times priceProduct. Rounded ones would favour
 	// dust accounts, and a surplus many times the losses would multiply that error.
 	priceProduct *big.Int
@@ -73,6 +75,7 @@ func computeRestitution(frozen *frozenExchange, paidIn balanceSheet, successor *
 		state: frozen.chain.State(), theft: frozen.getTheft(), thieves: frozen.thieves, balances: frozen.sumHoldings(),
 		priceProduct: big.NewInt(1), claimValues: weights{}, lossValues: [trancheCount]weights{{}, {}},
 	}
+	r.thiefAddresses = slices.Concat(r.thieves, r.listThiefSigningAddresses())
 	var coins []protocol.AssetID
 	for index, asset := range r.state.Catalog().Assets {
 		if coin := protocol.AssetID(index); asset.IsCoin {
@@ -107,12 +110,27 @@ func (r *restitution) isThief(owner ledger.Address) bool {
 	return slices.Contains(r.thieves, owner)
 }
 
+// listThiefSigningAddresses covers each thief's current key, and its keys that still have a seat.
+func (r *restitution) listThiefSigningAddresses() (addresses []ledger.Address) {
+	for _, owner := range r.thieves {
+		if operator, found := r.state.Signers().FindOperator(owner); found {
+			addresses = append(addresses, operator.SigningKey.Address())
+		}
+		for _, set := range r.state.Signers().Sets() {
+			if member, found := set.Elected().FindMember(owner); found {
+				addresses = append(addresses, member.SigningKey.Address())
+			}
+		}
+	}
+	return addresses
+}
+
 // collectClaims voids the claims of the thieves and of newCustody, and reduces the others by what the theft paid their owners.
 func (r *restitution) collectClaims(frozen *frozenExchange, coin protocol.AssetID, newCustody ledger.Address) [trancheCount]amounts {
 	frozenClaims, lateClaims, recycledClaims := r.balances[coin], amounts{}, amounts{}
 	recycledClaims.addAll(frozen.recycledDeposits[coin])
 	lateClaims.addAll(frozen.lateDeposits[coin])
-	for _, owner := range append([]ledger.Address{newCustody}, r.thieves...) {
+	for _, owner := range append([]ledger.Address{newCustody}, r.thiefAddresses...) {
 		delete(frozenClaims, owner)
 		delete(lateClaims, owner)
 		delete(recycledClaims, owner)
@@ -187,8 +205,7 @@ func (r *restitution) distributeForfeitedBonds(successorBonds amounts) {
 func (r *restitution) debitBonds(successors []protocol.GenesisOperator) error {
 	catalog := r.state.Catalog()
 	for _, operator := range successors {
-		holder, isKnownKey := r.state.Signers().FindOperatorByKey(operator.SigningKey)
-		if r.isThief(operator.Owner) || (isKnownKey && r.isThief(holder.Owner)) {
+		if slices.Contains(r.thiefAddresses, operator.Owner) || slices.Contains(r.thiefAddresses, operator.SigningKey.Address()) {
 			return fmt.Errorf("the owner or the signing key of the entry of %s took part in the theft", operator.Owner)
 		}
 		if shortfall := r.balances[catalog.BondAsset].subtract(operator.Owner, operator.Bond); shortfall > 0 {

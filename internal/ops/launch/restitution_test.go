@@ -3,6 +3,7 @@ package launch
 import (
 	"errors"
 	"math/big"
+	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -230,4 +231,59 @@ func TestSweptDepositsKeepTheirWholeClaimsBesideRecycledCoins(t *testing.T) {
 		f.applyBlock(f.NewDeposit(depositor, replaytest.Coin, 40_000, ""), f.newTheft(thiefRecipient, 40_000))
 	}
 	require.Equal(t, amounts{alice: forfeitedBonds - 20_000, bob: 10_000, carol: 10_000}, f.export(0).compensation)
+}
+
+func TestKeysOfAThiefKeepNoClaimAndMakeNoEntryInEitherRole(t *testing.T) {
+	f, signingAddress := newTheftFixture(t), replaytest.SigningKey(1).Address()
+	f.applyBlock(f.NewDeposit(alice, replaytest.Coin, 400_000, ""), f.NewDeposit(signingAddress, replaytest.Coin, 400_000, ""))
+	f.applyBlock(f.newTheft(thiefRecipient, 1))
+	result := f.export(0)
+	require.Equal(t, amounts{alice: forfeitedBonds}, result.compensation)
+	for _, successor := range []protocol.GenesisOperator{{Owner: signingAddress}, {Owner: alice, SigningKey: replaytest.OwnerKey(1).PublicKey()}} {
+		require.ErrorContains(t, result.debitBonds([]protocol.GenesisOperator{successor}), "took part in the theft")
+	}
+}
+
+// The suspended key is the first of the authority, so every other key's index differs from its index among the active members.
+func TestTheftDuringASuspensionForfeitsTheBondsOfItsSigners(t *testing.T) {
+	genesis := replaytest.NewGenesis(10, 3)
+	f := &theftFixture{replaytest.NewProducer(genesis), t, genesis, require.Value(newFrozenExchange(genesis))}
+	chain := f.frozen.chain
+	members := chain.State().Signers().Active().Members
+	for len(chain.State().Signers().Active().Suspended) == 0 && f.Height() < 200 {
+		var transactions []ledger.IncludedTransaction
+		for _, batch := range chain.State().Payouts().Outstanding() {
+			transactions = append(transactions, replaytest.IncludeBatch(batch))
+		}
+		for index, member := range members {
+			heartbeat := protocol.Heartbeat{FinalHeight: chain.Final().Height, StateHash: chain.Final().StateHash}
+			if index == 0 || (index <= 2 && f.Height() > 20) {
+				heartbeat.StateHash[0]++
+			}
+			transactions = append(transactions, f.NewOperations(member.SigningKey.Address(), heartbeat))
+		}
+		f.applyBlock(transactions...)
+	}
+	set := chain.State().Signers().Active()
+	require.Equal(t, []ledger.Address{members[0].Owner}, set.Suspended)
+
+	theft := f.NewTransaction(genesis.Custody.Address, ledger.Operation{Transfer: &ledger.Transfer{To: thiefRecipient, Coin: "COIN", Amount: 1}})
+	theft.AuthorityVersion = set.Version
+	var expected []ledger.Address
+	for _, member := range slices.Concat(members[:1], members[2:5], members[6:]) {
+		index, _ := set.Authority.FindKey(member.SigningKey)
+		theft.Signers.Add(index)
+		expected = append(expected, member.Owner)
+	}
+	require.Equal(t, true, set.Authority.SumWeight(theft.Signers) >= set.Authority.Threshold)
+	f.applyBlock(f.NewDeposit(alice, replaytest.Coin, 400_000, ""))
+	f.applyBlock(theft)
+
+	result := computeRestitution(f.frozen, newBalanceSheet(&genesis.Catalog), genesis)
+	require.Equal(t, expected, chain.State().Theft().Signers)
+	require.Equal(t, expected, result.buildReport().Thieves)
+	require.Equal(t, amounts{alice: 8 * replaytest.Bond}, result.compensation)
+	for _, member := range members {
+		require.Equal(t, !slices.Contains(expected, member.Owner), result.balances[replaytest.KAL][member.Owner] == replaytest.Bond)
+	}
 }

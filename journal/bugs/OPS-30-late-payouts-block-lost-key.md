@@ -1,0 +1,10 @@
+# OPS-30: under rules version 3, a lost key was never replaced while custody paid late
+
+- **Found by:** a model that tested the mitigation of OPS-2.
+- **How it showed:** With one slow signer and a withdrawal in every block, the new key's node sent no heartbeat for 200 blocks.
+- **Cause:** It deferred its heartbeat whenever a batch was late, which was in every block.
+- **Fix:** It sends the heartbeat if the head executed a batch and no suspension could rely on its seat, even if every signer that is not healthy were late.
+  `operator status` names the wait.
+- **Limit:** It still waits while payouts are late and such a suspension is possible, or its seat is suspended. There a heartbeat can freeze custody (CORE-3), and
+  version 3 cannot change. Any block without a late batch ends the wait, and version 4 has none.
+- **Test:** `TestVersion3NodeWithoutItsElectedKeySendsHeartbeatsWhileCustodyPaysLate`.
