@@ -4,5 +4,5 @@
 - **How it showed:** 8,000 withdrawals queued in a stall. Of 30 deposits after it, 10 missed 7 blocks, against at most 5.
 - **Cause:** Four full blocks of custody showed no demand, so the batches that they sealed, four blocks ahead, left only 5 slots each.
 - **Fix:** In rules version 4, a full anchor means an unknown demand whenever the batch is for a later block than the next. It then leaves 100 slots.
-- **Cost:** 285 slots after each such stall, so a long queue can take one more block. `TestBacklogFillsEveryBlockUpToItsReserveAfterOutage` and `TestQueueDrainsAfterAnOutageLongerThanAnyTimeout` expected the blocks of 495 that caused the delay, and now expect 400.
+- **Cost:** 285 slots after each such stall, so a long queue can take one more block. `TestBacklogFillsEveryBlockUpToItsReserveAfterOutage`, `TestQueueDrainsAfterAnOutageLongerThanAnyTimeout` and the scenario `signer-rotation` expected the blocks of 495 that caused the delay, and now expect 400.
 - **Test:** `TestDepositsAfterAStallMissAtMostFiveBlocks`: 7 blocks under version 3, and 3 now.

@@ -66,8 +66,8 @@ func (b *builder) expectCompletedRotation(block int) {
 func addSignerRotation(b *builder) {
 	_, release := b.addRotationInFlight()
 	lastInFlight := release + countBlocks(inFlightCount) - 1
-	// The later blocks leave slots for deposits, so a remainder takes one more.
-	const reservedSlots = 5
+	// The later blocks are sealed behind full ones and leave the most slots for deposits, so a remainder takes one more.
+	const reservedSlots = 100
 	last := lastInFlight + countBlocks(followingCount) + 1
 	b.expect(metricPayoutCount, release, lastInFlight, inFlightCount)
 	b.expect(metricPayoutCount, last, last, reservedSlots*countBlocks(followingCount))
