@@ -29,7 +29,8 @@ type executor struct {
 	// standingHeld is what orders held before the block, less what it has cancelled or filled of them.
 	standingHeld coinAmounts
 	// agedBids rested during the whole previous block, so any of its transactions could have taken them.
-	agedBids bidCohort
+	agedBids       bidCohort
+	standingQuotes standingQuotes
 	// isMatchingStopped is set while custody is frozen.
 	isMatchingStopped bool
 	// hasDueSwitches is set if triggerDueSwitches has left a due switch.
@@ -98,6 +99,7 @@ func (x *executor) executeBlock(block PreparedBlock) {
 	x.applyTransactions(block)
 	x.clearCause()
 	x.bookRules.endTrading()
+	x.updateStandingQuotes()
 
 	isRotationDue := x.registry.EndBlock(x.fees, operatorBalances{x})
 	x.limit = x.computeLimit()
@@ -123,6 +125,7 @@ func (x *executor) beginTrading(operationCount int) {
 		x.restrictions.earlierBids = x.captureBidCohort()
 	}
 	x.updateHeldValueMax()
+	x.initializeStandingQuotes()
 }
 
 func (x *executor) endTrading() {
@@ -163,6 +166,9 @@ func (x *executor) reserveEvents(operationCount int) {
 }
 
 func (x *executor) applyInstruction(current *instruction) {
+	if current.cause.TransactionIndex != x.cause.TransactionIndex {
+		x.updateStandingQuotes()
+	}
 	x.cause = current.cause
 	x.sender = current.sender
 	if x.sender.account == noAccount {

@@ -57,31 +57,14 @@ func (x *executor) newEvictionPlan() *evictionPlan {
 // rank any bid of an idle market highest, and the reference price alone can be lowered by one ask. An eviction
 // follows a fall of the bond asset, whose reference price still lags then, so its best ask caps that.
 func (x *executor) computeEvictionBase(market protocol.MarketID) uint64 {
-	price := x.registry.Prices()[market]
-	if x.ignoresStoppedQuotes && (x.isMatchingStopped || x.marketRules[market].IsHalted) {
+	price, standing := x.registry.Prices()[market], x.standingQuotes.prices[market]
+	if x.isMatchingStopped || x.marketRules[market].IsHalted {
 		return price // Nobody can take its quotes.
 	}
-	newAskPriceMin, newBidPriceMax := price/2, 2*price
 	if x.markets[market].Token == x.catalog.BondAsset {
-		price = x.findBetterPrice(market, protocol.Sell, price, newAskPriceMin)
+		price = min(price, cmp.Or(standing[protocol.Sell], price))
 	}
-	return x.findBetterPrice(market, protocol.Buy, price, newBidPriceMax)
-}
-
-// findBetterPrice returns the best price of side if that is better than price, and otherwise price. An order of this
-// block counts at no better than newPriceLimit, because a dead-man switch can cancel it before anyone can take it.
-func (x *executor) findBetterPrice(market protocol.MarketID, side protocol.Side, price, newPriceLimit uint64) uint64 {
-	isBetter := func(a, b uint64) bool { return !isWithinLimitPrice(side, b, a) }
-	for order := range x.book.ScanByPriority(market, side) {
-		if !isBetter(order.Price, price) {
-			break
-		}
-		price = order.Price
-		if x.isOfThisBlock(order) && isBetter(price, newPriceLimit) {
-			price = newPriceLimit
-		}
-	}
-	return price
+	return max(price, standing[protocol.Buy])
 }
 
 // chooseBids returns the first bids in eviction order that restore the limit. If those need more than

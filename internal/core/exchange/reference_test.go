@@ -31,6 +31,8 @@ type reference struct {
 	firstSequence uint64
 	// cohorts has the bids from before the previous block and those from before this one.
 	cohorts [2]referenceCohort
+	// standingBids and standingAsks have each market's worst best price between the block's operations.
+	standingBids, standingAsks [protocol.MarketsMax]uint64
 	// trades and limitRefunds are those of the current block.
 	trades       []referenceTrade
 	limitRefunds map[holding]uint64
@@ -69,10 +71,28 @@ func (r *reference) beginBlock() {
 	r.firstSequence = r.lastSequence + 1
 	r.cohorts = [2]referenceCohort{r.cohorts[1], r.captureCohort()}
 	r.trades, r.limitRefunds = nil, map[holding]uint64{}
+	for market := range r.genesis.Markets {
+		r.standingBids[market], r.standingAsks[market] = protocol.AmountMax, 0
+	}
 }
 
-// applyOperation reports whether operation is accepted.
+func (r *reference) recordBoundary() {
+	for market := range protocol.MarketID(len(r.genesis.Markets)) {
+		bestBid, bestAsk := uint64(0), protocol.AmountMax
+		for _, order := range r.selectOrders(func(order exchange.Order) bool { return order.Market == market }) {
+			if order.Side == protocol.Buy {
+				bestBid = max(bestBid, order.Price)
+			} else {
+				bestAsk = min(bestAsk, order.Price)
+			}
+		}
+		r.standingBids[market], r.standingAsks[market] = min(r.standingBids[market], bestBid), max(r.standingAsks[market], bestAsk)
+	}
+}
+
+// applyOperation applies a transaction of one operation, and reports whether that is accepted.
 func (r *reference) applyOperation(sender ledger.Address, operation protocol.Operation) (isAccepted bool) {
+	r.recordBoundary()
 	before := r.clone()
 	cancelByID := func(id uint64) bool {
 		return r.cancelOrders(func(order exchange.Order) bool { return order.Owner == sender && order.ID == id })
@@ -320,24 +340,13 @@ func (r *reference) endBlock(prices [protocol.MarketsMax]uint64) {
 	r.trimOrders()
 	r.prices = prices
 	bids := r.selectOrders(func(order exchange.Order) bool { return order.Side == protocol.Buy })
-	computeCountedPrice := func(order exchange.Order) uint64 {
-		switch {
-		case order.Sequence < r.firstSequence:
-			return order.Price
-		case order.Side == protocol.Sell:
-			return max(order.Price, prices[order.Market]/2)
-		default:
-			return min(order.Price, 2*prices[order.Market])
-		}
-	}
+	r.recordBoundary()
 	basePrices := prices
-	for _, order := range r.orders {
-		if order.Side == protocol.Sell && r.genesis.Markets[order.Market].Token == replaytest.KAL {
-			basePrices[order.Market] = min(basePrices[order.Market], computeCountedPrice(order))
+	for market, entry := range r.genesis.Markets {
+		if entry.Token == replaytest.KAL {
+			basePrices[market] = min(basePrices[market], r.standingAsks[market])
 		}
-	}
-	for _, bid := range bids {
-		basePrices[bid.Market] = max(basePrices[bid.Market], computeCountedPrice(bid))
+		basePrices[market] = max(basePrices[market], r.standingBids[market])
 	}
 	computeFraction := func(bid exchange.Order) float64 { return float64(bid.Price) / float64(basePrices[bid.Market]) }
 	slices.Reverse(bids)

@@ -34,8 +34,6 @@ type addedInV4 struct {
 	replaceKeepsPrice, replaceKeepsSmallRemainder bool
 	// creditOpensAccount: a deposit that the payout queue cannot refund is credited even if that costs the opening fee.
 	creditOpensAccount bool
-	// ignoresStoppedQuotes: the quotes of a market that does not match have no effect on the eviction order.
-	ignoresStoppedQuotes bool
 }
 
 // bookRules lists the methods of executor that an earlier rules version overrides. Call them through
@@ -77,7 +75,7 @@ func (x *executor) selectRules(operationCount int) {
 	default:
 		x.addedInV4 = addedInV4{
 			reducesCrossingBids: true, fillsLowerStanding: true, countsRotationRefunds: true, replaceKeepsPrice: true,
-			replaceKeepsSmallRemainder: true, creditOpensAccount: true, ignoresStoppedQuotes: true,
+			replaceKeepsSmallRemainder: true, creditOpensAccount: true,
 		}
 	}
 	if x.undo.summary.isVersion2() && !x.isVersion2() {

@@ -18,3 +18,29 @@ func (d *displacement) computeDisplacedQuantityV3(bid *book.Order, valueMin uint
 	}
 	return bid.Remaining
 }
+
+// computeEvictionBase counts every quote that rests after the block.
+func (x executorV3) computeEvictionBase(market protocol.MarketID) uint64 {
+	price := x.registry.Prices()[market]
+	newAskPriceMin, newBidPriceMax := price/2, 2*price
+	if x.markets[market].Token == x.catalog.BondAsset {
+		price = x.findBetterPrice(market, protocol.Sell, price, newAskPriceMin)
+	}
+	return x.findBetterPrice(market, protocol.Buy, price, newBidPriceMax)
+}
+
+// findBetterPrice returns the best price of side if that is better than price, and otherwise price. An order of this
+// block counts at no better than newPriceLimit, because a dead-man switch can cancel it before anyone can take it.
+func (x executorV3) findBetterPrice(market protocol.MarketID, side protocol.Side, price, newPriceLimit uint64) uint64 {
+	isBetter := func(a, b uint64) bool { return !isWithinLimitPrice(side, b, a) }
+	for order := range x.book.ScanByPriority(market, side) {
+		if !isBetter(order.Price, price) {
+			break
+		}
+		price = order.Price
+		if x.isOfThisBlock(order) && isBetter(price, newPriceLimit) {
+			price = newPriceLimit
+		}
+	}
+	return price
+}

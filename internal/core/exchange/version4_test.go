@@ -89,7 +89,7 @@ func TestReplaceWithoutAPriceKeepsThePriceThatAnotherKeySet(t *testing.T) {
 			network.NewOperations(owner, protocol.ReplaceOrder{ID: 1, Order: newAsk(replaytest.KALUSD, protocol.CurrentPrice, unit)}),
 			network.NewOperations(key, protocol.Delegated{Account: owner, Operation: protocol.ReplaceOrder{ID: 1, Order: newAsk(replaytest.KALCoin, 5*unit, 0)}}),
 			network.NewOperations(owner, protocol.ReplaceOrder{ID: 1, Order: newAsk(replaytest.KALCoin, protocol.CurrentPrice, 2*unit)}))
-		require.Equal(t, event.Rejection{Account: owner, Reason: protocol.ReasonInvalidPrice}, block.Rejections[0])
+		require.Equal(t, []any{event.Cause{}, protocol.ReasonInvalidPrice}, []any{block.Rejections[0].Cause, block.Rejections[0].Reason})
 		order, _ := network.chain.State().GetOrder(owner, 1)
 		return [2]uint64{order.Price, order.Remaining}
 	})
@@ -164,4 +164,34 @@ func TestQuotesOfAHaltedMarketDoNotRankItsBidsForEviction(t *testing.T) {
 		require.Equal(t, 1, len(block.Queued))
 		return block.Queued[0].Owner
 	})
+}
+
+// Trader 0 bids at the reference price in ORE/USD, and trader 1 20% below it in ASH/USD. Trader 2 bids twice the price of ORE.
+func TestOnlyQuotesThatStoodThroughoutTheBlockRankBidsForEviction(t *testing.T) {
+	bid := protocol.PlaceOrder{ID: 1, Market: replaytest.OREUSD, Price: unit, Quantity: unit}
+	cancel := protocol.CancelOrder{ID: 1}
+	for name, test := range map[string]struct {
+		earlier      protocol.Operation
+		transactions [][]protocol.Operation
+		evicted      int
+	}{
+		"new bid":                      {protocol.NoOp{}, [][]protocol.Operation{{bid}}, 1},
+		"bid that is absent meanwhile": {bid, [][]protocol.Operation{{cancel}, {bid}}, 1},
+		"bid that is requoted at once": {bid, [][]protocol.Operation{{cancel, bid}}, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			compareVersions(t, newNumberedAddress(0), newNumberedAddress(test.evicted), func(t *testing.T, genesis *protocol.Genesis) ledger.Address {
+				network := newTestNetwork(t, genesis)
+				network.applyAccepted(network.newBid(0, replaytest.OREUSD, 500, 15_000*unit), network.newBid(1, replaytest.ASHUSD, 200, 15_000*unit),
+					network.NewOperations(newNumberedAddress(2), test.earlier))
+				transactions := network.newPriceFeeds(replaytest.KALUSD, 400)
+				for _, operations := range test.transactions {
+					transactions = append(transactions, network.NewOperations(newNumberedAddress(2), operations...))
+				}
+				block := network.applyAccepted(transactions...)
+				require.Equal(t, 1, len(block.Queued))
+				return block.Queued[0].Owner
+			})
+		})
+	}
 }

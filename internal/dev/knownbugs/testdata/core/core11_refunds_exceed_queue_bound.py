@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""CORE-11 (X3, X11): once a new account costs a fee, deposit refunds ignore the bound of the payout queue.
+"""CORE-11 (X3, X11): refunds of deposits that cannot pay for a new account ignore the bound of the payout queue.
 
 Over three quarters of accounts_max exist, and the queue is full during a stall. A sender without an exchange account makes
-100 deposits with an unreadable memo. At most one refund may be queued. --control uses the default accounts_max.
+100 deposits of one base unit with an unreadable memo. At most one refund may be queued. --control uses the default accounts_max.
 """
 import sys
 sys.dont_write_bytecode = True
@@ -23,7 +23,7 @@ def count_queued_payouts() -> int:
 
 
 def send_unreadable_deposits(key_name: str, deposit_count: int) -> None:
-    transfers = [encode_transfer(cluster.custody, 5000, memo="unreadable")] * deposit_count
+    transfers = [encode_transfer(cluster.custody, 1, memo="unreadable")] * deposit_count
     submit_transactions(cluster, [sign_transaction(cluster, key_name, 0, 0, transfers)])
     cluster.wait_blocks(2)
 
