@@ -49,10 +49,11 @@ func (e *StatusError) Is(target error) bool {
 
 // Client reaches a ledger. It is safe for concurrent use and never sends a request twice to one endpoint.
 type Client struct {
-	baseURLs   []string
-	active     atomic.Pointer[endpoint]
-	httpClient *http.Client
-	chainID    ledger.ChainID
+	baseURLs        []string
+	active          atomic.Pointer[endpoint]
+	httpClient      *http.Client
+	chainID         ledger.ChainID
+	credentialClock credentialClock
 }
 
 var _ ledgerapi.Client = (*Client)(nil)

@@ -65,14 +65,14 @@ func (g *Group) runCongestionDetection(ctx context.Context) error {
 			sampleTime = time.Time{}
 		} else if elapsed := time.Since(sampleTime); elapsed >= rateWindow && silence < congestionDurationMax {
 			receivedBytes, err := g.Peers.CountReceivedBytes()
-			if err == nil && float64(receivedBytes)-float64(sampleBytes) >= g.SaturationBytesPerSecond*elapsed.Seconds() {
+			if err == nil && float64(receivedBytes)-float64(sampleBytes) >= g.SaturationBytesPerSecond*elapsed.Seconds() && !g.isInboundLinkClear() {
 				saturationTime = time.Now()
 			}
 			sampleTime, sampleBytes = time.Now(), receivedBytes
 		}
 		isCongested := time.Since(saturationTime) < congestionHoldTime
 		if wasCongested := g.isCongested.Swap(isCongested); isCongested && !wasCongested {
-			g.Logger.Warn("the inbound link is full; sending keepalives to the other replicas by UDP")
+			g.Logger.Warn("the inbound link is full; sending keepalives to the other replicas")
 		}
 	}
 	return nil
@@ -88,9 +88,8 @@ func (g *Group) measureMajoritySilence() time.Duration {
 	return silences[len(silences)/2-1]
 }
 
-// mayBeCongested reports whether a burst can still explain the silence of the replica at index. This bounds the effect of
+// mayBeCongested reports whether a burst can still explain the silence of l's replica. This bounds the effect of
 // recorded datagrams, which a replica cannot recognize after its restart.
-func (g *Group) mayBeCongested(index int) bool {
-	sender := g.receiver.findLink(index)
-	return sender != nil && time.Since(*sender.timelyPongTime.Load()) < congestionDurationMax+congestionHoldTime
+func (l *link) mayBeCongested() bool {
+	return time.Since(*l.timelyPongTime.Load()) < congestionDurationMax+congestionHoldTime
 }

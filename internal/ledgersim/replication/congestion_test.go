@@ -56,6 +56,46 @@ func TestInboundBurstCausesNoElection(t *testing.T) {
 	}
 }
 
+func TestInboundBurstCausesNoElectionWithoutUDP(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := startEmulatedNetwork(t, 3)
+		network.isTCPOnly.Store(true)
+		time.Sleep(3 * echoTimeout)
+		leadership, leader, _ := network.getRoles()
+		startBursts(congestionDurationMax-2*electionTimeout, leader)
+		require.NoError(t, leader.commitCommand(leadership, []byte("during the burst")))
+		time.Sleep(congestionHoldTime + 2*electionTimeout)
+		require.NoError(t, leader.commitCommand(leadership, []byte("after it")))
+	})
+}
+
+func TestPathWithLateOrLostEchoesIsNotClear(t *testing.T) {
+	for name, test := range map[string]struct {
+		lostInterval, lateInterval uint64
+		age                        time.Duration
+		expected                   bool
+	}{
+		"rare losses": {19, 100, 0, true}, "losses": {7, 100, 0, false}, "a queue": {100, 5, 0, false}, "silence": {100, 100, echoAgeMax, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var echoes echoRecord
+				for index := uint64(1); index <= 2*probeWindow; index++ {
+					roundTrip := time.Second
+					if index%test.lateInterval == 0 {
+						roundTrip += pongDelayMax
+					}
+					if index%test.lostInterval != 0 {
+						echoes.recordEcho(index, roundTrip)
+					}
+				}
+				time.Sleep(test.age)
+				require.Equal(t, test.expected, echoes.isPathClear())
+			})
+		})
+	}
+}
+
 func TestKeepalivesDelayNoFailover(t *testing.T) {
 	for name, injectFault := range map[string]func(leader *emulatedReplica){
 		"the leader's inbound link is cut": func(leader *emulatedReplica) { leader.stallConnections(time.Hour) },
@@ -63,6 +103,10 @@ func TestKeepalivesDelayNoFailover(t *testing.T) {
 			startBursts(time.Hour, leader)
 			time.Sleep(2 * electionTimeout)
 			leader.isDead.Store(true)
+		},
+		"the leader's TCP is blocked beside unrelated traffic": func(leader *emulatedReplica) {
+			leader.hasClearLink.Store(true)
+			startBursts(time.Hour, leader)
 		},
 		"a flood does not end": func(leader *emulatedReplica) {
 			startBursts(time.Hour, leader)

@@ -42,9 +42,14 @@ func (k datagramKey) decodeDatagram(datagram []byte) (_ *raftpb.Message, sequenc
 	return message, sequence, errors.Join(err, reader.Finish())
 }
 
+// getDatagramSequence returns the Unix time in nanoseconds by a clock that never decreases in this process.
+func (g *Group) getDatagramSequence() uint64 {
+	return uint64(g.startTime.UnixNano()) + uint64(time.Since(g.startTime))
+}
+
 // sendDatagram may lose message. It sends nothing to a replica that has never been connected.
 func (g *Group) sendDatagram(message *raftpb.Message) {
-	datagram, err := g.Peers.datagramKey.encodeDatagram(message, uint64(g.startTime.UnixNano())+uint64(time.Since(g.startTime)))
+	datagram, err := g.Peers.datagramKey.encodeDatagram(message, g.getDatagramSequence())
 	if address := g.links[message.GetTo()-1].datagramAddress.Load(); err == nil && address != nil {
 		// The deadline keeps a full send buffer from stopping Raft's loop.
 		_ = g.Peers.Datagrams.SetWriteDeadline(time.Now().Add(TickInterval / replicaCountMax))
@@ -52,7 +57,7 @@ func (g *Group) sendDatagram(message *raftpb.Message) {
 	}
 }
 
-// receiveDatagrams fills g.keepalives until ctx ends. It ignores a replayed datagram, which would prevent the replacement of a dead leader.
+// receiveDatagrams echoes probes and fills g.keepalives until ctx ends. It ignores a replayed keepalive, which would prevent the replacement of a dead leader.
 func (g *Group) receiveDatagrams(ctx context.Context) error {
 	const datagramBytesMax = 256
 	context.AfterFunc(ctx, func() { _ = g.Peers.Datagrams.Close() })
@@ -64,8 +69,14 @@ func (g *Group) receiveDatagrams(ctx context.Context) error {
 		}
 		message, sequence, err := g.Peers.datagramKey.decodeDatagram(buffer[:length])
 		order := []uint64{message.GetTerm(), sequence}
-		if err == nil && int(message.GetTo())-1 == g.Peers.Index && g.mayBeCongested(int(message.GetFrom())-1) &&
-			slices.Compare(order, newestBySender[message.GetFrom()]) > 0 {
+		switch sender := g.receiver.findLink(int(message.GetFrom()) - 1); {
+		case err != nil || sender == nil || int(message.GetTo())-1 != g.Peers.Index:
+		case message.GetType() == probeType:
+			message.Type, message.From, message.To = echoType.Enum(), message.To, message.From
+			g.sendDatagram(message)
+		case message.GetType() == echoType:
+			g.handleEcho(sender, message)
+		case sender.mayBeCongested() && slices.Compare(order, newestBySender[message.GetFrom()]) > 0:
 			newestBySender[message.GetFrom()] = order
 			offerValue(g.keepalives, message)
 		}

@@ -32,6 +32,8 @@ type emulatedNetwork struct {
 	replicas []*emulatedReplica
 	// A connection that carries a segment of over 1,000 bytes while dropsLargeSegments is set delivers nothing more.
 	dropsLargeSegments atomic.Bool
+	// While isTCPOnly is set, every datagram is lost. As in TCP, the first segment after a pause needs no acknowledgement.
+	isTCPOnly atomic.Bool
 }
 
 // emulatedReplica is also the net.PacketConn of its Group.
@@ -44,6 +46,8 @@ type emulatedReplica struct {
 	stallEndTime atomic.Pointer[time.Time]
 	// Clients fill its inbound link during the stall if isSaturated. Nothing leaves it if isDead.
 	isSaturated, isDead atomic.Bool
+	// Datagrams reach it during the stall if hasClearLink.
+	hasClearLink atomic.Bool
 	// isCutFrom stalls single paths forever.
 	isCutFrom [replicaCountMax]atomic.Bool
 	sentBytes atomic.Int64
@@ -110,7 +114,7 @@ func (n *emulatedNetwork) copyWithDelay(source, destination net.Conn, senderInde
 		}
 	}()
 	defer destination.Close()
-	isDropped := false
+	isDropped, previousTime := false, time.Now()
 	for next := range segments {
 		if isDropped = isDropped || (len(next.data) > 1000 && n.dropsLargeSegments.Load()); isDropped {
 			continue
@@ -118,9 +122,11 @@ func (n *emulatedNetwork) copyWithDelay(source, destination net.Conn, senderInde
 		if delay := time.Until(next.dueTime); delay > 0 { // Timers that are due at once crash the race detector under synctest.
 			wait.Sleep(ctx, delay)
 		}
-		for ctx.Err() == nil && (sender.isStalled() || recipient.isStalled() || sender.isCutFrom[recipientIndex].Load()) {
+		needsAcknowledgement := !n.isTCPOnly.Load() || time.Since(previousTime) < electionTimeout
+		for ctx.Err() == nil && ((needsAcknowledgement && sender.isStalled()) || recipient.isStalled() || sender.isCutFrom[recipientIndex].Load()) {
 			wait.Sleep(ctx, TickInterval)
 		}
+		previousTime = time.Now()
 		_, _ = destination.Write(next.data) // It fails only for a closed connection.
 	}
 }
@@ -155,20 +161,20 @@ func (r *emulatedReplica) countReceivedBytes() (uint64, error) {
 }
 
 func (r *emulatedReplica) WriteTo(datagram []byte, address net.Addr) (int, error) {
-	if !r.isDead.Load() {
+	if !r.isDead.Load() && !r.network.isTCPOnly.Load() {
 		offerValue(r.network.replicas[address.(*net.UDPAddr).Port-1].datagrams, datagram)
 	}
 	return len(datagram), nil
 }
 
-// ReadFrom loses every datagram during a stall.
+// ReadFrom loses every datagram during a stall, unless hasClearLink is set.
 func (r *emulatedReplica) ReadFrom(buffer []byte) (int, net.Addr, error) {
 	for {
 		select {
 		case <-r.network.t.Context().Done():
 			return 0, nil, net.ErrClosed
 		case datagram := <-r.datagrams:
-			if !r.isStalled() {
+			if !r.isStalled() || r.hasClearLink.Load() {
 				return copy(buffer, datagram), nil, nil
 			}
 		}

@@ -56,7 +56,7 @@ type Group struct {
 	links    []*link
 	inbox    chan *raftpb.Message
 	receiver *receiver
-	// keepalives holds the received datagrams.
+	// keepalives holds those that arrived as datagrams or on spare connections.
 	keepalives  chan *raftpb.Message
 	isCongested atomic.Bool
 
@@ -91,6 +91,7 @@ func Open(config Config) (*Group, error) {
 		startTime:     time.Now(), clock: newAgreedClock(time.Now()), keepalives: make(chan *raftpb.Message, queuedMessagesMax),
 	}
 	g.receiver = newReceiver(g.links, g.inbox)
+	g.receiver.keepalives = g.keepalives
 	err = g.openStorage()
 	if err == nil && !g.isSingle() {
 		err = g.Peers.bindSockets(g.Logger)
@@ -145,7 +146,16 @@ func (g *Group) Start(handler http.Handler) {
 	}
 	if g.Peers.Datagrams != nil {
 		g.tasks.Go(func() error { return g.receiveDatagrams(g.lifetime) })
+		g.tasks.Go(func() error { return g.sendProbes(g.lifetime) })
+	}
+	if !g.isSingle() && (g.Peers.Datagrams != nil || g.Peers.DialContext == nil) {
 		g.tasks.Go(func() error { return g.runCongestionDetection(g.lifetime) })
+		for _, index := range g.Peers.ListOtherIndexes() {
+			g.tasks.Go(func() error {
+				g.links[index].maintainSpareConnections(g.lifetime)
+				return nil
+			})
+		}
 	}
 	g.tasks.Go(func() error { return g.runClockSampling(g.lifetime) })
 	g.tasks.Go(g.runSessions)

@@ -54,6 +54,12 @@ type link struct {
 	timelyPongTime atomic.Pointer[time.Time]
 	// datagramAddress is resolved with each connection, because a congested replica could not reach a name server.
 	datagramAddress atomic.Pointer[net.UDPAddr]
+	// connectionTime is when isConnected was last set.
+	connectionTime atomic.Pointer[time.Time]
+	echoes         echoRecord
+	// spareKeepalives is unbuffered, so only an idle spare connection takes one. spareLimiter spaces them.
+	spareKeepalives chan *raftpb.Message
+	spareLimiter    *rate.Limiter
 	// transfers is unbuffered, so at most one waits behind currentTransfer.
 	transfers       chan *transfer
 	currentTransfer atomic.Pointer[transfer]
@@ -65,6 +71,7 @@ func newLink(peers *Peers, scheduler *egress.Scheduler, allLinks []*link, index 
 		peers: peers, scheduler: scheduler, allLinks: allLinks, index: index,
 		appends: make(chan *raftpb.Message, queuedMessagesMax), controls: make(chan *raftpb.Message, queuedMessagesMax),
 		transfers: make(chan *transfer), forwardedChunks: make(chan frame, queuedMessagesMax),
+		spareKeepalives: make(chan *raftpb.Message), spareLimiter: rate.NewLimiter(rate.Every(spareKeepaliveInterval), 1),
 	}
 	created.timelyPongTime.Store(new(time.Time))
 	return created
@@ -119,6 +126,7 @@ func (l *link) runConnections(ctx context.Context) error {
 		}
 		l.datagramAddress.Store(address)
 	}
+	l.connectionTime.Store(new(time.Now()))
 	l.isConnected.Store(true)
 	defer l.isConnected.Store(false)
 	tasks, ctx := errgroup.WithContext(controls.CloseRead(appends.CloseRead(ctx)))

@@ -18,7 +18,8 @@ type Membership struct {
 	Index int
 	// Listener accepts the other replicas. The default listens on Addresses[Index].
 	Listener net.Listener
-	// Datagrams carries the keepalives of a congested replica. The default is UDP at Listener's address, or none with DialContext.
+	// Datagrams carries the keepalives of a congested replica. The default is UDP at Listener's address.
+	// A replica with DialContext and without Datagrams sends no keepalives at all.
 	Datagrams net.PacketConn
 	// CountReceivedBytes, if set, replaces the kernel's count of the bytes that this machine has received.
 	CountReceivedBytes func() (uint64, error)

@@ -39,7 +39,7 @@ const (
 const (
 	// ForwardedRequestsMax is the number of clients' requests that a replica may have in progress at the leader.
 	ForwardedRequestsMax = 640
-	// connectionsPerPeerMax adds Raft's links and queries.
+	// connectionsPerPeerMax adds Raft's links, spare connections and queries.
 	connectionsPerPeerMax = ForwardedRequestsMax + 64
 	// replicaConnectionsMax is the number of connections that a replica accepts from up to four others.
 	replicaConnectionsMax = 4 * connectionsPerPeerMax
@@ -110,7 +110,7 @@ func (p *Peers) bindSockets(logger *slog.Logger) (err error) {
 		return err
 	}
 	if p.Datagrams, err = net.ListenPacket("udp", p.Listener.Addr().String()); err != nil {
-		logger.Warn("this replica has no keepalives, so a burst of submissions can cause an election; free its UDP port and restart it", "error", err)
+		logger.Warn("this replica sends its keepalives only by TCP; free its UDP port and restart it", "error", err)
 	}
 	return nil
 }

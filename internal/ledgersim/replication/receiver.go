@@ -19,8 +19,8 @@ const assembledPayloadsMax = 4
 // receiver is the other end of the other replicas' links. It is safe for concurrent use.
 type receiver struct {
 	// links is Group.links.
-	links []*link
-	inbox chan<- *raftpb.Message
+	links             []*link
+	inbox, keepalives chan<- *raftpb.Message
 
 	mutex    sync.Mutex
 	payloads *simplelru.LRU[payloadID, *payloadAssembly]
@@ -46,7 +46,7 @@ func newReceiver(links []*link, inbox chan<- *raftpb.Message) *receiver {
 }
 
 func (g *Group) receiveMessages(writer http.ResponseWriter, request *http.Request) {
-	connection, err := websocket.Accept(writer, request, &websocket.AcceptOptions{Subprotocols: []string{framedProtocol}})
+	connection, err := websocket.Accept(writer, request, &websocket.AcceptOptions{Subprotocols: []string{framedProtocol, keepaliveProtocol}})
 	if err != nil {
 		return // Accept has answered.
 	}
@@ -78,10 +78,15 @@ func (r *receiver) handleEncoded(connection *websocket.Conn, encoded []byte) err
 	if err := proto.Unmarshal(encoded, message); err != nil {
 		return err
 	}
-	if sender := r.findLink(int(message.GetFrom()) - 1); sender != nil {
+	sender := r.findLink(int(message.GetFrom()) - 1)
+	if sender != nil {
 		sender.observeMessage(message)
 	}
-	offerValue(r.inbox, message)
+	if connection.Subprotocol() != keepaliveProtocol {
+		offerValue(r.inbox, message)
+	} else if sender != nil {
+		offerValue(r.keepalives, message)
+	}
 	return nil
 }
 

@@ -115,8 +115,16 @@ func (s *session) sendKeepalives() {
 	if s.isCongested.Load() {
 		s.node.PostponeQuorumCheck()
 		for _, index := range s.Peers.ListOtherIndexes() {
-			s.sendDatagram(s.node.BuildKeepalive(index))
+			s.sendKeepalive(s.node.BuildKeepalive(index))
 		}
+	}
+}
+
+// sendKeepalive uses UDP, and a spare connection if there is one.
+func (s *session) sendKeepalive(message *raftpb.Message) {
+	s.sendDatagram(message)
+	if recipient := s.links[message.GetTo()-1]; recipient.spareLimiter.Allow() {
+		offerValue(recipient.spareKeepalives, message)
 	}
 }
 
@@ -125,7 +133,7 @@ func (s *session) handleKeepalive(message *raftpb.Message) error {
 	err := s.node.Step(message)
 	answer := s.node.BuildKeepalive(int(message.GetFrom()) - 1)
 	if message.GetType() == raftpb.MsgHeartbeatResp && answer.GetType() == raftpb.MsgHeartbeat {
-		s.sendDatagram(answer)
+		s.sendKeepalive(answer)
 	}
 	return err
 }

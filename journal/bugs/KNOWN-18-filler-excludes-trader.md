@@ -1,0 +1,19 @@
+# KNOWN-18: a filler can exclude a trader
+
+**Found** in the journal. `known18_filler_excludes_deposit.py` shows it on a real replica: 400 COIN and 125 older accounts keep the transfer of an account with
+1 COIN out of 40 blocks in a row.
+
+**Cause.** Blocks are scarce and transactions are free. The ledger can rank senders only by coins, by the age of their accounts and by waiting time.
+
+**No fix.** The claim was that a filler can buy any ranking. It holds for each of them:
+
+| Ranking | How a filler wins it |
+|---|---|
+| Equal shares, or a lottery | Accounts cost 0.001 COIN, and 500 can be made in each block. |
+| Balance and age, as today | The multiples in [ledger.md](../../docs/ledger.md#blocks) |
+| Waiting time | The mempool holds 16 MiB, which is about 700 blocks of transfers. The filler's own backlog is the oldest, so every trader would wait behind it, also those who are included at once today. |
+| A share by balance that accumulates | It would turn the exclusion of a deposit into a delay in proportion to the filler's coins. But the filler can accumulate too, and then exceed the multiples of L5 in single blocks. A filler that can exclude a cancel can also evict it from the mempool, where nothing accumulates. |
+
+These are arguments, and none of the alternatives was built. Only a fee makes a filler's cost grow with the time of the exclusion, and that is a feature.
+
+**Tests.** The script is an expected failure. `TestFillerNeedsBothCoinsAndOlderAccountsToExcludeATrader` pins the multiples.
