@@ -78,7 +78,7 @@ type Refusal struct {
 }
 
 // IsUrgent reports whether a transaction with these operations only cancels, withdraws or fills a sequence number.
-// An overloaded node still takes a request whose last transaction is urgent.
+// An overloaded node still takes a request whose last transaction is urgent, with a limited number of others.
 func IsUrgent(operations []ledger.Operation) bool {
 	return !slices.ContainsFunc(operations, isDeferrable)
 }

@@ -10,4 +10,4 @@
 
 **Cost:** One status request for each late repetition of a deposit.
 
-**Tests:** `TestNoDepositFollowsARelaunch`, `TestDepositIsNotSentAgainAfterATheft`.
+**Tests:** `TestPreflightNamesCustody`, `TestNoDepositFollowsARelaunch`, `TestDepositIsNotSentAgainAfterATheft`.

@@ -10,4 +10,4 @@
 
 **Cost:** None.
 
-**Tests:** `TestStatus400DoesNotFailAValidTransaction`.
+**Tests:** `TestInterruptedUploadIsNotCalledInvalid`, `TestStatus400DoesNotFailAValidTransaction`.

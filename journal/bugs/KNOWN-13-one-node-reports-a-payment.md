@@ -12,6 +12,6 @@ For a while a success was believed when all other nodes were down, silent or sta
 
 The 30 s at first also ran while no node answered, and after a fork had revoked the inclusion. Three of 150 seeds of `TestResultsMatchTheChainUnderRandomFaults` then ended as unconfirmed. Both now stop the timer, and the default seeds include two of those.
 
-**Cost:** One more request and round trip for each payment. A silent second node delays the first payment by its timeout. While only one of several nodes answers, each payment ends as unconfirmed after 30 s. A client that lists one node still believes it; only a second source can check a report.
+**Cost:** One more request and round trip for each payment. A silent second node delays the first payment by its timeout. While only one of several nodes answers, each payment ends as unconfirmed after 30 s. A client that lists one node still believes it; only a second source can check a report, so `known13_only_listed_node_invents_payment.py` is an expected failure.
 
 **Tests:** `TestOneNodeCannotMisreportAPayment`, `TestPaymentThatOnlyOneNodeReportsIsUnconfirmed`, `TestUnconfirmedPaymentDelaysNeitherOrdersNorCancels`, `TestPaymentThatBusyNodesCannotConfirmIsUnconfirmed`.

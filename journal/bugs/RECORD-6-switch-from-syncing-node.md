@@ -10,4 +10,4 @@
 
 **Cost:** The call waits for up to a minute while no node is current.
 
-**Tests:** `TestDeadManSwitchCountsFromACurrentHeight`.
+**Tests:** `TestSyncingNodeMarksItsNetworkAsStale`, `TestDeadManSwitchCountsFromACurrentHeight`.

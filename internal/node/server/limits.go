@@ -6,6 +6,7 @@ import (
 	"math"
 	"net/http"
 	"net/netip"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
@@ -31,6 +32,9 @@ const (
 	waitOutcomesPerRequest = 100
 	// costValueRead lets each of a client's subscribersPerClientMax pages have two changed topics in every block.
 	costValueRead = 2
+	// A client's urgent transactions may lend their priority to carriedPerSecond others. The burst covers the orders that a
+	// busy client has in flight when it loses its node.
+	carriedPerSecond, carriedBurst = 10, 400
 	// uploadBytesMax bounds the bodies of all requests in progress.
 	uploadBytesMax = 32 * requestBytesMax
 	// downloadBytesMax bounds the response bodies that wait for their clients to read them. The limit on connections
@@ -63,6 +67,9 @@ type clientLimits struct {
 	signatureRate clientRate
 	// valueRate limits the reads that a client's portfolio and history topics cause after their first.
 	valueRate clientRate
+	// carriedRate and exitCarriedRate limit the transactions that get the priority of a later one. They are apart, so
+	// that a client's cancels cannot use up what its withdrawal or its cancellation of all orders needs.
+	carriedRate, exitCarriedRate clientRate
 	// subscribers and waits count each client's stream connections and waiting requests, and never evict one.
 	subscribers, waits *httpserve.Budget
 	allSubscribers     *semaphore.Weighted
@@ -95,6 +102,8 @@ func newClientLimits(options Options) *clientLimits {
 		requestRate:     newClientRate(rate, requestBurstMin),
 		signatureRate:   newClientRate(rate, requestSignaturesMax),
 		valueRate:       newClientRate(rate, costMax),
+		carriedRate:     newClientRate(carriedPerSecond, carriedBurst),
+		exitCarriedRate: newClientRate(carriedPerSecond, carriedBurst),
 		waitOutcomeRate: newClientRate(rate*waitOutcomesPerRequest, ledger.OperationsMax),
 		subscribers:     httpserve.NewBudget(math.MaxInt),
 		waits:           httpserve.NewBudget(math.MaxInt),
@@ -154,6 +163,15 @@ func (l *clientLimits) chargeSignatures(sender client, count int) error {
 		return sender.newRateLimitError("exceeded its rate of signatures; retry after the time in Retry-After")
 	}
 	return nil
+}
+
+// tryChargeCarried reports whether count transactions that are not urgent get the priority of the urgent one with
+// lastOperations. A no-op lowers no risk, so it carries none.
+func (l *clientLimits) tryChargeCarried(sender client, count int, lastOperations []ledger.Operation) bool {
+	if !slices.ContainsFunc(lastOperations, func(operation ledger.Operation) bool { return !isNoOp(operation) }) {
+		return false
+	}
+	return l.carriedRate.tryCharge(sender, count) || (slices.ContainsFunc(lastOperations, isExit) && l.exitCarriedRate.tryCharge(sender, count))
 }
 
 func (c client) scaleLimit(limit int) int {

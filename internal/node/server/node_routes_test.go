@@ -187,3 +187,16 @@ func TestManualListsEveryRoute(t *testing.T) {
 		}
 	}
 }
+
+func TestSyncingNodeMarksItsNetworkAsStale(t *testing.T) {
+	n := startTestNode(t)
+	n.publishTrade()
+	require.Equal(t, false, getJSON[api.Network](n, "/v1/network").Stale)
+	n.status.Store(&NodeStatus{State: api.StateSyncing, LedgerHeight: 90})
+	require.Equal(t, true, getJSON[api.Network](n, "/v1/network").Stale)
+}
+
+func TestPreflightNamesCustody(t *testing.T) {
+	n := startTestNode(t)
+	require.Equal(t, n.Genesis.Custody.Address, getJSON[api.Preflight](n, "/v1/accounts/%s/preflight", buyer).CustodyAddress)
+}

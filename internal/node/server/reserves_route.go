@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"maps"
 	"math"
 	"slices"
 
@@ -37,6 +38,9 @@ func (s *Server) getReserves(ctx context.Context, input *HeightInput) (api.Reser
 	custody, err := callLedger(ctx, s.ledgerProxy, func() (ledger.Account, error) {
 		return s.options.Ledger.GetAccountAt(ctx, s.options.Genesis.Custody.Address, asOf.Height)
 	})
+	if err == nil && custody.BlockHash != (ledger.Hash{}) && custody.BlockHash != asOf.BlockHash && s.getNodeStatus().State == api.StateHalted {
+		custody, err = s.deriveOrphanedCustody(ctx, asOf)
+	}
 	if err != nil {
 		return api.Reserves{}, err
 	}
@@ -53,6 +57,43 @@ func (s *Server) getReserves(ctx context.Context, input *HeightInput) (api.Reser
 	}
 	s.reserves.Store(&report)
 	return report, nil
+}
+
+// publishedBlock is a ledger block that the node has applied.
+type publishedBlock struct {
+	hash   ledger.Hash
+	source *ledger.Block
+}
+
+// deriveOrphanedCustody returns custody's account after the block of asOf, which a fork has replaced and a halted node never leaves.
+// It adds the transfers of the node's blocks that are not final to the ledger's final balance. If it lacks one of
+// those, the result names another block.
+func (s *Server) deriveOrphanedCustody(ctx context.Context, asOf api.AsOf) (ledger.Account, error) {
+	address := s.options.Genesis.Custody.Address
+	custody, err := callLedger(ctx, s.ledgerProxy, func() (ledger.Account, error) {
+		return s.options.Ledger.GetAccountAt(ctx, address, asOf.FinalHeight)
+	})
+	balances := make(map[string]uint64)
+	maps.Copy(balances, custody.Balances)
+	custody.Balances = balances
+	for height := asOf.FinalHeight + 1; height <= asOf.Height && err == nil; height++ {
+		block := s.nonFinalBlocks[height%ledger.FinalityDepth].Load()
+		if block == nil || block.source.Parent != custody.BlockHash {
+			break
+		}
+		for _, transaction := range block.source.Transactions {
+			for _, operation := range transaction.Operations {
+				if transfer := operation.Transfer; transfer != nil && transfer.To == address {
+					balances[transfer.Coin] += transfer.Amount
+				}
+				if transfer := operation.Transfer; transfer != nil && transaction.Sender == address {
+					balances[transfer.Coin] -= transfer.Amount
+				}
+			}
+		}
+		custody.Height, custody.BlockHash = height, block.hash
+	}
+	return custody, err
 }
 
 // checkLedgerBranch fails with api.CodeBehind if a fork has replaced the block of asOf.

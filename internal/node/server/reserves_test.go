@@ -60,3 +60,18 @@ func TestReservesRefuseTheBalanceOfAnotherBranch(t *testing.T) {
 	n.publishBlock(n.NewDeposit(buyer, replaytest.Coin, 9000, ""))
 	n.expectError("/v1/reserves", http.StatusServiceUnavailable, api.CodeBehind, "needs block 2")
 }
+
+func TestHaltedNodeReportsTheReservesOfAHeadThatAForkHasReplaced(t *testing.T) {
+	n := newTestNode(t, historytest.NewNetwork(t))
+	base := &custodyLedger{Ledger: n.ledger, network: n.Network}
+	n.options.Ledger = base
+	withShortWaitTimeout(&n.options)
+	n.startServer()
+	base.blockHash = n.publishBlock(n.NewDeposit(buyer, replaytest.Coin, 9000, "")).BlockHash
+	base.balance.Store(9000)
+	n.publishBlock(n.NewDeposit(buyer, replaytest.Coin, 500, ""))
+	head := n.publishBlock(n.NewDeposit(seller, replaytest.Coin, 20, ""))
+	n.status.Store(&NodeStatus{State: api.StateHalted, Halt: &api.Halt{}})
+	reserves := getJSON[api.Reserves](n, "/v1/reserves")
+	require.Equal(t, []any{head.BlockHash, true, "9.520"}, []any{reserves.BlockHash, reserves.IsBacked, reserves.Coins[0].InCustody})
+}

@@ -97,7 +97,7 @@ func (s *Server) serveStream(writer http.ResponseWriter, request *http.Request) 
 	if err != nil {
 		return err
 	}
-	connection, err := stream.Accept(writer, request, func(isCostly bool) error {
+	connection, err := stream.Accept(writer, request, sender.key, func(isCostly bool) error {
 		if isCostly {
 			return s.limits.chargeClient(sender, costResume)
 		}

@@ -118,6 +118,7 @@ type Server struct {
 	reportedHeight      monotonicHeight
 
 	reserves            atomic.Pointer[api.Reserves]
+	nonFinalBlocks      [ledger.FinalityDepth]atomic.Pointer[publishedBlock]
 	getStartCheckpoint  func() (protocol.Checkpoint, error)
 	ledgerDetails       atomic.Pointer[ledgerapi.Details]
 	ledgerDetailsCall   singleflight.Group
@@ -208,6 +209,8 @@ func (s *Server) Run(ctx context.Context, listener net.Listener) error {
 // PublishBlock must follow each block that the node applies, in order. It never blocks.
 func (s *Server) PublishBlock(block *event.Block) {
 	s.reportedHeight.raise(block.Height)
+	s.hub.SetNodeHeight(block.Height)
+	s.nonFinalBlocks[block.Height%ledger.FinalityDepth].Store(&publishedBlock{block.BlockHash, block.Source})
 	s.history.Publish(block)
 }
 

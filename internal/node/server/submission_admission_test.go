@@ -3,9 +3,14 @@ package server
 import (
 	"context"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
 	"testing"
+	"testing/iotest"
 	"testing/synctest"
 	"time"
 
@@ -84,6 +89,42 @@ func TestLedgersFailureIsNeitherAnAnswerNorCached(t *testing.T) {
 		for statusCode, expected := range map[int]string{http.StatusBadGateway: api.CodeLedgerUnavailable, http.StatusTooManyRequests: api.CodeRateLimited} {
 			n.server.options.Ledger = refusingLedger{n.base, statusCode, true}
 			n.startRequest("/v1/ledger/faucet", api.FaucetRequest{Address: buyer}).expectError(expected, "")
+		}
+	})
+}
+
+func TestUrgentTransactionCarriesOnlyItsClientsAllowanceOfOrders(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		n.server.overload.lacksConnections = func() bool { return true }
+		sequence := uint64(0)
+		isAdmitted := func(orderCount int, last protocol.Operation) bool {
+			var transactions [][]byte
+			for _, operation := range append(slices.Repeat([]protocol.Operation{newOrder(1, protocol.Sell, 4000, 1000)}, orderCount), last) {
+				transactions, sequence = append(transactions, signSellerOperation(sequence, operation).Encode()), sequence+1
+			}
+			time.Sleep(time.Duration(len(transactions)) * time.Second / DefaultRequestsPerSecondMax)
+			_, err := n.server.forwardTransactions(newClientContext(t, "client"), transactions, false)
+			require.Equal(t, true, err == nil || hasCode(err, api.CodeOverloaded))
+			return err == nil
+		}
+		require.Equal(t, []bool{false, true}, []bool{isAdmitted(1, protocol.NoOp{}), isAdmitted(0, protocol.NoOp{})})
+		for _, expected := range []bool{true, true, true, true, false} {
+			require.Equal(t, expected, isAdmitted(api.SubmitTransactionsMax-1, protocol.CancelOrder{}))
+		}
+		require.Equal(t, true, isAdmitted(0, protocol.CancelOrder{}))
+		require.Equal(t, true, isAdmitted(api.SubmitTransactionsMax-1, protocol.CancelAll{}))
+		time.Sleep(10 * time.Second)
+		require.Equal(t, true, isAdmitted(api.SubmitTransactionsMax-1, protocol.CancelOrder{}))
+	})
+}
+
+func TestInterruptedUploadIsNotCalledInvalid(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		for _, path := range []string{api.SubmissionsPath, "/v1/transactions"} {
+			body := io.MultiReader(strings.NewReader(`{"transactions":`), iotest.ErrReader(io.ErrUnexpectedEOF))
+			response := httptest.NewRecorder()
+			n.server.serveRequest(response, httptest.NewRequestWithContext(t.Context(), http.MethodPost, path, body))
+			require.Equal(t, http.StatusServiceUnavailable, response.Code)
 		}
 	})
 }

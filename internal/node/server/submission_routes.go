@@ -144,7 +144,7 @@ func (s *Server) forwardTransactions(ctx context.Context, encoded [][]byte, wait
 		}
 		request.Transactions = append(request.Transactions, transaction)
 	}
-	if err := s.admitTransactions(sender, request); err != nil {
+	if err := s.admitTransactions(sender, &request); err != nil {
 		return nil, err
 	}
 	s.gateway.Activate()
@@ -158,11 +158,14 @@ func (s *Server) forwardTransactions(ctx context.Context, encoded [][]byte, wait
 
 // admitTransactions applies the limits of the client and of the node. They count only the transactions that the node
 // does not hold yet, so that a client which repeats its requests in an overload does not lock itself out.
-func (s *Server) admitTransactions(sender client, request forwarder.Request) error {
-	signatureCount := 0
+func (s *Server) admitTransactions(sender client, request *forwarder.Request) error {
+	signatureCount, deferrableCount := 0, 0
 	for _, transaction := range request.Transactions {
 		if !s.gateway.Forwarder.IsHeld(transaction) {
 			signatureCount += max(1, len(transaction.Signed.Signatures))
+			if !transaction.IsUrgent {
+				deferrableCount++
+			}
 		}
 	}
 	switch {
@@ -172,6 +175,9 @@ func (s *Server) admitTransactions(sender client, request forwarder.Request) err
 		return render.NewError(api.CodeTooLarge, "the transactions have %d signatures, the maximum is %d", signatureCount, requestSignaturesMax)
 	default:
 		lastOperations := request.Transactions[len(request.Transactions)-1].Signed.Transaction.Operations
+		if deferrableCount > 0 && request.IsUrgent() {
+			request.IsDeferrable = !s.limits.tryChargeCarried(sender, deferrableCount, lastOperations)
+		}
 		if err := s.overload.admitSubmission(sender, request.IsUrgent(), slices.ContainsFunc(lastOperations, isExit)); err != nil {
 			return err
 		}
@@ -188,6 +194,12 @@ func isExit(operation ledger.Operation) bool {
 	default:
 		return false
 	}
+}
+
+func isNoOp(operation ledger.Operation) bool {
+	decoded, _ := protocol.DecodeOperation(operation.Data)
+	_, found := decoded.(protocol.NoOp)
+	return found
 }
 
 type submitInput struct{ Body submitRequest }

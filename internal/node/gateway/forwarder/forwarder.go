@@ -58,10 +58,14 @@ type Request struct {
 	// ReplacesHeld sends even the transactions that the Forwarder holds. A node that does not apply the current
 	// blocks sets it, because it does not know what became of them.
 	ReplacesHeld bool
+	// IsDeferrable denies the request the priority of its last transaction.
+	IsDeferrable bool
 }
 
 // IsUrgent reports whether the last transaction is urgent. The others may be its predecessors.
-func (r Request) IsUrgent() bool { return r.Transactions[len(r.Transactions)-1].IsUrgent }
+func (r Request) IsUrgent() bool {
+	return !r.IsDeferrable && r.Transactions[len(r.Transactions)-1].IsUrgent
+}
 
 // Receipt refers to one submitted transaction, also after the Forwarder has dropped it.
 type Receipt struct {

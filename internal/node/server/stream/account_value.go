@@ -9,7 +9,7 @@ import (
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
-// valueDelayMax is the time for which an account's value may be outdated before the next block tells its subscribers.
+// valueDelayMax is the time for which an account's value may be outdated before its subscribers are told.
 const valueDelayMax = 5 * time.Second
 
 // outdateParties outdates the values of each account that b concerns.
@@ -66,11 +66,14 @@ func (h *Hub) PublishAccountValues(ctx context.Context, source ValueSource) {
 		case <-ctx.Done():
 			return
 		}
-		value, snapshot, err := c.readValue(ctx, source)
-		h.mutex.Lock()
-		h.broadcastSnapshot(c, snapshot)
+		value, isChanged, err := c.readValue(ctx, source)
+		var snapshot []byte
 		if err == nil {
-			h.markCurrent(c, snapshot == nil)
+			snapshot = c.encodeSnapshot(value)
+		}
+		h.mutex.Lock()
+		if err == nil {
+			h.markCurrent(c, snapshot, isChanged)
 		}
 		c.expiryHeight = value.ExpiryHeight
 		if err != nil || h.hasExpired(c) {
@@ -83,11 +86,16 @@ func (h *Hub) PublishAccountValues(ctx context.Context, source ValueSource) {
 	}
 }
 
-// markCurrent ends the delay of c after a successful read, with a snapshot even if the value isUnchanged.
-func (h *Hub) markCurrent(c *channel, isUnchanged bool) {
-	if c.isDelayed && isUnchanged {
-		h.broadcastSnapshot(c, c.snapshot.text)
+// markCurrent sends the result of a successful read to the subscribers that lack it, and ends the delay of c.
+func (h *Hub) markCurrent(c *channel, snapshot []byte, isChanged bool) {
+	if isChanged || c.isDelayed {
+		h.broadcastMessage(c, snapshot)
+	} else {
+		for s := range c.newSubscribers {
+			h.queueMessage(s, snapshot)
+		}
 	}
+	c.newSubscribers = nil
 	c.isDelayed, c.outdatedTime = false, time.Time{}
 	if c.outdatedElement != nil {
 		c.outdatedTime = time.Now()
@@ -100,9 +108,40 @@ func (h *Hub) checkAccountValue(c *channel) {
 		return
 	}
 	h.outdateAccountValue(c)
-	if time.Since(c.outdatedTime) > valueDelayMax && !c.isDelayed {
+	h.reportDelay(c, c.outdatedTime)
+}
+
+// reportDelay tells the subscribers of c, once, that it has been outdated for too long since outdatedTime.
+func (h *Hub) reportDelay(c *channel, outdatedTime time.Time) {
+	if !outdatedTime.IsZero() && time.Since(outdatedTime) > valueDelayMax && !c.isDelayed {
 		c.isDelayed = true
 		h.broadcastMessage(c, h.encodeDelay(c))
+	}
+}
+
+// SetNodeHeight must follow each block that the node applies. It never blocks.
+func (h *Hub) SetNodeHeight(height uint64) { h.nodeHeight.Store(height) }
+
+// checkDelays reports long delays while no block reaches the hub. A block that it lacks may concern any account.
+func (h *Hub) checkDelays() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if time.Since(h.delayCheckTime) < valueCheckInterval/2 {
+		return
+	}
+	h.delayCheckTime = time.Now()
+	if nodeHeight := h.nodeHeight.Load(); h.window.getHead().Height >= min(h.awaitedHeight, nodeHeight) {
+		h.awaitedHeight, h.awaitedTime = nodeHeight, time.Now()
+	}
+	isLagging := time.Since(h.awaitedTime) > valueDelayMax
+	for _, channels := range h.accountValues {
+		for _, c := range channels {
+			if isLagging {
+				h.outdateAccountValue(c)
+				h.reportDelay(c, h.awaitedTime)
+			}
+			h.reportDelay(c, c.outdatedTime)
+		}
 	}
 }
 
@@ -119,7 +158,7 @@ func (h *Hub) takeOutdatedValue() (_ *channel, indexed <-chan struct{}) {
 		c := h.outdatedValues.Front().Value.(*channel)
 		h.removeOutdatedValue(c)
 		for s := range c.subscribers {
-			if c.snapshot.text == nil || s.allowRead() { // The subscription has paid for the first read.
+			if len(c.newSubscribers) > 0 || s.allowRead() { // A subscription has paid for its first read.
 				return c, h.indexed
 			}
 		}

@@ -24,7 +24,7 @@ func TestBroadcastArrivesIntactWithAndWithoutCompression(t *testing.T) {
 	for _, mode := range []websocket.CompressionMode{websocket.CompressionDisabled, websocket.CompressionContextTakeover} {
 		hub := NewHub(replaytest.NewGenesis(1, 0), nil, nil)
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			_ = hub.ServeConnection(t.Context(), require.Value(Accept(writer, request, func(bool) error { return nil }, nil)), nil)
+			_ = hub.ServeConnection(t.Context(), require.Value(Accept(writer, request, "client", func(bool) error { return nil }, nil)), nil)
 		}))
 		t.Cleanup(server.Close)
 		connection, _, err := websocket.Dial(t.Context(), server.URL, &websocket.DialOptions{CompressionMode: mode}) //nolint:bodyclose // Dial closes it.

@@ -28,6 +28,7 @@ var writeBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, w
 type Connection struct {
 	library            *websocket.Conn
 	socket             *lockedSocket
+	clientKey          string
 	acceptsCompression bool
 	allowRequest       RequestLimiter
 	allowRead          func() bool
@@ -35,7 +36,9 @@ type Connection struct {
 
 // Accept upgrades request to a WebSocket, or answers it and returns an error. The result does not refer to the request.
 // allowRead charges the client for reading an account's value again, and must not block.
-func Accept(writer http.ResponseWriter, request *http.Request, allowRequest RequestLimiter, allowRead func() bool) (*Connection, error) {
+func Accept(
+	writer http.ResponseWriter, request *http.Request, clientKey string, allowRequest RequestLimiter, allowRead func() bool,
+) (*Connection, error) {
 	socket := new(lockedSocket)
 	library, err := websocket.Accept(hijacker{writer, socket}, request, &websocket.AcceptOptions{
 		// Any origin may connect: every topic is public, and no request carries ambient credentials.
@@ -47,7 +50,7 @@ func Accept(writer http.ResponseWriter, request *http.Request, allowRequest Requ
 		return nil, err
 	}
 	acceptsCompression := strings.HasPrefix(writer.Header().Get("Sec-WebSocket-Extensions"), "permessage-deflate")
-	return &Connection{library, socket, acceptsCompression, allowRequest, allowRead}, nil
+	return &Connection{library, socket, clientKey, acceptsCompression, allowRequest, allowRead}, nil
 }
 
 // writeMessages makes one system call for each writeBufferBytes.

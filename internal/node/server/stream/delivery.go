@@ -26,6 +26,7 @@ func (h *Hub) queueOutgoing(s *subscriber, message outgoingMessage) {
 		return
 	}
 	s.queue = append(s.queue, message)
+	s.chargeMemory(message.getMemoryBytes())
 	switch {
 	case s.isScheduled:
 	case h.isPublishingBlock && s.screenValueCount > 0:
@@ -71,8 +72,13 @@ func (h *Hub) deliverNext() {
 		s.disconnect(err)
 		return
 	}
+	writtenBytes := 0
+	for _, message := range messages {
+		writtenBytes += message.getMemoryBytes()
+	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	s.chargeMemory(-writtenBytes)
 	s.isScheduled = false
 	if len(s.queue) > 0 {
 		h.scheduleDelivery(s)

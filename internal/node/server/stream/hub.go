@@ -3,11 +3,13 @@ package stream
 import (
 	"container/list"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/node/history"
 	"github.com/kaldera-market/kaldera/internal/node/server/render"
+	"github.com/kaldera-market/kaldera/internal/util/httpserve"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -28,6 +30,9 @@ type Hub struct {
 	replay      Replayer
 	catalog     *protocol.Catalog
 	startHeight uint64
+	// nodeHeight is the node's head, which the hub lacks while streams wait for the processor.
+	nodeHeight atomic.Uint64
+	memory     *httpserve.Budget
 
 	mutex    sync.Mutex
 	renderer render.Renderer
@@ -50,6 +55,9 @@ type Hub struct {
 	sharedValuesOutdated, sharedValueAdded, accountValueOutdated wait.Signal
 	// scheduled holds the subscribers whose queues wait for deliverNext, and held those that first wait for a block's shared values.
 	scheduled, held []*subscriber
+	// The node had block awaitedHeight at awaitedTime. delayCheckTime is when checkDelays last ran.
+	awaitedHeight               uint64
+	awaitedTime, delayCheckTime time.Time
 	// isPublishingBlock is set during PublishRecords.
 	isPublishingBlock bool
 }
@@ -63,11 +71,12 @@ type channel struct {
 	// book is nil while the subscribers of a book topic need a snapshot.
 	book *book
 
-	// The other fields apply to a value topic. snapshot is the last one sent, and has no text before the first.
+	// The other fields apply to a value topic. snapshot is the last one of a shared value, and has no text before the first.
+	// An account's is not kept, because clients choose the accounts.
 	value        valueState
 	snapshot     outgoingMessage
 	expiryHeight uint64
-	// newSubscribers holds the subscribers of the status that wait for their first snapshot.
+	// newSubscribers holds the subscribers of the status or of an account's value that wait for their first snapshot.
 	newSubscribers map[*subscriber]struct{}
 	// outdatedElement is nil unless the topic is in Hub.outdatedValues.
 	outdatedElement *list.Element
@@ -81,6 +90,7 @@ func NewHub(genesis *protocol.Genesis, readDepth DepthReader, replay Replayer) *
 	indexed := make(chan struct{})
 	close(indexed)
 	return &Hub{
+		memory:        httpserve.NewBudget(memoryBytesMax),
 		replay:        replay,
 		readDepth:     readDepth,
 		catalog:       &genesis.Catalog,

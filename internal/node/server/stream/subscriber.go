@@ -13,6 +13,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/node/server/render"
+	"github.com/kaldera-market/kaldera/internal/util/httpserve"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 )
 
@@ -33,6 +34,7 @@ type subscriber struct {
 	disconnect       context.CancelCauseFunc
 	watchTransaction TransactionWatcher
 	allowRead        func() bool
+	reservation      *httpserve.Reservation
 	// hasWritten is set by each delivery, and cleared when a ping is due.
 	hasWritten atomic.Bool
 
@@ -41,6 +43,8 @@ type subscriber struct {
 	// watches holds the function that ends each subscription to a transaction, by topic name.
 	watches map[string]context.CancelFunc
 	queue   []outgoingMessage
+	// memoryBytes is the size of reservation.
+	memoryBytes int
 	// screenValueCount counts the channels that are isScreenValue.
 	screenValueCount int
 	// isScheduled is set while the subscriber is in Hub.scheduled or Hub.held, or its messages are being written.
@@ -68,6 +72,8 @@ func (h *Hub) ServeConnection(ctx context.Context, connection *Connection, watch
 	ctx, disconnect := context.WithCancelCause(ctx)
 	s := newSubscriber(disconnect, connection.writeMessages)
 	s.watchTransaction, s.allowRead = watchTransaction, connection.allowRead
+	h.reserveMemory(s, connection.clientKey)
+	defer s.reservation.Release()
 	defer h.removeSubscriber(s)
 	s.schedulePing(ctx, connection.library.Ping, 0)
 	for ctx.Err() == nil {

@@ -118,20 +118,19 @@ func (h *Hub) addSubscription(s *subscriber, t topic) {
 		s.screenValueCount++
 	}
 	target.subscribers[s], s.channels[t.name] = struct{}{}, target
+	s.chargeMemory(t.getMemoryBytes())
 	switch {
 	case target.book != nil:
 		h.queueOutgoing(s, target.book.getSnapshot(h.renderer, t))
 	case t.Prefix == api.TopicBookPrefix:
 		h.refreshBook(target)
 	case t.Prefix == api.TopicStatus: // The last snapshot may precede a pause of the process, and would not say stale.
-		if target.newSubscribers == nil {
-			target.newSubscribers = make(map[*subscriber]struct{})
-		}
-		target.newSubscribers[s] = struct{}{}
+		target.addNewSubscriber(s)
 		h.sharedValueAdded.Send()
 	case target.snapshot.text != nil:
 		h.queueOutgoing(s, target.snapshot)
 	case t.IsAccountValue():
+		target.addNewSubscriber(s)
 		h.outdateAccountValue(target)
 	case t.isSharedValue():
 		h.sharedValueAdded.Send()
@@ -139,6 +138,13 @@ func (h *Hub) addSubscription(s *subscriber, t topic) {
 	if target.isDelayed {
 		h.queueMessage(s, h.encodeDelay(target))
 	}
+}
+
+func (c *channel) addNewSubscriber(s *subscriber) {
+	if c.newSubscribers == nil {
+		c.newSubscribers = make(map[*subscriber]struct{})
+	}
+	c.newSubscribers[s] = struct{}{}
 }
 
 func (h *Hub) addChannel(c *channel) {
@@ -171,6 +177,7 @@ func (h *Hub) removeSubscription(s *subscriber, topicName string) {
 		return
 	}
 	delete(s.channels, topicName)
+	s.chargeMemory(-target.getMemoryBytes())
 	delete(target.subscribers, s)
 	delete(target.newSubscribers, s)
 	if target.isScreenValue() {

@@ -1,8 +1,8 @@
 package stream
 
 import (
-	"bytes"
 	"context"
+	"crypto/sha256"
 	"maps"
 	"slices"
 	"time"
@@ -38,30 +38,34 @@ type ValueSource func(Subject) ValueReader
 // valueState belongs to the one goroutine that publishes a value topic.
 type valueState struct {
 	read ValueReader
-	// content is the last snapshot without its position, and sentTime when it was encoded.
-	content  []byte
-	sentTime time.Time
+	// contentHash is that of the last snapshot without its position, and sentTime when it was encoded.
+	contentHash [sha256.Size]byte
+	sentTime    time.Time
 }
 
-// readValue returns the value of c, and its snapshot unless the subscribers already have that.
-func (c *channel) readValue(ctx context.Context, source ValueSource) (_ Value, snapshot []byte, _ error) {
+// readValue returns the value of c, and whether the subscribers lack it.
+func (c *channel) readValue(ctx context.Context, source ValueSource) (_ Value, isChanged bool, _ error) {
 	if c.value.read == nil {
 		c.value.read = source(c.Subject)
 	}
 	value, err := c.value.read(ctx)
 	if err != nil {
-		return value, nil, err
+		return value, false, err
 	}
-	content := encodeMessage(value.Content)
+	contentHash := sha256.Sum256(encodeMessage(value.Content))
 	isHeartbeatDue := c.Prefix == api.TopicStatus && time.Since(c.value.sentTime) > api.StatusIntervalMax-valueCheckInterval/2
-	if bytes.Equal(content, c.value.content) && !isHeartbeatDue {
-		return value, nil, nil
+	if contentHash == c.value.contentHash && !isHeartbeatDue {
+		return value, false, nil
 	}
-	c.value.content, c.value.sentTime = content, time.Now()
+	c.value.contentHash, c.value.sentTime = contentHash, time.Now()
+	return value, true, nil
+}
+
+func (c *channel) encodeSnapshot(value Value) []byte {
 	message, asOf := value.Content, value.AsOf
 	message.Type, message.Topic, message.Height, message.FinalHeight = api.MessageSnapshot, c.name, asOf.Height, asOf.FinalHeight
 	message.Cursor = api.FormatStreamCursor(ledger.BlockRef{Height: asOf.Height, Hash: asOf.BlockHash})
-	return value, encodeMessage(message), nil
+	return encodeMessage(message)
 }
 
 // broadcastSnapshot does nothing if snapshot is nil.
@@ -86,6 +90,7 @@ func (h *Hub) PublishSharedValues(ctx context.Context, source ValueSource) {
 		case <-ctx.Done():
 			return
 		}
+		h.checkDelays()
 		switch hasSucceeded := h.refreshSharedValues(ctx, source, isOnlyNew); {
 		case isOnlyNew: // Subscriptions must not postpone the next check.
 		case hasSucceeded:
@@ -125,8 +130,10 @@ func (h *Hub) refreshSharedValues(ctx context.Context, source ValueSource, isOnl
 	}
 	hasSucceeded = true
 	for index, c := range channels {
-		var err error
-		_, snapshots[index], err = c.readValue(ctx, source)
+		value, isChanged, err := c.readValue(ctx, source)
+		if isChanged {
+			snapshots[index] = c.encodeSnapshot(value)
+		}
 		hasSucceeded = hasSucceeded && err == nil
 	}
 	return hasSucceeded

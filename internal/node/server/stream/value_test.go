@@ -3,6 +3,7 @@ package stream
 import (
 	"bytes"
 	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -11,6 +12,7 @@ import (
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/payout"
 	"github.com/kaldera-market/kaldera/internal/node/history"
+	"github.com/kaldera-market/kaldera/internal/util/httpserve"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -174,10 +176,12 @@ func TestUnreadableValueIsDelayedUntilItsNextSnapshot(t *testing.T) {
 		time.Sleep(valueDelayMax + time.Millisecond)
 		publishEmptyBlocks(hub, 3, 4)
 		client.expectMessages(t, "delayed 3")
-		newTestClient(t, hub).subscribeTo(topic, "").expectMessages(t, "subscribed 4", "snapshot 0", "delayed 4")
+		later := newTestClient(t, hub).subscribeTo(topic, "")
+		later.expectMessages(t, "subscribed 4", "delayed 4")
 		isUnreadable.Store(false)
 		time.Sleep(valueRetryDelay)
 		client.expectMessages(t, "snapshot 0")
+		later.expectMessages(t, "snapshot 0")
 	})
 }
 
@@ -201,5 +205,80 @@ func TestNewSubscriberGetsACurrentStatus(t *testing.T) {
 		for range 2 {
 			newTestClient(t, values.hub).subscribeTo("status", "").expectMessages(t, "subscribed 0", "snapshot 12")
 		}
+	})
+}
+
+func TestValueIsDelayedWhileTheHubLacksTheNodesBlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hub := newTestHub()
+		var isUnreadable atomic.Bool
+		source := func(Subject) ValueReader {
+			return func(context.Context) (Value, error) {
+				if isUnreadable.Load() {
+					return Value{}, context.DeadlineExceeded
+				}
+				return Value{}, nil
+			}
+		}
+		go hub.PublishSharedValues(t.Context(), source)
+		go hub.PublishAccountValues(t.Context(), source)
+		client := newTestClient(t, hub).subscribeTo("portfolio:"+owner.String(), "")
+		time.Sleep(time.Minute)
+		client.expectMessages(t, "subscribed 0", "snapshot 0")
+		isUnreadable.Store(true)
+		hub.SetNodeHeight(1)
+		time.Sleep(valueDelayMax)
+		client.expectMessages(t)
+		hub.SetNodeHeight(2) // This also orders the read of the messages before their next write.
+		time.Sleep(2 * valueCheckInterval)
+		client.expectMessages(t, "delayed 0")
+		publishEmptyBlocks(hub, 1, 2)
+		isUnreadable.Store(false)
+		time.Sleep(time.Minute)
+		client.expectMessages(t, "snapshot 0")
+	})
+}
+
+func TestAccountValueIsNotKeptAndIsReadAgainForANewSubscriber(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		values, topic := startTestValues(t), "portfolio:"+owner.String()
+		first := newTestClient(t, values.hub).subscribeTo(topic, "")
+		first.expectMessages(t, "subscribed 0", "snapshot 0")
+		require.Equal(t, 0, len(values.hub.channels[topic].snapshot.text))
+		newTestClient(t, values.hub).subscribeTo(topic, "").expectMessages(t, "subscribed 0", "snapshot 0")
+		first.expectMessages(t)
+	})
+}
+
+func TestClientThatHoldsMostStreamMemoryLosesAConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hub := newTestHub()
+		hub.memory = httpserve.NewBudget(8 * accountTopicBytes)
+		connectClient := func(clientKey string, topicCount int) *testClient {
+			client := newTestClient(t, hub)
+			hub.reserveMemory(client.subscriber, clientKey)
+			for index := range topicCount {
+				client.subscribeTo("account:"+ledger.Address{byte(1 + index)}.String(), "")
+				synctest.Wait()
+			}
+			return client
+		}
+		large, small := connectClient("large", 6), connectClient("small", 3)
+		require.Equal(t, []any{true, true}, []any{errors.Is(context.Cause(large.ctx), httpserve.ErrEvicted), small.ctx.Err() == nil})
+
+		reading, stalled := connectClient("reading", 0), connectClient("stalled", 0)
+		stalled.writeMessages = func([]outgoingMessage) error {
+			<-stalled.ctx.Done()
+			return stalled.ctx.Err()
+		}
+		for range 8 {
+			for _, client := range []*testClient{reading, stalled} {
+				hub.mutex.Lock()
+				hub.queueMessage(client.subscriber, make([]byte, accountTopicBytes))
+				hub.mutex.Unlock()
+				synctest.Wait()
+			}
+		}
+		require.Equal(t, []any{true, nil, nil}, []any{errors.Is(context.Cause(stalled.ctx), httpserve.ErrEvicted), reading.ctx.Err(), small.ctx.Err()})
 	})
 }

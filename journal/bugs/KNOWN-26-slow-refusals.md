@@ -1,0 +1,13 @@
+# KNOWN-26: An overloaded gateway does not refuse at once (open)
+
+**Found by:** The journal listed it.
+
+**How it showed:** At three times its capacity, a gateway's slowest refusal took 2.7 to 3.6 s. With a tenth of a core and 8,000 clients that never pause, it took 26 s.
+
+**Cause:** A refusal needs the node to read and answer the request. With more waiting connections than it can answer in a second, one of them waits longer, in whatever order it serves them.
+
+**Fix:** None is possible inside the process. Not accepting connections only moves the wait to the kernel's queue. gateway-overload.md has the attempts to make clients ask less often. A client leaves a silent node after 2 to 7 s, and an order fails within 15 s.
+
+**Cost:** None.
+
+**Tests:** `known26_slow_refusals.py`, an expected failure.
