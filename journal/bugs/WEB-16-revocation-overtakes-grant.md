@@ -8,4 +8,4 @@ A model that tested the TypeScript fixes found it.
 - **Cost.** A revocation during the grant of a new key waits behind earlier deposits. A grant of a new key during another operation on it can put its transfer in the lane of cancels.
 - **Test.** `web/e2e/client.test.ts`, "the submission of a revocation that timed out". Both cases failed before the fix.
 
-No other TypeScript method waits for a transaction that is not its own. The older test of WEB-4 recognized the revocation by its lane, and now does by its position.
+No other TypeScript method waits for a transaction that is not its own. The older test of WEB-4 recognized the revocation by its lane, and now does by its payload. Recognizing it by its position made that test pass at c6e7c95.

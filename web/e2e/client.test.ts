@@ -3,6 +3,7 @@ import { join } from "node:path";
 import {
   buildWithdrawal,
   decodeGenesis,
+  encodeOperation,
   OfflineClient,
   parseAmount,
   PermissionDenied,
@@ -219,13 +220,15 @@ test("a trade-only key trades and sets the dead-man switch until it is revoked",
 
 test("a revocation that is called after the grant of a new key ends that grant, although it arrives first", async () => {
   const { key: signer } = await devnet.createFundedAccount();
-  let signedCount = 0;
+  const key = generateKey().address;
+  const revocationPayload = Buffer.from(encodeOperation({ kind: "revoke_trade_key", key }));
   let signRevocation: (record: SubmissionRecord) => void = () => undefined;
   const revocation = new Promise<SubmissionRecord>((resolve) => (signRevocation = resolve));
   const owner = new TradingClient({
     urls: [devnet.nodeUrl],
     signer,
-    beforeSubmit: (record) => void (++signedCount === 2 && signRevocation(record)),
+    beforeSubmit: (record) =>
+      void (Buffer.from(record.encoded, "base64").includes(revocationPayload) && signRevocation(record)),
   });
   onTestFinished(() => owner.close());
   // No submission reaches the node before the revocation has.
@@ -235,7 +238,6 @@ test("a revocation that is called after the grant of a new key ends that grant, 
     return sendRequest(url, init);
   });
   onTestFinished(() => spy.mockRestore());
-  const key = generateKey().address;
   await devnet.stepUntilSettled(Promise.all([owner.grantTradeKey(key, 86_400_000), owner.revokeTradeKey(key)]));
   expect((await owner.fetchControls()).trade_keys).toEqual([]);
 });
