@@ -11,3 +11,5 @@
 **Cost:** Such a period needs a later end.
 
 **Tests:** `TestStatementOfThePresentIsRefusedIfFinalBlocksAreDatedAfterIt`.
+
+The first fix also refused a period that starts in the future, which omits nothing. The browser test "midnight separates dates and statements" found that, and the refusal now needs a period that includes the present.

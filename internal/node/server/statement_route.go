@@ -185,7 +185,7 @@ func (i *statementInput) resolvePeriod(r *historyReader) (statementPeriod, error
 	}
 	// Such a period includes the present, so its reader expects every final block in it.
 	nowMs := uint64(r.server.options.getTime().UnixMilli())
-	if nowMs <= i.ToMs && max(i.ToMs, nowMs+statementClockSkewMsMax) < final.TimestampMs {
+	if i.FromMs <= nowMs && nowMs <= i.ToMs && max(i.ToMs, nowMs+statementClockSkewMsMax) < final.TimestampMs {
 		return period, render.NewError(api.CodeInvalidRequest,
 			"query.to_ms is %d, which has not passed, but the ledger's clock is ahead and the last final block has the time %d; "+
 				"omit the end of the period or choose a later one", i.ToMs, final.TimestampMs)
