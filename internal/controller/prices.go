@@ -1,6 +1,8 @@
 package controller
 
 import (
+	"slices"
+
 	"github.com/kaldera-market/kaldera/internal/controller/pricefeed"
 	"github.com/kaldera-market/kaldera/internal/core/registry"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -21,11 +23,26 @@ func (c *Controller) GetCrossRates() pricefeed.CrossRates { return c.feed.CrossR
 
 func (c *Controller) computePrices(operator *registry.Operator) []uint64 {
 	c.updateFeed() // The feed measures the age of the previous report from its latest sample.
-	prices := c.feed.ComputePrices(c.getRegistry().Prices(), pricefeed.Report{Height: operator.FeedHeight, Prices: operator.Feed})
+	previous := pricefeed.Report{Height: operator.FeedHeight}
+	if !c.isAnyFeedExpiring() {
+		previous.Prices = operator.Feed
+	}
+	prices := c.feed.ComputePrices(c.getRegistry().Prices(), previous)
 	for market := range prices {
 		if price, found := c.heartbeat.priceOverrides[protocol.MarketID(market)]; found {
 			prices[market] = price
 		}
 	}
 	return prices
+}
+
+// isAnyFeedExpiring reports whether an elected signer's overdue feed expires within the lifetime of this report or the next. The
+// median then moves to an earlier reporter, so a step from the own previous report could follow the last one too soon.
+func (c *Controller) isAnyFeedExpiring() bool {
+	signers := c.getRegistry()
+	intervalBlocks, freshBlocks := signers.Parameters()[protocol.HeartbeatIntervalBlocks], signers.Parameters()[protocol.FeedFreshBlocks]
+	return slices.ContainsFunc(signers.Operators(), func(operator *registry.Operator) bool {
+		ageBlocks := c.chain.Head().Height - operator.FeedHeight
+		return signers.Elected().HasMember(operator.Owner) && ageBlocks > intervalBlocks && ageBlocks <= freshBlocks && ageBlocks+2*intervalBlocks > freshBlocks
+	})
 }

@@ -36,3 +36,22 @@ func TestReportedPriceTakesAStepInEachHeartbeatInterval(t *testing.T) {
 	n.produceBlocks(91) // 21 blocks for the ask to count, and seven steps of 10.
 	require.Equal(t, initialPrice/10, n.nodes[0].Chain().State().Signers().Prices()[0])
 }
+
+func TestExpiryOfStoppedNodesFeedsAllowsNoSecondStepInTenBlocks(t *testing.T) {
+	t.Parallel()
+	for firstStopped := range 6 {
+		n := startTestNetwork(t, workload.NewGenesis(1, 1_000*workload.Unit, 7, 5_000*workload.Unit))
+		n.submitOperations(n.TraderKey(0), protocol.WrapOperations(protocol.PlaceOrder{Side: protocol.Sell, Price: 40, Quantity: 100 * workload.Unit}))
+		n.produceBlocks(15)
+		n.stopNodes(n.nodes[firstStopped : firstStopped+2]...)
+		var prices []uint64
+		for index := range 80 {
+			n.produceBlocks(1)
+			prices = append(prices, n.listRunningNodes()[0].Chain().State().Signers().Prices()[0])
+			if earlier := prices[max(0, index-10)]; prices[index]*100 < earlier*70 {
+				t.Fatalf("without nodes %d and %d, the price fell from %d to %d in 10 blocks", firstStopped, firstStopped+1, earlier, prices[index])
+			}
+		}
+		require.Equal(t, true, prices[79] < prices[0]/4)
+	}
+}

@@ -4,5 +4,6 @@
 - **How it showed:** Two of six owners deleted their old keys when `--until signer` returned. A fork removed the rotation, and custody froze.
 - **Cause:** The command never compared the operator's key with the seated one, and read only the head.
 - **Fix:** An operator has the field `seated_key`, and the finding `key_not_seated`. `--until` returns only once a block with the awaited state is final.
+  A node of c6e7c95 or earlier lacks that field, so `--until signer` fails there instead of returning early.
 - **Cost:** The command takes at least 2 blocks.
-- **Test:** `TestDiagnoseNamesEachCause` and `TestWaitForStandingReturnsOnlyForAFinalBlock`.
+- **Test:** `TestDiagnoseNamesEachCause`, `TestWaitForSignerNeedsANodeThatReportsTheSeatedKey` and `TestWaitForStandingReturnsOnlyForAFinalBlock`.

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -194,4 +195,54 @@ func TestOnlyQuotesThatStoodThroughoutTheBlockRankBidsForEviction(t *testing.T) 
 			})
 		})
 	}
+}
+
+// The first three signers report a wrong state hash, and one of them is suspended. Each branch pays the outstanding batches.
+func TestActivationDuringASuspensionSurvivesForks(t *testing.T) {
+	const activationHeight = 20
+	genesis := newFundedGenesis(1, newNumberedAddress)
+	genesis.Operators = replaytest.NewGenesis(10, 0).Operators
+	genesis.Parameters[protocol.RulesVersion] = 3
+	network := newTestNetwork(t, genesis)
+	applyNodeBlock := func() *event.Block {
+		transactions := network.newHeartbeats()
+		for index := range 3 {
+			transactions[index] = network.NewOperations(transactions[index].Sender, protocol.Heartbeat{FinalHeight: network.chain.Final().Height, StateHash: ledger.Hash{1}})
+		}
+		withdrawal := network.NewOperations(newNumberedAddress(0), protocol.Withdraw{Amount: unit, To: newNumberedAddress(0)})
+		return network.applyBlock(slices.Concat(network.includeOutstandingBatches(), transactions, []ledger.IncludedTransaction{withdrawal})...)
+	}
+	describeCustody := func() []int {
+		signers := network.chain.State().Signers()
+		return []int{int(signers.Parameters()[protocol.RulesVersion]), len(signers.Active().Suspended), len(signers.Active().Authority.Keys), len(signers.Sealing().Authority.Keys)}
+	}
+	network.applyBlock(network.newUpgradeVotes(activationHeight)...)
+	for network.Height() < activationHeight-1 {
+		applyNodeBlock()
+	}
+	require.Equal(t, []int{3, 1, 9, 9}, describeCustody())
+	require.Equal(t, true, applyNodeBlock().Sealed[0].IsRotation())
+	require.Equal(t, []int{4, 1, 9, 10}, describeCustody())
+
+	t.Log("a fork returns to the last block of version 3")
+	network.Fork(2)
+	network.applyBlock()
+	require.Equal(t, []int{3, 1, 9, 9}, describeCustody())
+	network.applyBlock()
+	applyNodeBlock()
+	require.Equal(t, []int{4, 1, 10, 10}, describeCustody())
+
+	t.Log("a fork removes the execution of the rotation that returned the suspended key")
+	network.Fork(1)
+	network.applyBlock()
+	require.Equal(t, []int{4, 1, 9, 10}, describeCustody())
+	applyNodeBlock()
+	require.Equal(t, []int{4, 1, 10, 10}, describeCustody())
+
+	unforked := require.Value(replay.New(genesis))
+	for _, observed := range network.observations[1:] {
+		require.Value(unforked.Apply(observed.encodedBlock))
+	}
+	require.Equal(t, network.chain.Head(), unforked.Head())
+	require.Equal(t, true, unforked.State().Theft() == nil)
 }

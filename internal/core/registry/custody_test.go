@@ -140,6 +140,18 @@ func TestUnconfirmableThresholdVoteBlocksNoKeyReplacement(t *testing.T) {
 	}
 }
 
+func TestKeysRotateAloneOnlyOnceAThresholdConfirms(t *testing.T) {
+	n := newNetwork(t, 10)
+	setDown(n.nodes[7:], true) // They look healthy for 25 more blocks.
+	n.nodes[0].key = n.nameNewKey(n.nodes[0])
+	n.sendHeartbeat(n.nodes[0])
+	n.advanceBlocks(3 * confirmationBlocks)
+	require.Equal(t, false, n.isSeated(n.nodes[0].key))
+	n.nodes[7].isDown = false
+	n.advanceBlocks(1)
+	require.Equal(t, true, n.isSeated(n.nodes[0].key))
+}
+
 func TestOnlyARequestedLeaveWaitsForTheLiveMargin(t *testing.T) {
 	n := newNetwork(t, 30)
 	setDown(n.nodes[:7], true)

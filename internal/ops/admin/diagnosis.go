@@ -94,6 +94,8 @@ func WaitForStanding(
 			report(err.Error())
 		case err != nil:
 			return nil, err
+		case isFinal && standing == registry.StandingSigner && d.Operator.SeatedKey.IsZero():
+			return nil, errors.New("the node reports no seated_key, so a previous signing key may still have the seat; upgrade it or ask another node")
 		case isFinal:
 			d.confirmDeparture()
 			return d, nil

@@ -81,6 +81,32 @@ func TestDiagnoseNamesEachCause(t *testing.T) {
 	}
 }
 
+func TestWaitForSignerNeedsANodeThatReportsTheSeatedKey(t *testing.T) {
+	for _, seatedKey := range []ledger.PublicKey{{}, {1}} {
+		node := &fakeNode{
+			status:  api.Status{State: api.StateLive},
+			account: api.LedgerAccount{Exists: true},
+			signers: api.Signers{HealthyWeight: "100.000", Active: api.SignerSet{Threshold: "70.001"}},
+			operator: &api.Operator{
+				Owner: ledger.Address{1}, SigningKey: ledger.PublicKey{1}, SeatedKey: seatedKey, Health: "healthy", Standing: api.Reason{Code: "signer"},
+			},
+		}
+		mux := http.NewServeMux()
+		mux.Handle("/", node)
+		mux.HandleFunc("/v1/blocks/", func(writer http.ResponseWriter, _ *http.Request) {
+			_ = json.NewEncoder(writer).Encode(api.Block{Final: true})
+		})
+		server := httptest.NewServer(mux)
+		t.Cleanup(server.Close)
+		_, err := WaitForStanding(t.Context(), require.Value(client.New(server.URL)), node.operator.Owner, registry.StandingSigner, func(string) {})
+		if seatedKey.IsZero() {
+			require.ErrorContains(t, err, "reports no seated_key")
+		} else {
+			require.NoError(t, err)
+		}
+	}
+}
+
 // Each lookup advances the chain by a block. A fork replaces block 11, the first with the standing.
 func TestWaitForStandingReturnsOnlyForAFinalBlock(t *testing.T) {
 	node := &fakeNode{
