@@ -44,14 +44,22 @@ func TestReplacementKeepsThePriceThatAnotherKeySets(t *testing.T) {
 	s.requireOutput(0, "orders", `4\.600.*20\.000|20\.000.*4\.600`)
 }
 
-func TestReplacementKeepsARemainderBelowTheMinimum(t *testing.T) {
+func TestReplacementKeepsARemainderBelowARaisedMinimum(t *testing.T) {
 	s := startTraderSession(t)
-	buyer := s.requireOutput(0, "key new --key $NEW_KEY", `kal1\w+`)[0]
-	s.requireOutput(0, "transfer 5 COIN "+buyer, "transferred")
-	s.requireOutput(0, "deposit 5 COIN --key $NEW_KEY", "was credited")
-	s.requireOutput(0, "order sell 1 KAL/COIN --price 4 --id 7", "is open")
-	s.requireOutput(0, "order buy 0.9 KAL/COIN --price 4 --key $NEW_KEY", "filled")
-	s.requireOutput(0, "order replace 7 --price 4.2", "0.100 KAL.* 4.200")
+	s.requireOutput(0, "order sell 1 KAL/COIN --price 4.1 --id 7", "is open")
+	network := s.Network.Network
+	activationHeight := require.Value(s.Ledger.GetInfo(t.Context())).Head.Height + 3
+	vote := protocol.MarketVote{Rules: protocol.MarketRules{TickSize: 1, LotSize: 1, OrderValueMin: 5_000}, ActivationHeight: activationHeight}
+	for index := range network.Exchange.Operators {
+		key := network.OwnerKey(index)
+		transaction := ledger.Transaction{Sender: key.Address(), Lane: protocol.LaneData, Operations: protocol.WrapOperations(vote)}
+		require.Value(s.Ledger.SubmitTransactions(t.Context(), ledger.SignTransaction(network.ChainID, transaction, key)))
+	}
+	for range 3 {
+		s.Step()
+	}
+	s.requireOutput(1, "order sell 1 KAL/COIN --price 4.2", "below the minimum")
+	s.requireOutput(0, "order replace 7 --price 4.2", "1.000 KAL.* 4.200")
 }
 
 func TestGrantWithAnEmptyWalletIsOneTransaction(t *testing.T) {

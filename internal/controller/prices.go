@@ -1,8 +1,6 @@
 package controller
 
 import (
-	"slices"
-
 	"github.com/kaldera-market/kaldera/internal/controller/pricefeed"
 	"github.com/kaldera-market/kaldera/internal/core/registry"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -24,7 +22,8 @@ func (c *Controller) GetCrossRates() pricefeed.CrossRates { return c.feed.CrossR
 func (c *Controller) computePrices(operator *registry.Operator) []uint64 {
 	c.updateFeed() // The feed measures the age of the previous report from its latest sample.
 	previous := pricefeed.Report{Height: operator.FeedHeight}
-	if !c.isAnyFeedExpiring() {
+	// An expiry moves the median to an earlier reporter, so a step from the previous report could follow the last one too soon.
+	if !c.getRegistry().IsAnyFeedExpiring() {
 		previous.Prices = operator.Feed
 	}
 	prices := c.feed.ComputePrices(c.getRegistry().Prices(), previous)
@@ -34,15 +33,4 @@ func (c *Controller) computePrices(operator *registry.Operator) []uint64 {
 		}
 	}
 	return prices
-}
-
-// isAnyFeedExpiring reports whether an elected signer's overdue feed expires within the lifetime of this report or the next. The
-// median then moves to an earlier reporter, so a step from the own previous report could follow the last one too soon.
-func (c *Controller) isAnyFeedExpiring() bool {
-	signers := c.getRegistry()
-	intervalBlocks, freshBlocks := signers.Parameters()[protocol.HeartbeatIntervalBlocks], signers.Parameters()[protocol.FeedFreshBlocks]
-	return slices.ContainsFunc(signers.Operators(), func(operator *registry.Operator) bool {
-		ageBlocks := c.chain.Head().Height - operator.FeedHeight
-		return signers.Elected().HasMember(operator.Owner) && ageBlocks > intervalBlocks && ageBlocks <= freshBlocks && ageBlocks+2*intervalBlocks > freshBlocks
-	})
 }

@@ -6,4 +6,4 @@
 - **Fix:** Rules version 4 also exempts it from the minimum if the replaced order is already below that, and the client leaves the decision to the exchange.
   Requiring that the value does not fall would forbid lowering an ask. An exemption for every remainder would make dust free: place a minimum bid, and reprice it to one tick.
 - **Cost:** A replace that takes an order below the minimum is now rejected by the exchange, and no longer refused before it is sent.
-- **Tests:** `TestReplaceKeepsOnlyARemainderThatIsAlreadyBelowTheMinimum`, which runs both versions, and `TestReplacementKeepsARemainderBelowTheMinimum`.
+- **Tests:** `TestReplaceKeepsOnlyARemainderThatIsAlreadyBelowTheMinimum`, which runs both versions, and `TestReplacementKeepsARemainderBelowARaisedMinimum`.
