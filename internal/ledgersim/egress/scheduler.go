@@ -42,6 +42,8 @@ const (
 type Scheduler struct {
 	bypass *rate.Limiter
 	quotas *signerQuotas
+	// limitsPublicDownloads is constant.
+	limitsPublicDownloads bool
 
 	mutex sync.Mutex
 	// window is nil if no other replica acknowledges what this server sends.
@@ -71,6 +73,14 @@ func NewScheduler(hasPings bool) *Scheduler {
 	if hasPings {
 		scheduler.window = newSendWindow(time.Now())
 	}
+	return scheduler
+}
+
+// NewReplicaScheduler is NewScheduler for a replica. One without pings cannot measure its link's queue, which hundreds of
+// connections fill for seconds. So the large writes to its unlisted clients need the slots of ClassHistory.
+func NewReplicaScheduler(hasPings bool) *Scheduler {
+	scheduler := NewScheduler(hasPings)
+	scheduler.limitsPublicDownloads = !hasPings
 	return scheduler
 }
 

@@ -144,3 +144,20 @@ func TestSignerWithShortWritesKeepsItsClassBesideAnExhaustedKey(t *testing.T) {
 		}
 	})
 }
+
+func TestSingleReplicaSendsLargeResponsesToFewUnlistedClientsAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		scheduler, startTime := NewReplicaScheduler(false), time.Now()
+		for range historySlotCount {
+			startDownload(t.Context(), scheduler, ClassPublic, len(content), time.Hour)
+		}
+		require.NoError(t, <-startDownload(t.Context(), scheduler, ClassPublic, chunkBytes, 0).result)
+		require.NoError(t, <-startWrite(t.Context(), scheduler, Client{Class: ClassSigner}, ClassPublic, len(content), 0).result)
+		require.Equal(t, 0, time.Since(startTime))
+		for range 2 * historySlotCount {
+			stream := scheduler.NewWriter(t.Context(), Client{Class: ClassPublic}, func() error { return nil })
+			require.Value(stream.WrapOutput(ClassPublic, io.Discard).Write(content))
+			require.Equal(t, historySlotDuration, time.Since(startTime))
+		}
+	})
+}

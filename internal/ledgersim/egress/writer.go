@@ -60,6 +60,10 @@ type classWriter struct {
 }
 
 func (w classWriter) Write(content []byte) (_ int, err error) {
+	if w.scheduler.limitsPublicDownloads && w.class == ClassPublic && w.client.Class == ClassPublic && len(content) > chunkBytes {
+		w.class = ClassHistory
+		defer w.Close() // A stream would keep the slot while it waits for the next block.
+	}
 	if w.class != ClassHistory {
 		w.Close()
 		if w.scheduler.tryBypass(len(content)) {

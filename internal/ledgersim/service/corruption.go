@@ -25,16 +25,16 @@ func (r *replica) newCorruptionHandler() func(error) {
 	}
 }
 
-// openOrReplace calls open. If that finds the database in the subdirectory name corrupt, one of several replicas renames
+// openOrReplace calls open. If that finds the database or file name corrupt, one of several replicas renames
 // it and calls open again, so that the others supply its contents. A single replica has no other copy, and fails.
 func (r *replica) openOrReplace(name string, open func() error) error {
 	err := open()
-	if r.peers.CountReplicas() == 1 || (!store.IsCorruption(err) && !errors.Is(err, errMarkedCorrupt)) {
+	if r.peers.CountReplicas() == 1 || (!store.IsCorruption(err) && !errors.Is(err, errMarkedCorrupt) && !errors.Is(err, errDamagedManifest)) {
 		return err
 	}
 	path := r.directory.joinPath(name)
 	renamedPath := fmt.Sprint(path, ".corrupt-", time.Now().UnixMilli())
-	r.config.Logger.Error("replacing a corrupt database; delete the renamed one once this replica serves", "renamed_path", renamedPath, "error", err)
+	r.config.Logger.Error("replacing corrupt data; delete the renamed copy once this replica serves", "renamed_path", renamedPath, "error", err)
 	if err := errors.Join(os.Rename(path, renamedPath), fileio.SyncDirectory(r.directory.path)); err != nil {
 		return err
 	}

@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
@@ -113,4 +115,37 @@ func TestCorruptReplicaRejoinsAHealthyMajority(t *testing.T) {
 			require.Equal(t, expected, f.fetchHeads(0, 1, 2, 3, 4, 5, 6))
 		})
 	}
+}
+
+func misspellCoin(content []byte) []byte {
+	return []byte(strings.Replace(string(content), `"`+ledgertest.Coin+`"`, `"COIO"`, 1))
+}
+
+func TestDamagedManifestIsCopiedFromAnotherReplica(t *testing.T) {
+	for name, change := range map[string]func([]byte) []byte{"valid JSON": misspellCoin, "invalid JSON": func(content []byte) []byte { return content[1:] }} {
+		t.Run(name, func(t *testing.T) {
+			f := startReplicas(t, 3, service.Config{})
+			f.waitForRoles()
+			f.Stop(1)
+			path := filepath.Join(f.Directories[1], "ledger.json")
+			expected := string(require.Value(os.ReadFile(path)))
+			damageFiles(t, path, change)
+			f.Start(1)
+			f.waitForRoles()
+			require.Equal(t, expected, string(require.Value(os.ReadFile(path))))
+		})
+	}
+}
+
+func TestManifestOfAnEarlierReleaseGetsAChecksumThatStopsASingleReplica(t *testing.T) {
+	f := newFixture(t, 2, service.Config{})
+	path := filepath.Join(f.directory, "ledger.json")
+	damageFiles(t, path, func(content []byte) []byte {
+		return regexp.MustCompile(`,\s*"checksum": "\w+"`).ReplaceAll(content, nil)
+	})
+	f.restartServer()
+	require.NoError(t, f.Close())
+	damageFiles(t, path, misspellCoin)
+	_, err := service.Open(t.Context(), f.directory, f.config)
+	require.ErrorContains(t, err, "checksum")
 }

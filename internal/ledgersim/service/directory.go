@@ -1,6 +1,7 @@
 package service
 
 import (
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -45,6 +46,16 @@ type manifest struct {
 	IsMirror bool `json:"is_mirror"`
 	// Genesis describes the ledger at block 0.
 	Genesis ledgerapi.Details `json:"genesis"`
+	// Checksum is the result of computeChecksum. Releases up to c6e7c95 wrote none.
+	Checksum string `json:"checksum,omitempty"`
+}
+
+var errDamagedManifest = errors.New("the file is damaged")
+
+func (m manifest) computeChecksum() string {
+	m.Checksum = ""
+	encoded, _ := json.Marshal(m) // No field can fail to encode.
+	return fmt.Sprintf("%x", sha256.Sum256(encoded))
 }
 
 // dataDirectory is a ledger directory that this process has locked, with its open chain.
@@ -117,6 +128,7 @@ func (d *dataDirectory) saveFile(name string, content []byte) error {
 
 func (d *dataDirectory) saveManifest(genesis ledgerapi.Details, isMirror bool) error {
 	saved := manifest{Version: manifestFormatVersion, IsMirror: isMirror, Genesis: genesis}
+	saved.Checksum = saved.computeChecksum()
 	encoded, err := json.MarshalIndent(saved, "", "  ")
 	if err != nil {
 		return err
@@ -127,24 +139,38 @@ func (d *dataDirectory) saveManifest(genesis ledgerapi.Details, isMirror bool) e
 	return fileio.SyncDirectory(d.joinPath(".."))
 }
 
-// loadManifest returns the description of block 0 in a producer's or a mirror's directory.
-func loadManifest(directory string, isMirror bool) (ledgerapi.Details, error) {
-	var loaded manifest
+// loadManifest returns the manifest of a producer's or a mirror's directory.
+func loadManifest(directory string, isMirror bool) (loaded manifest, _ error) {
 	path := filepath.Join(directory, manifestFileName)
 	encoded, err := fileio.ReadText(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return loaded, fmt.Errorf("directory %s holds no ledger; create one with kaldera ledger init", directory)
+	}
+	if _, isAccessError := errors.AsType[*fs.PathError](err); isAccessError {
+		return loaded, err
+	}
 	if err == nil {
 		err = strictjson.Decode(encoded, &loaded)
 	}
 	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		err = fmt.Errorf("directory %s holds no ledger; create one with kaldera ledger init", directory)
 	case err != nil:
-		err = fmt.Errorf("load %s: %w", path, err)
+		err = fmt.Errorf("load %s: %w: %w", path, errDamagedManifest, err)
+	case loaded.Checksum != "" && loaded.Checksum != loaded.computeChecksum():
+		err = fmt.Errorf("load %s: %w: its checksum differs; restore it from a backup", path, errDamagedManifest)
 	case loaded.Version != manifestFormatVersion:
 		err = fmt.Errorf("%s has version %d, expected %d", path, loaded.Version, manifestFormatVersion)
 	case loaded.IsMirror != isMirror:
 		err = fmt.Errorf("%s has is_mirror %t; a producer and a mirror each need their own directory",
 			path, loaded.IsMirror)
+	}
+	return loaded, err
+}
+
+// loadGenesis returns the description of block 0, and adds the checksum to a manifest that has none.
+func (d *dataDirectory) loadGenesis(isMirror bool) (ledgerapi.Details, error) {
+	loaded, err := loadManifest(d.path, isMirror)
+	if err == nil && loaded.Checksum == "" {
+		err = d.saveManifest(loaded.Genesis, isMirror)
 	}
 	return loaded.Genesis, err
 }

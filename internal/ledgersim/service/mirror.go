@@ -80,7 +80,7 @@ func (m *Mirror) loadContents(ctx context.Context) (err error) {
 	if isNew {
 		m.genesis, err = m.upstream.GetDetails(ctx)
 	} else {
-		m.genesis, err = loadManifest(m.directory.path, true)
+		m.genesis, err = m.directory.loadGenesis(true)
 	}
 	if err != nil {
 		return err

@@ -22,10 +22,15 @@ func Open(ctx context.Context, directory string, config Config) (*Producer, erro
 	if err := config.applyDefaults(); err != nil {
 		return nil, err
 	}
-	if IsInitialized(directory) || config.Membership.CountReplicas() == 1 {
-		if _, err := loadManifest(directory, false); err != nil {
-			return nil, err
+	isSingle := config.Membership.CountReplicas() == 1
+	checkManifest := func() (err error) {
+		if isSingle || IsInitialized(directory) {
+			_, err = loadManifest(directory, false)
 		}
+		return err
+	}
+	if err := checkManifest(); err != nil && (isSingle || !errors.Is(err, errDamagedManifest)) {
+		return nil, err
 	}
 	producerKey, err := keyfile.Load(filepath.Join(directory, ProducerKeyFileName))
 	if err != nil {
@@ -42,7 +47,7 @@ func Open(ctx context.Context, directory string, config Config) (*Producer, erro
 	opened := &replica{
 		config: config, startTime: time.Now(), producerKey: producerKey, peers: peers, directory: data,
 	}
-	opened.egress, opened.signers = egress.NewScheduler(peers.CountReplicas() > 1), &signerKeys{replica: opened}
+	opened.egress, opened.signers = egress.NewReplicaScheduler(peers.CountReplicas() > 1), &signerKeys{replica: opened}
 	if peers.CountReplicas() > 1 {
 		opened.egress.StartPacing(config.computePacingRateMin())
 	}
@@ -50,7 +55,10 @@ func Open(ctx context.Context, directory string, config Config) (*Producer, erro
 	opened.credentials = newCredentialChecker(opened.signers.listCurrent)
 	opened.timings = newBlockTimings(func() time.Time { return opened.limitTime(opened.group.GetAgreedTime()) })
 	opened.encoder = newBlockEncoder(opened.signers.encodeShards, opened.timings, config.Logger)
-	err = opened.openOrReplace(chainDirectoryName, func() error { return opened.openChain(ctx) })
+	err = opened.openOrReplace(manifestFileName, checkManifest)
+	if err == nil {
+		err = opened.openOrReplace(chainDirectoryName, func() error { return opened.openChain(ctx) })
+	}
 	if err == nil {
 		err = opened.openOrReplace(raftDirectoryName, opened.openGroup)
 	}
@@ -85,7 +93,7 @@ func (r *replica) openChain(ctx context.Context) error {
 }
 
 func (r *replica) loadContents() (err error) {
-	r.genesis, err = loadManifest(r.directory.path, false)
+	r.genesis, err = r.directory.loadGenesis(false)
 	if err != nil {
 		return err
 	}

@@ -55,9 +55,11 @@ type Recovery struct {
 // The caller guarantees that all replicas are stopped, and that the absent ones return only with empty directories.
 func Recover(directory string, options RecoverOptions) (_ Recovery, err error) {
 	r := &replica{config: Config{WatermarkDirectory: options.WatermarkDirectory}}
-	if r.genesis, err = loadManifest(directory, false); err != nil {
+	loaded, err := loadManifest(directory, false)
+	if err != nil {
 		return Recovery{}, err
 	}
+	r.genesis = loaded.Genesis
 	if r.directory, err = openDataDirectory(directory); err != nil {
 		return Recovery{}, err
 	}

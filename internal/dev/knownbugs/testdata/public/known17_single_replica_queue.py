@@ -2,9 +2,10 @@
 """KNOWN-17 (G7): readers of a single replica must not delay payouts by filling the queue of its link.
 
 The replica's outbound link carries 100 Mbit/s and queues 2 s. Blocks are full. 300 readers at 100 addresses download blocks without pause.
---control leaves the readers out. Needs tc with tbf.
+--mirror makes the signers and the readers use a mirror behind that link. --control leaves the readers out. Needs tc with tbf.
 """
 import socket
+from collections.abc import Callable
 from deployment import *
 import wire
 
@@ -13,7 +14,11 @@ deployment = Deployment(replica_count=1)
 deployment.start_ledger()
 machine, url = deployment.machines[0], deployment.direct_urls[0]
 run_command(*machine.prefix, "tc", "qdisc", "add", "dev", "eth0", "root", "tbf", "rate", "100mbit", "burst", "64kb", "latency", "2s")
-deployment.start_exchange([url])
+port = 8601 if "--mirror" in sys.argv else 8600
+if port != 8600:
+    deployment.start_kaldera("mirror", "ledger", "mirror", "--dir", "mirror", "--listen", f"0.0.0.0:{port}", "--ledger", "http://127.0.0.1:8600", machine=machine)
+    assert wait_until(lambda: fetch_url(f"http://{machine.address}:{port}/v1/info")[0] == 200), "the mirror did not start"
+deployment.start_exchange([f"http://{machine.address}:{port}"])
 node_flags = ["--key", "trader.key", "--node", deployment.node_urls[0]]
 deployment.run_cli("transfer", 10, "COIN", deployment.create_key("filler.key"), *node_flags, "--wait", "submitted")
 deployment.run_cli("deposit", 100, "COIN", *node_flags, "--wait", "included")
@@ -31,7 +36,7 @@ def submit_withdrawal() -> None:
     wire.submit_operations(deployment, url, "trader", [wire.encode_exchange_operation(5, fields)])
 
 
-def repeat_each_interval(function) -> None:
+def repeat_each_interval(function: Callable[[], None]) -> None:
     while not is_finished.is_set():
         start_time = time.time()
         function()
@@ -41,7 +46,7 @@ def repeat_each_interval(function) -> None:
 def download_blocks(source_address: str) -> None:
     while not is_finished.is_set():
         try:
-            with socket.create_connection((machine.address, 8600), 30, (source_address, 0)) as connection:
+            with socket.create_connection((machine.address, port), 30, (source_address, 0)) as connection:
                 connection.sendall(f"GET /v1/blocks?from={deployment.get_status(0)['height']} HTTP/1.1\r\nHost: ledger\r\n\r\n".encode())
                 while connection.recv(1 << 20) and not is_finished.is_set():
                     pass
