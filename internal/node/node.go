@@ -119,12 +119,16 @@ func (n *node) createParts() error {
 	if err != nil {
 		return err
 	}
-	ledgerClient, err := ledgerhttp.NewFailoverClient(n.Config.Ledger.URLs...)
-	if err != nil {
-		return err
+	var headEndpoints []witness.ShowFunc
+	for _, url := range n.Config.Ledger.URLs {
+		endpoint, err := ledgerhttp.NewClient(url)
+		if err != nil {
+			return err
+		}
+		headEndpoints = append(headEndpoints, endpoint.ShowHeads)
 	}
 	headsFile := witness.File{DataDirectory: n.Config.DataDirectory, ChainID: n.genesis.ChainID, ProducerKey: n.genesis.ProducerKey}
-	n.witness = witness.Open(headsFile, ledgerClient.ShowHeads, n.Logger)
+	n.witness = witness.Open(headsFile, witness.CombineEndpoints(headEndpoints...), n.Logger)
 	n.metrics.registry.MustRegister(stateCollector{n})
 	n.server, err = n.createServer()
 	return err

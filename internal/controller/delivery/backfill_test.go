@@ -52,7 +52,15 @@ func TestBackfillIsPaced(t *testing.T) {
 	n := newNetworkWithGap(t, 8, blockBytes)
 	n.setLinks(n.nodes, true)
 	n.advanceTime(durationMs)
-	require.Equal(t, (backfillBurstMs+durationMs)*backfillBytesPerMs/len(n.encodedByHeight[1])+1, int(n.nodes[0].GetCounters().LedgerRequests))
+	require.Equal(t, (backfillBurstMs+durationMs)*backfillBytesPerMs/len(n.encodedByHeight[1])+1, 9-int(n.nodes[0].store.oldestHeight))
+}
+
+func TestPeerDoesNotWaitForAPacedBackfill(t *testing.T) {
+	const blockCount = 16
+	n := newNetworkWithGap(t, blockCount, 1<<20)
+	n.setLinks(n.nodes, true)
+	n.requireDelivery(20*testTimeoutMs, n.nodes[:2])
+	require.Equal(t, true, n.nodes[0].GetCounters().LedgerRequests <= blockCount)
 }
 
 func TestUnelectedPeerCausesNoBackfill(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"github.com/kaldera-market/kaldera/ledger/shard"
 )
 
-// A passthrough replaces a backfill if the store cannot retain the blocks that an elected peer lacks. The node fetches
-// them from the ledger in a window that follows the peer's status, and drops each one once it is sent.
+// A passthrough replaces a backfill if the store cannot retain the blocks that an elected peer lacks, or the backfill has
+// used up its burst. The node fetches them from the ledger in a window that follows the peer's status, and drops each one once it is sent.
 
 const (
 	// passthroughBytesPerMs exceeds the rate of full blocks, so that a peer catches up. It applies to the first copy of
@@ -72,7 +72,8 @@ func (e *Engine) fetchPassthroughBlocks() {
 
 func (e *Engine) startPassthroughFetch(requester *peer) (isStarted bool) {
 	state, limits := &requester.passthrough, &e.passthrough
-	if e.nowMs >= state.leaseEndMs || !e.isElected(requester) || e.canBackfill(requester) || len(state.fetches) > state.extraFetchCount {
+	isBackfillFaster := e.canBackfill(requester) && e.repair.backfill.computeReadyTimeMs(backfillBurstMs) <= e.nowMs
+	if e.nowMs >= state.leaseEndMs || !e.isElected(requester) || isBackfillFaster || len(state.fetches) > state.extraFetchCount {
 		return false
 	}
 	height := max(state.nextHeight, requester.status.finalHeight+1)

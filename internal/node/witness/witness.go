@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -60,10 +61,38 @@ func (f File) saveHeads(heads *Heads) error {
 	return fileio.Save(filepath.Join(f.DataDirectory, fileName), encoded, 0o644)
 }
 
+// ShowFunc is ledgerhttp.Client.ShowHeads.
+type ShowFunc = func(context.Context, ledgerapi.SignedHeads) error
+
+// CombineEndpoints returns a ShowFunc that calls all of endpoints at once, and succeeds if any does. In turn, silent ones could
+// outlast the time for which a restarted ledger waits for objections.
+func CombineEndpoints(endpoints ...ShowFunc) ShowFunc {
+	return func(ctx context.Context, heads ledgerapi.SignedHeads) error {
+		errs := make([]error, len(endpoints))
+		var calls sync.WaitGroup
+		for index, showHeads := range endpoints {
+			calls.Go(func() { errs[index] = showHeads(ctx, heads) })
+		}
+		calls.Wait()
+		if index := slices.IndexFunc(errs, isConflict); index >= 0 {
+			return errs[index]
+		}
+		if slices.Contains(errs, nil) {
+			return nil
+		}
+		return errors.Join(errs...)
+	}
+}
+
+func isConflict(err error) bool {
+	refusal, found := errors.AsType[*ledgerhttp.StatusError](err)
+	return found && refusal.StatusCode == http.StatusConflict
+}
+
 // Witness saves and shows a node's newest headers.
 type Witness struct {
 	file      File
-	showHeads func(context.Context, ledgerapi.SignedHeads) error
+	showHeads ShowFunc
 	logger    *slog.Logger
 	// previous is from the node's last run, until the ledger has answered to it.
 	previous *Heads
@@ -72,8 +101,8 @@ type Witness struct {
 	newest  atomic.Pointer[Heads]
 }
 
-// Open returns a Witness that Run starts. showHeads is ledgerhttp.Client.ShowHeads.
-func Open(file File, showHeads func(context.Context, ledgerapi.SignedHeads) error, logger *slog.Logger) *Witness {
+// Open returns a Witness that Run starts.
+func Open(file File, showHeads ShowFunc, logger *slog.Logger) *Witness {
 	w := &Witness{file: file, showHeads: showHeads, logger: logger, previous: file.Load()}
 	w.newest.Store(w.previous)
 	return w
@@ -119,7 +148,7 @@ func (w *Witness) obtainVerdict(ctx context.Context, heads *Heads) bool {
 	ctx, cancel := context.WithTimeout(ctx, showTimeout)
 	defer cancel()
 	err := w.showHeads(ctx, heads.SignedHeads)
-	if refusal, found := errors.AsType[*ledgerhttp.StatusError](err); found && refusal.StatusCode == http.StatusConflict {
+	if isConflict(err) {
 		w.logger.Error("the ledger has lost blocks that this node has applied", "height", heads.height, "error", err)
 	}
 	return err == nil

@@ -70,3 +70,22 @@ func FuzzLoad(f *testing.F) {
 		}
 	})
 }
+
+func TestSilentEndpointsDelayNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		waitSilently := func(ctx context.Context, _ ledgerapi.SignedHeads) error {
+			<-ctx.Done()
+			return ctx.Err()
+		}
+		start, delay := time.Now(), time.Duration(-1)
+		answer := func(context.Context, ledgerapi.SignedHeads) error {
+			delay = time.Since(start)
+			return nil
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		require.NoError(t, witness.CombineEndpoints(waitSilently, waitSilently, waitSilently, answer)(ctx, ledgerapi.SignedHeads{}))
+		require.Equal(t, time.Duration(0), delay)
+		require.ErrorContains(t, witness.CombineEndpoints(waitSilently)(ctx, ledgerapi.SignedHeads{}), "deadline")
+	})
+}
