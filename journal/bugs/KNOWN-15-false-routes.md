@@ -4,6 +4,16 @@
 - **How it showed:** Payouts stopped while a signer claimed a hop count of 0 and dropped calls, or announced blocks and withheld them.
 - **Cause:** Forwarded calls went only to the peer that claimed to be nearest. An announced height kept unelected peers from being sources.
 - **Fix:** A forwarded call also goes to the node's own source. A peer that supplies no announced block for an interval no longer excludes unelected peers,
-  until the own stream advances. Still open: a node cannot connect to an operator that registered in a block that it lacks.
+  until the own stream advances.
 - **Cost:** Up to two copies of a call at each hop, after a failure.
 - **Test:** `TestForwardedCallAlsoReachesTheSourceBesideAFailedPeerThatClaimsToBeNearer`, `TestElectedPeerThatOnlyAnnouncesDoesNotExcludeAnUnelectedSource`.
+
+The entry's other sentences:
+
+- **Open: an operator whose key and endpoint are both in a missing block.** `known15_unknown_operator.py` shows it: three signers stayed at height 2 of 44,
+  beside the only node with a ledger connection. That node dials them, and they refuse its key. They cannot tell it from a stranger. Even the signed block with
+  the registration proves nothing, because the ledger also includes operations that the exchange rejects, and only a replay decides. So a peer link
+  would have to admit strangers, which N13 forbids. A channel on which anybody may push blocks would close it, and was not built.
+- **An unelected peer picks the sequence number of a post** (read, not run). It gets only a post of the node's current signatures. If it submits that, the
+  signatures are on the ledger. If that takes the number of the node's next attempt, the node queries again and repeats its post. The transaction expires after 10 blocks.
+- **Faulty peers use up the shared relay budget.** A tester's run paid 9 of 9 batches in 1 block. Each peer also has a reserve; see [NODE-9](NODE-9-relay-uses-signer-quota.md).

@@ -8,7 +8,8 @@ import (
 )
 
 // A passthrough replaces a backfill if the store cannot retain the blocks that an elected peer lacks, or the backfill has
-// used up its burst. The node fetches them from the ledger in a window that follows the peer's status, and drops each one once it is sent.
+// used up its burst. The node fetches them from the ledger in a window that follows the peer's status, and
+// drops each one once it is sent.
 
 const (
 	// passthroughBytesPerMs exceeds the rate of full blocks, so that a peer catches up. It applies to the first copy of
