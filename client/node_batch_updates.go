@@ -93,7 +93,7 @@ func (b *batch) applyProgress(e *entry, report claim, update *api.SubmissionUpda
 	if report.Stage == api.StageRefused {
 		return b.recordRefusal(e, report, update.Stale)
 	}
-	if report.Stage != api.StageQueued {
+	if report.Stage != api.StageQueued && report.Stage != api.StageUnknown {
 		e.wasAdmitted, e.failureHeight = true, 0
 		e.discardOutdated(report)
 	}

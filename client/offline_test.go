@@ -144,3 +144,13 @@ func TestPaymentWhoseSequenceNumberAnOrderTookIsSettledAsRefused(t *testing.T) {
 		f.requireExecuted("PlaceOrder", "PlaceOrder")
 	})
 }
+
+func TestFinalTransferIsSettledWithoutAnotherBlock(t *testing.T) {
+	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+		f.reportLedgerTransactions(api.LedgerTransaction{Status: api.TransactionIncluded, IncludedHeight: 1, Final: true},
+			api.TransactionLookup{Inclusion: &api.Inclusion{Height: 1, Final: true}, WalletTransfers: []api.WalletTransfer{{To: ledger.Address{1}}}})
+		require.NoError(t, f.startCall(func() (*api.TransactionLookup, error) {
+			return f.SettleTransaction(t.Context(), &UnconfirmedError{Sender: f.key.Address()})
+		})())
+	})
+}

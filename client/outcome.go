@@ -255,7 +255,7 @@ type Progress struct {
 }
 
 func (p *Progress) isSettled(confirmation Confirmation) bool {
-	return p.Outcome != nil && p.Stage != api.StageQueued && confirmation.isSettled(p.Outcome)
+	return p.Outcome != nil && p.Stage != api.StageQueued && p.Stage != api.StageUnknown && confirmation.isSettled(p.Outcome)
 }
 
 // hasReached reports whether p ends a wait until stage, which is a result of Confirmation.getStage.

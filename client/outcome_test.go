@@ -295,3 +295,29 @@ func TestRevocationFollowsAGrantInTheTransferLane(t *testing.T) {
 		})
 	}
 }
+
+func TestDroppedTransactionIsNotSubmitted(t *testing.T) {
+	runWithScriptedNodes(t, 1, TraderOptions{Confirmation: ConfirmSubmitted}, func(t *testing.T, s *scriptedNodes) {
+		getError, request := s.startClaim(), s.takeRequest(0)
+		request.reportProgress(1, api.TransactionProgress{Stage: api.StageUnknown})
+		requirePending(t, getError)
+		request.failWith(errConnection)
+		s.takeRequest(0).reportProgress(1, inMempool)
+		require.NoError(t, getError())
+	})
+}
+
+func TestSwitchOfAKeyThatABackfillingNodeCannotClearIsNoSuccess(t *testing.T) {
+	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+		f.network.Parameters = map[string]string{protocol.RulesVersion.String(): "3"}
+		f.client.httpClient = &http.Client{Transport: roundTripFunc(func(request *http.Request) (*http.Response, error) {
+			if request.URL.Query().Has("usage") {
+				return newJSONResponse(http.StatusServiceUnavailable, api.Error{Code: api.CodeHistoryUnavailable})
+			}
+			return f.RoundTrip(request)
+		})}
+		getError := f.startCall(func() (*api.TransactionLookup, error) { return f.CancelAllAfter(t.Context(), 10) })
+		f.base.produceBlocks(finalBlocks)
+		require.Equal(t, true, errors.Is(getError(), ErrUnusedAccount))
+	})
+}

@@ -162,8 +162,14 @@ func (t *Trader) CancelAllAfter(ctx context.Context, blockCount uint32) (*api.Tr
 	outcome, err := t.executeDelegable(ctx, schedule)
 	if err == nil && outcome.Inclusion != nil {
 		// A failed read is not repeated, because that could delay the next renewal of the switch.
-		if isUnused, _ := t.isAccountUnused(ctx, t.Client()); isUnused {
+		isUnused, readErr := t.isAccountUnused(ctx, t.Client())
+		unavailable, _ := errors.AsType[*unavailableError](readErr)
+		switch {
+		case isUnused:
 			err = fmt.Errorf("the switch of %s protects no order: %w", t.Address(), ErrUnusedAccount)
+		// A backfilling node refuses only for a trade-only key that has no open order, and none in the blocks that it has.
+		case unavailable != nil && slices.ContainsFunc(unavailable.failures, func(err error) bool { return hasErrorCode(err, api.CodeHistoryUnavailable) }):
+			err = fmt.Errorf("the switch of %s protects no order, and as far as the nodes know, %w", t.Address(), ErrUnusedAccount)
 		}
 	}
 	return outcome, err

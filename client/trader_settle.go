@@ -40,20 +40,25 @@ func (t *Trader) findFinalOutcome(ctx context.Context, unconfirmed *UnconfirmedE
 	if t.key == nil || unconfirmed.Sender != t.keyAddress || unconfirmed.Lane >= ledger.LaneCount {
 		return nil, fmt.Errorf("settling needs the key of %s and a lane below %d", unconfirmed.Sender, ledger.LaneCount)
 	}
-	if err := t.consumeSequence(ctx, unconfirmed.Lane, unconfirmed.Sequence); err != nil {
-		return nil, err
-	}
-	nodes := t.getRetryingClient()
-	status, err := readConfirmed(ctx, nodes, formatLedgerTransactionPath(unconfirmed.TransactionID),
-		func(status *api.LedgerTransaction) (string, bool) {
+	ledgerPath, nodes := formatLedgerTransactionPath(unconfirmed.TransactionID), t.getRetryingClient()
+	// A final transaction needs no no-op, which a halted exchange would never report as final.
+	status, err := readConfirmed(ctx, t.Client(), ledgerPath, func(status *api.LedgerTransaction) (string, bool) {
+		return fmt.Sprint(status.Final, status.IncludedHeight), true
+	})
+	if err != nil || !status.Final || status.IncludedHeight == 0 {
+		if err := t.consumeSequence(ctx, unconfirmed.Lane, unconfirmed.Sequence); err != nil {
+			return nil, err
+		}
+		status, err = readConfirmed(ctx, nodes, ledgerPath, func(status *api.LedgerTransaction) (string, bool) {
 			return fmt.Sprint(status.IncludedHeight), status.Status != api.TransactionPending
 		})
+	}
 	if err != nil || status.IncludedHeight == 0 {
 		return nil, err
 	}
-	target := fmt.Sprintf("%s/%s?min_height=%d", transactionsPath, unconfirmed.TransactionID, status.IncludedHeight+ledger.FinalityDepth)
+	target := transactionsPath + "/" + unconfirmed.TransactionID.String()
 	outcome, err := readConfirmed(ctx, nodes, target, func(outcome *api.TransactionLookup) (string, bool) {
-		return fmt.Sprint(findRejection(outcome) == nil, len(outcome.Operations), len(outcome.WalletTransfers)), outcome.Inclusion != nil
+		return fmt.Sprint(findRejection(outcome) == nil, len(outcome.Operations), len(outcome.WalletTransfers)), ConfirmFinal.isReachedBy(outcome.Inclusion)
 	})
 	if err == nil && len(outcome.Operations)+len(outcome.WalletTransfers) == 0 {
 		return nil, newNoResultError(outcome.Inclusion)

@@ -10,6 +10,8 @@ import (
 	"unicode"
 
 	"github.com/spf13/cobra"
+
+	"github.com/kaldera-market/kaldera/api"
 )
 
 const (
@@ -20,6 +22,9 @@ const (
 
 // printResult writes result as one JSON object if --json is set, and otherwise calls printText.
 func printResult(command *cobra.Command, result any, printText func(output io.Writer)) error {
+	if described, hasAsOf := result.(interface{ GetAsOf() api.AsOf }); hasAsOf && described.GetAsOf().Stale {
+		printNotice(command, "warning: this answer is stale: it reflects block %d, and later blocks may exist", described.GetAsOf().Height)
+	}
 	useJSON, err := command.Root().PersistentFlags().GetBool(jsonFlag)
 	if err != nil {
 		return err

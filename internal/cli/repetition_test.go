@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -125,4 +127,15 @@ func TestExecutedCommandSucceedsAlthoughItsPipesAreClosed(t *testing.T) {
 		require.NoError(t, err)
 	}
 	s.requireOutput(0, "balance", "COIN +2.000")
+}
+
+func TestStaleAnswerIsPrintedWithAWarning(t *testing.T) {
+	for _, isStale := range []bool{false, true} {
+		node := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintf(writer, `{"stale":%t}`, isStale) }))
+		defer node.Close()
+		for _, line := range []string{"balance " + ledger.Address{1}.String(), "orders " + ledger.Address{1}.String(), "markets", "book KAL/COIN", "limit"} {
+			exitCode, _, stderr := runLine(line + " --node " + node.URL)
+			require.Equal(t, []any{line, 0, isStale}, []any{line, exitCode, strings.Contains(stderr, "stale")})
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"math"
 	"slices"
 	"testing"
 
@@ -39,4 +40,8 @@ func TestOrdersWithOneIDAreFoundInOneScan(t *testing.T) {
 		require.Equal(t, []int{101, 99}, []int{foundCount, view.skippedOrderCount})
 		require.Equal(t, []bool{true, false}, []bool{view.HasAcceptedClosedOrder(owner), view.HasAcceptedClosedOrder(unfunded)})
 	})
+	require.ErrorContains(t, h.store.Read(func(view *View) {
+		view.skippedOrderCount = skippedOrdersMax
+		view.FindClosedOrder(owner, 1, math.MaxUint64, 1)
+	}), errSkippedOrdersMax.Error())
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -11,6 +12,7 @@ import (
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/node/history"
+	"github.com/kaldera-market/kaldera/internal/node/history/historytest"
 	"github.com/kaldera-market/kaldera/internal/node/server/stream"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
@@ -173,4 +175,107 @@ func TestOutcomesOfOrdersWithOneIDAreEqualInWaitsAndLookups(t *testing.T) {
 			n.publishSigned()
 		}
 	})
+}
+
+// silentLedger never answers for the status of a transaction.
+type silentLedger struct{ Ledger }
+
+func (silentLedger) GetTransactionStatus(ctx context.Context, _ ledger.Hash) (ledgerapi.TransactionStatus, error) {
+	<-ctx.Done()
+	return ledgerapi.TransactionStatus{}, ctx.Err()
+}
+
+func TestDroppedTransactionIsReportedWithoutTheLedger(t *testing.T) {
+	runWithSteppedNode(t, func(_ *testing.T, n *steppedNode) {
+		n.server.options.Ledger = silentLedger{n.base}
+		n.loadSellerWallet(n.getHeadRef(), 0)
+		response := n.startSubmission(api.StageFinal, signSellerOperation(5, protocol.NoOp{}))
+		response.expectUpdate(ledgerRoundTrip, api.StageMempool)
+		for range ledger.GapBlocksMax {
+			n.publishSigned()
+		}
+		require.Equal(n.t, 0, response.expectUpdate(0, api.StageUnknown).NextUpdateMs)
+	})
+}
+
+func TestWaitWhoseLookupFailsEndsWithALastLine(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		signed := signSellerOperation(0, protocol.NoOp{})
+		response := n.startRequest("/v1/submissions/"+signed.ComputeID().String()+"?until=final", nil)
+		response.expectUpdate(0, api.StageUnknown)
+		n.status.Store(&NodeStatus{State: api.StateSyncing})
+		// A block without a known parent wakes every wait.
+		unrelated := *n.Events[0]
+		n.server.gateway.AddBlock(history.ExtractBlock(n.Genesis, &unrelated))
+		require.Equal(t, 0, response.expectUpdate(0).NextUpdateMs)
+		response.expectEnd()
+	})
+}
+
+func TestHistoryOfAnotherBranchGivesNoInclusion(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		signed := signSellerOperation(0, protocol.CancelOrder{ID: 1})
+		n.server.gateway.Activate()
+		n.publishSigned(signed)
+		find := func() api.Stage {
+			return require.Value(n.server.findProgressInHistory(newClientContext(t, "client"), &transactionWait{id: signed.ComputeID()}, 0)).Stage
+		}
+		require.Equal(t, api.StageIncluded, find())
+		// The index gets a replacement before the history does.
+		replacement := *n.Events[len(n.Events)-1]
+		replacement.BlockHash[0]++
+		n.server.gateway.Outcomes.AddBlock(history.ExtractBlock(n.Genesis, &replacement))
+		require.Equal(t, api.StageMempool, find())
+	})
+}
+
+func TestRejectedOrderIsNoUseOfATradeKey(t *testing.T) {
+	n, key := startTestNode(t), replaytest.TraderAddress(2)
+	n.publishBlock(n.NewOperations(seller, protocol.GrantTradeKey{Key: key, ExpiryHeight: 90}), n.NewDeposit(key, replaytest.Coin, 5000, ""),
+		n.NewOperations(key, newOrder(1, protocol.Buy, 4000, 0)))
+	n.waitForCompleteHistory()
+	require.Equal(t, true, getJSON[api.Controls](n, "/v1/accounts/%s/controls?usage=true", key).IsUnused)
+}
+
+func TestBackfillingNodeMarksOrderDetailsAndCallsNoKeyUnused(t *testing.T) {
+	source, key := startTestNode(t), replaytest.TraderAddress(2)
+	source.publishBlock(source.NewOperations(seller, protocol.GrantTradeKey{Key: key, ExpiryHeight: 90}), source.NewDeposit(key, replaytest.Coin, 5000, ""),
+		source.NewOperations(key, newOrder(1, protocol.Buy, 4000, 1000), protocol.CancelOrder{ID: 1}))
+	for range 10 {
+		source.publishBlock()
+	}
+	n := newTestNode(t, source.Network)
+	n.backfillMutex.Lock()
+	defer n.backfillMutex.Unlock()
+	n.startServer()
+	n.publishBlock()
+	require.Equal(t, true, getJSON[api.Page[api.Order]](n, "/v1/accounts/%s/orders?details=true", seller).History != nil)
+	n.expectError("/v1/accounts/"+key.String()+"/controls?usage=true", http.StatusServiceUnavailable, api.CodeHistoryUnavailable, "")
+}
+
+// blockLedger has one block, whose transactions are final.
+type blockLedger struct {
+	Ledger
+	block *ledger.Block
+}
+
+func (l blockLedger) GetBlock(context.Context, uint64) ([]byte, error) { return l.block.Encode(), nil }
+
+func (l blockLedger) GetTransactionStatus(context.Context, ledger.Hash) (ledgerapi.TransactionStatus, error) {
+	return ledgerapi.TransactionStatus{State: ledgerapi.StateFinal, Height: l.block.Height}, nil
+}
+
+func TestHaltedNodeFindsOnlyAWalletTransferAfterItsHead(t *testing.T) {
+	n := newTestNode(t, historytest.NewNetwork(t))
+	deposit, transfer := n.NewDeposit(buyer, replaytest.Coin, 7, ""), n.NewDeposit(seller, replaytest.Coin, 8, "")
+	transfer.Operations[0].Transfer.To = buyer
+	later := *n.ApplyBlock(deposit, transfer).Source
+	n = newTestNode(t, historytest.NewNetwork(t))
+	n.options.Ledger = blockLedger{n.ledger, &later}
+	n.status.Store(&NodeStatus{State: api.StateHalted, Halt: &api.Halt{}})
+	n.startServer()
+	lookup := getJSON[api.TransactionLookup](n, "/v1/transactions/%s", computeID(transfer))
+	require.Equal(t, []api.WalletTransfer{{To: buyer, Asset: "COIN", Amount: "0.008"}}, lookup.WalletTransfers)
+	require.Equal(t, true, lookup.Inclusion.Final)
+	require.Equal(t, api.TransactionPending, getJSON[api.TransactionLookup](n, "/v1/transactions/%s", computeID(deposit)).Status)
 }

@@ -194,6 +194,9 @@ func (s *Server) completeFromLedger(ctx context.Context, lookup *api.Transaction
 			"The ledger has the transaction in block %d, and this node has seen no effect on the exchange yet.",
 			height,
 		)
+		if status.Final && s.getNodeStatus().State == api.StateHalted {
+			return s.completeWalletTransfer(ctx, lookup, height)
+		}
 	case !lookup.History.HasHeight(height):
 		return newAbsenceError(fmt.Sprintf("the outcome of transaction %s in block %d", lookup.ID, height), lookup.Lookup)
 	default:
@@ -205,4 +208,37 @@ func (s *Server) completeFromLedger(ctx context.Context, lookup *api.Transaction
 		lookup.Summary = fmt.Sprintf("The transaction is in block %d (final) and had no effect on the exchange.", height)
 	}
 	return nil
+}
+
+// completeWalletTransfer completes lookup from the ledger's final block at height, which a halted node never applies, if the
+// transaction only transfers between wallets. The worker bounds the downloads of blocks.
+func (s *Server) completeWalletTransfer(ctx context.Context, lookup *api.TransactionLookup, height uint64) error {
+	if err := s.limits.chargeClient(getClient(ctx), costDownload); err != nil {
+		return err
+	}
+	return s.runOnWorker(ctx, s.workers, func(ctx context.Context) error {
+		block, err := callLedger(ctx, s.ledgerProxy, func() (*ledger.Block, error) {
+			encoded, err := s.options.Ledger.GetBlock(ctx, height)
+			if err != nil {
+				return nil, err
+			}
+			return ledger.DecodeBlock(encoded)
+		})
+		if err != nil {
+			return err
+		}
+		index := slices.IndexFunc(block.Transactions, func(included ledger.IncludedTransaction) bool {
+			return included.ComputeID(s.options.Genesis.ChainID) == lookup.ID
+		})
+		if index < 0 || !s.isWalletTransfer(block.Transactions[index].Operations) {
+			return nil
+		}
+		for operationIndex, operation := range block.Transactions[index].Operations {
+			transfer := history.WalletTransfer{Index: operationIndex, To: operation.Transfer.To, Coin: operation.Transfer.Coin, Amount: operation.Transfer.Amount}
+			lookup.WalletTransfers = append(lookup.WalletTransfers, s.newRenderer(lookup.AsOf).RenderWalletTransfer(transfer))
+		}
+		lookup.Status, lookup.Sender, lookup.Summary = api.TransactionIncluded, block.Transactions[index].Sender, walletTransferSummary
+		lookup.Inclusion = &api.Inclusion{Height: height, TimestampMs: block.TimestampMs, Final: true, TransactionID: lookup.ID}
+		return nil
+	})
 }

@@ -83,9 +83,9 @@ func (s *Server) findProgressInHistory(ctx context.Context, current *transaction
 	if includedHeight > s.getHistoryHeight() {
 		return inMempool, nil
 	}
-	// Only a submission makes the node ask the ledger why the history lacks the transaction.
+	// Only a submission makes the node ask the ledger why the history lacks the transaction, and not once the node has dropped it.
 	read := s.readTransaction
-	if current.receipt != nil {
+	if current.receipt != nil && (includedHeight != 0 || current.stage == "") {
 		read = s.getTransaction
 	}
 	var lookup api.TransactionLookup
@@ -124,12 +124,16 @@ func (s *Server) findProgressInHistory(ctx context.Context, current *transaction
 // isTransferOnHaltedNode reports whether current waits for transfers between wallets on a node that applies no more
 // blocks. The ledger still executes them, and traders need them to move their coins.
 func (s *Server) isTransferOnHaltedNode(current *transactionWait) bool {
-	concernsExchange := func(operation ledger.Operation) bool {
-		return operation.Transfer == nil || operation.Transfer.To == s.options.Genesis.Custody.Address
-	}
-	return current.receipt != nil &&
-		!slices.ContainsFunc(current.receipt.GetTransaction().Signed.Transaction.Operations, concernsExchange) &&
+	return current.receipt != nil && s.isWalletTransfer(current.receipt.GetTransaction().Signed.Transaction.Operations) &&
 		s.getNodeStatus().State == api.StateHalted
+}
+
+const walletTransferSummary = "The coins were transferred on the ledger."
+
+func (s *Server) isWalletTransfer(operations []ledger.Operation) bool {
+	return !slices.ContainsFunc(operations, func(operation ledger.Operation) bool {
+		return operation.Transfer == nil || operation.Transfer.To == s.options.Genesis.Custody.Address
+	})
 }
 
 func (s *Server) findProgressOnLedger(ctx context.Context, current *transactionWait, stage api.Stage) *api.TransactionProgress {
@@ -148,7 +152,7 @@ func (s *Server) findProgressOnLedger(ctx context.Context, current *transactionW
 	}
 	asOf := api.AsOf{Height: status.Height, FinalHeight: ledger.ComputeFinalHeight(status.Height)}
 	return newIncludedProgress(&api.TransactionLookup{
-		Lookup: api.Lookup{AsOf: asOf, Summary: "The coins were transferred on the ledger."},
+		Lookup: api.Lookup{AsOf: asOf, Summary: walletTransferSummary},
 		ID:     id, Status: api.TransactionIncluded, Operations: []api.OperationOutcome{},
 		Inclusion: &api.Inclusion{Height: status.IncludedHeight, Final: status.Final, TransactionID: id},
 	})

@@ -1,8 +1,10 @@
 package server
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -60,6 +62,17 @@ func TestOrderDetailsAreChargedForTheirFills(t *testing.T) {
 		require.Value(n.server.getOrderFromHistory(sender, input))
 		_, err := n.server.getOrderFromHistory(sender, input)
 		require.Equal(t, true, hasCode(err, api.CodeRateLimited))
+
+		ctx := context.WithValue(t.Context(), clientContextKey{}, sender)
+		_, err = n.server.getPortfolio(ctx, &portfolioInput{AddressInput: input.AddressInput})
+		require.Equal(t, true, hasCode(err, api.CodeRateLimited))
+		list := &ordersInput{AddressInput: input.AddressInput, DetailsInput: input.DetailsInput}
+		list.Limit, list.ToMs = 1, timeMsMax
+		for _, list.Status = range []string{api.OrderOpen, "closed"} {
+			_, err = n.server.listOrders(ctx, list)
+			require.Equal(t, true, hasCode(err, api.CodeRateLimited))
+			n.publishSigned(signSellerOperation(0, protocol.CancelOrder{ID: 1}))
+		}
 	})
 }
 
@@ -106,5 +119,27 @@ func TestUnreadResponsesAreBoundedAndFreeTheMetricsHandler(t *testing.T) {
 			}
 		}
 		require.Equal(t, []int{5, 3}, []int{servedCountBeforeReads, blockedCount})
+	})
+}
+
+func TestUnreadPagesAndLinesCountTowardTheTotal(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		n.server.gateway.Activate()
+		large := n.NewOperations(seller, slices.Repeat([]protocol.Operation{protocol.CancelOrder{ID: 1}}, 200)...)
+		n.publishBlock(large)
+		synctest.Wait()
+		n.server.limits.downloads = httpserve.NewBudget(unreservedBodyBytesMax)
+		id := computeID(large).String()
+		for _, path := range []string{"/v1/transactions/" + id, "/v1/submissions/" + id + "?until=included"} {
+			response := stalledResponse{httptest.NewRecorder(), make(chan struct{})}
+			go n.server.serveRequest(response, httptest.NewRequestWithContext(t.Context(), http.MethodGet, path, nil))
+			synctest.Wait()
+			select {
+			case <-response.interrupted:
+			default:
+				close(response.interrupted)
+				t.Errorf("the unread response of %s exceeds the total, but was not evicted", path)
+			}
+		}
 	})
 }

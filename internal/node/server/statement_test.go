@@ -165,7 +165,11 @@ func TestStatementThatADiskFaultPreventsIsUnavailable(t *testing.T) {
 	}
 	n.waitForCompleteHistory()
 	period := require.Value(readHistory(n.server, 0, (&statementInput{AddressInput: AddressInput{buyer}, TimeInput: TimeInput{ToMs: timeMsMax}}).resolvePeriod))
+	waittest.WaitUntil(t, "a block is saved", func() bool { return n.server.history.GetStoredBytes() > 0 })
+	n.backfillMutex.Lock()
+	defer n.backfillMutex.Unlock()
 	waittest.WaitUntil(t, "the statement reads a truncated file", func() bool {
+		n.publishBlock() // Saved blocks leave the memory at the next one.
 		require.NoError(t, filepath.WalkDir(n.options.HistoryDirectory, func(path string, entry fs.DirEntry, err error) error {
 			if err == nil && !entry.IsDir() {
 				_ = os.Truncate(path, 0) // The store may have deleted the file.

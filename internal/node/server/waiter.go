@@ -119,6 +119,9 @@ func (w *waiter) run(ctx context.Context, send func(*api.SubmissionUpdate) error
 		_, headReplaced := w.server.history.GetHead()
 		summary, err := w.refreshAtOneHead(ctx)
 		if err != nil {
+			if w.hasSent && ctx.Err() == nil {
+				_ = send(w.takeUpdate(0)) // The previous update promised another. The lookup's error is the cause of the end.
+			}
 			return err
 		}
 		if summary.isDone || summary.hasDropped {

@@ -310,3 +310,18 @@ func TestOlderCursorStartsAnotherRestore(t *testing.T) {
 		}
 	})
 }
+
+func TestFailedRestoreIsRepeatedAfterADelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hub, replayCount := newTestHub(), 0
+		hub.replay = func(uint64, uint64, func(*history.Records)) { replayCount++ }
+		publishEmptyBlocks(hub, 100, 100)
+		for _, expectedCount := range []int{1, 1, 2} {
+			newTestClient(t, hub).subscribeTo("blocks", api.FormatStreamCursor(newBlockRef(90))).expectMessages(t, api.CodeCursorExpired)
+			if replayCount != expectedCount {
+				t.Errorf("the hub has replayed %d times, expected %d", replayCount, expectedCount)
+			}
+			time.Sleep(restoreRetryDelay / 2)
+		}
+	})
+}
