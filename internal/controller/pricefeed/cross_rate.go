@@ -14,6 +14,8 @@ const narrowSpreadBasisPointsMax = 2_500
 type CrossRate struct {
 	Price       uint64 `json:"price"`
 	SourcePrice uint64 `json:"source_price"`
+	// IsConfigured is set while the node reports a configured price for the market.
+	IsConfigured bool `json:"is_configured,omitzero"`
 }
 
 // CrossRates is indexed by market. It is the only state of a Feed that outlasts the window.
@@ -48,20 +50,6 @@ func (f *Feed) getCrossRate(market int, references *marketPrices) CrossRate {
 	return CrossRate{Price: references[market], SourcePrice: references[f.findSourceMarket(market)]}
 }
 
-// rateEvidence is what one block shows of the prices of a market and of its source market. Each is bounded on both sides, or unbounded.
-type rateEvidence struct{ spread, sourceSpread priceRange }
-
-// collectRateEvidence compares a configured price of market with the token's value if its source market shows no price of its own.
-// Otherwise the price would return to an older rate as soon as it is no longer configured.
-func (f *Feed) collectRateEvidence(block *sample, market int, configuredPrices map[protocol.MarketID]uint64) rateEvidence {
-	source, configuredPrice := f.findSourceMarket(market), configuredPrices[protocol.MarketID(market)]
-	sourcePrice := configuredPrices[protocol.MarketID(source)]
-	if sourcePrice == 0 && configuredPrice != 0 {
-		sourcePrice = f.getCrossRate(market, &block.referencePrices).convertToSource(block.spreads[market]).clampPrice(block.referencePrices[source])
-	}
-	return rateEvidence{selectNarrowSpread(block.spreads[market], configuredPrice), selectNarrowSpread(block.spreads[source], sourcePrice)}
-}
-
 // selectNarrowSpread returns spread if it is narrow, and otherwise price within spread, or unbounded for a price of 0. The quotes
 // prevail, because ComputePrices applies the rate to them.
 func selectNarrowSpread(spread priceRange, price uint64) priceRange {
@@ -77,26 +65,35 @@ func selectNarrowSpread(spread priceRange, price uint64) priceRange {
 
 // updateCrossRates replaces each rate that the window contradicts. A quote that merely holds one price back changes no
 // rate: otherwise each such quote would leave a permanent error, and the errors would add up.
-func (f *Feed) updateCrossRates(references *marketPrices) {
+//
+// It also replaces a rate when its market's price ceases to be configured, or that price would return to an older rate. Doing so
+// any earlier would pair the configured price with a value that one quote has moved, as often as that quote is repeated.
+func (f *Feed) updateCrossRates(references *marketPrices, configuredPrices map[protocol.MarketID]uint64) {
+	computeQuotedPrice := func(market int) uint64 {
+		return f.computeMedianSpread(unbounded, func(s *sample) priceRange { return s.narrowSpreads[market] }).clampPrice(references[market])
+	}
 	for market := range f.catalog.Markets {
-		f.crossRates[market] = f.getCrossRate(market, references)
-		if f.isCrossRateContradicted(market) {
-			spread := f.computeMedianSpread(unbounded, func(s *sample) priceRange { return s.rateEvidence[market].spread })
-			sourceSpread := f.computeMedianSpread(unbounded, func(s *sample) priceRange { return s.rateEvidence[market].sourceSpread })
-			f.crossRates[market] = CrossRate{
-				Price: spread.clampPrice(references[market]), SourcePrice: sourceSpread.clampPrice(references[f.findSourceMarket(market)]),
-			}
+		source, rate := f.findSourceMarket(market), f.getCrossRate(market, references)
+		isConfigured := market != source && configuredPrices[protocol.MarketID(market)] != 0
+		f.crossRates[market] = rate
+		if f.isCrossRateContradicted(market, source) {
+			rate = CrossRate{Price: computeQuotedPrice(market), SourcePrice: computeQuotedPrice(source)}
+		} else if rate.IsConfigured && !isConfigured {
+			spread := f.computeMedianSpread(unbounded, func(s *sample) priceRange { return s.spreads[market] })
+			rate = CrossRate{Price: spread.clampPrice(references[market]), SourcePrice: f.computeSourcePrices(*references)[source]}
 		}
+		rate.IsConfigured = isConfigured
+		f.crossRates[market] = rate
 	}
 }
 
-// isCrossRateContradicted reports whether the evidence of a majority of the window excludes the rate of market.
+// isCrossRateContradicted reports whether both markets had narrow spreads that exclude the rate in a majority of the window.
 // It compares each block separately, because the two medians may have only one block in common.
-func (f *Feed) isCrossRateContradicted(market int) bool {
+func (f *Feed) isCrossRateContradicted(market, source int) bool {
 	var blockCount int
 	for stored := range f.iterateSamples(WindowBlocks) {
-		evidence := &stored.rateEvidence[market]
-		if converted := f.crossRates[market].convertToSource(evidence.spread); converted.high < evidence.sourceSpread.low || converted.low > evidence.sourceSpread.high {
+		converted, sourceSpread := f.crossRates[market].convertToSource(stored.narrowSpreads[market]), stored.narrowSpreads[source]
+		if converted.high < sourceSpread.low || converted.low > sourceSpread.high {
 			blockCount++
 		}
 	}

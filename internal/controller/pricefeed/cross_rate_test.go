@@ -149,8 +149,25 @@ func TestPriceStaysWhenItIsNoLongerConfiguredBesideAThinSourceMarket(t *testing.
 		n.replaceQuotes(kalCoin, coinQuotes.low, coinQuotes.high)
 		n.produceBlocks(WindowBlocks)
 		n.configuredPrices = nil
+		if coinQuotes.low == 0 {
+			n.feed = New(n.feed.catalog, n.feed.CrossRates())
+		}
 		n.produceBlocks(convergenceBlocks)
 		n.expectPrices(4_000, 500)
+	}
+}
+
+func TestRepeatedQuoteInAConfiguredMarketMovesTheIdleOneOnce(t *testing.T) {
+	for expected, quotes := range map[uint64]priceRange{2_800: {high: 700}, 4_200: {low: 1_050}} {
+		n := startFundedNetwork(t)
+		n.configuredPrices = map[protocol.MarketID]uint64{kalUSD: 1_000}
+		for range 3 {
+			n.replaceQuotes(kalUSD, quotes.low, quotes.high)
+			n.produceBlocks(convergenceBlocks)
+			n.replaceQuotes(kalUSD, 0, 0)
+			n.produceBlocks(2 * WindowBlocks)
+			n.expectPrices(expected, 1_000)
+		}
 	}
 }
 

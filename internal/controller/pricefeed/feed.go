@@ -42,8 +42,8 @@ type sample struct {
 	referencePrices marketPrices
 	// spreads holds each market's standing bid and ask prices.
 	spreads [protocol.MarketsMax]priceRange
-	// rateEvidence is indexed by market, like the cross rates.
-	rateEvidence [protocol.MarketsMax]rateEvidence
+	// narrowSpreads holds the evidence for the cross rates; see selectNarrowSpread.
+	narrowSpreads [protocol.MarketsMax]priceRange
 	sampleV2
 }
 
@@ -75,12 +75,12 @@ func (f *Feed) AddBlock(block *event.Block, state *exchange.State, configuredPri
 		added.spreads[market] = f.measureSpread(block, state, market)
 	}
 	added.markObstructionsV2(block, state)
-	for market := range f.catalog.Markets {
-		added.rateEvidence[market] = f.collectRateEvidence(&added, market, configuredPrices)
+	for market := range protocol.MarketID(len(f.catalog.Markets)) {
+		added.narrowSpreads[market] = selectNarrowSpread(added.spreads[market], configuredPrices[market])
 	}
 	f.window[block.Height%WindowBlocks] = added
 	f.height = block.Height
-	f.updateCrossRates(&added.referencePrices)
+	f.updateCrossRates(&added.referencePrices, configuredPrices)
 }
 
 func (f *Feed) measureSpread(block *event.Block, state *exchange.State, market protocol.MarketID) priceRange {
@@ -128,13 +128,7 @@ type Report struct {
 // Each token has one value: its source market's reference price, clamped to the quotes of all its markets. No other
 // reference price enters that value, so markets cannot copy each other in a cycle, even if the nodes' cross rates differ.
 func (f *Feed) ComputePrices(references marketPrices, previous Report) []uint64 {
-	sourcePrices := references
-	// In this order a source market's own quotes come last, and prevail.
-	for market := range slices.Backward(f.catalog.Markets) {
-		spread := f.computeMedianSpread(unbounded, func(s *sample) priceRange { return s.spreads[market] })
-		source := f.findSourceMarket(market)
-		sourcePrices[source] = f.getCrossRate(market, &references).convertToSource(spread).clampPrice(sourcePrices[source])
-	}
+	sourcePrices := f.computeSourcePrices(references)
 	prices := make([]uint64, len(f.catalog.Markets))
 	for market := range prices {
 		price := f.getCrossRate(market, &references).convertFromSource(sourcePrices[f.findSourceMarket(market)])
@@ -145,6 +139,18 @@ func (f *Feed) ComputePrices(references marketPrices, previous Report) []uint64 
 	}
 	f.abstainV2(prices, &references)
 	return prices
+}
+
+// computeSourcePrices returns the value of each token, at the index of its source market.
+func (f *Feed) computeSourcePrices(references marketPrices) marketPrices {
+	sourcePrices := references
+	// In this order a source market's own quotes come last, and prevail.
+	for market := range slices.Backward(f.catalog.Markets) {
+		spread := f.computeMedianSpread(unbounded, func(s *sample) priceRange { return s.spreads[market] })
+		source := f.findSourceMarket(market)
+		sourcePrices[source] = f.getCrossRate(market, &references).convertToSource(spread).clampPrice(sourcePrices[source])
+	}
+	return sourcePrices
 }
 
 func (f *Feed) findSample(height uint64) (*sample, bool) {
