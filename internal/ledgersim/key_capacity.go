@@ -2,6 +2,7 @@ package ledgersim
 
 import (
 	"math"
+	"slices"
 
 	"github.com/kaldera-market/kaldera/ledger"
 )
@@ -9,6 +10,9 @@ import (
 // defaultFreeKeysMax is the default of Options.FreeKeysMax. Authorities stay in the state for ever and cost no fee, so blocks
 // limit their growth. Nothing refuses one: a custody account without priority cannot withdraw a sealed rotation.
 const defaultFreeKeysMax = 1_000_000
+
+// oldestChangesBytesMax is the part of a congested block that limitAddedKeys gives out. It holds any one authority.
+const oldestChangesBytesMax = 16 << 10
 
 // countAdditionalKeys returns the number of keys beyond the first.
 func countAdditionalKeys(authority *ledger.Authority) int {
@@ -23,8 +27,9 @@ func (s *state) setAuthority(changed *account, authority *ledger.Authority, vers
 	changed.authority, changed.authorityVersion = authority, version
 }
 
-// limitAddedKeys sets s.remainingKeys. On a ledger with FreeKeysMax keys, that is one full authority, so the oldest
-// change always fits. The richest sender's change does not count, so that no queue of dust accounts delays a custody account.
+// limitAddedKeys sets s.remainingKeys. On a ledger with FreeKeysMax keys, that is one full authority, which goes to the
+// oldest changes first, so that no newer one overtakes them in every block. The richest sender's change does not count, so that
+// no queue of dust accounts delays a custody account.
 func (l *Ledger) limitAddedKeys(s *selection) {
 	if l.state.additionalKeyCount < l.options.FreeKeysMax {
 		s.remainingKeys = math.MaxInt
@@ -40,4 +45,6 @@ func (l *Ledger) limitAddedKeys(s *selection) {
 	if richest != nil {
 		richest.addedKeyCount = 0
 	}
+	changes := slices.DeleteFunc(slices.Clone(s.ordinary), func(index uint32) bool { return s.items[index].addedKeyCount == 0 })
+	s.selectInOrder(changes, unlimitedShare, capacity{max(0, s.remaining.bytes-oldestChangesBytesMax), s.remaining.transfers})
 }

@@ -36,4 +36,18 @@ func TestFullLedgerAddsFewKeysInEachBlockAndRefusesNoAuthority(t *testing.T) {
 	f.expectNextBlock(priority, queued[0], rich, rotation)
 	f.expectNextBlock(queued[1], queued[2])
 	f.expectNextBlock(queued[3])
+
+	// Transfers congest the block, so the other changes are ranked by balance.
+	oldest := ledger.NewPrivateKey(ledger.Seed{0xff, 0xfe})
+	f.expectAccepted(signOperations(f.keys[3], 0, 0, newTransfers(1, oldest.Address(), 1)))
+	f.ProduceBlock(0)
+	f.expectAccepted(signOperations(oldest, 0, 0, newAuthorityChange(1, f.keys...)))
+	for _, key := range f.keys[4:7] {
+		f.expectAccepted(signOperations(key, 0, 0, newAuthorityChange(1, f.keys...)))
+	}
+	for _, key := range f.keys[7:9] {
+		f.expectAccepted(signOperations(key, 0, 0, newTransfers(ledger.TransfersPerBlockMax, recipient, 1)))
+	}
+	f.ProduceBlock(0)
+	require.Equal(t, 1, f.GetAccount(oldest.Address()).AuthorityVersion)
 }

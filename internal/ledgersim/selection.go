@@ -53,9 +53,10 @@ func (l *Ledger) selectEntries() []*entry {
 		schedule:  l.buildSchedule(),
 		remaining: capacity{l.options.BlockBytesMax - binary.MaxVarintLen32, ledger.TransfersPerBlockMax},
 	}
-	l.limitAddedKeys(&s)
 	s.selectInOrder(s.priority, unlimitedShare, capacity{})
-	if s.remaining.canHold(s.ordinarySize) {
+	isUncongested := s.remaining.canHold(s.ordinarySize)
+	l.limitAddedKeys(&s)
+	if isUncongested {
 		s.selectInOrder(s.ordinary, unlimitedShare, capacity{})
 	} else {
 		s.selectReserves(l.listReserveAccounts(), l.options.BlockBytesMax/blockFractionDivisor)

@@ -31,7 +31,8 @@ type acceptedLoss struct {
 	HeadHeight uint64 `json:"head_height"`
 	// ProvenHeight is that of the last header in lostHeadsFileName, or 0.
 	ProvenHeight uint64 `json:"proven_height,omitempty"`
-	// IsUnconditional is clear if a node may still object, during a headCheck at HeadHeight.
+	// IsUnconditional is clear if a node may still object, during a headCheck whose head precedes the recovery.
+	// Replicas can be recovered at different heights, so HeadHeight does not identify that check.
 	IsUnconditional bool `json:"is_unconditional"`
 }
 
@@ -74,7 +75,7 @@ func (r *replica) copyAcceptedLosses(ctx context.Context, index int) error {
 func (r *replica) isLossAccepted(head ledger.Header) (bool, error) {
 	check := r.headCheck.Load()
 	coversHead := func(loss acceptedLoss) bool {
-		isChecking := check != nil && check.headHeight <= loss.HeadHeight && time.Now().Before(check.endTime)
+		isChecking := check != nil && check.headTimestampMs <= loss.TimestampMsMax && time.Now().Before(check.endTime)
 		return head.TimestampMs <= loss.TimestampMsMax && (loss.IsUnconditional || !isChecking) && !r.mayFollowLoss(head, loss)
 	}
 	if losses, err := r.directory.loadAcceptedLosses(); err != nil || slices.ContainsFunc(losses, coversHead) {

@@ -40,3 +40,14 @@ func (r *replica) openOrReplace(name string, open func() error) error {
 	}
 	return open()
 }
+
+// clearCorruptionMarker removes the marker, if there is one, once the whole chain is readable again.
+func (d *dataDirectory) clearCorruptionMarker() error {
+	if !d.hasEntry(corruptionMarkerPath) {
+		return nil
+	}
+	if err := d.chain.VerifyRecords(); err != nil {
+		return fmt.Errorf("%w; restore the damaged file, or use a copy of an undamaged directory: %w", errMarkedCorrupt, err)
+	}
+	return os.Remove(d.joinPath(corruptionMarkerPath))
+}

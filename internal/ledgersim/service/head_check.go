@@ -18,9 +18,9 @@ const (
 // headCheck is the period before a leader's first timed block. It has a length only if the chain may have
 // continued without these disks. One node can then stop the leader before it replaces a block.
 type headCheck struct {
-	term       uint64
-	headHeight uint64
-	endTime    time.Time
+	term            uint64
+	headTimestampMs uint64
+	endTime         time.Time
 }
 
 // beginHeadCheck returns the check of a local leadership. Only the first call begins it.
@@ -28,14 +28,15 @@ func (r *replica) beginHeadCheck(leadership *replication.Leadership) *headCheck 
 	if check := r.headCheck.Load(); check != nil && check.term == leadership.Term {
 		return check
 	}
-	check := &headCheck{term: leadership.Term, headHeight: r.feed.getTip().getHead().Height}
+	head := r.feed.getTip().getHead()
+	check := &headCheck{term: leadership.Term, headTimestampMs: head.TimestampMs}
 	ctx, cancel := context.WithTimeout(leadership.Lifetime, headCheckQueryTimeout)
 	defer cancel()
 	// A devnet recovers a single replica with the heads of all its nodes.
 	isDevelopment := r.directory.hasEntry(developmentFileName)
-	isExempt := isDevelopment && (check.headHeight == 0 || r.peers.CountReplicas() == 1)
+	isExempt := isDevelopment && (head.Height == 0 || r.peers.CountReplicas() == 1)
 	if (!isDevelopment && r.mayHaveRunElsewhere()) || (!isExempt && r.group.QueryAwaitsHeads(ctx)) {
-		r.config.Logger.Info("the next block waits, so that nodes can show newer blocks", "height", check.headHeight, "delay", HeadCheckDuration)
+		r.config.Logger.Info("the next block waits, so that nodes can show newer blocks", "height", head.Height, "delay", HeadCheckDuration)
 		check.endTime = time.Now().Add(HeadCheckDuration)
 	}
 	r.headCheck.Store(check)

@@ -60,12 +60,15 @@ func Recover(directory string, options RecoverOptions) (_ Recovery, err error) {
 		return Recovery{}, err
 	}
 	r.genesis = loaded.Genesis
-	if r.directory, err = openDataDirectory(directory); err != nil {
+	if r.directory, err = lockDataDirectory(directory); err != nil {
 		return Recovery{}, err
 	}
 	defer func() { err = errors.Join(err, r.directory.Close()) }()
-	if r.directory.hasEntry(corruptionMarkerPath) {
-		return Recovery{}, fmt.Errorf("%w; replace the directory with a copy of an undamaged one", errMarkedCorrupt)
+	if err := r.directory.openChain(func(error) {}); err != nil { // The failed read returns the error.
+		return Recovery{}, err
+	}
+	if err := r.directory.clearCorruptionMarker(); err != nil {
+		return Recovery{}, err
 	}
 	if r.feed, err = loadFeed(r.directory.chain, r.genesis.ChainID); err != nil {
 		return Recovery{}, err

@@ -3,6 +3,7 @@ package service_test
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -16,6 +17,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/keyfile"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -231,11 +233,57 @@ func TestRecoveryOutranksTheWatermarkOnAnotherMachine(t *testing.T) {
 	f.expectHead(published, 0, 1)
 }
 
-func TestRecoveryRefusesAChainThatIsMarkedCorrupt(t *testing.T) {
+func TestRecoveryRefusesAChainThatIsMarkedCorruptUntilItIsRepaired(t *testing.T) {
 	directory, config := initProductionLedger(t)
-	require.NoError(t, os.WriteFile(filepath.Join(directory, "chain", "corrupt"), nil, 0o600))
-	_, err := service.Recover(directory, service.RecoverOptions{WatermarkDirectory: config.WatermarkDirectory})
-	require.ErrorContains(t, err, "chain/corrupt")
+	options, markerPath := service.RecoverOptions{WatermarkDirectory: config.WatermarkDirectory}, filepath.Join(directory, "chain", "corrupt")
+	require.Value(service.Recover(directory, options)) // Opening a database moves its log into a table.
+	require.NoError(t, os.WriteFile(markerPath, nil, 0o600))
+	flipBit := func(content []byte) []byte {
+		content[20] ^= 1
+		return content
+	}
+	damageFiles(t, filepath.Join(directory, "chain", "*.sst"), flipBit)
+	_, err := service.Recover(directory, options)
+	require.Equal(t, true, store.IsCorruption(err))
+	damageFiles(t, filepath.Join(directory, "chain", "*.sst"), flipBit)
+	require.Value(service.Recover(directory, options))
+	_, err = os.Stat(markerPath)
+	require.Equal(t, true, os.IsNotExist(err))
+}
+
+func TestLossThatALaggingReplicaAcceptedStillLetsNodesObject(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		directory, config := initProductionLedger(t)
+		var backups []string
+		for range 2 {
+			require.Value(runTimedLedger(t, directory, config, 2*time.Second, ledgerapi.SignedHeads{}))
+			backups = append(backups, copyDirectory(t, directory))
+		}
+		lost := require.Value(runTimedLedger(t, directory, config, 5*time.Second, ledgerapi.SignedHeads{}))
+		options := service.RecoverOptions{WatermarkDirectory: config.WatermarkDirectory, DiscardsWatermark: true, AcceptsLoss: true}
+		require.Value(service.Recover(backups[0], options))
+		require.NoError(t, os.Rename(filepath.Join(backups[0], "accepted-losses.json"), filepath.Join(backups[1], "accepted-losses.json")))
+		require.Value(service.Recover(backups[1], options))
+		_, err := runTimedLedger(t, backups[1], config, time.Second, lost)
+		require.ErrorContains(t, err, "lacks published blocks")
+	})
+}
+
+func TestIndexOfAbandonedBlocksIsRebuilt(t *testing.T) {
+	for _, replacedCount := range []int{0, 6} {
+		f, backup := newBackedUpFixture(t)
+		payment, abandonedIndex := f.signPayments(1)[0], filepath.Join(f.directory, "index")
+		f.expectStatus(payment, ledgerapi.StateFinal, 3)
+		f.directory = backup
+		require.NoError(t, f.recoverDirectory(service.RecoverOptions{AbandonsLostBlocks: true}))
+		f.restartServer()
+		f.produceBlocks(replacedCount)
+		require.NoError(t, f.Close())
+		require.NoError(t, errors.Join(os.RemoveAll(filepath.Join(backup, "index")), os.Rename(abandonedIndex, filepath.Join(backup, "index"))))
+		f.restartServer()
+		f.produceBlocks(6)
+		f.expectStatus(payment, ledgerapi.StateUnknown, 0)
+	}
 }
 
 func TestNodeCanStopASingleReplicaOnItsFormerMachine(t *testing.T) {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
@@ -16,6 +17,8 @@ const (
 	prefixTransaction byte = iota + 1
 	prefixTransfer
 	prefixIndexedHeight
+	// prefixIndexedHash holds the hash of the block at that height. Releases up to c6e7c95 stored none.
+	prefixIndexedHash
 )
 
 // transactionKeyBytes is how much of a transaction id is indexed. Matching another's id in 16 bytes
@@ -47,13 +50,29 @@ func OpenIndex(
 // Close releases the database.
 func (i *Index) Close() error { return i.database.Close() }
 
-// LoadHeight returns the height of the last block that SaveBlock stored, or 0.
+// LoadHeight returns the height of the last block that SaveBlock stored, or 0. It fails if the Chain lacks that block, as after
+// a recovery: the blocks that replace abandoned ones have their heights and branches.
 func (i *Index) LoadHeight() (height uint64, err error) {
 	err = loadJSON(i.database, []byte{prefixIndexedHeight}, &height)
 	if errors.Is(err, ErrNotFound) {
 		return 0, nil
 	}
-	return height, err
+	if err != nil {
+		return 0, err
+	}
+	header, err := i.chain.LoadHeader(height)
+	if err != nil {
+		return 0, err
+	}
+	expected := header.ComputeHash(i.chainID)
+	switch actual, err := loadBytes(i.database, []byte{prefixIndexedHash}); {
+	case errors.Is(err, ErrNotFound):
+	case err != nil:
+		return 0, err
+	case !bytes.Equal(actual, expected[:]):
+		return 0, fmt.Errorf("indexed block %d has hash %x, expected %s", height, actual, expected)
+	}
+	return height, nil
 }
 
 // SaveBlock indexes a block of the Chain. Indexing a block again is harmless.
@@ -70,7 +89,8 @@ func (i *Index) SaveBlock(block *ledger.Block) error {
 			return err
 		}
 	}
-	if err := putJSON(batch, []byte{prefixIndexedHeight}, block.Height); err != nil {
+	hash := block.ComputeHash(i.chainID)
+	if err := errors.Join(putJSON(batch, []byte{prefixIndexedHeight}, block.Height), batch.Set([]byte{prefixIndexedHash}, hash[:], nil)); err != nil {
 		return err
 	}
 	return batch.Commit(pebble.NoSync)

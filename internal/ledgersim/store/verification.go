@@ -135,3 +135,15 @@ func (c *Chain) VerifyHeaders(chainID ledger.ChainID) error {
 		return nil
 	})
 }
+
+// VerifyRecords reads every record, so that Pebble checks its checksum.
+func (c *Chain) VerifyRecords() error {
+	iterator, err := c.database.NewIter(nil)
+	if err != nil {
+		return err
+	}
+	for iterator.First(); iterator.Valid() && err == nil; iterator.Next() {
+		_, err = iterator.ValueAndErr()
+	}
+	return errors.Join(err, iterator.Close())
+}
