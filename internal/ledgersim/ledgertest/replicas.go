@@ -21,8 +21,8 @@ import (
 
 // ReplicaSet is a replicated ledger in this process, whose replicas can be stopped and cut off.
 //
-// Raft's clock runs only from a fault until WaitForLeader returns, so a slow machine cannot cause an election
-// that the test does not expect.
+// Raft's clock runs only from a fault until WaitForLeader returns, and a ping times out only if its link is cut.
+// So a slow machine cannot cause an election or a disconnection that the test does not expect.
 type ReplicaSet struct {
 	// Servers holds the latest server of each replica, which may be closed.
 	Servers     []*Server
@@ -78,6 +78,9 @@ func (s *ReplicaSet) Start(indexes ...int) {
 			Ticks: s.startTicker(),
 			DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
 				return s.dialReplica(ctx, index, slices.Index(s.addresses, address))
+			},
+			WithPingTimeout: func(ctx context.Context, toIndex int, timeout time.Duration) (context.Context, context.CancelFunc) {
+				return s.withPingTimeout(ctx, index, toIndex, timeout)
 			},
 		}
 		config.Logger = slog.New(slog.NewTextHandler(s.t.Output(), nil)).With("replica", index)
@@ -150,8 +153,27 @@ func (s *ReplicaSet) findLeader(indexes []int) int {
 	return leaderIndex
 }
 
+func (s *ReplicaSet) isLinkCut(fromIndex, toIndex int) bool {
+	return s.isIsolated[fromIndex].Load() || s.isIsolated[toIndex].Load()
+}
+
+// withPingTimeout returns a context that ends after timeout if the link is cut then. A link that has healed needs no
+// timeout: TLS detects the lost bytes with the next ping.
+func (s *ReplicaSet) withPingTimeout(ctx context.Context, fromIndex, toIndex int, timeout time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	timer := time.AfterFunc(timeout, func() {
+		if s.isLinkCut(fromIndex, toIndex) {
+			cancel()
+		}
+	})
+	return ctx, func() {
+		timer.Stop()
+		cancel()
+	}
+}
+
 func (s *ReplicaSet) dialReplica(ctx context.Context, fromIndex, toIndex int) (net.Conn, error) {
-	isCut := func() bool { return s.isIsolated[fromIndex].Load() || s.isIsolated[toIndex].Load() }
+	isCut := func() bool { return s.isLinkCut(fromIndex, toIndex) }
 	s.DialCount.Add(1)
 	address := s.listenAddresses[toIndex].Load()
 	if address == nil || isCut() {

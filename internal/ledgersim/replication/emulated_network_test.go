@@ -20,16 +20,16 @@ import (
 )
 
 const (
-	// emulatedDelay is below half of paddingRoundTripThreshold, because padding takes seconds with the race detector.
 	emulatedDelay          = 4 * time.Millisecond
 	emulatedBytesPerSecond = 10_000_000
 )
 
-// emulatedNetwork runs Groups on synctest's clock, with emulatedDelay between any two of them.
+// emulatedNetwork runs Groups on synctest's clock, with delay between any two of them.
 type emulatedNetwork struct {
 	pipeNetwork
 	t        *testing.T
 	replicas []*emulatedReplica
+	delay    time.Duration
 	// A connection that carries a segment of over 1,000 bytes while dropsLargeSegments is set delivers nothing more.
 	dropsLargeSegments atomic.Bool
 	// While isTCPOnly is set, every datagram is lost. As in TCP, the first segment after a pause needs no acknowledgement.
@@ -56,7 +56,11 @@ type emulatedReplica struct {
 }
 
 func startEmulatedNetwork(t *testing.T, replicaCount int) *emulatedNetwork {
-	n := &emulatedNetwork{pipeNetwork: pipeNetwork{listeners: map[string]*pipeListener{}}, t: t}
+	return startEmulatedNetworkWithDelay(t, replicaCount, emulatedDelay)
+}
+
+func startEmulatedNetworkWithDelay(t *testing.T, replicaCount int, delay time.Duration) *emulatedNetwork {
+	n := &emulatedNetwork{pipeNetwork: pipeNetwork{listeners: map[string]*pipeListener{}}, t: t, delay: delay}
 	var addresses []string
 	for index := range replicaCount {
 		ctx, cancel := context.WithCancel(context.Background())
@@ -110,7 +114,7 @@ func (n *emulatedNetwork) copyWithDelay(source, destination net.Conn, senderInde
 				return
 			}
 			sender.sentBytes.Add(int64(length))
-			segments <- segment{bytes.Clone(buffer[:length]), time.Now().Add(emulatedDelay)}
+			segments <- segment{bytes.Clone(buffer[:length]), time.Now().Add(n.delay)}
 		}
 	}()
 	defer destination.Close()

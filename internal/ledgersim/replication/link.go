@@ -135,7 +135,7 @@ func (l *link) runConnections(ctx context.Context) error {
 		writeAppend = l.writeAppend
 		tasks.Go(func() error { return writeQueued(ctx, appends, l.transfers, l.writeTransfer) })
 		tasks.Go(func() error { return writeQueued(ctx, appends, l.forwardedChunks, l.writeForwardedChunk) })
-		tasks.Go(func() error { return probeConnection(ctx, appends) })
+		tasks.Go(func() error { return l.probeConnection(ctx, appends) })
 		tasks.Go(func() error { return l.writePadding(ctx, appends) })
 	}
 	tasks.Go(func() error { return writeQueued(ctx, appends, l.appends, skipRepetitions(writeAppend)) })
@@ -159,10 +159,8 @@ func (l *link) sendPings(ctx context.Context, connection *websocket.Conn, tasks 
 	var mutex sync.Mutex
 	l.roundTripMin.Store(int64(pingTimeout))
 	sendPing := func() error {
-		ctx, cancel := context.WithTimeout(ctx, pingTimeout)
-		defer cancel()
 		recordPong, startTime := l.scheduler.RecordPing(), time.Now()
-		err := connection.Ping(ctx)
+		err := l.pingConnection(ctx, connection, pingTimeout)
 		if err == nil {
 			roundTrip := time.Since(startTime)
 			mutex.Lock()
@@ -183,13 +181,17 @@ func (l *link) sendPings(ctx context.Context, connection *websocket.Conn, tasks 
 
 // probeConnection fails once connection stops delivering. A firewall can lose the state of one connection, and Raft's
 // heartbeats would continue on the other.
-func probeConnection(ctx context.Context, connection *websocket.Conn) (err error) {
+func (l *link) probeConnection(ctx context.Context, connection *websocket.Conn) (err error) {
 	for err == nil && wait.Sleep(ctx, appendPingInterval) {
-		pingCtx, cancel := context.WithTimeout(ctx, appendPingTimeout)
-		err = connection.Ping(pingCtx)
-		cancel()
+		err = l.pingConnection(ctx, connection, appendPingTimeout)
 	}
 	return err
+}
+
+func (l *link) pingConnection(ctx context.Context, connection *websocket.Conn, timeout time.Duration) error {
+	ctx, cancel := l.peers.WithPingTimeout(ctx, l.index, timeout)
+	defer cancel()
+	return connection.Ping(ctx)
 }
 
 // writeQueued calls write with each value of queue, until that fails or ctx ends.

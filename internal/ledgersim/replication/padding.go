@@ -18,9 +18,10 @@ const (
 )
 
 // writePadding sends a block's worth of zeros on a new connection. TCP's windows grow only with the data that has
-// arrived, so the first large blocks would otherwise take several more round trips.
+// arrived, so the first large blocks would otherwise take several more round trips. A connection from
+// Membership.DialContext gets none, because its round trip is no effect of a TCP path.
 func (l *link) writePadding(ctx context.Context, connection *websocket.Conn) error {
-	if !wait.Sleep(ctx, paddingDelay) || time.Duration(l.roundTripMin.Load()) < paddingRoundTripThreshold {
+	if l.peers.DialContext != nil || !wait.Sleep(ctx, paddingDelay) || time.Duration(l.roundTripMin.Load()) < paddingRoundTripThreshold {
 		return nil
 	}
 	padding := frame{kind: kindPadding, data: make([]byte, chunkBytes)}.encode()

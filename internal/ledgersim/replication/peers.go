@@ -97,6 +97,11 @@ func NewPeers(membership Membership, producerKey *ledger.PrivateKey) (*Peers, er
 	if membership.CountReceivedBytes == nil {
 		peers.CountReceivedBytes = new(inboundCounter).countReceivedBytes
 	}
+	if membership.WithPingTimeout == nil {
+		peers.WithPingTimeout = func(ctx context.Context, _ int, timeout time.Duration) (context.Context, context.CancelFunc) {
+			return context.WithTimeout(ctx, timeout)
+		}
+	}
 	peers.datagramKey, err = hkdf.Key(sha256.New, seed[:], nil, "kaldera replica datagram", sha256.Size)
 	return peers, err
 }

@@ -143,7 +143,7 @@ func TestMirrorRefusesAnotherProducerKey(t *testing.T) {
 }
 
 func TestMirrorKeepsItsSubscribersThroughAnElection(t *testing.T) {
-	f := startReplicas(t, 3, service.Config{})
+	f := startReplicasSerially(t, 3, service.Config{})
 	leader, followers := f.waitForRoles()
 	mirror := f.startMirror(t.TempDir(), f.Servers[followers[0]].URL)
 	mirror.waitForBlock(0)

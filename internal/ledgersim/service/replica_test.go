@@ -26,6 +26,12 @@ type replicaFixture struct {
 
 func startReplicas(t *testing.T, count int, config service.Config) *replicaFixture {
 	t.Parallel()
+	return startReplicasSerially(t, count, config)
+}
+
+// startReplicasSerially is for a test whose request waits through an election. That wait has a wall-clock timeout, so the
+// election must not compete with the replicas of all parallel tests.
+func startReplicasSerially(t *testing.T, count int, config service.Config) *replicaFixture {
 	config.EnableAdmin = true
 	single := newFixture(t, 3, config)
 	require.NoError(t, single.Close())
