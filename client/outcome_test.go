@@ -321,3 +321,13 @@ func TestSwitchOfAKeyThatABackfillingNodeCannotClearIsNoSuccess(t *testing.T) {
 		require.Equal(t, true, errors.Is(getError(), ErrUnusedAccount))
 	})
 }
+
+func TestWaitAllFinalReportsARejectionAfterConfirmSubmitted(t *testing.T) {
+	runWithTrader(t, TraderOptions{Confirmation: ConfirmSubmitted}, func(t *testing.T, f *traderFixture) {
+		f.setBehaviors(reportsRejections, reportsRejections, reportsRejections)
+		require.NoError(t, f.startOrder()())
+		getError := f.startWaitAllFinal()
+		f.base.produceBlocks(2 * finalBlocks)
+		require.ErrorContains(t, getError(), "was rejected")
+	})
+}

@@ -10,4 +10,4 @@
 
 **Cost:** Beyond that bound the lookup answers 503.
 
-**Tests:** `TestOrdersWithOneIDAreFoundInOneScan`.
+**Tests:** `TestOrdersWithOneIDAreFoundInOneScan`. At first no test failed without the bound. One now does for each part.

@@ -10,4 +10,4 @@
 
 **Cost:** Beyond that, the client that holds most loses a response.
 
-**Tests:** `TestUnreadResponsesAreBoundedAndFreeTheMetricsHandler`.
+**Tests:** `TestUnreadResponsesAreBoundedAndFreeTheMetricsHandler`, `TestUnreadPagesAndLinesCountTowardTheTotal`. At first no test failed without the bound on pages and on the lines of a wait. One now does for each part.

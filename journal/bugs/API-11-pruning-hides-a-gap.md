@@ -10,4 +10,4 @@
 
 **Cost:** None.
 
-**Tests:** `TestPrunedClassDoesNotHideTheGapOfAnother`.
+**Tests:** `TestPrunedClassDoesNotHideTheGapOfAnother`. A later check removed the fix and saw the failure.

@@ -10,4 +10,4 @@
 
 **Cost:** Readers of large orders reach their rate limit sooner.
 
-**Tests:** `TestOrderDetailsAreChargedForTheirFills`.
+**Tests:** `TestOrderDetailsAreChargedForTheirFills`. At first no test failed without the charge for portfolios and lists. One now does for each part.

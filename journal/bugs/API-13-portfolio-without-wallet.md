@@ -10,4 +10,4 @@
 
 **Cost:** One read for each block until the table is loaded.
 
-**Tests:** `TestPortfolioOmitsTheWalletOfAnotherBlockAndIsReadAgain`, `TestStatementThatADiskFaultPreventsIsUnavailable`.
+**Tests:** `TestPortfolioOmitsTheWalletOfAnotherBlockAndIsReadAgain`, `TestStatementThatADiskFaultPreventsIsUnavailable`. A later check removed the fix and saw the failure.

@@ -6,8 +6,8 @@
 
 **Cause:** The balance and the branch check came from different sources.
 
-**Fix:** The ledger returns the block hash with the balance, and the node compares it.
+**Fix:** The ledger returns the block hash with the balance, and the node compares it. API-23 covers a halted node.
 
 **Cost:** A replica of an earlier release names no hash, so the race remains until it is upgraded.
 
-**Tests:** `TestReservesRefuseTheBalanceOfAnotherBranch`.
+**Tests:** `TestReservesRefuseTheBalanceOfAnotherBranch`. A later check removed the fix and saw the failure.

@@ -10,4 +10,4 @@
 
 **Cost:** Later reads wait for the block.
 
-**Tests:** `TestSlowReadsOfOneBlockHaveATotalBound`.
+**Tests:** `TestSlowReadsOfOneBlockHaveATotalBound`. A later check removed the fix and saw the failure.

@@ -10,4 +10,4 @@
 
 **Cost:** More replays after a restart.
 
-**Tests:** `TestOlderCursorStartsAnotherRestore`.
+**Tests:** `TestOlderCursorStartsAnotherRestore`, `TestFailedRestoreIsRepeatedAfterADelay`. At first no test failed without the repetition. One now does for each part.

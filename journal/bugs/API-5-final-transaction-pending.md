@@ -10,4 +10,4 @@
 
 **Cost:** One read of the account table for each queued transaction of a wait.
 
-**Tests:** `TestRepeatedFinalTransactionIsNotPending`.
+**Tests:** `TestRepeatedFinalTransactionIsNotPending`. A later check removed the fix and saw the failure.

@@ -10,4 +10,4 @@
 
 **Cost:** A lagging node omits the wallet.
 
-**Tests:** `TestPortfolioOmitsTheWalletOfAnotherBlockAndIsReadAgain`, `TestPreflightNamesTheBlockOfItsQuote`.
+**Tests:** `TestPortfolioOmitsTheWalletOfAnotherBlockAndIsReadAgain`, `TestPreflightNamesTheBlockOfItsQuote`. A later check removed the fix and saw the failure.

@@ -10,4 +10,4 @@
 
 **Cost:** That refusal.
 
-**Tests:** `TestBackfillingNodeMarksItsValues`.
+**Tests:** `TestBackfillingNodeMarksItsValues`, `TestBackfillingNodeMarksOrderDetailsAndCallsNoKeyUnused`. At first no test failed without the mark on open orders, or without the refusal. One now does for each part.

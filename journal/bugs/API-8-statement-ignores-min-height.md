@@ -10,4 +10,4 @@
 
 **Cost:** A second replay.
 
-**Tests:** `TestReplayedStatementRespectsMinHeight`.
+**Tests:** `TestReplayedStatementRespectsMinHeight`. A later check removed the fix and saw the failure.

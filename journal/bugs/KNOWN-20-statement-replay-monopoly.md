@@ -10,4 +10,4 @@
 
 **Cost:** The replay can idle for 10 s after a queued client leaves.
 
-**Tests:** `TestClientThatRetriesGetsTheNextReplay`.
+**Tests:** `TestClientThatRetriesGetsTheNextReplay`. A later check removed the fix and saw the failure.

@@ -10,4 +10,4 @@
 
 **Cost:** One read for each group of new subscribers.
 
-**Tests:** `TestNewSubscriberGetsACurrentStatus`.
+**Tests:** `TestNewSubscriberGetsACurrentStatus`. A later check removed the fix and saw the failure.

@@ -10,4 +10,6 @@
 
 **Cost:** A longer scan.
 
-**Tests:** `TestOrdersWithOneIDAreFoundInOneScan`.
+**Tests:** `TestOrdersWithOneIDAreFoundInOneScan`, `TestRejectedOrderIsNoUseOfATradeKey`. At first no test failed without the route's change. One now does for each part.
+
+A key whose grant was revoked is no longer a trade-only key, and no state remembers the grant. It still counts as unused unless it has held funds on the exchange.

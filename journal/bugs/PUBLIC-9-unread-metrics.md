@@ -12,4 +12,4 @@
 
 **Cost:** One copy of the response.
 
-**Tests:** `TestUnreadResponsesAreBoundedAndFreeTheMetricsHandler`.
+**Tests:** `TestUnreadResponsesAreBoundedAndFreeTheMetricsHandler`. A later check removed the fix and saw the failure.

@@ -10,4 +10,4 @@
 
 **Cost:** More reads while blocks arrive.
 
-**Tests:** `TestCompletedWaitIsReadAgainAtTheHeadThatItsLineNames`.
+**Tests:** `TestCompletedWaitIsReadAgainAtTheHeadThatItsLineNames`, `TestHistoryOfAnotherBranchGivesNoInclusion`. At first no test failed without the check of the history's branch. One now does for each part.

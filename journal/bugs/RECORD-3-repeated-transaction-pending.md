@@ -10,4 +10,4 @@
 
 **Cost:** That of API-5.
 
-**Tests:** `TestRepeatedFinalTransactionIsNotPending`.
+**Tests:** `TestRepeatedFinalTransactionIsNotPending`. A later check removed the fix and saw the failure.

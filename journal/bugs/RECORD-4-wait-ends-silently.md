@@ -6,8 +6,8 @@
 
 **Cause:** A dropped transaction became an error that no line carried.
 
-**Fix:** A last line reports it as `unknown`.
+**Fix:** A last line reports it as `unknown`. RECORD-12 covers a ledger that does not answer.
 
 **Cost:** None.
 
-**Tests:** `TestDroppedTransactionEndsItsResponseAsUnknown`.
+**Tests:** `TestDroppedTransactionEndsItsResponseAsUnknown`. A later check removed the fix and saw the failure.

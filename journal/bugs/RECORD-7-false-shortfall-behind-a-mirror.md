@@ -10,4 +10,4 @@
 
 **Cost:** That of API-2.
 
-**Tests:** `TestReservesRefuseTheBalanceOfAnotherBranch`.
+**Tests:** `TestReservesRefuseTheBalanceOfAnotherBranch`. A later check removed the fix and saw the failure.
