@@ -5,7 +5,7 @@ Models that tested the Go client found these, or the journal listed them. The mo
 | Bug | In TypeScript | Fix | Test |
 |---|---|---|---|
 | KNOWN-13, CLIENT-10, CLIENT-11 (false rejection) | One node's report of a payment was believed. | A second node confirms each stage of a payment, and `waitForWithdrawal`. After 15 s the call is unconfirmed. A node that the others dispute three times is left. | `failure-proof.test.ts`, `failover.test.ts` |
-| CLIENT-11 (false height) | A height of 10^9 disabled all reads. | An inclusion above the transaction's expiry is a failure of the node. A smaller lie delays reads by at most 200 blocks. A false height in a stream is still believed. | `failure-proof.test.ts` |
+| CLIENT-11 (false height) | A height of 10^9 disabled all reads. | An inclusion above the transaction's expiry is a failure of the node. Any height, also a stream's, is lowered once a read fails and a current node is over 20 blocks below it. | `failure-proof.test.ts`, `false-height.test.ts` |
 | CLIENT-9, CLIENT-14, RECORD-1, RECORD-8 | A first refusal or a 400 failed the call. | That of WEB-1 | `failure-proof.test.ts` |
 | CLIENT-8 | The document advised a lookup. | It now names `resumeSubmission`. | |
 | CLIENT-15 | A cancel behind over 99 declined transactions waited for their 30 s. | One that is declined twice ahead of an admitted urgent transaction is replaced by a no-op. | `failure-proof.test.ts` |

@@ -1,6 +1,6 @@
 import { ExchangeError } from "../errors.js";
 import type * as wire from "../wire/index.js";
-import type { NodePool } from "./pool.js";
+import { isBehind, type NodePool } from "./pool.js";
 
 /** The number of transactions that one submission may hold. */
 export const SUBMIT_TRANSACTIONS_MAX = 100;
@@ -159,10 +159,19 @@ export class NodeApi {
     return this.#pool.post("/v1/ledger/faucet", { address });
   }
 
-  #read<T>(path: string, query: object = {}, timeoutMs?: number): Promise<T> {
-    const entries = Object.entries({ ...query, min_height: this.heightMin }).filter(([, value]) => value !== undefined);
+  async #read<T>(path: string, query: object = {}, timeoutMs?: number): Promise<T> {
+    const { heightMin } = this;
+    const entries = Object.entries({ ...query, min_height: heightMin }).filter(([, value]) => value !== undefined);
     const search = new URLSearchParams(entries.map(([name, value]) => [name, String(value)]));
-    return this.#pool.get(`${path}?${search.toString()}`, timeoutMs);
+    try {
+      return await this.#pool.get<T>(`${path}?${search.toString()}`, timeoutMs);
+    } catch (error) {
+      // One node's false height would otherwise fail every read.
+      const confirmedHeight = isBehind(error) ? await this.#pool.confirmHeight(heightMin) : heightMin;
+      if (confirmedHeight === heightMin) throw error;
+      if (this.heightMin === heightMin) this.heightMin = confirmedHeight;
+      return this.#read(path, query, timeoutMs);
+    }
   }
 
   async #find<T>(path: string, query?: object): Promise<T | undefined> {

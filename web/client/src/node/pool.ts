@@ -26,6 +26,8 @@ const UPDATE_MARGIN_MS = 1000;
 // No node can make the client wait for longer than these.
 const RETRY_AFTER_MS_MAX = 10_000;
 const UPDATE_INTERVAL_MS_MAX = 20_000;
+/** No honest node that calls itself current is this far behind a true height. */
+const HEIGHT_MARGIN_BLOCKS = 20;
 const NETWORK_PATH = "/v1/network";
 
 export interface PoolOptions {
@@ -43,6 +45,11 @@ class CustodyMismatch extends Error {}
 /** Reports whether a request that got this HTTP status may succeed later or on another node. */
 export function isRetryableStatus(status: number): boolean {
   return status === 429 || status >= 500;
+}
+
+/** Reports whether a node lacked the block that a read needs. */
+export function isBehind(error: unknown): boolean {
+  return error instanceof NetworkError && error.cause instanceof ExchangeError && error.cause.code === "behind";
 }
 
 /** Sends HTTP requests to one of several nodes. It uses a node until that node fails. */
@@ -107,7 +114,21 @@ export class NodePool {
     if (staleResponse) return staleResponse;
     rejectOtherExchange(failures);
     const retryAfterMs = failures.map(getRetryAfterMs).find((delayMs) => delayMs !== undefined);
-    throw new NetworkError(failures.map(getErrorMessage).join("; "), { retryAfterMs });
+    throw new NetworkError(failures.map(getErrorMessage).join("; "), {
+      retryAfterMs,
+      cause: failures.find(isBehind)?.cause,
+    });
+  }
+
+  /** Returns height, unless at most one node has nearly reached it and a current node has not. It then returns that node's head. */
+  async confirmHeight(height: number): Promise<number> {
+    if (this.nodeCount === 1) return height;
+    const results = await Promise.allSettled(this.#urls.map((url) => this.getFromNode<wire.Status>(url, "/v1/status")));
+    const statuses = results.flatMap((result) => (result.status === "fulfilled" ? [result.value] : []));
+    const lower = statuses.filter((status) => status.height + HEIGHT_MARGIN_BLOCKS < height);
+    const current = lower.filter(({ state, stale }) => state === "live" && !stale);
+    if (statuses.length - lower.length > 1 || current.length === 0) return height;
+    return Math.max(...current.map((status) => status.height));
   }
 
   /** Calls read for one node after another until it succeeds, for responses that must come from the same node. */
