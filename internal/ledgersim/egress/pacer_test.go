@@ -76,7 +76,7 @@ func TestRaftPrecedesTheSignersAndNeedsNoSpaceInTheWindow(t *testing.T) {
 		scheduler, startTime := NewScheduler(true), time.Now()
 		scheduler.StartPacing(pacingBytesPerSecondMin)
 		scheduler.RecordRaftBytes(pacingBytesPerSecondMin)
-		signer, _ := scheduler.enqueueWaiter(ClassSigner, chunkBytes)
+		signer, _ := scheduler.enqueueWaiter(ClassSigner, "", chunkBytes)
 		for range 2 {
 			require.NoError(t, scheduler.ReserveBytes(t.Context(), ClassRaft, pacingBytesPerSecondMin))
 		}

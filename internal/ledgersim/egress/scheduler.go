@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/time/rate"
 )
 
@@ -33,6 +34,8 @@ const (
 	// There, few connections mean a small share.
 	historySlotCount    = 4
 	historySlotDuration = time.Second
+	// trackedClientsMax is the number of a server's connections.
+	trackedClientsMax = 16_384
 	// Small writes bypass the queues at a rate of 2% of 100 Mbit/s, so that a query does not wait for a block.
 	bypassBytesPerSecond = 256 << 10
 	bypassBytesMax       = 16 << 10
@@ -57,12 +60,17 @@ type Scheduler struct {
 	// suspensionCounts holds, for each class, the number of its transfers that suspend the lower classes.
 	suspensionCounts [ClassHistory]int
 	usedSlotCount    int
-	sharedQuota      sharedQuota
+	// nextTurns holds the turn of each client's next waiter for a slot, and currentTurn that of the last grant.
+	nextTurns   *simplelru.LRU[string, uint64]
+	currentTurn uint64
+	sharedQuota sharedQuota
 }
 
 type waiter struct {
 	byteCount int
-	granted   chan struct{}
+	// turn orders the queue of ClassHistory.
+	turn    uint64
+	granted chan struct{}
 	// releaseSlot is set with a grant of ClassHistory. The slot expires even if its Writer is blocked in a keepalive.
 	releaseSlot func()
 }
@@ -70,6 +78,7 @@ type waiter struct {
 // NewScheduler returns a Scheduler. With hasPings, writes proceed only while RecordPing reports pongs.
 func NewScheduler(hasPings bool) *Scheduler {
 	scheduler := &Scheduler{bypass: rate.NewLimiter(bypassBytesPerSecond, bypassBytesPerSecond), quotas: newSignerQuotas()}
+	scheduler.nextTurns, _ = simplelru.NewLRU[string, uint64](trackedClientsMax, nil) // It fails only for a size below 1.
 	if hasPings {
 		scheduler.window = newSendWindow(time.Now())
 	}
@@ -154,7 +163,9 @@ func (s *Scheduler) updateState(update func()) {
 	s.sharedQuota.advanceTime(s.suspensionCounts[ClassSigner] > 0)
 	update()
 	for queue := &s.queues[ClassHistory]; queue.Len() > 0 && s.usedSlotCount < historySlotCount; s.usedSlotCount++ {
-		queue.Front().Value.(*waiter).releaseSlot = s.scheduleUpdate(historySlotDuration, func() { s.usedSlotCount-- })
+		first := queue.Front().Value.(*waiter)
+		s.currentTurn = first.turn
+		first.releaseSlot = s.scheduleUpdate(historySlotDuration, func() { s.usedSlotCount-- })
 		grantFirst(queue)
 	}
 	for class := range ClassHistory {
@@ -187,11 +198,30 @@ func (s *Scheduler) tryReserveBytes(byteCount int, class Class) bool {
 func grantFirst(queue *list.List) { close(queue.Remove(queue.Front()).(*waiter).granted) }
 
 // enqueueWaiter returns a waiter whose channel closes with the grant. After dequeue, no grant follows.
-func (s *Scheduler) enqueueWaiter(class Class, byteCount int) (added *waiter, dequeue func()) {
+func (s *Scheduler) enqueueWaiter(class Class, clientKey string, byteCount int) (added *waiter, dequeue func()) {
 	added = &waiter{byteCount: byteCount, granted: make(chan struct{})}
 	var element *list.Element
-	s.updateState(func() { element = s.queues[class].PushBack(added) })
+	s.updateState(func() {
+		if element = s.queues[class].PushBack(added); class == ClassHistory {
+			s.assignTurn(element, clientKey)
+		}
+	})
 	return added, func() { s.updateState(func() { s.queues[class].Remove(element) }) }
+}
+
+// assignTurn moves the last waiter for a slot ahead of the later turns. Each client has one waiter in a turn, however many
+// connections it opens.
+func (s *Scheduler) assignTurn(element *list.Element, clientKey string) {
+	added := element.Value.(*waiter)
+	nextTurn, _ := s.nextTurns.Get(clientKey)
+	added.turn = max(nextTurn, s.currentTurn)
+	s.nextTurns.Add(clientKey, added.turn+1)
+	for other := s.queues[ClassHistory].Front(); other != element; other = other.Next() {
+		if other.Value.(*waiter).turn > added.turn {
+			s.queues[ClassHistory].MoveBefore(element, other)
+			return
+		}
+	}
 }
 
 // ReserveBytes waits until class may send byteCount bytes, for a caller that cannot send them through a Writer.
@@ -199,7 +229,7 @@ func (s *Scheduler) ReserveBytes(ctx context.Context, class Class, byteCount int
 	if s.tryBypass(byteCount) {
 		return nil
 	}
-	waiting, dequeue := s.enqueueWaiter(class, byteCount)
+	waiting, dequeue := s.enqueueWaiter(class, "", byteCount)
 	select {
 	case <-waiting.granted:
 		return nil

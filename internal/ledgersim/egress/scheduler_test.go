@@ -161,3 +161,14 @@ func TestSingleReplicaSendsLargeResponsesToFewUnlistedClientsAtOnce(t *testing.T
 		}
 	})
 }
+
+func TestClientsTakeTurnsAtTheSlots(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		scheduler, startTime := NewReplicaScheduler(false), time.Now()
+		for range 20 * historySlotCount {
+			startWrite(t.Context(), scheduler, Client{Key: "stalled", Class: ClassPublic}, ClassPublic, len(content), time.Hour)
+		}
+		require.NoError(t, <-startWrite(t.Context(), scheduler, Client{Key: "mirror", Class: ClassPublic}, ClassPublic, len(content), 0).result)
+		require.Equal(t, historySlotDuration, time.Since(startTime))
+	})
+}

@@ -18,7 +18,7 @@ const (
 
 // Client is the recipient of a response.
 type Client struct {
-	// Key names a signer in its quota.
+	// Key names a signer in its quota, and any client in the queue for slots.
 	Key string
 	// Class is the highest that the client has proved. A write of a higher one, such as the results of an unlisted client's
 	// submission, suspends no other class, because its recipient decides how long it takes.
@@ -105,7 +105,7 @@ func (w classWriter) acquireSlot(unsent *bytes.Buffer) error {
 // waitForGrant waits in the queue of class. It returns without a grant after an error, or if the keepalives have
 // emptied unsent.
 func (w classWriter) waitForGrant(class Class, unsent *bytes.Buffer) (granted *waiter, err error) {
-	waiting, dequeue := w.scheduler.enqueueWaiter(class, min(unsent.Len(), chunkBytes))
+	waiting, dequeue := w.scheduler.enqueueWaiter(class, w.client.Key, min(unsent.Len(), chunkBytes))
 	for unsent.Len() > 0 && err == nil {
 		select {
 		case <-waiting.granted:

@@ -134,3 +134,15 @@ func TestAdoptionCopiesANewerChainAndExceedsEveryTerm(t *testing.T) {
 	log := require.Value((&scriptedPeers{rounds: [][]consensus.Status{statuses}, copied: last}).joinReplica(t))
 	require.Equal(t, store.RaftState{Term: 21, Vote: 1, Compacted: last, ReplicaCount: 3}, log.State)
 }
+
+func TestAdoptionAwaitsHeadsUnlessAMajorityIsConfirmed(t *testing.T) {
+	for _, test := range []struct{ isConfirmed, awaitsHeads, expected bool }{{true, false, false}, {true, true, true}, {false, false, true}} {
+		statuses := describeFollowers(genesisBlock.position)
+		statuses[0].IsConfirmed, statuses[1].IsConfirmed, statuses[1].AwaitsHeads = true, test.isConfirmed, test.awaitsHeads
+		peers := &scriptedPeers{rounds: [][]consensus.Status{statuses}, applied: genesisBlock.position}
+		log := require.Value(store.OpenRaftLog(newDisk().fileSystem, raftDirectory))
+		storage := require.Value(consensus.OpenStorage(consensus.Config{ReplicaCount: 3, Log: log, Watermarks: &replica{}, StateMachine: peers}))
+		require.NoError(t, errors.Join(storage.Join(t.Context(), peers, nil), log.Close()))
+		require.Equal(t, test.expected, storage.GetStatus().AwaitsHeads)
+	}
+}
