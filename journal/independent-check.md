@@ -369,7 +369,7 @@ failed `client-outcomes`: 6 of 35 refused deposits executed.
 
 | Loosening | Decision |
 |---|---|
-| `queued` or `mempool` for an included transaction was only counted (90d7127) | Restored. A7 says that a stage is true at the named block. |
+| `queued` or `mempool` for an included transaction was only counted (90d7127) | Restored, because A7 says that a stage is true at the named block. It then found the third case of WEB-20. One excuse remains: `queued` while a gateway's history lacks the including block (15 lines in one run). That stage says only what the node knows, and A8 requires a line within a second. |
 | A replica's or signer's stop excused G7, also one that the overload caused (24c06d1) | Restored, and stricter than at first: no stop within 15 s after a full block is an excuse. So a schedule may no longer kill a process under the filler. |
 | The 12 s before a node reported a lost ledger were excused (4770aac) | Restored |
 | Operators outside the authority were subtracted from a node's peers (4770aac) | Restored |
@@ -382,3 +382,6 @@ because the first leader was killed during its wait. The wait protects final blo
 
 `run-local` paused three of ten signers as soon as the filler had exited, while blocks were still full, against the manual's own rule. One run failed `G7-full-blocks` for the two blocks after
 that pause. The script now waits 8 s.
+
+With 10 signers, 150 traders and 1 s blocks on four shared cores, the extended check also found that a replica with a damaged `faucet.key` never rejoined, and that it lacked
+version 4's 100 free slots in a batch for a later block. Two of four complete runs missed one payout block under the filler, when signers received a full block about 1 s or more after its timestamp.

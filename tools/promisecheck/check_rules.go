@@ -80,7 +80,8 @@ func (c *checker) countDepositSlots(height uint64) (slotCount int) {
 			transferCount += transaction.CountTransfers()
 		}
 		otherCount := transferCount - c.paymentCounts[batch.Anchor.Height]
-		if otherCount > 0 && transferCount == ledger.TransfersPerBlockMax {
+		isForLaterBlock := c.getRulesVersion(batch.Anchor.Height) >= 4 && c.countOutstandingBlocks(index) > 0
+		if (otherCount > 0 || isForLaterBlock) && transferCount == ledger.TransfersPerBlockMax {
 			return slotCountMax
 		}
 		slotCount = max(slotCount, min(slotCountMax, slotCountMin+2*otherCount))
@@ -102,16 +103,21 @@ func (c *checker) hasUnpaidLimitRefund(owedHeight, paidHeight uint64) bool {
 // countBusyBlocks returns the run of busy blocks up to the anchor of batches[index], plus those that the batches
 // outstanding before it would fill.
 func (c *checker) countBusyBlocks(index int) (blockCount int) {
-	anchorHeight, outstandingCount := c.batches[index].Anchor.Height, 0
-	for height := anchorHeight; c.paymentCounts[height] >= busyPaymentCountMin; height-- {
+	for height := c.batches[index].Anchor.Height; c.paymentCounts[height] >= busyPaymentCountMin; height-- {
 		blockCount++
 	}
+	return blockCount + c.countOutstandingBlocks(index)
+}
+
+// countOutstandingBlocks returns the busy blocks that the batches before batches[index] would fill after its anchor.
+func (c *checker) countOutstandingBlocks(index int) int {
+	anchorHeight, outstandingCount := c.batches[index].Anchor.Height, 0
 	for _, earlier := range c.batches[:index] {
 		if earlier.height > anchorHeight {
 			outstandingCount += earlier.CountTransfers()
 		}
 	}
-	return blockCount + outstandingCount/busyPaymentCountMin
+	return outstandingCount / busyPaymentCountMin
 }
 
 // checkDepositSlots requires that withdrawals and deposit refunds never take every transfer slot for longer than a deposit may wait.

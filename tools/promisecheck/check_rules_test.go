@@ -33,3 +33,21 @@ func TestNoSlotMayStayFreeWhileALimitRefundWaits(t *testing.T) {
 		require.Equal(t, expectedCount, c.countDepositSlots(batch.height))
 	}
 }
+
+func TestVersion4LeavesAllSlotsFreeOnlyInABatchForALaterBlock(t *testing.T) {
+	const anchorHeight = busyBlockCountMin
+	next := finalTransaction{new(ledger.IncludedTransaction), anchorHeight + 1}
+	next.Anchor.Height = anchorHeight
+	next.Operations = slices.Repeat([]ledger.Operation{{Transfer: &ledger.Transfer{}}}, ledger.TransfersPerBlockMax)
+	later := finalTransaction{next.IncludedTransaction, anchorHeight + 2}
+	fullBlock := &ledger.Block{Transactions: []ledger.IncludedTransaction{*next.IncludedTransaction}}
+	for version, expectedCount := range map[uint64]int{3: 5, 4: 100} {
+		c := &checker{
+			record:            &record{blocks: slices.Repeat([]*ledger.Block{fullBlock}, anchorHeight+1)},
+			activationHeights: map[uint64]uint64{version: 0},
+			finalChain:        finalChain{batches: []finalTransaction{next, later}, paymentCounts: map[uint64]int{1: 500, 2: 500, 3: 500, 4: 500}},
+		}
+		require.Equal(t, 5, c.countDepositSlots(next.height))
+		require.Equal(t, expectedCount, c.countDepositSlots(later.height))
+	}
+}
