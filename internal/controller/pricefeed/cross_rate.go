@@ -67,7 +67,8 @@ func selectNarrowSpread(spread priceRange, price uint64) priceRange {
 // rate: otherwise each such quote would leave a permanent error, and the errors would add up.
 //
 // It also replaces a rate when its market's price ceases to be configured, or that price would return to an older rate. Doing so
-// any earlier would pair the configured price with a value that one quote has moved, as often as that quote is repeated.
+// any earlier would pair the configured price with a value that one quote has moved, as often as that quote is repeated. For the
+// same reason the older rate returns with the configured price, which is absent in the first blocks after every restart.
 func (f *Feed) updateCrossRates(references *marketPrices, configuredPrices map[protocol.MarketID]uint64) {
 	computeQuotedPrice := func(market int) uint64 {
 		return f.computeMedianSpread(unbounded, func(s *sample) priceRange { return s.narrowSpreads[market] }).clampPrice(references[market])
@@ -76,9 +77,14 @@ func (f *Feed) updateCrossRates(references *marketPrices, configuredPrices map[p
 		source, rate := f.findSourceMarket(market), f.getCrossRate(market, references)
 		isConfigured := market != source && configuredPrices[protocol.MarketID(market)] != 0
 		f.crossRates[market] = rate
-		if f.isCrossRateContradicted(market, source) {
+		switch {
+		case f.isCrossRateContradicted(market, source):
 			rate = CrossRate{Price: computeQuotedPrice(market), SourcePrice: computeQuotedPrice(source)}
-		} else if rate.IsConfigured && !isConfigured {
+			f.interruptedRates[market] = CrossRate{}
+		case isConfigured && f.interruptedRates[market].IsConfigured:
+			rate, f.interruptedRates[market] = f.interruptedRates[market], CrossRate{}
+		case rate.IsConfigured && !isConfigured:
+			f.interruptedRates[market] = rate
 			spread := f.computeMedianSpread(unbounded, func(s *sample) priceRange { return s.spreads[market] })
 			rate = CrossRate{Price: spread.clampPrice(references[market]), SourcePrice: f.computeSourcePrices(*references)[source]}
 		}

@@ -167,6 +167,10 @@ func TestRepeatedQuoteInAConfiguredMarketMovesTheIdleOneOnce(t *testing.T) {
 			n.replaceQuotes(kalUSD, 0, 0)
 			n.produceBlocks(2 * WindowBlocks)
 			n.expectPrices(expected, 1_000)
+			// A restarted node samples blocks before its price URL has answered.
+			n.feed, n.configuredPrices = New(n.feed.catalog, n.feed.CrossRates()), nil
+			n.produceBlocks(2)
+			n.configuredPrices = map[protocol.MarketID]uint64{kalUSD: 1_000}
 		}
 	}
 }

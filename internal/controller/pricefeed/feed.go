@@ -59,6 +59,8 @@ type Feed struct {
 	height     uint64
 	changes    blockChanges
 	crossRates CrossRates
+	// interruptedRates holds each rate that the end of a configured price has replaced, until that price returns.
+	interruptedRates CrossRates
 }
 
 // New returns a feed with an empty window. It takes each unknown rate of crossRates from the reference prices of its first block.
@@ -211,5 +213,8 @@ func (f *Feed) computeRiseMax(price uint64, previous Report) uint64 {
 	}
 	stepCount := protocol.MulDivCeil(protocol.BasisPointsPerUnit, 1, max(price, 1)*riseBasisPointsMax)
 	periodBlocks := uint64(stepBlocks) << bits.Len64(stepCount-1)
+	if (f.height+1)%periodBlocks < stepBlocks {
+		return 1 // The previous report may be of the last period although a block of this one included it.
+	}
 	return min(1, (f.height+1)/periodBlocks-min(previous.Height, f.height+1)/periodBlocks)
 }

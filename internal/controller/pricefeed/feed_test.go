@@ -220,3 +220,11 @@ func TestReducedBidCountsAsALossOfDepth(t *testing.T) {
 	changes.loadBlock(&event.Block{Orders: []event.Order{{Market: kalUSD, Price: 5, Remaining: 7, DisplacedQuantity: 3}}})
 	require.Equal(t, true, slices.Equal([]bookChange{{rank: -5, quantity: -3}}, changes[kalUSD][protocol.Buy]))
 }
+
+func TestReportThatIsIncludedLateLosesNoRise(t *testing.T) {
+	const price, periodBlocks = 10, 160
+	// The previous report was computed for the block before the period, and included in its first.
+	for height, expected := range map[uint64]uint64{periodBlocks + 8: 1, periodBlocks + 9: 0} {
+		require.Equal(t, expected, (&Feed{height: height}).computeRiseMax(price, Report{Height: periodBlocks}))
+	}
+}
