@@ -298,6 +298,25 @@ func TestCollectPagesOmitsNoOrderIfEveryPageHasAnotherBlock(t *testing.T) {
 	}
 }
 
+func TestCollectPagesFailsIfAForkMovesAnOrderBehindItsCursor(t *testing.T) {
+	height := byte(0)
+	_, err := CollectPages(10, func(request PageRequest) (*api.Page[api.Order], error) {
+		height++
+		// Order 1 is on the first page whenever the last page is read, and a fork undoes that before the next request.
+		page := &api.Page[api.Order]{AsOf: api.AsOf{BlockHash: ledger.Hash{height}}, TotalCount: new(3)}
+		switch {
+		case request.Cursor == "" && request.Limit == 1:
+			page.Items, page.NextCursor = []api.Order{{ID: 3}}, "3"
+		case request.Cursor == "":
+			page.Items, page.NextCursor = []api.Order{{ID: 3}, {ID: 2}}, "2"
+		case request.Cursor == "3":
+			page.Items = []api.Order{{ID: 2}}
+		}
+		return page, nil
+	})
+	require.Equal(t, true, errors.Is(err, ErrUnavailable))
+}
+
 func TestSubscribeEndsAtACursorThatCurrentNodesContradict(t *testing.T) {
 	var refusalCount atomic.Int64
 	ctx, cancel := context.WithCancel(t.Context())

@@ -117,7 +117,9 @@ func addMovedItems[T any](
 		hasAllMoved = len(unmoved.Items) == 1 && isOnFirstPage[getKey(unmoved.Items[0])]
 	}
 	collected.Items = slices.Concat(first.Items, slices.DeleteFunc(collected.Items, func(item T) bool { return isOnFirstPage[getKey(item)] }))
-	if !hasAllMoved || len(collected.Items) > itemCountMax {
+	// A fork can move an item back behind a cursor.
+	isShort := first.TotalCount != nil && len(collected.Items) < *first.TotalCount
+	if !hasAllMoved || isShort || len(collected.Items) > itemCountMax {
 		return nil, fmt.Errorf("%w: the list changes faster than its pages can be read", ErrUnavailable)
 	}
 	return collected, nil

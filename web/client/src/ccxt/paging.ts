@@ -63,7 +63,10 @@ async function collectMovingPages(
   // An order after the first cursor has not moved since that cursor was issued.
   const cursor = pages[0]?.next_cursor;
   const unmovedId = cursor && (await fetchPage({ limit: 1, cursor })).items[0]?.id;
-  if (!newest.items.some(({ id }) => id === unmovedId)) {
+  // A fork can move an order back behind a cursor.
+  const listedCount = new Set([newest, ...pages].flatMap(({ items }) => items.map(({ id }) => id))).size;
+  const isShort = listedCount < Math.min(countMax, newest.total_count ?? 0);
+  if (isShort || !newest.items.some(({ id }) => id === unmovedId)) {
     throw new NetworkError("the open orders change faster than their pages can be read; retry, or pass a symbol");
   }
   return [{ ...newest, stale: true }, ...pages];
