@@ -9,6 +9,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 	"github.com/kaldera-market/kaldera/internal/util/fileio"
+	"github.com/kaldera-market/kaldera/keyfile"
 )
 
 // corruptionMarkerPath tells the next start about damage in a part of the chain that a start does not read.
@@ -32,13 +33,28 @@ func (r *replica) openOrReplace(name string, open func() error) error {
 	if r.peers.CountReplicas() == 1 || (!store.IsCorruption(err) && !errors.Is(err, errMarkedCorrupt) && !errors.Is(err, errDamagedManifest)) {
 		return err
 	}
-	path := r.directory.joinPath(name)
-	renamedPath := fmt.Sprint(path, ".corrupt-", time.Now().UnixMilli())
-	r.config.Logger.Error("replacing corrupt data; delete the renamed copy once this replica serves", "renamed_path", renamedPath, "error", err)
-	if err := errors.Join(os.Rename(path, renamedPath), fileio.SyncDirectory(r.directory.path)); err != nil {
+	if err := r.renameCorrupt(name, err); err != nil {
 		return err
 	}
 	return open()
+}
+
+// renameCorruptFiles renames the unreadable files that a copy of another replica's directory would not overwrite.
+func (r *replica) renameCorruptFiles() (err error) {
+	if _, cause := keyfile.Load(r.directory.joinPath(faucetKeyFileName)); cause != nil && r.directory.hasEntry(faucetKeyFileName) {
+		err = r.renameCorrupt(faucetKeyFileName, cause)
+	}
+	if _, cause := r.directory.loadAcceptedLosses(); cause != nil {
+		err = errors.Join(err, r.renameCorrupt(acceptedLossesFileName, cause))
+	}
+	return err
+}
+
+func (r *replica) renameCorrupt(name string, cause error) error {
+	path := r.directory.joinPath(name)
+	renamedPath := fmt.Sprint(path, ".corrupt-", time.Now().UnixMilli())
+	r.config.Logger.Error("replacing corrupt data; delete the renamed copy once this replica serves", "renamed_path", renamedPath, "error", cause)
+	return errors.Join(os.Rename(path, renamedPath), fileio.SyncDirectory(r.directory.path))
 }
 
 // clearCorruptionMarker removes the marker, if there is one, once the whole chain is readable again.

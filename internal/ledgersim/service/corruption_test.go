@@ -149,3 +149,18 @@ func TestManifestOfAnEarlierReleaseGetsAChecksumThatStopsASingleReplica(t *testi
 	_, err := service.Open(t.Context(), f.directory, f.config)
 	require.ErrorContains(t, err, "checksum")
 }
+
+func TestReplicaWithDamagedConstantFilesCopiesThemAll(t *testing.T) {
+	f := startReplicas(t, 3, service.Config{})
+	f.waitForRoles()
+	f.Stop(0)
+	for _, name := range []string{"ledger.json", "faucet.key", "instance", "accepted-losses.json"} {
+		require.NoError(t, os.WriteFile(filepath.Join(f.Directories[0], name), []byte("damaged"), 0o600))
+	}
+	f.Start(0)
+	f.waitForRoles()
+	readKey := func(index int) []byte {
+		return require.Value(os.ReadFile(filepath.Join(f.Directories[index], "faucet.key")))
+	}
+	require.Equal(t, readKey(1), readKey(0))
+}

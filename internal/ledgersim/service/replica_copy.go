@@ -42,6 +42,9 @@ type constantFiles struct {
 // copyDirectory completes a directory that holds only the producer key. It retries until ctx ends, so that
 // the replicas may start in any order.
 func (r *replica) copyDirectory(ctx context.Context) error {
+	if err := r.renameCorruptFiles(); err != nil {
+		return err
+	}
 	var delay time.Duration
 	for {
 		err := r.copyDirectoryFromAny(ctx)
