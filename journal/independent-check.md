@@ -378,7 +378,7 @@ failed `client-outcomes`: 6 of 35 refused deposits executed.
 | `delivery_late` may differ between nodes (7b06053) | Kept. The field measures the answering node, not the block. |
 
 One check became looser. The fix of KNOWN-4 makes each leader wait 10 s before the first block after a reboot of a majority, and a run failed `ledger-failover` with 18.7 s,
-because the first leader was killed during its wait. The wait protects final blocks, so it stays. The check allows it only after a majority has restarted, and keeps its 6 s for the rest.
+because the first leader was killed during its wait. The wait protects final blocks, so it stays. The check allows it once for each reboot that the schedule declares, with at most one lost leader, and keeps its 6 s for the rest. A model that did not write that change found its first form too loose: any restart of a majority counted, and every lost leader.
 
 `run-local` paused three of ten signers as soon as the filler had exited, while blocks were still full, against the manual's own rule. One run failed `G7-full-blocks` for the two blocks after
 that pause. The script now waits 8 s.

@@ -43,7 +43,7 @@ func (c *checker) checkReplicas(r *result) {
 }
 
 // checkFailover requires the next block within failoverMsMax of the previous block, of the loss of the leader, or of
-// the return of a majority, whichever is last. After a restart of a majority, the block may instead follow the whole
+// the return of a majority, whichever is last. After each declared reboot, one block may instead follow the whole
 // of objectionMs, in which nodes can show newer blocks than the replicas' disks have.
 func (c *checker) checkFailover(r *result) {
 	publishedMs := c.findPublicationTimes()
@@ -65,6 +65,8 @@ func (c *checker) checkFailover(r *result) {
 		delayMs := nextMs - max(startMs, c.findMajorityReturn(previousMs, nextMs))
 		if waitStartMs, found := c.findObjectionStart(previousMs, nextMs, lossTimesMs); found && nextMs-waitStartMs >= objectionMs {
 			r.evidence["waits_after_reboot"]++
+			r.require(r.evidence["waits_after_reboot"] <= c.rebootCount,
+				"block %d waited %d ms after a restart, but only %d reboots were declared", height+1, nextMs-waitStartMs, c.rebootCount)
 			delayMs = nextMs - waitStartMs - objectionMs
 		}
 		if lossIndex >= 0 {
@@ -77,7 +79,7 @@ func (c *checker) checkFailover(r *result) {
 }
 
 // findObjectionStart reports whether a majority of the replicas started between startMs and endMs. It then returns the
-// last time before the election of the leader at endMs: when that majority was down, or when a later leader was lost.
+// time at which that majority was down, or at which its first leader was lost during the wait. No further loss counts.
 func (c *checker) findObjectionStart(startMs, endMs int64, lossTimesMs []int64) (timeMs int64, found bool) {
 	startTimesMs, restartsMs := map[int]int64{}, map[int]int64{}
 	for _, received := range c.replicaResponses {
@@ -98,8 +100,8 @@ func (c *checker) findObjectionStart(startMs, endMs int64, lossTimesMs []int64) 
 	}
 	timeMs = slices.Sorted(maps.Values(restartsMs))[majorityIndex] - replicaSilenceMs
 	for _, lossMs := range lossTimesMs {
-		if lossMs < endMs {
-			timeMs = max(timeMs, lossMs)
+		if timeMs < lossMs && lossMs < min(endMs, timeMs+objectionMs) {
+			return lossMs, true
 		}
 	}
 	return timeMs, true

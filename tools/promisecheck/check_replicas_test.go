@@ -9,21 +9,22 @@ import (
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
-func TestOnlyARestartOfAMajorityExcusesTheWaitForObjections(t *testing.T) {
+func TestOnlyARebootOfAMajorityExcusesTheWaitForObjections(t *testing.T) {
 	const previousMs, restartMs = 1000, 2000
 	for name, test := range map[string]struct {
-		restartedCount int
-		delayMs        int64
-		isViolation    bool
+		restartedCount, rebootCount int
+		delayMs                     int64
+		isViolation                 bool
 	}{
-		"prompt block":          {3, 3000, false},
-		"late without the wait": {3, 7000, true},
-		"wait":                  {2, objectionMs + 2000, false},
-		"late after the wait":   {3, objectionMs + failoverMsMax, true},
-		"restart of a minority": {1, objectionMs + 2000, true},
+		"prompt block":          {3, 1, 3000, false},
+		"late without the wait": {3, 1, 7000, true},
+		"wait":                  {2, 1, objectionMs + 2000, false},
+		"wait without a reboot": {3, 0, objectionMs + 2000, true},
+		"late after the wait":   {3, 1, objectionMs + failoverMsMax, true},
+		"restart of a minority": {1, 1, objectionMs + 2000, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			source := &record{trailer: trailer{ReplicaHashes: make([]ledger.Hash, 3)}, publications: []*publication{
+			source := &record{rebootCount: test.rebootCount, trailer: trailer{ReplicaHashes: make([]ledger.Hash, 3)}, publications: []*publication{
 				{BlockRef: ledger.BlockRef{Height: 1}, ReceivedMs: previousMs},
 				{BlockRef: ledger.BlockRef{Height: 2}, ReceivedMs: restartMs + test.delayMs},
 			}}

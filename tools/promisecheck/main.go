@@ -40,7 +40,8 @@ func newRecordCommand() *cobra.Command {
 }
 
 func newCheckCommand() *cobra.Command {
-	return &cobra.Command{
+	var rebootCount int
+	command := &cobra.Command{
 		Use:   "check FILE",
 		Short: "Check the record in FILE against each promise",
 		Args:  cobra.ExactArgs(1),
@@ -49,9 +50,12 @@ func newCheckCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			loaded.rebootCount = rebootCount
 			return writeResults(command.OutOrStdout(), runChecks(loaded, allChecks))
 		},
 	}
+	command.Flags().IntVar(&rebootCount, "reboots", 0, "number of times that a majority of the ledger's replicas lost their watermarks")
+	return command
 }
 
 func newProxyCommand() *cobra.Command {

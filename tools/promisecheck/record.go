@@ -95,6 +95,8 @@ type record struct {
 	proofTrials      []*proofTrial
 	snapshotTrials   []*snapshotTrial
 	stageReports     []*stageReport
+	// rebootCount is how often a majority of the replicas lost their watermarks, which no response shows.
+	rebootCount int
 }
 
 // recordWriter is safe for concurrent use. Close reports the first failed write.
