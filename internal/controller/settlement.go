@@ -42,12 +42,20 @@ func (c *Controller) updateMissedBlocks(head *event.Block, startsBranch bool) {
 	c.missedBlocks = head.Height - min(head.Height, c.excusedHeight)
 }
 
+// GetHaltedSettlement is GetSettlement for a node that has halted, also in an earlier run.
+func (c *Controller) GetHaltedSettlement() api.Settlement {
+	if c.chain.State().Theft() == nil {
+		return api.Settlement{}
+	}
+	return api.Settlement{State: api.SettlementFrozen, Detail: "the exchange has halted after a theft from custody"}
+}
+
 // GetSettlement reports whether custody pays as of the head block. It returns the zero value when this
 // controller cannot tell: while it syncs, and after a halt that other nodes may not share.
 func (c *Controller) GetSettlement() api.Settlement {
 	state := c.chain.State()
-	if c.state == Halted && state.Theft() != nil {
-		return api.Settlement{State: api.SettlementFrozen, Detail: "the exchange has halted after a theft from custody"}
+	if c.state == Halted {
+		return c.GetHaltedSettlement()
 	}
 	if c.state != Live {
 		return api.Settlement{}

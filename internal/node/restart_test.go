@@ -45,6 +45,7 @@ func TestHaltedNodeServesTheSameStateAfterARestartWithoutALedger(t *testing.T) {
 	require.Equal(t, "theft", node.waitForHalt().Cause)
 	require.Equal(t, expected.StateHash, node.getStatus().StateHash)
 	require.Equal(t, expected.AsOf, node.getStatus().AsOf)
+	require.Equal(t, expected.Settlement, node.getStatus().Settlement)
 	for path, expectedCode := range map[string]int{
 		"/healthz": http.StatusServiceUnavailable, "/v1/limit": http.StatusOK, "/v1/markets/KAL-COIN/trades": http.StatusOK,
 	} {

@@ -95,6 +95,7 @@ func (p *statusPublisher) describeStatus(source *controller.Controller, identity
 	switch {
 	case p.savedHalt != nil:
 		status.State, status.Halt, status.Detail = api.StateHalted, &p.savedHalt.Halt, p.savedHalt.Halt.Detail
+		status.Settlement = source.GetHaltedSettlement()
 		switch {
 		case p.hasFrozenState && current.Head.Height == p.savedHalt.HeadHeight:
 		case p.hasLostFrozenState():

@@ -5,4 +5,4 @@
 - **Cause:** A source chose the slow, descending backfill whenever its store could retain the gap, whatever its size.
 - **Fix:** Once the backfill has used up its burst of 4 MiB, the source also passes blocks on from the other end, at 2 MB/s. The withdrawal took 9 s.
 - **Cost:** The source fetches each such block once for each peer that lacks it.
-- **Test:** `TestPeerDoesNotWaitForAPacedBackfill`. `TestBackfillIsPaced` now counts the stored blocks, because requests include the passed ones.
+- **Test:** `TestPeerDoesNotWaitForAPacedBackfill`, which also bounds the rate. `TestBackfillIsPaced` keeps its bound for a peer that has had its one fast copy.

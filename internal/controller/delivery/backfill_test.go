@@ -50,17 +50,22 @@ func TestBackfillRetriesAfterAMissingCorruptOrOrphanedBlock(t *testing.T) {
 func TestBackfillIsPaced(t *testing.T) {
 	const blockBytes, durationMs = 1 << 20, 10_000
 	n := newNetworkWithGap(t, 8, blockBytes)
+	n.nodes[0].passthrough.fetchedHeights[n.nodes[1].key] = 8 // The peer has had its one fast copy of each block.
 	n.setLinks(n.nodes, true)
 	n.advanceTime(durationMs)
-	require.Equal(t, (backfillBurstMs+durationMs)*backfillBytesPerMs/len(n.encodedByHeight[1])+1, 9-int(n.nodes[0].store.oldestHeight))
+	require.Equal(t, (backfillBurstMs+durationMs)*backfillBytesPerMs/len(n.encodedByHeight[1])+1, int(n.nodes[0].GetCounters().LedgerRequests))
 }
 
 func TestPeerDoesNotWaitForAPacedBackfill(t *testing.T) {
-	const blockCount = 16
+	const blockCount = 40
 	n := newNetworkWithGap(t, blockCount, 1<<20)
 	n.setLinks(n.nodes, true)
-	n.requireDelivery(20*testTimeoutMs, n.nodes[:2])
-	require.Equal(t, true, n.nodes[0].GetCounters().LedgerRequests <= blockCount)
+	const durationMs = 4_000
+	n.advanceTime(durationMs)
+	const bytesMax = (backfillBurstMs+durationMs)*backfillBytesPerMs + (passthroughBurstMs+durationMs)*passthroughBytesPerMs
+	require.Equal(t, true, n.nodes[0].GetCounters().LedgerRequests <= bytesMax>>20+2)
+	n.requireDelivery(40*testTimeoutMs, n.nodes[:2])
+	require.Equal(t, true, n.nodes[0].GetCounters().LedgerRequests <= blockCount+1) // Both may fetch the block at which they meet.
 }
 
 func TestUnelectedPeerCausesNoBackfill(t *testing.T) {
