@@ -238,7 +238,9 @@ func (t *nodeTransport) startBatch(entries []*entry, until api.Stage) *batch {
 // releaseEntry ends a batch's delivery of e. If e is not final, another batch takes it within a block interval. Its node
 // still holds it then, so the second request does not count toward the limit on signatures.
 func (t *nodeTransport) releaseEntry(e *entry) {
-	if !t.tracker.entries[e] {
+	// A final transaction is no longer tracked, but the caller of a rejected one also waits for its refund's finality.
+	awaitsPayout := e.caller == callerWaiting && e.submission.err == nil && !e.progress.isSettled(e.confirmation)
+	if !t.tracker.entries[e] && !awaitsPayout {
 		return
 	}
 	t.released = append(t.released, e)

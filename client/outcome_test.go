@@ -331,3 +331,27 @@ func TestWaitAllFinalReportsARejectionAfterConfirmSubmitted(t *testing.T) {
 		require.ErrorContains(t, getError(), "was rejected")
 	})
 }
+
+func TestRejectedCallWhoseRefundIsLateAwaitsItsFinality(t *testing.T) {
+	runWithScriptedNodes(t, 1, TraderOptions{Confirmation: ConfirmIncluded}, func(t *testing.T, s *scriptedNodes) {
+		for range lingerBatchCount {
+			s.startClaim()
+			s.takeRequest(0).reportProgress(1, inMempool)
+		}
+		getError, request := s.startClaim(), s.takeRequest(0)
+		require.Equal(t, api.StagePaid, request.Until)
+		newRefunded := func(stage api.Stage) api.TransactionProgress {
+			refund := &api.Payout{Status: api.PayoutPaid, Payment: &api.Inclusion{Height: 3, Final: stage == api.StageFinal}}
+			report := newExecuted(stage, true, api.OperationOutcome{Status: api.OperationRejected, Payout: refund})
+			report.Outcome.Inclusion.Final = true
+			return report
+		}
+		request.reportProgress(3, newRefunded(api.StagePaid))
+		requirePending(t, getError)
+		time.Sleep(time.Millisecond)
+		synctest.Wait()
+		require.Equal(t, 1, len(s.requests))
+		s.takeRequest(0).reportProgress(5, newRefunded(api.StageFinal))
+		require.ErrorContains(t, getError(), "was rejected")
+	})
+}
