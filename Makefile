@@ -2,8 +2,9 @@
 
 NPM := npm --prefix web
 WEB_DEPENDENCIES := web/node_modules/.package-lock.json
+SCRIPTS_DIRECTORY := internal/dev/knownbugs/testdata
 
-.PHONY: build page devnet wire-types lint-web test test-go test-web test-browser test-nginx test-known-bugs
+.PHONY: build page devnet wire-types lint-web lint-scripts test test-go test-web test-browser test-nginx test-known-bugs
 
 build: page
 	go build -o bin/kaldera ./cmd/kaldera
@@ -22,6 +23,13 @@ wire-types: $(WEB_DEPENDENCIES)
 lint-web: $(WEB_DEPENDENCIES)
 	node web/client/scripts/generate-wire-types.js --check
 	$(NPM) run lint
+
+# Needs pyflakes3 and mypy. Each directory is checked separately, because module names repeat.
+lint-scripts:
+	pyflakes3 $(SCRIPTS_DIRECTORY)
+	for directory in $(sort $(dir $(wildcard $(SCRIPTS_DIRECTORY)/*/*.py))); do \
+		mypy --disallow-untyped-defs --disallow-any-generics --cache-dir /dev/null $(SCRIPTS_DIRECTORY)/*.py $$directory*.py || exit 1; \
+	done
 
 test: test-go test-web
 

@@ -21,7 +21,7 @@ These runs had no added network delay. A burst at all three replicas caused no e
 now shares the remaining case, where it had failed over at once.
 
 **Tests.** `TestKeepalivesDelayNoFailover`, `TestInboundBurstCausesNoElectionWithoutUDP` and `TestPathWithLateOrLostEchoesIsNotClear`. On real processes,
-`known10_inbound_traffic.py` and `known10_burst_without_udp.py`.
+`known10_inbound_traffic.py` and `known10_burst_without_udp.py` (in commit e4885ee).
 
 **Still open.** A leader that can send, receives nothing from the others, and has a high inbound rate sees exactly what a burst that drops all their packets
 looks like. G7 says to keep it, and L7 to replace it. Only the link's capacity tells the two apart, and a machine does not know that of a bottleneck upstream.

@@ -11,7 +11,7 @@ confirmation after a rollback, which announced none.
 
 **Cost.** None. A crash between the announcement and the next write still counts as a move.
 
-**Tests.** `TestRefusedStartDoesNotRevokeTheNextOne`, and `ledger15_refused_start.py` on real processes.
+**Tests.** `TestRefusedStartDoesNotRevokeTheNextOne`, and `ledger15_refused_start.py` (in commit e4885ee) on real processes.
 
 **Other options.** Saving the incarnation before the announcement would make an outdated watermark look current, and cannot reach the
 correct watermark from the wrong directory.

@@ -9,4 +9,4 @@ ledger served after 22 s. With replicas 0 and 1 recovered it took 1 s.
 
 **Cost.** Up to three more small requests at such a start.
 
-**Tests.** `TestEmptyReplicaAsksAllOthersAtOnce`, and `ledger18_slow_recovery.py` on real processes.
+**Tests.** `TestEmptyReplicaAsksAllOthersAtOnce`, and `ledger18_slow_recovery.py` (in commit e4885ee) on real processes.

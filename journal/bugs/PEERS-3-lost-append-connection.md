@@ -9,4 +9,4 @@
 **Cost.** Two pings a second on each link.
 
 **Tests.** `TestSilentlyLostAppendConnectionsAreReplaced`. The first script identified the append connection by its silence, which the fix ends, so it stops
-in its set-up. `peers3_lost_append_connection.py` in the project identifies it by its lower rate of pongs, and is otherwise the same.
+in its set-up. `peers3_lost_append_connection.py` (in commit e4885ee) identifies it by its lower rate of pongs, and is otherwise the same.

@@ -5,5 +5,6 @@
 // "fail" fails the test once its script passes: replace it then with a regression test in the fixed package. A case with the
 // expectation "race" depends on timing, so either verdict is accepted. The expectation "pass" marks the fixed variant of an open bug.
 //
-// "make test-known-bugs" runs them. It needs root, because each script has its own namespaces.
+// "make test-known-bugs" runs them. It needs root, because each script has its own namespaces. To run one script, start it in its
+// directory with PYTHONPATH=.., for the shared modules in testdata. "make lint-scripts" checks their imports and types.
 package knownbugs

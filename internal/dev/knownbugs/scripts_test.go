@@ -51,7 +51,7 @@ func runScript(t *testing.T, bug bugCase, cpuList string) (exitCode int, output 
 	command := newIsolatedCommand(t, cpuList, "bash", "-c", script)
 	sourceDirectory := require.Value(filepath.Abs(repositoryDirectory))
 	command.Dir = filepath.Join("testdata", bug.directory)
-	command.Env = append(os.Environ(), "KALDERA_SRC="+sourceDirectory, "KALDERA_BIN="+sourceDirectory+"/bin/kaldera", "PYTHONDONTWRITEBYTECODE=1")
+	command.Env = append(os.Environ(), "KALDERA_SRC="+sourceDirectory, "KALDERA_BIN="+sourceDirectory+"/bin/kaldera", "PYTHONPATH=..", "PYTHONDONTWRITEBYTECODE=1")
 	encoded, _ := command.CombinedOutput() // The exit code reports any error.
 	return command.ProcessState.ExitCode(), strings.TrimSpace(string(encoded))
 }

@@ -4,8 +4,15 @@
 A dishonest proxy in front of node0 reports each submission as final and forwards none. `kaldera transfer` must not succeed unless the
 recipient gets the coins. With --control the command also lists an honest node.
 """
-import base64, http.server, json, subprocess, threading
-from kaldera_test_support import *
+import base64
+import http.server
+import json
+import subprocess
+import threading
+
+from kaldera_test_support import REQUEST_TIMEOUT_SECONDS, Account, Network, fetch_json
+from script_support import BINARY, IS_CONTROL, exit_with_verdict, fetch_bytes
+from wire_format import compute_digest, encode_bytes
 
 
 class DishonestNode(http.server.BaseHTTPRequestHandler):
@@ -16,8 +23,7 @@ class DishonestNode(http.server.BaseHTTPRequestHandler):
         self.wfile.write(body)
 
     def do_GET(self) -> None:
-        status, body = fetch_url(network.urls["node0"] + self.path)
-        self.send_body(status, json.dumps(body).encode())
+        self.send_body(*fetch_bytes(network.urls["node0"] + self.path, REQUEST_TIMEOUT_SECONDS))
 
     def do_POST(self) -> None:
         signed = base64.b64decode(json.loads(self.rfile.read(int(self.headers["Content-Length"])))["transactions"][-1])
@@ -37,9 +43,9 @@ network.set_block_interval(0.5)
 proxy = http.server.ThreadingHTTPServer(("127.0.0.1", 0), DishonestNode)
 threading.Thread(target=proxy.serve_forever, daemon=True).start()
 node_urls = [f"http://127.0.0.1:{proxy.server_port}", *([network.urls["node1"]] if IS_CONTROL else [])]
-command = subprocess.run([network.binary, "transfer", "5", "COIN", recipient.address, "--key", "funder.key", "--node", ",".join(node_urls),
+command = subprocess.run([BINARY, "transfer", "5", "COIN", recipient.address, "--key", "funder.key", "--node", ",".join(node_urls),
                           "--timeout", "60s"], cwd=network.directory, capture_output=True, text=True)
 assert "sent transaction" in command.stderr or command.returncode == 0, command.stderr
 is_paid = fetch_json(f"{network.ledger_url}/v1/accounts/{recipient.address}")["exists"]
 summary = f"the command exited with {command.returncode}, and the recipient was paid: {is_paid}"
-exit_with_verdict([summary] if command.returncode == 0 and not is_paid else [], summary)
+exit_with_verdict(command.returncode == 0 and not is_paid, summary)

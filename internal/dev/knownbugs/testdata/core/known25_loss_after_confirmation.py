@@ -4,20 +4,19 @@
 One of 11 equal signers leaves. Three others lose their keys after the rotation is sealed and before it executes. The remaining 8 are a
 threshold of the set in force, and sign the rotation; the 7 that stay are no threshold of the new set. --control loses the keys first.
 """
-import sys
-sys.dont_write_bytecode = True
-from cluster import IS_CONTROL, Cluster, fetch_url, report_verdict, wait_until
+from cluster import Cluster
+from script_support import IS_CONTROL, JsonObject, exit_with_verdict, wait_until
 
-cluster = Cluster(bonds=(5000,) * 11, block_interval="1s", parameters=["signers_min=10"])
+cluster = Cluster(node_count=11, block_interval="1s", parameters=["signers_min=10"])
 
 
-def get_custody_account() -> dict:
-    return fetch_url(f"{cluster.ledger_url}/v1/accounts/{cluster.custody}")[1]
+def get_custody_account() -> JsonObject:
+    return cluster.get_ledger_json(f"/v1/accounts/{cluster.custody}")
 
 
 def destroy_nodes() -> None:
     for index in (7, 8, 9):
-        cluster.kill_process(f"node{index}")
+        cluster.stop_process(f"node{index}")
 
 
 cluster.send_command("trader0", "deposit", 10, "COIN")
@@ -33,4 +32,4 @@ cluster.send_command("trader0", "withdraw", 5, "COIN", "--wait", "submitted", ch
 cluster.wait_blocks(15)
 account = get_custody_account()
 assert IS_CONTROL or account["authority_version"] > first_version, "the rotation did not execute"
-report_verdict(account["balances"]["COIN"] == 10_000, f"with 3 of 11 keys lost, custody holds {account['balances']['COIN']} base units, expected 5000")
+exit_with_verdict(account["balances"]["COIN"] == 10_000, f"with 3 of 11 keys lost, custody holds {account['balances']['COIN']} base units, expected 5000")

@@ -5,7 +5,12 @@ Every replica is restored from a backup and rebooted, while one of four signers 
 --former-machine returns the replicas to the machines of the backups instead, whose watermarks match them. --single runs one replica.
 --control stops that signer too, so it shows that the script detects a replacement.
 """
-from ledger_harness import *
+import os
+import signal
+import sys
+
+from ledger_harness import Cluster, fetch_block_hash, fetch_json
+from script_support import IS_CONTROL, exit_with_verdict, wait_until
 
 OBSERVATION_SECONDS = 60
 RETURNS_TO_FORMER_MACHINE = "--former-machine" in sys.argv
@@ -15,7 +20,7 @@ cluster.init_exchange_ledger()
 cluster.start_replicas()
 assert wait_until(cluster.get_height, OBSERVATION_SECONDS), "the ledger produces no blocks"
 cluster.start_exchange(cluster.urls)
-assert wait_until(lambda: os.path.exists(cluster.join_path("node0", "data", "ledger-heads.json"))), "node 0 saved no heads"
+assert wait_until(lambda: os.path.exists(cluster.join_path("node0", "data", "ledger-heads.json")), 30), "node 0 saved no heads"
 for index in indexes:
     cluster.stop_replica(index)
     cluster.copy_directory(f"ledger{index}", f"backup{index}")
@@ -26,9 +31,9 @@ if len(indexes) == 1:
     cluster.run_cli("ledger", "recover", "--dir", "ledger0", "--watermark-dir", "watermark0", "--heads", "node0/data/ledger-heads.json")
 cluster.start_replicas()
 height = cluster.get_height() + 1
-assert wait_until(lambda: fetch_json(cluster.node_urls[0] + "/v1/status")[1].get("final_height", 0) >= height, OBSERVATION_SECONDS), \
+assert wait_until(lambda: fetch_json(cluster.node_urls[0] + "/v1/status").get("final_height", 0) >= height, OBSERVATION_SECONDS), \
     f"block {height} is not final"
-original = wait_until(lambda: fetch_header(cluster.urls[0], height))
+original = wait_until(lambda: fetch_block_hash(cluster.urls[0], height), 30)
 for node_index in range(0 if IS_CONTROL else 1, 4):
     cluster.stop_process(f"node{node_index}", signal.SIGKILL)
 for index in indexes:
@@ -48,5 +53,6 @@ def count_stopped_replicas() -> int:
 
 assert wait_until(lambda: cluster.get_height() >= height or count_stopped_replicas() > len(indexes) // 2, OBSERVATION_SECONDS), \
     "the ledger neither continued nor stopped"
-exit_with_verdict([f"final block {height} with hash {original['hash'][:12]} was signed again"] if cluster.get_height() >= height else [],
-                  f"the signer stopped {count_stopped_replicas()} of {len(indexes)} replicas before block {height}")
+if cluster.get_height() >= height:
+    exit_with_verdict(True, f"final block {height} with hash {original} was signed again")
+exit_with_verdict(False, f"the signer stopped {count_stopped_replicas()} of {len(indexes)} replicas before block {height}")

@@ -3,8 +3,11 @@
 
 One sender pays 0.001 COIN to 500 new addresses in each block. Admin steps save time. --control pays the same 500 addresses each time.
 """
-import re
-from ledger_harness import *
+import os
+
+from ledger_harness import Cluster, fetch_json, sign_transaction, submit_transactions
+from script_support import IS_CONTROL, exit_with_verdict
+from wire_format import Key, encode_transfer, format_address
 
 BLOCK_COUNT, TRANSFER_COUNT = 2000, 500
 funder = Key()
@@ -15,15 +18,15 @@ recipients: set[bytes] = set()
 for sequence in range(BLOCK_COUNT):
     if sequence == 0 or not IS_CONTROL:
         addresses = [os.urandom(20) for _ in range(TRANSFER_COUNT)]
-    transaction = funder.sign_transaction([encode_transfer(address, 1) for address in addresses], sequence=sequence)
+    transaction = sign_transaction(funder, [encode_transfer(address, 1) for address in addresses], sequence=sequence)
     code = submit_transactions(cluster.urls[0], transaction)[0][1]
     assert not code.startswith("HTTP"), code
     if code != "accepted":
         break
     cluster.produce_blocks()
     recipients.update(addresses)
-assert fetch_json(f"{cluster.urls[0]}/v1/accounts/{format_address(next(iter(recipients)))}")[1]["exists"], "a transfer created no account"
+assert fetch_json(f"{cluster.urls[0]}/v1/accounts/{format_address(next(iter(recipients)))}")["exists"], "a transfer created no account"
 with open(f"/proc/{cluster.processes['ledger0'].pid}/status") as file:
-    peak_mib = int(re.search(r"VmHWM:\s+(\d+)", file.read())[1]) >> 10
+    peak_mib = next(int(line.split()[1]) for line in file if line.startswith("VmHWM:")) >> 10
 summary = f"{sequence + 1} blocks created {len(recipients)} accounts, and the replica's peak memory was {peak_mib} MiB"
-exit_with_verdict([summary] if len(recipients) == BLOCK_COUNT * TRANSFER_COUNT else [], summary)
+exit_with_verdict(len(recipients) == BLOCK_COUNT * TRANSFER_COUNT, summary)
