@@ -98,10 +98,10 @@ type ReplicaStatus struct {
 	Index        int    `json:"index"`
 	ReplicaCount int    `json:"replica_count"`
 	Height       uint64 `json:"height"`
-	// IsServing is false while the replica catches up or has no leader.
+	// IsServing is false while the replica catches up, has no leader, or waits for the nodes' heads.
 	IsServing bool `json:"is_serving"`
 	IsLeader  bool `json:"is_leader"`
-	// Term rises with each election. It is 0 unless IsServing.
+	// Term rises with each election. It is 0 while the replica catches up or has no leader.
 	Term uint64 `json:"term"`
 	// StartTimeMs is when the replica's process opened the ledger, in Unix milliseconds by that machine's clock.
 	StartTimeMs int64 `json:"start_time_ms"`

@@ -44,7 +44,8 @@ func (c *checker) checkReplicas(r *result) {
 
 // checkFailover requires the next block within failoverMsMax of the previous block, of the loss of the leader, or of
 // the return of a majority, whichever is last. After each declared reboot, one block may instead follow the whole
-// of objectionMs, in which nodes can show newer blocks than the replicas' disks have.
+// of objectionMs, in which nodes can show newer blocks than the replicas' disks have. So may the first block
+// after an outage of a majority that lasted, with the election, for objectionMs.
 func (c *checker) checkFailover(r *result) {
 	publishedMs := c.findPublicationTimes()
 	lossTimesMs := c.findLeaderLosses()
@@ -62,8 +63,14 @@ func (c *checker) checkFailover(r *result) {
 		if lossIndex >= 0 {
 			startMs = min(max(lossTimesMs[lossIndex], previousMs), previousMs+c.BlockIntervalMs)
 		}
-		delayMs := nextMs - max(startMs, c.findMajorityReturn(previousMs, nextMs))
-		if waitStartMs, found := c.findObjectionStart(previousMs, nextMs, lossTimesMs); found && nextMs-waitStartMs >= objectionMs {
+		returnMs := c.findMajorityReturn(previousMs, nextMs)
+		delayMs := nextMs - max(startMs, returnMs)
+		// The election follows the return, and its leader waits if the previous block, which is dated before its publication, is objectionMs old.
+		isAfterOutage := returnMs > previousMs && delayMs >= objectionMs-replicaSilenceMs && nextMs-previousMs >= 2*objectionMs-replicaSilenceMs
+		if isAfterOutage && delayMs <= objectionMs+failoverMsMax {
+			r.evidence["waits_after_outage"]++
+			delayMs -= objectionMs
+		} else if waitStartMs, found := c.findObjectionStart(previousMs, nextMs, lossTimesMs); found && nextMs-waitStartMs >= objectionMs {
 			r.evidence["waits_after_reboot"]++
 			r.require(r.evidence["waits_after_reboot"] <= c.rebootCount,
 				"block %d waited %d ms after a restart, but only %d reboots were declared", height+1, nextMs-waitStartMs, c.rebootCount)
@@ -113,7 +120,7 @@ func (c *checker) findLeaderLosses() []int64 {
 	var lastTerm uint64
 	for _, received := range c.replicaResponses {
 		var status ledgerapi.ReplicaStatus
-		if json.Unmarshal(received.Body, &status) == nil && status.IsLeader && status.IsServing && status.Term >= lastTerm {
+		if json.Unmarshal(received.Body, &status) == nil && status.IsLeader && status.Term >= lastTerm {
 			lastSeenMs[status.Term] = received.ReceivedMs
 			lastTerm = status.Term
 		}

@@ -44,12 +44,12 @@ func (r remoteReplicas) fetchJSON(ctx context.Context, index int, path string, r
 }
 
 func (r remoteReplicas) QueryStatuses(ctx context.Context) ([]consensus.Status, error) {
-	return r.fetchStatuses(ctx, statusPath)
+	return r.fetchStatuses(ctx, statusPath, nil)
 }
 
 func (r remoteReplicas) ExchangeIncarnations(ctx context.Context) error {
 	announced := r.storage.SelectIncarnation(uint64(time.Now().UnixMilli()))
-	statuses, queryErr := r.fetchStatuses(ctx, fmt.Sprintf(statusPath+"?"+incarnationQuery, r.Peers.Index, announced))
+	statuses, queryErr := r.fetchStatuses(ctx, fmt.Sprintf(statusPath+"?"+incarnationQuery, r.Peers.Index, announced), nil)
 	if err := r.storage.CheckIncarnation(announced, statuses); err != nil {
 		return errors.Join(err, queryErr)
 	}
@@ -57,12 +57,26 @@ func (r remoteReplicas) ExchangeIncarnations(ctx context.Context) error {
 }
 
 // QueryAwaitsHeads reports whether this replica, or one that answers before ctx ends, has consensus.Watermark.AwaitsHeads set.
+// Clients wait for the result, so it returns once a majority is confirmed in this replica's term. That majority's flags decide.
 func (g *Group) QueryAwaitsHeads(ctx context.Context) bool {
-	statuses, _ := remoteReplicas{g}.QueryStatuses(ctx) // A minority may be down.
-	return slices.ContainsFunc(append(statuses, g.storage.GetStatus()), func(status consensus.Status) bool { return status.AwaitsHeads })
+	own := g.storage.GetStatus()
+	hasMajority := func(statuses []consensus.Status) bool {
+		confirmedCount := 1
+		for _, status := range statuses {
+			if status.IsConfirmed && status.Term == own.Term {
+				confirmedCount++
+			}
+		}
+		return confirmedCount > g.Peers.CountReplicas()/2
+	}
+	statuses, _ := remoteReplicas{g}.fetchStatuses(ctx, statusPath, hasMajority) // A minority may be down.
+	return slices.ContainsFunc(append(statuses, own), func(status consensus.Status) bool { return status.AwaitsHeads })
 }
 
-func (r remoteReplicas) fetchStatuses(ctx context.Context, path string) (statuses []consensus.Status, err error) {
+// fetchStatuses cancels the remaining queries once isSufficient, which may be nil, returns true for the answers so far.
+func (r remoteReplicas) fetchStatuses(
+	ctx context.Context, path string, isSufficient func([]consensus.Status) bool,
+) (statuses []consensus.Status, err error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	var queries sync.WaitGroup
@@ -76,6 +90,9 @@ func (r remoteReplicas) fetchStatuses(ctx context.Context, path string) (statuse
 			err = errors.Join(err, queryErr)
 			if queryErr == nil {
 				statuses = append(statuses, status.Status)
+			}
+			if isSufficient != nil && isSufficient(statuses) {
+				cancel()
 			}
 			if queryErr == nil && status.TimeMs != 0 {
 				r.clock.recordPeerTime(index, status.TimeMs, time.Since(r.startTime))

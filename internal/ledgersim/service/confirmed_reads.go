@@ -8,7 +8,8 @@ import (
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 )
 
-// confirmReads keeps a replica that was paused or deposed from answering from its old state.
+// confirmReads keeps a replica that was paused or deposed from answering from its old state, and any replica from
+// answering a query during a headCheck.
 //
 // Settlement waits for blocks, heads and submissions, so they need only a recent confirmation, which costs no round
 // trip. So does a committed account, which names its height. Every other answer reflects all that was published before the request.
@@ -21,6 +22,9 @@ func (r *replica) confirmReads(next http.Handler) http.HandlerFunc {
 			err = r.group.ConfirmRead(request.Context(), replication.ReadAgeUsual)
 		} else {
 			err = r.waitUntilCurrent(request.Context())
+		}
+		if err == nil && request.Method != http.MethodPost {
+			err = r.checkChainPublished()
 		}
 		if err != nil {
 			writeError(writer, &statusError{err, http.StatusServiceUnavailable})

@@ -7,6 +7,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/shard"
 )
 
@@ -58,4 +59,23 @@ func (p *Producer) InjectPanic(isInBlock bool) error {
 
 func (p *Producer) QueryAwaitsHeads(ctx context.Context) bool {
 	return p.replica.group.QueryAwaitsHeads(ctx)
+}
+
+func (p *Producer) StepAtTime(timestamp time.Time) (ledger.BlockRef, error) {
+	return p.stepAtTime(uint64(timestamp.UnixMilli()))
+}
+
+// BeginHeadCheck reports whether the check of the current term has a length.
+func (p *Producer) BeginHeadCheck(ctx context.Context) bool {
+	leadership, err := p.replica.group.WaitForLeadership(ctx)
+	return err == nil && !p.replica.beginHeadCheck(leadership).endTime.IsZero()
+}
+
+// ExtendHeadCheck keeps a check that has begun from ending on a slow machine. A check without a length still has none.
+func (p *Producer) ExtendHeadCheck(duration time.Duration) {
+	if check := p.replica.headCheck.Load(); check != nil {
+		extended := *check
+		extended.endTime = check.endTime.Add(duration)
+		p.replica.headCheck.Store(&extended)
+	}
 }

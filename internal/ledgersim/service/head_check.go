@@ -2,9 +2,11 @@ package service
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
+	"github.com/kaldera-market/kaldera/ledger"
 )
 
 const (
@@ -15,37 +17,68 @@ const (
 	headCheckQueryTimeout = ResubmissionDelay
 )
 
-// headCheck is the period before a leader's first timed block. It has a length only if the chain may have
-// continued without these disks. One node can then stop the leader before it replaces a block.
+var errHeadCheck = errors.New("the ledger has resumed, and answers no query for up to 10 s, in which nodes can show newer blocks; retry")
+
+// headCheck is the period at the start of a term in which no replica publishes a block. It has a length only if the chain
+// may have continued without these disks. One node can then stop the leader before it replaces or contradicts a final block.
 type headCheck struct {
 	term            uint64
+	headHash        ledger.Hash
 	headTimestampMs uint64
 	endTime         time.Time
 }
 
-// beginHeadCheck returns the check of a local leadership. Only the first call begins it.
+// beginHeadCheck returns the check of the term of leadership. Only the first call in a term begins it.
 func (r *replica) beginHeadCheck(leadership *replication.Leadership) *headCheck {
+	r.headCheckMutex.Lock()
+	defer r.headCheckMutex.Unlock()
 	if check := r.headCheck.Load(); check != nil && check.term == leadership.Term {
 		return check
 	}
 	head := r.feed.getTip().getHead()
-	check := &headCheck{term: leadership.Term, headTimestampMs: head.TimestampMs}
+	check := &headCheck{term: leadership.Term, headHash: head.Hash, headTimestampMs: head.TimestampMs}
 	ctx, cancel := context.WithTimeout(leadership.Lifetime, headCheckQueryTimeout)
 	defer cancel()
 	// A devnet recovers a single replica with the heads of all its nodes.
 	isDevelopment := r.directory.hasEntry(developmentFileName)
 	isExempt := isDevelopment && (head.Height == 0 || r.peers.CountReplicas() == 1)
-	if (!isDevelopment && r.mayHaveRunElsewhere()) || (!isExempt && r.group.QueryAwaitsHeads(ctx)) {
+	if (!isDevelopment && r.isHeadStale(head.TimestampMs)) || (!isExempt && r.group.QueryAwaitsHeads(ctx)) {
 		r.config.Logger.Info("the next block waits, so that nodes can show newer blocks", "height", head.Height, "delay", HeadCheckDuration)
 		check.endTime = time.Now().Add(HeadCheckDuration)
 	}
-	r.headCheck.Store(check)
+	if leadership.Lifetime.Err() == nil { // Otherwise the query may be incomplete.
+		r.headCheck.Store(check)
+	}
 	return check
 }
 
-// mayHaveRunElsewhere reports whether the head precedes this process by enough for a move of all replicas and their return.
-// Their former watermarks would then confirm their former directories. Every such move includes a head check.
-func (r *replica) mayHaveRunElsewhere() bool {
-	headAge := r.group.GetAgreedTime().Sub(time.UnixMilli(int64(r.feed.getTip().getHead().TimestampMs)))
-	return headAge >= time.Since(r.startTime)+HeadCheckDuration
+// isHeadStale reports whether other processes have had the time to finalize a successor of the head, which takes three blocks.
+// Unlike a watermark, that does not depend on what any replica remembers. A head from the future has an unknown age.
+func (r *replica) isHeadStale(headTimestampMs uint64) bool {
+	headAge := r.group.GetAgreedTime().Sub(time.UnixMilli(int64(headTimestampMs)))
+	return headAge.Abs() >= max(HeadCheckDuration, 2*r.config.BlockInterval)
+}
+
+// isChainWithheld reports whether this replica must answer no query under leadership. A new leader commits the tail of its log, so the
+// head may be a block that was never published, at a height where another is final. The tail of a single replica has no such competitor.
+func (r *replica) isChainWithheld(leadership *replication.Leadership) bool {
+	if r.config.IsManual || r.peers.CountReplicas() == 1 {
+		return false
+	}
+	check, head := r.beginHeadCheck(leadership), r.feed.getTip().getHead()
+	// Another head shows that the leader's check has ended.
+	isChecking := time.Now().Before(check.endTime) && head.Hash == check.headHash && head.Height > 0
+	return isChecking || leadership.Lifetime.Err() != nil
+}
+
+// checkChainPublished returns an error unless this replica may answer a query from its chain.
+func (r *replica) checkChainPublished() error {
+	leadership, _ := r.group.GetLeadership()
+	if leadership != nil && !r.isChainWithheld(leadership) {
+		return nil
+	}
+	if leadership == nil || leadership.Lifetime.Err() != nil {
+		return replication.ErrLeadershipEnded
+	}
+	return errHeadCheck
 }

@@ -196,7 +196,7 @@ func (q queryRoutes) getReplicaStatus(*http.Request) (ledgerapi.ReplicaStatus, e
 		StartTimeMs: q.startTime.UnixMilli(),
 	}
 	if leadership, _ := q.group.GetLeadership(); leadership != nil {
-		status.IsServing = true
+		status.IsServing = !q.isChainWithheld(leadership)
 		status.IsLeader = leadership.IsLocal
 		status.Term = leadership.Term
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"runtime/debug"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -41,8 +42,9 @@ type replica struct {
 	state       ledgerState
 	// chainLifetime ends when a read of the stored chain finds corrupt data.
 	chainLifetime context.Context
-	// headCheck is the latest one that this replica began as the leader, or nil.
-	headCheck atomic.Pointer[headCheck]
+	// headCheck is the latest one that this replica began, or nil. headCheckMutex admits one call of beginHeadCheck at a time.
+	headCheck      atomic.Pointer[headCheck]
+	headCheckMutex sync.Mutex
 	// snapshots is guarded by state.chainMutex.
 	snapshots snapshotWriter
 }

@@ -32,7 +32,7 @@ func startReplicas(t *testing.T, count int, config service.Config) *replicaFixtu
 // startReplicasSerially is for a test whose request waits through an election. That wait has a wall-clock timeout, so the
 // election must not compete with the replicas of all parallel tests.
 func startReplicasSerially(t *testing.T, count int, config service.Config) *replicaFixture {
-	config.EnableAdmin = true
+	config.EnableAdmin, config.IsManual = true, config.BlockInterval == 0
 	single := newFixture(t, 3, config)
 	require.NoError(t, single.Close())
 	f := &replicaFixture{single, ledgertest.NewReplicaSet(t, single.directory, count, config), []int{0, 1, 2, 3, 4}[:count]}
@@ -286,7 +286,7 @@ func TestSplitShowsEachBranchToHalfOfAFollowersStreams(t *testing.T) {
 // testdata/v1 was written by release 979d1d4: a faucet payment, 3 blocks and a fork of depth 1.
 func TestVersion1DirectoryBecomesAReplica(t *testing.T) {
 	t.Parallel()
-	set := ledgertest.NewReplicaSet(t, copyDirectory(t, "testdata/v1"), 3, service.Config{EnableAdmin: true})
+	set := ledgertest.NewReplicaSet(t, copyDirectory(t, "testdata/v1"), 3, service.Config{IsManual: true, EnableAdmin: true})
 	set.Start(0, 1, 2)
 	set.WaitForLeader(0, 1, 2)
 	set.Stop(0)
@@ -300,7 +300,7 @@ func TestVersion1DirectoryBecomesAReplica(t *testing.T) {
 
 func TestEmptyReplicaRetriesUntilAnotherOneListens(t *testing.T) {
 	t.Parallel()
-	set := ledgertest.NewReplicaSet(t, copyDirectory(t, "testdata/v1"), 3, service.Config{})
+	set := ledgertest.NewReplicaSet(t, copyDirectory(t, "testdata/v1"), 3, service.Config{IsManual: true})
 	var starting sync.WaitGroup
 	starting.Go(func() { set.Start(1) })
 	waittest.WaitUntil(t, "both other replicas were unreachable", func() bool { return set.FailedDialCount.Load() >= 2 })

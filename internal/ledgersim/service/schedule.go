@@ -23,9 +23,9 @@ func (b *blockProducer) Run(ctx context.Context) error {
 	for {
 		var due <-chan time.Time
 		leadership, changed := b.replica.group.GetLeadership()
-		if leadership != nil && leadership.IsLocal {
+		if leadership != nil {
 			check := b.replica.beginHeadCheck(leadership)
-			if !b.replica.config.IsManual {
+			if leadership.IsLocal && !b.replica.config.IsManual {
 				due = time.After(max(time.Until(dueTime), time.Until(check.endTime)))
 			}
 		}

@@ -55,7 +55,6 @@ func (s *Storage) SaveIncarnations(reported Incarnations) error {
 // A new incarnation needs the answers of a majority without this replica, and an existing one those of a majority
 // with it. Any two such sets have another replica in common.
 func (s *Storage) CheckIncarnation(announced uint64, statuses []Status) error {
-	confirmedCount := 0
 	for _, status := range statuses {
 		if err := s.SaveIncarnations(status.Incarnations); err != nil {
 			return err
@@ -67,11 +66,8 @@ func (s *Storage) CheckIncarnation(announced uint64, statuses []Status) error {
 			}
 			return fmt.Errorf("%w: %w", ErrNotJoined, cause)
 		}
-		if status.IsConfirmed {
-			confirmedCount++
-		}
 	}
-	cause, minorityMax := s.CheckConfirmed(), s.config.ReplicaCount/2
+	cause, confirmedCount, minorityMax := s.CheckConfirmed(), s.countConfirmed(statuses), s.config.ReplicaCount/2
 	switch {
 	case len(statuses) == s.config.ReplicaCount-1:
 	case cause != nil && len(statuses) <= minorityMax:
@@ -80,6 +76,18 @@ func (s *Storage) CheckIncarnation(announced uint64, statuses []Status) error {
 		return fmt.Errorf("%w: %d other confirmed replicas answer, expected %d", ErrNotJoined, confirmedCount, minorityMax)
 	}
 	return nil
+}
+
+// countConfirmed omits a replica of which this one knows a later incarnation. Such a replica runs on its former machine,
+// and reports that it is confirmed until its own CheckIncarnation.
+func (s *Storage) countConfirmed(statuses []Status) (count int) {
+	known := s.GetStatus().Incarnations
+	for _, status := range statuses {
+		if status.IsConfirmed && status.Incarnations[status.Index] >= known[status.Index] {
+			count++
+		}
+	}
+	return count
 }
 
 var errNoConfirmation = errors.New("it needs a leader that the others have elected, an answer from every replica, or kaldera ledger recover")

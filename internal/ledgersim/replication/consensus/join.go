@@ -92,7 +92,6 @@ func (s *Storage) copyThroughBarrier(ctx context.Context, remote Remote, leaderI
 // adoptNewestLog copies the unapplied tail too: an entry may be published by one replica, which then loses its
 // disk, before any other knows that it is committed. statuses starts with this replica's.
 func (s *Storage) adoptNewestLog(ctx context.Context, remote Remote, statuses []Status) (confirmed confirmation, err error) {
-	confirmedCount := 0
 	newest := slices.MaxFunc(statuses, func(a, b Status) int { return a.Last.Compare(b.Last) })
 	for _, status := range statuses {
 		if err := checkAdoption(newest, status); err != nil {
@@ -100,12 +99,9 @@ func (s *Storage) adoptNewestLog(ctx context.Context, remote Remote, statuses []
 		}
 		confirmed.votedTerm = max(confirmed.votedTerm, status.Term+1)
 		confirmed.awaitsHeads = confirmed.awaitsHeads || status.AwaitsHeads
-		if status.IsConfirmed {
-			confirmedCount++
-		}
 	}
 	// A confirmed majority could elect a leader without this replica, so the adoption does not rely on disks alone.
-	confirmed.awaitsHeads = confirmed.awaitsHeads || confirmedCount <= s.config.ReplicaCount/2
+	confirmed.awaitsHeads = confirmed.awaitsHeads || s.countConfirmed(statuses) <= s.config.ReplicaCount/2
 	if newest.Index == s.config.Index {
 		return confirmed, nil
 	}

@@ -146,3 +146,12 @@ func TestAdoptionAwaitsHeadsUnlessAMajorityIsConfirmed(t *testing.T) {
 		require.Equal(t, test.expected, storage.GetStatus().AwaitsHeads)
 	}
 }
+
+func TestReplicaOnItsFormerMachineConfirmsNoOther(t *testing.T) {
+	for _, reported := range []uint64{4, 5} {
+		replica := newStoredReplica(t)
+		replica.watermark.Incarnations[1] = 5
+		err := replica.openStorage().CheckIncarnation(0, []consensus.Status{{Index: 1, IsConfirmed: true, Incarnations: consensus.Incarnations{1: reported}}})
+		require.Equal(t, reported < 5, errors.Is(err, consensus.ErrNotJoined))
+	}
+}
