@@ -104,6 +104,27 @@ func TestDepositWaitsAtMostFiveBlocksUnderEndlessDust(t *testing.T) {
 	}
 }
 
+func TestTransactionOfManyDepositsWaitsAtMostFiveBlocksUnderEndlessDust(t *testing.T) {
+	n := newDustNetwork(t, 3)
+	n.queueDust(15_000)
+	deposit := ledger.Operation{Transfer: &ledger.Transfer{To: n.Custody, Coin: "COIN", Amount: workload.Unit}}
+	for _, depositCount := range []int{6, 100, 100} {
+		n.submitOperations(n.TraderKey(firstDepositor), slices.Repeat([]ledger.Operation{deposit}, depositCount))
+		for missedBlocks := 0; ; missedBlocks++ {
+			if missedBlocks > 5 {
+				t.Fatalf("a transaction of %d deposits missed %d blocks, expected at most 5", depositCount, missedBlocks)
+			}
+			n.produceBlocks(1)
+			block := require.Value(ledger.DecodeBlock(n.blocks[n.ledger.Head().Height].Encoded))
+			if slices.ContainsFunc(block.Transactions, func(included ledger.IncludedTransaction) bool {
+				return included.Sender == n.Traders[firstDepositor]
+			}) {
+				break
+			}
+		}
+	}
+}
+
 func TestSlowSignersAreSuspendedUnderEndlessDust(t *testing.T) {
 	for _, dustBlocks := range []int{0, 3, 6} {
 		t.Run(fmt.Sprint("after ", dustBlocks, " blocks of dust"), func(t *testing.T) {
@@ -125,7 +146,7 @@ func TestSlowSignersAreSuspendedUnderEndlessDust(t *testing.T) {
 
 func TestFortyThousandWithdrawalsUseNearlyEverySlot(t *testing.T) {
 	const withdrawalCount = 40_000
-	for isPartitioned, percentMin := range map[bool]int{false: 98, true: 95} {
+	for isPartitioned, percentMin := range map[bool]int{false: 95, true: 93} {
 		t.Run(fmt.Sprint("partitioned ", isPartitioned), func(t *testing.T) {
 			n := newDustNetwork(t, 3)
 			n.cutLinks(linkSilent, func(int, int) bool { return isPartitioned })

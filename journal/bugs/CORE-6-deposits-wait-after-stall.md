@@ -7,4 +7,4 @@
 - **Cost:** 285 slots after each such stall, so a long queue can take one more block. `TestBacklogFillsEveryBlockUpToItsReserveAfterOutage`, `TestQueueDrainsAfterAnOutageLongerThanAnyTimeout` and the scenario `signer-rotation` expected the blocks of 495 that caused the delay, and now expect 400.
 - **Test:** `TestDepositsAfterAStallMissAtMostFiveBlocks`: 7 blocks under version 3, and 3 now.
 - **Lead:** A random model of the outbox, with 1,500 seeds for each case, gave at most 5 blocks with stalls alone. With evictions it gave 6, and with both 7, not counting blocks
-  of over 400 refunds. Refunds then take a reserve that was meant for the waiting deposits, or fill the anchor and hide their demand. No real network has shown it.
+  of over 400 refunds. Refunds then take a reserve that was meant for the waiting deposits, or fill the anchor and hide their demand. [CORE-30](CORE-30-deposits-wait-for-the-queue.md) fixes that.

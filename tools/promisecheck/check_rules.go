@@ -81,12 +81,23 @@ func (c *checker) countDepositSlots(height uint64) (slotCount int) {
 		}
 		otherCount := transferCount - c.paymentCounts[batch.Anchor.Height]
 		isForLaterBlock := c.getRulesVersion(batch.Anchor.Height) >= 4 && c.countOutstandingBlocks(index) > 0
-		if (otherCount > 0 || isForLaterBlock) && transferCount == ledger.TransfersPerBlockMax {
+		isMaximumDue := c.getRulesVersion(batch.Anchor.Height) >= 4 && c.followsDenseBlocks(height)
+		if isMaximumDue || ((otherCount > 0 || isForLaterBlock) && transferCount == ledger.TransfersPerBlockMax) {
 			return slotCountMax
 		}
 		slotCount = max(slotCount, min(slotCountMax, slotCountMin+2*otherCount))
 	}
 	return slotCount
+}
+
+// followsDenseBlocks reports whether each of the busyBlockCountMin blocks before height has over busyPaymentCountMin payouts.
+func (c *checker) followsDenseBlocks(height uint64) bool {
+	for age := range uint64(busyBlockCountMin) {
+		if c.paymentCounts[height-1-age] <= busyPaymentCountMin {
+			return false
+		}
+	}
+	return true
 }
 
 // hasUnpaidLimitRefund reports whether a limit refund that was owed at owedHeight is paid after paidHeight.

@@ -34,7 +34,7 @@ func TestNoSlotMayStayFreeWhileALimitRefundWaits(t *testing.T) {
 	}
 }
 
-func TestVersion4LeavesAllSlotsFreeOnlyInABatchForALaterBlock(t *testing.T) {
+func TestVersion4LeavesAllSlotsFreeOnlyInABatchForALaterBlockOrAfterDenseBlocks(t *testing.T) {
 	const anchorHeight = busyBlockCountMin
 	next := finalTransaction{new(ledger.IncludedTransaction), anchorHeight + 1}
 	next.Anchor.Height = anchorHeight
@@ -45,9 +45,11 @@ func TestVersion4LeavesAllSlotsFreeOnlyInABatchForALaterBlock(t *testing.T) {
 		c := &checker{
 			record:            &record{blocks: slices.Repeat([]*ledger.Block{fullBlock}, anchorHeight+1)},
 			activationHeights: map[uint64]uint64{version: 0},
-			finalChain:        finalChain{batches: []finalTransaction{next, later}, paymentCounts: map[uint64]int{1: 500, 2: 500, 3: 500, 4: 500}},
+			finalChain:        finalChain{batches: []finalTransaction{next, later}, paymentCounts: map[uint64]int{1: 400, 2: 500, 3: 500, 4: 500}},
 		}
 		require.Equal(t, 5, c.countDepositSlots(next.height))
 		require.Equal(t, expectedCount, c.countDepositSlots(later.height))
+		c.paymentCounts[1] = 401
+		require.Equal(t, expectedCount, c.countDepositSlots(next.height))
 	}
 }

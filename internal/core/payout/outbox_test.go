@@ -26,6 +26,7 @@ type harness struct {
 	height      uint64
 	payoutCount int
 	busyBlocks  int
+	denseBlocks int
 	paid        []Payout
 	// isVersion3 sets SealRequest.IgnoresBacklog.
 	isVersion3 bool
@@ -75,7 +76,10 @@ func (h *harness) applyBlock(input blockInput) (*Undo, int) {
 	if h.busyBlocks++; paidCount < BusyBlockPayoutsMin {
 		h.busyBlocks = 0
 	}
-	request.BusyBlocks, request.IgnoresBacklog = h.busyBlocks, h.isVersion3
+	if h.denseBlocks++; paidCount <= BusyBlockPayoutsMin {
+		h.denseBlocks = 0
+	}
+	request.BusyBlocks, request.DenseBlocks, request.IgnoresBacklog = h.busyBlocks, h.denseBlocks, h.isVersion3
 	request.AnchorTransactions = []ledger.IncludedTransaction{
 		newTransferTransaction(h.custody, paidCount),
 		newTransferTransaction(ledger.Address{1}, min(input.depositCount, ledger.TransfersPerBlockMax-paidCount)),
@@ -127,7 +131,10 @@ func TestBacklogFillsEveryBlockUpToItsReserveAfterOutage(t *testing.T) {
 		expected := max(2, (60*withdrawalsPerBlock+499)/500)
 		if expected > 4 {
 			// Four blocks of 500 precede three of 400, which were sealed while those left no slot to show a demand.
-			expected = 7 + (60*withdrawalsPerBlock-3200+494)/495
+			// Then four blocks of 495 and one of 400 repeat.
+			const cyclePayouts = 4*495 + 400
+			remainingCount := 60*withdrawalsPerBlock - 3200
+			expected = 7 + remainingCount/cyclePayouts*5 + (remainingCount%cyclePayouts+494)/495
 		}
 		if paidCounts := h.drainBacklog(); len(paidCounts) != expected {
 			t.Errorf("%d withdrawals a block drain in %d blocks, expected %d: %v",

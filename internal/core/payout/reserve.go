@@ -15,12 +15,17 @@ const (
 )
 
 // countReservedSlots returns the transfer slots to leave free in the block at the anchor's height + 1 + blockIndex.
-// That is the minimum plus twice the transfers of other accounts in the anchor. If those filled the anchor, their
+// That is the minimum plus the transfers of other accounts in the anchor. If those filled the anchor, their
 // demand is unknown, and the result is the maximum. That also holds if custody alone filled it and the batch is for a later
 // block than the next, because a demand that shows afterwards can no longer change the batch.
+//
+// A transaction that does not fit the reserve shows no demand, so the maximum also follows every run of BusyBlocksMax dense blocks.
 func (o *Outbox) countReservedSlots(request *SealRequest, blockIndex int) int {
 	if request.BusyBlocks+blockIndex < BusyBlocksMax {
 		return 0
+	}
+	if !request.IgnoresBacklog && o.countDenseBlocks(request.DenseBlocks, blockIndex) >= BusyBlocksMax {
+		return reservedSlotsMax
 	}
 	totalCount, otherCount := 0, 0
 	for index := range request.AnchorTransactions {
@@ -35,5 +40,23 @@ func (o *Outbox) countReservedSlots(request *SealRequest, blockIndex int) int {
 	if (otherCount > 0 || isForLaterBlock) && totalCount == ledger.TransfersPerBlockMax {
 		return reservedSlotsMax
 	}
-	return min(reservedSlotsMax, reservedSlotsMin+2*otherCount)
+	if request.IgnoresBacklog {
+		otherCount *= 2
+	}
+	return min(reservedSlotsMax, reservedSlotsMin+otherCount)
+}
+
+// countDenseBlocks returns the value of SealRequest.DenseBlocks, now runLength, once the outstanding batches have filled blockCount blocks.
+func (o *Outbox) countDenseBlocks(runLength, blockCount int) int {
+	batches := o.outstanding
+	for range blockCount {
+		payoutCount := 0
+		for ; len(batches) > 0 && payoutCount+len(batches[0].Payouts) <= ledger.TransfersPerBlockMax; batches = batches[1:] {
+			payoutCount += len(batches[0].Payouts)
+		}
+		if runLength++; payoutCount <= BusyBlockPayoutsMin {
+			runLength = 0
+		}
+	}
+	return runLength
 }

@@ -12,14 +12,79 @@ import (
 )
 
 func TestReserveStartsAfterFourBlocksAndFollowsTheDeposits(t *testing.T) {
-	h := newHarness()
-	h.applyBlock(blockInput{payouts: h.newPayouts(protocol.Withdrawal, 8_000, 0, 1, 1)})
-	var paidCounts []int
-	for _, depositCount := range []int{0, 0, 0, 0, 0, 2, 0, 5, 60, 20, 0, 0} {
-		_, paidCount := h.applyBlock(blockInput{depositCount: depositCount})
-		paidCounts = append(paidCounts, paidCount)
+	for isVersion3, expected := range map[bool][]int{
+		true:  {500, 500, 500, 500, 495, 495, 491, 495, 400, 400, 455, 495},
+		false: {500, 500, 500, 500, 400, 495, 493, 495, 400, 435, 475, 495},
+	} {
+		h := newHarness()
+		h.isVersion3 = isVersion3
+		h.applyBlock(blockInput{payouts: h.newPayouts(protocol.Withdrawal, 8_000, 0, 1, 1)})
+		var paidCounts []int
+		for _, depositCount := range []int{0, 0, 0, 0, 0, 2, 0, 5, 60, 20, 0, 0} {
+			_, paidCount := h.applyBlock(blockInput{depositCount: depositCount})
+			paidCounts = append(paidCounts, paidCount)
+		}
+		require.Equal(t, expected, paidCounts)
 	}
-	require.Equal(t, []int{500, 500, 500, 500, 495, 495, 491, 495, 400, 400, 455, 495}, paidCounts)
+}
+
+func TestDepositsBehindAnEvictionMissAtMostFiveBlocks(t *testing.T) {
+	for _, refundCount := range []int{7, 99, 300, 499, 600} {
+		for evictionIndex := range 6 {
+			for _, outageBlocks := range []int{0, 4} {
+				h := newHarness()
+				h.applyBlock(blockInput{payouts: h.newPayouts(protocol.Withdrawal, 6_000, 0, 1, 1)})
+				for range outageBlocks {
+					h.applyBlock(blockInput{isOutage: true})
+				}
+				missedBlocks := 0
+				for index, depositCount := 0, 30; depositCount > 0; index++ {
+					input := blockInput{depositCount: depositCount}
+					if index == evictionIndex {
+						input.payouts = h.newPayouts(protocol.LimitRefund, refundCount, 1, refundCount, 1)
+					}
+					_, paidCount := h.applyBlock(input)
+					depositCount -= ledger.TransfersPerBlockMax - paidCount
+					withdrawals := slices.DeleteFunc(slices.Clone(h.paid[len(h.paid)-paidCount:]), func(payout Payout) bool {
+						return payout.Kind == protocol.LimitRefund
+					})
+					if depositCount > 0 && paidCount-len(withdrawals) <= BusyBlockPayoutsMin {
+						missedBlocks++
+					}
+				}
+				if missedBlocks > 5 {
+					t.Errorf("%d refunds in block %d after an outage of %d blocks: a deposit missed %d blocks, expected at most 5",
+						refundCount, evictionIndex, outageBlocks, missedBlocks)
+				}
+			}
+		}
+	}
+}
+
+func TestNoReserveDelaysAnEvictionThatFitsTheFreeSlots(t *testing.T) {
+	for _, test := range []struct{ outageBlocks, paidBlocks, refundCount int }{{0, 4, 20_000}, {0, 5, 20_000}, {6, 4, 18_600}} {
+		h := newHarness()
+		h.applyBlock(blockInput{payouts: h.newPayouts(protocol.Withdrawal, 5_000, 0, 1, 1)})
+		for index := range test.outageBlocks + test.paidBlocks - 1 {
+			h.applyBlock(blockInput{isOutage: index < test.outageBlocks})
+		}
+		h.applyBlock(blockInput{payouts: h.newPayouts(protocol.LimitRefund, test.refundCount, 1, test.refundCount, 1)})
+		for range 40 {
+			h.applyBlock(blockInput{depositCount: 100})
+		}
+		require.Equal(t, 0, h.GetStats().UnpaidLimitRefunds)
+	}
+}
+
+func TestQueueStaysShortWhileWithdrawalsAndDepositsFit(t *testing.T) {
+	for isVersion3, isShort := range map[bool]bool{true: false, false: true} {
+		h := newHarness()
+		h.isVersion3 = isVersion3
+		for range 30 {
+			h.applyBlock(blockInput{payouts: h.newPayouts(protocol.Withdrawal, 450, 0, 1, 1), depositCount: 30})
+		}
+		require.Equal(t, isShort, h.CountQueuedOthers() <= 50)
+	}
 }
 
 func TestLimitRefundsUseTheReserve(t *testing.T) {

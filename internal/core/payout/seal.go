@@ -25,9 +25,12 @@ type SealRequest struct {
 	AnchorTransactions []ledger.IncludedTransaction
 	// BusyBlocks counts the consecutive blocks, up to Anchor, that executed at least BusyBlockPayoutsMin payouts.
 	BusyBlocks int
+	// DenseBlocks counts the consecutive blocks, up to Anchor, that executed more than BusyBlockPayoutsMin payouts.
+	DenseBlocks int
 	// UsesEverySlot selects the sealing of rules versions 1 and 2.
 	UsesEverySlot bool
-	// IgnoresBacklog selects the sealing of rules version 3, which treats a batch for a later block like one for the next.
+	// IgnoresBacklog selects the sealing of rules version 3, which treats a batch for a later block like one for the next,
+	// ignores DenseBlocks, and reserves twice the demand.
 	IgnoresBacklog bool
 	// AuthorityVersion and Authority are in force once every outstanding batch has executed.
 	AuthorityVersion uint64
@@ -84,6 +87,9 @@ func (o *Outbox) sealQueuedPayouts(request SealRequest) {
 		if refundCount == 0 && freeSlots <= reservedSlots {
 			// The batch is for the next block. If it fitted this block's reserve, the ledger would put it there.
 			blockIndex, freeSlots, countMin = blockIndex+1, ledger.TransfersPerBlockMax, freeSlots+1
+			if !request.IgnoresBacklog {
+				reservedSlots = o.countReservedSlots(&request, blockIndex)
+			}
 		}
 		fullCount := freeSlots - reservedSlots
 		count := max(refundCount, min(fullCount, len(o.queue.byID), ledger.TransfersPerBlockMax-reservedSlots-sealedCount))

@@ -140,6 +140,21 @@ func TestUnconfirmableThresholdVoteBlocksNoKeyReplacement(t *testing.T) {
 	}
 }
 
+func TestCandidateWithoutAFreeSeatBlocksNoReturn(t *testing.T) {
+	n := newNetworkWith(t, repeatBond(100, testBond), parameterValues{protocol.BondMin: 1, protocol.CooldownBlocks: 100})
+	active, suspended := n.suspendMaximum()
+	setDown(active[:26], true)
+	n.advanceBlocks(30)
+	// The live weight stays below the margin, so the small bond cannot replace the leaver's.
+	n.mustApply(n.nodes[99].owner, protocol.Unbond{})
+	candidate := n.addCandidate(testBond/10, 100)
+	require.Equal(t, true, n.IsSuspended(suspended[0].owner))
+	n.advanceBlocks(100)
+	n.expectStanding(candidate, StandingEligible)
+	require.Equal(t, true, n.Elected().HasMember(n.nodes[99].owner))
+	require.Equal(t, false, n.IsSuspended(suspended[0].owner))
+}
+
 func TestKeysRotateAloneOnlyOnceAThresholdConfirms(t *testing.T) {
 	n := newNetwork(t, 10)
 	setDown(n.nodes[7:], true) // They look healthy for 25 more blocks.

@@ -94,10 +94,20 @@ func (currentRules) keepsLiveMargin(r *Registry, elected *Set, firstHeight uint6
 		computeLiveBasisPoints(elected)+present.thresholdBasisPoints >= computeLiveBasisPoints(present)+elected.thresholdBasisPoints
 }
 
-// proposeSet returns the set to rotate to, or nil. Leavers go as far as the set stays on time without
-// them. Those who must wait do not block a join, a return or a key replacement.
+// proposeSet returns the set to rotate to, or nil. Candidates wait if no set with them is possible, such as when
+// they would take the last seat from a leaver that the threshold needs.
 func (r *Registry) proposeSet() *Set {
-	nominees, leavers := r.nominateMembers()
+	set := r.proposeSetWithAdmissions(r.countOpenAdmissions())
+	if set == nil && r.getRules().canPostponeCandidates() {
+		return r.proposeSetWithAdmissions(0)
+	}
+	return set
+}
+
+// proposeSetWithAdmissions returns a set with at most admissionsMax candidates, or nil. Leavers go as far as the set
+// stays on time without them. Those who must wait do not block a join, a return or a key replacement.
+func (r *Registry) proposeSetWithAdmissions(admissionsMax int) *Set {
+	nominees, leavers := r.nominateMembers(admissionsMax)
 	retainedCount := min(len(leavers), max(0, int(r.parameters[protocol.SignersMin])-len(nominees)))
 	for ; retainedCount <= len(leavers) && len(nominees)+retainedCount <= protocol.SignersMax; retainedCount++ {
 		members := append(slices.Clip(nominees), leavers[:retainedCount]...)
@@ -121,7 +131,7 @@ func (r *Registry) getWeightMax() uint64 {
 
 // nominateMembers returns the staying signers and admissible candidates with the largest counted
 // bonds, and the signers who should leave, in the order in which the set retains them.
-func (r *Registry) nominateMembers() (nominees, leavers []Member) {
+func (r *Registry) nominateMembers(admissionsMax int) (nominees, leavers []Member) {
 	var candidates []Member
 	nominees = make([]Member, 0, len(r.operators))
 	for _, operator := range r.operators {
@@ -143,7 +153,7 @@ func (r *Registry) nominateMembers() (nominees, leavers []Member) {
 		}
 	}
 	// The sorts are stable, so a tie goes to a signer before a candidate, and then to the lower address.
-	nominees = append(nominees, selectLargestBonds(candidates, r.countOpenAdmissions())...)
+	nominees = append(nominees, selectLargestBonds(candidates, admissionsMax)...)
 	slices.SortStableFunc(leavers, r.compareLeavers)
 	return selectLargestBonds(nominees, protocol.SignersMax), leavers
 }

@@ -61,6 +61,8 @@ type Registry struct {
 	shortfallBlocks uint64
 	// busyBlocks is payout.SealRequest.BusyBlocks, up to payout.BusyBlocksMax.
 	busyBlocks uint64
+	// denseBlocks is payout.SealRequest.DenseBlocks, up to payout.BusyBlocksMax. It is 0 before rules version 4.
+	denseBlocks uint64
 
 	// ownersBySigningAddress is an immutable index of operators.
 	ownersBySigningAddress map[ledger.Address]ledger.Address

@@ -49,6 +49,8 @@ type rules interface {
 	retainsSuspendedKeys() bool
 	// keepsLiveMargin reports whether enough keys of a proposed elected set are known to exist.
 	keepsLiveMargin(r *Registry, elected *Set, firstHeight uint64) bool
+	// canPostponeCandidates reports whether an election that is impossible with the candidates takes place without them.
+	canPostponeCandidates() bool
 	// proposeKeyReplacements returns the active set with only its keys replaced, or nil.
 	proposeKeyReplacements(r *Registry) *Set
 	// switchHeartbeatRecord runs on a modifiable operator before key becomes its current key.
@@ -83,6 +85,8 @@ func (currentRules) migrateState(_, _ *Registry) {}
 
 func (currentRules) retainsSuspendedKeys() bool { return true }
 
+func (currentRules) canPostponeCandidates() bool { return true }
+
 // initialize keeps the elected bonds and drops every other decision, since earlier rules made it with
 // a smaller quorum or without notice. An outstanding rotation is on its way to the ledger and stays.
 // A parameter that those rules let fall outside its genesis bound returns to the genesis value.
@@ -115,7 +119,7 @@ func (currentRules) validateOperation(_ *Registry, _ ledger.Address, operation p
 }
 
 func (currentRules) newSealRequest(r *Registry) payout.SealRequest {
-	return payout.SealRequest{RotatesBehindRefunds: true, BusyBlocks: int(r.busyBlocks)}
+	return payout.SealRequest{RotatesBehindRefunds: true, BusyBlocks: int(r.busyBlocks), DenseBlocks: int(r.denseBlocks)}
 }
 
 func (currentRules) applyOtherBallot(*Registry, *Operator, protocol.Operation) protocol.Reason {

@@ -33,6 +33,17 @@ func (v rulesV3) newSealRequest(r *Registry) payout.SealRequest {
 	return request
 }
 
+func (v rulesV3) updateSettlementCounters(r *Registry) {
+	v.currentRules.updateSettlementCounters(r)
+	r.denseBlocks = 0
+}
+
+func (rulesV3) listSettlementCounters(r *Registry) []*uint64 {
+	return []*uint64{&r.missedBlocks, &r.shortfallBlocks, &r.busyBlocks}
+}
+
+func (rulesV3) canPostponeCandidates() bool { return false }
+
 func (rulesV3) expireWithheldBond(*Registry, *Operator) {}
 
 func (rulesV3) retainsSuspendedKeys() bool { return false }

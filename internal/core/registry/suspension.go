@@ -107,10 +107,15 @@ func (currentRules) updateSettlementCounters(r *Registry) {
 	} else {
 		r.busyBlocks = 0
 	}
+	if r.paidCount > payout.BusyBlockPayoutsMin {
+		r.denseBlocks = min(r.denseBlocks+1, payout.BusyBlocksMax)
+	} else {
+		r.denseBlocks = 0
+	}
 }
 
 func (currentRules) listSettlementCounters(r *Registry) []*uint64 {
-	return []*uint64{&r.missedBlocks, &r.shortfallBlocks, &r.busyBlocks}
+	return []*uint64{&r.missedBlocks, &r.shortfallBlocks, &r.busyBlocks, &r.denseBlocks}
 }
 
 // hasShortfall reports whether the block missed a batch whose posts are below the threshold.

@@ -215,6 +215,11 @@ func computeReserveMax(earlier []finalBlock) (slotCount int) {
 			slotCount = max(slotCount, min(slotsMax, slotsMin+2*otherCount))
 		}
 	}
+	if !slices.ContainsFunc(earlier[len(earlier)-busyBlocks:], func(block finalBlock) bool {
+		return block.PayoutCount == ledger.TransfersPerBlockMax-slotsMax
+	}) {
+		return slotsMax // None of the four blocks left the maximum, so this one must.
+	}
 	return slotCount
 }
 
