@@ -9,3 +9,4 @@
 - **Open:** A deposit that cannot pay the fee is still refunded past the bound. The exchange cannot refuse a ledger transfer, and P3 forbids keeping it. So each new sender
   needs a record, in the accounts or in the queue, and no rule can bound both. Merging one sender's refunds would not help, because ledger addresses are free.
   The state then grows by at most 500 payouts a block, and only while custody pays fewer.
+  Waiving the fee instead would let whoever fills the queue open every remaining account for one base unit each, and would still leave refunds unbounded at `accounts_max`.

@@ -8,3 +8,7 @@
 - **Cost:** During those 20 blocks a step also waits for the previous one to reach the median.
 - **Limit:** An election, or a signer that abstains or configures a price, also changes that set, and can still bring one step forward.
 - **Test:** `TestExpiryOfStoppedNodesFeedsAllowsNoSecondStepInTenBlocks`.
+- **Open:** `core17_abstention_advances_step.py` shows a fall of 51% in 10 blocks after one of five signers abstains. An election changes the set likewise, by reading. A node learns of neither
+  before its report stands. Steps from the reference prices alone are safe for every set, but are CORE-21: a fall of 90% then takes 124 blocks instead of 84.
+  Holding the price for 10 blocks after each change of the set was not built: one signer could then stop every fall by abstaining in turns. A late fall
+  leaves the limit above the collateral, while an early one only refunds bids sooner.

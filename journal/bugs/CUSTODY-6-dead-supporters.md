@@ -6,3 +6,4 @@
 - **Fix:** Rules version 4 and `operator vote` count only supporters that are not silent.
 - **Cost:** None. Version 3's rule still decides the activation of version 4.
 - **Test:** `TestSilentSupportersActivateNoVersion` and `TestRulesVoteCountsLiveSupportersInTheActiveSetToo`.
+- **Open under version 3:** In `custody6_dead_supporters.py`, version 4 activates although 2 of its 4 supporters are silent.

@@ -17,7 +17,7 @@
 
 ## What stays open
 
-**Displacement below the twelfth.** A real bidder of another market sends the same operations. [displacement.md](../displacement.md) has the options that failed.
+**Displacement below the twelfth** (`known22_free_displacement.py`). A real bidder of another market sends the same operations. [displacement.md](../displacement.md) has the options that failed.
 
 **Failed visits** (`known22_failed_visits.py`). A budget for each account does not close it. FOK orders already have one of 1,000 visits, and 1,049 accounts, which are free, spend the block's 1,048,576.
 An equal share for each operation is what remains then, and that is the allowance of 16. A larger one would break the bound on a block's work (G6).

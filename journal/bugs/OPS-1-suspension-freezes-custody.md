@@ -11,3 +11,4 @@
 - **Test:** `TestSeedsThatFailUnderVersion3Pass`, seed 113. `TestVersion3ModelChainsKeepTheirHashes` shows the same seed failing under version 3.
   Also `TestThresholdOfTheElectedWeightSignsWhoeverIsSuspended`, `TestActivationReturnsSuspendedKeysToTheAuthority` and `TestTheftDuringASuspensionNamesTheOwnersOfItsKeys`.
 - **Rejected:** fresher evidence leaves CUSTODY-7. With their whole weight, suspended keys would let a coalition gain by having its own members suspended.
+- **Open under version 3:** `ops1_suspension_freezes_custody.py` freezes custody with 72.1% of the keys left, and passes under version 4. Version 3 cannot change, because old chains must replay.

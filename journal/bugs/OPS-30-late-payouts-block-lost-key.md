@@ -8,3 +8,5 @@
 - **Limit:** It still waits while payouts are late and such a suspension is possible, or its seat is suspended. There a heartbeat can freeze custody (CORE-3), and
   version 3 cannot change. Any block without a late batch ends the wait, and version 4 has none.
 - **Test:** `TestVersion3NodeWithoutItsElectedKeySendsHeartbeatsWhileCustodyPaysLate`.
+- **Open:** `ops30_suspended_lost_key.py` shows the limit with a suspended seat, and passes under version 4. The node cannot know that the payouts of the next 25 blocks will need
+  no further suspension, and one heartbeat makes the lost key look healthy for that long. A pause of the withdrawals ends the wait.
