@@ -2,9 +2,11 @@ package service_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"testing"
+	"time"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
 	"github.com/kaldera-market/kaldera/internal/util/require"
@@ -21,7 +23,9 @@ func TestReplacementArrivesAsADifferenceAndItsShardsFollowTheNewHead(t *testing.
 	orphan := require.Value(f.Client.GetBlock(t.Context(), height))
 	// The signer owns two shards of each large block.
 	var updates []shard.Update
-	err := f.Client.FollowShards(t.Context(), height, signers[:1], func(update shard.Update) (err error) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute) // Without the difference, the sixth update never arrives.
+	defer cancel()
+	err := f.Client.FollowShards(ctx, height, signers[:1], func(update shard.Update) (err error) {
 		switch updates = append(updates, update); len(updates) {
 		case 2:
 			_, err = f.Fork(1, ledgerapi.ForkReorder)

@@ -17,10 +17,7 @@ const (
 	otherReplayPollInterval = 100 * time.Millisecond
 )
 
-var (
-	errBackfillComplete = errors.New("backfill is complete")
-	errOtherReplay      = errors.New("another replay is running")
-)
+var errBackfillComplete = errors.New("backfill is complete")
 
 // AddReplayedBlock saves a final block of another replay if the history lacks it. It returns false if the store did
 // not take the block within replayedBlockTimeout. The caller should then stop: a backfill will restore the rest.
@@ -63,24 +60,28 @@ func (s *Store) findGaps(recent *recentBlocks) heightSet {
 	return s.manifest.Load().saved.findMissing(s.options.Genesis.Start.Height+1, recent.getFirstHeight())
 }
 
-// fillGaps replays from below firstHeight until no gap remains above the replay, another replay runs, or ctx ends.
+// fillGaps replays from below firstHeight until no gap remains above the replay, another replay preempts it, or ctx ends.
 func (w *writer) fillGaps(ctx context.Context, firstHeight uint64) {
-	chain, err := w.options.LoadChain(ctx, firstHeight-1)
-	if err == nil {
+	err := w.options.ReplaySlot.RunReplay(ctx, func(replayCtx context.Context) error {
+		chain, err := w.options.LoadChain(replayCtx, firstHeight-1)
+		if err != nil {
+			return err
+		}
 		replayer := background.Replayer{Chain: chain, FollowBlocks: w.options.FollowBlocks, Gate: w.options.Gate, Logger: w.options.Logger}
-		err = replayer.Run(ctx, func(block *event.Block) error {
-			w.restoreBlock(ctx, block)
+		err = replayer.Run(replayCtx, func(block *event.Block) error {
+			w.restoreBlock(ctx, block) // With replayCtx, a preemption during a full disk would count as a database failure.
 			if gaps := w.findGaps(w.recent.Load()); len(gaps) == 0 || gaps[len(gaps)-1].To <= block.Height {
 				return errBackfillComplete
-			} else if w.options.IsOtherReplayRunning() {
-				return errOtherReplay
 			}
 			return nil
 		})
-	}
-	if errors.Is(err, errBackfillComplete) {
+		if !errors.Is(err, errBackfillComplete) {
+			return err
+		}
 		w.options.Logger.Info("history backfill is complete", "height", chain.Final().Height)
-	} else if ctx.Err() == nil && !errors.Is(err, errOtherReplay) {
+		return nil
+	})
+	if err != nil && ctx.Err() == nil && !errors.Is(err, background.ErrPreempted) {
 		w.options.Logger.Warn("history backfill failed and will try again", "error", err, "delay", retryDelayMax)
 		wait.Sleep(ctx, retryDelayMax)
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
+	"github.com/kaldera-market/kaldera/internal/node/background"
 	"github.com/kaldera-market/kaldera/internal/node/priority"
 	"github.com/kaldera-market/kaldera/internal/util/panics"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
@@ -47,6 +48,8 @@ type Options struct {
 	// IsOtherReplayRunning, unless nil, reports a replay that calls AddReplayedBlock. The store's own backfill waits
 	// for its end, so that the node reads each block once and holds only one more copy of the state.
 	IsOtherReplayRunning func() bool
+	// ReplaySlot runs each backfill. It must be reserved during IsOtherReplayRunning. The default is a slot of the store's own.
+	ReplaySlot *background.Slot
 	// HandleBlock is called on one goroutine with each published block that was not dropped, before it is indexed.
 	HandleBlock func(Extraction)
 	// Gate pauses indexing and backfills in favour of settlement. It may be nil.
@@ -87,6 +90,7 @@ func New(options Options) *Store {
 	if options.openFile == nil {
 		options.openFile = os.OpenFile
 	}
+	options.ReplaySlot = cmp.Or(options.ReplaySlot, background.NewSlot(options.IsOtherReplayRunning))
 	if options.IsOtherReplayRunning == nil {
 		options.IsOtherReplayRunning = func() bool { return false }
 	}

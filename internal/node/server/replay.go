@@ -15,7 +15,7 @@ const (
 	restoreTimeout    = time.Minute
 )
 
-// newReplayer returns a replay from the newest snapshot at or below heightMax, or from genesis.
+// newReplayer returns a replay from the newest snapshot at or below heightMax, or from genesis. The caller holds replaySlot.
 func (s *Server) newReplayer(heightMax uint64) (*background.Replayer, error) {
 	chain, err := s.options.Backend.LoadChain(heightMax)
 	return &background.Replayer{
@@ -27,15 +27,17 @@ func (s *Server) newReplayer(heightMax uint64) (*background.Replayer, error) {
 func (s *Server) replayRecords(parentHeight, lastHeight uint64, handle func(*history.Records)) {
 	ctx, cancel := context.WithTimeout(s.lifetime, restoreTimeout)
 	defer cancel()
-	replayer, err := s.newReplayer(parentHeight)
-	if err != nil || lastHeight-replayer.Chain.Head().Height > restoredBlocksMax {
-		return
-	}
-	_ = replayer.Run(ctx, func(block *event.Block) error {
-		handle(history.ExtractRecords(s.options.Genesis, block))
-		if block.Height == lastHeight {
-			cancel()
+	_ = s.replaySlot.RunUrgentReplay(ctx, func(ctx context.Context) error {
+		replayer, err := s.newReplayer(parentHeight)
+		if err != nil || lastHeight-replayer.Chain.Head().Height > restoredBlocksMax {
+			return err
 		}
-		return ctx.Err()
+		return replayer.Run(ctx, func(block *event.Block) error {
+			handle(history.ExtractRecords(s.options.Genesis, block))
+			if block.Height == lastHeight {
+				cancel()
+			}
+			return ctx.Err()
+		})
 	}) // The hub sees whether the replay reached lastHeight.
 }

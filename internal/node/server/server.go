@@ -23,6 +23,7 @@ import (
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
+	"github.com/kaldera-market/kaldera/internal/node/background"
 	"github.com/kaldera-market/kaldera/internal/node/gateway"
 	"github.com/kaldera-market/kaldera/internal/node/history"
 	"github.com/kaldera-market/kaldera/internal/node/priority"
@@ -104,6 +105,7 @@ type Server struct {
 	api         huma.API
 	gateway     *gateway.Gateway
 	ledgerProxy *ledgerProxy
+	replaySlot  *background.Slot
 	// workers bounds the costly reads that run at once. Lookups of transactions have lookupWorkers, so that
 	// readers of lists do not delay a confirmation.
 	workers, lookupWorkers *semaphore.Weighted
@@ -138,6 +140,7 @@ func New(options Options) (*Server, error) {
 	workerCount := int64(max(1, runtime.GOMAXPROCS(0)/2))
 	s := &Server{
 		starvedRate:   rate.NewLimiter(starvedRequestsPerSecondMax, costMax),
+		replaySlot:    background.NewSlot(options.IsVerifyingSnapshot),
 		resumed:       wait.NewSignal(),
 		options:       options,
 		genesisHash:   options.Genesis.ComputeHash(),
@@ -162,8 +165,8 @@ func New(options Options) (*Server, error) {
 	s.history = history.New(history.Options{
 		Directory: options.HistoryDirectory, BytesMax: options.HistoryBytesMax, Genesis: options.Genesis,
 		LoadChain: s.loadBackfillChain, FollowBlocks: options.Ledger.FollowBlocks, IsOtherReplayRunning: options.IsVerifyingSnapshot,
-		CloseTimeout: options.historyCloseTimeout,
-		HandleBlock:  s.handleExtraction, Gate: options.Gate, IndexesMassRefundsAtOnce: options.IsGateway, Logger: options.Logger,
+		CloseTimeout: options.historyCloseTimeout, ReplaySlot: s.replaySlot,
+		HandleBlock: s.handleExtraction, Gate: options.Gate, IndexesMassRefundsAtOnce: options.IsGateway, Logger: options.Logger,
 	})
 	var err error
 	s.metrics, err = s.registerMetrics()

@@ -17,6 +17,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/exchange"
+	"github.com/kaldera-market/kaldera/internal/node/background"
 	"github.com/kaldera-market/kaldera/internal/node/server/render"
 	"github.com/kaldera-market/kaldera/internal/node/server/statement"
 	"github.com/kaldera-market/kaldera/internal/util/httpserve"
@@ -114,7 +115,7 @@ func convertStatementError(err error) error {
 	switch {
 	case errors.Is(err, statement.ErrTooLarge):
 		return render.NewError(api.CodeTooLarge, "%v", err)
-	case errors.Is(err, statement.ErrUnavailable), errors.Is(err, context.Canceled):
+	case errors.Is(err, statement.ErrUnavailable), errors.Is(err, context.Canceled), errors.Is(err, background.ErrPreempted):
 		return render.NewError(api.CodeHistoryUnavailable, "%v; retry or use another node", err)
 	default:
 		return err
@@ -235,9 +236,11 @@ func (s *Server) joinReplay(work *statements, clientKey string, request statemen
 		}
 		work.replay = replay
 		go func() {
-			replay.err = panics.Catch(func() (err error) {
-				replay.result, err = s.replayStatement(ctx, period, replay.height.Store)
-				return err
+			replay.err = s.replaySlot.RunReplay(ctx, func(ctx context.Context) error {
+				return panics.Catch(func() (err error) {
+					replay.result, err = s.replayStatement(ctx, period, replay.height.Store)
+					return err
+				})
 			})
 			close(replay.finished)
 			<-ctx.Done()

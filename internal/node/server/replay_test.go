@@ -1,0 +1,95 @@
+package server
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/node/history"
+	"github.com/kaldera-market/kaldera/internal/node/history/historytest"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+// stallingLedger counts the running replays. While isStalled is set, the next one gets no block.
+type stallingLedger struct {
+	Ledger
+	isStalled, hasOverlap atomic.Bool
+	replayCount           atomic.Int32
+}
+
+func (l *stallingLedger) FollowBlocks(ctx context.Context, fromHeight uint64, handle func(ledger.BlockUpdate) error) error {
+	isStalled := l.isStalled.Swap(false)
+	if l.replayCount.Add(1) > 1 {
+		l.hasOverlap.Store(true)
+	}
+	defer l.replayCount.Add(-1)
+	if isStalled {
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	return l.Ledger.FollowBlocks(ctx, fromHeight, handle)
+}
+
+func (l *stallingLedger) wrapLedger(options *Options) { l.Ledger, options.Ledger = options.Ledger, l }
+
+func (l *stallingLedger) waitForStall(t *testing.T) {
+	waittest.WaitUntil(t, "a replay is stalled", func() bool { return !l.isStalled.Load() && l.replayCount.Load() == 1 })
+}
+
+func (n *testNode) requireStreamRestore() {
+	var lastHeight uint64
+	n.server.replayRecords(0, 10, func(records *history.Records) { lastHeight = records.Block.Height })
+	require.Equal(n.t, 10, lastHeight)
+}
+
+func TestStreamRestorePreemptsABackfillThatThenCompletes(t *testing.T) {
+	n, stalling := newTestNode(t, historytest.NewNetwork(t)), new(stallingLedger)
+	for range 20 {
+		n.ApplyBlock()
+	}
+	stalling.wrapLedger(&n.options)
+	stalling.isStalled.Store(true)
+	n.startServer()
+	n.publishBlock()
+	n.publishBlock()
+	stalling.waitForStall(t)
+	n.requireStreamRestore()
+	require.Equal(t, false, stalling.hasOverlap.Load())
+	n.waitForCompleteHistory()
+}
+
+func TestStatementReplayNeverRunsBesideAnotherReplay(t *testing.T) {
+	source, stalling := startTestNode(t), new(stallingLedger)
+	source.publishRandomBlocks(rand.New(rand.NewPCG(6, 0)), 50)
+	var isVerifying atomic.Bool
+	n := startPrunedNode(t, source.Network, func(options *Options) {
+		withShortWaitTimeout(options)
+		stalling.wrapLedger(options)
+		options.IsVerifyingSnapshot = isVerifying.Load
+	})
+	n.waitForCompleteHistory()
+	path := "/v1/accounts/" + buyer.String() + "/statement"
+	waitForResponse := func(statusCode int, text string) (response testResponse) {
+		waittest.WaitUntil(t, http.StatusText(statusCode), func() bool {
+			response = n.sendRequest(http.MethodGet, path, "")
+			return response.statusCode == statusCode && strings.Contains(string(response.body), text)
+		})
+		return response
+	}
+	for _, preemptReplay := range []func(){n.requireStreamRestore, func() { isVerifying.Store(true) }} {
+		stalling.isStalled.Store(true)
+		waitForResponse(http.StatusAccepted, "")
+		stalling.waitForStall(t)
+		preemptReplay()
+		require.Equal(t, false, stalling.hasOverlap.Load())
+		n.expectRefusal(waitForResponse(http.StatusServiceUnavailable, "precedence"), http.StatusServiceUnavailable, api.CodeHistoryUnavailable, "precedence")
+	}
+	isVerifying.Store(false)
+	require.Equal(t, string(source.sendRequest(http.MethodGet, path, "").body), string(waitForResponse(http.StatusOK, "").body))
+}
