@@ -30,7 +30,7 @@ func (s *state) setAuthority(changed *account, authority *ledger.Authority, vers
 // limitAddedKeys sets s.remainingKeys. On a ledger with FreeKeysMax keys, that is one full authority, which goes to the
 // oldest changes first, so that no newer one overtakes them in every block. The richest sender's change does not count, so that
 // no queue of dust accounts delays a custody account.
-func (l *Ledger) limitAddedKeys(s *selection) {
+func (l *Ledger) limitAddedKeys(s *selection, isUncongested bool) {
 	if l.state.additionalKeyCount < l.options.FreeKeysMax {
 		s.remainingKeys = math.MaxInt
 		return
@@ -45,6 +45,14 @@ func (l *Ledger) limitAddedKeys(s *selection) {
 	if richest != nil {
 		richest.addedKeyCount = 0
 	}
+	if isUncongested {
+		return // The block is selected in arrival order.
+	}
 	changes := slices.DeleteFunc(slices.Clone(s.ordinary), func(index uint32) bool { return s.items[index].addedKeyCount == 0 })
 	s.selectInOrder(changes, unlimitedShare, capacity{max(0, s.remaining.bytes-oldestChangesBytesMax), s.remaining.transfers})
+	// This pass omits a change that has transfers, is large or has a predecessor. The oldest competes for space like any
+	// transaction, but not for keys. Reserving keys for it would stop all others for as long as it gets no space.
+	if len(changes) > 0 {
+		s.items[changes[0]].addedKeyCount = 0
+	}
 }

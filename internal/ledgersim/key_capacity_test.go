@@ -51,3 +51,21 @@ func TestFullLedgerAddsFewKeysInEachBlockAndRefusesNoAuthority(t *testing.T) {
 	f.ProduceBlock(0)
 	require.Equal(t, 1, f.GetAccount(oldest.Address()).AuthorityVersion)
 }
+
+func TestOldestChangeWithATransferIsNotOvertaken(t *testing.T) {
+	for _, fillerCount := range []int{0, 2} {
+		f := newFixture(t, ledger.AuthorityKeysMax, ledgersim.Options{FreeKeysMax: 2})
+		f.expectAccepted(signOperations(f.keys[1], 0, 0, append(newAuthorityChange(1, f.keys[:3]...), newTransfers(1, f.keys[2].Address(), 10)...)))
+		f.ProduceBlock(0)
+		for _, key := range f.keys[7 : 7+fillerCount] {
+			f.expectAccepted(signOperations(key, 0, 0, newTransfers(ledger.TransfersPerBlockMax/2, recipient, 1)))
+		}
+		oldest, richest, newer := f.keys[3], f.keys[2], f.keys[4]
+		f.expectAccepted(signOperations(oldest, 0, 0, append(newTransfers(1, recipient, 1), newAuthorityChange(1, f.keys[:3]...)...)))
+		for _, key := range []*ledger.PrivateKey{richest, newer} {
+			f.expectAccepted(signOperations(key, 0, 0, newAuthorityChange(1, f.keys...)))
+		}
+		f.ProduceBlock(0)
+		require.Equal(t, 1, f.GetAccount(oldest.Address()).AuthorityVersion)
+	}
+}

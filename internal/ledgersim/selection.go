@@ -55,7 +55,7 @@ func (l *Ledger) selectEntries() []*entry {
 	}
 	s.selectInOrder(s.priority, unlimitedShare, capacity{})
 	isUncongested := s.remaining.canHold(s.ordinarySize)
-	l.limitAddedKeys(&s)
+	l.limitAddedKeys(&s, isUncongested)
 	if isUncongested {
 		s.selectInOrder(s.ordinary, unlimitedShare, capacity{})
 	} else {

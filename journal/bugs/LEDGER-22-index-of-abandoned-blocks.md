@@ -4,7 +4,7 @@
 
 **Cause.** The index resumed at a height, and the new blocks reuse the abandoned ones' heights and branch number.
 
-**Fix.** The index stores the hash of its last block, and is rebuilt if the chain lacks that block. An index of an earlier release is compared by height.
+**Fix.** The index stores the hash of its last block, and is rebuilt if the chain lacks that block. LEDGER-31 covers an index of an earlier release.
 
 **Cost.** A crash between a fork and its indexing also causes a rebuild.
 

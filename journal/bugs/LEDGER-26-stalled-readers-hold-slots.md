@@ -4,9 +4,11 @@
 
 **Cause.** The fix of KNOWN-17 put large responses into four slots, which were granted in the order of arrival.
 
-**Fix.** Client addresses take turns.
+**Fix.** Client addresses share the slots by the time for which they hold one, and one that has used less than its share goes first.
+Equal turns were not enough: with stalled readers at 80 addresses, a mirror was 13 blocks behind after 45 s, and the lag kept growing.
 
-**Cost.** By calculation, stalled readers at over 12 addresses still give an unlisted client less than one large block in 3 s. The fix of KNOWN-17 stays, because
+**Open.** Addresses that first read a block have the same credit as the mirror, and so has any address before the mirror's first large block. A burst of 80 delayed
+it by 5 blocks, after which it caught up. Without a credential, no order can tell them apart. The fix of KNOWN-17 stays, because
 the older bug delayed every signer whatever the operator did, and this one ends with the documented `--listed-client`.
 
-**Tests.** `TestClientsTakeTurnsAtTheSlots`.
+**Tests.** `TestClientsTakeTurnsAtTheSlots` and `TestFastReaderPrecedesStalledReadersAtManyAddresses`. `ledger26_reader_bursts_delay_mirror.py` is an expected failure.

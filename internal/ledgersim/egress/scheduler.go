@@ -60,17 +60,19 @@ type Scheduler struct {
 	// suspensionCounts holds, for each class, the number of its transfers that suspend the lower classes.
 	suspensionCounts [ClassHistory]int
 	usedSlotCount    int
-	// nextTurns holds the turn of each client's next waiter for a slot, and currentTurn that of the last grant.
-	nextTurns   *simplelru.LRU[string, uint64]
-	currentTurn uint64
+	// nextTurns holds the turn of each client's next waiter for a slot, and currentTurn the highest of a grant.
+	// A turn is a virtual time, which a client advances by the time for which it holds slots.
+	nextTurns   *simplelru.LRU[string, time.Duration]
+	currentTurn time.Duration
 	sharedQuota sharedQuota
 }
 
 type waiter struct {
 	byteCount int
 	// turn orders the queue of ClassHistory.
-	turn    uint64
-	granted chan struct{}
+	turn      time.Duration
+	clientKey string
+	granted   chan struct{}
 	// releaseSlot is set with a grant of ClassHistory. The slot expires even if its Writer is blocked in a keepalive.
 	releaseSlot func()
 }
@@ -78,7 +80,7 @@ type waiter struct {
 // NewScheduler returns a Scheduler. With hasPings, writes proceed only while RecordPing reports pongs.
 func NewScheduler(hasPings bool) *Scheduler {
 	scheduler := &Scheduler{bypass: rate.NewLimiter(bypassBytesPerSecond, bypassBytesPerSecond), quotas: newSignerQuotas()}
-	scheduler.nextTurns, _ = simplelru.NewLRU[string, uint64](trackedClientsMax, nil) // It fails only for a size below 1.
+	scheduler.nextTurns, _ = simplelru.NewLRU[string, time.Duration](trackedClientsMax, nil) // It fails only for a size below 1.
 	if hasPings {
 		scheduler.window = newSendWindow(time.Now())
 	}
@@ -164,8 +166,14 @@ func (s *Scheduler) updateState(update func()) {
 	update()
 	for queue := &s.queues[ClassHistory]; queue.Len() > 0 && s.usedSlotCount < historySlotCount; s.usedSlotCount++ {
 		first := queue.Front().Value.(*waiter)
-		s.currentTurn = first.turn
-		first.releaseSlot = s.scheduleUpdate(historySlotDuration, func() { s.usedSlotCount-- })
+		s.currentTurn = max(s.currentTurn, first.turn)
+		expiryTime := time.Now().Add(historySlotDuration)
+		first.releaseSlot = s.scheduleUpdate(historySlotDuration, func() {
+			s.usedSlotCount--
+			if nextTurn, found := s.nextTurns.Peek(first.clientKey); found {
+				s.nextTurns.Add(first.clientKey, nextTurn-max(0, time.Until(expiryTime)))
+			}
+		})
 		grantFirst(queue)
 	}
 	for class := range ClassHistory {
@@ -199,23 +207,28 @@ func grantFirst(queue *list.List) { close(queue.Remove(queue.Front()).(*waiter).
 
 // enqueueWaiter returns a waiter whose channel closes with the grant. After dequeue, no grant follows.
 func (s *Scheduler) enqueueWaiter(class Class, clientKey string, byteCount int) (added *waiter, dequeue func()) {
-	added = &waiter{byteCount: byteCount, granted: make(chan struct{})}
+	added = &waiter{byteCount: byteCount, clientKey: clientKey, granted: make(chan struct{})}
 	var element *list.Element
 	s.updateState(func() {
 		if element = s.queues[class].PushBack(added); class == ClassHistory {
-			s.assignTurn(element, clientKey)
+			s.assignTurn(element)
 		}
 	})
 	return added, func() { s.updateState(func() { s.queues[class].Remove(element) }) }
 }
 
 // assignTurn moves the last waiter for a slot ahead of the later turns. Each client has one waiter in a turn, however many
-// connections it opens.
-func (s *Scheduler) assignTurn(element *list.Element, clientKey string) {
+// connections it opens. One that has used less than its share keeps up to one slot's time as credit, so it precedes stalled and new ones.
+func (s *Scheduler) assignTurn(element *list.Element) {
+	if s.queues[ClassHistory].Len() == 1 && s.usedSlotCount == 0 {
+		s.currentTurn += historySlotDuration // Clients also gain credit while all slots are idle.
+	}
 	added := element.Value.(*waiter)
-	nextTurn, _ := s.nextTurns.Get(clientKey)
-	added.turn = max(nextTurn, s.currentTurn)
-	s.nextTurns.Add(clientKey, added.turn+1)
+	added.turn = s.currentTurn
+	if nextTurn, found := s.nextTurns.Get(added.clientKey); found {
+		added.turn = max(nextTurn, s.currentTurn-historySlotDuration)
+	}
+	s.nextTurns.Add(added.clientKey, added.turn+historySlotDuration)
 	for other := s.queues[ClassHistory].Front(); other != element; other = other.Next() {
 		if other.Value.(*waiter).turn > added.turn {
 			s.queues[ClassHistory].MoveBefore(element, other)

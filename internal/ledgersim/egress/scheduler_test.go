@@ -3,6 +3,7 @@ package egress
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"sync/atomic"
 	"testing"
@@ -170,5 +171,24 @@ func TestClientsTakeTurnsAtTheSlots(t *testing.T) {
 		}
 		require.NoError(t, <-startWrite(t.Context(), scheduler, Client{Key: "mirror", Class: ClassPublic}, ClassPublic, len(content), 0).result)
 		require.Equal(t, historySlotDuration, time.Since(startTime))
+	})
+}
+
+func TestFastReaderPrecedesStalledReadersAtManyAddresses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		scheduler := NewReplicaScheduler(false)
+		writeBlock := func() {
+			startTime := time.Now()
+			require.NoError(t, <-startWrite(t.Context(), scheduler, Client{Key: "mirror", Class: ClassPublic}, ClassPublic, len(content), 0).result)
+			require.Equal(t, true, time.Since(startTime) <= historySlotDuration)
+		}
+		writeBlock()
+		for range 10 {
+			for index := range 20 * historySlotCount {
+				startWrite(t.Context(), scheduler, Client{Key: fmt.Sprint(index), Class: ClassPublic}, ClassPublic, len(content), time.Hour)
+			}
+			writeBlock()
+			time.Sleep(3 * time.Second)
+		}
 	})
 }

@@ -27,6 +27,20 @@ func TestHealthyReplicasKeepTheirTermAndConnections(t *testing.T) {
 	}
 }
 
+// A ReplicaSet disables the timeout of a ping on a link that is not cut, so its tests cannot show a false one.
+func TestPongsThatAreLateByLessThanThreeSecondsCloseNoConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := &pipeNetwork{listeners: map[string]*pipeListener{}}
+		link := startGroups(t, network, 3)[0].links[1]
+		time.Sleep(2 * electionWaitTimeout)
+		expected := link.connectionTime.Load()
+		network.resumeTime.Store(new(time.Now().Add(2900 * time.Millisecond)))
+		time.Sleep(10 * time.Second)
+		require.Equal(t, true, link.isConnected.Load())
+		require.Equal(t, *expected, *link.connectionTime.Load())
+	})
+}
+
 func checkStableLeadership(t *testing.T, replicaCount int) {
 	network := &pipeNetwork{listeners: map[string]*pipeListener{}}
 	groups := startGroups(t, network, replicaCount)
@@ -128,6 +142,21 @@ func (m *positionStateMachine) CopyState(_ context.Context, index int) error {
 type pipeNetwork struct {
 	listeners map[string]*pipeListener
 	dialCount atomic.Int64
+	// resumeTime, if set, is the time before which no dialer receives anything.
+	resumeTime atomic.Pointer[time.Time]
+}
+
+type delayedConnection struct {
+	net.Conn
+	network *pipeNetwork
+}
+
+func (c delayedConnection) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	if resumeTime := c.network.resumeTime.Load(); resumeTime != nil {
+		time.Sleep(time.Until(*resumeTime))
+	}
+	return count, err
 }
 
 func (n *pipeNetwork) dialListener(ctx context.Context, _, address string) (net.Conn, error) {
@@ -135,7 +164,7 @@ func (n *pipeNetwork) dialListener(ctx context.Context, _, address string) (net.
 	client, server := net.Pipe()
 	select {
 	case n.listeners[address].connections <- server:
-		return client, nil
+		return delayedConnection{client, n}, nil
 	case <-n.listeners[address].closed:
 		return nil, net.ErrClosed
 	case <-ctx.Done():

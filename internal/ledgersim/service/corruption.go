@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"time"
 
@@ -37,6 +38,27 @@ func (r *replica) openOrReplace(name string, open func() error) error {
 		return err
 	}
 	return open()
+}
+
+// hasDamagedFiles reports whether the faucet's key is missing or malformed, or acceptedLossesFileName is malformed.
+// An error of access or of the key's mode is no damage: all replicas may have it, and the operator can correct it.
+func (r *replica) hasDamagedFiles() bool {
+	loaded, err := loadManifest(r.directory.path, false)
+	if err == nil && loaded.Genesis.HasFaucet {
+		path := r.directory.joinPath(faucetKeyFileName)
+		info, statErr := os.Stat(path)
+		isPrivate := statErr == nil && info.Mode().Perm()&0o077 == 0
+		if _, err := keyfile.Load(path); errors.Is(err, fs.ErrNotExist) || (isPrivate && isContentError(err)) {
+			return true
+		}
+	}
+	_, err = r.directory.loadAcceptedLosses()
+	return isContentError(err)
+}
+
+func isContentError(err error) bool {
+	_, isAccessError := errors.AsType[*fs.PathError](err)
+	return err != nil && !isAccessError
 }
 
 // renameCorruptFiles renames the unreadable files that a copy of another replica's directory would not overwrite.

@@ -164,3 +164,18 @@ func TestReplicaWithDamagedConstantFilesCopiesThemAll(t *testing.T) {
 	}
 	require.Equal(t, readKey(1), readKey(0))
 }
+
+func TestReplicaReplacesItsOnlyDamagedFile(t *testing.T) {
+	f := startReplicas(t, 3, service.Config{})
+	f.waitForRoles()
+	for _, name := range []string{"faucet.key", "accepted-losses.json"} {
+		f.Stop(0)
+		path := filepath.Join(f.Directories[0], name)
+		expected, _ := os.ReadFile(path) // No loss was accepted, so that file is absent.
+		require.NoError(t, os.WriteFile(path, []byte("damaged"), 0o600))
+		f.Start(0)
+		f.waitForRoles()
+		actual, _ := os.ReadFile(path)
+		require.Equal(t, string(expected), string(actual))
+	}
+}

@@ -80,7 +80,7 @@ func (r *replica) openChain(ctx context.Context) error {
 	}
 	r.snapshots = snapshotWriter{chain: r.directory.chain, logger: r.config.Logger}
 	_, err := r.directory.chain.LoadHeadHeight()
-	if !IsInitialized(r.directory.path) || (isReplicated && errors.Is(err, store.ErrNotFound)) {
+	if !IsInitialized(r.directory.path) || (isReplicated && (errors.Is(err, store.ErrNotFound) || r.hasDamagedFiles())) {
 		err = r.copyDirectory(ctx)
 	}
 	if err == nil {

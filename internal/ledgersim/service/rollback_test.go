@@ -1,10 +1,12 @@
 package service_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
@@ -234,19 +236,30 @@ func TestRecoveryOutranksTheWatermarkOnAnotherMachine(t *testing.T) {
 }
 
 func TestRecoveryRefusesAChainThatIsMarkedCorruptUntilItIsRepaired(t *testing.T) {
-	directory, config := initProductionLedger(t)
-	options, markerPath := service.RecoverOptions{WatermarkDirectory: config.WatermarkDirectory}, filepath.Join(directory, "chain", "corrupt")
-	require.Value(service.Recover(directory, options)) // Opening a database moves its log into a table.
-	require.NoError(t, os.WriteFile(markerPath, nil, 0o600))
-	flipBit := func(content []byte) []byte {
-		content[20] ^= 1
-		return content
+	f := newFixture(t, 2, service.Config{})
+	// Random bytes are stored uncompressed, and fill several of a table's blocks. Only VerifyRecords reads an old ledger block.
+	payloads, random := make([][4096]byte, 8), rand.NewChaCha8([32]byte{})
+	for index := range payloads {
+		require.Value(random.Read(payloads[index][:]))
+		f.submitTransactions(f.Client, ledgertest.SignOperations(f.keys[0], 0, uint64(index), ledgertest.NewData(string(payloads[index][:]))))
+		f.produceBlocks(1)
 	}
-	damageFiles(t, filepath.Join(directory, "chain", "*.sst"), flipBit)
-	_, err := service.Recover(directory, options)
+	f.produceBlocks(5)
+	require.NoError(t, f.recoverDirectory(service.RecoverOptions{})) // Opening a database moves its log into a table.
+	replaceBytes := func(previous, next []byte) {
+		damageFiles(t, filepath.Join(f.directory, "chain", "*.sst"), func(content []byte) []byte { return bytes.ReplaceAll(content, previous, next) })
+	}
+	intact := payloads[3][2000:2032]
+	damaged := flipLastBit(bytes.Clone(intact))
+	replaceBytes(intact, damaged)
+	markerPath := filepath.Join(f.directory, "chain", "corrupt")
+	require.NoError(t, os.WriteFile(markerPath, nil, 0o600))
+	err := f.recoverDirectory(service.RecoverOptions{})
+	require.ErrorContains(t, err, "chain/corrupt")
 	require.Equal(t, true, store.IsCorruption(err))
-	damageFiles(t, filepath.Join(directory, "chain", "*.sst"), flipBit)
-	require.Value(service.Recover(directory, options))
+
+	replaceBytes(damaged, intact)
+	require.NoError(t, f.recoverDirectory(service.RecoverOptions{}))
 	_, err = os.Stat(markerPath)
 	require.Equal(t, true, os.IsNotExist(err))
 }

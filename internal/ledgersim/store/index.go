@@ -51,7 +51,8 @@ func OpenIndex(
 func (i *Index) Close() error { return i.database.Close() }
 
 // LoadHeight returns the height of the last block that SaveBlock stored, or 0. It fails if the Chain lacks that block, as after
-// a recovery: the blocks that replace abandoned ones have their heights and branches.
+// a recovery: the blocks that replace abandoned ones have their heights and branches. It also fails without a stored hash,
+// because any part of such an index may describe abandoned blocks.
 func (i *Index) LoadHeight() (height uint64, err error) {
 	err = loadJSON(i.database, []byte{prefixIndexedHeight}, &height)
 	if errors.Is(err, ErrNotFound) {
@@ -66,9 +67,8 @@ func (i *Index) LoadHeight() (height uint64, err error) {
 	}
 	expected := header.ComputeHash(i.chainID)
 	switch actual, err := loadBytes(i.database, []byte{prefixIndexedHash}); {
-	case errors.Is(err, ErrNotFound):
 	case err != nil:
-		return 0, err
+		return 0, fmt.Errorf("load the hash of indexed block %d: %w", height, err)
 	case !bytes.Equal(actual, expected[:]):
 		return 0, fmt.Errorf("indexed block %d has hash %x, expected %s", height, actual, expected)
 	}
