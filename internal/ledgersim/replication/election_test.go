@@ -148,13 +148,21 @@ type pipeNetwork struct {
 
 type delayedConnection struct {
 	net.Conn
-	network *pipeNetwork
+	network  *pipeNetwork
+	lifetime context.Context
+	cancel   context.CancelFunc
+}
+
+func (c delayedConnection) Close() error {
+	c.cancel()
+	return c.Conn.Close()
 }
 
 func (c delayedConnection) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
-	if resumeTime := c.network.resumeTime.Load(); resumeTime != nil {
-		time.Sleep(time.Until(*resumeTime))
+	// Concurrent timers that are already due share one context of the race detector in a bubble, which can crash it.
+	if resumeTime := c.network.resumeTime.Load(); resumeTime != nil && time.Now().Before(*resumeTime) {
+		wait.Sleep(c.lifetime, time.Until(*resumeTime))
 	}
 	return count, err
 }
@@ -164,7 +172,8 @@ func (n *pipeNetwork) dialListener(ctx context.Context, _, address string) (net.
 	client, server := net.Pipe()
 	select {
 	case n.listeners[address].connections <- server:
-		return delayedConnection{client, n}, nil
+		lifetime, cancel := context.WithCancel(context.Background())
+		return delayedConnection{client, n, lifetime, cancel}, nil
 	case <-n.listeners[address].closed:
 		return nil, net.ErrClosed
 	case <-ctx.Done():
