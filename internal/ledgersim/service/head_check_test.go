@@ -3,6 +3,7 @@ package service_test
 import (
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -72,4 +73,20 @@ func expectWithheldChain(t *testing.T, server *ledgertest.Server) {
 			t.Fatalf("GET %s has status %d, expected %d", path, actual, http.StatusServiceUnavailable)
 		}
 	}
+}
+
+func TestMirrorShowsHeadsToAnUpstreamThatIsNotActive(t *testing.T) {
+	f := newFixture(t, 2, service.Config{})
+	f.produceBlocks(3)
+	refusing := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/v1/heads" {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		f.Handler().ServeHTTP(writer, request)
+	}))
+	t.Cleanup(refusing.Close)
+	mirror := f.startMirror(t.TempDir(), refusing.URL, f.URL)
+	mirror.waitForBlock(3)
+	require.NoError(t, mirror.client.ShowHeads(t.Context(), f.fetchHeads(1, 2, 3)))
 }

@@ -147,8 +147,10 @@ func (m *Mirror) Handler() http.Handler {
 		},
 	}
 	routes.Handle("/v1/", proxy)
-	leaderProxy := newLeaderSlots().limitProxy(proxy)
-	for _, pattern := range []string{accountPattern, sequencesPattern, transactionPattern, statsPattern, submissionPattern, headsPattern, faucetPattern} {
+	slots := newLeaderSlots()
+	leaderProxy := slots.limitProxy(proxy)
+	routes.Handle(headsPattern, slots.limitProxy(m.newHeadsProxy(proxy)))
+	for _, pattern := range []string{accountPattern, sequencesPattern, transactionPattern, statsPattern, submissionPattern, faucetPattern} {
 		routes.Handle(pattern, leaderProxy)
 	}
 	credentials := newCredentialChecker(func() []ledger.PublicKey { return *m.signerKeys.Load() })
