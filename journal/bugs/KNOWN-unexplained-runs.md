@@ -1,0 +1,30 @@
+# Unexplained failures, tried again on one machine
+
+A model repeated the journal's unexplained failures on at most eight cores, which other work shared. A pass at a smaller size does not explain the original failure.
+
+| Failure | Repeated as | Result |
+|---|---|---|
+| A withdrawal took 2 blocks when version 3 activated | `scripts/check-upgrade` | Reproduced at 0.5 s. It is the time to close 205,000 orders; see [NODE-16](NODE-16-upgrade-check-order.md). |
+| A 25-node `check-upgrade` timed out before version 3 | The same, with notice blocks of 8 ms | The notice passed at 34 blocks a second, so it needs 14 minutes. The run was stopped there. The timeout was not reproduced. |
+| `refund-storm-forks` on 8 cores: 45 blocks, one without a cause | 100 nodes, 8 cores, 3 s | **Reproduced:** 45 blocks, of which forks explain 4. The second block after the eviction lacked signatures. With `--lockstep` it took 44, all explained by forks, which points to the shared cores. |
+| A 5-block withdrawal in consecutive splits | `split-forks`, 10 nodes, 1 s, without the paused leader | No violation. At most 3 blocks, and 1 outside forks. |
+| A paused node apparently signed | `crash-recovery`, 10 nodes, 1 s | No violation. |
+| A devnet started with a peer missing, or without an election | 12 starts with 10 nodes | Each reached block 5. |
+| The relay's fuzz target failed at its deadline | `FuzzHandleMessage`, 3 runs of 20 s | All passed. |
+| `FuzzDecodeSnapshot` failed at its deadline | 3 runs of 20 s | All passed, but each ended without executing inputs, one after only 6. With `-fuzzminimizetime 1x` it executed 93,756 up to its end. So the deadline probably fell within a minimization. |
+| `TestTradersLoseNoCallWhenAGatewayDiesAmidForks` failed under contention | 8 runs with the race detector, beside other networks | All passed. |
+| `Mirror.Handler` lists the leader's routes by hand | Read | The list has the same seven patterns as the replica's. |
+
+These were not tried. The first five need more cores than were free, and there was no time for the others.
+
+- The 77 refusals and the other timing of the region cut, at 10,000 orders a second.
+- Split forks at 10,000 orders a second.
+- The 35 throttled signers, and the runs whose audit or final check did not finish.
+- The 20,000 violations at 5605bef, and the refunds at 10,000 orders a second.
+- Old clients' orders that kept failing after a leader's recovery.
+- Consecutive splits with a paused leader, and the missing record of an abandoned split.
+- `refund-storm` and `lagging-nodes` with 100 nodes on two cores.
+- The two other fuzz failures among 66 runs.
+- The slower tuned admission on one machine.
+- The closed connection in the script with a paused replica.
+- A non-author's reading of the mirror's failback.
