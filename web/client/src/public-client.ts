@@ -43,7 +43,7 @@ import {
   NetworkError,
 } from "./errors.js";
 import { NodeApi } from "./node/api.js";
-import { NodePool, type PoolOptions } from "./node/pool.js";
+import { HEIGHT_MARGIN_BLOCKS, NodePool, type PoolOptions } from "./node/pool.js";
 import { computeRetryDelayMs, retryDeclinedRead, waitForDelay } from "./node/retry.js";
 import { isSelectable } from "./node/status.js";
 import { NodeStream, type ResumeOptions, type WatchOptions } from "./node/stream.js";
@@ -363,8 +363,11 @@ export class PublicClient {
     try {
       for await (const message of this.stream.followTopic(topic, options)) {
         // A fork ends above the branch that it replaces.
-        this.raiseHeightMin(message.type === "rollback" ? headHeight + 1 : message.height);
-        headHeight = Math.max(headHeight, message.height);
+        let height = message.type === "rollback" ? headHeight + 1 : message.height;
+        // A false height would delay every read until all nodes have refused it.
+        if (height > this.api.heightMin + HEIGHT_MARGIN_BLOCKS) height = await this.pool.confirmHeight(height);
+        this.raiseHeightMin(height);
+        if (message.type !== "rollback") headHeight = Math.max(headHeight, height);
         const value = await this.retryUntilDefined(async () => (isStopped() ? null : read()));
         if (value === null) continue;
         const content = encodeContent(value);

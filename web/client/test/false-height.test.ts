@@ -35,3 +35,19 @@ test.each([
   await expect(api.getBalances("address")).rejects.toThrow(NetworkError);
   expect(api.heightMin).toBe(heightMin);
 });
+
+test("a read is repeated once, at the confirmed height, while a stream raises heightMin", async () => {
+  const api = createApi(1e9, false);
+  const fetchFromNode = fetch;
+  const readHeights: number[] = [];
+  vi.stubGlobal("fetch", (target: string): Promise<Response> => {
+    const { host, searchParams } = new URL(target);
+    if (host === "b" && searchParams.has("min_height")) {
+      // The bound of 10 ends a read that repeats without a limit.
+      if (readHeights.push(Number(searchParams.get("min_height"))) < 10) api.heightMin++;
+    }
+    return fetchFromNode(target);
+  });
+  await expect(api.getBalances("address")).resolves.toMatchObject({ height: 100 });
+  expect(readHeights).toEqual([1e9, 100]);
+});

@@ -81,6 +81,26 @@ test("watchBalance reads above an orphaned block, and corrects a value from the 
   expect(await readNext(balances)).toMatchObject({ total: { KAL: "2" } });
 });
 
+test.each([
+  [1e9, 100],
+  [101, 101],
+])("with nodes at block 100, stream height %i makes watchBalance read at block %i", async (height, expectedHeight) => {
+  const getBody = (): object => ({ state: "live", height: 100, balances: [] });
+  const nodes = [await startFakeNode(getBody), await startFakeNode(getBody)];
+  const balances = createClient(nodes).watchBalance();
+  const first = readNext(balances);
+  const { sendMessage } = await nodes[0].receiveStreamRequest();
+  const listReadQueries = (): string[] =>
+    nodes.flatMap(({ requests }) =>
+      requests.filter(({ pathname }) => pathname.endsWith("/balances")).map(({ search }) => search),
+    );
+  sendMessage("update", height);
+  await first;
+  sendMessage("rollback", height - 1);
+  await readNext(balances);
+  expect(listReadQueries()).toEqual([`?min_height=${expectedHeight}`, `?min_height=${expectedHeight + 1}`]);
+});
+
 test("watchBalance yields a change for which the topic has no update", async () => {
   let readCount = 0;
   const node = await startFakeNode(() => ({ balances: [{ asset: "KAL", total: ++readCount < 3 ? "1" : "2" }] }));

@@ -160,17 +160,21 @@ export class NodeApi {
   }
 
   async #read<T>(path: string, query: object = {}, timeoutMs?: number): Promise<T> {
+    const readAtHeight = (height: number): Promise<T> => {
+      const entries = Object.entries({ ...query, min_height: height }).filter(([, value]) => value !== undefined);
+      const search = new URLSearchParams(entries.map(([name, value]) => [name, String(value)]));
+      return this.#pool.get<T>(`${path}?${search.toString()}`, timeoutMs);
+    };
     const { heightMin } = this;
-    const entries = Object.entries({ ...query, min_height: heightMin }).filter(([, value]) => value !== undefined);
-    const search = new URLSearchParams(entries.map(([name, value]) => [name, String(value)]));
     try {
-      return await this.#pool.get<T>(`${path}?${search.toString()}`, timeoutMs);
+      return await readAtHeight(heightMin);
     } catch (error) {
       // One node's false height would otherwise fail every read.
       const confirmedHeight = isBehind(error) ? await this.#pool.confirmHeight(heightMin) : heightMin;
       if (confirmedHeight === heightMin) throw error;
       if (this.heightMin === heightMin) this.heightMin = confirmedHeight;
-      return this.#read(path, query, timeoutMs);
+      // A stream may have raised this.heightMin to another false height, so the only retry does not use it.
+      return readAtHeight(confirmedHeight);
     }
   }
 

@@ -27,7 +27,7 @@ const UPDATE_MARGIN_MS = 1000;
 const RETRY_AFTER_MS_MAX = 10_000;
 const UPDATE_INTERVAL_MS_MAX = 20_000;
 /** No honest node that calls itself current is this far behind a true height. */
-const HEIGHT_MARGIN_BLOCKS = 20;
+export const HEIGHT_MARGIN_BLOCKS = 20;
 const NETWORK_PATH = "/v1/network";
 
 export interface PoolOptions {
