@@ -31,6 +31,8 @@ type blockRoutes struct {
 	downloads classBudgets
 	// Public clients have their own blockLoader slot, so that they cannot delay a signer or a mirror that catches up.
 	publicSlot, privilegedSlot *semaphore.Weighted
+	// checkPublished is replica.checkChainPublished, or nil on a mirror.
+	checkPublished func() error
 }
 
 func newBlockRoutes(blocks *feed, encoder *blockEncoder, scheduler *egress.Scheduler) blockRoutes {
@@ -106,10 +108,13 @@ func (r blockRoutes) serveStream(writer http.ResponseWriter, request *http.Reque
 	if query.format == ledgerapi.FormatShards && request.URL.Query().Has(ledgerapi.DifferencesParameter) {
 		writeUpdate = (&forkStream{blockResponse: response}).writeUpdate
 	}
-	_ = r.feed.followBlocks(request.Context(), r.feed.assignView(), response.loader.loadBlock, fromHeight, query.afterHash, func(update ledger.BlockUpdate) error {
+	sendUpdate := func(update ledger.BlockUpdate) error {
 		writeErr = writeUpdate(update)
 		return writeErr
-	})
+	}
+	if r.waitUntilPublished(request.Context(), sendUpdate) == nil {
+		_ = r.feed.followBlocks(request.Context(), r.feed.assignView(), response.loader.loadBlock, fromHeight, query.afterHash, sendUpdate)
+	}
 	if errors.Is(context.Cause(request.Context()), errLeaderLost) {
 		writer.Header().Set(http.TrailerPrefix+ledgerapi.LeaderChangedTrailer, "true")
 		// After a failed write, the frame would become part of an incomplete one.

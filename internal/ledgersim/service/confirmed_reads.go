@@ -23,7 +23,7 @@ func (r *replica) confirmReads(next http.Handler) http.HandlerFunc {
 		} else {
 			err = r.waitUntilCurrent(request.Context())
 		}
-		if err == nil && request.Method != http.MethodPost {
+		if err == nil && request.Method != http.MethodPost && path != "/v1/blocks" { // A stream waits by itself.
 			err = r.checkChainPublished()
 		}
 		if err != nil {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
@@ -81,4 +82,24 @@ func (r *replica) checkChainPublished() error {
 		return replication.ErrLeadershipEnded
 	}
 	return errHeadCheck
+}
+
+// waitUntilPublished sends only keepalives during a headCheck. A refusal would move the subscriber to other replicas,
+// and a silent one would hold it beyond the first block.
+func (r blockRoutes) waitUntilPublished(ctx context.Context, sendUpdate func(ledger.BlockUpdate) error) error {
+	const pollInterval, pollsPerKeepalive = 50 * time.Millisecond, 10
+	for pollCount := 0; r.checkPublished != nil; pollCount++ {
+		if err := r.checkPublished(); !errors.Is(err, errHeadCheck) {
+			return err
+		}
+		if pollCount%pollsPerKeepalive == 0 {
+			if err := sendUpdate(ledger.BlockUpdate{HeadHeight: r.feed.getTip().getHead().Height}); err != nil {
+				return err
+			}
+		}
+		if !wait.Sleep(ctx, pollInterval) {
+			return context.Cause(ctx)
+		}
+	}
+	return nil
 }

@@ -1,6 +1,7 @@
 package service_test
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -11,6 +12,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
 	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
 func TestHeadAgeAtTheStartOfATermDecidesTheHeadCheck(t *testing.T) {
@@ -55,7 +57,20 @@ func TestNoReplicaAnswersAQueryDuringAHeadCheck(t *testing.T) {
 				require.NoError(t, server.Client.ShowHeads(t.Context(), heads))
 			}
 
+			// The ledger's client hides keepalives, so the test reads the frames.
+			ctx, cancel := context.WithTimeout(t.Context(), hangTimeout)
+			defer cancel()
+			request := require.Value(http.NewRequestWithContext(ctx, http.MethodGet, f.Servers[0].URL+"/v1/blocks?from=3", nil))
+			response := require.Value(http.DefaultClient.Do(request))
+			defer func() { _ = response.Body.Close() }()
+			require.Equal(t, http.StatusOK, response.StatusCode)
+			isKeepalive := func() bool { return len(require.Value(ledgerapi.DecodeFrame(response.Body)).Payload) == 0 }
+			require.Equal(t, true, isKeepalive() && isKeepalive())
+
 			head := f.produceBlocks(1)
+			for hasBlock := false; !hasBlock; {
+				hasBlock = !isKeepalive()
+			}
 			for _, server := range f.Servers {
 				require.Value(server.Client.ListForks(t.Context())) // It waits until the replica has the block.
 				require.Equal(t, true, require.Value(server.Client.GetReplicaStatus(t.Context())).IsServing)
@@ -68,7 +83,7 @@ func TestNoReplicaAnswersAQueryDuringAHeadCheck(t *testing.T) {
 func expectWithheldChain(t *testing.T, server *ledgertest.Server) {
 	t.Helper()
 	require.Equal(t, false, require.Value(server.Client.GetReplicaStatus(t.Context())).IsServing)
-	for _, path := range []string{"/v1/blocks/3", "/v1/details", "/v1/stats", "/v1/blocks?from=3"} {
+	for _, path := range []string{"/v1/blocks/3", "/v1/details", "/v1/stats"} {
 		if actual := recordResponse(server.Handler(), newLocalRequest("GET "+path, "")).Code; actual != http.StatusServiceUnavailable {
 			t.Fatalf("GET %s has status %d, expected %d", path, actual, http.StatusServiceUnavailable)
 		}

@@ -14,8 +14,8 @@ import (
 // headsHopCountMax bounds the copies of a request among mirrors that list each other.
 const headsHopCountMax = 4
 
-// newHeadsProxy sends a node's heads to all upstreams at once, and answers with the first verdict. During a headCheck no replica
-// serves a stream, so the active upstream of proxy keeps changing, and may be a silent one for most of that time.
+// newHeadsProxy sends a node's heads to all upstreams at once, and answers with the first verdict. The active upstream of proxy
+// may be a silent one for most of a headCheck.
 func (m *Mirror) newHeadsProxy(proxy *httputil.ReverseProxy) http.HandlerFunc {
 	var proxies []*httputil.ReverseProxy
 	for _, url := range m.config.UpstreamURLs {
