@@ -69,6 +69,20 @@ func (a *Auditor) checkParameters(previous protocol.Parameters) {
 	}
 }
 
+// computeCoveredValue sums the unpaid refunds that G2 covers at the current prices. G2 does not cover the value that a
+// later fall of the bond asset adds, so each refund counts for at most its CoveredValue.
+func (a *Auditor) computeCoveredValue() (value uint64) {
+	if a.Payouts.UnpaidCoveredValue == 0 {
+		return 0
+	}
+	for _, record := range a.Payouts.Records {
+		if record.PaidHeight == 0 && record.CoveredValue != 0 {
+			value += min(record.CoveredValue, protocol.MulDivFloor(record.Amount, a.getBondScale(), a.Prices.ByCoin[record.Asset]))
+		}
+	}
+	return value
+}
+
 // checkStake checks G2 for the set that is in force.
 func (a *Auditor) checkStake() {
 	if !a.getRules().hasGuarantees {
@@ -76,7 +90,7 @@ func (a *Auditor) checkStake() {
 	}
 	exactValue := a.computeValue(&a.Bids.HeldTotals, &a.Prices)
 	heldValue := new(big.Int).Quo(exactValue.Num(), exactValue.Denom()).Uint64()
-	stake, exposed := a.Custody.getActiveSet().computeStakeMin(), heldValue+a.Payouts.UnpaidCoveredValue
+	stake, exposed := a.Custody.getActiveSet().computeStakeMin(), heldValue+a.computeCoveredValue()
 	if exposed > stake {
 		a.addViolation(GuaranteeStake, "open bids and unpaid limit refunds are worth %s, but a theft may forfeit only %s",
 			a.formatAmount(a.genesis.BondAsset, exposed), a.formatAmount(a.genesis.BondAsset, stake))
