@@ -6,6 +6,8 @@
 
 **Fix.** A block stream opens during the check, and carries only keepalives until it ends.
 
-**Cost.** None.
+The first test of it hung, because it waited for keepalives through the ledger's client, which hides them.
+
+**Cost.** None. With this fix, LEDGER-40 does not show behind a mirror of c6e7c95 either.
 
 **Tests.** `TestNoReplicaAnswersAQueryDuringAHeadCheck` expects an open stream without a block.

@@ -3,7 +3,6 @@ package background
 import (
 	"context"
 	"errors"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -18,9 +17,8 @@ var ErrPreempted = errors.New("another replay has precedence")
 
 // Slot runs one replay at a time, in the order of the calls, because each holds a copy of the state.
 type Slot struct {
-	isReserved         func() bool
-	lock               *semaphore.Weighted
-	urgentWaitingCount atomic.Int32
+	isReserved func() bool
+	lock       *semaphore.Weighted
 }
 
 // NewSlot returns a Slot that preempts every replay while isReserved, unless nil, returns true.
@@ -33,25 +31,6 @@ func (s *Slot) RunReplay(ctx context.Context, replay func(context.Context) error
 	if err := s.lock.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	return s.runAndRelease(ctx, replay)
-}
-
-// RunUrgentReplay is RunReplay for a short replay. It preempts the earlier ones.
-func (s *Slot) RunUrgentReplay(ctx context.Context, replay func(context.Context) error) error {
-	s.urgentWaitingCount.Add(1)
-	err := s.lock.Acquire(ctx, 1)
-	s.urgentWaitingCount.Add(-1)
-	if err != nil {
-		return err
-	}
-	return s.runAndRelease(ctx, replay)
-}
-
-func (s *Slot) isPreempted() bool {
-	return s.urgentWaitingCount.Load() > 0 || (s.isReserved != nil && s.isReserved())
-}
-
-func (s *Slot) runAndRelease(ctx context.Context, replay func(context.Context) error) error {
 	defer s.lock.Release(1)
 	if s.isPreempted() {
 		return ErrPreempted
@@ -70,4 +49,8 @@ func (s *Slot) runAndRelease(ctx context.Context, replay func(context.Context) e
 		return ErrPreempted
 	}
 	return err
+}
+
+func (s *Slot) isPreempted() bool {
+	return s.isReserved != nil && s.isReserved()
 }

@@ -15,7 +15,7 @@ const (
 	restoreTimeout    = time.Minute
 )
 
-// newReplayer returns a replay from the newest snapshot at or below heightMax, or from genesis. The caller holds replaySlot.
+// newReplayer returns a replay from the newest snapshot at or below heightMax, or from genesis.
 func (s *Server) newReplayer(heightMax uint64) (*background.Replayer, error) {
 	chain, err := s.options.Backend.LoadChain(heightMax)
 	return &background.Replayer{
@@ -24,20 +24,19 @@ func (s *Server) newReplayer(heightMax uint64) (*background.Replayer, error) {
 }
 
 // replayRecords implements stream.Replayer.
+// It does not use replaySlot, because a cursor would expire while it waits.
 func (s *Server) replayRecords(parentHeight, lastHeight uint64, handle func(*history.Records)) {
 	ctx, cancel := context.WithTimeout(s.lifetime, restoreTimeout)
 	defer cancel()
-	_ = s.replaySlot.RunUrgentReplay(ctx, func(ctx context.Context) error {
-		replayer, err := s.newReplayer(parentHeight)
-		if err != nil || lastHeight-replayer.Chain.Head().Height > restoredBlocksMax {
-			return err
+	replayer, err := s.newReplayer(parentHeight)
+	if err != nil || lastHeight-replayer.Chain.Head().Height > restoredBlocksMax {
+		return
+	}
+	_ = replayer.Run(ctx, func(block *event.Block) error {
+		handle(history.ExtractRecords(s.options.Genesis, block))
+		if block.Height == lastHeight {
+			cancel()
 		}
-		return replayer.Run(ctx, func(block *event.Block) error {
-			handle(history.ExtractRecords(s.options.Genesis, block))
-			if block.Height == lastHeight {
-				cancel()
-			}
-			return ctx.Err()
-		})
+		return ctx.Err()
 	}) // The hub sees whether the replay reached lastHeight.
 }
