@@ -124,6 +124,11 @@ func (s *ReplicaSet) SetIsolated(index int, isIsolated bool) {
 	s.isIsolated[index].Store(isIsolated)
 }
 
+// Pause cuts a replica off without starting Raft's clock, so that it notices nothing, like a paused process.
+func (s *ReplicaSet) Pause(index int) {
+	s.isIsolated[index].Store(true)
+}
+
 // WaitForLeader returns the leader once it is among the given replicas and all of them follow it.
 func (s *ReplicaSet) WaitForLeader(indexes ...int) (leaderIndex int) {
 	s.t.Helper()

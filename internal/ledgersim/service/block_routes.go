@@ -31,8 +31,8 @@ type blockRoutes struct {
 	downloads classBudgets
 	// Public clients have their own blockLoader slot, so that they cannot delay a signer or a mirror that catches up.
 	publicSlot, privilegedSlot *semaphore.Weighted
-	// checkPublished is replica.checkChainPublished, or nil on a mirror.
-	checkPublished func() error
+	// checkPublished is replica.confirmChainPublished, or nil on a mirror.
+	checkPublished func(context.Context) error
 }
 
 func newBlockRoutes(blocks *feed, encoder *blockEncoder, scheduler *egress.Scheduler) blockRoutes {

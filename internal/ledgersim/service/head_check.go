@@ -84,12 +84,21 @@ func (r *replica) checkChainPublished() error {
 	return errHeadCheck
 }
 
+// confirmChainPublished is checkChainPublished for a request that has waited. The replica may have been paused meanwhile,
+// so the end of its check does not show that the leadership outlived it.
+func (r *replica) confirmChainPublished(ctx context.Context) error {
+	if err := r.group.ConfirmRead(ctx, replication.ReadAgeUsual); err != nil {
+		return err
+	}
+	return r.checkChainPublished()
+}
+
 // waitUntilPublished sends only keepalives during a headCheck. A refusal would move the subscriber to other replicas,
 // and a silent one would hold it beyond the first block.
 func (r blockRoutes) waitUntilPublished(ctx context.Context, sendUpdate func(ledger.BlockUpdate) error) error {
 	const pollInterval, pollsPerKeepalive = 50 * time.Millisecond, 10
 	for pollCount := 0; r.checkPublished != nil; pollCount++ {
-		if err := r.checkPublished(); !errors.Is(err, errHeadCheck) {
+		if err := r.checkPublished(ctx); !errors.Is(err, errHeadCheck) {
 			return err
 		}
 		if pollCount%pollsPerKeepalive == 0 {

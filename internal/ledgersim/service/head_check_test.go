@@ -3,6 +3,7 @@ package service_test
 import (
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
@@ -57,19 +59,16 @@ func TestNoReplicaAnswersAQueryDuringAHeadCheck(t *testing.T) {
 				require.NoError(t, server.Client.ShowHeads(t.Context(), heads))
 			}
 
-			// The ledger's client hides keepalives, so the test reads the frames.
-			ctx, cancel := context.WithTimeout(t.Context(), hangTimeout)
-			defer cancel()
-			request := require.Value(http.NewRequestWithContext(ctx, http.MethodGet, f.Servers[0].URL+"/v1/blocks?from=3", nil))
-			response := require.Value(http.DefaultClient.Do(request))
-			defer func() { _ = response.Body.Close() }()
-			require.Equal(t, http.StatusOK, response.StatusCode)
-			isKeepalive := func() bool { return len(require.Value(ledgerapi.DecodeFrame(response.Body)).Payload) == 0 }
-			require.Equal(t, true, isKeepalive() && isKeepalive())
+			var streams []io.Reader
+			for _, server := range f.Servers {
+				streams = append(streams, openWithheldStream(t, server))
+			}
 
 			head := f.produceBlocks(1)
-			for hasBlock := false; !hasBlock; {
-				hasBlock = !isKeepalive()
+			for _, stream := range streams {
+				for hasBlock := false; !hasBlock; {
+					hasBlock = len(require.Value(ledgerapi.DecodeFrame(stream)).Payload) > 0
+				}
 			}
 			for _, server := range f.Servers {
 				require.Value(server.Client.ListForks(t.Context())) // It waits until the replica has the block.
@@ -78,6 +77,44 @@ func TestNoReplicaAnswersAQueryDuringAHeadCheck(t *testing.T) {
 			f.expectHead(head, f.indexes...)
 		})
 	}
+}
+
+func TestPausedReplicaStreamsNoBlockWhenItsHeadCheckExpires(t *testing.T) {
+	f := startReplicas(t, 3, service.Config{BlockInterval: time.Hour})
+	f.waitForRoles()
+	f.produceBlocks(3)
+	f.Stop(f.indexes...)
+	f.Reboot(f.indexes[1:]...)
+	f.Start(f.indexes...)
+	_, followers := f.waitForRoles()
+	server := f.Servers[followers[0]]
+	expectWithheldChain(t, server)
+	server.ExtendHeadCheck(time.Hour)
+	stream := openWithheldStream(t, server)
+
+	f.Pause(followers[0])
+	time.Sleep(replication.ReadAgeUsual) // Its last confirmation expires.
+	server.ExtendHeadCheck(-2 * time.Hour)
+	f.SetIsolated(followers[0], true) // It notices the leader's absence after an election timeout, and ends the stream.
+	for frame, err := ledgerapi.DecodeFrame(stream); err == nil; frame, err = ledgerapi.DecodeFrame(stream) {
+		require.Equal(t, 0, len(frame.Payload))
+	}
+}
+
+// openWithheldStream returns the frames from block 3, after two keepalives. The ledger's client would hide those.
+func openWithheldStream(t *testing.T, server *ledgertest.Server) io.Reader {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), hangTimeout)
+	t.Cleanup(cancel)
+	request := require.Value(http.NewRequestWithContext(ctx, http.MethodGet, server.URL+"/v1/blocks?from=3", nil))
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = response.Body.Close() })
+	require.Equal(t, http.StatusOK, response.StatusCode)
+	for range 2 {
+		require.Equal(t, 0, len(require.Value(ledgerapi.DecodeFrame(response.Body)).Payload))
+	}
+	return response.Body
 }
 
 func expectWithheldChain(t *testing.T, server *ledgertest.Server) {

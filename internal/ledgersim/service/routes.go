@@ -25,7 +25,7 @@ const (
 // newHandlers returns the HTTP API for clients and the one for the other replicas.
 func (p *Producer) newHandlers() (forClients, forReplicas http.Handler) {
 	blocks := newBlockRoutes(p.replica.feed, p.replica.encoder, p.replica.egress)
-	blocks.checkPublished = p.replica.checkChainPublished
+	blocks.checkPublished = p.replica.confirmChainPublished
 	queries := queryRoutes{p.replica, p.indexer}
 	querySlots := semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2)))
 	leaderRoutes := p.newLeaderRoutes(queries, querySlots)

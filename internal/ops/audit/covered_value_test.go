@@ -24,7 +24,8 @@ func TestUnpaidRefundCountsAgainstTheStakeAtTheLowerOfItsTwoValues(t *testing.T)
 			quarter, coin := auditor.Custody.getActiveSet().computeStakeMin()/4, auditor.genesis.Markets[0].Coin
 			auditor.Prices.ByCoin[coin] = auditor.getBondScale()
 			refund := &PayoutRecord{Asset: coin, Amount: test.currentValue * quarter}
-			auditor.Payouts.Records = append(auditor.Payouts.Records, refund)
+			paidRefund := &PayoutRecord{Asset: coin, Amount: 8 * quarter, CoveredValue: 8 * quarter, PaidHeight: 1}
+			auditor.Payouts.Records = append(auditor.Payouts.Records, refund, paidRefund)
 			auditor.Payouts.addCoveredValue(refund, test.evictionValue*quarter)
 			auditor.checkStake()
 			require.Equal(t, test.expectedViolationCount, len(auditor.Log.Violations))
