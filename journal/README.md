@@ -90,3 +90,4 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [trader-benchmark.md](trader-benchmark.md): timing independent traders
 - [mutation-testing.md](mutation-testing.md): finding the safety checks that no test covered
 - [independent-check.md](independent-check.md): the black-box check of the promises, and its runs
+- [correctness-round.md](correctness-round.md): the regressions that fixes caused, and the checks that changed with them

@@ -1,0 +1,37 @@
+# Checks of the fixes since c6e7c95
+
+Each bug has its own file in [bugs/](bugs). This entry keeps what the checks of the whole showed. All testers were models.
+
+## Fixes caused new bugs
+
+Nearly every group of fixes that went to a new tester came back with a regression. The project's own tests had passed each of them.
+
+| Fix | Regression |
+|---|---|
+| The head check of KNOWN-4 and KNOWN-5 | LEDGER-15, 23, 25, 32, 33, 40, 41 and 51 |
+| The limit on stored keys of PEERS-7 | OPS-33, which froze custody, then LEDGER-24 and 34 |
+| The stored halt of NODE-10 | NODE-20, 21 and 30 |
+| The cross rates of CORE-2 | CORE-20 to 24 |
+| The second node of KNOWN-13, and the lowered height of CLIENT-11 | RECORD-11, WEB-35 |
+| The replay slot of NODE-15 | NODE-40 and 41; partly undone |
+
+The head check began as a list of cases in which the leader must wait, and each added case left another out. The head's age now decides it in every term.
+
+## Runs
+
+| Check | Commit | Result |
+|---|---|---|
+| 10,000 simulation seeds | 0ec5444 | Seed 8458 failed, through the audit's own error (CORE-34). It passes since e6aee2d. The others were not repeated. |
+| The promise check, with 10 nodes and 150 traders | 60f5c95 | 31 of 31. Two earlier runs on four shared cores missed one payout block under the filler, unexplained. |
+| `make test` on 2 cores | Before 7cf6921 | Passed in 22 minutes, with compilation |
+
+## Checks that are looser than at c6e7c95
+
+| Check | Change | Reason |
+|---|---|---|
+| `TestFortyThousandWithdrawalsUseNearlyEverySlot` | 95% and 93% of the slots, from 98% and 95% | X14 needs those slots (CORE-30). |
+| The promise check's `ledger-failover` | 10 s more after a declared reboot, or a majority's long outage | The head check |
+| `TestTradersLoseNoCallWhenAGatewayDiesAmidForks` | Three gateways instead of two | A payment needs a second node (KNOWN-13). |
+| `TestBackfillIsPaced` | It applies after a peer's first fast copy, which another test bounds. | NODE-25 |
+
+The promise check's `countDepositSlots` and the scenarios' `computeReserveMax` still allow twice the demand under version 4, so only the payout package's tests would notice CORE-31 again.
