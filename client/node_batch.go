@@ -22,7 +22,9 @@ const (
 	// A line may be networkDelayFloor to twice that later than its node announced. The random part keeps the clients of a node
 	// that pauses briefly from all moving at once.
 	networkDelayFloor = 1250 * time.Millisecond
-	// failoverTimeout replaces that for the first line of a request that follows a silent, stale or stalled one. The nodes of
+	// That delay grows with each silent request, but only as far as silenceTimeoutMax leaves room after the announced time.
+	silenceTimeoutMax = 6500 * time.Millisecond
+	// failoverTimeout replaces both for the first line of a request that follows a silent, stale or stalled one. The nodes of
 	// a region fail together, and each would otherwise cost a whole timeout.
 	failoverTimeout = api.FirstUpdateMsMax * time.Millisecond
 	// A node may be withholding a transaction that inclusionStallBlocks omit. It may be misreporting one that is still not
@@ -258,8 +260,9 @@ func (b *batch) openAttempt(ctx context.Context, nodeIndex int) *attempt {
 }
 
 func (b *batch) computeDeadline(nextUpdateMs uint64) time.Time {
-	networkDelay := min(time.Duration(1+b.silenceCount)*addJitter(2*networkDelayFloor), nodeRequestTimeout)
-	return time.Now().Add(time.Duration(min(nextUpdateMs, nextUpdateMsMax))*time.Millisecond + networkDelay)
+	announced, networkDelay := time.Duration(min(nextUpdateMs, nextUpdateMsMax))*time.Millisecond, addJitter(2*networkDelayFloor)
+	grownDelay := min(time.Duration(1+b.silenceCount)*networkDelay, silenceTimeoutMax-announced)
+	return time.Now().Add(announced + max(networkDelay, grownDelay))
 }
 
 // listPredecessors returns the earlier transactions of the entries' lanes that a node refused for load, as far as they fit

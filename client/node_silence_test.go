@@ -113,3 +113,21 @@ func TestReadWaitsOnceForSilentNodesWhileTheOtherIsStale(t *testing.T) {
 		})
 	}
 }
+
+func TestEachNodeThatGoesSilentAfterALineIsLeftInTime(t *testing.T) {
+	const nodeCount = 6
+	for nextUpdateMs, delayMax := range map[uint64]time.Duration{2000: 7 * time.Second, 3800: 7 * time.Second, 8000: 11 * time.Second} {
+		runWithScriptedNodes(t, nodeCount, TraderOptions{}, func(t *testing.T, s *scriptedNodes) {
+			s.startClaim()
+			lineTime := time.Now()
+			for nodeIndex := range nodeCount {
+				request := s.takeRequest(nodeIndex)
+				if delay := time.Since(lineTime); delay > delayMax {
+					t.Fatalf("with next_update_ms %d, node %d was left after %s, expected at most %s", nextUpdateMs, nodeIndex-1, delay, delayMax)
+				}
+				request.sendLine(api.SubmissionUpdate{AsOf: api.AsOf{Height: 1}, NextUpdateMs: nextUpdateMs}, inMempool)
+				lineTime = time.Now()
+			}
+		})
+	}
+}

@@ -1,23 +1,31 @@
 package client
 
 import (
+	"context"
 	"fmt"
 	"net/url"
 	"slices"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/ledger"
 )
 
 const (
 	pageSizeMax     = 1000
 	listRestartsMax = 2
+	// ancestorBlocksMax is the number of blocks that may arrive during one page of open orders.
+	ancestorBlocksMax = 100
 )
+
+var errListChanges = fmt.Errorf("%w: the list changes faster than its pages can be read", ErrUnavailable)
 
 // PageRequest selects one page of a list. The zero value selects the first page at the default size.
 type PageRequest struct {
 	Limit int
 	// Cursor is the NextCursor of the previous page.
 	Cursor string
+	// ancestor, unless zero, is a block that must be on the chain of a page of orders.
+	ancestor ledger.BlockRef
 }
 
 func (p PageRequest) encodeQuery() url.Values {
@@ -37,7 +45,7 @@ func setQuery[T comparable](query url.Values, name string, value T) url.Values {
 // The result has the block of its first page, and is stale or incomplete if any page is. A replacement moves an open order
 // to the first page, so that list starts again if a block arrives between two pages. If that keeps happening, the result
 // is stale: it has every open order, but may have some that have since traded or closed. If more orders have moved than
-// one page holds, it returns ErrUnavailable.
+// one page holds, or a fork replaces the block of a page, it returns ErrUnavailable.
 func CollectPages[T any](itemCountMax int, list func(PageRequest) (*api.Page[T], error)) (*api.Page[T], error) {
 	if itemCountMax < 1 {
 		return nil, fmt.Errorf("the item limit is %d, expected at least 1", itemCountMax)
@@ -56,6 +64,7 @@ func CollectPages[T any](itemCountMax int, list func(PageRequest) (*api.Page[T],
 		case collected.NextCursor == "":
 		case page.TotalCount != nil && page.BlockHash != collected.BlockHash:
 			if interruptionCount++; interruptionCount == listRestartsMax {
+				list = requireOneChain(list)
 				newest, err := list(PageRequest{Limit: 1})
 				if err != nil || newest.NextCursor == "" {
 					return newest, err
@@ -84,6 +93,42 @@ func CollectPages[T any](itemCountMax int, list func(PageRequest) (*api.Page[T],
 		return addMovedItems(collected, itemCountMax, newestCursor, list)
 	}
 	return collected, nil
+}
+
+// requireOneChain makes the block of each page the ancestor of the next request. Along one chain an open order moves only
+// toward the first page. A fork, or a failover to a node that lags, can move it back behind a cursor.
+func requireOneChain[T any](list func(PageRequest) (*api.Page[T], error)) func(PageRequest) (*api.Page[T], error) {
+	var previous ledger.BlockRef
+	return func(request PageRequest) (*api.Page[T], error) {
+		request.ancestor = previous
+		page, err := list(request)
+		if err == nil {
+			previous = getBlockRef(page.AsOf)
+		}
+		return page, err
+	}
+}
+
+func getBlockRef(asOf api.AsOf) ledger.BlockRef {
+	return ledger.BlockRef{Height: asOf.Height, Hash: asOf.BlockHash}
+}
+
+// checkAncestor returns an error unless ancestor is zero, or is block, or precedes block on its chain.
+func (c *Client) checkAncestor(ctx context.Context, ancestor, block ledger.BlockRef) error {
+	if ancestor == (ledger.BlockRef{}) || ancestor == block {
+		return nil
+	}
+	recent, err := readState[api.Page[api.Block]](ctx, c.WithMinHeight(block.Height), "/v1/blocks", PageRequest{Limit: ancestorBlocksMax}.encodeQuery())
+	if err != nil {
+		return err
+	}
+	isListed := func(expected ledger.BlockRef) bool {
+		return slices.ContainsFunc(recent.Items, func(listed api.Block) bool { return listed.BlockHash == expected.Hash })
+	}
+	if ancestor.Height >= block.Height || !isListed(ancestor) || !isListed(block) {
+		return errListChanges
+	}
+	return nil
 }
 
 // addMovedItems reads the first page again, and merges it into collected.
@@ -117,10 +162,10 @@ func addMovedItems[T any](
 		hasAllMoved = len(unmoved.Items) == 1 && isOnFirstPage[getKey(unmoved.Items[0])]
 	}
 	collected.Items = slices.Concat(first.Items, slices.DeleteFunc(collected.Items, func(item T) bool { return isOnFirstPage[getKey(item)] }))
-	// A fork can move an item back behind a cursor.
+	// A list function that does not pass its PageRequest on to ListOrders has only this check against a fork.
 	isShort := first.TotalCount != nil && len(collected.Items) < *first.TotalCount
 	if !hasAllMoved || isShort || len(collected.Items) > itemCountMax {
-		return nil, fmt.Errorf("%w: the list changes faster than its pages can be read", ErrUnavailable)
+		return nil, errListChanges
 	}
 	return collected, nil
 }

@@ -76,7 +76,7 @@ func (c *Client) GetLedgerAccount(ctx context.Context, address ledger.Address) (
 }
 
 func (c *Client) readLedgerAccount(ctx context.Context, address ledger.Address, isFresh bool) (*api.LedgerAccount, error) {
-	return readState[api.LedgerAccount](ctx, c, "/v1/ledger/accounts/"+address.String(), setQuery(url.Values{}, "fresh", isFresh))
+	return readState[api.LedgerAccount](ctx, c, formatLedgerAccountPath(address), setQuery(url.Values{}, "fresh", isFresh))
 }
 
 // OrderFilter selects orders. The zero value selects the open orders of all markets.
@@ -94,7 +94,14 @@ func (c *Client) ListOrders(
 	if filter.IsClosed {
 		query.Set("status", "closed")
 	}
-	return readState[api.Page[api.Order]](ctx, c, formatAccountPath(owner, "orders"), query)
+	orders, err := readState[api.Page[api.Order]](ctx, c, formatAccountPath(owner, "orders"), query)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.checkAncestor(ctx, page.ancestor, getBlockRef(orders.AsOf)); err != nil {
+		return nil, err
+	}
+	return orders, nil
 }
 
 // ListFills returns owner's side of its trades, newest first.
@@ -170,6 +177,10 @@ func (c *Client) LookupOperator(ctx context.Context, address ledger.Address) (*a
 
 func formatMarketPath(market, resource string) string {
 	return "/v1/markets/" + url.PathEscape(strings.ReplaceAll(market, "/", "-")) + "/" + resource
+}
+
+func formatLedgerAccountPath(address ledger.Address) string {
+	return "/v1/ledger/accounts/" + address.String()
 }
 
 func formatAccountPath(owner ledger.Address, resource string) string {

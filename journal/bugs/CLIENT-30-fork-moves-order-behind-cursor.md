@@ -1,13 +1,14 @@
-# CLIENT-30: A fork made `CollectPages` omit open orders (partly fixed)
+# CLIENT-30: A fork made `CollectPages` omit open orders
 
 **Found by:** A model that tested the fix of CLIENT-21.
 
 **How it showed:** A block arrived between the pages of three passes, and a fork then dropped the replacements of the last one. The list had 1,152 of 1,200 orders.
 
-**Cause:** The last pass assumed that an order only moves toward the first page.
+**Cause:** The last pass assumed that an order only moves toward the first page. That holds only along one chain, so a failover to a node that lags had the same effect.
 
-**Fix:** The call fails if the list is shorter than the newest `total_count`. If as many listed orders close during that pass, an order can still be missing from the result, which is marked as stale. TypeScript does the same. Closing that gap needs pages that all come from one block, and a node keeps only its head.
+**Fix:** A first attempt failed the call if the list was shorter than the newest `total_count`. Orders that closed during the pass could make up for the omitted ones.
+Now each response of the last pass must come from the previous response's block or from a later one of the same chain. One response of `/v1/blocks` must list both hashes.
 
-**Cost:** `ErrUnavailable` in that case.
+**Cost:** One more request for each block that arrives during the last pass, and `ErrUnavailable` after a fork in it.
 
-**Tests:** `TestCollectPagesFailsIfAForkMovesAnOrderBehindItsCursor`, and `moving-pages.test.ts`. Both fail without the fix. `client30_fork_hides_open_orders.py` is an expected failure.
+**Tests:** `TestCollectPagesMergesOnlyPagesOfOneChain` fails with the first attempt alone. `TestCollectPagesFailsIfAForkMovesAnOrderBehindItsCursor` and `moving-pages.test.ts` cover the count.
