@@ -41,12 +41,14 @@ func (t *Trader) findFinalOutcome(ctx context.Context, unconfirmed *UnconfirmedE
 		return nil, fmt.Errorf("settling needs the key of %s and a lane below %d", unconfirmed.Sender, ledger.LaneCount)
 	}
 	ledgerPath, nodes := formatLedgerTransactionPath(unconfirmed.TransactionID), t.getRetryingClient()
-	// A final transaction needs no no-op, which a halted exchange would never report as final.
-	status, err := readConfirmed(ctx, t.Client(), ledgerPath, func(status *api.LedgerTransaction) (string, bool) {
-		return fmt.Sprint(status.Final, status.IncludedHeight), true
-	})
+	// A final transaction needs no no-op.
+	status, err := readConfirmed(ctx, t.Client(), ledgerPath, describeInclusion)
 	if err != nil || !status.Final || status.IncludedHeight == 0 {
-		if err := t.consumeSequence(ctx, unconfirmed.Lane, unconfirmed.Sequence); err != nil {
+		consumeSequence := t.consumeSequence
+		if node, err := nodes.SelectLiveNode(ctx); err == nil && node.State == api.StateHalted {
+			consumeSequence = t.consumeSequenceOnLedger
+		}
+		if err := consumeSequence(ctx, unconfirmed.Lane, unconfirmed.Sequence); err != nil {
 			return nil, err
 		}
 		status, err = readConfirmed(ctx, nodes, ledgerPath, func(status *api.LedgerTransaction) (string, bool) {
@@ -64,6 +66,10 @@ func (t *Trader) findFinalOutcome(ctx context.Context, unconfirmed *UnconfirmedE
 		return nil, newNoResultError(outcome.Inclusion)
 	}
 	return outcome, err
+}
+
+func describeInclusion(status *api.LedgerTransaction) (result string, isDecided bool) {
+	return fmt.Sprint(status.Final, status.IncludedHeight), true
 }
 
 // consumeSequence returns nil once a final block holds any transaction with the given sequence number.

@@ -6,7 +6,7 @@
 
 **Cause:** It first waited for a no-op, whose finality a halted node never reports. That node's lookup also called every later transaction pending.
 
-**Fix:** The command sends no no-op if two nodes report the transaction as final. A halted node reads a later final block from the ledger, and reports a transaction that only transfers between wallets. One that the ledger has not included still cannot be decided on a halted exchange, and stays unconfirmed.
+**Fix:** The command sends no no-op if two nodes report the transaction as final. A halted node reads a later final block from the ledger, and reports a transaction that only transfers between wallets. CLIENT-60 covers one that the ledger has not included.
 
 **Cost:** Two more reads for each settlement. Such a lookup costs 20 more units and the download of a block.
 
