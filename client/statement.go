@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"errors"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -12,7 +14,7 @@ import (
 // Holdings is an account's balances on the exchange and on the ledger.
 type Holdings struct {
 	api.Balances
-	// LedgerBalances holds decimal amounts by coin symbol.
+	// LedgerBalances holds decimal amounts by coin symbol. While no node reaches the ledger it is nil, and Stale is set.
 	LedgerBalances map[string]string `json:"ledger_balances"`
 }
 
@@ -23,10 +25,20 @@ func (c *Client) GetHoldings(ctx context.Context, owner ledger.Address) (*Holdin
 		return nil, err
 	}
 	account, err := c.GetLedgerAccount(ctx, owner)
+	if isLedgerUnavailable(err) {
+		balances.Stale = true
+		return &Holdings{Balances: *balances}, nil
+	}
 	if err != nil {
 		return nil, err
 	}
 	return &Holdings{Balances: *balances, LedgerBalances: account.Balances}, nil
+}
+
+// isLedgerUnavailable reports whether every node has failed, and at least one because the ledger did not answer.
+func isLedgerUnavailable(err error) bool {
+	unavailable, isUnavailable := errors.AsType[*unavailableError](err)
+	return isUnavailable && slices.ContainsFunc(unavailable.failures, func(failure error) bool { return hasErrorCode(failure, api.CodeLedgerUnavailable) })
 }
 
 // Statement says where an account's funds are and what last moved them.

@@ -42,8 +42,12 @@ func newBalanceCommand() *cobra.Command {
 
 func printHoldings(output io.Writer, holdings *client.Holdings) {
 	fmt.Fprintf(output, "%s at block %d\n", holdings.Address, holdings.Height)
+	absentAmount := "-"
+	if holdings.LedgerBalances == nil {
+		absentAmount = "unknown"
+	}
 	printTable(output, "ASSET\tAVAILABLE\tIN ORDERS\tON LEDGER", holdings.Balances.Balances, func(balance api.Balance) []any {
-		return []any{balance.Asset, balance.Available, balance.Held, cmp.Or(holdings.LedgerBalances[balance.Asset], "-")}
+		return []any{balance.Asset, balance.Available, balance.Held, cmp.Or(holdings.LedgerBalances[balance.Asset], absentAmount)}
 	})
 }
 
