@@ -180,12 +180,14 @@ func (i *statementInput) resolvePeriod(r *historyReader) (statementPeriod, error
 	if !found {
 		return period, newBehindError(r.asOf.Height, r.asOf.Height+1)
 	}
-	if i.FromMs > final.TimestampMs {
+	nowMs, isLive := uint64(r.server.options.getTime().UnixMilli()), r.server.getNodeStatus().State == api.StateLive
+	// A start in the past is valid once a later block is final, unless a theft has halted every node.
+	startsAfterFinal := i.FromMs > final.TimestampMs
+	if startsAfterFinal && (i.FromMs > nowMs || (!isLive && !r.asOf.Stale)) {
 		return period, render.NewError(api.CodeInvalidRequest,
 			"query.from_ms is %d, but the last final block has the time %d", i.FromMs, final.TimestampMs)
 	}
 	// Such a period includes the present, so its reader expects every final block in it.
-	nowMs := uint64(r.server.options.getTime().UnixMilli())
 	if i.FromMs <= nowMs && nowMs <= i.ToMs && max(i.ToMs, nowMs+statementClockSkewMsMax) < final.TimestampMs {
 		return period, render.NewError(api.CodeInvalidRequest,
 			"query.to_ms is %d, which has not passed, but the ledger's clock is ahead and the last final block has the time %d; "+
@@ -194,10 +196,10 @@ func (i *statementInput) resolvePeriod(r *historyReader) (statementPeriod, error
 	// A statement has no mark of staleness, and the next one starts where an ended period ends.
 	next, hasNext := r.view.FindBlock(period.finalHeight + 1)
 	isClosed := final.TimestampMs > i.ToMs || (hasNext && next.TimestampMs > i.ToMs)
-	awaitsFinality := hasNext && i.ToMs < nowMs && r.server.getNodeStatus().State == api.StateLive
-	if !isClosed && (r.asOf.Stale || awaitsFinality) {
+	awaitsFinality := hasNext && i.ToMs < nowMs && isLive
+	if startsAfterFinal || (!isClosed && (r.asOf.Stale || awaitsFinality)) {
 		return period, render.NewError(api.CodeBehind, "this node's final blocks end at the time %d, so it may lack some up to query.to_ms %d; "+
-			"retry, use another node or choose an earlier end", final.TimestampMs, i.ToMs)
+			"retry, use another node or choose an earlier period", final.TimestampMs, i.ToMs)
 	}
 	period.ToMs = min(i.ToMs, final.TimestampMs)
 	period.anchor.Block = ledger.BlockRef{Height: r.asOf.Height, Hash: r.asOf.BlockHash}

@@ -15,6 +15,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -150,6 +151,25 @@ func TestStatementOmitsNoKnownBlockOfAnEndedPeriod(t *testing.T) {
 	n.expectError(path, http.StatusServiceUnavailable, api.CodeBehind, "")
 	waittest.WaitUntil(t, "a stale node serves a period of its final blocks", func() bool {
 		return n.sendRequest(http.MethodGet, path+n.formatPeriod(1, 2), "").statusCode == http.StatusOK
+	})
+}
+
+func TestStatementThatStartsAfterTheFinalBlockIsInvalidOnlyIfNoNodeCanServeIt(t *testing.T) {
+	runWithSteppedNode(t, func(_ *testing.T, n *steppedNode) {
+		for range ledger.FinalityDepth {
+			n.publishSigned()
+		}
+		head := n.Events[len(n.Events)-1].Source
+		n.server.options.getTime = func() time.Time { return time.UnixMilli(int64(head.TimestampMs)) }
+		expectCode := func(fromMs uint64, expectedCode string) {
+			n.startRequest(fmt.Sprintf("/v1/accounts/%s/statement?from_ms=%d", seller, fromMs), nil).expectError(expectedCode, "final block")
+		}
+		expectCode(head.TimestampMs, api.CodeBehind)
+		expectCode(head.TimestampMs+1, api.CodeInvalidRequest)
+		n.status.Store(&NodeStatus{State: api.StateHalted, Halt: &api.Halt{Cause: "upgrade"}})
+		expectCode(head.TimestampMs, api.CodeBehind)
+		n.status.Store(&NodeStatus{State: api.StateHalted, Halt: &api.Halt{Cause: "theft", TransactionID: ledger.Hash{1}}})
+		expectCode(head.TimestampMs, api.CodeInvalidRequest)
 	})
 }
 
