@@ -33,5 +33,3 @@ The head check began as a list of cases in which the leader must wait, and each 
 | The promise check's `ledger-failover` | 10 s more after a declared reboot, or a majority's long outage | The head check |
 | `TestTradersLoseNoCallWhenAGatewayDiesAmidForks` | Three gateways instead of two | A payment needs a second node (KNOWN-13). |
 | `TestBackfillIsPaced` | It applies after a peer's first fast copy, which another test bounds. | NODE-25 |
-
-The promise check's `countDepositSlots` and the scenarios' `computeReserveMax` still allow twice the demand under version 4, so only the payout package's tests would notice CORE-31 again.

@@ -85,7 +85,10 @@ func (c *checker) countDepositSlots(height uint64) (slotCount int) {
 		if isMaximumDue || ((otherCount > 0 || isForLaterBlock) && transferCount == ledger.TransfersPerBlockMax) {
 			return slotCountMax
 		}
-		slotCount = max(slotCount, min(slotCountMax, slotCountMin+2*otherCount))
+		if c.getRulesVersion(batch.Anchor.Height) == 3 {
+			otherCount *= 2
+		}
+		slotCount = max(slotCount, min(slotCountMax, slotCountMin+otherCount))
 	}
 	return slotCount
 }

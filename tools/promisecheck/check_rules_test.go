@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/kaldera-market/kaldera/internal/core/replay"
+	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -51,5 +53,38 @@ func TestVersion4LeavesAllSlotsFreeOnlyInABatchForALaterBlockOrAfterDenseBlocks(
 		require.Equal(t, expectedCount, c.countDepositSlots(later.height))
 		c.paymentCounts[1] = 401
 		require.Equal(t, expectedCount, c.countDepositSlots(next.height))
+	}
+}
+
+func TestAllowedDepositSlotsEqualThoseThatTheStateMachineLeaves(t *testing.T) {
+	for _, version := range []uint64{3, 4} {
+		genesis := replaytest.NewGenesis(4, 1)
+		genesis.Parameters[protocol.RulesVersion] = version
+		chain, producer, trader := require.Value(replay.New(genesis)), replaytest.NewProducer(genesis), replaytest.TraderAddress(0)
+		c := &checker{
+			record:            &record{blocks: make([]*ledger.Block, producer.Height()+1)},
+			activationHeights: map[uint64]uint64{version: 0},
+			finalChain:        finalChain{paymentCounts: map[uint64]int{}},
+		}
+		for blockIndex := range 12 {
+			height, block := producer.Height()+1, new(ledger.Block)
+			for _, batch := range chain.State().Payouts().Outstanding() {
+				included := replaytest.IncludeBatch(batch)
+				block.Transactions, c.batches = append(block.Transactions, included), append(c.batches, finalTransaction{&included, height})
+				c.paymentCounts[height] += len(batch.Payouts)
+			}
+			freeSlotCount := ledger.TransfersPerBlockMax - c.paymentCounts[height]
+			if blockIndex > 0 {
+				require.Equal(t, freeSlotCount, c.countDepositSlots(height))
+			}
+			for range min(30, freeSlotCount) {
+				block.Transactions = append(block.Transactions, producer.NewDeposit(trader, replaytest.Coin, 1_000_000, ""))
+			}
+			for range ledger.TransfersPerBlockMax {
+				block.Transactions = append(block.Transactions, producer.NewOperations(trader, protocol.Withdraw{Amount: 1_000, To: trader}))
+			}
+			c.blocks = append(c.blocks, block)
+			require.Value(chain.Apply(producer.Produce(block.Transactions...)))
+		}
 	}
 }

@@ -118,6 +118,7 @@ func (r *runner) produceBlock(ctx context.Context, lines []workload.Line, record
 			return err
 		}
 		r.blocks[height].deadSignerTransferCount = r.countDeadSignerTransfers(executed)
+		r.blocks[height].rulesVersion = r.observer.chain.State().Signers().Parameters()[protocol.RulesVersion]
 	}
 	if r.options.OnProgress != nil {
 		r.options.OnProgress(r.getHeadHeight(), r.plan.lastHeight)

@@ -211,8 +211,10 @@ func computeReserveMax(earlier []finalBlock) (slotCount int) {
 			return 0
 		case otherCount > 0 && block.TransferCount == ledger.TransfersPerBlockMax:
 			slotCount = slotsMax
-		default:
+		case block.rulesVersion == 3:
 			slotCount = max(slotCount, min(slotsMax, slotsMin+2*otherCount))
+		default:
+			slotCount = max(slotCount, min(slotsMax, slotsMin+otherCount))
 		}
 	}
 	if !slices.ContainsFunc(earlier[len(earlier)-busyBlocks:], func(block finalBlock) bool {

@@ -61,3 +61,22 @@ func TestMetrics(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyVersion3MayReserveTwiceTheDeposits(t *testing.T) {
+	for _, test := range []struct {
+		rulesVersion               uint64
+		payoutCount, expectedCount int
+	}{{3, 435, 0}, {3, 434, 1}, {4, 465, 0}, {4, 464, 1}, {4, 435, 1}} {
+		w := window{payouts: []audit.PayoutRecord{{}}}
+		for _, payoutCount := range []int{465, 465, 465, 400, test.payoutCount} {
+			w.blocks = append(w.blocks, finalBlock{
+				audit.BlockRecord{PayoutCount: payoutCount, TransferCount: payoutCount + 30}, blockRecord{rulesVersion: test.rulesVersion},
+			})
+		}
+		totalCount, _ := w.countUnfilledBlocks()
+		w.blocks = w.blocks[:4]
+		if earlierCount, _ := w.countUnfilledBlocks(); totalCount-earlierCount != test.expectedCount {
+			t.Errorf("%+v: the last block adds %d unfilled blocks", test, totalCount-earlierCount)
+		}
+	}
+}

@@ -61,6 +61,7 @@ type blockRecord struct {
 	// deadSignerTransferCount counts the payouts that carry the signature of a node that has no process.
 	deadSignerTransferCount int
 	refusedReplayCount      int
+	rulesVersion            uint64
 }
 
 // Run starts a network from the trace's genesis, plays the trace, waits for its payouts, audits the
