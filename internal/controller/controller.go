@@ -77,6 +77,8 @@ type Controller struct {
 
 	// unsampledBlock is the head block until the price feed has it, or nil.
 	unsampledBlock *event.Block
+	// priceStepHeight is the head at which the price feed's latest step is due.
+	priceStepHeight uint64
 	// hasHeadExecutedBatch is set if the last applied block executed a batch of custody.
 	hasHeadExecutedBatch bool
 

@@ -62,7 +62,7 @@ func (c *Controller) startHeartbeat() {
 		}
 	}
 	isScheduled := c.computeHeartbeatPeriod(key, c.ledgerHeight) > c.computeHeartbeatPeriod(key, sender.attemptHeight)
-	if isScheduled || sender.isUrgent || key != sender.key || c.getRegistry().AwaitsConfirmation() {
+	if isScheduled || sender.isUrgent || key != sender.key || c.getRegistry().AwaitsConfirmation() || c.isPriceStepUnreported() {
 		*sender = heartbeatSender{priceOverrides: sender.priceOverrides, key: key, attemptHeight: c.ledgerHeight, isInProgress: true}
 		c.queryAccount(key.Address(), c.submitHeartbeat)
 	}

@@ -13,20 +13,23 @@ func (c *Controller) updateFeed() {
 	c.unsampledBlock = nil
 	if block != nil && (c.state == Live || block.Height+pricefeed.WindowBlocks > c.ledgerHeight) {
 		c.feed.AddBlock(block, c.chain.State(), c.heartbeat.priceOverrides)
+		if c.feed.IsStepDue(block.Exposure.Prices, c.heartbeat.priceOverrides) {
+			c.priceStepHeight = block.Height + 1
+		}
 	}
+}
+
+// isPriceStepUnreported reports whether the head allows a price step that the last heartbeat attempt could not take.
+func (c *Controller) isPriceStepUnreported() bool {
+	return c.heartbeat.attemptHeight < c.priceStepHeight && c.priceStepHeight <= c.chain.Head().Height
 }
 
 // GetCrossRates returns the state of the price feed that no recent block holds.
 func (c *Controller) GetCrossRates() pricefeed.CrossRates { return c.feed.CrossRates() }
 
 func (c *Controller) computePrices(operator *registry.Operator) []uint64 {
-	c.updateFeed() // The feed measures the age of the previous report from its latest sample.
-	previous := pricefeed.Report{Height: operator.FeedHeight}
-	// An expiry moves the median to an earlier reporter, so a step from the previous report could follow the last one too soon.
-	if !c.getRegistry().IsAnyFeedExpiring() {
-		previous.Prices = operator.Feed
-	}
-	prices := c.feed.ComputePrices(c.getRegistry().Prices(), previous)
+	c.updateFeed() // The feed's step bounds end at its latest sample.
+	prices := c.feed.ComputePrices(c.getRegistry().Prices(), operator.FeedHeight)
 	for market := range prices {
 		if price, found := c.heartbeat.priceOverrides[protocol.MarketID(market)]; found {
 			prices[market] = price

@@ -55,3 +55,38 @@ func TestExpiryOfStoppedNodesFeedsAllowsNoSecondStepInTenBlocks(t *testing.T) {
 		require.Equal(t, true, prices[79] < prices[0]/4)
 	}
 }
+
+func TestAbstentionAllowsNoSecondStepInTenBlocks(t *testing.T) {
+	t.Parallel()
+	for abstainerIndex := range 5 {
+		n := startTestNetwork(t, workload.NewGenesis(1, 1_000*workload.Unit, 5, 5_000*workload.Unit))
+		n.submitOperations(n.TraderKey(0), protocol.WrapOperations(protocol.PlaceOrder{Side: protocol.Sell, Price: 40, Quantity: 100 * workload.Unit}))
+		var prices []uint64
+		for index := range 61 {
+			n.produceBlocks(1)
+			prices = append(prices, n.nodes[0].Chain().State().Signers().Prices()[0])
+			if earlier := prices[max(0, index-10)]; prices[index]*100 < earlier*70 {
+				t.Fatalf("after node %d abstained, the price fell from %d to %d in 10 blocks", abstainerIndex, earlier, prices[index])
+			}
+			if prices[index] < prices[0] {
+				n.nodes[abstainerIndex].SetPrices(map[protocol.MarketID]uint64{0: 0})
+			}
+		}
+		require.Equal(t, true, prices[60] < prices[0]/4) // Four steps, so the abstention delayed none beyond its interval.
+	}
+}
+
+func TestPriceStepsCauseExtraHeartbeatsOnlyUntilThePriceArrives(t *testing.T) {
+	n := newTestNetwork(t, 5)
+	countHeartbeats := func(blockCount int) uint64 {
+		earlierCount := n.nodes[0].GetCounters().HeartbeatsSent
+		n.produceBlocks(blockCount)
+		return n.nodes[0].GetCounters().HeartbeatsSent - earlierCount
+	}
+	askPrice := n.Exchange.Markets[0].InitialPrice / 10
+	n.submitOperations(n.TraderKey(0), protocol.WrapOperations(protocol.PlaceOrder{Side: protocol.Sell, Price: askPrice, Quantity: 100 * workload.Unit}))
+	if count := countHeartbeats(100); count > 10+6 {
+		t.Errorf("a fall of seven steps caused %d heartbeats in 100 blocks, expected at most 16", count)
+	}
+	require.Equal(t, 5, countHeartbeats(50))
+}

@@ -7,6 +7,7 @@
 **Cause.** `computeStepRange` bounded each aligned period of 10 blocks, so a step late in one period could be followed by one early in the next.
 
 **Fix.** A report stays within one step of the reference price of each of the last 10 blocks, or of the node's own report if that has stood for 10 blocks.
+[CORE-17](CORE-17-expiring-feeds-allow-two-falls.md) replaced the second part.
 
 | Blocks until the price arrives, in `TestStandingQuotesMoveThePrice` | Halving | 90% fall | 5% rise |
 |---|---|---|---|

@@ -119,17 +119,28 @@ func (f *Feed) computeScale(asset protocol.AssetID) uint64 {
 	return protocol.ComputeScale(f.catalog.Assets[asset].Decimals)
 }
 
-// Report is the last feed of one operator that a block has included. The zero value means that there is none.
-type Report struct {
-	Height uint64
-	Prices []uint64
-}
-
-// ComputePrices returns one price for each market, given the current reference prices and the node's previous report.
+// ComputePrices returns one price for each market, given the current reference prices and the block of the node's previous report.
 //
 // Each token has one value: its source market's reference price, clamped to the quotes of all its markets. No other
 // reference price enters that value, so markets cannot copy each other in a cycle, even if the nodes' cross rates differ.
-func (f *Feed) ComputePrices(references marketPrices, previous Report) []uint64 {
+func (f *Feed) ComputePrices(references marketPrices, reportHeight uint64) []uint64 {
+	return f.computeBoundedPrices(references, reportHeight, stepBlocks)
+}
+
+// IsStepDue reports whether a price is bounded by a sample that no longer counts once the next block is added. Every node
+// then reports at that height. Reports at their staggered heights would delay each step by part of a heartbeat interval.
+func (f *Feed) IsStepDue(references marketPrices, configuredPrices map[protocol.MarketID]uint64) bool {
+	nextPrices := f.computeBoundedPrices(references, f.height, stepBlocks-1)
+	for market, price := range f.ComputePrices(references, f.height) {
+		if _, isConfigured := configuredPrices[protocol.MarketID(market)]; !isConfigured && price != nextPrices[market] {
+			return true
+		}
+	}
+	return false
+}
+
+// computeBoundedPrices is ComputePrices with the step bounds of the last blockCount blocks.
+func (f *Feed) computeBoundedPrices(references marketPrices, reportHeight, blockCount uint64) []uint64 {
 	sourcePrices := f.computeSourcePrices(references)
 	prices := make([]uint64, len(f.catalog.Markets))
 	for market := range prices {
@@ -137,7 +148,7 @@ func (f *Feed) ComputePrices(references marketPrices, previous Report) []uint64 
 		// A block that was not added may have had the quotes that hold this price away from the token's value.
 		unchanged := priceRange{low: references[market], high: references[market]}
 		spread := f.computeMedianSpread(unchanged, func(s *sample) priceRange { return s.spreads[market] })
-		prices[market] = f.computeStepRange(market, references[market], previous).clampPrice(spread.clampPrice(price))
+		prices[market] = f.computeStepRange(market, references[market], reportHeight, blockCount).clampPrice(spread.clampPrice(price))
 	}
 	f.abstainV2(prices, &references)
 	return prices
@@ -186,28 +197,21 @@ func (f *Feed) computeMedianSpread(missingSpread priceRange, getSpread func(*sam
 	return priceRange{low: bids[WindowBlocks/2], high: asks[WindowBlocks/2]}
 }
 
-// computeStepRange returns the prices that are within one step of market's reference price in each of the last stepBlocks
-// blocks. The nodes report at different heights, so steps from the current price alone would compound.
-//
-// A report that has stood for stepBlocks blocks may also take a step: if no report moves faster, neither does their median.
-// Without that, each step would also wait for the blocks in which the previous one reached the median.
-func (f *Feed) computeStepRange(market int, reference uint64, previous Report) priceRange {
+// computeStepRange returns the prices that are within one step of market's reference price in each of the last blockCount
+// blocks. The median of any set of such reports keeps the same bound.
+func (f *Feed) computeStepRange(market int, reference, reportHeight, blockCount uint64) priceRange {
 	lowest, highest := reference, reference
-	for stored := range f.iterateSamples(stepBlocks) {
+	for stored := range f.iterateSamples(blockCount) {
 		lowest, highest = min(lowest, stored.referencePrices[market]), max(highest, stored.referencePrices[market])
 	}
-	if market < len(previous.Prices) && previous.Prices[market] != 0 && previous.Height+stepBlocks <= f.height+1 {
-		lowest = max(lowest, min(previous.Prices[market], reference))
-		highest = min(highest, max(previous.Prices[market], reference))
-	}
 	low := highest - protocol.MulDivFloor(highest, fallBasisPointsMax, protocol.BasisPointsPerUnit)
-	high := lowest + f.computeRiseMax(lowest, previous)
+	high := lowest + f.computeRiseMax(lowest, reportHeight)
 	return priceRange{low: min(low, reference), high: min(max(high, reference), protocol.AmountMax)}
 }
 
 // computeRiseMax returns the step above price, rounded down. Where that is 0, the first report of each period may add one
 // base unit, and a period is as many steps as that unit is worth. Periods are powers of two, so a shorter one never ends early.
-func (f *Feed) computeRiseMax(price uint64, previous Report) uint64 {
+func (f *Feed) computeRiseMax(price, reportHeight uint64) uint64 {
 	if rise := protocol.MulDivFloor(price, riseBasisPointsMax, protocol.BasisPointsPerUnit); rise > 0 {
 		return rise
 	}
@@ -216,5 +220,5 @@ func (f *Feed) computeRiseMax(price uint64, previous Report) uint64 {
 	if (f.height+1)%periodBlocks < stepBlocks {
 		return 1 // The previous report may be of the last period although a block of this one included it.
 	}
-	return min(1, (f.height+1)/periodBlocks-min(previous.Height, f.height+1)/periodBlocks)
+	return min(1, (f.height+1)/periodBlocks-min(reportHeight, f.height+1)/periodBlocks)
 }

@@ -225,6 +225,6 @@ func TestReportThatIsIncludedLateLosesNoRise(t *testing.T) {
 	const price, periodBlocks = 10, 160
 	// The previous report was computed for the block before the period, and included in its first.
 	for height, expected := range map[uint64]uint64{periodBlocks + 8: 1, periodBlocks + 9: 0} {
-		require.Equal(t, expected, (&Feed{height: height}).computeRiseMax(price, Report{Height: periodBlocks}))
+		require.Equal(t, expected, (&Feed{height: height}).computeRiseMax(price, periodBlocks))
 	}
 }

@@ -23,7 +23,7 @@ const (
 	kalUSD  = replaytest.KALUSD
 )
 
-// testNetwork is the state machine and operators that report the default feed, each in every tenth block.
+// testNetwork is the state machine and operators that report the default feed, each in every tenth block and when a step is due.
 type testNetwork struct {
 	testing.TB
 	*replaytest.Producer
@@ -32,6 +32,7 @@ type testNetwork struct {
 	head        *event.Block
 	pending     []ledger.IncludedTransaction
 	lastOrderID uint64
+	isStepDue   bool
 	// configuredPrices overrides the feed in every operator's report.
 	configuredPrices map[protocol.MarketID]uint64
 }
@@ -88,9 +89,12 @@ func (n *testNetwork) replaceQuotes(market protocol.MarketID, bidPrice, askPrice
 func (n *testNetwork) produceBlocks(count int) {
 	for range count {
 		operators, final := n.chain.Genesis().Operators, n.chain.Final()
-		for index := int(n.Height() % stepBlocks); index < len(operators); index += stepBlocks {
+		for index := range operators {
+			if index%stepBlocks != int(n.Height()%stepBlocks) && !n.isStepDue {
+				continue
+			}
 			operator, _ := n.chain.State().Signers().FindOperatorByKey(operators[index].SigningKey)
-			prices := n.feed.ComputePrices(n.chain.State().GetExposure().Prices, Report{Height: operator.FeedHeight, Prices: operator.Feed})
+			prices := n.feed.ComputePrices(n.chain.State().GetExposure().Prices, operator.FeedHeight)
 			for market, price := range n.configuredPrices {
 				prices[market] = price
 			}
@@ -98,6 +102,7 @@ func (n *testNetwork) produceBlocks(count int) {
 				protocol.Heartbeat{FinalHeight: final.Height, StateHash: final.StateHash},
 				protocol.PriceFeed{Prices: prices}))
 		}
+		n.isStepDue = n.feed.IsStepDue(n.chain.State().GetExposure().Prices, n.configuredPrices)
 		var err error
 		n.head, err = n.chain.Apply(n.Produce(n.pending...))
 		if err != nil {

@@ -128,7 +128,7 @@ func BenchmarkLargeBlock(b *testing.B) {
 	})
 	b.Run("ComputePrices", func(b *testing.B) {
 		for b.Loop() {
-			n.feed.ComputePrices(n.head.Exposure.Prices, Report{})
+			n.feed.ComputePrices(n.head.Exposure.Prices, 0)
 		}
 	})
 }

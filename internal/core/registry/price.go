@@ -61,15 +61,6 @@ type weightedFeed struct {
 	weight uint64
 }
 
-// IsAnyFeedExpiring reports whether an elected signer's feed is overdue, and stops counting within two heartbeat intervals.
-func (r *Registry) IsAnyFeedExpiring() bool {
-	intervalBlocks, freshBlocks := r.parameters[protocol.HeartbeatIntervalBlocks], r.computeFreshBlocks()
-	return slices.ContainsFunc(r.operators, func(operator *Operator) bool {
-		ageBlocks := r.height - operator.FeedHeight
-		return r.Elected().HasMember(operator.Owner) && ageBlocks > intervalBlocks && ageBlocks <= freshBlocks && ageBlocks+2*intervalBlocks > freshBlocks
-	})
-}
-
 // computeFreshBlocks returns for how long a feed counts. A node sends its feed with its heartbeat, so
 // feeds that expired sooner than heartbeats would never have a quorum.
 func (r *Registry) computeFreshBlocks() uint64 {
