@@ -27,7 +27,7 @@ type Config struct {
 	// deadline. See journal/simulation.md.
 	WaitForFinality bool
 	// CrossRates holds the result of GetCrossRates before a restart, if the node has it.
-	CrossRates pricefeed.CrossRates
+	CrossRates SampledCrossRates
 }
 
 // Controller is the state of one node. Methods named Get, List, Sign or Chain change nothing and may
@@ -77,6 +77,8 @@ type Controller struct {
 
 	// unsampledBlock is the head block until the price feed has it, or nil.
 	unsampledBlock *event.Block
+	// sampledHeight is the highest block that the price feed has had, also before a restart.
+	sampledHeight uint64
 	// priceStepHeight is the head at which the price feed's latest step is due.
 	priceStepHeight uint64
 	// hasHeadExecutedBatch is set if the last applied block executed a batch of custody.
@@ -104,8 +106,10 @@ func New(config Config, chain *replay.Chain) *Controller {
 		config: config,
 		state:  Syncing,
 		pool:   cosign.NewPool(config.Genesis.ChainID, config.Keys),
-		feed:   pricefeed.New(&config.Genesis.Catalog, config.CrossRates),
+		feed:   pricefeed.New(&config.Genesis.Catalog, config.CrossRates.Rates),
 		peers:  peerSet{byKey: map[ledger.PublicKey]*peer{}},
+
+		sampledHeight: config.CrossRates.Height,
 	}
 	// Nodes connect in much the same order, so each starts its round robins at an index of its own.
 	if len(config.Keys) > 0 {

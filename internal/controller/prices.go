@@ -13,6 +13,10 @@ func (c *Controller) updateFeed() {
 	c.unsampledBlock = nil
 	if block != nil && (c.state == Live || block.Height+pricefeed.WindowBlocks > c.ledgerHeight) {
 		c.feed.AddBlock(block, c.chain.State(), c.heartbeat.priceOverrides)
+		if c.areCrossRatesOutdated() {
+			c.feed.ResetCrossRates()
+		}
+		c.sampledHeight = max(c.sampledHeight, block.Height)
 		if c.feed.IsStepDue(block.Exposure.Prices, c.heartbeat.priceOverrides) {
 			c.priceStepHeight = block.Height + 1
 		}
@@ -24,8 +28,23 @@ func (c *Controller) isPriceStepUnreported() bool {
 	return c.heartbeat.attemptHeight < c.priceStepHeight && c.priceStepHeight <= c.chain.Head().Height
 }
 
-// GetCrossRates returns the state of the price feed that no recent block holds.
-func (c *Controller) GetCrossRates() pricefeed.CrossRates { return c.feed.CrossRates() }
+// SampledCrossRates is the state of the price feed that no recent block holds. Height is the highest sampled block, or 0.
+type SampledCrossRates struct {
+	Height uint64               `json:"height"`
+	Rates  pricefeed.CrossRates `json:"rates"`
+}
+
+// GetCrossRates returns the value for Config.CrossRates after a restart.
+func (c *Controller) GetCrossRates() SampledCrossRates {
+	return SampledCrossRates{Height: c.sampledHeight, Rates: c.feed.CrossRates()}
+}
+
+// areCrossRatesOutdated reports whether this operator sent a heartbeat over a window after the rates' last sample, as after
+// a restore from a backup. Downtime alone keeps the rates: a price moves only while a quorum runs, and that quorum has the new rate.
+func (c *Controller) areCrossRatesOutdated() bool {
+	operator, _ := c.findOwnOperator()
+	return operator != nil && c.sampledHeight != 0 && operator.HeartbeatHeight > c.sampledHeight+pricefeed.WindowBlocks
+}
 
 func (c *Controller) computePrices(operator *registry.Operator) []uint64 {
 	c.updateFeed() // The feed's step bounds end at its latest sample.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"io/fs"
@@ -9,6 +10,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/kaldera-market/kaldera/internal/controller"
 	"github.com/kaldera-market/kaldera/internal/controller/pricefeed"
 	"github.com/kaldera-market/kaldera/internal/util/fileio"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
@@ -18,46 +20,64 @@ import (
 const (
 	crossRatesFileName     = "cross-rates.json"
 	crossRatesSaveInterval = 3 * time.Second
+	// crossRatesRefreshBlocks is the age at which unchanged rates are saved again, so that a crash does not outdate them.
+	crossRatesRefreshBlocks = pricefeed.WindowBlocks / 4
 )
 
 // crossRatesFile keeps the price feed's cross rates across a restart. The reference prices would give other rates
 // while a quote holds one of them back.
 type crossRatesFile struct {
-	GenesisHash ledger.Hash          `json:"genesis_hash"`
-	Rates       pricefeed.CrossRates `json:"rates"`
+	GenesisHash ledger.Hash `json:"genesis_hash"`
+	controller.SampledCrossRates
+	Checksum ledger.Hash `json:"checksum"`
+}
+
+// computeChecksum returns the SHA-256 of the encoding of f with a zero Checksum.
+func (f crossRatesFile) computeChecksum() ledger.Hash {
+	f.Checksum = ledger.Hash{}
+	return sha256.Sum256(f.encodeJSON())
+}
+
+func (f crossRatesFile) encodeJSON() []byte {
+	encoded, _ := json.Marshal(f) // No field can fail to encode.
+	return encoded
 }
 
 // loadCrossRates returns unknown rates if the file is absent, invalid or from another exchange.
-func (p *process) loadCrossRates() pricefeed.CrossRates {
+func (p *process) loadCrossRates() controller.SampledCrossRates {
 	var file crossRatesFile
 	encoded, err := os.ReadFile(filepath.Join(p.Config.DataDirectory, crossRatesFileName))
 	if err == nil {
 		err = json.Unmarshal(encoded, &file)
 	}
+	if err == nil && file.Checksum != file.computeChecksum() {
+		err = errors.New("the checksum of " + crossRatesFileName + " does not match its content")
+	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		p.Logger.Warn("discarding the saved cross rates", "error", err)
 	}
 	if err != nil || file.GenesisHash != p.genesisHash {
-		return pricefeed.CrossRates{}
+		return controller.SampledCrossRates{}
 	}
-	return file.Rates
+	return file.SampledCrossRates
 }
 
 // persistCrossRates saves the rates after each change. It returns when ctx ends, after a last save.
 func (r *stepRunner) persistCrossRates(ctx context.Context) {
-	var saved, attempted pricefeed.CrossRates
+	var saved, attempted controller.SampledCrossRates
 	for isRunning := true; isRunning; {
 		isRunning = wait.Sleep(ctx, crossRatesSaveInterval)
 		r.mutex.Lock()
 		rates := r.controller.GetCrossRates()
 		r.mutex.Unlock()
-		if rates == saved {
+		if rates.Rates == saved.Rates && rates.Height < saved.Height+crossRatesRefreshBlocks {
 			continue
 		}
-		encoded, _ := json.Marshal(crossRatesFile{GenesisHash: r.genesisHash, Rates: rates}) // No field can fail to encode.
-		if err := fileio.Save(filepath.Join(r.Config.DataDirectory, crossRatesFileName), encoded, 0o644); err == nil {
+		file := crossRatesFile{GenesisHash: r.genesisHash, SampledCrossRates: rates}
+		file.Checksum = file.computeChecksum()
+		if err := fileio.Save(filepath.Join(r.Config.DataDirectory, crossRatesFileName), file.encodeJSON(), 0o644); err == nil {
 			saved = rates
-		} else if rates != attempted {
+		} else if rates.Rates != attempted.Rates {
 			r.Logger.Warn("cannot save the cross rates", "error", err)
 		}
 		attempted = rates

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/controller/pricefeed"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -21,7 +23,7 @@ func TestCrossRatesSurviveARestart(t *testing.T) {
 		network.produceBlocks(2)
 		network.waitForAgreement(node)
 		node.stop()
-		return reader.loadCrossRates()[replaytest.KALUSD]
+		return reader.loadCrossRates().Rates[replaytest.KALUSD]
 	}
 	halveUSDPrice := func() {
 		network.produceBlocks(1) // Includes the node's last report.
@@ -34,6 +36,19 @@ func TestCrossRatesSurviveARestart(t *testing.T) {
 	require.Equal(t, genesisRate, runUntilSaved())
 
 	halveUSDPrice()
-	require.NoError(t, os.WriteFile(filepath.Join(node.config.DataDirectory, crossRatesFileName), []byte("{"), 0o600))
-	require.Equal(t, pricefeed.CrossRate{Price: 500, SourcePrice: 4_000}, runUntilSaved())
+	path := filepath.Join(node.config.DataDirectory, crossRatesFileName)
+	backup := require.Value(os.ReadFile(path))
+	referenceRate := pricefeed.CrossRate{Price: 500, SourcePrice: 4_000}
+	require.NoError(t, os.WriteFile(path, []byte("{"), 0o600))
+	require.Equal(t, referenceRate, runUntilSaved())
+
+	corrupt := bytes.Replace(require.Value(os.ReadFile(path)), []byte(`"price":500,`), []byte(`"price":100,`), 1)
+	require.NoError(t, os.WriteFile(path, corrupt, 0o600))
+	require.Equal(t, pricefeed.CrossRates{}, reader.loadCrossRates().Rates)
+	require.Equal(t, referenceRate, runUntilSaved())
+
+	require.NoError(t, os.WriteFile(path, backup, 0o600))
+	network.includeOperations(replaytest.SigningKey(0), protocol.Heartbeat{StateHash: ledger.Hash{1}})
+	network.produceBlocks(2 * pricefeed.WindowBlocks)
+	require.Equal(t, referenceRate, runUntilSaved())
 }

@@ -37,6 +37,19 @@ func (r CrossRate) convertToSource(spread priceRange) priceRange {
 // CrossRates returns the rates to pass to New after a restart.
 func (f *Feed) CrossRates() CrossRates { return f.crossRates }
 
+// ResetCrossRates takes the rates from the reference prices of the latest block. It keeps a rate while a quote holds its
+// market's price back, because that price then shows no rate.
+func (f *Feed) ResetCrossRates() {
+	latest := &f.window[f.height%WindowBlocks]
+	for market := range f.catalog.Markets {
+		rate, sourcePrice := &f.crossRates[market], latest.referencePrices[f.findSourceMarket(market)]
+		if price := rate.convertFromSource(sourcePrice); latest.spreads[market].clampPrice(price) == price {
+			rate.Price, rate.SourcePrice = latest.referencePrices[market], sourcePrice
+		}
+	}
+	f.interruptedRates = CrossRates{}
+}
+
 func (f *Feed) findSourceMarket(market int) int {
 	token := f.catalog.Markets[market].Token
 	return slices.IndexFunc(f.catalog.Markets, func(entry protocol.Market) bool { return entry.Token == token })

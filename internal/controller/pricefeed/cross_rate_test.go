@@ -182,3 +182,14 @@ func TestIdleSourceMarketFollowsTheQuotesOfAConfiguredMarket(t *testing.T) {
 	n.produceBlocks(convergenceBlocks)
 	n.expectPrices(2_000, 500)
 }
+
+func TestResetKeepsTheCrossRateOfAPriceThatABidHolds(t *testing.T) {
+	n := startFundedNetwork(t)
+	n.replaceQuotes(kalCoin, 2_990, 3_000)
+	n.replaceQuotes(kalUSD, 1_000, 0)
+	n.produceBlocks(convergenceBlocks)
+	n.feed.ResetCrossRates()
+	n.replaceQuotes(kalUSD, 0, 0)
+	n.produceBlocks(WindowBlocks)
+	n.expectPrices(3_000, 750)
+}
