@@ -71,7 +71,9 @@ func Diagnose(ctx context.Context, nodes *client.Client, address ledger.Address)
 	if err != nil {
 		return nil, err
 	}
-	d.examinePeers(set)
+	if err := d.examinePeers(ctx, nodes, set); err != nil {
+		return nil, err
+	}
 	return d, d.examineThreshold(set)
 }
 
@@ -236,13 +238,22 @@ func (d *Diagnosis) examineHealth() {
 	}
 }
 
-func (d *Diagnosis) examinePeers(set *api.Signers) {
-	action := fmt.Sprintf("Check that the node can dial out and that others can reach %s.", d.Operator.Endpoint)
+func (d *Diagnosis) examinePeers(ctx context.Context, nodes *client.Client, set *api.Signers) error {
+	problem := "The operator's node is not a peer of the answering node."
 	switch {
 	case !d.Operator.IsSigner || set.Active.SignerCount == 1:
+		return nil
 	case d.Node.PeerCount == 0:
-		d.addFinding("disconnected", "The node has no peers.", action)
-	case !d.Operator.Connected:
-		d.addFinding("disconnected", "The operator's node is not a peer of the answering node.", action)
+		problem = "The node has no peers."
+	case d.Operator.Connected:
+		return nil
 	}
+	// A node whose key is no operator's, such as a gateway, is not expected to have peers.
+	if _, err := nodes.LookupOperator(ctx, d.Node.SigningKey.Address()); client.IsNotFound(err) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	d.addFinding("disconnected", problem, fmt.Sprintf("Check that the node can dial out and that others can reach %s.", d.Operator.Endpoint))
+	return nil
 }

@@ -16,6 +16,9 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
+// gatewayKey is no operator's signing key.
+var gatewayKey = ledger.PublicKey{9}
+
 // fakeNode serves the four answers that Diagnose reads. A nil operator is not found.
 type fakeNode struct {
 	status   api.Status
@@ -28,7 +31,7 @@ func (n *fakeNode) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 	answer, found := map[string]any{"status": n.status, "ledger": n.account,
 		"signers": n.signers}[strings.Split(request.URL.Path, "/")[2]]
 	switch {
-	case !found && n.operator == nil:
+	case !found && (n.operator == nil || strings.HasSuffix(request.URL.Path, gatewayKey.Address().String())):
 		writer.WriteHeader(http.StatusNotFound)
 		answer = api.Error{Code: api.CodeNotFound}
 	case !found:
@@ -138,4 +141,18 @@ func TestWaitForStandingReturnsOnlyForAFinalBlock(t *testing.T) {
 	require.Equal(t, true, strings.HasPrefix(diagnosis.Findings[0].Action, "The node can be stopped"))
 	diagnosis = require.Value(Diagnose(t.Context(), nodes, operator.Owner))
 	require.Equal(t, true, strings.HasPrefix(diagnosis.Findings[0].Action, "Keep the node running"))
+}
+
+func TestGatewayShowsNoSignerAsDisconnected(t *testing.T) {
+	owner := ledger.Address{1}
+	server := httptest.NewServer(&fakeNode{
+		status: api.Status{State: api.StateLive, SigningKey: gatewayKey},
+		operator: &api.Operator{
+			Owner: owner, SigningKey: ledger.PublicKey{1}, IsSigner: true, Health: "healthy", Standing: api.Reason{Code: "signer"},
+		},
+		account: api.LedgerAccount{Exists: true},
+		signers: api.Signers{HealthyWeight: "100.000", Active: api.SignerSet{Threshold: "70.001", SignerCount: 4}},
+	})
+	t.Cleanup(server.Close)
+	require.Equal(t, []Finding{}, require.Value(Diagnose(t.Context(), require.Value(client.New(server.URL)), owner)).Findings)
 }
