@@ -1,7 +1,9 @@
 import { expect, test, vi } from "vitest";
 import { OrderPause, PAUSES_PER_NODE_MAX } from "../src/node/order-pause.js";
+import { waitForDelay } from "../src/node/retry.js";
+import { SubmissionTracker } from "../src/node/tracker.js";
 import { FakeLedger } from "./fake-ledger.js";
-import { Fixture } from "./submission-fixture.js";
+import { Fixture, OPTIONS } from "./submission-fixture.js";
 
 vi.useFakeTimers();
 
@@ -48,6 +50,71 @@ test("a conflict with a pending transaction is no failure, because a fork may dr
   fixture.ledger.forkChain(1);
   await fixture.advanceBlocks(5);
   expect(submission.state.status).toBe("final");
+});
+
+test.each([
+  [2, [0, 3]],
+  [2, [3, 0]],
+  [3, [0, 20]],
+  [3, [-3, 0]],
+])("with %i gateways and height offsets %j, a payment outlasts a conflict that a fork ends", async (count, offsets) => {
+  const fixture = new Fixture(new FakeLedger(), count);
+  fixture.ledger.produceBlocks(10);
+  fixture.gateways.heightOffsets.push(...offsets);
+  const submission = await fixture.signPayment();
+  fixture.ledger.addForeignTransaction(0);
+  fixture.ledger.produceBlocks(1);
+  await fixture.advanceBlocks(1);
+  fixture.ledger.forkChain(2);
+  await fixture.advanceBlocks(5);
+  expect(submission.state.status).toBe("final");
+});
+
+test.each([
+  [2, []],
+  [25, []],
+  [3, [1e9]],
+])("with %i gateways and height offsets %j, a payment fails once its conflict is final", async (count, offsets) => {
+  const fixture = new Fixture(new FakeLedger(), count);
+  fixture.gateways.heightOffsets.push(...offsets);
+  const submission = await fixture.signPayment();
+  fixture.ledger.addForeignTransaction(0);
+  await fixture.advanceBlocks(3);
+  expect(submission.state.status).toBe("pending");
+  await fixture.advanceBlocks(3);
+  expect(submission.state).toMatchObject({ status: "failed", error: { code: "sequence_consumed" } });
+});
+
+test("stale gateways neither hasten nor prevent the failure of a payment that has lost its sequence number", async () => {
+  const fixture = new Fixture(new FakeLedger(), 4);
+  fixture.ledger.produceBlocks(10);
+  fixture.gateways.faults.push("stale", "stale");
+  const submission = await fixture.signPayment();
+  fixture.ledger.addForeignTransaction(0);
+  await fixture.advanceBlocks(3);
+  expect(submission.state.status).toBe("pending");
+  await fixture.advanceBlocks(3);
+  expect(submission.state).toMatchObject({ status: "failed", error: { code: "sequence_consumed" } });
+});
+
+test("one gateway's false height does not make a refused payment expire", async () => {
+  const fixture = new Fixture(new FakeLedger(), 3);
+  fixture.gateways.heightOffsets.push(0, 1000);
+  fixture.ledger.findRefusal = () => "insufficient_funds";
+  const submission = await fixture.sendPayment();
+  expect(submission.state.status).toBe("pending");
+  await fixture.advanceBlocks(5);
+  expect(submission.state).toMatchObject({ status: "failed", error: { code: "insufficient_funds" } });
+});
+
+test("a payment fails once two gateways have its expiry in a final block", async () => {
+  const fixture = new Fixture(new FakeLedger(), 2);
+  const submission = await fixture.signPayment();
+  fixture.ledger.produceBlocks(submission.record.expiryHeight);
+  await fixture.advanceBlocks(1);
+  expect(submission.state.status).toBe("pending");
+  await fixture.advanceBlocks(2);
+  expect(submission.state).toMatchObject({ status: "failed", error: { code: "expired" } });
 });
 
 test("a payment's success that one of three gateways invents is not reported", async () => {
@@ -131,6 +198,20 @@ test("under overload a cancel executes after one retry delay behind more decline
   fixture.gateways.exemptTransactions.add(cancel.record.encoded);
   await fixture.advanceBlocks(3);
   expect(cancel.state.status).toBe("included");
+});
+
+test("a resumed urgent transaction skips a retry delay that began during its check of the exchange", async () => {
+  const stopped = new Fixture();
+  const [order, urgent] = [await stopped.signTransaction(), await stopped.signTransaction(true)];
+  stopped.closeClient();
+  const { gateways } = new Fixture(stopped.ledger);
+  gateways.faults[0] = "overloaded";
+  gateways.exemptTransactions.add(urgent.record.encoded);
+  const tracker = new SubmissionTracker(gateways, OPTIONS, () => waitForDelay(50));
+  tracker.trackRecord(order.record, { isNew: true });
+  const resumed = tracker.trackRecord(urgent.record, { isUrgent: true });
+  await vi.advanceTimersByTimeAsync(60);
+  expect(resumed.progress.stage).toBe("mempool");
 });
 
 test("a node that admits one order in eight is left", () => {

@@ -21,6 +21,7 @@ export type GatewayFault =
   | "repeated_request"
   | "false_success"
   | "false_height"
+  | "stale"
   | "lagging";
 
 /** Gateways in front of one ledger, without sockets. The URL of each is its index. */
@@ -28,6 +29,8 @@ export class FakeGateways implements SubmissionPool {
   readonly closeController = new AbortController();
   readonly closeSignal = this.closeController.signal;
   readonly faults: (GatewayFault | undefined)[] = [];
+  /** What each gateway adds to the height of its updates. */
+  readonly heightOffsets: number[] = [];
   /** The transactions of each request. */
   readonly requests: string[][] = [];
   /** An overloaded gateway takes a request that ends with one of these: an urgent one, or one that it holds. */
@@ -83,9 +86,11 @@ export class FakeGateways implements SubmissionPool {
         false_refusal: { transactions: replaceProgress({ stage: "refused", refusal: { code: "unauthorized" } }) },
         false_success: { transactions: replaceProgress({ stage: "final", outcome: buildOutcome(99) }) },
         false_height: { transactions: replaceProgress({ stage: "final", outcome: buildOutcome(1e9) }) },
+        stale: { stale: true, height: 0 },
         lagging: { height: 0, transactions: replaceProgress({ stage: "queued" }) },
       }[String(fault)];
-      yield { ...update, ...changes } as wire.SubmissionUpdate;
+      const height = update.height + (this.heightOffsets[Number(url)] ?? 0);
+      yield { ...update, height, ...changes } as wire.SubmissionUpdate;
       while (fault === "lagging") {
         await new Promise((resolve) => setTimeout(resolve, 2000));
         yield { height: 0 } as wire.SubmissionUpdate;

@@ -47,9 +47,13 @@ export class Fixture {
     return submission;
   }
 
-  async sendPayment(): Promise<Submission> {
+  signPayment(): Promise<Submission> {
     const operations = [wrapOperation({ kind: "transfer_token", asset: 1, amount: 1n, to: key.address })];
-    const submission = await this.#sender.sendTransaction(Promise.resolve({ chainId: CHAIN_ID, lane: 1, operations }));
+    return this.#sender.sendTransaction(Promise.resolve({ chainId: CHAIN_ID, lane: 1, operations }));
+  }
+
+  async sendPayment(): Promise<Submission> {
+    const submission = await this.signPayment();
     await vi.advanceTimersByTimeAsync(10);
     return submission;
   }

@@ -76,8 +76,10 @@ export class TrackedTransaction {
   #reported: wire.TransactionProgress | undefined;
   /** The code of each node's last refusal. */
   readonly #refusingUrls = new Map<string, string>();
-  /** The height since which another transaction has held the sequence number. */
-  #conflictHeight: number | undefined;
+  /** By URL, the first and the last height at which a node has said that a block holds the sequence number. */
+  readonly #conflictHeights = new Map<string, { first: number; last: number }>();
+  /** The nodes that have refused the transaction with its expiry height in a final block. */
+  readonly #expiryUrls = new Set<string>();
   /** The highest block that a node has reported, and when. */
   #head = { height: -1, timeMs: Date.now() };
   #omittedSinceHeight: number | undefined;
@@ -120,7 +122,7 @@ export class TrackedTransaction {
     if (stage !== "queued") {
       this.mayBeHeld = true;
       this.#refusingUrls.clear();
-      this.#conflictHeight = undefined;
+      this.#conflictHeights.clear();
     }
     if (outcome) this.#applyClaim({ url, stage, outcome });
     else if (!isLagging) this.#revokeOutcome(stage);
@@ -206,6 +208,14 @@ export class TrackedTransaction {
     return "change_node";
   }
 
+  /** Takes the quorum-th lowest and highest heights, so that fewer than quorum nodes cannot lengthen the conflict. */
+  #isConflictFinal(quorum: number): boolean {
+    const ranges = [...this.#conflictHeights.values()];
+    const firstHeight = ranges.map(({ first }) => first).sort((left, right) => left - right)[quorum - 1] ?? Infinity;
+    // The other transaction may be in a block that the node had yet to apply.
+    return ranges.filter(({ last }) => last > firstHeight + FINALITY_DEPTH).length >= quorum;
+  }
+
   /** A reported failure invites the caller to sign again, so it needs two nodes if there are two. */
   #applyRefusal(url: string, { height, stale }: wire.SubmissionUpdate, refusal?: wire.Refusal): TrackerAction {
     const { code = "refused", message } = refusal ?? {};
@@ -217,13 +227,16 @@ export class TrackedTransaction {
     if (isConfirmed && !this.mayBeHeld && PERMANENT_REFUSAL_CODES.includes(code)) return error;
     // Nothing relies on the failure of a no-op.
     if (isNoOp && (isConfirmed || isRepeated)) return error;
-    this.#conflictHeight = code === "sequence_consumed" && !stale ? (this.#conflictHeight ?? height) : undefined;
-    // The other transaction may be in a block that the node had yet to apply.
-    if (isConfirmed && height > (this.#conflictHeight ?? height) + FINALITY_DEPTH) {
+    const quorum = Math.min(2, this.nodeCount);
+    const first = this.#conflictHeights.get(url)?.first ?? height;
+    if (code !== "sequence_consumed") this.#conflictHeights.clear();
+    else if (!stale) this.#conflictHeights.set(url, { first, last: height });
+    if (height >= expiryHeight + FINALITY_DEPTH) this.#expiryUrls.add(url);
+    if (isConfirmed && this.#isConflictFinal(quorum)) {
       const cause = `lost sequence number ${sequence} to another transaction`;
       return new TransactionFailed(`transaction ${id} ${cause} and had no effect`, code);
     }
-    if (isConfirmed && height >= expiryHeight + FINALITY_DEPTH) {
+    if (isConfirmed && this.#expiryUrls.size >= quorum) {
       const cause = `was not included by its expiry height ${expiryHeight}`;
       return new TransactionFailed(`transaction ${id} ${cause} and had no effect`, "expired");
     }

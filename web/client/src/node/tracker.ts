@@ -137,6 +137,7 @@ export class SubmissionTracker {
       try {
         await this.checkExchange?.(submission.record, transaction.isDeposit);
         transaction.needsExchangeCheck = false;
+        if (transaction.isUrgent) this.#scheduleSend(0);
         return this.#queueTransaction(transaction);
       } catch (error) {
         if (!(error instanceof NetworkError || error instanceof TransactionFailed)) {
