@@ -211,3 +211,29 @@ test("hundreds of orders can be filtered, found in the book, left and cancelled 
   await devnet.stepUntilSettled(app.waitForText("Open orders (100)"));
   expect(await client.fetchOpenOrders("KAL/USD")).toHaveLength(100);
 });
+
+test("an own order that is replaced between two pages of the list is not crossed without a confirmation", async () => {
+  const key = devnet.deriveTraderKey(9);
+  const client = devnet.createClient(key);
+  const [oldest] = await devnet.stepUntilSettled(client.createOrders(buildAsks("ASH/USD", 501, 0.25)));
+  await devnet.stepUntilSettled(client.deposit("USD", "10", null, { allowStalled: true }));
+  const app = await openPageWithKey(devnet.nodeUrl, key);
+  let hasReplaced = false;
+  const isOrderList = (url: URL): boolean => url.searchParams.get("limit") === "500" && url.search.includes("ASH");
+  await app.page.route(isOrderList, async (route) => {
+    // The next read of the list stays unanswered, as on a slow link.
+    if (hasReplaced) return;
+    if (route.request().url().includes("cursor=")) {
+      await devnet.stepUntilSettled(client.editOrder(oldest.id, "ASH/USD", "limit", "sell", "11", "0.25"));
+      hasReplaced = true;
+    }
+    await route.continue();
+  });
+  const nextRead = app.page.waitForRequest((request) => hasReplaced && isOrderList(new URL(request.url())));
+  await app.openMarket("ASH/USD");
+  await nextRead;
+  await app.fillFields({ Price: "0.25", Amount: "4" });
+  await app.findButton("Buy ASH").click();
+  await app.page.getByRole("dialog").or(app.findActivity("Buy 4.000 ASH")).waitFor();
+  expect(await app.page.getByRole("dialog", { name: "Check this order" }).count()).toBe(1);
+});

@@ -14,6 +14,7 @@ const BOOK_DEPTH = 1000;
 const TRADE_COUNT = 20;
 const ORDER_PAGE_SIZE = 500;
 const ORDER_PAGE_COUNT_MAX = 6;
+const ORDER_PASS_COUNT_MAX = 3;
 
 type OrderPage = Pick<wire.Page<wire.Order>, "items" | "next_cursor">;
 
@@ -91,12 +92,18 @@ function useOwnOrders(address: string | undefined, symbol: string): Query<OrderP
   return { data: read.data ?? (items && { items, next_cursor: portfolio?.next_cursor }), error: error ?? read.error };
 }
 
-/** Joins up to ORDER_PAGE_COUNT_MAX pages of open orders. The result has the cursor of the last page. */
-async function listOrders(address: string, market: string): Promise<OrderPage> {
+/** Joins up to ORDER_PAGE_COUNT_MAX pages of one block's open orders. The result has the cursor of the last page. */
+async function listOrders(address: string, market: string, passCount = 1): Promise<OrderPage> {
   const joined: OrderPage = { items: [] };
+  let blockHash: string | undefined;
   for (let pageCount = 0; pageCount < ORDER_PAGE_COUNT_MAX; pageCount++) {
     const query = { market, limit: ORDER_PAGE_SIZE, cursor: joined.next_cursor };
     const page = await client.api.listAccountRecords(address, "orders", query);
+    blockHash ??= page.block_hash;
+    // A replacement moves an order to the first page, so the pages of two blocks may omit it.
+    if (page.block_hash !== blockHash) {
+      return passCount < ORDER_PASS_COUNT_MAX ? listOrders(address, market, passCount + 1) : joined;
+    }
     joined.items.push(...page.items);
     joined.next_cursor = page.next_cursor;
     if (!page.next_cursor) break;
