@@ -11,3 +11,5 @@
 **Cost:** A call that has met several silent nodes waits at most 6.5 s for a first line, instead of 9 s.
 
 **Test:** `TestEachNodeThatGoesSilentAfterALineIsLeftInTime`, which fails without the fix.
+
+**TypeScript:** Not affected, because its margin is a constant 1 s. In 16 calls on real nodes, it left the first silent node after 4.8 s and the second after 9.0 s. The page has one node.

@@ -10,3 +10,14 @@ A model that tested the TypeScript client and the page found it.
 
 A Web Lock for each record was suggested. It would not cover copies in a browser, a proxy or a mirror (WEB-13, CLIENT-9), so it was not built.
 Five older tests expected a failure straight after a refusal. They now expect it after the no-op's finality.
+
+## Check by a model that did not write the fix
+
+The tester's script waits for "Not executed" while the ledger holds the account. That hold also delays the no-op, so the script now ends in a set-up error. A variant checked that
+both tabs got status 503, ended the hold, and repeated the transfer only after "Not executed". Each cell is one run.
+
+| The hold ends | c6e7c95 | 2fe7246 |
+|---|---|---|
+| At "Not executed" or "Unknown" | 200 KAL received | "Unknown" after 62 s, "Not executed" 8 s after the hold, and 100 KAL received |
+| 40 s after the transfer | 200 KAL received | 100 KAL received |
+| At "Not executed", without a second tab | 100 KAL received | Not run |
