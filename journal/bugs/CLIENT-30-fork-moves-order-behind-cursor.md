@@ -11,4 +11,7 @@ Now each response of the last pass must come from the previous response's block 
 
 **Cost:** One more request for each block that arrives during the last pass, and `ErrUnavailable` after a fork in it.
 
-**Tests:** `TestCollectPagesMergesOnlyPagesOfOneChain` fails with the first attempt alone. `TestCollectPagesFailsIfAForkMovesAnOrderBehindItsCursor` and `moving-pages.test.ts` cover the count.
+**Tests:** `TestCollectPagesMergesOnlyPagesOfOneChain` fails with the first attempt alone. `TestCollectPagesFailsIfAForkMovesAnOrderBehindItsCursor` covers the count.
+
+**TypeScript:** On real nodes, `fetchOpenOrders` omitted 39 of 1,150 open orders. It now applies the same rule, with one request after the last pass, and throws `NetworkError` in that run.
+Two cases of `moving-pages.test.ts` fail without it.

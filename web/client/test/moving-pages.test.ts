@@ -1,19 +1,68 @@
 import { expect, test } from "vitest";
-import { collectOpenOrderPages } from "../src/ccxt/paging.js";
-import type * as wire from "../src/wire/index.js";
+import { NetworkError, type TradingClient } from "../src/index.js";
+import { createClient, startFakeNode } from "./fake-node.js";
 
-test("a list from which a fork has hidden an order is an error", async () => {
-  let height = 0;
-  // Order 1 is on the first page whenever the last page is read, and a fork undoes that before the next request.
-  const fetchPage = ({ cursor, limit }: { cursor?: string; limit?: number }): Promise<wire.Page<wire.Order>> => {
-    const ids = cursor === "2" ? [] : cursor === "3" ? ["2"] : limit === 1 ? ["3"] : ["3", "2"];
-    const page = {
-      block_hash: String(++height),
-      total_count: 3,
-      items: ids.map((id) => ({ id })),
-      next_cursor: ids.at(-1),
-    };
-    return Promise.resolve(page as wire.Page<wire.Order>);
-  };
-  await expect(collectOpenOrderPages(fetchPage, 10)).rejects.toThrow("change faster");
+const ORDER_COUNT = 1200;
+/** Three passes read one later page each. */
+const LAST_PASS_PAGE_NUMBER = 4;
+
+interface Block {
+  block_hash: string;
+  height: number;
+  orders: { id: string; sequence: number }[];
+}
+
+/**
+ * Serves a chain that grows before each later page. During the last pass, one block replaces order 1. Before the client
+ * reads the first page again, changeChain runs, and a block cancels the cancelCount newest original orders.
+ */
+async function createChainClient(changeChain: (chain: Block[]) => void, cancelCount: number): Promise<TradingClient> {
+  const sequences = Array.from({ length: ORDER_COUNT }, (_, index) => ORDER_COUNT - index);
+  const orders = sequences.map((sequence) => ({ id: String(sequence), sequence }));
+  const chain: Block[] = [{ block_hash: "0", height: 0, orders }];
+  let [blockCount, laterPageCount] = [0, 0];
+  const getHead = (): Block => chain[chain.length - 1];
+  const addBlock = (openOrders: Block["orders"]): number =>
+    chain.push({ block_hash: String(++blockCount), height: chain.length, orders: openOrders });
+  const node = await startFakeNode(({ pathname, searchParams }) => {
+    if (pathname === "/v1/blocks") return { items: chain.map(({ block_hash }) => ({ block_hash })).reverse() };
+    const [cursor, limit] = [searchParams.get("cursor"), Number(searchParams.get("limit"))];
+    if (cursor) {
+      const replacesOrder = ++laterPageCount === LAST_PASS_PAGE_NUMBER;
+      addBlock(replacesOrder ? [{ id: "1", sequence: ORDER_COUNT + 1 }, ...orders.slice(0, -1)] : getHead().orders);
+    } else if (laterPageCount >= LAST_PASS_PAGE_NUMBER) {
+      changeChain(chain);
+      addBlock(getHead().orders.filter(({ id }) => Number(id) <= ORDER_COUNT - cancelCount));
+    }
+    const { orders: openOrders, ...asOf } = getHead();
+    const remaining = openOrders.filter(({ sequence }) => sequence < Number(cursor ?? Infinity));
+    const nextCursor = remaining.length > limit ? String(remaining[limit - 1].sequence) : undefined;
+    return { ...asOf, items: remaining.slice(0, limit), next_cursor: nextCursor, total_count: openOrders.length };
+  });
+  return createClient([node]);
+}
+
+function forkChain(chain: Block[]): void {
+  const { orders } = chain[0];
+  const heights = [0, 1, 2].map((index) => LAST_PASS_PAGE_NUMBER + index);
+  chain.splice(heights[0], Infinity, ...heights.map((height) => ({ block_hash: `fork ${height}`, height, orders })));
+}
+
+test.each([0, 1])("a list is an error if a fork has hidden an order while %i others closed", async (cancelCount) => {
+  const client = await createChainClient(forkChain, cancelCount);
+  await expect(client.fetchOpenOrders()).rejects.toThrow(NetworkError);
+});
+
+test("a list is an error if a later page comes from an earlier block of the same chain", async () => {
+  const node = await startFakeNode(({ pathname, searchParams }) => {
+    if (pathname === "/v1/blocks") return { items: [{ block_hash: "8" }, { block_hash: "9" }] };
+    if (searchParams.has("cursor")) return { height: 9, block_hash: "9", items: [{ id: "2" }] };
+    return { height: 8, block_hash: "8", items: [{ id: "3" }, { id: "2" }], next_cursor: "next" };
+  });
+  await expect(createClient([node]).fetchOpenOrders()).rejects.toThrow("lagging node");
+});
+
+test("without a fork, a list across blocks has every open order and is marked as stale", async () => {
+  const orders = await (await createChainClient(() => undefined, 1)).fetchOpenOrders();
+  expect([orders.length, orders.stale]).toEqual([ORDER_COUNT, true]);
 });

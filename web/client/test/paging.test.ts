@@ -74,16 +74,23 @@ function createRequotedSource(orderCount: number, replacedCount: number): PageFe
     }
     const remaining = orders.filter(({ sequence }) => sequence < Number(cursor ?? Infinity));
     const nextCursor = remaining.length > limit ? String(remaining[limit - 1].sequence) : undefined;
-    return { items: remaining.slice(0, limit), next_cursor: nextCursor, block_hash: String(height) } as never;
+    return { items: remaining.slice(0, limit), next_cursor: nextCursor, height, block_hash: String(height) } as never;
   };
 }
 
+/** Serves the chain of createRequotedSource. */
+async function fetchBlocks(headHeight: number): Promise<wire.Page<wire.Block>> {
+  return { items: Array.from({ length: headHeight + 1 }, (_, height) => ({ block_hash: String(height) })) } as never;
+}
+
 test.each([0, 1, 300])("open orders are whole and marked if each block replaces %d of them", async (replacedCount) => {
-  const pages = await collectOpenOrderPages(createRequotedSource(2200, replacedCount), Infinity);
+  const pages = await collectOpenOrderPages(createRequotedSource(2200, replacedCount), fetchBlocks, Infinity);
   expect(new Set(pages.flatMap(({ items }) => items.map(({ id }) => id))).size).toBe(2200);
   expect(pages[0].stale).toBe(true);
 });
 
 test("open orders are refused if more have moved than one page holds", async () => {
-  await expect(collectOpenOrderPages(createRequotedSource(1200, 1200), Infinity)).rejects.toThrow(NetworkError);
+  await expect(collectOpenOrderPages(createRequotedSource(1200, 1200), fetchBlocks, Infinity)).rejects.toThrow(
+    NetworkError,
+  );
 });

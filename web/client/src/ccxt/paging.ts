@@ -9,8 +9,13 @@ const DEFAULT_LIMIT = 100;
 const PAGE_ITEMS_MAX = 1000;
 const PAGES_MAX = 1000;
 const PASSES_MAX = 3;
+/** The list of blocks that checks a pass also covers this many blocks after it. */
+const LATER_BLOCKS_MAX = 100;
 
 export type PageFetcher<T> = (query: PageQuery) => Promise<wire.Page<T>>;
+
+/** Returns the newest count blocks of a node whose head is at least heightMin. */
+export type BlockFetcher = (heightMin: number, count: number) => Promise<wire.Page<wire.Block>>;
 
 /** A list of the history store, which a node returns newest first. */
 export interface HistorySource<T> {
@@ -40,13 +45,14 @@ export async function* iteratePages<T>(
  */
 export async function collectOpenOrderPages(
   fetchPage: PageFetcher<wire.Order>,
+  fetchBlocks: BlockFetcher,
   countMax: number,
 ): Promise<wire.Page<wire.Order>[]> {
   for (let passCount = 0; passCount < PASSES_MAX; passCount++) {
     const pages = await collectPages(fetchPage, countMax, countMax);
     if (pages.every((page) => page.block_hash === pages[0]?.block_hash)) return pages;
   }
-  return collectMovingPages(fetchPage, countMax);
+  return collectMovingPages(fetchPage, fetchBlocks, countMax);
 }
 
 /**
@@ -55,6 +61,7 @@ export async function collectOpenOrderPages(
  */
 async function collectMovingPages(
   fetchPage: PageFetcher<wire.Order>,
+  fetchBlocks: BlockFetcher,
   countMax: number,
 ): Promise<wire.Page<wire.Order>[]> {
   const pages = await collectPages(fetchPage, countMax, 1);
@@ -62,14 +69,23 @@ async function collectMovingPages(
   if (!newest.next_cursor) return [newest];
   // An order after the first cursor has not moved since that cursor was issued.
   const cursor = pages[0]?.next_cursor;
-  const unmovedId = cursor && (await fetchPage({ limit: 1, cursor })).items[0]?.id;
-  // A fork can move an order back behind a cursor.
-  const listedCount = new Set([newest, ...pages].flatMap(({ items }) => items.map(({ id }) => id))).size;
-  const isShort = listedCount < Math.min(countMax, newest.total_count ?? 0);
-  if (isShort || !newest.items.some(({ id }) => id === unmovedId)) {
+  const unmoved = cursor ? await fetchPage({ limit: 1, cursor }) : undefined;
+  if (!unmoved || !newest.items.some(({ id }) => id === unmoved.items[0]?.id)) {
     throw new NetworkError("the open orders change faster than their pages can be read; retry, or pass a symbol");
   }
+  await requireOneChain([...pages, newest, unmoved], fetchBlocks);
   return [{ ...newest, stale: true }, ...pages];
+}
+
+/** Throws unless each page reflects the previous page's block or a descendant. Only then does no order move backwards. */
+async function requireOneChain(pages: wire.AsOf[], fetchBlocks: BlockFetcher): Promise<void> {
+  const heights = pages.map(({ height }) => height);
+  const heightMax = Math.max(...heights);
+  const count = Math.min(heightMax - Math.min(...heights) + LATER_BLOCKS_MAX, PAGE_ITEMS_MAX);
+  const hashes = new Set((await fetchBlocks(heightMax, count)).items.map((block) => block.block_hash));
+  if (pages.some((page, index) => !hashes.has(page.block_hash) || page.height < (heights[index - 1] ?? 0))) {
+    throw new NetworkError("a fork or a lagging node may have hidden open orders between two pages; retry");
+  }
 }
 
 async function collectPages<T>(

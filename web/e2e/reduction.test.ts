@@ -1,0 +1,36 @@
+import { expect, test } from "vitest";
+import { openPageWithKey } from "./browser.js";
+import { registerDevnet } from "./devnet.js";
+
+const devnet = registerDevnet();
+/** The first test reads it, so that an error in the set-up cannot count as the expected failure. */
+let pageText = "";
+
+test("the page shows the lower amount of a bid that a displacement has reduced", async () => {
+  const traders = [0, 1, 2, 3, 4].map((index) => devnet.createClient(devnet.deriveTraderKey(index)));
+  const placeBid = async (index: number, symbol: string, price: number, value: number): Promise<void> => {
+    await traders[index].deposit(symbol.split("/")[1], String(value), null, { allowStalled: true });
+    await traders[index].createOrder(symbol, "limit", "buy", String(value / price), String(price));
+    await traders[index].waitUntilFinal();
+  };
+  // Each bid is at the reference price, and holds a quarter of the limit of 75,000 KAL.
+  await devnet.stepUntilSettled(
+    Promise.all([
+      placeBid(0, "KAL/COIN", 4, 75_000),
+      placeBid(1, "KAL/USD", 1, 18_750),
+      placeBid(2, "ORE/COIN", 2, 75_000),
+      placeBid(3, "ORE/USD", 0.5, 18_750),
+    ]),
+  );
+  const app = await openPageWithKey(devnet.nodeUrl, devnet.deriveTraderKey(0));
+  await devnet.stepUntilSettled(placeBid(4, "ASH/COIN", 1, 20_000));
+  await expect
+    .poll(() => app.readRows("Open orders"))
+    .toEqual([expect.stringContaining("KAL/COIN | Buy | 4.000 | 13,750.000 | 13,750.000")]);
+  expect((await traders[0].fetchBalance()).free.COIN).toBe("20000.000");
+  pageText = await app.page.locator("body").innerText();
+});
+
+test.fails("WEB-61: a notice explains the reduction", () => {
+  expect(pageText).toMatch(/1 bid (displaced|reduced) in KAL\/COIN/);
+});
