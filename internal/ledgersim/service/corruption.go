@@ -40,7 +40,7 @@ func (r *replica) openOrReplace(name string, open func() error) error {
 	return open()
 }
 
-// hasDamagedFiles reports whether the faucet's key is missing or malformed, or acceptedLossesFileName is malformed.
+// hasDamagedFiles reports whether the faucet's key or the attachment is missing or malformed, or acceptedLossesFileName is malformed.
 // An error of access or of the key's mode is no damage: all replicas may have it, and the operator can correct it.
 func (r *replica) hasDamagedFiles() bool {
 	loaded, err := loadManifest(r.directory.path, false)
@@ -49,6 +49,11 @@ func (r *replica) hasDamagedFiles() bool {
 		info, statErr := os.Stat(path)
 		isPrivate := statErr == nil && info.Mode().Perm()&0o077 == 0
 		if _, err := keyfile.Load(path); errors.Is(err, fs.ErrNotExist) || (isPrivate && isContentError(err)) {
+			return true
+		}
+	}
+	if err == nil && loaded.Genesis.HasAttachment {
+		if _, err := r.directory.loadAttachment(); errors.Is(err, errDamagedAttachment) {
 			return true
 		}
 	}

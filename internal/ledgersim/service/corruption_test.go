@@ -168,7 +168,7 @@ func TestReplicaWithDamagedConstantFilesCopiesThemAll(t *testing.T) {
 func TestReplicaReplacesItsOnlyDamagedFile(t *testing.T) {
 	f := startReplicas(t, 3, service.Config{})
 	f.waitForRoles()
-	for _, name := range []string{"faucet.key", "accepted-losses.json"} {
+	for _, name := range []string{"faucet.key", "accepted-losses.json", "attachment"} {
 		f.Stop(0)
 		path := filepath.Join(f.Directories[0], name)
 		expected, _ := os.ReadFile(path) // No loss was accepted, so that file is absent.
@@ -178,4 +178,36 @@ func TestReplicaReplacesItsOnlyDamagedFile(t *testing.T) {
 		actual, _ := os.ReadFile(path)
 		require.Equal(t, string(expected), string(actual))
 	}
+}
+
+func TestDamagedInstanceFileHidesNoWatermark(t *testing.T) {
+	for _, change := range []func([]byte) []byte{flipLastBit, nil} {
+		f, backup := newBackedUpFixture(t)
+		damageFiles(t, filepath.Join(f.directory, "instance"), change)
+		f.restartServer()
+		f.produceBlocks(1)
+		f.directory = backup
+		damageFiles(t, filepath.Join(backup, "instance"), change)
+		require.ErrorContains(t, f.recoverDirectory(service.RecoverOptions{}), "has published")
+	}
+}
+
+func TestManifestOfAnEarlierReleaseAdoptsTheInstanceFile(t *testing.T) {
+	f := newFixture(t, 2, service.Config{})
+	f.produceBlocks(1)
+	damageFiles(t, filepath.Join(f.directory, "ledger.json"), func(content []byte) []byte {
+		return regexp.MustCompile(`,\s*"(instance_id|\w*checksum)": "[^"]*"`).ReplaceAll(content, nil)
+	})
+	f.restartServer()
+	damageFiles(t, filepath.Join(f.directory, "instance"), flipLastBit)
+	f.restartServer()
+	require.Equal(t, "attached", string(require.Value(f.Client.GetAttachment(t.Context()))))
+}
+
+func TestDamagedAttachmentIsNotServed(t *testing.T) {
+	f := newFixture(t, 2, service.Config{})
+	damageFiles(t, filepath.Join(f.directory, "attachment"), flipLastBit)
+	f.restartServer()
+	_, err := f.Client.GetAttachment(t.Context())
+	require.ErrorContains(t, err, "damaged")
 }

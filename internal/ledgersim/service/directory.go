@@ -46,17 +46,27 @@ type manifest struct {
 	IsMirror bool `json:"is_mirror"`
 	// Genesis describes the ledger at block 0.
 	Genesis ledgerapi.Details `json:"genesis"`
+	// InstanceID names the watermarks, and overrides instanceFileName, which has no checksum. It is nil in
+	// a manifest of a release up to c6e7c95, and empty for a ledger that is older than instance ids.
+	InstanceID []byte `json:"instance_id,omitzero"`
+	// AttachmentChecksum is the checksum of attachmentFileName, if InstanceID is not nil and that file existed.
+	AttachmentChecksum string `json:"attachment_checksum,omitempty"`
 	// Checksum is the result of computeChecksum. Releases up to c6e7c95 wrote none.
 	Checksum string `json:"checksum,omitempty"`
 }
 
-var errDamagedManifest = errors.New("the file is damaged")
+var (
+	errDamagedManifest   = errors.New("the file is damaged")
+	errDamagedAttachment = errors.New("the ledger's file " + attachmentFileName + " is missing or damaged; restore it from a backup")
+)
 
 func (m manifest) computeChecksum() string {
 	m.Checksum = ""
 	encoded, _ := json.Marshal(m) // No field can fail to encode.
-	return fmt.Sprintf("%x", sha256.Sum256(encoded))
+	return computeContentChecksum(encoded)
 }
+
+func computeContentChecksum(content []byte) string { return fmt.Sprintf("%x", sha256.Sum256(content)) }
 
 // dataDirectory is a ledger directory that this process has locked, with its open chain.
 type dataDirectory struct {
@@ -126,8 +136,43 @@ func (d *dataDirectory) saveFile(name string, content []byte) error {
 	return fileio.Save(d.joinPath(name), content, 0o644)
 }
 
+// saveManifest takes the current contents of instanceFileName and attachmentFileName as correct.
 func (d *dataDirectory) saveManifest(genesis ledgerapi.Details, isMirror bool) error {
-	saved := manifest{Version: manifestFormatVersion, IsMirror: isMirror, Genesis: genesis}
+	id, idErr := d.readOptionalFile(instanceFileName)
+	attachment, err := d.readOptionalFile(attachmentFileName)
+	if err := errors.Join(idErr, err); err != nil {
+		return err
+	}
+	saved := manifest{Version: manifestFormatVersion, IsMirror: isMirror, Genesis: genesis, InstanceID: append([]byte{}, id...)}
+	if attachment != nil {
+		saved.AttachmentChecksum = computeContentChecksum(attachment)
+	}
+	return d.writeManifest(saved)
+}
+
+// readOptionalFile returns nil if the file does not exist.
+func (d *dataDirectory) readOptionalFile(name string) ([]byte, error) {
+	content, err := os.ReadFile(d.joinPath(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return content, err
+}
+
+// loadAttachment returns errDamagedAttachment unless attachmentFileName has the manifest's checksum.
+func (d *dataDirectory) loadAttachment() ([]byte, error) {
+	loaded, manifestErr := loadManifest(d.path, false)
+	attachment, err := d.readOptionalFile(attachmentFileName)
+	if err := errors.Join(manifestErr, err); err != nil {
+		return nil, err
+	}
+	if loaded.InstanceID != nil && loaded.AttachmentChecksum != computeContentChecksum(attachment) {
+		return nil, errDamagedAttachment
+	}
+	return attachment, nil
+}
+
+func (d *dataDirectory) writeManifest(saved manifest) error {
 	saved.Checksum = saved.computeChecksum()
 	encoded, err := json.MarshalIndent(saved, "", "  ")
 	if err != nil {
@@ -166,10 +211,10 @@ func loadManifest(directory string, isMirror bool) (loaded manifest, _ error) {
 	return loaded, err
 }
 
-// loadGenesis returns the description of block 0, and adds the checksum to a manifest that has none.
+// loadGenesis returns the description of block 0, and completes a manifest of an earlier release.
 func (d *dataDirectory) loadGenesis(isMirror bool) (ledgerapi.Details, error) {
 	loaded, err := loadManifest(d.path, isMirror)
-	if err == nil && loaded.Checksum == "" {
+	if err == nil && (loaded.Checksum == "" || loaded.InstanceID == nil) {
 		err = d.saveManifest(loaded.Genesis, isMirror)
 	}
 	return loaded.Genesis, err

@@ -213,11 +213,16 @@ func (q queryRoutes) getStats(*http.Request) (ledgerapi.Stats, error) {
 	return stats, err
 }
 
-func (q queryRoutes) serveAttachment(writer http.ResponseWriter, request *http.Request) {
+func (q queryRoutes) serveAttachment(writer http.ResponseWriter, _ *http.Request) {
 	if !q.genesis.HasAttachment {
 		httpserve.WriteError(writer, http.StatusNotFound, "this ledger has no attachment")
 		return
 	}
+	attachment, err := q.directory.loadAttachment()
+	if err != nil {
+		writeError(writer, err)
+		return
+	}
 	setBinaryContentType(writer)
-	http.ServeFile(writer, request, q.directory.joinPath(attachmentFileName))
+	_, _ = writer.Write(attachment) // It fails only if the client is gone.
 }

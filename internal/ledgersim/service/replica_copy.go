@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"os"
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/egress"
@@ -123,7 +122,7 @@ func (r *replica) getConstantFiles(*http.Request) (files constantFiles, err erro
 	}
 	files.InstanceID, err = r.directory.loadInstanceID()
 	if err == nil && r.genesis.HasAttachment {
-		files.Attachment, err = os.ReadFile(r.directory.joinPath(attachmentFileName))
+		files.Attachment, err = r.directory.loadAttachment()
 	}
 	return files, err
 }

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
-	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"strconv"
 
@@ -17,16 +15,26 @@ import (
 
 // renewInstanceID tells this ledger from others with the same genesis, such as two runs of one scenario.
 func (d *dataDirectory) renewInstanceID() error {
-	return d.saveFile(instanceFileName, []byte(rand.Text()+"\n"))
+	id := []byte(rand.Text() + "\n")
+	if err := d.saveFile(instanceFileName, id); err != nil || !IsInitialized(d.path) {
+		return err
+	}
+	loaded, err := loadManifest(d.path, false)
+	if err != nil || loaded.InstanceID == nil {
+		return err
+	}
+	loaded.InstanceID = id
+	return d.writeManifest(loaded)
 }
 
-// loadInstanceID returns nil for a ledger that was initialized before instance ids existed.
+// loadInstanceID returns an empty id for a ledger that was initialized before instance ids existed.
 func (d *dataDirectory) loadInstanceID() ([]byte, error) {
-	id, err := os.ReadFile(d.joinPath(instanceFileName))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+	if IsInitialized(d.path) {
+		if loaded, err := loadManifest(d.path, false); err != nil || loaded.InstanceID != nil {
+			return loaded.InstanceID, err
+		}
 	}
-	return id, err
+	return d.readOptionalFile(instanceFileName)
 }
 
 // locateWatermark names the file after the ledger and the replica's index, and not after the directory's path.
