@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/controller/cosign"
@@ -50,6 +51,7 @@ type Controller struct {
 	isStartHeightOpen bool
 	// awaitsLivePeer is set from AwaitLivePeer to the next OpenStartHeight.
 	awaitsLivePeer bool
+	routeProgress  routeProgress
 	interval       intervalEstimator
 
 	// headBranch is the Branch of the last applied header.
@@ -163,8 +165,41 @@ func (c *Controller) ObserveLedgerHeight(height uint64) {
 func (c *Controller) OpenStartHeight() { c.isStartHeightOpen, c.awaitsLivePeer = true, false }
 
 // AwaitLivePeer reports that no ledger endpoint answers. It replaces FixStartHeight, which follows once a route has shown
-// that it has caught up itself.
+// that it follows the ledger's head.
 func (c *Controller) AwaitLivePeer() { c.awaitsLivePeer = true }
+
+// Shares of the block interval.
+const (
+	// routeIdlePercent is the time without a new head after which the routes count as caught up.
+	routeIdlePercent = 50
+	// routeCatchUpPercentMax bounds the wait for that, because the interval may be below intervalMsMin.
+	routeCatchUpPercentMax = 10_000
+)
+
+// routeProgress is what hasCurrentRoute has observed.
+type routeProgress struct {
+	// initialHeight, unless 0, is ledgerHeight when a route was first known to be live.
+	initialHeight uint64
+	// deadlineMs is 0 until ledgerHeight exceeds initialHeight.
+	deadlineMs uint64
+}
+
+// hasCurrentRoute reports whether ledgerHeight is the ledger's present height. A peer stays live while it is cut off
+// from the ledger, and while it catches up afterwards. So ledgerHeight must rise, and then stop rising.
+func (c *Controller) hasCurrentRoute() bool {
+	if !c.hasLiveRoute() {
+		return false
+	}
+	progress := &c.routeProgress
+	progress.initialHeight = cmp.Or(progress.initialHeight, c.ledgerHeight)
+	if c.ledgerHeight == progress.initialHeight {
+		return false
+	}
+	progress.deadlineMs = cmp.Or(progress.deadlineMs, c.nowMs+c.interval.computeShareMs(routeCatchUpPercentMax))
+	currentAtMs := min(c.ledgerHeightAtMs+c.interval.computeShareMs(routeIdlePercent), progress.deadlineMs)
+	c.scheduleWake(currentAtMs)
+	return c.nowMs >= currentAtMs
+}
 
 // hasLiveRoute relies on attestations, which a syncing peer does not send. One counts once a signed header has confirmed its height.
 func (c *Controller) hasLiveRoute() bool {

@@ -170,11 +170,57 @@ func TestNodeWithoutAnEndpointTakesItsStartHeightOnlyFromALiveRoute(t *testing.T
 	n.applyEmptyBlocks(3)
 	n.receiveAttestations(n.Chain().Final(), 2)
 	n.requireState(controller.Syncing)
+	reportRoute(4)
+	n.applyBlock()
+	n.runAt(10_000)
 	n.receiveAttestations(protocol.Checkpoint{Height: 4}, 1)
 	n.requireState(controller.Syncing)
+	reportRoute(5)
+	n.applyBlock()
+	n.runAt(20_000)
 	reportRoute(4 + ledger.FinalityDepth)
-	n.applyEmptyBlocks(2)
+	n.requireState(controller.Syncing)
+	reportRoute(5 + ledger.FinalityDepth)
+	n.runAt(30_000)
+	n.applyBlock()
 	n.requireState(controller.Syncing)
 	n.applyBlock()
+	n.requireState(controller.Live)
+}
+
+// newNodeBesideALiveRoute returns a node without an endpoint that has all blocks of its route, and a function that adds one.
+func newNodeBesideALiveRoute(t *testing.T) (n *scriptedNode, relayBlockAt func(nowMs uint64)) {
+	n = newSyncingNode(t, 0)
+	n.OpenStartHeight()
+	n.AwaitLivePeer()
+	relayBlockAt = func(nowMs uint64) {
+		n.runAt(nowMs)
+		n.HandleDeliveryReport(delivery.Report{Routes: []delivery.Route{{Key: getSignerKey(1)}}, RouteHeight: n.Chain().Head().Height + 1})
+		n.applyBlock()
+	}
+	n.applyEmptyBlocks(3)
+	relayBlockAt(0)
+	n.receiveAttestations(n.Chain().Final(), 1)
+	n.requireState(controller.Syncing)
+	return n, relayBlockAt
+}
+
+func TestLiveRouteThatIsCutOffOrCatchingUpDecidesNoStartHeight(t *testing.T) {
+	n, relayBlockAt := newNodeBesideALiveRoute(t)
+	for index := range uint64(20) {
+		relayBlockAt(1_000_000 + index)
+		n.requireState(controller.Syncing)
+	}
+	n.runAt(n.runAt(0))
+	n.requireState(controller.Live)
+}
+
+func TestRouteThatIsNeverIdleDecidesTheStartHeightAfterADeadline(t *testing.T) {
+	n, relayBlockAt := newNodeBesideALiveRoute(t)
+	relayBlockAt(1)
+	stepMs := n.runAt(0) / 2 // A quarter of the interval.
+	for index := range uint64(402) {
+		relayBlockAt(index * stepMs)
+	}
 	n.requireState(controller.Live)
 }
