@@ -3,6 +3,7 @@ package background
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -19,6 +20,8 @@ var ErrPreempted = errors.New("another replay has precedence")
 type Slot struct {
 	isReserved func() bool
 	lock       *semaphore.Weighted
+	// waitingCount counts the calls of RunReplay that wait for lock.
+	waitingCount atomic.Int32
 }
 
 // NewSlot returns a Slot that preempts every replay while isReserved, unless nil, returns true.
@@ -28,18 +31,34 @@ func NewSlot(isReserved func() bool) *Slot {
 
 // RunReplay waits for the slot and calls replay, which must load its own chain and not keep it.
 func (s *Slot) RunReplay(ctx context.Context, replay func(context.Context) error) error {
+	s.waitingCount.Add(1)
+	err := s.lock.Acquire(ctx, 1)
+	s.waitingCount.Add(-1)
+	if err != nil {
+		return err
+	}
+	return s.runAndRelease(ctx, s.isPreempted, replay)
+}
+
+// RunLowPriorityReplay is RunReplay, but a waiting call of RunReplay preempts it too.
+func (s *Slot) RunLowPriorityReplay(ctx context.Context, replay func(context.Context) error) error {
 	if err := s.lock.Acquire(ctx, 1); err != nil {
 		return err
 	}
+	return s.runAndRelease(ctx, func() bool { return s.isPreempted() || s.waitingCount.Load() > 0 }, replay)
+}
+
+// runAndRelease requires that the caller has acquired s.lock.
+func (s *Slot) runAndRelease(ctx context.Context, isPreempted func() bool, replay func(context.Context) error) error {
 	defer s.lock.Release(1)
-	if s.isPreempted() {
+	if isPreempted() {
 		return ErrPreempted
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() {
 		for wait.Sleep(ctx, preemptionPollInterval) {
-			if s.isPreempted() {
+			if isPreempted() {
 				cancel(ErrPreempted)
 			}
 		}

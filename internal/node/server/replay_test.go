@@ -107,3 +107,26 @@ func TestStatementReplayYieldsToAVerification(t *testing.T) {
 	isVerifying.Store(false)
 	require.Equal(t, string(source.sendRequest(http.MethodGet, path, "").body), string(waitForResponse(http.StatusOK, "").body))
 }
+
+func TestStatementReplayYieldsToABackfill(t *testing.T) {
+	source, stalling := startTestNode(t), new(stallingLedger)
+	source.publishRandomBlocks(rand.New(rand.NewPCG(6, 0)), 50)
+	n := startPrunedNode(t, source.Network, func(options *Options) {
+		withShortWaitTimeout(options)
+		stalling.wrapLedger(options)
+	})
+	n.waitForCompleteHistory()
+	requestStatement := func() int {
+		return n.sendRequest(http.MethodGet, "/v1/accounts/"+buyer.String()+"/statement", "").statusCode
+	}
+	stalling.isStalled.Store(true)
+	waittest.WaitUntil(t, "the replay starts", func() bool { return requestStatement() == http.StatusAccepted })
+	stalling.waitForStall(t)
+	var hasBackfilled atomic.Bool
+	go func() {
+		hasBackfilled.Store(n.server.replaySlot.RunReplay(t.Context(), func(context.Context) error { return nil }) == nil)
+	}()
+	// The requests keep the stalled replay from its replayPollTimeout.
+	waittest.WaitUntil(t, "the statement follows the backfill", func() bool { return requestStatement() == http.StatusOK && hasBackfilled.Load() })
+	require.Equal(t, false, stalling.hasOverlap.Load())
+}

@@ -238,7 +238,7 @@ func (s *Server) joinReplay(work *statements, clientKey string, request statemen
 		}
 		work.replay = replay
 		go func() {
-			replay.err = s.replaySlot.RunReplay(ctx, func(ctx context.Context) error {
+			replay.err = s.replaySlot.RunLowPriorityReplay(ctx, func(ctx context.Context) error {
 				return panics.Catch(func() (err error) {
 					replay.result, err = s.replayStatement(ctx, period, replay.height.Store)
 					return err
