@@ -5,9 +5,11 @@ import (
 	"errors"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
@@ -25,10 +27,15 @@ func TestResponsesOfAHaltedNodeAreStaleUnlessATheftHasHaltedEveryNode(t *testing
 func TestHaltedNodeReportsOnlyWhatTheLedgerSaysOfATransfer(t *testing.T) {
 	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
 		n.status.Store(&NodeStatus{State: api.StateHalted})
-		current := &transactionWait{id: ledger.Hash{1}}
+		changed := make(chan struct{})
+		current := &transactionWait{id: ledger.Hash{1}, reportChange: func() { changed <- struct{}{} }}
 		current.stage = api.StageIncluded
 		getProgress := func() *api.TransactionProgress {
-			return n.server.findProgressOnLedger(newClientContext(t, "client"), current, api.StageMempool)
+			ctx, cancel := context.WithCancel(newClientContext(t, "client"))
+			defer cancel()
+			n.server.startLedgerQuery(ctx, current, 0)
+			<-changed
+			return n.server.pollProgressOnLedger(ctx, current, api.StageMempool)
 		}
 		require.Equal(t, api.StageUnknown, getProgress().Stage)
 		n.ledger.statuses.Store(current.id, ledgerapi.TransactionStatus{State: ledgerapi.StatePending})
@@ -38,6 +45,37 @@ func TestHaltedNodeReportsOnlyWhatTheLedgerSaysOfATransfer(t *testing.T) {
 		n.server.options.Ledger = failingStatusLedger{n.ledger}
 		require.Equal(t, nil, getProgress())
 	})
+}
+
+func TestHaltedNodeSendsItsHeartbeatsWhileTheLedgerIsSilent(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		n.status.Store(&NodeStatus{State: api.StateHalted, Halt: &api.Halt{Cause: "upgrade"}})
+		n.server.options.Ledger = silentStatusLedger{n.ledger, time.Now().Add(time.Minute)}
+		transfer := signSellerTransfer(buyer)
+		n.ledger.statuses.Store(transfer.ComputeID(), ledgerapi.TransactionStatus{State: ledgerapi.StateFinal, Height: 1})
+		deadline := time.Now().Add(api.FirstUpdateMsMax * time.Millisecond)
+		response := n.startSubmission(api.StageFinal, transfer)
+		for {
+			update := readNext[api.SubmissionUpdate](response)
+			require.Equal(t, 0, max(0, time.Since(deadline)))
+			if update.NextUpdateMs == 0 {
+				require.Equal(t, api.StageFinal, update.Transactions[0].Stage)
+				return
+			}
+			deadline = time.Now().Add(time.Duration(update.NextUpdateMs) * time.Millisecond)
+		}
+	})
+}
+
+// silentStatusLedger answers no query for a transaction before answerTime.
+type silentStatusLedger struct {
+	Ledger
+	answerTime time.Time
+}
+
+func (l silentStatusLedger) GetTransactionStatus(ctx context.Context, id ledger.Hash) (ledgerapi.TransactionStatus, error) {
+	wait.Sleep(ctx, time.Until(l.answerTime))
+	return l.Ledger.GetTransactionStatus(ctx, id)
 }
 
 type failingStatusLedger struct{ Ledger }

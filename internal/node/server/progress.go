@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/exchange"
@@ -11,6 +12,8 @@ import (
 	"github.com/kaldera-market/kaldera/internal/node/gateway/forwarder"
 	"github.com/kaldera-market/kaldera/internal/node/gateway/outcomes"
 	"github.com/kaldera-market/kaldera/internal/node/server/render"
+	"github.com/kaldera-market/kaldera/internal/util/panics"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
@@ -27,7 +30,7 @@ func (s *Server) findProgress(ctx context.Context, current *transactionWait) (*a
 	current.isPolled = false
 	if state.Stage != api.StageRefused && s.isTransferOnHaltedNode(current) {
 		current.isPolled = true
-		return s.findProgressOnLedger(ctx, current, state.Stage), nil
+		return s.pollProgressOnLedger(ctx, current, state.Stage), nil
 	}
 	if count := s.gateway.Outcomes.CountOperations(current.id); count > 0 && !s.limits.waitOutcomeRate.tryCharge(getClient(ctx), count) {
 		return postponeOutcome(current), nil
@@ -136,15 +139,54 @@ func (s *Server) isWalletTransfer(operations []ledger.Operation) bool {
 	})
 }
 
-func (s *Server) findProgressOnLedger(ctx context.Context, current *transactionWait, stage api.Stage) *api.TransactionProgress {
-	id := current.id
-	if stage == api.StageQueued {
-		return &api.TransactionProgress{ID: id, Stage: stage}
+// ledgerPollInterval is the time between two queries of pollProgressOnLedger for one transaction.
+const ledgerPollInterval = 3 * time.Second
+
+// pollProgressOnLedger is findProgress on a halted node. It never waits for the ledger, which would delay the heartbeats.
+func (s *Server) pollProgressOnLedger(ctx context.Context, current *transactionWait, stage api.Stage) *api.TransactionProgress {
+	// The forwarder sees no blocks, so it may queue an included transaction again.
+	if stage == api.StageQueued && current.stage != api.StageIncluded {
+		current.ledgerProgress = nil // That answer may precede the next submission.
+		return &api.TransactionProgress{ID: current.id, Stage: stage}
 	}
+	if current.ledgerProgress == nil {
+		s.startLedgerQuery(ctx, current, 0)
+	}
+	select {
+	case progress := <-current.ledgerProgress:
+		s.startLedgerQuery(ctx, current, ledgerPollInterval)
+		if progress != nil {
+			return progress
+		}
+	default:
+	}
+	if current.stage == api.StageQueued && stage == api.StageMempool {
+		return &api.TransactionProgress{ID: current.id, Stage: stage}
+	}
+	return postponeOutcome(current)
+}
+
+// startLedgerQuery sends one result of findProgressOnLedger to a new current.ledgerProgress, after delay.
+func (s *Server) startLedgerQuery(ctx context.Context, current *transactionWait, delay time.Duration) {
+	id, reportChange, results := current.id, current.reportChange, make(chan *api.TransactionProgress, 1)
+	current.ledgerProgress = results
+	go func() {
+		if !wait.Sleep(ctx, delay) {
+			return
+		}
+		var progress *api.TransactionProgress
+		panics.CatchAndLog(s.options.Logger, "query a transaction on the ledger", func() { progress = s.findProgressOnLedger(ctx, id) })
+		results <- progress
+		reportChange()
+	}()
+}
+
+// findProgressOnLedger returns nil if the query fails.
+func (s *Server) findProgressOnLedger(ctx context.Context, id ledger.Hash) *api.TransactionProgress {
 	status, err := s.getLedgerTransaction(ctx, &ledgerTransactionInput{ID: id})
 	switch {
 	case err != nil:
-		return postponeOutcome(current)
+		return nil
 	case status.Status == api.TransactionUnknown:
 		return &api.TransactionProgress{ID: id, Stage: api.StageUnknown}
 	case status.Status != api.TransactionIncluded:

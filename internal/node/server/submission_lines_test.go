@@ -141,10 +141,10 @@ func TestOnlyAHaltedNodeFollowsOnlyAWalletTransferOnTheLedger(t *testing.T) {
 		setStatuses(ledgerapi.StatePending)
 		n.status.Store(&NodeStatus{State: api.StateHalted})
 		response = n.startSubmission(api.StageFinal, transactions...)
-		update = response.expectUpdate(ledgerRoundTrip, api.StageMempool, api.StageMempool, api.StageMempool)
+		response.expectUpdate(ledgerRoundTrip, api.StageMempool, api.StageMempool, api.StageMempool)
 		for _, state := range []ledgerapi.TransactionState{ledgerapi.StateIncluded, ledgerapi.StateFinal} {
 			setStatuses(state)
-			update = response.expectUpdate(computeHeartbeatDelay(update), api.Stage(state))
+			update = response.expectUpdate(ledgerPollInterval, api.Stage(state))
 			require.Equal(t, 7, update.Transactions[0].Outcome.Height)
 		}
 	})

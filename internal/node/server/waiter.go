@@ -47,6 +47,10 @@ type transactionWait struct {
 	receipt *forwarder.Receipt
 	// mayHaveChanged is the only field that other goroutines use.
 	mayHaveChanged atomic.Bool
+	// reportChange sets mayHaveChanged and wakes the waiter.
+	reportChange func()
+	// ledgerProgress, unless nil, receives the result of the last startLedgerQuery.
+	ledgerProgress <-chan *api.TransactionProgress
 	// isPolled is set while the gateway cannot announce the changes, as when only the history has the transaction.
 	isPolled bool
 	// waitState includes unsent, and sentState is what the client has received.
@@ -108,10 +112,11 @@ func (w *waiter) run(ctx context.Context, send func(*api.SubmissionUpdate) error
 	for index := range w.waits {
 		mayHaveChanged := &w.waits[index].mayHaveChanged
 		mayHaveChanged.Store(true)
-		defer w.server.gateway.Watchers.Watch(w.waits[index].id, func() {
+		w.waits[index].reportChange = func() {
 			mayHaveChanged.Store(true)
 			changed.Send()
-		})()
+		}
+		defer w.server.gateway.Watchers.Watch(w.waits[index].id, w.waits[index].reportChange)()
 	}
 	startTime, heartbeat := time.Now(), time.NewTimer(firstUpdateDelay)
 	defer heartbeat.Stop()
