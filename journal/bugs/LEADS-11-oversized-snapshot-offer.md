@@ -9,3 +9,7 @@
   under rules version 1 had no such ceilings, so only the first check protects it.
 - **Cost:** A node replays blocks if the only useful snapshot is over 64 MiB larger than an older one on offer.
 - **Test:** `TestOversizedOfferIsNotFetchedBesideAnOlderPlausibleOne`, `TestRestoreRefusesCountsFarAboveTheCeilingsOfTheGenesis`.
+
+The tester's script for the signer waits until the node rejects the false snapshot, which it now never fetches, so it ends with a set-up error.
+A variant instead waited until the node signed, and 40 s more. With c6e7c95 the node fetched the 500 MiB and reached 4,102 MiB. With 2fe7246 it read the
+false offer twice, fetched nothing, and peaked at 47 MiB.
