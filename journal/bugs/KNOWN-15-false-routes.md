@@ -13,7 +13,23 @@ The entry's other sentences:
 - **Open: an operator whose key and endpoint are both in a missing block.** `known15_unknown_operator.py` shows it: three signers stayed at height 2 of 44,
   beside the only node with a ledger connection. That node dials them, and they refuse its key. They cannot tell it from a stranger. Even the signed block with
   the registration proves nothing, because the ledger also includes operations that the exchange rejects, and only a replay decides. So a peer link
-  would have to admit strangers, which N13 forbids. A channel on which anybody may push blocks would close it, and was not built.
+  would have to admit strangers, which N13 forbids. See the attempt below.
 - **An unelected peer picks the sequence number of a post** (read, not run). It gets only a post of the node's current signatures. If it submits that, the
   signatures are on the ledger. If that takes the number of the node's next attempt, the node queries again and repeats its post. The transaction expires after 10 blocks.
 - **Faulty peers use up the shared relay budget.** A tester's run paid 9 of 9 batches in 1 block. Each peer also has a reserve; see [NODE-9](NODE-9-relay-uses-signer-quota.md).
+
+## Failed attempt: a channel for pushed blocks
+
+A prototype kept the peer links as they are. A node whose dial was refused opened a separate TLS connection, and sent the blocks above the other's final
+height. A node accepted that connection from any key while no ledger endpoint answered, and verified each block.
+
+| Case, one run each on real processes | Without the channel | With it |
+|---|---|---|
+| `known15_unknown_operator.py` | Signers at height 2 of 46; no payment | Signers at height 26 of 26; paid |
+| After an accepted loss of blocks, four wiped signers start without a ledger link for 20 s, beside an unregistered node that reads the abandoned branch | All four live | All four halted for `final_fork` |
+
+The producer's signature is valid on an abandoned branch too, so no check of a pushed block can exclude the second case. It needs no registered key,
+and its halt outlasts the outage, whereas the open case ends when one of those signers reaches the ledger. The prototype was discarded.
+
+Not tried: admitting a key as its operator's one successor if a signed block holds that owner's request to register it. That would not help an operator
+whose owner is new as well, and it would admit a key whose registration was rejected, which N13 does not allow.
