@@ -178,19 +178,27 @@ const (
 
 // routeProgress is what hasCurrentRoute has observed.
 type routeProgress struct {
+	hasCurrentBlock bool
 	// initialHeight, unless 0, is ledgerHeight when a route was first known to be live.
 	initialHeight uint64
 	// deadlineMs is 0 until ledgerHeight exceeds initialHeight.
 	deadlineMs uint64
 }
 
+// ObserveCurrentBlock reports a block that the ledger has produced since the node's start.
+func (c *Controller) ObserveCurrentBlock() { c.routeProgress.hasCurrentBlock = true }
+
 // hasCurrentRoute reports whether ledgerHeight is the ledger's present height. A peer stays live while it is cut off
-// from the ledger, and while it catches up afterwards. So ledgerHeight must rise, and then stop rising.
+// from the ledger, and while it catches up afterwards. So unless ObserveCurrentBlock was called, which a wrong clock
+// prevents, ledgerHeight must rise and then stop rising.
 func (c *Controller) hasCurrentRoute() bool {
 	if !c.hasLiveRoute() {
 		return false
 	}
 	progress := &c.routeProgress
+	if progress.hasCurrentBlock {
+		return true
+	}
 	progress.initialHeight = cmp.Or(progress.initialHeight, c.ledgerHeight)
 	if c.ledgerHeight == progress.initialHeight {
 		return false

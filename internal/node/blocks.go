@@ -89,6 +89,9 @@ func (r *stepRunner) handleBlock(ctx context.Context, verified *replay.VerifiedB
 // applyBlock returns no event and no error for a block that the controller ignores.
 func (r *stepRunner) applyBlock(verified *replay.VerifiedBlock, ledgerHeight uint64) (*event.Block, error) {
 	r.controller.ObserveLedgerHeight(ledgerHeight)
+	if timeMs := int64(verified.Source().TimestampMs); r.startTime.UnixMilli() <= timeMs && timeMs <= time.Now().UnixMilli() {
+		r.controller.ObserveCurrentBlock()
+	}
 	previousHeight := r.controller.Chain().Head().Height
 	if previousHeight >= r.getHeightMax() || r.status.hasLostFrozenState() {
 		return nil, nil

@@ -4,9 +4,11 @@
 - **How it showed:** A node without a ledger link started at ledger height 58, beside peers that had lost theirs 20 s before. It reported `signing` and served
   balances from height 18 on, marked as stale (N3).
 - **Cause:** The fix of NODE-24 took a live peer for a current one. A node stays live while it is cut off, and while it catches up afterwards.
-- **Fix:** Once a route is live, the signed height must rise, and then stand for half a block interval, or rise for 100 intervals.
-  Comparing a block's timestamp with the clock would keep a node whose clock is ahead from signing.
-- **Cost:** A node without a ledger link signs up to 1.5 intervals later, and not before the ledger's next block.
+- **Fix:** Besides a live route, the node needs a block dated between its start and the present. So that a wrong clock cannot stop it, it also
+  accepts a signed height that has risen and then stood for half a block interval, or has risen for 100 intervals.
+  That second rule alone made `TestRelayedNodeSignsAndHeartbeatsThroughItsPeer` miss a payout.
+- **Cost:** A node without a ledger link signs only from the first block after its start. With a wrong clock it signs up to 1.5 intervals later than before.
 - **Tests:** `TestLiveRouteThatIsCutOffOrCatchingUpDecidesNoStartHeight` and `TestRouteThatIsNeverIdleDecidesTheStartHeightAfterADeadline`.
 
-A peer whose catching up pauses for half an interval still looks current. That was not reproduced.
+A peer whose catching up pauses for half an interval still looks current. So does an old block that a slow clock dates after the start.
+Neither was tried.
