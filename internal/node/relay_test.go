@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/dev/fault"
 	"github.com/kaldera-market/kaldera/internal/util/require"
@@ -52,6 +53,7 @@ func TestRelayedNodeSignsAndHeartbeatsThroughItsPeer(t *testing.T) {
 	relayedNode.waitForMetric("kaldera_ledger_relayed", 1)
 
 	relayedNode.start()
+	require.Equal(t, api.StateSyncing, relayedNode.getStatus().State) // The answer also orders the start before the next block.
 	network.requestWithdrawal()
 	network.expectPaymentInNextBlock()
 
