@@ -296,6 +296,32 @@ func TestRevocationFollowsAGrantInTheTransferLane(t *testing.T) {
 	}
 }
 
+func TestGrantFollowsAPendingGrantOrRevocationOfItsKey(t *testing.T) {
+	tradeKey := newTestKey(recipientIndex).Address()
+	for pending, expectedLane := range map[protocol.Operation]uint8{
+		protocol.GrantTradeKey{Key: tradeKey}:          protocol.LaneTransfer,
+		protocol.RevokeTradeKey{Key: tradeKey}:         protocol.LaneTransfer,
+		protocol.GrantTradeKey{Key: ledger.Address{9}}: protocol.LaneData,
+	} {
+		runWithScriptedNodes(t, 1, TraderOptions{}, func(t *testing.T, s *scriptedNodes) {
+			s.network.Parameters = map[string]string{protocol.RulesVersion.String(): "3"}
+			s.reportedResources = func(request *http.Request) any {
+				if request.URL.Path == formatLedgerAccountPath(tradeKey) {
+					return api.LedgerAccount{Exists: true}
+				}
+				return nil
+			}
+			s.startCall(func() (*api.TransactionLookup, error) {
+				return s.ExecuteRequest(t.Context(), protocol.LaneTransfer, protocol.WrapOperations(pending)...)
+			})
+			s.takeRequest(0).reportProgress(0, inMempool)
+			getError := s.startCall(func() (*api.TransactionLookup, error) { return s.GrantTradeKey(t.Context(), tradeKey, 100) })
+			requirePending(t, getError)
+			require.Equal(t, expectedLane, require.Value(ledger.DecodeSignedTransaction(s.takeRequest(0).Transactions[0])).Transaction.Lane)
+		})
+	}
+}
+
 func TestDroppedTransactionIsNotSubmitted(t *testing.T) {
 	runWithScriptedNodes(t, 1, TraderOptions{Confirmation: ConfirmSubmitted}, func(t *testing.T, s *scriptedNodes) {
 		getError, request := s.startClaim(), s.takeRequest(0)

@@ -86,7 +86,7 @@ func (t *Trader) GrantTradeKey(ctx context.Context, key ledger.Address, blockCou
 		lane = protocol.LaneTransfer // A transfer may wait for the ledger's transfer cap, and must not delay the owner's cancels.
 	}
 	grant := protocol.GrantTradeKey{Key: key, ExpiryHeight: height + uint64(blockCount)}
-	return t.ExecuteRequest(ctx, lane, append(protocol.WrapOperations(grant), creation...)...)
+	return t.ExecuteRequest(ctx, t.selectTradeKeyLane(key, lane), append(protocol.WrapOperations(grant), creation...)...)
 }
 
 // buildAccountCreation returns the operation that creates the ledger account of address, or nothing if it exists.
@@ -123,7 +123,7 @@ func (t *Trader) RevokeTradeKey(ctx context.Context, key ledger.Address) (*api.T
 	}
 	// A grant that creates the key's account is in the transfer lane, and a revocation in the data lane can overtake it.
 	revocation := protocol.RevokeTradeKey{Key: key}
-	if !t.hasPendingTransferGrant(key) {
+	if t.selectTradeKeyLane(key, protocol.LaneData) == protocol.LaneData {
 		outcome, err := t.Execute(ctx, revocation)
 		if rejection, isRejected := errors.AsType[*RejectedError](err); !isRejected || rejection.Reason.Code != protocol.ReasonUnknownTradeKey.String() {
 			return outcome, err
@@ -132,19 +132,25 @@ func (t *Trader) RevokeTradeKey(ctx context.Context, key ledger.Address) (*api.T
 	return t.ExecuteRequest(ctx, protocol.LaneTransfer, protocol.WrapOperations(revocation)...)
 }
 
-// hasPendingTransferGrant reports whether the Trader delivers a grant to key in the transfer lane.
-func (t *Trader) hasPendingTransferGrant(key ledger.Address) (found bool) {
+// selectTradeKeyLane returns the lane in which the Trader delivers a grant or a revocation of key, or else defaultLane.
+// The ledger orders transactions only within a lane, and a fork can delay any that is not final.
+func (t *Trader) selectTradeKeyLane(key ledger.Address, defaultLane uint8) uint8 {
+	concernsKey := func(operation ledger.Operation) bool {
+		decoded, _ := protocol.DecodeOperation(operation.Data)
+		grant, isGrant := decoded.(protocol.GrantTradeKey)
+		revocation, isRevocation := decoded.(protocol.RevokeTradeKey)
+		return (isGrant && grant.Key == key) || (isRevocation && revocation.Key == key)
+	}
+	selectedLane := defaultLane
 	t.sender.updateTracker(func(tracked *tracker) {
-		entries := cmp.Or(tracked.accounts[t.keyAddress], new(account)).lanes[protocol.LaneTransfer].entries
-		found = slices.ContainsFunc(entries, func(e *entry) bool {
-			return slices.ContainsFunc(e.transaction.Operations, func(operation ledger.Operation) bool {
-				decoded, _ := protocol.DecodeOperation(operation.Data)
-				grant, isGrant := decoded.(protocol.GrantTradeKey)
-				return isGrant && grant.Key == key
-			})
-		})
+		for _, laneIndex := range []uint8{protocol.LaneData, protocol.LaneTransfer} {
+			entries := cmp.Or(tracked.accounts[t.keyAddress], new(account)).lanes[laneIndex].entries
+			if slices.ContainsFunc(entries, func(e *entry) bool { return slices.ContainsFunc(e.transaction.Operations, concernsKey) }) {
+				selectedLane = laneIndex
+			}
+		}
 	})
-	return found
+	return selectedLane
 }
 
 // CancelAllAfter sets the dead-man switch: unless it is set again, the exchange cancels all of the account's
