@@ -71,8 +71,7 @@ func printError(command *cobra.Command, err error) {
 func classifyError(err error) errorReport {
 	if cause, found := errors.AsType[*client.UnconfirmedError](err); found {
 		return errorReport{Code: unconfirmedCode, TransactionID: cause.TransactionID, Hint: fmt.Sprintf(
-			"the transaction may still execute; before you repeat the command, run `kaldera tx settle %s --from %s --lane %d --sequence %d`",
-			cause.TransactionID, cause.Sender, cause.Lane, cause.Sequence)}
+			"the transaction may still execute; before you repeat the command, run `kaldera %s`", formatSettleArguments(cause))}
 	}
 	if cause, found := errors.AsType[*client.RejectedError](err); found {
 		return errorReport{
@@ -108,7 +107,7 @@ var sentinelErrors = []struct {
 	{client.ErrTradeOnlyKey, protocol.ReasonNotAuthorized.String(), "use the account's own key"},
 	{client.ErrUnusedAccount, "unused_account", unusedAccountHint},
 	{client.ErrOtherExchange, "other_exchange", "nothing was sent; build a new file with --unsigned"},
-	{client.ErrAlreadySubmitted, "already_submitted", "`kaldera lookup ID` shows its outcome"},
+	{client.ErrAlreadySubmitted, "already_submitted", "do not build a new file; `kaldera lookup ID` shows its outcome"},
 	{client.ErrOverloaded, api.CodeOverloaded, "repeat the command in a few seconds; cancels and withdrawals still work"},
 	{client.ErrUnavailable, "unavailable", "name a live node with --node or " +
 		nodeURLVariable + ", or start one with `kaldera devnet`"},
@@ -145,8 +144,9 @@ func addResigningHint(err error) error {
 	if refusal, found := errors.AsType[*client.RefusedError](err); found && slices.Contains(permanentCodes, refusal.Code) {
 		return addHint(err, "the file has expired, or another transaction took its sequence number; build and sign a new one")
 	}
-	if _, isUnconfirmed := errors.AsType[*client.UnconfirmedError](err); isUnconfirmed {
-		return addHint(err, "the transaction may still execute; submit the same file again instead of building a new one")
+	if cause, isUnconfirmed := errors.AsType[*client.UnconfirmedError](err); isUnconfirmed {
+		return addHint(err, fmt.Sprintf("the transaction may still execute; submit the same file again instead of building a new one, "+
+			"or run `kaldera %s` with its key", formatSettleArguments(cause)))
 	}
 	return err
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"github.com/kaldera-market/kaldera/client"
 	"github.com/kaldera-market/kaldera/internal/cli"
 	"github.com/kaldera-market/kaldera/internal/cli/clitest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
@@ -101,15 +102,22 @@ func TestSettledTransactionCannotExecuteLater(t *testing.T) {
 	key := s.Network.Network.TraderKey(0)
 	transfer := ledger.Operation{Transfer: &ledger.Transfer{To: ledger.Address{1}, Coin: "COIN", Amount: 1}}
 	delayed := ledger.SignTransaction(s.Network.Network.ChainID, ledger.Transaction{Sender: key.Address(), Operations: []ledger.Operation{transfer}}, key)
+	line := cli.FormatSettleArguments(&client.UnconfirmedError{TransactionID: delayed.ComputeID(), Sender: key.Address()})
+	for correct, mistyped := range map[string]string{
+		"--lane 0": "--lane 1", "--sequence 0": "--sequence 1", delayed.ComputeID().String(): ledger.Hash{1}.String(),
+	} {
+		s.requireOutput(1, strings.Replace(line, correct, mistyped, 1), "may still execute")
+	}
 	for range 2 {
-		s.requireOutput(1, fmt.Sprintf("tx settle %s --from %s --lane 0 --sequence 0", delayed.ComputeID(), key.Address()), "can never execute")
+		s.requireOutput(1, line, "can never execute")
 	}
 	require.Equal(t, ledger.SubmitSequenceConsumed, require.Value(s.Ledger.SubmitTransactions(t.Context(), delayed))[0].Code)
 }
 
 func TestFailureOfSettleThatDecidesNothingIsUnconfirmed(t *testing.T) {
-	arguments := fmt.Sprintf("tx settle %s --from %s --json --key %s", ledger.Hash{1}, ledger.Address{1}, filepath.Join(t.TempDir(), "missing.json"))
-	for _, flags := range []string{" --lane 0 --sequence 0", " --lane 99 --sequence 0", " --lane 0", " --unknown"} {
+	arguments := fmt.Sprintf("tx settle %s --from %s --json --checksum 0 --key %s", ledger.Hash{1}, ledger.Address{1}, filepath.Join(t.TempDir(), "missing.json"))
+	_, validFlags, _ := strings.Cut(cli.FormatSettleArguments(&client.UnconfirmedError{TransactionID: ledger.Hash{1}, Sender: ledger.Address{1}}), " --lane")
+	for _, flags := range []string{" --lane" + validFlags, " --lane 0 --sequence 0", " --lane 99 --sequence 0", " --lane 0", " --unknown"} {
 		exitCode, stdout, _ := runLine(arguments + flags)
 		require.Equal(t, []any{1, true}, []any{exitCode, strings.Contains(stdout, `"code": "unconfirmed"`)})
 	}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 
@@ -21,9 +22,21 @@ func isDecided(err error) bool {
 	return isRefused || isRejected
 }
 
+// computeSettleChecksum binds the arguments of tx settle to each other. No node can, because none may know the transaction,
+// and a no-op with another sequence number would prove nothing about it.
+func computeSettleChecksum(unconfirmed *client.UnconfirmedError) string {
+	digest := sha256.Sum256(fmt.Appendln(nil, unconfirmed.TransactionID, unconfirmed.Sender, unconfirmed.Lane, unconfirmed.Sequence))
+	return fmt.Sprintf("%x", digest[:4])
+}
+
+func formatSettleArguments(unconfirmed *client.UnconfirmedError) string {
+	return fmt.Sprintf("tx settle %s --from %s --lane %d --sequence %d --checksum %s",
+		unconfirmed.TransactionID, unconfirmed.Sender, unconfirmed.Lane, unconfirmed.Sequence, computeSettleChecksum(unconfirmed))
+}
+
 func newSettleTransactionCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "settle TRANSACTION_ID --from ADDRESS --lane LANE --sequence NUMBER",
+		Use:   "settle TRANSACTION_ID --from ADDRESS --lane LANE --sequence NUMBER --checksum CHECKSUM",
 		Short: "Decide a transaction whose command ended as unconfirmed",
 		Long: `Offer the ledger a no-op with the sequence number of an unconfirmed transaction, and wait until a
 final block holds one of the two. The hint of the unconfirmed command has the arguments.
@@ -31,7 +44,7 @@ final block holds one of the two. The hint of the unconfirmed command has the ar
 This succeeds if the transaction executed. It fails with sequence_consumed if the transaction can never
 execute, and with the exchange's reason if that rejected it. Only then is the first command safe to repeat.
 Every other failure has the code unconfirmed.`,
-		Example: "  kaldera tx settle TRANSACTION_ID --from ADDRESS --lane 1 --sequence 17",
+		Example: "  kaldera tx settle TRANSACTION_ID --from ADDRESS --lane 1 --sequence 17 --checksum 5f1c0a9e",
 		Args:    cobra.ExactArgs(1),
 	}
 	addAnnotation(command, settlesAnnotation)
@@ -41,7 +54,8 @@ Every other failure has the code unconfirmed.`,
 	addAddressFlag(command, &unconfirmed.Sender, "from", "`address` that sent the transaction, and whose key --key names")
 	lane := command.Flags().Uint64("lane", 0, "the transaction's `lane`")
 	command.Flags().Uint64Var(&unconfirmed.Sequence, "sequence", 0, "the transaction's sequence `number`")
-	requireFlags(command, "from", "lane", "sequence")
+	checksum := command.Flags().String("checksum", "", "the hint's `checksum` of the other arguments")
+	requireFlags(command, "from", "lane", "sequence", "checksum")
 	waiting := waitFlags{confirmationName: "final"}
 	waiting.registerTimeout(command)
 	return waiting.runWithOptions(command, func(ctx context.Context, nodes *client.Client, options client.TraderOptions, arguments []string) error {
@@ -52,6 +66,9 @@ Every other failure has the code unconfirmed.`,
 			return fmt.Errorf("--lane is %d, expected less than %d", *lane, ledger.LaneCount)
 		}
 		unconfirmed.Lane = uint8(*lane)
+		if *checksum != computeSettleChecksum(&unconfirmed) {
+			return errors.New("--checksum does not match TRANSACTION_ID, --from, --lane and --sequence; copy them all from the hint")
+		}
 		privateKey, err := key.loadKey()
 		if err != nil {
 			return err
