@@ -2,17 +2,21 @@ package server
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/node/background"
 	"github.com/kaldera-market/kaldera/internal/node/history"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
 )
 
 const (
 	// restoredBlocksMax and restoreTimeout bound the replay that lets streams resume from before a restart.
 	restoredBlocksMax = 4096
 	restoreTimeout    = time.Minute
+	// outagePollInterval is how often that replay checks for an outage of the ledger.
+	outagePollInterval = 250 * time.Millisecond
 )
 
 // newReplayer returns a replay from the newest snapshot at or below heightMax, or from genesis.
@@ -26,17 +30,53 @@ func (s *Server) newReplayer(heightMax uint64) (*background.Replayer, error) {
 // replayRecords implements stream.Replayer.
 // It does not use replaySlot, because a cursor would expire while it waits.
 func (s *Server) replayRecords(parentHeight, lastHeight uint64, handle func(*history.Records)) {
-	ctx, cancel := context.WithTimeout(s.lifetime, restoreTimeout)
-	defer cancel()
+	var handledHeight uint64
+	handleOnce := func(block *event.Block) {
+		if block.Height > handledHeight {
+			handledHeight = block.Height
+			handle(history.ExtractRecords(s.options.Genesis, block))
+		}
+	}
+	// No cursor ages during an outage, so the replay starts again after it. It holds no state meanwhile.
+	for s.replayUntilOutage(parentHeight, lastHeight, handleOnce) {
+		for s.hasLedgerOutage() {
+			if !wait.Sleep(s.lifetime, outagePollInterval) {
+				return
+			}
+		}
+	}
+}
+
+var errLedgerOutage = errors.New("neither the ledger nor a peer supplies blocks")
+
+func (s *Server) hasLedgerOutage() bool {
+	status := s.getNodeStatus()
+	return status.IsLedgerUnreachable && !status.IsRelayed
+}
+
+// replayUntilOutage reports whether an outage of the ledger ended the replay.
+func (s *Server) replayUntilOutage(parentHeight, lastHeight uint64, handle func(*event.Block)) bool {
+	limited, stopTimer := context.WithTimeout(s.lifetime, restoreTimeout)
+	defer stopTimer()
+	ctx, cancel := context.WithCancelCause(limited)
+	defer cancel(nil)
 	replayer, err := s.newReplayer(parentHeight)
 	if err != nil || lastHeight-replayer.Chain.Head().Height > restoredBlocksMax {
-		return
+		return false
 	}
+	go func() {
+		for wait.Sleep(ctx, outagePollInterval) {
+			if s.hasLedgerOutage() {
+				cancel(errLedgerOutage)
+			}
+		}
+	}()
 	_ = replayer.Run(ctx, func(block *event.Block) error {
-		handle(history.ExtractRecords(s.options.Genesis, block))
+		handle(block)
 		if block.Height == lastHeight {
-			cancel()
+			cancel(nil)
 		}
 		return ctx.Err()
 	}) // The hub sees whether the replay reached lastHeight.
+	return errors.Is(context.Cause(ctx), errLedgerOutage)
 }

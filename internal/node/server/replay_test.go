@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/node/history"
@@ -129,4 +130,22 @@ func TestStatementReplayYieldsToABackfill(t *testing.T) {
 	// The requests keep the stalled replay from its replayPollTimeout.
 	waittest.WaitUntil(t, "the statement follows the backfill", func() bool { return requestStatement() == http.StatusOK && hasBackfilled.Load() })
 	require.Equal(t, false, stalling.hasOverlap.Load())
+}
+
+func TestStreamRestoreOutlastsALedgerOutageUnlessPeersSupplyTheBlocks(t *testing.T) {
+	for isRelayed, expectedHeight := range map[bool]uint64{false: 1, true: 0} {
+		runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+			for range ledger.FinalityDepth {
+				n.publishSigned()
+			}
+			stalling := new(stallingLedger)
+			stalling.wrapLedger(&n.server.options)
+			stalling.isStalled.Store(true)
+			n.status.Store(&NodeStatus{State: api.StateLive, IsLedgerUnreachable: true, IsRelayed: isRelayed})
+			defer time.AfterFunc(10*restoreTimeout, func() { n.status.Store(&NodeStatus{State: api.StateLive}) }).Stop()
+			var lastHeight uint64
+			n.server.replayRecords(0, 1, func(records *history.Records) { lastHeight = records.Block.Height })
+			require.Equal(t, expectedHeight, lastHeight)
+		})
+	}
 }
