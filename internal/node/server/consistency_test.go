@@ -53,6 +53,18 @@ func TestRepeatedFinalTransactionIsNotPending(t *testing.T) {
 	})
 }
 
+func TestRepeatedFinalTransactionIsNotQueuedWithoutTheAccountTable(t *testing.T) {
+	runWithSteppedNode(t, func(_ *testing.T, n *steppedNode) {
+		signed := signSellerOperation(0, protocol.CancelOrder{ID: 1})
+		n.publishSigned(signed)
+		for range ledger.FinalityDepth {
+			n.publishSigned()
+		}
+		n.base.code.Store(ledger.SubmitCode(""))
+		n.startSubmission(api.StageFinal, signed).expectUpdate(firstUpdateDelay, api.StageFinal)
+	})
+}
+
 func TestCompletedWaitIsReadAgainAtTheHeadThatItsLineNames(t *testing.T) {
 	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
 		withdrawal, backend := signSellerOperation(0, sellerWithdrawal), &interruptingBackend{Backend: n.testBackend}

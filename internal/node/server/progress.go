@@ -65,7 +65,10 @@ func (s *Server) mayBeInOldBlock(current *transactionWait) bool {
 		return !s.gateway.Forwarder.IsPending(current.id)
 	}
 	transaction := &current.receipt.GetTransaction().Signed.Transaction
-	account, _ := s.gateway.Accounts.GetAccount(transaction.Sender) // An unknown account has the sequence numbers 0.
+	account, isKnown := s.gateway.Accounts.GetAccount(transaction.Sender)
+	if !isKnown {
+		return !current.outcomeBlockHash.IsZero() || time.Now().Before(current.searchDeadline)
+	}
 	return transaction.Sequence < account.Sequences[transaction.Lane]
 }
 

@@ -58,6 +58,8 @@ type transactionWait struct {
 	sentState waitState
 	// isExit is set for a withdrawal or a cancellation of all orders, whose client must soon detect a dead node.
 	isExit bool
+	// searchDeadline ends the period in which the history is searched for a queued transaction of an unknown account.
+	searchDeadline time.Time
 	// unsent is the progress that the next update reports, or nil.
 	unsent *api.TransactionProgress
 }
@@ -151,8 +153,20 @@ func (w *waiter) run(ctx context.Context, send func(*api.SubmissionUpdate) error
 		case <-headReplaced:
 		case <-heartbeat.C:
 			isDue = true
+			w.startHistorySearch()
 		case <-ctx.Done():
 			return ctx.Err()
+		}
+	}
+}
+
+// startHistorySearch precedes a first update that would report stage queued. Normally the ledger answers sooner, so a node
+// without the account table need not search its history for every submission.
+func (w *waiter) startHistorySearch() {
+	for index := range w.waits {
+		if current := &w.waits[index]; !w.hasSent && current.stage == api.StageQueued {
+			current.searchDeadline = time.Now().Add(updateMargin)
+			current.mayHaveChanged.Store(true)
 		}
 	}
 }

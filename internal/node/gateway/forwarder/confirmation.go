@@ -67,6 +67,7 @@ func (p *pool) recordStatus(queried *entry, status ledgerapi.TransactionStatus, 
 	case queried.wasStatusUnknown:
 		p.recordRefusal(queried, queried.Result)
 	case status.State == ledgerapi.StateIncluded || status.State == ledgerapi.StateFinal:
+		queried.isFinal = status.State == ledgerapi.StateFinal
 		p.markIncluded(queried, status.Height)
 	default:
 		queried.retryWaitedBlocks = 0

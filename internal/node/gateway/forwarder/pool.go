@@ -34,6 +34,8 @@ type entry struct {
 	isAnswerOutdated bool
 	// wasStatusUnknown is set if the last status query found the id in no block.
 	wasStatusUnknown bool
+	// isFinal is set once a status query has found the id in a final block.
+	isFinal bool
 	// unconfirmedResult is the refusal that a status query is checking.
 	unconfirmedResult ledger.SubmitResult
 	// isRetried is unset while a refusal must be the ledger's last word, because the client receives it as such.

@@ -111,7 +111,7 @@ func (p *pool) handleBlock(height uint64, now time.Time) {
 	clear(p.laneHeads)
 	clear(p.freeSequences)
 	for _, held := range p.entries {
-		isReplaced := held.IncludedHeight == height || (!isContinuous && held.IncludedHeight >= firstUncertainHeight)
+		isReplaced := held.IncludedHeight == height || (!isContinuous && !held.isFinal && held.IncludedHeight >= firstUncertainHeight)
 		if held.Stage == api.StageIncluded && !isReplaced {
 			if held.IncludedHeight <= ledger.ComputeFinalHeight(height) {
 				p.removeEntry(held)
