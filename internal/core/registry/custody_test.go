@@ -205,3 +205,23 @@ func TestSilentSupportersActivateNoVersion(t *testing.T) {
 	n.advanceBlocks(30)
 	require.Equal(t, false, n.getRules().canActivateVersion(n.Registry, version))
 }
+
+func TestTwoCandidatesDoNotKeepEachOtherFromTheLastSeat(t *testing.T) {
+	n := newNetworkWith(t, repeatBond(99, testBond), parameterValues{protocol.BondMin: 1})
+	setDown(n.nodes[:24], true)
+	n.advanceBlocks(30)
+	// The margin needs the leaver, and both small bonds together cannot replace its bond.
+	leaver := n.nodes[98]
+	n.mustApply(leaver.owner, protocol.Unbond{})
+	larger, smaller := n.addCandidate(testBond/10, 99), n.addCandidate(testBond/20, 99)
+	setDown([]*testNode{n.nodes[24], larger, smaller}, true)
+	n.advanceBlocks(30)
+	for _, candidate := range []*testNode{larger, smaller} {
+		candidate.isDown = false
+		n.sendHeartbeat(candidate)
+	}
+	n.advanceBlocks(10)
+	n.expectStanding(leaver, StandingAwaitingReplacement)
+	n.expectStanding(smaller, StandingEligible)
+	n.expectStanding(larger, StandingSigner)
+}

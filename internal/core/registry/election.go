@@ -97,9 +97,11 @@ func (currentRules) keepsLiveMargin(r *Registry, elected *Set, firstHeight uint6
 // proposeSet returns the set to rotate to, or nil. Candidates wait if no set with them is possible, such as when
 // they would take the last seat from a leaver that the threshold needs.
 func (r *Registry) proposeSet() *Set {
-	set := r.proposeSetWithAdmissions(r.countOpenAdmissions())
-	if set == nil && r.getRules().canPostponeCandidates() {
-		return r.proposeSetWithAdmissions(0)
+	openCount := r.countOpenAdmissions()
+	set := r.proposeSetWithAdmissions(openCount)
+	// Later elections admit further candidates one at a time, so no count between 1 and openCount is tried.
+	for count := min(1, openCount-1); set == nil && count >= 0 && r.getRules().canPostponeCandidates(); count-- {
+		set = r.proposeSetWithAdmissions(count)
 	}
 	return set
 }
