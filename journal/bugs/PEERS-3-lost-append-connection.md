@@ -10,3 +10,12 @@
 
 **Tests.** `TestSilentlyLostAppendConnectionsAreReplaced`. The first script identified the append connection by its silence, which the fix ends, so it stops
 in its set-up. `peers3_lost_append_connection.py` (in commit e4885ee) identifies it by its lower rate of pongs, and is otherwise the same.
+
+**Independent check.** A model that did not write the fix changed only the first script's selection: the one connection that received 8 pongs in 4 s,
+or none at c6e7c95. The limit is 9 s. Each cell is the longest time without a block in one run.
+
+| Dropped | c6e7c95 | 2fe7246 |
+|---|---|---|
+| One append connection; the other follower is then killed | 71 s, and a serving follower was 6 blocks behind | 3 s |
+| Both append connections | 33 s | 4 s |
+| The control connection, as a control | 3 s | 3 s |

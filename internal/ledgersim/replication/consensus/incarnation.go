@@ -75,7 +75,7 @@ func (s *Storage) CheckIncarnation(announced uint64, statuses []Status) error {
 	case cause == nil && confirmedCount < minorityMax:
 		return fmt.Errorf("%w: %d other confirmed replicas answer, expected %d", ErrNotJoined, confirmedCount, minorityMax)
 	}
-	return nil
+	return s.checkOlderReleases(statuses)
 }
 
 // countConfirmed omits a replica of which this one knows a later incarnation. Such a replica runs on its former machine,

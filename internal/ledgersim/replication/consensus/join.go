@@ -50,7 +50,7 @@ func (s *Storage) Join(ctx context.Context, remote Remote, previous *RejoinError
 	}
 	// A new incarnation invalidates the replica's other watermarks, so it is announced only when nothing else can refuse it.
 	if cause != nil || previous == nil {
-		if err := remote.ExchangeIncarnations(ctx); err != nil {
+		if err := verifyIncarnation(ctx, remote); err != nil {
 			return err
 		}
 	}

@@ -21,7 +21,7 @@ type scriptedPeers struct {
 	barrier, copied, applied      store.Position
 	tail                          []*raftpb.Entry
 	queryErr, barrierErr, copyErr error
-	positionErr                   error
+	positionErr, exchangeErr      error
 	copySourceIndex               int
 }
 
@@ -31,7 +31,7 @@ func (s *scriptedPeers) QueryStatuses(context.Context) ([]consensus.Status, erro
 	return statuses, s.queryErr
 }
 
-func (s *scriptedPeers) ExchangeIncarnations(context.Context) error { return nil }
+func (s *scriptedPeers) ExchangeIncarnations(context.Context) error { return s.exchangeErr }
 
 func (s *scriptedPeers) CommitBarrier(context.Context, int) (store.Position, error) {
 	return s.barrier, s.barrierErr
@@ -154,4 +154,40 @@ func TestReplicaOnItsFormerMachineConfirmsNoOther(t *testing.T) {
 		err := replica.openStorage().CheckIncarnation(0, []consensus.Status{{Index: 1, IsConfirmed: true, Incarnations: consensus.Incarnations{1: reported}}})
 		require.Equal(t, reported < 5, errors.Is(err, consensus.ErrNotJoined))
 	}
+}
+
+func TestOlderReleaseThatIsAheadConfirmsNoWatermarkWithoutABarrier(t *testing.T) {
+	ahead := consensus.Status{Index: 1, IsConfirmed: true, AppliedIndex: lastEntry.Index + 1}
+	for name, test := range map[string]struct {
+		statuses   []consensus.Status
+		barrierErr error
+		isRefused  bool
+	}{
+		"later index":        {[]consensus.Status{ahead}, nil, true},
+		"later term":         {[]consensus.Status{{Index: 1, IsConfirmed: true, Committed: store.Position{Index: lastEntry.Index, Term: 4}}}, nil, true},
+		"two older replicas": {[]consensus.Status{ahead, {Index: 2, IsConfirmed: true}}, nil, true},
+		"upgraded majority":  {[]consensus.Status{ahead, {Index: 2, IsConfirmed: true, HasAppliedEntry: true}}, nil, false},
+		"recovered replica":  {[]consensus.Status{{Index: 1, IsConfirmed: true, AppliedIndex: ahead.AppliedIndex, Incarnations: consensus.Incarnations{1: 5}}}, nil, false},
+		"leader":             {[]consensus.Status{ahead, {Index: 2, IsConfirmed: true, IsLeader: true}}, nil, false},
+		"deposed leader":     {[]consensus.Status{ahead, {Index: 2, IsConfirmed: true, IsLeader: true}}, io.EOF, true},
+		"uncommitted entry": {[]consensus.Status{{
+			Index: 1, IsConfirmed: true, AppliedIndex: lastEntry.Index, Committed: lastEntry, Last: store.Position{Index: lastEntry.Index + 1, Term: 3},
+		}}, nil, false},
+	} {
+		replica := newStoredReplica(t)
+		storage := replica.openStorage()
+		replica.exchangeErr, replica.barrierErr = storage.CheckIncarnation(0, test.statuses), test.barrierErr
+		err := storage.Join(t.Context(), replica, nil)
+		if errors.Is(err, consensus.ErrNotJoined) != test.isRefused {
+			t.Errorf("%s: error is %v, expected ErrNotJoined: %t", name, err, test.isRefused)
+		}
+	}
+}
+
+func TestStatusReportsAnAppliedEntryAfterARestart(t *testing.T) {
+	replica := newStoredReplica(t)
+	storage := replica.openStorage()
+	require.Equal(t, false, storage.GetStatus().HasAppliedEntry)
+	require.Value(storage.ApplyEntries(&raftpb.Message{Entries: require.Value(storage.ExportTail(appliedEntry))}))
+	require.Equal(t, true, replica.openStorage().GetStatus().HasAppliedEntry)
 }

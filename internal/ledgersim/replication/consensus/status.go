@@ -26,9 +26,14 @@ type Status struct {
 
 	// The fields below are as in the Watermark. A replica of release c6e7c95 omits them.
 
-	AwaitsHeads  bool         `json:"awaits_heads"`
-	Incarnations Incarnations `json:"incarnations"`
+	AwaitsHeads     bool         `json:"awaits_heads"`
+	Incarnations    Incarnations `json:"incarnations"`
+	HasAppliedEntry bool         `json:"has_applied_entry"`
 }
+
+// knowsIncarnations is false for a replica of an older release, which ignores announcements, and for one that has not
+// taken part since its upgrade.
+func (s Status) knowsIncarnations() bool { return s.HasAppliedEntry || s.Incarnations[s.Index] > 0 }
 
 // GetStatus answers another replica's query.
 func (s *Storage) GetStatus() Status {
@@ -40,7 +45,7 @@ func (s *Storage) GetStatus() Status {
 		IsConfirmed: s.unconfirmedCause == nil, HasHadLeader: log.State.HasHadLeader,
 		Term: max(current.term, log.State.Term, s.applied.Term, s.watermark.Term), Last: s.applied,
 		Committed:   selectNewer(s.watermark.Committed, log.State.Compacted),
-		AwaitsHeads: s.watermark.AwaitsHeads, Incarnations: s.watermark.Incarnations,
+		AwaitsHeads: s.watermark.AwaitsHeads, Incarnations: s.watermark.Incarnations, HasAppliedEntry: s.watermark.HasAppliedEntry,
 	}
 	if log.HasEntry(s.applied) {
 		status.Last = log.GetLastPosition()

@@ -137,7 +137,7 @@ func (s *Storage) saveWatermark(committed store.Position) error {
 	s.watermark = Watermark{
 		ReplicaCount: state.ReplicaCount, Term: state.Term, Vote: state.Vote, Last: s.config.Log.GetLastPosition(),
 		Committed:   selectNewer(s.watermark.Committed, committed),
-		AwaitsHeads: s.watermark.AwaitsHeads, Incarnations: s.watermark.Incarnations,
+		AwaitsHeads: s.watermark.AwaitsHeads, Incarnations: s.watermark.Incarnations, HasAppliedEntry: s.watermark.HasAppliedEntry,
 	}
 	return s.config.Watermarks.SaveWatermark(s.watermark)
 }
@@ -182,6 +182,7 @@ func (s *Storage) ApplyEntries(message *raftpb.Message) (responses []*raftpb.Mes
 		if len(entry.Data) > 0 && position.Term == s.config.Log.State.Term {
 			s.watermark.AwaitsHeads = false
 		}
+		s.watermark.HasAppliedEntry = true
 		err := s.saveWatermark(position)
 		s.mutex.Unlock()
 		if err == nil {

@@ -20,6 +20,8 @@ type Watermark struct {
 	// disks may be old, and then only the nodes can tell.
 	AwaitsHeads  bool         `json:"awaits_heads"`
 	Incarnations Incarnations `json:"incarnations"`
+	// HasAppliedEntry is set by the first applied entry. Release c6e7c95 erases it together with Incarnations.
+	HasAppliedEntry bool `json:"has_applied_entry"`
 }
 
 // WatermarkStore may lose its Watermark, but must never return an older one than the last that it saved.
