@@ -192,3 +192,36 @@ func TestFastReaderPrecedesStalledReadersAtManyAddresses(t *testing.T) {
 		}
 	})
 }
+
+func TestMirrorLimitsUnlistedClientsOnlyWhileItServesASigner(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const chunkDelay = 300 * time.Millisecond
+		scheduler := NewScheduler(false)
+		var readers []*client
+		for range 3 * historySlotCount {
+			readers = append(readers, startDownload(t.Context(), scheduler, ClassPublic, len(content), chunkDelay))
+		}
+		countActiveReaders := func() (count int) {
+			for _, reader := range readers {
+				reader.receivedBytes.Store(0)
+			}
+			time.Sleep(chunkDelay)
+			synctest.Wait()
+			for _, reader := range readers {
+				if reader.receivedBytes.Load() >= chunkBytes {
+					count++
+				}
+			}
+			return count
+		}
+		require.Equal(t, len(readers), countActiveReaders())
+		scheduler.RecordSignerDownload()
+		require.Equal(t, len(readers), countActiveReaders()) // These chunks were granted earlier.
+		require.Equal(t, historySlotCount, countActiveReaders())
+
+		time.Sleep(signerPresenceDuration)
+		startTime := time.Now()
+		require.NoError(t, <-startDownload(t.Context(), scheduler, ClassPublic, len(content), 0).result)
+		require.Equal(t, 0, time.Since(startTime))
+	})
+}

@@ -60,8 +60,8 @@ type classWriter struct {
 }
 
 func (w classWriter) Write(content []byte) (_ int, err error) {
-	if w.scheduler.limitsPublicDownloads && w.class == ClassPublic && w.client.Class == ClassPublic && len(content) > chunkBytes {
-		w.class = ClassHistory
+	isPublicDownload := w.class == ClassPublic && w.client.Class == ClassPublic && len(content) > chunkBytes
+	if isPublicDownload {
 		defer w.Close() // A stream would keep the slot while it waits for the next block.
 	}
 	if w.class != ClassHistory {
@@ -83,6 +83,9 @@ func (w classWriter) Write(content []byte) (_ int, err error) {
 	}
 	unsent := bytes.NewBuffer(content)
 	for unsent.Len() > 0 && err == nil {
+		if isPublicDownload && w.scheduler.needsPublicSlots() { // A signer can arrive during the write.
+			w.class = ClassHistory
+		}
 		if w.class == ClassHistory && !time.Now().Before(w.slotEndTime) {
 			err = w.acquireSlot(unsent)
 		} else if _, err = w.waitForGrant(min(w.class, ClassPublic), unsent); err == nil {

@@ -230,6 +230,9 @@ func (r blockResponse) writeScheduled(block *ledgersim.Block, write func(io.Writ
 }
 
 func (r blockResponse) writeDownload(class egress.Class, privateBytes int, write func(io.Writer) error) error {
+	if r.client.class == egress.ClassSigner {
+		r.egress.RecordSignerDownload()
+	}
 	return r.downloads[r.client.class].WriteDownload(r.writer, r.client.key, privateBytes, func(output io.Writer) error {
 		return write(r.scheduled.WrapOutput(class, output))
 	})
