@@ -13,7 +13,9 @@ A model repeated the journal's unexplained failures on at most eight cores, whic
 | The relay's fuzz target failed at its deadline | `FuzzHandleMessage`, 3 runs of 20 s | All passed. |
 | `FuzzDecodeSnapshot` failed at its deadline | 3 runs of 20 s | All passed, but each ended without executing inputs, one after only 6. With `-fuzzminimizetime 1x` it executed 93,756 up to its end. So the deadline probably fell within a minimization. |
 | `TestTradersLoseNoCallWhenAGatewayDiesAmidForks` failed under contention | 8 runs with the race detector, beside other networks | All passed. |
-| `Mirror.Handler` lists the leader's routes by hand | Read | The list has the same seven patterns as the replica's. |
+| `Mirror.Handler` lists the leader's routes by hand | Read, and 15 query routes requested | The list has the same seven patterns as the replica's. A mirror and a replica gave the same status for each route. |
+| A closed connection in the script with a paused replica | 125 pauses with 8 connections each, 50 of them at c6e7c95 | None was closed, and no answer was stale. A pause of 123 s, which exceeds the server's idle timeout, did reset one. The original cause remains unknown. |
+| No non-author had read the mirror's failback | Read, and run once under 622 payments | It returned once. Each payment executed once, and no submission took over 71 ms. By reading, it trusts the first URL's unsigned height, so another ledger at that URL would answer queries until its first block fails to verify. |
 
 These were not tried. The first five need more cores than were free, and there was no time for the others.
 
@@ -26,5 +28,3 @@ These were not tried. The first five need more cores than were free, and there w
 - `refund-storm` and `lagging-nodes` with 100 nodes on two cores.
 - The two other fuzz failures among 66 runs.
 - The slower tuned admission on one machine.
-- The closed connection in the script with a paused replica.
-- A non-author's reading of the mirror's failback.

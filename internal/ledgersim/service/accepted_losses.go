@@ -14,12 +14,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
 const (
-	acceptedLossesPath    = "/replica/accepted-losses"
-	acceptedLossesTimeout = time.Second
+	acceptedLossesPath     = "/replica/accepted-losses"
+	acceptedLossesTimeout  = time.Second
+	acceptedLossesInterval = 5 * time.Second
 )
 
 // acceptedLoss is an operator's decision to continue without the blocks that a recovered directory lacks. Their headers
@@ -81,16 +83,29 @@ func (r *replica) isLossAccepted(head ledger.Header) (bool, error) {
 	if losses, err := r.directory.loadAcceptedLosses(); err != nil || slices.ContainsFunc(losses, coversHead) {
 		return err == nil, err
 	}
-	// The request's context would let the client cancel these queries.
+	queryErr := r.copyAllAcceptedLosses()
+	losses, err := r.directory.loadAcceptedLosses()
+	return slices.ContainsFunc(losses, coversHead), errors.Join(queryErr, err)
+}
+
+// followAcceptedLosses copies the others' decisions until the group stops, so that a decision outlasts the replica that recorded it.
+func (r *replica) followAcceptedLosses() {
+	for delay := time.Duration(0); wait.Sleep(r.group.Lifetime(), delay); delay = acceptedLossesInterval {
+		if err := r.copyAllAcceptedLosses(); err != nil {
+			r.config.Logger.Warn("cannot store the other replicas' accepted losses", "error", err)
+		}
+	}
+}
+
+// copyAllAcceptedLosses takes no request's context, which would let a client cancel its queries.
+func (r *replica) copyAllAcceptedLosses() error {
 	ctx, cancel := context.WithTimeout(r.group.Lifetime(), acceptedLossesTimeout)
 	defer cancel()
 	var queries errgroup.Group
 	for _, index := range r.peers.ListOtherIndexes() {
 		queries.Go(func() error { return r.copyAcceptedLosses(ctx, index) })
 	}
-	queryErr := queries.Wait()
-	losses, err := r.directory.loadAcceptedLosses()
-	return slices.ContainsFunc(losses, coversHead), errors.Join(queryErr, err)
+	return queries.Wait()
 }
 
 // mayFollowLoss reports whether head may have been signed after the recovery, although it is within loss.TimestampMsMax.

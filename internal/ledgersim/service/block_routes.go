@@ -112,7 +112,7 @@ func (r blockRoutes) serveStream(writer http.ResponseWriter, request *http.Reque
 		writeErr = writeUpdate(update)
 		return writeErr
 	}
-	if r.waitUntilPublished(request.Context(), sendUpdate) == nil {
+	if r.waitUntilPublished(request.Context(), query.afterHash, sendUpdate) == nil {
 		_ = r.feed.followBlocks(request.Context(), r.feed.assignView(), response.loader.loadBlock, fromHeight, query.afterHash, sendUpdate)
 	}
 	if errors.Is(context.Cause(request.Context()), errLeaderLost) {

@@ -2,6 +2,8 @@ package service
 
 import (
 	"context"
+	"net/http"
+	"net/http/httptest"
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
@@ -78,4 +80,13 @@ func (p *Producer) ExtendHeadCheck(duration time.Duration) {
 		extended.endTime = check.endTime.Add(duration)
 		p.replica.headCheck.Store(&extended)
 	}
+}
+
+func (p *Producer) BuildChainCopyPath() string { return p.replica.buildChainCopyPath() }
+
+// RequestChainCopy returns the status code that another replica gets for path.
+func (p *Producer) RequestChainCopy(path string) int {
+	response, blocks := httptest.NewRecorder(), newBlockRoutes(p.replica.feed, p.replica.encoder, p.replica.egress)
+	blocks.serveChainCopy(response, httptest.NewRequest(http.MethodGet, path, nil), p.replica.group)
+	return response.Code
 }

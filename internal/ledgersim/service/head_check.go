@@ -3,8 +3,10 @@ package service
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
+	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -95,14 +97,19 @@ func (r *replica) confirmChainPublished(ctx context.Context) error {
 
 // waitUntilPublished sends only keepalives during a headCheck. A refusal would move the subscriber to other replicas,
 // and a silent one would hold it beyond the first block.
-func (r blockRoutes) waitUntilPublished(ctx context.Context, sendUpdate func(ledger.BlockUpdate) error) error {
+func (r blockRoutes) waitUntilPublished(ctx context.Context, afterHash ledger.Hash, sendUpdate func(ledger.BlockUpdate) error) error {
 	const pollInterval, pollsPerKeepalive = 50 * time.Millisecond, 10
 	for pollCount := 0; r.checkPublished != nil; pollCount++ {
 		if err := r.checkPublished(ctx); !errors.Is(err, errHeadCheck) {
 			return err
 		}
 		if pollCount%pollsPerKeepalive == 0 {
-			if err := sendUpdate(ledger.BlockUpdate{HeadHeight: r.feed.getTip().getHead().Height}); err != nil {
+			// A keepalive with the subscriber's height would tell it that its block afterHash is on this chain.
+			var keepalive ledger.BlockUpdate
+			if tip := r.feed.getTip(); slices.ContainsFunc(tip, func(block *ledgersim.Block) bool { return block.Hash == afterHash }) {
+				keepalive.HeadHeight = tip.getHead().Height
+			}
+			if err := sendUpdate(keepalive); err != nil {
 				return err
 			}
 		}

@@ -22,6 +22,8 @@ import (
 
 var errUpstreamUnreachable = errors.New("this mirror cannot reach the ledger that it follows; use another endpoint")
 
+var errOtherChain = errors.New("the upstream's chain differs from this mirror's; if the ledger has abandoned blocks, empty the mirror's directory")
+
 // MirrorConfig holds the settings of a Mirror.
 type MirrorConfig struct {
 	// UpstreamURLs lists replicas or other mirrors, which are used in turn as they fail. The first is preferred.
@@ -47,6 +49,8 @@ type Mirror struct {
 	// is making its first attempt to reconnect.
 	connection    wait.Value[context.Context]
 	frameProgress ledgerhttp.FrameProgress
+	// isContradicted is set from a signed block that does not continue the mirror's chain until an upstream confirms that chain.
+	isContradicted atomic.Bool
 	// signerKeys are the keys of the priority accounts. headSignal makes refreshSignerKeys read them again.
 	signerKeys atomic.Pointer[[]ledger.PublicKey]
 	headSignal wait.Signal
@@ -130,7 +134,13 @@ func (m *Mirror) Handler() http.Handler {
 	routes, scheduler := http.NewServeMux(), egress.NewScheduler(false)
 	blocks := newBlockRoutes(m.feed, newBlockEncoder(m.rebuildShards, m.timings, m.config.Logger), scheduler)
 	routes.HandleFunc("GET /v1/blocks", m.requireUpstream(blocks.serveStream))
-	routes.HandleFunc("GET /v1/blocks/{height}", blocks.serveBlock)
+	routes.HandleFunc("GET /v1/blocks/{height}", func(writer http.ResponseWriter, request *http.Request) {
+		if m.isContradicted.Load() {
+			writeError(writer, &statusError{errOtherChain, http.StatusServiceUnavailable})
+			return
+		}
+		blocks.serveBlock(writer, request)
+	})
 	routes.Handle("GET /v1/timings", handleCostlyJSON(semaphore.NewWeighted(1), m.timings.listTimings))
 	routes.Handle("/v1/admin/", newRefusalHandler(http.StatusNotFound, "a mirror has no admin API; use the producer's URL"))
 	proxy := &httputil.ReverseProxy{

@@ -63,6 +63,7 @@ func (m *Mirror) followUpstream(ctx context.Context) (hasConnected bool, err err
 	var blockErr error
 	markConnected := sync.OnceFunc(func() {
 		hasConnected = true
+		m.isContradicted.Store(false)
 		m.connection.Store(connection)
 		m.headSignal.Send()
 	})
@@ -110,8 +111,9 @@ func (m *Mirror) extendBranch(branch []*ledgersim.Block, block *ledgersim.Block)
 		parent = chainTip(branch).getHead()
 	}
 	if parent == nil || parent.Hash != block.Parent || parent.Height+1 != block.Height {
-		return nil, fmt.Errorf("block %d with hash %s does not descend from final block %d",
-			block.Height, block.Hash, tip[0].Height)
+		m.isContradicted.Store(true)
+		return nil, fmt.Errorf("block %d with hash %s does not descend from final block %d: %w",
+			block.Height, block.Hash, tip[0].Height, errOtherChain)
 	}
 	branch = append(branch, block)
 	if block.Height <= tip.getHead().Height {

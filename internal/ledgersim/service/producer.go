@@ -15,6 +15,7 @@ type Producer struct {
 	requests  *requestTracker
 	handler   http.Handler
 	closeOnce sync.Once
+	tasks     sync.WaitGroup
 }
 
 // Handler returns the ledger's HTTP API.
@@ -24,6 +25,7 @@ func (p *Producer) Handler() http.Handler { return p.handler }
 func (p *Producer) Close() (err error) {
 	p.closeOnce.Do(func() {
 		err = p.replica.group.Close()
+		p.tasks.Wait()
 		p.requests.Close()
 		p.replica.state.Close()
 		p.replica.snapshots.waitUntilSaved()
@@ -42,5 +44,8 @@ func startProducer(opened *replica) *Producer {
 	forClients, forReplicas := p.newHandlers()
 	p.handler = forClients
 	opened.group.Start(forReplicas)
+	if opened.peers.CountReplicas() > 1 {
+		p.tasks.Go(opened.followAcceptedLosses)
+	}
 	return p
 }

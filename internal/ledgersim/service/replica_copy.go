@@ -29,6 +29,9 @@ const (
 	copyRetryDelayMax     = 5 * time.Second
 )
 
+// copyHeadFormat holds the height, branch and hash of the head of a replica that requests a copy.
+const copyHeadFormat = "%d-%d-%s"
+
 // constantFiles is what Init wrote beside the chain and the producer key.
 type constantFiles struct {
 	Genesis       ledgerapi.Details `json:"genesis"`
@@ -138,6 +141,9 @@ func (r blockRoutes) serveChainCopy(writer http.ResponseWriter, request *http.Re
 				"so one directory belongs to another ledger", parent.Height)
 		}
 	}
+	if err == nil {
+		err = r.checkCopyHead(request.URL.Query().Get("head"))
+	}
 	if err != nil {
 		writeError(writer, err)
 		return
@@ -146,6 +152,25 @@ func (r blockRoutes) serveChainCopy(writer http.ResponseWriter, request *http.Re
 	_ = r.downloads[egress.ClassListed].WriteDownload(writer, "", 0, func(output io.Writer) error {
 		return r.feed.chain.Export(chainCopyWriter{output, http.NewResponseController(writer).Flush, r.egress, group.GetLeadership}, fromHeight)
 	})
+}
+
+// checkCopyHead refuses a requester whose head was abandoned by a recovery. Unlike a fork, that reuses the branch number, so
+// the requester's records of the abandoned blocks would remain valid after the copy.
+func (r blockRoutes) checkCopyHead(head string) error {
+	if head == "" {
+		return nil // The requester is empty, or of an earlier release.
+	}
+	var height, branch uint64
+	var hash string
+	if _, err := fmt.Sscanf(head, copyHeadFormat, &height, &branch, &hash); err != nil {
+		return newBadRequest(err)
+	}
+	own, err := r.feed.chain.LoadHeader(height)
+	if err == nil && own.Branch == branch && own.ComputeHash(r.feed.chainID).String() != hash {
+		return newStatusError(http.StatusConflict, "the replicas have different blocks at height %d without a fork; "+
+			"start the one whose blocks were abandoned with producer.key alone", height)
+	}
+	return err
 }
 
 // chainCopyWriter schedules a copy like a mirror's blocks. Otherwise it would fill the link's queue, and the delayed

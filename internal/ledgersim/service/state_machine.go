@@ -70,9 +70,7 @@ func (m stateMachine) replayCommand(replayed command) (update store.Update, err 
 func (m stateMachine) CopyState(ctx context.Context, index int) error {
 	return m.state.changeChain(func() error {
 		m.snapshots.waitUntilSaved()
-		final := m.feed.getTip()[0]
-		path := fmt.Sprintf("%s?from=%d&parent=%s", chainCopyPath, final.Height+1, final.Hash)
-		if err := m.peers.Fetch(ctx, index, path, m.directory.chain.Import); err != nil {
+		if err := m.peers.Fetch(ctx, index, m.buildChainCopyPath(), m.directory.chain.Import); err != nil {
 			return err
 		}
 		m.state.failure = m.feed.reloadTip()
@@ -81,6 +79,11 @@ func (m stateMachine) CopyState(ctx context.Context, index int) error {
 		}
 		return m.state.failure
 	})
+}
+
+func (r *replica) buildChainCopyPath() string {
+	final, head := r.feed.getTip()[0], r.feed.getTip().getHead()
+	return fmt.Sprintf("%s?from=%d&parent=%s&head="+copyHeadFormat, chainCopyPath, final.Height+1, final.Hash, head.Height, head.Branch, head.Hash)
 }
 
 // commitUpdate replicates and publishes an update that the ledger in memory already has.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -107,6 +108,10 @@ func (n *Node) Step(message *raftpb.Message) error {
 	status := n.raft.BasicStatus()
 	switch kind := message.GetType(); {
 	case message.GetTerm() < status.GetTerm():
+	case contradictsEntry(message, n.applied):
+		// Raft would acknowledge its commit index without comparing terms.
+		return fmt.Errorf("the leader, replica %d, lacks this directory's published Raft entry %d of term %d; recover all replicas from "+
+			"the newest directory, or start this one with producer.key alone if its blocks were abandoned", message.GetFrom()-1, n.applied.Index, n.applied.Term)
 	case kind == raftpb.MsgSnap && message.GetSnapshot().GetMetadata().GetIndex() > status.GetCommit():
 		return &RejoinError{reason: fmt.Sprintf("the leader has discarded entry %d", status.GetCommit()+1), sourceID: message.GetFrom()}
 	case kind == raftpb.MsgHeartbeat && message.GetCommit() > n.storage.config.Log.GetLastIndex():
@@ -120,6 +125,19 @@ func (n *Node) Step(message *raftpb.Message) error {
 		_ = n.raft.Step(admitted) // It refuses only a message from outside the membership.
 	}
 	return nil
+}
+
+// contradictsEntry reports whether message proves that its sender's log lacks the entry at applied. The terms in a log never decrease.
+func contradictsEntry(message *raftpb.Message, applied store.Position) bool {
+	contradicts := func(index, term uint64) bool {
+		return (index <= applied.Index && term > applied.Term) || (index >= applied.Index && term < applied.Term)
+	}
+	if message.GetType() == raftpb.MsgSnap {
+		metadata := message.GetSnapshot().GetMetadata()
+		return contradicts(metadata.GetIndex(), metadata.GetTerm())
+	}
+	return message.GetType() == raftpb.MsgApp && (contradicts(message.GetIndex(), message.GetLogTerm()) ||
+		slices.ContainsFunc(message.Entries, func(entry *raftpb.Entry) bool { return contradicts(entry.GetIndex(), entry.GetTerm()) }))
 }
 
 // Propose appends command if this replica leads in term, and otherwise ignores it. The caller waits until a

@@ -71,3 +71,15 @@ func TestUnreadablePositionAfterACopyChangesNothing(t *testing.T) {
 	require.NoError(t, n.storage.Join(t.Context(), nil, n.requireRejoin(newSnapshotMessage(3, 900))))
 	require.Equal(t, lastEntry, n.storage.GetStatus().Last)
 }
+
+func TestFollowerAcknowledgesNothingToALeaderThatLacksItsAppliedEntry(t *testing.T) {
+	shorter, otherTerm := newMessage(raftpb.MsgApp, 2, 1004), newMessage(raftpb.MsgApp, 2, 1004)
+	shorter.Index, shorter.Entries = new(uint64(2)), []*raftpb.Entry{{Index: new(uint64(3)), Term: new(uint64(1004))}}
+	otherTerm.Index, otherTerm.LogTerm = new(appliedEntry.Index), new(appliedEntry.Term-1)
+	for _, message := range []*raftpb.Message{shorter, otherTerm, newSnapshotMessage(1004, appliedEntry.Index-1)} {
+		n := newDrivenNode(t)
+		require.ErrorContains(t, n.Step(message), "lacks this directory's published Raft entry 5")
+		n.completeWork()
+		require.Equal(t, 0, len(n.sent))
+	}
+}

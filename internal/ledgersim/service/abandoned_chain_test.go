@@ -1,0 +1,78 @@
+package service_test
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+)
+
+func TestMirrorServesNoBlockWhileItsUpstreamHasAnotherChain(t *testing.T) {
+	t.Parallel()
+	abandoned, current, directory := newFixture(t, 2, service.Config{}), newFixture(t, 2, service.Config{}), t.TempDir()
+	abandoned.submitTransactions(abandoned.Client, abandoned.signPayments(1)...)
+	current.produceBlocks(6)
+	mirror := abandoned.startMirror(directory, abandoned.URL)
+	mirror.waitForBlock(abandoned.produceBlocks(4).Height)
+	mirror.stop()
+	handler := current.startMirror(directory, current.URL).mirror.Handler()
+	waittest.WaitUntil(t, "the mirror refuses block 1", func() bool {
+		return recordResponse(handler, newLocalRequest("GET /v1/blocks/1", "")).Code == http.StatusServiceUnavailable
+	})
+}
+
+func TestKeepaliveDuringAHeadCheckConfirmsOnlyAKnownBlock(t *testing.T) {
+	f := startReplicas(t, 3, service.Config{BlockInterval: time.Hour})
+	f.waitForRoles()
+	head := f.produceBlocks(3)
+	f.Stop(f.indexes...)
+	f.Reboot(f.indexes[1:]...)
+	f.Start(f.indexes...)
+	f.waitForRoles()
+	f.ExtendHeadCheck(time.Hour)
+	expectWithheldChain(t, f.Server)
+	for afterHash, expected := range map[ledger.Hash]uint64{head.Hash: head.Height, {1}: 0} {
+		request := require.Value(http.NewRequestWithContext(t.Context(), http.MethodGet, f.URL+"/v1/blocks?from=1&after="+afterHash.String(), nil))
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		require.Equal(t, expected, require.Value(ledgerapi.DecodeFrame(response.Body)).HeadHeight)
+		require.NoError(t, response.Body.Close())
+	}
+}
+
+func TestEveryReplicaStoresAnAcceptedLoss(t *testing.T) {
+	f := startReplicas(t, 3, service.Config{})
+	f.waitForRoles()
+	f.Stop(0)
+	options := service.RecoverOptions{ReplicaIndex: new(0), WatermarkDirectory: f.WatermarkDirectories[0], AbandonsLostBlocks: true}
+	require.Value(service.Recover(f.Directories[0], options))
+	f.Start(0)
+	for _, directory := range f.Directories {
+		waittest.WaitUntil(t, "the replica has stored the accepted loss", func() bool {
+			_, err := os.Stat(filepath.Join(directory, "accepted-losses.json"))
+			return err == nil
+		})
+	}
+}
+
+func TestReplicaWithAnAbandonedHeadGetsNoCopy(t *testing.T) {
+	t.Parallel()
+	abandoned, current := newFixture(t, 2, service.Config{}), newFixture(t, 2, service.Config{EnableAdmin: true})
+	abandoned.submitTransactions(abandoned.Client, abandoned.signPayments(1)...)
+	abandoned.produceBlocks(1)
+	require.Equal(t, http.StatusNotFound, current.RequestChainCopy(abandoned.BuildChainCopyPath()))
+	current.produceBlocks(2)
+	require.Equal(t, http.StatusConflict, current.RequestChainCopy(abandoned.BuildChainCopyPath()))
+
+	path := current.BuildChainCopyPath()
+	require.Equal(t, http.StatusOK, current.RequestChainCopy(path))
+	require.Value(current.Fork(1, ledgerapi.ForkReorder))
+	require.Equal(t, http.StatusOK, current.RequestChainCopy(path))
+}
