@@ -225,3 +225,17 @@ func TestMirrorLimitsUnlistedClientsOnlyWhileItServesASigner(t *testing.T) {
 		require.Equal(t, 0, time.Since(startTime))
 	})
 }
+
+func TestSmallWritesOfADownloadHoldOneSlot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		scheduler, startTime := NewReplicaScheduler(false), time.Now()
+		for index := range historySlotCount + 1 {
+			stream := scheduler.NewWriter(t.Context(), Client{Class: ClassPublic}, func() error { return nil })
+			t.Cleanup(stream.BeginDownload())
+			for range 2 * chunkBytes / bypassBytesMax {
+				require.Value(stream.WrapOutput(ClassPublic, io.Discard).Write(content[:bypassBytesMax]))
+			}
+			require.Equal(t, time.Duration(index/historySlotCount)*historySlotDuration, time.Since(startTime))
+		}
+	})
+}
