@@ -6,7 +6,8 @@
 
 **Cause:** A refusal needs the node to read and answer the request. With more waiting connections than it can answer in a second, one of them waits longer, in whatever order it serves them.
 
-**Fix:** None is possible inside the process. Not accepting connections only moves the wait to the kernel's queue. gateway-overload.md has the attempts to make clients ask less often. A client leaves a silent node after 2 to 7 s, and an order fails within 15 s.
+**Fix:** None is possible inside the process. In the script's place of the gateway, a Go server that only answers 503 took 20 s, and one that only reads and writes fixed bytes 26 s,
+against the gateway's 29 and 30 s. These were single runs on four shared cores. Not accepting connections only moves the wait to the kernel's queue. gateway-overload.md has the attempts to make clients ask less often. A client leaves a silent node after 2 to 7 s, and an order fails within 15 s.
 
 **Cost:** None.
 

@@ -1,0 +1,19 @@
+# API-63: A client leaves an overloaded node late (open)
+
+**Found by:** A model that tested the clients.
+
+**How it showed:** An overloaded gateway announced `next_update_ms` of 8,000 for a pending withdrawal. The Go client adds up to 2.5 s, so it misses the 7 s of go-client.md if that node dies.
+
+**Cause:** `overloadedUpdateInterval` spares heartbeats, and keeps clients from leaving a node that is merely late.
+
+**Attempt:** An interval of 4,400 ms meets the 7 s, but far more calls timed out, so it was dropped. The runs alternated, with 1,500 traders, a burst from 500 to 2,500 calls a second for 24 s,
+and a timeout of 30 s. Three gateways and a busy loop shared one core. The generator ran late in every run.
+
+| Interval | Completed, of 70,341 calls | Cancels that timed out |
+|---|---|---|
+| 8,000 ms | 55,929 and 54,183 | 537 and 1,500 |
+| 4,400 ms | 39,700 and 39,033 | 3,674 and 3,650 |
+
+The shorter interval for withdrawals alone was not tried. It would leave orders and cancels late.
+
+**Test:** `known26_slow_refusals.py --withdrawal`, an expected failure.
