@@ -75,6 +75,7 @@ type TransactionProgress struct {
 type Refusal struct {
 	Code    ledger.SubmitCode `json:"code" example:"insufficient_funds"`
 	Message string            `json:"message"`
+	Final   bool              `json:"final,omitempty" doc:"A final block has given its sequence number to another transaction, or has ended its authority version. No copy can execute."`
 }
 
 // IsUrgent reports whether a transaction with these operations only cancels, withdraws or fills a sequence number.

@@ -16,6 +16,8 @@ const submitBatchSizeMax = 4096
 type ledgerTransport struct {
 	*Sender
 	wake wait.Signal
+	// recentBlocks holds the last blocks of the followed chain in order. The Sender's mutex guards it.
+	recentBlocks []ledger.BlockRef
 }
 
 // refusal is a refusal that fails its entry once the ledger confirms that it lacks the transaction.
@@ -23,6 +25,9 @@ type refusal struct {
 	entry       *entry
 	result      ledger.SubmitResult
 	isConfirmed bool
+	// causeBlock is entry.causeBlock, or zero if a fork has replaced that.
+	causeBlock   ledger.BlockRef
+	isCauseFinal bool
 }
 
 func (s *ledgerTransport) resubmitUntilStopped(ctx context.Context) {
@@ -56,7 +61,7 @@ func (s *ledgerTransport) submitEntries(ctx context.Context, entries []*entry) {
 	s.updateTracker(func(t *tracker) {
 		for index, result := range results {
 			if e := entries[index]; t.recordResult(e, result) {
-				refusals = append(refusals, &refusal{entry: e, result: result})
+				refusals = append(refusals, s.newRefusal(e, result))
 			} else if t.mayFollowGap(e) {
 				stalled = append(stalled, e)
 			}
@@ -90,6 +95,35 @@ func (s *Sender) submitTransactions(ctx context.Context, transactions []*ledger.
 	return results
 }
 
+// newRefusal checks e.causeBlock before the status of e is read, so that the status covers every final block.
+func (s *ledgerTransport) newRefusal(e *entry, result ledger.SubmitResult) *refusal {
+	created := &refusal{entry: e, result: result}
+	var followedHeight uint64
+	if count := len(s.recentBlocks); count > 0 {
+		followedHeight = s.recentBlocks[count-1].Height
+	}
+	isDecided := e.causeBlock.Height <= ledger.ComputeFinalHeight(followedHeight)
+	if !isDecided || slices.Contains(s.recentBlocks, e.causeBlock) {
+		created.causeBlock, created.isCauseFinal = e.causeBlock, isDecided
+	}
+	return created
+}
+
+// findCauseBlock returns the ledger's head if no descendant of it can include transaction, and otherwise zero.
+func (s *ledgerTransport) findCauseBlock(ctx context.Context, transaction *ledger.Transaction) (ledger.BlockRef, error) {
+	info, err := s.ledger.GetInfo(ctx)
+	if err != nil {
+		return ledger.BlockRef{}, err
+	}
+	account, err := s.ledger.GetAccount(ctx, transaction.Sender)
+	isExcluded := account.Sequences[transaction.Lane] > transaction.Sequence || account.AuthorityVersion > transaction.AuthorityVersion
+	// A fork raises the height, so two heads with the same height are the same block.
+	if err != nil || !isExcluded || account.Height != info.Head.Height {
+		return ledger.BlockRef{}, err
+	}
+	return info.Head, nil
+}
+
 // failRefused applies the refusals of the entries that the ledger does not have, and returns one failed entry
 // of each lane in which later entries wait. The ledger also refuses a transaction that it has
 // already included, so only the status tells a failure from a success.
@@ -98,6 +132,9 @@ func (s *ledgerTransport) failRefused(ctx context.Context, refusals []*refusal) 
 	_ = requestEach(ctx, refusals, func(ctx context.Context, r *refusal) error {
 		status, err := s.ledger.GetTransactionStatus(ctx, r.entry.submission.id)
 		r.isConfirmed = err == nil && status.State == ledgerapi.StateUnknown
+		if r.isConfirmed && r.causeBlock.Hash.IsZero() && (r.result.Code == ledger.SubmitSequenceConsumed || r.result.Code == ledger.SubmitWrongAuthority) {
+			r.causeBlock, err = s.findCauseBlock(ctx, &r.entry.transaction)
+		}
 		return err
 	})
 	var fillers []*ledger.SignedTransaction
@@ -109,8 +146,9 @@ func (s *ledgerTransport) failRefused(ctx context.Context, refusals []*refusal) 
 				continue
 			}
 			refused := &RefusedError{Code: r.result.Code, Message: r.result.Message}
-			isIrrevocable := r.entry.refusalPeriod.recordRefusal(refused.Code, t.headHeight)
-			if filler := s.applyRefusal(r.entry, refused, t.headHeight, isIrrevocable); filler != nil {
+			r.entry.causeBlock = r.causeBlock
+			proof := r.entry.refusalPeriod.evaluateRefusal(&r.entry.transaction, t.headHeight, r.isCauseFinal)
+			if filler := s.applyRefusal(r.entry, refused, t.headHeight, proof); filler != nil {
 				fillers = append(fillers, filler)
 			}
 			if lane := r.entry.lane; !t.entries[r.entry] && lane.nextSequence > r.entry.transaction.Sequence && !isBlocked[lane] {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
@@ -25,8 +26,7 @@ func (s *ledgerTransport) followBlocks(ctx context.Context, follower blockFollow
 			if err != nil {
 				return err
 			}
-			s.observeBlock(block, lastBlock.Height)
-			lastBlock = ledger.BlockRef{Height: block.Height, Hash: block.ComputeHash(s.chainID)}
+			lastBlock = s.observeBlock(block, lastBlock.Height)
 			if block.Height >= update.HeadHeight {
 				s.wake.Send()
 			}
@@ -40,7 +40,8 @@ func (s *ledgerTransport) followBlocks(ctx context.Context, follower blockFollow
 }
 
 // observeBlock records block, which the stream delivered after one at previousHeight.
-func (s *ledgerTransport) observeBlock(block *ledger.Block, previousHeight uint64) {
+func (s *ledgerTransport) observeBlock(block *ledger.Block, previousHeight uint64) ledger.BlockRef {
+	observed := ledger.BlockRef{Height: block.Height, Hash: block.ComputeHash(s.chainID)}
 	transactionIDs := make([]ledger.Hash, len(block.Transactions))
 	for index := range block.Transactions {
 		transactionIDs[index] = block.Transactions[index].ComputeID(s.chainID)
@@ -50,5 +51,9 @@ func (s *ledgerTransport) observeBlock(block *ledger.Block, previousHeight uint6
 			t.rollBack(block.Height)
 		}
 		t.recordBlock(block.Height, transactionIDs)
+		s.recentBlocks = append(slices.DeleteFunc(s.recentBlocks, func(recent ledger.BlockRef) bool {
+			return recent.Height >= block.Height || recent.Height+proofBlocksMax < block.Height
+		}), observed)
 	})
+	return observed
 }

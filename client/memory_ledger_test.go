@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -170,6 +171,18 @@ func (l *memoryLedger) reload(droppedCount uint64) (err error) {
 func (l *memoryLedger) getBalance(keyIndex int) uint64 {
 	account, _ := l.GetAccount(l.t.Context(), newTestKey(keyIndex).Address())
 	return account.Balances[testCoin]
+}
+
+// isRefusalFinal returns api.Refusal.Final for a transaction that no block includes.
+func (l *memoryLedger) isRefusalFinal(refused *ledger.Transaction) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.ContainsFunc(l.executed, func(other ledger.Transaction) bool {
+		endsAuthority := other.AuthorityVersion == refused.AuthorityVersion &&
+			slices.ContainsFunc(other.Operations, func(operation ledger.Operation) bool { return operation.Authority != nil })
+		return other.Sender == refused.Sender && (endsAuthority || (other.Lane == refused.Lane && other.Sequence == refused.Sequence)) &&
+			l.heightsByID[other.ComputeID(testChainID)] <= ledger.ComputeFinalHeight(l.simulator.Head().Height)
+	})
 }
 
 func (l *memoryLedger) GetInfo(context.Context) (ledger.Info, error) {

@@ -170,6 +170,9 @@ func (m *memoryNodes) isBehind(request *http.Request) bool {
 	return heightMin > require.Value(m.base.GetInfo(request.Context())).Head.Height
 }
 
+// lostTransactionID names a transaction that no node has received.
+var lostTransactionID = ledger.Hash{2}
+
 func (m *memoryNodes) readResource(request *http.Request, behavior nodeBehavior) any {
 	readAccount := func(addressPath string) *api.LedgerAccount {
 		account, _ := m.base.GetAccount(request.Context(), require.Value(ledger.ParseAddress(path.Base(addressPath))))
@@ -181,6 +184,8 @@ func (m *memoryNodes) readResource(request *http.Request, behavior nodeBehavior)
 		return &api.LedgerAccount{Exists: account.Exists, Sequences: account.Sequences, PendingSequences: account.PendingSequences}
 	}
 	switch path.Base(request.URL.Path) {
+	case lostTransactionID.String():
+		return api.LedgerTransaction{Status: api.TransactionUnknown}
 	case "network":
 		return newTestNetwork()
 	case "status":
@@ -273,7 +278,7 @@ func (m *memoryNodes) getProgress(
 			progress.Outcome.Operations[0].Status = api.OperationRejected
 		}
 	} else if !result.IsPending() {
-		progress.Stage, progress.Refusal = api.StageRefused, &api.Refusal{Code: result.Code}
+		progress.Stage, progress.Refusal = api.StageRefused, &api.Refusal{Code: result.Code, Final: m.base.isRefusalFinal(&signed.Transaction)}
 	}
 	return progress, nil
 }

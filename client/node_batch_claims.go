@@ -20,9 +20,9 @@ type claim struct {
 	// height is the node's head at the time.
 	height uint64
 	api.TransactionProgress
-	// period and isIrrevocable describe a refusal.
-	period        refusalPeriod
-	isIrrevocable bool
+	// period and refusalProof describe a refusal.
+	period refusalPeriod
+	refusalProof
 }
 
 // claimSet is the progress toward two nodes' agreement on one transaction.
@@ -145,7 +145,8 @@ func (b *batch) recordRefusal(e *entry, report claim, isStale bool) (hasEnded bo
 	if index := slices.IndexFunc(e.claims, func(c claim) bool { return c.nodeIndex == report.nodeIndex }); index >= 0 {
 		report.period = e.claims[index].period
 	}
-	report.isIrrevocable = report.period.recordRefusal(code, report.height)
+	report.period.recordRefusal(code, report.height)
+	report.refusalProof = report.period.evaluateRefusal(&e.transaction, report.height, report.Refusal.Final)
 	if isStale && report.period.startHeight == report.height {
 		report.period = refusalPeriod{} // The cause may be many blocks above the node's head.
 	}
@@ -153,7 +154,13 @@ func (b *batch) recordRefusal(e *entry, report claim, isStale bool) (hasEnded bo
 		return false
 	}
 	isSame := func(other claim) bool {
-		return other.Refusal != nil && other.Refusal.Code == code && (other.isIrrevocable || !report.isIrrevocable)
+		if other.Refusal == nil || other.Refusal.Code != code {
+			return false
+		}
+		if report.isIrrevocable {
+			return other.isIrrevocable
+		}
+		return other.isOverdue || !report.isOverdue
 	}
 	isPermanent, isConfirmed := e.isRefusalPermanent(code, report.height), b.storeClaim(e, report, isSame)
 	if isConfirmed && code == ledger.SubmitSequenceTooHigh {
@@ -186,7 +193,7 @@ func (b *batch) acceptUnconfirmableRefusals() {
 
 func (b *batch) applyClaimedRefusal(e *entry, report claim) (hasEnded bool) {
 	refused := &RefusedError{Code: report.Refusal.Code, Message: report.Refusal.Message}
-	if filler := b.applyRefusal(e, refused, report.height, report.isIrrevocable); filler != nil && !b.isClosed {
+	if filler := b.applyRefusal(e, refused, report.height, report.refusalProof); filler != nil && !b.isClosed {
 		request := call{http.MethodPost, transactionsPath, api.SubmitRequest{Transactions: [][]byte{filler.Encode()}}, new(rawBody)}
 		// If this fails, a refusal in the next block sends the no-op again.
 		b.workers.Go(func() { _ = b.client.callNode(b.lifetime, int64(report.nodeIndex), request) })

@@ -58,11 +58,11 @@ func TestRevocableRefusalFailsOnlyOnceTheSequenceNumberIsFinallyConsumed(t *test
 		for _, step := range []struct {
 			height uint64
 			code   ledger.SubmitCode
-		}{{0, unfunded}, {0, unfunded}, {1, unfunded}, {2, consumed}, {5, ledger.SubmitSequenceConflict}, {6, consumed}, {8, consumed}} {
+		}{{0, unfunded}, {0, unfunded}, {1, unfunded}, {2, consumed}, {5, ledger.SubmitSequenceConflict}, {6, consumed}, {8, consumed}, {9, consumed}} {
 			s.takeRetry(1).reportProgress(step.height, newRefused(step.code))
 			requirePending(t, getError)
 		}
-		s.takeRetry(1).reportProgress(9, newRefused(consumed))
+		s.takeRetry(1).reportProgress(10, newFinalRefusal(consumed))
 		require.ErrorContains(t, getError(), string(unfunded))
 		require.Equal(t, 2, s.base.submittedCount) // One no-op for each height.
 	})

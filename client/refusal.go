@@ -25,30 +25,68 @@ var (
 type refusalPeriod struct {
 	code        ledger.SubmitCode
 	startHeight uint64
+	// headCount counts the later heads at which the source has repeated it, up to lastHeight.
+	headCount  int
+	lastHeight uint64
 }
 
-// recordRefusal reports whether the refusal holds for every copy and for good.
-func (p *refusalPeriod) recordRefusal(code ledger.SubmitCode, headHeight uint64) (isIrrevocable bool) {
+// proofBlocksMax is how many blocks a refusal may last without a proof that its cause is final. A node of an earlier
+// release gives none.
+const proofBlocksMax = 12
+
+func (p *refusalPeriod) recordRefusal(code ledger.SubmitCode, headHeight uint64) {
 	if p.code != code {
-		*p = refusalPeriod{code, headHeight}
+		*p = refusalPeriod{code: code, startHeight: headHeight, lastHeight: headHeight}
+	} else if headHeight > p.lastHeight {
+		p.headCount, p.lastHeight = p.headCount+1, headHeight
 	}
-	// The cause may be in a block that the source had yet to apply.
-	return slices.Contains(invalidCodes, code) || (slices.Contains(chainCodes, code) && headHeight > p.startHeight+ledger.FinalityDepth)
 }
 
-// applyRefusal fails e if isIrrevocable is set, and ends it as unconfirmed if nothing can make the refusal irrevocable.
+// refusalProof is what one source has shown about a refusal.
+type refusalProof struct {
+	// isIrrevocable means that the refusal holds for every copy and for good. Its age does not show that, because each
+	// fork can move its cause to a higher block.
+	isIrrevocable bool
+	// isOverdue means that one of chainCodes has lasted for proofBlocksMax.
+	isOverdue bool
+}
+
+// evaluateRefusal judges the last refusal of transaction. isCauseFinal has the meaning of api.Refusal.Final.
+func (p *refusalPeriod) evaluateRefusal(transaction *ledger.Transaction, headHeight uint64, isCauseFinal bool) refusalProof {
+	proof := refusalProof{isOverdue: slices.Contains(chainCodes, p.code) && p.headCount >= proofBlocksMax}
+	switch finalHeight := ledger.ComputeFinalHeight(headHeight); p.code {
+	case ledger.SubmitSequenceConsumed, ledger.SubmitWrongAuthority:
+		proof.isIrrevocable = isCauseFinal
+	case ledger.SubmitExpired:
+		proof.isIrrevocable = finalHeight > p.startHeight && finalHeight >= transaction.ExpiryHeight
+	case ledger.SubmitUnknownAnchor:
+		proof.isIrrevocable = finalHeight > p.startHeight && finalHeight >= transaction.Anchor.Height
+	default:
+		proof.isIrrevocable = slices.Contains(invalidCodes, p.code)
+	}
+	return proof
+}
+
+// applyRefusal fails e if proof.isIrrevocable is set, and ends it as unconfirmed if nothing can make the refusal irrevocable.
 // Otherwise e stays tracked, and the caller submits filler, if any: a no-op that takes the sequence number of e.
-func (s *Sender) applyRefusal(e *entry, refused *RefusedError, headHeight uint64, isIrrevocable bool) (filler *ledger.SignedTransaction) {
+func (s *Sender) applyRefusal(e *entry, refused *RefusedError, headHeight uint64, proof refusalProof) (filler *ledger.SignedTransaction) {
 	isKeyShared := slices.Contains(sharedKeyCodes, refused.Code)
 	if isKeyShared && e.firstRefusal == nil {
 		s.tracker.accounts[e.transaction.Sender].isStale = true
 	}
 	e.firstRefusal = cmp.Or(e.firstRefusal, refused)
 	switch {
-	case isIrrevocable && refused.Code == ledger.SubmitSequenceConsumed:
+	case proof.isIrrevocable && refused.Code == ledger.SubmitSequenceConsumed:
 		s.tracker.resolve(e, e.firstRefusal)
-	case isIrrevocable || e.isFiller:
+	case proof.isIrrevocable || e.isFiller:
 		s.tracker.fail(e, refused)
+	case proof.isOverdue:
+		cause := fmt.Errorf("%s; after %d blocks, no final block is known to exclude a copy of it", e.firstRefusal.Error(), proofBlocksMax)
+		if refused.Code == ledger.SubmitSequenceConsumed {
+			s.tracker.resolve(e, e.newUnconfirmedError(cause))
+		} else {
+			s.tracker.fail(e, e.newUnconfirmedError(cause))
+		}
 	case isKeyShared || slices.Contains(chainCodes, refused.Code):
 	case e.key == nil || refused.Code == ledger.SubmitUnknownAccount:
 		s.tracker.fail(e, e.newUnconfirmedError(fmt.Errorf("%s; a copy of it can execute once that cause ends", refused.Error())))

@@ -142,6 +142,12 @@ func newRefused(code ledger.SubmitCode) api.TransactionProgress {
 	return api.TransactionProgress{Stage: api.StageRefused, Done: true, Refusal: &api.Refusal{Code: code}}
 }
 
+func newFinalRefusal(code ledger.SubmitCode) api.TransactionProgress {
+	progress := newRefused(code)
+	progress.Refusal.Final = true
+	return progress
+}
+
 func newExecuted(stage api.Stage, isDone bool, outcome api.OperationOutcome) api.TransactionProgress {
 	return api.TransactionProgress{Stage: stage, Done: isDone, Outcome: &api.TransactionLookup{
 		Inclusion: &api.Inclusion{Height: 1, Final: stage == api.StageFinal}, Operations: []api.OperationOutcome{outcome},

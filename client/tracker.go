@@ -55,7 +55,9 @@ type entry struct {
 
 	// refusalPeriod is what a ledgerTransport has seen.
 	refusalPeriod refusalPeriod
-	firstRefusal  *RefusedError
+	// causeBlock is a block after which a ledgerTransport has read a higher sequence number or authority version.
+	causeBlock   ledger.BlockRef
+	firstRefusal *RefusedError
 	// isDisplaced is set once a no-op with the same sequence number was sent, last at fillerHeight.
 	isDisplaced  bool
 	fillerHeight uint64

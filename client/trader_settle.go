@@ -48,12 +48,13 @@ func (t *Trader) findFinalOutcome(ctx context.Context, unconfirmed *UnconfirmedE
 		if node, err := nodes.SelectLiveNode(ctx); err == nil && node.State == api.StateHalted {
 			consumeSequence = t.consumeSequenceOnLedger
 		}
-		if err := consumeSequence(ctx, unconfirmed.Lane, unconfirmed.Sequence); err != nil {
-			return nil, err
+		if consumeErr := consumeSequence(ctx, unconfirmed); consumeErr == nil {
+			status, err = readConfirmed(ctx, nodes, ledgerPath, func(status *api.LedgerTransaction) (string, bool) {
+				return fmt.Sprint(status.IncludedHeight), status.Status != api.TransactionPending
+			})
+		} else if status, err = readConfirmed(ctx, t.Client(), ledgerPath, describeInclusion); err != nil || !status.Final || status.IncludedHeight == 0 {
+			return nil, consumeErr
 		}
-		status, err = readConfirmed(ctx, nodes, ledgerPath, func(status *api.LedgerTransaction) (string, bool) {
-			return fmt.Sprint(status.IncludedHeight), status.Status != api.TransactionPending
-		})
 	}
 	if err != nil || status.IncludedHeight == 0 {
 		return nil, err
@@ -72,8 +73,9 @@ func describeInclusion(status *api.LedgerTransaction) (result string, isDecided 
 	return fmt.Sprint(status.Final, status.IncludedHeight), true
 }
 
-// consumeSequence returns nil once a final block holds any transaction with the given sequence number.
-func (t *Trader) consumeSequence(ctx context.Context, laneIndex uint8, sequence uint64) error {
+// consumeSequence returns nil once a final block holds any transaction with the sequence number of unconfirmed.
+func (t *Trader) consumeSequence(ctx context.Context, unconfirmed *UnconfirmedError) error {
+	laneIndex, sequence := unconfirmed.Lane, unconfirmed.Sequence
 	for {
 		var candidate *entry
 		getLane := func(tracked *tracker) *lane { return &tracked.accounts[t.keyAddress].lanes[laneIndex] }
@@ -100,7 +102,9 @@ func (t *Trader) consumeSequence(ctx context.Context, laneIndex uint8, sequence 
 		}
 		_, err = candidate.submission.WaitFinal(ctx)
 		refused, isRefused := errors.AsType[*RefusedError](err)
-		isConsumed := err == nil || (isRefused && (refused.Code == ledger.SubmitSequenceConsumed || refused.Code == ledger.SubmitSequenceConflict))
+		// A filler fails at its first refusal, whether or not the cause is final.
+		isConsumed := err == nil ||
+			(isRefused && !candidate.isFiller && (refused.Code == ledger.SubmitSequenceConsumed || refused.Code == ledger.SubmitSequenceConflict))
 		// No second node has confirmed the end of an order or a cancel, so a no-op follows it.
 		if isConsumed && (len(t.client.nodes.urls) == 1 || isPayment(candidate)) {
 			return nil

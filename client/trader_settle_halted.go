@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -17,9 +18,9 @@ const (
 
 // consumeSequenceOnLedger is consumeSequence for halted nodes. They apply no block, so they never report the outcome of a
 // no-op, but they still forward transactions and queries to the ledger.
-func (t *Trader) consumeSequenceOnLedger(ctx context.Context, laneIndex uint8, sequence uint64) error {
-	nodes := t.getRetryingClient()
-	var consumedPeriod refusalPeriod
+func (t *Trader) consumeSequenceOnLedger(ctx context.Context, unconfirmed *UnconfirmedError) error {
+	nodes, laneIndex, sequence := t.getRetryingClient(), unconfirmed.Lane, unconfirmed.Sequence
+	var deadlineHeight uint64
 	for {
 		account, err := readConfirmed(ctx, nodes, formatLedgerAccountPath(t.keyAddress)+"?fresh=true", func(account *api.LedgerAccount) (string, bool) {
 			return fmt.Sprint(account.Height, account.Exists, account.AuthorityVersion, account.Sequences[laneIndex], account.PendingSequences[laneIndex]), true
@@ -27,28 +28,42 @@ func (t *Trader) consumeSequenceOnLedger(ctx context.Context, laneIndex uint8, s
 		if err != nil {
 			return err
 		}
-		if account.Sequences[laneIndex] <= sequence {
-			consumedPeriod = refusalPeriod{}
+		if account.Sequences[laneIndex] <= unconfirmed.Sequence {
+			sequence = unconfirmed.Sequence
+		}
+		var status *api.LedgerTransaction
+		if account.Sequences[laneIndex] > unconfirmed.Sequence {
+			status, err = findIncludedTransaction(ctx, nodes, unconfirmed.TransactionID, t.signUnsaltedNoOp(account, laneIndex, sequence).ComputeID())
+			if err != nil || (status != nil && status.Final) {
+				return err
+			}
+		}
+		if status == nil && account.Sequences[laneIndex] > sequence {
+			// Another transaction has an unknown id and block, so only a final no-op after it shows its finality.
+			sequence, deadlineHeight = account.PendingSequences[laneIndex], cmp.Or(deadlineHeight, account.Height+proofBlocksMax)
+		}
+		if status == nil {
+			if sequence != unconfirmed.Sequence && account.Height >= deadlineHeight {
+				return fmt.Errorf("another transaction has sequence number %d, but %d blocks have included no no-op after it", unconfirmed.Sequence, proofBlocksMax)
+			}
 			if err := t.offerNoOps(ctx, account, laneIndex, sequence); err != nil {
 				return err
-			}
-		} else {
-			target := formatLedgerTransactionPath(t.signUnsaltedNoOp(account, laneIndex, sequence).ComputeID())
-			noOp, err := readConfirmed(ctx, nodes, target, describeInclusion)
-			if err != nil || noOp.Final {
-				return err
-			}
-			// Another transaction has an unknown id, so only the blocks since it was first seen show its finality.
-			if noOp.IncludedHeight != 0 {
-				consumedPeriod = refusalPeriod{}
-			} else if consumedPeriod.recordRefusal(ledger.SubmitSequenceConsumed, account.Height) {
-				return nil
 			}
 		}
 		if err := sleep(ctx, max(t.sender.blockInterval/ledgerPollsPerBlock, t.sender.options.PollInterval)); err != nil {
 			return err
 		}
 	}
+}
+
+// findIncludedTransaction returns the status of the first of ids that a block includes, or nil.
+func findIncludedTransaction(ctx context.Context, nodes *Client, ids ...ledger.Hash) (*api.LedgerTransaction, error) {
+	for _, id := range ids {
+		if status, err := readConfirmed(ctx, nodes, formatLedgerTransactionPath(id), describeInclusion); err != nil || status.IncludedHeight != 0 {
+			return status, err
+		}
+	}
+	return nil, nil
 }
 
 // offerNoOps submits a no-op for each unused sequence number up to lastSequence. It stops at one that the Trader is delivering.

@@ -146,3 +146,16 @@ func TestSettlementOnAHaltedExchangeWaitsForTheFinalityOfAnotherTransaction(t *t
 		h.expectRefusalAfter(2+ledger.FinalityDepth, getError)
 	})
 }
+
+func TestSettlementOnAHaltedExchangeWaitsForAnotherTransactionThatAForkDelayed(t *testing.T) {
+	runWithHaltedNodes(t, func(t *testing.T, h *haltedNodes) {
+		h.ids = []ledger.Hash{{3}}
+		getError := h.startSettlement(0)
+		h.produceBlocks(1)
+		for range 2 {
+			h.updateLedger(func() { h.height, h.includedHeights = h.height+2, []uint64{h.height + 2} })
+		}
+		h.expectRefusalAfter(1+ledger.FinalityDepth, getError)
+		require.Equal(t, 2, len(h.ids))
+	})
+}

@@ -8,8 +8,8 @@ once the wallet had them. Neither happened with true heights. This broke C4 and 
 
 **Cause:** Two nodes had to give the same code, but the height of the last answer alone made a conflict or an expiry final. The Go client already needs two.
 
-**Fix:** With several nodes, two must report such a height. A conflict counts from the second lowest height at which a node first reported it. A stale node's answer
-is ignored; it used to restart the count. In the script that showed the bug, the transfer now succeeds, and the deposit fails through a no-op and never executes.
+**Fix:** With several nodes, two must report a height that makes the expiry final, or call the conflict final (RECORD-60).
+In the script that showed the bug, the transfer now succeeds, and the deposit fails through a no-op and never executes.
 
 **Cost:** One more request and retry delay, at most 4 s by default, before such a failure. If one of two nodes is lost first, the call throws `OutcomeUnknown`.
 

@@ -28,6 +28,8 @@ func (s *Server) findProgress(ctx context.Context, current *transactionWait) (*a
 		state = s.gateway.Forwarder.FindState(current.id)
 	}
 	current.isPolled = false
+	// This precedes the search of the index, which shows whether the transaction itself has consumed its number since the refusal.
+	isRefusalFinal := state.Stage == api.StageRefused && s.isRefusalFinal(current, state.Result.Code)
 	if state.Stage != api.StageRefused && s.isTransferOnHaltedNode(current) {
 		current.isPolled = true
 		return s.pollProgressOnLedger(ctx, current, state.Stage), nil
@@ -52,11 +54,24 @@ func (s *Server) findProgress(ctx context.Context, current *transactionWait) (*a
 	case api.StageMempool:
 		return progress, nil
 	case api.StageRefused:
-		progress.Refusal = &api.Refusal{Code: state.Result.Code, Message: state.Result.Message}
+		progress.Refusal = &api.Refusal{Code: state.Result.Code, Message: state.Result.Message, Final: isRefusalFinal}
 		return progress, nil
 	default:
 		return s.findProgressInHistory(ctx, current, state.IncludedHeight)
 	}
+}
+
+// isRefusalFinal reports whether a final block holds the cause of the refusal of current with code.
+func (s *Server) isRefusalFinal(current *transactionWait, code ledger.SubmitCode) bool {
+	if current.receipt == nil || (code != ledger.SubmitSequenceConsumed && code != ledger.SubmitWrongAuthority) {
+		return false
+	}
+	transaction := &current.receipt.GetTransaction().Signed.Transaction
+	sequence, authorityVersion := s.gateway.Accounts.GetFinalCounters(transaction.Sender, transaction.Lane)
+	if code == ledger.SubmitSequenceConsumed {
+		return sequence > transaction.Sequence
+	}
+	return sequence <= transaction.Sequence && authorityVersion > transaction.AuthorityVersion
 }
 
 // mayBeInOldBlock reports whether the queued transaction of current may repeat one that has left the index.

@@ -61,3 +61,22 @@ func TestResubmissionOfTransactionThatHistoryLacks(t *testing.T) {
 		}
 	})
 }
+
+func TestRefusalIsFinalOnlyWithTheBlockOfTheOtherTransaction(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		n.server.gateway.Activate()
+		n.publishSigned()
+		head := n.GetStatus().Head
+		n.server.gateway.Accounts.Load(&ledgerapi.AccountTable{
+			Block: ledger.BlockRef{Height: head.Height, Hash: head.BlockHash}, Accounts: []ledgerapi.AccountState{{Address: seller}},
+		})
+		n.base.code.Store(ledger.SubmitSequenceConsumed)
+		n.publishSigned(signSellerOperation(0, protocol.NoOp{}))
+		for depth := range ledger.FinalityDepth + 1 {
+			response := n.startSubmission(api.StageFinal, signSellerOperation(0, protocol.ClaimFees{}))
+			update := response.expectUpdate(2*ledgerRoundTrip, api.StageRefused)
+			require.Equal(t, depth == ledger.FinalityDepth, update.Transactions[0].Refusal.Final)
+			n.publishSigned()
+		}
+	})
+}

@@ -79,10 +79,35 @@ test.each([
   fixture.gateways.heightOffsets.push(...offsets);
   const submission = await fixture.signPayment();
   fixture.ledger.addForeignTransaction(0);
-  await fixture.advanceBlocks(3);
+  await fixture.advanceBlocks(2);
   expect(submission.state.status).toBe("pending");
-  await fixture.advanceBlocks(3);
+  await fixture.advanceBlocks(2);
   expect(submission.state).toMatchObject({ status: "failed", error: { code: "sequence_consumed" } });
+});
+
+test.each([1, 3])("with %i gateways, a payment outlasts a conflict that forks move and then drop", async (count) => {
+  const fixture = new Fixture(new FakeLedger(), count);
+  const submission = await fixture.signPayment();
+  for (let index = 0; index < 3; index++) {
+    fixture.ledger.addForeignTransaction(0);
+    fixture.ledger.produceBlocks(1);
+    await fixture.advanceBlocks(1);
+    expect(submission.state.status).toBe("pending");
+    fixture.ledger.forkChain(2);
+  }
+  await fixture.advanceBlocks(5);
+  expect(submission.state.status).toBe("final");
+});
+
+test("a conflict whose finality no gateway states ends the call as unconfirmed", async () => {
+  const fixture = new Fixture(new FakeLedger(), 2);
+  fixture.ledger.omitsRefusalFinality = true;
+  const submission = await fixture.signPayment();
+  fixture.ledger.addForeignTransaction(0);
+  await fixture.advanceBlocks(6);
+  await vi.advanceTimersByTimeAsync(30_000);
+  expect(submission.state.status).toBe("pending");
+  expect(submission.unconfirmedCause).toContain("the ledger refused");
 });
 
 test("stale gateways neither hasten nor prevent the failure of a payment that has lost its sequence number", async () => {
@@ -91,9 +116,9 @@ test("stale gateways neither hasten nor prevent the failure of a payment that ha
   fixture.gateways.faults.push("stale", "stale");
   const submission = await fixture.signPayment();
   fixture.ledger.addForeignTransaction(0);
-  await fixture.advanceBlocks(3);
+  await fixture.advanceBlocks(2);
   expect(submission.state.status).toBe("pending");
-  await fixture.advanceBlocks(3);
+  await fixture.advanceBlocks(2);
   expect(submission.state).toMatchObject({ status: "failed", error: { code: "sequence_consumed" } });
 });
 

@@ -21,6 +21,8 @@ export class FakeLedger {
   /** Returns the code with which the ledger refuses a new transaction with this sequence number, by default unless it is a no-op. */
   findRefusal: ((sequence: number) => string | undefined) | undefined;
   refusesNoOps = false;
+  /** Imitates the gateways of an earlier release. */
+  omitsRefusalFinality = false;
   readonly #events = new EventEmitter().setMaxListeners(0);
   readonly submitted: string[] = [];
   readonly #blocks: Transaction[][] = [];
@@ -106,9 +108,10 @@ export class FakeLedger {
       return { id, stage: final ? "final" : "included", outcome };
     }
     const code = forwards ? this.#admitTransaction(transaction) : "accepted";
+    const final = transaction.sequence < this.#blocks.slice(0, -2).flat().length;
     return ["accepted", "already_pending"].includes(code)
       ? { id, stage: "mempool" }
-      : { id, stage: "refused", refusal: { code } };
+      : { id, stage: "refused", refusal: this.omitsRefusalFinality ? { code } : { code, final } };
   }
 
   #admitTransaction(transaction: Transaction): string {

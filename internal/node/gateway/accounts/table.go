@@ -100,3 +100,29 @@ func (t *Table) GetAccount(address ledger.Address) (account ledger.Account, isKn
 	}
 	return account, exists || t.state.IsComplete
 }
+
+// GetFinalCounters returns the next sequence number of a lane, and the account's authority version, after the last final
+// block. Both are 0 if the table lacks the account or a block that is not final.
+func (t *Table) GetFinalCounters(address ledger.Address, lane uint8) (sequence, authorityVersion uint64) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	if t.state == nil || len(t.recent) < ledger.FinalityDepth || t.recent[len(t.recent)-1].block != t.state.Block {
+		return 0, 0
+	}
+	index, exists := t.state.indexes[address]
+	if !exists {
+		return 0, 0
+	}
+	sequence, authorityVersion = t.state.Accounts[index].Sequences[lane], t.state.Accounts[index].AuthorityVersion
+	for _, changes := range t.recent[len(t.recent)-ledger.FinalityDepth:] {
+		for _, transaction := range changes.transactions {
+			if transaction.lane == lane && transaction.sender == address {
+				sequence--
+			}
+			if transaction.setsAuthority && transaction.sender == address {
+				authorityVersion--
+			}
+		}
+	}
+	return sequence, authorityVersion
+}

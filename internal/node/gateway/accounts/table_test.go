@@ -142,3 +142,40 @@ func TestIncompleteTableAnswersOnlyForItsAccounts(t *testing.T) {
 		}
 	}
 }
+
+func TestFinalCountersEqualThoseOfTheFinalBlockAcrossForks(t *testing.T) {
+	f := newFixture(t, 5)
+	address, chain := f.getAddress(0), map[uint64]*ledger.Block{}
+	f.table.Load(f.ledger.CopyAccountTable())
+	for height := uint64(1); height <= 60; height++ {
+		var blocks []*ledgersim.Block
+		if height > 3 && f.random.IntN(3) == 0 {
+			blocks = f.produceFork(1 + f.random.IntN(ledger.FinalityDepth))
+		} else {
+			blocks = append(blocks, f.produceBlock())
+		}
+		f.addBlocks(blocks...)
+		for _, block := range blocks {
+			chain[block.Height] = require.Value(ledger.DecodeBlock(block.Encoded))
+		}
+		var expectedSequence, expectedVersion uint64
+		for index := range ledger.ComputeFinalHeight(height) {
+			for _, included := range chain[index+1].Transactions {
+				if included.Sender == address && included.Lane == 1 {
+					expectedSequence = included.Sequence + 1
+				}
+				if included.Sender == address && included.Operations[len(included.Operations)-1].Authority != nil {
+					expectedVersion = included.AuthorityVersion + 1
+				}
+			}
+		}
+		sequence, authorityVersion := f.table.GetFinalCounters(address, 1)
+		require.Equal(t, []uint64{expectedSequence, expectedVersion}, []uint64{sequence, authorityVersion})
+	}
+
+	// A table above the node's head reflects a block whose transactions it does not know.
+	f.produceBlock()
+	f.table.Load(f.ledger.CopyAccountTable())
+	sequence, authorityVersion := f.table.GetFinalCounters(address, 1)
+	require.Equal(t, []uint64{0, 0}, []uint64{sequence, authorityVersion})
+}

@@ -76,8 +76,8 @@ export class TrackedTransaction {
   #reported: wire.TransactionProgress | undefined;
   /** The code of each node's last refusal. */
   readonly #refusingUrls = new Map<string, string>();
-  /** By URL, the first and the last height at which a node has said that a block holds the sequence number. */
-  readonly #conflictHeights = new Map<string, { first: number; last: number }>();
+  /** The nodes which have said that a final block holds another transaction with the sequence number. */
+  readonly #finalConflictUrls = new Set<string>();
   /** The nodes that have refused the transaction with its expiry height in a final block. */
   readonly #expiryUrls = new Set<string>();
   /** The highest block that a node has reported, and when. */
@@ -122,7 +122,6 @@ export class TrackedTransaction {
     if (stage !== "queued") {
       this.mayBeHeld = true;
       this.#refusingUrls.clear();
-      this.#conflictHeights.clear();
     }
     if (outcome) this.#applyClaim({ url, stage, outcome });
     else if (!isLagging) this.#revokeOutcome(stage);
@@ -208,16 +207,8 @@ export class TrackedTransaction {
     return "change_node";
   }
 
-  /** Takes the quorum-th lowest and highest heights, so that fewer than quorum nodes cannot lengthen the conflict. */
-  #isConflictFinal(quorum: number): boolean {
-    const ranges = [...this.#conflictHeights.values()];
-    const firstHeight = ranges.map(({ first }) => first).sort((left, right) => left - right)[quorum - 1] ?? Infinity;
-    // The other transaction may be in a block that the node had yet to apply.
-    return ranges.filter(({ last }) => last > firstHeight + FINALITY_DEPTH).length >= quorum;
-  }
-
   /** A reported failure invites the caller to sign again, so it needs two nodes if there are two. */
-  #applyRefusal(url: string, { height, stale }: wire.SubmissionUpdate, refusal?: wire.Refusal): TrackerAction {
+  #applyRefusal(url: string, { height }: wire.SubmissionUpdate, refusal?: wire.Refusal): TrackerAction {
     const { code = "refused", message } = refusal ?? {};
     const { id, sequence, expiryHeight, isNoOp } = this.submission.record;
     // The client returns to a node only after the others have failed.
@@ -228,11 +219,10 @@ export class TrackedTransaction {
     // Nothing relies on the failure of a no-op.
     if (isNoOp && (isConfirmed || isRepeated)) return error;
     const quorum = Math.min(2, this.nodeCount);
-    const first = this.#conflictHeights.get(url)?.first ?? height;
-    if (code !== "sequence_consumed") this.#conflictHeights.clear();
-    else if (!stale) this.#conflictHeights.set(url, { first, last: height });
+    // The age of a conflict does not show its finality, because each fork can move the other transaction to a higher block.
+    if (code === "sequence_consumed" && refusal?.final) this.#finalConflictUrls.add(url);
     if (height >= expiryHeight + FINALITY_DEPTH) this.#expiryUrls.add(url);
-    if (isConfirmed && this.#isConflictFinal(quorum)) {
+    if (isConfirmed && this.#finalConflictUrls.size >= quorum) {
       const cause = `lost sequence number ${sequence} to another transaction`;
       return new TransactionFailed(`transaction ${id} ${cause} and had no effect`, code);
     }

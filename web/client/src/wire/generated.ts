@@ -1128,6 +1128,8 @@ export interface components {
     Refusal: {
       /** @example insufficient_funds */
       code: string;
+      /** @description A final block has given its sequence number to another transaction, or has ended its authority version. No copy can execute. */
+      final?: boolean;
       message: string;
     };
     Rejection: {
