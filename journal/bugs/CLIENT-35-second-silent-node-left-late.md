@@ -8,7 +8,8 @@
 
 **Fix:** The margin still grows, because an overloaded gateway's late lines look like silence, but only until the whole wait is 6.5 s.
 
-**Cost:** A call that has met several silent nodes waits at most 6.5 s for a first line, instead of 9 s.
+**Cost:** A call that has met several silent nodes waits at most 6.5 s for a first line, instead of 9 s. In the overload of [API-63](API-63-overloaded-node-left-late.md), 2fe7246 completed
+54,158 and 56,704 calls, and a build with this and later fixes 59,888 and 51,355. That is within the noise.
 
 **Test:** `TestEachNodeThatGoesSilentAfterALineIsLeftInTime`, which fails without the fix.
 
