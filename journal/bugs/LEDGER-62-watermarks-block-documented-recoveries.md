@@ -4,6 +4,10 @@
 
 **Cause.** The watermarks recorded entries of the branch that the operator had given up, in the first case only an empty one of a higher term. The runbook did not say to delete them.
 
-**Change.** It says so now. The tester's controls, which delete them, pass. The code is unchanged, so there is no new test.
+**Fix.** If no block has followed a confirmation by disks alone, a recovery compares only the watermark's index with the directory's applied one.
+The second refusal stays, because it protects blocks that those replicas did publish. There the runbook was wrong, and now says to delete the watermarks.
+It also says so for the first case, because a directory that is ahead by fewer entries than the empty ones is still refused.
 
-**Not tried.** A watermark that distinguishes empty entries from blocks would avoid the first deletion. The second refusal protects blocks that those replicas did publish.
+**Cost.** In that state, a recovery no longer compares the terms.
+
+**Tests.** `TestRecoveryIgnoresTheEmptyEntriesOfALeaderThatPublishedNoBlock`. The tester's first script passes. The second passes only with the runbook's new step.

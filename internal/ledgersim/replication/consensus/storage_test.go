@@ -142,3 +142,16 @@ func TestChainThatIsAheadOfTheLogHasAnEmptyTail(t *testing.T) {
 	r.applied.Index, r.watermark = 9, consensus.Watermark{}
 	require.Equal(t, 0, len(require.Value(r.openStorage().ExportTail(r.applied))))
 }
+
+func TestRecoveryIgnoresTheEmptyEntriesOfALeaderThatPublishedNoBlock(t *testing.T) {
+	for _, test := range []struct {
+		index                   uint64
+		awaitsHeads, isAccepted bool
+	}{{appliedEntry.Index, true, true}, {appliedEntry.Index, false, false}, {appliedEntry.Index + 1, true, false}} {
+		r := newStoredReplica(t)
+		r.watermark = consensus.Watermark{Committed: store.Position{Index: test.index, Term: 9}, AwaitsHeads: test.awaitsHeads}
+		_, err := r.openStorage().Recover(0)
+		require.Equal(t, test.isAccepted, err == nil)
+		require.Equal(t, test.isAccepted, r.watermark.Committed == appliedEntry)
+	}
+}
