@@ -1,4 +1,4 @@
-import { expect, test, vi } from "vitest";
+import { expect, onTestFinished, test, vi } from "vitest";
 import { OrderPause, PAUSES_PER_NODE_MAX } from "../src/node/order-pause.js";
 import { waitForDelay } from "../src/node/retry.js";
 import { SubmissionTracker } from "../src/node/tracker.js";
@@ -83,6 +83,26 @@ test.each([
   expect(submission.state.status).toBe("pending");
   await fixture.advanceBlocks(2);
   expect(submission.state).toMatchObject({ status: "failed", error: { code: "sequence_consumed" } });
+});
+
+test.each([2, 3, 4])("%i conflicts whose retries alternate on as many gateways all fail", async (count) => {
+  // Without jitter the retries keep their order, so the pool completes a rotation between two of one payment.
+  const randomSpy = vi.spyOn(Math, "random").mockReturnValue(0.5);
+  onTestFinished(() => randomSpy.mockRestore());
+  const fixture = new Fixture(new FakeLedger(), count);
+  const signer = new Fixture();
+  for (let sequence = 0; sequence < count; sequence++) {
+    await signer.signPayment();
+    fixture.ledger.addForeignTransaction(sequence);
+  }
+  const submissions = [];
+  for (const record of signer.records) {
+    submissions.push(fixture.tracker.trackRecord(record));
+    await vi.advanceTimersByTimeAsync(20);
+  }
+  await fixture.advanceBlocks(4);
+  const expected = Array(count).fill({ status: "failed", error: { code: "sequence_consumed" } });
+  expect(submissions.map(({ state }) => state)).toMatchObject(expected);
 });
 
 test.each([1, 3])("with %i gateways, a payment outlasts a conflict that forks move and then drop", async (count) => {

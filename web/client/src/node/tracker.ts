@@ -126,9 +126,13 @@ export class SubmissionTracker {
     if (this.#sendTimer === undefined) this.#scheduleSend(0);
   }
 
-  #queueAfterDelay(transaction: TrackedTransaction, delayMs: number): void {
+  /** The retry avoids refusingUrl, which other transactions may have selected again during delayMs. */
+  #queueAfterDelay(transaction: TrackedTransaction, delayMs: number, refusingUrl?: string): void {
     if (!this.#isTracked(transaction)) return;
-    transaction.retryTimer = setTimeout(() => this.#queueTransaction(transaction), delayMs);
+    transaction.retryTimer = setTimeout(() => {
+      if (refusingUrl !== undefined) this.pool.reportFailure(refusingUrl);
+      this.#queueTransaction(transaction);
+    }, delayMs);
   }
 
   async #checkAndQueue(transaction: TrackedTransaction): Promise<void> {
@@ -245,7 +249,7 @@ export class SubmissionTracker {
         this.#queueTransaction(transaction);
       } else if (action === "retry_refusal") {
         this.pool.reportFailure(url);
-        this.#queueAfterDelay(transaction, computeRetryDelayMs(this.options, transaction.refusalCount));
+        this.#queueAfterDelay(transaction, computeRetryDelayMs(this.options, transaction.refusalCount), url);
       } else if (action === "abandon") {
         void this.#replaceTransaction(transaction);
       } else if (action === "await_confirmation") {
