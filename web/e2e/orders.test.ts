@@ -237,3 +237,28 @@ test("an own order that is replaced between two pages of the list is not crossed
   await app.page.getByRole("dialog").or(app.findActivity("Buy 4.000 ASH")).waitFor();
   expect(await app.page.getByRole("dialog", { name: "Check this order" }).count()).toBe(1);
 });
+
+test("a list of own orders whose pages kept spanning blocks is read again without a change of the account", async () => {
+  const key = devnet.deriveTraderKey(8);
+  const client = devnet.createClient(key);
+  await devnet.stepUntilSettled(client.createOrders(buildAsks("ORE/USD", 501, 0.501)));
+  await devnet.stepUntilSettled(client.deposit("USD", "10", null, { allowStalled: true }));
+  await devnet.stepUntilSettled(client.waitUntilFinal());
+  const app = await openPageWithKey(devnet.nodeUrl, key);
+  let [spansBlocks, passCount] = [true, 0];
+  const isSecondPage = (url: URL): boolean => url.searchParams.has("cursor") && /ORE.+USD/.test(url.search);
+  await app.page.route(isSecondPage, async (route) => {
+    if (!spansBlocks) return route.continue();
+    spansBlocks = ++passCount < 3;
+    await route.fulfill({ json: { ...(await (await route.fetch()).json()), block_hash: "0".repeat(64) } });
+  });
+  await app.openMarket("ORE/USD");
+  await expect.poll(() => passCount).toBe(3);
+  await app.fillFields({ Price: "0.5", Amount: "4" });
+  // Without blocks the page stops being current, which causes the same warning.
+  const warning = app.page.getByText("cannot fully check");
+  await expect.poll(() => devnet.produceBlock().then(() => warning.count()), { interval: 1000 }).toBe(0);
+  await app.findButton("Buy ORE").click();
+  await app.page.getByRole("dialog").or(app.findActivity("Buy 4.000 ORE")).waitFor();
+  expect(await app.page.getByRole("dialog").count()).toBe(0);
+});

@@ -22,30 +22,32 @@ export interface Query<T> {
 }
 
 /** When data is read again, apart from after a gap in the stream, and once a record in it has become final. */
-export interface Schedule {
+export interface Schedule<T = unknown> {
   /** After each block or fork that changes this account. */
   account?: string;
   /** After a block, but no sooner than the time of this many blocks after the last read. */
   intervalBlocks?: number;
   /** Whenever this number changes. */
   revision?: number;
+  /** With the backoff of a failed read, if this returns true for the data. Its identity must be stable. */
+  needsRetry?: (data: T) => boolean;
 }
 
 /**
  * Loads data now, and again by schedule. Views never patch what they hold, so a fork or a missed
  * message needs no special case. A result for earlier dependencies is never returned.
  */
-export function useQuery<T>(loadData: () => Promise<T>, dependencies: unknown[], schedule: Schedule): Query<T> {
+export function useQuery<T>(loadData: () => Promise<T>, dependencies: unknown[], schedule: Schedule<T>): Query<T> {
   // eslint-disable-next-line react-hooks/exhaustive-deps -- The rule checks the callers of useQuery instead.
   const loader = useCallback(loadData, dependencies);
   const [state, setState] = useState<Query<T> & { loader?: unknown }>({});
-  const { account, intervalBlocks, revision } = schedule;
+  const { account, intervalBlocks, revision, needsRetry } = schedule;
   useEffect(
     () =>
-      startQuery(loader, { account, intervalBlocks }, (result) =>
+      startQuery(loader, { account, intervalBlocks, needsRetry }, (result) =>
         setState((previous) => ({ ...(previous.loader === loader && previous), ...result, loader })),
       ),
-    [loader, account, intervalBlocks, revision],
+    [loader, account, intervalBlocks, revision, needsRetry],
   );
   return state.loader === loader ? state : {};
 }
@@ -53,7 +55,7 @@ export function useQuery<T>(loadData: () => Promise<T>, dependencies: unknown[],
 /** Returns the function that stops the query. */
 export function startQuery<T>(
   loadData: () => Promise<T>,
-  schedule: Schedule,
+  schedule: Schedule<T>,
   onResult: (result: Query<T>) => void,
 ): () => void {
   let [isStopped, isDeferred, failureCount, loadTimeMs] = [false, false, 0, Infinity];
@@ -70,9 +72,10 @@ export function startQuery<T>(
     );
     if (isStopped) return;
     provisional = findProvisionalParts(result.data);
-    failureCount = result.error ? failureCount + 1 : 0;
+    const hasFailed = result.error || (result.data !== undefined && schedule.needsRetry?.(result.data));
+    failureCount = hasFailed ? failureCount + 1 : 0;
     // A node that becomes live again raises reloadRevision.
-    if (result.error && isLive.value) reloadTimer = window.setTimeout(requestReload, computeRetryDelayMs(failureCount));
+    if (hasFailed && isLive.value) reloadTimer = window.setTimeout(requestReload, computeRetryDelayMs(failureCount));
     onResult(result);
     if (hasNewFinalRecord()) requestReload();
   };

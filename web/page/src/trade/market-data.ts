@@ -16,7 +16,7 @@ const ORDER_PAGE_SIZE = 500;
 const ORDER_PAGE_COUNT_MAX = 6;
 const ORDER_PASS_COUNT_MAX = 3;
 
-type OrderPage = Pick<wire.Page<wire.Order>, "items" | "next_cursor">;
+type OrderPage = Pick<wire.Page<wire.Order>, "items" | "next_cursor"> & { isInterrupted?: boolean };
 
 /** What the page knows of one market. */
 export interface MarketData {
@@ -86,10 +86,15 @@ function useOwnOrders(address: string | undefined, symbol: string): Query<OrderP
   const account = portfolio?.next_cursor ? address : undefined;
   const read = useQuery(async () => (account ? listOrders(account, symbol) : undefined), [account, symbol], {
     account,
+    needsRetry: isListInterrupted,
   });
   if (!address) return { data: { items: [] } };
   const items = portfolio?.open_orders.filter(({ market }) => market === symbol);
   return { data: read.data ?? (items && { items, next_cursor: portfolio?.next_cursor }), error: error ?? read.error };
+}
+
+function isListInterrupted(orders: OrderPage | undefined): boolean {
+  return orders?.isInterrupted === true;
 }
 
 /** Joins up to ORDER_PAGE_COUNT_MAX pages of one block's open orders. The result has the cursor of the last page. */
@@ -102,7 +107,8 @@ async function listOrders(address: string, market: string, passCount = 1): Promi
     blockHash ??= page.block_hash;
     // A replacement moves an order to the first page, so the pages of two blocks may omit it.
     if (page.block_hash !== blockHash) {
-      return passCount < ORDER_PASS_COUNT_MAX ? listOrders(address, market, passCount + 1) : joined;
+      if (passCount < ORDER_PASS_COUNT_MAX) return listOrders(address, market, passCount + 1);
+      return { ...joined, isInterrupted: true };
     }
     joined.items.push(...page.items);
     joined.next_cursor = page.next_cursor;
