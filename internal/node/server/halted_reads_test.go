@@ -67,6 +67,48 @@ func TestHaltedNodeSendsItsHeartbeatsWhileTheLedgerIsSilent(t *testing.T) {
 	})
 }
 
+func TestHaltedNodeFollowsATransferThatItsForwarderKeepsQueued(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		n.status.Store(&NodeStatus{State: api.StateHalted})
+		n.base.code.Store(ledger.SubmitMempoolFull)
+		transfer := signSellerTransfer(buyer)
+		response := n.startSubmission(api.StageFinal, transfer)
+		response.expectUpdate(firstUpdateDelay, api.StageQueued)
+		expectStages := func(state ledgerapi.TransactionState, expected ...api.Stage) {
+			t.Helper()
+			n.ledger.statuses.Store(transfer.ComputeID(), ledgerapi.TransactionStatus{State: state, Height: 7})
+			var actual []api.Stage
+			for startTime, isOpen := time.Now(), true; isOpen && time.Since(startTime) <= 2*ledgerPollInterval; {
+				update := readNext[api.SubmissionUpdate](response)
+				for _, progress := range update.Transactions {
+					actual = append(actual, progress.Stage)
+				}
+				isOpen = update.NextUpdateMs != 0
+			}
+			require.Equal(t, expected, actual)
+		}
+		expectStages(ledgerapi.StateUnknown)
+		expectStages(ledgerapi.StateIncluded, api.StageIncluded)
+		expectStages(ledgerapi.StateFinal, api.StageFinal)
+	})
+}
+
+func TestHaltedNodeIgnoresAnUnknownStatusThatMayPrecedeTheSubmission(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		n.status.Store(&NodeStatus{State: api.StateHalted})
+		ctx, cancel := context.WithCancel(newClientContext(t, "client"))
+		defer cancel()
+		current := &transactionWait{id: ledger.Hash{1}, reportChange: func() {}}
+		current.stage = api.StageQueued
+		n.server.startLedgerQuery(ctx, current, ledgerPollInterval)
+		require.Equal(t, api.StageQueued, n.server.pollProgressOnLedger(ctx, current, api.StageQueued).Stage)
+		for _, expected := range []api.Stage{api.StageMempool, api.StageUnknown} {
+			time.Sleep(ledgerPollInterval + time.Second)
+			require.Equal(t, expected, n.server.pollProgressOnLedger(ctx, current, api.StageMempool).Stage)
+		}
+	})
+}
+
 // silentStatusLedger answers no query for a transaction before answerTime.
 type silentStatusLedger struct {
 	Ledger

@@ -163,22 +163,23 @@ const ledgerPollInterval = 3 * time.Second
 // pollProgressOnLedger is findProgress on a halted node. It never waits for the ledger, which would delay the heartbeats.
 func (s *Server) pollProgressOnLedger(ctx context.Context, current *transactionWait, stage api.Stage) *api.TransactionProgress {
 	// The forwarder sees no blocks, so it may queue an included transaction again.
-	if stage == api.StageQueued && current.stage != api.StageIncluded {
-		current.ledgerProgress = nil // That answer may precede the next submission.
-		return &api.TransactionProgress{ID: current.id, Stage: stage}
-	}
-	if current.ledgerProgress == nil {
+	isQueued := stage == api.StageQueued && current.stage != api.StageIncluded
+	// The ledger normally answers the submission before the first update is sent.
+	if current.ledgerProgress == nil && (!isQueued || current.sentState.stage != "") {
 		s.startLedgerQuery(ctx, current, 0)
 	}
+	current.wasQueuedDuringQuery = current.wasQueuedDuringQuery || isQueued
 	select {
 	case progress := <-current.ledgerProgress:
+		mayPrecedeSubmission := current.wasQueuedDuringQuery
+		current.wasQueuedDuringQuery = isQueued
 		s.startLedgerQuery(ctx, current, ledgerPollInterval)
-		if progress != nil {
+		if progress != nil && (progress.Outcome != nil || !mayPrecedeSubmission || current.stage == api.StageIncluded) {
 			return progress
 		}
 	default:
 	}
-	if current.stage == api.StageQueued && stage == api.StageMempool {
+	if isQueued || (current.stage == api.StageQueued && stage == api.StageMempool) {
 		return &api.TransactionProgress{ID: current.id, Stage: stage}
 	}
 	return postponeOutcome(current)

@@ -136,7 +136,12 @@ func TestOnlyAHaltedNodeFollowsOnlyAWalletTransferOnTheLedger(t *testing.T) {
 		response := n.startSubmission(api.StageFinal, transactions...)
 		update := response.expectUpdate(ledgerRoundTrip, api.StageMempool, api.StageMempool, api.StageMempool)
 		setStatuses(ledgerapi.StateIncluded)
-		response.expectUpdate(computeHeartbeatDelay(update))
+		update = response.expectUpdate(computeHeartbeatDelay(update))
+		// Unlike a live node, a syncing one would pass a status query on to the ledger.
+		n.status.Store(&NodeStatus{State: api.StateSyncing})
+		for startTime := time.Now(); time.Since(startTime) <= 2*ledgerPollInterval; {
+			update = response.expectUpdate(computeHeartbeatDelay(update))
+		}
 
 		setStatuses(ledgerapi.StatePending)
 		n.status.Store(&NodeStatus{State: api.StateHalted})

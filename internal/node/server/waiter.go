@@ -51,6 +51,8 @@ type transactionWait struct {
 	reportChange func()
 	// ledgerProgress, unless nil, receives the result of the last startLedgerQuery.
 	ledgerProgress <-chan *api.TransactionProgress
+	// wasQueuedDuringQuery is set if that result may precede the forwarder's latest submission.
+	wasQueuedDuringQuery bool
 	// isPolled is set while the gateway cannot announce the changes, as when only the history has the transaction.
 	isPolled bool
 	// waitState includes unsent, and sentState is what the client has received.
