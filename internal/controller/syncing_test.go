@@ -224,3 +224,16 @@ func TestRouteThatIsNeverIdleDecidesTheStartHeightAfterADeadline(t *testing.T) {
 	}
 	n.requireState(controller.Live)
 }
+
+// TestRouteThatCatchesUpSlowlyDecidesNoStartHeight is an expected failure: NODE-66.
+func TestRouteThatCatchesUpSlowlyDecidesNoStartHeight(t *testing.T) {
+	n, relayBlockAt := newNodeBesideALiveRoute(t)
+	relayBlockAt(1)
+	stepMs := n.runAt(0) * 3 / 2 // Three quarters of the interval, which is faster than the ledger produces blocks.
+	for index := range uint64(20) {
+		relayBlockAt(index * stepMs)
+	}
+	if state := n.GetStatus().State; state != controller.Live {
+		t.Fatalf("the state is %v while the route catches up, but NODE-66 is marked as expected to fail", state)
+	}
+}
