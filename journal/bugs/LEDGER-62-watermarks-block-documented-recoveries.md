@@ -4,10 +4,11 @@
 
 **Cause.** The watermarks recorded entries of the branch that the operator had given up, in the first case only an empty one of a higher term. The runbook did not say to delete them.
 
-**Fix.** If no block has followed a confirmation by disks alone, a recovery compares only the watermark's index with the directory's applied one.
-The second refusal stays, because it protects blocks that those replicas did publish. There the runbook was wrong, and now says to delete the watermarks.
-It also says so for the first case, because a directory that is ahead by fewer entries than the empty ones is still refused.
+**Change.** The runbook now says to delete them in both cases. The code is unchanged, so without that step both refusals remain.
+The second protects blocks that those replicas did publish.
 
-**Cost.** In that state, a recovery no longer compares the terms.
+**Tried and undone.** 4c767d1 let a recovery compare only the watermark's index in the first case. That lost a final payment ([LEDGER-69](LEDGER-69-second-recovery-ignores-the-watermark.md)).
 
-**Tests.** `TestRecoveryIgnoresTheEmptyEntriesOfALeaderThatPublishedNoBlock`. The tester's first script passes. The second passes only with the runbook's new step.
+**Cost.** Once the watermarks are deleted, only the heads that the operator passes protect published blocks.
+
+**Tests.** No package test. The tester's two scripts pass on real processes if the watermarks are deleted, as the runbook says.

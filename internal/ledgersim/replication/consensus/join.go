@@ -150,10 +150,6 @@ func checkAdoption(newest, other Status) error {
 // Recover confirms a stopped replica on an operator's authority, and lets empty replicas adopt its log.
 // It begins a new incarnation of at least timeMs, and returns the new term.
 func (s *Storage) Recover(timeMs uint64) (term uint64, err error) {
-	// An outdated ledger that a node has stopped has committed only empty entries in its new terms. They must not outrank a longer chain.
-	if s.watermark.AwaitsHeads && s.watermark.Committed.Index <= s.applied.Index {
-		s.watermark.Committed = s.applied
-	}
 	status := s.GetStatus()
 	if err := checkAdoption(status, status); err != nil {
 		return 0, err

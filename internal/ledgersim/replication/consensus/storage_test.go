@@ -143,15 +143,14 @@ func TestChainThatIsAheadOfTheLogHasAnEmptyTail(t *testing.T) {
 	require.Equal(t, 0, len(require.Value(r.openStorage().ExportTail(r.applied))))
 }
 
-func TestRecoveryIgnoresTheEmptyEntriesOfALeaderThatPublishedNoBlock(t *testing.T) {
-	for _, test := range []struct {
-		index                   uint64
-		awaitsHeads, isAccepted bool
-	}{{appliedEntry.Index, true, true}, {appliedEntry.Index, false, false}, {appliedEntry.Index + 1, true, false}} {
+func TestRecoveryRefusesALongerLogThatLacksTheCommittedEntry(t *testing.T) {
+	for _, awaitsHeads := range []bool{false, true} { // A preceding recovery sets AwaitsHeads, and keeps Committed.
 		r := newStoredReplica(t)
-		r.watermark = consensus.Watermark{Committed: store.Position{Index: test.index, Term: 9}, AwaitsHeads: test.awaitsHeads}
-		_, err := r.openStorage().Recover(0)
-		require.Equal(t, test.isAccepted, err == nil)
-		require.Equal(t, test.isAccepted, r.watermark.Committed == appliedEntry)
+		committed := store.Position{Index: appliedEntry.Index - 1, Term: appliedEntry.Term + 1}
+		r.watermark = consensus.Watermark{Committed: committed, AwaitsHeads: awaitsHeads}
+		if _, err := r.openStorage().Recover(0); err == nil {
+			t.Errorf("Recover accepted a log without the entry %+v, with AwaitsHeads = %t", committed, awaitsHeads)
+		}
+		require.Equal(t, committed, r.watermark.Committed)
 	}
 }
