@@ -55,7 +55,6 @@ const (
 	kindPriceFeed         = 34
 	kindAnnounceSupport   = 35
 	kindPostSignatures    = 36
-	kindRelayHeartbeat    = 37
 )
 
 // EncodeOperation returns the payload of the ledger data operation that carries operation.
@@ -85,17 +84,14 @@ func DecodeOperation(payload []byte) (Operation, error) {
 }
 
 func readOperation(reader *codec.Reader) Operation {
-	switch kind := reader.ReadUint8(); kind {
-	case kindDelegated:
+	kind := reader.ReadUint8()
+	if kind == kindDelegated {
 		return Delegated{Account: readAddress(reader), Operation: readFields(reader, reader.ReadUint8())}
-	case kindRelayHeartbeat: // Inside Delegated it stays malformed, as in the blocks of rules versions 1 to 3.
-		return RelayHeartbeat{Attestation: ReadAttestation(reader)}
-	default:
-		return readFields(reader, kind)
 	}
+	return readFields(reader, kind)
 }
 
-// readFields reads an operation of any kind but Delegated and RelayHeartbeat, which therefore cannot nest.
+// readFields reads an operation of any kind but Delegated, which therefore cannot nest.
 func readFields(reader *codec.Reader, kind uint8) Operation {
 	switch kind {
 	case kindPlaceOrder:

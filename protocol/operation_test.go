@@ -25,7 +25,6 @@ func listSampleOperations() []protocol.Operation {
 		protocol.Approve{Candidate: ledger.Address{13}, Revoke: true},
 		protocol.Vote{Parameter: protocol.BondMin, Value: 14, ActivationHeight: 15},
 		protocol.Heartbeat{FinalHeight: 16, StateHash: ledger.Hash{17}},
-		protocol.RelayHeartbeat{Attestation: protocol.SignCheckpoint("test", protocol.Checkpoint{Height: 20}, ledger.NewPrivateKey(ledger.Seed{21}))},
 		protocol.SetEndpoint{Endpoint: "localhost:18"}, protocol.PriceFeed{Prices: []uint64{19, 0}},
 	}
 }

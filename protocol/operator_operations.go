@@ -48,10 +48,6 @@ type Heartbeat struct {
 	StateHash   ledger.Hash
 }
 
-// RelayHeartbeat (sent by an elected signer's signing key) carries an approved candidate's attestation, which counts as
-// that candidate's heartbeat. Rules versions 1 to 3 reject it.
-type RelayHeartbeat struct{ Attestation Attestation }
-
 // SetEndpoint (sent by a signing key or an owner) publishes the host:port that peers dial.
 type SetEndpoint struct{ Endpoint string }
 
@@ -114,10 +110,6 @@ func readHeartbeat(reader *codec.Reader) Heartbeat {
 	heartbeat := Heartbeat{FinalHeight: reader.ReadUint()}
 	reader.ReadFixed(heartbeat.StateHash[:])
 	return heartbeat
-}
-
-func (o RelayHeartbeat) appendTo(buffer []byte) []byte {
-	return o.Attestation.AppendTo(append(buffer, kindRelayHeartbeat))
 }
 
 func (o SetEndpoint) appendTo(buffer []byte) []byte {

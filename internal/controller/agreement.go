@@ -33,10 +33,6 @@ func (c *Controller) compareAttestations(from *peer) {
 		switch own, found := c.GetCheckpoint(attestation.Height); {
 		case !found:
 		case own == attestation.Checkpoint:
-			if own.Height > from.agreedHeight {
-				from.agreedHeight = own.Height
-				c.queueCandidateAttestation(from, attestation)
-			}
 			from.ComparedHeight, from.Agreement, from.conflicts = own.Height, Agrees, nil
 			c.updateDispute()
 		default:

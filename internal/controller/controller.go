@@ -92,9 +92,6 @@ type Controller struct {
 	peers       peerSet
 	attestation attestationSender
 	heartbeat   heartbeatSender
-	// candidateAttestation is the last attestation that was queued for a heartbeat.
-	candidateAttestation         protocol.Attestation
-	isCandidateAttestationQueued bool
 	// replacedKeySenders is indexed like Config.Keys.
 	replacedKeySenders []replacedKeySender
 	poster             poster

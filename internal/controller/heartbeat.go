@@ -22,8 +22,6 @@ type heartbeatSender struct {
 	isUnconfirmed bool
 	// isUrgent asks for an attempt ahead of the schedule.
 	isUrgent bool
-	// candidateHeartbeat, unless nil, is the protocol.RelayHeartbeat of the last attempt.
-	candidateHeartbeat protocol.Operation
 }
 
 // SetPrices overrides the default feed in the given markets; a price of 0 abstains. A change is
@@ -46,12 +44,11 @@ func (c *Controller) findOwnOperator() (*registry.Operator, *ledger.PrivateKey) 
 	return nil, nil
 }
 
-// startHeartbeat queries the sender's account if a heartbeat is due, at most once for each ledger height, and
-// once more for a candidate's attestation.
+// startHeartbeat queries the sender's account if a heartbeat is due, at most once for each ledger height.
 // It waits for a post in progress, because a heartbeat without the post is evidence of withholding.
 func (c *Controller) startHeartbeat() {
 	sender := &c.heartbeat
-	if sender.isInProgress || c.poster.key != nil || (sender.key != nil && sender.attemptHeight == c.ledgerHeight && !c.isCandidateAttestationQueued) {
+	if sender.isInProgress || c.poster.key != nil || (sender.key != nil && sender.attemptHeight == c.ledgerHeight) {
 		return
 	}
 	operator, key := c.findOwnOperator()
@@ -65,10 +62,8 @@ func (c *Controller) startHeartbeat() {
 		}
 	}
 	isScheduled := c.computeHeartbeatPeriod(key, c.ledgerHeight) > c.computeHeartbeatPeriod(key, sender.attemptHeight)
-	candidateHeartbeat := c.takeCandidateHeartbeat()
-	if isScheduled || sender.isUrgent || candidateHeartbeat != nil || key != sender.key || c.getRegistry().AwaitsConfirmation() || c.isPriceStepUnreported() {
+	if isScheduled || sender.isUrgent || key != sender.key || c.getRegistry().AwaitsConfirmation() || c.isPriceStepUnreported() {
 		*sender = heartbeatSender{priceOverrides: sender.priceOverrides, key: key, attemptHeight: c.ledgerHeight, isInProgress: true}
-		sender.candidateHeartbeat = candidateHeartbeat
 		c.queryAccount(key.Address(), c.submitHeartbeat)
 	}
 }
@@ -98,9 +93,6 @@ func (c *Controller) submitHeartbeat(account *ledger.Account) {
 	}
 	if c.config.Endpoint != "" && c.config.Endpoint != operator.Endpoint {
 		operations = append(operations, protocol.SetEndpoint{Endpoint: c.config.Endpoint})
-	}
-	if c.heartbeat.candidateHeartbeat != nil {
-		operations = append(operations, c.heartbeat.candidateHeartbeat)
 	}
 	c.submitOperations(key, account, protocol.LaneNode, operations, c.finishHeartbeat)
 }

@@ -33,8 +33,6 @@ type peer struct {
 	PeerStatus
 	// attestedHeight is the height of the last own attestation that was sent on this connection.
 	attestedHeight uint64
-	// agreedHeight is the highest height at which the peer attested the own checkpoint.
-	agreedHeight uint64
 	// uncompared holds the peer's attestations above the own final height, and conflicts its latest
 	// consecutive ones that differ from the own checkpoints. Both are oldest first.
 	uncompared []protocol.Attestation

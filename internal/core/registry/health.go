@@ -47,23 +47,16 @@ func (r *Registry) applyHeartbeat(operator *Operator, key ledger.PublicKey, hear
 	if heartbeat.FinalHeight >= r.height || heartbeat.StateHash.IsZero() {
 		return protocol.ReasonInvalidHeartbeat
 	}
-	health, lagBlocks := r.evaluateHeartbeat(heartbeat)
+	// A fork can move a heartbeat to an earlier block, so the distance may be below the usual delay.
+	lagBlocks := max(r.height-heartbeat.FinalHeight, heartbeatDelayBlocks) - heartbeatDelayBlocks
+	health := Healthy
+	if lagBlocks > r.parameters[protocol.LagBlocksMax] {
+		health = Lagging
+	} else if heartbeat.StateHash != r.recentHashes[heartbeat.FinalHeight%recentHashCount] {
+		health = Diverged
+	}
 	r.recordHeartbeat(r.modifyOperator(operator).GetKeyRecord(key), health, lagBlocks)
 	return protocol.ReasonNone
-}
-
-// evaluateHeartbeat requires heartbeat.FinalHeight < r.height.
-func (r *Registry) evaluateHeartbeat(heartbeat protocol.Heartbeat) (health Health, lagBlocks uint64) {
-	// A fork can move a heartbeat to an earlier block, so the distance may be below the usual delay.
-	lagBlocks = max(r.height-heartbeat.FinalHeight, heartbeatDelayBlocks) - heartbeatDelayBlocks
-	switch {
-	case lagBlocks > r.parameters[protocol.LagBlocksMax]:
-		return Lagging, lagBlocks
-	case heartbeat.StateHash != r.recentHashes[heartbeat.FinalHeight%recentHashCount]:
-		return Diverged, lagBlocks
-	default:
-		return Healthy, lagBlocks
-	}
 }
 
 func (r *Registry) recordHeartbeat(record *HeartbeatRecord, health Health, lagBlocks uint64) {

@@ -165,10 +165,6 @@ func (r *Registry) Apply(sender ledger.Address, operation protocol.Operation, ba
 		if sender != operator.Owner {
 			return r.applyHeartbeat(operator, operator.SigningKey, operation)
 		}
-	case protocol.RelayHeartbeat:
-		if sender != operator.Owner {
-			return r.applyRelayHeartbeat(operator, operation.Attestation)
-		}
 	case protocol.AnnounceSupport:
 		if sender != operator.Owner {
 			r.modifyOperator(operator).SupportedRulesVersion = operation.RulesVersion

@@ -20,7 +20,6 @@ type rules interface {
 	canActivateVersion(r *Registry, version uint64) bool
 	canFreeze() bool
 	recordsPosts() bool
-	acceptsRelayedHeartbeats() bool
 	// newSealRequest returns a request with the fields that differ between versions.
 	newSealRequest(r *Registry) payout.SealRequest
 	// updateSettlementCounters runs at the end of a block, and listSettlementCounters returns the counters that are state.
@@ -112,10 +111,7 @@ func (currentRules) initialize(r *Registry) {
 	r.shortfallBlocks = 0
 }
 
-func (currentRules) validateOperation(r *Registry, _ ledger.Address, operation protocol.Operation) protocol.Reason {
-	if _, isRelayed := operation.(protocol.RelayHeartbeat); isRelayed && !r.getRules().acceptsRelayedHeartbeats() {
-		return protocol.ReasonMalformedOperation
-	}
+func (currentRules) validateOperation(_ *Registry, _ ledger.Address, operation protocol.Operation) protocol.Reason {
 	if _, lacksAmount := operation.(protocol.Approve); lacksAmount {
 		return protocol.ReasonInvalidAmount
 	}

@@ -42,8 +42,6 @@ func (rulesV3) listSettlementCounters(r *Registry) []*uint64 {
 	return []*uint64{&r.missedBlocks, &r.shortfallBlocks, &r.busyBlocks}
 }
 
-func (rulesV3) acceptsRelayedHeartbeats() bool { return false }
-
 func (rulesV3) canPostponeCandidates() bool { return false }
 
 func (rulesV3) expireWithheldBond(*Registry, *Operator) {}

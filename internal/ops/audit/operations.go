@@ -103,8 +103,6 @@ func (a *Auditor) applyOperation(source *operationContext, operation protocol.Op
 		a.checkDelegation(tradeKey{operation.Account, sender})
 	case protocol.Heartbeat:
 		a.auditHeartbeat(sender, operation)
-	case protocol.RelayHeartbeat:
-		a.recordLiveness(operation.Attestation.Key.Address(), operation.Attestation.Height, true)
 	default:
 		a.Governance.applyOperation(a.getHead().Height, sender, operation)
 	}
