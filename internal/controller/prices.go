@@ -21,6 +21,10 @@ func (c *Controller) updateFeed() {
 			c.priceStepHeight = block.Height + 1
 		}
 	}
+	// While Syncing, a later block can hold a heartbeat from before the restart, which must be compared with the saved height.
+	if c.state == Live {
+		c.crossRatesHeight = max(c.crossRatesHeight, c.sampledHeight)
+	}
 }
 
 // isPriceStepUnreported reports whether the head allows a price step that the last heartbeat attempt could not take.
@@ -28,7 +32,7 @@ func (c *Controller) isPriceStepUnreported() bool {
 	return c.heartbeat.attemptHeight < c.priceStepHeight && c.priceStepHeight <= c.chain.Head().Height
 }
 
-// SampledCrossRates is the state of the price feed that no recent block holds. Height is the highest sampled block, or 0.
+// SampledCrossRates is the state of the price feed that no recent block holds. Height is the highest sampled block when last Live, or 0.
 type SampledCrossRates struct {
 	Height uint64               `json:"height"`
 	Rates  pricefeed.CrossRates `json:"rates"`
@@ -36,14 +40,14 @@ type SampledCrossRates struct {
 
 // GetCrossRates returns the value for Config.CrossRates after a restart.
 func (c *Controller) GetCrossRates() SampledCrossRates {
-	return SampledCrossRates{Height: c.sampledHeight, Rates: c.feed.CrossRates()}
+	return SampledCrossRates{Height: c.crossRatesHeight, Rates: c.feed.CrossRates()}
 }
 
 // areCrossRatesOutdated reports whether this operator sent a heartbeat over a window after the rates' last sample, as after
 // a restore from a backup. Downtime alone keeps the rates: a price moves only while a quorum runs, and that quorum has the new rate.
 func (c *Controller) areCrossRatesOutdated() bool {
 	operator, _ := c.findOwnOperator()
-	return operator != nil && c.sampledHeight != 0 && operator.HeartbeatHeight > c.sampledHeight+pricefeed.WindowBlocks
+	return operator != nil && c.crossRatesHeight != 0 && operator.HeartbeatHeight > c.crossRatesHeight+pricefeed.WindowBlocks
 }
 
 func (c *Controller) computePrices(operator *registry.Operator) []uint64 {

@@ -51,4 +51,11 @@ func TestCrossRatesSurviveARestart(t *testing.T) {
 	network.includeOperations(replaytest.SigningKey(0), protocol.Heartbeat{StateHash: ledger.Hash{1}})
 	network.produceBlocks(2 * pricefeed.WindowBlocks)
 	require.Equal(t, referenceRate, runUntilSaved())
+
+	// The heartbeat that outdates the file follows the first block that the restarted node samples.
+	network.produceBlocks(2 * pricefeed.WindowBlocks)
+	network.includeOperations(replaytest.SigningKey(0), protocol.Heartbeat{StateHash: ledger.Hash{1}},
+		protocol.PriceFeed{Prices: []uint64{4_000, 400, 0, 0, 0, 0}})
+	network.produceBlocks(2)
+	require.Equal(t, pricefeed.CrossRate{Price: 400, SourcePrice: 4_000}, runUntilSaved())
 }

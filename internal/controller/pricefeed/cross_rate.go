@@ -37,14 +37,17 @@ func (r CrossRate) convertToSource(spread priceRange) priceRange {
 // CrossRates returns the rates to pass to New after a restart.
 func (f *Feed) CrossRates() CrossRates { return f.crossRates }
 
-// ResetCrossRates takes the rates from the reference prices of the latest block. It keeps a rate while a quote holds its
-// market's price back, because that price then shows no rate.
+// ResetCrossRates takes the rates from the reference prices of the latest block. It keeps a rate only while a bid holds its
+// market's price above the rate and an ask holds the source price, because those prices then show no rate. A price below the
+// rate always replaces it, or that price would rise without a bid.
 func (f *Feed) ResetCrossRates() {
 	latest := &f.window[f.height%WindowBlocks]
 	for market := range f.catalog.Markets {
-		rate, sourcePrice := &f.crossRates[market], latest.referencePrices[f.findSourceMarket(market)]
-		if price := rate.convertFromSource(sourcePrice); latest.spreads[market].clampPrice(price) == price {
-			rate.Price, rate.SourcePrice = latest.referencePrices[market], sourcePrice
+		source, rate := f.findSourceMarket(market), &f.crossRates[market]
+		price, sourcePrice := latest.referencePrices[market], latest.referencePrices[source]
+		isHeldByQuotes := latest.spreads[market].low >= price && latest.spreads[source].high <= sourcePrice
+		if !isHeldByQuotes || price < rate.convertFromSource(sourcePrice) {
+			rate.Price, rate.SourcePrice = price, sourcePrice
 		}
 	}
 	f.interruptedRates = CrossRates{}

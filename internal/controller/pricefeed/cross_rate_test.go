@@ -193,3 +193,23 @@ func TestResetKeepsTheCrossRateOfAPriceThatABidHolds(t *testing.T) {
 	n.produceBlocks(WindowBlocks)
 	n.expectPrices(3_000, 750)
 }
+
+func TestResetOfAnOutdatedCrossRateMovesNoPrice(t *testing.T) {
+	for name, test := range map[string]struct{ outdatedPrice, bidPrice, askPrice uint64 }{
+		"ask above the price": {outdatedPrice: 1_400, askPrice: 1_300},
+		"ask at the price":    {outdatedPrice: 1_400, askPrice: 1_000},
+		"bid below the price": {outdatedPrice: 700, bidPrice: 800},
+		"bid at the price":    {outdatedPrice: 700, bidPrice: 1_000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := startFundedNetwork(t)
+			n.replaceQuotes(kalUSD, test.bidPrice, test.askPrice)
+			n.produceBlocks(WindowBlocks)
+			n.feed.crossRates[kalUSD].Price = test.outdatedPrice
+			n.feed.ResetCrossRates()
+			n.replaceQuotes(kalUSD, 0, 0)
+			n.produceBlocks(WindowBlocks)
+			n.expectPrices(4_000, 1_000)
+		})
+	}
+}
