@@ -7,11 +7,13 @@
 | Two dishonest keys | Behind a listed mirror of a single replica, payouts took 4 to 6 blocks. | Each key could suspend the lower classes for half of the time, so two could do so always. | All signers together have that quota too. Signers that need over half of the time share the link for the rest. | `TestSignersThatTakeTurnsDoNotSuspendListedClientsAllTheTime` |
 | A clock that is set back | By reading, the signer lost its precedence for that long. | A replica refuses a credential below its key's 64 newest. | The times of a client's credentials do not go back, for up to 10 minutes. A restart forgets them. | `TestCredentialsKeepTheirOrderAfterTheClockIsSetBack` |
 | A single replica's queue | 300 readers of full blocks, on 100 Mbit/s with a queue of 2 s: 25 MB were queued, and payouts took up to 15 blocks. | Without pings, only the order of the writes was controlled, and not the bytes in flight. | Large responses to unlisted clients need one of the four slots of old blocks: 2.6 MB queued, and each of 16 payouts took 1 block. Stalled readers can now delay an unlisted gateway by a second for every four of their addresses (LEDGER-26). | `TestSingleReplicaSendsLargeResponsesToFewUnlistedClientsAtOnce`, `known17_single_replica_queue.py` |
-| A mirror's queue | The same readers: payouts took 11 to 17 blocks in 5 of 6 runs. | As above | The slots also apply to a mirror while it serves a signer: each payout took 1 block. LEDGER-26 now applies to its unlisted gateways, and one signer can cause that on any mirror. | `TestMirrorLimitsUnlistedClientsOnlyWhileItServesASigner`, the script's `--mirror` |
-| Readers of all shards | With that fix, payouts still took 16 blocks in 1 of 2 runs. | Each shard was a write below the size that needs a slot. | A block's writes count together: each payout took 1 block, on a mirror and on a single replica. | `TestSmallWritesOfADownloadHoldOneSlot` |
 | Idle connections | Streams ended, but 36 of 36 payouts took at most 2 blocks. | | None needed | |
 
-The script is in commit 2fe7246. For shards, its readers added `format=shards` and every `index`.
+**Still open.** A mirror's readers can fill its queue in the same way, which `known17_single_replica_queue.py --mirror` shows. The slots do not suit a mirror:
+it exists to serve many unlisted gateways, and stalled readers would starve them. It needs a measurement of its link, which has not been built.
+
+**Failed attempt.** 11ed054 and b742dda applied the four slots to a mirror while it served a signer, and counted a block's shards as one download.
+Without them, payouts took 11 to 17 blocks in 5 of 6 runs. With the first, readers of all shards still caused 16 blocks in 1 of 2 runs. With both, each payout took 1 block.
+But 12 healthy unlisted gateways then fell up to 15 blocks behind in 80 s, without any fault (LEDGER-66), so both commits are reverted.
 
 **Not tried.** A mirror that reads a signer's stream slowly uses that key's quota. It can delay that signer anyway, and the quota refills within 16 s of the signer's leaving.
-Responses of up to 56 KiB, and those that a mirror forwards, need no slot. Thousands of readers of those were not run.

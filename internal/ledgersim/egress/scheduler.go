@@ -4,7 +4,6 @@ import (
 	"container/list"
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -35,8 +34,6 @@ const (
 	// There, few connections mean a small share.
 	historySlotCount    = 4
 	historySlotDuration = time.Second
-	// signerPresenceDuration is the time after a signer's last download for which it counts as a client.
-	signerPresenceDuration = 30 * time.Second
 	// trackedClientsMax is the number of a server's connections.
 	trackedClientsMax = 16_384
 	// Small writes bypass the queues at a rate of 2% of 100 Mbit/s, so that a query does not wait for a block.
@@ -50,8 +47,6 @@ type Scheduler struct {
 	quotas *signerQuotas
 	// limitsPublicDownloads is constant.
 	limitsPublicDownloads bool
-	// signerDownloadTime is nil before the first RecordSignerDownload.
-	signerDownloadTime atomic.Pointer[time.Time]
 
 	mutex sync.Mutex
 	// window is nil if no other replica acknowledges what this server sends.
@@ -98,15 +93,6 @@ func NewReplicaScheduler(hasPings bool) *Scheduler {
 	scheduler := NewScheduler(hasPings)
 	scheduler.limitsPublicDownloads = !hasPings
 	return scheduler
-}
-
-// RecordSignerDownload makes a Scheduler without pings limit its unlisted clients like a single replica's, for
-// signerPresenceDuration. A mirror that serves only gateways has no such limit, because stalled readers could delay them.
-func (s *Scheduler) RecordSignerDownload() { s.signerDownloadTime.Store(new(time.Now())) }
-
-func (s *Scheduler) needsPublicSlots() bool {
-	downloadTime := s.signerDownloadTime.Load()
-	return s.limitsPublicDownloads || (s.window == nil && downloadTime != nil && time.Since(*downloadTime) < signerPresenceDuration)
 }
 
 // StartPacing limits the rate of a Scheduler with pings. The rate rises from bytesPerSecondMin until the pings meet

@@ -34,9 +34,6 @@ type Writer struct {
 	// The Writer holds a slot of ClassHistory until slotEndTime.
 	slotEndTime time.Time
 	releaseSlot func()
-	// isInDownload is set during a download, and downloadBytes counts its writes.
-	isInDownload  bool
-	downloadBytes int
 }
 
 // NewWriter returns a Writer whose waits end with ctx. flush sends what the response has buffered. The caller
@@ -51,15 +48,6 @@ func (w *Writer) Close() {
 	w.slotEndTime = time.Time{}
 }
 
-// BeginDownload makes the writes until endDownload count as one, so that the many small shards of a block need a slot too.
-func (w *Writer) BeginDownload() (endDownload func()) {
-	w.isInDownload = true
-	return func() {
-		w.isInDownload, w.downloadBytes = false, 0
-		w.Close()
-	}
-}
-
 // WrapOutput returns a writer to output whose writes have the given class.
 func (w *Writer) WrapOutput(class Class, output io.Writer) io.Writer {
 	return classWriter{w, class, output}
@@ -72,13 +60,11 @@ type classWriter struct {
 }
 
 func (w classWriter) Write(content []byte) (_ int, err error) {
-	isPublicDownload := w.class == ClassPublic && w.client.Class == ClassPublic && w.downloadBytes+len(content) > chunkBytes
-	if w.isInDownload {
-		w.downloadBytes += len(content)
-	} else if isPublicDownload {
+	if w.scheduler.limitsPublicDownloads && w.class == ClassPublic && w.client.Class == ClassPublic && len(content) > chunkBytes {
+		w.class = ClassHistory
 		defer w.Close() // A stream would keep the slot while it waits for the next block.
 	}
-	if w.class != ClassHistory && (!isPublicDownload || !w.scheduler.needsPublicSlots()) {
+	if w.class != ClassHistory {
 		w.Close()
 		if w.scheduler.tryBypass(len(content)) {
 			return w.output.Write(content)
@@ -97,9 +83,6 @@ func (w classWriter) Write(content []byte) (_ int, err error) {
 	}
 	unsent := bytes.NewBuffer(content)
 	for unsent.Len() > 0 && err == nil {
-		if isPublicDownload && w.scheduler.needsPublicSlots() { // A signer can arrive during the write.
-			w.class = ClassHistory
-		}
 		if w.class == ClassHistory && !time.Now().Before(w.slotEndTime) {
 			err = w.acquireSlot(unsent)
 		} else if _, err = w.waitForGrant(min(w.class, ClassPublic), unsent); err == nil {

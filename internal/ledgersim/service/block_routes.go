@@ -230,12 +230,6 @@ func (r blockResponse) writeScheduled(block *ledgersim.Block, write func(io.Writ
 }
 
 func (r blockResponse) writeDownload(class egress.Class, privateBytes int, write func(io.Writer) error) error {
-	if r.client.class == egress.ClassSigner {
-		r.egress.RecordSignerDownload()
-	}
-	if class == egress.ClassPublic {
-		defer r.scheduled.BeginDownload()()
-	}
 	return r.downloads[r.client.class].WriteDownload(r.writer, r.client.key, privateBytes, func(output io.Writer) error {
 		return write(r.scheduled.WrapOutput(class, output))
 	})
