@@ -4,10 +4,10 @@
 
 **Cause.** Single blocks did not depend on the upstream. The head check's keepalives carried the head's height, which tells a subscriber that its own head is on the chain.
 
-**Fix.** From a signed block that does not continue its chain until an upstream confirms that chain, a mirror answers block requests with 503.
+**Fix.** From a signed block that no fork explains (LEDGER-67) until an upstream confirms its chain, a mirror answers block requests with 503.
 Those keepalives carry height 0 unless the replica has the subscriber's block among its newest.
 
 **Cost.** A subscriber that is over two blocks behind counts as connected only after the head check. An operator must still empty the mirror.
-By reading, a restarted mirror serves its stored blocks until an upstream has sent a contradicting one.
+By reading, a restarted mirror serves its stored blocks until an upstream has sent a contradicting one. LEDGER-68 has two more such cases.
 
 **Tests.** `TestMirrorServesNoBlockWhileItsUpstreamHasAnotherChain` and `TestKeepaliveDuringAHeadCheckConfirmsOnlyAKnownBlock`. Both cases of the tester's script pass.

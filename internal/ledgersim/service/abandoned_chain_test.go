@@ -28,6 +28,32 @@ func TestMirrorServesNoBlockWhileItsUpstreamHasAnotherChain(t *testing.T) {
 	})
 }
 
+func TestMirrorServesItsBlocksAfterAnUpstreamSendsAnOutdatedBlock(t *testing.T) {
+	t.Parallel()
+	f, directory := newFixture(t, 2, service.Config{EnableAdmin: true}), t.TempDir()
+	f.produceBlocks(4)
+	ancestor, orphan := require.Value(f.Client.GetBlock(t.Context(), 1)), require.Value(f.Client.GetBlock(t.Context(), 3))
+	require.Value(f.Fork(2, ledgerapi.ForkReorder))
+	mirror := f.startMirror(directory, f.URL)
+	mirror.waitForBlock(5)
+	mirror.stop()
+	blocks := make(chan []byte)
+	laggingURL := f.startFaultyUpstream(map[string]http.HandlerFunc{"/v1/blocks": func(writer http.ResponseWriter, request *http.Request) {
+		select {
+		case encoded := <-blocks:
+			// A mirror reports its upstream's height before it has applied the fork.
+			_ = ledgerapi.WriteFrame(writer, ledger.BlockUpdate{HeadHeight: 5, Encoded: encoded})
+		case <-request.Context().Done():
+		}
+	}})
+	handler := f.startMirror(directory, laggingURL).mirror.Handler()
+	for _, encoded := range [][]byte{orphan, ancestor} {
+		blocks <- encoded
+		blocks <- encoded // The mirror reconnects only after it has handled the block.
+		require.Equal(t, http.StatusOK, recordResponse(handler, newLocalRequest("GET /v1/blocks/1", "")).Code)
+	}
+}
+
 func TestKeepaliveDuringAHeadCheckConfirmsOnlyAKnownBlock(t *testing.T) {
 	f := startReplicas(t, 3, service.Config{BlockInterval: time.Hour})
 	f.waitForRoles()

@@ -49,7 +49,7 @@ type Mirror struct {
 	// is making its first attempt to reconnect.
 	connection    wait.Value[context.Context]
 	frameProgress ledgerhttp.FrameProgress
-	// isContradicted is set from a signed block that does not continue the mirror's chain until an upstream confirms that chain.
+	// isContradicted is set from a signed block that no fork explains until an upstream confirms the mirror's chain.
 	isContradicted atomic.Bool
 	// signerKeys are the keys of the priority accounts. headSignal makes refreshSignerKeys read them again.
 	signerKeys atomic.Pointer[[]ledger.PublicKey]

@@ -100,7 +100,8 @@ func (m *Mirror) verifyBlock(encoded []byte) (*ledgersim.Block, error) {
 // wait. They are committed together once they end above the head, so a fork stays atomic.
 func (m *Mirror) extendBranch(branch []*ledgersim.Block, block *ledgersim.Block) ([]*ledgersim.Block, error) {
 	tip := m.feed.getTip()
-	if known := tip.findBlock(block.Height); known != nil && known.Hash == block.Hash {
+	known := tip.findBlock(block.Height)
+	if known != nil && known.Hash == block.Hash {
 		return nil, nil
 	}
 	for len(branch) > 0 && chainTip(branch).getHead().Height >= block.Height {
@@ -111,9 +112,14 @@ func (m *Mirror) extendBranch(branch []*ledgersim.Block, block *ledgersim.Block)
 		parent = chainTip(branch).getHead()
 	}
 	if parent == nil || parent.Hash != block.Parent || parent.Height+1 != block.Height {
-		m.isContradicted.Store(true)
-		return nil, fmt.Errorf("block %d with hash %s does not descend from final block %d: %w",
-			block.Height, block.Hash, tip[0].Height, errOtherChain)
+		err := fmt.Errorf("block %d with hash %s does not descend from final block %d", block.Height, block.Hash, tip[0].Height)
+		// An upstream that has missed a fork sends an orphan. Forks and splits keep the timestamp of each height,
+		// so only another timestamp proves that a recovery abandoned one of the two blocks.
+		if known != nil && known.TimestampMs != block.TimestampMs {
+			m.isContradicted.Store(true)
+			err = fmt.Errorf("%w: %w", err, errOtherChain)
+		}
+		return nil, err
 	}
 	branch = append(branch, block)
 	if block.Height <= tip.getHead().Height {
