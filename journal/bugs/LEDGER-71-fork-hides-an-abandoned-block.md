@@ -5,4 +5,8 @@ The replica copied the chain, and listed an abandoned payment as final.
 
 **Cause.** The source compared only the requester's head, whose branch number differed. The block below it had the same branch number on both chains, so its records stayed valid.
 
-**Open.** `ledger71_fork_hides_abandoned_block.py` is the expected failure.
+**Fix.** The requester names every block that is not final, and the source compares each.
+
+**Cost.** As in LEDGER-64, such a directory must be emptied.
+
+**Tests.** `TestReplicaWithAnAbandonedBlockBelowAForkGetsNoCopy`. The script of 502a87a failed in 4 of 4 runs before the fix, and in 0 of 2 after it.

@@ -102,3 +102,20 @@ func TestReplicaWithAnAbandonedHeadGetsNoCopy(t *testing.T) {
 	require.Value(current.Fork(1, ledgerapi.ForkReorder))
 	require.Equal(t, http.StatusOK, current.RequestChainCopy(path))
 }
+
+func TestReplicaWithAnAbandonedBlockBelowAForkGetsNoCopy(t *testing.T) {
+	t.Parallel()
+	abandoned, current := newFixture(t, 2, service.Config{}), newFixture(t, 2, service.Config{EnableAdmin: true})
+	abandoned.submitTransactions(abandoned.Client, abandoned.signPayments(1)...)
+	abandoned.produceBlocks(2)
+	current.produceBlocks(2)
+	var earlierPaths []string
+	for _, depth := range []int{1, 1, 2, 2} {
+		earlierPaths = append(earlierPaths, current.BuildChainCopyPath())
+		require.Value(current.Fork(depth, ledgerapi.ForkReorder))
+		require.Equal(t, http.StatusConflict, current.RequestChainCopy(abandoned.BuildChainCopyPath()))
+		for _, path := range earlierPaths {
+			require.Equal(t, http.StatusOK, current.RequestChainCopy(path))
+		}
+	}
+}

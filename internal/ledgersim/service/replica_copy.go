@@ -29,7 +29,8 @@ const (
 	copyRetryDelayMax     = 5 * time.Second
 )
 
-// copyHeadFormat holds the height, branch and hash of the head of a replica that requests a copy.
+// copyHeadFormat holds the height, branch and hash of a block. A replica that requests a copy sends one for each block
+// of its chainTip, or none if it is empty or of an earlier release.
 const copyHeadFormat = "%d-%d-%s"
 
 // constantFiles is what Init wrote beside the chain and the producer key.
@@ -141,8 +142,10 @@ func (r blockRoutes) serveChainCopy(writer http.ResponseWriter, request *http.Re
 				"so one directory belongs to another ledger", parent.Height)
 		}
 	}
-	if err == nil {
-		err = r.checkCopyHead(request.URL.Query().Get("head"))
+	for _, head := range request.URL.Query()["head"] {
+		if err == nil {
+			err = r.checkCopyHead(head)
+		}
 	}
 	if err != nil {
 		writeError(writer, err)
@@ -154,12 +157,9 @@ func (r blockRoutes) serveChainCopy(writer http.ResponseWriter, request *http.Re
 	})
 }
 
-// checkCopyHead refuses a requester whose head was abandoned by a recovery. Unlike a fork, that reuses the branch number, so
+// checkCopyHead refuses a requester whose block was abandoned by a recovery. Unlike a fork, that reuses the branch number, so
 // the requester's records of the abandoned blocks would remain valid after the copy.
 func (r blockRoutes) checkCopyHead(head string) error {
-	if head == "" {
-		return nil // The requester is empty, or of an earlier release.
-	}
 	var height, branch uint64
 	var hash string
 	if _, err := fmt.Sscanf(head, copyHeadFormat, &height, &branch, &hash); err != nil {

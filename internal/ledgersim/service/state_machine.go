@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
@@ -82,8 +83,12 @@ func (m stateMachine) CopyState(ctx context.Context, index int) error {
 }
 
 func (r *replica) buildChainCopyPath() string {
-	final, head := r.feed.getTip()[0], r.feed.getTip().getHead()
-	return fmt.Sprintf("%s?from=%d&parent=%s&head="+copyHeadFormat, chainCopyPath, final.Height+1, final.Hash, head.Height, head.Branch, head.Hash)
+	tip := r.feed.getTip()
+	path := fmt.Appendf(nil, "%s?from=%d&parent=%s", chainCopyPath, tip[0].Height+1, tip[0].Hash)
+	for _, block := range slices.Backward(tip) {
+		path = fmt.Appendf(path, "&head="+copyHeadFormat, block.Height, block.Branch, block.Hash)
+	}
+	return string(path)
 }
 
 // commitUpdate replicates and publishes an update that the ledger in memory already has.
