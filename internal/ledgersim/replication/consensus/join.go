@@ -156,6 +156,7 @@ func (s *Storage) Recover(timeMs uint64) (term uint64, err error) {
 	}
 	s.config.Log.State.HasHadLeader = false
 	s.raiseNextIncarnation(timeMs)
-	term = status.Term + recoveryTermIncrement
+	// Without timeMs, two recoveries from one backup would create different entries with equal indexes and terms.
+	term = max(status.Term+recoveryTermIncrement, timeMs)
 	return term, s.confirmDirectory(confirmation{votedTerm: term, awaitsHeads: true})
 }

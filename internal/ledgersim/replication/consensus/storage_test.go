@@ -154,3 +154,11 @@ func TestRecoveryRefusesALongerLogThatLacksTheCommittedEntry(t *testing.T) {
 		require.Equal(t, committed, r.watermark.Committed)
 	}
 }
+
+func TestRecoveriesFromOneBackupDoNotShareTerms(t *testing.T) {
+	const timeMs, electionCount = 1_800_000_000_000, 100
+	firstTerm := require.Value(newStoredReplica(t).openStorage().Recover(timeMs))
+	if secondTerm := require.Value(newStoredReplica(t).openStorage().Recover(timeMs + 1000)); secondTerm <= firstTerm+electionCount {
+		t.Errorf("the second recovery has term %d, expected more than %d", secondTerm, firstTerm+electionCount)
+	}
+}
