@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -148,6 +149,9 @@ func TestOnlyARecentRepetitionOfTheSameEntriesIsSkipped(t *testing.T) {
 func TestReplicaOfTheEarlierReleaseIsUnderstoodAndGetsPlainAppends(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network, addresses := &pipeNetwork{listeners: map[string]*pipeListener{}}, []string{"own.invalid:1", "earlier.invalid:1", "silent.invalid:1"}
+		// The server's shutdown polls a timer, and the bubble's clock stops when this function returns.
+		var server sync.WaitGroup
+		defer server.Wait()
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		var peers []*Peers
@@ -157,7 +161,7 @@ func TestReplicaOfTheEarlierReleaseIsUnderstoodAndGetsPlainAppends(t *testing.T)
 			peers = append(peers, require.Value(NewPeers(membership, ledger.NewPrivateKey(ledger.Seed{1}))))
 		}
 		received := make(chan []byte, 1)
-		go func() {
+		server.Go(func() {
 			_ = peers[1].serveReplicas(ctx, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 				if request.URL.Path == statusPath {
 					fmt.Fprint(writer, `{"index":1}`)
@@ -170,7 +174,7 @@ func TestReplicaOfTheEarlierReleaseIsUnderstoodAndGetsPlainAppends(t *testing.T)
 					}
 				}
 			}))
-		}()
+		})
 		remote := remoteReplicas{&Group{Config: Config{Peers: peers[0]}, clock: newAgreedClock(trueTime)}}
 		statuses, err := remote.QueryStatuses(ctx)
 		require.ErrorContains(t, err, addresses[2])
