@@ -8,12 +8,19 @@ Nearly every group of fixes that went to a new tester came back with a regressio
 
 | Fix | Regression |
 |---|---|
-| The head check of KNOWN-4 and KNOWN-5 | LEDGER-15, 23, 25, 32, 33, 40, 41 and 51 |
+| The head check of KNOWN-4 and KNOWN-5 | LEDGER-15, 23, 25, 32, 33, 40, 41, 51 and part of 63 |
 | The limit on stored keys of PEERS-7 | OPS-33, which froze custody, then LEDGER-24 and 34 |
 | The stored halt of NODE-10 | NODE-20, 21 and 30 |
 | The cross rates of CORE-2 | CORE-20 to 24 |
 | The second node of KNOWN-13, and the lowered height of CLIENT-11 | RECORD-11, WEB-35 |
 | The replay slot of NODE-15 | NODE-40 and 41; partly undone |
+| The relayed heartbeats of CORE-33 | CORE-62 and 63; undone |
+| The mirror's download limit of KNOWN-17 | LEDGER-66; undone |
+| The recovery's comparison of LEDGER-62 | LEDGER-69, which lost a final payment; undone |
+| The mirror's refusal of LEDGER-63 | LEDGER-67 |
+| The halted node's polling of NODE-63 | NODE-65 |
+| The proofs of failure of WEB-60 and RECORD-60 | WEB-64, CLIENT-65 |
+| The page's order list of WEB-62 | WEB-65 |
 
 The head check began as a list of cases in which the leader must wait, and each added case left another out. The head's age now decides it in every term.
 
@@ -23,6 +30,8 @@ The head check began as a list of cases in which the leader must wait, and each 
 |---|---|---|
 | 10,000 simulation seeds | 0ec5444 | Seed 8458 failed, through the audit's own error (CORE-34). It passes since e6aee2d. The others were not repeated. |
 | The promise check, with 10 nodes and 150 traders | 60f5c95 | 31 of 31. Two earlier runs on four shared cores missed one payout block under the filler, unexplained. |
+| Eight recorded load runs with 323 faults, 703 forks and 20,521 payments | 2fe7246 | No payment was lost or repeated. Deadlines of A8 and L9 were missed while the host took up to half of the processor time. Not every report on A2 and C3 was traced. |
+| One such run with 9,226 calls and 45 forks | 4c767d1 | The audit passed. Two late failovers (C3) and two 503 answers to incomplete bodies (A10) were not reproduced. |
 | `make test` on 2 cores | Before 7cf6921 | Passed in 22 minutes, with compilation |
 
 ## Checks that are looser than at c6e7c95
