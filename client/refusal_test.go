@@ -77,3 +77,24 @@ func TestSettlementIsSafeToRepeatOnlyAfterAFinalRefusalOfItsNoOp(t *testing.T) {
 		require.ErrorContains(t, getError(), "a final block has given sequence number 0")
 	})
 }
+
+// TestSettlementDecidesAConsumedSequenceNumberWithoutAFinalRefusal is an expected failure: CLIENT-65.
+func TestSettlementDecidesAConsumedSequenceNumberWithoutAFinalRefusal(t *testing.T) {
+	runWithScriptedNodes(t, 1, TraderOptions{}, func(t *testing.T, s *scriptedNodes) {
+		other := ledger.Transaction{Sender: s.key.Address(), Operations: protocol.WrapOperations(protocol.ClaimFees{})}
+		s.base.moveToHead(0, ledger.SignTransaction(testChainID, other, s.key))
+		s.base.produceBlocks(finalBlocks)
+		getError := s.startCall(func() (*api.TransactionLookup, error) {
+			return s.SettleTransaction(t.Context(), &UnconfirmedError{TransactionID: lostTransactionID, Sender: s.key.Address()})
+		})
+		for range proofBlocksMax + 1 {
+			requirePending(t, getError)
+			s.base.produceBlocks(1)
+			// A node of c6e7c95 never sets Refusal.Final.
+			s.takeRetry(0).reportProgress(require.Value(s.base.GetInfo(t.Context())).Head.Height, newRefused(ledger.SubmitSequenceConsumed))
+		}
+		if err := getError(); !errors.As(err, new(*UnconfirmedError)) {
+			t.Fatalf("SettleTransaction returned %v, but CLIENT-65 is marked as expected to fail with an *UnconfirmedError", err)
+		}
+	})
+}

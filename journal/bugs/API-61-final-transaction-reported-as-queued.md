@@ -12,3 +12,4 @@ A node still reports `queued` while it does not know better: if it has yet to ba
 **Cost:** Such a first line starts history reads for up to 0.2 s.
 
 **Tests:** `TestRepeatedFinalTransactionIsNotQueuedWithoutTheAccountTable`, `TestFinalInclusionOutlastsTheFirstBlockAfterAStart`. Both fail without the fix.
+The open cases have the expected failures `TestRepeatedFinalTransactionIsNotQueuedDuringABackfill` and `TestRepeatedFinalTransactionIsFinalInAWaitUntilQueued`.
