@@ -193,7 +193,7 @@ func TestLeaderThatCannotReachAMajorityAnswersNoRead(t *testing.T) {
 }
 
 func TestUnrepeatableRequestWaitsForTheSuccessorOfASilentLeader(t *testing.T) {
-	f := startReplicas(t, 3, service.Config{})
+	f := startReplicasSerially(t, 3, service.Config{})
 	leader, followers := f.waitForRoles()
 	f.SetIsolated(leader, true)
 	require.Equal(t, ledger.SubmitAccepted, require.Value(f.Servers[followers[0]].Client.RequestFunds(t.Context(), recipient)).Code)
