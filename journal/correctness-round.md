@@ -17,7 +17,8 @@ Nearly every group of fixes that went to a new tester came back with a regressio
 | The relayed heartbeats of CORE-33 | CORE-62 and 63; undone |
 | The mirror's download limit of KNOWN-17 | LEDGER-66; undone |
 | The recovery's comparison of LEDGER-62 | LEDGER-69, which lost a final payment; undone |
-| The mirror's refusal of LEDGER-63 | LEDGER-67 |
+| The mirror's refusal of LEDGER-63 | LEDGER-67, then LEDGER-74 |
+| The reset of CORE-64 | CORE-65 |
 | The halted node's polling of NODE-63 | NODE-65 |
 | The proofs of failure of WEB-60 and RECORD-60 | WEB-64, CLIENT-65 |
 | The page's order list of WEB-62 | WEB-65 |
@@ -29,6 +30,7 @@ The head check began as a list of cases in which the leader must wait, and each 
 | Check | Commit | Result |
 |---|---|---|
 | 10,000 simulation seeds | 0ec5444 | Seed 8458 failed, through the audit's own error (CORE-34). It passes since e6aee2d. The others were not repeated. |
+| 6,763 simulation seeds, stopped early | 1789679 | Seed 1437 failed (NODE-67). |
 | The promise check, with 10 nodes and 150 traders | 60f5c95 | 31 of 31. Two earlier runs on four shared cores missed one payout block under the filler, unexplained. |
 | Eight recorded load runs with 323 faults, 703 forks and 20,521 payments | 2fe7246 | No payment was lost or repeated. Deadlines of A8 and L9 were missed while the host took up to half of the processor time. Not every report on A2 and C3 was traced. |
 | One such run with 9,226 calls and 45 forks | 4c767d1 | The audit passed. Two late failovers (C3) and two 503 answers to incomplete bodies (A10) were not reproduced. |
