@@ -76,7 +76,7 @@ func (c *Controller) queryMempool() {
 	})
 }
 
-// startPost queries the sender's sequence number if a post is due. One post is in progress at a time.
+// startPost queries the sender's sequence number if a post is due or may be lost. One post is in progress at a time.
 func (c *Controller) startPost() {
 	if c.poster.key != nil || c.nowMs < c.poster.retryAtMs {
 		return
@@ -86,6 +86,9 @@ func (c *Controller) startPost() {
 		c.pool.RepeatPendingPosts(c.chain.Head().Height)
 	}
 	c.poster.key = c.pool.GetPostingKey()
+	if c.poster.key == nil && c.isCaughtUp() {
+		c.poster.key = c.pool.GetUncheckedPostKey(c.chain.Head().Height)
+	}
 	if c.poster.key != nil {
 		c.relay.StartCall(relay.Request{Address: c.poster.key.Address(), IsUrgent: true}, func(reply relay.Reply) { c.submitPost(reply.Account) })
 	}
@@ -95,6 +98,9 @@ func (c *Controller) submitPost(account *ledger.Account) {
 	if account == nil || c.state != Live {
 		c.finishPost(false)
 		return
+	}
+	if c.isCaughtUp() {
+		c.pool.CheckPendingPosts(c.poster.key, account, c.chain.Head().Height)
 	}
 	operation := c.pool.TakePost(c.poster.key, c.ledgerHeight)
 	if len(operation.Signatures) == 0 {

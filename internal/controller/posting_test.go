@@ -184,3 +184,23 @@ func TestRestartedNodeChecksTheMempoolAt10PercentBecauseTheAgeOfTheHeadIsUnknown
 	n.runAt(1_800)
 	require.Equal(t, 1, n.GetCounters().SignaturesPosted)
 }
+
+func TestPostThatTheNextBlockLacksIsRepeatedUnlessTheMempoolHoldsIt(t *testing.T) {
+	for isLost, expectedCount := range map[bool]uint64{true: 2, false: 1} {
+		n := newLiveNode(t, 0)
+		n.sealRefunds(1)
+		n.runAt(1_200)
+		require.Equal(t, 1, n.GetCounters().SignaturesPosted)
+
+		pending := n.mempool
+		n.mempool = nil
+		n.applyBlock()
+		if !isLost {
+			n.mempool = pending
+		}
+		for _, nowMs := range []uint64{1_200, 4_000} {
+			n.runAt(nowMs)
+			require.Equal(t, expectedCount, n.GetCounters().SignaturesPosted)
+		}
+	}
+}

@@ -109,6 +109,11 @@ func (n *scriptedNode) answerCalls(output controller.Output) {
 		if address == n.genesis.Custody.Address {
 			n.custodyQueryCount++
 		}
+		for _, pending := range n.mempool {
+			if pending.Sender == address {
+				account.PendingSequences[pending.Lane]++
+			}
+		}
 		if n.areQueriesLost {
 			account = nil
 		}

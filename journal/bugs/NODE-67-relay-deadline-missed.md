@@ -1,10 +1,11 @@
-# NODE-67: a batch misses G4's relay deadline in the simulation
+# NODE-67: a post that was accepted and then lost is repeated only after three blocks
 
-**Open.** The cause is unknown, no fix has been tried, and it has not been shown on real processes.
-
-**Found** by simulation seed 1437. Ten of 13 signers go silent, and return one by one amid partitions, a lying mirror, a lost ledger link and a fork.
-The batch of block 70 is not pending before block 74, although the checker finds a threshold that can use the relay.
-
-The seed passed at 0ec5444, and fails at 2fe7246 and f778060. A change between them caused the bug, or only altered this seed's run.
-
-**Test.** `TestMissedRelayDeadlineIsFoundWithNothingPlanted` is an expected failure.
+- **Found by:** simulation seed 1437.
+- **How it showed:** Five signers' posts were reported as accepted and dropped. After their repair, one of them was partitioned from its peers,
+  and the threshold needed it. The batch of block 70 was not pending before block 74 (G4).
+- **Cause:** A node with a working ledger link repeated a post only after a reconnection, after a fork, or once its block was final.
+  The controller did not change after 0ec5444, where the seed passed: other changes only altered the run.
+- **Fix:** After each block that lacks a submitted post, the node reads its key's account. If the lane has nothing in the mempool, it posts again.
+- **Rejected:** Repeating without that query, as a relayed node does, would add a copy of each post for every congested block.
+- **Cost:** One account query for each block while a post is pending, and none if another post is due anyway.
+- **Test:** `TestPostThatTheNextBlockLacksIsRepeatedUnlessTheMempoolHoldsIt`. The seed passes.

@@ -20,6 +20,12 @@ type post struct {
 	state postState
 	// height is the ledger's height at the submission, and then that of the block that includes the post.
 	height uint64
+	// checkedHeight is the last head at which the mempool was seen to hold a post of the same key.
+	checkedHeight uint64
+}
+
+func (p post) isUnchecked(headHeight uint64) bool {
+	return p.state == postSubmitted && max(p.height, p.checkedHeight) < headHeight
 }
 
 // HandleOverdueBatches starts the route over the ledger for the batches that the mempool should hold by
@@ -63,6 +69,32 @@ func (p *Pool) GetPostingKey() *ledger.PrivateKey {
 		}
 	}
 	return nil
+}
+
+// GetUncheckedPostKey returns the key of the oldest submitted post that the block at headHeight lacks, unless
+// CheckPendingPosts has covered it since. Otherwise it returns nil.
+func (p *Pool) GetUncheckedPostKey(headHeight uint64) *ledger.PrivateKey {
+	for _, entry := range p.entries {
+		if entry.post.isUnchecked(headHeight) {
+			return entry.ownKey
+		}
+	}
+	return nil
+}
+
+// CheckPendingPosts makes the submitted posts of key that the block at headHeight lacks due again, if the key's
+// account shows no post in the mempool. An endpoint can accept a post and then lose it without closing a connection.
+func (p *Pool) CheckPendingPosts(key *ledger.PrivateKey, account *ledger.Account, headHeight uint64) {
+	isLaneEmpty := account.PendingSequences[protocol.LaneSignatures] == account.Sequences[protocol.LaneSignatures]
+	for _, entry := range p.entries {
+		switch {
+		case entry.ownKey != key || !entry.post.isUnchecked(headHeight):
+		case isLaneEmpty:
+			entry.post.state = postDue
+		default:
+			entry.post.checkedHeight = headHeight
+		}
+	}
 }
 
 // BuildPost returns the oldest due signatures of key that fit one operation. They stay due.
