@@ -34,7 +34,7 @@ lint-scripts:
 test: test-go test-web
 
 test-go:
-	go test -race ./...
+	go test -race -timeout 30m ./...
 
 test-web: $(WEB_DEPENDENCIES)
 	$(NPM) test

@@ -101,7 +101,7 @@ func startGroups(t *testing.T, network *pipeNetwork, replicaCount int) (groups [
 	for index, address := range addresses {
 		positions[index].Store(store.Position{})
 		membership := Membership{
-			Addresses: addresses, Index: index, Listener: network.listeners[address], DialContext: network.dialListener,
+			Addresses: addresses, Index: index, Listener: network.listeners[address], DialContext: network.dialBuffered,
 		}
 		group := require.Value(Open(Config{
 			Egress:     egress.NewScheduler(true),

@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
@@ -100,30 +99,15 @@ func startEmulatedNetworkWithDelay(t *testing.T, replicaCount int, delay time.Du
 }
 
 func (n *emulatedNetwork) copyWithDelay(source, destination net.Conn, senderIndex, recipientIndex int) {
-	type segment struct {
-		data    []byte
-		dueTime time.Time
-	}
 	ctx, sender, recipient := n.t.Context(), n.replicas[senderIndex], n.replicas[recipientIndex]
-	segments := make(chan segment, 1<<12)
-	go func() {
-		defer close(segments)
-		for buffer := make([]byte, chunkBytes); ; {
-			length, err := source.Read(buffer)
-			if err != nil {
-				return
-			}
-			sender.sentBytes.Add(int64(length))
-			segments <- segment{bytes.Clone(buffer[:length]), time.Now().Add(n.delay)}
-		}
-	}()
+	segments := bufferSegments(source, func(length int) { sender.sentBytes.Add(int64(length)) })
 	defer destination.Close()
 	isDropped, previousTime := false, time.Now()
 	for next := range segments {
 		if isDropped = isDropped || (len(next.data) > 1000 && n.dropsLargeSegments.Load()); isDropped {
 			continue
 		}
-		if delay := time.Until(next.dueTime); delay > 0 { // Timers that are due at once crash the race detector under synctest.
+		if delay := time.Until(next.sendTime.Add(n.delay)); delay > 0 { // Timers that are due at once crash the race detector under synctest.
 			wait.Sleep(ctx, delay)
 		}
 		needsAcknowledgement := !n.isTCPOnly.Load() || time.Since(previousTime) < electionTimeout

@@ -157,7 +157,7 @@ func TestReplicaOfTheEarlierReleaseIsUnderstoodAndGetsPlainAppends(t *testing.T)
 		var peers []*Peers
 		for index, address := range addresses {
 			network.listeners[address] = &pipeListener{connections: make(chan net.Conn), closed: ctx.Done(), cancel: cancel}
-			membership := Membership{Addresses: addresses, Index: index, Listener: network.listeners[address], DialContext: network.dialListener}
+			membership := Membership{Addresses: addresses, Index: index, Listener: network.listeners[address], DialContext: network.dialBuffered}
 			peers = append(peers, require.Value(NewPeers(membership, ledger.NewPrivateKey(ledger.Seed{1}))))
 		}
 		received := make(chan []byte, 1)
