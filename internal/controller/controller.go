@@ -79,10 +79,9 @@ type Controller struct {
 
 	// unsampledBlock is the head block until the price feed has it, or nil.
 	unsampledBlock *event.Block
-	// sampledHeight is the highest block that the price feed has had since the start.
-	sampledHeight uint64
-	// crossRatesHeight is sampledHeight when the controller was last Live, also before a restart.
+	// crossRatesHeight is the final height when the controller was last Live, also before a restart.
 	crossRatesHeight uint64
+	crossRatesCheck  crossRatesCheck
 	// priceStepHeight is the head at which the price feed's latest step is due.
 	priceStepHeight uint64
 	// hasHeadExecutedBatch is set if the last applied block executed a batch of custody.
@@ -111,6 +110,7 @@ func New(config Config, chain *replay.Chain) *Controller {
 		peers:  peerSet{byKey: map[ledger.PublicKey]*peer{}},
 
 		crossRatesHeight: config.CrossRates.Height,
+		crossRatesCheck:  newCrossRatesCheck(config.CrossRates),
 	}
 	// Nodes connect in much the same order, so each starts its round robins at an index of its own.
 	if len(config.Keys) > 0 {

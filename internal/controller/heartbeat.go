@@ -94,6 +94,7 @@ func (c *Controller) submitHeartbeat(account *ledger.Account) {
 	if c.config.Endpoint != "" && c.config.Endpoint != operator.Endpoint {
 		operations = append(operations, protocol.SetEndpoint{Endpoint: c.config.Endpoint})
 	}
+	c.output.HasPriceReport = true
 	c.submitOperations(key, account, protocol.LaneNode, operations, c.finishHeartbeat)
 }
 

@@ -22,6 +22,9 @@ type Output struct {
 	Finalized []protocol.Checkpoint
 	// ReplayRequired asks for ReplaceChain with a trusted chain below GetMismatchHeight.
 	ReplayRequired bool
+	// HasPriceReport asks for a save of GetCrossRates, which the other work need not wait for. A restart takes rates that
+	// were saved before the last report for a restored backup.
+	HasPriceReport bool
 	// WakeAtMs, unless 0, is the time at which to call AdvanceTime and TakeOutput if no input arrives.
 	WakeAtMs uint64
 }

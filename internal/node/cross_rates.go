@@ -11,17 +11,13 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/controller"
-	"github.com/kaldera-market/kaldera/internal/controller/pricefeed"
 	"github.com/kaldera-market/kaldera/internal/util/fileio"
-	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
 const (
 	crossRatesFileName     = "cross-rates.json"
 	crossRatesSaveInterval = 3 * time.Second
-	// crossRatesRefreshBlocks is the age at which unchanged rates are saved again, so that a crash does not outdate them.
-	crossRatesRefreshBlocks = pricefeed.WindowBlocks / 4
 )
 
 // crossRatesFile keeps the price feed's cross rates across a restart. The reference prices would give other rates
@@ -62,15 +58,22 @@ func (p *process) loadCrossRates() controller.SampledCrossRates {
 	return file.SampledCrossRates
 }
 
-// persistCrossRates saves the rates after each change. It returns when ctx ends, after a last save.
+// persistCrossRates saves the rates with each price report and after each change. It returns when ctx ends, after a last save.
 func (r *stepRunner) persistCrossRates(ctx context.Context) {
 	var saved, attempted controller.SampledCrossRates
 	for isRunning := true; isRunning; {
-		isRunning = wait.Sleep(ctx, crossRatesSaveInterval)
+		isPeriodic := false
+		select {
+		case <-ctx.Done():
+			isRunning = false
+		case <-r.priceReportSignal:
+		case <-time.After(crossRatesSaveInterval):
+			isPeriodic = true
+		}
 		r.mutex.Lock()
 		rates := r.controller.GetCrossRates()
 		r.mutex.Unlock()
-		if rates.Rates == saved.Rates && rates.Height < saved.Height+crossRatesRefreshBlocks {
+		if rates == saved || (isPeriodic && rates.Rates == saved.Rates) {
 			continue
 		}
 		file := crossRatesFile{GenesisHash: r.genesisHash, SampledCrossRates: rates}

@@ -9,6 +9,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/controller/pricefeed"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -30,6 +31,10 @@ func TestCrossRatesSurviveARestart(t *testing.T) {
 		network.includeOperations(replaytest.SigningKey(0), protocol.PriceFeed{Prices: []uint64{4_000, 500, 0, 0, 0, 0}})
 		network.produceBlocks(2 * pricefeed.WindowBlocks)
 	}
+	newHeartbeat := func() protocol.Heartbeat {
+		headHeight := network.getAccount(network.genesis.Custody.Address).Height
+		return protocol.Heartbeat{FinalHeight: ledger.ComputeFinalHeight(headHeight), StateHash: ledger.Hash{1}}
+	}
 	genesisRate := pricefeed.CrossRate{Price: 1_000, SourcePrice: 4_000}
 	require.Equal(t, genesisRate, runUntilSaved())
 	halveUSDPrice()
@@ -48,14 +53,24 @@ func TestCrossRatesSurviveARestart(t *testing.T) {
 	require.Equal(t, referenceRate, runUntilSaved())
 
 	require.NoError(t, os.WriteFile(path, backup, 0o600))
-	network.includeOperations(replaytest.SigningKey(0), protocol.Heartbeat{StateHash: ledger.Hash{1}})
+	network.includeOperations(replaytest.SigningKey(0), newHeartbeat())
 	network.produceBlocks(2 * pricefeed.WindowBlocks)
 	require.Equal(t, referenceRate, runUntilSaved())
 
 	// The heartbeat that outdates the file follows the first block that the restarted node samples.
 	network.produceBlocks(2 * pricefeed.WindowBlocks)
-	network.includeOperations(replaytest.SigningKey(0), protocol.Heartbeat{StateHash: ledger.Hash{1}},
+	network.includeOperations(replaytest.SigningKey(0), newHeartbeat(),
 		protocol.PriceFeed{Prices: []uint64{4_000, 400, 0, 0, 0, 0}})
 	network.produceBlocks(2)
 	require.Equal(t, pricefeed.CrossRate{Price: 400, SourcePrice: 4_000}, runUntilSaved())
+}
+
+func TestCrossRatesAreSavedWithEachPriceReport(t *testing.T) {
+	network := startNetwork(t, 1)
+	node := network.nodes[0]
+	reader := process{Options: Options{Config: node.config, Logger: node.logger}, genesisHash: network.genesis.ComputeHash()}
+	network.produceBlocks(1)
+	waittest.WaitUntil(t, "the rates are saved", func() bool { return reader.loadCrossRates().Rates != pricefeed.CrossRates{} })
+	network.produceBlocks(2 * int(network.genesis.Parameters[protocol.HeartbeatIntervalBlocks]))
+	waittest.WaitUntil(t, "the unchanged rates are saved again", func() bool { return reader.loadCrossRates().Height > 0 })
 }

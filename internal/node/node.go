@@ -98,6 +98,7 @@ func (n *node) createParts() error {
 	n.steps = &stepRunner{
 		process: n.process, chain: &n.chain, status: n.status, afterBlock: n.publishBlock,
 		afterLedgerConnect: func() { n.server.HandleLedgerConnect() },
+		priceReportSignal:  wait.NewSignal(),
 		submitWarning:      rate.Sometimes{Interval: time.Minute},
 	}
 	n.recovery = &recovery{process: n.process, steps: n.steps, status: n.status, checkpoints: n.checkpoints, lagSignal: wait.NewSignal()}

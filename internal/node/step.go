@@ -13,6 +13,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/node/ledgerclient"
 	"github.com/kaldera-market/kaldera/internal/node/peer"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
@@ -30,6 +31,8 @@ type stepRunner struct {
 	afterLedgerConnect func()
 	// replayMismatch runs on a new goroutine when the controller doubts its state at mismatchHeight.
 	replayMismatch func(mismatchHeight uint64) error
+	// priceReportSignal wakes persistCrossRates.
+	priceReportSignal wait.Signal
 	// submitWarning limits the warnings about failed submissions, which the controller retries every block.
 	submitWarning rate.Sometimes
 	// catchUpMutex keeps a syncing node from replaying while it restores a peer's snapshot, which would
@@ -115,6 +118,9 @@ func (r *stepRunner) dispatchOutput(output controller.Output) {
 	}
 	for _, address := range output.AccountQueries {
 		r.startTask(func(ctx context.Context) { r.queryAccount(ctx, address) })
+	}
+	if output.HasPriceReport {
+		r.priceReportSignal.Send()
 	}
 	if output.ReplayRequired {
 		mismatchHeight := r.controller.GetMismatchHeight()

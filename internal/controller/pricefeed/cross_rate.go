@@ -3,6 +3,8 @@ package pricefeed
 import (
 	"slices"
 
+	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/core/exchange"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -16,6 +18,8 @@ type CrossRate struct {
 	SourcePrice uint64 `json:"source_price"`
 	// IsConfigured is set while the node reports a configured price for the market.
 	IsConfigured bool `json:"is_configured,omitzero"`
+	// IsResetPending is set from ResetCrossRates until the window has enough samples to keep or replace the rate.
+	IsResetPending bool `json:"is_reset_pending,omitzero"`
 }
 
 // CrossRates is indexed by market. It is the only state of a Feed that outlasts the window.
@@ -37,20 +41,57 @@ func (r CrossRate) convertToSource(spread priceRange) priceRange {
 // CrossRates returns the rates to pass to New after a restart.
 func (f *Feed) CrossRates() CrossRates { return f.crossRates }
 
-// ResetCrossRates takes the rates from the reference prices of the latest block. It keeps a rate only while a bid holds its
-// market's price above the rate and an ask holds the source price, because those prices then show no rate. A price below the
-// rate always replaces it, or that price would rise without a bid.
-func (f *Feed) ResetCrossRates() {
-	latest := &f.window[f.height%WindowBlocks]
+// MarketFlags is indexed by market.
+type MarketFlags [protocol.MarketsMax]bool
+
+// CheckCrossRates clears isUnchanged for each market in which block, the latest block of state, may have counted toward a change
+// of the rate. A source market without a narrow spread confirms nothing, because it may have had a configured price.
+func (f *Feed) CheckCrossRates(block *event.Block, state *exchange.State, isUnchanged *MarketFlags) {
+	checked := f.measureSample(block, state, nil)
 	for market := range f.catalog.Markets {
-		source, rate := f.findSourceMarket(market), &f.crossRates[market]
-		price, sourcePrice := latest.referencePrices[market], latest.referencePrices[source]
-		isHeldByQuotes := latest.spreads[market].low >= price && latest.spreads[source].high <= sourcePrice
-		if !isHeldByQuotes || price < rate.convertFromSource(sourcePrice) {
-			rate.Price, rate.SourcePrice = price, sourcePrice
+		source := f.findSourceMarket(market)
+		if checked.narrowSpreads[market] != unbounded && (checked.narrowSpreads[source] == unbounded ||
+			checked.excludesCrossRate(f.getCrossRate(market, &checked.referencePrices), market, source)) {
+			isUnchanged[market] = false
 		}
 	}
-	f.interruptedRates = CrossRates{}
+}
+
+// ResetCrossRates takes the rate of each market without isUnchanged from the reference prices.
+func (f *Feed) ResetCrossRates(isUnchanged MarketFlags) {
+	for market := range f.catalog.Markets {
+		if !isUnchanged[market] {
+			f.crossRates[market].IsResetPending, f.interruptedRates[market] = true, CrossRate{}
+		}
+	}
+	if latest, found := f.findSample(f.height); found {
+		f.resolvePendingResets(&latest.referencePrices)
+	}
+}
+
+// resolvePendingResets keeps a rate only while the median bid holds its market's price above the rate and the median ask holds the
+// source price, because those prices then show no rate. A price below the rate always replaces it, or that price would rise
+// without a bid. A reset stays pending while the result depends on blocks that were not added, and neither price moves meanwhile.
+func (f *Feed) resolvePendingResets(references *marketPrices) {
+	for market := range f.catalog.Markets {
+		source, rate := f.findSourceMarket(market), &f.crossRates[market]
+		if !rate.IsResetPending {
+			continue
+		}
+		price, sourcePrice := references[market], references[source]
+		isHeldByQuotes := func(missingSpread priceRange) bool {
+			quotes := f.computeMedianSpread(missingSpread, func(s *sample) priceRange {
+				return priceRange{low: s.spreads[market].low, high: s.spreads[source].high}
+			})
+			return quotes.low >= price && quotes.high <= sourcePrice
+		}
+		switch convertedPrice := rate.convertFromSource(sourcePrice); {
+		case price == convertedPrice || (price > convertedPrice && isHeldByQuotes(unbounded)):
+			rate.IsResetPending = false
+		case price < convertedPrice || !isHeldByQuotes(priceRange{low: price, high: sourcePrice}):
+			rate.Price, rate.SourcePrice, rate.IsResetPending = price, sourcePrice, false
+		}
+	}
 }
 
 func (f *Feed) findSourceMarket(market int) int {
@@ -114,10 +155,14 @@ func (f *Feed) updateCrossRates(references *marketPrices, configuredPrices map[p
 func (f *Feed) isCrossRateContradicted(market, source int) bool {
 	var blockCount int
 	for stored := range f.iterateSamples(WindowBlocks) {
-		converted, sourceSpread := f.crossRates[market].convertToSource(stored.narrowSpreads[market]), stored.narrowSpreads[source]
-		if converted.high < sourceSpread.low || converted.low > sourceSpread.high {
+		if stored.excludesCrossRate(f.crossRates[market], market, source) {
 			blockCount++
 		}
 	}
 	return blockCount > WindowBlocks/2
+}
+
+func (s *sample) excludesCrossRate(rate CrossRate, market, source int) bool {
+	converted, sourceSpread := rate.convertToSource(s.narrowSpreads[market]), s.narrowSpreads[source]
+	return converted.high < sourceSpread.low || converted.low > sourceSpread.high
 }

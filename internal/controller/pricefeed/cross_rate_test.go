@@ -188,7 +188,7 @@ func TestResetKeepsTheCrossRateOfAPriceThatABidHolds(t *testing.T) {
 	n.replaceQuotes(kalCoin, 2_990, 3_000)
 	n.replaceQuotes(kalUSD, 1_000, 0)
 	n.produceBlocks(convergenceBlocks)
-	n.feed.ResetCrossRates()
+	n.feed.ResetCrossRates(MarketFlags{})
 	n.replaceQuotes(kalUSD, 0, 0)
 	n.produceBlocks(WindowBlocks)
 	n.expectPrices(3_000, 750)
@@ -206,10 +206,29 @@ func TestResetOfAnOutdatedCrossRateMovesNoPrice(t *testing.T) {
 			n.replaceQuotes(kalUSD, test.bidPrice, test.askPrice)
 			n.produceBlocks(WindowBlocks)
 			n.feed.crossRates[kalUSD].Price = test.outdatedPrice
-			n.feed.ResetCrossRates()
+			n.feed.ResetCrossRates(MarketFlags{})
 			n.replaceQuotes(kalUSD, 0, 0)
 			n.produceBlocks(WindowBlocks)
 			n.expectPrices(4_000, 1_000)
 		})
+	}
+}
+
+func TestResetAfterASnapshotLoadWaitsForAMajorityOfTheWindow(t *testing.T) {
+	for expected, bidPrice := range map[uint64]uint64{750: 1_000, 1_000: 900} {
+		n := startFundedNetwork(t)
+		n.feed = New(n.feed.catalog, CrossRates{kalUSD: {Price: 750, SourcePrice: 4_000}})
+		n.produceBlocks(3)
+		n.feed.ResetCrossRates(MarketFlags{})
+		n.feed = New(n.feed.catalog, n.feed.CrossRates())
+		n.replaceQuotes(kalCoin, 0, 4_000)
+		n.replaceQuotes(kalUSD, bidPrice, 0)
+		for range WindowBlocks {
+			n.produceBlocks(1)
+			n.expectPrices(4_000, 1_000)
+		}
+		n.replaceQuotes(kalUSD, 0, 0)
+		n.produceBlocks(WindowBlocks)
+		n.expectPrices(4_000, expected)
 	}
 }

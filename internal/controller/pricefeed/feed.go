@@ -71,6 +71,14 @@ func New(catalog *protocol.Catalog, crossRates CrossRates) *Feed {
 // AddBlock samples block, which must be the latest block of state. configuredPrices holds the prices that the
 // node reports instead of the feed's.
 func (f *Feed) AddBlock(block *event.Block, state *exchange.State, configuredPrices map[protocol.MarketID]uint64) {
+	added := f.measureSample(block, state, configuredPrices)
+	f.window[block.Height%WindowBlocks] = added
+	f.height = block.Height
+	f.updateCrossRates(&added.referencePrices, configuredPrices)
+	f.resolvePendingResets(&added.referencePrices)
+}
+
+func (f *Feed) measureSample(block *event.Block, state *exchange.State, configuredPrices map[protocol.MarketID]uint64) sample {
 	f.changes.loadBlock(adaptBlockV2(block, state))
 	added := sample{height: block.Height, referencePrices: block.Exposure.Prices}
 	for market := range protocol.MarketID(len(f.catalog.Markets)) {
@@ -80,9 +88,7 @@ func (f *Feed) AddBlock(block *event.Block, state *exchange.State, configuredPri
 	for market := range protocol.MarketID(len(f.catalog.Markets)) {
 		added.narrowSpreads[market] = selectNarrowSpread(added.spreads[market], configuredPrices[market])
 	}
-	f.window[block.Height%WindowBlocks] = added
-	f.height = block.Height
-	f.updateCrossRates(&added.referencePrices, configuredPrices)
+	return added
 }
 
 func (f *Feed) measureSpread(block *event.Block, state *exchange.State, market protocol.MarketID) priceRange {

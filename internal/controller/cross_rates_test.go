@@ -1,0 +1,137 @@
+package controller_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/controller"
+	"github.com/kaldera-market/kaldera/internal/controller/pricefeed"
+	"github.com/kaldera-market/kaldera/internal/core/replay"
+	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// soleSigner is a node whose reports alone set the reference prices, initially 4,000 for KAL/COIN and 1,000 for KAL/USD.
+type soleSigner struct {
+	scriptedNode
+	blocks      [][]byte
+	lastOrderID uint64
+}
+
+func startSoleSigner(t *testing.T) *soleSigner {
+	genesis := replaytest.NewGenesis(2, 1) // The smaller bond is the collateral.
+	genesis.Operators[1].Bond /= 4
+	genesis.Parameters[protocol.BondMin], genesis.Parameters[protocol.WeightMax] = 1, replaytest.Bond
+	n := &soleSigner{scriptedNode: scriptedNode{t: t, genesis: genesis, producer: replaytest.NewProducer(genesis)}}
+	n.restartNode(controller.SampledCrossRates{}, 0)
+	for _, coin := range []protocol.AssetID{replaytest.Coin, replaytest.USD} {
+		n.mempool = append(n.mempool, n.producer.NewDeposit(replaytest.TraderAddress(0), coin, 1_000_000_000, ""))
+	}
+	n.produceBlocks(1)
+	return n
+}
+
+// restartNode produces downtimeBlocks without the node, which then replays the whole chain.
+func (n *soleSigner) restartNode(saved controller.SampledCrossRates, downtimeBlocks int) {
+	for range downtimeBlocks {
+		n.blocks, n.mempool = append(n.blocks, n.producer.Produce(n.mempool...)), nil
+	}
+	config := controller.Config{Genesis: n.genesis, Keys: []*ledger.PrivateKey{replaytest.SigningKey(0)}, CrossRates: saved}
+	n.Controller = controller.New(config, require.Value(replay.New(n.genesis)))
+	n.ObserveLedgerHeight(uint64(len(n.blocks)))
+	for _, encoded := range n.blocks {
+		n.runAt(0)
+		require.NoError(n.t, n.applyEncoded(encoded))
+	}
+	n.runAt(0)
+}
+
+func (n *soleSigner) produceBlocks(count int) {
+	for range count {
+		n.blocks = append(n.blocks, n.applyBlock())
+		n.runAt(0)
+	}
+}
+
+// replaceQuotes takes effect in the next block. A price of 0 omits that side.
+func (n *soleSigner) replaceQuotes(market protocol.MarketID, bidPrice, askPrice uint64) {
+	operations := []protocol.Operation{protocol.CancelAll{Market: market}}
+	for side, price := range []uint64{protocol.Buy: bidPrice, protocol.Sell: askPrice} {
+		if price != 0 {
+			n.lastOrderID++
+			operations = append(operations, protocol.PlaceOrder{ID: n.lastOrderID, Market: market, Side: protocol.Side(side), Price: price, Quantity: 20_000})
+		}
+	}
+	n.mempool = append(n.mempool, n.producer.NewOperations(replaytest.TraderAddress(0), operations...))
+}
+
+func (n *soleSigner) requireUSDPrice(expected uint64) {
+	n.t.Helper()
+	require.Equal(n.t, expected, n.Chain().State().Signers().Prices()[replaytest.KALUSD])
+}
+
+func (n *soleSigner) requireIdleUSDPrice(expected uint64) {
+	n.t.Helper()
+	n.replaceQuotes(replaytest.KALUSD, 0, 0)
+	n.produceBlocks(2 * pricefeed.WindowBlocks)
+	n.requireUSDPrice(expected)
+}
+
+func TestRestoreFromBeforeAChangeOfACrossRateMovesNoPrice(t *testing.T) {
+	const noBackup = -1
+	for _, backupBlocks := range []int{noBackup, 0, 14, 20} {
+		for _, downtimeBlocks := range []int{1, 20, 60} {
+			t.Run(fmt.Sprintf("backup after %d blocks, downtime of %d", backupBlocks, downtimeBlocks), func(t *testing.T) {
+				n := startSoleSigner(t)
+				n.replaceQuotes(replaytest.KALCoin, 3_990, 4_010)
+				n.replaceQuotes(replaytest.KALUSD, 690, 700)
+				var backup controller.SampledCrossRates
+				for blockCount := range 32 {
+					if blockCount == backupBlocks {
+						backup = n.GetCrossRates()
+					}
+					n.produceBlocks(1)
+				}
+				n.requireUSDPrice(700)
+				n.replaceQuotes(replaytest.KALUSD, 0, 0)
+				n.produceBlocks(2)
+				n.restartNode(backup, downtimeBlocks)
+				n.requireIdleUSDPrice(700)
+			})
+		}
+	}
+}
+
+func TestRestoreAfterAGapInTheQuotesKeepsACorrectCrossRate(t *testing.T) {
+	for _, blocksAfterGap := range []int{0, 10} {
+		n := startSoleSigner(t)
+		n.replaceQuotes(replaytest.KALCoin, 0, 4_000)
+		n.replaceQuotes(replaytest.KALUSD, 1_050, 0)
+		n.produceBlocks(14)
+		backup := n.GetCrossRates()
+		n.produceBlocks(100)
+		n.replaceQuotes(replaytest.KALCoin, 0, 0)
+		n.produceBlocks(4)
+		n.replaceQuotes(replaytest.KALCoin, 0, 4_000)
+		n.produceBlocks(blocksAfterGap)
+		n.restartNode(backup, 0)
+		n.requireUSDPrice(1_050)
+		n.requireIdleUSDPrice(1_000)
+	}
+}
+
+func TestRestartOrRecentBackupKeepsTheCrossRateOfAPriceThatAnAskHolds(t *testing.T) {
+	for _, backupAgeBlocks := range []int{0, 30} {
+		n := startSoleSigner(t)
+		n.replaceQuotes(replaytest.KALCoin, 4_000, 4_010)
+		n.replaceQuotes(replaytest.KALUSD, 0, 970)
+		n.produceBlocks(pricefeed.WindowBlocks)
+		backup := n.GetCrossRates()
+		n.produceBlocks(backupAgeBlocks)
+		n.restartNode(backup, 60)
+		n.requireUSDPrice(970)
+		n.requireIdleUSDPrice(1_000)
+	}
+}
