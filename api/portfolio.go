@@ -39,10 +39,13 @@ type Wallet struct {
 	Balances map[string]string `json:"balances" doc:"By coin symbol."`
 }
 
+// ClosureReduced is the reason of a Closure whose bids stay open: a displacement closed only a part of each.
+const ClosureReduced = "reduced"
+
 // Closure counts the orders of an account that one block closed for one reason, without a request from their owner.
 type Closure struct {
 	Inclusion
-	Reason     string              `json:"reason" enum:"evicted,displaced,scheduled_cancel,book_full"`
+	Reason     string              `json:"reason" enum:"evicted,displaced,scheduled_cancel,book_full,reduced" doc:"A reduced bid stays open."`
 	OrderCount int                 `json:"order_count"`
 	Markets    []string            `json:"markets"`
 	RefundIDs  []protocol.PayoutID `json:"refund_ids,omitempty" doc:"The payouts that return the coins of evicted bids."`

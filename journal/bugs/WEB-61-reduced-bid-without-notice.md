@@ -1,13 +1,14 @@
-# WEB-61: the page shows no notice for a reduced bid
-
-**Open. No fix was tried.**
+# WEB-61: the page showed no notice for a reduced bid
 
 **Found by:** The model that fixed [CORE-4](CORE-4-displacement-closes-best-bid.md). Another confirmed it in a browser.
 
 **How it showed:** A displacement reduced a bid from 18,750 to 13,750 KAL. The page showed the new amount, and the coins were back in the balance, but nothing said why.
 
-**Cause:** Notices come from the closed orders in a node's history. History stores no reduction, and an open order does not have its original quantity.
+**Cause:** Notices came from the closed orders in a node's history, which stored no reduction.
 
-**Why it stays:** It needs a new history record and a new API field. The page alone could only compare successive quantities, which misses every reduction while it is closed.
+**Fix:** History stores each reduction in a table of its own. A portfolio lists them among its closures with the new reason `reduced`, and the page explains it.
+Only rules version 4 reduces bids, so no released node's history lacks a record, and the format version is unchanged.
 
-**Test:** "WEB-61: a notice explains the reduction" in `web/e2e/reduction.test.ts` is expected to fail.
+**Cost:** One history entry for each reduction. A portfolio read does one more index lookup in each segment, and decodes up to 200 more records.
+
+**Tests:** `TestPortfolioListsReducedBidsAmongItsClosures` and `web/e2e/reduction.test.ts`. Both fail without the fix.

@@ -3,10 +3,8 @@ import { openPageWithKey } from "./browser.js";
 import { registerDevnet } from "./devnet.js";
 
 const devnet = registerDevnet();
-/** The first test reads it, so that an error in the set-up cannot count as the expected failure. */
-let pageText = "";
 
-test("the page shows the lower amount of a bid that a displacement has reduced", async () => {
+test("a notice explains a bid that a displacement has reduced, until it is dismissed", async () => {
   const traders = [0, 1, 2, 3, 4].map((index) => devnet.createClient(devnet.deriveTraderKey(index)));
   const placeBid = async (index: number, symbol: string, price: number, value: number): Promise<void> => {
     await traders[index].deposit(symbol.split("/")[1], String(value), null, { allowStalled: true });
@@ -28,9 +26,15 @@ test("the page shows the lower amount of a bid that a displacement has reduced",
     .poll(() => app.readRows("Open orders"))
     .toEqual([expect.stringContaining("KAL/COIN | Buy | 4.000 | 13,750.000 | 13,750.000")]);
   expect((await traders[0].fetchBalance()).free.COIN).toBe("20000.000");
-  pageText = await app.page.locator("body").innerText();
-});
+  await app.waitForText(/1 bid reduced in KAL\/COIN\..* back in your exchange balance/);
 
-test.fails("WEB-61: a notice explains the reduction", () => {
-  expect(pageText).toMatch(/1 bid (displaced|reduced) in KAL\/COIN/);
+  await app.page.reload();
+  await app.waitForText("1 bid reduced in KAL/COIN");
+  // The reductions of two blocks may concern one bid.
+  await app.reloadWithEditedStream(({ portfolio }) => {
+    portfolio?.closures.push(...portfolio.closures.map((closure) => ({ ...closure, height: closure.height - 1 })));
+  });
+  await app.waitForText(/Bids reduced in KAL\/COIN/);
+  await app.findButton("Dismiss notice").click();
+  await expect.poll(() => app.page.locator("body").innerText()).not.toContain("reduced in");
 });

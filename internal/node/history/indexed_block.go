@@ -74,6 +74,8 @@ func (b *indexBuilder) addTrading(records *Records) {
 	for index := range records.Orders {
 		if order := &records.Orders[index]; order.Status != event.OrderOpen {
 			b.addEntry(tableOrdersByOwner, encodeOrderSubject(order.Owner, order.ID), records.getPosition(index), order)
+		} else if order.DisplacedQuantity > 0 {
+			b.addEntry(tableReductionsByOwner, order.Owner[:], records.getPosition(index), order)
 		}
 	}
 	for index := range records.Rejections {

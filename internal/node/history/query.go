@@ -94,6 +94,11 @@ func (v *View) ListClosedOrders(owner ledger.Address, market protocol.MarketID, 
 	})
 }
 
+// ListReducedOrders returns a bid of owner for each displacement that left it open.
+func (v *View) ListReducedOrders(owner ledger.Address, query PageQuery) Page[Order] {
+	return listPage[Order](v, tableReductionsByOwner, owner[:], query, nil)
+}
+
 // ListDeposits returns the deposits that owner sent or was credited with.
 func (v *View) ListDeposits(owner ledger.Address, query PageQuery) Page[Deposit] {
 	return listPage[Deposit](v, tableDepositsByOwner, owner[:], query, nil)

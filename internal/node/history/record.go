@@ -100,7 +100,7 @@ func (f *Fill) codeFields(c *coder) {
 	c.codeUints(&f.OrderID, &f.OrderSequence, &f.Fee)
 }
 
-// Order is the state of an order after an event. Only the event that closes an order is stored.
+// Order is the state of an order after an event. Only an event that closes or reduces an order is stored.
 // Here and below, Origin replaces the Cause of the embedded event, which is not stored.
 type Order struct {
 	Origin

@@ -24,7 +24,7 @@ const (
 	ClassFunds
 	// ClassTrades holds trades and fills.
 	ClassTrades
-	// ClassOrders holds closed orders, rejections and all other transactions.
+	// ClassOrders holds closed and reduced orders, rejections and all other transactions.
 	ClassOrders
 	classCount
 )
@@ -57,6 +57,7 @@ const (
 	tableOrdersByOwner         table = 0x30
 	tableRejectionsByOwner     table = 0x32
 	tableOtherTransactionsByID table = 0x33
+	tableReductionsByOwner     table = 0x34
 )
 
 func (t table) getClass() Class { return Class(t >> 4) }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -12,8 +13,11 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// scannedOrdersMax bounds the closed orders in which one read searches for closures.
-const scannedOrdersMax = 2000
+// The bounds on the closed orders and the reductions in which one read searches for closures.
+const (
+	scannedOrdersMax     = 2000
+	scannedReductionsMax = 200
+)
 
 var closureReasons = []protocol.Reason{
 	protocol.ReasonEvicted, protocol.ReasonDisplaced, protocol.ReasonScheduledCancel, protocol.ReasonBookFull,
@@ -71,9 +75,11 @@ func (r *historyReader) listClosures(owner ledger.Address, cache *closureCache) 
 	closures := []api.Closure{}
 	for _, order := range r.view.ListClosedOrders(owner, protocol.AllMarkets, query).Records {
 		if !order.IsRejected && slices.Contains(closureReasons, order.Reason) {
-			closures = addToClosure(closures, r.RenderOrder(order))
+			closures = r.addToClosure(closures, order, order.Reason.String())
 		}
 	}
+	closures = r.addReductions(closures, owner, query)
+	slices.SortStableFunc(closures, func(a, b api.Closure) int { return cmp.Compare(b.Height, a.Height) })
 	closures = append(closures, cache.closures...)
 	if r.view.GetCoverage(history.ClassOrders).Complete {
 		final := closures
@@ -85,15 +91,28 @@ func (r *historyReader) listClosures(owner ledger.Address, cache *closureCache) 
 	return closures[:min(len(closures), api.RecordCountMax)]
 }
 
-func addToClosure(closures []api.Closure, order api.Order) []api.Closure {
+// addReductions counts a bid once in each block that reduced it.
+func (r *historyReader) addReductions(closures []api.Closure, owner ledger.Address, query history.PageQuery) []api.Closure {
+	query.CountMax = scannedReductionsMax
+	isCounted := map[[2]uint64]bool{}
+	for _, order := range r.view.ListReducedOrders(owner, query).Records {
+		if key := [2]uint64{order.Height, order.Sequence}; !isCounted[key] {
+			isCounted[key] = true
+			closures = r.addToClosure(closures, order, api.ClosureReduced)
+		}
+	}
+	return closures
+}
+
+func (r *historyReader) addToClosure(closures []api.Closure, record history.Order, reason string) []api.Closure {
 	index := slices.IndexFunc(closures, func(closure api.Closure) bool {
-		return closure.Height == order.Closed.Height && closure.Reason == order.Reason.Code
+		return closure.Height == record.Height && closure.Reason == reason
 	})
 	if index < 0 {
-		block := api.Inclusion{Height: order.Closed.Height, TimestampMs: order.Closed.TimestampMs, Final: order.Closed.Final}
-		index, closures = len(closures), append(closures, api.Closure{Inclusion: block, Reason: order.Reason.Code})
+		block := r.RenderInclusion(history.Origin{Height: record.Height, TimestampMs: record.TimestampMs})
+		index, closures = len(closures), append(closures, api.Closure{Inclusion: block, Reason: reason})
 	}
-	closure := &closures[index]
+	closure, order := &closures[index], r.RenderOrder(record)
 	closure.OrderCount++
 	if !slices.Contains(closure.Markets, order.Market) {
 		closure.Markets = append(closure.Markets, order.Market)

@@ -164,8 +164,11 @@ export interface components {
       height: number;
       markets: string[];
       order_count: number;
-      /** @enum {string} */
-      reason: "evicted" | "displaced" | "scheduled_cancel" | "book_full";
+      /**
+       * @description A reduced bid stays open.
+       * @enum {string}
+       */
+      reason: "evicted" | "displaced" | "scheduled_cancel" | "book_full" | "reduced";
       /** @description The payouts that return the coins of evicted bids. */
       refund_ids?: string[];
       timestamp_ms: number;

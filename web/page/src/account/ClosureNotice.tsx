@@ -9,7 +9,7 @@ import { encodeDismissal, isDismissed } from "./dismissal";
 import { usePortfolio } from "./portfolio";
 import type { AccountProps } from "./RecordTable";
 
-/** Says which orders the exchange closed, why, and where their funds went. It returns after a reload until dismissed. */
+/** Says which orders the exchange closed or reduced, why, and where their funds went. A reload does not dismiss it. */
 export function ClosureNotice({ address }: AccountProps): VNode | null {
   const storageKey = `kaldera.dismissed.v1.${getNetwork().genesis_hash}.${address}`;
   const [dismissal, setDismissal] = useState(() => localStorage.getItem(storageKey) ?? "");
@@ -36,6 +36,10 @@ export function ClosureNotice({ address }: AccountProps): VNode | null {
       <ClosureLine closures={selectClosures("displaced")} noun="bid" participle="displaced">
         A better bid needed room under the custody limit. The coins are back in your exchange balance.
       </ClosureLine>
+      <ClosureLine closures={selectClosures("reduced")} noun="bid" participle="reduced">
+        A better bid needed room under the custody limit, so a part was cancelled. Its coins are back in your exchange
+        balance.
+      </ClosureLine>
       <ClosureLine closures={selectClosures("scheduled_cancel")} noun="order" participle="cancelled">
         Your dead-man switch was not renewed in time. The funds are back in your exchange balance.
       </ClosureLine>
@@ -58,10 +62,12 @@ function ClosureLine({ closures, noun, participle, children }: ClosureLineProps)
   if (!newest) return null;
   const markets = [...new Set(closures.flatMap((closure) => closure.markets))].join(", ");
   const orderCount = closures.reduce((sum, closure) => sum + closure.order_count, 0);
+  // Several blocks may have reduced the same bid, so orderCount would overstate the bids.
+  const subject = newest.reason === "reduced" && closures.length > 1 ? "Bids" : formatCount(orderCount, noun);
   return (
     <p>
       <strong>
-        {formatCount(orderCount, noun)} {participle} in {markets}
+        {subject} {participle} in {markets}
         {!newest.final && ", not yet final"}.
       </strong>{" "}
       {children} <span class="muted">{formatDateTime(newest.timestamp_ms)}</span>
