@@ -182,6 +182,10 @@ type routeProgress struct {
 	initialHeight uint64
 	// deadlineMs is 0 until ledgerHeight exceeds initialHeight.
 	deadlineMs uint64
+	// nextQueryAtMs is when the routes are asked for the ledger's height again. It is 0 until one has been asked.
+	nextQueryAtMs uint64
+	// reportedHeight, unless nil, is the lowest answer. Every true one is at least the ledger's height at the node's start.
+	reportedHeight *uint64
 }
 
 // ObserveCurrentBlock reports a block that the ledger has produced since the node's start.
@@ -189,7 +193,7 @@ func (c *Controller) ObserveCurrentBlock() { c.routeProgress.hasCurrentBlock = t
 
 // hasCurrentRoute reports whether ledgerHeight is the ledger's present height. A peer stays live while it is cut off
 // from the ledger, and while it catches up afterwards. So unless ObserveCurrentBlock was called, which a wrong clock
-// prevents, ledgerHeight must rise and then stop rising.
+// prevents, ledgerHeight must rise, reach the height that the routes report, and stop rising.
 func (c *Controller) hasCurrentRoute() bool {
 	if !c.hasLiveRoute() {
 		return false
@@ -203,9 +207,33 @@ func (c *Controller) hasCurrentRoute() bool {
 		return false
 	}
 	progress.deadlineMs = cmp.Or(progress.deadlineMs, c.nowMs+c.interval.computeShareMs(routeCatchUpPercentMax))
-	currentAtMs := min(c.ledgerHeightAtMs+c.interval.computeShareMs(routeIdlePercent), progress.deadlineMs)
+	currentAtMs := progress.deadlineMs
+	if c.checkReportedHeight() {
+		currentAtMs = min(currentAtMs, c.ledgerHeightAtMs+c.interval.computeShareMs(routeIdlePercent))
+	}
 	c.scheduleWake(currentAtMs)
 	return c.nowMs >= currentAtMs
+}
+
+// checkReportedHeight reports whether ledgerHeight has reached the height of an account query through the elected routes,
+// or there is no such route. Until then it repeats the query. An answer cannot be verified, so it only delays the start.
+func (c *Controller) checkReportedHeight() (isReached bool) {
+	progress := &c.routeProgress
+	if progress.reportedHeight != nil && c.ledgerHeight >= *progress.reportedHeight {
+		return true
+	}
+	if c.nowMs >= progress.nextQueryAtMs {
+		routeCount := c.relay.QueryRoutes(c.config.Genesis.Custody.Address, func(custody *ledger.Account) {
+			if progress.reportedHeight == nil || custody.Height < *progress.reportedHeight {
+				progress.reportedHeight = new(custody.Height)
+			}
+		})
+		if routeCount > 0 {
+			progress.nextQueryAtMs = c.nowMs + c.interval.computeShareMs(routeIdlePercent)
+		}
+	}
+	c.scheduleWake(progress.nextQueryAtMs)
+	return progress.nextQueryAtMs == 0
 }
 
 // hasLiveRoute relies on attestations, which a syncing peer does not send. One counts once a signed header has confirmed its height.

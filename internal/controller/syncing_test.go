@@ -225,15 +225,50 @@ func TestRouteThatIsNeverIdleDecidesTheStartHeightAfterADeadline(t *testing.T) {
 	n.requireState(controller.Live)
 }
 
-// TestRouteThatCatchesUpSlowlyDecidesNoStartHeight is an expected failure: NODE-66.
-func TestRouteThatCatchesUpSlowlyDecidesNoStartHeight(t *testing.T) {
-	n, relayBlockAt := newNodeBesideALiveRoute(t)
-	relayBlockAt(1)
-	stepMs := n.runAt(0) * 3 / 2 // Three quarters of the interval, which is faster than the ledger produces blocks.
-	for index := range uint64(20) {
-		relayBlockAt(index * stepMs)
+// queryRouteAt passes the node's relayed calls to a live peer with the key keyIndex, whose ledger answers with account, and
+// passes the replies back. It returns the node's state.
+func (n *scriptedNode) queryRouteAt(nowMs uint64, keyIndex int, account *ledger.Account) controller.State {
+	route := newLiveNode(n.t, keyIndex)
+	route.HandlePeerConnect(getSignerKey(0))
+	n.AdvanceTime(nowMs)
+	for _, request := range n.TakeOutput().RelayMessages {
+		require.NoError(n.t, route.HandleRelayMessage(getSignerKey(0), request.Payload))
 	}
-	if state := n.GetStatus().State; state != controller.Live {
-		t.Fatalf("the state is %v while the route catches up, but NODE-66 is marked as expected to fail", state)
+	for _, address := range route.TakeOutput().AccountQueries {
+		route.HandleAccount(address, account)
+	}
+	for _, reply := range route.TakeOutput().RelayMessages {
+		require.NoError(n.t, n.HandleRelayMessage(getSignerKey(keyIndex), reply.Payload))
+	}
+	n.runAt(nowMs)
+	return n.GetStatus().State
+}
+
+func TestRouteThatCatchesUpSlowlyDecidesNoStartHeight(t *testing.T) {
+	const stepMs = 2_250 // Three quarters of the interval, which is faster than the ledger produces blocks.
+	for name, test := range map[string]struct {
+		// getAccount returns the ledger's answer while the route's head is at routeHeight.
+		getAccount     func(routeHeight uint64) *ledger.Account
+		expectedHeight uint64
+	}{
+		"the ledger is ahead":     {func(height uint64) *ledger.Account { return &ledger.Account{Height: 20 + height/2} }, 22},
+		"the route is current":    {func(height uint64) *ledger.Account { return &ledger.Account{Height: height} }, 5},
+		"the reply has no height": {func(uint64) *ledger.Account { return new(ledger.Account) }, 5},
+		"the first height is false": {func(height uint64) *ledger.Account {
+			return &ledger.Account{Height: map[bool]uint64{true: 1 << 60, false: height}[height == 5]}
+		}, 6},
+		"no answer until the deadline": {func(uint64) *ledger.Account { return nil }, 6 + 100*3_000/stepMs},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, relayBlockAt := newNodeBesideALiveRoute(t)
+			n.HandlePeerConnect(getSignerKey(1))
+			for nowMs := uint64(0); n.Chain().Head().Height <= test.expectedHeight; nowMs += stepMs {
+				relayBlockAt(nowMs)
+				if n.queryRouteAt(nowMs+stepMs, 1, test.getAccount(n.Chain().Head().Height)) == controller.Live {
+					break
+				}
+			}
+			require.Equal(t, test.expectedHeight, n.Chain().Head().Height)
+		})
 	}
 }

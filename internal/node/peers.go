@@ -60,6 +60,8 @@ func (r *stepRunner) handleConnectionChange(key ledger.PublicKey) {
 		r.controller.HandlePeerConnect(key)
 		if version < peer.RelayProtocolVersion {
 			r.controller.DisableRelay(key)
+		} else if version < peer.ReplyHeightProtocolVersion {
+			r.controller.DisableReplyHeights(key)
 		}
 	})
 }

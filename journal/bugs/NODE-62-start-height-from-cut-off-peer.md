@@ -10,5 +10,4 @@
 - **Cost:** A node without a ledger link signs only from the first block after its start. With a wrong clock it signs up to 1.5 intervals later than before.
 - **Tests:** `TestLiveRouteThatIsCutOffOrCatchingUpDecidesNoStartHeight` and `TestRouteThatIsNeverIdleDecidesTheStartHeightAfterADeadline`.
 
-A peer whose catching up pauses for half an interval still looks current. So does an old block that a slow clock dates after the start.
-Neither was tried.
+NODE-66 covers a peer whose catching up pauses for half an interval.

@@ -30,7 +30,7 @@ type Request struct {
 type Reply struct {
 	// Results, unless nil, has one entry for each transaction. From a peer, an entry has only its code.
 	Results []ledger.SubmitResult
-	// Account, from a peer, has only its sequence numbers and its authority version.
+	// Account, from a peer, has only its sequence numbers, its authority version and, unless a peer omitted it, its height.
 	Account *ledger.Account
 }
 
@@ -188,6 +188,21 @@ func (r *Relay) SubmitThroughUnelectedPeers(address ledger.Address, signTransact
 	}
 }
 
+// QueryRoutes asks the next elected routes for the account at address, and returns their number. handleAccount
+// receives each answer.
+func (r *Relay) QueryRoutes(address ledger.Address, handleAccount func(*ledger.Account)) (routeCount int) {
+	routes := r.selectPeers(fallbackPeerCount, func(candidate *peer) bool { return r.host.IsElected(candidate.key) && r.IsRoute(candidate.key) })
+	for _, recipient := range routes {
+		call := r.addCall(Request{Address: address}, func(reply Reply) {
+			if reply.Account != nil {
+				handleAccount(reply.Account)
+			}
+		})
+		r.relayCall(call, 1, recipient)
+	}
+	return len(routes)
+}
+
 func (r *Relay) receiveReply(from *peer, reply *callReply) {
 	for _, call := range r.calls {
 		if call.id == reply.id && call.removeVia(from) && (len(call.via) == 0 || call.isAnsweredBy(reply.Reply)) {
@@ -211,7 +226,9 @@ func (r *Relay) serveCall(from *peer, request *callRequest, sizeBytes int) {
 		r.counters.RequestsDropped++
 		return
 	}
-	sendReply := func(reply Reply) { r.sendMessage(from, &callReply{Reply: reply, id: request.id}) }
+	sendReply := func(reply Reply) {
+		r.sendMessage(from, &callReply{Reply: reply, id: request.id, omitsHeight: from.refusesReplyHeights})
+	}
 	isServed := len(request.Transactions) > 0 || r.host.IsServed(request.Address)
 	for _, signed := range request.Transactions {
 		isServed = isServed && r.host.IsServed(signed.Transaction.Sender)

@@ -39,6 +39,8 @@ type callRequest struct {
 type callReply struct {
 	Reply
 	id uint64
+	// omitsHeight selects the encoding that ends before Account.Height.
+	omitsHeight bool
 }
 
 // forwardedShares are for the collectors in recipients or, if there are none, for the receiver.
@@ -105,7 +107,11 @@ func (c *callReply) appendTo(buffer []byte) []byte {
 		buffer = codec.AppendUint(buffer, c.Account.Sequences[lane])
 		buffer = codec.AppendUint(buffer, c.Account.PendingSequences[lane])
 	}
-	return codec.AppendUint(buffer, c.Account.AuthorityVersion)
+	buffer = codec.AppendUint(buffer, c.Account.AuthorityVersion)
+	if c.omitsHeight {
+		return buffer
+	}
+	return codec.AppendUint(buffer, c.Account.Height)
 }
 
 func readCallReply(reader *codec.Reader) *callReply {
@@ -124,6 +130,9 @@ func readCallReply(reader *codec.Reader) *callReply {
 		reply.Account.PendingSequences[lane] = reader.ReadUint()
 	}
 	reply.Account.AuthorityVersion = reader.ReadUint()
+	if reply.omitsHeight = reader.Len() == 0; !reply.omitsHeight {
+		reply.Account.Height = reader.ReadUint()
+	}
 	return reply
 }
 

@@ -67,6 +67,8 @@ type peer struct {
 	key          ledger.PublicKey
 	isConnected  bool
 	failureCount uint64
+	// refusesReplyHeights is set from DisableReplyHeights to the end of the connection.
+	refusesReplyHeights bool
 	// request is the peer's unanswered request for a block, or nil.
 	request            *blockRequest
 	reservedBudget     tokenBucket
@@ -90,10 +92,18 @@ func (r *Relay) SetConnected(key ledger.PublicKey, isConnected bool) {
 	}
 	changed.isConnected = isConnected
 	changed.request = nil
+	changed.refusesReplyHeights = false
 	for _, call := range r.calls {
 		if call.removeVia(changed) && len(call.via) == 0 {
 			call.isRelayed = false
 		}
+	}
+}
+
+// DisableReplyHeights omits Account.Height from the replies on the current connection to a peer.
+func (r *Relay) DisableReplyHeights(key ledger.PublicKey) {
+	if known := r.findConnectedPeer(key); known != nil {
+		known.refusesReplyHeights = true
 	}
 }
 

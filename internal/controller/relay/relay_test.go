@@ -222,3 +222,19 @@ func TestNoCallWaitsForAnUnelectedRoute(t *testing.T) {
 		require.Equal(t, []int{0, 1}, []int{len(n.first.directCalls), len(n.second.directCalls)})
 	}
 }
+
+func TestReplyHasTheHeightUnlessThePeerRefusesIt(t *testing.T) {
+	n := newTestNetwork(t)
+	n.local.setDirectRoutes(n.first.key, n.second.key)
+	n.local.unelectedKey = n.second.key
+	var heights []uint64
+	n.first.DisableReplyHeights(n.local.key)
+	for index := range 2 {
+		require.Equal(t, 1, n.local.QueryRoutes(n.custody, func(account *ledger.Account) { heights = append(heights, account.Height) }))
+		n.advanceTime(2)
+		n.first.directCalls[index].HandleDirectReply(Reply{Account: &ledger.Account{Height: 7}})
+		n.advanceTime(2)
+		n.first.SetConnected(n.local.key, true)
+	}
+	require.Equal(t, []uint64{0, 7}, heights)
+}

@@ -24,15 +24,16 @@ const (
 	KindDelivery
 )
 
-// The versions of message connections that add KindRelay and KindDelivery. A node of an earlier version
-// closes a connection that carries such a message.
+// The versions of message connections that add KindRelay, KindDelivery and the height of a relayed account. A node of an
+// earlier version closes a connection that carries such a message.
 const (
-	RelayProtocolVersion    = 2
-	DeliveryProtocolVersion = 3
+	RelayProtocolVersion       = 2
+	DeliveryProtocolVersion    = 3
+	ReplyHeightProtocolVersion = 4
 )
 
 const (
-	messageProtocolVersionMax = DeliveryProtocolVersion
+	messageProtocolVersionMax = ReplyHeightProtocolVersion
 	streamProtocolVersion     = 1
 )
 
