@@ -42,6 +42,9 @@ func (p *refusalPeriod) recordRefusal(code ledger.SubmitCode, headHeight uint64)
 	}
 }
 
+// unprovenConsumptionError means that another transaction has the sequence number, in a block that is not known to be final.
+type unprovenConsumptionError struct{ error }
+
 // refusalProof is what one source has shown about a refusal.
 type refusalProof struct {
 	// isIrrevocable means that the refusal holds for every copy and for good. Its age does not show that, because each
@@ -83,7 +86,7 @@ func (s *Sender) applyRefusal(e *entry, refused *RefusedError, headHeight uint64
 	case proof.isOverdue:
 		cause := fmt.Errorf("%s; after %d blocks, no final block is known to exclude a copy of it", e.firstRefusal.Error(), proofBlocksMax)
 		if refused.Code == ledger.SubmitSequenceConsumed {
-			s.tracker.resolve(e, e.newUnconfirmedError(cause))
+			s.tracker.resolve(e, e.newUnconfirmedError(unprovenConsumptionError{cause}))
 		} else {
 			s.tracker.fail(e, e.newUnconfirmedError(cause))
 		}

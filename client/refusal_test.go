@@ -3,12 +3,15 @@ package client
 import (
 	"context"
 	"errors"
+	"net/http"
+	"path"
 	"testing"
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -78,12 +81,19 @@ func TestSettlementIsSafeToRepeatOnlyAfterAFinalRefusalOfItsNoOp(t *testing.T) {
 	})
 }
 
-// TestSettlementDecidesAConsumedSequenceNumberWithoutAFinalRefusal is an expected failure: CLIENT-65.
 func TestSettlementDecidesAConsumedSequenceNumberWithoutAFinalRefusal(t *testing.T) {
 	runWithScriptedNodes(t, 1, TraderOptions{}, func(t *testing.T, s *scriptedNodes) {
 		other := ledger.Transaction{Sender: s.key.Address(), Operations: protocol.WrapOperations(protocol.ClaimFees{})}
 		s.base.moveToHead(0, ledger.SignTransaction(testChainID, other, s.key))
 		s.base.produceBlocks(finalBlocks)
+		s.reportedResources = func(request *http.Request) any {
+			var id ledger.Hash
+			if id.UnmarshalText([]byte(path.Base(request.URL.Path))) != nil {
+				return nil
+			}
+			status := require.Value(s.base.GetTransactionStatus(t.Context(), id))
+			return api.LedgerTransaction{IncludedHeight: status.Height, Final: status.State == ledgerapi.StateFinal}
+		}
 		getError := s.startCall(func() (*api.TransactionLookup, error) {
 			return s.SettleTransaction(t.Context(), &UnconfirmedError{TransactionID: lostTransactionID, Sender: s.key.Address()})
 		})
@@ -93,8 +103,13 @@ func TestSettlementDecidesAConsumedSequenceNumberWithoutAFinalRefusal(t *testing
 			// A node of c6e7c95 never sets Refusal.Final.
 			s.takeRetry(0).reportProgress(require.Value(s.base.GetInfo(t.Context())).Head.Height, newRefused(ledger.SubmitSequenceConsumed))
 		}
-		if err := getError(); !errors.As(err, new(*UnconfirmedError)) {
-			t.Fatalf("SettleTransaction returned %v, but CLIENT-65 is marked as expected to fail with an *UnconfirmedError", err)
+		// Only a final no-op with the next sequence number decides it.
+		for range 1 + ledger.FinalityDepth {
+			requirePending(t, getError)
+			s.base.produceBlocks(1)
+		}
+		if err := getError(); !errors.As(err, new(*RefusedError)) {
+			t.Fatalf("SettleTransaction returned %v, expected a *RefusedError", err)
 		}
 	})
 }

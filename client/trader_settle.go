@@ -101,6 +101,9 @@ func (t *Trader) consumeSequence(ctx context.Context, unconfirmed *UnconfirmedEr
 			return err
 		}
 		_, err = candidate.submission.WaitFinal(ctx)
+		if errors.As(err, new(unprovenConsumptionError)) {
+			return t.consumeSequenceOnLedger(ctx, unconfirmed)
+		}
 		refused, isRefused := errors.AsType[*RefusedError](err)
 		// A filler fails at its first refusal, whether or not the cause is final.
 		isConsumed := err == nil ||

@@ -17,7 +17,7 @@ const (
 )
 
 // consumeSequenceOnLedger is consumeSequence for halted nodes. They apply no block, so they never report the outcome of a
-// no-op, but they still forward transactions and queries to the ledger.
+// no-op, but they still forward transactions and queries to the ledger. It also serves nodes that do not set api.Refusal.Final.
 func (t *Trader) consumeSequenceOnLedger(ctx context.Context, unconfirmed *UnconfirmedError) error {
 	nodes, laneIndex, sequence := t.getRetryingClient(), unconfirmed.Lane, unconfirmed.Sequence
 	var deadlineHeight uint64

@@ -1,4 +1,4 @@
-# CLIENT-65: `tx settle` never decides a consumed sequence number with nodes of c6e7c95 (open)
+# CLIENT-65: `tx settle` never decides a consumed sequence number with nodes of c6e7c95
 
 **Found by:** A model that tested the fix of RECORD-60 on real processes. It is a regression of that fix.
 
@@ -7,8 +7,10 @@ It decided with both nodes upgraded, and at 2fe7246, in one run each. No answer 
 
 **Cause:** `consumeSequence` needs `refusal.final` for its no-op, from two nodes if several are listed. Earlier releases never set it.
 
-**No fix yet:** It was found too late for a change of the proof to be tested. The fix of RECORD-60 stays, because that bug gave wrong answers.
+**Fix:** After 12 blocks of `sequence_consumed` without that field, the settlement falls back to `consumeSequenceOnLedger`. A final no-op with a later sequence number then proves the finality.
 
-**Left to try:** `consumeSequenceOnLedger` needs no such field, but runs only for a halted node. It could be the fallback, also for accounts beyond a node's table.
+On real processes, the CLI of 4ae1d09 stayed unconfirmed with one old and one new node. With the fix it decided with those two in either order, with one old node, and with two, in one run each.
 
-**Test:** `TestSettlementDecidesAConsumedSequenceNumberWithoutAFinalRefusal`, an expected failure.
+**Cost:** With old nodes, such a settlement takes 15 blocks and one more no-op.
+
+**Test:** `TestSettlementDecidesAConsumedSequenceNumberWithoutAFinalRefusal` fails without the fix.
