@@ -1,4 +1,4 @@
-# CLIENT-64: On a halted exchange, a fork stalls `tx settle` and the wallet's transfers (open)
+# CLIENT-64: On a halted exchange, a fork stalls `tx settle` and the wallet's transfers
 
 **Found by:** A model that tested the fix of CLIENT-60 on real processes.
 
@@ -8,8 +8,10 @@ A new wallet transfer got sequence number 1 while the ledger expected 0, and tim
 **Cause, from the code:** A halted node's forwarder gets no block, so it keeps the no-op at the stage `mempool` and never resubmits it.
 `AdvancePendingSequences` counts it, so `offerNoOps` sends nothing. Any dropped wallet transfer presumably does the same.
 
-**No fix yet:** It was found too late for a fix to be tested. Sending the same bytes again would not suffice, because `addEntry` returns the held entry.
+**Fix:** A halted node reports the ledger's pending sequence numbers unchanged. The client then offers the no-op again, and `ReplacesHeld` already makes the node forward it.
 
-**Left to try:** A halted node could resubmit or expire its entries on a timer.
+**Cost:** None.
 
-**Test:** `client64_halted_settlement_stalls.py`, an expected failure.
+**Test:** `TestHaltedNodeDoesNotCountATransactionThatTheLedgerDropped` fails without the fix. The script, `client64_halted_settlement_stalls.py` at 4ae1d09,
+left 3 of 24 settlements unconfirmed before the fix, and none in two runs after it.
+The stub ledger of `TestWalletComesFromTheTableOnlyWhileThatIsCurrent` now reports the transaction that it admitted, as a real one does. That test's assertions are unchanged.

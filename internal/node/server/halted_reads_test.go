@@ -143,3 +143,15 @@ func TestUnpaidPayoutHasNoPositionFromALaterBlock(t *testing.T) {
 		require.Equal(t, 1, getPosition())
 	})
 }
+
+func TestHaltedNodeDoesNotCountATransactionThatTheLedgerDropped(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		n.status.Store(&NodeStatus{State: api.StateHalted})
+		transfer := signSellerTransfer(buyer)
+		n.startSubmission(api.StageMempool, transfer).expectUpdate(ledgerRoundTrip, api.StageMempool)
+		// steppedLedger reports every sequence number as unused, as after a fork that dropped the transfer.
+		account := readNext[api.LedgerAccount](n.startRequest("/v1/ledger/accounts/"+seller.String(), nil))
+		require.Equal(t, ledgerAccountHeight, account.Height)
+		require.Equal(t, 0, account.PendingSequences[transfer.Transaction.Lane])
+	})
+}

@@ -63,7 +63,10 @@ func (s *Server) getLedgerAccount(ctx context.Context, input *ledgerAccountInput
 	if account.Height < input.MinHeight {
 		return api.LedgerAccount{}, newBehindError(account.Height, input.MinHeight)
 	}
-	s.gateway.Forwarder.AdvancePendingSequences(&account)
+	// A halted node sees no fork, so it still holds as admitted a transaction that the ledger has dropped.
+	if s.getNodeStatus().State == api.StateLive {
+		s.gateway.Forwarder.AdvancePendingSequences(&account)
+	}
 	return api.LedgerAccount{
 		Address: input.Address, Height: account.Height, Exists: account.Exists, Balances: s.renderWalletBalances(account),
 		Sequences: account.Sequences, PendingSequences: account.PendingSequences, AuthorityVersion: account.AuthorityVersion,

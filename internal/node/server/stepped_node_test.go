@@ -31,6 +31,8 @@ const ledgerRoundTrip = 100 * time.Millisecond
 type steppedLedger struct {
 	*stubLedger
 	code atomic.Value
+	// pendingSequence is the first unused sequence number of lane 0 of every account.
+	pendingSequence atomic.Uint64
 }
 
 func (l *steppedLedger) SubmitTransactions(ctx context.Context, transactions ...*ledger.SignedTransaction) ([]ledger.SubmitResult, error) {
@@ -44,8 +46,10 @@ func (l *steppedLedger) SubmitTransactions(ctx context.Context, transactions ...
 // ledgerAccountHeight tells an account that the ledger supplied from one of the node's table.
 const ledgerAccountHeight = 99
 
-func (*steppedLedger) GetAccount(_ context.Context, address ledger.Address) (ledger.Account, error) {
-	return ledger.Account{Address: address, Height: ledgerAccountHeight}, nil
+func (l *steppedLedger) GetAccount(_ context.Context, address ledger.Address) (ledger.Account, error) {
+	account := ledger.Account{Address: address, Height: ledgerAccountHeight}
+	account.PendingSequences[0] = l.pendingSequence.Load()
+	return account, nil
 }
 
 func (l *steppedLedger) GetCommittedAccount(ctx context.Context, address ledger.Address) (ledger.Account, error) {

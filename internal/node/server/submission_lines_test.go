@@ -200,6 +200,7 @@ func TestWalletComesFromTheTableOnlyWhileThatIsCurrent(t *testing.T) {
 		n.ApplyBlock()
 		n.startRequest(path, nil).expectError(api.CodeBehind, "")
 		n.status.Store(&NodeStatus{State: api.StateHalted})
+		n.base.pendingSequence.Store(1) // The ledger has admitted signed.
 		expectWallet("", ledgerAccountHeight)
 	})
 }
