@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -32,7 +33,10 @@ func (s *Server) findProgress(ctx context.Context, current *transactionWait) (*a
 	isRefusalFinal := state.Stage == api.StageRefused && s.isRefusalFinal(current, state.Result.Code)
 	if state.Stage != api.StageRefused && s.isTransferOnHaltedNode(current) {
 		current.isPolled = true
-		return s.pollProgressOnLedger(ctx, current, state.Stage), nil
+		if progress := s.pollProgressOnLedger(ctx, current, state.Stage); progress == nil || progress.Stage != api.StageQueued {
+			return progress, nil
+		}
+		return s.findQueuedProgress(ctx, current)
 	}
 	if count := s.gateway.Outcomes.CountOperations(current.id); count > 0 && !s.limits.waitOutcomeRate.tryCharge(getClient(ctx), count) {
 		return postponeOutcome(current), nil
@@ -43,14 +47,7 @@ func (s *Server) findProgress(ctx context.Context, current *transactionWait) (*a
 	progress := &api.TransactionProgress{ID: current.id, Stage: state.Stage}
 	switch state.Stage {
 	case api.StageQueued:
-		if s.mayBeInOldBlock(current) {
-			// The ledger's answer to the queued transaction ends the wait if the history cannot.
-			if included, err := s.findProgressInHistory(ctx, &transactionWait{id: current.id}, 0); err == nil && included.Outcome != nil {
-				current.isPolled = true
-				return included, nil
-			}
-		}
-		return progress, nil
+		return s.findQueuedProgress(ctx, current)
 	case api.StageMempool:
 		return progress, nil
 	case api.StageRefused:
@@ -74,17 +71,62 @@ func (s *Server) isRefusalFinal(current *transactionWait, code ledger.SubmitCode
 	return sequence <= transaction.Sequence && authorityVersion > transaction.AuthorityVersion
 }
 
-// mayBeInOldBlock reports whether the queued transaction of current may repeat one that has left the index.
-func (s *Server) mayBeInOldBlock(current *transactionWait) bool {
+// findQueuedProgress is findProgress for a queued transaction, which may repeat one of a block that the index lacks.
+// A first update reports stage queued only if the account table, a whole history or the ledger excludes that.
+func (s *Server) findQueuedProgress(ctx context.Context, current *transactionWait) (*api.TransactionProgress, error) {
+	queued := &api.TransactionProgress{ID: current.id, Stage: api.StageQueued}
+	isPending, needsSearch := s.classifyQueuedTransaction(current)
+	if isPending {
+		return queued, nil
+	}
+	if needsSearch {
+		coverage := s.history.GetCoverage() // It precedes the search, during which a backfill may end.
+		found, err := s.findProgressInHistory(ctx, &transactionWait{id: current.id}, 0)
+		switch {
+		case err != nil:
+		case found.Outcome != nil:
+			current.isPolled = true
+			return found, nil
+		case coverage.Complete && !coverage.Pruned && wouldBeInHistory(current):
+			return queued, nil
+		}
+	}
+	switch {
+	case current.isInclusionFinal:
+		return postponeOutcome(current), nil
+	case s.gateway.Forwarder.WasAbsentOnLedger(current.id):
+		return queued, nil
+	case slices.Contains(awaitableStages, current.sentState.stage):
+		return queued, nil // A fork or a failover revokes the stage that was sent.
+	case current.receipt == nil:
+		current.isPolled = true
+		return &api.TransactionProgress{ID: current.id, Stage: api.StageUnknown}, nil
+	case current.isFirstUpdateDue:
+		return nil, errors.New("the ledger has not answered, and this node cannot tell whether an old block includes a transaction")
+	default:
+		return nil, nil
+	}
+}
+
+// classifyQueuedTransaction reports whether no block of the node includes the transaction of current, and otherwise
+// whether to search the history now.
+func (s *Server) classifyQueuedTransaction(current *transactionWait) (isPending, needsSearch bool) {
 	if current.receipt == nil {
-		return !s.gateway.Forwarder.IsPending(current.id)
+		return s.gateway.Forwarder.IsPending(current.id), true
 	}
 	transaction := &current.receipt.GetTransaction().Signed.Transaction
 	account, isKnown := s.gateway.Accounts.GetAccount(transaction.Sender)
 	if !isKnown {
-		return !current.outcomeBlockHash.IsZero() || time.Now().Before(current.searchDeadline)
+		return false, !current.outcomeBlockHash.IsZero() || time.Now().Before(current.searchDeadline)
 	}
-	return transaction.Sequence < account.Sequences[transaction.Lane]
+	return transaction.Sequence >= account.Sequences[transaction.Lane], true
+}
+
+// wouldBeInHistory reports whether the transaction of current is known to be of a kind that the history records.
+func wouldBeInHistory(current *transactionWait) bool {
+	return current.receipt != nil && slices.ContainsFunc(current.receipt.GetTransaction().Signed.Transaction.Operations, func(operation ledger.Operation) bool {
+		return operation.Authority == nil
+	})
 }
 
 // postponeOutcome is findProgress for a transaction whose outcome has to wait for the client's rate limit or the history.

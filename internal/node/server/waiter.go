@@ -62,6 +62,8 @@ type transactionWait struct {
 	isExit bool
 	// searchDeadline ends the period in which the history is searched for a queued transaction of an unknown account.
 	searchDeadline time.Time
+	// isFirstUpdateDue is set once the first update can no longer wait for a stage.
+	isFirstUpdateDue bool
 	// unsent is the progress that the next update reports, or nil.
 	unsent *api.TransactionProgress
 }
@@ -72,6 +74,8 @@ type waitState struct {
 	isDone bool
 	// outcomeBlockHash is the head block as of which the last outcome was read.
 	outcomeBlockHash ledger.Hash
+	// isInclusionFinal is set if that outcome has the transaction in a final block.
+	isInclusionFinal bool
 	// isSettled is set while the wait is done or lacks only finality.
 	isSettled bool
 }
@@ -83,6 +87,7 @@ func (w *transactionWait) recordProgress(progress *api.TransactionProgress) (may
 	w.stage = progress.Stage
 	if progress.Outcome != nil {
 		w.outcomeBlockHash = progress.Outcome.BlockHash
+		w.isInclusionFinal = progress.Outcome.Inclusion != nil && progress.Outcome.Inclusion.Final
 	}
 	return w.stage != previousStage || w.outcomeBlockHash != previousHash
 }
@@ -124,6 +129,9 @@ func (w *waiter) run(ctx context.Context, send func(*api.SubmissionUpdate) error
 	}
 	startTime, heartbeat := time.Now(), time.NewTimer(firstUpdateDelay)
 	defer heartbeat.Stop()
+	if w.until == api.StageQueued {
+		w.startHistorySearch(false)
+	}
 	for isDue := false; ; {
 		_, headReplaced := w.server.history.GetHead()
 		summary, err := w.refreshAtOneHead(ctx)
@@ -155,20 +163,22 @@ func (w *waiter) run(ctx context.Context, send func(*api.SubmissionUpdate) error
 		case <-headReplaced:
 		case <-heartbeat.C:
 			isDue = true
-			w.startHistorySearch()
+			w.startHistorySearch(true)
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
 }
 
-// startHistorySearch precedes a first update that would report stage queued. Normally the ledger answers sooner, so a node
+// startHistorySearch precedes a first update that lacks the ledger's answer. Normally the ledger answers sooner, so a node
 // without the account table need not search its history for every submission.
-func (w *waiter) startHistorySearch() {
+func (w *waiter) startHistorySearch(isDue bool) {
 	for index := range w.waits {
-		if current := &w.waits[index]; !w.hasSent && current.stage == api.StageQueued {
-			current.searchDeadline = time.Now().Add(updateMargin)
-			current.mayHaveChanged.Store(true)
+		if current := &w.waits[index]; !w.hasSent {
+			current.searchDeadline, current.isFirstUpdateDue = time.Now().Add(updateMargin), isDue
+			if current.stage == "" {
+				current.mayHaveChanged.Store(true)
+			}
 		}
 	}
 }
@@ -246,7 +256,7 @@ func (w *waiter) refreshWaits(ctx context.Context) (waitSummary, error) {
 		summary.isSettled = summary.isSettled && current.isSettled
 		summary.needsHeartbeats = summary.needsHeartbeats || (!current.isSettled && (current.isExit || current.stage != api.StageMempool))
 		summary.hasUnsent = summary.hasUnsent || current.unsent != nil
-		summary.hasQueued = summary.hasQueued || current.stage == api.StageQueued
+		summary.hasQueued = summary.hasQueued || current.stage == api.StageQueued || current.stage == ""
 		summary.hasPolled = summary.hasPolled || (current.isPolled && !current.isDone)
 	}
 	return summary, nil

@@ -3,6 +3,7 @@ package forwarder
 import (
 	"time"
 
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
@@ -57,6 +58,9 @@ func (p *pool) recordStatus(queried *entry, status ledgerapi.TransactionStatus, 
 	}
 	wasUnknown := queried.wasStatusUnknown
 	queried.wasStatusUnknown = status.State == ledgerapi.StateUnknown
+	if queried.wasStatusUnknown {
+		p.absentIDs[0][queried.ID] = true
+	}
 	// A fork between the two answers may have dropped the transaction itself, so a refusal needs both of them twice.
 	if isOutdated || (queried.wasStatusUnknown && !wasUnknown) {
 		p.queueEntry(queried, now)
@@ -73,3 +77,5 @@ func (p *pool) recordStatus(queried *entry, status ledgerapi.TransactionStatus, 
 		queried.retryWaitedBlocks = 0
 	}
 }
+
+func (p *pool) rotateAbsentIDs() { p.absentIDs = [2]map[ledger.Hash]bool{{}, p.absentIDs[0]} }

@@ -171,6 +171,17 @@ func (f *Forwarder) IsPending(id ledger.Hash) bool {
 	return isKnown && position.sequence >= account.Sequences[position.lane]
 }
 
+// WasAbsentOnLedger reports whether a recent answer of the ledger shows that no block included the transaction with that id
+// at the time. That outlasts a refusal, so a repeated submission need not wait for the same answer.
+func (f *Forwarder) WasAbsentOnLedger(id ledger.Hash) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if held := f.pool.entriesByID[id]; held != nil && held.Result.Code != "" && held.Result.Code != ledger.SubmitSequenceConsumed {
+		return true
+	}
+	return f.pool.absentIDs[0][id] || f.pool.absentIDs[1][id]
+}
+
 // AdvancePendingSequences moves account.PendingSequences past the consecutive transactions that the ledger
 // has admitted from this Forwarder.
 func (f *Forwarder) AdvancePendingSequences(account *ledger.Account) {

@@ -65,6 +65,8 @@ type pool struct {
 	entriesByID map[ledger.Hash]*entry
 	// refusals holds by id the refusals of authentic entries since the last block, and in the block before.
 	refusals [2]map[ledger.Hash]State
+	// absentIDs holds the ids that a status query has found in no block since the last block, and in the block before.
+	absentIDs [2]map[ledger.Hash]bool
 	// admittedSlots counts the held entries that have wasAdmitted set.
 	admittedSlots map[slot]int
 	// freeSequences caches findFreeSequence during one block, by the first slot of each lane.
@@ -99,6 +101,7 @@ func newPool(options Options) *pool {
 		findHeight: options.FindHeight, getAccount: options.GetAccount, handleChange: options.HandleChange, freeSequences: make(map[slot]uint64),
 		entries: make(map[ledger.Hash]*entry), entriesByID: make(map[ledger.Hash]*entry),
 		refusals:      [2]map[ledger.Hash]State{{}, {}},
+		absentIDs:     [2]map[ledger.Hash]bool{{}, {}},
 		admittedSlots: make(map[slot]int), laneHeads: make(map[laneKey]*entry), clientBytes: make(map[string]int),
 		queue: queue{lanes: make(map[laneKey]*lane), prefersUrgent: true}, overdueQueue: queue{lanes: make(map[laneKey]*lane)},
 		unconfirmed: confirmationQueue{entriesByClient: make(map[string][]*entry)},

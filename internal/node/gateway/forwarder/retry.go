@@ -108,6 +108,7 @@ func (p *pool) handleBlock(height uint64, now time.Time) {
 	}
 	p.headHeight, p.overdueBytes = height, 0
 	p.refusals = [2]map[ledger.Hash]State{{}, p.refusals[0]}
+	p.rotateAbsentIDs()
 	clear(p.laneHeads)
 	clear(p.freeSequences)
 	for _, held := range p.entries {
@@ -179,6 +180,7 @@ func (p *pool) resubmitAll(now time.Time) {
 
 // removeExpired drops the entries that have been held for holdTimeout.
 func (p *pool) removeExpired(now time.Time) {
+	p.rotateAbsentIDs() // A halted node gets no block.
 	for _, held := range p.entries {
 		if now.Sub(held.admittedTime) >= holdTimeout {
 			p.abandonEntry(held)
