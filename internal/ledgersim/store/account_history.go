@@ -42,6 +42,26 @@ func putAccounts(batch *pebble.Batch, block *ledgersim.Block) error {
 	return nil
 }
 
+// deleteAccountRecords adds the deletion of the records above headHeight to batch. After a recovery, other blocks can have
+// their heights and branches.
+func (c *Chain) deleteAccountRecords(batch *pebble.Batch, headHeight uint64) error {
+	iterator, err := c.database.NewIter(&pebble.IterOptions{LowerBound: []byte{prefixAccount}, UpperBound: []byte{prefixAccount + 1}})
+	if err != nil {
+		return err
+	}
+	defer iterator.Close()
+	for iterator.First(); err == nil && iterator.Valid(); {
+		key := iterator.Key()
+		if height, hasHeight := parseKeyHeight(key); hasHeight && height <= headHeight {
+			iterator.SeekGE(buildKey(prefixAccount, key[1:len(key)-8], headHeight+1))
+			continue
+		}
+		err = batch.Delete(key, nil)
+		iterator.Next()
+	}
+	return cmp.Or(err, iterator.Error())
+}
+
 // LoadAccountAt returns an account as it was after the block at height, if it had an explicit authority then.
 func (c *Chain) LoadAccountAt(address ledger.Address, height uint64) (ledger.Account, error) {
 	if _, err := c.LoadHeader(height); err != nil {

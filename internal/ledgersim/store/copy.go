@@ -211,8 +211,7 @@ func updatePosition(position *Position, key, value []byte) error {
 	return nil
 }
 
-// discardImport deletes the blocks and forks of an unfinished import. Its account records may stay:
-// they become visible only with the block that they describe.
+// discardImport deletes the blocks, forks and account records of an unfinished import.
 func (c *Chain) discardImport() error {
 	var headHeight uint64
 	err := loadJSON(c.database, []byte{prefixImport}, &headHeight)
@@ -224,7 +223,7 @@ func (c *Chain) discardImport() error {
 	for _, prefix := range []byte{prefixBlock, prefixHeader, prefixFork} {
 		err = errors.Join(err, batch.DeleteRange(buildKey(prefix, nil, headHeight+1), []byte{prefix + 1}, nil))
 	}
-	if err := errors.Join(err, batch.Delete([]byte{prefixImport}, nil)); err != nil {
+	if err := errors.Join(err, c.deleteAccountRecords(batch, headHeight), batch.Delete([]byte{prefixImport}, nil)); err != nil {
 		return err
 	}
 	return batch.Commit(pebble.Sync)

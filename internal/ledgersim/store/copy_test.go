@@ -98,3 +98,30 @@ func TestRaftLogKeepsItsVoteAndUnappliedEntriesAcrossAPowerLoss(t *testing.T) {
 	require.NoError(t, recovered.ResumeAt(store.Position{Index: 30, Term: 4}, nil))
 	require.Equal(t, 30, recovered.GetLastIndex())
 }
+
+func TestInterruptedImportLeavesNoAccountRecord(t *testing.T) {
+	const accountCount = 40_000 // Their records exceed one batch of an import.
+	saveBlock := func(chain *store.Chain, height uint64, accounts ...ledger.Account) {
+		header := ledger.Header{Height: height}
+		encoded := (&ledger.Block{Header: header}).Sign("test", ledger.NewPrivateKey(ledger.Seed{1}))
+		block := &ledgersim.Block{Header: header, Encoded: encoded, AuthorityAccounts: accounts}
+		require.NoError(t, chain.SaveUpdate(store.Update{Extension: ledgersim.Extension{Branch: []*ledgersim.Block{block}}}))
+	}
+	changed := make([]ledger.Account, accountCount)
+	for index := range changed {
+		address := ledger.Address{byte(index >> 8), byte(index), 1}
+		changed[index] = ledger.Account{Address: address, Height: 1, Authority: &ledger.Authority{}, AuthorityVersion: 2}
+	}
+	source, destination := newChain(t, vfs.NewMem(), 0), newChain(t, vfs.NewMem(), 0)
+	for _, chain := range []*store.Chain{source, destination} {
+		saveBlock(chain, 0, ledger.Account{Address: changed[0].Address, Authority: &ledger.Authority{}, AuthorityVersion: 1})
+	}
+	saveBlock(source, 1, changed...)
+	exported := exportChain(t, source, 1)
+	require.ErrorContains(t, destination.Import(bytes.NewReader(exported[:len(exported)-1])), "unexpected EOF")
+
+	saveBlock(destination, 1) // A recovery has abandoned the source's block 1.
+	require.Equal(t, 1, require.Value(destination.LoadAccountAt(changed[0].Address, 1)).AuthorityVersion)
+	_, err := destination.LoadAccountAt(changed[1].Address, 1)
+	require.ErrorContains(t, err, store.ErrNotFound.Error())
+}
