@@ -1,13 +1,15 @@
 # LEDGER-72: a single replica's older backup skips the watermark
 
-**Open.** No fix has been tried.
-
 **Found** by two models that tested recoveries, one by reading and one on real processes. A single replica was recovered with `--abandon-lost-blocks`, and then made
 a payment final. `ledger recover --without-nodes` accepted a backup from before the first recovery, and the payment was gone (2 of 2 runs). It refuses a later backup.
 
 **Cause.** `discardWatermark` gives a single replica a new instance id, so that a copy can run beside its original. The id names the watermark,
 so the older backup looks for a file that no longer exists.
 
-**To try.** Leave the new id in the discarded watermark's place, and let a recovery follow it.
+**Fix.** The directory lists its discarded names in `former-watermarks`. Every recovery, also after a reboot, writes an alias under each name that has no file,
+and starts and recoveries follow aliases. A running original takes its name back with its next block. Development ledgers get no alias, because their copies are independent.
 
-**Test.** `ledger72_backup_skips_watermark.py` is an expected failure.
+**Cost.** If a copy is recovered with `--discard-watermark` on the machine of a stopped original, that original counts as an old backup, and needs the flag too.
+
+**Tests.** `TestBackupFromBeforeADiscardedWatermarkIsComparedWithTheNewOne`, `TestCopyWithADiscardedWatermarkRunsBesideItsOriginal` and `TestAliasLastsAsLongAsItsSuccessor`.
+The script of 4ae1d09 failed in 1 of 1 runs before the fix, and in 0 of 3 after it.

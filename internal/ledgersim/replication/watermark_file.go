@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -27,19 +28,39 @@ func GetDefaultWatermarkDirectory() string { return fmt.Sprint(getVolatilePathPr
 // file, so it is either current or absent.
 type WatermarkFile struct {
 	// Path is the file's location.
-	Path            string
+	Path string
+	// Names holds the name that NewWatermarkFile was given, and those of its successors. The last one is that of Path.
+	Names           []string
 	ledgerDirectory string
 }
 
 type watermarkContent struct {
 	consensus.Watermark
 	LedgerDirectory string `json:"ledger_directory"`
+	// Successor is the name of the file that replaces a discarded watermark.
+	Successor string `json:"successor,omitempty"`
 }
 
 // NewWatermarkFile returns the file in directory for the replica with the given name, whose data is in ledgerDirectory.
+// If that file names a successor, it returns the last one.
 func NewWatermarkFile(directory, name, ledgerDirectory string) (*WatermarkFile, error) {
 	ledgerDirectory, err := filepath.Abs(ledgerDirectory)
-	return &WatermarkFile{Path: filepath.Join(directory, name+watermarkSuffix), ledgerDirectory: ledgerDirectory}, err
+	names, path := resolveSuccessors(directory, name)
+	return &WatermarkFile{Path: path, Names: names, ledgerDirectory: ledgerDirectory}, err
+}
+
+// resolveSuccessors returns name and its successors, and the path of the last one. LoadWatermark reports an unreadable file.
+func resolveSuccessors(directory, name string) (names []string, path string) {
+	for name != "" && !slices.Contains(names, name) {
+		names, path = append(names, name), buildWatermarkPath(directory, name)
+		content, _ := loadWatermarkContent(path)
+		name = content.Successor
+	}
+	return names, path
+}
+
+func buildWatermarkPath(directory, name string) string {
+	return filepath.Join(directory, filepath.Base(name+watermarkSuffix))
 }
 
 // prepareDirectory runs before each access, because systemd can clear a user's shared memory at a logout.
@@ -80,7 +101,24 @@ func loadWatermarkContent(path string) (content watermarkContent, err error) {
 
 // SaveWatermark implements consensus.WatermarkStore. It does not sync, since the file must not survive a reboot.
 func (f *WatermarkFile) SaveWatermark(watermark consensus.Watermark) error {
-	encoded, _ := json.Marshal(watermarkContent{watermark, f.ledgerDirectory}) // No field can fail to encode.
+	return f.saveContent(f.Path, watermarkContent{Watermark: watermark})
+}
+
+// SaveAliases makes f the successor of each of names that has no file. A running replica that uses such a name
+// takes it back with its next SaveWatermark.
+func (f *WatermarkFile) SaveAliases(names []string) (err error) {
+	for _, name := range names {
+		path := buildWatermarkPath(filepath.Dir(f.Path), name)
+		if _, statErr := os.Stat(path); errors.Is(statErr, fs.ErrNotExist) && !slices.Contains(f.Names, name) {
+			err = errors.Join(err, f.saveContent(path, watermarkContent{Successor: f.Names[0]}))
+		}
+	}
+	return err
+}
+
+func (f *WatermarkFile) saveContent(path string, content watermarkContent) error {
+	content.LedgerDirectory = f.ledgerDirectory
+	encoded, _ := json.Marshal(content) // No field can fail to encode.
 	if err := f.prepareDirectory(); err != nil {
 		return err
 	}
@@ -88,7 +126,7 @@ func (f *WatermarkFile) SaveWatermark(watermark consensus.Watermark) error {
 	if err := os.WriteFile(pendingPath, encoded, 0o600); err != nil {
 		return err
 	}
-	return os.Rename(pendingPath, f.Path)
+	return os.Rename(pendingPath, path)
 }
 
 // RemoveOrphans removes the other watermarks in f's directory whose ledger directories have been deleted.
@@ -101,7 +139,8 @@ func (f *WatermarkFile) RemoveOrphans() {
 		if err != nil || path == f.Path || !strings.HasSuffix(path, watermarkSuffix) || time.Since(info.ModTime()) < orphanRetention {
 			continue
 		}
-		content, _ := loadWatermarkContent(path)
+		_, successorPath := resolveSuccessors(filepath.Dir(path), strings.TrimSuffix(entry.Name(), watermarkSuffix))
+		content, _ := loadWatermarkContent(successorPath)
 		if _, err := os.Stat(content.LedgerDirectory); errors.Is(err, fs.ErrNotExist) {
 			_ = os.Remove(path)
 		}

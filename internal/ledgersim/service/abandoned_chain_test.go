@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
@@ -117,5 +118,60 @@ func TestReplicaWithAnAbandonedBlockBelowAForkGetsNoCopy(t *testing.T) {
 		for _, path := range earlierPaths {
 			require.Equal(t, http.StatusOK, current.RequestChainCopy(path))
 		}
+	}
+}
+
+func TestReplicaWithAnAbandonedForkGetsNoCopy(t *testing.T) {
+	t.Parallel()
+	abandoned, current := newFixture(t, 2, service.Config{EnableAdmin: true}), newFixture(t, 2, service.Config{})
+	abandoned.submitTransactions(abandoned.Client, abandoned.signPayments(1)...)
+	abandoned.produceBlocks(1)
+	require.Value(abandoned.Fork(1, ledgerapi.ForkDrop))
+	current.produceBlocks(4)
+	require.Equal(t, http.StatusConflict, current.RequestChainCopy(abandoned.BuildChainCopyPath()))
+}
+
+func TestBackupFromBeforeADiscardedWatermarkIsComparedWithTheNewOne(t *testing.T) {
+	t.Parallel()
+	original, config := initProductionLedger(t)
+	produceBlock := func(directory string) {
+		server := ledgertest.Open(t, directory, config)
+		require.Value(server.Step())
+		require.NoError(t, server.Close())
+	}
+	produceBlock(original)
+	backups := []string{original}
+	for _, isRebooted := range []bool{false, false, true, true} {
+		restored := copyDirectory(t, original)
+		require.Value(service.Recover(restored, service.RecoverOptions{WatermarkDirectory: config.WatermarkDirectory, AbandonsLostBlocks: true}))
+		if isRebooted {
+			config.WatermarkDirectory = t.TempDir()
+			require.Value(service.Recover(restored, service.RecoverOptions{WatermarkDirectory: config.WatermarkDirectory}))
+		}
+		produceBlock(restored)
+		for _, backup := range backups {
+			_, err := service.Recover(backup, service.RecoverOptions{WatermarkDirectory: config.WatermarkDirectory, AcceptsLoss: true})
+			require.ErrorContains(t, err, "has published Raft entry")
+			_, err = service.Open(t.Context(), backup, config)
+			require.ErrorContains(t, err, "the directory is old or damaged")
+		}
+		produceBlock(restored)
+		backups = append(backups, restored)
+	}
+}
+
+func TestCopyWithADiscardedWatermarkRunsBesideItsOriginal(t *testing.T) {
+	t.Parallel()
+	directory, config := initProductionLedger(t)
+	copied := copyDirectory(t, directory)
+	original := ledgertest.Open(t, directory, config)
+	require.Value(original.Step())
+	require.Value(service.Recover(copied, service.RecoverOptions{WatermarkDirectory: config.WatermarkDirectory, DiscardsWatermark: true}))
+	require.Value(original.Step())
+	require.NoError(t, original.Close())
+	for _, restarted := range []string{copied, directory, copied, directory} {
+		server := ledgertest.Open(t, restarted, config)
+		require.Value(server.Step())
+		require.NoError(t, server.Close())
 	}
 }

@@ -197,7 +197,7 @@ func (r *replica) confirmLog(log *store.RaftLog, options RecoverOptions) (term u
 			return 0, err
 		}
 	}
-	if config.Watermarks, err = r.locateWatermark(config.Index); err != nil {
+	if config.Watermarks, err = r.locateRecoveredWatermark(config.Index); err != nil {
 		return 0, err
 	}
 	storage, err := consensus.OpenStorage(config)

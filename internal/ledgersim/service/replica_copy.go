@@ -157,8 +157,8 @@ func (r blockRoutes) serveChainCopy(writer http.ResponseWriter, request *http.Re
 	})
 }
 
-// checkCopyHead refuses a requester whose block was abandoned by a recovery. Unlike a fork, that reuses the branch number, so
-// the requester's records of the abandoned blocks would remain valid after the copy.
+// checkCopyHead refuses a requester whose block was abandoned by a recovery. A fork raises the branch number of a height, and
+// a recovery reuses the numbers. So the requester's records of that block, or of an orphan that it replaced, would be valid after the copy.
 func (r blockRoutes) checkCopyHead(head string) error {
 	var height, branch uint64
 	var hash string
@@ -166,7 +166,7 @@ func (r blockRoutes) checkCopyHead(head string) error {
 		return newBadRequest(err)
 	}
 	own, err := r.feed.chain.LoadHeader(height)
-	if err == nil && own.Branch == branch && own.ComputeHash(r.feed.chainID).String() != hash {
+	if err == nil && own.Branch <= branch && own.ComputeHash(r.feed.chainID).String() != hash {
 		return newStatusError(http.StatusConflict, "the replicas have different blocks at height %d without a fork; "+
 			"start the one whose blocks were abandoned with producer.key alone", height)
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"strconv"
+	"strings"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication/consensus"
@@ -84,6 +85,10 @@ func (r *replica) claimFirstStart() (bool, error) {
 // discardWatermark also makes a single replica a new instance, so that a copy can run beside its original.
 func (r *replica) discardWatermark(replicaIndex, replicaCount int) error {
 	watermark, err := r.locateWatermark(replicaIndex)
+	// A devnet discards its watermark at every start, and its copies are independent.
+	if err == nil && replicaCount == 1 && !r.directory.hasEntry(developmentFileName) {
+		err = r.directory.addFormerWatermarks(watermark.Names)
+	}
 	if err == nil {
 		err = os.RemoveAll(watermark.Path)
 	}
@@ -91,4 +96,28 @@ func (r *replica) discardWatermark(replicaIndex, replicaCount int) error {
 		return err
 	}
 	return r.directory.renewInstanceID()
+}
+
+// loadFormerWatermarks returns the names under which the ledger's backups with earlier instance ids look for its watermark.
+func (d *dataDirectory) loadFormerWatermarks() ([]string, error) {
+	content, err := d.readOptionalFile(formerWatermarksFileName)
+	return strings.Fields(string(content)), err
+}
+
+func (d *dataDirectory) addFormerWatermarks(added []string) error {
+	names, err := d.loadFormerWatermarks()
+	if err != nil {
+		return err
+	}
+	return d.saveFile(formerWatermarksFileName, []byte(strings.Join(append(names, added...), "\n")+"\n"))
+}
+
+// locateRecoveredWatermark is locateWatermark, and makes every earlier backup of the directory find the same file.
+func (r *replica) locateRecoveredWatermark(replicaIndex int) (*replication.WatermarkFile, error) {
+	watermark, locateErr := r.locateWatermark(replicaIndex)
+	names, loadErr := r.directory.loadFormerWatermarks()
+	if err := cmp.Or(locateErr, loadErr); err != nil {
+		return nil, err
+	}
+	return watermark, watermark.SaveAliases(names)
 }
