@@ -8,6 +8,6 @@
 Those keepalives carry height 0 unless the replica has the subscriber's block among its newest.
 
 **Cost.** A subscriber that is over two blocks behind counts as connected only after the head check. An operator must still empty the mirror.
-By reading, a restarted mirror serves its stored blocks until an upstream has sent a contradicting one. LEDGER-68 has two more such cases.
+LEDGER-68 has the cases in which no contradicting block arrives.
 
 **Tests.** `TestMirrorServesNoBlockWhileItsUpstreamHasAnotherChain` and `TestKeepaliveDuringAHeadCheckConfirmsOnlyAKnownBlock`. Both cases of the tester's script pass.

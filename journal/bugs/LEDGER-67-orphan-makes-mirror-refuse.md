@@ -8,7 +8,8 @@ The mirror then answered every block request with 503, and advised emptying its 
 **Fix.** Forks and splits keep the timestamp of each height. So such a block counts as proof only if the tip has a block of that height with another timestamp.
 The upstream's `HeadHeight` cannot decide it: it is not signed, and a mirror reports its upstream's height before it has applied a fork.
 
-**Limits**, by reading. A recovered chain with the same timestamp at the mirror's last final height is not detected. That takes a fork right after the recovery, or timestamps
-that were already fixed in the future in the backup. An upstream that streams abandoned blocks still makes a correct mirror refuse until another upstream confirms its chain.
+**Limits.** A recovered chain with equal timestamps was not detected, which is LEDGER-74. An upstream that serves abandoned blocks makes a correct mirror refuse
+until another upstream confirms its chain (`TestContradictedMirrorRefusesAcrossRestartsUntilItIsConfirmed`). That is intended: both branches are signed,
+and nothing signed says which one the operators kept. Preferring the later timestamp would keep a branch that was abandoned for its wrong clock.
 
 **Test.** `TestMirrorServesItsBlocksAfterAnUpstreamSendsAnOutdatedBlock`. The tester's script failed before the fix, and passed 3 of 3 runs with it.

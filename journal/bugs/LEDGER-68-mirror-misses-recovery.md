@@ -1,4 +1,4 @@
-# LEDGER-68: a mirror that receives no contradicting block serves abandoned blocks (open)
+# LEDGER-68: a mirror that receives no contradicting block serves abandoned blocks
 
 **Found** by a model that tested the ledger's fixes. After `--abandon-lost-blocks`, a running mirror returned the abandoned block 5, while its `/v1/info` reported the recovered head, 104.
 
@@ -7,7 +7,12 @@
 - The ledger is below the mirror's last final height, where the stream starts. This lasts until the ledger reaches that height.
 - The upstream is a mirror that has detected the contradiction, and so refuses streams.
 
-**Not tried.** A mirror without a confirmed stream could compare the ledger's signed head with its stored header of that height, which covers the first case.
-The second needs a mirror to pass on the contradicting header, which changes the protocol. An unsigned refusal must not count, because a correct mirror would then refuse too (LEDGER-67).
+**Fix.** While no stream confirms its chain, a mirror asks each upstream every second for the ledger's signed headers at its own height (`GET /v1/heads`).
+Every mirror forwards that query. Another final block, or another timestamp at any stored height, is a contradiction. The file `contradicted` keeps it across a restart.
+A keepalive now has the sender's own height, because that of a mirror that was catching up confirmed blocks that it had not reached.
 
-**Test.** `ledger68_mirror_serves_abandoned_block.py` is an expected failure. On 3 busy CPUs it failed 5 of 5 runs, and so did `--chained`. `--control` passed 5 of 5.
+**Cost.** One new route, which reads up to three blocks. Under a ledger of an earlier release, only the stream is compared.
+A mirror serves its stored blocks until it has received the proof. It cannot tell a recovery from an outage before that.
+
+**Tests.** `TestMirrorsRefuseAnAbandonedBranch`, `TestContradictedMirrorRefusesAcrossRestartsUntilItIsConfirmed`, `TestKeepaliveOfALaggingMirrorHasItsOwnHeight`
+and `TestOrphanedForgedAndNewerHeadersDoNotContradictAMirror`. Each case of the script of 4ae1d09 failed in 1 of 1 runs before the fix, and in 0 of 3 after it.

@@ -2,9 +2,15 @@ package ledgerhttp
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
+
+// GetHeads returns the signed headers that end at height, or at the ledger's head if that is lower. The caller verifies them.
+func (c *Client) GetHeads(ctx context.Context, height uint64) (ledgerapi.SignedHeads, error) {
+	return getJSON[ledgerapi.SignedHeads](ctx, c, fmt.Sprint("/v1/heads?height=", height))
+}
 
 // ShowHeads has the leader compare heads with its chain. If they prove that the ledger has lost a published
 // block, the error has status 409 or the connection ends. The leader then stops, unless an operator has accepted the loss.

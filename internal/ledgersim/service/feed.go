@@ -220,8 +220,10 @@ func (f *feed) followBlocks(
 			nextHeight = min(nextHeight, commonHeight+1)
 		}
 		previous = tip
-		update := ledger.BlockUpdate{HeadHeight: max(tip.getHead().Height, f.upstreamHeight.Load())}
+		update := ledger.BlockUpdate{HeadHeight: tip.getHead().Height}
 		if nextHeight <= tip.getHead().Height {
+			// In a keepalive, upstreamHeight would confirm a subscriber's block that this chain has not reached.
+			update.HeadHeight = max(update.HeadHeight, f.upstreamHeight.Load())
 			update.Encoded, err = loadBlock(tip, nextHeight)
 			if err != nil {
 				return err

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httputil"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -49,8 +50,11 @@ type Mirror struct {
 	// is making its first attempt to reconnect.
 	connection    wait.Value[context.Context]
 	frameProgress ledgerhttp.FrameProgress
-	// isContradicted is set from a signed block that no fork explains until an upstream confirms the mirror's chain.
-	isContradicted atomic.Bool
+	// isContradicted is set from a signed header that no fork explains until an upstream confirms the mirror's chain.
+	// contradictionMutex serializes its changes with those of contradictionFileName, and with a confirmation.
+	isContradicted     atomic.Bool
+	contradictionMutex sync.Mutex
+	confirmationCount  atomic.Uint64
 	// signerKeys are the keys of the priority accounts. headSignal makes refreshSignerKeys read them again.
 	signerKeys atomic.Pointer[[]ledger.PublicKey]
 	headSignal wait.Signal
@@ -97,6 +101,7 @@ func (m *Mirror) loadContents(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	m.isContradicted.Store(m.directory.hasEntry(contradictionFileName))
 	m.feed, err = loadFeed(m.directory.chain, m.genesis.ChainID)
 	return err
 }

@@ -31,6 +31,9 @@ func (m *Mirror) Run(ctx context.Context) error {
 	defer tasks.Wait()
 	tasks.Go(func() { (&upstreamFailback{mirror: m}).run(ctx) })
 	tasks.Go(func() { m.refreshSignerKeys(ctx) })
+	for _, url := range m.config.UpstreamURLs {
+		tasks.Go(func() { m.pollHeads(ctx, url) })
+	}
 	if len(m.config.UpstreamURLs) > 1 {
 		for index := range m.config.UpstreamURLs {
 			tasks.Go(func() { m.detectStalls(ctx, index) })
@@ -63,8 +66,7 @@ func (m *Mirror) followUpstream(ctx context.Context) (hasConnected bool, err err
 	var blockErr error
 	markConnected := sync.OnceFunc(func() {
 		hasConnected = true
-		m.isContradicted.Store(false)
-		m.connection.Store(connection)
+		m.confirmChain(connection)
 		m.headSignal.Send()
 	})
 	tip := m.feed.getTip()
@@ -113,10 +115,8 @@ func (m *Mirror) extendBranch(branch []*ledgersim.Block, block *ledgersim.Block)
 	}
 	if parent == nil || parent.Hash != block.Parent || parent.Height+1 != block.Height {
 		err := fmt.Errorf("block %d with hash %s does not descend from final block %d", block.Height, block.Hash, tip[0].Height)
-		// An upstream that has missed a fork sends an orphan. Forks and splits keep the timestamp of each height,
-		// so only another timestamp proves that a recovery abandoned one of the two blocks.
-		if known != nil && known.TimestampMs != block.TimestampMs {
-			m.isContradicted.Store(true)
+		if m.contradictsChain(block.Header) {
+			m.recordContradiction(m.confirmationCount.Load())
 			err = fmt.Errorf("%w: %w", err, errOtherChain)
 		}
 		return nil, err

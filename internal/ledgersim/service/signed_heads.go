@@ -39,6 +39,24 @@ func (f *feed) checkHeads(tip chainTip, headers []ledger.Header) error {
 	return err
 }
 
+// getHeads returns the signed headers that end at the requested height, or at the head if that is lower.
+func (r *replica) getHeads(request *http.Request) (heads ledgerapi.SignedHeads, _ error) {
+	tip := r.feed.getTip()
+	lastHeight, err := parseUintParameter("height", request.URL.Query().Get("height"), tip.getHead().Height)
+	if err != nil {
+		return heads, err
+	}
+	lastHeight = min(lastHeight, tip.getHead().Height)
+	for height := ledger.ComputeFinalHeight(lastHeight); height <= lastHeight; height++ {
+		encoded, err := r.feed.loadBlock(tip, height)
+		if err != nil {
+			return heads, err
+		}
+		heads.Headers = append(heads.Headers, ledger.CutSignedHeader(encoded))
+	}
+	return heads, nil
+}
+
 // postHeads stops the leader, also across restarts, if the request proves that the ledger has lost a block,
 // unless an operator has accepted that loss.
 func (r *replica) postHeads(request *http.Request) (none struct{}, err error) {
