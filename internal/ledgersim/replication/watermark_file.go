@@ -104,14 +104,16 @@ func (f *WatermarkFile) SaveWatermark(watermark consensus.Watermark) error {
 	return f.saveContent(f.Path, watermarkContent{Watermark: watermark})
 }
 
-// SaveAliases makes f the successor of each of names that has no file. A running replica that uses such a name
-// takes it back with its next SaveWatermark.
+// SaveAliases gives each of names that has no file the next one as its successor, and the last one f. A running replica
+// that uses such a name takes it back with its next SaveWatermark.
 func (f *WatermarkFile) SaveAliases(names []string) (err error) {
-	for _, name := range names {
+	successor := f.Names[0]
+	for _, name := range slices.Backward(names) {
 		path := buildWatermarkPath(filepath.Dir(f.Path), name)
 		if _, statErr := os.Stat(path); errors.Is(statErr, fs.ErrNotExist) && !slices.Contains(f.Names, name) {
-			err = errors.Join(err, f.saveContent(path, watermarkContent{Successor: f.Names[0]}))
+			err = errors.Join(err, f.saveContent(path, watermarkContent{Successor: successor}))
 		}
+		successor = name
 	}
 	return err
 }
