@@ -110,19 +110,26 @@ func TestSearch(t *testing.T) {
 	searchSeeds(t, options, *expectedViolation)
 }
 
+// searchSeeds runs beside the other searches. Its batches grow, because most bugs show in the first seeds.
 func searchSeeds(t *testing.T, options Options, expected string) {
+	t.Parallel()
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	pattern := regexp.MustCompile(expected)
-	summary, err := RunSeeds(ctx, 1, seedsMax, options, func(result Result) {
-		if index := slices.IndexFunc(result.Violations, pattern.MatchString); index >= 0 && ctx.Err() == nil {
-			t.Logf("seed %d: %.200s", result.Seed, result.Violations[index])
-			cancel()
+	var failures []Result
+	for seedCount, batchSize := uint64(0), uint64(1); seedCount < seedsMax; seedCount, batchSize = seedCount+batchSize, 3*batchSize {
+		summary, err := RunSeeds(ctx, 1+seedCount, min(batchSize, seedsMax-seedCount), options, func(result Result) {
+			if index := slices.IndexFunc(result.Violations, pattern.MatchString); index >= 0 && ctx.Err() == nil {
+				t.Logf("seed %d: %.200s", result.Seed, result.Violations[index])
+				cancel()
+			}
+		})
+		if err != nil {
+			return // Only a match cancels ctx.
 		}
-	})
-	if err == nil {
-		t.Errorf("no violation of %d seeds matches %q; the failures are %v", seedsMax, expected, summary.Failures)
+		failures = append(failures, summary.Failures...)
 	}
+	t.Errorf("no violation of %d seeds matches %q; the failures are %v", seedsMax, expected, failures)
 }
 
 // Rules version 1 has real bugs, which need no overlay.
@@ -142,6 +149,7 @@ func TestVersion2ObstructionIsFoundWithNothingPlanted(t *testing.T) {
 func TestPlantedBugsAreFound(t *testing.T) {
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
+			t.Parallel()
 			output, err := exec.CommandContext(t.Context(), "go", "test", "-v", "-vet=off", "-overlay", writeOverlay(t, bug.edits),
 				"-tags", "plantedbugs", "-run", "^TestSearch$", ".", "-violation", bug.expected).CombinedOutput()
 			if err != nil {
