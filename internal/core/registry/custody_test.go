@@ -225,3 +225,29 @@ func TestTwoCandidatesDoNotKeepEachOtherFromTheLastSeat(t *testing.T) {
 	n.expectStanding(smaller, StandingEligible)
 	n.expectStanding(larger, StandingSigner)
 }
+
+func TestLaggingCandidateDoesNotKeepASmallerOneFromItsSeat(t *testing.T) {
+	for name, test := range map[string]struct{ bond, lagBlocks uint64 }{
+		"without lag": {bond: testBond * 3 / 2}, "with a harmless lag": {bond: testBond / 10, lagBlocks: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, signerCount := range []int{14, 34} { // With one open admission, and with three.
+				n := newNetworkWith(t, repeatBond(signerCount, testBond), parameterValues{protocol.BondMin: 1, protocol.SignersMin: 1})
+				// The signers without lag are the smallest threshold.
+				for _, node := range n.nodes[signerCount*7/10+1:] {
+					node.lagBlocks = 1
+				}
+				var candidates []*testNode
+				for _, bond := range []uint64{2 * testBond, testBond, test.bond} {
+					n.advanceBlocks(20)
+					candidate := n.addCandidate(bond, signerCount)
+					candidate.lagBlocks, candidates = 1, append(candidates, candidate)
+				}
+				candidates[2].lagBlocks = test.lagBlocks
+				n.advanceBlocks(30)
+				n.expectStanding(candidates[0], StandingEligible)
+				n.expectStanding(candidates[2], StandingSigner)
+			}
+		})
+	}
+}

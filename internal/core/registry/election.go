@@ -97,19 +97,40 @@ func (currentRules) keepsLiveMargin(r *Registry, elected *Set, firstHeight uint6
 // proposeSet returns the set to rotate to, or nil. Candidates wait if no set with them is possible, such as when
 // they would take the last seat from a leaver that the threshold needs.
 func (r *Registry) proposeSet() *Set {
-	openCount := r.countOpenAdmissions()
-	set := r.proposeSetWithAdmissions(openCount)
-	// Later elections admit further candidates one at a time, so no count between 1 and openCount is tried.
-	for count := min(1, openCount-1); set == nil && count >= 0 && r.getRules().canPostponeCandidates(); count-- {
-		set = r.proposeSetWithAdmissions(count)
+	nominees, leavers, candidates := r.nominateMembers()
+	proposeSetWith := func(admitted []Member) *Set {
+		// The sort is stable, so a tie goes to a signer before a candidate, and then to the lower address.
+		return r.proposeSetOfNominees(selectLargestBonds(slices.Concat(nominees, admitted), protocol.SignersMax), leavers)
 	}
-	return set
+	openCount := r.countOpenAdmissions()
+	if set := proposeSetWith(selectLargestBonds(candidates, openCount)); set != nil || !r.getRules().canPostponeCandidates() ||
+		min(openCount, len(candidates)) == 0 {
+		return set
+	}
+	// Later elections admit further candidates one at a time, so no count between 1 and openCount is tried.
+	for _, candidate := range r.listSingleAdmissions(candidates) {
+		if set := proposeSetWith([]Member{candidate}); set != nil {
+			return set
+		}
+	}
+	return proposeSetWith(nil)
 }
 
-// proposeSetWithAdmissions returns a set with at most admissionsMax candidates, or nil. Leavers go as far as the set
+// listSingleAdmissions returns the largest of candidates, which adds the most live weight, the largest that lags no more than the
+// active threshold, and the smallest, whose lag matters least. Trying every candidate would exceed the bound on a block's work.
+func (r *Registry) listSingleAdmissions(candidates []Member) []Member {
+	slices.SortStableFunc(candidates, compareMemberBonds)
+	lagBlocksMax := r.computeThresholdLag(r.active, 0)
+	onTimeIndex := slices.IndexFunc(candidates, func(candidate Member) bool {
+		operator, _ := r.FindOperator(candidate.Owner)
+		return operator.LagBlocks <= lagBlocksMax
+	})
+	return slices.Compact([]Member{candidates[0], candidates[max(0, onTimeIndex)], candidates[len(candidates)-1]})
+}
+
+// proposeSetOfNominees returns a set with all nominees, or nil. Leavers go as far as the set
 // stays on time without them. Those who must wait do not block a join, a return or a key replacement.
-func (r *Registry) proposeSetWithAdmissions(admissionsMax int) *Set {
-	nominees, leavers := r.nominateMembers(admissionsMax)
+func (r *Registry) proposeSetOfNominees(nominees, leavers []Member) *Set {
 	retainedCount := min(len(leavers), max(0, int(r.parameters[protocol.SignersMin])-len(nominees)))
 	for ; retainedCount <= len(leavers) && len(nominees)+retainedCount <= protocol.SignersMax; retainedCount++ {
 		members := append(slices.Clip(nominees), leavers[:retainedCount]...)
@@ -131,10 +152,9 @@ func (r *Registry) getWeightMax() uint64 {
 	return cmp.Or(r.parameters[protocol.WeightMax], r.active.WeightMax)
 }
 
-// nominateMembers returns the staying signers and admissible candidates with the largest counted
-// bonds, and the signers who should leave, in the order in which the set retains them.
-func (r *Registry) nominateMembers(admissionsMax int) (nominees, leavers []Member) {
-	var candidates []Member
+// nominateMembers returns the staying signers and the eligible candidates, and the signers who should leave, in the order
+// in which the set retains them.
+func (r *Registry) nominateMembers() (nominees, leavers, candidates []Member) {
 	nominees = make([]Member, 0, len(r.operators))
 	for _, operator := range r.operators {
 		member := Member{Owner: operator.Owner, SigningKey: operator.SigningKey, Bond: operator.GetCountedBond()}
@@ -154,17 +174,18 @@ func (r *Registry) nominateMembers(admissionsMax int) (nominees, leavers []Membe
 			nominees = append(nominees, member)
 		}
 	}
-	// The sorts are stable, so a tie goes to a signer before a candidate, and then to the lower address.
-	nominees = append(nominees, selectLargestBonds(candidates, admissionsMax)...)
 	slices.SortStableFunc(leavers, r.compareLeavers)
-	return selectLargestBonds(nominees, protocol.SignersMax), leavers
+	return nominees, leavers, candidates
 }
+
+// compareMemberBonds puts the larger bond first.
+func compareMemberBonds(a, b Member) int { return cmp.Compare(b.Bond, a.Bond) }
 
 func selectLargestBonds(members []Member, countMax int) []Member {
 	if len(members) <= countMax {
 		return members
 	}
-	slices.SortStableFunc(members, func(a, b Member) int { return cmp.Compare(b.Bond, a.Bond) })
+	slices.SortStableFunc(members, compareMemberBonds)
 	return members[:countMax]
 }
 
