@@ -10,3 +10,7 @@
   needs a record, in the accounts or in the queue, and no rule can bound both. Merging one sender's refunds would not help, because ledger addresses are free.
   The state then grows by at most 500 payouts a block, and only while custody pays fewer.
   Waiving the fee instead would let whoever fills the queue open every remaining account for one base unit each, and would still leave refunds unbounded at `accounts_max`.
+
+**No encoding bounds it either.** During a stall of n blocks, 500 n distinct senders can each deposit one base unit. By P3, each set of senders needs other credits or refunds
+than any other set. A node that loads a snapshot derives those from the state alone, so each set needs its own state, and the state grows with n.
+Only a ledger that lets custody refuse a transfer, or a state machine that reads old blocks, avoids that.

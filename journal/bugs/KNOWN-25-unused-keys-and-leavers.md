@@ -18,7 +18,35 @@ Such keys can be under 30% of the old set and over 30% of the new one. `TestKeyL
 | Requested leaves only | 13 |
 | Every election but an expulsion (built) | 10 |
 
-No rule closes it. An election must take weight from a leaver (G1), so some keys that are a threshold before it are none after it. Let all other keys be lost just after the
-last signature on the rotation. No block shows that loss, anyone who holds the signatures can submit them, and the same loss a block later freezes custody under any rule.
-A second confirmation or an intermediate authority has a last signature too. A rotation that could be withdrawn would help only until then, and would let two signed transactions
-compete for one sequence number (X15). Unless the election is exempt or expels, the loss now takes over 5% of the weight after the confirmation.
+Unless the election is exempt or expels, the loss now takes over 5% of the weight after the confirmation.
+
+## Why no rule closes it
+
+A fix would guarantee this: if the keys that survive a loss can move custody's coins at that moment, they still can later.
+No protocol on this ledger has that property and also completes elections. The proof uses three facts.
+
+1. Whether a transaction executes depends only on its bytes and the ledger's blocks (L1). A signature outlives its key.
+2. A key can be lost at any time, and the loss sends no message.
+3. A completed election takes control from some set of keys S (X16). When one of 11 equal signers leaves, S is the leaver and seven others: 8 of 11 before, 7 of 10 after.
+
+Say that S *controls* custody if its keys, with all signatures made so far, can make the ledger pay a withdrawal that nobody has requested yet.
+This covers every intermediate authority, and every rollback that was signed in advance.
+
+Take a run without faults in which the election completes. S controls custody at its start and not at its end, so some event E ends that control for the last time.
+A new signature only adds to what S can submit, so E is a block, and each signature in that block was made before E.
+
+Take a second run, equal to the first except that all keys outside S are lost immediately before E. By fact 2 no node and no mempool differs, and by fact 1 the ledger
+produces the same block. S controlled custody at the loss, does not after E, and no other key can sign again. So custody is frozen.
+
+| Design | Its block E |
+|---|---|
+| More confirmations, or a wider margin | The rotation's. The margin only counts keys that exist before E. |
+| An intermediate authority that every old threshold satisfies | The later rotation that removes it |
+| A rotation that expires, or that can be withdrawn | The rotation's, if it executes first |
+| A rollback that the new set signs in advance | The one that invalidates it. Until then, the leaver can still move coins. |
+| A ledger that requires the new keys' signatures on a rotation | The rotation's. Those signatures also precede it. |
+
+Only denying fact 3 avoids E: every earlier threshold would keep control for ever, as with a ledger that restores an old authority after a timeout.
+Signers whose bonds have been returned could then take the coins during an outage, which breaks G1 and P6.
+
+So rules can only shorten the interval before E. No block distinguishes the second run from one that loses the same keys immediately after E, which P6's condition excludes.
