@@ -8,7 +8,8 @@
 | Quotes of a halted market, or under frozen custody, ranked its bids for eviction | Fixed: rules version 4 uses the reference price there |
 | An order of the evicting block halved or doubled that rank | Fixed: only the worst best price at the block's transaction boundaries counts |
 | Bids below a market's best twelfth can be displaced with capital and no fee | Open |
-| Anyone can exhaust a block's failed visits | Open |
+| Anyone could make a FOK order fail by exhausting a block's failed visits | Fixed: rules version 4 counts only the account's own failures |
+| The same flood keeps a displacement from skipping aged bids | Open |
 
 - **Cause of the wrong ranks:** `computeEvictionBase` read the book after the block, which does not show whether anyone could take a quote.
 - **Not built:** Ignoring every order of the evicting block. A maker who requotes in each block would have no ask that counts, just when the reference price lags a fall.
@@ -19,5 +20,11 @@
 
 **Displacement below the twelfth** (`known22_free_displacement.py`). A real bidder of another market sends the same operations. [displacement.md](../displacement.md) has the options that failed.
 
-**Failed visits** (`known22_failed_visits.py`). A budget for each account does not close it. FOK orders already have one of 1,000 visits, and 1,049 accounts, which are free, spend the block's 1,048,576.
-An equal share for each operation is what remains then, and that is the allowance of 16. A larger one would break the bound on a block's work (G6).
+A displacement's skips still spend the block's failed visits, so a flood can refuse a small market's bid in that block.
+
+## FOK orders after a flood
+
+- **Cause:** 1,049 accounts, which are free, spent the block's 1,048,576 failed visits. Every later FOK order reached only 16 resting orders.
+- **Fix:** Once that budget is too small, a FOK order scans an array of the side's best orders, which the book keeps current for the rest of the block. Only its account's 1,000 visits bound it.
+- **Cost:** `BenchmarkFullState/failing_fill_or_kill/alone`, with 87,381 failing orders, took 0.40 s instead of 0.29 s on two busy cores. Without the budget and without the array it took 2.9 s, which breaks G6.
+- **Tests:** `TestOnlyItsOwnAccountsFailuresLimitAFillOrKillOrder`, which runs both versions, and `TestFindFillingOrderMatchesAScanAfterModificationsAndReverts`. The two tests of the shared budget now run version 3.

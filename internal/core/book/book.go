@@ -6,6 +6,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/core/dense"
 	"github.com/kaldera-market/kaldera/internal/core/merkle"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 // Book holds the resting orders of all markets. Methods that do not modify it may run concurrently.
@@ -19,6 +20,8 @@ type Book struct {
 	expiries dense.Deadlines
 	tree     merkle.Tree
 	undoLog  *UndoLog
+	// priorityCaches is indexed by market and side.
+	priorityCaches [protocol.MarketsMax][2]priorityCache
 }
 
 // node is the content of one slot and its position in the indexes.
@@ -125,6 +128,7 @@ func (b *Book) attach(slot Slot) {
 	b.slotByID.Insert(node.getKey(), uint32(slot))
 	b.linkToLevel(slot, node)
 	b.linkToAccount(slot, node)
+	b.updatePriorityCache(slot, &node.Order, node.Remaining)
 	if node.ExpiryHeight != 0 {
 		b.expiries.Set(int(slot), dense.Deadline{Height: node.ExpiryHeight, Sequence: node.Sequence})
 	}
@@ -137,6 +141,7 @@ func (b *Book) detach(slot Slot) {
 	b.slotByID.Delete(detached.getKey(), uint32(slot))
 	b.unlinkFromLevel(detached)
 	b.unlinkFromAccount(detached)
+	b.updatePriorityCache(slot, &detached.Order, 0)
 	if detached.ExpiryHeight != 0 {
 		b.expiries.Set(int(slot), dense.Deadline{})
 	}
@@ -149,6 +154,7 @@ func (b *Book) setRemaining(slot Slot, remaining uint64) {
 	node := b.getNode(slot)
 	b.levels.adjustQuantity(node, remaining, node.Remaining)
 	node.Remaining = remaining
+	b.updatePriorityCache(slot, &node.Order, remaining)
 	b.tree.MarkDirty(int(slot))
 }
 

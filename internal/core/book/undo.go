@@ -35,6 +35,7 @@ func (l *UndoLog) record(slot Slot, previous *node) {
 func (b *Book) StartUndoLog(log *UndoLog) {
 	log.entries = dense.Recycle(log.entries)
 	b.undoLog = log
+	clear(b.priorityCaches[:])
 }
 
 // Revert undoes the modifications in log after the first length. Every newer log must already be reverted.

@@ -91,7 +91,9 @@ func TestExpiredTradeKeysDoNotCountTowardTheMaximum(t *testing.T) {
 }
 
 func TestFailedFillOrKillOrdersOfAllTradersShareOneBudget(t *testing.T) {
-	network := newTestNetwork(t, newFundedGenesis(3, replaytest.TraderAddress))
+	genesis := newFundedGenesis(3, replaytest.TraderAddress)
+	genesis.Parameters[protocol.RulesVersion] = 3
+	network := newTestNetwork(t, genesis)
 	network.applyAccepted(network.repeatOperations(alice, 40, newMinimumAsk)...)
 	network.chain.State().SetWorkLimits(10)
 	newBid := func(orderCount uint64) protocol.Operation {

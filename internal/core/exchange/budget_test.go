@@ -15,7 +15,7 @@ func newFillOrKillBid(askCount uint64) protocol.Operation {
 }
 
 func TestFillOrKillLosesReachOnlyByFailuresAndKeepsSixteenOrders(t *testing.T) {
-	network := newDefaultSizeNetwork(t, protocol.BondMin, 1)
+	network := newDefaultSizeNetwork(t, protocol.RulesVersion, 3)
 	network.applyAccepted(network.repeatOperations(alice, 1_220, newMinimumAsk)...)
 	network.applyAccepted(network.NewOperations(bob, newFillOrKillBid(600), newFillOrKillBid(600)))
 	network.chain.State().SetWorkLimits(20)

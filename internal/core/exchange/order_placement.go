@@ -152,12 +152,30 @@ func (x *executor) wouldTrade(taker *book.Order) bool { return x.findMaker(taker
 // canFillCompletely reports whether matchOrder would complete taker within the bound for FOK orders.
 func (x *executor) canFillCompletely(taker *book.Order) bool {
 	visitedCountMax := max(FillOrKillOrdersMin, FillOrKillOrdersMax-x.failedVisitCounts[taker.Account])
-	isFilled, visitedCount := x.bookRules.simulateMatching(taker, min(visitedCountMax, x.failedVisits.countAvailable()))
+	availableCount := x.failedVisits.countAvailable()
+	var isFilled bool
+	var visitedCount int
+	if x.fillOrKillIgnoresSharedBudget && availableCount < visitedCountMax {
+		isFilled, visitedCount = x.simulateCachedMatching(taker, visitedCountMax)
+	} else {
+		isFilled, visitedCount = x.bookRules.simulateMatching(taker, min(visitedCountMax, availableCount))
+	}
 	if !isFilled {
 		x.failedVisitCounts[taker.Account] += visitedCount
-		x.failedVisits.spend(visitedCount)
+		x.failedVisits.spend(min(visitedCount, availableCount))
 	}
 	return isFilled
+}
+
+// simulateCachedMatching has the result of simulateMatching. Its visits are cheap enough to need no shared budget, but it slows
+// the block's later modifications of that side.
+func (x *executor) simulateCachedMatching(taker *book.Order, visitedCountMax int) (isFilled bool, visitedCount int) {
+	slot, unfilledQuantity, visitedCount := x.book.FindFillingOrder(taker, visitedCountMax)
+	remainder := book.Order{Market: taker.Market, Side: taker.Side, Remaining: unfilledQuantity}
+	if slot != book.NoSlot {
+		x.simulateFill(&remainder, x.book.Get(slot))
+	}
+	return remainder.Remaining == 0, visitedCount
 }
 
 // simulateMatching is matchOrder for at most visitedCountMax resting orders. It modifies nothing.

@@ -34,6 +34,8 @@ type addedInV4 struct {
 	replaceKeepsPrice, replaceKeepsSmallRemainder bool
 	// creditOpensAccount: a deposit that the payout queue cannot refund is credited even if that costs the opening fee.
 	creditOpensAccount bool
+	// fillOrKillIgnoresSharedBudget: failedVisits does not limit the resting orders that a FOK order may reach.
+	fillOrKillIgnoresSharedBudget bool
 }
 
 // bookRules lists the methods of executor that an earlier rules version overrides. Call them through
@@ -75,7 +77,7 @@ func (x *executor) selectRules(operationCount int) {
 	default:
 		x.addedInV4 = addedInV4{
 			reducesCrossingBids: true, fillsLowerStanding: true, countsRotationRefunds: true, replaceKeepsPrice: true,
-			replaceKeepsSmallRemainder: true, creditOpensAccount: true,
+			replaceKeepsSmallRemainder: true, creditOpensAccount: true, fillOrKillIgnoresSharedBudget: true,
 		}
 	}
 	if x.undo.summary.isVersion2() && !x.isVersion2() {

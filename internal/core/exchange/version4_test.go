@@ -246,3 +246,20 @@ func TestActivationDuringASuspensionSurvivesForks(t *testing.T) {
 	require.Equal(t, network.chain.Head(), unforked.Head())
 	require.Equal(t, true, unforked.State().Theft() == nil)
 }
+
+func TestOnlyItsOwnAccountsFailuresLimitAFillOrKillOrder(t *testing.T) {
+	const askCount, flooderCount = 1_100, 3
+	compareVersions(t, askCount-16, askCount-16-1_000, func(t *testing.T, genesis *protocol.Genesis) int {
+		network := newTestNetwork(t, genesis)
+		network.applyAccepted(network.repeatOperations(newNumberedAddress(7), askCount, newMinimumAsk)...)
+		network.chain.State().SetWorkLimits(1_500)
+		var transactions []ledger.IncludedTransaction
+		for trader := range flooderCount {
+			transactions = append(transactions, network.NewOperations(newNumberedAddress(trader), newFillOrKillBid(1_001)))
+		}
+		network.applyUnchecked(append(transactions,
+			network.NewOperations(newNumberedAddress(flooderCount-1), newFillOrKillBid(17), newFillOrKillBid(16)),
+			network.NewOperations(newNumberedAddress(flooderCount), newFillOrKillBid(1_000)))...)
+		return network.chain.State().CountOrders()
+	})
+}

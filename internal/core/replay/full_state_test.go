@@ -148,6 +148,12 @@ func (c *fullChain) listBlockKinds() []blockKind {
 		return ask
 	}
 	sweptCount := uint64(*ordersMax/blockOperationCount + 1)
+	var bestID int
+	for id := range *ordersMax {
+		if c.newScatteredOrder(protocol.Buy, id).Price > c.newScatteredOrder(protocol.Buy, bestID).Price {
+			bestID = id
+		}
+	}
 	return []blockKind{
 		{"place_and_trim", sendFromOthers(func(id int) protocol.Operation { return newAsk(id) })},
 		{"cancel", sendFromOwners(func(id int) protocol.Operation { return protocol.CancelOrder{ID: uint64(id)} })},
@@ -157,6 +163,13 @@ func (c *fullChain) listBlockKinds() []blockKind {
 			return protocol.ReplaceOrder{ID: uint64(id), Order: newTaker(protocol.GoodTillCancelled, 2*sweptCount)}
 		})},
 		{"failing_fill_or_kill", repeat(newTaker(protocol.FillOrKill, 2_000))},
+		// Each replace removes the best bid, fails as a FOK order, and restores the bid.
+		{"failing_replace", func(index int) (int, protocol.Operation) {
+			if index%2 == 0 {
+				return c.scatterTrader(*ordersMax + index), newTaker(protocol.FillOrKill, 2_000)
+			}
+			return c.scatterTrader(bestID), protocol.ReplaceOrder{ID: uint64(bestID), Order: newTaker(protocol.FillOrKill, 2_000)}
+		}},
 		{"cancel_all", repeat(protocol.CancelAll{Market: protocol.AllMarkets})},
 		{"displace", repeat(protocol.PlaceOrder{ID: newOrderID, Price: midPrice, Quantity: sweptCount * orderQuantity / 2})},
 		// This bid holds 24% of the limit, and the bids that it may displace hold 13%.

@@ -1,0 +1,88 @@
+package book
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+)
+
+// priorityCacheSpareCount is the number of removals between two rebuilds of a priorityCache.
+const priorityCacheSpareCount = 512
+
+// priorityCache copies the best orders of one side into an array, which is much faster to scan than the linked nodes. It exists from
+// the first FindFillingOrder of a block to the next StartUndoLog. The zero value is empty, and no result depends on its length.
+type priorityCache struct {
+	// entries is a prefix of ScanByPriority.
+	entries []priorityEntry
+	// isComplete is set if entries holds the whole side.
+	isComplete bool
+	lengthMax  int
+}
+
+type priorityEntry struct {
+	remaining uint64
+	account   AccountID
+	slot      Slot
+}
+
+// FindFillingOrder scans at most visitedCountMax resting orders within the price of taker, and skips those of its account. It returns the
+// first at which their remainders cover that of taker, or NoSlot, and the quantity that the orders before it leave unfilled.
+// It needs exclusive access, like a modification.
+func (b *Book) FindFillingOrder(taker *Order, visitedCountMax int) (slot Slot, unfilledQuantity uint64, visitedCount int) {
+	side := taker.Side.Opposite()
+	cache := &b.priorityCaches[taker.Market][side]
+	if !cache.isComplete && len(cache.entries) < visitedCountMax {
+		*cache = priorityCache{entries: cache.entries[:0], lengthMax: visitedCountMax + priorityCacheSpareCount}
+		b.fillPriorityCache(cache, &b.levels.ladders[taker.Market][side])
+	}
+	visitedCount = sort.Search(min(len(cache.entries), visitedCountMax), func(index int) bool {
+		return computeRank(side, b.Get(cache.entries[index].slot).Price) > computeRank(side, taker.Price)
+	})
+	unfilledQuantity, account := taker.Remaining, taker.Account
+	for index, entry := range cache.entries[:visitedCount] {
+		if entry.account == account {
+			continue
+		}
+		if entry.remaining >= unfilledQuantity {
+			return entry.slot, unfilledQuantity, index + 1
+		}
+		unfilledQuantity -= entry.remaining
+	}
+	return NoSlot, unfilledQuantity, visitedCount
+}
+
+func (b *Book) fillPriorityCache(cache *priorityCache, levels *ladder) {
+	for id := range levels.all() {
+		for slot := b.levels.get(id).oldest; slot != NoSlot; slot = b.getNode(slot).inLevel.newer {
+			if len(cache.entries) == cache.lengthMax {
+				return
+			}
+			cache.entries = append(cache.entries, priorityEntry{b.Get(slot).Remaining, b.Get(slot).Account, slot})
+		}
+	}
+	cache.isComplete = true
+}
+
+// updatePriorityCache records the new remainder of the order in slot, which is 0 for a removal.
+func (b *Book) updatePriorityCache(slot Slot, order *Order, remaining uint64) {
+	cache := &b.priorityCaches[order.Market][order.Side]
+	if cache.lengthMax == 0 {
+		return
+	}
+	rank := computeRank(order.Side, order.Price)
+	index, found := sort.Find(len(cache.entries), func(index int) int {
+		cached := b.Get(cache.entries[index].slot)
+		return cmp.Or(cmp.Compare(rank, computeRank(order.Side, cached.Price)), cmp.Compare(order.Sequence, cached.Sequence))
+	})
+	switch {
+	case found && remaining == 0:
+		cache.entries = slices.Delete(cache.entries, index, index+1)
+	case found:
+		cache.entries[index].remaining = remaining
+	case index < len(cache.entries) || cache.isComplete:
+		cache.entries = slices.Insert(cache.entries, index, priorityEntry{remaining, order.Account, slot})
+		if len(cache.entries) > cache.lengthMax {
+			cache.entries, cache.isComplete = cache.entries[:cache.lengthMax], false
+		}
+	}
+}
