@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -20,6 +21,10 @@ const (
 	// The delay before a rebuild grows, because a failure of the disk itself would repeat.
 	rebuildDelayInitial = 10 * time.Millisecond
 	rebuildDelayMax     = time.Minute
+	// While the index lacks over indexLagBlocksMax blocks, at most rebuildWaitersMax requests wait for it, because each
+	// may hold one of the query slots.
+	indexLagBlocksMax = 8
+	rebuildWaitersMax = querySlotCount / 4
 )
 
 // indexer keeps a store.Index up to date as one more subscriber of the feed, so that indexing never
@@ -30,9 +35,10 @@ type indexer struct {
 	// index is nil while none is open. feed.commitMutex guards the field.
 	index *store.Index
 	// indexedHeight is the height of the last indexed block. It falls during a fork or a rebuild.
-	indexedHeight wait.Value[uint64]
-	cancel        context.CancelFunc
-	stopped       chan struct{}
+	indexedHeight      wait.Value[uint64]
+	rebuildWaiterCount atomic.Int32
+	cancel             context.CancelFunc
+	stopped            chan struct{}
 }
 
 func startIndexer(directory string, blocks *feed, logger *slog.Logger) *indexer {
@@ -112,6 +118,7 @@ func (i *indexer) indexBlocks(ctx context.Context) error {
 func (i *indexer) readIndex(ctx context.Context, read func(index *store.Index, finalHeight uint64) error) error {
 	ctx, cancel := context.WithTimeout(ctx, indexWaitTimeout)
 	defer cancel()
+	isRebuildWaiter := false
 	for head := i.feed.getTip().getHead(); ; {
 		i.feed.commitMutex.RLock()
 		// A fork invalidates indexed records, so the wait extends to its branch.
@@ -123,12 +130,31 @@ func (i *indexer) readIndex(ctx context.Context, read func(index *store.Index, f
 			defer i.feed.commitMutex.RUnlock()
 			return read(i.index, ledger.ComputeFinalHeight(head.Height))
 		}
+		isRebuilding := i.index == nil || indexedHeight+indexLagBlocksMax < head.Height
 		i.feed.commitMutex.RUnlock()
+		if isRebuilding && !isRebuildWaiter {
+			isRebuildWaiter = true
+			defer i.rebuildWaiterCount.Add(-1)
+			if i.rebuildWaiterCount.Add(1) > rebuildWaitersMax {
+				cancel()
+			}
+		}
 		select {
 		case <-advanced:
 		case <-ctx.Done():
 			return newStatusError(http.StatusServiceUnavailable, "the index is at block %d of %d; retry later",
 				indexedHeight, head.Height)
 		}
+	}
+}
+
+// requireIndex waits like readIndex before it calls next, so that next holds no slot during a rebuild.
+func (i *indexer) requireIndex(next http.Handler) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		if err := i.readIndex(request.Context(), func(*store.Index, uint64) error { return nil }); err != nil {
+			writeError(writer, err)
+			return
+		}
+		next.ServeHTTP(writer, request)
 	}
 }

@@ -72,7 +72,7 @@ func newChainRoutes(blocks blockRoutes, queries queryRoutes, querySlots *semapho
 	routes.Handle("GET /v1/accounts", queries.newAccountTableHandler(blocks))
 	routes.Handle("GET /v1/accounts/{address}/committed", handleJSON(queries.getCommittedAccount))
 	routes.Handle("GET /v1/accounts/{address}/at/{height}", handleJSON(queries.getAccountAt))
-	routes.Handle("GET /v1/accounts/{address}/transfers", handleCostlyJSON(querySlots, queries.listTransfers))
+	routes.Handle("GET /v1/accounts/{address}/transfers", queries.indexer.requireIndex(handleCostlyJSON(querySlots, queries.listTransfers)))
 	routes.Handle("GET /v1/heads", handleCostlyJSON(querySlots, queries.getHeads))
 	routes.Handle("GET /v1/forks", handleCostlyJSON(querySlots, queries.listForks))
 	routes.Handle("GET /v1/holds", handleCostlyJSON(semaphore.NewWeighted(1), queries.listHolds))
