@@ -33,6 +33,8 @@ type testNetwork struct {
 	nowMs  uint64
 	// isLinkSilent, unless nil, names the connections that stay open but lose every message.
 	isLinkSilent func(a, b *testNode) bool
+	// excludedSender is an account whose submissions are lost on every route.
+	excludedSender ledger.Address
 }
 
 type testNode struct {
@@ -316,7 +318,7 @@ func (n *testNetwork) deliverMessages(
 func (n *testNetwork) callLedger(node *testNode, output controller.Output) {
 	for _, submission := range output.Submissions {
 		var results []ledger.SubmitResult
-		if !node.areRequestsLost && node.ledgerLink == linkWorking {
+		if !node.areRequestsLost && node.ledgerLink == linkWorking && submission.Transactions[0].Transaction.Sender != n.excludedSender {
 			results = n.ledger.Submit(submission.Transactions...)
 		}
 		if node.areRepliesLost {

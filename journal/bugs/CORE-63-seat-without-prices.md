@@ -5,4 +5,4 @@
   so the audit reported P1 as UNCERTAIN, in 4 of 5 runs.
 - **Cause:** A relayed heartbeat had no prices. The seat raised the price quorum before the ledger included the new signer's first feed.
 - **Fix:** cd3106a is reverted, so CORE-33 is open again.
-- **Test:** None of its own, because the operation no longer exists. The trigger is that of `core33_filler_excludes_candidate.py`, with a bond of 10,000 KAL.
+- **Test:** `TestCandidateWhoseTransactionsAreExcludedNeverMakesThePriceStale`, which fails at cd3106a.
