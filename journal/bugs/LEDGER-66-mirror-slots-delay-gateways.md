@@ -7,4 +7,4 @@ After 80 s the gateways were up to 15 blocks behind, in 2 of 2 runs with 4c767d1
 
 **Fix.** Both commits are reverted, so KNOWN-17 is open again for mirrors.
 
-**Test.** The tester's script, which is not in the repository. No Go test was added.
+**Test.** `TestMirrorThatServesASignerSendsToAllUnlistedClientsConcurrently`.

@@ -3,6 +3,7 @@ package ledgerhttp
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -36,15 +37,19 @@ func (c *Client) IsFirstURLActive() bool { return c.active.Load().index == 0 }
 // ReturnToFirstURL activates the first base URL if its head has reached heightMin, and reports whether it did.
 // That interrupts the requests to the URL in use.
 func (c *Client) ReturnToFirstURL(ctx context.Context, heightMin uint64) bool {
-	return c.ActivateURL(ctx, 0, func(info ledger.Info) bool { return info.Head.Height >= heightMin })
+	return c.ActivateURL(ctx, 0, heightMin, func(info ledger.Info) bool { return info.Head.Height >= heightMin })
 }
 
-// ActivateURL activates the base URL at index if isSuitable accepts its answer, and reports whether it did.
-// That interrupts the requests to the URL in use.
-func (c *Client) ActivateURL(ctx context.Context, index int, isSuitable func(ledger.Info) bool) bool {
+// ActivateURL activates the base URL at index if isSuitable accepts its answer and it serves the block at heightMin.
+// It reports whether it did. That interrupts the requests to the URL in use.
+func (c *Client) ActivateURL(ctx context.Context, index int, heightMin uint64, isSuitable func(ledger.Info) bool) bool {
 	probe := &Client{baseURLs: c.baseURLs[index : index+1], httpClient: c.httpClient}
 	probe.active.Store(c.newEndpoint(index))
 	if info, err := probe.GetInfo(ctx); err != nil || !isSuitable(info) {
+		return false
+	}
+	// A mirror's Info has the ledger's head, and not its own.
+	if _, err := probe.fetchBytes(ctx, http.MethodHead, fmt.Sprint("/v1/blocks/", heightMin), nil, 0); err != nil {
 		return false
 	}
 	c.active.Swap(probe.active.Load()).cancel()

@@ -36,6 +36,8 @@ type acceptedLoss struct {
 	// IsUnconditional is clear if a node may still object, during a headCheck whose head precedes the recovery.
 	// Replicas can be recovered at different heights, so HeadHeight does not identify that check.
 	IsUnconditional bool `json:"is_unconditional"`
+	// WasInFuture is set in a second record of the same loss, by a replica that ran before TimestampMsMax.
+	WasInFuture bool `json:"was_in_future,omitempty"`
 }
 
 func (d *dataDirectory) loadAcceptedLosses() (losses []acceptedLoss, _ error) {
@@ -61,6 +63,19 @@ func (d *dataDirectory) addAcceptedLosses(added ...acceptedLoss) error {
 	return d.saveFile(acceptedLossesFileName, encoded)
 }
 
+// markFutureLosses records which losses have a bound after now. Blocks of the kept branch can have timestamps within such a bound.
+func (r *replica) markFutureLosses(now time.Time) {
+	losses, err := r.directory.loadAcceptedLosses()
+	for _, loss := range losses {
+		if loss.WasInFuture = loss.TimestampMsMax > uint64(now.UnixMilli()); loss.WasInFuture {
+			err = errors.Join(err, r.directory.addAcceptedLosses(loss))
+		}
+	}
+	if err != nil {
+		r.config.Logger.Warn("cannot update the accepted losses", "error", err)
+	}
+}
+
 func (r *replica) listAcceptedLosses(*http.Request) ([]acceptedLoss, error) {
 	return r.directory.loadAcceptedLosses()
 }
@@ -76,16 +91,21 @@ func (r *replica) copyAcceptedLosses(ctx context.Context, index int) error {
 // isLossAccepted reports whether an operator of any replica has abandoned the branch that ends with head.
 func (r *replica) isLossAccepted(head ledger.Header) (bool, error) {
 	check := r.headCheck.Load()
-	coversHead := func(loss acceptedLoss) bool {
-		isChecking := check != nil && check.headTimestampMs <= loss.TimestampMsMax && time.Now().Before(check.endTime)
-		return head.TimestampMs <= loss.TimestampMsMax && (loss.IsUnconditional || !isChecking) && !r.mayFollowLoss(head, loss)
+	coversHead := func(losses []acceptedLoss) bool {
+		return slices.ContainsFunc(losses, func(loss acceptedLoss) bool {
+			marked := loss
+			marked.WasInFuture = true
+			loss.WasInFuture = slices.Contains(losses, marked)
+			isChecking := check != nil && check.headTimestampMs <= loss.TimestampMsMax && time.Now().Before(check.endTime)
+			return head.TimestampMs <= loss.TimestampMsMax && (loss.IsUnconditional || !isChecking) && !r.mayFollowLoss(head, loss)
+		})
 	}
-	if losses, err := r.directory.loadAcceptedLosses(); err != nil || slices.ContainsFunc(losses, coversHead) {
+	if losses, err := r.directory.loadAcceptedLosses(); err != nil || coversHead(losses) {
 		return err == nil, err
 	}
 	queryErr := r.copyAllAcceptedLosses()
 	losses, err := r.directory.loadAcceptedLosses()
-	return slices.ContainsFunc(losses, coversHead), errors.Join(queryErr, err)
+	return coversHead(losses), errors.Join(queryErr, err)
 }
 
 // followAcceptedLosses copies the others' decisions until the group stops, so that a decision outlasts the replica that recorded it.
@@ -94,6 +114,7 @@ func (r *replica) followAcceptedLosses() {
 		if err := r.copyAllAcceptedLosses(); err != nil {
 			r.config.Logger.Warn("cannot store the other replicas' accepted losses", "error", err)
 		}
+		r.markFutureLosses(r.group.GetAgreedTime())
 	}
 }
 
@@ -109,10 +130,10 @@ func (r *replica) copyAllAcceptedLosses() error {
 }
 
 // mayFollowLoss reports whether head may have been signed after the recovery, although it is within loss.TimestampMsMax.
-// That bound is useless while it is in the future, and the first block after the recovery replaces it.
+// That bound is useless if it is or was in the future, and the first block after the recovery replaces it.
 func (r *replica) mayFollowLoss(head ledger.Header, loss acceptedLoss) bool {
 	tip := r.feed.getTip()
-	isBoundPast := loss.TimestampMsMax <= uint64(r.limitTime(r.group.GetAgreedTime()).UnixMilli())
+	isBoundPast := !loss.WasInFuture && loss.TimestampMsMax <= uint64(r.limitTime(r.group.GetAgreedTime()).UnixMilli())
 	if isBoundPast || head.Height <= loss.ProvenHeight || tip.getHead().Height <= loss.HeadHeight {
 		return false
 	}

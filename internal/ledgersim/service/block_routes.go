@@ -57,6 +57,9 @@ func (r blockRoutes) serveBlock(writer http.ResponseWriter, request *http.Reques
 	}
 	if query.format == "" {
 		writer.Header().Set("Content-Length", strconv.Itoa(len(block.Encoded)))
+		if request.Method == http.MethodHead {
+			return
+		}
 		err = response.writeScheduled(block, func(output io.Writer) error {
 			_, err := output.Write(block.Encoded)
 			return err

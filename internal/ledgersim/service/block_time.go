@@ -31,6 +31,7 @@ func (r *replica) computeBlockTime() time.Time {
 	limited := r.limitTime(agreed)
 	if limited.Before(agreed) {
 		r.config.Logger.Error("this machine's clock is ahead of the signers', so the block has their time", "lead", agreed.Sub(limited))
+		r.markFutureLosses(limited)
 	}
 	return limited
 }

@@ -90,3 +90,5 @@ func (p *Producer) RequestChainCopy(path string) int {
 	blocks.serveChainCopy(response, httptest.NewRequest(http.MethodGet, path, nil), p.replica.group)
 	return response.Code
 }
+
+func (m *Mirror) SetSignerKeys(keys ...ledger.PublicKey) { m.signerKeys.Store(&keys) }

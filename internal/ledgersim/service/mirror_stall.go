@@ -28,7 +28,7 @@ func (m *Mirror) detectStalls(ctx context.Context, index int) {
 			continue
 		}
 		probeCtx, cancel := context.WithTimeout(ctx, failbackProbeTimeout)
-		hasMoved := m.upstream.ActivateURL(probeCtx, index, func(info ledger.Info) bool {
+		hasMoved := m.upstream.ActivateURL(probeCtx, index, height+1, func(info ledger.Info) bool {
 			header, err := ledger.VerifyHeader(info.SignedHead, m.genesis.ChainID, m.genesis.ProducerKey)
 			if err == nil && header.Height > m.feed.getTip().getHead().Height {
 				checkCount++

@@ -169,6 +169,9 @@ func TestMirrorReturnsToItsFirstUpstreamOnceThatIsCurrent(t *testing.T) {
 	running := f.startMirror(t.TempDir(), first.URL, f.URL)
 	running.waitForBlock(f.produceBlocks(2).Height)
 
+	// Without Run it stays at block 0, and forwards /v1/info to f.
+	laggingMirror := require.Value(service.OpenMirror(t.Context(), t.TempDir(), service.MirrorConfig{UpstreamURLs: []string{f.URL}}))
+	t.Cleanup(func() { require.NoError(t, laggingMirror.Close()) })
 	checkUpstream, failureTime := running.mirror.NewFailbackCheck(), time.Now()
 	for _, step := range []struct {
 		handler     *http.Handler
@@ -178,6 +181,7 @@ func TestMirrorReturnsToItsFirstUpstreamOnceThatIsCurrent(t *testing.T) {
 		{nil, 0, f.URL},
 		{nil, 2 * wait.FailbackDelayInitial, f.URL},
 		{new(lagging.Handler()), 2 * wait.FailbackDelayInitial, f.URL},
+		{new(laggingMirror.Handler()), 2 * wait.FailbackDelayInitial, f.URL},
 		{new(f.Handler()), wait.FailbackDelayInitial, f.URL},
 		{new(f.Handler()), 2 * wait.FailbackDelayInitial, first.URL},
 	} {

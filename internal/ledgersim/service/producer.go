@@ -43,6 +43,7 @@ func startProducer(opened *replica) *Producer {
 	}
 	forClients, forReplicas := p.newHandlers()
 	p.handler = forClients
+	opened.markFutureLosses(opened.group.GetAgreedTime())
 	opened.group.Start(forReplicas)
 	if opened.peers.CountReplicas() > 1 {
 		p.tasks.Go(opened.followAcceptedLosses)

@@ -337,10 +337,15 @@ func TestRecoveryWithAClockAheadAcceptsNoLaterLoss(t *testing.T) {
 		require.Value(runTimedLedger(t, directory, config, service.HeadCheckDuration+2*time.Second, abandoned))
 		backup := copyDirectory(t, directory)
 		lost := require.Value(runTimedLedger(t, directory, config, 5*time.Second, ledgerapi.SignedHeads{}))
-		config.WatermarkDirectory = t.TempDir()
-		require.Value(service.Recover(backup, service.RecoverOptions{WatermarkDirectory: config.WatermarkDirectory}))
-		_, err := runTimedLedger(t, backup, config, time.Second, lost)
-		require.ErrorContains(t, err, "lacks published blocks")
+		for _, downtime := range []time.Duration{0, 366 * 24 * time.Hour} { // The second ends after the recovery's date.
+			time.Sleep(downtime)
+			restored := copyDirectory(t, backup)
+			config.WatermarkDirectory = t.TempDir()
+			require.Value(service.Recover(restored, service.RecoverOptions{WatermarkDirectory: config.WatermarkDirectory}))
+			require.Value(runTimedLedger(t, restored, config, time.Second, abandoned))
+			_, err := runTimedLedger(t, restored, config, time.Second, lost)
+			require.ErrorContains(t, err, "lacks published blocks")
+		}
 	})
 }
 
