@@ -18,7 +18,7 @@ export default defineConfig({
           // Each file runs a devnet. The timeouts only guard against a hang.
           maxWorkers: Math.min(availableParallelism(), DEVNET_COUNT_MAX),
           sequence: { groupOrder: 1 },
-          testTimeout: 600_000,
+          testTimeout: 180_000,
           hookTimeout: 180_000,
           expect: { poll: { timeout: 60_000, interval: 50 } },
         },

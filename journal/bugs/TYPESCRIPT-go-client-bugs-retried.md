@@ -21,3 +21,19 @@ CLIENT-4: at most 1,000 transactions are in flight. CLIENT-6: `editOrder` needs 
 
 Two leads held, by reading. The page could not change the price of an order whose `expiry_height` exceeds 2^53; it now clamps that height.
 A dismissed closure that was not final hid the other branch's closures up to its height; the page now stores such closures one by one (`web/page/test/progress.test.ts`).
+
+## The bugs from number 60
+
+| Bug | Tried on | In TypeScript and the page |
+|---|---|---|
+| CLIENT-60, CLIENT-64 | A devnet after a theft | Calls never ended: WEB-83. The page said "Unknown". Neither has a settlement or a wallet transfer, so the dropped no-op does not apply. |
+| CLIENT-61 | A devnet without its ledger | Balances, orders, controls and `fetchLedger` were returned as stale. The reloaded page showed the balances, also in a lookup. Only the wallet and the reserves failed. |
+| CLIENT-62 | A devnet, with the extension delayed | The revocation executed last. A revocation of two keys did not: WEB-81. |
+| CLIENT-63 | A devnet | WEB-82 |
+| CLIENT-65 | Fake gateways | The call throws `OutcomeUnknown` after 30 s, and its submission fails at the expiry. `failure-proof.test.ts` has both. |
+| RECORD-60 | Fake gateways | Its fix covers TypeScript, and its test passes. |
+| API-60 | A devnet without its ledger | `fetchStatement` tried the next nodes and threw `NetworkError`. |
+| API-61 | Reading | The fix is in the node. The client repeats its 502, and no `queued` revokes a final state. |
+| API-62 | Reading | A transaction has one deposit. |
+| API-63 | Reading | The client leaves such a node after 9 s, which is `next_update_ms` and 1 s. It follows a shorter interval without a change. |
+| API-64 | A fake node | A stream keeps its cursor after `behind` (`stream.test.ts`). The page uses no cursor. |

@@ -274,6 +274,18 @@ test.each(["its own client", "a resumed record"])(
   },
 );
 
+test("one transaction does not revoke keys whose pending grants are in different lanes", async () => {
+  const { client } = await devnet.createFundedAccount();
+  // Only the grant of the first key has a transfer.
+  const keys = [generateKey().address, devnet.deriveTraderKey(0).address];
+  const revocations = keys.map((key) => ({ kind: "revoke_trade_key" as const, key }));
+  for (const key of keys) await client.submitTradeKeyGrant(key, 1_000_000);
+  await expect(client.submitOperations(...revocations)).rejects.toThrow("a separate call for each key");
+  for (const revocation of revocations) await client.submitOperations(revocation);
+  await devnet.stepUntilSettled(client.waitUntilFinal());
+  expect((await client.fetchControls()).trade_keys).toEqual([]);
+});
+
 test("a refused deposit fails only once no copy of it can execute", async () => {
   const { client } = await devnet.createFundedAccount();
   const readSequence = async (): Promise<number> => (await client.api.getLedgerAccount(client.address)).sequences[0];

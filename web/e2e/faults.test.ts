@@ -1,8 +1,8 @@
 import { readFile } from "node:fs/promises";
 import { join } from "node:path";
-import { decodeKeyFile, type LedgerTransaction, signTransaction, type TradingClient } from "@kaldera/client";
+import { decodeKeyFile, type LedgerTransaction, signTransaction, TradingClient } from "@kaldera/client";
 import type { Route } from "playwright-core";
-import { expect, test } from "vitest";
+import { expect, onTestFinished, test } from "vitest";
 import { openPage, TradingPage } from "./browser.js";
 import { registerDevnet } from "./devnet.js";
 
@@ -97,6 +97,19 @@ test("a withdrawal that never reached the node is resubmitted after a reload, wi
   await app.page.unrouteAll();
   await app.waitForText("Locked");
   await expectPayouts(app, 1, 5);
+});
+
+test("a stored withdrawal whose record is damaged is shown as unknown", async () => {
+  const { app } = await openFundsView();
+  await app.page.route("**/v1/submissions", (route) => route.abort());
+  const transactionId = await app.submitWithdrawal("5.000");
+  await app.page.evaluate((id) => {
+    const storageKey = Object.keys(localStorage).find((key) => key.endsWith(id)) as string;
+    localStorage[storageKey] = localStorage[storageKey].replace(/"expiryHeight":\d+/, '"expiryHeight":0');
+  }, transactionId);
+  await app.page.reload();
+  await app.waitForText("expiryHeight is 0");
+  await app.waitForText("Outcome unknown; do not repeat");
 });
 
 test("a payment whose tab closes while it is sending is tracked by the next tab, which warns of a repeat", async () => {
@@ -227,6 +240,24 @@ test("a page whose stream is silent polls at once, and still does after its node
   expect(await pollingNotice.isVisible()).toBe(true);
 });
 
+test("a polling page marks its data while a late answer postpones the next poll", async () => {
+  const app = await openPage(devnet.nodeUrl);
+  let isSilent = false;
+  await app.page.routeWebSocket("**/v1/stream", (socket) => {
+    socket.connectToServer().onMessage((text) => isSilent || socket.send(text));
+  });
+  await app.page.reload();
+  await devnet.stepUntil(async () => (await app.readRows("Order book")).length > 0);
+  isSilent = true;
+  await app.waitForText("No updates arrive over WebSocket");
+  const heldRequest = await new Promise<Route>((resolve) => void app.page.route("**/v1/status", resolve, { times: 1 }));
+  await expect.poll(() => app.readNodeStatus()).toBe("No answer");
+  await heldRequest.continue();
+  const warning = app.page.getByText("Prices and balances may be outdated.");
+  await warning.waitFor();
+  await warning.waitFor({ state: "detached" });
+});
+
 test("while the node restarts the page claims no outcome and refuses to sign, and then it recovers", async () => {
   const { app, client } = await openFundsView();
   await app.openView("Trade");
@@ -332,9 +363,11 @@ test("balances that the node is late in reading are marked until their next snap
 });
 
 // This test halts the devnet, so it is the last one.
-test("after an unsealed custody transfer the page shows the halt and offers no deposit", async () => {
+test("after an unsealed custody transfer the page shows the halt and offers no deposit, and calls end", async () => {
   const { app, client } = await openFundsView();
   await app.waitForText("Custody address");
+  await devnet.setHold(client.address, true);
+  await client.submitOperations({ kind: "cancel_all", market: 0 });
   const transactionId = await submitUnsealedTransfer(client);
   await devnet.stepUntilSettled(app.waitForText("Do not deposit."));
   await app.page.getByText("Evidence", { exact: true }).click();
@@ -348,6 +381,13 @@ test("after an unsealed custody transfer the page shows the halt and offers no d
   expect(await client.fetchDeposits()).toMatchObject([{ amount: "100.000" }]);
   expect(await client.fetchOpenOrders()).toHaveLength(0);
   await expect(client.fetchDepositAddress("COIN")).rejects.toMatchObject({ code: "halted" });
+
+  const expectedError = { name: "OutcomeUnknown", message: expect.stringContaining("halted the exchange") };
+  await expect(client.waitUntilFinal()).rejects.toMatchObject(expectedError);
+  await expect(client.withdraw("COIN", "5")).rejects.toMatchObject(expectedError);
+  const oneNodeClient = new TradingClient({ urls: [devnet.nodeUrl], signer: devnet.deriveTraderKey(0) });
+  onTestFinished(() => oneNodeClient.close());
+  await expect(oneNodeClient.cancelAllOrders()).rejects.toMatchObject(expectedError);
 });
 
 /** Signs a transfer out of custody with the keys of all the devnet's nodes, and returns its id. */

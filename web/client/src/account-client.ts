@@ -37,6 +37,7 @@ import type { AccountLists, AccountQuery } from "./node/api.js";
 import { CONFIRMATION_TIMEOUT_MS } from "./node/confirmation.js";
 import { describeSettlement } from "./node/status.js";
 import type { ResumeOptions, WatchOptions } from "./node/stream.js";
+import { decodeRecordContent } from "./node/record.js";
 import type { SubmissionRecord } from "./node/submission.js";
 import { FINALITY_DEPTH } from "./node/tracked-transaction.js";
 import { SubmissionTracker } from "./node/tracker.js";
@@ -237,7 +238,7 @@ export class AccountClient extends PublicClient {
       const payout = (await this.api.findPayout(id))?.payout;
       if (payout?.payment?.final) return payout;
       if (payout?.cause.transaction_id) return this.#waitForFinalPayment(payout, stopSignal, reportWarning);
-      if (!payout) await this.checkMissingPayout(id);
+      if (!payout) await this.checkMissingPayout(id, stopSignal);
       // A limit refund has no transaction to wait for, and neither has a payout that a fork dropped.
       if (onWarning && !payout?.payment) reportWarning(await this.fetchSettlementWarning());
       await this.#waitForAccountMessage(stopSignal);
@@ -338,20 +339,32 @@ export class AccountClient extends PublicClient {
   }
 
   protected createTracker(): SubmissionTracker {
-    return new SubmissionTracker(this.pool, this.trackerOptions, (record, isDeposit) =>
-      this.#checkExchange(record, isDeposit),
+    return new SubmissionTracker(
+      this.pool,
+      this.trackerOptions,
+      (record, isDeposit) => this.#checkExchange(record, isDeposit),
+      async () => Boolean((await this.api.getStatus()).halt?.transaction_id),
     );
   }
 
   /** Throws if the payout with this id, which the node does not know, will never exist. */
-  protected async checkMissingPayout(id: string): Promise<void> {
+  protected async checkMissingPayout(id: string, signal: AbortSignal): Promise<void> {
     const { chainId } = await this.loadNetwork();
-    for (const rejection of (await this.api.listAccountRecords(this.address, "rejections", { limit: 1000 })).items) {
-      const { final, transaction_id: transactionId, operation_index: index, reason } = rejection;
-      if (final && transactionId && computePayoutId(chainId, transactionId, index) === id) {
-        throw new OperationRejected(`withdrawal ${id} was rejected: ${reason.explanation}`, reason.code, transactionId);
-      }
-    }
+    const findRejection = ({ items }: wire.Page<wire.Rejection>): wire.Rejection | undefined =>
+      items.find(
+        ({ final, transaction_id: transactionId, operation_index: index }) =>
+          final && transactionId && computePayoutId(chainId, transactionId, index) === id,
+      );
+    const limit = 1000;
+    const rejection = findRejection(await this.api.listAccountRecords(this.address, "rejections", { limit }));
+    if (!rejection) return;
+    await this.#confirmStatement(`withdrawal ${id} as rejected`, signal, async (url) =>
+      Boolean(
+        findRejection(await this.pool.getFromNode(url, `/v1/accounts/${this.address}/rejections?limit=${limit}`)),
+      ),
+    );
+    const { reason, transaction_id: transactionId } = rejection;
+    throw new OperationRejected(`withdrawal ${id} was rejected: ${reason.explanation}`, reason.code, transactionId);
   }
 
   /** It never throws, because its callers have a result to return. */
@@ -385,8 +398,13 @@ export class AccountClient extends PublicClient {
     return (this.#custodyCheck ??= checkCustody().finally(() => (this.#custodyCheck = undefined)));
   }
 
-  async #checkExchange({ id, custodyAddress, expiryHeight }: SubmissionRecord, isDeposit: boolean): Promise<void> {
-    if (custodyAddress) await this.requireCustodyAddress(custodyAddress);
+  async #checkExchange(record: SubmissionRecord, isDeposit: boolean): Promise<void> {
+    const { id, custodyAddress, expiryHeight } = record;
+    const [{ chainId }, network] = [decodeRecordContent(record), await this.api.getNetwork()];
+    if (custodyAddress) await this.requireCustodyAddress(custodyAddress, network);
+    if (chainId !== network.chain_id) {
+      throw new KalderaError(`transaction ${id} is for chain ${chainId}, but the node has chain ${network.chain_id}`);
+    }
     if (!isDeposit) return;
     try {
       await this.#requireLiveCustody();
@@ -398,21 +416,30 @@ export class AccountClient extends PublicClient {
     }
   }
 
-  /** With several nodes, waits until two of them report the final payment of payout. */
-  async #confirmPayment({ id, payment }: wire.Payout, signal: AbortSignal): Promise<void> {
+  #confirmPayment({ id, payment }: wire.Payout, signal: AbortSignal): Promise<void> {
+    return this.#confirmStatement(`payout ${id} as paid`, signal, async (url) => {
+      const { payout } = await this.pool.getFromNode<wire.PayoutLookup>(url, `/v1/payouts/${encodeURIComponent(id)}`);
+      return payout.payment?.final === true && payout.payment.transaction_id === payment?.transaction_id;
+    });
+  }
+
+  /** With several nodes, waits until isStatedBy holds for two of them. Otherwise it leaves the one node, and throws. */
+  async #confirmStatement(
+    statement: string,
+    signal: AbortSignal,
+    isStatedBy: (url: string) => Promise<boolean>,
+  ): Promise<void> {
     if (this.pool.nodeCount === 1) return;
-    const deadlineMs = Date.now() + CONFIRMATION_TIMEOUT_MS;
+    const [firstUrl, deadlineMs] = [this.pool.currentUrl, Date.now() + CONFIRMATION_TIMEOUT_MS];
     const confirmingUrls = new Set<string>();
     await this.retryUntilDefined(async () => {
       for (const url of new Set([this.pool.currentUrl, ...this.pool.urls])) {
-        if (confirmingUrls.has(url)) continue;
-        const read = this.pool.getFromNode<wire.PayoutLookup>(url, `/v1/payouts/${encodeURIComponent(id)}`);
-        const reported = (await read.catch(() => undefined))?.payout.payment;
-        if (!reported?.final || reported.transaction_id !== payment?.transaction_id) continue;
+        if (confirmingUrls.has(url) || !(await isStatedBy(url).catch(() => false))) continue;
         if (confirmingUrls.add(url).size > 1) return true;
       }
       if (Date.now() < deadlineMs) return undefined;
-      throw new KalderaError(`one node reports payout ${id} as paid, but no second node confirms it; wait again`);
+      this.pool.reportFailure(firstUrl);
+      throw new KalderaError(`one node reports ${statement}, but no second node confirms it; wait again`);
     }, signal);
   }
 

@@ -1,10 +1,10 @@
-import { base64, hex } from "@scure/base";
+import { base64 } from "@scure/base";
 import { AccountClient, type DepositParams } from "./account-client.js";
 import { BadRequest, getErrorMessage, KalderaError, OutcomeUnknown } from "./errors.js";
 import { parseAddress } from "./ledger/address.js";
 import { ByteReader, isEqualBytes } from "./ledger/codec.js";
-import { computeTransactionId, encodeUnsignedTransaction } from "./ledger/transaction.js";
-import { readTransaction, type TransactionSummary } from "./ledger/transaction-reader.js";
+import { encodeUnsignedTransaction } from "./ledger/transaction.js";
+import { readEnvelope, type TransactionSummary } from "./ledger/transaction-reader.js";
 import { fetchSenderAccount, waitUntilSent } from "./node/sender.js";
 import type { Submission } from "./node/submission.js";
 import { LANE_DATA, type Operation, wrapOperation } from "./protocol/operation.js";
@@ -83,13 +83,9 @@ function decodeSignedFile(text: string): SignedFile {
     if (typeof encoded !== "string") throw new Error("field transaction is missing");
     if (typeof custodyAddress !== "string") throw new Error("field custody_address is missing");
     const reader = new ByteReader(base64.decode(encoded));
-    reader.readByte(); // The format version.
-    const chainId = new TextDecoder().decode(reader.readBytes());
-    const bodyOffset = reader.offset;
-    const summary = readTransaction(reader);
-    const id = hex.encode(computeTransactionId(chainId, reader.input.subarray(bodyOffset, reader.offset)));
+    const { computeId, ...summary } = readEnvelope(reader);
     if (reader.readNumber() === 0) throw new Error('it has no signature; run "kaldera tx sign"');
-    return { ...summary, id, encoded, custodyAddress };
+    return { ...summary, id: computeId(), encoded, custodyAddress };
   } catch (error) {
     throw new BadRequest(`transaction file: ${getErrorMessage(error)}`);
   }

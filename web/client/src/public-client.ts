@@ -365,7 +365,9 @@ export class PublicClient {
         // A fork ends above the branch that it replaces.
         let height = message.type === "rollback" ? headHeight + 1 : message.height;
         // A false height would delay every read until all nodes have refused it.
-        if (height > this.api.heightMin + HEIGHT_MARGIN_BLOCKS) height = await this.pool.confirmHeight(height);
+        if (this.pool.nodeCount > 1 && height > this.api.heightMin + HEIGHT_MARGIN_BLOCKS) {
+          height = await this.pool.confirmHeight(height);
+        }
         this.raiseHeightMin(height);
         if (message.type !== "rollback") headHeight = Math.max(headHeight, height);
         const value = await this.retryUntilDefined(async () => (isStopped() ? null : read()));

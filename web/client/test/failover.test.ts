@@ -2,6 +2,7 @@ import { expect, onTestFinished, test, vi } from "vitest";
 import { BadRequest, ClientClosed, computePayoutId, generateKey, NetworkError, PublicClient } from "../src/index.js";
 import { CHAIN_ID } from "./fake-ledger.js";
 import { createClient, createErrorBody, type RequestHandler, startFakeNode } from "./fake-node.js";
+import { Fixture } from "./submission-fixture.js";
 
 test.each<[string, RequestHandler]>([
   ["is syncing", () => createErrorBody(503, "syncing")],
@@ -140,6 +141,42 @@ test("waitForWithdrawal throws if a final block has rejected the withdrawal", as
   );
   const id = computePayoutId(CHAIN_ID, rejection.transaction_id, 0);
   await expect(createClient([node]).waitForWithdrawal(id)).rejects.toMatchObject({ code: "insufficient_balance" });
+});
+
+test.each([1, 2])(
+  "waitForWithdrawal believes the rejection of %i of three nodes only if they are two",
+  async (count) => {
+    const rejection = {
+      final: true,
+      transaction_id: "ab".repeat(32),
+      operation_index: 0,
+      reason: { code: "payout_queue_full" },
+    };
+    const id = computePayoutId(CHAIN_ID, rejection.transaction_id, 0);
+    const payout = { id, cause: { timestamp_ms: 1 }, payment: { final: true, transaction_id: "bb" } };
+    vi.useFakeTimers({ toFake: ["Date"] });
+    onTestFinished(() => void vi.useRealTimers());
+    const nodes = [0, 1, 2].map((index) =>
+      startFakeNode(({ pathname }) => {
+        if (!pathname.endsWith("/rejections")) return index < count ? createErrorBody(404, "not_found") : { payout };
+        vi.advanceTimersByTime(5000);
+        return { items: index < count ? [rejection] : [] };
+      }),
+    );
+    const client = createClient(await Promise.all(nodes));
+    await expect(client.waitForWithdrawal(id)).rejects.toMatchObject({
+      name: count === 1 ? "KalderaError" : "OperationRejected",
+    });
+    if (count === 1) expect(await client.waitForWithdrawal(id)).toMatchObject({ status: "ok" });
+  },
+);
+
+test("a record without a custody address is not resumed on another chain", async () => {
+  const { record } = await new Fixture().signPayment();
+  const node = await startFakeNode();
+  Object.assign(node.network, { chain_id: "other" });
+  await expect(createClient([node]).resumeSubmission(record).waitUntilFinal()).rejects.toThrow("has chain other");
+  expect(node.requests).toEqual([]);
 });
 
 test("waitForWithdrawal resolves only once a second node reports the payment", async () => {

@@ -130,6 +130,17 @@ test("a conflict whose finality no gateway states ends the call as unconfirmed",
   expect(submission.unconfirmedCause).toContain("the ledger refused");
 });
 
+test("a conflict whose finality no gateway states fails at its expiry", async () => {
+  const fixture = new Fixture(new FakeLedger(), 2);
+  fixture.ledger.omitsRefusalFinality = true;
+  const submission = await fixture.signPayment();
+  fixture.ledger.addForeignTransaction(0);
+  await fixture.advanceBlocks(submission.record.expiryHeight + 1);
+  expect(submission.state.status).toBe("pending");
+  await fixture.advanceBlocks(2);
+  expect(submission.state).toMatchObject({ status: "failed", error: { code: "expired" } });
+});
+
 test("stale gateways neither hasten nor prevent the failure of a payment that has lost its sequence number", async () => {
   const fixture = new Fixture(new FakeLedger(), 4);
   fixture.ledger.produceBlocks(10);
@@ -201,6 +212,23 @@ test.each([2, 3])("with one of %i gateways down, a refused payment does not bloc
   await fixture.advanceBlocks(4);
   expect(fixture.ledger.listExecutedIds()).toContain(successor.id);
   expect(refused.state.status).toBe(nodeCount === 2 ? "pending" : "failed");
+});
+
+test.each([
+  { id: "00".repeat(32) },
+  { lane: 0 },
+  { sequence: 1 },
+  { sequence: "0" },
+  { expiryHeight: 0 },
+  { isNoOp: true },
+])("a record whose %j contradicts its signed bytes is not resumed", async (change) => {
+  const { record } = await new Fixture().signPayment();
+  const fixture = new Fixture();
+  expect(() => fixture.resumeRecord({ ...record, ...(change as object) })).toThrow(
+    `record.${Object.keys(change)[0]} is`,
+  );
+  await fixture.advanceBlocks(1);
+  expect(fixture.ledger.submitted).toEqual([]);
 });
 
 test("an expired record that is resumed does not block a cancel", async () => {

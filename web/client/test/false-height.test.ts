@@ -2,6 +2,7 @@ import { afterEach, expect, test, vi } from "vitest";
 import { NetworkError } from "../src/errors.js";
 import { NodeApi } from "../src/node/api.js";
 import { NodePool } from "../src/node/pool.js";
+import { fetchSenderAccount } from "../src/node/sender.js";
 
 afterEach(() => vi.unstubAllGlobals());
 
@@ -51,3 +52,24 @@ test("a read is repeated once, at the confirmed height, while a stream raises he
   await expect(api.getBalances("address")).resolves.toMatchObject({ height: 100 });
   expect(readHeights).toEqual([1e9, 100]);
 });
+
+test.each([
+  [[1e6, 100, 101], 101, 6],
+  [[100, 1, 100], 100, 3],
+  [[100, undefined, 1], 100, 3],
+  [[100, 1], 100, 0],
+])(
+  "with the heads %j, expiries count from block %i, after %i status requests",
+  async (heads, expected, expectedCount) => {
+    let statusCount = 0;
+    vi.stubGlobal("fetch", async (target: string): Promise<Response> => {
+      const { host, pathname } = new URL(target);
+      if (pathname === "/v1/status") statusCount++;
+      return Response.json({ state: "live", exists: true, height: heads[Number(host.slice(1))] });
+    });
+    const api = new NodeApi(new NodePool({ urls: heads.map((_, index) => `http://n${index}`) }));
+    for (let index = 0; index < 2; index++)
+      expect((await fetchSenderAccount(api, "address", false)).height).toBe(expected);
+    expect(statusCount).toBe(expectedCount);
+  },
+);

@@ -122,6 +122,29 @@ test("a cursor that every node refuses ends the stream with an error instead of 
   await expect(result).rejects.toMatchObject({ code: "cursor_expired" });
 });
 
+test.each([1, 3])("a cursor far above the head of %i current nodes ends the stream", async (nodeCount) => {
+  const nodes = await Promise.all(
+    Array.from({ length: nodeCount }, () => startFakeNode(() => ({ state: "live", height: 100 }))),
+  );
+  const result = readNext(createClient(nodes).watchBlocks({ cursor: "121:hash" }));
+  (await nodes[0].receiveStreamRequest()).sendMessage("error", 0, { error: createErrorBody(503, "behind") });
+  await expect(result).rejects.toMatchObject({ code: "cursor_expired" });
+});
+
+test.each([
+  [120, false],
+  [1000, true],
+])("cursor %i is kept if the node at block 100 is stale: %s", async (height, stale) => {
+  const node = await startFakeNode(() => ({ state: "live", height: 100, stale }));
+  const result = readNext(createClient([node]).watchTrades("kal/coin", { cursor: `${height}:hash` }));
+  for (let index = 0; index < 2; index++) {
+    (await node.receiveStreamRequest()).sendMessage("error", 0, { error: createErrorBody(503, "behind") });
+  }
+  const { request, sendMessage } = await node.receiveStreamRequest();
+  sendMessage("update", height + 1, { trades: [trade] });
+  expect([request.cursor, (await result).height]).toEqual([`${height}:hash`, height + 1]);
+});
+
 test("a book applies updates in numeric price order and is replaced after a rollback", async () => {
   const node = await startFakeNode();
   const books = createClient([node]).watchOrderBook("KAL/COIN");

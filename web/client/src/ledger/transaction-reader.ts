@@ -1,5 +1,6 @@
+import { hex } from "@scure/base";
 import type { ByteReader } from "./codec.js";
-import { KIND_DATA, KIND_TRANSFER, type LedgerTransaction } from "./transaction.js";
+import { computeTransactionId, KIND_DATA, KIND_TRANSFER, type LedgerTransaction } from "./transaction.js";
 
 const ADDRESS_BYTES = 20;
 const PUBLIC_KEY_BYTES = 32;
@@ -10,6 +11,16 @@ export interface TransactionSummary extends Pick<LedgerTransaction, "lane" | "se
   sender: Uint8Array;
   /** A transfer has a recipient, a data operation a payload, and a change of authority neither. */
   operations: { recipient?: Uint8Array; payload?: Uint8Array }[];
+}
+
+/** Like readTransaction, for the submitted form, which starts with a format version and the chain id. */
+export function readEnvelope(reader: ByteReader): TransactionSummary & { chainId: string; computeId: () => string } {
+  reader.readByte(); // The format version.
+  const chainId = new TextDecoder().decode(reader.readBytes());
+  const bodyOffset = reader.offset;
+  const summary = readTransaction(reader);
+  const body = reader.input.subarray(bodyOffset, reader.offset);
+  return { ...summary, chainId, computeId: () => hex.encode(computeTransactionId(chainId, body)) };
 }
 
 /** Reads a transaction up to its signatures. It does not check the ledger's size limits. */

@@ -1,5 +1,6 @@
 import { ExchangeError } from "../errors.js";
 import type * as wire from "../wire/index.js";
+import { HeightCheck } from "./height-check.js";
 import { isBehind, type NodePool } from "./pool.js";
 
 /** The number of transactions that one submission may hold. */
@@ -45,10 +46,12 @@ export interface AccountLists {
 export class NodeApi {
   /** Reads of the exchange's state and history reflect at least this block, whichever node answers. */
   heightMin = 0;
+  readonly heightCheck: HeightCheck;
   readonly #pool: NodePool;
 
   constructor(pool: NodePool) {
     this.#pool = pool;
+    this.heightCheck = new HeightCheck(pool);
   }
 
   getStatus(): Promise<wire.Status> {
@@ -170,7 +173,8 @@ export class NodeApi {
       return await readAtHeight(heightMin);
     } catch (error) {
       // One node's false height would otherwise fail every read.
-      const confirmedHeight = isBehind(error) ? await this.#pool.confirmHeight(heightMin) : heightMin;
+      const confirmedHeight =
+        isBehind(error) && this.#pool.nodeCount > 1 ? await this.#pool.confirmHeight(heightMin) : heightMin;
       if (confirmedHeight === heightMin) throw error;
       if (this.heightMin === heightMin) this.heightMin = confirmedHeight;
       // A stream may have raised this.heightMin to another false height, so the only retry does not use it.

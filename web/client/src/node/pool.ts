@@ -122,7 +122,6 @@ export class NodePool {
 
   /** Returns height, unless at most one node has nearly reached it and a current node has not. It then returns that node's head. */
   async confirmHeight(height: number): Promise<number> {
-    if (this.nodeCount === 1) return height;
     const results = await Promise.allSettled(this.#urls.map((url) => this.getFromNode<wire.Status>(url, "/v1/status")));
     const statuses = results.flatMap((result) => (result.status === "fulfilled" ? [result.value] : []));
     const lower = statuses.filter((status) => status.height + HEIGHT_MARGIN_BLOCKS < height);

@@ -1,7 +1,8 @@
 import { base64 } from "@scure/base";
+import { KalderaError } from "../errors.js";
 import { parseAddress } from "../ledger/address.js";
 import { ByteReader, isEqualBytes } from "../ledger/codec.js";
-import { readTransaction } from "../ledger/transaction-reader.js";
+import { readEnvelope } from "../ledger/transaction-reader.js";
 import { decodeOperationKind, decodeTradeKey, type Operation } from "../protocol/operation.js";
 import type { SubmissionRecord } from "./submission.js";
 
@@ -17,6 +18,7 @@ export const URGENT_KINDS: (Operation["kind"] | undefined)[] = [
 
 /** What the signed bytes of a record do. */
 export interface RecordContent {
+  chainId: string;
   /** Whether it moves coins or tokens to another account. */
   isPayment: boolean;
   /** Whether it transfers coins to custody. For a record without custodyAddress, any transfer counts. */
@@ -27,16 +29,36 @@ export interface RecordContent {
 }
 
 export function decodeRecordContent({ encoded, custodyAddress }: SubmissionRecord): RecordContent {
-  const reader = new ByteReader(base64.decode(encoded));
-  reader.readByte(); // The format version.
-  reader.readBytes(); // The chain id.
-  const { operations } = readTransaction(reader);
+  const { chainId, operations } = readEnvelope(new ByteReader(base64.decode(encoded)));
   const kinds = operations.map(({ payload }) => payload && decodeOperationKind(payload));
   const recipients = operations.flatMap(({ recipient }) => (recipient ? [recipient] : []));
   return {
+    chainId,
     isPayment: recipients.length > 0 || kinds.includes("withdraw") || kinds.includes("transfer_token"),
     isDeposit: recipients.some((recipient) => !custodyAddress || isEqualBytes(recipient, parseAddress(custodyAddress))),
     isUrgent: kinds.every((kind) => URGENT_KINDS.includes(kind)),
     tradeKeys: operations.flatMap(({ payload }) => (payload && decodeTradeKey(payload)) ?? []),
   };
+}
+
+/** The proof of a failure relies on the fields of record, so this throws unless its signed bytes have the same values. */
+export function validateRecord(record: SubmissionRecord): void {
+  const { computeId, lane, sequence, expiryHeight, operations } = readEnvelope(
+    new ByteReader(base64.decode(record.encoded)),
+  );
+  const isNoOp = operations.every(({ payload }) => payload && decodeOperationKind(payload) === "nonce");
+  const expected = {
+    id: computeId(),
+    lane,
+    sequence,
+    expiryHeight: expiryHeight || Number.MAX_SAFE_INTEGER,
+    ...(record.isNoOp && { isNoOp }),
+  };
+  for (const [name, value] of Object.entries(expected)) {
+    const actual = record[name as keyof typeof expected];
+    if (actual === value) continue;
+    throw new KalderaError(
+      `record.${name} is ${JSON.stringify(actual)}, but record.encoded has ${JSON.stringify(value)}; the transaction may still execute`,
+    );
+  }
 }

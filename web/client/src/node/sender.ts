@@ -6,7 +6,7 @@ import { type LedgerOperation, signTransaction } from "../ledger/transaction.js"
 import { decodeTradeKey, wrapOperation } from "../protocol/operation.js";
 import type * as wire from "../wire/index.js";
 import type { NodeApi } from "./api.js";
-import { decodeRecordContent } from "./record.js";
+import { decodeRecordContent, validateRecord } from "./record.js";
 import { retryDeclinedRead, type RetryPolicy } from "./retry.js";
 import type { Submission, SubmissionRecord } from "./submission.js";
 import { SEQUENCE_TAKEN_CODES, type TrackOptions } from "./tracked-transaction.js";
@@ -20,7 +20,7 @@ const NONCE_BYTES = 7;
 /** A longer run of unused sequence numbers comes from a node's false answer. The transactions behind it expire. */
 const GAP_LENGTH_MAX = 1000;
 
-type AccountReader = Pick<NodeApi, "getLedgerAccount">;
+type AccountReader = Pick<NodeApi, "getLedgerAccount"> & Partial<Pick<NodeApi, "heightCheck">>;
 
 /** The ledger and the exchange for which a transaction is signed. */
 export interface SigningTarget {
@@ -92,6 +92,7 @@ export class TransactionSender implements LaneFiller {
 
   /** Tracks a transaction of this signer, and keeps its failure from blocking the lane. */
   trackRecord(record: SubmissionRecord, options?: TrackOptions): Submission {
+    if (!options?.isNew) validateRecord(record);
     const { lane, sequence } = record;
     const submission = this.tracker.trackRecord(record, options);
     submission.subscribe(() => {
@@ -140,10 +141,16 @@ export class TransactionSender implements LaneFiller {
       (operation) => (operation.kind === "data" && decodeTradeKey(operation.payload)) || [],
     );
     if (keys.length === 0) return lane;
-    const predecessor = this.tracker
+    const lanes = this.tracker
       .listSubmissions()
-      .find(({ record }) => decodeRecordContent(record).tradeKeys.some((key) => keys.includes(key)));
-    return predecessor?.record.lane ?? lane;
+      .filter(({ record }) => decodeRecordContent(record).tradeKeys.some((key) => keys.includes(key)))
+      .map(({ record }) => record.lane);
+    if (new Set(keys).size > 1 && new Set(lanes).size > 1) {
+      throw new BadRequest(
+        "the call's trade-only keys have pending operations in different lanes; use a separate call for each key",
+      );
+    }
+    return lanes[0] ?? lane;
   }
 
   /** Returns the number after the lane's tracked transactions, which keeps the call order, and the unused ones below it. */
@@ -238,7 +245,9 @@ export async function fetchSenderAccount(
   isFresh: boolean,
 ): Promise<wire.LedgerAccount> {
   const account = await api.getLedgerAccount(sender, { fresh: isFresh });
-  if (account.exists) return account;
+  if (account.exists) {
+    return { ...account, height: (await api.heightCheck?.limitHeight(account.height)) ?? account.height };
+  }
   if (!isFresh) return fetchSenderAccount(api, sender, true);
   const message =
     `${sender} has no ledger account, which it needs to send any operation; its exchange balances are ` +

@@ -113,6 +113,7 @@ export class StreamConnection {
       if (message?.error?.status === 429 && (hasSubscribed || this.pool.nodeCount === 1)) {
         return this.#repeatRequest(message.topic);
       }
+      if (message?.error?.code === "behind") void this.#checkCursorHeight(message.topic);
       if (!message || (message.error && isRetryableStatus(message.error.status))) return reconnect();
       this.#setTimer(reconnect, this.idleTimeoutMs);
       if (message.status && isSelectable(message.status)) postponeProbe();
@@ -141,6 +142,21 @@ export class StreamConnection {
     subscription.expiredCount = 0;
     if (subscription.resumes) subscription.cursor = message.cursor;
     subscription.handleMessage(message);
+  }
+
+  /** Ends a subscription whose cursor current nodes contradict, because they would never reach it. */
+  async #checkCursorHeight(topic: string): Promise<void> {
+    const subscription = this.#subscriptions.get(topic);
+    if (!subscription?.cursor) return;
+    const { cursor } = subscription;
+    const cursorHeight = Number.parseInt(cursor);
+    const height = await this.pool.confirmHeight(cursorHeight);
+    if (!(height < cursorHeight) || this.#subscriptions.get(topic) !== subscription || subscription.cursor !== cursor) {
+      return;
+    }
+    this.removeSubscription(subscription);
+    const detail = `the cursor is at block ${cursorHeight}, but current nodes have block ${height}; watch without a cursor`;
+    subscription.handleError(new ExchangeError(detail, 410, "cursor_expired"));
   }
 
   #scheduleReconnect(failedUrl: string): void {

@@ -17,6 +17,8 @@ const REQUEST_CHARACTERS_MAX = 511 * 1024;
 const POLL_INTERVAL_MS = 2000;
 /** A node is left once the others have disputed its claim this many times in a row. Fewer may be due to a lag. */
 const DISPUTES_MAX = 3;
+/** While updates are stale, the tracker checks at most this often whether the exchange has halted. */
+const HALT_CHECK_INTERVAL_MS = 5000;
 
 export type SubmissionPool = Pick<
   NodePool,
@@ -65,11 +67,13 @@ export class SubmissionTracker {
   #sendTimer: ReturnType<typeof setTimeout> | undefined;
   /** The number of requests that have failed since a transaction last advanced. */
   #failureCount = 0;
+  #nextHaltCheckMs = 0;
 
   constructor(
     private readonly pool: SubmissionPool,
     private readonly options: TrackerOptions,
     private readonly checkExchange?: ExchangeCheck,
+    private readonly isExchangeHalted?: () => Promise<boolean>,
   ) {
     pool.closeSignal.addEventListener("abort", () => {
       clearTimeout(this.#sendTimer);
@@ -229,6 +233,7 @@ export class SubmissionTracker {
   #applyUpdate({ url, transactions }: OpenRequest, update: wire.SubmissionUpdate): boolean {
     const changes = new Map(update.transactions?.map((progress) => [progress.id, progress]));
     let prefersOtherNode = update.stale === true && this.pool.nodeCount > 1;
+    if (update.stale) void this.#checkHalt();
     const pauseMs = update.pause_orders_ms;
     if (pauseMs && this.orderPause.startPause(pauseMs)) this.pool.reportFailure(url);
     for (const transaction of transactions) {
@@ -263,6 +268,16 @@ export class SubmissionTracker {
     }
     // After the last line, reading to the end of the body lets the connection be reused.
     return transactions.size === 0 || !prefersOtherNode;
+  }
+
+  /** No node applies a block after a theft, so the calls that wait for one end as unconfirmed. */
+  async #checkHalt(): Promise<void> {
+    if (Date.now() < this.#nextHaltCheckMs) return;
+    this.#nextHaltCheckMs = Infinity;
+    const isHalted = await this.isExchangeHalted?.().catch(() => false);
+    this.#nextHaltCheckMs = isHalted ? 0 : Date.now() + HALT_CHECK_INTERVAL_MS;
+    if (!isHalted) return;
+    for (const submission of this.listSubmissions()) submission.setUnconfirmed("a theft has halted the exchange");
   }
 
   /** Asks the other nodes until one confirms the transaction's newest claim, or its node withdraws that claim. */

@@ -62,7 +62,9 @@ function describeActivity(activity: Activity): { tone: Tone; label: string; text
     case "busy":
       return { tone: "neutral", label: "Sending" };
     case "unknown":
-      return UNKNOWN_OUTCOME;
+      // A summary is the error that has ended the resubmissions.
+      if (!activity.summary) return UNKNOWN_OUTCOME;
+      return { ...UNKNOWN_OUTCOME, text: `Outcome unknown; do not repeat it. ${activity.summary}` };
     case "queued":
       return { tone: "neutral", label: "Queued", text: "Only this node has it so far. Waiting for the ledger." };
     case "mempool":

@@ -6,6 +6,7 @@ import {
   isDisconnected,
   isLedgerIdle,
   isPolling,
+  isPollPostponed,
   isStreamSilent,
   isUnresponsive,
   proxyWarning,
@@ -22,7 +23,7 @@ function describeCondition(): [label: string, tone: Tone] {
   if (status.value.stale) return ["Stale", "warning"];
   if (isCustodyFrozen.value) return ["Frozen", "negative"];
   if (stallReason.value) return ["Stalled", "negative"];
-  if (isUnresponsive.value) return ["No answer", "warning"];
+  if (isUnresponsive.value || isPollPostponed.value) return ["No answer", "warning"];
   if (isLedgerIdle.value) return ["No blocks", "warning"];
   if (isPriceStale.value) return ["Stale price", "warning"];
   if (isPolling.value) return ["Polling", "warning"];
@@ -65,7 +66,7 @@ export function NodeBanner(): VNode | null {
       </Notice>
     );
   }
-  if (current?.stale) {
+  if (current && (current.stale || isPollPostponed.value)) {
     return (
       <Notice tone="warning">
         <strong>Prices and balances may be outdated.</strong> {current.detail && formatSentence(current.detail)} Wait,

@@ -55,7 +55,14 @@ export async function submitActivity(
 /** Continues with transactions that were not final when the page was closed, which a fork may have dropped since. */
 export function resumeStoredActivities(): void {
   for (const { title, address, record } of loadActivities()) {
-    followSubmission(addActivity(title), address, getTradingClient(address).resumeSubmission(record));
+    const id = addActivity(title);
+    try {
+      followSubmission(id, address, getTradingClient(address).resumeSubmission(record));
+    } catch (error) {
+      // No reload can resume a damaged record, so it is reported once.
+      localStorage.removeItem(formatStorageKey(record.id));
+      updateActivity(id, { transactionId: record.id, ...convertFailure(error) });
+    }
   }
 }
 

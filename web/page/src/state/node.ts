@@ -8,7 +8,7 @@ import { createCoalescedTask } from "./coalesce";
 const STATUS_INTERVAL_MS_MAX = 5000;
 /** The status is polled once a push is this late, to detect a node that is down or paused. */
 const STATUS_TIMEOUT_MS = 2000;
-/** A poll postpones the next by this multiple of its own duration, up to the maximum, so that pages spare a busy node. */
+/** To spare a busy node, a late or failed poll postpones the next by this multiple of its duration, up to the maximum. */
 const POLL_BACKOFF_FACTOR = 8;
 const POLL_BACKOFF_MS_MAX = 15_000;
 /** The ledger counts as stopped after this many block intervals without a block, and at least the minimum time. */
@@ -30,6 +30,8 @@ export const isStreamSilent = signal(false);
 export const isLedgerIdle = signal(false);
 /** Whether a status request has been unanswered for STATUS_TIMEOUT_MS, as when the node is paused. */
 export const isUnresponsive = signal(false);
+/** Whether a backoff postpones the next poll, so that blocks may pass unseen. */
+export const isPollPostponed = signal(false);
 export const isDisconnected = signal(false);
 /** A background tab neither reads nor follows a market. */
 export const isVisible = signal(!document.hidden);
@@ -37,7 +39,12 @@ export const isVisible = signal(!document.hidden);
 export const isLive = computed(() => !isDisconnected.value && status.value?.state === "live");
 /** Whether the data shown is that of the ledger's head. */
 export const isCurrent = computed(
-  () => isLive.value && !status.value?.stale && !isUnresponsive.value && (isPolling.value || !isStreamSilent.value),
+  () =>
+    isLive.value &&
+    !status.value?.stale &&
+    !isUnresponsive.value &&
+    !isPollPostponed.value &&
+    (isPolling.value || !isStreamSilent.value),
 );
 /** Increases with each block. */
 export const blockRevision = signal(0);
@@ -102,7 +109,7 @@ async function followStatus(): Promise<void> {
     pushCount++;
     streamHeight = pushed.height;
     polledState = "available";
-    batch(() => (isPolling.value = isStreamSilent.value = false));
+    batch(() => (isPolling.value = isStreamSilent.value = isPollPostponed.value = false));
     applyStatus(pushed);
     if (network.value) schedulePoll();
   }
@@ -144,8 +151,10 @@ async function pollStatus(): Promise<void> {
   if (!isVisible.value && network.value) return schedulePoll();
   const slowTimer = setTimeout(() => (isUnresponsive.value = true), STATUS_TIMEOUT_MS);
   const [previousPushCount, startMs] = [pushCount, Date.now()];
+  let needsBackoff = true;
   try {
     const polled = await client.api.getStatus();
+    const wasStatusLate = isUnresponsive.value;
     if (isStreamSilent.value) recordSilentPoll(polled);
     // Without the stream, only the network and the markets show what a block has changed in the rules.
     const needsRules = isPolling.value && (polled.block_hash !== status.value?.block_hash || !markets.value.length);
@@ -153,13 +162,16 @@ async function pollStatus(): Promise<void> {
     if (pushCount === previousPushCount) applyStatus(polled);
     if (!network.value || needsRules) network.value = await client.api.getNetwork();
     if (needsRules && polled.state !== "syncing") markets.value = (await client.api.listMarkets()).items;
+    needsBackoff = wasStatusLate;
   } catch {
     isDisconnected.value = pushCount === previousPushCount;
     if (isDisconnected.value) polledState = "unavailable";
   } finally {
     clearTimeout(slowTimer);
+    isPollPostponed.value = needsBackoff && (pushCount === previousPushCount || !network.value);
     isUnresponsive.value = false;
-    schedulePoll(Math.min(POLL_BACKOFF_FACTOR * (Date.now() - startMs), POLL_BACKOFF_MS_MAX));
+    const backoffMs = Math.min(POLL_BACKOFF_FACTOR * (Date.now() - startMs), POLL_BACKOFF_MS_MAX);
+    schedulePoll(isPollPostponed.value ? backoffMs : 0);
   }
 }
 
