@@ -117,7 +117,11 @@ func (t *Trader) submitSigned(ctx context.Context, signed *ledger.SignedTransact
 		return nil, err
 	}
 	defer t.endPreflightReuse()
-	return t.waitForOutcome(ctx, sent)
+	outcome, err := t.waitForOutcome(ctx, sent)
+	if err != nil {
+		return outcome, err
+	}
+	return outcome, t.checkSwitchInOutcome(ctx, signed.Transaction.Sender, outcome)
 }
 
 func (t *Trader) checkSubmittable(ctx context.Context, signed *ledger.SignedTransaction) error {
@@ -149,7 +153,8 @@ func (t *Trader) checkSubmittable(ctx context.Context, signed *ledger.SignedTran
 	err = t.checkAdmissible(transaction, account)
 	if refusal, isRefused := errors.AsType[*RefusedError](err); isRefused {
 		return &UnconfirmedError{
-			TransactionID: signed.ComputeID(), Sender: transaction.Sender, Lane: transaction.Lane, Sequence: transaction.Sequence,
+			TransactionID: signed.ComputeID(), ChainID: signed.ChainID,
+			Sender: transaction.Sender, Lane: transaction.Lane, Sequence: transaction.Sequence,
 			Cause: fmt.Errorf("this call did not send it, but an earlier copy can execute once this cause ends: %s", refusal.Error()),
 		}
 	}

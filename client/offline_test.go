@@ -83,7 +83,7 @@ func TestSettledTransactionThatTheExchangeDidNotExecuteIsNoSuccess(t *testing.T)
 			f.reportLedgerTransactions(api.LedgerTransaction{Status: api.TransactionIncluded, IncludedHeight: 1},
 				api.TransactionLookup{Inclusion: &api.Inclusion{Height: 1, Final: true}, WalletTransfers: transfers})
 			getError := f.startCall(func() (*api.TransactionLookup, error) {
-				return f.SettleTransaction(t.Context(), &UnconfirmedError{TransactionID: signed.ComputeID(), Sender: f.key.Address(), Lane: protocol.LaneData})
+				return f.SettleTransaction(t.Context(), &UnconfirmedError{ChainID: testChainID, TransactionID: signed.ComputeID(), Sender: f.key.Address(), Lane: protocol.LaneData})
 			})
 			f.base.produceBlocks(3 * finalBlocks)
 			if transfers == nil {
@@ -100,7 +100,7 @@ func TestSettlementNeedsASecondNodeAndEndsWithoutOne(t *testing.T) {
 		f.setBehaviors(honest, refusesConnections, refusesConnections)
 		f.reportLedgerTransactions(api.LedgerTransaction{Status: api.TransactionUnknown}, api.TransactionLookup{})
 		getError := f.startCall(func() (*api.TransactionLookup, error) {
-			return f.SettleTransaction(t.Context(), &UnconfirmedError{Sender: f.key.Address(), Lane: protocol.LaneData})
+			return f.SettleTransaction(t.Context(), &UnconfirmedError{ChainID: testChainID, Sender: f.key.Address(), Lane: protocol.LaneData})
 		})
 		f.base.produceBlocks(2 * finalBlocks)
 		time.Sleep(traderRetryBudget)
@@ -119,7 +119,7 @@ func TestOneNodeCannotInventTheNoOpThatSettlesAPayment(t *testing.T) {
 				f.startOrder()
 			}
 			getError := f.startCall(func() (*api.TransactionLookup, error) {
-				return f.SettleTransaction(t.Context(), &UnconfirmedError{Sender: f.key.Address(), Lane: protocol.LaneData})
+				return f.SettleTransaction(t.Context(), &UnconfirmedError{ChainID: testChainID, Sender: f.key.Address(), Lane: protocol.LaneData})
 			})
 			f.setBehaviors(claimsFinality)
 			f.base.produceBlocks(60)
@@ -133,7 +133,7 @@ func TestPaymentWhoseSequenceNumberAnOrderTookIsSettledAsRefused(t *testing.T) {
 		f.reportLedgerTransactions(api.LedgerTransaction{Status: api.TransactionUnknown}, api.TransactionLookup{})
 		f.startOrder()
 		getError := f.startCall(func() (*api.TransactionLookup, error) {
-			return f.SettleTransaction(t.Context(), &UnconfirmedError{Sender: f.key.Address(), Lane: protocol.LaneData})
+			return f.SettleTransaction(t.Context(), &UnconfirmedError{ChainID: testChainID, Sender: f.key.Address(), Lane: protocol.LaneData})
 		})
 		f.base.produceBlocks(4 * finalBlocks)
 		_, isRefused := errors.AsType[*RefusedError](getError())
@@ -150,7 +150,21 @@ func TestFinalTransferIsSettledWithoutAnotherBlock(t *testing.T) {
 		f.reportLedgerTransactions(api.LedgerTransaction{Status: api.TransactionIncluded, IncludedHeight: 1, Final: true},
 			api.TransactionLookup{Inclusion: &api.Inclusion{Height: 1, Final: true}, WalletTransfers: []api.WalletTransfer{{To: ledger.Address{1}}}})
 		require.NoError(t, f.startCall(func() (*api.TransactionLookup, error) {
-			return f.SettleTransaction(t.Context(), &UnconfirmedError{Sender: f.key.Address()})
+			return f.SettleTransaction(t.Context(), &UnconfirmedError{ChainID: testChainID, Sender: f.key.Address()})
 		})())
+	})
+}
+
+func TestTransactionOfAnotherChainIsNotSettled(t *testing.T) {
+	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+		for _, chainID := range []ledger.ChainID{"other", ""} {
+			getError := f.startCall(func() (*api.TransactionLookup, error) {
+				return f.SettleTransaction(t.Context(), &UnconfirmedError{ChainID: chainID, TransactionID: lostTransactionID, Sender: f.key.Address()})
+			})
+			f.base.produceBlocks(finalBlocks)
+			err := getError()
+			require.ErrorContains(t, err, "the transaction is for chain")
+			require.Equal(t, true, errors.As(err, new(*UnconfirmedError)))
+		}
 	})
 }

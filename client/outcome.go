@@ -67,7 +67,8 @@ func (e *RejectedError) Error() string {
 // still execute, even if no node knows it. Pass the error to Trader.SettleTransaction before you repeat the request.
 type UnconfirmedError struct {
 	TransactionID ledger.Hash
-	// Sender, Lane and Sequence name the sequence number, of which the ledger executes only one transaction.
+	// ChainID, Sender, Lane and Sequence name the sequence number, of which the ledger executes only one transaction.
+	ChainID  ledger.ChainID
 	Sender   ledger.Address
 	Lane     uint8
 	Sequence uint64
@@ -76,7 +77,8 @@ type UnconfirmedError struct {
 
 func (e *entry) newUnconfirmedError(cause error) *UnconfirmedError {
 	return &UnconfirmedError{
-		TransactionID: e.submission.id, Sender: e.transaction.Sender, Lane: e.transaction.Lane, Sequence: e.transaction.Sequence, Cause: cause,
+		TransactionID: e.submission.id, ChainID: e.chainID,
+		Sender: e.transaction.Sender, Lane: e.transaction.Lane, Sequence: e.transaction.Sequence, Cause: cause,
 	}
 }
 

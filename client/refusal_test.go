@@ -70,7 +70,7 @@ func TestRefusalIsUnconfirmedUnlessTwoNodesCallItFinal(t *testing.T) {
 func TestSettlementIsSafeToRepeatOnlyAfterAFinalRefusalOfItsNoOp(t *testing.T) {
 	runWithScriptedNodes(t, 1, TraderOptions{}, func(t *testing.T, s *scriptedNodes) {
 		getError := s.startCall(func() (*api.TransactionLookup, error) {
-			return s.SettleTransaction(t.Context(), &UnconfirmedError{TransactionID: lostTransactionID, Sender: s.key.Address()})
+			return s.SettleTransaction(t.Context(), &UnconfirmedError{ChainID: testChainID, TransactionID: lostTransactionID, Sender: s.key.Address()})
 		})
 		for height := range uint64(proofBlocksMax) {
 			s.takeRetry(0).reportProgress(height, newRefused(ledger.SubmitSequenceConsumed))
@@ -95,7 +95,7 @@ func TestSettlementDecidesAConsumedSequenceNumberWithoutAFinalRefusal(t *testing
 			return api.LedgerTransaction{IncludedHeight: status.Height, Final: status.State == ledgerapi.StateFinal}
 		}
 		getError := s.startCall(func() (*api.TransactionLookup, error) {
-			return s.SettleTransaction(t.Context(), &UnconfirmedError{TransactionID: lostTransactionID, Sender: s.key.Address()})
+			return s.SettleTransaction(t.Context(), &UnconfirmedError{ChainID: testChainID, TransactionID: lostTransactionID, Sender: s.key.Address()})
 		})
 		for range proofBlocksMax + 1 {
 			requirePending(t, getError)

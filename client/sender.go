@@ -127,7 +127,7 @@ func newSender(ctx context.Context, base Ledger, info ledger.Info, options Sende
 		ledger: base, chainID: info.ChainID, options: options, blockInterval: blockInterval,
 		salt:     saltHeightMin + rand.Uint64N(saltHeightMin),
 		capacity: semaphore.NewWeighted(int64(options.PendingMax)),
-		tracker:  newTracker(info.Head.Height),
+		tracker:  newTracker(info.ChainID, info.Head.Height),
 	}
 	s.lifetime, s.stop = context.WithCancel(context.WithoutCancel(ctx))
 	s.tracker.onResolved = func() { s.capacity.Release(1) }

@@ -33,6 +33,7 @@ type entry struct {
 	// key is nil for a transaction that was signed elsewhere.
 	key         *ledger.PrivateKey
 	lane        *lane
+	chainID     ledger.ChainID
 	transaction ledger.Transaction
 	signed      *ledger.SignedTransaction
 	// ordinal orders entries as they were sent.
@@ -83,6 +84,7 @@ func (e *entry) setSigned(signed *ledger.SignedTransaction) {
 
 // tracker is a Sender's bookkeeping. It performs no I/O and is not safe for concurrent use.
 type tracker struct {
+	chainID     ledger.ChainID
 	headHeight  uint64
 	accounts    map[ledger.Address]*account
 	entries     map[*entry]bool
@@ -94,8 +96,9 @@ type tracker struct {
 	lateFailures []error
 }
 
-func newTracker(headHeight uint64) *tracker {
+func newTracker(chainID ledger.ChainID, headHeight uint64) *tracker {
 	return &tracker{
+		chainID:     chainID,
 		headHeight:  headHeight,
 		accounts:    map[ledger.Address]*account{},
 		entries:     map[*entry]bool{},
@@ -137,7 +140,7 @@ func (t *tracker) addRequest(address ledger.Address, request Request, expiryHeig
 // addTransaction adds transaction to lane and begins its first attempt.
 func (t *tracker) addTransaction(lane *lane, transaction ledger.Transaction, key *ledger.PrivateKey) *entry {
 	added := &entry{
-		submission: newSubmission(), key: key, lane: lane, transaction: transaction,
+		submission: newSubmission(), key: key, lane: lane, chainID: t.chainID, transaction: transaction,
 		ordinal: t.nextOrdinal, waitHeight: t.headHeight,
 	}
 	t.nextOrdinal++

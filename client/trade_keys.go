@@ -35,12 +35,16 @@ func (t *Trader) isAccountUnused(ctx context.Context, nodes *Client) (bool, erro
 	if !t.options.Account.IsZero() || t.isKnownUsed.Load() {
 		return false, nil
 	}
-	controls, err := readState[api.Controls](ctx, nodes, formatAccountPath(t.keyAddress, "controls"), url.Values{"usage": {"true"}})
-	if err != nil {
-		return false, err
+	isUnused, err := isAddressUnused(ctx, nodes, t.keyAddress)
+	if err == nil {
+		t.isKnownUsed.Store(!isUnused)
 	}
-	t.isKnownUsed.Store(!controls.IsUnused)
-	return controls.IsUnused, nil
+	return isUnused, err
+}
+
+func isAddressUnused(ctx context.Context, nodes *Client, address ledger.Address) (bool, error) {
+	controls, err := readState[api.Controls](ctx, nodes, formatAccountPath(address, "controls"), url.Values{"usage": {"true"}})
+	return err == nil && controls.IsUnused, err
 }
 
 func (t *Trader) isDelegated() bool { return t.Address() != t.keyAddress }
@@ -169,16 +173,33 @@ func (t *Trader) CancelAllAfter(ctx context.Context, blockCount uint32) (*api.Tr
 	if err == nil && outcome.Inclusion != nil {
 		// A failed read is not repeated, because that could delay the next renewal of the switch.
 		isUnused, readErr := t.isAccountUnused(ctx, t.Client())
-		unavailable, _ := errors.AsType[*unavailableError](readErr)
-		switch {
-		case isUnused:
-			err = fmt.Errorf("the switch of %s protects no order: %w", t.Address(), ErrUnusedAccount)
-		// A backfilling node refuses only for a trade-only key that has no open order, and none in the blocks that it has.
-		case unavailable != nil && slices.ContainsFunc(unavailable.failures, func(err error) bool { return hasErrorCode(err, api.CodeHistoryUnavailable) }):
-			err = fmt.Errorf("the switch of %s protects no order, and as far as the nodes know, %w", t.Address(), ErrUnusedAccount)
-		}
+		err = newUnusedSwitchError(t.Address(), isUnused, readErr)
 	}
 	return outcome, err
+}
+
+// checkSwitchInOutcome makes the check of CancelAllAfter for a transaction of sender that another call built.
+func (t *Trader) checkSwitchInOutcome(ctx context.Context, sender ledger.Address, outcome *api.TransactionLookup) error {
+	if !slices.ContainsFunc(outcome.Operations, func(operation api.OperationOutcome) bool {
+		return operation.Kind == "schedule_cancel_all" && operation.Account.IsZero()
+	}) {
+		return nil
+	}
+	isUnused, readErr := isAddressUnused(ctx, t.Client(), sender)
+	return newUnusedSwitchError(sender, isUnused, readErr)
+}
+
+// newUnusedSwitchError returns nil unless isUnused and readErr, the results of isAddressUnused, show that the switch protects no order.
+func newUnusedSwitchError(address ledger.Address, isUnused bool, readErr error) error {
+	switch unavailable, _ := errors.AsType[*unavailableError](readErr); {
+	case isUnused:
+		return fmt.Errorf("the switch of %s protects no order: %w", address, ErrUnusedAccount)
+	// A backfilling node refuses only for a trade-only key that has no open order, and none in the blocks that it has.
+	case unavailable != nil && slices.ContainsFunc(unavailable.failures, func(err error) bool { return hasErrorCode(err, api.CodeHistoryUnavailable) }):
+		return fmt.Errorf("the switch of %s protects no order, and as far as the nodes know, %w", address, ErrUnusedAccount)
+	default:
+		return nil
+	}
 }
 
 // executeDelegable is Execute for an unchecked operation that a trade-only key may send.

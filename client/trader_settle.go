@@ -17,7 +17,7 @@ var errSequenceInUse = errors.New("the Trader is delivering a transaction with t
 // SettleTransaction waits until a final block has decided an unconfirmed transaction of the Trader's key, also one that
 // another process sent. Unless the Trader is still delivering it, it offers the ledger a no-op with the same sequence number.
 //
-// It returns the outcome, whose payouts may still be unpaid, and its *RejectedError if any. After a *RefusedError
+// It returns the outcome, whose payouts may still be unpaid, and its *RejectedError or ErrUnusedAccount if any. After a *RefusedError
 // the transaction can never execute, so the request is safe to repeat. Every other error is an *UnconfirmedError.
 func (t *Trader) SettleTransaction(ctx context.Context, unconfirmed *UnconfirmedError) (*api.TransactionLookup, error) {
 	outcome, err := t.findFinalOutcome(ctx, unconfirmed)
@@ -32,13 +32,19 @@ func (t *Trader) SettleTransaction(ctx context.Context, unconfirmed *Unconfirmed
 		return nil, &RefusedError{Code: ledger.SubmitSequenceConsumed, Message: message}
 	}
 	outcome.Height = t.observeHeight(ctx, outcome.Height)
-	return outcome, findRejection(outcome)
+	if rejection := findRejection(outcome); rejection != nil {
+		return outcome, rejection
+	}
+	return outcome, t.checkSwitchInOutcome(ctx, unconfirmed.Sender, outcome)
 }
 
 // findFinalOutcome returns no outcome if the transaction can never execute.
 func (t *Trader) findFinalOutcome(ctx context.Context, unconfirmed *UnconfirmedError) (*api.TransactionLookup, error) {
 	if t.key == nil || unconfirmed.Sender != t.keyAddress || unconfirmed.Lane >= ledger.LaneCount {
 		return nil, fmt.Errorf("settling needs the key of %s and a lane below %d", unconfirmed.Sender, ledger.LaneCount)
+	}
+	if unconfirmed.ChainID != t.network.ChainID {
+		return nil, fmt.Errorf("the transaction is for chain %q, but the node serves chain %q", unconfirmed.ChainID, t.network.ChainID)
 	}
 	ledgerPath, nodes := formatLedgerTransactionPath(unconfirmed.TransactionID), t.getRetryingClient()
 	// A final transaction needs no no-op.

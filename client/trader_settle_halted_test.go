@@ -101,7 +101,7 @@ func (h *haltedNodes) startSettlement(sequence uint64) func() error {
 	return h.startCall(func() (*api.TransactionLookup, error) {
 		ctx, cancel := context.WithTimeout(h.t.Context(), 5*time.Minute)
 		defer cancel()
-		return h.SettleTransaction(ctx, &UnconfirmedError{TransactionID: ledger.Hash{2}, Sender: h.key.Address(), Sequence: sequence})
+		return h.SettleTransaction(ctx, &UnconfirmedError{ChainID: testChainID, TransactionID: ledger.Hash{2}, Sender: h.key.Address(), Sequence: sequence})
 	})
 }
 

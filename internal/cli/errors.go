@@ -71,7 +71,7 @@ func printError(command *cobra.Command, err error) {
 func classifyError(err error) errorReport {
 	if cause, found := errors.AsType[*client.UnconfirmedError](err); found {
 		return errorReport{Code: unconfirmedCode, TransactionID: cause.TransactionID, Hint: fmt.Sprintf(
-			"the transaction may still execute; before you repeat the command, run `kaldera %s`", formatSettleArguments(cause))}
+			"the transaction may still execute; before you repeat the command, run `kaldera %s` with the same --key and --node", formatSettleArguments(cause))}
 	}
 	if cause, found := errors.AsType[*client.RejectedError](err); found {
 		return errorReport{

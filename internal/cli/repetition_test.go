@@ -102,7 +102,7 @@ func TestSettledTransactionCannotExecuteLater(t *testing.T) {
 	key := s.Network.Network.TraderKey(0)
 	transfer := ledger.Operation{Transfer: &ledger.Transfer{To: ledger.Address{1}, Coin: "COIN", Amount: 1}}
 	delayed := ledger.SignTransaction(s.Network.Network.ChainID, ledger.Transaction{Sender: key.Address(), Operations: []ledger.Operation{transfer}}, key)
-	line := cli.FormatSettleArguments(&client.UnconfirmedError{TransactionID: delayed.ComputeID(), Sender: key.Address()})
+	line := cli.FormatSettleArguments(&client.UnconfirmedError{ChainID: delayed.ChainID, TransactionID: delayed.ComputeID(), Sender: key.Address()})
 	for correct, mistyped := range map[string]string{
 		"--lane 0": "--lane 1", "--sequence 0": "--sequence 1", delayed.ComputeID().String(): ledger.Hash{1}.String(),
 	} {
@@ -145,5 +145,46 @@ func TestStaleAnswerIsPrintedWithAWarning(t *testing.T) {
 			exitCode, _, stderr := runLine(line + " --node " + node.URL)
 			require.Equal(t, []any{line, 0, isStale}, []any{line, exitCode, strings.Contains(stderr, "stale")})
 		}
+	}
+}
+
+func TestSettleOnAnotherChainDecidesNothing(t *testing.T) {
+	s := startTraderSession(t)
+	unconfirmed := &client.UnconfirmedError{ChainID: "other", TransactionID: ledger.Hash{1}, Sender: s.Network.Network.TraderKey(0).Address()}
+	s.requireOutput(1, cli.FormatSettleArguments(unconfirmed), "add the --node.*may still execute")
+}
+
+func TestSettledBondWithARejectedKeyIsPartiallyExecuted(t *testing.T) {
+	s := startTraderSession(t)
+	key := s.Network.Network.TraderKey(0)
+	operations := protocol.WrapOperations(protocol.Bond{Amount: 1_000_000}, protocol.SetSigningKey{})
+	signed := ledger.SignTransaction(s.Network.Network.ChainID, ledger.Transaction{Sender: key.Address(), Operations: operations}, key)
+	require.Equal(t, ledger.SubmitAccepted, require.Value(s.Ledger.SubmitTransactions(t.Context(), signed))[0].Code)
+	unconfirmed := &client.UnconfirmedError{ChainID: signed.ChainID, TransactionID: signed.ComputeID(), Sender: key.Address()}
+	s.requireOutput(1, cli.FormatSettleArguments(unconfirmed), "do not repeat the bond")
+}
+
+func TestSubmittedOrSettledSwitchOfATradeKeyIsNoSuccess(t *testing.T) {
+	s := startTraderSession(t)
+	t.Chdir(t.TempDir())
+	tradeKey := s.requireOutput(0, "key new --key $NEW_KEY", `kal1\w+`)[0]
+	s.requireOutput(0, "trade-key grant --expires-in 1000000 "+tradeKey, "")
+	s.requireOutput(0, "transfer 1 KAL "+tradeKey, "")
+	for sequence, test := range []struct {
+		flags, pattern string
+		exitCode       int
+	}{
+		{"", "protects no order.*add --account", 1},
+		{" --account " + s.Network.Network.TraderKey(0).Address().String(), "final", 0},
+	} {
+		path := fmt.Sprint(sequence, ".json")
+		unconfirmed := &client.UnconfirmedError{
+			ChainID: s.Network.Network.ChainID, Sender: require.Value(ledger.ParseAddress(tradeKey)), Lane: protocol.LaneData, Sequence: uint64(sequence),
+		}
+		id := s.requireOutput(0, "cancel-after 10000 --unsigned "+path+" --from "+tradeKey+test.flags, `Transaction +(\w+)`)[1]
+		require.NoError(t, unconfirmed.TransactionID.UnmarshalText([]byte(id)))
+		s.requireOutput(0, "tx sign --key $NEW_KEY "+path, "")
+		s.requireOutput(test.exitCode, "tx submit "+path, test.pattern)
+		s.requireOutput(test.exitCode, cli.FormatSettleArguments(unconfirmed)+" --key $NEW_KEY", test.pattern)
 	}
 }

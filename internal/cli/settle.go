@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kaldera-market/kaldera/client"
+	"github.com/kaldera-market/kaldera/internal/ops/launch"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
@@ -19,13 +20,13 @@ const settlesAnnotation = "settles"
 func isDecided(err error) bool {
 	_, isRefused := errors.AsType[*client.RefusedError](err)
 	_, isRejected := errors.AsType[*client.RejectedError](err)
-	return isRefused || isRejected
+	return isRefused || isRejected || errors.Is(err, launch.ErrBondedWithoutKey) || errors.Is(err, client.ErrUnusedAccount)
 }
 
-// computeSettleChecksum binds the arguments of tx settle to each other. No node can, because none may know the transaction,
-// and a no-op with another sequence number would prove nothing about it.
+// computeSettleChecksum binds the arguments of tx settle to each other and to the chain. No node can, because none may know
+// the transaction, and a no-op on another chain or with another sequence number would prove nothing about it.
 func computeSettleChecksum(unconfirmed *client.UnconfirmedError) string {
-	digest := sha256.Sum256(fmt.Appendln(nil, unconfirmed.TransactionID, unconfirmed.Sender, unconfirmed.Lane, unconfirmed.Sequence))
+	digest := sha256.Sum256(fmt.Appendln(nil, unconfirmed.ChainID, unconfirmed.TransactionID, unconfirmed.Sender, unconfirmed.Lane, unconfirmed.Sequence))
 	return fmt.Sprintf("%x", digest[:4])
 }
 
@@ -39,7 +40,8 @@ func newSettleTransactionCommand() *cobra.Command {
 		Use:   "settle TRANSACTION_ID --from ADDRESS --lane LANE --sequence NUMBER --checksum CHECKSUM",
 		Short: "Decide a transaction whose command ended as unconfirmed",
 		Long: `Offer the ledger a no-op with the sequence number of an unconfirmed transaction, and wait until a
-final block holds one of the two. The hint of the unconfirmed command has the arguments.
+final block holds one of the two. The hint of the unconfirmed command has the arguments. Add that
+command's --key and --node.
 
 This succeeds if the transaction executed. It fails with sequence_consumed if the transaction can never
 execute, and with the exchange's reason if that rejected it. Only then is the first command safe to repeat.
@@ -66,19 +68,20 @@ Every other failure has the code unconfirmed.`,
 			return fmt.Errorf("--lane is %d, expected less than %d", *lane, ledger.LaneCount)
 		}
 		unconfirmed.Lane = uint8(*lane)
-		if *checksum != computeSettleChecksum(&unconfirmed) {
-			return errors.New("--checksum does not match TRANSACTION_ID, --from, --lane and --sequence; copy them all from the hint")
-		}
 		privateKey, err := key.loadKey()
 		if err != nil {
 			return err
 		}
 		trader, err := nodes.NewTrader(ctx, privateKey, options)
 		if err != nil {
-			unconfirmed.Cause = err
-			return &unconfirmed
+			return addHint(err, "the transaction may still execute; run this command again with a live --node of its network")
 		}
 		defer trader.Close()
+		unconfirmed.ChainID = trader.Network().ChainID
+		if *checksum != computeSettleChecksum(&unconfirmed) {
+			return fmt.Errorf("--checksum does not match TRANSACTION_ID, --from, --lane, --sequence and the node's chain %q; "+
+				"copy the arguments from the hint, and add the --node of the unconfirmed command", unconfirmed.ChainID)
+		}
 		outcome, err := trader.SettleTransaction(ctx, &unconfirmed)
 		if _, isRefused := errors.AsType[*client.RefusedError](err); isRefused {
 			return addHint(err, "the transaction can never execute, so you can repeat its command")

@@ -16,6 +16,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client"
+	"github.com/kaldera-market/kaldera/internal/ops/launch"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
@@ -171,10 +172,19 @@ func runTransaction(command *cobra.Command, send sendAction) *cobra.Command {
 func printReceipt(command *cobra.Command, outcome *receipt, err error) error {
 	if err != nil {
 		printPartialEffects(command, outcome)
+		if rejected, isRejected := errors.AsType[*client.RejectedError](err); isRejected && hasAppliedBond(outcome) {
+			return fmt.Errorf("%w: %s", launch.ErrBondedWithoutKey, rejected.Error())
+		}
 		return err
 	}
 	printSuccess(command, outcome.ID, outcome, func(output io.Writer) { printOutcome(output, outcome) })
 	return nil
+}
+
+func hasAppliedBond(outcome *api.TransactionLookup) bool {
+	return outcome != nil && slices.ContainsFunc(outcome.Operations, func(operation api.OperationOutcome) bool {
+		return operation.Kind == "bond" && operation.Status == api.OperationApplied
+	})
 }
 
 // printSuccess is printResult for a transaction that has succeeded. An exit code of 1 would invite a repetition, so

@@ -11,6 +11,8 @@ It decided with both nodes upgraded, and at 2fe7246, in one run each. No answer 
 
 On real processes, the CLI of 4ae1d09 stayed unconfirmed with one old and one new node. With the fix it decided with those two in either order, with one old node, and with two, in one run each.
 
-**Cost:** With old nodes, such a settlement takes 15 blocks and one more no-op.
+Another model then found the same failure with current nodes, for an account beyond their table of 524,288. Its script passed with the fix, in one run.
+
+**Cost:** Such a settlement takes 15 blocks and one more no-op.
 
 **Test:** `TestSettlementDecidesAConsumedSequenceNumberWithoutAFinalRefusal` fails without the fix.
