@@ -4,14 +4,17 @@
 - **How it showed:** In a test, a stream's restore ran beside a backfill, and beside a statement's replay. Clients start two of the three. The peak memory was not measured.
 - **Cause:** Each kind of replay limited only itself. Only the backfill yielded to a snapshot's verification.
 - **Fix:** Partial. A backfill and a statement share one `background.Slot` (see NODE-64), and a verification cancels or refuses both.
+  A stream's restore now cancels both too, and waits at most 3 s for them to end. With a full history volume, a real node resumed a stream after 3.1 s, and finished its backfill once it had space.
 - **Failed:** 4591419 also put the stream's restore into the slot. That caused NODE-40 and NODE-41, which ordinary use meets, so it was undone.
-  A full fix must release the slot while the history cannot write, and keep a cursor valid while its restore waits.
+- **Rejected:** Letting a restore cancel a verification, because any client could then delay that check.
 - **Cost:** A statement's replay answers 202 until a backfill has ended, which a full disk can prolong. A cancelled one answers 503 and starts again.
-- **Tests:** `TestOrdinaryReplaysRunInTurnWithoutPreemption` and `TestStatementReplayYieldsToAVerification`. `TestStreamRestoreHoldsNoThirdCopyOfTheState` is an expected failure.
+  A restore makes a backfill start again from the snapshot below its first gap.
+- **Tests:** `TestOrdinaryReplaysRunInTurnWithoutPreemption` and `TestStatementReplayYieldsToAVerification`; for the restore,
+  `TestStreamRestorePreemptsABackfillWhichThenStartsAgain` and `TestUrgentReplayPreemptsOthersAndWaitsForThemOnlyUntilItsTimeout`. `TestStreamRestoreHoldsNoThirdCopyOfTheState` is an expected failure.
 
 These copies are outside the slot:
 
-- A stream's restore takes at most a minute, and only in the 256 blocks after a start.
+- A stream's restore runs beside a verification, and beside a backfill that waits for disk space. It takes at most a minute, and only in the 256 blocks after a start.
 - The first request for the genesis block loads the genesis state, once in a run.
 - A fetched snapshot, or the replay after a mismatch, is loaded before it replaces the node's own state.
 - A node that halts during a verification keeps that replay's state.

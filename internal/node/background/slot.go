@@ -11,7 +11,10 @@ import (
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 )
 
-const preemptionPollInterval = 100 * time.Millisecond
+const (
+	preemptionPollInterval = 100 * time.Millisecond
+	urgentWaitTimeout      = 3 * time.Second
+)
 
 // ErrPreempted is the result of a replay that a Slot has refused or cancelled.
 var ErrPreempted = errors.New("another replay has precedence")
@@ -20,8 +23,8 @@ var ErrPreempted = errors.New("another replay has precedence")
 type Slot struct {
 	isReserved func() bool
 	lock       *semaphore.Weighted
-	// waitingCount counts the calls of RunReplay that wait for lock.
-	waitingCount atomic.Int32
+	// waitingCount and urgentCount count the calls of RunReplay and of RunUrgentReplay that wait for lock.
+	waitingCount, urgentCount atomic.Int32
 }
 
 // NewSlot returns a Slot that preempts every replay while isReserved, unless nil, returns true.
@@ -48,6 +51,29 @@ func (s *Slot) RunLowPriorityReplay(ctx context.Context, replay func(context.Con
 	return s.runAndRelease(ctx, func() bool { return s.isPreempted() || s.waitingCount.Load() > 0 }, replay)
 }
 
+// RunUrgentReplay preempts the slot's other replays, and calls replay once they have ended, or after urgentWaitTimeout.
+// Later ones wait for it. It ignores isReserved.
+func (s *Slot) RunUrgentReplay(replay func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	acquired := make(chan struct{})
+	s.urgentCount.Add(1)
+	go func() {
+		err := s.lock.Acquire(ctx, 1)
+		s.urgentCount.Add(-1)
+		if err == nil {
+			close(acquired)
+			<-ctx.Done()
+			s.lock.Release(1)
+		}
+	}()
+	select {
+	case <-acquired:
+	case <-time.After(urgentWaitTimeout):
+	}
+	replay()
+}
+
 // runAndRelease requires that the caller has acquired s.lock.
 func (s *Slot) runAndRelease(ctx context.Context, isPreempted func() bool, replay func(context.Context) error) error {
 	defer s.lock.Release(1)
@@ -71,5 +97,5 @@ func (s *Slot) runAndRelease(ctx context.Context, isPreempted func() bool, repla
 }
 
 func (s *Slot) isPreempted() bool {
-	return s.isReserved != nil && s.isReserved()
+	return s.urgentCount.Load() > 0 || (s.isReserved != nil && s.isReserved())
 }

@@ -2,6 +2,7 @@ package background_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -27,4 +28,30 @@ func TestOrdinaryReplaysRunInTurnWithoutPreemption(t *testing.T) {
 			require.Equal(t, time.Duration(index+1)*time.Minute, time.Since(start))
 		}
 	})
+}
+
+func TestUrgentReplayPreemptsOthersAndWaitsForThemOnlyUntilItsTimeout(t *testing.T) {
+	for stopDelay, expectedDelay := range map[time.Duration]time.Duration{
+		time.Second: 1100 * time.Millisecond, time.Minute: 3 * time.Second, 2 * time.Hour: 3 * time.Second,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			slot, startTime, results := background.NewSlot(nil), time.Now(), make(chan error, 2)
+			go func() {
+				results <- slot.RunReplay(t.Context(), func(ctx context.Context) error {
+					<-ctx.Done()
+					time.Sleep(stopDelay)
+					return ctx.Err()
+				})
+				results <- slot.RunReplay(t.Context(), func(context.Context) error { return nil })
+			}()
+			synctest.Wait()
+			slot.RunUrgentReplay(func() {
+				require.Equal(t, expectedDelay, time.Since(startTime))
+				time.Sleep(time.Hour)
+				require.Equal(t, true, len(results) < 2)
+			})
+			require.Equal(t, true, errors.Is(<-results, background.ErrPreempted))
+			require.NoError(t, <-results)
+		})
+	}
 }

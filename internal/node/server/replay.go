@@ -28,7 +28,7 @@ func (s *Server) newReplayer(heightMax uint64) (*background.Replayer, error) {
 }
 
 // replayRecords implements stream.Replayer.
-// It does not use replaySlot, because a cursor would expire while it waits.
+// It has precedence in replaySlot, because a cursor would expire while it waits.
 func (s *Server) replayRecords(parentHeight, lastHeight uint64, handle func(*history.Records)) {
 	var handledHeight uint64
 	handleOnce := func(block *event.Block) {
@@ -38,7 +38,12 @@ func (s *Server) replayRecords(parentHeight, lastHeight uint64, handle func(*his
 		}
 	}
 	// No cursor ages during an outage, so the replay starts again after it. It holds no state meanwhile.
-	for s.replayUntilOutage(parentHeight, lastHeight, handleOnce) {
+	for {
+		var hasOutage bool
+		s.replaySlot.RunUrgentReplay(func() { hasOutage = s.replayUntilOutage(parentHeight, lastHeight, handleOnce) })
+		if !hasOutage {
+			return
+		}
 		for s.hasLedgerOutage() {
 			if !wait.Sleep(s.lifetime, outagePollInterval) {
 				return

@@ -66,6 +66,20 @@ func TestStreamRestoreWaitsForNoOtherReplay(t *testing.T) {
 
 // TestStreamRestoreHoldsNoThirdCopyOfTheState is an expected failure: the open part of NODE-15.
 func TestStreamRestoreHoldsNoThirdCopyOfTheState(t *testing.T) {
+	n := newTestNode(t, historytest.NewNetwork(t))
+	for range 20 {
+		n.ApplyBlock()
+	}
+	n.options.IsVerifyingSnapshot = func() bool { return true }
+	n.startServer()
+	hasReplayed := false
+	n.server.replayRecords(0, 10, func(*history.Records) { hasReplayed = true })
+	if !hasReplayed {
+		t.Fatal("no restore ran beside the verification, but NODE-15 is marked as expected to fail")
+	}
+}
+
+func TestStreamRestorePreemptsABackfillWhichThenStartsAgain(t *testing.T) {
 	n, stalling := newTestNode(t, historytest.NewNetwork(t)), new(stallingLedger)
 	for range 20 {
 		n.ApplyBlock()
@@ -77,9 +91,7 @@ func TestStreamRestoreHoldsNoThirdCopyOfTheState(t *testing.T) {
 	n.publishBlock()
 	stalling.waitForStall(t)
 	n.requireStreamRestore()
-	if !stalling.hasOverlap.Load() {
-		t.Fatal("no two replays overlapped, but NODE-15 is marked as expected to fail")
-	}
+	n.waitForCompleteHistory()
 }
 
 func TestStatementReplayYieldsToAVerification(t *testing.T) {
