@@ -41,7 +41,10 @@ func (r *stepRunner) createFollower(verifier *replay.Verifier) *ledgerclient.Fol
 		},
 		HandleReport: func(report delivery.Report) { r.runStep(func() { r.controller.HandleDeliveryReport(report) }) },
 		SendMessage: func(message delivery.Message) {
-			r.transport.Send(message.To, append([]byte{peer.KindDelivery}, message.Payload...))
+			// The blocks of a replaced branch would halt each peer that starts again on the agreed one.
+			if !r.status.isHaltedByFinalFork() {
+				r.transport.Send(message.To, append([]byte{peer.KindDelivery}, message.Payload...))
+			}
 		},
 		SendRequestV2: func(request delivery.RequestV2) {
 			r.transport.Send(request.To, append([]byte{peer.KindRelay}, relay.EncodeBlockRequest(request)...))

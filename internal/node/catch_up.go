@@ -56,6 +56,7 @@ func (r *recovery) isFarBehind(status controller.Status) bool {
 func (r *recovery) fetchSnapshot(ctx context.Context, httpClient *http.Client) error {
 	chain, err := r.checkpoints.snapshots.FetchChain(ctx, snapshot.FetchRequest{
 		Sources:      r.drawSnapshotSources(httpClient),
+		CheckBranch:  r.checkSnapshotBranch,
 		RestoreLock:  &r.steps.catchUpMutex,
 		GetHeightMin: func() uint64 { return r.status.GetStatus().Head.Height + snapshotGainBlocksMin },
 	})

@@ -35,6 +35,8 @@ type statusPublisher struct {
 	openCallCount atomic.Uint64
 	// haltWithOutflow replaces the halt in status once custody has sent something after a halt for an upgrade.
 	haltWithOutflow atomic.Pointer[api.Halt]
+	// abandonedFinal, unless nil, is a final block of this node that the ledger no longer has.
+	abandonedFinal atomic.Pointer[protocol.Checkpoint]
 	// publishedStatus is what status was derived from.
 	publishedStatus controller.Status
 	conditions      conditionLog
@@ -126,6 +128,11 @@ func (p *statusPublisher) hasLostFrozenState() bool {
 	return p.savedHalt != nil && !p.hasFrozenState && p.savedHalt.Halt.Cause == string(controller.HaltFinalFork)
 }
 
+func (p *statusPublisher) isHaltedByFinalFork() bool {
+	halt := p.status.Load().Halt
+	return halt != nil && halt.Cause == string(controller.HaltFinalFork)
+}
+
 func (p *statusPublisher) describeMembership(signers *registry.Registry, identity *ledger.PrivateKey) (isSigning bool, detail string) {
 	for _, key := range p.keys {
 		for _, set := range signers.Sets() {
@@ -168,6 +175,9 @@ func (p *statusPublisher) GetStatus() server.NodeStatus {
 	if delay, settlement := p.getDeliveryDelay(), &status.Settlement; delay > 0 && status.State == api.StateLive {
 		settlement.DeliveryLate = true
 		settlement.Detail = strings.TrimPrefix(fmt.Sprintf("%s; block delivery to this node takes %.1f s", settlement.Detail, delay.Seconds()), "; ")
+	}
+	if abandoned := p.abandonedFinal.Load(); abandoned != nil && *abandoned == status.Final && status.State == api.StateLive {
+		status.IsBranchAbandoned, status.Settlement = true, api.Settlement{}
 	}
 	if halt := p.haltWithOutflow.Load(); halt != nil {
 		status.Halt, status.Detail = halt, halt.Detail

@@ -46,6 +46,8 @@ type NodeStatus struct {
 	Peers map[ledger.PublicKey]PeerStatus
 	// IsLedgerUnreachable is set while no ledger endpoint answers, so that LedgerHeight may be old.
 	IsLedgerUnreachable bool
+	// IsBranchAbandoned is set while the ledger says that it lacks the block of Final.
+	IsBranchAbandoned bool
 	// isCatchingUp is the result of UpdateCatchingUp.
 	isCatchingUp bool
 	// hasResumed is set from a pause of the process until the node has compared its height with the ledger's.
@@ -81,6 +83,8 @@ func (s *NodeStatus) describeStaleness() string {
 	switch {
 	case s.State != api.StateLive:
 		return ""
+	case s.IsBranchAbandoned:
+		return fmt.Sprintf("the ledger no longer has this node's final block %d", s.Final.Height)
 	case s.IsLedgerUnreachable:
 		return "no ledger endpoint answers, so later blocks may exist"
 	case s.isStarved:

@@ -32,6 +32,8 @@ type FetchRequest struct {
 	Sources []Source
 	// GetHeightMin returns the lowest useful height, which rises while the caller replays.
 	GetHeightMin func() uint64
+	// CheckBranch, unless nil, returns an error for a certified checkpoint that is not on the ledger's present chain.
+	CheckBranch func(context.Context, protocol.Checkpoint) error
 	// RestoreLock is held while a state is decoded and hashed, and never while waiting for a source.
 	RestoreLock sync.Locker
 }
@@ -61,7 +63,7 @@ func (s *Service) fetchFirstValid(ctx context.Context, request *FetchRequest, ca
 			if candidate.Height < request.GetHeightMin() {
 				break
 			}
-			chain, err := s.fetchCandidate(ctx, request.RestoreLock, candidate, rateMin)
+			chain, err := s.fetchCandidate(ctx, request, candidate, rateMin)
 			if err == nil || ctx.Err() != nil {
 				return chain, err
 			}
@@ -76,7 +78,7 @@ func (s *Service) fetchFirstValid(ctx context.Context, request *FetchRequest, ca
 	return nil, ErrUnavailable
 }
 
-func (s *Service) fetchCandidate(ctx context.Context, restoreLock sync.Locker, c candidate, rateMin uint64) (*replay.Chain, error) {
+func (s *Service) fetchCandidate(ctx context.Context, request *FetchRequest, c candidate, rateMin uint64) (*replay.Chain, error) {
 	start := time.Now()
 	certificate, err := c.source.downloadResource(ctx, Resource{PartCertificate, c.Height}, c.CertificateBytes, rateMin)
 	if err != nil {
@@ -85,13 +87,18 @@ func (s *Service) fetchCandidate(ctx context.Context, restoreLock sync.Locker, c
 	if err := s.store.verifyCertificate(c.Checkpoint, certificate); err != nil {
 		return nil, err
 	}
+	if request.CheckBranch != nil {
+		if err := request.CheckBranch(ctx, c.Checkpoint); err != nil {
+			return nil, err
+		}
+	}
 	state, err := c.source.downloadResource(ctx, Resource{PartState, c.Height}, c.StateBytes, rateMin)
 	if err != nil {
 		return nil, err
 	}
 	downloadDuration := time.Since(start)
-	restoreLock.Lock()
-	defer restoreLock.Unlock()
+	request.RestoreLock.Lock()
+	defer request.RestoreLock.Unlock()
 	chain, err := restoreChain(s.store.genesis, c.Checkpoint, state)
 	if err != nil {
 		return nil, err

@@ -74,7 +74,7 @@ func CombineEndpoints(endpoints ...ShowFunc) ShowFunc {
 			calls.Go(func() { errs[index] = showHeads(ctx, heads) })
 		}
 		calls.Wait()
-		if index := slices.IndexFunc(errs, isConflict); index >= 0 {
+		if index := slices.IndexFunc(errs, IsConflict); index >= 0 {
 			return errs[index]
 		}
 		if slices.Contains(errs, nil) {
@@ -84,7 +84,8 @@ func CombineEndpoints(endpoints ...ShowFunc) ShowFunc {
 	}
 }
 
-func isConflict(err error) bool {
+// IsConflict reports whether err is the answer of a ledger that lacks the shown heads.
+func IsConflict(err error) bool {
 	refusal, found := errors.AsType[*ledgerhttp.StatusError](err)
 	return found && refusal.StatusCode == http.StatusConflict
 }
@@ -148,7 +149,7 @@ func (w *Witness) obtainVerdict(ctx context.Context, heads *Heads) bool {
 	ctx, cancel := context.WithTimeout(ctx, showTimeout)
 	defer cancel()
 	err := w.showHeads(ctx, heads.SignedHeads)
-	if isConflict(err) {
+	if IsConflict(err) {
 		w.logger.Error("the ledger has lost blocks that this node has applied", "height", heads.height, "error", err)
 	}
 	return err == nil

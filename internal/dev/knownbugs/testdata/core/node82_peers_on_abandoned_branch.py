@@ -1,0 +1,59 @@
+#!/usr/bin/env python3
+"""NODE-82 (N2): a node with an empty data/ must reach the recovered branch, also while its peers are live on the abandoned one.
+
+After a recovery that abandons blocks, node 0 is emptied and started three times. --control stops the other nodes first.
+"""
+import os
+import shutil
+import signal
+import time
+
+from script_support import BINARY, IS_CONTROL, enter_namespaces, exit_with_verdict, log_event, run_command
+
+enter_namespaces()
+from cluster import Cluster
+
+run_command("ip", "link", "set", "lo", "up")
+run_command("mount", "-t", "tmpfs", "tmpfs", "/dev/shm")
+cluster = Cluster(block_interval="100ms", parameters=["snapshot_interval_blocks=50"])
+
+
+def start_ledger(block_interval: str) -> None:
+    cluster.start_command("ledger", BINARY, "ledger", "run", "--dir", "ledger", "--listen", cluster.ledger_url[7:], "--block-interval", block_interval)
+
+
+# These 6 MB make a replay from the genesis take longer than a snapshot's download, as on any older chain.
+for _ in range(50):
+    cluster.submit_transactions([cluster.sign_transaction("trader0", 3, 0, [b"\2\xa0\x1f" + os.urandom(4000) for _ in range(30)])])
+    time.sleep(0.1)
+cluster.send_command("trader0", "deposit", 100, "COIN")
+cluster.stop_process("ledger", signal.SIGTERM)
+shutil.copytree(cluster.join_path("ledger"), cluster.join_path("backup"))
+start_ledger("100ms")
+cluster.wait_blocks(5)
+cluster.send_command("trader0", "deposit", 777, "COIN")
+cluster.wait_blocks(140)
+cluster.stop_process("ledger")
+shutil.rmtree(cluster.join_path("ledger"))
+os.rename(cluster.join_path("backup"), cluster.join_path("ledger"))
+cluster.run_cli("ledger", "recover", "--dir", "ledger", "--abandon-lost-blocks")
+start_ledger("1s")
+time.sleep(12)
+if IS_CONTROL:
+    for index in (1, 2, 3):
+        cluster.stop_process(f"node{index}")
+run_command("tc", "qdisc", "add", "dev", "lo", "root", "tbf", "rate", "20mbit", "burst", "256kb", "latency", "50ms")
+
+failure_count = 0
+for _ in range(3):
+    cluster.stop_process("node0")
+    shutil.rmtree(cluster.join_path("node0", "data"))
+    os.remove(cluster.join_path("node0.log"))
+    cluster.start_node(0)
+    time.sleep(15)
+    status = cluster.get_status()
+    balance = cluster.run_cli_unchecked("balance", "--key", "trader0.key", "--node", cluster.node_urls[0]).stdout if status["state"] != "syncing" else ""
+    log_event(f"the ledger is at {cluster.get_ledger_json('/v1/info')['head']['height']}; the wiped node is {status['state']} at {status['height']},",
+              f"stale={status.get('stale', False)}", status.get("detail", ""), balance.splitlines()[2:3])
+    failure_count += status["state"] != "live" or "877.000" in balance
+exit_with_verdict(failure_count > 0, f"{failure_count} of 3 starts with an empty data/ did not reach the recovered branch")

@@ -1,0 +1,42 @@
+package node
+
+import (
+	"context"
+	"errors"
+
+	"github.com/kaldera-market/kaldera/internal/node/witness"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+var errAbandonedBlock = errors.New("the ledger no longer has its block")
+
+func (p *process) isCheckpointAbandoned(ctx context.Context, final protocol.Checkpoint) (bool, error) {
+	return p.ledger.IsBlockAbandoned(ctx, p.genesis.Custody.Address, ledger.BlockRef{Height: final.Height, Hash: final.BlockHash})
+}
+
+// checkSnapshotBranch accepts checkpoint if no endpoint answers, because a node without a ledger link needs snapshots too.
+func (p *process) checkSnapshotBranch(ctx context.Context, checkpoint protocol.Checkpoint) error {
+	if isAbandoned, _ := p.isCheckpointAbandoned(ctx, checkpoint); isAbandoned {
+		return errAbandonedBlock
+	}
+	return nil
+}
+
+// addBranchCheck compares the node's final block with the ledger whenever showHeads reports a loss. That report alone does
+// not suffice: it may concern the heads of an earlier run, on a branch that the node has left.
+func (n *node) addBranchCheck(showHeads witness.ShowFunc) witness.ShowFunc {
+	return func(ctx context.Context, heads ledgerapi.SignedHeads) error {
+		verdict := showHeads(ctx, heads)
+		if status := n.status.GetStatus(); witness.IsConflict(verdict) || status.IsBranchAbandoned {
+			switch isAbandoned, err := n.isCheckpointAbandoned(n.ctx, status.Final); {
+			case isAbandoned:
+				n.status.abandonedFinal.Store(&status.Final)
+			case err == nil:
+				n.status.abandonedFinal.Store(nil)
+			}
+		}
+		return verdict
+	}
+}

@@ -1,0 +1,124 @@
+package node
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"sync/atomic"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/controller/delivery"
+	"github.com/kaldera-market/kaldera/internal/core/replay"
+	"github.com/kaldera-market/kaldera/internal/node/ledgerclient"
+	"github.com/kaldera-market/kaldera/internal/node/peer"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+)
+
+func TestNodeOnAnAbandonedBranchIsStale(t *testing.T) {
+	abandoned, recovered := startNetwork(t, 1), newNetwork(t, 1)
+	node := abandoned.nodes[0]
+	abandoned.produceCertifiedSnapshot(node)
+	recovered.produceBlocks(3)
+	node.stop()
+	// The real handler would stop the ledger, because no operator has accepted the loss.
+	routes := http.NewServeMux()
+	routes.HandleFunc("POST /v1/heads", func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusConflict) })
+	routes.Handle("/", httputil.NewSingleHostReverseProxy(require.Value(url.Parse(recovered.ledger.URL))))
+	proxy := httptest.NewServer(routes)
+	t.Cleanup(proxy.Close)
+	node.config.Ledger.URLs = []string{proxy.URL}
+	node.start()
+	node.waitForResponse("/v1/status", "the ledger no longer has this node's final block")
+	status := node.getStatus()
+	require.Equal(t, true, status.Stale)
+	require.Equal(t, api.StateLive, status.State)
+	statusCode, _ := node.getResponse("/readyz/api")
+	require.Equal(t, http.StatusServiceUnavailable, statusCode)
+}
+
+func TestSnapshotOfAnAbandonedBranchIsRefused(t *testing.T) {
+	abandoned, recovered := startNetwork(t, 2), newNetwork(t, 2)
+	abandoned.produceCertifiedSnapshot(abandoned.nodes...)
+	recovered.produceBlocks(2 * snapshotIntervalBlocks)
+	node := abandoned.nodes[1]
+	node.stop()
+	node.config.DataDirectory, node.config.Ledger.URLs = t.TempDir(), []string{recovered.ledger.URL}
+	node.environment = &followerEnvironment{DefaultEnvironment{}, func(config *ledgerclient.FollowerConfig) {
+		config.HandleBlock = func(ctx context.Context, _ *replay.VerifiedBlock, _ uint64) error {
+			<-ctx.Done()
+			return ctx.Err()
+		}
+	}}
+	node.start()
+	waittest.WaitUntil(t, "the snapshot is refused or fetched", func() bool {
+		return node.getMetric("kaldera_snapshot_fetch_failures_total") > 0 || node.getMetric("kaldera_snapshots_fetched_total") > 0
+	})
+	require.Equal(t, 0, node.getMetric("kaldera_snapshots_fetched_total"))
+}
+
+func TestBlockIsAbandonedOnlyIfNoEndpointConfirmsIt(t *testing.T) {
+	networks := map[string]*testNetwork{"same": newNetwork(t, 1), "shorter": newNetwork(t, 1), "other": newNetwork(t, 1), "down": newNetwork(t, 1)}
+	networks["same"].requestWithdrawal()
+	networks["other"].produceBlocks(5)
+	require.NoError(t, networks["down"].ledger.Close())
+	block := require.Value(networks["same"].ledger.Client.GetInfo(t.Context())).Head
+	for _, test := range []struct {
+		names                 []string
+		isAbandoned, hasError bool
+	}{
+		{[]string{"same"}, false, false},
+		{[]string{"shorter", "other", "same"}, false, false},
+		{[]string{"shorter"}, true, false},
+		{[]string{"down", "other"}, true, false},
+		{[]string{"down"}, false, true},
+	} {
+		client := require.Value(ledgerclient.NewClient(test.names, func(name string) (ledgerapi.Client, error) { return networks[name].ledger.Client, nil }))
+		isAbandoned, err := client.IsBlockAbandoned(t.Context(), networks["same"].genesis.Custody.Address, block)
+		if isAbandoned != test.isAbandoned || (err != nil) != test.hasError {
+			t.Errorf("IsBlockAbandoned returned %t, %v for the endpoints %v", isAbandoned, err, test.names)
+		}
+	}
+}
+
+// countingEnvironment counts the messages to the zero key.
+type countingEnvironment struct {
+	Environment
+	messageCount atomic.Int32
+}
+
+func (e *countingEnvironment) NewPeerNetwork(key *ledger.PrivateKey, config peer.Config) (peer.Network, error) {
+	network, err := e.Environment.NewPeerNetwork(key, config)
+	return countingNetwork{network, &e.messageCount}, err
+}
+
+type countingNetwork struct {
+	peer.Network
+	messageCount *atomic.Int32
+}
+
+func (n countingNetwork) Send(to ledger.PublicKey, _ []byte) {
+	if to.IsZero() {
+		n.messageCount.Add(1)
+	}
+}
+
+func TestNodeHaltedOnAnAbandonedBranchDeliversNoBlocks(t *testing.T) {
+	network, configs := newNetwork(t, 1), make(chan ledgerclient.FollowerConfig, 1)
+	environment := &countingEnvironment{
+		Environment: &followerEnvironment{DefaultEnvironment{}, func(config *ledgerclient.FollowerConfig) { configs <- *config }},
+	}
+	network.nodes[0].environment = environment
+	network.startNodes()
+	config := <-configs
+	config.SendMessage(delivery.Message{})
+	require.Equal(t, 1, environment.messageCount.Load())
+	config.HandleReport(delivery.Report{FinalFork: ledger.BlockRef{Hash: ledger.Hash{1}}})
+	config.SendMessage(delivery.Message{})
+	require.Equal(t, 1, environment.messageCount.Load())
+}
