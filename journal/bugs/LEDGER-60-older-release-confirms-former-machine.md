@@ -18,5 +18,5 @@ Upgrades of three replicas with none or one down, and of five with one or two do
 **Other options.** A flag for the binary's version failed on real processes: the old replica was upgraded during the outage, and a block was replaced.
 Trusting a status that names a leader admitted the replica beside a leader without a majority. Counting no old replica would stop every upgrade while one replica is down.
 
-**Not covered,** by reading. A replica that returns with the binary of c6e7c95 asks nobody, which is KNOWN-5 in that release. A move that is confirmed by adoption
-leaves no trace on an old replica that stops before the next entry.
+**Limits.** The binary of c6e7c95 asks nobody, but it exits on a directory that an upgraded replica has opened, because of `instance_id` (4 of 4 runs exited).
+With a directory from before the upgrade, that is KNOWN-5 in that release. A move that is confirmed by adoption is LEDGER-84.

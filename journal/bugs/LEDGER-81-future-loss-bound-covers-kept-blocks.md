@@ -9,6 +9,7 @@ taken within them. A final withdrawal was replaced although four nodes showed th
 
 **Cost.** An abandoned header that is dated after that first block, and that `lost-heads.json` did not prove, can still stop the ledger once the time has passed. Another recovery ends that.
 
-**Not covered,** by reading. A backup from between the recovery and its first block has no such record, and no block that separates the two branches.
+**Still open.** A backup from between the recovery and its first block has no such record, and no block that separates the two branches.
+`TestExpectedFailureBackupOfARecoveryWithAClockAheadAcceptsNoLaterLoss` shows it. No fix has been tried.
 
 **Test.** `TestRecoveryWithAClockAheadAcceptsNoLaterLoss` now also restores a backup after the recovery's date.

@@ -75,6 +75,9 @@ func (s *Storage) CheckIncarnation(announced uint64, statuses []Status) error {
 	case cause == nil && confirmedCount < minorityMax:
 		return fmt.Errorf("%w: %d other confirmed replicas answer, expected %d", ErrNotJoined, confirmedCount, minorityMax)
 	}
+	if cause != nil {
+		return s.checkAnnouncement(announced, statuses)
+	}
 	return s.checkOlderReleases(statuses)
 }
 
