@@ -251,3 +251,33 @@ func TestLaggingCandidateDoesNotKeepASmallerOneFromItsSeat(t *testing.T) {
 		})
 	}
 }
+
+func TestUnconfirmableElectionBlocksNoReturn(t *testing.T) {
+	for name, blockElection := range map[string]func(n *network){
+		"threshold vote": func(n *network) {
+			n.applyAsOwners(n.nodes, protocol.Vote{Parameter: protocol.ThresholdBasisPoints, Value: 8_000, ActivationHeight: n.height + testNoticeBlocks})
+		},
+		"stopped signers' bonds": func(n *network) {
+			for _, node := range n.nodes[20:22] {
+				n.mustApply(node.owner, protocol.Bond{Amount: testBond})
+				n.applyAsOwners(n.nodes, n.newApproval(node, 2*testBond))
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetworkWith(t, repeatBond(25, testBond), parameterValues{protocol.CooldownBlocks: 20, protocol.ReweightIntervalBlocks: 20})
+			setDown(n.nodes[:2], true)
+			n.advanceBlocks(80)
+			setDown(n.nodes[20:], true)
+			n.advanceBlocks(30)
+			blockElection(n)
+			n.advanceBlocks(testNoticeBlocks + 1)
+			require.Equal(t, true, n.IsSuspended(n.nodes[0].owner))
+			expected := n.Elected().Authority
+			setDown(n.nodes[:2], false)
+			n.advanceBlocks(60)
+			n.expectStanding(n.nodes[0], StandingSigner)
+			require.Equal(t, expected, n.Elected().Authority)
+		})
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -29,7 +30,7 @@ func (currentRules) selectNextSet(r *Registry) *Set {
 //
 // A failed node looks healthy for 2.5 heartbeat intervals, and a sealed rotation cannot be withdrawn.
 // So only the heartbeats since the rotation became due confirm it. If they do not confirm the whole election within
-// confirmationBlocks, the replaced keys rotate alone.
+// confirmationBlocks, the replaced keys and the returning signers rotate alone.
 func (r *Registry) electSet() *Set {
 	set, keysOnly := r.proposeSet(), r.getRules().proposeKeyReplacements(r)
 	switch {
@@ -50,8 +51,9 @@ func (r *Registry) isConfirmed(set *Set) bool {
 	return r.isOnTime(set, r.height+1-min(r.height-r.dueHeight, confirmationBlocks))
 }
 
+// proposeKeyReplacements returns the active set with its new keys and, if possible, the suspended signers that can return, or nil.
 func (currentRules) proposeKeyReplacements(r *Registry) *Set {
-	if !slices.ContainsFunc(r.operators, func(operator *Operator) bool { return len(operator.replacedKeys) > 0 }) {
+	if len(r.active.Suspended) == 0 && !slices.ContainsFunc(r.operators, func(operator *Operator) bool { return len(operator.replacedKeys) > 0 }) {
 		return nil
 	}
 	members := slices.Clone(r.Elected().Members)
@@ -59,11 +61,16 @@ func (currentRules) proposeKeyReplacements(r *Registry) *Set {
 		operator, _ := r.FindOperator(member.Owner)
 		members[index].SigningKey = r.selectSeatKey(operator, member.SigningKey)
 	}
-	set := newCappedSet(members, r.active.thresholdBasisPoints, r.active.WeightMax).suspendMembers(r.active.Suspended, true)
-	if slices.Equal(members, r.Elected().Members) || !r.isOnTime(set, 0) {
-		return nil
+	elected := newCappedSet(members, r.active.thresholdBasisPoints, r.active.WeightMax)
+	for _, suspended := range [][]ledger.Address{r.listContinuedSuspensions(elected), r.active.Suspended} {
+		if len(suspended) == len(r.active.Suspended) && slices.Equal(members, r.Elected().Members) {
+			break
+		}
+		if set := elected.suspendMembers(suspended, true); r.isOnTime(set, 0) {
+			return set
+		}
 	}
-	return set
+	return nil
 }
 
 // keepsLiveMargin requires that the keys with a heartbeat from block firstHeight on are a threshold of elected, plus the
