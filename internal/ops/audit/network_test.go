@@ -175,3 +175,19 @@ func TestNodeBehindTheRetainedBlocksIsCompared(t *testing.T) {
 			"P5 "+replaytest.SigningKey(1).Address().String(), "P5 node "+audited.NodeURLs[3]+" serves state hash")
 	}
 }
+
+func TestReportOmitsTheCredentialsOfNodeURLs(t *testing.T) {
+	network := startTestNetwork(t, true)
+	wrong := network.checkpoint
+	wrong.StateHash[0] ^= 1
+	nodeURL := serveResponses(t, map[string]any{
+		"/v1/status": api.Status{AsOf: api.AsOf{FinalHeight: 1}}, "/v1/blocks/1": api.Block{Checkpoint: wrong, Final: true},
+	})
+	nodeURLs := []string{strings.Replace(nodeURL, "//", "//user:SECRET@", 1), nodeURL + "/SECRET"}
+	report := require.Value(AuditNetwork(t.Context(), Network{LedgerURL: network.server.URL, NodeURLs: nodeURLs}))
+	if encoded := string(require.Value(json.Marshal(report))); strings.Contains(encoded, "SECRET") {
+		t.Errorf("the report contains a credential: %s", encoded)
+	}
+	expectViolations(t, report, "P5 node "+nodeURL+" (URL 1) serves state hash")
+	require.Equal(t, len(nodeURLs), len(report.Evidence.P5.UnavailableNodes))
+}

@@ -3,14 +3,17 @@ package audit
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client"
+	"github.com/kaldera-market/kaldera/internal/util/httpclient"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -45,7 +48,7 @@ func (n *networkAudit) fetchNodeHashes(ctx context.Context) []publishedHashes {
 	for index, nodeURL := range n.NodeURLs {
 		group.Go(func() error {
 			published, err := n.fetchHashes(ctx, nodeURL)
-			published.nodeURL, published.err = nodeURL, err
+			published.nodeURL, published.err = formatNodeURL(nodeURL, index), err
 			for _, attestation := range published.attestations {
 				published.isSignatureValid = append(published.isSignatureValid, attestation.Verify(n.Genesis.ChainID))
 			}
@@ -55,6 +58,14 @@ func (n *networkAudit) fetchNodeHashes(ctx context.Context) []publishedHashes {
 	}
 	_ = group.Wait() // No goroutine returns an error.
 	return nodes
+}
+
+// formatNodeURL removes every part of nodeURL that may hold a credential. It then appends index+1, which keeps the results distinct.
+func formatNodeURL(nodeURL string, index int) string {
+	if redacted := httpclient.RedactURL(nodeURL); redacted != strings.TrimSuffix(nodeURL, "/") {
+		return fmt.Sprintf("%s (URL %d)", redacted, index+1)
+	}
+	return nodeURL
 }
 
 // pinCheckpoints keeps the checkpoints that compareNodes needs. It reports false if one is already compacted.
