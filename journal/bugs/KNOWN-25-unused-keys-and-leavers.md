@@ -20,6 +20,10 @@ Such keys can be under 30% of the old set and over 30% of the new one. `TestKeyL
 
 Unless the election is exempt or expels, the loss now takes over 5% of the weight after the confirmation.
 
+**Tried and not built:** sealing an election only while no batch has missed a block, and counting only the sealing block's heartbeats toward the margin.
+With the fix of CORE-80, that left 6 frozen seeds of 4,000 instead of 11. It does not cover the script's loss, and it would delay every election, also an expulsion,
+for as long as payouts are late.
+
 ## Why no rule closes it
 
 A fix would guarantee this: if the keys that survive a loss can move custody's coins at that moment, they still can later.
