@@ -14,6 +14,8 @@ and a timeout of 30 s. Three gateways and a busy loop shared one core. The gener
 | 8,000 ms | 55,929 and 54,183 | 537 and 1,500 |
 | 4,400 ms | 39,700 and 39,033 | 3,674 and 3,650 |
 
-The shorter interval for withdrawals alone was not tried. It would leave orders and cancels late.
+**Second attempt:** 4,400 ms only for withdrawals and cancellations of all orders, which leaves orders and cancels late. Of 47,526 calls, 35,574 and 24,058 failed, against 29,224 and 29,106 without it.
+The runs alternated, with 1,500 orders and cancels and 400 withdrawals a second for 25 s. Three gateways and eight busy loops shared one core, and the generator ran out of sockets in every run.
+That excludes no harm, so it was dropped too.
 
 **Test:** `known26_slow_refusals.py --withdrawal`, an expected failure.
