@@ -1,6 +1,7 @@
 package service_test
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
 	"testing"
@@ -133,4 +134,18 @@ func TestKeepaliveOfALaggingMirrorHasItsOwnHeight(t *testing.T) {
 		return err == nil
 	})
 	require.Equal(t, 1, keepalive.HeadHeight)
+}
+
+func TestMirrorRefusesStreamsWhileItsNextUpstreamIsBelowItsHead(t *testing.T) {
+	t.Parallel()
+	f, lagging := newFixture(t, 2, service.Config{}), newFixture(t, 2, service.Config{})
+	mirror := f.startMirror(t.TempDir(), f.URL, lagging.URL)
+	mirror.waitForBlock(f.produceBlocks(5).Height)
+	err := mirror.client.FollowBlocks(t.Context(), 5, func(ledger.BlockUpdate) error { return f.Close() })
+	require.ErrorContains(t, err, "EOF")
+	ctx, cancel := context.WithTimeout(t.Context(), hangTimeout/2)
+	defer cancel()
+	response := recordResponse(mirror.mirror.Handler(), newLocalRequest("GET /v1/blocks", "").WithContext(ctx))
+	require.NoError(t, ctx.Err())
+	require.Equal(t, http.StatusServiceUnavailable, response.Code)
 }

@@ -21,6 +21,8 @@ const (
 	reconnectDelay       = 200 * time.Millisecond
 	manifestTimeout      = 2 * time.Second
 	reconnectLogInterval = 10 * time.Second
+	// confirmationTimeout bounds the time for which subscribers wait during a failover. It exceeds a replica's wait for a leader.
+	confirmationTimeout = 5 * time.Second
 )
 
 // Run copies the upstream's blocks until ctx ends, and then returns nil. It reconnects after any error.
@@ -57,11 +59,22 @@ func (m *Mirror) markUnreachable() {
 	m.connection.Store(ended)
 }
 
+// endFailoverWait refuses the waiting subscribers unless the mirror is connected. An upstream below the mirror's head
+// sends only keepalives, so its stream neither confirms the chain nor ends.
+func (m *Mirror) endFailoverWait() {
+	m.contradictionMutex.Lock() // It excludes confirmChain.
+	defer m.contradictionMutex.Unlock()
+	if connection, _ := m.connection.Load(); connection.Err() != nil {
+		m.markUnreachable()
+	}
+}
+
 // followUpstream starts after the mirror's head if the upstream has it, and otherwise at the last final block.
 // Either shows that the upstream has this chain.
 func (m *Mirror) followUpstream(ctx context.Context) (hasConnected bool, err error) {
 	connection, disconnect := context.WithCancelCause(ctx)
 	defer disconnect(errUpstreamUnreachable)
+	defer time.AfterFunc(confirmationTimeout, m.endFailoverWait).Stop()
 	var branch []*ledgersim.Block
 	var blockErr error
 	markConnected := sync.OnceFunc(func() {
