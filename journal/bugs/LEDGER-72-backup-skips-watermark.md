@@ -13,3 +13,8 @@ and starts and recoveries follow aliases. A running original takes its name back
 
 **Tests.** `TestBackupFromBeforeADiscardedWatermarkIsComparedWithTheNewOne`, `TestCopyWithADiscardedWatermarkRunsBesideItsOriginal` and `TestAliasLastsAsLongAsItsSuccessor`.
 The script of 4ae1d09 failed in 1 of 1 runs before the fix, and in 0 of 3 after it.
+
+**Still open.** A model that tested the fix found two backups whose ids `former-watermarks` lacks (2 of 2 runs each): one of a branch that was abandoned after a reboot,
+and one from before a discard by c6e7c95. `ledger72_backup_skips_watermark.py` shows the first. The fix also caused LEDGER-86.
+
+**To try.** Find the watermark by its `ledger_directory`. It must then also store the genesis hash, because two containers can have one path.
