@@ -31,6 +31,7 @@ A dismissed closure that was not final hid the other branch's closures up to its
 | CLIENT-62 | A devnet, with the extension delayed | The revocation executed last. A revocation of two keys did not: WEB-81. |
 | CLIENT-63 | A devnet | WEB-82 |
 | CLIENT-65 | Fake gateways | The call throws `OutcomeUnknown` after 30 s, and its submission fails at the expiry. `failure-proof.test.ts` has both. |
+| CLIENT-80 to CLIENT-82 | A fake node, and reading | A record is bound to its chain (WEB-82). There is no bond. Only the CCXT methods check for an unused account: a `Submission` of a raw, resumed or offline dead-man switch states the outcome without that check. |
 | RECORD-60 | Fake gateways | Its fix covers TypeScript, and its test passes. |
 | API-60 | A devnet without its ledger | `fetchStatement` tried the next nodes and threw `NetworkError`. |
 | API-61 | Reading | The fix is in the node. The client repeats its 502, and no `queued` revokes a final state. |

@@ -6,7 +6,7 @@
 
 **Cause:** That block applies no operation, so the final list of outcomes is empty. The client compared only the outcomes in that list with what it had returned.
 
-**Fix:** A returned outcome that the final list lacks throws `ResultReverted`.
+**Fix:** A returned outcome that the final list lacks throws `ResultReverted`. In the same script, 19 transfers now pass, and the recipient has 19 KAL.
 
 **Cost:** None. `submitOperations` and `submitDeposit` return no outcome, so their callers still have to read `progress.outcome`, as they do for a rejection.
 

@@ -25,8 +25,9 @@ export class ReportedResults {
       if (state.status === "failed" && !(state.error instanceof TransactionFailed)) return;
       const finalOutcomes = state.status === "final" ? (progress.outcome?.operations ?? []) : [];
       const changed = finalOutcomes.find((outcome, index) => outcomes[index] && hasChanged(outcomes[index], outcome));
-      // The block of a theft applies no operation.
-      if (state.status !== "failed" && !changed && finalOutcomes.length >= outcomes.length) return;
+      // The block of a theft applies no operation. A pruned outcome is also empty, but no block after a theft prunes one.
+      const isPruned = state.status === "final" && state.height < (progress.outcome?.history?.retained_from ?? 0);
+      if (state.status !== "failed" && !changed && (isPruned || finalOutcomes.length >= outcomes.length)) return;
       const cause = state.status === "failed" ? state.error.message : ((changed ?? progress.outcome)?.summary ?? "");
       const lostPayoutIds = outcomes.flatMap(({ payout }, index) =>
         payout && !finalOutcomes[index]?.payout ? [payout.id] : [],
