@@ -144,6 +144,10 @@ func (e *Engine) receiveStatus(from *peer, received *status) error {
 	if err != nil {
 		return err
 	}
+	// Timestamps never decrease along a chain, so such a header is on a branch that a recovery of the ledger abandoned.
+	if final := e.store.findChainEntry(e.store.finalHeight); final != nil && header.Height > final.Height && header.TimestampMs < final.TimestampMs {
+		return nil
+	}
 	isStored := e.store.findEntry(header.Height, header.ComputeHash(e.config.ChainID)) != nil
 	if !isStored && header.Height > e.announcer.verifiedHeight {
 		if header.Height < e.store.oldestHeight {
