@@ -46,7 +46,15 @@ func (c *checker) checkPostedSignatures(r *result) {
 
 // checkProgress requires that a node connected to every operator does not stay at one block, or unable to sign as a
 // member of the authority, while its peers advance by progressBlocksMax. The latency checks would take it for failed.
+// A member that is live must sign at once.
 func (c *checker) checkProgress(r *result) {
+	for received, status := range decodeResponses[api.Status](c.record, statusPath) {
+		if status.State != api.StateLive || !c.hasBlock(status.Height, status.BlockHash) {
+			continue
+		}
+		_, isMember := c.authorities[status.Height].FindKey(status.SigningKey)
+		r.require(status.Signing || !isMember, "%s: a live member of the authority does not sign at block %d", received, status.Height)
+	}
 	type progress struct{ height, networkHeight uint64 }
 	var networkHeight uint64
 	lastProgress := map[int]progress{}

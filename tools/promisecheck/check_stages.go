@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/json"
 	"fmt"
 	"slices"
 
@@ -32,11 +31,6 @@ func (c *checker) checkStages(r *result) {
 		final, found := c.transactions[report.ID]
 		switch report.Stage {
 		case api.StageUnknown, api.StageQueued, api.StageMempool, api.StageRefused:
-			// Queued says only what the gateway knows, and its first line is due before a backfill can end.
-			if found && final.height <= report.Height && report.Stage == api.StageQueued && c.isMissingOnAGateway(final.height, report.ReceivedMs) {
-				r.evidence["queued_during_backfill"]++
-				continue
-			}
 			r.require(!found || final.height > report.Height, "%s, but block %d holds it", report, final.height)
 		case api.StageIncluded, api.StagePaid, api.StageFinal:
 			if !r.require(found && final.height == report.InclusionHeight, "%s, but block %d lacks it", report, report.InclusionHeight) {
@@ -54,23 +48,6 @@ func (c *checker) checkStages(r *result) {
 			r.require(false, "%s, which is no stage", report)
 		}
 	}
-}
-
-// isMissingOnAGateway reports whether a gateway's history lacked block height within one block interval of timeMs.
-func (c *checker) isMissingOnAGateway(height uint64, timeMs int64) bool {
-	for _, received := range c.responses {
-		var status api.Status
-		if received.Path != statusPath || received.NodeIndex < len(c.Genesis.Operators) ||
-			max(received.ReceivedMs-timeMs, timeMs-received.ReceivedMs) > c.BlockIntervalMs || json.Unmarshal(received.Body, &status) != nil {
-			continue
-		}
-		for _, missing := range status.History.Missing {
-			if missing.From <= height && height <= missing.To {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 // findSettlementHeight returns the last block that holds the final transaction id or one of its payments.

@@ -73,6 +73,7 @@ func listVersion2Corruptions() []corruption {
 		{"posted-signatures", "with a threshold signing", delayPartitionedBatches},
 		{"posted-signatures", "invalid signature", func(f *record) { f.Genesis.Operators[5].SigningKey[0]++ }},
 		{"node-progress", "signed no block after 1,", editResponses(statusPath, func(_ *response, s *api.Status) { s.Height = 1 })},
+		{"node-progress", "does not sign", editResponses(statusPath, func(_ *response, s *api.Status) { s.Signing = s.Height%2 == 0 })},
 		{"node-progress", "signed no block", editResponses(statusPath, func(_ *response, s *api.Status) { s.Signing = false })},
 		{"stall-reports", "after 3 missed", editSettlement(func(s *api.Settlement) { s.State = api.SettlementPaying })},
 		{"stall-reports", `detail ""`, editSettlement(func(s *api.Settlement) { s.Detail = "" })},

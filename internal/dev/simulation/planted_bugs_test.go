@@ -103,11 +103,7 @@ func TestSearch(t *testing.T) {
 	if *expectedViolation == "" {
 		t.Skip("-violation is not set")
 	}
-	var options Options
-	if *expectedViolation == violationLowStake {
-		options.CoalitionPercent = 90 // Few seeds of the default mix lose enough collateral in one rotation.
-	}
-	searchSeeds(t, options, *expectedViolation)
+	searchSeeds(t, Options{}, *expectedViolation)
 }
 
 // searchSeeds runs beside the other searches. Its batches grow, because most bugs show in the first seeds.

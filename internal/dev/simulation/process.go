@@ -39,8 +39,8 @@ type process struct {
 	wakeAtMs       uint64
 	// delayedUntilMs ends the delay of the block in progress, which a repair does not shorten.
 	delayedUntilMs uint64
-	// checkedHeight is the head at the last check of progress.
-	checkedHeight uint64
+	// checkedHeight is the head at the last check of progress, and checkedLedgerHeight the ledger's.
+	checkedHeight, checkedLedgerHeight uint64
 	// submittedAtMs holds the time of the last submission of each custody sequence number.
 	submittedAtMs map[uint64]uint64
 

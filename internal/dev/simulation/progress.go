@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -70,11 +71,13 @@ func (c *checker) checkProgress() {
 			continue
 		}
 		status := n.process.controller.GetStatus()
-		// A restarted node may not sign before it has caught up, but it must keep advancing.
-		if status.State != controller.Syncing || status.Head.Height == n.process.checkedHeight {
+		// A restarted node may not sign before it has caught up, but it must advance faster than the ledger.
+		ledgerHeight := c.reference.Head().Height
+		ledgerGrowth := ledgerHeight - min(ledgerHeight, cmp.Or(n.process.checkedLedgerHeight, ledgerHeight))
+		if status.State != controller.Syncing || status.Head.Height <= n.process.checkedHeight+ledgerGrowth {
 			c.reachableIntervals[n.process] = previousReachable[n.process] + 1
 		}
-		n.process.checkedHeight = status.Head.Height
+		n.process.checkedHeight, n.process.checkedLedgerHeight = status.Head.Height, ledgerHeight
 		if status.State == controller.Live && status.Head == c.reference.Head() {
 			c.working = append(c.working, n.process)
 			c.connectedIntervals[n.process] = previousConnected[n.process] + 1
