@@ -1,10 +1,11 @@
-# NODE-82: live peers supply abandoned blocks to an emptied node (open)
+# NODE-82: peers supply abandoned blocks to a starting node (partly fixed)
 
-- **Found by:** a model that reran the case of NODE-81 after its fix.
-- **How it shows:** The peers had the abandoned blocks and had not halted yet. In three starts, the emptied node halted twice with `final_fork`, and once kept syncing toward the peers' height.
-  A recovered node that restarted beside such a peer, halted for a `divergence`, was `stale`. One that keeps syncing signs nothing, which can stop payouts.
-- **Cause:** The producer signed both branches, and block delivery accepts either from any elected peer.
-- **Not built:** A peer could stop delivering once the ledger contradicts its final block (NODE-80). That answer is unsigned, so a mirror could then silence the nodes behind it.
-- **Left to try:** The ledger's signed head proves the same if it is lower than the peer's final block, but newer. The peer could then stop announcing its head.
-- **Mitigation:** Stop every node that has the abandoned blocks before emptying one.
-- **Test:** `node82_peers_on_abandoned_branch.py`.
+- **Found by:** a model that reran the cases of NODE-81 and NODE-83 after their fixes.
+- **How it showed:** The peers had the abandoned blocks and had not halted for a `final_fork`. A starting node halted, kept syncing toward their height, or was `stale`.
+- **Cause:** The producer signed both branches, and a starting node has no recent block with which to compare a peer's head.
+- **Fix:** A node stops announcing its head once an endpoint shows a signed head that is below the node's final block, but newer than the node's head.
+  An emptied node then reached the recovered branch in 6 of 6 starts, and a restarted one in 2 of 2.
+- **Rejected:** Using the unsigned answers of NODE-80 for that, because a mirror could then silence the nodes behind it.
+- **Cost:** One signature check for each probe of an endpoint that is below the node's final block.
+- **Open:** A peer gets no such proof if it has no ledger link until the ledger has regained its height. Stop it, or empty its `data/`.
+- **Tests:** `TestHeadIsNotAnnouncedAfterALowerAndNewerLedgerHead` and `node82_peers_on_abandoned_branch.py`, whose `--moved-ledger` shows the open part.

@@ -7,5 +7,5 @@
 - **Fix:** Timestamps never decrease along a chain, so a node ignores a peer's head that is higher than its own final block, but older. NODE-81 refuses the snapshot too.
   The tester's case passes, with and without snapshots.
 - **Cost:** None.
-- **Open:** A node that restarts has no recent final block yet ([NODE-82](NODE-82-live-peers-supply-abandoned-blocks.md)). The same holds for the first three blocks after the recovery.
+- **Not covered:** A node that restarts has no recent final block yet ([NODE-82](NODE-82-live-peers-supply-abandoned-blocks.md)). The same holds for the first three blocks after the recovery.
 - **Test:** `TestHigherHeadThatIsOlderThanTheFinalBlockIsIgnored`.

@@ -56,6 +56,21 @@ type announcer struct {
 	// verifiedHeight is the highest signed head of a peer that passed verification. Anyone can copy a signed header
 	// up to that height, so verifying one would prove nothing more.
 	verifiedHeight uint64
+	// abandonedHash is a head that HandleLedgerHead has refuted. It is not announced.
+	abandonedHash ledger.Hash
+}
+
+// HandleLedgerHead takes the signed head of a ledger endpoint. One that is below the own final block, but newer than the
+// own head, proves that the ledger has abandoned the own branch. A starting peer could not tell that yet.
+func (e *Engine) HandleLedgerHead(signedHead []byte) {
+	head := e.store.findChainEntry(e.store.headHeight)
+	if head == nil || head.hash == e.announcer.abandonedHash {
+		return
+	}
+	header, err := e.config.Verifier.VerifyHeader(signedHead)
+	if err == nil && header.Height < e.store.finalHeight && header.TimestampMs > head.TimestampMs {
+		e.announcer.abandonedHash, e.announcer.isOutdated = head.hash, true
+	}
 }
 
 // SetConnected reports that a connection to a peer has opened or closed. Either way, messages in transit are lost.
@@ -210,7 +225,7 @@ func (e *Engine) encodeStatus() []byte {
 		oldestHeight: e.store.oldestHeight, finalHeight: e.store.finalHeight, heightMax: e.store.heightMax,
 		hopCount: e.announcer.hopCount, generation: e.announcer.generation, lacksShards: e.stream.lacksShards,
 	}
-	if head := e.store.findChainEntry(e.store.headHeight); head != nil {
+	if head := e.store.findChainEntry(e.store.headHeight); head != nil && head.hash != e.announcer.abandonedHash {
 		own.signedHead = ledger.CutSignedHeader(head.encoded)
 	}
 	for height := e.store.finalHeight + 1; height <= e.store.heightMax; height++ {

@@ -70,6 +70,9 @@ func (f *Follower) queryHeadHeight(ctx context.Context, endpoint ledgerapi.Clien
 	if err == nil && f.config.CheckIdentity != nil {
 		err = f.config.CheckIdentity(&info)
 	}
+	if err == nil && info.Head.Height < f.GetHeights().Final {
+		f.runStep(func() { f.engine.HandleLedgerHead(info.SignedHead) })
+	}
 	if err != nil || info.Head.Height <= f.GetHeights().Signed {
 		return info.Head.Height, err
 	}

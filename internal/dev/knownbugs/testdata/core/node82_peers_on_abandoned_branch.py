@@ -2,10 +2,12 @@
 """NODE-82 (N2): a node with an empty data/ must reach the recovered branch, also while its peers are live on the abandoned one.
 
 After a recovery that abandons blocks, node 0 is emptied and started three times. --control stops the other nodes first.
+--moved-ledger gives the recovered ledger an address that only node 0 knows.
 """
 import os
 import shutil
 import signal
+import sys
 import time
 
 from script_support import BINARY, IS_CONTROL, enter_namespaces, exit_with_verdict, log_event, run_command
@@ -37,6 +39,12 @@ cluster.stop_process("ledger")
 shutil.rmtree(cluster.join_path("ledger"))
 os.rename(cluster.join_path("backup"), cluster.join_path("ledger"))
 cluster.run_cli("ledger", "recover", "--dir", "ledger", "--abandon-lost-blocks")
+if "--moved-ledger" in sys.argv:
+    previous_url, cluster.ledger_url = cluster.ledger_url, cluster.ledger_url.replace("127.0.0.1", "127.0.0.2")
+    with open(cluster.join_path("node0", "node.toml")) as file:
+        settings = file.read()
+    with open(cluster.join_path("node0", "node.toml"), "w") as file:
+        file.write(settings.replace(previous_url, cluster.ledger_url))
 start_ledger("1s")
 time.sleep(12)
 if IS_CONTROL:
