@@ -12,4 +12,4 @@
 
 **Limit:** One node can still add up to 70 blocks. With fewer than three nodes listed, or for a minute after a check that no two nodes decided, its height is believed: a cancel must not wait for other nodes.
 
-**Test:** "with the heads ..., expiries count from block ..." in `false-height.test.ts`, which fails without the fix.
+**Test:** "with the heads ..., expiries count from block ..." in `false-height.test.ts`, which fails without the fix. The two tests "WEB-85: if ..." there are expected failures for the limit.

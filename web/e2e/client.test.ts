@@ -12,6 +12,7 @@ import {
   InsufficientFunds,
   OrderNotFound,
   OutcomeUnknown,
+  type Submission,
   type SubmissionRecord,
   type Trade,
   TradingClient,
@@ -285,6 +286,41 @@ test("one transaction does not revoke keys whose pending grants are in different
   await devnet.stepUntilSettled(client.waitUntilFinal());
   expect((await client.fetchControls()).trade_keys).toEqual([]);
 });
+
+test.each(["raw", "resumed", "offline"])(
+  "a trade-only key's %s switch fails unless it names the account",
+  async (path) => {
+    const { client } = await devnet.createFundedAccount();
+    // The exchange itself rejects the switch of an address that has never held funds.
+    const { key: signer } = await devnet.createFundedAccount();
+    await client.submitTradeKeyGrant(signer.address, 1_000_000);
+    await devnet.stepUntilSettled(client.waitUntilFinal());
+    const urls = [devnet.nodeUrl];
+    const submitSwitch = async (account?: string): Promise<Submission> => {
+      const records: SubmissionRecord[] = [];
+      const beforeSubmit = (record: SubmissionRecord): void => {
+        records.push(record);
+        if (path !== "raw") throw new Error("only signed");
+      };
+      const bot = new TradingClient({ urls, signer, account, beforeSubmit });
+      const offline = new OfflineClient({ urls, address: signer.address });
+      onTestFinished(() => [bot, offline].forEach((opened) => opened.close()));
+      const height = (await client.api.getStatus()).height + 100;
+      const submitting = bot.submitOperations({ kind: "schedule_cancel_all", height });
+      if (path === "raw") return submitting;
+      await expect(submitting).rejects.toThrow("only signed");
+      if (path === "resumed") return bot.resumeSubmission(records[0]);
+      const file = { version: 1, transaction: records[0].encoded, custody_address: records[0].custodyAddress };
+      return offline.submitTransactionFile(JSON.stringify(file));
+    };
+    await devnet.stepUntilSettled((await submitSwitch(client.address)).waitUntilFinal());
+    const submission = await submitSwitch();
+    await expect(devnet.stepUntilSettled(submission.waitUntilIncluded())).rejects.toThrow("needs the option account");
+    await expect(devnet.stepUntilSettled(submission.waitUntilFinal())).rejects.toMatchObject({
+      name: "PermissionDenied",
+    });
+  },
+);
 
 test("a refused deposit fails only once no copy of it can execute", async () => {
   const { client } = await devnet.createFundedAccount();

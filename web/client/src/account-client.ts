@@ -31,14 +31,22 @@ import type {
   StreamEvent,
   Transaction,
 } from "./ccxt/structures.js";
-import { KalderaError, NotSupported, OperationRejected, OrderNotFound, TransactionFailed } from "./errors.js";
+import {
+  KalderaError,
+  NotSupported,
+  OperationRejected,
+  OrderNotFound,
+  PermissionDenied,
+  TransactionFailed,
+} from "./errors.js";
 import { parseAddress } from "./ledger/address.js";
 import type { AccountLists, AccountQuery } from "./node/api.js";
 import { CONFIRMATION_TIMEOUT_MS } from "./node/confirmation.js";
+import { isHistoryUnavailable } from "./node/pool.js";
 import { describeSettlement } from "./node/status.js";
 import type { ResumeOptions, WatchOptions } from "./node/stream.js";
 import { decodeRecordContent } from "./node/record.js";
-import type { SubmissionRecord } from "./node/submission.js";
+import type { Submission, SubmissionRecord } from "./node/submission.js";
 import { FINALITY_DEPTH } from "./node/tracked-transaction.js";
 import { SubmissionTracker } from "./node/tracker.js";
 import { type VerifiedBalances, verifyBalances } from "./proof/balance.js";
@@ -77,6 +85,8 @@ export interface WithdrawalWaitOptions {
 /** Adds the reads and streams of one account. They are public, so it needs no key. */
 export class AccountClient extends PublicClient {
   readonly address: string;
+  /** The options name the account, or a node has confirmed that address is in use. */
+  protected isAccountConfirmed = false;
   readonly #topic: string;
   #custodyCheck: Promise<wire.Status> | undefined;
 
@@ -345,6 +355,31 @@ export class AccountClient extends PublicClient {
       (record, isDeposit) => this.#checkExchange(record, isDeposit),
       async () => Boolean((await this.api.getStatus()).halt?.transaction_id),
     );
+  }
+
+  /** Throws if submission has set the dead-man switch of sender's own address, and that address is unused. */
+  protected async checkSwitch({ id, progress: { outcome } }: Submission, sender = this.address): Promise<void> {
+    const operations = outcome?.operations.filter(({ kind }) => kind !== "no_op") ?? [];
+    const switches = operations.filter(
+      ({ kind, status, account }) => kind === "schedule_cancel_all" && status === "applied" && !account,
+    );
+    if (switches.length === 0 || (sender === this.address && this.isAccountConfirmed)) return;
+    this.raiseHeightMin(outcome?.inclusion?.height ?? 0);
+    const isUnused = await this.api.getControls(sender, { usage: true }).then(
+      (controls) => {
+        this.isAccountConfirmed ||= sender === this.address && !controls.is_unused;
+        return controls.is_unused;
+      },
+      // A backfilling node refuses only for a trade-only key with no known order. No other failed read fails the switch.
+      isHistoryUnavailable,
+    );
+    if (!isUnused) return;
+    const message = `the switch of ${sender} protects no order; a trade-only key needs the option account`;
+    // PermissionDenied means that the call is safe to repeat.
+    if (switches.length === operations.length && !outcome?.wallet_transfers?.length) {
+      throw new PermissionDenied(message);
+    }
+    throw new KalderaError(`transaction ${id} has executed, but ${message}`);
   }
 
   /** Throws if the payout with this id, which the node does not know, will never exist. */

@@ -64,6 +64,7 @@ export class OfflineClient extends AccountClient {
       expiryHeight: expiryHeight || Number.MAX_SAFE_INTEGER,
     } as const;
     const submission = await waitUntilSent(this.#tracker.trackRecord(record, { isNew: true }));
+    submission.setOutcomeCheck(() => this.checkSwitch(submission));
     // Without the key, this client cannot consume the sequence number of a refused file.
     if (submission.unconfirmedCause) throw new OutcomeUnknown(submission);
     return submission;

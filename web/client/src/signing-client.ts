@@ -34,8 +34,7 @@ export type OutcomeConverter<T> = (outcome: wire.OperationOutcome, lookup: wire.
 /** Adds signing, submission and tracking. A node reports on each transaction until it is final. */
 export class SigningClient extends AccountClient {
   protected readonly isDelegated: boolean;
-  /** The options name the account, or a node has confirmed that the signer trades for its own address. */
-  protected isAccountConfirmed: boolean;
+  readonly #signerAddress: string;
   readonly #callTimeoutMs: number | undefined;
   readonly #tracker: SubmissionTracker;
   readonly #sender: TransactionSender;
@@ -44,7 +43,8 @@ export class SigningClient extends AccountClient {
   constructor({ signer, account, callTimeoutMs, beforeSubmit, ...options }: TradingClientOptions) {
     if ("address" in options) throw new BadRequest("option address is not supported; a trade-only key takes account");
     super({ ...options, address: account ?? signer.address });
-    this.isDelegated = this.address !== signer.address.toLowerCase();
+    this.#signerAddress = signer.address.toLowerCase();
+    this.isDelegated = this.address !== this.#signerAddress;
     this.isAccountConfirmed = isPresent(account);
     this.#callTimeoutMs = parseDuration("callTimeoutMs", parseInteger("callTimeoutMs", callTimeoutMs, 1));
     this.#tracker = this.createTracker();
@@ -54,7 +54,9 @@ export class SigningClient extends AccountClient {
 
   /** Submits operations in one transaction, without waiting for a block. Each succeeds or fails by itself. */
   submitOperations(...operations: Operation[]): Promise<Submission> {
-    return this.buildAndSubmit(() => operations).then((submission) => this.waitUntilSent(submission));
+    return this.buildAndSubmit(() => operations).then((submission) =>
+      this.waitUntilSent(this.#addSwitchCheck(submission)),
+    );
   }
 
   /** Submits a deposit without waiting for a block. */
@@ -69,7 +71,7 @@ export class SigningClient extends AccountClient {
 
   /** Continues to track and resubmit a transaction of this signer that an earlier process signed. */
   resumeSubmission(record: SubmissionRecord): Submission {
-    return this.#sender.trackRecord(record);
+    return this.#addSwitchCheck(this.#sender.trackRecord(record));
   }
 
   /**
@@ -85,6 +87,8 @@ export class SigningClient extends AccountClient {
         return state.status === "final" ? state.height : undefined;
       });
       this.raiseHeightMin(height + FINALITY_DEPTH);
+      // This only runs the outcome check.
+      await submission.waitUntilFinal();
     });
     await Promise.allSettled(waits);
     this.#results.checkResults();
@@ -176,6 +180,11 @@ export class SigningClient extends AccountClient {
     } catch (error) {
       throw signal?.aborted && error === signal.reason ? new OutcomeUnknown(submission) : error;
     }
+  }
+
+  #addSwitchCheck(submission: Submission): Submission {
+    submission.setOutcomeCheck(() => this.checkSwitch(submission, this.#signerAddress));
+    return submission;
   }
 
   #loadNetworkWithRetry(): Promise<NetworkRules> {

@@ -317,24 +317,23 @@ export class TradingClient extends SigningClient {
   }
 
   /** A trade-only key without the account option cancels for its own address, while the account's orders stay open. */
-  async #requireUsedAccount({ state, progress }: Submission): Promise<void> {
+  async #requireUsedAccount(submission: Submission): Promise<void> {
+    const { state, progress } = submission;
     const outcomes = progress.outcome?.operations.filter(({ kind }) => CANCEL_KINDS.includes(kind)) ?? [];
     if (this.isAccountConfirmed || outcomes.length === 0) return;
-    const isRejected = outcomes.every(({ status }) => status === "rejected");
-    if (isRejected ? state.status !== "final" : outcomes[0]?.kind !== "schedule_cancel_all") return;
+    if (outcomes.some(({ status }) => status !== "rejected")) return this.checkSwitch(submission);
+    if (state.status !== "final") return;
     const read = (): Promise<wire.Controls> => this.api.getControls(this.address, { usage: true });
-    const controls = await (isRejected ? this.retryDeclinedRead(read) : read()).catch((error: unknown) => {
-      // A switch that has been set must not appear to have failed because this read did.
-      if (!isRejected) return undefined;
+    const controls = await this.retryDeclinedRead(read).catch((error: unknown) => {
       const message = `nothing was cancelled, and no node says whether ${this.address} is the trading account`;
       throw new OperationRejected(`${message}: ${getErrorMessage(error)}`, "unknown_order", progress.outcome?.id);
     });
-    if (controls?.is_unused) {
+    if (controls.is_unused) {
       throw new PermissionDenied(
         `${this.address} has never had an order to cancel; a trade-only key needs the option account`,
       );
     }
-    this.isAccountConfirmed ||= controls !== undefined;
+    this.isAccountConfirmed = true;
   }
 
   async #executeOperation<T>(build: Builder<Operation>, convertOutcome: OutcomeConverter<T>): Promise<T> {

@@ -1,4 +1,4 @@
-import { afterEach, expect, test, vi } from "vitest";
+import { afterEach, beforeAll, describe, expect, test, vi } from "vitest";
 import { NetworkError } from "../src/errors.js";
 import { NodeApi } from "../src/node/api.js";
 import { NodePool } from "../src/node/pool.js";
@@ -73,3 +73,29 @@ test.each([
     expect(statusCount).toBe(expectedCount);
   },
 );
+
+describe.each([
+  ["two nodes are listed", 2, false],
+  ["the other nodes did not answer the previous check", 3, true],
+])("WEB-85: if %s", (_, nodeCount, missesFirstCheck) => {
+  let height: number;
+
+  // An error in this hook cannot count as the expected failure.
+  beforeAll(async () => {
+    let isSilent = missesFirstCheck;
+    vi.stubGlobal("fetch", async (target: string): Promise<Response> => {
+      const isLying = new URL(target).host === "n0";
+      if (isSilent && !isLying) throw new Error("connection refused");
+      return Response.json({ state: "live", exists: true, height: isLying ? 1e6 : 100 });
+    });
+    const urls = Array.from({ length: nodeCount }, (_, index) => `http://n${index}`);
+    const api = new NodeApi(new NodePool({ urls }));
+    await fetchSenderAccount(api, "address", false);
+    isSilent = false;
+    ({ height } = await fetchSenderAccount(api, "address", false));
+  });
+
+  test.fails("one node's false height does not postpone the expiry", () => {
+    expect(height).toBe(100);
+  });
+});

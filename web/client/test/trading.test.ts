@@ -125,6 +125,29 @@ test("a dead-man switch on a trade-only key's own address names the account opti
   await expect(createClient([node]).cancelAllOrdersAfter(60_000)).rejects.toThrow("needs the option account");
 });
 
+test.each([
+  ["history_unavailable", "PermissionDenied"],
+  ["overloaded", undefined],
+])("a dead-man switch whose usage read is refused as %s ends with the error %s", async (code, expected) => {
+  const operations = [{ status: "applied", kind: "schedule_cancel_all" }];
+  const outcomes = [{ inclusion: { final: true }, operations }];
+  const node = await startIncludingNode(outcomes, undefined, createErrorBody(503, code));
+  const submission = await createClient([node]).submitOperations({ kind: "schedule_cancel_all", height: 100 });
+  expect(
+    await submission.waitUntilFinal().then(
+      () => undefined,
+      (error: Error) => error.name,
+    ),
+  ).toBe(expected);
+});
+
+test("a transaction that pays beside an unused address's switch does not appear safe to repeat", async () => {
+  const operations = ["schedule_cancel_all", "withdraw"].map((kind) => ({ status: "applied", kind }));
+  const node = await startIncludingNode([{ inclusion: { final: true }, operations }], undefined, { is_unused: true });
+  const submission = await createClient([node]).submitOperations({ kind: "schedule_cancel_all", height: 100 });
+  await expect(submission.waitUntilFinal()).rejects.toMatchObject({ name: "KalderaError" });
+});
+
 test("a rejection that a fork turns into a success is not reported", async () => {
   const node = await startIncludingNode([
     { inclusion: { final: false }, operations: [rejection] },

@@ -49,7 +49,16 @@ export function isRetryableStatus(status: number): boolean {
 
 /** Reports whether a node lacked the block that a read needs. */
 export function isBehind(error: unknown): boolean {
-  return error instanceof NetworkError && error.cause instanceof ExchangeError && error.cause.code === "behind";
+  return hasRefusalCode(error, "behind");
+}
+
+/** Reports whether a node had not yet backfilled the history that a read needs. */
+export function isHistoryUnavailable(error: unknown): boolean {
+  return hasRefusalCode(error, "history_unavailable");
+}
+
+function hasRefusalCode(error: unknown, code: string): boolean {
+  return error instanceof NetworkError && error.cause instanceof ExchangeError && error.cause.code === code;
 }
 
 /** Sends HTTP requests to one of several nodes. It uses a node until that node fails. */
@@ -116,7 +125,7 @@ export class NodePool {
     const retryAfterMs = failures.map(getRetryAfterMs).find((delayMs) => delayMs !== undefined);
     throw new NetworkError(failures.map(getErrorMessage).join("; "), {
       retryAfterMs,
-      cause: failures.find(isBehind)?.cause,
+      cause: (failures.find(isBehind) ?? failures.find(isHistoryUnavailable))?.cause,
     });
   }
 

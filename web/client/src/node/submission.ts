@@ -39,6 +39,7 @@ export class Submission {
   #progress: SubmissionProgress = { stage: "sending" };
   #endError: Error | undefined;
   #unconfirmedCause: string | undefined;
+  #checkOutcome: (() => Promise<void>) | undefined;
   readonly #listeners = new Set<() => void>();
 
   constructor(readonly record: SubmissionRecord) {}
@@ -69,17 +70,17 @@ export class Submission {
 
   /** Resolves to the height of the including block, which a fork may still replace. */
   waitUntilIncluded(options?: WaitOptions): Promise<number> {
-    return this.waitForValue(() => ("height" in this.#state ? this.#state.height : undefined), options);
+    return this.#waitAndCheck(() => ("height" in this.#state ? this.#state.height : undefined), options);
   }
 
   /** Resolves to the height of the including block once that block is final. */
   waitUntilFinal(options?: WaitOptions): Promise<number> {
-    return this.waitForValue(() => (this.#state.status === "final" ? this.#state.height : undefined), options);
+    return this.#waitAndCheck(() => (this.#state.status === "final" ? this.#state.height : undefined), options);
   }
 
   /** Resolves to the outcome once blocks hold the transaction and the payment of each of its payouts. */
   waitUntilPaid(options?: WaitOptions): Promise<wire.TransactionLookup> {
-    return this.waitForValue(() => {
+    return this.#waitAndCheck(() => {
       const { outcome } = this.#progress;
       return outcome?.operations.every(({ payout }) => !payout || payout.status === "paid") ? outcome : undefined;
     }, options);
@@ -104,6 +105,23 @@ export class Submission {
       unsubscribe();
       signal?.removeEventListener("abort", wakeCaller);
     }
+  }
+
+  async #waitAndCheck<T>(selectValue: () => T | undefined, { signal }: WaitOptions = {}): Promise<T> {
+    const value = await this.waitForValue(selectValue, { signal });
+    const check = this.#checkOutcome?.();
+    if (!check) return value;
+    await new Promise((resolve, reject) => {
+      const abortWait = (): void => reject(signal?.reason as Error);
+      signal?.addEventListener("abort", abortWait);
+      void check.then(resolve, reject).finally(() => signal?.removeEventListener("abort", abortWait));
+    });
+    return value;
+  }
+
+  /** Only the client calls this. Each waitUntil method runs checkOutcome before it resolves, and throws its error. */
+  setOutcomeCheck(checkOutcome: () => Promise<void>): void {
+    this.#checkOutcome = checkOutcome;
   }
 
   /** Only SubmissionTracker calls this. */
