@@ -6,15 +6,14 @@ a payment final. `ledger recover --without-nodes` accepted a backup from before 
 **Cause.** `discardWatermark` gives a single replica a new instance id, so that a copy can run beside its original. The id names the watermark,
 so the older backup looks for a file that no longer exists.
 
-**Fix.** The directory lists its discarded names in `former-watermarks`. Every recovery, also after a reboot, writes an alias under each name that has no file,
-and starts and recoveries follow aliases. A running original takes its name back with its next block. Development ledgers get no alias, because their copies are independent.
+**Fix.** A watermark stores the genesis hash, the replica's index and the time at which its instance began. A directory without a watermark of its own must hold
+what every other instance has published that ran at its path, or that began after its head. Such a watermark can refuse a directory, but never confirms one.
+A recovery matches a watermark of c6e7c95 by its path alone. Development ledgers are exempt, because their copies are independent.
 
 **Cost.** If a copy is recovered with `--discard-watermark` on the machine of a stopped original, that original counts as an old backup, and needs the flag too.
+A directory at another path, with a block dated after the other instance began, counts as a ledger that ran beside it. That comparison relies on the clock.
 
-**Tests.** `TestBackupFromBeforeADiscardedWatermarkIsComparedWithTheNewOne`, `TestCopyWithADiscardedWatermarkRunsBesideItsOriginal` and `TestAliasLastsAsLongAsItsSuccessor`.
-The script of 4ae1d09 failed in 1 of 1 runs before the fix, and in 0 of 3 after it.
+**Tests.** `TestBackupFromBeforeADiscardedWatermarkIsComparedWithTheNewOne` and `TestBackupOfAnotherInstanceIsComparedWithTheWatermarkOfItsPath`.
 
-**Still open.** A model that tested the fix found two backups whose ids `former-watermarks` lacks (2 of 2 runs each): one of a branch that was abandoned after a reboot,
-and one from before a discard by c6e7c95. `ledger72_backup_skips_watermark.py` shows the first. The fix also caused LEDGER-86.
-
-**To try.** Find the watermark by its `ledger_directory`. It must then also store the genesis hash, because two containers can have one path.
+**Other options.** 9c65998 listed a directory's former ids and wrote an alias for each. A model that tested it found two backups whose ids the list lacked (2 of 2 runs each):
+one of a branch that was abandoned after a reboot, and one from before a discard by c6e7c95. Both are now refused. The aliases also caused LEDGER-86.

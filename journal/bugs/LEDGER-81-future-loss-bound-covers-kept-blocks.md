@@ -9,7 +9,16 @@ taken within them. A final withdrawal was replaced although four nodes showed th
 
 **Cost.** An abandoned header that is dated after that first block, and that `lost-heads.json` did not prove, can still stop the ledger once the time has passed. Another recovery ends that.
 
-**Still open.** A backup from between the recovery and its first block has no such record, and no block that separates the two branches.
-`TestExpectedFailureBackupOfARecoveryWithAClockAheadAcceptsNoLaterLoss` shows it. No fix has been tried.
+**A backup from before the first block** has no such record. So when a directory without a block after the recovery needs a new confirmation,
+its loss becomes conditional: nodes can object during the 10 s before the first block. The cost is that after a reboot of all replicas before that block,
+a node on the abandoned branch stops the ledger, and the operator repeats `--abandon-lost-blocks`.
 
-**Test.** `TestRecoveryWithAClockAheadAcceptsNoLaterLoss` now also restores a backup after the recovery's date.
+**Still open** where a watermark confirms such a directory: the ledger moved before its first block, and the former machine starts with the watermark that the manual says to delete.
+By reading, a confirmed replica that stopped before that block also passes its unconditional record to restored ones.
+
+Once the recovery's date has passed, no rule at the start can fix that. In a second history the clock was correct, and the operator abandoned exactly the shown blocks.
+The directory, the watermark, the time and the headers are equal in both, but one must stop and the other must not. Only the kept branch's headers could differ.
+They have no free field, and dating them after the recovery would stop the ledger's time for as long as the clock was ahead.
+
+**Tests.** `TestRecoveryWithAClockAheadAcceptsNoLaterLoss`, `TestBackupOfARecoveryWithAClockAheadAcceptsNoLaterLoss` and `TestNodeCanStopReplicasThatWereRestoredToARecoveryWithAClockAhead`.
+`TestExpectedFailureFormerMachineOfARecoveryWithAClockAheadAcceptsNoLaterLoss` shows the open case.

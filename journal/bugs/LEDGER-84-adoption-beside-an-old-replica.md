@@ -10,4 +10,4 @@ and the old one stopped before the next entry. The steps of LEDGER-60 then repla
 **Cost.** If an upgraded majority reboots during an upgrade, the ledger waits until the rest is upgraded, or for `ledger recover`. A new ledger cannot start with such a mix of releases either.
 Rolling upgrades from c6e7c95 needed no operator: three replicas with one down, and three or five with a reboot of each.
 
-**Test.** `TestAdoptionNeedsAMajorityThatStoresTheNewIncarnation`.
+**Tests.** `TestAdoptionNeedsAMajorityThatStoresTheNewIncarnation`. `TestExpectedFailureRebootedMajorityJoinsBesideAnOlderRelease` shows the cost, as a case of KNOWN-21.

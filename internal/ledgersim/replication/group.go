@@ -197,6 +197,9 @@ func (g *Group) Lifetime() context.Context { return g.lifetime }
 // Fail stops replication, and makes cause the cause of Lifetime.
 func (g *Group) Fail(cause error) { g.cancel(cause) }
 
+// IsConfirmed reports whether the directory is known to be current. Before Start, only its watermark can show that.
+func (g *Group) IsConfirmed() bool { return g.storage.CheckConfirmed() == nil }
+
 // IsVoting reports whether this replica takes part in Raft.
 func (g *Group) IsVoting() bool { return g.isVoting.Load() }
 

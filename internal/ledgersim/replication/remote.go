@@ -53,6 +53,23 @@ func (r remoteReplicas) ExchangeIncarnations(ctx context.Context) error {
 	if err := r.storage.CheckIncarnation(announced, statuses); err != nil {
 		return errors.Join(err, queryErr)
 	}
+	return r.checkLeaderTerm(ctx, statuses)
+}
+
+// checkLeaderTerm returns an error if a leader still commits in a term below that of this replica's last entry. Raft rules that out,
+// so the majority has since been restored from backups, and this replica would win an election with abandoned blocks.
+func (r remoteReplicas) checkLeaderTerm(ctx context.Context, statuses []consensus.Status) error {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	last := r.storage.GetStatus().Last
+	for _, status := range statuses {
+		if !status.IsLeader || status.Term == 0 || status.Term >= last.Term { // Release 4d932fe reports no term.
+			continue
+		}
+		if barrier, err := r.CommitBarrier(ctx, status.Index); err == nil && barrier.Term < last.Term { // A deposed leader commits nothing.
+			return consensus.NewDivergenceError(status.Index, last)
+		}
+	}
 	return nil
 }
 

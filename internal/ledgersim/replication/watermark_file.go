@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -29,38 +28,23 @@ func GetDefaultWatermarkDirectory() string { return fmt.Sprint(getVolatilePathPr
 type WatermarkFile struct {
 	// Path is the file's location.
 	Path string
-	// Names holds the name that NewWatermarkFile was given, and those of its successors. The last one is that of Path.
-	Names           []string
+	// Lineage, unless zero, lets the watermarks of the replica's other instances substitute for a missing file.
+	Lineage         Lineage
 	ledgerDirectory string
 }
 
 type watermarkContent struct {
 	consensus.Watermark
 	LedgerDirectory string `json:"ledger_directory"`
-	// Successor is the name of the file that replaces a discarded watermark.
-	Successor string `json:"successor,omitempty"`
+	// The fields below are as in Lineage. Release c6e7c95 omits them.
+	ReplicaID      string `json:"replica_id,omitempty"`
+	InstanceTimeMs uint64 `json:"instance_time_ms,omitempty"`
 }
 
 // NewWatermarkFile returns the file in directory for the replica with the given name, whose data is in ledgerDirectory.
-// If that file names a successor, it returns the last one.
 func NewWatermarkFile(directory, name, ledgerDirectory string) (*WatermarkFile, error) {
 	ledgerDirectory, err := filepath.Abs(ledgerDirectory)
-	names, path := resolveSuccessors(directory, name)
-	return &WatermarkFile{Path: path, Names: names, ledgerDirectory: ledgerDirectory}, err
-}
-
-// resolveSuccessors returns name and its successors, and the path of the last one. LoadWatermark reports an unreadable file.
-func resolveSuccessors(directory, name string) (names []string, path string) {
-	for name != "" && !slices.Contains(names, name) {
-		names, path = append(names, name), buildWatermarkPath(directory, name)
-		content, _ := loadWatermarkContent(path)
-		name = content.Successor
-	}
-	return names, path
-}
-
-func buildWatermarkPath(directory, name string) string {
-	return filepath.Join(directory, filepath.Base(name+watermarkSuffix))
+	return &WatermarkFile{Path: filepath.Join(directory, name+watermarkSuffix), ledgerDirectory: ledgerDirectory}, err
 }
 
 // prepareDirectory runs before each access, because systemd can clear a user's shared memory at a logout.
@@ -83,7 +67,7 @@ func (f *WatermarkFile) LoadWatermark() (consensus.Watermark, error) {
 	}
 	content, err := loadWatermarkContent(f.Path)
 	if errors.Is(err, fs.ErrNotExist) {
-		err = nil
+		return f.mergeSuccessors(), nil
 	}
 	return content.Watermark, err
 }
@@ -101,26 +85,7 @@ func loadWatermarkContent(path string) (content watermarkContent, err error) {
 
 // SaveWatermark implements consensus.WatermarkStore. It does not sync, since the file must not survive a reboot.
 func (f *WatermarkFile) SaveWatermark(watermark consensus.Watermark) error {
-	return f.saveContent(f.Path, watermarkContent{Watermark: watermark})
-}
-
-// SaveAliases gives each of names that has no file the next one as its successor, and the last one f. A running replica
-// that uses such a name takes it back with its next SaveWatermark.
-func (f *WatermarkFile) SaveAliases(names []string) (err error) {
-	successor := f.Names[0]
-	for _, name := range slices.Backward(names) {
-		path := buildWatermarkPath(filepath.Dir(f.Path), name)
-		if _, statErr := os.Stat(path); errors.Is(statErr, fs.ErrNotExist) && !slices.Contains(f.Names, name) {
-			err = errors.Join(err, f.saveContent(path, watermarkContent{Successor: successor}))
-		}
-		successor = name
-	}
-	return err
-}
-
-func (f *WatermarkFile) saveContent(path string, content watermarkContent) error {
-	content.LedgerDirectory = f.ledgerDirectory
-	encoded, _ := json.Marshal(content) // No field can fail to encode.
+	encoded, _ := json.Marshal(watermarkContent{watermark, f.ledgerDirectory, f.Lineage.ReplicaID, f.Lineage.InstanceTimeMs}) // No field can fail to encode.
 	if err := f.prepareDirectory(); err != nil {
 		return err
 	}
@@ -128,7 +93,7 @@ func (f *WatermarkFile) saveContent(path string, content watermarkContent) error
 	if err := os.WriteFile(pendingPath, encoded, 0o600); err != nil {
 		return err
 	}
-	return os.Rename(pendingPath, path)
+	return os.Rename(pendingPath, f.Path)
 }
 
 // RemoveOrphans removes the other watermarks in f's directory whose ledger directories have been deleted.
@@ -141,8 +106,7 @@ func (f *WatermarkFile) RemoveOrphans() {
 		if err != nil || path == f.Path || !strings.HasSuffix(path, watermarkSuffix) || time.Since(info.ModTime()) < orphanRetention {
 			continue
 		}
-		_, successorPath := resolveSuccessors(filepath.Dir(path), strings.TrimSuffix(entry.Name(), watermarkSuffix))
-		content, _ := loadWatermarkContent(successorPath)
+		content, _ := loadWatermarkContent(path)
 		if _, err := os.Stat(content.LedgerDirectory); errors.Is(err, fs.ErrNotExist) {
 			_ = os.Remove(path)
 		}

@@ -1,10 +1,12 @@
 package service_test
 
 import (
+	"bytes"
 	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
@@ -153,7 +155,7 @@ func TestBackupFromBeforeADiscardedWatermarkIsComparedWithTheNewOne(t *testing.T
 			_, err := service.Recover(backup, service.RecoverOptions{WatermarkDirectory: config.WatermarkDirectory, AcceptsLoss: true})
 			require.ErrorContains(t, err, "has published Raft entry")
 			_, err = service.Open(t.Context(), backup, config)
-			require.ErrorContains(t, err, "the directory is old or damaged")
+			require.ErrorContains(t, err, "would replace final blocks")
 		}
 		produceBlock(restored)
 		backups = append(backups, restored)
@@ -167,11 +169,53 @@ func TestCopyWithADiscardedWatermarkRunsBesideItsOriginal(t *testing.T) {
 	original := ledgertest.Open(t, directory, config)
 	require.Value(original.Step())
 	require.Value(service.Recover(copied, service.RecoverOptions{WatermarkDirectory: config.WatermarkDirectory, DiscardsWatermark: true}))
-	require.Value(original.Step())
+	require.Value(original.StepAtTime(time.Now().Add(time.Millisecond)))
 	require.NoError(t, original.Close())
 	for _, restarted := range []string{copied, directory, copied, directory} {
 		server := ledgertest.Open(t, restarted, config)
 		require.Value(server.Step())
 		require.NoError(t, server.Close())
 	}
+	for _, order := range [][]string{{copied, directory}, {directory, copied}} {
+		config.WatermarkDirectory = t.TempDir()
+		for _, rebooted := range order {
+			_, err := service.Recover(rebooted, service.RecoverOptions{WatermarkDirectory: config.WatermarkDirectory})
+			require.NoError(t, err)
+			server := ledgertest.Open(t, rebooted, config)
+			require.Value(server.Step())
+			require.NoError(t, server.Close())
+		}
+	}
+}
+
+func TestBackupOfAnotherInstanceIsComparedWithTheWatermarkOfItsPath(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		directory, config := initProductionLedger(t)
+		restoreAndRun := func(backup string, discardsWatermark bool) error {
+			require.NoError(t, os.RemoveAll(directory))
+			require.NoError(t, os.Rename(copyDirectory(t, backup), directory))
+			_, err := service.Recover(directory, service.RecoverOptions{WatermarkDirectory: config.WatermarkDirectory, DiscardsWatermark: discardsWatermark})
+			if err == nil {
+				require.Value(runTimedLedger(t, directory, config, service.HeadCheckDuration+2*time.Second, ledgerapi.SignedHeads{}))
+			}
+			return err
+		}
+		first := copyDirectory(t, directory)
+		require.NoError(t, restoreAndRun(first, true))
+		second := copyDirectory(t, directory)
+		for _, discardsWatermark := range []bool{false, true} {
+			config.WatermarkDirectory = t.TempDir()
+			require.NoError(t, restoreAndRun(first, discardsWatermark))
+			require.ErrorContains(t, restoreAndRun(second, false), "has published Raft entry")
+		}
+		// Release c6e7c95 stores no replica_id.
+		damageFiles(t, filepath.Join(config.WatermarkDirectory, "*-0.watermark"), func(content []byte) []byte {
+			return bytes.ReplaceAll(content, []byte("replica_id"), []byte("unknown"))
+		})
+		require.ErrorContains(t, restoreAndRun(second, false), "has published Raft entry")
+		require.NoError(t, restoreAndRun(second, true))
+
+		otherLedger, _ := initProductionLedger(t)
+		require.NoError(t, restoreAndRun(otherLedger, false))
+	})
 }

@@ -59,8 +59,28 @@ func (d *dataDirectory) addAcceptedLosses(added ...acceptedLoss) error {
 	if err != nil || len(added) == 0 {
 		return err
 	}
-	encoded, _ := json.Marshal(append(losses, added...)) // No field can fail to encode.
+	return d.saveAcceptedLosses(append(losses, added...))
+}
+
+func (d *dataDirectory) saveAcceptedLosses(losses []acceptedLoss) error {
+	encoded, _ := json.Marshal(losses) // No field can fail to encode.
 	return d.saveFile(acceptedLossesFileName, encoded)
+}
+
+// makeLossesConditional lets nodes object again to each loss that no block up to headHeight follows. It precedes the confirmation
+// of a directory that may be a backup: without such a block, only the recovery's clock separates abandoned blocks from later ones.
+func (d *dataDirectory) makeLossesConditional(headHeight uint64) error {
+	d.lossesMutex.Lock()
+	defer d.lossesMutex.Unlock()
+	stored, _ := d.loadAcceptedLosses() // An unreadable file accepts no loss.
+	losses := slices.Clone(stored)
+	for index, loss := range losses {
+		losses[index].IsUnconditional = loss.IsUnconditional && loss.HeadHeight < headHeight
+	}
+	if slices.Equal(losses, stored) {
+		return nil
+	}
+	return d.saveAcceptedLosses(losses)
 }
 
 // markFutureLosses records which losses have a bound after now. Blocks of the kept branch can have timestamps within such a bound.

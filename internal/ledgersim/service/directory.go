@@ -26,19 +26,18 @@ const ProducerKeyFileName = "producer.key"
 
 // The other contents of a ledger directory.
 const (
-	manifestFileName         = "ledger.json"
-	lockFileName             = "ledger.lock"
-	faucetKeyFileName        = "faucet.key"
-	attachmentFileName       = "attachment"
-	instanceFileName         = "instance"
-	lostHeadsFileName        = "lost-heads.json"
-	acceptedLossesFileName   = "accepted-losses.json"
-	contradictionFileName    = "contradicted"
-	formerWatermarksFileName = "former-watermarks"
-	developmentFileName      = "development"
-	chainDirectoryName       = "chain"
-	raftDirectoryName        = "raft"
-	indexDirectoryName       = "index"
+	manifestFileName       = "ledger.json"
+	lockFileName           = "ledger.lock"
+	faucetKeyFileName      = "faucet.key"
+	attachmentFileName     = "attachment"
+	instanceFileName       = "instance"
+	lostHeadsFileName      = "lost-heads.json"
+	acceptedLossesFileName = "accepted-losses.json"
+	contradictionFileName  = "contradicted"
+	developmentFileName    = "development"
+	chainDirectoryName     = "chain"
+	raftDirectoryName      = "raft"
+	indexDirectoryName     = "index"
 )
 
 // manifest is the constant description of a ledger directory. It is written last, so its presence

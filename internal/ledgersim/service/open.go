@@ -132,7 +132,13 @@ func (r *replica) openGroup() error {
 		Watermarks: watermark, IsFirstStart: isFirstStart,
 		Egress: r.egress, SaturationBytesPerSecond: saturationShare * r.config.computePacingRateMin(), Logger: r.config.Logger,
 	})
-	return err
+	if err != nil || r.group.IsConfirmed() {
+		return err
+	}
+	if err := r.directory.makeLossesConditional(r.feed.getTip().getHead().Height); err != nil {
+		return errors.Join(err, r.group.Close())
+	}
+	return nil
 }
 
 // recoverLedger replays the blocks after the snapshot, which also rebuilds the undo records.

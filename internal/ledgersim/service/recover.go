@@ -96,6 +96,11 @@ func Recover(directory string, options RecoverOptions) (_ Recovery, err error) {
 	if err := r.checkRecovery(tip, forks, options); err != nil {
 		return Recovery{}, err
 	}
+	if !options.AbandonsLostBlocks {
+		if err := r.directory.makeLossesConditional(tip.getHead().Height); err != nil {
+			return Recovery{}, err
+		}
+	}
 	term, err := r.confirmLog(log, options)
 	if err == nil && (options.AcceptsLoss || options.AbandonsLostBlocks) {
 		err = r.directory.addAcceptedLosses(loss)

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"os"
 	"strconv"
-	"strings"
+	"time"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication/consensus"
@@ -15,8 +15,9 @@ import (
 )
 
 // renewInstanceID tells this ledger from others with the same genesis, such as two runs of one scenario.
+// The id ends with its time.
 func (d *dataDirectory) renewInstanceID() error {
-	id := []byte(rand.Text() + "\n")
+	id := fmt.Appendln(nil, rand.Text(), time.Now().UnixMilli())
 	if err := d.saveFile(instanceFileName, id); err != nil || !IsInitialized(d.path) {
 		return err
 	}
@@ -38,10 +39,38 @@ func (d *dataDirectory) loadInstanceID() ([]byte, error) {
 	return d.readOptionalFile(instanceFileName)
 }
 
+// loadInstanceTime returns the time of renewInstanceID, or 0 if it is unknown. An id of release c6e7c95 has only its file's time.
+func (d *dataDirectory) loadInstanceTime() (timeMs uint64, _ error) {
+	id, err := d.loadInstanceID()
+	if _, scanErr := fmt.Sscan(string(id), new(string), &timeMs); scanErr != nil && len(id) > 0 {
+		if info, statErr := os.Stat(d.joinPath(instanceFileName)); statErr == nil {
+			timeMs = uint64(info.ModTime().UnixMilli())
+		}
+	}
+	return timeMs, err
+}
+
 // locateWatermark names the file after the ledger and the replica's index, and not after the directory's path.
 // So every copy of the directory on this machine is compared with the same watermark.
 func (r *replica) locateWatermark(replicaIndex int) (*replication.WatermarkFile, error) {
-	return r.directory.locateWatermark(r.config.WatermarkDirectory, r.genesis.Head.Hash, strconv.Itoa(replicaIndex))
+	watermark, err := r.directory.locateWatermark(r.config.WatermarkDirectory, r.genesis.Head.Hash, strconv.Itoa(replicaIndex))
+	if err != nil || r.directory.hasEntry(developmentFileName) { // The instances of a development ledger are independent.
+		return watermark, err
+	}
+	watermark.Lineage = replication.Lineage{
+		ReplicaID: fmt.Sprintf("%s-%d", r.genesis.Head.Hash, replicaIndex), HeadTimestampMs: r.feed.getTip().getHead().TimestampMs,
+	}
+	watermark.Lineage.InstanceTimeMs, err = r.directory.loadInstanceTime()
+	return watermark, err
+}
+
+// locateRecoveredWatermark also trusts the path in a watermark of release c6e7c95. At a start, that would refuse a new ledger.
+func (r *replica) locateRecoveredWatermark(replicaIndex int) (*replication.WatermarkFile, error) {
+	watermark, err := r.locateWatermark(replicaIndex)
+	if err == nil {
+		watermark.Lineage.IncludesUnidentified = true
+	}
+	return watermark, err
 }
 
 func (d *dataDirectory) locateWatermark(watermarkDirectory string, genesisHash ledger.Hash, suffix string) (*replication.WatermarkFile, error) {
@@ -84,40 +113,18 @@ func (r *replica) claimFirstStart() (bool, error) {
 
 // discardWatermark also makes a single replica a new instance, so that a copy can run beside its original.
 func (r *replica) discardWatermark(replicaIndex, replicaCount int) error {
-	watermark, err := r.locateWatermark(replicaIndex)
-	// A devnet discards its watermark at every start, and its copies are independent.
-	if err == nil && replicaCount == 1 && !r.directory.hasEntry(developmentFileName) {
-		err = r.directory.addFormerWatermarks(watermark.Names)
+	watermark, err := r.locateRecoveredWatermark(replicaIndex)
+	if err == nil {
+		err = watermark.DiscardWatermark()
+	}
+	if err == nil && replicaCount == 1 {
+		err = r.directory.renewInstanceID()
 	}
 	if err == nil {
-		err = os.RemoveAll(watermark.Path)
+		watermark, err = r.locateWatermark(replicaIndex)
 	}
-	if err != nil || replicaCount > 1 {
-		return err
-	}
-	return r.directory.renewInstanceID()
-}
-
-// loadFormerWatermarks returns the names under which the ledger's backups with earlier instance ids look for its watermark.
-func (d *dataDirectory) loadFormerWatermarks() ([]string, error) {
-	content, err := d.readOptionalFile(formerWatermarksFileName)
-	return strings.Fields(string(content)), err
-}
-
-func (d *dataDirectory) addFormerWatermarks(added []string) error {
-	names, err := d.loadFormerWatermarks()
 	if err != nil {
 		return err
 	}
-	return d.saveFile(formerWatermarksFileName, []byte(strings.Join(append(names, added...), "\n")+"\n"))
-}
-
-// locateRecoveredWatermark is locateWatermark, and makes every earlier backup of the directory find the same file.
-func (r *replica) locateRecoveredWatermark(replicaIndex int) (*replication.WatermarkFile, error) {
-	watermark, locateErr := r.locateWatermark(replicaIndex)
-	names, loadErr := r.directory.loadFormerWatermarks()
-	if err := cmp.Or(locateErr, loadErr); err != nil {
-		return nil, err
-	}
-	return watermark, watermark.SaveAliases(names)
+	return watermark.SaveWatermark(consensus.Watermark{}) // Without a file, another instance's watermark could apply.
 }

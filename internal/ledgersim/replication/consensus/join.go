@@ -30,7 +30,7 @@ type Remote interface {
 }
 
 // Join makes one attempt to prepare the replica for NewNode. previous is the error that ended the last Node,
-// or nil. Any error that does not wrap ErrNotJoined is a failed write.
+// or nil. Any error that does not wrap ErrNotJoined stops the replica.
 func (s *Storage) Join(ctx context.Context, remote Remote, previous *RejoinError) error {
 	var confirmed confirmation
 	if previous != nil && previous.isRolledBack {

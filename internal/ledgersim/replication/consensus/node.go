@@ -110,8 +110,7 @@ func (n *Node) Step(message *raftpb.Message) error {
 	case message.GetTerm() < status.GetTerm():
 	case contradictsEntry(message, n.applied):
 		// Raft would acknowledge its commit index without comparing terms.
-		return fmt.Errorf("the leader, replica %d, lacks this directory's published Raft entry %d of term %d; recover all replicas from "+
-			"the newest directory, or start this one with producer.key alone if its blocks were abandoned", message.GetFrom()-1, n.applied.Index, n.applied.Term)
+		return NewDivergenceError(int(message.GetFrom()-1), n.applied)
 	case kind == raftpb.MsgSnap && message.GetSnapshot().GetMetadata().GetIndex() > status.GetCommit():
 		return &RejoinError{reason: fmt.Sprintf("the leader has discarded entry %d", status.GetCommit()+1), sourceID: message.GetFrom()}
 	case kind == raftpb.MsgHeartbeat && message.GetCommit() > n.storage.config.Log.GetLastIndex():
@@ -125,6 +124,12 @@ func (n *Node) Step(message *raftpb.Message) error {
 		_ = n.raft.Step(admitted) // It refuses only a message from outside the membership.
 	}
 	return nil
+}
+
+// NewDivergenceError returns the error that stops a replica whose entry at position is not in the log of the leader at leaderIndex.
+func NewDivergenceError(leaderIndex int, position store.Position) error {
+	return fmt.Errorf("the leader, replica %d, lacks this directory's published Raft entry %d of term %d; recover all replicas from "+
+		"the newest directory, or start this one with producer.key alone if its blocks were abandoned", leaderIndex, position.Index, position.Term)
 }
 
 // contradictsEntry reports whether message proves that its sender's log lacks the entry at applied. The terms in a log never decrease.
