@@ -122,6 +122,9 @@ func (m *memoryNodes) RoundTrip(request *http.Request) (*http.Response, error) {
 	case behavior == pausesEveryRequest:
 		return newJSONResponse(http.StatusServiceUnavailable, api.Error{Code: api.CodeOverloaded, RetryAfterMs: retryAfterMsMax, PauseOrders: true})
 	case request.Method == http.MethodGet && m.reportedResources != nil && m.reportedResources(request) != nil:
+		if failure, isFailure := m.reportedResources(request).(api.Error); isFailure {
+			return newJSONResponse(failure.Status, failure)
+		}
 		return newJSONResponse(http.StatusOK, m.reportedResources(request))
 	case request.Method == http.MethodGet && m.alterResource != nil:
 		return newJSONResponse(http.StatusOK, m.alterResource(request, m.readResource(request, behavior)))

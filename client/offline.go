@@ -62,6 +62,9 @@ func (t *Trader) requestSignature(ctx context.Context, request Request) error {
 	if !account.Exists {
 		return t.newUnknownAccountError()
 	}
+	if len(t.client.nodes.urls) > 1 {
+		account.Height = t.client.confirmHeight(context.WithoutCancel(ctx), account.Height)
+	}
 	transaction := ledger.Transaction{
 		Sender: t.keyAddress, Lane: request.Lane, Sequence: account.PendingSequences[request.Lane],
 		AuthorityVersion: account.AuthorityVersion, ExpiryHeight: account.Height + OfflineExpiryBlocks,

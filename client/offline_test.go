@@ -168,3 +168,45 @@ func TestTransactionOfAnotherChainIsNotSettled(t *testing.T) {
 		}
 	})
 }
+
+func TestOneNodeCannotExtendTheExpiryOfAnUnsignedTransaction(t *testing.T) {
+	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+		f.base.produceBlocks(3)
+		f.reportedResources = func(request *http.Request) any {
+			if request.URL.Host == "0" && request.URL.Path == formatLedgerAccountPath(f.key.Address()) {
+				return api.LedgerAccount{Height: 1_000_000, Exists: true}
+			}
+			return nil
+		}
+		offline := require.Value(f.client.NewOfflineTrader(t.Context(), f.key.Address(), TraderOptions{}))
+		defer offline.Close()
+		_, err := offline.Execute(t.Context(), protocol.NoOp{})
+		required, isRequired := errors.AsType[*SignatureRequiredError](err)
+		require.Equal(t, true, isRequired)
+		require.Equal(t, 3+OfflineExpiryBlocks, required.File.Transaction.ExpiryHeight)
+	})
+}
+
+func TestSettlementReadsAPrunedOutcomeFromOtherNodes(t *testing.T) {
+	for prunedHosts, isDecided := range map[string]bool{"0": true, "1": true, "0 1": false} {
+		runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+			f.reportLedgerTransactions(api.LedgerTransaction{Status: api.TransactionIncluded, IncludedHeight: 1, Final: true},
+				api.TransactionLookup{Inclusion: &api.Inclusion{Height: 1, Final: true}, Operations: []api.OperationOutcome{appliedOutcome}})
+			getRetainedResource := f.reportedResources
+			f.reportedResources = func(request *http.Request) any {
+				if strings.Contains(prunedHosts, request.URL.Host) && strings.HasPrefix(request.URL.Path, transactionsPath) {
+					return api.Error{Status: http.StatusNotFound, Code: api.CodeNotFound}
+				}
+				return getRetainedResource(request)
+			}
+			err := f.startCall(func() (*api.TransactionLookup, error) {
+				return f.SettleTransaction(t.Context(), &UnconfirmedError{ChainID: testChainID, Sender: f.key.Address()})
+			})()
+			if isDecided {
+				require.NoError(t, err)
+			} else {
+				requireUnconfirmed(t, err)
+			}
+		})
+	}
+}

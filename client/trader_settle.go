@@ -128,10 +128,16 @@ var errNoSecondNode = errors.New("no second node has confirmed this answer; wait
 
 // readConfirmed returns a decided answer. With several nodes, two must give answers with the same result.
 func readConfirmed[T any](ctx context.Context, c *Client, target string, getResult func(*T) (result string, isDecided bool)) (*T, error) {
-	nodeIndexesByResult := map[string]int64{}
+	nodeIndexesByResult, notFoundIndexes := map[string]int64{}, map[int64]bool{}
 	return tryEachNode(ctx, c, func(index int64) (*T, error) {
 		answer := new(T)
 		if err := c.callNode(ctx, index, call{method: http.MethodGet, target: target, response: answer}); err != nil {
+			if hasErrorCode(err, api.CodeNotFound) {
+				// Two other nodes may retain a record that this one has pruned. An *api.Error would end the read.
+				if notFoundIndexes[index] = true; len(c.nodes.urls)-len(notFoundIndexes) > 1 {
+					return nil, errors.New(err.Error())
+				}
+			}
 			return nil, err
 		}
 		result, isDecided := getResult(answer)

@@ -74,6 +74,9 @@ func classifyError(err error) errorReport {
 			"the transaction may still execute; before you repeat the command, run `kaldera %s` with the same --key and --node", formatSettleArguments(cause))}
 	}
 	if cause, found := errors.AsType[*client.RejectedError](err); found {
+		if cause.Kind == "schedule_cancel_all" && errors.Is(err, client.ErrUnusedAccount) {
+			return errorReport{Code: unusedAccountCode, TransactionID: cause.TransactionID, Hint: unusedAccountHint}
+		}
 		return errorReport{
 			Code: cause.Reason.Code, TransactionID: cause.TransactionID, Hint: rejectionHints[cause.Reason.Code],
 		}
@@ -105,7 +108,7 @@ var sentinelErrors = []struct {
 	{client.ErrSettlementStalled, "settlement_stalled", "you may be unable to withdraw; wait, or add --" + allowStalledFlag},
 	{client.ErrMarketHalted, protocol.ReasonMarketHalted.String(), haltedMarketHint},
 	{client.ErrTradeOnlyKey, protocol.ReasonNotAuthorized.String(), "use the account's own key"},
-	{client.ErrUnusedAccount, "unused_account", unusedAccountHint},
+	{client.ErrUnusedAccount, unusedAccountCode, unusedAccountHint},
 	{client.ErrOtherExchange, "other_exchange", "nothing was sent; build a new file with --unsigned"},
 	{client.ErrAlreadySubmitted, "already_submitted", "do not build a new file; `kaldera lookup ID` shows its outcome"},
 	{client.ErrOverloaded, api.CodeOverloaded, "repeat the command in a few seconds; cancels and withdrawals still work"},
@@ -134,6 +137,7 @@ func suggestFunding(shortage *client.InsufficientFundsError) string {
 
 const (
 	sharedKeyHint     = "another program used this key at the same time; nothing was executed, so run the command again"
+	unusedAccountCode = "unused_account"
 	unusedAccountHint = "if --key is a trade-only key, add --account with the address that granted it"
 	haltedMarketHint  = "you can still cancel; `kaldera markets` shows which markets are open"
 )

@@ -25,6 +25,11 @@ func TestTradeOnlyKeyTradesUntilItIsRevoked(t *testing.T) {
 		for _, line := range []string{"cancel --all", "cancel 7", "cancel-after 5m", "order sell 5 KAL/COIN --price 4.2"} {
 			s.requireOutput(1, line+" --key $NEW_KEY", "never had an order.*add --account")
 		}
+		var stdout string
+		s.StepDuring(func() { _, stdout, _ = runLine("cancel-after 5m --json --key $NEW_KEY") })
+		if !strings.Contains(stdout, `"code": "unused_account"`) {
+			t.Fatalf("cancel-after printed %s, expected the code unused_account", stdout)
+		}
 	}
 	requireAccountHints()
 	s.requireOutput(0, "transfer 1 KAL "+tradeKey, "was transferred")

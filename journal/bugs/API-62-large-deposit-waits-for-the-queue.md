@@ -6,7 +6,8 @@
 
 **Cause:** A transaction is atomic, and batches leave at most 100 slots. The wait in the API and the clients is correct.
 
-**Fix:** None was tried. The rules see only blocks, so they cannot know that such a transaction waits. Admitting every size within 5 blocks needs one block in six without payouts,
-which would pay at most 417 withdrawals a block instead of 476. A sender avoids the wait by splitting the transaction.
+**Fix:** One was tried and rejected. The rules see only blocks, so they cannot know that such a transaction waits. Admitting every size within 5 blocks needs one block in six without payouts.
+A build that sealed no withdrawal after five dense blocks passed the script: 101 deposits missed 5 blocks. But behind dust, 2 of 16 larger withdrawals then took 2 blocks without any fork or stall,
+which breaks X13, and 40,000 withdrawals took 97 or 98 blocks instead of 84 to 86. A transaction of 500 deposits needs a whole block, so no rule keeps both promises for it. A sender avoids the wait by splitting the transaction.
 
 **Test:** `api62_large_deposit_waits_for_queue.py`, an expected failure.

@@ -6,8 +6,11 @@
 
 **Cause:** A refusal needs the node to read and answer the request. With more waiting connections than it can answer in a second, one of them waits longer, in whatever order it serves them.
 
-**Fix:** None is possible inside the process. In the script's place of the gateway, a Go server that only answers 503 took 20 s, and one that only reads and writes fixed bytes 26 s,
+**Fix:** None was found. In the script's place of the gateway, a Go server that only answers 503 took 20 s, and one that only reads and writes fixed bytes 26 s,
 against the gateway's 29 and 30 s. These were single runs on four shared cores. Not accepting connections only moves the wait to the kernel's queue. gateway-overload.md has the attempts to make clients ask less often. A client leaves a silent node after 2 to 7 s, and an order fails within 15 s.
+
+A second attempt answered every preflight of an overloaded gateway with an empty 503, before routing and without admitting any. The slowest refusal took 6.3 s instead of 21.5 s, so it was not kept.
+A single-threaded epoll loop in C that writes fixed bytes took 0.9 s. So the bound of 1 s can be met, but leaves almost no time to parse a request. These were single runs on three shared cores.
 
 **Cost:** None.
 

@@ -64,6 +64,8 @@ type transactionWait struct {
 	searchDeadline time.Time
 	// isFirstUpdateDue is set once the first update can no longer wait for a stage.
 	isFirstUpdateDue bool
+	// isAbsenceChecked is set once checkAbsence has asked the ledger.
+	isAbsenceChecked bool
 	// unsent is the progress that the next update reports, or nil.
 	unsent *api.TransactionProgress
 }
@@ -238,7 +240,12 @@ func (w *waiter) refreshWaits(ctx context.Context) (waitSummary, error) {
 	for index := range w.waits {
 		current := &w.waits[index]
 		if !current.isDone && (current.mayHaveChanged.Swap(false) || current.isPolled) {
+			// The coverage precedes the search, during which a backfill may end.
+			mayLackBlock := current.receipt == nil && !w.hasSent && !current.isAbsenceChecked && !w.server.history.GetCoverage().Complete
 			progress, err := w.server.findProgress(ctx, current)
+			if mayLackBlock && progress != nil && progress.Stage == api.StageUnknown {
+				current.isAbsenceChecked, err = true, w.checkAbsence(ctx, current.id)
+			}
 			if err != nil {
 				return summary, err
 			}
@@ -260,6 +267,18 @@ func (w *waiter) refreshWaits(ctx context.Context) (waitSummary, error) {
 		summary.hasPolled = summary.hasPolled || (current.isPolled && !current.isDone)
 	}
 	return summary, nil
+}
+
+// checkAbsence returns an error unless the ledger confirms that no block up to the head includes the transaction id.
+func (w *waiter) checkAbsence(ctx context.Context, id ledger.Hash) error {
+	ctx, cancel := context.WithTimeout(ctx, firstUpdateDelay)
+	defer cancel()
+	headHeight := cmp.Or(w.head.Height, w.server.getHistoryHeight()) // The wait may precede the history's first block.
+	status, err := w.server.queryLedgerTransaction(ctx, id, headHeight)
+	if err == nil && (status.IncludedHeight == 0 || status.IncludedHeight > headHeight) {
+		return nil
+	}
+	return newAbsenceError("transaction "+id.String(), api.Lookup{})
 }
 
 func hasReached(progress *api.TransactionProgress, until api.Stage) bool {

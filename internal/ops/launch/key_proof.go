@@ -40,19 +40,19 @@ func NewKeyProof(
 }
 
 // ProveNodeKey returns the key proof for owner of the node that settings configure. It reads the chain
-// id from the node's preferred ledger endpoint.
+// id from the first of the node's ledger endpoints that answers.
 func ProveNodeKey(ctx context.Context, settings *config.Config, owner ledger.Address) (*KeyProof, error) {
 	signingKey, err := keyfile.Load(settings.KeyFile)
 	if err != nil {
 		return nil, err
 	}
-	base, err := ledgerhttp.NewClient(settings.Ledger.URLs[0])
+	base, err := ledgerhttp.NewFailoverClient(settings.Ledger.URLs...)
 	if err != nil {
 		return nil, err
 	}
 	info, err := base.GetInfo(ctx)
 	if err != nil {
-		return nil, fmt.Errorf("read the chain id from the first of ledger.urls: %w", err)
+		return nil, fmt.Errorf("read the chain id from ledger.urls: %w", err)
 	}
 	return NewKeyProof(info.ChainID, owner, signingKey, settings.Peer.GetEndpoint())
 }

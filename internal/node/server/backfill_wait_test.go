@@ -1,0 +1,72 @@
+package server
+
+import (
+	"context"
+	"io"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+)
+
+// statusTableLedger fails a query for an id that statusesByID lacks.
+type statusTableLedger struct {
+	*stubLedger
+	statusesByID map[ledger.Hash]ledgerapi.TransactionStatus
+}
+
+func (l statusTableLedger) GetTransactionStatus(_ context.Context, id ledger.Hash) (ledgerapi.TransactionStatus, error) {
+	status, found := l.statusesByID[id]
+	if !found {
+		return status, io.ErrUnexpectedEOF
+	}
+	return status, nil
+}
+
+func TestWaitReportsUnknownDuringABackfillOnlyIfNoMissingBlockHasTheTransaction(t *testing.T) {
+	source := startTestNode(t)
+	for range 10 {
+		source.publishBlock()
+	}
+	missingID, absentID, futureID, unansweredID := ledger.Hash{1}, ledger.Hash{2}, ledger.Hash{3}, ledger.Hash{4}
+	n := newTestNode(t, source.Network)
+	n.options.Ledger = statusTableLedger{n.ledger, map[ledger.Hash]ledgerapi.TransactionStatus{
+		missingID: {State: ledgerapi.StateFinal, Height: 1},
+		absentID:  {State: ledgerapi.StateUnknown},
+		futureID:  {State: ledgerapi.StateIncluded, Height: 12},
+	}}
+	waitForFirstUpdate := func(id ledger.Hash) (stage api.Stage, err error) {
+		w := waiter{server: n.server, waits: []transactionWait{{id: id}}, until: api.StageFinal}
+		err = w.run(newClientContext(t, "client"), func(update *api.SubmissionUpdate) error {
+			stage = update.Transactions[0].Stage
+			return io.EOF
+		})
+		return stage, err
+	}
+	requireUnknown := func(id ledger.Hash) {
+		t.Helper()
+		stage, _ := waitForFirstUpdate(id)
+		require.Equal(t, api.StageUnknown, stage)
+	}
+	func() {
+		n.backfillMutex.Lock()
+		defer n.backfillMutex.Unlock()
+		n.startServer()
+		n.publishBlock()
+		getJSON[api.Page[api.Ticker]](n, "/v1/tickers") // It waits until the history has the block.
+		for _, id := range []ledger.Hash{missingID, unansweredID} {
+			stage, err := waitForFirstUpdate(id)
+			require.Equal(t, "", stage)
+			require.Equal(t, true, hasCode(err, api.CodeHistoryUnavailable))
+		}
+		requireUnknown(absentID)
+		requireUnknown(futureID)
+	}()
+	for range ledger.FinalityDepth {
+		n.publishBlock() // The backfill reads only final blocks.
+	}
+	n.waitForCompleteHistory()
+	requireUnknown(unansweredID)
+}
