@@ -8,6 +8,9 @@
 
 **Fix:** Before a first line says `unknown`, a backfilling node asks the ledger. It answers `history_unavailable` if a block up to its head has the transaction,
 or if the ledger gives no answer within 0.5 s. That costs one ledger query for each such wait.
-A node that has pruned the outcome still reports `unknown` to a wait by id. Submitting the same bytes reports it as final.
+A node that has pruned asks too, and gives that answer for a pruned block.
+
+**Open:** If the ledger does not answer, a pruned outcome is still `unknown`. Refusing then would end new waits on every old node during each election of the ledger.
+`TestWaitForAPrunedOutcomeIsNotUnknownWithoutTheLedger` is the expected failure.
 
 **Test:** `TestWaitReportsUnknownDuringABackfillOnlyIfNoMissingBlockHasTheTransaction`.

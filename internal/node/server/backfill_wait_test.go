@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"io"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/kaldera-market/kaldera/api"
@@ -37,17 +38,9 @@ func TestWaitReportsUnknownDuringABackfillOnlyIfNoMissingBlockHasTheTransaction(
 		absentID:  {State: ledgerapi.StateUnknown},
 		futureID:  {State: ledgerapi.StateIncluded, Height: 12},
 	}}
-	waitForFirstUpdate := func(id ledger.Hash) (stage api.Stage, err error) {
-		w := waiter{server: n.server, waits: []transactionWait{{id: id}}, until: api.StageFinal}
-		err = w.run(newClientContext(t, "client"), func(update *api.SubmissionUpdate) error {
-			stage = update.Transactions[0].Stage
-			return io.EOF
-		})
-		return stage, err
-	}
 	requireUnknown := func(id ledger.Hash) {
 		t.Helper()
-		stage, _ := waitForFirstUpdate(id)
+		stage, _ := n.waitForFirstUpdate(t, id)
 		require.Equal(t, api.StageUnknown, stage)
 	}
 	func() {
@@ -57,7 +50,7 @@ func TestWaitReportsUnknownDuringABackfillOnlyIfNoMissingBlockHasTheTransaction(
 		n.publishBlock()
 		getJSON[api.Page[api.Ticker]](n, "/v1/tickers") // It waits until the history has the block.
 		for _, id := range []ledger.Hash{missingID, unansweredID} {
-			stage, err := waitForFirstUpdate(id)
+			stage, err := n.waitForFirstUpdate(t, id)
 			require.Equal(t, "", stage)
 			require.Equal(t, true, hasCode(err, api.CodeHistoryUnavailable))
 		}
@@ -69,4 +62,41 @@ func TestWaitReportsUnknownDuringABackfillOnlyIfNoMissingBlockHasTheTransaction(
 	}
 	n.waitForCompleteHistory()
 	requireUnknown(unansweredID)
+}
+
+func (n *testNode) waitForFirstUpdate(t *testing.T, id ledger.Hash) (stage api.Stage, err error) {
+	w := waiter{server: n.server, waits: []transactionWait{{id: id}}, until: api.StageFinal}
+	err = w.run(newClientContext(t, "client"), func(update *api.SubmissionUpdate) error {
+		stage = update.Transactions[0].Stage
+		return io.EOF
+	})
+	return stage, err
+}
+
+func startPrunedNodeWithStatuses(t *testing.T, statusesByID map[ledger.Hash]ledgerapi.TransactionStatus) *testNode {
+	source := startTestNode(t)
+	source.publishRandomBlocks(rand.New(rand.NewPCG(6, 0)), 50)
+	n := startPrunedNode(t, source.Network, func(options *Options) { options.Ledger = statusTableLedger{source.ledger, statusesByID} })
+	n.waitForCompleteHistory()
+	return n
+}
+
+func TestWaitForAPrunedOutcomeIsNotUnknown(t *testing.T) {
+	prunedID, absentID := ledger.Hash{1}, ledger.Hash{2}
+	n := startPrunedNodeWithStatuses(t, map[ledger.Hash]ledgerapi.TransactionStatus{
+		prunedID: {State: ledgerapi.StateFinal, Height: 1},
+		absentID: {State: ledgerapi.StateUnknown},
+	})
+	_, err := n.waitForFirstUpdate(t, prunedID)
+	require.ErrorContains(t, err, "has deleted its outcome")
+	stage, _ := n.waitForFirstUpdate(t, absentID)
+	require.Equal(t, api.StageUnknown, stage)
+}
+
+// TestWaitForAPrunedOutcomeIsNotUnknownWithoutTheLedger is an expected failure: the open part of API-85.
+func TestWaitForAPrunedOutcomeIsNotUnknownWithoutTheLedger(t *testing.T) {
+	n := startPrunedNodeWithStatuses(t, nil)
+	if stage, err := n.waitForFirstUpdate(t, computeID(n.Events[0].Source.Transactions[0])); stage != api.StageUnknown {
+		t.Fatalf("the wait reported stage %q and error %v, but API-85 is marked as expected to fail", stage, err)
+	}
 }

@@ -241,10 +241,13 @@ func (w *waiter) refreshWaits(ctx context.Context) (waitSummary, error) {
 		current := &w.waits[index]
 		if !current.isDone && (current.mayHaveChanged.Swap(false) || current.isPolled) {
 			// The coverage precedes the search, during which a backfill may end.
-			mayLackBlock := current.receipt == nil && !w.hasSent && !current.isAbsenceChecked && !w.server.history.GetCoverage().Complete
+			coverage := api.Coverage{Complete: true}
+			if current.receipt == nil && !w.hasSent && !current.isAbsenceChecked {
+				coverage = w.server.history.GetCoverage()
+			}
 			progress, err := w.server.findProgress(ctx, current)
-			if mayLackBlock && progress != nil && progress.Stage == api.StageUnknown {
-				current.isAbsenceChecked, err = true, w.checkAbsence(ctx, current.id)
+			if (!coverage.Complete || coverage.Pruned) && progress != nil && progress.Stage == api.StageUnknown {
+				current.isAbsenceChecked, err = true, w.checkAbsence(ctx, current.id, coverage)
 			}
 			if err != nil {
 				return summary, err
@@ -269,16 +272,22 @@ func (w *waiter) refreshWaits(ctx context.Context) (waitSummary, error) {
 	return summary, nil
 }
 
-// checkAbsence returns an error unless the ledger confirms that no block up to the head includes the transaction id.
-func (w *waiter) checkAbsence(ctx context.Context, id ledger.Hash) error {
+// checkAbsence returns an error if a block outside coverage includes the transaction id. During a backfill it also does so
+// if the ledger does not answer. Every old node has pruned, and its waits must outlast an election of the ledger.
+func (w *waiter) checkAbsence(ctx context.Context, id ledger.Hash, coverage api.Coverage) error {
 	ctx, cancel := context.WithTimeout(ctx, firstUpdateDelay)
 	defer cancel()
 	headHeight := cmp.Or(w.head.Height, w.server.getHistoryHeight()) // The wait may precede the history's first block.
 	status, err := w.server.queryLedgerTransaction(ctx, id, headHeight)
-	if err == nil && (status.IncludedHeight == 0 || status.IncludedHeight > headHeight) {
+	switch isIncluded := err == nil && 0 < status.IncludedHeight && status.IncludedHeight <= headHeight; {
+	case isIncluded && coverage.Pruned && status.IncludedHeight < coverage.RetainedFrom:
+		return render.NewError(api.CodeHistoryUnavailable,
+			"transaction %s is in block %d, but this node has deleted its outcome; use another node", id, status.IncludedHeight)
+	case !coverage.Complete && (isIncluded || err != nil):
+		return newAbsenceError("transaction "+id.String(), api.Lookup{History: coverage})
+	default:
 		return nil
 	}
-	return newAbsenceError("transaction "+id.String(), api.Lookup{})
 }
 
 func hasReached(progress *api.TransactionProgress, until api.Stage) bool {
