@@ -210,3 +210,23 @@ func TestSettlementReadsAPrunedOutcomeFromOtherNodes(t *testing.T) {
 		})
 	}
 }
+
+// TestTransferIsSettledThroughAnOldHaltedNode is an expected failure: CLIENT-89.
+func TestTransferIsSettledThroughAnOldHaltedNode(t *testing.T) {
+	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+		f.reportLedgerTransactions(api.LedgerTransaction{Status: api.TransactionIncluded, IncludedHeight: 1, Final: true},
+			api.TransactionLookup{Inclusion: &api.Inclusion{Height: 1, Final: true}, WalletTransfers: []api.WalletTransfer{{To: ledger.Address{1}}}})
+		getUpgradedResource := f.reportedResources
+		f.reportedResources = func(request *http.Request) any {
+			if request.URL.Host != "0" && strings.HasPrefix(request.URL.Path, transactionsPath) {
+				return api.TransactionLookup{Status: api.TransactionPending}
+			}
+			return getUpgradedResource(request)
+		}
+		_, err := f.SettleTransaction(t.Context(), &UnconfirmedError{ChainID: testChainID, Sender: f.key.Address()})
+		if err == nil {
+			t.Fatal("the transfer was settled, but CLIENT-89 is marked as expected to fail")
+		}
+		require.ErrorContains(t, err, errNoSecondNode.Error())
+	})
+}
