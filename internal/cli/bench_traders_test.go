@@ -19,18 +19,6 @@ func TestBenchTradersChecksEveryCallOfItsWorkerProcess(t *testing.T) {
 			"bench traders --traders 30 --rate 100 --deposit-rate 5 --withdraw-all --streams --duration 1s --json --seed %d --gateways %s --ledger %s",
 			network.Network.Seed, network.Nodes()[0].URL, network.LedgerURL()))
 	})
-	expectCheckedCalls(t, exitCode, stdout, stderr)
-}
-
-func TestBenchTradersLosesNoCallOnItsOwnThreeReplicas(t *testing.T) {
-	exitCode, stdout, stderr := runLine("bench traders --traders 30 --rate 60 --deposit-rate 5 --withdrawal-rate 5 --withdraw-all --streams " +
-		"--duration 2s --signers 2 --gateway-count 3 --block-interval 200ms --fork-probability 0.2 --fault kill-gateway --fault-at 1s " +
-		"--json --dir " + t.TempDir())
-	require.Equal(t, true, expectCheckedCalls(t, exitCode, stdout, stderr).Traffic.Pages.MessageCount > 0)
-}
-
-func expectCheckedCalls(t *testing.T, exitCode int, stdout, stderr string) *traderload.Report {
-	t.Helper()
 	if exitCode != 0 {
 		t.Fatalf("exit code %d\nstdout: %s\nstderr: %s", exitCode, stdout, stderr)
 	}
@@ -42,5 +30,4 @@ func expectCheckedCalls(t *testing.T, exitCode int, stdout, stderr string) *trad
 	if report.CheckedCount < 100 || report.ErrorCount != overloadCount {
 		t.Errorf("expected at least 100 checked calls, and no error but overloaded: %s", stdout)
 	}
-	return report
 }

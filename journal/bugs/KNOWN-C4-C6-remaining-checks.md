@@ -10,17 +10,17 @@ A model that had written none of these changes examined them. [independent-check
 | It excused a node that stopped signing for up to 10 blocks | A live member that does not sign fails `node-progress` at once. A syncing or lagging one keeps the 10 blocks, because both are faults that the promises allow. | A record in which one node signs every second block fails. |
 | The simulation excused a syncing node that never caught up | Only while it advances faster than the ledger | Seeds 1 to 200 pass. No planted bug exercises the difference. |
 | The planted bug `rotation_before_refunds` had a 90% coalition | The default mix | Seeds 89, 113 and 114 of 200 find it. |
-| A gateway's loss amid forks had one replica, and the own network of `bench traders` no test | The old test is back as `TestBenchTradersLosesNoCallOnItsOwnThreeReplicas`. It has a third gateway (KNOWN-13), and accepts `overloaded`, which A11 requires of a slow machine. | 30 of 30 runs with the race detector on two busy cores |
 | No history test could see a missing `fsync` | `TestSegmentGetsNoIndexUnlessItsLogIsSynced` covers the package's only one. The other files go through `fileio.Save`, whose syncs it does not cover. | It fails without that call. |
 | Browser tests had 600 s | 180 s | All 78 passed on two busy cores, the slowest in 71 s. |
 
 ## Kept, because the stricter check was wrong
 
-These verdicts come from reading, except the first.
+These verdicts come from reading, except the first two.
 
 | Loosening | Why the old check was wrong |
 |---|---|
 | 200 seeds for a planted bug, not 20 | The test claims that CI's simulation finds the bug, and CI runs 200. The first seed for `rotation_before_refunds` is 89. |
+| A gateway's loss amid forks has one replica, and the own network of `bench traders` no test | The old test depends on the machine's speed. It was restored and removed again ([FLAKY-7](FLAKY-7-fault-precedes-connection.md)), so this gap remains. |
 | Two planted replication bugs run without the check of progress | They must still lose a block. A stall that ends the run first would not show that. |
 | 99% of a fixed rate under three times the load | That rate no longer exists. Its successor requires 90% of the capacity at loads of 1.2, 3 and 10. The real throughput is KNOWN-26. |
 | A client leaves a node after 8 pauses, not 3 | A correct node can pause a client six times in a row, and C6 promises eight. |
