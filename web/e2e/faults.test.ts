@@ -362,6 +362,32 @@ test("balances that the node is late in reading are marked until their next snap
   }
 });
 
+test("a polling page marks balances whose read is late, although the status is not", async () => {
+  const { app } = await openFundsView();
+  let isSilent = false;
+  await app.page.routeWebSocket("**/v1/stream", (socket) => {
+    socket.connectToServer().onMessage((text) => isSilent || socket.send(text));
+  });
+  await app.page.reload();
+  await expect.poll(() => app.readRows("Exchange balances")).not.toEqual([]);
+  isSilent = true;
+  await app.waitForText("No updates arrive over WebSocket");
+  await expect.poll(() => app.readRows("Exchange balances")).not.toEqual([]);
+  // Unlike a held route, this also holds the read's timeout error, which would replace the mark.
+  await app.page.evaluate(() => {
+    const fetchFromNode = fetch;
+    const release = new Promise((resolve) => addEventListener("release-reads", resolve));
+    window.fetch = async (target, init) => {
+      if (String(target).includes("/portfolio")) await release;
+      return fetchFromNode(target, init);
+    };
+  });
+  await devnet.produceBlock();
+  await app.page.getByText("This data may be outdated. The node is late").first().waitFor();
+  await app.page.evaluate(() => dispatchEvent(new Event("release-reads")));
+  await app.page.getByText("This data may be outdated.").first().waitFor({ state: "detached" });
+});
+
 // This test halts the devnet, so it is the last one.
 test("after an unsealed custody transfer the page shows the halt and offers no deposit, and calls end", async () => {
   const { app, client } = await openFundsView();

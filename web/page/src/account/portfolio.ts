@@ -40,6 +40,7 @@ function createPortfolioSource(address: string): TopicSource<wire.Portfolio> {
   return {
     topic: `portfolio:${address}`,
     applyMessage: ({ portfolio }) => portfolio,
+    isAccountData: true,
     loadValue: () => client.api.getPortfolio(address),
   };
 }

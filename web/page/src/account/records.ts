@@ -62,6 +62,7 @@ function createHistorySource<List extends keyof AccountLists>(
         next_cursor: history.next_cursor,
         history: history.coverage,
       },
+    isAccountData: true,
     loadValue: () => loadPage(address, list, list === "orders" ? { status: "closed" } : {}),
   };
 }

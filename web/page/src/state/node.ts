@@ -32,6 +32,8 @@ export const isLedgerIdle = signal(false);
 export const isUnresponsive = signal(false);
 /** Whether a backoff postpones the next poll, so that blocks may pass unseen. */
 export const isPollPostponed = signal(false);
+/** When the last answered poll began. reloadRevision reflects every block that the node had by then. */
+export const pollStartMs = signal(0);
 export const isDisconnected = signal(false);
 /** A background tab neither reads nor follows a market. */
 export const isVisible = signal(!document.hidden);
@@ -160,6 +162,7 @@ async function pollStatus(): Promise<void> {
     const needsRules = isPolling.value && (polled.block_hash !== status.value?.block_hash || !markets.value.length);
     proxyWarning.value = polled.proxy_warning;
     if (pushCount === previousPushCount) applyStatus(polled);
+    pollStartMs.value = startMs;
     if (!network.value || needsRules) network.value = await client.api.getNetwork();
     if (needsRules && polled.state !== "syncing") markets.value = (await client.api.listMarkets()).items;
     needsBackoff = wasStatusLate;

@@ -3,8 +3,11 @@
 import type { wire } from "@kaldera/client";
 import { effect, type Signal, signal, untracked } from "@preact/signals";
 import { useEffect, useState } from "preact/hooks";
-import { client, isPolling, isVisible } from "./node";
+import { client, isPolling, isVisible, pollStartMs, reloadRevision } from "./node";
 import { type Query, startQuery } from "./query";
+
+const ACCOUNT_AGE_MS_MAX = 5000;
+const LATE_ACCOUNT_ERROR = "The node is late in reading this account.";
 
 /** The two ways to get the data that a stream topic covers. */
 export interface TopicSource<T> {
@@ -13,6 +16,8 @@ export interface TopicSource<T> {
   applyMessage: (message: wire.StreamMessage, previous: T | undefined) => T | undefined;
   /** Used while no WebSocket works. */
   loadValue: () => Promise<T>;
+  /** If set, a polled value is marked once it may be ACCOUNT_AGE_MS_MAX old. */
+  isAccountData?: boolean;
 }
 
 interface Feed<T> {
@@ -44,10 +49,7 @@ export function useTopic<T>(source: TopicSource<T> | undefined): Query<T> {
 function openFeed<T>(source: TopicSource<T>): Feed<T> {
   const result = signal<Query<T>>({});
   const close = effect(() => {
-    if (isPolling.value) {
-      const mergeResult = (polled: Query<T>): unknown => (result.value = { ...result.peek(), ...polled });
-      return untracked(() => startQuery(source.loadValue, {}, mergeResult));
-    }
+    if (isPolling.value) return untracked(() => pollTopic(source, result));
     if (!isVisible.value) return;
     const controller = new AbortController();
     void followTopic(source, result, controller);
@@ -59,6 +61,43 @@ function openFeed<T>(source: TopicSource<T>): Feed<T> {
   return { result, userCount: 0, close };
 }
 
+/** Returns the function that stops the polling. */
+function pollTopic<T>(source: TopicSource<T>, result: Signal<Query<T>>): () => void {
+  let polled: Query<T> = {};
+  /** The value of reloadRevision when the last successful read began. */
+  let loadedRevision: number | undefined;
+  /** The latest time at which polled.data is known to have been current. */
+  let confirmedMs = 0;
+  let ageTimer: number | undefined;
+  const loadValue = async (): Promise<T> => {
+    const [revision, startMs] = [reloadRevision.peek(), Date.now()];
+    const data = await source.loadValue();
+    [loadedRevision, confirmedMs] = [revision, startMs];
+    return data;
+  };
+  const publishResult = (): void => {
+    clearTimeout(ageTimer);
+    const canAge = source.isAccountData && polled.data !== undefined && !polled.error;
+    const remainingMs = confirmedMs + ACCOUNT_AGE_MS_MAX - Date.now();
+    if (canAge && remainingMs > 0) ageTimer = window.setTimeout(publishResult, remainingMs);
+    result.value = canAge && remainingMs <= 0 ? { ...polled, error: LATE_ACCOUNT_ERROR } : polled;
+  };
+  const stopQuery = startQuery(loadValue, {}, (next) => {
+    polled = { ...polled, ...next };
+    publishResult();
+  });
+  const unsubscribe = pollStartMs.subscribe((startMs) => {
+    if (loadedRevision !== reloadRevision.peek()) return;
+    confirmedMs = Math.max(confirmedMs, startMs);
+    publishResult();
+  });
+  return () => {
+    stopQuery();
+    unsubscribe();
+    clearTimeout(ageTimer);
+  };
+}
+
 async function followTopic<T>(
   source: TopicSource<T>,
   result: Signal<Query<T>>,
@@ -66,7 +105,7 @@ async function followTopic<T>(
 ): Promise<void> {
   let data: T | undefined;
   for await (const message of client.stream.followTopic(source.topic, controller)) {
-    if (message.type === "delayed") result.value = { data, error: "The node is late in reading this account." };
+    if (message.type === "delayed") result.value = { data, error: LATE_ACCOUNT_ERROR };
     if (message.type !== "snapshot" && message.type !== "update") continue;
     data = source.applyMessage(message, data);
     result.value = { data };
