@@ -4,6 +4,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/controller/pricefeed"
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 // crossRatesCheckBlocksMax bounds crossRatesCheck, which cannot see the prices that were configured in the checked blocks.
@@ -13,24 +14,34 @@ const crossRatesCheckBlocksMax = ledger.FinalityDepth + pricefeed.WindowBlocks
 type SampledCrossRates struct {
 	Height uint64               `json:"height"`
 	Rates  pricefeed.CrossRates `json:"rates"`
+	// ContradictionCounts holds Feed.CountContradictions of each market.
+	ContradictionCounts [protocol.MarketsMax]int `json:"contradiction_counts,omitzero"`
 }
 
 // GetCrossRates returns the value for Config.CrossRates after a restart.
 func (c *Controller) GetCrossRates() SampledCrossRates {
-	return SampledCrossRates{Height: c.crossRatesHeight, Rates: c.feed.CrossRates()}
+	sampled := c.config.CrossRates
+	sampled.Height, sampled.Rates = c.crossRatesHeight, c.feed.CrossRates()
+	if c.crossRatesCheck.isFinished {
+		for market := range c.config.Genesis.Markets {
+			sampled.ContradictionCounts[market] = c.feed.CountContradictions(market)
+		}
+	}
+	return sampled
 }
 
 // crossRatesCheck finds the rates of Config.CrossRates that the node may have changed after it saved them, as before a restore
 // from a backup.
 type crossRatesCheck struct {
-	// isUnchanged marks the saved rates that no block after the saved height, up to height, can have changed.
+	// isUnchanged marks the saved rates that no checked block can have changed.
 	isUnchanged pricefeed.MarketFlags
-	height      uint64
-	isFinished  bool
+	// isChecked starts with the block after the saved height. A snapshot or a resume point skips blocks.
+	isChecked  [crossRatesCheckBlocksMax]bool
+	isFinished bool
 }
 
 func newCrossRatesCheck(saved SampledCrossRates) crossRatesCheck {
-	check := crossRatesCheck{height: saved.Height}
+	var check crossRatesCheck
 	for market, rate := range saved.Rates {
 		check.isUnchanged[market] = rate.Price != 0
 	}
@@ -39,9 +50,9 @@ func newCrossRatesCheck(saved SampledCrossRates) crossRatesCheck {
 
 func (c *Controller) checkCrossRates(block *event.Block) {
 	check := &c.crossRatesCheck
-	if !check.isFinished && block.Height > c.crossRatesHeight && block.Height <= min(check.height+1, c.crossRatesHeight+crossRatesCheckBlocksMax) {
+	if !check.isFinished && block.Height > c.crossRatesHeight && block.Height <= c.crossRatesHeight+crossRatesCheckBlocksMax {
 		c.feed.CheckCrossRates(block, c.chain.State(), &check.isUnchanged)
-		check.height = block.Height
+		check.isChecked[block.Height-c.crossRatesHeight-1] = true
 	}
 }
 
@@ -54,12 +65,27 @@ func (c *Controller) finishCrossRatesCheck() {
 	}
 	check.isFinished = true
 	reportedHeight := c.computeReportedFinalHeight()
-	if reportedHeight+ledger.FinalityDepth > check.height {
-		check.isUnchanged = pricefeed.MarketFlags{}
-	}
 	if reportedHeight > c.crossRatesHeight || c.config.CrossRates == (SampledCrossRates{}) {
-		c.feed.ResetCrossRates(check.isUnchanged)
+		c.feed.ResetCrossRates(check.findUnchangedRates(&c.config.CrossRates, reportedHeight+ledger.FinalityDepth-c.crossRatesHeight))
 	}
+}
+
+// findUnchangedRates marks the rates of saved that its next blockCount blocks cannot have changed. A change takes contradictions
+// in a majority of the window, and each skipped block counts as one.
+func (check *crossRatesCheck) findUnchangedRates(saved *SampledCrossRates, blockCount uint64) (isUnchanged pricefeed.MarketFlags) {
+	if blockCount > crossRatesCheckBlocksMax {
+		return isUnchanged
+	}
+	var skippedCount int
+	for _, isChecked := range check.isChecked[:blockCount] {
+		if !isChecked {
+			skippedCount++
+		}
+	}
+	for market, savedCount := range saved.ContradictionCounts {
+		isUnchanged[market] = check.isUnchanged[market] && savedCount+skippedCount <= pricefeed.WindowBlocks/2
+	}
+	return isUnchanged
 }
 
 // computeReportedFinalHeight returns this operator's final height when it computed its latest prices on the chain, or 0.

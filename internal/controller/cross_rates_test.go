@@ -18,6 +18,8 @@ type soleSigner struct {
 	scriptedNode
 	blocks      [][]byte
 	lastOrderID uint64
+	// configuredPrices applies from the next restart.
+	configuredPrices map[protocol.MarketID]uint64
 }
 
 func startSoleSigner(t *testing.T) *soleSigner {
@@ -38,14 +40,7 @@ func (n *soleSigner) restartNode(saved controller.SampledCrossRates, downtimeBlo
 	for range downtimeBlocks {
 		n.blocks, n.mempool = append(n.blocks, n.producer.Produce(n.mempool...)), nil
 	}
-	config := controller.Config{Genesis: n.genesis, Keys: []*ledger.PrivateKey{replaytest.SigningKey(0)}, CrossRates: saved}
-	n.Controller = controller.New(config, require.Value(replay.New(n.genesis)))
-	n.ObserveLedgerHeight(uint64(len(n.blocks)))
-	for _, encoded := range n.blocks {
-		n.runAt(0)
-		require.NoError(n.t, n.applyEncoded(encoded))
-	}
-	n.runAt(0)
+	n.restartFromSnapshot(saved, 0)
 }
 
 func (n *soleSigner) produceBlocks(count int) {
@@ -133,5 +128,110 @@ func TestRestartOrRecentBackupKeepsTheCrossRateOfAPriceThatAnAskHolds(t *testing
 		n.restartNode(backup, 60)
 		n.requireUSDPrice(970)
 		n.requireIdleUSDPrice(1_000)
+	}
+}
+
+// restartFromSnapshot is restartNode without downtime, and without a replay of the blocks up to snapshotHeight.
+func (n *soleSigner) restartFromSnapshot(saved controller.SampledCrossRates, snapshotHeight int) {
+	chain := require.Value(replay.New(n.genesis))
+	for _, encoded := range n.blocks[:snapshotHeight] {
+		require.Value(chain.Apply(encoded))
+	}
+	config := controller.Config{Genesis: n.genesis, Keys: []*ledger.PrivateKey{replaytest.SigningKey(0)}, CrossRates: saved}
+	n.Controller = controller.New(config, chain)
+	n.SetPrices(n.configuredPrices)
+	n.ObserveLedgerHeight(uint64(len(n.blocks)))
+	for _, encoded := range n.blocks[snapshotHeight:] {
+		n.runAt(0)
+		require.NoError(n.t, n.applyEncoded(encoded))
+	}
+	n.runAt(0)
+}
+
+func (n *soleSigner) configurePrice(market protocol.MarketID, price uint64) {
+	n.configuredPrices = map[protocol.MarketID]uint64{market: price}
+	n.SetPrices(n.configuredPrices)
+}
+
+func TestRecentBackupKeepsItsCrossRateIfASnapshotSkipsFewBlocks(t *testing.T) {
+	for _, skippedCount := range []int{1, 10, 15} {
+		n := startSoleSigner(t)
+		n.replaceQuotes(replaytest.KALCoin, 4_000, 0)
+		n.replaceQuotes(replaytest.KALUSD, 0, 970)
+		n.produceBlocks(pricefeed.WindowBlocks)
+		backup, backupHeight := n.GetCrossRates(), len(n.blocks)
+		n.produceBlocks(15)
+		n.restartFromSnapshot(backup, backupHeight+skippedCount)
+		n.requireUSDPrice(970)
+		n.requireIdleUSDPrice(1_000)
+	}
+}
+
+func TestCrossRateThatChangedInBlocksThatASnapshotSkipsIsReset(t *testing.T) {
+	const quotedBlocks = pricefeed.WindowBlocks/2 + 2 // A quote does not stand in the block that places it.
+	for backupBlocks := range quotedBlocks {
+		n := startSoleSigner(t)
+		n.replaceQuotes(replaytest.KALCoin, 3_990, 4_010)
+		n.replaceQuotes(replaytest.KALUSD, 690, 700)
+		n.produceBlocks(backupBlocks)
+		backup := n.GetCrossRates()
+		n.produceBlocks(quotedBlocks - backupBlocks)
+		snapshotHeight := len(n.blocks)
+		n.replaceQuotes(replaytest.KALUSD, 0, 0)
+		n.produceBlocks(12)
+		n.requireUSDPrice(700)
+		n.restartFromSnapshot(backup, snapshotHeight)
+		n.requireIdleUSDPrice(700)
+	}
+}
+
+func TestPriceStaysIfItsConfigurationEndsDuringARestart(t *testing.T) {
+	for _, blocksAfterChange := range []int{2, 8, 30} {
+		n := startSoleSigner(t)
+		n.configurePrice(replaytest.KALUSD, 1_000)
+		n.produceBlocks(45)
+		n.configurePrice(replaytest.KALUSD, 700)
+		n.produceBlocks(blocksAfterChange)
+		n.requireUSDPrice(700)
+		n.configuredPrices = nil
+		n.restartNode(n.GetCrossRates(), 0)
+		n.requireIdleUSDPrice(700)
+	}
+}
+
+func TestRestoreKeepsACrossRateThatABidAndAConfiguredSourcePriceHide(t *testing.T) {
+	n := startSoleSigner(t)
+	n.configurePrice(replaytest.KALCoin, 4_000)
+	n.replaceQuotes(replaytest.KALUSD, 1_050, 0)
+	n.produceBlocks(14)
+	backup := n.GetCrossRates()
+	n.produceBlocks(100)
+	n.restartNode(backup, 0)
+	n.requireUSDPrice(1_050)
+	n.requireIdleUSDPrice(1_000)
+}
+
+func TestResetMovesNoPriceIfAConfiguredPriceIsOutsideItsQuotes(t *testing.T) {
+	for _, test := range []struct {
+		market                    protocol.MarketID
+		price, bidPrice, askPrice uint64
+	}{
+		{replaytest.KALCoin, 3_000, 4_000, 4_010},
+		{replaytest.KALCoin, 5_000, 3_990, 4_000},
+		{replaytest.KALUSD, 1_000, 0, 700},
+		{replaytest.KALUSD, 1_000, 1_020, 0},
+	} {
+		for _, replayedCount := range []int{0, 3, 60} {
+			t.Run(fmt.Sprint(test, replayedCount), func(t *testing.T) {
+				n := startSoleSigner(t)
+				n.replaceQuotes(test.market, test.bidPrice, test.askPrice)
+				n.configurePrice(test.market, test.price)
+				n.produceBlocks(100)
+				expected := n.Chain().State().Signers().Prices()
+				n.restartFromSnapshot(controller.SampledCrossRates{}, len(n.blocks)-replayedCount)
+				n.produceBlocks(2 * pricefeed.WindowBlocks)
+				require.Equal(t, expected, n.Chain().State().Signers().Prices())
+			})
+		}
 	}
 }

@@ -22,6 +22,7 @@ func (c *Controller) updateFeed() {
 	}
 	// While Syncing, a later block can hold a heartbeat from before the restart, which must be compared with the saved height.
 	if c.state == Live {
+		c.feed.ApplyConfiguration(c.getRegistry().Prices(), c.heartbeat.priceOverrides)
 		c.finishCrossRatesCheck()
 		c.crossRatesHeight = c.chain.Final().Height
 	}

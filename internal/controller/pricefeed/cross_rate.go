@@ -69,21 +69,25 @@ func (f *Feed) ResetCrossRates(isUnchanged MarketFlags) {
 	}
 }
 
-// resolvePendingResets keeps a rate only while the median bid holds its market's price above the rate and the median ask holds the
-// source price, because those prices then show no rate. A price below the rate always replaces it, or that price would rise
-// without a bid. A reset stays pending while the result depends on blocks that were not added, and neither price moves meanwhile.
+// resolvePendingResets keeps a rate only while the median bid holds its market's price above the rate and the median ask or the
+// configuration holds the source price, because those prices then show no rate. A price below the rate always replaces it, or that price
+// would rise without a bid. A reset stays pending while the result depends on blocks that were not added, and neither price moves meanwhile.
 func (f *Feed) resolvePendingResets(references *marketPrices) {
 	for market := range f.catalog.Markets {
 		source, rate := f.findSourceMarket(market), &f.crossRates[market]
 		if !rate.IsResetPending {
 			continue
 		}
-		price, sourcePrice := references[market], references[source]
+		price, isPriceKnown := f.computeResetPrice(market, references[market])
+		sourcePrice, isSourcePriceKnown := f.computeResetPrice(source, references[source])
+		if !isPriceKnown || !isSourcePriceKnown {
+			continue
+		}
 		isHeldByQuotes := func(missingSpread priceRange) bool {
 			quotes := f.computeMedianSpread(missingSpread, func(s *sample) priceRange {
 				return priceRange{low: s.spreads[market].low, high: s.spreads[source].high}
 			})
-			return quotes.low >= price && quotes.high <= sourcePrice
+			return quotes.low >= price && (quotes.high <= sourcePrice || f.isConfigured(source))
 		}
 		switch convertedPrice := rate.convertFromSource(sourcePrice); {
 		case price == convertedPrice || (price > convertedPrice && isHeldByQuotes(unbounded)):
@@ -92,6 +96,16 @@ func (f *Feed) resolvePendingResets(references *marketPrices) {
 			rate.Price, rate.SourcePrice, rate.IsResetPending = price, sourcePrice, false
 		}
 	}
+}
+
+// computeResetPrice returns reference, within the median quotes if market has a configured price: ComputePrices applies the rate
+// to those quotes. They are known once a majority of the window has been added.
+func (f *Feed) computeResetPrice(market int, reference uint64) (price uint64, isKnown bool) {
+	if !f.isConfigured(market) {
+		return reference, true
+	}
+	spread := f.computeMedianSpread(unbounded, func(s *sample) priceRange { return s.spreads[market] })
+	return spread.clampPrice(reference), len(slices.Collect(f.iterateSamples(WindowBlocks))) > WindowBlocks/2
 }
 
 func (f *Feed) findSourceMarket(market int) int {
@@ -122,44 +136,57 @@ func selectNarrowSpread(spread priceRange, price uint64) priceRange {
 
 // updateCrossRates replaces each rate that the window contradicts. A quote that merely holds one price back changes no
 // rate: otherwise each such quote would leave a permanent error, and the errors would add up.
-//
-// It also replaces a rate when its market's price ceases to be configured, or that price would return to an older rate. Doing so
-// any earlier would pair the configured price with a value that one quote has moved, as often as that quote is repeated. For the
-// same reason the older rate returns with the configured price, which is absent in the first blocks after every restart.
-func (f *Feed) updateCrossRates(references *marketPrices, configuredPrices map[protocol.MarketID]uint64) {
+func (f *Feed) updateCrossRates(references *marketPrices) {
 	computeQuotedPrice := func(market int) uint64 {
 		return f.computeMedianSpread(unbounded, func(s *sample) priceRange { return s.narrowSpreads[market] }).clampPrice(references[market])
 	}
 	for market := range f.catalog.Markets {
-		source, rate := f.findSourceMarket(market), f.getCrossRate(market, references)
-		isConfigured := market != source && configuredPrices[protocol.MarketID(market)] != 0
-		f.crossRates[market] = rate
-		switch {
-		case f.isCrossRateContradicted(market, source):
-			rate = CrossRate{Price: computeQuotedPrice(market), SourcePrice: computeQuotedPrice(source)}
+		source, rate := f.findSourceMarket(market), &f.crossRates[market]
+		*rate = f.getCrossRate(market, references)
+		if f.CountContradictions(market) > WindowBlocks/2 {
+			*rate = CrossRate{Price: computeQuotedPrice(market), SourcePrice: computeQuotedPrice(source), IsConfigured: rate.IsConfigured}
 			f.interruptedRates[market] = CrossRate{}
+		}
+	}
+}
+
+// ApplyConfiguration replaces a rate when its market's price ceases to be configured, or that price would return to an older rate.
+// Doing so any earlier would pair the configured price with a value that one quote has moved, as often as that quote is repeated.
+// For the same reason the older rate returns with the configured price, which can be absent in the first blocks after a restart.
+//
+// references must be current: those of a replayed block can precede the last change of the configured price.
+func (f *Feed) ApplyConfiguration(references marketPrices, configuredPrices map[protocol.MarketID]uint64) {
+	f.configuredPrices = configuredPrices
+	for market := range f.catalog.Markets {
+		source, rate := f.findSourceMarket(market), f.getCrossRate(market, &references)
+		isConfigured := market != source && f.isConfigured(market)
+		switch {
 		case isConfigured && f.interruptedRates[market].IsConfigured:
 			rate, f.interruptedRates[market] = f.interruptedRates[market], CrossRate{}
 		case rate.IsConfigured && !isConfigured:
 			f.interruptedRates[market] = rate
 			spread := f.computeMedianSpread(unbounded, func(s *sample) priceRange { return s.spreads[market] })
-			rate = CrossRate{Price: spread.clampPrice(references[market]), SourcePrice: f.computeSourcePrices(*references)[source]}
+			rate = CrossRate{Price: spread.clampPrice(references[market]), SourcePrice: f.computeSourcePrices(references)[source]}
 		}
 		rate.IsConfigured = isConfigured
 		f.crossRates[market] = rate
 	}
 }
 
-// isCrossRateContradicted reports whether both markets had narrow spreads that exclude the rate in a majority of the window.
-// It compares each block separately, because the two medians may have only one block in common.
-func (f *Feed) isCrossRateContradicted(market, source int) bool {
-	var blockCount int
+func (f *Feed) isConfigured(market int) bool {
+	return f.configuredPrices[protocol.MarketID(market)] != 0
+}
+
+// CountContradictions returns the number of blocks of the window in which market and its source had narrow spreads that exclude
+// the rate. It compares each block separately, because the two medians may have only one block in common.
+func (f *Feed) CountContradictions(market int) (blockCount int) {
+	source := f.findSourceMarket(market)
 	for stored := range f.iterateSamples(WindowBlocks) {
 		if stored.excludesCrossRate(f.crossRates[market], market, source) {
 			blockCount++
 		}
 	}
-	return blockCount > WindowBlocks/2
+	return blockCount
 }
 
 func (s *sample) excludesCrossRate(rate CrossRate, market, source int) bool {

@@ -61,6 +61,8 @@ type Feed struct {
 	crossRates CrossRates
 	// interruptedRates holds each rate that the end of a configured price has replaced, until that price returns.
 	interruptedRates CrossRates
+	// configuredPrices is the latest argument of AddBlock or ApplyConfiguration.
+	configuredPrices map[protocol.MarketID]uint64
 }
 
 // New returns a feed with an empty window. It takes each unknown rate of crossRates from the reference prices of its first block.
@@ -73,8 +75,8 @@ func New(catalog *protocol.Catalog, crossRates CrossRates) *Feed {
 func (f *Feed) AddBlock(block *event.Block, state *exchange.State, configuredPrices map[protocol.MarketID]uint64) {
 	added := f.measureSample(block, state, configuredPrices)
 	f.window[block.Height%WindowBlocks] = added
-	f.height = block.Height
-	f.updateCrossRates(&added.referencePrices, configuredPrices)
+	f.height, f.configuredPrices = block.Height, configuredPrices
+	f.updateCrossRates(&added.referencePrices)
 	f.resolvePendingResets(&added.referencePrices)
 }
 

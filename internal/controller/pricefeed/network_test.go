@@ -110,6 +110,7 @@ func (n *testNetwork) produceBlocks(count int) {
 		}
 		n.pending = nil
 		n.feed.AddBlock(n.head, n.chain.State(), n.configuredPrices)
+		n.feed.ApplyConfiguration(n.head.Exposure.Prices, n.configuredPrices)
 	}
 }
 
