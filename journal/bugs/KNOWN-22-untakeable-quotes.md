@@ -19,8 +19,10 @@
 ## What stays open
 
 **Displacement below the twelfth** (`known22_free_displacement.py`). A real bidder of another market sends the same operations. [displacement.md](../displacement.md) has the options that failed.
+A build in which no bid displaces another market's near bids passed the script. But a full limit then kept all 300 test bids out of an empty market, so it was dropped.
 
-A displacement's skips still spend the block's failed visits, so a flood can refuse a small market's bid in that block.
+A displacement's skips still spend the block's failed visits, so a flood can refuse a small market's bid in that block (`known22_skipped_bids.py`).
+1,200 displacing bids of 1 COIN suffice. Skipping without visits needs an index of the newer bids and prefix sums of the aged ones, which was not built.
 
 ## FOK orders after a flood
 

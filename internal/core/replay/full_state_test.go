@@ -170,6 +170,13 @@ func (c *fullChain) listBlockKinds() []blockKind {
 			}
 			return c.scatterTrader(bestID), protocol.ReplaceOrder{ID: uint64(bestID), Order: newTaker(protocol.FillOrKill, 2_000)}
 		}},
+		// FOK orders exhaust the failed visits, and then refill the priority cache that each fill must update.
+		{"cached_sweep", func(index int) (int, protocol.Operation) {
+			if index < 1_100 || index%64 == 0 {
+				return c.scatterTrader(*ordersMax + index), newTaker(protocol.FillOrKill, 2_000)
+			}
+			return repeat(newTaker(protocol.GoodTillCancelled, sweptCount))(index)
+		}},
 		{"cancel_all", repeat(protocol.CancelAll{Market: protocol.AllMarkets})},
 		{"displace", repeat(protocol.PlaceOrder{ID: newOrderID, Price: midPrice, Quantity: sweptCount * orderQuantity / 2})},
 		// This bid holds 24% of the limit, and the bids that it may displace hold 13%.
