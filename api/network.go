@@ -33,6 +33,8 @@ type Status struct {
 	Halt          *Halt            `json:"halt,omitempty"`
 	ProxyWarning  string           `json:"proxy_warning,omitempty" doc:"What the reverse proxy that sent this request lacks."`
 	Version       string           `json:"version"`
+
+	BranchAbandoned bool `json:"branch_abandoned,omitempty" doc:"The ledger no longer has the final block of this node."`
 }
 
 // Halt is the evidence for which a node stopped.

@@ -37,6 +37,7 @@ func TestNodeOnAnAbandonedBranchIsStale(t *testing.T) {
 	node.waitForResponse("/v1/status", "the ledger no longer has this node's final block")
 	status := node.getStatus()
 	require.Equal(t, true, status.Stale)
+	require.Equal(t, true, status.BranchAbandoned)
 	require.Equal(t, api.StateLive, status.State)
 	statusCode, _ := node.getResponse("/readyz/api")
 	require.Equal(t, http.StatusServiceUnavailable, statusCode)

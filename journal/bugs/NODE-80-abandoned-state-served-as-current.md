@@ -6,5 +6,5 @@
 - **Fix:** After each 409, the node asks every endpoint for the leader's height and for the hash of the node's own final block. If one contradicts that block and none confirms it, the node is `stale`.
   The 409 alone does not suffice, because it may concern an earlier run's heads. The answers are unsigned, so they halt nothing. The tester's case passes.
 - **Cost:** Two account queries a second for each endpoint, while the ledger answers 409.
-- **Not covered:** A running node shows its heads only after 6 s without a block. `operator status` reports no finding, and the clients' warning says that later blocks may exist.
+- **Not covered:** A running node shows its heads only after 6 s without a block. The clients' warning says that later blocks may exist.
 - **Tests:** `TestNodeOnAnAbandonedBranchIsStale` and `TestBlockIsAbandonedOnlyIfNoEndpointConfirmsIt`.

@@ -1254,6 +1254,8 @@ export interface components {
     };
     Status: {
       block_hash: string;
+      /** @description The ledger no longer has the final block of this node. */
+      branch_abandoned?: boolean;
       /** @description Why the node is not live, is stale or is not signing. */
       detail?: string;
       /** @description Whether the block at height is final. */
