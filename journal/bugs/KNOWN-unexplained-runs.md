@@ -8,7 +8,7 @@ A model repeated the journal's unexplained failures on at most eight cores, whic
 | A 25-node `check-upgrade` timed out before version 3 | The same, with notice blocks of 8 ms | The notice passed at 34 blocks a second, so it needs 14 minutes. The run was stopped there. The timeout was not reproduced. |
 | `refund-storm-forks` on 8 cores: 45 blocks, one without a cause | 100 nodes, 8 cores, 3 s | **Reproduced:** 45 blocks, of which forks explain 4. The second block after the eviction lacked signatures. With `--lockstep` it took 44, all explained by forks, which points to the shared cores. |
 | A 5-block withdrawal in consecutive splits | `split-forks`, 10 nodes, 1 s, without the paused leader | No violation. At most 3 blocks, and 1 outside forks. |
-| The same with a paused leader, and the missing record of an abandoned split | 10 nodes, three replicas, 2 s; the leader paused in the second block of four splits of depth 2 | **Reproduced** in 2 of 2 runs: withdrawals took up to 4 blocks, the abandoned splits left no fork record, and the audit named `missing_signatures`. One signer without a fault was suspended, presumably because it followed the other branch for two blocks. No violation. With the pauses outside the splits: at most 3 blocks, 1 outside forks, and no suspension. No fix was tried. |
+| The same with a paused leader, and the missing record of an abandoned split | 10 nodes, three replicas, 2 s; the leader paused in the second block of four splits of depth 2 | **Reproduced** in 2 of 2 runs: withdrawals took up to 4 blocks, the abandoned splits left no fork record, and the audit named `missing_signatures`. One signer without a fault was suspended, presumably because it followed the other branch for two blocks. No violation. With the pauses outside the splits: at most 3 blocks, 1 outside forks, and no suspension. See [NODE-85](NODE-85-abandoned-split-suspends-signer.md). |
 | `lagging-nodes` on two cores | 100 nodes, 2 cores, 1 s | **Reproduced:** 8 withdrawals took 2 blocks with 29 slow nodes, from 16. The audit named `lag` and `block_delivery`. Blocks were 1,277 ms apart, so the cores were saturated. The other expectations passed. `--lockstep` was not run. |
 | A paused node apparently signed | `crash-recovery`, 10 nodes, 1 s | No violation. |
 | A devnet started with a peer missing, or without an election | 12 starts with 10 nodes | Each reached block 5. |

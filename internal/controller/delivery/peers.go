@@ -31,6 +31,10 @@ type connection struct {
 	status status
 	// signedHeight is the height of status.signedHead once a block is known to have it, and otherwise 0.
 	signedHeight uint64
+	// signedBranch is the branch number of that header, unless signedHeight is 0.
+	signedBranch uint64
+	// tiedHeadHash is the own head at which requestTiedBranch last asked the peer.
+	tiedHeadHash ledger.Hash
 	// isVersion2 is set if the peer knows only the messages of download_v2.go.
 	isVersion2 bool
 	// hasOwnStatus is set once the current own status has been sent.
@@ -173,7 +177,7 @@ func (e *Engine) receiveStatus(from *peer, received *status) error {
 		}
 		e.announcer.verifiedHeight = header.Height
 	}
-	from.signedHeight = header.Height
+	from.signedHeight, from.signedBranch = header.Height, header.Branch
 	return nil
 }
 

@@ -73,6 +73,7 @@ func (e *Engine) repairBlocks() {
 		}
 	}
 	e.requestChain()
+	e.requestTiedBranch()
 }
 
 // repairShards requests the shards that the connected owners cannot supply and, after a timeout without

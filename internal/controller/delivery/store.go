@@ -48,6 +48,8 @@ type entry struct {
 	sizeBytes     int
 	// sentBytes bounds what each peer can download of this block, across requests and connections.
 	sentBytes map[ledger.PublicKey]int
+	// nextTieRequestAtMs paces requestTiedBranch while this block is the head.
+	nextTieRequestAtMs uint64
 }
 
 // coding holds the verified shards of one manifest.
