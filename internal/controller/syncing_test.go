@@ -272,3 +272,28 @@ func TestRouteThatCatchesUpSlowlyDecidesNoStartHeight(t *testing.T) {
 		})
 	}
 }
+
+// TestLaggingRouteDecidesNoStartHeightDespiteItsReleaseOrASlowClock is an expected failure: the open part of NODE-66.
+func TestLaggingRouteDecidesNoStartHeightDespiteItsReleaseOrASlowClock(t *testing.T) {
+	const ledgerHeight, idleMs = 20, 2_250
+	for name, test := range map[string]struct {
+		reportedHeight          uint64
+		hasSlowClock, isOpenBug bool
+	}{
+		"control":                              {ledgerHeight, false, false},
+		"an earlier release reports no height": {0, false, true},
+		"an old block seems current":           {ledgerHeight, true, true},
+	} {
+		n, relayBlockAt := newNodeBesideALiveRoute(t)
+		n.HandlePeerConnect(getSignerKey(1))
+		relayBlockAt(0)
+		if test.hasSlowClock {
+			n.ObserveCurrentBlock()
+		}
+		isLive := n.queryRouteAt(idleMs, 1, &ledger.Account{Height: test.reportedHeight}) == controller.Live
+		if isLive != test.isOpenBug {
+			t.Errorf("%s: isLive is %t at height %d of %d, but NODE-66 is marked with isOpenBug %t",
+				name, isLive, n.Chain().Head().Height, ledgerHeight, test.isOpenBug)
+		}
+	}
+}

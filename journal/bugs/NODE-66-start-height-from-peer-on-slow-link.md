@@ -1,4 +1,4 @@
-# NODE-66: a peer that catches up over a slow link gives a starting node an old start height
+# NODE-66: a peer that catches up over a slow link gives a starting node an old start height (partly fixed)
 
 - **Found by:** a model that tested the fix of NODE-62 on real processes.
 - **How it shows:** A node without a ledger link started at ledger height 33. Its only route caught up on large blocks at 10 Mbit/s.
@@ -11,6 +11,7 @@
 - **Cost:** Peer protocol version 4. An earlier peer gets and sends replies without the height, so the bug remains while a route runs c6e7c95 or earlier.
   The height cannot be verified. A false low one restores the earlier behaviour. If every route overstates it or fails, a node with a wrong clock
   waits for the deadline of 100 intervals.
-- **Not covered:** A clock that is slow by more than the peer's lag dates an old block after the start.
+- **Open:** Besides such routes, a clock that is slow by more than the peer's lag dates an old block after the start.
+  `TestLaggingRouteDecidesNoStartHeightDespiteItsReleaseOrASlowClock` is the expected failure of both.
 - **Tests:** `TestRouteThatCatchesUpSlowlyDecidesNoStartHeight` and `TestReplyHasTheHeightUnlessThePeerRefusesIt`. The tester's case passed 3 of 3 runs.
   Heartbeats were relayed in both directions between this version and c6e7c95, without a malformed message.
