@@ -69,6 +69,7 @@ func (c *Controller) HandleDeliveryReport(report delivery.Report) {
 		c.poster.skipsCheck = c.poster.skipsCheck || (!c.relay.IsActive() && !c.isCaughtUp())
 	}
 	c.relay.SetRoutes(report.Routes)
+	c.attestation.isHeadAbandoned = report.IsHeadAbandoned
 	if fork := report.FinalFork; !fork.Hash.IsZero() && c.state != Halted {
 		c.setHalt(&Halt{
 			Reason: HaltFinalFork, Height: c.chain.Final().Height,

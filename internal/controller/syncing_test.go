@@ -297,3 +297,14 @@ func TestLaggingRouteDecidesNoStartHeightDespiteItsReleaseOrASlowClock(t *testin
 		}
 	}
 }
+
+func TestNodeOnAnAbandonedBranchSendsAStartingPeerNoAttestation(t *testing.T) {
+	n := newLiveNode(t, 0)
+	n.applyEmptyBlocks(5)
+	n.HandlePeerConnect(getSignerKey(1))
+	n.AdvanceTime(10_000)
+	for _, isAbandoned := range []bool{true, false} {
+		n.HandleDeliveryReport(delivery.Report{IsHeadAbandoned: isAbandoned})
+		require.Equal(t, isAbandoned, len(n.TakeOutput().Messages) == 0)
+	}
+}

@@ -9,8 +9,7 @@
 - **Cost:** One signature check for each probe of an endpoint that is below the node's final block.
 - **Open:** A peer gets no such proof if it has no ledger link until the ledger has regained its height. Stop it, or empty its `data/`.
   A model that tested this fix found that no proof exists before the recovered ledger's first block either. Three emptied nodes that started then replayed the abandoned blocks and paid nothing;
-  `node82_start_before_first_block.py` is that expected failure. The peers also keep attesting: in one run with three of four signers on the abandoned branch,
-  the emptied node halted once it reached the attested height.
+  `node82_start_before_first_block.py` is that expected failure.
 - **Failed:** Letting the starting node ignore a peer's head that is higher but older than an endpoint's signed head. With `--moved-ledger`, 2 of 3 starts still stayed `syncing`.
   By reading, a peer's status can precede the endpoint's answer, and neither the follower's nor the controller's ledger height can fall.
 - **Tests:** `TestHeadIsNotAnnouncedAfterALowerAndNewerLedgerHead` and `node82_peers_on_abandoned_branch.py`, whose `--moved-ledger` shows the open part.

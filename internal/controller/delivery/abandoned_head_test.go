@@ -50,6 +50,8 @@ func TestHeadIsNotAnnouncedAfterALowerAndNewerLedgerHead(t *testing.T) {
 			n.nodes[0].HandleLedgerHead(ledger.CutSignedHeader(ledgerHead.Sign(replaytest.ChainID, test.key)))
 			announced, _ := require.Value(decodeMessage(n.nodes[0].encodeStatus())).(*status)
 			require.Equal(t, test.isAnnounced, len(announced.signedHead) > 0)
+			report := n.takeOutput(0).Report
+			require.Equal(t, !test.isAnnounced, report != nil && report.IsHeadAbandoned)
 		})
 	}
 }

@@ -28,10 +28,14 @@ type Report struct {
 	ManifestHeight uint64
 	// FinalFork, unless zero, is a block that conflicts with a final one and has two signed descendants.
 	FinalFork ledger.BlockRef
+	// IsHeadAbandoned is set while the head is one that HandleLedgerHead has refuted.
+	IsHeadAbandoned bool
 }
 
 func (e *Engine) updateReport() {
 	report := Report{ManifestHeight: e.store.manifestHeight}
+	abandonedHash := e.announcer.abandonedHash
+	report.IsHeadAbandoned = !abandonedHash.IsZero() && abandonedHash == e.store.chain[e.store.headHeight]
 	if e.stream.conflict.isFinal() {
 		report.FinalFork = e.stream.conflict.first
 	}
@@ -50,7 +54,8 @@ func (e *Engine) updateReport() {
 		e.announcer.hopCount, e.announcer.isOutdated = hopCount, true
 	}
 	hasNewHeight := report.RouteHeight != e.report.RouteHeight || report.ManifestHeight != e.report.ManifestHeight
-	if hasNewHeight || report.FinalFork != e.report.FinalFork || !slices.Equal(report.Routes, e.report.Routes) {
+	hasBranchChange := report.FinalFork != e.report.FinalFork || report.IsHeadAbandoned != e.report.IsHeadAbandoned
+	if hasNewHeight || hasBranchChange || !slices.Equal(report.Routes, e.report.Routes) {
 		e.report, e.output.Report = report, &report
 	}
 }
