@@ -10,6 +10,6 @@
 
 **Cost:** On a slow link without a WebSocket, the mark can appear and disappear with each poll.
 
-**Limit:** Lists that no topic covers, such as older pages of the history, are still marked only after a failed read.
+**Limit:** It left out the lists that no topic covers: WEB-99.
 
 **Test:** "a polling page marks balances whose read is late, although the status is not" in `web/e2e/faults.test.ts`, which fails without the fix.

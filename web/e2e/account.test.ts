@@ -109,6 +109,19 @@ test("a trade-only key is created, granted, listed and revoked", async () => {
   await app.saveScreenshot("lookup-wallet-transfer");
 });
 
+test("the page sets no dead-man switch for a trade-only key that names no account", async () => {
+  const [owner, { key, client }] = [await devnet.createFundedAccount(), await devnet.createFundedAccount()];
+  await owner.client.submitTradeKeyGrant(key.address, 1_000_000);
+  await devnet.stepUntilSettled(owner.client.waitUntilFinal());
+  const app = await openPageWithKey(`${devnet.nodeUrl}/#/account`, key);
+  await app.findButton("Review switch").click();
+  await app.findButton("Set the switch").click();
+  const activity = app.findActivity("Set the dead-man switch");
+  await devnet.stepUntilSettled(activity.getByText(/^(Final|Not executed)$/).waitFor());
+  expect(await activity.innerText()).toContain("would protect no order");
+  expect((await client.fetchControls()).cancel_all_height).toBeUndefined();
+});
+
 test("the dead-man switch can be turned off, and says so when it has cancelled orders", async () => {
   const { key, client } = await devnet.createFundedAccount();
   await devnet.stepUntilSettled(client.createOrder("KAL/COIN", "limit", "buy", "1", "3"));

@@ -24,6 +24,18 @@ async function expectPayouts(app: TradingPage, count: number, totalCoins: number
   expect(await app.readRows("Withdrawals and refunds")).toHaveLength(count);
 }
 
+/** Holds the reads of path until the event release-reads. Unlike a held route, it also holds their timeout errors. */
+function holdReads(app: TradingPage, path: string): Promise<void> {
+  return app.page.evaluate((heldPath) => {
+    const fetchFromNode = fetch;
+    const release = new Promise((resolve) => addEventListener("release-reads", resolve));
+    window.fetch = async (target, init) => {
+      if (String(target).includes(heldPath)) await release;
+      return fetchFromNode(target, init);
+    };
+  }, path);
+}
+
 /** Returns whether no transaction is left in the list. */
 async function dismissFinalActivities(app: TradingPage): Promise<boolean> {
   await app.findButton("Dismiss").evaluateAll((buttons: HTMLElement[]) => buttons.forEach((button) => button.click()));
@@ -373,16 +385,23 @@ test("a polling page marks balances whose read is late, although the status is n
   isSilent = true;
   await app.waitForText("No updates arrive over WebSocket");
   await expect.poll(() => app.readRows("Exchange balances")).not.toEqual([]);
-  // Unlike a held route, this also holds the read's timeout error, which would replace the mark.
-  await app.page.evaluate(() => {
-    const fetchFromNode = fetch;
-    const release = new Promise((resolve) => addEventListener("release-reads", resolve));
-    window.fetch = async (target, init) => {
-      if (String(target).includes("/portfolio")) await release;
-      return fetchFromNode(target, init);
-    };
-  });
+  await holdReads(app, "/portfolio");
   await devnet.produceBlock();
+  await app.page.getByText("This data may be outdated. The node is late").first().waitFor();
+  await app.page.evaluate(() => dispatchEvent(new Event("release-reads")));
+  await app.page.getByText("This data may be outdated.").first().waitFor({ state: "detached" });
+});
+
+test("a list that no topic covers is marked while its read is late", async () => {
+  const { key, client } = await devnet.createFundedAccount();
+  const orders = Array.from({ length: 26 }, () => client.createOrder("KAL/COIN", "limit", "buy", "1", "3"));
+  await devnet.stepUntilSettled(Promise.all(orders));
+  const app = await openPage(devnet.nodeUrl);
+  await app.importKey(key);
+  await app.findButton("Next").click();
+  await expect.poll(() => app.readRows("Open orders")).toHaveLength(1);
+  await holdReads(app, "/orders");
+  await devnet.stepUntilSettled(client.cancelAllOrders());
   await app.page.getByText("This data may be outdated. The node is late").first().waitFor();
   await app.page.evaluate(() => dispatchEvent(new Event("release-reads")));
   await app.page.getByText("This data may be outdated.").first().waitFor({ state: "detached" });

@@ -9,7 +9,7 @@ import { QueryResult } from "../components/QueryResult";
 import { SignButton } from "../components/SignButton";
 import { FutureBlock } from "../components/Text";
 import { submitActivity } from "../state/activity";
-import { fetchCurrentHeight, getNetwork } from "../state/node";
+import { client, fetchCurrentHeight, getNetwork } from "../state/node";
 import type { Query } from "../state/query";
 import { DurationFields, useDuration } from "./DurationFields";
 
@@ -26,9 +26,18 @@ export function DeadManSwitchPanel({ query }: { query: Query<wire.Portfolio> }):
   }
 
   const scheduleCancel = (): void =>
-    void submitActivity("Set the dead-man switch", async (trader) =>
-      trader.submitOperations({ kind: "schedule_cancel_all", height: computeHeight(await fetchCurrentHeight()) }),
-    );
+    void submitActivity("Set the dead-man switch", async (trader) => {
+      // The page always passes the option account, so the client does not make this check.
+      if (!query.data?.open_order_count && (await client.api.getControls(trader.address, { usage: true })).is_unused) {
+        throw new Error(
+          "the switch would protect no order: this address has never held funds, or is a trade-only key that was added without its account",
+        );
+      }
+      return trader.submitOperations({
+        kind: "schedule_cancel_all",
+        height: computeHeight(await fetchCurrentHeight()),
+      });
+    });
 
   return (
     <Panel

@@ -2,13 +2,24 @@ import { useCallback, useEffect, useState } from "preact/hooks";
 import { formatError } from "../format";
 import { subscribeToAccount } from "./account-changes";
 import { createCoalescedTask } from "./coalesce";
-import { blockRevision, getBlockIntervalMs, isLive, isVisible, reloadRevision, status } from "./node";
+import {
+  blockRevision,
+  getBlockIntervalMs,
+  isLive,
+  isPolling,
+  isVisible,
+  pollStartMs,
+  reloadRevision,
+  status,
+} from "./node";
 import { findProvisionalParts } from "./provisional";
 
 const RETRY_DELAY_MS_MIN = 2000;
 const RETRY_DELAY_MS_MAX = 30_000;
 /** A devnet may produce blocks much faster than anyone can read them. */
 const RELOAD_GAP_MS = 200;
+export const ACCOUNT_AGE_MS_MAX = 5000;
+export const LATE_ACCOUNT_ERROR = "The node is late in reading this account.";
 
 /** For data that no stream topic covers, in a view that the user has opened to watch it. */
 export const FOREGROUND_SCHEDULE = { intervalBlocks: 3 };
@@ -23,7 +34,7 @@ export interface Query<T> {
 
 /** When data is read again, apart from after a gap in the stream, and once a record in it has become final. */
 export interface Schedule<T = unknown> {
-  /** After each block or fork that changes this account. */
+  /** After each block or fork that changes this account. Data that is ACCOUNT_AGE_MS_MAX late gets an error. */
   account?: string;
   /** After a block, but no sooner than the time of this many blocks after the last read. */
   intervalBlocks?: number;
@@ -61,11 +72,24 @@ export function startQuery<T>(
   let [isStopped, isDeferred, failureCount, loadTimeMs] = [false, false, 0, Infinity];
   let provisional = findProvisionalParts(undefined);
   let reloadTimer: number | undefined;
+  let hasCurrentData = false;
+  /** Since when the data may be outdated, according to the requests for the running read and for the next one. */
+  let [runningRequestMs, nextRequestMs] = [Infinity, Infinity];
+  let ageTimer: number | undefined;
+  const checkAge = (): void => {
+    clearTimeout(ageTimer);
+    const remainingMs = Math.min(runningRequestMs, nextRequestMs) + ACCOUNT_AGE_MS_MAX - Date.now();
+    if (!schedule.account || !hasCurrentData || remainingMs === Infinity) return;
+    hasCurrentData = remainingMs > 0;
+    if (hasCurrentData) ageTimer = window.setTimeout(checkAge, remainingMs);
+    else onResult({ error: LATE_ACCOUNT_ERROR });
+  };
   const reloadData = async (): Promise<void> => {
     isDeferred = !isVisible.peek();
     if (isDeferred || isStopped) return;
     clearTimeout(reloadTimer);
     loadTimeMs = Date.now();
+    [runningRequestMs, nextRequestMs] = [nextRequestMs, Infinity];
     const result: Query<T> = await loadData().then(
       (data) => ({ data, error: undefined }),
       (error: unknown) => ({ error: formatError(error) }),
@@ -77,9 +101,17 @@ export function startQuery<T>(
     // A node that becomes live again raises reloadRevision.
     if (hasFailed && isLive.value) reloadTimer = window.setTimeout(requestReload, computeRetryDelayMs(failureCount));
     onResult(result);
+    [hasCurrentData, runningRequestMs] = [result.data !== undefined, Infinity];
+    checkAge();
     if (hasNewFinalRecord()) requestReload();
   };
-  const requestReload = createCoalescedTask(reloadData, RELOAD_GAP_MS);
+  const queueReload = createCoalescedTask(reloadData, RELOAD_GAP_MS);
+  const requestReload = (): void => {
+    // A block that a poll finds may be as old as the previous poll.
+    nextRequestMs = Math.min(nextRequestMs, isPolling.peek() ? pollStartMs.peek() : Date.now());
+    checkAge();
+    queueReload();
+  };
   const hasNewFinalRecord = (): boolean => provisional.heightMin <= (status.peek()?.final_height ?? 0);
   const handleBlock = (): void => {
     const { intervalBlocks = provisional.hasQueuePosition ? BACKGROUND_SCHEDULE.intervalBlocks : undefined } = schedule;

@@ -4,10 +4,7 @@ import type { wire } from "@kaldera/client";
 import { effect, type Signal, signal, untracked } from "@preact/signals";
 import { useEffect, useState } from "preact/hooks";
 import { client, isPolling, isVisible, pollStartMs, reloadRevision } from "./node";
-import { type Query, startQuery } from "./query";
-
-const ACCOUNT_AGE_MS_MAX = 5000;
-const LATE_ACCOUNT_ERROR = "The node is late in reading this account.";
+import { ACCOUNT_AGE_MS_MAX, LATE_ACCOUNT_ERROR, type Query, startQuery } from "./query";
 
 /** The two ways to get the data that a stream topic covers. */
 export interface TopicSource<T> {
