@@ -10,6 +10,6 @@
 
 **Cost:** One more read for each wait on such a switch, until a node has confirmed that the address is in use.
 
-**Limit:** Any other failure of that read still lets the switch succeed. The client's own `waitUntilFinal` checks only transactions that were not final when it was called.
+**Limit:** It left the gaps of WEB-97 and WEB-98.
 
 **Test:** "a trade-only key's ... switch fails unless it names the account" in `e2e/client.test.ts`, and "a dead-man switch whose usage read is refused ..." in `client/test/trading.test.ts`. Both fail without the fix.

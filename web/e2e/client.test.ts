@@ -287,6 +287,25 @@ test("one transaction does not revoke keys whose pending grants are in different
   expect((await client.fetchControls()).trade_keys).toEqual([]);
 });
 
+test("a revocation does not move other operations into the lane of a pending grant", async () => {
+  const { client } = await devnet.createFundedAccount();
+  const key = generateKey().address;
+  const revokeAndCancel = (): Promise<Submission> =>
+    client.submitOperations({ kind: "revoke_trade_key", key }, { kind: "cancel_all", market: 0 });
+  await client.submitTradeKeyGrant(key, 1_000_000);
+  await expect(revokeAndCancel()).rejects.toMatchObject({ name: "BadRequest" });
+  await devnet.stepUntilSettled(client.waitUntilFinal());
+  await devnet.stepUntilSettled((await revokeAndCancel()).waitUntilFinal());
+  expect((await client.fetchControls()).trade_keys).toEqual([]);
+});
+
+test("a record of another signer is not resumed", async () => {
+  const [{ client }, other] = [await devnet.createFundedAccount(), await devnet.createFundedAccount()];
+  const { record } = await other.client.submitOperations({ kind: "cancel_all", market: 0 });
+  await devnet.stepUntilSettled(other.client.waitUntilFinal());
+  expect(() => client.resumeSubmission(record)).toThrow(`the sender ${other.client.address}`);
+});
+
 test.each(["raw", "resumed", "offline"])(
   "a trade-only key's %s switch fails unless it names the account",
   async (path) => {

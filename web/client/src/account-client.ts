@@ -32,6 +32,7 @@ import type {
   Transaction,
 } from "./ccxt/structures.js";
 import {
+  getErrorMessage,
   KalderaError,
   NotSupported,
   OperationRejected,
@@ -43,6 +44,8 @@ import { parseAddress } from "./ledger/address.js";
 import type { AccountLists, AccountQuery } from "./node/api.js";
 import { CONFIRMATION_TIMEOUT_MS } from "./node/confirmation.js";
 import { isHistoryUnavailable } from "./node/pool.js";
+import { isOwnSwitch } from "./node/reported-results.js";
+import { retryDeclinedRead } from "./node/retry.js";
 import { describeSettlement } from "./node/status.js";
 import type { ResumeOptions, WatchOptions } from "./node/stream.js";
 import { decodeRecordContent } from "./node/record.js";
@@ -56,6 +59,9 @@ import { parseOrderId } from "./protocol/order.js";
 import { requireCoin } from "./protocol/payment.js";
 import { PublicClient, type PublicClientOptions } from "./public-client.js";
 import type * as wire from "./wire/index.js";
+
+/** Longer retries of the read in checkSwitch could delay the next renewal of the switch. */
+const USAGE_RETRY_TIMEOUT_MS = 1500;
 
 /** A quiet topic has a message every 4 blocks, unless a proxy does not forward WebSockets. */
 const ACCOUNT_MESSAGE_TIMEOUT_MS = 15_000;
@@ -360,18 +366,23 @@ export class AccountClient extends PublicClient {
   /** Throws if submission has set the dead-man switch of sender's own address, and that address is unused. */
   protected async checkSwitch({ id, progress: { outcome } }: Submission, sender = this.address): Promise<void> {
     const operations = outcome?.operations.filter(({ kind }) => kind !== "no_op") ?? [];
-    const switches = operations.filter(
-      ({ kind, status, account }) => kind === "schedule_cancel_all" && status === "applied" && !account,
-    );
+    const switches = operations.filter(isOwnSwitch);
     if (switches.length === 0 || (sender === this.address && this.isAccountConfirmed)) return;
     this.raiseHeightMin(outcome?.inclusion?.height ?? 0);
-    const isUnused = await this.api.getControls(sender, { usage: true }).then(
+    const policy = { ...this.trackerOptions, submitTimeoutMs: USAGE_RETRY_TIMEOUT_MS };
+    const isUnused = await retryDeclinedRead(policy, () => this.api.getControls(sender, { usage: true })).then(
       (controls) => {
         this.isAccountConfirmed ||= sender === this.address && !controls.is_unused;
         return controls.is_unused;
       },
-      // A backfilling node refuses only for a trade-only key with no known order. No other failed read fails the switch.
-      isHistoryUnavailable,
+      (error: unknown) => {
+        // A backfilling node refuses only for a trade-only key with no known order.
+        if (isHistoryUnavailable(error)) return true;
+        throw new KalderaError(
+          `transaction ${id} has set the switch of ${sender}, but no node says whether that is the trading account: ${getErrorMessage(error)}`,
+          { cause: error },
+        );
+      },
     );
     if (!isUnused) return;
     const message = `the switch of ${sender} protects no order; a trade-only key needs the option account`;

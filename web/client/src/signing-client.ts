@@ -2,10 +2,9 @@ import { AccountClient, type AccountClientOptions, type DepositParams } from "./
 import { isPresent, type Optional, parseDuration, parseInteger } from "./ccxt/arguments.js";
 import { BadRequest, KalderaError, OutcomeUnknown, PermissionDenied } from "./errors.js";
 import type { Signer } from "./ledger/key.js";
-import type { LedgerOperation } from "./ledger/transaction.js";
 import { URGENT_KINDS } from "./node/record.js";
-import { ReportedResults } from "./node/reported-results.js";
-import { TransactionSender, waitUntilSent } from "./node/sender.js";
+import { isOwnSwitch, ReportedResults } from "./node/reported-results.js";
+import { type TransactionRequest, TransactionSender, waitUntilSent } from "./node/sender.js";
 import type { Submission, SubmissionRecord } from "./node/submission.js";
 import { FINALITY_DEPTH } from "./node/tracked-transaction.js";
 import type { SubmissionTracker } from "./node/tracker.js";
@@ -39,6 +38,8 @@ export class SigningClient extends AccountClient {
   readonly #tracker: SubmissionTracker;
   readonly #sender: TransactionSender;
   readonly #results = new ReportedResults();
+  /** The last final switch that no wait has checked. One suffices, because the check concerns the signer's address. */
+  #uncheckedSwitch: Submission | undefined;
 
   constructor({ signer, account, callTimeoutMs, beforeSubmit, ...options }: TradingClientOptions) {
     if ("address" in options) throw new BadRequest("option address is not supported; a trade-only key takes account");
@@ -80,6 +81,7 @@ export class SigningClient extends AccountClient {
    */
   async waitUntilFinal(): Promise<void> {
     const submissions = this.#tracker.listSubmissions().filter(({ record }) => !record.isNoOp);
+    if (this.#uncheckedSwitch) submissions.push(this.#uncheckedSwitch);
     const waits = submissions.map(async (submission) => {
       const height = await submission.waitForValue(() => {
         const { state, unconfirmedCause } = submission;
@@ -129,13 +131,14 @@ export class SigningClient extends AccountClient {
         operations: operations.map((operation) => wrapOperation(this.#prepareOperation(operation))),
         isUrgent: operations.every(({ kind }) => URGENT_KINDS.includes(kind)),
         isOrder: operations.every(({ kind }) => kind === "place_order" || kind === "replace_order"),
+        requiresLane: operations.some(({ kind }) => !["grant_trade_key", "revoke_trade_key", "nonce"].includes(kind)),
       };
     });
   }
 
   /** Like buildAndSubmit, for operations of the ledger. */
   protected submitTransaction(
-    build: Builder<{ operations: LedgerOperation[]; isUrgent?: boolean; isOrder?: boolean }>,
+    build: Builder<Pick<TransactionRequest, "operations" | "isUrgent" | "isOrder" | "requiresLane">>,
   ): Promise<Submission> {
     const request = this.#loadNetworkWithRetry().then(async (network) => {
       const content = await build(network);
@@ -183,7 +186,16 @@ export class SigningClient extends AccountClient {
   }
 
   #addSwitchCheck(submission: Submission): Submission {
-    submission.setOutcomeCheck(() => this.checkSwitch(submission, this.#signerAddress));
+    let wasChecked = false;
+    submission.setOutcomeCheck(() => {
+      wasChecked = true;
+      if (this.#uncheckedSwitch === submission) this.#uncheckedSwitch = undefined;
+      return this.checkSwitch(submission, this.#signerAddress);
+    });
+    submission.subscribe(() => {
+      if (wasChecked || submission.state.status !== "final") return;
+      if (submission.progress.outcome?.operations.some(isOwnSwitch)) this.#uncheckedSwitch = submission;
+    });
     return submission;
   }
 

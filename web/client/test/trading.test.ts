@@ -127,7 +127,7 @@ test("a dead-man switch on a trade-only key's own address names the account opti
 
 test.each([
   ["history_unavailable", "PermissionDenied"],
-  ["overloaded", undefined],
+  ["overloaded", "KalderaError"],
 ])("a dead-man switch whose usage read is refused as %s ends with the error %s", async (code, expected) => {
   const operations = [{ status: "applied", kind: "schedule_cancel_all" }];
   const outcomes = [{ inclusion: { final: true }, operations }];
@@ -139,6 +139,16 @@ test.each([
       (error: Error) => error.name,
     ),
   ).toBe(expected);
+});
+
+test("the client's waitUntilFinal reports an unused address's switch that is already final, once", async () => {
+  const operations = [{ status: "applied", kind: "schedule_cancel_all" }];
+  const node = await startIncludingNode([{ inclusion: { final: true }, operations }], undefined, { is_unused: true });
+  const client = createClient([node]);
+  const submission = await client.submitOperations({ kind: "schedule_cancel_all", height: 100 });
+  await submission.waitForValue(() => submission.state.status === "final" || undefined);
+  await expect(client.waitUntilFinal()).rejects.toThrow(PermissionDenied);
+  await client.waitUntilFinal();
 });
 
 test("a transaction that pays beside an unused address's switch does not appear safe to repeat", async () => {

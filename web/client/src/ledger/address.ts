@@ -9,7 +9,11 @@ const ADDRESS_TEXT_LENGTH = 42;
 /** Returns the address that publicKey controls. It is the same on every chain. */
 export function deriveAddress(publicKey: Uint8Array): string {
   const digest = computeDigest("ledger/address", "", publicKey);
-  return bech32.encodeFromBytes(ADDRESS_PREFIX, digest.subarray(0, ADDRESS_BYTES));
+  return formatAddress(digest.subarray(0, ADDRESS_BYTES));
+}
+
+export function formatAddress(address: Uint8Array): string {
+  return bech32.encodeFromBytes(ADDRESS_PREFIX, address);
 }
 
 /** Decodes the Bech32 form of an address and verifies its checksum. */

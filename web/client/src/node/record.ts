@@ -1,6 +1,6 @@
 import { base64 } from "@scure/base";
 import { KalderaError } from "../errors.js";
-import { parseAddress } from "../ledger/address.js";
+import { formatAddress, parseAddress } from "../ledger/address.js";
 import { ByteReader, isEqualBytes } from "../ledger/codec.js";
 import { readEnvelope } from "../ledger/transaction-reader.js";
 import { decodeOperationKind, decodeTradeKey, type Operation } from "../protocol/operation.js";
@@ -41,11 +41,16 @@ export function decodeRecordContent({ encoded, custodyAddress }: SubmissionRecor
   };
 }
 
-/** The proof of a failure relies on the fields of record, so this throws unless its signed bytes have the same values. */
-export function validateRecord(record: SubmissionRecord): void {
-  const { computeId, lane, sequence, expiryHeight, operations } = readEnvelope(
+/** The proof of a failure relies on signerAddress and the fields of record, so this throws unless the signed bytes have the same values. */
+export function validateRecord(record: SubmissionRecord, signerAddress: string): void {
+  const { computeId, sender, lane, sequence, expiryHeight, operations } = readEnvelope(
     new ByteReader(base64.decode(record.encoded)),
   );
+  if (!isEqualBytes(sender, parseAddress(signerAddress))) {
+    throw new KalderaError(
+      `record.encoded has the sender ${formatAddress(sender)}, but the signer is ${signerAddress}; the transaction may still execute`,
+    );
+  }
   const isNoOp = operations.every(({ payload }) => payload && decodeOperationKind(payload) === "nonce");
   const expected = {
     id: computeId(),

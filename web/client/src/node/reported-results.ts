@@ -69,3 +69,8 @@ function hasChanged(reported: wire.OperationOutcome, final: wire.OperationOutcom
   const isComplete = order && (order.status === "filled" || ["IOC", "FOK"].includes(order.time_in_force));
   return isComplete === true && final.order !== undefined && order.filled !== final.order.filled;
 }
+
+/** Reports whether outcome has set the dead-man switch of its sender's own address. */
+export function isOwnSwitch({ kind, status, account }: wire.OperationOutcome): boolean {
+  return kind === "schedule_cancel_all" && status === "applied" && !account;
+}

@@ -35,6 +35,8 @@ export interface TransactionRequest extends SigningTarget {
   isUrgent?: boolean;
   /** Whether it only places and replaces orders, which fail instead of waiting while a node pauses them. */
   isOrder?: boolean;
+  /** Whether it has an operation that keeps its call order only in lane. */
+  requiresLane?: boolean;
 }
 
 export interface SenderOptions extends RetryPolicy {
@@ -92,7 +94,7 @@ export class TransactionSender implements LaneFiller {
 
   /** Tracks a transaction of this signer, and keeps its failure from blocking the lane. */
   trackRecord(record: SubmissionRecord, options?: TrackOptions): Submission {
-    if (!options?.isNew) validateRecord(record);
+    if (!options?.isNew) validateRecord(record, this.signer.address);
     const { lane, sequence } = record;
     const submission = this.tracker.trackRecord(record, options);
     submission.subscribe(() => {
@@ -136,7 +138,7 @@ export class TransactionSender implements LaneFiller {
   }
 
   /** The ledger orders only the transactions of one lane, so those that grant or revoke one key share theirs. */
-  #selectLane({ lane, operations }: TransactionRequest): number {
+  #selectLane({ lane, operations, requiresLane }: TransactionRequest): number {
     const keys = operations.flatMap(
       (operation) => (operation.kind === "data" && decodeTradeKey(operation.payload)) || [],
     );
@@ -150,7 +152,13 @@ export class TransactionSender implements LaneFiller {
         "the call's trade-only keys have pending operations in different lanes; use a separate call for each key",
       );
     }
-    return lanes[0] ?? lane;
+    const selectedLane = lanes[0] ?? lane;
+    if (requiresLane && selectedLane !== lane) {
+      throw new BadRequest(
+        "the call's trade-only key has a pending operation in another lane; use a separate call for the other operations",
+      );
+    }
+    return selectedLane;
   }
 
   /** Returns the number after the lane's tracked transactions, which keeps the call order, and the unused ones below it. */
