@@ -43,7 +43,6 @@ import {
 import { parseAddress } from "./ledger/address.js";
 import type { AccountLists, AccountQuery } from "./node/api.js";
 import { CONFIRMATION_TIMEOUT_MS } from "./node/confirmation.js";
-import { isHistoryUnavailable } from "./node/pool.js";
 import { isOwnSwitch } from "./node/reported-results.js";
 import { retryDeclinedRead } from "./node/retry.js";
 import { describeSettlement } from "./node/status.js";
@@ -376,10 +375,8 @@ export class AccountClient extends PublicClient {
         return controls.is_unused;
       },
       (error: unknown) => {
-        // A backfilling node refuses only for a trade-only key with no known order.
-        if (isHistoryUnavailable(error)) return true;
         throw new KalderaError(
-          `transaction ${id} has set the switch of ${sender}, but no node says whether that is the trading account: ${getErrorMessage(error)}`,
+          `transaction ${id} has set the switch of ${sender}, but no node says whether that is the trading account; name it with the option account: ${getErrorMessage(error)}`,
           { cause: error },
         );
       },

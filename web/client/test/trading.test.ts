@@ -126,7 +126,7 @@ test("a dead-man switch on a trade-only key's own address names the account opti
 });
 
 test.each([
-  ["history_unavailable", "PermissionDenied"],
+  ["history_unavailable", "KalderaError"],
   ["overloaded", "KalderaError"],
 ])("a dead-man switch whose usage read is refused as %s ends with the error %s", async (code, expected) => {
   const operations = [{ status: "applied", kind: "schedule_cancel_all" }];
