@@ -16,7 +16,10 @@ import (
 // then starts on the first recovery's branch, beside replica 0 on the second's. It returns the index of the one that exits.
 // With hasLeader, replicas 0 and 1 have elected a leader by then.
 func findExitingReplica(t *testing.T, clockOffset time.Duration, hasLeader bool) int {
-	f := startReplicas(t, 3, service.Config{IsManual: true})
+	if !hasLeader { // The leader must answer replica 2 within a wall-clock timeout.
+		t.Parallel()
+	}
+	f := startReplicasSerially(t, 3, service.Config{IsManual: true})
 	recoverReplicas := func() {
 		for index, directory := range f.Directories {
 			require.Value(service.Recover(directory, service.RecoverOptions{
