@@ -271,7 +271,7 @@ export class TradingClient extends SigningClient {
     if (version < CONTROLS_RULES_VERSION) {
       throw new NotSupported(`rules version ${version} has no trade-only keys and no dead-man switch`);
     }
-    return network;
+    return needsHeight ? { ...network, height: await this.api.heightCheck.limitHeight(network.height) } : network;
   }
 
   /** Returns the operation that sends a coin to address, from this account's wallet or else from the exchange. */

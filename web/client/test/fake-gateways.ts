@@ -35,6 +35,8 @@ export class FakeGateways implements SubmissionPool {
   readonly requests: string[][] = [];
   /** An overloaded gateway takes a request that ends with one of these: an urgent one, or one that it holds. */
   readonly exemptTransactions = new Set<string>();
+  /** A request with one of these gets status 502. */
+  readonly unansweredTransactions = new Set<string>();
   readonly #requestSignals: AbortSignal[] = [];
   currentUrl = "0";
 
@@ -71,6 +73,9 @@ export class FakeGateways implements SubmissionPool {
       !this.exemptTransactions.has(transactions.at(-1) as string)
     ) {
       throw new NetworkError("overloaded", { retryAfterMs: 5000, pausesOrders: fault === "pausing" });
+    }
+    if (transactions.some((encoded) => this.unansweredTransactions.has(encoded))) {
+      throw new NetworkError("no answer", { cause: new ExchangeError("no answer", 502, "ledger_unavailable") });
     }
     const forwards = fault !== "withholding" && fault !== "lagging" && fault !== "false_success";
     for await (const update of this.ledger.submitAndWait(transactions, signal, forwards)) {

@@ -238,6 +238,19 @@ test.each([{ state: "syncing" }, { state: "halted" }, { state: "live", stale: tr
   },
 );
 
+test("one of three nodes cannot postpone a dead-man switch", async () => {
+  const outcomes = [{ inclusion: { final: true }, operations: [success] }];
+  const nodes = await Promise.all(
+    [100, 100, 100].map((height) => startIncludingNode(outcomes, undefined, { state: "live", height })),
+  );
+  Object.assign(nodes[0].network, CONTROLS_NETWORK, { height: 1e6 });
+  const beforeSubmit = vi.fn();
+  await createClient(nodes, { beforeSubmit }).cancelAllOrdersAfter(60_000);
+  expect(readPayload(beforeSubmit.mock.calls[0][0])).toEqual(
+    encodeOperation({ kind: "schedule_cancel_all", height: 121 }),
+  );
+});
+
 test.each<Call>([
   (client) => client.cancelAllOrdersAfter(60_000),
   (client) => client.revokeTradeKey(CUSTODY_ADDRESS),

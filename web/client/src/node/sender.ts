@@ -50,6 +50,10 @@ export class TransactionSender implements LaneFiller {
   #previousSigning: Promise<unknown> = Promise.resolve();
   #accountRead: Promise<AccountSnapshot> | undefined;
   #failureCount = 0;
+  /** The value of #failureCount after the last failure whose cause was not a taken sequence number. */
+  #failureCountMin = 0;
+  /** By lane, the sequence number after the last one that a failed transaction lost to another. */
+  readonly #takenSequenceEnds: number[] = [];
   /** Set when a refusal has shown that the node's own copy of the account is outdated. */
   #needsFreshAccount = false;
   /** By lane, the sequence number after the last final transaction, which a lagging node may not know. */
@@ -82,9 +86,8 @@ export class TransactionSender implements LaneFiller {
       if (trackedCount >= TRACKED_TRANSACTIONS_MAX) {
         throw new BadRequest(`${trackedCount} transactions are not final yet; wait for them before sending another`);
       }
-      // An earlier snapshot may count a transaction that has failed since.
       let { account, failureCount } = snapshot;
-      while (failureCount !== this.#failureCount) ({ account, failureCount } = await this.#readAccount());
+      while (this.#isOutdated({ account, failureCount })) ({ account, failureCount } = await this.#readAccount());
       // The node counts transactions that other programs sent with this key. The tracker adds
       // those that a fork dropped or that have not arrived.
       const lane = this.#selectLane(request);
@@ -102,6 +105,11 @@ export class TransactionSender implements LaneFiller {
       if (state.status === "final") this.#sequencesMin[lane] = Math.max(this.#sequencesMin[lane] ?? 0, sequence + 1);
       if (state.status !== "failed" || !(state.error instanceof TransactionFailed)) return;
       this.#failureCount++;
+      if (SEQUENCE_TAKEN_CODES.includes(state.error.code)) {
+        this.#takenSequenceEnds[lane] = Math.max(this.#takenSequenceEnds[lane] ?? 0, sequence + 1);
+      } else {
+        this.#failureCountMin = this.#failureCount;
+      }
       this.#needsFreshAccount ||= [...SEQUENCE_TAKEN_CODES, "wrong_authority_version"].includes(state.error.code);
       const isConsumed = SEQUENCE_TAKEN_CODES.includes(state.error.code) || sequence < (this.#sequencesMin[lane] ?? 0);
       if (!record.isNoOp && !isConsumed) this.fillGaps(lane);
@@ -130,6 +138,15 @@ export class TransactionSender implements LaneFiller {
     });
     // The next stall of a blocked transaction calls this again.
     filling.catch(() => undefined);
+  }
+
+  /** A snapshot may count a transaction that has failed since, unless that one lost a number which the snapshot shows as consumed. */
+  #isOutdated({ account, failureCount }: AccountSnapshot): boolean {
+    if (failureCount === this.#failureCount) return false;
+    return (
+      failureCount < this.#failureCountMin ||
+      this.#takenSequenceEnds.some((end, lane) => (account.sequences[lane] ?? 0) < end)
+    );
   }
 
   async #prepareNoOp(lane: number): Promise<[TransactionRequest, wire.LedgerAccount]> {

@@ -70,6 +70,8 @@ export class TrackedTransaction {
   abandonmentError: TransactionFailed | undefined;
   /** Whether its last request got status 429 or 503. */
   wasDeferred = false;
+  /** Whether its last request got the code ledger_unavailable. */
+  wasLedgerUnavailable = false;
   refusalCount = 0;
   retryTimer: ReturnType<typeof setTimeout> | undefined;
   /** The last statement of the current node. An update omits a transaction that has not changed. */
@@ -106,7 +108,7 @@ export class TrackedTransaction {
   }
 
   applyUpdate(url: string, update: wire.SubmissionUpdate, change?: wire.TransactionProgress): TrackerAction {
-    this.wasDeferred = false;
+    this.wasDeferred = this.wasLedgerUnavailable = false;
     this.#reported = change ?? this.#reported;
     const { stage = "unknown", outcome, refusal } = this.#reported ?? {};
     // No honest node reports these, and later reads would wait for that height.

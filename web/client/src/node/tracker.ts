@@ -186,7 +186,7 @@ export class SubmissionTracker {
   }
 
   #sendBatch(batch: TrackedTransaction[]): void {
-    for (const part of splitDeferredBatch(batch)) void this.#runRequest(part);
+    for (const part of splitDeferredBatch(batch).flatMap(splitUnansweredBatch)) void this.#runRequest(part);
   }
 
   /** Moves the transactions of as many requests to #unsent as fit in one. The newest would stay open longest. */
@@ -336,6 +336,7 @@ export class SubmissionTracker {
       this.#scheduleSend(Number.isInteger(roundCount) ? computeRetryDelayMs(this.options, roundCount, failure) : 0);
     }
     const isInvalid = failure instanceof ExchangeError;
+    const cause = failure instanceof NetworkError ? failure.cause : undefined;
     const admittedUrgent = [...this.#transactions.values()].flatMap(({ isUrgent, submission: { record, progress } }) =>
       isUrgent && !record.isNoOp && ["queued", "mempool"].includes(progress.stage) ? [record] : [],
     );
@@ -343,6 +344,7 @@ export class SubmissionTracker {
       const { record } = transaction.submission;
       const { wasDeferred } = transaction;
       transaction.wasDeferred = getRetryAfterMs(failure) !== undefined;
+      transaction.wasLedgerUnavailable = cause instanceof ExchangeError && cause.code === "ledger_unavailable";
       transaction.applyFailure(isInvalid || transaction.wasDeferred, failure !== undefined);
       if (transaction.isStalled) this.laneFiller?.fillGaps(record.lane);
       transaction.isStalled = false;
@@ -397,4 +399,14 @@ function splitDeferredBatch(batch: TrackedTransaction[]): TrackedTransaction[][]
   const heldEnd = Math.max(urgentEnd, 1 + deferred.map(({ mayBeHeld }) => mayBeHeld).lastIndexOf(true));
   const parts = [batch.slice(0, urgentEnd), batch.slice(urgentEnd, heldEnd), batch.slice(heldEnd)];
   return parts.filter(({ length }) => length > 0);
+}
+
+/**
+ * A node that lacks old blocks fails a whole request until the ledger has answered for each consumed sequence number,
+ * but it delivers the transactions. So the retry of such transactions does not share a request with the urgent ones.
+ */
+function splitUnansweredBatch(batch: TrackedTransaction[]): TrackedTransaction[][] {
+  const unanswered = batch.filter(({ isUrgent, wasLedgerUnavailable }) => wasLedgerUnavailable && !isUrgent);
+  if (unanswered.length === 0 || !batch.some(({ isUrgent }) => isUrgent)) return [batch];
+  return [unanswered, batch.filter((transaction) => !unanswered.includes(transaction))];
 }
