@@ -93,7 +93,7 @@ type sendOptions struct {
 	orderSlot *orderSlot
 	// placedIDs and replacedIDs list the ids of the transaction's orders.
 	placedIDs, replacedIDs []uint64
-	// ignoresUnknownOrder makes that rejection count as a success.
+	// ignoresUnknownOrder makes that rejection of a cancel_all count as a success.
 	ignoresUnknownOrder bool
 	// precondition, if set, is called with the Sender's mutex before the transaction gets its sequence number.
 	precondition func(*tracker) error

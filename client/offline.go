@@ -62,8 +62,8 @@ func (t *Trader) requestSignature(ctx context.Context, request Request) error {
 	if !account.Exists {
 		return t.newUnknownAccountError()
 	}
-	if len(t.client.nodes.urls) > 1 {
-		account.Height = t.client.confirmHeight(context.WithoutCancel(ctx), account.Height)
+	if account.Height, err = t.compareWithHeads(account.Height); err != nil {
+		return err
 	}
 	transaction := ledger.Transaction{
 		Sender: t.keyAddress, Lane: request.Lane, Sequence: account.PendingSequences[request.Lane],
@@ -115,16 +115,16 @@ func (t *Trader) submitSigned(ctx context.Context, signed *ledger.SignedTransact
 			return nil, err
 		}
 	}
-	sent, err := t.sender.sendSigned(ctx, t.newDelivery(sendOptions{}), signed)
+	sent, err := t.sender.sendSigned(ctx, t.newDelivery(sendOptions{ignoresUnknownOrder: true}), signed)
 	if err != nil {
 		return nil, err
 	}
 	defer t.endPreflightReuse()
 	outcome, err := t.waitForOutcome(ctx, sent)
-	if err != nil {
-		return outcome, err
+	if outcome == nil {
+		return nil, err
 	}
-	return outcome, t.checkSwitchInOutcome(ctx, signed.Transaction.Sender, outcome)
+	return outcome, t.checkExternalOutcome(ctx, signed.Transaction.Sender, outcome)
 }
 
 func (t *Trader) checkSubmittable(ctx context.Context, signed *ledger.SignedTransaction) error {

@@ -171,11 +171,15 @@ func newNoResultError(inclusion *api.Inclusion) error {
 
 // findFailure returns the error that outcome means for the call that sent e, or nil.
 func (e *entry) findFailure(outcome *api.TransactionLookup) error {
-	err := cmp.Or(e.checkExecuted(outcome), findRejection(outcome))
-	if e.ignoresUnknownOrder && isUnknownOrder(err) {
+	if e.ignoresUnknownOrder && isEmptyCancelAll(outcome) {
 		return nil
 	}
-	return err
+	return cmp.Or(e.checkExecuted(outcome), findRejection(outcome))
+}
+
+// isEmptyCancelAll reports whether the only operation of outcome is a cancel_all that found no open order.
+func isEmptyCancelAll(outcome *api.TransactionLookup) bool {
+	return len(outcome.Operations) == 1 && outcome.Operations[0].Kind == "cancel_all" && isUnknownOrder(findRejection(outcome))
 }
 
 func isUnknownOrder(err error) bool {

@@ -1,10 +1,10 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,13 +15,63 @@ import (
 const heightMarginBlocks = 20
 
 // GetCurrentHeight returns the head of a live and current node, and waits for up to a minute for one. Use it to
-// compute a height such as Order.ExpiryHeight.
+// compute a height such as Order.ExpiryHeight. With several nodes, it compares that head with theirs.
 func (t *Trader) GetCurrentHeight(ctx context.Context) (uint64, error) {
 	current, err := t.readPreflight(ctx, preflightRequest{needsCurrent: true})
 	if err != nil {
 		return 0, err
 	}
-	return current.Height, t.checkStatus(current.getStatus(), false)
+	if err := t.checkStatus(current.getStatus(), false); err != nil {
+		return current.Height, err
+	}
+	return t.compareWithHeads(current.Height)
+}
+
+// compareWithHeads returns height, unless the first two current nodes that agree with each other contradict it. It then returns
+// their head. If no two agree, it fails for a height that is far above a current node's head, since either may be false.
+func (t *Trader) compareWithHeads(height uint64) (uint64, error) {
+	nodeCount := min(len(t.client.nodes.urls), probedNodesMax)
+	if nodeCount == 1 {
+		return height, nil
+	}
+	statuses := make(chan *api.Status, nodeCount)
+	for index := range int64(nodeCount) {
+		// A probe may outlast this call, because its cancellation would close its connection.
+		go func() {
+			ctx, cancel := context.WithTimeout(t.sender.lifetime, candidateProbeTimeout)
+			defer cancel()
+			statuses <- t.client.fetchNodeStatus(ctx, index)
+		}()
+	}
+	isNear := func(left, right uint64) bool { return max(left, right)-min(left, right) <= heightMarginBlocks }
+	var heads []uint64
+	for range nodeCount {
+		status := <-statuses
+		if !isCurrent(status) {
+			continue
+		}
+		for _, head := range heads {
+			switch {
+			case isNear(height, head) && isNear(height, status.Height):
+				return height, nil
+			case isNear(head, status.Height):
+				return max(head, status.Height), nil
+			}
+		}
+		heads = append(heads, status.Height)
+	}
+	if lowest := slices.Min(append(heads, height)); !isNear(lowest, height) {
+		return 0, fmt.Errorf("the current height is unknown: one node reports block %d, and another block %d; "+
+			"list a third node, or only one that you trust", height, lowest)
+	}
+	return height, nil
+}
+
+// fetchNodeStatus returns a zero status if the node with that index fails.
+func (c *Client) fetchNodeStatus(ctx context.Context, index int64) *api.Status {
+	status := new(api.Status)
+	_ = c.roundTrip(ctx, index, call{method: http.MethodGet, target: statusPath, response: status})
+	return status
 }
 
 // observeHeight makes later reads reflect the block that an outcome names, and returns the height that it has adopted.
@@ -63,7 +113,7 @@ func (t *Trader) reviseHeight(ctx context.Context, height uint64) uint64 {
 }
 
 // confirmHeight returns height, unless at most one node has nearly reached it and a current node has not. It then
-// returns the head of that node.
+// returns the highest such head that a second node has nearly reached, or else the highest.
 func (c *Client) confirmHeight(ctx context.Context, height uint64) uint64 {
 	shared, _, _ := c.nodes.probes.Do(statusPath, func() (any, error) {
 		statuses := make([]api.Status, len(c.nodes.urls))
@@ -71,24 +121,27 @@ func (c *Client) confirmHeight(ctx context.Context, height uint64) uint64 {
 		defer cancel()
 		var probes sync.WaitGroup
 		for index := range statuses {
-			// The status of a node that fails stays zero.
-			probes.Go(func() {
-				_ = c.roundTrip(ctx, int64(index), call{method: http.MethodGet, target: statusPath, response: &statuses[index]})
-			})
+			probes.Go(func() { statuses[index] = *c.fetchNodeStatus(ctx, int64(index)) })
 		}
 		probes.Wait()
 		return statuses, nil
 	})
-	reachedCount, lowerHeight := 0, uint64(0)
+	reachedCount, lowerHeights := 0, []uint64{}
 	for _, status := range shared.([]api.Status) {
 		if status.Height+heightMarginBlocks >= height {
 			reachedCount++
 		} else if isCurrent(&status) {
-			lowerHeight = max(lowerHeight, status.Height)
+			lowerHeights = append(lowerHeights, status.Height)
 		}
 	}
-	if reachedCount > 1 {
+	if reachedCount > 1 || len(lowerHeights) == 0 {
 		return height
 	}
-	return cmp.Or(lowerHeight, height)
+	slices.Sort(lowerHeights)
+	for index := len(lowerHeights) - 1; index > 0; index-- {
+		if lowerHeights[index]-lowerHeights[index-1] <= heightMarginBlocks {
+			return lowerHeights[index]
+		}
+	}
+	return slices.Max(lowerHeights)
 }

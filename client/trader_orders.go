@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -156,17 +157,42 @@ func (t *Trader) CancelAll(ctx context.Context, market string) (outcome *api.Tra
 	}
 	outcome, err = t.executeOperations(ctx, sendOptions{ignoresUnknownOrder: true}, operation)
 	if isUnknownOrder(err) {
-		switch isUnused, err := t.isAccountUnused(ctx, t.getRetryingClient()); {
-		case err != nil:
-			return outcome, fmt.Errorf("no order of %s was cancelled; check whether it is a trade-only key: %w", t.Address(), err)
-		case isUnused:
-			return outcome, fmt.Errorf("no order was cancelled: %w", ErrUnusedAccount)
+		isUnused, readErr := t.isAccountUnused(ctx, t.getRetryingClient())
+		if readErr != nil {
+			return outcome, fmt.Errorf("no order of %s was cancelled; check whether it is a trade-only key: %w", t.Address(), readErr)
 		}
-		outcome.Summary = fmt.Sprintf("No order was open in account %s.", t.Address())
-		outcome.Operations[0].Summary = outcome.Summary
-		return outcome, nil
+		err = acceptEmptyCancelAll(outcome, t.Address(), isUnused)
 	}
 	return outcome, err
+}
+
+// acceptEmptyCancelAll rewrites the summaries of outcome as a success, unless account is unused.
+func acceptEmptyCancelAll(outcome *api.TransactionLookup, account ledger.Address, isUnused bool) error {
+	if isUnused {
+		return fmt.Errorf("no order was cancelled: %w", ErrUnusedAccount)
+	}
+	outcome.Summary = fmt.Sprintf("No order was open in account %s.", account)
+	outcome.Operations[0].Summary = outcome.Summary
+	return nil
+}
+
+// checkExternalOutcome returns the error of outcome for a transaction of sender that another call built. It agrees with
+// CancelAll and CancelAllAfter.
+func (t *Trader) checkExternalOutcome(ctx context.Context, sender ledger.Address, outcome *api.TransactionLookup) error {
+	rejection := findRejection(outcome)
+	switch {
+	case rejection == nil:
+		return t.checkSwitchInOutcome(ctx, sender, outcome)
+	case !isEmptyCancelAll(outcome):
+		return rejection
+	case !outcome.Operations[0].Account.IsZero():
+		return acceptEmptyCancelAll(outcome, outcome.Operations[0].Account, false)
+	}
+	isUnused, readErr := isAddressUnused(ctx, t.getRetryingClient(), sender)
+	if readErr != nil {
+		return fmt.Errorf("%w; check whether %s is a trade-only key: %s", rejection, sender, readErr.Error())
+	}
+	return acceptEmptyCancelAll(outcome, sender, isUnused)
 }
 
 // ListTakerFills returns the trades that the orders of outcome made on arrival, in execution order.

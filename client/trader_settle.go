@@ -19,6 +19,7 @@ var errSequenceInUse = errors.New("the Trader is delivering a transaction with t
 //
 // It returns the outcome, whose payouts may still be unpaid, and its *RejectedError or ErrUnusedAccount if any. After a *RefusedError
 // the transaction can never execute, so the request is safe to repeat. Every other error is an *UnconfirmedError.
+// As in CancelAll, a cancellation of all orders that finds none is no error.
 func (t *Trader) SettleTransaction(ctx context.Context, unconfirmed *UnconfirmedError) (*api.TransactionLookup, error) {
 	outcome, err := t.findFinalOutcome(ctx, unconfirmed)
 	if err != nil {
@@ -32,10 +33,7 @@ func (t *Trader) SettleTransaction(ctx context.Context, unconfirmed *Unconfirmed
 		return nil, &RefusedError{Code: ledger.SubmitSequenceConsumed, Message: message}
 	}
 	outcome.Height = t.observeHeight(ctx, outcome.Height)
-	if rejection := findRejection(outcome); rejection != nil {
-		return outcome, rejection
-	}
-	return outcome, t.checkSwitchInOutcome(ctx, unconfirmed.Sender, outcome)
+	return outcome, t.checkExternalOutcome(ctx, unconfirmed.Sender, outcome)
 }
 
 // findFinalOutcome returns no outcome if the transaction can never execute.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/node/config"
 	"github.com/kaldera-market/kaldera/internal/ops/launch"
-	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
 )
 
 func newGenesisAccountsCommand() *cobra.Command {
@@ -31,7 +30,7 @@ coin to each holder that lacks one, at up to 500 a block. It can be repeated aft
 			if err != nil {
 				return err
 			}
-			options.Ledger, err = ledgerhttp.NewFailoverClient(ledgerURLs...)
+			options.Ledger, _, err = launch.ConnectLedger(command.Context(), ledgerURLs)
 			if err != nil {
 				return err
 			}

@@ -188,3 +188,33 @@ func TestSubmittedOrSettledSwitchOfATradeKeyIsNoSuccess(t *testing.T) {
 		s.requireOutput(test.exitCode, cli.FormatSettleArguments(unconfirmed)+" --key $NEW_KEY", test.pattern)
 	}
 }
+
+func TestSubmittedOrSettledCancelAllWithoutOrdersAgreesWithTheOnlineCommand(t *testing.T) {
+	s := startTraderSession(t)
+	t.Chdir(t.TempDir())
+	tradeKey := s.requireOutput(0, "key new --key $NEW_KEY", `kal1\w+`)[0]
+	owner := s.Network.Network.TraderKey(0).Address().String()
+	s.requireOutput(0, "trade-key grant --expires-in 1000000 "+tradeKey, "")
+	s.requireOutput(0, "transfer 10 KAL "+tradeKey, "")
+	fileCount := 0
+	requireOfflineResult := func(exitCode int, command, pattern string) {
+		t.Helper()
+		fileCount++
+		path := fmt.Sprint(fileCount, ".json")
+		match := s.requireOutput(0, command+" --unsigned "+path+" --from "+tradeKey, `(?s)Transaction +(\w+).*Sequence +(\d+)`)
+		unconfirmed := &client.UnconfirmedError{
+			ChainID: s.Network.Network.ChainID, Sender: require.Value(ledger.ParseAddress(tradeKey)), Lane: protocol.LaneData,
+		}
+		require.NoError(t, unconfirmed.TransactionID.UnmarshalText([]byte(match[1])))
+		require.Value(fmt.Sscan(match[2], &unconfirmed.Sequence))
+		s.requireOutput(0, "tx sign --key $NEW_KEY "+path, "")
+		s.requireOutput(exitCode, "tx submit "+path, pattern)
+		s.requireOutput(exitCode, cli.FormatSettleArguments(unconfirmed)+" --key $NEW_KEY", pattern)
+	}
+	requireOfflineResult(0, "cancel --all --account "+owner, "No order was open in account "+owner)
+	requireOfflineResult(1, "cancel --all", "no order was cancelled.*add --account")
+	requireOfflineResult(1, "cancel 7 --account "+owner, "unknown_order")
+	s.requireOutput(0, "order sell 10 KAL/COIN --price 4 --allow-far-price --key $NEW_KEY", "")
+	s.requireOutput(0, "cancel --all --key $NEW_KEY", "")
+	requireOfflineResult(0, "cancel --all", "No order was open in account "+tradeKey)
+}

@@ -8,7 +8,6 @@ import (
 	"github.com/kaldera-market/kaldera/internal/node/config"
 	"github.com/kaldera-market/kaldera/keyfile"
 	"github.com/kaldera-market/kaldera/ledger"
-	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -46,11 +45,7 @@ func ProveNodeKey(ctx context.Context, settings *config.Config, owner ledger.Add
 	if err != nil {
 		return nil, err
 	}
-	base, err := ledgerhttp.NewFailoverClient(settings.Ledger.URLs...)
-	if err != nil {
-		return nil, err
-	}
-	info, err := base.GetInfo(ctx)
+	_, info, err := ConnectLedger(ctx, settings.Ledger.URLs)
 	if err != nil {
 		return nil, fmt.Errorf("read the chain id from ledger.urls: %w", err)
 	}

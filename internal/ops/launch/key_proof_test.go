@@ -19,13 +19,15 @@ func TestKeyProofUsesTheNextLedgerURLIfTheFirstIsUnavailable(t *testing.T) {
 		writer.WriteHeader(http.StatusServiceUnavailable)
 	}))
 	defer unavailable.Close()
+	silent := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() }))
+	defer silent.Close()
 	available := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		_ = json.NewEncoder(writer).Encode(ledger.Info{ChainID: testChainID})
 	}))
 	defer available.Close()
 	var settings config.Config
 	settings.KeyFile, settings.Peer.Listen = filepath.Join(t.TempDir(), "signing.key"), "127.0.0.1:8900"
-	settings.Ledger.URLs = []string{unavailable.URL, available.URL}
+	settings.Ledger.URLs = []string{unavailable.URL, silent.URL, available.URL}
 	require.NoError(t, keyfile.Save(settings.KeyFile, replaytest.SigningKey(0)))
 	proof, err := ProveNodeKey(t.Context(), &settings, replaytest.OwnerKey(0).Address())
 	require.NoError(t, err)

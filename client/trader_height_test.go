@@ -1,0 +1,76 @@
+package client
+
+import (
+	"net/http"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+)
+
+func TestOneNodeCannotFalsifyTheCurrentHeight(t *testing.T) {
+	for _, test := range []struct {
+		// A node with head 0 is silent. An expectedHeight of 0 means an error.
+		heads          [3]uint64
+		expectedHeight uint64
+		expectedDelay  time.Duration
+	}{
+		{[3]uint64{1_000_000, 100, 101}, 101, 0},
+		{[3]uint64{1, 100, 101}, 101, 0},
+		{[3]uint64{100, 1, 99}, 100, 0},
+		{[3]uint64{100, 1_000_000, 99}, 100, 0},
+		{[3]uint64{100, 0, 99}, 100, 0},
+		{[3]uint64{100, 0, 0}, 100, candidateProbeTimeout},
+		{[3]uint64{100, 1_000_000, 0}, 100, candidateProbeTimeout},
+		{[3]uint64{1_000_000, 100, 0}, 0, candidateProbeTimeout},
+	} {
+		runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+			f.reportHeads(test.heads)
+			startTime := time.Now()
+			height, err := f.GetCurrentHeight(t.Context())
+			if height != test.expectedHeight || (err != nil) != (height == 0) || time.Since(startTime) != test.expectedDelay {
+				t.Errorf("%+v: GetCurrentHeight returned %d, %v after %s", test, height, err, time.Since(startTime))
+			}
+		})
+	}
+}
+
+func TestOverstatedHeightIsNotRevisedToTheSameNodesHead(t *testing.T) {
+	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+		f.reportHeads([3]uint64{999_900, 100, 101})
+		require.Equal(t, 101, f.observeHeight(t.Context(), 1_000_000))
+	})
+}
+
+// TestFalseHeightIsRefusedWhileOtherNodesAreSilent is an expected failure: CLIENT-91.
+func TestFalseHeightIsRefusedWhileOtherNodesAreSilent(t *testing.T) {
+	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+		f.reportHeads([3]uint64{1_000_000, 0, 0})
+		if height, err := f.GetCurrentHeight(t.Context()); height != 1_000_000 || err != nil {
+			t.Fatalf("GetCurrentHeight returned %d, %v, but CLIENT-91 is marked as expected to fail", height, err)
+		}
+	})
+}
+
+// reportHeads sets the height in each node's status and preflight. A node with head 0 does not answer.
+func (f *traderFixture) reportHeads(heads [3]uint64) {
+	f.alterResource = func(request *http.Request, resource any) any {
+		head := heads[require.Value(strconv.Atoi(request.URL.Host))]
+		if head == 0 {
+			<-request.Context().Done()
+			return nil
+		}
+		switch resource := resource.(type) {
+		case api.Status:
+			resource.Height = head
+			return resource
+		case api.Preflight:
+			resource.Height = head
+			return resource
+		default:
+			return resource
+		}
+	}
+}
