@@ -37,6 +37,17 @@ test.each([
   expect(api.heightMin).toBe(heightMin);
 });
 
+test.each([
+  [[999_900, 100, 101], 101],
+  [[1, 100, 101], 101],
+  [[1, 100], 100],
+])("with the heads %j, an overstated height is revised to %i", async (heads, expected) => {
+  vi.stubGlobal("fetch", async (target: string) =>
+    Response.json({ state: "live", height: heads[Number(new URL(target).host.slice(1))] }),
+  );
+  expect(await new NodePool({ urls: heads.map((_, index) => `http://n${index}`) }).confirmHeight(1e6)).toBe(expected);
+});
+
 test("a read is repeated once, at the confirmed height, while a stream raises heightMin", async () => {
   const api = createApi(1e9, false);
   const fetchFromNode = fetch;

@@ -129,14 +129,19 @@ export class NodePool {
     });
   }
 
-  /** Returns height, unless at most one node has nearly reached it and a current node has not. It then returns that node's head. */
+  /**
+   * Returns height, unless at most one node has nearly reached it and a current node has not. It then returns the
+   * highest such head that a second node has nearly reached, or else the highest.
+   */
   async confirmHeight(height: number): Promise<number> {
     const results = await Promise.allSettled(this.#urls.map((url) => this.getFromNode<wire.Status>(url, "/v1/status")));
     const statuses = results.flatMap((result) => (result.status === "fulfilled" ? [result.value] : []));
     const lower = statuses.filter((status) => status.height + HEIGHT_MARGIN_BLOCKS < height);
     const current = lower.filter(({ state, stale }) => state === "live" && !stale);
     if (statuses.length - lower.length > 1 || current.length === 0) return height;
-    return Math.max(...current.map((status) => status.height));
+    const heads = current.map((status) => status.height).sort((left, right) => right - left);
+    const confirmed = heads.find((head, index) => head - (heads[index + 1] ?? -Infinity) <= HEIGHT_MARGIN_BLOCKS);
+    return confirmed ?? Math.max(...heads);
   }
 
   /** Calls read for one node after another until it succeeds, for responses that must come from the same node. */

@@ -129,6 +129,7 @@ export function startQuery<T>(
   ];
   return () => {
     isStopped = true;
+    clearTimeout(ageTimer);
     clearTimeout(reloadTimer);
     for (const unsubscribe of subscriptions) unsubscribe?.();
   };
