@@ -88,3 +88,13 @@ func (r *checkpointRecorder) observeBlock(chain *replay.Chain, block *event.Bloc
 func (r *checkpointRecorder) LoadChain(heightMax uint64) (*replay.Chain, error) {
 	return r.store.LoadChain(heightMax)
 }
+
+// FindSnapshotHeight implements server.Backend.
+func (r *checkpointRecorder) FindSnapshotHeight(heightMax uint64) uint64 {
+	for _, checkpoint := range r.store.ListCheckpoints() {
+		if checkpoint.Height <= heightMax {
+			return checkpoint.Height
+		}
+	}
+	return r.genesis.Start.Height
+}

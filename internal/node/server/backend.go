@@ -26,6 +26,8 @@ type Backend interface {
 	SignCheckpoint(checkpoint protocol.Checkpoint) (protocol.Attestation, bool)
 	// LoadChain returns a new chain from the newest snapshot at or below heightMax, or from genesis.
 	LoadChain(heightMax uint64) (*replay.Chain, error)
+	// FindSnapshotHeight returns the height at which LoadChain would start, without loading anything.
+	FindSnapshotHeight(heightMax uint64) uint64
 }
 
 // NodeStatus is the node's part of api.Status. It is immutable once returned.

@@ -38,7 +38,8 @@ func (s *Server) replayRecords(parentHeight, lastHeight uint64, handle func(*his
 		}
 	}
 	// No cursor ages during an outage, so the replay starts again after it. It holds no state meanwhile.
-	for {
+	// A replay above restoredBlocksMax must not preempt another.
+	for lastHeight-s.options.Backend.FindSnapshotHeight(parentHeight) <= restoredBlocksMax {
 		var hasOutage bool
 		s.replaySlot.RunUrgentReplay(func() { hasOutage = s.replayUntilOutage(parentHeight, lastHeight, handleOnce) })
 		if !hasOutage {
@@ -66,6 +67,7 @@ func (s *Server) replayUntilOutage(parentHeight, lastHeight uint64, handle func(
 	ctx, cancel := context.WithCancelCause(limited)
 	defer cancel(nil)
 	replayer, err := s.newReplayer(parentHeight)
+	// LoadChain skips an invalid snapshot, so the chain can start below FindSnapshotHeight.
 	if err != nil || lastHeight-replayer.Chain.Head().Height > restoredBlocksMax {
 		return false
 	}

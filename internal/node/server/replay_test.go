@@ -94,6 +94,19 @@ func TestStreamRestorePreemptsABackfillWhichThenStartsAgain(t *testing.T) {
 	n.waitForCompleteHistory()
 }
 
+func TestStreamRestoreAboveItsBlockLimitPreemptsNoReplay(t *testing.T) {
+	for blockCount, expectsPreemption := range map[uint64]bool{restoredBlocksMax: true, restoredBlocksMax + 1: false} {
+		runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+			lastHeight := n.Genesis.Start.Height + blockCount
+			require.NoError(t, n.server.replaySlot.RunReplay(t.Context(), func(ctx context.Context) error {
+				n.server.replayRecords(lastHeight-1, lastHeight, func(*history.Records) {})
+				require.Equal(t, expectsPreemption, ctx.Err() != nil)
+				return nil
+			}))
+		})
+	}
+}
+
 func TestStatementReplayYieldsToAVerification(t *testing.T) {
 	source, stalling := startTestNode(t), new(stallingLedger)
 	source.publishRandomBlocks(rand.New(rand.NewPCG(6, 0)), 50)
