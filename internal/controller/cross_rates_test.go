@@ -235,3 +235,72 @@ func TestResetMovesNoPriceIfAConfiguredPriceIsOutsideItsQuotes(t *testing.T) {
 		}
 	}
 }
+
+// TestRestoreGivesThePricesOfARestart is an expected failure: CORE-95. Each case runs twice with equal quotes.
+func TestRestoreGivesThePricesOfARestart(t *testing.T) {
+	for name, test := range map[string]struct {
+		// runScenario follows the backup, and restarts the node with the result of loadRates.
+		runScenario   func(n *soleSigner, loadRates func() controller.SampledCrossRates)
+		expectedPrice uint64
+	}{
+		"an outdated low rate is kept under a bid": {func(n *soleSigner, loadRates func() controller.SampledCrossRates) {
+			n.replaceQuotes(replaytest.KALCoin, 3_990, 4_000)
+			n.replaceQuotes(replaytest.KALUSD, 1_050, 1_060)
+			n.produceBlocks(pricefeed.WindowBlocks)
+			n.replaceQuotes(replaytest.KALUSD, 1_050, 0)
+			n.produceBlocks(60)
+			n.restartNode(loadRates(), 0)
+		}, 1_050},
+		"the price URL answers after the reset": {func(n *soleSigner, loadRates func() controller.SampledCrossRates) {
+			n.configurePrice(replaytest.KALCoin, 4_000)
+			n.replaceQuotes(replaytest.KALUSD, 1_050, 0)
+			n.produceBlocks(100)
+			n.configuredPrices = nil
+			n.restartNode(loadRates(), 0)
+			n.configurePrice(replaytest.KALCoin, 4_000)
+		}, 1_000},
+		"a correct rate is reset under an ask": {func(n *soleSigner, loadRates func() controller.SampledCrossRates) {
+			n.replaceQuotes(replaytest.KALCoin, 4_000, 0)
+			n.replaceQuotes(replaytest.KALUSD, 0, 700)
+			n.produceBlocks(60)
+			n.restartNode(loadRates(), 0)
+		}, 1_000},
+		"a snapshot skips a majority of the window": {func(n *soleSigner, loadRates func() controller.SampledCrossRates) {
+			n.replaceQuotes(replaytest.KALCoin, 4_000, 0)
+			n.replaceQuotes(replaytest.KALUSD, 0, 700)
+			n.produceBlocks(35)
+			n.restartFromSnapshot(loadRates(), len(n.blocks)-5)
+		}, 1_000},
+		"a price was configured and removed after the backup": {func(n *soleSigner, loadRates func() controller.SampledCrossRates) {
+			n.configurePrice(replaytest.KALUSD, 700)
+			n.produceBlocks(10)
+			n.configuredPrices = nil
+			n.SetPrices(nil)
+			n.produceBlocks(10)
+			n.restartNode(loadRates(), 0)
+		}, 700},
+	} {
+		t.Run(name, func(t *testing.T) {
+			computeIdlePrice := func(isRestored bool) uint64 {
+				n := startSoleSigner(t)
+				n.produceBlocks(pricefeed.WindowBlocks)
+				backup := n.GetCrossRates()
+				test.runScenario(n, func() controller.SampledCrossRates {
+					if isRestored {
+						return backup
+					}
+					return n.GetCrossRates()
+				})
+				n.replaceQuotes(replaytest.KALUSD, 0, 0)
+				n.produceBlocks(10 * pricefeed.WindowBlocks)
+				return n.Chain().State().Signers().Prices()[replaytest.KALUSD]
+			}
+			require.Equal(t, test.expectedPrice, computeIdlePrice(false))
+			restoredPrice := computeIdlePrice(true)
+			if restoredPrice == test.expectedPrice {
+				t.Fatal("the restore gave the price of a restart, but CORE-95 is marked as expected to fail")
+			}
+			t.Logf("KAL/USD is %d after a restore, and %d after a restart", restoredPrice, test.expectedPrice)
+		})
+	}
+}

@@ -20,7 +20,8 @@ import (
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
-func TestNodeOnAnAbandonedBranchIsStale(t *testing.T) {
+// restartOnAbandonedBranch returns a node whose snapshot is above the ledger's head. handleHeads serves POST /v1/heads.
+func restartOnAbandonedBranch(t *testing.T, handleHeads http.HandlerFunc) *testNode {
 	abandoned, recovered := startNetwork(t, 1), newNetwork(t, 1)
 	node := abandoned.nodes[0]
 	abandoned.produceCertifiedSnapshot(node)
@@ -28,12 +29,26 @@ func TestNodeOnAnAbandonedBranchIsStale(t *testing.T) {
 	node.stop()
 	// The real handler would stop the ledger, because no operator has accepted the loss.
 	routes := http.NewServeMux()
-	routes.HandleFunc("POST /v1/heads", func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusConflict) })
+	routes.HandleFunc("POST /v1/heads", handleHeads)
 	routes.Handle("/", httputil.NewSingleHostReverseProxy(require.Value(url.Parse(recovered.ledger.URL))))
 	proxy := httptest.NewServer(routes)
 	t.Cleanup(proxy.Close)
 	node.config.Ledger.URLs = []string{proxy.URL}
 	node.start()
+	return node
+}
+
+// TestNodeOnAnAbandonedBranchIsStaleBeforeItsBranchCheckEnds is an expected failure: NODE-96.
+func TestNodeOnAnAbandonedBranchIsStaleBeforeItsBranchCheckEnds(t *testing.T) {
+	node := restartOnAbandonedBranch(t, func(http.ResponseWriter, *http.Request) { <-t.Context().Done() })
+	waittest.WaitUntil(t, "the node is live and not stale, because NODE-96 is marked as expected to fail", func() bool {
+		status := node.getStatus()
+		return status.State == api.StateLive && !status.Stale && status.Height >= snapshotIntervalBlocks
+	})
+}
+
+func TestNodeOnAnAbandonedBranchIsStale(t *testing.T) {
+	node := restartOnAbandonedBranch(t, func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusConflict) })
 	node.waitForResponse("/v1/status", "the ledger no longer has this node's final block")
 	status := node.getStatus()
 	require.Equal(t, true, status.Stale)

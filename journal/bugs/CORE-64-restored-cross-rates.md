@@ -20,3 +20,4 @@
 - **Limit:** After a reset, the rate is an estimate from the reference prices. One whose price a quote has just released, or an ask holds, takes that price.
   A price that was both configured and removed in the 41 blocks after the backup is not seen.
 - **Tests:** `TestRestoreFromBeforeAChangeOfACrossRateMovesNoPrice`, `TestCrossRatesAreSavedWithEachPriceReport`, and `TestRestartOrRecentBackupKeepsTheCrossRateOfAPriceThatAnAskHolds` for what must stay.
+- **Open:** [CORE-95](CORE-95-restore-changes-idle-price.md) has the cases in which a restore still changes a price.

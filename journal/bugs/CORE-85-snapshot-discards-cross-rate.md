@@ -6,3 +6,4 @@
 - **Fix:** A rate changes only if 21 blocks of a window contradict it. The file now holds the window's count, and each skipped block counts as one more.
 - **Limit:** If that sum exceeds 20, the rate is reset, at the cost that [CORE-64](CORE-64-restored-cross-rates.md) states.
 - **Tests:** `TestRecentBackupKeepsItsCrossRateIfASnapshotSkipsFewBlocks`, and `TestCrossRateThatChangedInBlocksThatASnapshotSkipsIsReset` for what must stay.
+- **Open:** [CORE-95](CORE-95-restore-changes-idle-price.md) has the cases in which a restore still changes a price.

@@ -8,3 +8,4 @@
 - **Cost:** With a configured price, the reset waits for 21 samples. An outdated rate below a price that a bid holds is kept, so that price falls once the bid leaves.
 - **Limit:** A price URL that has not answered when the reset is decided counts as no configured price.
 - **Tests:** `TestRestoreKeepsACrossRateThatABidAndAConfiguredSourcePriceHide` and `TestResetMovesNoPriceIfAConfiguredPriceIsOutsideItsQuotes`.
+- **Open:** [CORE-95](CORE-95-restore-changes-idle-price.md) has the cases in which a restore still changes a price.
