@@ -95,6 +95,8 @@ type sendOptions struct {
 	placedIDs, replacedIDs []uint64
 	// ignoresUnknownOrder makes that rejection of a cancel_all count as a success.
 	ignoresUnknownOrder bool
+	// checkOutcome, if set, returns the call's error for an outcome that a block includes, in place of its rejection.
+	checkOutcome func(*api.TransactionLookup) error
 	// precondition, if set, is called with the Sender's mutex before the transaction gets its sequence number.
 	precondition func(*tracker) error
 }

@@ -115,16 +115,15 @@ func (t *Trader) submitSigned(ctx context.Context, signed *ledger.SignedTransact
 			return nil, err
 		}
 	}
-	sent, err := t.sender.sendSigned(ctx, t.newDelivery(sendOptions{ignoresUnknownOrder: true}), signed)
+	options := sendOptions{ignoresUnknownOrder: true, checkOutcome: func(outcome *api.TransactionLookup) error {
+		return t.checkExternalOutcome(ctx, signed.Transaction.Sender, outcome)
+	}}
+	sent, err := t.sender.sendSigned(ctx, t.newDelivery(options), signed)
 	if err != nil {
 		return nil, err
 	}
 	defer t.endPreflightReuse()
-	outcome, err := t.waitForOutcome(ctx, sent)
-	if outcome == nil {
-		return nil, err
-	}
-	return outcome, t.checkExternalOutcome(ctx, signed.Transaction.Sender, outcome)
+	return t.waitForOutcome(ctx, sent)
 }
 
 func (t *Trader) checkSubmittable(ctx context.Context, signed *ledger.SignedTransaction) error {

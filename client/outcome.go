@@ -153,7 +153,13 @@ func (t *Trader) waitForOutcome(ctx context.Context, sent *entry) (*api.Transact
 	if outcome.Inclusion != nil && sent.exchange == nil {
 		outcome.Summary = "The coins were transferred on the ledger."
 	}
-	return &outcome, findRejection(&outcome)
+	if sent.checkOutcome == nil || outcome.Inclusion == nil {
+		return &outcome, findRejection(&outcome)
+	}
+	if err = sent.checkOutcome(&outcome); errors.Is(err, errUncheckedSwitch) {
+		return nil, sent.newUnconfirmedError(err)
+	}
+	return &outcome, err
 }
 
 // checkExecuted returns an *UnconfirmedError if a block includes e, but the exchange has no result for it.

@@ -344,7 +344,36 @@ func TestSwitchOfAKeyThatABackfillingNodeCannotClearIsNoSuccess(t *testing.T) {
 		})}
 		getError := f.startCall(func() (*api.TransactionLookup, error) { return f.CancelAllAfter(t.Context(), 10) })
 		f.base.produceBlocks(finalBlocks)
-		require.Equal(t, true, errors.Is(getError(), ErrUnusedAccount))
+		time.Sleep(switchCheckRetryBudget)
+		requireUnconfirmed(t, getError())
+		require.Equal(t, true, errors.Is(getError(), errUncheckedSwitch))
+	})
+}
+
+func TestSwitchIsUnconfirmedUntilANodeAnswersItsCheck(t *testing.T) {
+	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+		f.network.Parameters = map[string]string{protocol.RulesVersion.String(): "3"}
+		operations := []api.OperationOutcome{{Kind: "schedule_cancel_all", Status: api.OperationApplied}}
+		f.reportLedgerTransactions(api.LedgerTransaction{Status: api.TransactionIncluded, IncludedHeight: 1, Final: true},
+			api.TransactionLookup{Inclusion: &api.Inclusion{Height: 1, Final: true}, Operations: operations})
+		refusalsLeft := 1000
+		f.client.httpClient = &http.Client{Transport: roundTripFunc(func(request *http.Request) (*http.Response, error) {
+			if !request.URL.Query().Has("usage") {
+				return f.RoundTrip(request)
+			}
+			if refusalsLeft--; refusalsLeft >= 0 {
+				return newJSONResponse(http.StatusServiceUnavailable, api.Error{Code: api.CodeOverloaded})
+			}
+			return newJSONResponse(http.StatusOK, api.Controls{})
+		})}
+		getError := f.startCall(func() (*api.TransactionLookup, error) { return f.CancelAllAfter(t.Context(), 10) })
+		f.base.produceBlocks(finalBlocks + 3)
+		unconfirmed, isUnconfirmed := errors.AsType[*UnconfirmedError](getError())
+		require.Equal(t, true, isUnconfirmed)
+		_, err := f.SettleTransaction(t.Context(), unconfirmed)
+		requireUnconfirmed(t, err)
+		refusalsLeft = len(f.nodes)
+		require.Value(f.SettleTransaction(t.Context(), unconfirmed))
 	})
 }
 

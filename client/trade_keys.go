@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/url"
 	"slices"
+	"time"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -22,6 +23,12 @@ var ErrTradeOnlyKey = errors.New("a trade-only key can only place, replace and c
 // ErrUnusedAccount means that an operation concerned an address that has never held funds on the exchange, or
 // that is a trade-only key with no order of its own. The usual cause is a trade-only key without TraderOptions.Account.
 var ErrUnusedAccount = errors.New("the key's own address has never had an order")
+
+// errUncheckedSwitch is the cause of an *UnconfirmedError for a switch whose check got no answer.
+var errUncheckedSwitch = errors.New("the switch is set, but no node says whether its address is the trading account")
+
+// switchCheckRetryBudget is short, because longer retries could delay the next renewal of the switch.
+const switchCheckRetryBudget = 1500 * time.Millisecond
 
 // explainUnusedAccount adds ErrUnusedAccount to the failure of an order, a cancel or the dead-man switch, if it applies.
 func (t *Trader) explainUnusedAccount(ctx context.Context, failure error) error {
@@ -159,7 +166,8 @@ func (t *Trader) selectTradeKeyLane(key ledger.Address, defaultLane uint8) uint8
 
 // CancelAllAfter sets the dead-man switch: unless it is set again, the exchange cancels all of the account's
 // orders once blockCount more blocks have passed. A blockCount of 0 turns the switch off. It returns
-// ErrUnusedAccount if it has set the switch of a trade-only key's own address, which protects no order.
+// ErrUnusedAccount if it has set the switch of a trade-only key's own address, which protects no order, and an
+// *UnconfirmedError if no node says whether that applies.
 func (t *Trader) CancelAllAfter(ctx context.Context, blockCount uint32) (*api.TransactionLookup, error) {
 	height, err := t.getControlsHeight(ctx)
 	if err != nil {
@@ -169,13 +177,20 @@ func (t *Trader) CancelAllAfter(ctx context.Context, blockCount uint32) (*api.Tr
 	if blockCount > 0 {
 		schedule.Height = height + uint64(blockCount) + 1
 	}
-	outcome, err := t.executeDelegable(ctx, schedule)
-	if err == nil && outcome.Inclusion != nil {
-		// A failed read is not repeated, because that could delay the next renewal of the switch.
-		isUnused, readErr := t.isAccountUnused(ctx, t.Client())
-		err = newUnusedSwitchError(t.Address(), isUnused, readErr)
-	}
-	return outcome, err
+	defer t.endPreflightReuse()
+	return t.executeOperations(ctx, sendOptions{checkOutcome: func(outcome *api.TransactionLookup) error {
+		if rejection := findRejection(outcome); rejection != nil {
+			return t.explainUnusedAccount(ctx, rejection)
+		}
+		isUnused, readErr := t.isAccountUnused(ctx, t.getSwitchCheckClient())
+		return newUnusedSwitchError(t.Address(), isUnused, readErr)
+	}}, schedule)
+}
+
+func (t *Trader) getSwitchCheckClient() *Client {
+	view := t.Client()
+	view.retryBudget = switchCheckRetryBudget
+	return view
 }
 
 // checkSwitchInOutcome makes the check of CancelAllAfter for a transaction of sender that another call built.
@@ -185,18 +200,17 @@ func (t *Trader) checkSwitchInOutcome(ctx context.Context, sender ledger.Address
 	}) {
 		return nil
 	}
-	isUnused, readErr := isAddressUnused(ctx, t.Client(), sender)
+	isUnused, readErr := isAddressUnused(ctx, t.getSwitchCheckClient(), sender)
 	return newUnusedSwitchError(sender, isUnused, readErr)
 }
 
-// newUnusedSwitchError returns nil unless isUnused and readErr, the results of isAddressUnused, show that the switch protects no order.
+// newUnusedSwitchError returns nil only if isUnused and readErr, the results of isAddressUnused, show that address is in use.
 func newUnusedSwitchError(address ledger.Address, isUnused bool, readErr error) error {
-	switch unavailable, _ := errors.AsType[*unavailableError](readErr); {
+	switch {
 	case isUnused:
 		return fmt.Errorf("the switch of %s protects no order: %w", address, ErrUnusedAccount)
-	// A backfilling node refuses only for a trade-only key that has no open order, and none in the blocks that it has.
-	case unavailable != nil && slices.ContainsFunc(unavailable.failures, func(err error) bool { return hasErrorCode(err, api.CodeHistoryUnavailable) }):
-		return fmt.Errorf("the switch of %s protects no order, and as far as the nodes know, %w", address, ErrUnusedAccount)
+	case readErr != nil:
+		return fmt.Errorf("%w: %s", errUncheckedSwitch, readErr.Error())
 	default:
 		return nil
 	}
