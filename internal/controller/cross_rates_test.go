@@ -304,3 +304,38 @@ func TestRestoreGivesThePricesOfARestart(t *testing.T) {
 		})
 	}
 }
+
+func TestIdlePriceFollowsAConfiguredSourcePriceThatChangesDuringAReset(t *testing.T) {
+	for _, isLaunch := range []bool{true, false} {
+		for _, restartsAgain := range []bool{false, true} {
+			t.Run(fmt.Sprintf("launch %t, second restart %t", isLaunch, restartsAgain), func(t *testing.T) {
+				n, snapshotHeight := startSoleSigner(t), 0
+				n.configurePrice(replaytest.KALCoin, 4_000)
+				if !isLaunch {
+					n.produceBlocks(50)
+					snapshotHeight = len(n.blocks) - 3
+				}
+				n.restartFromSnapshot(controller.SampledCrossRates{}, snapshotHeight)
+				n.configurePrice(replaytest.KALCoin, 2_000)
+				n.produceBlocks(10)
+				if restartsAgain {
+					n.restartFromSnapshot(n.GetCrossRates(), len(n.blocks))
+				}
+				n.requireIdleUSDPrice(500)
+			})
+		}
+	}
+}
+
+func TestRestoreDiscardsTheReferencePricesOfAnEarlierReset(t *testing.T) {
+	n := startSoleSigner(t)
+	n.configurePrice(replaytest.KALCoin, 4_000)
+	n.restartNode(controller.SampledCrossRates{}, 0)
+	backup := n.GetCrossRates()
+	require.Equal(t, true, backup.Rates[replaytest.KALUSD].IsResetPending)
+	n.replaceQuotes(replaytest.KALUSD, 690, 700)
+	n.produceBlocks(pricefeed.WindowBlocks)
+	n.requireIdleUSDPrice(700)
+	n.restartFromSnapshot(backup, len(n.blocks)-3)
+	n.requireIdleUSDPrice(700)
+}

@@ -1,6 +1,7 @@
 package pricefeed
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/core/event"
@@ -20,6 +21,15 @@ type CrossRate struct {
 	IsConfigured bool `json:"is_configured,omitzero"`
 	// IsResetPending is set from ResetCrossRates until the window has enough samples to keep or replace the rate.
 	IsResetPending bool `json:"is_reset_pending,omitzero"`
+	// ResetReferences holds the reference prices at which a pending reset began to wait for the quotes of a configured price.
+	// That price can change meanwhile, and the other one cannot follow it yet.
+	ResetReferences PricePair `json:"reset_references,omitzero"`
+}
+
+// PricePair holds a price of a market and one of its source market.
+type PricePair struct {
+	Price       uint64 `json:"price"`
+	SourcePrice uint64 `json:"source_price"`
 }
 
 // CrossRates is indexed by market. It is the only state of a Feed that outlasts the window.
@@ -62,6 +72,7 @@ func (f *Feed) ResetCrossRates(isUnchanged MarketFlags) {
 	for market := range f.catalog.Markets {
 		if !isUnchanged[market] {
 			f.crossRates[market].IsResetPending, f.interruptedRates[market] = true, CrossRate{}
+			f.crossRates[market].ResetReferences = PricePair{}
 		}
 	}
 	if latest, found := f.findSample(f.height); found {
@@ -71,16 +82,18 @@ func (f *Feed) ResetCrossRates(isUnchanged MarketFlags) {
 
 // resolvePendingResets keeps a rate only while the median bid holds its market's price above the rate and the median ask or the
 // configuration holds the source price, because those prices then show no rate. A price below the rate always replaces it, or that price
-// would rise without a bid. A reset stays pending while the result depends on blocks that were not added, and neither price moves meanwhile.
+// would rise without a bid. A reset stays pending while the result depends on blocks that were not added.
 func (f *Feed) resolvePendingResets(references *marketPrices) {
 	for market := range f.catalog.Markets {
 		source, rate := f.findSourceMarket(market), &f.crossRates[market]
 		if !rate.IsResetPending {
 			continue
 		}
-		price, isPriceKnown := f.computeResetPrice(market, references[market])
-		sourcePrice, isSourcePriceKnown := f.computeResetPrice(source, references[source])
+		pair := cmp.Or(rate.ResetReferences, PricePair{Price: references[market], SourcePrice: references[source]})
+		price, isPriceKnown := f.computeResetPrice(market, pair.Price)
+		sourcePrice, isSourcePriceKnown := f.computeResetPrice(source, pair.SourcePrice)
 		if !isPriceKnown || !isSourcePriceKnown {
+			rate.ResetReferences = pair
 			continue
 		}
 		isHeldByQuotes := func(missingSpread priceRange) bool {
@@ -91,9 +104,9 @@ func (f *Feed) resolvePendingResets(references *marketPrices) {
 		}
 		switch convertedPrice := rate.convertFromSource(sourcePrice); {
 		case price == convertedPrice || (price > convertedPrice && isHeldByQuotes(unbounded)):
-			rate.IsResetPending = false
+			rate.IsResetPending, rate.ResetReferences = false, PricePair{}
 		case price < convertedPrice || !isHeldByQuotes(priceRange{low: price, high: sourcePrice}):
-			rate.Price, rate.SourcePrice, rate.IsResetPending = price, sourcePrice, false
+			*rate = CrossRate{Price: price, SourcePrice: sourcePrice, IsConfigured: rate.IsConfigured}
 		}
 	}
 }
